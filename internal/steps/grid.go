@@ -1,0 +1,84 @@
+// Package steps holds PromQL values as dense rows over evaluation times.
+//
+// A step's value never depends on which other steps were evaluated with it, so
+// a table can be cut and joined at any step. Time splits and the cache rely on
+// that.
+package steps
+
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// Absent fills the steps at which a row has no float. It is Prometheus's stale
+// marker, a signalling NaN that neither a selector nor arithmetic ever yields.
+var Absent = math.Float64frombits(value.StaleNaN)
+
+// IsAbsent tells Absent from every value, other NaNs included.
+func IsAbsent(v float64) bool { return math.Float64bits(v) == value.StaleNaN }
+
+// Blank returns n absent values.
+func Blank(n int) []float64 {
+	row := make([]float64, n)
+	Clear(row)
+	return row
+}
+
+// Clear makes every value of row absent.
+func Clear(row []float64) {
+	for i := range row {
+		row[i] = Absent
+	}
+}
+
+// A Grid is Len evaluation times, in Unix milliseconds. An instant query has
+// one step, and its Step is 0.
+type Grid struct {
+	Start, Step int64
+	Len         int
+}
+
+// Range returns the steps from start up to end.
+func Range(start, end, step int64) Grid {
+	if step == 0 {
+		return Grid{Start: start, Len: 1}
+	}
+	return Grid{Start: start, Step: step, Len: int((end-start)/step) + 1}
+}
+
+// At returns the time of step i.
+func (g Grid) At(i int) int64 { return g.Start + int64(i)*g.Step }
+
+// End returns the time of the last step.
+func (g Grid) End() int64 { return g.At(g.Len - 1) }
+
+// Index returns the step whose time is t, which must be on the grid.
+func (g Grid) Index(t int64) int {
+	if g.Step == 0 {
+		return 0
+	}
+	return int((t - g.Start) / g.Step)
+}
+
+// Slice returns steps from up to, but not including, to.
+func (g Grid) Slice(from, to int) Grid {
+	return Grid{Start: g.At(from), Step: g.Step, Len: to - from}
+}
+
+func (g Grid) Encode(e *wire.Encoder) {
+	e.Varint(g.Start)
+	e.Varint(g.Step)
+	e.Int(g.Len)
+}
+
+func DecodeGrid(d *wire.Decoder) Grid {
+	g := Grid{Start: d.Varint(), Step: d.Varint(), Len: d.Int()}
+	if g.Step < 0 || g.Step == 0 && g.Len > 1 {
+		d.Fail(wire.ErrMalformed)
+		return Grid{}
+	}
+	return g
+}

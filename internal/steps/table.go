@@ -1,0 +1,162 @@
+package steps
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// A Row is one series at every step of a grid. A step has a float, a
+// histogram or neither.
+type Row struct {
+	Labels     labels.Labels
+	Floats     []float64                   // one a step; Absent where there is no float
+	Histograms []*histogram.FloatHistogram // nil, or one a step
+}
+
+// Has reports whether the row has a sample at step i.
+func (r Row) Has(i int) bool {
+	return !IsAbsent(r.Floats[i]) || r.Histograms != nil && r.Histograms[i] != nil
+}
+
+// Empty reports whether the row has no sample at all.
+func (r Row) Empty() bool {
+	for i := range r.Floats {
+		if r.Has(i) {
+			return false
+		}
+	}
+	return true
+}
+
+// A Note is one of Prometheus's annotations: a warning or an info.
+type Note struct {
+	Text    string
+	Warning bool
+	Steps   []bool // which steps raised it; nil when that is not known
+}
+
+// A Table is an instant vector at every step of a grid.
+type Table struct {
+	Grid  Grid
+	Rows  []Row // sorted by labels, none empty, no labels twice
+	Notes []Note
+}
+
+// Divisible reports whether Slice can tell which notes a part keeps.
+func (t *Table) Divisible() bool {
+	return !slices.ContainsFunc(t.Notes, func(n Note) bool { return n.Steps == nil })
+}
+
+// Slice returns steps from up to, but not including, to. It shares t's memory.
+// Notes whose steps are not known are kept.
+func (t *Table) Slice(from, to int) *Table {
+	if from == 0 && to == t.Grid.Len {
+		return t
+	}
+	part := &Table{Grid: t.Grid.Slice(from, to), Rows: make([]Row, 0, len(t.Rows))}
+	for _, r := range t.Rows {
+		r.Floats = r.Floats[from:to:to]
+		if r.Histograms != nil {
+			r.Histograms = r.Histograms[from:to:to]
+		}
+		if !r.Empty() {
+			part.Rows = append(part.Rows, r)
+		}
+	}
+	for _, n := range t.Notes {
+		if n.Steps != nil {
+			if n.Steps = n.Steps[from:to:to]; !slices.Contains(n.Steps, true) {
+				continue
+			}
+		}
+		part.Notes = append(part.Notes, n)
+	}
+	return part
+}
+
+// Join lays parts, which share no step, on g. Every step of a part must be a
+// step of g; a part may be coarser than g.
+func Join(g Grid, parts ...*Table) *Table {
+	if len(parts) == 1 && parts[0].Grid == g {
+		return parts[0]
+	}
+	whole := &Table{Grid: g}
+	for _, part := range parts {
+		whole.addRows(part)
+		whole.addNotes(part)
+	}
+	return whole
+}
+
+func (t *Table) addRows(part *Table) {
+	merged := make([]Row, 0, max(len(t.Rows), len(part.Rows)))
+	old := t.Rows
+	for _, r := range part.Rows {
+		for len(old) > 0 && labels.Compare(old[0].Labels, r.Labels) < 0 {
+			merged, old = append(merged, old[0]), old[1:]
+		}
+		var row Row
+		if len(old) > 0 && labels.Equal(old[0].Labels, r.Labels) {
+			row, old = old[0], old[1:]
+		} else {
+			row = Row{Labels: r.Labels, Floats: Blank(t.Grid.Len)}
+		}
+		spread(row.Floats, t.Grid, r.Floats, part.Grid)
+		if r.Histograms != nil {
+			if row.Histograms == nil {
+				row.Histograms = make([]*histogram.FloatHistogram, t.Grid.Len)
+			}
+			spread(row.Histograms, t.Grid, r.Histograms, part.Grid)
+		}
+		merged = append(merged, row)
+	}
+	t.Rows = append(merged, old...)
+}
+
+func (t *Table) addNotes(part *Table) {
+	for _, n := range part.Notes {
+		i := slices.IndexFunc(t.Notes, func(m Note) bool { return m.Text == n.Text })
+		if i < 0 {
+			i = len(t.Notes)
+			fresh := n
+			fresh.Steps = make([]bool, t.Grid.Len)
+			t.Notes = append(t.Notes, fresh)
+		}
+		if n.Steps == nil || t.Notes[i].Steps == nil {
+			t.Notes[i].Steps = nil
+		} else {
+			spread(t.Notes[i].Steps, t.Grid, n.Steps, part.Grid)
+		}
+	}
+}
+
+// spread copies src, which lies on the grid from, to its steps in dst.
+func spread[T any](dst []T, to Grid, src []T, from Grid) {
+	if from.Step == to.Step {
+		copy(dst[to.Index(from.Start):], src)
+		return
+	}
+	for i, v := range src {
+		dst[to.Index(from.At(i))] = v
+	}
+}
+
+// Size estimates the bytes of memory that t holds.
+func (t *Table) Size() int64 {
+	const rowOverhead = 64
+	var n int64
+	for _, r := range t.Rows {
+		n += rowOverhead + int64(r.Labels.ByteSize()) + 8*int64(len(r.Floats)+len(r.Histograms))
+		for _, h := range r.Histograms {
+			if h != nil {
+				n += int64(h.Size())
+			}
+		}
+	}
+	for _, note := range t.Notes {
+		n += int64(len(note.Text) + len(note.Steps))
+	}
+	return n
+}

@@ -1,0 +1,44 @@
+package topology
+
+import (
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Hashed reports whether a label has a say in its series' shard. Those that
+// PromQL's matching ignores have none, and neither has a bucket's bound, so
+// the two sides of a / b and all buckets of a histogram meet on one shard.
+func Hashed(name string) bool {
+	switch name {
+	case "__name__", "__type__", "__unit__", "le":
+		return false
+	}
+	return true
+}
+
+// A Hash sums a series' labels, in any order. Its zero value is ready to use.
+// It decides where samples are stored, so it can never change.
+type Hash uint64
+
+// Add takes in one label. An empty value is the same as no label.
+func (h *Hash) Add(name, value string) {
+	if value != "" && Hashed(name) {
+		hi, lo := bits.Mul64(xxhash.Sum64String(name)|1, xxhash.Sum64String(value))
+		*h += Hash(hi ^ lo)
+	}
+}
+
+// Shard returns the series' shard, in [0, shards).
+func (h Hash) Shard(shards int) int {
+	shard, _ := bits.Mul64(uint64(h), uint64(shards))
+	return int(shard)
+}
+
+// ShardOf returns the shard of a series, in [0, shards).
+func ShardOf(series labels.Labels, shards int) int {
+	var h Hash
+	series.Range(func(l labels.Label) { h.Add(l.Name, l.Value) })
+	return h.Shard(shards)
+}

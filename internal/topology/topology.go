@@ -1,0 +1,160 @@
+// Package topology says which shard a series belongs to, and which nodes
+// should hold that shard.
+//
+// The number of shards and the hash are fixed for a cluster's life. Where the
+// shards are is only a wish: each shard's Raft group has the truth.
+package topology
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v3"
+)
+
+// Replicas is the number of copies of each shard, and the number of zones.
+const Replicas = 3
+
+type Role string
+
+const (
+	Store Role = "store"
+	Query Role = "query"
+)
+
+type Node struct {
+	Name string `yaml:"name"`
+	Role Role   `yaml:"role"`
+	Zone string `yaml:"zone"`
+	HTTP string `yaml:"http"` // host:port
+	RPC  string `yaml:"rpc"`  // host:port
+}
+
+// A Topology is not changed once it is shared: a new version replaces it.
+type Topology struct {
+	Cluster string     `yaml:"cluster"` // nodes and data folders of other clusters are refused
+	Version int        `yaml:"version"` // raised by every edit
+	Nodes   []Node     `yaml:"nodes"`
+	Shards  [][]string `yaml:"shards,flow"` // for each shard, its stores
+}
+
+// New lays out a cluster with one shard for each store. The caller fills in
+// the addresses.
+//
+// Stores form triples, one from each zone, and a triple holds three shards. A
+// query can so reach every shard through a third of the stores.
+func New(stores, queries int) (*Topology, error) {
+	if stores < Replicas || queries < 1 {
+		return nil, fmt.Errorf("a cluster needs at least %d stores and 1 query node, not %d and %d", Replicas, stores, queries)
+	}
+	t := &Topology{Cluster: strings.ToLower(rand.Text()[:12]), Version: 1}
+	var zones [Replicas][]string
+	for i := range stores {
+		zones[i%Replicas] = append(zones[i%Replicas], t.add(Store, i))
+	}
+	for i := range queries {
+		t.add(Query, i)
+	}
+	for shard := range stores {
+		var holders []string
+		for _, zone := range zones {
+			holders = append(holders, zone[shard/Replicas%len(zone)])
+		}
+		t.Shards = append(t.Shards, holders)
+	}
+	return t, nil
+}
+
+func (t *Topology) add(role Role, i int) string {
+	name := fmt.Sprintf("%s-%d", role, i)
+	t.Nodes = append(t.Nodes, Node{Name: name, Role: role, Zone: string(rune('a' + i%Replicas))})
+	return name
+}
+
+// Load reads and checks a topology file.
+func Load(path string) (*Topology, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var t Topology
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err = decoder.Decode(&t); err == nil {
+		err = t.Validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("topology file %s: %w", path, err)
+	}
+	return &t, nil
+}
+
+// Save replaces the file at path, whole or not at all.
+func (t *Topology) Save(path string) error {
+	text, err := yaml.Marshal(t)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, text, 0o644)
+}
+
+// Validate checks that every shard has one store in each of three zones.
+func (t *Topology) Validate() error {
+	if t.Cluster == "" || len(t.Shards) == 0 {
+		return errors.New("it must name the cluster and list its shards")
+	}
+	nodes := make(map[string]Node, len(t.Nodes))
+	for _, n := range t.Nodes {
+		if _, twice := nodes[n.Name]; twice || n.Name == "" {
+			return fmt.Errorf("node %q needs a name of its own", n.Name)
+		}
+		if n.Role != Store && n.Role != Query {
+			return fmt.Errorf("node %s has role %q: use %s or %s", n.Name, n.Role, Store, Query)
+		}
+		nodes[n.Name] = n
+	}
+	for shard, holders := range t.Shards {
+		zones := map[string]bool{}
+		for _, name := range holders {
+			if nodes[name].Role != Store {
+				return fmt.Errorf("shard %d names %q, which is not a store in the list of nodes", shard, name)
+			}
+			zones[nodes[name].Zone] = true
+		}
+		if len(holders) != Replicas || len(zones) != Replicas {
+			return fmt.Errorf("shard %d is on %v: it needs %d stores, each in another zone", shard, holders, Replicas)
+		}
+	}
+	return nil
+}
+
+// Node finds a node by its name.
+func (t *Topology) Node(name string) (Node, bool) {
+	i := slices.IndexFunc(t.Nodes, func(n Node) bool { return n.Name == name })
+	if i < 0 {
+		return Node{}, false
+	}
+	return t.Nodes[i], true
+}
+
+// WithRole returns the nodes of one role, in the file's order.
+func (t *Topology) WithRole(role Role) []Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.Role != role })
+}
+
+// ShardsOn returns the shards that a store should hold.
+func (t *Topology) ShardsOn(store string) []int {
+	var shards []int
+	for shard, holders := range t.Shards {
+		if slices.Contains(holders, store) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
