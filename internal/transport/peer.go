@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+const (
+	// pingAfter is how long a peer that somebody waits for may be quiet
+	// before it is asked for a sign of life.
+	pingAfter = 15 * time.Millisecond
+	// giveUpAfter is the silence after which a link is dropped and dialled
+	// anew. TCP's own retries back off to minutes, long after a cut has healed.
+	giveUpAfter = 5 * time.Second
+	// redialAfter spaces the attempts to reach a peer that is down.
+	redialAfter = 100 * time.Millisecond
+)
+
+// Peers is a node's way to the other nodes. It dials each on first use.
+type Peers struct {
+	id       Identity
+	topology atomic.Pointer[topology.Topology]
+	ctx      context.Context
+	close    context.CancelCauseFunc
+	peers    sync.Map // name → *Peer
+}
+
+func NewPeers(id Identity, t *topology.Topology) *Peers {
+	p := &Peers{id: id}
+	p.ctx, p.close = context.WithCancelCause(context.Background())
+	p.SetTopology(t)
+	return p
+}
+
+// SetTopology changes the addresses that are dialled from now on.
+func (p *Peers) SetTopology(t *topology.Topology) { p.topology.Store(t) }
+
+// Close fails every call, now and later.
+func (p *Peers) Close() { p.close(errors.New("this node is stopping")) }
+
+// Get returns the peer of that name. Calls to one that the topology lacks fail.
+func (p *Peers) Get(name string) *Peer {
+	peer, ok := p.peers.Load(name)
+	if !ok {
+		peer, _ = p.peers.LoadOrStore(name, &Peer{peers: p, name: name})
+	}
+	return peer.(*Peer)
+}
+
+// A Peer is another node, whether it is reachable or not.
+type Peer struct {
+	peers *Peers
+	name  string
+
+	// Readings of uptime, in nanoseconds.
+	heardAt atomic.Int64 // the last frame
+	askedAt atomic.Int64 // the first ping since that frame, or 0
+
+	mu   sync.Mutex
+	link *link
+}
+
+var processStart = time.Now()
+
+func uptime() int64 { return int64(time.Since(processStart)) }
+
+func (p *Peer) Name() string { return p.name }
+
+// Call sends a request and waits for its reply. An error of kind Unavailable
+// does not say whether the peer acted on the request.
+func (p *Peer) Call(ctx context.Context, method string, request []byte) ([]byte, error) {
+	if err := checkSize(request); err != nil {
+		return nil, err
+	}
+	l := p.connect()
+	id, reply := l.expect()
+	if l.outbox.put(ctx, l.ctx.Done(), frame{kind: kindCall, id: id, method: method, body: request}) {
+		select {
+		case f := <-reply:
+			return f.result()
+		case <-l.ctx.Done():
+		case <-ctx.Done():
+			l.outbox.offer(frame{kind: kindCancel, id: id})
+		}
+	}
+	l.claim(id)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return nil, failure.New(failure.Unavailable, "cannot reach %s: %v", p.name, context.Cause(l.ctx))
+}
+
+// Send queues a one-way message, and never waits. It reports false if it
+// dropped the message at once; true is no promise that it arrives.
+func (p *Peer) Send(method string, message []byte) bool {
+	l := p.connect()
+	return l.ctx.Err() == nil && checkSize(message) == nil &&
+		l.outbox.offer(frame{kind: kindMessage, method: method, body: message}) == nil
+}
+
+// Silence returns how long the peer has owed a sign of life. Asking is what
+// sends the ping, so a caller that waits for a peer asks again and again. A
+// peer answers pings however long its calls take.
+func (p *Peer) Silence() time.Duration {
+	now := uptime()
+	if asked := p.askedAt.Load(); asked != 0 {
+		p.connect() // a new link starts with a ping
+		return time.Duration(max(0, now-asked))
+	}
+	if now-p.heardAt.Load() > int64(pingAfter) && p.askedAt.CompareAndSwap(0, now) {
+		p.connect().outbox.offer(frame{kind: kindPing})
+	}
+	return 0
+}
+
+func (p *Peer) heard() {
+	p.heardAt.Store(uptime())
+	p.askedAt.Store(0)
+}
+
+// connect returns the current link, which may have failed a moment ago.
+func (p *Peer) connect() *link {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link == nil || p.link.ctx.Err() != nil && time.Since(p.link.dialled) > redialAfter {
+		p.link = dial(p)
+	}
+	return p.link
+}
