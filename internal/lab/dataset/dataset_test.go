@@ -1,0 +1,194 @@
+package dataset
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	testEnd = 1_800_000_000_000
+	day     = 24 * hour
+)
+
+func newFleet(t testing.TB, size string) *Fleet {
+	f, err := New(Spec{Size: size, Seed: 7, End: testEnd})
+	require.NoError(t, err)
+	return f
+}
+
+func named(name string) *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchRegexp, nameLabel, name)
+}
+
+func TestShape(t *testing.T) {
+	f := newFleet(t, "small")
+	seen, live := map[string]bool{}, 0
+	for s := range f.Select(testEnd-hour, testEnd) {
+		key := s.Labels().String()
+		require.False(t, seen[key], "two series are %s", key)
+		seen[key] = true
+		require.True(t, slices.IsSortedFunc(s.AppendLabels(nil), func(a, b labels.Label) int {
+			return slices.Compare([]string{a.Name}, []string{b.Name})
+		}), key)
+		if k := int64(testEnd/Interval - 1); s.Target.born <= k && k < s.Target.ended {
+			live++
+		}
+	}
+	require.Equal(t, 80_000, live)
+
+	standin := newFleet(t, "standin")
+	require.Equal(t, 20_000_000, standin.Slots()*PerTarget)
+	require.Len(t, standin.Jobs(), 600)
+	require.InEpsilon(t, 10, float64(standin.Jobs()[0].Targets)/float64(standin.Jobs()[9].Targets), 0.01)
+	for _, size := range Sizes {
+		jobs := newFleet(t, size).Jobs()
+		require.GreaterOrEqual(t, jobs[len(jobs)-1].Targets, 4)
+	}
+}
+
+func TestSelectAgreesWithLabels(t *testing.T) {
+	f := newFleet(t, "small")
+	all := slices.Collect(f.Select(testEnd-hour, testEnd))
+	for _, matchers := range [][]*labels.Matcher{
+		{named("up|app_metric_001.")},
+		{named(".*_sum"), labels.MustNewMatcher(labels.MatchNotEqual, "region", "eu-west")},
+		{labels.MustNewMatcher(labels.MatchEqual, "status", ""), labels.MustNewMatcher(labels.MatchEqual, "job", "service-007")},
+	} {
+		var want, got []string
+		for _, s := range all {
+			l := s.Labels()
+			if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(l.Get(m.Name)) }) {
+				want = append(want, l.String())
+			}
+		}
+		for s := range f.Select(testEnd-hour, testEnd, matchers...) {
+			got = append(got, s.Labels().String())
+		}
+		require.NotEmpty(t, want)
+		require.Equal(t, want, got)
+	}
+}
+
+// The seeder reads long stretches, the oracle short ones and the writer single
+// scrapes. All three must see the same bits.
+func TestEveryWayOfReadingAgrees(t *testing.T) {
+	f, r := newFleet(t, "small"), rand.New(rand.NewPCG(1, 2))
+	for s := range f.Select(math.MinInt64, testEnd+day) {
+		if r.IntN(1000) != 0 {
+			continue
+		}
+		ts, vs := s.Append(nil, nil, math.MinInt64, testEnd+day)
+		var pieceTimes, scrapeTimes []int64
+		var pieceValues, scrapeValues []float64
+		for from := f.Start(Requests); from <= testEnd+day; {
+			to := min(from+r.Int64N(hour), testEnd+day)
+			pieceTimes, pieceValues = s.Append(pieceTimes, pieceValues, from, to)
+			from = to + 1
+		}
+		for scrape := range s.Target.Scrapes(f.Start(s.Family), testEnd+day) {
+			scrapeTimes, scrapeValues = append(scrapeTimes, scrape.Time), append(scrapeValues, s.At(scrape))
+		}
+		sameBits := func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
+		require.True(t, slices.Equal(ts, pieceTimes) && slices.EqualFunc(vs, pieceValues, sameBits), "pieces of %s", s.Labels())
+		require.True(t, slices.Equal(ts, scrapeTimes) && slices.EqualFunc(vs, scrapeValues, sameBits), "scrapes of %s", s.Labels())
+	}
+}
+
+func TestTargetsAreUntidy(t *testing.T) {
+	f := newFleet(t, "medium")
+	var targets, replaced, scrapes, failed, restarts, exactTargets, wobbly float64
+	for s := range f.Select(testEnd-7*day, testEnd, named("container_cpu.*")) {
+		ts, vs := s.Append(nil, nil, testEnd-7*day, testEnd)
+		targets++
+		scrapes += float64(len(ts))
+		if _, end := s.Target.Span(); end < testEnd && len(vs) > 0 {
+			replaced++
+			require.True(t, value.IsStaleNaN(vs[len(vs)-1]))
+		}
+		offBeat, previous := 0, 0.0
+		for i, v := range vs {
+			if i > 0 && ts[i]-ts[i-1] != Interval {
+				offBeat++
+			}
+			if value.IsStaleNaN(v) {
+				failed++
+				continue
+			}
+			if v < previous {
+				restarts++
+			}
+			previous = v
+		}
+		if offBeat == 0 {
+			exactTargets++
+		} else if offBeat > len(ts)/2 {
+			wobbly++
+		}
+	}
+	slotDays := float64(7 * f.Slots())
+	require.InEpsilon(t, 0.10, replaced/slotDays, 0.1)
+	require.InEpsilon(t, 1.0/3, restarts/slotDays, 0.1)
+	require.InEpsilon(t, 0.001, failed/scrapes, 0.1)
+	require.InDelta(t, 0.80, exactTargets/targets, 0.03)
+	require.InDelta(t, 0.05, wobbly/targets, 0.015)
+}
+
+// Data that compressed better than a real fleet's would flatter every store.
+func TestCountersAreNoEasierThanRealOnes(t *testing.T) {
+	var samples, repeats, bytes float64
+	for s := range newFleet(t, "medium").Select(testEnd-day, testEnd, named("http_requests_total")) {
+		if hash(s.Target.key, int64(s.index))%40 != 0 {
+			continue
+		}
+		ts, vs := s.Append(nil, nil, testEnd-day, testEnd)
+		samples += float64(len(ts))
+		for i := 1; i < len(vs); i++ {
+			if vs[i] == vs[i-1] {
+				repeats++
+			}
+		}
+		for from := 0; from < len(ts); from += 120 {
+			chunk := chunkenc.NewXORChunk()
+			app, err := chunk.Appender()
+			require.NoError(t, err)
+			for i := from; i < min(from+120, len(ts)); i++ {
+				app.Append(0, ts[i], vs[i])
+			}
+			bytes += float64(len(chunk.Bytes()))
+		}
+	}
+	t.Logf("%.1f%% of samples repeat; %.2f bytes a sample in XOR chunks", 100*repeats/samples, bytes/samples)
+	require.InDelta(t, 0.55, repeats/samples, 0.02)
+	require.Greater(t, bytes/samples, 1.3) // Gorilla reports 1.37 in production
+}
+
+func TestHistogramsAreConsistent(t *testing.T) {
+	for target := range newFleet(t, "small").Targets(testEnd-hour, testEnd) {
+		series := slices.Collect(target.Series(Durations))
+		for scrape := range target.Scrapes(testEnd-hour, testEnd) {
+			for b := 1; b < len(bucketNames); b++ {
+				require.False(t, series[b].At(scrape) < series[b-1].At(scrape))
+			}
+			require.Equal(t, math.Float64bits(series[11].At(scrape)), math.Float64bits(series[13].At(scrape)))
+		}
+	}
+}
+
+func BenchmarkAppend(b *testing.B) {
+	series := slices.Collect(newFleet(b, "small").Select(testEnd-7*day, testEnd, named("http_req.*|container.*|up|kube.*")))
+	var ts []int64
+	var vs []float64
+	samples := 0
+	for i := 0; b.Loop(); i++ {
+		ts, vs = series[i%len(series)].Append(ts[:0], vs[:0], testEnd-7*day, testEnd)
+		samples += len(ts)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(samples), "ns/sample")
+}

@@ -1,0 +1,165 @@
+package dataset
+
+import (
+	"fmt"
+	"iter"
+	"sort"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// A Family is a metric, or a group of metrics that are made the same way.
+type Family uint8
+
+// The families, with the number of series that each target has.
+const (
+	Requests  Family = iota // http_requests_total: 80
+	Durations               // http_request_duration_seconds, a classic histogram: 14
+	CPU                     // container_cpu_usage_seconds_total: 1
+	Memory                  // container_memory_working_set_bytes: 1
+	PodInfo                 // kube_pod_info: 1
+	Up                      // up: 1
+	Shipments               // shipment_events_total: 200
+	Apps                    // app_metric_0000 to app_metric_1999: 502
+)
+
+// PerTarget is the number of series that every target has.
+const PerTarget = 800
+
+const (
+	nameLabel    = "__name__"
+	routesPerJob = 8
+	appMetrics   = 2_000
+	lanes        = 400
+)
+
+// Families lists every family, the long ones first.
+var Families = []Family{Requests, Durations, CPU, Memory, PodInfo, Up, Shipments, Apps}
+
+// Long reports whether the family has the long history.
+func (f Family) Long() bool { return f < Shipments }
+
+func (f Family) perTarget() int { return [...]int{80, 14, 1, 1, 1, 1, 200, 502}[f] }
+
+func (f Family) names() []string { return metricNames[f] }
+
+var (
+	metricNames = [...][]string{
+		Requests:  {"http_requests_total"},
+		Durations: {"http_request_duration_seconds_bucket", "http_request_duration_seconds_sum", "http_request_duration_seconds_count"},
+		CPU:       {"container_cpu_usage_seconds_total"},
+		Memory:    {"container_memory_working_set_bytes"},
+		PodInfo:   {"kube_pod_info"},
+		Up:        {"up"},
+		Shipments: {"shipment_events_total"},
+		Apps:      names(appMetrics, func(i int) string { return fmt.Sprintf("app_metric_%04d", i) }),
+	}
+	methods    = [...]string{"GET", "POST"}
+	statuses   = [...]string{"200", "400", "404", "500", "503"}
+	routeNames = [...]string{
+		"/", "/login", "/logout", "/api/users", "/api/accounts", "/api/sessions",
+		"/api/orders", "/api/carts", "/api/checkout", "/api/items", "/api/search", "/api/reviews",
+		"/api/payments", "/api/invoices", "/api/refunds", "/api/shipments", "/api/tracking", "/api/returns",
+		"/api/events", "/api/reports", "/api/exports", "/api/settings", "/api/uploads", "/api/webhooks",
+	}
+	bucketNames    = [...]string{"0.005", "0.01", "0.025", "0.05", "0.1", "0.25", "0.5", "1.0", "2.5", "5.0", "10.0", "+Inf"}
+	containerNames = [...]string{"app", "server", "worker", "main"}
+	laneNames      = names(lanes, func(i int) string { return fmt.Sprintf("lane-%03d", i) })
+	kindNames      = names(Apps.perTarget(), func(i int) string { return "kind-" + strconv.Itoa(i) })
+)
+
+func names(n int, name func(i int) string) []string {
+	all := make([]string, n)
+	for i := range all {
+		all[i] = name(i)
+	}
+	return all
+}
+
+// A Series is one of a target's series. It is small, and copied freely.
+type Series struct {
+	Target *Target
+	Family Family
+	index  uint16 // among the target's series of that family
+}
+
+// Series yields the target's series of one family.
+func (t *Target) Series(family Family) iter.Seq[Series] {
+	return func(yield func(Series) bool) {
+		for i := range family.perTarget() {
+			if !yield(Series{t, family, uint16(i)}) {
+				return
+			}
+		}
+	}
+}
+
+// Labels returns the series' labels.
+func (s Series) Labels() labels.Labels {
+	var pairs [10]labels.Label
+	return labels.New(s.AppendLabels(pairs[:0])...)
+}
+
+// AppendLabels appends the series' labels to dst, sorted by name.
+func (s Series) AppendLabels(dst []labels.Label) []labels.Label {
+	var scratch [4]labels.Label
+	own, shared := s.appendOwnLabels(scratch[:0]), s.Target.labels[:]
+	for len(own) > 0 && len(shared) > 0 {
+		if own[0].Name < shared[0].Name {
+			dst, own = append(dst, own[0]), own[1:]
+		} else {
+			dst, shared = append(dst, shared[0]), shared[1:]
+		}
+	}
+	return append(append(dst, own...), shared...)
+}
+
+// appendOwnLabels appends the labels that are not the target's, sorted by name.
+func (s Series) appendOwnLabels(dst []labels.Label) []labels.Label {
+	t, i := s.Target, int(s.index)
+	add := func(name, value string) { dst = append(dst, labels.Label{Name: name, Value: value}) }
+	switch s.Family {
+	case Durations:
+		add(nameLabel, Durations.names()[max(0, i-len(bucketNames)+1)])
+		if i < len(bucketNames) {
+			add("le", bucketNames[i])
+		}
+		add("route", t.job.routes[t.Slot%routesPerJob])
+		return dst
+	case Apps:
+		metric, kind := s.appMetric()
+		add(nameLabel, Apps.names()[metric])
+		add("kind", kindNames[kind])
+		return dst
+	}
+	add(nameLabel, s.Family.names()[0])
+	switch s.Family {
+	case Requests:
+		add("method", methods[i/len(statuses)/routesPerJob])
+		add("route", t.job.routes[i/len(statuses)%routesPerJob])
+		add("status", statuses[i%len(statuses)])
+	case CPU, Memory:
+		add("container", containerNames[below(t.job.key>>32, len(containerNames))])
+	case PodInfo:
+		// About twenty targets share a node.
+		nodes := 1 + t.fleet.Slots()/clusters/20
+		add("node", clusterNames[t.Slot%clusters]+"-node-"+strconv.Itoa(below(hash(t.key, 0), nodes)))
+		add("team", t.job.team)
+	case Shipments:
+		// hash never maps two numbers to one, so no two series share an id.
+		id := hash(t.fleet.key, int64(t.Slot)<<32|int64(t.birthday())<<16|int64(i))
+		add("lane", laneNames[below(id, lanes)])
+		add("shipment_id", strconv.FormatUint(id, 32))
+	}
+	return dst
+}
+
+// appMetric lays the fleet's app series out in rows of one a slot, and gives
+// each metric a stretch of them. A metric's rows are its kinds.
+func (s Series) appMetric() (metric, kind int) {
+	f := s.Target.fleet
+	position := int(s.index)*f.Slots() + s.Target.Slot
+	metric = sort.SearchInts(f.appFirst, position+1) - 1
+	return metric, (position - f.appFirst[metric]) / f.Slots()
+}

@@ -1,0 +1,190 @@
+// Package dataset generates a synthetic fleet's metrics, as untidy as a real
+// fleet's: jittered and failed scrapes, restarts, and replaced instances.
+//
+// A sample is a pure function of the size, the seed, the series and the time,
+// and costs the same wherever in time it lies. So the seeder, the live writer
+// and the oracle agree on every bit without sharing any state.
+package dataset
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+const (
+	// Interval is the time between two scrapes of a target, in milliseconds.
+	Interval = 15_000
+	// Regions is the number of values that the region label has.
+	Regions = len(regionNames)
+
+	hour          = 3_600_000
+	scrapesPerDay = 24 * hour / Interval
+
+	maxJobs       = 600
+	minJobTargets = 4
+	namespaces    = 60
+	clusters      = 3 * Regions
+	teams         = 40
+)
+
+var regionNames = [...]string{
+	"ap-east", "ap-north", "ap-south", "ap-west", "eu-east", "eu-north",
+	"eu-south", "eu-west", "us-east", "us-north", "us-south", "us-west",
+}
+
+// Sizes lists the names that Spec.Size accepts, smallest first.
+var Sizes = []string{"small", "medium", "standin"}
+
+var slotsBySize = map[string]int{"small": 100, "medium": 1_250, "standin": 25_000}
+
+// Spec names one fleet and says where its history begins. Times are Unix
+// milliseconds. Series go on for ever after End.
+type Spec struct {
+	Size string `json:"size"`
+	Seed uint64 `json:"seed"`
+	// End is where the seeded history ends.
+	End int64 `json:"end"`
+	// History is how long before End the long families begin: 7 days if zero.
+	History int64 `json:"history,omitempty"`
+	// ShortHistory is the same for the other families: an hour if zero.
+	ShortHistory int64 `json:"shortHistory,omitempty"`
+}
+
+// A Job is a service: a set of targets that expose the same routes.
+type Job struct {
+	Name, Namespace string
+	Targets         int // alive at any one time
+
+	team   string
+	routes [routesPerJob]string
+	key    uint64
+}
+
+// A Fleet is a fixed number of slots, each held by one target at a time. It is
+// safe for concurrent use.
+type Fleet struct {
+	spec      Spec
+	key       uint64
+	jobs      []Job
+	jobOfSlot []*Job
+	// appFirst[m] is how many app series belong to the metrics before m.
+	appFirst []int
+	tables   *eventTables
+}
+
+// New returns the fleet that spec names.
+func New(spec Spec) (*Fleet, error) {
+	slots, ok := slotsBySize[spec.Size]
+	if !ok {
+		return nil, fmt.Errorf("unknown dataset %q: choose one of %v", spec.Size, Sizes)
+	}
+	spec.History = cmp.Or(spec.History, 7*24*hour)
+	spec.ShortHistory = cmp.Or(spec.ShortHistory, min(hour, spec.History))
+	f := &Fleet{spec: spec, key: hash(spec.Seed, 0)}
+	f.tables = &eventTables{seed: f.key}
+	f.placeJobs(slots)
+	f.appFirst = []int{0}
+	for m, n := range zipf(appMetrics, slots*Apps.perTarget()) {
+		f.appFirst = append(f.appFirst, f.appFirst[m]+n)
+	}
+	return f, nil
+}
+
+// placeJobs deals the slots to as many jobs as leaves the smallest big enough.
+func (f *Fleet) placeJobs(slots int) {
+	sizes := zipf(maxJobs, slots)
+	for sizes[len(sizes)-1] < minJobTargets {
+		sizes = zipf(len(sizes)-1, slots)
+	}
+	f.jobs = make([]Job, len(sizes))
+	for i, n := range sizes {
+		job := &f.jobs[i]
+		*job = Job{
+			Name:      fmt.Sprintf("service-%03d", i),
+			Namespace: fmt.Sprintf("namespace-%02d", i%namespaces),
+			Targets:   n,
+			key:       hash(f.key^saltJob, int64(i)),
+		}
+		job.team = fmt.Sprintf("team-%02d", job.key%teams)
+		for r := range job.routes {
+			// One route from each part of the pool, so that no two are the same.
+			const choices = len(routeNames) / routesPerJob
+			job.routes[r] = routeNames[r*choices+int(hash(job.key, int64(r))%uint64(choices))]
+		}
+		f.jobOfSlot = append(f.jobOfSlot, slices.Repeat([]*Job{job}, n)...)
+	}
+}
+
+// zipf splits total into n parts in the proportion 1 : 1/2 : 1/3 and so on.
+func zipf(n, total int) []int {
+	var harmonic float64
+	for i := range n {
+		harmonic += 1 / float64(i+1)
+	}
+	parts, left := make([]int, n), total
+	for i := range parts {
+		parts[i] = int(float64(total) / harmonic / float64(i+1))
+		left -= parts[i]
+	}
+	for i := range left {
+		parts[i]++
+	}
+	return parts
+}
+
+// Spec returns the fleet's specification, with the defaults filled in.
+func (f *Fleet) Spec() Spec { return f.spec }
+
+// Slots returns the number of targets alive at any one time.
+func (f *Fleet) Slots() int { return len(f.jobOfSlot) }
+
+// Jobs returns the jobs, largest first. The caller must not change them.
+func (f *Fleet) Jobs() []Job { return f.jobs }
+
+// Region returns the value of the region label for a number below Regions.
+func Region(i int) string { return regionNames[i] }
+
+// Start returns the time before which a family has no samples.
+func (f *Fleet) Start(family Family) int64 {
+	if family.Long() {
+		return f.spec.End - f.spec.History
+	}
+	return f.spec.End - f.spec.ShortHistory
+}
+
+// Targets yields every target that may have a sample in [mint, maxt].
+func (f *Fleet) Targets(mint, maxt int64) iter.Seq[*Target] {
+	return func(yield func(*Target) bool) {
+		for slot := range f.Slots() {
+			for t := range f.TargetsIn(slot, mint, maxt) {
+				if !yield(t) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Select yields every series that matches and may have a sample in
+// [mint, maxt], in a fixed order that is not the order of their labels.
+func (f *Fleet) Select(mint, maxt int64, matchers ...*labels.Matcher) iter.Seq[Series] {
+	return func(yield func(Series) bool) {
+		sel := newSelector(f, maxt, matchers)
+		for t := range f.Targets(max(mint, sel.start), maxt) {
+			if !sel.matchesTarget(t) {
+				continue
+			}
+			for _, family := range sel.families {
+				for s := range t.Series(family) {
+					if sel.matchesOwn(s) && !yield(s) {
+						return
+					}
+				}
+			}
+		}
+	}
+}

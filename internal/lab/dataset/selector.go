@@ -1,0 +1,65 @@
+package dataset
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// A selector applies each matcher at the coarsest level that decides it, so
+// that a narrow selection never builds the labels of the whole fleet.
+type selector struct {
+	families []Family
+	start    int64 // of the oldest of the families
+	onTarget []*labels.Matcher
+	onOwn    []*labels.Matcher
+	scratch  []labels.Label
+}
+
+func newSelector(f *Fleet, maxt int64, matchers []*labels.Matcher) *selector {
+	sel := &selector{start: math.MaxInt64}
+	for _, m := range matchers {
+		if slices.Contains(targetLabelNames[:], m.Name) {
+			sel.onTarget = append(sel.onTarget, m)
+		} else {
+			sel.onOwn = append(sel.onOwn, m)
+		}
+	}
+	nameMatches := func(name string) bool {
+		return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+			return m.Name == nameLabel && !m.Matches(name)
+		})
+	}
+	for _, family := range Families {
+		if f.Start(family) <= maxt && slices.ContainsFunc(family.names(), nameMatches) {
+			sel.families = append(sel.families, family)
+			sel.start = min(sel.start, f.Start(family))
+		}
+	}
+	return sel
+}
+
+func (sel *selector) matchesTarget(t *Target) bool {
+	return matchesAll(sel.onTarget, t.labels[:])
+}
+
+func (sel *selector) matchesOwn(s Series) bool {
+	sel.scratch = s.appendOwnLabels(sel.scratch[:0])
+	return matchesAll(sel.onOwn, sel.scratch)
+}
+
+func matchesAll(matchers []*labels.Matcher, pairs []labels.Label) bool {
+	for _, m := range matchers {
+		value := ""
+		for _, l := range pairs {
+			if l.Name == m.Name {
+				value = l.Value
+			}
+		}
+		if !m.Matches(value) {
+			return false
+		}
+	}
+	return true
+}
