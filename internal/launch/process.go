@@ -1,0 +1,142 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// Process is a child of this program. On Linux it dies when this program does.
+type Process struct {
+	cmd  *exec.Cmd
+	log  string
+	done chan struct{}
+}
+
+// Start runs the node's Argv with extra flags after it, and sets its PID.
+func (n *Node) Start(extra ...string) (*Process, error) {
+	p, err := Start(n.Log, slices.Concat(n.Argv, extra)...)
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	n.PID = p.PID()
+	return p, nil
+}
+
+// Start runs a program, and appends its output to the file log.
+func Start(log string, argv ...string) (*Process, error) {
+	if err := os.MkdirAll(filepath.Dir(log), 0o755); err != nil {
+		return nil, err
+	}
+	out, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer out.Close()
+
+	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), log: log, done: make(chan struct{})}
+	p.cmd.Stdout, p.cmd.Stderr = out, out
+	p.cmd.SysProcAttr = dieWithParent()
+	started := make(chan error)
+	go func() {
+		// To the kernel the parent is this thread, so it must outlive the child.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := p.cmd.Start()
+		started <- err
+		if err == nil {
+			_ = p.cmd.Wait() // ProcessState keeps the outcome.
+			close(p.done)
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// PID is the process's id.
+func (p *Process) PID() int { return p.cmd.Process.Pid }
+
+// Done is closed once the process has ended and has been reaped.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Stop asks the process to end, kills it if it has not after grace, and
+// returns once it is gone.
+func (p *Process) Stop(grace time.Duration) {
+	// A signal fails only if the process is gone already.
+	if grace > 0 {
+		_ = p.cmd.Process.Signal(syscall.SIGTERM)
+		_ = p.cmd.Process.Signal(syscall.SIGCONT) // A paused process would never see the first.
+	}
+	select {
+	case <-p.done:
+	case <-time.After(grace):
+		_ = p.cmd.Process.Kill()
+		<-p.done
+	}
+}
+
+// Outcome waits for the process to end, and says how it did.
+func (p *Process) Outcome() *os.ProcessState {
+	<-p.done
+	return p.cmd.ProcessState
+}
+
+// Tail returns the last lines of the process's log.
+func (p *Process) Tail(lines int) string { return Tail(p.log, lines) }
+
+// Tail returns the last lines of a log, as far as they lie in its last 64 KiB.
+func Tail(log string, lines int) string {
+	f, err := os.Open(log)
+	if err != nil {
+		return err.Error()
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err.Error()
+	}
+	b := make([]byte, min(info.Size(), 64<<10))
+	n, _ := f.ReadAt(b, info.Size()-int64(len(b)))
+	all := strings.Split(strings.TrimSpace(string(b[:n])), "\n")
+	return strings.Join(all[max(0, len(all)-lines):], "\n")
+}
+
+// Spawn runs `program up` on dir, with any free port and the given flags, and
+// returns once the cluster is ready. Stopping the process ends the cluster.
+func Spawn(ctx context.Context, program, dir string, flags ...string) (*Cluster, *Process, error) {
+	stale, _ := os.Stat(filepath.Join(dir, clusterFile))
+	argv := append([]string{program, "up", "--dir", dir, "--listen", "127.0.0.1:0"}, flags...)
+	p, err := Start(filepath.Join(dir, logFolder, "up.log"), argv...)
+	if err != nil {
+		return nil, nil, err
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			p.Stop(2 * stopGrace)
+			return nil, nil, fmt.Errorf("fanout up is not ready: %w\n%s", ctx.Err(), p.Tail(10))
+		case <-p.Done():
+			return nil, nil, fmt.Errorf("fanout up ended, %s:\n%s", p.Outcome(), p.Tail(10))
+		case <-time.After(20 * time.Millisecond):
+		}
+		info, err := os.Stat(filepath.Join(dir, clusterFile))
+		if err != nil || stale != nil && info.ModTime().Equal(stale.ModTime()) {
+			continue
+		}
+		c, err := ReadCluster(dir)
+		if err != nil {
+			p.Stop(2 * stopGrace)
+			return nil, nil, err
+		}
+		return c, p, nil
+	}
+}
