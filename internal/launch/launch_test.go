@@ -14,7 +14,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/topology"
 )
 
-func makeFolder(dataDir string, _ *topology.Topology, _ string) error { return os.Mkdir(dataDir, 0o755) }
+func makeFolder(dataDir string, _ *topology.Topology, _ string) error {
+	return os.Mkdir(dataDir, 0o755)
+}
 
 func TestFolderHasOneOwner(t *testing.T) {
 	t.Parallel()
