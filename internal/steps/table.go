@@ -30,27 +30,14 @@ func (r Row) Empty() bool {
 	return true
 }
 
-// A Note is one of Prometheus's annotations: a warning or an info.
-type Note struct {
-	Text    string
-	Warning bool
-	Steps   []bool // which steps raised it; nil when that is not known
-}
-
 // A Table is an instant vector at every step of a grid.
 type Table struct {
 	Grid  Grid
 	Rows  []Row // sorted by labels, none empty, no labels twice
-	Notes []Note
-}
-
-// Divisible reports whether Slice can tell which notes a part keeps.
-func (t *Table) Divisible() bool {
-	return !slices.ContainsFunc(t.Notes, func(n Note) bool { return n.Steps == nil })
+	Notes Notes
 }
 
 // Slice returns steps from up to, but not including, to. It shares t's memory.
-// Notes whose steps are not known are kept.
 func (t *Table) Slice(from, to int) *Table {
 	if from == 0 && to == t.Grid.Len {
 		return t
@@ -66,12 +53,13 @@ func (t *Table) Slice(from, to int) *Table {
 		}
 	}
 	for _, n := range t.Notes {
-		if n.Steps != nil {
-			if n.Steps = n.Steps[from:to:to]; !slices.Contains(n.Steps, true) {
-				continue
-			}
+		n.Steps = n.Steps[from:to:to]
+		if n.Repairs != nil {
+			n.Repairs = n.Repairs[from:to:to]
 		}
-		part.Notes = append(part.Notes, n)
+		if slices.Contains(n.Steps, true) {
+			part.Notes = append(part.Notes, n)
+		}
 	}
 	return part
 }
@@ -117,24 +105,15 @@ func (t *Table) addRows(part *Table) {
 
 func (t *Table) addNotes(part *Table) {
 	for _, n := range part.Notes {
-		i := slices.IndexFunc(t.Notes, func(m Note) bool { return m.Text == n.Text })
-		if i < 0 {
-			i = len(t.Notes)
-			fresh := n
-			fresh.Steps = make([]bool, t.Grid.Len)
-			t.Notes = append(t.Notes, fresh)
-		}
-		if n.Steps == nil || t.Notes[i].Steps == nil {
-			t.Notes[i].Steps = nil
-		} else {
-			spread(t.Notes[i].Steps, t.Grid, n.Steps, part.Grid)
-		}
+		whole := t.Notes.slot(n, t.Grid.Len)
+		spread(whole.Steps, t.Grid, n.Steps, part.Grid)
+		spread(whole.Repairs, t.Grid, n.Repairs, part.Grid)
 	}
 }
 
 // spread copies src, which lies on the grid from, to its steps in dst.
 func spread[T any](dst []T, to Grid, src []T, from Grid) {
-	if from.Step == to.Step {
+	if from.Step == to.Step && len(src) > 0 {
 		copy(dst[to.Index(from.Start):], src)
 		return
 	}
@@ -156,7 +135,7 @@ func (t *Table) Size() int64 {
 		}
 	}
 	for _, note := range t.Notes {
-		n += int64(len(note.Text) + len(note.Steps))
+		n += int64(len(note.Text) + len(note.Steps) + repairSize*len(note.Repairs))
 	}
 	return n
 }
