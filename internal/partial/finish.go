@@ -1,0 +1,141 @@
+package partial
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// Finish returns the aggregation's result, and leaves the table's memory
+// reserved in p's account. Rows are sorted by labels; but on a grid of one step,
+// TopK and BottomK give theirs group by group, best first.
+func (p *Partial) Finish() (*steps.Table, error) {
+	out := &result{spec: &p.spec, account: p.meter.account, err: p.meter.err}
+	for _, g := range p.kept() {
+		if out.err != nil {
+			break
+		}
+		p.state.finish(out, p.groups[g], p.cell(g, 0), p.cell(g+1, 0))
+		if last := len(out.rows) - 1; p.spec.Op != Labels && last >= 0 && out.rows[last].Empty() {
+			out.spare, out.rows = out.rows[last].Floats, out.rows[:last]
+		}
+	}
+	for step, ignored := range p.ignored {
+		if ignored {
+			out.note(step, annotations.NewHistogramIgnoredInAggregationInfo(p.spec.Op.String(), posrange.PositionRange{}))
+		}
+	}
+	if out.err != nil {
+		return nil, out.err
+	}
+	if r, ok := p.state.(*ranking); ok && (p.spec.Grid.Len > 1 || r.sign == 0) {
+		slices.SortFunc(out.rows, func(a, b steps.Row) int { return labels.Compare(a.Labels, b.Labels) })
+	}
+	for _, n := range p.Notes {
+		out.notes = addNote(out.notes, n)
+	}
+	slices.SortFunc(out.notes, func(a, b steps.Note) int { return cmp.Compare(a.Text, b.Text) })
+	return &steps.Table{Grid: p.spec.Grid, Rows: out.rows, Notes: out.notes}, nil
+}
+
+// kept returns the groups within Spec.Limit, in the order of their labels.
+func (p *Partial) kept() []Handle {
+	order := p.byLabels()
+	if p.spec.Limit > 0 && len(order) > p.spec.Limit {
+		return order[:p.spec.Limit]
+	}
+	return order
+}
+
+// A result is a table in the making. Its first error sticks.
+type result struct {
+	spec    *Spec
+	account *budget.Account
+	rows    []steps.Row
+	spare   []float64 // all absent, left by a row that stayed empty
+	notes   []steps.Note
+	err     error
+}
+
+const rowSize = 64
+
+func (r *result) take(n int64) bool {
+	if r.err == nil {
+		r.err = r.account.Reserve(n)
+	}
+	return r.err == nil
+}
+
+// row adds a row without samples, or returns nil after an error. The pointer is
+// valid until the next call.
+func (r *result) row(l labels.Labels) *steps.Row {
+	floats := r.spare
+	if r.spare = nil; floats == nil && r.take(rowSize+int64(l.ByteSize())+8*int64(r.spec.Grid.Len)) {
+		floats = steps.Blank(r.spec.Grid.Len)
+	}
+	if r.err != nil {
+		return nil
+	}
+	r.rows = append(r.rows, steps.Row{Labels: l, Floats: floats})
+	return &r.rows[len(r.rows)-1]
+}
+
+// fill adds a row of floats.
+func (r *result) fill(l labels.Labels, at func(step int) float64) {
+	if row := r.row(l); row != nil {
+		for step := range row.Floats {
+			row.Floats[step] = at(step)
+		}
+	}
+}
+
+func (r *result) setHistogram(row *steps.Row, step int, h *histogram.FloatHistogram) {
+	if h == nil || !r.take(int64(h.Size())) {
+		return
+	}
+	if row.Histograms == nil {
+		if !r.take(8 * int64(len(row.Floats))) {
+			return
+		}
+		row.Histograms = make([]*histogram.FloatHistogram, len(row.Floats))
+	}
+	row.Histograms[step] = h
+}
+
+// note records one of Prometheus's annotations at a step.
+func (r *result) note(step int, annotation error) {
+	text := annotation.Error()
+	i := slices.IndexFunc(r.notes, func(n steps.Note) bool { return n.Text == text })
+	if i < 0 {
+		i = len(r.notes)
+		r.notes = append(r.notes, steps.Note{
+			Text: text, Warning: errors.Is(annotation, annotations.PromQLWarning), Steps: make([]bool, r.spec.Grid.Len),
+		})
+	}
+	r.notes[i].Steps[step] = true
+}
+
+// addNote unites n with notes, and never writes to a note's Steps.
+func addNote(notes []steps.Note, n steps.Note) []steps.Note {
+	i := slices.IndexFunc(notes, func(m steps.Note) bool { return m.Text == n.Text })
+	if i < 0 {
+		return append(notes, n)
+	}
+	var united []bool
+	if n.Steps != nil && len(n.Steps) == len(notes[i].Steps) {
+		united = slices.Clone(n.Steps)
+		for step, raised := range notes[i].Steps {
+			united[step] = united[step] || raised
+		}
+	}
+	notes[i].Steps = united
+	return notes
+}
