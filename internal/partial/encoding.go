@@ -19,7 +19,7 @@ import (
 
 // Encode appends p to b:
 //
-//	spec, shards, series, notes, ignored steps, records
+//	spec, shards, series, notes, records
 //	count, then for each group: labels, cells as its state writes them
 //	count, then for each piece of evidence: whether it is there, a partial
 func (p *Partial) Encode(b []byte) []byte {
@@ -27,13 +27,7 @@ func (p *Partial) Encode(b []byte) []byte {
 	p.spec.encode(e)
 	p.Shards.Encode(e)
 	e.Varint(p.Series)
-	e.Count(len(p.Notes))
-	for _, n := range p.Notes {
-		e.String(n.Text)
-		e.Bool(n.Warning)
-		encodeSteps(e, n.Steps)
-	}
-	encodeSteps(e, p.ignored)
+	p.Notes.Encode(e)
 	e.Count(len(p.records))
 	for _, record := range p.records {
 		e.Bytes(record)
@@ -116,7 +110,7 @@ func (p *Partial) merge(d *decoder, depth int) error {
 	shards.Union(p.Shards) // p's set may be shared
 	p.Shards = shards
 	p.Series += d.Varint()
-	p.mergeNotes(d)
+	p.Notes.Add(steps.DecodeNotes(&d.Decoder, p.spec.Grid.Len)...)
 	for range d.Count() {
 		if err := p.AddRecord(d.Bytes()); err != nil {
 			return err
@@ -140,21 +134,6 @@ func (p *Partial) merge(d *decoder, depth int) error {
 		return p.meter.err
 	}
 	return p.mergeEvidence(d, depth)
-}
-
-func (p *Partial) mergeNotes(d *decoder) {
-	for range d.Count() {
-		n := steps.Note{Text: d.String(), Warning: d.Bool(), Steps: d.steps(p.spec.Grid.Len)}
-		before := len(p.Notes)
-		if p.Notes = addNote(p.Notes, n); len(p.Notes) > before {
-			p.meter.take(int64(len(n.Text) + len(n.Steps)))
-		}
-	}
-	for step, ignored := range d.steps(p.spec.Grid.Len) {
-		if ignored {
-			p.ignore(step)
-		}
-	}
 }
 
 func (p *Partial) mergeEvidence(d *decoder, depth int) error {
@@ -187,10 +166,11 @@ func (s *Spec) encode(e *wire.Encoder) {
 	e.Floats(s.Param)
 	e.String(s.ValueLabel)
 	e.Int(s.Limit)
+	e.Int(s.Operator)
 }
 
 func decodeSpec(d *wire.Decoder) Spec {
-	s := Spec{Op: Op(d.Byte()), Grid: steps.DecodeGrid(d), Param: d.Floats(), ValueLabel: d.String(), Limit: d.Int()}
+	s := Spec{Op: Op(d.Byte()), Grid: steps.DecodeGrid(d), Param: d.Floats(), ValueLabel: d.String(), Limit: d.Int(), Operator: d.Int()}
 	if int(s.Op) >= len(aggregators) || aggregators[s.Op].param && len(s.Param) != 1 && len(s.Param) != s.Grid.Len {
 		d.Fail(wire.ErrMalformed)
 		return Spec{}
@@ -200,7 +180,7 @@ func decodeSpec(d *wire.Decoder) Spec {
 
 func (s *Spec) equal(t Spec) bool {
 	sameBits := func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
-	return s.Op == t.Op && s.Grid == t.Grid && s.ValueLabel == t.ValueLabel && s.Limit == t.Limit &&
+	return s.Op == t.Op && s.Grid == t.Grid && s.ValueLabel == t.ValueLabel && s.Limit == t.Limit && s.Operator == t.Operator &&
 		slices.EqualFunc(s.Param, t.Param, sameBits)
 }
 
@@ -296,28 +276,4 @@ func (d *decoder) cells(from, to int) iter.Seq[int] {
 			}
 		}
 	}
-}
-
-func encodeSteps(e *wire.Encoder, set []bool) {
-	e.Count(len(set))
-	for _, on := range set {
-		e.Bool(on)
-	}
-}
-
-// steps reads a set of steps of a grid of length n, or nil.
-func (d *decoder) steps(n int) []bool {
-	b := d.Bytes()
-	if len(b) == 0 {
-		return nil
-	}
-	if len(b) != n {
-		d.Fail(wire.ErrMalformed)
-		return nil
-	}
-	set := make([]bool, n)
-	for i, on := range b {
-		set[i] = on != 0
-	}
-	return set
 }

@@ -53,6 +53,10 @@ func (s *exactSums) has(cell int) bool { return math.Float64bits(s.hi[cell]) != 
 
 // addRow adds values to consecutive cells, skipping absent ones.
 func (s *exactSums) addRow(first int, values []float64) {
+	if len(values) == 1 && !steps.IsAbsent(values[0]) { // an instant query
+		s.add(first, values[0])
+		return
+	}
 	hi, lo := s.hi[first:first+len(values)], s.lo[first:first+len(values)]
 	for i := 0; i < len(values); i++ {
 		if i += addPairs(hi[i:], lo[i:], values[i:]); i < len(values) {
@@ -81,21 +85,20 @@ func addPairsPlain(hi, lo, values []float64) int {
 
 // add adds any value to one cell.
 func (s *exactSums) add(cell int, v float64) {
-	if !finite(v) || !finite(s.hi[cell]) {
+	h, carry := twoSum(s.hi[cell], v+0)
+	l, lost := twoSum(s.lo[cell], carry)
+	switch {
+	case lost == 0:
+		s.hi[cell], s.lo[cell] = h, l
+	case finite(lost):
+		s.hi[cell], s.lo[cell] = h, l
+		s.addSpill(cell, big.NewFloat(lost))
+	case finite(v) && finite(s.hi[cell]): // the pair would overflow
+		s.addSpill(cell, big.NewFloat(v))
+	default:
 		if s.hi[cell] += v; math.IsNaN(s.hi[cell]) {
 			s.hi[cell] = math.NaN() // one NaN for all, whatever their payloads
 		}
-		return
-	}
-	h, carry := twoSum(s.hi[cell], v+0)
-	l, lost := twoSum(s.lo[cell], carry)
-	if finite(lost) {
-		s.hi[cell], s.lo[cell] = h, l
-	} else {
-		lost = v
-	}
-	if lost != 0 {
-		s.addSpill(cell, big.NewFloat(lost))
 	}
 }
 

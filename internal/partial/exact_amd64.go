@@ -4,10 +4,10 @@ import "golang.org/x/sys/cpu"
 
 // addPairs is addPairsPlain, four values at a time.
 func addPairs(hi, lo, values []float64) int {
-	done := 0
-	if len(values) >= 4 && cpu.X86.HasAVX2 {
-		done = addPairsAVX2(&hi[0], &lo[0], &values[0], len(values)&^3)
+	if len(values) < 4 || !cpu.X86.HasAVX2 {
+		return addPairsPlain(hi, lo, values)
 	}
+	done := addPairsAVX2(&hi[0], &lo[0], &values[0], len(values)&^3)
 	return done + addPairsPlain(hi[done:], lo[done:], values[done:])
 }
 

@@ -28,21 +28,16 @@ func (p *Partial) Finish() (*steps.Table, error) {
 			out.spare, out.rows = out.rows[last].Floats, out.rows[:last]
 		}
 	}
-	for step, ignored := range p.ignored {
-		if ignored {
-			out.note(step, annotations.NewHistogramIgnoredInAggregationInfo(p.spec.Op.String(), posrange.PositionRange{}))
-		}
-	}
 	if out.err != nil {
 		return nil, out.err
 	}
 	if r, ok := p.state.(*ranking); ok && (p.spec.Grid.Len > 1 || r.sign == 0) {
 		slices.SortFunc(out.rows, func(a, b steps.Row) int { return labels.Compare(a.Labels, b.Labels) })
 	}
-	for _, n := range p.Notes {
-		out.notes = addNote(out.notes, n)
-	}
-	slices.SortFunc(out.notes, func(a, b steps.Note) int { return cmp.Compare(a.Text, b.Text) })
+	out.notes.Add(p.Notes...)
+	slices.SortFunc(out.notes, func(a, b steps.Note) int {
+		return cmp.Or(a.Site.Operator-b.Site.Operator, a.Site.Operand-b.Site.Operand, cmp.Compare(a.Text, b.Text))
+	})
 	return &steps.Table{Grid: p.spec.Grid, Rows: out.rows, Notes: out.notes}, nil
 }
 
@@ -61,7 +56,7 @@ type result struct {
 	account *budget.Account
 	rows    []steps.Row
 	spare   []float64 // all absent, left by a row that stayed empty
-	notes   []steps.Note
+	notes   steps.Notes
 	err     error
 }
 
@@ -112,30 +107,16 @@ func (r *result) setHistogram(row *steps.Row, step int, h *histogram.FloatHistog
 
 // note records one of Prometheus's annotations at a step.
 func (r *result) note(step int, annotation error) {
-	text := annotation.Error()
-	i := slices.IndexFunc(r.notes, func(n steps.Note) bool { return n.Text == text })
-	if i < 0 {
-		i = len(r.notes)
-		r.notes = append(r.notes, steps.Note{
-			Text: text, Warning: errors.Is(annotation, annotations.PromQLWarning), Steps: make([]bool, r.spec.Grid.Len),
-		})
-	}
-	r.notes[i].Steps[step] = true
+	r.notes.Raise(r.spec.note(annotation), step, r.spec.Grid.Len)
 }
 
-// addNote unites n with notes, and never writes to a note's Steps.
-func addNote(notes []steps.Note, n steps.Note) []steps.Note {
-	i := slices.IndexFunc(notes, func(m steps.Note) bool { return m.Text == n.Text })
-	if i < 0 {
-		return append(notes, n)
+// nowhere is the position of every annotation here: a note has a Site instead.
+var nowhere posrange.PositionRange
+
+func (s *Spec) note(annotation error) steps.Note {
+	site := steps.Site{Operator: s.Operator, Operand: 1}
+	if s.Op == TopK || s.Op == BottomK {
+		site.Operand = 0
 	}
-	var united []bool
-	if n.Steps != nil && len(n.Steps) == len(notes[i].Steps) {
-		united = slices.Clone(n.Steps)
-		for step, raised := range notes[i].Steps {
-			united[step] = united[step] || raised
-		}
-	}
-	notes[i].Steps = united
-	return notes
+	return steps.Note{Text: annotation.Error(), Warning: errors.Is(annotation, annotations.PromQLWarning), Site: site}
 }

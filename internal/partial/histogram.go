@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/wire"
@@ -192,7 +191,6 @@ func (l layout) allows(key int64) bool {
 
 // finish returns a cell's sum or mean, or nil if its layouts cannot be added.
 func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogram.FloatHistogram {
-	var nowhere posrange.PositionRange
 	sums := s.cells[cell]
 	if name, mixed := mixedSchemas(sums); mixed {
 		out.note(step, annotations.NewMixedExponentialCustomHistogramsWarning(name, nowhere))
@@ -273,47 +271,6 @@ func (s *histogramSums) histogram(sum *layoutSum, n float64) *histogram.FloatHis
 			addBucket(&h.PositiveSpans, &h.PositiveBuckets, positiveSide, f.key, v)
 		}
 	}
-	return h
-}
-
-func encodeHistogram(e *wire.Encoder, h *histogram.FloatHistogram) {
-	side := func(spans []histogram.Span, buckets []float64) {
-		e.Count(len(spans))
-		for _, span := range spans {
-			e.Varint(int64(span.Offset))
-			e.Int(int(span.Length))
-		}
-		e.Floats(buckets)
-	}
-	e.Byte(byte(h.CounterResetHint))
-	e.Varint(int64(h.Schema))
-	for _, v := range [...]float64{h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum} {
-		e.Float(v)
-	}
-	e.Floats(h.CustomValues)
-	side(h.NegativeSpans, h.NegativeBuckets)
-	side(h.PositiveSpans, h.PositiveBuckets)
-}
-
-func (d *decoder) histogram() *histogram.FloatHistogram {
-	side := func() (spans []histogram.Span, buckets []float64) {
-		length := 0
-		for range d.Count() {
-			spans = append(spans, histogram.Span{Offset: int32(d.Varint()), Length: uint32(d.Int())})
-			length += int(spans[len(spans)-1].Length)
-		}
-		if buckets = d.Floats(); len(buckets) != length {
-			d.Fail(wire.ErrMalformed)
-			return nil, nil
-		}
-		return spans, buckets
-	}
-	h := &histogram.FloatHistogram{
-		CounterResetHint: histogram.CounterResetHint(d.Byte() & 3), Schema: d.schema(),
-		ZeroThreshold: d.Float(), ZeroCount: d.Float(), Count: d.Float(), Sum: d.Float(), CustomValues: d.Floats(),
-	}
-	h.NegativeSpans, h.NegativeBuckets = side()
-	h.PositiveSpans, h.PositiveBuckets = side()
 	return h
 }
 

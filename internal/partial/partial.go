@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/steps"
@@ -28,6 +29,7 @@ type Spec struct {
 	Param      []float64 // k or q: one value, or one for each step
 	ValueLabel string    // of CountValues
 	Limit      int       // of Labels: keep the least so many; 0 keeps all
+	Operator   int       // for the Site of the notes that Finish raises
 }
 
 func (s *Spec) param(step int) float64 {
@@ -45,8 +47,8 @@ type Handle int32
 // fails every call.
 type Partial struct {
 	Shards topology.ShardSet
-	Series int64        // series read; merges add it up
-	Notes  []steps.Note // raised below the aggregation; Finish passes them on
+	Series int64       // series read; merges add it up
+	Notes  steps.Notes // raised so far; Finish passes them on
 
 	// Evidence holds side states, from which the caller can tell whether the
 	// whole input would have raised an error that no shard sees alone. They
@@ -57,7 +59,7 @@ type Partial struct {
 	state   state
 	groups  []labels.Labels // by handle
 	handles map[labels.Labels]Handle
-	ignored []bool // the steps at which a histogram was left out
+	ignored *steps.Note // made when a histogram is first left out
 	records [][]byte
 	meter   meter
 }
@@ -160,9 +162,9 @@ func (p *Partial) step(cell int) int           { return cell % p.spec.Grid.Len }
 // ignore notes that the aggregator left out a histogram.
 func (p *Partial) ignore(cell int) {
 	if p.ignored == nil {
-		p.ignored = make([]bool, p.spec.Grid.Len)
+		p.ignored = new(p.spec.note(annotations.NewHistogramIgnoredInAggregationInfo(p.spec.Op.String(), nowhere)))
 	}
-	p.ignored[p.step(cell)] = true
+	p.Notes.Raise(*p.ignored, p.step(cell), p.spec.Grid.Len)
 }
 
 // byLabels returns the handles in the order of their labels.

@@ -167,7 +167,7 @@ func bytesOf(table *steps.Table) []byte {
 		e.Floats(row.Floats)
 		for _, h := range row.Histograms {
 			if e.Bool(h != nil); h != nil {
-				encodeHistogram(&e, h)
+				e.Histogram(h)
 			}
 		}
 	}
@@ -353,12 +353,12 @@ func TestSideStatesTravel(t *testing.T) {
 		}
 		require.NoError(t, side.AddRecord([]byte(names[0])))
 		p.Evidence = []*Partial{nil, side}
-		p.Notes = []steps.Note{{Text: "note", Steps: []bool{i == 0, i == 1}}}
+		p.Notes = steps.Notes{{Text: "note", Steps: []bool{i == 0, i == 1}}}
 		require.NoError(t, whole.Merge(p))
 	}
 	table := finish(t, whole)
 	require.Equal(t, []steps.Row{{Labels: labels.FromStrings("n", "b")}, {Labels: labels.FromStrings("n", "c")}}, table.Rows)
-	require.Equal(t, []steps.Note{{Text: "note", Steps: []bool{true, true}}}, table.Notes)
+	require.Equal(t, steps.Notes{{Text: "note", Steps: []bool{true, true}}}, table.Notes)
 	require.Nil(t, whole.Evidence[0])
 	require.Equal(t, [][]byte{[]byte("d"), []byte("c")}, whole.Evidence[1].Records())
 }

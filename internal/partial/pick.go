@@ -132,7 +132,7 @@ func (g *gathered) encode(e *wire.Encoder, from, to int) {
 	for cell := from; cell < to && len(g.histograms) > 0; cell++ {
 		if h := g.histograms[cell]; h != nil {
 			e.Int(1 + cell - from)
-			encodeHistogram(e, h)
+			e.Histogram(h)
 		}
 	}
 	e.Int(0)
@@ -142,7 +142,7 @@ func (g *gathered) merge(d *decoder, from, to int) {
 	g.collided = d.Bool() || g.collided
 	mergeRuns(g, d, from, to)
 	for cell := range d.cells(from, to) {
-		g.addHistogram(cell, d.histogram(), labels.EmptyLabels())
+		g.addHistogram(cell, d.Histogram(), labels.EmptyLabels())
 	}
 }
 

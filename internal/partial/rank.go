@@ -106,7 +106,7 @@ func (r *ranking) encode(e *wire.Encoder, from, to int) {
 				numbers[s.series] = len(numbers) + 1
 			}
 			if e.Bool(s.histogram != nil); s.histogram != nil {
-				encodeHistogram(e, s.histogram)
+				e.Histogram(s.histogram)
 			} else {
 				e.Float(s.value)
 			}
@@ -130,7 +130,7 @@ func (r *ranking) merge(d *decoder, from, to int) {
 			}
 			series := known[n-1]
 			if d.Bool() {
-				r.addHistogram(cell, d.histogram(), series)
+				r.addHistogram(cell, d.Histogram(), series)
 			} else if r.offer(cell, ranked{series: series, value: d.Float()}, r.k(cell)) && !counted[n-1] {
 				counted[n-1] = r.p.meter.take(int64(series.ByteSize()))
 			}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/steps"
@@ -68,7 +67,7 @@ func (t *total) finish(out *result, group labels.Labels, from, to int) {
 		hasFloats, hasHistograms := t.floats.has(cell), t.histograms.has(cell)
 		switch {
 		case hasFloats && hasHistograms:
-			out.note(step, annotations.NewMixedFloatsHistogramsAggWarning(posrange.PositionRange{}))
+			out.note(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))
 		case hasHistograms:
 			out.setHistogram(row, step, t.histograms.finish(out, cell, step, t.mean))
 		case hasFloats && t.mean:
