@@ -113,10 +113,15 @@ func (n *Node) Signal(sig syscall.Signal) error {
 
 // WaitReady returns once the node says that it is ready. If ctx ends first,
 // the error has the node's last excuse.
-func (n *Node) WaitReady(ctx context.Context) error {
+func (n *Node) WaitReady(ctx context.Context) error { return n.waitFor(ctx, "/-/ready") }
+
+// strongProbe succeeds once every shard has a leader and a replica that answers.
+const strongProbe = "/api/v1/query?query=count(fanout_launch_probe)&timeout=4s"
+
+func (n *Node) waitFor(ctx context.Context, path string) error {
 	var excuse error
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
-		err := n.ready(ctx)
+		err := n.probe(ctx, path)
 		if err == nil {
 			return nil
 		}
@@ -134,11 +139,13 @@ func (n *Node) WaitReady(ctx context.Context) error {
 // probes keeps no connection open and asks no proxy.
 var probes = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
-func (n *Node) ready(ctx context.Context) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/-/ready", nil)
+func (n *Node) probe(ctx context.Context, path string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+path, nil)
 	if err != nil {
 		return err
 	}
+	req.Header.Set("X-Read-Consistency", "strong")
+	req.Header.Set("Cache-Control", "no-store")
 	resp, err := probes.Do(req)
 	if err != nil {
 		return err

@@ -62,13 +62,13 @@ func TestCreateSparesDataWithoutTopology(t *testing.T) {
 
 // The two clusters search from the same port, and no node is listening yet.
 func TestClustersNeverSharePorts(t *testing.T) {
-	a, b := newPorts("same"), newPorts("same")
-	defer a.release()
-	defer b.release()
+	a, b := NewPorts("same"), NewPorts("same")
+	defer a.Release()
+	defer b.Release()
 	seen := map[string]bool{}
 	for range 20 {
-		for _, p := range []*ports{a, b} {
-			addr, err := p.claim()
+		for _, p := range []*Ports{a, b} {
+			addr, err := p.Claim()
 			require.NoError(t, err)
 			require.False(t, seen[addr], addr)
 			seen[addr] = true
@@ -77,17 +77,17 @@ func TestClustersNeverSharePorts(t *testing.T) {
 }
 
 func TestBusyPortIsPassedOver(t *testing.T) {
-	first := newPorts(t.Name())
-	busy, err := first.claim()
+	first := NewPorts(t.Name())
+	busy, err := first.Claim()
 	require.NoError(t, err)
 	l, err := net.Listen("tcp", busy)
 	require.NoError(t, err)
 	defer l.Close()
-	first.release()
+	first.Release()
 
-	second := newPorts(t.Name())
-	defer second.release()
-	addr, err := second.claim()
+	second := NewPorts(t.Name())
+	defer second.Release()
+	addr, err := second.Claim()
 	require.NoError(t, err)
 	require.NotEqual(t, busy, addr)
 }

@@ -13,29 +13,29 @@ import (
 // outgoing connection could take a dead node's port, and keep it from coming back.
 const firstPort, portCount = 10000, 22768
 
-// ports hands out loopback TCP ports, and keeps other clusters off them even
+// Ports hands out loopback TCP ports, and keeps other clusters off them even
 // while their nodes are down: it holds the UDP port of the same number.
-type ports struct {
+type Ports struct {
 	next, tried int
 	claims      []io.Closer
 }
 
-// newPorts starts its search at a place drawn from dir, so that a cluster
+// NewPorts starts its search at a place drawn from dir, so that a cluster
 // tends to get the same ports each time, and two clusters seldom compete.
-func newPorts(dir string) *ports {
-	return &ports{next: int(xxhash.Sum64String(dir) % portCount)}
+func NewPorts(dir string) *Ports {
+	return &Ports{next: int(xxhash.Sum64String(dir) % portCount)}
 }
 
-// hold keeps claim away from the port of addr, which somebody else chose.
-func (p *ports) hold(addr string) {
+// hold keeps Claim away from the port of addr, which somebody else chose.
+func (p *Ports) hold(addr string) {
 	_, port, _ := net.SplitHostPort(addr)
 	if claim, err := net.ListenPacket("udp", net.JoinHostPort("127.0.0.1", port)); err == nil {
 		p.claims = append(p.claims, claim)
 	}
 }
 
-// claim returns the address of a free port.
-func (p *ports) claim() (string, error) {
+// Claim returns the address of a free port.
+func (p *Ports) Claim() (string, error) {
 	for p.tried < portCount {
 		addr := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+(p.next+p.tried)%portCount))
 		p.tried++
@@ -53,7 +53,8 @@ func (p *ports) claim() (string, error) {
 	return "", fmt.Errorf("no port from %d to %d could be opened: start fewer nodes, or raise the limit on open files", firstPort, firstPort+portCount-1)
 }
 
-func (p *ports) release() {
+// Release gives up every claim.
+func (p *Ports) Release() {
 	for _, claim := range p.claims {
 		claim.Close()
 	}

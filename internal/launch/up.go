@@ -53,8 +53,8 @@ func Up(ctx context.Context, cfg Config) error {
 	if err := os.Remove(published); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	ports := newPorts(f.Path)
-	defer ports.release()
+	ports := NewPorts(f.Path)
+	defer ports.Release()
 	ports.hold(cfg.Listen)
 	c, err := f.prepare(cfg, ports)
 	if err != nil {
@@ -101,7 +101,7 @@ func openOrCreate(cfg Config) (*Folder, error) {
 }
 
 // prepare gives every node its addresses, and saves them in the topology.
-func (f *Folder) prepare(cfg Config, ports *ports) (*Cluster, error) {
+func (f *Folder) prepare(cfg Config, ports *Ports) (*Cluster, error) {
 	t := f.Topology
 	stores := t.WithRole(topology.Store)
 	// Query nodes hold nothing, so each run may have as many as it likes.
@@ -116,10 +116,10 @@ func (f *Folder) prepare(cfg Config, ports *ports) (*Cluster, error) {
 		if err := checkIdle(f.Data(n.Name)); err != nil {
 			return nil, fmt.Errorf("%s is still running: %w", n.Name, err)
 		}
-		if n.HTTP, err = ports.claim(); err != nil {
+		if n.HTTP, err = ports.Claim(); err != nil {
 			return nil, err
 		}
-		if n.RPC, err = ports.claim(); err != nil {
+		if n.RPC, err = ports.Claim(); err != nil {
 			return nil, err
 		}
 		listen := n.HTTP
@@ -226,6 +226,9 @@ func (r *run) await(ctx context.Context, n *Node) error {
 	for {
 		round, cancel := context.WithTimeout(ctx, 30*time.Second)
 		err := n.WaitReady(round)
+		if err == nil && n.Role == string(topology.Query) {
+			err = n.waitFor(round, strongProbe)
+		}
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return context.Cause(ctx)

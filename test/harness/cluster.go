@@ -1,0 +1,91 @@
+package harness
+
+import (
+	"context"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/launch"
+)
+
+// A Cluster is one run of `fanout up`. As a Client it talks to the first query node.
+type Cluster struct {
+	*launch.Cluster
+	Client
+	Dir string
+	// Launcher is the `fanout up` process.
+	Launcher *launch.Process
+}
+
+// Up starts a new cluster, with flags for `fanout up`.
+func Up(t testing.TB, flags ...string) *Cluster {
+	t.Helper()
+	return UpIn(t, t.TempDir(), flags...)
+}
+
+// UpIn starts the cluster in dir.
+func UpIn(t testing.TB, dir string, flags ...string) *Cluster {
+	t.Helper()
+	t.Cleanup(func() {
+		logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
+		for _, log := range logs {
+			review(t, log)
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	defer cancel()
+	running, launcher, err := launch.Spawn(ctx, Program("fanout"), dir, flags...)
+	require.NoError(t, err)
+	c := &Cluster{Cluster: running, Client: NewClient(t, running.Role("query")[0].URL()), Dir: dir, Launcher: launcher}
+	t.Cleanup(c.Stop)
+	return c
+}
+
+// Stop ends the cluster as SIGTERM does.
+func (c *Cluster) Stop() { c.Launcher.Stop(time.Minute) }
+
+// Via returns a client of the named node.
+func (c *Cluster) Via(name string) Client { return NewClient(c.t, c.Node(name).URL()) }
+
+// Zone names the stores of a zone.
+func (c *Cluster) Zone(zone string) []string {
+	var names []string
+	for _, n := range c.Role("store") {
+		if n.Zone == zone {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// Signal sends sig to the named nodes.
+func (c *Cluster) Signal(sig syscall.Signal, names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		require.NoError(c.t, c.Node(name).Signal(sig), name)
+	}
+}
+
+// Restart runs the argv of nodes that have been killed, and waits until they are ready.
+func (c *Cluster) Restart(names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		n := c.Node(name)
+		lock, err := launch.Lock(n.Data) // It waits for the old process to go.
+		if err == nil {
+			lock.Close()
+		}
+		p, err := n.Start()
+		require.NoError(c.t, err)
+		c.t.Cleanup(func() { p.Stop(0) })
+	}
+	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
+	defer cancel()
+	for _, name := range names {
+		require.NoError(c.t, c.Node(name).WaitReady(ctx))
+	}
+}

@@ -1,0 +1,135 @@
+// Package harness runs real Fanout processes for tests.
+//
+// Nothing that a test starts outlives it. A failed test shows the end of every
+// log, and a panic or data race in any node fails the test.
+package harness
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/launch"
+)
+
+// Patience bounds every wait. It is no claim about speed, only the point at which a test gives up.
+const Patience = 2 * time.Minute
+
+var binDir string
+
+// Main builds the programs, and runs a package's tests. Call it from TestMain.
+func Main(m *testing.M) {
+	os.Exit(func() int {
+		var err error
+		if binDir, err = os.MkdirTemp("", "fanout-bin"); err == nil {
+			defer os.RemoveAll(binDir)
+			err = build()
+		}
+		if err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			return 1
+		}
+		return m.Run()
+	}())
+}
+
+// build gives the nodes the race detector if the tests have it. The lab's tools would only be slowed.
+func build() error {
+	info, _ := debug.ReadBuildInfo()
+	race := info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	for program, race := range map[string]bool{"fanout": race, "fanout-lab": false} {
+		cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", Program(program), "github.com/fanoutdb/fanout/cmd/"+program)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("build %s: %w\n%s", program, err, out)
+		}
+	}
+	return nil
+}
+
+// Program is the path of fanout or fanout-lab.
+func Program(name string) string {
+	if binDir == "" {
+		panic("harness: TestMain must call harness.Main")
+	}
+	return filepath.Join(binDir, name)
+}
+
+// Need returns the path of a program that is not ours, or skips the test. In CI it fails the test instead.
+func Need(t testing.TB, program string) string {
+	t.Helper()
+	path, err := exec.LookPath(program)
+	if err != nil {
+		require.Empty(t, os.Getenv("CI"), "%s is not installed, and CI skips nothing", program)
+		t.Skipf("%s is not installed", program)
+	}
+	return path
+}
+
+// Run runs a program to its end, and returns all that it printed.
+func Run(t testing.TB, argv ...string) (string, error) {
+	out, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput()
+	return string(out), err
+}
+
+// MustRun is Run for a program that must succeed.
+func MustRun(t testing.TB, argv ...string) string {
+	t.Helper()
+	out, err := Run(t, argv...)
+	require.NoError(t, err, "%s\n%s", strings.Join(argv, " "), out)
+	return out
+}
+
+// Start runs a program until the test ends.
+func Start(t testing.TB, argv ...string) *launch.Process {
+	t.Helper()
+	log := filepath.Join(t.TempDir(), filepath.Base(argv[0])+".log")
+	p, err := launch.Start(log, argv...)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		p.Stop(20 * time.Second)
+		review(t, log)
+	})
+	return p
+}
+
+// review fails the test if a log shows a crash, and prints the log's end if the test has failed.
+func review(t testing.TB, log string) {
+	text, _ := os.ReadFile(log)
+	for _, sign := range []string{"WARNING: DATA RACE", "panic: ", "panic serving", "fatal error: "} {
+		if i := strings.Index(string(text), sign); i >= 0 {
+			t.Errorf("%s:\n%s", filepath.Base(log), text[i:min(len(text), i+6000)])
+			return
+		}
+	}
+	if t.Failed() {
+		t.Logf("%s ends with:\n%s", filepath.Base(log), launch.Tail(log, 12))
+	}
+}
+
+// Eventually calls check until it succeeds, and fails the test with its last error after Patience.
+func Eventually(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(Patience)
+	for err := check(); err != nil; err = check() {
+		require.True(t, time.Now().Before(deadline), "still, after %s: %v", Patience, err)
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// FreeAddress returns a loopback address that stays the test's own until it ends.
+func FreeAddress(t testing.TB) string {
+	t.Helper()
+	ports := launch.NewPorts(t.TempDir())
+	t.Cleanup(ports.Release)
+	addr, err := ports.Claim()
+	require.NoError(t, err)
+	return addr
+}
