@@ -37,7 +37,7 @@ func TestShape(t *testing.T) {
 		require.True(t, slices.IsSortedFunc(s.AppendLabels(nil), func(a, b labels.Label) int {
 			return slices.Compare([]string{a.Name}, []string{b.Name})
 		}), key)
-		if k := int64(testEnd/Interval - 1); s.Target.born <= k && k < s.Target.ended {
+		if s.Target.AliveAt(testEnd) {
 			live++
 		}
 	}
@@ -85,19 +85,15 @@ func TestEveryWayOfReadingAgrees(t *testing.T) {
 			continue
 		}
 		ts, vs := s.Append(nil, nil, math.MinInt64, testEnd+day)
-		var pieceTimes, scrapeTimes []int64
-		var pieceValues, scrapeValues []float64
+		var pieceTimes []int64
+		var pieceValues []float64
 		for from := f.Start(Requests); from <= testEnd+day; {
-			to := min(from+r.Int64N(hour), testEnd+day)
+			to := min(from+r.Int64N(Interval<<r.IntN(10)), testEnd+day)
 			pieceTimes, pieceValues = s.Append(pieceTimes, pieceValues, from, to)
 			from = to + 1
 		}
-		for scrape := range s.Target.Scrapes(f.Start(s.Family), testEnd+day) {
-			scrapeTimes, scrapeValues = append(scrapeTimes, scrape.Time), append(scrapeValues, s.At(scrape))
-		}
 		sameBits := func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
 		require.True(t, slices.Equal(ts, pieceTimes) && slices.EqualFunc(vs, pieceValues, sameBits), "pieces of %s", s.Labels())
-		require.True(t, slices.Equal(ts, scrapeTimes) && slices.EqualFunc(vs, scrapeValues, sameBits), "scrapes of %s", s.Labels())
 	}
 }
 
@@ -108,7 +104,7 @@ func TestTargetsAreUntidy(t *testing.T) {
 		ts, vs := s.Append(nil, nil, testEnd-7*day, testEnd)
 		targets++
 		scrapes += float64(len(ts))
-		if _, end := s.Target.Span(); end < testEnd && len(vs) > 0 {
+		if s.Target.ended < testEnd/Interval-1 && len(vs) > 0 {
 			replaced++
 			require.True(t, value.IsStaleNaN(vs[len(vs)-1]))
 		}
@@ -171,12 +167,17 @@ func TestCountersAreNoEasierThanRealOnes(t *testing.T) {
 
 func TestHistogramsAreConsistent(t *testing.T) {
 	for target := range newFleet(t, "small").Targets(testEnd-hour, testEnd) {
-		series := slices.Collect(target.Series(Durations))
-		for scrape := range target.Scrapes(testEnd-hour, testEnd) {
+		var values [][]float64
+		for s := range target.Series(Durations) {
+			_, vs := s.Append(nil, nil, testEnd-hour, testEnd)
+			values = append(values, vs)
+		}
+		infinite, count := values[len(bucketNames)-1], values[len(values)-1]
+		for i := range count {
 			for b := 1; b < len(bucketNames); b++ {
-				require.False(t, series[b].At(scrape) < series[b-1].At(scrape))
+				require.False(t, values[b][i] < values[b-1][i])
 			}
-			require.Equal(t, math.Float64bits(series[11].At(scrape)), math.Float64bits(series[13].At(scrape)))
+			require.Equal(t, math.Float64bits(infinite[i]), math.Float64bits(count[i]))
 		}
 	}
 }

@@ -40,7 +40,8 @@ var Families = []Family{Requests, Durations, CPU, Memory, PodInfo, Up, Shipments
 // Long reports whether the family has the long history.
 func (f Family) Long() bool { return f < Shipments }
 
-func (f Family) perTarget() int { return [...]int{80, 14, 1, 1, 1, 1, 200, 502}[f] }
+// PerTarget returns how many series of the family each target has.
+func (f Family) PerTarget() int { return [...]int{80, 14, 1, 1, 1, 1, 200, 502}[f] }
 
 func (f Family) names() []string { return metricNames[f] }
 
@@ -66,7 +67,7 @@ var (
 	bucketNames    = [...]string{"0.005", "0.01", "0.025", "0.05", "0.1", "0.25", "0.5", "1.0", "2.5", "5.0", "10.0", "+Inf"}
 	containerNames = [...]string{"app", "server", "worker", "main"}
 	laneNames      = names(lanes, func(i int) string { return fmt.Sprintf("lane-%03d", i) })
-	kindNames      = names(Apps.perTarget(), func(i int) string { return "kind-" + strconv.Itoa(i) })
+	kindNames      = names(Apps.PerTarget(), func(i int) string { return "kind-" + strconv.Itoa(i) })
 )
 
 func names(n int, name func(i int) string) []string {
@@ -87,7 +88,7 @@ type Series struct {
 // Series yields the target's series of one family.
 func (t *Target) Series(family Family) iter.Seq[Series] {
 	return func(yield func(Series) bool) {
-		for i := range family.perTarget() {
+		for i := range family.PerTarget() {
 			if !yield(Series{t, family, uint16(i)}) {
 				return
 			}
@@ -115,26 +116,32 @@ func (s Series) AppendLabels(dst []labels.Label) []labels.Label {
 	return append(append(dst, own...), shared...)
 }
 
+// Name returns the series' metric name.
+func (s Series) Name() string {
+	variant := 0
+	switch s.Family {
+	case Durations:
+		variant = max(0, int(s.index)-len(bucketNames)+1)
+	case Apps:
+		variant, _ = s.appMetric()
+	}
+	return s.Family.names()[variant]
+}
+
 // appendOwnLabels appends the labels that are not the target's, sorted by name.
 func (s Series) appendOwnLabels(dst []labels.Label) []labels.Label {
 	t, i := s.Target, int(s.index)
 	add := func(name, value string) { dst = append(dst, labels.Label{Name: name, Value: value}) }
+	add(nameLabel, s.Name())
 	switch s.Family {
 	case Durations:
-		add(nameLabel, Durations.names()[max(0, i-len(bucketNames)+1)])
 		if i < len(bucketNames) {
 			add("le", bucketNames[i])
 		}
 		add("route", t.job.routes[t.Slot%routesPerJob])
-		return dst
 	case Apps:
-		metric, kind := s.appMetric()
-		add(nameLabel, Apps.names()[metric])
+		_, kind := s.appMetric()
 		add("kind", kindNames[kind])
-		return dst
-	}
-	add(nameLabel, s.Family.names()[0])
-	switch s.Family {
 	case Requests:
 		add("method", methods[i/len(statuses)/routesPerJob])
 		add("route", t.job.routes[i/len(statuses)%routesPerJob])

@@ -18,6 +18,8 @@ import (
 const (
 	// Interval is the time between two scrapes of a target, in milliseconds.
 	Interval = 15_000
+	// LeastGap is the least time between two scrapes of a target.
+	LeastGap = Interval - 2*maxJitter
 	// Regions is the number of values that the region label has.
 	Regions = len(regionNames)
 
@@ -88,7 +90,7 @@ func New(spec Spec) (*Fleet, error) {
 	f.tables = &eventTables{seed: f.key}
 	f.placeJobs(slots)
 	f.appFirst = []int{0}
-	for m, n := range zipf(appMetrics, slots*Apps.perTarget()) {
+	for m, n := range zipf(appMetrics, slots*Apps.PerTarget()) {
 		f.appFirst = append(f.appFirst, f.appFirst[m]+n)
 	}
 	return f, nil
@@ -172,19 +174,11 @@ func (f *Fleet) Targets(mint, maxt int64) iter.Seq[*Target] {
 // Select yields every series that matches and may have a sample in
 // [mint, maxt], in a fixed order that is not the order of their labels.
 func (f *Fleet) Select(mint, maxt int64, matchers ...*labels.Matcher) iter.Seq[Series] {
-	return func(yield func(Series) bool) {
-		sel := newSelector(f, maxt, matchers)
-		for t := range f.Targets(max(mint, sel.start), maxt) {
-			if !sel.matchesTarget(t) {
-				continue
-			}
-			for _, family := range sel.families {
-				for s := range t.Series(family) {
-					if sel.matchesOwn(s) && !yield(s) {
-						return
-					}
-				}
-			}
-		}
-	}
+	sel := newSelector(f, maxt, matchers)
+	return sel.from(f.Targets(max(mint, sel.start), maxt))
+}
+
+// SelectFrom is Select among the given targets.
+func (f *Fleet) SelectFrom(targets []*Target, maxt int64, matchers ...*labels.Matcher) iter.Seq[Series] {
+	return newSelector(f, maxt, matchers).from(slices.Values(targets))
 }

@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -14,7 +15,6 @@ type selector struct {
 	start    int64 // of the oldest of the families
 	onTarget []*labels.Matcher
 	onOwn    []*labels.Matcher
-	scratch  []labels.Label
 }
 
 func newSelector(f *Fleet, maxt int64, matchers []*labels.Matcher) *selector {
@@ -40,13 +40,23 @@ func newSelector(f *Fleet, maxt int64, matchers []*labels.Matcher) *selector {
 	return sel
 }
 
-func (sel *selector) matchesTarget(t *Target) bool {
-	return matchesAll(sel.onTarget, t.labels[:])
-}
-
-func (sel *selector) matchesOwn(s Series) bool {
-	sel.scratch = s.appendOwnLabels(sel.scratch[:0])
-	return matchesAll(sel.onOwn, sel.scratch)
+func (sel *selector) from(targets iter.Seq[*Target]) iter.Seq[Series] {
+	return func(yield func(Series) bool) {
+		var own []labels.Label
+		for t := range targets {
+			if !matchesAll(sel.onTarget, t.labels[:]) {
+				continue
+			}
+			for _, family := range sel.families {
+				for s := range t.Series(family) {
+					own = s.appendOwnLabels(own[:0])
+					if matchesAll(sel.onOwn, own) && !yield(s) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 func matchesAll(matchers []*labels.Matcher, pairs []labels.Label) bool {

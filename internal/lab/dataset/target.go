@@ -138,66 +138,51 @@ func RegionOf(slot int) int { return slot % Regions }
 
 func (t *Target) birthday() int { return int(uint16(floorDiv(t.born, scrapesPerDay))) }
 
-// Span returns an interval that holds all of the target's samples.
-func (t *Target) Span() (mint, maxt int64) {
-	return t.born*Interval + t.offset - maxJitter, t.ended*Interval + t.offset + maxJitter
-}
-
-// A Scrape is one attempt to read a target.
-type Scrape struct {
-	// Time is the timestamp of all of the scrape's samples.
-	Time int64
-
-	k, since int64 // since is the scrape at which the counters were last zero
-	failed   bool
-}
-
-// Scrapes yields the target's scrapes in [mint, maxt], in order.
-func (t *Target) Scrapes(mint, maxt int64) iter.Seq[Scrape] {
-	return func(yield func(Scrape) bool) {
-		first, last := t.scrapesIn(mint, maxt)
-		for k := first; k <= last; k++ {
-			at, failed := t.attempt(k)
-			if !yield(Scrape{Time: at, k: k, since: t.runningSince(k), failed: failed}) {
-				return
-			}
-		}
-	}
+// Scraped reports whether the target has a scrape in [mint, maxt].
+func (t *Target) Scraped(mint, maxt int64) bool {
+	first, last := t.scrapesIn(mint, maxt)
+	return first <= last
 }
 
 // scrapesIn returns exactly the target's scrapes in [mint, maxt].
 func (t *Target) scrapesIn(mint, maxt int64) (first, last int64) {
 	first, last = t.fleet.scrapesAround(mint, maxt)
 	first, last = max(first, t.born), min(last, t.ended)
-	for ; first <= last; first++ {
-		if at, _ := t.attempt(first); at >= mint {
-			break
-		}
+	for first <= last && t.timeOf(first) < mint {
+		first++
 	}
-	for ; last >= first; last-- {
-		if at, _ := t.attempt(last); at <= maxt {
-			break
-		}
+	for first <= last && t.timeOf(last) > maxt {
+		last--
 	}
 	return first, last
 }
 
-// attempt returns when scrape k took place, and whether it failed.
-func (t *Target) attempt(k int64) (at int64, failed bool) {
-	bits := hash(t.key^saltScrape, k)
-	return k*Interval + t.offset + t.punctuality.jitter(bits>>32), scrapeFailed(bits)
+func (t *Target) timeOf(k int64) int64 {
+	return k*Interval + t.offset + t.punctuality.jitter(t.luck(k))
 }
 
-func scrapeFailed(bits uint64) bool { return below(bits, 100_000) < failuresPer100k }
+// luck decides whether scrape k fails, by its low half, and its jitter.
+func (t *Target) luck(k int64) uint64 { return hash(t.key^saltScrape, k) }
 
-func (p punctuality) jitter(bits uint64) int64 {
-	if p == neverExact {
-		return int64(below(bits, 2*maxJitter+1) - maxJitter)
-	}
-	if late := below(bits, 25*50); p == sometimesLate && late < 50 {
-		return int64(late + 1)
+func fails(luck uint64) bool { return below(luck, 100_000) < failuresPer100k }
+
+func (p punctuality) jitter(luck uint64) int64 {
+	switch p {
+	case neverExact:
+		return int64(below(luck>>32, 2*maxJitter+1) - maxJitter)
+	case sometimesLate:
+		if late := below(luck>>32, 25*50); late < 50 {
+			return int64(late + 1)
+		}
 	}
 	return 0
 }
 
+// runningSince returns the scrape at which the counters were last zero.
 func (t *Target) runningSince(k int64) int64 { return max(t.born, t.restarts.atOrBefore(k)) }
+
+// AliveAt reports whether the target holds its slot at a time.
+func (t *Target) AliveAt(at int64) bool {
+	k := floorDiv(at, Interval)
+	return t.born <= k && k < t.ended
+}

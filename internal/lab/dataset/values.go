@@ -26,12 +26,15 @@ func (s Series) Append(ts []int64, vs []float64, mint, maxt int64) ([]int64, []f
 		s.fill(values[k-first:next-first], k, t.runningSince(k))
 		k = next
 	}
-	// This is attempt, with what does not change taken out of the loop.
-	key, punctuality, due, onFailure := t.key^saltScrape, t.punctuality, first*Interval+t.offset, s.onFailure()
+	onFailure := staleMarker
+	if s.Family == Up {
+		onFailure = 0
+	}
 	for i := range times {
-		bits := hash(key, first+int64(i))
-		times[i] = due + int64(i)*Interval + punctuality.jitter(bits>>32)
-		if scrapeFailed(bits) {
+		k := first + int64(i)
+		luck := t.luck(k)
+		times[i] = k*Interval + t.offset + t.punctuality.jitter(luck)
+		if fails(luck) {
 			values[i] = onFailure
 		}
 	}
@@ -39,26 +42,6 @@ func (s Series) Append(ts []int64, vs []float64, mint, maxt int64) ([]int64, []f
 		values[n-1] = staleMarker
 	}
 	return ts, vs
-}
-
-// At returns the series' value in one of its target's scrapes.
-func (s Series) At(scrape Scrape) float64 {
-	if scrape.k == s.Target.ended {
-		return staleMarker
-	}
-	if scrape.failed {
-		return s.onFailure()
-	}
-	var v [1]float64
-	s.fill(v[:], scrape.k, scrape.since)
-	return v[0]
-}
-
-func (s Series) onFailure() float64 {
-	if s.Family == Up {
-		return 0
-	}
-	return staleMarker
 }
 
 // A run is a stretch of one series' scrapes with no restart inside it.

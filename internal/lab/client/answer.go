@@ -1,0 +1,103 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+)
+
+// An Answer is a query's result, floats only. A vector is a matrix with one
+// point in each series, and a scalar is one series without labels.
+type Answer struct {
+	Series   promql.Matrix
+	Warnings []string
+}
+
+// Answer decodes the reply to a query.
+func (r *Reply) Answer() (*Answer, error) {
+	if err := r.Err(); err != nil {
+		return nil, err
+	}
+	body, err := r.Body()
+	if err != nil {
+		return nil, err
+	}
+	answer, err := decodeAnswer(body)
+	if err != nil {
+		return nil, fmt.Errorf("%s sent a malformed answer: %w", r.Server, err)
+	}
+	return answer, nil
+}
+
+func decodeAnswer(body []byte) (*Answer, error) {
+	var envelope struct {
+		Warnings []string
+		Data     struct {
+			ResultType string
+			Result     json.RawMessage
+		}
+	}
+	err := json.Unmarshal(body, &envelope)
+	if err != nil {
+		return nil, err
+	}
+	result := make([]struct {
+		Metric labels.Labels
+		Value  *point
+		Values []point
+	}, 1)
+	switch envelope.Data.ResultType {
+	case "matrix", "vector":
+		err = json.Unmarshal(envelope.Data.Result, &result)
+	case "scalar":
+		err = json.Unmarshal(envelope.Data.Result, &result[0].Value)
+	default:
+		err = fmt.Errorf("result type %q", envelope.Data.ResultType)
+	}
+	answer := &Answer{Warnings: envelope.Warnings}
+	for _, s := range result {
+		if s.Value != nil {
+			s.Values = append(s.Values, *s.Value)
+		}
+		series := promql.Series{Metric: s.Metric, Floats: make([]promql.FPoint, len(s.Values))}
+		for i, p := range s.Values {
+			series.Floats[i] = promql.FPoint(p)
+		}
+		answer.Series = append(answer.Series, series)
+	}
+	return answer, err
+}
+
+type point promql.FPoint
+
+// UnmarshalJSON reads [seconds, "value"].
+func (p *point) UnmarshalJSON(text []byte) error {
+	const padding = "[]\" \t\r\n"
+	at, value, _ := bytes.Cut(text, []byte(","))
+	seconds, err := strconv.ParseFloat(string(bytes.Trim(at, padding)), 64)
+	if err != nil {
+		return err
+	}
+	p.T = int64(math.Round(seconds * 1000))
+	p.F, err = strconv.ParseFloat(string(bytes.Trim(value, padding)), 64)
+	return err
+}
+
+// Stats is what Fanout says about the work that a query took.
+type Stats struct {
+	Shards, Fragments, Hedges, Series, NetworkBytes, CachedSteps int64
+}
+
+// Stats finds the statistics in a reply without decoding its result.
+func (r *Reply) Stats() (stats Stats, ok bool) {
+	const key = `"fanout":`
+	body, _ := r.Body()
+	at := bytes.LastIndex(body, []byte(key))
+	ok = at >= 0 && json.NewDecoder(bytes.NewReader(body[at+len(key):])).Decode(&stats) == nil
+	return stats, ok
+}

@@ -1,0 +1,171 @@
+package writer
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
+)
+
+const (
+	flushPeriod    = time.Second
+	batchSamples   = 10_000 // vmagent's default
+	requestTimeout = 30 * time.Second
+	firstBackoff   = 30 * time.Millisecond
+	longestBackoff = time.Second
+)
+
+// A queue sends some slots of one region, one request at a time.
+type queue struct {
+	writer   *Writer
+	region   int
+	families []dataset.Family
+	slots    []int
+	// Only the queue's own goroutine changes these, under writer.mu.
+	acknowledged, sent ledger.Frontier
+}
+
+// due returns the time through which the queue should have sent by now.
+func (q *queue) due() int64 {
+	now := time.Now()
+	if q.writer.LateRegion && q.region == ledger.LateRegion {
+		now = now.Add(-ledger.Lateness)
+	}
+	return min(now.UnixMilli(), q.writer.Until)
+}
+
+func (q *queue) oldest() int64 {
+	oldest := int64(math.MaxInt64)
+	for _, family := range q.families {
+		oldest = min(oldest, q.acknowledged[ledger.LaneOf(q.region, family)])
+	}
+	return oldest
+}
+
+// run flushes once in every flushPeriod, at its own phase, and without a pause
+// while it is behind.
+func (q *queue) run(ctx context.Context, phase time.Duration) error {
+	for q.oldest() < q.writer.Until {
+		from, due := q.oldest(), q.due()
+		next := time.Now().Add(-phase).Truncate(flushPeriod).Add(flushPeriod + phase)
+		// Far behind, long windows spread a series' labels over many samples.
+		window := min(max((due-from)/10, time.Minute.Milliseconds()), time.Hour.Milliseconds())
+		to := min(due, from+window)
+		if to > from {
+			if err := q.flush(ctx, from, to); err != nil {
+				return err
+			}
+		}
+		if to == due && to < q.writer.Until && !sleep(ctx, time.Until(next)) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// flush sends what is still missing in (from, to].
+func (q *queue) flush(ctx context.Context, from, to int64) error {
+	q.advance(&q.sent, to)
+	var pending []dataset.Series
+	for _, slot := range q.slots {
+		for target := range q.writer.Fleet.TargetsIn(slot, from+1, to) {
+			if !target.Scraped(from+1, to) {
+				continue
+			}
+			for _, family := range q.families {
+				pending = slices.AppendSeq(pending, target.Series(family))
+			}
+		}
+	}
+	for len(pending) > 0 {
+		e := <-q.writer.encoders
+		pending = e.fill(pending, &q.acknowledged, to)
+		samples, request := e.batch.Samples(), e.batch.Take()
+		q.writer.encoders <- e
+		if err := q.deliver(ctx, request, samples); err != nil {
+			return err
+		}
+	}
+	q.advance(&q.acknowledged, to)
+	return nil
+}
+
+func (q *queue) advance(f *ledger.Frontier, to int64) {
+	q.writer.mu.Lock()
+	defer q.writer.mu.Unlock()
+	*f = f.Max(ledger.At(to))
+}
+
+type encoder struct {
+	batch client.Batch
+	pairs []labels.Label
+	ts    []int64
+	vs    []float64
+}
+
+// fill adds series to the batch until it is full, and returns the rest.
+func (e *encoder) fill(series []dataset.Series, after *ledger.Frontier, to int64) []dataset.Series {
+	for ; len(series) > 0 && e.batch.Samples() < batchSamples; series = series[1:] {
+		s := series[0]
+		if e.ts, e.vs = s.Append(e.ts[:0], e.vs[:0], after.Of(s)+1, to); len(e.ts) > 0 {
+			e.pairs = s.AppendLabels(e.pairs[:0])
+			e.batch.Add(e.pairs, e.ts, e.vs)
+		}
+	}
+	return series
+}
+
+// deliver repeats a request until it is acknowledged or refused.
+func (q *queue) deliver(ctx context.Context, request []byte, samples int) error {
+	w := q.writer
+	for backoff := firstBackoff; samples > 0; backoff = min(2*backoff, longestBackoff) {
+		status, err := w.attempt(ctx, request)
+		switch {
+		case err == nil:
+			w.mu.Lock()
+			w.samples += int64(samples)
+			w.mu.Unlock()
+			return nil
+		case status == http.StatusBadRequest:
+			w.complain(&w.refused, samples, "samples were refused, which leaves a hole; if they are behind the seal, use --backfill", err)
+			return nil
+		case status/100 == 4 && status != http.StatusTooManyRequests:
+			return fmt.Errorf("the server does not take these writes: %w", err)
+		case !sleep(ctx, backoff):
+			return ctx.Err()
+		}
+		w.complain(&w.retries, 1, "a write failed and will be sent again", err)
+	}
+	return nil
+}
+
+func (w *Writer) attempt(ctx context.Context, request []byte) (status int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reply, err := w.Client.Write(ctx, request)
+	if err == nil && reply.Status == http.StatusBadRequest && w.Backfill {
+		reply, err = w.Client.Backfill(ctx, request)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return reply.Status, reply.Err()
+}
+
+// sleep reports whether it slept to the end.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,146 @@
+// Package writer continues a fleet's series by remote write, as a set of
+// Prometheus servers would.
+//
+// Each series is sent in time order, and a request is repeated until it is
+// answered for good. So behind the acknowledged frontier there is no hole,
+// unless the server refused samples, which are counted.
+package writer
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
+)
+
+// seriesPerQueue makes a queue send a request of some 6,000 samples a second.
+const seriesPerQueue = 100_000
+
+// Config says what a Writer sends, and where.
+type Config struct {
+	Fleet  *dataset.Fleet
+	Client *client.Client
+	From   ledger.Frontier // the samples after it are sent
+	Share  ledger.Share    // zero: every target
+	Until  int64           // stop once this time is written; zero: never
+
+	LongOnly   bool // leave out the short families
+	LateRegion bool // run ledger.LateRegion's sender late
+	Backfill   bool // send by backfill what remote write refuses
+	Logger     *slog.Logger
+}
+
+// Status is a Writer's state at one moment.
+type Status struct {
+	// Every sample behind Acknowledged has had its answer, and none past Sent has left.
+	Acknowledged, Sent ledger.Frontier
+	// Lag is how far the slowest queue is behind where it should be.
+	Lag time.Duration
+	// Samples counts those acknowledged, and Refused those in requests that got a 4xx.
+	Samples, Refused, Retries int64
+}
+
+// A Writer sends one share of a fleet over several queues.
+type Writer struct {
+	Config
+	queues []*queue
+	// encoders bounds the queues that hold an uncompressed batch.
+	encoders chan *encoder
+
+	mu                        sync.Mutex // also guards the queues' frontiers
+	samples, refused, retries int64
+	complained                time.Time
+}
+
+// New returns a Writer that has sent nothing yet.
+func New(c Config) *Writer {
+	if c.Share.Of == 0 {
+		c.Share = ledger.Whole
+	}
+	if c.Until == 0 {
+		c.Until = math.MaxInt64
+	}
+	w := &Writer{Config: c, encoders: make(chan *encoder, runtime.GOMAXPROCS(0))}
+	for range cap(w.encoders) {
+		w.encoders <- &encoder{}
+	}
+	for region := range dataset.Regions {
+		w.addQueues(region)
+	}
+	return w
+}
+
+func (w *Writer) addQueues(region int) {
+	var families []dataset.Family
+	perTarget := 0
+	for _, family := range dataset.Families {
+		if family.Long() || !w.LongOnly {
+			families, perTarget = append(families, family), perTarget+family.PerTarget()
+		}
+	}
+	var slots []int
+	for slot := range w.Fleet.Slots() {
+		if dataset.RegionOf(slot) == region && w.Share.Holds(slot) {
+			slots = append(slots, slot)
+		}
+	}
+	n := (len(slots)*perTarget + seriesPerQueue - 1) / seriesPerQueue
+	for i := range n {
+		w.queues = append(w.queues, &queue{
+			writer: w, region: region, families: families, slots: slots[i*len(slots)/n : (i+1)*len(slots)/n],
+			acknowledged: w.From, sent: w.From,
+		})
+	}
+}
+
+// Run catches up and then keeps up, until ctx ends or Config.Until is written.
+// It fails only if the server does not take remote write at all.
+func (w *Writer) Run(ctx context.Context) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	for i, q := range w.queues {
+		phase := flushPeriod * time.Duration(i) / time.Duration(len(w.queues))
+		group.Go(func() error { return q.run(groupCtx, phase) })
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// Status may be called at any time.
+func (w *Writer) Status() Status {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s := Status{Acknowledged: w.From, Sent: w.From, Samples: w.samples, Refused: w.refused, Retries: w.retries}
+	var seen [ledger.Lanes]bool
+	for _, q := range w.queues {
+		s.Lag = max(s.Lag, time.Duration(q.due()-q.oldest())*time.Millisecond)
+		for _, family := range q.families {
+			lane := ledger.LaneOf(q.region, family)
+			if !seen[lane] || q.acknowledged[lane] < s.Acknowledged[lane] {
+				s.Acknowledged[lane], seen[lane] = q.acknowledged[lane], true
+			}
+			s.Sent[lane] = max(s.Sent[lane], q.sent[lane])
+		}
+	}
+	return s
+}
+
+// complain counts a setback, and logs a few of them.
+func (w *Writer) complain(counter *int64, n int, message string, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	*counter += int64(n)
+	if time.Since(w.complained) > 5*time.Second {
+		w.complained = time.Now()
+		w.Logger.Warn(message, "err", err)
+	}
+}
