@@ -1,0 +1,172 @@
+package samples
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/fanoutdb/fanout/internal/chunk"
+	"github.com/fanoutdb/fanout/internal/samples/mapped"
+)
+
+var blockFormat = fmt.Sprintf("fanout block 1, chunk %d", chunk.Version)
+
+const (
+	hourMillis = 60 * 60 * 1000
+	dayMillis  = 24 * hourMillis
+)
+
+// floorTo rounds t down to a multiple of unit, or to the least time if there is none.
+func floorTo(t, unit int64) int64 {
+	if floor := t - (t%unit+unit)%unit; floor <= t {
+		return floor
+	}
+	return math.MinInt64
+}
+
+// A block is an immutable file of samples from one UTC day. The blocks of a
+// day may overlap in time, but no two hold the same sample.
+type block struct {
+	*mapped.File
+	blockHeader
+	data    []byte  // checked as it is read
+	ids     []ID    // of each entry, ascending
+	entries []entry // for each series its one chunk of floats, if any, then its runs of histograms
+	flush   int     // the count of flushes since Open when its newest sample was written
+}
+
+type blockHeader struct {
+	day, minT, maxT int64 // day is its first millisecond
+	samples         int64
+}
+
+type entry struct {
+	end        uint64 // in data; it starts where the entry before ends
+	minT, maxT uint32 // after day; maxT also carries histogramRun
+}
+
+const histogramRun = 1 << 31
+
+func openBlock(path string) (*block, error) {
+	f, err := mapped.Open(path, blockFormat, 4)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(f.Check(f.Section(1)), f.Check(f.Section(2)), f.Check(f.Section(3))); err != nil {
+		f.Release()
+		return nil, err
+	}
+	return &block{
+		File:        f,
+		data:        f.Section(0),
+		ids:         mapped.Cast[ID](f.Section(1)),
+		entries:     mapped.Cast[entry](f.Section(2)),
+		blockHeader: mapped.Cast[blockHeader](f.Section(3))[0],
+	}, nil
+}
+
+// bytes returns the data of an entry, verified.
+func (b *block) bytes(i int) ([]byte, error) {
+	var start uint64
+	if i > 0 {
+		start = b.entries[i-1].end
+	}
+	data := b.data[start:b.entries[i].end]
+	return data, b.Check(data)
+}
+
+// A blockWriter takes series in the order of their ids and deals their samples
+// out to one new block for each day.
+type blockWriter struct {
+	dir     string
+	days    map[int64]*dayWriter
+	scratch []byte
+}
+
+type dayWriter struct {
+	*mapped.Writer
+	blockHeader
+	ids     []ID
+	entries []entry
+}
+
+func newBlockWriter(dir string) *blockWriter {
+	return &blockWriter{dir: dir, days: map[int64]*dayWriter{}}
+}
+
+// addFloats takes all of a series' floats, in time order, before its histograms.
+func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
+	for len(ts) > 0 {
+		n := sameDay(len(ts), func(i int) int64 { return ts[i] })
+		w.scratch = chunk.Encode(w.scratch[:0], ts[:n], vs[:n])
+		w.add(id, Chunk{ts[0], ts[n-1], w.scratch}, n, 0)
+		ts, vs = ts[n:], vs[n:]
+	}
+}
+
+func (w *blockWriter) addHistograms(id ID, hs []histogramSample) {
+	for len(hs) > 0 {
+		n := sameDay(min(len(hs), runHistograms), func(i int) int64 { return hs[i].t })
+		w.add(id, Chunk{hs[0].t, hs[n-1].t, encodeRun(hs[:n])}, n, histogramRun)
+		hs = hs[n:]
+	}
+}
+
+// sameDay returns how many of n ascending times fall on the day of the first.
+func sameDay(n int, at func(int) int64) int {
+	day := floorTo(at(0), dayMillis)
+	if floorTo(at(n-1), dayMillis) == day {
+		return n
+	}
+	return sort.Search(n, func(i int) bool { return floorTo(at(i), dayMillis) > day })
+}
+
+func (w *blockWriter) add(id ID, c Chunk, samples int, kind uint32) {
+	day := floorTo(c.MinT, dayMillis)
+	d := w.days[day]
+	if d == nil {
+		d = &dayWriter{
+			Writer:      mapped.Create(newPath(w.dir, blockSuffix), blockFormat),
+			blockHeader: blockHeader{day: day, minT: c.MinT, maxT: c.MaxT},
+		}
+		w.days[day] = d
+	}
+	d.minT, d.maxT, d.samples = min(d.minT, c.MinT), max(d.maxT, c.MaxT), d.samples+int64(samples)
+	d.ids = append(d.ids, id)
+	d.entries = append(d.entries, entry{uint64(d.Append(c.Data)), uint32(c.MinT - day), uint32(c.MaxT-day) | kind})
+}
+
+// finish completes the blocks and hands them to files, which on an error must be discarded.
+func (w *blockWriter) finish(files *draft) ([]*block, error) {
+	defer w.abort()
+	var blocks []*block
+	for _, day := range slices.Sorted(maps.Keys(w.days)) {
+		d := w.days[day]
+		d.EndSection(nil)
+		d.EndSection(mapped.Cast[byte](d.ids))
+		d.EndSection(mapped.Cast[byte](d.entries))
+		d.EndSection(mapped.Cast[byte]([]blockHeader{d.blockHeader}))
+		if err := d.Finish(); err != nil {
+			return nil, err
+		}
+		b, err := openBlock(d.Path())
+		if err != nil {
+			return nil, err
+		}
+		delete(w.days, day)
+		files.adopt(b.File)
+		blocks = append(blocks, b)
+	}
+	return blocks, nil
+}
+
+// abort removes the blocks that are not finished.
+func (w *blockWriter) abort() {
+	for _, d := range w.days {
+		d.Abort()
+	}
+	clear(w.days)
+}

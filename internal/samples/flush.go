@@ -1,0 +1,185 @@
+package samples
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/samples/index"
+)
+
+// A Checkpoint is the place in the caller's log that a DB's files reflect.
+type Checkpoint struct {
+	Applied uint64
+	Meta    []byte // the caller's own state at that place
+}
+
+// A cut is the state of a DB at a checkpoint, on its way to disk.
+type cut struct {
+	Checkpoint
+	floor int64
+	spans *spans
+	head  *head // the last one before the checkpoint
+}
+
+// Checkpoint returns the last one that was flushed. Its Meta is read only.
+func (db *DB) Checkpoint() Checkpoint { return db.durable.Load().Checkpoint }
+
+// Due reports that it is time for Cut, unless one still awaits its Flush.
+func (db *DB) Due() bool {
+	w := &db.writer
+	// An idle shard has no other cut coming that would free what has expired.
+	return db.pending.Load() == nil && (w.head.due(int(w.spans.count.Load())) || w.expired && w.head.samples == 0)
+}
+
+// Cut marks the present state as checkpoint c, and starts a new head. It does
+// no I/O: that is left to Flush.
+func (db *DB) Cut(c Checkpoint) {
+	w := &db.writer
+	c.Meta = slices.Clone(c.Meta)
+	pending := &cut{c, w.floor, w.spans.clone(), w.head}
+	w.head, w.expired = w.head.successor(ID(w.spans.next.Load())), false
+	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })
+	db.pending.Store(pending)
+}
+
+// Flush makes the latest Cut durable. If it fails, the samples stay in memory
+// and readable, the folder is as it was, and it can be called again.
+func (db *DB) Flush() error {
+	db.flushing.Lock()
+	defer db.flushing.Unlock()
+	if db.closed {
+		return ErrClosed
+	}
+	c := db.pending.Load()
+	if c == nil {
+		return nil
+	}
+	start := time.Now()
+	err := db.flush(c)
+	db.options.Metrics.observe("flush", start, err)
+	if err != nil {
+		db.report(err)
+		return fmt.Errorf("flush samples to %s: %w", db.dir, err)
+	}
+	db.pending.CompareAndSwap(c, nil)
+	select {
+	case db.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (db *DB) flush(c *cut) error {
+	v, files := db.View(), new(draft)
+	defer v.Close()
+	defer files.close()
+	heads := v.heads[:slices.Index(v.heads, c.head)+1]
+
+	var blocks []*block
+	for _, h := range heads {
+		written, err := writeHead(db.dir, h, c.floor, files)
+		if err != nil {
+			return err
+		}
+		blocks = append(blocks, written...)
+	}
+	segments, err := writeIndex(db.dir, v.segments, heads, c.spans, files)
+	if err != nil {
+		return err
+	}
+	spansPath := newPath(db.dir, spansSuffix)
+	files.paths = append(files.paths, spansPath)
+	if err := c.spans.write(spansPath); err != nil {
+		return err
+	}
+
+	db.committing.Lock()
+	defer db.committing.Unlock()
+	for _, b := range blocks {
+		b.flush = int(db.flushes.Load()) + 1
+	}
+	blocks = slices.Concat(db.layout.Load().blocks, blocks) // not v's: a compaction may have ended since
+	blocks = slices.DeleteFunc(blocks, func(b *block) bool { return b.maxT < c.floor })
+	slices.SortStableFunc(blocks, func(a, b *block) int { return cmp.Compare(a.day, b.day) })
+	m := newManifest(c.Checkpoint, c.floor, spansPath, &layout{segments: segments, blocks: blocks})
+	return db.commit(m, files, func() {
+		db.flushes.Add(1)
+		db.publish(func(l *layout) { l.segments, l.blocks, l.heads = segments, blocks, l.heads[len(heads):] })
+	})
+}
+
+func writeHead(dir string, h *head, floor int64, files *draft) ([]*block, error) {
+	w := newBlockWriter(dir)
+	defer w.abort()
+	var r Reader
+	r.reset(nil, []*head{h}, floor, math.MaxInt64)
+	for id := range h.ids() {
+		if err := r.copyTo(w, id); err != nil {
+			return nil, err
+		}
+	}
+	return w.finish(files)
+}
+
+// writeIndex adds the heads' new series to the segments. So that there are few
+// segments, and few forgotten series in them, it rewrites the newest ones along
+// with them: all from the first that is small beside what follows it, or that
+// is a quarter forgotten.
+func writeIndex(dir string, segments []*index.Segment, heads []*head, live *spans, files *draft) ([]*index.Segment, error) {
+	var recent []index.Part
+	after := 0
+	for _, h := range heads {
+		recent, after = append(recent, h.recent), after+h.recent.Len()
+	}
+	keep := len(segments)
+	for i, s := range slices.Backward(segments) {
+		alive := 0
+		for _, id := range s.IDs() {
+			if live.alive(id) {
+				alive++
+			}
+		}
+		if alive <= 4*after || 4*alive <= 3*len(s.IDs()) {
+			keep = i
+		}
+		after += alive
+	}
+	var parts []index.Part
+	for _, s := range segments[keep:] {
+		if err := s.Verify(); err != nil { // or damage would get a fresh checksum
+			return nil, err
+		}
+		parts = append(parts, s)
+	}
+	var b index.Builder
+	for _, p := range append(parts, recent...) {
+		for id, key := range p.Series() {
+			if live.alive(id) {
+				b.Add(id, key)
+			}
+		}
+	}
+	written, err := writeSegment(dir, &b, files)
+	return slices.Concat(segments[:keep], written), err
+}
+
+// writeSegment returns one segment, or none if b is empty.
+func writeSegment(dir string, b *index.Builder, files *draft) ([]*index.Segment, error) {
+	if b.Len() == 0 {
+		return nil, nil
+	}
+	path := newPath(dir, indexSuffix)
+	files.paths = append(files.paths, path)
+	if err := b.Write(path); err != nil {
+		return nil, err
+	}
+	s, err := index.OpenSegment(path)
+	if err != nil {
+		return nil, err
+	}
+	files.open = append(files.open, s.File)
+	return []*index.Segment{s}, nil
+}

@@ -1,0 +1,182 @@
+package samples
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/fanoutdb/fanout/internal/chunk"
+	"github.com/fanoutdb/fanout/internal/samples/index"
+)
+
+// A Chunk is one series' floats in one block, as chunk.Encode wrote them.
+type Chunk struct {
+	MinT, MaxT int64  // its first and last sample, on one UTC day
+	Data       []byte // verified, in the block's file; 64 readable bytes follow it
+}
+
+// A Reader finds one series after another in a window of a View, without
+// decoding chunks or allocating. The zero value is ready for Reset. Its fields
+// are valid until the next Read, and no longer than the View.
+type Reader struct {
+	// Chunks are disjoint and in time order. Each overlaps the window, and may reach outside it.
+	Chunks []Chunk
+	// T and V are the floats in the window after all of Chunks, in time order.
+	T []int64
+	V []float64
+	// Histograms reports that the window may also hold native histograms, which View.Series reads.
+	Histograms bool
+	// MinT and MaxT are the window, less what has expired.
+	MinT, MaxT int64
+
+	view     *View // nil in a flush or a compaction, which read only some sources
+	cursors  []cursor
+	heads    []*head
+	runs     []Chunk           // histograms in blocks
+	loose    []histogramSample // and in heads
+	unsorted bool              // T is several runs that interleave
+}
+
+// A cursor remembers where in a block the last series was.
+type cursor struct {
+	*block
+	at int
+}
+
+// Reset aims the reader at [mint, maxt] of a view.
+func (r *Reader) Reset(v *View, mint, maxt int64) {
+	r.reset(v.blocks, v.heads, max(mint, v.floor), maxt)
+	r.view = v
+}
+
+func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
+	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
+	for _, b := range blocks {
+		if b.minT <= maxt && mint <= b.maxT {
+			r.cursors = append(r.cursors, cursor{block: b})
+		}
+	}
+}
+
+// Read finds a series. It is fastest when ids ascend from call to call. Its
+// only error is a *CorruptError.
+func (r *Reader) Read(id ID) error {
+	r.Chunks, r.T, r.V, r.runs, r.loose = r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0], r.loose[:0]
+	r.Histograms, r.unsorted = false, false
+	if r.view != nil && !r.view.spans.overlaps(id, r.MinT, r.MaxT) {
+		return nil
+	}
+	for i := range r.cursors {
+		if err := r.readBlock(&r.cursors[i], id); err != nil {
+			if r.view != nil {
+				r.view.db.report(err)
+			}
+			return err
+		}
+	}
+	for _, h := range r.heads {
+		h.read(id, r)
+	}
+	r.Histograms = len(r.runs)+len(r.loose) > 0
+	if r.unsorted || r.overlap() < len(r.Chunks) {
+		r.untangle()
+	}
+	return nil
+}
+
+func (r *Reader) readBlock(c *cursor, id ID) error {
+	if c.at > 0 && c.ids[c.at-1] >= id {
+		c.at = 0
+	}
+	for c.at += index.Gallop(c.ids[c.at:], id); c.at < len(c.ids) && c.ids[c.at] == id; c.at++ {
+		e := &c.entries[c.at]
+		mint, maxt := c.day+int64(e.minT), c.day+int64(e.maxT&^histogramRun)
+		if maxt < r.MinT || r.MaxT < mint {
+			continue
+		}
+		data, err := c.bytes(c.at)
+		if err != nil {
+			return err
+		}
+		if e.maxT&histogramRun != 0 {
+			r.runs = append(r.runs, Chunk{mint, maxt, data})
+		} else {
+			r.Chunks = append(r.Chunks, Chunk{mint, maxt, data})
+		}
+	}
+	return nil
+}
+
+// noteRun is told that T[start:] is in order, and notes whether all of T still is.
+func (r *Reader) noteRun(start int) {
+	if 0 < start && start < len(r.T) && r.T[start-1] > r.T[start] {
+		r.unsorted = true
+	}
+}
+
+// overlap returns the first chunk that does not end before all that follows it
+// begins, or len(r.Chunks). T must be sorted.
+func (r *Reader) overlap() int {
+	for i, c := range r.Chunks {
+		if i+1 < len(r.Chunks) && c.MaxT >= r.Chunks[i+1].MinT || len(r.T) > 0 && c.MaxT >= r.T[0] {
+			return i
+		}
+	}
+	return len(r.Chunks)
+}
+
+// untangle puts a series in order after samples arrived out of it. Compaction
+// makes this rare.
+func (r *Reader) untangle() {
+	slices.SortFunc(r.Chunks, func(a, b Chunk) int { return cmp.Compare(a.MinT, b.MinT) })
+	r.sortFloats()
+	r.decodeFrom(r.overlap())
+}
+
+// decodeFrom moves the samples of Chunks[i:] into T and V.
+func (r *Reader) decodeFrom(i int) {
+	for _, c := range r.Chunks[i:] {
+		start := len(r.T)
+		r.T, r.V = chunk.Decode(c.Data, r.MinT, r.MaxT, r.T, r.V)
+		r.noteRun(start)
+	}
+	r.Chunks = r.Chunks[:i]
+	r.sortFloats()
+}
+
+func (r *Reader) sortFloats() {
+	if r.unsorted {
+		sort.Sort((*byTime)(r))
+		r.unsorted = false
+	}
+}
+
+type byTime Reader
+
+func (r *byTime) Len() int           { return len(r.T) }
+func (r *byTime) Less(i, j int) bool { return r.T[i] < r.T[j] }
+func (r *byTime) Swap(i, j int) {
+	r.T[i], r.T[j] = r.T[j], r.T[i]
+	r.V[i], r.V[j] = r.V[j], r.V[i]
+}
+
+// histograms returns the histograms in the window, in time order.
+func (r *Reader) histograms() []histogramSample {
+	for _, run := range r.runs {
+		r.loose = decodeRun(r.loose, run.Data, r.MinT, r.MaxT)
+	}
+	r.runs = r.runs[:0]
+	slices.SortFunc(r.loose, func(a, b histogramSample) int { return cmp.Compare(a.t, b.t) })
+	return r.loose
+}
+
+// copyTo writes everything that r holds of a series to w.
+func (r *Reader) copyTo(w *blockWriter, id ID) error {
+	if err := r.Read(id); err != nil {
+		return err
+	}
+	r.decodeFrom(0)
+	w.addFloats(id, r.T, r.V)
+	w.addHistograms(id, r.histograms())
+	return nil
+}

@@ -1,0 +1,155 @@
+package samples
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/samples/index"
+)
+
+// A layout is where a DB's samples are at one moment. Each sample is in exactly
+// one of its heads and blocks; a flush or a compaction swaps in a whole new
+// layout, and the old one keeps its memory and files until its last reader is done.
+type layout struct {
+	epoch    uint64
+	floor    int64 // earlier samples have expired
+	spans    *spans
+	segments []*index.Segment // in the order of their ids
+	blocks   []*block         // by day, then from oldest written to newest
+	heads    []*head          // those awaiting a flush, then the one being written
+	index    index.Index      // segments, then each head's new series
+}
+
+type sharedLayout struct {
+	layout
+	refs atomic.Int64
+}
+
+type resource interface {
+	Retain()
+	Release()
+}
+
+func (l *layout) each(f func(resource)) {
+	for _, s := range l.segments {
+		f(s)
+	}
+	for _, b := range l.blocks {
+		f(b)
+	}
+	for _, h := range l.heads {
+		f(h)
+	}
+}
+
+func (l *sharedLayout) release() {
+	if l.refs.Add(-1) == 0 {
+		l.each(resource.Release)
+	}
+}
+
+var epochs atomic.Uint64
+
+// publish replaces the layout by a changed copy.
+func (db *DB) publish(change func(*layout)) {
+	db.publishing.Lock()
+	defer db.publishing.Unlock()
+	old := db.layout.Load()
+	l := &sharedLayout{layout: old.layout}
+	l.segments, l.blocks, l.heads, l.index = slices.Clone(l.segments), slices.Clone(l.blocks), slices.Clone(l.heads), nil
+	change(&l.layout)
+	for _, s := range l.segments {
+		l.index = append(l.index, s)
+	}
+	for _, h := range l.heads {
+		l.index = append(l.index, h.recent)
+	}
+	l.each(resource.Retain)
+	l.refs.Store(1)
+	db.layout.Store(l)
+	old.release()
+}
+
+// A View reads a DB. It sees everything appended before it was taken, and
+// perhaps some of what is appended later. It is safe for concurrent use, and
+// pins memory and files until it is closed.
+type View struct {
+	*sharedLayout
+	db   *DB
+	next ID // later series may be in heads that this view lacks
+}
+
+// View returns a view, which the caller closes.
+func (db *DB) View() *View {
+	for {
+		l := db.layout.Load()
+		next := ID(l.spans.next.Load())
+		// While l is current, every id before next is in it.
+		if n := l.refs.Load(); n > 0 && db.layout.Load() == l && l.refs.CompareAndSwap(n, n+1) {
+			return &View{l, db, next}
+		}
+	}
+}
+
+// Close may be called more than once.
+func (v *View) Close() {
+	if v.sharedLayout != nil {
+		v.release()
+		v.sharedLayout = nil
+	}
+}
+
+// A Generation tells whether a selection made in another view still holds.
+// It does while Epoch is the same, and lacks only the series from that view's
+// Next on. Epochs are unique in the process.
+type Generation struct {
+	Epoch uint64
+	Next  ID
+}
+
+func (v *View) Generation() Generation { return Generation{v.epoch, v.next} }
+
+// Lookup finds a series by its key.
+func (v *View) Lookup(key []byte) (ID, bool) { return v.index.Lookup(key, v.spans.alive) }
+
+// Select appends, in order, the series from the given id on that satisfy every
+// matcher. It ignores time, so that its result can be kept.
+func (v *View) Select(dst []ID, ms []*labels.Matcher, from ID) []ID {
+	start := len(dst)
+	dst = v.index.Select(dst, ms, from, v.next)
+	return dst[:start+len(slices.DeleteFunc(dst[start:], func(id ID) bool { return !v.spans.alive(id) }))]
+}
+
+// Within appends the ids of series that began by maxt and went on until mint
+// or later. dst may be ids[:0].
+func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
+	mint = max(mint, v.floor)
+	for _, id := range ids {
+		if v.spans.overlaps(id, mint, maxt) {
+			dst = append(dst, id)
+		}
+	}
+	return dst
+}
+
+// Labels returns a copy of a series' labels.
+func (v *View) Labels(id ID) labels.Labels { return v.index.Labels(id) }
+
+// Value returns one label of a series, or "". It is valid until Close.
+func (v *View) Value(id ID, name string) string { return v.index.Value(id, name) }
+
+// Estimate sizes a selection without reading samples. series is an upper
+// bound. samples assumes that they are like the shard's average.
+func (v *View) Estimate(ms []*labels.Matcher, mint, maxt int64) (series int, samples int64) {
+	ids := v.Select(nil, ms, 0)
+	series = len(v.Within(ids[:0], ids, mint, maxt))
+	each := float64(slotSamples)
+	for _, b := range v.blocks {
+		if from, to := max(mint, b.minT), min(maxt, b.maxT); from <= to {
+			each += float64(b.samples) / float64(len(b.ids)) * float64(to-from+1) / float64(b.maxT-b.minT+1)
+		}
+	}
+	return series, int64(each * float64(series))
+}

@@ -1,0 +1,181 @@
+package samples
+
+import (
+	"bytes"
+	"errors"
+	"math"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	promvalue "github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/samples/index"
+)
+
+var (
+	// ErrSeriesLimit refuses a new series in a shard that has as many as it may.
+	ErrSeriesLimit = errors.New("the shard has reached its series limit")
+	// ErrBadKey refuses bytes that AppendKey did not make, or that hold an empty label.
+	ErrBadKey = errors.New("malformed series key")
+)
+
+// AppendKey appends the bytes that identify a series.
+func AppendKey(dst []byte, ls labels.Labels) []byte { return index.AppendKey(dst, ls) }
+
+// AppendLabel builds a key one label at a time, in the order of their names.
+func AppendLabel[Text string | []byte](dst []byte, name, value Text) []byte {
+	return index.AppendLabel(dst, name, value)
+}
+
+// ValidKey reports whether Create would accept key.
+func ValidKey(key []byte) bool { return index.ValidKey(key) }
+
+// KeyLabels is the inverse of AppendKey.
+func KeyLabels(key []byte) labels.Labels { return index.KeyLabels(key) }
+
+// An Outcome is what became of a sample.
+type Outcome uint8
+
+const (
+	Stored    Outcome = iota
+	Duplicate         // the same bits are already there
+	Conflict          // another value is there, and stays
+	Expired           // it is older than retention
+	Unknown           // there is no such series, or it has been forgotten
+)
+
+// writer is what only the writer touches.
+type writer struct {
+	spans   *spans
+	head    *head
+	floor   int64
+	expired bool // something on disk has expired since the last cut
+	reader  Reader
+	scratch []byte
+}
+
+// A value is a float, or an encoded histogram if that is not nil.
+type value struct {
+	float     float64
+	histogram []byte
+}
+
+func (v value) equal(w value) bool {
+	return math.Float64bits(v.float) == math.Float64bits(w.float) && bytes.Equal(v.histogram, w.histogram)
+}
+
+// histogramValue is valid until the next call. A stale histogram becomes the
+// stale float, which means the same to the engine.
+func (w *writer) histogramValue(h *histogram.FloatHistogram) value {
+	if promvalue.IsStaleNaN(h.Sum) {
+		return value{float: h.Sum}
+	}
+	w.scratch = encodeHistogram(w.scratch[:0], h)
+	return value{histogram: w.scratch}
+}
+
+// Create returns the id of the series with that key, making it if the shard
+// has fewer than limit series or limit is 0.
+func (db *DB) Create(key []byte, limit int) (ID, error) {
+	v := db.View()
+	defer v.Close()
+	if id, ok := v.Lookup(key); ok {
+		return id, nil
+	}
+	if !index.ValidKey(key) {
+		return 0, ErrBadKey
+	}
+	if limit > 0 && v.spans.count.Load() >= int64(limit) || v.next == math.MaxUint32 {
+		return 0, ErrSeriesLimit
+	}
+	id := db.writer.head.recent.Add(key)
+	v.spans.create(id)
+	return id, nil
+}
+
+// Append stores a sample, in any time order. An error means that the outcome
+// cannot be known, and the replica can no longer follow the others.
+func (db *DB) Append(id ID, t int64, v float64) (Outcome, error) {
+	return db.append(id, t, value{float: v})
+}
+
+// AppendHistogram is Append for a valid native histogram, which it copies.
+func (db *DB) AppendHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outcome, error) {
+	return db.append(id, t, db.writer.histogramValue(h))
+}
+
+// Check returns what Append would, and stores nothing.
+func (db *DB) Check(id ID, t int64, v float64) (Outcome, error) {
+	return db.check(db.writer.spans.get(id), id, t, value{float: v})
+}
+
+// CheckHistogram returns what AppendHistogram would, and stores nothing.
+func (db *DB) CheckHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outcome, error) {
+	return db.check(db.writer.spans.get(id), id, t, db.writer.histogramValue(h))
+}
+
+func (db *DB) append(id ID, t int64, v value) (Outcome, error) {
+	span := db.writer.spans.get(id)
+	if outcome, err := db.check(span, id, t, v); outcome != Stored || err != nil {
+		return outcome, err
+	}
+	if err := db.writer.head.add(id, t, v); err != nil {
+		return Unknown, err
+	}
+	span.include(t)
+	return Stored, nil
+}
+
+func (db *DB) check(span *span, id ID, t int64, v value) (Outcome, error) {
+	switch {
+	case t < db.writer.floor:
+		return Expired, nil
+	case span == nil:
+		return Unknown, nil
+	case t > span.last.Load() || t < span.first.Load():
+		return Stored, nil
+	}
+	return db.compare(id, t, v)
+}
+
+// compare reads what a series has at t. Only resends and gap fillers get here.
+func (db *DB) compare(id ID, t int64, v value) (Outcome, error) {
+	view, r := db.View(), &db.writer.reader
+	defer view.Close()
+	r.Reset(view, t, t)
+	if err := r.Read(id); err != nil {
+		return Unknown, err
+	}
+	r.decodeFrom(0)
+	var stored value
+	if len(r.V) > 0 {
+		stored.float = r.V[0]
+	} else if hs := r.histograms(); len(hs) > 0 {
+		stored.histogram = hs[0].data
+	} else {
+		return Stored, nil
+	}
+	if stored.equal(v) {
+		return Duplicate, nil
+	}
+	return Conflict, nil
+}
+
+// Expire hides the samples before the last whole hour up to the given time,
+// and forgets the series that have no others. The next flush frees their
+// space. It is cheap until the hour changes, and never moves back.
+func (db *DB) Expire(before int64) {
+	w, floor := &db.writer, floorTo(before, hourMillis)
+	if floor <= w.floor {
+		return
+	}
+	w.floor = floor
+	forgotten := w.spans.forget(floor)
+	db.publish(func(l *layout) {
+		l.floor = floor
+		if forgotten > 0 {
+			l.epoch = epochs.Add(1)
+		}
+		w.expired = w.expired || forgotten > 0 || len(l.blocks) > 0 && l.blocks[0].maxT < floor
+	})
+}
