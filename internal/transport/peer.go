@@ -119,6 +119,14 @@ func (p *Peer) Silence() time.Duration {
 	return 0
 }
 
+// Overdue is Silence without the ping: what is known already.
+func (p *Peer) Overdue() time.Duration {
+	if asked := p.askedAt.Load(); asked != 0 {
+		return time.Duration(uptime() - asked)
+	}
+	return 0
+}
+
 func (p *Peer) heard() {
 	p.heardAt.Store(uptime())
 	p.askedAt.Store(0)

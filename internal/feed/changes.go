@@ -1,0 +1,93 @@
+package feed
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+)
+
+// maxChanges bounds a changeLog. With writes on time, that is two hours at
+// full detail.
+const maxChanges = 512
+
+// Changes are sorted by stamp, newest first, and never modified.
+type Changes []Change
+
+// Since returns the changes stamped at or after stamp.
+func (cs Changes) Since(stamp int64) Changes {
+	n := slices.IndexFunc(cs, func(c Change) bool { return c.Stamp < stamp })
+	if n < 0 {
+		return cs
+	}
+	return cs[:n]
+}
+
+// newest returns the stamp of the last change to a sample time in [mint, maxt].
+func (cs Changes) newest(mint, maxt int64) int64 {
+	for _, c := range cs {
+		if mint <= maxt && c.MinT <= maxt && c.MaxT >= mint {
+			return c.Stamp
+		}
+	}
+	return math.MinInt64
+}
+
+// A changeLog holds the changes of all shards together. It never forgets one:
+// to stay small it joins neighbours, which only claims more.
+type changeLog struct {
+	cells  map[cell]Change
+	sorted Changes // nil after a change
+}
+
+// A cell gathers the changes that begin and end at about the same sample times.
+type cell struct {
+	first, last int64
+	backfill    bool
+}
+
+func (c Change) cell() cell {
+	const width = 15_000
+	return cell{c.MinT / width, c.MaxT / width, c.Backfill}
+}
+
+func (c Change) join(other Change) Change {
+	return Change{
+		MinT: min(c.MinT, other.MinT), MaxT: max(c.MaxT, other.MaxT),
+		Stamp: max(c.Stamp, other.Stamp), Backfill: c.Backfill || other.Backfill,
+	}
+}
+
+func (l *changeLog) add(c Change) {
+	if old, ok := l.cells[c.cell()]; ok {
+		if c = c.join(old); c == old {
+			return
+		}
+	}
+	if l.cells == nil {
+		l.cells = map[cell]Change{}
+	}
+	l.cells[c.cell()], l.sorted = c, nil
+}
+
+func (l *changeLog) list() Changes {
+	if l.sorted == nil {
+		l.sorted = slices.SortedFunc(maps.Values(l.cells), func(a, b Change) int { return cmp.Compare(b.Stamp, a.Stamp) })
+	}
+	return l.sorted
+}
+
+// trim joins the older half of a full log in pairs, by sample time.
+func (l *changeLog) trim() {
+	for len(l.cells) > maxChanges {
+		old := slices.Clone(l.list()[maxChanges/2:])
+		slices.SortFunc(old, func(a, b Change) int { return cmp.Compare(a.MaxT, b.MaxT) })
+		for _, c := range old {
+			delete(l.cells, c.cell())
+		}
+		l.sorted = nil
+		for pair := range slices.Chunk(old, 2) {
+			l.add(pair[0].join(pair[len(pair)-1]))
+		}
+	}
+}

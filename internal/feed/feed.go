@@ -1,0 +1,122 @@
+// Package feed keeps query nodes informed about the shards.
+//
+// Every query node polls every store a few times a second. That one exchange
+// says which replicas are alive and how far they have got, which sample times
+// have changed, and where the seal stands.
+//
+// A report is a lease. For that long the query node may answer from its cache
+// on the replica's word, and in return the store acknowledges no backfill
+// that the query node has not heard of.
+package feed
+
+import (
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+const (
+	// Method is the call by which a query node polls a store.
+	Method = "feed"
+
+	// pollTime is how long a store holds a poll when it has no urgent news.
+	pollTime = 300 * time.Millisecond
+	// lease is how long a report counts, from the moment its poll was sent.
+	lease = 1600 * time.Millisecond
+)
+
+// Progress is how far one replica has got. Times are Unix milliseconds.
+type Progress struct {
+	Serving  bool  // it has caught up and its clock is sane; if not, the rest means nothing
+	SafeTime int64 // it has every write acknowledged before this
+	Seal     int64 // it has every remote write at or before this sample time, for good
+}
+
+// A Change says that samples in [MinT, MaxT] were written, last by a log entry
+// with this stamp. It may claim more than happened, never less.
+type Change struct {
+	MinT, MaxT int64
+	Stamp      int64
+	Backfill   bool
+}
+
+// A Replica is one shard on one store, as the store reports it.
+type Replica struct {
+	Shard  int
+	Leader bool
+	Progress
+	// Changes has all that was written from the stamp asked for until SafeTime.
+	Changes []Change
+}
+
+type poll struct {
+	from     string
+	epoch    uint64        // of the last report that the query node has taken in
+	writable int64         // every shard was taking writes at this time
+	since    map[int]int64 // for each shard, the stamp from which changes are wanted
+}
+
+func (p poll) encode() []byte {
+	var e wire.Encoder
+	e.String(p.from)
+	e.Uint64(p.epoch)
+	e.Varint(p.writable)
+	e.Count(len(p.since))
+	for shard, stamp := range p.since {
+		e.Int(shard)
+		e.Varint(stamp)
+	}
+	return e.B
+}
+
+func decodePoll(b []byte) (poll, error) {
+	d := wire.NewDecoder(b)
+	p := poll{from: d.String(), epoch: d.Uint64(), writable: d.Varint(), since: map[int]int64{}}
+	for range d.Count() {
+		shard := d.Int()
+		p.since[shard] = d.Varint()
+	}
+	return p, d.Finish()
+}
+
+type report struct {
+	epoch    uint64
+	clock    int64
+	replicas []Replica
+}
+
+func (r report) encode() []byte {
+	var e wire.Encoder
+	e.Uint64(r.epoch)
+	e.Varint(r.clock)
+	e.Count(len(r.replicas))
+	for _, replica := range r.replicas {
+		e.Int(replica.Shard)
+		e.Bool(replica.Leader)
+		e.Bool(replica.Serving)
+		e.Varint(replica.SafeTime)
+		e.Varint(replica.Seal)
+		e.Count(len(replica.Changes))
+		for _, c := range replica.Changes {
+			e.Varint(c.MinT)
+			e.Varint(c.MaxT)
+			e.Varint(c.Stamp)
+			e.Bool(c.Backfill)
+		}
+	}
+	return e.B
+}
+
+func decodeReport(b []byte) (report, error) {
+	d := wire.NewDecoder(b)
+	r := report{epoch: d.Uint64(), clock: d.Varint()}
+	for range d.Count() {
+		replica := Replica{Shard: d.Int(), Leader: d.Bool()}
+		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint()}
+		for range d.Count() {
+			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool()})
+		}
+		r.replicas = append(r.replicas, replica)
+	}
+	return r, d.Finish()
+}

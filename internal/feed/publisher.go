@@ -1,0 +1,119 @@
+package feed
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// A Source is the store behind a Publisher.
+type Source interface {
+	// Writable passes on that every shard was taking writes at this time.
+	Writable(through int64)
+	// Report describes each replica. One whose shard is missing from since is
+	// reported as not serving; the next poll will ask for it.
+	Report(since map[int]int64) []Replica
+}
+
+// A Publisher is a store's end of the feed.
+type Publisher struct {
+	source Source
+	now    func() time.Time
+
+	mu sync.Mutex
+	// epoch counts announcements. It starts at random, so that an epoch from
+	// before a restart is not taken for an acknowledgement.
+	epoch     uint64
+	announced chan struct{} // closed by the next announcement
+	polled    chan struct{} // closed by the next poll
+	holders   map[string]holder
+}
+
+// A holder is a query node that may hold a lease.
+type holder struct {
+	epoch uint64
+	until time.Time
+}
+
+func NewPublisher(source Source, now func() time.Time) *Publisher {
+	return &Publisher{
+		source: source, now: now,
+		epoch: rand.Uint64(), announced: make(chan struct{}), polled: make(chan struct{}),
+		// Who held a lease before a restart is not known, so that is waited out.
+		holders: map[string]holder{"": {until: time.Now().Add(lease)}},
+	}
+}
+
+// Serve answers a poll: at once if the query node is behind on announcements,
+// and otherwise at the next announcement or after pollTime.
+func (p *Publisher) Serve(ctx context.Context, request []byte) ([]byte, error) {
+	poll, err := decodePoll(request)
+	if err != nil {
+		return nil, err
+	}
+	p.source.Writable(poll.writable)
+
+	p.mu.Lock()
+	p.holders[poll.from] = holder{epoch: poll.epoch, until: time.Now().Add(lease)}
+	signal(&p.polled)
+	epoch, announced := p.epoch, p.announced
+	p.mu.Unlock()
+
+	if poll.epoch == epoch {
+		select {
+		case <-announced:
+			epoch++ // perhaps too low, which only costs another poll
+		case <-time.After(pollTime):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since)}.encode(), nil
+}
+
+// Announce returns once no query node can answer from its cache without
+// knowing of all that this store has applied so far.
+func (p *Publisher) Announce(ctx context.Context) error {
+	p.mu.Lock()
+	p.epoch++
+	signal(&p.announced)
+	maps.DeleteFunc(p.holders, func(_ string, h holder) bool { return time.Now().After(h.until) })
+	epoch, owing := p.epoch, maps.Clone(p.holders)
+	p.mu.Unlock()
+
+	for name, h := range owing {
+		if err := p.await(ctx, name, epoch, h.until); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// await returns when a query node has taken in an epoch, or at the end of the
+// last lease that it could have got without doing so.
+func (p *Publisher) await(ctx context.Context, name string, epoch uint64, until time.Time) error {
+	expired := time.After(time.Until(until))
+	for {
+		p.mu.Lock()
+		told, polled := p.holders[name].epoch-epoch <= p.epoch-epoch, p.polled
+		p.mu.Unlock()
+		if told {
+			return nil
+		}
+		select {
+		case <-polled:
+		case <-expired:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// signal wakes all who wait on *c, and arms it again.
+func signal(c *chan struct{}) {
+	close(*c)
+	*c = make(chan struct{})
+}

@@ -1,0 +1,272 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+const (
+	// viewLife is how long a View is handed out after newer reports came.
+	viewLife = 25 * time.Millisecond
+	// retryAfter spaces the polls of a store that refuses them.
+	retryAfter = 100 * time.Millisecond
+	// staleAfter is how far, in ms, a fit replica may trail its shard's best.
+	// It allows for an idle shard's ticks and for the age of reports.
+	staleAfter = 1500
+	// doubt is how long a query waits for news of a shard whose leases have
+	// only just run out: it may be this node that was held up.
+	doubt = 300 * time.Millisecond
+)
+
+// A Watcher is a query node's end of the feed.
+type Watcher struct {
+	name  string
+	peers *transport.Peers
+	now   func() time.Time
+
+	ctx   context.Context
+	close context.CancelFunc
+	polls sync.WaitGroup
+
+	mu      sync.Mutex
+	zone    string
+	stores  []*store   // in the topology's order
+	shards  []Progress // the furthest that any replica has been heard to get
+	heard   int64
+	changes changeLog
+	view    *View // nil after urgent news
+}
+
+// A store is what is known of one store. Watcher.mu guards it.
+type store struct {
+	node     topology.Node
+	stop     context.CancelFunc
+	placed   []int // the shards that the topology gives it
+	replicas []Replica
+	leased   time.Time
+	skew     time.Duration
+	problem  error
+}
+
+// Watch starts to poll every store, as the query node of that name.
+func Watch(name string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
+	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64}
+	w.ctx, w.close = context.WithCancel(context.Background())
+	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
+	w.SetTopology(t)
+	return w
+}
+
+func (w *Watcher) Close() {
+	w.close()
+	w.polls.Wait()
+}
+
+// SetTopology follows stores that were added or removed.
+func (w *Watcher) SetTopology(t *topology.Topology) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	self, _ := t.Node(w.name)
+	w.zone, w.view = self.Zone, nil
+	gone := map[string]*store{}
+	for _, s := range w.stores {
+		gone[s.node.Name] = s
+	}
+	w.stores = nil
+	for _, node := range t.WithRole(topology.Store) {
+		s := gone[node.Name]
+		delete(gone, node.Name)
+		if s == nil {
+			ctx, stop := context.WithCancel(w.ctx)
+			s = &store{stop: stop}
+			w.polls.Go(func() { w.follow(ctx, s, w.peers.Get(node.Name)) })
+		}
+		s.node, s.placed = node, t.ShardsOn(node.Name)
+		w.stores = append(w.stores, s)
+	}
+	for _, s := range gone {
+		s.stop()
+	}
+}
+
+func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
+	var epoch uint64
+	for ctx.Err() == nil {
+		sent := time.Now()
+		reply, err := peer.Call(ctx, Method, w.nextPoll(s, epoch).encode())
+		var r report
+		if err == nil {
+			r, err = decodeReport(reply)
+		}
+		w.take(s, r, sent, err)
+		if epoch = r.epoch; err != nil {
+			select {
+			case <-time.After(retryAfter):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p := poll{from: w.name, epoch: epoch, writable: w.heard, since: map[int]int64{}}
+	for _, shard := range s.placed {
+		p.since[shard] = w.shards[shard].SafeTime
+	}
+	for _, r := range s.replicas {
+		p.since[r.Shard] = w.shards[r.Shard].SafeTime
+	}
+	return p
+}
+
+func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if s.problem = err; err != nil {
+		s.leased = time.Time{}
+		return
+	}
+	s.leased, s.skew = sent.Add(lease), w.now().Sub(time.UnixMilli(r.clock))
+	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
+	for _, replica := range s.replicas {
+		if !replica.Serving {
+			continue
+		}
+		for _, c := range replica.Changes {
+			// The next poll acknowledges a backfill, so no query may miss it.
+			if w.changes.add(c); c.Backfill {
+				w.view = nil
+			}
+		}
+		best := &w.shards[replica.Shard]
+		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
+	}
+	w.changes.trim()
+	w.heard = math.MaxInt64
+	for _, best := range w.shards {
+		w.heard = min(w.heard, best.SafeTime)
+	}
+}
+
+// Ready reports whether every shard has been heard from.
+func (w *Watcher) Ready() bool { return w.View().Seal > math.MinInt64 }
+
+// View returns what is known now, give or take viewLife.
+func (w *Watcher) View() *View {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.view == nil || time.Since(w.view.built) > viewLife {
+		w.view = w.build(time.Now())
+	}
+	return w.view
+}
+
+func (w *Watcher) build(now time.Time) *View {
+	v := &View{Heard: w.heard, Changes: w.changes.list(), Seal: math.MaxInt64, Shards: make([][]Holder, len(w.shards)), built: now}
+	room := make([]Holder, len(w.shards)*topology.Replicas)
+	for shard, best := range w.shards {
+		v.Seal = min(v.Seal, best.Seal)
+		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
+	}
+	var skews []time.Duration
+	for _, s := range w.stores {
+		alive := now.Before(s.leased)
+		if alive && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Serving }) {
+			skews = append(skews, s.skew)
+		}
+		add := func(shard int, p Progress) {
+			h := Holder{Store: s.node.Name, Progress: p, leased: s.leased, problem: s.problem}
+			h.Fit = alive && p.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
+			// Among equals, staying in this node's zone saves traffic
+			// between zones, and lets small fragments share messages.
+			at := len(v.Shards[shard])
+			if s.node.Zone == w.zone {
+				at = 0
+			}
+			v.Shards[shard] = slices.Insert(v.Shards[shard], at, h)
+		}
+		for _, r := range s.replicas {
+			add(r.Shard, r.Progress)
+		}
+		for _, shard := range s.placed {
+			if !slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard }) {
+				add(shard, Progress{})
+			}
+		}
+	}
+	for _, holders := range v.Shards {
+		slices.SortStableFunc(holders, func(a, b Holder) int { return cmp.Compare(b.merit(), a.merit()) })
+	}
+	if slices.Sort(skews); len(skews) > 0 {
+		v.skew = skews[len(skews)/2]
+	}
+	return v
+}
+
+func (h Holder) merit() int64 {
+	switch {
+	case h.Fit:
+		return math.MaxInt64
+	case h.Serving:
+		return h.SafeTime
+	}
+	return math.MinInt64
+}
+
+// Cover returns a view in which every shard has a live replica that vouches
+// for a query ending at end and reading [mint, maxt], and the demand that
+// those replicas meet. Otherwise it names the shards that have none.
+func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Demand, error) {
+	end = min(end, w.now().UnixMilli())
+	for waited := time.Duration(0); ; waited += viewLife {
+		v, now := w.View(), time.Now()
+		if v.skew.Abs() > maxSkew {
+			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
+		}
+		demand := v.Demand(mint, maxt, end)
+		missing := v.uncovered(demand, now)
+		if missing.Len() == 0 {
+			return v, demand, nil
+		}
+		if waited >= doubt {
+			var reasons []string
+			for _, h := range v.Shards[slices.Collect(missing.All())[0]] {
+				reasons = append(reasons, h.reason(now))
+			}
+			return nil, Demand{}, Lost(missing, reasons)
+		}
+		select {
+		case <-time.After(viewLife):
+		case <-ctx.Done():
+			return nil, Demand{}, ctx.Err()
+		}
+	}
+}
+
+// A StoreStatus is a store as this query node sees it.
+type StoreStatus struct {
+	Name, Zone string
+	Reachable  bool
+	Shards     []Replica
+}
+
+// Stores describes every store, in the topology's order.
+func (w *Watcher) Stores() []StoreStatus {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	all := make([]StoreStatus, len(w.stores))
+	for i, s := range w.stores {
+		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: time.Now().Before(s.leased), Shards: s.replicas}
+	}
+	return all
+}
