@@ -1,0 +1,309 @@
+package scatter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+// A gather is one job on its way. One goroutine owns it; calls report back
+// through outcomes.
+type gather struct {
+	*Scatterer
+	job     Job
+	account *budget.Account
+
+	ctx      context.Context
+	outcomes chan outcome
+	tasks    []*task
+	attempts []*attempt
+	done     int // tasks
+	started  time.Time
+	halfway  time.Duration // when half of the tasks were done; 0 until then
+	result   Result
+}
+
+// A task is one shard's part of a job.
+type task struct {
+	route
+	merger   string // the store to ask first, to gather this shard among others
+	attempts []*attempt
+	done     bool
+}
+
+// An attempt is one call to one store. It counts whole or not at all.
+type attempt struct {
+	target
+	peer    *transport.Peer
+	tasks   []*task
+	started time.Time
+	cancel  context.CancelFunc
+	hedged  reason // why others were asked in its place, if they were
+	mute    int    // checks in a row that found it silent past all patience
+	over    bool
+	err     error // why it did not cover all its shards
+}
+
+type target struct {
+	store string
+	merge bool
+}
+
+type outcome struct {
+	attempt *attempt
+	reply   []byte
+	err     error
+}
+
+func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) *gather {
+	g := &gather{Scatterer: s, job: job, account: account, result: Result{AsOf: math.MaxInt64}}
+	tasks := make([]task, len(routes))
+	g.tasks, g.outcomes = make([]*task, len(routes)), make(chan outcome, len(routes)/2)
+	for i, r := range routes {
+		tasks[i].route = r
+		g.tasks[i] = &tasks[i]
+	}
+	return g
+}
+
+// appointMergers gives each run of shards to a store that holds one of them.
+func (g *gather) appointMergers() {
+	for run := range slices.Chunk(g.tasks, mergeShards) {
+		merger := g.choose(run[rand.IntN(len(run))]).store
+		for _, t := range run {
+			t.merger = merger
+		}
+	}
+}
+
+// run returns once every task is done, or hopeless says so, or with an error
+// that no other replica could mend.
+func (g *gather) run(ctx context.Context, patience time.Duration, hopeless func() bool) error {
+	var cancel context.CancelFunc
+	g.ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
+	g.started = time.Now()
+	g.allowance.earn(len(g.tasks))
+	g.ask(g.tasks, first)
+
+	checks := time.NewTicker(checkEvery)
+	defer checks.Stop()
+	for g.done < len(g.tasks) {
+		select {
+		case o := <-g.outcomes:
+			if err := g.settle(o); err != nil {
+				return err
+			}
+		case <-checks.C:
+			if g.check(patience); hopeless() {
+				return nil
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// ask finds a new store for each of tasks that has no hopeful attempt.
+func (g *gather) ask(tasks []*task, why reason) {
+	calls := map[target]*attempt{}
+	for _, t := range tasks {
+		if t.done || slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.hedged == "" }) {
+			continue
+		}
+		to := g.choose(t)
+		if to.store == "" {
+			continue
+		}
+		a := calls[to]
+		if a == nil {
+			a = &attempt{target: to, peer: g.peers.Get(to.store), started: time.Now()}
+			calls[to] = a
+		}
+		a.tasks, t.attempts, t.merger = append(a.tasks, t), append(t.attempts, a), ""
+	}
+	shards := 0
+	for _, a := range calls {
+		g.start(a)
+		if why != first {
+			g.result.Hedges++
+		}
+		if !a.merge { // the merger counts those
+			shards += len(a.tasks)
+		}
+	}
+	if shards > 0 {
+		g.asked.WithLabelValues(string(why)).Add(float64(shards))
+	}
+}
+
+// choose returns the best store that a task has not tried, if there is one.
+func (g *gather) choose(t *task) target {
+	if t.merger != "" {
+		return target{store: t.merger, merge: true}
+	}
+	var last target
+	for _, store := range t.stores {
+		switch to := (target{store: store}); {
+		case slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target == to }):
+		case !g.doubtful(store):
+			return to
+		case last.store == "":
+			last = to
+		}
+	}
+	return last
+}
+
+// lost reports whether every store has refused the task or stays silent. ask
+// leaves no such task with a store untried.
+func (t *task) lost() bool {
+	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.mute < lostChecks })
+}
+
+func (g *gather) start(a *attempt) {
+	method, request := encodeRequest(g.job, a)
+	g.attempts = append(g.attempts, a)
+	g.result.Fragments++
+	g.result.NetworkBytes += int64(len(request))
+	var ctx context.Context
+	ctx, a.cancel = context.WithCancel(g.ctx)
+	go func() {
+		reply, err := a.peer.Call(ctx, method, request)
+		select {
+		case g.outcomes <- outcome{a, reply, err}:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// settle takes in the end of an attempt, and asks others for what it left out.
+func (g *gather) settle(o outcome) error {
+	a := o.attempt
+	if a.over {
+		return nil // it lost the race
+	}
+	a.over = true
+	a.cancel()
+	g.result.NetworkBytes += int64(len(o.reply))
+	var r reply
+	if a.err = o.err; a.err == nil {
+		r, a.err = decodeReply(o.reply)
+	}
+	if a.err == nil {
+		if err := g.merge(a, r); err != nil {
+			return err
+		}
+	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData {
+		return a.err // every replica would say the same
+	}
+	g.ask(a.tasks, refused)
+	return nil
+}
+
+func (g *gather) merge(a *attempt, r reply) (err error) {
+	g.result.Cost.Add(r.cost)
+	if r.excuse != "" {
+		a.err = failure.New(failure.Unavailable, "%s", r.excuse)
+	}
+	if r.shards.Len() == 0 {
+		return nil
+	}
+	if g.result.Partial == nil {
+		g.result.Partial, err = partial.Decode(r.partial, g.account)
+	} else {
+		err = g.result.Partial.MergeEncoded(r.partial)
+	}
+	if err != nil {
+		return err
+	}
+	g.result.AsOf = min(g.result.AsOf, r.asOf)
+	var rivals []*attempt
+	for _, t := range a.tasks {
+		if r.shards.Has(t.shard) {
+			t.done = true
+			g.done++
+			if len(t.attempts) > 1 {
+				rivals = append(rivals, t.attempts...)
+			}
+		}
+	}
+	if g.halfway == 0 && 2*g.done >= len(g.tasks) {
+		g.halfway = time.Since(g.started)
+	}
+	for _, rival := range rivals {
+		g.drop(rival)
+	}
+	return nil
+}
+
+// drop ends an attempt that overlaps what is merged. The store did nothing
+// wrong, so it may be asked again for the shards that are still open.
+func (g *gather) drop(a *attempt) {
+	if a.over {
+		return
+	}
+	a.over = true
+	a.cancel()
+	if a.hedged == slow && !a.merge {
+		g.shunned.Store(a.store, time.Now().Add(shunFor))
+	}
+	for _, t := range a.tasks {
+		t.attempts = slices.DeleteFunc(t.attempts, func(b *attempt) bool { return b == a })
+	}
+	g.ask(a.tasks, refused)
+}
+
+// shortfall returns nil if the result covers exactly the shards asked for.
+func (g *gather) shortfall() error {
+	var all, lost topology.ShardSet
+	var reasons []string
+	var busy error
+	for _, t := range g.tasks {
+		if all.Add(t.shard); !t.lost() {
+			continue
+		}
+		if i := slices.IndexFunc(t.attempts, func(a *attempt) bool { return !a.merge && failure.KindOf(a.err) == failure.Busy }); i >= 0 {
+			busy = t.attempts[i].err
+			continue
+		}
+		if lost.Add(t.shard); reasons == nil {
+			reasons = t.excuses()
+		}
+	}
+	switch {
+	case lost.Len() > 0:
+		return feed.Lost(lost, reasons)
+	case busy != nil:
+		return busy
+	case g.result.Partial == nil || !g.result.Partial.Shards.Equal(all):
+		return errors.New("the merged partial does not cover every shard once")
+	}
+	return nil
+}
+
+func (t *task) excuses() []string {
+	var all []string
+	for _, a := range t.attempts {
+		switch {
+		case a.merge:
+		case a.err != nil:
+			all = append(all, a.err.Error())
+		default:
+			all = append(all, fmt.Sprintf("%s is silent", a.store))
+		}
+	}
+	return all
+}

@@ -1,0 +1,98 @@
+package scatter
+
+import (
+	"sync"
+	"time"
+)
+
+// A store is hedged for its silence, not for the time that it takes: a working
+// store answers pings, so the heaviest query is not run twice.
+const (
+	checkEvery = 10 * time.Millisecond
+	// hedgeSilence is worth a hedge while the allowance lasts. A store on a
+	// crowded machine can be this late and still be working.
+	hedgeSilence = 40 * time.Millisecond
+	// sureSilence is worth a hedge in any case.
+	sureSilence = 300 * time.Millisecond
+
+	// A shard is given up when all its replicas have been silent for so long.
+	// A merging store gives up sooner: the query node may reach what it cannot.
+	rootPatience   = 1200 * time.Millisecond
+	mergerPatience = sureSilence
+	// lostChecks is how many checks in a row must find that, in case it was
+	// this node that stood still.
+	lostChecks = 5
+
+	// A store that speaks is slow once it has taken slowFactor times as long
+	// as half of the shards did, and slowSlack more.
+	slowFactor = 4
+	slowSlack  = 100 * time.Millisecond
+	// shunFor is how long a slow store that lost to its hedge is asked last.
+	shunFor = 3 * time.Second
+
+	// Hedges may add this share to the shards asked, and come in a burst of
+	// this many, so that they cannot feed an overload.
+	hedgeShare = 0.04
+	hedgeBurst = 2000
+)
+
+// An allowance is a token bucket, in shards, that starts full.
+type allowance struct {
+	mu   sync.Mutex
+	owed float64
+}
+
+func (a *allowance) earn(shards int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.owed = max(0, a.owed-hedgeShare*float64(shards))
+}
+
+func (a *allowance) spend(shards int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.owed+float64(shards) > hedgeBurst {
+		return false
+	}
+	a.owed += float64(shards)
+	return true
+}
+
+// A reason is why a store is asked.
+type reason string
+
+const (
+	first   reason = "first"
+	silent  reason = "silent"
+	slow    reason = "slow"
+	refused reason = "refused"
+)
+
+// check hedges the attempts that need it, and marks those that are hopeless.
+func (g *gather) check(patience time.Duration) {
+	now := time.Now()
+	for _, a := range g.attempts {
+		if a.over {
+			continue
+		}
+		silence := a.peer.Silence()
+		if silence < patience {
+			a.mute = 0
+		} else {
+			a.mute++
+		}
+		switch {
+		case a.hedged != "":
+			continue
+		case silence >= sureSilence:
+			a.hedged = silent
+		case silence >= hedgeSilence && g.allowance.spend(len(a.tasks)):
+			a.hedged = silent
+		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.allowance.spend(len(a.tasks)):
+			a.hedged = slow
+		default:
+			continue
+		}
+		g.ask(a.tasks, a.hedged)
+	}
+}

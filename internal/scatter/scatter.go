@@ -1,0 +1,134 @@
+// Package scatter runs a fragment on every shard and merges the partials.
+//
+// Each shard counts once: a reply says which shards it covers, one that
+// overlaps what is merged already is dropped whole, and nothing short of all
+// shards is returned. So asking twice is always safe, and any store that falls
+// silent is hedged.
+package scatter
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+const (
+	// wideSteps is the number of steps from which a fragment's work and its
+	// partials count as large.
+	wideSteps = 64
+	// directShards is the most shards whose large partials go straight to the
+	// query node. mergeShards is how many share one merging store otherwise.
+	directShards = 72
+	mergeShards  = 36
+)
+
+// A Job is a fragment, and what a replica must have to run it.
+type Job struct {
+	Fragment []byte // encoded
+	Demand   feed.Demand
+}
+
+// A Result is a merged partial, and how it came about.
+type Result struct {
+	Partial *partial.Partial
+	// AsOf is the least safe time of the replicas that were read.
+	AsOf int64
+	Cost
+}
+
+// Cost counts every stage.
+type Cost struct {
+	Fragments    int64 // calls to stores
+	Hedges       int64 // those of them that stood in for another
+	NetworkBytes int64
+}
+
+func (c *Cost) Add(other Cost) {
+	c.Fragments += other.Fragments
+	c.Hedges += other.Hedges
+	c.NetworkBytes += other.NetworkBytes
+}
+
+// A Scatterer is one node's way to the stores. It remembers which of them were
+// slow, and how much it has hedged.
+type Scatterer struct {
+	peers     *transport.Peers
+	allowance allowance
+	shunned   sync.Map // store name → time.Time until which it is asked last
+	asked     *prometheus.CounterVec
+}
+
+func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
+	return &Scatterer{
+		peers: peers,
+		asked: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "fanout_fragment_shards_total",
+			Help: "Shards asked to run a fragment, by why: first, or because another replica was silent, was slow or refused.",
+		}, []string{"reason"}),
+	}
+}
+
+// Run runs a job of so many steps on every shard of a view.
+func (s *Scatterer) Run(ctx context.Context, job Job, steps int, view *feed.View, account *budget.Account) (Result, error) {
+	wide := steps >= wideSteps
+	g := s.newGather(job, routes(view, wide), account)
+	if wide && len(g.tasks) > directShards {
+		g.appointMergers()
+	}
+	anyLost := func() bool { return slices.ContainsFunc(g.tasks, (*task).lost) }
+	if err := g.run(ctx, rootPatience, anyLost); err != nil {
+		return Result{}, err
+	}
+	return g.result, g.shortfall()
+}
+
+// A route is the stores that may have a shard, the best first.
+type route struct {
+	shard  int
+	stores []string
+}
+
+// routes orders each shard's holders. Small fragments all take the view's
+// first choice, so that they share messages; wide ones take turns among the fit.
+func routes(view *feed.View, wide bool) []route {
+	turn := 0
+	if wide {
+		turn = rand.IntN(6) // fair to two holders and to three
+	}
+	all := make([]route, len(view.Shards))
+	names := make([]string, 0, 3*len(all))
+	for shard, holders := range view.Shards {
+		fit := 0
+		for fit < len(holders) && holders[fit].Fit {
+			fit++
+		}
+		from := len(names)
+		for i := range holders {
+			if i < fit {
+				i = (i + turn) % fit
+			}
+			names = append(names, holders[i].Store)
+		}
+		all[shard] = route{shard, names[from:]}
+	}
+	return all
+}
+
+// doubtful reports whether a store should be asked only after the others.
+func (s *Scatterer) doubtful(store string) bool {
+	if s.peers.Get(store).Overdue() >= hedgeSilence {
+		return true
+	}
+	until, ok := s.shunned.Load(store)
+	return ok && time.Now().Before(until.(time.Time))
+}

@@ -1,0 +1,188 @@
+package scatter
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+// A behaviour is how a store of the test cluster treats its calls.
+type behaviour func(store int) Scanner
+
+// paused stands for a store that accepts connections and says nothing.
+var paused Scanner
+
+// working answers 1 at the step of each shard, so the sum shows how often each counted.
+func working(_ context.Context, job Job, shards []int, _ *budget.Account) (Scan, error) {
+	p := partial.New(partial.Spec{Op: partial.Sum, Grid: steps.Grid{Step: 1, Len: int(job.Fragment[0])}}, nil)
+	group, err := p.Group(labels.EmptyLabels())
+	for _, shard := range shards {
+		p.Shards.Add(shard)
+		if err == nil {
+			err = p.AddFloats(group, shard, []float64{1})
+		}
+	}
+	return Scan{Partial: p}, err
+}
+
+func failing(kind failure.Kind) Scanner {
+	return func(context.Context, Job, []int, *budget.Account) (Scan, error) {
+		return Scan{}, failure.New(kind, "no")
+	}
+}
+
+type cluster struct {
+	root *Scatterer
+	view *feed.View
+}
+
+// start runs stores on loopback. The view calls them all fit, as it would in
+// the first moment of a fault.
+func start(t *testing.T, stores int, behave behaviour) cluster {
+	layout, err := topology.New(stores, 1)
+	require.NoError(t, err)
+	listeners := make([]net.Listener, stores)
+	for i := range listeners {
+		listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { listeners[i].Close() })
+		layout.Nodes[i].RPC = listeners[i].Addr().String()
+	}
+	scatterer := func(id transport.Identity) *Scatterer {
+		peers := transport.NewPeers(id, layout)
+		t.Cleanup(peers.Close)
+		return New(peers, nil)
+	}
+	for i, l := range listeners {
+		if scan := behave(i); scan != nil {
+			id := transport.Identity{Node: layout.Nodes[i].Name}
+			server := transport.NewServer(id)
+			scatterer(id).Serve(server, nil, scan)
+			go server.Serve(l)
+			t.Cleanup(func() { l.Close(); go server.Close() })
+		}
+	}
+	c := cluster{root: scatterer(transport.Identity{Node: "query-0"}), view: &feed.View{}}
+	for _, names := range layout.Shards {
+		var holders []feed.Holder
+		for _, name := range names {
+			holders = append(holders, feed.Holder{Store: name, Fit: true})
+		}
+		c.view.Shards = append(c.view.Shards, holders)
+	}
+	return c
+}
+
+func (c cluster) run(ctx context.Context, steps int) (Result, error) {
+	return c.root.Run(ctx, Job{Fragment: []byte{byte(len(c.view.Shards))}}, steps, c.view, nil)
+}
+
+func requireEachShardOnce(t *testing.T, c cluster, steps int) Result {
+	result, err := c.run(t.Context(), steps)
+	require.NoError(t, err)
+	table, err := result.Partial.Finish()
+	require.NoError(t, err)
+	require.Equal(t, slices.Repeat([]float64{1}, len(c.view.Shards)), table.Rows[0].Floats)
+	return result
+}
+
+// unless makes the stores that pick chooses behave badly.
+func unless(bad Scanner, pick func(store int) bool) behaviour {
+	return func(store int) Scanner {
+		if pick(store) {
+			return bad
+		}
+		return working
+	}
+}
+
+func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
+	stuck := func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+		<-ctx.Done()
+		return Scan{}, ctx.Err()
+	}
+	partly := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+		scan, err := working(ctx, job, shards[:len(shards)/2], a)
+		scan.Excuse = "behind"
+		return scan, err
+	}
+	twoZones := func(store int) bool { return store%3 != 2 }
+	cases := map[string]behaviour{
+		"paused":        unless(paused, twoZones),
+		"busy":          unless(failing(failure.Busy), twoZones),
+		"broken":        unless(failing(failure.Internal), twoZones),
+		"partly behind": unless(partly, twoZones),
+		"one stuck":     unless(stuck, func(store int) bool { return store == 3 }),
+	}
+	for name, behave := range cases {
+		for _, stores := range []int{11, directShards + 4} {
+			t.Run(fmt.Sprintf("%s, %d stores", name, stores), func(t *testing.T) {
+				t.Parallel()
+				c := start(t, stores, behave)
+				for _, steps := range []int{1, wideSteps, wideSteps, wideSteps} {
+					requireEachShardOnce(t, c, steps)
+				}
+			})
+		}
+	}
+}
+
+func TestLostShardsAreNamed(t *testing.T) {
+	c := start(t, 6, unless(paused, func(store int) bool { return store >= 3 }))
+	_, err := c.run(t.Context(), 1)
+	require.Equal(t, failure.Unavailable, failure.KindOf(err))
+	require.ErrorContains(t, err, "shards 3, 4, 5 (store-3 is silent;")
+}
+
+func TestARefusedQueryIsNotALostReplica(t *testing.T) {
+	for _, kind := range []failure.Kind{failure.Execution, failure.Busy} {
+		c := start(t, 3, func(int) Scanner { return failing(kind) })
+		_, err := c.run(t.Context(), 1)
+		require.Equal(t, kind, failure.KindOf(err))
+	}
+}
+
+func TestAQueryThatIsGivenUpStopsOnEveryStore(t *testing.T) {
+	const triples = (directShards + 3) / 3
+	ctx, giveUp := context.WithCancel(t.Context())
+	var started atomic.Int32
+	stopped := make(chan struct{}, 3*triples)
+	c := start(t, 3*triples, func(int) Scanner {
+		return func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+			if started.Add(1) == triples {
+				giveUp()
+			}
+			<-ctx.Done()
+			stopped <- struct{}{}
+			return Scan{}, ctx.Err()
+		}
+	})
+	_, err := c.run(ctx, wideSteps)
+	require.ErrorIs(t, err, context.Canceled)
+	for range started.Load() {
+		<-stopped
+	}
+}
+
+func TestHedgesAreCapped(t *testing.T) {
+	var a allowance
+	require.True(t, a.spend(hedgeBurst))
+	require.False(t, a.spend(1))
+	a.earn(100)
+	require.True(t, a.spend(4))
+	require.False(t, a.spend(1))
+}

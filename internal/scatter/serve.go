@@ -1,0 +1,130 @@
+package scatter
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+const (
+	// methodScan asks a store to run a job on replicas of its own.
+	methodScan = "scan"
+	// methodMerge asks a store to gather a job from other stores.
+	methodMerge = "merge"
+)
+
+// A Scan is what a store makes of a job with its own replicas.
+type Scan struct {
+	Partial *partial.Partial // of the shards that it can vouch for; nil if none
+	AsOf    int64            // their least safe time, before they were read
+	Excuse  string           // why the other shards were left out
+}
+
+// A Scanner runs a job on some shards of one store.
+type Scanner func(ctx context.Context, job Job, shards []int, account *budget.Account) (Scan, error)
+
+// Serve makes a store answer both calls. Memory comes from pool.
+func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scanner) {
+	serve := func(method string, run func(context.Context, Job, []route, *budget.Account) (Scan, Cost, error)) {
+		server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
+			job, routes, err := decodeRequest(request)
+			if err != nil {
+				return nil, err
+			}
+			account := pool.Open(0)
+			defer account.Close()
+			result, cost, err := run(ctx, job, routes, account)
+			if err != nil {
+				return nil, err
+			}
+			return encodeReply(result, cost), nil
+		})
+	}
+	serve(methodScan, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {
+		shards := make([]int, len(routes))
+		for i, r := range routes {
+			shards[i] = r.shard
+		}
+		result, err := scan(ctx, job, shards, account)
+		return result, Cost{}, err
+	})
+	serve(methodMerge, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {
+		// A merger returns what it could get. The query node sees to the rest.
+		g := s.newGather(job, routes, account)
+		err := g.run(ctx, mergerPatience, func() bool {
+			return !slices.ContainsFunc(g.tasks, func(t *task) bool { return !t.done && !t.lost() })
+		})
+		return Scan{Partial: g.result.Partial, AsOf: g.result.AsOf}, g.result.Cost, err
+	})
+}
+
+func encodeRequest(job Job, a *attempt) (method string, request []byte) {
+	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+64)}
+	job.Demand.Encode(&e)
+	e.Bytes(job.Fragment)
+	e.Count(len(a.tasks))
+	for _, t := range a.tasks {
+		e.Int(t.shard)
+		if !a.merge {
+			e.Count(0)
+			continue
+		}
+		e.Count(len(t.stores))
+		for _, store := range t.stores {
+			e.String(store)
+		}
+	}
+	if a.merge {
+		return methodMerge, e.B
+	}
+	return methodScan, e.B
+}
+
+func decodeRequest(b []byte) (Job, []route, error) {
+	d := wire.NewDecoder(b)
+	job := Job{Demand: feed.DecodeDemand(d), Fragment: d.Bytes()}
+	routes := make([]route, d.Count())
+	for i := range routes {
+		routes[i].shard = d.Int()
+		for range d.Count() {
+			routes[i].stores = append(routes[i].stores, d.String())
+		}
+	}
+	return job, routes, d.Finish()
+}
+
+type reply struct {
+	asOf    int64
+	cost    Cost
+	excuse  string
+	shards  topology.ShardSet
+	partial []byte
+}
+
+func encodeReply(s Scan, cost Cost) []byte {
+	e := wire.Encoder{B: make([]byte, 0, 512)}
+	e.Varint(s.AsOf)
+	e.Varint(cost.Fragments)
+	e.Varint(cost.Hedges)
+	e.Varint(cost.NetworkBytes)
+	e.String(s.Excuse)
+	if s.Partial == nil {
+		topology.ShardSet{}.Encode(&e)
+		return e.B
+	}
+	s.Partial.Shards.Encode(&e)
+	return s.Partial.Encode(e.B)
+}
+
+func decodeReply(b []byte) (reply, error) {
+	d := wire.NewDecoder(b)
+	r := reply{asOf: d.Varint(), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
+	r.partial = d.B
+	return r, d.Err()
+}
