@@ -1,0 +1,70 @@
+package index
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+)
+
+// A segment's postings and search must select what reading every key does.
+func TestSegmentAgreesWithRecent(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	const first, n = 100, 3000
+	recent, dropped := NewRecent(first), map[ID]bool{}
+	var b Builder
+	for i := range n {
+		ls := labels.NewBuilder(labels.FromStrings("unique", fmt.Sprint(i), "run", fmt.Sprint(i/500)))
+		for name, values := range []int{2, 30} {
+			if r.IntN(5) > 0 {
+				ls.Set(fmt.Sprint("few", name), fmt.Sprint(r.IntN(values)))
+			}
+		}
+		key := AppendKey(nil, ls.Labels())
+		if id := recent.Add(key); r.IntN(4) == 0 {
+			dropped[id] = true
+		} else {
+			b.Add(id, key)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "index")
+	require.NoError(t, b.Write(path))
+	s, err := OpenSegment(path)
+	require.NoError(t, err)
+	defer s.Release()
+
+	for id, key := range recent.Series() {
+		found, ok := Index{s}.Lookup(key, func(ID) bool { return true })
+		require.Equal(t, !dropped[id], ok)
+		if ok {
+			require.Equal(t, id, found)
+			require.Equal(t, key, AppendKey(nil, Index{s}.Labels(id)))
+		}
+	}
+	names, values := []string{"few0", "few1", "run", "unique", "none"}, []string{"", "0", "1", "17", "1|2|2|29", "1|", "1.*", ".+", "[0-3]"}
+	for range 2000 {
+		var ms []*labels.Matcher
+		for range r.IntN(4) {
+			ms = append(ms, labels.MustNewMatcher(labels.MatchType(r.IntN(4)), names[r.IntN(len(names))], values[r.IntN(len(values))]))
+		}
+		from, to := ID(r.IntN(2)*r.IntN(n+2*first)), ID(n+2*first-r.IntN(2)*r.IntN(n+2*first))
+		want := slices.DeleteFunc(recent.match(nil, ms, from, to), func(id ID) bool { return dropped[id] })
+		require.True(t, slices.Equal(want, s.match(nil, ms, from, to)), "%v in [%d, %d)", ms, from, to)
+	}
+}
+
+// No label set has two keys, or it could become two series.
+func FuzzValidKey(f *testing.F) {
+	for _, key := range []string{"", "\x01a\x01b", "\x01a\x00", "\x81\x00a\x01b", "\x01b\x01x\x01a\x01x", "\x01a\x01x\x01a\x01y", "\x01a\x05b", "\x7f"} {
+		f.Add([]byte(key))
+	}
+	f.Fuzz(func(t *testing.T, key []byte) {
+		if ValidKey(key) {
+			require.Equal(t, string(key), string(AppendKey(nil, labels.FromMap(KeyLabels(key).WithoutEmpty().Map()))))
+		}
+	})
+}
