@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// A favourite gets the lead back only when it has been well for this long, so
+	// that a flapping store does not keep interrupting writes.
+	steadyFor   = 5 * time.Second
+	steadyTicks = int(steadyFor / tick)
+)
+
+// An election holds a replica's timers. Followers are timed here and not by
+// Raft, whose random timeouts can neither be seeded nor favour a store.
+type election struct {
+	leader       uint64 // as Raft last said
+	leaderTerm   uint64
+	quiet        int // ticks since a leader was heard
+	standAt      int // the value of quiet at which to stand for election
+	led          int // ticks as leader in this term
+	handOverAt   int // the value of led from which to try a handover
+	falteredTill int // the core's tick until which others make better leaders
+	commitAtBeat uint64
+}
+
+func (g *Group) leads() bool {
+	return g.raft != nil && g.raft.BasicStatus().RaftState == raft.StateLeader
+}
+
+// eager reports whether this replica should lead. One that is not may still win
+// an election, since its log may be the only complete one; it then hands over.
+func (g *Group) eager() bool {
+	return g.raft != nil && g.sound() && !g.behind() && !g.core.leaving &&
+		g.core.ticks >= g.falteredTill && g.clockAgrees(g.core.host.now())
+}
+
+func (g *Group) falter() { g.falteredTill = g.core.ticks + steadyTicks }
+
+// standIn sets the time to stand: after ticks, and after every better candidate.
+func (g *Group) standIn(ticks int) {
+	rank := slices.Index(g.favourites, g.core.name)
+	if rank < 0 || !g.eager() {
+		rank = len(g.favourites)
+	}
+	g.standAt = g.quiet + ticks + 1 + 2*rank + g.core.rand.IntN(2)
+}
+
+func (g *Group) heardLeader() {
+	g.quiet = 0
+	g.standIn(silenceTicks + 1) // by then the other follower has given up on it too
+}
+
+func (g *Group) tickFollower() {
+	if g.quiet++; g.quiet >= silenceTicks {
+		_ = g.raft.ForgetLeader() // fails only in a mode that we do not use
+	}
+	if g.quiet >= g.standAt && !g.behind() {
+		_ = g.raft.Campaign() // a round of pre-votes, which disturbs no live leader
+		g.standIn(2)
+	}
+}
+
+// leaderGone skips the wait for silence.
+func (g *Group) leaderGone() {
+	_ = g.raft.ForgetLeader()
+	g.standIn(0)
+}
+
+func (g *Group) noteReport(p *peer) {
+	r := p.reports[g.shard]
+	if r == nil {
+		return
+	}
+	g.noteExcuse(r)
+	if g.raft != nil && g.leader == p.id && !r.leading && r.term >= g.log.term {
+		g.leaderGone()
+	}
+}
+
+// peerRestarted has a leader begin a new term, the only way to make Raft
+// forget what a follower has acknowledged. Proposals in flight survive it.
+func (g *Group) peerRestarted(p *peer) {
+	if !g.leads() || g.progressOf(p.name).Match == 0 {
+		return
+	}
+	term := g.raft.BasicStatus().GetTerm() + 1
+	_ = g.raft.Step(&raftpb.Message{Type: new(raftpb.MsgAppResp), From: new(p.id), Term: &term})
+	_ = g.raft.Step(&raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: new(p.id), Term: &term})
+}
+
+func (g *Group) noteLeader() {
+	s := g.raft.BasicStatus()
+	if s.Lead == g.leader && s.GetTerm() == g.leaderTerm {
+		return
+	}
+	if g.leader == s.ID && s.RaftState == raft.StateFollower {
+		g.quiet = 0
+		g.standIn(beatTicks)
+	}
+	g.leader, g.leaderTerm = s.Lead, s.GetTerm()
+	if s.Lead == s.ID {
+		g.logger.Info("leading", "term", s.GetTerm())
+		g.quiet, g.led, g.handOverAt, g.commitAtBeat = 0, 0, 0, g.log.commit
+		g.lastStamp = g.log.baseAt(g.log.last().index).stamp
+		g.proposeTick()
+	}
+	g.askBarriers()
+}
+
+func (g *Group) tickLeader() {
+	g.raft.Tick()
+	if !g.leads() {
+		return
+	}
+	if g.led++; g.led%beatTicks == 0 { // in step with Raft's heartbeat, to share its envelope
+		if g.core.ticks-g.proposedAt >= beatTicks/2 {
+			g.proposeTick()
+		}
+		g.reshape()
+		g.commitAtBeat = g.log.commit
+	}
+	g.handOver()
+}
+
+// handOver passes the lead to a better store, if there is one.
+func (g *Group) handOver() {
+	r := g.log.roster()
+	urgent := !g.eager() || len(r.voters) > len(g.wanted) && r.voters[g.surplus(r)] == g.core.name
+	if g.led < g.handOverAt {
+		return
+	}
+	for _, name := range slices.Concat(g.favourites, r.voters) {
+		if name == g.core.name && !urgent {
+			return
+		}
+		rep := g.recentReport(name)
+		if rep == nil || !rep.eager || !r.votes(name) || !g.keepsUp(name) {
+			continue
+		}
+		if urgent || rep.caughtUp && !g.disputed() && g.core.host.uptime()-g.core.peer(name).steadySince >= steadyFor {
+			g.raft.TransferLeader(idOf(name))
+			// Writes pause during a handover, so a failed one is not repeated at once.
+			g.handOverAt = g.led + silenceTicks + steadyTicks
+			return
+		}
+	}
+}
+
+// leave readies the node to stop, by handing over every lead.
+func (c *core) leave() {
+	if c.leaving {
+		return
+	}
+	c.leaving = true
+	for _, g := range c.held() {
+		if g.handOverAt = 0; g.leads() {
+			g.handOver()
+		}
+	}
+}
+
+// handingOver reports whether a store that is stopping should wait: a fit peer
+// could lead, and none does yet.
+func (g *Group) handingOver() bool {
+	if g.raft == nil || g.leader != raft.None && !g.leads() {
+		return false
+	}
+	return slices.ContainsFunc(g.log.roster().voters, func(name string) bool {
+		r := g.recentReport(name)
+		return r != nil && r.eager
+	})
+}

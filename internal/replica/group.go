@@ -1,0 +1,257 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A Group is this node's replica of one shard. Its exported methods are safe
+// for concurrent use; all else belongs to the core's goroutine.
+type Group struct {
+	shard   int
+	machine Machine
+	status  atomic.Pointer[Status]
+
+	core       *core
+	logger     *slog.Logger
+	log        *log
+	raft       *raft.RawNode // nil until it has joined and has a log, and while the disk fails
+	wanted     []string      // the stores that the topology names
+	favourites []string      // the same, by their claim to lead
+	announced  headline
+	retired    bool
+
+	standing
+	election
+	applier
+	callers
+}
+
+func newGroup(c *core, shard int, l *log, machine Machine) *Group {
+	g := &Group{shard: shard, machine: machine, core: c, logger: c.logger.With("shard", shard), log: l}
+	g.applied = machine.Durable()
+	g.nextID = c.rand.Uint64()
+	g.proposals = map[uint64]*pending{}
+	g.status.Store(&Status{Problem: "the store is starting"})
+	return g
+}
+
+func (g *Group) Shard() int       { return g.shard }
+func (g *Group) Machine() Machine { return g.machine }
+
+// Status takes no lock. It shows an entry only after the machine has applied it.
+func (g *Group) Status() Status { return *g.status.Load() }
+
+func (g *Group) tick() {
+	if g.retired {
+		return
+	}
+	for _, name := range slices.Concat(g.wanted, g.newestRoster().members()) {
+		if name != g.core.name {
+			g.core.peer(name)
+		}
+	}
+	g.expireCallers()
+	if g.leads() {
+		g.tickLeader()
+	} else if g.raft != nil {
+		g.tickFollower()
+	}
+	if g.core.ticks%beatTicks == 0 {
+		g.heedOperator()
+		g.retire()
+	}
+}
+
+// steer starts whatever the group is now ready for.
+func (g *Group) steer() {
+	if g.retired {
+		return
+	}
+	if !g.joined {
+		g.join()
+	}
+	if g.log.lost && g.joined && g.log.exists() && !g.behind() {
+		g.log.lost, g.log.dirty = false, true
+	}
+	if g.raft == nil && g.joined && g.log.exists() && g.core.writeErr == nil {
+		g.startRaft()
+	}
+	g.feedMachine()
+}
+
+func (g *Group) startRaft() {
+	var err error
+	g.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        idOf(g.core.name),
+		ElectionTick:              silenceTicks,
+		HeartbeatTick:             beatTicks,
+		Storage:                   g.log,
+		Applied:                   g.log.commit, // Raft only hands us changes of membership
+		MaxSizePerMsg:             1 << 20,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          8 << 20,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{g.logger},
+	})
+	if err != nil {
+		panic(err)
+	}
+	g.standIn(0)
+}
+
+func (g *Group) stopRaft() { g.raft, g.leader = nil, raft.None }
+
+// step passes a peer's message to Raft, unless this replica must not act on it.
+func (g *Group) step(m *raftpb.Message) {
+	if g.steer(); g.raft == nil {
+		return
+	}
+	kind := m.GetType()
+	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+	if fromLeader && m.GetTerm() >= g.log.term {
+		g.heardLeader()
+	}
+	switch kind {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if g.behind() && (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if g.behind() {
+			return
+		}
+	case raftpb.MsgSnap:
+		// It brings no data. Raft may see it only if it will have no use for any.
+		meta := m.GetSnapshot().GetMetadata()
+		if meta.GetIndex() > g.log.commit && !g.log.has(position{meta.GetTerm(), meta.GetIndex()}) {
+			g.outrunAt = meta.GetIndex()
+			return
+		}
+	}
+	_ = g.raft.Step(m) // it refuses only replies from stores that have left the group
+}
+
+// queue puts in the outboxes either a leader's messages, which need not wait
+// for its disk, or all the others, which must.
+func (g *Group) queue(messages []*raftpb.Message, early bool) {
+	for _, m := range messages {
+		if kind := m.GetType(); early != (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) {
+			continue
+		}
+		if p := g.core.peerByID(m.GetTo()); p != nil {
+			p.outbox = append(p.outbox, message{g.shard, m})
+		}
+	}
+}
+
+// advance follows up a Ready that is now on disk.
+func (g *Group) advance(rd raft.Ready) {
+	g.queue(rd.Messages, false)
+	for _, e := range rd.CommittedEntries {
+		if change, _, ok := changeIn(e); ok {
+			g.raft.ApplyConfChange(change)
+		}
+	}
+	g.raft.Advance(rd)
+	for _, m := range rd.Messages {
+		switch m.GetType() {
+		case raftpb.MsgSnap:
+			// So the leader repeats it on each heartbeat, and need not track the transfer.
+			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		case raftpb.MsgVote, raftpb.MsgVoteResp:
+			if !m.GetReject() {
+				g.standIn(silenceTicks) // let this election run its course
+			}
+		}
+	}
+	for _, read := range rd.ReadStates {
+		g.confirmBarrier(read)
+	}
+	g.noteLeader()
+}
+
+func (g *Group) publish() {
+	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing()}
+	s.Serving = s.Problem == ""
+	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
+	if p := g.core.peerByID(g.leader); p != nil {
+		s.LeaderName = p.name
+	} else if s.Leader {
+		s.LeaderName = g.core.name
+	}
+	if problem := g.whyNoWrites(); problem != "" {
+		s.Problem = problem
+	}
+	if old := g.Status(); old != s {
+		g.status.Store(&s)
+		if old.Serving != s.Serving || old.Problem != s.Problem {
+			g.logger.Info("replica changed state", "serving", s.Serving, "problem", s.Problem)
+		}
+	}
+	g.wakeWaiters()
+	if h := g.headline(); h != g.announced {
+		g.announced = h
+		for _, p := range g.core.peers {
+			p.owed = true
+		}
+	}
+}
+
+func (g *Group) whyNotServing() string {
+	switch now := g.core.host.now(); {
+	case g.retired:
+		return "the shard has moved to another store"
+	case !g.joined:
+		return g.whyNotJoined()
+	case !g.sound():
+		return "fetching a snapshot from a peer"
+	case !g.caughtUp():
+		return "catching up with the leader"
+	case !g.log.roster().votes(g.core.name):
+		return "the shard is moving between stores"
+	case !g.clockAgrees(now):
+		return fmt.Sprintf("this store's clock is over %s from its peers': set it right", clockTolerance)
+	case g.stampedAhead(now):
+		return "the shard's log was stamped by clocks that were ahead: it serves again when that time comes"
+	}
+	return ""
+}
+
+func (g *Group) whyNoWrites() string {
+	switch {
+	case g.atImpasse():
+		return fmt.Sprintf("two disks of shard %d are gone, and writes that only they held may be lost: "+
+			"put one back, or accept that and run `fanout recover --shard %d` on the store that still has its data", g.shard, g.shard)
+	case g.core.writeErr != nil:
+		return fmt.Sprintf("cannot write the log (%v): free some space or replace the disk", g.core.writeErr)
+	case g.machineErr != nil:
+		return fmt.Sprintf("cannot store samples (%v): free some space or replace the disk", g.machineErr)
+	}
+	return ""
+}
+
+// raftLogger keeps Raft's panics and errors. The rest is routine here, or is
+// logged in our own words.
+type raftLogger struct{ to *slog.Logger }
+
+func (raftLogger) Debug(...any)                     {}
+func (raftLogger) Debugf(string, ...any)            {}
+func (raftLogger) Info(...any)                      {}
+func (raftLogger) Infof(string, ...any)             {}
+func (raftLogger) Warning(...any)                   {}
+func (raftLogger) Warningf(string, ...any)          {}
+func (l raftLogger) Error(v ...any)                 { l.to.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(format string, v ...any) { l.Error(fmt.Sprintf(format, v...)) }
+func (l raftLogger) Fatal(v ...any)                 { l.Panic(v...) }
+func (l raftLogger) Fatalf(format string, v ...any) { l.Panicf(format, v...) }
+func (raftLogger) Panic(v ...any)                   { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(format string, v ...any)   { panic(fmt.Sprintf(format, v...)) }

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"strings"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A standing is what a replica has learned about its own past.
+//
+// Its disk may be an old copy, so it may have acknowledged entries and cast
+// votes that it no longer knows of. But whatever was committed with its help is
+// on another voter too, and whoever it voted for has saved that term. So it
+// asks the others, and takes the latest term and log end among their answers as
+// its own promises. A live leader's word alone would not do: that leader may
+// have been deposed, with this replica's forgotten vote.
+type standing struct {
+	joined bool
+	// floor is the latest log end that it was told of. Until its own log gets
+	// there it does not stand, and votes for no log that ends earlier.
+	floor position
+	// answerAfter is a log end past which the machine must get before it answers.
+	answerAfter position
+	excused     bool // an operator has accepted the loss of two disks
+}
+
+func (g *Group) behind() bool { return g.log.last().before(g.floor) }
+
+func (g *Group) caughtUp() bool {
+	return g.joined && g.sound() && g.answerAfter.before(g.stampedAt)
+}
+
+// A census is what a group's voters have reported since this node's boot.
+type census struct {
+	reports []*report // without our own
+	silent  []string
+	voters  int
+	lost    int // our own log included
+	excused bool
+}
+
+func (g *Group) census() census {
+	voters := g.newestRoster().voters
+	if len(voters) == 0 {
+		voters = g.wanted
+	}
+	c := census{voters: len(voters), excused: g.excused}
+	for _, name := range voters {
+		r := g.reportOf(name)
+		if r != nil {
+			c.reports = append(c.reports, r)
+			c.excused = c.excused || r.excused
+		} else if name != g.core.name {
+			c.silent = append(c.silent, name)
+		}
+		if r != nil && r.lost || name == g.core.name && g.log.lost && !g.joined {
+			c.lost++
+		}
+	}
+	return c
+}
+
+// complete reports whether every quorum holds another voter that has reported.
+// Of three voters, that takes both others.
+func (c census) complete() bool { return len(c.reports) > c.voters-(c.voters/2+1) }
+
+func (g *Group) join() {
+	c := g.census()
+	if !c.complete() || c.lost > 1 && !c.excused {
+		return
+	}
+	l := g.log
+	term, floor := l.term, l.last()
+	for _, r := range c.reports {
+		term, floor = max(term, r.term), later(floor, r.reach)
+	}
+	if g.excused {
+		floor = later(l.last(), c.bestLog())
+	}
+	if term > l.term || l.vote == raft.None {
+		l.term, l.vote = term, idOf(g.core.name) // it may have voted in this term: it will not again
+	}
+	l.dirty = true
+	g.joined, g.floor = true, floor
+	if g.excused && g.applied > floor.index && !l.spoilt {
+		g.refound()
+	} else if c.excused && l.lost && g.applied > l.commit {
+		l.spoilt = true // it may hold entries that the group is about to replace
+	}
+	g.answerAfter = g.floor
+}
+
+func (c census) bestLog() position {
+	var best position
+	for _, r := range c.reports {
+		best = later(best, r.last)
+	}
+	return best
+}
+
+// refound starts the log anew from a machine that is ahead of every log left.
+func (g *Group) refound() {
+	r := roster{index: g.applied, voters: g.newestRoster().voters}
+	if len(r.voters) == 0 {
+		r.voters = g.wanted
+	}
+	g.log.term++
+	g.floor = position{g.log.term, g.applied}
+	g.log.cut(base{g.floor, g.core.host.now(), r})
+}
+
+// forget gives up the log, and starts over as an empty disk would.
+func (g *Group) forget() {
+	g.stopRaft()
+	g.log.cut(base{})
+	g.log.lost, g.log.damage = true, nil
+	g.standing = standing{}
+	g.core.reboot()
+}
+
+// atImpasse reports whether a committed entry may be on no disk that is left.
+func (g *Group) atImpasse() bool {
+	if g.leader != raft.None || g.retired {
+		return false
+	}
+	c := g.census()
+	if c.excused {
+		return false
+	}
+	// The second case: the log that set our floor has since been lost.
+	return c.lost > 1 || g.behind() && len(c.silent) == 0 && c.bestLog().before(g.floor)
+}
+
+// heedOperator acts on `fanout recover`, but only at an impasse.
+func (g *Group) heedOperator() {
+	switch asked := g.core.host.excused(g.shard); {
+	case asked && g.atImpasse():
+		g.logger.Warn("recovering from the logs that are left, as an operator asked; acknowledged writes may be lost")
+		g.stopRaft()
+		g.standing = standing{excused: true}
+	case asked:
+		g.logger.Warn("ignoring `fanout recover`: the shard is not known to have lost two disks")
+	case g.excused && g.caughtUp() && g.census().lost == 0:
+		g.excused = false
+	}
+}
+
+// noteExcuse lowers the floor to that of a peer whose operator has accepted a loss.
+func (g *Group) noteExcuse(r *report) {
+	if r.excused && g.joined && g.behind() && r.reach.before(g.floor) {
+		g.floor, g.answerAfter = r.reach, r.reach
+	}
+}
+
+func (g *Group) whyNotJoined() string {
+	return "waiting to compare logs with " + strings.Join(g.census().silent, " and ")
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fanoutdb/fanout/internal/wal"
+)
+
+// A position is the end of a log. Of two logs, the one that ends later holds
+// every committed entry that the other does.
+type position struct{ term, index uint64 }
+
+func (p position) before(q position) bool {
+	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index)) < 0
+}
+
+func later(p, q position) position {
+	if p.before(q) {
+		return q
+	}
+	return p
+}
+
+// A base is all that is kept of the entries that have been cut from a log.
+type base struct {
+	position
+	stamp  int64
+	roster roster
+}
+
+// A state is what a replica saves beside its entries.
+type state struct {
+	term, vote uint64
+	commit     uint64 // saved only along with something else
+	base       base   // zero if the replica has no log
+	lost       bool   // the log is known to lack entries that it once had
+	spoilt     bool   // the machine must be replaced
+}
+
+// A slot stands for an entry, whose bytes stay on disk.
+type slot struct {
+	term  uint64
+	stamp int64 // the greatest so far
+	at    wal.Position
+}
+
+// A log is one group's part of the node's write-ahead log, and its raft.Storage.
+// It holds only entries that are synced.
+type log struct {
+	state
+	dirty bool // state must be saved before Raft speaks again
+
+	file    *wal.Log
+	first   uint64 // index of slots[0]; base.index+1, once replay is over
+	slots   []slot
+	rosters []roster // those that the slots bring in
+	damage  error    // an entry could not be read back
+}
+
+func (l *log) exists() bool { return l.base.index > 0 }
+
+func (l *log) last() position {
+	if len(l.slots) == 0 {
+		return l.base.position
+	}
+	return position{l.slots[len(l.slots)-1].term, l.first + uint64(len(l.slots)) - 1}
+}
+
+// baseAt returns the base that a cut at index would leave. The index must be
+// from base.index to last().index.
+func (l *log) baseAt(index uint64) base {
+	if index == l.base.index {
+		return l.base
+	}
+	s := l.slots[index-l.first]
+	return base{position{s.term, index}, max(s.stamp, l.base.stamp), l.rosterAt(index)}
+}
+
+func (l *log) rosterAt(index uint64) roster {
+	for _, r := range slices.Backward(l.rosters) {
+		if r.index <= index {
+			return r
+		}
+	}
+	return l.base.roster
+}
+
+// roster returns who is in the group, as far as this replica knows for sure.
+func (l *log) roster() roster { return l.rosterAt(l.commit) }
+
+func (l *log) has(p position) bool {
+	term, err := l.Term(p.index)
+	return err == nil && term == p.term
+}
+
+// add takes in a synced entry, in place of any from its index on.
+func (l *log) add(e *raftpb.Entry, at wal.Position) {
+	index := e.GetIndex()
+	if index < l.first || index > l.first+uint64(len(l.slots)) {
+		l.first, l.slots, l.rosters = index, nil, nil // in replay: what came before was cut
+	}
+	l.slots = l.slots[:index-l.first]
+	l.rosters = slices.DeleteFunc(l.rosters, func(r roster) bool { return r.index >= index })
+	s := slot{term: e.GetTerm(), at: at}
+	if len(l.slots) > 0 {
+		s.stamp = l.slots[len(l.slots)-1].stamp
+	}
+	if p, ok := proposalIn(e); ok {
+		s.stamp = max(s.stamp, p.stamp)
+	} else if _, r, ok := changeIn(e); ok {
+		l.rosters = append(l.rosters, r)
+	}
+	l.slots = append(l.slots, s)
+}
+
+// cut makes b, which is committed, the log's base. The entries after b stay
+// only if the log agrees with it. The zero base leaves no log at all.
+func (l *log) cut(b base) {
+	l.base, l.dirty = b, true
+	l.commit = max(l.commit, b.index)
+	if b.index > 0 && b.index < l.first && len(l.slots) > 0 {
+		return // nothing to drop; in replay, a later base closes any gap
+	}
+	if i := b.index - l.first; i < uint64(len(l.slots)) && l.slots[i].term == b.term {
+		l.slots = slices.Clone(l.slots[i+1:])
+		l.rosters = slices.DeleteFunc(l.rosters, func(r roster) bool { return r.index <= b.index })
+	} else {
+		l.slots, l.rosters, l.commit = nil, nil, b.index
+	}
+	l.first = b.index + 1
+}
+
+// lastIn returns the last index that is stored in segment or before it.
+func (l *log) lastIn(segment uint32) uint64 {
+	n, _ := slices.BinarySearchFunc(l.slots, segment+1, func(s slot, segment uint32) int {
+		return cmp.Compare(s.at.Segment, segment)
+	})
+	return l.base.index + uint64(n)
+}
+
+func (l *log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)}, l.roster().confState(), nil
+}
+
+func (l *log) FirstIndex() (uint64, error) { return l.base.index + 1, nil }
+func (l *log) LastIndex() (uint64, error)  { return l.last().index, nil }
+
+func (l *log) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.base.index:
+		return 0, raft.ErrCompacted
+	case index > l.last().index:
+		return 0, raft.ErrUnavailable
+	}
+	return l.baseAt(index).term, nil
+}
+
+// Entries cannot tell Raft that a read failed, since Raft would panic. It sets
+// damage instead, and then nothing that came of the call may be used.
+func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if lo <= l.base.index {
+		return nil, raft.ErrCompacted
+	}
+	var entries []*raftpb.Entry
+	var size uint64
+	for i, s := range l.slots[lo-l.first : hi-l.first] {
+		if size += uint64(s.at.Size()); size > maxBytes && i > 0 {
+			break
+		}
+		e, err := l.read(s.at)
+		if err != nil {
+			l.damage, e = err, &raftpb.Entry{Term: new(s.term), Index: new(lo + uint64(i))}
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+// Snapshot only says where the log starts. A follower that is behind that
+// fetches the files for itself.
+func (l *log) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Term: new(l.base.term), Index: new(l.base.index), ConfState: l.base.roster.confState(),
+	}}, nil
+}

@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/wal"
+)
+
+const (
+	raftMethod = "raft"
+	inboxSize  = 1024
+)
+
+// A Config is what Start needs.
+type Config struct {
+	Name   string
+	Dir    string     // for the log and for snapshots in transit; on the machines' file system
+	Shards [][]string // for each shard, the stores that should hold it
+	// Open loads a shard's machine, at the start or when the shard moves here. An
+	// empty or corrupt folder is no error: its machine has a Durable of 0.
+	Open       func(shard int) (Machine, error)
+	Peers      *transport.Peers
+	Server     *transport.Server // not yet serving
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer // may be nil
+	LogBytes   int64                 // the log's usual size; 0 means 64 MiB
+}
+
+// A Node runs the replicas of one store.
+type Node struct {
+	cfg     Config
+	core    *core
+	started time.Time
+	exports exports
+
+	inbox   chan func()
+	ctx     context.Context // ends with Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+func logIn(dir string) wal.Dir { return wal.Dir(filepath.Join(dir, "log")) }
+
+// Found writes the first log of a store in a new cluster. It is the only way in
+// which a group begins. The caller saves each of the store's machines at
+// FoundingIndex, with the same contents on all three stores.
+func Found(dir, name string, shards [][]string) error { return found(logIn(dir), name, shards) }
+
+// Start opens the store's replicas and has them join their groups.
+func Start(cfg Config) (*Node, error) {
+	n := &Node{cfg: cfg, started: time.Now(), inbox: make(chan func(), inboxSize)}
+	n.core = &core{name: cfg.Name, host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	if err := os.RemoveAll(n.transitDir()); err != nil {
+		return nil, err
+	}
+	if err := n.core.start(logIn(cfg.Dir), int(cmp.Or(cfg.LogBytes, defaultLogBytes)), cfg.Shards); err != nil {
+		return nil, err
+	}
+	if cfg.Registerer != nil {
+		cfg.Registerer.MustRegister(collector{n})
+	}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	cfg.Server.Receive(raftMethod, n.receive)
+	cfg.Server.Handle(offerMethod, n.offerSnapshot)
+	cfg.Server.Handle(pieceMethod, n.servePiece)
+	cfg.Server.Receive(releaseMethod, n.releaseSnapshot)
+	n.running.Go(n.loop)
+	return n, nil
+}
+
+func (n *Node) loop() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for n.core.tick(); ; {
+		n.core.flush()
+		select {
+		case f := <-n.inbox:
+			f()
+		case <-ticker.C:
+			n.core.tick()
+		case <-n.ctx.Done():
+			return
+		}
+		for range len(n.inbox) {
+			(<-n.inbox)()
+		}
+	}
+}
+
+// Group returns the replica of a shard, or nil if it is not held here.
+func (n *Node) Group(shard int) *Group { return n.core.group(shard) }
+
+// Groups returns the replicas held at this moment, by shard. Do not change it.
+func (n *Node) Groups() []*Group { return n.core.held() }
+
+// Ready says which replicas do not serve, and why.
+func (n *Node) Ready() error {
+	var err error
+	for _, g := range n.Groups() {
+		if s := g.Status(); !s.Serving {
+			err = errors.Join(err, g.unavailable(s.Problem))
+		}
+	}
+	return err
+}
+
+// Place takes in a new topology. Replicas then move in the background.
+func (n *Node) Place(shards [][]string) {
+	n.enqueue(func() {
+		if err := n.core.place(shards); err != nil {
+			n.cfg.Logger.Error("cannot take up a shard", "err", err)
+		}
+	})
+}
+
+// HandOver passes on the lead of every group that has another fit replica, and
+// keeps this store from taking it back.
+func (n *Node) HandOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*silence)
+	defer cancel()
+	errLeading := errors.New("still leading")
+	for errors.Is(n.post(ctx, func(done func(error)) {
+		n.core.leave()
+		if slices.ContainsFunc(n.Groups(), (*Group).handingOver) {
+			done(errLeading)
+		} else {
+			done(nil)
+		}
+	}), errLeading) {
+		time.Sleep(tick / 10)
+	}
+}
+
+// Close stops the replicas, and closes their machines.
+func (n *Node) Close() error {
+	n.stop()
+	n.running.Wait()
+	n.exports.closeAll()
+	return n.core.close()
+}
+
+func (n *Node) receive(from string, b []byte) {
+	v, err := decodeEnvelope(b)
+	if err != nil {
+		n.cfg.Logger.Error("dropping a message", "from", from, "err", err)
+		return
+	}
+	select {
+	case n.inbox <- func() { n.core.receive(from, v) }:
+	default: // as if the network had lost it
+	}
+}
+
+func (n *Node) enqueue(f func()) {
+	select {
+	case n.inbox <- f:
+	case <-n.ctx.Done():
+	}
+}
+
+func (n *Node) now() int64                      { return n.cfg.Now().UnixMilli() }
+func (n *Node) uptime() time.Duration           { return time.Since(n.started) }
+func (n *Node) send(to string, b []byte)        { n.cfg.Peers.Get(to).Send(raftMethod, b) }
+func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }
+func (n *Node) run(job func() func())           { n.running.Go(func() { n.enqueue(job()) }) }
+
+func (n *Node) post(ctx context.Context, f func(done func(error))) error {
+	answer := make(chan error, 1)
+	for inbox := n.inbox; ; inbox = nil {
+		select {
+		case inbox <- func() { f(func(err error) { answer <- err }) }:
+		case err := <-answer:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-n.ctx.Done():
+			return failure.New(failure.Unavailable, "%s is stopping", n.cfg.Name)
+		}
+	}
+}
+
+func excuseIn(dir string, shard int) string {
+	return filepath.Join(dir, "recover-"+strconv.Itoa(shard))
+}
+
+func (n *Node) excused(shard int) bool { return os.Remove(excuseIn(n.cfg.Dir, shard)) == nil }
+
+// Recover tells the store whose Config.Dir is dir to carry on with a shard that
+// has lost two disks, from the best log that is left. The store heeds this once
+// its peers have told it of that loss.
+func Recover(dir string, shard int) error {
+	if err := os.WriteFile(excuseIn(dir, shard), nil, 0o666); err != nil {
+		return fmt.Errorf("%w: give the data folder of the store that still has shard %d", err, shard)
+	}
+	return nil
+}

@@ -1,0 +1,275 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+const patience = 30 * time.Second
+
+// seedData is what the shard holds before its log begins: several pieces of a snapshot.
+var seedData = strings.Repeat("seed", pieceBytes)
+
+// A fileMachine is a list of strings. Its file has its index on the first line.
+type fileMachine struct {
+	path string
+
+	mu               sync.Mutex
+	applied, durable uint64
+	lines            []string
+}
+
+func (m *fileMachine) load() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	b, _ := os.ReadFile(m.path)
+	lines := strings.Split(string(b), "\n")
+	m.durable, _ = strconv.ParseUint(lines[0], 10, 64)
+	m.applied, m.lines = m.durable, lines[1:]
+}
+
+func (m *fileMachine) Apply(e Entry) (any, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.applied = e.Index; len(e.Data) > 0 {
+		m.lines = append(m.lines, string(e.Data))
+	}
+	return len(m.lines), nil
+}
+
+func (m *fileMachine) Checkpoint() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.durable = m.applied
+	text := fmt.Sprint(m.applied, "\n", strings.Join(m.lines, "\n"))
+	return errors.Join(os.WriteFile(m.path+".new", []byte(text), 0o666), os.Rename(m.path+".new", m.path))
+}
+
+func (m *fileMachine) Durable() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.durable
+}
+
+func (m *fileMachine) Snapshot(dir string) (uint64, error) {
+	return m.Durable(), errors.Join(os.Mkdir(dir+"/sub", 0o777), os.Link(m.path, dir+"/sub/lines"))
+}
+
+func (m *fileMachine) Restore(dir string) error {
+	defer m.load()
+	return os.Rename(dir+"/sub/lines", m.path)
+}
+
+func (m *fileMachine) Tick() []byte { return nil }
+func (m *fileMachine) Wipe() error  { return os.Remove(m.path) }
+func (m *fileMachine) Close() error { return nil }
+
+// A cluster is one shard on real sockets, files and clocks.
+type cluster struct {
+	*testing.T
+	dir      string
+	topology *topology.Topology
+	nodes    map[string]*Node
+	stop     map[string]func()
+	want     []string
+}
+
+func newCluster(t *testing.T) *cluster {
+	t.Parallel()
+	c := &cluster{T: t, dir: t.TempDir(), nodes: map[string]*Node{}, stop: map[string]func(){}, want: []string{seedData}}
+	c.topology = &topology.Topology{Shards: [][]string{{"a", "b", "c"}}}
+	for _, name := range c.topology.Shards[0] {
+		require.NoError(t, Found(c.folder(name), name, c.topology.Shards))
+		m := &fileMachine{path: c.folder(name) + "/machine", applied: FoundingIndex, lines: c.want}
+		require.NoError(t, m.Checkpoint())
+		c.start(name)
+	}
+	t.Cleanup(func() {
+		for _, stop := range c.stop {
+			stop()
+		}
+	})
+	return c
+}
+
+func (c *cluster) folder(name string) string { return filepath.Join(c.dir, name) }
+
+func (c *cluster) start(name string) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c, err)
+	others := slices.DeleteFunc(slices.Clone(c.topology.Nodes), func(n topology.Node) bool { return n.Name == name })
+	c.topology = &topology.Topology{Shards: c.topology.Shards, Nodes: append(others, topology.Node{Name: name, RPC: l.Addr().String()})}
+	for _, n := range c.nodes {
+		n.cfg.Peers.SetTopology(c.topology)
+	}
+	id := transport.Identity{Cluster: c.dir, Node: name}
+	server, peers := transport.NewServer(id), transport.NewPeers(id, c.topology)
+	n, err := Start(Config{
+		Name: name, Dir: c.folder(name), Shards: c.topology.Shards, Peers: peers, Server: server, Now: time.Now, LogBytes: 16 << 10,
+		Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+		Open: func(int) (Machine, error) {
+			m := &fileMachine{path: c.folder(name) + "/machine"}
+			m.load()
+			return m, nil
+		},
+	})
+	require.NoError(c, err)
+	go server.Serve(l)
+	c.nodes[name] = n
+	c.stop[name] = func() {
+		require.NoError(c, n.Close())
+		server.Close()
+		peers.Close()
+		delete(c.nodes, name)
+		delete(c.stop, name)
+	}
+}
+
+func (c *cluster) eventually(what string, f func() bool) {
+	c.Helper()
+	for start := time.Now(); !f(); time.Sleep(5 * time.Millisecond) {
+		require.Less(c, time.Since(start), patience, "waiting until %s", what)
+	}
+}
+
+// write adds n lines. It tries again only after errors that promise no effect.
+func (c *cluster) write(n int) {
+	for range n {
+		line := fmt.Sprintf("%01000d", len(c.want))
+		c.want = append(c.want, line)
+		c.eventually("a write succeeds", func() bool {
+			for _, node := range c.nodes {
+				_, result, err := node.Group(0).Propose(c.Context(), []byte(line))
+				if _, refused := errors.AsType[*NotLeaderError](err); !refused {
+					require.NoError(c, err)
+					require.Equal(c, len(c.want), result)
+					return true
+				}
+			}
+			return false
+		})
+	}
+}
+
+func (c *cluster) requireAllWritten(names ...string) {
+	c.Helper()
+	for _, name := range names {
+		c.eventually(name+" serves", func() bool {
+			g := c.nodes[name].Group(0)
+			return g != nil && c.nodes[name].Ready() == nil && g.Barrier(c.Context()) == nil
+		})
+		m := c.nodes[name].Group(0).Machine().(*fileMachine)
+		m.mu.Lock()
+		equal := slices.Equal(c.want, m.lines)
+		m.mu.Unlock()
+		require.True(c, equal, "%s differs from what was acknowledged", name)
+	}
+}
+
+func TestWritesSurviveCompactionAndRestart(t *testing.T) {
+	c := newCluster(t)
+	c.write(60)
+	c.eventually("the log is cut", func() bool {
+		files, err := logIn(c.folder("a")).List()
+		return err == nil && len(files) <= keptSegments
+	})
+	for _, stop := range c.stop {
+		stop()
+	}
+	require.ErrorContains(t, Found(c.folder("a"), "a", c.topology.Shards), "already belongs")
+	c.start("a")
+	c.start("b")
+	c.eventually("a waits for c", func() bool { return c.nodes["a"].Group(0).Status().Problem == "waiting to compare logs with c" })
+	c.start("c")
+	c.requireAllWritten("a", "b", "c")
+}
+
+func TestAnEmptyDiskGetsWhatTheLogNeverHeld(t *testing.T) {
+	c := newCluster(t)
+	c.write(3)
+	c.nodes["a"].HandOver(t.Context())
+	require.False(t, c.nodes["a"].Group(0).Status().Leader)
+	c.stop["a"]()
+	require.NoError(t, os.RemoveAll(c.folder("a")))
+	c.write(3)
+	c.start("a")
+	c.requireAllWritten("a")
+}
+
+func TestACorruptMachineIsReplaced(t *testing.T) {
+	c := newCluster(t)
+	c.write(3)
+	c.requireAllWritten("b")
+	m := c.nodes["b"].Group(0).Machine().(*fileMachine)
+	m.mu.Lock()
+	m.lines[0] = "flipped"
+	m.mu.Unlock()
+	c.nodes["b"].Group(0).ReportCorrupt(errors.New("bad checksum"))
+	c.eventually("it is restored", func() bool {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return m.lines[0] == seedData
+	})
+	c.requireAllWritten("b")
+}
+
+func TestTwoLostDisksWaitForAnOperator(t *testing.T) {
+	c := newCluster(t)
+	c.write(3)
+	c.requireAllWritten("c")
+	for _, name := range []string{"a", "b"} {
+		c.stop[name]()
+		require.NoError(t, os.RemoveAll(c.folder(name)))
+	}
+	c.start("a")
+	c.start("b")
+	c.eventually("c asks for help", func() bool {
+		return strings.Contains(c.nodes["c"].Group(0).Status().Problem, "fanout recover --shard 0")
+	})
+	require.Error(t, c.nodes["a"].Ready())
+	require.NoError(t, Recover(c.folder("c"), 0))
+	c.requireAllWritten("a", "b", "c")
+}
+
+func TestAReplicaMoves(t *testing.T) {
+	c := newCluster(t)
+	c.write(3)
+	c.topology = &topology.Topology{Nodes: c.topology.Nodes, Shards: [][]string{{"d", "b", "c"}}}
+	c.start("d")
+	for _, n := range c.nodes {
+		n.Place(c.topology.Shards)
+	}
+	c.eventually("a lets go", func() bool { return c.nodes["a"].Group(0) == nil })
+	require.NoFileExists(t, c.folder("a")+"/machine")
+	c.stop["a"]()
+	c.stop["b"]()
+	c.write(3)
+	c.requireAllWritten("c", "d")
+}
+
+func FuzzEnvelope(f *testing.F) {
+	f.Add((&envelope{boot: 1, reports: map[int]*report{3: {roster: roster{voters: []string{"a"}}}}}).encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if v, err := decodeEnvelope(b); err == nil && len(v.reports) < 2 {
+			again, err := decodeEnvelope(v.encode())
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(v.encode(), again.encode()))
+		}
+	})
+}

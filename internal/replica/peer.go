@@ -1,0 +1,248 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// A report is what a replica tells its peers about itself, outside Raft: on
+// every beat, and at once when its headline changes.
+type report struct {
+	headline
+	last   position // of its log
+	reach  position // no entry that it ever acknowledged is beyond this, unless lost
+	roster roster
+	wish   uint64
+}
+
+type headline struct {
+	term     uint64
+	lost     bool // it has lost entries, and does not yet know which
+	leading  bool
+	sound    bool // it can give a snapshot
+	eager    bool // it would make a good leader
+	caughtUp bool
+	excused  bool // an operator has accepted the loss of two disks
+}
+
+func (r *report) flags() []*bool {
+	return []*bool{&r.lost, &r.leading, &r.sound, &r.eager, &r.caughtUp, &r.excused}
+}
+
+func (r *report) encode(e *wire.Encoder) {
+	e.Uvarint(r.term)
+	for _, flag := range r.flags() {
+		e.Bool(*flag)
+	}
+	r.last.encode(e)
+	r.reach.encode(e)
+	r.roster.encode(e)
+	e.Uint64(r.wish)
+}
+
+func decodeReport(d *wire.Decoder) *report {
+	r := &report{headline: headline{term: d.Uvarint()}}
+	for _, flag := range r.flags() {
+		*flag = d.Bool()
+	}
+	r.last, r.reach, r.roster, r.wish = decodePosition(d), decodePosition(d), decodeRoster(d), d.Uint64()
+	return r
+}
+
+type message struct {
+	shard int
+	*raftpb.Message
+}
+
+// An envelope holds all that one node has to say to another at one moment.
+type envelope struct {
+	// A boot is a random number that a node draws whenever it may have forgotten
+	// something. An envelope that echoes the receiver's boot was written since.
+	boot, echo uint64
+	clocks     clockReading
+	reports    map[int]*report // all of them by shard, or none
+	messages   []message
+}
+
+func (v *envelope) encode() []byte {
+	size := 64 + 96*len(v.reports)
+	for _, m := range v.messages {
+		size += 8 + proto.Size(m.Message)
+	}
+	e := wire.Encoder{B: make([]byte, 0, size)}
+	e.Uint64(v.boot)
+	e.Uint64(v.echo)
+	v.clocks.encode(&e)
+	e.Count(len(v.reports))
+	for shard, r := range v.reports {
+		e.Int(shard)
+		r.encode(&e)
+	}
+	e.Count(len(v.messages))
+	for _, m := range v.messages {
+		e.Int(m.shard)
+		e.Count(proto.Size(m.Message))
+		e.B, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(e.B, m.Message) // no field is required or text
+	}
+	return e.B
+}
+
+func decodeEnvelope(b []byte) (*envelope, error) {
+	d := wire.NewDecoder(b)
+	v := &envelope{boot: d.Uint64(), echo: d.Uint64(), clocks: decodeClockReading(d)}
+	if n := d.Count(); n > 0 {
+		v.reports = map[int]*report{}
+		for range n {
+			shard := d.Int()
+			v.reports[shard] = decodeReport(d)
+		}
+	}
+	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
+		m := message{d.Int(), &raftpb.Message{}}
+		if err := proto.Unmarshal(d.Bytes(), m.Message); err != nil {
+			d.Fail(err)
+		}
+		v.messages = append(v.messages, m)
+	}
+	return v, d.Finish()
+}
+
+// A peer is another store, as a core knows it. Times are core.uptime's.
+type peer struct {
+	name  string
+	id    uint64
+	boot  uint64
+	clock peerClock
+
+	reports     map[int]*report // by shard, all written since this core's boot
+	heardAt     time.Duration
+	steadySince time.Duration // it has not fallen silent since
+
+	outbox     []message
+	reportedAt time.Duration
+	owed       bool // it should have our reports at once
+}
+
+func (c *core) findPeer(name string) (int, bool) {
+	return slices.BinarySearchFunc(c.peers, name, func(p *peer, name string) int { return strings.Compare(p.name, name) })
+}
+
+func (c *core) peer(name string) *peer {
+	i, ok := c.findPeer(name)
+	if !ok {
+		c.peers = slices.Insert(c.peers, i, &peer{name: name, id: idOf(name), owed: true})
+	}
+	return c.peers[i]
+}
+
+func (c *core) peerByID(id uint64) *peer {
+	for _, p := range c.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (c *core) hears(p *peer) bool { return p.reports != nil && c.host.uptime()-p.heardAt < silence }
+
+// reportOf returns what another store last said about this shard, if anything.
+func (g *Group) reportOf(name string) *report {
+	if i, ok := g.core.findPeer(name); ok {
+		return g.core.peers[i].reports[g.shard]
+	}
+	return nil
+}
+
+func (g *Group) recentReport(name string) *report {
+	if r := g.reportOf(name); r != nil && g.core.hears(g.core.peer(name)) {
+		return r
+	}
+	return nil
+}
+
+func (c *core) receive(from string, v *envelope) {
+	p := c.peer(from)
+	if p.boot != v.boot {
+		c.flush() // what was meant for the old boot must not reach the new
+		p.boot, p.reports, p.owed = v.boot, nil, true
+		for _, g := range c.held() {
+			g.peerRestarted(p)
+		}
+	}
+	now := c.host.uptime()
+	p.clock.hear(v.clocks, now)
+	if v.echo != c.boot {
+		p.owed = true
+		return
+	}
+	p.clock.compare(v.clocks, now)
+	if !c.hears(p) {
+		p.steadySince = now
+	}
+	p.heardAt = now
+	if v.reports != nil {
+		p.reports = v.reports
+		for _, g := range c.held() {
+			g.noteReport(p)
+		}
+	}
+	for _, m := range v.messages {
+		if g := c.group(m.shard); g != nil {
+			g.step(m.Message)
+		}
+	}
+}
+
+// send writes to each peer that has messages waiting or is due a report.
+// Reports ride along with messages when they can, to halve an idle node's traffic.
+func (c *core) send() {
+	now := c.host.uptime()
+	for _, p := range c.peers {
+		age := now - p.reportedAt
+		if len(p.outbox) == 0 && !p.owed && age <= beat+tick {
+			continue
+		}
+		v := envelope{boot: c.boot, echo: p.boot, clocks: p.clock.reading(c.host.now(), now), messages: p.outbox}
+		if p.owed || age >= beat-tick {
+			v.reports, p.reportedAt = c.reportsFor(p), now
+		}
+		if len(v.reports)+len(v.messages) > 0 {
+			c.host.send(p.name, v.encode())
+		}
+		p.outbox, p.owed = nil, false
+	}
+}
+
+func (c *core) reportsFor(p *peer) map[int]*report {
+	reports := map[int]*report{}
+	for _, g := range c.held() {
+		asks := p.reports[g.shard] != nil && c.hears(p)
+		if asks || slices.Contains(g.wanted, p.name) || g.newestRoster().has(p.name) {
+			reports[g.shard] = g.report()
+		}
+	}
+	return reports
+}
+
+func (g *Group) report() *report {
+	last := g.log.last()
+	return &report{g.headline(), last, later(last, g.floor), g.log.roster(), wishOf(g.wanted)}
+}
+
+func (g *Group) headline() headline {
+	h := headline{
+		term: g.log.term, lost: g.log.lost && !g.joined, leading: g.leads(),
+		sound: g.sound(), eager: g.eager(), caughtUp: g.caughtUp(), excused: g.excused && g.joined,
+	}
+	if g.raft != nil {
+		h.term = g.raft.BasicStatus().GetTerm()
+	}
+	return h
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fanoutdb/fanout/internal/wal"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// A record in the write-ahead log is a shard, one of these kinds, and the rest.
+const (
+	stateRecord = iota + 1
+	entryRecord
+)
+
+func (p position) encode(e *wire.Encoder) {
+	e.Uvarint(p.term)
+	e.Uvarint(p.index)
+}
+
+func decodePosition(d *wire.Decoder) position { return position{d.Uvarint(), d.Uvarint()} }
+
+func (b base) encode(e *wire.Encoder) {
+	b.position.encode(e)
+	e.Varint(b.stamp)
+	b.roster.encode(e)
+}
+
+func decodeBase(d *wire.Decoder) base { return base{decodePosition(d), d.Varint(), decodeRoster(d)} }
+
+func (s state) record(shard int) []byte {
+	e := wire.Encoder{B: make([]byte, 0, 96)}
+	e.Int(shard)
+	e.Byte(stateRecord)
+	e.Uvarint(s.term)
+	e.Uvarint(s.vote)
+	e.Uvarint(s.commit)
+	s.base.encode(&e)
+	e.Bool(s.lost)
+	e.Bool(s.spoilt)
+	return e.B
+}
+
+func decodeState(d *wire.Decoder) state {
+	return state{d.Uvarint(), d.Uvarint(), d.Uvarint(), decodeBase(d), d.Bool(), d.Bool()}
+}
+
+func recordOf(shard int, entry *raftpb.Entry) []byte {
+	e := wire.Encoder{B: make([]byte, 0, 32+len(entry.Data))}
+	e.Int(shard)
+	e.Byte(entryRecord)
+	e.Uvarint(entry.GetTerm())
+	e.Uvarint(entry.GetIndex())
+	e.Byte(byte(entry.GetType()))
+	e.Bytes(entry.Data)
+	return e.B
+}
+
+func decodeEntry(d *wire.Decoder) *raftpb.Entry {
+	return &raftpb.Entry{Term: new(d.Uvarint()), Index: new(d.Uvarint()), Type: new(raftpb.EntryType(d.Byte())), Data: d.Bytes()}
+}
+
+func (l *log) read(at wal.Position) (*raftpb.Entry, error) {
+	record, err := l.file.Read(at)
+	if err != nil {
+		return nil, err
+	}
+	d := wire.NewDecoder(record)
+	_, _ = d.Int(), d.Byte()
+	return decodeEntry(d), d.Finish()
+}
+
+// openLogs replays the write-ahead log into a log for each shard in it.
+func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
+	logs := map[int]*log{}
+	file, err := wal.Open(disk, segmentBytes, func(at wal.Position, record []byte) error {
+		d := wire.NewDecoder(record)
+		shard, kind := d.Int(), d.Byte()
+		if logs[shard] == nil {
+			logs[shard] = &log{}
+		}
+		switch l := logs[shard]; kind {
+		case stateRecord:
+			s := decodeState(d)
+			l.cut(s.base)
+			l.state = s
+		case entryRecord:
+			l.add(decodeEntry(d), at)
+		default:
+			return fmt.Errorf("a record is of unknown kind %d: run the version of Fanout that wrote it", kind)
+		}
+		return d.Finish()
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for shard, l := range logs {
+		if !l.exists() || l.first != l.base.index+1 {
+			delete(logs, shard) // it has moved away, or its start is missing
+			continue
+		}
+		l.file, l.dirty = file, file.Damage() != nil
+		l.lost = l.lost || file.Damage() != nil
+		l.commit = min(l.commit, l.last().index)
+	}
+	return file, logs, nil
+}
+
+// found writes the first log of a node in a new cluster.
+func found(disk wal.Disk, name string, shards [][]string) error {
+	file, logs, err := openLogs(disk, defaultLogBytes)
+	if err != nil {
+		return err
+	}
+	var records [][]byte
+	for shard, stores := range shards {
+		if r := (roster{index: FoundingIndex, voters: stores}); r.has(name) {
+			s := state{term: 1, commit: FoundingIndex, base: base{position: position{1, FoundingIndex}, roster: r}}
+			records = append(records, s.record(shard))
+		}
+	}
+	if len(logs) > 0 {
+		err = errors.New("this store already belongs to a cluster: start it instead, or use an empty folder")
+	} else if len(records) > 0 {
+		_, err = file.Append(records)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// A proposal is the data of a normal entry. Raft's own entries have none.
+type proposal struct {
+	stamp int64
+	id    uint64 // finds the caller, on the leader that made it
+	data  []byte
+}
+
+func (p proposal) encode() []byte {
+	e := wire.Encoder{B: make([]byte, 0, 16+len(p.data))}
+	e.Uint64(uint64(p.stamp))
+	e.Uint64(p.id)
+	return append(e.B, p.data...)
+}
+
+func proposalIn(e *raftpb.Entry) (proposal, bool) {
+	if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
+		return proposal{}, false
+	}
+	d := wire.NewDecoder(e.Data)
+	p := proposal{stamp: int64(d.Uint64()), id: d.Uint64()}
+	p.data = d.B
+	return p, true
+}

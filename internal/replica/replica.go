@@ -1,0 +1,88 @@
+// Package replica keeps the copies of each shard equal: one Raft group a
+// shard, over a state machine that it knows nothing about.
+//
+// An entry is acknowledged only once a quorum has synced it, and it is not lost
+// while at most one disk of its group is. Raft alone promises less, since it
+// takes a disk at its word. Here a replica that starts trusts nothing it may
+// have forgotten: it neither votes nor answers until its peers have told it how
+// far the group had got (join.go).
+//
+// All decisions are made by core, on one goroutine, with clock, disk and network
+// passed in. Node runs a core in the real world; the tests also run it in a
+// simulated one, from a seed.
+package replica
+
+import (
+	"errors"
+	"fmt"
+)
+
+const (
+	// FoundingIndex is the index of a new shard's machine. No log reaches back
+	// before it, so whatever the machine was seeded with travels by snapshot.
+	FoundingIndex = 1
+
+	// MaxEntryBytes is the most that one proposal may hold.
+	MaxEntryBytes = 8 << 20
+)
+
+// ErrCorrupt, wrapped in an error of a Machine, has it replaced from a peer.
+var ErrCorrupt = errors.New("corrupt data")
+
+// An Entry is a committed proposal or tick.
+type Entry struct {
+	Index uint64 // rises, with gaps where Raft has entries of its own
+	Stamp int64  // the leader's clock in Unix ms; never goes back along the log
+	Data  []byte // read only
+}
+
+// A Machine is one shard's state. Durable and Tick may be called at any time;
+// the other methods are called one at a time.
+type Machine interface {
+	// Apply must be deterministic. After a start or a Restore, entries begin just
+	// after Durable. The result goes to the Propose that made the entry. After an
+	// error, which must leave the machine unchanged, the entry is tried again.
+	Apply(e Entry) (result any, err error)
+	// Durable returns the index of the state that a restart would load, or 0 if
+	// there is none: then only Restore, Wipe or Close will follow.
+	Durable() uint64
+	// Checkpoint asks that Durable reach what is applied now, so that the log can
+	// be cut. It may finish in the background, and is asked again until it has.
+	Checkpoint() error
+	// Snapshot links or writes the files of a durable state into the empty folder
+	// dir, and returns that state's index.
+	Snapshot(dir string) (index uint64, err error)
+	// Restore checks a peer's snapshot in dir, and moves it into place. A crash
+	// must leave the old state, the new one, or none.
+	Restore(dir string) error
+	// Tick returns the data of the entry that an idle leader proposes.
+	Tick() []byte
+	// Wipe closes the machine and deletes its files: the shard has moved away.
+	Wipe() error
+	Close() error
+}
+
+// A Status is what a replica can do at one moment.
+type Status struct {
+	Serving    bool   // caught up since it started, with a sound machine and clock
+	Leader     bool   // takes proposals; implies Serving
+	LeaderName string // a best guess, or empty
+	Applied    uint64
+	// SafeTime is the stamp of the last entry applied. The machine has every
+	// write that was acknowledged before it, give or take MaxSkew.
+	SafeTime int64
+	Problem  string // for people: why it does not serve, or the shard takes no writes
+}
+
+// A NotLeaderError refuses a proposal before anything was appended.
+type NotLeaderError struct {
+	Shard  int
+	Leader string // where to try next, if known
+}
+
+func (e *NotLeaderError) Error() string {
+	if e.Leader == "" {
+		return fmt.Sprintf("shard %d has no leader", e.Shard)
+	}
+	return fmt.Sprintf("shard %d is led by %s", e.Shard, e.Leader)
+}
