@@ -1,0 +1,213 @@
+package ingest
+
+import (
+	"fmt"
+	"math"
+	"unsafe"
+
+	"github.com/fanoutdb/fanout/internal/shard"
+)
+
+// The fields of remote write that Fanout keeps. Exemplars and metadata are skipped.
+const (
+	v1Series    = 1<<3 | asBytes
+	v1Label     = 1<<3 | asBytes
+	v1Histogram = 4<<3 | asBytes
+	labelName   = 1<<3 | asBytes
+	labelValue  = 2<<3 | asBytes
+
+	v2Symbol    = 4<<3 | asBytes
+	v2Series    = 5<<3 | asBytes
+	v2Refs      = 1<<3 | asBytes
+	v2Ref       = 1<<3 | asVarint
+	v2Histogram = 3<<3 | asBytes
+
+	seriesSample    = 2<<3 | asBytes
+	sampleValue     = 1<<3 | asFixed64
+	sampleTimestamp = 2<<3 | asVarint
+)
+
+// maxHistogramBytes holds tens of thousands of buckets.
+const maxHistogramBytes = 256 << 10
+
+// A decoder reads a remote write message into a request. It returns an error
+// only if the whole message is unusable: a bad series is refused by itself.
+// Its strings point into the message.
+type decoder struct {
+	out     *request
+	symbols []string
+	series  series
+}
+
+func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+func (d *decoder) version1(message []byte) error {
+	f := fields{rest: message}
+	for f.next() {
+		switch f.tag {
+		case v1Series:
+			if err := d.labels1(f.bytes); err != nil {
+				return err
+			}
+			if err := d.samples(f.bytes, v1Histogram); err != nil {
+				return err
+			}
+		case v2Series:
+			return fmt.Errorf("the body is remote write 2.0: send it with Content-Type: %s;proto=%s", mediaType, message2)
+		}
+	}
+	return f.err()
+}
+
+func (d *decoder) labels1(series []byte) error {
+	d.series.reset()
+	f := fields{rest: series}
+	for f.next() {
+		if f.tag != v1Label {
+			continue
+		}
+		var name, value []byte
+		label := fields{rest: f.bytes}
+		for label.next() {
+			switch label.tag {
+			case labelName:
+				name = label.bytes
+			case labelValue:
+				value = label.bytes
+			}
+		}
+		if label.broken {
+			return errProtobuf
+		}
+		d.series.add(view(name), view(value))
+	}
+	return f.err()
+}
+
+func (d *decoder) version2(message []byte) error {
+	if err := d.readSymbols(message); err != nil {
+		return err
+	}
+	f := fields{rest: message}
+	for f.next() {
+		switch f.tag {
+		case v2Series:
+			if err := d.labels2(f.bytes); err != nil {
+				return err
+			}
+			if err := d.samples(f.bytes, v2Histogram); err != nil {
+				return err
+			}
+		case v1Series:
+			return fmt.Errorf("the body is remote write 1.0: send it with Content-Type: %s", mediaType)
+		}
+	}
+	return f.err()
+}
+
+func (d *decoder) readSymbols(message []byte) error {
+	var count int
+	f := fields{rest: message}
+	for f.next() {
+		if f.tag == v2Symbol {
+			count++
+		}
+	}
+	if err := d.out.account.Reserve(int64(count) * int64(unsafe.Sizeof(""))); err != nil {
+		return err
+	}
+	d.symbols = make([]string, 0, count)
+	for f := (fields{rest: message}); len(d.symbols) < count && f.next(); {
+		if f.tag == v2Symbol {
+			d.symbols = append(d.symbols, view(f.bytes))
+		}
+	}
+	return f.err()
+}
+
+func (d *decoder) labels2(series []byte) error {
+	d.series.reset()
+	var name string
+	var named bool
+	take := func(ref uint64) {
+		switch {
+		case ref >= uint64(len(d.symbols)):
+			d.series.flaw = "a label refers to a symbol that the request lacks"
+		case named:
+			d.series.add(name, d.symbols[ref])
+		default:
+			name = d.symbols[ref]
+		}
+		named = !named
+	}
+	f := fields{rest: series}
+	for f.next() {
+		switch f.tag {
+		case v2Ref:
+			take(f.number)
+		case v2Refs:
+			refs := fields{rest: f.bytes}
+			for len(refs.rest) > 0 {
+				take(refs.varint())
+			}
+			f.broken = refs.broken
+		}
+	}
+	if named {
+		d.series.flaw = "a label has no value"
+	}
+	return f.err()
+}
+
+// samples adds the samples of the series whose labels have just been read.
+func (d *decoder) samples(series []byte, histogramTag uint64) error {
+	d.series.finish()
+	d.out.startSeries(&d.series)
+	f := fields{rest: series}
+	for f.next() {
+		var record shard.Record
+		var err error
+		switch {
+		case f.tag != seriesSample && f.tag != histogramTag:
+			continue
+		case d.series.flaw != "":
+			d.out.refuse(invalid, func() string { return fmt.Sprintf("series %s: %s", d.series.String(), d.series.flaw) })
+			continue
+		case f.tag == seriesSample:
+			if record.T, record.F, err = parseSample(f.bytes); err != nil {
+				return err
+			}
+		default:
+			if record.T, err = checkHistogram(f.bytes); err != nil {
+				d.out.refuse(invalid, func() string { return fmt.Sprintf("histogram %s at %d: %v", d.series.String(), record.T, err) })
+				continue
+			}
+			record.Histogram = f.bytes
+		}
+		if err := d.out.add(&record); err != nil {
+			return err
+		}
+	}
+	return f.err()
+}
+
+func parseSample(sample []byte) (t int64, v float64, err error) {
+	f := fields{rest: sample}
+	for f.next() {
+		switch f.tag {
+		case sampleValue:
+			v = math.Float64frombits(f.number)
+		case sampleTimestamp:
+			t = int64(f.number)
+		}
+	}
+	return t, v, f.err()
+}
+
+func checkHistogram(encoded []byte) (t int64, err error) {
+	if len(encoded) > maxHistogramBytes {
+		return 0, fmt.Errorf("it takes %d bytes, and the limit is %d: lower its resolution", len(encoded), maxHistogramBytes)
+	}
+	_, t, err = shard.ParseHistogram(encoded)
+	return t, err
+}

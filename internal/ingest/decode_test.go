@@ -1,0 +1,240 @@
+package ingest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+const testShards = 7
+
+func line(id int, series labels.Labels, t int64, v float64) string {
+	return fmt.Sprintf("%d %s %d %x", id, series, t, math.Float64bits(v))
+}
+
+// decoded lists the records that a message becomes, with a histogram's sum for its value.
+func decoded(t *testing.T, decode func(*decoder, []byte) error, message []byte) ([]string, error) {
+	r := newRequest(testShards, nil)
+	defer r.release()
+	if err := decode(&decoder{out: r}, message); err != nil {
+		return nil, err
+	}
+	var lines []string
+	for _, p := range r.parts {
+		var series labels.Labels
+		records := shard.NewRecordReader(p.appendTo(nil))
+		for records.Next() {
+			if records.Labels != nil {
+				require.True(t, samples.ValidKey(records.Labels))
+				series = samples.KeyLabels(records.Labels)
+			}
+			if records.Histogram != nil {
+				h, _, err := shard.ParseHistogram(records.Histogram)
+				require.NoError(t, err)
+				records.F = h.Sum
+			}
+			lines = append(lines, line(p.shard, series, records.T, records.F))
+		}
+		require.NoError(t, records.Err())
+	}
+	slices.Sort(lines)
+	return lines, nil
+}
+
+// expected is the plain twin of the decoder, over Prometheus's own types and checks.
+func expected(message *prompb.WriteRequest) []string {
+	var lines []string
+	for _, ts := range message.Timeseries {
+		all := ts.ToLabels(new(labels.ScratchBuilder), nil)
+		_, twice := all.HasDuplicateLabelNames()
+		unnamed := slices.ContainsFunc(ts.Labels, func(l prompb.Label) bool { return l.Name == "" })
+		series := all.WithoutEmpty()
+		if twice || unnamed || !series.Has(model.MetricNameLabel) || !series.IsValid(model.UTF8Validation) {
+			continue
+		}
+		id := topology.ShardOf(series, testShards)
+		for _, s := range ts.Samples {
+			lines = append(lines, line(id, series, s.Timestamp, s.Value))
+		}
+		for _, h := range ts.Histograms {
+			lines = append(lines, line(id, series, h.Timestamp, h.Sum))
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
+
+// awkward returns the same random series in both versions.
+func awkward(random *rand.Rand) (*prompb.WriteRequest, *writev2.Request) {
+	v1, v2, symbols := new(prompb.WriteRequest), new(writev2.Request), writev2.NewSymbolTable()
+	for range 20 {
+		var s1 prompb.TimeSeries
+		var s2 writev2.TimeSeries
+		for range random.IntN(5) {
+			name := pick(random, "__name__", "__name__", "__name__", "a", "B", "le", "job", "größe", "", "\xc3", strings.Repeat("n", 200))
+			text := pick(random, "x", "y", "z", "", "日本", "\xff", strings.Repeat("v", 127)+"\xe2\x82", strings.Repeat("v", 300))
+			s1.Labels = append(s1.Labels, prompb.Label{Name: name, Value: text})
+			s2.LabelsRefs = append(s2.LabelsRefs, symbols.Symbolize(name), symbols.Symbolize(text))
+		}
+		for range random.IntN(3) {
+			t, v := pick(random, 0, -1, math.MaxInt64, random.Int64()), pick(random, 0, 7, -0.5, math.Inf(1), math.Float64frombits(value.StaleNaN))
+			s1.Samples = append(s1.Samples, prompb.Sample{Timestamp: t, Value: v})
+			s2.Samples = append(s2.Samples, writev2.Sample{Timestamp: t, Value: v})
+		}
+		if t := random.Int64N(5); t > 2 {
+			h := pick(random, tsdbutil.GenerateTestHistogram(t), tsdbutil.GenerateTestCustomBucketsHistogram(t))
+			s1.Histograms = append(s1.Histograms, prompb.FromIntHistogram(t, h))
+			s2.Histograms = append(s2.Histograms, writev2.FromIntHistogram(0, t, h))
+		}
+		v1.Timeseries, v2.Timeseries = append(v1.Timeseries, s1), append(v2.Timeseries, s2)
+	}
+	v2.Symbols = symbols.Symbols()
+	return v1, v2
+}
+
+func marshal(t testing.TB, message interface{ Marshal() ([]byte, error) }) []byte {
+	encoded, err := message.Marshal()
+	require.NoError(t, err)
+	return encoded
+}
+
+func TestDecodersMatchPrometheus(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	total := 0
+	for range 500 {
+		v1, v2 := awkward(random)
+		want := expected(v1)
+		total += len(want)
+		got, err := decoded(t, (*decoder).version1, marshal(t, v1))
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+		got, err = decoded(t, (*decoder).version2, marshal(t, v2))
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+	}
+	require.Greater(t, total, 500)
+}
+
+// Whatever gets past the decoder must be fit for a shard.
+func FuzzDecoders(f *testing.F) {
+	v1, v2 := awkward(rand.New(rand.NewPCG(7, 8)))
+	f.Add(marshal(f, v1))
+	f.Add(marshal(f, v2))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		_, _ = decoded(t, (*decoder).version1, message)
+		_, _ = decoded(t, (*decoder).version2, message)
+	})
+}
+
+// The router has no peers, so a request that got as far as a shard would panic.
+func TestHostileBodiesAreRefused(t *testing.T) {
+	layout, err := topology.New(3, 1)
+	require.NoError(t, err)
+	pool := budget.NewPool("query-0", 8<<20)
+	router := New(Config{Topology: func() *topology.Topology { return layout }, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
+	const version2 = mediaType + ";proto=" + message2
+
+	good := marshal(t, &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("a", 1, 1), point("b", 1, 1)}})
+	wide := point("a", 1, 1)
+	for i := range maxLabels {
+		wide.Labels = append(wide.Labels, prompb.Label{Name: fmt.Sprint("l", i), Value: "v"})
+	}
+	one := func(refs ...uint32) []writev2.TimeSeries {
+		return []writev2.TimeSeries{{LabelsRefs: refs, Samples: []writev2.Sample{{Timestamp: 1}}}}
+	}
+	symbols := []string{"", "__name__", strings.Repeat("x", 60_000)}
+
+	for name, c := range map[string]struct {
+		contentType string
+		body        []byte
+		status      int
+		says        string
+	}{
+		"json":             {"application/json", nil, 415, "Content-Type"},
+		"unknown message":  {mediaType + ";proto=other", nil, 415, message2},
+		"no body":          {mediaType, nil, 400, "snappy"},
+		"not compressed":   {mediaType, good, 400, "snappy"},
+		"cut short":        {mediaType, snappy.Encode(nil, good[:len(good)-1]), 400, "protobuf"},
+		"1.0 sent as 2.0":  {version2, snappy.Encode(nil, good), 400, "is remote write 1.0"},
+		"2.0 sent as 1.0":  {mediaType, compress(&writev2.Request{Symbols: symbols, Timeseries: one(1, 2)}), 400, "is remote write 2.0"},
+		"lying length":     {mediaType, binary.AppendUvarint(nil, 1<<30), 400, "snappy"},
+		"snappy bomb":      {mediaType, snappy.Encode(nil, make([]byte, 16<<20)), 413, "too large"},
+		"huge body":        {mediaType, make([]byte, 16<<20), 413, "too large"},
+		"symbol bomb":      {version2, compress(&writev2.Request{Symbols: symbols, Timeseries: slices.Repeat(one(1, 2), 10_000)}), 413, "too large"},
+		"empty symbols":    {version2, snappy.Encode(nil, bytes.Repeat([]byte{byte(v2Symbol), 0}, 1<<20)), 413, "too large"},
+		"missing symbol":   {version2, compress(&writev2.Request{Symbols: symbols, Timeseries: one(1, 3)}), 400, "symbol"},
+		"odd references":   {version2, compress(&writev2.Request{Symbols: symbols, Timeseries: one(1, 2, 1)}), 400, "no value"},
+		"too many labels":  {mediaType, compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{wide}}), 400, "at most 256 labels"},
+		"only metadata":    {"", compress(&prompb.WriteRequest{Metadata: []prompb.MetricMetadata{{Help: "help"}}}), 204, ""},
+		"an empty message": {mediaType, compress(&prompb.WriteRequest{}), 204, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reply := post(router.ServeWrite, c.contentType, c.body)
+			requireStatus(t, c.status, reply)
+			require.Contains(t, reply.Body.String(), c.says)
+			require.Zero(t, pool.Used())
+		})
+	}
+
+	require.NoError(t, pool.Open(0).Reserve(pool.Size()))
+	requireStatus(t, http.StatusServiceUnavailable, post(router.ServeWrite, mediaType, snappy.Encode(nil, good)))
+}
+
+// BenchmarkDecode reads requests like a Prometheus's: 2,000 series of a sample each.
+func BenchmarkDecode(b *testing.B) {
+	const count = 2000
+	v1, v2, symbols := new(prompb.WriteRequest), new(writev2.Request), writev2.NewSymbolTable()
+	for i := range count {
+		series := labels.FromStrings("__name__", "requests_total", "cluster", "north-2", "instance", fmt.Sprintf("10.0.%d.7:8080", i/80),
+			"job", "checkout", "method", "GET", "namespace", "payments", "region", "north", "route", fmt.Sprint("/api/items/", i/5%16), "status", fmt.Sprint(200+i%5))
+		t, v := int64(1_800_000_000_000+i), float64(i*i)
+		v1.Timeseries = append(v1.Timeseries, prompb.TimeSeries{Labels: prompb.FromLabels(series, nil), Samples: []prompb.Sample{{Timestamp: t, Value: v}}})
+		v2.Timeseries = append(v2.Timeseries, writev2.TimeSeries{LabelsRefs: symbols.SymbolizeLabels(series, nil), Samples: []writev2.Sample{{Timestamp: t, Value: v}}})
+	}
+	v2.Symbols = symbols.Symbols()
+	run := func(name string, body []byte, decode func(*decoder, []byte) error) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				r := newRequest(300, nil)
+				require.NoError(b, readMessage(bytes.NewReader(body), nil, func(message []byte) error { return decode(&decoder{out: r}, message) }))
+				r.release()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/sample")
+		})
+	}
+	run("1.0", compress(v1), (*decoder).version1)
+	run("2.0", compress(v2), (*decoder).version2)
+	run("1.0 generated", compress(v1), func(_ *decoder, message []byte) error {
+		var generated prompb.WriteRequest
+		err := generated.Unmarshal(message)
+		var builder labels.ScratchBuilder
+		for _, ts := range generated.Timeseries {
+			topology.ShardOf(ts.ToLabels(&builder, nil), 300)
+		}
+		return err
+	})
+}

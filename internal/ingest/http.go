@@ -1,0 +1,186 @@
+package ingest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/failure"
+)
+
+const (
+	mediaType = "application/x-protobuf"
+	message1  = "prometheus.WriteRequest"
+	message2  = "io.prometheus.write.v2.Request"
+
+	maxMessageBytes = 64 << 20  // before or after decompression
+	maxRecordBytes  = 256 << 20 // with every series' labels spelled out
+	maxPooledBytes  = 4 << 20
+	// Snappy's best is 64 bytes from 3, so a body that claims more is lying.
+	maxExpansion = 22
+	// bodyTimeout keeps a sender that stalls from holding memory for long.
+	bodyTimeout = time.Minute
+)
+
+var errTooLarge = failure.New(failure.Execution, "the request is too large: send fewer samples at a time (max_samples_per_send in Prometheus)")
+
+// ServeWrite serves Prometheus's remote write, 1.0 and 2.0.
+func (r *Router) ServeWrite(w http.ResponseWriter, req *http.Request) { r.serve(w, req, r.write) }
+
+// ServeBackfill serves the same protocol, for samples of any age inside retention.
+func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) { r.serve(w, req, r.backfill) }
+
+func (r *Router) serve(w http.ResponseWriter, req *http.Request, deliver func(*request) error) {
+	began := time.Now()
+	status, err := r.handle(w, req, deliver)
+	r.metrics.requests.WithLabelValues(strconv.Itoa(status)).Observe(time.Since(began).Seconds())
+	if status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	if err != nil {
+		http.Error(w, err.Error(), status)
+		return
+	}
+	w.WriteHeader(status)
+}
+
+func (r *Router) handle(w http.ResponseWriter, req *http.Request, deliver func(*request) error) (status int, err error) {
+	decode, err := chooseDecoder(req.Header)
+	if err != nil {
+		return http.StatusUnsupportedMediaType, err
+	}
+	account := r.pool.Open(0)
+	defer account.Close()
+	samples := newRequest(len(r.writeLanes), account)
+	defer samples.release()
+
+	// Not every ResponseWriter has deadlines, and one without needs none.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+	if err := readMessage(req.Body, account, func(message []byte) error { return decode(&decoder{out: samples}, message) }); err != nil {
+		return refuseBody(err)
+	}
+	if err := deliver(samples); err != nil {
+		return http.StatusServiceUnavailable, err
+	}
+	r.report(w.Header(), samples)
+	if err := samples.refusals.err(); err != nil {
+		return http.StatusBadRequest, err
+	}
+	return http.StatusNoContent, nil
+}
+
+func chooseDecoder(header http.Header) (func(*decoder, []byte) error, error) {
+	if encoding := header.Get("Content-Encoding"); encoding != "" && encoding != "snappy" {
+		return nil, fmt.Errorf("the Content-Encoding is %q: remote write uses snappy", encoding)
+	}
+	contentType := cmp.Or(header.Get("Content-Type"), mediaType)
+	if media, parameters, err := mime.ParseMediaType(contentType); err == nil && media == mediaType {
+		switch cmp.Or(parameters["proto"], message1) {
+		case message1:
+			return (*decoder).version1, nil
+		case message2:
+			return (*decoder).version2, nil
+		}
+	}
+	return nil, fmt.Errorf("the Content-Type is %q: use %s, with proto=%s or proto=%s", contentType, mediaType, message1, message2)
+}
+
+// refuseBody never chooses 429, on which Prometheus drops the samples.
+func refuseBody(err error) (int, error) {
+	switch failure.KindOf(err) {
+	case failure.Execution:
+		return http.StatusRequestEntityTooLarge, errTooLarge
+	case failure.Busy, failure.Unavailable:
+		return http.StatusServiceUnavailable, err
+	default:
+		return http.StatusBadRequest, err
+	}
+}
+
+// report counts what became of the samples, in metrics and in the headers of version 2.0.
+func (r *Router) report(header http.Header, samples *request) {
+	var floats, histograms int
+	for i := range samples.parts {
+		f, h := samples.parts[i].tally()
+		floats, histograms = floats+f, histograms+h
+	}
+	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(floats))
+	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(histograms))
+	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	r.metrics.accepted.Add(float64(floats + histograms))
+	for reason, count := range samples.counts {
+		if count > 0 {
+			r.metrics.refused.WithLabelValues(reasonNames[reason]).Add(float64(count))
+		}
+	}
+}
+
+type buffers struct{ body, message []byte }
+
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+
+// readMessage reads and decompresses a body, and lends the result to use.
+func readMessage(body io.Reader, account *budget.Account, use func(message []byte) error) error {
+	b := bufferPool.Get().(*buffers)
+	defer func() {
+		if cap(b.body)+cap(b.message) <= maxPooledBytes {
+			bufferPool.Put(b)
+		}
+	}()
+	reserved, err := b.read(body, account)
+	if err != nil {
+		return err
+	}
+	size, err := snappy.DecodedLen(b.body)
+	switch {
+	case err != nil || size > maxExpansion*len(b.body):
+		return errSnappy
+	case size > maxMessageBytes:
+		return errTooLarge
+	}
+	if err := account.Reserve(int64(size)); err != nil {
+		return err
+	}
+	defer account.Release(int64(reserved + size))
+	if b.message, err = snappy.Decode(slices.Grow(b.message[:0], size)[:size], b.body); err != nil {
+		return errSnappy
+	}
+	return use(b.message)
+}
+
+var errSnappy = errors.New("the body is not compressed in snappy's block format")
+
+// read reserves memory as the body arrives, not as its header promises.
+func (b *buffers) read(body io.Reader, account *budget.Account) (reserved int, err error) {
+	for b.body = b.body[:0]; ; {
+		if len(b.body) > maxMessageBytes {
+			return 0, errTooLarge
+		}
+		if len(b.body) == reserved {
+			more := max(reserved/2, reserveStep)
+			if err := account.Reserve(int64(more)); err != nil {
+				return 0, err
+			}
+			reserved += more
+			b.body = slices.Grow(b.body, more)
+		}
+		n, err := body.Read(b.body[len(b.body):reserved])
+		b.body = b.body[:len(b.body)+n]
+		if err == io.EOF {
+			return reserved, nil
+		}
+		if err != nil {
+			return 0, failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %w", err)
+		}
+	}
+}

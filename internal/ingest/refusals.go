@@ -1,0 +1,105 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/shard"
+)
+
+const (
+	// invalid is the one reason for which a sample never reaches its shard.
+	invalid = shard.Reasons
+	// namedPerReason keeps a reply short when a whole batch is refused.
+	namedPerReason = 5
+)
+
+// reasonNames are the values of the metric's reason label.
+var reasonNames = [invalid + 1]string{
+	shard.Sealed:      "sealed",
+	shard.TooNew:      "too_new",
+	shard.Conflict:    "conflict",
+	shard.Expired:     "expired",
+	shard.SeriesLimit: "series_limit",
+	invalid:           "invalid",
+}
+
+// refusals counts the samples of a request that were not stored, and names the first few.
+type refusals struct {
+	counts [invalid + 1]int
+	named  []string
+}
+
+func (r *refusals) refuse(reason shard.Reason, describe func() string) {
+	if r.counts[reason]++; r.counts[reason] <= namedPerReason {
+		r.named = append(r.named, describe())
+	}
+}
+
+func (r *refusals) err() error {
+	total := 0
+	for _, n := range r.counts {
+		total += n
+	}
+	if total == 0 {
+		return nil
+	}
+	text := fmt.Sprintf("refused %d of the request's samples, and kept the others: %s", total, strings.Join(r.named, "\n"))
+	if more := total - len(r.named); more > 0 {
+		text += fmt.Sprintf("\nand %d more", more)
+	}
+	return errors.New(text)
+}
+
+// tally adds a finished part's refusals to its request's, and returns how many
+// of its floats and histograms are stored.
+func (p *part) tally() (floats, histograms int) {
+	floats, histograms = p.records-p.histograms, p.histograms
+	if len(p.receipt.Refusals) == 0 {
+		return floats, histograms
+	}
+	var key []byte
+	rest := p.receipt.Refusals
+	records := shard.NewRecordReader(p.appendTo(nil))
+	for i := 0; len(rest) > 0 && records.Next(); i++ {
+		if records.Labels != nil {
+			key = records.Labels
+		}
+		if rest[0].Record != i {
+			continue
+		}
+		if records.Histogram != nil {
+			histograms--
+		} else {
+			floats--
+		}
+		reason := rest[0].Reason
+		p.request.refuse(reason, func() string {
+			return fmt.Sprintf("sample %s at %s %s", quote(samples.KeyLabels(key)), instant(records.T), p.explain(reason))
+		})
+		rest = rest[1:]
+	}
+	return floats, histograms
+}
+
+func (p *part) explain(reason shard.Reason) string {
+	switch reason {
+	case shard.Sealed:
+		return fmt.Sprintf("is too old, at or before the seal at %s: send it to /api/v1/backfill, or raise --late-window", instant(p.receipt.Seal))
+	case shard.TooNew:
+		return fmt.Sprintf("is too far in the future, over %.0f minutes ahead of the clock: check the sender's clock", shard.MaxAhead.Minutes())
+	case shard.Conflict:
+		return "is in conflict with a stored sample, which has another value and stays: check for two senders with the same labels"
+	case shard.Expired:
+		return "is too old, outside retention: raise --retention to keep such samples"
+	default:
+		return fmt.Sprintf("would start a new series, but shard %d is at its limit: drop a label that has many values, or raise --max-series", p.shard)
+	}
+}
+
+func instant(t int64) string {
+	return fmt.Sprintf("%d (%s)", t, time.UnixMilli(t).UTC().Format(time.RFC3339))
+}

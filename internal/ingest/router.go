@@ -1,0 +1,162 @@
+// Package ingest takes remote write on a query node, and carries each sample to
+// the leader of its shard.
+//
+// A request succeeds only when every shard that it touches has committed its
+// share. Sending a share twice is harmless, because the shard's log knows a
+// duplicate, so any doubt is settled by sending it again.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+const (
+	// writeTimeout outlasts an election, so that a sender rarely sees one.
+	writeTimeout = 8 * time.Second
+	// backfillTimeout is for each of committing and reaching every replica.
+	backfillTimeout = 12 * time.Second
+	rollCallTimeout = 3 * time.Second
+
+	// batchesPerSecond paces the batches of all shards together. Each costs an
+	// entry, three fsyncs and half a dozen messages whatever its size, so under
+	// load a shard waits its turn, and its batch grows meanwhile. A request to an
+	// idle node waits for nothing.
+	batchesPerSecond = 1000
+)
+
+type Config struct {
+	Topology   func() *topology.Topology // the current one
+	Peers      *transport.Peers
+	Pool       *budget.Pool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// A Router serves remote write and backfill.
+type Router struct {
+	topology func() *topology.Topology
+	peers    *transport.Peers
+	pool     *budget.Pool
+	logger   *slog.Logger
+	metrics  *metrics
+
+	writeLanes, backfillLanes []lane // by shard
+	pace                      *rate.Limiter
+	complain                  rate.Sometimes
+
+	ctx  context.Context // ends at Close
+	stop context.CancelFunc
+}
+
+func New(config Config) *Router {
+	shards := len(config.Topology().Shards)
+	r := &Router{
+		topology:      config.Topology,
+		peers:         config.Peers,
+		pool:          config.Pool,
+		logger:        config.Logger,
+		metrics:       newMetrics(config.Registerer),
+		writeLanes:    make([]lane, shards),
+		backfillLanes: make([]lane, shards),
+		pace:          rate.NewLimiter(batchesPerSecond, shards),
+		complain:      rate.Sometimes{Interval: 10 * time.Second},
+	}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	for id := range shards {
+		r.writeLanes[id] = lane{router: r, shard: id}
+		r.backfillLanes[id] = lane{router: r, shard: id, backfill: true}
+	}
+	return r
+}
+
+// Close fails the requests under way, and all later ones.
+func (r *Router) Close() { r.stop() }
+
+func (r *Router) write(samples *request) error {
+	return r.commit(samples, r.writeLanes, writeTimeout)
+}
+
+// commit hands each part to its shard's lane, and waits for all of them.
+func (r *Router) commit(samples *request, lanes []lane, timeout time.Duration) error {
+	samples.deadline = time.Now().Add(timeout)
+	samples.pending.Add(len(samples.parts))
+	for i := range samples.parts {
+		lanes[samples.parts[i].shard].submit(&samples.parts[i])
+	}
+	samples.pending.Wait()
+
+	var failed []int
+	var cause error
+	for i := range samples.parts {
+		if p := &samples.parts[i]; p.err != nil {
+			failed, cause = append(failed, p.shard), cmp.Or(cause, p.err)
+		}
+	}
+	if cause == nil {
+		return nil
+	}
+	slices.Sort(failed)
+	err := fmt.Errorf("shards %v did not confirm the write, so send it again: %w", slices.Compact(failed), cause)
+	r.complain.Do(func() { r.logger.Warn("Writes are failing", "err", err) })
+	return err
+}
+
+// backfill changes sealed history, which any one replica may vouch for. So it
+// starts only if all replicas are there, and ends only when all have the samples.
+func (r *Router) backfill(samples *request) error {
+	newest := map[int]uint64{} // by shard, the index of the last entry
+	for i := range samples.parts {
+		newest[samples.parts[i].shard] = 0
+	}
+	shards := slices.Sorted(maps.Keys(newest))
+	err := r.everyReplica(shards, rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
+		_, err := store.Leader(ctx, holder, id)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.commit(samples, r.backfillLanes, backfillTimeout); err != nil {
+		return err
+	}
+	for i := range samples.parts {
+		p := &samples.parts[i]
+		newest[p.shard] = max(newest[p.shard], p.receipt.Index)
+	}
+	return r.everyReplica(shards, backfillTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
+		return store.Applied(ctx, holder, id, newest[id])
+	})
+}
+
+func (r *Router) everyReplica(shards []int, timeout time.Duration, call func(context.Context, *transport.Peer, int) error) error {
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	defer cancel()
+	calls, ctx := errgroup.WithContext(ctx)
+	holders := r.topology().Shards
+	for _, id := range shards {
+		for _, name := range holders[id] {
+			calls.Go(func() error {
+				if err := call(ctx, r.peers.Get(name), id); err != nil {
+					return fmt.Errorf("backfill needs all three replicas of shard %d, so send it again when %s is back: %w", id, name, err)
+				}
+				return nil
+			})
+		}
+	}
+	return calls.Wait()
+}

@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/fanoutdb/fanout/internal/samples"
+)
+
+// An admission stores the records of one entry.
+//
+// Running it again after an error ends in the same state and the same
+// refusals, as does running it for a resend: what was stored is then a
+// duplicate, and a duplicate is never refused, however old it has become.
+type admission struct {
+	*Machine
+	header
+	stamp int64
+
+	// The series of the current record: its labels until it has an id.
+	key []byte
+	id  samples.ID
+
+	outcome
+}
+
+// An outcome is the result of applying an entry.
+type outcome struct {
+	receipt            Receipt
+	stored, duplicates int
+	// forgotten: retention removed a series after the leader had looked up its
+	// id, so the batch must be proposed again.
+	forgotten bool
+}
+
+func (a *admission) run(encoded []byte) error {
+	records := NewRecordReader(encoded)
+	for i := 0; records.Next(); i++ {
+		switch {
+		case records.Labels != nil:
+			a.key = records.Labels
+		case records.ID != 0:
+			a.key, a.id = nil, samples.ID(records.ID-1)
+		}
+		reason, err := a.admit(&records.Record)
+		if err != nil {
+			return err
+		}
+		if reason != accepted {
+			a.receipt.Refusals = append(a.receipt.Refusals, Refusal{Record: i, Reason: reason})
+		}
+	}
+	return records.Err()
+}
+
+func (a *admission) admit(r *Record) (Reason, error) {
+	switch {
+	case r.T > a.stamp+MaxAhead.Milliseconds():
+		return TooNew, nil
+	case r.T < a.stamp-a.Retention.Milliseconds():
+		return a.refuseUnlessStored(r, Expired)
+	case r.T <= a.seal.through && !a.backfill:
+		return a.refuseUnlessStored(r, Sealed)
+	}
+	return a.store(r)
+}
+
+func (a *admission) store(r *Record) (Reason, error) {
+	if a.key != nil {
+		id, err := a.db.Create(a.key, a.MaxSeries)
+		if errors.Is(err, samples.ErrSeriesLimit) {
+			return SeriesLimit, nil
+		}
+		if err != nil {
+			return accepted, err
+		}
+		a.key, a.id = nil, id
+	}
+	result, err := a.append(r)
+	if err != nil {
+		return accepted, err
+	}
+	switch result {
+	case samples.Stored:
+		a.stored++
+		a.written.note(r.T, a.backfill)
+	case samples.Duplicate:
+		a.duplicates++
+	case samples.Conflict:
+		return Conflict, nil
+	case samples.Expired:
+		return Expired, nil
+	case samples.Unknown:
+		a.forgotten = true
+	}
+	return accepted, nil
+}
+
+// refuseUnlessStored changes nothing, so a refused sample starts no series.
+func (a *admission) refuseUnlessStored(r *Record, reason Reason) (Reason, error) {
+	if a.key != nil {
+		view := a.db.View()
+		id, known := view.Lookup(a.key)
+		view.Close()
+		if !known {
+			return reason, nil
+		}
+		a.key, a.id = nil, id
+	}
+	result, err := a.check(r)
+	if err != nil || result != samples.Duplicate {
+		return reason, err
+	}
+	a.duplicates++
+	return accepted, nil
+}
+
+func (a *admission) append(r *Record) (samples.Outcome, error) {
+	if r.Histogram == nil {
+		return a.db.Append(a.id, r.T, r.F)
+	}
+	h, _, err := ParseHistogram(r.Histogram)
+	if err != nil {
+		return 0, err
+	}
+	return a.db.AppendHistogram(a.id, r.T, h)
+}
+
+func (a *admission) check(r *Record) (samples.Outcome, error) {
+	if r.Histogram == nil {
+		return a.db.Check(a.id, r.T, r.F)
+	}
+	h, _, err := ParseHistogram(r.Histogram)
+	if err != nil {
+		return 0, err
+	}
+	return a.db.CheckHistogram(a.id, r.T, h)
+}

@@ -1,0 +1,222 @@
+// Package shard is the state machine that each shard's Raft group replicates:
+// it decides which samples are stored, and where the seal stands.
+//
+// Applying an entry reads nothing but the entry and the state: no clock, no
+// flag. So every replica stores the same samples under the same series ids, and
+// once one has shown a seal, none stores a remote write at or before it.
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// flushRetry is the pause after a checkpoint could not be written.
+const flushRetry = time.Second
+
+// Founding is the checkpoint of a shard that has applied nothing yet.
+var Founding = samples.Checkpoint{Applied: replica.FoundingIndex}
+
+// Found gives a shard of a new cluster its first state, with no samples.
+func Found(dir string) error {
+	db, err := samples.Open(dir, samples.Options{})
+	if err != nil {
+		return err
+	}
+	db.Cut(Founding)
+	return errors.Join(db.Flush(), db.Close())
+}
+
+type Config struct {
+	Dir       string
+	Limits    Limits
+	Logger    *slog.Logger
+	Metrics   *Metrics
+	OnCorrupt func(error) // a read met a bad checksum
+}
+
+// A Machine is one replica's copy of a shard. It implements replica.Machine.
+type Machine struct {
+	config Config
+	db     *samples.DB
+
+	// Changed only by the goroutine that applies entries.
+	applied uint64
+	seal    seal
+	written writeLog
+
+	shownSeal atomic.Int64 // follows seal once the entry's samples are visible
+	writable  atomic.Int64 // an input to the next entry, and no part of the state
+
+	flushing  atomic.Bool
+	unflushed atomic.Bool // a checkpoint is cut, and not yet on disk
+	flusher   sync.WaitGroup
+}
+
+// Open loads a shard's last checkpoint. A damaged one is set aside, which
+// leaves a machine that waits to be restored from a peer.
+func Open(config Config) (*Machine, error) {
+	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, OnCorrupt: config.OnCorrupt}
+	db, err := samples.Open(config.Dir, options)
+	if isCorrupt(err) {
+		config.Logger.Error("Samples are damaged, and will be copied from another replica", "err", err, "keptIn", damagedDir(config.Dir))
+		if err = errors.Join(os.RemoveAll(damagedDir(config.Dir)), os.Rename(config.Dir, damagedDir(config.Dir))); err == nil {
+			db, err = samples.Open(config.Dir, options)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{config: config, db: db}
+	if err := m.load(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return m, nil
+}
+
+// damagedDir keeps damaged files until a peer has replaced them, since they may be the last copy.
+func damagedDir(dir string) string { return dir + ".damaged" }
+
+func isCorrupt(err error) bool {
+	_, corrupt := errors.AsType[*samples.CorruptError](err)
+	return corrupt
+}
+
+// blame marks the errors that a copy from a peer would cure.
+func blame(err error) error {
+	if isCorrupt(err) {
+		return fmt.Errorf("%w: %w", replica.ErrCorrupt, err)
+	}
+	return err
+}
+
+func (m *Machine) header(backfill bool) header {
+	return header{Limits: m.config.Limits, writable: m.writable.Load(), backfill: backfill}
+}
+
+// Tick returns an entry with no records, which keeps the seal moving.
+func (m *Machine) Tick() []byte {
+	var e wire.Encoder
+	m.header(false).encode(&e)
+	return e.B
+}
+
+// Apply stores an entry's samples. After an error it may be called again with the same entry.
+func (m *Machine) Apply(e replica.Entry) (any, error) {
+	if len(e.Data) == 0 {
+		m.applied = e.Index
+		return nil, nil
+	}
+	d := wire.NewDecoder(e.Data)
+	a := admission{Machine: m, header: decodeHeader(d), stamp: e.Stamp}
+	if err := d.Err(); err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
+	m.seal.advance(e.Stamp, a.header.writable, a.LateWindow.Milliseconds())
+	m.db.Expire(e.Stamp - a.Retention.Milliseconds())
+	if err := a.run(d.B); err != nil {
+		return nil, blame(fmt.Errorf("log entry %d: %w", e.Index, err))
+	}
+	m.applied = e.Index
+	m.written.commit(e.Stamp)
+	m.shownSeal.Store(m.seal.through)
+	m.config.Metrics.count(a.outcome)
+	if m.db.Due() || m.unflushed.Load() {
+		m.startCheckpoint()
+	}
+	a.receipt.Index, a.receipt.Seal = e.Index, m.seal.through
+	return a.outcome, nil
+}
+
+func (m *Machine) Durable() uint64 { return m.db.Checkpoint().Applied }
+
+// Checkpoint starts to write what is applied to disk, unless that is under way.
+func (m *Machine) Checkpoint() error {
+	if m.applied > m.Durable() {
+		m.startCheckpoint()
+	}
+	return nil
+}
+
+func (m *Machine) startCheckpoint() {
+	if m.flushing.Swap(true) {
+		return
+	}
+	if !m.unflushed.Swap(true) {
+		m.db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
+	}
+	m.flusher.Go(func() {
+		defer m.flushing.Store(false)
+		err := m.db.Flush()
+		m.unflushed.Store(err != nil)
+		if err != nil {
+			m.config.Logger.Error("Cannot write a checkpoint; the log keeps the samples meanwhile", "err", err)
+			time.Sleep(flushRetry)
+		}
+	})
+}
+
+func (m *Machine) Snapshot(dir string) (uint64, error) {
+	checkpoint, err := m.db.Snapshot(dir)
+	return checkpoint.Applied, blame(err)
+}
+
+func (m *Machine) Restore(dir string) error {
+	m.flusher.Wait()
+	if err := m.db.Restore(dir); err != nil {
+		return err
+	}
+	m.unflushed.Store(false)
+	if err := m.load(); err != nil {
+		return err
+	}
+	return os.RemoveAll(damagedDir(m.config.Dir))
+}
+
+func (m *Machine) Wipe() error {
+	return errors.Join(m.Close(), os.RemoveAll(m.config.Dir), os.RemoveAll(damagedDir(m.config.Dir)))
+}
+
+func (m *Machine) Close() error {
+	m.flusher.Wait()
+	return m.db.Close()
+}
+
+// encodeState returns the part of a checkpoint that is not samples.
+func (m *Machine) encodeState() []byte {
+	var e wire.Encoder
+	e.Byte(formatVersion)
+	e.Varint(m.seal.through)
+	e.Varint(m.seal.clock)
+	e.Varint(m.seal.inStepBy)
+	m.written.encode(&e)
+	return e.B
+}
+
+// load takes the state from the durable checkpoint. A founding one has none.
+func (m *Machine) load() error {
+	checkpoint := m.db.Checkpoint()
+	m.applied, m.seal = checkpoint.Applied, newSeal()
+	if len(checkpoint.Meta) == 0 {
+		m.written.reset(nil, 0)
+	} else {
+		d := wire.NewDecoder(checkpoint.Meta)
+		checkVersion(d)
+		m.seal = seal{through: d.Varint(), clock: d.Varint(), inStepBy: d.Varint()}
+		m.written.decode(d)
+		if err := d.Finish(); err != nil {
+			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
+		}
+	}
+	m.shownSeal.Store(m.seal.through)
+	return nil
+}

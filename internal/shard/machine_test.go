@@ -1,0 +1,305 @@
+package shard
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/samples"
+)
+
+var testLimits = Limits{LateWindow: MinLateWindow, Retention: 48 * time.Hour}
+
+func open(t testing.TB, dir string, limits Limits) *Machine {
+	m, err := Open(Config{Dir: dir, Limits: limits, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil)})
+	require.NoError(t, err)
+	return m
+}
+
+func found(t testing.TB, limits Limits) *Machine {
+	dir := filepath.Join(t.TempDir(), "shard")
+	require.NoError(t, Found(dir))
+	m := open(t, dir, limits)
+	t.Cleanup(func() { _ = m.Close() }) // some tests close it themselves
+	return m
+}
+
+// leader plays a Raft group of one, and keeps its log.
+type leader struct {
+	*Machine
+	t   testing.TB
+	now int64
+	log []replica.Entry
+}
+
+func newLeader(t testing.TB, limits Limits) *leader {
+	l := &leader{Machine: found(t, limits), t: t, now: epoch}
+	l.commit(l.Tick())
+	return l
+}
+
+func (l *leader) commit(data []byte) outcome {
+	e := replica.Entry{Index: l.applied + 1, Stamp: l.now, Data: data}
+	l.log = append(l.log, e)
+	result, err := l.Apply(e)
+	require.NoError(l.t, err)
+	return result.(outcome)
+}
+
+func (l *leader) wait(duration int64) {
+	for end := l.now + duration; l.now < end; {
+		l.now += second
+		l.writable.Store(l.now)
+		l.commit(l.Tick())
+	}
+}
+
+func (l *leader) entry(backfill bool, records ...Record) []byte {
+	var batch RecordWriter
+	for i := range records {
+		batch.Write(&records[i])
+	}
+	entry, err := l.prepare(batch.B, backfill)
+	require.NoError(l.t, err)
+	return entry
+}
+
+func (l *leader) write(records ...Record) []Refusal {
+	return l.commit(l.entry(false, records...)).receipt.Refusals
+}
+
+func (l *leader) backfill(records ...Record) []Refusal {
+	return l.commit(l.entry(true, records...)).receipt.Refusals
+}
+
+func float(name string, t int64, v float64) Record {
+	return Record{Labels: samples.AppendKey(nil, labels.FromStrings("__name__", name)), T: t, F: v}
+}
+
+func buckets(name string, t, variant int64) Record {
+	message := prompb.FromIntHistogram(t, tsdbutil.GenerateTestHistogram(variant))
+	record := float(name, t, 0)
+	record.Histogram, _ = message.Marshal()
+	return record
+}
+
+// contents lists every sample as name@offset=value, with a histogram's count for its value.
+func contents(t testing.TB, m *Machine) []string {
+	querier, err := m.db.Querier(math.MinInt64, math.MaxInt64)
+	require.NoError(t, err)
+	defer querier.Close()
+	var lines []string
+	set := querier.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchNotEqual, "__name__", ""))
+	for set.Next() {
+		it := set.At().Iterator(nil)
+		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+			var v float64
+			if kind == chunkenc.ValFloat {
+				_, v = it.At()
+			} else {
+				_, h := it.AtFloatHistogram(nil)
+				v = h.Count
+			}
+			lines = append(lines, fmt.Sprintf("%s@%d=%v", set.At().Labels().Get("__name__"), it.AtT()-epoch, v))
+		}
+		require.NoError(t, it.Err())
+	}
+	require.NoError(t, set.Err())
+	return lines
+}
+
+func checkpoint(t testing.TB, m *Machine) {
+	m.flusher.Wait()
+	require.NoError(t, m.Checkpoint())
+	m.flusher.Wait()
+	require.Equal(t, m.applied, m.Durable())
+}
+
+func TestRefusalsLeaveTheOtherSamples(t *testing.T) {
+	l := newLeader(t, testLimits)
+	seal, ahead := epoch-30*second, epoch+10*minute
+	refusals := l.write(
+		float("sealed", seal, 1),
+		float("a", seal+1, 2),
+		float("a", ahead, 3),
+		float("new", ahead+1, 4),
+		float("a", seal+1, 5),
+		float("a", seal+1, 2),
+		buckets("a", ahead, 0),
+		float("ancient", math.MinInt64, 6),
+	)
+	require.Equal(t, []Refusal{{0, Sealed}, {3, TooNew}, {4, Conflict}, {6, Conflict}, {7, Expired}}, refusals)
+	require.Equal(t, []string{"a@-29999=2", "a@600000=3"}, contents(t, l.Machine))
+	require.Equal(t, 1, l.db.Stats().Series, "a refused sample starts no series")
+}
+
+func TestResendIsAcceptedBehindTheSeal(t *testing.T) {
+	l := newLeader(t, testLimits)
+	batch := []Record{float("a", epoch, 1), float("b", epoch, math.NaN()), float("b", epoch+1, math.Float64frombits(value.StaleNaN)), buckets("h", epoch, 1)}
+	unknownSeries := l.entry(false, batch...)
+	require.Empty(t, l.write(batch...))
+	stored := contents(t, l.Machine)
+	require.Len(t, stored, len(batch))
+
+	l.wait(minute)
+	checkpoint(t, l.Machine)
+	require.Greater(t, l.shownSeal.Load(), epoch+1)
+	require.Empty(t, l.write(batch...))
+	require.Empty(t, l.commit(unknownSeries).receipt.Refusals)
+	require.Equal(t, []Refusal{{0, Sealed}, {1, Sealed}, {2, Sealed}}, l.write(float("a", epoch, 2), float("a", epoch+1, 1), buckets("h", epoch, 2)))
+	require.Equal(t, stored, contents(t, l.Machine))
+	require.Empty(t, l.written.since(epoch+1), "nothing has changed, so no cache needs to hear of it")
+}
+
+// The leader prepares an entry, and it commits only after the seal has passed its samples.
+func TestDelayedWriteNeverSurfacesBehindTheSeal(t *testing.T) {
+	l := newLeader(t, testLimits)
+	delayed := l.entry(false, float("a", epoch, 1))
+	l.wait(30 * second)
+	require.Equal(t, []Refusal{{0, Sealed}}, l.commit(delayed).receipt.Refusals)
+	require.Empty(t, contents(t, l.Machine))
+}
+
+func TestBackfillReachesBackToRetention(t *testing.T) {
+	l := newLeader(t, testLimits)
+	oldest := epoch - 48*hour
+	require.Equal(t, []Refusal{{1, Expired}, {2, Conflict}}, l.backfill(float("a", oldest, 1), float("a", oldest-1, 2), float("a", oldest, 3)))
+	require.Equal(t, []string{"a@-172800000=1"}, contents(t, l.Machine))
+	require.Equal(t, []Written{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.written.since(epoch))
+}
+
+func TestSeriesLimitSparesStoredSeries(t *testing.T) {
+	limits := testLimits
+	limits.MaxSeries = 2
+	l := newLeader(t, limits)
+	require.Equal(t, []Refusal{{2, SeriesLimit}}, l.write(float("a", epoch, 1), float("b", epoch, 1), float("c", epoch, 1), float("a", epoch+1, 1)))
+	require.Equal(t, []string{"a@0=1", "a@1=1", "b@0=1"}, contents(t, l.Machine))
+}
+
+func TestKnownSeriesCostAFewBytes(t *testing.T) {
+	l := newLeader(t, testLimits)
+	var batch []Record
+	for i := range 1000 {
+		batch = append(batch, float(fmt.Sprintf("series_%0200d", i), epoch+int64(i), 12345))
+	}
+	l.write(batch...)
+	require.Less(t, len(l.entry(false, batch...)), 6*len(batch))
+}
+
+func TestSeriesThatExpiresMidWriteIsWrittenAgain(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	checkpoint(t, l.Machine)
+	l.now += 30 * 24 * hour
+	sample := float("a", l.now, 2)
+	require.True(t, l.commit(l.entry(false, sample)).forgotten)
+	require.Empty(t, l.write(sample))
+	require.Equal(t, []string{"a@2592000000=2"}, contents(t, l.Machine))
+}
+
+// A follower with other flags checkpoints, restarts and restores at random.
+func TestReplicasAgree(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	limits := testLimits
+	limits.MaxSeries = 40
+	l := newLeader(t, limits)
+	otherLimits := Limits{LateWindow: time.Hour, Retention: 2 * time.Hour, MaxSeries: 1}
+	follower := found(t, otherLimits)
+	defer func() { require.NoError(t, follower.Close()) }()
+	outcomes := map[uint64]outcome{}
+
+	for round := range 300 {
+		l.wait(random.Int64N(3) * second)
+		if round%50 == 49 {
+			l.now += 20 * hour
+		}
+		var batch []Record
+		for range 20 {
+			name, at := fmt.Sprint("s", round/10+random.IntN(30)), l.now-random.Int64N(45)*second
+			if batch = append(batch, float(name, at, float64(random.IntN(2)))); random.IntN(20) == 0 {
+				batch = append(batch, buckets(name, at+1, random.Int64N(2)))
+			}
+		}
+		result := l.commit(l.entry(random.IntN(5) == 0, batch...))
+		outcomes[result.receipt.Index] = result
+
+		switch random.IntN(20) {
+		case 0:
+			checkpoint(t, follower)
+		case 1:
+			checkpoint(t, l.Machine)
+		case 2:
+			require.NoError(t, follower.Close())
+			follower = open(t, follower.config.Dir, otherLimits)
+		case 3:
+			dir := filepath.Join(t.TempDir(), "snapshot")
+			require.NoError(t, os.Mkdir(dir, 0o755))
+			_, err := l.Snapshot(dir)
+			require.NoError(t, err)
+			require.NoError(t, follower.Restore(dir))
+		}
+		for _, e := range l.log[follower.applied-replica.FoundingIndex:] {
+			got, err := follower.Apply(e)
+			require.NoError(t, err)
+			if want, ok := outcomes[e.Index]; ok {
+				require.Equal(t, want, got, "round %d", round)
+			}
+		}
+		require.Equal(t, l.encodeState(), follower.encodeState(), "round %d", round)
+		require.Equal(t, contents(t, l.Machine), contents(t, follower), "round %d", round)
+	}
+}
+
+func TestDamagedFolderWaitsForAPeer(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.Close())
+	files, err := filepath.Glob(filepath.Join(l.config.Dir, "*"))
+	require.NoError(t, err)
+	for _, file := range files {
+		content, err := os.ReadFile(file)
+		require.NoError(t, err)
+		content[len(content)-1] ^= 1
+		require.NoError(t, os.WriteFile(file, content, 0o644))
+	}
+
+	m := open(t, l.config.Dir, testLimits)
+	defer m.Close()
+	require.Zero(t, m.Durable())
+	require.DirExists(t, damagedDir(l.config.Dir))
+}
+
+func TestUnknownEntryVersionIsAClearError(t *testing.T) {
+	_, err := found(t, testLimits).Apply(replica.Entry{Index: 2, Stamp: epoch, Data: []byte{formatVersion + 1}})
+	require.ErrorContains(t, err, "format version 2")
+}
+
+// An entry that cannot be applied would stop every replica of its shard.
+func FuzzPreparedEntriesApply(f *testing.F) {
+	for _, record := range []Record{float("a", epoch, 0.5), buckets("h", epoch, 1), {ID: 1}, {Labels: []byte{9}, T: epoch}, {T: epoch}} {
+		var batch RecordWriter
+		batch.Write(&record)
+		f.Add(batch.B)
+	}
+	l := newLeader(f, testLimits)
+	f.Fuzz(func(t *testing.T, batch []byte) {
+		if entry, err := l.prepare(batch, false); err == nil {
+			l.t, l.log = t, nil
+			l.commit(entry)
+		}
+	})
+}

@@ -1,0 +1,52 @@
+package shard
+
+import "github.com/fanoutdb/fanout/internal/wire"
+
+// A Reason says why a sample was not stored. Its number is part of the wire format.
+type Reason uint8
+
+const (
+	accepted    Reason = iota // stored now, or already there
+	Sealed                    // at or before the seal
+	TooNew                    // over MaxAhead past the leader's clock
+	Conflict                  // the series has another value at that time
+	Expired                   // older than retention
+	SeriesLimit               // it would start one series too many
+	Reasons                   // one more than the last
+)
+
+// A Refusal names a record of a batch, counting from 0.
+type Refusal struct {
+	Record int
+	Reason Reason
+}
+
+// A Receipt says that a batch is committed, and which of its records were not stored.
+type Receipt struct {
+	Index    uint64 // of the log entry
+	Seal     int64
+	Refusals []Refusal // by Record
+}
+
+func (r *Receipt) Encode(e *wire.Encoder) {
+	e.Uvarint(r.Index)
+	e.Varint(r.Seal)
+	e.Count(len(r.Refusals))
+	for _, refusal := range r.Refusals {
+		e.Int(refusal.Record)
+		e.Byte(byte(refusal.Reason))
+	}
+}
+
+func DecodeReceipt(d *wire.Decoder) Receipt {
+	r := Receipt{Index: d.Uvarint(), Seal: d.Varint()}
+	for range d.Count() {
+		refusal := Refusal{Record: d.Int(), Reason: Reason(d.Byte())}
+		if refusal.Reason == accepted || refusal.Reason >= Reasons {
+			d.Fail(wire.ErrMalformed)
+			break
+		}
+		r.Refusals = append(r.Refusals, refusal)
+	}
+	return r
+}

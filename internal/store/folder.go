@@ -1,0 +1,143 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+const (
+	identityFile  = "identity.json"
+	folderVersion = 1
+)
+
+// An identity ties a data folder to one store of one cluster. Series are spread
+// by the number of shards, so that is part of it.
+type identity struct {
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	Node    string `json:"node"`
+	Shards  int    `json:"shards"`
+}
+
+func identify(t *topology.Topology, name string) (identity, error) {
+	if node, ok := t.Node(name); !ok || node.Role != topology.Store {
+		return identity{}, fmt.Errorf("the topology has no store named %q: add it there, or correct the name", name)
+	}
+	return identity{Version: folderVersion, Cluster: t.Cluster, Node: name, Shards: len(t.Shards)}, nil
+}
+
+// RaftDir is the folder of a store's log.
+func RaftDir(dir string) string { return filepath.Join(dir, "raft") }
+
+// SamplesDir is the folder of one shard's samples.
+func SamplesDir(dir string, id int) string { return filepath.Join(dir, fmt.Sprintf("shard-%d", id)) }
+
+// Init founds the data folder of one store of a new cluster. It is the only way
+// to start a shard: a store that finds its folder empty waits for its peers.
+func Init(dir string, t *topology.Topology, name string) error {
+	id, err := identify(t, name)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(dir, identityFile)); err == nil {
+		return fmt.Errorf("%s is already a store's data folder: start that store, or choose an empty folder", dir)
+	}
+	if err := id.save(dir); err != nil {
+		return err
+	}
+	for _, held := range t.ShardsOn(name) {
+		if err := shard.Found(SamplesDir(dir, held)); err != nil {
+			return err
+		}
+	}
+	return replica.Found(RaftDir(dir), name, t.Shards)
+}
+
+// Seed gives a shard its history, between Init and the store's first start. It
+// hard-links the files in built, which a samples.Builder has finished at
+// shard.Founding. Every replica of the shard must be given the same.
+func Seed(dir string, id int, built string) error {
+	files, err := os.ReadDir(built)
+	if err != nil {
+		return err
+	}
+	target := SamplesDir(dir, id)
+	if err := os.RemoveAll(target); err != nil {
+		return err
+	}
+	if err := os.Mkdir(target, 0o755); err != nil {
+		return err
+	}
+	for _, file := range files {
+		if err := os.Link(filepath.Join(built, file.Name()), filepath.Join(target, file.Name())); err != nil {
+			return err
+		}
+	}
+	return errors.Join(syncDir(target), syncDir(dir))
+}
+
+// claim checks that dir is this store's, or makes it so if it is nobody's.
+func (id identity) claim(dir string) error {
+	path := filepath.Join(dir, identityFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(RaftDir(dir)); err == nil {
+			return fmt.Errorf("%s holds a log but no %s: empty the folder, and the store copies its shards from its peers", dir, identityFile)
+		}
+		return id.save(dir)
+	}
+	if err != nil {
+		return err
+	}
+	var found identity
+	if err := json.Unmarshal(text, &found); err != nil {
+		return fmt.Errorf("%s is damaged (%w): empty the folder, and the store copies its shards from its peers", path, err)
+	}
+	switch {
+	case found.Version != id.Version:
+		return fmt.Errorf("%s has format version %d, and this build knows only %d: run the build that wrote it, or a later one", dir, found.Version, id.Version)
+	case found.Cluster != id.Cluster:
+		return fmt.Errorf("%s belongs to another cluster (%s, not %s): use that cluster's topology, or an empty folder", dir, found.Cluster, id.Cluster)
+	case found.Node != id.Node:
+		return fmt.Errorf("%s belongs to %s, not to %s: use that name, or an empty folder", dir, found.Node, id.Node)
+	case found.Shards != id.Shards:
+		return errShardCount(found.Shards, id.Shards)
+	}
+	return nil
+}
+
+func errShardCount(made, listed int) error {
+	return fmt.Errorf("the cluster was made with %d shards, but the topology lists %d: shards can move, but their number cannot change", made, listed)
+}
+
+func (id identity) save(dir string) error {
+	text, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(filepath.Join(dir, identityFile), append(text, '\n'), 0o644); err != nil {
+		return err
+	}
+	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

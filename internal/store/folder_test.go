@@ -1,0 +1,96 @@
+package store
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+func layOut(t *testing.T, stores int) *topology.Topology {
+	layout, err := topology.New(stores, 1)
+	require.NoError(t, err)
+	return layout
+}
+
+// openAlone opens a store that can reach no peer.
+func openAlone(t *testing.T, dir string, layout *topology.Topology, name string) (*Node, error) {
+	id := transport.Identity{Cluster: layout.Cluster, Node: name}
+	peers := transport.NewPeers(id, layout)
+	t.Cleanup(peers.Close)
+	n, err := Open(Config{
+		Dir: dir, Name: name, Topology: layout, Server: transport.NewServer(id), Peers: peers,
+		Limits: shard.Limits{LateWindow: shard.DefaultLateWindow, Retention: shard.DefaultRetention},
+		Now:    time.Now, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewPedanticRegistry(),
+	})
+	if err == nil {
+		t.Cleanup(func() { require.NoError(t, n.Close()) })
+	}
+	return n, err
+}
+
+func TestFolderOfAnotherStoreIsRefused(t *testing.T) {
+	dir, layout := t.TempDir(), layOut(t, 3)
+	require.NoError(t, Init(dir, layout, "store-0"))
+	require.ErrorContains(t, Init(dir, layout, "store-0"), "already")
+
+	_, err := openAlone(t, dir, layOut(t, 3), "store-0")
+	require.ErrorContains(t, err, "another cluster")
+	_, err = openAlone(t, dir, layout, "store-1")
+	require.ErrorContains(t, err, "belongs to store-0")
+	_, err = openAlone(t, dir, layout, "query-0")
+	require.ErrorContains(t, err, "no store named")
+	grown := layOut(t, 6)
+	grown.Cluster = layout.Cluster
+	_, err = openAlone(t, dir, grown, "store-0")
+	require.ErrorContains(t, err, "made with 3 shards")
+
+	n, err := openAlone(t, dir, layout, "store-0")
+	require.NoError(t, err, "the refusals changed nothing")
+	require.Len(t, n.Shards(), 3)
+	require.Error(t, n.Ready(), "it has not heard from its peers")
+	require.Error(t, n.SetTopology(grown))
+	_, err = n.config.Registerer.(prometheus.Gatherer).Gather()
+	require.NoError(t, err)
+}
+
+func TestUnknownFolderVersionIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, identityFile), []byte(`{"version": 99}`), 0o644))
+	_, err := openAlone(t, dir, layOut(t, 3), "store-0")
+	require.ErrorContains(t, err, "format version 99")
+}
+
+func TestEmptyFolderFoundsNothing(t *testing.T) {
+	n, err := openAlone(t, filepath.Join(t.TempDir(), "missing"), layOut(t, 3), "store-0")
+	require.NoError(t, err)
+	require.NotEmpty(t, n.Shards())
+	for _, r := range n.Shards() {
+		require.Zero(t, r.Samples().Checkpoint().Applied)
+	}
+}
+
+func TestSeededShardHasItsHistory(t *testing.T) {
+	dir, built, layout := t.TempDir(), t.TempDir(), layOut(t, 3)
+	builder, err := samples.NewBuilder(built)
+	require.NoError(t, err)
+	require.NoError(t, builder.Add(labels.FromStrings("__name__", "up"), []int64{1}, []float64{1}))
+	require.NoError(t, builder.Finish(shard.Founding))
+	require.NoError(t, Init(dir, layout, "store-0"))
+	require.NoError(t, Seed(dir, 1, built))
+
+	n, err := openAlone(t, dir, layout, "store-0")
+	require.NoError(t, err)
+	require.Equal(t, 0, n.Shard(0).Samples().Stats().Series)
+	require.Equal(t, 1, n.Shard(1).Samples().Stats().Series)
+}

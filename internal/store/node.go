@@ -1,0 +1,157 @@
+// Package store is the node that holds replicas of shards, and answers the
+// calls that write and read them.
+//
+// A data folder belongs to one store of one cluster for life, and an empty one
+// never founds a shard.
+package store
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+// handOverTimeout is how long Close waits for other replicas to take the lead.
+const handOverTimeout = 2 * time.Second
+
+type Config struct {
+	Dir, Name  string
+	Topology   *topology.Topology
+	Server     *transport.Server // the caller serves it after Open, and closes it after Close
+	Peers      *transport.Peers
+	Pool       *budget.Pool
+	Limits     shard.Limits
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// A Node is a running store.
+type Node struct {
+	config  Config
+	metrics *shard.Metrics
+	raft    *replica.Node
+	started chan struct{} // closed once Open has set raft, or failed to
+}
+
+// Open starts a store. It refuses the folder of another store or cluster.
+func Open(config Config) (*Node, error) {
+	if err := config.Limits.Validate(); err != nil {
+		return nil, err
+	}
+	id, err := identify(config.Topology, config.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := id.claim(config.Dir); err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
+	defer close(n.started)
+	n.raft, err = replica.Start(replica.Config{
+		Name:       config.Name,
+		Dir:        RaftDir(config.Dir),
+		Shards:     config.Topology.Shards,
+		Open:       n.openMachine,
+		Peers:      config.Peers,
+		Server:     config.Server,
+		Now:        config.Now,
+		Logger:     config.Logger,
+		Registerer: config.Registerer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.serveWrites()
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(collector{n})
+	}
+	return n, nil
+}
+
+func (n *Node) openMachine(id int) (replica.Machine, error) {
+	machine, err := shard.Open(shard.Config{
+		Dir:       SamplesDir(n.config.Dir, id),
+		Limits:    n.config.Limits,
+		Logger:    n.config.Logger.With("shard", id),
+		Metrics:   n.metrics,
+		OnCorrupt: func(err error) { n.reportCorrupt(id, err) },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("shard %d: %w", id, err)
+	}
+	return machine, nil
+}
+
+func (n *Node) reportCorrupt(id int, err error) {
+	if <-n.started; n.raft == nil {
+		return
+	}
+	if group := n.raft.Group(id); group != nil {
+		group.ReportCorrupt(err)
+	}
+}
+
+// Close hands over the shards that the store leads, and stops it.
+func (n *Node) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancel()
+	n.raft.HandOver(ctx)
+	return n.raft.Close()
+}
+
+// Ready returns nil once every replica has caught up, or says which has not.
+func (n *Node) Ready() error { return n.raft.Ready() }
+
+// SetTopology moves replicas to and from this store, as t wishes.
+func (n *Node) SetTopology(t *topology.Topology) error {
+	first := n.config.Topology
+	if t.Cluster != first.Cluster {
+		return fmt.Errorf("the topology is of cluster %s, but %s belongs to %s", t.Cluster, n.config.Name, first.Cluster)
+	}
+	if len(t.Shards) != len(first.Shards) {
+		return errShardCount(len(first.Shards), len(t.Shards))
+	}
+	n.raft.Place(t.Shards)
+	return nil
+}
+
+// Shards returns the replicas held now, by id. It takes no lock.
+func (n *Node) Shards() []*shard.Replica {
+	groups := n.raft.Groups()
+	replicas := make([]*shard.Replica, len(groups))
+	for i, group := range groups {
+		replicas[i] = shard.Of(group)
+	}
+	return replicas
+}
+
+// Shard returns the replica of a shard, or nil if this store holds none.
+func (n *Node) Shard(id int) *shard.Replica {
+	if group := n.raft.Group(id); group != nil {
+		return shard.Of(group)
+	}
+	return nil
+}
+
+// serving returns the replica of a shard if it has caught up.
+func (n *Node) serving(id int) (*shard.Replica, error) {
+	r := n.Shard(id)
+	if r == nil {
+		return nil, failure.New(failure.Unavailable, "%s holds no replica of shard %d", n.config.Name, id)
+	}
+	if status := r.Status(); !status.Serving {
+		return nil, failure.New(failure.Unavailable, "%s is not serving shard %d: %s", n.config.Name, id, status.Problem)
+	}
+	return r, nil
+}

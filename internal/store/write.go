@@ -1,0 +1,116 @@
+package store
+
+import (
+	"context"
+
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// Each call of the write path is here with its handler. All start with the shard's id.
+const (
+	methodWrite   = "write"
+	methodLeader  = "leader"
+	methodApplied = "applied"
+)
+
+func (n *Node) serveWrites() {
+	n.config.Server.Handle(methodWrite, n.handleWrite)
+	n.config.Server.Handle(methodLeader, n.handleLeader)
+	n.config.Server.Handle(methodApplied, n.handleApplied)
+}
+
+// A Batch is a request to write to one shard. Append records to it.
+type Batch []byte
+
+// NewBatch returns an empty batch with room for size bytes of records.
+func NewBatch(id int, backfill bool, size int) Batch {
+	e := wire.Encoder{B: make([]byte, 0, size+8)}
+	e.Int(id)
+	e.Bool(backfill)
+	return e.B
+}
+
+// Write has a shard's leader commit a batch. Any other replica refuses it.
+func Write(ctx context.Context, leader *transport.Peer, batch Batch) (shard.Receipt, error) {
+	reply, err := leader.Call(ctx, methodWrite, batch)
+	if err != nil {
+		return shard.Receipt{}, err
+	}
+	d := wire.NewDecoder(reply)
+	receipt := shard.DecodeReceipt(d)
+	return receipt, d.Finish()
+}
+
+func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) {
+	d := wire.NewDecoder(request)
+	id, backfill := d.Int(), d.Bool()
+	if err := d.Err(); err != nil {
+		return nil, err
+	}
+	r, err := n.serving(id)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := r.Write(ctx, d.B, backfill)
+	if err != nil {
+		return nil, err
+	}
+	var e wire.Encoder
+	receipt.Encode(&e)
+	return e.B, nil
+}
+
+// Leader asks a replica who leads its shard. The answer is its own name only if
+// it takes writes now, and may be empty. An error says why it is of no help.
+func Leader(ctx context.Context, holder *transport.Peer, id int) (string, error) {
+	var e wire.Encoder
+	e.Int(id)
+	name, err := holder.Call(ctx, methodLeader, e.B)
+	return string(name), err
+}
+
+func (n *Node) handleLeader(_ context.Context, request []byte) ([]byte, error) {
+	d := wire.NewDecoder(request)
+	id := d.Int()
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	r, err := n.serving(id)
+	if err != nil {
+		return nil, err
+	}
+	switch status := r.Status(); {
+	case status.Leader:
+		return []byte(n.config.Name), nil
+	case status.LeaderName == "" && status.Problem != "":
+		return nil, failure.New(failure.Unavailable, "%s: %s", n.config.Name, status.Problem)
+	case status.LeaderName != n.config.Name:
+		return []byte(status.LeaderName), nil
+	}
+	return nil, nil
+}
+
+// Applied returns once a replica has the entry of a receipt on its disk, and shows it to every query.
+func Applied(ctx context.Context, holder *transport.Peer, id int, index uint64) error {
+	var e wire.Encoder
+	e.Int(id)
+	e.Uvarint(index)
+	_, err := holder.Call(ctx, methodApplied, e.B)
+	return err
+}
+
+func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error) {
+	d := wire.NewDecoder(request)
+	id, index := d.Int(), d.Uvarint()
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	r, err := n.serving(id)
+	if err != nil {
+		return nil, err
+	}
+	return nil, r.WaitApplied(ctx, index)
+}
