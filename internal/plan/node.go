@@ -1,0 +1,256 @@
+package plan
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/schema"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// A Kind says how an operator is evaluated. Its number is part of the wire format.
+type Kind uint8
+
+const (
+	Scan      Kind = iota // a selector, with the function that reads its samples, if any
+	Apply                 // a function or an operator over its inputs' rows
+	Aggregate             // an aggregation that has a mergeable state, or scalar()
+	Join                  // a binary operator that looks one side up by signature
+	Broadcast             // in a fragment: an input that the root has computed
+	Raw                   // a whole subexpression, left to Prometheus's engine over raw samples
+)
+
+// A Place says where an operator's rows are made.
+type Place uint8
+
+const (
+	// Root is the query node.
+	Root Place = iota
+	// Together is the shards, such that rows whose hashed labels are equal
+	// are on one shard. Only the data can show that this holds: see Rewrites.
+	Together
+	// Placed is the shards, with each row on the shard that its labels hash to.
+	Placed
+)
+
+// A Node is one operator of a plan.
+type Node struct {
+	Kind  Kind
+	Place Place
+
+	// Expr is the operator alone. Input i stands in it as the selector _i, or
+	// as scalar(_i). Its positions are operands, as steps.Site counts them.
+	Expr     parser.Expr
+	Inputs   []*Node                // in Prometheus's order of evaluation
+	Selector *parser.VectorSelector // a Scan's, inside Expr
+
+	// ID counts operators in order of evaluation. A subtree has First to ID.
+	ID, First int
+
+	// Once says to evaluate the first step only, and to repeat its value.
+	Once bool
+	// Divisible says that each step's rows, notes and errors depend on that
+	// step's time alone. Any other node must be evaluated on its whole grid.
+	Divisible bool
+	// Ordered says that the rows' order is part of the answer, as for sort().
+	// Such a node has one step.
+	Ordered bool
+
+	// Key is set if the node's value is worth caching.
+	Key *Key
+	// Span is a Raw node's range.
+	Span Span
+	// Slot is a Broadcast node's index in its fragment's Broadcasts.
+	Slot int
+
+	source    parser.Expr    // the whole subexpression
+	positions []posrange.Pos // in the query's text, by operand
+	reads     bool           // the subtree reads samples
+	counts    bool           // the subtree may raise a note that says how often it was raised
+}
+
+// A Key names a subexpression whose value at time t depends only on the samples
+// in [t-Back, t+Ahead].
+type Key struct {
+	Text        string // PromQL; a closing comment gives any setting that is not the default
+	Back, Ahead int64
+}
+
+// Reads reports whether evaluating n reads any samples.
+func (n *Node) Reads() bool { return n.reads }
+
+// Operand returns the input of an Aggregate that is aggregated.
+func (n *Node) Operand() *Node { return n.Inputs[len(n.Inputs)-1] }
+
+// Merges reports whether n is an aggregation whose partial states the shards make.
+func (n *Node) Merges() bool {
+	return n.Kind == Aggregate && n.Place == Root && n.Operand().Place != Root
+}
+
+// Matching returns how a binary operator matches two vectors, or nil.
+func (n *Node) Matching() *parser.VectorMatching {
+	if e, ok := n.Expr.(*parser.BinaryExpr); ok {
+		return e.VectorMatching
+	}
+	return nil
+}
+
+// Sides returns which input of an operator that matches two vectors may have
+// many rows to a signature, and which is looked up.
+func (n *Node) Sides() (many, one int) {
+	if n.Matching().Card == parser.CardOneToMany {
+		return 1, 0
+	}
+	return 0, 1
+}
+
+// IsSide reports whether input i is the side of a Join that is looked up.
+func (n *Node) IsSide(i int) bool {
+	if n.Kind != Join {
+		return false
+	}
+	_, one := n.Sides()
+	return i == one
+}
+
+// Receives reports whether, when n runs on the shards, the root must send them
+// input i.
+func (n *Node) Receives(i int) bool { return n.Inputs[i].Place == Root || n.IsSide(i) }
+
+// Subquery returns the subquery that n reads, or nil. Its operand is input 0.
+func (n *Node) Subquery() *parser.SubqueryExpr {
+	if n.Kind != Apply {
+		return nil
+	}
+	return subqueryOf(n.Expr)
+}
+
+func subqueryOf(expr parser.Expr) *parser.SubqueryExpr {
+	args := parser.Expressions{expr}
+	if call, ok := expr.(*parser.Call); ok {
+		args = call.Args
+	}
+	for _, arg := range args {
+		if q, ok := arg.(*parser.SubqueryExpr); ok {
+			return q
+		}
+	}
+	return nil
+}
+
+// Steps returns those of g's steps at which n is really evaluated.
+func (n *Node) Steps(g steps.Grid) steps.Grid {
+	if n.Once {
+		return g.Slice(0, min(g.Len, 1))
+	}
+	return g
+}
+
+// InputGrid returns the steps at which input i is needed for n's value on g.
+func (n *Node) InputGrid(i int, g steps.Grid) steps.Grid {
+	g = n.Steps(g)
+	if q := n.Subquery(); q != nil && i == 0 && g.Len > 0 {
+		return SpanOf(g).inside(q).Grid()
+	}
+	return g
+}
+
+// Window returns the times of the samples that a Scan reads for its value on g.
+func (n *Node) Window(g steps.Grid, lookback time.Duration) (mint, maxt int64) {
+	expr := parser.Expr(n.Selector)
+	if call, ok := n.Expr.(*parser.Call); ok {
+		expr = call.Args[slices.IndexFunc(call.Args, isSeries)]
+	}
+	return window(expr, SpanOf(n.Steps(g)), lookback)
+}
+
+// Walk visits n and all below it that runs on the shards with it, inputs first,
+// each with its grid.
+func (n *Node) Walk(g steps.Grid, visit func(*Node, steps.Grid)) {
+	for i, in := range n.Inputs {
+		if !n.Receives(i) {
+			in.Walk(n.InputGrid(i, g), visit)
+		}
+	}
+	visit(n, g)
+}
+
+// Rewrites returns the hashed labels that n overwrites. Series from two shards
+// may then collide, so each shard must report what it overwrote.
+func (n *Node) Rewrites() []string {
+	var names []string
+	if call, ok := n.Expr.(*parser.Call); ok && classes[call.Func.Name] == rewrites {
+		names = []string{stringOf(call.Args[1])}
+	} else if n.Kind == Join {
+		names = slices.Clone(n.Matching().Include)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !topology.Hashed(name) })
+}
+
+// Group returns the labels of the group in which an Aggregate puts a series. For
+// count_values they lack the value's label.
+func (n *Node) Group(series labels.Labels, b *labels.Builder) labels.Labels {
+	e, ok := n.Expr.(*parser.AggregateExpr)
+	if !ok || !e.Without && len(e.Grouping) == 0 {
+		return labels.EmptyLabels()
+	}
+	b.Reset(series)
+	if e.Without {
+		schema.Metadata{}.SetToLabels(b.Del(e.Grouping...))
+	} else {
+		b.Keep(e.Grouping...)
+	}
+	if e.Op == parser.COUNT_VALUES {
+		b.Del(stringOf(e.Param))
+	}
+	return b.Labels()
+}
+
+// Presence returns an aggregation that has a sample wherever n has any.
+func (n *Node) Presence() *Node {
+	return &Node{
+		Kind: Aggregate, Expr: &parser.AggregateExpr{Op: parser.GROUP, Expr: placeholder(0, 1)},
+		Inputs: []*Node{n}, ID: n.ID, First: n.First, Divisible: n.Divisible, reads: n.reads,
+	}
+}
+
+// Bind returns a copy of Expr for Prometheus's engine, which writes to the trees
+// that it runs. A Scan's selector gets the scanned series, and _i gets input(i).
+func (n *Node) Bind(scanned []storage.Series, input func(i int) []storage.Series) parser.Expr {
+	return clone(n.Expr, func(original, copied *parser.VectorSelector) {
+		// The engine selects only for a selector whose Series is nil.
+		if original == n.Selector {
+			copied.Series = append([]storage.Series{}, scanned...)
+		} else if i, ok := inputOf(original); ok && n.Kind != Raw {
+			copied.Series = append([]storage.Series{}, input(i)...)
+		}
+	})
+}
+
+func placeholder(input, operand int) *parser.VectorSelector {
+	return &parser.VectorSelector{Name: "_" + strconv.Itoa(input), PosRange: at(operand)}
+}
+
+func inputOf(selector *parser.VectorSelector) (int, bool) {
+	digits, ok := strings.CutPrefix(selector.Name, "_")
+	i, err := strconv.Atoi(digits)
+	return i, ok && err == nil
+}
+
+func at(operand int) posrange.PositionRange {
+	return posrange.PositionRange{Start: posrange.Pos(operand)}
+}
+
+func stringOf(e parser.Expr) string { return e.(*parser.StringLiteral).Val }
+
+func isSeries(e parser.Expr) bool {
+	return e.Type() == parser.ValueTypeVector || e.Type() == parser.ValueTypeMatrix
+}

@@ -1,0 +1,125 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+)
+
+// In a few corners Prometheus's answer follows from how its engine walks a tree,
+// and evaluating one operator at a time would give another, usually saner, one.
+// The tests in this file find those corners, so that the engine gets them whole.
+
+// quirky reports whether the engine must evaluate expr, over s, in one piece.
+func quirky(expr parser.Expr, s Span) bool {
+	if q := subqueryOf(expr); q != nil && keepsStaleOffsets(q, s) {
+		return true
+	}
+	switch e := expr.(type) {
+	case *parser.AggregateExpr:
+		return e.Op == parser.COUNT_VALUES && !model.UTF8Validation.IsValidLabelName(stringOf(e.Param))
+	case *parser.Call:
+		switch e.Func.Name {
+		case "info":
+			// It selects at the time at which its operand does.
+			return contains(e.Args[0], func(node parser.Node) bool { return pinned(node) || shifted(node) })
+		case "absent_over_time":
+			// It refuses these modifiers by its own name.
+			selector := selectorOf(e)
+			return selector != nil && (selector.Anchored || selector.Smoothed)
+		case "first_over_time", "last_over_time":
+			// They drop a subquery's name again if anything inside has dropped it.
+			return subqueryOf(e) != nil && contains(e, restoresMetadata)
+		}
+	}
+	return false
+}
+
+// keepsStaleOffsets reports whether the engine skips moving the @ modifiers
+// inside a subquery to the subquery's own start, as it does when the two starts
+// happen to be equal.
+func keepsStaleOffsets(q *parser.SubqueryExpr, s Span) bool {
+	return (pinned(q) || shifted(q)) && s.inside(q).Start == s.Start && contains(q.Expr, pinned)
+}
+
+// unprepared reports whether an aggregation's parameter is changed by the engine
+// not preparing it, so that @ is not pinned and brackets are not stripped.
+func unprepared(param parser.Expr) bool {
+	return contains(param, func(node parser.Node) bool {
+		switch e := node.(type) {
+		case *parser.Call:
+			return slices.ContainsFunc(e.Args, bracketed)
+		case *parser.AggregateExpr:
+			return bracketed(e.Expr) || bracketed(e.Param)
+		}
+		return pinned(node)
+	})
+}
+
+// oddTimes reports whether a query has a duration finer than a millisecond, or a
+// time so far off that durations overflow. The engine rounds those unevenly.
+func oddTimes(expr parser.Expr) bool {
+	const far = 1 << 42 // ms: 139 years
+	odd := func(at *int64, durations ...time.Duration) bool {
+		return at != nil && (*at > far || *at < -far) || slices.ContainsFunc(durations, func(d time.Duration) bool {
+			return d%time.Millisecond != 0 || d.Abs().Milliseconds() > far
+		})
+	}
+	return contains(expr, func(node parser.Node) bool {
+		switch e := node.(type) {
+		case *parser.VectorSelector:
+			return odd(e.Timestamp, e.OriginalOffset)
+		case *parser.MatrixSelector:
+			return e.Range <= 0 || odd(nil, e.Range)
+		case *parser.SubqueryExpr:
+			return e.Range <= 0 || odd(e.Timestamp, e.OriginalOffset, e.Range, e.Step)
+		}
+		return false
+	})
+}
+
+// restoresMetadata reports whether an operator can give a series a name, type or
+// unit while the engine still remembers that it was dropped.
+func restoresMetadata(node parser.Node) bool {
+	switch e := node.(type) {
+	case *parser.Call:
+		if classes[e.Func.Name] != rewrites {
+			return false
+		}
+		name, ok := e.Args[1].(*parser.StringLiteral)
+		return !ok || schema.IsMetadataLabel(name.Val)
+	case *parser.BinaryExpr:
+		return e.VectorMatching != nil && slices.ContainsFunc(e.VectorMatching.Include, schema.IsMetadataLabel)
+	}
+	return false
+}
+
+func bracketed(e parser.Expr) bool {
+	_, ok := e.(*parser.ParenExpr)
+	return ok
+}
+
+// pinned reports whether node has an @ modifier.
+func pinned(node parser.Node) bool {
+	switch e := node.(type) {
+	case *parser.VectorSelector:
+		return e.Timestamp != nil
+	case *parser.SubqueryExpr:
+		return e.Timestamp != nil
+	}
+	return false
+}
+
+// shifted reports whether node has an offset.
+func shifted(node parser.Node) bool {
+	switch e := node.(type) {
+	case *parser.VectorSelector:
+		return e.OriginalOffset != 0
+	case *parser.SubqueryExpr:
+		return e.OriginalOffset != 0
+	}
+	return false
+}
