@@ -1,0 +1,106 @@
+package eval
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/schema"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// aggregate runs a whole aggregation in one place.
+func (m *machine) aggregate(n *plan.Node, g steps.Grid, inputs []input) (*steps.Table, error) {
+	var param []float64
+	if len(inputs) > 1 {
+		param = inputs[0].Rows[0].Floats
+	}
+	spec, notes, err := specOf(n, g, param)
+	if err != nil {
+		return nil, err
+	}
+	b := labels.NewBuilder(labels.EmptyLabels())
+	groupOf := func(series labels.Labels) labels.Labels { return n.Group(series, b) }
+	t, err := partial.Aggregate(spec, inputs[len(inputs)-1].Rows, groupOf, m.account)
+	if err != nil {
+		return nil, err
+	}
+	return finished(n, t, notes), nil
+}
+
+// finished completes the table that a partial has made for n.
+func finished(n *plan.Node, t *steps.Table, notes steps.Notes) *steps.Table {
+	t.Notes.Add(notes...)
+	if isCall(n, "scalar") && len(t.Rows) == 0 {
+		t.Rows = []steps.Row{{Floats: slices.Repeat([]float64{math.NaN()}, t.Grid.Len)}}
+	}
+	if n.Ordered {
+		return t
+	}
+	return sorted(t)
+}
+
+// specOf says what an Aggregate node's partial computes, and what its parameter
+// alone raises. param is nil if the parameter is a number, or there is none.
+func specOf(n *plan.Node, g steps.Grid, param []float64) (partial.Spec, steps.Notes, error) {
+	spec := partial.Spec{Op: partial.Scalar, Grid: g, Param: param, Operator: n.ID}
+	e, ok := n.Expr.(*parser.AggregateExpr)
+	if !ok {
+		return spec, nil, nil
+	}
+	spec.Op, _ = partial.OpOf(e.Op)
+	if v, ok := plan.Number(e.Param); ok {
+		spec.Param = []float64{v}
+	}
+
+	switch spec.Op {
+	case partial.CountValues:
+		label := e.Param.(*parser.StringLiteral).Val
+		if e.Without && (schema.IsMetadataLabel(label) || slices.Contains(e.Grouping, label)) {
+			spec.Op = partial.Count // the label is dropped as soon as it is set
+		} else {
+			spec.ValueLabel = label
+		}
+	case partial.TopK, partial.BottomK, partial.LimitK:
+		return spec, nil, checkK(spec.Param)
+	case partial.Quantile:
+		return spec, checkQuantile(n, g, spec.Param), nil
+	}
+	return spec, nil, nil
+}
+
+// checkK refuses what Prometheus does, in its words.
+func checkK(k []float64) error {
+	const limit = 1<<63 - 1024 // the greatest float64 that an int64 holds
+	switch least, most := slices.Min(k), slices.Max(k); {
+	case most < 1:
+		return nil
+	case math.IsNaN(most):
+		return promqlErrorf("Parameter value is NaN")
+	case least <= math.MinInt64:
+		return promqlErrorf("Scalar value %v underflows int64", least)
+	case most >= limit:
+		return promqlErrorf("Scalar value %v overflows int64", most)
+	}
+	return nil
+}
+
+func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Notes {
+	var raised annotations.Annotations
+	at := posrange.PositionRange{Start: 2} // the second operand
+	if most := slices.Max(q); most > 1 || math.IsNaN(most) {
+		raised.Add(annotations.NewInvalidQuantileWarning(most, at))
+	}
+	if least := slices.Min(q); least < 0 {
+		raised.Add(annotations.NewInvalidQuantileWarning(least, at))
+	}
+	var notes steps.Notes
+	raise(&notes, n, raised, 0, 1)
+	return repeatNotes(notes, g.Len)
+}

@@ -1,0 +1,128 @@
+package eval
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// batchPoints bounds series times steps in a batch, and so the memory that the
+// engine takes. Tests lower it.
+var batchPoints = 1 << 16
+
+// A selected series is one that a Scan node reads.
+type selected struct {
+	hash   topology.Hash
+	node   *plan.Node
+	series storage.Series
+}
+
+// batches is the source that runs any program. It cuts the store's series by the
+// hash that placed them, so that a batch is a smaller shard: whatever is right
+// on a shard is right on a batch.
+func (s *scan) batches(ctx context.Context, shards []Shard) error {
+	var all []selected
+	var reserved int64
+	defer func() { s.account.Release(reserved) }()
+
+	widest := 1
+	var scans []*plan.Node
+	var hints []*storage.SelectHints
+	s.source.Walk(s.fragment.Grid, func(n *plan.Node, g steps.Grid) {
+		if widest = max(widest, g.Len); n.Kind == plan.Scan && g.Len > 0 {
+			mint, maxt := n.Window(g, s.lookback)
+			scans, hints = append(scans, n), append(hints, &storage.SelectHints{Start: mint, End: maxt})
+		}
+	})
+	for _, shard := range shards {
+		querier, err := shard.Samples.Querier(s.fragment.Window())
+		if err != nil {
+			return err
+		}
+		defer querier.Close()
+		for i, n := range scans {
+			err := eachSeries(querier.Select(ctx, false, hints[i], n.Selector.LabelMatchers...), func(series storage.Series) error {
+				one, size := selected{node: n, series: series}, int64(128+series.Labels().ByteSize())
+				series.Labels().Range(func(l labels.Label) { one.hash.Add(l.Name, l.Value) })
+				if err := s.account.Reserve(size); err != nil {
+					return err
+				}
+				all, reserved = append(all, one), reserved+size
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	s.out.Series += int64(len(all))
+	slices.SortFunc(all, func(a, b selected) int {
+		if a.hash != b.hash {
+			return cmp.Compare(a.hash, b.hash)
+		}
+		return labels.Compare(a.series.Labels(), b.series.Labels())
+	})
+
+	// Even with no series there is a batch, as some warnings need no data.
+	for first := true; first || len(all) > 0; first = false {
+		size := min(max(batchPoints/widest, 1), len(all))
+		for size < len(all) && all[size].hash == all[size-1].hash {
+			size++
+		}
+		t, err := s.eval(ctx, s.source, s.fragment.Grid, all[:size])
+		if err == nil {
+			err = s.add(t)
+			s.release(input{Table: t})
+		}
+		if all = all[size:]; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func eachSeries(set storage.SeriesSet, visit func(storage.Series) error) error {
+	for set.Next() {
+		if err := visit(set.At()); err != nil {
+			return err
+		}
+	}
+	return set.Err()
+}
+
+// eval returns n's value on g for one batch, and reserves it.
+func (s *scan) eval(ctx context.Context, n *plan.Node, g steps.Grid, batch []selected) (*steps.Table, error) {
+	return s.evaluate(n, g, func(g steps.Grid) (*steps.Table, error) {
+		inputs := make([]input, len(n.Inputs))
+		for i, in := range n.Inputs {
+			if in.Kind == plan.Broadcast {
+				sent := s.fragment.Inputs[in.Slot]
+				inputs[i] = input{side: sent.Side, Table: &steps.Table{Grid: g, Rows: []steps.Row{{Floats: sent.Scalar}}}}
+				continue
+			}
+			t, err := s.eval(ctx, in, n.InputGrid(i, g), batch)
+			if err != nil {
+				return nil, err
+			}
+			inputs[i].Table = t
+			defer s.release(inputs[i])
+		}
+		if err := s.gatherEvidence(ctx, n, inputs); err != nil {
+			return nil, err
+		}
+		var scanned []storage.Series
+		for _, one := range batch {
+			if one.node == n {
+				scanned = append(scanned, one.series)
+			}
+		}
+		return s.operate(ctx, n, g, inputs, scanned)
+	})
+}

@@ -1,0 +1,109 @@
+package eval
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/broadcast"
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// A Shard is a store's replica of one shard.
+type Shard struct {
+	ID      int
+	Samples *samples.DB
+}
+
+// Fragment runs f on some of a store's shards, and returns one partial for them all.
+func Fragment(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
+	run := runProgram
+	if f.Root == nil {
+		run = runLookup
+	}
+	out, err := run(ctx, f, shards, account)
+	if err != nil {
+		if out != nil {
+			out.Release()
+		}
+		return nil, err
+	}
+	for _, shard := range shards {
+		out.Shards.Add(shard.ID)
+	}
+	return out, nil
+}
+
+// A scan runs one program on one store: a source of dense rows feeds a partial.
+type scan struct {
+	machine
+	fragment *plan.Fragment
+	source   *plan.Node // whose rows go into out
+	out      *partial.Partial
+
+	builder   *labels.Builder
+	rewrites  bool // an operator has overwritten labels
+	witnessed map[witness]bool
+}
+
+func runProgram(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
+	s := &scan{
+		machine: machine{lookback: f.Lookback, account: account}, fragment: f, source: f.Root,
+		builder: labels.NewBuilder(labels.EmptyLabels()), witnessed: map[witness]bool{},
+	}
+	switch f.Task {
+	case plan.SendState:
+		var param []float64
+		if s.source = f.Root.Operand(); len(f.Root.Inputs) > 1 {
+			param = f.Inputs[0].Scalar
+		}
+		spec, notes, err := specOf(f.Root, f.Grid, param)
+		if err != nil {
+			return nil, err
+		}
+		s.out = partial.New(spec, account)
+		s.out.Notes = notes
+	case plan.SendRows:
+		s.out = partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid}, account)
+	default:
+		s.out = partial.New(partial.Spec{Op: partial.Records, Grid: f.Grid}, account)
+	}
+
+	err := s.batches(ctx, shards)
+	// After a rewrite, an error may come from seeing only part of a series.
+	if _, ok := errors.AsType[promqlError](err); ok && s.rewrites || errors.Is(err, errDoubt) {
+		err = s.testify(nil)
+	}
+	return s.out, err
+}
+
+// add puts some of the source's rows into the partial.
+func (s *scan) add(t *steps.Table) error {
+	s.out.Notes.Add(t.Notes...)
+	if s.fragment.Task == plan.SendSide {
+		var rows []byte
+		for _, row := range t.Rows {
+			rows = broadcast.AppendRow(rows, s.fragment.Matching, row)
+		}
+		return s.out.AddRecord(rows)
+	}
+	for _, row := range t.Rows {
+		group := row.Labels
+		if s.fragment.Task == plan.SendState {
+			group = s.fragment.Root.Group(group, s.builder)
+		}
+		handle, err := s.out.Group(group)
+		if err == nil {
+			err = s.out.Add(handle, row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

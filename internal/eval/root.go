@@ -1,0 +1,206 @@
+package eval
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// maxForks bounds how many of one query's inputs are evaluated beside the first.
+const maxForks = 8
+
+// A root evaluates one query on a query node. It is safe for concurrent use.
+type root struct {
+	machine
+	cluster Cluster
+	forks   chan struct{}
+}
+
+func newRoot(p *plan.Plan, c Cluster, account *budget.Account) *root {
+	return &root{
+		machine: machine{lookback: p.Lookback, account: account, raw: rawSamples{c, account}},
+		cluster: c,
+		forks:   make(chan struct{}, maxForks),
+	}
+}
+
+// eval returns n's value on g, sorted by labels unless n is Ordered. The table
+// is read only, and is reserved from the account until it is released.
+func (r *root) eval(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	return r.evaluate(n, g, func(g steps.Grid) (*steps.Table, error) {
+		if n.Key == nil {
+			return r.compute(ctx, n, g)
+		}
+		// The cache's notes count operators from the start of the subexpression.
+		t, err := r.cluster.Reuse(ctx, *n.Key, g, func(ctx context.Context, g steps.Grid) (*steps.Table, error) {
+			t, err := r.compute(ctx, n, g)
+			return withNotes(t, -n.First), err
+		})
+		return withNotes(t, n.First), err
+	})
+}
+
+func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	if n.Place != plan.Root || n.Merges() {
+		// If the shards' answer is in doubt, the operator runs here instead, and
+		// each of its inputs gets its own chance on the shards.
+		if t, err := r.push(ctx, n, g); !errors.Is(err, errDoubt) {
+			return t, err
+		}
+	}
+	inputs, err := r.inputs(ctx, n, g)
+	if err != nil {
+		return nil, err
+	}
+	defer r.release(inputs...)
+	t, err := r.operate(ctx, n, g, inputs, nil)
+	if err != nil || n.Ordered {
+		return t, err
+	}
+	return sorted(t), nil
+}
+
+// value evaluates a node whose value is a string or a range vector.
+func (r *root) value(ctx context.Context, n *plan.Node, g steps.Grid) (parser.Value, steps.Notes, error) {
+	inputs, err := r.inputs(ctx, n, g)
+	if err != nil {
+		return nil, nil, err
+	}
+	value, raised, err := r.run(ctx, n, g, inputs, nil)
+	notes := inheritNotes(n, g, inputs)
+	raise(&notes, n, raised, 0, g.Len)
+	return value, notes, err
+}
+
+// inputs evaluates n's inputs side by side. If several fail, it returns the
+// error that Prometheus would have met first.
+func (r *root) inputs(ctx context.Context, n *plan.Node, g steps.Grid) ([]input, error) {
+	inputs, errs := make([]input, len(n.Inputs)), make([]error, len(n.Inputs))
+	var wait sync.WaitGroup
+	for i, in := range n.Inputs {
+		evaluate := func() { inputs[i], errs[i] = r.input(ctx, n, i, g) }
+		if i+1 < len(n.Inputs) && in.Reads() && n.Inputs[i+1].Reads() && r.fork() {
+			wait.Go(func() {
+				evaluate()
+				<-r.forks
+			})
+		} else if evaluate(); errs[i] != nil {
+			break
+		}
+	}
+	wait.Wait()
+	for _, err := range errs {
+		if err != nil {
+			r.release(inputs...)
+			return nil, err
+		}
+	}
+	return inputs, nil
+}
+
+func (r *root) fork() bool {
+	select {
+	case r.forks <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *root) input(ctx context.Context, n *plan.Node, i int, g steps.Grid) (input, error) {
+	if n.IsSide(i) {
+		return r.side(ctx, n, n.Steps(g))
+	}
+	t, err := r.eval(ctx, n.Inputs[i], n.InputGrid(i, g))
+	return input{Table: t}, err
+}
+
+// push has the shards evaluate n, and finishes what they send.
+func (r *root) push(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	program := &plan.Program{Task: plan.SendRows, Root: n, Lookback: r.lookback}
+	if n.Merges() {
+		program.Task = plan.SendState
+	}
+	var parts []*steps.Table
+	defer func() {
+		for _, part := range parts {
+			r.release(input{Table: part})
+		}
+	}()
+	for _, piece := range n.Pieces(g) {
+		merged, notes, err := r.scatter(ctx, program, piece)
+		if err != nil {
+			return nil, err
+		}
+		t, err := merged.Finish()
+		merged.Release()
+		if err == nil {
+			t = finished(n, withNotes(t, n.First), notes)
+			err = r.account.Reserve(t.Size())
+		}
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, t)
+	}
+	return steps.Join(g, parts...), nil
+}
+
+// scatter runs a program on every shard. It returns the merged partial, and the
+// notes that were raised here while preparing the program's inputs.
+func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid) (*partial.Partial, steps.Notes, error) {
+	var inputs []input
+	defer func() { r.release(inputs...) }()
+	notes, err := r.prepare(ctx, program.Root, g, &inputs)
+	if err != nil {
+		return nil, nil, err
+	}
+	sent := make([]plan.Input, len(inputs))
+	for i, in := range inputs {
+		if sent[i].Side = in.side; in.side == nil && len(in.Rows) > 0 {
+			sent[i].Scalar = in.Rows[0].Floats
+		}
+	}
+	merged, err := r.cluster.Scatter(ctx, plan.NewFragment(program, g, sent))
+	if err == nil && inDoubt(merged) {
+		merged.Release()
+		return nil, nil, errDoubt
+	}
+	return merged, notes, err
+}
+
+// prepare evaluates all that the shards must be sent for n, appends it to
+// inputs, and returns its notes on g.
+func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *[]input) (steps.Notes, error) {
+	var notes steps.Notes
+	for i, child := range n.Inputs {
+		var raised steps.Notes
+		var err error
+		if n.Receives(i) {
+			var in input
+			if in, err = r.input(ctx, n, i, g); err == nil && in.side != nil {
+				in, err = r.narrow(ctx, n, g, in)
+			}
+			if *inputs = append(*inputs, in); err == nil {
+				raised = in.Notes
+			}
+		} else {
+			raised, err = r.prepare(ctx, child, n.InputGrid(i, g), inputs)
+		}
+		if err != nil {
+			return nil, err
+		}
+		notes.Add(liftNotes(n, i, n.Steps(g), raised)...)
+	}
+	if n.Once {
+		return repeatNotes(notes, g.Len), nil
+	}
+	return notes, nil
+}
