@@ -192,7 +192,10 @@ func (it *rowIterator) Next() chunkenc.ValueType {
 	return it.valueType()
 }
 
-func (it *rowIterator) Seek(t int64) chunkenc.ValueType {
+// millis keeps vet from taking Seek for a botched io.Seeker.
+type millis = int64
+
+func (it *rowIterator) Seek(t millis) chunkenc.ValueType {
 	switch g := it.grid; {
 	case t > g.End():
 		it.step = g.Len

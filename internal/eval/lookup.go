@@ -154,9 +154,13 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, querier storage.Querier,
 		return addStrings(ctx, f, querier, lists, out)
 	}
 
+	hints := &storage.SelectHints{Start: f.Lookup.MinT, End: f.Lookup.MaxT}
+	if f.Task == plan.SendSeries {
+		hints.Func = "series" // only those that have a sample in the window
+	}
 	sets := make([]storage.SeriesSet, len(lists))
 	for i, matchers := range lists {
-		sets[i] = querier.Select(ctx, len(lists) > 1, &storage.SelectHints{Start: f.Lookup.MinT, End: f.Lookup.MaxT}, matchers...)
+		sets[i] = querier.Select(ctx, len(lists) > 1, hints, matchers...)
 	}
 	set := storage.NewMergeSeriesSet(sets, 0, func(same ...storage.Series) storage.Series { return same[0] })
 	if f.Task == plan.SendSignatures {
