@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/shard"
 	"github.com/fanoutdb/fanout/internal/topology"
@@ -41,6 +42,7 @@ type Node struct {
 	config  Config
 	metrics *shard.Metrics
 	raft    *replica.Node
+	feed    *feed.Publisher
 	started chan struct{} // closed once Open has set raft, or failed to
 }
 
@@ -73,6 +75,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.serveWrites()
+	n.serveReads()
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(collector{n})
 	}

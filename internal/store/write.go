@@ -112,5 +112,8 @@ func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	return nil, r.WaitApplied(ctx, index)
+	if err := r.WaitApplied(ctx, index); err != nil {
+		return nil, err
+	}
+	return nil, n.feed.Announce(ctx)
 }

@@ -1,0 +1,115 @@
+// Package query coordinates reads on a query node.
+//
+// A read begins only if every shard has a live replica that can vouch for its
+// window. What it then takes from the stores, or from the cache, meets that
+// same demand, so the seal that it reports holds for all of its answer.
+package query
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/eval"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/scatter"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+type Config struct {
+	Name       string
+	Topology   *topology.Topology
+	Peers      *transport.Peers
+	Server     *transport.Server
+	Pool       *budget.Pool
+	Plan       plan.Options
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// A Node answers queries.
+type Node struct {
+	*feed.Watcher
+	config    Config
+	scatterer *scatter.Scatterer
+}
+
+// New starts to follow the stores.
+func New(config Config) *Node {
+	return &Node{
+		Watcher:   feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
+		config:    config,
+		scatterer: scatter.New(config.Peers, config.Registerer),
+	}
+}
+
+// Options are a client's wishes for one read.
+type Options struct {
+	NoStore bool // neither read nor fill any cache
+	Strong  bool // see every write acknowledged before the read began
+}
+
+type Request struct {
+	Text             string
+	Start, End, Step int64         // ms; Step 0 is an instant query at Start
+	Lookback         time.Duration // 0: the node's
+	Options
+}
+
+type Result struct {
+	eval.Result   // may be shared with the cache: read only
+	SealedThrough int64
+	Stats         Stats
+}
+
+// Plan parses and plans a request, and runs nothing.
+func (n *Node) Plan(r Request) (*plan.Plan, error) {
+	options := n.config.Plan
+	if r.Lookback > 0 {
+		options.Lookback = r.Lookback
+	}
+	return plan.New(r.Text, r.Start, r.End, r.Step, options)
+}
+
+// Query answers a request. The result's memory stays reserved in account.
+func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (*Result, error) {
+	p, err := n.Plan(r)
+	if err != nil {
+		return nil, err
+	}
+	end := r.End
+	if r.Step == 0 {
+		end = r.Start
+	}
+	mint, maxt := p.Window()
+	read, err := n.begin(ctx, mint, maxt, end, r.Options, account)
+	if err != nil {
+		return nil, err
+	}
+	result, err := eval.Query(ctx, p, read, account)
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Result: *result, SealedThrough: read.SealedThrough(), Stats: read.Stats()}, nil
+}
+
+// Begin starts a read of the samples in [mint, maxt] that is not a query: a
+// look-up of series or labels, or a remote read.
+func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *budget.Account) (*Read, error) {
+	return n.begin(ctx, mint, maxt, maxt, o, account)
+}
+
+func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, account *budget.Account) (*Read, error) {
+	view, demand, err := n.Cover(ctx, mint, maxt, end)
+	if err != nil {
+		return nil, err
+	}
+	demand.Strong = o.Strong
+	return &Read{node: n, view: view, demand: demand, options: o, account: account, stats: Stats{Shards: len(view.Shards)}}, nil
+}

@@ -1,0 +1,97 @@
+package query
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/scatter"
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// maxStages bounds the stages that Stats lists. Its totals count them all.
+const maxStages = 64
+
+// A Read is the cluster as one request sees it. It is an eval.Cluster.
+type Read struct {
+	node    *Node
+	view    *feed.View
+	demand  feed.Demand
+	options Options
+	account *budget.Account
+
+	mu    sync.Mutex
+	stats Stats
+}
+
+// Stats is what a client finds under data.stats.fanout.
+type Stats struct {
+	Shards      int   `json:"shards"`
+	CachedSteps int64 `json:"cachedSteps"`
+	Work
+	Stages []Stage `json:"stages"`
+}
+
+// A Stage is one fragment, run on every shard.
+type Stage struct {
+	Fragment string  `json:"fragment"`
+	Steps    int     `json:"steps"`
+	Seconds  float64 `json:"seconds"`
+	Work
+}
+
+type Work struct {
+	Fragments    int64 `json:"fragments"` // calls to stores
+	Hedges       int64 `json:"hedges"`
+	Series       int64 `json:"series"`
+	NetworkBytes int64 `json:"networkBytes"`
+}
+
+// SealedThrough is the time at and before which this read missed no remote
+// write, past or future.
+func (r *Read) SealedThrough() int64 { return r.view.Seal }
+
+func (r *Read) Stats() Stats {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.stats
+}
+
+// Scatter runs f on every shard.
+func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
+	started := time.Now()
+	var e wire.Encoder
+	f.Encode(&e)
+	// The newest view has the best routes. The demand stays the read's own.
+	result, err := r.node.scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.demand}, f.Grid.Len, r.node.View(), r.account)
+	if err != nil {
+		return nil, err
+	}
+	r.record(Stage{
+		Fragment: f.String(), Steps: f.Grid.Len, Seconds: time.Since(started).Seconds(),
+		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, Series: result.Partial.Series, NetworkBytes: result.NetworkBytes},
+	})
+	return result.Partial, nil
+}
+
+func (r *Read) record(s Stage) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stats.Fragments += s.Fragments
+	r.stats.Hedges += s.Hedges
+	r.stats.Series += s.Series
+	r.stats.NetworkBytes += s.NetworkBytes
+	if len(r.stats.Stages) < maxStages {
+		r.stats.Stages = append(r.stats.Stages, s)
+	}
+}
+
+// Reuse keeps nothing yet.
+func (r *Read) Reuse(ctx context.Context, _ plan.Key, g steps.Grid, compute func(context.Context, steps.Grid) (*steps.Table, error)) (*steps.Table, error) {
+	return compute(ctx, g)
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/eval"
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/scatter"
+	"github.com/fanoutdb/fanout/internal/shard"
+)
+
+func (n *Node) serveReads() {
+	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
+	n.config.Server.Handle(feed.Method, n.feed.Serve)
+	scatter.New(n.config.Peers, n.config.Registerer).Serve(n.config.Server, n.config.Pool, n.scan)
+}
+
+// scan runs a fragment on those of the shards that this store can vouch for.
+func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *budget.Account) (scatter.Scan, error) {
+	result := scatter.Scan{AsOf: math.MaxInt64}
+	var shards []eval.Shard
+	for _, id := range ids {
+		r, safeTime, err := n.vouch(ctx, id, job.Demand)
+		if err != nil {
+			result.Excuse = err.Error()
+			continue
+		}
+		shards = append(shards, eval.Shard{ID: id, Samples: r.Samples()})
+		result.AsOf = min(result.AsOf, safeTime)
+	}
+	if len(shards) == 0 {
+		return result, nil
+	}
+	fragment, err := plan.DecodeFragment(job.Fragment)
+	if err != nil {
+		return result, err
+	}
+	result.Partial, err = eval.Fragment(ctx, fragment, shards, account)
+	for _, s := range shards {
+		// What was read from a replica that has since been found damaged, or
+		// replaced, is void, and so is any error that it led to.
+		if r, lost := n.serving(s.ID); lost != nil || r.Samples() != s.Samples {
+			return result, failure.New(failure.Unavailable, "%s stopped serving shard %d during the query", n.config.Name, s.ID)
+		}
+	}
+	return result, err
+}
+
+// vouch returns a shard's replica, and its safe time, if it meets the demand.
+func (n *Node) vouch(ctx context.Context, id int, demand feed.Demand) (*shard.Replica, int64, error) {
+	r, err := n.serving(id)
+	if err == nil && demand.Strong {
+		err = r.Barrier(ctx)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	p := progress(r.Status())
+	if !demand.MetBy(p) {
+		return nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
+	}
+	return r, p.SafeTime, nil
+}
+
+func progress(s shard.Status) feed.Progress {
+	// A new shard has no seal to vouch for until its first entry.
+	return feed.Progress{Serving: s.Serving && s.Seal != math.MinInt64, SafeTime: s.SafeTime, Seal: s.Seal}
+}
+
+// feedSource is the store as its feed sees it.
+type feedSource struct{ node *Node }
+
+func (f feedSource) Writable(through int64) {
+	for _, r := range f.node.Shards() {
+		r.Writable(through)
+	}
+}
+
+func (f feedSource) Report(since map[int]int64) []feed.Replica {
+	var all []feed.Replica
+	for _, r := range f.node.Shards() {
+		status := r.Status() // first, so that the changes reach its safe time
+		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Progress: progress(status)}
+		stamp, asked := since[r.ID]
+		if report.Serving = report.Serving && asked; report.Serving {
+			for _, w := range r.WrittenSince(stamp) {
+				report.Changes = append(report.Changes, feed.Change(w))
+			}
+		}
+		all = append(all, report)
+	}
+	return all
+}
