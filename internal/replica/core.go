@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -64,11 +65,14 @@ type core struct {
 	groups atomic.Pointer[[]*Group] // by shard; replaced, not changed
 	shards [][]string               // where the topology wants each shard
 
-	file       *wal.Log
-	farewells  [][]byte // records of retired groups, yet to be written
-	writeErr   error    // while set, no group takes part in Raft
-	writeAfter int      // the tick at which to try the disk again
-	leaving    bool     // the node is about to stop
+	file *wal.Log
+	// graves are the erased logs of shards that have moved away. Each still knows
+	// where to, for a peer whose roster is out of date. Otherwise two such peers
+	// could take this store for a third with an empty disk, and revive the past.
+	graves     map[int]*log
+	writeErr   error // while set, no group takes part in Raft
+	writeAfter int   // the tick at which to try the disk again
+	leaving    bool  // the node is about to stop
 }
 
 func (c *core) start(disk wal.Disk, logBytes int, shards [][]string) error {
@@ -79,12 +83,12 @@ func (c *core) start(disk wal.Disk, logBytes int, shards [][]string) error {
 	if err := file.Damage(); err != nil {
 		c.logger.Error("the log is damaged; what followed the damage will be fetched from peers", "err", err)
 	}
-	c.file = file
+	c.file, c.graves = file, logs
 	c.groups.Store(&[]*Group{})
 	c.reboot()
 	for shard := range shards {
-		if l := logs[shard]; l != nil {
-			err = errors.Join(err, c.add(shard, l))
+		if l := logs[shard]; l != nil && l.exists() {
+			err = errors.Join(err, c.add(shard))
 		}
 	}
 	if err = errors.Join(err, c.place(shards)); err != nil {
@@ -124,11 +128,13 @@ func (c *core) group(shard int) *Group {
 	return nil
 }
 
-func (c *core) add(shard int, l *log) error {
+func (c *core) add(shard int) error {
 	machine, err := c.host.open(shard)
 	if err != nil {
 		return fmt.Errorf("open shard %d: %w", shard, err)
 	}
+	l := cmp.Or(c.graves[shard], &log{state: state{lost: true}, file: c.file})
+	delete(c.graves, shard)
 	groups := append(slices.Clone(c.held()), newGroup(c, shard, l, machine))
 	slices.SortFunc(groups, func(a, b *Group) int { return cmp.Compare(a.shard, b.shard) })
 	c.groups.Store(&groups)
@@ -136,12 +142,36 @@ func (c *core) add(shard int, l *log) error {
 }
 
 func (c *core) remove(g *Group) {
-	c.farewells = append(c.farewells, g.log.record(g.shard))
+	c.graves[g.shard] = g.log
 	c.groups.Store(new(slices.DeleteFunc(slices.Clone(c.held()), func(h *Group) bool { return h == g })))
 	g.abandon(g.unavailable("it has moved to another store"))
-	if err := c.place(c.shards); err != nil { // the topology may have changed its mind
+	c.replace(c.shards) // the topology may have changed its mind
+}
+
+func (c *core) replace(shards [][]string) {
+	if err := c.place(shards); err != nil {
 		c.logger.Error("cannot take up a shard", "err", err)
 	}
+}
+
+// missed reports whether a peer counts on a replica here that there is no trace
+// of: the disk was lost while the shard was moving away.
+func (c *core) missed(shard int) bool {
+	return c.group(shard) == nil && slices.ContainsFunc(c.peers, func(p *peer) bool {
+		r, grave := p.reports[shard], c.graves[shard]
+		return r != nil && c.hears(p) && r.roster.has(c.name) && (grave == nil || grave.roster().index < r.roster.index)
+	})
+}
+
+func (c *core) missesAny() bool {
+	for _, p := range c.peers {
+		for shard := range p.reports {
+			if c.missed(shard) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // place takes in where the topology wants each shard. Every node works out the
@@ -154,8 +184,8 @@ func (c *core) place(shards [][]string) (err error) {
 		order := slices.Concat(stores[turn:], stores[:turn])
 		slices.SortStableFunc(order, func(a, b string) int { return cmp.Compare(led[a], led[b]) })
 		led[order[0]]++
-		if c.group(shard) == nil && slices.Contains(stores, c.name) {
-			err = errors.Join(err, c.add(shard, &log{state: state{lost: true}, dirty: true, file: c.file}))
+		if c.group(shard) == nil && slices.Contains(stores, c.name) || c.missed(shard) {
+			err = errors.Join(err, c.add(shard))
 		}
 		if g := c.group(shard); g != nil {
 			g.wanted, g.favourites = stores, order
@@ -168,6 +198,9 @@ func (c *core) tick() {
 	c.ticks++
 	for _, g := range c.held() {
 		g.tick()
+	}
+	if c.ticks%beatTicks == 0 && c.missesAny() {
+		c.replace(c.shards)
 	}
 	if c.file.Segments() > keptSegments && c.writeErr == nil {
 		c.compact()
@@ -223,10 +256,10 @@ func (c *core) save(readies []ready) bool {
 	if c.writeErr != nil && c.ticks < c.writeAfter {
 		return false
 	}
-	records := slices.Clone(c.farewells)
-	for _, g := range c.held() {
-		if g.log.dirty || c.writeErr != nil {
-			records = append(records, g.log.record(g.shard))
+	var records [][]byte
+	for shard, l := range c.logs {
+		if l.dirty || c.writeErr != nil {
+			records = append(records, l.record(shard))
 		}
 	}
 	starts := make([]int, len(readies))
@@ -272,18 +305,31 @@ func (c *core) write(records [][]byte) ([]wal.Position, bool) {
 		c.logger.Info("the log can be written again")
 	}
 	c.writeErr, c.writeAfter = err, c.ticks+beatTicks
-	for _, g := range c.held() {
-		if err != nil {
+	if err != nil {
+		for _, g := range c.held() {
 			g.stopRaft()
 			g.falter()
-		} else {
-			g.log.dirty = false
+		}
+		return nil, false
+	}
+	for _, l := range c.logs {
+		l.dirty = false
+	}
+	return positions, true
+}
+
+// logs yields the log of each group, and then each grave.
+func (c *core) logs(yield func(shard int, l *log) bool) {
+	for _, g := range c.held() {
+		if !yield(g.shard, g.log) {
+			return
 		}
 	}
-	if err == nil {
-		c.farewells = nil
+	for _, shard := range slices.Sorted(maps.Keys(c.graves)) {
+		if !yield(shard, c.graves[shard]) {
+			return
+		}
 	}
-	return positions, err == nil
 }
 
 // compact drops the oldest segment once no machine, and within limits no peer,
@@ -296,9 +342,9 @@ func (c *core) compact() {
 	if !free {
 		return
 	}
-	for _, g := range c.held() {
-		// Even a group with no entry in the segment may have its state there.
-		g.log.cut(g.log.baseAt(g.log.lastIn(oldest)))
+	for _, l := range c.logs {
+		// Even a log with no entry in the segment may have its state there.
+		l.cut(l.baseAt(l.lastIn(oldest)))
 	}
 	if !c.save(nil) {
 		return

@@ -72,12 +72,7 @@ func (g *Group) leaderGone() {
 }
 
 func (g *Group) noteReport(p *peer) {
-	r := p.reports[g.shard]
-	if r == nil {
-		return
-	}
-	g.noteExcuse(r)
-	if g.raft != nil && g.leader == p.id && !r.leading && r.term >= g.log.term {
+	if r := p.reports[g.shard]; r != nil && g.raft != nil && g.leader == p.id && !r.leading && r.term >= g.log.term {
 		g.leaderGone()
 	}
 }

@@ -53,7 +53,8 @@ func (g *Group) tick() {
 	}
 	for _, name := range slices.Concat(g.wanted, g.newestRoster().members()) {
 		if name != g.core.name {
-			g.core.peer(name)
+			p := g.core.peer(name)
+			p.owed = p.owed || !g.joined // the first tries may have found no connection
 		}
 	}
 	g.expireCallers()
@@ -64,6 +65,7 @@ func (g *Group) tick() {
 	}
 	if g.core.ticks%beatTicks == 0 {
 		g.heedOperator()
+		g.reviewFloor()
 		g.retire()
 	}
 }

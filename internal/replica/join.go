@@ -112,8 +112,7 @@ func (g *Group) refound() {
 // forget gives up the log, and starts over as an empty disk would.
 func (g *Group) forget() {
 	g.stopRaft()
-	g.log.cut(base{})
-	g.log.lost, g.log.damage = true, nil
+	g.log.erase(g.newestRoster())
 	g.standing = standing{}
 	g.core.reboot()
 }
@@ -127,8 +126,24 @@ func (g *Group) atImpasse() bool {
 	if c.excused {
 		return false
 	}
-	// The second case: the log that set our floor has since been lost.
-	return c.lost > 1 || g.behind() && len(c.silent) == 0 && c.bestLog().before(g.floor)
+	return c.lost > 1 || g.log.lost && g.floorIsGone(c)
+}
+
+// floorIsGone reports whether the log that set the floor has since been cut short.
+func (g *Group) floorIsGone(c census) bool {
+	return g.behind() && len(c.silent) == 0 && c.bestLog().before(g.floor)
+}
+
+// reviewFloor lowers a floor that no log will reach. If a peer's disk has
+// failed, then ours is taken not to have, unless we know better.
+func (g *Group) reviewFloor() {
+	if !g.behind() {
+		return
+	}
+	if c := g.census(); g.floorIsGone(c) && (c.excused || !g.log.lost) {
+		g.floor = later(g.log.last(), c.bestLog())
+		g.answerAfter = g.floor
+	}
 }
 
 // heedOperator acts on `fanout recover`, but only at an impasse.
@@ -142,13 +157,6 @@ func (g *Group) heedOperator() {
 		g.logger.Warn("ignoring `fanout recover`: the shard is not known to have lost two disks")
 	case g.excused && g.caughtUp() && g.census().lost == 0:
 		g.excused = false
-	}
-}
-
-// noteExcuse lowers the floor to that of a peer whose operator has accepted a loss.
-func (g *Group) noteExcuse(r *report) {
-	if r.excused && g.joined && g.behind() && r.reach.before(g.floor) {
-		g.floor, g.answerAfter = r.reach, r.reach
 	}
 }
 

@@ -36,7 +36,7 @@ type base struct {
 type state struct {
 	term, vote uint64
 	commit     uint64 // saved only along with something else
-	base       base   // zero if the replica has no log
+	base       base   // at index 0 if the replica has no log
 	lost       bool   // the log is known to lack entries that it once had
 	spoilt     bool   // the machine must be replaced
 }
@@ -118,7 +118,7 @@ func (l *log) add(e *raftpb.Entry, at wal.Position) {
 }
 
 // cut makes b, which is committed, the log's base. The entries after b stay
-// only if the log agrees with it. The zero base leaves no log at all.
+// only if the log agrees with it. A base at index 0 leaves no log at all.
 func (l *log) cut(b base) {
 	l.base, l.dirty = b, true
 	l.commit = max(l.commit, b.index)
@@ -132,6 +132,12 @@ func (l *log) cut(b base) {
 		l.slots, l.rosters, l.commit = nil, nil, b.index
 	}
 	l.first = b.index + 1
+}
+
+// erase drops every entry, and keeps only the latest word on who is in the group.
+func (l *log) erase(r roster) {
+	l.cut(base{roster: r})
+	l.lost, l.damage = true, nil
 }
 
 // lastIn returns the last index that is stored in segment or before it.

@@ -121,13 +121,7 @@ func (n *Node) Ready() error {
 }
 
 // Place takes in a new topology. Replicas then move in the background.
-func (n *Node) Place(shards [][]string) {
-	n.enqueue(func() {
-		if err := n.core.place(shards); err != nil {
-			n.cfg.Logger.Error("cannot take up a shard", "err", err)
-		}
-	})
-}
+func (n *Node) Place(shards [][]string) { n.enqueue(func() { n.core.replace(shards) }) }
 
 // HandOver passes on the lead of every group that has another fit replica, and
 // keeps this store from taking it back.

@@ -24,6 +24,7 @@ type report struct {
 type headline struct {
 	term     uint64
 	lost     bool // it has lost entries, and does not yet know which
+	gone     bool // it has moved away, and only answers those who ask
 	leading  bool
 	sound    bool // it can give a snapshot
 	eager    bool // it would make a good leader
@@ -32,7 +33,7 @@ type headline struct {
 }
 
 func (r *report) flags() []*bool {
-	return []*bool{&r.lost, &r.leading, &r.sound, &r.eager, &r.caughtUp, &r.excused}
+	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.eager, &r.caughtUp, &r.excused}
 }
 
 func (r *report) encode(e *wire.Encoder) {
@@ -213,7 +214,7 @@ func (c *core) send() {
 		if p.owed || age >= beat-tick {
 			v.reports, p.reportedAt = c.reportsFor(p), now
 		}
-		if len(v.reports)+len(v.messages) > 0 {
+		if p.owed || len(v.reports)+len(v.messages) > 0 {
 			c.host.send(p.name, v.encode())
 		}
 		p.outbox, p.owed = nil, false
@@ -223,12 +224,21 @@ func (c *core) send() {
 func (c *core) reportsFor(p *peer) map[int]*report {
 	reports := map[int]*report{}
 	for _, g := range c.held() {
-		asks := p.reports[g.shard] != nil && c.hears(p)
-		if asks || slices.Contains(g.wanted, p.name) || g.newestRoster().has(p.name) {
+		if c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.newestRoster().has(p.name) {
 			reports[g.shard] = g.report()
 		}
 	}
+	for shard, l := range c.graves {
+		if c.asked(p, shard) {
+			reports[shard] = &report{headline: headline{term: l.term, lost: true, gone: true}, roster: l.roster()}
+		}
+	}
 	return reports
+}
+
+func (c *core) asked(p *peer, shard int) bool {
+	r := p.reports[shard]
+	return r != nil && !r.gone && c.hears(p)
 }
 
 func (g *Group) report() *report {

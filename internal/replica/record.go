@@ -97,13 +97,12 @@ func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	for shard, l := range logs {
-		if !l.exists() || l.first != l.base.index+1 {
-			delete(logs, shard) // it has moved away, or its start is missing
-			continue
-		}
+	for _, l := range logs {
 		l.file, l.dirty = file, file.Damage() != nil
 		l.lost = l.lost || file.Damage() != nil
+		if !l.exists() || l.first != l.base.index+1 { // its start is missing
+			l.erase(l.base.roster)
+		}
 		l.commit = min(l.commit, l.last().index)
 	}
 	return file, logs, nil

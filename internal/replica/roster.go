@@ -104,7 +104,7 @@ func (g *Group) reshape() {
 		}
 	default:
 		for _, name := range g.wanted {
-			if !r.votes(name) && g.recentReport(name) != nil {
+			if rep := g.recentReport(name); !r.votes(name) && rep != nil && !rep.gone {
 				g.change(raftpb.ConfChangeAddLearnerNode, name, roster{voters: r.voters, learner: name})
 				return
 			}
@@ -117,7 +117,7 @@ func (g *Group) reshape() {
 func (g *Group) disputed() bool {
 	return slices.ContainsFunc(g.wanted, func(name string) bool {
 		rep := g.recentReport(name)
-		return rep != nil && rep.wish != wishOf(g.wanted)
+		return rep != nil && !rep.gone && rep.wish != wishOf(g.wanted)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 type Disk struct {
 	Full     bool // writes stop half way, with ENOSPC
 	FailSync bool
+	OnSync   func() // called before each sync; it may panic, to crash the caller there
 
 	files, durable map[string]*file
 }
@@ -45,8 +46,15 @@ func (d *Disk) Remove(name string) error {
 }
 
 func (d *Disk) Sync() error {
+	d.beforeSync()
 	d.durable = maps.Clone(d.files)
 	return nil
+}
+
+func (d *Disk) beforeSync() {
+	if d.OnSync != nil {
+		d.OnSync()
+	}
 }
 
 // Bytes returns a file's contents, for the caller to spoil.
@@ -101,7 +109,7 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) Sync() error {
-	if f.disk.FailSync {
+	if f.disk.beforeSync(); f.disk.FailSync {
 		return syscall.EIO
 	}
 	f.synced = len(f.data)

@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A book is the truth about one shard, as clients and machines have seen it.
+type book struct {
+	states map[uint64]simState // by index
+	acks   []ack               // each for a later index than the one before
+	acked  int
+}
+
+type ack struct {
+	index uint64
+	at    time.Duration
+}
+
+func (b *book) lastAcked() uint64 { return b.ackedBefore(1 << 62) }
+
+func (b *book) ackedBefore(t time.Duration) uint64 {
+	if n := sort.Search(len(b.acks), func(i int) bool { return b.acks[i].at >= t }); n > 0 {
+		return b.acks[n-1].index
+	}
+	return 0
+}
+
+// forgetAfter writes off what an operator has agreed to lose.
+func (b *book) forgetAfter(index uint64) {
+	maps.DeleteFunc(b.states, func(i uint64, _ simState) bool { return i > index })
+	b.acks = slices.DeleteFunc(b.acks, func(a ack) bool { return a.index > index })
+}
+
+// A simState sums up all the entries that led to it.
+type simState struct {
+	index, hash uint64
+	stamp       int64
+}
+
+// A simMachine checks that all replicas go through the same states.
+type simMachine struct {
+	simState
+	process *process
+	shard   int
+}
+
+func (m *simMachine) Apply(e Entry) (any, error) {
+	s := m.process.store
+	if s.disk.log.Full && s.chance(0.1) {
+		return nil, syscall.ENOSPC
+	}
+	s.check(m.index > 0 && e.Index > m.index, "%s/%d applies %d after %d", s.name, m.shard, e.Index, m.index)
+	s.check(e.Stamp >= m.stamp, "%s/%d: stamps go back at %d", s.name, m.shard, e.Index)
+	s.check(e.Stamp <= epoch+(s.time+MaxSkew).Milliseconds(), "%s/%d: entry %d is stamped in the future", s.name, m.shard, e.Index)
+	b := s.books[m.shard]
+	for i := m.index + 1; i < e.Index; i++ {
+		_, applied := b.states[i]
+		s.check(!applied, "%s/%d has lost entry %d", s.name, m.shard, i)
+	}
+	m.simState = simState{e.Index, xxhash.Sum64(fmt.Append(nil, m.hash, e.Stamp, string(e.Data))), e.Stamp}
+	if want, ok := b.states[e.Index]; ok {
+		s.check(m.simState == want, "%s/%d differs from its peers at %d", s.name, m.shard, e.Index)
+	}
+	b.states[e.Index] = m.simState
+	return string(e.Data), nil
+}
+
+func (m *simMachine) save(state simState) error {
+	d := m.process.store.disk
+	if d.log.Full {
+		return syscall.ENOSPC
+	}
+	m.simState, d.machines[m.shard] = state, state
+	return nil
+}
+
+func (m *simMachine) Snapshot(dir string) (uint64, error) {
+	m.process.transit[dir] = m.process.store.disk.machines[m.shard]
+	return m.Durable(), nil
+}
+
+func (m *simMachine) Wipe() error {
+	delete(m.process.store.disk.machines, m.shard)
+	return nil
+}
+
+func (m *simMachine) Durable() uint64          { return m.process.store.disk.machines[m.shard].index }
+func (m *simMachine) Checkpoint() error        { return m.save(m.simState) }
+func (m *simMachine) Restore(dir string) error { return m.save(m.process.transit[dir]) }
+func (m *simMachine) Tick() []byte             { return nil }
+func (m *simMachine) Close() error             { return nil }
+
+// audit checks what each replica claims, whenever a query could read it.
+func (p *process) audit() {
+	w := p.store
+	for _, g := range p.held() {
+		s := g.Status()
+		if !s.Serving {
+			continue
+		}
+		has := g.machine.(*simMachine).index
+		safe := time.Duration(s.SafeTime-epoch)*time.Millisecond - MaxSkew
+		w.check(has >= p.owes[g.shard], "%s/%d serves at %d without %d", p.name, g.shard, has, p.owes[g.shard])
+		w.check(has >= w.books[g.shard].ackedBefore(safe), "%s/%d lacks a write from before its safe time", p.name, g.shard)
+		w.check(w.skew.Abs() <= MaxSkew, "%s/%d serves with a wrong clock", p.name, g.shard)
+	}
+}
+
+// write sends one write to each store that claims to lead a shard.
+func (w *world) write(shard int) {
+	w.eachReplica(shard, func(p *process, g *Group) {
+		if !g.Status().Leader {
+			return
+		}
+		w.serial++
+		data := fmt.Sprint(w.serial, strings.Repeat(".", w.rand.IntN(200)))
+		g.propose([]byte(data), func(index uint64, result any, err error) {
+			fmt.Fprint(&w.trace, w.time, index)
+			if err != nil {
+				return
+			}
+			w.check(result == data, "a write got another's result")
+			b := w.books[shard]
+			if b.acked++; index > b.lastAcked() {
+				b.acks = append(b.acks, ack{index, w.time})
+			}
+		})
+	})
+}
+
+// read asks each replica of a shard for a strong read. One that has given it
+// may never again serve without what it had then.
+func (w *world) read(shard int) {
+	want := w.books[shard].lastAcked()
+	w.eachReplica(shard, func(p *process, g *Group) {
+		g.barrier(w.Context(), func(err error) {
+			if err == nil {
+				w.check(g.machine.(*simMachine).index >= want, "a strong read on %s/%d misses %d", p.name, shard, want)
+				p.owes[shard] = max(p.owes[shard], want)
+			}
+		})
+	})
+}
+
+func (w *world) eachReplica(shard int, f func(*process, *Group)) {
+	for _, s := range w.stores {
+		if p := s.process; p != nil {
+			p.do(func() {
+				if g := p.group(shard); g != nil {
+					f(p, g)
+				}
+			})
+		}
+	}
+}
+
+// load keeps clients writing and reading.
+func (w *world) load() {
+	if shard := w.rand.IntN(len(w.shards)); w.chance(0.85) {
+		w.write(shard)
+	} else {
+		w.read(shard)
+	}
+	w.after(w.upTo(60*time.Millisecond), w.load)
+}

@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/wal/waltest"
+)
+
+// These are the faults that we know to ask for. They run in the simulated
+// world, so their times do not depend on the machine. Shard 0 is led by a.
+
+func busyWorld(t *testing.T, seed uint64, spares ...string) (w *world, a, b, c *store) {
+	w = newWorld(t, seed, spares...)
+	w.load()
+	w.requireHealthy(time.Second)
+	return w, w.store("a"), w.store("b"), w.store("c")
+}
+
+func (s *store) status(shard int) Status { return s.process.group(shard).Status() }
+
+func (s *store) restartWith(d disk) {
+	s.kill()
+	s.disk = d
+	s.start()
+}
+
+func (w *world) requireNoWritesFor(d time.Duration) {
+	w.Helper()
+	before := w.acked()
+	w.run(d)
+	require.Equal(w, before, w.acked())
+}
+
+func TestEachStoreLeadsOneShard(t *testing.T) {
+	w, _, _, _ := busyWorld(t, 1)
+	for shard, s := range w.stores {
+		require.True(t, s.status(shard).Leader)
+	}
+}
+
+func TestAnIdleShardKeepsItsSafeTimeAndItsLeader(t *testing.T) {
+	w := newWorld(t, 1)
+	w.requireHealthy(time.Second)
+	g := w.store("b").process.group(0)
+	term, sent := g.log.term, w.sent
+	for range 600 {
+		w.run(tick)
+		require.Less(t, g.core.host.now()-g.Status().SafeTime, (beat + tick).Milliseconds())
+	}
+	require.Equal(t, term, g.log.term)
+	t.Logf("%.1f envelopes a second from each store", float64(w.sent-sent)/60/3)
+}
+
+func TestWritesResumeWithoutTheLeader(t *testing.T) {
+	for _, fault := range []struct {
+		name   string
+		limit  time.Duration
+		inject func(*store)
+	}{
+		{"killed", 2 * time.Second, (*store).kill},
+		{"paused", 2 * time.Second, func(s *store) { s.process.busyUntil = time.Hour }},
+		{"cut off", 2 * time.Second, func(s *store) { s.isolate(s.name, true, true) }},
+		{"mute", 2 * time.Second, func(s *store) { s.isolate(s.name, false, true) }},
+		{"deaf", 3 * time.Second, func(s *store) { s.isolate(s.name, true, false) }},
+		{"disk full", time.Second, func(s *store) { s.disk.log.Full = true }},
+		{"clock ahead", time.Second, func(s *store) { s.skew = 5 * time.Minute }},
+		{"clock behind", time.Second, func(s *store) { s.skew = -5 * time.Minute }},
+		{"stopping", tick, func(s *store) { s.process.do(s.process.leave) }},
+	} {
+		t.Run(fault.name, func(t *testing.T) {
+			var worst time.Duration
+			for seed := range uint64(20) {
+				w, a, b, c := busyWorld(t, seed)
+				w.run(w.upTo(2 * time.Second))
+				fault.inject(a)
+				worst = max(worst, w.until("another store leads", fault.limit, func() bool { return b.status(0).Leader || c.status(0).Leader }))
+				w.untilWritesSucceed()
+			}
+			t.Logf("worst of 20 seeds: %s", worst)
+		})
+	}
+}
+
+func TestAnOldDiskAndALaggingReplicaWait(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	old := b.disk.clone()
+	w.isolate("c", true, true)
+	w.run(5 * time.Second) // only a and b have these writes
+	a.kill()
+	b.restartWith(old)
+	w.run(tick)
+	w.isolate("c", false, false)
+	w.requireNoWritesFor(20 * time.Second)
+	require.Equal(t, "waiting to compare logs with a", b.status(0).Problem)
+	require.True(t, c.status(0).Serving, "c still vouches for the past")
+	a.start()
+	w.requireHealthy(10 * time.Second)
+}
+
+func TestADeposedLeaderCannotUseAnOldDisk(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	old := b.disk.clone()
+	a.process.busyUntil = w.time + 5*time.Second
+	w.isolate("a", true, true)
+	w.run(5*time.Second - tick) // b and c elect another and go on
+	c.kill()
+	b.restartWith(old)
+	w.isolate("a", false, false) // a wakes, and thinks that it still leads
+	w.run(tick / 2)
+	w.requireNoWritesFor(10 * time.Second)
+	c.start()
+	w.requireHealthy(10 * time.Second)
+}
+
+func TestAMoveLeavesNoOldGroupToRevive(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1, "d")
+	old := b.disk.clone()
+	c.kill()
+	w.shards = [][]string{{"d", "b", "c"}, w.shards[1], w.shards[2]}
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+	w.until("a lets go", 20*time.Second, func() bool { return a.process.group(0) == nil })
+	w.run(time.Second)
+	w.isolate("d", true, true)
+	b.restartWith(old) // b and c both still think that the group is a, b and c
+	c.start()
+	w.run(10 * time.Second)
+	require.Equal(t, "waiting to compare logs with d", c.status(0).Problem)
+	w.isolate("d", false, false)
+	w.requireHealthy(20 * time.Second)
+}
+
+func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	for _, s := range w.stores {
+		s.disk.log.Full = true
+	}
+	w.run(time.Second)
+	w.requireNoWritesFor(10 * time.Second)
+	require.True(t, a.status(0).Serving)
+	require.Contains(t, a.status(0).Problem, "no space left")
+	for _, s := range w.stores {
+		s.disk.log.Full = false
+	}
+	require.Less(t, w.untilWritesSucceed(), 2*time.Second)
+	w.requireHealthy(15 * time.Second)
+}
+
+func TestAWrongClockStillMakesAQuorum(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	a.skew = time.Hour
+	w.run(time.Second)
+	require.Contains(t, a.status(0).Problem, "clock")
+	c.kill()
+	w.untilWritesSucceed()
+	require.True(t, b.status(0).Leader)
+}
+
+func TestRecoveryFromOneDisk(t *testing.T) {
+	for name, keepsLog := range map[string]bool{"with its log": true, "with only its samples": false} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, c := busyWorld(t, 1)
+			w.run(10 * time.Second)
+			c.excuses = []int{0} // too early, so it must not count later
+			w.run(time.Second)
+			a.restartWith(emptyDisk())
+			b.restartWith(emptyDisk())
+			if !keepsLog {
+				c.restartWith(disk{&waltest.Disk{}, c.disk.machines})
+			}
+			w.run(tick)
+			w.requireNoWritesFor(10 * time.Second)
+			for _, s := range w.stores {
+				require.Contains(t, s.status(0).Problem, "fanout recover --shard 0")
+			}
+			for shard, book := range w.books {
+				g := c.process.group(shard)
+				kept := max(g.log.last().index, g.applied)
+				require.Greater(t, kept, uint64(FoundingIndex))
+				book.forgetAfter(kept)
+				c.excuses = append(c.excuses, shard)
+			}
+			for _, s := range w.stores {
+				clear(s.process.owes)
+			}
+			w.requireHealthy(15 * time.Second)
+		})
+	}
+}

@@ -1,0 +1,331 @@
+package replica
+
+import (
+	"container/heap"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/wal/waltest"
+)
+
+const (
+	epoch       = 1_800_000_000_000 // the true time when a world begins, in Unix ms
+	simLogBytes = 16 << 10
+)
+
+// A world runs real cores on simulated clocks, disks and networks. All that
+// happens in it follows from its seed.
+type world struct {
+	*testing.T
+	seed   uint64
+	rand   *rand.Rand
+	time   time.Duration
+	events events
+	serial int
+	trace  maphash.Hash // of every delivery and answer
+
+	stores []*store
+	shards [][]string
+	cut    map[[2]string]bool // from, to
+	noise  float64            // the share of messages lost, and of those long delayed
+	books  []*book            // by shard
+	sent   int
+}
+
+var traceSeed = maphash.MakeSeed()
+
+type event struct {
+	at     time.Duration
+	serial int
+	f      func()
+}
+
+type events []event
+
+func (h events) Len() int      { return len(h) }
+func (h events) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h events) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].serial < h[j].serial
+}
+func (h *events) Push(e any) { *h = append(*h, e.(event)) }
+func (h *events) Pop() any {
+	e := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return e
+}
+
+// newWorld founds three shards on a, b and c. The spare stores start empty.
+func newWorld(t *testing.T, seed uint64, spares ...string) *world {
+	w := &world{T: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}}
+	w.trace.SetSeed(traceSeed)
+	for range 3 {
+		w.shards = append(w.shards, []string{"a", "b", "c"})
+		w.books = append(w.books, &book{states: map[uint64]simState{}})
+	}
+	for _, name := range append([]string{"a", "b", "c"}, spares...) {
+		s := &store{world: w, name: name, disk: emptyDisk(), shards: w.shards}
+		require.NoError(t, found(s.disk.log, name, w.shards))
+		for shard, stores := range w.shards {
+			if slices.Contains(stores, name) {
+				s.disk.machines[shard] = simState{index: FoundingIndex, hash: 42}
+			}
+		}
+		w.stores = append(w.stores, s)
+		s.start()
+	}
+	return w
+}
+
+func (w *world) store(name string) *store {
+	return w.stores[slices.IndexFunc(w.stores, func(s *store) bool { return s.name == name })]
+}
+
+func (w *world) after(d time.Duration, f func()) {
+	w.serial++
+	heap.Push(&w.events, event{w.time + d, w.serial, f})
+}
+
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.rand.Int64N(int64(d))) }
+func (w *world) chance(p float64) bool              { return w.rand.Float64() < p }
+
+func (w *world) run(d time.Duration) {
+	end := w.time + d
+	for len(w.events) > 0 && w.events[0].at <= end {
+		e := heap.Pop(&w.events).(event)
+		w.time = e.at
+		e.f()
+	}
+	w.time = end
+}
+
+// until runs the world until done, and returns how long that took.
+func (w *world) until(what string, limit time.Duration, done func() bool) time.Duration {
+	w.Helper()
+	start := w.time
+	for ; !done(); w.run(10 * time.Millisecond) {
+		w.check(w.time-start < limit, "not within %s: %s", limit, what)
+	}
+	return w.time - start
+}
+
+func (w *world) check(ok bool, format string, args ...any) {
+	if ok {
+		return
+	}
+	w.Helper()
+	for _, s := range w.stores {
+		if s.process != nil {
+			for _, g := range s.process.held() {
+				w.Logf("%s/%d: %+v, term %d, last %v, commit %d, %+v, %+v", s.name, g.shard, g.Status(), g.log.term, g.log.last(), g.log.commit, g.standing, g.log.roster())
+			}
+		}
+	}
+	w.Fatalf("seed %d at %s: %s", w.seed, w.time, fmt.Sprintf(format, args...))
+}
+
+func (w *world) say(format string, args ...any) {
+	if *replay != 0 {
+		w.Logf("%s: %s", w.time, fmt.Sprintf(format, args...))
+	}
+}
+
+// A disk is all that outlives a process.
+type disk struct {
+	log      *waltest.Disk
+	machines map[int]simState
+}
+
+func emptyDisk() disk      { return disk{&waltest.Disk{}, map[int]simState{}} }
+func (d disk) clone() disk { return disk{d.log.Clone(), maps.Clone(d.machines)} }
+
+// A store is a machine room's view of a node.
+type store struct {
+	*world
+	name    string
+	disk    disk
+	shards  [][]string // its copy of the topology
+	skew    time.Duration
+	excuses []int
+	process *process // nil while it is down
+}
+
+// A process is one run of a store, and its core's host.
+type process struct {
+	*core
+	store     *store
+	started   time.Duration
+	busyUntil time.Duration // syncing, or paused
+	inbox     []func()
+	doomed    bool           // the power goes at its next sync
+	owes      map[int]uint64 // by shard: an index that it must have applied to serve
+	transit   map[string]simState
+}
+
+var errPowerCut = errors.New("power cut")
+
+func (s *store) start() {
+	if s.process != nil {
+		return
+	}
+	s.say("start %s", s.name)
+	p := &process{store: s, started: s.time, owes: map[int]uint64{}, transit: map[string]simState{}}
+	for shard, b := range s.books {
+		p.owes[shard] = b.lastAcked()
+	}
+	logger := slog.New(slog.DiscardHandler)
+	if *replay != 0 {
+		logger = slog.New(slog.NewTextHandler(s.Output(), &slog.HandlerOptions{ReplaceAttr: s.simulatedTime})).With("store", s.name)
+	}
+	p.core = &core{name: s.name, host: p, rand: s.rand, logger: logger}
+	s.disk.log.OnSync = func() {
+		if p.busyUntil = max(p.busyUntil, s.time+s.upTo(3*time.Millisecond)); p.doomed {
+			panic(errPowerCut)
+		}
+	}
+	if err := p.core.start(s.disk.log, simLogBytes, s.shards); err != nil {
+		s.check(s.disk.log.FailSync, "%s cannot start: %v", s.name, err)
+		return
+	}
+	s.process = p
+	p.keepTicking()
+}
+
+func (w *world) simulatedTime(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.Duration(a.Key, w.time)
+	}
+	return a
+}
+
+func (s *store) kill() {
+	s.say("kill %s", s.name)
+	s.process = nil
+}
+
+func (s *store) powerCut() {
+	s.kill()
+	s.disk.log.PowerCut(s.rand)
+}
+
+func (p *process) alive() bool { return p.store.process == p }
+
+func (p *process) keepTicking() {
+	p.do(func() {
+		p.tick()
+		p.store.after(tick, p.keepTicking)
+	})
+}
+
+// do runs f on the process's core, with whatever else arrives while it is busy.
+func (p *process) do(f func()) {
+	if p.inbox = append(p.inbox, f); len(p.inbox) == 1 {
+		p.drain()
+	}
+}
+
+func (p *process) drain() {
+	s := p.store
+	if !p.alive() {
+		return
+	}
+	if s.time < p.busyUntil {
+		s.after(p.busyUntil-s.time, p.drain)
+		return
+	}
+	defer func() {
+		if r := recover(); r == error(errPowerCut) {
+			s.powerCut()
+		} else if r != nil {
+			s.Logf("seed %d at %s: %s panics", s.seed, s.time, s.name)
+			panic(r)
+		}
+	}()
+	for _, f := range p.inbox {
+		f()
+	}
+	p.inbox = nil
+	p.flush()
+	p.audit()
+}
+
+func (p *process) later(limit time.Duration, f func()) {
+	p.store.after(p.store.upTo(limit), func() { p.do(f) })
+}
+
+func (p *process) now() int64            { return epoch + (p.store.time + p.store.skew).Milliseconds() }
+func (p *process) uptime() time.Duration { return p.store.time - p.started }
+func (p *process) discard(dir string)    { delete(p.transit, dir) }
+
+func (p *process) post(context.Context, func(func(error))) error {
+	panic("the simulation has no other goroutines")
+}
+
+func (p *process) send(to string, b []byte) {
+	w := p.store.world
+	if w.sent++; w.cut[[2]string{p.name, to}] || w.chance(w.noise) {
+		return
+	}
+	delay := w.upTo(time.Millisecond)
+	if w.chance(w.noise) {
+		delay = w.upTo(3 * time.Second) // long enough to arrive after a restart of either end
+	}
+	w.after(delay, func() {
+		v, err := decodeEnvelope(b)
+		w.check(err == nil, "%v", err)
+		fmt.Fprint(&w.trace, w.time, to, len(b))
+		if q := w.store(to).process; q != nil {
+			q.do(func() { q.receive(p.name, v) })
+		}
+	})
+}
+
+func (p *process) open(shard int) (Machine, error) {
+	return &simMachine{process: p, shard: shard, simState: p.store.disk.machines[shard]}, nil
+}
+
+func (p *process) run(job func() func()) {
+	limit := time.Millisecond
+	if p.store.chance(p.store.noise) {
+		limit = time.Second
+	}
+	p.later(limit, func() { p.later(limit, job()) })
+}
+
+func (p *process) excused(shard int) bool {
+	n := len(p.store.excuses)
+	p.store.excuses = slices.DeleteFunc(p.store.excuses, func(s int) bool { return s == shard })
+	return len(p.store.excuses) < n
+}
+
+func (p *process) fetch(shard int, from string, atLeast uint64, done func(string, base, error)) {
+	w, answered := p.store.world, false
+	w.serial++
+	dir := fmt.Sprint(w.serial)
+	answer := func(at base, err error) {
+		if !answered {
+			answered = true
+			done(dir, at, err)
+		}
+	}
+	w.after(3*time.Second, func() { p.do(func() { answer(base{}, context.DeadlineExceeded) }) })
+	if q := w.store(from).process; q != nil && !w.cut[[2]string{p.name, from}] && !w.cut[[2]string{from, p.name}] {
+		q.later(time.Millisecond, func() {
+			if g := q.group(shard); g != nil {
+				g.export(dir, atLeast, func(at base, err error) {
+					p.transit[dir] = q.transit[dir]
+					p.later(time.Second, func() { answer(at, err) })
+				})
+			}
+		})
+	}
+}
