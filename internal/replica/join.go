@@ -15,7 +15,8 @@ import (
 // its own promises. A live leader's word alone would not do: that leader may
 // have been deposed, with this replica's forgotten vote.
 type standing struct {
-	joined bool
+	joined  bool
+	heardOf roster // see newestRoster
 	// floor is the latest log end that it was told of. Until its own log gets
 	// there it does not stand, and votes for no log that ends earlier.
 	floor position

@@ -151,15 +151,17 @@ func (g *Group) progressOf(name string) tracker.Progress { return g.raft.Status(
 // keepsUp reports whether a member has all that was committed a beat ago.
 func (g *Group) keepsUp(name string) bool { return g.progressOf(name).Match >= g.commitAtBeat }
 
-// newestRoster returns the latest roster that this replica or a peer knows.
+// newestRoster returns the latest roster that this replica has or has heard of.
 func (g *Group) newestRoster() roster {
-	newest := g.log.roster()
+	if r := g.log.roster(); r.index >= g.heardOf.index {
+		g.heardOf = r
+	}
 	for _, p := range g.core.peers {
-		if rep := p.reports[g.shard]; rep != nil && rep.roster.index > newest.index {
-			newest = rep.roster
+		if rep := p.reports[g.shard]; rep != nil && rep.roster.index > g.heardOf.index {
+			g.heardOf = rep.roster
 		}
 	}
-	return newest
+	return g.heardOf
 }
 
 // retire deletes a replica that neither the topology nor the group wants.
