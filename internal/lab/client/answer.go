@@ -2,10 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -16,6 +19,15 @@ import (
 type Answer struct {
 	Series   promql.Matrix
 	Warnings []string
+}
+
+// Answer asks the next server, and decodes its reply.
+func (c *Client) Answer(ctx context.Context, q Query) (*Answer, error) {
+	reply, err := c.Query(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Answer()
 }
 
 // Answer decodes the reply to a query.
@@ -93,11 +105,30 @@ type Stats struct {
 	Shards, Fragments, Hedges, Series, NetworkBytes, CachedSteps int64
 }
 
-// Stats finds the statistics in a reply without decoding its result.
-func (r *Reply) Stats() (stats Stats, ok bool) {
+// Stats finds the statistics in a reply without decoding its result. It
+// returns nil if there are none.
+func (r *Reply) Stats() *Stats {
 	const key = `"fanout":`
 	body, _ := r.Body()
-	at := bytes.LastIndex(body, []byte(key))
-	ok = at >= 0 && json.NewDecoder(bytes.NewReader(body[at+len(key):])).Decode(&stats) == nil
-	return stats, ok
+	var stats Stats
+	if at := bytes.LastIndex(body, []byte(key)); at < 0 || json.NewDecoder(bytes.NewReader(body[at+len(key):])).Decode(&stats) != nil {
+		return nil
+	}
+	return &stats
+}
+
+// Metrics reads the next server's /metrics. The keys include the labels.
+func (c *Client) Metrics(ctx context.Context) (map[string]float64, error) {
+	reply, err := c.Get(ctx, "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	body, err := reply.Body()
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(body)) {
+		if end := strings.LastIndexByte(line, ' '); end > 0 && line[0] != '#' {
+			metrics[line[:end]], _ = strconv.ParseFloat(strings.TrimSpace(line[end:]), 64)
+		}
+	}
+	return metrics, cmp.Or(reply.Err(), err)
 }

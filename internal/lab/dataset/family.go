@@ -150,8 +150,8 @@ func (s Series) appendOwnLabels(dst []labels.Label) []labels.Label {
 		add("container", containerNames[below(t.job.key>>32, len(containerNames))])
 	case PodInfo:
 		// About twenty targets share a node.
-		nodes := 1 + t.fleet.Slots()/clusters/20
-		add("node", clusterNames[t.Slot%clusters]+"-node-"+strconv.Itoa(below(hash(t.key, 0), nodes)))
+		nodes := 1 + t.fleet.Slots()/Clusters/20
+		add("node", clusterNames[t.Slot%Clusters]+"-node-"+strconv.Itoa(below(hash(t.key, 0), nodes)))
 		add("team", t.job.team)
 	case Shipments:
 		// hash never maps two numbers to one, so no two series share an id.

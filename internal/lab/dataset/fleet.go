@@ -22,6 +22,8 @@ const (
 	LeastGap = Interval - 2*maxJitter
 	// Regions is the number of values that the region label has.
 	Regions = len(regionNames)
+	// Clusters is the same for the cluster label.
+	Clusters = 3 * Regions
 
 	hour          = 3_600_000
 	scrapesPerDay = 24 * hour / Interval
@@ -29,7 +31,6 @@ const (
 	maxJobs       = 600
 	minJobTargets = 4
 	namespaces    = 60
-	clusters      = 3 * Regions
 	teams         = 40
 )
 
@@ -149,6 +150,9 @@ func (f *Fleet) Jobs() []Job { return f.jobs }
 
 // Region returns the value of the region label for a number below Regions.
 func Region(i int) string { return regionNames[i] }
+
+// Cluster returns the value of the cluster label for a number below Clusters.
+func Cluster(i int) string { return clusterNames[i] }
 
 // Start returns the time before which a family has no samples.
 func (f *Fleet) Start(family Family) int64 {

@@ -58,7 +58,7 @@ const (
 
 var targetLabelNames = [...]string{"cluster", "instance", "job", "namespace", "region"}
 
-var clusterNames = names(clusters, func(i int) string {
+var clusterNames = names(Clusters, func(i int) string {
 	return regionNames[i%Regions] + "-" + strconv.Itoa(1+i/Regions)
 })
 
@@ -126,7 +126,7 @@ func (f *Fleet) newTarget(slot int, slotKey uint64, born, ended int64) *Target {
 	}
 	// A slot has at most one birth a day, so the day makes the address unique.
 	instance := "10." + strconv.Itoa(slot/250) + "." + strconv.Itoa(slot%250) + ".1:" + strconv.Itoa(t.birthday())
-	values := [...]string{clusterNames[slot%clusters], instance, t.job.Name, t.job.Namespace, regionNames[t.Region]}
+	values := [...]string{clusterNames[slot%Clusters], instance, t.job.Name, t.job.Namespace, regionNames[t.Region]}
 	for i, name := range targetLabelNames {
 		t.labels[i] = labels.Label{Name: name, Value: values[i]}
 	}

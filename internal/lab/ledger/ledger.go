@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -86,6 +87,9 @@ func (f Frontier) Delayed() Frontier {
 	return f
 }
 
+// Complete returns the latest time up to which the long families are all behind the frontier.
+func (f Frontier) Complete() int64 { return slices.Min(f[:dataset.Regions]) }
+
 // Empty returns the frontier that has none of a fleet's samples behind it.
 func Empty(fleet *dataset.Fleet) (f Frontier) {
 	for region := range dataset.Regions {
@@ -144,40 +148,51 @@ func Open(dir string) (*Ledger, *dataset.Fleet, error) {
 	return l, fleet, err
 }
 
+// Progress is how far writing has come. Every sample behind Acknowledged is
+// stored, and none past Sent has left the writer.
+type Progress struct {
+	Acknowledged Frontier `json:"acknowledged"`
+	Sent         Frontier `json:"sent"`
+}
+
+// Settled returns the progress of a writer that stopped at f with nothing under way.
+func Settled(f Frontier) Progress { return Progress{f, f} }
+
 type mark struct {
-	Share   Share    `json:"share"`
-	Written Frontier `json:"written"`
+	Share Share `json:"share"`
+	Progress
 }
 
-// Advance notes that a share's samples have been acknowledged up to written.
-func (l *Ledger) Advance(share Share, written Frontier) error {
+// Advance notes how far a share's writer has come.
+func (l *Ledger) Advance(share Share, p Progress) error {
 	name := fmt.Sprintf("written-%d-of-%d.json", share.Index, share.Of)
-	return save(filepath.Join(l.dir, name), mark{share, written})
+	return save(filepath.Join(l.dir, name), mark{share, p})
 }
 
-// Written returns how far all of a share's samples are known to be stored,
-// however the targets were shared out in earlier runs.
-func (l *Ledger) Written(share Share) (Frontier, error) {
+// Progress returns how far a share has come, however the targets were shared
+// out in earlier runs.
+func (l *Ledger) Progress(share Share) (Progress, error) {
+	p := Settled(l.Seeded)
 	paths, err := filepath.Glob(filepath.Join(l.dir, "written-*.json"))
 	if err != nil {
-		return Frontier{}, err
+		return p, err
 	}
-	marks := map[Share]Frontier{}
+	acknowledged := map[Share]Frontier{}
 	for _, path := range paths {
 		var m mark
 		if err := load(path, &m); err != nil {
-			return Frontier{}, err
+			return p, err
 		}
-		marks[m.Share] = m.Written
+		acknowledged[m.Share], p.Sent = m.Acknowledged, p.Sent.Max(m.Sent)
 	}
-	written := l.Seeded.Max(marks[share])
-	for s, together := range marks {
+	p.Acknowledged = p.Acknowledged.Max(acknowledged[share])
+	for s, together := range acknowledged {
 		for i := range s.Of {
-			together = together.Min(marks[Share{i, s.Of}])
+			together = together.Min(acknowledged[Share{i, s.Of}])
 		}
-		written = written.Max(together)
+		p.Acknowledged = p.Acknowledged.Max(together)
 	}
-	return written, nil
+	return p, nil
 }
 
 func save(path string, v any) error {

@@ -17,28 +17,32 @@ import (
 // series may end at any of them. For a sum, all of those lie between the sum of
 // each series' least value and the sum of its greatest.
 
+// visible says which samples a query saw: all that were acknowledged, and of
+// each series any number of the others that were sent.
+type visible ledger.Progress
+
 // within returns what is in doubt among the samples in [mint, maxt].
-func (v Visible) within(mint, maxt int64) Visible {
+func (v visible) within(mint, maxt int64) visible {
 	clamp := func(f ledger.Frontier) ledger.Frontier { return f.Max(ledger.At(mint - 1)).Min(ledger.At(maxt)) }
-	return Visible{clamp(v.Surely), clamp(v.Perhaps)}
+	return visible{Acknowledged: clamp(v.Acknowledged), Sent: clamp(v.Sent)}
 }
 
 // cuts returns how many frontiers it takes to end each series of the given
 // lanes at each of its samples in doubt. One means that there is no doubt.
-func (v Visible) cuts(lanes [ledger.Lanes]bool) int {
+func (v visible) cuts(lanes [ledger.Lanes]bool) int {
 	var widest int64
 	for lane, read := range lanes {
 		if read {
-			widest = max(widest, v.Perhaps[lane]-v.Surely[lane])
+			widest = max(widest, v.Sent[lane]-v.Acknowledged[lane])
 		}
 	}
 	return 1 + int((widest+dataset.LeastGap-1)/dataset.LeastGap)
 }
 
-func (v Visible) cut(i int) ledger.Frontier {
-	f := v.Surely
+func (v visible) cut(i int) ledger.Frontier {
+	f := v.Acknowledged
 	for lane := range f {
-		f[lane] = max(f[lane], min(f[lane]+int64(i)*dataset.LeastGap, v.Perhaps[lane]))
+		f[lane] = max(f[lane], min(f[lane]+int64(i)*dataset.LeastGap, v.Sent[lane]))
 	}
 	return f
 }
@@ -64,7 +68,7 @@ type span struct {
 	always      bool // it is there whatever was seen
 }
 
-func (o *Oracle) checkBounds(ctx context.Context, got *table, step int, sum *parser.AggregateExpr, s *survey, doubt Visible) error {
+func (o *Oracle) checkBounds(ctx context.Context, got *table, step int, sum *parser.AggregateExpr, s *survey, doubt visible) error {
 	q := client.Instant(sum.Expr.String(), got.query.Time(step))
 	groups := map[string]span{}
 	var mu sync.Mutex
@@ -98,7 +102,7 @@ func (o *Oracle) checkBounds(ctx context.Context, got *table, step int, sum *par
 }
 
 // spans evaluates an instant query at every cut of some targets' series.
-func (o *Oracle) spans(ctx context.Context, q client.Query, targets []*dataset.Target, lanes [ledger.Lanes]bool, doubt Visible) (map[string]span, error) {
+func (o *Oracle) spans(ctx context.Context, q client.Query, targets []*dataset.Target, lanes [ledger.Lanes]bool, doubt visible) (map[string]span, error) {
 	for lane := range ledger.Lanes {
 		lanes[lane] = lanes[lane] && targets[0].Region <= lane.Region() && lane.Region() <= targets[len(targets)-1].Region
 	}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/lab/client"
@@ -26,13 +28,6 @@ func wrong(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrWrong, fmt.Sprintf(format, args...))
 }
 
-// Visible says which samples a query saw. Between the two frontiers, each
-// series may have been seen up to any sample.
-type Visible struct{ Surely, Perhaps ledger.Frontier }
-
-// Exactly is for a query that saw the samples behind f and no others.
-func Exactly(f ledger.Frontier) Visible { return Visible{f, f} }
-
 // A Tally counts an answer's steps by how strictly they could be checked.
 type Tally struct {
 	// Exact steps read no sample in doubt.
@@ -48,8 +43,9 @@ func (t *Tally) Add(other Tally) {
 	*t = Tally{t.Exact + other.Exact, t.Bounded + other.Bounded, t.Unchecked + other.Unchecked}
 }
 
-// Verify checks an answer to q.
-func (o *Oracle) Verify(ctx context.Context, q client.Query, answer *client.Answer, visible Visible) (Tally, error) {
+// Verify checks an answer to q, which had to show every sample behind
+// seen.Acknowledged, and could show none past seen.Sent.
+func (o *Oracle) Verify(ctx context.Context, q client.Query, answer *client.Answer, seen ledger.Progress) (Tally, error) {
 	var tally Tally
 	s, err := o.survey(q)
 	if err != nil {
@@ -62,13 +58,13 @@ func (o *Oracle) Verify(ctx context.Context, q client.Query, answer *client.Answ
 	if err != nil {
 		return tally, err
 	}
-	compare, warnings, err := o.comparison(ctx, q, s.targets, visible.Surely)
+	compare, warnings, err := o.comparison(ctx, q, s.targets, seen.Acknowledged)
 	if err != nil {
 		return tally, err
 	}
 	for i := range q.Steps() {
 		mint, maxt := s.window(q.Time(i), q.Time(i))
-		if doubt := visible.within(mint, maxt); doubt.cuts(s.lanes) == 1 {
+		if doubt := visible(seen).within(mint, maxt); doubt.cuts(s.lanes) == 1 {
 			tally.Exact++
 			err = compare(got, i)
 		} else if sum := boundable(q.Text); sum != nil {
@@ -85,6 +81,44 @@ func (o *Oracle) Verify(ctx context.Context, q client.Query, answer *client.Answ
 		return tally, wrong("%s: the warnings are %q, and should be %q", q, a, b)
 	}
 	return tally, nil
+}
+
+// VerifyPart is Verify for at most about so many points. Of a larger query it
+// checks the last steps, where caches and writes meet, and a random stretch.
+func (o *Oracle) VerifyPart(ctx context.Context, q client.Query, answer *client.Answer, seen ledger.Progress, points int64) (Tally, error) {
+	all, err := o.Points(q)
+	if err != nil {
+		return Tally{}, err
+	}
+	const leastSteps = 4 // past the late region's last sample
+	steps := max(leastSteps, int(int64(q.Steps())*points/max(all, 1)/2))
+	if 2*steps >= q.Steps() {
+		return o.Verify(ctx, q, answer, seen)
+	}
+	if _, err := tabulate(q, answer); err != nil {
+		return Tally{}, err
+	}
+	var total Tally
+	for _, first := range []int{q.Steps() - steps, rand.IntN(q.Steps() - 2*steps)} {
+		part := q
+		part.Start, part.End = q.Time(first), q.Time(first+steps-1)
+		tally, err := o.Verify(ctx, part, between(answer, part.Start, part.End), seen)
+		if total.Add(tally); err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func between(answer *client.Answer, start, end int64) *client.Answer {
+	part := &client.Answer{Warnings: answer.Warnings}
+	for _, s := range answer.Series {
+		s.Floats = slices.DeleteFunc(slices.Clone(s.Floats), func(p promql.FPoint) bool { return p.T < start || p.T > end })
+		if len(s.Floats) > 0 {
+			part.Series = append(part.Series, s)
+		}
+	}
+	return part
 }
 
 // tabulate refuses an answer that no query of this shape can have.

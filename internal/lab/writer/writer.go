@@ -8,6 +8,7 @@ package writer
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"runtime"
@@ -28,7 +29,8 @@ const seriesPerQueue = 100_000
 type Config struct {
 	Fleet  *dataset.Fleet
 	Client *client.Client
-	From   ledger.Frontier // the samples after it are sent
+	From   ledger.Progress // the samples not yet acknowledged are sent
+	Ledger *ledger.Ledger  // where progress is noted; may be nil
 	Share  ledger.Share    // zero: every target
 	Until  int64           // stop once this time is written; zero: never
 
@@ -40,8 +42,7 @@ type Config struct {
 
 // Status is a Writer's state at one moment.
 type Status struct {
-	// Every sample behind Acknowledged has had its answer, and none past Sent has left.
-	Acknowledged, Sent ledger.Frontier
+	ledger.Progress
 	// Lag is how far the slowest queue is behind where it should be.
 	Lag time.Duration
 	// Samples counts those acknowledged, and Refused those in requests that got a 4xx.
@@ -96,7 +97,7 @@ func (w *Writer) addQueues(region int) {
 	for i := range n {
 		w.queues = append(w.queues, &queue{
 			writer: w, region: region, families: families, slots: slots[i*len(slots)/n : (i+1)*len(slots)/n],
-			acknowledged: w.From, sent: w.From,
+			acknowledged: w.From.Acknowledged, sent: w.From.Sent,
 		})
 	}
 }
@@ -109,17 +110,35 @@ func (w *Writer) Run(ctx context.Context) error {
 		phase := flushPeriod * time.Duration(i) / time.Duration(len(w.queues))
 		group.Go(func() error { return q.run(groupCtx, phase) })
 	}
-	if err := group.Wait(); ctx.Err() == nil {
-		return err
+	done := make(chan error, 1)
+	go func() { done <- group.Wait() }()
+	for {
+		select {
+		case <-time.After(flushPeriod):
+			if err := w.note(); err != nil {
+				w.Logger.Warn("cannot note the progress, so the next run will resend some samples", "err", err)
+			}
+		case err := <-done:
+			if ctx.Err() != nil {
+				err = nil
+			}
+			return errors.Join(err, w.note())
+		}
 	}
-	return nil
+}
+
+func (w *Writer) note() error {
+	if w.Ledger == nil {
+		return nil
+	}
+	return w.Ledger.Advance(w.Share, w.Status().Progress)
 }
 
 // Status may be called at any time.
 func (w *Writer) Status() Status {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s := Status{Acknowledged: w.From, Sent: w.From, Samples: w.samples, Refused: w.refused, Retries: w.retries}
+	s := Status{Progress: w.From, Samples: w.samples, Refused: w.refused, Retries: w.retries}
 	var seen [ledger.Lanes]bool
 	for _, q := range w.queues {
 		s.Lag = max(s.Lag, time.Duration(q.due()-q.oldest())*time.Millisecond)

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/alecthomas/kingpin/v2"
+
+	"github.com/fanoutdb/fanout/internal/lab/load"
+	"github.com/fanoutdb/fanout/internal/lab/usage"
+	"github.com/fanoutdb/fanout/internal/lab/workload"
+)
+
+func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	s := serverFlags(cmd)
+	c := load.Config{Progress: os.Stderr, Logger: logger}
+	cmd.Flag("mix", "week: every query covers 7 days. day: an ordinary day, with an incident.").Default("week").EnumVar(&c.Mix, "week", "day")
+	cmd.Flag("rate", "Dashboard queries a second.").Default(fmt.Sprint(workload.FullRate)).Float64Var(&c.Rate)
+	cmd.Flag("rule-rate", "Rules a second.").Default("417").Float64Var(&c.RuleRate)
+	cmd.Flag("seed", "What the requests are drawn from. By default a fresh one.").Uint64Var(&c.Seed)
+	cmd.Flag("warm-up", "Traffic that is not measured. It reaches the full rate half way.").Default("2m").DurationVar(&c.WarmUp)
+	cmd.Flag("duration", "How long to measure.").Default("10m").DurationVar(&c.Duration)
+	cmd.Flag("writes", "all, long (the 7-day families), none, or external (senders elsewhere, within 15 s of on time).").Default("all").EnumVar(&c.Writes, load.WriteModes...)
+	cmd.Flag("late-region", "One region's sender runs 20 minutes late.").Default("true").BoolVar(&c.LateRegion)
+	cmd.Flag("fault", "pause-zone, cut-zone, stragglers, none, or external (injected by something else).").Default("pause-zone").EnumVar(&c.Fault, load.Faults...)
+	cmd.Flag("fault-at", "How far into the measurement the fault begins. By default half way.").DurationVar(&c.FaultAt)
+	cmd.Flag("zone", "The zone to pause or cut off.").Default("a").StringVar(&c.Zone)
+	cmd.Flag("restart", "After the measurement, restart a query node cold and go on this long. That node ends with the run.").DurationVar(&c.Restart)
+	cmd.Flag("timeout", "When a request counts as failed.").Default("60s").DurationVar(&c.Timeout)
+	cmd.Flag("checks", "How many of the answers to check afterwards.").Default("100").IntVar(&c.Checks)
+	out := cmd.Flag("out", "Save the report as OUT.txt, OUT.json and OUT.svg. By default DIR/reports/TIME.").String()
+
+	return func(ctx context.Context) error {
+		if c.Rate < 0 || c.RuleRate < 0 || c.WarmUp < 0 || c.Duration <= 0 {
+			return errors.New("the rates and --warm-up must not be negative, and --duration must be positive")
+		}
+		sub, err := s.open()
+		if err != nil {
+			return err
+		}
+		path := cmp.Or(*out, filepath.Join(s.dir, "reports", time.Now().UTC().Format("20060102-150405")))
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return err
+		}
+		s.meter.Add("generator", usage.OfSelf())
+		c.Dir, c.Ledger, c.Fleet, c.URLs, c.Cluster, c.Meter = s.dir, sub.ledger, sub.fleet, s.urls, s.cluster, &s.meter
+		c.Seed, c.FaultAt = cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), cmp.Or(c.FaultAt, c.Duration/2)
+		report, err := load.Run(ctx, c)
+		if report == nil {
+			return err
+		}
+		fmt.Print(report.Text())
+		fmt.Fprintf(os.Stderr, "saving %s.txt, .json and .svg\n", path)
+		if err == nil && !report.Holds() {
+			err = errors.New("the limits do not hold")
+		}
+		return errors.Join(err, saveJSON(path+".json", report),
+			os.WriteFile(path+".txt", []byte(report.Text()), 0o644), os.WriteFile(path+".svg", []byte(report.SVG()), 0o644))
+	}
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/alecthomas/kingpin/v2"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
+	"github.com/fanoutdb/fanout/internal/lab/writer"
+)
+
+func writeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	cmd.HelpLong("It first catches up from where the history or the last run ended. If the folder was never seeded, " +
+		"--dataset, --seed and --history name a new fleet, whose history is written too.")
+	s := serverFlags(cmd)
+	flags := newFleetFlags(cmd, "1s")
+	c := writer.Config{Logger: logger}
+	cmd.Flag("long-only", "Write only the families that have a week's history.").BoolVar(&c.LongOnly)
+	cmd.Flag("late-region", "Run one region's sender 20 minutes late.").BoolVar(&c.LateRegion)
+	cmd.Flag("backfill", "Send by backfill what remote write refuses, such as a gap that has been sealed.").BoolVar(&c.Backfill)
+	share := cmd.Flag("share", "Write this sender's part of the targets: 0/3, 1/3 and 2/3 make the whole.").Default("0/1").String()
+	until := momentFlag(cmd, "until", "Stop once this time is written.")
+	period := cmd.Flag("report-every", "How often to log the rate and the lag.").Default("10s").Duration()
+
+	return func(ctx context.Context) (err error) {
+		if _, err := fmt.Sscanf(*share, "%d/%d", &c.Share.Index, &c.Share.Of); err != nil || c.Share.Index < 0 || c.Share.Index >= c.Share.Of {
+			return fmt.Errorf("--share %s: give I/N, with I from 0 to N-1", *share)
+		}
+		if err := s.find(); err != nil {
+			return err
+		}
+		if c.Ledger, c.Fleet, err = openOrBegin(s.dir, flags); err != nil {
+			return err
+		}
+		if c.From, err = c.Ledger.Progress(c.Share); err != nil {
+			return err
+		}
+		c.Client, c.Until = client.New(s.urls...), int64(*until)
+		w := writer.New(c)
+		logger.Info("writing", "dataset", c.Fleet.Spec().Size, "to", s.urls, "behind", w.Status().Lag.Round(time.Second))
+		go logRate(w, max(*period, time.Second))
+		err = w.Run(ctx)
+		logger.Info("stopped", "samples", w.Status().Samples, "refused", w.Status().Refused)
+		return err
+	}
+}
+
+func openOrBegin(dir string, flags *fleetFlags) (*ledger.Ledger, *dataset.Fleet, error) {
+	l, fleet, err := ledger.Open(dir)
+	if !errors.Is(err, ledger.ErrMissing) {
+		return l, fleet, err
+	}
+	if fleet, err = flags.fleet(time.Now().UnixMilli()); err != nil {
+		return nil, nil, err
+	}
+	l = &ledger.Ledger{Spec: fleet.Spec(), Seeded: ledger.Empty(fleet)}
+	return l, fleet, l.Create(dir)
+}
+
+func logRate(w *writer.Writer, period time.Duration) {
+	var before int64
+	for range time.Tick(period) {
+		s := w.Status()
+		logger.Info("written", "samples_per_second", int(float64(s.Samples-before)/period.Seconds()),
+			"behind", s.Lag.Round(100*time.Millisecond), "retries", s.Retries, "refused", s.Refused)
+		before = s.Samples
+	}
+}

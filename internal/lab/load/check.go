@@ -1,0 +1,80 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/lab/oracle"
+	"github.com/fanoutdb/fanout/internal/lab/progress"
+	"github.com/fanoutdb/fanout/internal/lab/workload"
+)
+
+const (
+	// A sample acknowledged this long before a query arrived must be in its
+	// answer. The second is stricter than the promise, which counts from the
+	// query's end if that is earlier: it would leave every last step in doubt.
+	healthyFreshness = 5 * time.Second
+	woundedFreshness = 30 * time.Second
+
+	// pointsPerCheck is about half a minute of the oracle's CPU time.
+	pointsPerCheck = 25_000_000
+)
+
+// checkPercent is each class's part of the answers that are checked.
+var checkPercent = [workload.Classes]int{
+	workload.Cached: 45, workload.New: 15, workload.Unaligned: 10, workload.FleetNew: 3, workload.Rule: 12, workload.Probe: 15,
+}
+
+// Checks is the result of comparing a sample of the answers with the oracle's.
+type Checks struct {
+	Answers int          `json:"answers"`
+	Steps   oracle.Tally `json:"steps"`
+	Wrong   []string     `json:"wrong"`
+}
+
+// chooseChecks marks the requests whose replies are kept. The server cannot tell which they are.
+func (r *run) chooseChecks() {
+	var chosen [workload.Classes]int
+	for _, i := range rand.Perm(len(r.requests)) {
+		if request := r.requests[i]; request.Due >= r.WarmUp && 100*chosen[request.Class] < r.Checks*checkPercent[request.Class] {
+			r.outcomes[i].keep = true
+			chosen[request.Class]++
+		}
+	}
+}
+
+func (r *run) check(ctx context.Context) error {
+	reference := oracle.New(r.Fleet, io.Discard)
+	bar := progress.New(r.Progress, "checking answers", int64(r.Checks))
+	defer bar.Close()
+	checks := &r.report.Checks
+	for i, o := range r.outcomes {
+		if o.reply == nil {
+			continue
+		}
+		checks.Answers++
+		answer, err := o.reply.Answer()
+		if err != nil {
+			checks.Wrong = append(checks.Wrong, err.Error())
+			continue
+		}
+		freshness := woundedFreshness
+		if r.Fault == "none" || r.injects() && o.done < r.WarmUp+r.FaultAt {
+			freshness = healthyFreshness
+		}
+		seen := r.writes.between(r.began.Add(o.sent-freshness), r.began.Add(o.done))
+		tally, err := reference.VerifyPart(ctx, r.query(r.requests[i]), answer, seen, pointsPerCheck)
+		checks.Steps.Add(tally)
+		if errors.Is(err, oracle.ErrWrong) {
+			checks.Wrong = append(checks.Wrong, fmt.Sprintf("%s, asked at %d: %v", o.reply.Server, r.began.Add(o.sent).UnixMilli(), err))
+		} else if err != nil {
+			return err
+		}
+		bar.Add(1)
+	}
+	return nil
+}

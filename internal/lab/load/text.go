@@ -1,0 +1,89 @@
+package load
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// hedgeCounter is Fanout's count of the shards asked, by whether it was a hedge.
+const hedgeCounter = "fanout_fragment_shards_total"
+
+// Text renders the report for a terminal.
+func (r *Report) Text() string {
+	var b strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
+	s := r.Setup
+	seconds := time.Duration(s.Duration).Seconds()
+	line("%s mix on %s (seed %d), begun %s with --seed %d", s.Mix, s.Dataset.Size, s.Dataset.Seed, s.Began.Format(time.RFC3339), s.Seed)
+	line("%s measured after %s of warm-up; fault: %s", time.Duration(s.Duration), time.Duration(s.WarmUp), s.fault())
+	line("hardware: %s", s.Hardware)
+	for _, flags := range s.NodeFlags {
+		line("node: %s", flags)
+	}
+	line("")
+	r.latencyTable(&b)
+	line("")
+	line("%.0f dashboard queries a second: %d distinct, %d of them from the catalog", float64(r.Dashboards.Count)/seconds, r.DistinctQueries, r.DistinctCached)
+	line("requests left late by p99 %s, at most %s", r.SendDelay.P99, r.SendDelay.Max)
+	line("writes (%s): %.0f samples a second, at most %s behind, %d retries", s.Writes, r.Writes.Rate, r.Writes.MaxLag, r.Writes.Retries)
+	for _, name := range slices.Sorted(maps.Keys(r.Counters)) {
+		if strings.HasPrefix(name, hedgeCounter) {
+			line("%s %.0f", name, r.Counters[name])
+		}
+	}
+	for _, role := range slices.Sorted(maps.Keys(r.Usage)) {
+		u := r.Usage[role]
+		line("%s x %d: %.2f cores; peak memory %s in one, %s together", role, u.Processes, u.CPUSeconds/seconds,
+			humanize.IBytes(uint64(u.PeakBytes)), humanize.IBytes(uint64(u.PeakTotalBytes)))
+	}
+	if c := r.Restart; c != nil {
+		line("cold restart of %s: ready after %s; p99 under %s after %s, and under twice what it was after %s", c.Node, c.Ready, dashboardLimit, c.WithinLimit, c.AsBefore)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(r.Failures)) {
+		line("%d x %s, warm-up included, such as: %s", r.Failures[kind].Count, kind, r.Failures[kind].Example)
+	}
+	steps := r.Checks.Steps
+	line("\n%d answers checked, %d wrong: %d steps exactly, %d within bounds, %d left open by samples on their way",
+		r.Checks.Answers, len(r.Checks.Wrong), steps.Exact, steps.Bounded, steps.Unchecked)
+	for _, wrong := range r.Checks.Wrong {
+		line("  WRONG %s", wrong)
+	}
+	for _, way := range r.Lighter {
+		line("lighter than the promise: %s", way)
+	}
+	line("\n%s (p99 under %s for dashboards and %s for rules, no wrong answer)",
+		map[bool]string{true: "the limits HOLD", false: "the limits DO NOT HOLD"}[r.Holds()], dashboardLimit, ruleLimit)
+	return b.String()
+}
+
+func (s Setup) fault() string {
+	if s.Fault == "none" {
+		return s.Fault
+	}
+	return fmt.Sprintf("%s from %s on", s.Fault, time.Duration(s.FaultAt))
+}
+
+func (r *Report) latencyTable(b *strings.Builder) {
+	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\tcount\tfailed\tp50\tp99\tp99.9\tmax\tworst 10 s p99\treply\treached stores\thedges a fragment\t")
+	percent := func(part, whole int64) string {
+		if whole == 0 {
+			return "-"
+		}
+		return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(whole))
+	}
+	for _, row := range slices.Concat([]Row{r.Dashboards, r.Rules}, r.Wounded, r.Classes) {
+		if row.Count > 0 {
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t\n", row.Name, row.Count, row.Failed,
+				row.P50, row.P99, row.P999, row.Max, row.WorstP99, humanize.IBytes(uint64(row.MeanBytes)),
+				percent(int64(row.ReachedStores), int64(row.Sampled)), percent(row.Hedges, row.Fragments))
+		}
+	}
+	table.Flush()
+}

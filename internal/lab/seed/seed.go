@@ -1,0 +1,216 @@
+// Package seed gives a new cluster a fleet's history, by building each shard's
+// files directly instead of sending the samples through Raft.
+//
+// A shard's files depend only on the fleet, the frontier and the number of
+// shards. So its replicas can be links to one copy, or be built on three
+// machines, and agree on every series' id either way.
+package seed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
+	"github.com/fanoutdb/fanout/internal/lab/progress"
+	"github.com/fanoutdb/fanout/internal/lab/usage"
+	"github.com/fanoutdb/fanout/internal/launch"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// scratchFolder holds the shards until they are linked into the stores' folders.
+const scratchFolder = "seeding"
+
+// A Seeder fills Dir with the samples of Fleet that lie behind Through.
+type Seeder struct {
+	Dir      string
+	Fleet    *dataset.Fleet
+	Through  ledger.Frontier
+	Progress io.Writer
+}
+
+// Cluster makes a whole cluster for `fanout up`. If it fails, Dir holds none.
+func (s Seeder) Cluster(ctx context.Context, stores int) (*ledger.Ledger, error) {
+	var (
+		once     sync.Once
+		built    Size
+		buildErr error
+	)
+	folder, err := launch.Create(s.Dir, stores, func(data string, t *topology.Topology, name string) error {
+		once.Do(func() { built, buildErr = s.build(ctx, len(t.Shards), topology.AllShards(len(t.Shards))) })
+		if buildErr != nil {
+			return buildErr
+		}
+		return s.found(data, t, name)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	return s.finish(built, true)
+}
+
+// Stores makes the data folders Dir/NAME of some stores of a cluster.
+func (s Seeder) Stores(ctx context.Context, t *topology.Topology, names []string) (*ledger.Ledger, error) {
+	var shards topology.ShardSet
+	replicas := 0
+	for _, name := range names {
+		if node, _ := t.Node(name); node.Role != topology.Store {
+			return nil, fmt.Errorf("the topology has no store named %q", name)
+		}
+		if _, err := os.Stat(filepath.Join(s.Dir, name)); err == nil {
+			return nil, fmt.Errorf("%s already exists: remove it, or choose another folder", filepath.Join(s.Dir, name))
+		}
+		shards.Union(topology.SetOf(t.ShardsOn(name)...))
+		replicas += len(t.ShardsOn(name))
+	}
+	built, err := s.build(ctx, len(t.Shards), shards)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if err := s.found(filepath.Join(s.Dir, name), t, name); err != nil {
+			return nil, err
+		}
+	}
+	return s.finish(built, replicas > shards.Len())
+}
+
+func (s Seeder) scratch(id int) string { return filepath.Join(s.Dir, scratchFolder, strconv.Itoa(id)) }
+
+func (s Seeder) removeScratch() error { return os.RemoveAll(filepath.Join(s.Dir, scratchFolder)) }
+
+func (s Seeder) found(data string, t *topology.Topology, name string) error {
+	if err := store.Init(data, t, name); err != nil {
+		return err
+	}
+	for _, id := range t.ShardsOn(name) {
+		if err := store.Seed(data, id, s.scratch(id)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s Seeder) finish(built Size, linked bool) (*ledger.Ledger, error) {
+	l := &ledger.Ledger{Spec: s.Fleet.Spec(), Seeded: s.Through, Samples: built.Samples, Bytes: built.Bytes, Linked: linked}
+	return l, errors.Join(s.removeScratch(), l.Create(s.Dir))
+}
+
+// A Size is how much was built.
+type Size struct{ Samples, Bytes int64 }
+
+// build makes the wanted shards in the scratch folder.
+func (s Seeder) build(ctx context.Context, shards int, wanted topology.ShardSet) (total Size, err error) {
+	if err := s.removeScratch(); err != nil {
+		return total, err
+	}
+	series := s.deal(shards, wanted)
+	var work int64
+	for _, held := range series {
+		for _, one := range held {
+			work += s.effort(one)
+		}
+	}
+	bar := progress.New(s.Progress, "seeding", work)
+	defer bar.Close()
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for id := range wanted.All() {
+		group.Go(func() error {
+			size, err := s.buildShard(ctx, s.scratch(id), series[id], bar)
+			mu.Lock()
+			defer mu.Unlock()
+			total = Size{total.Samples + size.Samples, total.Bytes + size.Bytes}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return total, errors.Join(err, s.removeScratch())
+	}
+	return total, nil
+}
+
+func (s Seeder) effort(one dataset.Series) int64 {
+	return max(0, s.Through.Of(one)-s.Fleet.Start(one.Family)) / dataset.Interval
+}
+
+// deal returns the series of each wanted shard, in the order of their targets.
+func (s Seeder) deal(shards int, wanted topology.ShardSet) [][]dataset.Series {
+	end := slices.Max(s.Through[:])
+	targets := slices.Collect(s.Fleet.Targets(math.MinInt64, end))
+	hands := make([][][]dataset.Series, runtime.GOMAXPROCS(0))
+	var wg sync.WaitGroup
+	for i := range hands {
+		hands[i] = make([][]dataset.Series, shards)
+		wg.Go(func() {
+			var pairs []labels.Label
+			for one := range s.Fleet.SelectFrom(targets[i*len(targets)/len(hands):(i+1)*len(targets)/len(hands)], end) {
+				pairs = one.AppendLabels(pairs[:0])
+				var h topology.Hash
+				for _, l := range pairs {
+					h.Add(l.Name, l.Value)
+				}
+				if id := h.Shard(shards); wanted.Has(id) && one.Target.Scraped(s.Fleet.Start(one.Family), s.Through.Of(one)) {
+					hands[i][id] = append(hands[i][id], one)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	series := make([][]dataset.Series, shards)
+	for _, hand := range hands {
+		for id := range series {
+			series[id], hand[id] = append(series[id], hand[id]...), nil
+		}
+	}
+	return series
+}
+
+func (s Seeder) buildShard(ctx context.Context, dir string, series []dataset.Series, bar *progress.Bar) (size Size, err error) {
+	builder, err := samples.NewBuilder(dir)
+	if err != nil {
+		return size, err
+	}
+	slices.SortStableFunc(series, func(a, b dataset.Series) int { return cmp.Compare(a.Name(), b.Name()) })
+	var ts []int64
+	var vs []float64
+	for _, one := range series {
+		ts, vs = one.Append(ts[:0], vs[:0], math.MinInt64, s.Through.Of(one))
+		if err := cmp.Or(ctx.Err(), builder.Add(one.Labels(), ts, vs)); err != nil {
+			return size, err
+		}
+		size.Samples += int64(len(ts))
+		bar.Add(s.effort(one))
+	}
+	if err := builder.Finish(shard.Founding); err != nil {
+		return size, err
+	}
+	size.Bytes, err = usage.DiskBytes(dir)
+	return size, err
+}
+
+// Weigh builds one family's part of the first of a cluster's shards, index
+// included, and removes it again.
+func (s Seeder) Weigh(ctx context.Context, family dataset.Family, shards int) (Size, error) {
+	series := slices.DeleteFunc(s.deal(shards, topology.SetOf(0))[0], func(one dataset.Series) bool { return one.Family != family })
+	size, err := s.buildShard(ctx, s.scratch(0), series, progress.New(io.Discard, "", 0))
+	return size, errors.Join(err, s.removeScratch())
+}

@@ -1,0 +1,71 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	rulePeriod    = time.Minute
+	longRuleShare = 0.05
+	probePeriod   = time.Second
+)
+
+// A ruleKind is recorded as it is, or alerts on passing some threshold below limit.
+type ruleKind struct {
+	Panel
+	limit float64
+}
+
+var (
+	errorRatio = ruleKind{Panels[3], 0.1}
+	ruleKinds  = []ruleKind{
+		errorRatio,
+		{Panel{Template: `sum by (route) (rate(http_requests_total{$filter}[$range]))`}, 1000},
+		{Panel{Template: `sum by (region) (rate(http_requests_total{status=~"5..",$filter}[$range]))`}, 10},
+		{Panel{Template: `histogram_quantile(0.99, sum by (le) (rate(http_request_duration_seconds_bucket{$filter}[$range])))`}, 10},
+		{Panel{Template: `sum by (cluster) (rate(container_cpu_usage_seconds_total{$filter}[$range]))`}, 20},
+		{Panel{Template: `max by (region) (container_memory_working_set_bytes{$filter})`}, 1e10},
+		{Panel{Template: `1 - avg(avg_over_time(up{$filter}[$range]))`}, 0.5},
+	}
+	shortWindows = []time.Duration{time.Minute, 2 * time.Minute, 5 * time.Minute, 5 * time.Minute, 15 * time.Minute, 30 * time.Minute}
+	longWindows  = []time.Duration{6 * time.Hour, 12 * time.Hour, 24 * time.Hour, 72 * time.Hour} // an error budget's burn rates
+)
+
+// rules evaluates each of a set of distinct rules once a minute, at its own offset.
+func (d *drawer) rules() {
+	seen := map[string]bool{}
+	for len(seen) < int(math.Round(d.RuleRate*rulePeriod.Seconds())) {
+		text, limit := d.rule()
+		for expr := text; seen[text]; {
+			text = fmt.Sprintf("%s > %.6g", expr, limit*d.rand.Float64())
+		}
+		seen[text] = true
+		q := &Question{Class: Rule, Text: text}
+		for due := d.uniform(rulePeriod); due < d.end; due += rulePeriod {
+			d.requests = append(d.requests, Request{due, q})
+		}
+	}
+	for due := d.WarmUp; due < d.end && d.RuleRate > 0; due += probePeriod {
+		text, _ := d.rule()
+		d.add(due, &Question{Class: Probe, Text: text})
+	}
+}
+
+func (d *drawer) rule() (text string, limit float64) {
+	if d.rand.Float64() < longRuleShare {
+		return errorRatio.Text(d.job(), pick(d, longWindows)), errorRatio.limit
+	}
+	var filter string
+	switch n := d.rand.IntN(1000); {
+	case n >= 50:
+		filter = d.job()
+	case n >= 5:
+		filter = d.namespace()
+	case n >= 1:
+		filter = d.region()
+	}
+	kind := pick(d, ruleKinds)
+	return kind.Text(filter, pick(d, shortWindows)), kind.limit
+}
