@@ -1,0 +1,136 @@
+// Package api serves the Prometheus HTTP API on a query node.
+//
+// Parameters, JSON and error messages are Prometheus's, byte for byte. A
+// response is whole before its first byte is sent, so whatever goes wrong
+// becomes an error status, never a 200 that stops short.
+package api
+
+import (
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// Config is what the API needs from the rest of a query node.
+type Config struct {
+	Name     string
+	Topology func() *topology.Topology
+	Query    *query.Node
+	Ingest   *ingest.Router
+	Parser   parser.Parser // with the features that Query has
+	Pool     *budget.Pool
+
+	SpoolDir   string // where large responses wait for their clients
+	SpoolLimit int64  // bytes, for all of them together
+	Timeout    time.Duration
+	SlowQuery  time.Duration // reads that take longer are logged; 0: none are
+
+	EnableBackfill, EnableCancel bool
+	Flags                        map[string]string // shown at /api/v1/status/flags
+
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+type server struct {
+	Config
+	started time.Time
+	spooler *spooler
+	running running
+
+	mux       *http.ServeMux
+	requests  *prometheus.CounterVec
+	durations *prometheus.HistogramVec
+}
+
+// New returns the handler of every path under /api/.
+func New(cfg Config) http.Handler {
+	metrics := promauto.With(cfg.Registerer)
+	s := &server{
+		Config:  cfg,
+		started: cfg.Now(),
+		spooler: &spooler{pool: cfg.Pool, dir: cfg.SpoolDir, diskLimit: cfg.SpoolLimit},
+		mux:     http.NewServeMux(),
+		requests: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "fanout_http_requests_total",
+			Help: "API requests that have been answered.",
+		}, []string{"handler", "code"}),
+		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "fanout_http_request_duration_seconds",
+			Help:    "Time from an API request's arrival to the last byte of its response.",
+			Buckets: []float64{.005, .025, .1, .25, .5, 1, 2, 5, 15, 60},
+
+			NativeHistogramBucketFactor:    1.1,
+			NativeHistogramMaxBucketNumber: 160,
+		}, []string{"handler"}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fanout_queries_running",
+		Help: "Queries and look-ups that this node is working on.",
+	}, func() float64 { return float64(s.running.count()) })
+	s.routes()
+	return s.mux
+}
+
+func (s *server) routes() {
+	const get, post = http.MethodGet, http.MethodPost
+	s.route("query", s.serve(s.instantQuery), get, post)
+	s.route("query_range", s.serve(s.rangeQuery), get, post)
+	s.route("series", s.serve(s.series), get, post)
+	s.route("labels", s.serve(s.labelNames), get, post)
+	s.route("label/{name}/values", s.serve(s.labelValues), get, post)
+	s.route("explain", s.serve(s.explain), get, post)
+	s.route("format_query", s.serve(s.formatQuery), get, post)
+	s.route("read", s.serve(s.remoteRead), post)
+	s.route("write", s.Ingest.ServeWrite, post)
+	s.route("backfill", only(s.EnableBackfill, "--enable-backfill", s.Ingest.ServeBackfill), post)
+
+	s.route("status/buildinfo", s.serve(s.buildInfo), get)
+	s.route("status/runtimeinfo", s.serve(s.runtimeInfo), get)
+	s.route("status/flags", s.serve(constant(s.Flags)), get)
+	s.route("status/cluster", s.serve(s.clusterStatus), get)
+	s.route("queries", s.serve(s.listQueries), get)
+	s.route("queries/{id}", only(s.EnableCancel, "--enable-cancel", s.cancelQuery), http.MethodDelete)
+
+	// Fanout neither scrapes nor alerts, and keeps no metadata or exemplars, but clients ask.
+	type object = map[string]any
+	none := []any{}
+	s.route("query_exemplars", s.serve(constant(none)), get, post)
+	s.route("metadata", s.serve(constant(object{})), get)
+	s.route("targets/metadata", s.serve(constant(none)), get)
+	s.route("targets", s.serve(constant(object{"activeTargets": none, "droppedTargets": none})), get)
+	s.route("rules", s.serve(constant(object{"groups": none})), get)
+	s.route("alerts", s.serve(constant(object{"alerts": none})), get)
+	s.route("alertmanagers", s.serve(constant(object{"activeAlertmanagers": none, "droppedAlertmanagers": none})), get)
+}
+
+func (s *server) route(path string, h http.HandlerFunc, methods ...string) {
+	path = "/api/v1/" + path
+	handler := prometheus.Labels{"handler": path}
+	h = promhttp.InstrumentHandlerCounter(s.requests.MustCurryWith(handler), h)
+	h = promhttp.InstrumentHandlerDuration(s.durations.MustCurryWith(handler), h)
+	for _, method := range methods {
+		s.mux.Handle(method+" "+path, h)
+	}
+}
+
+// only returns h if it is enabled, and otherwise a handler that names its flag.
+func only(enabled bool, flag string, h http.HandlerFunc) http.HandlerFunc {
+	if enabled {
+		return h
+	}
+	return func(w http.ResponseWriter, _ *http.Request) {
+		writeError(w, http.StatusForbidden, "forbidden", "this is turned off: start the query node with "+flag)
+	}
+}

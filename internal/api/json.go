@@ -1,0 +1,272 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// flushBytes is how much JSON gathers before it goes on to be compressed, while it is still in the CPU's cache.
+const flushBytes = 128 << 10
+
+// An encoder writes the same bytes as Prometheus's JSON codec. Its first error
+// sticks, and ends all further work.
+type encoder struct {
+	out io.Writer
+	b   []byte
+	err error
+
+	// The rows of a table share their times, so each is formatted once: the
+	// point at step i begins with heads[ends[i]:ends[i+1]].
+	heads []byte
+	ends  []int32
+}
+
+func (e *encoder) raw(s string) { e.b = append(e.b, s...) }
+
+func (e *encoder) flush() {
+	if e.err == nil {
+		_, e.err = e.out.Write(e.b)
+	}
+	e.b = e.b[:0]
+}
+
+// marshal writes anything that is neither large nor frequent.
+func (e *encoder) marshal(v any) {
+	b, err := json.Marshal(v)
+	if e.err == nil {
+		e.err = err
+	}
+	e.b = append(e.b, b...)
+}
+
+// list writes a JSON array of items.
+func list[T any](e *encoder, items []T, write func(T)) {
+	e.raw("[")
+	for i, item := range items {
+		if e.err != nil {
+			return
+		}
+		if i > 0 {
+			e.raw(",")
+		}
+		if write(item); len(e.b) >= flushBytes {
+			e.flush()
+		}
+	}
+	e.raw("]")
+}
+
+// success wraps what data writes in the API's envelope.
+func (e *encoder) success(data func(*encoder), warnings, infos []string) {
+	e.raw(`{"status":"success","data":`)
+	data(e)
+	if len(warnings) > 0 {
+		e.raw(`,"warnings":`)
+		e.marshal(warnings)
+	}
+	if len(infos) > 0 {
+		e.raw(`,"infos":`)
+		e.marshal(infos)
+	}
+	e.raw("}")
+}
+
+func (e *encoder) value(v parser.Value) {
+	switch v := v.(type) {
+	case promql.Vector:
+		list(e, v, e.sample)
+	case promql.Matrix:
+		list(e, v, e.series)
+	case promql.Scalar, promql.String:
+		e.marshal(v)
+	default:
+		panic(fmt.Sprintf("api: a result of type %T", v))
+	}
+}
+
+func (e *encoder) sample(s promql.Sample) {
+	e.raw(`{"metric":`)
+	e.labels(s.Metric)
+	if s.H == nil {
+		e.raw(`,"value":`)
+		e.floatPoint(promql.FPoint{T: s.T, F: s.F})
+	} else {
+		e.raw(`,"histogram":`)
+		e.histogramPoint(promql.HPoint{T: s.T, H: s.H})
+	}
+	e.raw("}")
+}
+
+func (e *encoder) series(s promql.Series) {
+	e.raw(`{"metric":`)
+	e.labels(s.Metric)
+	if len(s.Floats) > 0 {
+		e.raw(`,"values":`)
+		list(e, s.Floats, e.floatPoint)
+	}
+	e.histograms(s.Histograms)
+	e.raw("}")
+}
+
+func (e *encoder) histograms(points []promql.HPoint) {
+	if len(points) > 0 {
+		e.raw(`,"histograms":`)
+		list(e, points, e.histogramPoint)
+	}
+}
+
+// table writes rows, none of them empty, as a matrix.
+func (e *encoder) table(g steps.Grid, rows []steps.Row) {
+	e.heads, e.ends = e.heads[:0], append(e.ends[:0], 0)
+	for i := 0; i < g.Len && len(rows) > 0; i++ {
+		e.heads = append(appendTime(append(e.heads, `"],[`...), g.At(i)), `,"`...)
+		e.ends = append(e.ends, int32(len(e.heads)))
+	}
+	list(e, rows, func(r steps.Row) {
+		e.raw(`{"metric":`)
+		e.labels(r.Labels)
+		e.floatRow(r.Floats)
+		var points []promql.HPoint
+		for i, h := range r.Histograms {
+			if h != nil {
+				points = append(points, promql.HPoint{T: g.At(i), H: h})
+			}
+		}
+		e.histograms(points)
+		e.raw("}")
+	})
+}
+
+// floatRow is where a dashboard's response spends its time. Each head also
+// closes the point before it, so that a point costs one copy and one number.
+func (e *encoder) floatRow(row []float64) {
+	b, open := e.b, false
+	for i, v := range row {
+		if steps.IsAbsent(v) {
+			continue
+		}
+		head := e.heads[e.ends[i]:e.ends[i+1]]
+		if !open {
+			b, head, open = append(b, `,"values":[`...), head[len(`"],`):], true
+		}
+		b = appendFloat(append(b, head...), v)
+	}
+	if open {
+		b = append(b, `"]]`...)
+	}
+	e.b = b
+}
+
+func (e *encoder) floatPoint(p promql.FPoint) {
+	e.b = append(appendTime(append(e.b, '['), p.T), ',')
+	e.float(p.F)
+	e.raw("]")
+}
+
+func (e *encoder) histogramPoint(p promql.HPoint) {
+	e.b = appendTime(append(e.b, '['), p.T)
+	e.raw(`,{"count":`)
+	e.float(p.H.Count)
+	e.raw(`,"sum":`)
+	e.float(p.H.Sum)
+	var buckets []histogram.Bucket[float64]
+	for it := p.H.AllBucketIterator(); it.Next(); {
+		if b := it.At(); b.Count != 0 {
+			buckets = append(buckets, b)
+		}
+	}
+	if len(buckets) > 0 {
+		e.raw(`,"buckets":`)
+		list(e, buckets, e.bucket)
+	}
+	e.raw("}]")
+}
+
+func (e *encoder) bucket(b histogram.Bucket[float64]) {
+	// The API's code for which of the two bounds belong to the bucket.
+	switch {
+	case b.LowerInclusive && b.UpperInclusive:
+		e.raw("[3")
+	case b.LowerInclusive:
+		e.raw("[1")
+	case b.UpperInclusive:
+		e.raw("[0")
+	default:
+		e.raw("[2")
+	}
+	for _, v := range [...]float64{b.Lower, b.Upper, b.Count} {
+		e.raw(",")
+		e.float(v)
+	}
+	e.raw("]")
+}
+
+func (e *encoder) labels(set labels.Labels) {
+	e.raw("{")
+	comma := ""
+	set.Range(func(l labels.Label) {
+		e.raw(comma)
+		e.label(l.Name)
+		e.raw(":")
+		e.label(l.Value)
+		comma = ","
+	})
+	e.raw("}")
+}
+
+// label escapes only what JSON demands. Prometheus does so in label sets,
+// though everywhere else it escapes HTML too.
+func (e *encoder) label(s string) {
+	b := append(e.b, '"')
+	for i := range len(s) {
+		switch c := s[i]; {
+		case c == '"' || c == '\\':
+			b = append(b, '\\', c)
+		case c >= ' ':
+			b = append(b, c)
+		case c == '\n':
+			b = append(b, `\n`...)
+		case c == '\r':
+			b = append(b, `\r`...)
+		case c == '\t':
+			b = append(b, `\t`...)
+		default:
+			b = fmt.Appendf(b, `\u%04x`, c)
+		}
+	}
+	e.b = append(b, '"')
+}
+
+func (e *encoder) float(v float64) { e.b = append(appendFloat(append(e.b, '"'), v), '"') }
+
+func appendFloat(b []byte, v float64) []byte {
+	switch size := math.Abs(v); {
+	case size >= 1 && size < 1<<53 && v == math.Trunc(v):
+		return strconv.AppendInt(b, int64(v), 10)
+	case size != 0 && size < 1e-6 || size >= 1e21:
+		return strconv.AppendFloat(b, v, 'e', -1, 64)
+	}
+	return strconv.AppendFloat(b, v, 'f', -1, 64)
+}
+
+// appendTime writes milliseconds as seconds, with three decimals or none.
+func appendTime(b []byte, ms int64) []byte {
+	if ms < 0 {
+		b, ms = append(b, '-'), -ms
+	}
+	b = strconv.AppendInt(b, ms/1000, 10)
+	if ms %= 1000; ms != 0 {
+		b = append(b, '.', byte('0'+ms/100), byte('0'+ms/10%10), byte('0'+ms%10))
+	}
+	return b
+}

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/eval"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/query"
+)
+
+func (s *server) series(c *call) error {
+	if !c.Form.Has("match[]") {
+		c.reject("no match[] parameter provided")
+	}
+	l, err := s.lookupParams(c)
+	c.check("match[]", err)
+	return lookUp(s, c, l, eval.Series, (*encoder).labels)
+}
+
+func (s *server) labelNames(c *call) error { return s.lookUpStrings(c, "", eval.LabelNames) }
+
+func (s *server) labelValues(c *call) error {
+	name := c.PathValue("name")
+	if strings.HasPrefix(name, "U__") {
+		name = model.UnescapeName(name, model.ValueEncodingEscaping)
+	}
+	if !model.UTF8Validation.IsValidLabelName(name) {
+		c.reject("invalid label name: %q", name)
+	}
+	return s.lookUpStrings(c, name, eval.LabelValues)
+}
+
+func (s *server) lookUpStrings(c *call, name string, find finder[string]) error {
+	l, err := s.lookupParams(c)
+	if err != nil {
+		c.reject("%w", err)
+	}
+	l.Name = name
+	return lookUp(s, c, l, find, func(e *encoder, text string) { e.marshal(text) })
+}
+
+// lookupParams returns the error of match[], which each endpoint words in its own way.
+func (s *server) lookupParams(c *call) (l plan.Lookup, err error) {
+	if limit := c.limit(); limit != math.MaxInt {
+		l.Limit = limit
+	}
+	l.MinT, l.MaxT = c.timeOr("start", minTime), c.timeOr("end", maxTime)
+	if l.Matchers, err = s.Parser.ParseMetricSelectors(c.Form["match[]"]); err != nil {
+		return l, err
+	}
+	for _, selector := range l.Matchers {
+		if !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m != nil && !m.Matches("") }) {
+			return l, errors.New("match[] must contain at least one non-empty matcher")
+		}
+	}
+	return l, nil
+}
+
+type finder[T any] func(context.Context, plan.Lookup, eval.Cluster) (found []T, truncated bool, err error)
+
+func lookUp[T any](s *server, c *call, l plan.Lookup, find finder[T], write func(*encoder, T)) error {
+	options := c.options()
+	return s.read(c, strings.Join(c.Form["match[]"], " "), func(ctx context.Context) (query.Stats, error) {
+		read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
+		if err != nil {
+			return query.Stats{}, err
+		}
+		found, truncated, err := find(ctx, l, read)
+		if err != nil {
+			return read.Stats(), err
+		}
+		var warnings []string
+		if truncated {
+			warnings = []string{truncatedWarning}
+		}
+		c.setSealed(read.SealedThrough())
+		return read.Stats(), c.reply(func(e *encoder) { list(e, found, func(item T) { write(e, item) }) }, warnings, nil)
+	})
+}

@@ -1,0 +1,134 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+const truncatedWarning = "results truncated due to limit"
+
+func (s *server) instantQuery(c *call) error {
+	return s.query(c, c.limit(), s.instantRequest(c))
+}
+
+func (s *server) rangeQuery(c *call) error {
+	return s.query(c, c.limit(), rangeRequest(c))
+}
+
+func (s *server) instantRequest(c *call) query.Request {
+	at := c.timeOr("time", s.Now().UnixMilli())
+	return query.Request{Text: c.Form.Get("query"), Start: at, End: at, Lookback: c.lookback(), Options: c.options()}
+}
+
+func rangeRequest(c *call) query.Request {
+	start, end, step := c.grid()
+	return query.Request{Text: c.Form.Get("query"), Start: start, End: end, Step: step, Lookback: c.lookback(), Options: c.options()}
+}
+
+func (s *server) query(c *call, limit int, r query.Request) error {
+	return s.read(c, r.Text, func(ctx context.Context) (query.Stats, error) {
+		began := time.Now()
+		result, err := s.Query.Query(ctx, r, c.account)
+		if err != nil {
+			return query.Stats{}, blameQuery(err)
+		}
+		c.setSealed(result.SealedThrough)
+		return result.Stats, c.replyResult(result, limit, time.Since(began))
+	})
+}
+
+// blameQuery names the one parameter that is checked below this package.
+func blameQuery(err error) error {
+	if failure.KindOf(err) == failure.BadData {
+		return fmt.Errorf(`invalid parameter "query": %w`, err)
+	}
+	return err
+}
+
+func (c *call) replyResult(result *query.Result, limit int, took time.Duration) error {
+	warnings := slices.Clip(result.Warnings) // The result is shared.
+	value := result.Value
+	var rows []steps.Row
+	var truncated bool
+	switch v := value.(type) {
+	case promql.Vector:
+		value, truncated = truncate(v, limit)
+	case promql.Matrix:
+		value, truncated = truncate(v, limit)
+	case nil:
+		rows, truncated = truncate(slices.DeleteFunc(slices.Clone(result.Table.Rows), steps.Row.Empty), limit)
+	}
+	if truncated {
+		warnings = append(warnings, truncatedWarning)
+	}
+	stats := c.Form.Get("stats")
+	if stats != "" && stats != "true" && stats != "all" {
+		warnings = append(warnings, fmt.Sprintf(`value %q for parameter "stats" is deprecated and will be rejected in the next major release, use "true" or "all"`, stats))
+	}
+
+	return c.reply(func(e *encoder) {
+		if value == nil {
+			e.raw(`{"resultType":"matrix","result":`)
+			e.table(result.Table.Grid, rows)
+		} else {
+			e.raw(`{"resultType":"` + string(value.Type()) + `","result":`)
+			e.value(value)
+		}
+		if stats != "" {
+			e.raw(`,"stats":`)
+			e.marshal(map[string]any{
+				"timings": map[string]float64{"evalTotalTime": took.Seconds(), "execTotalTime": took.Seconds()},
+				"fanout":  result.Stats,
+			})
+		}
+		e.raw("}")
+	}, warnings, result.Infos)
+}
+
+func truncate[S ~[]E, E any](items S, limit int) (kept S, truncated bool) {
+	return items[:min(len(items), limit)], len(items) > limit
+}
+
+// An Explanation is the data of /api/v1/explain.
+type Explanation struct {
+	Query  string      `json:"query"`
+	Steps  int         `json:"steps"`
+	Shards int         `json:"shards"`
+	Plan   *plan.Stage `json:"plan"`
+	Text   string      `json:"text"` // Plan, as an indented tree
+}
+
+func (s *server) explain(c *call) error {
+	var r query.Request
+	if c.Form.Has("start") || c.Form.Has("end") || c.Form.Has("step") {
+		r = rangeRequest(c)
+	} else {
+		r = s.instantRequest(c)
+	}
+	if c.err != nil {
+		return c.err
+	}
+	p, err := s.Query.Plan(r)
+	if err != nil {
+		return blameQuery(err)
+	}
+	root := p.Explain()
+	return c.replyWith(Explanation{Query: r.Text, Steps: p.Grid.Len, Shards: len(s.Topology().Shards), Plan: root, Text: root.String()})
+}
+
+func (s *server) formatQuery(c *call) error {
+	expr, err := s.Parser.ParseExpr(c.Form.Get("query"))
+	if c.check("query", err); c.err != nil {
+		return c.err
+	}
+	return c.replyWith(expr.Pretty(0))
+}

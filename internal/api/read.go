@@ -1,0 +1,155 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/fanoutdb/fanout/internal/eval"
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/query"
+)
+
+// remoteRead serves Prometheus's remote read, so that raw samples can leave again.
+func (s *server) remoteRead(c *call) error {
+	request, err := decodeRead(c.Body)
+	if err != nil {
+		return failure.New(failure.BadData, "the body is not a remote read request: %w", err)
+	}
+	options := c.options()
+	return s.read(c, request.String(), func(ctx context.Context) (stats query.Stats, err error) {
+		results := make([]promql.Matrix, len(request.Queries))
+		for i, q := range request.Queries {
+			l, err := readLookup(q)
+			if err != nil {
+				return stats, err
+			}
+			read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
+			if err != nil {
+				return stats, err
+			}
+			results[i], err = eval.Samples(ctx, l, read, c.account)
+			if stats = read.Stats(); err != nil {
+				return stats, err
+			}
+		}
+		// The client lists what it accepts in the order that it prefers.
+		if slices.Index(request.AcceptedResponseTypes, prompb.ReadRequest_STREAMED_XOR_CHUNKS) == 0 {
+			return stats, c.replyChunks(results)
+		}
+		return stats, c.replySamples(results)
+	})
+}
+
+func decodeRead(body io.Reader) (*prompb.ReadRequest, error) {
+	b, err := io.ReadAll(body)
+	if err != nil {
+		return nil, err
+	}
+	if n, _ := snappy.DecodedLen(b); n > maxForm {
+		return nil, snappy.ErrTooLarge
+	}
+	if b, err = snappy.Decode(nil, b); err != nil {
+		return nil, err
+	}
+	request := new(prompb.ReadRequest)
+	return request, request.Unmarshal(b)
+}
+
+var matchTypes = map[prompb.LabelMatcher_Type]labels.MatchType{
+	prompb.LabelMatcher_EQ: labels.MatchEqual, prompb.LabelMatcher_NEQ: labels.MatchNotEqual,
+	prompb.LabelMatcher_RE: labels.MatchRegexp, prompb.LabelMatcher_NRE: labels.MatchNotRegexp,
+}
+
+func readLookup(q *prompb.Query) (plan.Lookup, error) {
+	var selector []*labels.Matcher
+	for _, m := range q.Matchers {
+		kind, ok := matchTypes[m.Type]
+		if !ok {
+			return plan.Lookup{}, failure.New(failure.BadData, "the matcher of %q has the unknown type %d", m.Name, m.Type)
+		}
+		matcher, err := labels.NewMatcher(kind, m.Name, m.Value)
+		if err != nil {
+			return plan.Lookup{}, failure.New(failure.BadData, "the matcher of %q: %w", m.Name, err)
+		}
+		selector = append(selector, matcher)
+	}
+	bound := func(t int64) int64 { return max(minTime, min(t, maxTime)) }
+	return plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MinT: bound(q.StartTimestampMs), MaxT: bound(q.EndTimestampMs)}, nil
+}
+
+// replySamples makes one message of everything.
+func (c *call) replySamples(results []promql.Matrix) error {
+	// A point is held three more times: as a struct, encoded, and compressed.
+	const bytesPerPoint = 3 * 40
+	var response prompb.ReadResponse
+	for _, matrix := range results {
+		if err := c.account.Reserve(bytesPerPoint * int64(matrix.TotalSamples())); err != nil {
+			return err
+		}
+		result := new(prompb.QueryResult)
+		for _, s := range matrix {
+			series := &prompb.TimeSeries{Labels: prompb.FromLabels(s.Metric, nil), Samples: make([]prompb.Sample, len(s.Floats))}
+			for i, p := range s.Floats {
+				series.Samples[i] = prompb.Sample{Timestamp: p.T, Value: p.F}
+			}
+			for _, p := range s.Histograms {
+				series.Histograms = append(series.Histograms, prompb.FromFloatHistogram(p.T, p.H))
+			}
+			result.Timeseries = append(result.Timeseries, series)
+		}
+		response.Results = append(response.Results, result)
+	}
+	b, err := response.Marshal()
+	if err != nil {
+		return err
+	}
+	c.header.Set("Content-Type", "application/x-protobuf")
+	c.header.Set("Content-Encoding", "snappy")
+	_, err = c.body.Write(snappy.Encode(nil, b))
+	return err
+}
+
+// replyChunks makes a frame of each series.
+func (c *call) replyChunks(results []promql.Matrix) error {
+	c.header.Set("Content-Type", "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse")
+	for i, matrix := range results {
+		for _, s := range matrix {
+			series, err := chunked(s)
+			if err != nil {
+				return err
+			}
+			message, err := (&prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: int64(i)}).Marshal()
+			if err != nil {
+				return err
+			}
+			frame := binary.AppendUvarint(nil, uint64(len(message)))
+			frame = binary.BigEndian.AppendUint32(frame, crc32.Checksum(message, crc32.MakeTable(crc32.Castagnoli)))
+			if _, err := c.body.Write(append(frame, message...)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func chunked(s promql.Series) (*prompb.ChunkedSeries, error) {
+	series := &prompb.ChunkedSeries{Labels: prompb.FromLabels(s.Metric, nil)}
+	it := storage.NewSeriesToChunkEncoder(promql.NewStorageSeries(s)).Iterator(nil)
+	for it.Next() {
+		c := it.At()
+		series.Chunks = append(series.Chunks, prompb.Chunk{
+			MinTimeMs: c.MinTime, MaxTimeMs: c.MaxTime, Type: prompb.Chunk_Encoding(c.Chunk.Encoding()), Data: c.Chunk.Bytes(),
+		})
+	}
+	return series, it.Err()
+}

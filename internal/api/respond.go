@@ -1,0 +1,195 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/query"
+)
+
+// maxForm bounds the parameters of a request, in bytes.
+const maxForm = 4 << 20
+
+// A call is one request, and what it holds until its response is spooled.
+type call struct {
+	*http.Request
+	header  http.Header // the response's
+	account *budget.Account
+	body    *spool
+	err     error // the first bad parameter
+}
+
+// An endpoint writes a call's whole body, or returns an error.
+type endpoint func(*call) error
+
+func (s *server) serve(e endpoint) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
+		c := &call{Request: r, header: w.Header(), account: s.Pool.Open(0), body: s.spooler.open()}
+		defer c.body.close()
+		if err := c.run(e); err != nil {
+			s.fail(w, r, err)
+			return
+		}
+		c.body.send(w)
+	}
+}
+
+// run gives back the query's memory before the client starts to read.
+func (c *call) run(e endpoint) error {
+	defer c.account.Close()
+	err := c.ParseForm()
+	if err == nil {
+		err = c.ParseMultipartForm(maxForm)
+	}
+	if err != nil && !errors.Is(err, http.ErrNotMultipart) {
+		return failure.New(failure.BadData, "error parsing form values: %w", err)
+	}
+	return e(c)
+}
+
+// read runs work, which goes to the stores, where it can be seen, cancelled and timed out.
+func (s *server) read(c *call, text string, work func(context.Context) (query.Stats, error)) error {
+	timeout := min(s.Timeout, c.timeout())
+	if c.err != nil {
+		return c.err
+	}
+	ctx, cancel := context.WithCancelCause(c.Context())
+	defer cancel(nil)
+	ctx, stop := context.WithTimeout(ctx, timeout)
+	defer stop()
+
+	began := time.Now()
+	defer s.running.remove(s.running.add(c, text, began, cancel))
+	stats, err := work(ctx)
+	switch {
+	case err == nil:
+	case errors.Is(context.Cause(ctx), errCancelled):
+		err = errCancelled
+	case failure.KindOf(err) == failure.Timeout:
+		err = failure.New(failure.Timeout, "query timed out after %s: select less, or raise the timeout parameter or --query-timeout", timeout)
+	}
+	if took := time.Since(began); s.SlowQuery > 0 && took >= s.SlowQuery {
+		s.Logger.Warn("Slow query", "seconds", took.Seconds(), "path", c.URL.Path, "query", abridge(text),
+			"start", c.Form.Get("start"), "end", c.Form.Get("end"), "step", c.Form.Get("step"), "client", c.RemoteAddr,
+			"series", stats.Series, "networkBytes", stats.NetworkBytes, "hedges", stats.Hedges, "cachedSteps", stats.CachedSteps, "err", err)
+	}
+	return err
+}
+
+// abridge keeps a hostile query from filling a log or a list.
+func abridge(text string) string {
+	const most = 4096
+	if len(text) <= most {
+		return text
+	}
+	return strings.ToValidUTF8(text[:most], "") + "…"
+}
+
+func (c *call) setSealed(through int64) {
+	c.header.Set("Fanout-Sealed-Through", strconv.FormatInt(through, 10))
+}
+
+var (
+	encoders = sync.Pool{New: func() any { return new(encoder) }}
+	// Looking for repeats makes a matrix only a fifth smaller than Huffman codes
+	// alone do, for several times the work. See BenchmarkPanel.
+	compressors = sync.Pool{New: func() any {
+		z, _ := gzip.NewWriterLevel(io.Discard, gzip.HuffmanOnly) // Only a bad level fails.
+		return z
+	}}
+)
+
+// reply spools a successful response in JSON.
+func (c *call) reply(data func(*encoder), warnings, infos []string) error {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.out, e.err = c.body, nil
+	var z *gzip.Writer
+	if acceptsGzip(c.Header.Get("Accept-Encoding")) {
+		z = compressors.Get().(*gzip.Writer)
+		defer compressors.Put(z)
+		z.Reset(c.body)
+		e.out = z
+		c.header.Set("Content-Encoding", "gzip")
+	}
+	c.header.Set("Content-Type", "application/json")
+	c.header.Set("Vary", "Accept-Encoding")
+
+	e.success(data, warnings, infos)
+	if e.flush(); e.err == nil && z != nil {
+		return z.Close()
+	}
+	return e.err
+}
+
+// replyWith is reply for small data that encoding/json can write.
+func (c *call) replyWith(data any) error {
+	return c.reply(func(e *encoder) { e.marshal(data) }, nil, nil)
+}
+
+func constant(data any) endpoint { return func(c *call) error { return c.replyWith(data) } }
+
+func acceptsGzip(header string) bool {
+	for coding := range strings.SplitSeq(header, ",") {
+		name, weight, _ := strings.Cut(coding, ";")
+		if strings.TrimSpace(name) == "gzip" {
+			q, err := strconv.ParseFloat(strings.TrimPrefix(strings.TrimSpace(weight), "q="), 64)
+			return err != nil || q > 0
+		}
+	}
+	return false
+}
+
+var statuses = map[failure.Kind]struct {
+	code      int
+	errorType string
+}{
+	failure.Internal:    {http.StatusInternalServerError, "internal"},
+	failure.BadData:     {http.StatusBadRequest, "bad_data"},
+	failure.Execution:   {http.StatusUnprocessableEntity, "execution"},
+	failure.Busy:        {http.StatusTooManyRequests, "unavailable"},
+	failure.Unavailable: {http.StatusServiceUnavailable, "unavailable"},
+	failure.Timeout:     {http.StatusServiceUnavailable, "timeout"},
+	failure.Canceled:    {499, "canceled"}, // nginx's code, which Prometheus uses too
+}
+
+func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
+	clear(w.Header()) // It may describe a body that will not be sent.
+	kind := failure.KindOf(err)
+	switch kind {
+	case failure.Busy:
+		w.Header().Set("Retry-After", "1")
+	case failure.Internal:
+		s.Logger.Error("A request failed", "path", r.URL.Path, "query", abridge(r.Form.Get("query")), "err", err)
+	}
+	writeError(w, statuses[kind].code, statuses[kind].errorType, err.Error())
+}
+
+func writeError(w http.ResponseWriter, code int, errorType, message string) {
+	b, _ := json.Marshal(struct { // Strings always marshal.
+		Status    string `json:"status"`
+		ErrorType string `json:"errorType"`
+		Error     string `json:"error"`
+	}{"error", errorType, message})
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
+	_, _ = w.Write(b)
+}
+
+// Unavailable tells a client to come back later, and why.
+func Unavailable(w http.ResponseWriter, reason error) {
+	writeError(w, http.StatusServiceUnavailable, "unavailable", reason.Error())
+}

@@ -1,0 +1,132 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/failure"
+)
+
+const (
+	// spoolMemory is the most that one response holds in memory.
+	spoolMemory = 4 << 20
+	// A client must take each sendBytes within sendTimeout, or it is cut off.
+	sendBytes   = 1 << 20
+	sendTimeout = 30 * time.Second
+)
+
+// A spooler makes the spools of one node, and bounds them together.
+type spooler struct {
+	pool      *budget.Pool
+	dir       string
+	diskLimit int64
+	diskUsed  atomic.Int64
+	buffers   sync.Pool // of *bytes.Buffer
+}
+
+// A spool holds a whole response body, since a 200 cannot be taken back. It
+// moves to disk when it is large or memory is short, so that a slow client
+// never holds what queries need.
+type spool struct {
+	node    *spooler
+	account *budget.Account
+	memory  *bytes.Buffer // nil once there is a file
+	file    *os.File      // already unlinked
+	onDisk  int64         // counted in node.diskUsed
+}
+
+func (s *spooler) open() *spool {
+	b, ok := s.buffers.Get().(*bytes.Buffer)
+	if !ok {
+		b = new(bytes.Buffer)
+	}
+	return &spool{node: s, account: s.pool.Open(0), memory: b}
+}
+
+func (s *spool) Write(b []byte) (int, error) {
+	if s.file == nil {
+		if s.fits(len(b)) {
+			return s.memory.Write(b)
+		}
+		if err := s.spill(); err != nil {
+			return 0, err
+		}
+	}
+	s.onDisk += int64(len(b))
+	if s.node.diskUsed.Add(int64(len(b))) > s.node.diskLimit {
+		limit := humanize.IBytes(uint64(s.node.diskLimit))
+		if s.onDisk > s.node.diskLimit {
+			return 0, failure.New(failure.Execution, "the response is over %s: select fewer series or steps, or raise --spool-limit", limit)
+		}
+		return 0, failure.New(failure.Busy, "responses that are being sent fill %s of disk: try again, or raise --spool-limit", limit)
+	}
+	return s.file.Write(b)
+}
+
+// fits leaves queries the last quarter of the pool. A buffer may have twice the room that it uses.
+func (s *spool) fits(n int) bool {
+	pool := s.node.pool
+	return s.memory.Len()+n <= spoolMemory && pool.Used() < pool.Size()/4*3 && s.account.Reserve(2*int64(n)) == nil
+}
+
+func (s *spool) spill() error {
+	f, err := os.CreateTemp(s.node.dir, "response")
+	if err != nil {
+		return fmt.Errorf("spool the response: %w", err)
+	}
+	s.file = f
+	if err := os.Remove(f.Name()); err != nil {
+		return err
+	}
+	_, err = s.Write(s.memory.Bytes())
+	s.freeMemory()
+	return err
+}
+
+func (s *spool) freeMemory() {
+	if s.memory != nil {
+		s.account.Close()
+		s.memory.Reset()
+		s.node.buffers.Put(s.memory)
+		s.memory = nil
+	}
+}
+
+// send writes the body to the client. A client that has left is nobody's error.
+func (s *spool) send(w http.ResponseWriter) {
+	size := s.onDisk
+	if s.file == nil {
+		size = int64(s.memory.Len())
+	}
+	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	for sent := int64(0); sent < size; sent += sendBytes {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
+		var err error
+		if s.file == nil {
+			_, err = w.Write(s.memory.Next(sendBytes))
+		} else {
+			_, err = io.Copy(w, io.NewSectionReader(s.file, sent, sendBytes))
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (s *spool) close() {
+	s.freeMemory()
+	if s.file != nil {
+		s.file.Close()
+		s.node.diskUsed.Add(-s.onDisk)
+	}
+}

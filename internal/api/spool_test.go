@@ -1,0 +1,64 @@
+package api
+
+import (
+	"crypto/rand"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/failure"
+)
+
+func TestSpoolSendsWhatWasWritten(t *testing.T) {
+	for _, c := range []struct {
+		size, pool int64
+		onDisk     bool
+	}{
+		{size: 10, pool: 64 << 20},
+		{size: spoolMemory, pool: 64 << 20},
+		{size: spoolMemory + 1, pool: 64 << 20, onDisk: true},
+		{size: 1 << 20, pool: 1 << 20, onDisk: true},
+	} {
+		node := &spooler{pool: budget.NewPool("test", c.pool), dir: t.TempDir(), diskLimit: 1 << 30}
+		body := make([]byte, c.size)
+		rand.Read(body)
+		s := node.open()
+		for part := range slices.Chunk(body, 100_000) {
+			_, err := s.Write(part)
+			require.NoError(t, err)
+		}
+		require.Equal(t, c.onDisk, node.diskUsed.Load() == c.size, "%+v", c)
+		require.Equal(t, c.onDisk, node.pool.Used() == 0, "%+v", c)
+
+		w := httptest.NewRecorder()
+		s.send(w)
+		s.close()
+		require.Equal(t, body, w.Body.Bytes())
+		require.Equal(t, strconv.Itoa(len(body)), w.Header().Get("Content-Length"))
+		require.Zero(t, node.pool.Used())
+		require.Zero(t, node.diskUsed.Load())
+		left, err := os.ReadDir(node.dir)
+		require.NoError(t, err)
+		require.Empty(t, left)
+	}
+}
+
+func TestSpoolsShareTheDisk(t *testing.T) {
+	node := &spooler{pool: budget.NewPool("test", 1), dir: t.TempDir(), diskLimit: 1000}
+	first, second := node.open(), node.open()
+	_, err := first.Write(make([]byte, 600))
+	require.NoError(t, err)
+	_, err = second.Write(make([]byte, 600))
+	require.Equal(t, failure.Busy, failure.KindOf(err))
+	second.close()
+	_, err = first.Write(make([]byte, 600))
+	require.Equal(t, failure.Execution, failure.KindOf(err))
+	require.ErrorContains(t, err, "--spool-limit")
+	first.close()
+	require.Zero(t, node.diskUsed.Load())
+}

@@ -1,0 +1,116 @@
+package api
+
+import (
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// Build is the data of /api/v1/status/buildinfo.
+type Build struct {
+	Application string `json:"application"`
+	// Version is that of the Prometheus whose PromQL and API this is, since
+	// clients read it to learn what they may ask.
+	Version       string `json:"version"`
+	FanoutVersion string `json:"fanoutVersion"`
+	Revision      string `json:"revision"`
+	Branch        string `json:"branch"`
+	BuildUser     string `json:"buildUser"`
+	BuildDate     string `json:"buildDate"`
+	GoVersion     string `json:"goVersion"`
+}
+
+// ThisBuild describes the running program.
+func ThisBuild() Build {
+	b := Build{Application: "Fanout", GoVersion: runtime.Version()}
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return b
+	}
+	b.FanoutVersion = info.Main.Version
+	for _, dep := range info.Deps {
+		// Prometheus 3.16.0 is the module v0.316.0.
+		if rest, ok := strings.CutPrefix(dep.Version, "v0.3"); ok && dep.Path == "github.com/prometheus/prometheus" {
+			b.Version = "3." + strings.TrimPrefix(rest, "0")
+		}
+	}
+	for _, setting := range info.Settings {
+		switch setting.Key {
+		case "vcs.revision":
+			b.Revision = setting.Value
+		case "vcs.time":
+			b.BuildDate = setting.Value
+		}
+	}
+	return b
+}
+
+func (s *server) buildInfo(c *call) error { return c.replyWith(ThisBuild()) }
+
+func (s *server) runtimeInfo(c *call) error {
+	return c.replyWith(map[string]any{
+		"startTime":           s.started,
+		"serverTime":          s.Now(),
+		"reloadConfigSuccess": true,
+		"goroutineCount":      runtime.NumGoroutine(),
+		"GOMAXPROCS":          runtime.GOMAXPROCS(0),
+		"GOMEMLIMIT":          debug.SetMemoryLimit(-1),
+	})
+}
+
+// ClusterStatus is the data of /api/v1/status/cluster: the cluster as one query node sees it.
+type ClusterStatus struct {
+	Cluster         string        `json:"cluster"`
+	TopologyVersion int           `json:"topologyVersion"`
+	Node            string        `json:"node"`
+	Shards          int           `json:"shards"`
+	Stores          []StoreStatus `json:"stores"`
+}
+
+// StoreStatus is what was last heard from a store.
+type StoreStatus struct {
+	Name      string          `json:"name"`
+	Zone      string          `json:"zone"`
+	Reachable bool            `json:"reachable"`
+	Replicas  []ReplicaStatus `json:"replicas"`
+}
+
+// ReplicaStatus describes a replica that a store has, or that the topology says it should have.
+type ReplicaStatus struct {
+	Shard   int  `json:"shard"`
+	Serving bool `json:"serving"` // false while it catches up, and while its store is unreachable
+	Leader  bool `json:"leader"`
+	// LagSeconds is how far its safe time trails the clock, if it has one.
+	LagSeconds *float64 `json:"lagSeconds,omitempty"`
+}
+
+func (s *server) clusterStatus(c *call) error {
+	t, now := s.Topology(), s.Now().UnixMilli()
+	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: len(t.Shards)}
+	for _, heard := range s.Query.Stores() {
+		status.Stores = append(status.Stores, storeStatus(heard, t, now))
+	}
+	return c.replyWith(status)
+}
+
+func storeStatus(heard feed.StoreStatus, t *topology.Topology, now int64) StoreStatus {
+	store := StoreStatus{Name: heard.Name, Zone: heard.Zone, Reachable: heard.Reachable, Replicas: []ReplicaStatus{}}
+	for _, r := range heard.Shards {
+		replica := ReplicaStatus{Shard: r.Shard, Serving: r.Serving && heard.Reachable, Leader: r.Leader && heard.Reachable}
+		if r.SafeTime > 0 {
+			replica.LagSeconds = new(float64(max(0, now-r.SafeTime)) / 1000)
+		}
+		store.Replicas = append(store.Replicas, replica)
+	}
+	for _, shard := range t.ShardsOn(heard.Name) {
+		if !slices.ContainsFunc(store.Replicas, func(r ReplicaStatus) bool { return r.Shard == shard }) {
+			store.Replicas = append(store.Replicas, ReplicaStatus{Shard: shard})
+		}
+	}
+	slices.SortFunc(store.Replicas, func(a, b ReplicaStatus) int { return a.Shard - b.Shard })
+	return store
+}
