@@ -1,0 +1,118 @@
+import uPlot from "uplot";
+import "uplot/dist/uPlot.min.css";
+import { el } from "./dom.js";
+import { count, seriesName, short, timeText } from "./format.js";
+
+// A browser grinds to a halt long before the server does.
+const mostLines = 200;
+const mostRows = 2000;
+const height = 290;
+
+let undraw; // an AbortController that ends the current graph
+
+function clear(parent, series, most) {
+  undraw?.abort();
+  parent.replaceChildren();
+  if (series.length === 0) parent.append(el("p.aside", "No series."));
+  if (series.length > most) parent.append(el("p.aside", `The first ${count(most)} of ${count(series.length)} series.`));
+  return series.slice(0, most);
+}
+
+const valueText = (v) => (typeof v === "string" ? v : `histogram: count ${v.count}, sum ${v.sum}`);
+
+export function drawTable(parent, { resultType, result }) {
+  const series = Array.isArray(result) && ["vector", "matrix"].includes(resultType) ? result : [{ value: result }];
+  const rows = clear(parent, series, mostRows).map(({ metric, value, histogram, values = [], histograms = [] }) => {
+    const points = [...values, ...histograms].map(([t, v]) => `${valueText(v)} @ ${t}`);
+    return el("tr", el("td", metric ? seriesName(metric) : resultType), el("td", points.join("\n") || valueText((value ?? histogram)[1])));
+  });
+  if (rows.length) parent.append(el("div.scroll", el("table", ...rows)));
+}
+
+// Golden-angle hues keep neighbours apart, however many there are.
+const colour = (i) => `oklch(${[0.62, 0.72, 0.55][i % 3]} 0.15 ${(270 + i * 137.5) % 360})`;
+
+// A native histogram is drawn as its count. NaN and infinities are gaps.
+function column({ values = [], histograms = [] }, { start, step }, steps) {
+  const line = new Array(steps).fill(null);
+  for (const [t, v] of [...values, ...histograms]) {
+    const number = Number(v.count ?? v);
+    if (Number.isFinite(number)) line[Math.round((t - start) / step)] = number;
+  }
+  return line;
+}
+
+export function drawGraph(parent, matrix, range, zoom) {
+  const series = clear(parent, matrix, mostLines);
+  if (!series.length) return;
+  const times = Array.from({ length: Math.floor((range.end - range.start) / range.step + 1e-6) + 1 }, (_, i) => range.start + i * range.step);
+  const names = series.map((s) => seriesName(s.metric) + (s.histograms ? " (count)" : ""));
+  const theme = (name) => () => getComputedStyle(parent).getPropertyValue(name);
+  const axis = { stroke: theme("--faint"), font: "11px system-ui", grid: { stroke: theme("--grid"), width: 1 }, ticks: { show: false } };
+  const tip = el("div.tip");
+  let focused = null;
+
+  const plot = new uPlot({
+    width: parent.clientWidth,
+    height,
+    tzDate: (t) => uPlot.tzDate(new Date(t * 1000), "Etc/UTC"),
+    legend: { show: false },
+    focus: { alpha: 0.25 },
+    cursor: { y: false, focus: { prox: 30 }, points: { one: true }, drag: { setScale: false } },
+    series: [{}, ...series.map((_, i) => ({ stroke: colour(i), width: 1.4, points: { show: false, size: 3, fill: colour(i), filter: lonePoints } }))],
+    axes: [{ ...axis, size: 28, space: 90, values: timeTicks }, { ...axis, size: 56, values: (_, ticks) => ticks.map(short) }],
+    hooks: {
+      setSeries: [(_, i) => (focused = i)],
+      setCursor: [(u) => moveTip(u, tip, focused, names)],
+      setSelect: [(u) => u.select.width > 4 && zoom(u.posToVal(u.select.left, "x"), u.posToVal(u.select.left + u.select.width, "x"))],
+    },
+  }, [times, ...series.map((s) => column(s, range, times.length))], parent);
+  plot.over.append(tip);
+  parent.append(legend(plot, names));
+
+  const { signal } = (undraw = new AbortController());
+  signal.onabort = () => plot.destroy();
+  addEventListener("resize", () => plot.setSize({ width: parent.clientWidth, height }), { signal });
+  addEventListener("theme", () => plot.redraw(), { signal });
+}
+
+// A sample between two gaps is on no line.
+function lonePoints(plot, i) {
+  const line = plot.data[i];
+  return [...line.keys()].filter((j) => line[j] != null && line[j - 1] == null && line[j + 1] == null);
+}
+
+function timeTicks(_plot, ticks, _axis, _space, gap) {
+  return ticks.map((t) => (t % 86400 === 0 ? new Date(t * 1000).toUTCString().slice(0, 11) : timeText(t).slice(11, gap < 60 ? 19 : 16)));
+}
+
+function moveTip(plot, tip, i, names) {
+  const { idx, left, top } = plot.cursor;
+  const value = i && plot.data[i][idx];
+  tip.style.display = value == null ? "none" : "block";
+  if (value == null) return;
+  tip.replaceChildren(el("b", String(value)), el("div", names[i - 1]), el("small", `${timeText(plot.data[0][idx])} UTC`));
+  tip.style.translate = `calc(${left}px ${left > plot.over.clientWidth / 2 ? "- 100% - " : "+ "}14px) ${top}px`;
+}
+
+// A click shows one series alone, and another click shows all again.
+function legend(plot, names) {
+  let alone = null;
+  const entries = names.map((name, i) => {
+    const swatch = el("i");
+    swatch.style.background = colour(i);
+    const entry = el("button", swatch, name);
+    entry.onmouseenter = () => plot.setSeries(i + 1, { focus: true });
+    entry.onmouseleave = () => plot.setSeries(null, { focus: true });
+    entry.onclick = () => {
+      alone = alone === i ? null : i;
+      entries.forEach((other, j) => {
+        const show = alone === null || alone === j;
+        other.classList.toggle("off", !show);
+        plot.setSeries(j + 1, { show });
+      });
+    };
+    return entry;
+  });
+  return el("div.legend", ...entries);
+}
