@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kingpin/v2"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// A node's RPC port lies rpcOffset above its HTTP port, unless its topology is edited.
+const storePort, queryPort, rpcOffset = 9095, 9090, 100
+
+func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	stores := cmd.Flag("store", "A store's HTTP address (port 9095 unless given; RPC is 100 higher). Stores take zones a, b and c in turn.").
+		PlaceHolder("HOST[:PORT]").Required().Strings()
+	queries := cmd.Flag("query", "A query node's HTTP address (port 9090 unless given; RPC is 100 higher).").
+		PlaceHolder("HOST[:PORT]").Required().Strings()
+	var shards int
+	cmd.Flag("shards", "The number of shards, which never changes. Give as many as the stores that the cluster may grow to.").
+		PlaceHolder("STORES").SetValue(count{&shards, 1})
+
+	return func(context.Context) error {
+		t, err := topology.New(len(*stores), len(*queries))
+		if err != nil {
+			return err
+		}
+		for i, addr := range append(*stores, *queries...) {
+			if err := setAddresses(&t.Nodes[i], addr); err != nil {
+				return err
+			}
+		}
+		for i := 0; len(t.Shards) < shards; i++ {
+			t.Shards = append(t.Shards, t.Shards[i])
+		}
+		if shards > 0 {
+			t.Shards = t.Shards[:shards]
+		}
+		return yaml.NewEncoder(os.Stdout).Encode(t)
+	}
+}
+
+func setAddresses(n *topology.Node, addr string) error {
+	host, port := strings.Trim(addr, "[]"), storePort
+	if n.Role == topology.Query {
+		port = queryPort
+	}
+	if h, p, err := net.SplitHostPort(addr); err == nil {
+		host = h
+		port, _ = strconv.Atoi(p)
+	}
+	if host == "" || port <= 0 || port+rpcOffset > 65535 {
+		return fmt.Errorf("--%s %q is not HOST or HOST:PORT", n.Role, addr)
+	}
+	n.HTTP = net.JoinHostPort(host, strconv.Itoa(port))
+	n.RPC = net.JoinHostPort(host, strconv.Itoa(port+rpcOffset))
+	return nil
+}
+
+func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	var id identityFlags
+	id.add(cmd)
+	return func(context.Context) error {
+		t, _, err := id.load(topology.Store)
+		if err != nil {
+			return err
+		}
+		lock, err := id.lockData()
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		if err := store.Init(id.data, t, id.name); err != nil {
+			return err
+		}
+		fmt.Printf("%s is ready for %s of cluster %s. Never run init for it again: a replaced disk starts empty, and fills from its peers.\n", id.data, id.name, t.Cluster)
+		return nil
+	}
+}

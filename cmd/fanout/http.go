@@ -1,0 +1,85 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/fanoutdb/fanout/internal/api"
+)
+
+var errStarting = errors.New("the node is starting")
+
+// newHTTPServer serves the paths that every node has, and leaves the rest to the node's service.
+func (n *node) newHTTPServer() *http.Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "Fanout is Healthy.") })
+	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
+		if err := n.ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "Fanout is Ready.")
+	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	if n.profiling {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		switch s := n.service.Load(); {
+		case s == nil:
+			api.Unavailable(w, errStarting)
+		case s.handler == nil:
+			http.Error(w, "This is a store. Send queries and writes to a query node.", http.StatusNotFound)
+		default:
+			s.handler.ServeHTTP(w, r)
+		}
+	})
+	return &http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		IdleTimeout:       10 * time.Minute, // Longer than clients', so that they close first.
+		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
+	}
+}
+
+func (n *node) ready() error {
+	if s := n.service.Load(); s != nil {
+		return s.ready()
+	}
+	return errStarting
+}
+
+func (n *node) newRegistry() *prometheus.Registry {
+	r := prometheus.NewRegistry()
+	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	build := api.ThisBuild()
+	promauto.With(r).NewGauge(prometheus.GaugeOpts{
+		Name: "fanout_build_info", Help: "Always 1; the labels describe the program.",
+		ConstLabels: prometheus.Labels{"version": build.FanoutVersion, "goversion": build.GoVersion},
+	}).Set(1)
+	gauge := func(name, help string, value func() int64) {
+		promauto.With(r).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("fanout_memory_pool_size_bytes", "Memory that requests may reserve.", n.pool.Size)
+	gauge("fanout_memory_pool_used_bytes", "Memory that requests have reserved.", n.pool.Used)
+	gauge("fanout_topology_version", "The version of the topology in use.", func() int64 { return int64(n.current.Load().Version) })
+	gauge("fanout_ready", "1 if /-/ready says so, or else 0.", func() int64 {
+		if n.ready() != nil {
+			return 0
+		}
+		return 1
+	})
+	return r
+}

@@ -1,0 +1,78 @@
+// Command fanout runs the nodes of a Fanout cluster, and talks to a running one.
+//
+// It is flags and wiring only. Whatever can be checked is checked before
+// anything on disk changes.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kingpin/v2"
+
+	"github.com/fanoutdb/fanout/internal/api"
+)
+
+// A command adds its flags to cmd, and returns what to run once they are parsed.
+type command func(cmd *kingpin.CmdClause) (run func(context.Context) error)
+
+var commands = []struct {
+	name, help string
+	define     command
+}{
+	{"up", "Run a whole cluster on this machine.", upCommand},
+	{"topology", "Print the topology of a new cluster on several machines.", topologyCommand},
+	{"init", "Prepare a store's data folder, once, when its cluster is new.", initCommand},
+	{"store", "Run a store, which holds replicas of shards.", storeCommand},
+	{"query", "Run a query node, which serves the HTTP API.", queryCommand},
+	{"status", "Show stores, shards and their lag. It fails unless the cluster is whole.", statusCommand},
+	{"ask", "Run a query, and show its answer and its cost.", askCommand},
+	{"explain", "Show how a query would run.", explainCommand},
+	{"queries", "List the queries that a query node is running.", queriesCommand},
+	{"cancel", "Cancel a running query.", cancelCommand},
+	{"import", "Load Prometheus TSDB blocks, through backfill.", importCommand},
+}
+
+func main() {
+	app := kingpin.New("fanout", "PromQL over hundreds of replicated stores, quickly and exactly.")
+	build := api.ThisBuild()
+	app.Version(fmt.Sprintf("fanout %s (PromQL of Prometheus %s, %s)", build.FanoutVersion, build.Version, build.GoVersion))
+	app.HelpFlag.Short('h')
+	app.UsageWriter(os.Stdout)
+	runners := map[string]func(context.Context) error{}
+	for _, c := range commands {
+		runners[c.name] = c.define(app.Command(c.name, c.help))
+	}
+	name, err := app.Parse(os.Args[1:])
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "fanout: %s%v; try --help\n", culprit(app, err), err)
+		os.Exit(2)
+	}
+
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err = runners[name](ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "fanout %s: %v\n", name, err)
+		os.Exit(1)
+	}
+}
+
+// culprit names the flag whose value gave err, since kingpin does not.
+func culprit(app *kingpin.Application, err error) string {
+	parsed, _ := app.ParseContext(os.Args[1:])
+	if parsed == nil {
+		return ""
+	}
+	for _, e := range parsed.Elements {
+		if flag, ok := e.Clause.(*kingpin.FlagClause); ok {
+			if again := flag.Model().Value.Set(*e.Value); again != nil && again.Error() == err.Error() {
+				return "--" + flag.Model().Name + ": "
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,249 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/alecthomas/kingpin/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	toolkit "github.com/prometheus/exporter-toolkit/web"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/launch"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+)
+
+// identityFlags say which node of which cluster this is.
+type identityFlags struct {
+	name, topology, data string
+}
+
+func (f *identityFlags) add(cmd flagger) {
+	cmd.Flag("name", "This node's name in the topology.").Required().StringVar(&f.name)
+	cmd.Flag("topology", "The cluster's topology. A running node follows it when its version rises.").PlaceHolder("FILE").Required().StringVar(&f.topology)
+	cmd.Flag("data", "This node's data folder.").PlaceHolder("DIR").Required().StringVar(&f.data)
+}
+
+func (f *identityFlags) load(role topology.Role) (*topology.Topology, topology.Node, error) {
+	t, err := topology.Load(f.topology)
+	if err != nil {
+		return nil, topology.Node{}, err
+	}
+	self, ok := t.Node(f.name)
+	if !ok || self.Role != role {
+		return nil, self, fmt.Errorf("%s has no %s node named %q: check --name", f.topology, role, f.name)
+	}
+	return t, self, nil
+}
+
+func (f *identityFlags) lockData() (io.Closer, error) {
+	if err := os.MkdirAll(f.data, 0o755); err != nil {
+		return nil, fmt.Errorf("--data: %w", err)
+	}
+	return launch.Lock(f.data)
+}
+
+// nodeFlags are what both roles take.
+type nodeFlags struct {
+	identityFlags
+	commonFlags
+	tls               tlsFlags
+	listen, rpcListen string
+	webConfig         string
+	memory            size
+	cpus              int
+	clockOffset       time.Duration
+}
+
+func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
+	f.identityFlags.add(cmd)
+	cmd.Flag("listen", "Where HTTP is served, if not at the topology's address.").PlaceHolder("HOST:PORT").StringVar(&f.listen)
+	cmd.Flag("rpc-listen", "Where other nodes are served, if not at the topology's address.").PlaceHolder("HOST:PORT").StringVar(&f.rpcListen)
+	cmd.Flag("memory-limit", "The most memory that this node uses, page cache aside. By default, half of the machine's or cgroup's.").PlaceHolder("SIZE").SetValue(&f.memory)
+	cmd.Flag("cpus", "The most threads that run at once. By default, the machine's or cgroup's cores.").PlaceHolder("N").SetValue(count{&f.cpus, 1})
+	cmd.Flag("web.config.file", "TLS and basic auth for HTTP, in Prometheus's format.").PlaceHolder("FILE").StringVar(&f.webConfig)
+	f.tls.add(cmd)
+	f.commonFlags.add(cmd)
+	cmd.Flag("clock-offset", "Skews this node's clock, for fault tests.").Hidden().DurationVar(&f.clockOffset)
+}
+
+// A node is the part of a process that both roles have.
+type node struct {
+	*nodeFlags
+	current  atomic.Pointer[topology.Topology]
+	log      *slog.Logger
+	registry *prometheus.Registry
+	pool     *budget.Pool
+	peers    *transport.Peers
+	rpc      *transport.Server
+	// service is nil while the node starts.
+	service atomic.Pointer[service]
+}
+
+// A service is a role at work.
+type service struct {
+	handler     http.Handler // the paths beyond every node's own; may be nil
+	ready       func() error
+	setTopology func(*topology.Topology) error
+	close       func() error
+}
+
+func (n *node) now() time.Time { return time.Now().Add(n.clockOffset) }
+
+// run serves a role until ctx ends.
+func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node) (*service, error)) error {
+	t, self, err := f.load(role)
+	if err != nil {
+		return err
+	}
+	if err := toolkit.Validate(f.webConfig); err != nil {
+		return fmt.Errorf("--web.config.file: %w", err)
+	}
+	id := transport.Identity{Cluster: t.Cluster, Node: f.name}
+	if id.TLS, err = f.tls.config(); err != nil {
+		return err
+	}
+	web, err := listen("--listen", cmp.Or(f.listen, self.HTTP))
+	if err != nil {
+		return err
+	}
+	defer web.Close()
+	rpc, err := listen("--rpc-listen", cmp.Or(f.rpcListen, self.RPC))
+	if err != nil {
+		return err
+	}
+	defer rpc.Close()
+	lock, err := f.lockData()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	n := &node{nodeFlags: f, log: f.logger().With("node", f.name), peers: transport.NewPeers(id, t), rpc: transport.NewServer(id)}
+	defer n.rpc.Close()
+	defer n.peers.Close()
+	n.current.Store(t)
+	if err := n.limitResources(); err != nil {
+		return err
+	}
+	n.registry = n.newRegistry()
+	n.log.Info("Starting", "role", role, "cluster", t.Cluster, "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", runtime.GOMAXPROCS(0))
+	return n.serve(ctx, web, rpc, open)
+}
+
+func listen(flag, addr string) (net.Listener, error) {
+	if addr == "" { // net.Listen would take it for every interface.
+		return nil, fmt.Errorf("the topology has no address for this node: add one, or give %s", flag)
+	}
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w: stop what holds the port, or choose another address with %s", err, flag)
+	}
+	return l, nil
+}
+
+func (n *node) limitResources() error {
+	if n.cpus > 0 {
+		runtime.GOMAXPROCS(n.cpus)
+	}
+	if n.memory == 0 {
+		all, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		if err != nil {
+			return fmt.Errorf("cannot tell how much memory there is (%w): give --memory-limit", err)
+		}
+		n.memory = size(all / 2 >> 20 << 20)
+	}
+	// Requests may hold half. The rest is for what no request owns, and for
+	// garbage; the collector's aim is soft, so it lies a little below the limit.
+	n.pool = budget.NewPool(n.name, int64(n.memory)/2)
+	debug.SetMemoryLimit(int64(n.memory) / 8 * 7)
+	return nil
+}
+
+// drainTimeout is how long running requests may go on after SIGTERM.
+const drainTimeout = 20 * time.Second
+
+func (n *node) serve(ctx context.Context, web, rpc net.Listener, open func(*node) (*service, error)) error {
+	// HTTP comes first, so that a node that is reading its disk counts as alive.
+	broken := make(chan error, 2)
+	server := n.newHTTPServer()
+	defer server.Close()
+	go func() {
+		broken <- toolkit.Serve(web, server, &toolkit.FlagConfig{WebConfigFile: &n.webConfig}, n.log)
+	}()
+	s, err := open(n)
+	if err != nil {
+		return err
+	}
+	n.service.Store(s)
+	go func() { broken <- n.rpc.Serve(rpc) }()
+
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	var seen os.FileInfo
+	for err == nil && ctx.Err() == nil {
+		select {
+		case <-ticker.C:
+			seen = n.followTopology(s, seen)
+		case err = <-broken:
+		case <-ctx.Done():
+		}
+	}
+
+	n.log.Info("Stopping")
+	drain, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		n.log.Warn("Cutting off the requests that are still running")
+		server.Close()
+	}
+	return errors.Join(err, s.close())
+}
+
+// followTopology adopts the topology file if it has changed since it was last seen.
+func (n *node) followTopology(s *service, seen os.FileInfo) os.FileInfo {
+	info, err := os.Stat(n.topology)
+	if err != nil || seen != nil && os.SameFile(info, seen) && info.ModTime().Equal(seen.ModTime()) && info.Size() == seen.Size() {
+		return seen
+	}
+	if err := n.reloadTopology(s); err != nil {
+		n.log.Error("Keeping the topology in use", "version", n.current.Load().Version, "err", err)
+	}
+	return info
+}
+
+func (n *node) reloadTopology(s *service) error {
+	next, err := topology.Load(n.topology)
+	if err != nil {
+		return err
+	}
+	switch old := n.current.Load(); {
+	case reflect.DeepEqual(next, old):
+		return nil
+	case next.Cluster != old.Cluster || len(next.Shards) != len(old.Shards):
+		return errors.New("the file changes the cluster's name or its number of shards, which are fixed")
+	case next.Version <= old.Version:
+		return errors.New("the file has changed, but its version has not risen")
+	}
+	n.peers.SetTopology(next)
+	if err := s.setTopology(next); err != nil {
+		return err
+	}
+	n.current.Store(next)
+	n.log.Info("Following a new topology", "version", next.Version)
+	return nil
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/alecthomas/kingpin/v2"
+
+	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/web"
+)
+
+func storeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	var base nodeFlags
+	var f storeFlags
+	base.add(cmd)
+	f.add(cmd)
+	return func(ctx context.Context) error {
+		if err := f.limits.Validate(); err != nil {
+			return err
+		}
+		return base.run(ctx, topology.Store, f.open)
+	}
+}
+
+func (f *storeFlags) open(n *node) (*service, error) {
+	s, err := store.Open(store.Config{
+		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
+		Limits: f.limits, Now: n.now, Logger: n.log, Registerer: n.registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &service{ready: s.Ready, setTopology: s.SetTopology, close: s.Close}, nil
+}
+
+func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	var base nodeFlags
+	var f queryFlags
+	base.add(cmd)
+	f.add(cmd)
+	backfill := cmd.Flag("enable-backfill", "Let clients change sealed history, through /api/v1/backfill.").Bool()
+	return func(ctx context.Context) error {
+		if err := f.check(); err != nil {
+			return err
+		}
+		settings := map[string]string{}
+		for _, flag := range cmd.Model().Flags {
+			settings[flag.Name] = flag.String()
+		}
+		return base.run(ctx, topology.Query, func(n *node) (*service, error) { return f.open(n, *backfill, settings), nil })
+	}
+}
+
+func (f *queryFlags) open(n *node, backfill bool, settings map[string]string) *service {
+	reads := query.New(query.Config{
+		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool,
+		Plan: f.plan, Now: n.now, Logger: n.log, Registerer: n.registry,
+	})
+	writes := ingest.New(ingest.Config{Topology: n.current.Load, Peers: n.peers, Pool: n.pool, Logger: n.log, Registerer: n.registry})
+	mux := http.NewServeMux()
+	web.Register(mux)
+	mux.Handle("/api/", api.New(api.Config{
+		Name: n.name, Topology: n.current.Load, Query: reads, Ingest: writes, Parser: f.plan.Features.Parser(), Pool: n.pool,
+		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow,
+		EnableBackfill: backfill, EnableCancel: f.cancel, Flags: settings,
+		Now: n.now, Logger: n.log, Registerer: n.registry,
+	}))
+	return &service{
+		handler: mux,
+		ready: func() error {
+			if !reads.Ready() {
+				return errors.New("some shards have not been heard from yet; `fanout status` shows which")
+			}
+			return nil
+		},
+		setTopology: func(t *topology.Topology) error {
+			reads.SetTopology(t)
+			return nil
+		},
+		close: func() error {
+			writes.Close()
+			reads.Close()
+			return nil
+		},
+	}
+}

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"slices"
+
+	"github.com/alecthomas/kingpin/v2"
+
+	"github.com/fanoutdb/fanout/internal/launch"
+	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	cfg := launch.Config{Found: store.Init}
+	var memory, queryMemory size
+	cmd.Flag("dir", "The cluster's folder. A cluster that is already there starts again, with its data.").Required().StringVar(&cfg.Dir)
+	cmd.Flag("stores", "How many stores, and shards, a new cluster has.").PlaceHolder("6").SetValue(count{&cfg.Stores, topology.Replicas})
+	cmd.Flag("queries", "How many query nodes run.").PlaceHolder("2").SetValue(count{&cfg.Queries, 1})
+	cmd.Flag("listen", "The first query node's address. Port 0 is any free port.").Default("127.0.0.1:9090").StringVar(&cfg.Listen)
+	cmd.Flag("memory-limit", "The memory of each node.").Default("1GiB").SetValue(&memory)
+	cmd.Flag("query-memory-limit", "The memory of each query node, if not --memory-limit.").PlaceHolder("SIZE").SetValue(&queryMemory)
+
+	var (
+		common  commonFlags
+		stores  storeFlags
+		queries queryFlags
+	)
+	toAll, toStores, toQueries := &relay{cmd: cmd}, &relay{cmd: cmd}, &relay{cmd: cmd}
+	stores.add(toStores)
+	queries.add(toQueries)
+	common.add(toAll)
+
+	return func(ctx context.Context) (err error) {
+		if cfg.Dir == "" {
+			return errors.New("--dir is empty: name a folder")
+		}
+		if err := cmp.Or(stores.limits.Validate(), queries.check()); err != nil {
+			return err
+		}
+		if cfg.Program, err = os.Executable(); err != nil {
+			return err
+		}
+		queryMemory = cmp.Or(queryMemory, memory)
+		cfg.Flags = map[topology.Role][]string{
+			topology.Store: slices.Concat([]string{"--memory-limit", memory.String()}, toStores.args(), toAll.args()),
+			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill"}, toQueries.args(), toAll.args()),
+		}
+		cfg.Logger = common.logger()
+		return launch.Up(ctx, cfg)
+	}
+}
+
+// A relay defines flags on a command, and can repeat those that were given.
+type relay struct {
+	cmd   *kingpin.CmdClause
+	given []*kingpin.FlagClause
+}
+
+func (r *relay) Flag(name, help string) *kingpin.FlagClause {
+	f := r.cmd.Flag(name, help)
+	return f.Action(func(*kingpin.ParseContext) error {
+		if !slices.Contains(r.given, f) {
+			r.given = append(r.given, f)
+		}
+		return nil
+	})
+}
+
+func (r *relay) args() []string {
+	var args []string
+	for _, f := range r.given {
+		switch m := f.Model(); {
+		case !m.IsBoolFlag():
+			args = append(args, "--"+m.Name, m.String())
+		case m.String() == "true":
+			args = append(args, "--"+m.Name)
+		}
+	}
+	return args
+}

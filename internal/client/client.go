@@ -1,0 +1,89 @@
+// Package client calls a query node's HTTP API for the command line.
+//
+// Every failure comes back as one line that a person can act on, with the
+// server's own words where there are any.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+)
+
+// A Client talks to one query node.
+type Client struct {
+	URL  *url.URL // its user and password, if any, go as basic auth
+	HTTP *http.Client
+}
+
+// A StatusError is a response other than 2xx.
+type StatusError struct {
+	Code    int
+	Message string
+}
+
+func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.Code) }
+
+// Get decodes the data of /api/v1/path, and returns its warnings and infos.
+func (c *Client) Get(ctx context.Context, path string, params url.Values, data any) (notes []string, err error) {
+	b, err := c.do(ctx, http.MethodGet, path, params, nil)
+	if err != nil {
+		return nil, err
+	}
+	reply := struct {
+		Data            any
+		Warnings, Infos []string
+	}{Data: data}
+	if err := json.Unmarshal(b, &reply); err != nil {
+		return nil, fmt.Errorf("%s does not answer as a query node does (%w): check --url", c.URL.Redacted(), err)
+	}
+	return append(reply.Warnings, reply.Infos...), nil
+}
+
+// Delete deletes /api/v1/path.
+func (c *Client) Delete(ctx context.Context, path string) error {
+	_, err := c.do(ctx, http.MethodDelete, path, nil, nil)
+	return err
+}
+
+// Backfill sends a compressed remote write 1.0 request.
+func (c *Client) Backfill(ctx context.Context, body []byte) error {
+	_, err := c.do(ctx, http.MethodPost, "backfill", nil, body)
+	return err
+}
+
+func (c *Client) do(ctx context.Context, method, path string, params url.Values, body []byte) ([]byte, error) {
+	u := c.URL.JoinPath("api/v1", path)
+	u.RawQuery = params.Encode()
+	req, err := http.NewRequestWithContext(ctx, method, u.String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if body != nil {
+		req.Header.Set("Content-Type", "application/x-protobuf")
+		req.Header.Set("Content-Encoding", "snappy")
+	}
+	resp, err := c.HTTP.Do(req)
+	if err != nil {
+		return nil, fmt.Errorf("no answer from %s (%w): check --url", c.URL.Redacted(), errors.Unwrap(err))
+	}
+	defer resp.Body.Close()
+	b, err := io.ReadAll(resp.Body)
+	if err != nil || resp.StatusCode/100 == 2 {
+		return b, err
+	}
+	var reply struct{ Error string }
+	if json.Unmarshal(b, &reply) != nil || reply.Error == "" {
+		reply.Error = strings.TrimSpace(string(b[:min(len(b), 2000)]))
+	}
+	if resp.StatusCode == http.StatusUnauthorized {
+		reply.Error += ": give credentials with --http.config.file"
+	}
+	return nil, &StatusError{Code: resp.StatusCode, Message: reply.Error}
+}

@@ -1,0 +1,97 @@
+package terminal
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+
+	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// PrintStatus writes a line for each store and a verdict. It reports whether
+// every shard has a leader and all of its replicas.
+func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
+	table := columns(w)
+	defer table.Flush()
+	fmt.Fprintf(table, "Cluster %s, topology %d, as %s sees it.\n\n", c.Cluster, c.TopologyVersion, c.Node)
+	fmt.Fprintln(table, "STORE\tZONE\tSTATE\tLAG\tSHARDS (* leads)")
+	serving, led := make([]int, c.Shards), make([]bool, c.Shards)
+	for _, s := range c.Stores {
+		fmt.Fprintln(table, storeLine(s))
+		for _, r := range s.Replicas {
+			if r.Serving {
+				serving[r.Shard]++
+			}
+			led[r.Shard] = led[r.Shard] || r.Leader
+		}
+	}
+
+	var lost, leaderless, short []int
+	for shard, n := range serving {
+		switch {
+		case n == 0:
+			lost = append(lost, shard)
+		case !led[shard]:
+			leaderless = append(leaderless, shard)
+		case n < topology.Replicas:
+			short = append(short, shard)
+		}
+	}
+	fmt.Fprintln(table)
+	report := func(shards []int, what string) {
+		if len(shards) > 0 {
+			fmt.Fprintf(table, "%d of %d shards %s: %v\n", len(shards), c.Shards, what, shards)
+		}
+	}
+	report(lost, "have no replica, so queries fail")
+	report(leaderless, "have no leader, so writes wait")
+	report(short, "lack a replica, but take writes and answer queries")
+	if healthy = len(lost)+len(leaderless)+len(short) == 0; healthy {
+		fmt.Fprintf(table, "All %d shards have a leader and %d replicas.\n", c.Shards, topology.Replicas)
+	}
+	return healthy
+}
+
+func storeLine(s api.StoreStatus) string {
+	state, lag, worst := "serving", "-", -1.0
+	var shards []string
+	for _, r := range s.Replicas {
+		name := fmt.Sprint(r.Shard)
+		if r.Leader {
+			name += "*"
+		}
+		shards = append(shards, name)
+		if !r.Serving {
+			state = "catching up"
+		}
+		if r.LagSeconds != nil && *r.LagSeconds > worst {
+			worst = *r.LagSeconds
+			lag = fmt.Sprintf("%.1fs", worst)
+		}
+	}
+	if !s.Reachable {
+		state = "unreachable"
+	}
+	return strings.Join([]string{s.Name, s.Zone, state, lag, strings.Join(shards, " ")}, "\t")
+}
+
+// PrintQueries writes a line for each running query.
+func PrintQueries(w io.Writer, queries []api.RunningQuery) {
+	table := columns(w)
+	defer table.Flush()
+	if len(queries) == 0 {
+		fmt.Fprintln(table, "No query is running on this node.")
+		return
+	}
+	fmt.Fprintln(table, "ID\tFOR\tCLIENT\tQUERY")
+	for _, q := range queries {
+		fmt.Fprintf(table, "%d\t%.1fs\t%s\t%s\n", q.ID, q.Seconds, q.Client, oneLine(q.Query))
+	}
+}
+
+// oneLine also keeps a stranger's query from sending codes to the terminal.
+func oneLine(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || unicode.IsControl(r) }), " ")
+}

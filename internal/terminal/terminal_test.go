@@ -1,0 +1,50 @@
+package terminal
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/api"
+)
+
+func TestMatrixKeepsGapsAndSurvivesExtremes(t *testing.T) {
+	var a Answer
+	require.NoError(t, json.Unmarshal([]byte(`{"resultType": "matrix", "result": [
+		{"metric": {"a": "rising"}, "values": [[1, "0"], [2, "3"], [3, "5"], [4, "7"]]},
+		{"metric": {"a": "flat"}, "values": [[1, "2"], [3, "NaN"], [4, "2"]]},
+		{"metric": {"a": "wild"}, "values": [[1, "-1.7e308"], [2, "+Inf"], [3, "1.7e308"]]}],
+		"stats": {"timings": {"evalTotalTime": 0.012}, "fanout": {"shards": 6, "series": 8000, "networkBytes": 2048}}}`), &a))
+	var out strings.Builder
+	require.NoError(t, a.Print(&out))
+	require.Equal(t, `{a="rising"}  ▁▄▆█  7
+{a="flat"}    ▁  ▁  2
+{a="wild"}    ▁ █   1.7e+308
+
+8,000 series on 6 shards in 12 ms; 2.0 KiB between nodes, 0 hedges, 0 steps from the cache.
+`, out.String())
+}
+
+func TestStatusSaysWhatIsAtRisk(t *testing.T) {
+	var out strings.Builder
+	require.False(t, PrintStatus(&out, api.ClusterStatus{Cluster: "x", TopologyVersion: 2, Node: "query-0", Shards: 3, Stores: []api.StoreStatus{
+		{Name: "store-0", Zone: "a", Reachable: true, Replicas: []api.ReplicaStatus{
+			{Shard: 0, Serving: true, Leader: true, LagSeconds: new(0.25)}, {Shard: 1, Serving: true, LagSeconds: new(9.0)},
+		}},
+		{Name: "store-1", Zone: "b", Reachable: true, Replicas: []api.ReplicaStatus{{Shard: 0, Serving: true}, {Shard: 2}}},
+		{Name: "store-2", Zone: "c", Replicas: []api.ReplicaStatus{{Shard: 2}}},
+	}}))
+	require.Equal(t, `Cluster x, topology 2, as query-0 sees it.
+
+STORE    ZONE  STATE        LAG   SHARDS (* leads)
+store-0  a     serving      9.0s  0* 1
+store-1  b     catching up  -     0 2
+store-2  c     unreachable  -     2
+
+1 of 3 shards have no replica, so queries fail: [2]
+1 of 3 shards have no leader, so writes wait: [1]
+1 of 3 shards lack a replica, but take writes and answer queries: [0]
+`, out.String())
+}
