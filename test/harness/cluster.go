@@ -36,9 +36,10 @@ func UpIn(t testing.TB, dir string, flags ...string) *Cluster {
 			review(t, log)
 		}
 	})
+	program := Program("fanout")
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
-	running, launcher, err := launch.Spawn(ctx, Program("fanout"), dir, flags...)
+	running, launcher, err := launch.Spawn(ctx, program, dir, flags...)
 	require.NoError(t, err)
 	c := &Cluster{Cluster: running, Client: NewClient(t, running.Role("query")[0].URL()), Dir: dir, Launcher: launcher}
 	t.Cleanup(c.Stop)

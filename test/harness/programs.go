@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,41 +26,38 @@ const Patience = 2 * time.Minute
 
 var binDir string
 
-// Main builds the programs, and runs a package's tests. Call it from TestMain.
+// Main runs a package's tests, and removes the programs that they built. Call it from TestMain.
 func Main(m *testing.M) {
-	os.Exit(func() int {
-		var err error
-		if binDir, err = os.MkdirTemp("", "fanout-bin"); err == nil {
-			defer os.RemoveAll(binDir)
-			err = build()
-		}
-		if err != nil {
-			fmt.Fprintln(os.Stderr, err)
-			return 1
-		}
-		return m.Run()
-	}())
-}
-
-// build gives the nodes the race detector if the tests have it. The lab's tools would only be slowed.
-func build() error {
-	info, _ := debug.ReadBuildInfo()
-	race := info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	for program, race := range map[string]bool{"fanout": race, "fanout-lab": false} {
-		cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", Program(program), "github.com/fanoutdb/fanout/cmd/"+program)
-		if out, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("build %s: %w\n%s", program, err, out)
-		}
+	var err error
+	if binDir, err = os.MkdirTemp("", "fanout-bin"); err != nil {
+		panic(err)
 	}
-	return nil
+	defer os.RemoveAll(binDir)
+	m.Run()
 }
 
-// Program is the path of fanout or fanout-lab.
-func Program(name string) string {
+// The nodes get the race detector if the tests have it. The lab's tools would only be slowed.
+var programs = map[string]func() string{
+	"fanout": sync.OnceValue(func() string {
+		info, _ := debug.ReadBuildInfo()
+		return build("fanout", info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
+	}),
+	"fanout-lab": sync.OnceValue(func() string { return build("fanout-lab", false) }),
+}
+
+// Program returns the path of fanout or fanout-lab, which it builds on first use.
+func Program(name string) string { return programs[name]() }
+
+func build(name string, race bool) string {
 	if binDir == "" {
 		panic("harness: TestMain must call harness.Main")
 	}
-	return filepath.Join(binDir, name)
+	path := filepath.Join(binDir, name)
+	out, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "github.com/fanoutdb/fanout/cmd/"+name).CombinedOutput()
+	if err != nil {
+		panic(fmt.Sprintf("build %s: %v\n%s", name, err, out))
+	}
+	return path
 }
 
 // Need returns the path of a program that is not ours, or skips the test. In CI it fails the test instead.

@@ -1,0 +1,28 @@
+# Building, the demo and the tests need only Go and make.
+
+STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
+TESTFLAGS ?=
+
+.PHONY: build demo test lint web
+
+build:
+	go build -o bin/ ./cmd/...
+
+# Serves a week of a synthetic fleet until Ctrl-C. LISTEN=host:port moves it off port 9090.
+demo: build
+	@exec scripts/demo.sh
+
+# Go's test cache cannot see that test/ depends on the programs that it builds.
+test:
+	go test -timeout 30m $(TESTFLAGS) ./cmd/... ./internal/...
+	go test -timeout 30m $(TESTFLAGS) -count=1 ./test/...
+	@scripts/skipped.sh
+
+lint:
+	@unformatted=$$(gofmt -l cmd internal test); test -z "$$unformatted" || { echo "gofmt would change:" $$unformatted; exit 1; }
+	go vet ./...
+	go run $(STATICCHECK) ./...
+
+# Rebuilds the page's bundle, which is committed. This alone needs npm.
+web:
+	cd internal/web/ui && npm ci --ignore-scripts && npm run build
