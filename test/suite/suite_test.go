@@ -1,0 +1,5 @@
+package suite
+
+import "testing"
+
+func TestExcludedCasesAreThoseThatPrometheusFails(t *testing.T) { Run(t, Prometheus) }
