@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/steps"
@@ -123,6 +125,23 @@ func (s *scan) eval(ctx context.Context, n *plan.Node, g steps.Grid, batch []sel
 				scanned = append(scanned, one.series)
 			}
 		}
+		if n.Kind == plan.Scan && n.Selector.SkipHistogramBuckets {
+			for i, series := range scanned {
+				scanned[i] = withoutBuckets{series}
+			}
+		}
 		return s.operate(ctx, n, g, inputs, scanned)
 	})
+}
+
+// withoutBuckets is what the engine makes of a series that it selects for
+// histogram_count and the like. That changes more than speed: it also finds resets.
+type withoutBuckets struct{ storage.Series }
+
+func (s withoutBuckets) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	if it, ok := reuse.(*promql.HistogramStatsIterator); ok {
+		it.Reset(s.Series.Iterator(it.Iterator))
+		return it
+	}
+	return promql.NewHistogramStatsIterator(s.Series.Iterator(reuse))
 }

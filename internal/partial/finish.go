@@ -14,11 +14,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// Finish returns the aggregation's result, and leaves the table's memory
-// reserved in p's account. Rows are sorted by labels; but on a grid of one step,
+// Finish returns the aggregation's result, whose memory it reserves only while
+// it works: a caller that keeps the table reserves its Size. Rows are sorted by labels; but on a grid of one step,
 // TopK and BottomK give theirs group by group, best first.
 func (p *Partial) Finish() (*steps.Table, error) {
 	out := &result{spec: &p.spec, account: p.meter.account, err: p.meter.err}
+	defer func() { out.account.Release(out.taken) }()
 	for _, g := range p.kept() {
 		if out.err != nil {
 			break
@@ -54,6 +55,7 @@ func (p *Partial) kept() []Handle {
 type result struct {
 	spec    *Spec
 	account *budget.Account
+	taken   int64
 	rows    []steps.Row
 	spare   []float64 // all absent, left by a row that stayed empty
 	notes   steps.Notes
@@ -64,7 +66,9 @@ const rowSize = 64
 
 func (r *result) take(n int64) bool {
 	if r.err == nil {
-		r.err = r.account.Reserve(n)
+		if r.err = r.account.Reserve(n); r.err == nil {
+			r.taken += n
+		}
 	}
 	return r.err == nil
 }

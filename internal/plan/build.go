@@ -119,6 +119,7 @@ type builder struct {
 
 func (b *builder) finish() *Node {
 	numberOperands(b.Expr)
+	b.Divisible = b.Divisible && !comparesResets(b.source)
 	b.Ordered = b.Ordered && b.span.Start == b.span.End
 	if b.Place != Root && len(b.Rewrites()) > 0 {
 		b.Place = Together

@@ -97,6 +97,34 @@ func restoresMetadata(node parser.Node) bool {
 	return false
 }
 
+// comparesResets reports whether an operator adds histograms that are read without
+// their buckets. The engine then marks a reset only if it happened to read the
+// sample before, which depends on the first step, and conflicting marks warn.
+func comparesResets(expr parser.Expr) bool {
+	adds := false
+	switch e := expr.(type) {
+	case *parser.AggregateExpr:
+		adds = e.Op == parser.SUM || e.Op == parser.AVG
+	case *parser.BinaryExpr:
+		adds = (e.Op == parser.ADD || e.Op == parser.SUB) && e.VectorMatching != nil
+	case *parser.Call:
+		adds = e.Func.Name == "sum_over_time" || e.Func.Name == "avg_over_time"
+	}
+	return adds && marksResets(expr)
+}
+
+func marksResets(node parser.Node) bool {
+	switch e := node.(type) {
+	case *parser.VectorSelector:
+		return e.SkipHistogramBuckets
+	case *parser.Call:
+		if e.Func.Name == "rate" || e.Func.Name == "increase" { // they return gauges
+			return false
+		}
+	}
+	return slices.ContainsFunc(parser.Children(node), marksResets)
+}
+
 func bracketed(e parser.Expr) bool {
 	_, ok := e.(*parser.ParenExpr)
 	return ok

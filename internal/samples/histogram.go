@@ -36,7 +36,7 @@ func clipHistograms(hs []histogramSample, mint, maxt int64) []histogramSample {
 
 // encodeHistogram keeps of the counter reset hint only whether h is a gauge.
 // The other hints speak of the sample before, which a late write can change;
-// without them the engine compares the two samples itself.
+// the iterator works them out when it reads.
 func encodeHistogram(dst []byte, h *histogram.FloatHistogram) []byte {
 	e := &wire.Encoder{B: dst}
 	e.Bool(h.CounterResetHint == histogram.GaugeType)

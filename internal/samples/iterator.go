@@ -39,7 +39,31 @@ func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	if it.err == nil {
 		it.chunks, it.tail, it.histograms = r.Chunks, true, r.histograms()
 	}
+	if len(it.histograms) > 0 {
+		it.before, it.err = s.histogramBefore()
+	}
 	return it
+}
+
+// hintReach is how far apart two histograms may be, in milliseconds, for the
+// later one to be marked as no counter reset. Having a reach makes the mark the
+// same whatever window a query reads.
+const hintReach = 5 * 60_000
+
+// histogramBefore returns the last histogram within reach of the window, if any.
+func (s *series) histogramBefore() (histogramSample, error) {
+	if s.mint < math.MinInt64+hintReach {
+		return histogramSample{}, nil
+	}
+	var r Reader
+	r.Reset(s.view, s.mint-hintReach, s.mint-1)
+	if err := r.Read(s.id); err != nil {
+		return histogramSample{}, err
+	}
+	if hs := r.histograms(); len(hs) > 0 {
+		return hs[len(hs)-1], nil
+	}
+	return histogramSample{}, nil
 }
 
 // An iterator interleaves a series' floats, which it decodes a chunk at a
@@ -48,6 +72,7 @@ type iterator struct {
 	reader   Reader
 	decodedT []int64
 	decodedV []float64
+	earlier  histogram.FloatHistogram // scratch
 	position
 }
 
@@ -60,6 +85,7 @@ type position struct {
 	chunks     []Chunk // follow ts
 	tail       bool    // and then the reader's T does
 	histograms []histogramSample
+	before     histogramSample // the one before histograms; without data if there is none
 	err        error
 }
 
@@ -68,7 +94,7 @@ func (it *iterator) Next() chunkenc.ValueType {
 	case chunkenc.ValFloat:
 		it.ts, it.vs = it.ts[1:], it.vs[1:]
 	case chunkenc.ValFloatHistogram:
-		it.histograms = it.histograms[1:]
+		it.skipHistograms(1)
 	}
 	if len(it.ts) == 0 {
 		it.refill(math.MinInt64)
@@ -87,8 +113,14 @@ func (it *iterator) Seek(t millis) chunkenc.ValueType {
 		it.refill(t)
 	}
 	i, _ := searchHistograms(it.histograms, t)
-	it.histograms = it.histograms[i:]
+	it.skipHistograms(i)
 	return it.choose()
+}
+
+func (it *iterator) skipHistograms(n int) {
+	if n > 0 {
+		it.before, it.histograms = it.histograms[n-1], it.histograms[n:]
+	}
 }
 
 // skipFloats drops the decoded floats before t, and reports whether any are left.
@@ -142,8 +174,22 @@ func (it *iterator) AtFloatHistogram(h *histogram.FloatHistogram) (int64, *histo
 	if h == nil {
 		h = new(histogram.FloatHistogram)
 	}
-	decodeHistogram(it.histograms[0].data, h)
-	return it.histograms[0].t, h
+	current := it.histograms[0]
+	decodeHistogram(current.data, h)
+	if it.before.data != nil && current.t-it.before.t <= hintReach {
+		if decodeHistogram(it.before.data, &it.earlier); continues(h, &it.earlier) {
+			h.CounterResetHint = histogram.NotCounterReset
+		}
+	}
+	return current.t, h
+}
+
+// continues reports whether Prometheus would put h in one chunk with the counter
+// before it, and so mark it as no reset. Some of PromQL's warnings read the mark.
+func continues(h, before *histogram.FloatHistogram) bool {
+	return h.CounterResetHint != histogram.GaugeType && before.CounterResetHint != histogram.GaugeType &&
+		h.Schema == before.Schema && h.ZeroThreshold == before.ZeroThreshold && slices.Equal(h.CustomValues, before.CustomValues) &&
+		!h.DetectReset(before)
 }
 
 func (it *iterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) {
