@@ -1,0 +1,122 @@
+package load
+
+import (
+	"encoding/json"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
+	"github.com/fanoutdb/fanout/internal/lab/oracle"
+	"github.com/fanoutdb/fanout/internal/lab/usage"
+	"github.com/fanoutdb/fanout/internal/lab/workload"
+)
+
+// play runs a short load against a server that answers from the oracle. For
+// each request, meddle gives the status and a factor for every value.
+func play(t *testing.T, meddle func(request int64) (status int, factor float64)) *Report {
+	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 1, End: time.Now().UnixMilli(), History: time.Hour.Milliseconds()})
+	require.NoError(t, err)
+	l := &ledger.Ledger{Spec: fleet.Spec(), Seeded: ledger.At(fleet.Spec().End)}
+	require.NoError(t, l.Create(t.TempDir()))
+	var requests atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ms := func(name string) int64 {
+			seconds, _ := strconv.ParseFloat(r.FormValue(name), 64)
+			return int64(math.Round(1000 * seconds))
+		}
+		q := client.Query{Text: r.FormValue("query"), Start: ms("start") + ms("time"), End: ms("end") + ms("time"), Step: ms("step")}
+		status, factor := http.StatusOK, 1.0
+		if q.Text == "" {
+			return
+		} else if q.Text != "vector(1)" {
+			status, factor = meddle(requests.Add(1))
+		}
+		answer, err := oracle.New(fleet, io.Discard).Answer(r.Context(), q, l.Seeded)
+		if !assert.NoError(t, err) {
+			return
+		}
+		for _, s := range answer.Series {
+			for i := range s.Floats {
+				s.Floats[i].F *= factor
+			}
+		}
+		w.WriteHeader(status)
+		assert.NoError(t, json.NewEncoder(w).Encode(map[string]any{"data": map[string]any{"resultType": "matrix", "result": answer.Series}}))
+	}))
+	defer server.Close()
+	report, err := Run(t.Context(), Config{
+		Config: workload.Config{Mix: "week", Seed: 1, Rate: 30, RuleRate: 10, Duration: time.Second},
+		Ledger: l, Fleet: fleet, URLs: []string{server.URL}, Meter: &usage.Meter{},
+		Writes: "none", Fault: "none", Timeout: 5 * time.Minute, Checks: 20,
+		Progress: io.Discard, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	require.Greater(t, report.Dashboards.Count, 10)
+	return report
+}
+
+func TestAnHonestServer(t *testing.T) {
+	report := play(t, func(int64) (int, float64) { return http.StatusOK, 1 })
+	require.Empty(t, report.Checks.Wrong)
+	require.Empty(t, report.Failures)
+	require.Greater(t, report.Checks.Steps.Exact, 1000)
+	require.Contains(t, report.Text(), "lighter than the promise: the dataset is small")
+	require.NoError(t, xml.Unmarshal([]byte(report.SVG()), new(struct{})))
+}
+
+func TestATripledSumFailsTheRun(t *testing.T) {
+	report := play(t, func(int64) (int, float64) { return http.StatusOK, 3 })
+	require.NotEmpty(t, report.Checks.Wrong)
+	report.Dashboards.P99, report.Rules.P99 = 0, 0
+	require.False(t, report.Holds())
+}
+
+func TestARefusalIsInfinitelySlow(t *testing.T) {
+	report := play(t, func(request int64) (int, float64) {
+		return []int{http.StatusOK, http.StatusTooManyRequests}[request%2], 1
+	})
+	require.Equal(t, Failed, report.Dashboards.P99)
+	require.False(t, report.Holds())
+	text, err := json.Marshal(report)
+	require.NoError(t, err)
+	require.Contains(t, string(text), `"p99":"failed"`)
+}
+
+// A closed loop would send one request into the stall, and see the rest as fast.
+func TestAStallDelaysEveryRequestDueInIt(t *testing.T) {
+	var stallEnds atomic.Int64
+	report := play(t, func(int64) (int, float64) {
+		stallEnds.CompareAndSwap(0, time.Now().Add(3*time.Second).UnixNano())
+		time.Sleep(time.Until(time.Unix(0, stallEnds.Load())))
+		return http.StatusOK, 1
+	})
+	require.Greater(t, report.Dashboards.P50, dashboardLimit)
+	require.False(t, report.Holds())
+}
+
+func TestQuantiles(t *testing.T) {
+	for failures, p99 := range map[int]Latency{0: 990, 10: 990, 11: Failed} {
+		latencies := make([]Latency, 1000)
+		for i := range latencies {
+			if latencies[i] = Latency(1000 - i); i < failures {
+				latencies[i] = Failed
+			}
+		}
+		s := summarize(latencies)
+		require.Equal(t, []any{Latency(500), p99, failures}, []any{s.P50, s.P99, s.Failed}, fmt.Sprint(failures, " failures"))
+	}
+}
