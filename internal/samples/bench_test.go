@@ -55,6 +55,7 @@ func timed(total *time.Duration, f func()) {
 
 // run writes the next stretch of time, cutting and compacting as a store would.
 func (s *benchShard) run(b *testing.B, millis int64) {
+	const batch = 128 // as the state machine prefetches
 	var (
 		ids []ID
 		ts  []int64
@@ -70,6 +71,9 @@ func (s *benchShard) run(b *testing.B, millis int64) {
 		s.samples += len(ids)
 		timed(&s.appending, func() {
 			for i, id := range ids {
+				if i%batch == 0 {
+					s.Prefetch(ids[i:min(i+batch, len(ids))])
+				}
 				if outcome, err := s.Append(id, ts[i], vs[i]); outcome != Stored {
 					b.Fatal(outcome, err)
 				}
@@ -83,11 +87,11 @@ func (s *benchShard) run(b *testing.B, millis int64) {
 	}
 }
 
-// BenchmarkWrite divides the wall time of three hours of writing by its samples.
+// BenchmarkWrite divides the wall time of an hour of writing by its samples.
 func BenchmarkWrite(b *testing.B) {
 	s := newBenchShard(b)
 	for b.Loop() {
-		s.run(b, 3*hourMillis)
+		s.run(b, hourMillis)
 	}
 	b.ReportMetric(float64(s.appending)/float64(s.samples), "append-ns/sample")
 	b.ReportMetric(float64(s.flush)/float64(s.samples), "flush-ns/sample")

@@ -52,6 +52,7 @@ type writer struct {
 	expired bool // something on disk has expired since the last cut
 	reader  Reader
 	scratch []byte
+	sink    int64 // keeps Prefetch's loads from being optimised away
 }
 
 // A value is a float, or an encoded histogram if that is not nil.
@@ -102,6 +103,26 @@ func (db *DB) Append(id ID, t int64, v float64) (Outcome, error) {
 // AppendHistogram is Append for a valid native histogram, which it copies.
 func (db *DB) AppendHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outcome, error) {
 	return db.append(id, t, db.writer.histogramValue(h))
+}
+
+// Prefetch changes nothing, but makes the coming Appends to these series
+// cheaper. An Append mostly waits for memory, and its atomic stores keep the
+// processor from starting on the next; here those waits overlap.
+func (db *DB) Prefetch(ids []ID) {
+	w := &db.writer
+	var sum int64
+	for _, id := range ids {
+		if span := w.spans.get(id); span != nil {
+			sum += span.last.Load()
+		}
+	}
+	n := min(w.head.samples/max(w.head.used, 1), slotSamples-1) // where most slots are filled to
+	for _, id := range ids {
+		if s := w.head.slot(id); s != nil {
+			sum += s.base + int64(s.offsets[n]) + int64(math.Float64bits(s.values[n]))
+		}
+	}
+	w.sink = sum
 }
 
 // Check returns what Append would, and stores nothing.

@@ -33,8 +33,11 @@ type outcome struct {
 }
 
 func (a *admission) run(encoded []byte) error {
-	records := NewRecordReader(encoded)
+	records, ahead := NewRecordReader(encoded), NewRecordReader(encoded)
 	for i := 0; records.Next(); i++ {
+		if i%prefetchRecords == 0 {
+			a.prefetch(ahead)
+		}
 		switch {
 		case records.Labels != nil:
 			a.key = records.Labels
@@ -50,6 +53,19 @@ func (a *admission) run(encoded []byte) error {
 		}
 	}
 	return records.Err()
+}
+
+// prefetchRecords is few enough that what is fetched for them stays in the nearest caches.
+const prefetchRecords = 128
+
+func (a *admission) prefetch(ahead *RecordReader) {
+	ids := make([]samples.ID, 0, prefetchRecords)
+	for i := 0; i < prefetchRecords && ahead.Next(); i++ {
+		if ahead.ID != 0 {
+			ids = append(ids, samples.ID(ahead.ID-1))
+		}
+	}
+	a.db.Prefetch(ids)
 }
 
 func (a *admission) admit(r *Record) (Reason, error) {

@@ -131,16 +131,10 @@ func (s *Segment) appendPostings(dst []ID, pairs []uint32, lo, hi uint32) []ID {
 
 // filter keeps, in place, the rows that satisfy t.
 func (s *Segment) filter(rows []uint32, t *term) []uint32 {
-	kept := rows[:0]
 	if len(t.pairs) == 1 {
-		posting := s.postings.at(t.pairs[0])
-		for _, row := range rows {
-			if posting = posting[Gallop(posting, row):]; len(posting) > 0 && posting[0] == row {
-				kept = append(kept, row)
-			}
-		}
-		return kept
+		return intersect(rows, s.postings.at(t.pairs[0]))
 	}
+	kept := rows[:0]
 	// Neighbours mostly share a value, so the last verdict is worth keeping.
 	last, ok := t.hi, t.Matches("")
 	for _, row := range rows {
@@ -149,6 +143,23 @@ func (s *Segment) filter(rows []uint32, t *term) []uint32 {
 		}
 		if ok {
 			kept = append(kept, row)
+		}
+	}
+	return kept
+}
+
+// intersect keeps, in place, the rows that are also in others. Each list skips
+// ahead to the other, so long runs that only one of them has cost little.
+func intersect(rows, others []uint32) []uint32 {
+	kept := rows[:0]
+	for len(rows) > 0 && len(others) > 0 {
+		switch {
+		case rows[0] < others[0]:
+			rows = rows[Gallop(rows, others[0]):]
+		case rows[0] > others[0]:
+			others = others[Gallop(others, rows[0]):]
+		default:
+			kept, rows, others = append(kept, rows[0]), rows[1:], others[1:]
 		}
 	}
 	return kept

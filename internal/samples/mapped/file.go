@@ -168,11 +168,16 @@ func (f *File) Release() {
 }
 
 // Allocate returns zeroed memory outside the Go heap. The collector neither
-// scans it nor grows its goal by it, and a page costs nothing until it is written.
+// scans it nor grows its goal by it.
 func Allocate(size int) ([]byte, error) {
 	b, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return nil, fmt.Errorf("allocate %d bytes: %w", size, err)
+	}
+	// A page that is read before it is written faults twice, the second time
+	// interrupting every core that runs this process.
+	for i := 0; i < size; i += os.Getpagesize() {
+		b[i] = 0
 	}
 	return b, nil
 }
