@@ -68,6 +68,26 @@ func (g Grid) Slice(from, to int) Grid {
 	return Grid{Start: g.At(from), Step: g.Step, Len: to - from}
 }
 
+// Between returns the steps whose times lie in [first, last], as arguments for
+// Slice. from may be past to.
+func (g Grid) Between(first, last int64) (from, to int) {
+	first, last = max(first, g.Start), min(last, g.End())
+	if first > last {
+		return 0, 0
+	}
+	return g.Index(first + max(g.Step-1, 0)), g.Index(last) + 1
+}
+
+// Within returns the steps of other that g has too. That is none unless other
+// takes every step of g, or every n-th.
+func (g Grid) Within(other Grid) Grid {
+	aligned := g.Step == 0 && other.Step == 0 || g.Step > 0 && other.Step%g.Step == 0 && (other.Start-g.Start)%g.Step == 0
+	if from, to := other.Between(g.Start, g.End()); aligned && from < to {
+		return other.Slice(from, to)
+	}
+	return Grid{}
+}
+
 func (g Grid) Encode(e *wire.Encoder) {
 	e.Varint(g.Start)
 	e.Varint(g.Step)

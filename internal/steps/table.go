@@ -38,30 +38,42 @@ type Table struct {
 }
 
 // Slice returns steps from up to, but not including, to. It shares t's memory.
-func (t *Table) Slice(from, to int) *Table {
-	if from == 0 && to == t.Grid.Len {
+func (t *Table) Slice(from, to int) *Table { return t.Pick(t.Grid.Slice(from, to)) }
+
+// Pick returns the steps of g, all of which t must have. It may share t's memory.
+func (t *Table) Pick(g Grid) *Table {
+	if g == t.Grid {
 		return t
 	}
-	part := &Table{Grid: t.Grid.Slice(from, to), Rows: make([]Row, 0, len(t.Rows))}
+	part := &Table{Grid: g, Rows: make([]Row, 0, len(t.Rows))}
 	for _, r := range t.Rows {
-		r.Floats = r.Floats[from:to:to]
-		if r.Histograms != nil {
-			r.Histograms = r.Histograms[from:to:to]
-		}
+		r.Floats, r.Histograms = pick(r.Floats, t.Grid, g), pick(r.Histograms, t.Grid, g)
 		if !r.Empty() {
 			part.Rows = append(part.Rows, r)
 		}
 	}
 	for _, n := range t.Notes {
-		n.Steps = n.Steps[from:to:to]
-		if n.Repairs != nil {
-			n.Repairs = n.Repairs[from:to:to]
-		}
+		n.Steps, n.Repairs = pick(n.Steps, t.Grid, g), pick(n.Repairs, t.Grid, g)
 		if slices.Contains(n.Steps, true) {
 			part.Notes = append(part.Notes, n)
 		}
 	}
 	return part
+}
+
+// pick returns the values of src, which lies on the grid from, at the steps of to.
+func pick[T any](src []T, from, to Grid) []T {
+	if src == nil {
+		return nil
+	}
+	if from.Step == to.Step {
+		return slices.Clip(src[from.Index(to.Start):][:to.Len])
+	}
+	dst := make([]T, to.Len)
+	for i := range dst {
+		dst[i] = src[from.Index(to.At(i))]
+	}
+	return dst
 }
 
 // Join lays parts, which share no step, on g. Every step of a part must be a

@@ -1,0 +1,160 @@
+// Package cache keeps the values of subexpressions, step by step.
+//
+// It never guesses from a step's age that the step is final. Each table
+// records how far the shards had got when it was computed, the feed says which
+// sample times were written since, and only the steps that read those times
+// are computed again. Losing the cache costs nothing but time.
+package cache
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// maxWaits is how often a reader waits for another's work before it does its own.
+const maxWaits = 2
+
+// A Reader is a query, as far as the cache must know it.
+type Reader struct {
+	Arrived time.Time
+	View    *feed.View // in which every shard meets Demand
+	Demand  feed.Demand
+}
+
+// Compute evaluates an expression at some steps.
+type Compute = func(context.Context, steps.Grid) (*steps.Table, error)
+
+// A Cache is safe for concurrent use. Its tables are shared, and never modified.
+type Cache struct {
+	limit int64
+	steps *prometheus.CounterVec
+
+	mu      sync.Mutex
+	size    int64
+	tracks  map[slot]*track
+	stepsOf map[string][]int64 // for each expression, the steps of its aligned tracks
+	flights map[slot]*flight
+}
+
+// A slot holds one track. Grids that are not on multiples of their step rarely
+// come twice, so they share a slot, and push out nothing but each other.
+type slot struct {
+	text    string
+	step    int64
+	aligned bool
+}
+
+func slotOf(key plan.Key, g steps.Grid) slot {
+	return slot{key.Text, g.Step, g.Step > 0 && g.Start%g.Step == 0}
+}
+
+// A flight is a track being brought up to date.
+type flight struct {
+	grid steps.Grid
+	done chan struct{}
+}
+
+// New returns a cache that holds up to limit bytes.
+func New(limit int64, registerer prometheus.Registerer) *Cache {
+	c := &Cache{limit: limit, tracks: map[slot]*track{}, stepsOf: map[string][]int64{}, flights: map[slot]*flight{}}
+	metrics := promauto.With(registerer)
+	c.steps = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "fanout_cache_steps_total",
+		Help: "Steps of subexpressions asked of the cache, by whether they were reused or computed.",
+	}, []string{"outcome"})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanout_cache_bytes", Help: "Memory held by cached steps."}, func() float64 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return float64(c.size)
+	})
+	return c
+}
+
+// Reuse returns an expression's table over g, and how many of its steps were
+// not computed for this call. Calls nest: compute may call Reuse for another key.
+func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (*steps.Table, int, error) {
+	s := slotOf(key, g)
+	for waits := 0; ; waits++ {
+		old := c.find(s, g)
+		if old != nil && old.answers(r, key, g) {
+			c.steps.WithLabelValues("reused").Add(float64(g.Len))
+			witness(ctx, old.basisFor(r, key, g))
+			return old.table.Pick(g), g.Len, nil
+		}
+		f, mine := c.board(s, g, waits < maxWaits)
+		if mine {
+			defer c.land(s, f)
+			return c.refresh(ctx, r, key, g, old, compute)
+		}
+		// Nothing but its track comes of a flight: if it fails, or its client
+		// leaves, the next in line takes over.
+		select {
+		case <-f.done:
+		case <-ctx.Done():
+			return nil, 0, ctx.Err()
+		}
+	}
+}
+
+func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Grid, old *track, compute Compute) (*steps.Table, int, error) {
+	fresh, computed, err := old.renew(ctx, r, key, g, compute)
+	if err != nil {
+		return nil, 0, err
+	}
+	c.keep(slotOf(key, g), fresh)
+	c.steps.WithLabelValues("reused").Add(float64(g.Len - computed))
+	c.steps.WithLabelValues("computed").Add(float64(computed))
+	witness(ctx, fresh.basis)
+	return fresh.table.Pick(g), g.Len - computed, nil
+}
+
+// find returns the slot's track if it has any step of g, or else a track of
+// the same expression at a finer step.
+func (c *Cache) find(s slot, g steps.Grid) *track {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.tracks[s]
+	for _, step := range c.stepsOf[s.text] {
+		if !t.overlaps(g) {
+			t = c.tracks[slot{s.text, step, true}]
+		}
+	}
+	if !t.overlaps(g) {
+		return nil
+	}
+	t.used, t.uses = time.Now(), t.uses+1
+	return t
+}
+
+// board returns a flight that will compute most of g, if the caller may wait
+// for one. Otherwise the flight is the caller's own, and it must land it.
+func (c *Cache) board(s slot, g steps.Grid, mayWait bool) (f *flight, mine bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	other := c.flights[s]
+	if other != nil && mayWait && 2*other.grid.Within(g).Len > g.Len {
+		return other, false
+	}
+	f = &flight{grid: g, done: make(chan struct{})}
+	if other == nil {
+		c.flights[s] = f
+	}
+	return f, true
+}
+
+func (c *Cache) land(s slot, f *flight) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.flights[s] == f {
+		delete(c.flights, s)
+	}
+	close(f.done)
+}

@@ -1,0 +1,176 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// A world is a cluster whose only expression counts the samples in a window.
+type world struct {
+	*Cache
+	changes  feed.Changes // one for each sample
+	stamp    int64
+	seal     int64
+	latency  time.Duration
+	computed atomic.Int64
+}
+
+var count = plan.Key{Text: "count", Back: 25, Ahead: 5}
+
+func newWorld() *world { return &world{Cache: New(1<<30, nil), seal: math.MinInt64} }
+
+func (w *world) write(t int64, backfill bool) {
+	w.changes = slices.Insert(slices.Clone(w.changes), 0, feed.Change{MinT: t, MaxT: t, Stamp: w.stamp, Backfill: backfill})
+	w.stamp++
+}
+
+func (w *world) truth(g steps.Grid) *steps.Table {
+	row := steps.Row{Labels: labels.EmptyLabels(), Floats: make([]float64, g.Len)}
+	for i := range row.Floats {
+		for _, c := range w.changes {
+			if g.At(i)-count.Back <= c.MinT && c.MinT <= g.At(i)+count.Ahead {
+				row.Floats[i]++
+			}
+		}
+	}
+	return &steps.Table{Grid: g, Rows: []steps.Row{row}}
+}
+
+func (w *world) compute(ctx context.Context, g steps.Grid) (*steps.Table, error) {
+	started, table := time.Now(), w.truth(g)
+	time.Sleep(w.latency)
+	w.computed.Add(int64(g.Len))
+	Witness(ctx, w.stamp, started)
+	return table, nil
+}
+
+func (w *world) reader() Reader {
+	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, Seal: w.seal}}
+}
+
+// ask goes through two keys, as a query does that has an aggregation inside.
+func (w *world) ask(t *testing.T, g steps.Grid) *steps.Table {
+	r, outer := w.reader(), plan.Key{Text: "outer", Back: count.Back, Ahead: count.Ahead}
+	table, _, err := w.Reuse(t.Context(), r, outer, g, func(ctx context.Context, g steps.Grid) (*steps.Table, error) {
+		table, _, err := w.Reuse(ctx, r, count, g, w.compute)
+		return table, err
+	})
+	require.NoError(t, err)
+	return table
+}
+
+// computes checks the answer over g, and returns how many steps it cost.
+func (w *world) computes(t *testing.T, g steps.Grid) int {
+	w.computed.Store(0)
+	require.Equal(t, w.truth(g), w.ask(t, g))
+	return int(w.computed.Load())
+}
+
+func TestAnyMixOfQueriesAndWritesGivesTheTruth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // reads take no time, so there is no grace
+		for seed := range uint64(200) {
+			random, w := rand.New(rand.NewPCG(seed, 0)), newWorld()
+			for range 60 {
+				for range random.IntN(3) {
+					w.write(random.Int64N(1200)-100, false)
+				}
+				step := []int64{0, 10, 10, 20, 30}[random.IntN(5)]
+				start := random.Int64N(20)*30 - 60 + random.Int64N(4)/3
+				w.computes(t, steps.Range(start, start+random.Int64N(600), step))
+			}
+		}
+	})
+}
+
+func TestOnlyNewAndTouchedStepsAreComputed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld()
+		require.Equal(t, 101, w.computes(t, steps.Range(0, 1000, 10)))
+		require.Equal(t, 1, w.computes(t, steps.Range(10, 1010, 10)), "the window slides")
+		require.Equal(t, 0, w.computes(t, steps.Range(20, 1000, 20)), "a coarser step")
+		require.Equal(t, 1, w.computes(t, steps.Range(1000, 1020, 10)), "a short window")
+		require.Equal(t, 0, w.computes(t, steps.Range(20, 1020, 10)), "which left the long one whole")
+		w.write(501, false)
+		require.Equal(t, 3, w.computes(t, steps.Range(20, 1020, 10)), "a late write")
+	})
+}
+
+func TestGraceCoversOnlyLateWritesAheadOfTheSeal(t *testing.T) {
+	g := steps.Range(0, 1000, 10)
+	cases := map[string]struct {
+		then  func(w *world)
+		stale bool
+	}{
+		"a late write":           {func(w *world) { w.write(500, false) }, true},
+		"the grace is over":      {func(w *world) { w.write(500, false); time.Sleep(maxGrace) }, false},
+		"the seal has passed it": {func(w *world) { w.write(500, false); w.seal = 500 }, false},
+		"a backfill":             {func(w *world) { w.write(500, true) }, false},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld()
+				w.latency = time.Second
+				before := w.ask(t, g)
+				c.then(w)
+				if c.stale {
+					require.Equal(t, before, w.ask(t, g))
+				} else {
+					require.Equal(t, w.truth(g), w.ask(t, g))
+				}
+			})
+		})
+	}
+}
+
+func TestWorkInFlightRunsOnceAndOutlivesAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.latency = time.Second
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			_, _, err := w.Reuse(t.Context(), w.reader(), count, g, func(context.Context, steps.Grid) (*steps.Table, error) {
+				time.Sleep(time.Second)
+				return nil, errors.New("its client left")
+			})
+			require.Error(t, err)
+		})
+		synctest.Wait()
+		for range 20 {
+			readers.Go(func() { require.Equal(t, w.truth(g), w.ask(t, g)) })
+		}
+		readers.Wait()
+		require.EqualValues(t, g.Len, w.computed.Load())
+	})
+}
+
+func TestOneOffQueriesDoNotPushOutAnExpensiveOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.Cache, w.latency = New(64<<10, nil), time.Second
+		w.ask(t, g)
+		w.latency = time.Millisecond
+		for i := range 1000 {
+			_, _, err := w.Reuse(t.Context(), w.reader(), plan.Key{Text: fmt.Sprint(i)}, g, w.compute)
+			require.NoError(t, err)
+			require.LessOrEqual(t, w.size, w.limit)
+		}
+		require.Zero(t, w.computes(t, g))
+	})
+}
