@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/cache"
 	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
@@ -27,6 +28,7 @@ type Config struct {
 	Peers      *transport.Peers
 	Server     *transport.Server
 	Pool       *budget.Pool
+	CacheBytes int64 // beside the pool
 	Plan       plan.Options
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -38,6 +40,7 @@ type Node struct {
 	*feed.Watcher
 	config    Config
 	scatterer *scatter.Scatterer
+	cache     *cache.Cache
 }
 
 // New starts to follow the stores.
@@ -46,6 +49,7 @@ func New(config Config) *Node {
 		Watcher:   feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
 		config:    config,
 		scatterer: scatter.New(config.Peers, config.Registerer),
+		cache:     cache.New(config.CacheBytes, config.Registerer),
 	}
 }
 
@@ -106,10 +110,14 @@ func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *
 }
 
 func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, account *budget.Account) (*Read, error) {
+	arrived := time.Now()
 	view, demand, err := n.Cover(ctx, mint, maxt, end)
 	if err != nil {
 		return nil, err
 	}
 	demand.Strong = o.Strong
-	return &Read{node: n, view: view, demand: demand, options: o, account: account, stats: Stats{Shards: len(view.Shards)}}, nil
+	return &Read{
+		Reader: cache.Reader{Arrived: arrived, View: view, Demand: demand},
+		node:   n, options: o, account: account, stats: Stats{Shards: len(view.Shards)},
+	}, nil
 }

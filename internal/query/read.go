@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/cache"
 	"github.com/fanoutdb/fanout/internal/partial"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/scatter"
@@ -19,9 +19,8 @@ const maxStages = 64
 
 // A Read is the cluster as one request sees it. It is an eval.Cluster.
 type Read struct {
+	cache.Reader
 	node    *Node
-	view    *feed.View
-	demand  feed.Demand
 	options Options
 	account *budget.Account
 
@@ -54,7 +53,7 @@ type Work struct {
 
 // SealedThrough is the time at and before which this read missed no remote
 // write, past or future.
-func (r *Read) SealedThrough() int64 { return r.view.Seal }
+func (r *Read) SealedThrough() int64 { return r.View.Seal }
 
 func (r *Read) Stats() Stats {
 	r.mu.Lock()
@@ -68,10 +67,11 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial,
 	var e wire.Encoder
 	f.Encode(&e)
 	// The newest view has the best routes. The demand stays the read's own.
-	result, err := r.node.scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.demand}, f.Grid.Len, r.node.View(), r.account)
+	result, err := r.node.scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand}, f.Grid.Len, r.node.View(), r.account)
 	if err != nil {
 		return nil, err
 	}
+	cache.Witness(ctx, result.AsOf, started)
 	r.record(Stage{
 		Fragment: f.String(), Steps: f.Grid.Len, Seconds: time.Since(started).Seconds(),
 		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, Series: result.Partial.Series, NetworkBytes: result.NetworkBytes},
@@ -91,7 +91,14 @@ func (r *Read) record(s Stage) {
 	}
 }
 
-// Reuse keeps nothing yet.
-func (r *Read) Reuse(ctx context.Context, _ plan.Key, g steps.Grid, compute func(context.Context, steps.Grid) (*steps.Table, error)) (*steps.Table, error) {
-	return compute(ctx, g)
+// Reuse takes what it can of a subexpression from the cache.
+func (r *Read) Reuse(ctx context.Context, key plan.Key, g steps.Grid, compute cache.Compute) (*steps.Table, error) {
+	if r.options.NoStore || r.options.Strong || g.Len == 0 {
+		return compute(ctx, g)
+	}
+	table, reused, err := r.node.cache.Reuse(ctx, r.Reader, key, g, compute)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stats.CachedSteps += int64(reused)
+	return table, err
 }
