@@ -167,7 +167,7 @@ func (n *node) limitResources() error {
 		}
 		n.memory = size(all / 2 >> 20 << 20)
 	}
-	// Requests may hold half. The rest is for what no request owns, and for
+	// Requests may hold half. The rest is for a cache or the newest samples, and for
 	// garbage; the collector's aim is soft, so it lies a little below the limit.
 	n.pool = budget.NewPool(n.name, int64(n.memory)/2)
 	debug.SetMemoryLimit(int64(n.memory) / 8 * 7)

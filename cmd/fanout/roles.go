@@ -59,7 +59,7 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 
 func (f *queryFlags) open(n *node, backfill bool, settings map[string]string) *service {
 	reads := query.New(query.Config{
-		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool,
+		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		Plan: f.plan, Now: n.now, Logger: n.log, Registerer: n.registry,
 	})
 	writes := ingest.New(ingest.Config{Topology: n.current.Load, Peers: n.peers, Pool: n.pool, Logger: n.log, Registerer: n.registry})
