@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -113,15 +112,7 @@ func (g *Group) noteApplied(entries []*raftpb.Entry, results []any, err error) {
 // stops serving until a peer's snapshot has replaced the machine. Its log is
 // still good, so it goes on voting and acknowledging.
 func (g *Group) ReportCorrupt(err error) {
-	if !g.Status().Serving {
-		return
-	}
-	go func() { // the caller may hold one of the machine's locks
-		_ = g.core.host.post(context.Background(), func(done func(error)) {
-			g.spoil(fmt.Errorf("%w: %w", ErrCorrupt, err))
-			done(nil)
-		})
-	}()
+	g.corruption.Store(new(fmt.Errorf("%w: %w", ErrCorrupt, err)))
 }
 
 func (g *Group) spoil(err error) bool {

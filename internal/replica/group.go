@@ -13,9 +13,10 @@ import (
 // A Group is this node's replica of one shard. Its exported methods are safe
 // for concurrent use; all else belongs to the core's goroutine.
 type Group struct {
-	shard   int
-	machine Machine
-	status  atomic.Pointer[Status]
+	shard      int
+	machine    Machine
+	status     atomic.Pointer[Status]
+	corruption atomic.Pointer[error] // reported, and not yet in status
 
 	core       *core
 	logger     *slog.Logger
@@ -45,7 +46,12 @@ func (g *Group) Shard() int       { return g.shard }
 func (g *Group) Machine() Machine { return g.machine }
 
 // Status takes no lock. It shows an entry only after the machine has applied it.
-func (g *Group) Status() Status { return *g.status.Load() }
+func (g *Group) Status() Status {
+	if err := g.corruption.Load(); err != nil {
+		return Status{Problem: (*err).Error()}
+	}
+	return *g.status.Load()
+}
 
 func (g *Group) tick() {
 	if g.retired {
@@ -74,6 +80,11 @@ func (g *Group) tick() {
 func (g *Group) steer() {
 	if g.retired {
 		return
+	}
+	if err := g.corruption.Load(); err != nil {
+		g.spoil(*err)
+		g.publish()
+		g.corruption.Store(nil)
 	}
 	if !g.joined {
 		g.join()
@@ -193,7 +204,7 @@ func (g *Group) publish() {
 	if problem := g.whyNoWrites(); problem != "" {
 		s.Problem = problem
 	}
-	if old := g.Status(); old != s {
+	if old := *g.status.Load(); old != s {
 		g.status.Store(&s)
 		if old.Serving != s.Serving || old.Problem != s.Problem {
 			g.logger.Info("replica changed state", "serving", s.Serving, "problem", s.Problem)
@@ -218,7 +229,7 @@ func (g *Group) whyNotServing() string {
 		return "fetching a snapshot from a peer"
 	case !g.caughtUp():
 		return "catching up with the leader"
-	case !g.log.roster().votes(g.core.name):
+	case !g.newestRoster().votes(g.core.name):
 		return "the shard is moving between stores"
 	case !g.clockAgrees(now):
 		return fmt.Sprintf("this store's clock is over %s from its peers': set it right", clockTolerance)

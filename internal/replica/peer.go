@@ -23,8 +23,9 @@ type report struct {
 
 type headline struct {
 	term     uint64
-	lost     bool // it has lost entries, and does not yet know which
-	gone     bool // it has moved away, and only answers those who ask
+	changes  uint64 // the roster's index; not sent, since the roster is
+	lost     bool   // it has lost entries, and does not yet know which
+	gone     bool   // it has moved away, and only answers those who ask
 	leading  bool
 	sound    bool // it can give a snapshot
 	eager    bool // it would make a good leader
@@ -248,7 +249,7 @@ func (g *Group) report() *report {
 
 func (g *Group) headline() headline {
 	h := headline{
-		term: g.log.term, lost: g.log.lost && !g.joined, leading: g.leads(),
+		term: g.log.term, changes: g.log.roster().index, lost: g.log.lost && !g.joined, leading: g.leads(),
 		sound: g.sound(), eager: g.eager(), caughtUp: g.caughtUp(), excused: g.excused && g.joined,
 	}
 	if g.raft != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -188,7 +189,7 @@ func (s *store) isWhole() bool {
 		return false
 	}
 	for shard := range s.books {
-		if g := s.process.group(shard); g != nil && (!g.caughtUp() || g.log.dirty) || g == nil && s.mayBeMember(shard) {
+		if g := s.process.group(shard); g != nil && (!g.caughtUp() || g.log.dirty || g.corruption.Load() != nil) || g == nil && s.mayBeMember(shard) {
 			return false
 		}
 	}
@@ -259,7 +260,7 @@ func (c *chaos) spoilMachine(s *store) {
 		return
 	}
 	g := p.held()[c.rand.IntN(len(p.held()))]
-	p.do(func() { g.spoil(ErrCorrupt) })
+	g.ReportCorrupt(errors.New("bad checksum"))
 }
 
 // move edits the topology, which reaches each store in its own time. A zone has

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -27,6 +28,14 @@ type identity struct {
 	Cluster string `json:"cluster"`
 	Node    string `json:"node"`
 	Shards  int    `json:"shards"`
+	// Checksum is the CRC of the JSON without it.
+	Checksum uint32 `json:"checksum,omitempty"`
+}
+
+func (id identity) sum() uint32 {
+	id.Checksum = 0
+	text, _ := json.Marshal(id) // plain fields cannot fail
+	return crc32.ChecksumIEEE(text)
 }
 
 func identify(t *topology.Topology, name string) (identity, error) {
@@ -100,8 +109,9 @@ func (id identity) claim(dir string) error {
 		return err
 	}
 	var found identity
-	if err := json.Unmarshal(text, &found); err != nil {
-		return fmt.Errorf("%s is damaged (%w): empty the folder, and the store copies its shards from its peers", path, err)
+	if json.Unmarshal(text, &found) != nil || found.Checksum != found.sum() {
+		// The file only guards against a mix-up, and must not stop a store that can heal.
+		return id.save(dir)
 	}
 	switch {
 	case found.Version != id.Version:
@@ -121,6 +131,7 @@ func errShardCount(made, listed int) error {
 }
 
 func (id identity) save(dir string) error {
+	id.Checksum = id.sum()
 	text, err := json.Marshal(id)
 	if err != nil {
 		return err

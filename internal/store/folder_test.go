@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -66,9 +67,23 @@ func TestFolderOfAnotherStoreIsRefused(t *testing.T) {
 
 func TestUnknownFolderVersionIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, identityFile), []byte(`{"version": 99}`), 0o644))
+	require.NoError(t, identity{Version: 99}.save(dir))
 	_, err := openAlone(t, dir, layOut(t, 3), "store-0")
 	require.ErrorContains(t, err, "format version 99")
+}
+
+func TestDamagedIdentityIsWrittenAgain(t *testing.T) {
+	dir, layout := t.TempDir(), layOut(t, 3)
+	require.NoError(t, Init(dir, layout, "store-0"))
+	path := filepath.Join(dir, identityFile)
+	sound, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.Replace(sound, []byte("store-0"), []byte("store-1"), 1), 0o644))
+	_, err = openAlone(t, dir, layout, "store-0")
+	require.NoError(t, err)
+	healed, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, sound, healed)
 }
 
 func TestEmptyFolderFoundsNothing(t *testing.T) {

@@ -34,6 +34,9 @@ type Node struct {
 	Zone string `yaml:"zone"`
 	HTTP string `yaml:"http"` // host:port
 	RPC  string `yaml:"rpc"`  // host:port
+	// A retired store is given no shards. It stays listed, so that its peers can
+	// reach it, until its replicas have moved.
+	Retired bool `yaml:"retired,omitempty"`
 }
 
 // A Topology is not changed once it is shared: a new version replaces it.
@@ -124,6 +127,9 @@ func (t *Topology) Validate() error {
 		for _, name := range holders {
 			if nodes[name].Role != Store {
 				return fmt.Errorf("shard %d names %q, which is not a store in the list of nodes", shard, name)
+			}
+			if nodes[name].Retired {
+				return fmt.Errorf("shard %d is on %s, which is retired: move it with `fanout rebalance`", shard, name)
 			}
 			zones[nodes[name].Zone] = true
 		}
