@@ -28,6 +28,8 @@ var commands = []struct {
 	{"init", "Prepare a store's data folder, once, when its cluster is new.", initCommand},
 	{"store", "Run a store, which holds replicas of shards.", storeCommand},
 	{"query", "Run a query node, which serves the HTTP API.", queryCommand},
+	{"rebalance", "Add or retire stores in a topology, and spread the shards over them.", rebalanceCommand},
+	{"recover", "Go on with a shard that has lost two of its three disks.", recoverCommand},
 	{"status", "Show stores, shards and their lag. It fails unless the cluster is whole.", statusCommand},
 	{"ask", "Run a query, and show its answer and its cost.", askCommand},
 	{"explain", "Show how a query would run.", explainCommand},

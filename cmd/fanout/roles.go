@@ -62,7 +62,9 @@ func (f *queryFlags) open(n *node, backfill bool, settings map[string]string) *s
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		Plan: f.plan, Now: n.now, Logger: n.log, Registerer: n.registry,
 	})
-	writes := ingest.New(ingest.Config{Topology: n.current.Load, Peers: n.peers, Pool: n.pool, Logger: n.log, Registerer: n.registry})
+	writes := ingest.New(ingest.Config{
+		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Peers: n.peers, Pool: n.pool, Logger: n.log, Registerer: n.registry,
+	})
 	mux := http.NewServeMux()
 	web.Register(mux)
 	mux.Handle("/api/", api.New(api.Config{

@@ -161,6 +161,15 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 // Ready reports whether every shard has been heard from.
 func (w *Watcher) Ready() bool { return w.View().Seal > math.MinInt64 }
 
+// Holders names the stores that were last heard to have a shard, or should have it.
+func (w *Watcher) Holders(shard int) []string {
+	var names []string
+	for _, h := range w.View().Shards[shard] {
+		names = append(names, h.Store)
+	}
+	return names
+}
+
 // View returns what is known now, give or take viewLife.
 func (w *Watcher) View() *View {
 	w.mu.Lock()

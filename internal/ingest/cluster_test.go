@@ -73,7 +73,7 @@ func startCluster(t *testing.T) *cluster {
 		s.start(t, layout, layout.Nodes[i].Name)
 	}
 	peers := transport.NewPeers(transport.Identity{Cluster: layout.Cluster, Node: "query-0"}, layout)
-	c.router = New(Config{Topology: func() *topology.Topology { return layout }, Peers: peers, Pool: c.pool, Logger: slog.New(slog.DiscardHandler)})
+	c.router = New(Config{Shards: 3, Holders: func(id int) []string { return layout.Shards[id] }, Peers: peers, Pool: c.pool, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(func() {
 		for _, s := range c.stores {
 			s.deaf.Store(false)

@@ -154,7 +154,7 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 	layout, err := topology.New(3, 1)
 	require.NoError(t, err)
 	pool := budget.NewPool("query-0", 8<<20)
-	router := New(Config{Topology: func() *topology.Topology { return layout }, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
+	router := New(Config{Shards: 3, Holders: func(id int) []string { return layout.Shards[id] }, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
 	const version2 = mediaType + ";proto=" + message2
 
 	good := marshal(t, &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("a", 1, 1), point("b", 1, 1)}})

@@ -164,7 +164,7 @@ func (l *lane) send(parts []*part, size int) (shard.Receipt, error) {
 func (l *lane) seekLeader(ctx context.Context, except string) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	holders := l.router.topology().Shards[l.shard]
+	holders := l.router.holders(l.shard)
 	found := make(chan string, len(holders))
 	var excuse atomic.Value
 	excuse.Store("no answer")

@@ -21,7 +21,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/store"
-	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
 )
 
@@ -40,7 +39,9 @@ const (
 )
 
 type Config struct {
-	Topology   func() *topology.Topology // the current one
+	Shards int
+	// Holders names the stores that have a shard or should. While it moves, there are over three.
+	Holders    func(shard int) []string
 	Peers      *transport.Peers
 	Pool       *budget.Pool
 	Logger     *slog.Logger
@@ -49,11 +50,11 @@ type Config struct {
 
 // A Router serves remote write and backfill.
 type Router struct {
-	topology func() *topology.Topology
-	peers    *transport.Peers
-	pool     *budget.Pool
-	logger   *slog.Logger
-	metrics  *metrics
+	holders func(shard int) []string
+	peers   *transport.Peers
+	pool    *budget.Pool
+	logger  *slog.Logger
+	metrics *metrics
 
 	writeLanes, backfillLanes []lane // by shard
 	pace                      *rate.Limiter
@@ -64,9 +65,9 @@ type Router struct {
 }
 
 func New(config Config) *Router {
-	shards := len(config.Topology().Shards)
+	shards := config.Shards
 	r := &Router{
-		topology:      config.Topology,
+		holders:       config.Holders,
 		peers:         config.Peers,
 		pool:          config.Pool,
 		logger:        config.Logger,
@@ -147,9 +148,8 @@ func (r *Router) everyReplica(shards []int, timeout time.Duration, call func(con
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	calls, ctx := errgroup.WithContext(ctx)
-	holders := r.topology().Shards
 	for _, id := range shards {
-		for _, name := range holders[id] {
+		for _, name := range r.holders(id) {
 			calls.Go(func() error {
 				if err := call(ctx, r.peers.Get(name), id); err != nil {
 					return fmt.Errorf("backfill needs all three replicas of shard %d, so send it again when %s is back: %w", id, name, err)

@@ -28,14 +28,12 @@ type identity struct {
 	Cluster string `json:"cluster"`
 	Node    string `json:"node"`
 	Shards  int    `json:"shards"`
-	// Checksum is the CRC of the JSON without it.
-	Checksum uint32 `json:"checksum,omitempty"`
 }
 
-func (id identity) sum() uint32 {
-	id.Checksum = 0
-	text, _ := json.Marshal(id) // plain fields cannot fail
-	return crc32.ChecksumIEEE(text)
+// A sealedIdentity is the file. Its checksum holds for later versions too.
+type sealedIdentity struct {
+	Identity json.RawMessage `json:"identity"`
+	CRC      uint32          `json:"crc"`
 }
 
 func identify(t *topology.Topology, name string) (identity, error) {
@@ -109,7 +107,8 @@ func (id identity) claim(dir string) error {
 		return err
 	}
 	var found identity
-	if json.Unmarshal(text, &found) != nil || found.Checksum != found.sum() {
+	var file sealedIdentity
+	if json.Unmarshal(text, &file) != nil || crc32.ChecksumIEEE(file.Identity) != file.CRC || json.Unmarshal(file.Identity, &found) != nil {
 		// The file only guards against a mix-up, and must not stop a store that can heal.
 		return id.save(dir)
 	}
@@ -131,8 +130,10 @@ func errShardCount(made, listed int) error {
 }
 
 func (id identity) save(dir string) error {
-	id.Checksum = id.sum()
 	text, err := json.Marshal(id)
+	if err == nil {
+		text, err = json.Marshal(sealedIdentity{text, crc32.ChecksumIEEE(text)})
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kingpin/v2"
+
+	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	path := cmd.Flag("topology", "The topology to rewrite. Copy it to every machine afterwards.").PlaceHolder("FILE").Required().String()
+	add := cmd.Flag("add", "A new store: its name, its zone, and its HTTP address (RPC is 100 higher, unless given).").
+		PlaceHolder("NAME,ZONE,HOST[:PORT][,RPC]").Strings()
+	retire := cmd.Flag("retire", "A store to move every shard off. Keep it running, if it can, until it holds none.").PlaceHolder("NAME").Strings()
+	remove := cmd.Flag("remove", "A retired store to strike from the topology, once it holds nothing or is gone for good.").PlaceHolder("NAME").Strings()
+
+	return func(context.Context) error {
+		old, err := topology.Load(*path)
+		if err != nil {
+			return err
+		}
+		edited := *old
+		if edited.Nodes, err = editStores(old, *add, *retire, *remove); err != nil {
+			return err
+		}
+		next, err := edited.Rebalanced()
+		if err != nil {
+			return err
+		}
+		if err := next.Save(*path); err != nil {
+			return err
+		}
+		for shard, holders := range next.Shards {
+			if !slices.Equal(holders, old.Shards[shard]) {
+				fmt.Printf("shard %d: %s -> %s\n", shard, strings.Join(old.Shards[shard], " "), strings.Join(holders, " "))
+			}
+		}
+		fmt.Printf("%s is now version %d. Start new stores with empty folders, without init; `fanout status` shows the replicas move.\n", *path, next.Version)
+		return nil
+	}
+}
+
+func editStores(t *topology.Topology, add, retire, remove []string) ([]topology.Node, error) {
+	nodes := slices.Clone(t.Nodes)
+	for _, spec := range add {
+		n, err := parseStore(spec, t)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, n)
+	}
+	for _, name := range retire {
+		i := slices.IndexFunc(nodes, func(n topology.Node) bool { return n.Name == name && n.Role == topology.Store })
+		if i < 0 {
+			return nil, fmt.Errorf("--retire: the topology has no store named %q", name)
+		}
+		nodes[i].Retired = true
+	}
+	for _, name := range remove {
+		if n, _ := t.Node(name); !n.Retired {
+			return nil, fmt.Errorf("--remove: %q is not a retired store: --retire it first, and wait for its replicas to move", name)
+		}
+		nodes = slices.DeleteFunc(nodes, func(n topology.Node) bool { return n.Name == name })
+	}
+	return nodes, nil
+}
+
+func parseStore(spec string, t *topology.Topology) (topology.Node, error) {
+	parts := strings.Split(spec, ",")
+	if len(parts) < 3 || len(parts) > 4 {
+		return topology.Node{}, fmt.Errorf("--add %q is not NAME,ZONE,HOST[:PORT][,RPC]", spec)
+	}
+	n := topology.Node{Name: parts[0], Role: topology.Store, Zone: parts[1]}
+	if !slices.ContainsFunc(t.WithRole(topology.Store), func(s topology.Node) bool { return s.Zone == n.Zone }) {
+		return n, fmt.Errorf("--add: no store is in zone %q, and replicas move only within a zone", n.Zone)
+	}
+	if len(parts) == 4 {
+		n.HTTP, n.RPC = parts[2], parts[3]
+		return n, nil
+	}
+	err := setAddresses(&n, parts[2])
+	return n, err
+}
+
+func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	data := cmd.Flag("data", "The data folder of the store that still has the shard. The store may be running.").PlaceHolder("DIR").Required().String()
+	shards := cmd.Flag("shard", "A shard that has lost two disks. Repeat it for each.").PlaceHolder("N").Required().Uint16List()
+	return func(context.Context) error {
+		for _, shard := range *shards {
+			if err := replica.Recover(store.RaftDir(*data), int(shard)); err != nil {
+				return err
+			}
+		}
+		fmt.Println("Once all three stores are running, the shard goes on from the data that is left. Writes that only the lost disks held are gone.")
+		return nil
+	}
+}
