@@ -54,7 +54,7 @@ var excluded string
 
 const childVariable = "FANOUT_SUITE_CHILD"
 
-var verdict = regexp.MustCompile(`(?m)^\s*--- (PASS|FAIL): \S+?/testdata/(\w+\.test)/line_(\d+)/`)
+var verdict = regexp.MustCompile(`(?m)^\s*--- (PASS|FAIL): \S+?/testdata/([\w-]+\.test)/line_(\d+)/`)
 
 // Run runs the suite on targets from open. It must be all that its test does.
 func Run(t *testing.T, open func(testing.TB) Target) {
