@@ -102,7 +102,7 @@ func BenchmarkWrite(b *testing.B) {
 
 func BenchmarkRead(b *testing.B) {
 	s := newBenchShard(b)
-	s.run(b, 2*hourMillis)
+	s.run(b, hourMillis)
 	for s.writer.head.samples/len(s.ids) != cutFill/2 {
 		s.run(b, dataset.Interval)
 	}

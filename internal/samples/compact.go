@@ -3,23 +3,38 @@ package samples
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
 
-// maintain compacts after each flush, until ctx ends. What fails is tried
-// again after the next one.
+// scrubParts is how many flushes it takes to verify every file again: about a day's worth.
+const scrubParts = 256
+
+// maintain scrubs and compacts after each flush, until ctx ends. What fails is
+// tried again after the next one.
 func (db *DB) maintain(ctx context.Context) {
-	for {
+	for part := rand.UintN(scrubParts); ; part = (part + 1) % scrubParts {
 		select {
 		case <-ctx.Done():
 			return
 		case <-db.wake:
 		}
+		db.scrub(part)
 		if err := db.compact(ctx); err != nil && ctx.Err() == nil {
 			db.report(err)
 			db.options.Logger.Warn("cannot compact blocks", "dir", db.dir, "err", err)
 		}
+	}
+}
+
+// scrub finds damage to what nobody reads, or to what was checked before it
+// was damaged, while the other replicas still have good copies.
+func (db *DB) scrub(part uint) {
+	v := db.View()
+	defer v.Close()
+	for _, f := range v.files() {
+		db.report(f.VerifyPart(part, scrubParts))
 	}
 }
 

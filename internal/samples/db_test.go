@@ -356,3 +356,22 @@ func TestDamageFoundWhileOpenIsReportedAndHealed(t *testing.T) {
 	require.NoError(t, db.Restore(healthy))
 	requireCount(t, db, samples)
 }
+
+func TestScrubFindsDamageToWhatWasAlreadyRead(t *testing.T) {
+	dir, samples := build(t)
+	db := openTest(t, dir, Options{})
+	requireCount(t, db, samples)
+	b := db.layout.Load().blocks[1]
+	fd, err := os.OpenFile(b.Path(), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer fd.Close()
+	_, err = fd.WriteAt([]byte{^b.data[100]}, 100)
+	require.NoError(t, err)
+
+	for part := range uint(scrubParts) {
+		db.scrub(part)
+	}
+	require.True(t, db.corrupt.Load())
+	_, err = count(db)
+	require.ErrorAs(t, err, new(*CorruptError))
+}

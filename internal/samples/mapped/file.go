@@ -150,8 +150,12 @@ func (f *File) checkPage(page uint) error {
 }
 
 // Verify checks every page, including those that passed before.
-func (f *File) Verify() error {
-	for page := range uint(len(f.sums) / 4) {
+func (f *File) Verify() error { return f.VerifyPart(0, 1) }
+
+// VerifyPart is Verify for the ith of n equal parts of the file.
+func (f *File) VerifyPart(i, n uint) error {
+	pages := uint(len(f.sums) / 4)
+	for page := pages * i / n; page < pages*(i+1)/n; page++ {
 		if err := f.checkPage(page); err != nil {
 			return err
 		}
