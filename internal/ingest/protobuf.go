@@ -30,9 +30,16 @@ const (
 
 // next reads one field. It returns false at the end of the message, or where it is broken.
 func (f *fields) next() bool {
-	if len(f.rest) == 0 {
-		return false
+	// Nearly every field is a short string or message.
+	if b := f.rest; len(b) >= 2 && b[0]&0x87 == byte(asBytes) && b[0] >= 8 && b[1] < 0x80 && int(b[1]) <= len(b)-2 {
+		end := 2 + int(b[1])
+		f.tag, f.bytes, f.rest = uint64(b[0]), b[2:end], b[end:]
+		return true
 	}
+	return len(f.rest) > 0 && f.nextOfAnyKind()
+}
+
+func (f *fields) nextOfAnyKind() bool {
 	f.tag = f.varint()
 	switch f.tag & 7 {
 	case asBytes:

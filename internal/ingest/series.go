@@ -28,9 +28,18 @@ type series struct {
 	// Set by finish.
 	key  []byte
 	hash topology.Hash
+
+	// checked holds, for each position, the last valid label seen there.
+	// Neighbours come from one scrape, and differ in few labels.
+	checked [maxLabels]checkedLabel
 }
 
-func (s *series) reset() { *s = series{labels: s.labels[:0], key: s.key[:0]} }
+type checkedLabel struct {
+	labels.Label
+	hash topology.Hash
+}
+
+func (s *series) reset() { s.labels, s.size, s.flaw, s.key, s.hash = s.labels[:0], 0, "", s.key[:0], 0 }
 
 func (s *series) add(name, value string) {
 	s.size += len(name) + len(value)
@@ -54,15 +63,21 @@ func (s *series) finish() {
 		}
 	}
 	named := false
-	for _, l := range s.labels {
+	for i, l := range s.labels {
 		if l.Value == "" {
 			continue
 		}
-		if !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value) {
-			s.flaw = "a label is not valid UTF-8"
+		checked := &s.checked[i]
+		if checked.Label != l {
+			if !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value) {
+				s.flaw = "a label is not valid UTF-8"
+				return
+			}
+			*checked = checkedLabel{Label: l}
+			checked.hash.Add(l.Name, l.Value)
 		}
 		named = named || l.Name == model.MetricNameLabel
-		s.hash.Add(l.Name, l.Value)
+		s.hash += checked.hash
 		s.key = samples.AppendLabel(s.key, l.Name, l.Value)
 	}
 	if !named && s.flaw == "" {
