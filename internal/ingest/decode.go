@@ -42,14 +42,15 @@ type decoder struct {
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 func (d *decoder) version1(message []byte) error {
-	f := fields{rest: message}
+	f := fields{message: message}
 	for f.next() {
 		switch f.tag {
 		case v1Series:
-			if err := d.labels1(f.bytes); err != nil {
-				return err
+			rest, err := d.labels1(f.bytes())
+			if err == nil {
+				err = d.samples(rest, v1Histogram)
 			}
-			if err := d.samples(f.bytes, v1Histogram); err != nil {
+			if err != nil {
 				return err
 			}
 		case v2Series:
@@ -59,43 +60,58 @@ func (d *decoder) version1(message []byte) error {
 	return f.err()
 }
 
-func (d *decoder) labels1(series []byte) error {
+// labels1 reads a series' labels, and returns what follows the leading ones.
+func (d *decoder) labels1(series []byte) (rest []byte, err error) {
 	d.series.reset()
-	f := fields{rest: series}
+	f, leading, end := fields{message: series}, true, 0
 	for f.next() {
 		if f.tag != v1Label {
+			leading = false
 			continue
 		}
-		var name, value []byte
-		label := fields{rest: f.bytes}
-		for label.next() {
-			switch label.tag {
-			case labelName:
-				name = label.bytes
-			case labelValue:
-				value = label.bytes
-			}
-		}
-		if label.broken {
-			return errProtobuf
+		name, value, ok := parseLabel(f.bytes())
+		if !ok {
+			return nil, errProtobuf
 		}
 		d.series.add(view(name), view(value))
+		if leading {
+			end = f.at
+		}
 	}
-	return f.err()
+	return series[end:], f.err()
+}
+
+func parseLabel(b []byte) (name, value []byte, ok bool) {
+	// Nearly always a short name, and then a short value.
+	if len(b) >= 4 && len(b) < 0x80 && b[0] == byte(labelName) {
+		if end := 2 + int(b[1]); end+2 <= len(b) && b[end] == byte(labelValue) && end+2+int(b[end+1]) == len(b) {
+			return b[2:end], b[end+2:], true
+		}
+	}
+	f := fields{message: b}
+	for f.next() {
+		switch f.tag {
+		case labelName:
+			name = f.bytes()
+		case labelValue:
+			value = f.bytes()
+		}
+	}
+	return name, value, !f.broken
 }
 
 func (d *decoder) version2(message []byte) error {
 	if err := d.readSymbols(message); err != nil {
 		return err
 	}
-	f := fields{rest: message}
+	f := fields{message: message}
 	for f.next() {
 		switch f.tag {
 		case v2Series:
-			if err := d.labels2(f.bytes); err != nil {
+			if err := d.labels2(f.bytes()); err != nil {
 				return err
 			}
-			if err := d.samples(f.bytes, v2Histogram); err != nil {
+			if err := d.samples(f.bytes(), v2Histogram); err != nil {
 				return err
 			}
 		case v1Series:
@@ -107,7 +123,7 @@ func (d *decoder) version2(message []byte) error {
 
 func (d *decoder) readSymbols(message []byte) error {
 	var count int
-	f := fields{rest: message}
+	f := fields{message: message}
 	for f.next() {
 		if f.tag == v2Symbol {
 			count++
@@ -117,9 +133,9 @@ func (d *decoder) readSymbols(message []byte) error {
 		return err
 	}
 	d.symbols = make([]string, 0, count)
-	for f := (fields{rest: message}); len(d.symbols) < count && f.next(); {
+	for f := (fields{message: message}); len(d.symbols) < count && f.next(); {
 		if f.tag == v2Symbol {
-			d.symbols = append(d.symbols, view(f.bytes))
+			d.symbols = append(d.symbols, view(f.bytes()))
 		}
 	}
 	return f.err()
@@ -140,14 +156,14 @@ func (d *decoder) labels2(series []byte) error {
 		}
 		named = !named
 	}
-	f := fields{rest: series}
+	f := fields{message: series}
 	for f.next() {
 		switch f.tag {
 		case v2Ref:
 			take(f.number)
 		case v2Refs:
-			refs := fields{rest: f.bytes}
-			for len(refs.rest) > 0 {
+			refs := fields{message: f.bytes()}
+			for refs.more() {
 				take(refs.varint())
 			}
 			f.broken = refs.broken
@@ -162,8 +178,10 @@ func (d *decoder) labels2(series []byte) error {
 // samples adds the samples of the series whose labels have just been read.
 func (d *decoder) samples(series []byte, histogramTag uint64) error {
 	d.series.finish()
-	d.out.startSeries(&d.series)
-	f := fields{rest: series}
+	if err := d.out.startSeries(&d.series); err != nil {
+		return err
+	}
+	f := fields{message: series}
 	for f.next() {
 		var record shard.Record
 		var err error
@@ -174,15 +192,15 @@ func (d *decoder) samples(series []byte, histogramTag uint64) error {
 			d.out.refuse(invalid, func() string { return fmt.Sprintf("series %s: %s", d.series.String(), d.series.flaw) })
 			continue
 		case f.tag == seriesSample:
-			if record.T, record.F, err = parseSample(f.bytes); err != nil {
+			if record.T, record.F, err = parseSample(f.bytes()); err != nil {
 				return err
 			}
 		default:
-			if record.T, err = checkHistogram(f.bytes); err != nil {
+			if record.T, err = checkHistogram(f.bytes()); err != nil {
 				d.out.refuse(invalid, func() string { return fmt.Sprintf("histogram %s at %d: %v", d.series.String(), record.T, err) })
 				continue
 			}
-			record.Histogram = f.bytes
+			record.Histogram = f.bytes()
 		}
 		if err := d.out.add(&record); err != nil {
 			return err
@@ -192,7 +210,7 @@ func (d *decoder) samples(series []byte, histogramTag uint64) error {
 }
 
 func parseSample(sample []byte) (t int64, v float64, err error) {
-	f := fields{rest: sample}
+	f := fields{message: sample}
 	for f.next() {
 		switch f.tag {
 		case sampleValue:

@@ -10,14 +10,15 @@ import (
 var errProtobuf = errors.New("the body is not a remote write request in protobuf")
 
 // fields walks over a protobuf message in place. The generated decoders
-// allocate every label, which costs more than all the rest of a write.
+// allocate every label, which costs more than all the rest of a write. It moves
+// offsets, not slices, since storing a pointer is slow while the collector runs.
 type fields struct {
-	rest   []byte
-	broken bool
+	message []byte
+	at      int
+	broken  bool
 
 	tag    uint64 // the field's number and wire type
-	number uint64 // its value, if that is a varint or 64 bits
-	bytes  []byte // its value, if that has a length
+	number uint64 // its value, or the length of that
 }
 
 // Tags are a field's number << 3, plus its wire type.
@@ -28,56 +29,63 @@ const (
 	asFixed32 = uint64(protowire.Fixed32Type)
 )
 
+func (f *fields) more() bool { return f.at < len(f.message) }
+
 // next reads one field. It returns false at the end of the message, or where it is broken.
 func (f *fields) next() bool {
+	if !f.more() {
+		return false
+	}
 	// Nearly every field is a short string or message.
-	if b := f.rest; len(b) >= 2 && b[0]&0x87 == byte(asBytes) && b[0] >= 8 && b[1] < 0x80 && int(b[1]) <= len(b)-2 {
-		end := 2 + int(b[1])
-		f.tag, f.bytes, f.rest = uint64(b[0]), b[2:end], b[end:]
+	if b := f.message[f.at:]; len(b) >= 2 && b[0]&0x87 == byte(asBytes) && b[0] >= 8 && b[1] < 0x80 && int(b[1]) <= len(b)-2 {
+		f.tag, f.number = uint64(b[0]), uint64(b[1])
+		f.at += 2 + int(b[1])
 		return true
 	}
-	return len(f.rest) > 0 && f.nextOfAnyKind()
-}
-
-func (f *fields) nextOfAnyKind() bool {
 	f.tag = f.varint()
 	switch f.tag & 7 {
 	case asBytes:
-		f.bytes = f.take(f.varint())
+		f.number = f.varint()
+		f.skip(f.number)
 	case asVarint:
 		f.number = f.varint()
 	case asFixed64:
-		if b := f.take(8); b != nil {
-			f.number = binary.LittleEndian.Uint64(b)
+		if f.skip(8); !f.broken {
+			f.number = binary.LittleEndian.Uint64(f.message[f.at-8:])
 		}
 	case asFixed32:
-		f.take(4)
+		f.skip(4)
 	default:
-		f.broken = true
+		f.fail()
 	}
-	f.broken = f.broken || f.tag>>3 == 0
+	if f.tag>>3 == 0 {
+		f.fail()
+	}
 	return !f.broken
 }
 
+// bytes returns the value of a field that has a length.
+func (f *fields) bytes() []byte { return f.message[f.at-int(f.number) : f.at] }
+
 func (f *fields) varint() uint64 {
-	v, n := binary.Uvarint(f.rest)
+	v, n := binary.Uvarint(f.message[f.at:])
 	if n <= 0 {
-		f.broken, f.rest = true, nil
+		f.fail()
 		return 0
 	}
-	f.rest = f.rest[n:]
+	f.at += n
 	return v
 }
 
-func (f *fields) take(n uint64) []byte {
-	if n > uint64(len(f.rest)) {
-		f.broken, f.rest = true, nil
-		return nil
+func (f *fields) skip(n uint64) {
+	if n > uint64(len(f.message)-f.at) {
+		f.fail()
+		return
 	}
-	b := f.rest[:n]
-	f.rest = f.rest[n:]
-	return b
+	f.at += int(n)
 }
+
+func (f *fields) fail() { f.broken, f.at = true, len(f.message) }
 
 func (f *fields) err() error {
 	if f.broken {

@@ -22,9 +22,9 @@ const (
 // A request is one HTTP request's samples, sorted by shard. Its handler owns
 // it, except that each part is a lane's from submit until it is done.
 type request struct {
-	account  *budget.Account
-	spare    int64 // reserved and not yet used
-	deadline time.Time
+	account        *budget.Account
+	used, reserved int64 // of account, for records
+	deadline       time.Time
 
 	records shard.RecordWriter // in the order of the message
 	runs    []run
@@ -78,8 +78,10 @@ func (r *request) release() {
 	requests.Put(r)
 }
 
-func (r *request) startSeries(s *series) {
+// startSeries charges for the labels even if no sample follows, which bounds the work of reading them.
+func (r *request) startSeries(s *series) error {
 	r.key, r.shard, r.started = s.key, s.hash.Shard(len(r.open)), false
+	return r.reserve(int64(len(s.key)))
 }
 
 // add appends a sample to the series last started.
@@ -88,13 +90,12 @@ func (r *request) add(record *shard.Record) error {
 	if open := r.open[r.shard]; open == 0 || r.parts[open-1].bytes >= maxPartBytes {
 		r.parts = append(r.parts, part{request: r, shard: r.shard})
 		r.open[r.shard], r.started = int32(len(r.parts)), false
-		need += partOverhead
+		need += partOverhead + len(r.key)
 	}
 	p := &r.parts[r.open[r.shard]-1]
 	start := len(r.records.B)
 	if !r.started {
 		r.started, record.Labels = true, r.key
-		need += len(r.key)
 		r.runs = append(r.runs, run{start: int32(start)})
 		p.link(int32(len(r.runs) - 1))
 	}
@@ -114,14 +115,14 @@ func (r *request) add(record *shard.Record) error {
 // reserve accounts for n more bytes. Version 2.0 spells each label once, so a
 // small message can stand for any amount of records.
 func (r *request) reserve(n int64) error {
-	if r.spare -= n; r.spare >= 0 {
+	if r.used += n; r.used <= r.reserved {
 		return nil
 	}
-	if len(r.records.B) > maxRecordBytes {
+	if r.used > maxRecordBytes {
 		return errTooLarge
 	}
-	more := reserveStep - r.spare
-	r.spare = reserveStep
+	more := r.used + reserveStep - r.reserved
+	r.reserved += more
 	return r.account.Reserve(more)
 }
 

@@ -19,84 +19,102 @@ const (
 	maxNamedBytes = 1000     // of a series quoted in an error
 )
 
-// series gathers the labels of one series of a request, and checks them.
+var tooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in all", maxLabels, maxLabelBytes)
+
+// series gathers the labels of each series of a request in turn, and checks them.
+//
+// Neighbours come from one scrape and differ in few labels. So a label stays in
+// its place until another takes it, and only a new one is checked and hashed.
 type series struct {
-	labels []labels.Label
+	labels []label // the first count are this series'
+	count  int
+	sorted int // so many labels are known to have ascending names
 	size   int
 	flaw   string // why the series is refused, if it is
 
 	// Set by finish.
 	key  []byte
 	hash topology.Hash
-
-	// checked holds, for each position, the last valid label seen there.
-	// Neighbours come from one scrape, and differ in few labels.
-	checked [maxLabels]checkedLabel
 }
 
-type checkedLabel struct {
-	labels.Label
-	hash topology.Hash
+type label struct {
+	name, value string
+	key         []byte        // its share of the series' key; empty if its value is
+	hash        topology.Hash // its share of the series' hash
+	valid       bool
+	metricName  bool
 }
 
-func (s *series) reset() { s.labels, s.size, s.flaw, s.key, s.hash = s.labels[:0], 0, "", s.key[:0], 0 }
+func (s *series) reset() { s.count, s.size, s.flaw = 0, 0, "" }
 
 func (s *series) add(name, value string) {
 	s.size += len(name) + len(value)
-	if len(s.labels) == maxLabels || s.size > maxLabelBytes {
+	if s.count == maxLabels || s.size > maxLabelBytes {
 		s.flaw = tooLarge
 		return
 	}
-	s.labels = append(s.labels, labels.Label{Name: name, Value: value})
+	if s.count == len(s.labels) {
+		s.labels = append(s.labels, label{})
+	}
+	if l := &s.labels[s.count]; l.name != name {
+		s.sorted = min(s.sorted, s.count)
+		l.set(name, value)
+	} else if l.value != value {
+		l.set(name, value)
+	}
+	s.count++
 }
 
-var tooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in all", maxLabels, maxLabelBytes)
-
-func byName(a, b labels.Label) int { return cmp.Compare(a.Name, b.Name) }
+func (l *label) set(name, value string) {
+	*l = label{name: name, value: value, key: l.key[:0], valid: true}
+	if value != "" {
+		l.key = samples.AppendLabel(l.key, name, value)
+		l.hash.Add(name, value)
+		l.valid, l.metricName = utf8.ValidString(name) && utf8.ValidString(value), name == model.MetricNameLabel
+	}
+}
 
 // finish puts the labels in their one canonical form: sorted, without empty values.
 func (s *series) finish() {
+	own := s.labels[:s.count]
 	if !s.ascending() {
-		slices.SortFunc(s.labels, byName)
-		if !s.ascending() {
+		slices.SortFunc(own, func(a, b label) int { return cmp.Compare(a.name, b.name) })
+		if s.sorted = 0; !s.ascending() {
 			s.flaw = "a label name is empty or occurs twice"
 		}
 	}
-	named := false
-	for i, l := range s.labels {
-		if l.Value == "" {
-			continue
-		}
-		checked := &s.checked[i]
-		if checked.Label != l {
-			if !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value) {
-				s.flaw = "a label is not valid UTF-8"
-				return
-			}
-			*checked = checkedLabel{Label: l}
-			checked.hash.Add(l.Name, l.Value)
-		}
-		named = named || l.Name == model.MetricNameLabel
-		s.hash += checked.hash
-		s.key = samples.AppendLabel(s.key, l.Name, l.Value)
+	key, hash, valid, named := s.key[:0], topology.Hash(0), true, false
+	for i := range own {
+		l := &own[i]
+		key, hash = append(key, l.key...), hash+l.hash
+		valid, named = valid && l.valid, named || l.metricName
 	}
-	if !named && s.flaw == "" {
+	s.key, s.hash = key, hash
+	switch {
+	case s.flaw != "":
+	case !valid:
+		s.flaw = "a label is not valid UTF-8"
+	case !named:
 		s.flaw = "it has no metric name"
 	}
 }
 
 func (s *series) ascending() bool {
-	last := ""
-	for _, l := range s.labels {
-		if l.Name <= last {
+	for ; s.sorted < s.count; s.sorted++ {
+		if name := s.labels[s.sorted].name; name == "" || s.sorted > 0 && name <= s.labels[s.sorted-1].name {
 			return false
 		}
-		last = l.Name
 	}
 	return true
 }
 
-func (s *series) String() string { return quote(labels.New(s.labels...)) }
+func (s *series) String() string {
+	var b labels.ScratchBuilder
+	for _, l := range s.labels[:s.count] {
+		b.Add(l.name, l.value)
+	}
+	return quote(b.Labels())
+}
 
 // quote writes a series as a selector, cut short if it is long.
 func quote(series labels.Labels) string {
