@@ -1,67 +1,94 @@
-// Package chunk encodes the float samples of one series in one block.
+// Package chunk stores the float samples of one series so that a reader pays for the samples
+// that it asks for, and not for those in between.
 //
-// Decode returns what Encode was given, bit for bit. A chunk is a sequence of
-// runs, each a Prometheus XOR chunk behind its last timestamp and its length,
-// so that a reader decodes only the runs in its window.
+// Every timestamp and every bit of every value comes back as it went in. The encoder's guesses
+// (the scrape interval, the trend, the number of decimals) decide only how small a chunk is and
+// how fast it reads. The package checks nothing: whoever stores a chunk keeps its checksum.
+//
+// A chunk is a sequence of runs, and a run is a grid of slots, one for each scrape. The slot of a
+// time is one division away, and the value in a slot two loads. docs/formats.md draws the bytes.
 package chunk
 
 import (
-	"encoding/binary"
-
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"math"
+	"slices"
 )
 
-// Version names the encoding. Blocks record it and refuse any other.
-const Version = 1
+// Version names this encoding in the files that hold it.
+const Version = 2
 
-const runSamples = 120
-
-// Encode appends to dst a chunk of one or more samples, whose timestamps
-// strictly ascend.
-func Encode(dst []byte, ts []int64, vs []float64) []byte {
-	for len(ts) > 0 {
-		n := min(len(ts), runSamples)
-		run := chunkenc.NewXORChunk()
-		app, err := run.Appender()
-		if err != nil {
-			panic(err) // an empty chunk has nothing to fail on
-		}
-		for i, t := range ts[:n] {
-			app.Append(0, t, vs[i])
-		}
-		dst = binary.AppendVarint(dst, ts[n-1])
-		dst = binary.AppendUvarint(dst, uint64(len(run.Bytes())))
-		dst = append(dst, run.Bytes()...)
-		ts, vs = ts[n:], vs[n:]
-	}
-	return dst
+// A Chunk is the output of one call to Encode, with its first and last timestamps.
+type Chunk struct {
+	MinT, MaxT int64
+	Data       []byte
 }
 
-// Decode appends the chunk's samples in [mint, maxt] to ts and vs. The caller
-// has checked that data is what Encode wrote.
+// Series is one series' samples as a reader sees them: chunks in time order that do not overlap,
+// and then samples that are not encoded.
+type Series struct {
+	Chunks []Chunk
+	T      []int64
+	V      []float64
+	MinT   int64 // samples in Chunks that are older than this are hidden
+}
+
+// Decode appends the samples in [mint, maxt] to ts and vs, stale markers included.
 func Decode(data []byte, mint, maxt int64, ts []int64, vs []float64) ([]int64, []float64) {
-	var (
-		run chunkenc.XORChunk
-		it  chunkenc.Iterator
-	)
-	for len(data) > 0 {
-		last, n := binary.Varint(data)
-		size, m := binary.Uvarint(data[n:])
-		body := data[n+m:][:size]
-		data = data[n+m+len(body):]
-		if last < mint {
-			continue
-		}
-		run.Reset(body)
-		for it = run.Iterator(it); it.Next() != chunkenc.ValNone; {
-			t, v := it.At()
-			if t > maxt {
-				return ts, vs
+	return cursor{rest: data}.decode(mint, maxt, ts, vs)
+}
+
+// Decode appends the samples in [mint, maxt] to ts and vs, stale markers included.
+func (s *Series) Decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []float64) {
+	ts, vs = cursor{chunks: s.Chunks}.decode(max(mint, s.MinT), maxt, ts, vs)
+	from, _ := slices.BinarySearch(s.T, mint)
+	to := from
+	for to < len(s.T) && s.T[to] <= maxt {
+		to++
+	}
+	return append(ts, s.T[from:to]...), append(vs, s.V[from:to]...)
+}
+
+// A cursor visits the runs of a series in order.
+type cursor struct {
+	chunks []Chunk
+	rest   []byte // of the chunk being read
+}
+
+// next opens the next run that overlaps [mint, maxt], and reports whether there was one.
+func (c *cursor) next(r *run, mint, maxt int64) bool {
+	for {
+		for len(c.rest) == 0 {
+			if len(c.chunks) == 0 || c.chunks[0].MinT > maxt {
+				return false
 			}
-			if t >= mint {
-				ts, vs = append(ts, t), append(vs, v)
+			if c.chunks[0].MaxT >= mint {
+				c.rest = c.chunks[0].Data
 			}
+			c.chunks = c.chunks[1:]
 		}
+		var body []byte
+		r.minT, r.maxT, body, c.rest = splitRun(c.rest)
+		if r.minT > maxt {
+			return false
+		}
+		if r.maxT >= mint {
+			r.open(body)
+			return true
+		}
+	}
+}
+
+func (c cursor) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []float64) {
+	var r run
+	for c.next(&r, mint, maxt) {
+		ts, vs = r.decode(mint, maxt, ts, vs)
 	}
 	return ts, vs
 }
+
+// staleBits is Prometheus's stale marker.
+const staleBits = 0x7ff0000000000002
+
+func isStale(v float64) bool { return math.Float64bits(v) == staleBits }
+
+func stale() float64 { return math.Float64frombits(staleBits) }

@@ -1,0 +1,135 @@
+package chunk_test
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/chunk"
+	"github.com/fanoutdb/fanout/internal/chunk/chunktest"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+)
+
+func requireRange(t *testing.T, data []byte, ts []int64, vs []float64, mint, maxt int64) {
+	gotTs, gotVs := chunk.Decode(data, mint, maxt, []int64{7}, []float64{7})
+	n := 1
+	for i, at := range ts {
+		if at < mint || at > maxt {
+			continue
+		}
+		if n == len(gotTs) || gotTs[n] != at || math.Float64bits(gotVs[n]) != math.Float64bits(vs[i]) {
+			t.Fatalf("sample %d (%d, %v) of %d did not come back from [%d, %d]", i, at, vs[i], len(ts), mint, maxt)
+		}
+		n++
+	}
+	require.Len(t, gotTs, n)
+	require.Len(t, gotVs, n)
+	require.Equal(t, int64(7), gotTs[0], "Decode appends")
+}
+
+func FuzzSeries(f *testing.F) {
+	for seed := range uint64(2000) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		n := 1 + rng.IntN(chunktest.Pick(rng, 3, 300, 300, 20_000))
+		ts, vs := chunktest.Samples(rng, n, chunktest.Pick[int64](rng, 1, 7, 15_000, 1<<33))
+		data := slices.Clip(chunk.Encode([]byte("x"), ts, vs))[1:]
+		requireRange(t, data, ts, vs, math.MinInt64, math.MaxInt64)
+		for range 10 {
+			requireRange(t, data, ts, vs, chunktest.Pick(rng, ts...)+rng.Int64N(3)-1, chunktest.Pick(rng, ts...)+rng.Int64N(3)-1)
+		}
+	})
+}
+
+// FuzzBits takes any timestamps and any bits as values, 16 bytes a sample.
+func FuzzBits(f *testing.F) {
+	for _, ts := range [][]int64{
+		{math.MinInt64, math.MaxInt64},
+		{math.MinInt64, -1, 0, math.MaxInt64},
+		{math.MinInt64, math.MinInt64 + 10, math.MinInt64 + 19, math.MinInt64 + 29},
+		{math.MaxInt64 - 29, math.MaxInt64 - 19, math.MaxInt64 - 9, math.MaxInt64},
+		{0, 10, 20, math.MaxInt64},
+	} {
+		var b []byte
+		for _, t := range ts {
+			b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, uint64(t)), uint64(t))
+		}
+		f.Add(b)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var ts []int64
+		var vs []float64
+		for ; len(b) >= 16; b = b[16:] {
+			ts = append(ts, int64(binary.LittleEndian.Uint64(b)))
+			vs = append(vs, math.Float64frombits(binary.LittleEndian.Uint64(b[8:])))
+		}
+		slices.Sort(ts)
+		ts = slices.Compact(ts)
+		data := chunk.Encode(nil, ts, vs[:len(ts)])
+		requireRange(t, data, ts, vs, math.MinInt64, math.MaxInt64)
+		for _, at := range ts {
+			requireRange(t, data, ts, vs, at, at)
+		}
+	})
+}
+
+const day = 24 * 60 * 60 * 1000
+
+// eachDay yields a day of samples from each of the small fleet's series with the given name.
+func eachDay(tb testing.TB, name string, yield func(ts []int64, vs []float64)) {
+	const end = 20_000 * day
+	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 1, End: end})
+	require.NoError(tb, err)
+	for s := range fleet.Select(end-day, end, labels.MustNewMatcher(labels.MatchEqual, labels.MetricName, name)) {
+		if ts, vs := s.Append(nil, nil, end-day, end-1); len(ts) > 0 {
+			yield(ts, vs)
+		}
+	}
+}
+
+func TestUntidyCountersAreSmall(t *testing.T) {
+	var bytes, samples int
+	eachDay(t, "http_requests_total", func(ts []int64, vs []float64) {
+		bytes, samples = bytes+len(chunk.Encode(nil, ts, vs)), samples+len(ts)
+	})
+	require.Less(t, float64(bytes)/float64(samples), 0.8)
+}
+
+func BenchmarkChunks(b *testing.B) {
+	for _, name := range []string{
+		"http_requests_total", "http_request_duration_seconds_bucket", "http_request_duration_seconds_sum",
+		"container_cpu_usage_seconds_total", "container_memory_working_set_bytes", "up",
+	} {
+		var series []chunk.Series
+		var bytes, samples int
+		eachDay(b, name, func(ts []int64, vs []float64) {
+			data := chunk.Encode(nil, ts, vs)
+			series = append(series, chunk.Series{T: ts, V: vs, Chunks: []chunk.Chunk{{Data: data}}})
+			bytes, samples = bytes+len(data), samples+len(ts)
+		})
+		run := func(what string, f func(s *chunk.Series)) {
+			b.Run(what+"/"+name, func(b *testing.B) {
+				for b.Loop() {
+					for i := range series {
+						f(&series[i])
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*samples), "ns/sample")
+				b.ReportMetric(float64(bytes)/float64(samples), "B/sample")
+			})
+		}
+		var out chunk.Series
+		var data []byte
+		run("encode", func(s *chunk.Series) { data = chunk.Encode(data[:0], s.T, s.V) })
+		run("decode", func(s *chunk.Series) {
+			out.T, out.V = chunk.Decode(s.Chunks[0].Data, math.MinInt64, math.MaxInt64, out.T[:0], out.V[:0])
+		})
+	}
+}

@@ -1,0 +1,133 @@
+package chunk
+
+// A side is one edge of every window: evenly spaced times, each of which needs the last sample at
+// or before it, or the first one after it. Edges are settled in order, as the pieces go by.
+type side struct {
+	*Marks
+	start, step int64
+	n           int
+	done        int  // edges settled so far
+	after       bool // the first sample after each edge is wanted
+	markers     bool // stale markers count as samples
+}
+
+// minSweep is the fewest edges in a run for which a sweep beats looking each one up.
+const minSweep = 3
+
+func (s *side) reset(m *Marks, start, step int64, n int) {
+	if len(m.T) != n {
+		m.T, m.V, m.Rank = resize(m.T, n), resize(m.V, n), resize(m.Rank, n)
+	}
+	s.Marks, s.start, s.step, s.n, s.done = m, start, step, n, 0
+}
+
+func (s *side) edge(i int) int64 { return s.start + int64(i)*s.step }
+
+// index counts the edges before t.
+func (s *side) index(t int64) int {
+	switch {
+	case t <= s.start || s.n == 0:
+		return 0
+	case t > s.edge(s.n-1):
+		return s.n
+	}
+	return int((t-s.start-1)/s.step) + 1
+}
+
+func (s *side) set(i int, m mark) { s.T[i], s.V[i], s.Rank[i] = m.t, m.v, m.rank }
+
+// fill settles the edges below to with m.
+func (s *side) fill(to int, m mark) {
+	for ; s.done < to; s.done++ {
+		s.set(s.done, m)
+	}
+}
+
+// walk settles the edges from the first of some samples to just before the last.
+func (s *side) walk(ts []int64, vs []float64, rank int64) {
+	next := 1
+	for to := s.index(ts[len(ts)-1]); s.done < to; s.done++ {
+		for edge := s.edge(s.done); ts[next] <= edge; {
+			next++
+		}
+		i := next
+		if !s.after {
+			i--
+		}
+		s.set(s.done, mark{ts[i], vs[i], rank + int64(i)})
+	}
+}
+
+// seek settles the edges below to, which lie from r's first sample to just before its last.
+// It sweeps them as if every scrape had been punctual, and then mends the few where one was not.
+func (s *side) seek(r *run, to int, rank int64) {
+	from := s.done
+	s.done = to
+	if to-from < minSweep || r.interval == 0 {
+		for i := from; i < to; i++ {
+			s.lookUp(r, i, rank)
+		}
+		return
+	}
+	lead := int64(0) // from an edge to a time in the slot that it wants
+	if s.after {
+		lead = r.interval
+	}
+	r.sweep(s.edge(from)+lead-r.origin, s.step, rank, s.T[from:to], s.V[from:to], s.Rank[from:to])
+	if r.maxLate > 0 {
+		s.mendLate(r, from, to, rank)
+	}
+	for h := range r.holeCount() {
+		due := r.due(r.hole(h).slot()) - lead
+		for i := max(from, s.index(due)); i < to && s.edge(i) < due+r.interval; i++ {
+			s.lookUp(r, i, rank)
+		}
+	}
+}
+
+// mendLate corrects swept times, and the edges that fell between a slot's due and real times.
+func (s *side) mendLate(r *run, from, to int, rank int64) {
+	ts, ranks := s.T[from:to], s.Rank[from:to]
+	// An edge is safe if it is past the latest that the slot before it can be.
+	edge, step, safe := s.edge(from), s.step, r.maxLate
+	if s.after {
+		safe -= r.interval
+	}
+	all, lateSlots := r.flags&allLate != 0, r.lateSlots
+	for i, due := range ts {
+		slot := int(ranks[i] - rank)
+		if edge < due+safe {
+			s.lookUp(r, from+i, rank)
+		} else if all {
+			ts[i] = due + r.late.at(slot)
+		} else if lateSlots[slot>>3]>>(slot&7)&1 != 0 {
+			ts[i] = r.time(slot)
+		}
+		edge += step
+	}
+}
+
+// lookUp settles one edge with no assumptions.
+func (s *side) lookUp(r *run, i int, rank int64) {
+	if slot := r.slotAt(s.edge(i)); s.after {
+		s.set(i, r.mark(slot+1, 1, rank, false))
+	} else {
+		s.set(i, r.mark(slot, -1, rank, s.markers))
+	}
+}
+
+// sweepPortable reports, for the times origin+x, origin+x+step and so on, the slot that was due
+// last (or the run's last slot): its due time, its value and its number plus rank.
+func (r *run) sweepPortable(x, step, rank int64, ts []int64, vs []float64, ranks []int64) {
+	interval, last := r.interval, int64(r.slots-1)
+	slot, into := x/interval, x%interval
+	slots, more := step/interval, step%interval
+	vs, ranks = vs[:len(ts)], ranks[:len(ts)]
+	for i := range ts {
+		at := min(slot, last)
+		ts[i], vs[i], ranks[i] = r.origin+at*interval, r.value(int(at)), rank+at
+		into += more - interval
+		short := into >> 63 // -1 if the remainders do not add up to a slot
+		slot, into = slot+slots+1+short, into+interval&short
+	}
+}

@@ -1,0 +1,34 @@
+//go:build !purego
+
+package kernel
+
+import (
+	"golang.org/x/sys/cpu"
+
+	"github.com/fanoutdb/fanout/internal/chunk"
+)
+
+var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasBMI2
+
+// all is allPortable, eight steps at once where the processor can and there are enough of them.
+func (x *extrapolation) all(out []float64) {
+	if !hasAVX512 || len(out) < 3 {
+		x.allPortable(out)
+		return
+	}
+	extrapolateAVX512(x, columnsOf(x.first, len(out)), columnsOf(x.last, len(out)), &out[0], len(out))
+}
+
+// columns are chunk.Marks, checked for length.
+type columns struct {
+	t    *int64
+	v    *float64
+	rank *int64
+}
+
+func columnsOf(m *chunk.Marks, n int) columns {
+	return columns{&m.T[:n][0], &m.V[:n][0], &m.Rank[:n][0]}
+}
+
+//go:noescape
+func extrapolateAVX512(x *extrapolation, first, last columns, out *float64, n int)

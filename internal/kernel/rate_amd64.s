@@ -1,0 +1,154 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+DATA lanes<>+0(SB)/8, $0x0706050403020100
+GLOBL lanes<>(SB), RODATA|NOPTR, $8
+
+#define CONSTANT(value, reg) MOVQ value, AX; VPBROADCASTQ AX, reg
+
+// Comparisons that are false for NaN, as Go's are.
+#define LT $0x11
+#define GE $0x1d
+#define GT $0x1e
+
+// Greater than, for signed integers.
+#define ABOVE $6
+
+// A stretch for each lane.
+#define BEFORE Z24
+#define AFTER Z25
+#define GAPS Z26
+#define SAMPLED Z27
+#define TO_START Z28
+#define TO_END Z29
+#define FACTOR Z30
+
+#define ENDS Z16
+#define EIGHT_STEPS Z17
+#define WIDTH Z18
+#define SECONDS Z19
+#define THOUSAND Z20
+#define SLACK Z21
+#define HALF Z22
+#define ABSENT Z23
+#define ZERO Z31
+
+// func extrapolateAVX512(x *extrapolation, first, last columns, out *float64, n int)
+TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-72
+	MOVQ x+0(FP), BX
+	MOVQ first_t+8(FP), R8
+	MOVQ first_v+16(FP), R9
+	MOVQ first_rank+24(FP), R10
+	MOVQ last_t+32(FP), R11
+	MOVQ last_v+40(FP), R12
+	MOVQ last_rank+48(FP), SI
+	MOVQ out+56(FP), DI
+	MOVQ n+64(FP), CX
+
+	VPMOVZXBQ    lanes<>(SB), ENDS
+	VPBROADCASTQ extrapolation_step(BX), EIGHT_STEPS
+	VPMULLQ      EIGHT_STEPS, ENDS, ENDS
+	VPADDQ.BCST  extrapolation_start(BX), ENDS, ENDS
+	VPSLLQ       $3, EIGHT_STEPS, EIGHT_STEPS
+	VPBROADCASTQ extrapolation_width(BX), WIDTH
+	VPBROADCASTQ extrapolation_seconds(BX), SECONDS
+	CONSTANT($0x408f400000000000, THOUSAND)
+	CONSTANT($0x3ff199999999999a, SLACK) // 1.1
+	CONSTANT($0x3fe0000000000000, HALF)
+	CONSTANT($0x7ff0000000000002, ABSENT)
+	VPXORQ       ZERO, ZERO, ZERO
+	VPXORQ       GAPS, GAPS, GAPS        // no window with a result has none, so the first measures
+
+	// K7 is all ones for a counter, else all zeros.
+	MOVQ  extrapolation_kind(BX), AX
+	ANDQ  $const_counter, AX
+	NEGQ  AX
+	KMOVB AX, K7
+
+	XORQ DX, DX
+	MOVQ $-1, R13
+
+loop:
+	// K1 has a bit for each of up to eight steps left, and K2 for those that have a result.
+	MOVQ    $8, AX
+	CMPQ    CX, AX
+	CMOVQLT CX, AX
+	BZHIQ   AX, R13, AX
+	KMOVB   AX, K1
+
+	VMOVDQU64.Z (SI)(DX*8), K1, Z2
+	VPSUBQ.Z    (R10)(DX*8), Z2, K1, Z2   // gaps
+	VPCMPQ      ABOVE, ZERO, Z2, K2
+	VMOVDQU64.Z (R8)(DX*8), K1, Z0
+	VPSUBQ      ENDS, Z0, Z0
+	VPADDQ      WIDTH, Z0, Z0             // before
+	VPSUBQ.Z    (R11)(DX*8), ENDS, K1, Z1 // after
+	VPADDQ      EIGHT_STEPS, ENDS, ENDS
+
+	VPXORQ     BEFORE, Z0, Z3
+	VPXORQ     AFTER, Z1, Z4
+	VPXORQ     GAPS, Z2, Z5
+	VPTERNLOGQ $0xfe, Z3, Z4, Z5 // OR
+	VPTESTMQ   Z5, Z5, K2, K3
+	KTESTB     K3, K3
+	JZ         measured
+
+	VMOVDQA64 Z0, BEFORE
+	VMOVDQA64 Z1, AFTER
+	VMOVDQA64 Z2, GAPS
+	VPSUBQ    Z0, WIDTH, Z3
+	VPSUBQ    Z1, Z3, Z3
+	VCVTQQ2PD Z3, Z3
+	VCVTQQ2PD Z0, Z0
+	VCVTQQ2PD Z1, Z1
+	VCVTQQ2PD Z2, Z2
+	VDIVPD    THOUSAND, Z3, SAMPLED
+	VDIVPD    THOUSAND, Z0, TO_START
+	VDIVPD    THOUSAND, Z1, TO_END
+	VDIVPD    Z2, SAMPLED, Z2          // gap
+	VMULPD    SLACK, Z2, Z3
+	VCMPPD    GE, Z3, TO_START, K3
+	VMULPD    HALF, Z2, K3, TO_START
+	VCMPPD    GE, Z3, TO_END, K3
+	VMULPD    HALF, Z2, K3, TO_END
+	VADDPD    TO_START, SAMPLED, Z3
+	VADDPD    TO_END, Z3, Z3
+	VDIVPD    SAMPLED, Z3, Z3
+	VDIVPD    SECONDS, Z3, FACTOR
+
+measured:
+	VMOVUPD.Z (R9)(DX*8), K1, Z0  // first
+	VMOVUPD.Z (R12)(DX*8), K1, Z1
+	VSUBPD    Z0, Z1, Z1          // change
+	VMOVAPD   FACTOR, Z2
+
+	// K3: the lanes whose counter may have been zero inside the window.
+	KANDB  K7, K2, K3
+	VCMPPD GT, ZERO, Z1, K3, K3
+	VCMPPD GE, ZERO, Z0, K3, K3
+	VADDPD Z1, Z1, Z3
+	VCMPPD GT, Z3, Z0, K4
+	VCMPPD GE, TO_START, SAMPLED, K4, K4
+	KANDNB K3, K4, K3
+	KTESTB K3, K3
+	JZ     store
+
+	VDIVPD Z1, Z0, Z3
+	VMULPD Z3, SAMPLED, Z3          // toZero
+	VCMPPD LT, TO_START, Z3, K3, K3
+	VADDPD Z3, SAMPLED, Z3
+	VADDPD TO_END, Z3, Z3
+	VDIVPD SAMPLED, Z3, Z3
+	VDIVPD SECONDS, Z3, K3, Z2
+
+store:
+	VMOVAPD ABSENT, Z3
+	VMULPD  Z2, Z1, K2, Z3
+	VMOVUPD Z3, K1, (DI)(DX*8)
+	ADDQ    $8, DX
+	SUBQ    $8, CX
+	JGT     loop
+	VZEROUPPER
+	RET

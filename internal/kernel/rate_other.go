@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package kernel
+
+func (x *extrapolation) all(out []float64) { x.allPortable(out) }
