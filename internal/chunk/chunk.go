@@ -17,6 +17,10 @@ import (
 // Version names this encoding in the files that hold it.
 const Version = 2
 
+// Slack is how much capacity a chunk's slice needs beyond its length for the fastest reads, which
+// load whole cache lines.
+const Slack = 64
+
 // A Chunk is the output of one call to Encode, with its first and last timestamps.
 type Chunk struct {
 	MinT, MaxT int64
@@ -46,6 +50,20 @@ func (s *Series) Decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []
 		to++
 	}
 	return append(ts, s.T[from:to]...), append(vs, s.V[from:to]...)
+}
+
+// Bounds returns the first and the last timestamp, hidden ones included, if there are any.
+func (s *Series) Bounds() (mint, maxt int64, ok bool) {
+	chunks, loose := len(s.Chunks), len(s.T)
+	switch {
+	case chunks > 0 && loose > 0:
+		return s.Chunks[0].MinT, s.T[loose-1], true
+	case chunks > 0:
+		return s.Chunks[0].MinT, s.Chunks[chunks-1].MaxT, true
+	case loose > 0:
+		return s.T[0], s.T[loose-1], true
+	}
+	return 0, 0, false
 }
 
 // A cursor visits the runs of a series in order.
@@ -92,3 +110,15 @@ const staleBits = 0x7ff0000000000002
 func isStale(v float64) bool { return math.Float64bits(v) == staleBits }
 
 func stale() float64 { return math.Float64frombits(staleBits) }
+
+// untilStale counts the values before the first stale marker.
+//
+//go:noinline // inlined, its loop spills registers
+func untilStale(vs []float64) int {
+	for i, v := range vs {
+		if isStale(v) {
+			return i
+		}
+	}
+	return len(vs)
+}

@@ -8,32 +8,20 @@ import (
 	"sync"
 )
 
-const (
-	// maxGap is the most scrapes in a row that a run lists as missing; a new run costs less.
-	maxGap = 16
-	// maxInterval keeps a run's length in milliseconds, and its slot numbers, exact in a float64.
-	maxInterval = 1 << 32
-	// Samples that keep to a grid for fewer than minRegular scrapes go into a run with none,
-	// of at most maxIrregular samples, after which the encoder looks for a grid again.
-	minRegular   = 16
-	maxIrregular = 256
-	// A run ends where a counter resets, so that readers need not look for resets inside it.
-	// Values that drop more than once in this many samples are taken to be a gauge.
-	resetSpacing = 128
-)
+// A run ends where a counter resets, so that readers need not look for resets inside it.
+// Values that drop more than once in this many samples are taken to be a gauge.
+const resetSpacing = 128
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
 // An encoder is scratch space.
 type encoder struct {
-	// The run being made:
-	interval int64
-	slotOf   []int32 // by sample
-	late     []int64 // by sample
-
-	holes []hole
-	items []int64
-	body  []byte
+	schedule schedule
+	column   columnEncoder
+	slotted  []float64
+	integers []int64
+	holes    []byte
+	body     []byte
 }
 
 // Encode appends to dst a chunk with the given samples, whose timestamps must increase.
@@ -42,7 +30,7 @@ func Encode(dst []byte, ts []int64, vs []float64) []byte {
 	defer encoders.Put(e)
 	for len(ts) > 0 {
 		n, flags := untilReset(vs[:min(len(vs), maxSlots)])
-		n = e.fitGrid(ts[:n])
+		n = e.schedule.fit(ts[:n])
 		e.encodeRun(vs[:n], flags)
 
 		dst = binary.AppendVarint(dst, ts[0])
@@ -75,161 +63,52 @@ func untilReset(vs []float64) (n int, flags byte) {
 	return n, rising
 }
 
-// fitGrid gives slots to as many of ts as fit in one run, and returns how many that is.
-func (e *encoder) fitGrid(ts []int64) int {
-	e.slotOf, e.late = resize(e.slotOf, len(ts)), resize(e.late, len(ts))
-	if guess := typicalGap(ts); guess > 0 {
-		n, exact := e.number(ts, guess)
-		// A clock that drifts, or an interval that changes a little, fits for a shorter while.
-		for ; n >= min(minRegular, len(ts)); n /= 2 {
-			e.interval = guess
-			if slots := int64(e.slotOf[n-1]); !exact && slots > 0 {
-				e.interval = (ts[n-1] - ts[0] + slots/2) / slots
-			}
-			if e.measureLate(ts[:n]) {
-				return n
-			}
-		}
-	}
-	ts = ts[:min(len(ts), maxIrregular)]
-	e.interval = 0
-	for i, t := range ts {
-		e.slotOf[i], e.late[i] = int32(i), t-ts[0]
-	}
-	return len(ts)
-}
-
-// typicalGap is the median of the first few gaps, or 0 if that is no use as an interval.
-func typicalGap(ts []int64) int64 {
-	var gaps [15]int64
-	n := min(len(gaps), len(ts)-1)
-	for i := range n {
-		gaps[i] = ts[i+1] - ts[i]
-	}
-	slices.Sort(gaps[:n])
-	if gap := gaps[(n-1)/2]; gap > 0 && gap <= maxInterval {
-		return gap
-	}
-	return 0
-}
-
-// number gives slots to a prefix of ts, and reports whether most gaps were exactly the interval.
-func (e *encoder) number(ts []int64, interval int64) (n int, exact bool) {
-	slotOf, slot, inexact := e.slotOf[:len(ts)], int64(0), 0
-	slotOf[0] = 0
-	for n = 1; n < len(ts); n++ {
-		slots := int64(1)
-		if gap := ts[n] - ts[n-1]; gap != interval {
-			if slots = (gap + interval/2) / interval; slots < 1 || slots > maxGap {
-				break
-			}
-			inexact++
-		}
-		if slot += slots; slot >= maxSlots {
-			break
-		}
-		slotOf[n] = int32(slot)
-	}
-	return n, inexact < n/2
-}
-
-// measureLate fills e.late against the latest grid that no sample is early for, and reports
-// whether every sample comes before the next slot is due.
-func (e *encoder) measureLate(ts []int64) bool {
-	late, slotOf, interval, first := e.late[:len(ts)], e.slotOf[:len(ts)], e.interval, ts[0]
-	var lo, hi int64
-	for i, t := range ts {
-		d := t - first - int64(slotOf[i])*interval
-		late[i], lo, hi = d, min(lo, d), max(hi, d)
-	}
-	if lo < 0 {
-		for i := range late {
-			late[i] -= lo
-		}
-	}
-	return hi-lo < interval && first+lo <= first
-}
-
-// encodeRun fills e.body with the run whose times fitGrid has just fitted.
+// encodeRun fills e.body with the run whose times e.schedule has just fitted.
 func (e *encoder) encodeRun(vs []float64, flags byte) {
-	slotOf := e.slotOf[:len(vs)]
-	slots := int(slotOf[len(vs)-1]) + 1
-	e.items = resize(e.items, slots)
-	decimals, twos := toIntegers(e.items[:len(vs)], vs)
-	e.findHoles(vs)
-	e.spread(len(vs))
+	vs = e.intoSlots(vs)
+	e.integers = resize(e.integers, len(vs))
+	decimals, twos := toIntegers(e.integers, vs)
+	e.holes = appendHoles(e.holes[:0], vs, e.schedule.missing)
 
-	b := binary.AppendUvarint(append(e.body[:0], 0), uint64(slots))
-	b = binary.AppendUvarint(b, uint64(e.interval))
-	b = binary.AppendUvarint(b, uint64(len(e.holes)))
-	for _, h := range e.holes {
-		b = binary.LittleEndian.AppendUint16(b, uint16(h))
-	}
+	b := binary.AppendUvarint(append(e.body[:0], 0), uint64(len(vs)))
+	b = binary.AppendUvarint(b, uint64(e.schedule.interval))
+	b = append(binary.AppendUvarint(b, uint64(len(e.holes)/2)), e.holes...)
 	if decimals < 0 {
 		flags |= rawBits
 	} else if decimals > 0 || twos > 0 {
 		flags |= scaled
 		b = append(b, byte(decimals), byte(twos))
 	}
-	b = appendColumn(b, e.items)
-	b, lateFlag := e.appendLate(b, len(vs))
+	b, lateFlag := e.schedule.appendLate(b)
 	b[0] = flags | lateFlag
-	e.body = b
+	e.body = e.column.append(b, e.integers)
 }
 
-func (e *encoder) findHoles(vs []float64) {
-	e.holes = e.holes[:0]
-	next := int32(0)
-	for i, slot := range e.slotOf[:len(vs)] {
-		for ; next < slot; next++ {
-			e.holes = append(e.holes, hole(next<<1|1))
-		}
-		if isStale(vs[i]) {
-			e.holes = append(e.holes, hole(slot<<1))
-		}
-		next++
+// intoSlots returns a value for each slot. A missing slot gets a stale marker.
+func (e *encoder) intoSlots(vs []float64) []float64 {
+	if len(e.schedule.missing) == 0 {
+		return vs
 	}
+	e.slotted = e.slotted[:0]
+	for _, slot := range e.schedule.missing {
+		n := slot - len(e.slotted)
+		e.slotted, vs = append(append(e.slotted, vs[:n]...), stale()), vs[n:]
+	}
+	e.slotted = append(e.slotted, vs...)
+	return e.slotted
 }
 
-// spread moves the first n items to their slots. A missing slot repeats the item before it.
-func (e *encoder) spread(n int) {
-	slot := len(e.items) - 1
-	for i := n - 1; slot > i; i-- {
-		for ; slot >= int(e.slotOf[i]); slot-- {
-			e.items[slot] = e.items[i]
+func appendHoles(dst []byte, slotted []float64, missing []int) []byte {
+	for slot := 0; ; slot++ {
+		if slot += untilStale(slotted[slot:]); slot == len(slotted) {
+			return dst
 		}
-	}
-}
-
-// appendLate appends how late each of n samples is, in the smaller of two forms, and returns
-// that form's flag.
-func (e *encoder) appendLate(b []byte, n int) ([]byte, byte) {
-	late, slots := e.late[:n], len(e.items)
-	count, most := 0, int64(0)
-	for _, d := range late {
-		if d != 0 {
-			count, most = count+1, max(most, d)
+		h := uint16(slot << 1)
+		if len(missing) > 0 && missing[0] == slot {
+			h, missing = h|1, missing[1:]
 		}
+		dst = binary.LittleEndian.AppendUint16(dst, h)
 	}
-	if count == 0 {
-		return b, 0
-	}
-	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(late[0])), uint64(most))
-	if count > slots/2 {
-		copy(e.items, late)
-		e.spread(n)
-		return appendColumn(binary.AppendUvarint(b, uint64(slots)), e.items), allLate
-	}
-	var lateSlots [maxSlots / 8]byte
-	items := e.items[:0]
-	for i, d := range late {
-		if slot := e.slotOf[i]; d != 0 {
-			lateSlots[slot>>3] |= 1 << (slot & 7)
-			items = append(items, d)
-		}
-	}
-	b = appendColumn(binary.AppendUvarint(b, uint64(count)), items)
-	return append(b, lateSlots[:(slots+7)/8]...), someLate
 }
 
 var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12}
@@ -265,23 +144,24 @@ func toIntegers(xs []int64, vs []float64) (decimals, twos int) {
 }
 
 // scaleBy fills xs with vs times scale, if dividing gives every value back, and ORs them together.
-// prev stands in for leading stale markers.
-func scaleBy(xs []int64, vs []float64, prev, scale float64) (all int64, ok bool) {
+// first stands in for leading stale markers.
+func scaleBy(xs []int64, vs []float64, first, scale float64) (all int64, ok bool) {
 	xs = xs[:len(vs)]
+	prev := int64(first*scale + math.Copysign(0.5, first))
 	for i, v := range vs {
-		if isStale(v) {
-			v = prev
-		}
-		x, back := int64(v), float64(int64(v))
+		x := int64(v)
+		back := float64(x)
 		if scale != 1 {
-			x = int64(math.RoundToEven(v * scale))
+			x = int64(v*scale + math.Copysign(0.5, v))
 			back = float64(x) / scale
 		}
-		// The bound keeps out conversions whose result differs between processors.
-		if math.Float64bits(back) != math.Float64bits(v) || uint64(x+1<<62) > 1<<63 {
-			return 0, false
+		if math.Float64bits(back) != math.Float64bits(v) {
+			if !isStale(v) {
+				return 0, false
+			}
+			x = prev
 		}
-		xs[i], all, prev = x, all|x, v
+		xs[i], all, prev = x, all|x, x
 	}
 	return all, true
 }

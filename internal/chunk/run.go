@@ -23,7 +23,8 @@ type run struct {
 	holes            []byte  // ascending, 16 bits each
 	maxLate          int64
 	lateSlots        []byte // with someLate, a bit for each slot that has an item in late
-	late, values     column
+	late             packed
+	values           column
 }
 
 // A run's flags.
@@ -43,7 +44,8 @@ func (h hole) missing() bool { return h&1 != 0 }
 
 // splitRun takes the first run off a chunk.
 func splitRun(chunk []byte) (mint, maxt int64, body, rest []byte) {
-	mint, chunk = varint(chunk)
+	first, chunk := uvarint(chunk)
+	mint = unzigzag(first)
 	length, chunk := uvarint(chunk)
 	size, chunk := uvarint(chunk)
 	return mint, mint + int64(length), chunk[:size], chunk[size:]
@@ -63,17 +65,24 @@ func (r *run) open(b []byte) {
 	} else if r.flags&scaled != 0 {
 		r.divisor, b = powersOfTen[b[0]]/float64(uint64(1)<<b[1]), b[2:]
 	}
-	b = r.values.open(b, r.slots)
 
 	r.origin, r.maxLate = r.minT, 0
-	if r.flags&(someLate|allLate) == 0 {
-		return
+	if r.flags&(someLate|allLate) != 0 {
+		b = r.openLate(b)
 	}
+	r.values.open(b, r.slots)
+}
+
+func (r *run) openLate(b []byte) []byte {
 	firstLate, b := uvarint(b)
 	maxLate, b := uvarint(b)
-	count, b := uvarint(b)
 	r.origin, r.maxLate = r.minT-int64(firstLate), int64(maxLate)
-	r.lateSlots = r.late.open(b, int(count))
+	count := uint64(r.slots)
+	if r.flags&someLate != 0 {
+		count, r.lateSlots = uvarint(b)
+		b = r.lateSlots[(r.slots+7)/8:]
+	}
+	return r.late.open(b, int(count), widthOf(maxLate))
 }
 
 func (r *run) holeCount() int  { return len(r.holes) / 2 }
@@ -98,9 +107,9 @@ func (r *run) due(slot int) int64 { return r.origin + int64(slot)*r.interval }
 func (r *run) time(slot int) int64 {
 	switch {
 	case r.flags&allLate != 0:
-		return r.due(slot) + r.late.at(slot)
+		return r.due(slot) + int64(r.late.at(slot))
 	case r.flags&someLate != 0 && r.isLate(slot):
-		return r.due(slot) + r.late.at(r.lateBefore(slot))
+		return r.due(slot) + int64(r.late.at(r.lateBefore(slot)))
 	}
 	return r.due(slot)
 }
@@ -192,21 +201,19 @@ func (r *run) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []flo
 
 func (r *run) readTimes(from int, out []int64) {
 	t, interval := r.due(from), r.interval
-	if r.flags&allLate != 0 {
-		r.late.read(from, out)
-		for i := range out {
-			out[i], t = out[i]+t, t+interval
-		}
-		return
-	}
 	for i := range out {
 		out[i], t = t, t+interval
 	}
-	if r.flags&someLate != 0 {
+	switch {
+	case r.flags&allLate != 0:
+		for i := range out {
+			out[i] += int64(r.late.at(from + i))
+		}
+	case r.flags&someLate != 0:
 		item := r.lateBefore(from)
 		for i := range out {
 			if r.isLate(from + i) {
-				out[i] += r.late.at(item)
+				out[i] += int64(r.late.at(item))
 				item++
 			}
 		}
@@ -216,9 +223,15 @@ func (r *run) readTimes(from int, out []int64) {
 func (r *run) readValues(from int, out []float64) {
 	xs := unsafe.Slice((*int64)(unsafe.Pointer(&out[0])), len(out)) // converted in place
 	r.values.read(from, xs)
-	if divisor := r.divisor; divisor != 0 {
+	switch divisor := r.divisor; divisor {
+	case 0:
+	case 1:
 		for i, x := range xs {
-			out[i] = toFloat(x, divisor)
+			out[i] = float64(x)
+		}
+	default:
+		for i, x := range xs {
+			out[i] = float64(x) / divisor
 		}
 	}
 }

@@ -2,7 +2,6 @@ package chunk
 
 import (
 	"math"
-	"slices"
 
 	"github.com/fanoutdb/fanout/internal/steps"
 )
@@ -53,13 +52,13 @@ var (
 // Windows fills First and Last with the ends of the window (t-width, t] at each step t of g, and
 // Drops if asked to. Stale markers do not count as samples.
 func (k *Seeker) Windows(s *Series, g steps.Grid, width int64, drops bool) {
-	k.first.reset(&k.First, g.Start-width, g.Step, g.Len)
-	k.last.reset(&k.Last, g.Start, g.Step, g.Len)
+	k.first.reset(&k.First, steps.Grid{Start: g.Start - width, Step: g.Step, Len: g.Len})
+	k.last.reset(&k.Last, g)
 	k.first.after, k.last.markers, k.wantDrops = true, false, drops
 	k.visit(s, g.Start-width+1)
 
 	for _, t := range k.holes {
-		for i := k.last.index(t); i < g.Len && k.first.edge(i) < t; i++ {
+		for i := k.last.Before(t); i < g.Len && k.first.At(i) < t; i++ {
 			if k.First.T[i] < t && t < k.Last.T[i] {
 				k.Last.Rank[i]--
 			}
@@ -70,29 +69,45 @@ func (k *Seeker) Windows(s *Series, g steps.Grid, width int64, drops bool) {
 // Latest fills Last with the newest sample or stale marker at each step of g. Where there is none
 // in (t-width, t], it holds an older one or a time of math.MinInt64.
 func (k *Seeker) Latest(s *Series, g steps.Grid, width int64) {
-	k.first.reset(&k.First, 0, 0, 0)
-	k.last.reset(&k.Last, g.Start, g.Step, g.Len)
+	k.first.reset(&k.First, steps.Grid{})
+	k.last.reset(&k.Last, g)
 	k.last.markers, k.wantDrops = true, false
 	k.visit(s, g.Start-width+1)
 }
 
 // visit offers each piece of s from mint on to both sides.
 func (k *Seeker) visit(s *Series, mint int64) {
-	maxt := k.last.edge(k.last.n - 1)
+	maxt := k.last.End()
 	k.Drops, k.holes, k.latest, k.nextRank = k.Drops[:0], k.holes[:0], nothingBefore, 0
 	mint = max(mint, s.MinT)
-	for c := (cursor{chunks: s.Chunks}); c.next(&k.run, mint, maxt); {
-		k.visitRun(&k.run, s.MinT, mint, maxt)
+	for i, c := range s.Chunks {
+		// Where the edges will touch most of a chunk, fetching it whole and early hides the wait
+		// for memory.
+		if i == 0 {
+			k.prefetch(c)
+		}
+		if i+1 < len(s.Chunks) {
+			k.prefetch(s.Chunks[i+1])
+		}
+		for c := (cursor{rest: c.Data}); c.next(&k.run, mint, maxt); {
+			k.visitRun(&k.run, s.MinT, mint, maxt)
+		}
 	}
 	k.visitSamples(s.T, s.V)
-	k.first.fill(k.first.n, nothingAfter)
-	k.last.fill(k.last.n, k.latest)
+	k.first.fill(k.first.Len, nothingAfter)
+	k.last.fill(k.last.Len, k.latest)
+}
+
+func (k *Seeker) prefetch(c Chunk) {
+	if k.last.Len >= minSweep && (k.last.Before(c.MaxT)-k.last.Before(c.MinT))*256 > len(c.Data) {
+		prefetch(c.Data)
+	}
 }
 
 // enter starts a piece, given its first sample: it is what every edge before it was waiting for.
 func (k *Seeker) enter(first mark) {
-	k.first.fill(k.first.index(first.t), first)
-	k.last.fill(k.last.index(first.t), k.latest)
+	k.first.fill(k.first.Before(first.t), first)
+	k.last.fill(k.last.Before(first.t), k.latest)
 	if k.wantDrops && k.latest.rank >= 0 && first.v < k.latest.v {
 		k.Drops = append(k.Drops, Drop{first.t, k.latest.v})
 	}
@@ -110,8 +125,8 @@ func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
 	rank := k.nextRank - int64(from) // of slot 0
 	first, last := r.mark(from, 1, rank, k.last.markers), r.mark(r.slots-1, -1, rank, k.last.markers)
 	k.enter(first)
-	k.first.seek(r, k.first.index(last.t), rank)
-	k.last.seek(r, k.last.index(last.t), rank)
+	k.first.seek(r, k.first.Before(last.t), rank)
+	k.last.seek(r, k.last.Before(last.t), rank)
 	k.latest, k.nextRank = last, last.rank+1
 
 	if k.last.markers {
@@ -141,7 +156,7 @@ func (k *Seeker) findDrops(ts []int64, vs []float64) {
 }
 
 func (k *Seeker) visitSamples(ts []int64, vs []float64) {
-	if !k.last.markers && slices.ContainsFunc(vs, isStale) {
+	if !k.last.markers && untilStale(vs) < len(vs) {
 		k.ts, k.vs = DropStale(append(k.ts[:0], ts...), append(k.vs[:0], vs...))
 		ts, vs = k.ts, k.vs
 	}
@@ -160,10 +175,7 @@ func (k *Seeker) visitSamples(ts []int64, vs []float64) {
 
 // DropStale removes the stale markers from some samples, in place.
 func DropStale(ts []int64, vs []float64) ([]int64, []float64) {
-	n := 0
-	for n < len(vs) && !isStale(vs[n]) {
-		n++
-	}
+	n := untilStale(vs)
 	for i := n; i < len(vs); i++ {
 		if !isStale(vs[i]) {
 			ts[n], vs[n] = ts[i], vs[i]

@@ -1,37 +1,25 @@
 package chunk
 
+import "github.com/fanoutdb/fanout/internal/steps"
+
 // A side is one edge of every window: evenly spaced times, each of which needs the last sample at
 // or before it, or the first one after it. Edges are settled in order, as the pieces go by.
 type side struct {
 	*Marks
-	start, step int64
-	n           int
-	done        int  // edges settled so far
-	after       bool // the first sample after each edge is wanted
-	markers     bool // stale markers count as samples
+	steps.Grid      // the edges
+	done       int  // edges settled so far
+	after      bool // the first sample after each edge is wanted
+	markers    bool // stale markers count as samples
 }
 
 // minSweep is the fewest edges in a run for which a sweep beats looking each one up.
 const minSweep = 3
 
-func (s *side) reset(m *Marks, start, step int64, n int) {
-	if len(m.T) != n {
+func (s *side) reset(m *Marks, edges steps.Grid) {
+	if n := edges.Len; len(m.T) != n {
 		m.T, m.V, m.Rank = resize(m.T, n), resize(m.V, n), resize(m.Rank, n)
 	}
-	s.Marks, s.start, s.step, s.n, s.done = m, start, step, n, 0
-}
-
-func (s *side) edge(i int) int64 { return s.start + int64(i)*s.step }
-
-// index counts the edges before t.
-func (s *side) index(t int64) int {
-	switch {
-	case t <= s.start || s.n == 0:
-		return 0
-	case t > s.edge(s.n-1):
-		return s.n
-	}
-	return int((t-s.start-1)/s.step) + 1
+	s.Marks, s.Grid, s.done = m, edges, 0
 }
 
 func (s *side) set(i int, m mark) { s.T[i], s.V[i], s.Rank[i] = m.t, m.v, m.rank }
@@ -46,8 +34,8 @@ func (s *side) fill(to int, m mark) {
 // walk settles the edges from the first of some samples to just before the last.
 func (s *side) walk(ts []int64, vs []float64, rank int64) {
 	next := 1
-	for to := s.index(ts[len(ts)-1]); s.done < to; s.done++ {
-		for edge := s.edge(s.done); ts[next] <= edge; {
+	for to := s.Before(ts[len(ts)-1]); s.done < to; s.done++ {
+		for edge := s.At(s.done); ts[next] <= edge; {
 			next++
 		}
 		i := next
@@ -73,13 +61,13 @@ func (s *side) seek(r *run, to int, rank int64) {
 	if s.after {
 		lead = r.interval
 	}
-	r.sweep(s.edge(from)+lead-r.origin, s.step, rank, s.T[from:to], s.V[from:to], s.Rank[from:to])
+	r.sweep(s.At(from)+lead-r.origin, s.Step, rank, s.T[from:to], s.V[from:to], s.Rank[from:to])
 	if r.maxLate > 0 {
 		s.mendLate(r, from, to, rank)
 	}
 	for h := range r.holeCount() {
 		due := r.due(r.hole(h).slot()) - lead
-		for i := max(from, s.index(due)); i < to && s.edge(i) < due+r.interval; i++ {
+		for i := max(from, s.Before(due)); i < to && s.At(i) < due+r.interval; i++ {
 			s.lookUp(r, i, rank)
 		}
 	}
@@ -89,7 +77,7 @@ func (s *side) seek(r *run, to int, rank int64) {
 func (s *side) mendLate(r *run, from, to int, rank int64) {
 	ts, ranks := s.T[from:to], s.Rank[from:to]
 	// An edge is safe if it is past the latest that the slot before it can be.
-	edge, step, safe := s.edge(from), s.step, r.maxLate
+	edge, step, safe := s.At(from), s.Step, r.maxLate
 	if s.after {
 		safe -= r.interval
 	}
@@ -99,7 +87,7 @@ func (s *side) mendLate(r *run, from, to int, rank int64) {
 		if edge < due+safe {
 			s.lookUp(r, from+i, rank)
 		} else if all {
-			ts[i] = due + r.late.at(slot)
+			ts[i] = due + int64(r.late.at(slot))
 		} else if lateSlots[slot>>3]>>(slot&7)&1 != 0 {
 			ts[i] = r.time(slot)
 		}
@@ -109,7 +97,7 @@ func (s *side) mendLate(r *run, from, to int, rank int64) {
 
 // lookUp settles one edge with no assumptions.
 func (s *side) lookUp(r *run, i int, rank int64) {
-	if slot := r.slotAt(s.edge(i)); s.after {
+	if slot := r.slotAt(s.At(i)); s.after {
 		s.set(i, r.mark(slot+1, 1, rank, false))
 	} else {
 		s.set(i, r.mark(slot, -1, rank, s.markers))

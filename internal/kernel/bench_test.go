@@ -19,7 +19,7 @@ const (
 )
 
 // week returns a week of the small fleet's request counters, laid out as a store has them: a
-// block for each day. At 150 MB, they do not fit in the processor's caches.
+// block for each day. At 170 MB, they do not fit in the processor's caches.
 func week(b *testing.B) []chunk.Series {
 	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 1, End: now})
 	require.NoError(b, err)
@@ -75,7 +75,9 @@ func BenchmarkWeek(b *testing.B) {
 			row := make([]float64, c.grid.Len)
 			for b.Loop() {
 				for i := range all {
-					c.f(&w, &all[i], c.grid, c.width, row)
+					if from, to := Span(&all[i], c.grid, c.width); from < to {
+						c.f(&w, &all[i], c.grid.Slice(from, to), c.width, row[from:to])
+					}
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*live*c.grid.Len), "ns/point")

@@ -37,6 +37,16 @@ var funcs = map[string]Func{
 // Lookup returns the kernel of a PromQL function over a range, or nil if it has none.
 func Lookup(name string) Func { return funcs[name] }
 
+// Span returns the steps of g, from up to but not including to, outside which no window of the
+// given width has a sample of s. Where series come and go, evaluating only those saves much.
+func Span(s *chunk.Series, g steps.Grid, width int64) (from, to int) {
+	mint, maxt, ok := s.Bounds()
+	if !ok {
+		return 0, 0
+	}
+	return g.Before(mint), g.Before(maxt + width)
+}
+
 // Select is the Func of a plain selector, whose width is the lookback.
 func Select(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []float64) {
 	w.seeker.Latest(s, g, width)

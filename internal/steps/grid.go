@@ -63,6 +63,17 @@ func (g Grid) Index(t int64) int {
 	return int((t - g.Start) / g.Step)
 }
 
+// Before counts the steps that are earlier than t.
+func (g Grid) Before(t int64) int {
+	switch {
+	case t <= g.Start || g.Len == 0:
+		return 0
+	case t > g.End():
+		return g.Len
+	}
+	return int((t-g.Start-1)/g.Step) + 1
+}
+
 // Slice returns steps from up to, but not including, to.
 func (g Grid) Slice(from, to int) Grid {
 	return Grid{Start: g.At(from), Step: g.Step, Len: to - from}

@@ -2,6 +2,7 @@
 package chunktest
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 
@@ -82,7 +83,10 @@ func Series(rng *rand.Rand, ts []int64, vs []float64) *chunk.Series {
 	s := &chunk.Series{T: ts[n:], V: vs[n:], MinT: math.MinInt64}
 	for longest := Pick(rng, 3, 40, 4*len(ts), 4*len(ts)); n > 0; {
 		k := min(n, 1+rng.IntN(longest))
-		s.Chunks = append(s.Chunks, chunk.Chunk{MinT: ts[0], MaxT: ts[k-1], Data: chunk.Encode(nil, ts[:k], vs[:k])})
+		data := chunk.Encode(nil, ts[:k], vs[:k])
+		// Without slack, a chunk is read by the portable code on any processor.
+		data = append(data, bytes.Repeat([]byte{0xff}, chunk.Slack)...)[: len(data) : len(data)+Pick(rng, 0, chunk.Slack)]
+		s.Chunks = append(s.Chunks, chunk.Chunk{MinT: ts[0], MaxT: ts[k-1], Data: data})
 		ts, vs, n = ts[k:], vs[k:], n-k
 	}
 	return s
