@@ -89,7 +89,7 @@ func (k *Seeker) visit(s *Series, mint int64) {
 		if i+1 < len(s.Chunks) {
 			k.prefetch(s.Chunks[i+1])
 		}
-		for c := (cursor{rest: c.Data}); c.next(&k.run, mint, maxt); {
+		for c := (cursor{chunks: s.Chunks[i : i+1]}); c.next(&k.run, mint, maxt); {
 			k.visitRun(&k.run, s.MinT, mint, maxt)
 		}
 	}

@@ -1,6 +1,10 @@
 package chunk
 
-import "github.com/fanoutdb/fanout/internal/steps"
+import (
+	"encoding/binary"
+
+	"github.com/fanoutdb/fanout/internal/steps"
+)
 
 // A side is one edge of every window: evenly spaced times, each of which needs the last sample at
 // or before it, or the first one after it. Edges are settled in order, as the pieces go by.
@@ -75,24 +79,55 @@ func (s *side) seek(r *run, to int, rank int64) {
 
 // mendLate corrects swept times, and the edges that fell between a slot's due and real times.
 func (s *side) mendLate(r *run, from, to int, rank int64) {
-	ts, ranks := s.T[from:to], s.Rank[from:to]
 	// An edge is safe if it is past the latest that the slot before it can be.
-	edge, step, safe := s.At(from), s.Step, r.maxLate
+	safe := r.maxLate
 	if s.after {
 		safe -= r.interval
 	}
-	all, lateSlots := r.flags&allLate != 0, r.lateSlots
-	for i, due := range ts {
-		slot := int(ranks[i] - rank)
-		if edge < due+safe {
-			s.lookUp(r, from+i, rank)
-		} else if all {
-			ts[i] = due + int64(r.late.at(slot))
-		} else if lateSlots[slot>>3]>>(slot&7)&1 != 0 {
-			ts[i] = r.time(slot)
+	for i := from; i < to; i++ {
+		ts, ranks := s.T[i:to], s.Rank[i:to]
+		if r.flags&allLate != 0 {
+			i += addLate(ts, ranks, rank, s.At(i)-safe, s.Step, r.late)
+		} else {
+			i += untilLate(ts, ranks, rank, s.At(i)-safe, s.Step, r.lateSlots)
 		}
-		edge += step
+		switch {
+		case i == to:
+		case s.At(i)-safe < s.T[i]:
+			s.lookUp(r, i, rank)
+		default:
+			s.T[i] = r.time(int(s.Rank[i] - rank))
+		}
 	}
+}
+
+// addLate makes due times real, until one is after its limit, and returns how many it changed.
+//
+//go:noinline // inlined, its loop spills registers
+func addLate(ts, ranks []int64, rank, limit, step int64, late packed) int {
+	ranks, mask := ranks[:len(ts)], lowBits[uint8(late.width)]
+	for i, due := range ts {
+		bit := uint(ranks[i]-rank) * late.width
+		if due > limit || bit>>3+8 > uint(len(late.bytes)) {
+			return i
+		}
+		ts[i], limit = due+int64(binary.LittleEndian.Uint64(late.bytes[bit>>3:bit>>3+8])>>(bit&7)&mask), limit+step
+	}
+	return len(ts)
+}
+
+// untilLate counts the due times before the first that is after its limit, or whose slot is late.
+//
+//go:noinline // inlined, its loop spills registers
+func untilLate(ts, ranks []int64, rank, limit, step int64, lateSlots []byte) int {
+	ranks = ranks[:len(ts)]
+	for i, due := range ts {
+		if slot := uint(ranks[i] - rank); due > limit || lateSlots[slot>>3]&(1<<(slot&7)) != 0 {
+			return i
+		}
+		limit += step
+	}
+	return len(ts)
 }
 
 // lookUp settles one edge with no assumptions.

@@ -5,7 +5,12 @@
 
 DATA lanes<>+0(SB)/8, $0x0706050403020100
 GLOBL lanes<>(SB), RODATA|NOPTR, $8
+DATA eachByte<>+0(SB)/8, $0x0101010101010101
+GLOBL eachByte<>(SB), RODATA|NOPTR, $8
+DATA reach<>+0(SB)/8, $56
+GLOBL reach<>(SB), RODATA|NOPTR, $8
 
+#define ABOVE $6
 #define CONSTANT(value, reg) MOVQ value, AX; VPBROADCASTQ AX, reg
 
 #define RANK Z10
@@ -30,15 +35,27 @@ GLOBL lanes<>(SB), RODATA|NOPTR, $8
 #define WORD_ONES Z30
 #define EIGHT Z31
 
-// PACKED loads into out, for each frame in Z2, the bits of a packed list from its item on.
-#define PACKED(bytes, width, out) \
-	VPMULUDQ   width, Z2, Z8          \
-	VPSRLQ     $3, Z8, Z9             \
-	KXNORB     K2, K2, K2             \
-	VPXORQ     out, out, out          \
-	VPGATHERQQ (bytes)(Z9*1), K2, out \
-	VPANDQ     SEVEN, Z8, Z8          \
-	VPSRLVQ    Z8, out, out
+// PACKED loads into out, for each frame in Z2, the bits of a packed list from its item on. The
+// eight items are usually within 64 bytes, which one load and a shuffle fetch faster than a gather.
+#define PACKED(bytes, width, out, near, done) \
+	VPMULUDQ     width, Z2, Z8            \
+	VPSRLQ       $3, Z8, Z9               \
+	VPBROADCASTQ X9, out                  \
+	VPSUBQ       out, Z9, out             \
+	VPCMPQ.BCST  ABOVE, reach<>(SB), out, K2 \
+	KTESTB       K2, K2                   \
+	JZ           near                     \
+	KXNORB       K2, K2, K2               \
+	VPGATHERQQ   (bytes)(Z9*1), K2, out   \
+	JMP          done                     \
+near:                                     \
+	VMOVQ        X9, AX                   \
+	VPMULLQ.BCST eachByte<>(SB), out, out \
+	VPADDQ.BCST  lanes<>(SB), out, out    \
+	VPERMB       (bytes)(AX*1), out, out  \
+done:                                     \
+	VPANDQ       SEVEN, Z8, Z8            \
+	VPSRLVQ      Z8, out, out
 
 // COUNT counts the wanted bits in eight planes for one lane, whose first plane and mask are on the
 // stack, and shifts each count into the top of its word of counts.
@@ -84,7 +101,7 @@ TEXT ·sweepAVX512(SB), $192-64
 
 	// Byte p of word l of TRANSPOSE is 8p+l.
 	VPMOVZXBQ lanes<>(SB), TIMES
-	CONSTANT($0x0101010101010101, Z0)
+	VPBROADCASTQ eachByte<>(SB), Z0
 	CONSTANT($0x3830282018100800, Z1)
 	VPMULLQ   TIMES, Z0, Z0
 	VPADDQ    Z1, Z0, TRANSPOSE
@@ -127,8 +144,8 @@ loop:
 	// This is column.frame.
 	VPSRLQ  $const_frameShift, Z1, Z2
 	VPANDQ  LAST_ITEM, Z1, Z1         // j
-	PACKED(SI, START_WIDTH, Z3)
-	PACKED(R13, ANCHOR_WIDTH, Z0)
+	PACKED(SI, START_WIDTH, Z3, startsNear, haveStarts)
+	PACKED(R13, ANCHOR_WIDTH, Z0, anchorsNear, haveAnchors)
 	VPSRLVQ START_WIDTH, Z3, Z4
 	VPANDNQ Z3, START_MASK, Z3        // from
 	VPANDNQ Z4, START_MASK, Z4        // to
@@ -172,7 +189,7 @@ planes:
 	VPSLLVQ    Z6, Z7, Z7
 	VPADDQ     Z7, Z0, Z0
 
-	VPCMPQ  $6, EIGHT, Z5, K3 // more than eight left
+	VPCMPQ  ABOVE, EIGHT, Z5, K3
 	KTESTB  K3, K3
 	JZ      summed
 	VPADDQ  EIGHT, Z6, Z6

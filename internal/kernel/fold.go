@@ -18,7 +18,7 @@ const decodeSpan = 6 * 60 * 60 * 1000
 func folded(fold func(ts []int64, vs []float64) float64) Func {
 	return func(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []float64) {
 		batch := 1 // where windows are far apart, what lies between them is not decoded
-		if g.Step > 0 && g.Step/4 < width {
+		if g.Step > 0 && g.Step*2 < width*3 {
 			batch = int(max(decodeSpan, width)/g.Step) + 1
 		}
 		for from := 0; from < g.Len; from += batch {
