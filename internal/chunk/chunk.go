@@ -33,7 +33,7 @@ type Series struct {
 	Chunks []Chunk
 	T      []int64
 	V      []float64
-	MinT   int64 // samples in Chunks that are older than this are hidden
+	Floor  int64 // samples in Chunks that are older than this are hidden
 }
 
 // Decode appends the samples in [mint, maxt] to ts and vs, stale markers included.
@@ -43,7 +43,7 @@ func Decode(data []byte, mint, maxt int64, ts []int64, vs []float64) ([]int64, [
 
 // Decode appends the samples in [mint, maxt] to ts and vs, stale markers included.
 func (s *Series) Decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []float64) {
-	ts, vs = cursor{chunks: s.Chunks}.decode(max(mint, s.MinT), maxt, ts, vs)
+	ts, vs = cursor{chunks: s.Chunks}.decode(max(mint, s.Floor), maxt, ts, vs)
 	from, _ := slices.BinarySearch(s.T, mint)
 	to := from
 	for to < len(s.T) && s.T[to] <= maxt {

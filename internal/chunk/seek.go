@@ -37,6 +37,11 @@ type Seeker struct {
 	vs          []float64
 }
 
+// Size returns roughly the bytes that k holds.
+func (k *Seeker) Size() int64 {
+	return int64(48*cap(k.Last.T) + 16*(cap(k.Drops)+cap(k.ts)) + 8*cap(k.holes))
+}
+
 // A mark is one item of Marks.
 type mark struct {
 	t    int64
@@ -79,7 +84,7 @@ func (k *Seeker) Latest(s *Series, g steps.Grid, width int64) {
 func (k *Seeker) visit(s *Series, mint int64) {
 	maxt := k.last.End()
 	k.Drops, k.holes, k.latest, k.nextRank = k.Drops[:0], k.holes[:0], nothingBefore, 0
-	mint = max(mint, s.MinT)
+	mint = max(mint, s.Floor)
 	for i, c := range s.Chunks {
 		// Where the edges will touch most of a chunk, fetching it whole and early hides the wait
 		// for memory.
@@ -90,7 +95,7 @@ func (k *Seeker) visit(s *Series, mint int64) {
 			k.prefetch(s.Chunks[i+1])
 		}
 		for c := (cursor{chunks: s.Chunks[i : i+1]}); c.next(&k.run, mint, maxt); {
-			k.visitRun(&k.run, s.MinT, mint, maxt)
+			k.visitRun(&k.run, s.Floor, mint, maxt)
 		}
 	}
 	k.visitSamples(s.T, s.V)

@@ -31,7 +31,7 @@ func week(b *testing.B) []chunk.Series {
 	var ts []int64
 	var vs []float64
 	for s := range fleet.Select(now-7*day, now, labels.MustNewMatcher(labels.MatchEqual, labels.MetricName, "http_requests_total")) {
-		series := chunk.Series{MinT: math.MinInt64}
+		series := chunk.Series{Floor: math.MinInt64}
 		for d, block := range blocks {
 			from := now + int64(d-7)*day
 			if ts, vs = s.Append(ts[:0], vs[:0], from, from+day-1); len(ts) > 0 {

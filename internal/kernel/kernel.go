@@ -21,6 +21,9 @@ type Scratch struct {
 	vs     []float64
 }
 
+// Size returns roughly the bytes that w holds. It grows with the steps and the widest window.
+func (w *Scratch) Size() int64 { return int64(16*cap(w.ts)) + w.seeker.Size() }
+
 var funcs = map[string]Func{
 	"rate":            extrapolated(counter | perSecond),
 	"increase":        extrapolated(counter),

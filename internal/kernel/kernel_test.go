@@ -90,7 +90,7 @@ func FuzzFuncs(f *testing.F) {
 		hidden := 0
 		if encoded := len(ts) - len(series.T); rng.IntN(4) == 0 && encoded > 0 {
 			hidden = rng.IntN(encoded)
-			series.MinT = ts[hidden]
+			series.Floor = ts[hidden]
 		}
 		data := fixture{}.add("x", ts[hidden:], vs[hidden:])
 
@@ -110,26 +110,25 @@ func FuzzFuncs(f *testing.F) {
 
 func TestOperators(t *testing.T) {
 	values := []float64{0, math.Copysign(0, -1), 1, -1, 2.5, 1e308, math.Inf(1), math.NaN(), steps.Absent}
-	var ts []int64
-	var left, right []float64
-	for _, l := range values {
-		for _, r := range values {
-			ts, left, right = append(ts, int64(len(ts))), append(left, l), append(right, r)
-		}
-	}
-	data, g := fixture{}.add("l", ts, left).add("r", ts, right), steps.Grid{Step: 1, Len: len(ts)}
+	ts := []int64{0, 1, 2, 3, 4, 5, 6, 7, 8}
+	data, g := fixture{}.add("x", ts, values), steps.Grid{Step: 1, Len: len(ts)}
 
 	check := func(op parser.ItemType, modifier string) {
 		o, ok := LookupOperator(op, modifier != "")
 		require.True(t, ok)
-		row := slices.Clone(right)
-		o.Rows(row, left, row)
-		data.requireSame(t, fmt.Sprintf("l %s %s r", op, modifier), g, 1, row)
-		for _, scalar := range values[:len(values)-1] {
-			for swap, format := range map[bool]string{false: "l %s %s (%v)", true: "(%[3]v) %[1]s %[2]s l"} {
-				row := slices.Clone(left)
-				o.Scalar(row, scalar, swap)
-				data.requireSame(t, fmt.Sprintf(format, op, modifier, scalar), g, 1, row)
+		for _, other := range values[:len(values)-1] {
+			for _, c := range []struct {
+				format          string
+				swap, keepOther bool
+			}{
+				{"x %s %s (%v)", false, false},
+				{"(%[3]v) %[1]s %[2]s x", true, false},
+				{"vector(%[3]v) %[1]s %[2]s x", true, true},
+			} {
+				row := slices.Clone(values)
+				o.Swap, o.KeepOther = c.swap, c.keepOther
+				o.Apply(row, other)
+				data.requireSame(t, fmt.Sprintf(c.format, op, modifier, other), g, 1, row)
 			}
 		}
 	}

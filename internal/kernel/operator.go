@@ -8,10 +8,15 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// An Operator is one of PromQL's arithmetic or comparison operators, on floats.
+// An Operator is one of PromQL's arithmetic or comparison operators, between the values of a row
+// and some other float.
 type Operator struct {
-	compute func(l, r float64) float64
-	holds   func(l, r float64) bool // for a comparison that filters
+	Swap      bool // the row is on the right
+	KeepOther bool // a comparison that holds gives the other value, and not the row's
+
+	multiplies bool
+	compute    func(l, r float64) float64
+	holds      func(l, r float64) bool // for a comparison that filters
 }
 
 var arithmetic = map[parser.ItemType]func(l, r float64) float64{
@@ -48,15 +53,20 @@ func LookupOperator(op parser.ItemType, asBool bool) (Operator, bool) {
 		return Operator{holds: holds}, true
 	}
 	compute, ok := arithmetic[op]
-	return Operator{compute: compute}, ok
+	return Operator{compute: compute, multiplies: op == parser.MUL}, ok
 }
 
-// Scalar replaces each value v in row by `v op scalar`, or if swap is set `scalar op v`.
-// A filter keeps v, whichever side it is on.
-func (o Operator) Scalar(row []float64, scalar float64, swap bool) {
+// Filters reports whether the operator only keeps or drops samples, which then keep their names.
+func (o *Operator) Filters() bool { return o.holds != nil }
+
+// Apply replaces each value in row by the operator's result.
+func (o *Operator) Apply(row []float64, other float64) {
+	if o.multiplies && other == 1 { // a join to an info metric
+		return
+	}
 	for i, v := range row {
-		l, r := v, scalar
-		if swap {
+		l, r := v, other
+		if o.Swap {
 			l, r = r, l
 		}
 		switch {
@@ -65,23 +75,8 @@ func (o Operator) Scalar(row []float64, scalar float64, swap bool) {
 			row[i] = o.compute(l, r)
 		case !o.holds(l, r):
 			row[i] = steps.Absent
-		}
-	}
-}
-
-// Rows fills out, which may be either operand, with `left op right`. A filter keeps left's value.
-func (o Operator) Rows(out, left, right []float64) {
-	left, right = left[:len(out)], right[:len(out)]
-	for i, l := range left {
-		switch r := right[i]; {
-		case steps.IsAbsent(l) || steps.IsAbsent(r):
-			out[i] = steps.Absent
-		case o.compute != nil:
-			out[i] = o.compute(l, r)
-		case o.holds(l, r):
-			out[i] = l
-		default:
-			out[i] = steps.Absent
+		case o.KeepOther:
+			row[i] = other
 		}
 	}
 }

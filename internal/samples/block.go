@@ -102,7 +102,7 @@ func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
 	for len(ts) > 0 {
 		n := sameDay(len(ts), func(i int) int64 { return ts[i] })
 		w.scratch = chunk.Encode(w.scratch[:0], ts[:n], vs[:n])
-		w.add(id, Chunk{ts[0], ts[n-1], w.scratch}, n, 0)
+		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.scratch}, n, 0)
 		ts, vs = ts[n:], vs[n:]
 	}
 }
@@ -110,7 +110,7 @@ func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
 func (w *blockWriter) addHistograms(id ID, hs []histogramSample) {
 	for len(hs) > 0 {
 		n := sameDay(min(len(hs), runHistograms), func(i int) int64 { return hs[i].t })
-		w.add(id, Chunk{hs[0].t, hs[n-1].t, encodeRun(hs[:n])}, n, histogramRun)
+		w.add(id, chunk.Chunk{MinT: hs[0].t, MaxT: hs[n-1].t, Data: encodeRun(hs[:n])}, n, histogramRun)
 		hs = hs[n:]
 	}
 }
@@ -124,7 +124,7 @@ func sameDay(n int, at func(int) int64) int {
 	return sort.Search(n, func(i int) bool { return floorTo(at(i), dayMillis) > day })
 }
 
-func (w *blockWriter) add(id ID, c Chunk, samples int, kind uint32) {
+func (w *blockWriter) add(id ID, c chunk.Chunk, samples int, kind uint32) {
 	day := floorTo(c.MinT, dayMillis)
 	d := w.days[day]
 	if d == nil {

@@ -9,21 +9,13 @@ import (
 	"github.com/fanoutdb/fanout/internal/samples/index"
 )
 
-// A Chunk is one series' floats in one block, as chunk.Encode wrote them.
-type Chunk struct {
-	MinT, MaxT int64  // its first and last sample, on one UTC day
-	Data       []byte // verified, in the block's file; 64 readable bytes follow it
-}
-
 // A Reader finds one series after another in a window of a View, without
 // decoding chunks or allocating. The zero value is ready for Reset. Its fields
 // are valid until the next Read, and no longer than the View.
 type Reader struct {
-	// Chunks are disjoint and in time order. Each overlaps the window, and may reach outside it.
-	Chunks []Chunk
-	// T and V are the floats in the window after all of Chunks, in time order.
-	T []int64
-	V []float64
+	// Series has the floats. Each of its Chunks overlaps the window, may reach outside it, and
+	// lies verified in a block's file. Its T and V are all inside the window.
+	chunk.Series
 	// Histograms reports that the window may also hold native histograms, which View.Series reads.
 	Histograms bool
 	// MinT and MaxT are the window, less what has expired.
@@ -32,7 +24,7 @@ type Reader struct {
 	view     *View // nil in a flush or a compaction, which read only some sources
 	cursors  []cursor
 	heads    []*head
-	runs     []Chunk           // histograms in blocks
+	runs     []chunk.Chunk     // histograms in blocks
 	loose    []histogramSample // and in heads
 	unsorted bool              // T is several runs that interleave
 }
@@ -46,7 +38,7 @@ type cursor struct {
 // Reset aims the reader at [mint, maxt] of a view.
 func (r *Reader) Reset(v *View, mint, maxt int64) {
 	r.reset(v.blocks, v.heads, max(mint, v.floor), maxt)
-	r.view = v
+	r.view, r.Floor = v, v.floor
 }
 
 func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
@@ -99,9 +91,9 @@ func (r *Reader) readBlock(c *cursor, id ID) error {
 			return err
 		}
 		if e.maxT&histogramRun != 0 {
-			r.runs = append(r.runs, Chunk{mint, maxt, data})
+			r.runs = append(r.runs, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
 		} else {
-			r.Chunks = append(r.Chunks, Chunk{mint, maxt, data})
+			r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
 		}
 	}
 	return nil
@@ -128,7 +120,7 @@ func (r *Reader) overlap() int {
 // untangle puts a series in order after samples arrived out of it. Compaction
 // makes this rare.
 func (r *Reader) untangle() {
-	slices.SortFunc(r.Chunks, func(a, b Chunk) int { return cmp.Compare(a.MinT, b.MinT) })
+	slices.SortFunc(r.Chunks, func(a, b chunk.Chunk) int { return cmp.Compare(a.MinT, b.MinT) })
 	r.sortFloats()
 	r.decodeFrom(r.overlap())
 }

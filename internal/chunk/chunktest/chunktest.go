@@ -80,7 +80,7 @@ func values(rng *rand.Rand) func() float64 {
 // Series cuts samples into chunks at random, and may leave the newest as they are.
 func Series(rng *rand.Rand, ts []int64, vs []float64) *chunk.Series {
 	n := len(ts) - rng.IntN(1+min(len(ts), Pick(rng, 0, 20, 1000)))
-	s := &chunk.Series{T: ts[n:], V: vs[n:], MinT: math.MinInt64}
+	s := &chunk.Series{T: ts[n:], V: vs[n:], Floor: math.MinInt64}
 	for longest := Pick(rng, 3, 40, 4*len(ts), 4*len(ts)); n > 0; {
 		k := min(n, 1+rng.IntN(longest))
 		data := chunk.Encode(nil, ts[:k], vs[:k])

@@ -1,0 +1,351 @@
+package eval
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/schema"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/broadcast"
+	"github.com/fanoutdb/fanout/internal/kernel"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// errUnfit says that the kernels cannot run a fragment, and that the engine
+// must, from the start. They leave to it native histograms, and any data on
+// which two series could end up with the same labels.
+var errUnfit = errors.New("the kernels cannot run this")
+
+// pointsBetweenChecks is how much is evaluated before the context is looked at again.
+const pointsBetweenChecks = 1 << 15
+
+// mostJoinedGroups bounds the map that spares a join from building each row's labels.
+const mostJoinedGroups = 1024
+
+// A fused scan takes each series from its chunks into the partial in one go,
+// through a row that stays in the processor's cache.
+type fused struct {
+	*scan
+	*pipeline
+	*workspace
+	selector selector
+	// grouped says that the partial needs only a series' class, and not all its labels.
+	grouped  bool
+	reserved int64
+
+	remark *steps.Note // for each step at which this shard's metric has a rate
+
+	grouping     []string                  // if grouped
+	joinedGroups map[string]partial.Handle // by a series' values for grouping, then the side's
+	matched      bool                      // a series has reached the join
+}
+
+// A workspace is what one fused scan leaves for the next.
+type workspace struct {
+	reader      samples.Reader
+	kernel      kernel.Scratch
+	row, joined []float64
+	handles     []partial.Handle // by class; -1 until it has a sample
+	signature   []byte
+	key         wire.Encoder
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// largestPooled bounds an idle workspace, in bytes.
+const largestPooled = 512 << 10
+
+func (w *workspace) size() int64 {
+	return w.kernel.Size() + int64(16*cap(w.row)+16*cap(w.reader.T)+4*cap(w.handles))
+}
+
+// fuse is the source that runs pipelines. For any other program, it returns errUnfit.
+func (s *scan) fuse(ctx context.Context, shards []Shard) error {
+	p := compile(s.source, s.lookback)
+	if p == nil || s.fragment.Grid.Len == 0 {
+		return errUnfit
+	}
+	f := &fused{scan: s, pipeline: p, workspace: workspaces.Get().(*workspace)}
+	defer func() {
+		if s.account.Release(f.reserved); f.size() <= largestPooled {
+			workspaces.Put(f.workspace)
+		}
+	}()
+	if err := f.prepare(); err != nil {
+		return err
+	}
+	for _, shard := range shards {
+		if err := f.runShard(ctx, shard.Samples); err != nil {
+			return err
+		}
+	}
+	if !f.matched || len(p.stages[p.join].node.Rewrites()) == 0 {
+		return nil
+	}
+	// No series had a label that the join sets, but one on another shard may.
+	return s.witness(witness{operator: p.stages[p.join].node.ID})
+}
+
+func (f *fused) prepare() error {
+	var names []string
+	m := f.matching()
+	if f.fragment.Task == plan.SendState {
+		e, _ := f.fragment.Root.Expr.(*parser.AggregateExpr) // nil for scalar()
+		ranks := e != nil && (e.Op == parser.TOPK || e.Op == parser.BOTTOMK || e.Op == parser.LIMITK)
+		if ranks && m != nil {
+			return errUnfit // a series that matches two rows in turn must be one row
+		}
+		f.grouped = !ranks && (e == nil || !e.Without) && (m == nil || m.On)
+		if f.grouped && e != nil {
+			f.grouping, names = e.Grouping, slices.Clone(e.Grouping)
+		}
+	}
+	if f.grouped && m != nil {
+		names, f.joinedGroups = append(append(names, m.MatchingLabels...), m.Include...), map[string]partial.Handle{}
+	}
+	f.selector = newSelector(f.leaf.Selector.LabelMatchers, names)
+
+	n := f.fragment.Grid.Len
+	if err := f.reserve(64 * int64(n)); err != nil {
+		return err
+	}
+	f.row, f.joined = slices.Grow(f.row[:0], n)[:n], slices.Grow(f.joined[:0], n)[:n]
+	return nil
+}
+
+// reserve raises what is reserved for the workspace to at least size.
+func (f *fused) reserve(size int64) error {
+	if size <= f.reserved {
+		return nil
+	}
+	if err := f.account.Reserve(size - f.reserved); err != nil {
+		return err
+	}
+	f.reserved = size
+	return nil
+}
+
+func (f *fused) runShard(ctx context.Context, db *samples.DB) error {
+	view := db.View()
+	defer view.Close()
+	sel, err := selections.find(view, f.selector, f.account)
+	if err != nil || len(sel.ids) == 0 {
+		return err
+	}
+	if sel.mixed && f.dropsName {
+		return errUnfit
+	}
+	f.handles = slices.Grow(f.handles[:0], len(sel.classes))[:len(sel.classes)]
+	for class := range f.handles {
+		f.handles[class] = -1
+	}
+	f.remark = f.remarkOn(sel.metadata.Name)
+
+	g := f.fragment.Grid
+	g.Start -= f.offset
+	f.reader.Reset(view, g.Start-f.width+1, g.End())
+	visible, _ := slices.BinarySearch(sel.ids, view.Generation().Next)
+	points := pointsBetweenChecks
+	for i, id := range sel.ids[:visible] {
+		if points += g.Len + 32; points > pointsBetweenChecks {
+			if points = 0; ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+		first, row, err := f.readRow(id, g)
+		if err == nil && len(row) > 0 {
+			err = f.deliver(origin{view, sel, i}, first, row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if f.remark != nil && slices.Contains(f.remark.Steps, true) {
+		f.out.Notes.Add(*f.remark)
+	}
+	return nil
+}
+
+// remarkOn returns the note that a rate of this metric raises, if any, with no steps yet.
+func (f *fused) remarkOn(name string) *steps.Note {
+	counts := func(suffix string) bool { return strings.HasSuffix(name, suffix) }
+	if !f.wantsCounter || name == "" || slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, counts) {
+		return nil
+	}
+	var raised annotations.Annotations
+	var notes steps.Notes
+	raised.Add(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{Start: 1})) // the first operand
+	raise(&notes, f.leaf, raised, 0, f.fragment.Grid.Len)
+	notes[0].Steps[0] = false
+	return &notes[0]
+}
+
+// readRow returns one series' values up to any join, from step first on. If
+// they would all be absent, it returns none.
+func (f *fused) readRow(id samples.ID, g steps.Grid) (first int, row []float64, err error) {
+	r := &f.reader
+	if err := r.Read(id); err != nil {
+		return 0, nil, err
+	}
+	if r.Histograms {
+		return 0, nil, errUnfit
+	}
+	if len(r.Chunks)+len(r.T) > 0 {
+		f.out.Series++
+	}
+	first, end := kernel.Span(&r.Series, g, f.width)
+	if first >= end {
+		return 0, nil, nil
+	}
+	row = f.row[first:end]
+	f.read(&f.kernel, &r.Series, g.Slice(first, end), f.width, row)
+	if f.remark != nil {
+		for i, v := range row {
+			f.remark.Steps[first+i] = f.remark.Steps[first+i] || !steps.IsAbsent(v)
+		}
+	}
+	if f.join < 0 {
+		f.runStages(f.stages, first, row)
+	} else {
+		f.runStages(f.stages[:f.join], first, row)
+	}
+	if blank(row) {
+		row = nil
+	}
+	return first, row, f.reserve(f.size())
+}
+
+func blank(row []float64) bool {
+	return !slices.ContainsFunc(row, func(v float64) bool { return !steps.IsAbsent(v) })
+}
+
+// runStages runs stages that are not joins.
+func (f *fused) runStages(stages []stage, first int, row []float64) {
+	for i := range stages {
+		if st := &stages[i]; st.slot < 0 {
+			st.Apply(row, st.number)
+		} else {
+			for step, other := range f.fragment.Inputs[st.slot].Scalar[first:][:len(row)] {
+				st.Apply(row[step:step+1], other)
+			}
+		}
+	}
+}
+
+// An origin is the series that a row came from.
+type origin struct {
+	view      *samples.View
+	selection *selection
+	index     int
+}
+
+// labelsOf returns those of a row's labels that are needed, before any join.
+func (f *fused) labelsOf(from origin) labels.Labels {
+	if f.grouped {
+		return from.selection.classes[from.selection.classOf[from.index]]
+	}
+	return from.view.Labels(from.selection.ids[from.index])
+}
+
+// finalLabels leaves the builder with a row's labels as they are after every stage.
+func (f *fused) finalLabels(series labels.Labels) *labels.Builder {
+	if f.builder.Reset(series); f.dropsName {
+		schema.Metadata{}.SetToLabels(f.builder)
+	}
+	return f.builder
+}
+
+// deliver takes a row through any join and into the partial.
+func (f *fused) deliver(from origin, first int, row []float64) (err error) {
+	switch {
+	case f.join >= 0:
+		return f.deliverMatches(from, first, row)
+	case !f.grouped:
+		return f.addWhole(f.finalLabels(f.labelsOf(from)).Labels(), f.row, first, first+len(row))
+	}
+	handle := &f.handles[from.selection.classOf[from.index]]
+	if *handle < 0 {
+		if *handle, err = f.groupOf(f.finalLabels(f.labelsOf(from))); err != nil {
+			return err
+		}
+	}
+	return f.out.AddFloats(*handle, first, row)
+}
+
+func (f *fused) groupOf(series *labels.Builder) (partial.Handle, error) {
+	return f.out.Group(f.fragment.Root.Group(series.Labels(), f.builder))
+}
+
+// addWhole adds a row whose steps outside [first, end) are left over from another.
+func (f *fused) addWhole(series labels.Labels, row []float64, first, end int) error {
+	steps.Clear(row[:first])
+	steps.Clear(row[end:])
+	return f.add(&steps.Table{Rows: []steps.Row{{Labels: series, Floats: row}}})
+}
+
+// deliverMatches joins a row to each row of the side that has its signature. The
+// root has made sure that no two of those have a sample where any series has one.
+func (f *fused) deliverMatches(from origin, first int, row []float64) error {
+	join, m, series := &f.stages[f.join], f.matching(), f.labelsOf(from)
+	if slices.ContainsFunc(m.Include, series.Has) {
+		return errUnfit
+	}
+	f.matched = true
+	f.signature = broadcast.Signature(f.signature[:0], m, series)
+	for match := range f.fragment.Inputs[join.slot].Side.Match(f.signature) {
+		end := first + len(row)
+		joined := f.joined[first:end]
+		done := first
+		for run := range match.Runs() {
+			if run.Histogram != nil {
+				return errUnfit
+			}
+			if from, to := max(run.From, first), min(run.To, end); from < to {
+				steps.Clear(f.joined[done:from])
+				copy(f.joined[from:to], f.row[from:to])
+				join.Apply(f.joined[from:to], run.Float)
+				done = to
+			}
+		}
+		steps.Clear(f.joined[done:end])
+		if f.runStages(f.stages[f.join+1:], first, joined); blank(joined) {
+			continue
+		}
+		if err := f.addMatch(series, match, first, joined); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fused) addMatch(series labels.Labels, match broadcast.Row, first int, row []float64) (err error) {
+	if !f.grouped {
+		match.Include(f.matching(), f.finalLabels(series))
+		return f.addWhole(f.builder.Labels(), f.joined, first, first+len(row))
+	}
+	key := &f.key
+	classKey(key, f.grouping, series.Get)
+	key.B = append(key.B, match.Included...)
+	handle, ok := f.joinedGroups[string(key.B)]
+	if !ok {
+		match.Include(f.matching(), f.finalLabels(series))
+		if handle, err = f.groupOf(f.builder); err != nil {
+			return err
+		}
+		if len(f.joinedGroups) < mostJoinedGroups {
+			f.joinedGroups[string(key.B)] = handle
+		}
+	}
+	return f.out.AddFloats(handle, first, row)
+}

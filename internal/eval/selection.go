@@ -1,0 +1,172 @@
+package eval
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/schema"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// A selector says which series a pipeline reads, and which of their labels it needs.
+type selector struct {
+	matchers []*labels.Matcher
+	names    []string // sorted; the metadata labels are needed too
+	key      string
+}
+
+func newSelector(matchers []*labels.Matcher, names []string) selector {
+	slices.Sort(names)
+	names = slices.Compact(names)
+	e := wire.Encoder{B: make([]byte, 0, 128)}
+	e.Count(len(matchers))
+	for _, m := range matchers {
+		e.Byte(byte(m.Type))
+		e.String(m.Name)
+		e.String(m.Value)
+	}
+	for _, name := range names {
+		e.String(name)
+	}
+	return selector{matchers, names, string(e.B)}
+}
+
+// A selection is what a selector finds in one shard, at any time. Series that
+// agree on the needed labels are one class, so that a fragment works out
+// labels once for each class, and not for each series.
+type selection struct {
+	ids     []samples.ID
+	classOf []int32 // beside ids
+	classes []labels.Labels
+	size    int64
+
+	metadata schema.Metadata // of the first series
+	mixed    bool            // another has other metadata
+
+	// next is the first id that has not been looked at. It alone may change.
+	next atomic.Uint32
+}
+
+// selectionBytes bounds the selections that a process keeps. A series takes 8 bytes.
+const selectionBytes = 24 << 20
+
+type selectionKey struct {
+	epoch    uint64
+	selector string
+}
+
+// A selectionCache is safe for concurrent use.
+type selectionCache struct {
+	mu    sync.Mutex
+	lru   *simplelru.LRU[selectionKey, *selection]
+	bytes int64
+}
+
+var selections = newSelectionCache()
+
+func newSelectionCache() *selectionCache {
+	c := new(selectionCache)
+	c.lru, _ = simplelru.NewLRU(selectionBytes, func(_ selectionKey, s *selection) { c.bytes -= s.size })
+	return c
+}
+
+// find returns a selection that has all of a view's series, and perhaps newer ones.
+func (c *selectionCache) find(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
+	generation := v.Generation()
+	key := selectionKey{generation.Epoch, sel.key}
+	c.mu.Lock()
+	s, kept := c.lru.Get(key)
+	c.mu.Unlock()
+	if !kept {
+		s = &selection{size: 320 + int64(len(sel.key))}
+	} else if samples.ID(s.next.Load()) >= generation.Next {
+		return s, nil
+	}
+
+	if added := v.Select(nil, sel.matchers, samples.ID(s.next.Load())); len(added) > 0 {
+		var err error
+		if s, err = s.with(v, sel.names, added, account); err != nil {
+			return nil, err
+		}
+		kept = false
+	}
+	s.next.Store(uint32(generation.Next))
+	if !kept && s.size <= selectionBytes/2 {
+		c.keep(key, s)
+	}
+	return s, nil
+}
+
+func (c *selectionCache) keep(key selectionKey, s *selection) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lru.Remove(key)
+	c.lru.Add(key, s)
+	for c.bytes += s.size; c.bytes > selectionBytes; {
+		c.lru.RemoveOldest()
+	}
+}
+
+// with returns a copy of s that has some newer series too.
+func (s *selection) with(v *samples.View, names []string, added []samples.ID, account *budget.Account) (*selection, error) {
+	reserved := s.size + 8*int64(len(added))
+	if err := account.Reserve(reserved); err != nil {
+		return nil, err
+	}
+	defer func() { account.Release(reserved) }()
+	t := &selection{
+		ids: slices.Concat(s.ids, added), classOf: append(make([]int32, 0, len(s.ids)+len(added)), s.classOf...),
+		classes: slices.Clip(s.classes), size: reserved, metadata: s.metadata, mixed: s.mixed,
+	}
+
+	names = append([]string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}, names...)
+	var key wire.Encoder
+	known := make(map[string]int32, len(s.classes))
+	for class, l := range s.classes {
+		known[string(classKey(&key, names, l.Get))] = int32(class)
+	}
+	b := labels.NewBuilder(labels.EmptyLabels())
+	for _, id := range added {
+		value := func(name string) string { return v.Value(id, name) }
+		class, ok := known[string(classKey(&key, names, value))]
+		if !ok {
+			b.Reset(labels.EmptyLabels())
+			for _, name := range names {
+				b.Set(name, value(name))
+			}
+			class = t.addClass(b.Labels())
+			size := int64(64 + 2*t.classes[class].ByteSize()) // with its entry in known
+			if err := account.Reserve(size); err != nil {
+				return nil, err
+			}
+			known[string(key.B)], reserved = class, reserved+size
+		}
+		t.classOf = append(t.classOf, class)
+	}
+	return t, nil
+}
+
+func classKey(e *wire.Encoder, names []string, value func(name string) string) []byte {
+	e.B = e.B[:0]
+	for _, name := range names {
+		e.String(value(name))
+	}
+	return e.B
+}
+
+func (s *selection) addClass(l labels.Labels) int32 {
+	if metadata := schema.NewMetadataFromLabels(l); len(s.classes) == 0 {
+		s.metadata = metadata
+	} else if metadata != s.metadata {
+		s.mixed = true
+	}
+	s.classes, s.size = append(s.classes, l), s.size+int64(32+l.ByteSize())
+	return int32(len(s.classes) - 1)
+}
