@@ -99,7 +99,7 @@ func TestUntidyCountersAreSmall(t *testing.T) {
 	eachDay(t, "http_requests_total", func(ts []int64, vs []float64) {
 		bytes, samples = bytes+len(chunk.Encode(nil, ts, vs)), samples+len(ts)
 	})
-	require.Less(t, float64(bytes)/float64(samples), 0.8)
+	require.Less(t, float64(bytes)/float64(samples), 0.56)
 }
 
 func BenchmarkChunks(b *testing.B) {

@@ -112,19 +112,24 @@ func (s *scan) witnessRewrites(ctx context.Context, n *plan.Node, names []string
 		if old := row.Labels.MatchLabels(true, names...); !old.IsEmpty() {
 			w.key, w.old = keys[i], string(old.Bytes(nil))
 		}
-		if s.witnessed[w] {
-			continue
-		}
-		s.witnessed[w] = true
-		var e wire.Encoder
-		e.Int(w.operator)
-		e.Uint64(w.key)
-		e.String(w.old)
-		if err := s.testify(e.B); err != nil {
+		if err := s.witness(w); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// witness testifies to w, once.
+func (s *scan) witness(w witness) error {
+	if s.witnessed[w] {
+		return nil
+	}
+	s.witnessed[w] = true
+	var e wire.Encoder
+	e.Int(w.operator)
+	e.Uint64(w.key)
+	e.String(w.old)
+	return s.testify(e.B)
 }
 
 // rewriteKeys returns, for each row, a key that is equal for rows that can end

@@ -51,7 +51,20 @@ type scan struct {
 	witnessed map[witness]bool
 }
 
+// runProgram tries the kernels, and then the engine.
 func runProgram(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
+	out, err := runWith(ctx, (*scan).fuse, f, shards, account)
+	if !errors.Is(err, errUnfit) {
+		return out, err
+	}
+	out.Release()
+	return runWith(ctx, (*scan).batches, f, shards, account)
+}
+
+// A source feeds a scan's partial with the rows of some shards.
+type source func(*scan, context.Context, []Shard) error
+
+func runWith(ctx context.Context, feed source, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
 	s := &scan{
 		machine: machine{lookback: f.Lookback, account: account}, fragment: f, source: f.Root,
 		builder: labels.NewBuilder(labels.EmptyLabels()), witnessed: map[witness]bool{},
@@ -74,7 +87,7 @@ func runProgram(ctx context.Context, f *plan.Fragment, shards []Shard, account *
 		s.out = partial.New(partial.Spec{Op: partial.Records, Grid: f.Grid}, account)
 	}
 
-	err := s.batches(ctx, shards)
+	err := feed(s, ctx, shards)
 	// After a rewrite, an error may come from seeing only part of a series.
 	if _, ok := errors.AsType[promqlError](err); ok && s.rewrites || errors.Is(err, errDoubt) {
 		err = s.testify(nil)

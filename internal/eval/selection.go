@@ -86,11 +86,13 @@ func (c *selectionCache) find(v *samples.View, sel selector, account *budget.Acc
 	c.mu.Unlock()
 	if !kept {
 		s = &selection{size: 320 + int64(len(sel.key))}
-	} else if samples.ID(s.next.Load()) >= generation.Next {
+	}
+	from := samples.ID(s.next.Load())
+	if from >= generation.Next {
 		return s, nil
 	}
 
-	if added := v.Select(nil, sel.matchers, samples.ID(s.next.Load())); len(added) > 0 {
+	if added := v.Select(nil, sel.matchers, from); len(added) > 0 {
 		var err error
 		if s, err = s.with(v, sel.names, added, account); err != nil {
 			return nil, err
