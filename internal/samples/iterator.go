@@ -82,8 +82,8 @@ type position struct {
 	kind       chunkenc.ValueType
 	ts         []int64
 	vs         []float64
-	chunks     []Chunk // follow ts
-	tail       bool    // and then the reader's T does
+	chunks     []chunk.Chunk // follow ts
+	tail       bool          // and then the reader's T does
 	histograms []histogramSample
 	before     histogramSample // the one before histograms; without data if there is none
 	err        error

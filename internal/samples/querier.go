@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/chunk"
 )
 
 // Querier makes a DB a storage.Queryable. The querier holds one View.
@@ -153,7 +155,7 @@ func (p *probe) has(id ID) bool {
 	if p.err = r.Read(id); p.err != nil {
 		return false
 	}
-	ends := func(c Chunk) bool { return inside(c.MinT) || inside(c.MaxT) }
+	ends := func(c chunk.Chunk) bool { return inside(c.MinT) || inside(c.MaxT) }
 	if len(r.T) > 0 || slices.ContainsFunc(r.Chunks, ends) || slices.ContainsFunc(r.runs, ends) {
 		return true
 	}
