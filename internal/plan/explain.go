@@ -33,6 +33,11 @@ type Stage struct {
 	Detail string   `json:"detail"`
 	Notes  []string `json:"notes,omitempty"`
 	Inputs []*Stage `json:"inputs,omitempty"`
+
+	// A stage that brings data from the shards names its fragments, as a
+	// query's statistics do, and has the steps that they would cover.
+	Fragment string `json:"fragment,omitempty"`
+	Steps    int    `json:"steps,omitempty"`
 }
 
 // Explain says what runs where, and what moves between nodes. Only the stages
@@ -62,6 +67,7 @@ func explainAtRoot(n *Node, g steps.Grid) *Stage {
 
 func exchange(op, what string, n *Node, g steps.Grid) *Stage {
 	s := &Stage{Op: op, Where: "root", Detail: what, Inputs: []*Stage{explainOperator(n, g, "shards")}}
+	s.Fragment, s.Steps = n.name(), n.Steps(g).Len
 	if pieces := len(n.Pieces(n.Steps(g))); pieces > 1 {
 		s.Notes = append(s.Notes, fmt.Sprintf("%d time ranges", pieces))
 	}

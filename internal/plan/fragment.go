@@ -111,10 +111,14 @@ func (f *Fragment) String() string {
 	if f.Root == nil {
 		return fmt.Sprintf("%s of %v", [...]string{"samples", "signatures", "series", "label names", "label values"}[f.Task-SendSamples], f.Lookup.Matchers)
 	}
-	if f.Root.source != nil {
-		return f.Root.source.String()
+	return f.Root.name()
+}
+
+func (n *Node) name() string {
+	if n.source != nil {
+		return n.source.String()
 	}
-	return f.Root.Expr.String()
+	return n.Expr.String()
 }
 
 // Encode appends f. It does the work only once.
