@@ -41,7 +41,7 @@ const isBehind = (replica) => !replica.serving || replica.lagSeconds > lagging;
 
 function tile({ name, reachable, replicas }) {
   const lags = replicas.flatMap((r) => r.lagSeconds ?? []);
-  const lag = lags.length ? `${Math.max(...lags).toFixed(1)} s behind` : "not heard from";
+  const lag = lags.length ? `lag ${Math.max(...lags).toFixed(1)} s` : "not heard from";
   const state = !reachable ? "lost" : replicas.some(isBehind) ? "behind" : "well";
   const squares = replicas.map((r) => el(`i.${!reachable ? "lost" : isBehind(r) ? "behind" : r.leader ? "leads" : "follows"}`, String(r.shard)));
   const node = el(`div.store.${state}`, el("b", name), el("span", ...squares), el("small", reachable ? lag : `unreachable, ${lag}`));

@@ -4,22 +4,38 @@ import { el } from "./dom.js";
 import { bytes, count, duration, plural } from "./format.js";
 
 const exchanges = ["merge", "gather", "broadcast", "shuffle"];
+const place = (stage) => (exchanges.includes(stage.op) ? "exchange" : stage.where);
 
-export function drawPlan(parent, plan, { timings, fanout }) {
-  const branch = (stage) => el("div.branch", stage.inputs && el("div.inputs", ...stage.inputs.map(branch)), card(stage, fanout, timings.evalTotalTime));
-  const answer = el("div.stage.root", el("h3", "answer"), el("div.figure", duration(timings.evalTotalTime)));
-  parent.replaceChildren(el("div.branch", el("div.inputs", branch(plan)), answer));
+// A plan that is too wide first has its chains stacked, and then is shrunk.
+export function drawPlan(parent, plan, stats) {
+  const answer = el("div.stage.root", el("h3", "answer"), el("div.figure", duration(stats.timings.evalTotalTime)));
+  for (const stacked of [false, true]) {
+    parent.replaceChildren(el("div.branch", el("div.inputs", branch(plan, stats, stacked)), answer));
+    if (parent.scrollWidth <= parent.clientWidth) return;
+  }
+  parent.firstChild.style.zoom = Math.max(0.7, parent.clientWidth / (parent.scrollWidth + 10));
 }
 
-function card(stage, stats, total) {
-  const place = exchanges.includes(stage.op) ? "exchange" : stage.where;
-  const title = el("h3", stage.op, place === "shards" && el("small", `× ${stats.shards}`));
-  const node = el(`div.stage.${place}`, title, el("code", stage.detail));
+// Stacked, a stage shares a card with its only input if both run in one place.
+function branch(stage, stats, stacked) {
+  const card = el(`div.stage.${place(stage)}`, ...describe(stage, stats));
+  while (stacked && stage.inputs?.length === 1 && place(stage.inputs[0]) === place(stage)) {
+    stage = stage.inputs[0];
+    card.prepend(...describe(stage, stats), el("hr"));
+  }
+  return el("div.branch", stage.inputs && el("div.inputs", ...stage.inputs.map((input) => branch(input, stats, stacked))), card);
+}
+
+function describe(stage, { timings, fanout }) {
   // "cached" means that the stage may be; the figures say whether it was.
   const notes = (stage.notes ?? []).filter((note) => note !== "cached");
-  if (notes.length) node.append(el("small", notes.join("; ")));
-  if (stage.fragment) node.append(...cost(stage, (stats.stages ?? []).filter((run) => run.fragment === stage.fragment), total));
-  return node;
+  const runs = (fanout.stages ?? []).filter((run) => run.fragment === stage.fragment);
+  return [
+    el("h3", stage.op, place(stage) === "shards" && el("small", `× ${fanout.shards}`)),
+    el("code", stage.inputs?.length === 1 ? stage.detail.replace(/\b_0\b/, "…") : stage.detail),
+    ...notes.map((note) => el("small", note)),
+    ...(stage.fragment ? cost(stage, runs, timings.evalTotalTime) : []),
+  ];
 }
 
 function cost(stage, runs, total) {
