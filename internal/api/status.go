@@ -86,6 +86,7 @@ type ReplicaStatus struct {
 	Leader  bool `json:"leader"`
 	// LagSeconds is how far its safe time trails the clock, if it has one.
 	LagSeconds *float64 `json:"lagSeconds,omitempty"`
+	Problem    string   `json:"problem,omitempty"` // in the replica's own words
 }
 
 func (s *server) clusterStatus(c *call) error {
@@ -101,6 +102,9 @@ func storeStatus(heard feed.StoreStatus, t *topology.Topology, now int64) StoreS
 	store := StoreStatus{Name: heard.Name, Zone: heard.Zone, Reachable: heard.Reachable, Replicas: []ReplicaStatus{}}
 	for _, r := range heard.Shards {
 		replica := ReplicaStatus{Shard: r.Shard, Serving: r.Serving && heard.Reachable, Leader: r.Leader && heard.Reachable}
+		if heard.Reachable {
+			replica.Problem = r.Problem
+		}
 		if r.SafeTime > 0 {
 			replica.LagSeconds = new(float64(max(0, now-r.SafeTime)) / 1000)
 		}

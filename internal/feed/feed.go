@@ -44,6 +44,8 @@ type Change struct {
 type Replica struct {
 	Shard  int
 	Leader bool
+	// Problem says why it does not serve or its shard takes no writes, if it knows.
+	Problem string
 	Progress
 	// Changes has all that was written from the stamp asked for until SafeTime.
 	Changes []Change
@@ -93,6 +95,7 @@ func (r report) encode() []byte {
 	for _, replica := range r.replicas {
 		e.Int(replica.Shard)
 		e.Bool(replica.Leader)
+		e.String(replica.Problem)
 		e.Bool(replica.Serving)
 		e.Varint(replica.SafeTime)
 		e.Varint(replica.Seal)
@@ -111,7 +114,7 @@ func decodeReport(b []byte) (report, error) {
 	d := wire.NewDecoder(b)
 	r := report{epoch: d.Uint64(), clock: d.Varint()}
 	for range d.Count() {
-		replica := Replica{Shard: d.Int(), Leader: d.Bool()}
+		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String()}
 		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint()}
 		for range d.Count() {
 			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool()})

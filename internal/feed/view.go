@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -34,6 +35,7 @@ type Holder struct {
 
 	leased  time.Time // Progress counts until then
 	problem error     // why the last poll failed
+	excuse  string    // the replica's own Problem
 }
 
 // Demand returns what a replica must have to answer a query that reads the
@@ -80,5 +82,5 @@ func (h Holder) reason(now time.Time) string {
 	case now.After(h.leased):
 		return fmt.Sprintf("%s is silent", h.Store)
 	}
-	return fmt.Sprintf("%s: %s", h.Store, h.Shortfall())
+	return fmt.Sprintf("%s: %s", h.Store, cmp.Or(h.excuse, h.Shortfall()))
 }

@@ -193,8 +193,8 @@ func (w *Watcher) build(now time.Time) *View {
 		if alive && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Serving }) {
 			skews = append(skews, s.skew)
 		}
-		add := func(shard int, p Progress) {
-			h := Holder{Store: s.node.Name, Progress: p, leased: s.leased, problem: s.problem}
+		add := func(shard int, p Progress, excuse string) {
+			h := Holder{Store: s.node.Name, Progress: p, leased: s.leased, problem: s.problem, excuse: excuse}
 			h.Fit = alive && p.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
 			// Among equals, staying in this node's zone saves traffic
 			// between zones, and lets small fragments share messages.
@@ -205,11 +205,11 @@ func (w *Watcher) build(now time.Time) *View {
 			v.Shards[shard] = slices.Insert(v.Shards[shard], at, h)
 		}
 		for _, r := range s.replicas {
-			add(r.Shard, r.Progress)
+			add(r.Shard, r.Progress, r.Problem)
 		}
 		for _, shard := range s.placed {
 			if !slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard }) {
-				add(shard, Progress{})
+				add(shard, Progress{}, "")
 			}
 		}
 	}

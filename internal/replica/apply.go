@@ -173,8 +173,7 @@ func (g *Group) fetch() {
 		return
 	}
 	from := sources[g.core.rand.IntN(len(sources))]
-	// The snapshot must know us as a member, and a log must reach back to it.
-	atLeast := max(g.outrunAt, g.log.base.index, g.newestRoster().index)
+	atLeast := max(g.outrunAt, g.log.base.index) // so that a log reaches back to it
 	g.fetching = true
 	g.core.host.fetch(g.shard, from, atLeast, func(dir string, at base, err error) {
 		if err != nil {
@@ -229,7 +228,7 @@ func (g *Group) export(dir string, atLeast uint64, done func(base, error)) {
 	g.work(func() func() {
 		index, err := snapshotOf(g.machine, dir, atLeast)
 		return func() {
-			if err == nil && (index < max(atLeast, g.log.base.index) || index > g.log.commit) {
+			if err == nil && (index < max(atLeast, g.log.base.index) || index > g.vouchedFor()) {
 				err = g.unavailable("it has no snapshot to give yet")
 			}
 			if err != nil {
@@ -240,6 +239,16 @@ func (g *Group) export(dir string, atLeast uint64, done func(base, error)) {
 			done(g.log.baseAt(index), nil)
 		}
 	})
+}
+
+// vouchedFor returns the index up to which the log is the one that the machine
+// has applied. After a restart the machine can be past the saved commit index,
+// and the group may commit nothing more until a peer has its snapshot.
+func (g *Group) vouchedFor() uint64 {
+	if g.joined && !g.behind() {
+		return g.log.last().index
+	}
+	return g.log.commit
 }
 
 func snapshotOf(m Machine, dir string, atLeast uint64) (uint64, error) {

@@ -134,6 +134,20 @@ func TestAMoveLeavesNoOldGroupToRevive(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 }
 
+// The commit index is saved lazily, so a restarted machine can be ahead of it.
+func TestTheOnlyCurrentReplicaGivesSnapshotsBeforeItCanCommit(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	c.kill()
+	g := a.process.group(0)
+	w.until("the log leaves c behind", time.Minute, func() bool { return g.log.base.index > 100 && g.applied == g.log.last().index })
+	require.NoError(t, g.machine.Checkpoint())
+	a.restartWith(a.disk)
+	require.Greater(t, a.process.group(0).applied, a.process.group(0).log.commit)
+	b.restartWith(emptyDisk())
+	c.start()
+	w.requireHealthy(15 * time.Second)
+}
+
 func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
 	w, a, _, _ := busyWorld(t, 1)
 	for _, s := range w.stores {

@@ -85,7 +85,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	var all []feed.Replica
 	for _, r := range f.node.Shards() {
 		status := r.Status() // first, so that the changes reach its safe time
-		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Progress: progress(status)}
+		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: status.Problem, Progress: progress(status)}
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, w := range r.WrittenSince(stamp) {

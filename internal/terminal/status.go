@@ -40,6 +40,7 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 		}
 	}
 	fmt.Fprintln(table)
+	printProblems(table, c.Stores)
 	report := func(shards []int, what string) {
 		if len(shards) > 0 {
 			fmt.Fprintf(table, "%d of %d shards %s: %v\n", len(shards), c.Shards, what, shards)
@@ -52,6 +53,16 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 		fmt.Fprintf(table, "All %d shards have a leader and %d replicas.\n", c.Shards, topology.Replicas)
 	}
 	return healthy
+}
+
+func printProblems(w io.Writer, stores []api.StoreStatus) {
+	for _, s := range stores {
+		for _, r := range s.Replicas {
+			if r.Problem != "" {
+				fmt.Fprintf(w, "Shard %d on %s: %s\n", r.Shard, s.Name, oneLine(r.Problem))
+			}
+		}
+	}
 }
 
 func storeLine(s api.StoreStatus) string {
