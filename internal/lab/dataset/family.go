@@ -83,13 +83,14 @@ type Series struct {
 	Target *Target
 	Family Family
 	index  uint16 // among the target's series of that family
+	metric uint16 // among the family's names
 }
 
 // Series yields the target's series of one family.
 func (t *Target) Series(family Family) iter.Seq[Series] {
 	return func(yield func(Series) bool) {
 		for i := range family.PerTarget() {
-			if !yield(Series{t, family, uint16(i)}) {
+			if !yield(Series{t, family, uint16(i), uint16(t.metricOf(family, i))}) {
 				return
 			}
 		}
@@ -117,16 +118,7 @@ func (s Series) AppendLabels(dst []labels.Label) []labels.Label {
 }
 
 // Name returns the series' metric name.
-func (s Series) Name() string {
-	variant := 0
-	switch s.Family {
-	case Durations:
-		variant = max(0, int(s.index)-len(bucketNames)+1)
-	case Apps:
-		variant, _ = s.appMetric()
-	}
-	return s.Family.names()[variant]
-}
+func (s Series) Name() string { return s.Family.names()[s.metric] }
 
 // appendOwnLabels appends the labels that are not the target's, sorted by name.
 func (s Series) appendOwnLabels(dst []labels.Label) []labels.Label {
@@ -140,8 +132,7 @@ func (s Series) appendOwnLabels(dst []labels.Label) []labels.Label {
 		}
 		add("route", t.job.routes[t.Slot%routesPerJob])
 	case Apps:
-		_, kind := s.appMetric()
-		add("kind", kindNames[kind])
+		add("kind", kindNames[(t.appPosition(i)-t.fleet.appFirst[s.metric])/t.fleet.Slots()])
 	case Requests:
 		add("method", methods[i/len(statuses)/routesPerJob])
 		add("route", t.job.routes[i/len(statuses)%routesPerJob])
@@ -162,11 +153,16 @@ func (s Series) appendOwnLabels(dst []labels.Label) []labels.Label {
 	return dst
 }
 
-// appMetric lays the fleet's app series out in rows of one a slot, and gives
-// each metric a stretch of them. A metric's rows are its kinds.
-func (s Series) appMetric() (metric, kind int) {
-	f := s.Target.fleet
-	position := int(s.index)*f.Slots() + s.Target.Slot
-	metric = sort.SearchInts(f.appFirst, position+1) - 1
-	return metric, (position - f.appFirst[metric]) / f.Slots()
+func (t *Target) metricOf(family Family, index int) int {
+	switch family {
+	case Durations:
+		return max(0, index-len(bucketNames)+1)
+	case Apps:
+		return sort.SearchInts(t.fleet.appFirst, t.appPosition(index)+1) - 1
+	}
+	return 0
 }
+
+// appPosition lays the fleet's app series out in rows of one a slot. Each metric
+// has a stretch of them, and its rows are its kinds.
+func (t *Target) appPosition(index int) int { return index*t.fleet.Slots() + t.Slot }

@@ -70,8 +70,7 @@ func (s Series) fill(dst []float64, k, since int64) {
 	case Shipments:
 		r.count(classFor(below(traits>>32, len(statuses)), traits), key, 1)
 	case Apps:
-		metric, _ := s.appMetric()
-		r.app(metric, traits, key)
+		r.app(int(s.metric), traits, key)
 	}
 }
 
