@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/fanoutdb/fanout/internal/cpu"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/steps"
 	"github.com/fanoutdb/fanout/internal/topology"
@@ -18,6 +19,9 @@ import (
 // batchPoints bounds series times steps in a batch, and so the memory that the
 // engine takes. Tests lower it.
 var batchPoints = 1 << 16
+
+// engineCost is how many points a kernel does while the engine does one.
+const engineCost = 100
 
 // A selected series is one that a Scan node reads.
 type selected struct {
@@ -73,7 +77,11 @@ func (s *scan) batches(ctx context.Context, shards []Shard) error {
 	})
 
 	// Even with no series there is a batch, as some warnings need no data.
+	work := engineCost * int64(len(all)) * int64(widest)
 	for first := true; first || len(all) > 0; first = false {
+		if err := cpu.Yield(ctx, work); err != nil {
+			return err
+		}
 		size := min(max(batchPoints/widest, 1), len(all))
 		for size < len(all) && all[size].hash == all[size-1].hash {
 			size++

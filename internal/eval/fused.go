@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/broadcast"
+	"github.com/fanoutdb/fanout/internal/cpu"
 	"github.com/fanoutdb/fanout/internal/kernel"
 	"github.com/fanoutdb/fanout/internal/partial"
 	"github.com/fanoutdb/fanout/internal/plan"
@@ -43,6 +44,7 @@ type fused struct {
 	// grouped says that the partial needs only a series' class, and not all its labels.
 	grouped  bool
 	reserved int64
+	shards   int // how many it runs on; they are about equally large
 
 	remark *steps.Note // for each step at which this shard's metric has a rate
 
@@ -76,7 +78,7 @@ func (s *scan) fuse(ctx context.Context, shards []Shard) error {
 	if p == nil || s.fragment.Grid.Len == 0 {
 		return errUnfit
 	}
-	f := &fused{scan: s, pipeline: p, workspace: workspaces.Get().(*workspace)}
+	f := &fused{scan: s, pipeline: p, shards: len(shards), workspace: workspaces.Get().(*workspace)}
 	defer func() {
 		if s.account.Release(f.reserved); f.size() <= largestPooled {
 			workspaces.Put(f.workspace)
@@ -159,8 +161,9 @@ func (f *fused) runShard(ctx context.Context, db *samples.DB) error {
 	points := pointsBetweenChecks
 	for i, id := range sel.ids[:visible] {
 		if points += g.Len + 32; points > pointsBetweenChecks {
-			if points = 0; ctx.Err() != nil {
-				return ctx.Err()
+			points = 0
+			if err := cpu.Yield(ctx, int64(f.shards*visible)*int64(g.Len+8)); err != nil {
+				return err
 			}
 		}
 		first, row, err := f.readRow(id, g)

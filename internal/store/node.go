@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/cpu"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -43,6 +44,7 @@ type Node struct {
 	metrics *shard.Metrics
 	raft    *replica.Node
 	feed    *feed.Publisher
+	cpu     *cpu.Scheduler
 	started chan struct{} // closed once Open has set raft, or failed to
 }
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime"
 
 	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/cpu"
 	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
@@ -15,6 +17,7 @@ import (
 )
 
 func (n *Node) serveReads() {
+	n.cpu = cpu.NewScheduler(runtime.GOMAXPROCS(0))
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.config.Server.Handle(feed.Method, n.feed.Serve)
 	scatter.New(n.config.Peers, n.config.Registerer).Serve(n.config.Server, n.config.Pool, n.scan)
@@ -40,7 +43,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if err != nil {
 		return result, err
 	}
-	result.Partial, err = eval.Fragment(ctx, fragment, shards, account)
+	n.cpu.Run(ctx, func(ctx context.Context) { result.Partial, err = eval.Fragment(ctx, fragment, shards, account) })
 	for _, s := range shards {
 		// What was read from a replica that has since been found damaged, or
 		// replaced, is void, and so is any error that it led to.

@@ -1,0 +1,117 @@
+// Package cpu keeps a store's heavy scans out of the way of everything else.
+//
+// Light work never waits. Heavy work takes turns on all cores but one, the
+// smallest first, and on threads of low priority, so that it also gives way to
+// the other processes on the machine.
+package cpu
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"slices"
+	"sync"
+)
+
+// lightWork is the most work that needs no turn: about ten milliseconds. The
+// unit is one point through a kernel.
+const lightWork = 1 << 20
+
+// A Scheduler hands out turns.
+type Scheduler struct {
+	mu      sync.Mutex
+	free    int
+	arrived uint64
+	queue   []*task // the next to run first
+}
+
+// NewScheduler shares so many cores.
+func NewScheduler(cores int) *Scheduler { return &Scheduler{free: max(1, cores-1)} }
+
+// A task is one call of Run.
+type task struct {
+	*Scheduler
+	class   int    // 0 while it is light
+	arrival uint64 // among heavy tasks
+	running bool   // it has a turn; Scheduler.mu guards this
+	turn    chan struct{}
+}
+
+// Tasks within a factor of four run in order of arrival. If they took turns,
+// all would end late, and hold their memory until then.
+func order(a, b *task) int {
+	return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.arrival, b.arrival))
+}
+
+type taskKey struct{}
+
+// Run calls work, which calls Yield now and then, from this goroutine. If the
+// work turns out heavy, the goroutine keeps its low priority until it ends.
+func (s *Scheduler) Run(ctx context.Context, work func(context.Context)) {
+	t := &task{Scheduler: s}
+	defer t.leave()
+	work(context.WithValue(ctx, taskKey{}, t))
+}
+
+// Yield lets smaller tasks go first, and returns ctx's error. size is the
+// caller's guess at the whole of its work.
+func Yield(ctx context.Context, size int64) error {
+	t, ok := ctx.Value(taskKey{}).(*task)
+	if !ok || size <= lightWork && t.class == 0 {
+		return ctx.Err()
+	}
+	if t.class == 0 {
+		t.turn = make(chan struct{}, 1)
+		lowerPriority()
+	}
+	t.requeue(1 + bits.Len64(uint64(size/lightWork))/2)
+	select {
+	case <-t.turn:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (t *task) requeue(class int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.class == 0 {
+		t.arrived++
+		t.arrival = t.arrived
+	}
+	t.withdraw()
+	t.class = max(t.class, class)
+	i, _ := slices.BinarySearchFunc(t.queue, t, order)
+	t.queue = slices.Insert(t.queue, i, t)
+	t.dispatch()
+}
+
+func (t *task) leave() {
+	if t.class > 0 {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.withdraw()
+		t.dispatch()
+	}
+}
+
+// withdraw gives up t's turn, or its place in the queue.
+func (t *task) withdraw() {
+	if t.running {
+		t.running = false
+		t.free++
+	} else {
+		t.queue = slices.DeleteFunc(t.queue, func(other *task) bool { return other == t })
+	}
+}
+
+func (s *Scheduler) dispatch() {
+	for ; s.free > 0 && len(s.queue) > 0; s.free-- {
+		t := s.queue[0]
+		s.queue, t.running = slices.Delete(s.queue, 0, 1), true
+		select {
+		case t.turn <- struct{}{}:
+		default: // its context has ended, and it did not take its last turn
+		}
+	}
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package cpu
+
+// lowerPriority does nothing where threads have no priority of their own.
+func lowerPriority() {}
