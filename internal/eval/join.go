@@ -17,10 +17,11 @@ import (
 	"github.com/fanoutdb/fanout/internal/topology"
 )
 
+// A side of more bytes than this is worth a round of questions to the shards, to
+// learn which of its rows they can use. Tests lower it.
+var narrowAbove int64 = 8 << 10
+
 const (
-	// A side of more bytes than this is worth a round of questions to the
-	// shards, to learn which of its rows they can use.
-	narrowAbove = 8 << 10
 	// A shard with more series than this does not list their signatures: the
 	// join will use most of the side anyway.
 	mostSignatures = 512

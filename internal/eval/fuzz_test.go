@@ -1,0 +1,76 @@
+package eval
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+var (
+	firstWorld = flag.Uint64("fuzz.first", 0, "the seed of the first world of data to fuzz")
+	worlds     = flag.Uint64("fuzz.worlds", 20, "how many worlds to fuzz, each with 250 queries")
+)
+
+// TestAgainstPrometheus is the differential fuzzer. Each query must have
+// Prometheus's answer, and the same bytes from two clusters of different sizes.
+func TestAgainstPrometheus(t *testing.T) {
+	tally := map[verdict]int{}
+	for seed := *firstWorld; seed < *firstWorld+*worlds; seed++ {
+		fuzzWorld(t, seed, tally)
+	}
+	cases := int(*worlds) * queriesPerWorld
+	t.Logf("%d cases: %v", cases, tally)
+	require.Greater(t, tally[sameAnswer], cases*7/10, "too few queries test anything")
+	require.Less(t, tally[partlyOpen]+tally[anotherError], cases/20, "too many answers are excused")
+}
+
+const queriesPerWorld = 250
+
+func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) {
+	g := generator{Rand: rand.New(rand.NewPCG(seed, 1))}
+	// Around the epoch, around a midnight at which stores cut blocks, or neither.
+	g.origin = pick[int64](g, -5*60_000, 86_400_000*20_000-600_000, 1_800_000_180_000)
+	whole, ours, twin := newCluster(t, 1, seed), newCluster(t, 2+g.IntN(6), seed), newCluster(t, 1+g.IntN(12), ^seed)
+	lookback := pick(g, 0, 0, 0, time.Minute)
+	samples := g.samples()
+	for _, c := range []*cluster{whole, ours, twin} {
+		defer c.Close()
+		c.options.Lookback = lookback
+		c.Load(samples)
+	}
+	j := judge{samples: whole.shards[0].Samples, lookback: lookback, rand: rand.New(rand.NewPCG(seed, 2))}
+	shrinkLimits(t, g.Rand)
+
+	var q suite.Query
+	for range queriesPerWorld {
+		// Some queries come again with another range, or inside another, for the cache's sake.
+		next := g.query()
+		if q.Text != "" && len(q.Text) < 200 && g.oneIn(6) {
+			next.Text = fmt.Sprintf(pick(g, "%s", "%s", "\n  %s", "1 * (%s)"), q.Text)
+			next.Start, next.End = q.Start, q.Start+next.End-next.Start
+		}
+		q = next
+
+		answer, err := ours.Query(q)
+		v, problem := j.check(q, outcomeOf(answer, err))
+		if again, errAgain := twin.Query(q); problem == nil && (fmt.Sprint(again.Value) != fmt.Sprint(answer.Value) || (err == nil) != (errAgain == nil)) {
+			problem = fmt.Errorf("two clusters gave different bytes:\n%v %v\n\n%v %v", answer.Value, err, again.Value, errAgain)
+		}
+		if tally[v]++; problem != nil {
+			t.Errorf("go test ./internal/eval -run AgainstPrometheus -fuzz.first %d -fuzz.worlds 1\n%+v\n%.1500v", seed, q, problem)
+		}
+	}
+}
+
+// shrinkLimits makes small data take the paths of large data.
+func shrinkLimits(t *testing.T, r *rand.Rand) {
+	batch, narrow := batchPoints, narrowAbove
+	t.Cleanup(func() { batchPoints, narrowAbove = batch, narrow })
+	batchPoints, narrowAbove = 1<<r.IntN(12), int64(r.IntN(2))<<20
+}

@@ -1,0 +1,280 @@
+package eval
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+// A judge holds an answer to that of Prometheus's engine over all samples.
+//
+// Prometheus has more than one answer where the order of series decides (a tie in
+// topk, which error comes first), or the last bit of a sum or mean does (floor(avg(x))).
+// So when the answers differ, the judge asks again with the series shuffled and such
+// bits nudged. What all those answers agree on must be in ours.
+type judge struct {
+	samples  storage.Queryable
+	lookback time.Duration
+	rand     *rand.Rand
+}
+
+type verdict string
+
+const (
+	sameAnswer   verdict = "same answer"
+	sameError    verdict = "same error"
+	anotherError verdict = "another of the query's errors"
+	anotherOrder verdict = "Prometheus's answer for another order or last bit"
+	partlyOpen   verdict = "same wherever Prometheus agrees with itself"
+)
+
+const retrials = 200
+
+// An outcome is an answer, by step and series.
+type outcome struct {
+	err    error
+	points map[int64]map[string]promql.Sample
+	order  []float64 // of an instant vector's values
+	notes  []string
+}
+
+func outcomeOf(a suite.Answer, err error) outcome {
+	o := outcome{err: err, points: map[int64]map[string]promql.Sample{}, notes: slices.Sorted(slices.Values(slices.Concat(a.Warnings, a.Infos)))}
+	add := func(s promql.Sample) {
+		if o.points[s.T] == nil {
+			o.points[s.T] = map[string]promql.Sample{}
+		}
+		name := s.Metric.String()
+		if _, twice := o.points[s.T][name]; twice {
+			name += " again"
+		}
+		o.points[s.T][name] = s
+	}
+	switch v := a.Value.(type) {
+	case promql.Scalar:
+		add(promql.Sample{T: v.T, F: v.V})
+	case promql.Vector:
+		for _, s := range v {
+			add(s)
+			o.order = append(o.order, s.F)
+		}
+	case promql.Matrix:
+		for _, s := range v {
+			for _, p := range s.Floats {
+				add(promql.Sample{Metric: s.Metric, T: p.T, F: p.F})
+			}
+			for _, p := range s.Histograms {
+				add(promql.Sample{Metric: s.Metric, T: p.T, H: p.H})
+			}
+		}
+	}
+	return o
+}
+
+func (j judge) check(q suite.Query, got outcome) (verdict, error) {
+	want := outcomeOf(suite.Ask(j.ordered(nil), q, j.lookback))
+	if kind := failure.KindOf(got.err); got.err != nil && kind != failure.Execution && kind != failure.BadData {
+		return "", got.err
+	}
+	if got.equal(want) {
+		if got.err != nil {
+			return sameError, nil
+		}
+		if isSorted(q) && !slices.EqualFunc(got.order, want.order, near) {
+			return "", fmt.Errorf("values come in the order %v, not %v", got.order, want.order)
+		}
+		return sameAnswer, nil
+	}
+
+	wants, shuffled := []outcome{want}, []outcome{want}
+	for trial := range retrials {
+		again, nudge := q, trial%2 == 1
+		if nudge {
+			again.Text = nudged(q.Text)
+		}
+		other := outcomeOf(suite.Ask(j.ordered(j.rand), again, j.lookback))
+		if nudge && other.err == nil {
+			other.notes = want.notes // the text, and so every position, has changed
+		} else if !nudge {
+			shuffled = append(shuffled, other)
+		}
+		if got.equal(other) {
+			return anotherOrder, nil
+		}
+		wants = append(wants, other)
+	}
+
+	failed := func(o outcome) bool { return o.err != nil }
+	switch {
+	case got.err != nil && !slices.ContainsFunc(wants, failed):
+		return "", fmt.Errorf("failed with %q, but Prometheus answers", got.err)
+	case got.err != nil:
+		return anotherError, nil
+	case !slices.ContainsFunc(wants, func(o outcome) bool { return o.err == nil }):
+		return "", fmt.Errorf("answered, but Prometheus fails with %q", want.err)
+	}
+	return partlyOpen, got.agreesWith(slices.DeleteFunc(wants, failed), slices.DeleteFunc(shuffled, failed))
+}
+
+// agreesWith checks the steps on which all of wants agree, and the annotations
+// that all or none of shuffled have.
+func (o outcome) agreesWith(wants, shuffled []outcome) error {
+	open := false
+	for _, t := range slices.Concat(slices.Sorted(maps.Keys(o.points)), slices.Sorted(maps.Keys(wants[0].points))) {
+		want := wants[0].points[t]
+		if slices.ContainsFunc(wants, func(other outcome) bool { return !samePoints(other.points[t], want) }) {
+			open = true
+		} else if !samePoints(o.points[t], want) {
+			return fmt.Errorf("at %d:\n got %v\nwant %v", t, o.points[t], want)
+		}
+	}
+	if open || len(shuffled) == 0 || slices.ContainsFunc(o.notes, func(note string) bool { return strings.HasSuffix(note, "omitted") }) {
+		return nil
+	}
+	for _, note := range slices.Concat(o.notes, shuffled[0].notes) {
+		has := slices.Contains(o.notes, note)
+		if !slices.ContainsFunc(shuffled, func(other outcome) bool { return slices.Contains(other.notes, note) == has }) {
+			return fmt.Errorf("annotations:\n got %q\nwant %q", o.notes, shuffled[0].notes)
+		}
+	}
+	return nil
+}
+
+func (o outcome) equal(other outcome) bool {
+	if o.err != nil || other.err != nil {
+		return o.err != nil && other.err != nil && o.err.Error() == other.err.Error()
+	}
+	return slices.Equal(o.notes, other.notes) && maps.EqualFunc(o.points, other.points, samePoints)
+}
+
+func samePoints(a, b map[string]promql.Sample) bool {
+	return maps.EqualFunc(a, b, func(a, b promql.Sample) bool {
+		if a.H == nil || b.H == nil {
+			return a.H == b.H && near(a.F, b.F)
+		}
+		return a.H.Schema == b.H.Schema && slices.Equal(a.H.CustomValues, b.H.CustomValues) &&
+			near(a.H.Count, b.H.Count) && near(a.H.Sum, b.H.Sum) && maps.EqualFunc(bucketsOf(a.H), bucketsOf(b.H), near)
+	})
+}
+
+func bucketsOf(h *histogram.FloatHistogram) map[[2]float64]float64 {
+	buckets := map[[2]float64]float64{}
+	for it := h.AllBucketIterator(); it.Next(); {
+		if b := it.At(); b.Count != 0 {
+			buckets[[2]float64{b.Lower, b.Upper}] = b.Count
+		}
+	}
+	return buckets
+}
+
+func near(a, b float64) bool {
+	return a == b || math.IsNaN(a) && math.IsNaN(b) || !math.IsInf(a-b, 0) && math.Abs(a-b) <= 1e-9*max(math.Abs(a), math.Abs(b))
+}
+
+// isSorted reports whether the order of an instant query's values is defined.
+func isSorted(q suite.Query) bool {
+	switch expr, _ := plan.AllFeatures.Parser().ParseExpr(q.Text); e := expr.(type) {
+	case *parser.Call:
+		return e.Func.Name == "sort" || e.Func.Name == "sort_desc" || strings.HasPrefix(e.Func.Name, "sort_by")
+	case *parser.AggregateExpr:
+		return (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) && !e.Without && len(e.Grouping) == 0
+	}
+	return false
+}
+
+// ordered returns the samples with their series sorted, or shuffled.
+func (j judge) ordered(shuffle *rand.Rand) storage.Queryable {
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		q, err := j.samples.Querier(mint, maxt)
+		return shuffler{q, shuffle}, err
+	})
+}
+
+type shuffler struct {
+	storage.Querier
+	rand *rand.Rand
+}
+
+func (s shuffler) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	set := &seriesList{SeriesSet: s.Querier.Select(ctx, true, hints, matchers...), rest: []storage.Series{nil}}
+	for set.SeriesSet.Next() {
+		set.rest = append(set.rest, set.SeriesSet.At())
+	}
+	if all := set.rest[1:]; s.rand != nil {
+		s.rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	}
+	return set
+}
+
+type seriesList struct {
+	storage.SeriesSet
+	rest []storage.Series
+}
+
+func (l *seriesList) Next() bool         { l.rest = l.rest[1:]; return len(l.rest) > 0 }
+func (l *seriesList) At() storage.Series { return l.rest[0] }
+
+// nudged wraps each aggregation that rounds in a function that moves the last bits
+// of its results. Sums that are whole numbers are exact, and stay.
+func nudged(text string) string {
+	expr, err := plan.AllFeatures.Parser().ParseExpr(text)
+	if err != nil {
+		return text
+	}
+	inserts := map[int]string{}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		e, ok := node.(*parser.AggregateExpr)
+		if ok && slices.Contains([]parser.ItemType{parser.SUM, parser.AVG, parser.STDDEV, parser.STDVAR}, e.Op) {
+			inserts[int(e.PosRange.Start)] += "nudge("
+			inserts[int(e.PosRange.End)] = fmt.Sprintf(", %q)", e.Op) + inserts[int(e.PosRange.End)]
+		}
+		return nil
+	})
+	for _, at := range slices.Backward(slices.Sorted(maps.Keys(inserts))) {
+		text = text[:at] + inserts[at] + text[at:]
+	}
+	return text
+}
+
+func init() {
+	parser.Functions["nudge"] = &parser.Function{
+		Name: "nudge", ArgTypes: []parser.ValueType{parser.ValueTypeVector, parser.ValueTypeString}, ReturnType: parser.ValueTypeVector,
+	}
+	promql.FunctionCalls["nudge"] = func(in []promql.Vector, _ promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		sum := strings.Contains(args[1].String(), "sum")
+		for _, s := range in[0] {
+			exact := func(v float64) bool { return sum && v == math.Trunc(v) && math.Abs(v) < 1<<53 }
+			move := func(v *float64) {
+				if !exact(*v) {
+					*v *= 1 + float64(rand.IntN(5)-2)*0x1p-52
+				}
+			}
+			if move(&s.F); s.H != nil {
+				s.H = s.H.Copy()
+				move(&s.H.Count)
+				move(&s.H.Sum)
+				for i := range s.H.PositiveBuckets {
+					move(&s.H.PositiveBuckets[i])
+				}
+			}
+			h.Out = append(h.Out, s)
+		}
+		return h.Out, nil
+	}
+}
