@@ -59,8 +59,8 @@ func (m *machine) apply(ctx context.Context, n *plan.Node, g steps.Grid, inputs 
 		return nil, err
 	}
 	t := &steps.Table{Grid: g, Rows: rowsOf(value, g)}
-	if len(raised) == 0 || g.Len == 1 || !n.Divisible {
-		raise(&t.Notes, n, raised, 0, g.Len)
+	if len(raised) == 0 || g.Len == 1 || !n.Divisible && !n.Counts() {
+		raise(&t.Notes, n, raised, g.Len-1, g.Len)
 		return t, nil
 	}
 	// The engine does not say which steps raised an annotation, and the cache

@@ -27,14 +27,33 @@ func raise(notes *steps.Notes, n *plan.Node, raised annotations.Annotations, ste
 			notes.Raise(note, step, of)
 			continue
 		}
-		note.Repairs = []steps.Repair{}
-		notes.Raise(note, step, of).Repairs[step].Add(steps.Repair{
+		repair := steps.Repair{
 			Count: int(fields.FieldByName("count").Int()) + 1,
 			MinT:  fields.FieldByName("minTs").Int(), MaxT: fields.FieldByName("maxTs").Int(),
 			MinBucket: fields.FieldByName("minBucket").Float(), MaxBucket: fields.FieldByName("maxBucket").Float(),
 			MaxDiff: fields.FieldByName("maxDiff").Float(),
-		})
+		}
+		if n.Kind == plan.Raw { // the engine has run all steps, echoes and all
+			repair.Count, repair.Echoes = 1, repair.Count-1
+		}
+		note.Repairs = []steps.Repair{}
+		notes.Raise(note, step, of).Repairs[step].Add(repair)
 	}
+}
+
+// total adds up the repairs of all of an operator's steps, to the count that
+// Prometheus gives. That is not the true one: after the step of the first repair,
+// its engine merges the annotation with itself at every step, and so doubles it.
+// A total that must stay as it is therefore goes on the last step.
+func total(repairs []steps.Repair) steps.Repair {
+	var sum steps.Repair
+	for _, r := range repairs {
+		began := sum.Count > 0
+		if sum.Add(r); began {
+			sum.Echoes += sum.Count + sum.Echoes
+		}
+	}
+	return sum
 }
 
 // withNotes returns t, which may be nil, with its notes' operators counted from
@@ -68,10 +87,9 @@ func liftNotes(n *plan.Node, i int, g steps.Grid, notes steps.Notes) steps.Notes
 	var lifted steps.Notes
 	inner := n.InputGrid(i, g)
 	for _, note := range notes {
-		if !n.Divisible { // nothing will cut it, so any step will do
-			first := lifted.Raise(note, 0, g.Len)
-			for _, repair := range note.Repairs {
-				first.Repairs[0].Add(repair)
+		if !n.Divisible { // nothing will cut it
+			if last := lifted.Raise(note, g.Len-1, g.Len); note.Repairs != nil {
+				last.Repairs[g.Len-1] = total(note.Repairs)
 			}
 			continue
 		}
@@ -85,15 +103,15 @@ func liftNotes(n *plan.Node, i int, g steps.Grid, notes steps.Notes) steps.Notes
 	return lifted
 }
 
-// repeatNotes spreads the notes of one step over so many. A count stays with the
-// first, as there was one evaluation.
+// repeatNotes spreads the notes of one step over so many. A count is kept
+// once, as there was one evaluation.
 func repeatNotes(notes steps.Notes, count int) steps.Notes {
 	repeated := slices.Clone(notes)
 	for i, note := range repeated {
 		repeated[i].Steps = slices.Repeat(note.Steps, count)
 		if note.Repairs != nil {
 			repeated[i].Repairs = make([]steps.Repair, count)
-			copy(repeated[i].Repairs, note.Repairs)
+			copy(repeated[i].Repairs[max(count-1, 0):], note.Repairs)
 		}
 	}
 	return repeated
@@ -110,9 +128,7 @@ func annotate(result *Result, p *plan.Plan, notes steps.Notes) *Result {
 		var repair steps.Repair
 		same := 0
 		for ; same < len(notes) && notes[same].Text == notes[0].Text; same++ {
-			for _, r := range notes[same].Repairs {
-				repair.Add(r)
-			}
+			repair.Add(total(notes[same].Repairs))
 		}
 		note := notes[same-1]
 		if repair.Count > 0 {
@@ -133,7 +149,7 @@ func annotate(result *Result, p *plan.Plan, notes steps.Notes) *Result {
 func describe(r steps.Repair) string {
 	date := func(t int64) string { return time.Unix(t/1000, 0).UTC().Format(time.RFC3339) }
 	return fmt.Sprintf(", from buckets %g to %g, with a max diff of %.2g, over %d samples from %s to %s",
-		r.MinBucket, r.MaxBucket, r.MaxDiff, r.Count, date(r.MinT), date(r.MaxT))
+		r.MinBucket, r.MaxBucket, r.MaxDiff, r.Count+r.Echoes, date(r.MinT), date(r.MaxT))
 }
 
 func firstFew(texts []string, kind string) []string {

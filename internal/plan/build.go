@@ -173,6 +173,9 @@ func (b *builder) subquery(e *parser.SubqueryExpr) parser.Expr {
 	// own a count from an inner step that several windows share.
 	gaps := b.span.Grid().Len > 1 && b.span.Step > e.Range.Milliseconds()
 	b.Divisible = b.Divisible && !pinned(e) && !gaps && !b.counts
+	if b.counts {
+		b.Place = Root
+	}
 	return &q
 }
 
@@ -216,10 +219,8 @@ func (b *builder) call(e *parser.Call) {
 	case enriches: // What it selects, and may then refuse, depends on all steps.
 		b.Place, b.Ordered, b.Divisible, b.reads = Root, false, false, true
 	}
-	if e.Func.Name == "histogram_quantile" || e.Func.Name == "histogram_quantiles" {
-		b.counts = true
-	}
-	if class == perHistogram || e.Func.Name == "histogram_quantiles" {
+	b.counts = b.counts || b.Counts()
+	if class == perHistogram || b.Counts() {
 		b.Ordered = false // the engine returns histograms in a map's order
 	}
 }

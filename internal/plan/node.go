@@ -74,7 +74,7 @@ type Node struct {
 	source    parser.Expr    // the whole subexpression
 	positions []posrange.Pos // in the query's text, by operand
 	reads     bool           // the subtree reads samples
-	counts    bool           // the subtree may raise a note that says how often it was raised
+	counts    bool           // something in the subtree Counts
 }
 
 // A Key names a subexpression whose value at time t depends only on the samples
@@ -86,6 +86,12 @@ type Key struct {
 
 // Reads reports whether evaluating n reads any samples.
 func (n *Node) Reads() bool { return n.reads }
+
+// Counts reports whether n can raise a note that says how often it was raised.
+func (n *Node) Counts() bool {
+	call, ok := n.Expr.(*parser.Call)
+	return ok && n.Kind == Apply && strings.HasPrefix(call.Func.Name, "histogram_quantile")
+}
 
 // Operand returns the input of an Aggregate that is aggregated.
 func (n *Node) Operand() *Node { return n.Inputs[len(n.Inputs)-1] }

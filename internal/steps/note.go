@@ -27,11 +27,12 @@ type Site struct {
 // rise. It is the only annotation that says how often it was raised.
 type Repair struct {
 	Count                         int
+	Echoes                        int // what Prometheus counts on top; only the root has any
 	MinT, MaxT                    int64
 	MinBucket, MaxBucket, MaxDiff float64
 }
 
-const repairSize = 48
+const repairSize = 56
 
 // Add counts other's histograms too.
 func (r *Repair) Add(other Repair) {
@@ -40,8 +41,8 @@ func (r *Repair) Add(other Repair) {
 		*r = other
 	case other.Count > 0:
 		*r = Repair{
-			Count: r.Count + other.Count,
-			MinT:  min(r.MinT, other.MinT), MaxT: max(r.MaxT, other.MaxT),
+			Count: r.Count + other.Count, Echoes: r.Echoes + other.Echoes,
+			MinT: min(r.MinT, other.MinT), MaxT: max(r.MaxT, other.MaxT),
 			MinBucket: min(r.MinBucket, other.MinBucket), MaxBucket: max(r.MaxBucket, other.MaxBucket),
 			MaxDiff: max(r.MaxDiff, other.MaxDiff),
 		}
@@ -125,7 +126,7 @@ func DecodeNotes(d *wire.Decoder, steps int) Notes {
 		}
 		for i := range n.Steps {
 			if n.Steps[i] = d.Bool(); n.Steps[i] && repairs {
-				n.Repairs[i] = Repair{d.Int(), d.Varint(), d.Varint(), d.Float(), d.Float(), d.Float()}
+				n.Repairs[i] = Repair{d.Int(), 0, d.Varint(), d.Varint(), d.Float(), d.Float(), d.Float()}
 			}
 		}
 		ns = append(ns, n)
