@@ -78,10 +78,10 @@ func specOf(n *plan.Node, g steps.Grid, param []float64) (partial.Spec, steps.No
 // checkK refuses what Prometheus does, in its words.
 func checkK(k []float64) error {
 	const limit = 1<<63 - 1024 // the greatest float64 that an int64 holds
-	switch least, most := slices.Min(k), slices.Max(k); {
+	switch least, most, nan := extremes(k); {
 	case most < 1:
 		return nil
-	case math.IsNaN(most):
+	case nan:
 		return promqlErrorf("Parameter value is NaN")
 	case least <= math.MinInt64:
 		return promqlErrorf("Scalar value %v underflows int64", least)
@@ -91,13 +91,26 @@ func checkK(k []float64) error {
 	return nil
 }
 
+// extremes uses math's Min and Max, as Prometheus does: an infinity beats NaN.
+func extremes(values []float64) (least, most float64, nan bool) {
+	least, most = math.Inf(1), math.Inf(-1)
+	for _, v := range values {
+		least, most, nan = math.Min(least, v), math.Max(most, v), nan || math.IsNaN(v)
+	}
+	return least, most, nan
+}
+
 func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Notes {
 	var raised annotations.Annotations
 	at := posrange.PositionRange{Start: 2} // the second operand
-	if most := slices.Max(q); most > 1 || math.IsNaN(most) {
+	least, most, nan := extremes(q)
+	if nan {
+		raised.Add(annotations.NewInvalidQuantileWarning(math.NaN(), at))
+	}
+	if most > 1 {
 		raised.Add(annotations.NewInvalidQuantileWarning(most, at))
 	}
-	if least := slices.Min(q); least < 0 {
+	if least < 0 {
 		raised.Add(annotations.NewInvalidQuantileWarning(least, at))
 	}
 	var notes steps.Notes

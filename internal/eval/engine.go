@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -37,6 +39,18 @@ func (e promqlError) Unwrap() error { return e.error }
 
 func promqlErrorf(format string, args ...any) error {
 	return promqlError{failure.New(failure.Execution, format, args...)}
+}
+
+// survive turns a panic into an error, as Prometheus's engine does. Its libraries
+// panic on some values that a query can make, and a query goes to every store.
+func survive(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case runtime.Error:
+		*err = fmt.Errorf("evaluation panicked: %w\n%s", cause, debug.Stack())
+	default:
+		*err = promqlErrorf("%v", cause)
+	}
 }
 
 // A readError carries a failure to read samples through the engine.

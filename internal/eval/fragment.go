@@ -21,7 +21,8 @@ type Shard struct {
 }
 
 // Fragment runs f on some of a store's shards, and returns one partial for them all.
-func Fragment(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
+func Fragment(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (_ *partial.Partial, err error) {
+	defer survive(&err)
 	run := runProgram
 	if f.Root == nil {
 		run = runLookup

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +39,7 @@ type verdict string
 
 const (
 	sameAnswer   verdict = "same answer"
+	sameNothing  verdict = "same empty answer"
 	sameError    verdict = "same error"
 	anotherError verdict = "another of the query's errors"
 	anotherOrder verdict = "Prometheus's answer for another order or last bit"
@@ -50,11 +52,13 @@ const retrials = 200
 type outcome struct {
 	err    error
 	points map[int64]map[string]promql.Sample
-	order  []float64 // of an instant vector's values
 	notes  []string
 }
 
-func outcomeOf(a suite.Answer, err error) outcome {
+// ranks stands in for a step, under which an outcome has its values by their place in the answer.
+const ranks = math.MinInt64
+
+func outcomeOf(sorted bool, a suite.Answer, err error) outcome {
 	o := outcome{err: err, points: map[int64]map[string]promql.Sample{}, notes: slices.Sorted(slices.Values(slices.Concat(a.Warnings, a.Infos)))}
 	add := func(s promql.Sample) {
 		if o.points[s.T] == nil {
@@ -70,9 +74,10 @@ func outcomeOf(a suite.Answer, err error) outcome {
 	case promql.Scalar:
 		add(promql.Sample{T: v.T, F: v.V})
 	case promql.Vector:
-		for _, s := range v {
-			add(s)
-			o.order = append(o.order, s.F)
+		for i, s := range v {
+			if add(s); sorted {
+				add(promql.Sample{Metric: labels.FromStrings("rank", fmt.Sprint(i)), T: ranks, F: s.F, H: s.H})
+			}
 		}
 	case promql.Matrix:
 		for _, s := range v {
@@ -87,8 +92,13 @@ func outcomeOf(a suite.Answer, err error) outcome {
 	return o
 }
 
-func (j judge) check(q suite.Query, got outcome) (verdict, error) {
-	want := outcomeOf(suite.Ask(j.ordered(nil), q, j.lookback))
+func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, error) {
+	sorted := isSorted(q)
+	ask := func(q suite.Query, shuffle *rand.Rand) outcome {
+		a, err := suite.Ask(j.ordered(shuffle), q, j.lookback)
+		return outcomeOf(sorted, a, err)
+	}
+	got, want := outcomeOf(sorted, answer, err), ask(q, nil)
 	if kind := failure.KindOf(got.err); got.err != nil && kind != failure.Execution && kind != failure.BadData {
 		return "", got.err
 	}
@@ -96,8 +106,8 @@ func (j judge) check(q suite.Query, got outcome) (verdict, error) {
 		if got.err != nil {
 			return sameError, nil
 		}
-		if isSorted(q) && !slices.EqualFunc(got.order, want.order, near) {
-			return "", fmt.Errorf("values come in the order %v, not %v", got.order, want.order)
+		if len(got.points) == 0 {
+			return sameNothing, nil
 		}
 		return sameAnswer, nil
 	}
@@ -108,7 +118,7 @@ func (j judge) check(q suite.Query, got outcome) (verdict, error) {
 		if nudge {
 			again.Text = nudged(q.Text)
 		}
-		other := outcomeOf(suite.Ask(j.ordered(j.rand), again, j.lookback))
+		other := ask(again, j.rand)
 		if nudge && other.err == nil {
 			other.notes = want.notes // the text, and so every position, has changed
 		} else if !nudge {
@@ -148,12 +158,27 @@ func (o outcome) agreesWith(wants, shuffled []outcome) error {
 		return nil
 	}
 	for _, note := range slices.Concat(o.notes, shuffled[0].notes) {
-		has := slices.Contains(o.notes, note)
-		if !slices.ContainsFunc(shuffled, func(other outcome) bool { return slices.Contains(other.notes, note) == has }) {
+		if !slices.ContainsFunc(shuffled, func(other outcome) bool { return other.has(note) == o.has(note) }) {
 			return fmt.Errorf("annotations:\n got %q\nwant %q", o.notes, shuffled[0].notes)
 		}
 	}
 	return nil
+}
+
+// rivals are annotations of which an operator gives one a step, chosen by the order
+// of its input. Shuffling cannot reach every order, as "or" and fill set their own.
+var rivals = []*regexp.Regexp{
+	regexp.MustCompile(`binary operator|addition|subtraction`),
+	regexp.MustCompile(`floats for aggregation|exponential and custom|reconciled during aggregation`),
+}
+
+func (o outcome) has(note string) bool {
+	for _, r := range rivals {
+		if r.MatchString(note) {
+			return slices.ContainsFunc(o.notes, r.MatchString)
+		}
+	}
+	return slices.Contains(o.notes, note)
 }
 
 func (o outcome) equal(other outcome) bool {
@@ -231,18 +256,26 @@ func (l *seriesList) Next() bool         { l.rest = l.rest[1:]; return len(l.res
 func (l *seriesList) At() storage.Series { return l.rest[0] }
 
 // nudged wraps each aggregation that rounds in a function that moves the last bits
-// of its results. Sums that are whole numbers are exact, and stay.
+// of its results. Sums that are whole numbers are exact, and stay. It also shuffles
+// what topk and its kin choose from.
 func nudged(text string) string {
 	expr, err := plan.AllFeatures.Parser().ParseExpr(text)
 	if err != nil {
 		return text
 	}
 	inserts := map[int]string{}
+	wrap := func(e parser.Expr, how string) {
+		start, end := int(e.PositionRange().Start), int(e.PositionRange().End)
+		inserts[start], inserts[end] = inserts[start]+"nudge(", fmt.Sprintf(", %q)", how)+inserts[end]
+	}
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		e, ok := node.(*parser.AggregateExpr)
-		if ok && slices.Contains([]parser.ItemType{parser.SUM, parser.AVG, parser.STDDEV, parser.STDVAR}, e.Op) {
-			inserts[int(e.PosRange.Start)] += "nudge("
-			inserts[int(e.PosRange.End)] = fmt.Sprintf(", %q)", e.Op) + inserts[int(e.PosRange.End)]
+		if e, ok := node.(*parser.AggregateExpr); ok {
+			switch e.Op {
+			case parser.SUM, parser.AVG, parser.STDDEV, parser.STDVAR:
+				wrap(e, e.Op.String())
+			case parser.TOPK, parser.BOTTOMK, parser.LIMITK:
+				wrap(e.Expr, "order")
+			}
 		}
 		return nil
 	})
@@ -257,9 +290,13 @@ func init() {
 		Name: "nudge", ArgTypes: []parser.ValueType{parser.ValueTypeVector, parser.ValueTypeString}, ReturnType: parser.ValueTypeVector,
 	}
 	promql.FunctionCalls["nudge"] = func(in []promql.Vector, _ promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
-		sum := strings.Contains(args[1].String(), "sum")
+		how := args[1].(*parser.StringLiteral).Val
+		if how == "order" {
+			rand.Shuffle(len(in[0]), func(i, j int) { in[0][i], in[0][j] = in[0][j], in[0][i] })
+			return in[0], nil
+		}
 		for _, s := range in[0] {
-			exact := func(v float64) bool { return sum && v == math.Trunc(v) && math.Abs(v) < 1<<53 }
+			exact := func(v float64) bool { return how == "sum" && v == math.Trunc(v) && math.Abs(v) < 1<<53 }
 			move := func(v *float64) {
 				if !exact(*v) {
 					*v *= 1 + float64(rand.IntN(5)-2)*0x1p-52

@@ -122,7 +122,7 @@ func repeatNotes(notes steps.Notes, count int) steps.Notes {
 func annotate(result *Result, p *plan.Plan, notes steps.Notes) *Result {
 	notes = slices.Concat(notes, p.Notes)
 	slices.SortFunc(notes, func(a, b steps.Note) int {
-		return cmp.Or(cmp.Compare(a.Text, b.Text), cmp.Compare(a.Site.Operator, b.Site.Operator), cmp.Compare(a.Site.Operand, b.Site.Operand))
+		return cmp.Or(cmp.Compare(a.Text, b.Text), a.Site.Operator-b.Site.Operator, lastStep(a)-lastStep(b), a.Site.Operand-b.Site.Operand)
 	})
 	for len(notes) > 0 {
 		var repair steps.Repair
@@ -144,6 +144,14 @@ func annotate(result *Result, p *plan.Plan, notes steps.Notes) *Result {
 	}
 	result.Warnings, result.Infos = firstFew(result.Warnings, "warning"), firstFew(result.Infos, "info")
 	return result
+}
+
+func lastStep(n steps.Note) int {
+	last := len(n.Steps) - 1
+	for last > 0 && !n.Steps[last] {
+		last--
+	}
+	return last
 }
 
 func describe(r steps.Repair) string {

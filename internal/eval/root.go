@@ -47,7 +47,8 @@ func (r *root) eval(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Tab
 	})
 }
 
-func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *steps.Table, err error) {
+	defer survive(&err)
 	if n.Place != plan.Root || n.Merges() {
 		// If the shards' answer is in doubt, the operator runs here instead, and
 		// each of its inputs gets its own chance on the shards.
