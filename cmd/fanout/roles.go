@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"runtime/debug"
 
 	"github.com/alecthomas/kingpin/v2"
 
@@ -29,9 +30,12 @@ func storeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 }
 
 func (f *storeFlags) open(n *node) (*service, error) {
+	// The newest samples live outside the Go heap, so the collector must leave room for them.
+	headBytes := int64(n.memory) / 4
+	debug.SetMemoryLimit(debug.SetMemoryLimit(-1) - headBytes)
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
-		Limits: f.limits, Now: n.now, Logger: n.log, Registerer: n.registry,
+		HeadBytes: headBytes, Limits: f.limits, Now: n.now, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {
 		return nil, err

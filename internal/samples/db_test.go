@@ -165,6 +165,19 @@ func TestCutsComeBeforeSlotsOverflowAndBlocksStayFew(t *testing.T) {
 	requireCount(t, db, series*scrapes)
 }
 
+func TestHeadStaysWithinItsMemory(t *testing.T) {
+	const limit = 100 * slotSize
+	db := openTest(t, t.TempDir(), Options{HeadBytes: int64(limit)})
+	for i := range 1000 {
+		scrape(t, db, i%250, i%250+1, i/250)
+		require.LessOrEqual(t, db.Stats().HeadBytes, int64(limit))
+		if db.Due() {
+			checkpoint(t, db, i)
+		}
+	}
+	requireCount(t, db, 1000)
+}
+
 func TestGeneration(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
 	generation := func() Generation {

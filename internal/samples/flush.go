@@ -30,8 +30,19 @@ func (db *DB) Checkpoint() Checkpoint { return db.durable.Load().Checkpoint }
 // Due reports that it is time for Cut, unless one still awaits its Flush.
 func (db *DB) Due() bool {
 	w := &db.writer
-	// An idle shard has no other cut coming that would free what has expired.
-	return db.pending.Load() == nil && (w.head.due(int(w.spans.count.Load())) || w.expired && w.head.samples == 0)
+	switch limit := db.options.HeadBytes; {
+	case db.pending.Load() != nil:
+		return false
+	case limit > 0 && w.head.bytes.Load() >= limit:
+		if !w.cramped && int64(w.head.spillBytes) < limit/2 {
+			w.cramped = true
+			db.options.Logger.Warn("more series are being written than memory holds, so blocks are cut early: raise --memory-limit", "headBytes", limit)
+		}
+		return true
+	case w.head.samples == 0 && w.expired:
+		return true // an idle shard has no other cut coming that would free the space
+	}
+	return w.head.due(int(w.spans.count.Load()))
 }
 
 // Cut marks the present state as checkpoint c, and starts a new head. It does

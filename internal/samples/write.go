@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"runtime"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -50,9 +51,9 @@ type writer struct {
 	head    *head
 	floor   int64
 	expired bool // something on disk has expired since the last cut
+	cramped bool // HeadBytes has been too few for the series, and the log says so
 	reader  Reader
 	scratch []byte
-	sink    int64 // keeps Prefetch's loads from being optimised away
 }
 
 // A value is a float, or an encoded histogram if that is not nil.
@@ -122,7 +123,7 @@ func (db *DB) Prefetch(ids []ID) {
 			sum += s.base + int64(s.offsets[n]) + int64(math.Float64bits(s.values[n]))
 		}
 	}
-	w.sink = sum
+	runtime.KeepAlive(sum) // or the loads would be optimised away
 }
 
 // Check returns what Append would, and stores nothing.

@@ -39,6 +39,7 @@ func Found(dir string) error {
 type Config struct {
 	Dir       string
 	Limits    Limits
+	HeadBytes int64 // as in samples.Options
 	Logger    *slog.Logger
 	Metrics   *Metrics
 	OnCorrupt func(error) // a read met a bad checksum
@@ -65,7 +66,7 @@ type Machine struct {
 // Open loads a shard's last checkpoint. A damaged one is set aside, which
 // leaves a machine that waits to be restored from a peer.
 func Open(config Config) (*Machine, error) {
-	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, OnCorrupt: config.OnCorrupt}
+	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, OnCorrupt: config.OnCorrupt}
 	db, err := samples.Open(config.Dir, options)
 	if isCorrupt(err) {
 		config.Logger.Error("Samples are damaged, and will be copied from another replica", "err", err, "keptIn", damagedDir(config.Dir))

@@ -32,6 +32,7 @@ type Config struct {
 	Server     *transport.Server // the caller serves it after Open, and closes it after Close
 	Peers      *transport.Peers
 	Pool       *budget.Pool
+	HeadBytes  int64 // for the newest samples of all its shards; 0 for no limit
 	Limits     shard.Limits
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -88,6 +89,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 	machine, err := shard.Open(shard.Config{
 		Dir:       SamplesDir(n.config.Dir, id),
 		Limits:    n.config.Limits,
+		HeadBytes: n.config.HeadBytes / int64(max(len(n.config.Topology.ShardsOn(n.config.Name)), 3)),
 		Logger:    n.config.Logger.With("shard", id),
 		Metrics:   n.metrics,
 		OnCorrupt: func(err error) { n.reportCorrupt(id, err) },
