@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -55,7 +56,7 @@ func timed(total *time.Duration, f func()) {
 
 // run writes the next stretch of time, cutting and compacting as a store would.
 func (s *benchShard) run(b *testing.B, millis int64) {
-	const batch = 128 // as the state machine prefetches
+	const batch = 64 // as the state machine prefetches
 	var (
 		ids []ID
 		ts  []int64
@@ -100,6 +101,34 @@ func BenchmarkWrite(b *testing.B) {
 	b.ReportMetric(float64(s.Stats().DiskBytes)/float64(s.samples), "disk-B/sample")
 }
 
+// BenchmarkLookup empties the processor's caches between batches, as a store's other work does.
+func BenchmarkLookup(b *testing.B) {
+	s, other := newBenchShard(b), make([]byte, 128<<20)
+	v := s.View()
+	defer v.Close()
+	for _, prefetch := range []bool{false, true} {
+		b.Run(fmt.Sprint("prefetch=", prefetch), func(b *testing.B) {
+			var took time.Duration
+			keys := make([][]byte, 64)
+			for b.Loop() {
+				copy(other, other[len(other)/2:])
+				for i := range keys {
+					keys[i] = slices.Clone(s.keys[rand.IntN(len(s.keys))])
+				}
+				timed(&took, func() {
+					if prefetch {
+						v.Prefetch(keys)
+					}
+					for _, key := range keys {
+						v.Lookup(key)
+					}
+				})
+			}
+			b.ReportMetric(float64(took)/float64(b.N*len(keys)), "ns/key")
+		})
+	}
+}
+
 func BenchmarkRead(b *testing.B) {
 	s := newBenchShard(b)
 	s.run(b, hourMillis)
@@ -108,11 +137,6 @@ func BenchmarkRead(b *testing.B) {
 	}
 	v := s.View()
 	defer v.Close()
-	b.Run("lookup", func(b *testing.B) {
-		for i := 0; b.Loop(); i++ {
-			v.Lookup(s.keys[s.ids[i%len(s.ids)]])
-		}
-	})
 	all := v.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total")}, 0)
 	b.Run("value", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {

@@ -169,6 +169,7 @@ func (m *model) write() {
 	if step > dayMillis {
 		n = min(n, 2)
 	}
+	m.db.Prefetch([]ID{id})
 	for range n {
 		m.append(id, t, m.rand.IntN(10) < histograms)
 		t += step
@@ -250,7 +251,9 @@ func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 	r.Reset(v, mint, maxt)
 	for _, id := range slices.Concat(want, want[:min(len(want), 2)]) {
 		s := m.twin.series[id]
-		found, ok := v.Lookup(AppendKey(nil, s.labels))
+		key := AppendKey(nil, s.labels)
+		v.Prefetch([][]byte{key, nil})
+		found, ok := v.Lookup(key)
 		require.True(m, ok)
 		require.Equal(m, id, found)
 		require.Equal(m, s.labels.Get("job"), v.Value(id, "job"))

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/fanoutdb/fanout/internal/samples/mapped"
 )
 
@@ -103,15 +105,61 @@ func (s *Segment) row(id ID) (uint32, bool) {
 func (t *tables) home(hash uint64) int { return int(hash >> 32 * uint64(len(t.byKey)) >> 32) }
 
 func (s *Segment) lookup(key []byte, hash uint64) (ID, bool) {
-	for i := s.home(hash); s.byKey[i] != 0; {
-		if row := uint32(s.byKey[i]) - 1; uint32(s.byKey[i]>>32) == uint32(hash) && s.hasKey(row, key) {
+	for i := s.probe(s.home(hash), hash); s.byKey[i] != 0; i = s.probe(i+1, hash) {
+		if row := uint32(s.byKey[i]) - 1; s.hasKey(row, key) {
 			return s.ids[row], true
-		}
-		if i++; i == len(s.byKey) {
-			i = 0
 		}
 	}
 	return 0, false
+}
+
+// probe returns the first place in byKey, from i on, that has the hash or is empty.
+func (s *Segment) probe(i int, hash uint64) int {
+	for ; ; i++ {
+		if i == len(s.byKey) {
+			i = 0
+		}
+		if e := s.byKey[i]; e == 0 || uint32(e>>32) == uint32(hash) {
+			return i
+		}
+	}
+}
+
+// Prefetch makes the coming lookups of these keys cheaper. One lookup is a
+// chain of five loads, each of which misses the cache. This takes each step
+// for all the keys before the next, so that their misses overlap. Its result
+// means nothing, but keeps the loads from being optimised away.
+func (s *Segment) Prefetch(keys [][]byte) (sum uint32) {
+	hashes, rows, pairs := make([]uint64, 0, 64), make([]uint32, 0, 64), make([]uint32, 0, 1024)
+	for _, key := range keys {
+		hashes = append(hashes, xxhash.Sum64(key))
+	}
+	for _, hash := range hashes {
+		sum += uint32(s.byKey[s.home(hash)])
+	}
+	for _, hash := range hashes {
+		if i := s.probe(s.home(hash), hash); s.byKey[i] != 0 {
+			rows = append(rows, uint32(s.byKey[i])-1)
+		}
+	}
+	for _, row := range rows {
+		sum += uint32(s.ids[row]) + s.rows.starts[row+1]
+	}
+	for _, row := range rows {
+		if start := s.rows.starts[row]; int(start) < len(s.rows.items) {
+			sum += s.rows.items[start]
+		}
+	}
+	for _, row := range rows {
+		pairs = append(pairs, s.rows.at(row)...)
+	}
+	for i, pair := range pairs {
+		pairs[i] = s.pairs.starts[pair]
+	}
+	for _, start := range pairs {
+		sum += uint32(s.pairs.items[start])
+	}
+	return sum
 }
 
 func (s *Segment) hasKey(row uint32, key []byte) bool {
