@@ -113,7 +113,7 @@ func (c *core) close() error {
 func (c *core) reboot() {
 	c.boot = c.rand.Uint64() | 1
 	for _, p := range c.peers {
-		p.reports, p.owed = nil, true
+		p.reports, p.outbox, p.owed = nil, nil, true
 	}
 }
 

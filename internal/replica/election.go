@@ -103,6 +103,9 @@ func (g *Group) noteLeader() {
 		g.quiet, g.led, g.handOverAt, g.commitAtBeat = 0, 0, 0, g.log.commit
 		g.lastStamp = g.log.baseAt(g.log.last().index).stamp
 		g.proposeTick()
+		for range g.core.ticks % beatTicks {
+			g.raft.Tick() // so that all of the node's heartbeats fall on its beat, and share envelopes
+		}
 	}
 	g.askBarriers()
 }
@@ -112,7 +115,7 @@ func (g *Group) tickLeader() {
 	if !g.leads() {
 		return
 	}
-	if g.led++; g.led%beatTicks == 0 { // in step with Raft's heartbeat, to share its envelope
+	if g.led++; g.core.ticks%beatTicks == 0 {
 		if g.core.ticks-g.proposedAt >= beatTicks/2 {
 			g.proposeTick()
 		}

@@ -25,6 +25,7 @@ type Group struct {
 	wanted     []string      // the stores that the topology names
 	favourites []string      // the same, by their claim to lead
 	announced  headline
+	acked      position // the term and index of the last acknowledgement sent
 	retired    bool
 
 	standing
@@ -162,8 +163,20 @@ func (g *Group) queue(messages []*raftpb.Message, early bool) {
 		}
 		if p := g.core.peerByID(m.GetTo()); p != nil {
 			p.outbox = append(p.outbox, message{g.shard, m})
+			p.pressing = g.isNews(m) || p.pressing
 		}
 	}
+}
+
+// isNews is false for an acknowledgement that repeats the last, as the reply to
+// word of a commit does. That is one message in four, and it can wait for company.
+func (g *Group) isNews(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() {
+		return true
+	}
+	last := g.acked
+	g.acked = position{m.GetTerm(), m.GetIndex()}
+	return g.acked != last
 }
 
 // advance follows up a Ready that is now on disk.

@@ -127,6 +127,7 @@ type peer struct {
 	steadySince time.Duration // it has not fallen silent since
 
 	outbox     []message
+	pressing   bool // the outbox should not wait for the next report
 	reportedAt time.Duration
 	owed       bool // it should have our reports at once
 }
@@ -173,7 +174,7 @@ func (c *core) receive(from string, v *envelope) {
 	p := c.peer(from)
 	if p.boot != v.boot {
 		c.flush() // what was meant for the old boot must not reach the new
-		p.boot, p.reports, p.owed = v.boot, nil, true
+		p.boot, p.reports, p.outbox, p.owed = v.boot, nil, nil, true
 		for _, g := range c.held() {
 			g.peerRestarted(p)
 		}
@@ -208,7 +209,7 @@ func (c *core) send() {
 	now := c.host.uptime()
 	for _, p := range c.peers {
 		age := now - p.reportedAt
-		if len(p.outbox) == 0 && !p.owed && age <= beat+tick {
+		if !p.pressing && !p.owed && age <= beat+tick {
 			continue
 		}
 		v := envelope{boot: c.boot, echo: p.boot, clocks: p.clock.reading(c.host.now(), now), messages: p.outbox}
@@ -218,7 +219,7 @@ func (c *core) send() {
 		if p.owed || len(v.reports)+len(v.messages) > 0 {
 			c.host.send(p.name, v.encode())
 		}
-		p.outbox, p.owed = nil, false
+		p.outbox, p.pressing, p.owed = nil, false, false
 	}
 }
 
