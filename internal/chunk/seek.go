@@ -124,21 +124,31 @@ func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
 	if floor > r.minT {
 		from = r.slotAt(floor-1) + 1
 	}
-	if from, _ = r.skipHoles(from, 1, k.last.markers); from == r.slots {
+	markers := k.last.markers
+	if from, _ = r.skipHoles(from, 1, markers); from == r.slots {
 		return
 	}
+	to, _ := r.skipHoles(r.slots-1, -1, markers)
 	rank := k.nextRank - int64(from) // of slot 0
-	first, last := r.mark(from, 1, rank, k.last.markers), r.mark(r.slots-1, -1, rank, k.last.markers)
+
+	// The values at a run's ends are likely to be far from any edge, and are read only if needed.
+	first, last := mark{t: r.time(from)}, mark{t: r.time(to), rank: rank + int64(to)}
+	if !markers && first.t >= mint {
+		first = r.mark(from, 1, rank, false)
+	}
+	if last.t <= maxt {
+		last = r.mark(to, -1, rank, markers)
+	}
 	k.enter(first)
 	k.first.seek(r, k.first.Before(last.t), rank)
 	k.last.seek(r, k.last.Before(last.t), rank)
 	k.latest, k.nextRank = last, last.rank+1
 
-	if k.last.markers {
+	if markers {
 		return
 	}
 	for i := range r.holeCount() {
-		if slot := r.hole(i).slot(); from < slot && rank+int64(slot) < last.rank {
+		if slot := r.hole(i).slot(); from < slot && slot < to {
 			k.holes = append(k.holes, r.time(slot))
 		}
 	}

@@ -46,11 +46,11 @@ func newCluster(t testing.TB, shards int, seed uint64) *cluster {
 		t: t, options: plan.Options{Features: plan.AllFeatures},
 		rand: rand.New(rand.NewPCG(seed, 0)), cache: map[cachedStep]*steps.Table{},
 	}
-	dir := t.TempDir()
+	dir, memo := t.TempDir(), NewMemo(16<<20)
 	for id := range shards {
 		db, err := samples.Open(fmt.Sprint(dir, "/", id), samples.Options{})
 		require.NoError(t, err)
-		c.shards = append(c.shards, Shard{id, db})
+		c.shards = append(c.shards, Shard{id, db, memo})
 	}
 	t.Cleanup(c.Close)
 	return c

@@ -18,6 +18,7 @@ import (
 type Shard struct {
 	ID      int
 	Samples *samples.DB
+	Memo    *Memo // nil: nothing is reused or kept
 }
 
 // Fragment runs f on some of a store's shards, and returns one partial for them all.

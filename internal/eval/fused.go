@@ -57,6 +57,7 @@ type fused struct {
 type workspace struct {
 	reader      samples.Reader
 	kernel      kernel.Scratch
+	recall      recall
 	row, joined []float64
 	handles     []partial.Handle // by class; -1 until it has a sample
 	signature   []byte
@@ -88,7 +89,7 @@ func (s *scan) fuse(ctx context.Context, shards []Shard) error {
 		return err
 	}
 	for _, shard := range shards {
-		if err := f.runShard(ctx, shard.Samples); err != nil {
+		if err := f.runShard(ctx, shard); err != nil {
 			return err
 		}
 	}
@@ -138,10 +139,10 @@ func (f *fused) reserve(size int64) error {
 	return nil
 }
 
-func (f *fused) runShard(ctx context.Context, db *samples.DB) error {
-	view := db.View()
+func (f *fused) runShard(ctx context.Context, shard Shard) error {
+	view := shard.Samples.View()
 	defer view.Close()
-	sel, err := selections.find(view, f.selector, f.account)
+	sel, err := findSelection(view, f.selector, f.account)
 	if err != nil || len(sel.ids) == 0 {
 		return err
 	}
@@ -157,6 +158,8 @@ func (f *fused) runShard(ctx context.Context, db *samples.DB) error {
 	g := f.fragment.Grid
 	g.Start -= f.offset
 	f.reader.Reset(view, g.Start-f.width+1, g.End())
+	f.recall.open(shard.Memo, view, f.pipeline, g)
+	defer f.recall.close()
 	visible, _ := slices.BinarySearch(sel.ids, view.Generation().Next)
 	points := pointsBetweenChecks
 	for i, id := range sel.ids[:visible] {
@@ -197,22 +200,17 @@ func (f *fused) remarkOn(name string) *steps.Note {
 // readRow returns one series' values up to any join, from step first on. If
 // they would all be absent, it returns none.
 func (f *fused) readRow(id samples.ID, g steps.Grid) (first int, row []float64, err error) {
-	r := &f.reader
-	if err := r.Read(id); err != nil {
+	end := g.Len
+	if f.recall.memo == nil {
+		first, end, err = f.compute(id, g, 0, end)
+	} else {
+		end, err = f.recallOrCompute(id, g)
+	}
+	if err != nil || first >= end {
 		return 0, nil, err
 	}
-	if r.Histograms {
-		return 0, nil, errUnfit
-	}
-	if len(r.Chunks)+len(r.T) > 0 {
-		f.out.Series++
-	}
-	first, end := kernel.Span(&r.Series, g, f.width)
-	if first >= end {
-		return 0, nil, nil
-	}
+	f.out.Series++
 	row = f.row[first:end]
-	f.read(&f.kernel, &r.Series, g.Slice(first, end), f.width, row)
 	if f.remark != nil {
 		for i, v := range row {
 			f.remark.Steps[first+i] = f.remark.Steps[first+i] || !steps.IsAbsent(v)
@@ -226,7 +224,41 @@ func (f *fused) readRow(id samples.ID, g steps.Grid) (first int, row []float64, 
 	if blank(row) {
 		row = nil
 	}
-	return first, row, f.reserve(f.size())
+	return first, row, nil
+}
+
+// compute runs the kernel for those of the steps from first up to end that may have a value, and
+// returns which those are.
+func (f *fused) compute(id samples.ID, g steps.Grid, first, end int) (_, _ int, err error) {
+	r := &f.reader
+	if err := r.Read(id); err != nil {
+		return 0, 0, err
+	}
+	if r.Histograms {
+		return 0, 0, errUnfit
+	}
+	from, to := kernel.Span(&r.Series, g, f.width)
+	if first, end = max(first, from), min(end, to); first >= end {
+		return first, first, nil
+	}
+	f.read(&f.kernel, &r.Series, g.Slice(first, end), f.width, f.row[first:end])
+	return first, end, f.reserve(f.size())
+}
+
+// recallOrCompute fills the whole row and returns its length, or returns 0 if it would be empty.
+func (f *fused) recallOrCompute(id samples.ID, g steps.Grid) (int, error) {
+	revision, ok := f.recall.view.Revision(id, f.reader.MinT)
+	if !ok {
+		return 0, nil
+	}
+	if first, end := f.recall.fill(f.row, id, revision); first < end {
+		steps.Clear(f.row[first:end])
+		if _, _, err := f.compute(id, g, first, end); err != nil {
+			return 0, err
+		}
+		f.recall.keep(f.row, first, end, id, revision)
+	}
+	return g.Len, nil
 }
 
 func blank(row []float64) bool {

@@ -16,8 +16,8 @@ import (
 
 const (
 	minute     = 60_000
-	benchStart = 20_000*24*60*minute + 12*60*minute
-	benchEnd   = benchStart + 22*minute
+	benchEnd   = 20_000*24*60*minute + 12*60*minute
+	benchStart = benchEnd - 22*minute
 )
 
 // liveCluster has shards with as many request counters as the stand-in's, and together too many
@@ -74,7 +74,10 @@ func BenchmarkFragment(b *testing.B) {
 		{"narrow_1", `sum by (status) (rate(http_requests_total{instance=~"10.0.[12].1:.*"}[5m]))`, 1},
 		{"empty", `sum(rate(http_requests_total{job="none"}[5m]))`, 1},
 	} {
-		b.Run(q.name, func(b *testing.B) {
+		run := func(b *testing.B, memo *Memo) {
+			for i := range c.shards {
+				c.shards[i].Memo = memo
+			}
 			clear(c.cache)
 			_, err := c.Query(suite.Query{Text: q.text, Start: benchEnd, End: benchEnd})
 			require.NoError(b, err)
@@ -99,6 +102,8 @@ func BenchmarkFragment(b *testing.B) {
 				reply, series = out.Encode(reply[:0]), series+out.Series
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(max(series, int64(b.N))), "ns/series")
-		})
+		}
+		b.Run(q.name, func(b *testing.B) { run(b, nil) })
+		b.Run(q.name+"_again", func(b *testing.B) { run(b, NewMemo(64<<20)) })
 	}
 }

@@ -16,6 +16,7 @@ import (
 // join with a broadcast side.
 type pipeline struct {
 	leaf          *plan.Node
+	function      string // empty for a plain selector
 	read          kernel.Func
 	offset, width int64
 	wantsCounter  bool // the function remarks on names that are not a counter's
@@ -67,6 +68,7 @@ func compileScan(n *plan.Node, lookback time.Duration) *pipeline {
 	p := &pipeline{leaf: n, read: kernel.Select, offset: v.OriginalOffset.Milliseconds(), width: lookback.Milliseconds(), join: -1}
 	if call, ok := n.Expr.(*parser.Call); ok {
 		name := call.Func.Name
+		p.function = name
 		if p.read = kernel.Lookup(name); p.read == nil {
 			return nil
 		}

@@ -2,10 +2,8 @@ package eval
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
@@ -62,28 +60,13 @@ type selectionKey struct {
 	selector string
 }
 
-// A selectionCache is safe for concurrent use.
-type selectionCache struct {
-	mu    sync.Mutex
-	lru   *simplelru.LRU[selectionKey, *selection]
-	bytes int64
-}
+var selections = newRecent[selectionKey, *selection](selectionBytes)
 
-var selections = newSelectionCache()
-
-func newSelectionCache() *selectionCache {
-	c := new(selectionCache)
-	c.lru, _ = simplelru.NewLRU(selectionBytes, func(_ selectionKey, s *selection) { c.bytes -= s.size })
-	return c
-}
-
-// find returns a selection that has all of a view's series, and perhaps newer ones.
-func (c *selectionCache) find(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
+// findSelection returns a selection that has all of a view's series, and perhaps newer ones.
+func findSelection(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	generation := v.Generation()
 	key := selectionKey{generation.Epoch, sel.key}
-	c.mu.Lock()
-	s, kept := c.lru.Get(key)
-	c.mu.Unlock()
+	s, kept := selections.get(key)
 	if !kept {
 		s = &selection{size: 320 + int64(len(sel.key))}
 	}
@@ -101,19 +84,9 @@ func (c *selectionCache) find(v *samples.View, sel selector, account *budget.Acc
 	}
 	s.next.Store(uint32(generation.Next))
 	if !kept && s.size <= selectionBytes/2 {
-		c.keep(key, s)
+		selections.put(key, s, s.size)
 	}
 	return s, nil
-}
-
-func (c *selectionCache) keep(key selectionKey, s *selection) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.lru.Remove(key)
-	c.lru.Add(key, s)
-	for c.bytes += s.size; c.bytes > selectionBytes; {
-		c.lru.RemoveOldest()
-	}
 }
 
 // with returns a copy of s that has some newer series too.

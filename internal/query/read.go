@@ -66,8 +66,9 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial,
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Memo: !r.options.NoStore && !r.options.Strong}
 	// The newest view has the best routes. The demand stays the read's own.
-	result, err := r.node.scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand}, f.Grid.Len, r.node.View(), r.account)
+	result, err := r.node.scatterer.Run(ctx, job, f.Grid.Len, r.node.View(), r.account)
 	if err != nil {
 		return nil, err
 	}

@@ -45,8 +45,8 @@ func (b *Builder) Add(ls labels.Labels, ts []int64, vs []float64) error {
 	b.index.Add(id, b.key)
 	b.spans.create(id)
 	if len(ts) > 0 {
-		b.spans.get(id).include(ts[0])
-		b.spans.get(id).include(ts[len(ts)-1])
+		b.spans.include(id, b.spans.get(id), ts[0])
+		b.spans.include(id, b.spans.get(id), ts[len(ts)-1])
 	}
 	b.blocks.addFloats(id, ts, vs)
 	for _, d := range b.blocks.days {

@@ -21,8 +21,9 @@ type spans struct {
 }
 
 type spanPage struct {
-	alive atomic.Uint64
-	spans [pageIDs]span // valid where alive
+	alive      atomic.Uint64
+	insertions atomic.Uint32 // samples that came after a later one of their series
+	spans      [pageIDs]span // valid where alive
 }
 
 // A span with no samples has first > last.
@@ -61,12 +62,15 @@ func (s *spans) put(id ID, first, last int64) {
 	s.count.Add(1)
 }
 
-func (sp *span) include(t int64) {
+// include notes a sample, which readers must be able to see already.
+func (s *spans) include(id ID, sp *span, t int64) {
 	if t < sp.first.Load() {
 		sp.first.Store(t)
 	}
 	if t > sp.last.Load() {
 		sp.last.Store(t)
+	} else {
+		s.table.page(id).insertions.Add(1)
 	}
 }
 

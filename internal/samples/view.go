@@ -142,6 +142,29 @@ func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
 	return dst
 }
 
+// A Revision says how far a series has been written. Within one Epoch, its samples in
+// [Floor, t] are the same for any two revisions that agree on Insertions and on min(Last, t).
+type Revision struct {
+	Last       int64
+	Insertions uint32
+	// Current says that the view has every sample of this revision.
+	Current bool
+}
+
+// Revision returns a series' present revision, unless it has no sample from mint on.
+func (v *View) Revision(id ID, mint int64) (r Revision, ok bool) {
+	p := v.spans.table.page(id)
+	if p == nil || p.alive.Load()&bit(id) == 0 {
+		return r, false
+	}
+	r.Last, r.Insertions = p.spans[id%pageIDs].last.Load(), p.insertions.Load()
+	r.Current = v.db.layout.Load() == v.sharedLayout
+	return r, r.Last >= mint
+}
+
+// Floor is the time before which samples have expired.
+func (v *View) Floor() int64 { return v.floor }
+
 // Labels returns a copy of a series' labels.
 func (v *View) Labels(id ID) labels.Labels { return v.index.Labels(id) }
 

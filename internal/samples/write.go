@@ -144,7 +144,7 @@ func (db *DB) append(id ID, t int64, v value) (Outcome, error) {
 	if err := db.writer.head.add(id, t, v); err != nil {
 		return Unknown, err
 	}
-	span.include(t)
+	db.writer.spans.include(id, span, t)
 	return Stored, nil
 }
 

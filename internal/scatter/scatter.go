@@ -36,6 +36,7 @@ const (
 type Job struct {
 	Fragment []byte // encoded
 	Demand   feed.Demand
+	Memo     bool // stores may reuse, and keep, what they have computed for single series
 }
 
 // A Result is a merged partial, and how it came about.

@@ -68,6 +68,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+64)}
 	job.Demand.Encode(&e)
 	e.Bytes(job.Fragment)
+	e.Bool(job.Memo)
 	e.Count(len(a.tasks))
 	for _, t := range a.tasks {
 		e.Int(t.shard)
@@ -88,7 +89,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 
 func decodeRequest(b []byte) (Job, []route, error) {
 	d := wire.NewDecoder(b)
-	job := Job{Demand: feed.DecodeDemand(d), Fragment: d.Bytes()}
+	job := Job{Demand: feed.DecodeDemand(d), Fragment: d.Bytes(), Memo: d.Bool()}
 	routes := make([]route, d.Count())
 	for i := range routes {
 		routes[i].shard = d.Int()

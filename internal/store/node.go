@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/cpu"
+	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -46,6 +47,7 @@ type Node struct {
 	raft    *replica.Node
 	feed    *feed.Publisher
 	cpu     *cpu.Scheduler
+	memo    *eval.Memo
 	started chan struct{} // closed once Open has set raft, or failed to
 }
 

@@ -16,8 +16,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/shard"
 )
 
+// memoBytes has room for the newest steps of some 100,000 series under a few functions.
+const memoBytes = 24 << 20
+
 func (n *Node) serveReads() {
 	n.cpu = cpu.NewScheduler(runtime.GOMAXPROCS(0))
+	n.memo = eval.NewMemo(memoBytes)
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.config.Server.Handle(feed.Method, n.feed.Serve)
 	scatter.New(n.config.Peers, n.config.Registerer).Serve(n.config.Server, n.config.Pool, n.scan)
@@ -26,6 +30,10 @@ func (n *Node) serveReads() {
 // scan runs a fragment on those of the shards that this store can vouch for.
 func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *budget.Account) (scatter.Scan, error) {
 	result := scatter.Scan{AsOf: math.MaxInt64}
+	var memo *eval.Memo
+	if job.Memo {
+		memo = n.memo
+	}
 	var shards []eval.Shard
 	for _, id := range ids {
 		r, safeTime, err := n.vouch(ctx, id, job.Demand)
@@ -33,7 +41,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 			result.Excuse = err.Error()
 			continue
 		}
-		shards = append(shards, eval.Shard{ID: id, Samples: r.Samples()})
+		shards = append(shards, eval.Shard{ID: id, Samples: r.Samples(), Memo: memo})
 		result.AsOf = min(result.AsOf, safeTime)
 	}
 	if len(shards) == 0 {

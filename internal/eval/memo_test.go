@@ -1,0 +1,111 @@
+package eval
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/chunk/chunktest"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+// scribble writes a few samples near now: mostly in order, some late, some before others.
+func (c *cluster) scribble(rng *rand.Rand, now int64) error {
+	for range 1 + rng.IntN(8) {
+		series := rng.IntN(int(1 + now/minute))
+		t := now - chunktest.Pick(rng, 0, 0, rng.Int64N(minute), rng.Int64N(10*minute))
+		c.loadFloats(labels.FromStrings("__name__", "x_total", "n", fmt.Sprint(series)), []int64{t}, []float64{rng.Float64()})
+	}
+	db := c.shards[0].Samples
+	if db.Expire(now - 5*minute); rng.IntN(40) > 0 {
+		return nil
+	}
+	db.Cut(samples.Checkpoint{})
+	return db.Flush()
+}
+
+func newestSteps(rng *rand.Rand, now int64) suite.Query {
+	text := chunktest.Pick(rng, "x_total", "rate(x_total[3m])", "sum(increase(x_total[3m]))", "count_over_time(x_total[2m] offset 1m) * 2")
+	end := now - now%minute
+	return suite.Query{Text: text, Start: end - rng.Int64N(memoSteps)*minute, End: end, Step: minute}
+}
+
+func TestMemoFollowsEveryWrite(t *testing.T) {
+	rng, c := rand.New(rand.NewPCG(1, 2)), newCluster(t, 1, 1)
+	for now := int64(40 * minute); now < 80*minute; now += 2500 {
+		require.NoError(t, c.scribble(rng, now))
+		require.Zero(t, c.unfit(t, newestSteps(rng, now)))
+	}
+	require.Positive(t, c.shards[0].Memo.sheets.bytes)
+}
+
+func (c *cluster) fragmentOf(t *testing.T, q suite.Query) *plan.Fragment {
+	_, err := c.Query(q)
+	require.NoError(t, err)
+	return plan.NewFragment(c.sent[0].Program, steps.Range(q.Start, q.End, q.Step), nil)
+}
+
+// Scans that race with writes and cuts must leave nothing wrong behind.
+func TestMemoUnderRaces(t *testing.T) {
+	const now = 30 * minute
+	rng, c := rand.New(rand.NewPCG(3, 4)), newCluster(t, 1, 1)
+	q := suite.Query{Text: "count_over_time(x_total[9m])", Start: now - 3*minute, End: now, Step: minute}
+	f := c.fragmentOf(t, q)
+	for range 200 {
+		var readers sync.WaitGroup
+		for range 3 {
+			readers.Go(func() {
+				for range 5 {
+					if _, err := Fragment(t.Context(), f, c.shards, nil); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		require.NoError(t, c.scribble(rng, now))
+		readers.Wait()
+		require.Zero(t, c.unfit(t, q))
+	}
+}
+
+func TestMemoKeepsNothingFromAnOldView(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	series, db := labels.FromStrings("__name__", "x"), c.shards[0].Samples
+	c.loadFloats(series, []int64{1}, []float64{1})
+	view := db.View()
+	defer view.Close()
+	var r recall
+	r.open(c.shards[0].Memo, view, &pipeline{width: minute}, steps.Grid{Start: minute, Step: minute, Len: 1})
+
+	remembers := func() bool {
+		revision, _ := view.Revision(0, 0)
+		r.keep([]float64{7}, 0, 1, 0, revision)
+		row := []float64{0}
+		first, end := r.fill(row, 0, revision)
+		return first >= end && row[0] == 7
+	}
+	require.True(t, remembers())
+	db.Cut(samples.Checkpoint{})
+	c.loadFloats(series, []int64{2}, []float64{2}) // into a head that the view lacks
+	require.False(t, remembers())
+}
+
+func TestRecentStaysWithinItsLimit(t *testing.T) {
+	r := newRecent[string, int](10)
+	r.put("a", 1, 4)
+	r.put("b", 2, 4)
+	r.put("a", 1, 6)
+	_, ok := r.get("b")
+	require.True(t, ok)
+	r.put("c", 3, 1)
+	_, ok = r.get("a")
+	require.False(t, ok)
+	require.EqualValues(t, 5, r.bytes)
+}
