@@ -249,8 +249,8 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 	return nil
 }
 
-// drop ends an attempt that overlaps what is merged. The store did nothing
-// wrong, so it may be asked again for the shards that are still open.
+// drop ends an attempt that has lost to another. The store did nothing wrong,
+// so it may be asked again for the shards that are still open.
 func (g *gather) drop(a *attempt) {
 	if a.over {
 		return

@@ -1,6 +1,7 @@
 package scatter
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -82,6 +83,9 @@ func (g *gather) check(patience time.Duration) {
 			a.mute++
 		}
 		switch {
+		case a.hedged == silent && silence < hedgeSilence:
+			g.recall(a)
+			continue
 		case a.hedged != "":
 			continue
 		case silence >= sureSilence:
@@ -94,5 +98,18 @@ func (g *gather) check(patience time.Duration) {
 			continue
 		}
 		g.ask(a.tasks, a.hedged)
+	}
+}
+
+// recall ends the hedges of a store that speaks again. They began later and
+// would end later, so a false alarm costs no more work than the silence lasted.
+func (g *gather) recall(a *attempt) {
+	a.hedged = ""
+	for _, t := range a.tasks {
+		for _, rival := range slices.Clone(t.attempts) {
+			if rival.started.After(a.started) {
+				g.drop(rival)
+			}
+		}
 	}
 }
