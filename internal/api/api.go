@@ -79,6 +79,7 @@ func New(cfg Config) http.Handler {
 		Name: "fanout_queries_running",
 		Help: "Queries and look-ups that this node is working on.",
 	}, func() float64 { return float64(s.running.count()) })
+	cfg.Registerer.MustRegister(prometheus.CollectorFunc(s.collectHealth))
 	s.routes()
 	return s.mux
 }

@@ -81,7 +81,7 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 		err = failure.New(failure.Timeout, "query timed out after %s: select less, or raise the timeout parameter or --query-timeout", timeout)
 	}
 	if took := time.Since(began); s.SlowQuery > 0 && took >= s.SlowQuery {
-		s.Logger.Warn("Slow query", "seconds", took.Seconds(), "path", c.URL.Path, "query", abridge(text),
+		s.Logger.Warn("slow query", "seconds", took.Seconds(), "path", c.URL.Path, "query", abridge(text),
 			"start", c.Form.Get("start"), "end", c.Form.Get("end"), "step", c.Form.Get("step"), "client", c.RemoteAddr,
 			"series", stats.Series, "networkBytes", stats.NetworkBytes, "hedges", stats.Hedges, "cachedSteps", stats.CachedSteps, "err", err)
 	}
@@ -172,7 +172,7 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	case failure.Busy:
 		w.Header().Set("Retry-After", "1")
 	case failure.Internal:
-		s.Logger.Error("A request failed", "path", r.URL.Path, "query", abridge(r.Form.Get("query")), "err", err)
+		s.Logger.Error("a request failed", "path", r.URL.Path, "query", abridge(r.Form.Get("query")), "err", err)
 	}
 	writeError(w, statuses[kind].code, statuses[kind].errorType, err.Error())
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/topology"
 )
@@ -89,13 +91,59 @@ type ReplicaStatus struct {
 	Problem    string   `json:"problem,omitempty"` // in the replica's own words
 }
 
-func (s *server) clusterStatus(c *call) error {
+// Health sorts shards by the worst that is wrong with them.
+type Health struct {
+	Lost       []int // no replica serves, so every query fails
+	Leaderless []int // writes wait
+	Short      []int // a replica is missing, and nothing fails
+	Whole      []int
+}
+
+// Health judges every shard.
+func (c ClusterStatus) Health() Health {
+	serving, led := make([]int, c.Shards), make([]bool, c.Shards)
+	for _, s := range c.Stores {
+		for _, r := range s.Replicas {
+			if r.Serving {
+				serving[r.Shard]++
+			}
+			led[r.Shard] = led[r.Shard] || r.Leader
+		}
+	}
+	var h Health
+	for shard, n := range serving {
+		switch {
+		case n == 0:
+			h.Lost = append(h.Lost, shard)
+		case !led[shard]:
+			h.Leaderless = append(h.Leaderless, shard)
+		case n < topology.Replicas:
+			h.Short = append(h.Short, shard)
+		default:
+			h.Whole = append(h.Whole, shard)
+		}
+	}
+	return h
+}
+
+var shardsMetric = prometheus.NewDesc("fanout_shards", "Shards, by their state as this query node sees it.", []string{"state"}, nil)
+
+func (s *server) collectHealth(metrics chan<- prometheus.Metric) {
+	h := s.cluster().Health()
+	for state, shards := range map[string][]int{"lost": h.Lost, "leaderless": h.Leaderless, "short": h.Short, "whole": h.Whole} {
+		metrics <- prometheus.MustNewConstMetric(shardsMetric, prometheus.GaugeValue, float64(len(shards)), state)
+	}
+}
+
+func (s *server) clusterStatus(c *call) error { return c.replyWith(s.cluster()) }
+
+func (s *server) cluster() ClusterStatus {
 	t, now := s.Topology(), s.Now().UnixMilli()
 	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: len(t.Shards)}
 	for _, heard := range s.Query.Stores() {
 		status.Stores = append(status.Stores, storeStatus(heard, t, now))
 	}
-	return c.replyWith(status)
+	return status
 }
 
 func storeStatus(heard feed.StoreStatus, t *topology.Topology, now int64) StoreStatus {

@@ -143,14 +143,14 @@ func (r *run) send(ctx context.Context, body []byte) error {
 		case err == nil:
 			return nil
 		case answered && status.Code == http.StatusBadRequest && r.SkipRefused:
-			r.Logger.Warn("Some samples were refused", "reason", status.Message)
+			r.Logger.Warn("some samples were refused", "reason", status.Message)
 			return nil
 		case answered && status.Code == http.StatusBadRequest:
 			return fmt.Errorf("%w; leave out old samples with --since, or go on without the refused ones with --skip-refused", err)
 		case answered && status.Code/100 == 4, ctx.Err() != nil, time.Now().After(deadline):
 			return fmt.Errorf("%w; the same command goes on from here", err)
 		}
-		r.Logger.Warn("Trying again", "reason", err)
+		r.Logger.Warn("trying again", "reason", err)
 		select {
 		case <-ctx.Done():
 		case <-time.After(pause):

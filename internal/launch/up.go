@@ -73,7 +73,7 @@ func Up(ctx context.Context, cfg Config) error {
 	if err := c.write(f.Path); err != nil {
 		return err
 	}
-	r.log.Info("The cluster is ready", "url", c.Role(string(topology.Query))[0].URL(), "nodes", published)
+	r.log.Info("the cluster is ready", "url", c.Role(string(topology.Query))[0].URL(), "nodes", published)
 	r.watch(ctx)
 	return nil
 }
@@ -195,7 +195,7 @@ type run struct {
 
 // start returns once every node is ready, or one has died.
 func (r *run) start(ctx context.Context) error {
-	r.log.Info("Starting nodes", "stores", len(r.cluster.Role(string(topology.Store))), "queries", len(r.cluster.Role(string(topology.Query))))
+	r.log.Info("starting nodes", "stores", len(r.cluster.Role(string(topology.Store))), "queries", len(r.cluster.Role(string(topology.Query))))
 	for i := range r.cluster.Nodes {
 		p, err := r.cluster.Nodes[i].Start()
 		if err != nil {
@@ -233,7 +233,7 @@ func (r *run) await(ctx context.Context, n *Node) error {
 		if err == nil || ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		r.log.Warn("Still waiting", "reason", err, "log", n.Log)
+		r.log.Warn("still waiting", "reason", err, "log", n.Log)
 	}
 }
 
@@ -244,7 +244,7 @@ func (r *run) watch(ctx context.Context) {
 		go func() {
 			// Ctrl-C reaches the nodes too, and may reach them first.
 			if outcome := p.Outcome(); ctx.Err() == nil && !outcome.Success() {
-				r.log.Warn("A node has died; its argv in cluster.json starts it again", "node", n.Name, "outcome", outcome, "log", n.Log)
+				r.log.Warn("a node has died; its argv in cluster.json starts it again", "node", n.Name, "outcome", outcome, "log", n.Log)
 			}
 		}()
 	}
@@ -252,7 +252,7 @@ func (r *run) watch(ctx context.Context) {
 }
 
 func (r *run) stop() {
-	r.log.Info("Stopping nodes")
+	r.log.Info("stopping nodes")
 	var wg sync.WaitGroup
 	for _, p := range r.processes {
 		wg.Go(func() { p.Stop(stopGrace) })

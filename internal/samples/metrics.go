@@ -30,6 +30,9 @@ func NewMetrics(reg prometheus.Registerer) *Metrics {
 			Name: "fanout_samples_corruptions_total", Help: "Times that a replica's files were found to be corrupt.",
 		}),
 	}
+	// A counter that is born at 1 shows no increase.
+	m.failures.WithLabelValues("flush")
+	m.failures.WithLabelValues("compaction")
 	gauge := func(name, help string, of func(Stats) int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			var sum int64

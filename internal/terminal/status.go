@@ -17,27 +17,8 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 	defer table.Flush()
 	fmt.Fprintf(table, "Cluster %s, topology %d, as %s sees it.\n\n", c.Cluster, c.TopologyVersion, c.Node)
 	fmt.Fprintln(table, "STORE\tZONE\tSTATE\tLAG\tSHARDS (* leads)")
-	serving, led := make([]int, c.Shards), make([]bool, c.Shards)
 	for _, s := range c.Stores {
 		fmt.Fprintln(table, storeLine(s))
-		for _, r := range s.Replicas {
-			if r.Serving {
-				serving[r.Shard]++
-			}
-			led[r.Shard] = led[r.Shard] || r.Leader
-		}
-	}
-
-	var lost, leaderless, short []int
-	for shard, n := range serving {
-		switch {
-		case n == 0:
-			lost = append(lost, shard)
-		case !led[shard]:
-			leaderless = append(leaderless, shard)
-		case n < topology.Replicas:
-			short = append(short, shard)
-		}
 	}
 	fmt.Fprintln(table)
 	printProblems(table, c.Stores)
@@ -46,10 +27,11 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 			fmt.Fprintf(table, "%d of %d shards %s: %v\n", len(shards), c.Shards, what, shards)
 		}
 	}
-	report(lost, "have no replica, so queries fail")
-	report(leaderless, "have no leader, so writes wait")
-	report(short, "lack a replica, but take writes and answer queries")
-	if healthy = len(lost)+len(leaderless)+len(short) == 0; healthy {
+	h := c.Health()
+	report(h.Lost, "have no replica, so queries fail")
+	report(h.Leaderless, "have no leader, so writes wait")
+	report(h.Short, "lack a replica, but take writes and answer queries")
+	if healthy = len(h.Whole) == c.Shards; healthy {
 		fmt.Fprintf(table, "All %d shards have a leader and %d replicas.\n", c.Shards, topology.Replicas)
 	}
 	return healthy

@@ -46,6 +46,6 @@ function tile({ name, reachable, replicas }) {
   const squares = replicas.map((r) => el(`i.${!reachable ? "lost" : isBehind(r) ? "behind" : r.leader ? "leads" : "follows"}`, String(r.shard)));
   const node = el(`div.store.${state}`, el("b", name), el("span", ...squares), el("small", reachable ? lag : `unreachable, ${lag}`));
   node.dataset.name = name;
-  node.title = `${name}: shards ${replicas.map((r) => r.shard).join(", ")}; ${node.lastChild.textContent}`;
+  node.title = [`${name}: ${node.lastChild.textContent}`, ...replicas.map((r) => `shard ${r.shard}${r.problem ? `: ${r.problem}` : ""}`)].join("\n");
   return node;
 }
