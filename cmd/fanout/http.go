@@ -72,6 +72,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	gauge := func(name, help string, value func() int64) {
 		promauto.With(r).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
+	gauge("fanout_memory_limit_bytes", "The node's --memory-limit.", func() int64 { return int64(n.memory) })
 	gauge("fanout_memory_pool_size_bytes", "Memory that requests may reserve.", n.pool.Size)
 	gauge("fanout_memory_pool_used_bytes", "Memory that requests have reserved.", n.pool.Used)
 	gauge("fanout_topology_version", "The version of the topology in use.", func() int64 { return int64(n.current.Load().Version) })

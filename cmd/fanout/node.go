@@ -141,7 +141,7 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 		return err
 	}
 	n.registry = n.newRegistry()
-	n.log.Info("Starting", "role", role, "cluster", t.Cluster, "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", runtime.GOMAXPROCS(0))
+	n.log.Info("starting", "role", role, "cluster", t.Cluster, "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", runtime.GOMAXPROCS(0))
 	return n.serve(ctx, web, rpc, open)
 }
 
@@ -204,11 +204,11 @@ func (n *node) serve(ctx context.Context, web, rpc net.Listener, open func(*node
 		}
 	}
 
-	n.log.Info("Stopping")
+	n.log.Info("stopping")
 	drain, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	if server.Shutdown(drain) != nil {
-		n.log.Warn("Cutting off the requests that are still running")
+		n.log.Warn("cutting off the requests that are still running")
 		server.Close()
 	}
 	return errors.Join(err, s.close())
@@ -221,7 +221,7 @@ func (n *node) followTopology(s *service, seen os.FileInfo) os.FileInfo {
 		return seen
 	}
 	if err := n.reloadTopology(s); err != nil {
-		n.log.Error("Keeping the topology in use", "version", n.current.Load().Version, "err", err)
+		n.log.Error("keeping the topology in use", "version", n.current.Load().Version, "err", err)
 	}
 	return info
 }
@@ -244,6 +244,6 @@ func (n *node) reloadTopology(s *service) error {
 		return err
 	}
 	n.current.Store(next)
-	n.log.Info("Following a new topology", "version", next.Version)
+	n.log.Info("following a new topology", "version", next.Version)
 	return nil
 }

@@ -119,7 +119,7 @@ func TestQueriesCanBeSeenCancelledAndTimedOut(t *testing.T) {
 
 	log, err := os.ReadFile(c.Node("query-0").Log)
 	require.NoError(t, err)
-	require.Regexp(t, `msg="Slow query".*quantile_over_time`, string(log))
+	require.Regexp(t, `msg="slow query".*quantile_over_time`, string(log))
 }
 
 func TestSIGTERMLetsRunningQueriesFinish(t *testing.T) {

@@ -1,0 +1,67 @@
+# Alerts for Fanout itself. Evaluate them in a Prometheus that does not depend
+# on Fanout, and scrape every node as job="fanout". docs/operating.md has the remedies.
+groups:
+  - name: fanout
+    rules:
+      - alert: FanoutNodeDown
+        expr: up{job="fanout"} == 0 or fanout_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down or not ready. Its /-/ready says why."}
+
+      - alert: FanoutShardLost
+        expr: max by (job) (fanout_shards{state="lost"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Shards without a replica: {{ $value }}. Every query fails; `fanout status` names the stores."}
+
+      - alert: FanoutShardLeaderless
+        expr: max by (job) (fanout_shards{state="leaderless"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Shards without a leader: {{ $value }}. Senders are buffering, and cannot for ever."}
+
+      - alert: FanoutShardShort
+        expr: max by (job) (fanout_shards{state="short"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Shards that lack a replica: {{ $value }}. Losing another would stop writes; do not restart stores."}
+
+      - alert: FanoutReplicaBehind
+        expr: max by (job, instance) (timestamp(fanout_replica_safe_time_seconds) - fanout_replica_safe_time_seconds) > 20
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is too far behind to answer for the present. Check its disk and its clock."}
+
+      - alert: FanoutQueriesFailing
+        expr: |
+          sum by (job) (rate(fanout_http_requests_total{handler=~"/api/v1/query(_range)?", code=~"429|5.."}[5m]))
+            / sum by (job) (rate(fanout_http_requests_total{handler=~"/api/v1/query(_range)?"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanizePercentage }} of queries fail or are shed."}
+
+      - alert: FanoutQueriesSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(fanout_http_request_duration_seconds_bucket{handler=~"/api/v1/query(_range)?"}[5m]))) > 2
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "p99 of queries is {{ $value | humanizeDuration }}. The slow-query log names them."}
+
+      - alert: FanoutSamplesRefused
+        expr: sum by (job, reason) (rate(fanout_ingest_samples_refused_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Samples are refused for good ({{ $labels.reason }}). The sender's log names some."}
+
+      - alert: FanoutDiskTrouble
+        expr: |
+          sum by (job, instance) (increase(fanout_samples_corruptions_total[1h])) > 0
+            or sum by (job, instance) (increase(fanout_samples_maintenance_failures_total[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found corrupt files or could not write. Check its disk."}
+
+      - alert: FanoutTopologiesDiffer
+        expr: max by (job) (fanout_topology_version) != min by (job) (fanout_topology_version)
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Some nodes follow an old topology. Copy the newest to every machine."}

@@ -1,0 +1,42 @@
+# Query nodes keep nothing, but the topology needs their names to be stable.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: query}
+spec:
+  serviceName: fanout-nodes
+  replicas: 2
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: fanout, role: query}
+  template:
+    metadata:
+      labels: {app: fanout, role: query}
+    spec:
+      securityContext: {runAsNonRoot: true, fsGroup: 65534}
+      containers:
+        - name: fanout
+          image: fanout
+          args: [query, --name=$(NAME), --topology=/etc/fanout/topology.yaml, --data=/data, "--listen=:9090", "--rpc-listen=:9190", --memory-limit=3GiB]
+          env:
+            - name: NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+          ports: [{name: http, containerPort: 9090}, {name: rpc, containerPort: 9190}]
+          readinessProbe:
+            httpGet: {path: /-/ready, port: http}
+          livenessProbe:
+            httpGet: {path: /-/healthy, port: http}
+            timeoutSeconds: 10
+          # SIGTERM closes the port at once, so the Service must drop the pod first.
+          lifecycle:
+            preStop:
+              exec: {command: [sleep, "5"]}
+          resources:
+            requests: {cpu: "2", memory: 4Gi}
+            limits: {memory: 4Gi}
+          volumeMounts:
+            - {name: spool, mountPath: /data}
+            - {name: topology, mountPath: /etc/fanout}
+      volumes:
+        - {name: spool, emptyDir: {}}
+        - {name: topology, configMap: {name: fanout-topology}}

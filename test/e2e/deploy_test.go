@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+// source returns a file of the repository.
+func source(t *testing.T, path string) []byte {
+	b, err := os.ReadFile(filepath.Join(root, path))
+	require.NoError(t, err)
+	return b
+}
+
+// A real Prometheus scrapes a cluster. Every panel and alert must find its
+// metrics there, and the alerts on shards must follow what is done to the stores.
+func TestDashboardAndAlerts(t *testing.T) {
+	t.Parallel()
+	prometheus, promtool := harness.Need(t, "prometheus"), harness.Need(t, "promtool")
+	harness.MustRun(t, promtool, "check", "rules", filepath.Join(root, "deploy/alerts.yaml"))
+	c, addr := small(t), harness.FreeAddress(t)
+	c.Write(harness.Sample(time.Now(), 1, "x")).OK()
+	c.QueryRange("sum(x)", time.Now().Add(-time.Hour), time.Now(), time.Minute).OK()
+	for _, n := range c.Nodes {
+		harness.MustRun(t, "sh", "-c", promtool+" check metrics <"+file(t, "%s", c.Via(n.Name).Get("/metrics").OK().Body))
+	}
+	harness.Start(t, prometheus, "--config.file", file(t, "%s", scrapeConfig(c)), "--storage.tsdb.path", t.TempDir(), "--web.listen-address", addr)
+	monitor := harness.NewClient(t, "http://"+addr)
+	awaitValue(t, monitor, "sum(fanout_ready)", 4)
+
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	require.NoError(t, json.Unmarshal(source(t, "deploy/dashboard.json"), &dashboard))
+	var rules struct {
+		Groups []struct {
+			Rules []struct{ Alert, Expr string }
+		}
+	}
+	require.NoError(t, yaml.Unmarshal(source(t, "deploy/alerts.yaml"), &rules))
+	var queries []string
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			queries = append(queries, strings.NewReplacer("$job", "fanout", "$__rate_interval", "1m").Replace(target.Expr))
+		}
+	}
+	alerts := map[string]string{}
+	for _, rule := range rules.Groups[0].Rules {
+		alerts[rule.Alert], queries = rule.Expr, append(queries, rule.Expr)
+	}
+	for _, query := range queries {
+		monitor.Query(query, time.Now()).OK()
+		expr, err := parser.NewParser(parser.Options{}).ParseExpr(query)
+		require.NoError(t, err)
+		parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+			if selector, ok := node.(*parser.VectorSelector); ok {
+				require.NotEmpty(t, monitor.Query(selector.Name, time.Now()).Vector(), selector.Name)
+			}
+			return nil
+		})
+	}
+
+	for i, alert := range []string{"FanoutShardShort", "FanoutShardLeaderless", "FanoutShardLost"} {
+		awaitValue(t, monitor, "absent("+alerts[alert]+")", 1)
+		c.Signal(syscall.SIGKILL, fmt.Sprint("store-", i))
+		awaitValue(t, monitor, alerts[alert], 3)
+	}
+	awaitValue(t, monitor, "count("+alerts["FanoutNodeDown"]+")", 3)
+}
+
+func TestEveryCommandAndFlagIsDocumented(t *testing.T) {
+	t.Parallel()
+	manual, help := string(source(t, "docs/operating.md")), harness.MustRun(t, fanout("--help-long")...)
+	for _, flag := range regexp.MustCompile(`(?m)^ {4}--(?:\[no-\])?([\w.-]+)`).FindAllStringSubmatch(help, -1) {
+		require.True(t, strings.Contains(manual, "--"+flag[1]), "docs/operating.md lacks --%s", flag[1])
+	}
+	for _, command := range regexp.MustCompile(`(?m)^([a-z]+)( [-\[<].*)?$`).FindAllStringSubmatch(help, -1) {
+		require.True(t, command[1] == "help" || strings.Contains(manual, "fanout "+command[1]), "docs/operating.md lacks fanout %s", command[1])
+	}
+	_, err := topology.Load(filepath.Join(root, "deploy/kubernetes/topology.yaml"))
+	require.NoError(t, err)
+}
