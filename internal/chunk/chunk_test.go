@@ -87,7 +87,7 @@ func eachDay(tb testing.TB, name string, yield func(ts []int64, vs []float64)) {
 	const end = 20_000 * day
 	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 1, End: end})
 	require.NoError(tb, err)
-	for s := range fleet.Select(end-day, end, labels.MustNewMatcher(labels.MatchEqual, labels.MetricName, name)) {
+	for s := range fleet.Select(end-day, end, labels.MustNewMatcher(labels.MatchEqual, "__name__", name)) {
 		if ts, vs := s.Append(nil, nil, end-day, end-1); len(ts) > 0 {
 			yield(ts, vs)
 		}

@@ -30,7 +30,7 @@ func liveCluster(b *testing.B) *cluster {
 	var all []dataset.Series
 	var ids []samples.ID
 	var dbs []*samples.DB
-	for s := range fleet.Select(0, benchEnd, labels.MustNewMatcher(labels.MatchRegexp, labels.MetricName, "http_requests_total|kube_pod_info")) {
+	for s := range fleet.Select(0, benchEnd, labels.MustNewMatcher(labels.MatchRegexp, "__name__", "http_requests_total|kube_pod_info")) {
 		db := c.shards[topology.ShardOf(s.Labels(), shards)].Samples
 		id, err := db.Create(samples.AppendKey(nil, s.Labels()), 0)
 		require.NoError(b, err)

@@ -30,7 +30,7 @@ func week(b *testing.B) []chunk.Series {
 	var all []chunk.Series
 	var ts []int64
 	var vs []float64
-	for s := range fleet.Select(now-7*day, now, labels.MustNewMatcher(labels.MatchEqual, labels.MetricName, "http_requests_total")) {
+	for s := range fleet.Select(now-7*day, now, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total")) {
 		series := chunk.Series{Floor: math.MinInt64}
 		for d, block := range blocks {
 			from := now + int64(d-7)*day

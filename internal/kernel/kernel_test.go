@@ -27,7 +27,7 @@ var engine = promql.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeo
 type fixture map[string]promql.Series
 
 func (f fixture) add(name string, ts []int64, vs []float64) fixture {
-	s := promql.Series{Metric: labels.FromStrings(labels.MetricName, name)}
+	s := promql.Series{Metric: labels.FromStrings("__name__", name)}
 	for i, t := range ts {
 		s.Floats = append(s.Floats, promql.FPoint{T: t, F: vs[i]})
 	}

@@ -18,7 +18,7 @@ const (
 	tagLabelName  = 1<<3 | 2
 	tagLabelValue = 2<<3 | 2
 	tagValue      = 1<<3 | 1
-	tagTimestamp  = 2<<3 | 0
+	tagTimestamp  = 2 << 3
 )
 
 // A Batch is a remote write 1.0 request being put together. It is encoded by
