@@ -251,9 +251,7 @@ func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 	r.Reset(v, mint, maxt)
 	for _, id := range slices.Concat(want, want[:min(len(want), 2)]) {
 		s := m.twin.series[id]
-		key := AppendKey(nil, s.labels)
-		v.Prefetch([][]byte{key, nil})
-		found, ok := v.Lookup(key)
+		found, ok := v.Lookup(AppendKey(nil, s.labels))
 		require.True(m, ok)
 		require.Equal(m, id, found)
 		require.Equal(m, s.labels.Get("job"), v.Value(id, "job"))

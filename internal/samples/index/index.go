@@ -13,7 +13,6 @@ package index
 import (
 	"iter"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 )
 
@@ -26,7 +25,7 @@ type Part interface {
 	Series() iter.Seq2[ID, []byte]
 
 	first() ID
-	lookup(key []byte, hash uint64) (ID, bool)
+	lookup(key []byte, d digest) (ID, bool)
 	match(dst []ID, ms []*labels.Matcher, from, to ID) []ID
 	appendKey(dst []byte, id ID) []byte
 	value(id ID, name string) string
@@ -40,9 +39,9 @@ type Index []Part
 // Lookup finds a series by its key. A forgotten series that comes back gets a
 // new id, so a key may occur in several parts, and alive tells which one counts.
 func (x Index) Lookup(key []byte, alive func(ID) bool) (ID, bool) {
-	hash := xxhash.Sum64(key)
+	d := digestOf(key)
 	for _, p := range x {
-		if id, ok := p.lookup(key, hash); ok && alive(id) {
+		if id, ok := p.lookup(key, d); ok && alive(id) {
 			return id, true
 		}
 	}
