@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -55,7 +56,7 @@ func timed(total *time.Duration, f func()) {
 
 // run writes the next stretch of time, cutting and compacting as a store would.
 func (s *benchShard) run(b *testing.B, millis int64) {
-	const batch = 128 // as the state machine prefetches
+	const batch = 64 // as the state machine prefetches
 	var (
 		ids []ID
 		ts  []int64
@@ -105,20 +106,27 @@ func BenchmarkLookup(b *testing.B) {
 	s, other := newBenchShard(b), make([]byte, 128<<20)
 	v := s.View()
 	defer v.Close()
-	var took time.Duration
-	keys := make([][]byte, 64)
-	for b.Loop() {
-		copy(other, other[len(other)/2:])
-		for i := range keys {
-			keys[i] = slices.Clone(s.keys[rand.IntN(len(s.keys))])
-		}
-		timed(&took, func() {
-			for _, key := range keys {
-				v.Lookup(key)
+	for _, prefetch := range []bool{false, true} {
+		b.Run(fmt.Sprint("prefetch=", prefetch), func(b *testing.B) {
+			var took time.Duration
+			keys := make([][]byte, 64)
+			for b.Loop() {
+				copy(other, other[len(other)/2:])
+				for i := range keys {
+					keys[i] = slices.Clone(s.keys[rand.IntN(len(s.keys))])
+				}
+				timed(&took, func() {
+					if prefetch {
+						v.Prefetch(keys)
+					}
+					for _, key := range keys {
+						v.Lookup(key)
+					}
+				})
 			}
+			b.ReportMetric(float64(took)/float64(b.N*len(keys)), "ns/key")
 		})
 	}
-	b.ReportMetric(float64(took)/float64(b.N*len(keys)), "ns/key")
 }
 
 func BenchmarkRead(b *testing.B) {

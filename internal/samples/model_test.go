@@ -251,7 +251,9 @@ func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 	r.Reset(v, mint, maxt)
 	for _, id := range slices.Concat(want, want[:min(len(want), 2)]) {
 		s := m.twin.series[id]
-		found, ok := v.Lookup(AppendKey(nil, s.labels))
+		key := AppendKey(nil, s.labels)
+		v.Prefetch([][]byte{key, nil})
+		found, ok := v.Lookup(key)
 		require.True(m, ok)
 		require.Equal(m, id, found)
 		require.Equal(m, s.labels.Get("job"), v.Value(id, "job"))

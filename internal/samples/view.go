@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -113,6 +114,13 @@ func (v *View) Generation() Generation { return Generation{v.epoch, v.next} }
 
 // Lookup finds a series by its key.
 func (v *View) Lookup(key []byte) (ID, bool) { return v.index.Lookup(key, v.spans.alive) }
+
+// Prefetch changes nothing, but makes the coming Lookups of a few dozen keys cheaper.
+func (v *View) Prefetch(keys [][]byte) {
+	if len(v.segments) > 0 {
+		runtime.KeepAlive(v.segments[0].Prefetch(keys)) // the first has most of the series
+	}
+}
 
 // Select appends, in order, the series from the given id on that satisfy every
 // matcher. It ignores time, so that its result can be kept.

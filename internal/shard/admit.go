@@ -56,7 +56,7 @@ func (a *admission) run(encoded []byte) error {
 }
 
 // prefetchRecords is few enough that what is fetched for them stays in the nearest caches.
-const prefetchRecords = 128
+const prefetchRecords = 64
 
 func (a *admission) prefetch(ahead *RecordReader) {
 	ids := make([]samples.ID, 0, prefetchRecords)

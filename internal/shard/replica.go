@@ -84,10 +84,13 @@ func (m *Machine) prepare(batch []byte, backfill bool) ([]byte, error) {
 	var entry RecordWriter
 	entry.B = make([]byte, 0, 64+len(batch)/12)
 	m.header(backfill).encode(&entry.Encoder)
-	records := NewRecordReader(batch)
-	for first := true; records.Next(); first = false {
+	records, ahead := NewRecordReader(batch), NewRecordReader(batch)
+	for i := 0; records.Next(); i++ {
+		if i%prefetchRecords == 0 {
+			prefetchKeys(view, ahead)
+		}
 		record := records.Record
-		if record.ID != 0 || first && record.Labels == nil {
+		if record.ID != 0 || i == 0 && record.Labels == nil {
 			return nil, errors.New("a record has no labels")
 		}
 		if record.Labels != nil {
@@ -105,4 +108,14 @@ func (m *Machine) prepare(batch []byte, backfill bool) ([]byte, error) {
 		entry.Write(&record)
 	}
 	return entry.B, records.Err()
+}
+
+func prefetchKeys(view *samples.View, ahead *RecordReader) {
+	keys := make([][]byte, 0, prefetchRecords)
+	for i := 0; i < prefetchRecords && ahead.Next(); i++ {
+		if ahead.Labels != nil {
+			keys = append(keys, ahead.Labels)
+		}
+	}
+	view.Prefetch(keys)
 }

@@ -6,12 +6,14 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A Builder makes one segment. The zero value is ready to use.
 type Builder struct {
 	ids     []ID
-	digests []digest
+	hashes  []uint64
 	rows    lists[uint32]     // of pairs numbered in the order first seen
 	pairs   []string          // in that order
 	numbers map[string]uint32 // its inverse
@@ -29,7 +31,7 @@ func (b *Builder) Add(id ID, key []byte) {
 		rest = after
 	}
 	b.rows.starts = append(b.rows.starts, uint32(len(b.rows.items)))
-	b.ids, b.digests = append(b.ids, id), append(b.digests, digestOf(key))
+	b.ids, b.hashes = append(b.ids, id), append(b.hashes, xxhash.Sum64(key))
 }
 
 func (b *Builder) number(pair string) uint32 {
@@ -51,9 +53,13 @@ func (b *Builder) Write(path string) error {
 	t := tables{ids: b.ids, rows: b.rows}
 	b.sortPairs(&t)
 	t.invert()
-	t.byKey = make([]keyEntry, len(b.ids)*3/2+1)
-	for row, d := range b.digests {
-		*t.find(d) = keyEntry{d, b.ids[row] + 1}
+	t.byKey = make([]uint64, len(b.ids)*3/2+1)
+	for row, hash := range b.hashes {
+		i := t.home(hash)
+		for t.byKey[i] != 0 {
+			i = (i + 1) % len(t.byKey)
+		}
+		t.byKey[i] = hash<<32 | uint64(row+1)
 	}
 	return t.write(path)
 }

@@ -13,6 +13,7 @@ package index
 import (
 	"iter"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 )
 
@@ -25,7 +26,7 @@ type Part interface {
 	Series() iter.Seq2[ID, []byte]
 
 	first() ID
-	lookup(key []byte, d digest) (ID, bool)
+	lookup(key []byte, hash uint64) (ID, bool)
 	match(dst []ID, ms []*labels.Matcher, from, to ID) []ID
 	appendKey(dst []byte, id ID) []byte
 	value(id ID, name string) string
@@ -39,9 +40,9 @@ type Index []Part
 // Lookup finds a series by its key. A forgotten series that comes back gets a
 // new id, so a key may occur in several parts, and alive tells which one counts.
 func (x Index) Lookup(key []byte, alive func(ID) bool) (ID, bool) {
-	d := digestOf(key)
+	hash := xxhash.Sum64(key)
 	for _, p := range x {
-		if id, ok := p.lookup(key, d); ok && alive(id) {
+		if id, ok := p.lookup(key, hash); ok && alive(id) {
 			return id, true
 		}
 	}

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"unsafe"
 
@@ -46,19 +45,6 @@ func ValidKey(key []byte) bool {
 		previous, rest = name, after
 	}
 	return true
-}
-
-// A digest is half the SHA-256 of a key, and stands for it: no two keys are
-// known to share one. Every sample written is looked up, and comparing its key
-// with a segment's pairs would cost a chain of cache misses.
-type digest [4]uint32
-
-func digestOf(key []byte) (d digest) {
-	sum := sha256.Sum256(key)
-	for i := range d {
-		d[i] = binary.LittleEndian.Uint32(sum[4*i:])
-	}
-	return d
 }
 
 // cutPair splits the first pair off a key. A malformed pair has an empty value.

@@ -52,7 +52,7 @@ func (r *Recent) Series() iter.Seq2[ID, []byte] {
 
 func (r *Recent) first() ID { return r.base }
 
-func (r *Recent) lookup(key []byte, _ digest) (ID, bool) {
+func (r *Recent) lookup(key []byte, _ uint64) (ID, bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	id, ok := r.ids[string(key)]

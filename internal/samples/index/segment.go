@@ -5,10 +5,12 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/fanoutdb/fanout/internal/samples/mapped"
 )
 
-const segmentFormat = "fanout index 2"
+const segmentFormat = "fanout index 1"
 
 // A Segment is an immutable part, read in place from its file.
 //
@@ -26,12 +28,7 @@ type tables struct {
 	postings lists[uint32] // by pair: the rows that have it, ascending
 	rows     lists[uint32] // by row: its pairs, ascending
 	byName   []uint32      // the first pair of each name, then the number of pairs
-	byKey    []keyEntry    // a hash table with linear probing, never full
-}
-
-type keyEntry struct {
-	digest digest
-	after  ID // the series' id + 1, or 0 in an empty entry
+	byKey    []uint64      // open addressing; the low half of a key's hash above its row + 1
 }
 
 // lists packs many short lists into two arrays.
@@ -63,7 +60,7 @@ func OpenSegment(path string) (*Segment, error) {
 		postings: lists[uint32]{words(3), words(4)},
 		rows:     lists[uint32]{words(5), words(6)},
 		byName:   words(7),
-		byKey:    mapped.Cast[keyEntry](f.Section(8)),
+		byKey:    mapped.Cast[uint64](f.Section(8)),
 	}}, nil
 }
 
@@ -104,20 +101,76 @@ func (s *Segment) row(id ID) (uint32, bool) {
 	return uint32(lo + i), ok
 }
 
-// find returns the place in byKey that has the digest, or else where it would go.
-func (t *tables) find(d digest) *keyEntry {
-	i := int(uint64(d[0]) * uint64(len(t.byKey)) >> 32)
-	for t.byKey[i].after != 0 && t.byKey[i].digest != d {
-		if i++; i == len(t.byKey) {
-			i = 0
+// home is where the search for a hash starts in byKey.
+func (t *tables) home(hash uint64) int { return int(hash >> 32 * uint64(len(t.byKey)) >> 32) }
+
+func (s *Segment) lookup(key []byte, hash uint64) (ID, bool) {
+	for i := s.probe(s.home(hash), hash); s.byKey[i] != 0; i = s.probe(i+1, hash) {
+		if row := uint32(s.byKey[i]) - 1; s.hasKey(row, key) {
+			return s.ids[row], true
 		}
 	}
-	return &t.byKey[i]
+	return 0, false
 }
 
-func (s *Segment) lookup(_ []byte, d digest) (ID, bool) {
-	e := s.find(d)
-	return e.after - 1, e.after != 0
+// probe returns the first place in byKey, from i on, that has the hash or is empty.
+func (s *Segment) probe(i int, hash uint64) int {
+	for ; ; i++ {
+		if i == len(s.byKey) {
+			i = 0
+		}
+		if e := s.byKey[i]; e == 0 || uint32(e>>32) == uint32(hash) {
+			return i
+		}
+	}
+}
+
+// Prefetch makes the coming lookups of these keys cheaper. One lookup is a
+// chain of five loads, each of which misses the cache. This takes each step
+// for all the keys before the next, so that their misses overlap. Its result
+// means nothing, but keeps the loads from being optimised away.
+func (s *Segment) Prefetch(keys [][]byte) (sum uint32) {
+	hashes, rows, pairs := make([]uint64, 0, 64), make([]uint32, 0, 64), make([]uint32, 0, 1024)
+	for _, key := range keys {
+		hashes = append(hashes, xxhash.Sum64(key))
+	}
+	for _, hash := range hashes {
+		sum += uint32(s.byKey[s.home(hash)])
+	}
+	for _, hash := range hashes {
+		if i := s.probe(s.home(hash), hash); s.byKey[i] != 0 {
+			rows = append(rows, uint32(s.byKey[i])-1)
+		}
+	}
+	for _, row := range rows {
+		sum += uint32(s.ids[row]) + s.rows.starts[row+1]
+	}
+	for _, row := range rows {
+		if start := s.rows.starts[row]; int(start) < len(s.rows.items) {
+			sum += s.rows.items[start]
+		}
+	}
+	for _, row := range rows {
+		pairs = append(pairs, s.rows.at(row)...)
+	}
+	for i, pair := range pairs {
+		pairs[i] = s.pairs.starts[pair]
+	}
+	for _, start := range pairs {
+		sum += uint32(s.pairs.items[start])
+	}
+	return sum
+}
+
+func (s *Segment) hasKey(row uint32, key []byte) bool {
+	for _, pair := range s.rows.at(row) {
+		b := s.pairs.at(pair)
+		if len(b) > len(key) || string(b) != string(key[:len(b)]) {
+			return false
+		}
+		key = key[len(b):]
+	}
+	return len(key) == 0
 }
 
 func (s *Segment) appendKey(dst []byte, id ID) []byte {
