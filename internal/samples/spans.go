@@ -45,6 +45,16 @@ func (s *spans) overlaps(id ID, mint, maxt int64) bool {
 	return sp != nil && max(sp.first.Load(), mint) <= min(sp.last.Load(), maxt)
 }
 
+// prefetch brings these series' spans into the processor's cache.
+func (s *spans) prefetch(ids []ID) {
+	for _, id := range ids {
+		if p := s.table.page(id); p != nil {
+			p.alive.Load()
+			p.spans[id%pageIDs].last.Load()
+		}
+	}
+}
+
 func (s *spans) create(id ID) {
 	s.put(id, math.MaxInt64, math.MinInt64)
 	s.next.Store(uint32(id) + 1)

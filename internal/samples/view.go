@@ -1,7 +1,6 @@
 package samples
 
 import (
-	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -118,7 +117,7 @@ func (v *View) Lookup(key []byte) (ID, bool) { return v.index.Lookup(key, v.span
 // Prefetch changes nothing, but makes the coming Lookups of a few dozen keys cheaper.
 func (v *View) Prefetch(keys [][]byte) {
 	if len(v.segments) > 0 {
-		runtime.KeepAlive(v.segments[0].Prefetch(keys)) // the first has most of the series
+		v.spans.prefetch(v.segments[0].Prefetch(make([]ID, 0, 64), keys)) // the first has most of the series
 	}
 }
 

@@ -111,12 +111,8 @@ func (db *DB) AppendHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outc
 // processor from starting on the next; here those waits overlap.
 func (db *DB) Prefetch(ids []ID) {
 	w := &db.writer
+	w.spans.prefetch(ids)
 	var sum int64
-	for _, id := range ids {
-		if span := w.spans.get(id); span != nil {
-			sum += span.last.Load()
-		}
-	}
 	n := min(w.head.samples/max(w.head.used, 1), slotSamples-1) // where most slots are filled to
 	for _, id := range ids {
 		if s := w.head.slot(id); s != nil {

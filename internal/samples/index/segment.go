@@ -2,6 +2,7 @@ package index
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 	"sort"
 
@@ -127,9 +128,10 @@ func (s *Segment) probe(i int, hash uint64) int {
 
 // Prefetch makes the coming lookups of these keys cheaper. One lookup is a
 // chain of five loads, each of which misses the cache. This takes each step
-// for all the keys before the next, so that their misses overlap. Its result
-// means nothing, but keeps the loads from being optimised away.
-func (s *Segment) Prefetch(keys [][]byte) (sum uint32) {
+// for all the keys before the next, so that their misses overlap. It appends
+// the ids that they will probably find.
+func (s *Segment) Prefetch(dst []ID, keys [][]byte) []ID {
+	var sum uint32
 	hashes, rows, pairs := make([]uint64, 0, 64), make([]uint32, 0, 64), make([]uint32, 0, 1024)
 	for _, key := range keys {
 		hashes = append(hashes, xxhash.Sum64(key))
@@ -143,7 +145,7 @@ func (s *Segment) Prefetch(keys [][]byte) (sum uint32) {
 		}
 	}
 	for _, row := range rows {
-		sum += uint32(s.ids[row]) + s.rows.starts[row+1]
+		dst, sum = append(dst, s.ids[row]), sum+s.rows.starts[row+1]
 	}
 	for _, row := range rows {
 		if start := s.rows.starts[row]; int(start) < len(s.rows.items) {
@@ -159,7 +161,8 @@ func (s *Segment) Prefetch(keys [][]byte) (sum uint32) {
 	for _, start := range pairs {
 		sum += uint32(s.pairs.items[start])
 	}
-	return sum
+	runtime.KeepAlive(sum) // or the loads would be optimised away
+	return dst
 }
 
 func (s *Segment) hasKey(row uint32, key []byte) bool {
