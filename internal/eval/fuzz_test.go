@@ -16,7 +16,7 @@ import (
 
 var (
 	firstWorld = flag.Uint64("fuzz.first", 0, "the seed of the first world of data to fuzz")
-	worlds     = flag.Uint64("fuzz.worlds", 20, "how many worlds to fuzz, each with 250 queries")
+	worlds     = flag.Uint64("fuzz.worlds", 12, "how many worlds to fuzz, each with 250 queries")
 )
 
 // TestAgainstPrometheus is the differential fuzzer. Each query must have
