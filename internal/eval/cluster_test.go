@@ -28,6 +28,7 @@ type cluster struct {
 	t       testing.TB
 	shards  []Shard
 	options plan.Options
+	uncut   bool // nothing is cached, and time is cut only as the plan says
 
 	mu    sync.Mutex
 	rand  *rand.Rand
@@ -162,6 +163,9 @@ func serve(ctx context.Context, request []byte, shards []Shard) ([]byte, error) 
 // Reuse keeps single steps, across queries. It takes some from there, and computes
 // the others in stretches of random length.
 func (c *cluster) Reuse(ctx context.Context, key plan.Key, g steps.Grid, compute func(context.Context, steps.Grid) (*steps.Table, error)) (*steps.Table, error) {
+	if c.uncut {
+		return compute(ctx, g)
+	}
 	var parts []*steps.Table
 	for from := 0; from < g.Len; {
 		c.mu.Lock()

@@ -1,0 +1,92 @@
+// Package planted shows that the tests of PromQL can fail. It builds them with
+// one bug at a time laid over the source, which stays as it is on disk.
+package planted
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var plant = flag.Bool("plant", false, "run the tests of internal/eval with each bug, which takes minutes")
+
+// An edit replaces the only occurrence of old in a file under internal/.
+type edit struct{ file, old, new string }
+
+const covered = "	for _, shard := range shards {\n		out.Shards.Add("
+
+var bugs = map[string][]edit{
+	"a replica counts twice": {{"eval/fragment.go", "	run := runProgram\n", `	run := runProgram
+	if len(shards) > 0 && shards[0].ID == 1 { shards = append(shards[:1:1], shards...) }
+`}},
+	"averages are averaged": {{"eval/fragment.go", covered, `	if out.Spec().Op == partial.Avg {
+		means, _ := out.Finish()
+		again := partial.New(out.Spec(), account)
+		again.Notes, again.Evidence, out.Evidence = means.Notes, out.Evidence, nil
+		out.Release()
+		out = again
+		for _, row := range means.Rows { g, _ := out.Group(row.Labels); out.Add(g, row) }
+	}
+` + covered}},
+	"a window is cut at a time split": {
+		{"plan/plan.go", "	whole := Span{", "	QueryStart = start\n	whole := Span{"},
+		{"plan/plan.go", "// New plans a query.", "var QueryStart int64\n\n// New plans a query."},
+		{"eval/fragment.go", "	out, err := runWith(ctx, (*scan).fuse,", "	out, err := runWith(ctx, func(*scan, context.Context, []Shard) error { return errUnfit },"},
+		{"eval/batch.go", "			scans, hints = append(", "			if s.fragment.Grid.Start > plan.QueryStart && g == s.fragment.Grid { mint = max(mint, g.Start-g.Step) }\n			scans, hints = append("},
+	},
+	"evidence is ignored":              {{"eval/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
+	"a subquery's gaps are skipped":    {{"plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
+	"a join on some labels is local":   {{"plan/build.go", "right.Place == Placed && !m.On &&", "right.Place == Placed &&"}},
+	"a cached note keeps its position": {{"eval/notes.go", "shifted.Notes[i].Site.Operator += shift", "shifted.Notes[i].Site.Operator += max(shift, 0) * 0"}},
+}
+
+var failed = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for name, edits := range bugs {
+		t.Run(name, func(t *testing.T) {
+			overlay := overlayOf(t, edits) // even without -plant, so that the edits keep up with the source
+			if !*plant {
+				return
+			}
+			var catchers []string
+			for _, test := range []string{"TestPrometheusSuite", "TestCases", "TestAgainstPrometheus"} {
+				output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^"+test+"$", "../../internal/eval").CombinedOutput()
+				require.NotContains(t, string(output), "[build failed]")
+				if failed.Match(output) {
+					catchers = append(catchers, test)
+				}
+			}
+			require.NotEmpty(t, catchers)
+			t.Log("caught by", strings.Join(catchers, ", "))
+		})
+	}
+}
+
+func overlayOf(t *testing.T, edits []edit) string {
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		path, err := filepath.Abs(filepath.Join("../../internal", e.file))
+		require.NoError(t, err)
+		from := path
+		if replace[path] != "" {
+			from = replace[path]
+		}
+		source, err := os.ReadFile(from)
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(source), e.old), "%s has changed: plant this bug anew", e.file)
+		replace[path] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
+		require.NoError(t, os.WriteFile(replace[path], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600))
+	return filepath.Join(dir, "overlay.json")
+}
