@@ -72,7 +72,7 @@ func BenchmarkRoot(b *testing.B) {
 			b.Run(fmt.Sprint(panel[0], "/", g.Len, " steps"), func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
-					p, err := plan.New(panel[1], g.Start, g.End(), g.Step, plan.Options{})
+					p, err := plan.New(panel[1], g.Start, g.End()+1, g.Step, plan.Options{})
 					if err == nil {
 						_, err = Query(b.Context(), p, merged{root: *p.Root.Key, tables: tables}, nil)
 					}

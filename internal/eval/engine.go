@@ -56,7 +56,7 @@ func survive(err *error) {
 // A readError carries a failure to read samples through the engine.
 type readError struct{ error }
 
-// apply has Prometheus's engine evaluate n.
+// apply evaluates n directly if it can, and with Prometheus's engine otherwise.
 func (m *machine) apply(ctx context.Context, n *plan.Node, g steps.Grid, inputs []input, scanned []storage.Series) (*steps.Table, error) {
 	// The engine holds its inputs and its output at 16 bytes a point.
 	working := bytesFor(len(scanned)+1, g, 16)
@@ -68,6 +68,11 @@ func (m *machine) apply(ctx context.Context, n *plan.Node, g steps.Grid, inputs 
 	}
 	defer m.account.Release(working)
 
+	if n.Kind == plan.Apply {
+		if t := direct(n, g, inputs); t != nil {
+			return t, nil
+		}
+	}
 	value, raised, err := m.run(ctx, n, g, inputs, scanned)
 	if err != nil {
 		return nil, err

@@ -271,9 +271,7 @@ func (f *fused) runStages(stages []stage, first int, row []float64) {
 		if st := &stages[i]; st.slot < 0 {
 			st.Apply(row, st.number)
 		} else {
-			for step, other := range f.fragment.Inputs[st.slot].Scalar[first:][:len(row)] {
-				st.Apply(row[step:step+1], other)
-			}
+			st.ApplyEach(row, f.fragment.Inputs[st.slot].Scalar[first:])
 		}
 	}
 }

@@ -80,3 +80,14 @@ func (o *Operator) Apply(row []float64, other float64) {
 		}
 	}
 }
+
+// ApplyEach is Apply with another value for each step, which may be absent.
+func (o *Operator) ApplyEach(row, others []float64) {
+	for i, other := range others[:len(row)] {
+		if steps.IsAbsent(other) {
+			row[i] = steps.Absent
+		} else {
+			o.Apply(row[i:i+1], other)
+		}
+	}
+}
