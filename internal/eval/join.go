@@ -14,7 +14,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/steps"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // A side of more bytes than this is worth a round of questions to the shards, to
@@ -121,17 +120,14 @@ func (r *root) manyToMany(ctx context.Context, join *plan.Node, g steps.Grid, co
 // A series that arrives after the shards were asked finds no match, which is the
 // same as its arriving after the query.
 func (r *root) narrow(ctx context.Context, join *plan.Node, g steps.Grid, in input) (input, error) {
-	i, _ := join.Sides()
-	many, m := join.Inputs[i], join.Matching()
-	// Only the hashed labels of a placed row are sure to be its stored series'.
-	stored := many.Place == plan.Placed && m.On && !slices.ContainsFunc(m.MatchingLabels, func(name string) bool { return !topology.Hashed(name) })
-	if in.side.Size() <= narrowAbove || !stored || join.Expr.(*parser.BinaryExpr).Op == parser.LUNLESS {
+	if !join.Narrows || in.side.Size() <= narrowAbove {
 		return in, nil
 	}
-	lookup := many.Selects(join.Steps(g), r.lookback)
+	many, _ := join.Sides()
+	lookup := join.Inputs[many].Selects(join.Steps(g), r.lookback)
 	lookup.Limit = mostSignatures
 	f := plan.NewLookup(plan.SendSignatures, lookup)
-	f.Matching = m
+	f.Matching = join.Matching()
 	merged, err := r.cluster.Scatter(ctx, f)
 	if err != nil {
 		return in, err

@@ -306,9 +306,26 @@ func (b *builder) binary(e *parser.BinaryExpr) {
 	grouped := !fills && (m.Card == parser.CardManyToOne || m.Card == parser.CardOneToMany)
 	b.Place = Root
 	if (filters || grouped) && (left.Place != Root || right.Place != Root) {
-		many, _ := b.Sides()
+		many, one := b.Sides()
 		b.Kind, b.Place, b.Ordered = Join, b.Inputs[many].Place, b.Inputs[many].Ordered
+
+		// Only the hashed labels of a placed row are sure to be its stored series'.
+		stored := b.Place == Placed && m.On && !slices.ContainsFunc(m.MatchingLabels, unhashed)
+		b.Narrows = stored && e.Op != parser.LUNLESS && filtersMore(b.Inputs[many].source, b.Inputs[one].source)
 	}
+}
+
+func unhashed(name string) bool { return !topology.Hashed(name) }
+
+// filtersMore reports whether a has a matcher, the name aside, that b lacks. If it
+// has none, as when a dashboard's variables filter both, it is likely to match all of b.
+func filtersMore(a, b parser.Expr) bool {
+	others := slices.Concat(parser.ExtractSelectors(b)...)
+	return slices.ContainsFunc(slices.Concat(parser.ExtractSelectors(a)...), func(m *labels.Matcher) bool {
+		return m.Name != labels.MetricName && !slices.ContainsFunc(others, func(o *labels.Matcher) bool {
+			return o.Name == m.Name && o.Type == m.Type && o.Value == m.Value
+		})
+	})
 }
 
 // signatures reduces the right side of "and" or "unless" to the signatures that

@@ -106,6 +106,9 @@ func explainInput(n *Node, i int, g steps.Grid, where string) *Stage {
 	}
 	if where == "shards" {
 		s = &Stage{Op: "broadcast", Where: "root", Detail: what, Inputs: []*Stage{s}}
+		if n.IsSide(i) && n.Narrows {
+			s.Notes = []string{"if large, only the rows that can match"}
+		}
 	}
 	return s
 }

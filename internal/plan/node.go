@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/fanoutdb/fanout/internal/steps"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // A Kind says how an operator is evaluated. Its number is part of the wire format.
@@ -63,6 +62,10 @@ type Node struct {
 	// Ordered says that the rows' order is part of the answer, as for sort().
 	// Such a node has one step.
 	Ordered bool
+
+	// Narrows says that a Join's side may be cut down, before it is sent, to the
+	// signatures of the series that its other input selects.
+	Narrows bool
 
 	// Key is set if the node's value is worth caching.
 	Key *Key
@@ -198,7 +201,7 @@ func (n *Node) Rewrites() []string {
 	} else if n.Kind == Join {
 		names = slices.Clone(n.Matching().Include)
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !topology.Hashed(name) })
+	return slices.DeleteFunc(names, unhashed)
 }
 
 // Group returns the labels of the group in which an Aggregate puts a series. For

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fanoutdb/fanout/test/harness"
 	"github.com/fanoutdb/fanout/test/suite"
@@ -61,7 +62,9 @@ func (r *realCluster) Load(samples []promql.Sample) {
 		if s.H != nil {
 			one.Histograms = []prompb.Histogram{prompb.FromFloatHistogram(s.T, s.H)}
 		} else {
-			one.Samples = []prompb.Sample{{Timestamp: s.T, Value: s.F}}
+			// The generated encoder leaves out a value that equals zero, and so loses -0.
+			value := protowire.AppendFixed64(protowire.AppendTag(nil, 1, protowire.Fixed64Type), math.Float64bits(s.F))
+			one.Samples = []prompb.Sample{{Timestamp: s.T, XXX_unrecognized: value}}
 		}
 		series = append(series, one)
 	}
