@@ -2,11 +2,12 @@
 // that it asks for, and not for those in between.
 //
 // Every timestamp and every bit of every value comes back as it went in. The encoder's guesses
-// (the scrape interval, the trend, the number of decimals) decide only how small a chunk is and
+// (the scrape interval, the number of decimals) decide only how small a chunk is and
 // how fast it reads. The package checks nothing: whoever stores a chunk keeps its checksum.
 //
 // A chunk is a sequence of runs, and a run is a grid of slots, one for each scrape. The slot of a
-// time is one division away, and the value in a slot two loads. docs/formats.md draws the bytes.
+// time is one division away, and the value in a slot a few population counts.
+// docs/formats.md draws the bytes.
 package chunk
 
 import (

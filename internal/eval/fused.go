@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"github.com/fanoutdb/fanout/internal/broadcast"
 	"github.com/fanoutdb/fanout/internal/cpu"
 	"github.com/fanoutdb/fanout/internal/kernel"
 	"github.com/fanoutdb/fanout/internal/partial"
@@ -30,9 +29,6 @@ var errUnfit = errors.New("the kernels cannot run this")
 
 // pointsBetweenChecks is how much is evaluated before the context is looked at again.
 const pointsBetweenChecks = 1 << 15
-
-// mostJoinedGroups bounds the map that spares a join from building each row's labels.
-const mostJoinedGroups = 1024
 
 // A fused scan takes each series from its chunks into the partial in one go,
 // through a row that stays in the processor's cache.
@@ -325,60 +321,4 @@ func (f *fused) addWhole(series labels.Labels, row []float64, first, end int) er
 	steps.Clear(row[:first])
 	steps.Clear(row[end:])
 	return f.add(&steps.Table{Rows: []steps.Row{{Labels: series, Floats: row}}})
-}
-
-// deliverMatches joins a row to each row of the side that has its signature. The
-// root has made sure that no two of those have a sample where any series has one.
-func (f *fused) deliverMatches(from origin, first int, row []float64) error {
-	join, m, series := &f.stages[f.join], f.matching(), f.labelsOf(from)
-	if slices.ContainsFunc(m.Include, series.Has) {
-		return errUnfit
-	}
-	f.matched = true
-	f.signature = broadcast.Signature(f.signature[:0], m, series)
-	for match := range f.fragment.Inputs[join.slot].Side.Match(f.signature) {
-		end := first + len(row)
-		joined := f.joined[first:end]
-		done := first
-		for run := range match.Runs() {
-			if run.Histogram != nil {
-				return errUnfit
-			}
-			if from, to := max(run.From, first), min(run.To, end); from < to {
-				steps.Clear(f.joined[done:from])
-				copy(f.joined[from:to], f.row[from:to])
-				join.Apply(f.joined[from:to], run.Float)
-				done = to
-			}
-		}
-		steps.Clear(f.joined[done:end])
-		if f.runStages(f.stages[f.join+1:], first, joined); blank(joined) {
-			continue
-		}
-		if err := f.addMatch(series, match, first, joined); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (f *fused) addMatch(series labels.Labels, match broadcast.Row, first int, row []float64) (err error) {
-	if !f.grouped {
-		match.Include(f.matching(), f.finalLabels(series))
-		return f.addWhole(f.builder.Labels(), f.joined, first, first+len(row))
-	}
-	key := &f.key
-	classKey(key, f.grouping, series.Get)
-	key.B = append(key.B, match.Included...)
-	handle, ok := f.joinedGroups[string(key.B)]
-	if !ok {
-		match.Include(f.matching(), f.finalLabels(series))
-		if handle, err = f.groupOf(f.builder); err != nil {
-			return err
-		}
-		if len(f.joinedGroups) < mostJoinedGroups {
-			f.joinedGroups[string(key.B)] = handle
-		}
-	}
-	return f.out.AddFloats(handle, first, row)
 }
