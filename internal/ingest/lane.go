@@ -81,7 +81,7 @@ func (l *lane) awaitTurn() bool {
 	l.running = running
 	l.mu.Unlock()
 	if running && !full {
-		sleep(l.router.ctx, l.router.pace.Reserve().Delay())
+		sleep(l.router.ctx, l.router.pacer.wait(l.leader))
 	}
 	return running
 }

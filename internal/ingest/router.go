@@ -30,12 +30,6 @@ const (
 	// backfillTimeout is for each of committing and reaching every replica.
 	backfillTimeout = 12 * time.Second
 	rollCallTimeout = 3 * time.Second
-
-	// batchesPerSecond paces the batches of all shards together. Each costs an
-	// entry, three fsyncs and half a dozen messages whatever its size, so under
-	// load a shard waits its turn, and its batch grows meanwhile. A request to an
-	// idle node waits for nothing.
-	batchesPerSecond = 1000
 )
 
 type Config struct {
@@ -57,7 +51,7 @@ type Router struct {
 	metrics *metrics
 
 	writeLanes, backfillLanes []lane // by shard
-	pace                      *rate.Limiter
+	pacer                     *pacer
 	complain                  rate.Sometimes
 
 	ctx  context.Context // ends at Close
@@ -74,7 +68,7 @@ func New(config Config) *Router {
 		metrics:       newMetrics(config.Registerer),
 		writeLanes:    make([]lane, shards),
 		backfillLanes: make([]lane, shards),
-		pace:          rate.NewLimiter(batchesPerSecond, shards),
+		pacer:         newPacer(shards),
 		complain:      rate.Sometimes{Interval: 10 * time.Second},
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())

@@ -175,14 +175,20 @@ func (c *core) missesAny() bool {
 }
 
 // place takes in where the topology wants each shard. Every node works out the
-// same favourite leaders from it: as few on any one store as can be.
+// same favourite leaders from it. Neighbouring shards on the same stores get the
+// same leader, so that their entries share envelopes and syncs; beyond that, as
+// few lead on any one store as can be.
 func (c *core) place(shards [][]string) (err error) {
 	c.shards = shards
 	led := map[string]int{}
+	var order []string
+	turn := 0
 	for shard, stores := range shards {
-		turn := shard % len(stores)
-		order := slices.Concat(stores[turn:], stores[:turn])
-		slices.SortStableFunc(order, func(a, b string) int { return cmp.Compare(led[a], led[b]) })
+		if shard == 0 || !slices.Equal(stores, shards[shard-1]) {
+			order = slices.Concat(stores[turn%len(stores):], stores[:turn%len(stores)])
+			slices.SortStableFunc(order, func(a, b string) int { return cmp.Compare(led[a], led[b]) })
+			turn++
+		}
 		led[order[0]]++
 		if c.group(shard) == nil && slices.Contains(stores, c.name) || c.missed(shard) {
 			err = errors.Join(err, c.add(shard))
