@@ -13,6 +13,7 @@ const (
 	// that a flapping store does not keep interrupting writes.
 	steadyFor   = 5 * time.Second
 	steadyTicks = int(steadyFor / tick)
+	rankTicks   = 2 // between the turns of two candidates
 )
 
 // An election holds a replica's timers. Followers are timed here and not by
@@ -47,7 +48,7 @@ func (g *Group) standIn(ticks int) {
 	if rank < 0 || !g.eager() {
 		rank = len(g.favourites)
 	}
-	g.standAt = g.quiet + ticks + 1 + 2*rank + g.core.rand.IntN(2)
+	g.standAt = g.quiet + ticks + 1 + rankTicks*rank + g.core.rand.IntN(2)
 }
 
 func (g *Group) heardLeader() {
@@ -65,15 +66,19 @@ func (g *Group) tickFollower() {
 	}
 }
 
-// leaderGone skips the wait for silence.
-func (g *Group) leaderGone() {
+// leaderGone skips the wait for silence, and for the old leader's turn if it
+// has said that it will not stand.
+func (g *Group) leaderGone(name string, eager bool) {
 	_ = g.raft.ForgetLeader()
 	g.standIn(0)
+	if !eager && slices.Index(g.favourites, name) < slices.Index(g.favourites, g.core.name) {
+		g.standAt -= rankTicks
+	}
 }
 
 func (g *Group) noteReport(p *peer) {
 	if r := p.reports[g.shard]; r != nil && g.raft != nil && g.leader == p.id && !r.leading && r.term >= g.log.term {
-		g.leaderGone()
+		g.leaderGone(p.name, r.eager)
 	}
 }
 

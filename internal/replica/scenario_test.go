@@ -34,10 +34,10 @@ func (w *world) requireNoWritesFor(d time.Duration) {
 	require.Equal(w, before, w.acked())
 }
 
-func TestEachStoreLeadsOneShard(t *testing.T) {
-	w, _, _, _ := busyWorld(t, 1)
-	for shard, s := range w.stores {
-		require.True(t, s.status(shard).Leader)
+func TestShardsOnTheSameStoresShareALeader(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	for shard := range w.shards {
+		require.True(t, a.status(shard).Leader)
 	}
 }
 
