@@ -174,27 +174,34 @@ func (c *core) missesAny() bool {
 	return false
 }
 
-// place takes in where the topology wants each shard. Every node works out the
-// same favourite leaders from it. Neighbouring shards on the same stores get the
-// same leader, so that their entries share envelopes and syncs; beyond that, as
-// few lead on any one store as can be.
-func (c *core) place(shards [][]string) (err error) {
-	c.shards = shards
-	led := map[string]int{}
+// favouritesOf ranks each shard's stores by their claim to lead, the same way on
+// every node. Neighbouring shards on the same stores get one leader, so that
+// their entries share envelopes and syncs. Beyond that, the lead is spread.
+func favouritesOf(shards [][]string) [][]string {
+	favourites, led, turn := make([][]string, len(shards)), map[string]int{}, 0
 	var order []string
-	turn := 0
 	for shard, stores := range shards {
 		if shard == 0 || !slices.Equal(stores, shards[shard-1]) {
 			order = slices.Concat(stores[turn%len(stores):], stores[:turn%len(stores)])
 			slices.SortStableFunc(order, func(a, b string) int { return cmp.Compare(led[a], led[b]) })
 			turn++
 		}
+		favourites[shard] = order
 		led[order[0]]++
+	}
+	return favourites
+}
+
+// place takes in where the topology wants each shard.
+func (c *core) place(shards [][]string) (err error) {
+	c.shards = shards
+	favourites := favouritesOf(shards)
+	for shard, stores := range shards {
 		if c.group(shard) == nil && slices.Contains(stores, c.name) || c.missed(shard) {
 			err = errors.Join(err, c.add(shard))
 		}
 		if g := c.group(shard); g != nil {
-			g.wanted, g.favourites = stores, order
+			g.wanted, g.favourites = stores, favourites[shard]
 		}
 	}
 	return err

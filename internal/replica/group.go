@@ -61,7 +61,9 @@ func (g *Group) tick() {
 	for _, name := range slices.Concat(g.wanted, g.newestRoster().members()) {
 		if name != g.core.name {
 			p := g.core.peer(name)
-			p.owed = p.owed || !g.joined // the first tries may have found no connection
+			// The first tries may have found no connection, and word that a leader's disk
+			// has failed may have been overtaken by the entry that it failed on.
+			p.owed = p.owed || !g.joined || g.core.writeErr != nil
 		}
 	}
 	g.expireCallers()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/wal/waltest"
 )
 
@@ -207,4 +208,15 @@ func TestRecoveryFromOneDisk(t *testing.T) {
 			w.requireHealthy(15 * time.Second)
 		})
 	}
+}
+
+func TestLeadersAreSpreadOverTheZones(t *testing.T) {
+	layout, err := topology.New(18, 1)
+	require.NoError(t, err)
+	led := map[string]int{}
+	for _, order := range favouritesOf(layout.Shards) {
+		leader, _ := layout.Node(order[0])
+		led[leader.Zone]++
+	}
+	require.Equal(t, map[string]int{"a": 6, "b": 6, "c": 6}, led)
 }
