@@ -174,7 +174,7 @@ func (g *Group) fetch() {
 	}
 	from := sources[g.core.rand.IntN(len(sources))]
 	atLeast := max(g.outrunAt, g.log.base.index) // so that a log reaches back to it
-	g.fetching = true
+	g.fetching, g.fetchAt = true, g.core.ticks
 	g.core.host.fetch(g.shard, from, atLeast, func(dir string, at base, err error) {
 		if err != nil {
 			g.fetched(from, err)
@@ -191,8 +191,10 @@ func (g *Group) fetch() {
 }
 
 func (g *Group) fetched(from string, err error) {
+	took := g.core.ticks - g.fetchAt
 	g.fetching, g.fetchAt = false, g.core.ticks+beatTicks
 	if err != nil {
+		g.fetchAt += took // a copy that keeps failing at its end, for lack of space, must not hog the network
 		g.logger.Warn("could not take a snapshot from a peer; will try again", "from", from, "err", err)
 	} else {
 		g.logger.Info("took a snapshot from a peer", "from", from, "index", g.applied)

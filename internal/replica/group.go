@@ -240,6 +240,8 @@ func (g *Group) whyNotServing() string {
 		return "the shard has moved to another store"
 	case !g.joined:
 		return g.whyNotJoined()
+	case !g.sound() && g.noSoundCopy():
+		return "its data is damaged or missing, and so is every other replica's: restore a backup"
 	case !g.sound():
 		return "fetching a snapshot from a peer"
 	case !g.caughtUp():

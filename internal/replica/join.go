@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 
 	"go.etcd.io/raft/v3"
@@ -128,6 +129,11 @@ func (g *Group) atImpasse() bool {
 		return false
 	}
 	return c.lost > 1 || g.log.lost && g.floorIsGone(c)
+}
+
+func (g *Group) noSoundCopy() bool {
+	c := g.census()
+	return !g.restoring && len(c.silent) == 0 && !slices.ContainsFunc(c.reports, func(r *report) bool { return r.sound })
 }
 
 // floorIsGone reports whether the log that set the floor has since been cut short.
