@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql/promqltest"
 	"github.com/prometheus/prometheus/util/teststorage"
@@ -89,6 +91,34 @@ func TestResetsAtTimeSplitsAndBlockBoundaries(t *testing.T) {
 		prometheus.agrees(c.Client, query, midnight.Add(time.Hour), midnight.Add(2*time.Hour), step)
 		prometheus.agrees(c.Client, query, start, end, step)
 		prometheus.agrees(c.Uncached(), query, start, end, step)
+	}
+}
+
+// Engines that merge replicas' samples have taken a change of replica for a counter
+// reset, and have chosen at random between a stale marker and a value.
+func TestEveryReplicaGivesTheSameAnswer(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	start := time.Now().Add(-6 * time.Hour).Truncate(time.Minute)
+	at := func(minute int) time.Time { return start.Add(time.Duration(minute) * time.Minute) }
+	stale := math.Float64frombits(value.StaleNaN)
+	for i := range 9 {
+		c.Backfill(harness.Series(start, time.Minute, 10, func(n int) float64 { return float64(60 * n) }, "x_total", "i", fmt.Sprint(i))).OK()
+	}
+	c.Backfill(harness.Sample(at(10), stale, "x_total", "i", "0"), harness.Sample(at(10), 600, "x_total", "i", "1")).OK()
+	second := c.Backfill(harness.Sample(at(10), 600, "x_total", "i", "0"), harness.Sample(at(10), stale, "x_total", "i", "1"))
+	require.Equal(t, http.StatusBadRequest, second.Code, "the first sample stays")
+
+	for _, alone := range []string{"store-0", "store-1", "store-2"} {
+		others := slices.DeleteFunc([]string{"store-0", "store-1", "store-2"}, func(name string) bool { return name == alone })
+		c.Signal(syscall.SIGSTOP, others...)
+		var answer harness.Response
+		harness.Eventually(t, func() error {
+			answer = c.Uncached().Query(`1000 * sum(resets(x_total[1h])) + sum(rate(x_total[5m] offset 1m)) + count(x_total) / 10`, at(10))
+			return answer.Err()
+		})
+		require.InDelta(t, 9.8, float64(answer.Vector()[0].Value), 1e-9, alone)
+		c.Signal(syscall.SIGCONT, others...)
 	}
 }
 
