@@ -117,6 +117,23 @@ func TestReadersSeeEachSampleOnceBesideWritesCutsAndCompactions(t *testing.T) {
 	}
 }
 
+func TestCompactionEndsDuringAFlush(t *testing.T) {
+	dir := t.TempDir()
+	db := openTest(t, dir, Options{})
+	for n := range 3 {
+		require.NoError(t, db.Flush())
+		scrape(t, db, 0, 5, n)
+		db.Cut(Checkpoint{})
+	}
+	v := db.View()
+	defer v.Close()
+	require.NoError(t, db.compact(t.Context()))
+	require.Equal(t, 1, db.Stats().Blocks)
+	require.NoError(t, db.flush(v, db.pending.Load()))
+	require.NoError(t, db.Close())
+	requireCount(t, openTest(t, dir, Options{}), 15)
+}
+
 // Series come and go for ten days; retention is two.
 func TestChurnLevelsOff(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
@@ -178,7 +195,7 @@ func TestHeadStaysWithinItsMemory(t *testing.T) {
 	requireCount(t, db, 1000)
 }
 
-func TestGeneration(t *testing.T) {
+func TestEpochChangesOnlyWhenSeriesExpire(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
 	generation := func() Generation {
 		v := db.View()
@@ -189,6 +206,8 @@ func TestGeneration(t *testing.T) {
 	scrape(t, db, 0, 3, 0)
 	checkpoint(t, db, 1)
 	db.Expire(start)
+	checkpoint(t, db, 2)
+	requireCount(t, db, 3)
 	require.Equal(t, Generation{epoch, 3}, generation())
 	db.Expire(start + hourMillis)
 	require.NotEqual(t, epoch, generation().Epoch, "series were forgotten")

@@ -68,8 +68,9 @@ func (db *DB) Flush() error {
 	if c == nil {
 		return nil
 	}
-	start := time.Now()
-	err := db.flush(c)
+	start, v := time.Now(), db.View()
+	defer v.Close()
+	err := db.flush(v, c)
 	db.options.Metrics.observe("flush", start, err)
 	if err != nil {
 		db.report(err)
@@ -83,9 +84,8 @@ func (db *DB) Flush() error {
 	return nil
 }
 
-func (db *DB) flush(c *cut) error {
-	v, files := db.View(), new(draft)
-	defer v.Close()
+func (db *DB) flush(v *View, c *cut) error {
+	files := new(draft)
 	defer files.close()
 	heads := v.heads[:slices.Index(v.heads, c.head)+1]
 
