@@ -40,6 +40,7 @@ func reachable(address net.Addr, patience time.Duration) bool {
 
 func TestCutStopsANodeThatKeepsDialling(t *testing.T) {
 	if err := CanCut(); err != nil {
+		require.Empty(t, os.Getenv("CI"), "CI skips nothing, but %v", err)
 		t.Skip(err)
 	}
 	healthyPort, accepted := listen(t)

@@ -41,7 +41,7 @@ func (b *Bar) Add(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.done += n
-	if b.done == 0 || time.Since(b.drawn) < b.period {
+	if n == 0 || time.Since(b.drawn) < b.period {
 		return
 	}
 	b.drawn = time.Now()
