@@ -45,8 +45,10 @@ func (r *Report) Text() string {
 	if c := r.Restart; c != nil {
 		line("cold restart of %s: ready after %s; p99 under %s after %s, and under twice what it was after %s", c.Node, c.Ready, dashboardLimit, c.WithinLimit, c.AsBefore)
 	}
+	failed := 0
 	for _, kind := range slices.Sorted(maps.Keys(r.Failures)) {
-		line("%d x %s, warm-up included, such as: %s", r.Failures[kind].Count, kind, r.Failures[kind].Example)
+		failed += r.Failures[kind].Count
+		line("%d x %s in the whole run, such as: %s", r.Failures[kind].Count, kind, r.Failures[kind].Example)
 	}
 	steps := r.Checks.Steps
 	line("\n%d answers checked, %d wrong: %d steps exactly, %d within bounds, %d left open by samples on their way",
@@ -57,8 +59,12 @@ func (r *Report) Text() string {
 	for _, way := range r.Lighter {
 		line("lighter than the promise: %s", way)
 	}
-	line("\n%s (p99 under %s for dashboards and %s for rules, no wrong answer)",
-		map[bool]string{true: "the limits HOLD", false: "the limits DO NOT HOLD"}[r.Holds()], dashboardLimit, ruleLimit)
+	verdict := "DO NOT HOLD"
+	if r.Holds() {
+		verdict = "HOLD"
+	}
+	line("\nthe limits %s (p99 under %s for dashboards and %s for rules, no wrong answer); %d requests failed in the measurement, %d in the whole run",
+		verdict, dashboardLimit, ruleLimit, r.Dashboards.Failed+r.Rules.Failed, failed)
 	return b.String()
 }
 

@@ -1,0 +1,86 @@
+package seed
+
+import (
+	"context"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
+	"github.com/fanoutdb/fanout/internal/launch"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+const end = 1_800_000_000_000
+
+func newSeeder(t *testing.T) Seeder {
+	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 2, End: end, History: 3_600_000, ShortHistory: 60_000})
+	require.NoError(t, err)
+	return Seeder{Dir: t.TempDir(), Fleet: fleet, Through: ledger.At(end).Delayed(), Progress: io.Discard}
+}
+
+// contents returns a replica's series in the order of their ids.
+func contents(t *testing.T, data string, shard int) (series []string) {
+	db, err := samples.Open(store.SamplesDir(data, shard), samples.Options{})
+	require.NoError(t, err)
+	defer db.Close()
+	view := db.View()
+	defer view.Close()
+	for _, id := range view.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "job", "")}, 0) {
+		series = append(series, view.Labels(id).String())
+	}
+	return series
+}
+
+// Raft's entries name series by id, so replicas that disagreed would put live samples into the wrong series.
+func TestReplicasSeededApartAgreeOnIDs(t *testing.T) {
+	together := newSeeder(t)
+	l, err := together.Cluster(t.Context(), 6)
+	require.NoError(t, err)
+	cluster, err := topology.Load(filepath.Join(together.Dir, launch.TopologyFile))
+	require.NoError(t, err)
+
+	const shard = 4
+	var want []string
+	var samples int64
+	for s := range together.Fleet.Select(math.MinInt64, end) {
+		ts, _ := s.Append(nil, nil, math.MinInt64, together.Through.Of(s))
+		if samples += int64(len(ts)); len(ts) > 0 && topology.ShardOf(s.Labels(), 6) == shard {
+			want = append(want, s.Labels().String())
+		}
+	}
+	require.Equal(t, samples, l.Samples)
+
+	holders := cluster.Shards[shard]
+	apart := newSeeder(t)
+	_, err = apart.Stores(t.Context(), cluster, holders[1:2])
+	require.NoError(t, err)
+	got := contents(t, filepath.Join(together.Dir, holders[0]), shard)
+	require.True(t, slices.Equal(got, contents(t, filepath.Join(apart.Dir, holders[1]), shard)))
+	require.True(t, slices.Equal(slices.Sorted(slices.Values(want)), slices.Sorted(slices.Values(got))))
+
+	_, err = apart.Stores(t.Context(), cluster, holders[1:2])
+	require.ErrorContains(t, err, "already exists")
+	_, err = together.Cluster(t.Context(), 6)
+	require.ErrorContains(t, err, "already holds a cluster")
+}
+
+func TestAnInterruptedSeedLeavesNothing(t *testing.T) {
+	s := newSeeder(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := s.Cluster(ctx, 3)
+	require.ErrorIs(t, err, context.Canceled)
+	left, err := os.ReadDir(s.Dir)
+	require.NoError(t, err)
+	require.Empty(t, slices.DeleteFunc(left, func(e os.DirEntry) bool { return !e.IsDir() && e.Name() != launch.TopologyFile }))
+}
