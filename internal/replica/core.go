@@ -22,8 +22,9 @@ const (
 	// Elections are timed in ticks, and ticks that a starved or paused process
 	// misses are not made up for: it does not blame its own stall on the leader.
 	tick         = 100 * time.Millisecond
-	beatTicks    = 5  // between heartbeats, and between the entries of an idle leader
-	silenceTicks = 12 // without a word, after which a leader or a quorum is given up
+	beatTicks    = 5   // between heartbeats, and between the entries of an idle leader
+	silenceTicks = 12  // without a word, after which a peer is given up
+	starvedTicks = 150 // for which one late tick is remembered
 
 	beat    = beatTicks * tick
 	silence = silenceTicks * tick
@@ -59,8 +60,11 @@ type core struct {
 	rand   *rand.Rand
 	logger *slog.Logger
 
+	ticks       int
+	tickedAt    time.Duration
+	starvedTill int // ticks
+
 	boot   uint64
-	ticks  int
 	peers  []*peer                  // by name
 	groups atomic.Pointer[[]*Group] // by shard; replaced, not changed
 	shards [][]string               // where the topology wants each shard
@@ -209,6 +213,11 @@ func (c *core) place(shards [][]string) (err error) {
 
 func (c *core) tick() {
 	c.ticks++
+	now := c.host.uptime()
+	if c.ticks > 1 && now-c.tickedAt > 3*tick {
+		c.starvedTill = c.ticks + starvedTicks
+	}
+	c.tickedAt = now
 	for _, g := range c.held() {
 		g.tick()
 	}
@@ -219,6 +228,9 @@ func (c *core) tick() {
 		c.compact()
 	}
 }
+
+// starved reports whether this process has lately been short of CPU or disk.
+func (c *core) starved() bool { return c.ticks < c.starvedTill }
 
 // flush carries out all that the events since the last flush have led to. The
 // entries of every group go to disk in one write, so that proposals which

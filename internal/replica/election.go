@@ -14,10 +14,12 @@ const (
 	steadyFor   = 5 * time.Second
 	steadyTicks = int(steadyFor / tick)
 	rankTicks   = 2 // between the turns of two candidates
+	// A leader steps down after this long without an answer from a quorum.
+	lonelyTicks = 2 * silenceTicks
 )
 
-// An election holds a replica's timers. Followers are timed here and not by
-// Raft, whose random timeouts can neither be seeded nor favour a store.
+// An election holds a replica's timers. They are kept here and not by Raft,
+// whose timeouts can neither be seeded, nor favour a store, nor allow for load.
 type election struct {
 	leader       uint64 // as Raft last said
 	leaderTerm   uint64
@@ -27,6 +29,7 @@ type election struct {
 	handOverAt   int // the value of led from which to try a handover
 	falteredTill int // the core's tick until which others make better leaders
 	commitAtBeat uint64
+	answeredAt   map[uint64]int // by follower: the value of led at its last answer
 }
 
 func (g *Group) leads() bool {
@@ -57,6 +60,9 @@ func (g *Group) heardLeader() {
 }
 
 func (g *Group) tickFollower() {
+	if g.leader != raft.None && g.core.starved() && g.core.ticks%2 == 0 {
+		return // on an overloaded cluster a late leader is rarely a dead one: wait twice as long
+	}
 	if g.quiet++; g.quiet >= silenceTicks {
 		_ = g.raft.ForgetLeader() // fails only in a mode that we do not use
 	}
@@ -106,6 +112,7 @@ func (g *Group) noteLeader() {
 	if s.Lead == s.ID {
 		g.logger.Info("leading", "term", s.GetTerm())
 		g.quiet, g.led, g.handOverAt, g.commitAtBeat = 0, 0, 0, g.log.commit
+		g.answeredAt = map[uint64]int{}
 		g.lastStamp = g.log.baseAt(g.log.last().index).stamp
 		g.proposeTick()
 		for range g.core.ticks % beatTicks {
@@ -116,11 +123,13 @@ func (g *Group) noteLeader() {
 }
 
 func (g *Group) tickLeader() {
-	g.raft.Tick()
-	if !g.leads() {
+	if g.led++; g.lonely() {
+		g.logger.Info("stepping down, for want of a quorum")
+		g.stopRaft() // it starts again as a follower
 		return
 	}
-	if g.led++; g.core.ticks%beatTicks == 0 {
+	g.raft.Tick()
+	if g.core.ticks%beatTicks == 0 {
 		if g.core.ticks-g.proposedAt >= beatTicks/2 {
 			g.proposeTick()
 		}
@@ -130,10 +139,23 @@ func (g *Group) tickLeader() {
 	g.handOver()
 }
 
+func (g *Group) lonely() bool {
+	voters, with := g.log.roster().voters, 0
+	for _, name := range voters {
+		if name == g.core.name || g.led-g.answeredAt[idOf(name)] < lonelyTicks {
+			with++
+		}
+	}
+	return with <= len(voters)/2
+}
+
 // handOver passes the lead to a better store, if there is one.
 func (g *Group) handOver() {
 	r := g.log.roster()
 	urgent := !g.eager() || len(r.voters) > len(g.wanted) && r.voters[g.surplus(r)] == g.core.name
+	if g.led == g.handOverAt-steadyTicks {
+		g.raft.TransferLeader(idOf(g.core.name)) // calls off the last handover
+	}
 	if g.led < g.handOverAt {
 		return
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -105,14 +106,14 @@ func (g *Group) startRaft() {
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        idOf(g.core.name),
-		ElectionTick:              silenceTicks,
+		ElectionTick:              math.MaxInt32, // see election
 		HeartbeatTick:             beatTicks,
 		Storage:                   g.log,
 		Applied:                   g.log.commit, // Raft only hands us changes of membership
 		MaxSizePerMsg:             1 << 20,
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          8 << 20,
-		CheckQuorum:               true,
+		CheckQuorum:               true, // so that no vote is given while a leader is heard
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
@@ -140,6 +141,10 @@ func (g *Group) step(m *raftpb.Message) {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if g.behind() && (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {
 			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if g.leader == m.GetTo() {
+			g.answeredAt[m.GetFrom()] = g.led
 		}
 	case raftpb.MsgTimeoutNow:
 		if g.behind() {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
@@ -82,7 +83,8 @@ func (m *fileMachine) Close() error { return nil }
 
 // A cluster is one shard on real sockets, files and clocks.
 type cluster struct {
-	*testing.T
+	testing.TB
+	logBytes int64
 	dir      string
 	topology *topology.Topology
 	nodes    map[string]*Node
@@ -92,7 +94,11 @@ type cluster struct {
 
 func newCluster(t *testing.T) *cluster {
 	t.Parallel()
-	c := &cluster{T: t, dir: t.TempDir(), nodes: map[string]*Node{}, stop: map[string]func(){}, want: []string{seedData}}
+	return startCluster(t, 16<<10)
+}
+
+func startCluster(t testing.TB, logBytes int64) *cluster {
+	c := &cluster{TB: t, logBytes: logBytes, dir: t.TempDir(), nodes: map[string]*Node{}, stop: map[string]func(){}, want: []string{seedData}}
 	c.topology = &topology.Topology{Shards: [][]string{{"a", "b", "c"}}}
 	for _, name := range c.topology.Shards[0] {
 		require.NoError(t, Found(c.folder(name), name, c.topology.Shards))
@@ -121,7 +127,7 @@ func (c *cluster) start(name string) {
 	id := transport.Identity{Cluster: c.dir, Node: name}
 	server, peers := transport.NewServer(id), transport.NewPeers(id, c.topology)
 	n, err := Start(Config{
-		Name: name, Dir: c.folder(name), Shards: c.topology.Shards, Peers: peers, Server: server, Now: time.Now, LogBytes: 16 << 10,
+		Name: name, Dir: c.folder(name), Shards: c.topology.Shards, Peers: peers, Server: server, Now: time.Now, LogBytes: c.logBytes,
 		Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 		Open: func(int) (Machine, error) {
 			m := &fileMachine{path: c.folder(name) + "/machine"}
@@ -272,4 +278,25 @@ func FuzzEnvelope(f *testing.F) {
 			require.True(t, bytes.Equal(v.encode(), again.encode()))
 		}
 	})
+}
+
+// BenchmarkPropose commits entries of 1 kB through three nodes with real sockets and syncs.
+func BenchmarkPropose(b *testing.B) {
+	for _, writers := range []int{1, 64} {
+		b.Run(fmt.Sprint(writers, " writers"), func(b *testing.B) {
+			c := startCluster(b, defaultLogBytes)
+			g, data := c.nodes["a"].Group(0), make([]byte, 1000)
+			c.eventually("a leads", func() bool { return g.Status().Leader })
+			b.ResetTimer()
+			var all errgroup.Group
+			all.SetLimit(writers)
+			for range b.N {
+				all.Go(func() error {
+					_, _, err := g.Propose(b.Context(), data)
+					return err
+				})
+			}
+			require.NoError(b, all.Wait())
+		})
+	}
 }

@@ -85,6 +85,29 @@ func TestWritesResumeWithoutTheLeader(t *testing.T) {
 	}
 }
 
+// Every store stalls again and again, for up to 2 s, as on a machine with far
+// more work than cores.
+func TestStarvedStoresKeepTheirLeader(t *testing.T) {
+	var elections uint64
+	for seed := range uint64(5) {
+		w, a, _, _ := busyWorld(t, seed)
+		for _, s := range w.stores {
+			var stall func()
+			stall = func() {
+				d := w.upTo(2 * time.Second)
+				s.process.busyUntil = w.time + d
+				w.after(d+w.upTo(3*time.Second), stall)
+			}
+			stall()
+		}
+		w.run(10 * time.Second)
+		term := a.process.group(0).log.term
+		w.run(2 * time.Minute)
+		elections += a.process.group(0).log.term - term
+	}
+	require.Zero(t, elections)
+}
+
 func TestAnOldDiskAndALaggingReplicaWait(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
 	old := b.disk.clone()
