@@ -34,6 +34,8 @@ const (
 
 var errTooLarge = failure.New(failure.Execution, "the request is too large: send fewer samples at a time (max_samples_per_send in Prometheus)")
 
+var errFull = errors.New("too many samples are waiting for their shards, so send these again: if no shard is down, raise --memory-limit")
+
 // ServeWrite serves Prometheus's remote write, 1.0 and 2.0.
 func (r *Router) ServeWrite(w http.ResponseWriter, req *http.Request) { r.serve(w, req, r.write) }
 
@@ -58,6 +60,9 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, deliver func(*
 	decode, err := chooseDecoder(req.Header)
 	if err != nil {
 		return http.StatusUnsupportedMediaType, err
+	}
+	if r.full() {
+		return http.StatusServiceUnavailable, errFull
 	}
 	account := r.pool.Open(0)
 	defer account.Close()

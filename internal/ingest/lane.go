@@ -80,7 +80,7 @@ func (l *lane) awaitTurn() bool {
 	running, full := len(l.queue) > 0, l.bytes >= maxBatchBytes/2
 	l.running = running
 	l.mu.Unlock()
-	if running && !full {
+	if running && !full && !l.router.crowded() {
 		sleep(l.router.ctx, l.router.pacer.wait(l.leader))
 	}
 	return running

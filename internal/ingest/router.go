@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,7 +38,7 @@ type Config struct {
 	// Holders names the stores that have a shard or should. While it moves, there are over three.
 	Holders    func(shard int) []string
 	Peers      *transport.Peers
-	Pool       *budget.Pool
+	Pool       *budget.Pool // not nil
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -53,6 +54,7 @@ type Router struct {
 	writeLanes, backfillLanes []lane // by shard
 	pacer                     *pacer
 	complain                  rate.Sometimes
+	waiting                   atomic.Int64 // bytes held by the requests that wait for shards
 
 	ctx  context.Context // ends at Close
 	stop context.CancelFunc
@@ -82,12 +84,20 @@ func New(config Config) *Router {
 // Close fails the requests under way, and all later ones.
 func (r *Router) Close() { r.stop() }
 
+// Samples that wait must not take the memory that queries need. Once they hold
+// a quarter of the pool, batches are no longer held back. At a half, as when a
+// shard is down, senders keep their samples.
+func (r *Router) crowded() bool { return r.waiting.Load() > r.pool.Size()/4 }
+func (r *Router) full() bool    { return r.waiting.Load() > r.pool.Size()/2 }
+
 func (r *Router) write(samples *request) error {
 	return r.commit(samples, r.writeLanes, writeTimeout)
 }
 
 // commit hands each part to its shard's lane, and waits for all of them.
 func (r *Router) commit(samples *request, lanes []lane, timeout time.Duration) error {
+	r.waiting.Add(samples.reserved)
+	defer r.waiting.Add(-samples.reserved)
 	samples.deadline = time.Now().Add(timeout)
 	samples.pending.Add(len(samples.parts))
 	for i := range samples.parts {

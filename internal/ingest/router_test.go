@@ -166,3 +166,29 @@ func TestBackfillNeedsEveryReplica(t *testing.T) {
 	c.stores[2].deaf.Store(false)
 	c.requireStored(want)
 }
+
+func TestStuckWritesLeaveMemoryForQueries(t *testing.T) {
+	t.Parallel()
+	c, now := startCluster(t), time.Now().UnixMilli()
+	wide := make([]prompb.TimeSeries, 40)
+	for i := range wide {
+		wide[i] = point(fmt.Sprintf("%050000d", i), now, 1)
+	}
+	for _, s := range c.stores {
+		s.deaf.Store(true)
+	}
+	var senders sync.WaitGroup
+	for !c.router.full() {
+		before := c.router.waiting.Load()
+		senders.Go(func() { c.write(wide...) })
+		require.Eventually(t, func() bool { return c.router.waiting.Load() > before }, time.Minute, time.Millisecond)
+	}
+	require.Contains(t, c.write(wide...).Body.String(), "too many samples are waiting")
+	require.Less(t, c.pool.Used(), c.pool.Size()*2/3)
+
+	for _, s := range c.stores {
+		s.deaf.Store(false)
+	}
+	senders.Wait()
+	requireStatus(t, http.StatusNoContent, c.write(wide...))
+}
