@@ -77,6 +77,11 @@ func (m *machine) apply(ctx context.Context, n *plan.Node, g steps.Grid, inputs 
 	if err != nil {
 		return nil, err
 	}
+	// Every step can raise an annotation of its own, and each takes a byte a
+	// step, in a few copies.
+	if err := m.afford(len(raised)/2, g); err != nil {
+		return nil, err
+	}
 	t := &steps.Table{Grid: g, Rows: rowsOf(value, g)}
 	if len(raised) == 0 || g.Len == 1 || !n.Divisible && !n.Counts() {
 		raise(&t.Notes, n, raised, g.Len-1, g.Len)

@@ -101,7 +101,9 @@ func TestManyStepsAreCutIntoFragments(t *testing.T) {
 
 func TestASubqueryWithTooManyStepsIsRefused(t *testing.T) {
 	c := loaded(t, 2, parseSamples(t, "x 1", 1))
-	for _, text := range []string{"max_over_time(x[10y:1ms])", "max_over_time(vector(1)[10y:1ms])", "max_over_time(x[10y:1ms]) * on () group_left x"} {
+	for _, text := range []string{"max_over_time(x[10y:1ms])", "max_over_time(vector(1)[10y:1ms])", "max_over_time(x[10y:1ms]) * on () group_left x",
+		"max_over_time(quantile_over_time(time(), vector(1)[1s:1s])[6h:1s])", // a warning of its own at each step
+	} {
 		_, err := c.Query(suite.Query{Text: text})
 		require.Equal(t, failure.Execution, failure.KindOf(err), "%s: %v", text, err)
 	}

@@ -10,8 +10,10 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -131,6 +133,10 @@ func New(text string, start, end, step int64, o Options) (*Plan, error) {
 // prepare parses a query and resolves all that depends on its whole range, such
 // as end() and step(), so that no part of the range can give it another meaning.
 func prepare(text string, s Span, o Options) (parser.Expr, error) {
+	// Prometheus's engine counts nanoseconds in 64 bits, and wraps round.
+	if limit := int64(math.MaxInt64 / time.Millisecond); s.Start < -limit || s.End > limit {
+		return nil, errors.New("cannot evaluate before the year 1678 or after 2261: times are in seconds since 1970")
+	}
 	expr, err := o.Features.Parser().ParseExpr(text)
 	if err != nil {
 		return nil, err

@@ -87,6 +87,11 @@ func TestBadQueries(t *testing.T) {
 	}
 }
 
+func TestMillisecondsGivenAsSecondsAreRefused(t *testing.T) {
+	_, err := New("x", 1_800_000_000_000_000, 0, 0, Options{})
+	require.ErrorContains(t, err, "times are in seconds")
+}
+
 func TestParseFeatures(t *testing.T) {
 	features, err := ParseFeatures([]string{"promql-duration-expr,promql-experimental-functions", "promql-binop-fill-modifiers"})
 	require.NoError(t, err)
