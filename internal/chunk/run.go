@@ -91,6 +91,12 @@ func (r *run) hole(i int) hole { return hole(binary.LittleEndian.Uint16(r.holes[
 // holesBefore counts the holes in slots below the given one.
 func (r *run) holesBefore(slot int) int {
 	lo, hi := 0, r.holeCount()
+	switch { // a run's ends are asked about most
+	case hi == 0 || slot <= r.hole(0).slot():
+		return 0
+	case slot > r.hole(hi-1).slot():
+		return hi
+	}
 	for lo < hi {
 		if mid := (lo + hi) / 2; r.hole(mid).slot() < slot {
 			lo = mid + 1
@@ -109,24 +115,29 @@ func (r *run) time(slot int) int64 {
 	case r.flags&allLate != 0:
 		return r.due(slot) + int64(r.late.at(slot))
 	case r.flags&someLate != 0 && r.isLate(slot):
-		return r.due(slot) + int64(r.late.at(r.lateBefore(slot)))
+		return r.due(slot) + int64(r.late.at(r.countLate(0, slot)))
+	}
+	return r.due(slot)
+}
+
+// between is a time after the slot before this one, and before the next.
+func (r *run) between(slot int) int64 {
+	if r.interval == 0 {
+		return r.time(slot)
 	}
 	return r.due(slot)
 }
 
 func (r *run) isLate(slot int) bool { return r.lateSlots[slot>>3]>>(slot&7)&1 != 0 }
 
-// lateBefore counts the bits of lateSlots below the given one.
-func (r *run) lateBefore(slot int) int {
-	n := bits.OnesCount8(r.lateSlots[slot>>3] & (1<<(slot&7) - 1))
-	b := r.lateSlots[:slot>>3]
-	for ; len(b) >= 8; b = b[8:] {
-		n += bits.OnesCount64(binary.LittleEndian.Uint64(b))
+// countLate counts the bits of lateSlots from one slot up to another.
+func (r *run) countLate(from, to int) int {
+	b := r.lateSlots[from>>6*8:]
+	n := -bits.OnesCount64(load(b) & lowBits[from&63])
+	for range to>>6 - from>>6 {
+		n, b = n+bits.OnesCount64(binary.LittleEndian.Uint64(b)), b[8:]
 	}
-	for _, x := range b {
-		n += bits.OnesCount8(x)
-	}
-	return n
+	return n + bits.OnesCount64(load(b)&lowBits[to&63])
 }
 
 // value is the value in a slot that is not a hole.
@@ -210,7 +221,7 @@ func (r *run) readTimes(from int, out []int64) {
 			out[i] += int64(r.late.at(from + i))
 		}
 	case r.flags&someLate != 0:
-		item := r.lateBefore(from)
+		item := r.countLate(0, from)
 		for i := range out {
 			if r.isLate(from + i) {
 				out[i] += int64(r.late.at(item))

@@ -149,7 +149,7 @@ func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
 	}
 	for i := range r.holeCount() {
 		if slot := r.hole(i).slot(); from < slot && slot < to {
-			k.holes = append(k.holes, r.time(slot))
+			k.holes = append(k.holes, r.between(slot))
 		}
 	}
 	if k.wantDrops && r.flags&rising == 0 {

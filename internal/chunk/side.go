@@ -84,6 +84,7 @@ func (s *side) mendLate(r *run, from, to int, rank int64) {
 	if s.after {
 		safe -= r.interval
 	}
+	counted, item := 0, 0 // a slot, and how many before it are late
 	for i := from; i < to; i++ {
 		ts, ranks := s.T[i:to], s.Rank[i:to]
 		if r.flags&allLate != 0 {
@@ -93,10 +94,12 @@ func (s *side) mendLate(r *run, from, to int, rank int64) {
 		}
 		switch {
 		case i == to:
-		case s.At(i)-safe < s.T[i]:
+		case s.At(i)-safe < s.T[i] || r.flags&allLate != 0:
 			s.lookUp(r, i, rank)
 		default:
-			s.T[i] = r.time(int(s.Rank[i] - rank))
+			slot := int(s.Rank[i] - rank)
+			counted, item = slot, item+r.countLate(counted, slot)
+			s.T[i] += int64(r.late.at(item))
 		}
 	}
 }

@@ -83,8 +83,8 @@ func (x *extrapolation) at(i int, change float64, s *stretch) float64 {
 		x.measure(s, before, after, gaps)
 	}
 	// A counter is not stretched back past where it would have been zero. The division that finds
-	// that point is spared when it must be further back than the window is wide.
-	if first := x.first.V[i]; x.kind&counter != 0 && !(first > 2*change && s.toStart <= s.sampled) && change > 0 && first >= 0 {
+	// that point is spared when it is clearly further back than the window goes.
+	if first := x.first.V[i]; x.kind&counter != 0 && !(first*s.sampled > change*(2*s.toStart)) && change > 0 && first >= 0 {
 		if toZero := float64(s.sampled * (first / change)); toZero < s.toStart {
 			return change * x.factor(s.sampled, toZero, s.toEnd)
 		}
