@@ -183,6 +183,9 @@ func (g generator) vector(depth int) string {
 			"absent", "absent_over_time", "timestamp", "sort", "vector", "abs"), depth-1)
 	case 16:
 		return g.vector(0)
+	case 17: // what fails or warns at only a few steps
+		return fmt.Sprintf("%s((%s) and on () vector(time()) %% 240 == %d)", pick(g, "abs", "max", ""),
+			pick(g, g.vector(depth-1), `{__name__=~"a_total|b"}`, "native"), 60*g.IntN(4))
 	}
 	return g.call(pick(g, vectorFunctions...), depth-1)
 }
