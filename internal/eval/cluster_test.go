@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"sync"
 	"testing"
 
@@ -26,6 +28,7 @@ import (
 // where time is cut, and which steps come from a cache.
 type cluster struct {
 	t       testing.TB
+	dir     string
 	shards  []Shard
 	options plan.Options
 	uncut   bool // nothing is cached, and time is cut only as the plan says
@@ -44,12 +47,12 @@ type cachedStep struct {
 
 func newCluster(t testing.TB, shards int, seed uint64) *cluster {
 	c := &cluster{
-		t: t, options: plan.Options{Features: plan.AllFeatures},
+		t: t, dir: t.TempDir(), options: plan.Options{Features: plan.AllFeatures},
 		rand: rand.New(rand.NewPCG(seed, 0)), cache: map[cachedStep]*steps.Table{},
 	}
-	dir, memo := t.TempDir(), NewMemo(16<<20)
+	memo := NewMemo(16 << 20)
 	for id := range shards {
-		db, err := samples.Open(fmt.Sprint(dir, "/", id), samples.Options{})
+		db, err := samples.Open(fmt.Sprint(c.dir, "/", id), samples.Options{})
 		require.NoError(t, err)
 		c.shards = append(c.shards, Shard{id, db, memo})
 	}
@@ -62,6 +65,7 @@ func (c *cluster) Close() {
 		require.NoError(c.t, shard.Samples.Close())
 	}
 	c.shards = nil
+	require.NoError(c.t, os.RemoveAll(c.dir))
 }
 
 func (c *cluster) Load(batch []promql.Sample) {
@@ -76,6 +80,25 @@ func (c *cluster) Load(batch []promql.Sample) {
 		}
 		if err != nil {
 			c.t.Fatal(err)
+		}
+	}
+}
+
+// LoadInBlocks loads the samples in up to three rounds, in no order of time, and
+// flushes all but the last to blocks.
+func (c *cluster) LoadInBlocks(all []promql.Sample) {
+	rounds := make([][]promql.Sample, 1+c.intN(3))
+	for stretch := range slices.Chunk(all, 1+c.intN(100)) {
+		i := c.intN(len(rounds))
+		rounds[i] = append(rounds[i], stretch...)
+	}
+	for i, round := range rounds {
+		if c.Load(round); i+1 == len(rounds) {
+			break
+		}
+		for _, shard := range c.shards {
+			shard.Samples.Cut(samples.Checkpoint{Applied: uint64(i + 1)})
+			require.NoError(c.t, shard.Samples.Flush())
 		}
 	}
 }

@@ -28,8 +28,8 @@ func TestAgainstPrometheus(t *testing.T) {
 	}
 	cases := int(*worlds) * queriesPerWorld
 	t.Logf("%d cases: %v", cases, tally)
-	require.Greater(t, tally[sameAnswer], cases/2, "too few queries test anything")
-	require.Less(t, tally[partlyOpen]+tally[anotherError], cases/20, "too many answers are excused")
+	require.Greater(t, tally[sameAnswer], cases*6/10, "too few queries test anything")
+	require.Less(t, tally[partlyOpen]+tally[anotherError], cases/100, "too many answers are excused")
 }
 
 const queriesPerWorld = 250
@@ -44,8 +44,10 @@ func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) {
 	for _, c := range []*cluster{whole, ours, twin} {
 		defer c.Close()
 		c.options.Lookback = lookback
-		c.Load(samples)
 	}
+	whole.Load(samples)
+	ours.LoadInBlocks(samples)
+	twin.LoadInBlocks(samples)
 	j := judge{samples: whole.shards[0].Samples, lookback: lookback, rand: rand.New(rand.NewPCG(seed, 2))}
 	shrinkLimits(t, g.Rand)
 
@@ -53,6 +55,9 @@ func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) {
 	for range queriesPerWorld {
 		// Some queries come again with another range, or inside another, for the cache's sake.
 		next := g.query()
+		for j.answersNothing(next) && !g.oneIn(4) {
+			next = g.query()
+		}
 		if q.Text != "" && len(q.Text) < 200 && g.oneIn(6) {
 			next.Text = fmt.Sprintf(pick(g, "%s", "%s", "\n  %s", "1 * (%s)"), q.Text)
 			next.Start, next.End = q.Start, q.Start+next.End-next.Start

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -55,11 +56,20 @@ type outcome struct {
 	notes  []string
 }
 
+// quoted finds computed values in annotations, which are held to the tolerance of any other.
+var quoted = regexp.MustCompile(`\d+\.\d{9,}(e.\d+)?`)
+
 // ranks stands in for a step, under which an outcome has its values by their place in the answer.
 const ranks = math.MinInt64
 
 func outcomeOf(sorted bool, a suite.Answer, err error) outcome {
 	o := outcome{err: err, points: map[int64]map[string]promql.Sample{}, notes: slices.Sorted(slices.Values(slices.Concat(a.Warnings, a.Infos)))}
+	for i, note := range o.notes {
+		o.notes[i] = quoted.ReplaceAllStringFunc(note, func(number string) string {
+			v, _ := strconv.ParseFloat(number, 64)
+			return fmt.Sprintf("%.9g", v)
+		})
+	}
 	add := func(s promql.Sample) {
 		if o.points[s.T] == nil {
 			o.points[s.T] = map[string]promql.Sample{}
@@ -140,6 +150,11 @@ func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, er
 		return "", fmt.Errorf("answered, but Prometheus fails with %q", want.err)
 	}
 	return partlyOpen, got.agreesWith(slices.DeleteFunc(wants, failed), slices.DeleteFunc(shuffled, failed))
+}
+
+func (j judge) answersNothing(q suite.Query) bool {
+	a, err := suite.Ask(j.ordered(nil), q, j.lookback)
+	return err == nil && len(outcomeOf(false, a, nil).points) == 0
 }
 
 // agreesWith checks the steps on which all of wants agree, and the annotations
