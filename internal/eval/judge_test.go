@@ -292,6 +292,10 @@ func nudged(text string) string {
 				wrap(e.Expr, "order")
 			}
 		}
+		// Its comparison is not an order where a label is missing.
+		if e, ok := node.(*parser.Call); ok && strings.HasPrefix(e.Func.Name, "sort_by_label") {
+			wrap(e.Args[0], "order")
+		}
 		return nil
 	})
 	for _, at := range slices.Backward(slices.Sorted(maps.Keys(inserts))) {
