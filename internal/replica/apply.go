@@ -125,7 +125,8 @@ func (g *Group) spoil(err error) bool {
 }
 
 // release reports whether the log can be cut at index, and works towards that.
-func (g *Group) release(index uint64, patient bool) bool {
+// The more segments the log has, the less it waits for.
+func (g *Group) release(index uint64, segments int) bool {
 	if index == g.log.base.index {
 		return true
 	}
@@ -133,13 +134,15 @@ func (g *Group) release(index uint64, patient bool) bool {
 		return false
 	}
 	if g.machine.Durable() < index {
-		if g.applied >= index {
+		if g.applied >= index && segments > keptSegments {
 			g.checkpoint()
 		}
 		return false
 	}
 	for _, name := range g.log.roster().members() {
-		if r := g.recentReport(name); patient && r != nil && r.last.index < index {
+		r := g.reportOf(name)
+		needs := name != g.core.name && (r == nil || r.last.index < index)
+		if needs && (segments <= keptSegments || segments < mostSegments && g.recentReport(name) != nil) {
 			return false
 		}
 	}

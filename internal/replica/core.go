@@ -30,7 +30,7 @@ const (
 	silence = silenceTicks * tick
 
 	defaultLogBytes = 64 << 20
-	keptSegments    = 4  // the log's usual length
+	keptSegments    = 4  // the log's length before it asks for checkpoints, and gives up on absent peers
 	mostSegments    = 32 // its length while it waits for a peer to catch up
 )
 
@@ -224,7 +224,7 @@ func (c *core) tick() {
 	if c.ticks%beatTicks == 0 && c.missesAny() {
 		c.replace(c.shards)
 	}
-	if c.file.Segments() > keptSegments && c.writeErr == nil {
+	if c.file.Segments() > 1 && c.writeErr == nil {
 		c.compact()
 	}
 }
@@ -362,7 +362,7 @@ func (c *core) logs(yield func(shard int, l *log) bool) {
 func (c *core) compact() {
 	oldest, free := c.file.Oldest(), true
 	for _, g := range c.held() {
-		free = g.release(g.log.lastIn(oldest), c.file.Segments() < mostSegments) && free
+		free = g.release(g.log.lastIn(oldest), c.file.Segments()) && free
 	}
 	if !free {
 		return

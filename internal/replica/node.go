@@ -39,7 +39,7 @@ type Config struct {
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // may be nil
-	LogBytes   int64                 // the log's usual size; 0 means 64 MiB
+	LogBytes   int64                 // the log asks for checkpoints beyond this; 0 means 64 MiB
 }
 
 // A Node runs the replicas of one store.

@@ -175,6 +175,28 @@ func TestTheOnlyCurrentReplicaGivesSnapshotsBeforeItCanCommit(t *testing.T) {
 	w.requireHealthy(15 * time.Second)
 }
 
+func TestTheLogIsKeptOnlyForThoseWhoNeedIt(t *testing.T) {
+	w, a, _, c := busyWorld(t, 1)
+	checkpoint := func() {
+		for _, g := range a.process.held() {
+			require.NoError(t, g.machine.Checkpoint())
+		}
+		w.run(time.Second)
+	}
+	file := a.process.file
+	w.until("the log is long", time.Minute, func() bool { return file.Segments() == keptSegments })
+	oldest := file.Oldest()
+	checkpoint()
+	require.GreaterOrEqual(t, file.Oldest(), oldest+keptSegments-1)
+
+	c.kill()
+	for range 20 {
+		checkpoint()
+	}
+	require.GreaterOrEqual(t, file.Segments(), keptSegments, "c may be back soon")
+	require.LessOrEqual(t, file.Segments(), keptSegments+1, "or never")
+}
+
 func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
 	w, a, _, _ := busyWorld(t, 1)
 	for _, s := range w.stores {
