@@ -10,10 +10,12 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"reflect"
 	"runtime"
 	"runtime/debug"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -106,6 +108,8 @@ func (n *node) now() time.Time { return time.Now().Add(n.clockOffset) }
 
 // run serves a role until ctx ends.
 func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node) (*service, error)) error {
+	// People send it to reload, but the topology, web config and certificates are followed without it.
+	signal.Ignore(syscall.SIGHUP)
 	t, self, err := f.load(role)
 	if err != nil {
 		return err
