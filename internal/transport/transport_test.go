@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/topology"
@@ -86,6 +87,12 @@ func TestAnotherClusterIsRefused(t *testing.T) {
 	serve(t, l, echo)
 	_, err := peerAt(t, "other", l).Call(t.Context(), "m", nil)
 	require.ErrorContains(t, err, "another cluster")
+}
+
+func TestAnotherProtocolVersionIsRefused(t *testing.T) {
+	hello := metadata.Pairs(keyProtocol, "99", keyCluster, "c", keyFrom, "caller", keyTo, "callee")
+	_, err := serve(t, listen(t), echo).admit(metadata.NewIncomingContext(t.Context(), hello))
+	require.ErrorContains(t, err, `not "99": run one version of Fanout`)
 }
 
 func TestSilenceGrowsUntilThePeerSpeaks(t *testing.T) {
