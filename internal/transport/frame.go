@@ -7,6 +7,8 @@
 package transport
 
 import (
+	"time"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
@@ -57,6 +59,8 @@ type frame struct {
 	id     uint64 // pairs a call with its reply or cancellation
 	method string
 	body   []byte
+
+	linger time.Duration // how long it may wait for company; not sent
 }
 
 func (f frame) encode(e *wire.Encoder) {
@@ -85,21 +89,24 @@ type stream interface {
 	RecvMsg(any) error
 }
 
-// receive hands each frame that arrives to handle, until the stream fails.
+// receive hands each batch that arrives to handle, until the stream fails.
 // Bodies are never reused, so handle may keep them.
-func receive(s stream, handle func(frame)) error {
+func receive(s stream, handle func([]frame)) error {
+	var frames []frame
 	for {
 		var batch []byte
 		if err := s.RecvMsg(&batch); err != nil {
 			return err
 		}
 		for d := wire.NewDecoder(batch); len(d.B) > 0; {
-			f := frame{kind: frameKind(d.Byte()), id: d.Uvarint(), method: d.String(), body: d.Bytes()}
+			frames = append(frames, frame{kind: frameKind(d.Byte()), id: d.Uvarint(), method: d.String(), body: d.Bytes()})
 			if d.Err() != nil {
 				return d.Err()
 			}
-			handle(f)
 		}
+		handle(frames)
+		clear(frames)
+		frames = frames[:0]
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,29 +14,44 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// Calls linger on a link that has lately had a hundred a second, unless there
+// is nobody to share a message with: a long poll, and one client's call.
+const (
+	callLinger = 12 * time.Millisecond
+	callMemory = 200 * time.Millisecond
+	busyCalls  = 20
+	quietCalls = 2
+)
+
 // A link is one connection to a peer. It takes frames while it is still being
 // made, and once it has failed it stays failed.
 type link struct {
-	peer    *Peer
-	dialled time.Time
-	ctx     context.Context // ends, with the reason, when the link fails
-	fail    context.CancelCauseFunc
-	outbox  *outbox
+	peer      *Peer
+	dialledAt int64           // uptime
+	ctx       context.Context // ends, with the reason, when the link fails
+	fail      context.CancelCauseFunc
+	outbox    *outbox
+	// unconfirmed says that a message was sent since the peer was last heard.
+	unconfirmed atomic.Bool
 
-	mu      sync.Mutex
-	lastID  uint64
-	waiting map[uint64]chan frame
+	mu       sync.Mutex
+	lastID   uint64
+	calls    float64 // made lately, each fading over callMemory
+	calledAt int64
+	waiting  map[uint64]chan frame
 }
 
 func dial(p *Peer) *link {
-	l := &link{peer: p, dialled: time.Now(), outbox: newOutbox(), waiting: map[uint64]chan frame{}}
-	l.ctx, l.fail = context.WithCancelCause(p.peers.ctx)
 	p.askedAt.CompareAndSwap(0, uptime())
+	l := &link{peer: p, dialledAt: uptime(), outbox: newOutbox(), waiting: map[uint64]chan frame{}}
+	l.ctx, l.fail = context.WithCancelCause(p.peers.ctx)
 	l.outbox.offer(frame{kind: kindPing})
 	go l.watch()
 	go func() { l.fail(errors.New(status.Convert(l.run()).Message())) }()
 	return l
 }
+
+func (l *link) age() time.Duration { return time.Duration(uptime() - l.dialledAt) }
 
 func (l *link) run() error {
 	id := l.peer.peers.id
@@ -62,13 +79,12 @@ func (l *link) run() error {
 	}
 	// A failed send fails the stream, and receive has the better reason.
 	go func() { _ = l.outbox.drain(l.ctx, stream) }()
-	return receive(stream, func(f frame) {
-		l.peer.heard()
-		if f.kind == kindPong {
-			return
-		}
-		if reply := l.claim(f.id); reply != nil {
-			reply <- f
+	return receive(stream, func(batch []frame) {
+		l.peer.heard(l)
+		for _, f := range batch {
+			if reply := l.claim(f.id); reply != nil { // a pong's id is no call's
+				reply <- f
+			}
 		}
 	})
 }
@@ -83,23 +99,37 @@ func (l *link) watch() {
 			return
 		case <-tick.C:
 		}
-		if time.Duration(uptime()-l.peer.heardAt.Load()) < giveUpAfter/4 {
+		if l.idle() || time.Duration(uptime()-l.peer.heardAt.Load()) < giveUpAfter/4 {
 			continue
 		}
-		if silence := l.peer.Silence(); min(silence, time.Since(l.dialled)) >= giveUpAfter {
+		if silence := l.peer.Silence(); min(silence, l.age()) >= giveUpAfter+16*l.peer.peers.Delay() {
 			l.fail(fmt.Errorf("silent for %s", silence.Round(time.Second)))
 		}
 	}
 }
 
-// expect makes room for the reply to a new call.
-func (l *link) expect() (id uint64, reply <-chan frame) {
+// idle reports whether nothing that was sent could be stuck.
+func (l *link) idle() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiting) == 0 && !l.unconfirmed.Load() && l.peer.Overdue() == 0
+}
+
+// expect makes room for the reply to a new call, and says how long the call
+// should wait for others. On a quiet link that is not at all.
+func (l *link) expect() (id uint64, reply <-chan frame, linger time.Duration) {
 	c := make(chan frame, 1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lastID++
 	l.waiting[l.lastID] = c
-	return l.lastID, c
+	now := uptime()
+	l.calls = l.calls*math.Exp(-float64(now-l.calledAt)/float64(callMemory)) + 1
+	l.calledAt = now
+	if len(l.waiting) > quietCalls && l.calls > busyCalls {
+		linger = callLinger
+	}
+	return l.lastID, c, linger
 }
 
 // claim ends the wait for a call. Only the first claim gets its channel.

@@ -2,24 +2,45 @@ package transport
 
 import (
 	"context"
+	"math"
 	"sync"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// outboxBytes is how much may wait for a slow peer before senders are held.
-const outboxBytes = 4 << 20
+const (
+	// outboxBytes is how much may wait for a slow peer before senders are held.
+	outboxBytes = 4 << 20
+	// ampleBytes is a batch that gains nothing by waiting for more.
+	ampleBytes = 64 << 10
+)
 
-// An outbox gathers frames while the previous batch is being sent.
+// An outbox gathers frames into batches. A message between two processes costs
+// them a hundred times what one more frame in it does.
 type outbox struct {
-	ready chan struct{} // holds a token while batch has frames
+	ready chan struct{} // holds a token when batch should leave
 
-	mu    sync.Mutex
-	batch wire.Encoder
-	room  chan struct{} // closed when a full batch leaves; nil while there is room
+	mu     sync.Mutex
+	batch  wire.Encoder
+	leaves time.Time     // when ready gets its token; zero while batch is empty
+	timer  *time.Timer   // gives that token
+	room   chan struct{} // closed when a full batch leaves; nil while there is room
 }
 
-func newOutbox() *outbox { return &outbox{ready: make(chan struct{}, 1)} }
+func newOutbox() *outbox {
+	o := &outbox{ready: make(chan struct{}, 1)}
+	o.timer = time.AfterFunc(math.MaxInt64, o.signal)
+	o.timer.Stop()
+	return o
+}
+
+func (o *outbox) signal() {
+	select {
+	case o.ready <- struct{}{}:
+	default:
+	}
+}
 
 // offer queues f. If the outbox is full it returns, instead, a channel that is
 // closed once there is room. Frames without a body always fit: there is at
@@ -30,12 +51,20 @@ func (o *outbox) offer(f frame) (room <-chan struct{}) {
 	if o.room != nil && len(f.body) > 0 {
 		return o.room
 	}
-	if len(o.batch.B) == 0 {
-		o.ready <- struct{}{}
-	}
 	f.encode(&o.batch)
 	if o.room == nil && len(o.batch.B) >= outboxBytes {
 		o.room = make(chan struct{})
+	}
+	if len(o.batch.B) >= ampleBytes {
+		f.linger = 0
+	}
+	if leaves := time.Now().Add(f.linger); o.leaves.IsZero() || leaves.Before(o.leaves) {
+		if o.leaves = leaves; f.linger > 0 {
+			o.timer.Reset(f.linger)
+		} else {
+			o.timer.Stop()
+			o.signal()
+		}
 	}
 	return nil
 }
@@ -61,7 +90,7 @@ func (o *outbox) take() []byte {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	batch := o.batch.B
-	o.batch.B = nil
+	o.batch.B, o.leaves = nil, time.Time{}
 	if o.room != nil {
 		close(o.room)
 		o.room = nil
@@ -77,8 +106,10 @@ func (o *outbox) drain(ctx context.Context, s stream) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if err := s.SendMsg(o.take()); err != nil {
-			return err
+		if batch := o.take(); len(batch) > 0 {
+			if err := s.SendMsg(batch); err != nil {
+				return err
+			}
 		}
 	}
 }

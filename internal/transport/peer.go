@@ -15,6 +15,8 @@ const (
 	// pingAfter is how long a peer that somebody waits for may be quiet
 	// before it is asked for a sign of life.
 	pingAfter = 15 * time.Millisecond
+	// lostAfter leaves time to tell a client, within 2 s, that a shard is lost.
+	lostAfter = 1200 * time.Millisecond
 	// giveUpAfter is the silence after which a link is dropped and dialled
 	// anew. TCP's own retries back off to minutes, long after a cut has healed.
 	giveUpAfter = 5 * time.Second
@@ -29,6 +31,7 @@ type Peers struct {
 	ctx      context.Context
 	close    context.CancelCauseFunc
 	peers    sync.Map // name → *Peer
+	delay    delay
 }
 
 func NewPeers(id Identity, t *topology.Topology) *Peers {
@@ -43,6 +46,13 @@ func (p *Peers) SetTopology(t *topology.Topology) { p.topology.Store(t) }
 
 // Close fails every call, now and later.
 func (p *Peers) Close() { p.close(errors.New("this node is stopping")) }
+
+// Delay returns how long peers have lately taken to answer a ping. When it is
+// high, the machines are starved or the network is, and silence means less.
+func (p *Peers) Delay() time.Duration { return p.delay.recent() }
+
+// Patience returns the silence after which a peer counts as lost.
+func (p *Peers) Patience() time.Duration { return lostAfter + 16*p.Delay() }
 
 // Get returns the peer of that name. Calls to one that the topology lacks fail.
 func (p *Peers) Get(name string) *Peer {
@@ -79,14 +89,14 @@ func (p *Peer) Call(ctx context.Context, method string, request []byte) ([]byte,
 		return nil, err
 	}
 	l := p.connect()
-	id, reply := l.expect()
-	if l.outbox.put(ctx, l.ctx.Done(), frame{kind: kindCall, id: id, method: method, body: request}) {
+	id, reply, linger := l.expect()
+	if l.outbox.put(ctx, l.ctx.Done(), frame{kind: kindCall, id: id, method: method, body: request, linger: linger}) {
 		select {
 		case f := <-reply:
 			return f.result()
 		case <-l.ctx.Done():
 		case <-ctx.Done():
-			l.outbox.offer(frame{kind: kindCancel, id: id})
+			l.outbox.offer(frame{kind: kindCancel, id: id, linger: linger})
 		}
 	}
 	l.claim(id)
@@ -100,6 +110,7 @@ func (p *Peer) Call(ctx context.Context, method string, request []byte) ([]byte,
 // dropped the message at once; true is no promise that it arrives.
 func (p *Peer) Send(method string, message []byte) bool {
 	l := p.connect()
+	l.unconfirmed.Store(true)
 	return l.ctx.Err() == nil && checkSize(message) == nil &&
 		l.outbox.offer(frame{kind: kindMessage, method: method, body: message}) == nil
 }
@@ -127,16 +138,20 @@ func (p *Peer) Overdue() time.Duration {
 	return 0
 }
 
-func (p *Peer) heard() {
-	p.heardAt.Store(uptime())
-	p.askedAt.Store(0)
+func (p *Peer) heard(l *link) {
+	now := uptime()
+	p.heardAt.Store(now)
+	l.unconfirmed.Store(false)
+	if asked := p.askedAt.Swap(0); asked > l.dialledAt { // a peer that was down is not a slow one
+		p.peers.delay.observe(time.Duration(now - asked))
+	}
 }
 
 // connect returns the current link, which may have failed a moment ago.
 func (p *Peer) connect() *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.link == nil || p.link.ctx.Err() != nil && time.Since(p.link.dialled) > redialAfter {
+	if p.link == nil || p.link.ctx.Err() != nil && p.link.age() > redialAfter {
 		p.link = dial(p)
 	}
 	return p.link

@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,8 +20,11 @@ import (
 	"github.com/fanoutdb/fanout/internal/failure"
 )
 
-// maxCalls bounds the calls that one peer may have running on a server.
-const maxCalls = 8192
+const (
+	// maxCalls bounds the calls that one peer may have running on a server.
+	maxCalls    = 8192
+	replyLinger = 4 * time.Millisecond
+)
 
 // An Identity is who a node is to its peers.
 type Identity struct {
@@ -120,47 +126,67 @@ type guest struct {
 	calls map[uint64]context.CancelFunc
 }
 
-func (g *guest) handle(f frame) {
-	switch f.kind {
-	case kindPing:
-		g.outbox.offer(frame{kind: kindPong})
-	case kindMessage:
-		if r := g.server.receivers[f.method]; r != nil {
-			r(g.name, f.body)
+func (g *guest) handle(batch []frame) {
+	// The replies to a batch wait for each other, but not for long.
+	unanswered := new(atomic.Int32)
+	for _, f := range batch {
+		if f.kind == kindCall {
+			unanswered.Add(1)
 		}
-	case kindCancel:
-		g.end(f.id)
-	case kindCall:
-		ctx, cancel := context.WithCancel(g.ctx)
-		g.mu.Lock()
-		g.calls[f.id] = cancel
-		crowded := len(g.calls) > maxCalls
-		g.mu.Unlock()
-		if crowded {
-			g.answer(ctx, f, func(context.Context, []byte) ([]byte, error) {
-				return nil, failure.New(failure.Busy, "%s already runs %d calls for %s", g.server.id.Node, maxCalls, g.name)
-			})
-			return
+	}
+	for _, f := range batch {
+		switch f.kind {
+		case kindPing:
+			g.outbox.offer(frame{kind: kindPong})
+		case kindMessage:
+			if r := g.server.receivers[f.method]; r != nil {
+				r(g.name, f.body)
+			}
+		case kindCancel:
+			g.end(f.id)
+		case kindCall:
+			g.begin(f, unanswered)
 		}
-		g.running.Go(func() { g.answer(ctx, f, g.server.handlers[f.method]) })
 	}
 }
 
-func (g *guest) answer(ctx context.Context, call frame, h Handler) {
-	defer g.end(call.id)
-	reply := frame{kind: kindReply, id: call.id}
-	var err error
-	if h == nil {
-		err = failure.New(failure.Unavailable, "%s has no method %q", g.server.id.Node, call.method)
-	} else if reply.body, err = h(ctx, call.body); err == nil {
-		err = checkSize(reply.body)
+func (g *guest) begin(call frame, unanswered *atomic.Int32) {
+	ctx, cancel := context.WithCancel(g.ctx)
+	g.mu.Lock()
+	g.calls[call.id] = cancel
+	crowded := len(g.calls) > maxCalls
+	g.mu.Unlock()
+	answer := func() {
+		defer g.end(call.id)
+		reply := frame{kind: kindReply, id: call.id}
+		var err error
+		if reply.body, err = g.run(ctx, call, crowded); err != nil {
+			reply = errorFrame(call.id, err)
+		}
+		if unanswered.Add(-1) > 0 {
+			reply.linger = replyLinger
+		}
+		if ctx.Err() == nil {
+			g.outbox.put(ctx, nil, reply)
+		}
 	}
-	if err != nil {
-		reply = errorFrame(call.id, err)
+	if crowded {
+		answer()
+	} else {
+		g.running.Go(answer)
 	}
-	if ctx.Err() == nil {
-		g.outbox.put(ctx, nil, reply)
+}
+
+func (g *guest) run(ctx context.Context, call frame, crowded bool) ([]byte, error) {
+	h := g.server.handlers[call.method]
+	switch {
+	case crowded:
+		return nil, failure.New(failure.Busy, "%s already runs %d calls for %s", g.server.id.Node, maxCalls, g.name)
+	case h == nil:
+		return nil, failure.New(failure.Unavailable, "%s has no method %q", g.server.id.Node, call.method)
 	}
+	reply, err := h(ctx, call.body)
+	return reply, cmp.Or(err, checkSize(reply))
 }
 
 func (g *guest) end(id uint64) {

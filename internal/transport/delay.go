@@ -1,0 +1,43 @@
+package transport
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// A few peers that wake from a pause must not pass for a slow cluster, so
+	// one ping has little weight, and a bounded say.
+	delayWeight = 1.0 / 32
+	delayCap    = time.Second
+	// delayMemory is the time in which the average fades when nobody pings.
+	delayMemory = 3 * time.Second
+)
+
+// A delay is a moving average of the time that pings take.
+type delay struct {
+	mu      sync.Mutex
+	average float64
+	at      int64 // uptime
+}
+
+func (d *delay) fade() {
+	now := uptime()
+	d.average *= math.Exp(-float64(now-d.at) / float64(delayMemory))
+	d.at = now
+}
+
+func (d *delay) observe(took time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.fade()
+	d.average += delayWeight * (float64(min(took, delayCap)) - d.average)
+}
+
+func (d *delay) recent() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.fade()
+	return time.Duration(d.average)
+}
