@@ -1,13 +1,7 @@
 package feed
 
 import (
-	"cmp"
-	"fmt"
-	"strings"
 	"time"
-
-	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // A View is what a query node knew of the cluster at one moment. It is never
@@ -48,39 +42,4 @@ func (v *View) Demand(mint, maxt, end int64) Demand {
 		Seal:        sealed,
 		SealedStamp: v.Changes.newest(mint, sealed),
 	}
-}
-
-// uncovered returns the shards for which no replica, under lease, vouches.
-func (v *View) uncovered(d Demand, now time.Time) topology.ShardSet {
-	var missing topology.ShardSet
-shards:
-	for shard, holders := range v.Shards {
-		for _, h := range holders {
-			if d.MetBy(h.Progress) && now.Before(h.leased) {
-				continue shards
-			}
-		}
-		missing.Add(shard)
-	}
-	return missing
-}
-
-// Lost returns the error for shards that no replica vouches for. reasons are
-// those of the first shard's replicas.
-func Lost(shards topology.ShardSet, reasons []string) error {
-	noun := "shards"
-	if shards.Len() == 1 {
-		noun = "shard"
-	}
-	return failure.New(failure.Unavailable, "no reachable replica can vouch for %s %s (%s)", noun, shards, strings.Join(reasons, "; "))
-}
-
-func (h Holder) reason(now time.Time) string {
-	switch {
-	case h.problem != nil:
-		return h.problem.Error()
-	case now.After(h.leased):
-		return fmt.Sprintf("%s is silent", h.Store)
-	}
-	return fmt.Sprintf("%s: %s", h.Store, cmp.Or(h.excuse, h.Shortfall()))
 }

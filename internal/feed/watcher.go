@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
 )
@@ -21,9 +20,6 @@ const (
 	// staleAfter is how far, in ms, a fit replica may trail its shard's best.
 	// It allows for an idle shard's ticks and for the age of reports.
 	staleAfter = 1500
-	// doubt is how long a query waits for news of a shard whose leases have
-	// only just run out: it may be this node that was held up.
-	doubt = 300 * time.Millisecond
 )
 
 // A Watcher is a query node's end of the feed.
@@ -230,36 +226,6 @@ func (h Holder) merit() int64 {
 		return h.SafeTime
 	}
 	return math.MinInt64
-}
-
-// Cover returns a view in which every shard has a live replica that vouches
-// for a query ending at end and reading [mint, maxt], and the demand that
-// those replicas meet. Otherwise it names the shards that have none.
-func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Demand, error) {
-	end = min(end, w.now().UnixMilli())
-	for waited := time.Duration(0); ; waited += viewLife {
-		v, now := w.View(), time.Now()
-		if v.skew.Abs() > maxSkew {
-			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
-		}
-		demand := v.Demand(mint, maxt, end)
-		missing := v.uncovered(demand, now)
-		if missing.Len() == 0 {
-			return v, demand, nil
-		}
-		if waited >= doubt {
-			var reasons []string
-			for _, h := range v.Shards[slices.Collect(missing.All())[0]] {
-				reasons = append(reasons, h.reason(now))
-			}
-			return nil, Demand{}, Lost(missing, reasons)
-		}
-		select {
-		case <-time.After(viewLife):
-		case <-ctx.Done():
-			return nil, Demand{}, ctx.Err()
-		}
-	}
 }
 
 // A StoreStatus is a store as this query node sees it.

@@ -10,7 +10,7 @@ const (
 	// A few peers that wake from a pause must not pass for a slow cluster, so
 	// one ping has little weight, and a bounded say.
 	delayWeight = 1.0 / 32
-	delayCap    = time.Second
+	delayCap    = 400 * time.Millisecond
 	// delayMemory is the time in which the average fades when nobody pings.
 	delayMemory = 3 * time.Second
 )
