@@ -56,6 +56,9 @@ func slotOf(key plan.Key, g steps.Grid) slot {
 	return slot{key.Text, g.Step, g.Step > 0 && g.Start%g.Step == 0}
 }
 
+// most reports whether have has most of the steps of want.
+func most(have, want steps.Grid) bool { return 2*have.Within(want).Len > want.Len }
+
 // A flight is a track being brought up to date.
 type flight struct {
 	grid steps.Grid
@@ -140,7 +143,7 @@ func (c *Cache) board(s slot, g steps.Grid, mayWait bool) (f *flight, mine bool)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	other := c.flights[s]
-	if other != nil && mayWait && 2*other.grid.Within(g).Len > g.Len {
+	if other != nil && mayWait && most(other.grid, g) {
 		return other, false
 	}
 	f = &flight{grid: g, done: make(chan struct{})}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -77,10 +76,11 @@ func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) 
 	return g
 }
 
-// appointMergers gives each run of shards to a store that holds one of them.
+// appointMergers gives each run of shards to a store that holds the first.
+// Always the same few merge, so that stores need few links to each other.
 func (g *gather) appointMergers() {
 	for run := range slices.Chunk(g.tasks, mergeShards) {
-		merger := g.choose(run[rand.IntN(len(run))]).store
+		merger := g.choose(run[0]).store
 		for _, t := range run {
 			t.merger = merger
 		}
@@ -89,7 +89,7 @@ func (g *gather) appointMergers() {
 
 // run returns once every task is done, or hopeless says so, or with an error
 // that no other replica could mend.
-func (g *gather) run(ctx context.Context, patience time.Duration, hopeless func() bool) error {
+func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool) error {
 	var cancel context.CancelFunc
 	g.ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
@@ -97,7 +97,7 @@ func (g *gather) run(ctx context.Context, patience time.Duration, hopeless func(
 	g.allowance.earn(len(g.tasks))
 	g.ask(g.tasks, first)
 
-	checks := time.NewTicker(checkEvery)
+	checks := time.NewTimer(checkEvery)
 	defer checks.Stop()
 	for g.done < len(g.tasks) {
 		select {
@@ -106,7 +106,7 @@ func (g *gather) run(ctx context.Context, patience time.Duration, hopeless func(
 				return err
 			}
 		case <-checks.C:
-			if g.check(patience); hopeless() {
+			if checks.Reset(g.check(patience)); hopeless() {
 				return nil
 			}
 		case <-ctx.Done():

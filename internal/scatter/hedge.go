@@ -7,19 +7,24 @@ import (
 )
 
 // A store is hedged for its silence, not for the time that it takes: a working
-// store answers pings, so the heaviest query is not run twice.
+// store answers pings, so the heaviest query is not run twice. The bounds on
+// silence grow with the time that the other stores take to answer theirs.
 const (
 	checkEvery = 10 * time.Millisecond
+	// Each check may ping every store that is waited for. They get rarer as the
+	// job gets older, until they take this share of its time to notice silence.
+	checkShare, rarestCheck = 8, 100 * time.Millisecond
 	// hedgeSilence is worth a hedge while the allowance lasts. A store on a
 	// crowded machine can be this late and still be working.
 	hedgeSilence = 40 * time.Millisecond
 	// sureSilence is worth a hedge in any case.
 	sureSilence = 300 * time.Millisecond
 
-	// A shard is given up when all its replicas have been silent for so long.
-	// A merging store gives up sooner: the query node may reach what it cannot.
-	rootPatience   = 1200 * time.Millisecond
-	mergerPatience = sureSilence
+	// A shard is given up when all its replicas have been silent for this share
+	// of the transport's patience. A merging store gives up sooner: the query
+	// node may reach what it cannot.
+	rootPatience   = 1.0
+	mergerPatience = 0.25
 	// lostChecks is how many checks in a row must find that, in case it was
 	// this node that stood still.
 	lostChecks = 5
@@ -69,9 +74,11 @@ const (
 	refused reason = "refused"
 )
 
-// check hedges the attempts that need it, and marks those that are hopeless.
-func (g *gather) check(patience time.Duration) {
-	now := time.Now()
+// check hedges the attempts that need it, marks those that are hopeless, and
+// says when to check again.
+func (g *gather) check(share float64) (again time.Duration) {
+	now, delay, patience := time.Now(), g.peers.Delay(), time.Duration(share*float64(g.peers.Patience()))
+	again = min(max(now.Sub(g.started)/checkShare, checkEvery), rarestCheck)
 	for _, a := range g.attempts {
 		if a.over {
 			continue
@@ -82,15 +89,18 @@ func (g *gather) check(patience time.Duration) {
 		} else {
 			a.mute++
 		}
+		if silence > patience-rarestCheck && a.mute < lostChecks {
+			again = checkEvery
+		}
 		switch {
 		case a.hedged == silent && silence < hedgeSilence:
 			g.recall(a)
 			continue
 		case a.hedged != "":
 			continue
-		case silence >= sureSilence:
+		case silence >= sureSilence+8*delay:
 			a.hedged = silent
-		case silence >= hedgeSilence && g.allowance.spend(len(a.tasks)):
+		case silence >= hedgeSilence+3*delay && g.allowance.spend(len(a.tasks)):
 			a.hedged = silent
 		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.allowance.spend(len(a.tasks)):
 			a.hedged = slow
@@ -99,6 +109,7 @@ func (g *gather) check(patience time.Duration) {
 		}
 		g.ask(a.tasks, a.hedged)
 	}
+	return again
 }
 
 // recall ends the hedges of a store that speaks again. They began later and
