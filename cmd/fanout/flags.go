@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/shard"
 )
@@ -62,6 +63,7 @@ type queryFlags struct {
 	plan          plan.Options
 	features      []string
 	spoolLimit    size
+	limits        budget.Limits
 	cancel        bool
 }
 
@@ -69,9 +71,18 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("query-timeout", "The longest that a query may run.").Default("2m").SetValue(duration{&f.timeout, time.Millisecond})
 	cmd.Flag("slow-query", "Log queries that take this long; 0 for none.").Default("5s").SetValue(duration{&f.slow, 0})
 	cmd.Flag("lookback-delta", "How far back a selector looks for a sample.").Default("5m").SetValue(duration{&f.plan.Lookback, time.Millisecond})
+	f.addLimits(cmd)
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
 	cmd.Flag("enable-feature", "Experimental PromQL, by Prometheus's names for it.").PlaceHolder("NAME,...").StringsVar(&f.features)
 	cmd.Flag("enable-cancel", "Let clients cancel running queries.").BoolVar(&f.cancel)
+}
+
+func (f *queryFlags) addLimits(cmd flagger) {
+	l := &f.limits
+	cmd.Flag("max-query-series", "The most series that one stage of a query may select.").Default("10M").SetValue(amount{&l.Series})
+	cmd.Flag("max-query-points", "The most points (series times steps) that a query may evaluate.").Default("50G").SetValue(amount{&l.Points})
+	cmd.Flag("max-query-transfer", "The most bytes that a query may move between nodes.").Default("64GiB").SetValue(amount{&l.Transfer})
+	cmd.Flag("max-result-size", "The most bytes of JSON in a response, before compression.").Default("256MiB").SetValue(amount{&l.Result})
 }
 
 func (f *queryFlags) check() (err error) {
@@ -113,6 +124,20 @@ func (c count) Set(text string) error {
 		return fmt.Errorf("%q is not a whole number of %d or more", text, c.least)
 	}
 	*c.value = n
+	return nil
+}
+
+// amount is a flag that takes a positive number, perhaps with a suffix such as M or MiB.
+type amount struct{ value *int64 }
+
+func (a amount) String() string { return strconv.FormatInt(*a.value, 10) }
+
+func (a amount) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n < 1 || n > 1<<55 {
+		return fmt.Errorf("%q is not a positive amount, such as 500000, 10M or 4GiB", text)
+	}
+	*a.value = int64(n)
 	return nil
 }
 

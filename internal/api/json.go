@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
@@ -25,6 +28,9 @@ type encoder struct {
 	b   []byte
 	err error
 
+	account *budget.Account // for its limit on a result
+	written int64
+
 	// The rows of a table share their times, so each is formatted once: the
 	// point at step i begins with heads[ends[i]:ends[i+1]].
 	heads []byte
@@ -34,6 +40,9 @@ type encoder struct {
 func (e *encoder) raw(s string) { e.b = append(e.b, s...) }
 
 func (e *encoder) flush() {
+	if e.written += int64(len(e.b)); e.err == nil {
+		e.err = e.account.CheckResult(e.written)
+	}
 	if e.err == nil {
 		_, e.err = e.out.Write(e.b)
 	}
@@ -127,24 +136,56 @@ func (e *encoder) histograms(points []promql.HPoint) {
 
 // table writes rows, none of them empty, as a matrix.
 func (e *encoder) table(g steps.Grid, rows []steps.Row) {
+	if len(rows) > 0 {
+		e.formatTimes(g)
+	}
+	list(e, rows, func(r steps.Row) { e.row(g, r) })
+}
+
+// runs writes the first so many rows as a vector or a matrix, one at a time.
+func (e *encoder) runs(runs *eval.Runs, instant bool, limit int) {
+	e.formatTimes(runs.Grid)
+	e.raw("[")
+	comma := ""
+	for row, err := range runs.All() {
+		if e.err = cmp.Or(e.err, err); e.err != nil || limit == 0 {
+			break
+		}
+		if e.raw(comma); !instant {
+			e.row(runs.Grid, row)
+		} else if s := (promql.Sample{Metric: row.Labels, T: runs.Grid.Start, F: row.Floats[0]}); row.Histograms == nil {
+			e.sample(s)
+		} else {
+			s.H = row.Histograms[0]
+			e.sample(s)
+		}
+		if comma, limit = ",", limit-1; len(e.b) >= flushBytes {
+			e.flush()
+		}
+	}
+	e.raw("]")
+}
+
+func (e *encoder) formatTimes(g steps.Grid) {
 	e.heads, e.ends = e.heads[:0], append(e.ends[:0], 0)
-	for i := 0; i < g.Len && len(rows) > 0; i++ {
+	for i := range g.Len {
 		e.heads = append(appendTime(append(e.heads, `"],[`...), g.At(i)), `,"`...)
 		e.ends = append(e.ends, int32(len(e.heads)))
 	}
-	list(e, rows, func(r steps.Row) {
-		e.raw(`{"metric":`)
-		e.labels(r.Labels)
-		e.floatRow(r.Floats)
-		var points []promql.HPoint
-		for i, h := range r.Histograms {
-			if h != nil {
-				points = append(points, promql.HPoint{T: g.At(i), H: h})
-			}
+}
+
+func (e *encoder) row(g steps.Grid, r steps.Row) {
+	e.raw(`{"metric":`)
+	e.labels(r.Labels)
+	e.floatRow(r.Floats)
+	var points []promql.HPoint
+	for i, h := range r.Histograms {
+		if h != nil {
+			points = append(points, promql.HPoint{T: g.At(i), H: h})
 		}
-		e.histograms(points)
-		e.raw("}")
-	})
+	}
+	e.histograms(points)
+	e.raw("}")
 }
 
 // floatRow is where a dashboard's response spends its time. Each head also

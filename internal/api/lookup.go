@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -63,7 +64,7 @@ func (s *server) lookupParams(c *call) (l plan.Lookup, err error) {
 	return l, nil
 }
 
-type finder[T any] func(context.Context, plan.Lookup, eval.Cluster) (found []T, truncated bool, err error)
+type finder[T any] func(context.Context, plan.Lookup, eval.Cluster, *budget.Account) (found []T, truncated bool, err error)
 
 func lookUp[T any](s *server, c *call, l plan.Lookup, find finder[T], write func(*encoder, T)) error {
 	options := c.options()
@@ -72,7 +73,7 @@ func lookUp[T any](s *server, c *call, l plan.Lookup, find finder[T], write func
 		if err != nil {
 			return query.Stats{}, err
 		}
-		found, truncated, err := find(ctx, l, read)
+		found, truncated, err := find(ctx, l, read, c.account)
 		if err != nil {
 			return read.Stats(), err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -65,7 +66,11 @@ func (c *call) replyResult(result *query.Result, limit int, took time.Duration) 
 	case promql.Matrix:
 		value, truncated = truncate(v, limit)
 	case nil:
-		rows, truncated = truncate(slices.DeleteFunc(slices.Clone(result.Table.Rows), steps.Row.Empty), limit)
+		if result.Runs != nil {
+			truncated = result.Runs.Len() > limit
+		} else {
+			rows, truncated = truncate(slices.DeleteFunc(slices.Clone(result.Table.Rows), steps.Row.Empty), limit)
+		}
 	}
 	if truncated {
 		warnings = append(warnings, truncatedWarning)
@@ -76,10 +81,17 @@ func (c *call) replyResult(result *query.Result, limit int, took time.Duration) 
 	}
 
 	return c.reply(func(e *encoder) {
-		if value == nil {
+		switch {
+		case result.Runs != nil && result.Runs.Grid.Step == 0:
+			e.raw(`{"resultType":"vector","result":`)
+			e.runs(result.Runs, true, limit)
+		case result.Runs != nil:
+			e.raw(`{"resultType":"matrix","result":`)
+			e.runs(result.Runs, false, limit)
+		case value == nil:
 			e.raw(`{"resultType":"matrix","result":`)
 			e.table(result.Table.Grid, rows)
-		} else {
+		default:
 			e.raw(`{"resultType":"` + string(value.Type()) + `","result":`)
 			e.value(value)
 		}
@@ -105,7 +117,11 @@ type Explanation struct {
 	Shards int         `json:"shards"`
 	Plan   *plan.Stage `json:"plan"`
 	Text   string      `json:"text"` // Plan, as an indented tree
+	// Cost is left out if the stores cannot be asked in costPatience.
+	Cost *eval.Estimate `json:"cost,omitempty"`
 }
+
+const costPatience = time.Second
 
 func (s *server) explain(c *call) error {
 	var r query.Request
@@ -122,7 +138,13 @@ func (s *server) explain(c *call) error {
 		return blameQuery(err)
 	}
 	root := p.Explain()
-	return c.replyWith(Explanation{Query: r.Text, Steps: p.Grid.Len, Shards: len(s.Topology().Shards), Plan: root, Text: root.String()})
+	e := Explanation{Query: r.Text, Steps: p.Grid.Len, Shards: len(s.Topology().Shards), Plan: root, Text: root.String()}
+	ctx, cancel := context.WithTimeout(c.Context(), costPatience)
+	defer cancel()
+	if cost, err := s.Query.Cost(ctx, p, c.account); err == nil {
+		e.Cost = &cost
+	}
+	return c.replyWith(e)
 }
 
 func (s *server) formatQuery(c *call) error {

@@ -19,11 +19,17 @@ import (
 	"github.com/fanoutdb/fanout/internal/query"
 )
 
+// maxRead bounds a remote read request after decompression, in bytes.
+const maxRead = 64 << 10
+
 // remoteRead serves Prometheus's remote read, so that raw samples can leave again.
 func (s *server) remoteRead(c *call) error {
 	request, err := decodeRead(c.Body)
 	if err != nil {
 		return failure.New(failure.BadData, "the body is not a remote read request: %w", err)
+	}
+	if err := c.checkPatterns(request); err != nil {
+		return err
 	}
 	options := c.options()
 	return s.read(c, request.String(), func(ctx context.Context) (stats query.Stats, err error) {
@@ -55,7 +61,7 @@ func decodeRead(body io.Reader) (*prompb.ReadRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n, _ := snappy.DecodedLen(b); n > maxForm {
+	if n, _ := snappy.DecodedLen(b); n > maxRead {
 		return nil, snappy.ErrTooLarge
 	}
 	if b, err = snappy.Decode(nil, b); err != nil {
@@ -63,6 +69,19 @@ func decodeRead(body io.Reader) (*prompb.ReadRequest, error) {
 	}
 	request := new(prompb.ReadRequest)
 	return request, request.Unmarshal(b)
+}
+
+func (c *call) checkPatterns(request *prompb.ReadRequest) error {
+	var patterns []string
+	for _, q := range request.Queries {
+		for _, m := range q.Matchers {
+			patterns = append(patterns, m.Value)
+		}
+	}
+	if err := plan.CheckPatterns(patterns); err != nil {
+		return failure.New(failure.BadData, "%w", err)
+	}
+	return c.account.Reserve(plan.BytesPerChar * int64(request.Size()))
 }
 
 var matchTypes = map[prompb.LabelMatcher_Type]labels.MatchType{

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,11 +16,16 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 )
 
 // maxForm bounds the parameters of a request, in bytes.
-const maxForm = 4 << 20
+const maxForm = 1 << 20
+
+// callBytes is what any request takes in stacks and buffers. Reserving it is what
+// bounds the number of light queries.
+const callBytes = 32 << 10
 
 // A call is one request, and what it holds until its response is spooled.
 type call struct {
@@ -49,14 +55,41 @@ func (s *server) serve(e endpoint) http.HandlerFunc {
 // run gives back the query's memory before the client starts to read.
 func (c *call) run(e endpoint) error {
 	defer c.account.Close()
+	if err := c.account.Reserve(callBytes); err != nil {
+		return err
+	}
+	c.Body = reservedBody{c.Body, c.account}
 	err := c.ParseForm()
 	if err == nil {
 		err = c.ParseMultipartForm(maxForm)
 	}
-	if err != nil && !errors.Is(err, http.ErrNotMultipart) {
+	switch {
+	case failure.KindOf(err) == failure.Busy:
+		return err
+	case err != nil && !errors.Is(err, http.ErrNotMultipart):
 		return failure.New(failure.BadData, "error parsing form values: %w", err)
 	}
+	text := len(c.Form.Get("query"))
+	for _, selector := range c.Form["match[]"] {
+		text += len(selector)
+	}
+	if err := c.account.Reserve(plan.BytesPerChar * int64(min(text, plan.LongestText))); err != nil {
+		return err
+	}
 	return e(c)
+}
+
+// A reservedBody counts bytes as they arrive, and not as they are promised, so a
+// client must send much to hold much.
+type reservedBody struct {
+	io.ReadCloser
+	account *budget.Account
+}
+
+func (r reservedBody) Read(b []byte) (int, error) {
+	const copies = 4 // as the buffer grows, as a string, and unescaped
+	n, err := r.ReadCloser.Read(b)
+	return n, cmp.Or(r.account.Reserve(copies*int64(n)), err)
 }
 
 // read runs work, which goes to the stores, where it can be seen, cancelled and timed out.
@@ -115,7 +148,7 @@ var (
 func (c *call) reply(data func(*encoder), warnings, infos []string) error {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	e.out, e.err = c.body, nil
+	e.out, e.err, e.account, e.written = c.body, nil, c.account, 0
 	var z *gzip.Writer
 	if acceptsGzip(c.Header.Get("Accept-Encoding")) {
 		z = compressors.Get().(*gzip.Writer)
@@ -159,6 +192,7 @@ var statuses = map[failure.Kind]struct {
 	failure.Internal:    {http.StatusInternalServerError, "internal"},
 	failure.BadData:     {http.StatusBadRequest, "bad_data"},
 	failure.Execution:   {http.StatusUnprocessableEntity, "execution"},
+	failure.Oversize:    {http.StatusInternalServerError, "internal"},
 	failure.Busy:        {http.StatusTooManyRequests, "unavailable"},
 	failure.Unavailable: {http.StatusServiceUnavailable, "unavailable"},
 	failure.Timeout:     {http.StatusServiceUnavailable, "timeout"},

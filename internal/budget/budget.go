@@ -1,8 +1,9 @@
-// Package budget keeps a node inside its memory.
+// Package budget keeps a node inside its memory, and a query inside its limits.
 //
 // Whatever grows with the data or the query is reserved before it is
 // allocated. A request that is too large by itself fails for good; one that
-// only finds the pool taken by others may be sent again.
+// only finds the pool taken by others may be sent again. Large requests never
+// get all of the pool, so small ones always find room.
 package budget
 
 import (
@@ -15,25 +16,40 @@ import (
 
 // A Pool is the memory that one node shares among its requests.
 type Pool struct {
+	// Limits hold for each account. Set them before opening any.
+	Limits Limits
+
 	node string
 	size int64
 	used atomic.Int64
+	gate gate
 }
 
 // NewPool returns a pool of size bytes. Refusals name the node.
-func NewPool(node string, size int64) *Pool { return &Pool{node: node, size: size} }
+func NewPool(node string, size int64) *Pool {
+	return &Pool{node: node, size: size, gate: gate{size: size / 2, patience: maxWait}}
+}
 
 func (p *Pool) Size() int64 { return p.size }
 func (p *Pool) Used() int64 { return p.used.Load() }
 
-// Open starts an account that may hold limit bytes, or the whole pool if limit
-// is 0. A nil pool gives a nil account.
+// room returns how full the pool may get for an account that holds so much. Its
+// last eighth is kept for small ones.
+func (p *Pool) room(held int64) int64 {
+	if held <= p.size/128 {
+		return p.size
+	}
+	return p.size - p.size/8
+}
+
+// Open starts an account that may hold limit bytes, or as much as any may if
+// limit is 0. A nil pool gives a nil account.
 func (p *Pool) Open(limit int64) *Account {
 	if p == nil {
 		return nil
 	}
-	if limit <= 0 || limit > p.size {
-		limit = p.size
+	if most := p.room(p.size); limit <= 0 || limit > most {
+		limit = most
 	}
 	return &Account{pool: p, limit: limit}
 }
@@ -41,34 +57,82 @@ func (p *Pool) Open(limit int64) *Account {
 // An Account is one request's share of a pool. It is safe for concurrent use,
 // and a nil account has no limit.
 type Account struct {
-	pool  *Pool
-	limit int64
-	used  atomic.Int64
+	pool   *Pool
+	parent *Account // of an allowance
+	limit  int64
+	used   atomic.Int64
+
+	spent  spent
+	ticket atomic.Uint64 // its place among equals at the gate; 0 until it first comes
+	begun  atomic.Bool   // it has been through the gate
 }
+
+// Allow returns an account that draws on a, and fails with ErrOversize beyond
+// limit bytes. It need not be closed.
+func (a *Account) Allow(limit int64) *Account {
+	return &Account{parent: a, limit: limit}
+}
+
+// ErrOversize says that work was larger than its sender expected. The sender
+// should size it up and send it again, so this never reaches a client.
+var ErrOversize = failure.New(failure.Oversize, "the work is larger than its allowance")
 
 // Reserve takes n more bytes, or takes nothing and says why.
 func (a *Account) Reserve(n int64) error {
 	if a == nil {
 		return nil
 	}
-	if need := a.used.Add(n); need > a.limit {
+	held := a.used.Add(n)
+	var err error
+	switch {
+	case held > a.limit && a.pool == nil:
+		err = ErrOversize
+	case a.pool == nil:
+		err = a.parent.Reserve(n)
+	case held > a.limit:
+		err = a.tooLarge(held)
+	case a.pool.used.Add(n) > a.pool.room(held):
+		a.pool.used.Add(-n)
+		err = failure.New(failure.Busy, "other requests hold the memory of %s: try again, or raise --memory-limit", a.pool.node)
+	}
+	if err != nil {
 		a.used.Add(-n)
-		return failure.New(failure.Execution,
-			"query needs at least %s of memory, but %s allows %s: select fewer series or steps, or raise --memory-limit",
-			humanize.IBytes(uint64(need)), a.pool.node, humanize.IBytes(uint64(a.limit)))
 	}
-	if a.pool.used.Add(n) > a.pool.size {
-		a.Release(n)
-		return failure.New(failure.Busy,
-			"other requests hold the memory of %s: try again, or raise --memory-limit", a.pool.node)
+	return err
+}
+
+// Fits refuses n bytes that the account could not hold even if it were empty.
+func (a *Account) Fits(n int64) error {
+	if a == nil || n <= a.limit {
+		return nil
 	}
-	return nil
+	return a.tooLarge(n)
+}
+
+func (a *Account) tooLarge(need int64) error {
+	return failure.New(failure.Execution,
+		"query needs at least %s of memory, but %s allows %s: select fewer series or steps, or raise --memory-limit",
+		bytes(need), a.pool.node, bytes(a.limit))
+}
+
+func bytes(n int64) string { return humanize.IBytes(uint64(n)) }
+
+// Spare returns how many more bytes the account's limit leaves.
+func (a *Account) Spare() int64 {
+	if a == nil {
+		return unlimited
+	}
+	return a.limit - a.used.Load()
 }
 
 // Release gives back n bytes that Reserve took.
 func (a *Account) Release(n int64) {
-	if a != nil {
-		a.used.Add(-n)
+	if a == nil {
+		return
+	}
+	if a.used.Add(-n); a.pool == nil {
+		a.parent.Release(n)
+	} else {
 		a.pool.used.Add(-n)
 	}
 }
@@ -76,6 +140,6 @@ func (a *Account) Release(n int64) {
 // Close gives back everything. Nothing may use the account afterwards.
 func (a *Account) Close() {
 	if a != nil {
-		a.pool.used.Add(-a.used.Swap(0))
+		a.Release(a.used.Load())
 	}
 }

@@ -17,11 +17,7 @@ import (
 
 // aggregate runs a whole aggregation in one place.
 func (m *machine) aggregate(n *plan.Node, g steps.Grid, inputs []input) (*steps.Table, error) {
-	var param []float64
-	if len(inputs) > 1 {
-		param = inputs[0].Rows[0].Floats
-	}
-	spec, notes, err := specOf(n, g, param)
+	spec, notes, err := specOf(n, g, paramOf(inputs))
 	if err != nil {
 		return nil, err
 	}
@@ -32,6 +28,14 @@ func (m *machine) aggregate(n *plan.Node, g steps.Grid, inputs []input) (*steps.
 		return nil, err
 	}
 	return finished(n, t, notes), nil
+}
+
+// paramOf returns an aggregation's parameter, if it is one of its inputs.
+func paramOf(inputs []input) []float64 {
+	if len(inputs) > 1 {
+		return inputs[0].Rows[0].Floats
+	}
+	return nil
 }
 
 // finished completes the table that a partial has made for n.

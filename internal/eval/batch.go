@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/cpu"
 	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/samples"
 	"github.com/fanoutdb/fanout/internal/steps"
 	"github.com/fanoutdb/fanout/internal/topology"
 )
@@ -22,6 +23,8 @@ var batchPoints = 1 << 16
 
 // engineCost is how many points a kernel does while the engine does one.
 const engineCost = 100
+
+const batchSeries = 4096
 
 // A selected series is one that a Scan node reads.
 type selected struct {
@@ -34,39 +37,26 @@ type selected struct {
 // hash that placed them, so that a batch is a smaller shard: whatever is right
 // on a shard is right on a batch.
 func (s *scan) batches(ctx context.Context, shards []Shard) error {
+	var views []*samples.View
+	for _, shard := range shards {
+		views = append(views, shard.Samples.View())
+		defer views[len(views)-1].Close()
+	}
 	var all []selected
 	var reserved int64
 	defer func() { s.account.Release(reserved) }()
-
+	var err error
 	widest := 1
-	var scans []*plan.Node
-	var hints []*storage.SelectHints
 	s.source.Walk(s.fragment.Grid, func(n *plan.Node, g steps.Grid) {
-		if widest = max(widest, g.Len); n.Kind == plan.Scan && g.Len > 0 {
-			mint, maxt := n.Window(g, s.lookback)
-			scans, hints = append(scans, n), append(hints, &storage.SelectHints{Start: mint, End: maxt})
+		if widest = max(widest, g.Len); n.Kind != plan.Scan || g.Len == 0 {
+			return
+		}
+		for i := 0; i < len(views) && err == nil; i++ {
+			all, err = s.selectSeries(all, views[i], n, g, &reserved)
 		}
 	})
-	for _, shard := range shards {
-		querier, err := shard.Samples.Querier(s.fragment.Window())
-		if err != nil {
-			return err
-		}
-		defer querier.Close()
-		for i, n := range scans {
-			err := eachSeries(querier.Select(ctx, false, hints[i], n.Selector.LabelMatchers...), func(series storage.Series) error {
-				one, size := selected{node: n, series: series}, int64(128+series.Labels().ByteSize())
-				series.Labels().Range(func(l labels.Label) { one.hash.Add(l.Name, l.Value) })
-				if err := s.account.Reserve(size); err != nil {
-					return err
-				}
-				all, reserved = append(all, one), reserved+size
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-		}
+	if err != nil {
+		return err
 	}
 	s.out.Series += int64(len(all))
 	slices.SortFunc(all, func(a, b selected) int {
@@ -82,7 +72,7 @@ func (s *scan) batches(ctx context.Context, shards []Shard) error {
 		if err := cpu.Yield(ctx, work); err != nil {
 			return err
 		}
-		size := min(max(batchPoints/widest, 1), len(all))
+		size := min(max(batchPoints/widest, 1), batchSeries, len(all))
 		for size < len(all) && all[size].hash == all[size-1].hash {
 			size++
 		}
@@ -96,6 +86,35 @@ func (s *scan) batches(ctx context.Context, shards []Shard) error {
 		}
 	}
 	return nil
+}
+
+// selectSeries appends what a Scan node reads on one shard, and adds to reserved.
+func (s *scan) selectSeries(all []selected, view *samples.View, n *plan.Node, g steps.Grid, reserved *int64) ([]selected, error) {
+	sel, err := findSelection(view, newSelector(n.Selector.LabelMatchers, nil, s.fragment.Partition.Key), s.account)
+	if err != nil {
+		return nil, err
+	}
+	var ids []samples.ID
+	for i, id := range sel.ids[:sel.visible(view)] {
+		if sel.holds(i, &s.fragment.Partition) {
+			ids = append(ids, id)
+		}
+	}
+	mint, maxt := n.Window(g, s.lookback)
+	ids = view.Within(ids[:0], ids, mint, maxt)
+	if err := s.allow(len(ids), g.Len); err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		one := selected{node: n, series: view.Series(id, mint, maxt)}
+		one.series.Labels().Range(func(l labels.Label) { one.hash.Add(l.Name, l.Value) })
+		size := int64(128 + one.series.Labels().ByteSize())
+		if err := s.account.Reserve(size); err != nil {
+			return nil, err
+		}
+		all, *reserved = append(all, one), *reserved+size
+	}
+	return all, nil
 }
 
 func eachSeries(set storage.SeriesSet, visit func(storage.Series) error) error {

@@ -32,6 +32,8 @@ type cluster struct {
 	shards  []Shard
 	options plan.Options
 	uncut   bool // nothing is cached, and time is cut only as the plan says
+	limits  budget.Limits
+	plan    *plan.Plan // of the running query
 
 	mu    sync.Mutex
 	rand  *rand.Rand
@@ -117,9 +119,9 @@ func (c *cluster) Query(q suite.Query) (suite.Answer, error) {
 	if err != nil {
 		return suite.Answer{}, err
 	}
-	c.sent, c.bytes = nil, 0
+	c.plan, c.sent, c.bytes = p, nil, 0
 	mint, maxt := p.Window()
-	pool := budget.NewPool("the root", 1<<30)
+	pool := c.newPool()
 	result, err := Query(context.WithValue(context.Background(), window{}, window{mint, maxt}), p, c, pool.Open(0))
 	if pool.Used() < 0 {
 		return suite.Answer{}, errors.New("test: the root released more than it reserved")
@@ -163,6 +165,30 @@ func (c *cluster) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Parti
 	defer c.mu.Unlock()
 	c.sent = append(c.sent, f)
 	return merged, nil
+}
+
+func (c *cluster) Shards() int { return len(c.shards) }
+
+// Helpers is one other node, which dies now and then.
+func (c *cluster) Helpers() []Helper {
+	return []Helper{func(ctx context.Context, piece Piece) (*partial.Partial, error) {
+		if c.intN(8) == 0 {
+			return nil, errors.New("test: the helper died")
+		}
+		var e wire.Encoder
+		piece.Encode(&e)
+		out, err := Help(ctx, c.plan, DecodePiece(wire.NewDecoder(e.B)), c, c.newPool().Open(0))
+		if err != nil {
+			return nil, err
+		}
+		return partial.Decode(out.Encode(nil), nil)
+	}}
+}
+
+func (c *cluster) newPool() *budget.Pool {
+	pool := budget.NewPool("a query node", 1<<30)
+	pool.Limits = c.limits
+	return pool
 }
 
 // serve is a store.

@@ -58,11 +58,7 @@ type readError struct{ error }
 
 // apply evaluates n directly if it can, and with Prometheus's engine otherwise.
 func (m *machine) apply(ctx context.Context, n *plan.Node, g steps.Grid, inputs []input, scanned []storage.Series) (*steps.Table, error) {
-	// The engine holds its inputs and its output at 16 bytes a point.
-	working := bytesFor(len(scanned)+1, g, 16)
-	for _, in := range inputs {
-		working += bytesFor(len(in.Rows), in.Grid, 32)
-	}
+	working := workingBytes(n, g.Len, inputs, len(scanned))
 	if err := m.account.Reserve(working); err != nil {
 		return nil, err
 	}
@@ -99,12 +95,12 @@ func (m *machine) apply(ctx context.Context, n *plan.Node, g steps.Grid, inputs 
 }
 
 func (m *machine) run(ctx context.Context, n *plan.Node, g steps.Grid, inputs []input, scanned []storage.Series) (parser.Value, annotations.Annotations, error) {
-	span, source := plan.SpanOf(g), m.raw
+	span, source := plan.SpanOf(g), storage.Queryable(noSamples)
 	if n.Kind == plan.Raw {
 		span = n.Span
 	}
-	if source == nil {
-		source = noSamples
+	if m.cluster != nil {
+		source = rawSamples{m.cluster, n, g.Len}
 	}
 	// A query is made from text, and then prepared. This tree is prepared
 	// already, so it takes the place of a query that costs nothing to parse.

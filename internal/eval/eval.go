@@ -10,6 +10,7 @@ package eval
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -32,18 +33,34 @@ type Cluster interface {
 	// that it does not have. Calls nest, never with one key. The table may be
 	// shared, and is read only.
 	Reuse(ctx context.Context, key plan.Key, g steps.Grid, compute func(context.Context, steps.Grid) (*steps.Table, error)) (*steps.Table, error)
+
+	// Shards returns how many there are.
+	Shards() int
+	// Helpers returns the other nodes that may run pieces of a large stage.
+	Helpers() []Helper
 }
 
 // A Result is a query's answer. It may share memory with a cache: read only.
 type Result struct {
 	Table *steps.Table // of a range query
 	Value parser.Value // of an instant query
+	Runs  *Runs        // in place of either, if the rows are too many for a table
 
 	Warnings, Infos []string // as Prometheus's API gives them
 }
 
 // AsValue returns the answer in the form in which Prometheus's engine does.
 func (r *Result) AsValue() parser.Value {
+	if r.Runs != nil {
+		t, err := r.Runs.table(nil)
+		if err != nil {
+			panic(err)
+		}
+		if t.Grid.Step == 0 {
+			return vectorOf(t)
+		}
+		return (&Result{Table: t}).AsValue()
+	}
 	if r.Table == nil {
 		return r.Value
 	}
@@ -59,7 +76,15 @@ func (r *Result) AsValue() parser.Value {
 // Query evaluates a plan. PromQL's own errors are failure.Execution. What the
 // result holds stays reserved until the account is closed.
 func Query(ctx context.Context, p *plan.Plan, c Cluster, account *budget.Account) (*Result, error) {
-	r := newRoot(p, c, account)
+	for r := newRoot(p, c, account); ; {
+		if result, err := r.query(ctx); !r.cluster.relent(err) {
+			return result, err
+		}
+	}
+}
+
+func (r *root) query(ctx context.Context) (*Result, error) {
+	p := r.plan
 	if t := p.Root.Expr.Type(); t == parser.ValueTypeMatrix || t == parser.ValueTypeString {
 		value, notes, err := r.value(ctx, p.Root, p.Grid)
 		if err != nil {
@@ -69,6 +94,13 @@ func Query(ctx context.Context, p *plan.Plan, c Cluster, account *budget.Account
 	}
 
 	table, err := r.eval(ctx, p.Root, p.Grid)
+	if large, ok := errors.AsType[tooLarge](err); ok {
+		runs, err := r.stream(ctx, large)
+		if err != nil {
+			return nil, err
+		}
+		return annotate(&Result{Runs: runs}, p, runs.notes()), nil
+	}
 	if err != nil {
 		return nil, err
 	}

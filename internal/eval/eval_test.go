@@ -136,14 +136,14 @@ func TestLookups(t *testing.T) {
 	}
 	ctx := t.Context()
 
-	require.Equal(t, `[{__name__="a", i="1"} {__name__="a", i="2", zone="x"} {__name__="b", i="2"}] false`, say(Series(ctx, lookup(3, 0, 2, "a", `{i="2"}`), c)))
-	require.Equal(t, `[{__name__="a", i="1"}] true`, say(Series(ctx, lookup(1, 0, 9, "b", "a"), c)))
-	require.Equal(t, `[] false`, say(Series(ctx, lookup(0, 1, 2, "b"), c)))
-	require.Equal(t, `[__name__ i länd zone] false`, say(LabelNames(ctx, lookup(0, 0, 9), c)))
-	require.Equal(t, `[__name__ i] true`, say(LabelNames(ctx, lookup(2, 0, 9, "b"), c)))
-	require.Equal(t, `[1 2 3 4] false`, say(LabelValues(ctx, lookup(4, 0, 9), c)))
-	require.Equal(t, `[1 2] true`, say(LabelValues(ctx, lookup(2, 0, 9, "b", "a"), c)))
-	require.Equal(t, `[3 4] false`, say(LabelValues(ctx, lookup(0, 3, 9), c)))
+	require.Equal(t, `[{__name__="a", i="1"} {__name__="a", i="2", zone="x"} {__name__="b", i="2"}] false`, say(Series(ctx, lookup(3, 0, 2, "a", `{i="2"}`), c, nil)))
+	require.Equal(t, `[{__name__="a", i="1"}] true`, say(Series(ctx, lookup(1, 0, 9, "b", "a"), c, nil)))
+	require.Equal(t, `[] false`, say(Series(ctx, lookup(0, 1, 2, "b"), c, nil)))
+	require.Equal(t, `[__name__ i länd zone] false`, say(LabelNames(ctx, lookup(0, 0, 9), c, nil)))
+	require.Equal(t, `[__name__ i] true`, say(LabelNames(ctx, lookup(2, 0, 9, "b"), c, nil)))
+	require.Equal(t, `[1 2 3 4] false`, say(LabelValues(ctx, lookup(4, 0, 9), c, nil)))
+	require.Equal(t, `[1 2] true`, say(LabelValues(ctx, lookup(2, 0, 9, "b", "a"), c, nil)))
+	require.Equal(t, `[3 4] false`, say(LabelValues(ctx, lookup(0, 3, 9), c, nil)))
 
 	raw, err := Samples(ctx, lookup(0, 1, 2, `a{i="1"}`, `{i="1"}`), c, nil)
 	require.NoError(t, err)

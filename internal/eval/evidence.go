@@ -36,7 +36,7 @@ type witness struct {
 // testify adds a record to p's evidence. An empty record is plain doubt.
 func (s *scan) testify(record []byte) error {
 	if s.out.Evidence == nil {
-		s.out.Evidence = []*partial.Partial{partial.New(partial.Spec{Op: partial.Records}, s.account)}
+		s.out.Evidence = []*partial.Partial{partial.New(partial.Spec{Op: partial.Records}, s.room)}
 	}
 	return s.out.Evidence[0].AddRecord(record)
 }

@@ -25,7 +25,9 @@ type Shard struct {
 func Fragment(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (_ *partial.Partial, err error) {
 	defer survive(&err)
 	run := runProgram
-	if f.Root == nil {
+	if f.Estimate {
+		run = runCensus
+	} else if f.Root == nil {
 		run = runLookup
 	}
 	out, err := run(ctx, f, shards, account)
@@ -48,6 +50,10 @@ type scan struct {
 	source   *plan.Node // whose rows go into out
 	out      *partial.Partial
 
+	shards         int64
+	room           *budget.Account // for what is sent back
+	series, points float64         // counted against the allowance
+
 	builder   *labels.Builder
 	rewrites  bool // an operator has overwritten labels
 	witnessed map[witness]bool
@@ -69,6 +75,7 @@ type source func(*scan, context.Context, []Shard) error
 func runWith(ctx context.Context, feed source, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
 	s := &scan{
 		machine: machine{lookback: f.Lookback, account: account}, fragment: f, source: f.Root,
+		shards: int64(len(shards)), room: roomFor(f, len(shards), account),
 		builder: labels.NewBuilder(labels.EmptyLabels()), witnessed: map[witness]bool{},
 	}
 	switch f.Task {
@@ -81,12 +88,12 @@ func runWith(ctx context.Context, feed source, f *plan.Fragment, shards []Shard,
 		if err != nil {
 			return nil, err
 		}
-		s.out = partial.New(spec, account)
+		s.out = partial.New(spec, s.room)
 		s.out.Notes = notes
 	case plan.SendRows:
-		s.out = partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid}, account)
+		s.out = partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid}, s.room)
 	default:
-		s.out = partial.New(partial.Spec{Op: partial.Records, Grid: f.Grid}, account)
+		s.out = partial.New(partial.Spec{Op: partial.Records, Grid: f.Grid}, s.room)
 	}
 
 	err := feed(s, ctx, shards)
@@ -95,6 +102,25 @@ func runWith(ctx context.Context, feed source, f *plan.Fragment, shards []Shard,
 		err = s.testify(nil)
 	}
 	return s.out, err
+}
+
+// roomFor returns the account for the partial that f makes of so many shards.
+func roomFor(f *plan.Fragment, shards int, account *budget.Account) *budget.Account {
+	if f.Allowance.Bytes == 0 {
+		return account
+	}
+	return account.Allow(f.Allowance.Bytes * int64(shards))
+}
+
+// allow counts series that are about to be read against the fragment's allowance.
+func (s *scan) allow(series, steps int) error {
+	s.series += float64(series)
+	s.points += float64(series) * float64(max(steps, s.fragment.Grid.Len))
+	over := func(n float64, most int64) bool { return most > 0 && n > float64(most)*float64(s.shards) }
+	if a := s.fragment.Allowance; over(s.series, a.Series) || over(s.points, a.Points) {
+		return budget.ErrOversize
+	}
+	return nil
 }
 
 // add puts some of the source's rows into the partial.

@@ -40,7 +40,6 @@ type fused struct {
 	// grouped says that the partial needs only a series' class, and not all its labels.
 	grouped  bool
 	reserved int64
-	shards   int // how many it runs on; they are about equally large
 
 	remark *steps.Note // for each step at which this shard's metric has a rate
 
@@ -75,7 +74,7 @@ func (s *scan) fuse(ctx context.Context, shards []Shard) error {
 	if p == nil || s.fragment.Grid.Len == 0 {
 		return errUnfit
 	}
-	f := &fused{scan: s, pipeline: p, shards: len(shards), workspace: workspaces.Get().(*workspace)}
+	f := &fused{scan: s, pipeline: p, workspace: workspaces.Get().(*workspace)}
 	defer func() {
 		if s.account.Release(f.reserved); f.size() <= largestPooled {
 			workspaces.Put(f.workspace)
@@ -101,11 +100,12 @@ func (f *fused) prepare() error {
 	m := f.matching()
 	if f.fragment.Task == plan.SendState {
 		e, _ := f.fragment.Root.Expr.(*parser.AggregateExpr) // nil for scalar()
-		ranks := e != nil && (e.Op == parser.TOPK || e.Op == parser.BOTTOMK || e.Op == parser.LIMITK)
+		ranks := f.fragment.Root.Ranks()
 		if ranks && m != nil {
 			return errUnfit // a series that matches two rows in turn must be one row
 		}
-		f.grouped = !ranks && (e == nil || !e.Without) && (m == nil || m.On)
+		// Where there are partitions, classes would be nearly as many as series.
+		f.grouped = f.fragment.Partition.Count == 0 && !ranks && (e == nil || !e.Without) && (m == nil || m.On)
 		if f.grouped && e != nil {
 			f.grouping, names = e.Grouping, slices.Clone(e.Grouping)
 		}
@@ -113,7 +113,7 @@ func (f *fused) prepare() error {
 	if f.grouped && m != nil {
 		names, f.joinedGroups = append(append(names, m.MatchingLabels...), m.Include...), map[string]partial.Handle{}
 	}
-	f.selector = newSelector(f.leaf.Selector.LabelMatchers, names)
+	f.selector = newSelector(f.leaf.Selector.LabelMatchers, names, f.fragment.Partition.Key)
 
 	n := f.fragment.Grid.Len
 	if err := f.reserve(64 * int64(n)); err != nil {
@@ -145,6 +145,9 @@ func (f *fused) runShard(ctx context.Context, shard Shard) error {
 	if sel.mixed && f.dropsName {
 		return errUnfit
 	}
+	if err := f.allow(len(sel.ids), f.fragment.Grid.Len); err != nil {
+		return err
+	}
 	f.handles = slices.Grow(f.handles[:0], len(sel.classes))[:len(sel.classes)]
 	for class := range f.handles {
 		f.handles[class] = -1
@@ -156,12 +159,14 @@ func (f *fused) runShard(ctx context.Context, shard Shard) error {
 	f.reader.Reset(view, g.Start-f.width+1, g.End())
 	f.recall.open(shard.Memo, view, f.pipeline, g)
 	defer f.recall.close()
-	visible, _ := slices.BinarySearch(sel.ids, view.Generation().Next)
 	points := pointsBetweenChecks
-	for i, id := range sel.ids[:visible] {
+	for i, id := range sel.ids[:sel.visible(view)] {
+		if !sel.holds(i, &f.fragment.Partition) {
+			continue
+		}
 		if points += g.Len + 32; points > pointsBetweenChecks {
 			points = 0
-			if err := cpu.Yield(ctx, int64(f.shards*visible)*int64(g.Len+8)); err != nil {
+			if err := cpu.Yield(ctx, f.shards*int64(len(sel.ids))*int64(g.Len+8)); err != nil {
 				return err
 			}
 		}

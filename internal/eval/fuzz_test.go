@@ -50,6 +50,7 @@ func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) {
 	twin.LoadInBlocks(samples)
 	j := judge{samples: whole.shards[0].Samples, lookback: lookback, rand: rand.New(rand.NewPCG(seed, 2))}
 	shrinkLimits(t, g.Rand)
+	twin.limits.Piece = 64 << (seed % 6) // so that it shuffles nearly everything
 
 	var q suite.Query
 	for range queriesPerWorld {

@@ -45,7 +45,7 @@ func (r *root) side(ctx context.Context, join *plan.Node, g steps.Grid) (input, 
 
 func (r *root) gatherSide(ctx context.Context, join *plan.Node, g steps.Grid) (input, error) {
 	_, i := join.Sides()
-	if one := join.Inputs[i]; one.Place != plan.Root && g.Len > 0 {
+	if one := join.Inputs[i]; one.Place != plan.Root && g.Len > 0 && one.Pushes(r.partition) {
 		program := &plan.Program{Task: plan.SendSide, Root: one, Lookback: r.lookback, Matching: join.Matching()}
 		merged, notes, err := r.scatter(ctx, program, g)
 		if err == nil {
@@ -89,7 +89,7 @@ func (r *root) newSide(g steps.Grid, notes steps.Notes, rows ...[]byte) (input, 
 // one that matches nothing.
 func (r *root) manyToMany(ctx context.Context, join *plan.Node, g steps.Grid, conflicts []bool) error {
 	many, one := join.Sides()
-	present, err := r.eval(ctx, join.Inputs[many].Presence(), g)
+	present, err := r.evalUnsplit(ctx, join.Inputs[many].Presence(), asPresence, g)
 	if err != nil {
 		return err
 	}

@@ -22,18 +22,18 @@ import (
 
 // Series returns the label sets that l selects, in order. With a limit they are
 // the least ones, so every replica gives the same.
-func Series(ctx context.Context, l plan.Lookup, c Cluster) (sets []labels.Labels, truncated bool, err error) {
-	return lookUp(ctx, plan.SendSeries, l, c, func(set labels.Labels) labels.Labels { return set })
+func Series(ctx context.Context, l plan.Lookup, c Cluster, account *budget.Account) (sets []labels.Labels, truncated bool, err error) {
+	return lookUp(ctx, plan.SendSeries, l, govern(c, account), func(set labels.Labels) labels.Labels { return set })
 }
 
 // LabelNames is like Series, for the names of those series' labels.
-func LabelNames(ctx context.Context, l plan.Lookup, c Cluster) (names []string, truncated bool, err error) {
-	return lookUp(ctx, plan.SendLabelNames, l, c, unboxed)
+func LabelNames(ctx context.Context, l plan.Lookup, c Cluster, account *budget.Account) (names []string, truncated bool, err error) {
+	return lookUp(ctx, plan.SendLabelNames, l, govern(c, account), unboxed)
 }
 
 // LabelValues is like Series, for those series' values of l.Name.
-func LabelValues(ctx context.Context, l plan.Lookup, c Cluster) (values []string, truncated bool, err error) {
-	return lookUp(ctx, plan.SendLabelValues, l, c, unboxed)
+func LabelValues(ctx context.Context, l plan.Lookup, c Cluster, account *budget.Account) (values []string, truncated bool, err error) {
+	return lookUp(ctx, plan.SendLabelValues, l, govern(c, account), unboxed)
 }
 
 // A string travels as a label set of its own.
@@ -62,14 +62,18 @@ func lookUp[T any](ctx context.Context, task plan.Task, l plan.Lookup, c Cluster
 // Samples returns the raw samples that l selects, stale markers too, sorted by
 // labels. They stay reserved until the account is closed.
 func Samples(ctx context.Context, l plan.Lookup, c Cluster, account *budget.Account) (promql.Matrix, error) {
-	merged, err := c.Scatter(ctx, plan.NewLookup(plan.SendSamples, l))
+	return govern(c, account).samples(ctx, l)
+}
+
+func (g *governor) samples(ctx context.Context, l plan.Lookup) (promql.Matrix, error) {
+	merged, err := g.Scatter(ctx, plan.NewLookup(plan.SendSamples, l))
 	if err != nil {
 		return nil, err
 	}
 	defer merged.Release()
 	// Decoded, a sample takes up to twice its bytes on the wire, and the engine
 	// makes its own copy.
-	if err := account.Reserve(4 * merged.Size()); err != nil {
+	if err := g.account.Reserve(4 * merged.Size()); err != nil {
 		return nil, err
 	}
 	matrix := make(promql.Matrix, len(merged.Records()))
@@ -84,8 +88,23 @@ func Samples(ctx context.Context, l plan.Lookup, c Cluster, account *budget.Acco
 
 // rawSamples lets the engine at the root select from the whole cluster.
 type rawSamples struct {
-	cluster Cluster
-	account *budget.Account
+	cluster *governor
+	node    *plan.Node // that the engine evaluates
+	steps   int
+}
+
+// fetch reserves, beside the samples, what the engine may make of them.
+func (r rawSamples) fetch(ctx context.Context, l plan.Lookup) (promql.Matrix, error) {
+	matrix, err := r.cluster.samples(ctx, l)
+	if err != nil {
+		return nil, err
+	}
+	series, labelBytes := float64(len(matrix)), 0.0
+	for _, s := range matrix {
+		labelBytes += float64(s.Metric.ByteSize())
+	}
+	points := series * (seriesBytes + 32*r.node.Widest(r.steps))
+	return matrix, r.cluster.account.Reserve(clamp(points + growthOf(r.node.Expr).of(series, labelBytes)))
 }
 
 func (r rawSamples) Querier(_, _ int64) (storage.Querier, error) {
@@ -101,7 +120,7 @@ type rawQuerier struct {
 // placeholders, whose series it has already.
 func (q rawQuerier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	l := plan.Lookup{Matchers: [][]*labels.Matcher{matchers}, MinT: hints.Start, MaxT: hints.End}
-	return &rawSet{SeriesSet: storage.EmptySeriesSet(), fetch: func() (promql.Matrix, error) { return Samples(ctx, l, q.cluster, q.account) }}
+	return &rawSet{SeriesSet: storage.EmptySeriesSet(), fetch: func() (promql.Matrix, error) { return q.fetch(ctx, l) }}
 }
 
 type rawSet struct {
@@ -132,7 +151,7 @@ func runLookup(ctx context.Context, f *plan.Fragment, shards []Shard, account *b
 			spec.Limit = f.Lookup.Limit + 1 // one more shows that there are more
 		}
 	}
-	out := partial.New(spec, account)
+	out := partial.New(spec, roomFor(f, len(shards), account))
 	for _, shard := range shards {
 		querier, err := shard.Samples.Querier(f.Window())
 		if err == nil {

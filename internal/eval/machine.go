@@ -19,7 +19,7 @@ import (
 type machine struct {
 	lookback time.Duration
 	account  *budget.Account
-	raw      storage.Queryable // for Raw nodes and info(); nil on a store
+	cluster  *governor // nil on a store
 }
 
 // An input is an evaluated operand: a table, or the side of a join with a table
@@ -29,13 +29,19 @@ type input struct {
 	side *broadcast.Side
 }
 
+func (in input) size() int64 {
+	switch {
+	case in.side != nil:
+		return in.side.Size()
+	case in.Table != nil:
+		return in.Size()
+	}
+	return 0
+}
+
 func (m *machine) release(inputs ...input) {
 	for _, in := range inputs {
-		if in.side != nil {
-			m.account.Release(in.side.Size())
-		} else if in.Table != nil {
-			m.account.Release(in.Size())
-		}
+		m.account.Release(in.size())
 	}
 }
 

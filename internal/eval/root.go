@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -19,14 +20,20 @@ const maxForks = 8
 // A root evaluates one query on a query node. It is safe for concurrent use.
 type root struct {
 	machine
-	cluster Cluster
-	forks   chan struct{}
+	plan  *plan.Plan
+	forks chan struct{}
+
+	// A root that runs a piece evaluates only what has been sized up for it, on
+	// the piece's partition. It leaves all else to the query's own root.
+	whole     *root
+	partition plan.Partition
+	shared    *shared
 }
 
 func newRoot(p *plan.Plan, c Cluster, account *budget.Account) *root {
 	return &root{
-		machine: machine{lookback: p.Lookback, account: account, raw: rawSamples{c, account}},
-		cluster: c,
+		machine: machine{lookback: p.Lookback, account: account, cluster: govern(c, account)},
+		plan:    p,
 		forks:   make(chan struct{}, maxForks),
 	}
 }
@@ -34,8 +41,12 @@ func newRoot(p *plan.Plan, c Cluster, account *budget.Account) *root {
 // eval returns n's value on g, sorted by labels unless n is Ordered. The table
 // is read only, and is reserved from the account until it is released.
 func (r *root) eval(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	if r.partition.Count > 0 && !n.Keeps(r.partition.Key) {
+		return r.sieve(ctx, n, g)
+	}
 	return r.evaluate(n, g, func(g steps.Grid) (*steps.Table, error) {
-		if n.Key == nil {
+		// A piece that waited for another query's work would keep that from the gate.
+		if n.Key == nil || ctx.Value(inPiece{}) != nil {
 			return r.compute(ctx, n, g)
 		}
 		// The cache's notes count operators from the start of the subexpression.
@@ -49,7 +60,15 @@ func (r *root) eval(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Tab
 
 func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *steps.Table, err error) {
 	defer survive(&err)
-	if n.Place != plan.Root || n.Merges() {
+	t, err := r.computeAtOnce(ctx, n, g)
+	if large, ok := errors.AsType[tooLarge](err); ok && r.whole == nil && n.Kind == plan.Aggregate && large.node != n {
+		return r.absorb(ctx, n, g, large)
+	}
+	return t, err
+}
+
+func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	if (n.Place != plan.Root || n.Merges()) && n.Pushes(r.partition) {
 		// If the shards' answer is in doubt, the operator runs here instead, and
 		// each of its inputs gets its own chance on the shards.
 		if t, err := r.push(ctx, n, g); !errors.Is(err, errDoubt) {
@@ -61,6 +80,11 @@ func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *step
 		return nil, err
 	}
 	defer r.release(inputs...)
+	if r.partition.Count > 0 {
+		if err := r.checkSide(ctx, n, g, inputs); err != nil {
+			return nil, err
+		}
+	}
 	t, err := r.operate(ctx, n, g, inputs, nil)
 	if err != nil || n.Ordered {
 		return t, err
@@ -72,6 +96,9 @@ func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *step
 func (r *root) value(ctx context.Context, n *plan.Node, g steps.Grid) (parser.Value, steps.Notes, error) {
 	inputs, err := r.inputs(ctx, n, g)
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := r.account.Reserve(workingBytes(n, g.Len, inputs, 0)); err != nil {
 		return nil, nil, err
 	}
 	value, raised, err := r.run(ctx, n, g, inputs, nil)
@@ -116,34 +143,47 @@ func (r *root) fork() bool {
 }
 
 func (r *root) input(ctx context.Context, n *plan.Node, i int, g steps.Grid) (input, error) {
+	if r.whole != nil && !n.Splits(i, r.partition.Key) {
+		use := byte(asRows)
+		if n.IsSide(i) {
+			use = asSide
+		}
+		return r.unsplit(n.Inputs[i], use, n.InputGrid(i, g), func() (input, error) { return r.whole.input(ctx, n, i, g) })
+	}
 	if n.IsSide(i) {
 		return r.side(ctx, n, n.Steps(g))
 	}
 	t, err := r.eval(ctx, n.Inputs[i], n.InputGrid(i, g))
-	return input{Table: t}, err
+	large, ok := errors.AsType[tooLarge](err)
+	if ok && r.whole == nil && n.Kind != plan.Aggregate && n.PartitionFor([]*plan.Node{large.node}).Key.Empty() {
+		if t, err = r.gather(ctx, n.Inputs[i], n.InputGrid(i, g), large); err == nil {
+			err = r.account.Reserve(t.Size())
+		}
+	}
+	if err != nil {
+		return input{}, err
+	}
+	return input{Table: t}, nil
+}
+
+// programOf returns what the shards run for a node that is pushed to them.
+func programOf(n *plan.Node, lookback time.Duration) *plan.Program {
+	if n.Merges() {
+		return &plan.Program{Task: plan.SendState, Root: n, Lookback: lookback}
+	}
+	return &plan.Program{Task: plan.SendRows, Root: n, Lookback: lookback}
 }
 
 // push has the shards evaluate n, and finishes what they send.
 func (r *root) push(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
-	program := &plan.Program{Task: plan.SendRows, Root: n, Lookback: r.lookback}
-	if n.Merges() {
-		program.Task = plan.SendState
-	}
 	var parts []*steps.Table
-	defer func() {
-		for _, part := range parts {
-			r.release(input{Table: part})
-		}
-	}()
+	defer func() { r.releaseTables(parts) }()
 	for _, piece := range n.Pieces(g) {
-		merged, notes, err := r.scatter(ctx, program, piece)
-		if err != nil {
-			return nil, err
+		t, err := r.pushSteps(ctx, n, piece)
+		if large, ok := errors.AsType[tooLarge](err); ok && large.node == n && n.Merges() {
+			t, err = r.cut(ctx, n, piece, large)
 		}
-		t, err := merged.Finish()
-		merged.Release()
 		if err == nil {
-			t = finished(n, withNotes(t, n.First), notes)
 			err = r.account.Reserve(t.Size())
 		}
 		if err != nil {
@@ -152,6 +192,19 @@ func (r *root) push(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Tab
 		parts = append(parts, t)
 	}
 	return steps.Join(g, parts...), nil
+}
+
+func (r *root) pushSteps(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	merged, notes, err := r.scatter(ctx, programOf(n, r.lookback), g)
+	if err != nil {
+		return nil, err
+	}
+	defer merged.Release()
+	t, err := merged.Finish()
+	if err != nil {
+		return nil, err
+	}
+	return finished(n, withNotes(t, n.First), notes), nil
 }
 
 // scatter runs a program on every shard. It returns the merged partial, and the
@@ -169,7 +222,11 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 			sent[i].Scalar = in.Rows[0].Floats
 		}
 	}
-	merged, err := r.cluster.Scatter(ctx, plan.NewFragment(program, g, sent))
+	f, cluster := plan.NewFragment(program, g, sent), Cluster(r.cluster)
+	if r.whole != nil {
+		f.Partition, cluster = r.partition, r.cluster.Cluster
+	}
+	merged, err := cluster.Scatter(ctx, f)
 	if err == nil && inDoubt(merged) {
 		merged.Release()
 		return nil, nil, errDoubt
@@ -190,7 +247,7 @@ func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *
 				in, err = r.narrow(ctx, n, g, in)
 			}
 			if *inputs = append(*inputs, in); err == nil {
-				raised = in.Notes
+				raised, err = in.Notes, r.checkBroadcast(child, in)
 			}
 		} else {
 			raised, err = r.prepare(ctx, child, n.InputGrid(i, g), inputs)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/samples"
 	"github.com/fanoutdb/fanout/internal/wire"
 )
@@ -16,11 +17,12 @@ import (
 // A selector says which series a pipeline reads, and which of their labels it needs.
 type selector struct {
 	matchers []*labels.Matcher
-	names    []string // sorted; the metadata labels are needed too
+	names    []string      // sorted; the metadata labels are needed too
+	hashBy   plan.Grouping // if it is not empty, each series has a hash
 	key      string
 }
 
-func newSelector(matchers []*labels.Matcher, names []string) selector {
+func newSelector(matchers []*labels.Matcher, names []string, hashBy plan.Grouping) selector {
 	slices.Sort(names)
 	names = slices.Compact(names)
 	e := wire.Encoder{B: make([]byte, 0, 128)}
@@ -30,10 +32,12 @@ func newSelector(matchers []*labels.Matcher, names []string) selector {
 		e.String(m.Name)
 		e.String(m.Value)
 	}
-	for _, name := range names {
+	e.Bool(hashBy.Without)
+	e.Count(len(hashBy.Names))
+	for _, name := range slices.Concat(hashBy.Names, names) {
 		e.String(name)
 	}
-	return selector{matchers, names, string(e.B)}
+	return selector{matchers, names, hashBy, string(e.B)}
 }
 
 // A selection is what a selector finds in one shard, at any time. Series that
@@ -41,7 +45,8 @@ func newSelector(matchers []*labels.Matcher, names []string) selector {
 // labels once for each class, and not for each series.
 type selection struct {
 	ids     []samples.ID
-	classOf []int32 // beside ids
+	classOf []int32  // beside ids
+	hashes  []uint32 // beside ids, or nil; a shuffle asks for hundreds of partitions in a row
 	classes []labels.Labels
 	size    int64
 
@@ -52,7 +57,16 @@ type selection struct {
 	next atomic.Uint32
 }
 
-// selectionBytes bounds the selections that a process keeps. A series takes 8 bytes.
+// visible returns how many of the series a view has.
+func (s *selection) visible(v *samples.View) int {
+	n, _ := slices.BinarySearch(s.ids, v.Generation().Next)
+	return n
+}
+
+// holds reports whether series i is in a partition by the selector's hash.
+func (s *selection) holds(i int, p *plan.Partition) bool { return p.Count == 0 || p.Holds(s.hashes[i]) }
+
+// selectionBytes bounds the selections that a process keeps. A series takes 8 or 12 bytes.
 const selectionBytes = 24 << 20
 
 type selectionKey struct {
@@ -77,7 +91,7 @@ func findSelection(v *samples.View, sel selector, account *budget.Account) (*sel
 
 	if added := v.Select(nil, sel.matchers, from); len(added) > 0 {
 		var err error
-		if s, err = s.with(v, sel.names, added, account); err != nil {
+		if s, err = s.with(v, sel, added, account); err != nil {
 			return nil, err
 		}
 		kept = false
@@ -90,8 +104,11 @@ func findSelection(v *samples.View, sel selector, account *budget.Account) (*sel
 }
 
 // with returns a copy of s that has some newer series too.
-func (s *selection) with(v *samples.View, names []string, added []samples.ID, account *budget.Account) (*selection, error) {
+func (s *selection) with(v *samples.View, sel selector, added []samples.ID, account *budget.Account) (*selection, error) {
 	reserved := s.size + 8*int64(len(added))
+	if !sel.hashBy.Empty() {
+		reserved += 4 * int64(len(added))
+	}
 	if err := account.Reserve(reserved); err != nil {
 		return nil, err
 	}
@@ -101,7 +118,14 @@ func (s *selection) with(v *samples.View, names []string, added []samples.ID, ac
 		classes: slices.Clip(s.classes), size: reserved, metadata: s.metadata, mixed: s.mixed,
 	}
 
-	names = append([]string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}, names...)
+	if !sel.hashBy.Empty() {
+		t.hashes = append(make([]uint32, 0, len(t.ids)), s.hashes...)
+		for _, id := range added {
+			t.hashes = append(t.hashes, sel.hashBy.Hash(v.Labels(id)))
+		}
+	}
+
+	names := append([]string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}, sel.names...)
 	var key wire.Encoder
 	known := make(map[string]int32, len(s.classes))
 	for class, l := range s.classes {

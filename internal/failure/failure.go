@@ -21,6 +21,7 @@ const (
 	Unavailable             // the node or shard cannot vouch for an answer
 	Timeout                 // the request's time ran out
 	Canceled                // nobody is waiting for the answer any more
+	Oversize                // a fragment needs more than it was allowed; never reaches a client
 )
 
 type kinded struct {

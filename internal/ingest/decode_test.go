@@ -199,7 +199,9 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 		})
 	}
 
-	require.NoError(t, pool.Open(0).Reserve(pool.Size()))
+	for pool.Used() < pool.Size() { // No one account may hold all of it.
+		require.NoError(t, pool.Open(0).Reserve(pool.Size()/128))
+	}
 	requireStatus(t, http.StatusServiceUnavailable, post(router.ServeWrite, mediaType, snappy.Encode(nil, good)))
 }
 

@@ -10,15 +10,15 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// Finish returns the aggregation's result, whose memory it reserves only while
-// it works: a caller that keeps the table reserves its Size. Rows are sorted by labels; but on a grid of one step,
-// TopK and BottomK give theirs group by group, best first.
+// Finish returns the aggregation's result, which the caller reserves if it keeps
+// it. Rows are sorted by labels; but on a grid of one step, TopK and BottomK give
+// theirs group by group, best first.
 func (p *Partial) Finish() (*steps.Table, error) {
-	out := &result{spec: &p.spec, account: p.meter.account, err: p.meter.err}
+	out := &result{spec: &p.spec, meter: meter{account: p.meter.account, err: p.meter.err}}
+	defer out.release()
 	defer func() { out.account.Release(out.taken) }()
 	for _, g := range p.kept() {
 		if out.err != nil {
@@ -53,25 +53,15 @@ func (p *Partial) kept() []Handle {
 
 // A result is a table in the making. Its first error sticks.
 type result struct {
-	spec    *Spec
-	account *budget.Account
-	taken   int64
-	rows    []steps.Row
-	spare   []float64 // all absent, left by a row that stayed empty
-	notes   steps.Notes
-	err     error
+	meter
+	spec  *Spec
+	taken int64
+	rows  []steps.Row
+	spare []float64 // all absent, left by a row that stayed empty
+	notes steps.Notes
 }
 
 const rowSize = 64
-
-func (r *result) take(n int64) bool {
-	if r.err == nil {
-		if r.err = r.account.Reserve(n); r.err == nil {
-			r.taken += n
-		}
-	}
-	return r.err == nil
-}
 
 // row adds a row without samples, or returns nil after an error. The pointer is
 // valid until the next call.

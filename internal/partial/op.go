@@ -56,28 +56,29 @@ type state interface {
 }
 
 var aggregators = [...]struct {
-	name  string
-	token parser.ItemType
-	param bool
-	state func(*Partial) state
+	name      string
+	token     parser.ItemType
+	param     bool
+	cellBytes int
+	state     func(*Partial) state
 }{
-	Rows:        {"rows", 0, false, func(p *Partial) state { return &gathered{p: p} }},
-	Labels:      {"labels", 0, false, func(*Partial) state { return labelSet{} }},
-	Sum:         {"sum", parser.SUM, false, func(p *Partial) state { return newTotal(p, false) }},
-	Avg:         {"avg", parser.AVG, false, func(p *Partial) state { return newTotal(p, true) }},
-	Count:       {"count", parser.COUNT, false, func(p *Partial) state { return &counter{p: p, most: math.MaxInt64} }},
-	Min:         {"min", parser.MIN, false, func(p *Partial) state { return &extreme{p: p, sign: -1} }},
-	Max:         {"max", parser.MAX, false, func(p *Partial) state { return &extreme{p: p, sign: 1} }},
-	Group:       {"group", parser.GROUP, false, func(p *Partial) state { return &counter{p: p, most: 1} }},
-	Stddev:      {"stddev", parser.STDDEV, false, func(p *Partial) state { return newSpread(p, true) }},
-	Stdvar:      {"stdvar", parser.STDVAR, false, func(p *Partial) state { return newSpread(p, false) }},
-	TopK:        {"topk", parser.TOPK, true, func(p *Partial) state { return &ranking{p: p, sign: 1} }},
-	BottomK:     {"bottomk", parser.BOTTOMK, true, func(p *Partial) state { return &ranking{p: p, sign: -1} }},
-	LimitK:      {"limitk", parser.LIMITK, true, func(p *Partial) state { return &ranking{p: p} }},
-	CountValues: {"count_values", parser.COUNT_VALUES, false, newValueCounter},
-	Quantile:    {"quantile", parser.QUANTILE, true, func(p *Partial) state { return &quantile{p: p} }},
-	Scalar:      {"scalar", 0, false, func(p *Partial) state { return &single{p: p} }},
-	Records:     {"records", 0, false, func(*Partial) state { return labelSet{} }},
+	Rows:        {"rows", 0, false, 8, func(p *Partial) state { return &gathered{p: p} }},
+	Labels:      {"labels", 0, false, 0, func(*Partial) state { return labelSet{} }},
+	Sum:         {"sum", parser.SUM, false, 16, func(p *Partial) state { return newTotal(p, false) }},
+	Avg:         {"avg", parser.AVG, false, 24, func(p *Partial) state { return newTotal(p, true) }},
+	Count:       {"count", parser.COUNT, false, 8, func(p *Partial) state { return &counter{p: p, most: math.MaxInt64} }},
+	Min:         {"min", parser.MIN, false, 8, func(p *Partial) state { return &extreme{p: p, sign: -1} }},
+	Max:         {"max", parser.MAX, false, 8, func(p *Partial) state { return &extreme{p: p, sign: 1} }},
+	Group:       {"group", parser.GROUP, false, 8, func(p *Partial) state { return &counter{p: p, most: 1} }},
+	Stddev:      {"stddev", parser.STDDEV, false, 56, func(p *Partial) state { return newSpread(p, true) }},
+	Stdvar:      {"stdvar", parser.STDVAR, false, 56, func(p *Partial) state { return newSpread(p, false) }},
+	TopK:        {"topk", parser.TOPK, true, 24, func(p *Partial) state { return &ranking{p: p, sign: 1} }},
+	BottomK:     {"bottomk", parser.BOTTOMK, true, 24, func(p *Partial) state { return &ranking{p: p, sign: -1} }},
+	LimitK:      {"limitk", parser.LIMITK, true, 24, func(p *Partial) state { return &ranking{p: p} }},
+	CountValues: {"count_values", parser.COUNT_VALUES, false, 8, newValueCounter},
+	Quantile:    {"quantile", parser.QUANTILE, true, 24, func(p *Partial) state { return &quantile{p: p} }},
+	Scalar:      {"scalar", 0, false, 8, func(p *Partial) state { return &single{p: p} }},
+	Records:     {"records", 0, false, 0, func(*Partial) state { return labelSet{} }},
 }
 
 // OpOf returns the Op for one of the parser's aggregators. limit_ratio has

@@ -97,13 +97,15 @@ func (p *Partial) Release() {
 	}
 }
 
+// groupSize is an entry each in groups and handles, with their slack.
+const groupSize = 80
+
 // Group finds or makes the group with these labels.
 func (p *Partial) Group(l labels.Labels) (Handle, error) {
-	const overhead = 80 // an entry each in groups and handles, with their slack
 	if g, ok := p.handles[l]; ok {
 		return g, p.meter.err
 	}
-	if p.meter.take(overhead + int64(l.ByteSize())) {
+	if p.meter.take(groupSize + int64(l.ByteSize())) {
 		p.state.grow((len(p.groups) + 1) * p.spec.Grid.Len)
 	}
 	if p.meter.err != nil {
@@ -128,6 +130,20 @@ func (p *Partial) Add(g Handle, row steps.Row) error {
 		}
 	}
 	return p.meter.err
+}
+
+// AddRows adds each row to the group that groupOf gives for its labels.
+func (p *Partial) AddRows(rows []steps.Row, groupOf func(labels.Labels) labels.Labels) error {
+	for _, row := range rows {
+		g, err := p.Group(groupOf(row.Labels))
+		if err == nil {
+			err = p.Add(g, row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AddFloats adds a stretch of one series, which begins at step first. TopK,
@@ -181,14 +197,8 @@ func (p *Partial) byLabels() []Handle {
 func Aggregate(spec Spec, rows []steps.Row, groupOf func(labels.Labels) labels.Labels, account *budget.Account) (*steps.Table, error) {
 	p := New(spec, account)
 	defer p.Release()
-	for _, row := range rows {
-		g, err := p.Group(groupOf(row.Labels))
-		if err == nil {
-			err = p.Add(g, row)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if err := p.AddRows(rows, groupOf); err != nil {
+		return nil, err
 	}
 	return p.Finish()
 }

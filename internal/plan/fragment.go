@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -61,6 +62,18 @@ type Input struct {
 	Side   *broadcast.Side
 }
 
+// An Allowance is the most that a fragment may take on each shard; beyond that it
+// fails with budget.ErrOversize. A zero sets no bound.
+type Allowance struct {
+	Series, Points int64
+	Bytes          int64 // of its partial
+}
+
+// With returns a copy of f that has another allowance.
+func (f *Fragment) With(a Allowance) *Fragment {
+	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Allowance: a}
+}
+
 // A Fragment is the work that every shard does for one exchange. It must not
 // change once it has been encoded.
 type Fragment struct {
@@ -68,6 +81,14 @@ type Fragment struct {
 	Grid   steps.Grid
 	Inputs []Input // by Slot: in the order of the program's inputs, depth first
 	Lookup Lookup  // a program has only its times
+
+	Partition Partition // the series that a program's selectors see
+	Allowance Allowance
+	// Estimate asks for a Records partial that says what the fragment would
+	// cost, from the index alone.
+	Estimate bool
+	// Wave is the most shards to ask at once, or 0 for all. It is not encoded.
+	Wave int
 
 	encode  sync.Once
 	encoded []byte
@@ -108,6 +129,9 @@ func (f *Fragment) Window() (mint, maxt int64) { return f.Lookup.Window() }
 
 // String says what f asks for, in a line.
 func (f *Fragment) String() string {
+	if f.Estimate {
+		return "cost of " + f.With(Allowance{}).String()
+	}
 	if f.Root == nil {
 		return fmt.Sprintf("%s of %v", [...]string{"samples", "signatures", "series", "label names", "label values"}[f.Task-SendSamples], f.Lookup.Matchers)
 	}
@@ -129,6 +153,11 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 		e.Bytes(program.B)
 		f.Grid.Encode(&e)
 		f.Lookup.encode(&e)
+		f.Partition.Encode(&e)
+		for _, most := range [...]int64{f.Allowance.Series, f.Allowance.Points, f.Allowance.Bytes} {
+			e.Varint(most)
+		}
+		e.Bool(f.Estimate)
 		for _, in := range f.Inputs {
 			if e.Bool(in.Side != nil); in.Side != nil {
 				in.Side.Encode(&e)
@@ -149,6 +178,10 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
 	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
+	f.Partition, f.Allowance = DecodePartition(d), Allowance{d.Varint(), d.Varint(), d.Varint()}
+	if f.Estimate = d.Bool(); f.Estimate { // it has no inputs
+		return f, d.Finish()
+	}
 	d.B = bytes.Clone(d.B) // sides point into it
 	for range program.inputs {
 		if d.Bool() {
@@ -169,6 +202,9 @@ var programs, _ = lru.New[string, *Program](4096)
 
 const longestCachedProgram = 1024
 
+// expands finds the repeats and classes that can make a short expression large.
+var expands = regexp.MustCompile(`[0-9,]\}|\\[pP]`)
+
 func cachedProgram(b []byte) (*Program, error) {
 	key := string(b)
 	if p, ok := programs.Get(key); ok {
@@ -179,7 +215,7 @@ func cachedProgram(b []byte) (*Program, error) {
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	if len(b) <= longestCachedProgram {
+	if len(b) <= longestCachedProgram && !expands.Match(b) {
 		programs.Add(key, p)
 	}
 	return p, nil
@@ -243,7 +279,7 @@ func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
 	}
 	n.Place, n.ID, n.Once, n.Divisible = Together, d.Int(), d.Bool(), d.Bool()
 	skipBuckets, text := d.Bool(), d.String()
-	expr, err := AllFeatures.Parser().ParseExpr(text)
+	expr, err := AllFeatures.unmeasured().ParseExpr(text)
 	if err != nil || n.Kind > Broadcast || depth > 2*maxDepth {
 		d.Fail(fmt.Errorf("%w: operator %q", wire.ErrMalformed, text))
 		return n

@@ -104,6 +104,32 @@ func (n *Node) Merges() bool {
 	return n.Kind == Aggregate && n.Place == Root && n.Operand().Place != Root
 }
 
+// Ranks reports whether n is an aggregation that picks some of its series.
+func (n *Node) Ranks() bool {
+	e, ok := n.Expr.(*parser.AggregateExpr)
+	return ok && (ranks(e.Op) || e.Op == parser.LIMITK)
+}
+
+// Widest returns the most steps at which the engine evaluates any part of n, for
+// its value at so many.
+func (n *Node) Widest(length int) float64 {
+	if n.Kind != Raw {
+		return float64(length)
+	}
+	return max(float64(length), widest(n.Expr, float64(n.Span.End-n.Span.Start)))
+}
+
+func widest(node parser.Node, span float64) (most float64) {
+	if q, ok := node.(*parser.SubqueryExpr); ok {
+		span += float64(max(q.Range.Milliseconds(), 0))
+		most = span / float64(max(q.Step.Milliseconds(), 1))
+	}
+	for child := range parser.ChildrenIter(node) {
+		most = max(most, widest(child, span))
+	}
+	return most
+}
+
 // Matching returns how a binary operator matches two vectors, or nil.
 func (n *Node) Matching() *parser.VectorMatching {
 	if e, ok := n.Expr.(*parser.BinaryExpr); ok {

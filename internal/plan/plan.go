@@ -76,8 +76,10 @@ func ParseFeatures(names []string) (Features, error) {
 	return all, nil
 }
 
-// Parser returns Prometheus's parser with these features on.
-func (f Features) Parser() parser.Parser {
+// Parser returns Prometheus's parser with these features on, for text from clients.
+func (f Features) Parser() parser.Parser { return measuredParser{f.unmeasured()} }
+
+func (f Features) unmeasured() parser.Parser {
 	return parser.NewParser(parser.Options{
 		EnableExperimentalFunctions: f&ExperimentalFunctions != 0,
 		EnableBinopFillModifiers:    f&FillModifiers != 0,

@@ -8,6 +8,7 @@ package query
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,16 +42,20 @@ type Node struct {
 	config    Config
 	scatterer *scatter.Scatterer
 	cache     *cache.Cache
+	topology  atomic.Pointer[topology.Topology]
 }
 
 // New starts to follow the stores.
 func New(config Config) *Node {
-	return &Node{
+	n := &Node{
 		Watcher:   feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
 		config:    config,
 		scatterer: scatter.New(config.Peers, config.Registerer),
 		cache:     cache.New(config.CacheBytes, config.Registerer),
 	}
+	n.topology.Store(config.Topology)
+	config.Server.Handle(methodPiece, n.servePiece)
+	return n
 }
 
 // Options are a client's wishes for one read.
@@ -74,11 +79,25 @@ type Result struct {
 
 // Plan parses and plans a request, and runs nothing.
 func (n *Node) Plan(r Request) (*plan.Plan, error) {
+	return plan.New(r.Text, r.Start, r.End, r.Step, n.planOptions(r))
+}
+
+// Cost sizes up a plan from the stores' indexes.
+func (n *Node) Cost(ctx context.Context, p *plan.Plan, account *budget.Account) (eval.Estimate, error) {
+	mint, maxt := p.Window()
+	read, err := n.Begin(ctx, mint, maxt, Options{}, account)
+	if err != nil {
+		return eval.Estimate{}, err
+	}
+	return eval.Cost(ctx, p, read, account)
+}
+
+func (n *Node) planOptions(r Request) plan.Options {
 	options := n.config.Plan
 	if r.Lookback > 0 {
 		options.Lookback = r.Lookback
 	}
-	return plan.New(r.Text, r.Start, r.End, r.Step, options)
+	return options
 }
 
 // Query answers a request. The result's memory stays reserved in account.
@@ -96,6 +115,7 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (*
 	if err != nil {
 		return nil, err
 	}
+	read.request = r
 	result, err := eval.Query(ctx, p, read, account)
 	if err != nil {
 		return nil, err

@@ -21,11 +21,13 @@ const maxStages = 64
 type Read struct {
 	cache.Reader
 	node    *Node
+	request Request // of a query
 	options Options
 	account *budget.Account
 
 	mu    sync.Mutex
 	stats Stats
+	asOf  int64 // for a piece: the least safe time of what it read
 }
 
 // Stats is what a client finds under data.stats.fanout.
@@ -61,18 +63,23 @@ func (r *Read) Stats() Stats {
 	return r.stats
 }
 
+func (r *Read) Shards() int { return len(r.View.Shards) }
+
 // Scatter runs f on every shard.
 func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Memo: !r.options.NoStore && !r.options.Strong}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Wave: f.Wave, Memo: !r.options.NoStore && !r.options.Strong}
 	// The newest view has the best routes. The demand stays the read's own.
 	result, err := r.node.scatterer.Run(ctx, job, f.Grid.Len, r.node.View(), r.account)
 	if err != nil {
 		return nil, err
 	}
 	cache.Witness(ctx, result.AsOf, started)
+	r.mu.Lock()
+	r.asOf = min(r.asOf, result.AsOf)
+	r.mu.Unlock()
 	r.record(Stage{
 		Fragment: f.String(), Steps: f.Grid.Len, Seconds: time.Since(started).Seconds(),
 		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, Series: result.Partial.Series, NetworkBytes: result.NetworkBytes},

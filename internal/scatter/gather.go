@@ -31,6 +31,7 @@ type gather struct {
 	started  time.Time
 	halfway  time.Duration // when half of the tasks were done; 0 until then
 	result   Result
+	earlier  topology.ShardSet // of the waves before
 }
 
 // A task is one shard's part of a job.
@@ -206,7 +207,7 @@ func (g *gather) settle(o outcome) error {
 		if err := g.merge(a, r); err != nil {
 			return err
 		}
-	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData {
+	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData || kind == failure.Oversize {
 		return a.err // every replica would say the same
 	}
 	g.ask(a.tasks, refused)
@@ -268,7 +269,7 @@ func (g *gather) drop(a *attempt) {
 
 // shortfall returns nil if the result covers exactly the shards asked for.
 func (g *gather) shortfall() error {
-	var all, lost topology.ShardSet
+	all, lost := g.earlier.Clone(), topology.ShardSet{}
 	var reasons []string
 	var busy error
 	for _, t := range g.tasks {

@@ -7,7 +7,9 @@
 package scatter
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,6 +32,9 @@ const (
 	// query node. mergeShards is how many share one merging store otherwise.
 	directShards = 72
 	mergeShards  = 36
+	// largeFragment is the bytes from which those stores also spare the query
+	// node a copy of the fragment for every store.
+	largeFragment = 64 << 10
 )
 
 // A Job is a fragment, and what a replica must have to run it.
@@ -37,6 +42,7 @@ type Job struct {
 	Fragment []byte // encoded
 	Demand   feed.Demand
 	Memo     bool // stores may reuse, and keep, what they have computed for single series
+	Wave     int  // the most shards to ask at once, or 0 for all; it stays on this node
 }
 
 // A Result is a merged partial, and how it came about.
@@ -82,15 +88,27 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 // Run runs a job of so many steps on every shard of a view.
 func (s *Scatterer) Run(ctx context.Context, job Job, steps int, view *feed.View, account *budget.Account) (Result, error) {
 	wide := steps >= wideSteps
-	g := s.newGather(job, routes(view, wide), account)
-	if wide && len(g.tasks) > directShards {
-		g.appointMergers()
+	result := Result{AsOf: math.MaxInt64}
+	for wave := range slices.Chunk(routes(view, wide), cmp.Or(job.Wave, len(view.Shards))) {
+		g := s.newGather(job, wave, account)
+		if (wide || len(job.Fragment) > largeFragment) && len(g.tasks) > directShards {
+			g.appointMergers()
+		}
+		if g.result = result; result.Partial != nil {
+			g.earlier = result.Partial.Shards
+		}
+		err := g.run(ctx, rootPatience, func() bool { return slices.ContainsFunc(g.tasks, (*task).lost) })
+		if result = g.result; err == nil {
+			err = g.shortfall()
+		}
+		if err != nil {
+			if result.Partial != nil {
+				result.Partial.Release()
+			}
+			return Result{}, err
+		}
 	}
-	anyLost := func() bool { return slices.ContainsFunc(g.tasks, (*task).lost) }
-	if err := g.run(ctx, rootPatience, anyLost); err != nil {
-		return Result{}, err
-	}
-	return g.result, g.shortfall()
+	return result, nil
 }
 
 // A route is the stores that may have a shard, the best first.

@@ -47,6 +47,9 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if len(shards) == 0 {
 		return result, nil
 	}
+	if err := account.Reserve(plan.DecodedBytes(job.Fragment)); err != nil {
+		return result, err
+	}
 	fragment, err := plan.DecodeFragment(job.Fragment)
 	if err != nil {
 		return result, err

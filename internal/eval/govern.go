@@ -1,0 +1,184 @@
+package eval
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+)
+
+// Nearly all fragments are small, and asking first would double their cost. So
+// each goes out on trust, with an allowance for every shard. Only one that
+// exceeds it is sized up from the index, and then refused, cut into pieces, or
+// made to wait its turn.
+const (
+	// trustedPoints is well under a second of one core.
+	trustedPoints = 64 << 20
+	// A stage of up to so many pieces' bytes still runs in one.
+	wholePieces = 4
+	// lookupWave is how many shards at once answer a look-up of unknown size.
+	lookupWave = 6
+)
+
+// A governor is a Cluster that holds one request to its budgets.
+type governor struct {
+	Cluster
+	account *budget.Account
+	limits  budget.Limits
+
+	mu       sync.Mutex
+	costs    map[plan.Exchange]cost // counted against the budgets already
+	unbroken map[*plan.Node]bool    // nothing could cut these into pieces
+}
+
+func govern(c Cluster, account *budget.Account) *governor {
+	return &governor{Cluster: c, account: account, limits: account.Limits()}
+}
+
+// whole returns the most bytes that a stage should have in one place.
+func (g *governor) whole() int64 { return wholePieces * g.limits.Piece }
+
+// A tooLarge error asks the operators above a node to run it in pieces.
+type tooLarge struct {
+	error
+	node *plan.Node
+}
+
+func (e tooLarge) Unwrap() error { return e.error }
+
+func oversize(err error) bool { return failure.KindOf(err) == failure.Oversize }
+
+// Scatter runs f, or fails with tooLarge.
+func (g *governor) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
+	shards := int64(g.Shards())
+	share := func(total int64) int64 { return max(total/shards, 1) }
+	f.Allowance = plan.Allowance{
+		Series: share(g.limits.Series), Points: share(min(g.limits.Points, trustedPoints)), Bytes: share(g.whole()),
+	}
+	merged, err := g.Cluster.Scatter(ctx, f)
+	switch {
+	case err == nil:
+		if err = g.account.Spend(budget.Work{Points: merged.Series * int64(f.Grid.Len)}); err != nil {
+			merged.Release()
+			return nil, err
+		}
+		return merged, nil
+	case !oversize(err):
+		return nil, err
+	case f.Task > plan.SendSamples:
+		return g.largeLookup(ctx, f)
+	}
+
+	c, err := g.charge(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	if f.Root == nil || g.isUnbroken(f.Root) || max(c.memory, c.Transfer) <= g.whole() {
+		return g.unlimited(ctx, f, c)
+	}
+	// Rows may be filtered out, or have long runs, and so be small after all.
+	if f.Task != plan.SendState {
+		merged, err = g.heavy(ctx, f.With(plan.Allowance{Bytes: f.Allowance.Bytes}), c.Work, g.whole())
+		if !oversize(err) {
+			return merged, err
+		}
+	}
+	return nil, tooLarge{budget.ErrOversize, f.Root}
+}
+
+// unlimited runs f in one piece, on as many shards at once as keeps the replies
+// that are on their way within bounds.
+func (g *governor) unlimited(ctx context.Context, f *plan.Fragment, c cost) (*partial.Partial, error) {
+	if f.Task == plan.SendState || f.Task == plan.SendSamples {
+		if err := g.account.Fits(c.memory); err != nil {
+			return nil, err
+		}
+	}
+	f = f.With(plan.Allowance{})
+	if c.Transfer > g.whole() {
+		f.Wave = max(g.Shards()/int(c.Transfer/g.whole()+1), 1)
+	}
+	return g.heavy(ctx, f, c.Work, c.memory+min(c.Transfer, g.whole()))
+}
+
+// largeLookup runs a look-up whose size the index cannot tell.
+func (g *governor) largeLookup(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
+	spare, wave := g.account.Spare(), min(g.Shards(), lookupWave)
+	f = f.With(plan.Allowance{Bytes: max(spare/int64(2*wave), 1)})
+	f.Wave = wave
+	merged, err := g.heavy(ctx, f, budget.Work{Transfer: g.whole()}, 2*g.whole())
+	if oversize(err) {
+		return nil, failure.New(failure.Execution,
+			"the look-up finds more than a query node's memory can hold: add a limit or more matchers, or raise --memory-limit")
+	}
+	return merged, err
+}
+
+func (g *governor) heavy(ctx context.Context, f *plan.Fragment, work budget.Work, memory int64) (*partial.Partial, error) {
+	if ctx.Value(inPiece{}) == nil {
+		leave, err := g.account.Enter(ctx, work, memory)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+	}
+	return g.Cluster.Scatter(ctx, f)
+}
+
+// inPiece marks the context of work that has passed the gate. Waiting there
+// again could be waiting for itself.
+type inPiece struct{}
+
+// charge returns f's cost, and counts it against the budgets once.
+func (g *governor) charge(ctx context.Context, f *plan.Fragment) (cost, error) {
+	exchange := plan.Exchange{Node: f.Root, Grid: f.Grid}
+	if c, ok := g.known(exchange); ok {
+		return c, nil
+	}
+	c, err := estimate(ctx, g.Cluster, f, g.limits)
+	if err == nil {
+		err = g.account.Spend(c.Work)
+	}
+	if err == nil && f.Root != nil {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.costs == nil {
+			g.costs = map[plan.Exchange]cost{}
+		}
+		g.costs[exchange] = c
+	}
+	return c, err
+}
+
+func (g *governor) known(e plan.Exchange) (cost, bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	c, ok := g.costs[e]
+	return c, ok
+}
+
+func (g *governor) isUnbroken(n *plan.Node) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.unbroken[n]
+}
+
+// relent reports whether err asks for pieces for the first time. If so, the
+// next try runs that node in one, as far as memory allows.
+func (g *governor) relent(err error) bool {
+	large, ok := errors.AsType[tooLarge](err)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !ok || g.unbroken[large.node] {
+		return false
+	}
+	if g.unbroken == nil {
+		g.unbroken = map[*plan.Node]bool{}
+	}
+	g.unbroken[large.node] = true
+	return true
+}

@@ -1,0 +1,263 @@
+package eval
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+const (
+	// piecesAtOnce is how many of one stage's pieces each query node may run at
+	// once. The node's gate may allow fewer.
+	piecesAtOnce = 8
+	// helperPatience is how long a piece waits at another node's gate. Its own
+	// node is the better place to wait.
+	helperPatience = time.Second
+)
+
+// A Piece is a part of a large stage: some of its steps, or one partition of its
+// series. It reads what it needs from the stores and leaves nothing behind, so
+// any query node can run it, any number of times.
+type Piece struct {
+	Node      int // its ID in the plan
+	Grid      steps.Grid
+	Partition plan.Partition
+	// State asks for the state of an Aggregate whose operand is partitioned.
+	// Otherwise the result is a run of the node's rows.
+	State bool
+
+	Work   budget.Work // of the whole stage
+	Memory int64       // bytes that this piece should need
+}
+
+func (p Piece) Encode(e *wire.Encoder) {
+	e.Int(p.Node)
+	p.Grid.Encode(e)
+	p.Partition.Encode(e)
+	e.Bool(p.State)
+	for _, n := range [...]int64{p.Work.Series, p.Work.Points, p.Work.Transfer, p.Memory} {
+		e.Varint(n)
+	}
+}
+
+func DecodePiece(d *wire.Decoder) Piece {
+	return Piece{
+		Node: d.Int(), Grid: steps.DecodeGrid(d), Partition: plan.DecodePartition(d), State: d.Bool(),
+		Work: budget.Work{Series: d.Varint(), Points: d.Varint(), Transfer: d.Varint()}, Memory: max(d.Varint(), 0),
+	}
+}
+
+// A Helper has another query node call Help for a piece of the same query. It
+// fails if that node falls silent.
+type Helper func(context.Context, Piece) (*partial.Partial, error)
+
+// Help runs a piece for another query node.
+func Help(ctx context.Context, p *plan.Plan, piece Piece, c Cluster, account *budget.Account) (*partial.Partial, error) {
+	n := p.Node(piece.Node)
+	if n == nil || piece.State && n.Kind != plan.Aggregate || piece.Grid.Len == 0 {
+		return nil, failure.New(failure.Internal, "the two nodes plan %q differently", p.Text)
+	}
+	wait, cancel := context.WithTimeout(ctx, helperPatience)
+	defer cancel()
+	leave, err := account.Enter(wait, piece.Work, piece.Memory)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	return newRoot(p, c, account).forPieces().runPiece(ctx, n, piece)
+}
+
+// spread runs count pieces of n, here and on other query nodes, and hands the
+// results to collect, one at a time, which then owns them.
+func (r *root) spread(ctx context.Context, n *plan.Node, count int, nth func(i int) Piece, collect func(Piece, *partial.Partial) error) error {
+	r = r.forPieces()
+	defer r.releaseShared()
+	var collecting sync.Mutex
+	run := func(ctx context.Context, piece Piece, help Helper) (helped bool, err error) {
+		var out *partial.Partial
+		if help != nil {
+			out, err = help(ctx, piece)
+		}
+		// Whatever went wrong there, it is for this node to say what it means.
+		if helped = help != nil && err == nil; !helped {
+			if out, err = r.runHere(ctx, n, piece); err != nil {
+				return false, err
+			}
+		}
+		collecting.Lock()
+		defer collecting.Unlock()
+		return helped, collect(piece, out)
+	}
+	// The first goes alone, so that a stage takes one place in the queue, and
+	// one that must fail does so early.
+	if _, err := run(ctx, nth(0), nil); err != nil {
+		return err
+	}
+	nodes := []Helper{nil}
+	// Another node would have to evaluate shared inputs anew for every piece.
+	if r.plan.Node(n.ID) == n && ctx.Value(inPiece{}) == nil && !r.shared.reads {
+		nodes = append(nodes, r.cluster.Helpers()...)
+	}
+	nodes = slices.Repeat(nodes, piecesAtOnce)
+	if ctx.Value(inPiece{}) != nil { // which has one place at the gate
+		nodes = nodes[:1]
+	}
+	var taken atomic.Int64
+	workers, ctx := errgroup.WithContext(ctx)
+	for _, help := range nodes {
+		workers.Go(func() error {
+			for i := int(taken.Add(1)); i < count; i = int(taken.Add(1)) {
+				if helped, err := run(ctx, nth(i), help); err != nil || help != nil && !helped {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+func (r *root) runHere(ctx context.Context, n *plan.Node, piece Piece) (*partial.Partial, error) {
+	if ctx.Value(inPiece{}) == nil {
+		leave, err := r.account.Enter(ctx, piece.Work, piece.Memory)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+	}
+	return r.runPiece(ctx, n, piece)
+}
+
+func (r *root) runPiece(ctx context.Context, n *plan.Node, piece Piece) (_ *partial.Partial, err error) {
+	defer survive(&err)
+	ctx = context.WithValue(ctx, inPiece{}, true)
+	part := *r
+	part.partition = piece.Partition
+	if piece.State {
+		return part.state(ctx, n, piece.Grid)
+	}
+	t, err := part.eval(ctx, n, piece.Grid)
+	if err != nil {
+		return nil, err
+	}
+	defer r.release(input{Table: t})
+	return newRun(sorted(t), r.account)
+}
+
+// state returns the partial of an Aggregate over this root's partition.
+func (r *root) state(ctx context.Context, n *plan.Node, g steps.Grid) (*partial.Partial, error) {
+	inputs, err := r.inputs(ctx, n, g)
+	if err != nil {
+		return nil, err
+	}
+	defer r.release(inputs...)
+	spec, notes, err := specOf(n, g, paramOf(inputs))
+	if err != nil {
+		return nil, err
+	}
+	out := partial.New(spec, r.account)
+	out.Notes.Add(notes...)
+	out.Notes.Add(inheritNotes(n, g, inputs)...)
+	b := labels.NewBuilder(labels.EmptyLabels())
+	err = out.AddRows(inputs[len(inputs)-1].Rows, func(series labels.Labels) labels.Labels { return n.Group(series, b) })
+	if err != nil {
+		out.Release()
+		return nil, err
+	}
+	return out, nil
+}
+
+// forPieces returns the root from which those of one stage's pieces are copied.
+func (r *root) forPieces() *root {
+	part := *r
+	part.whole, part.shared = r, &shared{inputs: map[sharedKey]input{}}
+	return &part
+}
+
+// shared holds the inputs of which every partition needs all.
+type shared struct {
+	mu     sync.Mutex
+	inputs map[sharedKey]input
+	reads  bool // one of them reads samples
+}
+
+type sharedKey struct {
+	id   int
+	use  byte
+	grid steps.Grid
+}
+
+const (
+	asRows = iota
+	asSide
+	asPresence
+)
+
+func (r *root) releaseShared() {
+	for _, in := range r.shared.inputs {
+		r.release(in)
+	}
+}
+
+// unsplit returns and reserves what the whole root evaluates for n. Its notes go
+// with the first partition only, since some are counted.
+func (r *root) unsplit(n *plan.Node, use byte, g steps.Grid, evaluate func() (input, error)) (in input, err error) {
+	if r.partition.Count == 0 {
+		return evaluate()
+	}
+	r.shared.mu.Lock()
+	defer r.shared.mu.Unlock()
+	key := sharedKey{n.ID, use, g}
+	in, ok := r.shared.inputs[key]
+	if !ok {
+		if in, err = evaluate(); err != nil {
+			return input{}, err
+		}
+		r.shared.inputs[key], r.shared.reads = in, r.shared.reads || n.Reads()
+	}
+	if r.partition.Index > 0 {
+		in.Table = &steps.Table{Grid: in.Grid, Rows: in.Rows}
+	}
+	if err := r.account.Reserve(in.size()); err != nil {
+		return input{}, err
+	}
+	return in, nil
+}
+
+// evalUnsplit is eval over all series, whatever the partition.
+func (r *root) evalUnsplit(ctx context.Context, n *plan.Node, use byte, g steps.Grid) (*steps.Table, error) {
+	in, err := r.unsplit(n, use, g, func() (input, error) {
+		t, err := cmp.Or(r.whole, r).eval(ctx, n, g)
+		return input{Table: t}, err
+	})
+	return in.Table, err
+}
+
+// sieve returns this partition of a node that cannot be evaluated by partition.
+func (r *root) sieve(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	all, err := r.evalUnsplit(ctx, n, asRows, g)
+	if err != nil {
+		return nil, err
+	}
+	part := &steps.Table{Grid: g, Notes: all.Notes}
+	for _, row := range all.Rows {
+		if r.partition.Holds(r.partition.Key.Hash(row.Labels)) {
+			part.Rows = append(part.Rows, row)
+		}
+	}
+	r.account.Release(all.Size() - part.Size())
+	return part, nil
+}

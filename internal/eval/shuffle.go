@@ -1,0 +1,224 @@
+package eval
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/broadcast"
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// A stage that is too large for one place fails with tooLarge, and the nearest
+// operator that can bring its result down to size runs it in pieces:
+//
+//   - the stage itself, if only its state is large, as for quantile (cut);
+//   - an aggregation above it, which merges a state from each partition (absorb);
+//   - an operator that needs all rows, in case few are left by then (gather);
+//   - the query, whose rows then stay encoded until they are written (stream).
+//
+// Each returns the error as it was if it cannot help.
+
+// mostPieces keeps the bookkeeping of a shuffle small, whatever the limits are.
+const mostPieces = 1 << 20
+
+// shuffle runs the piece for each partition of source, which is the piece's node
+// or its operand. large is what failed in one piece.
+func (r *root) shuffle(ctx context.Context, n, source *plan.Node, piece Piece, large tooLarge, collect func(Piece, *partial.Partial) error) error {
+	for culprits := []*plan.Node{large.node}; ; {
+		if piece.Partition = source.PartitionFor(culprits); piece.Partition.Key.Empty() {
+			return large
+		}
+		var size int64
+		piece.Work = budget.Work{}
+		for _, x := range source.Exchanges(piece.Grid, piece.Partition) {
+			c, err := r.cluster.charge(ctx, plan.NewFragment(programOf(x.Node, r.lookback), x.Grid, nil))
+			if err != nil {
+				return err
+			}
+			piece.Work, size = sumWork(piece.Work, c.Work), size+max(c.memory, c.Transfer)
+		}
+		count := min(size/r.cluster.limits.Piece+1, mostPieces)
+		piece.Node, piece.Partition.Count, piece.Memory = n.ID, int(count), 2*size/count
+
+		begun := false
+		err := r.spread(ctx, n, int(count), func(i int) Piece {
+			nth := piece
+			nth.Partition.Index = i
+			return nth
+		}, func(p Piece, out *partial.Partial) error {
+			begun = true
+			return collect(p, out)
+		})
+		// A side that was left whole may be too large as well.
+		other, ok := errors.AsType[tooLarge](err)
+		if !ok || begun || slices.Contains(culprits, other.node) {
+			return err
+		}
+		culprits, large = append(culprits, other.node), other
+	}
+}
+
+// absorb evaluates an Aggregate whose operand is too large.
+func (r *root) absorb(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
+	perSlice := g.Len
+	if e, ok := n.Expr.(*parser.AggregateExpr); ok && e.Op == parser.QUANTILE && n.Divisible {
+		// Its state has every value.
+		c, _ := r.cluster.known(plan.Exchange{Node: large.node, Grid: g})
+		perSlice = int(max(r.cluster.whole()/(8*c.rows+1), 1))
+	}
+	var parts []*steps.Table
+	defer func() { r.releaseTables(parts) }()
+	for from := 0; from < g.Len; from += perSlice {
+		t, err := r.absorbSteps(ctx, n, g.Slice(from, min(from+perSlice, g.Len)), large)
+		if err == nil {
+			err = r.account.Reserve(t.Size())
+		}
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, t)
+	}
+	return steps.Join(g, parts...), nil
+}
+
+func (r *root) absorbSteps(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
+	var merged *partial.Partial
+	defer func() {
+		if merged != nil {
+			merged.Release()
+		}
+	}()
+	// If this result is large too, an operator further up may do better.
+	mayPass := !n.PartitionFor([]*plan.Node{large.node}).Key.Empty() && !n.Ordered
+	err := r.shuffle(ctx, n, n.Operand(), Piece{Grid: g, State: true}, large, func(_ Piece, out *partial.Partial) error {
+		if merged == nil {
+			merged = out
+			return nil
+		}
+		defer out.Release()
+		if mayPass && merged.Size() > 2*r.cluster.whole() {
+			return large
+		}
+		return merged.Merge(out)
+	})
+	if err != nil {
+		return nil, err
+	}
+	t, err := merged.Finish()
+	if err != nil {
+		return nil, err
+	}
+	return finished(n, t, nil), nil
+}
+
+// cut evaluates a merged aggregation whose result is small, though its states
+// are not.
+func (r *root) cut(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
+	c, _ := r.cluster.known(plan.Exchange{Node: n, Grid: g})
+	size := max(c.memory, c.Transfer)
+	count := size/r.cluster.limits.Piece + 1
+	switch {
+	case c.table > r.cluster.whole():
+		return nil, large
+	case c.rows >= 4*count && !n.Ordered: // enough groups to fill partitions evenly
+		return r.gather(ctx, n, g, large)
+	case !n.Divisible || g.Len == 1:
+		return nil, large
+	}
+	perPiece := max(g.Len/int(count), 1)
+	var parts []*steps.Table
+	defer func() { r.releaseTables(parts) }()
+	err := r.spread(ctx, n, (g.Len+perPiece-1)/perPiece, func(i int) Piece {
+		slice := g.Slice(i*perPiece, min((i+1)*perPiece, g.Len))
+		return Piece{Node: n.ID, Grid: slice, Work: c.Work, Memory: 2 * size / int64(g.Len) * int64(perPiece)}
+	}, func(p Piece, out *partial.Partial) error {
+		t, err := (&Runs{Grid: p.Grid, parts: []*partial.Partial{out}}).table(r.account)
+		if err == nil {
+			parts = append(parts, t)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return steps.Join(g, parts...), nil
+}
+
+// gather evaluates n by partition, and puts its rows together.
+func (r *root) gather(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
+	runs, err := r.runs(ctx, n, g, large, func(*Runs, int) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	t, err := runs.table(r.account)
+	if err == nil {
+		r.release(input{Table: t})
+	}
+	return t, err
+}
+
+// stream evaluates the whole query by partition. Each partition is a fair sample
+// of the result, so one that is over its budget is refused after the first few.
+func (r *root) stream(ctx context.Context, large tooLarge) (*Runs, error) {
+	return r.runs(ctx, r.plan.Root, r.plan.Grid, large, func(runs *Runs, of int) error {
+		return r.account.CheckResult(runs.leastJSON(of))
+	})
+}
+
+// runs calls check after each piece, with the number of them all.
+func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge, check func(*Runs, int) error) (*Runs, error) {
+	if n.Ordered || g.Len == 0 {
+		return nil, large
+	}
+	runs := &Runs{Grid: g}
+	err := r.shuffle(ctx, n, n, Piece{Grid: g}, large, func(p Piece, out *partial.Partial) error {
+		if err := runs.add(out); err != nil {
+			return err
+		}
+		return check(runs, p.Partition.Count)
+	})
+	if err != nil {
+		runs.release()
+		return nil, err
+	}
+	return runs, nil
+}
+
+// checkBroadcast fails for a side that is too large to send to every store.
+func (r *root) checkBroadcast(n *plan.Node, in input) error {
+	if in.side != nil && in.side.Size() > r.cluster.limits.Piece/2 && r.whole == nil && !r.cluster.isUnbroken(n) {
+		return tooLarge{budget.ErrOversize, n}
+	}
+	return nil
+}
+
+// checkSide raises what a binary operator would not in one partition: Prometheus
+// refuses a signature that is twice on the "one" side as soon as the other side
+// has a sample in any.
+func (r *root) checkSide(ctx context.Context, n *plan.Node, g steps.Grid, inputs []input) error {
+	m := n.Matching()
+	if m == nil || n.Kind != plan.Apply || m.Card == parser.CardManyToMany {
+		return nil
+	}
+	_, one := n.Sides()
+	var rows []byte
+	for _, row := range inputs[one].Rows {
+		rows = broadcast.AppendRow(rows, m, row)
+	}
+	if conflicts := broadcast.New(rows).Conflicts(g.Len); conflicts != nil {
+		return r.manyToMany(ctx, n, g, conflicts)
+	}
+	return nil
+}
+
+func (r *root) releaseTables(tables []*steps.Table) {
+	for _, t := range tables {
+		r.release(input{Table: t})
+	}
+}

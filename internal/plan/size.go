@@ -1,0 +1,108 @@
+package plan
+
+import (
+	"fmt"
+	"regexp/syntax"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/strutil"
+
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// The parser recurses and compiles regular expressions before anything can look
+// at its tree. So text is measured first, and what passes takes no more than
+// BytesPerChar of memory for each of its bytes, on any node, and a little over.
+const (
+	BytesPerChar = 256
+
+	LongestText = 256 << 10 // a dashboard's variable with several thousand values
+	mostTokens  = 10_000
+	// mostExpansion is the instructions that repeats and Unicode classes may add
+	// to a text's regular expressions. A short one could otherwise take 128 MiB.
+	mostExpansion = 4096
+)
+
+// A measuredParser refuses text that would be too costly to parse.
+type measuredParser struct{ parser.Parser }
+
+func (p measuredParser) ParseExpr(text string) (parser.Expr, error) {
+	if err := measure(text); err != nil {
+		return nil, err
+	}
+	return p.Parser.ParseExpr(text)
+}
+
+func (p measuredParser) ParseMetricSelectors(texts []string) ([][]*labels.Matcher, error) {
+	if err := measure(texts...); err != nil {
+		return nil, err
+	}
+	return p.Parser.ParseMetricSelectors(texts)
+}
+
+func measure(texts ...string) error {
+	var quoted []string
+	length, tokens := 0, 0
+	for _, text := range texts {
+		if length += len(text); length > LongestText {
+			return fmt.Errorf("the text is over %d KiB long: split it into several queries", LongestText>>10)
+		}
+		var item parser.Item
+		for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR; tokens++ {
+			if lexer.NextItem(&item); item.Typ == parser.STRING && strings.ContainsAny(item.Val, `{\`) {
+				s, _ := strutil.Unquote(item.Val) // the parser will report what is wrong
+				quoted = append(quoted, s)
+			}
+			if tokens > mostTokens {
+				return fmt.Errorf("the text has over %d tokens: split it into several queries", mostTokens)
+			}
+		}
+	}
+	return CheckPatterns(quoted)
+}
+
+// CheckPatterns refuses regular expressions that are too costly to compile.
+func CheckPatterns(patterns []string) error {
+	const classSize = 128 // a Unicode class has hundreds of ranges
+	length, added := 0, 0
+	for _, pattern := range patterns {
+		length += len(pattern)
+		added += classSize * (strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`))
+		if length <= LongestText && added <= mostExpansion && strings.Contains(pattern, "{") {
+			if re, err := syntax.Parse(pattern, syntax.Perl); err == nil {
+				added += max(instructions(re)-2*len(pattern), 0)
+			}
+		}
+		if length > LongestText || added > mostExpansion {
+			return fmt.Errorf("the regular expression %.40q is too large: use fewer or shorter repeats and Unicode classes", pattern)
+		}
+	}
+	return nil
+}
+
+// instructions estimates the size of a compiled expression. The syntax allows
+// no more than 1,000 repeats, however they nest.
+func instructions(re *syntax.Regexp) int {
+	n := 1
+	if re.Op == syntax.OpLiteral {
+		n = len(re.Rune)
+	}
+	for _, sub := range re.Sub {
+		n += instructions(sub)
+	}
+	if re.Op == syntax.OpRepeat {
+		n *= max(re.Min, re.Max, 1)
+	}
+	return n
+}
+
+// DecodedBytes bounds the memory that DecodeFragment takes for b.
+func DecodedBytes(b []byte) int64 {
+	text := wire.NewDecoder(b).Bytes()
+	if len(text) > 0 && Task(text[0]) >= SendSamples {
+		text = b
+	}
+	return int64(BytesPerChar*len(text) + 2*len(b))
+}
