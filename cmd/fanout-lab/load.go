@@ -33,7 +33,7 @@ func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("zone", "The zone to pause or cut off.").Default("a").StringVar(&c.Zone)
 	cmd.Flag("restart", "After the measurement, restart a query node cold and go on this long. That node ends with the run.").DurationVar(&c.Restart)
 	cmd.Flag("timeout", "When a request counts as failed.").Default("60s").DurationVar(&c.Timeout)
-	cmd.Flag("checks", "How many of the answers to check afterwards.").Default("100").IntVar(&c.Checks)
+	cmd.Flag("checks", "How many of the answers to check afterwards. Of twice as many more, the last steps are checked.").Default("100").IntVar(&c.Checks)
 	out := cmd.Flag("out", "Save the report as OUT.txt, OUT.json and OUT.svg. By default DIR/reports/TIME.").String()
 
 	return func(ctx context.Context) error {

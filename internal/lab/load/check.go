@@ -22,6 +22,9 @@ const (
 
 	// pointsPerCheck is about half a minute of the oracle's CPU time.
 	pointsPerCheck = 25_000_000
+	// A stale cache shows only in an answer's last steps, and only now and then.
+	// So for each full check, this many more look at little but those steps.
+	tailsPerCheck = 2
 )
 
 // checkPercent is each class's part of the answers that are checked.
@@ -39,17 +42,23 @@ type Checks struct {
 // chooseChecks marks the requests whose replies are kept. The server cannot tell which they are.
 func (r *run) chooseChecks() {
 	var chosen [workload.Classes]int
+	tails := 0
 	for _, i := range rand.Perm(len(r.requests)) {
-		if request := r.requests[i]; request.Due >= r.WarmUp && 100*chosen[request.Class] < r.Checks*checkPercent[request.Class] {
-			r.outcomes[i].keep = true
+		switch request := r.requests[i]; {
+		case request.Due < r.WarmUp:
+		case 100*chosen[request.Class] < r.Checks*checkPercent[request.Class]:
+			r.outcomes[i].check = pointsPerCheck
 			chosen[request.Class]++
+		case tails < r.Checks*tailsPerCheck && request.Class == workload.Cached && !request.FleetWide:
+			r.outcomes[i].check = 1
+			tails++
 		}
 	}
 }
 
 func (r *run) check(ctx context.Context) error {
 	reference := oracle.New(r.Fleet, io.Discard)
-	bar := progress.New(r.Progress, "checking answers", int64(r.Checks))
+	bar := progress.New(r.Progress, "checking answers", int64(r.Checks*(1+tailsPerCheck)))
 	defer bar.Close()
 	checks := &r.report.Checks
 	for i, o := range r.outcomes {
@@ -67,7 +76,7 @@ func (r *run) check(ctx context.Context) error {
 			freshness = healthyFreshness
 		}
 		seen := r.writes.between(r.began.Add(o.sent-freshness), r.began.Add(o.done))
-		tally, err := reference.VerifyPart(ctx, r.query(r.requests[i]), answer, seen, pointsPerCheck)
+		tally, err := reference.VerifyPart(ctx, r.query(r.requests[i]), answer, seen, o.check)
 		checks.Steps.Add(tally)
 		if errors.Is(err, oracle.ErrWrong) {
 			checks.Wrong = append(checks.Wrong, fmt.Sprintf("%s, asked at %d: %v", o.reply.Server, r.began.Add(o.sent).UnixMilli(), err))

@@ -68,8 +68,8 @@ type outcome struct {
 	failure    string // empty for a 200
 	bytes      int
 	stats      *client.Stats
-	keep       bool // the reply, for checking
-	reply      *client.Reply
+	check      int64         // how many points of the answer to check, if any
+	reply      *client.Reply // kept for that
 }
 
 type run struct {
@@ -174,7 +174,7 @@ func (r *run) send(ctx context.Context, request workload.Request, o *outcome) {
 		o.failure, err = fmt.Sprint("status ", reply.Status), reply.Err()
 	default:
 		o.bytes = len(reply.Raw)
-		if o.keep {
+		if o.check > 0 {
 			o.reply = reply
 		}
 		if q.Stats {
