@@ -160,6 +160,16 @@ func prepare(text string, s Span, o Options) (parser.Expr, error) {
 // Window returns the times of all the samples that the query can read.
 func (p *Plan) Window() (mint, maxt int64) { return p.mint, p.maxt }
 
+// FirstScan returns the text of the first operator that reads series, if any.
+func (p *Plan) FirstScan() string {
+	for _, n := range p.nodes {
+		if n.Kind == Scan {
+			return n.source.String()
+		}
+	}
+	return ""
+}
+
 // Position returns the line and column of a note's site, as Prometheus prints it.
 func (p *Plan) Position(site steps.Site) string {
 	n, pos := p.nodes[site.Operator], posrange.Pos(site.Operand)

@@ -6,6 +6,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -42,6 +43,7 @@ type Node struct {
 	config    Config
 	scatterer *scatter.Scatterer
 	cache     *cache.Cache
+	lanes     lanes
 	topology  atomic.Pointer[topology.Topology]
 }
 
@@ -51,10 +53,12 @@ func New(config Config) *Node {
 		Watcher:   feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
 		config:    config,
 		scatterer: scatter.New(config.Peers, config.Registerer),
+		lanes:     newLanes(),
 		cache:     cache.New(config.CacheBytes, config.Registerer),
 	}
 	n.topology.Store(config.Topology)
 	config.Server.Handle(methodPiece, n.servePiece)
+	config.Server.Handle(methodLend, n.serveLend)
 	return n
 }
 
@@ -79,7 +83,9 @@ type Result struct {
 
 // Plan parses and plans a request, and runs nothing.
 func (n *Node) Plan(r Request) (*plan.Plan, error) {
-	return plan.New(r.Text, r.Start, r.End, r.Step, n.planOptions(r))
+	options := n.config.Plan
+	options.Lookback = cmp.Or(r.Lookback, options.Lookback)
+	return plan.New(r.Text, r.Start, r.End, r.Step, options)
 }
 
 // Cost sizes up a plan from the stores' indexes.
@@ -92,35 +98,36 @@ func (n *Node) Cost(ctx context.Context, p *plan.Plan, account *budget.Account) 
 	return eval.Cost(ctx, p, read, account)
 }
 
-func (n *Node) planOptions(r Request) plan.Options {
-	options := n.config.Plan
-	if r.Lookback > 0 {
-		options.Lookback = r.Lookback
-	}
-	return options
-}
-
 // Query answers a request. The result's memory stays reserved in account.
 func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (*Result, error) {
 	p, err := n.Plan(r)
 	if err != nil {
 		return nil, err
 	}
-	end := r.End
-	if r.Step == 0 {
-		end = r.Start
-	}
-	mint, maxt := p.Window()
-	read, err := n.begin(ctx, mint, maxt, end, r.Options, account)
+	read, err := n.beginQuery(ctx, r, p, account)
 	if err != nil {
 		return nil, err
 	}
-	read.request = r
+	if err := read.borrow(ctx, p); err != nil {
+		return nil, err
+	}
 	result, err := eval.Query(ctx, p, read, account)
 	if err != nil {
 		return nil, err
 	}
 	return &Result{Result: *result, SealedThrough: read.SealedThrough(), Stats: read.Stats()}, nil
+}
+
+func (n *Node) beginQuery(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*Read, error) {
+	if r.Lookback = p.Lookback; p.Instant {
+		r.End = r.Start
+	}
+	mint, maxt := p.Window()
+	read, err := n.begin(ctx, mint, maxt, r.End, r.Options, account)
+	if err == nil {
+		read.request = r
+	}
+	return read, err
 }
 
 // Begin starts a read of the samples in [mint, maxt] that is not a query: a

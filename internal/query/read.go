@@ -24,6 +24,9 @@ type Read struct {
 	request Request // of a query
 	options Options
 	account *budget.Account
+	// borrowed counts the steps that another node computed for this read. They
+	// reach it through the cache.
+	borrowed int64
 
 	mu    sync.Mutex
 	stats Stats
@@ -60,17 +63,26 @@ func (r *Read) SealedThrough() int64 { return r.View.Seal }
 func (r *Read) Stats() Stats {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.stats
+	stats := r.stats
+	stats.CachedSteps = max(0, stats.CachedSteps-r.borrowed)
+	return stats
 }
+
+func (r *Read) cached() bool { return !r.options.NoStore && !r.options.Strong }
 
 func (r *Read) Shards() int { return len(r.View.Shards) }
 
 // Scatter runs f on every shard.
 func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
+	leave, err := r.node.lanes.enter(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Wave: f.Wave, Memo: !r.options.NoStore && !r.options.Strong}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Wave: f.Wave, Memo: r.cached()}
 	// The newest view has the best routes. The demand stays the read's own.
 	result, err := r.node.scatterer.Run(ctx, job, f.Grid.Len, r.node.View(), r.account)
 	if err != nil {
@@ -101,7 +113,7 @@ func (r *Read) record(s Stage) {
 
 // Reuse takes what it can of a subexpression from the cache.
 func (r *Read) Reuse(ctx context.Context, key plan.Key, g steps.Grid, compute cache.Compute) (*steps.Table, error) {
-	if r.options.NoStore || r.options.Strong || g.Len == 0 {
+	if !r.cached() || g.Len == 0 {
 		return compute(ctx, g)
 	}
 	table, reused, err := r.node.cache.Reuse(ctx, r.Reader, key, g, compute)

@@ -25,9 +25,9 @@ import (
 )
 
 const (
-	// wideSteps is the number of steps from which a fragment's work and its
+	// WideSteps is the number of steps from which a fragment's work and its
 	// partials count as large.
-	wideSteps = 64
+	WideSteps = 64
 	// directShards is the most shards whose large partials go straight to the
 	// query node. mergeShards is how many share one merging store otherwise.
 	directShards = 72
@@ -87,7 +87,7 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 
 // Run runs a job of so many steps on every shard of a view.
 func (s *Scatterer) Run(ctx context.Context, job Job, steps int, view *feed.View, account *budget.Account) (Result, error) {
-	wide := steps >= wideSteps
+	wide := steps >= WideSteps
 	result := Result{AsOf: math.MaxInt64}
 	for wave := range slices.Chunk(routes(view, wide), cmp.Or(job.Wave, len(view.Shards))) {
 		g := s.newGather(job, wave, account)

@@ -133,7 +133,7 @@ func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, %d stores", name, stores), func(t *testing.T) {
 				t.Parallel()
 				c := start(t, stores, behave)
-				for _, steps := range []int{1, wideSteps, wideSteps, wideSteps} {
+				for _, steps := range []int{1, WideSteps, WideSteps, WideSteps} {
 					requireEachShardOnce(t, c, steps)
 				}
 			})
@@ -171,7 +171,7 @@ func TestAQueryThatIsGivenUpStopsOnEveryStore(t *testing.T) {
 			return Scan{}, ctx.Err()
 		}
 	})
-	_, err := c.run(ctx, wideSteps)
+	_, err := c.run(ctx, WideSteps)
 	require.ErrorIs(t, err, context.Canceled)
 	for range started.Load() {
 		<-stopped
