@@ -22,6 +22,7 @@ type cost struct {
 	budget.Work
 	rows          int64
 	memory, table int64 // bytes of the merged partial, and of its result
+	onStores      int64 // bytes of all stores' partials
 }
 
 // An Estimate is what a query would cost without the cache, by the index alone.
@@ -69,20 +70,20 @@ func estimate(ctx context.Context, c Cluster, f *plan.Fragment, limits budget.Li
 	defer merged.Release()
 
 	var all census
-	var transfer float64
+	var onStores, transfer float64
 	for _, record := range merged.Records() {
 		store, err := decodeCensus(record)
 		if err != nil {
 			return cost{}, fmt.Errorf("decoding a census: %w", err)
 		}
-		_, sent, _ := store.bytes(f)
-		transfer += sent
+		held, sent, _ := store.bytes(f)
+		onStores, transfer = onStores+held, transfer+sent
 		all.add(&store)
 	}
 	memory, _, table := all.bytes(f)
 	return cost{
 		Work: budget.Work{Series: clamp(all.series), Points: clamp(all.points), Transfer: clamp(transfer)},
-		rows: clamp(all.rows(f)), memory: clamp(memory), table: clamp(table),
+		rows: clamp(all.rows(f)), memory: clamp(memory), table: clamp(table), onStores: clamp(onStores),
 	}, nil
 }
 

@@ -109,7 +109,9 @@ func roomFor(f *plan.Fragment, shards int, account *budget.Account) *budget.Acco
 	if f.Allowance.Bytes == 0 {
 		return account
 	}
-	return account.Allow(f.Allowance.Bytes * int64(shards))
+	// One shard may have all of a store's groups, and be asked alone by a hedge.
+	const shardsOfStore = 3
+	return account.Allow(f.Allowance.Bytes * int64(max(shards, shardsOfStore)))
 }
 
 // allow counts series that are about to be read against the fragment's allowance.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/partial"
@@ -20,8 +22,8 @@ const (
 	trustedPoints = 64 << 20
 	// A stage of up to so many pieces' bytes still runs in one.
 	wholePieces = 4
-	// lookupWave is how many shards at once answer a look-up of unknown size.
-	lookupWave = 6
+	// blindWave is how many shards at once answer a fragment of unknown size.
+	blindWave = 6
 )
 
 // A governor is a Cluster that holds one request to its budgets.
@@ -32,7 +34,7 @@ type governor struct {
 
 	mu       sync.Mutex
 	costs    map[plan.Exchange]cost // counted against the budgets already
-	unbroken map[*plan.Node]bool    // nothing could cut these into pieces
+	unbroken map[int]bool           // by ID: nothing could cut these into pieces
 }
 
 func govern(c Cluster, account *budget.Account) *governor {
@@ -41,6 +43,8 @@ func govern(c Cluster, account *budget.Account) *governor {
 
 // whole returns the most bytes that a stage should have in one place.
 func (g *governor) whole() int64 { return wholePieces * g.limits.Piece }
+
+func (g *governor) share(total int64) int64 { return max(total/int64(g.Shards()), 1) }
 
 // A tooLarge error asks the operators above a node to run it in pieces.
 type tooLarge struct {
@@ -54,10 +58,8 @@ func oversize(err error) bool { return failure.KindOf(err) == failure.Oversize }
 
 // Scatter runs f, or fails with tooLarge.
 func (g *governor) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
-	shards := int64(g.Shards())
-	share := func(total int64) int64 { return max(total/shards, 1) }
 	f.Allowance = plan.Allowance{
-		Series: share(g.limits.Series), Points: share(min(g.limits.Points, trustedPoints)), Bytes: share(g.whole()),
+		Series: g.share(g.limits.Series), Points: g.share(min(g.limits.Points, trustedPoints)), Bytes: g.share(g.whole()),
 	}
 	merged, err := g.Cluster.Scatter(ctx, f)
 	switch {
@@ -70,7 +72,7 @@ func (g *governor) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Part
 	case !oversize(err):
 		return nil, err
 	case f.Task > plan.SendSamples:
-		return g.largeLookup(ctx, f)
+		return g.blind(ctx, f, budget.Work{Transfer: g.whole()})
 	}
 
 	c, err := g.charge(ctx, f)
@@ -78,7 +80,7 @@ func (g *governor) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Part
 		return nil, err
 	}
 	if f.Root == nil || g.isUnbroken(f.Root) || max(c.memory, c.Transfer) <= g.whole() {
-		return g.unlimited(ctx, f, c)
+		return g.inOnePiece(ctx, f, c)
 	}
 	// Rows may be filtered out, or have long runs, and so be small after all.
 	if f.Task != plan.SendState {
@@ -90,30 +92,48 @@ func (g *governor) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Part
 	return nil, tooLarge{budget.ErrOversize, f.Root}
 }
 
-// unlimited runs f in one piece, on as many shards at once as keeps the replies
-// that are on their way within bounds.
-func (g *governor) unlimited(ctx context.Context, f *plan.Fragment, c cost) (*partial.Partial, error) {
+// scatterPiece runs a fragment of a piece, whose stage has been sized up already.
+func (g *governor) scatterPiece(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
+	f.Allowance.Bytes = g.share(g.whole())
+	return g.expected(ctx, f, budget.Work{}, 0)
+}
+
+// inOnePiece runs f on as many shards at once as keeps the replies that are on
+// their way within bounds.
+func (g *governor) inOnePiece(ctx context.Context, f *plan.Fragment, c cost) (*partial.Partial, error) {
 	if f.Task == plan.SendState || f.Task == plan.SendSamples {
 		if err := g.account.Fits(c.memory); err != nil {
 			return nil, err
 		}
 	}
-	f = f.With(plan.Allowance{})
+	f = f.With(plan.Allowance{Bytes: g.share(max(g.whole(), 2*c.onStores))})
 	if c.Transfer > g.whole() {
 		f.Wave = max(g.Shards()/int(c.Transfer/g.whole()+1), 1)
 	}
-	return g.heavy(ctx, f, c.Work, c.memory+min(c.Transfer, g.whole()))
+	return g.expected(ctx, f, c.Work, c.memory+min(c.Transfer, g.whole()))
 }
 
-// largeLookup runs a look-up whose size the index cannot tell.
-func (g *governor) largeLookup(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
-	spare, wave := g.account.Spare(), min(g.Shards(), lookupWave)
-	f = f.With(plan.Allowance{Bytes: max(spare/int64(2*wave), 1)})
+// expected runs a fragment whose allowance comes from an estimate. The index
+// knows nothing of histograms, of the values in count_values, or of skew.
+func (g *governor) expected(ctx context.Context, f *plan.Fragment, work budget.Work, memory int64) (*partial.Partial, error) {
+	merged, err := g.heavy(ctx, f, work, memory)
+	if oversize(err) {
+		return g.blind(ctx, f, work)
+	}
+	return merged, err
+}
+
+// blind runs a fragment of unknown size on a few shards at a time, until it is
+// done or memory is.
+func (g *governor) blind(ctx context.Context, f *plan.Fragment, work budget.Work) (*partial.Partial, error) {
+	wave := min(g.Shards(), blindWave)
+	f = f.With(plan.Allowance{Bytes: max(g.account.Spare()/int64(2*wave), 1)})
 	f.Wave = wave
-	merged, err := g.heavy(ctx, f, budget.Work{Transfer: g.whole()}, 2*g.whole())
+	merged, err := g.heavy(ctx, f, work, 2*g.whole())
 	if oversize(err) {
 		return nil, failure.New(failure.Execution,
-			"the look-up finds more than a query node's memory can hold: add a limit or more matchers, or raise --memory-limit")
+			"query needs over %s of memory for one shard's part, which is all that a query node can take: select fewer series or steps, or raise --memory-limit",
+			humanize.IBytes(uint64(f.Allowance.Bytes)))
 	}
 	return merged, err
 }
@@ -164,7 +184,7 @@ func (g *governor) known(e plan.Exchange) (cost, bool) {
 func (g *governor) isUnbroken(n *plan.Node) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.unbroken[n]
+	return g.unbroken[n.ID]
 }
 
 // relent reports whether err asks for pieces for the first time. If so, the
@@ -173,12 +193,12 @@ func (g *governor) relent(err error) bool {
 	large, ok := errors.AsType[tooLarge](err)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !ok || g.unbroken[large.node] {
+	if !ok || g.unbroken[large.node.ID] {
 		return false
 	}
 	if g.unbroken == nil {
-		g.unbroken = map[*plan.Node]bool{}
+		g.unbroken = map[int]bool{}
 	}
-	g.unbroken[large.node] = true
+	g.unbroken[large.node.ID] = true
 	return true
 }

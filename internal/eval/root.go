@@ -222,11 +222,11 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 			sent[i].Scalar = in.Rows[0].Floats
 		}
 	}
-	f, cluster := plan.NewFragment(program, g, sent), Cluster(r.cluster)
+	f, run := plan.NewFragment(program, g, sent), r.cluster.Scatter
 	if r.whole != nil {
-		f.Partition, cluster = r.partition, r.cluster.Cluster
+		f.Partition, run = r.partition, r.cluster.scatterPiece
 	}
-	merged, err := cluster.Scatter(ctx, f)
+	merged, err := run(ctx, f)
 	if err == nil && inDoubt(merged) {
 		merged.Release()
 		return nil, nil, errDoubt

@@ -24,9 +24,6 @@ import (
 //
 // Each returns the error as it was if it cannot help.
 
-// mostPieces keeps the bookkeeping of a shuffle small, whatever the limits are.
-const mostPieces = 1 << 20
-
 // shuffle runs the piece for each partition of source, which is the piece's node
 // or its operand. large is what failed in one piece.
 func (r *root) shuffle(ctx context.Context, n, source *plan.Node, piece Piece, large tooLarge, collect func(Piece, *partial.Partial) error) error {
@@ -34,16 +31,16 @@ func (r *root) shuffle(ctx context.Context, n, source *plan.Node, piece Piece, l
 		if piece.Partition = source.PartitionFor(culprits); piece.Partition.Key.Empty() {
 			return large
 		}
-		var size int64
+		var size, rows int64
 		piece.Work = budget.Work{}
 		for _, x := range source.Exchanges(piece.Grid, piece.Partition) {
 			c, err := r.cluster.charge(ctx, plan.NewFragment(programOf(x.Node, r.lookback), x.Grid, nil))
 			if err != nil {
 				return err
 			}
-			piece.Work, size = sumWork(piece.Work, c.Work), size+max(c.memory, c.Transfer)
+			piece.Work, size, rows = sumWork(piece.Work, c.Work), size+max(c.memory, c.Transfer), max(rows, c.rows)
 		}
-		count := min(size/r.cluster.limits.Piece+1, mostPieces)
+		count := min(size/r.cluster.limits.Piece, rows) + 1
 		piece.Node, piece.Partition.Count, piece.Memory = n.ID, int(count), 2*size/count
 
 		begun := false
