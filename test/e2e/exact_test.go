@@ -33,16 +33,23 @@ func TestBytesBetweenNodesFollowGroupsAndStepsNotSeries(t *testing.T) {
 		}
 		c.Backfill(batch...).OK()
 	}
-	cost := func(metric, by string, step time.Duration) harness.Stats {
-		return c.Uncached().QueryRange(fmt.Sprintf("sum by (%s) (rate(%s[5m]))", by, metric), start, start.Add(minutes*time.Minute), step).Stats()
+	// Each store that is asked sends a partial, so only runs that ask one store compare.
+	cost := func(metric, by string, step time.Duration) (s harness.Stats) {
+		harness.Eventually(t, func() error {
+			s = c.Uncached().QueryRange(fmt.Sprintf("sum by (%s) (rate(%s[5m]))", by, metric), start, start.Add(minutes*time.Minute), step).Stats()
+			if s.Fragments != 1 {
+				return fmt.Errorf("the query takes %d fragments", s.Fragments)
+			}
+			return nil
+		})
+		return s
 	}
 	base, moreSeries := cost("few", "four", 4*time.Minute), cost("many", "four", 4*time.Minute)
 	require.Equal(t, 3, base.Shards)
 	require.Equal(t, 10*base.Series, moreSeries.Series)
-	// A hedge may bring a second copy of a shard's partial.
-	require.Less(t, moreSeries.NetworkBytes, 2*base.NetworkBytes*(1+moreSeries.Hedges), "ten times the series")
-	require.Greater(t, cost("few", "twenty", 4*time.Minute).NetworkBytes*(1+base.Hedges), 3*base.NetworkBytes, "five times the groups")
-	require.Greater(t, cost("few", "four", time.Minute).NetworkBytes*(1+base.Hedges), 2*base.NetworkBytes, "four times the steps")
+	require.InEpsilon(t, base.NetworkBytes, moreSeries.NetworkBytes, 0.1, "ten times the series")
+	require.InEpsilon(t, 5*base.NetworkBytes, cost("few", "twenty", 4*time.Minute).NetworkBytes, 0.2, "five times the groups")
+	require.InEpsilon(t, 4*base.NetworkBytes, cost("few", "four", time.Minute).NetworkBytes, 0.2, "four times the steps")
 }
 
 func TestAverageOverUnequalShards(t *testing.T) {
