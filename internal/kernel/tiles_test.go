@@ -218,7 +218,7 @@ func BenchmarkLayouts(b *testing.B) {
 	require.NoError(b, err)
 	var picked []dataset.Series
 	i := 0
-	for s := range fleet.Select(now-7*day, now-1, labels.MustNewMatcher(labels.MatchEqual, labels.MetricName, "http_requests_total")) {
+	for s := range fleet.Select(now-7*day, now-1, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total")) {
 		if i++; i%301 == 0 {
 			picked = append(picked, s)
 		}

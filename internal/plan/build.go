@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/promql/parser/posrange"
@@ -322,7 +323,7 @@ func unhashed(name string) bool { return !topology.Hashed(name) }
 func filtersMore(a, b parser.Expr) bool {
 	others := slices.Concat(parser.ExtractSelectors(b)...)
 	return slices.ContainsFunc(slices.Concat(parser.ExtractSelectors(a)...), func(m *labels.Matcher) bool {
-		return m.Name != labels.MetricName && !slices.ContainsFunc(others, func(o *labels.Matcher) bool {
+		return m.Name != model.MetricNameLabel && !slices.ContainsFunc(others, func(o *labels.Matcher) bool {
 			return o.Name == m.Name && o.Type == m.Type && o.Value == m.Value
 		})
 	})
