@@ -39,8 +39,7 @@ func Main(m *testing.M) {
 // The nodes get the race detector if the tests have it. The lab's tools would only be slowed.
 var programs = map[string]func() string{
 	"fanout": sync.OnceValue(func() string {
-		info, _ := debug.ReadBuildInfo()
-		return build("fanout", info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
+		return build("fanout", Race())
 	}),
 	"fanout-lab": sync.OnceValue(func() string { return build("fanout-lab", false) }),
 }
@@ -130,4 +129,10 @@ func FreeAddress(t testing.TB) string {
 	addr, err := ports.Claim()
 	require.NoError(t, err)
 	return addr
+}
+
+// Race reports whether the tests, and so the nodes, have the race detector.
+func Race() bool {
+	info, _ := debug.ReadBuildInfo()
+	return info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
