@@ -141,7 +141,7 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	defer n.rpc.Close()
 	defer n.peers.Close()
 	n.current.Store(t)
-	if err := n.limitResources(); err != nil {
+	if err := n.limitResources(role); err != nil {
 		return err
 	}
 	n.registry = n.newRegistry()
@@ -160,7 +160,7 @@ func listen(flag, addr string) (net.Listener, error) {
 	return l, nil
 }
 
-func (n *node) limitResources() error {
+func (n *node) limitResources(role topology.Role) error {
 	if n.cpus > 0 {
 		runtime.GOMAXPROCS(n.cpus)
 	}
@@ -171,9 +171,14 @@ func (n *node) limitResources() error {
 		}
 		n.memory = size(all / 2 >> 20 << 20)
 	}
-	// Requests may hold half. The rest is for a cache or the newest samples, and for
-	// garbage; the collector's aim is soft, so it lies a little below the limit.
-	n.pool = budget.NewPool(n.name, int64(n.memory)/2)
+	// Requests may hold half on a query node, whose cache has a quarter. A store
+	// needs a quarter for the newest samples and up to 3/16 for its caches. The
+	// rest is for garbage; the collector's aim is soft, so it lies below the limit.
+	share := int64(n.memory) / 2
+	if role == topology.Store {
+		share = int64(n.memory) / 8 * 3
+	}
+	n.pool = budget.NewPool(n.name, share)
 	debug.SetMemoryLimit(int64(n.memory) / 8 * 7)
 	return nil
 }

@@ -76,6 +76,13 @@ type selectionKey struct {
 
 var selections = newRecent[selectionKey, *selection](selectionBytes)
 
+// LimitSelections lowers that bound, for a store with little memory.
+func LimitSelections(bytes int64) {
+	selections.mu.Lock()
+	defer selections.mu.Unlock()
+	selections.limit = min(bytes, selectionBytes)
+}
+
 // findSelection returns a selection that has all of a view's series, and perhaps newer ones.
 func findSelection(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	generation := v.Generation()

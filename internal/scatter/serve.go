@@ -40,6 +40,9 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			account := pool.Open(0)
 			defer account.Close()
 			result, cost, err := run(ctx, job, routes, account)
+			if err == nil && result.Partial != nil {
+				err = holdReply(ctx, pool, result.Partial.Size())
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -62,6 +65,18 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		})
 		return Scan{Partial: g.result.Partial, AsOf: g.result.AsOf}, g.result.Cost, err
 	})
+}
+
+// holdReply reserves a large reply until its call ends, which a slow link delays.
+func holdReply(call context.Context, pool *budget.Pool, size int64) error {
+	const small = 64 << 10
+	if size <= small {
+		return nil
+	}
+	account := pool.Open(0)
+	err := account.Reserve(size)
+	context.AfterFunc(call, account.Close)
+	return err
 }
 
 func encodeRequest(job Job, a *attempt) (method string, request []byte) {
@@ -109,7 +124,11 @@ type reply struct {
 }
 
 func encodeReply(s Scan, cost Cost) []byte {
-	e := wire.Encoder{B: make([]byte, 0, 512)}
+	size := int64(512)
+	if s.Partial != nil {
+		size += s.Partial.Size() // which its encoding seldom exceeds
+	}
+	e := wire.Encoder{B: make([]byte, 0, size)}
 	e.Varint(s.AsOf)
 	e.Varint(cost.Fragments)
 	e.Varint(cost.Hedges)

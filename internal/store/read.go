@@ -21,7 +21,12 @@ const memoBytes = 24 << 20
 
 func (n *Node) serveReads() {
 	n.cpu = cpu.NewScheduler(runtime.GOMAXPROCS(0))
-	n.memo = eval.NewMemo(memoBytes)
+	cacheBytes := int64(memoBytes)
+	if pool := n.config.Pool; pool != nil {
+		cacheBytes = min(cacheBytes, pool.Size()/4)
+	}
+	n.memo = eval.NewMemo(cacheBytes)
+	eval.LimitSelections(cacheBytes)
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.config.Server.Handle(feed.Method, n.feed.Serve)
 	scatter.New(n.config.Peers, n.config.Registerer).Serve(n.config.Server, n.config.Pool, n.scan)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/harness"
@@ -105,8 +106,8 @@ func (c *bounded) requireUnharmed(t *testing.T) {
 		limit, err := humanize.ParseBytes(flag)
 		require.NoError(t, err)
 		t.Logf("peak of a %s node: %s of %s", role, humanize.IBytes(c.peaks[role]), flag)
-		if !harness.Race() { // whose own memory is several times the program's
-			require.LessOrEqual(t, c.peaks[role], limit, role)
+		if c.peaks[role] > limit && !harness.Race() { // whose own memory is several times the program's
+			t.Errorf("a %s node has passed its limit", role)
 		}
 		c.peaks[role] = 0
 	}
@@ -114,6 +115,9 @@ func (c *bounded) requireUnharmed(t *testing.T) {
 
 // restart kills a node, and starts it again.
 func (c *bounded) restart(name string, down time.Duration) {
+	c.mu.Lock()
+	delete(c.pids, name) // Another process may get its id.
+	c.mu.Unlock()
 	c.Signal(syscall.SIGKILL, name)
 	time.Sleep(down)
 	c.Restart(name)
@@ -335,4 +339,21 @@ func (c *bounded) crowd(t *testing.T, answers map[question]string) {
 	t.Logf("large queries by status: %v; %d light ones: median %s, p99 %s, worst %s",
 		codes, len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100], latencies[len(latencies)-1])
 	require.Positive(t, codes[200])
+}
+
+func TestAFloodOfSeriesIsRefused(t *testing.T) {
+	t.Parallel()
+	c, now := small(t, "--max-series", "100"), time.Now()
+	c.Write(harness.Sample(now.Add(-time.Second), 1, "kept")).OK()
+	var flood []prompb.TimeSeries
+	for i := range 5000 {
+		flood = append(flood, harness.Sample(now, 1, "flood", "id", strconv.Itoa(i)))
+	}
+	r := c.Write(flood...)
+	require.Equal(t, 400, r.Code)
+	require.Contains(t, r.Body, "--max-series")
+
+	c.Write(harness.Sample(now, 2, "kept")).OK()
+	require.EqualValues(t, 3, c.Strong().Query("sum_over_time(kept[1m])", now.Add(time.Second)).Vector()[0].Value)
+	require.EqualValues(t, 3*100-1, c.Strong().Query("count(flood)", now.Add(time.Second)).Vector()[0].Value)
 }

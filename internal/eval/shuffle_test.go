@@ -1,0 +1,115 @@
+package eval
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// The fuzzer shows that pieces give right answers. These show that they are used.
+
+func TestLargeStagesRunInBoundedPieces(t *testing.T) {
+	samples := fleet(t, 100, 10)
+	c, whole := loaded(t, 6, samples), loaded(t, 1, samples)
+	c.uncut, c.limits.Piece = true, 16<<10
+	const rates, byBoth = "rate(http_requests_total[5m])", "sum by (instance, n) (rate(http_requests_total[5m]))"
+	for query, cut := range map[string]string{
+		"count(" + byBoth + ")":                                           "[instance n]",
+		"max by (n) (" + byBoth + " > 1)":                                 "[instance n]",
+		"count(max by (instance) (" + byBoth + "))":                       "[instance n]",
+		"quantile(0.5, " + byBoth + ")":                                   "[instance n]",
+		"sort(" + byBoth + " > 6.5)":                                      "[instance n]",
+		byBoth + " * 2":                                                   "[instance n]",
+		"sum(" + byBoth + " * on (instance) group_left up)":               "[instance n]",
+		"sum(" + rates + " / on (instance, n) http_requests_total)":       "[instance n]",
+		"sum(up * on (instance) group_right " + byBoth + ")":              "[instance n]",
+		"sum(" + rates + " * on (n, instance) group_left " + byBoth + ")": "[instance n]",
+		"quantile(0.9, " + rates + ")":                                    "time",
+	} {
+		q := halfHour(query)
+		ask(t, c, whole, q)
+		pieces := 0
+		for _, f := range c.sent {
+			if cut == "time" && f.Grid.Len < 5 || fmt.Sprint(f.Partition.Key.Names) == cut && f.Partition.Count > 8 {
+				pieces++
+			}
+			require.Zero(t, f.Wave, "%s: %s ran in one piece", query, f)
+		}
+		require.Greater(t, pieces, 8, query)
+	}
+}
+
+func TestSmallStagesNeedOneRoundTrip(t *testing.T) {
+	c := loaded(t, 6, fleet(t, 100, 10))
+	c.uncut = true
+	_, err := c.Query(halfHour("sum by (instance, n) (rate(http_requests_total[5m]))"))
+	require.NoError(t, err)
+	require.Len(t, c.sent, 1)
+}
+
+func TestBudgetsRefuseBeforeTheWorkIsDone(t *testing.T) {
+	c := loaded(t, 6, fleet(t, 100, 10))
+	c.uncut = true
+	for flag, limits := range map[string]budget.Limits{
+		"--max-query-series":   {Series: 900},
+		"--max-query-points":   {Points: 20_000},
+		"--max-query-transfer": {Transfer: 100 << 10, Piece: 16 << 10},
+		"--max-result-size":    {Result: 50 << 10, Piece: 64 << 10},
+	} {
+		c.limits = limits
+		_, err := c.Query(halfHour("sum by (instance, n) (rate(http_requests_total[5m]))"))
+		require.ErrorContains(t, err, flag)
+		scans := slices.DeleteFunc(c.sent, func(f *plan.Fragment) bool { return f.Estimate })
+		require.LessOrEqual(t, len(scans), 1, flag)
+	}
+}
+
+func TestCost(t *testing.T) {
+	c := loaded(t, 6, fleet(t, 100, 10))
+	c.limits.Points = 1000
+	p, err := plan.New("sum by (instance) (rate(http_requests_total[5m])) / on (instance) up", 300_000, 1_800_000, 60_000, plan.Options{})
+	require.NoError(t, err)
+	cost, err := Cost(t.Context(), p, c, c.newPool().Open(0))
+	require.NoError(t, err)
+	require.EqualValues(t, 1000, cost.Series)
+	require.EqualValues(t, 1100*26, cost.Points)
+	require.InDelta(t, 100, cost.Rows, 10)
+	require.Contains(t, cost.Refusal, "--max-query-points")
+}
+
+func TestSketchCountsGroups(t *testing.T) {
+	key := plan.Grouping{Names: []string{"a", "b"}}
+	for _, groups := range []int{1, 12, 600, 3000, 200_000} {
+		var s sketch
+		for i := range 2 * groups {
+			s.add(key.Hash(labels.FromStrings("a", fmt.Sprint(i%groups/400), "b", fmt.Sprint(i%groups%400), "c", fmt.Sprint(i))))
+		}
+		require.InEpsilon(t, groups, s.distinct(), 0.1)
+	}
+}
+
+func FuzzPiecesAndRuns(f *testing.F) {
+	g := steps.Grid{Step: 1, Len: 3}
+	run, err := newRun(&steps.Table{Grid: g, Rows: []steps.Row{{Labels: labels.FromStrings("a", "b"), Floats: []float64{1, steps.Absent, 2}}}}, nil)
+	require.NoError(f, err)
+	f.Add(run.Records()[0], run.Records()[1])
+	f.Fuzz(func(t *testing.T, header, rows []byte) {
+		DecodePiece(wire.NewDecoder(header))
+		_, _ = decodeCensus(rows)
+		run := partial.New(partial.Spec{Op: partial.Records}, nil)
+		require.NoError(t, run.AddRecord(header))
+		require.NoError(t, run.AddRecord(rows))
+		if runs := (&Runs{Grid: g}); runs.add(run) == nil {
+			_, _ = runs.table(nil)
+		}
+	})
+}
