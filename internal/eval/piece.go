@@ -26,6 +26,8 @@ const (
 	// helperPatience is how long a piece waits at another node's gate. Its own
 	// node is the better place to wait.
 	helperPatience = time.Second
+
+	firstPause, lastPause = 50 * time.Millisecond, 400 * time.Millisecond
 )
 
 // A Piece is a part of a large stage: some of its steps, or one partition of its
@@ -138,7 +140,19 @@ func (r *root) runHere(ctx context.Context, n *plan.Node, piece Piece) (*partial
 		}
 		defer leave()
 	}
-	return r.runPiece(ctx, n, piece)
+	// Memory that others hold is soon free again, and a query that has begun
+	// should not be lost to that.
+	for pause := firstPause; ; pause *= 2 {
+		out, err := r.runPiece(ctx, n, piece)
+		if failure.KindOf(err) != failure.Busy || pause > lastPause {
+			return out, err
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (r *root) runPiece(ctx context.Context, n *plan.Node, piece Piece) (_ *partial.Partial, err error) {

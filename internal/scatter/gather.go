@@ -25,6 +25,7 @@ type gather struct {
 
 	ctx      context.Context
 	outcomes chan outcome
+	inbox    inbox
 	tasks    []*task
 	attempts []*attempt
 	done     int // tasks
@@ -64,10 +65,11 @@ type outcome struct {
 	attempt *attempt
 	reply   []byte
 	err     error
+	dropped error // there was no memory for the reply
 }
 
 func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) *gather {
-	g := &gather{Scatterer: s, job: job, account: account, result: Result{AsOf: math.MaxInt64}}
+	g := &gather{Scatterer: s, job: job, account: account, inbox: inbox{account: account}, result: Result{AsOf: math.MaxInt64}}
 	tasks := make([]task, len(routes))
 	g.tasks, g.outcomes = make([]*task, len(routes)), make(chan outcome, len(routes)/2)
 	for i, r := range routes {
@@ -94,6 +96,7 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 	var cancel context.CancelFunc
 	g.ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
+	defer g.inbox.close()
 	g.started = time.Now()
 	g.allowance.earn(len(g.tasks))
 	g.ask(g.tasks, first)
@@ -183,8 +186,12 @@ func (g *gather) start(a *attempt) {
 	ctx, a.cancel = context.WithCancel(g.ctx)
 	go func() {
 		reply, err := a.peer.Call(ctx, method, request)
+		o := outcome{attempt: a, err: err, dropped: g.inbox.hold(reply)}
+		if o.dropped == nil {
+			o.reply = reply
+		}
 		select {
-		case g.outcomes <- outcome{a, reply, err}:
+		case g.outcomes <- o:
 		case <-ctx.Done():
 		}
 	}()
@@ -192,9 +199,13 @@ func (g *gather) start(a *attempt) {
 
 // settle takes in the end of an attempt, and asks others for what it left out.
 func (g *gather) settle(o outcome) error {
+	defer g.inbox.release(o.reply)
 	a := o.attempt
 	if a.over {
 		return nil // it lost the race
+	}
+	if o.dropped != nil {
+		return o.dropped
 	}
 	a.over = true
 	a.cancel()

@@ -69,8 +69,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 
 // holdReply reserves a large reply until its call ends, which a slow link delays.
 func holdReply(call context.Context, pool *budget.Pool, size int64) error {
-	const small = 64 << 10
-	if size <= small {
+	if size <= smallReply {
 		return nil
 	}
 	account := pool.Open(0)
