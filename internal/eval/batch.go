@@ -3,14 +3,17 @@ package eval
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/fanoutdb/fanout/internal/cpu"
+	"github.com/fanoutdb/fanout/internal/kernel"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/samples"
 	"github.com/fanoutdb/fanout/internal/steps"
@@ -31,6 +34,8 @@ type selected struct {
 	hash   topology.Hash
 	node   *plan.Node
 	series storage.Series
+	view   *samples.View
+	id     samples.ID
 }
 
 // batches is the source that runs any program. It cuts the store's series by the
@@ -106,7 +111,7 @@ func (s *scan) selectSeries(all []selected, view *samples.View, n *plan.Node, g 
 		return nil, err
 	}
 	for _, id := range ids {
-		one := selected{node: n, series: view.Series(id, mint, maxt)}
+		one := selected{node: n, series: view.Series(id, mint, maxt), view: view, id: id}
 		one.series.Labels().Range(func(l labels.Label) { one.hash.Add(l.Name, l.Value) })
 		size := int64(128 + one.series.Labels().ByteSize())
 		if err := s.account.Reserve(size); err != nil {
@@ -146,6 +151,11 @@ func (s *scan) eval(ctx context.Context, n *plan.Node, g steps.Grid, batch []sel
 		if err := s.gatherEvidence(ctx, n, inputs); err != nil {
 			return nil, err
 		}
+		if n.Kind == plan.Scan && !s.engineOnly {
+			if t, err := s.readRows(n, g, batch); !errors.Is(err, errUnfit) {
+				return t, err
+			}
+		}
 		var scanned []storage.Series
 		for _, one := range batch {
 			if one.node == n {
@@ -159,6 +169,55 @@ func (s *scan) eval(ctx context.Context, n *plan.Node, g steps.Grid, batch []sel
 		}
 		return s.operate(ctx, n, g, inputs, scanned)
 	})
+}
+
+// readRows is a Scan by a kernel, for the programs that the kernels cannot run whole.
+func (s *scan) readRows(n *plan.Node, g steps.Grid, batch []selected) (*steps.Table, error) {
+	p := compileScan(n, s.lookback)
+	if p == nil {
+		return nil, errUnfit
+	}
+	w := workspaces.Get().(*workspace)
+	defer w.recycle()
+	if err := s.afford(len(batch)+8, g); err != nil { // the workspace is like a few rows
+		return nil, err
+	}
+
+	t, read := &steps.Table{Grid: g}, g
+	read.Start -= p.offset
+	for _, one := range batch {
+		if one.node != n {
+			continue
+		}
+		w.reader.Reset(one.view, read.Start-p.width+1, read.End())
+		if err := w.reader.Read(one.id); err != nil {
+			return nil, err
+		}
+		if w.reader.Histograms {
+			return nil, errUnfit
+		}
+		row := steps.Row{Labels: one.series.Labels(), Floats: steps.Blank(g.Len)}
+		if from, to := kernel.Span(&w.reader.Series, read, p.width); from < to {
+			p.read(&w.kernel, &w.reader.Series, read.Slice(from, to), p.width, row.Floats[from:to])
+		}
+		if row.Empty() {
+			continue
+		}
+		if remark := p.remarkOn(row.Labels.Get(labels.MetricName), g); remark != nil {
+			for step := range remark.Steps {
+				remark.Steps[step] = row.Has(step)
+			}
+			t.Notes.Add(*remark)
+		}
+		if p.dropsName {
+			row.Labels = row.Labels.DropReserved(schema.IsMetadataLabel)
+		}
+		t.Rows = append(t.Rows, row)
+	}
+	if !distinct(t.Rows) {
+		return nil, errUnfit
+	}
+	return t, nil
 }
 
 // withoutBuckets is what the engine makes of a series that it selects for

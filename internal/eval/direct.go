@@ -38,15 +38,19 @@ func direct(n *plan.Node, g steps.Grid, inputs []input) *steps.Table {
 	if t == nil {
 		return nil
 	}
-	t.Rows = slices.DeleteFunc(t.Rows, steps.Row.Empty)
-	seen := make(map[labels.Labels]bool, len(t.Rows))
-	for _, row := range t.Rows {
-		if seen[row.Labels] {
-			return nil
-		}
-		seen[row.Labels] = true
+	if t.Rows = slices.DeleteFunc(t.Rows, steps.Row.Empty); !distinct(t.Rows) {
+		return nil
 	}
 	return t
+}
+
+// distinct reports whether no two rows have the same labels.
+func distinct(rows []steps.Row) bool {
+	seen := make(map[labels.Labels]bool, len(rows))
+	for _, row := range rows {
+		seen[row.Labels] = true
+	}
+	return len(seen) == len(rows)
 }
 
 // scalarOf returns the values of an operand that is a number, or else is in.

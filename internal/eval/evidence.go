@@ -81,6 +81,14 @@ func (s *scan) gatherEvidence(ctx context.Context, n *plan.Node, inputs []input)
 // has no sample at the first such step. If it has one, the engine fails by itself.
 func unseenConflict(m *parser.VectorMatching, many, one *steps.Table) bool {
 	var rows []byte
+	signatures := make(map[uint64]bool, len(one.Rows))
+	for _, row := range one.Rows {
+		rows = broadcast.Signature(rows[:0], m, row.Labels)
+		signatures[xxhash.Sum64(rows)] = true
+	}
+	if rows = nil; len(signatures) == len(one.Rows) {
+		return false
+	}
 	for _, row := range one.Rows {
 		rows = broadcast.AppendRow(rows, m, row)
 	}

@@ -54,6 +54,8 @@ type scan struct {
 	room           *budget.Account // for what is sent back
 	series, points float64         // counted against the allowance
 
+	engineOnly bool // for the tests that hold kernels to the engine
+
 	builder   *labels.Builder
 	rewrites  bool // an operator has overwritten labels
 	witnessed map[witness]bool

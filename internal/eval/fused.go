@@ -68,6 +68,12 @@ func (w *workspace) size() int64 {
 	return w.kernel.Size() + int64(16*cap(w.row)+16*cap(w.reader.T)+4*cap(w.handles))
 }
 
+func (w *workspace) recycle() {
+	if w.size() <= largestPooled {
+		workspaces.Put(w)
+	}
+}
+
 // fuse is the source that runs pipelines. For any other program, it returns errUnfit.
 func (s *scan) fuse(ctx context.Context, shards []Shard) error {
 	p := compile(s.source, s.lookback)
@@ -76,9 +82,8 @@ func (s *scan) fuse(ctx context.Context, shards []Shard) error {
 	}
 	f := &fused{scan: s, pipeline: p, workspace: workspaces.Get().(*workspace)}
 	defer func() {
-		if s.account.Release(f.reserved); f.size() <= largestPooled {
-			workspaces.Put(f.workspace)
-		}
+		s.account.Release(f.reserved)
+		f.recycle()
 	}()
 	if err := f.prepare(); err != nil {
 		return err
@@ -152,7 +157,7 @@ func (f *fused) runShard(ctx context.Context, shard Shard) error {
 	for class := range f.handles {
 		f.handles[class] = -1
 	}
-	f.remark = f.remarkOn(sel.metadata.Name)
+	f.remark = f.remarkOn(sel.metadata.Name, f.fragment.Grid)
 
 	g := f.fragment.Grid
 	g.Start -= f.offset
@@ -185,15 +190,15 @@ func (f *fused) runShard(ctx context.Context, shard Shard) error {
 }
 
 // remarkOn returns the note that a rate of this metric raises, if any, with no steps yet.
-func (f *fused) remarkOn(name string) *steps.Note {
+func (p *pipeline) remarkOn(name string, g steps.Grid) *steps.Note {
 	counts := func(suffix string) bool { return strings.HasSuffix(name, suffix) }
-	if !f.wantsCounter || name == "" || slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, counts) {
+	if !p.wantsCounter || name == "" || slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, counts) {
 		return nil
 	}
 	var raised annotations.Annotations
 	var notes steps.Notes
 	raised.Add(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{Start: 1})) // the first operand
-	raise(&notes, f.leaf, raised, 0, f.fragment.Grid.Len)
+	raise(&notes, p.leaf, raised, 0, g.Len)
 	notes[0].Steps[0] = false
 	return &notes[0]
 }

@@ -71,6 +71,8 @@ func BenchmarkFragment(b *testing.B) {
 		{"wide_1_10m15s", `sum by (region) (rate(http_requests_total[10m15s]))`, 1},
 		{"wide_1_selector", `sum by (region) (http_requests_total)`, 1},
 		{"wide_1_join", `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`, 1},
+		{"wide_1_ratio", `sum(rate(http_requests_total[5m]) / rate(http_requests_total[5m] offset 10m))`, 1},
+		{"wide_8_ratio", `sum(rate(http_requests_total[5m]) / rate(http_requests_total[5m] offset 10m))`, 8},
 		{"narrow_1", `sum by (status) (rate(http_requests_total{instance=~"10.0.[12].1:.*"}[5m]))`, 1},
 		{"empty", `sum(rate(http_requests_total{job="none"}[5m]))`, 1},
 	} {

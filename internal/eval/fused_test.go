@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -47,6 +48,11 @@ func describePartial(t *testing.T, f *plan.Fragment, p *partial.Partial) []strin
 	return lines
 }
 
+func engineAlone(s *scan, ctx context.Context, shards []Shard) error {
+	s.engineOnly = true
+	return s.batches(ctx, shards)
+}
+
 func stringsOf(records [][]byte) (all []string) {
 	for _, r := range records {
 		all = append(all, string(r))
@@ -73,7 +79,7 @@ func (c *cluster) unfit(t *testing.T, q suite.Query) (unfit int) {
 			continue
 		}
 		require.NoError(t, err, q)
-		want, err := runWith(t.Context(), (*scan).batches, f, c.shards, nil)
+		want, err := runWith(t.Context(), engineAlone, f, c.shards, nil)
 		require.NoError(t, err, q)
 		require.ElementsMatch(t, describePartial(t, f, want), describePartial(t, f, got), "%s on %+v", f, f.Grid)
 	}
