@@ -67,8 +67,12 @@ func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) {
 
 		answer, err := ours.Query(q)
 		v, problem := j.check(q, answer, err)
-		if again, errAgain := twin.Query(q); problem == nil && (bytesOf(again) != bytesOf(answer) || (err == nil) != (errAgain == nil)) {
+		switch again, errAgain := twin.Query(q); {
+		case problem != nil:
+		case bytesOf(again) != bytesOf(answer) || (err == nil) != (errAgain == nil):
 			problem = fmt.Errorf("two clusters gave different bytes:\n%v %v\n\n%v %v", answer.Value, err, again.Value, errAgain)
+		case fmt.Sprint(again.Warnings, again.Infos, errAgain) != fmt.Sprint(answer.Warnings, answer.Infos, err):
+			_, problem = j.check(q, again, errAgain)
 		}
 		if tally[v]++; problem != nil {
 			t.Errorf("go test ./internal/eval -run AgainstPrometheus -fuzz.first %d -fuzz.worlds 1\n%+v\n%.1500v", seed, q, problem)
