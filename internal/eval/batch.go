@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/schema"
@@ -203,7 +204,7 @@ func (s *scan) readRows(n *plan.Node, g steps.Grid, batch []selected) (*steps.Ta
 		if row.Empty() {
 			continue
 		}
-		if remark := p.remarkOn(row.Labels.Get(labels.MetricName), g); remark != nil {
+		if remark := p.remarkOn(row.Labels.Get(model.MetricNameLabel), g); remark != nil {
 			for step := range remark.Steps {
 				remark.Steps[step] = row.Has(step)
 			}
