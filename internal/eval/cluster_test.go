@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
@@ -34,6 +35,8 @@ type cluster struct {
 	uncut   bool // nothing is cached, and time is cut only as the plan says
 	limits  budget.Limits
 	plan    *plan.Plan // of the running query
+
+	scatters atomic.Int64 // of the present query, failed ones too
 
 	mu    sync.Mutex
 	rand  *rand.Rand
@@ -133,6 +136,9 @@ func (c *cluster) Query(q suite.Query) (suite.Answer, error) {
 }
 
 func (c *cluster) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
+	if c.scatters.Add(1) > 50_000 {
+		return nil, errors.New("test: the query sends fragments without end")
+	}
 	var e wire.Encoder
 	f.Encode(&e)
 	if allowed, ok := ctx.Value(window{}).(window); ok && f.Root != nil && f.Root.Selects(f.Grid, f.Lookback).Matchers != nil {

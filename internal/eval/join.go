@@ -104,7 +104,12 @@ func (r *root) manyToMany(ctx context.Context, join *plan.Node, g steps.Grid, co
 		}
 		inputs := make([]input, 2)
 		inputs[many].Table = present
-		if inputs[one].Table, err = r.eval(ctx, join.Inputs[one], g); err != nil {
+		if join.Splits(one, r.partition.Key) {
+			inputs[one].Table, err = r.eval(ctx, join.Inputs[one], g)
+		} else {
+			inputs[one].Table, err = r.evalUnsplit(ctx, join.Inputs[one], asRows, g)
+		}
+		if err != nil {
 			return err
 		}
 		defer r.release(inputs[one])

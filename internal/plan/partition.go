@@ -104,6 +104,9 @@ func (n *Node) kept(key Grouping) Grouping {
 	if n.Kind == Raw || n.Expr.Type() != parser.ValueTypeVector {
 		return Grouping{}
 	}
+	if n.counts && n.Subquery() != nil { // it settles a count, which needs all series
+		return Grouping{}
+	}
 	switch e := n.Expr.(type) {
 	case *parser.AggregateExpr:
 		switch {
