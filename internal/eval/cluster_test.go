@@ -123,6 +123,7 @@ func (c *cluster) Query(q suite.Query) (suite.Answer, error) {
 		return suite.Answer{}, err
 	}
 	c.plan, c.sent, c.bytes = p, nil, 0
+	c.scatters.Store(0)
 	mint, maxt := p.Window()
 	pool := c.newPool()
 	result, err := Query(context.WithValue(context.Background(), window{}, window{mint, maxt}), p, c, pool.Open(0))
