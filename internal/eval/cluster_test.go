@@ -69,7 +69,7 @@ func (c *cluster) Close() {
 	for _, shard := range c.shards {
 		require.NoError(c.t, shard.Samples.Close())
 	}
-	c.shards = nil
+	c.shards, c.cache, c.sent, c.plan = nil, nil, nil, nil // the test keeps c until it ends
 	require.NoError(c.t, os.RemoveAll(c.dir))
 }
 
