@@ -111,3 +111,10 @@ func shrinkLimits(t *testing.T, r *rand.Rand) {
 	t.Cleanup(func() { batchPoints, narrowAbove = batch, narrow })
 	batchPoints, narrowAbove = 1<<r.IntN(12), int64(r.IntN(2))<<20
 }
+
+// These worlds once failed on the cluster that shuffles, which text cases do not use.
+func TestWorldsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{30036, 30241, 30414, 30630} {
+		fuzzWorld(t, seed, map[verdict]int{})
+	}
+}

@@ -286,8 +286,11 @@ func nudged(text string) string {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if e, ok := node.(*parser.AggregateExpr); ok {
 			switch e.Op {
-			case parser.SUM, parser.AVG, parser.STDDEV, parser.STDVAR:
+			case parser.SUM, parser.AVG:
 				wrap(e, e.Op.String())
+			case parser.STDDEV, parser.STDVAR: // Prometheus's running mean loses its input's last bits
+				wrap(e, e.Op.String())
+				wrap(e.Expr, "input")
 			case parser.TOPK, parser.BOTTOMK, parser.LIMITK:
 				wrap(e.Expr, "order")
 			}

@@ -63,21 +63,21 @@ func (p *Plan) operator(expr parser.Expr, s Span) *Node {
 
 func (p *Plan) raw(expr parser.Expr, s Span) *Node {
 	return p.add(&Node{
-		Kind: Raw, Expr: expr, Span: s, First: len(p.nodes), Ordered: s.Start == s.End && mayOrder(expr),
+		Kind: Raw, Expr: expr, Span: s, First: len(p.nodes), Ordered: s.Start == s.End && endsInOrder(expr),
 		source: expr, reads: true,
 	})
 }
 
-func mayOrder(expr parser.Expr) bool {
-	return contains(expr, func(node parser.Node) bool {
-		switch e := node.(type) {
-		case *parser.Call:
-			return classes[e.Func.Name] == sorts
-		case *parser.AggregateExpr:
-			return ranks(e.Op)
-		}
-		return false
-	})
+// endsInOrder reports whether an expression's last operator puts rows in order.
+// After any other, the engine may have passed them through a map.
+func endsInOrder(expr parser.Expr) bool {
+	switch e, _ := unwrap(expr); e := e.(type) {
+	case *parser.Call:
+		return classes[e.Func.Name] == sorts
+	case *parser.AggregateExpr:
+		return ranks(e.Op)
+	}
+	return false
 }
 
 func ranks(op parser.ItemType) bool { return op == parser.TOPK || op == parser.BOTTOMK }

@@ -23,7 +23,7 @@ import (
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
-var wholeSuite = flag.Bool("suite", false, "run Prometheus's PromQL suite, which starts 281 clusters")
+var wholeSuite = flag.Bool("suite", false, "run Prometheus's PromQL suite, which starts a few hundred clusters")
 
 // Each time the suite clears its data, it gets a new cluster of six stores.
 func TestPrometheusSuite(t *testing.T) {
