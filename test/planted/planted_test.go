@@ -38,8 +38,9 @@ var bugs = map[string][]edit{
 	"a window is cut at a time split": {
 		{"plan/plan.go", "	whole := Span{", "	QueryStart = start\n	whole := Span{"},
 		{"plan/plan.go", "// New plans a query.", "var QueryStart int64\n\n// New plans a query."},
-		{"eval/fragment.go", "	out, err := runWith(ctx, (*scan).fuse,", "	out, err := runWith(ctx, func(*scan, context.Context, []Shard) error { return errUnfit },"},
-		{"eval/batch.go", "			scans, hints = append(", "			if s.fragment.Grid.Start > plan.QueryStart && g == s.fragment.Grid { mint = max(mint, g.Start-g.Step) }\n			scans, hints = append("},
+		{"eval/fragment.go", "(*scan).fuse,", "func(*scan, context.Context, []Shard) error { return errUnfit },"},
+		{"eval/batch.go", " && !s.engineOnly", " && false"},
+		{"eval/batch.go", "	ids = view.Within(", "	if g.Start > plan.QueryStart && g == s.fragment.Grid { mint = max(mint, g.Start-g.Step) }\n	ids = view.Within("},
 	},
 	"evidence is ignored":              {{"eval/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
 	"a subquery's gaps are skipped":    {{"plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
