@@ -64,6 +64,7 @@ type queryFlags struct {
 	features      []string
 	spoolLimit    size
 	limits        budget.Limits
+	scanWidth     int
 	cancel        bool
 }
 
@@ -72,6 +73,7 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("slow-query", "Log queries that take this long; 0 for none.").Default("5s").SetValue(duration{&f.slow, 0})
 	cmd.Flag("lookback-delta", "How far back a selector looks for a sample.").Default("5m").SetValue(duration{&f.plan.Lookback, time.Millisecond})
 	f.addLimits(cmd)
+	cmd.Flag("scan-width", "The most stores that run a heavy scan at once, for stores that outnumber their cores. By default all.").PlaceHolder("N").SetValue(count{&f.scanWidth, 0})
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
 	cmd.Flag("enable-feature", "Experimental PromQL, by Prometheus's names for it.").PlaceHolder("NAME,...").StringsVar(&f.features)
 	cmd.Flag("enable-cancel", "Let clients cancel running queries.").BoolVar(&f.cancel)

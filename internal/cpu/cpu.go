@@ -1,8 +1,7 @@
 // Package cpu keeps a store's heavy scans out of the way of everything else.
 //
 // Light work never waits. Heavy work takes turns on all cores but one, the
-// smallest first, and on threads of low priority, so that it also gives way to
-// the other processes on the machine.
+// smallest first.
 package cpu
 
 import (
@@ -45,8 +44,7 @@ func order(a, b *task) int {
 
 type taskKey struct{}
 
-// Run calls work, which calls Yield now and then, from this goroutine. If the
-// work turns out heavy, the goroutine keeps its low priority until it ends.
+// Run calls work, which calls Yield now and then, from this goroutine.
 func (s *Scheduler) Run(ctx context.Context, work func(context.Context)) {
 	t := &task{Scheduler: s}
 	defer t.leave()
@@ -62,7 +60,6 @@ func Yield(ctx context.Context, size int64) error {
 	}
 	if t.class == 0 {
 		t.turn = make(chan struct{}, 1)
-		lowerPriority()
 	}
 	t.requeue(1 + bits.Len64(uint64(size/lightWork))/2)
 	select {

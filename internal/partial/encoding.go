@@ -23,7 +23,7 @@ import (
 //	count, then for each group: labels, cells as its state writes them
 //	count, then for each piece of evidence: whether it is there, a partial
 func (p *Partial) Encode(b []byte) []byte {
-	e := &wire.Encoder{B: b}
+	e := &wire.Encoder{B: slices.Grow(b, int(p.meter.used)*3/4)} // growing by steps would copy it four times over
 	p.spec.encode(e)
 	p.Shards.Encode(e)
 	e.Varint(p.Series)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/scatter"
+	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // Under overload, fragments queue here, where one costs a goroutine, and not
@@ -17,8 +19,27 @@ import (
 // for long ranges, does not hold up the rules.
 type lanes struct{ short, long, heavy *lane }
 
-func newLanes() lanes {
-	return lanes{short: newLane(128, 8192), long: newLane(12, 2048), heavy: newLane(4, 2048)}
+// newLanes lets heavy fragments overlap, unless they must keep to a few stores.
+func newLanes(scanWidth int) lanes {
+	heavy := int64(4)
+	if scanWidth > 0 {
+		heavy = 1
+	}
+	return lanes{short: newLane(128, 8192), long: newLane(8, 4096), heavy: newLane(heavy, 2048)}
+}
+
+// isHeavy reports whether f was too large to be sent on trust.
+func isHeavy(f *plan.Fragment) bool { return !f.Estimate && f.Allowance.Points == 0 }
+
+// wave returns how many shards run f at once, or 0 for all.
+func (n *Node) wave(f *plan.Fragment, shards int) int {
+	if n.config.ScanWidth == 0 || !isHeavy(f) {
+		return f.Wave
+	}
+	// Each store scans a triple's shards, and equal waves end soonest.
+	triples := (shards + topology.Replicas - 1) / topology.Replicas
+	waves := (triples + n.config.ScanWidth - 1) / n.config.ScanWidth
+	return min(cmp.Or(f.Wave, shards), (triples+waves-1)/waves*topology.Replicas)
 }
 
 type lane struct {
@@ -36,10 +57,9 @@ func newLane(running, waiting int64) *lane {
 func (ls lanes) enter(ctx context.Context, f *plan.Fragment) (leave func(), err error) {
 	l := ls.short
 	switch {
-	case f.Estimate:
-	case f.Allowance.Points == 0: // it was too large to be sent on trust
+	case isHeavy(f):
 		l = ls.heavy
-	case f.Grid.Len >= scatter.WideSteps:
+	case f.Grid.Len >= scatter.WideSteps && !f.Estimate:
 		l = ls.long
 	}
 	if l.room.Add(-1) < 0 {

@@ -31,6 +31,7 @@ type Config struct {
 	Server     *transport.Server
 	Pool       *budget.Pool
 	CacheBytes int64 // beside the pool
+	ScanWidth  int   // the most stores that run a heavy fragment at once; 0 for all
 	Plan       plan.Options
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -53,7 +54,7 @@ func New(config Config) *Node {
 		Watcher:   feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
 		config:    config,
 		scatterer: scatter.New(config.Peers, config.Registerer),
-		lanes:     newLanes(),
+		lanes:     newLanes(config.ScanWidth),
 		cache:     cache.New(config.CacheBytes, config.Registerer),
 	}
 	n.topology.Store(config.Topology)

@@ -63,11 +63,12 @@ type frame struct {
 	linger time.Duration // how long it may wait for company; not sent
 }
 
-func (f frame) encode(e *wire.Encoder) {
+// encodeHead writes all but the bytes of the body, which follow it.
+func (f frame) encodeHead(e *wire.Encoder) {
 	e.Byte(byte(f.kind))
 	e.Uvarint(f.id)
 	e.String(f.method)
-	e.Bytes(f.body)
+	e.Count(len(f.body))
 }
 
 func errorFrame(id uint64, err error) frame {
@@ -116,7 +117,7 @@ type rawCodec struct{}
 func (rawCodec) Name() string { return "fanout" }
 
 func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
-	return mem.BufferSlice{mem.SliceBuffer(v.([]byte))}, nil
+	return v.(mem.BufferSlice), nil
 }
 
 func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {

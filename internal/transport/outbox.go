@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
@@ -14,6 +16,8 @@ const (
 	outboxBytes = 4 << 20
 	// ampleBytes is a batch that gains nothing by waiting for more.
 	ampleBytes = 64 << 10
+	// copyBytes is a reply that is sent from where it lies.
+	copyBytes = 2 << 10
 )
 
 // An outbox gathers frames into batches. A message between two processes costs
@@ -22,7 +26,9 @@ type outbox struct {
 	ready chan struct{} // holds a token when batch should leave
 
 	mu     sync.Mutex
-	batch  wire.Encoder
+	batch  mem.BufferSlice // the frames so far,
+	tail   wire.Encoder    // but for the last few bytes
+	size   int
 	leaves time.Time     // when ready gets its token; zero while batch is empty
 	timer  *time.Timer   // gives that token
 	room   chan struct{} // closed when a full batch leaves; nil while there is room
@@ -51,11 +57,18 @@ func (o *outbox) offer(f frame) (room <-chan struct{}) {
 	if o.room != nil && len(f.body) > 0 {
 		return o.room
 	}
-	f.encode(&o.batch)
-	if o.room == nil && len(o.batch.B) >= outboxBytes {
+	o.size -= len(o.tail.B)
+	if f.encodeHead(&o.tail); f.kind != kindReply || len(f.body) < copyBytes {
+		o.tail.B = append(o.tail.B, f.body...)
+		o.size += len(o.tail.B)
+	} else {
+		o.size += len(o.tail.B) + len(f.body)
+		o.batch, o.tail.B = append(o.batch, mem.SliceBuffer(o.tail.B), mem.SliceBuffer(f.body)), nil
+	}
+	if o.room == nil && o.size >= outboxBytes {
 		o.room = make(chan struct{})
 	}
-	if len(o.batch.B) >= ampleBytes {
+	if o.size >= ampleBytes {
 		f.linger = 0
 	}
 	if leaves := time.Now().Add(f.linger); o.leaves.IsZero() || leaves.Before(o.leaves) {
@@ -86,11 +99,14 @@ func (o *outbox) put(ctx context.Context, gone <-chan struct{}, f frame) bool {
 	}
 }
 
-func (o *outbox) take() []byte {
+func (o *outbox) take() mem.BufferSlice {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	batch := o.batch.B
-	o.batch.B, o.leaves = nil, time.Time{}
+	batch := o.batch
+	if len(o.tail.B) > 0 {
+		batch = append(batch, mem.SliceBuffer(o.tail.B))
+	}
+	o.batch, o.tail.B, o.size, o.leaves = nil, nil, 0, time.Time{}
 	if o.room != nil {
 		close(o.room)
 		o.room = nil

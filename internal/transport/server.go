@@ -42,7 +42,7 @@ func (id Identity) credentials() credentials.TransportCredentials {
 }
 
 // A Handler answers one call, on a goroutine of its own. Its context ends when
-// the caller gives up or is lost. Neither side changes the other's bytes.
+// the caller gives up or is lost. It may keep the request, and gives up the reply.
 type Handler func(ctx context.Context, request []byte) (reply []byte, err error)
 
 // A Receiver takes one-way messages, in the order sent. It must not block:
