@@ -59,6 +59,7 @@ type Subject struct {
 	Holds ledger.Progress
 	// Exact says that the subject claims Prometheus's answers, so they are checked.
 	Exact   bool
+	Slow    bool   // only the first case is run
 	Storage string // what a sample takes, in words
 	Meter   *usage.Meter
 	// Ask runs a query. What is timed ends before the answer is decoded.
@@ -115,6 +116,9 @@ func Measure(ctx context.Context, s Subject, cases []Case, o Options) (Result, e
 	s.Meter.Reset(ctx)
 	result.IdleCores = s.idleCores(ctx)
 	reference := oracle.New(s.Fleet, o.Progress)
+	if s.Slow {
+		cases = cases[:1]
+	}
 	for _, c := range cases {
 		f := Figures{Name: c.Name}
 		if err := s.measure(ctx, c.Query, reference, o, &f); err != nil {

@@ -141,7 +141,7 @@ func Prometheus(fleet *dataset.Fleet, out io.Writer) (Subject, error) {
 		slot = s.Target.Slot
 	}
 	s := Subject{
-		Name: "Prometheus", Fleet: fleet, Holds: ledger.Settled(ledger.At(end)), Exact: true, Meter: &usage.Meter{}, Close: func() {},
+		Name: "Prometheus", Fleet: fleet, Holds: ledger.Settled(ledger.At(end)), Exact: true, Slow: true, Meter: &usage.Meter{}, Close: func() {},
 		Storage: fmt.Sprintf("%.2f bytes a sample of http_requests_total, chunks only", float64(bytes)/float64(samples)),
 		Ask: func(ctx context.Context, q client.Query) (func() (*client.Answer, error), error) {
 			answer, err := oracle.Evaluate(ctx, matching(stored), q)
