@@ -31,7 +31,10 @@ func (n *Node) Start(extra ...string) (*Process, error) {
 }
 
 // Start runs a program, and appends its output to the file log.
-func Start(log string, argv ...string) (*Process, error) {
+func Start(log string, argv ...string) (*Process, error) { return StartInGroup(0, log, argv...) }
+
+// StartInGroup is Start with another Unix group, which takes root. Group 0 is this program's.
+func StartInGroup(group uint32, log string, argv ...string) (*Process, error) {
 	if err := os.MkdirAll(filepath.Dir(log), 0o755); err != nil {
 		return nil, err
 	}
@@ -44,6 +47,9 @@ func Start(log string, argv ...string) (*Process, error) {
 	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), log: log, done: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = out, out
 	p.cmd.SysProcAttr = dieWithParent()
+	if group != 0 {
+		p.cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: group, NoSetGroups: true}
+	}
 	started := make(chan error)
 	go func() {
 		// To the kernel the parent is this thread, so it must outlive the child.
@@ -64,6 +70,9 @@ func Start(log string, argv ...string) (*Process, error) {
 
 // PID is the process's id.
 func (p *Process) PID() int { return p.cmd.Process.Pid }
+
+// Signal sends sig to the process, unless that is gone.
+func (p *Process) Signal(sig os.Signal) { _ = p.cmd.Process.Signal(sig) }
 
 // Done is closed once the process has ended and has been reaped.
 func (p *Process) Done() <-chan struct{} { return p.done }

@@ -1,0 +1,379 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/lab/witness"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// A need is what a fault takes beyond an ordinary user's rights.
+type need int
+
+const (
+	nothing need = iota
+	filters
+	mounts
+)
+
+// A Fault is one way to hurt a cluster.
+type Fault struct {
+	Name, Help string
+	needs      need
+	once       bool // it cannot be repeated on one cluster
+	deal       func(t *trial, hold time.Duration) error
+}
+
+// All lists the faults.
+var All = []Fault{
+	{Name: "kill-store", Help: "SIGKILL of a store, or of a zone", deal: (*trial).killStore},
+	{Name: "kill-query", Help: "SIGKILL of a query node", deal: (*trial).killQuery},
+	{Name: "kill-all", Help: "SIGKILL of every node at once", deal: (*trial).killAll},
+	{Name: "rolling-restart", Help: "SIGTERM and restart of each node in turn", once: true, deal: (*trial).rollingRestart},
+	{Name: "pause-zone", Help: "SIGSTOP of a zone", deal: (*trial).pauseZone},
+	{Name: "pause-query", Help: "SIGSTOP of a query node, which wakes with an old cache", deal: (*trial).pauseQuery},
+	{Name: "stragglers", Help: "SIGSTOP of a changing store, for 2 s each", once: true, deal: (*trial).stragglers},
+	{Name: "cut-zone", Help: "a zone loses all packets", needs: filters, deal: (*trial).cutZone},
+	{Name: "lossy-zone", Help: "a zone loses 5% to 50% of its packets", needs: filters, deal: (*trial).lossyZone},
+	{Name: "one-way", Help: "a zone cannot send, receive, dial or be dialled", needs: filters, deal: (*trial).oneWay},
+	{Name: "cut-leader", Help: "a leader loses its followers, and queries still reach it", needs: filters, deal: (*trial).cutLeader},
+	{Name: "hide-leader", Help: "query nodes lose a leader, and its followers still reach it", needs: filters, deal: (*trial).hideLeader},
+	{Name: "minority", Help: "a zone and a query node are cut off together", needs: filters, deal: (*trial).minority},
+	{Name: "empty-disk", Help: "a store or a zone comes back with nothing", deal: (*trial).emptyDisk},
+	{Name: "old-disk", Help: "a store comes back with an old copy of its disk", deal: (*trial).oldDisk},
+	{Name: "old-majority", Help: "an old disk and a lagging replica are the only majority", deal: (*trial).oldMajority},
+	{Name: "torn-log", Help: "a store comes back with the end of its log torn", deal: (*trial).tornLog},
+	{Name: "flipped-bit", Help: "a store comes back with one bit of one file flipped", deal: (*trial).flippedBit},
+	{Name: "full-disk", Help: "one, two or three disks of a shard are full", needs: mounts, deal: (*trial).fullDisk},
+	{Name: "store-clock", Help: "a store's clock is minutes ahead or behind", deal: (*trial).storeClock},
+	{Name: "query-clock", Help: "a query node's clock is minutes ahead or behind", deal: (*trial).queryClock},
+	{Name: "two-down", Help: "two replicas of a shard are killed or paused", deal: (*trial).twoDown},
+	{Name: "three-down", Help: "all replicas of a shard are killed or paused", deal: (*trial).threeDown},
+	{Name: "reshape", Help: "six stores grow to nine, and one is retired", once: true, deal: (*trial).reshape},
+}
+
+func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }
+
+func (t *trial) any(role topology.Role) []string {
+	names := t.names(role)
+	return []string{names[t.random.IntN(len(names))]}
+}
+
+func (t *trial) storeOrZone() []string {
+	if t.random.IntN(2) == 0 {
+		return t.anyZone()
+	}
+	return t.any(topology.Store)
+}
+
+// holders returns the stores of some shard, in any order.
+func (t *trial) holders() []string {
+	names := slices.Clone(t.Shards[t.random.IntN(len(t.Shards))])
+	t.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names
+}
+
+// leader returns a store that leads a shard.
+func (t *trial) leader() ([]string, error) {
+	status, err := statusOf(t.ctx, t.WithRole(topology.Query)[0])
+	var leaders []string
+	for _, s := range status.Stores {
+		for _, r := range s.Replicas {
+			if r.Leader {
+				leaders = append(leaders, s.Name)
+			}
+		}
+	}
+	if len(leaders) == 0 {
+		return nil, errors.Join(err, errors.New("no store leads"))
+	}
+	return []string{leaders[t.random.IntN(len(leaders))]}, nil
+}
+
+// A blow hurts the cluster, and returns how to lift that.
+type blow func() (lift func() error, err error)
+
+// kill stops nodes, and does something to their disks before they start again.
+func (t *trial) kill(names []string, meanwhile ...func(dir string) error) blow {
+	return func() (func() error, error) {
+		err := t.stop(names, 0)
+		for _, harm := range meanwhile {
+			for _, name := range names {
+				err = errors.Join(err, harm(t.data(name)))
+			}
+		}
+		return func() error { return t.start(names) }, err
+	}
+}
+
+func (t *trial) pause(names []string) blow {
+	return func() (func() error, error) {
+		t.signal(names, syscall.SIGSTOP)
+		return func() error { t.signal(names, syscall.SIGCONT); return nil }, nil
+	}
+}
+
+func (t *trial) killOrPause(w witness.Wound, names []string, hold time.Duration) error {
+	if t.random.IntN(2) == 0 {
+		w.Name = fmt.Sprint("kill ", names)
+		return t.wound(w, hold, t.kill(names))
+	}
+	w.Name = fmt.Sprint("pause ", names)
+	return t.wound(w, hold, t.pause(names))
+}
+
+func (t *trial) cut(matches []string) blow {
+	return func() (func() error, error) { return t.drop(matches, 100) }
+}
+
+func named(format string, args ...any) witness.Wound {
+	return witness.Wound{Name: fmt.Sprintf(format, args...)}
+}
+
+func (t *trial) killStore(hold time.Duration) error {
+	names := t.storeOrZone()
+	return t.wound(named("kill %v", names), hold, t.kill(names))
+}
+
+func (t *trial) killQuery(hold time.Duration) error {
+	names := t.any(topology.Query)
+	return t.wound(witness.Wound{Name: fmt.Sprint("kill ", names), Out: names, Restarts: true}, hold, t.kill(names))
+}
+
+func (t *trial) killAll(hold time.Duration) error {
+	w := witness.Wound{Name: "kill all", Out: t.names(topology.Query), Restarts: true, Stalls: true, Dark: true}
+	return t.wound(w, hold, t.kill(t.everyone()))
+}
+
+func (t *trial) rollingRestart(time.Duration) error {
+	all := t.everyone()
+	for _, i := range t.random.Perm(len(all)) {
+		names, w := all[i:i+1], named("restart %s", all[i])
+		if slices.Contains(t.names(topology.Query), all[i]) {
+			w.Out, w.Restarts = names, true
+		}
+		err := t.wound(w, t.upTo(time.Second), func() (func() error, error) {
+			return func() error { return t.start(names) }, t.stop(names, healing)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *trial) pauseZone(hold time.Duration) error {
+	names := t.anyZone()
+	return t.wound(named("pause %v", names), hold, t.pause(names))
+}
+
+func (t *trial) pauseQuery(hold time.Duration) error {
+	names := t.any(topology.Query)
+	return t.wound(witness.Wound{Name: fmt.Sprint("pause ", names), Out: names}, hold, t.pause(names))
+}
+
+// stragglers gives the cluster no time to heal between pauses.
+func (t *trial) stragglers(hold time.Duration) error {
+	for end := time.Now().Add(hold); time.Now().Before(end) && t.ctx.Err() == nil; {
+		names := t.any(topology.Store)
+		if err := t.strike(named("pause %v", names), 2*time.Second, t.pause(names)); err != nil {
+			return err
+		}
+	}
+	return t.heal()
+}
+
+func (t *trial) cutZone(hold time.Duration) error {
+	names := t.anyZone()
+	return t.wound(named("cut %v off", names), hold, t.cut(t.between(names, without(t.everyone(), names...))))
+}
+
+func (t *trial) lossyZone(hold time.Duration) error {
+	names, percent := t.anyZone(), 5+t.random.IntN(46)
+	return t.wound(named("%v lose %d%% of their packets", names, percent), hold, func() (func() error, error) {
+		return t.drop(t.between(names, without(t.everyone(), names...)), percent)
+	})
+}
+
+func (t *trial) oneWay(hold time.Duration) error {
+	from := t.anyZone()
+	to := without(t.everyone(), from...)
+	if t.random.IntN(2) == 0 {
+		from, to = to, from
+	}
+	if t.random.IntN(2) == 0 {
+		return t.wound(named("%v cannot dial %v", from, to), hold, t.cut(t.dialled(from, to)))
+	}
+	return t.wound(named("%v cannot send to %v", from, to), hold, t.cut(t.packets(from, to)))
+}
+
+func (t *trial) cutLeader(hold time.Duration) error  { return t.cutLeaderFrom(topology.Store, hold) }
+func (t *trial) hideLeader(hold time.Duration) error { return t.cutLeaderFrom(topology.Query, hold) }
+
+func (t *trial) cutLeaderFrom(role topology.Role, hold time.Duration) error {
+	leader, err := t.leader()
+	if err != nil {
+		return err
+	}
+	others := without(t.names(role), leader...)
+	return t.wound(named("cut %v from %v", leader, others), hold, t.cut(t.between(leader, others)))
+}
+
+func (t *trial) minority(hold time.Duration) error {
+	query := t.any(topology.Query)
+	side := append(t.anyZone(), query...)
+	return t.wound(witness.Wound{Name: fmt.Sprintf("cut %v off", side), Out: query}, hold, t.cut(t.between(side, without(t.everyone(), side...))))
+}
+
+// Damage shows once a store is back, so these faults spend little of their time with it away.
+const briefly = 4
+
+func (t *trial) emptyDisk(hold time.Duration) error {
+	names := t.storeOrZone()
+	return t.wound(named("empty the disks of %v", names), hold/briefly, t.kill(names, os.RemoveAll))
+}
+
+func (t *trial) tornLog(hold time.Duration) error {
+	names := t.storeOrZone()
+	return t.wound(named("tear the logs of %v", names), hold/briefly, t.kill(names, func(dir string) error { return tear(dir, t.random) }))
+}
+
+// flippedBit keeps to one zone, since a flip may lie unseen until long after the next.
+func (t *trial) flippedBit(hold time.Duration) error {
+	names := t.zone(int(t.Seed % topology.Replicas))
+	t.latent = true
+	return t.wound(named("flip a bit on %v", names), hold/briefly, t.kill(names, func(dir string) error {
+		path, err := flip(dir, t.random)
+		t.say("flipped a bit of %s", path)
+		return err
+	}))
+}
+
+// copyDisk copies a store's folder as a snapshot of its disk would, and returns how to put that back.
+func (t *trial) copyDisk(name string) (restore func(dir string) error, err error) {
+	old := t.data(name) + ".old"
+	restore = func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(old, dir)) }
+	return restore, t.wound(named("copy the disk of %s", name), 0, func() (func() error, error) {
+		lift, _ := t.pause([]string{name})()
+		t.sleep(100 * time.Millisecond) // for system calls that are under way
+		return lift, os.CopyFS(old, os.DirFS(t.data(name)))
+	})
+}
+
+func (t *trial) oldDisk(hold time.Duration) error {
+	names := t.any(topology.Store)
+	restore, err := t.copyDisk(names[0])
+	if err != nil {
+		return err
+	}
+	t.sleep(hold)
+	return t.wound(named("put back the old disk of %v", names), t.upTo(time.Second), t.kill(names, restore))
+}
+
+// oldMajority leaves acknowledged writes on one store alone, and that store down.
+func (t *trial) oldMajority(hold time.Duration) error {
+	holders := t.holders()
+	sound, old, lagging := holders[:1], holders[1:2], holders[2:]
+	restore, err := t.copyDisk(old[0])
+	if err != nil {
+		return err
+	}
+	var wake func() error
+	err = t.strike(named("pause %v", lagging), 3*time.Second+hold/briefly, func() (lift func() error, err error) {
+		wake, err = t.pause(lagging)()
+		return func() error { return nil }, err
+	})
+	if err != nil {
+		return err
+	}
+	w := witness.Wound{Name: fmt.Sprintf("kill %v, wake %v, and give %v its old disk", sound, lagging, old), Stalls: true, Dark: true}
+	return t.wound(w, 3*time.Second+hold/2, func() (func() error, error) {
+		err := errors.Join(t.stop(holders[:2], 0), restore(t.data(old[0])), t.start(old), wake())
+		return func() error { return t.start(sound) }, err
+	})
+}
+
+func (t *trial) fullDisk(hold time.Duration) error {
+	names := t.holders()[:max(1, t.random.IntN(4))]
+	w := witness.Wound{Name: fmt.Sprint("fill the disks of ", names), Stalls: len(names) > 1}
+	return t.wound(w, hold, func() (_ func() error, err error) {
+		for _, name := range names {
+			err = errors.Join(err, fill(t.data(name)))
+		}
+		return func() (err error) {
+			for _, name := range names {
+				err = errors.Join(err, os.Remove(filepath.Join(t.data(name), ballast)))
+			}
+			return err
+		}, err
+	})
+}
+
+func (t *trial) storeClock(hold time.Duration) error {
+	return t.skew(witness.Wound{}, t.storeOrZone(), hold)
+}
+
+func (t *trial) queryClock(hold time.Duration) error {
+	names := t.any(topology.Query)
+	return t.skew(witness.Wound{Out: names, Restarts: true}, names, hold)
+}
+
+func (t *trial) skew(w witness.Wound, names []string, hold time.Duration) error {
+	offset := time.Duration((2+t.random.IntN(14))*(1-2*t.random.IntN(2))) * time.Minute
+	w.Name = fmt.Sprintf("move the clocks of %v by %s", names, offset)
+	return t.wound(w, hold, func() (func() error, error) {
+		lift := func() error { return errors.Join(t.stop(names, 0), t.start(names)) }
+		return lift, errors.Join(t.stop(names, 0), t.start(names, fmt.Sprint("--clock-offset=", offset)))
+	})
+}
+
+func (t *trial) twoDown(hold time.Duration) error {
+	return t.killOrPause(witness.Wound{Stalls: true}, t.holders()[:2], hold)
+}
+
+func (t *trial) threeDown(hold time.Duration) error {
+	names := t.holders()
+	return t.killOrPause(witness.Wound{Stalls: true, Lost: t.ShardsOn(names[0])}, names, hold)
+}
+
+func (t *trial) reshape(time.Duration) error {
+	var flags, added []string
+	for i, zone := range strings.Split("abc", "") {
+		http, rpc, err := t.claim()
+		if err != nil {
+			return err
+		}
+		added = append(added, fmt.Sprint("store-", stores+i))
+		flags = append(flags, fmt.Sprintf("--add=%s,%s,%s,%s", added[i], zone, http, rpc))
+	}
+	if err := t.rebalance(func() error { return t.start(added) }, flags...); err != nil {
+		return err
+	}
+	t.sleep(t.upTo(5 * time.Second))
+	retired := t.any(topology.Store)
+	if err := t.rebalance(func() error { return nil }, "--retire", retired[0]); err != nil {
+		return err
+	}
+	return t.rebalance(func() error { return t.stop(retired, healing) }, "--remove", retired[0])
+}
+
+// rebalance edits the topology, does what follows from that, and waits for the replicas to move.
+func (t *trial) rebalance(then func() error, flags ...string) error {
+	return t.wound(named("rebalance %v", flags), 0, func() (func() error, error) {
+		if err := run(append([]string{t.Program, "rebalance", "--topology", t.topologyPath()}, flags...)...); err != nil {
+			return nil, err
+		}
+		next, err := topology.Load(t.topologyPath())
+		if err == nil {
+			t.Topology = next
+		}
+		return then, err
+	})
+}

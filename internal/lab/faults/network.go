@@ -1,0 +1,71 @@
+package faults
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// On loopback a packet does not say which process sent it. So each node runs in
+// a Unix group of its own, and a connection is marked with the group that dialled it.
+const firstGroup = 61000
+
+func (c *cluster) group(name string) uint32 {
+	return firstGroup + uint32(slices.IndexFunc(c.Nodes, func(n topology.Node) bool { return n.Name == name }))
+}
+
+func (c *cluster) port(name string) uint16 {
+	n, _ := c.Node(name)
+	return netip.MustParseAddrPort(n.RPC).Port()
+}
+
+// dialled matches the packets that some nodes send on connections that they opened to others.
+func (c *cluster) dialled(from, to []string) []string { return c.matches(from, "dport", to) }
+
+// packets matches all that some nodes send to others.
+func (c *cluster) packets(from, to []string) []string {
+	return append(c.dialled(from, to), c.matches(to, "sport", from)...)
+}
+
+// between matches the packets in both directions.
+func (c *cluster) between(some, others []string) []string {
+	return append(c.packets(some, others), c.packets(others, some)...)
+}
+
+func (c *cluster) matches(diallers []string, end string, listeners []string) (matches []string) {
+	for _, dialler := range diallers {
+		for _, listener := range listeners {
+			matches = append(matches, fmt.Sprintf("tcp %s %d ct mark %d", end, c.port(listener), c.group(dialler)))
+		}
+	}
+	return matches
+}
+
+// drop loses a share of the packets that match, until undo is called.
+func (c *cluster) drop(matches []string, percent int) (undo func() error, err error) {
+	var ports []string
+	for _, n := range c.Nodes {
+		ports = append(ports, fmt.Sprint(c.port(n.Name)))
+	}
+	var marks, drops strings.Builder
+	for _, n := range c.Nodes {
+		fmt.Fprintf(&marks, "oif lo tcp dport { %s } meta skgid %d ct mark set %[2]d\n", strings.Join(ports, ", "), c.group(n.Name))
+	}
+	for _, match := range matches {
+		fmt.Fprintf(&drops, "iif lo %s numgen random mod 100 <= %d drop\n", match, percent-1)
+	}
+	table := "table ip fanout_" + c.Cluster
+	return func() error { return run("nft", "delete "+table) }, run("nft", table+fmt.Sprintf(chains, &marks, &drops))
+}
+
+const chains = ` {
+	chain output { type filter hook output priority 0; %s }
+	chain input { type filter hook input priority 0; %s }
+}`
+
+func canFilter() error {
+	return run("nft", "--check", "table ip fanout_lab"+fmt.Sprintf(chains, "meta skgid 1 ct mark set 1\n", "numgen random mod 2 0 drop\n"))
+}

@@ -1,0 +1,198 @@
+// Package faults hurts a cluster while a witness writes to it and reads from it.
+//
+// A seed picks the victims, the order and the lengths. Each fault says what it
+// excuses before it is dealt, and it excuses nothing that the promises do not.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/lab/witness"
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// Config describes one run.
+type Config struct {
+	witness.Config // less its URLs
+	Program        string
+	Dir            string        // empty, for the nodes' data and logs
+	Hold           time.Duration // how long the first wound stands
+	Progress       io.Writer
+}
+
+// calm is how long the cluster is left healthy before and after: enough for the 5 s rule to apply.
+const calm = 7 * time.Second
+
+// Unavailable says why the fault cannot be dealt here, if it cannot. dir is for trying.
+func (f Fault) Unavailable(dir string) error {
+	var err error
+	switch {
+	case f.needs != nothing && os.Geteuid() != 0:
+		err = errors.New("this is not root")
+	case f.needs == filters:
+		err = canFilter()
+	case f.needs == mounts:
+		err = canMount(dir)
+	}
+	if err != nil {
+		return fmt.Errorf("%s needs root, and %s: %w", f.Name, [...]string{filters: "nftables", mounts: "the right to mount"}[f.needs], err)
+	}
+	return nil
+}
+
+// A trial is one run of one fault.
+type trial struct {
+	*cluster
+	ctx     context.Context
+	random  *rand.Rand
+	witness *witness.Witness
+	wounds  []witness.Wound
+	latent  bool // a store may have damage that it has not found yet
+}
+
+// Run starts a cluster, and deals the fault to it under load: once for long, and
+// twice briefly. The record is nil if the cluster never took traffic. With a
+// record, an error means that the cluster crashed or did not heal.
+func (f Fault) Run(ctx context.Context, config Config) (_ *witness.Record, err error) {
+	c, err := newCluster(config, f.needs)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, c.close()) }()
+	t := &trial{cluster: c, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 1<<32))}
+	if t.witness, err = begin(ctx, c.Topology, config.Config); err != nil {
+		return nil, errors.Join(err, c.checkAlive())
+	}
+	err = errors.Join(t.run(f), c.checkAlive())
+	record := t.witness.Record()
+	record.Wounds = t.wounds
+	return record, err
+}
+
+// Watch records the traffic of a running cluster for a while, and leaves the
+// faults to somebody else. The cluster must be whole at the start and the end.
+func Watch(ctx context.Context, t *topology.Topology, config witness.Config, length time.Duration) (*witness.Record, error) {
+	w, err := begin(ctx, t, config)
+	if err != nil {
+		return nil, err
+	}
+	(&trial{ctx: ctx}).sleep(length)
+	if err = await(ctx, func(ctx context.Context) error { return whole(ctx, t) }); err == nil {
+		err = w.Finish(ctx)
+	}
+	return w.Record(), err
+}
+
+func begin(ctx context.Context, t *topology.Topology, config witness.Config) (*witness.Witness, error) {
+	if err := await(ctx, func(ctx context.Context) error { return whole(ctx, t) }); err != nil {
+		return nil, err
+	}
+	config.URLs = map[string]string{}
+	for _, n := range t.WithRole(topology.Query) {
+		config.URLs[n.Name] = "http://" + n.HTTP
+	}
+	return witness.Start(ctx, config)
+}
+
+func (t *trial) run(f Fault) error {
+	t.sleep(calm + t.upTo(2*time.Second))
+	if err := f.deal(t, t.Hold); err != nil {
+		return err
+	}
+	settled := time.Now()
+	if t.LateWindow <= t.Hold && slices.ContainsFunc(t.wounds, func(w witness.Wound) bool { return w.Stalls }) {
+		t.sleep(t.LateWindow + 2*time.Second) // to see the seal back in step
+	}
+	for i := 0; i < 2 && !f.once; i++ {
+		t.sleep(t.upTo(3 * time.Second))
+		if err := f.deal(t, t.upTo(min(t.Hold, 5*time.Second))); err != nil {
+			return err
+		}
+		settled = time.Now()
+	}
+	t.sleep(time.Until(settled.Add(calm)))
+	if err := t.witness.Finish(t.ctx); err != nil {
+		return err
+	}
+	return t.audit()
+}
+
+// audit has each zone answer alone, so that no replica can hide behind a sound one.
+func (t *trial) audit() error {
+	for zone, retries := 0, 2*len(t.Shards); zone < topology.Replicas; zone++ {
+		others := without(t.names(topology.Store), t.zone(zone)...)
+		var failure error
+		err := t.wound(witness.Wound{Name: fmt.Sprint("audit ", t.zone(zone)), Stalls: true, Dark: t.latent}, 0, func() (func() error, error) {
+			lift, err := t.pause(others)()
+			failure = t.witness.Audit()
+			return lift, err
+		})
+		if err == nil && failure != nil && t.latent && retries > 0 {
+			zone, retries = zone-1, retries-1 // it has found its damage, and mended it
+		} else if err = errors.Join(err, failure); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wound deals a blow, lifts it after a while, and waits for the cluster to heal.
+func (t *trial) wound(w witness.Wound, hold time.Duration, b blow) error {
+	if err := t.strike(w, hold, b); err != nil {
+		return err
+	}
+	return t.heal()
+}
+
+// strike leaves its wound open until the next one, or until heal.
+func (t *trial) strike(w witness.Wound, hold time.Duration, b blow) error {
+	t.say("%s, for %s", w.Name, hold.Round(time.Millisecond))
+	w.Began = witness.Now()
+	lift, err := b()
+	if w.Struck = witness.Now(); err == nil {
+		t.sleep(hold)
+		w.Lifted = witness.Now()
+		err = lift()
+	}
+	w.Healed = witness.Now()
+	t.wounds = append(t.wounds, w)
+	return err
+}
+
+func (t *trial) heal() error {
+	var dead error
+	// What query nodes say of a store can be this old.
+	t.sleep(time.Second)
+	err := await(t.ctx, func(ctx context.Context) error {
+		if dead = t.checkAlive(); dead != nil {
+			return nil
+		}
+		return whole(ctx, t.Topology)
+	})
+	w := &t.wounds[len(t.wounds)-1]
+	w.Healed = witness.Now()
+	if err = errors.Join(err, dead); err == nil {
+		t.say("whole after %d ms", w.Healed-w.Lifted)
+	}
+	return err
+}
+
+func (t *trial) upTo(d time.Duration) time.Duration { return time.Duration(t.random.Int64N(int64(d))) }
+
+func (t *trial) sleep(d time.Duration) {
+	select {
+	case <-t.ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+func (t *trial) say(format string, args ...any) {
+	fmt.Fprintf(t.Progress, "%s %s\n", time.Now().UTC().Format("15:04:05.000"), fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,228 @@
+package witness
+
+import (
+	"context"
+	"encoding/json"
+	"hash/crc64"
+	"math"
+	"slices"
+	"sort"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/chunks"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/lab/oracle"
+)
+
+const (
+	freshAlways  = 30 * second
+	freshHealthy = 5 * second
+)
+
+// dueBy returns the rule by which a read must see a stored sample, or none.
+func (j *judge) dueBy(r *Read, seal int64, healthy bool, f *fact) Rule {
+	switch {
+	case r.Last:
+		return Durable
+	case f.backfilled && f.acked < r.Sent:
+		return Backfill
+	case !f.backfilled && f.T <= seal:
+		return Repeatable
+	case r.Strong && f.acked < r.Sent:
+		return Strong
+	case f.acked < min(r.End, r.Sent)-freshAlways, healthy && f.acked < r.Sent-freshHealthy:
+		return Fresh
+	}
+	return ""
+}
+
+// selected returns the stored samples that some step of the read selects, by time.
+func (j *judge) selected(r *Read) (facts []*fact) {
+	all := j.byTime[r.Kind]
+	for _, f := range all[sort.Search(len(all), func(i int) bool { return all[i].T > r.Start-r.Reach }):] {
+		if f.T > r.End {
+			break
+		}
+		if (r.Group == allGroups || f.Group == r.Group) && (r.Step == 0 || (r.End-f.T)%r.Step < r.Reach) {
+			facts = append(facts, f)
+		}
+	}
+	return facts
+}
+
+func (j *judge) checkAnswer(r *Read) {
+	j.Seen[seenAnswers]++
+	if stats := r.Reply.Stats(); stats != nil && stats.CachedSteps > 0 {
+		if j.Seen[seenCached]++; r.NoStore {
+			j.Violate(Repeatable, "a cache answered %s", r)
+		}
+	}
+	var marks map[Cell]uint8
+	if r.Form != computed {
+		marks = j.spell(r)
+	}
+	seal, _ := r.seal()
+	healthy := !j.wounded(r.Sent-freshHealthy, r.Done, nil)
+	var due []*fact
+	var doubts []int64 // the times of samples that it may or may not have seen
+	counts, blamed := map[Rule]int{}, false
+	for _, f := range j.selected(r) {
+		rule := j.dueBy(r, seal, healthy, f)
+		if rule != "" {
+			due = append(due, f)
+			counts[rule]++
+		} else if f.offered <= r.Done {
+			doubts = append(doubts, f.T)
+		}
+		if marks[f.Cell] == f.Mark && f.offered <= r.Done {
+			delete(marks, f.Cell)
+		} else if r.Form != computed && rule != "" && marks[f.Cell] == 0 && !blamed {
+			j.Violate(rule, "%s, sent at %s and acknowledged at %s, is missing from %s", f.Cell, clock(f.offered), clock(f.acked), r)
+			blamed = true
+		}
+	}
+	for c, mark := range marks {
+		j.Violate(Exact, "%s has the mark %d, where %+v is stored, in %s", c, mark, j.facts[c], r)
+		break
+	}
+	for rule, n := range counts {
+		j.Seen[seenDue(rule)] += n
+	}
+	if r.Form == computed {
+		j.compute(r, due, doubts)
+	}
+	if len(doubts) == 0 {
+		j.compareBytes(r, len(due))
+	}
+}
+
+// spell reads samples' marks out of an answer's digits.
+func (j *judge) spell(r *Read) map[Cell]uint8 {
+	marks := map[Cell]uint8{}
+	for _, s := range j.decode(r) {
+		group, err := strconv.Atoi(s.Metric.Get("group"))
+		for _, p := range s.Floats {
+			if err != nil || !(p.F > 0 && p.F < 1<<(digits*digitBits)) || p.F != math.Floor(p.F) {
+				j.Violate(Exact, "%s is %v at %d in %s", s.Metric, p.F, p.T, r)
+				return marks
+			}
+			for n, digit := uint64(p.F), uint8(0); n > 0; n, digit = n>>digitBits, digit+1 {
+				if mark := uint8(n % (1 << digitBits)); mark != 0 {
+					c := Cell{p.T, int32(group), r.Kind, digit}
+					if marks[c] += mark; s.Metric.Has("digit") && !c.belongsTo(s.Metric) {
+						j.Violate(Exact, "%s has the value of %s in %s", s.Metric, c, r)
+					}
+				}
+			}
+		}
+	}
+	return marks
+}
+
+func (c Cell) belongsTo(series labels.Labels) bool {
+	return series.Get("digit") == strconv.Itoa(int(c.Digit)) && series.Get("life") == strconv.FormatInt(c.life(), 10) && series.Get("kind") == c.Kind.String()
+}
+
+func (j *judge) decode(r *Read) promql.Matrix {
+	answer, err := r.Answer()
+	if err != nil {
+		j.Violate(Exact, "%v: %s", err, r)
+		return nil
+	}
+	return answer.Series
+}
+
+// compute compares an answer with Prometheus's, at each step that reads no sample in doubt.
+func (j *judge) compute(r *Read, due []*fact, doubts []int64) {
+	want, err := oracle.Evaluate(context.Background(), source(due), r.Query)
+	if err != nil {
+		j.Violate(Exact, "%v: %s", err, r)
+		return
+	}
+	type point struct {
+		series string
+		t      int64
+	}
+	points := map[point][2][]float64{}
+	for side, matrix := range []promql.Matrix{j.decode(r), want.Series} {
+		for _, s := range matrix {
+			name := s.Metric.String()
+			for _, p := range s.Floats {
+				if i, _ := slices.BinarySearch(doubts, p.T-r.Reach+1); i == len(doubts) || doubts[i] > p.T {
+					values := points[point{name, p.T}]
+					values[side] = append(values[side], p.F)
+					points[point{name, p.T}] = values
+				}
+			}
+		}
+	}
+	j.Seen[seenSteps] += len(points)
+	for p, values := range points {
+		if !slices.EqualFunc(values[0], values[1], func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*math.Abs(b) }) {
+			j.Violate(Exact, "%s at %d is %v, and %v to Prometheus, in %s", p.series, p.t, values[0], values[1], r)
+			return
+		}
+	}
+}
+
+// source serves facts, which are in order of time, to every selector.
+func source(facts []*fact) oracle.Source {
+	samples := map[Cell][]chunks.Sample{}
+	var series []storage.Series
+	for _, f := range facts {
+		id := Cell{f.life(), f.Group, f.Kind, f.Digit}
+		if samples[id] = append(samples[id], float{f}); len(samples[id]) == 1 {
+			series = append(series, &storage.SeriesEntry{Lset: labels.New(f.pairs()...), SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
+				return storage.NewListSeriesIterator(chunks.SampleSlice(samples[id]))
+			}})
+		}
+	}
+	return func(int64, int64, []*labels.Matcher) []storage.Series { return slices.Clone(series) }
+}
+
+// A float is a fact as Prometheus's storage wants it.
+type float struct{ fact *fact }
+
+func (f float) T() int64                    { return f.fact.T }
+func (float) ST() int64                     { return 0 }
+func (f float) F() float64                  { return f.fact.value() }
+func (float) H() *histogram.Histogram       { return nil }
+func (float) FH() *histogram.FloatHistogram { return nil }
+func (float) Type() chunkenc.ValueType      { return chunkenc.ValFloat }
+func (f float) Copy() chunks.Sample         { return f }
+
+// Samples are only ever added, so two reads of a window that are due as many are due the same.
+type twinKey struct {
+	query   client.Query
+	samples int
+}
+
+type twin struct {
+	*Read
+	sum uint64
+}
+
+var crcTable = crc64.MakeTable(crc64.ECMA)
+
+func (j *judge) compareBytes(r *Read, samples int) {
+	var envelope struct {
+		Data struct{ Result json.RawMessage }
+	}
+	body, _ := r.Body()
+	if samples == 0 || json.Unmarshal(body, &envelope) != nil {
+		return // judged already
+	}
+	key, sum := twinKey{client.Query{Text: r.Text, Start: r.Start, End: r.End, Step: r.Step}, samples}, crc64.Checksum(envelope.Data.Result, crcTable)
+	if other, ok := j.twins[key]; ok && other.sum != sum {
+		j.Violate(Repeatable, "the bytes differ between %s and %s", other.Read, r)
+	} else if ok && other.NoStore != r.NoStore {
+		j.Seen[seenTwins]++
+	}
+	j.twins[key] = twin{r, sum}
+}

@@ -1,0 +1,123 @@
+package witness
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+)
+
+const allGroups = -1
+
+// A Question is a query, and the samples that it selects.
+type Question struct {
+	client.Query
+	Kind  Kind
+	Group int32
+	Form  form
+	Reach int64 // a step at t reads (t-Reach, t]
+}
+
+// A form says how an answer is judged.
+type form uint8
+
+const (
+	raw      form = iota // the samples themselves
+	spelled              // each step sees one slot, so a value's digits are samples
+	computed             // against Prometheus's engine, at steps whose samples are not in doubt
+)
+
+// In these, X stands for a selector and W for a window.
+var (
+	spelledTexts = []string{
+		`sum by (group) (sum_over_time(X[W]))`,
+		`sum by (group) (last_over_time(X[W]))`,
+		`sum without (digit, life) (max_over_time(X[W]) * 2) / 2`,
+		`sum by (group) (min_over_time(X[W]) * on (group) group_left () group by (group) (count_over_time(X[W])))`,
+		`last_over_time(X[W])`,
+	}
+	computedTexts = []string{
+		`sum by (digit) (rate(X[W]))`,
+		`avg by (digit) (increase(X[W]))`,
+		`sum(count_over_time(X[W]))`,
+		`quantile by (digit) (0.9, avg_over_time(X[W]))`,
+		`max by (digit) (irate(X[W])) / on (digit) count by (digit) (present_over_time(X[W]))`,
+		`sum by (digit) (changes(X[W]) / count_over_time(X[W]))`,
+		`sum by (digit) (X)`,
+	}
+)
+
+const lookback = 5 * minute
+
+func (q Question) selector() string {
+	if q.Group == allGroups {
+		return fmt.Sprintf(`probe{kind=%q}`, q.Kind)
+	}
+	return fmt.Sprintf(`probe{kind=%q,group="%d"}`, q.Kind, q.Group)
+}
+
+func (q Question) saying(text string) Question {
+	if !strings.Contains(text, "W") {
+		q.Reach = lookback
+	}
+	q.Text = strings.NewReplacer("X", q.selector(), "W", fmt.Sprint(q.Reach, "ms")).Replace(text)
+	return q
+}
+
+// everything asks for all samples of a kind, those in the future too.
+func everything(k Kind, now int64) Question {
+	q := Question{Query: client.Instant("", now+hour), Kind: k, Group: allGroups, Form: raw, Reach: 2 * historyLength}
+	q.NoStore = true
+	return q.saying("X[W]")
+}
+
+// question draws a query over one of the places where senders are at work.
+func (w *Witness) question(random *rand.Rand) Question {
+	q := Question{Kind: Kind(random.IntN(int(kinds))), Group: allGroups, Form: form(random.IntN(3))}
+	now, steps, window := Now(), 1+random.Int64N(40), 5*second
+	q.Step = slot << random.IntN(2)
+	switch place := random.IntN(10); {
+	case place < 4:
+		q.End = now
+	case place < 6:
+		q.End = now - random.Int64N(now-w.record.Began+1)
+	case place < 7:
+		q.End = now + random.Int64N(10*second)
+	case place < 9:
+		q.Kind, q.End = edge+Kind(random.IntN(2)), w.pastPlace(random)
+	default:
+		q.End, q.Step, steps, window = now, historyStep, historyLength/historyStep, 3*historyStep
+	}
+	q.End = floor(q.End, q.Step)
+	if q.Kind == crowd && q.Form != raw && random.IntN(2) == 0 {
+		steps = min(steps, 2)
+	} else if q.Kind == crowd || random.IntN(3) == 0 {
+		q.Group = random.Int32N(w.groups(q.Kind))
+	}
+	q.Start = q.End - (steps-1)*q.Step
+	switch q.Form {
+	case raw:
+		q.Reach, q.Start, q.Step = steps*q.Step, q.End, 0
+		return q.saying("X[W]")
+	case spelled:
+		q.Reach = slot
+		return q.saying(spelledTexts[random.IntN(len(spelledTexts))])
+	}
+	if q.Reach = window; steps == 1 {
+		q.Step = 0
+	}
+	texts := computedTexts
+	if q.Kind == crowd && q.Group == allGroups {
+		texts = texts[:3] // the others would cost the judge too much
+	}
+	return q.saying(texts[random.IntN(len(texts))])
+}
+
+// pastPlace draws a time near the seal, or in the middle of the late window.
+func (w *Witness) pastPlace(random *rand.Rand) int64 {
+	if random.IntN(3) == 0 {
+		return w.record.Began - w.record.LateWindow/2 - random.Int64N(30*second)
+	}
+	return w.seal.Load() - 2*second + random.Int64N(5*second)
+}

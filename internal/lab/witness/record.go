@@ -1,0 +1,127 @@
+// Package witness writes to a cluster and reads from it, records every request
+// and reply, and judges the record against Fanout's promises.
+//
+// It knows only what a client can know, and what was done to the cluster. Each
+// series owns one digit of its group's sum, so even an aggregation says exactly
+// which samples it saw, and how often.
+package witness
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+)
+
+// A Record is all that happened in one run. Its times are Unix milliseconds.
+type Record struct {
+	Began, Ended int64
+	LateWindow   int64
+	Writes       []*Write
+	Reads        []*Read
+	Wounds       []Wound
+}
+
+// An Exchange is one request's fate.
+type Exchange struct {
+	Node         string
+	Sent, Done   int64
+	client.Reply // with Status 0 if none came, and then Raw says why
+}
+
+func (e *Exchange) ok() bool { return e.Status/100 == 2 }
+
+func (e *Exchange) text() string {
+	body, _ := e.Body()
+	return string(body)
+}
+
+func (e *Exchange) String() string {
+	s := fmt.Sprintf("sent to %s at %s, %d after %d ms", e.Node, clock(e.Sent), e.Status, e.Done-e.Sent)
+	if !e.ok() {
+		s += fmt.Sprintf(" %.500q", e.text())
+	}
+	return s
+}
+
+// A Write is one attempt to store samples.
+type Write struct {
+	Exchange
+	Samples  []Sample // all of one kind, unless they are the history that a run starts with
+	Backfill bool
+}
+
+// A Read is one query.
+type Read struct {
+	Exchange
+	Question
+	// Last is set on reads of everything, made once all replicas have every
+	// write. The strong ones are what all others are judged against.
+	Last bool
+}
+
+func (r *Read) String() string {
+	return fmt.Sprintf("%s (no-store %t, strong %t, seal %s), %s", r.Query, r.NoStore, r.Strong, r.Header.Get(sealHeader), &r.Exchange)
+}
+
+// A Wound is a fault, and what it excuses. With only its times set, every shard
+// has two sound replicas, and so no query may fail.
+type Wound struct {
+	Name string
+	// It is dealt between Began and Struck, stands until Lifted, and the cluster is whole at Healed.
+	Began, Struck, Lifted, Healed int64
+
+	Out      []string // query nodes that need not answer, though what they do answer must be right
+	Restarts bool     // the nodes in Out start again, so their seals may move back
+	Stalls   bool     // some shard has no quorum: writes and strong reads may fail
+	Dark     bool     // some shard may have no replica that can vouch for anything
+	Lost     []int    // shards that no query node reaches: every query must fail
+}
+
+func (w *Wound) overlaps(from, to int64) bool { return w.Began <= to && from <= w.Healed }
+
+// wounded reports whether a wound that matches was open at any time in [from, to].
+func (r *Record) wounded(from, to int64, matches func(*Wound) bool) bool {
+	for i := range r.Wounds {
+		if w := &r.Wounds[i]; w.overlaps(from, to) && (matches == nil || matches(w)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Record) excused(e *Exchange) bool {
+	return r.wounded(e.Sent, e.Done, func(w *Wound) bool { return slices.Contains(w.Out, e.Node) })
+}
+
+// Save writes the record to a file.
+func (r *Record) Save(path string) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(f)
+	return errors.Join(gob.NewEncoder(out).Encode(r), out.Flush(), f.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*Record, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	r := new(Record)
+	return r, gob.NewDecoder(f).Decode(r)
+}
+
+// Now is the record's clock.
+func Now() int64 { return time.Now().UnixMilli() }
+
+// clock formats a time as the nodes' logs do.
+func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format("15:04:05.000") }

@@ -1,0 +1,168 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+)
+
+// row returns the samples of a kind at one time.
+func (w *Witness) row(k Kind, t int64) (samples []Sample) {
+	for group := range w.groups(k) {
+		for digit := range uint8(digits) {
+			samples = append(samples, Cell{t, group, k, digit}.sample())
+		}
+	}
+	return samples
+}
+
+func (w *Witness) write(node string, samples []Sample, backfill bool, patience time.Duration) *Write {
+	var batch client.Batch
+	for _, s := range samples {
+		batch.Add(s.pairs(), []int64{s.T}, []float64{s.value()})
+	}
+	body, send := batch.Take(), w.clients[node].Write
+	if backfill {
+		send = w.clients[node].Backfill
+	}
+	attempt := &Write{Samples: samples, Backfill: backfill}
+	attempt.Exchange = exchange(node, patience, func(ctx context.Context) (*client.Reply, error) { return send(ctx, body) })
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.record.Writes = append(w.record.Writes, attempt)
+	return attempt
+}
+
+// backfill is for a cluster that is whole, or about to be.
+func (w *Witness) backfill(ctx context.Context, samples []Sample) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if last := (&sender{Witness: w, kind: backfilled}).deliver(ctx, samples); !last.ok() {
+		return fmt.Errorf("a whole cluster took no backfill: %s", &last.Exchange)
+	}
+	return nil
+}
+
+func (w *Witness) backfillHistory(ctx context.Context) error {
+	var samples []Sample
+	for _, k := range []Kind{onTime, late, once, rival} {
+		for t := floor(w.record.Began-historyLength, historyStep); t < w.record.Began-minute; t += historyStep {
+			samples = append(samples, w.row(k, t)...)
+		}
+	}
+	return w.backfill(ctx, samples)
+}
+
+// A sender writes one kind of series. It keeps to one query node until that fails it.
+type sender struct {
+	*Witness
+	kind   Kind
+	node   int
+	random *rand.Rand
+
+	held map[int64][]Sample // late samples, by the slot in which they leave
+	used map[Cell]bool
+}
+
+// mostSlots bounds the batch of a sender that is catching up.
+const mostSlots = 10
+
+func (s *sender) run(ctx context.Context) {
+	s.held, s.used = map[int64][]Sample{}, map[Cell]bool{}
+	for next := floor(Now(), slot) + slot; sleep(ctx, next-Now()+s.random.Int64N(slot/2)); {
+		var samples []Sample
+		for n := 0; n < mostSlots && next <= Now(); n, next = n+1, next+slot {
+			samples = append(samples, s.due(next)...)
+		}
+		if len(samples) > 0 {
+			s.send(ctx, samples)
+		}
+	}
+}
+
+// due returns what the sender has to send in the slot at t.
+func (s *sender) due(t int64) (samples []Sample) {
+	switch s.kind {
+	case late:
+		for _, sample := range s.row(late, t) {
+			leaves := t + floor(s.random.Int64N(20*second), slot)
+			s.held[leaves] = append(s.held[leaves], sample)
+		}
+		samples = s.held[t]
+		delete(s.held, t)
+		s.random.Shuffle(len(samples), func(i, j int) { samples[i], samples[j] = samples[j], samples[i] })
+		return samples
+	case edge, backfilled:
+		for range 16 {
+			c := Cell{floor(s.oddTime(), slot), s.random.Int32N(s.groups(s.kind)), s.kind, uint8(s.random.IntN(digits))}
+			if !s.used[c] {
+				s.used[c], samples = true, append(samples, c.sample())
+			}
+		}
+		return samples
+	}
+	return s.row(s.kind, t)
+}
+
+func (s *sender) oddTime() int64 {
+	switch draw := s.random.IntN(8); {
+	case s.kind == edge && draw == 0:
+		return Now() + 12*minute
+	case s.kind == backfilled && draw < 3:
+		return floor(Now()-s.random.Int64N(historyLength), historyStep)
+	case s.kind == backfilled && draw < 5:
+		return Now() - s.random.Int64N(minute)
+	}
+	return s.pastPlace(s.random)
+}
+
+func (s *sender) send(ctx context.Context, samples []Sample) {
+	switch s.kind {
+	case once:
+		patience := timeout
+		if s.node++; s.random.IntN(3) == 0 {
+			patience = time.Duration(s.random.Int64N(int64(5 * time.Millisecond)))
+		}
+		s.write(s.nodes[s.node%len(s.nodes)], samples, false, patience)
+	case rival:
+		others, other := make([]Sample, len(samples)), &sender{Witness: s.Witness, kind: rival, node: s.node + 1}
+		for i := range samples {
+			others[i] = Sample{samples[i].Cell, rivalMark}
+		}
+		var race sync.WaitGroup
+		if race.Go(func() { other.deliver(ctx, others) }); s.random.IntN(2) == 0 {
+			race.Wait()
+		}
+		s.deliver(ctx, samples)
+		race.Wait()
+	default:
+		if s.deliver(ctx, samples); s.random.IntN(8) == 0 {
+			s.node++
+			s.deliver(ctx, samples)
+		}
+	}
+}
+
+// deliver sends samples until they are stored or refused, and returns the last attempt.
+func (s *sender) deliver(ctx context.Context, samples []Sample) *Write {
+	for ; ; s.node++ {
+		attempt := s.write(s.nodes[s.node%len(s.nodes)], samples, s.kind == backfilled, timeout)
+		if attempt.ok() || attempt.Status == http.StatusBadRequest || !sleep(ctx, 100) {
+			return attempt
+		}
+	}
+}
+
+// sleep reports whether ctx has outlasted the wait.
+func sleep(ctx context.Context, ms int64) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Duration(ms) * time.Millisecond):
+	}
+	return ctx.Err() == nil
+}

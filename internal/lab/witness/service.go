@@ -1,0 +1,183 @@
+package witness
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"regexp"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+)
+
+const (
+	noticeLoss   = 2 * second
+	resumeWrites = 5 * second
+	// vouchesFor is how far past the loss of its peers a replica must answer:
+	// the promised 30 s, less an allowance for skew and for its own lag.
+	vouchesFor = 20 * second
+	// sealSlack is how far the seal may lag with a quorum of every shard alive:
+	// an election, and the news of it.
+	sealSlack = resumeWrites + 3*second
+)
+
+var namedShards = regexp.MustCompile(`shards? (\d+(?:, \d+)*)`)
+
+// checkStatus judges whether a read was right to succeed or to fail, and in time.
+func (j *judge) checkStatus(r *Read) {
+	if j.wounded(r.Sent, r.Done, nil) && !r.Last {
+		j.Seen[seenWounded]++
+	}
+	unavailable := r.Status == http.StatusServiceUnavailable && strings.Contains(r.text(), `"unavailable"`)
+	if j.excused(&r.Exchange) {
+		if !r.ok() && !unavailable && r.Status != 0 {
+			j.Violate(Available, "an outage is a 503 unavailable, not %s", r)
+		}
+		return
+	}
+	mayFail, alone := false, false
+	for i := range j.Wounds {
+		w := &j.Wounds[i]
+		if !w.overlaps(r.Sent, r.Done) {
+			continue
+		}
+		if len(w.Lost) > 0 && r.Sent < w.Lifted && r.Done > w.Struck {
+			j.checkLoss(r, w)
+		}
+		alone = alone || w.Stalls
+		mayFail = mayFail || w.Dark || len(w.Lost) > 0 || w.Stalls && (r.Strong || min(r.End, r.Done) > w.Began+vouchesFor)
+		// A strong read needs a leader, as a write does.
+		mayFail = mayFail || r.Strong && r.Sent < w.Struck+resumeWrites
+	}
+	switch {
+	case r.ok() && !mayFail:
+		if j.SlowestAnswer = max(j.SlowestAnswer, r.Done-r.Sent); alone && !r.Last {
+			j.Seen[seenAlone]++
+		}
+	case !r.ok() && !(mayFail && unavailable):
+		j.Violate(Available, "%s", r)
+	}
+}
+
+func (j *judge) checkLoss(r *Read, w *Wound) {
+	took := min(r.Done, w.Lifted) - max(r.Sent, w.Struck)
+	if j.SlowestRefusal = max(j.SlowestRefusal, took); took > noticeLoss {
+		j.Violate(Whole, "shards %v were lost at %s, but it took too long to end %s", w.Lost, clock(w.Struck), r)
+	}
+	if r.Sent < w.Struck+noticeLoss || r.Done >= w.Lifted {
+		return
+	}
+	j.Seen[seenLost]++
+	var named []string
+	if match := namedShards.FindStringSubmatch(r.text()); match != nil && r.Status == http.StatusServiceUnavailable {
+		named = strings.Split(match[1], ", ")
+	}
+	if slices.ContainsFunc(w.Lost, func(shard int) bool { return !slices.Contains(named, strconv.Itoa(shard)) }) {
+		j.Violate(Whole, "shards %v were lost at %s, but no 503 names them for %s", w.Lost, clock(w.Struck), r)
+	}
+}
+
+// checkPauses judges how long a sender that never stops trying goes without an acknowledgement.
+func (j *judge) checkPauses() {
+	var since [kinds]int64 // when its oldest unanswered write was sent to a node that should work
+	for _, w := range j.Writes {
+		k := w.Samples[0].Kind
+		if w.Backfill && !w.ok() && !j.wounded(w.Sent, w.Done, nil) {
+			j.Violate(Backfill, "a whole cluster failed one, %s", &w.Exchange)
+		}
+		if w.Backfill || !k.steady() {
+			continue
+		}
+		from := cmp.Or(since[k], w.Sent)
+		for _, wound := range j.Wounds {
+			if (wound.Stalls || slices.Contains(wound.Out, w.Node)) && wound.overlaps(from, w.Done) {
+				from = min(wound.Healed, w.Done)
+			}
+		}
+		j.SlowestWrite, since[k] = max(j.SlowestWrite, w.Done-from), from
+		if w.Done-from > resumeWrites {
+			j.Violate(Writable, "%s samples had waited since %s for a write %s", k, clock(from), &w.Exchange)
+			since[k] = 0
+		} else if w.ok() || w.Status == http.StatusBadRequest {
+			since[k] = 0
+		} else if !j.wounded(w.Sent, w.Done, nil) {
+			j.Violate(Writable, "a whole cluster failed a write %s", &w.Exchange)
+		}
+	}
+}
+
+// A sealHistory is the seals that replies told of, each later and higher than the one before.
+type sealHistory []struct{ at, seal int64 }
+
+func sealsOf(reads []*Read, keep func(*Read) bool) (h sealHistory) {
+	for _, r := range slices.SortedFunc(slices.Values(reads), func(a, b *Read) int { return cmp.Compare(a.Done, b.Done) }) {
+		if seal, ok := r.seal(); ok && keep(r) && seal > h.before(never) {
+			h = append(h, struct{ at, seal int64 }{r.Done, seal})
+		}
+	}
+	return h
+}
+
+func (j *judge) sealsTold() sealHistory { return sealsOf(j.Reads, func(*Read) bool { return true }) }
+
+// before returns the highest seal that had been told of before t.
+func (h sealHistory) before(t int64) int64 {
+	if i := sort.Search(len(h), func(i int) bool { return h[i].at >= t }); i > 0 {
+		return h[i-1].seal
+	}
+	return math.MinInt64
+}
+
+func (j *judge) checkSeals() {
+	// A life is a node's time between two restarts.
+	type life struct {
+		node     string
+		restarts int
+	}
+	lifeOf := func(r *Read) life {
+		l := life{node: r.Node}
+		for _, w := range j.Wounds {
+			if w.Restarts && slices.Contains(w.Out, r.Node) {
+				for _, t := range []int64{w.Struck, w.Lifted} {
+					if t <= r.Done {
+						l.restarts++
+					}
+				}
+			}
+		}
+		return l
+	}
+	histories := map[life]sealHistory{}
+	for _, r := range j.Reads {
+		seal, ok := r.seal()
+		if !ok {
+			if r.ok() {
+				j.Violate(Seal, "there is no header on %s", r)
+			}
+			continue
+		}
+		l := lifeOf(r)
+		if histories[l] == nil {
+			histories[l] = sealsOf(j.Reads, func(other *Read) bool { return lifeOf(other) == l })
+		}
+		switch told := histories[l].before(r.Sent); {
+		case seal < told:
+			j.Violate(Seal, "it moved back from %d in %s", told, r)
+		case seal > r.Done-j.LateWindow+clockSlack:
+			j.Violate(Seal, "it is inside the late window in %s", r)
+		case seal < r.Sent-j.LateWindow-sealSlack-j.stalled(r) && !j.excused(&r.Exchange):
+			j.Violate(Seal, "it is %d ms behind in %s", r.Sent-j.LateWindow-seal, r)
+		}
+	}
+}
+
+// stalled returns how long writes have been stalled, in stalls that ended less than a late window before a read.
+func (j *judge) stalled(r *Read) (total int64) {
+	for _, w := range j.Wounds {
+		if w.Stalls && w.overlaps(r.Sent-j.LateWindow, r.Done) {
+			total += min(w.Healed, r.Done) - w.Began
+		}
+	}
+	return total
+}

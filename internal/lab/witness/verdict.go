@@ -1,0 +1,135 @@
+package witness
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A Rule is a promise, or a part of one, that a record can break.
+type Rule string
+
+const (
+	Exact      Rule = "exact"                // each sample counts once, and nothing else counts
+	Fresh      Rule = "fresh"                // in 30 s; in 5 s on a healthy cluster
+	Strong     Rule = "strong"               // a strong read sees every acknowledged write
+	Backfill   Rule = "backfill"             // every query after it sees it
+	Repeatable Rule = "repeatable"           // the same samples give the same bytes, and nothing changes behind the seal
+	Seal       Rule = "seal"                 // the header is there, trails the clock, keeps up and never moves back
+	Whole      Rule = "whole or nothing"     // a lost shard is a prompt 503 that names it
+	Available  Rule = "available"            // no query fails while a replica can vouch for it
+	Writable   Rule = "writable"             // writes resume within 5 s
+	Refusals   Rule = "refusals"             // a 400 has a cause, names it, and keeps the rest
+	Durable    Rule = "durable"              // every replica ends with every acknowledged sample
+	Heals      Rule = "heals"                // no node dies by itself, and the cluster needs no operator
+	Exercised  Rule = "exercised too little" // the run proves nothing
+)
+
+// What a run has to have seen, to be worth anything.
+const (
+	seenAcked    = "samples acknowledged"
+	seenSealed   = "samples refused as too old"
+	seenTooNew   = "samples refused as too new"
+	seenConflict = "samples refused as conflicts"
+	seenResend   = "resends acknowledged"
+	seenAnswers  = "answers"
+	seenCached   = "answers from a cache"
+	seenWounded  = "replies under a fault"
+	seenSteps    = "points compared with Prometheus"
+	seenTwins    = "cached answers compared with uncached"
+	seenLost     = "refusals for a lost shard"
+	seenAlone    = "answers from a last replica"
+)
+
+func seenDue(r Rule) string { return "samples due by the rule " + string(r) }
+
+// A Verdict is what a record shows.
+type Verdict struct {
+	Violations map[Rule]int
+	Examples   []string // the first few of each rule
+	Seen       map[string]int
+	// In milliseconds, where no wound excuses them.
+	SlowestAnswer, SlowestWrite, SlowestRefusal int64
+}
+
+const examplesPerRule = 3
+
+// Violate adds a violation.
+func (v *Verdict) Violate(rule Rule, format string, args ...any) {
+	if v.Violations[rule]++; v.Violations[rule] <= examplesPerRule {
+		v.Examples = append(v.Examples, fmt.Sprintf("%s: %s", rule, fmt.Sprintf(format, args...)))
+	}
+}
+
+// Holds reports whether every promise was tried and kept.
+func (v *Verdict) Holds() bool { return len(v.Violations) == 0 }
+
+func (v *Verdict) String() string {
+	var b strings.Builder
+	for _, what := range slices.Sorted(maps.Keys(v.Seen)) {
+		fmt.Fprintf(&b, "%12d %s\n", v.Seen[what], what)
+	}
+	fmt.Fprintf(&b, "%12d ms for the slowest answer\n%12d ms for the slowest write\n", v.SlowestAnswer, v.SlowestWrite)
+	if v.SlowestRefusal > 0 {
+		fmt.Fprintf(&b, "%12d ms for the slowest refusal\n", v.SlowestRefusal)
+	}
+	for _, example := range v.Examples {
+		fmt.Fprintf(&b, "VIOLATION %s\n", example)
+	}
+	for _, rule := range slices.Sorted(maps.Keys(v.Violations)) {
+		fmt.Fprintf(&b, "BROKEN %s: %d times\n", rule, v.Violations[rule])
+	}
+	return b.String()
+}
+
+type judge struct {
+	*Record
+	Verdict
+	facts  map[Cell]*fact
+	byTime [kinds][]*fact // those that were stored
+	twins  map[twinKey]twin
+}
+
+// Judge checks a record against every promise.
+func Judge(r *Record) *Verdict {
+	j := &judge{
+		Record: r, Verdict: Verdict{Violations: map[Rule]int{}, Seen: map[string]int{}},
+		facts: map[Cell]*fact{}, twins: map[twinKey]twin{},
+	}
+	if j.learnFacts() {
+		j.checkWrites()
+		for _, read := range r.Reads {
+			if read.ok() {
+				j.checkAnswer(read)
+			}
+		}
+	}
+	j.checkSeals()
+	j.checkPauses()
+	for _, read := range r.Reads {
+		j.checkStatus(read)
+	}
+	j.checkExercise()
+	return &j.Verdict
+}
+
+func (j *judge) checkExercise() {
+	least := map[string]int{
+		seenAcked: 1000, seenSealed: 5, seenTooNew: 5, seenConflict: 5, seenResend: 2,
+		seenAnswers: 200, seenCached: 10, seenWounded: 20, seenSteps: 1000, seenTwins: 10,
+		seenDue(Fresh): 100, seenDue(Strong): 100, seenDue(Backfill): 100, seenDue(Repeatable): 10,
+	}
+	for _, w := range j.Wounds {
+		if len(w.Lost) > 0 {
+			least[seenLost] = 10
+		} else if w.Stalls && !w.Dark && w.Began < j.Ended {
+			least[seenAlone] = 10
+		}
+	}
+	for _, what := range slices.Sorted(maps.Keys(least)) {
+		if j.Seen[what] < least[what] {
+			j.Violate(Exercised, "%d %s, not %d", j.Seen[what], what, least[what])
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+)
+
+const (
+	sealHeader = "Fanout-Sealed-Through"
+	// timeout is when a client gives up. It bounds the requests in flight too.
+	timeout = 10 * time.Second
+)
+
+// Config describes the traffic.
+type Config struct {
+	URLs       map[string]string // of the query nodes, by name
+	LateWindow time.Duration     // the stores'
+	Seed       uint64
+	Series     int     // in the crowd, each with two samples a second
+	Rate       float64 // queries a second
+}
+
+// A Witness makes the traffic of one run, on a cluster that has seen no other's.
+type Witness struct {
+	config  Config
+	nodes   []string
+	clients map[string]*client.Client
+	seal    atomic.Int64 // about the newest that a reply has told of
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	record Record
+}
+
+// Start backfills some days of history, and then writes and reads until Finish or Close.
+func Start(ctx context.Context, config Config) (*Witness, error) {
+	w := &Witness{config: config, nodes: slices.Sorted(maps.Keys(config.URLs)), clients: map[string]*client.Client{}}
+	for name, url := range config.URLs {
+		w.clients[name] = client.New(url)
+	}
+	w.record = Record{Began: Now(), LateWindow: config.LateWindow.Milliseconds()}
+	w.seal.Store(w.record.Began - w.record.LateWindow)
+	if err := w.backfillHistory(ctx); err != nil {
+		return nil, err
+	}
+	ctx, w.stop = context.WithCancel(ctx)
+	for k := range kinds {
+		s := &sender{Witness: w, kind: k, node: int(k), random: rand.New(rand.NewPCG(config.Seed, uint64(k)))}
+		w.running.Go(func() { s.run(ctx) })
+	}
+	w.running.Go(func() { w.readAll(ctx, rand.New(rand.NewPCG(config.Seed, uint64(kinds)))) })
+	return w, nil
+}
+
+func (w *Witness) groups(k Kind) int32 {
+	if k == crowd {
+		return int32(max(1, w.config.Series/digits))
+	}
+	return 3
+}
+
+// readAll asks at a fixed rate, however long the answers take. A third of its
+// questions are old ones, asked again in another way.
+func (w *Witness) readAll(ctx context.Context, random *rand.Rand) {
+	var kept [48]Question
+	for i := range kept {
+		kept[i] = w.question(random)
+	}
+	ticker := time.NewTicker(time.Duration(float64(time.Second) / w.config.Rate))
+	defer ticker.Stop()
+	for ; ctx.Err() == nil; <-ticker.C {
+		old := &kept[random.IntN(len(kept))]
+		q := *old
+		if random.IntN(3) != 0 {
+			if q = w.question(random); random.IntN(20) == 0 {
+				*old = q
+			}
+		}
+		q.NoStore, q.Strong, q.Stats = random.IntN(3) == 0, random.IntN(6) == 0, true
+		node := w.nodes[random.IntN(len(w.nodes))]
+		w.running.Go(func() { w.read(node, q, false) })
+	}
+}
+
+func (w *Witness) read(node string, q Question, last bool) *Read {
+	r := &Read{Question: q, Last: last}
+	r.Exchange = exchange(node, timeout, func(ctx context.Context) (*client.Reply, error) { return w.clients[node].Query(ctx, q.Query) })
+	if seal, ok := r.seal(); ok && seal > w.seal.Load() {
+		w.seal.Store(seal)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.record.Reads = append(w.record.Reads, r)
+	return r
+}
+
+func (r *Read) seal() (int64, bool) {
+	seal, err := strconv.ParseInt(r.Header.Get(sealHeader), 10, 64)
+	return seal, err == nil && r.ok()
+}
+
+func exchange(node string, patience time.Duration, send func(context.Context) (*client.Reply, error)) Exchange {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	e := Exchange{Node: node, Sent: Now()}
+	reply, err := send(ctx)
+	if e.Done = Now(); err != nil {
+		reply = &client.Reply{Raw: []byte(err.Error())}
+	}
+	e.Reply = *reply
+	return e
+}
+
+// Finish stops the traffic, brings all replicas level by a backfill, which needs
+// every one of them, and reads what they hold.
+func (w *Witness) Finish(ctx context.Context) error {
+	w.Close()
+	if err := w.backfill(ctx, w.row(crowd, floor(w.record.Began-historyLength, slot))); err != nil {
+		return err
+	}
+	for k := range kinds {
+		q := everything(k, Now())
+		q.Strong = true
+		if r := w.read(w.nodes[0], q, true); !r.ok() {
+			return fmt.Errorf("the last read failed: %s", r)
+		}
+	}
+	return nil
+}
+
+// Audit reads everything again, after Finish. With only one replica of each
+// shard awake, it shows what that replica holds.
+func (w *Witness) Audit() error {
+	for k := range kinds {
+		if r := w.read(w.nodes[int(k)%len(w.nodes)], everything(k, w.record.Ended-hour+5*second), true); !r.ok() {
+			return fmt.Errorf("%s", r)
+		}
+	}
+	return nil
+}
+
+// Close stops the traffic, and waits for the replies that are due.
+func (w *Witness) Close() {
+	w.stop()
+	w.running.Wait()
+	if w.record.Ended == 0 {
+		w.record.Ended = Now()
+	}
+	for _, c := range w.clients {
+		c.Close()
+	}
+}
+
+// Record stops the traffic and returns what happened, less the wounds.
+func (w *Witness) Record() *Record {
+	w.Close()
+	return &w.record
+}
