@@ -4,14 +4,26 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// Node ports lie below the ephemeral ranges of Linux and macOS. Otherwise some
-// outgoing connection could take a dead node's port, and keep it from coming back.
-const firstPort, portCount = 10000, 22768
+// Node ports lie below the ephemeral range. Otherwise some outgoing connection
+// could take a dead node's port, and keep it from coming back.
+const firstPort, usualEphemeralPort, fewestPorts = 10000, 32768, 2000
+
+var portCount = countPorts()
+
+func countPorts() int {
+	var ephemeral int
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &ephemeral); err != nil || ephemeral < firstPort+fewestPorts {
+		ephemeral = usualEphemeralPort
+	}
+	return min(ephemeral, usualEphemeralPort) - firstPort
+}
 
 // Ports hands out loopback TCP ports, and keeps other clusters off them even
 // while their nodes are down: it holds the UDP port of the same number.
@@ -23,7 +35,7 @@ type Ports struct {
 // NewPorts starts its search at a place drawn from dir, so that a cluster
 // tends to get the same ports each time, and two clusters seldom compete.
 func NewPorts(dir string) *Ports {
-	return &Ports{next: int(xxhash.Sum64String(dir) % portCount)}
+	return &Ports{next: int(xxhash.Sum64String(dir) % uint64(portCount))}
 }
 
 // hold keeps Claim away from the port of addr, which somebody else chose.
