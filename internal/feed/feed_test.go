@@ -107,6 +107,23 @@ func TestAReplicaThatMissedAWriteBehindTheSealCannotVouch(t *testing.T) {
 	require.True(t, v.Demand(0, 470, 470).MetBy(Progress{Serving: true, SafeTime: 991, Seal: 451}))
 }
 
+func TestFollowersCanVouchForTheSealOnceTheLeaderIsGone(t *testing.T) {
+	now := time.Now().UnixMilli()
+	follower := Progress{Serving: true, SafeTime: now - 200, Seal: now - 30_200}
+	w, stores := watch(t, time.Now, follower, follower, follower)
+	leader := stores[0]
+	leader.mu.Lock()
+	leader.progress = Progress{Serving: true, SafeTime: now, Seal: now - 30_000}
+	leader.changes = Changes{{MinT: now - 35_000, MaxT: now - 25_000, Stamp: now}}
+	leader.mu.Unlock()
+	require.Eventually(t, func() bool { return w.View().Heard == now }, 20*time.Second, time.Millisecond)
+
+	v, demand, err := w.Cover(t.Context(), 0, now, now)
+	require.NoError(t, err)
+	require.Equal(t, follower.Seal, v.Seal)
+	require.True(t, demand.MetBy(follower))
+}
+
 func TestAQueryNodeWithAWrongClockRefuses(t *testing.T) {
 	w, _ := watch(t, func() time.Time { return time.Now().Add(-time.Minute) }, Progress{Serving: true, SafeTime: math.MaxInt64 / 2})
 	_, _, err := w.Cover(t.Context(), 0, 0, 0)

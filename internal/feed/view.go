@@ -11,7 +11,7 @@ type View struct {
 	// with an earlier stamp.
 	Heard   int64
 	Changes Changes
-	// Seal is the least seal of any shard. It never moves back.
+	// Seal is the least seal of any shard's fit replicas. It never moves back.
 	Seal int64
 	// Shards lists the holders of each shard, the best to ask first.
 	Shards [][]Holder

@@ -36,6 +36,7 @@ type Watcher struct {
 	zone    string
 	stores  []*store   // in the topology's order
 	shards  []Progress // the furthest that any replica has been heard to get
+	seals   []int64    // for each shard, the seal that clients may be told of
 	heard   int64
 	changes changeLog
 	view    *View // nil after urgent news
@@ -57,6 +58,7 @@ func Watch(name string, t *topology.Topology, peers *transport.Peers, now func()
 	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64}
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
+	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
 	w.SetTopology(t)
 	return w
 }
@@ -179,8 +181,7 @@ func (w *Watcher) View() *View {
 func (w *Watcher) build(now time.Time) *View {
 	v := &View{Heard: w.heard, Changes: w.changes.list(), Seal: math.MaxInt64, Shards: make([][]Holder, len(w.shards)), built: now}
 	room := make([]Holder, len(w.shards)*topology.Replicas)
-	for shard, best := range w.shards {
-		v.Seal = min(v.Seal, best.Seal)
+	for shard := range w.shards {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
 	}
 	var skews []time.Duration
@@ -209,13 +210,32 @@ func (w *Watcher) build(now time.Time) *View {
 			}
 		}
 	}
-	for _, holders := range v.Shards {
+	for shard, holders := range v.Shards {
 		slices.SortStableFunc(holders, func(a, b Holder) int { return cmp.Compare(b.merit(), a.merit()) })
+		w.seals[shard] = max(w.seals[shard], commonSeal(holders, now))
+		v.Seal = min(v.Seal, w.seals[shard])
 	}
 	if slices.Sort(skews); len(skews) > 0 {
 		v.skew = skews[len(skews)/2]
 	}
 	return v
+}
+
+// commonSeal returns the seal that every fit holder has reached, or else the
+// best live one's; holders are in order of merit. A seal cannot be taken back
+// from a client, and the leader's is always a little ahead: had that been told,
+// its followers could not answer once it was gone.
+func commonSeal(holders []Holder, now time.Time) int64 {
+	seal, found := int64(math.MinInt64), false
+	for _, h := range holders {
+		switch {
+		case !found && h.Serving && now.Before(h.leased):
+			seal, found = h.Seal, true
+		case h.Fit:
+			seal = min(seal, h.Seal)
+		}
+	}
+	return seal
 }
 
 func (h Holder) merit() int64 {
