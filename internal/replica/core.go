@@ -25,6 +25,7 @@ const (
 	beatTicks    = 5   // between heartbeats, and between the entries of an idle leader
 	silenceTicks = 12  // without a word, after which a peer is given up
 	starvedTicks = 150 // for which one late tick is remembered
+	hiddenTicks  = 25  // without a word from a client, after which others make better leaders
 
 	beat    = beatTicks * tick
 	silence = silenceTicks * tick
@@ -63,6 +64,9 @@ type core struct {
 	ticks       int
 	tickedAt    time.Duration
 	starvedTill int // ticks
+	// reached is set by any goroutine that hears from a client. Each tick moves it to reachedAt.
+	reached   atomic.Bool
+	reachedAt int // ticks; 0 until the first
 
 	boot   uint64
 	peers  []*peer                  // by name
@@ -214,10 +218,14 @@ func (c *core) place(shards [][]string) (err error) {
 func (c *core) tick() {
 	c.ticks++
 	now := c.host.uptime()
-	if c.ticks > 1 && now-c.tickedAt > 3*tick {
+	// A longer gap is a pause, which says nothing about the load.
+	if gap := now - c.tickedAt; c.ticks > 1 && gap > 3*tick && gap < silence {
 		c.starvedTill = c.ticks + starvedTicks
 	}
 	c.tickedAt = now
+	if c.reached.Swap(false) {
+		c.reachedAt = c.ticks
+	}
 	for _, g := range c.held() {
 		g.tick()
 	}
@@ -231,6 +239,10 @@ func (c *core) tick() {
 
 // starved reports whether this process has lately been short of CPU or disk.
 func (c *core) starved() bool { return c.ticks < c.starvedTill }
+
+// hidden reports whether clients have stopped reaching this node. Its peers may
+// still, and so would never depose a leader that nobody can write to.
+func (c *core) hidden() bool { return c.reachedAt > 0 && c.ticks-c.reachedAt > hiddenTicks }
 
 // flush carries out all that the events since the last flush have led to. The
 // entries of every group go to disk in one write, so that proposals which

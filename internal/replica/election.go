@@ -39,7 +39,7 @@ func (g *Group) leads() bool {
 // eager reports whether this replica should lead. One that is not may still win
 // an election, since its log may be the only complete one; it then hands over.
 func (g *Group) eager() bool {
-	return g.raft != nil && g.sound() && !g.behind() && !g.core.leaving &&
+	return g.raft != nil && g.sound() && !g.behind() && !g.core.leaving && !g.core.hidden() &&
 		g.core.ticks >= g.falteredTill && g.clockAgrees(g.core.host.now())
 }
 
@@ -125,6 +125,7 @@ func (g *Group) noteLeader() {
 func (g *Group) tickLeader() {
 	if g.led++; g.lonely() {
 		g.logger.Info("stepping down, for want of a quorum")
+		g.falter()   // or, with a link that comes and goes, it would win again and again
 		g.stopRaft() // it starts again as a follower
 		return
 	}

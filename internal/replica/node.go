@@ -123,6 +123,10 @@ func (n *Node) Ready() error {
 // Place takes in a new topology. Replicas then move in the background.
 func (n *Node) Place(shards [][]string) { n.enqueue(func() { n.core.replace(shards) }) }
 
+// Reached notes a word from a client. A node that has had those, and then has
+// none for a while, passes its leads to peers that do.
+func (n *Node) Reached() { n.core.reached.Store(true) }
+
 // HandOver passes on the lead of every group that has another fit replica, and
 // keeps this store from taking it back.
 func (n *Node) HandOver(ctx context.Context) {

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"runtime"
+	"sync"
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/cpu"
@@ -39,10 +41,14 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if job.Memo {
 		memo = n.memo
 	}
+	behind := make([]error, len(ids))
+	if job.Demand.Strong {
+		n.barriers(ctx, ids, behind)
+	}
 	var shards []eval.Shard
-	for _, id := range ids {
-		r, safeTime, err := n.vouch(ctx, id, job.Demand)
-		if err != nil {
+	for i, id := range ids {
+		r, safeTime, err := n.vouch(id, job.Demand)
+		if err = cmp.Or(behind[i], err); err != nil {
 			result.Excuse = err.Error()
 			continue
 		}
@@ -70,12 +76,25 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	return result, err
 }
 
-// vouch returns a shard's replica, and its safe time, if it meets the demand.
-func (n *Node) vouch(ctx context.Context, id int, demand feed.Demand) (*shard.Replica, int64, error) {
-	r, err := n.serving(id)
-	if err == nil && demand.Strong {
-		err = r.Barrier(ctx)
+// barriers waits for each shard to show every write acknowledged so far. All
+// wait at once, since each that has no leader takes seconds to give up.
+func (n *Node) barriers(ctx context.Context, ids []int, errs []error) {
+	var all sync.WaitGroup
+	for i, id := range ids {
+		all.Go(func() {
+			r, err := n.serving(id)
+			if err == nil {
+				err = r.Barrier(ctx)
+			}
+			errs[i] = err
+		})
 	}
+	all.Wait()
+}
+
+// vouch returns a shard's replica, and its safe time, if it meets the demand.
+func (n *Node) vouch(id int, demand feed.Demand) (*shard.Replica, int64, error) {
+	r, err := n.serving(id)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -95,6 +114,7 @@ func progress(s shard.Status) feed.Progress {
 type feedSource struct{ node *Node }
 
 func (f feedSource) Writable(through int64) {
+	f.node.raft.Reached() // every poll comes by here
 	for _, r := range f.node.Shards() {
 		r.Writable(through)
 	}
