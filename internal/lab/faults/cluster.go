@@ -32,7 +32,7 @@ type cluster struct {
 	needs     need
 	ports     *launch.Ports
 	processes map[string]*launch.Process
-	mounts    []string
+	undo      []func() error // mounts and packet filters
 }
 
 func newCluster(config Config, needs need) (*cluster, error) {
@@ -61,11 +61,18 @@ func (c *cluster) found() (err error) {
 			if err := mount(c.data(name)); err != nil {
 				return err
 			}
-			c.mounts = append(c.mounts, c.data(name))
+			c.undo = append(c.undo, func() error { return run("umount", c.data(name)) })
 		}
 		if err := run(c.Program, "init", "--name", name, "--topology", c.topologyPath(), "--data", c.data(name)); err != nil {
 			return err
 		}
+	}
+	if c.needs == filters {
+		unmark, err := c.markConnections()
+		if err != nil {
+			return err
+		}
+		c.undo = append(c.undo, unmark)
 	}
 	return c.start(c.everyone())
 }
@@ -165,8 +172,8 @@ func (c *cluster) close() (err error) {
 	for _, p := range c.processes {
 		p.Stop(0)
 	}
-	for _, dir := range c.mounts {
-		err = errors.Join(err, run("umount", dir))
+	for _, undo := range c.undo {
+		err = errors.Join(err, undo())
 	}
 	c.ports.Release()
 	logs, _ := filepath.Glob(c.log("*"))

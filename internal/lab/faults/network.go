@@ -44,28 +44,37 @@ func (c *cluster) matches(diallers []string, end string, listeners []string) (ma
 	return matches
 }
 
-// drop loses a share of the packets that match, until undo is called.
-func (c *cluster) drop(matches []string, percent int) (undo func() error, err error) {
+// chain makes a table of one chain, and returns how to delete it.
+func (c *cluster) chain(hook, rules string) (undo func() error, err error) {
+	table := fmt.Sprintf("table ip fanout_%s_%s", c.Cluster, hook)
+	return func() error { return run("nft", "delete "+table) }, run("nft", table+fmt.Sprintf(chainText, hook, rules))
+}
+
+const chainText = " { chain %s { type filter hook %[1]s priority 0; %s }; }"
+
+// markConnections must last as long as the cluster. After a gap in tracking, the
+// kernel disowns a connection's packets, and they would pass every cut.
+func (c *cluster) markConnections() (undo func() error, err error) {
 	var ports []string
 	for _, n := range c.Nodes {
 		ports = append(ports, fmt.Sprint(c.port(n.Name)))
 	}
-	var marks, drops strings.Builder
+	var rules strings.Builder
 	for _, n := range c.Nodes {
-		fmt.Fprintf(&marks, "oif lo tcp dport { %s } meta skgid %d ct mark set %[2]d\n", strings.Join(ports, ", "), c.group(n.Name))
+		fmt.Fprintf(&rules, "oif lo tcp dport { %s } meta skgid %d ct mark set %[2]d; ", strings.Join(ports, ", "), c.group(n.Name))
 	}
-	for _, match := range matches {
-		fmt.Fprintf(&drops, "iif lo %s numgen random mod 100 <= %d drop\n", match, percent-1)
-	}
-	table := "table ip fanout_" + c.Cluster
-	return func() error { return run("nft", "delete "+table) }, run("nft", table+fmt.Sprintf(chains, &marks, &drops))
+	return c.chain("output", rules.String())
 }
 
-const chains = ` {
-	chain output { type filter hook output priority 0; %s }
-	chain input { type filter hook input priority 0; %s }
-}`
+// drop loses a share of the packets that match, until undo is called.
+func (c *cluster) drop(matches []string, percent int) (undo func() error, err error) {
+	var rules strings.Builder
+	for _, match := range matches {
+		fmt.Fprintf(&rules, "iif lo %s numgen random mod 100 <= %d drop; ", match, percent-1)
+	}
+	return c.chain("input", rules.String())
+}
 
 func canFilter() error {
-	return run("nft", "--check", "table ip fanout_lab"+fmt.Sprintf(chains, "meta skgid 1 ct mark set 1\n", "numgen random mod 2 0 drop\n"))
+	return run("nft", "--check", "table ip fanout_lab"+fmt.Sprintf(chainText, "output", "meta skgid 1 ct mark set 1 numgen random mod 2 0 drop;"))
 }

@@ -70,10 +70,10 @@ func (w *Witness) groups(k Kind) int32 {
 	return 3
 }
 
-// readAll asks at a fixed rate, however long the answers take. A third of its
-// questions are old ones, asked again in another way.
+// readAll asks at a fixed rate, however long the answers take. Most of its
+// questions are old ones, asked again in another way or a step further on.
 func (w *Witness) readAll(ctx context.Context, random *rand.Rand) {
-	var kept [48]Question
+	var kept [32]Question
 	for i := range kept {
 		kept[i] = w.question(random)
 	}
@@ -82,10 +82,13 @@ func (w *Witness) readAll(ctx context.Context, random *rand.Rand) {
 	for ; ctx.Err() == nil; <-ticker.C {
 		old := &kept[random.IntN(len(kept))]
 		q := *old
-		if random.IntN(3) != 0 {
-			if q = w.question(random); random.IntN(20) == 0 {
+		switch random.IntN(6) {
+		case 0, 1:
+			if q = w.question(random); random.IntN(10) == 0 {
 				*old = q
 			}
+		case 2:
+			old.Start, old.End = old.Start+old.Step, old.End+old.Step
 		}
 		q.NoStore, q.Strong, q.Stats = random.IntN(3) == 0, random.IntN(6) == 0, true
 		node := w.nodes[random.IntN(len(w.nodes))]

@@ -69,7 +69,7 @@ func (j *judge) checkWrites() {
 		switch {
 		case w.ok() && len(missing) > 0:
 			j.Violate(Durable, "%s is lost, and %d more of a write %s", missing[0].Cell, len(missing)-1, &w.Exchange)
-		case w.ok() && j.stored(w.Samples[0]).acked < w.Sent:
+		case w.ok() && j.stored(w.Samples[0]).acked <= w.Sent && w.Sent < w.Done:
 			j.Seen[seenResend]++
 		case w.Status == http.StatusBadRequest:
 			j.checkRefusal(w, missing)
