@@ -66,6 +66,7 @@ func TestWritesResumeWithoutTheLeader(t *testing.T) {
 		{"cut off", 2 * time.Second, func(s *store) { s.isolate(s.name, true, true) }},
 		{"mute", 2 * time.Second, func(s *store) { s.isolate(s.name, false, true) }},
 		{"deaf", 3 * time.Second, func(s *store) { s.isolate(s.name, true, false) }},
+		{"hidden from clients", 3 * time.Second, func(s *store) { s.process.reached.Store(true) }},
 		{"disk full", time.Second, func(s *store) { s.disk.log.Full = true }},
 		{"clock ahead", time.Second, func(s *store) { s.skew = 5 * time.Minute }},
 		{"clock behind", time.Second, func(s *store) { s.skew = -5 * time.Minute }},
@@ -83,6 +84,16 @@ func TestWritesResumeWithoutTheLeader(t *testing.T) {
 			t.Logf("worst of 20 seeds: %s", worst)
 		})
 	}
+}
+
+func TestAPauseIsNotTakenForOverload(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	for _, follower := range []*store{b, c} {
+		follower.process.busyUntil = w.time + 2*time.Second
+		w.run(3 * time.Second)
+	}
+	a.process.busyUntil = time.Hour
+	w.until("another store leads", 2*time.Second, func() bool { return b.status(0).Leader || c.status(0).Leader })
 }
 
 // Every store stalls again and again, for up to 2 s, as on a machine with far

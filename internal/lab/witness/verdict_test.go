@@ -1,0 +1,256 @@
+package witness
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/lab/oracle"
+)
+
+const (
+	began      = 1_800_000_000_000
+	lateWindow = 30 * second
+)
+
+// A story is a record made by hand. Its answers are Prometheus's, over whichever samples a test says.
+type story struct {
+	*testing.T
+	Record
+	stored []Sample // in order of time
+}
+
+// newStory has a minute of one group's samples, each acknowledged 10 ms after its time.
+func newStory(t *testing.T) *story {
+	s := &story{T: t, Record: Record{Began: began, Ended: began + 3*minute, LateWindow: lateWindow}}
+	for at := int64(began); at < began+minute; at += slot {
+		var row []Sample
+		for digit := range uint8(digits) {
+			row = append(row, Cell{at, 0, onTime, digit}.sample())
+		}
+		s.write(at, http.StatusNoContent, "", row...)
+		s.stored = append(s.stored, row...)
+	}
+	return s
+}
+
+func (s *story) write(at int64, status int, text string, samples ...Sample) *Write {
+	w := &Write{Exchange: Exchange{"query-0", at, at + 10, client.Reply{Status: status, Raw: []byte(text)}}, Samples: samples}
+	s.Writes = append(s.Writes, w)
+	return w
+}
+
+// ask adds a read at a time, of the 10 s that end at end.
+func (s *story) ask(at, end int64, f form, text string, sees []Sample) *Read {
+	q := Question{Query: client.Query{Start: end - 10*second, End: end, Step: slot}, Group: allGroups, Form: f, Reach: slot}
+	if f == computed {
+		q.Reach = 5 * second
+	}
+	return s.answer(at, q.saying(text), sees)
+}
+
+const sum = `sum by (group) (sum_over_time(X[W]))`
+
+func (s *story) sum(at, end int64, sees []Sample) *Read { return s.ask(at, end, spelled, sum, sees) }
+
+func (s *story) answer(at int64, q Question, sees []Sample) *Read {
+	var facts []*fact
+	for _, sample := range sees {
+		if sample.Kind == q.Kind {
+			facts = append(facts, &fact{Sample: sample})
+		}
+	}
+	answer, err := oracle.Evaluate(s.Context(), source(facts), q.Query)
+	require.NoError(s, err)
+	result := []any{}
+	for _, series := range answer.Series {
+		result = append(result, map[string]any{"metric": series.Metric, "values": series.Floats})
+	}
+	body, err := json.Marshal(map[string]any{"data": map[string]any{"resultType": "matrix", "result": result}})
+	require.NoError(s, err)
+	r := &Read{Exchange: Exchange{"query-0", at, at + 5, client.Reply{Status: http.StatusOK, Header: http.Header{}, Raw: body}}, Question: q}
+	s.Reads = append(s.Reads, r.sealed(at-lateWindow-second))
+	return r
+}
+
+func (r *Read) sealed(through int64) *Read {
+	r.Header.Set(sealHeader, strconv.FormatInt(through, 10))
+	return r
+}
+
+func (r *Read) failed(text string) *Read {
+	r.Status, r.Raw = http.StatusServiceUnavailable, fmt.Appendf(nil, `{"errorType":"unavailable","error":%q}`, text)
+	return r
+}
+
+func (s *story) without(drop func(Sample) bool) []Sample {
+	return slices.DeleteFunc(slices.Clone(s.stored), drop)
+}
+
+func at(t int64) func(Sample) bool { return func(s Sample) bool { return s.T == t && s.Digit == 3 } }
+
+func (s *story) wound(w Wound) {
+	w.Began, w.Struck, w.Lifted, w.Healed = began+minute, began+minute, began+2*minute, began+2*minute
+	s.Wounds = append(s.Wounds, w)
+}
+
+func (s *story) verdict() *Verdict {
+	for k := range kinds {
+		r := s.answer(s.Ended, everything(k, s.Ended), s.stored)
+		r.Last, r.Strong = true, true
+	}
+	path := filepath.Join(s.TempDir(), "record")
+	require.NoError(s, s.Save(path))
+	saved, err := Load(path)
+	require.NoError(s, err)
+	return Judge(saved)
+}
+
+func TestTheJudgeCatches(t *testing.T) {
+	const (
+		past   = began + 20*second
+		end    = began + minute - slot // the last sample
+		during = began + 70*second     // a wound
+		after  = began + 150*second
+	)
+	tardy := Cell{past, 1, edge, 0}.sample()
+	for _, c := range []struct {
+		name string
+		want Rule // or none
+		tell func(s *story)
+	}{
+		{"nothing in right answers", "", func(s *story) {
+			for _, text := range spelledTexts {
+				s.ask(after, past, spelled, text, s.stored)
+			}
+			s.ask(after, past, computed, computedTexts[0], s.stored)
+			s.sum(end+second, end, s.stored)
+			s.sum(end+second, end, s.without(at(end)))
+		}},
+		{"a tripled sum", Exact, func(s *story) {
+			r := s.ask(after, past, spelled, sum+" * 3", s.stored)
+			r.Question = r.saying(sum)
+		}},
+		{"one sample counted twice, however new", Exact, func(s *story) {
+			sees := slices.Clone(s.stored)
+			sees[len(sees)-1].Mark *= 2
+			s.sum(end+second, end, sees)
+		}},
+		{"a tripled rate", Exact, func(s *story) {
+			r := s.ask(after, past, computed, computedTexts[0]+" * 3", s.stored)
+			r.Question = r.saying(computedTexts[0])
+		}},
+		{"a rate that misses a sample", Exact, func(s *story) { s.ask(after, past, computed, computedTexts[0], s.without(at(past))) }},
+		{"a sample seen before it was sent", Exact, func(s *story) { s.sum(end-second, end, s.stored) }},
+		{"a sample that nobody wrote", Exact, func(s *story) { s.stored = append(s.stored, tardy) }},
+		{"a failed write that surfaces and vanishes", Exact, func(s *story) {
+			extra := Cell{end + slot, 0, onTime, 0}.sample()
+			s.wound(Wound{Stalls: true})
+			s.write(during, http.StatusServiceUnavailable, "", extra)
+			s.sum(during+second, end+slot, append(slices.Clone(s.stored), extra))
+		}},
+		{"a lost sample", Durable, func(s *story) { s.stored = s.without(at(past)) }},
+		{"a sample that one replica lacks", Durable, func(s *story) {
+			s.answer(s.Ended, everything(onTime, s.Ended+second), s.without(at(past))).Last = true
+		}},
+		{"both sides of a conflict acknowledged", Durable, func(s *story) { s.write(end, http.StatusNoContent, "", Sample{s.stored[0].Cell, rivalMark}) }},
+		{"a partial 200", Repeatable, func(s *story) {
+			s.sum(after, past, s.without(func(s Sample) bool { return s.Digit%3 == 0 }))
+		}},
+		{"a 200 with a shard lost", Whole, func(s *story) {
+			s.wound(Wound{Lost: []int{4}, Stalls: true})
+			s.sum(during, past, s.stored)
+		}},
+		{"a 503 that names another shard", Whole, func(s *story) {
+			s.wound(Wound{Lost: []int{4}, Stalls: true})
+			s.sum(during, past, nil).failed("shards 1, 2 (store-4 is silent)")
+		}},
+		{"a slow 503", Whole, func(s *story) {
+			s.wound(Wound{Lost: []int{4}, Stalls: true})
+			s.sum(during, past, nil).failed("shard 4").Done += 2 * second
+		}},
+		{"nothing in a prompt 503", "", func(s *story) {
+			s.wound(Wound{Lost: []int{4}, Stalls: true})
+			s.sum(during, past, nil).failed("shards 3, 4")
+		}},
+		{"a changed past answer", Repeatable, func(s *story) {
+			s.sum(after, past, s.stored)
+			s.write(after+second, http.StatusNoContent, "", tardy)
+			s.stored = append(s.stored, tardy)
+		}},
+		{"the same numbers in other bytes", Repeatable, func(s *story) {
+			s.sum(after, past, s.stored)
+			r := s.sum(after, past, s.stored)
+			r.Raw, r.NoStore = bytes.Replace(r.Raw, []byte(`"]`), []byte(`.0"]`), 1), true
+		}},
+		{"6 s of staleness on a healthy cluster", Fresh, func(s *story) { s.sum(end+6*second, end, s.without(at(end))) }},
+		{"nothing in 10 s of it on a wounded one", "", func(s *story) {
+			s.wound(Wound{})
+			s.sum(during, end, s.without(at(end)))
+		}},
+		{"31 s of it on a wounded one", Fresh, func(s *story) {
+			s.wound(Wound{})
+			q := Question{Query: client.Instant("", end+31*second), Group: allGroups, Reach: minute}
+			s.answer(q.End, q.saying("X[W]"), s.without(at(end))).sealed(end - second)
+		}},
+		{"a stale strong read", Strong, func(s *story) { s.sum(end+20, end, s.without(at(end))).Strong = true }},
+		{"a backfill that a query misses", Backfill, func(s *story) {
+			s.Writes[len(s.Writes)-1].Backfill = true
+			s.sum(end+20, end, s.without(at(end)))
+		}},
+		{"a failed query with one replica out", Available, func(s *story) {
+			s.wound(Wound{})
+			s.sum(began+minute+1, past, nil).failed("shard 4")
+		}},
+		{"a past window that the last replica refuses", Available, func(s *story) {
+			s.wound(Wound{Stalls: true})
+			s.sum(began+110*second, past, nil).failed("shard 4")
+		}},
+		{"writes that take 6 s to resume", Writable, func(s *story) {
+			s.wound(Wound{})
+			s.write(during, http.StatusServiceUnavailable, "", s.stored[0])
+			s.write(during+6*second, http.StatusNoContent, "", s.stored[0])
+		}},
+		{"a 429 to a sender", Writable, func(s *story) { s.write(end, http.StatusTooManyRequests, "", tardy) }},
+		{"a refusal without a cause", Refusals, func(s *story) {
+			s.write(past+second, http.StatusBadRequest, fmt.Sprint("refused 1 of: ", past), tardy)
+		}},
+		{"a refusal that drops the other samples", Refusals, func(s *story) {
+			s.write(after, http.StatusBadRequest, fmt.Sprint("refused 1 of: ", past), tardy, Cell{past, 2, edge, 0}.sample())
+		}},
+		{"a seal that moves back", Seal, func(s *story) {
+			s.sum(after, past, s.stored)
+			s.sum(after+100, past, s.stored).sealed(after - lateWindow - 2*second)
+		}},
+		{"a seal inside the late window", Seal, func(s *story) { s.sum(after, past, s.stored).sealed(after - lateWindow + second) }},
+		{"a seal that stands still with one replica out", Seal, func(s *story) {
+			s.wound(Wound{})
+			s.sum(during, past, s.stored).sealed(began + minute - lateWindow)
+		}},
+		{"a missing seal", Seal, func(s *story) { s.sum(after, past, s.stored).Header.Del(sealHeader) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStory(t)
+			c.tell(s)
+			v := s.verdict()
+			want := []Rule{Exercised} // a story is short
+			if c.want != "" {
+				want = append(want, c.want)
+			}
+			require.ElementsMatch(t, want, slices.Collect(maps.Keys(v.Violations)), v.String())
+		})
+	}
+}
+
+func TestAnEmptyRecordProvesNothing(t *testing.T) {
+	require.False(t, Judge(&Record{}).Holds())
+}

@@ -1,0 +1,48 @@
+// Package faults runs the fault checker on real processes.
+package faults
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/lab/faults"
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+var all = flag.Bool("all", os.Getenv("CI") != "", "deal every fault, and hold each for its full time")
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// coresPerCluster keeps the clusters from starving each other, since the promises have deadlines.
+const coresPerCluster = 4
+
+func TestPromisesHold(t *testing.T) {
+	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+	for i, f := range faults.All {
+		if !*all && !slices.Contains([]string{"kill-all", "pause-zone"}, f.Name) {
+			continue
+		}
+		t.Run(f.Name, func(t *testing.T) {
+			if err := f.Unavailable(t.TempDir()); err != nil {
+				require.Empty(t, os.Getenv("CI"), "CI skips nothing, but %v", err)
+				t.Skip(err)
+			}
+			argv := []string{
+				harness.Program("fanout-lab"), "faults", "--program", harness.Program("fanout"), "--fault", f.Name,
+				"--late-window", []string{"30s", "2h"}[i%2], "--series=300", "--rate=40",
+			}
+			if !*all {
+				argv = append(argv, "--hold=3s")
+			}
+			t.Parallel()
+			turns <- struct{}{}
+			defer func() { <-turns }()
+			t.Log(harness.MustRun(t, argv...))
+		})
+	}
+}
