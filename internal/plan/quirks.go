@@ -51,9 +51,11 @@ func unprepared(param parser.Expr) bool {
 	return contains(param, func(node parser.Node) bool {
 		switch e := node.(type) {
 		case *parser.Call:
-			return slices.ContainsFunc(e.Args, bracketed)
+			class := classes[e.Func.Name]
+			seesSelector := class == perSample || class == absence || class == enriches
+			return slices.ContainsFunc(e.Args, func(arg parser.Expr) bool { return hidden(arg, seesSelector) })
 		case *parser.AggregateExpr:
-			return bracketed(e.Expr) || bracketed(e.Param)
+			return hidden(e.Param, false)
 		}
 		return pinned(node)
 	})
@@ -125,9 +127,12 @@ func marksResets(node parser.Node) bool {
 	return slices.ContainsFunc(parser.Children(node), marksResets)
 }
 
-func bracketed(e parser.Expr) bool {
-	_, ok := e.(*parser.ParenExpr)
-	return ok
+// hidden reports whether brackets keep the engine from seeing that an argument is
+// a range, a string or, if that matters, a selector.
+func hidden(arg parser.Expr, seesSelector bool) bool {
+	inner, _ := unwrap(arg)
+	_, selector := inner.(*parser.VectorSelector)
+	return inner != arg && (selector && seesSelector || arg.Type() == parser.ValueTypeMatrix || arg.Type() == parser.ValueTypeString)
 }
 
 // pinned reports whether node has an @ modifier.
