@@ -60,8 +60,15 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID) []ID {
 		}
 	}
 	rows := mapped.Cast[uint32](dst[start:])
+	for _, t := range terms { // first, since an intersection can skip rows
+		if len(t.pairs) == 1 {
+			rows = intersect(rows, s.postings.at(t.pairs[0]))
+		}
+	}
 	for i := range terms {
-		rows = s.filter(rows, &terms[i])
+		if len(terms[i].pairs) != 1 {
+			rows = s.filter(rows, &terms[i])
+		}
 	}
 	for i, row := range rows {
 		dst[start+i] = s.ids[row]
@@ -131,9 +138,6 @@ func (s *Segment) appendPostings(dst []ID, pairs []uint32, lo, hi uint32) []ID {
 
 // filter keeps, in place, the rows that satisfy t.
 func (s *Segment) filter(rows []uint32, t *term) []uint32 {
-	if len(t.pairs) == 1 {
-		return intersect(rows, s.postings.at(t.pairs[0]))
-	}
 	kept := rows[:0]
 	// Neighbours mostly share a value, so the last verdict is worth keeping.
 	last, ok := t.hi, t.Matches("")
