@@ -53,9 +53,10 @@ The index is a few immutable files, read in place. New series wait in a plain li
 its shortest postings: 2.3 to 4.8 µs for one metric of one job (87 to 210 series), 31 to 35 µs for a metric's 6,615.
 
 It costs rewriting: 50 to 70 ns a sample to flush and 70 to 110 to compact over the first hours, more as the day grows.
-The youngest blocks take 3.7 bytes a sample until they merge. A window of some minutes spans a head and a few short
-chunks, which is why [011](011-fused-kernels-and-a-memo.md) keeps a memo. Series scraped much faster than most of their
-shard spill, and histograms always do; a fleet of mostly native histograms would reopen this.
+A block fresh from a cut takes about 100 bytes a series, over 5 a sample, until it merges. A window of some minutes
+spans a head and a few short chunks, which is why [011](011-fused-kernels-and-a-memo.md) keeps a memo. Series scraped
+much faster than most of their shard spill, and histograms always do; a fleet of mostly native histograms would reopen
+this.
 
 ### It levels off
 
