@@ -81,7 +81,7 @@ func (f *queryFlags) add(cmd flagger) {
 
 func (f *queryFlags) addLimits(cmd flagger) {
 	l := &f.limits
-	cmd.Flag("max-query-series", "The most series that one stage of a query may select.").Default("10M").SetValue(amount{&l.Series})
+	cmd.Flag("max-query-series", "The most series that one stage of a query may select.").Default("15M").SetValue(amount{&l.Series})
 	cmd.Flag("max-query-points", "The most points (series times steps) that a query may evaluate.").Default("50G").SetValue(amount{&l.Points})
 	cmd.Flag("max-query-transfer", "The most bytes that a query may move between nodes.").Default("64GiB").SetValue(amount{&l.Transfer})
 	cmd.Flag("max-result-size", "The most bytes of JSON in a response, before compression.").Default("256MiB").SetValue(amount{&l.Result})
