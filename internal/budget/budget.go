@@ -64,7 +64,6 @@ type Account struct {
 
 	spent  spent
 	ticket atomic.Uint64 // its place among equals at the gate; 0 until it first comes
-	begun  atomic.Bool   // it has been through the gate
 }
 
 // Allow returns an account that draws on a, and fails with ErrOversize beyond

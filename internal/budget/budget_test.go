@@ -117,18 +117,15 @@ func TestDearestIsShedFirst(t *testing.T) {
 	})
 }
 
-func TestOnlyQueriesThatHaveNotBegunAreShed(t *testing.T) {
+func TestNoStageWaitsForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(t)
-		begun := q.pool.Open(0)
-		leave, err := begun.Enter(t.Context(), Work{}, 0)
-		require.NoError(t, err)
-		leave()
-		q.add(t.Context(), begun, 1e9)
-		q.add(t.Context(), q.pool.Open(0), 1000)
-		time.Sleep(2 * maxWait)
+		q.add(t.Context(), q.pool.Open(0), 1e9)
+		time.Sleep(maxWait / 2)
+		q.add(t.Context(), q.pool.Open(0), 1e10)
+		time.Sleep(maxWait * 3 / 4)
 		q.drain()
-		require.Equal(t, []int64{1000}, q.shed)
-		require.Equal(t, []int64{1e9}, q.ran)
+		require.Equal(t, []int64{1e9}, q.shed)
+		require.Equal(t, []int64{1e10}, q.ran)
 	})
 }

@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// maxQueue and maxWait bound the queries that have not begun. Those that have
-	// are never shed, since their work so far would be lost.
+	// Beyond maxQueue the dearest stage is shed, as is any that waits for maxWait.
 	maxQueue = 256
 	maxWait  = 20 * time.Second
 )
@@ -81,11 +80,9 @@ func (g *gate) join(w *waiter) {
 	})
 	g.queue = slices.Insert(g.queue, i, w)
 	g.admit()
-	for i := len(g.queue) - 1; i >= 0 && len(g.queue) > maxQueue; i-- {
-		if !g.queue[i].account.begun.Load() {
-			g.shed++
-			g.remove(i, false)
-		}
+	if len(g.queue) > maxQueue {
+		g.shed++
+		g.remove(maxQueue, false)
 	}
 }
 
@@ -94,7 +91,7 @@ func (g *gate) dismiss(w *waiter, shed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	i := slices.Index(g.queue, w)
-	if i < 0 || shed && w.account.begun.Load() {
+	if i < 0 {
 		return
 	}
 	if shed {
@@ -114,7 +111,6 @@ func (g *gate) leave(w *waiter) {
 func (g *gate) admit() {
 	for len(g.queue) > 0 && g.used+g.queue[0].weight <= g.size {
 		g.used += g.queue[0].weight
-		g.queue[0].account.begun.Store(true)
 		g.remove(0, true)
 	}
 }

@@ -23,6 +23,7 @@ type cost struct {
 	rows          int64
 	memory, table int64 // bytes of the merged partial, and of its result
 	onStores      int64 // bytes of all stores' partials
+	sample        int   // for a quantile in brackets, as Piece.Sample; Transfer counts on it
 }
 
 // An Estimate is what a query would cost without the cache, by the index alone.
@@ -81,9 +82,12 @@ func estimate(ctx context.Context, c Cluster, f *plan.Fragment, limits budget.Li
 		all.add(&store)
 	}
 	memory, _, table := all.bytes(f)
+	sample, share := planBrackets(f, all.series, all.rows(f))
+	transfer -= (1 - share) * 8 * all.series * float64(f.Grid.Len)
 	return cost{
-		Work: budget.Work{Series: clamp(all.series), Points: clamp(all.points), Transfer: clamp(transfer)},
-		rows: clamp(all.rows(f)), memory: clamp(memory), table: clamp(table), onStores: clamp(onStores),
+		sample: sample,
+		Work:   budget.Work{Series: clamp(all.series), Points: clamp(all.points), Transfer: clamp(transfer)},
+		rows:   clamp(all.rows(f)), memory: clamp(memory), table: clamp(table), onStores: clamp(onStores),
 	}, nil
 }
 

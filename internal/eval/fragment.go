@@ -91,7 +91,11 @@ func runWith(ctx context.Context, feed source, f *plan.Fragment, shards []Shard,
 			return nil, err
 		}
 		s.out = partial.New(spec, s.room)
-		s.out.Notes = notes
+		if s.out.Notes = notes; len(f.Brackets) > 0 {
+			if err := s.out.MergeEncoded(f.Brackets); err != nil {
+				return s.out, err
+			}
+		}
 	case plan.SendRows:
 		s.out = partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid}, s.room)
 	default:

@@ -109,6 +109,9 @@ func bytesOf(a suite.Answer) string {
 func shrinkLimits(t *testing.T, r *rand.Rand) {
 	batch, narrow := batchPoints, narrowAbove
 	t.Cleanup(func() { batchPoints, narrowAbove = batch, narrow })
+	width := bracketWidth
+	t.Cleanup(func() { bracketWidth = width })
+	bracketWidth = 0.1 // so that a handful of series are bracketed, and often missed
 	batchPoints, narrowAbove = 1<<r.IntN(12), int64(r.IntN(2))<<20
 }
 

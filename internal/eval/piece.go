@@ -3,6 +3,7 @@ package eval
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,8 @@ type Piece struct {
 	// State asks for the state of an Aggregate whose operand is partitioned.
 	// Otherwise the result is a run of the node's rows.
 	State bool
+	// Sample says to bracket a quantile first, from one series in so many.
+	Sample int
 
 	Work   budget.Work // of the whole stage
 	Memory int64       // bytes that this piece should need
@@ -50,6 +53,7 @@ func (p Piece) Encode(e *wire.Encoder) {
 	p.Grid.Encode(e)
 	p.Partition.Encode(e)
 	e.Bool(p.State)
+	e.Int(p.Sample)
 	for _, n := range [...]int64{p.Work.Series, p.Work.Points, p.Work.Transfer, p.Memory} {
 		e.Varint(n)
 	}
@@ -57,7 +61,7 @@ func (p Piece) Encode(e *wire.Encoder) {
 
 func DecodePiece(d *wire.Decoder) Piece {
 	return Piece{
-		Node: d.Int(), Grid: steps.DecodeGrid(d), Partition: plan.DecodePartition(d), State: d.Bool(),
+		Node: d.Int(), Grid: steps.DecodeGrid(d), Partition: plan.DecodePartition(d), State: d.Bool(), Sample: d.Int(),
 		Work: budget.Work{Series: d.Varint(), Points: d.Varint(), Transfer: d.Varint()}, Memory: max(d.Varint(), 0),
 	}
 }
@@ -159,11 +163,14 @@ func (r *root) runPiece(ctx context.Context, n *plan.Node, piece Piece) (_ *part
 	defer survive(&err)
 	ctx = context.WithValue(ctx, inPiece{}, true)
 	part := *r
-	part.partition = piece.Partition
+	part.partition, part.sample = piece.Partition, piece.Sample
 	if piece.State {
 		return part.state(ctx, n, piece.Grid)
 	}
 	t, err := part.eval(ctx, n, piece.Grid)
+	if errors.Is(err, partial.ErrMissed) {
+		t, err = r.stepByStep(ctx, n, piece.Grid)
+	}
 	if err != nil {
 		return nil, err
 	}

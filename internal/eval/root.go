@@ -27,6 +27,7 @@ type root struct {
 	// the piece's partition. It leaves all else to the query's own root.
 	whole     *root
 	partition plan.Partition
+	sample    int
 	shared    *shared
 }
 
@@ -225,6 +226,11 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 	f, run := plan.NewFragment(program, g, sent), r.cluster.Scatter
 	if r.whole != nil {
 		f.Partition, run = r.partition, r.cluster.scatterPiece
+	}
+	if r.sample > 0 {
+		if f.Brackets, err = r.brackets(ctx, f); err != nil {
+			return nil, nil, err
+		}
 	}
 	merged, err := run(ctx, f)
 	if err == nil && inDoubt(merged) {

@@ -64,7 +64,7 @@ func (r *root) shuffle(ctx context.Context, n, source *plan.Node, piece Piece, l
 // absorb evaluates an Aggregate whose operand is too large.
 func (r *root) absorb(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
 	perSlice := g.Len
-	if e, ok := n.Expr.(*parser.AggregateExpr); ok && e.Op == parser.QUANTILE && n.Divisible {
+	if isQuantile(n) && n.Divisible {
 		// Its state has every value.
 		c, _ := r.cluster.known(plan.Exchange{Node: large.node, Grid: g})
 		perSlice = int(max(r.cluster.whole()/(8*c.rows+1), 1))
@@ -119,13 +119,17 @@ func (r *root) absorbSteps(ctx context.Context, n *plan.Node, g steps.Grid, larg
 func (r *root) cut(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
 	c, _ := r.cluster.known(plan.Exchange{Node: n, Grid: g})
 	size := max(c.memory, c.Transfer)
-	count := size/r.cluster.limits.Piece + 1
+	if c.sample > 0 {
+		size = c.Transfer
+	}
+	count, sliceable := size/r.cluster.limits.Piece+1, n.Divisible && g.Len > 1
 	switch {
 	case c.table > r.cluster.whole():
 		return nil, large
+	case sliceable && isQuantile(n): // whose groups are as uneven as their series
 	case c.rows >= 4*count && !n.Ordered: // enough groups to fill partitions evenly
 		return r.gather(ctx, n, g, large)
-	case !n.Divisible || g.Len == 1:
+	case !sliceable:
 		return nil, large
 	}
 	perPiece := max(g.Len/int(count), 1)
@@ -133,7 +137,7 @@ func (r *root) cut(ctx context.Context, n *plan.Node, g steps.Grid, large tooLar
 	defer func() { r.releaseTables(parts) }()
 	err := r.spread(ctx, n, (g.Len+perPiece-1)/perPiece, func(i int) Piece {
 		slice := g.Slice(i*perPiece, min((i+1)*perPiece, g.Len))
-		return Piece{Node: n.ID, Grid: slice, Work: c.Work, Memory: 2 * size / int64(g.Len) * int64(perPiece)}
+		return Piece{Node: n.ID, Grid: slice, Sample: c.sample, Work: c.Work, Memory: 2 * size / int64(g.Len) * int64(perPiece)}
 	}, func(p Piece, out *partial.Partial) error {
 		t, err := (&Runs{Grid: p.Grid, parts: []*partial.Partial{out}}).table(r.account)
 		if err == nil {

@@ -3,6 +3,7 @@ package eval
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -33,7 +34,7 @@ func TestLargeStagesRunInBoundedPieces(t *testing.T) {
 		"sum(" + rates + " / on (instance, n) http_requests_total)":       "[instance n]",
 		"sum(up * on (instance) group_right " + byBoth + ")":              "[instance n]",
 		"sum(" + rates + " * on (n, instance) group_left " + byBoth + ")": "[instance n]",
-		"quantile(0.9, " + rates + ")":                                    "time",
+		"quantile by (instance) (0.9, " + rates + ")":                     "time",
 	} {
 		q := halfHour(query)
 		ask(t, c, whole, q)
@@ -46,6 +47,30 @@ func TestLargeStagesRunInBoundedPieces(t *testing.T) {
 		}
 		require.Greater(t, pieces, 8, query)
 	}
+}
+
+func TestAQuantileOfManySeriesMovesFewValues(t *testing.T) {
+	var text strings.Builder
+	for i := range 4000 {
+		fmt.Fprintf(&text, "x{i=\"%d\",g=\"%d\"} %d+%dx30\n", i, i%2, i%3*i, i%7)
+	}
+	samples := parseSamples(t, text.String(), 60_000)
+	c, whole := loaded(t, 6, samples), loaded(t, 1, samples)
+	c.uncut, c.limits.Piece = true, 48<<10
+	for _, query := range []string{"quantile(0.99, x)", "quantile by (g) (0.5, x)", "quantile(0.1, x * 0)", "quantile(0.4, x / x)"} {
+		ask(t, c, whole, halfHour(query))
+		require.Less(t, c.bytes, 4000*26*8*2/3, query)
+	}
+	defer func(width float64) { bracketWidth = width }(bracketWidth)
+	bracketWidth = 0.1
+	unbracketed := func(f *plan.Fragment) bool { return f.Grid.Len == 1 && f.Brackets == nil && f.Partition.Count == 0 }
+	missed := 0
+	for _, phi := range []float64{0.4, 0.5, 0.6, 0.7, 0.8, 0.9} {
+		if ask(t, c, whole, halfHour(fmt.Sprintf("quantile by (g) (%v, x)", phi))); slices.ContainsFunc(c.sent, unbracketed) {
+			missed++
+		}
+	}
+	require.Positive(t, missed, "such narrow brackets were meant to miss")
 }
 
 func TestSmallStagesNeedOneRoundTrip(t *testing.T) {

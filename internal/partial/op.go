@@ -76,7 +76,7 @@ var aggregators = [...]struct {
 	BottomK:     {"bottomk", parser.BOTTOMK, true, 24, func(p *Partial) state { return &ranking{p: p, sign: -1} }},
 	LimitK:      {"limitk", parser.LIMITK, true, 24, func(p *Partial) state { return &ranking{p: p} }},
 	CountValues: {"count_values", parser.COUNT_VALUES, false, 8, newValueCounter},
-	Quantile:    {"quantile", parser.QUANTILE, true, 24, func(p *Partial) state { return &quantile{p: p} }},
+	Quantile:    {"quantile", parser.QUANTILE, true, 72, func(p *Partial) state { return &quantile{p: p} }},
 	Scalar:      {"scalar", 0, false, 8, func(p *Partial) state { return &single{p: p} }},
 	Records:     {"records", 0, false, 0, func(*Partial) state { return labelSet{} }},
 }

@@ -71,7 +71,7 @@ type Allowance struct {
 
 // With returns a copy of f that has another allowance.
 func (f *Fragment) With(a Allowance) *Fragment {
-	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Allowance: a}
+	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Allowance: a, Brackets: f.Brackets}
 }
 
 // A Fragment is the work that every shard does for one exchange. It must not
@@ -84,6 +84,8 @@ type Fragment struct {
 
 	Partition Partition // the series that a program's selectors see
 	Allowance Allowance
+	// Brackets is an encoded partial that each store's partial starts from.
+	Brackets []byte
 	// Estimate asks for a Records partial that says what the fragment would
 	// cost, from the index alone.
 	Estimate bool
@@ -158,6 +160,7 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 			e.Varint(most)
 		}
 		e.Bool(f.Estimate)
+		e.Bytes(f.Brackets)
 		for _, in := range f.Inputs {
 			if e.Bool(in.Side != nil); in.Side != nil {
 				in.Side.Encode(&e)
@@ -179,7 +182,7 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 	}
 	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
 	f.Partition, f.Allowance = DecodePartition(d), Allowance{d.Varint(), d.Varint(), d.Varint()}
-	if f.Estimate = d.Bool(); f.Estimate { // it has no inputs
+	if f.Estimate, f.Brackets = d.Bool(), bytes.Clone(d.Bytes()); f.Estimate { // it has no inputs
 		return f, d.Finish()
 	}
 	d.B = bytes.Clone(d.B) // sides point into it

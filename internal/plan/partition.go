@@ -68,6 +68,9 @@ type Partition struct {
 	Gathers bool
 }
 
+// Sample returns one series in so many, with all that can meet it on its shard.
+func Sample(oneIn int) Partition { return Partition{Key: everyLabel, Count: oneIn} }
+
 // Holds reports whether the partition has the series whose Key.Hash this is.
 func (p *Partition) Holds(hash uint32) bool { return int(uint64(hash)*uint64(p.Count)>>32) == p.Index }
 
