@@ -16,6 +16,8 @@ const (
 	rankTicks   = 2 // between the turns of two candidates
 	// A leader steps down after this long without an answer from a quorum.
 	lonelyTicks = 2 * silenceTicks
+	// It then leaves the lead to others for this long, since links that come and go would win it back.
+	shakyTicks = int(time.Minute / tick)
 )
 
 // An election holds a replica's timers. They are kept here and not by Raft,
@@ -43,7 +45,7 @@ func (g *Group) eager() bool {
 		g.core.ticks >= g.falteredTill && g.clockAgrees(g.core.host.now())
 }
 
-func (g *Group) falter() { g.falteredTill = g.core.ticks + steadyTicks }
+func (g *Group) falter() { g.falteredTill = max(g.falteredTill, g.core.ticks+steadyTicks) }
 
 // standIn sets the time to stand: after ticks, and after every better candidate.
 func (g *Group) standIn(ticks int) {
@@ -125,7 +127,7 @@ func (g *Group) noteLeader() {
 func (g *Group) tickLeader() {
 	if g.led++; g.lonely() {
 		g.logger.Info("stepping down, for want of a quorum")
-		g.falter()   // or, with a link that comes and goes, it would win again and again
+		g.falteredTill = g.core.ticks + shakyTicks
 		g.stopRaft() // it starts again as a follower
 		return
 	}

@@ -9,15 +9,17 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// Each call of the write path is here with its handler. All start with the shard's id.
+// Each call of the write path is here with its handler. All but a relay start with the shard's id.
 const (
 	methodWrite   = "write"
+	methodRelay   = "relay"
 	methodLeader  = "leader"
 	methodApplied = "applied"
 )
 
 func (n *Node) serveWrites() {
 	n.config.Server.Handle(methodWrite, n.handleWrite)
+	n.config.Server.Handle(methodRelay, n.handleRelay)
 	n.config.Server.Handle(methodLeader, n.handleLeader)
 	n.config.Server.Handle(methodApplied, n.handleApplied)
 }
@@ -33,9 +35,16 @@ func NewBatch(id int, backfill bool, size int) Batch {
 	return e.B
 }
 
-// Write has a shard's leader commit a batch. Any other replica refuses it.
-func Write(ctx context.Context, leader *transport.Peer, batch Batch) (shard.Receipt, error) {
-	reply, err := leader.Call(ctx, methodWrite, batch)
+// Write has a shard's leader commit a batch; a replica that does not lead refuses
+// it. If to is not that leader, it passes the batch on.
+func Write(ctx context.Context, to *transport.Peer, leader string, batch Batch) (shard.Receipt, error) {
+	method, request := methodWrite, []byte(batch)
+	if to.Name() != leader {
+		var e wire.Encoder
+		e.String(leader)
+		method, request = methodRelay, append(e.B, batch...)
+	}
+	reply, err := to.Call(ctx, method, request)
 	if err != nil {
 		return shard.Receipt{}, err
 	}
@@ -61,6 +70,15 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 	var e wire.Encoder
 	receipt.Encode(&e)
 	return e.B, nil
+}
+
+func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) {
+	d := wire.NewDecoder(request)
+	leader := d.String()
+	if err := d.Err(); err != nil {
+		return nil, err
+	}
+	return n.config.Peers.Get(leader).Call(ctx, methodWrite, d.B)
 }
 
 // Leader asks a replica who leads its shard. The answer is its own name only if

@@ -45,6 +45,7 @@ var All = []Fault{
 	{Name: "one-way", Help: "a zone cannot send, receive, dial or be dialled", needs: filters, deal: (*trial).oneWay},
 	{Name: "cut-leader", Help: "a leader loses its followers, and queries still reach it", needs: filters, deal: (*trial).cutLeader},
 	{Name: "hide-leader", Help: "query nodes lose a leader, and its followers still reach it", needs: filters, deal: (*trial).hideLeader},
+	{Name: "cut-link", Help: "one query node loses a leader", needs: filters, deal: (*trial).cutLink},
 	{Name: "minority", Help: "a zone and a query node are cut off together", needs: filters, deal: (*trial).minority},
 	{Name: "empty-disk", Help: "a store or a zone comes back with nothing", deal: (*trial).emptyDisk},
 	{Name: "old-disk", Help: "a store comes back with an old copy of its disk", deal: (*trial).oldDisk},
@@ -214,15 +215,24 @@ func (t *trial) oneWay(hold time.Duration) error {
 	return t.wound(named("%v cannot send to %v", from, to), hold, t.cut(t.packets(from, to)))
 }
 
-func (t *trial) cutLeader(hold time.Duration) error  { return t.cutLeaderFrom(topology.Store, hold) }
-func (t *trial) hideLeader(hold time.Duration) error { return t.cutLeaderFrom(topology.Query, hold) }
+func (t *trial) cutLeader(hold time.Duration) error {
+	return t.cutLeaderFrom(t.names(topology.Store), hold)
+}
 
-func (t *trial) cutLeaderFrom(role topology.Role, hold time.Duration) error {
+func (t *trial) hideLeader(hold time.Duration) error {
+	return t.cutLeaderFrom(t.names(topology.Query), hold)
+}
+
+func (t *trial) cutLink(hold time.Duration) error {
+	return t.cutLeaderFrom(t.any(topology.Query), hold)
+}
+
+func (t *trial) cutLeaderFrom(names []string, hold time.Duration) error {
 	leader, err := t.leader()
 	if err != nil {
 		return err
 	}
-	others := without(t.names(role), leader...)
+	others := without(names, leader...)
 	return t.wound(named("cut %v from %v", leader, others), hold, t.cut(t.between(leader, others)))
 }
 

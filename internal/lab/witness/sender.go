@@ -98,6 +98,9 @@ func (s *sender) due(t int64) (samples []Sample) {
 		s.random.Shuffle(len(samples), func(i, j int) { samples[i], samples[j] = samples[j], samples[i] })
 		return samples
 	case edge, backfilled:
+		if s.kind == backfilled && (t-s.record.Began)%(12*second) > 3*second {
+			return nil // a backfill empties caches, and would hide their faults
+		}
 		for range 16 {
 			c := Cell{floor(s.oddTime(), slot), s.random.Int32N(s.groups(s.kind)), s.kind, uint8(s.random.IntN(digits))}
 			if !s.used[c] {
