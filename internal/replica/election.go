@@ -17,7 +17,7 @@ const (
 	// A leader steps down after this long without an answer from a quorum.
 	lonelyTicks = 2 * silenceTicks
 	// It then leaves the lead to others for this long, since links that come and go would win it back.
-	shakyTicks = int(time.Minute / tick)
+	shakyTicks = 4 * steadyTicks
 )
 
 // An election holds a replica's timers. They are kept here and not by Raft,

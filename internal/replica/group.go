@@ -128,13 +128,14 @@ func (g *Group) startRaft() {
 func (g *Group) stopRaft() { g.raft, g.leader = nil, raft.None }
 
 // step passes a peer's message to Raft, unless this replica must not act on it.
-func (g *Group) step(m *raftpb.Message) {
+// One that is not timely is no sign of a working leader or follower.
+func (g *Group) step(m *raftpb.Message, timely bool) {
 	if g.steer(); g.raft == nil {
 		return
 	}
 	kind := m.GetType()
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
-	if fromLeader && m.GetTerm() >= g.log.term {
+	if timely && fromLeader && m.GetTerm() >= g.log.term {
 		g.heardLeader()
 	}
 	switch kind {
@@ -143,7 +144,7 @@ func (g *Group) step(m *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if g.leader == m.GetTo() {
+		if timely && g.leader == m.GetTo() {
 			g.answeredAt[m.GetFrom()] = g.led
 		}
 	case raftpb.MsgTimeoutNow:

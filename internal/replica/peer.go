@@ -186,7 +186,9 @@ func (c *core) receive(from string, v *envelope) {
 		return
 	}
 	p.clock.compare(v.clocks, now)
-	if !c.hears(p) {
+	// A lossy link trickles: never silent for long, but ever further behind.
+	timely := now-v.clocks.echo < silence || c.starved()
+	if !c.hears(p) || !timely {
 		p.steadySince = now
 	}
 	p.heardAt = now
@@ -198,7 +200,7 @@ func (c *core) receive(from string, v *envelope) {
 	}
 	for _, m := range v.messages {
 		if g := c.group(m.shard); g != nil {
-			g.step(m.Message)
+			g.step(m.Message, timely)
 		}
 	}
 }

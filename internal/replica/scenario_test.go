@@ -66,6 +66,7 @@ func TestWritesResumeWithoutTheLeader(t *testing.T) {
 		{"cut off", 2 * time.Second, func(s *store) { s.isolate(s.name, true, true) }},
 		{"mute", 2 * time.Second, func(s *store) { s.isolate(s.name, false, true) }},
 		{"deaf", 3 * time.Second, func(s *store) { s.isolate(s.name, true, false) }},
+		{"trickling", 4 * time.Second, func(s *store) { s.tricklesFrom = s.time }},
 		{"hidden from clients", 3 * time.Second, func(s *store) { s.process.reached.Store(true) }},
 		{"disk full", time.Second, func(s *store) { s.disk.log.Full = true }},
 		{"clock ahead", time.Second, func(s *store) { s.skew = 5 * time.Minute }},

@@ -151,12 +151,13 @@ func (d disk) clone() disk { return disk{d.log.Clone(), maps.Clone(d.machines)} 
 // A store is a machine room's view of a node.
 type store struct {
 	*world
-	name    string
-	disk    disk
-	shards  [][]string // its copy of the topology
-	skew    time.Duration
-	excuses []int
-	process *process // nil while it is down
+	name         string
+	disk         disk
+	shards       [][]string // its copy of the topology
+	skew         time.Duration
+	excuses      []int
+	process      *process      // nil while it is down
+	tricklesFrom time.Duration // if set, its links have since run at half the speed of what is sent
 }
 
 // A process is one run of a store, and its core's host.
@@ -278,6 +279,9 @@ func (p *process) send(to string, b []byte) {
 	delay := w.upTo(time.Millisecond)
 	if w.chance(w.noise) {
 		delay = w.upTo(3 * time.Second) // long enough to arrive after a restart of either end
+	}
+	if since := max(p.store.tricklesFrom, w.store(to).tricklesFrom); since > 0 {
+		delay += w.time - since
 	}
 	w.after(delay, func() {
 		v, err := decodeEnvelope(b)
