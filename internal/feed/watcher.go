@@ -221,19 +221,19 @@ func (w *Watcher) build(now time.Time) *View {
 	return v
 }
 
-// commonSeal returns the seal that every fit holder has reached, or else the
-// best live one's; holders are in order of merit. A seal cannot be taken back
-// from a client, and the leader's is always a little ahead: had that been told,
-// its followers could not answer once it was gone.
+// commonSeal returns the seal that the two best live holders have reached, and
+// every fit one; holders are in order of merit. A seal cannot be taken back from
+// a client, and the leader's is always ahead: had that been told, its followers
+// could not answer once it was gone.
 func commonSeal(holders []Holder, now time.Time) int64 {
-	seal, found := int64(math.MinInt64), false
+	seal, counted := int64(math.MaxInt64), 0
 	for _, h := range holders {
-		switch {
-		case !found && h.Serving && now.Before(h.leased):
-			seal, found = h.Seal, true
-		case h.Fit:
-			seal = min(seal, h.Seal)
+		if h.Fit || counted < 2 && h.Serving && now.Before(h.leased) {
+			seal, counted = min(seal, h.Seal), counted+1
 		}
+	}
+	if counted == 0 {
+		return math.MinInt64
 	}
 	return seal
 }
