@@ -28,7 +28,7 @@ type Config struct {
 }
 
 // calm is how long the cluster is left healthy before and after: enough for the 5 s rule to apply.
-const calm = 7 * time.Second
+const calm = 10 * time.Second
 
 // Unavailable says why the fault cannot be dealt here, if it cannot. dir is for trying.
 func (f Fault) Unavailable(dir string) error {

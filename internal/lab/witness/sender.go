@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -143,12 +144,37 @@ func (s *sender) send(ctx context.Context, samples []Sample) {
 		}
 		s.deliver(ctx, samples)
 		race.Wait()
+	case late, edge, backfilled:
+		s.ambush(ctx, samples)
 	default:
 		if s.deliver(ctx, samples); s.random.IntN(8) == 0 {
 			s.node++
 			s.deliver(ctx, samples)
 		}
 	}
+}
+
+// ambush has a cache keep the place where a sample is about to land, and asks
+// again as soon as the sample is due: at once for a backfill, and otherwise after 5 s.
+func (s *sender) ambush(ctx context.Context, samples []Sample) {
+	c, node := samples[0].Cell, s.nodes[s.random.IntN(len(s.nodes))]
+	q := Question{Query: client.Query{Start: c.T - slot, End: c.T, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: spelled, Reach: slot}
+	// A matcher that excludes nothing gives the question a place of its own in the cache.
+	q = q.saying(spelledTexts[0])
+	q.Text = strings.Replace(q.Text, "{", fmt.Sprintf(`{life!="x%d",`, s.random.IntN(1000)), 1)
+	written := make(chan struct{})
+	s.running.Go(func() {
+		s.read(node, q, false)
+		<-written
+		for _, wait := range []int64{2, 200, freshHealthy} {
+			if sleep(ctx, wait) {
+				s.read(node, q, false)
+			}
+		}
+	})
+	sleep(ctx, 20)
+	s.deliver(ctx, samples)
+	close(written)
 }
 
 // deliver sends samples until they are stored or refused, and returns the last attempt.
