@@ -63,7 +63,8 @@ type core struct {
 
 	ticks       int
 	tickedAt    time.Duration
-	starvedTill int // ticks
+	wokeAt      time.Duration // the end of its last stall
+	starvedTill int           // ticks
 	// reached is set by any goroutine that hears from a client. Each tick moves it to reachedAt.
 	reached   atomic.Bool
 	reachedAt int // ticks; 0 until the first
@@ -221,6 +222,9 @@ func (c *core) tick() {
 	// A longer gap is a pause, which says nothing about the load.
 	if gap := now - c.tickedAt; c.ticks > 1 && gap > 3*tick && gap < silence {
 		c.starvedTill = c.ticks + starvedTicks
+	}
+	if now-c.tickedAt >= 2*tick {
+		c.wokeAt = now
 	}
 	c.tickedAt = now
 	if c.reached.Swap(false) {

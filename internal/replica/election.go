@@ -18,6 +18,8 @@ const (
 	lonelyTicks = 2 * silenceTicks
 	// It then leaves the lead to others for this long, since links that come and go would win it back.
 	shakyTicks = 4 * steadyTicks
+	// slowTrip is a round trip in which TCP has had to send something twice.
+	slowTrip = 3 * tick
 )
 
 // An election holds a replica's timers. They are kept here and not by Raft,
@@ -46,6 +48,14 @@ func (g *Group) eager() bool {
 }
 
 func (g *Group) falter() { g.falteredTill = max(g.falteredTill, g.core.ticks+steadyTicks) }
+
+// limping reports whether the links to all other voters are slow, in which case the fault is likely here.
+func (g *Group) limping() bool {
+	voters := g.log.roster().voters
+	return len(voters) > 0 && !slices.ContainsFunc(voters, func(name string) bool {
+		return name != g.core.name && g.core.ticks >= g.core.peer(name).slowTill
+	})
+}
 
 // standIn sets the time to stand: after ticks, and after every better candidate.
 func (g *Group) standIn(ticks int) {

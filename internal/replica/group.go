@@ -68,6 +68,9 @@ func (g *Group) tick() {
 		}
 	}
 	g.expireCallers()
+	if g.limping() {
+		g.falteredTill = g.core.ticks + shakyTicks
+	}
 	if g.leads() {
 		g.tickLeader()
 	} else if g.raft != nil {

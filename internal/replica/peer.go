@@ -125,6 +125,7 @@ type peer struct {
 	reports     map[int]*report // by shard, all written since this core's boot
 	heardAt     time.Duration
 	steadySince time.Duration // it has not fallen silent since
+	slowTill    int           // the tick until which a slow round trip is remembered
 
 	outbox     []message
 	pressing   bool // the outbox should not wait for the next report
@@ -187,7 +188,11 @@ func (c *core) receive(from string, v *envelope) {
 	}
 	p.clock.compare(v.clocks, now)
 	// A lossy link trickles: never silent for long, but ever further behind.
-	timely := now-v.clocks.echo < silence || c.starved()
+	trip := now - v.clocks.echo
+	timely := trip < silence || c.starved()
+	if trip > slowTrip && !c.starved() && now-c.tickedAt < 2*tick && trip < now-c.wokeAt {
+		p.slowTill = c.ticks + 2*silenceTicks
+	}
 	if !c.hears(p) || !timely {
 		p.steadySince = now
 	}
