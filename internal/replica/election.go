@@ -135,8 +135,9 @@ func (g *Group) noteLeader() {
 }
 
 func (g *Group) tickLeader() {
-	if g.led++; g.lonely() {
-		g.logger.Info("stepping down, for want of a quorum")
+	// A handover would have to cross the same bad links; falling silent does not.
+	if g.led++; g.lonely() || g.limping() && g.handingOver() {
+		g.logger.Info("stepping down, for want of a prompt quorum")
 		g.falteredTill = g.core.ticks + shakyTicks
 		g.stopRaft() // it starts again as a follower
 		return
@@ -202,8 +203,8 @@ func (c *core) leave() {
 	}
 }
 
-// handingOver reports whether a store that is stopping should wait: a fit peer
-// could lead, and none does yet.
+// handingOver reports whether a fit peer could lead, and none does yet. A
+// store that is stopping waits for that.
 func (g *Group) handingOver() bool {
 	if g.raft == nil || g.leader != raft.None && !g.leads() {
 		return false
