@@ -40,7 +40,7 @@ func faultsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		all, list = append(all, f.Name), append(list, fmt.Sprintf("%s (%s)", f.Name, f.Help))
 	}
 	names := cmd.Flag("fault", "By default each of these in turn: "+strings.Join(list, ", ")+".").PlaceHolder("NAME").Enums(all...)
-	cmd.Flag("hold", "How long a fault first stands. Staleness shows only past 30s.").Default("35s").DurationVar(&c.Hold)
+	cmd.Flag("hold", "How long a fault first stands. Staleness shows only past 30s.").Default("40s").DurationVar(&c.Hold)
 	self, _ := os.Executable()
 	cmd.Flag("program", "The fanout binary to try.").Default(filepath.Join(filepath.Dir(self), "fanout")).StringVar(&c.Program)
 	parent := cmd.Flag("dir", "Where each run makes a folder. That of a failed run is kept, with its logs and record.").Default(os.TempDir()).String()

@@ -78,6 +78,8 @@ func (w *Witness) question(random *rand.Rand) Question {
 	now, steps, window := Now(), 1+random.Int64N(40), 5*second
 	q.Step = slot << random.IntN(2)
 	switch place := random.IntN(10); {
+	case place < 1:
+		q.End, q.Step, steps = now, second, 60 // back to what even a wounded cluster must show
 	case place < 4:
 		q.End = now
 	case place < 6:

@@ -154,8 +154,8 @@ func (s *sender) send(ctx context.Context, samples []Sample) {
 	}
 }
 
-// ambush has a cache keep the place where a sample is about to land, and asks
-// again as soon as the sample is due: at once for a backfill, and otherwise after 5 s.
+// ambush has a cache keep the place where a sample is about to land, and asks again as
+// soon as it is due: at once, to a strong read or after a backfill, and otherwise in 5 s.
 func (s *sender) ambush(ctx context.Context, samples []Sample) {
 	c, node := samples[0].Cell, s.nodes[s.random.IntN(len(s.nodes))]
 	q := Question{Query: client.Query{Start: c.T - slot, End: c.T, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: spelled, Reach: slot}
@@ -166,8 +166,8 @@ func (s *sender) ambush(ctx context.Context, samples []Sample) {
 	s.running.Go(func() {
 		s.read(node, q, false)
 		<-written
-		for _, wait := range []int64{2, 200, freshHealthy} {
-			if sleep(ctx, wait) {
+		for i, wait := range []int64{1, 0, 200, freshHealthy} {
+			if q.Strong = i == 0; sleep(ctx, wait) {
 				s.read(node, q, false)
 			}
 		}
