@@ -123,19 +123,21 @@ func (g *governor) expected(ctx context.Context, f *plan.Fragment, work budget.W
 	return merged, err
 }
 
-// blind runs a fragment of unknown size on a few shards at a time, until it is
-// done or memory is.
+// blind runs a fragment of unknown size on ever fewer shards at a time, until it
+// is done or memory is.
 func (g *governor) blind(ctx context.Context, f *plan.Fragment, work budget.Work) (*partial.Partial, error) {
-	wave := min(g.Shards(), blindWave)
-	f = f.With(plan.Allowance{Bytes: max(g.account.Spare()/int64(2*wave), 1)})
-	f.Wave = wave
-	merged, err := g.heavy(ctx, f, work, 2*g.whole())
-	if oversize(err) {
-		return nil, failure.New(failure.Execution,
-			"query needs over %s of memory for one shard's part, which is all that a query node can take: select fewer series or steps, or raise --memory-limit",
-			humanize.IBytes(uint64(f.Allowance.Bytes)))
+	for wave := g.Shards(); ; wave = max(wave/blindWave, blindWave) {
+		f = f.With(plan.Allowance{Bytes: max(g.account.Spare()/int64(2*wave), 1)})
+		f.Wave = wave
+		if merged, err := g.heavy(ctx, f, work, 2*g.whole()); !oversize(err) {
+			return merged, err
+		}
+		if wave <= blindWave {
+			return nil, failure.New(failure.Execution,
+				"query needs over %s of memory for one shard's part, which is all that a query node can take: select fewer series or steps, or raise --memory-limit",
+				humanize.IBytes(uint64(f.Allowance.Bytes)))
+		}
 	}
-	return merged, err
 }
 
 func (g *governor) heavy(ctx context.Context, f *plan.Fragment, work budget.Work, memory int64) (*partial.Partial, error) {
