@@ -45,8 +45,8 @@ func Cost(ctx context.Context, p *plan.Plan, c Cluster, account *budget.Account)
 		}
 		e.Work = sumWork(e.Work, stage.Work)
 		e.Rows, e.MemoryBytes = max(e.Rows, stage.rows), max(e.MemoryBytes, stage.memory)
-		if size := max(stage.memory, stage.Transfer); size > wholePieces*limits.Piece {
-			e.Pieces = max(e.Pieces, size/limits.Piece+1)
+		if stage.memory > wholePieces*limits.Piece {
+			e.Pieces = max(e.Pieces, max(stage.memory, stage.Transfer)/limits.Piece+1)
 		}
 	}
 	if err := account.Spend(e.Work); err != nil {

@@ -79,7 +79,7 @@ func (g *governor) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Part
 	if err != nil {
 		return nil, err
 	}
-	if f.Root == nil || g.isUnbroken(f.Root) || max(c.memory, c.Transfer) <= g.whole() {
+	if f.Root == nil || g.isUnbroken(f.Root) || c.memory <= g.whole() {
 		return g.inOnePiece(ctx, f, c)
 	}
 	// Rows may be filtered out, or have long runs, and so be small after all.
