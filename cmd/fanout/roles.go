@@ -62,6 +62,7 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 }
 
 func (f *queryFlags) open(n *node, backfill bool, settings map[string]string) *service {
+	collectAbove(min(int64(n.memory)/3, 1<<30))
 	n.pool.Limits = f.limits
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,

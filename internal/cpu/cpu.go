@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 )
@@ -61,6 +62,7 @@ func Yield(ctx context.Context, size int64) error {
 	if t.class == 0 {
 		t.turn = make(chan struct{}, 1)
 	}
+	runtime.Gosched() // there may be no other core
 	t.requeue(1 + bits.Len64(uint64(size/lightWork))/2)
 	select {
 	case <-t.turn:

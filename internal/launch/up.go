@@ -186,6 +186,9 @@ func (f *Folder) describe(cfg Config, n topology.Node, listen string) Node {
 // query runs on a third of the stores, which should still fill the machine;
 // and with three threads, Raft and heartbeats go on beside a scan.
 func storeCPUs(cores, stores int) int {
+	if stores > topology.Replicas*cores {
+		return 1
+	}
 	return max(3, min(cores, (4*cores+stores-1)/stores))
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
 )
 
@@ -71,6 +72,7 @@ func (c *Cost) Add(other Cost) {
 type Scatterer struct {
 	peers     *transport.Peers
 	allowance allowance
+	rounds    rounds
 	shunned   sync.Map // store name → time.Time until which it is asked last
 	asked     *prometheus.CounterVec
 }
@@ -88,6 +90,9 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 // Run runs a job of so many steps on every shard of a view.
 func (s *Scatterer) Run(ctx context.Context, job Job, steps int, view *feed.View, account *budget.Account) (Result, error) {
 	wide := steps >= WideSteps
+	if !wide && job.Wave == 0 {
+		s.rounds.join(ctx, len(view.Shards)/topology.Replicas)
+	}
 	result := Result{AsOf: math.MaxInt64}
 	for wave := range slices.Chunk(routes(view, wide), cmp.Or(job.Wave, len(view.Shards))) {
 		g := s.newGather(job, wave, account)

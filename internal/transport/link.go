@@ -14,13 +14,12 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// Calls linger on a link that has lately had a hundred a second, unless there
-// is nobody to share a message with: a long poll, and one client's call.
+// Calls linger on a link that has lately had fifty a second, so that those made
+// at about the same time share a message.
 const (
-	callLinger = 12 * time.Millisecond
+	callLinger = 3 * time.Millisecond
 	callMemory = 200 * time.Millisecond
-	busyCalls  = 20
-	quietCalls = 2
+	busyCalls  = 10
 )
 
 // A link is one connection to a peer. It takes frames while it is still being
@@ -126,7 +125,7 @@ func (l *link) expect() (id uint64, reply <-chan frame, linger time.Duration) {
 	now := uptime()
 	l.calls = l.calls*math.Exp(-float64(now-l.calledAt)/float64(callMemory)) + 1
 	l.calledAt = now
-	if len(l.waiting) > quietCalls && l.calls > busyCalls {
+	if l.calls > busyCalls {
 		linger = callLinger
 	}
 	return l.lastID, c, linger
