@@ -181,11 +181,12 @@ func (db *DB) compare(id ID, t int64, v value) (Outcome, error) {
 
 // Expire hides the samples before the last whole hour up to the given time,
 // and forgets the series that have no others. The next flush frees their
-// space. It is cheap until the hour changes, and never moves back.
-func (db *DB) Expire(before int64) {
-	w, floor := &db.writer, floorTo(before, hourMillis)
-	if floor <= w.floor {
-		return
+// space. It is cheap until the hour changes, and never moves back. It returns
+// the times from which samples were visible, and are now.
+func (db *DB) Expire(before int64) (old, floor int64) {
+	w := &db.writer
+	if old, floor = w.floor, floorTo(before, hourMillis); floor <= old {
+		return old, old
 	}
 	w.floor = floor
 	forgotten := w.spans.forget(floor)
@@ -196,4 +197,5 @@ func (db *DB) Expire(before int64) {
 		}
 		w.expired = w.expired || forgotten > 0 || len(l.blocks) > 0 && l.blocks[0].maxT < floor
 	})
+	return old, floor
 }

@@ -101,6 +101,9 @@ func (a *admission) store(r *Record) (Reason, error) {
 		a.written.note(r.T, a.backfill)
 	case samples.Duplicate:
 		a.duplicates++
+		if a.backfill { // it must show at once, even if a remote write has only just brought it
+			a.written.note(r.T, true)
+		}
 	case samples.Conflict:
 		return Conflict, nil
 	case samples.Expired:

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -123,12 +124,16 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
 	m.seal.advance(e.Stamp, a.header.writable, a.LateWindow.Milliseconds())
-	m.db.Expire(e.Stamp - a.Retention.Milliseconds())
-	if err := a.run(d.B); err != nil {
+	// Nothing is served before the first entry, so no cache has what that one hides.
+	if from, to := m.db.Expire(e.Stamp - a.Retention.Milliseconds()); from < to && from != math.MinInt64 {
+		m.written.noteExpired(from, to-1)
+	}
+	err := a.run(d.B)
+	m.written.commit(e.Stamp) // even after an error: a second try will not store those samples again
+	if err != nil {
 		return nil, blame(fmt.Errorf("log entry %d: %w", e.Index, err))
 	}
 	m.applied = e.Index
-	m.written.commit(e.Stamp)
 	m.shownSeal.Store(m.seal.through)
 	m.config.Metrics.count(a.outcome)
 	if m.db.Due() || m.unflushed.Load() {

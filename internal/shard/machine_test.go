@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -302,4 +303,40 @@ func FuzzPreparedEntriesApply(f *testing.F) {
 			l.commit(entry)
 		}
 	})
+}
+
+func TestCachesHearOfWhatExpires(t *testing.T) {
+	l := newLeader(t, testLimits)
+	oldest := epoch - 48*hour
+	l.backfill(float("a", oldest, 1))
+	l.now += hour
+	l.commit(l.Tick())
+	require.Empty(t, contents(t, l.Machine))
+	requireWritten(t, l.Machine, l.now, oldest)
+}
+
+// A cache has a few seconds of grace for a remote write, and none for a backfill.
+func TestCachesHearOfABackfillThatRepeatsAWrite(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	l.backfill(float("a", epoch, 1))
+	require.Contains(t, l.written.since(epoch), Written{MinT: epoch, MaxT: epoch, Stamp: epoch, Backfill: true})
+}
+
+// The entry's second try finds its first samples stored, and so does not note them.
+func TestCachesHearOfAnEntryThatFailedHalfway(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.wait(second)
+	whole := l.entry(false, float("a", epoch, 1), float("b", epoch+hour/10, 0.5))
+	_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Data: whole[:len(whole)-1]})
+	require.Error(t, err)
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.load()) // as after a restart
+	l.commit(whole)
+	requireWritten(t, l.Machine, l.now, epoch)
+}
+
+func requireWritten(t *testing.T, m *Machine, since, at int64) {
+	spans := m.written.since(since)
+	require.True(t, slices.ContainsFunc(spans, func(w Written) bool { return w.MinT <= at && at <= w.MaxT }), "%d is not in %v", at, spans)
 }

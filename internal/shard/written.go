@@ -18,8 +18,8 @@ const (
 	maxSpans = 2048
 )
 
-// Written says that samples in [MinT, MaxT] were added by entries of which the
-// newest was stamped Stamp.
+// Written says that samples in [MinT, MaxT] were added, or have expired, by
+// entries of which the newest was stamped Stamp.
 type Written struct {
 	MinT, MaxT int64
 	Stamp      int64
@@ -55,6 +55,11 @@ func (l *writeLog) note(t int64, backfill bool) {
 		}
 	}
 	l.pending = append(l.pending, added)
+}
+
+// noteExpired records that the entry being applied has hidden the samples in [mint, maxt].
+func (l *writeLog) noteExpired(mint, maxt int64) {
+	l.pending = append(l.pending, Written{MinT: mint, MaxT: maxt})
 }
 
 // commit publishes what was noted, as the work of the entry stamped stamp.
