@@ -143,7 +143,8 @@ func (r *root) fork() bool {
 	}
 }
 
-func (r *root) input(ctx context.Context, n *plan.Node, i int, g steps.Grid) (input, error) {
+func (r *root) input(ctx context.Context, n *plan.Node, i int, g steps.Grid) (_ input, err error) {
+	defer survive(&err) // it may be on a goroutine of its own
 	if r.whole != nil && !n.Splits(i, r.partition.Key) {
 		use := byte(asRows)
 		if n.IsSide(i) {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -177,7 +179,13 @@ func (g *guest) begin(call frame, unanswered *atomic.Int32) {
 	}
 }
 
-func (g *guest) run(ctx context.Context, call frame, crowded bool) ([]byte, error) {
+func (g *guest) run(ctx context.Context, call frame, crowded bool) (reply []byte, err error) {
+	// A call that fails is made again to the next node, so one bad query would end them all.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s panicked in a call of %q: %v\n%s", g.server.id.Node, call.method, cause, debug.Stack())
+		}
+	}()
 	h := g.server.handlers[call.method]
 	switch {
 	case crowded:
@@ -185,7 +193,7 @@ func (g *guest) run(ctx context.Context, call frame, crowded bool) ([]byte, erro
 	case h == nil:
 		return nil, failure.New(failure.Unavailable, "%s has no method %q", g.server.id.Node, call.method)
 	}
-	reply, err := h(ctx, call.body)
+	reply, err = h(ctx, call.body)
 	return reply, cmp.Or(err, checkSize(reply))
 }
 

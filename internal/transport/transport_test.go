@@ -122,3 +122,14 @@ func TestAPeerThatComesBackIsReachedAgain(t *testing.T) {
 		return err == nil
 	}, patience, 10*time.Millisecond)
 }
+
+func TestAHandlerThatPanicsFailsOnlyItsCall(t *testing.T) {
+	l := listen(t)
+	serve(t, l, func(_ context.Context, request []byte) ([]byte, error) { return request[:request[0]], nil })
+	peer := peerAt(t, "c", l)
+	_, err := peer.Call(t.Context(), "m", nil)
+	require.ErrorContains(t, err, "index out of range")
+	require.Equal(t, failure.Internal, failure.KindOf(err))
+	_, err = peer.Call(t.Context(), "m", []byte{1})
+	require.NoError(t, err)
+}
