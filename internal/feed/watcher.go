@@ -37,6 +37,7 @@ type Watcher struct {
 	stores  []*store   // in the topology's order
 	shards  []Progress // the furthest that any replica has been heard to get
 	seals   []int64    // for each shard, the seal that clients may be told of
+	filled  []int64    // for each shard, the stamp of its last backfill
 	heard   int64
 	changes changeLog
 	view    *View // nil after urgent news
@@ -59,6 +60,7 @@ func Watch(name string, t *topology.Topology, peers *transport.Peers, now func()
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
+	w.filled = slices.Clone(w.seals)
 	w.SetTopology(t)
 	return w
 }
@@ -143,7 +145,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		for _, c := range replica.Changes {
 			// The next poll acknowledges a backfill, so no query may miss it.
 			if w.changes.add(c); c.Backfill {
-				w.view = nil
+				w.view, w.filled[replica.Shard] = nil, max(w.filled[replica.Shard], c.Stamp)
 			}
 		}
 		best := &w.shards[replica.Shard]
@@ -192,7 +194,10 @@ func (w *Watcher) build(now time.Time) *View {
 		}
 		add := func(shard int, p Progress, excuse string) {
 			h := Holder{Store: s.node.Name, Progress: p, leased: s.leased, problem: s.problem, excuse: excuse}
-			h.Fit = alive && p.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
+			if h.Former = p.SafeTime < w.filled[shard] && p.Serving && !slices.Contains(s.placed, shard); h.Former {
+				h.Serving, h.excuse = false, "it has missed a backfill, and the shard is leaving it"
+			}
+			h.Fit = alive && h.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
 			// Among equals, staying in this node's zone saves traffic
 			// between zones, and lets small fragments share messages.
 			at := len(v.Shards[shard])

@@ -82,7 +82,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial,
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Wave: r.node.wave(f, r.Shards()), Memo: r.cached()}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Wave: r.node.wave(f, r.Shards()), Memo: r.cached(), Estimate: f.Estimate}
 	// The newest view has the best routes. The demand stays the read's own.
 	result, err := r.node.scatterer.Run(ctx, job, f.Grid.Len, r.node.View(), r.account)
 	if err != nil {

@@ -148,7 +148,7 @@ func (g *gather) ask(tasks []*task, why reason) {
 			shards += len(a.tasks)
 		}
 	}
-	if shards > 0 {
+	if shards > 0 && !g.job.Estimate {
 		g.asked.WithLabelValues(string(why)).Add(float64(shards))
 	}
 }

@@ -44,6 +44,7 @@ type Job struct {
 	Demand   feed.Demand
 	Memo     bool // stores may reuse, and keep, what they have computed for single series
 	Wave     int  // the most shards to ask at once, or 0 for all; it stays on this node
+	Estimate bool // it reads only indexes, and is no fragment to the metrics; it stays too
 }
 
 // A Result is a merged partial, and how it came about.
@@ -89,14 +90,14 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 
 // Run runs a job of so many steps on every shard of a view.
 func (s *Scatterer) Run(ctx context.Context, job Job, steps int, view *feed.View, account *budget.Account) (Result, error) {
-	wide := steps >= WideSteps
+	wide := steps >= WideSteps && !job.Estimate
 	if !wide && job.Wave == 0 {
 		s.rounds.join(ctx, len(view.Shards)/topology.Replicas)
 	}
 	result := Result{AsOf: math.MaxInt64}
 	for wave := range slices.Chunk(routes(view, wide), cmp.Or(job.Wave, len(view.Shards))) {
 		g := s.newGather(job, wave, account)
-		if (wide || len(job.Fragment) > largeFragment) && len(g.tasks) > directShards {
+		if (wide || len(job.Fragment) > largeFragment) && len(g.tasks) > directShards && !job.Estimate {
 			g.appointMergers()
 		}
 		if g.result = result; result.Partial != nil {
@@ -141,7 +142,9 @@ func routes(view *feed.View, wide bool) []route {
 			if i < fit {
 				i = (i + turn) % fit
 			}
-			names = append(names, holders[i].Store)
+			if !holders[i].Former {
+				names = append(names, holders[i].Store)
+			}
 		}
 		all[shard] = route{shard, names[from:]}
 	}

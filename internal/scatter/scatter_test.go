@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -48,6 +51,9 @@ func failing(kind failure.Kind) Scanner {
 type cluster struct {
 	root *Scatterer
 	view *feed.View
+	wave int
+	// resume has a store that was paused begin to serve.
+	resume func(store int, scan Scanner)
 }
 
 // start runs stores on loopback. The view calls them all fit, as it would in
@@ -67,16 +73,19 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 		t.Cleanup(peers.Close)
 		return New(peers, nil)
 	}
-	for i, l := range listeners {
+	serve := func(i int, scan Scanner) {
+		id := transport.Identity{Node: layout.Nodes[i].Name}
+		server := transport.NewServer(id)
+		scatterer(id).Serve(server, nil, scan)
+		t.Cleanup(func() { listeners[i].Close(); go server.Close() })
+		go server.Serve(listeners[i])
+	}
+	for i := range listeners {
 		if scan := behave(i); scan != nil {
-			id := transport.Identity{Node: layout.Nodes[i].Name}
-			server := transport.NewServer(id)
-			scatterer(id).Serve(server, nil, scan)
-			go server.Serve(l)
-			t.Cleanup(func() { l.Close(); go server.Close() })
+			serve(i, scan)
 		}
 	}
-	c := cluster{root: scatterer(transport.Identity{Node: "query-0"}), view: &feed.View{}}
+	c := cluster{root: scatterer(transport.Identity{Node: "query-0"}), view: &feed.View{}, resume: serve}
 	for _, names := range layout.Shards {
 		var holders []feed.Holder
 		for _, name := range names {
@@ -88,7 +97,7 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 }
 
 func (c cluster) run(ctx context.Context, steps int) (Result, error) {
-	return c.root.Run(ctx, Job{Fragment: []byte{byte(len(c.view.Shards))}}, steps, c.view, nil)
+	return c.root.Run(ctx, Job{Fragment: []byte{byte(len(c.view.Shards))}, Wave: c.wave}, steps, c.view, nil)
 }
 
 func requireEachShardOnce(t *testing.T, c cluster, steps int) Result {
@@ -185,4 +194,87 @@ func TestHedgesAreCapped(t *testing.T) {
 	a.earn(100)
 	require.True(t, a.spend(4))
 	require.False(t, a.spend(1))
+}
+
+func TestWavesCoverEachShardOnce(t *testing.T) {
+	for _, wave := range []int{1, 4, 11} {
+		var largest atomic.Int64
+		watched := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+			if len(shards) > wave {
+				largest.Store(int64(len(shards)))
+			}
+			return working(ctx, job, shards, a)
+		}
+		c := start(t, 12, func(store int) Scanner { return []Scanner{failing(failure.Busy), paused, watched}[store%3] })
+		c.wave = wave
+		requireEachShardOnce(t, c, 1)
+		require.Zero(t, largest.Load())
+	}
+}
+
+func TestAFormerHolderIsNeverAsked(t *testing.T) {
+	c := start(t, 3, unless(failing(failure.Unavailable), func(store int) bool { return store != 2 }))
+	c.view.Shards[1][2] = feed.Holder{Store: "store-2", Former: true}
+	_, err := c.run(t.Context(), 1)
+	require.ErrorContains(t, err, "vouch for shard 1 (")
+}
+
+// The first store is paused until its hedge has begun, and answers only once that has ended.
+func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
+	hedged, recalled := make(chan struct{}), make(chan struct{})
+	begin, end := sync.OnceFunc(func() { close(hedged) }), sync.OnceFunc(func() { close(recalled) })
+	hedge := func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+		begin()
+		<-ctx.Done()
+		end()
+		return Scan{}, ctx.Err()
+	}
+	c := start(t, 3, func(store int) Scanner { return []Scanner{paused, hedge, hedge}[store] })
+	go func() {
+		<-hedged
+		c.resume(0, func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+			select {
+			case <-recalled:
+			case <-time.After(20 * time.Second):
+				t.Error("the hedge goes on")
+			}
+			return working(ctx, job, shards, a)
+		})
+	}()
+	require.Positive(t, requireEachShardOnce(t, c, 1).Hedges)
+}
+
+func TestRoundsFormOnlyUnderLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r rounds
+		// send has so many fragments join, evenly over some seconds. It returns how
+		// many moments they left at, and the longest wait.
+		send := func(fragments, calls int) (departures int, longest time.Duration) {
+			var mu sync.Mutex
+			var all sync.WaitGroup
+			left := map[time.Time]bool{}
+			for range fragments {
+				all.Go(func() {
+					joined := time.Now()
+					r.join(t.Context(), calls)
+					mu.Lock()
+					defer mu.Unlock()
+					left[time.Now()], longest = true, max(longest, time.Since(joined))
+				})
+				time.Sleep(5 * time.Second / time.Duration(fragments))
+			}
+			all.Wait()
+			return len(left), longest
+		}
+		_, longest := send(50, 100)
+		require.Zero(t, longest)
+
+		departures, longest := send(3000, 100)
+		require.Less(t, departures, 300)
+		require.LessOrEqual(t, longest, greatestGap)
+
+		time.Sleep(10 * rateMemory)
+		_, longest = send(50, 100)
+		require.Zero(t, longest, "the load is forgotten")
+	})
 }
