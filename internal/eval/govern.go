@@ -18,8 +18,8 @@ import (
 // exceeds it is sized up from the index, and then refused, cut into pieces, or
 // made to wait its turn.
 const (
-	// trustedPoints is well under a second of one core.
-	trustedPoints = 64 << 20
+	// trustedPoints is a few seconds of one core.
+	trustedPoints = 256 << 20
 	// A stage of up to so many pieces' bytes still runs in one.
 	wholePieces = 4
 	// blindWave is how many shards at once answer a fragment of unknown size.
@@ -148,6 +148,7 @@ func (g *governor) heavy(ctx context.Context, f *plan.Fragment, work budget.Work
 		}
 		defer leave()
 	}
+	f.Heavy = work.Points > trustedPoints
 	return g.Cluster.Scatter(ctx, f)
 }
 

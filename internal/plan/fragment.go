@@ -91,6 +91,8 @@ type Fragment struct {
 	Estimate bool
 	// Wave is the most shards to ask at once, or 0 for all. It is not encoded.
 	Wave int
+	// Heavy says that it will keep the stores busy for long. Like Wave, it is not sent.
+	Heavy bool
 
 	encode  sync.Once
 	encoded []byte

@@ -13,10 +13,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// Every query node has a cache of its own, but a long range is scanned only by
-// the query's owner, from which the others borrow it. An owner that lacks it
-// first looks in the next node's cache, and so warms up fast after a restart.
-// The newest steps are cheap, and each node keeps those up by itself.
+// Every query node has a cache of its own, but a long range is computed, and
+// kept up, only by the query's owner, from which the others borrow it. An owner
+// that lacks it first looks in the next node's cache, and so warms up fast
+// after a restart.
 const (
 	methodLend = "lend"
 	// borrowSteps is the shortest range that is worth the round trip.
@@ -26,17 +26,22 @@ const (
 // borrow tries to fill the cache for a plan. It fails only if the query does.
 func (r *Read) borrow(ctx context.Context, p *plan.Plan) error {
 	key, g := p.Root.Key, p.Grid
-	if key == nil || !r.cached() || g.Len < borrowSteps || g.Start%g.Step != 0 || !r.node.cache.Lacks(*key, g) {
+	if key == nil || !r.cached() || g.Len < borrowSteps || g.Start%g.Step != 0 {
+		return nil
+	}
+	mostly, wholly := r.node.cache.Holds(r.Reader, *key, g)
+	if wholly {
 		return nil
 	}
 	lender, owns := r.node.lender(p)
-	if lender == nil {
+	if lender == nil || mostly && !owns {
 		return nil
 	}
 	var e wire.Encoder
 	r.request.encode(&e)
 	e.String(key.Text)
 	e.Bool(owns)
+	asked := time.Now()
 	reply, err := callUntilSilent(ctx, lender, methodLend, e.B)
 	if failure.KindOf(err) == failure.Execution {
 		return err
@@ -47,7 +52,7 @@ func (r *Read) borrow(ctx context.Context, p *plan.Plan) error {
 	defer r.account.Release(int64(2 * len(reply)))
 	d := wire.NewDecoder(reply)
 	cachedSteps, stage := d.Varint(), Stage{Fragment: "the query, on " + lender.Name(), Steps: g.Len, Seconds: d.Float(), Work: decodeWork(d)}
-	if err := r.node.cache.Import(d, *key); err != nil {
+	if err := r.node.cache.Import(d, *key, asked); err != nil {
 		return err
 	}
 	stage.NetworkBytes += int64(len(e.B) + len(reply))

@@ -28,12 +28,9 @@ func newLanes(scanWidth int) lanes {
 	return lanes{short: newLane(128, 8192), long: newLane(8, 4096), heavy: newLane(heavy, 2048)}
 }
 
-// isHeavy reports whether f was too large to be sent on trust.
-func isHeavy(f *plan.Fragment) bool { return !f.Estimate && f.Allowance.Points == 0 }
-
 // wave returns how many shards run f at once, or 0 for all.
 func (n *Node) wave(f *plan.Fragment, shards int) int {
-	if n.config.ScanWidth == 0 || !isHeavy(f) {
+	if n.config.ScanWidth == 0 || !f.Heavy {
 		return f.Wave
 	}
 	// Each store scans a triple's shards, and equal waves end soonest.
@@ -57,7 +54,7 @@ func newLane(running, waiting int64) *lane {
 func (ls lanes) enter(ctx context.Context, f *plan.Fragment) (leave func(), err error) {
 	l := ls.short
 	switch {
-	case isHeavy(f):
+	case f.Heavy:
 		l = ls.heavy
 	case f.Grid.Len >= scatter.WideSteps && !f.Estimate:
 		l = ls.long
