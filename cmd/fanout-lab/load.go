@@ -20,7 +20,7 @@ import (
 func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	s := serverFlags(cmd)
 	c := load.Config{Progress: os.Stderr, Logger: logger}
-	cmd.Flag("mix", "week: every query covers 7 days. day: an ordinary day, with an incident.").Default("week").EnumVar(&c.Mix, "week", "day")
+	cmd.Flag("mix", "week: every query covers 7 days. day: an ordinary day, with an incident. uncached: week-long panels past every cache.").Default("week").EnumVar(&c.Mix, workload.Mixes...)
 	cmd.Flag("rate", "Dashboard queries a second.").Default(fmt.Sprint(workload.FullRate)).Float64Var(&c.Rate)
 	cmd.Flag("rule-rate", "Rules a second.").Default("417").Float64Var(&c.RuleRate)
 	cmd.Flag("seed", "What the requests are drawn from. By default a fresh one.").Uint64Var(&c.Seed)

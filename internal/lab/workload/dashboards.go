@@ -126,6 +126,19 @@ func (d *drawer) week() {
 	}
 }
 
+// uncached has single panels over a week, which bypass every cache.
+func (d *drawer) uncached() {
+	d.arrive(d.Rate, func() []*Question {
+		var filter string
+		if d.rand.Float64() >= fleetShare {
+			filter = d.filter()
+		}
+		q := d.slot(Panels).question(New, filter, Week)
+		q.NoStore = true
+		return []*Question{q}
+	})
+}
+
 var novelGroupings = []string{"method", "cluster", "namespace", "method, status", "method, region", "method, route", "region, status"}
 
 // novel draws a week's query that no one has asked: a panel with a new filter,

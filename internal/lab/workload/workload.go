@@ -52,6 +52,7 @@ type Question struct {
 	Label      string        // for a Lookup
 	Span, Step time.Duration // zero for an instant query
 	FleetWide  bool
+	NoStore    bool
 }
 
 // probeAge is past the 30 s within which a sample may still be missing.
@@ -66,7 +67,7 @@ func (q *Question) At(now time.Time) client.Query {
 	if step > 0 && q.Class != Unaligned {
 		start, end = start-start%step, end-end%step
 	}
-	return client.Query{Text: q.Text, Start: start, End: end, Step: step}
+	return client.Query{Text: q.Text, Start: start, End: end, Step: step, NoStore: q.NoStore}
 }
 
 // A Request is a question that is due some time after the run begins.
@@ -75,9 +76,12 @@ type Request struct {
 	*Question
 }
 
+// Mixes lists the kinds of dashboard traffic.
+var Mixes = []string{"week", "day", "uncached"}
+
 // Config describes a run.
 type Config struct {
-	Mix            string // "week" or "day"
+	Mix            string // one of Mixes
 	Seed           uint64
 	Rate, RuleRate float64
 	// Dashboard traffic rises to Rate over the first half of WarmUp.
@@ -90,9 +94,13 @@ func Schedule(fleet *dataset.Fleet, c Config) []Request {
 		Config: c, end: c.WarmUp + c.Duration,
 		rand: rand.New(rand.NewPCG(c.Seed, 0)), jobs: fleet.Jobs(), asked: map[string]bool{},
 	}
-	if c.Rate > 0 && c.Mix == "day" {
+	switch {
+	case c.Rate == 0:
+	case c.Mix == "day":
 		d.day()
-	} else if c.Rate > 0 {
+	case c.Mix == "uncached":
+		d.uncached()
+	default:
 		d.week()
 	}
 	d.rules()
