@@ -16,9 +16,9 @@ const (
 	checkShare, rarestCheck = 8, 100 * time.Millisecond
 	// hedgeSilence is worth a hedge while the allowance lasts. A store on a
 	// crowded machine can be this late and still be working.
-	hedgeSilence = time.Second
+	hedgeSilence = 40 * time.Millisecond
 	// sureSilence is worth a hedge in any case.
-	sureSilence = time.Second
+	sureSilence = 300 * time.Millisecond
 
 	// A shard is given up when all its replicas have been silent for this share
 	// of the transport's patience. A merging store gives up sooner: the query
@@ -34,7 +34,7 @@ const (
 	slowFactor = 4
 	slowSlack  = 100 * time.Millisecond
 	// shunFor is how long a slow store that lost to its hedge is asked last.
-	shunFor = 0
+	shunFor = 3 * time.Second
 
 	// Hedges may add this share to the shards asked, and come in a burst of
 	// this many, so that they cannot feed an overload.
@@ -84,10 +84,6 @@ func (g *gather) check(share float64) (again time.Duration) {
 			continue
 		}
 		silence := a.peer.Silence()
-		if a.hedged == "" && now.Sub(a.started) > 100*time.Millisecond && g.allowance.spend(0) {
-			a.hedged = slow
-			g.ask(a.tasks, slow)
-		}
 		if silence < patience {
 			a.mute = 0
 		} else {
