@@ -182,6 +182,7 @@ func TestTheOnlyCurrentReplicaGivesSnapshotsBeforeItCanCommit(t *testing.T) {
 		return err == nil && logs[0].commit < g.machine.Durable()
 	})
 	a.restartWith(a.disk)
+	require.Greater(t, a.process.group(0).applied, a.process.group(0).log.commit)
 	b.restartWith(emptyDisk())
 	c.start()
 	w.requireHealthy(15 * time.Second)
