@@ -72,6 +72,22 @@ About 3 million cases ran before that million. Each of these is now in `internal
 
 After that run we added a text case for the last bug, and errors that only a few steps raise to the fuzzer.
 
+### A second look at the judge
+
+A reviewer planted six more bugs, aimed at what the judge excuses. The three tests together caught them all, but the fuzzer
+took any error for another, and checked nothing at a step on which Prometheus disagrees with itself. Now an error must be one
+of Prometheus's own, such a step must have the series and the number of series that all its answers share, and the limit on
+excuses is one case in 500. The million above ran before this change.
+
+| Bug | Cases of 3,000 that the fuzzer failed, before | After |
+| --- | --- | --- |
+| a rare error has the wrong text | 0 | 6 |
+| `limitk` keeps one too few | 1 | 6 |
+| a tie loses both series | 14 | not run again |
+| a variance is off by 1e-8 | 25 | not run again |
+| a mixed sum does not warn | 5 | not run again |
+| a mean is a last bit short | 0: that is within the tolerance, and the other two tests catch it | not run again |
+
 ## What failed
 
 Shuffling only the stored series. `limitk(1, a or b)` always takes from `a` in Prometheus, whatever their order, and we take

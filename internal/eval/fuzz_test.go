@@ -29,7 +29,8 @@ func TestAgainstPrometheus(t *testing.T) {
 	cases := int(*worlds) * queriesPerWorld
 	t.Logf("%d cases: %v", cases, tally)
 	require.Greater(t, tally[sameAnswer], cases*6/10, "too few queries test anything")
-	require.Less(t, tally[partlyOpen]+tally[anotherError], 5+cases/200, "too many answers are excused")
+	require.Less(t, tally[partlyOpen]+tally[anotherError], 5+cases/500, "too many answers are excused")
+	require.Less(t, tally[anotherOrder], 5+cases/200, "too many answers need another order or last bit")
 }
 
 const queriesPerWorld = 250

@@ -150,6 +150,8 @@ func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, er
 	switch {
 	case got.err != nil && !slices.ContainsFunc(wants, failed):
 		return "", fmt.Errorf("failed with %q, but Prometheus answers", got.err)
+	case got.err != nil && !rivalError.MatchString(got.err.Error()):
+		return "", fmt.Errorf("failed with %q, but Prometheus gives %v", got.err, want.err)
 	case got.err != nil:
 		return anotherError, nil
 	case !slices.ContainsFunc(wants, func(o outcome) bool { return o.err == nil }):
@@ -158,19 +160,30 @@ func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, er
 	return partlyOpen, got.agreesWith(slices.DeleteFunc(wants, failed), slices.DeleteFunc(shuffled, failed))
 }
 
+// rivalError matches Prometheus's run-time errors, any of which may come first.
+var rivalError = regexp.MustCompile(`^(found duplicate series for the match group .* on one side` +
+	`|multiple matches for labels: (many-to-one matching must be explicit .*|grouping labels must ensure unique matches)` +
+	`|vector cannot contain metrics with the same labelset` +
+	`|(Parameter|Ratio) value is NaN|Scalar value .* (over|under)flows int64` +
+	`|invalid ((smoothing|trend) factor|regular expression|(source |destination )?label name).*` +
+	`|found duplicate series for info metric.*|info sample should be float|this should be an info metric.*` +
+	`|(anchored|smoothed) modifier .*)$`)
+
 func (j judge) answersNothing(q suite.Query) bool {
 	a, err := suite.Ask(j.ordered(nil), q, j.lookback)
 	return err == nil && len(outcomeOf(false, a, nil).points) == 0
 }
 
-// agreesWith checks the steps on which all of wants agree, and the annotations
+// agreesWith checks what all of wants agree on at each step, and the annotations
 // that all or none of shuffled have.
 func (o outcome) agreesWith(wants, shuffled []outcome) error {
 	open := false
 	for _, t := range slices.Concat(slices.Sorted(maps.Keys(o.points)), slices.Sorted(maps.Keys(wants[0].points))) {
 		want := wants[0].points[t]
 		if slices.ContainsFunc(wants, func(other outcome) bool { return !samePoints(other.points[t], want) }) {
-			open = true
+			if open = true; !o.sharesWith(wants, t) {
+				return fmt.Errorf("at %d:\n got %v\nwant one like %v", t, o.points[t], want)
+			}
 		} else if !samePoints(o.points[t], want) {
 			return fmt.Errorf("at %d:\n got %v\nwant %v", t, o.points[t], want)
 		}
@@ -184,6 +197,24 @@ func (o outcome) agreesWith(wants, shuffled []outcome) error {
 		}
 	}
 	return nil
+}
+
+// sharesWith reports whether o has, at a step on which wants differ, what they
+// still have in common: the number of series, and any series' value.
+func (o outcome) sharesWith(wants []outcome, t int64) bool {
+	first := wants[0].points[t]
+	shared := func(like func(points map[string]promql.Sample) bool) bool {
+		return like(o.points[t]) || slices.ContainsFunc(wants, func(w outcome) bool { return !like(w.points[t]) })
+	}
+	for name, want := range first {
+		if !shared(func(points map[string]promql.Sample) bool {
+			got, ok := points[name]
+			return ok && samePoint(got, want)
+		}) {
+			return false
+		}
+	}
+	return shared(func(points map[string]promql.Sample) bool { return len(points) == len(first) })
 }
 
 // rivals are annotations of which an operator gives one a step, chosen by the order
@@ -209,14 +240,14 @@ func (o outcome) equal(other outcome) bool {
 	return slices.Equal(o.notes, other.notes) && maps.EqualFunc(o.points, other.points, samePoints)
 }
 
-func samePoints(a, b map[string]promql.Sample) bool {
-	return maps.EqualFunc(a, b, func(a, b promql.Sample) bool {
-		if a.H == nil || b.H == nil {
-			return a.H == b.H && near(a.F, b.F)
-		}
-		return a.H.Schema == b.H.Schema && slices.Equal(a.H.CustomValues, b.H.CustomValues) &&
-			near(a.H.Count, b.H.Count) && near(a.H.Sum, b.H.Sum) && maps.EqualFunc(bucketsOf(a.H), bucketsOf(b.H), near)
-	})
+func samePoints(a, b map[string]promql.Sample) bool { return maps.EqualFunc(a, b, samePoint) }
+
+func samePoint(a, b promql.Sample) bool {
+	if a.H == nil || b.H == nil {
+		return a.H == b.H && near(a.F, b.F)
+	}
+	return a.H.Schema == b.H.Schema && slices.Equal(a.H.CustomValues, b.H.CustomValues) &&
+		near(a.H.Count, b.H.Count) && near(a.H.Sum, b.H.Sum) && maps.EqualFunc(bucketsOf(a.H), bucketsOf(b.H), near)
 }
 
 func bucketsOf(h *histogram.FloatHistogram) map[[2]float64]float64 {

@@ -42,6 +42,15 @@ var bugs = map[string][]edit{
 		{"eval/batch.go", " && !s.engineOnly", " && false"},
 		{"eval/batch.go", "	ids = view.Within(", "	if g.Start > plan.QueryStart && g == s.fragment.Grid { mint = max(mint, g.Start-g.Step) }\n	ids = view.Within("},
 	},
+	"a mean is a last bit short": {{"partial/total.go", "float64(t.counts[cell]))", "float64(t.counts[cell])) * (1 - 0x1p-53)"}},
+	"a variance is slightly off": {{"partial/total.go", "return deviations/n + 0", "return deviations/n*(1+1e-8) + 0"}},
+	"a tie loses both series": {{"partial/rank.go", "		for _, s := range sorted {\n", `		for j, s := range sorted {
+			if r.sign != 0 && j > 0 && sorted[j-1].value == s.value { continue }
+`}},
+	"limitk keeps one too few":  {{"partial/rank.go", "	heap := r.heaps[cell]\n", "	heap := r.heaps[cell]\n	if r.sign == 0 && k >= 2 { k-- }\n"}},
+	"a mixed sum does not warn": {{"partial/total.go", "			out.note(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
+	"a rare error has the wrong text": {{"eval/engine.go", `	return promqlErrorf("%w", err)`, `	if text := err.Error(); len(text) > 60 && text[:8] == "multiple" && text[29] == 'g' { return promqlErrorf("no") }
+	return promqlErrorf("%w", err)`}},
 	"evidence is ignored":              {{"eval/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
 	"a subquery's gaps are skipped":    {{"plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
 	"a join on some labels is local":   {{"plan/build.go", "right.Place == Placed && !m.On &&", "right.Place == Placed &&"}},
