@@ -123,15 +123,6 @@ func (s *scan) selectSeries(all []selected, view *samples.View, n *plan.Node, g 
 	return all, nil
 }
 
-func eachSeries(set storage.SeriesSet, visit func(storage.Series) error) error {
-	for set.Next() {
-		if err := visit(set.At()); err != nil {
-			return err
-		}
-	}
-	return set.Err()
-}
-
 // eval returns n's value on g for one batch, and reserves it.
 func (s *scan) eval(ctx context.Context, n *plan.Node, g steps.Grid, batch []selected) (*steps.Table, error) {
 	return s.evaluate(n, g, func(g steps.Grid) (*steps.Table, error) {

@@ -1,11 +1,3 @@
-// Package eval runs a plan: its root on a query node, and its fragments on stores.
-//
-// Both ends evaluate one operator at a time over dense rows, with the same code.
-// Aggregations go through package partial, so that no order of series reaches an
-// answer; the rest goes through Prometheus's engine unless it has a fast path,
-// which a test holds equal to that engine.
-//
-// The package does no I/O of its own: the root reaches shards through a Cluster.
 package eval
 
 import (

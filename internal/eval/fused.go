@@ -227,7 +227,7 @@ func (f *fused) readRow(id samples.ID, g steps.Grid) (first int, row []float64, 
 	} else {
 		f.runStages(f.stages[:f.join], first, row)
 	}
-	if blank(row) {
+	if allAbsent(row) {
 		row = nil
 	}
 	return first, row, nil
@@ -267,7 +267,7 @@ func (f *fused) recallOrCompute(id samples.ID, g steps.Grid) (int, error) {
 	return g.Len, nil
 }
 
-func blank(row []float64) bool {
+func allAbsent(row []float64) bool {
 	return !slices.ContainsFunc(row, func(v float64) bool { return !steps.IsAbsent(v) })
 }
 

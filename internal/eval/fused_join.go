@@ -27,7 +27,7 @@ func (f *fused) deliverMatches(from origin, first int, row []float64) error {
 		if err := f.joinRow(join, match, first, end); err != nil {
 			return err
 		}
-		if f.runStages(f.stages[f.join+1:], first, joined); blank(joined) {
+		if f.runStages(f.stages[f.join+1:], first, joined); allAbsent(joined) {
 			continue
 		}
 		if err := f.addMatch(series, match, first, joined); err != nil {

@@ -50,7 +50,7 @@ func (r *root) gatherSide(ctx context.Context, join *plan.Node, g steps.Grid) (i
 		merged, notes, err := r.scatter(ctx, program, g)
 		if err == nil {
 			defer merged.Release()
-			notes.Add(withNotes(&steps.Table{Notes: merged.Notes}, one.First).Notes...)
+			notes.Add(shiftNotes(&steps.Table{Notes: merged.Notes}, one.First).Notes...)
 			return r.newSide(g, notes, merged.Records()...)
 		}
 		if !errors.Is(err, errDoubt) {

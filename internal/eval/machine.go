@@ -72,16 +72,12 @@ func (m *machine) evaluate(n *plan.Node, g steps.Grid, compute func(steps.Grid) 
 
 // afford checks that the account has room for so many rows on g.
 func (m *machine) afford(rows int, g steps.Grid) error {
-	size := bytesFor(rows, g, 8)
+	size := int64(min(8*float64(rows)*float64(g.Len), math.MaxInt64/4))
 	err := m.account.Reserve(size)
 	if err == nil {
 		m.account.Release(size)
 	}
 	return err
-}
-
-func bytesFor(rows int, g steps.Grid, perPoint int) int64 {
-	return int64(min(float64(rows)*float64(g.Len)*float64(perPoint), math.MaxInt64/4))
 }
 
 // repeat gives every step of g the value of t's only step.

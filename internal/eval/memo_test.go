@@ -98,7 +98,7 @@ func TestMemoKeepsNothingFromAnOldView(t *testing.T) {
 }
 
 func TestRecentStaysWithinItsLimit(t *testing.T) {
-	r := newRecent[string, int](10)
+	r := newLRU[string, int](10)
 	r.put("a", 1, 4)
 	r.put("b", 2, 4)
 	r.put("a", 1, 6)

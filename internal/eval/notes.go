@@ -41,11 +41,11 @@ func raise(notes *steps.Notes, n *plan.Node, raised annotations.Annotations, ste
 	}
 }
 
-// total adds up the repairs of all of an operator's steps, to the count that
+// sumRepairs adds up the repairs of all of an operator's steps, to the count that
 // Prometheus gives. That is not the true one: after the step of the first repair,
 // its engine merges the annotation with itself at every step, and so doubles it.
 // A total that must stay as it is therefore goes on the last step.
-func total(repairs []steps.Repair) steps.Repair {
+func sumRepairs(repairs []steps.Repair) steps.Repair {
 	var sum steps.Repair
 	for _, r := range repairs {
 		began := sum.Count > 0
@@ -56,9 +56,9 @@ func total(repairs []steps.Repair) steps.Repair {
 	return sum
 }
 
-// withNotes returns t, which may be nil, with its notes' operators counted from
+// shiftNotes returns t, which may be nil, with its notes' operators counted from
 // another start.
-func withNotes(t *steps.Table, shift int) *steps.Table {
+func shiftNotes(t *steps.Table, shift int) *steps.Table {
 	if t == nil || len(t.Notes) == 0 || shift == 0 {
 		return t
 	}
@@ -89,7 +89,7 @@ func liftNotes(n *plan.Node, i int, g steps.Grid, notes steps.Notes) steps.Notes
 	for _, note := range notes {
 		if !n.Divisible { // nothing will cut it
 			if last := lifted.Raise(note, g.Len-1, g.Len); note.Repairs != nil {
-				last.Repairs[g.Len-1] = total(note.Repairs)
+				last.Repairs[g.Len-1] = sumRepairs(note.Repairs)
 			}
 			continue
 		}
@@ -128,7 +128,7 @@ func annotate(result *Result, p *plan.Plan, notes steps.Notes) *Result {
 		var repair steps.Repair
 		same := 0
 		for ; same < len(notes) && notes[same].Text == notes[0].Text; same++ {
-			repair.Add(total(notes[same].Repairs))
+			repair.Add(sumRepairs(notes[same].Repairs))
 		}
 		note := notes[same-1]
 		if repair.Count > 0 {

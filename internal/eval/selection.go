@@ -74,7 +74,7 @@ type selectionKey struct {
 	selector string
 }
 
-var selections = newRecent[selectionKey, *selection](selectionBytes)
+var selections = newLRU[selectionKey, *selection](selectionBytes)
 
 // LimitSelections lowers that bound, for a store with little memory.
 func LimitSelections(bytes int64) {

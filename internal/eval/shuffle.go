@@ -69,19 +69,7 @@ func (r *root) absorb(ctx context.Context, n *plan.Node, g steps.Grid, large too
 		c, _ := r.cluster.known(plan.Exchange{Node: large.node, Grid: g})
 		perSlice = int(max(r.cluster.whole()/(8*c.rows+1), 1))
 	}
-	var parts []*steps.Table
-	defer func() { r.releaseTables(parts) }()
-	for from := 0; from < g.Len; from += perSlice {
-		t, err := r.absorbSteps(ctx, n, g.Slice(from, min(from+perSlice, g.Len)), large)
-		if err == nil {
-			err = r.account.Reserve(t.Size())
-		}
-		if err != nil {
-			return nil, err
-		}
-		parts = append(parts, t)
-	}
-	return steps.Join(g, parts...), nil
+	return r.joinSteps(g, g.Split(perSlice), func(g steps.Grid) (*steps.Table, error) { return r.absorbSteps(ctx, n, g, large) })
 }
 
 func (r *root) absorbSteps(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
@@ -216,10 +204,4 @@ func (r *root) checkSide(ctx context.Context, n *plan.Node, g steps.Grid, inputs
 		return r.manyToMany(ctx, n, g, conflicts)
 	}
 	return nil
-}
-
-func (r *root) releaseTables(tables []*steps.Table) {
-	for _, t := range tables {
-		r.release(input{Table: t})
-	}
 }

@@ -9,23 +9,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// pieceSteps bounds the steps of one fragment, and so the size of a group's
-// state. A week at a five-minute step is one piece.
-const pieceSteps = 2048
-
-// Pieces cuts g into the grids of n's fragments. The steps are cut, never the
-// samples: each piece reads back its own windows.
-func (n *Node) Pieces(g steps.Grid) []steps.Grid {
-	if !n.Divisible {
-		return []steps.Grid{g}
-	}
-	var pieces []steps.Grid
-	for from := 0; from < g.Len; from += pieceSteps {
-		pieces = append(pieces, g.Slice(from, min(from+pieceSteps, g.Len)))
-	}
-	return pieces
-}
-
 // A Stage is one operator or exchange of an explained plan.
 type Stage struct {
 	Op     string   `json:"op"`
@@ -68,8 +51,8 @@ func explainAtRoot(n *Node, g steps.Grid) *Stage {
 func exchange(op, what string, n *Node, g steps.Grid) *Stage {
 	s := &Stage{Op: op, Where: "root", Detail: what, Inputs: []*Stage{explainOperator(n, g, "shards")}}
 	s.Fragment, s.Steps = n.name(), n.Steps(g).Len
-	if pieces := len(n.Pieces(n.Steps(g))); pieces > 1 {
-		s.Notes = append(s.Notes, fmt.Sprintf("%d time ranges", pieces))
+	if ranges := len(n.TimeRanges(n.Steps(g))); ranges > 1 {
+		s.Notes = append(s.Notes, fmt.Sprintf("%d time ranges", ranges))
 	}
 	return s
 }

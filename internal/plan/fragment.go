@@ -1,21 +1,16 @@
 package plan
 
 import (
-	"bytes"
 	"fmt"
 	"math"
-	"regexp"
-	"strings"
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/broadcast"
 	"github.com/fanoutdb/fanout/internal/steps"
-	"github.com/fanoutdb/fanout/internal/wire"
 )
 
 // A Task says what shards send back. Its number is part of the wire format.
@@ -69,11 +64,6 @@ type Allowance struct {
 	Bytes          int64 // of its partial
 }
 
-// With returns a copy of f that has another allowance.
-func (f *Fragment) With(a Allowance) *Fragment {
-	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Allowance: a, Brackets: f.Brackets}
-}
-
 // A Fragment is the work that every shard does for one exchange. It must not
 // change once it has been encoded.
 type Fragment struct {
@@ -89,7 +79,7 @@ type Fragment struct {
 	// Estimate asks for a Records partial that says what the fragment would
 	// cost, from the index alone.
 	Estimate bool
-	// Wave is the most shards to ask at once, or 0 for all. It is not encoded.
+	// Wave is the most shards to ask at once, or 0 for all. It is not sent.
 	Wave int
 	// Heavy says that it will keep the stores busy for long. Like Wave, it is not sent.
 	Heavy bool
@@ -108,6 +98,11 @@ func NewFragment(p *Program, g steps.Grid, inputs []Input) *Fragment {
 // NewLookup returns the fragment that reads what l selects.
 func NewLookup(task Task, l Lookup) *Fragment {
 	return &Fragment{Program: &Program{Task: task}, Grid: steps.Grid{Len: 1}, Lookup: l}
+}
+
+// With returns a copy of f that has another allowance.
+func (f *Fragment) With(a Allowance) *Fragment {
+	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Allowance: a, Brackets: f.Brackets}
 }
 
 // Selects returns all that n, and what runs on the shards with it, reads for g.
@@ -147,207 +142,4 @@ func (n *Node) name() string {
 		return n.source.String()
 	}
 	return n.Expr.String()
-}
-
-// Encode appends f. It does the work only once.
-func (f *Fragment) Encode(e *wire.Encoder) {
-	f.encode.Do(func() {
-		var e, program wire.Encoder
-		f.Program.encode(&program)
-		e.Bytes(program.B)
-		f.Grid.Encode(&e)
-		f.Lookup.encode(&e)
-		f.Partition.Encode(&e)
-		for _, most := range [...]int64{f.Allowance.Series, f.Allowance.Points, f.Allowance.Bytes} {
-			e.Varint(most)
-		}
-		e.Bool(f.Estimate)
-		e.Bytes(f.Brackets)
-		for _, in := range f.Inputs {
-			if e.Bool(in.Side != nil); in.Side != nil {
-				in.Side.Encode(&e)
-			} else {
-				e.Floats(in.Scalar)
-			}
-		}
-		f.encoded = e.B
-	})
-	e.B = append(e.B, f.encoded...)
-}
-
-// DecodeFragment reads what Encode wrote, and keeps no reference to b.
-func DecodeFragment(b []byte) (*Fragment, error) {
-	d := wire.NewDecoder(b)
-	program, err := cachedProgram(d.Bytes())
-	if err != nil {
-		return nil, fmt.Errorf("decoding a fragment: %w", err)
-	}
-	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
-	f.Partition, f.Allowance = DecodePartition(d), Allowance{d.Varint(), d.Varint(), d.Varint()}
-	if f.Estimate, f.Brackets = d.Bool(), bytes.Clone(d.Bytes()); f.Estimate { // it has no inputs
-		return f, d.Finish()
-	}
-	d.B = bytes.Clone(d.B) // sides point into it
-	for range program.inputs {
-		if d.Bool() {
-			f.Inputs = append(f.Inputs, Input{Side: broadcast.Decode(d)})
-		} else {
-			f.Inputs = append(f.Inputs, Input{Scalar: d.Floats()})
-		}
-	}
-	if err := d.Finish(); err != nil {
-		return nil, fmt.Errorf("decoding a fragment: %w", err)
-	}
-	return f, nil
-}
-
-// programs spares a store from parsing what dashboards ask again and again.
-// Long programs are left out, as they may hold large regular expressions.
-var programs, _ = lru.New[string, *Program](4096)
-
-const longestCachedProgram = 1024
-
-// expands finds the repeats and classes that can make a short expression large.
-var expands = regexp.MustCompile(`[0-9,]\}|\\[pP]`)
-
-func cachedProgram(b []byte) (*Program, error) {
-	key := string(b)
-	if p, ok := programs.Get(key); ok {
-		return p, nil
-	}
-	d := wire.NewDecoder(b)
-	p := decodeProgram(d)
-	if err := d.Finish(); err != nil {
-		return nil, err
-	}
-	if len(b) <= longestCachedProgram && !expands.Match(b) {
-		programs.Add(key, p)
-	}
-	return p, nil
-}
-
-func (p *Program) encode(e *wire.Encoder) {
-	e.Byte(byte(p.Task))
-	if p.Task == SendSide || p.Task == SendSignatures {
-		e.Bool(p.Matching.On)
-		encodeStrings(e, p.Matching.MatchingLabels)
-		encodeStrings(e, p.Matching.Include)
-	}
-	if p.Task < SendSamples {
-		e.Varint(int64(p.Lookback))
-		p.Root.encode(e, p.Root.First)
-	}
-}
-
-func decodeProgram(d *wire.Decoder) *Program {
-	p := &Program{Task: Task(d.Byte())}
-	if p.Task == SendSide || p.Task == SendSignatures {
-		p.Matching = &parser.VectorMatching{On: d.Bool(), MatchingLabels: decodeStrings(d), Include: decodeStrings(d)}
-	}
-	if p.Task < SendSamples {
-		p.Lookback = time.Duration(d.Varint())
-		p.Root = p.decodeNode(d, 0)
-	}
-	if p.Task >= tasks {
-		d.Fail(wire.ErrMalformed)
-	}
-	return p
-}
-
-// encode writes n as PromQL, with IDs that count from first, so that a
-// subexpression has the same bytes in every query.
-func (n *Node) encode(e *wire.Encoder, first int) {
-	e.Byte(byte(n.Kind))
-	e.Int(n.ID - first)
-	e.Bool(n.Once)
-	e.Bool(n.Divisible)
-	e.Bool(n.Kind == Scan && n.Selector.SkipHistogramBuckets)
-	// The printer leaves this one character as it is, and the parser refuses it.
-	e.String(strings.ReplaceAll(n.Expr.String(), "\ufffd", `\ufffd`))
-	e.Count(len(n.Inputs))
-	for i, in := range n.Inputs {
-		if n.Receives(i) {
-			e.Byte(byte(Broadcast))
-		} else {
-			in.encode(e, first)
-		}
-	}
-}
-
-// decodeNode calls every operator Together: a store need not know more.
-func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
-	n := &Node{Kind: Kind(d.Byte())}
-	if n.Kind == Broadcast {
-		n.Slot = p.inputs
-		p.inputs++
-		return n
-	}
-	n.Place, n.ID, n.Once, n.Divisible = Together, d.Int(), d.Bool(), d.Bool()
-	skipBuckets, text := d.Bool(), d.String()
-	expr, err := AllFeatures.unmeasured().ParseExpr(text)
-	if err != nil || n.Kind > Broadcast || depth > 2*maxDepth {
-		d.Fail(fmt.Errorf("%w: operator %q", wire.ErrMalformed, text))
-		return n
-	}
-	n.Expr = expr
-	numberOperands(expr)
-	if n.Kind == Scan {
-		if n.Selector = selectorOf(expr); n.Selector == nil {
-			d.Fail(wire.ErrMalformed)
-			return n
-		}
-		n.Selector.SkipHistogramBuckets = skipBuckets
-	}
-	for i := d.Count(); i > 0 && d.Err() == nil; i-- {
-		n.Inputs = append(n.Inputs, p.decodeNode(d, depth+1))
-	}
-	return n
-}
-
-func (l Lookup) encode(e *wire.Encoder) {
-	e.String(l.Name)
-	e.Varint(l.MinT)
-	e.Varint(l.MaxT)
-	e.Int(min(l.Limit, math.MaxInt32))
-	e.Count(len(l.Matchers))
-	for _, matchers := range l.Matchers {
-		e.Count(len(matchers))
-		for _, m := range matchers {
-			e.Byte(byte(m.Type))
-			e.String(m.Name)
-			e.String(m.Value)
-		}
-	}
-}
-
-func decodeLookup(d *wire.Decoder) Lookup {
-	l := Lookup{Name: d.String(), MinT: d.Varint(), MaxT: d.Varint(), Limit: d.Int()}
-	for range d.Count() {
-		var matchers []*labels.Matcher
-		for range d.Count() {
-			m, err := labels.NewMatcher(labels.MatchType(d.Byte()), d.String(), d.String())
-			if err != nil || m.Type > labels.MatchNotRegexp || d.Err() != nil {
-				d.Fail(wire.ErrMalformed)
-				return l
-			}
-			matchers = append(matchers, m)
-		}
-		l.Matchers = append(l.Matchers, matchers)
-	}
-	return l
-}
-
-func encodeStrings(e *wire.Encoder, list []string) {
-	e.Count(len(list))
-	for _, s := range list {
-		e.String(s)
-	}
-}
-
-func decodeStrings(d *wire.Decoder) []string {
-	list := make([]string, d.Count())
-	for i := range list {
-		list[i] = d.String()
-	}
-	return list
 }

@@ -71,7 +71,7 @@ type Node struct {
 	Key *Key
 	// Span is a Raw node's range.
 	Span Span
-	// Slot is a Broadcast node's index in its fragment's Broadcasts.
+	// Slot is a Broadcast node's index in its fragment's Inputs.
 	Slot int
 
 	source    parser.Expr    // the whole subexpression
@@ -196,6 +196,19 @@ func (n *Node) InputGrid(i int, g steps.Grid) steps.Grid {
 		return SpanOf(g).inside(q).Grid()
 	}
 	return g
+}
+
+// rangeSteps bounds the steps of one fragment, and so the size of a group's
+// state. A week at a five-minute step is one range.
+const rangeSteps = 2048
+
+// TimeRanges cuts g into the grids of n's fragments. The steps are cut, never the
+// samples: each range reads back its own windows.
+func (n *Node) TimeRanges(g steps.Grid) []steps.Grid {
+	if !n.Divisible {
+		return []steps.Grid{g}
+	}
+	return g.Split(rangeSteps)
 }
 
 // Window returns the times of the samples that a Scan reads for its value on g.

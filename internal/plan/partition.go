@@ -83,6 +83,7 @@ func (p Partition) Encode(e *wire.Encoder) {
 	}
 }
 
+// DecodePartition reads what Encode wrote.
 func DecodePartition(d *wire.Decoder) (p Partition) {
 	if p.Count = d.Int(); p.Count > 0 {
 		p.Index, p.Gathers, p.Key = d.Int(), d.Bool(), Grouping{Without: d.Bool(), Names: decodeStrings(d)}
@@ -239,12 +240,4 @@ func (n *Node) Exchanges(g steps.Grid, p Partition) []Exchange {
 	}
 	visit(n, g, false)
 	return all
-}
-
-// Node returns the operator with an ID, or nil.
-func (p *Plan) Node(id int) *Node {
-	if id < 0 || id >= len(p.nodes) {
-		return nil
-	}
-	return p.nodes[id]
 }

@@ -170,6 +170,14 @@ func (p *Plan) FirstScan() string {
 	return ""
 }
 
+// Node returns the operator with an ID, or nil.
+func (p *Plan) Node(id int) *Node {
+	if id < 0 || id >= len(p.nodes) {
+		return nil
+	}
+	return p.nodes[id]
+}
+
 // Position returns the line and column of a note's site, as Prometheus prints it.
 func (p *Plan) Position(site steps.Site) string {
 	n, pos := p.nodes[site.Operator], posrange.Pos(site.Operand)

@@ -11,7 +11,7 @@ import (
 
 // In a few corners Prometheus's answer follows from how its engine walks a tree,
 // and evaluating one operator at a time would give another, usually saner, one.
-// The tests in this file find those corners, so that the engine gets them whole.
+// The functions in this file find those corners, so that the engine gets them whole.
 
 // quirky reports whether the engine must evaluate expr, over s, in one piece.
 func quirky(expr parser.Expr, s Span) bool {

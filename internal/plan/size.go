@@ -8,8 +8,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
-
-	"github.com/fanoutdb/fanout/internal/wire"
 )
 
 // The parser recurses and compiles regular expressions before anything can look
@@ -96,13 +94,4 @@ func instructions(re *syntax.Regexp) int {
 		n *= max(re.Min, re.Max, 1)
 	}
 	return n
-}
-
-// DecodedBytes bounds the memory that DecodeFragment takes for b.
-func DecodedBytes(b []byte) int64 {
-	text := wire.NewDecoder(b).Bytes()
-	if len(text) > 0 && Task(text[0]) >= SendSamples {
-		text = b
-	}
-	return int64(BytesPerChar*len(text) + 2*len(b))
 }

@@ -79,6 +79,14 @@ func (g Grid) Slice(from, to int) Grid {
 	return Grid{Start: g.At(from), Step: g.Step, Len: to - from}
 }
 
+// Split cuts g into grids of so many steps. The last may have fewer.
+func (g Grid) Split(length int) (parts []Grid) {
+	for from := 0; from < g.Len; from += length {
+		parts = append(parts, g.Slice(from, min(from+length, g.Len)))
+	}
+	return parts
+}
+
 // Between returns the steps whose times lie in [first, last], as arguments for
 // Slice. from may be past to.
 func (g Grid) Between(first, last int64) (from, to int) {
