@@ -28,11 +28,11 @@ type Publisher struct {
 	epoch     uint64
 	announced chan struct{} // closed by the next announcement
 	polled    chan struct{} // closed by the next poll
-	holders   map[string]holder
+	lessees   map[string]lessee
 }
 
-// A holder is a query node that may hold a lease.
-type holder struct {
+// A lessee is a query node that may hold a lease.
+type lessee struct {
 	epoch uint64
 	until time.Time
 }
@@ -42,7 +42,7 @@ func NewPublisher(source Source, now func() time.Time) *Publisher {
 		source: source, now: now,
 		epoch: rand.Uint64(), announced: make(chan struct{}), polled: make(chan struct{}),
 		// Who held a lease before a restart is not known, so that is waited out.
-		holders: map[string]holder{"": {until: time.Now().Add(lease)}},
+		lessees: map[string]lessee{"": {until: time.Now().Add(lease)}},
 	}
 }
 
@@ -56,7 +56,7 @@ func (p *Publisher) Serve(ctx context.Context, request []byte) ([]byte, error) {
 	p.source.Writable(poll.writable)
 
 	p.mu.Lock()
-	p.holders[poll.from] = holder{epoch: poll.epoch, until: time.Now().Add(lease)}
+	p.lessees[poll.from] = lessee{epoch: poll.epoch, until: time.Now().Add(lease)}
 	signal(&p.polled)
 	epoch, announced := p.epoch, p.announced
 	p.mu.Unlock()
@@ -79,12 +79,12 @@ func (p *Publisher) Announce(ctx context.Context) error {
 	p.mu.Lock()
 	p.epoch++
 	signal(&p.announced)
-	maps.DeleteFunc(p.holders, func(_ string, h holder) bool { return time.Now().After(h.until) })
-	epoch, owing := p.epoch, maps.Clone(p.holders)
+	maps.DeleteFunc(p.lessees, func(_ string, l lessee) bool { return time.Now().After(l.until) })
+	epoch, owing := p.epoch, maps.Clone(p.lessees)
 	p.mu.Unlock()
 
-	for name, h := range owing {
-		if err := p.await(ctx, name, epoch, h.until); err != nil {
+	for name, l := range owing {
+		if err := p.await(ctx, name, epoch, l.until); err != nil {
 			return err
 		}
 	}
@@ -97,7 +97,7 @@ func (p *Publisher) await(ctx context.Context, name string, epoch uint64, until 
 	expired := time.After(time.Until(until))
 	for {
 		p.mu.Lock()
-		told, polled := p.holders[name].epoch-epoch <= p.epoch-epoch, p.polled
+		told, polled := p.lessees[name].epoch-epoch <= p.epoch-epoch, p.polled
 		p.mu.Unlock()
 		if told {
 			return nil

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	raftMethod = "raft"
+	methodRaft = "raft"
 	inboxSize  = 1024
 )
 
@@ -76,10 +76,10 @@ func Start(cfg Config) (*Node, error) {
 		cfg.Registerer.MustRegister(collector{n})
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	cfg.Server.Receive(raftMethod, n.receive)
-	cfg.Server.Handle(offerMethod, n.offerSnapshot)
-	cfg.Server.Handle(pieceMethod, n.servePiece)
-	cfg.Server.Receive(releaseMethod, n.releaseSnapshot)
+	cfg.Server.Receive(methodRaft, n.receive)
+	cfg.Server.Handle(methodOffer, n.offerSnapshot)
+	cfg.Server.Handle(methodPiece, n.servePiece)
+	cfg.Server.Receive(methodRelease, n.releaseSnapshot)
 	n.running.Go(n.loop)
 	return n, nil
 }
@@ -174,7 +174,7 @@ func (n *Node) enqueue(f func()) {
 
 func (n *Node) now() int64                      { return n.cfg.Now().UnixMilli() }
 func (n *Node) uptime() time.Duration           { return time.Since(n.started) }
-func (n *Node) send(to string, b []byte)        { n.cfg.Peers.Get(to).Send(raftMethod, b) }
+func (n *Node) send(to string, b []byte)        { n.cfg.Peers.Get(to).Send(methodRaft, b) }
 func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }
 func (n *Node) run(job func() func())           { n.running.Go(func() { n.enqueue(job()) }) }
 

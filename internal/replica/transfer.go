@@ -19,9 +19,9 @@ import (
 // A replica pulls a snapshot: it asks a peer for an offer, reads the offer's
 // files piece by piece, and releases it.
 const (
-	offerMethod   = "snapshot"
-	pieceMethod   = "snapshot-piece"
-	releaseMethod = "snapshot-release"
+	methodOffer   = "snapshot"
+	methodPiece   = "snapshot-piece"
+	methodRelease = "snapshot-release"
 
 	pieceBytes   = 512 << 10 // small, since Raft's messages share the stream
 	pieceTimeout = 5 * time.Second
@@ -197,7 +197,7 @@ func (n *Node) download(dir string, shard int, from string, atLeast uint64) (bas
 	var e wire.Encoder
 	e.Int(shard)
 	e.Uvarint(atLeast)
-	reply, err := n.call(from, offerMethod, e.B, offerTimeout)
+	reply, err := n.call(from, methodOffer, e.B, offerTimeout)
 	if err != nil {
 		return base{}, err
 	}
@@ -205,7 +205,7 @@ func (n *Node) download(dir string, shard int, from string, atLeast uint64) (bas
 	if err != nil {
 		return base{}, err
 	}
-	defer n.cfg.Peers.Get(from).Send(releaseMethod, []byte(o.name))
+	defer n.cfg.Peers.Get(from).Send(methodRelease, []byte(o.name))
 	for _, file := range o.files {
 		if err := n.downloadFile(dir, from, o.name, file); err != nil {
 			return base{}, fmt.Errorf("%s: %w", file.path, err)
@@ -227,7 +227,7 @@ func (n *Node) downloadFile(dir, from, offerName string, file offeredFile) (err 
 		e.String(offerName)
 		e.String(file.path)
 		e.Varint(offset)
-		piece, err := n.call(from, pieceMethod, e.B, pieceTimeout)
+		piece, err := n.call(from, methodPiece, e.B, pieceTimeout)
 		if err != nil {
 			return err
 		}

@@ -98,11 +98,11 @@ func (a *admission) store(r *Record) (Reason, error) {
 	switch result {
 	case samples.Stored:
 		a.stored++
-		a.written.note(r.T, a.backfill)
+		a.changes.note(r.T, a.backfill)
 	case samples.Duplicate:
 		a.duplicates++
 		if a.backfill { // it must show at once, even if a remote write has only just brought it
-			a.written.note(r.T, true)
+			a.changes.note(r.T, true)
 		}
 	case samples.Conflict:
 		return Conflict, nil

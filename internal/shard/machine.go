@@ -54,7 +54,7 @@ type Machine struct {
 	// Changed only by the goroutine that applies entries.
 	applied uint64
 	seal    seal
-	written writeLog
+	changes changeLog
 
 	shownSeal atomic.Int64 // follows seal once the entry's samples are visible
 	writable  atomic.Int64 // an input to the next entry, and no part of the state
@@ -126,10 +126,10 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	m.seal.advance(e.Stamp, a.header.writable, a.LateWindow.Milliseconds())
 	// Nothing is served before the first entry, so no cache has what that one hides.
 	if from, to := m.db.Expire(e.Stamp - a.Retention.Milliseconds()); from < to && from != math.MinInt64 {
-		m.written.noteExpired(from, to-1)
+		m.changes.noteExpired(from, to-1)
 	}
 	err := a.run(d.B)
-	m.written.commit(e.Stamp) // even after an error: a second try will not store those samples again
+	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
 		return nil, blame(fmt.Errorf("log entry %d: %w", e.Index, err))
 	}
@@ -204,7 +204,7 @@ func (m *Machine) encodeState() []byte {
 	e.Varint(m.seal.through)
 	e.Varint(m.seal.clock)
 	e.Varint(m.seal.inStepBy)
-	m.written.encode(&e)
+	m.changes.encode(&e)
 	return e.B
 }
 
@@ -213,12 +213,12 @@ func (m *Machine) load() error {
 	checkpoint := m.db.Checkpoint()
 	m.applied, m.seal = checkpoint.Applied, newSeal()
 	if len(checkpoint.Meta) == 0 {
-		m.written.reset(nil, 0)
+		m.changes.reset(nil, 0)
 	} else {
 		d := wire.NewDecoder(checkpoint.Meta)
 		checkVersion(d)
 		m.seal = seal{through: d.Varint(), clock: d.Varint(), inStepBy: d.Varint()}
-		m.written.decode(d)
+		m.changes.decode(d)
 		if err := d.Finish(); err != nil {
 			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
 		}

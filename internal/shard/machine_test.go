@@ -162,7 +162,7 @@ func TestResendIsAcceptedBehindTheSeal(t *testing.T) {
 	require.Empty(t, l.commit(unknownSeries).receipt.Refusals)
 	require.Equal(t, []Refusal{{0, Sealed}, {1, Sealed}, {2, Sealed}}, l.write(float("a", epoch, 2), float("a", epoch+1, 1), buckets("h", epoch, 2)))
 	require.Equal(t, stored, contents(t, l.Machine))
-	require.Empty(t, l.written.since(epoch+1), "nothing has changed, so no cache needs to hear of it")
+	require.Empty(t, l.changes.since(epoch+1), "nothing has changed, so no cache needs to hear of it")
 }
 
 // The leader prepares an entry, and it commits only after the seal has passed its samples.
@@ -179,7 +179,7 @@ func TestBackfillReachesBackToRetention(t *testing.T) {
 	oldest := epoch - 48*hour
 	require.Equal(t, []Refusal{{1, Expired}, {2, Conflict}}, l.backfill(float("a", oldest, 1), float("a", oldest-1, 2), float("a", oldest, 3)))
 	require.Equal(t, []string{"a@-172800000=1"}, contents(t, l.Machine))
-	require.Equal(t, []Written{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.written.since(epoch))
+	require.Equal(t, []Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.changes.since(epoch))
 }
 
 func TestSeriesLimitSparesStoredSeries(t *testing.T) {
@@ -320,7 +320,7 @@ func TestCachesHearOfABackfillThatRepeatsAWrite(t *testing.T) {
 	l := newLeader(t, testLimits)
 	l.write(float("a", epoch, 1))
 	l.backfill(float("a", epoch, 1))
-	require.Contains(t, l.written.since(epoch), Written{MinT: epoch, MaxT: epoch, Stamp: epoch, Backfill: true})
+	require.Contains(t, l.changes.since(epoch), Change{MinT: epoch, MaxT: epoch, Stamp: epoch, Backfill: true})
 }
 
 // The entry's second try finds its first samples stored, and so does not note them.
@@ -337,6 +337,6 @@ func TestCachesHearOfAnEntryThatFailedHalfway(t *testing.T) {
 }
 
 func requireWritten(t *testing.T, m *Machine, since, at int64) {
-	spans := m.written.since(since)
-	require.True(t, slices.ContainsFunc(spans, func(w Written) bool { return w.MinT <= at && at <= w.MaxT }), "%d is not in %v", at, spans)
+	spans := m.changes.since(since)
+	require.True(t, slices.ContainsFunc(spans, func(w Change) bool { return w.MinT <= at && at <= w.MaxT }), "%d is not in %v", at, spans)
 }

@@ -41,10 +41,10 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 	return r.group.WaitApplied(ctx, index)
 }
 
-// WrittenSince covers every sample added by an entry stamped stamp or later, up
+// ChangesSince covers every sample added by an entry stamped stamp or later, up
 // to the safe time of any Status taken before the call. If the replica no longer
 // remembers that far back, one span covers all of time.
-func (r *Replica) WrittenSince(stamp int64) []Written { return r.machine.written.since(stamp) }
+func (r *Replica) ChangesSince(stamp int64) []Change { return r.machine.changes.since(stamp) }
 
 // Writable tells the replica that every shard of the cluster took writes through
 // the given time, which lets the seal move on. Followers are told too, since they

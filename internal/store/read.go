@@ -127,8 +127,8 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: status.Problem, Progress: progress(status)}
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
-			for _, w := range r.WrittenSince(stamp) {
-				report.Changes = append(report.Changes, feed.Change(w))
+			for _, c := range r.ChangesSince(stamp) {
+				report.Changes = append(report.Changes, feed.Change(c))
 			}
 		}
 		all = append(all, report)

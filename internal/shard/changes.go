@@ -18,35 +18,35 @@ const (
 	maxSpans = 2048
 )
 
-// Written says that samples in [MinT, MaxT] were added, or have expired, by
+// A Change says that samples in [MinT, MaxT] were added, or have expired, by
 // entries of which the newest was stamped Stamp.
-type Written struct {
+type Change struct {
 	MinT, MaxT int64
 	Stamp      int64
 	Backfill   bool
 }
 
 // cell names the stretch of sample time that a span may grow to fill.
-func (w Written) cell() int64 {
-	if w.Backfill {
-		return w.MinT/backfillSpanMillis<<1 | 1
+func (c Change) cell() int64 {
+	if c.Backfill {
+		return c.MinT/backfillSpanMillis<<1 | 1
 	}
-	return w.MinT / writeSpanMillis << 1
+	return c.MinT / writeSpanMillis << 1
 }
 
-// writeLog remembers which stretches of sample time changed lately, so that a
+// A changeLog remembers which stretches of sample time changed lately, so that a
 // cache can drop only what a write touched. It may say too much, never too little.
-type writeLog struct {
-	pending []Written // of the entry being applied; the applying goroutine's own
+type changeLog struct {
+	pending []Change // of the entry being applied; the applying goroutine's own
 
 	mu        sync.RWMutex
-	spans     []Written // by Stamp; one for each cell
-	forgotten int64     // the newest stamp among the spans dropped
+	spans     []Change // by Stamp; one for each cell
+	forgotten int64    // the newest stamp among the spans dropped
 }
 
 // note records a sample added by the entry being applied.
-func (l *writeLog) note(t int64, backfill bool) {
-	added := Written{MinT: t, MaxT: t, Backfill: backfill}
+func (l *changeLog) note(t int64, backfill bool) {
+	added := Change{MinT: t, MaxT: t, Backfill: backfill}
 	cell := added.cell()
 	for i := len(l.pending) - 1; i >= 0; i-- {
 		if span := &l.pending[i]; span.cell() == cell {
@@ -58,12 +58,12 @@ func (l *writeLog) note(t int64, backfill bool) {
 }
 
 // noteExpired records that the entry being applied has hidden the samples in [mint, maxt].
-func (l *writeLog) noteExpired(mint, maxt int64) {
-	l.pending = append(l.pending, Written{MinT: mint, MaxT: maxt})
+func (l *changeLog) noteExpired(mint, maxt int64) {
+	l.pending = append(l.pending, Change{MinT: mint, MaxT: maxt})
 }
 
 // commit publishes what was noted, as the work of the entry stamped stamp.
-func (l *writeLog) commit(stamp int64) {
+func (l *changeLog) commit(stamp int64) {
 	if len(l.pending) == 0 {
 		return
 	}
@@ -88,25 +88,25 @@ func (l *writeLog) commit(stamp int64) {
 }
 
 // since returns the spans changed by entries stamped stamp or later.
-func (l *writeLog) since(stamp int64) []Written {
+func (l *changeLog) since(stamp int64) []Change {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	first := sort.Search(len(l.spans), func(i int) bool { return l.spans[i].Stamp >= stamp })
 	spans := slices.Clone(l.spans[first:])
 	if l.forgotten != 0 && stamp <= l.forgotten {
-		spans = append(spans, Written{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: l.forgotten, Backfill: true})
+		spans = append(spans, Change{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: l.forgotten, Backfill: true})
 	}
 	return spans
 }
 
-func (l *writeLog) reset(spans []Written, forgotten int64) {
+func (l *changeLog) reset(spans []Change, forgotten int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pending, l.spans, l.forgotten = nil, spans, forgotten
 }
 
 // encode is for the applying goroutine, which needs no lock to read.
-func (l *writeLog) encode(e *wire.Encoder) {
+func (l *changeLog) encode(e *wire.Encoder) {
 	e.Count(len(l.spans))
 	for _, span := range l.spans {
 		e.Varint(span.MinT)
@@ -117,11 +117,11 @@ func (l *writeLog) encode(e *wire.Encoder) {
 	e.Varint(l.forgotten)
 }
 
-func (l *writeLog) decode(d *wire.Decoder) {
-	spans := make([]Written, d.Count())
+func (l *changeLog) decode(d *wire.Decoder) {
+	spans := make([]Change, d.Count())
 	for i := range spans {
 		minT := d.Varint()
-		spans[i] = Written{MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool()}
+		spans[i] = Change{MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool()}
 	}
 	l.reset(spans, d.Varint())
 }

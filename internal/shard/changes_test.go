@@ -12,8 +12,8 @@ import (
 
 func TestWriteLogCoversEveryWrite(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var log writeLog
-	var all []Written
+	var log changeLog
+	var all []Change
 	stamp := epoch
 	for range 3000 {
 		stamp += random.Int64N(3) // some entries share a stamp
@@ -21,7 +21,7 @@ func TestWriteLogCoversEveryWrite(t *testing.T) {
 		for range 3 {
 			at := stamp - random.Int64N(24*hour)
 			log.note(at, backfill)
-			all = append(all, Written{MinT: at, Stamp: stamp, Backfill: backfill})
+			all = append(all, Change{MinT: at, Stamp: stamp, Backfill: backfill})
 		}
 		log.commit(stamp)
 	}
@@ -29,14 +29,14 @@ func TestWriteLogCoversEveryWrite(t *testing.T) {
 
 	var e wire.Encoder
 	log.encode(&e)
-	var loaded writeLog
+	var loaded changeLog
 	loaded.decode(wire.NewDecoder(e.B))
 
 	for _, since := range []int64{0, log.forgotten, log.forgotten + 1, stamp - 100, stamp} {
 		spans := log.since(since)
 		require.Equal(t, spans, loaded.since(since))
 		for _, w := range all {
-			covers := func(s Written) bool {
+			covers := func(s Change) bool {
 				return s.MinT <= w.MinT && w.MinT <= s.MaxT && s.Stamp >= w.Stamp && (s.Backfill || !w.Backfill)
 			}
 			if w.Stamp >= since && !slices.ContainsFunc(spans, covers) {
@@ -48,7 +48,7 @@ func TestWriteLogCoversEveryWrite(t *testing.T) {
 }
 
 func TestLateSenderLeavesTheTimeBetweenAlone(t *testing.T) {
-	var log writeLog
+	var log changeLog
 	for stamp := epoch; stamp <= epoch+10*minute; stamp += tick {
 		log.note(stamp, false)
 		log.note(stamp-20*minute, false)
