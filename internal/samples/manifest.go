@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/fanoutdb/fanout/internal/fsync"
 	"github.com/fanoutdb/fanout/internal/samples/index"
 	"github.com/fanoutdb/fanout/internal/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/wire"
@@ -77,27 +78,19 @@ func (m *manifest) write(dir string) (placed bool, err error) {
 		return false, err
 	}
 	// The files' names must be on disk before the manifest that needs them.
-	if err = syncPath(dir); err == nil {
+	if err = fsync.Path(dir); err == nil {
 		err = os.Rename(temporary, filepath.Join(dir, manifestName))
 	}
 	if err != nil {
 		return false, errors.Join(err, os.Remove(temporary))
 	}
-	return true, syncPath(dir)
-}
-
-func syncPath(path string) error {
-	fd, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(fd.Sync(), fd.Close())
+	return true, fsync.Path(dir)
 }
 
 func readManifestOrNone(dir string) (*manifest, error) {
 	if _, err := os.Stat(filepath.Join(dir, manifestName)); errors.Is(err, fs.ErrNotExist) {
 		// The folder is new, and its own name must last as long as what will be flushed to it.
-		return &manifest{floor: math.MinInt64}, syncPath(filepath.Dir(dir))
+		return &manifest{floor: math.MinInt64}, fsync.Path(filepath.Dir(dir))
 	}
 	return readManifest(dir)
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/fanoutdb/fanout/internal/fsync"
 )
 
 // Snapshot makes the new folder dir a copy of the durable checkpoint, by hard
@@ -45,7 +47,7 @@ func (db *DB) Restore(dir string) error {
 	// A name that the DB already has is the same file, so replacing it changes nothing, or heals it.
 	for _, name := range m.files {
 		path := filepath.Join(dir, name)
-		if err := syncPath(path); err != nil { // whoever copied it may not have
+		if err := fsync.Path(path); err != nil { // whoever copied it may not have
 			return err
 		}
 		if err := os.Rename(path, filepath.Join(db.dir, name)); err != nil {

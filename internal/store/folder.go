@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/fanoutdb/fanout/internal/fsync"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/shard"
 	"github.com/fanoutdb/fanout/internal/topology"
@@ -90,7 +91,7 @@ func Seed(dir string, id int, built string) error {
 			return err
 		}
 	}
-	return errors.Join(syncDir(target), syncDir(dir))
+	return errors.Join(fsync.Path(target), fsync.Path(dir))
 }
 
 // claim checks that dir is this store's, or makes it so if it is nobody's.
@@ -143,13 +144,5 @@ func (id identity) save(dir string) error {
 	if err := renameio.WriteFile(filepath.Join(dir, identityFile), append(text, '\n'), 0o644); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(fsync.Path(dir), fsync.Path(filepath.Dir(dir)))
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/fanoutdb/fanout/internal/fsync"
 )
 
 // A Disk is the one folder that holds a log.
@@ -74,10 +76,4 @@ func (d Dir) create() error {
 
 func (d Dir) Remove(name string) error { return os.Remove(filepath.Join(string(d), name)) }
 
-func (d Dir) Sync() error {
-	f, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
+func (d Dir) Sync() error { return fsync.Path(string(d)) }
