@@ -66,7 +66,7 @@ func (f *queryFlags) open(n *node, backfill bool, settings map[string]string) *s
 	n.pool.Limits = f.limits
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
-		ScanWidth: f.scanWidth, Plan: f.plan, Now: n.now, Logger: n.log, Registerer: n.registry,
+		ScanWidth: f.scanWidth, Plan: f.plan, Now: n.now, Registerer: n.registry,
 	})
 	writes := ingest.New(ingest.Config{
 		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Peers: n.peers, Pool: n.pool, Logger: n.log, Registerer: n.registry,

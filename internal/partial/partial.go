@@ -71,10 +71,8 @@ func New(spec Spec, account *budget.Account) *Partial {
 	return p
 }
 
+// Spec returns what p computes.
 func (p *Partial) Spec() Spec { return p.spec }
-
-// Len returns the number of groups.
-func (p *Partial) Len() int { return len(p.groups) }
 
 // Size returns the bytes of memory that p and its evidence hold.
 func (p *Partial) Size() int64 {

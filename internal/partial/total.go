@@ -144,7 +144,7 @@ func (s *spread) merge(d *decoder, from, to int) {
 	}
 }
 
-func (s *spread) finish(out *result, group labels.Labels, from, to int) {
+func (s *spread) finish(out *result, group labels.Labels, from, _ int) {
 	out.fill(group, func(step int) float64 {
 		switch cell := from + step; {
 		case s.counts[cell] == 0:

@@ -8,7 +8,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +33,6 @@ type Config struct {
 	ScanWidth  int   // the most stores that run a heavy fragment at once; 0 for all
 	Plan       plan.Options
 	Now        func() time.Time
-	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
 

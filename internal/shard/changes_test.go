@@ -10,7 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-func TestWriteLogCoversEveryWrite(t *testing.T) {
+func TestChangeLogCoversEveryWrite(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var log changeLog
 	var all []Change

@@ -51,13 +51,6 @@ func (s *ShardSet) Union(other ShardSet) {
 	}
 }
 
-// Subtract removes every shard of other.
-func (s *ShardSet) Subtract(other ShardSet) {
-	for i := range min(len(s.words), len(other.words)) {
-		s.words[i] &^= other.words[i]
-	}
-}
-
 func (s ShardSet) Clone() ShardSet { return ShardSet{slices.Clone(s.words)} }
 
 func (s ShardSet) Has(shard int) bool {

@@ -48,8 +48,9 @@ func TestShardsAreEven(t *testing.T) {
 }
 
 func TestShardSet(t *testing.T) {
-	s := AllShards(70)
-	s.Subtract(AllShards(68))
+	require.Equal(t, "0, 1, 2", AllShards(3).String())
+	require.Equal(t, 70, AllShards(70).Len())
+	s := SetOf(68, 69)
 	require.Equal(t, "68, 69", s.String())
 	require.True(t, s.Equal(SetOf(69, 68)))
 	require.False(t, s.Equal(SetOf(69)))

@@ -61,11 +61,6 @@ func Run(t *testing.T, open func(testing.TB) Target) {
 	check(t, func() { promqltest.RunBuiltinTestsWithStorage(t, engine{}, storageOf(open)) })
 }
 
-// RunText runs cases in the suite's format, which must all pass.
-func RunText(t *testing.T, cases string, open func(testing.TB) Target) {
-	promqltest.RunTestWithStorage(t, cases, engine{}, storageOf(open))
-}
-
 func check(t *testing.T, suite func()) {
 	if os.Getenv(childVariable) != "" {
 		suite()

@@ -46,9 +46,6 @@ func LaneOf(region int, family dataset.Family) Lane {
 // Region returns the lane's region.
 func (l Lane) Region() int { return int(l) % dataset.Regions }
 
-// Long reports whether the lane is one of long families.
-func (l Lane) Long() bool { return int(l) < dataset.Regions }
-
 // A Frontier is a time for each lane, in Unix milliseconds. It stands for the
 // samples at or before those times.
 type Frontier [Lanes]int64
