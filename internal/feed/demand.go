@@ -51,6 +51,7 @@ func (d Demand) Encode(e *wire.Encoder) {
 	e.Bool(d.Strong)
 }
 
+// DecodeDemand reads what Encode wrote.
 func DecodeDemand(d *wire.Decoder) Demand {
 	return Demand{SafeTime: d.Varint(), MaxT: d.Varint(), Seal: d.Varint(), SealedStamp: d.Varint(), Strong: d.Bool()}
 }

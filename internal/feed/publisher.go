@@ -37,6 +37,7 @@ type lessee struct {
 	until time.Time
 }
 
+// NewPublisher reports on source. The caller registers Serve under Method.
 func NewPublisher(source Source, now func() time.Time) *Publisher {
 	return &Publisher{
 		source: source, now: now,

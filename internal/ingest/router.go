@@ -33,6 +33,7 @@ const (
 	rollCallTimeout = 3 * time.Second
 )
 
+// Config is what New needs.
 type Config struct {
 	Shards int
 	// Holders names the stores that have a shard or should. While it moves, there are over three.
@@ -60,6 +61,7 @@ type Router struct {
 	stop context.CancelFunc
 }
 
+// New returns a router, which the caller closes.
 func New(config Config) *Router {
 	shards := config.Shards
 	r := &Router{

@@ -39,6 +39,7 @@ func (n *Node) wave(f *plan.Fragment, shards int) int {
 	return min(cmp.Or(f.Wave, shards), (triples+waves-1)/waves*topology.Replicas)
 }
 
+// A lane runs so many fragments at once, queues so many more, and refuses the rest.
 type lane struct {
 	running *semaphore.Weighted
 	room    atomic.Int64 // for more that run or wait

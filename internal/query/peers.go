@@ -6,7 +6,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
-	"github.com/fanoutdb/fanout/internal/wire"
 )
 
 // peerSilence is how long another query node may be silent before the work
@@ -32,6 +31,7 @@ func (n *Node) others() (peers []*transport.Peer) {
 	return peers
 }
 
+// callUntilSilent waits for the reply for as long as the peer answers pings.
 func callUntilSilent(ctx context.Context, peer *transport.Peer, method string, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -48,26 +48,4 @@ func callUntilSilent(ctx context.Context, peer *transport.Peer, method string, r
 		}
 	}()
 	return peer.Call(ctx, method, request)
-}
-
-// encode leaves out the Options: what another node may reuse depends on the call.
-func (r Request) encode(e *wire.Encoder) {
-	e.String(r.Text)
-	for _, v := range [...]int64{r.Start, r.End, r.Step, int64(r.Lookback)} {
-		e.Varint(v)
-	}
-}
-
-func decodeRequest(d *wire.Decoder) Request {
-	return Request{Text: d.String(), Start: d.Varint(), End: d.Varint(), Step: d.Varint(), Lookback: time.Duration(d.Varint())}
-}
-
-func (w Work) encode(e *wire.Encoder) {
-	for _, v := range [...]int64{w.Fragments, w.Hedges, w.Series, w.NetworkBytes} {
-		e.Varint(v)
-	}
-}
-
-func decodeWork(d *wire.Decoder) Work {
-	return Work{Fragments: d.Varint(), Hedges: d.Varint(), Series: d.Varint(), NetworkBytes: d.Varint()}
 }

@@ -3,6 +3,10 @@
 // A read begins only if every shard has a live replica that can vouch for its
 // window. What it then takes from the stores, or from the cache, meets that
 // same demand, so the seal that it reports holds for all of its answer.
+//
+// Query nodes also work for each other: they borrow cached ranges (borrow.go),
+// and run pieces of large stages (help.go). If one falls silent, the node that
+// asked does the work itself.
 package query
 
 import (
@@ -23,6 +27,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/transport"
 )
 
+// Config is what New needs.
 type Config struct {
 	Name       string
 	Topology   *topology.Topology
@@ -67,6 +72,7 @@ type Options struct {
 	Strong  bool // see every write acknowledged before the read began
 }
 
+// A Request is an instant or a range query.
 type Request struct {
 	Text             string
 	Start, End, Step int64         // ms; Step 0 is an instant query at Start
@@ -74,6 +80,7 @@ type Request struct {
 	Options
 }
 
+// A Result is a query's answer, the seal that holds for it, and its cost.
 type Result struct {
 	eval.Result   // may be shared with the cache: read only
 	SealedThrough int64

@@ -14,9 +14,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// maxStages bounds the stages that Stats lists. Its totals count them all.
-const maxStages = 64
-
 // A Read is the cluster as one request sees it. It is an eval.Cluster.
 type Read struct {
 	cache.Reader
@@ -33,40 +30,9 @@ type Read struct {
 	asOf  int64 // for a piece: the least safe time of what it read
 }
 
-// Stats is what a client finds under data.stats.fanout.
-type Stats struct {
-	Shards      int   `json:"shards"`
-	CachedSteps int64 `json:"cachedSteps"`
-	Work
-	Stages []Stage `json:"stages"`
-}
-
-// A Stage is one fragment, run on every shard.
-type Stage struct {
-	Fragment string  `json:"fragment"`
-	Steps    int     `json:"steps"`
-	Seconds  float64 `json:"seconds"`
-	Work
-}
-
-type Work struct {
-	Fragments    int64 `json:"fragments"` // calls to stores
-	Hedges       int64 `json:"hedges"`
-	Series       int64 `json:"series"`
-	NetworkBytes int64 `json:"networkBytes"`
-}
-
 // SealedThrough is the time at and before which this read missed no remote
 // write, past or future.
 func (r *Read) SealedThrough() int64 { return r.View.Seal }
-
-func (r *Read) Stats() Stats {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	stats := r.stats
-	stats.CachedSteps = max(0, stats.CachedSteps-r.borrowed)
-	return stats
-}
 
 func (r *Read) cached() bool { return !r.options.NoStore && !r.options.Strong }
 
@@ -97,18 +63,6 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial,
 		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, Series: result.Partial.Series, NetworkBytes: result.NetworkBytes},
 	})
 	return result.Partial, nil
-}
-
-func (r *Read) record(s Stage) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.stats.Fragments += s.Fragments
-	r.stats.Hedges += s.Hedges
-	r.stats.Series += s.Series
-	r.stats.NetworkBytes += s.NetworkBytes
-	if len(r.stats.Stages) < maxStages {
-		r.stats.Stages = append(r.stats.Stages, s)
-	}
 }
 
 // Reuse takes what it can of a subexpression from the cache.

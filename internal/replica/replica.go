@@ -10,6 +10,17 @@
 // All decisions are made by core, on one goroutine, with clock, disk and network
 // passed in. Node runs a core in the real world; the tests also run it in a
 // simulated one, from a seed.
+//
+//	node.go, transfer.go  the real world: goroutines, sockets, snapshots on the wire
+//	core.go               one turn of all groups, and their one write to disk
+//	peer.go, clock.go     what stores tell each other, and whose clock is right
+//	group.go              one replica; the files below each hold a part of it
+//	join.go               what it must hear before it votes or answers
+//	election.go           when it stands, steps down or hands over
+//	propose.go            writes, and barriers for strong reads
+//	apply.go              feeding, saving and replacing its machine
+//	roster.go             moving it to another store
+//	log.go, record.go     its log, and that log's bytes
 package replica
 
 import (

@@ -43,8 +43,10 @@ type Job struct {
 	Fragment []byte // encoded
 	Demand   feed.Demand
 	Memo     bool // stores may reuse, and keep, what they have computed for single series
-	Wave     int  // the most shards to ask at once, or 0 for all; it stays on this node
-	Estimate bool // it reads only indexes, and is no fragment to the metrics; it stays too
+
+	// The rest is not sent to the stores.
+	Wave     int  // the most shards to ask at once, or 0 for all
+	Estimate bool // it reads only indexes, and the metrics leave it out
 }
 
 // A Result is a merged partial, and how it came about.
@@ -78,6 +80,7 @@ type Scatterer struct {
 	asked     *prometheus.CounterVec
 }
 
+// New returns a Scatterer. A node needs one, whichever its role.
 func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 	return &Scatterer{
 		peers: peers,

@@ -37,6 +37,7 @@ func Found(dir string) error {
 	return errors.Join(db.Flush(), db.Close())
 }
 
+// Config is what Open needs.
 type Config struct {
 	Dir       string
 	Limits    Limits

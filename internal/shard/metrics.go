@@ -13,6 +13,7 @@ type Metrics struct {
 	stored, duplicates, refused prometheus.Counter
 }
 
+// NewMetrics registers the metrics, unless registerer is nil.
 func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	applied := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "fanout_shard_samples_applied_total",

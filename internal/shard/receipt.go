@@ -38,6 +38,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 	}
 }
 
+// DecodeReceipt reads what Encode wrote.
 func DecodeReceipt(d *wire.Decoder) Receipt {
 	r := Receipt{Index: d.Uvarint(), Seal: d.Varint()}
 	for range d.Count() {

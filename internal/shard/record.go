@@ -74,6 +74,7 @@ type RecordReader struct {
 	in wire.Decoder
 }
 
+// NewRecordReader reads in place: a Record's slices point into records.
 func NewRecordReader(records []byte) *RecordReader {
 	return &RecordReader{in: wire.Decoder{B: records}}
 }

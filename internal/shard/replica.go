@@ -21,6 +21,7 @@ func Of(group *replica.Group) *Replica {
 	return &Replica{ID: group.Shard(), group: group, machine: group.Machine().(*Machine)}
 }
 
+// A Status is the Raft group's, and the seal.
 type Status struct {
 	replica.Status
 	Seal int64 // math.MinInt64 until the shard's first tick

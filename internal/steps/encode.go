@@ -22,6 +22,7 @@ func (t *Table) Encode(e *wire.Encoder) {
 	t.Notes.Encode(e)
 }
 
+// DecodeTable reads what Encode wrote.
 func DecodeTable(d *wire.Decoder) *Table {
 	t := &Table{Grid: DecodeGrid(d)}
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {

@@ -113,6 +113,7 @@ func (g Grid) Encode(e *wire.Encoder) {
 	e.Int(g.Len)
 }
 
+// DecodeGrid reads what Encode wrote.
 func DecodeGrid(d *wire.Decoder) Grid {
 	g := Grid{Start: d.Varint(), Step: d.Varint(), Len: d.Int()}
 	if g.Step < 0 || g.Step == 0 && g.Len > 1 {

@@ -27,6 +27,7 @@ import (
 // handOverTimeout is how long Close waits for other replicas to take the lead.
 const handOverTimeout = 2 * time.Second
 
+// Config is what Open needs.
 type Config struct {
 	Dir, Name  string
 	Topology   *topology.Topology

@@ -109,6 +109,7 @@ func (s ShardSet) Encode(e *wire.Encoder) {
 	}
 }
 
+// DecodeShardSet reads what Encode wrote.
 func DecodeShardSet(d *wire.Decoder) ShardSet {
 	s := ShardSet{make([]uint64, d.Count())}
 	for i := range s.words {

@@ -21,6 +21,7 @@ import (
 // Replicas is the number of copies of each shard, and the number of zones.
 const Replicas = 3
 
+// A Role says whether a node holds replicas or serves the API.
 type Role string
 
 const (
@@ -28,6 +29,7 @@ const (
 	Query Role = "query"
 )
 
+// A Node is one process of the cluster.
 type Node struct {
 	Name string `yaml:"name"`
 	Role Role   `yaml:"role"`

@@ -34,6 +34,7 @@ type Peers struct {
 	delay    delay
 }
 
+// NewPeers dials as id, at the addresses in t. The caller closes it.
 func NewPeers(id Identity, t *topology.Topology) *Peers {
 	p := &Peers{id: id}
 	p.ctx, p.close = context.WithCancelCause(context.Background())

@@ -24,7 +24,8 @@ import (
 
 const (
 	// maxCalls bounds the calls that one peer may have running on a server.
-	maxCalls    = 8192
+	maxCalls = 8192
+	// replyLinger is how long a reply waits for the others of its batch.
 	replyLinger = 4 * time.Millisecond
 )
 
@@ -59,6 +60,7 @@ type Server struct {
 	receivers map[string]Receiver
 }
 
+// NewServer admits only peers of id's cluster that mean to reach id's node.
 func NewServer(id Identity) *Server {
 	s := &Server{id: id, handlers: map[string]Handler{}, receivers: map[string]Receiver{}}
 	s.grpc = grpc.NewServer(

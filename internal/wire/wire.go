@@ -73,6 +73,7 @@ type Decoder struct {
 	scratch labels.ScratchBuilder
 }
 
+// NewDecoder reads b in place.
 func NewDecoder(b []byte) *Decoder { return &Decoder{B: b} }
 
 // Err returns the first error met so far.

@@ -1,0 +1,29 @@
+package query
+
+import (
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// encode leaves out the Options: what another node may reuse depends on the call.
+func (r Request) encode(e *wire.Encoder) {
+	e.String(r.Text)
+	for _, v := range [...]int64{r.Start, r.End, r.Step, int64(r.Lookback)} {
+		e.Varint(v)
+	}
+}
+
+func decodeRequest(d *wire.Decoder) Request {
+	return Request{Text: d.String(), Start: d.Varint(), End: d.Varint(), Step: d.Varint(), Lookback: time.Duration(d.Varint())}
+}
+
+func (w Work) encode(e *wire.Encoder) {
+	for _, v := range [...]int64{w.Fragments, w.Hedges, w.Series, w.NetworkBytes} {
+		e.Varint(v)
+	}
+}
+
+func decodeWork(d *wire.Decoder) Work {
+	return Work{Fragments: d.Varint(), Hedges: d.Varint(), Series: d.Varint(), NetworkBytes: d.Varint()}
+}
