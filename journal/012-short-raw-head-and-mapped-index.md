@@ -2,7 +2,7 @@
 
 ## Problem, and how we knew
 
-In the stand-in, a store holds three shards of 67,000 series, and 300 stores share 125 GiB with their blocks. That leaves
+In `standin`, a store holds three shards of 67,000 series, and 300 stores share 125 GiB with their blocks. That leaves
 about 100 MB a store: 500 bytes a series, garbage included. Prometheus's head, given one such shard for an hour, held
 2,010 bytes a series of live heap. Meanwhile every rule, and the tail of every cached query, reads the newest samples;
 one region writes 20 minutes late; and replicas must agree on every duplicate and conflict, whatever their files.
@@ -60,7 +60,7 @@ this.
 
 ### It levels off
 
-`medium` on 15 stores has the stand-in's 200,000 series a store. `fanout-lab write --late-region`, no queries, five cuts a
+`medium` on 15 stores has `standin`'s 200,000 series a store. `fanout-lab write --late-region`, no queries, five cuts a
 shard; the mean of the stores, and the largest:
 
 | Minute | 1 | 5 | 9 | 13 | 17 | 22 |
@@ -98,7 +98,7 @@ dropping a block whose last sample is exactly at the retention floor. Each now h
 ## Wrong guesses
 
 - We expected appends of tens of nanoseconds. They wait for memory: a shard's slots are 17 MB, a miss took some 300 ns
-  here, and atomic stores keep one append from overlapping the next. At the stand-in's four million appends a second,
+  here, and atomic stores keep one append from overlapping the next. At `standin`'s four million appends a second,
   175 ns is 0.7 of a core.
 - We expected a lookup to cost a hash and a comparison, about 100 ns. In a running store it was 1.2 µs, more than
   appending the sample on all three replicas.

@@ -20,7 +20,7 @@ const (
 	benchStart = benchEnd - 22*minute
 )
 
-// liveCluster has shards with as many request counters as the stand-in's, and together too many
+// liveCluster has shards with as many request counters as those of the lab's `standin`, and together too many
 // for the processor's caches: an hour in one block, four small flushes after it, and a head.
 func liveCluster(b *testing.B) *cluster {
 	const shards = 15

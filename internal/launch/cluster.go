@@ -5,7 +5,7 @@
 // process that started it. So cluster.json is true for as long as its writer
 // lives, and a new owner may throw away whatever it finds there.
 //
-//	DIR/topology.json   the cluster's identity and layout
+//	DIR/topology.yaml   the cluster's identity and layout
 //	DIR/cluster.json    the running processes
 //	DIR/NAME/           a node's data
 //	DIR/logs/NAME.log   a node's output

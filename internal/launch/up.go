@@ -183,8 +183,9 @@ func (f *Folder) describe(cfg Config, n topology.Node, listen string) Node {
 
 // storeCPUs shares a machine among stores. Hundreds of runtimes that each took
 // it for their own would spend it on idle spinning and garbage collectors. A
-// query runs on a third of the stores, which should still fill the machine;
-// and with three threads, Raft and heartbeats go on beside a scan.
+// query runs on a third of the stores: if those alone outnumber the cores, each
+// gets one thread. Otherwise they should still fill the machine, and have three
+// at least, so that Raft and heartbeats go on beside a scan.
 func storeCPUs(cores, stores int) int {
 	if stores > topology.Replicas*cores {
 		return 1
