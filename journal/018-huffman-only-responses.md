@@ -28,7 +28,7 @@ buys a fifth of the size for five times the compressor's work. What is left is m
 
 Under `fanout-lab load` on `small` (583 dashboard queries and 415 rules a second, mean reply 47 KiB), both query nodes
 together used 1.0 core for everything. So there is no cache of responses: it would take memory from the cache of
-partials, and be a second thing to invalidate.
+steps, and be a second thing to invalidate.
 
 It costs bytes where a response does repeat itself, as label sets and constant series do. A slow link to Grafana, or a
 profile with the encoder on top, would reopen it.

@@ -1,4 +1,4 @@
-# 022: Depose a leader that limps, and test the checker with planted bugs
+# Depose a leader that limps, and test the checker with planted bugs
 
 ## Problem, and how we knew
 

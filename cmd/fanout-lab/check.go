@@ -11,33 +11,10 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/lab/client"
-	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/oracle"
 	"github.com/fanoutdb/fanout/internal/lab/workload"
 )
-
-// A subject is a server, and what its folder says that it holds.
-type subject struct {
-	ledger *ledger.Ledger
-	fleet  *dataset.Fleet
-	holds  ledger.Progress
-}
-
-func (s *server) open() (sub subject, err error) {
-	if sub.ledger, sub.fleet, err = ledger.Open(s.dir); err != nil {
-		return sub, err
-	}
-	if sub.holds, err = sub.ledger.Progress(ledger.Whole); err != nil {
-		return sub, err
-	}
-	return sub, s.find()
-}
-
-// settled returns the latest time whose samples any replica that answers must have.
-func (sub subject) settled() int64 {
-	return min(sub.holds.Acknowledged.Complete(), time.Now().Add(-time.Minute).UnixMilli())
-}
 
 func checkCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	s := serverFlags(cmd)

@@ -208,9 +208,9 @@ func (it *chunkIterator) Next() chunkenc.ValueType {
 }
 
 // The alias keeps go vet from taking Seek for a botched io.Seeker.
-type milliseconds = int64
+type millis = int64
 
-func (it *chunkIterator) Seek(t milliseconds) chunkenc.ValueType {
+func (it *chunkIterator) Seek(t millis) chunkenc.ValueType {
 	for len(it.rest) > 0 && it.rest[0].MinTime <= t {
 		it.open()
 	}

@@ -85,9 +85,9 @@ type iterator struct {
 func (it *iterator) Next() chunkenc.ValueType { return it.moveTo(it.i + 1) }
 
 // The alias keeps go vet from taking Seek for a botched io.Seeker.
-type milliseconds = int64
+type millis = int64
 
-func (it *iterator) Seek(t milliseconds) chunkenc.ValueType {
+func (it *iterator) Seek(t millis) chunkenc.ValueType {
 	i := max(it.i, 0)
 	for i < len(it.ts) && it.ts[i] < t {
 		i++

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/failure"
+)
+
+// statuses says how each kind of failure reaches a client.
+var statuses = map[failure.Kind]struct {
+	code      int
+	errorType string
+}{
+	failure.Internal:    {http.StatusInternalServerError, "internal"},
+	failure.BadData:     {http.StatusBadRequest, "bad_data"},
+	failure.Execution:   {http.StatusUnprocessableEntity, "execution"},
+	failure.Oversize:    {http.StatusInternalServerError, "internal"},
+	failure.Busy:        {http.StatusTooManyRequests, "unavailable"},
+	failure.Unavailable: {http.StatusServiceUnavailable, "unavailable"},
+	failure.Timeout:     {http.StatusServiceUnavailable, "timeout"},
+	failure.Canceled:    {499, "canceled"}, // nginx's code, which Prometheus uses too
+}
+
+func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
+	clear(w.Header()) // It may describe a body that will not be sent.
+	kind := failure.KindOf(err)
+	switch kind {
+	case failure.Busy:
+		w.Header().Set("Retry-After", "1")
+	case failure.Internal:
+		s.Logger.Error("a request failed", "path", r.URL.Path, "query", abridge(r.Form.Get("query")), "err", err)
+	}
+	writeError(w, statuses[kind].code, statuses[kind].errorType, err.Error())
+}
+
+func writeError(w http.ResponseWriter, code int, errorType, message string) {
+	b, _ := json.Marshal(struct { // Strings always marshal.
+		Status    string `json:"status"`
+		ErrorType string `json:"errorType"`
+		Error     string `json:"error"`
+	}{"error", errorType, message})
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
+	_, _ = w.Write(b)
+}
+
+// Unavailable tells a client to come back later, and why.
+func Unavailable(w http.ResponseWriter, reason error) {
+	writeError(w, http.StatusServiceUnavailable, "unavailable", reason.Error())
+}
