@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"net/http"
 	"regexp"
 	"syscall"
 	"testing"
@@ -35,6 +37,13 @@ func TestExplainRunsNothingAndNeedsNoShard(t *testing.T) {
 
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		c.Signal(signal, c.Shards[0]...)
+		// A signal takes effect a little after it is sent. This query may still get in before that.
+		harness.Eventually(t, func() error {
+			if r := c.Uncached().Query("x", now); r.Code != http.StatusServiceUnavailable {
+				return fmt.Errorf("status %d", r.Code)
+			}
+			return nil
+		})
 		wounded := explain()
 		require.Equal(t, healthy.Text, wounded.Text)
 		require.Nil(t, wounded.Cost)
