@@ -41,7 +41,7 @@ type endpoint func(*call) error
 func (s *server) serve(e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
-		c := &call{Request: r, header: w.Header(), account: s.Pool.Open(0), body: s.spooler.open()}
+		c := &call{Request: r, header: w.Header(), account: s.Pool.Open(), body: s.spooler.open()}
 		defer c.body.close()
 		if err := c.run(e); err != nil {
 			s.fail(w, r, err)

@@ -50,7 +50,7 @@ func (s *spooler) open() *spool {
 	if !ok {
 		b = new(bytes.Buffer)
 	}
-	return &spool{node: s, account: s.pool.Open(0), memory: b}
+	return &spool{node: s, account: s.pool.Open(), memory: b}
 }
 
 func (s *spool) Write(b []byte) (int, error) {

@@ -42,16 +42,13 @@ func (p *Pool) room(held int64) int64 {
 	return p.size - p.size/8
 }
 
-// Open starts an account that may hold limit bytes, or as much as any may if
-// limit is 0. A nil pool gives a nil account.
-func (p *Pool) Open(limit int64) *Account {
+// Open starts an account, which may hold all of the pool but what is kept for
+// small ones. A nil pool gives a nil account.
+func (p *Pool) Open() *Account {
 	if p == nil {
 		return nil
 	}
-	if most := p.room(p.size); limit <= 0 || limit > most {
-		limit = most
-	}
-	return &Account{pool: p, limit: limit}
+	return &Account{pool: p, limit: p.room(p.size)}
 }
 
 // An Account is one request's share of a pool. It is safe for concurrent use,

@@ -13,7 +13,7 @@ import (
 
 func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
 	pool := NewPool("node", 1024)
-	large, other, small := pool.Open(0), pool.Open(0), pool.Open(0)
+	large, other, small := pool.Open(), pool.Open(), pool.Open()
 	require.Equal(t, failure.Execution, failure.KindOf(large.Reserve(897)))
 	require.NoError(t, large.Reserve(896))
 	require.Equal(t, failure.Busy, failure.KindOf(other.Reserve(9)))
@@ -25,7 +25,7 @@ func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
 
 func TestAllowance(t *testing.T) {
 	pool := NewPool("node", 1024)
-	account := pool.Open(0)
+	account := pool.Open()
 	allowance := account.Allow(100)
 	require.NoError(t, allowance.Reserve(100))
 	require.ErrorIs(t, allowance.Reserve(1), ErrOversize)
@@ -38,12 +38,12 @@ func TestAllowance(t *testing.T) {
 func TestRefusalsNameBudgetNeedAndFlag(t *testing.T) {
 	pool := NewPool("node", 1024)
 	pool.Limits = Limits{Series: 10, Points: 1000, Transfer: 1024, Result: 1024}
-	account := pool.Open(0)
+	account := pool.Open()
 	require.NoError(t, account.Spend(Work{Series: 10, Points: 600}))
 	for want, err := range map[string]error{
 		"1,200 points.* budget is 1,000: .* --max-query-points": account.Spend(Work{Series: 10, Points: 600}),
-		"11 series.* budget is 10: .* --max-query-series":       pool.Open(0).Spend(Work{Series: 11}),
-		"2.0 KiB .* budget is 1.0 KiB: .* --max-query-transfer": pool.Open(0).Spend(Work{Transfer: 2048}),
+		"11 series.* budget is 10: .* --max-query-series":       pool.Open().Spend(Work{Series: 11}),
+		"2.0 KiB .* budget is 1.0 KiB: .* --max-query-transfer": pool.Open().Spend(Work{Transfer: 2048}),
 		"2.0 KiB .* budget is 1.0 KiB: .* --max-result-size":    account.CheckResult(2048),
 		"2.0 KiB of memory.* 896 B: .* --memory-limit":          account.Fits(2048),
 	} {
@@ -63,7 +63,7 @@ type queue struct {
 func newQueue(t *testing.T) *queue {
 	q := &queue{pool: NewPool("node", 1024), events: make(chan func(), 2*maxQueue)}
 	var err error
-	q.open, err = q.pool.Open(0).Enter(t.Context(), Work{}, 1024)
+	q.open, err = q.pool.Open().Enter(t.Context(), Work{}, 1024)
 	require.NoError(t, err)
 	return q
 }
@@ -92,9 +92,9 @@ func TestCheapestThenOldestGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(t)
 		gone, cancel := context.WithCancel(t.Context())
-		q.add(gone, q.pool.Open(0), 1)
+		q.add(gone, q.pool.Open(), 1)
 		for _, points := range []int64{1e9, 1001, 1e6, 1000} {
-			q.add(t.Context(), q.pool.Open(0), points)
+			q.add(t.Context(), q.pool.Open(), points)
 		}
 		cancel()
 		synctest.Wait()
@@ -107,9 +107,9 @@ func TestCheapestThenOldestGoesFirst(t *testing.T) {
 func TestDearestIsShedFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(t)
-		q.add(t.Context(), q.pool.Open(0), 1e9)
+		q.add(t.Context(), q.pool.Open(), 1e9)
 		for range maxQueue {
-			q.add(t.Context(), q.pool.Open(0), 1000)
+			q.add(t.Context(), q.pool.Open(), 1000)
 		}
 		q.drain()
 		require.Equal(t, []int64{1e9}, q.shed)
@@ -120,9 +120,9 @@ func TestDearestIsShedFirst(t *testing.T) {
 func TestNoStageWaitsForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(t)
-		q.add(t.Context(), q.pool.Open(0), 1e9)
+		q.add(t.Context(), q.pool.Open(), 1e9)
 		time.Sleep(maxWait / 2)
-		q.add(t.Context(), q.pool.Open(0), 1e10)
+		q.add(t.Context(), q.pool.Open(), 1e10)
 		time.Sleep(maxWait * 3 / 4)
 		q.drain()
 		require.Equal(t, []int64{1e9}, q.shed)

@@ -126,7 +126,7 @@ func (c *cluster) Query(q suite.Query) (suite.Answer, error) {
 	c.scatters.Store(0)
 	mint, maxt := p.Window()
 	pool := c.newPool()
-	result, err := Query(context.WithValue(context.Background(), window{}, window{mint, maxt}), p, c, pool.Open(0))
+	result, err := Query(context.WithValue(context.Background(), window{}, window{mint, maxt}), p, c, pool.Open())
 	if pool.Used() < 0 {
 		return suite.Answer{}, errors.New("test: the root released more than it reserved")
 	}
@@ -184,7 +184,7 @@ func (c *cluster) Helpers() []Helper {
 		}
 		var e wire.Encoder
 		piece.Encode(&e)
-		out, err := Help(ctx, c.plan, DecodePiece(wire.NewDecoder(e.B)), c, c.newPool().Open(0))
+		out, err := Help(ctx, c.plan, DecodePiece(wire.NewDecoder(e.B)), c, c.newPool().Open())
 		if err != nil {
 			return nil, err
 		}
@@ -205,7 +205,7 @@ func serve(ctx context.Context, request []byte, shards []Shard) ([]byte, error) 
 		return nil, err
 	}
 	pool := budget.NewPool("a store", 1<<30)
-	out, err := Fragment(ctx, f, shards, pool.Open(0))
+	out, err := Fragment(ctx, f, shards, pool.Open())
 	if err != nil {
 		return nil, err
 	}

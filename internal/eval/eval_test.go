@@ -148,6 +148,6 @@ func TestLookups(t *testing.T) {
 	raw, err := Samples(ctx, lookup(0, 1, 2, `a{i="1"}`, `{i="1"}`), c, nil)
 	require.NoError(t, err)
 	require.Equal(t, "{__name__=\"a\", i=\"1\"} =>\n2 @[60000]\nNaN @[120000]", raw.String())
-	_, err = Samples(ctx, lookup(0, 0, 9, "a"), c, budget.NewPool("the root", 10).Open(0))
+	_, err = Samples(ctx, lookup(0, 0, 9, "a"), c, budget.NewPool("the root", 10).Open())
 	require.ErrorContains(t, err, "--memory-limit")
 }

@@ -103,7 +103,7 @@ func TestCost(t *testing.T) {
 	c.limits.Points = 1000
 	p, err := plan.New("sum by (instance) (rate(http_requests_total[5m])) / on (instance) up", 300_000, 1_800_000, 60_000, plan.Options{})
 	require.NoError(t, err)
-	cost, err := Cost(t.Context(), p, c, c.newPool().Open(0))
+	cost, err := Cost(t.Context(), p, c, c.newPool().Open())
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, cost.Series)
 	require.EqualValues(t, 1100*26, cost.Points)

@@ -200,7 +200,7 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 	}
 
 	for pool.Used() < pool.Size() { // No one account may hold all of it.
-		require.NoError(t, pool.Open(0).Reserve(pool.Size()/128))
+		require.NoError(t, pool.Open().Reserve(pool.Size()/128))
 	}
 	requireStatus(t, http.StatusServiceUnavailable, post(router.ServeWrite, mediaType, snappy.Encode(nil, good)))
 }

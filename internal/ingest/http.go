@@ -64,7 +64,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, deliver func(*
 	if r.full() {
 		return http.StatusServiceUnavailable, errFull
 	}
-	account := r.pool.Open(0)
+	account := r.pool.Open()
 	defer account.Close()
 	samples := newRequest(len(r.writeLanes), account)
 	defer samples.release()

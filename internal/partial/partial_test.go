@@ -373,7 +373,7 @@ func TestRefusalIsNeverSilent(t *testing.T) {
 		for limit := int64(1); ; limit += limit/8 + 1 {
 			pool := budget.NewPool("node", limit)
 			var table *steps.Table
-			p, err := Decode(encoded, pool.Open(0))
+			p, err := Decode(encoded, pool.Open())
 			if err != nil {
 				require.Zero(t, pool.Used(), query)
 			} else if table, err = p.Finish(); err == nil {
@@ -391,11 +391,11 @@ func FuzzDecode(f *testing.F) {
 		f.Add(scattered(f, r, spec, randomRows(r, awkward, exponential, custom)[:1]).Encode(nil))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		p, err := Decode(b, budget.NewPool("node", 8<<20).Open(0))
+		p, err := Decode(b, budget.NewPool("node", 8<<20).Open())
 		if err != nil {
 			return
 		}
 		_, _ = p.Finish()
-		_, _ = Decode(p.Encode(nil), budget.NewPool("node", 8<<20).Open(0))
+		_, _ = Decode(p.Encode(nil), budget.NewPool("node", 8<<20).Open())
 	})
 }

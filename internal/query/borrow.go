@@ -90,7 +90,7 @@ func (n *Node) serveLend(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	stats, began := Stats{CachedSteps: int64(p.Grid.Len)}, time.Now()
 	if owns {
-		account := n.config.Pool.Open(0)
+		account := n.config.Pool.Open()
 		defer account.Close()
 		read, err := n.beginQuery(ctx, request, p, account)
 		if err == nil {

@@ -68,7 +68,7 @@ func (n *Node) servePiece(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	account := n.config.Pool.Open(0)
+	account := n.config.Pool.Open()
 	defer account.Close()
 	r := &Read{
 		Reader: cache.Reader{View: n.View(), Demand: demand},

@@ -37,7 +37,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			if err != nil {
 				return nil, err
 			}
-			account := pool.Open(0)
+			account := pool.Open()
 			defer account.Close()
 			result, cost, err := run(ctx, job, routes, account)
 			if err == nil && result.Partial != nil {
@@ -72,7 +72,7 @@ func holdReply(call context.Context, pool *budget.Pool, size int64) error {
 	if size <= smallReply {
 		return nil
 	}
-	account := pool.Open(0)
+	account := pool.Open()
 	err := account.Reserve(size)
 	context.AfterFunc(call, account.Close)
 	return err
