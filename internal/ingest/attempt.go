@@ -1,0 +1,130 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/store"
+)
+
+const (
+	// patience is how long a leader may take before the other replicas are asked
+	// whether it still leads. A paused one never says that it does not.
+	patience      = 300 * time.Millisecond
+	probeInterval = 100 * time.Millisecond
+	// hearsayAfter is the silence of a store from which its followers are believed
+	// that it leads. By then those of a dead one have given up on it.
+	hearsayAfter = 1500 * time.Millisecond
+	// shortestAttempt keeps an overloaded lane, whose oldest part is always
+	// about to expire, from giving up on every batch.
+	shortestAttempt = time.Second
+)
+
+// send makes one attempt to commit parts. It gives up on a leader as soon as there is another.
+func (l *lane) send(parts []*part, size int) (receipt shard.Receipt, err error) {
+	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(parts[0].request.deadline), shortestAttempt))
+	defer cancel()
+	if l.leader == "" {
+		if l.leader, err = l.seekLeader(ctx, ""); err != nil {
+			return receipt, err
+		}
+	}
+	batch := store.NewBatch(l.shard, l.backfill, size)
+	for _, p := range parts {
+		batch = p.appendTo(batch)
+	}
+	leader := l.leader
+	doubt := time.AfterFunc(patience, func() {
+		_, _ = l.seekLeader(ctx, leader) // an error means that the attempt is over
+		cancel()
+	})
+	defer doubt.Stop()
+	if receipt, err = l.hedge(ctx, batch); err != nil {
+		return receipt, fmt.Errorf("%s, the leader of shard %d: %w", leader, l.shard, err)
+	}
+	return receipt, nil
+}
+
+// hedge sends a batch to the leader and, once that link is stuck, by way of each
+// follower too: after a few lost packets TCP waits for seconds. A leader that is
+// only busy still answers pings, and so gets no copies to add to its work.
+func (l *lane) hedge(ctx context.Context, batch store.Batch) (shard.Receipt, error) {
+	type outcome struct {
+		receipt shard.Receipt
+		err     error
+	}
+	peers, outcomes, calls := l.router.peers, make(chan outcome), 0
+	leader, over := peers.Get(l.leader), make(chan struct{})
+	defer close(over)
+	call := func(name string) {
+		calls++
+		go func() {
+			receipt, err := store.Write(ctx, peers.Get(name), leader.Name(), batch)
+			select {
+			case outcomes <- outcome{receipt, err}:
+			case <-over:
+			}
+		}()
+	}
+	call(leader.Name())
+	probe := time.NewTicker(probeInterval)
+	defer probe.Stop()
+	for silence, relayed := leader.Overdue(), false; ; {
+		if !relayed && silence >= patience+4*peers.Delay() {
+			relayed = true
+			for _, name := range l.router.holders(l.shard) {
+				if name != leader.Name() {
+					call(name)
+				}
+			}
+		}
+		select {
+		case o := <-outcomes:
+			if calls--; o.err == nil || calls == 0 {
+				return o.receipt, o.err
+			}
+		case <-probe.C:
+			silence = leader.Silence()
+		}
+	}
+}
+
+// seekLeader asks the shard's replicas until they know of a leader other than except.
+func (l *lane) seekLeader(ctx context.Context, except string) (string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	peers, holders := l.router.peers, l.router.holders(l.shard)
+	found := make(chan string, len(holders))
+	var excuse atomic.Value
+	excuse.Store("no answer")
+	ask := func(holder string) {
+		for ctx.Err() == nil {
+			// Hearsay may be stale, so it counts only for a store that cannot speak for
+			// itself: one that is silent, or is handing the shard over to its successor.
+			switch name, err := store.Leader(ctx, peers.Get(holder), l.shard); {
+			case err != nil && ctx.Err() == nil:
+				excuse.Store(err.Error())
+			case name == "" || name == except:
+			case name == holder || !slices.Contains(holders, name) || peers.Get(name).Silence() >= hearsayAfter:
+				found <- name
+				return
+			}
+			sleep(ctx, probeInterval)
+		}
+	}
+	for _, holder := range holders {
+		if holder != except {
+			go ask(holder)
+		}
+	}
+	select {
+	case name := <-found:
+		return name, nil
+	case <-ctx.Done():
+		return "", fmt.Errorf("shard %d needs two of %v, and has no leader in reach (%s)", l.shard, holders, excuse.Load())
+	}
+}
