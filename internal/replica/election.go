@@ -14,10 +14,11 @@ const (
 	steadyFor   = 5 * time.Second
 	steadyTicks = int(steadyFor / tick)
 	rankTicks   = 2 // between the turns of two candidates
-	// A leader steps down after this long without an answer from a quorum.
-	lonelyTicks = 2 * silenceTicks
-	// It then leaves the lead to others for this long, since links that come and go would win it back.
+	// A leader that has stepped down leaves the lead to others for this long, since
+	// links that come and go would win it back.
 	shakyTicks = 4 * steadyTicks
+	// It does not stand at all for this long. Its log is the longest, so it would win.
+	restTicks = 2 * silenceTicks
 	// slowTrip is a round trip in which TCP has had to send something twice.
 	slowTrip = 3 * tick
 )
@@ -32,6 +33,7 @@ type election struct {
 	led          int // ticks as leader in this term
 	handOverAt   int // the value of led from which to try a handover
 	falteredTill int // the core's tick until which others make better leaders
+	restsTill    int // the core's tick until which it does not stand
 	commitAtBeat uint64
 	answeredAt   map[uint64]int // by follower: the value of led at its last answer
 }
@@ -78,7 +80,7 @@ func (g *Group) tickFollower() {
 	if g.quiet++; g.quiet >= silenceTicks {
 		_ = g.raft.ForgetLeader() // fails only in a mode that we do not use
 	}
-	if g.quiet >= g.standAt && !g.behind() {
+	if g.quiet >= g.standAt && !g.behind() && g.core.ticks >= g.restsTill {
 		_ = g.raft.Campaign() // a round of pre-votes, which disturbs no live leader
 		g.standIn(2)
 	}
@@ -138,7 +140,7 @@ func (g *Group) tickLeader() {
 	// A handover would have to cross the same bad links; falling silent does not.
 	if g.led++; g.lonely() || g.limping() && g.handingOver() {
 		g.logger.Info("stepping down, for want of a prompt quorum")
-		g.falteredTill = g.core.ticks + shakyTicks
+		g.falteredTill, g.restsTill = g.core.ticks+shakyTicks, g.core.ticks+restTicks
 		g.stopRaft() // it starts again as a follower
 		return
 	}
@@ -153,10 +155,14 @@ func (g *Group) tickLeader() {
 	g.handOver()
 }
 
+// lonely reports whether a leader has waited for a quorum as long as its followers would wait for it.
 func (g *Group) lonely() bool {
-	voters, with := g.log.roster().voters, 0
+	voters, with, patience := g.log.roster().voters, 0, silenceTicks
+	if g.core.starved() {
+		patience *= 2
+	}
 	for _, name := range voters {
-		if name == g.core.name || g.led-g.answeredAt[idOf(name)] < lonelyTicks {
+		if name == g.core.name || g.led-g.answeredAt[idOf(name)] < patience {
 			with++
 		}
 	}

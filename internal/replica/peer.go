@@ -124,7 +124,7 @@ type peer struct {
 
 	reports     map[int]*report // by shard, all written since this core's boot
 	heardAt     time.Duration
-	steadySince time.Duration // it has not fallen silent since
+	steadySince time.Duration // it has not been silent or slow since
 	slowTill    int           // the tick until which a slow round trip is remembered
 
 	outbox     []message
@@ -191,7 +191,7 @@ func (c *core) receive(from string, v *envelope) {
 	trip := now - v.clocks.echo
 	timely := trip < silence || c.starved()
 	if trip > slowTrip && !c.starved() && now-c.tickedAt < 2*tick && trip < now-c.wokeAt {
-		p.slowTill = c.ticks + 2*silenceTicks
+		p.slowTill, p.steadySince = c.ticks+2*silenceTicks, now
 	}
 	if !c.hears(p) || !timely {
 		p.steadySince = now
