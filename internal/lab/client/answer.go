@@ -10,12 +10,14 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 )
 
-// An Answer is a query's result, floats only. A vector is a matrix with one
-// point in each series, and a scalar is one series without labels.
+// An Answer is a query's result, as floats. A vector is a matrix with one point
+// in each series, a scalar is one series without labels, and a series of native
+// histograms is one series for each Part.
 type Answer struct {
 	Series   promql.Matrix
 	Warnings []string
@@ -62,6 +64,9 @@ func decodeAnswer(body []byte) (*Answer, error) {
 		Metric labels.Labels
 		Value  *point
 		Values []point
+
+		Histogram  *model.SampleHistogramPair
+		Histograms []model.SampleHistogramPair
 	}, 1)
 	switch envelope.Data.ResultType {
 	case "matrix", "vector":
@@ -75,6 +80,12 @@ func decodeAnswer(body []byte) (*Answer, error) {
 	for _, s := range result {
 		if s.Value != nil {
 			s.Values = append(s.Values, *s.Value)
+		}
+		if s.Histogram != nil {
+			s.Histograms = append(s.Histograms, *s.Histogram)
+		}
+		if answer.addParts(s.Metric, s.Histograms); len(s.Histograms) > 0 && len(s.Values) == 0 {
+			continue
 		}
 		series := promql.Series{Metric: s.Metric, Floats: make([]promql.FPoint, len(s.Values))}
 		for i, p := range s.Values {
@@ -103,6 +114,8 @@ func (p *point) UnmarshalJSON(text []byte) error {
 // Stats is what Fanout says about the work that a query took.
 type Stats struct {
 	Shards, Fragments, Hedges, Series, NetworkBytes, CachedSteps int64
+
+	Stages []struct{ Fragment string }
 }
 
 // Stats finds the statistics in a reply without decoding its result. It

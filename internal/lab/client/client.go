@@ -48,6 +48,9 @@ type Query struct {
 	Text       string
 	Start, End int64
 	Step       int64 // zero for an instant query, whose Start and End are equal
+	// Lookup makes it a request for metadata, with Text as its selector: "series",
+	// "labels" or "label/NAME/values".
+	Lookup string
 
 	NoStore bool // bypass every cache
 	Strong  bool // see every acknowledged write
@@ -64,6 +67,9 @@ func (q Query) Steps() int { return int((q.End-q.Start)/max(q.Step, 1)) + 1 }
 func (q Query) Time(i int) int64 { return q.Start + int64(i)*q.Step }
 
 func (q Query) String() string {
+	if q.Lookup != "" {
+		return fmt.Sprintf("%s of %s from %s to %s", q.Lookup, q.Text, seconds(q.Start), seconds(q.End))
+	}
 	if q.Step == 0 {
 		return fmt.Sprintf("%s at %s", q.Text, seconds(q.End))
 	}
@@ -92,13 +98,16 @@ func (c *Client) Query(ctx context.Context, q Query) (*Reply, error) {
 	if q.Stats {
 		form.Set("stats", "all")
 	}
+	if q.Lookup != "" {
+		form = url.Values{"match[]": {q.Text}, "start": {seconds(q.Start)}, "end": {seconds(q.End)}}
+		return c.do(ctx, http.MethodGet, "/api/v1/"+q.Lookup+"?"+form.Encode(), header, nil)
+	}
 	return c.do(ctx, http.MethodPost, path, header, []byte(form.Encode()))
 }
 
 // LabelValues asks for a label's values among the series that match.
 func (c *Client) LabelValues(ctx context.Context, name, match string, start, end int64) (*Reply, error) {
-	form := url.Values{"match[]": {match}, "start": {seconds(start)}, "end": {seconds(end)}}
-	return c.Get(ctx, "/api/v1/label/"+name+"/values?"+form.Encode())
+	return c.Query(ctx, Query{Lookup: "label/" + name + "/values", Text: match, Start: start, End: end})
 }
 
 // Get asks the next server for any path.

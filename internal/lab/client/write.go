@@ -7,7 +7,9 @@ import (
 	"net/http"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
 )
 
 // Protobuf tags in a remote write 1.0 request: a field's number and wire type.
@@ -46,6 +48,14 @@ func (b *Batch) Add(pairs []labels.Label, ts []int64, vs []float64) {
 	}
 	b.request = append(binary.AppendUvarint(append(b.request, tagSeries), uint64(len(s))), s...)
 	b.series, b.samples = s, b.samples+len(ts)
+}
+
+// AddHistogram appends a series of one native histogram.
+func (b *Batch) AddHistogram(pairs []labels.Label, t int64, h *histogram.Histogram) {
+	series := prompb.TimeSeries{Labels: prompb.FromLabels(labels.New(pairs...), nil), Histograms: []prompb.Histogram{prompb.FromIntHistogram(t, h)}}
+	s, _ := series.Marshal() // it has no field that can fail
+	b.request = append(binary.AppendUvarint(append(b.request, tagSeries), uint64(len(s))), s...)
+	b.samples++
 }
 
 func fieldSize(text string) int {

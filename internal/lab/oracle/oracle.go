@@ -7,6 +7,7 @@ package oracle
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -64,16 +65,22 @@ func Evaluate(ctx context.Context, source Source, q client.Query) (*client.Answe
 	switch v := result.Value.(type) {
 	case promql.Matrix:
 		for _, s := range v {
-			add(s.Metric, s.Floats...)
+			if err = errors.Join(err, answer.AddHistograms(s.Metric, s.Histograms...)); len(s.Floats) > 0 {
+				add(s.Metric, s.Floats...)
+			}
 		}
 	case promql.Vector:
 		for _, s := range v {
-			add(s.Metric, promql.FPoint{T: s.T, F: s.F})
+			if s.H != nil {
+				err = errors.Join(err, answer.AddHistograms(s.Metric, promql.HPoint{T: s.T, H: s.H}))
+			} else {
+				add(s.Metric, promql.FPoint{T: s.T, F: s.F})
+			}
 		}
 	case promql.Scalar:
 		add(labels.EmptyLabels(), promql.FPoint{T: v.T, F: v.V})
 	}
-	return answer, nil
+	return answer, err
 }
 
 // An Oracle answers queries about one fleet. It is safe for concurrent use.

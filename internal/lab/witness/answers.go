@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -57,8 +58,18 @@ func (j *judge) selected(r *Read) (facts []*fact) {
 }
 
 func (j *judge) checkAnswer(r *Read) {
+	if r.Form == listed {
+		j.checkList(r)
+		return
+	}
 	j.Seen[seenAnswers]++
-	if stats := r.Reply.Stats(); stats != nil && stats.CachedSteps > 0 {
+	stats := r.Reply.Stats()
+	if stats != nil && len(stats.Stages) > 0 && strings.HasPrefix(stats.Stages[0].Fragment, "the query, on ") {
+		if j.Seen[seenBorrowed]++; r.NoStore {
+			j.Violate(Repeatable, "another node's cache answered %s", r)
+		}
+	}
+	if stats != nil && stats.CachedSteps > 0 {
 		if j.Seen[seenCached]++; r.NoStore {
 			j.Violate(Repeatable, "a cache answered %s", r)
 		}
@@ -66,6 +77,9 @@ func (j *judge) checkAnswer(r *Read) {
 	var marks map[Cell]uint8
 	if r.Form != computed {
 		marks = j.spell(r)
+	}
+	if r.Kind == native && r.Form != computed {
+		j.checkBuckets(r, marks)
 	}
 	seal, _ := r.seal()
 	healthy := !j.wounded(r.Sent-freshHealthy, r.Done, nil)
@@ -106,6 +120,9 @@ func (j *judge) checkAnswer(r *Read) {
 func (j *judge) spell(r *Read) map[Cell]uint8 {
 	marks := map[Cell]uint8{}
 	for _, s := range j.decode(r) {
+		if r.Kind == native && s.Metric.Get(client.Part) != "sum" {
+			continue // see checkBuckets
+		}
 		group, err := strconv.Atoi(s.Metric.Get("group"))
 		for _, p := range s.Floats {
 			if err != nil || !(p.F > 0 && p.F < 1<<(digits*digitBits)) || p.F != math.Floor(p.F) {
@@ -123,6 +140,16 @@ func (j *judge) spell(r *Read) map[Cell]uint8 {
 		}
 	}
 	return marks
+}
+
+// checkBuckets holds all parts of an answer's histograms to the samples that their sums spell.
+func (j *judge) checkBuckets(r *Read, marks map[Cell]uint8) {
+	var seen []*fact
+	for c, mark := range marks {
+		seen = append(seen, &fact{Sample: Sample{c, mark}})
+	}
+	slices.SortFunc(seen, byTime)
+	j.compute(r, seen, nil)
 }
 
 func (c Cell) belongsTo(series labels.Labels) bool {
@@ -162,7 +189,11 @@ func (j *judge) compute(r *Read, due []*fact, doubts []int64) {
 			}
 		}
 	}
-	j.Seen[seenSteps] += len(points)
+	if r.Kind == native {
+		j.Seen[seenParts] += len(points)
+	} else {
+		j.Seen[seenSteps] += len(points)
+	}
 	for p, values := range points {
 		if !slices.EqualFunc(values[0], values[1], func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*math.Abs(b) }) {
 			j.Violate(Exact, "%s at %d is %v, and %v to Prometheus, in %s", p.series, p.t, values[0], values[1], r)
@@ -177,7 +208,7 @@ func source(facts []*fact) oracle.Source {
 	var series []storage.Series
 	for _, f := range facts {
 		id := Cell{f.life(), f.Group, f.Kind, f.Digit}
-		if samples[id] = append(samples[id], float{f}); len(samples[id]) == 1 {
+		if samples[id] = append(samples[id], stored{f}); len(samples[id]) == 1 {
 			series = append(series, &storage.SeriesEntry{Lset: labels.New(f.pairs()...), SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
 				return storage.NewListSeriesIterator(chunks.SampleSlice(samples[id]))
 			}})
@@ -186,16 +217,22 @@ func source(facts []*fact) oracle.Source {
 	return func(int64, int64, []*labels.Matcher) []storage.Series { return slices.Clone(series) }
 }
 
-// A float is a fact as Prometheus's storage wants it.
-type float struct{ fact *fact }
+// stored is a fact as Prometheus's storage wants it.
+type stored struct{ fact *fact }
 
-func (f float) T() int64                    { return f.fact.T }
-func (float) ST() int64                     { return 0 }
-func (f float) F() float64                  { return f.fact.value() }
-func (float) H() *histogram.Histogram       { return nil }
-func (float) FH() *histogram.FloatHistogram { return nil }
-func (float) Type() chunkenc.ValueType      { return chunkenc.ValFloat }
-func (f float) Copy() chunks.Sample         { return f }
+func (s stored) T() int64                      { return s.fact.T }
+func (stored) ST() int64                       { return 0 }
+func (s stored) F() float64                    { return s.fact.value() }
+func (s stored) H() *histogram.Histogram       { return s.fact.histogram() }
+func (s stored) FH() *histogram.FloatHistogram { return s.H().ToFloat(nil) }
+func (s stored) Copy() chunks.Sample           { return s }
+
+func (s stored) Type() chunkenc.ValueType {
+	if s.fact.Kind == native {
+		return chunkenc.ValHistogram
+	}
+	return chunkenc.ValFloat
+}
 
 // Samples are only ever added, so two reads of a window that are due as many are due the same.
 type twinKey struct {

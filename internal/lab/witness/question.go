@@ -26,6 +26,7 @@ const (
 	raw      form = iota // the samples themselves
 	spelled              // each step sees one slot, so a value's digits are samples
 	computed             // against Prometheus's engine, at steps whose samples are not in doubt
+	listed               // series, or their labels' names or values
 )
 
 // In these, X stands for a selector and W for a window.
@@ -46,9 +47,25 @@ var (
 		`sum by (digit) (changes(X[W]) / count_over_time(X[W]))`,
 		`sum by (digit) (X)`,
 	}
+	nativeTexts = map[form][]string{
+		raw:     {`X[W]`},
+		spelled: {spelledTexts[0], spelledTexts[1], `sum by (group) (avg_over_time(X[W]) * 2) / 2`, `last_over_time(X[W])`},
+		computed: {
+			`sum by (digit) (rate(X[W]))`,
+			`avg by (digit) (increase(X[W]))`,
+			`histogram_quantile(0.9, sum by (group) (sum_over_time(X[W])))`,
+			`sum(histogram_count(rate(X[W])))`,
+			`sum by (digit) (X)`,
+		},
+	}
+	lookups = []string{"series", "labels", "label/life/values", "label/digit/values"}
 )
 
-const lookback = 5 * minute
+const (
+	lookback = 5 * minute
+	// longSteps is a range that query nodes borrow from each other.
+	longSteps = 64
+)
 
 func (q Question) selector() string {
 	if q.Group == allGroups {
@@ -74,7 +91,7 @@ func everything(k Kind, now int64) Question {
 
 // question draws a query over one of the places where senders are at work.
 func (w *Witness) question(random *rand.Rand) Question {
-	q := Question{Kind: Kind(random.IntN(int(kinds))), Group: allGroups, Form: form(random.IntN(3))}
+	q := Question{Kind: Kind(random.IntN(int(floatKinds))), Group: allGroups, Form: form(random.IntN(3))}
 	now, steps, window := Now(), 1+random.Int64N(40), 5*second
 	q.Step = slot << random.IntN(2)
 	switch place := random.IntN(10); {
@@ -114,6 +131,33 @@ func (w *Witness) question(random *rand.Rand) Question {
 		texts = texts[:3] // the others would cost the judge too much
 	}
 	return q.saying(texts[random.IntN(len(texts))])
+}
+
+// rareQuestion draws what question does not: metadata, histograms, and long ranges up to now.
+func (w *Witness) rareQuestion(random *rand.Rand) Question {
+	q, draw := w.question(random), random.IntN(3)
+	switch {
+	case draw == 0:
+		if random.IntN(3) == 0 {
+			q.Kind, q.Group = native, allGroups
+		}
+		// In a window of one slot, a series stands for a sample.
+		q.Query = client.Query{Lookup: lookups[random.IntN(len(lookups))], Text: q.selector(), Start: q.End - random.Int64N(3)*random.Int64N(10)*slot, End: q.End}
+		q.Form, q.Reach = listed, 1
+		return q
+	case draw == 1:
+		q.Kind, q.Group = native, random.Int32N(w.groups(native)+1)+allGroups
+		texts := nativeTexts[q.Form]
+		if q.Form == computed && q.Reach == lookback {
+			q.Reach = 5 * second
+		}
+		return q.saying(texts[random.IntN(len(texts))])
+	}
+	q = Question{Kind: Kind(random.IntN(int(kinds))), Form: spelled, Reach: slot}
+	q.Group, q.Step = random.Int32N(w.groups(q.Kind)), slot<<random.IntN(2)
+	q.End = floor(Now(), q.Step)
+	q.Start = q.End - (longSteps+random.Int64N(longSteps))*q.Step
+	return q.saying(spelledTexts[random.IntN(2)])
 }
 
 // pastPlace draws a time near the seal, or in the middle of the late window.

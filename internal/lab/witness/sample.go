@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 )
 
@@ -35,11 +36,13 @@ const (
 	rival                  // two values for each time
 	edge                   // just before or after the seal, deep in the late window, or too new
 	backfilled             // at any time, by backfill
+	native                 // native histograms, as late as late, and as short-lived as churn
 	kinds
+	floatKinds = native
 )
 
 func (k Kind) String() string {
-	return [...]string{"on_time", "crowd", "churn", "late", "once", "rival", "edge", "backfilled"}[k]
+	return [...]string{"on_time", "crowd", "churn", "late", "once", "rival", "edge", "backfilled", "native"}[k]
 }
 
 // steady reports whether the kind's sender behaves as Prometheus does.
@@ -68,22 +71,34 @@ func (c Cell) sample() Sample {
 
 func (s Sample) value() float64 { return float64(uint64(s.Mark) << (digitBits * s.Digit)) }
 
+// histogram is a native sample: its sum is its value, and its mark fills a bucket that moves over time.
+func (s Sample) histogram() *histogram.Histogram {
+	return &histogram.Histogram{
+		Count: uint64(s.Mark), Sum: s.value(), PositiveBuckets: []int64{int64(s.Mark)},
+		PositiveSpans: []histogram.Span{{Offset: int32(s.Digit) + int32(s.T/(3*second)%3), Length: 1}},
+	}
+}
+
 // life tells a churning series from its successors.
 func (c Cell) life() int64 {
-	if c.Kind == churn {
+	if c.Kind == churn || c.Kind == native && c.T%historyStep != 0 {
 		return c.T / (8 * second)
 	}
 	return 0
 }
 
 func (c Cell) pairs() []labels.Label {
-	return []labels.Label{
+	pairs := []labels.Label{
 		{Name: "__name__", Value: "probe"},
 		{Name: "digit", Value: strconv.Itoa(int(c.Digit))},
 		{Name: "group", Value: strconv.Itoa(int(c.Group))},
 		{Name: "kind", Value: c.Kind.String()},
 		{Name: "life", Value: strconv.FormatInt(c.life(), 10)},
 	}
+	if c.Kind == native { // so that the names of labels come and go too
+		pairs = append(pairs, labels.Label{Name: fmt.Sprint("of_", c.life(), "_", c.Digit), Value: "yes"})
+	}
+	return pairs
 }
 
 func (c Cell) String() string { return fmt.Sprintf("%s at %d", labels.New(c.pairs()...), c.T) }

@@ -25,7 +25,11 @@ func (w *Witness) row(k Kind, t int64) (samples []Sample) {
 func (w *Witness) write(node string, samples []Sample, backfill bool, patience time.Duration) *Write {
 	var batch client.Batch
 	for _, s := range samples {
-		batch.Add(s.pairs(), []int64{s.T}, []float64{s.value()})
+		if s.Kind == native {
+			batch.AddHistogram(s.pairs(), s.T, s.histogram())
+		} else {
+			batch.Add(s.pairs(), []int64{s.T}, []float64{s.value()})
+		}
 	}
 	body, send := batch.Take(), w.clients[node].Write
 	if backfill {
@@ -51,7 +55,7 @@ func (w *Witness) backfill(ctx context.Context, samples []Sample) error {
 
 func (w *Witness) backfillHistory(ctx context.Context) error {
 	var samples []Sample
-	for _, k := range []Kind{onTime, late, once, rival} {
+	for _, k := range []Kind{onTime, late, once, rival, native} {
 		for t := floor(w.record.Began-historyLength, historyStep); t < w.record.Began-minute; t += historyStep {
 			samples = append(samples, w.row(k, t)...)
 		}
@@ -65,6 +69,7 @@ type sender struct {
 	kind   Kind
 	node   int
 	random *rand.Rand
+	aside  *rand.Rand // for stalk
 
 	held map[int64][]Sample // late samples, by the slot in which they leave
 	used map[Cell]bool
@@ -89,8 +94,8 @@ func (s *sender) run(ctx context.Context) {
 // due returns what the sender has to send in the slot at t.
 func (s *sender) due(t int64) (samples []Sample) {
 	switch s.kind {
-	case late:
-		for _, sample := range s.row(late, t) {
+	case late, native:
+		for _, sample := range s.row(s.kind, t) {
 			leaves := t + floor(s.random.Int64N(20*second), slot)
 			s.held[leaves] = append(s.held[leaves], sample)
 		}
@@ -144,7 +149,7 @@ func (s *sender) send(ctx context.Context, samples []Sample) {
 		}
 		s.deliver(ctx, samples)
 		race.Wait()
-	case late, edge, backfilled:
+	case late, edge, backfilled, native:
 		s.ambush(ctx, samples)
 	default:
 		if s.deliver(ctx, samples); s.random.IntN(8) == 0 {
@@ -172,9 +177,35 @@ func (s *sender) ambush(ctx context.Context, samples []Sample) {
 			}
 		}
 	})
+	s.stalk(ctx, c, written)
 	sleep(ctx, 20)
 	s.deliver(ctx, samples)
 	close(written)
+}
+
+// stalk is an ambush for ranges so long that query nodes borrow them from each other.
+// Some nodes keep the place, and then all are asked, in any order, once the sample is due.
+func (s *sender) stalk(ctx context.Context, c Cell, written <-chan struct{}) {
+	steps := longSteps + s.aside.Int64N(longSteps)
+	q := Question{Query: client.Query{End: c.T + s.aside.Int64N(steps)*slot, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: spelled, Reach: slot}
+	q.Start = q.End - (steps-1)*slot
+	q = q.saying(spelledTexts[0])
+	q.Text = strings.Replace(q.Text, "{", fmt.Sprintf(`{life!="y%d",`, s.aside.IntN(1000)), 1)
+	before, after := s.aside.Perm(len(s.nodes))[:1+s.aside.IntN(len(s.nodes))], s.aside.Perm(len(s.nodes))
+	wait := freshHealthy + 1
+	if c.Kind == backfilled {
+		wait = 1
+	}
+	s.running.Go(func() {
+		for _, i := range before {
+			s.read(s.nodes[i], q, false)
+		}
+		if <-written; sleep(ctx, wait) {
+			for _, i := range after {
+				s.read(s.nodes[i], q, false)
+			}
+		}
+	})
 }
 
 // deliver sends samples until they are stored or refused, and returns the last attempt.

@@ -37,6 +37,9 @@ const (
 	seenCached   = "answers from a cache"
 	seenWounded  = "replies under a fault"
 	seenSteps    = "points compared with Prometheus"
+	seenParts    = "parts of histograms compared with Prometheus"
+	seenListed   = "series and labels that were due in a list"
+	seenBorrowed = "answers borrowed from another query node"
 	seenTwins    = "cached answers compared with uncached"
 	seenLost     = "refusals for a lost shard"
 	seenAlone    = "answers from a last replica"
@@ -119,6 +122,10 @@ func (j *judge) checkExercise() {
 		seenAcked: 1000, seenSealed: 5, seenTooNew: 5, seenConflict: 5, seenResend: 2,
 		seenAnswers: 200, seenCached: 10, seenWounded: 20, seenSteps: 1000, seenTwins: 10,
 		seenDue(Fresh): 100, seenDue(Strong): 100, seenDue(Backfill): 100, seenDue(Repeatable): 10,
+	}
+	least[seenParts], least[seenListed] = 1000, 100
+	if slices.ContainsFunc(j.Reads, func(r *Read) bool { return r.Node != j.Reads[0].Node }) {
+		least[seenBorrowed] = 10
 	}
 	for _, w := range j.Wounds {
 		if len(w.Lost) > 0 {

@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/lab/client"
@@ -82,6 +84,24 @@ func (s *story) answer(at int64, q Question, sees []Sample) *Read {
 	return r
 }
 
+// list adds a look-up of the one slot at end.
+func (s *story) list(at, end int64, lookup string, items any) *Read {
+	r := s.sum(at, end, nil)
+	r.Question = Question{Query: client.Query{Lookup: lookup, Start: end, End: end}, Group: allGroups, Form: listed, Reach: 1}
+	r.Raw, _ = json.Marshal(map[string]any{"data": items})
+	return r
+}
+
+// histograms stores two, and adds a read of their sum.
+func (s *story) histograms(at int64) *Read {
+	const t = began + minute
+	pair := []Sample{Cell{t, 0, native, 1}.sample(), Cell{t, 0, native, 2}.sample()}
+	s.write(t, http.StatusNoContent, "", pair...)
+	s.stored = append(s.stored, pair...)
+	q := Question{Query: client.Query{Start: t, End: t, Step: slot}, Kind: native, Group: allGroups, Form: spelled, Reach: slot}
+	return s.answer(at, q.saying(sum), s.stored)
+}
+
 func (r *Read) sealed(through int64) *Read {
 	r.Header.Set(sealHeader, strconv.FormatInt(through, 10))
 	return r
@@ -122,6 +142,7 @@ func TestTheJudgeCatches(t *testing.T) {
 		during = began + 70*second     // a wound
 		after  = began + 150*second
 	)
+	everyDigit := strings.Split("0123456789", "")
 	tardy := Cell{past, 1, edge, 0}.sample()
 	for _, c := range []struct {
 		name string
@@ -136,6 +157,23 @@ func TestTheJudgeCatches(t *testing.T) {
 			s.sum(end+second, end, s.stored)
 			s.sum(end+second, end, s.without(at(end)))
 		}},
+		{"nothing in right lists and histograms", "", func(s *story) {
+			s.list(after, past, "label/digit/values", everyDigit)
+			s.list(end+second, end, "label/digit/values", everyDigit[1:])
+			s.list(after, past, "labels", []string{"__name__", "digit", "group", "kind", "life"})
+			s.histograms(after)
+		}},
+		{"a list that lacks a value", Repeatable, func(s *story) { s.list(after, past, "label/digit/values", everyDigit[1:]) }},
+		{"a list that lacks series", Fresh, func(s *story) {
+			s.list(end+6*second, end, "series", []labels.Labels{labels.New(s.stored[0].pairs()...)})
+		}},
+		{"a value listed twice", Exact, func(s *story) { s.list(after, past, "label/life/values", []string{"0", "0"}) }},
+		{"a value from outside the window", Exact, func(s *story) { s.list(after, began-slot, "label/life/values", []string{"0"}) }},
+		{"a histogram with the right sum and a wrong bucket", Exact, func(s *story) {
+			r := s.histograms(after)
+			r.Raw = bytes.Replace(r.Raw, []byte("rule 0"), []byte("rule 1"), 1)
+		}},
+		{"a missing histogram", Repeatable, func(s *story) { s.histograms(after).Raw = s.sum(after, began-minute, nil).Raw }},
 		{"a tripled sum", Exact, func(s *story) {
 			r := s.ask(after, past, spelled, sum+" * 3", s.stored)
 			r.Question = r.saying(sum)

@@ -55,11 +55,13 @@ func Start(ctx context.Context, config Config) (*Witness, error) {
 		return nil, err
 	}
 	ctx, w.stop = context.WithCancel(ctx)
+	stream := func(k Kind, use uint64) *rand.Rand { return rand.New(rand.NewPCG(config.Seed, use<<8|uint64(k))) }
 	for k := range kinds {
-		s := &sender{Witness: w, kind: k, node: int(k), random: rand.New(rand.NewPCG(config.Seed, uint64(k)))}
+		s := &sender{Witness: w, kind: k, node: int(k), random: stream(k, 0), aside: stream(k, 1)}
 		w.running.Go(func() { s.run(ctx) })
 	}
-	w.running.Go(func() { w.readAll(ctx, rand.New(rand.NewPCG(config.Seed, uint64(kinds)))) })
+	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 0), config.Rate, w.question) })
+	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 2), config.Rate/4, w.rareQuestion) })
 	return w, nil
 }
 
@@ -72,19 +74,19 @@ func (w *Witness) groups(k Kind) int32 {
 
 // readAll asks at a fixed rate, however long the answers take. Most of its
 // questions are old ones, asked again in another way or a step further on.
-func (w *Witness) readAll(ctx context.Context, random *rand.Rand) {
+func (w *Witness) readAll(ctx context.Context, random *rand.Rand, rate float64, draw func(*rand.Rand) Question) {
 	var kept [32]Question
 	for i := range kept {
-		kept[i] = w.question(random)
+		kept[i] = draw(random)
 	}
-	ticker := time.NewTicker(time.Duration(float64(time.Second) / w.config.Rate))
+	ticker := time.NewTicker(time.Duration(float64(time.Second) / rate))
 	defer ticker.Stop()
 	for ; ctx.Err() == nil; <-ticker.C {
 		old := &kept[random.IntN(len(kept))]
 		q := *old
 		switch random.IntN(6) {
 		case 0, 1:
-			if q = w.question(random); random.IntN(10) == 0 {
+			if q = draw(random); random.IntN(10) == 0 {
 				*old = q
 			}
 		case 2:

@@ -24,6 +24,8 @@ type fact struct {
 	backfilled     bool
 }
 
+func byTime(a, b *fact) int { return cmp.Compare(a.T, b.T) }
+
 // learnFacts takes what is stored from the last strong reads, and when it got there from the writes.
 func (j *judge) learnFacts() bool {
 	var learnt Kind
@@ -41,7 +43,7 @@ func (j *judge) learnFacts() bool {
 		return false
 	}
 	for _, facts := range j.byTime {
-		slices.SortFunc(facts, func(a, b *fact) int { return cmp.Compare(a.T, b.T) })
+		slices.SortFunc(facts, byTime)
 	}
 	for _, w := range j.Writes {
 		for _, s := range w.Samples {
