@@ -68,9 +68,9 @@ func (g *Group) standIn(ticks int) {
 	g.standAt = g.quiet + ticks + 1 + rankTicks*rank + g.core.rand.IntN(2)
 }
 
-func (g *Group) heardLeader() {
-	g.quiet = 0
-	g.standIn(silenceTicks + 1) // by then the other follower has given up on it too
+func (g *Group) heardLeader(age int) {
+	g.quiet = min(g.quiet, age)
+	g.standIn(silenceTicks + 1 - g.quiet) // by then the other follower has given up on it too
 }
 
 func (g *Group) tickFollower() {

@@ -131,15 +131,15 @@ func (g *Group) startRaft() {
 func (g *Group) stopRaft() { g.raft, g.leader = nil, raft.None }
 
 // step passes a peer's message to Raft, unless this replica must not act on it.
-// One that is not timely is no sign of a working leader or follower.
-func (g *Group) step(m *raftpb.Message, timely bool) {
+// It shows only that its sender and its link worked age ticks ago.
+func (g *Group) step(m *raftpb.Message, age int) {
 	if g.steer(); g.raft == nil {
 		return
 	}
 	kind := m.GetType()
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
-	if timely && fromLeader && m.GetTerm() >= g.log.term {
-		g.heardLeader()
+	if age < silenceTicks && fromLeader && m.GetTerm() >= g.log.term {
+		g.heardLeader(age)
 	}
 	switch kind {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -147,8 +147,8 @@ func (g *Group) step(m *raftpb.Message, timely bool) {
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if timely && g.leader == m.GetTo() {
-			g.answeredAt[m.GetFrom()] = g.led
+		if g.leader == m.GetTo() {
+			g.answeredAt[m.GetFrom()] = max(g.answeredAt[m.GetFrom()], g.led-age)
 		}
 	case raftpb.MsgTimeoutNow:
 		if g.behind() {

@@ -188,12 +188,14 @@ func (c *core) receive(from string, v *envelope) {
 	}
 	p.clock.compare(v.clocks, now)
 	// A lossy link trickles: never silent for long, but ever further behind.
-	trip := now - v.clocks.echo
-	timely := trip < silence || c.starved()
+	trip, age := now-v.clocks.echo, 0
+	if !c.starved() {
+		age = max(0, int(trip/tick))
+	}
 	if trip > slowTrip && !c.starved() && now-c.tickedAt < 2*tick && trip < now-c.wokeAt {
 		p.slowTill, p.steadySince = c.ticks+2*silenceTicks, now
 	}
-	if !c.hears(p) || !timely {
+	if !c.hears(p) || age >= silenceTicks {
 		p.steadySince = now
 	}
 	p.heardAt = now
@@ -205,7 +207,7 @@ func (c *core) receive(from string, v *envelope) {
 	}
 	for _, m := range v.messages {
 		if g := c.group(m.shard); g != nil {
-			g.step(m.Message, timely)
+			g.step(m.Message, age)
 		}
 	}
 }
