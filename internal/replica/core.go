@@ -227,7 +227,6 @@ func (c *core) tick() {
 		c.wokeAt = now
 	}
 	c.tickedAt = now
-	c.noteStuckLinks(now)
 	if c.reached.Swap(false) {
 		c.reachedAt = c.ticks
 	}

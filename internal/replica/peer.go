@@ -212,16 +212,6 @@ func (c *core) receive(from string, v *envelope) {
 	}
 }
 
-// noteStuckLinks counts an overdue report as a slow round trip, without waiting
-// for it to end. A peer that stays silent is not slow, but gone.
-func (c *core) noteStuckLinks(now time.Duration) {
-	for _, p := range c.peers {
-		if quiet := now - max(p.heardAt, c.wokeAt); len(p.reports) > 0 && !c.starved() && quiet > beat+tick+slowTrip && now-p.heardAt < 2*silence {
-			p.slowTill = c.ticks + 2*silenceTicks
-		}
-	}
-}
-
 // send writes to each peer that has messages waiting or is due a report.
 // Reports ride along with messages when they can, to halve an idle node's traffic.
 func (c *core) send() {
