@@ -28,6 +28,7 @@ import (
 // A cluster is three real stores and a router in this process.
 type cluster struct {
 	t      *testing.T
+	layout *topology.Topology
 	router *Router
 	pool   *budget.Pool
 	stores []*testStore
@@ -62,7 +63,7 @@ func (s *testStore) Close() error { return s.Listener.Close() }
 func startCluster(t *testing.T) *cluster {
 	layout, err := topology.New(3, 1)
 	require.NoError(t, err)
-	c := &cluster{t: t, pool: budget.NewPool("query-0", 64<<20)}
+	c := &cluster{t: t, layout: layout, pool: budget.NewPool("query-0", 64<<20)}
 	for i := range 3 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)

@@ -2,8 +2,10 @@ package ingest
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -129,6 +131,23 @@ func TestWriteOutlivesASilentLeader(t *testing.T) {
 	leader.deaf.Store(true)
 	requireStatus(t, http.StatusNoContent, c.write(spread(now+1, 2, want)...))
 	leader.deaf.Store(false)
+	c.requireStored(want)
+}
+
+func TestWriteGoesAroundAStuckLink(t *testing.T) {
+	t.Parallel()
+	c, now := startCluster(t), time.Now().UnixMilli()
+	want := map[string][]float64{}
+	hole, err := net.Listen("tcp", "127.0.0.1:0") // it never answers
+	require.NoError(t, err)
+	defer hole.Close()
+	askew := *c.layout
+	askew.Nodes = slices.Clone(askew.Nodes)
+	askew.Nodes[slices.Index(c.stores, c.leaderOf(0))].RPC = hole.Addr().String()
+	c.router.peers.SetTopology(&askew)
+	for i := range 3 {
+		requireStatus(t, http.StatusNoContent, c.write(spread(now+int64(i), 1, want)...))
+	}
 	c.requireStored(want)
 }
 
