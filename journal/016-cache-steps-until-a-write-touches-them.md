@@ -3,7 +3,7 @@
 ## Problem
 
 The `week` mix asks for about 3,000 distinct week-long queries, 600 times a second. Computing each once is some 35 flagships,
-1,500 core-seconds; computing each every time would take over 4,000 cores (an estimate, from the flagship's 33 core-seconds and
+1,500 core-seconds; computing each every time would take about 1,000 cores (an estimate, from the flagship's 33 core-seconds and
 the mix's shares). Peers cache what is older than a few minutes, and are wrong when a sender is later than that. One of ours is
 always 20 minutes late.
 
@@ -30,7 +30,7 @@ changes too, so they show the direction and no more:
 
 | | Commit | Result |
 | --- | --- | --- |
-| Each its own cache | `0530bd5` | collapsed: 99% of requests failed |
+| Each its own cache | `0530bd5` | collapsed, on a machine that was busy besides: 99% of requests failed |
 | An owner computes long ranges; each node keeps up its own newest steps | `b63b7fd` | still 2,000 requests behind after 200 s |
 | **The owner keeps up the newest steps too** | `a39e3f3` | caught up after 190 s; then 13% of catalog queries reach stores, and p99 is 184 ms |
 
