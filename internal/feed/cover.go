@@ -19,6 +19,8 @@ const (
 	// longestWait is how long a query waits for the report of a store that
 	// still answers pings.
 	longestWait = 10 * time.Second
+	// showsWithin lies between the cache's grace and the promised 5 s.
+	showsWithin = 4 * time.Second
 )
 
 // Cover returns a view in which every shard has a live replica that vouches
@@ -32,6 +34,9 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
 		}
 		demand := v.Demand(mint, maxt, end)
+		if raised := v.raise(demand, mint); len(v.uncovered(raised, now)) == 0 {
+			return v, raised, nil
+		}
 		missing := v.uncovered(demand, now)
 		if len(missing) == 0 {
 			return v, demand, nil
@@ -54,6 +59,16 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 			return nil, Demand{}, ctx.Err()
 		}
 	}
+}
+
+// raise adds to a demand the late writes that must show by now on a healthy
+// cluster. A replica that lacks them can still vouch for an old window, and is
+// better than none. But as a hedge it would make samples come and go.
+func (v *View) raise(d Demand, mint int64) Demand {
+	if due := v.Heard - showsWithin.Milliseconds(); due < v.Heard { // not before anything is heard
+		d.SafeTime = max(d.SafeTime, min(v.Changes.newest(mint, d.MaxT)+1, due))
+	}
+	return d
 }
 
 // uncovered returns the shards for which no replica, under lease, vouches.

@@ -168,3 +168,25 @@ func TestAFormerHolderThatMissedABackfillDoesNotVouch(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "store-0: it has missed a backfill")
 	}, 5*time.Second, time.Millisecond)
 }
+
+func TestAStaleReplicaIsNoHedgeWhileACurrentOneLives(t *testing.T) {
+	now := time.Now().UnixMilli()
+	current := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
+	behind := Progress{Serving: true, SafeTime: now - 60_000, Seal: now - 3_660_000}
+	w, stores := watch(t, time.Now, behind, current, current)
+	late := Change{MinT: now - 600_000, MaxT: now - 600_000, Stamp: now - 30_000}
+	w.mu.Lock()
+	w.changes.add(late)
+	w.view = nil
+	w.mu.Unlock()
+	metByBehind := func() bool {
+		_, demand, err := w.Cover(t.Context(), late.MinT, late.MaxT, late.MaxT)
+		require.NoError(t, err)
+		return demand.MetBy(behind)
+	}
+	require.False(t, metByBehind())
+
+	stores[1].server.Close()
+	stores[2].server.Close()
+	require.Eventually(t, metByBehind, 20*time.Second, time.Millisecond)
+}
