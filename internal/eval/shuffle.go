@@ -24,6 +24,10 @@ import (
 //
 // Each returns the error as it was if it cannot help.
 
+// pieceCopies is how many times its state a piece takes in all: as replies, merged,
+// finished, and as garbage.
+const pieceCopies = 4
+
 // shuffle runs the piece for each partition of source, which is the piece's node
 // or its operand. large is what failed in one piece.
 func (r *root) shuffle(ctx context.Context, n, source *plan.Node, piece Piece, large tooLarge, collect func(Piece, *partial.Partial) error) error {
@@ -41,7 +45,7 @@ func (r *root) shuffle(ctx context.Context, n, source *plan.Node, piece Piece, l
 			piece.Work, size, rows = sumWork(piece.Work, c.Work), size+max(c.memory, c.Transfer), max(rows, c.rows)
 		}
 		count := min(size/r.cluster.limits.Piece, rows) + 1
-		piece.Node, piece.Partition.Count, piece.Memory = n.ID, int(count), 2*size/count
+		piece.Node, piece.Partition.Count, piece.Memory = n.ID, int(count), pieceCopies*size/count
 
 		begun := false
 		err := r.spread(ctx, n, int(count), func(i int) Piece {
@@ -125,7 +129,7 @@ func (r *root) cut(ctx context.Context, n *plan.Node, g steps.Grid, large tooLar
 	defer func() { r.releaseTables(parts) }()
 	err := r.spread(ctx, n, (g.Len+perPiece-1)/perPiece, func(i int) Piece {
 		slice := g.Slice(i*perPiece, min((i+1)*perPiece, g.Len))
-		return Piece{Node: n.ID, Grid: slice, Sample: c.sample, Work: c.Work, Memory: 2 * size / int64(g.Len) * int64(perPiece)}
+		return Piece{Node: n.ID, Grid: slice, Sample: c.sample, Work: c.Work, Memory: pieceCopies * size / int64(g.Len) * int64(perPiece)}
 	}, func(p Piece, out *partial.Partial) error {
 		t, err := (&Runs{Grid: p.Grid, parts: []*partial.Partial{out}}).table(r.account)
 		if err == nil {
