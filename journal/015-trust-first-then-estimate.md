@@ -35,8 +35,8 @@ light query came ten times a second:
 | --- | --- | --- | --- | --- | --- | --- |
 | 8 (903ba98) | 130 | 280 | 486 | 125 | 0, 85 ms, 1.10 s | 162 MiB; 830 MiB |
 
-That p99 misses the aim of 1 s, so a piece now weighs twice as much at the gate, and four run at once. That has not been
-measured yet.
+That p99 misses the aim of 1 s, so a piece now weighs twice as much at the gate, and four run at once; so do four
+estimates. That has not been measured yet.
 
 ## Choice
 

@@ -19,15 +19,16 @@ type Pool struct {
 	// Limits hold for each account. Set them before opening any.
 	Limits Limits
 
-	node string
-	size int64
-	used atomic.Int64
-	gate gate
+	node   string
+	size   int64
+	used   atomic.Int64
+	gate   gate
+	sizing chan struct{}
 }
 
 // NewPool returns a pool of size bytes. Refusals name the node.
 func NewPool(node string, size int64) *Pool {
-	return &Pool{node: node, size: size, gate: gate{size: size / 2, patience: maxWait}}
+	return &Pool{node: node, size: size, gate: gate{size: size / 2, patience: maxWait}, sizing: make(chan struct{}, maxSizing)}
 }
 
 func (p *Pool) Size() int64 { return p.size }

@@ -15,6 +15,9 @@ const (
 	// Beyond maxQueue the dearest stage is shed, as is any that waits for maxWait.
 	maxQueue = 256
 	maxWait  = 20 * time.Second
+	// maxSizing is how many stages are sized up at once. Each keeps every store
+	// busy for a moment, and a burst of them would hold up light queries.
+	maxSizing = 4
 )
 
 // A gate lets heavy stages run only while their expected memory fits in a part
@@ -37,6 +40,19 @@ type waiter struct {
 	weight  int64
 	account *Account
 	turn    chan bool // true to run, false if shed
+}
+
+// EnterSizing waits until a stage may be sized up. The caller must call leave.
+func (a *Account) EnterSizing(ctx context.Context) (leave func(), err error) {
+	if a == nil {
+		return func() {}, nil
+	}
+	select {
+	case a.pool.sizing <- struct{}{}:
+		return func() { <-a.pool.sizing }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // Enter waits until a heavy stage that needs so much memory may run. work is

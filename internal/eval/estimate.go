@@ -30,7 +30,7 @@ type Estimate struct {
 func Cost(ctx context.Context, p *plan.Plan, c Cluster, account *budget.Account) (Estimate, error) {
 	e, limits := Estimate{Pieces: 1}, account.Limits()
 	for _, x := range p.Root.Exchanges(p.Grid, plan.Partition{}) {
-		stage, err := estimate(ctx, c, plan.NewFragment(programOf(x.Node, p.Lookback), x.Grid, nil), limits)
+		stage, err := estimate(ctx, c, plan.NewFragment(programOf(x.Node, p.Lookback), x.Grid, nil), account)
 		if err != nil {
 			return e, err
 		}
@@ -51,9 +51,14 @@ func sumWork(a, b budget.Work) budget.Work {
 }
 
 // estimate asks every store for a census of f.
-func estimate(ctx context.Context, c Cluster, f *plan.Fragment, limits budget.Limits) (cost, error) {
+func estimate(ctx context.Context, c Cluster, f *plan.Fragment, account *budget.Account) (cost, error) {
+	leave, err := account.EnterSizing(ctx)
+	if err != nil {
+		return cost{}, err
+	}
+	defer leave()
 	// A shard with far more than its share of series need not count their groups.
-	f = f.With(plan.Allowance{Series: limits.Series / int64(c.Shards()) * 3 / 2})
+	f = f.With(plan.Allowance{Series: account.Limits().Series / int64(c.Shards()) * 3 / 2})
 	f.Inputs, f.Estimate = nil, true
 	merged, err := c.Scatter(ctx, f)
 	if err != nil {

@@ -162,7 +162,7 @@ func (g *governor) charge(ctx context.Context, f *plan.Fragment) (cost, error) {
 	if c, ok := g.known(exchange); ok {
 		return c, nil
 	}
-	c, err := estimate(ctx, g.Cluster, f, g.limits)
+	c, err := estimate(ctx, g.Cluster, f, g.account)
 	if err == nil {
 		err = g.account.Spend(c.Work)
 	}

@@ -322,6 +322,9 @@ func (c *bounded) crowd(t *testing.T, answers map[question]string) {
 				mu.Lock()
 				defer mu.Unlock()
 				latencies = append(latencies, time.Since(due))
+				if took := time.Since(due); took > time.Second {
+					t.Logf("a light query took %s, %s before the end", took, end.Sub(due).Round(time.Second))
+				}
 			})
 		}
 	})
