@@ -1,0 +1,49 @@
+# The main benchmark's bottlenecks, in the order met
+
+`standin` on one machine of 32 cores, `week` at 600 a second, 56 rules a second, the 7-day families written, two query nodes.
+Each row is one run, and until row 4 the machine was busy with other work too. Profiles are of a dozen or two stores, added up.
+
+| | How we knew | The change | After it |
+| --- | --- | --- | --- |
+| 1. Hedges and false 503s under a cold cache | 99% of requests failed; 89% of fragments were hedges | [008](008-hedge-on-silence.md); lanes on the query node | few 503s, but 10,000 requests behind |
+| 2. Both query nodes scanned the same week | by design | an owner for each query, [016](016-cache-steps-until-a-write-touches-them.md) | |
+| 3. Hundreds of scans on 32 cores | 550 runnable threads; rules at p50 433 ms | heavy scans go in waves of as many stores as cores | no better: row 4 hid it |
+| 4. Waking stores | 200 rules a second alone took 19 cores, 500 µs a call; the scan was 8% of the stores' profile | small fragments leave in rounds of 40 ms; one thread a store on a crowded machine | 13.6 cores |
+| 5. The query node's collector | a third of its profile, scanning stacks over a tiny heap | let the heap grow to a third of the limit | p50 17 ms, but never caught up |
+| 6. One heavy scan at a time | 450 distinct queries waited, most of them on one region | trust four times as much; only larger scans take the heavy lane | |
+| 7. Newest steps computed on both nodes | by design | the owner keeps them up | caught up in 190 s; p99 184 ms, 17 cores |
+
+Two smaller ones: a join of unknown size ran on six shards at a time and took 20 s, and a stage with a small state but much traffic was
+cut into 27 pieces, each of which hashed every label set.
+
+## Row 3: low priority, or fewer scans
+
+| | Commit | What happened |
+| --- | --- | --- |
+| Heavy scans on threads at nice 10 | `2ff3fba` | Stores fell silent for over 300 ms. Our reading: a descheduled thread holds up its process's collector, and so all its other work. We did not trace it |
+| **Waves, `--scan-width`** | `cded20f` | The flagship takes 1.5 s on an idle machine, on 25 threads |
+
+The two were never compared on a quiet machine. On a store with its own machine neither matters: `cpu` keeps a core free.
+
+## Where the time goes now
+
+Of 17 cores, 3 are the query nodes and 2.7 are the stores' idling (Raft's beats and the feed). Of the stores' time:
+
+| Fragments (of which kernels) | System calls | Collector | Raft | Parsing fragments |
+| --- | --- | --- | --- | --- |
+| 34% (10%) | 13% | 10% | 7% | 6% |
+
+No one thing is large. 62% of what stores allocate is the arrays of partials and their encoding.
+
+## Wrong guesses
+
+- That the scan would be the bottleneck. It is, for the three minutes in which a cold cache fills, and then it is a tenth.
+- That sending whatever has queued would be batching enough. At 100 calls a second on each link, nothing ever queues. A linger of
+  12 ms on the link did little either, probably because each ping flushed it.
+- That more threads make a store answer sooner. Each hand-over between goroutines woke another thread, on another cold core.
+
+## What to try next
+
+1. Keep a small job's series on a few shards ([001](001-shard-by-labels-without-the-name.md)): most fragments would ask 3 stores, not 100.
+2. Give changes labels as well as times, so that only the late region's share of a step is computed again.
+3. Let concurrent cold queries share one scan, and keep the cache on disk, for the three cold minutes.
