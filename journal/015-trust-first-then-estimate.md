@@ -40,8 +40,8 @@ estimates. That has not been measured yet.
 
 ## Choice
 
-Trust, then estimate. The allowance is 64 million points and 64 MiB of partials, divided among the shards, and never more
-than the budgets. The estimate counts series from the index and groups with a HyperLogLog. It knows nothing of filters,
+Trust, then estimate. The allowance is about 270 million points ([a quarter of that at first](020-bottlenecks-in-order.md)) and
+64 MiB of partials, divided among the shards, and never more than the budgets. The estimate counts series from the index and groups with a HyperLogLog. It knows nothing of filters,
 histograms or skew, so whatever runs after it has an allowance too, and falls back to a few shards at a time.
 
 Only stages that were estimated meet the gate, a semaphore over half of the pool. The cheapest query goes first, and the

@@ -23,7 +23,7 @@ type Pool struct {
 	size   int64
 	used   atomic.Int64
 	gate   gate
-	sizing chan struct{}
+	sizing chan struct{} // holds a token for each stage that is being sized up
 }
 
 // NewPool returns a pool of size bytes. Refusals name the node.
