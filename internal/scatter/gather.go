@@ -46,14 +46,15 @@ type task struct {
 // An attempt is one call to one store. It counts whole or not at all.
 type attempt struct {
 	target
-	peer    *transport.Peer
-	tasks   []*task
-	started time.Time
-	cancel  context.CancelFunc
-	hedged  reason // why others were asked in its place, if they were
-	mute    int    // checks in a row that found it silent past all patience
-	over    bool
-	err     error // why it did not cover all its shards
+	peer     *transport.Peer
+	tasks    []*task
+	started  time.Time
+	cancel   context.CancelFunc
+	hedged   reason // why others were asked in its place, if they were
+	mute     int    // checks in a row that found it long silent
+	hopeless bool   // it has been silent past all patience
+	over     bool
+	err      error // why it did not cover all its shards
 }
 
 type target struct {
@@ -174,7 +175,7 @@ func (g *gather) choose(t *task) target {
 // lost reports whether every store has refused the task or stays silent. ask
 // leaves no such task with a store untried.
 func (t *task) lost() bool {
-	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.mute < lostChecks })
+	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && !a.hopeless })
 }
 
 func (g *gather) start(a *attempt) {

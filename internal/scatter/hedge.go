@@ -25,9 +25,9 @@ const (
 	// node may reach what it cannot.
 	rootPatience   = 1.0
 	mergerPatience = 0.25
-	// lostChecks is how many checks in a row must find that, in case it was
-	// this node that stood still.
-	lostChecks = 5
+	// The second half of that time is counted in checks, not by the clock: when
+	// this node is starved they come slowly, and so do its pings and their answers.
+	lostChecks = 50
 
 	// A store that speaks is slow once it has taken slowFactor times as long
 	// as half of the shards did, and slowSlack more.
@@ -84,14 +84,12 @@ func (g *gather) check(share float64) (again time.Duration) {
 			continue
 		}
 		silence := a.peer.Silence()
-		if silence < patience {
+		if silence < patience/2 {
 			a.mute = 0
-		} else {
-			a.mute++
-		}
-		if silence > patience-rarestCheck && a.mute < lostChecks {
+		} else if a.mute++; silence < patience || float64(a.mute) < share*lostChecks {
 			again = checkEvery
 		}
+		a.hopeless = silence >= patience && float64(a.mute) >= share*lostChecks
 		switch {
 		case a.hedged == silent && silence < hedgeSilence:
 			g.recall(a)

@@ -143,8 +143,8 @@ func (p *Peer) heard(l *link) {
 	now := uptime()
 	p.heardAt.Store(now)
 	l.unconfirmed.Store(false)
-	if asked := p.askedAt.Swap(0); asked > l.dialledAt { // a peer that was down is not a slow one
-		p.peers.delay.observe(time.Duration(now - asked))
+	if asked := p.askedAt.Swap(0); asked != 0 {
+		p.peers.delay.observe(time.Duration(now - max(asked, l.dialledAt))) // a peer that was down is not a slow one
 	}
 }
 
