@@ -66,6 +66,40 @@ func (m *machine) apply(ctx context.Context, n *plan.Node, g steps.Grid, inputs 
 			return t, nil
 		}
 	}
+	var parts []*steps.Table
+	notes := 0
+	for _, stretch := range stretches(n, g) {
+		t, err := m.runSteps(ctx, n, stretch, inputs, scanned)
+		if err != nil || stretch == g {
+			return t, err
+		}
+		parts, notes = append(parts, sorted(t)), notes+len(t.Notes)
+		if err := m.afford(notes/2, g); err != nil {
+			return nil, err
+		}
+	}
+	return steps.Join(g, parts...), nil
+}
+
+// stretchSamples is about a second of the slowest function over a window.
+// Tests lower it.
+var stretchSamples = 1 << 23
+
+// stretches cuts g for the engine, which looks at its context only between
+// series. One series of a subquery with small steps could keep it for hours.
+func stretches(n *plan.Node, g steps.Grid) []steps.Grid {
+	window := 1
+	for i := range n.Inputs {
+		window = max(window, n.InputGrid(i, g.Slice(0, 1)).Len)
+	}
+	if !n.Divisible || g.Len*window <= stretchSamples {
+		return []steps.Grid{g}
+	}
+	return g.Split(max(stretchSamples/window, 1))
+}
+
+// runSteps runs the engine once, and again for each step if it raised anything.
+func (m *machine) runSteps(ctx context.Context, n *plan.Node, g steps.Grid, inputs []input, scanned []storage.Series) (*steps.Table, error) {
 	value, raised, err := m.run(ctx, n, g, inputs, scanned)
 	if err != nil {
 		return nil, err

@@ -108,12 +108,13 @@ func bytesOf(a suite.Answer) string {
 
 // shrinkLimits makes small data take the paths of large data.
 func shrinkLimits(t *testing.T, r *rand.Rand) {
-	batch, narrow := batchPoints, narrowAbove
-	t.Cleanup(func() { batchPoints, narrowAbove = batch, narrow })
+	batch, narrow, stretch := batchPoints, narrowAbove, stretchSamples
+	t.Cleanup(func() { batchPoints, narrowAbove, stretchSamples = batch, narrow, stretch })
 	width := bracketWidth
 	t.Cleanup(func() { bracketWidth = width })
 	bracketWidth = 0.1 // so that a handful of series are bracketed, and often missed
 	batchPoints, narrowAbove = 1<<r.IntN(12), int64(r.IntN(2))<<20
+	stretchSamples = 8 * batchPoints
 }
 
 // These worlds once failed on the cluster that shuffles, which text cases do not use.
