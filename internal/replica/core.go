@@ -24,7 +24,8 @@ const (
 	tick         = 100 * time.Millisecond
 	beatTicks    = 5   // between heartbeats, and between the entries of an idle leader
 	silenceTicks = 12  // without a word, after which a peer is given up
-	starvedTicks = 150 // for which one late tick is remembered
+	lateTicks    = 30  // for which one late tick is remembered
+	starvedTicks = 150 // the same, if it follows another within this time
 	hiddenTicks  = 25  // without a word from a client, after which others make better leaders
 
 	beat    = beatTicks * tick
@@ -65,6 +66,7 @@ type core struct {
 	tickedAt    time.Duration
 	wokeAt      time.Duration // the end of its last stall
 	starvedTill int           // ticks
+	waryTill    int           // ticks
 	// reached is set by any goroutine that hears from a client. Each tick moves it to reachedAt.
 	reached   atomic.Bool
 	reachedAt int // ticks; 0 until the first
@@ -221,7 +223,10 @@ func (c *core) tick() {
 	now := c.host.uptime()
 	// A longer gap is a pause, which says nothing about the load.
 	if gap := now - c.tickedAt; c.ticks > 1 && gap > 3*tick && gap < silence {
-		c.starvedTill = c.ticks + starvedTicks
+		if c.starvedTill = c.ticks + lateTicks; c.ticks < c.waryTill {
+			c.starvedTill = c.ticks + starvedTicks
+		}
+		c.waryTill = c.ticks + starvedTicks
 	}
 	if now-c.tickedAt >= 2*tick {
 		c.wokeAt = now

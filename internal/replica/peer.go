@@ -188,11 +188,15 @@ func (c *core) receive(from string, v *envelope) {
 	}
 	p.clock.compare(v.clocks, now)
 	// A lossy link trickles: never silent for long, but ever further behind.
-	trip, age := now-v.clocks.echo, 0
-	if !c.starved() {
-		age = max(0, int(trip/tick))
+	trip := now - v.clocks.echo
+	punctual := now-c.tickedAt < 2*tick && trip < now-c.wokeAt // no stall of ours is in it
+	if c.starved() && punctual {
+		trip /= 2 // its peers are likely starved too
+	} else if c.starved() {
+		trip = 0
 	}
-	if trip > slowTrip && !c.starved() && now-c.tickedAt < 2*tick && trip < now-c.wokeAt {
+	age := max(0, int(trip/tick))
+	if trip > slowTrip && punctual {
 		p.slowTill, p.steadySince = c.ticks+2*silenceTicks, now
 	}
 	if !c.hears(p) || age >= silenceTicks {
