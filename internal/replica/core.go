@@ -25,7 +25,7 @@ const (
 	beatTicks    = 5   // between heartbeats, and between the entries of an idle leader
 	silenceTicks = 12  // without a word, after which a peer is given up
 	lateTicks    = 30  // for which one late tick is remembered
-	starvedTicks = 150 // the same, if it follows another within this time
+	starvedTicks = 150 // the same, for a stall that follows it in that time
 	hiddenTicks  = 25  // without a word from a client, after which others make better leaders
 
 	beat    = beatTicks * tick
@@ -66,7 +66,6 @@ type core struct {
 	tickedAt    time.Duration
 	wokeAt      time.Duration // the end of its last stall
 	starvedTill int           // ticks
-	waryTill    int           // ticks
 	// reached is set by any goroutine that hears from a client. Each tick moves it to reachedAt.
 	reached   atomic.Bool
 	reachedAt int // ticks; 0 until the first
@@ -221,12 +220,11 @@ func (c *core) place(shards [][]string) (err error) {
 func (c *core) tick() {
 	c.ticks++
 	now := c.host.uptime()
-	// A longer gap is a pause, which says nothing about the load.
-	if gap := now - c.tickedAt; c.ticks > 1 && gap > 3*tick && gap < silence {
-		if c.starvedTill = c.ticks + lateTicks; c.ticks < c.waryTill {
-			c.starvedTill = c.ticks + starvedTicks
-		}
-		c.waryTill = c.ticks + starvedTicks
+	// One late tick may be a hiccup, and a longer gap a pause. Another stall soon after is load.
+	if gap := now - c.tickedAt; gap > 3*tick && c.starved() {
+		c.starvedTill = c.ticks + starvedTicks
+	} else if gap > 3*tick && gap < silence && c.ticks > 1 {
+		c.starvedTill = c.ticks + lateTicks
 	}
 	if now-c.tickedAt >= 2*tick {
 		c.wokeAt = now
