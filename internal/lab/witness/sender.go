@@ -184,26 +184,29 @@ func (s *sender) ambush(ctx context.Context, samples []Sample) {
 }
 
 // stalk is an ambush for ranges so long that query nodes borrow them from each other.
-// Some nodes keep the place, and then all are asked, in any order, once the sample is due.
+// Some nodes keep the place, some are asked just after the write, and all once the sample is due.
 func (s *sender) stalk(ctx context.Context, c Cell, written <-chan struct{}) {
 	steps := longSteps + s.aside.Int64N(longSteps)
 	q := Question{Query: client.Query{End: c.T + s.aside.Int64N(steps)*slot, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: spelled, Reach: slot}
 	q.Start = q.End - (steps-1)*slot
 	q = q.saying(spelledTexts[0])
 	q.Text = strings.Replace(q.Text, "{", fmt.Sprintf(`{life!="y%d",`, s.aside.IntN(1000)), 1)
-	before, after := s.aside.Perm(len(s.nodes))[:1+s.aside.IntN(len(s.nodes))], s.aside.Perm(len(s.nodes))
+	n := len(s.nodes)
+	before, early, after := s.aside.Perm(n)[:1+s.aside.IntN(n)], s.aside.Perm(n)[:s.aside.IntN(n)], s.aside.Perm(n)
+	ask := func(nodes []int) {
+		for _, i := range nodes {
+			s.read(s.nodes[i], q, false)
+		}
+	}
 	wait := freshHealthy + 1
 	if c.Kind == backfilled {
 		wait = 1
 	}
 	s.running.Go(func() {
-		for _, i := range before {
-			s.read(s.nodes[i], q, false)
-		}
-		if <-written; sleep(ctx, wait) {
-			for _, i := range after {
-				s.read(s.nodes[i], q, false)
-			}
+		ask(before)
+		<-written
+		if ask(early); sleep(ctx, wait) {
+			ask(after)
 		}
 	})
 }
