@@ -69,7 +69,7 @@ type sender struct {
 	kind   Kind
 	node   int
 	random *rand.Rand
-	aside  *rand.Rand // for stalk
+	aside  *rand.Rand // for stalk and lookFor
 
 	held map[int64][]Sample // late samples, by the slot in which they leave
 	used map[Cell]bool
@@ -178,6 +178,7 @@ func (s *sender) ambush(ctx context.Context, samples []Sample) {
 		}
 	})
 	s.stalk(ctx, c, written)
+	s.lookFor(ctx, c, written)
 	sleep(ctx, 20)
 	s.deliver(ctx, samples)
 	close(written)
@@ -207,6 +208,20 @@ func (s *sender) stalk(ctx context.Context, c Cell, written <-chan struct{}) {
 		<-written
 		if ask(early); sleep(ctx, wait) {
 			ask(after)
+		}
+	})
+}
+
+// lookFor is an ambush for metadata: a strong look-up just after the write, and a plain one when it is due.
+func (s *sender) lookFor(ctx context.Context, c Cell, written <-chan struct{}) {
+	q, node := Question{Kind: c.Kind, Group: allGroups, Form: listed, Reach: 1}, s.nodes[s.aside.IntN(len(s.nodes))]
+	q.Query = client.Query{Lookup: lookups[s.aside.IntN(len(lookups))], Text: q.selector(), Start: c.T, End: c.T}
+	s.running.Go(func() {
+		<-written
+		for i, wait := range []int64{1, freshHealthy} {
+			if q.Strong = i == 0; sleep(ctx, wait) {
+				s.read(node, q, false)
+			}
 		}
 	})
 }
