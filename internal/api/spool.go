@@ -20,6 +20,8 @@ import (
 const (
 	// spoolMemory is the most that one response holds in memory.
 	spoolMemory = 4 << 20
+	// reusedMemory is the largest buffer that is kept for another response.
+	reusedMemory = 256 << 10
 	// A client must take each sendBytes within sendTimeout, or it is cut off.
 	sendBytes   = 1 << 20
 	sendTimeout = 30 * time.Second
@@ -46,16 +48,13 @@ type spool struct {
 }
 
 func (s *spooler) open() *spool {
-	b, ok := s.buffers.Get().(*bytes.Buffer)
-	if !ok {
-		b = new(bytes.Buffer)
-	}
-	return &spool{node: s, account: s.pool.Open(), memory: b}
+	return &spool{node: s, account: s.pool.Open(), memory: new(bytes.Buffer)}
 }
 
 func (s *spool) Write(b []byte) (int, error) {
 	if s.file == nil {
 		if s.fits(len(b)) {
+			s.reuseMemory()
 			return s.memory.Write(b)
 		}
 		if err := s.spill(); err != nil {
@@ -71,6 +70,16 @@ func (s *spool) Write(b []byte) (int, error) {
 		return 0, failure.New(failure.Busy, "responses that are being sent fill %s of disk: try again, or raise --spool-limit", limit)
 	}
 	return s.file.Write(b)
+}
+
+// reuseMemory takes a used buffer at the first write, and no sooner: nothing is
+// reserved for a request that waits, and thousands may.
+func (s *spool) reuseMemory() {
+	if s.memory.Cap() == 0 {
+		if b, ok := s.node.buffers.Get().(*bytes.Buffer); ok {
+			s.memory = b
+		}
+	}
 }
 
 // fits leaves queries the last quarter of the pool. A buffer may have twice the room that it uses.
@@ -96,8 +105,9 @@ func (s *spool) spill() error {
 func (s *spool) freeMemory() {
 	if s.memory != nil {
 		s.account.Close()
-		s.memory.Reset()
-		s.node.buffers.Put(s.memory)
+		if s.memory.Reset(); 0 < s.memory.Cap() && s.memory.Cap() <= reusedMemory {
+			s.node.buffers.Put(s.memory)
+		}
 		s.memory = nil
 	}
 }

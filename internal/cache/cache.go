@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/steps"
@@ -63,6 +64,8 @@ func most(have, want steps.Grid) bool { return 2*have.Within(want).Len > want.Le
 type flight struct {
 	grid steps.Grid
 	done chan struct{}
+	// abandoned says, once it is done, that it was shed or that its client left.
+	abandoned bool
 }
 
 // New returns a cache that holds up to limit bytes.
@@ -85,7 +88,7 @@ func New(limit int64, registerer prometheus.Registerer) *Cache {
 // not computed for this call. Calls nest: compute may call Reuse for another key.
 func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (*steps.Table, int, error) {
 	s := slotOf(key, g)
-	for waits := 0; ; waits++ {
+	for waits := 0; ; {
 		old := c.find(s, g)
 		if old != nil && old.answers(r, key, g) {
 			c.steps.WithLabelValues("reused").Add(float64(g.Len))
@@ -95,12 +98,19 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		f, mine := c.board(s, g, waits < maxWaits)
 		if mine {
 			defer c.land(s, f)
-			return c.refresh(ctx, r, key, g, old, compute)
+			table, reused, err := c.refresh(ctx, r, key, g, old, compute)
+			kind := failure.KindOf(err)
+			f.abandoned = kind == failure.Busy || kind == failure.Timeout || kind == failure.Canceled
+			return table, reused, err
 		}
 		// Nothing but its track comes of a flight: if it fails, or its client
 		// leaves, the next in line takes over.
 		select {
 		case <-f.done:
+			// Under overload, many that each did their own would do nothing else.
+			if !f.abandoned {
+				waits++
+			}
 		case <-ctx.Done():
 			return nil, 0, ctx.Err()
 		}

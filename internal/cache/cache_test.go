@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/steps"
@@ -172,5 +173,27 @@ func TestOneOffQueriesDoNotPushOutAnExpensiveOne(t *testing.T) {
 			require.LessOrEqual(t, w.size, w.limit)
 		}
 		require.Zero(t, w.computes(t, g))
+	})
+}
+
+func TestWaitersOfShedWorkStillRunOneAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.latency = time.Second
+		var tries atomic.Int32
+		var readers sync.WaitGroup
+		for range 20 {
+			readers.Go(func() {
+				_, _, _ = w.Reuse(t.Context(), w.reader(), count, g, func(ctx context.Context, g steps.Grid) (*steps.Table, error) {
+					if tries.Add(1) > 5 {
+						return w.compute(ctx, g)
+					}
+					time.Sleep(time.Second)
+					return nil, failure.New(failure.Busy, "shed")
+				})
+			})
+		}
+		readers.Wait()
+		require.EqualValues(t, g.Len, w.computed.Load())
 	})
 }
