@@ -12,6 +12,8 @@ Each row is one run, and until row 4 the machine was busy with other work too. P
 | 5. The query node's collector | a third of its profile, scanning stacks over a tiny heap | let the heap grow to a third of the limit | p50 17 ms, but never caught up |
 | 6. One heavy scan at a time | 450 distinct queries waited, most of them on one region | trust four times as much; only larger scans take the heavy lane | |
 | 7. Newest steps computed on both nodes | by design | the owner keeps them up | caught up in 190 s; p99 184 ms, 17 cores |
+| 8. Waiters that gave up waiting | three runs with fresh seeds never caught up, with all cores busy; found by reading, not in a profile | a query that waited for work which was shed, or whose client left, waits again | caught up in 340 s, beside other work |
+| 9. Buffers of waiting requests | 1.8 GB of the query node's heap, in no budget, and its collector thrashing | take the buffer at the first byte | the same run |
 
 Two smaller ones: a join of unknown size ran on six shards at a time and took 20 s, and a stage with a small state but much traffic was
 cut into 27 pieces, each of which hashed every label set.
@@ -37,6 +39,8 @@ No one thing is large. 62% of what stores allocate is the arrays of partials and
 
 ## Wrong guesses
 
+- That the run of row 7 was typical. It used the seed that we had tuned on, and the next five, with fresh seeds, all failed. A cold
+  cache has a tipping point: once requests wait long enough to be shed, the work that they had begun is lost.
 - That the scan would be the bottleneck. It is, for the three minutes in which a cold cache fills, and then it is a tenth.
 - That sending whatever has queued would be batching enough. At 100 calls a second on each link, nothing ever queues. A linger of
   12 ms on the link did little either, probably because each ping flushed it.
@@ -46,4 +50,7 @@ No one thing is large. 62% of what stores allocate is the arrays of partials and
 
 1. Keep a small job's series on a few shards ([001](001-shard-by-labels-without-the-name.md)): most fragments would ask 3 stores, not 100.
 2. Give changes labels as well as times, so that only the late region's share of a step is computed again.
-3. Let concurrent cold queries share one scan, and keep the cache on disk, for the three cold minutes.
+3. For the cold minutes, which are what fails today: let a scan outlive the request that began it, run the most awaited first, and
+   let concurrent queries share one.
+4. Under that load, leaders step down 40 to 180 times a minute ([022](022-depose-a-leader-that-limps.md)), and writes fall up to 40 s behind.
+   Before that rule they fell 5 s behind.

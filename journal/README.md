@@ -1,0 +1,39 @@
+# The journal
+
+One entry for each key decision: the problem and how we knew, the options with their numbers, the choice, what failed, and what
+we guessed wrong. The entries are history; [docs/](../docs/architecture.md) describes today.
+
+| | Shape |
+| --- | --- |
+| [001](001-shard-by-labels-without-the-name.md) | Shard by a hash of the labels, without the name |
+| [004](004-the-baseline.md) | Measure everything against a whole, slow first version |
+| [017](017-stateless-dataset-and-batched-oracle.md) | Generate samples without state, and judge answers by Prometheus's engine in batches |
+
+| | Keeping samples |
+| --- | --- |
+| [002](002-one-raft-group-a-shard.md) | One Raft group a shard, one log a store, and a safe time for reads |
+| [003](003-seal-waits-for-every-shard.md) | The seal waits for every shard, and catches up gradually |
+| [009](009-ask-both-peers.md) | A replica that starts asks both peers how far it had got |
+| [013](013-pace-writes-by-batches.md) | Pace writes by batches, and give a triple one leader |
+| [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
+
+| | Being right |
+| --- | --- |
+| [005](005-sum-exactly.md) | Sum exactly, so that order cannot reach the result |
+| [006](006-one-operator-at-a-time.md) | Plan and evaluate one operator at a time, and doubt instead of proving |
+| [007](007-let-prometheus-judge.md) | Let Prometheus judge, and ask it again when it disagrees |
+
+| | Scanning |
+| --- | --- |
+| [010](010-series-major-runs-of-bit-planes.md) | Store each series as seekable runs, with differences in bit planes |
+| [011](011-fused-kernels-and-a-memo.md) | Fuse scan, function and aggregate, and remember the newest steps of each series |
+| [012](012-short-raw-head-and-mapped-index.md) | Keep the head short and raw, and the index in files |
+
+| | Under load |
+| --- | --- |
+| [008](008-hedge-on-silence.md) | Hedge on silence, and take the hedge back |
+| [014](014-shuffle-in-stateless-pieces.md) | Shuffle in stateless pieces, on the query nodes |
+| [015](015-trust-first-then-estimate.md) | Send every fragment on trust, and estimate only those that turn out large |
+| [016](016-cache-steps-until-a-write-touches-them.md) | Cache steps until a write touches them |
+| [018](018-huffman-only-responses.md) | Write JSON from dense rows, and compress it with Huffman codes alone |
+| [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
