@@ -34,9 +34,10 @@ light query came ten times a second:
 | Pieces at once on each query node | 200 | 422 | 429 | cut off by a kill | Light: failed, median, p99 | Peak of a store; of a query node |
 | --- | --- | --- | --- | --- | --- | --- |
 | 8 (903ba98) | 130 | 280 | 486 | 125 | 0, 85 ms, 1.10 s | 162 MiB; 830 MiB |
+| **4, and 4 estimates (70ce770)** | 150 | 292 | 493 | 125 | 0, 31 ms, 187 ms | 164 MiB; 453 MiB |
 
-That p99 misses the aim of 1 s, so a piece now weighs twice as much at the gate, and four run at once; so do four
-estimates. That has not been measured yet.
+The first p99 missed the aim of 1 s. So a piece now weighs twice as much at the gate, and only four stages are sized up at
+once; which of the two helped more was not measured. The second run was on another seed.
 
 ## Choice
 
@@ -62,6 +63,9 @@ after they are made, and a query node sizes pieces by its own memory, not the st
   another process for a killed one. But the sum did not hold either: half for the pool, a quarter for the newest samples, two
   caches of fixed size, and replies that nobody reserved. A store's pool is now three eighths, its caches follow the limit,
   and replies are reserved at both ends.
+- That second run failed the test's check of the quantile's rank, by 11 of two million. The check was wrong: Prometheus's mean of
+  two equal values was one bit above them, and its engine over the generator's samples gives the same count, 1,980,565. The
+  check now allows for that bit; it has not run at full size since.
 
 ## Wrong guesses
 

@@ -188,9 +188,11 @@ func TestBounded(t *testing.T) {
 			count := func(test string) float64 {
 				return float64(c.Query("count(rate(http_requests_total[5m])"+test+")", p.Timestamp.Time()).Vector()[0].Value)
 			}
+			// Prometheus's weighted mean of two equal values can be a bit or two off them.
+			const rounding = 1e-15
 			rank := 0.99 * (count("") - 1)
-			require.LessOrEqual(t, count(" < "+p.Value.String()), rank+1)
-			require.Greater(t, count(" <= "+p.Value.String()), rank-1)
+			require.LessOrEqual(t, count(" < "+(p.Value*(1-rounding)).String()), rank+1)
+			require.Greater(t, count(" <= "+(p.Value*(1+rounding)).String()), rank-1)
 		}
 		c.requireUnharmed(t)
 	})
