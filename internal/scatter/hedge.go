@@ -89,7 +89,10 @@ func (g *gather) check(share float64) (again time.Duration) {
 		} else if a.mute++; silence < patience || float64(a.mute) < share*lostChecks {
 			again = checkEvery
 		}
-		a.hopeless = silence >= patience && float64(a.mute) >= share*lostChecks
+		a.hopeless = silence >= patience && (float64(a.mute) >= share*lostChecks || g.abandonedSince(a.store, now.Add(-silence)))
+		if a.hopeless && a.mute >= lostChecks {
+			g.abandoned.Store(a.store, now)
+		}
 		switch {
 		case a.hedged == silent && silence < hedgeSilence:
 			g.recall(a)
@@ -108,6 +111,13 @@ func (g *gather) check(share float64) (again time.Duration) {
 		g.ask(a.tasks, a.hedged)
 	}
 	return again
+}
+
+// abandonedSince spares a query the checks that another has counted in the same
+// silence. It may have spent that time waiting for the other's answer.
+func (s *Scatterer) abandonedSince(store string, t time.Time) bool {
+	at, ok := s.abandoned.Load(store)
+	return ok && at.(time.Time).After(t)
 }
 
 // recall ends the hedges of a store that speaks again. They began later and

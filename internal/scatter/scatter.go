@@ -77,6 +77,7 @@ type Scatterer struct {
 	allowance allowance
 	rounds    rounds
 	shunned   sync.Map // store name → time.Time until which it is asked last
+	abandoned sync.Map // store name → time.Time at which a query last gave it up
 	asked     *prometheus.CounterVec
 }
 
