@@ -24,7 +24,7 @@ write waits over 5 s or a query fails. Each row adds to the one before, and was 
 
 All of them. A store ignores slowness while its own ticks are late, so an overloaded machine does not shed its leads, and it steps
 down only for a peer that is fit, so a cluster that is slow all round keeps them. A zone over 300 ms from both others will not lead.
-Elections on a busy, healthy cluster would reopen this. [023](023-hedge-writes-and-give-way-sooner.md) takes up the failures that were left.
+Elections on a busy, healthy cluster would reopen this, and a saturated one has since shown 40 to 180 a minute. [023](023-hedge-writes-and-give-way-sooner.md) takes up the failures that were left.
 
 ## What failed
 

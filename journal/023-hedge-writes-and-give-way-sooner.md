@@ -41,6 +41,10 @@ The last row. Only a leader that does not answer pings gets copies of a batch, s
 This is a likelihood and not a bound. A cluster that stays starved still doubles its timers, and loss on top of that can hold a write
 for over 5 s. Links with round trips over 700 ms now cause elections, where 1.2 s did before.
 
+It has a cost that the simulation missed. On the saturated main benchmark, at `e457dc9`, leaders stepped down 40 to 180 times a minute,
+and never when it was not saturated ([020](020-bottlenecks-in-order.md)). That commit has the first table's changes but not the second's, which
+can only add to it. We did not measure how much of it is 022's and how much is this entry's.
+
 Not tried: capping TCP's back-off with `TCP_RTO_MAX_MS`, which needs Linux 6.15.
 
 ## Wrong guesses
@@ -51,7 +55,7 @@ that are just as bad. What counts is how soon the lead leaves the zone.
 ## The checker
 
 It gained native histograms, metadata, and long ranges that one query node borrows from the other, all beside the old traffic, which a seed
-still draws as before. It found nothing in the product. Planted bugs, in brief runs:
+still draws as before. It found no wrong answer, but one slow 503 ([testing.md](../docs/testing.md#the-last-sweep)). Planted bugs, in brief runs:
 
 | Planted bug | Fault | Runs that caught it |
 | --- | --- | --- |
