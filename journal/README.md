@@ -16,6 +16,7 @@ we guessed wrong. The entries are history; [docs/](../docs/architecture.md) desc
 | [009](009-ask-both-peers.md) | A replica that starts asks both peers how far it had got |
 | [013](013-pace-writes-by-batches.md) | Pace writes by batches, and give a triple one leader |
 | [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
+| [023](023-hedge-writes-and-give-way-sooner.md) | 023: Hedge writes, and have a leader on bad links give way sooner |
 
 | | Being right |
 | --- | --- |
