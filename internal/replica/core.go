@@ -26,6 +26,7 @@ const (
 	silenceTicks = 12  // without a word, after which a peer is given up
 	lateTicks    = 30  // for which one late tick is remembered
 	starvedTicks = 150 // the same, for a stall that follows it in that time
+	lossyTicks   = 100 // for which a lost packet is remembered
 	hiddenTicks  = 25  // without a word from a client, after which others make better leaders
 
 	beat    = beatTicks * tick
@@ -42,6 +43,8 @@ type host interface {
 	now() int64            // the wall clock, in Unix ms
 	uptime() time.Duration // monotonic
 	send(to string, envelope []byte)
+	// lossy reports whether the network has lost or held up packets to a peer since the last call.
+	lossy(to string) bool
 	open(shard int) (Machine, error)
 	// post is the way in from other goroutines. It returns what f passes to done.
 	post(ctx context.Context, f func(done func(error))) error
@@ -232,6 +235,11 @@ func (c *core) tick() {
 	c.tickedAt = now
 	if c.reached.Swap(false) {
 		c.reachedAt = c.ticks
+	}
+	for _, p := range c.peers {
+		if c.host.lossy(p.name) {
+			p.lossyTill = c.ticks + lossyTicks
+		}
 	}
 	for _, g := range c.held() {
 		g.tick()

@@ -155,18 +155,28 @@ func (g *Group) tickLeader() {
 	g.handOver()
 }
 
-// lonely reports whether a leader has waited for a quorum as long as its followers would wait for it.
+// lonely reports whether a leader has waited long enough for a quorum.
 func (g *Group) lonely() bool {
-	voters, with, patience := g.log.roster().voters, 0, silenceTicks
-	if g.core.starved() {
-		patience *= 2
-	}
+	voters, with := g.log.roster().voters, 0
 	for _, name := range voters {
-		if name == g.core.name || g.led-g.answeredAt[idOf(name)] < patience {
+		if name == g.core.name || g.led-g.answeredAt[idOf(name)] < g.core.patienceWith(name) {
 			with++
 		}
 	}
 	return with <= len(voters)/2
+}
+
+// patienceWith returns the ticks for which a leader waits for a follower. One
+// that gets all its packets is likely just busy, and would be as late for any leader.
+func (c *core) patienceWith(name string) int {
+	ticks := silenceTicks
+	if c.starved() {
+		ticks *= 2
+	}
+	if !c.lossy(c.peer(name)) {
+		ticks += silenceTicks
+	}
+	return ticks
 }
 
 // handOver passes the lead to a better store, if there is one.

@@ -126,6 +126,7 @@ type peer struct {
 	heardAt     time.Duration
 	steadySince time.Duration // it has not been silent or slow since
 	slowTill    int           // the tick until which a slow round trip is remembered
+	lossyTill   int           // the same, for a lost packet
 
 	outbox     []message
 	pressing   bool // the outbox should not wait for the next report
@@ -155,6 +156,8 @@ func (c *core) peerByID(id uint64) *peer {
 }
 
 func (c *core) hears(p *peer) bool { return p.reports != nil && c.host.uptime()-p.heardAt < silence }
+
+func (c *core) lossy(p *peer) bool { return c.ticks < p.lossyTill }
 
 // reportOf returns what another store last said about this shard, if anything.
 func (g *Group) reportOf(name string) *report {
@@ -190,10 +193,8 @@ func (c *core) receive(from string, v *envelope) {
 	// A lossy link trickles: never silent for long, but ever further behind.
 	trip := now - v.clocks.echo
 	punctual := now-c.tickedAt < 2*tick && trip < now-c.wokeAt // no stall of ours is in it
-	if c.starved() && punctual {
-		trip /= 2 // its peers are likely starved too
-	} else if c.starved() {
-		trip = 0
+	if !c.lossy(p) || c.starved() && !punctual {
+		trip = 0 // the time went by in a busy process, and another leader would be no less busy
 	}
 	age := max(0, int(trip/tick))
 	if trip > slowTrip && punctual {

@@ -120,6 +120,27 @@ func TestStarvedStoresKeepTheirLeader(t *testing.T) {
 	require.Zero(t, elections)
 }
 
+// On one busy CPU a store's ticks can be on time while its messages queue behind scans.
+func TestBusyStoresKeepTheirLeader(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		w, a, _, c := busyWorld(t, 1)
+		if paused {
+			c.process.busyUntil = time.Hour
+		}
+		for _, s := range w.stores {
+			var scan func()
+			scan = func() {
+				s.process.sendsAt = w.time + w.upTo(800*time.Millisecond)
+				w.after(800*time.Millisecond+w.upTo(time.Second), scan)
+			}
+			scan()
+		}
+		term := a.process.group(0).log.term
+		w.run(2 * time.Minute)
+		require.Equal(t, term, a.process.group(0).log.term)
+	}
+}
+
 func TestAnOldDiskAndALaggingReplicaWait(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
 	old := b.disk.clone()

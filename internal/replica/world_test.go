@@ -166,6 +166,7 @@ type process struct {
 	store     *store
 	started   time.Duration
 	busyUntil time.Duration // syncing, or paused
+	sendsAt   time.Duration // until then, what it sends waits for the CPU
 	inbox     []func()
 	doomed    bool           // the power goes at its next sync
 	owes      map[int]uint64 // by shard: an index that it must have applied to serve
@@ -280,6 +281,8 @@ func (p *process) send(to string, b []byte) {
 	if w.chance(w.noise) {
 		delay = w.upTo(3 * time.Second) // long enough to arrive after a restart of either end
 	}
+	p.sendsAt = max(p.sendsAt, w.time)
+	delay += p.sendsAt - w.time
 	if since := max(p.store.tricklesFrom, w.store(to).tricklesFrom); since > 0 {
 		delay += w.time - since
 	}
@@ -291,6 +294,11 @@ func (p *process) send(to string, b []byte) {
 			q.do(func() { q.receive(p.name, v) })
 		}
 	})
+}
+
+func (p *process) lossy(to string) bool {
+	w := p.store.world
+	return w.noise > 0 || w.cut[[2]string{p.name, to}] || w.cut[[2]string{to, p.name}] || max(p.store.tricklesFrom, w.store(to).tricklesFrom) > 0
 }
 
 func (p *process) open(shard int) (Machine, error) {

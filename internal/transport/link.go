@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,8 @@ type link struct {
 	outbox    *outbox
 	// unconfirmed says that a message was sent since the peer was last heard.
 	unconfirmed atomic.Bool
+	conn        atomic.Pointer[net.TCPConn] // nil until it is made
+	lost        int64                       // packets, as of the last Lossy; Peer.mu guards it
 
 	mu       sync.Mutex
 	lastID   uint64
@@ -60,7 +63,7 @@ func (l *link) run() error {
 	}
 	conn, err := grpc.NewClient("passthrough:///"+node.RPC,
 		grpc.WithTransportCredentials(id.credentials()),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(l.dialTCP),
 		grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(window),
 		grpc.WithStaticConnWindowSize(window),

@@ -1,0 +1,38 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// longTrip is well beyond what a delayed ACK adds to TCP's round trip.
+const longTrip = 250 * time.Millisecond
+
+// A health is what the kernel knows of a connection.
+type health struct {
+	lost int64 // packets, so far
+	bad  bool  // it is backing off, or its round trips are long
+}
+
+// Lossy reports whether the network has lost or held up packets to the peer
+// since the last call. Kernels acknowledge packets however busy a process is, so
+// this tells a bad link from a starved or paused node, which no timer can.
+func (p *Peer) Lossy() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link == nil || p.link.conn.Load() == nil {
+		return false
+	}
+	before, h := p.link.lost, healthOf(p.link.conn.Load())
+	p.link.lost = h.lost
+	return h.bad || h.lost > before
+}
+
+func (l *link) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		l.conn.Store(conn.(*net.TCPConn))
+	}
+	return conn, err
+}

@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestLostPacketsAreNoticed(t *testing.T) {
+	l := listen(t)
+	serve(t, l, echo)
+	peer := peerAt(t, "c", l)
+	require.False(t, peer.Lossy())
+	_, err := peer.Call(t.Context(), "m", nil)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return !peer.Lossy() }, patience, 10*time.Millisecond)
+
+	raw, err := peer.connect().conn.Load().SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(fd uintptr) {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
+		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	}))
+	peer.Send("m", nil)
+	require.Eventually(t, peer.Lossy, patience, 10*time.Millisecond)
+}
