@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/bubble"
 	"github.com/fanoutdb/fanout/internal/failure"
 )
 
@@ -89,7 +90,7 @@ func (q *queue) drain() {
 }
 
 func TestCheapestThenOldestGoesFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := newQueue(t)
 		gone, cancel := context.WithCancel(t.Context())
 		q.add(gone, q.pool.Open(), 1)
@@ -105,7 +106,7 @@ func TestCheapestThenOldestGoesFirst(t *testing.T) {
 }
 
 func TestDearestIsShedFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := newQueue(t)
 		q.add(t.Context(), q.pool.Open(), 1e9)
 		for range maxQueue {
@@ -118,7 +119,7 @@ func TestDearestIsShedFirst(t *testing.T) {
 }
 
 func TestNoStageWaitsForEver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := newQueue(t)
 		q.add(t.Context(), q.pool.Open(), 1e9)
 		time.Sleep(maxWait / 2)

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/bubble"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
@@ -84,7 +85,7 @@ func (w *world) computes(t *testing.T, g steps.Grid) int {
 }
 
 func TestAnyMixOfQueriesAndWritesGivesTheTruth(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // reads take no time, so there is no grace
+	bubble.Test(t, func(t *testing.T) { // reads take no time, so there is no grace
 		for seed := range uint64(200) {
 			random, w := rand.New(rand.NewPCG(seed, 0)), newWorld()
 			for range 60 {
@@ -100,7 +101,7 @@ func TestAnyMixOfQueriesAndWritesGivesTheTruth(t *testing.T) {
 }
 
 func TestOnlyNewAndTouchedStepsAreComputed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld()
 		require.Equal(t, 101, w.computes(t, steps.Range(0, 1000, 10)))
 		require.Equal(t, 1, w.computes(t, steps.Range(10, 1010, 10)), "the window slides")
@@ -125,7 +126,7 @@ func TestGraceCoversOnlyLateWritesAheadOfTheSeal(t *testing.T) {
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w := newWorld()
 				w.latency = time.Second
 				before := w.ask(t, g)
@@ -141,7 +142,7 @@ func TestGraceCoversOnlyLateWritesAheadOfTheSeal(t *testing.T) {
 }
 
 func TestWorkInFlightRunsOnceAndOutlivesAFailure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, g := newWorld(), steps.Range(0, 1000, 10)
 		w.latency = time.Second
 		var readers sync.WaitGroup
@@ -162,7 +163,7 @@ func TestWorkInFlightRunsOnceAndOutlivesAFailure(t *testing.T) {
 }
 
 func TestOneOffQueriesDoNotPushOutAnExpensiveOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, g := newWorld(), steps.Range(0, 1000, 10)
 		w.Cache, w.latency = New(64<<10, nil), time.Second
 		w.ask(t, g)
@@ -177,7 +178,7 @@ func TestOneOffQueriesDoNotPushOutAnExpensiveOne(t *testing.T) {
 }
 
 func TestWaitersOfShedWorkStillRunOneAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, g := newWorld(), steps.Range(0, 1000, 10)
 		w.latency = time.Second
 		var tries atomic.Int32

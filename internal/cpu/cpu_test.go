@@ -4,14 +4,15 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/bubble"
 )
 
 func TestSmallWorkOvertakesLargeWhichKeepsItsOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := NewScheduler(2)
 		ended := make(chan string, 5)
 		var tasks sync.WaitGroup

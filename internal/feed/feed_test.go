@@ -3,7 +3,6 @@ package feed
 import (
 	"math"
 	"math/rand/v2"
-	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -11,9 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/bubble"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/transport/transporttest"
 )
 
 // A fakeStore holds every shard, all equally far.
@@ -37,23 +38,23 @@ func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 	return all
 }
 
-// watch follows three stores that stand at the given progress.
+// watch follows three stores that stand at the given progress, inside a bubble.
 func watch(t *testing.T, now func() time.Time, progress ...Progress) (*Watcher, []*fakeStore) {
 	layout, err := topology.New(3, 1)
 	require.NoError(t, err)
+	var network transporttest.Network
 	var stores []*fakeStore
 	for i, p := range progress {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		layout.Nodes[i].RPC = l.Addr().String()
+		layout.Nodes[i].RPC = layout.Nodes[i].Name
 		s := &fakeStore{progress: p, server: transport.NewServer(transport.Identity{Node: layout.Nodes[i].Name})}
 		s.Publisher = NewPublisher(s, time.Now)
 		s.server.Handle(Method, s.Serve)
-		go s.server.Serve(l)
+		go s.server.Serve(network.Listen(layout.Nodes[i].RPC))
 		t.Cleanup(s.server.Close)
 		stores = append(stores, s)
 	}
 	peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
+	peers.Dial = network.Dial
 	w := Watch("query-0", layout, peers, now)
 	t.Cleanup(func() { w.Close(); peers.Close() })
 	require.Eventually(t, func() bool {
@@ -64,40 +65,44 @@ func watch(t *testing.T, now func() time.Time, progress ...Progress) (*Watcher, 
 }
 
 func TestNoViewMissesAnAnnouncedBackfill(t *testing.T) {
-	w, stores := watch(t, time.Now, Progress{Serving: true, SafeTime: 1000})
-	s := stores[0]
-	for i := range int64(50) {
-		backfill := Change{MinT: -i, MaxT: 0, Stamp: 1000 + i, Backfill: true}
-		s.mu.Lock()
-		s.changes, s.progress.SafeTime = Changes{backfill}, backfill.Stamp
-		s.mu.Unlock()
-		require.NoError(t, s.Announce(t.Context()))
-		if v, _, err := w.Cover(t.Context(), 0, 0, 0); err == nil {
-			require.Equal(t, backfill.Stamp, v.Changes.newest(-i, -i))
+	bubble.Test(t, func(t *testing.T) {
+		w, stores := watch(t, time.Now, Progress{Serving: true, SafeTime: 1000})
+		s := stores[0]
+		for i := range int64(50) {
+			backfill := Change{MinT: -i, MaxT: 0, Stamp: 1000 + i, Backfill: true}
+			s.mu.Lock()
+			s.changes, s.progress.SafeTime = Changes{backfill}, backfill.Stamp
+			s.mu.Unlock()
+			require.NoError(t, s.Announce(t.Context()))
+			if v, _, err := w.Cover(t.Context(), 0, 0, 0); err == nil {
+				require.Equal(t, backfill.Stamp, v.Changes.newest(-i, -i))
+			}
 		}
-	}
+	})
 }
 
 func TestOneReplicaCoversOnlyWhatItCanVouchFor(t *testing.T) {
-	now := time.Now().UnixMilli()
-	current := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
-	behind := Progress{Serving: true, SafeTime: now - 60_000, Seal: now - 3_660_000}
-	w, stores := watch(t, time.Now, behind, current, current)
-	require.Equal(t, "store-0", w.View().Shards[0][2].Store, "the stale replica comes last, even in the query node's zone")
+	bubble.Test(t, func(t *testing.T) {
+		now := time.Now().UnixMilli()
+		current := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
+		behind := Progress{Serving: true, SafeTime: now - 60_000, Seal: now - 3_660_000}
+		w, stores := watch(t, time.Now, behind, current, current)
+		require.Equal(t, "store-0", w.View().Shards[0][2].Store, "the stale replica comes last, even in the query node's zone")
 
-	stores[1].server.Close()
-	stores[2].server.Close()
-	var err error
-	require.Eventually(t, func() bool {
-		_, _, err = w.Cover(t.Context(), 0, now, now)
-		return err != nil
-	}, 20*time.Second, time.Millisecond)
-	require.Equal(t, failure.Unavailable, failure.KindOf(err))
-	require.ErrorContains(t, err, "shards 0, 1, 2")
+		stores[1].server.Close()
+		stores[2].server.Close()
+		var err error
+		require.Eventually(t, func() bool {
+			_, _, err = w.Cover(t.Context(), 0, now, now)
+			return err != nil
+		}, 20*time.Second, time.Millisecond)
+		require.Equal(t, failure.Unavailable, failure.KindOf(err))
+		require.ErrorContains(t, err, "shards 0, 1, 2")
 
-	v, _, err := w.Cover(t.Context(), 0, now-50_000, now-50_000)
-	require.NoError(t, err)
-	require.Equal(t, current.Seal, v.Seal, "the seal never moves back")
+		v, _, err := w.Cover(t.Context(), 0, now-50_000, now-50_000)
+		require.NoError(t, err)
+		require.Equal(t, current.Seal, v.Seal, "the seal never moves back")
+	})
 }
 
 func TestAReplicaThatMissedAWriteBehindTheSealCannotVouch(t *testing.T) {
@@ -109,26 +114,30 @@ func TestAReplicaThatMissedAWriteBehindTheSealCannotVouch(t *testing.T) {
 }
 
 func TestFollowersCanVouchForTheSealOnceTheLeaderIsGone(t *testing.T) {
-	now := time.Now().UnixMilli()
-	follower := Progress{Serving: true, SafeTime: now - 200, Seal: now - 30_200}
-	w, stores := watch(t, time.Now, follower, follower, follower)
-	leader := stores[0]
-	leader.mu.Lock()
-	leader.progress = Progress{Serving: true, SafeTime: now, Seal: now - 30_000}
-	leader.changes = Changes{{MinT: now - 35_000, MaxT: now - 25_000, Stamp: now}}
-	leader.mu.Unlock()
-	require.Eventually(t, func() bool { return w.View().Heard == now }, 20*time.Second, time.Millisecond)
+	bubble.Test(t, func(t *testing.T) {
+		now := time.Now().UnixMilli()
+		follower := Progress{Serving: true, SafeTime: now - 200, Seal: now - 30_200}
+		w, stores := watch(t, time.Now, follower, follower, follower)
+		leader := stores[0]
+		leader.mu.Lock()
+		leader.progress = Progress{Serving: true, SafeTime: now, Seal: now - 30_000}
+		leader.changes = Changes{{MinT: now - 35_000, MaxT: now - 25_000, Stamp: now}}
+		leader.mu.Unlock()
+		require.Eventually(t, func() bool { return w.View().Heard == now }, 20*time.Second, time.Millisecond)
 
-	v, demand, err := w.Cover(t.Context(), 0, now, now)
-	require.NoError(t, err)
-	require.Equal(t, follower.Seal, v.Seal)
-	require.True(t, demand.MetBy(follower))
+		v, demand, err := w.Cover(t.Context(), 0, now, now)
+		require.NoError(t, err)
+		require.Equal(t, follower.Seal, v.Seal)
+		require.True(t, demand.MetBy(follower))
+	})
 }
 
 func TestAQueryNodeWithAWrongClockRefuses(t *testing.T) {
-	w, _ := watch(t, func() time.Time { return time.Now().Add(-time.Minute) }, Progress{Serving: true, SafeTime: math.MaxInt64 / 2})
-	_, _, err := w.Cover(t.Context(), 0, 0, 0)
-	require.ErrorContains(t, err, "clock of query-0")
+	bubble.Test(t, func(t *testing.T) {
+		w, _ := watch(t, func() time.Time { return time.Now().Add(-time.Minute) }, Progress{Serving: true, SafeTime: math.MaxInt64 / 2})
+		_, _, err := w.Cover(t.Context(), 0, 0, 0)
+		require.ErrorContains(t, err, "clock of query-0")
+	})
 }
 
 func TestTheLogNeverForgetsAChange(t *testing.T) {
@@ -150,43 +159,47 @@ func TestTheLogNeverForgetsAChange(t *testing.T) {
 
 // A backfill waits only for the stores that its own query node knows to hold the shard.
 func TestAFormerHolderThatMissedABackfillDoesNotVouch(t *testing.T) {
-	now := time.Now().UnixMilli()
-	progress := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
-	w, stores := watch(t, time.Now, progress, progress)
-	w.mu.Lock()
-	w.stores[0].placed = nil
-	w.mu.Unlock()
-	current := stores[1]
-	current.mu.Lock()
-	current.changes, current.progress.SafeTime = Changes{{MinT: 5, MaxT: 5, Stamp: now + 1, Backfill: true}}, now+1
-	current.mu.Unlock()
-	require.Eventually(t, func() bool { return w.View().Heard == now+1 }, 20*time.Second, time.Millisecond)
+	bubble.Test(t, func(t *testing.T) {
+		now := time.Now().UnixMilli()
+		progress := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
+		w, stores := watch(t, time.Now, progress, progress)
+		w.mu.Lock()
+		w.stores[0].placed = nil
+		w.mu.Unlock()
+		current := stores[1]
+		current.mu.Lock()
+		current.changes, current.progress.SafeTime = Changes{{MinT: 5, MaxT: 5, Stamp: now + 1, Backfill: true}}, now+1
+		current.mu.Unlock()
+		require.Eventually(t, func() bool { return w.View().Heard == now+1 }, 20*time.Second, time.Millisecond)
 
-	current.server.Close()
-	require.Eventually(t, func() bool {
-		_, _, err := w.Cover(t.Context(), 0, 10, 10)
-		return err != nil && strings.Contains(err.Error(), "store-0: it has missed a backfill")
-	}, 5*time.Second, time.Millisecond)
+		current.server.Close()
+		require.Eventually(t, func() bool {
+			_, _, err := w.Cover(t.Context(), 0, 10, 10)
+			return err != nil && strings.Contains(err.Error(), "store-0: it has missed a backfill")
+		}, 5*time.Second, time.Millisecond)
+	})
 }
 
 func TestAStaleReplicaIsNoHedgeWhileACurrentOneLives(t *testing.T) {
-	now := time.Now().UnixMilli()
-	current := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
-	behind := Progress{Serving: true, SafeTime: now - 60_000, Seal: now - 3_660_000}
-	w, stores := watch(t, time.Now, behind, current, current)
-	late := Change{MinT: now - 600_000, MaxT: now - 600_000, Stamp: now - 30_000}
-	w.mu.Lock()
-	w.changes.add(late)
-	w.view = nil
-	w.mu.Unlock()
-	metByBehind := func() bool {
-		_, demand, err := w.Cover(t.Context(), late.MinT, late.MaxT, late.MaxT)
-		require.NoError(t, err)
-		return demand.MetBy(behind)
-	}
-	require.False(t, metByBehind())
+	bubble.Test(t, func(t *testing.T) {
+		now := time.Now().UnixMilli()
+		current := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
+		behind := Progress{Serving: true, SafeTime: now - 60_000, Seal: now - 3_660_000}
+		w, stores := watch(t, time.Now, behind, current, current)
+		late := Change{MinT: now - 600_000, MaxT: now - 600_000, Stamp: now - 30_000}
+		w.mu.Lock()
+		w.changes.add(late)
+		w.view = nil
+		w.mu.Unlock()
+		metByBehind := func() bool {
+			_, demand, err := w.Cover(t.Context(), late.MinT, late.MaxT, late.MaxT)
+			require.NoError(t, err)
+			return demand.MetBy(behind)
+		}
+		require.False(t, metByBehind())
 
-	stores[1].server.Close()
-	stores[2].server.Close()
-	require.Eventually(t, metByBehind, 20*time.Second, time.Millisecond)
+		stores[1].server.Close()
+		stores[2].server.Close()
+		require.Eventually(t, metByBehind, 20*time.Second, time.Millisecond)
+	})
 }

@@ -23,15 +23,17 @@ import (
 	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/transport/transporttest"
 )
 
-// A cluster is three real stores and a router in this process.
+// A cluster is three real stores and a router inside a synctest bubble.
 type cluster struct {
-	t      *testing.T
-	layout *topology.Topology
-	router *Router
-	pool   *budget.Pool
-	stores []*testStore
+	t       *testing.T
+	network transporttest.Network
+	layout  *topology.Topology
+	router  *Router
+	pool    *budget.Pool
+	stores  []*testStore
 }
 
 type testStore struct {
@@ -65,15 +67,14 @@ func startCluster(t *testing.T) *cluster {
 	require.NoError(t, err)
 	c := &cluster{t: t, layout: layout, pool: budget.NewPool("query-0", 64<<20)}
 	for i := range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		layout.Nodes[i].RPC = listener.Addr().String()
-		c.stores = append(c.stores, &testStore{Listener: listener})
+		layout.Nodes[i].RPC = layout.Nodes[i].Name
+		c.stores = append(c.stores, &testStore{Listener: c.network.Listen(layout.Nodes[i].RPC)})
 	}
 	for i, s := range c.stores {
-		s.start(t, layout, layout.Nodes[i].Name)
+		c.start(s, layout.Nodes[i].Name)
 	}
 	peers := transport.NewPeers(transport.Identity{Cluster: layout.Cluster, Node: "query-0"}, layout)
+	peers.Dial = c.network.Dial
 	c.router = New(Config{Shards: 3, Holders: func(id int) []string { return layout.Shards[id] }, Peers: peers, Pool: c.pool, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(func() {
 		for _, s := range c.stores {
@@ -89,9 +90,11 @@ func startCluster(t *testing.T) *cluster {
 	return c
 }
 
-func (s *testStore) start(t *testing.T, layout *topology.Topology, name string) {
+func (c *cluster) start(s *testStore, name string) {
+	t, layout := c.t, c.layout
 	dir, id := t.TempDir(), transport.Identity{Cluster: layout.Cluster, Node: name}
 	server, peers := transport.NewServer(id), transport.NewPeers(id, layout)
+	peers.Dial = c.network.Dial
 	require.NoError(t, store.Init(dir, layout, name))
 	var err error
 	s.Node, err = store.Open(store.Config{

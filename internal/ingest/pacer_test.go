@@ -3,14 +3,15 @@ package ingest
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/bubble"
 )
 
 func TestPacerHoldsBatchesOnlyUnderLoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const shards = 300
 		round := shards * time.Second / batchesPerSecond
 		p := newPacer(shards)

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -16,6 +15,8 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/bubble"
 )
 
 const day = int64(24 * 60 * 60 * 1000)
@@ -34,180 +35,187 @@ func spread(t int64, v float64, want map[string][]float64) []prompb.TimeSeries {
 }
 
 func TestRefusedSamplesAreNamedAndTheOthersKept(t *testing.T) {
-	t.Parallel()
-	c, now := startCluster(t), time.Now().UnixMilli()
-	requireStatus(t, http.StatusNoContent, c.write(point("twice", now, 1)))
-	nameless := point("nameless", now, 1)
-	nameless.Labels = nameless.Labels[1:]
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(point("twice", now, 1)))
+		nameless := point("nameless", now, 1)
+		nameless.Labels = nameless.Labels[1:]
 
-	reply := c.write(point("old", now-day, 1), point("good", now, 2), point("new", now+day, 1), point("twice", now, 9), point("twice", now, 1), nameless)
-	requireStatus(t, http.StatusBadRequest, reply)
-	require.Regexp(t, fmt.Sprintf(`instance="old"} at %d .* seal`, now-day), reply.Body.String())
-	require.Regexp(t, fmt.Sprintf(`instance="new"} at %d .* 10 minutes ahead`, now+day), reply.Body.String())
-	require.Regexp(t, fmt.Sprintf(`instance="twice"} at %d .* conflict`, now), reply.Body.String())
-	require.Regexp(t, `instance="nameless"}.* no metric name`, reply.Body.String())
-	for _, reason := range []string{"sealed", "too_new", "conflict", "invalid"} {
-		require.Equal(t, 1.0, testutil.ToFloat64(c.router.metrics.refused.WithLabelValues(reason)), reason)
-	}
-	c.requireStored(map[string][]float64{"good": {2}, "twice": {1}})
+		reply := c.write(point("old", now-day, 1), point("good", now, 2), point("new", now+day, 1), point("twice", now, 9), point("twice", now, 1), nameless)
+		requireStatus(t, http.StatusBadRequest, reply)
+		require.Regexp(t, fmt.Sprintf(`instance="old"} at %d .* seal`, now-day), reply.Body.String())
+		require.Regexp(t, fmt.Sprintf(`instance="new"} at %d .* 10 minutes ahead`, now+day), reply.Body.String())
+		require.Regexp(t, fmt.Sprintf(`instance="twice"} at %d .* conflict`, now), reply.Body.String())
+		require.Regexp(t, `instance="nameless"}.* no metric name`, reply.Body.String())
+		for _, reason := range []string{"sealed", "too_new", "conflict", "invalid"} {
+			require.Equal(t, 1.0, testutil.ToFloat64(c.router.metrics.refused.WithLabelValues(reason)), reason)
+		}
+		c.requireStored(map[string][]float64{"good": {2}, "twice": {1}})
+	})
 }
 
 func TestVersion2CountsWhatItWrote(t *testing.T) {
-	t.Parallel()
-	c, now := startCluster(t), time.Now().UnixMilli()
-	whole, fractional, broken := tsdbutil.GenerateTestHistogram(1), tsdbutil.GenerateTestFloatHistogram(2), tsdbutil.GenerateTestHistogram(3)
-	broken.Count++
-	body := compress(&writev2.Request{
-		Symbols: []string{"", "__name__", "up", "instance", "a", "b"},
-		Timeseries: []writev2.TimeSeries{{
-			LabelsRefs: []uint32{1, 2, 3, 4},
-			Samples:    []writev2.Sample{{Timestamp: now, Value: 2}, {Timestamp: now - 1, Value: 1}, {Timestamp: now - day, Value: 3}},
-			Exemplars:  []writev2.Exemplar{{Timestamp: now}},
-		}, {
-			LabelsRefs: []uint32{1, 2, 3, 5},
-			Histograms: []writev2.Histogram{
-				writev2.FromIntHistogram(0, now, whole), writev2.FromFloatHistogram(0, now+1, fractional),
-				writev2.FromIntHistogram(0, now+2, broken), writev2.FromIntHistogram(0, now+day, whole),
-			},
-		}},
-	})
-	for range 2 {
-		reply := post(c.router.ServeWrite, mediaType+";proto="+message2, body)
-		requireStatus(t, http.StatusBadRequest, reply)
-		require.Contains(t, reply.Body.String(), "refused 3 ")
-		for kind, count := range map[string]string{"Samples": "2", "Histograms": "2", "Exemplars": "0"} {
-			require.Equal(t, count, reply.Header().Get("X-Prometheus-Remote-Write-"+kind+"-Written"), kind)
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		whole, fractional, broken := tsdbutil.GenerateTestHistogram(1), tsdbutil.GenerateTestFloatHistogram(2), tsdbutil.GenerateTestHistogram(3)
+		broken.Count++
+		body := compress(&writev2.Request{
+			Symbols: []string{"", "__name__", "up", "instance", "a", "b"},
+			Timeseries: []writev2.TimeSeries{{
+				LabelsRefs: []uint32{1, 2, 3, 4},
+				Samples:    []writev2.Sample{{Timestamp: now, Value: 2}, {Timestamp: now - 1, Value: 1}, {Timestamp: now - day, Value: 3}},
+				Exemplars:  []writev2.Exemplar{{Timestamp: now}},
+			}, {
+				LabelsRefs: []uint32{1, 2, 3, 5},
+				Histograms: []writev2.Histogram{
+					writev2.FromIntHistogram(0, now, whole), writev2.FromFloatHistogram(0, now+1, fractional),
+					writev2.FromIntHistogram(0, now+2, broken), writev2.FromIntHistogram(0, now+day, whole),
+				},
+			}},
+		})
+		for range 2 {
+			reply := post(c.router.ServeWrite, mediaType+";proto="+message2, body)
+			requireStatus(t, http.StatusBadRequest, reply)
+			require.Contains(t, reply.Body.String(), "refused 3 ")
+			for kind, count := range map[string]string{"Samples": "2", "Histograms": "2", "Exemplars": "0"} {
+				require.Equal(t, count, reply.Header().Get("X-Prometheus-Remote-Write-"+kind+"-Written"), kind)
+			}
 		}
-	}
-	c.requireStored(map[string][]float64{"a": {1, 2}, "b": {whole.Sum, fractional.Sum}})
+		c.requireStored(map[string][]float64{"a": {1, 2}, "b": {whole.Sum, fractional.Sum}})
+	})
 }
 
 func TestRequestsInOneBatchGetTheirOwnRefusals(t *testing.T) {
-	t.Parallel()
-	c, now := startCluster(t), time.Now().UnixMilli()
-	want := map[string][]float64{}
-	replies := make([]*httptest.ResponseRecorder, 200)
-	var senders sync.WaitGroup
-	for i := range replies {
-		series := spread(now+int64(i), float64(i), want)
-		if i%3 == 0 {
-			series = append(series, point(fmt.Sprint("late-", i), now-day, 0))
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		want := map[string][]float64{}
+		replies := make([]*httptest.ResponseRecorder, 200)
+		var senders sync.WaitGroup
+		for i := range replies {
+			series := spread(now+int64(i), float64(i), want)
+			if i%3 == 0 {
+				series = append(series, point(fmt.Sprint("late-", i), now-day, 0))
+			}
+			senders.Go(func() { replies[i] = c.write(series...) })
 		}
-		senders.Go(func() { replies[i] = c.write(series...) })
-	}
-	senders.Wait()
-	for i, reply := range replies {
-		if i%3 == 0 {
-			require.Regexp(t, fmt.Sprintf(`^refused 1 .*"late-%d"`, i), reply.Body.String())
-		} else {
-			requireStatus(t, http.StatusNoContent, reply)
+		senders.Wait()
+		for i, reply := range replies {
+			if i%3 == 0 {
+				require.Regexp(t, fmt.Sprintf(`^refused 1 .*"late-%d"`, i), reply.Body.String())
+			} else {
+				requireStatus(t, http.StatusNoContent, reply)
+			}
 		}
-	}
-	require.Less(t, testutil.ToFloat64(c.router.metrics.batches), float64(3*len(replies)), "no requests shared a batch")
-	c.requireStored(want)
+		require.Less(t, testutil.ToFloat64(c.router.metrics.batches), float64(3*len(replies)), "no requests shared a batch")
+		c.requireStored(want)
+	})
 }
 
 func TestLongSeriesIsSplitOverEntries(t *testing.T) {
-	t.Parallel()
-	c, start := startCluster(t), time.Now().UnixMilli()-day
-	series := point("long", start, 0.5)
-	want := []float64{0.5}
-	for i := range 250_000 {
-		want = append(want, float64(i)+0.25)
-		series.Samples = append(series.Samples, prompb.Sample{Timestamp: start + 1 + int64(i), Value: float64(i) + 0.25})
-	}
-	requireStatus(t, http.StatusNoContent, c.backfill(series))
-	require.Greater(t, testutil.ToFloat64(c.router.metrics.batches), 1.0)
-	c.requireStored(map[string][]float64{"long": want})
+	bubble.Test(t, func(t *testing.T) {
+		c, start := startCluster(t), time.Now().UnixMilli()-day
+		series := point("long", start, 0.5)
+		want := []float64{0.5}
+		for i := range 250_000 {
+			want = append(want, float64(i)+0.25)
+			series.Samples = append(series.Samples, prompb.Sample{Timestamp: start + 1 + int64(i), Value: float64(i) + 0.25})
+		}
+		requireStatus(t, http.StatusNoContent, c.backfill(series))
+		require.Greater(t, testutil.ToFloat64(c.router.metrics.batches), 1.0)
+		c.requireStored(map[string][]float64{"long": want})
+	})
 }
 
 // The request is not sent again: the router itself must notice the new leader.
 func TestWriteOutlivesASilentLeader(t *testing.T) {
-	t.Parallel()
-	c, now := startCluster(t), time.Now().UnixMilli()
-	want := map[string][]float64{}
-	requireStatus(t, http.StatusNoContent, c.write(spread(now, 1, want)...))
-	leader := c.leaderOf(0)
-	leader.deaf.Store(true)
-	requireStatus(t, http.StatusNoContent, c.write(spread(now+1, 2, want)...))
-	leader.deaf.Store(false)
-	c.requireStored(want)
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		want := map[string][]float64{}
+		requireStatus(t, http.StatusNoContent, c.write(spread(now, 1, want)...))
+		leader := c.leaderOf(0)
+		leader.deaf.Store(true)
+		requireStatus(t, http.StatusNoContent, c.write(spread(now+1, 2, want)...))
+		leader.deaf.Store(false)
+		c.requireStored(want)
+	})
 }
 
 func TestWriteGoesAroundAStuckLink(t *testing.T) {
-	t.Parallel()
-	c, now := startCluster(t), time.Now().UnixMilli()
-	want := map[string][]float64{}
-	hole, err := net.Listen("tcp", "127.0.0.1:0") // it never answers
-	require.NoError(t, err)
-	defer hole.Close()
-	askew := *c.layout
-	askew.Nodes = slices.Clone(askew.Nodes)
-	askew.Nodes[slices.Index(c.stores, c.leaderOf(0))].RPC = hole.Addr().String()
-	c.router.peers.SetTopology(&askew)
-	for i := range 3 {
-		requireStatus(t, http.StatusNoContent, c.write(spread(now+int64(i), 1, want)...))
-	}
-	c.requireStored(want)
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		want := map[string][]float64{}
+		c.network.Listen("hole") // it never answers
+		askew := *c.layout
+		askew.Nodes = slices.Clone(askew.Nodes)
+		askew.Nodes[slices.Index(c.stores, c.leaderOf(0))].RPC = "hole"
+		c.router.peers.SetTopology(&askew)
+		for i := range 3 {
+			requireStatus(t, http.StatusNoContent, c.write(spread(now+int64(i), 1, want)...))
+		}
+		c.requireStored(want)
+	})
 }
 
 func TestWriteWithoutAQuorumNamesTheShards(t *testing.T) {
-	t.Parallel()
-	c, now := startCluster(t), time.Now().UnixMilli()
-	want := map[string][]float64{}
-	series := spread(now, 1, want)
-	c.stores[0].deaf.Store(true)
-	c.stores[1].deaf.Store(true)
-	reply := c.write(series...)
-	requireStatus(t, http.StatusServiceUnavailable, reply)
-	require.Contains(t, reply.Body.String(), "shards [0 1 2]")
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		want := map[string][]float64{}
+		series := spread(now, 1, want)
+		c.stores[0].deaf.Store(true)
+		c.stores[1].deaf.Store(true)
+		reply := c.write(series...)
+		requireStatus(t, http.StatusServiceUnavailable, reply)
+		require.Contains(t, reply.Body.String(), "shards [0 1 2]")
 
-	c.stores[1].deaf.Store(false)
-	requireStatus(t, http.StatusNoContent, c.write(series...))
-	c.stores[0].deaf.Store(false)
-	c.requireStored(want)
+		c.stores[1].deaf.Store(false)
+		requireStatus(t, http.StatusNoContent, c.write(series...))
+		c.stores[0].deaf.Store(false)
+		c.requireStored(want)
+	})
 }
 
 func TestBackfillNeedsEveryReplica(t *testing.T) {
-	t.Parallel()
-	c, past := startCluster(t), time.Now().UnixMilli()-day
-	want := map[string][]float64{}
-	requireStatus(t, http.StatusNoContent, c.backfill(spread(past, 1, want)...))
-	for _, s := range c.stores {
-		require.Equal(t, want, s.values(t), "every replica has it before the reply")
-	}
-	requireStatus(t, http.StatusBadRequest, c.backfill(point("expired", past-30*day, 1)))
+	bubble.Test(t, func(t *testing.T) {
+		c, past := startCluster(t), time.Now().UnixMilli()-day
+		want := map[string][]float64{}
+		requireStatus(t, http.StatusNoContent, c.backfill(spread(past, 1, want)...))
+		for _, s := range c.stores {
+			require.Equal(t, want, s.values(t), "every replica has it before the reply")
+		}
+		requireStatus(t, http.StatusBadRequest, c.backfill(point("expired", past-30*day, 1)))
 
-	c.stores[2].deaf.Store(true)
-	reply := c.backfill(spread(past+1, 2, nil)...)
-	requireStatus(t, http.StatusServiceUnavailable, reply)
-	require.Contains(t, reply.Body.String(), "store-2")
-	c.stores[2].deaf.Store(false)
-	c.requireStored(want)
+		c.stores[2].deaf.Store(true)
+		reply := c.backfill(spread(past+1, 2, nil)...)
+		requireStatus(t, http.StatusServiceUnavailable, reply)
+		require.Contains(t, reply.Body.String(), "store-2")
+		c.stores[2].deaf.Store(false)
+		c.requireStored(want)
+	})
 }
 
 func TestStuckWritesLeaveMemoryForQueries(t *testing.T) {
-	t.Parallel()
-	c, now := startCluster(t), time.Now().UnixMilli()
-	wide := make([]prompb.TimeSeries, 40)
-	for i := range wide {
-		wide[i] = point(fmt.Sprintf("%050000d", i), now, 1)
-	}
-	for _, s := range c.stores {
-		s.deaf.Store(true)
-	}
-	var senders sync.WaitGroup
-	for !c.router.full() {
-		before := c.router.waiting.Load()
-		senders.Go(func() { c.write(wide...) })
-		require.Eventually(t, func() bool { return c.router.waiting.Load() > before }, time.Minute, time.Millisecond)
-	}
-	require.Contains(t, c.write(wide...).Body.String(), "too many samples are waiting")
-	require.Less(t, c.pool.Used(), c.pool.Size()*2/3)
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		wide := make([]prompb.TimeSeries, 40)
+		for i := range wide {
+			wide[i] = point(fmt.Sprintf("%050000d", i), now, 1)
+		}
+		for _, s := range c.stores {
+			s.deaf.Store(true)
+		}
+		var senders sync.WaitGroup
+		for !c.router.full() {
+			before := c.router.waiting.Load()
+			senders.Go(func() { c.write(wide...) })
+			require.Eventually(t, func() bool { return c.router.waiting.Load() > before }, time.Minute, time.Millisecond)
+		}
+		require.Contains(t, c.write(wide...).Body.String(), "too many samples are waiting")
+		require.Less(t, c.pool.Used(), c.pool.Size()*2/3)
 
-	for _, s := range c.stores {
-		s.deaf.Store(false)
-	}
-	senders.Wait()
-	requireStatus(t, http.StatusNoContent, c.write(wide...))
+		for _, s := range c.stores {
+			s.deaf.Store(false)
+		}
+		senders.Wait()
+		requireStatus(t, http.StatusNoContent, c.write(wide...))
+	})
 }

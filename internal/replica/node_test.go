@@ -18,8 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/bubble"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/transport/transporttest"
 )
 
 const patience = 30 * time.Second
@@ -81,9 +83,10 @@ func (m *fileMachine) Tick() []byte { return nil }
 func (m *fileMachine) Wipe() error  { return os.Remove(m.path) }
 func (m *fileMachine) Close() error { return nil }
 
-// A cluster is one shard on real sockets, files and clocks.
+// A cluster is one shard on real files.
 type cluster struct {
 	testing.TB
+	network  *transporttest.Network // nil for real sockets
 	logBytes int64
 	dir      string
 	topology *topology.Topology
@@ -92,13 +95,13 @@ type cluster struct {
 	want     []string
 }
 
-func newCluster(t *testing.T) *cluster {
-	t.Parallel()
-	return startCluster(t, 16<<10)
+// withCluster runs test in a bubble.
+func withCluster(t *testing.T, test func(*testing.T, *cluster)) {
+	bubble.Test(t, func(t *testing.T) { test(t, startCluster(t, new(transporttest.Network), 16<<10)) })
 }
 
-func startCluster(t testing.TB, logBytes int64) *cluster {
-	c := &cluster{TB: t, logBytes: logBytes, dir: t.TempDir(), nodes: map[string]*Node{}, stop: map[string]func(){}, want: []string{seedData}}
+func startCluster(t testing.TB, network *transporttest.Network, logBytes int64) *cluster {
+	c := &cluster{TB: t, network: network, logBytes: logBytes, dir: t.TempDir(), nodes: map[string]*Node{}, stop: map[string]func(){}, want: []string{seedData}}
 	c.topology = &topology.Topology{Shards: [][]string{{"a", "b", "c"}}}
 	for _, name := range c.topology.Shards[0] {
 		require.NoError(t, Found(c.folder(name), name, c.topology.Shards))
@@ -116,16 +119,27 @@ func startCluster(t testing.TB, logBytes int64) *cluster {
 
 func (c *cluster) folder(name string) string { return filepath.Join(c.dir, name) }
 
-func (c *cluster) start(name string) {
+func (c *cluster) listen(name string) (l net.Listener, address string) {
+	if c.network != nil {
+		return c.network.Listen(name), name
+	}
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c, err)
+	return l, l.Addr().String()
+}
+
+func (c *cluster) start(name string) {
+	l, address := c.listen(name)
 	others := slices.DeleteFunc(slices.Clone(c.topology.Nodes), func(n topology.Node) bool { return n.Name == name })
-	c.topology = &topology.Topology{Shards: c.topology.Shards, Nodes: append(others, topology.Node{Name: name, RPC: l.Addr().String()})}
+	c.topology = &topology.Topology{Shards: c.topology.Shards, Nodes: append(others, topology.Node{Name: name, RPC: address})}
 	for _, n := range c.nodes {
 		n.cfg.Peers.SetTopology(c.topology)
 	}
 	id := transport.Identity{Cluster: c.dir, Node: name}
 	server, peers := transport.NewServer(id), transport.NewPeers(id, c.topology)
+	if c.network != nil {
+		peers.Dial = c.network.Dial
+	}
 	n, err := Start(Config{
 		Name: name, Dir: c.folder(name), Shards: c.topology.Shards, Peers: peers, Server: server, Now: time.Now, LogBytes: c.logBytes,
 		Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
@@ -189,84 +203,89 @@ func (c *cluster) requireAllWritten(names ...string) {
 }
 
 func TestWritesSurviveCompactionAndRestart(t *testing.T) {
-	c := newCluster(t)
-	c.write(60)
-	c.eventually("the log is cut", func() bool {
-		files, err := logIn(c.folder("a")).List()
-		return err == nil && len(files) <= keptSegments
+	withCluster(t, func(t *testing.T, c *cluster) {
+		c.write(60)
+		c.eventually("the log is cut", func() bool {
+			files, err := logIn(c.folder("a")).List()
+			return err == nil && len(files) <= keptSegments
+		})
+		for _, stop := range c.stop {
+			stop()
+		}
+		require.ErrorContains(t, Found(c.folder("a"), "a", c.topology.Shards), "already belongs")
+		c.start("a")
+		c.start("b")
+		c.eventually("a waits for c", func() bool { return c.nodes["a"].Group(0).Status().Problem == "waiting to compare logs with c" })
+		c.start("c")
+		c.requireAllWritten("a", "b", "c")
 	})
-	for _, stop := range c.stop {
-		stop()
-	}
-	require.ErrorContains(t, Found(c.folder("a"), "a", c.topology.Shards), "already belongs")
-	c.start("a")
-	c.start("b")
-	c.eventually("a waits for c", func() bool { return c.nodes["a"].Group(0).Status().Problem == "waiting to compare logs with c" })
-	c.start("c")
-	c.requireAllWritten("a", "b", "c")
 }
 
 func TestAnEmptyDiskGetsWhatTheLogNeverHeld(t *testing.T) {
-	c := newCluster(t)
-	c.write(3)
-	c.nodes["a"].HandOver(t.Context())
-	require.False(t, c.nodes["a"].Group(0).Status().Leader)
-	c.stop["a"]()
-	require.NoError(t, os.RemoveAll(c.folder("a")))
-	c.write(3)
-	c.start("a")
-	c.requireAllWritten("a")
+	withCluster(t, func(t *testing.T, c *cluster) {
+		c.write(3)
+		c.nodes["a"].HandOver(t.Context())
+		require.False(t, c.nodes["a"].Group(0).Status().Leader)
+		c.stop["a"]()
+		require.NoError(t, os.RemoveAll(c.folder("a")))
+		c.write(3)
+		c.start("a")
+		c.requireAllWritten("a")
+	})
 }
 
 func TestACorruptMachineIsReplaced(t *testing.T) {
-	c := newCluster(t)
-	c.write(3)
-	c.requireAllWritten("b")
-	m := c.nodes["b"].Group(0).Machine().(*fileMachine)
-	m.mu.Lock()
-	m.lines[0] = "flipped"
-	m.mu.Unlock()
-	c.nodes["b"].Group(0).ReportCorrupt(errors.New("bad checksum"))
-	c.eventually("it is restored", func() bool {
+	withCluster(t, func(t *testing.T, c *cluster) {
+		c.write(3)
+		c.requireAllWritten("b")
+		m := c.nodes["b"].Group(0).Machine().(*fileMachine)
 		m.mu.Lock()
-		defer m.mu.Unlock()
-		return m.lines[0] == seedData
+		m.lines[0] = "flipped"
+		m.mu.Unlock()
+		c.nodes["b"].Group(0).ReportCorrupt(errors.New("bad checksum"))
+		c.eventually("it is restored", func() bool {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			return m.lines[0] == seedData
+		})
+		c.requireAllWritten("b")
 	})
-	c.requireAllWritten("b")
 }
 
 func TestTwoLostDisksWaitForAnOperator(t *testing.T) {
-	c := newCluster(t)
-	c.write(3)
-	c.requireAllWritten("c")
-	for _, name := range []string{"a", "b"} {
-		c.stop[name]()
-		require.NoError(t, os.RemoveAll(c.folder(name)))
-	}
-	c.start("a")
-	c.start("b")
-	c.eventually("c asks for help", func() bool {
-		return strings.Contains(c.nodes["c"].Group(0).Status().Problem, "fanout recover --shard 0")
+	withCluster(t, func(t *testing.T, c *cluster) {
+		c.write(3)
+		c.requireAllWritten("c")
+		for _, name := range []string{"a", "b"} {
+			c.stop[name]()
+			require.NoError(t, os.RemoveAll(c.folder(name)))
+		}
+		c.start("a")
+		c.start("b")
+		c.eventually("c asks for help", func() bool {
+			return strings.Contains(c.nodes["c"].Group(0).Status().Problem, "fanout recover --shard 0")
+		})
+		require.Error(t, c.nodes["a"].Ready())
+		require.NoError(t, Recover(c.folder("c"), 0))
+		c.requireAllWritten("a", "b", "c")
 	})
-	require.Error(t, c.nodes["a"].Ready())
-	require.NoError(t, Recover(c.folder("c"), 0))
-	c.requireAllWritten("a", "b", "c")
 }
 
 func TestAReplicaMoves(t *testing.T) {
-	c := newCluster(t)
-	c.write(3)
-	c.topology = &topology.Topology{Nodes: c.topology.Nodes, Shards: [][]string{{"d", "b", "c"}}}
-	c.start("d")
-	for _, n := range c.nodes {
-		n.Place(c.topology.Shards)
-	}
-	c.eventually("a lets go", func() bool { return c.nodes["a"].Group(0) == nil })
-	require.NoFileExists(t, c.folder("a")+"/machine")
-	c.stop["a"]()
-	c.stop["b"]()
-	c.write(3)
-	c.requireAllWritten("c", "d")
+	withCluster(t, func(t *testing.T, c *cluster) {
+		c.write(3)
+		c.topology = &topology.Topology{Nodes: c.topology.Nodes, Shards: [][]string{{"d", "b", "c"}}}
+		c.start("d")
+		for _, n := range c.nodes {
+			n.Place(c.topology.Shards)
+		}
+		c.eventually("a lets go", func() bool { return c.nodes["a"].Group(0) == nil })
+		require.NoFileExists(t, c.folder("a")+"/machine")
+		c.stop["a"]()
+		c.stop["b"]()
+		c.write(3)
+		c.requireAllWritten("c", "d")
+	})
 }
 
 func FuzzEnvelope(f *testing.F) {
@@ -284,7 +303,7 @@ func FuzzEnvelope(f *testing.F) {
 func BenchmarkPropose(b *testing.B) {
 	for _, writers := range []int{1, 64} {
 		b.Run(fmt.Sprint(writers, " writers"), func(b *testing.B) {
-			c := startCluster(b, defaultLogBytes)
+			c := startCluster(b, nil, defaultLogBytes)
 			g, data := c.nodes["a"].Group(0), make([]byte, 1000)
 			c.eventually("a leads", func() bool { return g.Status().Leader })
 			b.ResetTimer()

@@ -254,7 +254,7 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 		}
 	}
 	if g.halfway == 0 && 2*g.done >= len(g.tasks) {
-		g.halfway = time.Since(g.started)
+		g.halfway = max(1, time.Since(g.started))
 	}
 	for _, rival := range rivals {
 		g.drop(rival)

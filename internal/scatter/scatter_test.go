@@ -8,12 +8,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/bubble"
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/transport/transporttest"
 )
 
 // A behaviour is how a store of the test cluster treats its calls.
@@ -56,20 +57,21 @@ type cluster struct {
 	resume func(store int, scan Scanner)
 }
 
-// start runs stores on loopback. The view calls them all fit, as it would in
-// the first moment of a fault.
+// start runs stores inside a bubble. The view calls them all fit, as it
+// would in the first moment of a fault.
 func start(t *testing.T, stores int, behave behaviour) cluster {
 	layout, err := topology.New(stores, 1)
 	require.NoError(t, err)
+	var network transporttest.Network
 	listeners := make([]net.Listener, stores)
 	for i := range listeners {
-		listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
+		layout.Nodes[i].RPC = layout.Nodes[i].Name
+		listeners[i] = network.Listen(layout.Nodes[i].RPC)
 		t.Cleanup(func() { listeners[i].Close() })
-		layout.Nodes[i].RPC = listeners[i].Addr().String()
 	}
 	scatterer := func(id transport.Identity) *Scatterer {
 		peers := transport.NewPeers(id, layout)
+		peers.Dial = network.Dial
 		t.Cleanup(peers.Close)
 		return New(peers, nil)
 	}
@@ -77,7 +79,7 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 		id := transport.Identity{Node: layout.Nodes[i].Name}
 		server := transport.NewServer(id)
 		scatterer(id).Serve(server, nil, scan)
-		t.Cleanup(func() { listeners[i].Close(); go server.Close() })
+		t.Cleanup(server.Close)
 		go server.Serve(listeners[i])
 	}
 	for i := range listeners {
@@ -140,51 +142,92 @@ func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
 	for name, behave := range cases {
 		for _, stores := range []int{11, directShards + 4} {
 			t.Run(fmt.Sprintf("%s, %d stores", name, stores), func(t *testing.T) {
-				t.Parallel()
-				c := start(t, stores, behave)
-				for _, steps := range []int{1, WideSteps, WideSteps, WideSteps} {
-					requireEachShardOnce(t, c, steps)
-				}
+				bubble.Test(t, func(t *testing.T) {
+					c := start(t, stores, behave)
+					for _, steps := range []int{1, WideSteps, WideSteps, WideSteps} {
+						requireEachShardOnce(t, c, steps)
+					}
+				})
 			})
 		}
 	}
 }
 
 func TestLostShardsAreNamed(t *testing.T) {
-	c := start(t, 6, unless(paused, func(store int) bool { return store >= 3 }))
-	_, err := c.run(t.Context(), 1)
-	require.Equal(t, failure.Unavailable, failure.KindOf(err))
-	require.ErrorContains(t, err, "shards 3, 4, 5 (store-3 is silent;")
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, 6, unless(paused, func(store int) bool { return store >= 3 }))
+		_, err := c.run(t.Context(), 1)
+		require.Equal(t, failure.Unavailable, failure.KindOf(err))
+		require.ErrorContains(t, err, "shards 3, 4, 5 (store-3 is silent;")
+	})
+}
+
+// A query may first wait for another that computes the same thing. Together they
+// must still name the shard within the time that one has.
+func TestASilenceIsCountedOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, 3, func(int) Scanner { return paused })
+		refusal := func() time.Duration {
+			began := time.Now()
+			_, err := c.run(t.Context(), 1)
+			require.ErrorContains(t, err, "is silent")
+			return time.Since(began)
+		}
+		first := refusal()
+		require.Greater(t, first, time.Second)
+		require.Less(t, first, 2*time.Second)
+		require.Less(t, refusal(), lostChecks*checkEvery/2)
+	})
+}
+
+func TestAnEarlierSilenceIsNotHeldAgainstAStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, 3, func(int) Scanner { return paused })
+		for _, holder := range c.view.Shards[0] {
+			c.root.abandoned.Store(holder.Store, time.Now())
+		}
+		time.Sleep(time.Second)
+		for _, holder := range c.view.Shards[0] {
+			c.root.peers.Get(holder.Store).Silence()
+		}
+		time.Sleep(2 * time.Second) // as if this node were starved, and had checked nothing
+		time.AfterFunc(lostChecks*checkEvery/2, func() { c.resume(2, working) })
+		requireEachShardOnce(t, c, 1)
+	})
 }
 
 func TestARefusedQueryIsNotALostReplica(t *testing.T) {
-	for _, kind := range []failure.Kind{failure.Execution, failure.Busy} {
-		c := start(t, 3, func(int) Scanner { return failing(kind) })
-		_, err := c.run(t.Context(), 1)
-		require.Equal(t, kind, failure.KindOf(err))
-	}
+	bubble.Test(t, func(t *testing.T) {
+		for _, kind := range []failure.Kind{failure.Execution, failure.Busy} {
+			c := start(t, 3, func(int) Scanner { return failing(kind) })
+			_, err := c.run(t.Context(), 1)
+			require.Equal(t, kind, failure.KindOf(err))
+		}
+	})
 }
 
 func TestAQueryThatIsGivenUpStopsOnEveryStore(t *testing.T) {
-	const triples = (directShards + 3) / 3
-	ctx, giveUp := context.WithCancel(t.Context())
-	var started atomic.Int32
-	stopped := make(chan struct{}, 3*triples)
-	c := start(t, 3*triples, func(int) Scanner {
-		return func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
-			if started.Add(1) == triples {
-				giveUp()
+	bubble.Test(t, func(t *testing.T) {
+		const triples = (directShards + 3) / 3
+		ctx, giveUp := context.WithCancel(t.Context())
+		var started atomic.Int32
+		stopped := make(chan struct{}, 3*triples)
+		c := start(t, 3*triples, func(int) Scanner {
+			return func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+				if started.Add(1) == triples {
+					giveUp()
+				}
+				<-ctx.Done()
+				stopped <- struct{}{}
+				return Scan{}, ctx.Err()
 			}
-			<-ctx.Done()
-			stopped <- struct{}{}
-			return Scan{}, ctx.Err()
+		})
+		_, err := c.run(ctx, WideSteps)
+		require.ErrorIs(t, err, context.Canceled)
+		for range started.Load() {
+			<-stopped
 		}
 	})
-	_, err := c.run(ctx, WideSteps)
-	require.ErrorIs(t, err, context.Canceled)
-	for range started.Load() {
-		<-stopped
-	}
 }
 
 func TestHedgesAreCapped(t *testing.T) {
@@ -197,55 +240,61 @@ func TestHedgesAreCapped(t *testing.T) {
 }
 
 func TestWavesCoverEachShardOnce(t *testing.T) {
-	for _, wave := range []int{1, 4, 11} {
-		var largest atomic.Int64
-		watched := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
-			if len(shards) > wave {
-				largest.Store(int64(len(shards)))
+	bubble.Test(t, func(t *testing.T) {
+		for _, wave := range []int{1, 4, 11} {
+			var largest atomic.Int64
+			watched := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+				if len(shards) > wave {
+					largest.Store(int64(len(shards)))
+				}
+				return working(ctx, job, shards, a)
 			}
-			return working(ctx, job, shards, a)
+			c := start(t, 12, func(store int) Scanner { return []Scanner{failing(failure.Busy), paused, watched}[store%3] })
+			c.wave = wave
+			requireEachShardOnce(t, c, 1)
+			require.Zero(t, largest.Load())
 		}
-		c := start(t, 12, func(store int) Scanner { return []Scanner{failing(failure.Busy), paused, watched}[store%3] })
-		c.wave = wave
-		requireEachShardOnce(t, c, 1)
-		require.Zero(t, largest.Load())
-	}
+	})
 }
 
 func TestAFormerHolderIsNeverAsked(t *testing.T) {
-	c := start(t, 3, unless(failing(failure.Unavailable), func(store int) bool { return store != 2 }))
-	c.view.Shards[1][2] = feed.Holder{Store: "store-2", Former: true}
-	_, err := c.run(t.Context(), 1)
-	require.ErrorContains(t, err, "vouch for shard 1 (")
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, 3, unless(failing(failure.Unavailable), func(store int) bool { return store != 2 }))
+		c.view.Shards[1][2] = feed.Holder{Store: "store-2", Former: true}
+		_, err := c.run(t.Context(), 1)
+		require.ErrorContains(t, err, "vouch for shard 1 (")
+	})
 }
 
 // The first store is paused until its hedge has begun, and answers only once that has ended.
 func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
-	hedged, recalled := make(chan struct{}), make(chan struct{})
-	begin, end := sync.OnceFunc(func() { close(hedged) }), sync.OnceFunc(func() { close(recalled) })
-	hedge := func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
-		begin()
-		<-ctx.Done()
-		end()
-		return Scan{}, ctx.Err()
-	}
-	c := start(t, 3, func(store int) Scanner { return []Scanner{paused, hedge, hedge}[store] })
-	go func() {
-		<-hedged
-		c.resume(0, func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
-			select {
-			case <-recalled:
-			case <-time.After(20 * time.Second):
-				t.Error("the hedge goes on")
-			}
-			return working(ctx, job, shards, a)
-		})
-	}()
-	require.Positive(t, requireEachShardOnce(t, c, 1).Hedges)
+	bubble.Test(t, func(t *testing.T) {
+		hedged, recalled := make(chan struct{}), make(chan struct{})
+		begin, end := sync.OnceFunc(func() { close(hedged) }), sync.OnceFunc(func() { close(recalled) })
+		hedge := func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+			begin()
+			<-ctx.Done()
+			end()
+			return Scan{}, ctx.Err()
+		}
+		c := start(t, 3, func(store int) Scanner { return []Scanner{paused, hedge, hedge}[store] })
+		go func() {
+			<-hedged
+			c.resume(0, func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+				select {
+				case <-recalled:
+				case <-time.After(20 * time.Second):
+					t.Error("the hedge goes on")
+				}
+				return working(ctx, job, shards, a)
+			})
+		}()
+		require.Positive(t, requireEachShardOnce(t, c, 1).Hedges)
+	})
 }
 
 func TestRoundsFormOnlyUnderLoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var r rounds
 		// send has so many fragments join, evenly over some seconds. It returns how
 		// many moments they left at, and the longest wait.

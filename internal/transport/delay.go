@@ -19,12 +19,12 @@ const (
 type delay struct {
 	mu      sync.Mutex
 	average float64
-	at      int64 // uptime
+	at      time.Time
 }
 
 func (d *delay) fade() {
-	now := uptime()
-	d.average *= math.Exp(-float64(now-d.at) / float64(delayMemory))
+	now := time.Now()
+	d.average *= math.Exp(-float64(now.Sub(d.at)) / float64(delayMemory))
 	d.at = now
 }
 

@@ -44,8 +44,9 @@ type link struct {
 }
 
 func dial(p *Peer) *link {
-	p.askedAt.CompareAndSwap(0, uptime())
-	l := &link{peer: p, dialledAt: uptime(), outbox: newOutbox(), waiting: map[uint64]chan frame{}}
+	now := p.uptime()
+	p.askedAt.CompareAndSwap(0, now)
+	l := &link{peer: p, dialledAt: now, outbox: newOutbox(), waiting: map[uint64]chan frame{}}
 	l.ctx, l.fail = context.WithCancelCause(p.peers.ctx)
 	l.outbox.offer(frame{kind: kindPing})
 	go l.watch()
@@ -53,7 +54,7 @@ func dial(p *Peer) *link {
 	return l
 }
 
-func (l *link) age() time.Duration { return time.Duration(uptime() - l.dialledAt) }
+func (l *link) age() time.Duration { return time.Duration(l.peer.uptime() - l.dialledAt) }
 
 func (l *link) run() error {
 	id := l.peer.peers.id
@@ -63,7 +64,7 @@ func (l *link) run() error {
 	}
 	conn, err := grpc.NewClient("passthrough:///"+node.RPC,
 		grpc.WithTransportCredentials(id.credentials()),
-		grpc.WithContextDialer(l.dialTCP),
+		grpc.WithContextDialer(l.dial),
 		grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(window),
 		grpc.WithStaticConnWindowSize(window),
@@ -101,7 +102,7 @@ func (l *link) watch() {
 			return
 		case <-tick.C:
 		}
-		if l.idle() || time.Duration(uptime()-l.peer.heardAt.Load()) < giveUpAfter/4 {
+		if l.idle() || time.Duration(l.peer.uptime()-l.peer.heardAt.Load()) < giveUpAfter/4 {
 			continue
 		}
 		if silence := l.peer.Silence(); min(silence, l.age()) >= giveUpAfter+16*l.peer.peers.Delay() {
@@ -125,7 +126,7 @@ func (l *link) expect() (id uint64, reply <-chan frame, linger time.Duration) {
 	defer l.mu.Unlock()
 	l.lastID++
 	l.waiting[l.lastID] = c
-	now := uptime()
+	now := l.peer.uptime()
 	l.calls = l.calls*math.Exp(-float64(now-l.calledAt)/float64(callMemory)) + 1
 	l.calledAt = now
 	if l.calls > busyCalls {

@@ -29,10 +29,10 @@ func (p *Peer) Lossy() bool {
 	return h.bad || h.lost > before
 }
 
-func (l *link) dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err == nil {
-		l.conn.Store(conn.(*net.TCPConn))
+func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := l.peer.peers.Dial(ctx, address)
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		l.conn.Store(tcp)
 	}
 	return conn, err
 }

@@ -1,19 +1,25 @@
 package transport
 
 import (
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 func TestLostPacketsAreNoticed(t *testing.T) {
-	l := listen(t)
-	serve(t, l, echo)
-	peer := peerAt(t, "c", l)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	serveOn(t, l, echo)
+	peers := NewPeers(Identity{Cluster: "c", Node: "caller"}, &topology.Topology{Nodes: []topology.Node{{Name: "callee", RPC: l.Addr().String()}}})
+	defer peers.Close()
+	peer := peers.Get("callee")
 	require.False(t, peer.Lossy())
-	_, err := peer.Call(t.Context(), "m", nil)
+	_, err = peer.Call(t.Context(), "m", nil)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return !peer.Lossy() }, patience, 10*time.Millisecond)
 

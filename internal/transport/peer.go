@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,10 @@ const (
 
 // Peers is a node's way to the other nodes. It dials each on first use.
 type Peers struct {
+	// Dial uses TCP, unless it is replaced before the first call.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
+	started  time.Time
 	id       Identity
 	topology atomic.Pointer[topology.Topology]
 	ctx      context.Context
@@ -36,10 +41,14 @@ type Peers struct {
 
 // NewPeers dials as id, at the addresses in t. The caller closes it.
 func NewPeers(id Identity, t *topology.Topology) *Peers {
-	p := &Peers{id: id}
+	p := &Peers{Dial: dialTCP, id: id, started: time.Now()}
 	p.ctx, p.close = context.WithCancelCause(context.Background())
 	p.SetTopology(t)
 	return p
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
 // SetTopology changes the addresses that are dialled from now on.
@@ -77,9 +86,8 @@ type Peer struct {
 	link *link
 }
 
-var processStart = time.Now()
-
-func uptime() int64 { return int64(time.Since(processStart)) }
+// uptime starts at an hour, so that a reading of 0 is long ago and means never.
+func (p *Peer) uptime() int64 { return int64(time.Hour + time.Since(p.peers.started)) }
 
 func (p *Peer) Name() string { return p.name }
 
@@ -120,7 +128,7 @@ func (p *Peer) Send(method string, message []byte) bool {
 // sends the ping, so a caller that waits for a peer asks again and again. A
 // peer answers pings however long its calls take.
 func (p *Peer) Silence() time.Duration {
-	now := uptime()
+	now := p.uptime()
 	if asked := p.askedAt.Load(); asked != 0 {
 		p.connect() // a new link starts with a ping
 		return time.Duration(max(0, now-asked))
@@ -134,13 +142,13 @@ func (p *Peer) Silence() time.Duration {
 // Overdue is Silence without the ping: what is known already.
 func (p *Peer) Overdue() time.Duration {
 	if asked := p.askedAt.Load(); asked != 0 {
-		return time.Duration(uptime() - asked)
+		return time.Duration(p.uptime() - asked)
 	}
 	return 0
 }
 
 func (p *Peer) heard(l *link) {
-	now := uptime()
+	now := p.uptime()
 	p.heardAt.Store(now)
 	l.unconfirmed.Store(false)
 	if asked := p.askedAt.Swap(0); asked != 0 {

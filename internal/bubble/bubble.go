@@ -1,0 +1,18 @@
+// Package bubble runs a test on the fake clock of testing/synctest, so that its
+// outcome cannot depend on the speed of the machine.
+package bubble
+
+import (
+	"runtime"
+	"testing"
+	"testing/synctest"
+)
+
+// Test is synctest.Test on one thread, so its caller must not be a parallel test.
+// The race detector crashes when two threads fire one bubble's timers at once
+// (go.dev/issue/78156). It still finds races, which it does not need to see happen.
+func Test(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
+}
