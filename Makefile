@@ -14,9 +14,10 @@ demo: build
 
 # Go's test cache cannot see that test/ depends on the programs that it builds.
 # Its packages run one at a time, since the fault checker holds clusters to deadlines.
+# On a small machine so do the faults, which in CI then take an hour.
 test:
 	go test -timeout 30m $(TESTFLAGS) ./cmd/... ./internal/...
-	go test -timeout 30m $(TESTFLAGS) -count=1 -p 1 ./test/...
+	go test -timeout 80m $(TESTFLAGS) -count=1 -p 1 ./test/...
 	@scripts/skipped.sh
 
 lint:

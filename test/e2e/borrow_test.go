@@ -14,7 +14,6 @@ import (
 )
 
 func TestQueryNodesBorrowLongRanges(t *testing.T) {
-	t.Parallel()
 	c := harness.Up(t, "--stores", "3", "--queries", "2")
 	// Which node owns a metric is a matter of hashes, so there are enough for both.
 	const metrics, series, steps = 8, 10, 200

@@ -166,7 +166,6 @@ var (
 )
 
 func TestBounded(t *testing.T) {
-	t.Parallel()
 	c := upBounded(t)
 	answers := map[question]string{}
 

@@ -68,7 +68,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 		require.NoError(t, err)
 		parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 			if selector, ok := node.(*parser.VectorSelector); ok {
-				require.NotEmpty(t, monitor.Query(selector.Name, time.Now()).Vector(), selector.Name)
+				require.NotEmpty(t, monitor.Query(selector.Name+"[1h]", time.Now()).Matrix(), selector.Name) // the last scrape may have timed out
 			}
 			return nil
 		})

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -30,6 +31,12 @@ func TestExplainRunsNothingAndNeedsNoShard(t *testing.T) {
 	}
 	c.Query("x", now).OK()
 	before, healthy := counters(), explain()
+	harness.Eventually(t, func() error { // A cost that takes over a second is left out.
+		if healthy = explain(); healthy.Cost == nil {
+			return errors.New("there is no cost")
+		}
+		return nil
+	})
 	require.NotEmpty(t, before)
 	require.Contains(t, healthy.Text, "sum")
 	require.Equal(t, 1, healthy.Cost.Series)

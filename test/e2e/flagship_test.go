@@ -15,7 +15,6 @@ func lab(args ...string) []string { return append([]string{harness.Program("fano
 const flagship = "sum by (region) (rate(http_requests_total[5m]))"
 
 func TestFlagshipOnTheSmallFleet(t *testing.T) {
-	t.Parallel()
 	dir := t.TempDir()
 	harness.MustRun(t, lab("seed", "--dir", dir, "--stores", "6", "--dataset", "small")...)
 	c := harness.UpIn(t, dir)

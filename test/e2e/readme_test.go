@@ -19,7 +19,6 @@ const root = "../.."
 // TestReadme runs every line of the README that begins with a prompt. What it
 // prints must look like what the README shows, numbers and graphs aside.
 func TestReadme(t *testing.T) {
-	t.Parallel()
 	harness.Need(t, "make")
 	text, err := os.ReadFile(filepath.Join(root, "README.md"))
 	require.NoError(t, err)

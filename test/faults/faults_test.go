@@ -4,7 +4,6 @@ package faults
 import (
 	"flag"
 	"os"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -18,11 +17,7 @@ var all = flag.Bool("all", os.Getenv("CI") != "", "deal every fault, and hold ea
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// coresPerCluster keeps the clusters from starving each other, since the promises have deadlines.
-const coresPerCluster = 4
-
 func TestPromisesHold(t *testing.T) {
-	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
 	for i, f := range faults.All {
 		if !*all && !slices.Contains([]string{"kill-all", "pause-zone"}, f.Name) {
 			continue
@@ -40,8 +35,6 @@ func TestPromisesHold(t *testing.T) {
 				argv = append(argv, "--hold=3s")
 			}
 			t.Parallel()
-			turns <- struct{}{}
-			defer func() { <-turns }()
 			t.Log(harness.MustRun(t, argv...))
 		})
 	}

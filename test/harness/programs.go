@@ -5,12 +5,15 @@
 package harness
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -26,9 +29,18 @@ const Patience = 2 * time.Minute
 
 var binDir string
 
+// coresPerTest keeps parallel tests from starving each other's nodes, which
+// would then take each other for lost. A test that saturates the machine by
+// itself, or needs a prompt one, must not be parallel.
+const coresPerTest = 4
+
 // Main runs a package's tests, and removes the programs that they built. Call it from TestMain.
 func Main(m *testing.M) {
-	var err error
+	// The command line is parsed later, and so has the last word.
+	err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerTest)))
+	if err != nil {
+		panic(err)
+	}
 	if binDir, err = os.MkdirTemp("", "fanout-bin"); err != nil {
 		panic(err)
 	}

@@ -34,12 +34,13 @@ table ip %[1]s {
 }
 `
 
+var table = "fanout_lab_" + strconv.Itoa(os.Getpid())
+
 const rescanPeriod = 400 * time.Millisecond
 
 // Cut drops every RPC packet to or from the nodes until ctx ends. It needs
 // nftables, and the right to use it.
 func Cut(ctx context.Context, c *launch.Cluster, nodes ...*launch.Node) (err error) {
-	table := "fanout_lab_" + strconv.Itoa(os.Getpid())
 	var ports []string
 	healthy := map[uint64]bool{} // RPC ports
 	for _, n := range c.Nodes {

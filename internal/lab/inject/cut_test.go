@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,27 +14,27 @@ import (
 	"github.com/fanoutdb/fanout/internal/launch"
 )
 
-// listen counts the connections made to a new port.
-func listen(t *testing.T) (*net.TCPAddr, *atomic.Int64) {
+// listen tells, in order, where the connections to a new port come from.
+func listen(t *testing.T) (*net.TCPAddr, <-chan string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	var accepted atomic.Int64
+	accepted := make(chan string, 1<<16)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			accepted.Add(1)
+			accepted <- conn.RemoteAddr().String()
 			conn.Close()
 		}
 	}()
-	return listener.Addr().(*net.TCPAddr), &accepted
+	return listener.Addr().(*net.TCPAddr), accepted
 }
 
-func reachable(address net.Addr, patience time.Duration) bool {
-	conn, err := net.DialTimeout("tcp", address.String(), patience)
-	if err == nil {
-		conn.Close()
-	}
-	return err == nil
+// visit connects, and returns where from.
+func visit(t *testing.T, address net.Addr) string {
+	conn, err := net.DialTimeout("tcp", address.String(), 2*time.Minute)
+	require.NoError(t, err)
+	defer conn.Close()
+	return conn.LocalAddr().String()
 }
 
 func TestCutStopsANodeThatKeepsDialling(t *testing.T) {
@@ -53,7 +52,7 @@ func TestCutStopsANodeThatKeepsDialling(t *testing.T) {
 		{Name: "healthy", RPC: healthyPort.String(), PID: os.Getpid()},
 		{Name: "cut", RPC: cutPort.String(), PID: dialler.PID()},
 	}}
-	require.Eventually(t, func() bool { return accepted.Load() > 0 }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return len(accepted) > 0 }, time.Minute, 10*time.Millisecond)
 
 	ctx, heal := context.WithCancel(t.Context())
 	done := make(chan error, 1)
@@ -61,12 +60,14 @@ func TestCutStopsANodeThatKeepsDialling(t *testing.T) {
 	defer func() {
 		heal()
 		require.NoError(t, <-done)
-		require.True(t, reachable(cutPort, time.Minute))
+		visit(t, cutPort)
 	}()
-	require.Eventually(t, func() bool { return !reachable(cutPort, 500*time.Millisecond) }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return nft("list table ip "+table) == nil }, time.Minute, 10*time.Millisecond)
+	_, err = net.DialTimeout("tcp", cutPort.String(), 500*time.Millisecond)
+	require.Error(t, err)
 
-	before := accepted.Load()
-	require.True(t, reachable(healthyPort, time.Minute))
+	for first := visit(t, healthyPort); <-accepted != first; { // Those came before the cut.
+	}
 	time.Sleep(4 * time.Second) // two more of the cut node's SYNs, and many rescans
-	require.Equal(t, before+1, accepted.Load())
+	require.Equal(t, visit(t, healthyPort), <-accepted)
 }
