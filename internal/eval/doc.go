@@ -36,8 +36,9 @@
 //	aggregate.go  aggregations
 //	direct.go     the operators that dashboards put above their sums
 //	engine.go     all others, by Prometheus's engine; rows.go converts for it
+//	steady.go     keeps the order of its maps out of a tree that it gets whole
 //	growth.go     bounds what that engine can allocate
-//	notes.go      warnings and infos
+//	notes.go      warnings and infos; rivals.go if only one of several may stay
 //
 // # Stages that are too large to go on trust
 //

@@ -110,14 +110,18 @@ func (m *machine) runSteps(ctx context.Context, n *plan.Node, g steps.Grid, inpu
 		return nil, err
 	}
 	t := &steps.Table{Grid: g, Rows: rowsOf(value, g)}
-	if len(raised) == 0 || g.Len == 1 || !n.Divisible && !n.Counts() {
+	if len(raised) == 0 || !hasRivals(n) && (g.Len == 1 || !n.Divisible && !n.Counts()) {
 		raise(&t.Notes, n, raised, g.Len-1, g.Len)
 		return t, nil
 	}
 	// The engine does not say which steps raised an annotation, and the cache
 	// must know.
 	for step := range g.Len {
-		if _, raised, err = m.run(ctx, n, g.Slice(step, step+1), inputs, scanned); err != nil {
+		one := g.Slice(step, step+1)
+		if _, raised, err = m.run(ctx, n, one, inputs, scanned); len(raised) > 0 && hasRivals(n) {
+			raised, err = m.rivals(ctx, n, one, inputs)
+		}
+		if err != nil {
 			return nil, err
 		}
 		raise(&t.Notes, n, raised, step, g.Len)
@@ -143,6 +147,11 @@ func (m *machine) run(ctx context.Context, n *plan.Node, g steps.Grid, inputs []
 	*statement = parser.EvalStmt{
 		Expr:  n.Bind(scanned, func(i int) []storage.Series { return storageSeries(inputs[i].Table) }),
 		Start: time.UnixMilli(span.Start), End: time.UnixMilli(span.End), LookbackDelta: m.lookback,
+	}
+	if n.Kind == plan.Raw {
+		s := steadier{machine: m}
+		defer s.close()
+		statement.Expr = s.steady(statement.Expr)
 	}
 	if span.Start < span.End {
 		statement.Interval = time.Duration(span.Step) * time.Millisecond

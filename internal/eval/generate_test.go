@@ -21,6 +21,7 @@ import (
 type generator struct {
 	*rand.Rand
 	origin int64 // when the data begins
+	narrow bool  // draw only the forms that there were when the worlds in onceFailed did
 }
 
 const dataSpan = 20 * 60_000
@@ -157,6 +158,9 @@ func (g generator) query() suite.Query {
 		q.Text = g.matrix(depth)
 	default:
 		q.Text = g.vector(depth)
+		if !g.narrow && g.oneIn(12) { // it changes no sample, and leaves the whole query to Prometheus's engine
+			q.Text = "(" + q.Text + ") unless missing offset 0.0005"
+		}
 	}
 	return q
 }
@@ -244,6 +248,12 @@ func (g generator) aggregation(depth int) string {
 
 func (g generator) join(depth int) string {
 	left, right := g.vector(depth), g.vector(depth-g.IntN(2))
+	if !g.narrow && g.oneIn(12) { // floats and histograms of every kind, with one series to an instance
+		mixed := func() string {
+			return fmt.Sprintf(`native{instance=~"%s"} offset %dm or on (instance) c`, pick(g, ".+", "[0-2]", "[135]"), g.IntN(3))
+		}
+		left, right = mixed(), mixed()
+	}
 	matching := pick(g, "", "", "ignoring (le)", "on "+g.labels(), "on (instance)", "ignoring "+g.labels())
 	if g.oneIn(3) {
 		return fmt.Sprintf("(%s) %s %s (%s)", left, pick(g, "and", "or", "unless"), matching, right)

@@ -86,7 +86,7 @@ func liftNotes(n *plan.Node, i int, g steps.Grid, notes steps.Notes) steps.Notes
 	}
 	var lifted steps.Notes
 	inner := n.InputGrid(i, g)
-	for _, note := range notes {
+	for _, note := range oneRival(n.Inputs[i], notes) {
 		if !n.Divisible { // nothing will cut it
 			if last := lifted.Raise(note, g.Len-1, g.Len); note.Repairs != nil {
 				last.Repairs[g.Len-1] = sumRepairs(note.Repairs)
@@ -120,7 +120,7 @@ func repeatNotes(notes steps.Notes, count int) steps.Notes {
 // annotate gives a result its warnings and infos. As in Prometheus, a text is
 // given once, at the last place that raised it; a count is given at the first.
 func annotate(result *Result, p *plan.Plan, notes steps.Notes) *Result {
-	notes = slices.Concat(notes, p.Notes)
+	notes = slices.Concat(oneRival(p.Root, notes), p.Notes)
 	slices.SortFunc(notes, func(a, b steps.Note) int {
 		return cmp.Or(cmp.Compare(a.Text, b.Text), a.Site.Operator-b.Site.Operator, lastStep(a)-lastStep(b), a.Site.Operand-b.Site.Operand)
 	})

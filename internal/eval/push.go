@@ -67,7 +67,7 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 		}
 	}
 	merged, err := run(ctx, f)
-	if err == nil && inDoubt(merged) {
+	if err == nil && (inDoubt(merged) || rivalsInSubquery(program.Root, false, merged.Notes, program.Root.First)) {
 		merged.Release()
 		return nil, nil, errDoubt
 	}

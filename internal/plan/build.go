@@ -63,15 +63,14 @@ func (p *Plan) operator(expr parser.Expr, s Span) *Node {
 
 func (p *Plan) raw(expr parser.Expr, s Span) *Node {
 	return p.add(&Node{
-		Kind: Raw, Expr: expr, Span: s, First: len(p.nodes), Ordered: s.Start == s.End && endsInOrder(expr),
+		Kind: Raw, Expr: expr, Span: s, First: len(p.nodes), Ordered: s.Start == s.End && contains(expr, orders),
 		source: expr, reads: true,
 	})
 }
 
-// endsInOrder reports whether an expression's last operator puts rows in order.
-// After any other, the engine may have passed them through a map.
-func endsInOrder(expr parser.Expr) bool {
-	switch e, _ := unwrap(expr); e := e.(type) {
+// orders reports whether an operator puts rows in order.
+func orders(node parser.Node) bool {
+	switch e := node.(type) {
 	case *parser.Call:
 		return classes[e.Func.Name] == sorts
 	case *parser.AggregateExpr:

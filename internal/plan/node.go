@@ -91,10 +91,7 @@ type Key struct {
 func (n *Node) Reads() bool { return n.reads }
 
 // Counts reports whether n can raise a note that says how often it was raised.
-func (n *Node) Counts() bool {
-	call, ok := n.Expr.(*parser.Call)
-	return ok && n.Kind == Apply && strings.HasPrefix(call.Func.Name, "histogram_quantile")
-}
+func (n *Node) Counts() bool { return n.Kind == Apply && countsRepairs(n.Expr) }
 
 // Operand returns the input of an Aggregate that is aggregated.
 func (n *Node) Operand() *Node { return n.Inputs[len(n.Inputs)-1] }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -30,6 +31,9 @@ func quirky(expr parser.Expr, s Span) bool {
 			// It refuses these modifiers by its own name.
 			selector := selectorOf(e)
 			return selector != nil && (selector.Anchored || selector.Smoothed)
+		case "histogram_quantile", "histogram_quantiles":
+			// A count of repairs from inside one is added to its own.
+			return slices.ContainsFunc(e.Args, func(arg parser.Expr) bool { return contains(arg, countsRepairs) })
 		case "first_over_time", "last_over_time":
 			// They drop a subquery's name again if anything inside has dropped it.
 			return subqueryOf(e) != nil && contains(e, restoresMetadata)
@@ -97,6 +101,11 @@ func restoresMetadata(node parser.Node) bool {
 		return e.VectorMatching != nil && slices.ContainsFunc(e.VectorMatching.Include, schema.IsMetadataLabel)
 	}
 	return false
+}
+
+func countsRepairs(node parser.Node) bool {
+	call, ok := node.(*parser.Call)
+	return ok && strings.HasPrefix(call.Func.Name, "histogram_quantile")
 }
 
 // comparesResets reports whether an operator adds histograms that are read without

@@ -1,0 +1,40 @@
+# Plant hooks in the trees that the engine gets whole, and raise every rival annotation
+
+## Problem, and how we knew
+
+Two places let the order of series through, and the docs admitted both.
+
+- A few corners go to Prometheus's engine whole ([journal 006](006-one-operator-at-a-time.md)). It passes series through maps,
+  so `info(topk(1, x offset 1m * 0))` picked another series on each run. That breaks promise 3.
+- A binary operator raises only the last annotation of each step. Every batch on every shard had its own last, so we gave
+  several where Prometheus gives one, and which ones depended on the batches.
+
+## Options
+
+| For whole trees | | |
+| --- | --- | --- |
+| Copy each quirk into the planner | six kinds, one of which rounds durations unevenly | not built |
+| Replay each operand, sorted, through a selector | `info` takes its time from the selectors below it, and a replay loses the flag that says a name was dropped | not built |
+| **Plant function calls round each aggregation, and swap in our own samples** | the aggregation runs twice | built |
+
+| For annotations | | |
+| --- | --- | --- |
+| Keep the least of the batches' last ones | valid, but it depends on the batches | not built |
+| Doubt, and run the operator at the root | gathers every row for the sake of an info | only inside a subquery |
+| **Run one example of each kind of pair, and keep the least text** | only at steps that raised something | built |
+
+## Choice
+
+The hooks leave times, errors and annotations to the engine, and take the values from `partial`, which no order reaches. The
+fuzzer now sends one query in twelve down this path, mixes sample types in one join in twelve, and requires equal annotations
+from its two clusters, but for [two places](../docs/pushdown.md#where-answers-can-differ). A `histogram_quantile` inside another now
+goes whole too, which gives it Prometheus's count of repairs.
+
+One order is left, by reading the engine: when it merges two series that got equal labels, it keeps the dropped-name flag of
+whichever came first. That shows only if one had the flag and the other not, and `last_over_time` of a subquery then meets a
+type or unit that was put back. The fuzzer has not drawn it.
+
+## Wrong guesses
+
+We expected only operators between two vectors to have rivals. The fuzzer found `1 </ x`, which fails on floats and on
+histograms in different words.
