@@ -13,6 +13,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"runtime/debug"
 	"sync/atomic"
 	"unsafe"
 
@@ -85,7 +86,8 @@ func mapFile(path string) ([]byte, error) {
 	return all, nil
 }
 
-func (f *File) readTrailer(format string, sections int) error {
+func (f *File) readTrailer(format string, sections int) (err error) {
+	defer f.catchFault(debug.SetPanicOnFault(true), &err)
 	footer := len(f.all) - footerSize
 	size := binary.LittleEndian.Uint64(f.all[footer:])
 	if size > uint64(footer) || checksum(f.all[size:footer+8]) != binary.LittleEndian.Uint32(f.all[footer+8:]) {
@@ -139,7 +141,8 @@ func (f *File) Check(b []byte) error {
 	return nil
 }
 
-func (f *File) checkPage(page uint) error {
+func (f *File) checkPage(page uint) (err error) {
+	defer f.catchFault(debug.SetPanicOnFault(true), &err)
 	b := f.body[page*pageSize:]
 	if checksum(b[:min(len(b), pageSize)]) != binary.LittleEndian.Uint32(f.sums[4*page:]) {
 		f.checked[page/64].And(^(1 << (page % 64)))
@@ -147,6 +150,20 @@ func (f *File) checkPage(page uint) error {
 	}
 	f.checked[page/64].Or(1 << (page % 64))
 	return nil
+}
+
+// catchFault, when deferred, turns the SIGBUS of a page that the disk cannot read
+// into an error. It guards only checks. A page that fails after its check kills
+// the process, and the next one finds it here.
+func (f *File) catchFault(wasPanicking bool, err *error) {
+	debug.SetPanicOnFault(wasPanicking)
+	switch cause := recover().(type) {
+	case nil:
+	case interface{ Addr() uintptr }:
+		*err = &CorruptError{f.path, "the disk cannot read it"}
+	default:
+		panic(cause)
+	}
 }
 
 // Verify checks every page, including those that passed before.

@@ -39,6 +39,18 @@ func TestEveryFlipAndTruncationIsCaught(t *testing.T) {
 	}
 }
 
+// A page past the end of a mapped file faults as one on a bad sector does.
+func TestAnUnreadablePageIsCorruption(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f")
+	require.NoError(t, Write(path, "test 1", make([]byte, 3*pageSize)))
+	f, err := Open(path, "test 1", 1)
+	require.NoError(t, err)
+	defer f.Release()
+	require.NoError(t, os.Truncate(path, 0))
+	require.ErrorAs(t, f.Check(f.Section(0)), new(*CorruptError))
+	require.ErrorAs(t, f.readTrailer("test 1", 1), new(*CorruptError))
+}
+
 func TestCheckIsLazyAndVerifyIsNot(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "f")
 	require.NoError(t, Write(path, "test 1", make([]byte, 3*pageSize)))
