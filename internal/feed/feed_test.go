@@ -175,8 +175,23 @@ func TestAFormerHolderThatMissedABackfillDoesNotVouch(t *testing.T) {
 		current.server.Close()
 		require.Eventually(t, func() bool {
 			_, _, err := w.Cover(t.Context(), 0, 10, 10)
-			return err != nil && strings.Contains(err.Error(), "store-0: it has missed a backfill")
+			return err != nil && strings.Contains(err.Error(), "store-0: it may have missed a backfill")
 		}, 5*time.Second, time.Millisecond)
+	})
+}
+
+func TestAFormerHolderOutOfTouchDoesNotVouch(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		cutAt := time.Now().Add(-LeaverLag - time.Second).UnixMilli()
+		w, _ := watch(t, time.Now, Progress{Serving: true, SafeTime: cutAt, Seal: cutAt - 3_600_000})
+		_, _, err := w.Cover(t.Context(), 0, 10, 10)
+		require.NoError(t, err, "a holder in its place vouches for sealed history")
+
+		w.mu.Lock()
+		w.stores[0].placed, w.view = nil, nil
+		w.mu.Unlock()
+		_, _, err = w.Cover(t.Context(), 0, 10, 10)
+		require.ErrorContains(t, err, "store-0: it may have missed a backfill")
 	})
 }
 

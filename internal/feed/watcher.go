@@ -20,6 +20,9 @@ const (
 	// staleAfter is how far, in ms, a fit replica may trail its shard's best.
 	// It allows for an idle shard's ticks and for the age of reports.
 	staleAfter = 1500
+	// LeaverLag is how far a replica may trail the clock once the topology has no
+	// place for it. Stores acknowledge no backfill without it for longer than that.
+	LeaverLag = 20 * time.Second
 )
 
 // A Watcher is a query node's end of the feed.
@@ -187,6 +190,7 @@ func (w *Watcher) build(now time.Time) *View {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
 	}
 	var skews []time.Duration
+	trusted := w.now().Add(-LeaverLag).UnixMilli()
 	for _, s := range w.stores {
 		alive := now.Before(s.leased)
 		if alive && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Serving }) {
@@ -194,8 +198,8 @@ func (w *Watcher) build(now time.Time) *View {
 		}
 		add := func(shard int, p Progress, excuse string) {
 			h := Holder{Store: s.node.Name, Progress: p, leased: s.leased, problem: s.problem, excuse: excuse}
-			if h.Former = p.SafeTime < w.filled[shard] && p.Serving && !slices.Contains(s.placed, shard); h.Former {
-				h.Serving, h.excuse = false, "it has missed a backfill, and the shard is leaving it"
+			if h.Former = p.SafeTime < max(w.filled[shard], trusted) && p.Serving && !slices.Contains(s.placed, shard); h.Former {
+				h.Serving, h.excuse = false, "it may have missed a backfill, and the shard is leaving it"
 			}
 			h.Fit = alive && h.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
 			// Among equals, staying in this node's zone saves traffic

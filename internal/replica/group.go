@@ -28,6 +28,7 @@ type Group struct {
 	announced  headline
 	acked      position // the term and index of the last acknowledgement sent
 	retired    bool
+	votedAt    map[string]int // by voter, present or lately dropped: the last tick at which it was one
 
 	standing
 	election
@@ -39,6 +40,7 @@ func newGroup(c *core, shard int, l *log, machine Machine) *Group {
 	g := &Group{shard: shard, machine: machine, core: c, logger: c.logger.With("shard", shard), log: l}
 	g.applied = machine.Durable()
 	g.nextID = c.rand.Uint64()
+	g.votedAt = map[string]int{}
 	g.proposals = map[uint64]*pending{}
 	g.status.Store(&Status{Problem: "the store is starting"})
 	return g
@@ -67,6 +69,7 @@ func (g *Group) tick() {
 			p.owed = p.owed || !g.joined || g.core.writeErr != nil
 		}
 	}
+	g.noteVoters()
 	g.expireCallers()
 	if g.limping() {
 		g.falteredTill = g.core.ticks + shakyTicks
@@ -217,7 +220,7 @@ func (g *Group) advance(rd raft.Ready) {
 }
 
 func (g *Group) publish() {
-	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing()}
+	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Leaver: g.leaver()}
 	s.Serving = s.Problem == ""
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
 	if p := g.core.peerByID(g.leader); p != nil {

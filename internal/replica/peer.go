@@ -240,7 +240,7 @@ func (c *core) send() {
 func (c *core) reportsFor(p *peer) map[int]*report {
 	reports := map[int]*report{}
 	for _, g := range c.held() {
-		if c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.newestRoster().has(p.name) {
+		if _, voted := g.votedAt[p.name]; voted || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.newestRoster().has(p.name) {
 			reports[g.shard] = g.report()
 		}
 	}

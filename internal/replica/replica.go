@@ -26,6 +26,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 const (
@@ -35,6 +36,9 @@ const (
 
 	// MaxEntryBytes is the most that one proposal may hold.
 	MaxEntryBytes = 8 << 20
+
+	// LeaverTime is how long a dropped voter is remembered, unless it says that it has gone.
+	LeaverTime = 35 * time.Second
 )
 
 // ErrCorrupt, wrapped in an error of a Machine, has it replaced from a peer.
@@ -83,6 +87,9 @@ type Status struct {
 	// write that was acknowledged before it, give or take MaxSkew.
 	SafeTime int64
 	Problem  string // for people: why it does not serve, or the shard takes no writes
+	// Leaver names a store that the shard is leaving, and that may have had one of
+	// its entries within LeaverTime without knowing that it no longer counts.
+	Leaver string
 }
 
 // A NotLeaderError refuses a proposal before anything was appended.

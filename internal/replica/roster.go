@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -162,6 +163,26 @@ func (g *Group) newestRoster() roster {
 		}
 	}
 	return g.heardOf
+}
+
+func (g *Group) noteVoters() {
+	maps.DeleteFunc(g.votedAt, func(name string, at int) bool {
+		r := g.reportOf(name)
+		return r != nil && r.gone && r.roster.index >= g.log.roster().index || g.core.ticks-at > int(LeaverTime/tick)
+	})
+	for _, name := range g.log.roster().voters {
+		g.votedAt[name] = g.core.ticks
+	}
+}
+
+// leaver is Status.Leaver.
+func (g *Group) leaver() (last string) {
+	for name := range g.votedAt {
+		if !slices.Contains(g.wanted, name) || !g.log.roster().votes(name) {
+			last = max(last, name)
+		}
+	}
+	return last
 }
 
 // retire deletes a replica that neither the topology nor the group wants.

@@ -191,6 +191,25 @@ func TestAMoveLeavesNoOldGroupToRevive(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 }
 
+func TestADroppedVoterIsRememberedUntilItHasGoneOrIsStale(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		w, a, _, c := busyWorld(t, 1, "d")
+		w.isolate("c", cutOff, cutOff)
+		w.shards = [][]string{{"a", "b", "d"}, w.shards[1], w.shards[2]}
+		for _, s := range w.stores {
+			s.readTopology()
+		}
+		w.until("c is dropped", 20*time.Second, func() bool { return !a.process.group(0).log.roster().votes("c") })
+		took := w.until("c is forgotten", LeaverTime+time.Second, func() bool { return a.status(0).Leaver == "" })
+		if cutOff {
+			require.True(t, c.status(0).Serving)
+			require.GreaterOrEqual(t, took, LeaverTime-tick)
+		} else {
+			require.Less(t, took, 3*time.Second)
+		}
+	}
+}
+
 // The commit index is saved lazily, so a restarted machine can be ahead of it.
 func TestTheOnlyCurrentReplicaGivesSnapshotsBeforeItCanCommit(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
