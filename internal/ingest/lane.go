@@ -30,6 +30,7 @@ type lane struct {
 
 	// Only the running goroutine uses these.
 	leader  string // empty if unknown
+	stamp   int64  // of the last receipt
 	problem error  // why the last batch failed, if it did
 }
 
@@ -59,7 +60,9 @@ func (l *lane) run() {
 			continue
 		}
 		l.router.metrics.batches.Inc()
-		l.acknowledge(len(parts), receipt)
+		if l.stamp = receipt.Stamp; !receipt.Again {
+			l.acknowledge(len(parts), receipt)
+		}
 	}
 }
 

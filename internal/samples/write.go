@@ -87,12 +87,23 @@ func (db *DB) Create(key []byte, limit int) (ID, error) {
 	if !index.ValidKey(key) {
 		return 0, ErrBadKey
 	}
-	if limit > 0 && v.spans.count.Load() >= int64(limit) || v.next == math.MaxUint32 {
+	if v.full(limit) {
 		return 0, ErrSeriesLimit
 	}
 	id := db.writer.head.recent.Add(key)
 	v.spans.create(id)
 	return id, nil
+}
+
+// Full reports whether Create would refuse a new series.
+func (db *DB) Full(limit int) bool {
+	v := db.View()
+	defer v.Close()
+	return v.full(limit)
+}
+
+func (v *View) full(limit int) bool {
+	return limit > 0 && v.spans.count.Load() >= int64(limit) || v.next == math.MaxUint32
 }
 
 // Append stores a sample, in any time order. An error means that the outcome

@@ -11,6 +11,11 @@ import (
 // Running it again after an error ends in the same state and the same
 // refusals, as does running it for a resend: what was stored is then a
 // duplicate, and a duplicate is never refused, however old it has become.
+//
+// Two refusals lapse: a sample stops being too new, and a full shard finds room.
+// So a batch that may have been sent before such a refusal, and held up since,
+// does not store what it may have been refused. It asks to be sent again, which
+// only a sender that still waits for its answer will do.
 type admission struct {
 	*Machine
 	header
@@ -27,12 +32,12 @@ type admission struct {
 type outcome struct {
 	receipt            Receipt
 	stored, duplicates int
-	// forgotten: retention removed a series after the leader had looked up its
-	// id, so the batch must be proposed again.
-	forgotten bool
 }
 
 func (a *admission) run(encoded []byte) error {
+	if a.lapsed < a.fullAt && !a.db.Full(a.MaxSeries) {
+		a.lapsed = a.fullAt
+	}
 	records, ahead := NewRecordReader(encoded), NewRecordReader(encoded)
 	for i := 0; records.Next(); i++ {
 		if i%prefetchRecords == 0 {
@@ -74,8 +79,11 @@ func (a *admission) admit(r *Record) (Reason, error) {
 		return TooNew, nil
 	case r.T < a.stamp-a.Retention.Milliseconds():
 		return a.refuseUnlessStored(r, Expired)
-	case r.T <= a.seal.through && !a.backfill:
+	case r.T <= a.seal.through && !a.Backfill:
 		return a.refuseUnlessStored(r, Sealed)
+	case r.T > a.After+MaxAhead.Milliseconds(), a.After <= a.lapsed:
+		a.receipt.Again = true
+		return accepted, nil
 	}
 	return a.store(r)
 }
@@ -84,6 +92,7 @@ func (a *admission) store(r *Record) (Reason, error) {
 	if a.key != nil {
 		id, err := a.db.Create(a.key, a.MaxSeries)
 		if errors.Is(err, samples.ErrSeriesLimit) {
+			a.fullAt = a.stamp
 			return SeriesLimit, nil
 		}
 		if err != nil {
@@ -98,18 +107,18 @@ func (a *admission) store(r *Record) (Reason, error) {
 	switch result {
 	case samples.Stored:
 		a.stored++
-		a.changes.note(r.T, a.backfill)
+		a.changes.note(r.T, a.Backfill)
 	case samples.Duplicate:
 		a.duplicates++
-		if a.backfill { // it must show at once, even if a remote write has only just brought it
+		if a.Backfill { // it must show at once, even if a remote write has only just brought it
 			a.changes.note(r.T, true)
 		}
 	case samples.Conflict:
 		return Conflict, nil
 	case samples.Expired:
 		return Expired, nil
-	case samples.Unknown:
-		a.forgotten = true
+	case samples.Unknown: // retention removed the series after the leader had looked up its id
+		a.receipt.Again = true
 	}
 	return accepted, nil
 }

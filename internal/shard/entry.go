@@ -18,7 +18,7 @@ const (
 	MaxAhead = 10 * time.Minute
 
 	// formatVersion leads every log entry and every checkpoint's state.
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // Limits say which samples a shard admits. Only the leader's count: they travel
@@ -40,17 +40,33 @@ func (l Limits) Validate() error {
 	return nil
 }
 
-// A header is all that applying an entry needs to know of its leader. The
-// entry's records follow it; a tick has none.
+// An Origin is what the sender of a batch says about it.
+type Origin struct {
+	Backfill bool
+	// After is the Stamp of any receipt of this shard that the sender had before
+	// it sent the batch, or 0. It shows that the batch is no older than that.
+	After int64
+}
+
+func (o Origin) Encode(e *wire.Encoder) {
+	e.Bool(o.Backfill)
+	e.Varint(o.After)
+}
+
+// DecodeOrigin reads what Encode wrote.
+func DecodeOrigin(d *wire.Decoder) Origin { return Origin{Backfill: d.Bool(), After: d.Varint()} }
+
+// A header is all that applying an entry needs to know of its sender and its
+// leader. The entry's records follow it; a tick has none.
 type header struct {
+	Origin
 	Limits
 	writable int64 // every shard took writes through this time; 0 if unknown
-	backfill bool
 }
 
 func (h header) encode(e *wire.Encoder) {
 	e.Byte(formatVersion)
-	e.Bool(h.backfill)
+	h.Origin.Encode(e)
 	e.Varint(h.writable)
 	e.Varint(h.LateWindow.Milliseconds())
 	e.Varint(h.Retention.Milliseconds())
@@ -60,7 +76,7 @@ func (h header) encode(e *wire.Encoder) {
 func decodeHeader(d *wire.Decoder) header {
 	checkVersion(d)
 	return header{
-		backfill: d.Bool(),
+		Origin:   DecodeOrigin(d),
 		writable: d.Varint(),
 		Limits: Limits{
 			LateWindow: time.Duration(d.Varint()) * time.Millisecond,

@@ -55,6 +55,8 @@ type Machine struct {
 	// Changed only by the goroutine that applies entries.
 	applied uint64
 	seal    seal
+	fullAt  int64 // the stamp of the last entry that met the series limit
+	lapsed  int64 // fullAt, as of the last entry that found room
 	changes changeLog
 
 	shownSeal atomic.Int64 // follows seal once the entry's samples are visible
@@ -102,14 +104,14 @@ func blame(err error) error {
 	return err
 }
 
-func (m *Machine) header(backfill bool) header {
-	return header{Limits: m.config.Limits, writable: m.writable.Load(), backfill: backfill}
+func (m *Machine) header(origin Origin) header {
+	return header{origin, m.config.Limits, m.writable.Load()}
 }
 
 // Tick returns an entry with no records, which keeps the seal moving.
 func (m *Machine) Tick() []byte {
 	var e wire.Encoder
-	m.header(false).encode(&e)
+	m.header(Origin{}).encode(&e)
 	return e.B
 }
 
@@ -140,7 +142,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	if m.db.Due() || m.unflushed.Load() {
 		m.startCheckpoint()
 	}
-	a.receipt.Index, a.receipt.Seal = e.Index, m.seal.through
+	a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = e.Index, e.Stamp, m.seal.through
 	return a.outcome, nil
 }
 
@@ -205,6 +207,8 @@ func (m *Machine) encodeState() []byte {
 	e.Varint(m.seal.through)
 	e.Varint(m.seal.clock)
 	e.Varint(m.seal.inStepBy)
+	e.Varint(m.fullAt)
+	e.Varint(m.lapsed)
 	m.changes.encode(&e)
 	return e.B
 }
@@ -212,13 +216,14 @@ func (m *Machine) encodeState() []byte {
 // load takes the state from the durable checkpoint. A founding one has none.
 func (m *Machine) load() error {
 	checkpoint := m.db.Checkpoint()
-	m.applied, m.seal = checkpoint.Applied, newSeal()
+	m.applied, m.seal, m.fullAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
 	if len(checkpoint.Meta) == 0 {
 		m.changes.reset(nil, 0)
 	} else {
 		d := wire.NewDecoder(checkpoint.Meta)
 		checkVersion(d)
 		m.seal = seal{through: d.Varint(), clock: d.Varint(), inStepBy: d.Varint()}
+		m.fullAt, m.lapsed = d.Varint(), d.Varint()
 		m.changes.decode(d)
 		if err := d.Finish(); err != nil {
 			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)

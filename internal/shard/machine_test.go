@@ -73,7 +73,7 @@ func (l *leader) entry(backfill bool, records ...Record) []byte {
 	for i := range records {
 		batch.Write(&records[i])
 	}
-	entry, err := l.prepare(batch.B, backfill)
+	entry, err := l.prepare(batch.B, Origin{backfill, l.now})
 	require.NoError(l.t, err)
 	return entry
 }
@@ -174,6 +174,45 @@ func TestDelayedWriteNeverSurfacesBehindTheSeal(t *testing.T) {
 	require.Empty(t, contents(t, l.Machine))
 }
 
+func TestDelayedCopyNeverStoresWhatWasTooNew(t *testing.T) {
+	l := newLeader(t, testLimits)
+	sample := float("a", epoch+MaxAhead.Milliseconds()+1, 1)
+	delayed := l.entry(false, sample)
+	require.Equal(t, []Refusal{{0, TooNew}}, l.commit(delayed).receipt.Refusals)
+	l.wait(second)
+	require.True(t, l.commit(delayed).receipt.Again)
+	require.Empty(t, contents(t, l.Machine))
+
+	require.Empty(t, l.write(sample), "a new write is judged afresh")
+	require.Len(t, contents(t, l.Machine), 1)
+}
+
+func TestDelayedCopyNeverStoresWhatWasOverTheLimit(t *testing.T) {
+	limits := testLimits
+	limits.MaxSeries = 1
+	l := newLeader(t, limits)
+	l.write(float("a", epoch, 1))
+	var batch RecordWriter
+	batch.Write(new(float("b", epoch, 1)))
+	origin := Origin{After: l.now}
+	deliver := func() Receipt {
+		entry, err := l.prepare(batch.B, origin)
+		require.NoError(t, err)
+		return l.commit(entry).receipt
+	}
+	require.Equal(t, []Refusal{{0, SeriesLimit}}, deliver().Refusals)
+	require.Equal(t, []Refusal{{0, SeriesLimit}}, deliver().Refusals, "a shard that stays full sends nothing back")
+
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.load()) // as after a restart
+	l.config.Limits.MaxSeries = 2
+	l.wait(second)
+	require.True(t, deliver().Again)
+	require.Empty(t, l.write(float("b", epoch+1, 2)), "a new write is judged afresh")
+	require.True(t, deliver().Again, "though the series is now there")
+	require.Equal(t, []string{"a@0=1", "b@1=2"}, contents(t, l.Machine))
+}
+
 func TestBackfillReachesBackToRetention(t *testing.T) {
 	l := newLeader(t, testLimits)
 	oldest := epoch - 48*hour
@@ -206,7 +245,7 @@ func TestSeriesThatExpiresMidWriteIsWrittenAgain(t *testing.T) {
 	checkpoint(t, l.Machine)
 	l.now += 30 * 24 * hour
 	sample := float("a", l.now, 2)
-	require.True(t, l.commit(l.entry(false, sample)).forgotten)
+	require.True(t, l.commit(l.entry(false, sample)).receipt.Again)
 	require.Empty(t, l.write(sample))
 	require.Equal(t, []string{"a@2592000000=2"}, contents(t, l.Machine))
 }
@@ -286,7 +325,7 @@ func TestDamagedFolderWaitsForAPeer(t *testing.T) {
 
 func TestUnknownEntryVersionIsAClearError(t *testing.T) {
 	_, err := found(t, testLimits).Apply(replica.Entry{Index: 2, Stamp: epoch, Data: []byte{formatVersion + 1}})
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 // An entry that cannot be applied would stop every replica of its shard.
@@ -298,7 +337,7 @@ func FuzzPreparedEntriesApply(f *testing.F) {
 	}
 	l := newLeader(f, testLimits)
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		if entry, err := l.prepare(batch, false); err == nil {
+		if entry, err := l.prepare(batch, Origin{After: l.now}); err == nil {
 			l.t, l.log = t, nil
 			l.commit(entry)
 		}

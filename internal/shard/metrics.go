@@ -30,5 +30,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 func (m *Metrics) count(o outcome) {
 	m.stored.Add(float64(o.stored))
 	m.duplicates.Add(float64(o.duplicates))
-	m.refused.Add(float64(len(o.receipt.Refusals)))
+	if !o.receipt.Again {
+		m.refused.Add(float64(len(o.receipt.Refusals)))
+	}
 }

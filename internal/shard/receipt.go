@@ -24,13 +24,19 @@ type Refusal struct {
 // A Receipt says that a batch is committed, and which of its records were not stored.
 type Receipt struct {
 	Index    uint64 // of the log entry
+	Stamp    int64  // the same
 	Seal     int64
 	Refusals []Refusal // by Record
+	// Again means that some records are neither stored nor refused. The sender
+	// must send the batch once more, After this Stamp, and go by that receipt.
+	Again bool
 }
 
 func (r *Receipt) Encode(e *wire.Encoder) {
 	e.Uvarint(r.Index)
+	e.Varint(r.Stamp)
 	e.Varint(r.Seal)
+	e.Bool(r.Again)
 	e.Count(len(r.Refusals))
 	for _, refusal := range r.Refusals {
 		e.Int(refusal.Record)
@@ -40,7 +46,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 
 // DecodeReceipt reads what Encode wrote.
 func DecodeReceipt(d *wire.Decoder) Receipt {
-	r := Receipt{Index: d.Uvarint(), Seal: d.Varint()}
+	r := Receipt{Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
 	for range d.Count() {
 		refusal := Refusal{Record: d.Int(), Reason: Reason(d.Byte())}
 		if refusal.Reason == accepted || refusal.Reason >= Reasons {

@@ -60,8 +60,8 @@ func (r *Replica) Writable(through int64) {
 
 // Write commits a batch of records that name their series by labels. After an
 // error, some or all of them may still be stored.
-func (r *Replica) Write(ctx context.Context, batch []byte, backfill bool) (Receipt, error) {
-	entry, err := r.machine.prepare(batch, backfill)
+func (r *Replica) Write(ctx context.Context, batch []byte, origin Origin) (Receipt, error) {
+	entry, err := r.machine.prepare(batch, origin)
 	if err != nil {
 		return Receipt{}, failure.New(failure.BadData, "batch for shard %d: %w", r.ID, err)
 	}
@@ -69,22 +69,18 @@ func (r *Replica) Write(ctx context.Context, batch []byte, backfill bool) (Recei
 	if err != nil {
 		return Receipt{}, err
 	}
-	outcome := result.(outcome)
-	if outcome.forgotten {
-		return Receipt{}, failure.New(failure.Unavailable, "a series of shard %d expired during the write", r.ID)
-	}
-	return outcome.receipt, nil
+	return result.(outcome).receipt, nil
 }
 
 // prepare turns a batch into a log entry, in which a series that the shard
 // already has is an id of a few bytes. It lets nothing through that Apply would
 // fail on, since every replica would then be stuck on the same entry.
-func (m *Machine) prepare(batch []byte, backfill bool) ([]byte, error) {
+func (m *Machine) prepare(batch []byte, origin Origin) ([]byte, error) {
 	view := m.db.View()
 	defer view.Close()
 	var entry RecordWriter
 	entry.B = make([]byte, 0, 64+len(batch)/12)
-	m.header(backfill).encode(&entry.Encoder)
+	m.header(origin).encode(&entry.Encoder)
 	records, ahead := NewRecordReader(batch), NewRecordReader(batch)
 	for i := 0; records.Next(); i++ {
 		if i%prefetchRecords == 0 {

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/shard"
 	"github.com/fanoutdb/fanout/internal/transport"
 	"github.com/fanoutdb/fanout/internal/wire"
@@ -17,6 +19,9 @@ const (
 	methodApplied = "applied"
 )
 
+// A dropped replica must be out of use before backfills go on without it, whatever the clocks say.
+const _ = uint64(replica.LeaverTime - feed.LeaverLag - 4*replica.MaxSkew)
+
 func (n *Node) serveWrites() {
 	n.config.Server.Handle(methodWrite, n.handleWrite)
 	n.config.Server.Handle(methodRelay, n.handleRelay)
@@ -28,10 +33,10 @@ func (n *Node) serveWrites() {
 type Batch []byte
 
 // NewBatch returns an empty batch with room for size bytes of records.
-func NewBatch(id int, backfill bool, size int) Batch {
-	e := wire.Encoder{B: make([]byte, 0, size+8)}
+func NewBatch(id int, origin shard.Origin, size int) Batch {
+	e := wire.Encoder{B: make([]byte, 0, size+16)}
 	e.Int(id)
-	e.Bool(backfill)
+	origin.Encode(&e)
 	return e.B
 }
 
@@ -55,7 +60,7 @@ func Write(ctx context.Context, to *transport.Peer, leader string, batch Batch) 
 
 func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)
-	id, backfill := d.Int(), d.Bool()
+	id, origin := d.Int(), shard.DecodeOrigin(d)
 	if err := d.Err(); err != nil {
 		return nil, err
 	}
@@ -63,7 +68,7 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := r.Write(ctx, d.B, backfill)
+	receipt, err := r.Write(ctx, d.B, origin)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +117,7 @@ func (n *Node) handleLeader(_ context.Context, request []byte) ([]byte, error) {
 }
 
 // Applied returns once a replica has the entry of a receipt on its disk, and shows it to every query.
+// It fails while a store that the caller may not know of could answer without that entry.
 func Applied(ctx context.Context, holder *transport.Peer, id int, index uint64) error {
 	var e wire.Encoder
 	e.Int(id)
@@ -132,6 +138,9 @@ func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error
 	}
 	if err := r.WaitApplied(ctx, index); err != nil {
 		return nil, err
+	}
+	if name := r.Status().Leaver; name != "" {
+		return nil, failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it", name)
 	}
 	return nil, n.feed.Announce(ctx)
 }
