@@ -28,7 +28,7 @@ type Group struct {
 	announced  headline
 	acked      position // the term and index of the last acknowledgement sent
 	retired    bool
-	votedAt    map[string]int // by voter, present or lately dropped: the last tick at which it was one
+	votedAt    map[string]sighting // by voter, present or lately dropped
 
 	standing
 	election
@@ -40,7 +40,7 @@ func newGroup(c *core, shard int, l *log, machine Machine) *Group {
 	g := &Group{shard: shard, machine: machine, core: c, logger: c.logger.With("shard", shard), log: l}
 	g.applied = machine.Durable()
 	g.nextID = c.rand.Uint64()
-	g.votedAt = map[string]int{}
+	g.votedAt = map[string]sighting{}
 	g.proposals = map[uint64]*pending{}
 	g.status.Store(&Status{Problem: "the store is starting"})
 	return g

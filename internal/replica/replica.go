@@ -37,7 +37,7 @@ const (
 	// MaxEntryBytes is the most that one proposal may hold.
 	MaxEntryBytes = 8 << 20
 
-	// LeaverTime is how long a dropped voter is remembered, unless it says that it has gone.
+	// LeaverTime is how long a dropped voter is remembered, unless it shows that it knows.
 	LeaverTime = 35 * time.Second
 )
 

@@ -165,13 +165,22 @@ func (g *Group) newestRoster() roster {
 	return g.heardOf
 }
 
+// A sighting is the last tick at which a store was a voter, and the index of that roster.
+type sighting struct {
+	ticks  int
+	roster uint64
+}
+
 func (g *Group) noteVoters() {
-	maps.DeleteFunc(g.votedAt, func(name string, at int) bool {
+	maps.DeleteFunc(g.votedAt, func(name string, at sighting) bool {
 		r := g.reportOf(name)
-		return r != nil && r.gone && r.roster.index >= g.log.roster().index || g.core.ticks-at > int(LeaverTime/tick)
+		knows := r != nil && r.roster.index > at.roster && !r.roster.votes(name)
+		return knows || g.core.ticks-at.ticks > int(LeaverTime/tick)
 	})
-	for _, name := range g.log.roster().voters {
-		g.votedAt[name] = g.core.ticks
+	if r := g.log.roster(); g.caughtUp() { // or the roster may be of long ago
+		for _, name := range r.voters {
+			g.votedAt[name] = sighting{g.core.ticks, r.index}
+		}
 	}
 }
 

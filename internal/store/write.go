@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
@@ -117,7 +118,6 @@ func (n *Node) handleLeader(_ context.Context, request []byte) ([]byte, error) {
 }
 
 // Applied returns once a replica has the entry of a receipt on its disk, and shows it to every query.
-// It fails while a store that the caller may not know of could answer without that entry.
 func Applied(ctx context.Context, holder *transport.Peer, id int, index uint64) error {
 	var e wire.Encoder
 	e.Int(id)
@@ -139,8 +139,25 @@ func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error
 	if err := r.WaitApplied(ctx, index); err != nil {
 		return nil, err
 	}
-	if name := r.Status().Leaver; name != "" {
-		return nil, failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it", name)
+	if err := awaitLeaver(ctx, r); err != nil {
+		return nil, err
 	}
 	return nil, n.feed.Announce(ctx)
+}
+
+// leaverWait is ample for a store that is in reach to hear that it was dropped, and say so.
+const leaverWait = 5 * time.Second
+
+// awaitLeaver returns once no store that the caller may not know of can answer for the shard.
+func awaitLeaver(ctx context.Context, r *shard.Replica) error {
+	ctx, cancel := context.WithTimeout(ctx, leaverWait)
+	defer cancel()
+	for name := r.Status().Leaver; name != ""; name = r.Status().Leaver {
+		select {
+		case <-time.After(leaverWait / 100):
+		case <-ctx.Done():
+			return failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it", name)
+		}
+	}
+	return nil
 }
