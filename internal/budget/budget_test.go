@@ -64,14 +64,14 @@ type queue struct {
 func newQueue(t *testing.T) *queue {
 	q := &queue{pool: NewPool("node", 1024), events: make(chan func(), 2*maxQueue)}
 	var err error
-	q.open, err = q.pool.Open().Enter(t.Context(), Work{}, 1024)
+	q.open, err = q.pool.Open().Enter(t.Context(), Work{}, Need{Memory: 1024})
 	require.NoError(t, err)
 	return q
 }
 
 func (q *queue) add(ctx context.Context, account *Account, points int64) {
 	go func() {
-		leave, err := account.Enter(ctx, Work{Points: points}, 1024)
+		leave, err := account.Enter(ctx, Work{Points: points}, Need{Memory: 1024})
 		if err == nil {
 			q.events <- func() { q.ran = append(q.ran, points) }
 			leave()
@@ -102,6 +102,33 @@ func TestCheapestThenOldestGoesFirst(t *testing.T) {
 		q.drain()
 		require.Equal(t, []int64{1001, 1000, 1e6, 1e9}, q.ran)
 		require.Zero(t, q.pool.gate.used)
+	})
+}
+
+func TestWorkThatManyAwaitGoesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, others := newQueue(t), 0
+		q.add(t.Context(), q.pool.Open(), 1e8)
+		q.add(WithAwaited(t.Context(), func() int { return others }), q.pool.Open(), 1e9)
+		q.add(t.Context(), q.pool.Open(), 1e6)
+		others = 99 // they come while it waits
+		q.drain()
+		require.Equal(t, []int64{1e6, 1e9, 1e8}, q.ran)
+	})
+}
+
+func TestScansShareTheStores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool("node", 1024)
+		pool.ScanOneAtATime()
+		enters := func(points int64) bool {
+			_, err := pool.Open().Enter(t.Context(), Work{}, Need{Points: points})
+			return err == nil
+		}
+		require.True(t, enters(LargeScan/2))
+		require.False(t, enters(100*LargeScan))
+		require.True(t, enters(LargeScan/2))
+		require.False(t, enters(1))
 	})
 }
 

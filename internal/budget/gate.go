@@ -18,29 +18,63 @@ const (
 	// maxSizing is how many stages are sized up at once. Each keeps every store
 	// busy for a moment, and a burst of them would hold up light queries.
 	maxSizing = 4
+
+	// LargeScan is the points from which a scan keeps every store busy: a few
+	// seconds of one core. maxScans of them overlap.
+	LargeScan = 256 << 20
+	maxScans  = 4
 )
 
 // A gate lets heavy stages run only while their expected memory fits in a part
-// of the pool. Light stages never come to it. The cheapest query goes first, and
-// among those of like cost the oldest, so that it ends and frees its memory.
+// of the pool, and their scans in what the stores can take. Light stages never
+// come to it. The stage that costs least for each request that waits for it goes
+// first, and among those of like cost the oldest, so that it ends and frees its
+// memory.
 type gate struct {
-	size     int64
+	size     Need
 	patience time.Duration
 
 	mu      sync.Mutex
-	used    int64
-	queue   []*waiter // the next to run first
+	used    Need
+	queue   []*waiter // the next to run first, as of the last admit
 	tickets uint64
 	shed    int64
 }
 
+// A Need is what a heavy stage holds while it runs.
+type Need struct {
+	Memory int64 // bytes
+	Points int64 // that the stores scan for it
+}
+
 type waiter struct {
+	cost    int64
+	awaited func() int
 	class   int
 	ticket  uint64
-	weight  int64
+	need    Need
 	account *Account
 	turn    chan bool // true to run, false if shed
 }
+
+type awaitedKey struct{}
+
+// WithAwaited tells the gate how many more requests wait for the work under ctx.
+func WithAwaited(ctx context.Context, more func() int) context.Context {
+	outer := awaited(ctx)
+	return context.WithValue(ctx, awaitedKey{}, func() int { return outer() + more() })
+}
+
+func awaited(ctx context.Context) func() int {
+	if count, ok := ctx.Value(awaitedKey{}).(func() int); ok {
+		return count
+	}
+	return func() int { return 1 }
+}
+
+// ScanOneAtATime is for stores that are short of cores: one large scan runs at
+// once, or a few smaller ones. Call it before opening any account.
+func (p *Pool) ScanOneAtATime() { p.gate.size.Points = LargeScan }
 
 // EnterSizing waits until a stage may be sized up. The caller must call leave.
 func (a *Account) EnterSizing(ctx context.Context) (leave func(), err error) {
@@ -55,14 +89,15 @@ func (a *Account) EnterSizing(ctx context.Context) (leave func(), err error) {
 	}
 }
 
-// Enter waits until a heavy stage that needs so much memory may run. work is
-// that of all the stages that it belongs with. The caller must call leave.
-func (a *Account) Enter(ctx context.Context, work Work, memory int64) (leave func(), err error) {
+// Enter waits until a heavy stage may run. work is that of all the stages that
+// it belongs with. The caller must call leave.
+func (a *Account) Enter(ctx context.Context, work Work, need Need) (leave func(), err error) {
 	if a == nil {
 		return func() {}, nil
 	}
 	g := &a.pool.gate
-	w := &waiter{class: bits.Len64(uint64(work.Points+work.Transfer)) / 2, weight: min(memory, g.size), account: a, turn: make(chan bool, 1)}
+	need = Need{min(need.Memory, g.size.Memory), min(need.Points, LargeScan)}
+	w := &waiter{cost: work.Points + work.Transfer, awaited: awaited(ctx), need: need, account: a, turn: make(chan bool, 1)}
 	g.join(w)
 	timer := time.NewTimer(g.patience)
 	defer timer.Stop()
@@ -91,10 +126,7 @@ func (g *gate) join(w *waiter) {
 	g.tickets++
 	w.account.ticket.CompareAndSwap(0, g.tickets)
 	w.ticket = w.account.ticket.Load()
-	i, _ := slices.BinarySearchFunc(g.queue, w, func(a, b *waiter) int {
-		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.ticket, b.ticket), -1)
-	})
-	g.queue = slices.Insert(g.queue, i, w)
+	g.queue = append(g.queue, w)
 	g.admit()
 	if len(g.queue) > maxQueue {
 		g.shed++
@@ -120,13 +152,23 @@ func (g *gate) dismiss(w *waiter, shed bool) {
 func (g *gate) leave(w *waiter) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.used -= w.weight
+	g.used = Need{g.used.Memory - w.need.Memory, g.used.Points - w.need.Points}
 	g.admit()
 }
 
 func (g *gate) admit() {
-	for len(g.queue) > 0 && g.used+g.queue[0].weight <= g.size {
-		g.used += g.queue[0].weight
+	for _, w := range g.queue {
+		w.class = bits.Len64(uint64(w.cost/int64(w.awaited()))) / 2
+	}
+	slices.SortStableFunc(g.queue, func(a, b *waiter) int {
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.ticket, b.ticket))
+	})
+	for len(g.queue) > 0 {
+		with := Need{g.used.Memory + g.queue[0].need.Memory, g.used.Points + g.queue[0].need.Points}
+		if with.Memory > g.size.Memory || with.Points > g.size.Points {
+			return
+		}
+		g.used = with
 		g.remove(0, true)
 	}
 }

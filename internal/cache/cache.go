@@ -9,11 +9,13 @@ package cache
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
@@ -62,8 +64,9 @@ func most(have, want steps.Grid) bool { return 2*have.Within(want).Len > want.Le
 
 // A flight is a track being brought up to date.
 type flight struct {
-	grid steps.Grid
-	done chan struct{}
+	grid    steps.Grid
+	done    chan struct{}
+	waiters atomic.Int64
 	// abandoned says, once it is done, that it was shed or that its client left.
 	abandoned bool
 }
@@ -98,6 +101,7 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		f, mine := c.board(s, g, waits < maxWaits)
 		if mine {
 			defer c.land(s, f)
+			ctx := budget.WithAwaited(ctx, func() int { return int(f.waiters.Load()) })
 			table, reused, err := c.refresh(ctx, r, key, g, old, compute)
 			kind := failure.KindOf(err)
 			f.abandoned = kind == failure.Busy || kind == failure.Timeout || kind == failure.Canceled
@@ -105,6 +109,7 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		}
 		// Nothing but its track comes of a flight: if it fails, or its client
 		// leaves, the next in line takes over.
+		f.waiters.Add(1)
 		select {
 		case <-f.done:
 			// Under overload, many that each did their own would do nothing else.
@@ -112,6 +117,7 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 				waits++
 			}
 		case <-ctx.Done():
+			f.waiters.Add(-1)
 			return nil, 0, ctx.Err()
 		}
 	}

@@ -18,8 +18,8 @@ import (
 // exceeds it is sized up from the index, and then refused, cut into pieces, or
 // made to wait its turn.
 const (
-	// trustedPoints is a few seconds of one core.
-	trustedPoints = 256 << 20
+	// trustedPoints is about half a second of one core.
+	trustedPoints = 32 << 20
 	// A stage of up to so many pieces' bytes still runs in one.
 	wholePieces = 4
 	// blindWave is how many shards at once answer a fragment of unknown size.
@@ -142,13 +142,13 @@ func (g *governor) blind(ctx context.Context, f *plan.Fragment, work budget.Work
 
 func (g *governor) heavy(ctx context.Context, f *plan.Fragment, work budget.Work, memory int64) (*partial.Partial, error) {
 	if ctx.Value(inPiece{}) == nil {
-		leave, err := g.account.Enter(ctx, work, memory)
+		leave, err := g.account.Enter(ctx, work, budget.Need{Memory: memory, Points: work.Points})
 		if err != nil {
 			return nil, err
 		}
 		defer leave()
 	}
-	f.Heavy = work.Points > trustedPoints
+	f.Heavy = work.Points > budget.LargeScan
 	return g.Cluster.Scatter(ctx, f)
 }
 

@@ -78,7 +78,7 @@ func Help(ctx context.Context, p *plan.Plan, piece Piece, c Cluster, account *bu
 	}
 	wait, cancel := context.WithTimeout(ctx, helperPatience)
 	defer cancel()
-	leave, err := account.Enter(wait, piece.Work, piece.Memory)
+	leave, err := account.Enter(wait, piece.Work, budget.Need{Memory: piece.Memory})
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (r *root) spread(ctx context.Context, n *plan.Node, count int, nth func(i i
 
 func (r *root) runHere(ctx context.Context, n *plan.Node, piece Piece) (*partial.Partial, error) {
 	if ctx.Value(inPiece{}) == nil {
-		leave, err := r.account.Enter(ctx, piece.Work, piece.Memory)
+		leave, err := r.account.Enter(ctx, piece.Work, budget.Need{Memory: piece.Memory})
 		if err != nil {
 			return nil, err
 		}

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"regexp"
 	"strings"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -46,8 +44,9 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 // DecodeFragment reads what Encode wrote, and keeps no reference to b.
 func DecodeFragment(b []byte) (*Fragment, error) {
 	d := wire.NewDecoder(b)
-	program, err := cachedProgram(d.Bytes())
-	if err != nil {
+	text := wire.NewDecoder(d.Bytes())
+	program := decodeProgram(text)
+	if err := text.Finish(); err != nil {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
 	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
@@ -67,31 +66,6 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
 	return f, nil
-}
-
-// programs spares a store from parsing what dashboards ask again and again.
-// Long programs are left out, as they may hold large regular expressions.
-var programs, _ = lru.New[string, *Program](4096)
-
-const longestCachedProgram = 1024
-
-// expands finds the repeats and classes that can make a short expression large.
-var expands = regexp.MustCompile(`[0-9,]\}|\\[pP]`)
-
-func cachedProgram(b []byte) (*Program, error) {
-	key := string(b)
-	if p, ok := programs.Get(key); ok {
-		return p, nil
-	}
-	d := wire.NewDecoder(b)
-	p := decodeProgram(d)
-	if err := d.Finish(); err != nil {
-		return nil, err
-	}
-	if len(b) <= longestCachedProgram && !expands.Match(b) {
-		programs.Add(key, p)
-	}
-	return p, nil
 }
 
 func (p *Program) encode(e *wire.Encoder) {
@@ -123,15 +97,25 @@ func decodeProgram(d *wire.Decoder) *Program {
 }
 
 // encode writes n as PromQL, with IDs that count from first, so that a
-// subexpression has the same bytes in every query.
+// subexpression has the same bytes in every query. A selector's matchers go
+// apart: what is left is alike in thousands of queries, and is parsed once.
 func (n *Node) encode(e *wire.Encoder, first int) {
 	e.Byte(byte(n.Kind))
 	e.Int(n.ID - first)
 	e.Bool(n.Once)
 	e.Bool(n.Divisible)
-	e.Bool(n.Kind == Scan && n.Selector.SkipHistogramBuckets)
+	bare := clone(n.Expr, func(original, copied *parser.VectorSelector) {
+		if original == n.Selector {
+			copied.Name, copied.LabelMatchers = "_", nil
+		}
+	})
 	// The printer leaves this one character as it is, and the parser refuses it.
-	e.String(strings.ReplaceAll(n.Expr.String(), "\ufffd", `\ufffd`))
+	e.String(strings.ReplaceAll(bare.String(), "\ufffd", `\ufffd`))
+	if n.Kind == Scan {
+		e.Bool(n.Selector.SkipHistogramBuckets)
+		e.String(n.Selector.Name)
+		encodeMatchers(e, n.Selector.LabelMatchers)
+	}
 	e.Count(len(n.Inputs))
 	for i, in := range n.Inputs {
 		if n.Receives(i) {
@@ -151,20 +135,19 @@ func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
 		return n
 	}
 	n.Place, n.ID, n.Once, n.Divisible = Together, d.Int(), d.Bool(), d.Bool()
-	skipBuckets, text := d.Bool(), d.String()
-	expr, err := AllFeatures.unmeasured().ParseExpr(text)
+	text := d.String()
+	expr, err := parseOperator(text)
 	if err != nil || n.Kind > Broadcast || depth > 2*maxDepth {
 		d.Fail(fmt.Errorf("%w: operator %q", wire.ErrMalformed, text))
 		return n
 	}
-	n.Expr = expr
-	numberOperands(expr)
-	if n.Kind == Scan {
-		if n.Selector = selectorOf(expr); n.Selector == nil {
+	if n.Expr = expr; n.Kind == Scan {
+		n.Expr = clone(expr, func(_, _ *parser.VectorSelector) {})
+		if n.Selector = selectorOf(n.Expr); n.Selector == nil {
 			d.Fail(wire.ErrMalformed)
 			return n
 		}
-		n.Selector.SkipHistogramBuckets = skipBuckets
+		n.Selector.SkipHistogramBuckets, n.Selector.Name, n.Selector.LabelMatchers = d.Bool(), d.String(), decodeMatchers(d)
 	}
 	for i := d.Count(); i > 0 && d.Err() == nil; i-- {
 		n.Inputs = append(n.Inputs, p.decodeNode(d, depth+1))
@@ -179,30 +162,38 @@ func (l Lookup) encode(e *wire.Encoder) {
 	e.Int(min(l.Limit, math.MaxInt32))
 	e.Count(len(l.Matchers))
 	for _, matchers := range l.Matchers {
-		e.Count(len(matchers))
-		for _, m := range matchers {
-			e.Byte(byte(m.Type))
-			e.String(m.Name)
-			e.String(m.Value)
-		}
+		encodeMatchers(e, matchers)
 	}
 }
 
 func decodeLookup(d *wire.Decoder) Lookup {
 	l := Lookup{Name: d.String(), MinT: d.Varint(), MaxT: d.Varint(), Limit: d.Int()}
 	for range d.Count() {
-		var matchers []*labels.Matcher
-		for range d.Count() {
-			m, err := labels.NewMatcher(labels.MatchType(d.Byte()), d.String(), d.String())
-			if err != nil || m.Type > labels.MatchNotRegexp || d.Err() != nil {
-				d.Fail(wire.ErrMalformed)
-				return l
-			}
-			matchers = append(matchers, m)
-		}
-		l.Matchers = append(l.Matchers, matchers)
+		l.Matchers = append(l.Matchers, decodeMatchers(d))
 	}
 	return l
+}
+
+func encodeMatchers(e *wire.Encoder, matchers []*labels.Matcher) {
+	e.Count(len(matchers))
+	for _, m := range matchers {
+		e.Byte(byte(m.Type))
+		e.String(m.Name)
+		e.String(m.Value)
+	}
+}
+
+func decodeMatchers(d *wire.Decoder) []*labels.Matcher {
+	matchers := make([]*labels.Matcher, d.Count())
+	for i := range matchers {
+		m, err := newMatcher(labels.MatchType(d.Byte()), d.String(), d.String())
+		if err != nil || m.Type > labels.MatchNotRegexp || d.Err() != nil {
+			d.Fail(wire.ErrMalformed)
+			return nil
+		}
+		matchers[i] = m
+	}
+	return matchers
 }
 
 func encodeStrings(e *wire.Encoder, list []string) {

@@ -33,7 +33,7 @@ const (
 )
 
 // A Program is the part of a fragment that is the same whenever a query is
-// asked. A store decodes it once, and fragments share it: it is read only.
+// asked. It is read only.
 type Program struct {
 	Task     Task
 	Root     *Node // nil for a task that reads a Lookup

@@ -15,18 +15,11 @@ import (
 
 // Under overload, fragments queue here, where one costs a goroutine, and not
 // on every store, where it would slow the pings that tell a busy store from a
-// lost one. Each kind has a lane of its own, so that a cold cache, which asks
-// for long ranges, does not hold up the rules.
-type lanes struct{ short, long, heavy *lane }
+// lost one. Long ranges have a lane of their own, so that a cold cache does not
+// hold up the rules.
+type lanes struct{ short, long *lane }
 
-// newLanes lets heavy fragments overlap, unless they must keep to a few stores.
-func newLanes(scanWidth int) lanes {
-	heavy := int64(4)
-	if scanWidth > 0 {
-		heavy = 1
-	}
-	return lanes{short: newLane(128, 8192), long: newLane(8, 4096), heavy: newLane(heavy, 2048)}
-}
+func newLanes() lanes { return lanes{short: newLane(128, 8192), long: newLane(24, 4096)} }
 
 // wave returns how many shards run f at once, or 0 for all.
 func (n *Node) wave(f *plan.Fragment, shards int) int {
@@ -54,10 +47,7 @@ func newLane(running, waiting int64) *lane {
 // enter waits for f's turn. The caller must call leave.
 func (ls lanes) enter(ctx context.Context, f *plan.Fragment) (leave func(), err error) {
 	l := ls.short
-	switch {
-	case f.Heavy:
-		l = ls.heavy
-	case f.Grid.Len >= scatter.WideSteps && !f.Estimate:
+	if f.Grid.Len >= scatter.WideSteps && !f.Estimate {
 		l = ls.long
 	}
 	if l.room.Add(-1) < 0 {

@@ -57,8 +57,11 @@ func New(config Config) *Node {
 		Watcher:   feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
 		config:    config,
 		scatterer: scatter.New(config.Peers, config.Registerer),
-		lanes:     newLanes(config.ScanWidth),
+		lanes:     newLanes(),
 		cache:     cache.New(config.CacheBytes, config.Registerer),
+	}
+	if config.ScanWidth > 0 {
+		config.Pool.ScanOneAtATime()
 	}
 	n.topology.Store(config.Topology)
 	config.Server.Handle(methodPiece, n.servePiece)
