@@ -17,14 +17,13 @@ import (
 )
 
 // A gather is one job on its way. One goroutine owns it; calls report back
-// through outcomes.
+// through its inbox.
 type gather struct {
 	*Scatterer
 	job     Job
 	account *budget.Account
 
 	ctx      context.Context
-	outcomes chan outcome
 	inbox    inbox
 	tasks    []*task
 	attempts []*attempt
@@ -49,7 +48,7 @@ type attempt struct {
 	peer     *transport.Peer
 	tasks    []*task
 	started  time.Time
-	cancel   context.CancelFunc
+	call     transport.Call
 	hedged   reason // why others were asked in its place, if they were
 	mute     int    // checks in a row that found it long silent
 	hopeless bool   // it has been silent past all patience
@@ -62,17 +61,10 @@ type target struct {
 	merge bool
 }
 
-type outcome struct {
-	attempt *attempt
-	reply   []byte
-	err     error
-	dropped error // there was no memory for the reply
-}
-
 func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) *gather {
-	g := &gather{Scatterer: s, job: job, account: account, inbox: inbox{account: account}, result: Result{AsOf: math.MaxInt64}}
+	g := &gather{Scatterer: s, job: job, account: account, inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
 	tasks := make([]task, len(routes))
-	g.tasks, g.outcomes = make([]*task, len(routes)), make(chan outcome, len(routes)/2)
+	g.tasks = make([]*task, len(routes))
 	for i, r := range routes {
 		tasks[i].route = r
 		g.tasks[i] = &tasks[i]
@@ -97,28 +89,43 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 	var cancel context.CancelFunc
 	g.ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
-	defer g.inbox.close()
+	defer g.end()
 	g.started = time.Now()
 	g.allowance.earn(len(g.tasks))
 	g.ask(g.tasks, first)
 
-	checks := time.NewTimer(checkEvery)
+	checks := time.NewTimer(firstCheck)
 	defer checks.Stop()
 	for g.done < len(g.tasks) {
+		due := false
 		select {
-		case o := <-g.outcomes:
-			if err := g.settle(o); err != nil {
-				return err
-			}
+		case <-g.inbox.await(g.awaited()):
 		case <-checks.C:
-			if checks.Reset(g.check(patience)); hopeless() {
-				return nil
-			}
+			due = true
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		for _, o := range g.inbox.take() {
+			if err := g.settle(o); err != nil {
+				return err
+			}
+		}
+		if due {
+			if checks.Reset(g.check(patience)); hopeless() {
+				return nil
+			}
+		}
 	}
 	return nil
+}
+
+func (g *gather) end() {
+	g.inbox.close()
+	for _, a := range g.attempts {
+		if !a.over {
+			a.call.Cancel()
+		}
+	}
 }
 
 // ask finds a new store for each of tasks that has no hopeful attempt.
@@ -183,19 +190,20 @@ func (g *gather) start(a *attempt) {
 	g.attempts = append(g.attempts, a)
 	g.result.Fragments++
 	g.result.NetworkBytes += int64(len(request))
-	var ctx context.Context
-	ctx, a.cancel = context.WithCancel(g.ctx)
-	go func() {
-		reply, err := a.peer.Call(ctx, method, request)
-		o := outcome{attempt: a, err: err, dropped: g.inbox.hold(reply)}
-		if o.dropped == nil {
-			o.reply = reply
+	a.call = a.peer.Begin(g.ctx, method, request, func(reply []byte, err error) {
+		g.inbox.put(outcome{attempt: a, reply: reply, err: err})
+	})
+}
+
+// awaited returns how many outcomes are worth waking for: all, until something
+// has gone wrong.
+func (g *gather) awaited() (n int) {
+	for _, a := range g.attempts {
+		if !a.over && g.result.Hedges == 0 {
+			n++
 		}
-		select {
-		case g.outcomes <- o:
-		case <-ctx.Done():
-		}
-	}()
+	}
+	return max(n, 1)
 }
 
 // settle takes in the end of an attempt, and asks others for what it left out.
@@ -209,7 +217,6 @@ func (g *gather) settle(o outcome) error {
 		return o.dropped
 	}
 	a.over = true
-	a.cancel()
 	g.result.NetworkBytes += int64(len(o.reply))
 	var r reply
 	if a.err = o.err; a.err == nil {
@@ -269,7 +276,7 @@ func (g *gather) drop(a *attempt) {
 		return
 	}
 	a.over = true
-	a.cancel()
+	a.call.Cancel()
 	if a.hedged == slow && !a.merge {
 		g.shunned.Store(a.store, time.Now().Add(shunFor))
 	}

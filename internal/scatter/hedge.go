@@ -10,7 +10,8 @@ import (
 // store answers pings, so the heaviest query is not run twice. The bounds on
 // silence grow with the time that the other stores take to answer theirs.
 const (
-	checkEvery = 10 * time.Millisecond
+	// Most small jobs end before the first check, and so cost no pings.
+	firstCheck, checkEvery = 25 * time.Millisecond, 10 * time.Millisecond
 	// Each check may ping every store that is waited for. They get rarer as the
 	// job gets older, until they take this share of its time to notice silence.
 	checkShare, rarestCheck = 8, 100 * time.Millisecond

@@ -6,33 +6,75 @@ import (
 	"github.com/fanoutdb/fanout/internal/budget"
 )
 
-// smallReply is the bytes up to which a reply is not worth reserving.
-const smallReply = 64 << 10
+const (
+	// smallReply is the bytes up to which a reply is not worth reserving,
+	smallReply = 64 << 10
+	// and tinyReply those up to which it is merged faster than a goroutine wakes.
+	tinyReply = 8 << 10
+)
 
-// An inbox reserves the replies that wait to be merged. A hundred stores can
-// send faster than one goroutine merges.
+// An inbox holds the outcomes that wait to be merged, and reserves the large
+// ones: a hundred stores can send faster than one goroutine merges.
 type inbox struct {
 	account *budget.Account
+	ready   chan struct{} // holds a token when outcomes should be taken
 
-	mu     sync.Mutex
-	held   int64
-	closed bool // a call may end after its gather has, and the account
+	mu       sync.Mutex
+	outcomes []outcome
+	enough   int // of them to be worth a token
+	held     int64
+	closed   bool // a call may end after its gather has, and the account
 }
 
-func (b *inbox) hold(reply []byte) error {
-	if len(reply) <= smallReply {
-		return nil
-	}
+type outcome struct {
+	attempt *attempt
+	reply   []byte
+	err     error
+	dropped error // there was no memory for the reply
+}
+
+func (b *inbox) put(o outcome) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.closed {
-		return nil
+		return
 	}
-	err := b.account.Reserve(int64(len(reply)))
-	if err == nil {
-		b.held += int64(len(reply))
+	urgent := o.err != nil || len(o.reply) > tinyReply
+	if size := int64(len(o.reply)); size > smallReply {
+		if o.dropped = b.account.Reserve(size); o.dropped == nil {
+			b.held += size
+		} else {
+			o.reply = nil
+		}
 	}
-	return err
+	if b.outcomes = append(b.outcomes, o); urgent || len(b.outcomes) == b.enough {
+		b.signal()
+	}
+}
+
+// await returns a channel that is ready once there are n outcomes, or an urgent one.
+func (b *inbox) await(n int) <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.enough = n; len(b.outcomes) >= n {
+		b.signal()
+	}
+	return b.ready
+}
+
+func (b *inbox) signal() {
+	select {
+	case b.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (b *inbox) take() []outcome {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	taken := b.outcomes
+	b.outcomes = nil
+	return taken
 }
 
 func (b *inbox) release(reply []byte) {
@@ -48,5 +90,5 @@ func (b *inbox) close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.account.Release(b.held)
-	b.closed = true
+	b.closed, b.outcomes = true, nil
 }

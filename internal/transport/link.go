@@ -40,15 +40,16 @@ type link struct {
 	lastID   uint64
 	calls    float64 // made lately, each fading over callMemory
 	calledAt int64
-	waiting  map[uint64]chan frame
+	waiting  map[uint64]Done // nil once the link has failed
 }
 
 func dial(p *Peer) *link {
 	now := p.uptime()
 	p.askedAt.CompareAndSwap(0, now)
-	l := &link{peer: p, dialledAt: now, outbox: newOutbox(), waiting: map[uint64]chan frame{}}
+	l := &link{peer: p, dialledAt: now, outbox: newOutbox(), waiting: map[uint64]Done{}}
 	l.ctx, l.fail = context.WithCancelCause(p.peers.ctx)
 	l.outbox.offer(frame{kind: kindPing})
+	context.AfterFunc(l.ctx, l.failCalls)
 	go l.watch()
 	go func() { l.fail(errors.New(status.Convert(l.run()).Message())) }()
 	return l
@@ -85,8 +86,8 @@ func (l *link) run() error {
 	return receive(stream, func(batch []frame) {
 		l.peer.heard(l)
 		for _, f := range batch {
-			if reply := l.claim(f.id); reply != nil { // a pong's id is no call's
-				reply <- f
+			if done := l.claim(f.id); done != nil { // a pong's id is no call's
+				done(f.result())
 			}
 		}
 	})
@@ -120,26 +121,29 @@ func (l *link) idle() bool {
 
 // expect makes room for the reply to a new call, and says how long the call
 // should wait for others. On a quiet link that is not at all.
-func (l *link) expect() (id uint64, reply <-chan frame, linger time.Duration) {
-	c := make(chan frame, 1)
+func (l *link) expect(done Done) Call {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.waiting == nil {
+		return Call{}
+	}
 	l.lastID++
-	l.waiting[l.lastID] = c
+	l.waiting[l.lastID] = done
+	c := Call{link: l, id: l.lastID}
 	now := l.peer.uptime()
 	l.calls = l.calls*math.Exp(-float64(now-l.calledAt)/float64(callMemory)) + 1
 	l.calledAt = now
 	if l.calls > busyCalls {
-		linger = callLinger
+		c.linger = callLinger
 	}
-	return l.lastID, c, linger
+	return c
 }
 
-// claim ends the wait for a call. Only the first claim gets its channel.
-func (l *link) claim(id uint64) chan<- frame {
+// claim ends the wait for a call. Only the first claim gets its Done.
+func (l *link) claim(id uint64) Done {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c := l.waiting[id]
+	done := l.waiting[id]
 	delete(l.waiting, id)
-	return c
+	return done
 }

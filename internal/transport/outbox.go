@@ -29,6 +29,7 @@ type outbox struct {
 	batch  mem.BufferSlice // the frames so far,
 	tail   wire.Encoder    // but for the last few bytes
 	size   int
+	usual  int           // about the bytes of a tail
 	leaves time.Time     // when ready gets its token; zero while batch is empty
 	timer  *time.Timer   // gives that token
 	room   chan struct{} // closed when a full batch leaves; nil while there is room
@@ -56,6 +57,9 @@ func (o *outbox) offer(f frame) (room <-chan struct{}) {
 	defer o.mu.Unlock()
 	if o.room != nil && len(f.body) > 0 {
 		return o.room
+	}
+	if o.tail.B == nil {
+		o.tail.B = make([]byte, 0, o.usual)
 	}
 	o.size -= len(o.tail.B)
 	if f.encodeHead(&o.tail); f.kind != kindReply || len(f.body) < copyBytes {
@@ -103,6 +107,7 @@ func (o *outbox) take() mem.BufferSlice {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	batch := o.batch
+	o.usual = min((o.usual+2*len(o.tail.B))/2, copyBytes)
 	if len(o.tail.B) > 0 {
 		batch = append(batch, mem.SliceBuffer(o.tail.B))
 	}

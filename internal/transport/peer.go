@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/topology"
 )
 
@@ -90,30 +89,6 @@ type Peer struct {
 func (p *Peer) uptime() int64 { return int64(time.Hour + time.Since(p.peers.started)) }
 
 func (p *Peer) Name() string { return p.name }
-
-// Call sends a request and waits for its reply. An error of kind Unavailable
-// does not say whether the peer acted on the request.
-func (p *Peer) Call(ctx context.Context, method string, request []byte) ([]byte, error) {
-	if err := checkSize(request); err != nil {
-		return nil, err
-	}
-	l := p.connect()
-	id, reply, linger := l.expect()
-	if l.outbox.put(ctx, l.ctx.Done(), frame{kind: kindCall, id: id, method: method, body: request, linger: linger}) {
-		select {
-		case f := <-reply:
-			return f.result()
-		case <-l.ctx.Done():
-		case <-ctx.Done():
-			l.outbox.offer(frame{kind: kindCancel, id: id, linger: linger})
-		}
-	}
-	l.claim(id)
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return nil, failure.New(failure.Unavailable, "cannot reach %s: %v", p.name, context.Cause(l.ctx))
-}
 
 // Send queues a one-way message, and never waits. It reports false if it
 // dropped the message at once; true is no promise that it arrives.

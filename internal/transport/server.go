@@ -25,6 +25,8 @@ import (
 const (
 	// maxCalls bounds the calls that one peer may have running on a server.
 	maxCalls = 8192
+	// maxIdle bounds the goroutines that wait for a call.
+	maxIdle = 48
 	// replyLinger is how long a reply waits for the others of its batch.
 	replyLinger = 4 * time.Millisecond
 )
@@ -58,11 +60,16 @@ type Server struct {
 	grpc      *grpc.Server
 	handlers  map[string]Handler
 	receivers map[string]Receiver
+	jobs      chan job // to goroutines that have answered a call, and wait for another
+	idle      atomic.Int32
+	closed    context.Context
+	close     context.CancelFunc
 }
 
 // NewServer admits only peers of id's cluster that mean to reach id's node.
 func NewServer(id Identity) *Server {
-	s := &Server{id: id, handlers: map[string]Handler{}, receivers: map[string]Receiver{}}
+	s := &Server{id: id, handlers: map[string]Handler{}, receivers: map[string]Receiver{}, jobs: make(chan job)}
+	s.closed, s.close = context.WithCancel(context.Background())
 	s.grpc = grpc.NewServer(
 		grpc.Creds(id.credentials()),
 		grpc.ForceServerCodecV2(rawCodec{}),
@@ -86,7 +93,10 @@ func (s *Server) Receive(method string, r Receiver) { s.receivers[method] = r }
 func (s *Server) Serve(l net.Listener) error { return s.grpc.Serve(l) }
 
 // Close drops every peer, cancels their calls and waits for the handlers.
-func (s *Server) Close() { s.grpc.Stop() }
+func (s *Server) Close() {
+	s.close()
+	s.grpc.Stop()
+}
 
 // admit returns the name of the peer, or why it is not welcome.
 func (s *Server) admit(ctx context.Context) (string, error) {
@@ -177,7 +187,40 @@ func (g *guest) begin(call frame, unanswered *atomic.Int32) {
 	if crowded {
 		answer()
 	} else {
-		g.running.Go(answer)
+		g.running.Add(1)
+		g.server.start(job{answer, &g.running})
+	}
+}
+
+type job struct {
+	answer  func()
+	running *sync.WaitGroup
+}
+
+// start reuses a goroutine if one is idle. A new one would spend a tenth of a
+// small call in growing its stack.
+func (s *Server) start(j job) {
+	select {
+	case s.jobs <- j:
+	default:
+		go s.work(j)
+	}
+}
+
+func (s *Server) work(j job) {
+	for open := true; open; {
+		j.answer()
+		j.running.Done()
+		if j = (job{}); s.idle.Add(1) > maxIdle {
+			s.idle.Add(-1)
+			return
+		}
+		select {
+		case j = <-s.jobs:
+		case <-s.closed.Done():
+			open = false
+		}
+		s.idle.Add(-1)
 	}
 }
 
