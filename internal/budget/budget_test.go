@@ -106,7 +106,7 @@ func TestCheapestThenOldestGoesFirst(t *testing.T) {
 }
 
 func TestWorkThatManyAwaitGoesFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q, others := newQueue(t), 0
 		q.add(t.Context(), q.pool.Open(), 1e8)
 		q.add(WithAwaited(t.Context(), func() int { return others }), q.pool.Open(), 1e9)
@@ -118,7 +118,7 @@ func TestWorkThatManyAwaitGoesFirst(t *testing.T) {
 }
 
 func TestScansShareTheStores(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		pool := NewPool("node", 1024)
 		pool.ScanOneAtATime()
 		enters := func(points int64) bool {
