@@ -145,15 +145,16 @@ func TestDearestIsShedFirst(t *testing.T) {
 	})
 }
 
-func TestNoStageWaitsForEver(t *testing.T) {
+func TestAStageThatWaitsAloneIsShedInTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		q := newQueue(t)
 		q.add(t.Context(), q.pool.Open(), 1e9)
+		q.add(WithAwaited(t.Context(), func() int { return 1 }), q.pool.Open(), 1e12)
 		time.Sleep(maxWait / 2)
 		q.add(t.Context(), q.pool.Open(), 1e10)
 		time.Sleep(maxWait * 3 / 4)
 		q.drain()
 		require.Equal(t, []int64{1e9}, q.shed)
-		require.Equal(t, []int64{1e10}, q.ran)
+		require.Equal(t, []int64{1e10, 1e12}, q.ran)
 	})
 }

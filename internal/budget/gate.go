@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// Beyond maxQueue the dearest stage is shed, as is any that waits for maxWait.
+	// Beyond maxQueue the dearest stage is shed, as is any that waits for maxWait
+	// alone. To shed one that others wait for would only pass it on to them.
 	maxQueue = 256
 	maxWait  = 20 * time.Second
 	// maxSizing is how many stages are sized up at once. Each keeps every store
@@ -110,7 +111,9 @@ func (a *Account) Enter(ctx context.Context, work Work, need Need) (leave func()
 			return nil, failure.New(failure.Busy,
 				"%s is busy with other heavy queries: try again, add query nodes, or raise --memory-limit", a.pool.node)
 		case <-timer.C:
-			g.dismiss(w, true)
+			if timer.Reset(g.patience); w.awaited() == 1 {
+				g.dismiss(w, true)
+			}
 		case <-ctx.Done():
 			if g.dismiss(w, false); <-w.turn {
 				g.leave(w)

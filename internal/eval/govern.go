@@ -148,7 +148,7 @@ func (g *governor) heavy(ctx context.Context, f *plan.Fragment, work budget.Work
 		}
 		defer leave()
 	}
-	f.Heavy = work.Points > budget.LargeScan
+	f.Heavy = work.Points > trustedPoints
 	return g.Cluster.Scatter(ctx, f)
 }
 

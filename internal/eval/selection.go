@@ -126,10 +126,7 @@ func (s *selection) with(v *samples.View, sel selector, added []samples.ID, acco
 	}
 
 	if !sel.hashBy.Empty() {
-		t.hashes = append(make([]uint32, 0, len(t.ids)), s.hashes...)
-		for _, id := range added {
-			t.hashes = append(t.hashes, sel.hashBy.Hash(v.Labels(id)))
-		}
+		t.hashes = appendHashes(append(make([]uint32, 0, len(t.ids)), s.hashes...), v, added, sel.hashBy)
 	}
 
 	names := append([]string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}, sel.names...)
@@ -139,24 +136,36 @@ func (s *selection) with(v *samples.View, sel selector, added []samples.ID, acco
 		known[string(classKey(&key, names, l.Get))] = int32(class)
 	}
 	b := labels.NewBuilder(labels.EmptyLabels())
-	for _, id := range added {
+	var err error
+	t.classOf = samples.Tabulate(t.classOf, v, added, names, func(id samples.ID) int32 {
 		value := func(name string) string { return v.Value(id, name) }
 		class, ok := known[string(classKey(&key, names, value))]
-		if !ok {
-			b.Reset(labels.EmptyLabels())
-			for _, name := range names {
-				b.Set(name, value(name))
-			}
-			class = t.addClass(b.Labels())
-			size := int64(64 + 2*t.classes[class].ByteSize()) // with its entry in known
-			if err := account.Reserve(size); err != nil {
-				return nil, err
-			}
+		if ok || err != nil {
+			return class
+		}
+		b.Reset(labels.EmptyLabels())
+		for _, name := range names {
+			b.Set(name, value(name))
+		}
+		class = t.addClass(b.Labels())
+		size := int64(64 + 2*t.classes[class].ByteSize()) // with its entry in known
+		if err = account.Reserve(size); err == nil {
 			known[string(key.B)], reserved = class, reserved+size
 		}
-		t.classOf = append(t.classOf, class)
+		return class
+	})
+	return t, err
+}
+
+func appendHashes(dst []uint32, v *samples.View, ids []samples.ID, by plan.Grouping) []uint32 {
+	hash := func(id samples.ID) uint32 { return by.Hash(v.Labels(id)) }
+	if !by.Without {
+		return samples.Tabulate(dst, v, ids, by.Names, hash)
 	}
-	return t, nil
+	for _, id := range ids {
+		dst = append(dst, hash(id))
+	}
+	return dst
 }
 
 func classKey(e *wire.Encoder, names []string, value func(name string) string) []byte {

@@ -21,6 +21,9 @@ type lanes struct{ short, long *lane }
 
 func newLanes() lanes { return lanes{short: newLane(128, 8192), long: newLane(24, 4096)} }
 
+// On a busy node, a heavy scan takes only one in so many of the stores that it may.
+const busyShare = 3
+
 // wave returns how many shards run f at once, or 0 for all.
 func (n *Node) wave(f *plan.Fragment, shards int) int {
 	if n.config.ScanWidth == 0 || !f.Heavy {
@@ -28,7 +31,11 @@ func (n *Node) wave(f *plan.Fragment, shards int) int {
 	}
 	// Each store scans a triple's shards, and equal waves end soonest.
 	triples := (shards + topology.Replicas - 1) / topology.Replicas
-	waves := (triples + n.config.ScanWidth - 1) / n.config.ScanWidth
+	width := n.config.ScanWidth
+	if n.scatterer.Busy() { // every light fragment waits for its slowest store
+		width = (width + busyShare - 1) / busyShare
+	}
+	waves := (triples + width - 1) / width
 	return min(cmp.Or(f.Wave, shards), (triples+waves-1)/waves*topology.Replicas)
 }
 

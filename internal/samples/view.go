@@ -170,6 +170,12 @@ func (v *View) Labels(id ID) labels.Labels { return v.index.Labels(id) }
 // Value returns one label of a series, or "". It is valid until Close.
 func (v *View) Value(id ID, name string) string { return v.index.Value(id, name) }
 
+// Tabulate appends f of each id, for an f that depends only on the labels with
+// these names. It calls f about once for each combination of their values.
+func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) []T {
+	return index.Tabulate(dst, v.index, ids, names, f)
+}
+
 // Estimate sizes a selection without reading samples. series is an upper
 // bound. samples assumes that they are like the shard's average.
 func (v *View) Estimate(ms []*labels.Matcher, mint, maxt int64) (series int, samples int64) {

@@ -22,6 +22,7 @@ type gather struct {
 	*Scatterer
 	job     Job
 	account *budget.Account
+	weight  int // of a shard, in the allowance for hedges
 
 	ctx      context.Context
 	inbox    inbox
@@ -62,7 +63,7 @@ type target struct {
 }
 
 func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) *gather {
-	g := &gather{Scatterer: s, job: job, account: account, inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
+	g := &gather{Scatterer: s, job: job, account: account, weight: 1, inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
 	tasks := make([]task, len(routes))
 	g.tasks = make([]*task, len(routes))
 	for i, r := range routes {
@@ -91,7 +92,7 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 	defer cancel()
 	defer g.end()
 	g.started = time.Now()
-	g.allowance.earn(len(g.tasks))
+	g.allowance.earn(g.weight * len(g.tasks))
 	g.ask(g.tasks, first)
 
 	checks := time.NewTimer(firstCheck)

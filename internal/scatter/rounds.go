@@ -35,6 +35,13 @@ func (r *rounds) join(ctx context.Context, calls int) {
 	}
 }
 
+// Busy reports whether small fragments are so many that they leave in rounds.
+func (s *Scatterer) Busy() bool {
+	s.rounds.mu.Lock()
+	defer s.rounds.mu.Unlock()
+	return s.rounds.next != nil || time.Since(s.rounds.left) < rateMemory
+}
+
 func (r *rounds) schedule(calls int) <-chan struct{} {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -101,6 +101,9 @@ func (s *Scatterer) Run(ctx context.Context, job Job, steps int, view *feed.View
 	result := Result{AsOf: math.MaxInt64}
 	for wave := range slices.Chunk(routes(view, wide), cmp.Or(job.Wave, len(view.Shards))) {
 		g := s.newGather(job, wave, account)
+		if wide {
+			g.weight = wideWeight
+		}
 		if (wide || len(job.Fragment) > largeFragment) && len(g.tasks) > directShards && !job.Estimate {
 			g.appointMergers()
 		}

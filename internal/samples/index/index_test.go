@@ -55,6 +55,20 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 		want := slices.DeleteFunc(recent.match(nil, ms, from, to), func(id ID) bool { return dropped[id] })
 		require.True(t, slices.Equal(want, s.match(nil, ms, from, to)), "%v in [%d, %d)", ms, from, to)
 	}
+
+	ids, x := s.IDs(), Index{s}
+	for _, names := range [][]string{nil, {"few0", "none"}, {"few1", "few0", "run"}, {"unique", "few0"}} {
+		calls := 0
+		values := func(id ID) string {
+			calls++
+			return x.Labels(id).MatchLabels(true, names...).String()
+		}
+		got := Tabulate(nil, x, ids, names, values)
+		require.Equal(t, len(slices.Compact(slices.Sorted(slices.Values(got)))), calls, "once for each combination of %v", names)
+		for i, id := range ids {
+			require.Equal(t, values(id), got[i])
+		}
+	}
 }
 
 // No label set has two keys, or it could become two series.
