@@ -151,7 +151,7 @@ func (m *machine) run(ctx context.Context, n *plan.Node, g steps.Grid, inputs []
 	if n.Kind == plan.Raw {
 		s := steadier{machine: m}
 		defer s.close()
-		statement.Expr = s.steady(statement.Expr)
+		statement.Expr = s.steady(statement.Expr, span.Start == span.End)
 	}
 	if span.Start < span.End {
 		statement.Interval = time.Duration(span.Step) * time.Millisecond

@@ -69,31 +69,32 @@ func (s *steadier) filter(expr parser.Expr, f func(t int64, v promql.Vector) pro
 }
 
 // steady rewrites expr in place. Afterwards no value depends on the order of series;
-// and where there is one step, at which the engine keeps an order, that is a set one.
-func (s *steadier) steady(expr parser.Expr) parser.Expr {
+// and at an instant, where the engine keeps an order, that is a set one.
+func (s *steadier) steady(expr parser.Expr, instant bool) parser.Expr {
 	switch e := expr.(type) {
 	case *parser.ParenExpr:
-		e.Expr = s.steady(e.Expr)
+		e.Expr = s.steady(e.Expr, instant)
 	case *parser.StepInvariantExpr:
-		e.Expr = s.steady(e.Expr)
+		e.Expr = s.steady(e.Expr, true)
 	case *parser.SubqueryExpr:
-		e.Expr = s.steady(e.Expr)
+		e.Expr = s.steady(e.Expr, false)
 	case *parser.UnaryExpr:
-		e.Expr = s.steady(e.Expr)
+		e.Expr = s.steady(e.Expr, instant)
 	case *parser.BinaryExpr:
-		e.LHS, e.RHS = s.steady(e.LHS), s.steady(e.RHS)
+		e.LHS, e.RHS = s.steady(e.LHS, instant), s.steady(e.RHS, instant)
 	case *parser.AggregateExpr:
-		e.Param, e.Expr = s.steady(e.Param), s.steady(e.Expr)
-		switch e.Op {
-		case parser.COUNT, parser.GROUP, parser.LIMIT_RATIO:
-		case parser.COUNT_VALUES:
+		e.Param, e.Expr = s.steady(e.Param, instant), s.steady(e.Expr, instant)
+		switch {
+		case e.Op == parser.COUNT, e.Op == parser.GROUP, e.Op == parser.LIMIT_RATIO:
+		case e.Op == parser.LIMITK && instant: // the first k, as there is a first
+		case e.Op == parser.COUNT_VALUES:
 			return s.filter(e, inOrder)
 		default:
 			return s.aggregation(e)
 		}
 	case *parser.Call:
 		for i, arg := range e.Args {
-			e.Args[i] = s.steady(arg)
+			e.Args[i] = s.steady(arg, instant)
 		}
 		switch name := e.Func.Name; {
 		case strings.HasPrefix(name, "histogram_quantile") || name == "histogram_fraction":
@@ -137,9 +138,6 @@ func (s *steadier) aggregation(e *parser.AggregateExpr) parser.Expr {
 		})
 	}
 	e.Expr = s.filter(e.Expr, func(t int64, v promql.Vector) promql.Vector {
-		if e.Op == parser.LIMITK && len(params) == 1 {
-			return v // the first k, as there is a first
-		}
 		g := steps.Grid{Start: t, Len: 1}
 		inputs := []input{{Table: &steps.Table{Grid: g, Rows: rowsOf(v, g)}}}
 		if e.Param != nil {
