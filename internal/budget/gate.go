@@ -74,8 +74,8 @@ func awaited(ctx context.Context) func() int {
 }
 
 // ScanOneAtATime is for stores that are short of cores: one large scan runs at
-// once, or a few smaller ones. Call it before opening any account.
-func (p *Pool) ScanOneAtATime() { p.gate.size.Points = LargeScan }
+// once, and smaller ones beside it. Call it before opening any account.
+func (p *Pool) ScanOneAtATime() { p.gate.size.Points = 2*LargeScan - 1 }
 
 // EnterSizing waits until a stage may be sized up. The caller must call leave.
 func (a *Account) EnterSizing(ctx context.Context) (leave func(), err error) {

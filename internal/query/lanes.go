@@ -21,7 +21,8 @@ type lanes struct{ short, long *lane }
 
 func newLanes() lanes { return lanes{short: newLane(128, 8192), long: newLane(24, 4096)} }
 
-// On a busy node, a heavy scan takes only one in so many of the stores that it may.
+// Every light fragment waits for its slowest store. So on a busy node a heavy
+// scan takes only one in so many of the stores that it may, unless others queue.
 const busyShare = 3
 
 // wave returns how many shards run f at once, or 0 for all.
@@ -32,7 +33,7 @@ func (n *Node) wave(f *plan.Fragment, shards int) int {
 	// Each store scans a triple's shards, and equal waves end soonest.
 	triples := (shards + topology.Replicas - 1) / topology.Replicas
 	width := n.config.ScanWidth
-	if n.scatterer.Busy() { // every light fragment waits for its slowest store
+	if waiting, _ := n.config.Pool.Queue(); waiting == 0 && n.scatterer.Busy() {
 		width = (width + busyShare - 1) / busyShare
 	}
 	waves := (triples + width - 1) / width
