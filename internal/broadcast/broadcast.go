@@ -9,6 +9,7 @@ package broadcast
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -161,29 +162,34 @@ type Side struct {
 }
 
 // New files the rows that AppendRow wrote, which must be under 4 GiB together.
+// The same rows make the same bytes, in whatever order they come.
 func New(pieces ...[]byte) *Side {
-	var hashes []uint32
-	var rows [][]byte
+	type filed struct {
+		hash  uint32
+		bytes []byte
+	}
+	var rows []filed
+	size := 0
 	for _, piece := range pieces {
+		size += len(piece)
 		for row, b := range each(piece) {
-			hashes, rows = append(hashes, Hash(row.Signature)), append(rows, b)
+			rows = append(rows, filed{Hash(row.Signature), b})
 		}
 	}
+	slices.SortFunc(rows, func(a, b filed) int {
+		if a.hash != b.hash {
+			return cmp.Compare(a.hash, b.hash)
+		}
+		return bytes.Compare(a.bytes, b.bytes)
+	})
 	const rowsPerBucket = 2
-	next := make([]uint32, len(rows)/rowsPerBucket+1)
-	for i, h := range hashes {
-		next[bucketOf(h, len(next))] += uint32(len(rows[i]))
-	}
-	s := &Side{ends: make([]byte, 0, 4*len(next))}
-	var end uint32
-	for i, size := range next {
-		next[i], end = end, end+size
-		s.ends = binary.LittleEndian.AppendUint32(s.ends, end)
-	}
-	s.rows = make([]byte, end)
-	for i, h := range hashes {
-		at := &next[bucketOf(h, len(next))]
-		*at += uint32(copy(s.rows[*at:], rows[i]))
+	buckets := len(rows)/rowsPerBucket + 1
+	s := &Side{ends: make([]byte, 0, 4*buckets), rows: make([]byte, 0, size)}
+	for bucket := range buckets {
+		for ; len(rows) > 0 && bucketOf(rows[0].hash, buckets) == bucket; rows = rows[1:] {
+			s.rows = append(s.rows, rows[0].bytes...)
+		}
+		s.ends = binary.LittleEndian.AppendUint32(s.ends, uint32(len(s.rows)))
 	}
 	return s
 }

@@ -153,20 +153,28 @@ func (f *fused) runShard(ctx context.Context, shard Shard) error {
 	if err := f.allow(len(sel.ids), f.fragment.Grid.Len); err != nil {
 		return err
 	}
+	g := f.fragment.Grid
+	g.Start -= f.offset
+	f.reader.Reset(view, g.Start-f.width+1, g.End())
+	f.recall.open(shard.Memo, view, f.pipeline, g)
+	defer f.recall.close()
+	if f.recall.memo != nil && f.grouped && len(f.fragment.Brackets) == 0 && len(sel.ids) >= leastSettled {
+		return f.runUnsettled(ctx, view, sel, g)
+	}
+	return f.runSeries(ctx, view, sel, g, func(i int) bool { return sel.holds(i, &f.fragment.Partition) })
+}
+
+// runSeries adds those of a selection's series that wanted picks. It asks about each in turn.
+func (f *fused) runSeries(ctx context.Context, view *samples.View, sel *selection, g steps.Grid, wanted func(i int) bool) error {
 	f.handles = slices.Grow(f.handles[:0], len(sel.classes))[:len(sel.classes)]
 	for class := range f.handles {
 		f.handles[class] = -1
 	}
 	f.remark = f.remarkOn(sel.metadata.Name, f.fragment.Grid)
 
-	g := f.fragment.Grid
-	g.Start -= f.offset
-	f.reader.Reset(view, g.Start-f.width+1, g.End())
-	f.recall.open(shard.Memo, view, f.pipeline, g)
-	defer f.recall.close()
 	points := pointsBetweenChecks
 	for i, id := range sel.ids[:sel.visible(view)] {
-		if !sel.holds(i, &f.fragment.Partition) {
+		if !wanted(i) {
 			continue
 		}
 		if points += g.Len + 32; points > pointsBetweenChecks {

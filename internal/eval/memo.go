@@ -23,11 +23,14 @@ const (
 // A value is used only while its series' revision shows that its window is as it was. A Memo
 // is safe for concurrent use, and may serve any number of shards.
 type Memo struct {
-	sheets *lru[sheetKey, *sheet]
+	sheets  *lru[sheetKey, *sheet]
+	settled *lru[settledKey, *settled]
 }
 
 // NewMemo returns a memo that holds up to limit bytes. A series at a step takes 16.
-func NewMemo(limit int64) *Memo { return &Memo{newLRU[sheetKey, *sheet](limit)} }
+func NewMemo(limit int64) *Memo {
+	return &Memo{newLRU[sheetKey, *sheet](limit / 4 * 3), newLRU[settledKey, *settled](limit / 4)}
+}
 
 // A sheet has one function's values over one window of one shard, by series id.
 type sheet struct {

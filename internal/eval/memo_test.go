@@ -16,6 +16,9 @@ import (
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
+// Tests have few series, so all of them go by way of settled ones.
+func init() { leastSettled = 1 }
+
 // scribble writes a few samples near now: mostly in order, some late, some before others.
 func (c *cluster) scribble(rng *rand.Rand, now int64) error {
 	for range 1 + rng.IntN(8) {
@@ -52,11 +55,32 @@ func (c *cluster) fragmentOf(t *testing.T, q suite.Query) *plan.Fragment {
 	return plan.NewFragment(c.sent[0].Program, steps.Range(q.Start, q.End, q.Step), nil)
 }
 
+// The same few fragments come again and again, as a dashboard's do while a sender is late.
+func TestSettledSeriesFollowEveryWrite(t *testing.T) {
+	const end = 30 * minute
+	rng, c := rand.New(rand.NewPCG(5, 6)), newCluster(t, 1, 1)
+	newest := map[int]int64{}
+	for round := range 600 {
+		n := rng.IntN(2 + round/20)
+		newest[n] = max(newest[n], end-4*minute) + 1 + rng.Int64N(minute)
+		at := newest[n] - chunktest.Pick(rng, 0, 0, 0, 0, 0, 1+rng.Int64N(3*minute))
+		c.loadFloats(labels.FromStrings("__name__", "x", "n", fmt.Sprint(n), "odd", fmt.Sprint(n%2)), []int64{at}, []float64{rng.Float64()})
+		for _, text := range []string{"sum by (odd) (rate(x[3m]))", "avg(x offset 1m)", "max(x * on (n) group_left () count by (n) (x))"} {
+			require.Zero(t, c.unfit(t, suite.Query{Text: text, Start: end - minute, End: end, Step: minute}))
+		}
+	}
+	require.Positive(t, c.shards[0].Memo.settled.bytes)
+}
+
 // Scans that race with writes and cuts must leave nothing wrong behind.
 func TestMemoUnderRaces(t *testing.T) {
 	const now = 30 * minute
+	race(t, now, suite.Query{Text: "count_over_time(x_total[9m])", Start: now - 3*minute, End: now, Step: minute})
+	race(t, now, suite.Query{Text: "sum(count_over_time(x_total[2m]))", Start: now - 2*minute, End: now - minute, Step: minute})
+}
+
+func race(t *testing.T, now int64, q suite.Query) {
 	rng, c := rand.New(rand.NewPCG(3, 4)), newCluster(t, 1, 1)
-	q := suite.Query{Text: "count_over_time(x_total[9m])", Start: now - 3*minute, End: now, Step: minute}
 	f := c.fragmentOf(t, q)
 	for range 200 {
 		var readers sync.WaitGroup

@@ -1,8 +1,8 @@
 package plan
 
 import (
-	"bytes"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"strings"
 	"time"
@@ -41,7 +41,19 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 	e.B = append(e.B, f.encoded...)
 }
 
-// DecodeFragment reads what Encode wrote, and keeps no reference to b.
+var digestSeed = maphash.MakeSeed()
+
+// Digest tells fragments apart, within one process.
+func (f *Fragment) Digest() uint64 {
+	if f.digest != 0 {
+		return f.digest
+	}
+	var e wire.Encoder
+	f.Encode(&e)
+	return maphash.Bytes(digestSeed, e.B)
+}
+
+// DecodeFragment reads what Encode wrote. The fragment points into b.
 func DecodeFragment(b []byte) (*Fragment, error) {
 	d := wire.NewDecoder(b)
 	text := wire.NewDecoder(d.Bytes())
@@ -49,12 +61,11 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 	if err := text.Finish(); err != nil {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
-	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
+	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d), digest: maphash.Bytes(digestSeed, b)}
 	f.Partition, f.Allowance = DecodePartition(d), Allowance{d.Varint(), d.Varint(), d.Varint()}
-	if f.Estimate, f.Brackets = d.Bool(), bytes.Clone(d.Bytes()); f.Estimate { // it has no inputs
+	if f.Estimate, f.Brackets = d.Bool(), d.Bytes(); f.Estimate { // it has no inputs
 		return f, d.Finish()
 	}
-	d.B = bytes.Clone(d.B) // sides point into it
 	for range program.inputs {
 		if d.Bool() {
 			f.Inputs = append(f.Inputs, Input{Side: broadcast.Decode(d)})
@@ -217,5 +228,5 @@ func DecodedBytes(b []byte) int64 {
 	if len(text) > 0 && Task(text[0]) >= SendSamples {
 		text = b
 	}
-	return int64(BytesPerChar*len(text) + 2*len(b))
+	return int64(BytesPerChar*len(text) + len(b))
 }

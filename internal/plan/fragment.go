@@ -86,6 +86,7 @@ type Fragment struct {
 
 	encode  sync.Once
 	encoded []byte
+	digest  uint64 // of a decoded fragment
 }
 
 // NewFragment returns the fragment that runs a program on g.

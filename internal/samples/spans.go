@@ -18,6 +18,8 @@ type spans struct {
 	table table[spanPage]
 	count atomic.Int64  // series alive
 	next  atomic.Uint32 // the id that the next series gets
+
+	insertions atomic.Uint64 // of all pages
 }
 
 type spanPage struct {
@@ -81,6 +83,7 @@ func (s *spans) include(id ID, sp *span, t int64) {
 		sp.last.Store(t)
 	} else {
 		s.table.page(id).insertions.Add(1)
+		s.insertions.Add(1)
 	}
 }
 

@@ -161,6 +161,22 @@ func (v *View) Revision(id ID, mint int64) (r Revision, ok bool) {
 	return r, r.Last >= mint
 }
 
+// Behind appends those of ids whose last sample is before t, and returns the
+// shard's Insertions. While that and the Epoch stay the same, the other series'
+// samples in [Floor, t] stay as this view has them, if it is current.
+func (v *View) Behind(dst, ids []ID, t int64) (_ []ID, insertions uint64, current bool) {
+	insertions = v.Insertions()
+	for _, id := range ids {
+		if sp := v.spans.get(id); sp == nil || sp.last.Load() < t {
+			dst = append(dst, id)
+		}
+	}
+	return dst, insertions, v.db.layout.Load() == v.sharedLayout
+}
+
+// Insertions counts the samples that came after a later one of their series.
+func (v *View) Insertions() uint64 { return v.spans.insertions.Load() }
+
 // Floor is the time before which samples have expired.
 func (v *View) Floor() int64 { return v.floor }
 
