@@ -43,7 +43,7 @@ for over 5 s. Links with round trips over 700 ms now cause elections, where 1.2 
 
 It has a cost that the simulation missed. On the saturated main benchmark, at `e457dc9`, leaders stepped down 40 to 180 times a minute,
 and never when it was not saturated ([020](020-bottlenecks-in-order.md)). That commit has the first table's changes but not the second's, which
-can only add to it. We did not measure how much of it is 022's and how much is this entry's.
+can only add to it. We did not measure how much of it is 022's and how much is this entry's. [024](024-ask-the-kernel-who-is-slow.md) ends it.
 
 Not tried: capping TCP's back-off with `TCP_RTO_MAX_MS`, which needs Linux 6.15.
 

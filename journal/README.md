@@ -16,7 +16,9 @@ we guessed wrong. The entries are history; [docs/](../docs/architecture.md) desc
 | [009](009-ask-both-peers.md) | A replica that starts asks both peers how far it had got |
 | [013](013-pace-writes-by-batches.md) | Pace writes by batches, and give a triple one leader |
 | [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
-| [023](023-hedge-writes-and-give-way-sooner.md) | 023: Hedge writes, and have a leader on bad links give way sooner |
+| [023](023-hedge-writes-and-give-way-sooner.md) | Hedge writes, and have a leader on bad links give way sooner |
+| [024](024-ask-the-kernel-who-is-slow.md) | Ask the kernel whether the link or the process is slow |
+| [025](025-fence-late-copies-and-leavers.md) | Fence late copies of a batch, and replicas that were dropped unawares |
 
 | | Being right |
 | --- | --- |
