@@ -33,5 +33,9 @@ says. And the 35 s are counted in memory, so they are cut short if all three rep
 
 ## What failed
 
-At first only a grave as new as the current roster counted as knowing, and backfill was refused without a wait. When a whole triple
+At first the second try was judged like the first. With samples on both sides of the 10 minutes, each try found a few more that had
+just stopped being too new, and asked for another, while every other request to that shard waited. Now the second try carries the same
+requests and no others, and refuses what was too new at the first.
+
+And only a grave as new as the current roster counted as knowing, and backfill was refused without a wait. When a whole triple
 moves, the roster has changed again by then: `fanout-lab faults --fault reshape` failed 278 backfills on a whole cluster.

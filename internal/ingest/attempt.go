@@ -33,7 +33,7 @@ func (l *lane) send(parts []*part, size int) (receipt shard.Receipt, err error) 
 			return receipt, err
 		}
 	}
-	batch := store.NewBatch(l.shard, shard.Origin{Backfill: l.backfill, After: l.stamp}, size)
+	batch := store.NewBatch(l.shard, shard.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again > 0}, size)
 	for _, p := range parts {
 		batch = p.appendTo(batch)
 	}

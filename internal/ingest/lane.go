@@ -31,6 +31,7 @@ type lane struct {
 	// Only the running goroutine uses these.
 	leader  string // empty if unknown
 	stamp   int64  // of the last receipt
+	again   int    // parts, at the head of the queue, that it asked for again
 	problem error  // why the last batch failed, if it did
 }
 
@@ -60,7 +61,10 @@ func (l *lane) run() {
 			continue
 		}
 		l.router.metrics.batches.Inc()
-		if l.stamp = receipt.Stamp; !receipt.Again {
+		l.stamp, l.again = receipt.Stamp, 0
+		if receipt.Again {
+			l.again = len(parts)
+		} else {
 			l.acknowledge(len(parts), receipt)
 		}
 	}
@@ -92,8 +96,9 @@ func (l *lane) peek() (parts []*part, size int) {
 	l.remove(expired, func(p *part) {
 		p.finish(shard.Receipt{}, cmp.Or(closed, l.problem, errBehind))
 	})
+	l.again = max(0, l.again-expired)
 	count := 0
-	for ; count < len(l.queue) && size < maxBatchBytes; count++ {
+	for ; count < cmp.Or(l.again, len(l.queue)) && size < maxBatchBytes; count++ {
 		size += l.queue[count].bytes
 	}
 	return l.queue[:count], size

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/bubble"
+	"github.com/fanoutdb/fanout/internal/shard"
 )
 
 const day = int64(24 * 60 * 60 * 1000)
@@ -51,6 +52,27 @@ func TestRefusedSamplesAreNamedAndTheOthersKept(t *testing.T) {
 			require.Equal(t, 1.0, testutil.ToFloat64(c.router.metrics.refused.WithLabelValues(reason)), reason)
 		}
 		c.requireStored(map[string][]float64{"good": {2}, "twice": {1}})
+	})
+}
+
+// Each time that such a batch is sent again, a few more of its samples have stopped being too new.
+func TestSamplesAroundTheLimitDoNotHoldUpALane(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		requireStatus(t, http.StatusNoContent, c.write(point("ahead", time.Now().UnixMilli(), 0)))
+		time.Sleep(time.Second)
+		limit := time.Now().Add(shard.MaxAhead).UnixMilli()
+		series := point("ahead", limit, 1)
+		for i := range int64(2000) {
+			series.Samples = append(series.Samples, prompb.Sample{Timestamp: limit + 1 + i, Value: 1})
+		}
+		c.router.pacer.limiter.SetBurst(1) // as under load, time passes between batches
+		before := testutil.ToFloat64(c.router.metrics.batches)
+		requireStatus(t, http.StatusBadRequest, c.write(series))
+		require.Equal(t, before+2, testutil.ToFloat64(c.router.metrics.batches))
+
+		refused := int(testutil.ToFloat64(c.router.metrics.refused.WithLabelValues("too_new")))
+		c.requireStored(map[string][]float64{"ahead": append([]float64{0}, slices.Repeat([]float64{1}, len(series.Samples)-refused)...)})
 	})
 }
 

@@ -81,6 +81,8 @@ func (a *admission) admit(r *Record) (Reason, error) {
 		return a.refuseUnlessStored(r, Expired)
 	case r.T <= a.seal.through && !a.Backfill:
 		return a.refuseUnlessStored(r, Sealed)
+	case r.T > a.After+MaxAhead.Milliseconds() && a.Again:
+		return a.refuseUnlessStored(r, TooNew)
 	case r.T > a.After+MaxAhead.Milliseconds(), a.After <= a.lapsed:
 		a.receipt.Again = true
 		return accepted, nil

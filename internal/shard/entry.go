@@ -46,15 +46,33 @@ type Origin struct {
 	// After is the Stamp of any receipt of this shard that the sender had before
 	// it sent the batch, or 0. It shows that the batch is no older than that.
 	After int64
+	// Again says that all these records were in the batch that got that receipt.
+	// What was too new then is refused, so that the second try is the last.
+	Again bool
 }
 
+const (
+	backfillFlag = 1 << iota
+	againFlag
+)
+
 func (o Origin) Encode(e *wire.Encoder) {
-	e.Bool(o.Backfill)
+	var flags byte
+	if o.Backfill {
+		flags |= backfillFlag
+	}
+	if o.Again {
+		flags |= againFlag
+	}
+	e.Byte(flags)
 	e.Varint(o.After)
 }
 
 // DecodeOrigin reads what Encode wrote.
-func DecodeOrigin(d *wire.Decoder) Origin { return Origin{Backfill: d.Bool(), After: d.Varint()} }
+func DecodeOrigin(d *wire.Decoder) Origin {
+	flags := d.Byte()
+	return Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, After: d.Varint()}
+}
 
 // A header is all that applying an entry needs to know of its sender and its
 // leader. The entry's records follow it; a tick has none.

@@ -73,7 +73,7 @@ func (l *leader) entry(backfill bool, records ...Record) []byte {
 	for i := range records {
 		batch.Write(&records[i])
 	}
-	entry, err := l.prepare(batch.B, Origin{backfill, l.now})
+	entry, err := l.prepare(batch.B, Origin{Backfill: backfill, After: l.now})
 	require.NoError(l.t, err)
 	return entry
 }
