@@ -158,3 +158,14 @@ func TestAStageThatWaitsAloneIsShedInTime(t *testing.T) {
 		require.Equal(t, []int64{1e10, 1e12}, q.ran)
 	})
 }
+
+func TestAnAwaitedStageIsShedOnceTheOthersLeave(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		q, left := newQueue(t), time.Now().Add(3*maxWait/2)
+		others := func() int { return max(0, left.Compare(time.Now())) }
+		q.add(WithAwaited(t.Context(), others), q.pool.Open(), 1e9)
+		time.Sleep(5 * maxWait / 2)
+		q.drain()
+		require.Equal(t, []int64{1e9}, q.shed)
+	})
+}

@@ -76,11 +76,11 @@ remote_write: [{url: %[2]s/api/v1/write, queue_config: {batch_send_deadline: 100
 remote_read: [{url: %[2]s/api/v1/read, read_recent: true}]
 `, scrapeConfig(c), c.URL)
 	harness.Start(t, prometheus, "--config.file", settings, "--storage.tsdb.path", t.TempDir(), "--web.listen-address", addr)
-	awaitValue(t, c.Client, `sum(count_over_time(up{site="test"}[1h]) >= bool 3)`, 4)
+	awaitValue(t, c.Client, `sum(sum_over_time(up{site="test"}[1h]) >= bool 3)`, 4)
 
-	// A scrape may time out, so nothing here depends on the value of up.
-	require.Contains(t, harness.MustRun(t, promtool, "query", "instant", c.URL, "count by (job) (up)"), `{job="fanout"} => 4 @`)
-	require.Contains(t, harness.MustRun(t, promtool, "query", "range", "--step", "1s", c.URL, "group by (job) (up)"), "{job=\"fanout\"} =>\n1 @")
+	// Every node has been up, but any one scrape may have timed out.
+	require.Contains(t, harness.MustRun(t, promtool, "query", "instant", c.URL, "sum by (job) (max_over_time(up[1h]))"), `{job="fanout"} => 4 @`)
+	require.Contains(t, harness.MustRun(t, promtool, "query", "range", "--step", "1s", c.URL, "max by (job) (up) > 0"), "{job=\"fanout\"} =>\n1 @")
 	require.Contains(t, harness.MustRun(t, promtool, "query", "series", "--match", "up", c.URL), c.Node("store-2").HTTP)
 	require.Contains(t, harness.MustRun(t, promtool, "query", "labels", c.URL, "__name__"), "fanout_build_info\n")
 
