@@ -172,7 +172,7 @@ func (n *node) limitResources(role topology.Role) error {
 		n.memory = size(all / 2 >> 20 << 20)
 	}
 	// Requests may hold half on a query node, whose cache has a quarter. A store
-	// needs a quarter for the newest samples and up to 3/16 for its caches. The
+	// needs a quarter for the newest samples and about 3/16 for its caches. The
 	// rest is for garbage; the collector's aim is soft, so it lies below the limit.
 	share := int64(n.memory) / 2
 	if role == topology.Store {

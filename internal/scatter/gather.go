@@ -22,7 +22,8 @@ type gather struct {
 	*Scatterer
 	job     Job
 	account *budget.Account
-	weight  int // of a shard, in the allowance for hedges
+	weight  int  // of a shard, in the allowance for hedges
+	brief   bool // requests have the fragment's digest in place of it
 
 	ctx      context.Context
 	inbox    inbox
@@ -187,7 +188,7 @@ func (t *task) lost() bool {
 }
 
 func (g *gather) start(a *attempt) {
-	method, request := encodeRequest(g.job, a)
+	method, request := encodeRequest(g.job, g.brief, a)
 	g.attempts = append(g.attempts, a)
 	g.result.Fragments++
 	g.result.NetworkBytes += int64(len(request))
@@ -222,6 +223,12 @@ func (g *gather) settle(o outcome) error {
 	var r reply
 	if a.err = o.err; a.err == nil {
 		r, a.err = decodeReply(o.reply)
+	}
+	if a.err == nil && r.lacks {
+		// Every call from now on spells it out, so no store is asked a third time.
+		g.brief = false
+		g.retract(a, first)
+		return nil
 	}
 	if a.err == nil {
 		if err := g.merge(a, r); err != nil {
@@ -281,10 +288,15 @@ func (g *gather) drop(a *attempt) {
 	if a.hedged == slow && !a.merge {
 		g.shunned.Store(a.store, time.Now().Add(shunFor))
 	}
+	g.retract(a, refused)
+}
+
+// retract forgets that a store was asked, and sees to the shards that are still open.
+func (g *gather) retract(a *attempt, why reason) {
 	for _, t := range a.tasks {
 		t.attempts = slices.DeleteFunc(t.attempts, func(b *attempt) bool { return b == a })
 	}
-	g.ask(a.tasks, refused)
+	g.ask(a.tasks, why)
 }
 
 // shortfall returns nil if the result covers exactly the shards asked for.

@@ -39,7 +39,7 @@ func (b *inbox) put(o outcome) {
 	if b.closed {
 		return
 	}
-	urgent := o.err != nil || len(o.reply) > tinyReply
+	urgent := len(o.reply) == 0 || len(o.reply) > tinyReply
 	if size := int64(len(o.reply)); size > smallReply {
 		if o.dropped = b.account.Reserve(size); o.dropped == nil {
 			b.held += size

@@ -42,7 +42,8 @@ const (
 type Job struct {
 	Fragment []byte // encoded
 	Demand   feed.Demand
-	Memo     bool // stores may reuse, and keep, what they have computed for single series
+	Memo     bool   // stores may reuse, and keep, what they have computed for single series
+	digest   digest // if not zero, stores keep the fragment under it
 
 	// The rest is not sent to the stores.
 	Wave     int  // the most shards to ask at once, or 0 for all
@@ -76,6 +77,7 @@ type Scatterer struct {
 	peers     *transport.Peers
 	allowance allowance
 	rounds    rounds
+	shelf     *shelf
 	shunned   sync.Map // store name → time.Time until which it is asked last
 	abandoned sync.Map // store name → time.Time at which a query last gave it up
 	asked     *prometheus.CounterVec
@@ -85,6 +87,7 @@ type Scatterer struct {
 func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 	return &Scatterer{
 		peers: peers,
+		shelf: newShelf(),
 		asked: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_fragment_shards_total",
 			Help: "Shards asked to run a fragment, by why: first, or because another replica was silent, was slow or refused.",
@@ -98,13 +101,14 @@ func (s *Scatterer) Run(ctx context.Context, job Job, steps int, view *feed.View
 	if !wide && job.Wave == 0 {
 		s.rounds.join(ctx, len(view.Shards)/topology.Replicas)
 	}
+	repeated := !wide && s.shelf.name(&job)
 	result := Result{AsOf: math.MaxInt64}
 	for wave := range slices.Chunk(routes(view, wide), cmp.Or(job.Wave, len(view.Shards))) {
 		g := s.newGather(job, wave, account)
-		if wide {
+		if g.brief = repeated; wide {
 			g.weight = wideWeight
 		}
-		if (wide || len(job.Fragment) > largeFragment) && len(g.tasks) > directShards && !job.Estimate {
+		if (wide || len(job.Fragment) > largeFragment && !repeated) && len(g.tasks) > directShards && !job.Estimate {
 			g.appointMergers()
 		}
 		if g.result = result; result.Partial != nil {

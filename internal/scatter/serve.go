@@ -31,11 +31,17 @@ type Scanner func(ctx context.Context, job Job, shards []int, account *budget.Ac
 
 // Serve makes a store answer both calls. Memory comes from pool.
 func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scanner) {
+	if pool != nil {
+		s.shelf.limit = min(s.shelf.limit, int(pool.Size()/16))
+	}
 	serve := func(method string, run func(context.Context, Job, []route, *budget.Account) (Scan, Cost, error)) {
 		server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
 			job, routes, err := decodeRequest(request)
 			if err != nil {
 				return nil, err
+			}
+			if !s.shelf.resolve(&job) {
+				return nil, nil
 			}
 			account := pool.Open()
 			defer account.Close()
@@ -78,11 +84,17 @@ func holdReply(call context.Context, pool *budget.Pool, size int64) error {
 	return err
 }
 
-func encodeRequest(job Job, a *attempt) (method string, request []byte) {
+func encodeRequest(job Job, brief bool, a *attempt) (method string, request []byte) {
+	if brief {
+		job.Fragment = nil
+	}
 	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+64)}
 	job.Demand.Encode(&e)
 	e.Bytes(job.Fragment)
 	e.Bool(job.Memo)
+	if e.Bool(job.digest != digest{}); job.digest != (digest{}) {
+		e.B = append(e.B, job.digest[:]...)
+	}
 	e.Count(len(a.tasks))
 	for _, t := range a.tasks {
 		e.Int(t.shard)
@@ -104,6 +116,9 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 func decodeRequest(b []byte) (Job, []route, error) {
 	d := wire.NewDecoder(b)
 	job := Job{Demand: feed.DecodeDemand(d), Fragment: d.Bytes(), Memo: d.Bool()}
+	if d.Bool() {
+		copy(job.digest[:], d.Take(len(job.digest)))
+	}
 	routes := make([]route, d.Count())
 	for i := range routes {
 		routes[i].shard = d.Int()
@@ -115,6 +130,7 @@ func decodeRequest(b []byte) (Job, []route, error) {
 }
 
 type reply struct {
+	lacks   bool // the store has not kept the fragment; such a reply is empty
 	asOf    int64
 	cost    Cost
 	excuse  string
@@ -142,6 +158,9 @@ func encodeReply(s Scan, cost Cost) []byte {
 }
 
 func decodeReply(b []byte) (reply, error) {
+	if len(b) == 0 {
+		return reply{lacks: true}, nil
+	}
 	d := wire.NewDecoder(b)
 	r := reply{asOf: d.Varint(), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
 	r.partial = d.B
