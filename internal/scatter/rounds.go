@@ -9,10 +9,10 @@ import (
 
 // Waking a store costs several times what a small fragment does, so on a busy
 // node fragments leave together, in rounds, and share their messages. The gap
-// between rounds grows with the calls that fragments have lately made: 1 ms at
-// a thousand a second, which is not worth a wait, and 40 ms at seven thousand.
+// between rounds grows with the calls that fragments have lately made: 1.5 ms at
+// a thousand a second, which is not worth a wait, and 15 ms at ten thousand.
 const (
-	gapAtThousand         = time.Millisecond
+	gapAtThousand         = 1500 * time.Microsecond
 	leastGap, greatestGap = 2 * time.Millisecond, 40 * time.Millisecond
 	rateMemory            = time.Second
 )
@@ -51,7 +51,7 @@ func (r *rounds) schedule(calls int) <-chan struct{} {
 	if r.next != nil {
 		return r.next
 	}
-	gap := min(time.Duration(math.Pow(r.rate/1000, 2)*float64(gapAtThousand)), greatestGap)
+	gap := min(time.Duration(r.rate/1000*float64(gapAtThousand)), greatestGap)
 	if gap < leastGap {
 		return nil
 	}
