@@ -74,7 +74,7 @@ What it costs:
 
 - We expected operators to compose. In a few corners they do not: an aggregation's parameter is never preprocessed, and `@`
   inside a subquery is not moved when the subquery happens to start with the query. Those go to the engine whole, and
-  [journal 027](027-plant-hooks-in-whole-trees.md) says how they keep the same bytes.
+  [journal 021](021-plant-hooks-in-whole-trees.md) says how they keep the same bytes.
 - We expected the count in the info about forced monotonicity to be a count. In a range query Prometheus doubles it at every
   step after the first repair. We do the same.
 - We expected the scan to dominate `sum(rate(a[5m]) / rate(b[5m]))`. Using the kernels for it took eight steps from 12.7 to

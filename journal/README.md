@@ -25,7 +25,7 @@ we guessed wrong. The entries are history; [docs/](../docs/architecture.md) desc
 | [005](005-sum-exactly.md) | Sum exactly, so that order cannot reach the result |
 | [006](006-one-operator-at-a-time.md) | Plan and evaluate one operator at a time, and doubt instead of proving |
 | [007](007-let-prometheus-judge.md) | Let Prometheus judge, and ask it again when it disagrees |
-| [027](027-plant-hooks-in-whole-trees.md) | Plant hooks in the trees that the engine gets whole, and raise every rival annotation |
+| [021](021-plant-hooks-in-whole-trees.md) | Plant hooks in the trees that the engine gets whole, and raise every rival annotation |
 
 | | Scanning |
 | --- | --- |

@@ -56,6 +56,7 @@ type workspace struct {
 	row, joined []float64
 	handles     []partial.Handle // by class; -1 until it has a sample
 	signature   []byte
+	behind      []samples.ID
 	key         wire.Encoder
 }
 
@@ -65,7 +66,7 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 const largestPooled = 512 << 10
 
 func (w *workspace) size() int64 {
-	return w.kernel.Size() + int64(16*cap(w.row)+16*cap(w.reader.T)+4*cap(w.handles))
+	return w.kernel.Size() + int64(16*cap(w.row)+16*cap(w.reader.T)+4*cap(w.handles)+4*cap(w.behind))
 }
 
 func (w *workspace) recycle() {

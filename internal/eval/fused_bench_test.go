@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"math"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -17,11 +18,12 @@ import (
 const (
 	minute     = 60_000
 	benchEnd   = 20_000*24*60*minute + 12*60*minute
+	benchNow   = benchEnd + minute/2
 	benchStart = benchEnd - 22*minute
 )
 
 // liveCluster has shards with as many request counters as those of the lab's `standin`, and together too many
-// for the processor's caches: an hour in one block, four small flushes after it, and a head.
+// for the processor's caches: an hour in one block, four small flushes after it, and a head. One region is late.
 func liveCluster(b *testing.B) *cluster {
 	const shards = 15
 	fleet, err := dataset.New(dataset.Spec{Size: "medium", Seed: 1, End: benchStart, History: 60 * minute})
@@ -30,7 +32,7 @@ func liveCluster(b *testing.B) *cluster {
 	var all []dataset.Series
 	var ids []samples.ID
 	var dbs []*samples.DB
-	for s := range fleet.Select(0, benchEnd, labels.MustNewMatcher(labels.MatchRegexp, "__name__", "http_requests_total|kube_pod_info")) {
+	for s := range fleet.Select(0, benchNow, labels.MustNewMatcher(labels.MatchRegexp, "__name__", "http_requests_total|kube_pod_info")) {
 		db := c.shards[topology.ShardOf(s.Labels(), shards)].Samples
 		id, err := db.Create(samples.AppendKey(nil, s.Labels()), 0)
 		require.NoError(b, err)
@@ -38,16 +40,20 @@ func liveCluster(b *testing.B) *cluster {
 	}
 	var ts []int64
 	var vs []float64
-	for from, to := int64(0), int64(benchStart); ; from, to = to+1, min(benchEnd, to+270_000) {
+	for from, to := int64(0), int64(benchStart); ; from, to = to+1, min(benchNow, to+270_000) {
 		for i, s := range all {
-			ts, vs = s.Append(ts[:0], vs[:0], from, to)
+			until := to
+			if s.Labels().Get("region") == dataset.Region(0) {
+				until = min(to, benchEnd-2*minute)
+			}
+			ts, vs = s.Append(ts[:0], vs[:0], from, until)
 			for j, t := range ts {
 				if _, err := dbs[i].Append(ids[i], t, vs[j]); err != nil {
 					b.Fatal(err)
 				}
 			}
 		}
-		if to == benchEnd {
+		if to == benchNow {
 			return c
 		}
 		for _, shard := range c.shards {
@@ -107,5 +113,10 @@ func BenchmarkFragment(b *testing.B) {
 		}
 		b.Run(q.name, func(b *testing.B) { run(b, nil) })
 		b.Run(q.name+"_again", func(b *testing.B) { run(b, NewMemo(64<<20)) })
+		b.Run(q.name+"_again_unsettled", func(b *testing.B) {
+			defer func(least int) { leastSettled = least }(leastSettled)
+			leastSettled = math.MaxInt
+			run(b, NewMemo(64<<20))
+		})
 	}
 }

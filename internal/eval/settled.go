@@ -33,9 +33,9 @@ const largestSettled = 256 << 10
 func (s *settled) size() int64 { return int64(256 + cap(s.state) + 4*cap(s.behind)) }
 
 // caughtUp counts the series that have settled since s was made.
-func (s *settled) caughtUp(view *samples.View, end int64) int {
-	still, _, _ := view.Behind(make([]samples.ID, 0, len(s.behind)), s.behind, end)
-	return len(s.behind) - len(still)
+func (w *workspace) caughtUp(s *settled, view *samples.View, end int64) int {
+	w.behind, _, _ = view.Behind(w.behind[:0], s.behind, end)
+	return len(s.behind) - len(w.behind)
 }
 
 // lacks returns a test for the series that s has not, which must be asked about each in turn.
@@ -54,7 +54,7 @@ func (s *settled) lacks(sel *selection) func(i int) bool {
 func (f *fused) runUnsettled(ctx context.Context, view *samples.View, sel *selection, g steps.Grid) error {
 	kept, key := f.recall.memo.settled, settledKey{view.Generation().Epoch, f.fragment.Digest()}
 	s, ok := kept.get(key)
-	if !ok || s.insertions != view.Insertions() || s.caughtUp(view, g.End()) > len(sel.ids)/8 {
+	if !ok || s.insertions != view.Insertions() || f.caughtUp(s, view, g.End()) > len(sel.ids)/8 {
 		s = &settled{next: view.Generation().Next}
 		var current bool
 		s.behind, s.insertions, current = view.Behind(nil, sel.ids[:sel.visible(view)], g.End())
