@@ -15,30 +15,26 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// Encode appends f. It does the work only once.
+// Encode appends f.
 func (f *Fragment) Encode(e *wire.Encoder) {
-	f.encode.Do(func() {
-		var e, program wire.Encoder
-		f.Program.encode(&program)
-		e.Bytes(program.B)
-		f.Grid.Encode(&e)
-		f.Lookup.encode(&e)
-		f.Partition.Encode(&e)
-		for _, most := range [...]int64{f.Allowance.Series, f.Allowance.Points, f.Allowance.Bytes} {
-			e.Varint(most)
+	var program wire.Encoder
+	f.Program.encode(&program)
+	e.Bytes(program.B)
+	f.Grid.Encode(e)
+	f.Lookup.encode(e)
+	f.Partition.Encode(e)
+	for _, most := range [...]int64{f.Allowance.Series, f.Allowance.Points, f.Allowance.Bytes} {
+		e.Varint(most)
+	}
+	e.Bool(f.Estimate)
+	e.Bytes(f.Brackets)
+	for _, in := range f.Inputs {
+		if e.Bool(in.Side != nil); in.Side != nil {
+			in.Side.Encode(e)
+		} else {
+			e.Floats(in.Scalar)
 		}
-		e.Bool(f.Estimate)
-		e.Bytes(f.Brackets)
-		for _, in := range f.Inputs {
-			if e.Bool(in.Side != nil); in.Side != nil {
-				in.Side.Encode(&e)
-			} else {
-				e.Floats(in.Scalar)
-			}
-		}
-		f.encoded = e.B
-	})
-	e.B = append(e.B, f.encoded...)
+	}
 }
 
 var digestSeed = maphash.MakeSeed()

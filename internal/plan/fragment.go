@@ -3,7 +3,6 @@ package plan
 import (
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -64,8 +63,7 @@ type Allowance struct {
 	Bytes          int64 // of its partial
 }
 
-// A Fragment is the work that every shard does for one exchange. It must not
-// change once it has been encoded.
+// A Fragment is the work that every shard does for one exchange.
 type Fragment struct {
 	*Program
 	Grid   steps.Grid
@@ -84,9 +82,7 @@ type Fragment struct {
 	// Heavy says that it will keep the stores busy for long. Like Wave, it is not sent.
 	Heavy bool
 
-	encode  sync.Once
-	encoded []byte
-	digest  uint64 // of a decoded fragment
+	digest uint64 // of a decoded fragment
 }
 
 // NewFragment returns the fragment that runs a program on g.
@@ -101,7 +97,8 @@ func NewLookup(task Task, l Lookup) *Fragment {
 	return &Fragment{Program: &Program{Task: task}, Grid: steps.Grid{Len: 1}, Lookup: l}
 }
 
-// With returns a copy of f that has another allowance.
+// With returns the same work with another allowance. Estimate, Wave and Heavy,
+// which say how it is run, start afresh.
 func (f *Fragment) With(a Allowance) *Fragment {
 	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Allowance: a, Brackets: f.Brackets}
 }

@@ -29,15 +29,14 @@ import (
 // The Prometheus server's defaults.
 const (
 	defaultLookback     = 5 * time.Minute
-	defaultSubqueryStep = time.Minute
+	defaultSubqueryStep = time.Minute // of x[1h:]
 )
 
 // Options are the settings that change what a query means. The zero value has
 // the Prometheus server's defaults.
 type Options struct {
-	Lookback     time.Duration
-	SubqueryStep time.Duration // the step of x[1h:]
-	Features     Features
+	Lookback time.Duration
+	Features Features
 }
 
 // Features are those of Prometheus's --enable-feature switches that add syntax.
@@ -112,9 +111,6 @@ func New(text string, start, end, step int64, o Options) (*Plan, error) {
 	if o.Lookback <= 0 {
 		o.Lookback = defaultLookback
 	}
-	if o.SubqueryStep <= 0 {
-		o.SubqueryStep = defaultSubqueryStep
-	}
 	whole := Span{Start: start, End: end, Step: step}
 	expr, err := prepare(text, whole, o)
 	if err != nil {
@@ -153,7 +149,7 @@ func prepare(text string, s Span, o Options) (parser.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	normalize(expr, o)
+	normalize(expr)
 	return expr, nil
 }
 

@@ -70,7 +70,7 @@ func TestKeys(t *testing.T) {
 	require.Equal(t, want, key(`sum by (a, b) (rate(x{i="1",j="2"}[step() + 15s] offset 1m))`, 10*minute, Options{}))
 
 	require.Equal(t, Key{Text: "x smoothed # lookback=1m0s", Back: minute - 1, Ahead: minute}, key("x smoothed", minute, Options{Lookback: time.Minute}))
-	require.Equal(t, "max_over_time(x[1h:30s])", key("max_over_time(x[1h:])", minute, Options{SubqueryStep: 30 * time.Second}).Text)
+	require.Equal(t, "max_over_time(x[1h:1m])", key("max_over_time(x[1h:])", 10*minute, Options{}).Text)
 }
 
 func TestBadQueries(t *testing.T) {

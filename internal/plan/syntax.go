@@ -38,7 +38,7 @@ func contains(node parser.Node, test func(parser.Node) bool) bool {
 
 // normalize makes a preprocessed expression print as what it means. Otherwise
 // x[step()] would print alike for every step.
-func normalize(expr parser.Expr, o Options) {
+func normalize(expr parser.Expr) {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		switch e := node.(type) {
 		case *parser.NumberLiteral:
@@ -50,7 +50,7 @@ func normalize(expr parser.Expr, o Options) {
 		case *parser.SubqueryExpr:
 			e.OriginalOffsetExpr, e.RangeExpr, e.StepExpr, e.StartOrEnd = nil, nil, nil, 0
 			if e.Step == 0 {
-				e.Step = o.SubqueryStep
+				e.Step = defaultSubqueryStep
 			}
 		case *parser.AggregateExpr:
 			slices.Sort(e.Grouping)
