@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -10,35 +9,15 @@ import (
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/scatter"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // Under overload, fragments queue here, where one costs a goroutine, and not
 // on every store, where it would slow the pings that tell a busy store from a
 // lost one. Long ranges have a lane of their own, so that a cold cache does not
-// hold up the rules.
+// hold up the rules. A heavy stage has waited at the pool's gate before it gets here.
 type lanes struct{ short, long *lane }
 
 func newLanes() lanes { return lanes{short: newLane(128, 8192), long: newLane(24, 4096)} }
-
-// Every light fragment waits for its slowest store. So on a busy node a heavy
-// scan takes only one in so many of the stores that it may, unless others queue.
-const busyShare = 3
-
-// wave returns how many shards run f at once, or 0 for all.
-func (n *Node) wave(f *plan.Fragment, shards int) int {
-	if n.config.ScanWidth == 0 || !f.Heavy {
-		return f.Wave
-	}
-	// Each store scans a triple's shards, and equal waves end soonest.
-	triples := (shards + topology.Replicas - 1) / topology.Replicas
-	width := n.config.ScanWidth
-	if waiting, _ := n.config.Pool.Queue(); waiting == 0 && n.scatterer.Busy() {
-		width = (width + busyShare - 1) / busyShare
-	}
-	waves := (triples + width - 1) / width
-	return min(cmp.Or(f.Wave, shards), (triples+waves-1)/waves*topology.Replicas)
-}
 
 // A lane runs so many fragments at once, queues so many more, and refuses the rest.
 type lane struct {

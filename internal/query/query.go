@@ -4,6 +4,9 @@
 // window. What it then takes from the stores, or from the cache, meets that
 // same demand, so the seal that it reports holds for all of its answer.
 //
+// Start at [Node.Query]. Evaluation reaches the cache and the stores through a
+// [Read], whose fragments wait in lanes and, if they are heavy, run in waves.
+//
 // Query nodes also work for each other: they borrow cached ranges (borrow.go),
 // and run pieces of large stages (help.go). If one falls silent, the node that
 // asked does the work itself.

@@ -4,16 +4,23 @@
 // overlaps what is merged already is dropped whole, and nothing short of all
 // shards is returned. So asking twice is always safe, and any store that falls
 // silent is hedged.
+//
+// Start at [Scatterer.Run].
+//
+//	route.go   which replicas to ask, and in what order
+//	rounds.go  when small fragments leave, so that they share messages
+//	repeat.go  a large fragment goes once, and then only its digest
+//	gather.go  one job's calls, and their merge; inbox.go holds the replies
+//	hedge.go   when to ask another replica
+//	serve.go   the store's end; encode.go has the bytes between the two
 package scatter
 
 import (
 	"cmp"
 	"context"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -42,7 +49,7 @@ const (
 type Job struct {
 	Fragment []byte // encoded
 	Demand   feed.Demand
-	Memo     bool   // stores may reuse, and keep, what they have computed for single series
+	Memo     bool   // stores may reuse, and keep, what they have computed before
 	digest   digest // if not zero, stores keep the fragment under it
 
 	// The rest is not sent to the stores.
@@ -58,7 +65,7 @@ type Result struct {
 	Cost
 }
 
-// Cost counts every stage.
+// Cost counts the calls of merging stores too.
 type Cost struct {
 	Fragments    int64 // calls to stores
 	Hedges       int64 // those of them that stood in for another
@@ -126,47 +133,4 @@ func (s *Scatterer) Run(ctx context.Context, job Job, steps int, view *feed.View
 		}
 	}
 	return result, nil
-}
-
-// A route is the stores that may have a shard, the best first.
-type route struct {
-	shard  int
-	stores []string
-}
-
-// routes orders each shard's holders. Small fragments all take the view's
-// first choice, so that they share messages; wide ones take turns among the fit.
-func routes(view *feed.View, wide bool) []route {
-	turn := 0
-	if wide {
-		turn = rand.IntN(6) // fair to two holders and to three
-	}
-	all := make([]route, len(view.Shards))
-	names := make([]string, 0, 3*len(all))
-	for shard, holders := range view.Shards {
-		fit := 0
-		for fit < len(holders) && holders[fit].Fit {
-			fit++
-		}
-		from := len(names)
-		for i := range holders {
-			if i < fit {
-				i = (i + turn) % fit
-			}
-			if !holders[i].Former {
-				names = append(names, holders[i].Store)
-			}
-		}
-		all[shard] = route{shard, names[from:]}
-	}
-	return all
-}
-
-// doubtful reports whether a store should be asked only after the others.
-func (s *Scatterer) doubtful(store string) bool {
-	if s.peers.Get(store).Overdue() >= hedgeSilence {
-		return true
-	}
-	until, ok := s.shunned.Load(store)
-	return ok && time.Now().Before(until.(time.Time))
 }

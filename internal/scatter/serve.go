@@ -5,11 +5,8 @@ import (
 	"slices"
 
 	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/partial"
-	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
-	"github.com/fanoutdb/fanout/internal/wire"
 )
 
 const (
@@ -82,87 +79,4 @@ func holdReply(call context.Context, pool *budget.Pool, size int64) error {
 	err := account.Reserve(size)
 	context.AfterFunc(call, account.Close)
 	return err
-}
-
-func encodeRequest(job Job, brief bool, a *attempt) (method string, request []byte) {
-	if brief {
-		job.Fragment = nil
-	}
-	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+64)}
-	job.Demand.Encode(&e)
-	e.Bytes(job.Fragment)
-	e.Bool(job.Memo)
-	if e.Bool(job.digest != digest{}); job.digest != (digest{}) {
-		e.B = append(e.B, job.digest[:]...)
-	}
-	e.Count(len(a.tasks))
-	for _, t := range a.tasks {
-		e.Int(t.shard)
-		if !a.merge {
-			e.Count(0)
-			continue
-		}
-		e.Count(len(t.stores))
-		for _, store := range t.stores {
-			e.String(store)
-		}
-	}
-	if a.merge {
-		return methodMerge, e.B
-	}
-	return methodScan, e.B
-}
-
-func decodeRequest(b []byte) (Job, []route, error) {
-	d := wire.NewDecoder(b)
-	job := Job{Demand: feed.DecodeDemand(d), Fragment: d.Bytes(), Memo: d.Bool()}
-	if d.Bool() {
-		copy(job.digest[:], d.Take(len(job.digest)))
-	}
-	routes := make([]route, d.Count())
-	for i := range routes {
-		routes[i].shard = d.Int()
-		for range d.Count() {
-			routes[i].stores = append(routes[i].stores, d.String())
-		}
-	}
-	return job, routes, d.Finish()
-}
-
-type reply struct {
-	lacks   bool // the store has not kept the fragment; such a reply is empty
-	asOf    int64
-	cost    Cost
-	excuse  string
-	shards  topology.ShardSet
-	partial []byte
-}
-
-func encodeReply(s Scan, cost Cost) []byte {
-	size := int64(512)
-	if s.Partial != nil {
-		size += s.Partial.Size() // which its encoding seldom exceeds
-	}
-	e := wire.Encoder{B: make([]byte, 0, size)}
-	e.Varint(s.AsOf)
-	e.Varint(cost.Fragments)
-	e.Varint(cost.Hedges)
-	e.Varint(cost.NetworkBytes)
-	e.String(s.Excuse)
-	if s.Partial == nil {
-		topology.ShardSet{}.Encode(&e)
-		return e.B
-	}
-	s.Partial.Shards.Encode(&e)
-	return s.Partial.Encode(e.B)
-}
-
-func decodeReply(b []byte) (reply, error) {
-	if len(b) == 0 {
-		return reply{lacks: true}, nil
-	}
-	d := wire.NewDecoder(b)
-	r := reply{asOf: d.Varint(), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
-	r.partial = d.B
-	return r, d.Err()
 }
