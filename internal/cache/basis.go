@@ -49,14 +49,14 @@ func withRecord(ctx context.Context) (context.Context, *record) {
 	return context.WithValue(ctx, recordKey{}, r), r
 }
 
-// Witness tells the cache that the value being computed under ctx rests on
+// RestOn tells the cache that the value being computed under ctx rests on
 // a read of replicas with this safe time, which began at started and has just
 // ended. Whatever reads from the stores must call it.
-func Witness(ctx context.Context, safeTime int64, started time.Time) {
-	witness(ctx, basis{asOf: safeTime, since: started, grace: min(graceFactor*time.Since(started), maxGrace)})
+func RestOn(ctx context.Context, safeTime int64, started time.Time) {
+	restOn(ctx, basis{asOf: safeTime, since: started, grace: min(graceFactor*time.Since(started), maxGrace)})
 }
 
-func witness(ctx context.Context, b basis) {
+func restOn(ctx context.Context, b basis) {
 	if r, ok := ctx.Value(recordKey{}).(*record); ok {
 		r.mu.Lock()
 		defer r.mu.Unlock()

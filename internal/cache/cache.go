@@ -95,7 +95,7 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		old := c.find(s, g)
 		if old != nil && old.answers(r, key, g) {
 			c.steps.WithLabelValues("reused").Add(float64(g.Len))
-			witness(ctx, old.basisFor(r, key, g))
+			restOn(ctx, old.basisFor(r, key, g))
 			return old.table.Pick(g), g.Len, nil
 		}
 		f, mine := c.board(s, g, waits < maxWaits)
@@ -131,7 +131,7 @@ func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Gri
 	c.keep(slotOf(key, g), fresh)
 	c.steps.WithLabelValues("reused").Add(float64(g.Len - computed))
 	c.steps.WithLabelValues("computed").Add(float64(computed))
-	witness(ctx, fresh.basis)
+	restOn(ctx, fresh.basis)
 	return fresh.table.Pick(g), g.Len - computed, nil
 }
 

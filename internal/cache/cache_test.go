@@ -58,7 +58,7 @@ func (w *world) compute(ctx context.Context, g steps.Grid) (*steps.Table, error)
 	started, table := time.Now(), w.truth(g)
 	time.Sleep(w.latency)
 	w.computed.Add(int64(g.Len))
-	Witness(ctx, w.stamp, started)
+	RestOn(ctx, w.stamp, started)
 	return table, nil
 }
 

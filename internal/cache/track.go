@@ -108,7 +108,7 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	}
 	for _, kept := range runs(missing, false) {
 		parts = append(parts, t.table.Pick(extent.Slice(kept[0], kept[1])))
-		witness(ctx, basis{asOf: t.confirmed(r).asOf, since: r.Arrived}) // the new steps set the grace
+		restOn(ctx, basis{asOf: t.confirmed(r).asOf, since: r.Arrived}) // the new steps set the grace
 	}
 
 	fresh.table, fresh.basis = steps.Join(extent, parts...), record.basis

@@ -26,8 +26,8 @@ type Estimate struct {
 	Refusal     string `json:"refusal,omitempty"` // by a budget
 }
 
-// Cost sizes up a plan, and reads no samples.
-func Cost(ctx context.Context, p *plan.Plan, c Cluster, account *budget.Account) (Estimate, error) {
+// SizeUp estimates a whole plan, and reads no samples.
+func SizeUp(ctx context.Context, p *plan.Plan, c Cluster, account *budget.Account) (Estimate, error) {
 	e, limits := Estimate{Pieces: 1}, account.Limits()
 	for _, x := range p.Root.Exchanges(p.Grid, plan.Partition{}) {
 		stage, err := estimate(ctx, c, plan.NewFragment(programOf(x.Node, p.Lookback), x.Grid, nil), account)

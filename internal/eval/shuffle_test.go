@@ -98,12 +98,12 @@ func TestBudgetsRefuseBeforeTheWorkIsDone(t *testing.T) {
 	}
 }
 
-func TestCost(t *testing.T) {
+func TestSizeUp(t *testing.T) {
 	c := loaded(t, 6, fleet(t, 100, 10))
 	c.limits.Points = 1000
 	p, err := plan.New("sum by (instance) (rate(http_requests_total[5m])) / on (instance) up", 300_000, 1_800_000, 60_000, plan.Options{})
 	require.NoError(t, err)
-	cost, err := Cost(t.Context(), p, c, c.newPool().Open())
+	cost, err := SizeUp(t.Context(), p, c, c.newPool().Open())
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, cost.Series)
 	require.EqualValues(t, 1100*26, cost.Points)

@@ -47,7 +47,7 @@ func (r *Read) askHelp(ctx context.Context, peer *transport.Peer, piece eval.Pie
 	if err != nil {
 		return nil, err
 	}
-	cache.Witness(ctx, asOf, started)
+	cache.RestOn(ctx, asOf, started)
 	work.NetworkBytes += int64(len(e.B) + len(reply))
 	r.record(Stage{Fragment: "a piece, on another query node", Steps: piece.Grid.Len, Seconds: time.Since(started).Seconds(), Work: work})
 	return out, nil

@@ -100,14 +100,14 @@ func (n *Node) Plan(r Request) (*plan.Plan, error) {
 	return plan.New(r.Text, r.Start, r.End, r.Step, options)
 }
 
-// Cost sizes up a plan from the stores' indexes.
-func (n *Node) Cost(ctx context.Context, p *plan.Plan, account *budget.Account) (eval.Estimate, error) {
+// SizeUp estimates a plan from the stores' indexes.
+func (n *Node) SizeUp(ctx context.Context, p *plan.Plan, account *budget.Account) (eval.Estimate, error) {
 	mint, maxt := p.Window()
 	read, err := n.Begin(ctx, mint, maxt, Options{}, account)
 	if err != nil {
 		return eval.Estimate{}, err
 	}
-	return eval.Cost(ctx, p, read, account)
+	return eval.SizeUp(ctx, p, read, account)
 }
 
 // Query answers a request. The result's memory stays reserved in account.

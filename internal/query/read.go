@@ -54,7 +54,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial,
 	if err != nil {
 		return nil, err
 	}
-	cache.Witness(ctx, result.AsOf, started)
+	cache.RestOn(ctx, result.AsOf, started)
 	r.mu.Lock()
 	r.asOf = min(r.asOf, result.AsOf)
 	r.mu.Unlock()

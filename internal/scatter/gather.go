@@ -22,7 +22,7 @@ type gather struct {
 	*Scatterer
 	job     Job
 	account *budget.Account
-	weight  int  // of a shard, in the allowance for hedges
+	weight  int  // of a shard, in the credit for hedges
 	brief   bool // requests have the fragment's digest in place of it
 
 	ctx      context.Context
@@ -93,7 +93,7 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 	defer cancel()
 	defer g.end()
 	g.started = time.Now()
-	g.allowance.earn(g.weight * len(g.tasks))
+	g.credit.earn(g.weight * len(g.tasks))
 	g.ask(g.tasks, first)
 
 	checks := time.NewTimer(firstCheck)

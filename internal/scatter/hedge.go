@@ -15,7 +15,7 @@ const (
 	// Each check may ping every store that is waited for. They get rarer as the
 	// job gets older, until they take this share of its time to notice silence.
 	checkShare, rarestCheck = 8, 100 * time.Millisecond
-	// hedgeSilence is worth a hedge while the allowance lasts. A store on a
+	// hedgeSilence is worth a hedge while the credit lasts. A store on a
 	// crowded machine can be this late and still be working.
 	hedgeSilence = 40 * time.Millisecond
 	// sureSilence is worth a hedge in any case.
@@ -46,25 +46,25 @@ const (
 	wideWeight = 4
 )
 
-// An allowance is a token bucket, in shards, that starts full.
-type allowance struct {
+// A credit pays for hedges. It is a token bucket, in shards, that starts full.
+type credit struct {
 	mu   sync.Mutex
 	owed float64
 }
 
-func (a *allowance) earn(shards int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.owed = max(0, a.owed-hedgeShare*float64(shards))
+func (c *credit) earn(shards int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.owed = max(0, c.owed-hedgeShare*float64(shards))
 }
 
-func (a *allowance) spend(shards int) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.owed+float64(shards) > hedgeBurst {
+func (c *credit) spend(shards int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.owed+float64(shards) > hedgeBurst {
 		return false
 	}
-	a.owed += float64(shards)
+	c.owed += float64(shards)
 	return true
 }
 
@@ -105,9 +105,9 @@ func (g *gather) check(share float64) (again time.Duration) {
 			continue
 		case silence >= sureSilence+8*delay:
 			a.hedged = silent
-		case silence >= hedgeSilence+3*delay && g.allowance.spend(g.weight*len(a.tasks)):
+		case silence >= hedgeSilence+3*delay && g.credit.spend(g.weight*len(a.tasks)):
 			a.hedged = silent
-		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.allowance.spend(g.weight*len(a.tasks)):
+		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(g.weight*len(a.tasks)):
 			a.hedged = slow
 		default:
 			continue

@@ -82,7 +82,7 @@ func (c *Cost) Add(other Cost) {
 // slow, and how much it has hedged.
 type Scatterer struct {
 	peers     *transport.Peers
-	allowance allowance
+	credit    credit
 	rounds    rounds
 	shelf     *shelf
 	shunned   sync.Map // store name → time.Time until which it is asked last

@@ -231,12 +231,12 @@ func TestAQueryThatIsGivenUpStopsOnEveryStore(t *testing.T) {
 }
 
 func TestHedgesAreCapped(t *testing.T) {
-	var a allowance
-	require.True(t, a.spend(hedgeBurst))
-	require.False(t, a.spend(1))
-	a.earn(100)
-	require.True(t, a.spend(4))
-	require.False(t, a.spend(1))
+	var c credit
+	require.True(t, c.spend(hedgeBurst))
+	require.False(t, c.spend(1))
+	c.earn(100)
+	require.True(t, c.spend(4))
+	require.False(t, c.spend(1))
 }
 
 func TestWavesCoverEachShardOnce(t *testing.T) {
