@@ -26,8 +26,8 @@
 //	pipeline.go   which subtrees the kernels can run
 //	fused.go      runs one, a series at a time; fused_join.go if it has a join
 //	selection.go  remembers which series a selector finds, and their groups
-//	memo.go       remembers single series' newest steps; lru.go bounds both
-//	settled.go    remembers the partial of the series that are not late
+//	memo.go       remembers single series' newest steps
+//	settled.go    remembers the partial of the series that are not late; lru.go bounds all three
 //	batch.go      runs any other subtree, a batch of series at a time
 //	evidence.go   notices the rare data for which a pushdown is wrong
 //
@@ -43,7 +43,7 @@
 //
 // # Stages that are too large to go on trust
 //
-//	govern.go     holds a request to its budgets
+//	govern.go     holds a request to its budgets; small stages pass through it too
 //	estimate.go   sizes up a fragment; census.go is the store's end
 //	shuffle.go    chooses how to cut a stage into pieces
 //	piece.go      runs them, here and on other query nodes

@@ -21,7 +21,8 @@ const (
 // late sender makes them ask again for series that have not changed.
 //
 // A value is used only while its series' revision shows that its window is as it was. A Memo
-// is safe for concurrent use, and may serve any number of shards.
+// also keeps the partials of settled series. It is safe for concurrent use, and may serve any
+// number of shards.
 type Memo struct {
 	sheets  *lru[sheetKey, *sheet]
 	settled *lru[settledKey, *settled]

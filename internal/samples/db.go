@@ -133,14 +133,21 @@ func (db *DB) install(loaded *layout) {
 func (db *DB) Close() error {
 	db.stop()
 	db.background.Wait()
-	db.flushing.Lock()
-	defer db.flushing.Unlock()
-	db.committing.Lock()
-	defer db.committing.Unlock()
+	defer db.lockFolder()()
 	db.closed = true
 	db.options.Metrics.forget(db)
 	db.publish(func(l *layout) { *l = layout{epoch: epochs.Add(1), floor: math.MinInt64, spans: new(spans)} })
 	return nil
+}
+
+// lockFolder waits for any flush, and keeps all others from changing the folder.
+func (db *DB) lockFolder() (unlock func()) {
+	db.flushing.Lock()
+	db.committing.Lock()
+	return func() {
+		db.committing.Unlock()
+		db.flushing.Unlock()
+	}
 }
 
 // report tells the owner of the first corruption, and ignores other errors.

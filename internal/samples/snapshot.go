@@ -37,10 +37,7 @@ func (db *DB) Restore(dir string) error {
 	if err != nil {
 		return fmt.Errorf("restore a snapshot: %w", err)
 	}
-	db.flushing.Lock()
-	defer db.flushing.Unlock()
-	db.committing.Lock()
-	defer db.committing.Unlock()
+	defer db.lockFolder()()
 	if db.closed {
 		return ErrClosed
 	}

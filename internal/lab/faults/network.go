@@ -11,6 +11,8 @@ import (
 
 // On loopback a packet does not say which process sent it. So each node runs in
 // a Unix group of its own, and a connection is marked with the group that dialled it.
+// inject.Cut does without, since it must cut a cluster that it did not start; but it
+// can only cut nodes off whole.
 const firstGroup = 61000
 
 func (c *cluster) group(name string) uint32 {
