@@ -69,3 +69,5 @@ times are not aligned, pay it in full.
 
 - We hoped for 4 ns a point. The sweep alone takes about that.
 - We expected the week to be the hard case. A point in the newest step costs fifty times as much.
+
+[027](027-keep-what-is-settled.md) adds a second level to the memo.

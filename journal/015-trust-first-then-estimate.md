@@ -72,3 +72,5 @@ after they are made, and a query node sizes pieces by its own memory, not the st
 - We took 10 million series to be a roomy default. A join of the largest metric with itself selects 10,004,400; it is now 15 million.
 - We expected few false alarms from the allowance. The fleet-wide `group_left` panel took the path for fragments of unknown
   size, and 20 s; that path now starts with all shards (1f4ccd5).
+
+Since [026](026-one-queue-for-heavy-scans.md) a fragment is trusted with 32 million points, not 270.

@@ -49,7 +49,8 @@ a round trip.
 ## What it costs, and what would reopen it
 
 - The list of changes knows times, not labels. A late sender in one region spoils the newest steps of queries on every other.
-- A cold cluster takes three to six minutes to catch up at full rate ([020](020-bottlenecks-in-order.md)). Nothing is kept on disk, and a coarser `by()` is not derived from a finer.
+  [027](027-keep-what-is-settled.md) makes that cheap.
+- A cold cluster takes three to six minutes to catch up at full rate ([020](020-bottlenecks-in-order.md); two since [026](026-one-queue-for-heavy-scans.md)). Nothing is kept on disk, and a coarser `by()` is not derived from a finer.
 - If the client that started a computation leaves, the next one waiting starts it again.
 
 ## Wrong guesses

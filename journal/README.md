@@ -40,4 +40,6 @@ we guessed wrong. The entries are history; [docs/](../docs/architecture.md) desc
 | [015](015-trust-first-then-estimate.md) | Send every fragment on trust, and estimate only those that turn out large |
 | [016](016-cache-steps-until-a-write-touches-them.md) | Cache steps until a write touches them |
 | [018](018-huffman-only-responses.md) | Write JSON from dense rows, and compress it with Huffman codes alone |
+| [026](026-one-queue-for-heavy-scans.md) | Queue heavy scans in one place, the most awaited first |
+| [027](027-keep-what-is-settled.md) | Keep the partial of the series that are not late, and send a large fragment once |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
