@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,20 +14,25 @@ import (
 
 // Under overload, fragments queue here, where one costs a goroutine, and not
 // on every store, where it would slow the pings that tell a busy store from a
-// lost one. Long ranges have a lane of their own, so that a cold cache does not
-// hold up the rules. A heavy stage has waited at the pool's gate before it gets here.
-type lanes struct{ short, long *lane }
+// lost one. Instants, short ranges and long ones each have a lane, so that
+// neither a step's rollover nor a cold cache holds up the rules.
+type lanes struct{ instant, short, long *lane }
 
-func newLanes() lanes { return lanes{short: newLane(128, 8192), long: newLane(24, 4096)} }
-
-// A lane runs so many fragments at once, queues so many more, and refuses the rest.
-type lane struct {
-	running *semaphore.Weighted
-	room    atomic.Int64 // for more that run or wait
+func newLanes() lanes {
+	return lanes{instant: newLane(96, 4096, 5*time.Second), short: newLane(96, 4096, 5*time.Second), long: newLane(24, 4096, 10*time.Second)}
 }
 
-func newLane(running, waiting int64) *lane {
-	l := &lane{running: semaphore.NewWeighted(running)}
+// A lane runs so many fragments at once, queues so many more for so long, and
+// refuses the rest. Without a limit on the wait, an overload would run only
+// fragments whose clients are about to give up.
+type lane struct {
+	running  *semaphore.Weighted
+	room     atomic.Int64 // for more that run or wait
+	patience time.Duration
+}
+
+func newLane(running, waiting int64, patience time.Duration) *lane {
+	l := &lane{running: semaphore.NewWeighted(running), patience: patience}
 	l.room.Store(running + waiting)
 	return l
 }
@@ -34,20 +40,30 @@ func newLane(running, waiting int64) *lane {
 // enter waits for f's turn. The caller must call leave.
 func (ls lanes) enter(ctx context.Context, f *plan.Fragment) (leave func(), err error) {
 	l := ls.short
-	if f.Grid.Len >= scatter.WideSteps && !f.Estimate {
+	switch {
+	case f.Grid.Step == 0:
+		l = ls.instant
+	case f.Grid.Len >= scatter.WideSteps && !f.Estimate:
 		l = ls.long
 	}
-	if l.room.Add(-1) < 0 {
-		err = failure.New(failure.Busy, "the stores are too far behind with queries like this one: try again, or add stores")
-	} else {
-		err = l.running.Acquire(ctx, 1)
-	}
-	if err != nil {
+	if l.room.Add(-1) < 0 || !l.acquire(ctx) {
 		l.room.Add(1)
-		return nil, err
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		return nil, failure.New(failure.Busy, "the stores are too far behind with queries like this one: try again, or add stores")
 	}
 	return func() {
 		l.running.Release(1)
 		l.room.Add(1)
 	}, nil
+}
+
+func (l *lane) acquire(ctx context.Context) bool {
+	if l.running.TryAcquire(1) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.patience)
+	defer cancel()
+	return l.running.Acquire(ctx, 1) == nil
 }
