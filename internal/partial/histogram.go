@@ -35,10 +35,16 @@ func (a layout) compare(b layout) int {
 type layoutSum struct {
 	layout
 	count  int64   // of histograms
-	hints  uint8   // a bit for each CounterResetHint met
+	hints  uint8   // a bit for each CounterResetHint met, and those below
 	name   string  // the least metric name met, for a warning
 	fields []field // sorted by key
 }
+
+// Exact sums have no -0, but Prometheus leaves a histogram that is alone in its group as it is.
+const (
+	minusCount = 1 << (iota + 4) // a histogram's count had its sign bit set
+	minusSum
+)
 
 // A field is a number in a histogram, and where in sums its total is.
 type field struct {
@@ -102,7 +108,14 @@ func (s *histogramSums) slot(sum *layoutSum, cursor *int, key int64) int {
 }
 
 func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, name string) {
-	sum := s.open(cell, layout{h.Schema, h.ZeroThreshold, h.CustomValues}, 1, 1<<h.CounterResetHint, name)
+	hints := uint8(1) << h.CounterResetHint
+	if math.Signbit(h.Count) {
+		hints |= minusCount
+	}
+	if math.Signbit(h.Sum) {
+		hints |= minusSum
+	}
+	sum := s.open(cell, layout{h.Schema, h.ZeroThreshold, h.CustomValues}, 1, hints, name)
 	if sum == nil {
 		return
 	}
@@ -201,10 +214,17 @@ func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogra
 	for _, sum := range sums {
 		count, hints = count+sum.count, hints|sum.hints
 	}
+	alone := count == 1
 	if !mean {
 		count = 1
 	}
 	h := s.histogram(sums[0], float64(count))
+	if alone && hints&minusCount != 0 {
+		h.Count = math.Copysign(h.Count, -1)
+	}
+	if alone && hints&minusSum != 0 {
+		h.Sum = math.Copysign(h.Sum, -1)
+	}
 	for _, sum := range sums[1:] {
 		_, _, reconciled, err := h.Add(s.histogram(sum, float64(count)))
 		if err != nil {
@@ -216,7 +236,7 @@ func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogra
 		}
 	}
 	const reset, noReset, gauge = 1 << histogram.CounterReset, 1 << histogram.NotCounterReset, 1 << histogram.GaugeType
-	switch {
+	switch hints &^= minusCount | minusSum; {
 	case hints&gauge != 0:
 		h.CounterResetHint = histogram.GaugeType
 	case hints == reset:
