@@ -136,7 +136,11 @@ func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, er
 		}
 		other := ask(again, j.rand)
 		if nudge && other.err == nil {
-			other.notes = want.notes // the text, and so every position, has changed
+			// The text, and so every position, has changed. What limitk takes can change the rest.
+			theirs := unplaced(other.notes)
+			if other.notes = want.notes; !slices.Equal(theirs, unplaced(want.notes)) && slices.Equal(theirs, unplaced(got.notes)) {
+				other.notes = got.notes
+			}
 		} else if !nudge {
 			shuffled = append(shuffled, other)
 		}
@@ -158,6 +162,15 @@ func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, er
 		return "", fmt.Errorf("answered, but Prometheus fails with %q", want.err)
 	}
 	return partlyOpen, got.agreesWith(slices.DeleteFunc(wants, failed), slices.DeleteFunc(shuffled, failed))
+}
+
+var position = regexp.MustCompile(` \(\d+:\d+\)$`)
+
+func unplaced(notes []string) (bare []string) {
+	for _, note := range notes {
+		bare = append(bare, position.ReplaceAllString(note, ""))
+	}
+	return bare
 }
 
 // rivalError matches Prometheus's run-time errors, any of which may come first.
@@ -318,6 +331,7 @@ func nudged(text string) string {
 	inserts := map[int]string{}
 	wrap := func(e parser.Expr, how string) {
 		start, end := int(e.PositionRange().Start), int(e.PositionRange().End)
+		end += len(modifier.FindString(text[end:]))
 		inserts[start], inserts[end] = inserts[start]+"nudge(", fmt.Sprintf(", %q)", how)+inserts[end]
 	}
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
@@ -341,8 +355,14 @@ func nudged(text string) string {
 	for _, at := range slices.Backward(slices.Sorted(maps.Keys(inserts))) {
 		text = text[:at] + inserts[at] + text[at:]
 	}
+	if _, err := plan.AllFeatures.Parser().ParseExpr(text); err != nil {
+		panic(fmt.Sprintf("%s: %v", text, err)) // it would pass for one of Prometheus's answers
+	}
 	return text
 }
+
+// modifier matches what the parser leaves out of a selector's position.
+var modifier = regexp.MustCompile(`^ (smoothed|anchored)`)
 
 func init() {
 	parser.Functions["nudge"] = &parser.Function{
