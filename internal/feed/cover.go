@@ -42,7 +42,7 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 			return v, demand, nil
 		}
 		if now.Sub(began) < longestWait {
-			missing = slices.DeleteFunc(missing, func(shard int) bool { return w.awaited(v.Shards[shard], now) })
+			missing = slices.DeleteFunc(missing, func(shard int) bool { return w.awaited(v.Shards[shard], began, now) })
 		}
 		if strikes++; len(missing) == 0 {
 			strikes = 0
@@ -85,10 +85,13 @@ shards:
 	return missing
 }
 
-// awaited reports whether any of the holders is only late with its report.
-func (w *Watcher) awaited(holders []Holder, now time.Time) (late bool) {
+// awaited reports whether any of the holders is only late with its report, or
+// may have caught up: it was last asked before the query began.
+func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
 	for _, h := range holders { // all of them, since asking is what pings
-		if h.problem == nil && !now.Before(h.leased) && w.peers.Get(h.Store).Silence() < w.peers.Patience() {
+		if now.Before(h.leased) {
+			late = late || h.leased.Add(-lease).Before(began)
+		} else if h.problem == nil && w.peers.Get(h.Store).Silence() < w.peers.Patience() {
 			late = true
 		}
 	}

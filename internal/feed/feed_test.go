@@ -105,6 +105,30 @@ func TestOneReplicaCoversOnlyWhatItCanVouchFor(t *testing.T) {
 	})
 }
 
+func TestAShardIsNotLostOnAReportFromBeforeTheQuery(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, stores := watch(t, time.Now, Progress{Serving: true, SafeTime: math.MaxInt64 / 2})
+		serve := func(serving bool) {
+			stores[0].mu.Lock()
+			defer stores[0].mu.Unlock()
+			stores[0].progress.Serving = serving
+		}
+		for delay := time.Duration(0); delay < 2*pollTime; delay += pollTime / 7 {
+			serve(false)
+			time.Sleep(2*pollTime + delay)
+			began := time.Now()
+			_, _, err := w.Cover(t.Context(), 0, 0, 0)
+			require.ErrorContains(t, err, "not caught up")
+			require.Less(t, time.Since(began), time.Second)
+
+			time.Sleep(delay)
+			serve(true)
+			_, _, err = w.Cover(t.Context(), 0, 0, 0)
+			require.NoError(t, err)
+		}
+	})
+}
+
 func TestAReplicaThatMissedAWriteBehindTheSealCannotVouch(t *testing.T) {
 	v := View{Seal: 500, Changes: Changes{{MinT: 450, MaxT: 460, Stamp: 990}}}
 	missed := Progress{Serving: true, SafeTime: 980, Seal: 440}
