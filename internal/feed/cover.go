@@ -89,9 +89,8 @@ shards:
 // may have caught up: it was last asked before the query began.
 func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
 	for _, h := range holders { // all of them, since asking is what pings
-		if now.Before(h.leased) {
-			late = late || h.leased.Add(-lease).Before(began)
-		} else if h.problem == nil && w.peers.Get(h.Store).Silence() < w.peers.Patience() {
+		old := !now.Before(h.leased) || h.leased.Add(-lease).Before(began)
+		if h.problem == nil && old && w.peers.Get(h.Store).Silence() < w.peers.Patience() {
 			late = true
 		}
 	}
