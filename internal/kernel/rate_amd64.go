@@ -8,15 +8,21 @@ import (
 	"github.com/fanoutdb/fanout/internal/chunk"
 )
 
-var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasBMI2
+var (
+	hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasBMI2
+	hasAVX2   = cpu.X86.HasAVX2
+)
 
-// all is allPortable, eight steps at once where the processor can and there are enough of them.
+// all is allPortable, eight or four steps at once where the processor can and there are enough of them.
 func (x *extrapolation) all(out []float64) {
-	if !hasAVX512 || len(out) < 3 {
+	switch n := len(out); {
+	case hasAVX512 && n >= 3:
+		extrapolateAVX512(x, columnsOf(x.first, n), columnsOf(x.last, n), &out[0], n)
+	case hasAVX2 && n >= 4:
+		extrapolateAVX2(x, columnsOf(x.first, n), columnsOf(x.last, n), &out[0], n)
+	default:
 		x.allPortable(out)
-		return
 	}
-	extrapolateAVX512(x, columnsOf(x.first, len(out)), columnsOf(x.last, len(out)), &out[0], len(out))
 }
 
 // columns are chunk.Marks, checked for length.
@@ -32,3 +38,6 @@ func columnsOf(m *chunk.Marks, n int) columns {
 
 //go:noescape
 func extrapolateAVX512(x *extrapolation, first, last columns, out *float64, n int)
+
+//go:noescape
+func extrapolateAVX2(x *extrapolation, first, last columns, out *float64, n int)

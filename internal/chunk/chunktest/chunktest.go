@@ -84,8 +84,8 @@ func Series(rng *rand.Rand, ts []int64, vs []float64) *chunk.Series {
 	for longest := Pick(rng, 3, 40, 4*len(ts), 4*len(ts)); n > 0; {
 		k := min(n, 1+rng.IntN(longest))
 		data := chunk.Encode(nil, ts[:k], vs[:k])
-		// Without slack, a chunk is read by the portable code on any processor.
-		data = append(data, bytes.Repeat([]byte{0xff}, chunk.Slack)...)[: len(data) : len(data)+Pick(rng, 0, chunk.Slack)]
+		// On any processor, a chunk without slack is read by the portable code, and one with half by AVX2 at best.
+		data = append(data, bytes.Repeat([]byte{0xff}, chunk.Slack)...)[: len(data) : len(data)+Pick(rng, 0, chunk.Slack/2, chunk.Slack)]
 		s.Chunks = append(s.Chunks, chunk.Chunk{MinT: ts[0], MaxT: ts[k-1], Data: data})
 		ts, vs, n = ts[k:], vs[k:], n-k
 	}

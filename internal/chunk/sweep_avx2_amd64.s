@@ -1,0 +1,241 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+#define WORDS(name, a, b, c, d) \
+	DATA name<>+0(SB)/8, $a  \
+	DATA name<>+8(SB)/8, $b  \
+	DATA name<>+16(SB)/8, $c \
+	DATA name<>+24(SB)/8, $d \
+	GLOBL name<>(SB), RODATA|NOPTR, $32
+#define EACH(name, x) WORDS(name, x, x, x, x)
+
+WORDS(lanes, 0.0, 1.0, 2.0, 3.0)
+WORDS(bitCounts, 0x0302020102010100, 0x0403030203020201, 0x0302020102010100, 0x0403030203020201)
+EACH(nibbles, 0x0f0f0f0f0f0f0f0f)
+EACH(zero, 0)
+EACH(one, 1)
+EACH(two, 2)
+EACH(three, 3)
+EACH(four, 4)
+EACH(seven, 7)
+EACH(lastItem, const_frameLen-1)
+EACH(half, 0.5)
+EACH(lowHalf, 0x4330000000000000)  // 2^52
+EACH(highHalf, 0x4530000080000000) // 2^84 + 2^63
+EACH(halves, 0x4530000080100000)   // their sum
+
+// There are too few registers, so what is the same in every lane is on the stack.
+#define RANK 0(R14)
+#define ORIGIN 32(R14)
+#define INTERVAL 64(R14)
+#define PER_INTERVAL 96(R14)
+#define STEP 128(R14)
+#define FOUR_STEPS 160(R14)
+#define LAST_SLOT 192(R14)
+#define BASE 224(R14)
+#define SIGNED 256(R14)
+#define DIVISOR 288(R14)
+#define START_WIDTH 320(R14)
+#define START_MASK 352(R14)
+#define ANCHOR_WIDTH 384(R14)
+#define ANCHOR_MASK 416(R14)
+#define SPARE 448
+
+#define TIMES Y13
+#define BIT_COUNTS Y14
+#define ONES Y15
+
+#define KEEP(value, place) VPBROADCASTQ value, Y0; VMOVDQA Y0, place
+#define KEEP_MASK(place) VPSLLVQ Y0, ONES, Y0; VPXOR ONES, Y0, Y0; VMOVDQA Y0, place
+
+// SPLIT moves a vector's lanes to AX, BX, R11 and R12.
+#define SPLIT(vector) \
+	VMOVDQA vector, SPARE(R14)   \
+	MOVQ    SPARE(R14), AX       \
+	MOVQ    (SPARE+8)(R14), BX   \
+	MOVQ    (SPARE+16)(R14), R11 \
+	MOVQ    (SPARE+24)(R14), R12
+
+// PACKED loads into out, for each frame in Y2, the bits of a packed list from its item on.
+// It does without a gather, which is slow on most processors that have nothing better than AVX2.
+#define PACKED(bytes, width, out) \
+	VPMULUDQ     width, Y2, Y8        \
+	VPSRLQ       $3, Y8, Y9           \
+	SPLIT(Y9)                         \
+	VPBROADCASTQ (bytes)(AX*1), out   \
+	VPBROADCASTQ (bytes)(BX*1), Y9    \
+	VPBROADCASTQ (bytes)(R11*1), Y10  \
+	VPBROADCASTQ (bytes)(R12*1), Y11  \
+	VPBLENDD     $0x0c, Y9, out, out  \
+	VPBLENDD     $0xc0, Y11, Y10, Y10 \
+	VPBLENDD     $0xf0, Y10, out, out \
+	VPAND        seven<>(SB), Y8, Y8  \
+	VPSRLVQ      Y8, out, out
+
+// COUNT replaces each byte of a plane with the count of its wanted bits, which Y1 and Y2 have for
+// its low and high nibbles, or with zero in a lane whose frame has no such plane.
+#define COUNT(plane, index) \
+	VPSRLQ   $4, plane, Y10           \
+	VPAND    Y1, plane, plane         \
+	VPAND    Y2, Y10, Y10             \
+	VPSHUFB  plane, BIT_COUNTS, plane \
+	VPSHUFB  Y10, BIT_COUNTS, Y10     \
+	VPADDB   Y10, plane, plane        \
+	VPCMPGTQ index<>(SB), Y5, Y10     \
+	VPAND    Y10, plane, plane
+
+// PAIR counts two planes of each lane into out, the second twice.
+#define PAIR(offset, first, second, out) \
+	VMOVDQU     offset(DI)(AX*8), X10           \
+	VMOVDQU     offset(DI)(BX*8), X11           \
+	VINSERTI128 $1, offset(DI)(R11*8), Y10, Y10 \
+	VINSERTI128 $1, offset(DI)(R12*8), Y11, Y11 \
+	VPUNPCKLQDQ Y11, Y10, out                   \
+	VPUNPCKHQDQ Y11, Y10, Y9                    \
+	COUNT(out, first)                           \
+	COUNT(Y9, second)                           \
+	VPADDB      Y9, out, out                    \
+	VPADDB      Y9, out, out
+
+// func sweepAVX2(r *run, x, step, rank int64, n int, ts *int64, vs *float64, ranks *int64)
+TEXT ·sweepAVX2(SB), $512-64
+	MOVQ r+0(FP), BX
+	MOVQ n+32(FP), CX
+	MOVQ ts+40(FP), R8
+	MOVQ vs+48(FP), R9
+	MOVQ ranks+56(FP), R10
+	MOVQ (run_values+column_starts+packed_bytes)(BX), SI
+	MOVQ (run_values+column_anchors+packed_bytes)(BX), R13
+	MOVQ (run_values+column_planes)(BX), DI
+	LEAQ 31(SP), R14
+	ANDQ $-32, R14
+
+	VPCMPEQQ ONES, ONES, ONES
+	VMOVDQU  bitCounts<>(SB), BIT_COUNTS
+	KEEP(rank+24(FP), RANK)
+	KEEP(run_origin(BX), ORIGIN)
+	KEEP(run_interval(BX), INTERVAL)
+	KEEP(run_divisor(BX), DIVISOR)
+	KEEP((run_values+column_base)(BX), BASE)
+	KEEP((run_values+column_signed)(BX), SIGNED)
+	KEEP((run_values+column_starts+packed_width)(BX), START_WIDTH)
+	KEEP_MASK(START_MASK)
+	KEEP((run_values+column_anchors+packed_width)(BX), ANCHOR_WIDTH)
+	KEEP_MASK(ANCHOR_MASK)
+	VPBROADCASTQ run_slots(BX), Y0
+	VPADDQ       ONES, Y0, Y0
+	VMOVDQA      Y0, LAST_SLOT
+
+	// A slot is (x + 0.5) * (1 / interval), truncated, as in sweepAVX512.
+	VCVTSI2SDQ   run_interval(BX), X15, X0
+	VMOVSD       lanes<>+8(SB), X1
+	VDIVSD       X0, X1, X0
+	KEEP(X0, PER_INTERVAL)
+	VCVTSI2SDQ   step+16(FP), X15, X0
+	KEEP(X0, STEP)
+	VMULPD       lanes<>(SB), Y0, TIMES
+	VADDPD       Y0, Y0, Y0
+	VADDPD       Y0, Y0, Y0
+	VMOVAPD      Y0, FOUR_STEPS
+	VCVTSI2SDQ   x+8(FP), X15, X0
+	VBROADCASTSD X0, Y0
+	VADDPD       half<>(SB), Y0, Y0
+	VADDPD       Y0, TIMES, TIMES
+
+	XORQ DX, DX
+	SUBQ $4, CX // where the last four start
+
+loop:
+	VMULPD      PER_INTERVAL, TIMES, Y1
+	VADDPD      FOUR_STEPS, TIMES, TIMES
+	VCVTTPD2DQY Y1, X1
+	VPMOVZXDQ   X1, Y1
+	VPMINUD     LAST_SLOT, Y1, Y1        // the slot
+	VPADDQ      RANK, Y1, Y2
+	VMOVDQU     Y2, (R10)(DX*8)
+	VPMULUDQ    INTERVAL, Y1, Y2
+	VPADDQ      ORIGIN, Y2, Y2
+	VMOVDQU     Y2, (R8)(DX*8)
+
+	// This is column.frame.
+	VPSRLQ  $const_frameShift, Y1, Y2
+	VPAND   lastItem<>(SB), Y1, Y1    // j
+	PACKED(SI, START_WIDTH, Y3)
+	PACKED(R13, ANCHOR_WIDTH, Y0)
+	VPSRLVQ START_WIDTH, Y3, Y4
+	VPAND   START_MASK, Y3, Y3        // from
+	VPAND   START_MASK, Y4, Y4        // to
+	VPAND   ANCHOR_MASK, Y0, Y0
+	VPADDQ  BASE, Y0, Y0              // the sum so far
+	VPSUBQ  Y3, Y4, Y5                // planes left
+
+	// Less j times the bias, which is 0 for 64 planes as it is for none.
+	VPAND   lastItem<>(SB), Y5, Y6
+	VPADDQ  ONES, Y6, Y6
+	VPSLLVQ Y6, Y1, Y6
+	VPAND   SIGNED, Y6, Y6
+	VPSUBQ  Y6, Y0, Y0
+
+	VPSLLVQ Y1, ONES, Y1
+	VPXOR   ONES, Y1, Y1
+	VPSRLQ  $4, Y1, Y2
+	VPAND   nibbles<>(SB), Y1, Y1
+	VPAND   nibbles<>(SB), Y2, Y2
+	VPXOR   Y6, Y6, Y6            // planes done
+
+planes:
+	// This is sumBefore, for four planes. A byte holds their weighted counts: at most 8 * 15.
+	SPLIT(Y3)
+	PAIR(0, zero, one, Y7)
+	PAIR(16, two, three, Y8)
+	VPSLLQ  $2, Y8, Y8
+	VPADDB  Y8, Y7, Y7
+	VPSADBW zero<>(SB), Y7, Y7
+	VPSLLVQ Y6, Y7, Y7
+	VPADDQ  Y7, Y0, Y0
+
+	VPCMPGTQ  four<>(SB), Y5, Y7
+	VMOVMSKPD Y7, AX
+	TESTL     AX, AX
+	JZ        summed
+	VPADDQ    four<>(SB), Y6, Y6
+	VPADDQ    four<>(SB), Y3, Y3
+	VPMINUD   Y4, Y3, Y3
+	VPSUBQ    Y3, Y4, Y5
+	JMP       planes
+
+summed:
+	// And this is toFloat. Each half of the integer becomes a float exactly, so only their sum rounds.
+	MOVQ     DIVISOR, AX
+	TESTQ    AX, AX
+	JZ       store
+	VPSRLQ   $32, Y0, Y1
+	VPBLENDD $0xaa, lowHalf<>(SB), Y0, Y0
+	VPXOR    highHalf<>(SB), Y1, Y1
+	VSUBPD   halves<>(SB), Y1, Y1
+	VADDPD   Y1, Y0, Y0
+	CMPQ     AX, lanes<>+8(SB)
+	JEQ      store
+	VDIVPD   DIVISOR, Y0, Y0
+
+store:
+	VMOVDQU Y0, (R9)(DX*8)
+	ADDQ    $4, DX
+
+next:
+	CMPQ DX, CX
+	JLE  loop
+	LEAQ 4(CX), AX
+	CMPQ DX, AX
+	JEQ  done
+
+	// Fewer than four are left, so go back over some that are done.
+	VSUBPD STEP, TIMES, TIMES
+	DECQ   DX
+	JMP    next
+
+done:
+	VZEROUPPER
+	RET
