@@ -13,7 +13,11 @@ func (r *run) sweep(x, step, rank int64, ts []int64, vs []float64, ranks []int64
 	case hasAVX512 && slack >= Slack:
 		sweepAVX512(r, x, step, rank, n, &ts[0], &vs[:n][0], &ranks[:n][0])
 	case cpu.X86.HasAVX2 && slack >= Slack/2 && n >= 4 && r.interval < 1<<32:
-		sweepAVX2(r, x, step, rank, n, &ts[0], &vs[:n][0], &ranks[:n][0])
+		done := n &^ 3
+		sweepAVX2(r, x, step, rank, done, &ts[0], &vs[:n][0], &ranks[:n][0])
+		if done < n {
+			r.sweepPortable(x+int64(done)*step, step, rank, ts[done:], vs[done:], ranks[done:])
+		}
 	default:
 		r.sweepPortable(x, step, rank, ts, vs, ranks)
 	}

@@ -30,40 +30,38 @@ EACH(halves, 0x4530000080100000)   // their sum
 #define RANK 0(R14)
 #define ORIGIN 32(R14)
 #define INTERVAL 64(R14)
-#define PER_INTERVAL 96(R14)
-#define STEP 128(R14)
-#define FOUR_STEPS 160(R14)
-#define LAST_SLOT 192(R14)
-#define BASE 224(R14)
-#define SIGNED 256(R14)
-#define DIVISOR 288(R14)
-#define START_WIDTH 320(R14)
-#define START_MASK 352(R14)
-#define ANCHOR_WIDTH 384(R14)
-#define ANCHOR_MASK 416(R14)
-#define SPARE 448
+#define LAST_SLOT 96(R14)
+#define BASE 128(R14)
+#define SIGNED 160(R14)
+#define DIVISOR 192(R14)
+#define START_WIDTH 224(R14)
+#define START_MASK 256(R14)
+#define ANCHOR_WIDTH 288(R14)
+#define ANCHOR_MASK 320(R14)
 
-#define TIMES Y13
+#define TS R8
+#define VS R9
+#define RANKS R10
+
 #define BIT_COUNTS Y14
 #define ONES Y15
 
 #define KEEP(value, place) VPBROADCASTQ value, Y0; VMOVDQA Y0, place
 #define KEEP_MASK(place) VPSLLVQ Y0, ONES, Y0; VPXOR ONES, Y0, Y0; VMOVDQA Y0, place
 
-// SPLIT moves a vector's lanes to AX, BX, R11 and R12.
-#define SPLIT(vector) \
-	VMOVDQA vector, SPARE(R14)   \
-	MOVQ    SPARE(R14), AX       \
-	MOVQ    (SPARE+8)(R14), BX   \
-	MOVQ    (SPARE+16)(R14), R11 \
-	MOVQ    (SPARE+24)(R14), R12
+// SPLIT loads the low halves of four items into AX, BX, R11 and R12.
+#define SPLIT(items) \
+	MOVL (items)(DX*8), AX    \
+	MOVL 8(items)(DX*8), BX   \
+	MOVL 16(items)(DX*8), R11 \
+	MOVL 24(items)(DX*8), R12
+
+#define REPEAT(pass) ADDQ $4, DX; CMPQ DX, CX; JLT pass; XORQ DX, DX
 
 // PACKED loads into out, for each frame in Y2, the bits of a packed list from its item on.
 // It does without a gather, which is slow on most processors that have nothing better than AVX2.
-#define PACKED(bytes, width, out) \
-	VPMULUDQ     width, Y2, Y8        \
-	VPSRLQ       $3, Y8, Y9           \
-	SPLIT(Y9)                         \
+#define PACKED(bytes, offsets, width, out) \
+	SPLIT(offsets)                    \
 	VPBROADCASTQ (bytes)(AX*1), out   \
 	VPBROADCASTQ (bytes)(BX*1), Y9    \
 	VPBROADCASTQ (bytes)(R11*1), Y10  \
@@ -71,6 +69,7 @@ EACH(halves, 0x4530000080100000)   // their sum
 	VPBLENDD     $0x0c, Y9, out, out  \
 	VPBLENDD     $0xc0, Y11, Y10, Y10 \
 	VPBLENDD     $0xf0, Y10, out, out \
+	VPMULUDQ     width, Y2, Y8        \
 	VPAND        seven<>(SB), Y8, Y8  \
 	VPSRLVQ      Y8, out, out
 
@@ -100,12 +99,15 @@ EACH(halves, 0x4530000080100000)   // their sum
 	VPADDB      Y9, out, out
 
 // func sweepAVX2(r *run, x, step, rank int64, n int, ts *int64, vs *float64, ranks *int64)
-TEXT ·sweepAVX2(SB), $512-64
+//
+// n is a positive multiple of 4. One loop would wait on its own long chain of loads, so there are
+// three, and each leaves what the next needs in ts and vs.
+TEXT ·sweepAVX2(SB), $384-64
 	MOVQ r+0(FP), BX
 	MOVQ n+32(FP), CX
-	MOVQ ts+40(FP), R8
-	MOVQ vs+48(FP), R9
-	MOVQ ranks+56(FP), R10
+	MOVQ ts+40(FP), TS
+	MOVQ vs+48(FP), VS
+	MOVQ ranks+56(FP), RANKS
 	MOVQ (run_values+column_starts+packed_bytes)(BX), SI
 	MOVQ (run_values+column_anchors+packed_bytes)(BX), R13
 	MOVQ (run_values+column_planes)(BX), DI
@@ -132,44 +134,52 @@ TEXT ·sweepAVX2(SB), $512-64
 	VCVTSI2SDQ   run_interval(BX), X15, X0
 	VMOVSD       lanes<>+8(SB), X1
 	VDIVSD       X0, X1, X0
-	KEEP(X0, PER_INTERVAL)
+	VBROADCASTSD X0, Y3                    // 1 / interval
 	VCVTSI2SDQ   step+16(FP), X15, X0
-	KEEP(X0, STEP)
-	VMULPD       lanes<>(SB), Y0, TIMES
+	VBROADCASTSD X0, Y0
+	VMULPD       lanes<>(SB), Y0, Y4
 	VADDPD       Y0, Y0, Y0
-	VADDPD       Y0, Y0, Y0
-	VMOVAPD      Y0, FOUR_STEPS
+	VADDPD       Y0, Y0, Y5                // four steps
 	VCVTSI2SDQ   x+8(FP), X15, X0
 	VBROADCASTSD X0, Y0
 	VADDPD       half<>(SB), Y0, Y0
-	VADDPD       Y0, TIMES, TIMES
+	VADDPD       Y0, Y4, Y4                // the times
+	XORQ         DX, DX
 
-	XORQ DX, DX
-	SUBQ $4, CX // where the last four start
-
-loop:
-	VMULPD      PER_INTERVAL, TIMES, Y1
-	VADDPD      FOUR_STEPS, TIMES, TIMES
+slots:
+	VMULPD      Y3, Y4, Y1
+	VADDPD      Y5, Y4, Y4
 	VCVTTPD2DQY Y1, X1
 	VPMOVZXDQ   X1, Y1
-	VPMINUD     LAST_SLOT, Y1, Y1        // the slot
+	VPMINUD     LAST_SLOT, Y1, Y1         // the slot
 	VPADDQ      RANK, Y1, Y2
-	VMOVDQU     Y2, (R10)(DX*8)
-	VPMULUDQ    INTERVAL, Y1, Y2
-	VPADDQ      ORIGIN, Y2, Y2
-	VMOVDQU     Y2, (R8)(DX*8)
+	VMOVDQU     Y2, (RANKS)(DX*8)
+	VPSRLQ      $const_frameShift, Y1, Y2
+	VPMULUDQ    START_WIDTH, Y2, Y0
+	VPSRLQ      $3, Y0, Y0
+	VMOVDQU     Y0, (TS)(DX*8)            // the byte that has the frame's start
+	VPMULUDQ    ANCHOR_WIDTH, Y2, Y0
+	VPSRLQ      $3, Y0, Y0
+	VMOVDQU     Y0, (VS)(DX*8)            // and its anchor
+	REPEAT(slots)
 
+frames:
 	// This is column.frame.
+	VMOVDQU (RANKS)(DX*8), Y1
+	VPSUBQ  RANK, Y1, Y1
 	VPSRLQ  $const_frameShift, Y1, Y2
 	VPAND   lastItem<>(SB), Y1, Y1    // j
-	PACKED(SI, START_WIDTH, Y3)
-	PACKED(R13, ANCHOR_WIDTH, Y0)
+	PACKED(SI, TS, START_WIDTH, Y3)
+	PACKED(R13, VS, ANCHOR_WIDTH, Y0)
 	VPSRLVQ START_WIDTH, Y3, Y4
 	VPAND   START_MASK, Y3, Y3        // from
 	VPAND   START_MASK, Y4, Y4        // to
 	VPAND   ANCHOR_MASK, Y0, Y0
-	VPADDQ  BASE, Y0, Y0              // the sum so far
-	VPSUBQ  Y3, Y4, Y5                // planes left
+	VPADDQ  BASE, Y0, Y0
+	VPSUBQ  Y3, Y4, Y5
+	VPSLLQ  $32, Y5, Y4
+	VPOR    Y3, Y4, Y4
+	VMOVDQU Y4, (TS)(DX*8)            // the first plane, and above it the number of planes
 
 	// Less j times the bias, which is 0 for 64 planes as it is for none.
 	VPAND   lastItem<>(SB), Y5, Y6
@@ -177,17 +187,27 @@ loop:
 	VPSLLVQ Y6, Y1, Y6
 	VPAND   SIGNED, Y6, Y6
 	VPSUBQ  Y6, Y0, Y0
+	VMOVDQU Y0, (VS)(DX*8)         // the sum so far
+	REPEAT(frames)
 
-	VPSLLVQ Y1, ONES, Y1
-	VPXOR   ONES, Y1, Y1
-	VPSRLQ  $4, Y1, Y2
-	VPAND   nibbles<>(SB), Y1, Y1
-	VPAND   nibbles<>(SB), Y2, Y2
-	VPXOR   Y6, Y6, Y6            // planes done
+sums:
+	VMOVDQU  (RANKS)(DX*8), Y1
+	VPSUBQ   RANK, Y1, Y1
+	VPMULUDQ INTERVAL, Y1, Y12
+	VPAND    lastItem<>(SB), Y1, Y1
+	VPSLLVQ  Y1, ONES, Y1
+	VPXOR    ONES, Y1, Y1
+	VPSRLQ   $4, Y1, Y2
+	VPAND    nibbles<>(SB), Y1, Y1
+	VPAND    nibbles<>(SB), Y2, Y2
+	VMOVDQU  (VS)(DX*8), Y0
+	VMOVDQU  (TS)(DX*8), Y3
+	VPSRLQ   $32, Y3, Y5            // planes left
+	VPXOR    Y6, Y6, Y6             // planes done
 
 planes:
 	// This is sumBefore, for four planes. A byte holds their weighted counts: at most 8 * 15.
-	SPLIT(Y3)
+	SPLIT(TS)
 	PAIR(0, zero, one, Y7)
 	PAIR(16, two, three, Y8)
 	VPSLLQ  $2, Y8, Y8
@@ -201,9 +221,10 @@ planes:
 	TESTL     AX, AX
 	JZ        summed
 	VPADDQ    four<>(SB), Y6, Y6
-	VPADDQ    four<>(SB), Y3, Y3
-	VPMINUD   Y4, Y3, Y3
-	VPSUBQ    Y3, Y4, Y5
+	VPMINUD   four<>(SB), Y5, Y7 // no lane goes past the end of its frame
+	VPSUBQ    Y7, Y5, Y5
+	VPADDQ    Y7, Y3, Y3
+	VMOVDQU   Y3, (TS)(DX*8)
 	JMP       planes
 
 summed:
@@ -221,21 +242,9 @@ summed:
 	VDIVPD   DIVISOR, Y0, Y0
 
 store:
-	VMOVDQU Y0, (R9)(DX*8)
-	ADDQ    $4, DX
-
-next:
-	CMPQ DX, CX
-	JLE  loop
-	LEAQ 4(CX), AX
-	CMPQ DX, AX
-	JEQ  done
-
-	// Fewer than four are left, so go back over some that are done.
-	VSUBPD STEP, TIMES, TIMES
-	DECQ   DX
-	JMP    next
-
-done:
+	VMOVDQU Y0, (VS)(DX*8)
+	VPADDQ  ORIGIN, Y12, Y12
+	VMOVDQU Y12, (TS)(DX*8)
+	REPEAT(sums)
 	VZEROUPPER
 	RET
