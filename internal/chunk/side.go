@@ -148,12 +148,27 @@ func (r *run) sweepPortable(x, step, rank int64, ts []int64, vs []float64, ranks
 	interval, last := r.interval, int64(r.slots-1)
 	slot, into := x/interval, x%interval
 	slots, more := step/interval, step%interval
-	vs, ranks = vs[:len(ts)], ranks[:len(ts)]
+	ranks = ranks[:len(ts)]
 	for i := range ts {
 		at := min(slot, last)
-		ts[i], vs[i], ranks[i] = r.origin+at*interval, r.value(int(at)), rank+at
+		ts[i], ranks[i] = r.origin+at*interval, rank+at
 		into += more - interval
 		short := into >> 63 // -1 if the remainders do not add up to a slot
 		slot, into = slot+slots+1+short, into+interval&short
+	}
+	r.valuesAt(ranks, rank, vs)
+}
+
+// valuesAt fills vs with the values in some slots, given as their numbers plus rank. It opens a
+// frame once for all the neighbours that share it.
+func (r *run) valuesAt(ranks []int64, rank int64, vs []float64) {
+	vs = vs[:len(ranks)]
+	for i := 0; i < len(ranks); {
+		f := (ranks[i] - rank) >> frameShift
+		anchor, planes, bias := r.values.frame(int(f))
+		for first := rank + f<<frameShift; i < len(ranks) && uint64(ranks[i]-first) < frameLen; i++ {
+			j := ranks[i] - first
+			vs[i] = toFloat(anchor+sumBefore(planes, int(j))-bias*j, r.divisor)
+		}
 	}
 }
