@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/chunk"
 	"github.com/fanoutdb/fanout/internal/chunk/chunktest"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 func requireRange(t *testing.T, data []byte, ts []int64, vs []float64, mint, maxt int64) {
@@ -32,6 +33,27 @@ func requireRange(t *testing.T, data []byte, ts []int64, vs []float64, mint, max
 	require.Equal(t, int64(7), gotTs[0], "Decode appends")
 }
 
+// requireSameSweeps holds the vector sweeps to the portable one. A chunk's slack decides which reads its end.
+func requireSameSweeps(t *testing.T, c chunk.Chunk, g steps.Grid, width int64) {
+	n := len(c.Data)
+	data := slices.Concat(c.Data, slices.Repeat([]byte{0xff}, chunk.Slack))
+	marks := func(slack int) (words []int64) {
+		var k chunk.Seeker
+		c.Data = data[: n : n+slack]
+		k.Windows(&chunk.Series{Chunks: []chunk.Chunk{c}, Floor: math.MinInt64}, g, width, false)
+		for _, v := range slices.Concat(k.First.V, k.Last.V) {
+			words = append(words, int64(math.Float64bits(v)))
+		}
+		return slices.Concat(words, k.First.T, k.Last.T, k.First.Rank, k.Last.Rank)
+	}
+	want := marks(0)
+	for _, slack := range []int{chunk.Slack / 2, chunk.Slack} {
+		if got := marks(slack); !slices.Equal(want, got) {
+			require.Equal(t, want, got, "%+v, width %d, slack %d", g, width, slack)
+		}
+	}
+}
+
 func FuzzSeries(f *testing.F) {
 	for seed := range uint64(2000) {
 		f.Add(seed)
@@ -39,11 +61,14 @@ func FuzzSeries(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		n := 1 + rng.IntN(chunktest.Pick(rng, 3, 300, 300, 20_000))
-		ts, vs := chunktest.Samples(rng, n, chunktest.Pick[int64](rng, 1, 7, 15_000, 1<<33))
+		interval := chunktest.Pick[int64](rng, 1, 7, 15_000, 1<<32-1, 1<<32, 1<<33)
+		ts, vs := chunktest.Samples(rng, n, interval)
 		data := slices.Clip(chunk.Encode([]byte("x"), ts, vs))[1:]
 		requireRange(t, data, ts, vs, math.MinInt64, math.MaxInt64)
 		for range 10 {
 			requireRange(t, data, ts, vs, chunktest.Pick(rng, ts...)+rng.Int64N(3)-1, chunktest.Pick(rng, ts...)+rng.Int64N(3)-1)
+			g, width := chunktest.Windows(rng, ts, interval)
+			requireSameSweeps(t, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: data}, g, width)
 		}
 	})
 }

@@ -9,6 +9,7 @@ var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW
 
 // sweep is sweepPortable, eight or four times at once where the processor can.
 func (r *run) sweep(x, step, rank int64, ts []int64, vs []float64, ranks []int64) {
+	// sweepAVX2 reads up to 32 bytes past the planes, and multiplies by 32 bits of the interval.
 	switch n, slack := len(ts), cap(r.values.planes)-len(r.values.planes); {
 	case hasAVX512 && slack >= Slack:
 		sweepAVX512(r, x, step, rank, n, &ts[0], &vs[:n][0], &ranks[:n][0])

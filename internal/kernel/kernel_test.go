@@ -101,8 +101,16 @@ func FuzzFuncs(f *testing.F) {
 			Select(&w, series, g, width, row)
 			data.requireSame(t, "x", g, width, row)
 			for _, name := range slices.Sorted(maps.Keys(funcs)) {
-				Lookup(name)(&w, series, g, width, row)
-				data.requireSame(t, fmt.Sprintf("%s(x[%dms])", name, width), g, width, row)
+				check := func() {
+					clear(row)
+					Lookup(name)(&w, series, g, width, row)
+					data.requireSame(t, fmt.Sprintf("%s(x[%dms])", name, width), g, width, row)
+				}
+				if name == "rate" || name == "increase" || name == "delta" {
+					eachExtrapolation(check)
+				} else {
+					check()
+				}
 			}
 		}
 	})
