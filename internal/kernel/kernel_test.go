@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/chunk"
 	"github.com/fanoutdb/fanout/internal/chunk/chunktest"
 	"github.com/fanoutdb/fanout/internal/steps"
 )
@@ -113,6 +114,17 @@ func FuzzFuncs(f *testing.F) {
 				}
 			}
 		}
+	})
+}
+
+// An edge that is exactly 1.1 gaps from its sample is too rare for FuzzFuncs to find.
+func TestEdgesAtTheThreshold(t *testing.T) {
+	ts, vs := []int64{20_000, 30_000, 40_000}, []float64{100, 101, 103}
+	g := steps.Grid{Start: 50_995, Step: 1, Len: 11}
+	eachExtrapolation(func() {
+		row := make([]float64, g.Len)
+		Lookup("rate")(new(Scratch), &chunk.Series{T: ts, V: vs}, g, 42_000, row)
+		fixture{}.add("x", ts, vs).requireSame(t, "rate(x[42s])", g, 42_000, row)
 	})
 }
 
