@@ -58,6 +58,7 @@ It costs this:
 - Timestamps are kept for each series. Sharding scatters a target's series, so a block has few that could share them.
 
 Many processors without AVX-512 VPOPCNTDQ would reopen it, in favour of an AVX2 or NEON sweep rather than another layout.
+[028](028-avx2-twins.md) adds the AVX2 one.
 
 ## What failed
 

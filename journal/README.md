@@ -32,6 +32,7 @@ we guessed wrong. The entries are history; [docs/](../docs/architecture.md) desc
 | [010](010-series-major-runs-of-bit-planes.md) | Store each series as seekable runs, with differences in bit planes |
 | [011](011-fused-kernels-and-a-memo.md) | Fuse scan, function and aggregate, and remember the newest steps of each series |
 | [012](012-short-raw-head-and-mapped-index.md) | Keep the head short and raw, and the index in files |
+| [028](028-avx2-twins.md) | Give the sweep and the extrapolation AVX2 twins |
 
 | | Under load |
 | --- | --- |
