@@ -208,6 +208,7 @@ func (c *core) receive(from string, v *envelope) {
 		p.reports = v.reports
 		for _, g := range c.held() {
 			g.noteReport(p)
+			g.noteVoters() // a leaver's word may be gone from its next envelope
 		}
 	}
 	for _, m := range v.messages {

@@ -210,6 +210,19 @@ func TestADroppedVoterIsRememberedUntilItHasGoneOrIsStale(t *testing.T) {
 	}
 }
 
+func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		w, a, b, c := busyWorld(t, seed+1, "d")
+		w.shards = [][]string{{"a", "b", "d"}, w.shards[1], w.shards[2]}
+		for _, s := range w.stores {
+			s.readTopology()
+		}
+		w.until("c holds nothing", 20*time.Second, func() bool { return c.process.group(0) == nil })
+		c.kill()
+		w.until("c is forgotten", 3*time.Second, func() bool { return a.status(0).Leaver+b.status(0).Leaver == "" })
+	}
+}
+
 // The commit index is saved lazily, so a restarted machine can be ahead of it.
 func TestTheOnlyCurrentReplicaGivesSnapshotsBeforeItCanCommit(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
