@@ -23,6 +23,15 @@ from one core of a busy EPYC that has AVX-512, turned off with `GODEBUG=cpu.avx5
 | AVX-512, for comparison | 9 to 13 | 10 to 14 |
 | Scalar assembly with POPCNT: not built, estimated from a count of instructions | about 16 | |
 
+On the Zen 3 itself, idle, in three alternating runs with `-benchtime 3x`:
+
+| | `[5m]` | Unaligned | A plain selector |
+| --- | --- | --- | --- |
+| Before (f35e75b) | 46.6 to 48.6 | 59.2 to 63.5 | 19.6 to 23.0 |
+| **After (a0ae3dd)** | **16.1 to 16.7** | **18.3 to 20.0** | **8.6 to 8.9** |
+
+We have not timed the cold fill there again.
+
 ## Choice
 
 AVX2 for both, and the plain Go gain for everything else. The sweep turns four planes of four edges on their side, so that a
