@@ -43,7 +43,10 @@ type census struct {
 
 func (g *Group) census() census {
 	voters := g.newestRoster().voters
-	if len(voters) == 0 {
+	// Without a roster, none that has reported has a log. They may be
+	// newcomers, who know nothing of our votes.
+	noRoster := len(voters) == 0
+	if noRoster {
 		voters = g.wanted
 	}
 	c := census{voters: len(voters), excused: g.excused}
@@ -55,7 +58,7 @@ func (g *Group) census() census {
 		} else if name != g.core.name {
 			c.silent = append(c.silent, name)
 		}
-		if r != nil && r.lost || name == g.core.name && g.log.lost && !g.joined {
+		if r != nil && (r.lost || noRoster) || name == g.core.name && g.log.lost && !g.joined {
 			c.lost++
 		}
 	}

@@ -223,6 +223,29 @@ func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
 	}
 }
 
+// An empty disk knows only where the topology wants the shard, and not who has been voting.
+func TestAnEmptyDiskDoesNotTakeTheWordOfNewcomers(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1, "d", "e")
+	w.shards = [][]string{{"d", "e", "c"}, w.shards[1], w.shards[2]}
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+	waiting := func(name string) bool {
+		g := w.store(name).process.group(0)
+		return g != nil && g.joined && g.log.roster().index == 0
+	}
+	w.until("the newcomers wait for snapshots", 5*time.Second, func() bool { return waiting("d") && waiting("e") })
+	a.kill()
+	b.kill()
+	c.restartWith(emptyDisk())
+	w.run(3 * time.Second)
+	require.True(t, waiting("d") && waiting("e"))
+	require.False(t, c.process.group(0).joined)
+	a.start()
+	b.start()
+	w.requireHealthy(40 * time.Second)
+}
+
 // The commit index is saved lazily, so a restarted machine can be ahead of it.
 func TestTheOnlyCurrentReplicaGivesSnapshotsBeforeItCanCommit(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
