@@ -1,7 +1,7 @@
 # The main benchmark's bottlenecks, in the order met
 
 `standin` on one machine of 32 cores, `week` at 600 a second, 56 rules a second, the 7-day families written, two query nodes.
-Each row is one run, and until row 4 the machine was busy with other work too. Profiles are of a dozen or two stores, added up.
+Each row is one run. Until row 4, and in rows 8 to 12, the machine was busy with other work too. Profiles are of a dozen or two stores, added up.
 
 | | How we knew | The change | After it |
 | --- | --- | --- | --- |
@@ -14,6 +14,12 @@ Each row is one run, and until row 4 the machine was busy with other work too. P
 | 7. Newest steps computed on both nodes | by design | the owner keeps them up | caught up in 190 s; p99 184 ms, 17 cores |
 | 8. Waiters that gave up waiting | three runs with fresh seeds never caught up, with all cores busy; found by reading, not in a profile | a query that waited for work which was shed, or whose client left, waits again | caught up in 340 s, beside other work |
 | 9. Buffers of waiting requests | 1.8 GB of the query node's heap, in no budget, and its collector thrashing | take the buffer at the first byte | the same run |
+| 10. Small new queries in line behind large ones | a thousand goroutines at one lane | one queue, the most awaited first: [026](026-one-queue-for-heavy-scans.md) | 1,780 requests behind at worst, not 6,750 |
+| 11. Parsing, and a goroutine for each call | with 417 rules a second: 13% of the stores' time, and 18% of the query nodes' | matchers travel apart from the operator's text; calls end in a callback, and a gather wakes once | parsing is 3% in the main mix; not timed alone |
+| 12. Leaders deposed on a full machine | 40 to 180 a minute | [024](024-ask-the-kernel-who-is-slow.md) | writes under 3 s behind |
+| 13. Refreshes for the late sender | 14 to 17% of the stores' time, for the fleet alone | [027](027-keep-what-is-settled.md) | caught up in 110 s; each 10 s had a p99 of 80 to 230 ms |
+| 14. The wait for a round | a job's refresh took 33 ms, and its whole week, which does not wait, 9 | the gap grows in step with the rate of calls, not with its square | 40 to 65 ms in quiet minutes, from 80 to 90, with another seed; **p99 104 ms** over 10 minutes |
+| 15. Lanes without a limit on the wait | in an overload, 6,000 fragments queued and their requests timed out | 429 after 5 or 10 s, and a lane for rules | not measured alone |
 
 Two smaller ones: a join of unknown size ran on six shards at a time and took 20 s, and a stage with a small state but much traffic was
 cut into 27 pieces, each of which hashed every label set.
@@ -27,7 +33,7 @@ cut into 27 pieces, each of which hashed every label set.
 
 The two were never compared on a quiet machine. On a store with its own machine neither matters: `cpu` keeps a core free.
 
-## Where the time goes now
+## Where the time went at row 7
 
 Of 17 cores, 3 are the query nodes and 2.7 are the stores' idling (Raft's beats and the feed). Of the stores' time:
 
@@ -41,6 +47,10 @@ No one thing is large. 62% of what stores allocate is the arrays of partials and
 
 - That the run of row 7 was typical. It used the seed that we had tuned on, and the next five, with fresh seeds, all failed. A cold
   cache has a tipping point: once requests wait long enough to be shed, the work that they had begun is lost.
+- That our two machines were alike, since both call themselves "AMD EPYC". The one that ran the three failed runs of row 8 is most likely of the kind
+  on which three more failed after row 14: it has no AVX-512, and scans at a quarter of the speed. We looked only then.
+- That six cores of test suites would not matter beside 26 for the cluster. They took more of the tail than any change gave back: under them a refresh
+  took 95 ms at the median, and with them gone and row 13 in, 35.
 - That the scan would be the bottleneck. It is, for the three minutes in which a cold cache fills, and then it is a tenth.
 - That sending whatever has queued would be batching enough. At 100 calls a second on each link, nothing ever queues. A linger of
   12 ms on the link did little either, probably because each ping flushed it.
@@ -48,9 +58,6 @@ No one thing is large. 62% of what stores allocate is the arrays of partials and
 
 ## What to try next
 
-1. Keep a small job's series on a few shards ([001](001-shard-by-labels-without-the-name.md)): most fragments would ask 3 stores, not 100.
-2. Give changes labels as well as times, so that only the late region's share of a step is computed again.
-3. For the cold minutes, which are what fails today: let a scan outlive the request that began it, run the most awaited first, and
-   let concurrent queries share one.
-4. Under that load, leaders step down 40 to 180 times a minute ([022](022-depose-a-leader-that-limps.md)), and writes fall up to 40 s behind.
-   Before that rule they fell 5 s behind.
+1. One scan for all the queued queries that read the same series, and hot results kept on disk. The cold minutes are the only ones that fail.
+2. Compute the next step of popular queries as it falls due, a few at a time. A rollover is the worst moment of a warm run.
+3. Keep a small job's series on a few shards ([001](001-shard-by-labels-without-the-name.md)): most fragments would ask 3 stores, not 100.

@@ -24,12 +24,13 @@ Nanoseconds a series, for one step:
 | Remember each series' match in the side | no gain | about 80, an estimate | not built |
 | Give changes labels, and cache the other senders' partial on the query node | as the chosen one | | not built |
 
-For the side, in the main benchmark:
+For the side, on `standin` under the main benchmark, from `stats=all` of one query asked every 4 s:
 
 | | Bytes between nodes for a fleet-wide refresh | |
 | --- | --- | --- |
 | Through merging stores, each time | 100 MB | `e26632b` |
-| **Its digest, once a store has it** | about 1 MB, for gathering the side, which is still done each time | `5db29a2` |
+| **Its digest, once a store has it** | 0.98 MB, for gathering the side, which is still done each time | `5db29a2` |
+| The same, while the late sender writes into the side's own five minutes | 98 to 101 MB | `5db29a2` |
 
 ## Choice
 
@@ -50,5 +51,9 @@ The first version never made a partial again. One that was made at a rollover, w
 once an eighth of the series have caught up.
 
 ## Wrong guesses
+
+We took a side to be the same from one refresh to the next. But one scrape in a thousand fails, and among the late region's 2,000 targets
+some row probably comes or goes every few seconds. A fleet-wide side then has a new digest, and so neither it nor the settled partial is reused.
+Smaller sides, and steps whose lookback the late sender is not in, do repeat. Sending a side as differences from the last would mend the first half of that.
 
 The first benchmark showed the new path slower than the old. Its samples ended at the very step that it asked for, so nothing was settled.
