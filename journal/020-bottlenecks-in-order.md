@@ -48,7 +48,7 @@ No one thing is large. 62% of what stores allocate is the arrays of partials and
 - That the run of row 7 was typical. It used the seed that we had tuned on, and the next five, with fresh seeds, all failed. A cold
   cache has a tipping point: once requests wait long enough to be shed, the work that they had begun is lost.
 - That our two machines were alike, since both call themselves "AMD EPYC". The one that ran the three failed runs of row 8 is most likely of the kind
-  on which three more failed after row 14: it has no AVX-512, and scans at a quarter of the speed. We looked only then.
+  on which three more failed after row 14: it has no AVX-512, and scans at a quarter of the speed. We looked only then; [028](028-avx2-twins.md) follows from it.
 - That six cores of test suites would not matter beside 26 for the cluster. They took more of the tail than any change gave back: under them a refresh
   took 95 ms at the median, and with them gone and row 13 in, 35.
 - That the scan would be the bottleneck. It is, for the three minutes in which a cold cache fills, and then it is a tenth.
@@ -58,6 +58,8 @@ No one thing is large. 62% of what stores allocate is the arrays of partials and
 
 ## What to try next
 
-1. One scan for all the queued queries that read the same series, and hot results kept on disk. The cold minutes are the only ones that fail.
-2. Compute the next step of popular queries as it falls due, a few at a time. A rollover is the worst moment of a warm run.
-3. Keep a small job's series on a few shards ([001](001-shard-by-labels-without-the-name.md)): most fragments would ask 3 stores, not 100.
+1. The `day` mix, which fails at a sixth of its rate. Profile it first. At a step of 15 s a late sender spoils twenty steps, in a range that slides, so the partial
+   of [027](027-keep-what-is-settled.md) would have to be kept for each step and not for each fragment.
+2. One scan for all the queued queries that read the same series, and hot results kept on disk. In `week`, only the cold minutes fail.
+3. Compute the next step of popular queries as it falls due, a few at a time. A rollover is the worst moment of a warm run.
+4. Keep a small job's series on a few shards ([001](001-shard-by-labels-without-the-name.md)): most fragments would ask 3 stores, not 100.
