@@ -54,3 +54,5 @@ reopen it: they still run plain Go, and we have not timed one.
 - Splitting the sweep had gained nothing with AVX-512. With AVX2, where a loop has more instructions for half as many
   edges, it took a quarter off aligned queries.
 - We hoped that plain Go would close most of the gap. It closed about a quarter.
+
+The main benchmark then passed on the Zen 3 (`2252544`, one run): its cold cache filled in under four minutes, where three runs before had taken 6, 8 and over 13.
