@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -117,35 +116,4 @@ func Tail(log string, lines int) string {
 	n, _ := f.ReadAt(b, info.Size()-int64(len(b)))
 	all := strings.Split(strings.TrimSpace(string(b[:n])), "\n")
 	return strings.Join(all[max(0, len(all)-lines):], "\n")
-}
-
-// Spawn runs `program up` on dir, with any free port and the given flags, and
-// returns once the cluster is ready. Stopping the process ends the cluster.
-func Spawn(ctx context.Context, program, dir string, flags ...string) (*Cluster, *Process, error) {
-	stale, _ := os.Stat(filepath.Join(dir, clusterFile))
-	argv := append([]string{program, "up", "--dir", dir, "--listen", "127.0.0.1:0"}, flags...)
-	p, err := Start(filepath.Join(dir, logFolder, "up.log"), argv...)
-	if err != nil {
-		return nil, nil, err
-	}
-	for {
-		select {
-		case <-ctx.Done():
-			p.Stop(2 * stopGrace)
-			return nil, nil, fmt.Errorf("fanout up is not ready: %w\n%s", ctx.Err(), p.Tail(10))
-		case <-p.Done():
-			return nil, nil, fmt.Errorf("fanout up ended, %s:\n%s", p.Outcome(), p.Tail(10))
-		case <-time.After(20 * time.Millisecond):
-		}
-		info, err := os.Stat(filepath.Join(dir, clusterFile))
-		if err != nil || stale != nil && info.ModTime().Equal(stale.ModTime()) {
-			continue
-		}
-		c, err := ReadCluster(dir)
-		if err != nil {
-			p.Stop(2 * stopGrace)
-			return nil, nil, err
-		}
-		return c, p, nil
-	}
 }

@@ -2,6 +2,8 @@ package harness
 
 import (
 	"context"
+	"errors"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -36,14 +38,36 @@ func UpIn(t testing.TB, dir string, flags ...string) *Cluster {
 			review(t, log)
 		}
 	})
-	program := Program("fanout")
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
-	defer cancel()
-	running, launcher, err := launch.Spawn(ctx, program, dir, flags...)
+	argv := append([]string{Program("fanout"), "up", "--dir", dir, "--listen", "127.0.0.1:0"}, flags...)
+	stale := publishedAt(dir) // by a launcher that was killed
+	launcher, err := launch.Start(filepath.Join(dir, "logs", "up.log"), argv...)
 	require.NoError(t, err)
-	c := &Cluster{Cluster: running, Client: NewClient(t, running.Role("query")[0].URL()), Dir: dir, Launcher: launcher}
+	c := &Cluster{Dir: dir, Launcher: launcher}
 	t.Cleanup(c.Stop)
+	Eventually(t, func() error {
+		select {
+		case <-launcher.Done():
+			t.Fatalf("fanout up ended, %s:\n%s", launcher.Outcome(), launcher.Tail(10))
+		default:
+		}
+		if at := publishedAt(dir); at.IsZero() || at.Equal(stale) {
+			return errors.New("fanout up is not ready")
+		}
+		return nil
+	})
+	c.Cluster, err = launch.ReadCluster(dir)
+	require.NoError(t, err)
+	c.Client = NewClient(t, c.Role("query")[0].URL())
 	return c
+}
+
+// publishedAt returns when dir's cluster.json was written, or zero if there is none.
+func publishedAt(dir string) time.Time {
+	info, err := os.Stat(filepath.Join(dir, "cluster.json"))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
 }
 
 // Stop ends the cluster as SIGTERM does.
