@@ -69,7 +69,7 @@ func (s *server) find() (err error) {
 		return err
 	}
 	for _, n := range s.cluster.Nodes {
-		add(topology.Role(n.Role), n.URL(), usage.OfPID(n.PID))
+		add(n.Role, n.URL(), usage.OfPID(n.PID))
 	}
 	s.shards = len(s.cluster.Shards)
 	return nil

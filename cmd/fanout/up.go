@@ -15,7 +15,7 @@ import (
 )
 
 func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	cfg := launch.Config{Found: store.Init}
+	cfg := launch.Config{Init: store.Init}
 	var memory, queryMemory size
 	cmd.Flag("dir", "The cluster's folder. A cluster that is already there starts again, with its data.").Required().StringVar(&cfg.Dir)
 	cmd.Flag("stores", "How many stores, and shards, a new cluster has.").PlaceHolder("6").SetValue(count{&cfg.Stores, topology.Replicas})

@@ -24,6 +24,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 const clusterFile = "cluster.json"
@@ -37,14 +39,14 @@ type Cluster struct {
 
 // Node is one process of a Cluster. Its paths are absolute.
 type Node struct {
-	Name string `json:"name"`
-	Role string `json:"role"`
-	Zone string `json:"zone"`
-	PID  int    `json:"pid"`
-	HTTP string `json:"http"`
-	RPC  string `json:"rpc"`
-	Data string `json:"data"`
-	Log  string `json:"log"`
+	Name string        `json:"name"`
+	Role topology.Role `json:"role"`
+	Zone string        `json:"zone"`
+	PID  int           `json:"pid"`
+	HTTP string        `json:"http"`
+	RPC  string        `json:"rpc"`
+	Data string        `json:"data"`
+	Log  string        `json:"log"`
 	// Argv starts the node again, whatever is or is not in its data folder.
 	Argv []string `json:"argv"`
 }
@@ -90,7 +92,7 @@ func (c *Cluster) Node(name string) *Node {
 }
 
 // Role returns the nodes that have the given role.
-func (c *Cluster) Role(role string) []*Node {
+func (c *Cluster) Role(role topology.Role) []*Node {
 	var nodes []*Node
 	for i := range c.Nodes {
 		if c.Nodes[i].Role == role {

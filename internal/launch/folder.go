@@ -18,12 +18,12 @@ const (
 	TopologyFile = "topology.yaml"
 	logFolder    = "logs"
 
-	// DefaultStores and DefaultQueries size a cluster when nobody else does.
-	DefaultStores, DefaultQueries = 6, 2
+	// defaultStores and defaultQueries size a cluster when nobody else does.
+	defaultStores, defaultQueries = 6, 2
 )
 
-// ErrNoCluster means that a folder is missing, or has no topology.
-var ErrNoCluster = errors.New("the folder holds no cluster")
+// errNoCluster means that a folder is missing, or has no topology.
+var errNoCluster = errors.New("the folder holds no cluster")
 
 // A Folder holds one cluster. It is locked until Close.
 type Folder struct {
@@ -33,11 +33,11 @@ type Folder struct {
 	lock     io.Closer
 }
 
-// FoundFunc makes the data folder of one store of a new cluster.
-type FoundFunc func(dataDir string, t *topology.Topology, name string) error
+// An InitFunc makes the data folder of one store of a new cluster.
+type InitFunc func(dataDir string, t *topology.Topology, name string) error
 
-// Open locks the cluster in dir.
-func Open(dir string) (*Folder, error) {
+// openFolder locks the cluster in dir.
+func openFolder(dir string) (*Folder, error) {
 	f, err := lockFolder(dir)
 	if err == nil {
 		if f.Topology, err = topology.Load(f.topologyPath()); err != nil {
@@ -45,7 +45,7 @@ func Open(dir string) (*Folder, error) {
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", dir, ErrNoCluster)
+		return nil, fmt.Errorf("%s: %w", dir, errNoCluster)
 	}
 	if err != nil {
 		return nil, err
@@ -55,8 +55,8 @@ func Open(dir string) (*Folder, error) {
 
 // Create makes a new cluster in dir. The topology is written last, so that a
 // half-made folder never passes for a cluster.
-func Create(dir string, stores int, found FoundFunc) (*Folder, error) {
-	t, err := topology.New(stores, DefaultQueries)
+func Create(dir string, stores int, initStore InitFunc) (*Folder, error) {
+	t, err := topology.New(stores, defaultQueries)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func Create(dir string, stores int, found FoundFunc) (*Folder, error) {
 	}
 	f.Topology = t
 	if err = f.checkUnused(); err == nil {
-		err = f.found(found)
+		err = f.initStores(initStore)
 	}
 	if err != nil {
 		f.Close()
@@ -102,12 +102,12 @@ func (f *Folder) checkUnused() error {
 	return nil
 }
 
-func (f *Folder) found(found FoundFunc) error {
+func (f *Folder) initStores(initStore InitFunc) error {
 	stores := f.Topology.WithRole(topology.Store)
 	var g errgroup.Group
 	g.SetLimit(32) // The work is mostly waiting for fsync.
 	for _, n := range stores {
-		g.Go(func() error { return found(f.Data(n.Name), f.Topology, n.Name) })
+		g.Go(func() error { return initStore(f.Data(n.Name), f.Topology, n.Name) })
 	}
 	err := g.Wait()
 	if err == nil {

@@ -21,18 +21,18 @@ func makeFolder(dataDir string, _ *topology.Topology, _ string) error {
 func TestFolderHasOneOwner(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	_, err := Open(dir)
-	require.ErrorIs(t, err, ErrNoCluster)
+	_, err := openFolder(dir)
+	require.ErrorIs(t, err, errNoCluster)
 
 	f, err := Create(dir, 4, makeFolder)
 	require.NoError(t, err)
-	_, err = Open(dir)
+	_, err = openFolder(dir)
 	require.ErrorContains(t, err, "in use")
 	require.NoError(t, f.Close())
 
 	_, err = Create(dir, 4, makeFolder)
 	require.ErrorContains(t, err, "already holds a cluster")
-	again, err := Open(dir)
+	again, err := openFolder(dir)
 	require.NoError(t, err)
 	defer again.Close()
 	require.Equal(t, f.Topology, again.Topology)

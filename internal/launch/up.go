@@ -34,7 +34,7 @@ type Config struct {
 	Listen          string // the first query node's address; port 0 is any free port
 	// Flags follow each node's own name, paths and addresses.
 	Flags  map[topology.Role][]string
-	Found  FoundFunc
+	Init   InitFunc
 	Logger *slog.Logger
 }
 
@@ -73,7 +73,7 @@ func Up(ctx context.Context, cfg Config) error {
 	if err := c.write(f.Path); err != nil {
 		return err
 	}
-	r.log.Info("the cluster is ready", "url", c.Role(string(topology.Query))[0].URL(), "nodes", published)
+	r.log.Info("the cluster is ready", "url", c.Role(topology.Query)[0].URL(), "nodes", published)
 	r.watch(ctx)
 	return nil
 }
@@ -86,9 +86,9 @@ func checkListen(addr string) error {
 }
 
 func openOrCreate(cfg Config) (*Folder, error) {
-	f, err := Open(cfg.Dir)
-	if errors.Is(err, ErrNoCluster) {
-		return Create(cfg.Dir, cmp.Or(cfg.Stores, DefaultStores), cfg.Found)
+	f, err := openFolder(cfg.Dir)
+	if errors.Is(err, errNoCluster) {
+		return Create(cfg.Dir, cmp.Or(cfg.Stores, defaultStores), cfg.Init)
 	}
 	if err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func (f *Folder) prepare(cfg Config, ports *Ports) (*Cluster, error) {
 	t := f.Topology
 	stores := t.WithRole(topology.Store)
 	// Query nodes hold nothing, so each run may have as many as it likes.
-	layout, err := topology.New(len(stores), cmp.Or(cfg.Queries, len(t.WithRole(topology.Query)), DefaultQueries))
+	layout, err := topology.New(len(stores), cmp.Or(cfg.Queries, len(t.WithRole(topology.Query)), defaultQueries))
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +175,7 @@ func (f *Folder) describe(cfg Config, n topology.Node, listen string) Node {
 		argv = append(argv, "--scan-width", strconv.Itoa(cores))
 	}
 	return Node{
-		Name: n.Name, Role: string(n.Role), Zone: n.Zone, HTTP: n.HTTP, RPC: n.RPC,
+		Name: n.Name, Role: n.Role, Zone: n.Zone, HTTP: n.HTTP, RPC: n.RPC,
 		Data: f.Data(n.Name), Log: filepath.Join(f.Path, logFolder, n.Name+".log"),
 		Argv: append(argv, cfg.Flags[n.Role]...),
 	}
@@ -202,7 +202,7 @@ type run struct {
 
 // start returns once every node is ready, or one has died.
 func (r *run) start(ctx context.Context) error {
-	r.log.Info("starting nodes", "stores", len(r.cluster.Role(string(topology.Store))), "queries", len(r.cluster.Role(string(topology.Query))))
+	r.log.Info("starting nodes", "stores", len(r.cluster.Role(topology.Store)), "queries", len(r.cluster.Role(topology.Query)))
 	for i := range r.cluster.Nodes {
 		p, err := r.cluster.Nodes[i].Start()
 		if err != nil {
@@ -233,7 +233,7 @@ func (r *run) await(ctx context.Context, n *Node) error {
 	for {
 		round, cancel := context.WithTimeout(ctx, 30*time.Second)
 		err := n.WaitReady(round)
-		if err == nil && n.Role == string(topology.Query) {
+		if err == nil && n.Role == topology.Query {
 			err = n.waitFor(round, strongProbe)
 		}
 		cancel()

@@ -35,7 +35,7 @@ func TestUpDescribesItsNodesAndStopsThemAll(t *testing.T) {
 	for _, n := range c.Nodes {
 		require.True(t, filepath.IsAbs(n.Data) && filepath.IsAbs(n.Argv[0]), n)
 		require.DirExists(t, n.Data)
-		require.Contains(t, n.Argv, map[string]string{"store": "256MiB", "query": "512MiB"}[n.Role])
+		require.Contains(t, n.Argv, map[string]string{"store": "256MiB", "query": "512MiB"}[string(n.Role)])
 		c.Via(n.Name).Get("/-/healthy").OK()
 		c.Via(n.Name).Get("/-/ready").OK()
 		require.Contains(t, c.Via(n.Name).Get("/metrics").OK().Body, "\nfanout_ready 1\n")

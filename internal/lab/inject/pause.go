@@ -17,7 +17,7 @@ import (
 
 // Zone returns the stores of one zone: one replica of every shard.
 func Zone(c *launch.Cluster, zone string) (stores []*launch.Node) {
-	for _, n := range c.Role(string(topology.Store)) {
+	for _, n := range c.Role(topology.Store) {
 		if n.Zone == zone {
 			stores = append(stores, n)
 		}
@@ -46,7 +46,7 @@ const stragglerPause = 2 * time.Second
 // Stragglers keeps a changing 1% of the stores, and at least one, in a pause of
 // two seconds until ctx ends.
 func Stragglers(ctx context.Context, c *launch.Cluster, seed uint64) error {
-	stores, random := c.Role(string(topology.Store)), rand.New(rand.NewPCG(seed, 0))
+	stores, random := c.Role(topology.Store), rand.New(rand.NewPCG(seed, 0))
 	for ctx.Err() == nil {
 		random.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
 		pause, cancel := context.WithTimeout(ctx, stragglerPause)

@@ -28,7 +28,7 @@ func (r *run) checkFault() error {
 		return errors.New("faults and restarts need a cluster that `fanout up` runs on this machine: use --fault none or --fault external")
 	case r.injects() && len(inject.Zone(r.Cluster, r.Zone)) == 0:
 		return fmt.Errorf("the cluster has no stores in zone %q", r.Zone)
-	case r.Restart > 0 && len(r.Cluster.Role(string(topology.Query))) < 2:
+	case r.Restart > 0 && len(r.Cluster.Role(topology.Query)) < 2:
 		return errors.New("--restart needs a second query node, to serve meanwhile")
 	case r.Fault == "cut-zone":
 		return inject.CanCut()
@@ -59,7 +59,7 @@ func (r *run) restart(ctx context.Context) error {
 	if r.Restart == 0 || !r.until(ctx, end) {
 		return nil
 	}
-	nodes := r.Cluster.Role(string(topology.Query))
+	nodes := r.Cluster.Role(topology.Query)
 	node := nodes[len(nodes)-1]
 	var others []string
 	for _, n := range nodes[:len(nodes)-1] {

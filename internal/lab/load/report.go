@@ -232,7 +232,7 @@ func (r *run) setup() Setup {
 	}
 	if r.Cluster != nil {
 		for _, role := range []topology.Role{topology.Store, topology.Query} {
-			s.NodeFlags = append(s.NodeFlags, strings.Join(r.Cluster.Role(string(role))[0].Argv[1:], " "))
+			s.NodeFlags = append(s.NodeFlags, strings.Join(r.Cluster.Role(role)[0].Argv[1:], " "))
 		}
 	}
 	return s
