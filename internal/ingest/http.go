@@ -4,17 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"mime"
 	"net/http"
-	"slices"
 	"strconv"
-	"sync"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
-
-	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/failure"
 )
 
@@ -26,8 +20,6 @@ const (
 	maxMessageBytes = 64 << 20  // before or after decompression
 	maxRecordBytes  = 256 << 20 // with every series' labels spelled out
 	maxPooledBytes  = 4 << 20
-	// Snappy's best is 64 bytes from 3, so a body that claims more is lying.
-	maxExpansion = 22
 	// bodyTimeout keeps a sender that stalls from holding memory for long.
 	bodyTimeout = time.Minute
 )
@@ -126,66 +118,6 @@ func (r *Router) report(header http.Header, samples *request) {
 	for reason, count := range samples.counts {
 		if count > 0 {
 			r.metrics.refused.WithLabelValues(reasonNames[reason]).Add(float64(count))
-		}
-	}
-}
-
-type buffers struct{ body, message []byte }
-
-var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
-
-// readMessage reads and decompresses a body, and lends the result to use.
-func readMessage(body io.Reader, account *budget.Account, use func(message []byte) error) error {
-	b := bufferPool.Get().(*buffers)
-	defer func() {
-		if cap(b.body)+cap(b.message) <= maxPooledBytes {
-			bufferPool.Put(b)
-		}
-	}()
-	reserved, err := b.read(body, account)
-	if err != nil {
-		return err
-	}
-	size, err := snappy.DecodedLen(b.body)
-	switch {
-	case err != nil || size > maxExpansion*len(b.body):
-		return errSnappy
-	case size > maxMessageBytes:
-		return errTooLarge
-	}
-	if err := account.Reserve(int64(size)); err != nil {
-		return err
-	}
-	defer account.Release(int64(reserved + size))
-	if b.message, err = snappy.Decode(slices.Grow(b.message[:0], size)[:size], b.body); err != nil {
-		return errSnappy
-	}
-	return use(b.message)
-}
-
-var errSnappy = errors.New("the body is not compressed in snappy's block format")
-
-// read reserves memory as the body arrives, not as its header promises.
-func (b *buffers) read(body io.Reader, account *budget.Account) (reserved int, err error) {
-	for b.body = b.body[:0]; ; {
-		if len(b.body) > maxMessageBytes {
-			return 0, errTooLarge
-		}
-		if len(b.body) == reserved {
-			more := max(reserved/2, reserveStep)
-			if err := account.Reserve(int64(more)); err != nil {
-				return 0, err
-			}
-			reserved += more
-			b.body = slices.Grow(b.body, more)
-		}
-		n, err := body.Read(b.body[len(b.body):reserved])
-		b.body = b.body[:len(b.body)+n]
-		if err == io.EOF {
-			return reserved, nil
-		}
-		if err != nil {
-			return 0, failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %w", err)
 		}
 	}
 }

@@ -71,6 +71,13 @@ func (f frame) encodeHead(e *wire.Encoder) {
 	e.Count(len(f.body))
 }
 
+func checkSize(body []byte) error {
+	if len(body) > MaxBody {
+		return failure.New(failure.Execution, "a message between nodes would take %d MiB, but the limit is %d: ask for less at once", len(body)>>20, MaxBody>>20)
+	}
+	return nil
+}
+
 func errorFrame(id uint64, err error) frame {
 	return frame{kind: kindError, id: id, body: append([]byte{byte(failure.KindOf(err))}, err.Error()...)}
 }

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"reflect"
+
+	"github.com/fanoutdb/fanout/internal/topology"
+)
+
+// followTopology adopts the topology file if it has changed since it was last seen.
+func (n *node) followTopology(s *service, seen os.FileInfo) os.FileInfo {
+	info, err := os.Stat(n.topology)
+	if err != nil || seen != nil && os.SameFile(info, seen) && info.ModTime().Equal(seen.ModTime()) && info.Size() == seen.Size() {
+		return seen
+	}
+	if err := n.reloadTopology(s); err != nil {
+		n.log.Error("keeping the topology in use", "version", n.current.Load().Version, "err", err)
+	}
+	return info
+}
+
+func (n *node) reloadTopology(s *service) error {
+	next, err := topology.Load(n.topology)
+	if err != nil {
+		return err
+	}
+	switch old := n.current.Load(); {
+	case reflect.DeepEqual(next, old):
+		return nil
+	case next.Cluster != old.Cluster || len(next.Shards) != len(old.Shards):
+		return errors.New("the file changes the cluster's name or its number of shards, which are fixed")
+	case next.Version <= old.Version:
+		return errors.New("the file has changed, but its version has not risen")
+	}
+	n.peers.SetTopology(next)
+	if err := s.setTopology(next); err != nil {
+		return err
+	}
+	n.current.Store(next)
+	n.log.Info("following a new topology", "version", next.Version)
+	return nil
+}
