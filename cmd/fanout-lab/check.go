@@ -28,11 +28,11 @@ func checkCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if *span < 0 || *step < time.Millisecond {
 			return errors.New("--range must not be negative, and --step must be at least 1ms")
 		}
-		sub, err := s.open()
+		held, err := s.open()
 		if err != nil {
 			return err
 		}
-		q := client.Instant("", cmp.Or(int64(*end), sub.settled()))
+		q := client.Instant("", cmp.Or(int64(*end), held.settled()))
 		if *span > 0 {
 			q.Step = step.Milliseconds()
 			q.End = cmp.Or(int64(*end), q.End-q.End%q.Step)
@@ -45,7 +45,7 @@ func checkCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		c, failed := client.New(s.urls...), 0
 		for _, q.Text = range *texts {
-			if err := checkOne(ctx, c, sub, q); ctx.Err() != nil {
+			if err := checkOne(ctx, c, held, q); ctx.Err() != nil {
 				return ctx.Err()
 			} else if err != nil {
 				fmt.Println("FAIL", err)
@@ -59,19 +59,19 @@ func checkCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	}
 }
 
-func checkOne(ctx context.Context, c *client.Client, sub subject, q client.Query) error {
+func checkOne(ctx context.Context, c *client.Client, held contents, q client.Query) error {
 	began := time.Now()
 	answer, err := c.Answer(ctx, q)
 	if err != nil {
 		return fmt.Errorf("%s: %w", q, err)
 	}
 	took := time.Since(began).Round(time.Millisecond)
-	seen := sub.holds
-	if seen.Sent != sub.ledger.Seeded {
+	seen := held.written
+	if seen.Sent != held.ledger.Seeded {
 		// A writer may be at work, and have sent more since it last took note.
 		seen.Sent = seen.Sent.Max(ledger.At(time.Now().UnixMilli()))
 	}
-	tally, err := oracle.New(sub.fleet, os.Stderr).Verify(ctx, q, answer, seen)
+	tally, err := oracle.New(held.fleet, os.Stderr).Verify(ctx, q, answer, seen)
 	if err != nil {
 		return err
 	}

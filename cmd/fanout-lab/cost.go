@@ -29,17 +29,17 @@ func costCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	out := cmd.Flag("out", "Also save the figures in this JSON file.").String()
 
 	return func(ctx context.Context) error {
-		sub, err := s.open()
+		held, err := s.open()
 		if err != nil {
 			return err
 		}
-		cases := slices.DeleteFunc(cost.Cases(sub.settled()), func(c cost.Case) bool { return !(*only).MatchString(c.Name) })
+		cases := slices.DeleteFunc(cost.Cases(held.settled()), func(c cost.Case) bool { return !(*only).MatchString(c.Name) })
 		if len(cases) == 0 || o.Runs < 1 {
 			return errors.New("there is nothing to measure: check --only and --runs")
 		}
-		subjects := []func() (cost.Subject, error){func() (cost.Subject, error) { return fanoutSubject(ctx, s, sub) }}
+		subjects := []func() (cost.Subject, error){func() (cost.Subject, error) { return fanoutSubject(ctx, s, held) }}
 		if *peers {
-			fleet, err := dataset.New(dataset.Spec{Size: *peerSize, Seed: sub.ledger.Spec.Seed, End: sub.settled()})
+			fleet, err := dataset.New(dataset.Spec{Size: *peerSize, Seed: held.ledger.Spec.Seed, End: held.settled()})
 			if err != nil {
 				return err
 			}
@@ -75,13 +75,13 @@ func measureAll(ctx context.Context, subjects []func() (cost.Subject, error), ca
 	return results, nil
 }
 
-func fanoutSubject(ctx context.Context, s *server, sub subject) (cost.Subject, error) {
+func fanoutSubject(ctx context.Context, s *server, held contents) (cost.Subject, error) {
 	c := client.New(s.urls...)
 	subject := cost.Subject{
-		Name: "Fanout", Fleet: sub.fleet, Holds: sub.holds, Exact: true, Meter: &s.meter, Ask: cost.Over(c), Close: c.Close,
+		Name: "Fanout", Fleet: held.fleet, Holds: held.written, Exact: true, Meter: &s.meter, Ask: cost.Over(c), Close: c.Close,
 		Storage: "size not known",
 	}
-	if s.shards == 0 || sub.ledger.Samples == 0 {
+	if s.shards == 0 || held.ledger.Samples == 0 {
 		return subject, nil
 	}
 	// Families share their files, so one is weighed by building it alone.
@@ -90,9 +90,9 @@ func fanoutSubject(ctx context.Context, s *server, sub subject) (cost.Subject, e
 		return subject, err
 	}
 	defer os.RemoveAll(scratch)
-	requests, err := seed.Seeder{Dir: scratch, Fleet: sub.fleet, Through: ledger.At(sub.ledger.Spec.End)}.Weigh(ctx, dataset.Requests, s.shards)
+	requests, err := seed.Seeder{Dir: scratch, Fleet: held.fleet, Through: ledger.At(held.ledger.Spec.End)}.Weigh(ctx, dataset.Requests, s.shards)
 	subject.Storage = fmt.Sprintf("%.2f bytes a sample of http_requests_total and %.2f of all families, index included",
-		float64(requests.Bytes)/float64(requests.Samples), float64(sub.ledger.Bytes)/float64(sub.ledger.Samples))
+		float64(requests.Bytes)/float64(requests.Samples), float64(held.ledger.Bytes)/float64(held.ledger.Samples))
 	return subject, err
 }
 

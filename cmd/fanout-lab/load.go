@@ -40,7 +40,7 @@ func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if c.Rate < 0 || c.RuleRate < 0 || c.WarmUp < 0 || c.Duration <= 0 {
 			return errors.New("the rates and --warm-up must not be negative, and --duration must be positive")
 		}
-		sub, err := s.open()
+		held, err := s.open()
 		if err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			return err
 		}
 		s.meter.Add("generator", usage.OfSelf())
-		c.Dir, c.Ledger, c.Fleet, c.URLs, c.Cluster, c.Meter = s.dir, sub.ledger, sub.fleet, s.urls, s.cluster, &s.meter
+		c.Dir, c.Ledger, c.Fleet, c.URLs, c.Cluster, c.Meter = s.dir, held.ledger, held.fleet, s.urls, s.cluster, &s.meter
 		c.Seed, c.FaultAt = cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), cmp.Or(c.FaultAt, c.Duration/2)
 		report, err := load.Run(ctx, c)
 		if report == nil {

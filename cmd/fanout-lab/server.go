@@ -6,11 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/lab/ledger"
-
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
 	"github.com/fanoutdb/fanout/internal/launch"
 	"github.com/fanoutdb/fanout/internal/topology"
@@ -75,24 +74,24 @@ func (s *server) find() (err error) {
 	return nil
 }
 
-// A subject is a server, and what its folder says that it holds.
-type subject struct {
-	ledger *ledger.Ledger
-	fleet  *dataset.Fleet
-	holds  ledger.Progress
+// contents is what a server's folder says that it holds.
+type contents struct {
+	ledger  *ledger.Ledger
+	fleet   *dataset.Fleet
+	written ledger.Progress
 }
 
-func (s *server) open() (sub subject, err error) {
-	if sub.ledger, sub.fleet, err = ledger.Open(s.dir); err != nil {
-		return sub, err
+func (s *server) open() (held contents, err error) {
+	if held.ledger, held.fleet, err = ledger.Open(s.dir); err != nil {
+		return held, err
 	}
-	if sub.holds, err = sub.ledger.Progress(ledger.Whole); err != nil {
-		return sub, err
+	if held.written, err = held.ledger.Progress(ledger.Whole); err != nil {
+		return held, err
 	}
-	return sub, s.find()
+	return held, s.find()
 }
 
 // settled returns the latest time whose samples any replica that answers must have.
-func (sub subject) settled() int64 {
-	return min(sub.holds.Acknowledged.Complete(), time.Now().Add(-time.Minute).UnixMilli())
+func (held contents) settled() int64 {
+	return min(held.written.Acknowledged.Complete(), time.Now().Add(-time.Minute).UnixMilli())
 }

@@ -113,7 +113,7 @@ func (p *point) UnmarshalJSON(text []byte) error {
 
 // Stats is what Fanout says about the work that a query took.
 type Stats struct {
-	Shards, Fragments, Hedges, Series, NetworkBytes, CachedSteps int64
+	Fragments, Hedges, CachedSteps int64
 
 	Stages []struct{ Fragment string }
 }

@@ -44,7 +44,11 @@ func TestShape(t *testing.T) {
 	require.Equal(t, 80_000, live)
 
 	standin := newFleet(t, "standin")
-	require.Equal(t, 20_000_000, standin.Slots()*PerTarget)
+	perTarget := 0
+	for _, family := range Families {
+		perTarget += family.PerTarget()
+	}
+	require.Equal(t, 20_000_000, standin.Slots()*perTarget)
 	require.Len(t, standin.Jobs(), 600)
 	require.InEpsilon(t, 10, float64(standin.Jobs()[0].Targets)/float64(standin.Jobs()[9].Targets), 0.01)
 	for _, size := range Sizes {

@@ -24,9 +24,6 @@ const (
 	Apps                    // app_metric_0000 to app_metric_1999: 502
 )
 
-// PerTarget is the number of series that every target has.
-const PerTarget = 800
-
 const (
 	nameLabel    = "__name__"
 	routesPerJob = 8

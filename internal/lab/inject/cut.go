@@ -83,7 +83,7 @@ func spared(healthy map[uint64]bool, cut []*launch.Node) ([]string, error) {
 		return nil, err
 	}
 	// The sockets are listed before their owners, so that a new one of a cut node's is never missed.
-	//lint:ignore SA1019 Netlink is faster, but this runs once for each cut.
+	//lint:ignore SA1019 Netlink is faster, but one read in each rescanPeriod costs little.
 	sockets, err := proc.NetTCP()
 	if err != nil {
 		return nil, err

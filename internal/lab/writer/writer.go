@@ -45,7 +45,7 @@ type Status struct {
 	ledger.Progress
 	// Lag is how far the slowest queue is behind where it should be.
 	Lag time.Duration
-	// Samples counts those acknowledged, and Refused those in requests that got a 4xx.
+	// Samples counts those acknowledged, and Refused those in requests that got a 400.
 	Samples, Refused, Retries int64
 }
 
