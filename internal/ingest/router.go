@@ -119,7 +119,7 @@ func (r *Router) commit(samples *request, lanes []lane, timeout time.Duration) e
 	}
 	slices.Sort(failed)
 	err := fmt.Errorf("shards %v did not confirm the write, so send it again: %w", slices.Compact(failed), cause)
-	r.complain.Do(func() { r.logger.Warn("Writes are failing", "err", err) })
+	r.complain.Do(func() { r.logger.Warn("writes are failing", "err", err) })
 	return err
 }
 

@@ -56,7 +56,7 @@ type Entry struct {
 type Machine interface {
 	// Apply must be deterministic. After a start or a Restore, entries begin just
 	// after Durable. The result goes to the Propose that made the entry. After an
-	// error, which must leave the machine unchanged, the entry is tried again.
+	// error the entry is tried again, and must end as if it had been applied once.
 	Apply(e Entry) (result any, err error)
 	// Durable returns the index of the state that a restart would load, or 0 if
 	// there is none: then only Restore, Wipe or Close will follow.

@@ -11,11 +11,11 @@ import (
 
 const (
 	// Remote write touches the same few seconds on every entry, and whatever
-	// shares a span with them cannot be cached, so its spans are narrow.
-	writeSpanMillis    = 15_000
-	backfillSpanMillis = 3_600_000
-	// maxSpans is hours of ordinary writing.
-	maxSpans = 2048
+	// shares a cell with them cannot be cached, so its cells are narrow.
+	writeCellMillis    = 15_000
+	backfillCellMillis = 3_600_000
+	// maxChanges is hours of ordinary writing.
+	maxChanges = 2048
 )
 
 // A Change says that samples in [MinT, MaxT] were added, or have expired, by
@@ -26,12 +26,12 @@ type Change struct {
 	Backfill   bool
 }
 
-// cell names the stretch of sample time that a span may grow to fill.
+// cell names the stretch of sample time that a change may grow to fill.
 func (c Change) cell() int64 {
 	if c.Backfill {
-		return c.MinT/backfillSpanMillis<<1 | 1
+		return c.MinT/backfillCellMillis<<1 | 1
 	}
-	return c.MinT / writeSpanMillis << 1
+	return c.MinT / writeCellMillis << 1
 }
 
 // A changeLog remembers which stretches of sample time changed lately, so that a
@@ -40,8 +40,8 @@ type changeLog struct {
 	pending []Change // of the entry being applied; the applying goroutine's own
 
 	mu        sync.RWMutex
-	spans     []Change // by Stamp; one for each cell
-	forgotten int64    // the newest stamp among the spans dropped
+	kept      []Change // by Stamp; one for each cell
+	forgotten int64    // the newest stamp among the changes dropped
 }
 
 // note records a sample added by the entry being applied.
@@ -49,8 +49,8 @@ func (l *changeLog) note(t int64, backfill bool) {
 	added := Change{MinT: t, MaxT: t, Backfill: backfill}
 	cell := added.cell()
 	for i := len(l.pending) - 1; i >= 0; i-- {
-		if span := &l.pending[i]; span.cell() == cell {
-			span.MinT, span.MaxT = min(span.MinT, t), max(span.MaxT, t)
+		if change := &l.pending[i]; change.cell() == cell {
+			change.MinT, change.MaxT = min(change.MinT, t), max(change.MaxT, t)
 			return
 		}
 	}
@@ -69,59 +69,59 @@ func (l *changeLog) commit(stamp int64) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, span := range l.pending {
-		span.Stamp = stamp
-		for i, old := range slices.Backward(l.spans) {
-			if old.cell() == span.cell() {
-				span.MinT, span.MaxT = min(span.MinT, old.MinT), max(span.MaxT, old.MaxT)
-				l.spans = slices.Delete(l.spans, i, i+1)
+	for _, change := range l.pending {
+		change.Stamp = stamp
+		for i, old := range slices.Backward(l.kept) {
+			if old.cell() == change.cell() {
+				change.MinT, change.MaxT = min(change.MinT, old.MinT), max(change.MaxT, old.MaxT)
+				l.kept = slices.Delete(l.kept, i, i+1)
 				break
 			}
 		}
-		l.spans = append(l.spans, span)
+		l.kept = append(l.kept, change)
 	}
 	l.pending = l.pending[:0]
-	if excess := len(l.spans) - maxSpans; excess > 0 {
-		l.forgotten = l.spans[excess-1].Stamp
-		l.spans = slices.Delete(l.spans, 0, excess)
+	if excess := len(l.kept) - maxChanges; excess > 0 {
+		l.forgotten = l.kept[excess-1].Stamp
+		l.kept = slices.Delete(l.kept, 0, excess)
 	}
 }
 
-// since returns the spans changed by entries stamped stamp or later.
+// since returns the changes made by entries stamped stamp or later.
 func (l *changeLog) since(stamp int64) []Change {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	first := sort.Search(len(l.spans), func(i int) bool { return l.spans[i].Stamp >= stamp })
-	spans := slices.Clone(l.spans[first:])
+	first := sort.Search(len(l.kept), func(i int) bool { return l.kept[i].Stamp >= stamp })
+	changes := slices.Clone(l.kept[first:])
 	if l.forgotten != 0 && stamp <= l.forgotten {
-		spans = append(spans, Change{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: l.forgotten, Backfill: true})
+		changes = append(changes, Change{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: l.forgotten, Backfill: true})
 	}
-	return spans
+	return changes
 }
 
-func (l *changeLog) reset(spans []Change, forgotten int64) {
+func (l *changeLog) reset(changes []Change, forgotten int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pending, l.spans, l.forgotten = nil, spans, forgotten
+	l.pending, l.kept, l.forgotten = nil, changes, forgotten
 }
 
 // encode is for the applying goroutine, which needs no lock to read.
 func (l *changeLog) encode(e *wire.Encoder) {
-	e.Count(len(l.spans))
-	for _, span := range l.spans {
-		e.Varint(span.MinT)
-		e.Varint(span.MaxT - span.MinT)
-		e.Varint(span.Stamp - span.MinT)
-		e.Bool(span.Backfill)
+	e.Count(len(l.kept))
+	for _, change := range l.kept {
+		e.Varint(change.MinT)
+		e.Varint(change.MaxT - change.MinT)
+		e.Varint(change.Stamp - change.MinT)
+		e.Bool(change.Backfill)
 	}
 	e.Varint(l.forgotten)
 }
 
 func (l *changeLog) decode(d *wire.Decoder) {
-	spans := make([]Change, d.Count())
-	for i := range spans {
+	changes := make([]Change, d.Count())
+	for i := range changes {
 		minT := d.Varint()
-		spans[i] = Change{MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool()}
+		changes[i] = Change{MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool()}
 	}
-	l.reset(spans, d.Varint())
+	l.reset(changes, d.Varint())
 }

@@ -25,7 +25,7 @@ func TestChangeLogCoversEveryWrite(t *testing.T) {
 		}
 		log.commit(stamp)
 	}
-	require.Len(t, log.spans, maxSpans)
+	require.Len(t, log.kept, maxChanges)
 
 	var e wire.Encoder
 	log.encode(&e)
@@ -33,13 +33,13 @@ func TestChangeLogCoversEveryWrite(t *testing.T) {
 	loaded.decode(wire.NewDecoder(e.B))
 
 	for _, since := range []int64{0, log.forgotten, log.forgotten + 1, stamp - 100, stamp} {
-		spans := log.since(since)
-		require.Equal(t, spans, loaded.since(since))
+		changes := log.since(since)
+		require.Equal(t, changes, loaded.since(since))
 		for _, w := range all {
 			covers := func(s Change) bool {
 				return s.MinT <= w.MinT && w.MinT <= s.MaxT && s.Stamp >= w.Stamp && (s.Backfill || !w.Backfill)
 			}
-			if w.Stamp >= since && !slices.ContainsFunc(spans, covers) {
+			if w.Stamp >= since && !slices.ContainsFunc(changes, covers) {
 				t.Fatalf("since %d: nothing covers %+v", since, w)
 			}
 		}
@@ -55,8 +55,8 @@ func TestLateSenderLeavesTheTimeBetweenAlone(t *testing.T) {
 		log.commit(stamp)
 	}
 	var covered int64
-	for _, span := range log.since(epoch + 10*minute - second) {
-		covered += span.MaxT - span.MinT
+	for _, change := range log.since(epoch + 10*minute - second) {
+		covered += change.MaxT - change.MinT
 	}
-	require.LessOrEqual(t, covered, int64(4*writeSpanMillis))
+	require.LessOrEqual(t, covered, int64(4*writeCellMillis))
 }

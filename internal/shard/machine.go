@@ -73,7 +73,7 @@ func Open(config Config) (*Machine, error) {
 	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, OnCorrupt: config.OnCorrupt}
 	db, err := samples.Open(config.Dir, options)
 	if isCorrupt(err) {
-		config.Logger.Error("Samples are damaged, and will be copied from another replica", "err", err, "keptIn", damagedDir(config.Dir))
+		config.Logger.Error("samples are damaged, and will be copied from another replica", "err", err, "keptIn", damagedDir(config.Dir))
 		if err = errors.Join(os.RemoveAll(damagedDir(config.Dir)), os.Rename(config.Dir, damagedDir(config.Dir))); err == nil {
 			db, err = samples.Open(config.Dir, options)
 		}
@@ -168,7 +168,7 @@ func (m *Machine) startCheckpoint() {
 		err := m.db.Flush()
 		m.unflushed.Store(err != nil)
 		if err != nil {
-			m.config.Logger.Error("Cannot write a checkpoint; the log keeps the samples meanwhile", "err", err)
+			m.config.Logger.Error("cannot write a checkpoint; the log keeps the samples meanwhile", "err", err)
 			time.Sleep(flushRetry)
 		}
 	})

@@ -376,6 +376,6 @@ func TestCachesHearOfAnEntryThatFailedHalfway(t *testing.T) {
 }
 
 func requireWritten(t *testing.T, m *Machine, since, at int64) {
-	spans := m.changes.since(since)
-	require.True(t, slices.ContainsFunc(spans, func(w Change) bool { return w.MinT <= at && at <= w.MaxT }), "%d is not in %v", at, spans)
+	changes := m.changes.since(since)
+	require.True(t, slices.ContainsFunc(changes, func(w Change) bool { return w.MinT <= at && at <= w.MaxT }), "%d is not in %v", at, changes)
 }

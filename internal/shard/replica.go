@@ -44,7 +44,7 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 
 // ChangesSince covers every sample added by an entry stamped stamp or later, up
 // to the safe time of any Status taken before the call. If the replica no longer
-// remembers that far back, one span covers all of time.
+// remembers that far back, one change covers all of time.
 func (r *Replica) ChangesSince(stamp int64) []Change { return r.machine.changes.since(stamp) }
 
 // Writable tells the replica that every shard of the cluster took writes through

@@ -31,8 +31,8 @@ type identity struct {
 	Shards  int    `json:"shards"`
 }
 
-// A sealedIdentity is the file. Its checksum holds for later versions too.
-type sealedIdentity struct {
+// A checkedIdentity is the file. Its checksum holds for later versions too.
+type checkedIdentity struct {
 	Identity json.RawMessage `json:"identity"`
 	CRC      uint32          `json:"crc"`
 }
@@ -108,7 +108,7 @@ func (id identity) claim(dir string) error {
 		return err
 	}
 	var found identity
-	var file sealedIdentity
+	var file checkedIdentity
 	if json.Unmarshal(text, &file) != nil || crc32.ChecksumIEEE(file.Identity) != file.CRC || json.Unmarshal(file.Identity, &found) != nil {
 		// The file only guards against a mix-up, and must not stop a store that can heal.
 		return id.save(dir)
@@ -133,7 +133,7 @@ func errShardCount(made, listed int) error {
 func (id identity) save(dir string) error {
 	text, err := json.Marshal(id)
 	if err == nil {
-		text, err = json.Marshal(sealedIdentity{text, crc32.ChecksumIEEE(text)})
+		text, err = json.Marshal(checkedIdentity{text, crc32.ChecksumIEEE(text)})
 	}
 	if err != nil {
 		return err

@@ -36,7 +36,8 @@ func (h Hash) Shard(shards int) int {
 	return int(shard)
 }
 
-// ShardOf returns the shard of a series, in [0, shards).
+// ShardOf returns the shard of a series, in [0, shards). It is the plain form,
+// which tests hold the write path to: that one hashes only the labels that change.
 func ShardOf(series labels.Labels, shards int) int {
 	var h Hash
 	series.Range(func(l labels.Label) { h.Add(l.Name, l.Value) })

@@ -29,8 +29,8 @@ const (
 // An Identity is who a node is to its peers.
 type Identity struct {
 	Cluster, Node string
-	// TLS, if set, secures both directions: it needs Certificates, RootCAs,
-	// ClientCAs and ClientAuth.
+	// TLS, if set, secures both directions: it needs a certificate for each,
+	// RootCAs, ClientCAs and ClientAuth.
 	TLS *tls.Config
 }
 
