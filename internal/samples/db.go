@@ -41,9 +41,9 @@ var ErrClosed = errors.New("the sample store is closed")
 type Options struct {
 	Logger  *slog.Logger
 	Metrics *Metrics
-	// HeadBytes, unless 0, makes a cut due early when the head is that large.
-	// Blocks then get short, and cost more to write and to read.
-	HeadBytes int64
+	// HeadBytes, unless it returns 0, makes a cut due early when the head is that
+	// large. Blocks then get short, and cost more to write and to read.
+	HeadBytes func() int64
 	// OnCorrupt is called on a goroutine of its own when an open DB finds a
 	// *CorruptError, and not again until after a Restore.
 	OnCorrupt func(error)
@@ -89,6 +89,9 @@ func Open(dir string, o Options) (*DB, error) {
 func open(dir string, o Options) (*DB, error) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.HeadBytes == nil {
+		o.HeadBytes = func() int64 { return 0 }
 	}
 	if o.Metrics == nil {
 		o.Metrics = NewMetrics(nil)

@@ -184,7 +184,7 @@ func TestCutsComeBeforeSlotsOverflowAndBlocksStayFew(t *testing.T) {
 
 func TestHeadStaysWithinItsMemory(t *testing.T) {
 	const limit = 100 * slotSize
-	db := openTest(t, t.TempDir(), Options{HeadBytes: int64(limit)})
+	db := openTest(t, t.TempDir(), Options{HeadBytes: func() int64 { return int64(limit) }})
 	for i := range 1000 {
 		scrape(t, db, i%250, i%250+1, i/250)
 		require.LessOrEqual(t, db.Stats().HeadBytes, int64(limit))

@@ -30,7 +30,7 @@ func (db *DB) Checkpoint() Checkpoint { return db.durable.Load().Checkpoint }
 // Due reports that it is time for Cut, unless one still awaits its Flush.
 func (db *DB) Due() bool {
 	w := &db.writer
-	switch limit := db.options.HeadBytes; {
+	switch limit := db.options.HeadBytes(); {
 	case db.pending.Load() != nil:
 		return false
 	case limit > 0 && w.head.bytes.Load() >= limit:

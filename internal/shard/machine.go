@@ -41,7 +41,7 @@ func Found(dir string) error {
 type Config struct {
 	Dir       string
 	Limits    Limits
-	HeadBytes int64 // as in samples.Options
+	HeadBytes func() int64 // as in samples.Options
 	Logger    *slog.Logger
 	Metrics   *Metrics
 	OnCorrupt func(error) // a read met a bad checksum

@@ -24,6 +24,8 @@ func layOut(t *testing.T, stores int) *topology.Topology {
 	return layout
 }
 
+const testHeadBytes = 6 << 16
+
 // openAlone opens a store that can reach no peer.
 func openAlone(t *testing.T, dir string, layout *topology.Topology, name string) (*Node, error) {
 	id := transport.Identity{Cluster: layout.Cluster, Node: name}
@@ -31,8 +33,8 @@ func openAlone(t *testing.T, dir string, layout *topology.Topology, name string)
 	t.Cleanup(peers.Close)
 	n, err := Open(Config{
 		Dir: dir, Name: name, Topology: layout, Server: transport.NewServer(id), Peers: peers,
-		Limits: shard.Limits{LateWindow: shard.DefaultLateWindow, Retention: shard.DefaultRetention},
-		Now:    time.Now, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewPedanticRegistry(),
+		HeadBytes: testHeadBytes, Limits: shard.Limits{LateWindow: shard.DefaultLateWindow, Retention: shard.DefaultRetention},
+		Now: time.Now, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewPedanticRegistry(),
 	})
 	if err == nil {
 		t.Cleanup(func() { require.NoError(t, n.Close()) })

@@ -92,7 +92,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 	machine, err := shard.Open(shard.Config{
 		Dir:       SamplesDir(n.config.Dir, id),
 		Limits:    n.config.Limits,
-		HeadBytes: n.config.HeadBytes / int64(max(len(n.config.Topology.ShardsOn(n.config.Name)), 3)),
+		HeadBytes: n.headShare,
 		Logger:    n.config.Logger.With("shard", id),
 		Metrics:   n.metrics,
 		OnCorrupt: func(err error) { n.reportCorrupt(id, err) },
@@ -101,6 +101,12 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		return nil, fmt.Errorf("shard %d: %w", id, err)
 	}
 	return machine, nil
+}
+
+// headShare divides the heads' memory among the replicas held now: a move can double their number.
+func (n *Node) headShare() int64 {
+	<-n.started
+	return n.config.HeadBytes / int64(max(len(n.raft.Groups()), topology.Replicas))
 }
 
 func (n *Node) reportCorrupt(id int, err error) {

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/samples"
+)
+
+func TestHeadsShareTheirMemoryWithShardsThatMoveIn(t *testing.T) {
+	layout := layOut(t, 6)
+	n, err := openAlone(t, t.TempDir(), layout, "store-0")
+	require.NoError(t, err)
+	edited := layOut(t, 6)
+	edited.Cluster, edited.Nodes[3].Retired = layout.Cluster, true // the other store of its zone
+	next, err := edited.Rebalanced()
+	require.NoError(t, err)
+	require.NoError(t, n.SetTopology(next))
+	require.Eventually(t, func() bool { return len(n.Shards()) == 6 }, time.Minute, 10*time.Millisecond)
+
+	var total int64
+	for _, r := range n.Shards() {
+		db := r.Samples() // With no peers nothing is applied, so the test is its one writer.
+		for i := 0; !db.Due(); i++ {
+			id, err := db.Create(samples.AppendLabel(nil, "i", fmt.Sprint(i)), 0)
+			require.NoError(t, err)
+			_, err = db.Append(id, 1, 1)
+			require.NoError(t, err)
+		}
+		total += db.Stats().HeadBytes
+	}
+	require.EqualValues(t, testHeadBytes, total)
+}
