@@ -117,10 +117,6 @@ func (m *Machine) Tick() []byte {
 
 // Apply stores an entry's samples. After an error it may be called again with the same entry.
 func (m *Machine) Apply(e replica.Entry) (any, error) {
-	if len(e.Data) == 0 {
-		m.applied = e.Index
-		return nil, nil
-	}
 	d := wire.NewDecoder(e.Data)
 	a := admission{Machine: m, header: decodeHeader(d), stamp: e.Stamp}
 	if err := d.Err(); err != nil {
