@@ -122,12 +122,6 @@ func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, er
 		return sameAnswer, nil
 	}
 
-	// This is a panic that the engine has caught. Copying the histogram cures it,
-	// so Fanout answers if another operator comes between.
-	if want.err != nil && strings.Contains(want.err.Error(), "custom buckets have no zero bucket") {
-		return partlyOpen, nil
-	}
-
 	wants, shuffled := []outcome{want}, []outcome{want}
 	for trial := range retrials {
 		again, nudge := q, trial%2 == 1

@@ -122,9 +122,5 @@ func (*rowIterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogr
 
 // AtFloatHistogram always copies, as rows are shared and the engine reuses what it gets.
 func (it *rowIterator) AtFloatHistogram(h *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
-	if h == nil {
-		h = new(histogram.FloatHistogram)
-	}
-	it.row.Histograms[it.step].CopyTo(h)
-	return it.AtT(), h
+	return it.AtT(), steps.CopyHistogram(h, it.row.Histograms[it.step])
 }

@@ -140,7 +140,9 @@ func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, name string) 
 	}
 	add(countKey, h.Count)
 	add(sumKey, h.Sum)
-	add(zeroKey, h.ZeroCount)
+	if !h.UsesCustomBuckets() { // where arithmetic can leave a NaN, which a sum drops
+		add(zeroKey, h.ZeroCount)
+	}
 	addSide(negativeSide, h.NegativeSpans, h.NegativeBuckets)
 	addSide(positiveSide, h.PositiveSpans, h.PositiveBuckets)
 }

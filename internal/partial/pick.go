@@ -122,7 +122,7 @@ func (g *gathered) addHistogram(cell int, h *histogram.FloatHistogram, _ labels.
 		g.histograms = map[int]*histogram.FloatHistogram{}
 	}
 	if g.p.meter.take(entrySize + int64(h.Size())) {
-		g.histograms[cell] = h.Copy()
+		g.histograms[cell] = steps.CopyHistogram(nil, h)
 	}
 }
 

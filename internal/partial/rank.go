@@ -61,7 +61,7 @@ func (r *ranking) add(first int, values []float64, series labels.Labels) {
 func (r *ranking) addHistogram(cell int, h *histogram.FloatHistogram, series labels.Labels) {
 	if k := r.k(cell); r.sign != 0 && k >= 1 {
 		r.p.ignore(cell)
-	} else if r.offer(cell, ranked{series: series, histogram: h.Copy()}, k) {
+	} else if r.offer(cell, ranked{series: series, histogram: steps.CopyHistogram(nil, h)}, k) {
 		r.p.meter.take(int64(series.ByteSize()) + int64(h.Size()))
 	}
 }

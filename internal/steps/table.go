@@ -30,6 +30,18 @@ func (r Row) Empty() bool {
 	return true
 }
 
+// CopyHistogram copies h into to, which may be nil. Unlike h.CopyTo it keeps the NaN
+// that dividing custom buckets by zero leaves as their zero count: on that,
+// Prometheus's count_values fails.
+func CopyHistogram(to, h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	if to == nil {
+		to = new(histogram.FloatHistogram)
+	}
+	h.CopyTo(to)
+	to.ZeroCount = h.ZeroCount
+	return to
+}
+
 // A Table is an instant vector at every step of a grid.
 type Table struct {
 	Grid  Grid
