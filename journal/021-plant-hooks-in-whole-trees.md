@@ -27,7 +27,7 @@ Two places let the order of series through, and the docs admitted both.
 
 The hooks leave times, errors and annotations to the engine, and take the values from `partial`, which no order reaches. The
 fuzzer now sends one query in twelve down this path, mixes sample types in one join in twelve, and requires equal annotations
-from its two clusters, but for [two places](../docs/pushdown.md#where-answers-can-differ). A `histogram_quantile` inside another now
+from its two clusters, but for two places, which were [closed later](#later). A `histogram_quantile` inside another now
 goes whole too, which gives it Prometheus's count of repairs.
 
 One order is left, by reading the engine: when it merges two series that got equal labels, it keeps the dropped-name flag of
@@ -38,3 +38,16 @@ type or unit that was put back. The fuzzer has not drawn it.
 
 We expected only operators between two vectors to have rivals. The fuzzer found `1 </ x`, which fails on floats and on
 histograms in different words.
+
+## Later
+
+That last order was real: two hand-written queries gave `{}` on one run and `{__type__="gauge"}` on the next. It, and the two places
+where annotations could vary, are closed, and the fuzzer excuses none of them.
+
+- At an instant the engine keeps the order of series. So in a whole tree a hook now runs each binary operator, sum and
+  `label_replace` as an instant query for each sorted step. That costs an engine's start-up a step, in these corners only.
+- If the partitions of a stage raise rivals inside a subquery, the stage runs in one piece, and may then meet a budget. Carrying each
+  inner step in the annotation would have kept the pieces, at inner times outer steps of memory; it was not built.
+- Dividing custom buckets by zero leaves NaN as their zero count, on which `count_values` panics unless an operator has copied the
+  histogram. We copied in three places where Prometheus does not, and answered. The test for that showed the reverse as well: our `sum`
+  kept the NaN, and failed where Prometheus answers.

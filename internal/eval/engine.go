@@ -50,7 +50,7 @@ func survive(err *error) {
 	}
 }
 
-// A readError carries a failure to read samples through the engine.
+// A readError carries a failure of ours, such as to read samples, through the engine.
 type readError struct{ error }
 
 // apply evaluates n directly if it can, and with Prometheus's engine otherwise.
@@ -137,6 +137,20 @@ func (m *machine) run(ctx context.Context, n *plan.Node, g steps.Grid, inputs []
 	if m.cluster != nil {
 		source = rawSamples{m.cluster, n, g.Len}
 	}
+	expr := n.Bind(scanned, func(i int) []storage.Series { return storageSeries(inputs[i].Table) })
+	if n.Kind == plan.Raw {
+		s := steadier{machine: m, ctx: ctx}
+		defer s.close()
+		expr = s.steady(expr, span.Start == span.End)
+	}
+	value, raised, err := m.execute(ctx, source, expr, span)
+	if n.Kind != plan.Raw {
+		delete(raised, annotations.SortInRangeQueryWarning.Error()) // the plan has it
+	}
+	return value, raised, err
+}
+
+func (m *machine) execute(ctx context.Context, source storage.Queryable, expr parser.Expr, span plan.Span) (parser.Value, annotations.Annotations, error) {
 	// A query is made from text, and then prepared. This tree is prepared
 	// already, so it takes the place of a query that costs nothing to parse.
 	query, err := engine.NewInstantQuery(ctx, source, nil, "0", time.Time{})
@@ -144,25 +158,13 @@ func (m *machine) run(ctx context.Context, n *plan.Node, g steps.Grid, inputs []
 		return nil, nil, fmt.Errorf("starting Prometheus's engine: %w", err)
 	}
 	statement := query.Statement().(*parser.EvalStmt)
-	*statement = parser.EvalStmt{
-		Expr:  n.Bind(scanned, func(i int) []storage.Series { return storageSeries(inputs[i].Table) }),
-		Start: time.UnixMilli(span.Start), End: time.UnixMilli(span.End), LookbackDelta: m.lookback,
-	}
-	if n.Kind == plan.Raw {
-		s := steadier{machine: m}
-		defer s.close()
-		statement.Expr = s.steady(statement.Expr, span.Start == span.End)
-	}
+	*statement = parser.EvalStmt{Expr: expr, Start: time.UnixMilli(span.Start), End: time.UnixMilli(span.End), LookbackDelta: m.lookback}
 	if span.Start < span.End {
 		statement.Interval = time.Duration(span.Step) * time.Millisecond
 	}
-
 	result := query.Exec(ctx)
 	if result.Err != nil {
 		return nil, nil, engineError(ctx, result.Err)
-	}
-	if n.Kind != plan.Raw {
-		delete(result.Warnings, annotations.SortInRangeQueryWarning.Error()) // the plan has it
 	}
 	return result.Value, result.Warnings, nil
 }

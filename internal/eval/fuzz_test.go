@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/wire"
 	"github.com/fanoutdb/fanout/test/suite"
 )
@@ -74,33 +73,15 @@ func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) {
 		case problem != nil:
 		case bytesOf(again) != bytesOf(answer) || (err == nil) != (errAgain == nil):
 			problem = fmt.Errorf("two clusters gave different bytes:\n%v %v\n\n%v %v", answer.Value, err, again.Value, errAgain)
-		case fmt.Sprint(again.Warnings, again.Infos) != fmt.Sprint(answer.Warnings, answer.Infos) && !rivalsVary(q):
+		case fmt.Sprint(again.Warnings, again.Infos) != fmt.Sprint(answer.Warnings, answer.Infos):
 			problem = fmt.Errorf("two clusters gave different annotations:\n%q %q\n%q %q", answer.Warnings, answer.Infos, again.Warnings, again.Infos)
-		case fmt.Sprint(again.Warnings, again.Infos, errAgain) != fmt.Sprint(answer.Warnings, answer.Infos, err):
+		case fmt.Sprint(errAgain) != fmt.Sprint(err):
 			_, problem = j.check(q, again, errAgain)
 		}
 		if tally[v]++; problem != nil {
 			t.Errorf("go test ./internal/eval -run AgainstPrometheus -fuzz.first %d -fuzz.worlds 1\n%+v\n%.1500v", seed, q, problem)
 		}
 	}
-}
-
-// rivalsVary reports whether a query has one of the places, which docs/pushdown.md
-// lists, where the choice among rival annotations is not fixed.
-func rivalsVary(q suite.Query) bool {
-	p, _ := plan.New(q.Text, q.Start, q.End, q.Step, plan.Options{Features: plan.AllFeatures})
-	for id := 0; p.Node(id) != nil; id++ {
-		n := p.Node(id)
-		if n.Kind == plan.Raw {
-			return true
-		}
-		for inner := n.First; n.Subquery() != nil && inner < id; inner++ {
-			if hasRivals(p.Node(inner)) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // bytesOf is as exact as the API's JSON: it has the order of series, and every bit.

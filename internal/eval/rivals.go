@@ -145,9 +145,9 @@ func oneRival(n *plan.Node, notes steps.Notes) steps.Notes {
 	return kept
 }
 
-// rivalsInSubquery reports whether the shards, running n, raised different notes for
-// an operator inside a subquery. Each has then chosen without the others' rivals.
-// Operators in notes count from first.
+// rivalsInSubquery reports whether the shards or partitions that ran n raised
+// different notes for an operator inside a subquery. Each has then chosen without the
+// others' rivals. Operators in notes count from first.
 func rivalsInSubquery(n *plan.Node, inside bool, notes steps.Notes, first int) bool {
 	if len(notes) < 2 {
 		return false

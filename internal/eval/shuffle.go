@@ -47,6 +47,7 @@ func (r *root) shuffle(ctx context.Context, n, source *plan.Node, piece Piece, l
 		count := min(size/r.cluster.limits.Piece, rows) + 1
 		piece.Node, piece.Partition.Count, piece.Memory = n.ID, int(count), pieceCopies*size/count
 
+		var notes steps.Notes
 		begun := false
 		err := r.spread(ctx, n, int(count), func(i int) Piece {
 			nth := piece
@@ -54,6 +55,10 @@ func (r *root) shuffle(ctx context.Context, n, source *plan.Node, piece Piece, l
 			return nth
 		}, func(p Piece, out *partial.Partial) error {
 			begun = true
+			if notes.Add(out.Notes...); rivalsInSubquery(n, false, notes, 0) {
+				out.Release()
+				return large
+			}
 			return collect(p, out)
 		})
 		// A side that was left whole may be too large as well.

@@ -73,6 +73,31 @@ func TestAQuantileOfManySeriesMovesFewValues(t *testing.T) {
 	require.Positive(t, missed, "such narrow brackets were meant to miss")
 }
 
+func TestPartitionsRaiseOneRivalInASubquery(t *testing.T) {
+	var text strings.Builder
+	for i := range 100 {
+		left, right := "1", "1"
+		switch i {
+		case 0:
+			left = "{{count:1}}"
+		case 1:
+			right = "{{count:1}}"
+		}
+		fmt.Fprintf(&text, "a{i=\"%d\"} %sx30\nb{i=\"%d\"} %sx30\n", i, left, i, right)
+	}
+	samples := parseSamples(t, text.String(), 60_000)
+	c, whole := loaded(t, 6, samples), loaded(t, 1, samples)
+	c.uncut, c.limits.Piece = true, 256
+	for _, query := range []string{"max_over_time((a + b)[5m:1m])", "count(sum by (i) (max_over_time((a + b)[5m:1m])))"} {
+		want, err := whole.Query(halfHour(query))
+		require.NoError(t, err)
+		got, err := c.Query(halfHour(query))
+		require.NoError(t, err)
+		require.Len(t, want.Infos, 1)
+		require.Equal(t, want.Infos, got.Infos, query)
+	}
+}
+
 func TestSmallStagesNeedOneRoundTrip(t *testing.T) {
 	c := loaded(t, 6, fleet(t, 100, 10))
 	c.uncut = true

@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/plan"
@@ -16,9 +18,9 @@ import (
 )
 
 // Prometheus's engine passes series between operators through Go maps, so a tree
-// that it gets whole has other ties and last bits on each run. This file plants
-// function calls in such a tree that take the order out again. A call changes no
-// time and adds no selector, so the quirks for which the tree is whole stay.
+// that it gets whole has other ties, last bits and annotations on each run. This
+// file plants function calls in such a tree that take the order out again. A call
+// changes no time and adds no selector, so the quirks for which the tree is whole stay.
 
 // A hook is the body of a planted call. The engine finds functions by name in one
 // global table, so all have one name, and a last argument by which hooks has them.
@@ -39,6 +41,7 @@ func init() {
 // A steadier plants hooks for one run of the engine, and must then be closed.
 type steadier struct {
 	*machine
+	ctx     context.Context // of the run, as the engine gives a hook none
 	planted []parser.Expr
 	held    int64 // reserved for results that no hook has taken yet
 }
@@ -68,7 +71,27 @@ func (s *steadier) filter(expr parser.Expr, f func(t int64, v promql.Vector) pro
 	})
 }
 
-// steady rewrites expr in place. Afterwards no value depends on the order of series;
+// stepwise takes the operands out of e. It returns them, and a hook that runs e on
+// one sorted step of them: at an instant, the engine keeps their order.
+func (s *steadier) stepwise(e parser.Expr, operands ...*parser.Expr) (args parser.Expressions, _ hook) {
+	var step []promql.Vector
+	for i, operand := range operands {
+		args = append(args, *operand)
+		*operand = s.call(*operand, nil, func(_ []promql.Vector, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+			return inOrder(h.Ts, step[i]), nil
+		})
+	}
+	return args, func(in []promql.Vector, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		step = in
+		out, raised, err := s.execute(s.ctx, noSamples, e, plan.Span{Start: h.Ts, End: h.Ts})
+		if err != nil {
+			panic(readError{err})
+		}
+		return out.(promql.Vector), raised
+	}
+}
+
+// steady rewrites expr in place. Afterwards nothing depends on the order of series;
 // and at an instant, where the engine keeps an order, that is a set one.
 func (s *steadier) steady(expr parser.Expr, instant bool) parser.Expr {
 	switch e := expr.(type) {
@@ -82,6 +105,10 @@ func (s *steadier) steady(expr parser.Expr, instant bool) parser.Expr {
 		e.Expr = s.steady(e.Expr, instant)
 	case *parser.BinaryExpr:
 		e.LHS, e.RHS = s.steady(e.LHS, instant), s.steady(e.RHS, instant)
+		if !instant && e.Type() == parser.ValueTypeVector && !e.Op.IsSetOperator() { // it raises only its last annotation
+			args, body := s.stepwise(e, &e.LHS, &e.RHS)
+			return s.call(e, args, body)
+		}
 	case *parser.AggregateExpr:
 		e.Param, e.Expr = s.steady(e.Param, instant), s.steady(e.Expr, instant)
 		switch {
@@ -106,11 +133,34 @@ func (s *steadier) steady(expr parser.Expr, instant bool) parser.Expr {
 				out, raised := promql.FunctionCalls[name](in, nil, args, h)
 				return inOrder(h.Ts, out), raised
 			})
+		// Of series that these make one, the engine keeps the first one's DropName.
+		case !instant && (name == "label_replace" || name == "label_join"):
+			args, body := s.stepwise(e, &e.Args[0])
+			return s.call(e, args, body)
+		case name == "first_over_time" || name == "last_over_time":
+			s.sortSubquery(e)
+			fallthrough
 		case name == "info" || slices.Contains(e.Func.ArgTypes, parser.ValueTypeMatrix):
 			return s.filter(e, inOrder)
 		}
 	}
 	return expr
+}
+
+// sortSubquery gives e one more argument, which its function ignores. The engine
+// evaluates that after it has put a subquery's series in the subquery's place.
+func (s *steadier) sortSubquery(e *parser.Call) {
+	if _, ok := e.Args[0].(*parser.SubqueryExpr); !ok {
+		return
+	}
+	sortSeries := sync.OnceFunc(func() {
+		series := e.Args[0].(*parser.MatrixSelector).VectorSelector.(*parser.VectorSelector).Series
+		slices.SortFunc(series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	})
+	e.Args = append(e.Args, s.filter(&parser.NumberLiteral{}, func(_ int64, v promql.Vector) promql.Vector {
+		sortSeries()
+		return v
+	}))
 }
 
 func inOrder(_ int64, v promql.Vector) promql.Vector {
@@ -159,7 +209,16 @@ func (s *steadier) aggregation(e *parser.AggregateExpr) parser.Expr {
 		}
 		return v
 	})
-	return s.filter(e, func(t int64, v promql.Vector) promql.Vector {
+	checked := parser.Expr(e)
+	if e.Op == parser.SUM || e.Op == parser.AVG { // what they raise depends on the order of histograms
+		args, body := s.stepwise(e, &e.Expr)
+		checked = s.call(e, args, func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+			out, raised := body(in, args, h)
+			remember(out) // a group has its last step's, where a call would give it its first's
+			return nil, raised
+		})
+	}
+	return s.filter(checked, func(t int64, v promql.Vector) promql.Vector {
 		result := results[t]
 		if result == nil {
 			return v
