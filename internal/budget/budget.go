@@ -28,7 +28,7 @@ type Pool struct {
 
 // NewPool returns a pool of size bytes. Refusals name the node.
 func NewPool(node string, size int64) *Pool {
-	return &Pool{node: node, size: size, gate: gate{size: Need{size / 2, maxScans * LargeScan}, patience: maxWait}, sizing: make(chan struct{}, maxSizing)}
+	return &Pool{node: node, size: size, gate: gate{size: Need{size / 2, maxScans * largeScan}, patience: maxWait}, sizing: make(chan struct{}, maxSizing)}
 }
 
 func (p *Pool) Size() int64 { return p.size }

@@ -125,10 +125,10 @@ func TestScansShareTheStores(t *testing.T) {
 			_, err := pool.Open().Enter(t.Context(), Work{}, Need{Points: points})
 			return err == nil
 		}
-		require.True(t, enters(100*LargeScan))
-		require.False(t, enters(LargeScan))
-		require.True(t, enters(LargeScan/2))
-		require.False(t, enters(LargeScan/2))
+		require.True(t, enters(100*largeScan))
+		require.False(t, enters(largeScan))
+		require.True(t, enters(largeScan/2))
+		require.False(t, enters(largeScan/2))
 	})
 }
 

@@ -20,9 +20,9 @@ const (
 	// busy for a moment, and a burst of them would hold up light queries.
 	maxSizing = 4
 
-	// LargeScan is the points from which a scan keeps every store busy: a few
+	// largeScan is the points from which a scan keeps every store busy: a few
 	// seconds of one core. maxScans of them overlap.
-	LargeScan = 256 << 20
+	largeScan = 256 << 20
 	maxScans  = 4
 )
 
@@ -75,7 +75,7 @@ func awaited(ctx context.Context) func() int {
 
 // ScanOneAtATime is for stores that are short of cores: one large scan runs at
 // once, and smaller ones beside it. Call it before opening any account.
-func (p *Pool) ScanOneAtATime() { p.gate.size.Points = 2*LargeScan - 1 }
+func (p *Pool) ScanOneAtATime() { p.gate.size.Points = 2*largeScan - 1 }
 
 // EnterSizing waits until a stage may be sized up. The caller must call leave.
 func (a *Account) EnterSizing(ctx context.Context) (leave func(), err error) {
@@ -97,7 +97,7 @@ func (a *Account) Enter(ctx context.Context, work Work, need Need) (leave func()
 		return func() {}, nil
 	}
 	g := &a.pool.gate
-	need = Need{min(need.Memory, g.size.Memory), min(need.Points, LargeScan)}
+	need = Need{min(need.Memory, g.size.Memory), min(need.Points, largeScan)}
 	w := &waiter{cost: work.Points + work.Transfer, awaited: awaited(ctx), need: need, account: a, turn: make(chan bool, 1)}
 	g.join(w)
 	timer := time.NewTimer(g.patience)

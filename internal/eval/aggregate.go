@@ -58,7 +58,7 @@ func specOf(n *plan.Node, g steps.Grid, param []float64) (partial.Spec, steps.No
 	if !ok {
 		return spec, nil, nil
 	}
-	spec.Op, _ = partial.OpOf(e.Op)
+	spec.Op = partial.OpOf(e.Op)
 	if v, ok := plan.Number(e.Param); ok {
 		spec.Param = []float64{v}
 	}

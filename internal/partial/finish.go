@@ -19,7 +19,6 @@ import (
 func (p *Partial) Finish() (*steps.Table, error) {
 	out := &result{spec: &p.spec, meter: meter{account: p.meter.account, err: p.meter.err}}
 	defer out.release()
-	defer func() { out.account.Release(out.taken) }()
 	for _, g := range p.kept() {
 		if out.err != nil {
 			break
@@ -55,7 +54,6 @@ func (p *Partial) kept() []Handle {
 type result struct {
 	meter
 	spec  *Spec
-	taken int64
 	rows  []steps.Row
 	spare []float64 // all absent, left by a row that stayed empty
 	notes steps.Notes

@@ -83,13 +83,13 @@ var aggregators = [...]struct {
 
 // OpOf returns the Op for one of the parser's aggregators. limit_ratio has
 // none, since it judges each series alone.
-func OpOf(token parser.ItemType) (Op, bool) {
+func OpOf(token parser.ItemType) Op {
 	for op, a := range aggregators {
 		if token != 0 && a.token == token {
-			return Op(op), true
+			return Op(op)
 		}
 	}
-	return 0, false
+	panic("partial: no state for " + token.String())
 }
 
 func (op Op) String() string { return aggregators[op].name }

@@ -87,8 +87,8 @@ func (s *single) finish(out *result, group labels.Labels, from, _ int) {
 	})
 }
 
-// ErrDuplicate is Prometheus's error for two samples with equal labels at one step.
-var ErrDuplicate = failure.New(failure.Execution, "vector cannot contain metrics with the same labelset")
+// errDuplicate is Prometheus's error for two samples with equal labels at one step.
+var errDuplicate = failure.New(failure.Execution, "vector cannot contain metrics with the same labelset")
 
 // gathered is Rows.
 type gathered struct {
@@ -148,7 +148,7 @@ func (g *gathered) merge(d *decoder, from, to int) {
 
 func (g *gathered) finish(out *result, group labels.Labels, from, to int) {
 	if g.collided {
-		out.err = ErrDuplicate
+		out.err = errDuplicate
 	}
 	if row := out.row(group); row != nil {
 		copy(row.Floats, g.floats[from:to])
@@ -158,7 +158,7 @@ func (g *gathered) finish(out *result, group labels.Labels, from, to int) {
 	}
 }
 
-// labelSet is Labels, whose groups are all that it has.
+// labelSet is Labels and Records, which have no cells.
 type labelSet struct{}
 
 func (labelSet) grow(int)                                                   {}

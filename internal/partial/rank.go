@@ -156,7 +156,7 @@ func (r *ranking) finish(out *result, _ labels.Labels, from, to int) {
 			}
 			switch row := &out.rows[i]; {
 			case row.Has(step):
-				out.err = ErrDuplicate
+				out.err = errDuplicate
 			case s.histogram != nil:
 				out.setHistogram(row, step, s.histogram)
 			default:

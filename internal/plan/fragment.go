@@ -87,9 +87,8 @@ type Fragment struct {
 
 // NewFragment returns the fragment that runs a program on g.
 func NewFragment(p *Program, g steps.Grid, inputs []Input) *Fragment {
-	f := &Fragment{Program: p, Grid: g, Inputs: inputs}
-	f.Lookup.MinT, f.Lookup.MaxT = p.Root.Selects(g, p.Lookback).Window()
-	return f
+	l := p.Root.Selects(g, p.Lookback)
+	return &Fragment{Program: p, Grid: g, Inputs: inputs, Lookup: Lookup{MinT: l.MinT, MaxT: l.MaxT}}
 }
 
 // NewLookup returns the fragment that reads what l selects.
@@ -119,10 +118,8 @@ func (n *Node) Selects(g steps.Grid, lookback time.Duration) Lookup {
 	return l
 }
 
-func (l Lookup) Window() (mint, maxt int64) { return l.MinT, l.MaxT }
-
 // Window returns the times of the samples that f can read.
-func (f *Fragment) Window() (mint, maxt int64) { return f.Lookup.Window() }
+func (f *Fragment) Window() (mint, maxt int64) { return f.Lookup.MinT, f.Lookup.MaxT }
 
 // String says what f asks for, in a line.
 func (f *Fragment) String() string {

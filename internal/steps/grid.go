@@ -87,8 +87,7 @@ func (g Grid) Split(length int) (parts []Grid) {
 	return parts
 }
 
-// Between returns the steps whose times lie in [first, last], as arguments for
-// Slice. from may be past to.
+// Between returns the steps whose times lie in [first, last], as arguments for Slice.
 func (g Grid) Between(first, last int64) (from, to int) {
 	first, last = max(first, g.Start), min(last, g.End())
 	if first > last {
