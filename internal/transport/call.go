@@ -48,10 +48,33 @@ func (p *Peer) Call(ctx context.Context, method string, request []byte) (reply [
 // cancels the call, at the latest when ctx ends.
 func (p *Peer) Begin(ctx context.Context, method string, request []byte, done Done) Call {
 	c := p.expect(request, done)
-	if f := c.frame(method, request); c.link != nil && c.link.outbox.offer(f) != nil {
-		go c.link.outbox.put(ctx, c.link.ctx.Done(), f)
+	if c.link == nil {
+		return c
+	}
+	f := c.frame(method, request)
+	if room := c.link.outbox.offer(f); room != nil {
+		go c.sendLater(ctx, room, f)
 	}
 	return c
+}
+
+// sendLater queues a call once there is room, unless it has ended by then. The
+// link's lock keeps it from slipping in behind its own cancellation.
+func (c Call) sendLater(ctx context.Context, room <-chan struct{}, f frame) {
+	for l := c.link; room != nil; {
+		select {
+		case <-room:
+		case <-l.ctx.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+		l.mu.Lock()
+		if room = nil; l.waiting[c.id] != nil {
+			room = l.outbox.offer(f)
+		}
+		l.mu.Unlock()
+	}
 }
 
 // expect returns a call without a link if it has failed already.

@@ -61,6 +61,28 @@ func TestEachCallGetsItsOwnReply(t *testing.T) {
 	})
 }
 
+func TestACallCancelledBehindAFullOutboxIsNeverSent(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := new(transporttest.Network)
+		l := n.Listen("callee") // nothing leaves until it is served
+		peer := peerAt(t, "c", n)
+		ended := make(chan error, 2)
+		done := func(_ []byte, err error) { ended <- err }
+		peer.Begin(t.Context(), "m", make([]byte, outboxBytes), done)
+		require.True(t, peer.Begin(t.Context(), "m", []byte("cancelled"), done).Cancel())
+		peer.Begin(t.Context(), "m", []byte("wanted"), done)
+		serveOn(t, l, func(_ context.Context, request []byte) ([]byte, error) {
+			if string(request) == "cancelled" {
+				t.Error("it was sent")
+			}
+			return nil, nil
+		})
+		require.NoError(t, <-ended)
+		require.NoError(t, <-ended)
+		time.Sleep(time.Second)
+	})
+}
+
 func TestErrorsKeepTheirKind(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n := new(transporttest.Network)
