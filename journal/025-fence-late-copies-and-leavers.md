@@ -30,6 +30,7 @@ that it knows, or 35 s have passed.
 
 Two gaps remain. A query node that is cut off before it gets the new topology cannot know, which [operating.md](../docs/operating.md#limits)
 says. And the 35 s are counted in memory, so they are cut short if all three replicas restart within them.
+[029](029-remember-leavers-in-the-roster.md) closes both, and replaces this defence.
 
 ## What failed
 

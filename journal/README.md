@@ -19,6 +19,7 @@ we guessed wrong. The entries are history; [docs/](../docs/architecture.md) desc
 | [023](023-hedge-writes-and-give-way-sooner.md) | Hedge writes, and have a leader on bad links give way sooner |
 | [024](024-ask-the-kernel-who-is-slow.md) | Ask the kernel whether the link or the process is slow |
 | [025](025-fence-late-copies-and-leavers.md) | Fence late copies of a batch, and replicas that were dropped unawares |
+| [029](029-remember-leavers-in-the-roster.md) | Keep a dropped replica in the roster until it says that it has stopped |
 
 | | Being right |
 | --- | --- |

@@ -18,7 +18,7 @@ func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	add := cmd.Flag("add", "A new store: its name, its zone, and its HTTP address (RPC is 100 higher, unless given).").
 		PlaceHolder("NAME,ZONE,HOST[:PORT][,RPC]").Strings()
 	retire := cmd.Flag("retire", "A store to move every shard off. Keep it running, if it can, until it holds none.").PlaceHolder("NAME").Strings()
-	remove := cmd.Flag("remove", "A retired store to strike from the topology, once it holds nothing or is gone for good.").PlaceHolder("NAME").Strings()
+	remove := cmd.Flag("remove", "A retired store to strike from the topology, once it holds nothing or has stopped for good. Backfills no longer wait for it.").PlaceHolder("NAME").Strings()
 
 	return func(context.Context) error {
 		old, err := topology.Load(*path)

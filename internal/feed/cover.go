@@ -89,7 +89,7 @@ shards:
 // may have caught up: it was last asked before the query began.
 func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
 	for _, h := range holders { // all of them, since asking is what pings
-		old := !now.Before(h.leased) || h.leased.Add(-lease).Before(began)
+		old := !now.Before(h.leased) || h.leased.Add(-Lease).Before(began)
 		if h.problem == nil && old && w.peers.Get(h.Store).Silence() < w.peers.Patience() {
 			late = true
 		}

@@ -21,8 +21,8 @@ const (
 
 	// pollTime is how long a store holds a poll when it has no urgent news.
 	pollTime = 300 * time.Millisecond
-	// lease is how long a report counts, from the moment its poll was sent.
-	lease = 1600 * time.Millisecond
+	// Lease is how long a report counts, from the moment its poll was sent.
+	Lease = 1600 * time.Millisecond
 )
 
 // Progress is how far one replica has got. Times are Unix milliseconds.

@@ -3,7 +3,6 @@ package feed
 import (
 	"math"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -179,44 +178,6 @@ func TestTheLogNeverForgetsAChange(t *testing.T) {
 		require.GreaterOrEqual(t, log.list().newest(c.MinT, c.MinT), c.Stamp)
 		require.GreaterOrEqual(t, log.list().newest(c.MaxT, c.MaxT), c.Stamp)
 	}
-}
-
-// A backfill waits only for the stores that its own query node knows to hold the shard.
-func TestAFormerHolderThatMissedABackfillDoesNotVouch(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		now := time.Now().UnixMilli()
-		progress := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
-		w, stores := watch(t, time.Now, progress, progress)
-		w.mu.Lock()
-		w.stores[0].placed = nil
-		w.mu.Unlock()
-		current := stores[1]
-		current.mu.Lock()
-		current.changes, current.progress.SafeTime = Changes{{MinT: 5, MaxT: 5, Stamp: now + 1, Backfill: true}}, now+1
-		current.mu.Unlock()
-		require.Eventually(t, func() bool { return w.View().Heard == now+1 }, 20*time.Second, time.Millisecond)
-
-		current.server.Close()
-		require.Eventually(t, func() bool {
-			_, _, err := w.Cover(t.Context(), 0, 10, 10)
-			return err != nil && strings.Contains(err.Error(), "store-0: it may have missed a backfill")
-		}, 5*time.Second, time.Millisecond)
-	})
-}
-
-func TestAFormerHolderOutOfTouchDoesNotVouch(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		cutAt := time.Now().Add(-LeaverLag - time.Second).UnixMilli()
-		w, _ := watch(t, time.Now, Progress{Serving: true, SafeTime: cutAt, Seal: cutAt - 3_600_000})
-		_, _, err := w.Cover(t.Context(), 0, 10, 10)
-		require.NoError(t, err, "a holder in its place vouches for sealed history")
-
-		w.mu.Lock()
-		w.stores[0].placed, w.view = nil, nil
-		w.mu.Unlock()
-		_, _, err = w.Cover(t.Context(), 0, 10, 10)
-		require.ErrorContains(t, err, "store-0: it may have missed a backfill")
-	})
 }
 
 func TestAStaleReplicaIsNoHedgeWhileACurrentOneLives(t *testing.T) {

@@ -43,7 +43,7 @@ func NewPublisher(source Source, now func() time.Time) *Publisher {
 		source: source, now: now,
 		epoch: rand.Uint64(), announced: make(chan struct{}), polled: make(chan struct{}),
 		// Who held a lease before a restart is not known, so that is waited out.
-		lessees: map[string]lessee{"": {until: time.Now().Add(lease)}},
+		lessees: map[string]lessee{"": {until: time.Now().Add(Lease)}},
 	}
 }
 
@@ -57,7 +57,7 @@ func (p *Publisher) Serve(ctx context.Context, request []byte) ([]byte, error) {
 	p.source.Writable(poll.writable)
 
 	p.mu.Lock()
-	p.lessees[poll.from] = lessee{epoch: poll.epoch, until: time.Now().Add(lease)}
+	p.lessees[poll.from] = lessee{epoch: poll.epoch, until: time.Now().Add(Lease)}
 	signal(&p.polled)
 	epoch, announced := p.epoch, p.announced
 	p.mu.Unlock()

@@ -25,9 +25,6 @@ type Holder struct {
 	Store string
 	// Fit means alive and as fresh as any. Fit holders are equally good.
 	Fit bool
-	// Former means that it must not be asked, whatever it says of itself: it may
-	// have been dropped from the shard unawares, and then no backfill waits for it.
-	Former bool
 	Progress
 
 	leased  time.Time // Progress counts until then

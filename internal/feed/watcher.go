@@ -20,9 +20,6 @@ const (
 	// staleAfter is how far, in ms, a fit replica may trail its shard's best.
 	// It allows for an idle shard's ticks and for the age of reports.
 	staleAfter = 1500
-	// LeaverLag is how far a replica may trail the clock once the topology has no
-	// place for it. Stores acknowledge no backfill without it for longer than that.
-	LeaverLag = 20 * time.Second
 )
 
 // A Watcher is a query node's end of the feed.
@@ -40,7 +37,6 @@ type Watcher struct {
 	stores  []*store   // in the topology's order
 	shards  []Progress // the furthest that any replica has been heard to get
 	seals   []int64    // for each shard, the seal that clients may be told of
-	filled  []int64    // for each shard, the stamp of its last backfill
 	heard   int64
 	changes changeLog
 	view    *View // nil after urgent news
@@ -63,7 +59,6 @@ func Watch(name string, t *topology.Topology, peers *transport.Peers, now func()
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
-	w.filled = slices.Clone(w.seals)
 	w.SetTopology(t)
 	return w
 }
@@ -139,7 +134,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		s.leased = time.Time{}
 		return
 	}
-	s.leased, s.skew = sent.Add(lease), w.now().Sub(time.UnixMilli(r.clock))
+	s.leased, s.skew = sent.Add(Lease), w.now().Sub(time.UnixMilli(r.clock))
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
 	for _, replica := range s.replicas {
 		if !replica.Serving {
@@ -148,7 +143,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		for _, c := range replica.Changes {
 			// The next poll acknowledges a backfill, so no query may miss it.
 			if w.changes.add(c); c.Backfill {
-				w.view, w.filled[replica.Shard] = nil, max(w.filled[replica.Shard], c.Stamp)
+				w.view = nil
 			}
 		}
 		best := &w.shards[replica.Shard]
@@ -190,7 +185,6 @@ func (w *Watcher) build(now time.Time) *View {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
 	}
 	var skews []time.Duration
-	trusted := w.now().Add(-LeaverLag).UnixMilli()
 	for _, s := range w.stores {
 		alive := now.Before(s.leased)
 		if alive && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Serving }) {
@@ -198,9 +192,6 @@ func (w *Watcher) build(now time.Time) *View {
 		}
 		add := func(shard int, p Progress, excuse string) {
 			h := Holder{Store: s.node.Name, Progress: p, leased: s.leased, problem: s.problem, excuse: excuse}
-			if h.Former = p.SafeTime < max(w.filled[shard], trusted) && p.Serving && !slices.Contains(s.placed, shard); h.Former {
-				h.Serving, h.excuse = false, "it may have missed a backfill, and the shard is leaving it"
-			}
 			h.Fit = alive && h.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
 			// Among equals, staying in this node's zone saves traffic
 			// between zones, and lets small fragments share messages.

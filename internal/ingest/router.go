@@ -132,8 +132,10 @@ func (r *Router) backfill(samples *request) error {
 	}
 	shards := slices.Sorted(maps.Keys(newest))
 	err := r.everyReplica(shards, rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
-		_, err := store.Leader(ctx, holder, id)
-		return err
+		if _, err := store.Leader(ctx, holder, id); err != nil {
+			return fmt.Errorf("%w (if it has stopped for good, retire it and run `fanout rebalance --remove %s`)", err, holder.Name())
+		}
+		return nil
 	})
 	if err != nil {
 		return err
@@ -158,7 +160,7 @@ func (r *Router) everyReplica(shards []int, timeout time.Duration, call func(con
 		for _, name := range r.holders(id) {
 			calls.Go(func() error {
 				if err := call(ctx, r.peers.Get(name), id); err != nil {
-					return fmt.Errorf("backfill needs all three replicas of shard %d, so send it again when %s is back: %w", id, name, err)
+					return fmt.Errorf("backfill needs all three replicas of shard %d, so send it again when %s can confirm it: %w", id, name, err)
 				}
 				return nil
 			})

@@ -17,6 +17,7 @@ type book struct {
 	states map[uint64]simState // by index
 	acks   []ack               // each for a later index than the one before
 	acked  int
+	filled uint64 // the last index at which a backfill could have been acknowledged
 }
 
 type ack struct {
@@ -37,6 +38,7 @@ func (b *book) ackedBefore(t time.Duration) uint64 {
 func (b *book) forgetAfter(index uint64) {
 	maps.DeleteFunc(b.states, func(i uint64, _ simState) bool { return i > index })
 	b.acks = slices.DeleteFunc(b.acks, func(a ack) bool { return a.index > index })
+	b.filled = min(b.filled, index)
 }
 
 // A simState sums up all the entries that led to it.
@@ -54,7 +56,7 @@ type simMachine struct {
 
 func (m *simMachine) Apply(e Entry) (any, error) {
 	s := m.process.store
-	if s.disk.log.Full && s.chance(0.1) {
+	if stuck := m.process.stuckAt; stuck > 0 && e.Index >= stuck || s.disk.log.Full && s.chance(0.1) {
 		return nil, syscall.ENOSPC
 	}
 	s.check(m.index > 0 && e.Index > m.index, "%s/%d applies %d after %d", s.name, m.shard, e.Index, m.index)
@@ -111,7 +113,26 @@ func (p *process) audit() {
 		w.check(has >= p.owes[g.shard], "%s/%d serves at %d without %d", p.name, g.shard, has, p.owes[g.shard])
 		w.check(has >= w.books[g.shard].ackedBefore(safe), "%s/%d lacks a write from before its safe time", p.name, g.shard)
 		w.check(w.skew.Abs() <= MaxSkew, "%s/%d serves with a wrong clock", p.name, g.shard)
+		b := w.books[g.shard]
+		b.filled = max(b.filled, w.confirmed(g.shard))
+		w.check(has >= b.filled, "%s/%d serves at %d without a backfill at %d", p.name, g.shard, has, b.filled)
 	}
+}
+
+// confirmed returns the last index for which a store in every zone would confirm
+// a backfill now. Any three will do, since a query node may have any topology.
+func (w *world) confirmed(shard int) uint64 {
+	var zones [3]uint64
+	for i, s := range w.stores {
+		if s.process == nil || s.process.group(shard) == nil {
+			continue
+		}
+		g := s.process.group(shard)
+		if status, has := g.Status(), g.machine.(*simMachine).index; status.Serving && status.Leaver == "" && has <= status.Applied {
+			zones[i%3] = max(zones[i%3], has)
+		}
+	}
+	return slices.Min(zones[:])
 }
 
 // write sends one write to each store that claims to lead a shard.

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/wal"
 )
 
@@ -76,7 +77,8 @@ type core struct {
 	boot   uint64
 	peers  []*peer                  // by name
 	groups atomic.Pointer[[]*Group] // by shard; replaced, not changed
-	shards [][]string               // where the topology wants each shard
+
+	topology *topology.Topology
 
 	file *wal.Log
 	// graves are the erased logs of shards that have moved away. Each still knows
@@ -88,7 +90,7 @@ type core struct {
 	leaving    bool  // the node is about to stop
 }
 
-func (c *core) start(disk wal.Disk, logBytes int, shards [][]string) error {
+func (c *core) start(disk wal.Disk, logBytes int, t *topology.Topology) error {
 	file, logs, err := openLogs(disk, logBytes/keptSegments)
 	if err != nil {
 		return err
@@ -99,12 +101,12 @@ func (c *core) start(disk wal.Disk, logBytes int, shards [][]string) error {
 	c.file, c.graves = file, logs
 	c.groups.Store(&[]*Group{})
 	c.reboot()
-	for shard := range shards {
+	for shard := range t.Shards {
 		if l := logs[shard]; l != nil && l.exists() {
 			err = errors.Join(err, c.add(shard))
 		}
 	}
-	if err = errors.Join(err, c.place(shards)); err != nil {
+	if err = errors.Join(err, c.place(t)); err != nil {
 		return errors.Join(err, c.close())
 	}
 	return nil
@@ -158,21 +160,26 @@ func (c *core) remove(g *Group) {
 	c.graves[g.shard] = g.log
 	c.groups.Store(new(slices.DeleteFunc(slices.Clone(c.held()), func(h *Group) bool { return h == g })))
 	g.abandon(g.unavailable("it has moved to another store"))
-	c.replace(c.shards) // the topology may have changed its mind
+	c.replace(c.topology) // the topology may have changed its mind
 }
 
-func (c *core) replace(shards [][]string) {
-	if err := c.place(shards); err != nil {
+func (c *core) replace(t *topology.Topology) {
+	if err := c.place(t); err != nil {
 		c.logger.Error("cannot take up a shard", "err", err)
 	}
 }
 
-// missed reports whether a peer counts on a replica here that there is no trace
-// of: the disk was lost while the shard was moving away.
+// missed reports whether a peer counts on a replica here, or waits for its
+// farewell, and there is no trace of it: the disk was lost while the shard was moving away.
 func (c *core) missed(shard int) bool {
+	var buried uint64
+	if grave := c.graves[shard]; grave != nil {
+		buried = grave.roster().index
+	}
+	unaware := func(l leaver) bool { return l.name == c.name && buried <= l.voted }
 	return c.group(shard) == nil && slices.ContainsFunc(c.peers, func(p *peer) bool {
-		r, grave := p.reports[shard], c.graves[shard]
-		return r != nil && c.hears(p) && r.roster.has(c.name) && (grave == nil || grave.roster().index < r.roster.index)
+		r := p.reports[shard]
+		return r != nil && c.hears(p) && (r.roster.has(c.name) && buried < r.roster.index || slices.ContainsFunc(r.roster.leavers, unaware))
 	})
 }
 
@@ -206,10 +213,10 @@ func favouritesOf(shards [][]string) [][]string {
 }
 
 // place takes in where the topology wants each shard.
-func (c *core) place(shards [][]string) (err error) {
-	c.shards = shards
-	favourites := favouritesOf(shards)
-	for shard, stores := range shards {
+func (c *core) place(t *topology.Topology) (err error) {
+	c.topology = t
+	favourites := favouritesOf(t.Shards)
+	for shard, stores := range t.Shards {
 		if c.group(shard) == nil && slices.Contains(stores, c.name) || c.missed(shard) {
 			err = errors.Join(err, c.add(shard))
 		}
@@ -245,7 +252,7 @@ func (c *core) tick() {
 		g.tick()
 	}
 	if c.ticks%beatTicks == 0 && c.missesAny() {
-		c.replace(c.shards)
+		c.replace(c.topology)
 	}
 	if c.file.Segments() > 1 && c.writeErr == nil {
 		c.compact()

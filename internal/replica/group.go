@@ -28,7 +28,7 @@ type Group struct {
 	announced  headline
 	acked      position // the term and index of the last acknowledgement sent
 	retired    bool
-	votedAt    map[string]sighting // by voter, present or lately dropped
+	farewells  map[string]farewell // the latest, by store
 
 	standing
 	election
@@ -40,7 +40,7 @@ func newGroup(c *core, shard int, l *log, machine Machine) *Group {
 	g := &Group{shard: shard, machine: machine, core: c, logger: c.logger.With("shard", shard), log: l}
 	g.applied = machine.Durable()
 	g.nextID = c.rand.Uint64()
-	g.votedAt = map[string]sighting{}
+	g.farewells = map[string]farewell{}
 	g.proposals = map[uint64]*pending{}
 	g.status.Store(&Status{Problem: "the store is starting"})
 	return g
@@ -69,7 +69,11 @@ func (g *Group) tick() {
 			p.owed = p.owed || !g.joined || g.core.writeErr != nil
 		}
 	}
-	g.noteVoters()
+	for _, l := range g.log.roster().leavers {
+		if l.name != g.core.name {
+			g.core.peer(l.name) // so that it is sent reports
+		}
+	}
 	g.expireCallers()
 	if g.limping() {
 		g.falteredTill = g.core.ticks + shakyTicks

@@ -29,6 +29,9 @@ type standing struct {
 func (g *Group) behind() bool { return g.log.last().before(g.floor) }
 
 func (g *Group) caughtUp() bool {
+	if r := g.log.roster(); r.learner == g.core.name && g.applied < r.index {
+		return false // no backfill waited for it until it was in the roster
+	}
 	return g.joined && g.sound() && g.answerAfter.before(g.stampedAt)
 }
 
@@ -105,7 +108,7 @@ func (c census) bestLog() position {
 
 // refound starts the log anew from a machine that is ahead of every log left.
 func (g *Group) refound() {
-	r := roster{index: g.applied, voters: g.newestRoster().voters}
+	r := roster{index: g.applied, voters: g.newestRoster().voters, departures: g.newestRoster().departures}
 	if len(r.voters) == 0 {
 		r.voters = g.wanted
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
 	"github.com/fanoutdb/fanout/internal/wal"
 )
@@ -28,9 +29,9 @@ const (
 
 // A Config is what Start needs.
 type Config struct {
-	Name   string
-	Dir    string     // for the log and for snapshots in transit; on the machines' file system
-	Shards [][]string // for each shard, the stores that should hold it
+	Name     string
+	Dir      string // for the log and for snapshots in transit; on the machines' file system
+	Topology *topology.Topology
 	// Open loads a shard's machine, at the start or when the shard moves here. An
 	// empty or corrupt folder is no error: its machine has a Durable of 0.
 	Open       func(shard int) (Machine, error)
@@ -69,7 +70,7 @@ func Start(cfg Config) (*Node, error) {
 	if err := os.RemoveAll(n.transitDir()); err != nil {
 		return nil, err
 	}
-	if err := n.core.start(logIn(cfg.Dir), int(cmp.Or(cfg.LogBytes, defaultLogBytes)), cfg.Shards); err != nil {
+	if err := n.core.start(logIn(cfg.Dir), int(cmp.Or(cfg.LogBytes, defaultLogBytes)), cfg.Topology); err != nil {
 		return nil, err
 	}
 	if cfg.Registerer != nil {
@@ -121,7 +122,7 @@ func (n *Node) Ready() error {
 }
 
 // Place takes in a new topology. Replicas then move in the background.
-func (n *Node) Place(shards [][]string) { n.enqueue(func() { n.core.replace(shards) }) }
+func (n *Node) Place(t *topology.Topology) { n.enqueue(func() { n.core.replace(t) }) }
 
 // Reached notes a word from a client. A node that has had those, and then has
 // none for a while, passes its leads to peers that do.

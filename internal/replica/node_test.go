@@ -141,7 +141,7 @@ func (c *cluster) start(name string) {
 		peers.Dial = c.network.Dial
 	}
 	n, err := Start(Config{
-		Name: name, Dir: c.folder(name), Shards: c.topology.Shards, Peers: peers, Server: server, Now: time.Now, LogBytes: c.logBytes,
+		Name: name, Dir: c.folder(name), Topology: c.topology, Peers: peers, Server: server, Now: time.Now, LogBytes: c.logBytes,
 		Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 		Open: func(int) (Machine, error) {
 			m := &fileMachine{path: c.folder(name) + "/machine"}
@@ -277,7 +277,7 @@ func TestAReplicaMoves(t *testing.T) {
 		c.topology = &topology.Topology{Nodes: c.topology.Nodes, Shards: [][]string{{"d", "b", "c"}}}
 		c.start("d")
 		for _, n := range c.nodes {
-			n.Place(c.topology.Shards)
+			n.Place(c.topology)
 		}
 		c.eventually("a lets go", func() bool { return c.nodes["a"].Group(0) == nil })
 		require.NoFileExists(t, c.folder("a")+"/machine")

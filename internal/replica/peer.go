@@ -208,7 +208,7 @@ func (c *core) receive(from string, v *envelope) {
 		p.reports = v.reports
 		for _, g := range c.held() {
 			g.noteReport(p)
-			g.noteVoters() // a leaver's word may be gone from its next envelope
+			g.noteFarewell(p)
 		}
 	}
 	for _, m := range v.messages {
@@ -241,7 +241,7 @@ func (c *core) send() {
 func (c *core) reportsFor(p *peer) map[int]*report {
 	reports := map[int]*report{}
 	for _, g := range c.held() {
-		if _, voted := g.votedAt[p.name]; voted || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.newestRoster().has(p.name) {
+		if r := g.newestRoster(); r.has(p.name) || r.leaves(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) {
 			reports[g.shard] = g.report()
 		}
 	}

@@ -38,14 +38,21 @@ func (s state) record(shard int) []byte {
 	e.Uvarint(s.term)
 	e.Uvarint(s.vote)
 	e.Uvarint(s.commit)
-	s.base.encode(&e)
+	s.base.position.encode(&e)
+	e.Varint(s.base.stamp)
+	s.base.roster.encodeMembers(&e)
 	e.Bool(s.lost)
 	e.Bool(s.spoilt)
+	if p := s.base.roster.departures; p.version != 0 || len(p.leavers) > 0 {
+		p.encode(&e)
+	}
 	return e.B
 }
 
 func decodeState(d *wire.Decoder) state {
-	return state{d.Uvarint(), d.Uvarint(), d.Uvarint(), decodeBase(d), d.Bool(), d.Bool()}
+	s := state{d.Uvarint(), d.Uvarint(), d.Uvarint(), base{decodePosition(d), d.Varint(), decodeMembers(d)}, d.Bool(), d.Bool()}
+	s.base.roster.departures = decodeDepartures(d)
+	return s
 }
 
 func recordOf(shard int, entry *raftpb.Entry) []byte {

@@ -20,6 +20,7 @@
 //	propose.go            writes, and barriers for strong reads
 //	apply.go              feeding, saving and replacing its machine
 //	roster.go             moving it to another store
+//	leavers.go            remembering a dropped store until it has stopped answering
 //	log.go, record.go     its log, and that log's bytes
 package replica
 
@@ -37,8 +38,8 @@ const (
 	// MaxEntryBytes is the most that one proposal may hold.
 	MaxEntryBytes = 8 << 20
 
-	// LeaverTime is how long a dropped voter is remembered, unless it shows that it knows.
-	LeaverTime = 35 * time.Second
+	// Lease is how long a client may go on trusting a Status that has changed.
+	Lease = 1600 * time.Millisecond
 )
 
 // ErrCorrupt, wrapped in an error of a Machine, has it replaced from a peer.
@@ -87,8 +88,8 @@ type Status struct {
 	// write that was acknowledged before it, give or take MaxSkew.
 	SafeTime int64
 	Problem  string // for people: why it does not serve, or the shard takes no writes
-	// Leaver names a store that the shard is leaving, and that may have had one of
-	// its entries within LeaverTime without knowing that it no longer counts.
+	// Leaver names a store that the shard is leaving, or has left without its
+	// knowing. While there is none, only the three voters can answer for the shard.
 	Leaver string
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -18,6 +17,7 @@ type roster struct {
 	index   uint64 // of the entry that brought it in
 	voters  []string
 	learner string // a store that is catching up to become a voter, if any
+	departures
 }
 
 // idOf returns a store's number in Raft, which keeps 0 and the greatest
@@ -45,7 +45,43 @@ func (r roster) confState() *raftpb.ConfState {
 	return cs
 }
 
+// leaverGone is a change that means nothing to Raft.
+const leaverGone = raftpb.ConfChangeUpdateNode
+
+// after returns the roster that a change leads to.
+func (r roster) after(kind raftpb.ConfChangeType, name string) roster {
+	r.voters = slices.Clone(r.voters)
+	r.leavers = slices.Clone(r.leavers)
+	strike := func() { r.leavers = slices.DeleteFunc(r.leavers, func(l leaver) bool { return l.name == name }) }
+	switch i, last := slices.Index(r.voters, name), len(r.voters)-1; {
+	case kind == raftpb.ConfChangeAddLearnerNode:
+		r.learner = name
+	case kind == raftpb.ConfChangeAddNode:
+		r.voters, r.learner = append(r.voters, name), ""
+		strike()
+	case kind == leaverGone:
+		strike()
+	case name == r.learner:
+		r.learner = ""
+	default:
+		r.voters[i] = r.voters[last]
+		r.voters, r.leavers = r.voters[:last], append(r.leavers, leaver{name, r.index})
+	}
+	return r
+}
+
 func (r roster) encode(e *wire.Encoder) {
+	r.encodeMembers(e)
+	r.departures.encode(e)
+}
+
+func decodeRoster(d *wire.Decoder) roster {
+	r := decodeMembers(d)
+	r.departures = decodeDepartures(d)
+	return r
+}
+
+func (r roster) encodeMembers(e *wire.Encoder) {
 	e.Uvarint(r.index)
 	e.Count(len(r.voters))
 	for _, name := range r.voters {
@@ -54,7 +90,7 @@ func (r roster) encode(e *wire.Encoder) {
 	e.String(r.learner)
 }
 
-func decodeRoster(d *wire.Decoder) roster {
+func decodeMembers(d *wire.Decoder) roster {
 	r := roster{index: d.Uvarint(), voters: make([]string, d.Count())}
 	for i := range r.voters {
 		r.voters[i] = d.String()
@@ -83,30 +119,30 @@ func changeIn(e *raftpb.Entry) (*raftpb.ConfChange, roster, bool) {
 func wishOf(stores []string) uint64 { return xxhash.Sum64String(strings.Join(stores, "\x00")) }
 
 // reshape has the leader take one step towards the stores that the topology
-// wants: add a learner, promote it once it has caught up, then drop the voter
-// that it replaces. The group never has fewer voters than before.
+// wants: add a learner, promote it once it has caught up, drop the voter that it
+// replaces, and forget that one once it has left. The group never has fewer voters than before.
 func (g *Group) reshape() {
 	r := g.log.roster()
 	if g.log.rosterAt(g.log.last().index).index != r.index || g.disputed() {
 		return
 	}
-	switch {
+	switch left := slices.IndexFunc(r.leavers, g.hasLeft); {
+	case left >= 0:
+		g.change(leaverGone, r.leavers[left].name)
 	case r.learner != "" && !slices.Contains(g.wanted, r.learner):
-		g.change(raftpb.ConfChangeRemoveNode, r.learner, roster{voters: r.voters})
+		g.change(raftpb.ConfChangeRemoveNode, r.learner)
 	case r.learner != "":
-		if rep := g.recentReport(r.learner); rep != nil && rep.caughtUp && g.keepsUp(r.learner) {
-			g.change(raftpb.ConfChangeAddNode, r.learner, roster{voters: append(slices.Clone(r.voters), r.learner)})
+		if rep := g.recentReport(r.learner); rep != nil && rep.caughtUp && rep.roster.index == r.index && g.keepsUp(r.learner) {
+			g.change(raftpb.ConfChangeAddNode, r.learner)
 		}
 	case len(r.voters) > len(g.wanted):
-		if i := g.surplus(r); r.voters[i] != g.core.name { // a leader hands over first
-			voters := slices.Clone(r.voters)
-			voters[i] = voters[len(voters)-1]
-			g.change(raftpb.ConfChangeRemoveNode, r.voters[i], roster{voters: voters[:len(voters)-1]})
+		if name := r.voters[g.surplus(r)]; name != g.core.name { // a leader hands over first
+			g.change(raftpb.ConfChangeRemoveNode, name)
 		}
 	default:
 		for _, name := range g.wanted {
 			if rep := g.recentReport(name); !r.votes(name) && rep != nil && !rep.gone {
-				g.change(raftpb.ConfChangeAddLearnerNode, name, roster{voters: r.voters, learner: name})
+				g.change(raftpb.ConfChangeAddLearnerNode, name)
 				return
 			}
 		}
@@ -137,12 +173,14 @@ func (g *Group) surplus(r roster) int {
 	return slices.IndexFunc(r.voters, unwanted)
 }
 
-func (g *Group) change(kind raftpb.ConfChangeType, name string, to roster) {
+func (g *Group) change(kind raftpb.ConfChangeType, name string) {
+	to := g.log.roster().after(kind, name)
+	to.version = max(to.version, g.core.topology.Version)
 	var e wire.Encoder
 	to.encode(&e)
 	// If Raft drops it, the next beat proposes it again.
 	if g.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(idOf(name)), Context: e.B}) == nil {
-		g.logger.Info("moving a replica", "voters", to.voters, "learner", to.learner)
+		g.logger.Info("moving a replica", "voters", to.voters, "learner", to.learner, "leavers", to.leavers)
 	}
 }
 
@@ -163,35 +201,6 @@ func (g *Group) newestRoster() roster {
 		}
 	}
 	return g.heardOf
-}
-
-// A sighting is the last tick at which a store was a voter, and the index of that roster.
-type sighting struct {
-	ticks  int
-	roster uint64
-}
-
-func (g *Group) noteVoters() {
-	maps.DeleteFunc(g.votedAt, func(name string, at sighting) bool {
-		r := g.reportOf(name)
-		knows := r != nil && r.roster.index > at.roster && !r.roster.votes(name)
-		return knows || g.core.ticks-at.ticks > int(LeaverTime/tick)
-	})
-	if r := g.log.roster(); g.caughtUp() { // or the roster may be of long ago
-		for _, name := range r.voters {
-			g.votedAt[name] = sighting{g.core.ticks, r.index}
-		}
-	}
-}
-
-// leaver is Status.Leaver.
-func (g *Group) leaver() (last string) {
-	for name := range g.votedAt {
-		if !slices.Contains(g.wanted, name) || !g.log.roster().votes(name) {
-			last = max(last, name)
-		}
-	}
-	return last
 }
 
 // retire deletes a replica that neither the topology nor the group wants.

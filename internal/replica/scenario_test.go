@@ -191,23 +191,112 @@ func TestAMoveLeavesNoOldGroupToRevive(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 }
 
-func TestADroppedVoterIsRememberedUntilItHasGoneOrIsStale(t *testing.T) {
-	for _, cutOff := range []bool{false, true} {
-		w, a, _, c := busyWorld(t, 1, "d")
-		w.isolate("c", cutOff, cutOff)
-		w.shards = [][]string{{"a", "b", "d"}, w.shards[1], w.shards[2]}
+// dropC moves shard 0 from c to f, which is in its zone.
+func dropC(t *testing.T, cutOff bool) (w *world, a, c *store) {
+	w, a, _, c = busyWorld(t, 1, "d", "e", "f")
+	w.isolate("c", cutOff, cutOff)
+	w.shards = [][]string{{"a", "b", "f"}, w.shards[1], w.shards[2]}
+	for _, s := range w.stores {
+		if s != c || !cutOff {
+			s.readTopology()
+		}
+	}
+	w.until("c is dropped", 20*time.Second, func() bool { return !a.process.group(0).log.roster().votes("c") })
+	return w, a, c
+}
+
+func TestADroppedVoterInReachSoonLetsBackfillsResume(t *testing.T) {
+	w, _, c := dropC(t, false)
+	start := w.time
+	w.until("c stops serving", time.Second, func() bool { return c.process.group(0) == nil || !c.status(0).Serving })
+	stopped := w.time
+	w.untilBackfillsResume(0)
+	require.Less(t, w.time-start, 3*time.Second)
+	require.GreaterOrEqual(t, w.time-stopped, Lease-tick, "a query node may still trust its last report")
+}
+
+func TestADroppedVoterThatIsCutOffHoldsUpBackfills(t *testing.T) {
+	w, a, c := dropC(t, true)
+	w.run(2 * time.Minute)
+	require.True(t, c.status(0).Serving, "c still vouches for the past")
+	require.Equal(t, "c", a.status(0).Leaver)
+	w.isolate("c", false, false)
+	c.readTopology()
+	w.untilBackfillsResume(0)
+}
+
+func TestADroppedVoterIsRememberedThroughRestarts(t *testing.T) {
+	w, _, _ := dropC(t, true)
+	for range 2 { // before the log is cut, and after
+		w.run(time.Second)
+		for _, name := range w.shards[0] {
+			s := w.store(name)
+			s.restartWith(s.disk)
+		}
+		w.run(10 * time.Second)
+		for _, name := range w.shards[0] {
+			require.True(t, w.store(name).status(0).Serving)
+			require.Equal(t, "c", w.store(name).status(0).Leaver)
+		}
+		w.run(time.Minute)
+	}
+}
+
+func TestADroppedVoterMayComeBackEmpty(t *testing.T) {
+	w, _, c := dropC(t, true)
+	c.kill()
+	c.readTopology()
+	c.restartWith(emptyDisk())
+	w.isolate("c", false, false)
+	w.requireHealthy(10 * time.Second)
+}
+
+func TestADroppedVoterThatIsDeadIsForgottenOnceItIsRemoved(t *testing.T) {
+	w, a, c := dropC(t, true)
+	c.kill()
+	w.run(time.Minute)
+	require.Equal(t, "c", a.status(0).Leaver)
+	w.removed = []string{"c"}
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+	w.untilBackfillsResume(0)
+}
+
+func TestATopologyFromBeforeAStoreWasAddedDoesNotRemoveIt(t *testing.T) {
+	w, a, _, c := busyWorld(t, 1, "d", "e", "f")
+	old := &topology.Topology{Shards: w.shards, Nodes: w.latest().Nodes[:3]}
+	move := func(to ...string) {
+		w.shards = [][]string{to, w.shards[1], w.shards[2]}
 		for _, s := range w.stores {
 			s.readTopology()
 		}
-		w.until("c is dropped", 20*time.Second, func() bool { return !a.process.group(0).log.roster().votes("c") })
-		took := w.until("c is forgotten", LeaverTime+time.Second, func() bool { return a.status(0).Leaver == "" })
-		if cutOff {
-			require.True(t, c.status(0).Serving)
-			require.GreaterOrEqual(t, took, LeaverTime-tick)
-		} else {
-			require.Less(t, took, 3*time.Second)
-		}
 	}
+	move("a", "b", "f")
+	w.requireHealthy(20 * time.Second)
+	w.isolate("f", true, true)
+	move("a", "b", "c")
+	a.process.do(func() { a.process.replace(old) })
+	w.run(time.Minute)
+	require.True(t, a.status(0).Leader && c.status(0).Serving)
+	require.Equal(t, "f", a.status(0).Leaver)
+}
+
+func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
+	w := newWorld(t, 1, "d", "e", "f") // idle, so that snapshots are old
+	w.requireHealthy(time.Second)
+	a, f := w.store("a"), w.store("f")
+	w.shards = [][]string{{"a", "b", "f"}, w.shards[1], w.shards[2]}
+	f.readTopology() // so that it learns now how far it must get
+	w.run(10 * time.Second)
+	f.process.stuckAt = w.books[0].filled
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+	w.run(10 * time.Second)
+	require.Equal(t, "f", a.process.group(0).log.roster().learner)
+	f.process.stuckAt = 0
+	w.requireHealthy(20 * time.Second)
 }
 
 func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {

@@ -283,9 +283,9 @@ func (c *chaos) move(*store) {
 }
 
 func (s *store) readTopology() {
-	s.shards = s.world.shards
+	s.layout = s.latest()
 	if p := s.process; p != nil {
-		p.do(func() { require.NoError(s, p.place(s.shards)) })
+		p.do(func() { require.NoError(s, p.place(s.layout)) })
 	}
 }
 
@@ -312,6 +312,9 @@ func (w *world) requireHealthy(limit time.Duration) {
 	w.Helper()
 	w.until("the cluster is healthy", limit, w.healthy)
 	w.untilWritesSucceed()
+	for shard := range w.shards {
+		w.untilBackfillsResume(shard)
+	}
 	for shard, stores := range w.shards {
 		want := w.books[shard].lastAcked()
 		for _, name := range stores {
@@ -333,6 +336,11 @@ func (w *world) untilWritesSucceed() time.Duration {
 		})
 	}
 	return w.time - start
+}
+
+func (w *world) untilBackfillsResume(shard int) {
+	w.Helper()
+	w.until("backfills resume", 3*time.Second, func() bool { return w.confirmed(shard) > 0 })
 }
 
 func (w *world) acked() (counts []int) {

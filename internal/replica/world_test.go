@@ -9,12 +9,14 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/wal/waltest"
 )
 
@@ -34,12 +36,14 @@ type world struct {
 	serial int
 	trace  maphash.Hash // of every delivery and answer
 
-	stores []*store
-	shards [][]string
-	cut    map[[2]string]bool // from, to
-	noise  float64            // the share of messages lost, and of those long delayed
-	books  []*book            // by shard
-	sent   int
+	stores  []*store
+	shards  [][]string
+	removed []string // stores that the topology does not list
+	issued  *topology.Topology
+	cut     map[[2]string]bool // from, to
+	noise   float64            // the share of messages lost, and of those long delayed
+	books   []*book            // by shard
+	sent    int
 }
 
 var traceSeed = maphash.MakeSeed()
@@ -73,7 +77,7 @@ func newWorld(t *testing.T, seed uint64, spares ...string) *world {
 		w.books = append(w.books, &book{states: map[uint64]simState{}})
 	}
 	for _, name := range append([]string{"a", "b", "c"}, spares...) {
-		s := &store{world: w, name: name, disk: emptyDisk(), shards: w.shards}
+		s := &store{world: w, name: name, disk: emptyDisk()}
 		require.NoError(t, found(s.disk.log, name, w.shards))
 		for shard, stores := range w.shards {
 			if slices.Contains(stores, name) {
@@ -81,9 +85,28 @@ func newWorld(t *testing.T, seed uint64, spares ...string) *world {
 			}
 		}
 		w.stores = append(w.stores, s)
+	}
+	w.issued = &topology.Topology{}
+	for _, s := range w.stores {
+		s.readTopology()
 		s.start()
 	}
 	return w
+}
+
+// latest returns the topology, whose version rises with each edit of shards or removed.
+func (w *world) latest() *topology.Topology {
+	t := &topology.Topology{Version: w.issued.Version, Shards: w.shards}
+	for _, s := range w.stores {
+		if !slices.Contains(w.removed, s.name) {
+			t.Nodes = append(t.Nodes, topology.Node{Name: s.name})
+		}
+	}
+	if !reflect.DeepEqual(t, w.issued) {
+		t.Version++
+		w.issued = t
+	}
+	return w.issued
 }
 
 func (w *world) store(name string) *store {
@@ -153,7 +176,7 @@ type store struct {
 	*world
 	name         string
 	disk         disk
-	shards       [][]string // its copy of the topology
+	layout       *topology.Topology // its copy
 	skew         time.Duration
 	excuses      []int
 	process      *process      // nil while it is down
@@ -168,6 +191,7 @@ type process struct {
 	busyUntil time.Duration // syncing, or paused
 	sendsAt   time.Duration // until then, what it sends waits for the CPU
 	inbox     []func()
+	stuckAt   uint64         // if set, its machines can apply nothing from this index on
 	doomed    bool           // the power goes at its next sync
 	owes      map[int]uint64 // by shard: an index that it must have applied to serve
 	transit   map[string]simState
@@ -194,7 +218,7 @@ func (s *store) start() {
 			panic(errPowerCut)
 		}
 	}
-	if err := p.core.start(s.disk.log, simLogBytes, s.shards); err != nil {
+	if err := p.core.start(s.disk.log, simLogBytes, s.layout); err != nil {
 		s.check(s.disk.log.FailSync, "%s cannot start: %v", s.name, err)
 		return
 	}

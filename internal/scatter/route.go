@@ -32,9 +32,7 @@ func routes(view *feed.View, wide bool) []route {
 			if i < fit {
 				i = (i + turn) % fit
 			}
-			if !holders[i].Former {
-				names = append(names, holders[i].Store)
-			}
+			names = append(names, holders[i].Store)
 		}
 		all[shard] = route{shard, names[from:]}
 	}

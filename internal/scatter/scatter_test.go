@@ -282,15 +282,6 @@ func TestALargeFragmentTravelsOnce(t *testing.T) {
 	})
 }
 
-func TestAFormerHolderIsNeverAsked(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := start(t, 3, unless(failing(failure.Unavailable), func(store int) bool { return store != 2 }))
-		c.view.Shards[1][2] = feed.Holder{Store: "store-2", Former: true}
-		_, err := c.run(t.Context(), 1)
-		require.ErrorContains(t, err, "vouch for shard 1 (")
-	})
-}
-
 // The first store is paused until its hedge has begun, and answers only once that has ended.
 func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

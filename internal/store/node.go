@@ -69,7 +69,7 @@ func Open(config Config) (*Node, error) {
 	n.raft, err = replica.Start(replica.Config{
 		Name:       config.Name,
 		Dir:        RaftDir(config.Dir),
-		Shards:     config.Topology.Shards,
+		Topology:   config.Topology,
 		Open:       n.openMachine,
 		Peers:      config.Peers,
 		Server:     config.Server,
@@ -138,7 +138,7 @@ func (n *Node) SetTopology(t *topology.Topology) error {
 	if len(t.Shards) != len(first.Shards) {
 		return errShardCount(len(first.Shards), len(t.Shards))
 	}
-	n.raft.Place(t.Shards)
+	n.raft.Place(t)
 	return nil
 }
 

@@ -20,8 +20,8 @@ const (
 	methodApplied = "applied"
 )
 
-// A dropped replica must be out of use before backfills go on without it, whatever the clocks say.
-const _ = uint64(replica.LeaverTime - feed.LeaverLag - 4*replica.MaxSkew)
+// A replica that has left must be waited out for as long as a query node trusts its last report.
+const _ = uint64(replica.Lease - feed.Lease)
 
 func (n *Node) serveWrites() {
 	n.config.Server.Handle(methodWrite, n.handleWrite)
@@ -148,16 +148,23 @@ func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error
 // leaverWait is ample for a store that is in reach to hear that it was dropped, and say so.
 const leaverWait = 5 * time.Second
 
-// awaitLeaver returns once no store that the caller may not know of can answer for the shard.
+// awaitLeaver returns once r is one of just three replicas that can answer for the shard.
 func awaitLeaver(ctx context.Context, r *shard.Replica) error {
 	ctx, cancel := context.WithTimeout(ctx, leaverWait)
 	defer cancel()
-	for name := r.Status().Leaver; name != ""; name = r.Status().Leaver {
+	for {
+		s := r.Status()
+		if !s.Serving {
+			return failure.New(failure.Unavailable, "it has stopped serving the shard: %s", s.Problem)
+		}
+		if s.Leaver == "" {
+			return nil
+		}
 		select {
 		case <-time.After(leaverWait / 100):
 		case <-ctx.Done():
-			return failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it", name)
+			return failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it: let that store run with the current topology "+
+				"until it has let go, or stop it for good and run `fanout rebalance --remove %[1]s`", s.Leaver)
 		}
 	}
-	return nil
 }

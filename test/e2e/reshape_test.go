@@ -115,6 +115,28 @@ func TestGrowAndRetireUnderLoad(t *testing.T) {
 	})
 }
 
+// A paused store stands for one that is cut off: nobody can tell that it will not answer again.
+func TestBackfillWaitsForADroppedStoreUntilItIsRemoved(t *testing.T) {
+	c := harness.Up(t, "--stores", "3")
+	path := filepath.Join(c.Dir, launch.TopologyFile)
+	rebalance := []string{harness.Program("fanout"), "rebalance", "--topology", path}
+	backfill := func() harness.Response { return c.Backfill(harness.Sample(time.Now().Add(-24*time.Hour), 1, "old")) }
+	c.Signal(syscall.SIGSTOP, "store-2")
+	harness.MustRun(t, append(rebalance, "--retire", "store-2", "--add", fmt.Sprintf("store-3,c,%s,%s", harness.FreeAddress(t), harness.FreeAddress(t)))...)
+	harness.Start(t, harness.Program("fanout"), "store", "--name", "store-3", "--topology", path, "--data", filepath.Join(c.Dir, "store-3"), "--memory-limit", "1GiB")
+	harness.Eventually(t, func() error {
+		r := backfill()
+		require.Equal(t, 503, r.Code, r.Body)
+		if !strings.Contains(r.Body, "fanout rebalance --remove store-2") {
+			return errors.New("the error does not name the remedy: " + r.Body)
+		}
+		return nil
+	})
+	c.Signal(syscall.SIGKILL, "store-2")
+	harness.MustRun(t, append(rebalance, "--remove", "store-2")...)
+	harness.Eventually(t, func() error { return backfill().Err() })
+}
+
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	c := harness.Up(t, "--stores", "3")
 	stop := witness(t, c)
