@@ -45,7 +45,8 @@ That last order was real: two hand-written queries gave `{}` on one run and `{__
 where annotations could vary, are closed, and the fuzzer excuses none of them.
 
 - At an instant the engine keeps the order of series. So in a whole tree a hook now runs each binary operator, sum and
-  `label_replace` as an instant query for each sorted step. That costs an engine's start-up a step, in these corners only.
+  `label_replace` as an instant query for each sorted step. These corners pay for it, and nothing else does: for 1,000 series at
+  501 steps, in one run on a shared core, a sum of a division went from 0.8 s to 3.1 s, and a `label_replace` from 0.06 s to 1.0 s.
 - If the partitions of a stage raise rivals inside a subquery, the stage runs in one piece, and may then meet a budget. Carrying each
   inner step in the annotation would have kept the pieces, at inner times outer steps of memory; it was not built.
 - Dividing custom buckets by zero leaves NaN as their zero count, on which `count_values` panics unless an operator has copied the

@@ -170,7 +170,7 @@ func unplaced(notes []string) (bare []string) {
 // rivalError matches Prometheus's run-time errors, any of which may come first.
 var rivalError = regexp.MustCompile(`^(found duplicate series for the match group .* on one side` +
 	`|multiple matches for labels: (many-to-one matching must be explicit .*|grouping labels must ensure unique matches)` +
-	`|vector cannot contain metrics with the same labelset` +
+	`|vector cannot contain metrics with the same labelset|histograms with custom buckets have no zero bucket` +
 	`|(Parameter|Ratio) value is NaN|Scalar value .* (over|under)flows int64` +
 	`|invalid ((smoothing|trend) factor|regular expression|(source |destination )?label name).*` +
 	`|found duplicate series for info metric.*|info sample should be float|this should be an info metric.*` +
