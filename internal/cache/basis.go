@@ -27,6 +27,9 @@ type basis struct {
 	grace time.Duration
 }
 
+// noBasis is that of a value into which nothing has gone yet.
+func noBasis(now time.Time) basis { return basis{asOf: math.MaxInt64, since: now} }
+
 func (b basis) and(other basis) basis {
 	if other.since.Before(b.since) {
 		b.since = other.since
@@ -45,7 +48,7 @@ type record struct {
 type recordKey struct{}
 
 func withRecord(ctx context.Context) (context.Context, *record) {
-	r := &record{basis: basis{asOf: math.MaxInt64, since: time.Now()}}
+	r := &record{basis: noBasis(time.Now())}
 	return context.WithValue(ctx, recordKey{}, r), r
 }
 

@@ -1,7 +1,7 @@
 // Package cache keeps the values of subexpressions, step by step.
 //
-// It never guesses from a step's age that the step is final. Each table
-// records how far the shards had got when it was computed, the feed says which
+// It never guesses from a step's age that the step is final. Each stretch of
+// steps records how far the shards had got when it was computed, the feed says which
 // sample times were written since, and only the steps that read those times
 // are computed again. Losing the cache costs nothing but time.
 package cache
@@ -93,9 +93,9 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	s := slotOf(key, g)
 	for waits := 0; ; {
 		old := c.find(s, g)
-		if old != nil && old.answers(r, key, g) {
+		if b, ok := old.answers(r, key, g); ok {
 			c.steps.WithLabelValues("reused").Add(float64(g.Len))
-			restOn(ctx, old.basisFor(r, key, g))
+			restOn(ctx, b)
 			return old.table.Pick(g), g.Len, nil
 		}
 		f, mine := c.board(s, g, waits < maxWaits)
@@ -124,15 +124,15 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 }
 
 func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Grid, old *track, compute Compute) (*steps.Table, int, error) {
-	fresh, computed, err := old.renew(ctx, r, key, g, compute)
+	n, err := old.renew(ctx, r, key, g, compute)
 	if err != nil {
 		return nil, 0, err
 	}
-	c.keep(slotOf(key, g), fresh)
-	c.steps.WithLabelValues("reused").Add(float64(g.Len - computed))
-	c.steps.WithLabelValues("computed").Add(float64(computed))
-	restOn(ctx, fresh.basis)
-	return fresh.table.Pick(g), g.Len - computed, nil
+	c.steps.WithLabelValues("reused").Add(float64(g.Len - n.computed))
+	c.steps.WithLabelValues("computed").Add(float64(n.computed))
+	restOn(ctx, n.basis)
+	fresh := c.update(slotOf(key, g), func(t *track) *track { return t.with(n, r, key) })
+	return fresh.table.Pick(g), g.Len - n.computed, nil
 }
 
 // find returns the slot's track if it has any step of g, or else a track of

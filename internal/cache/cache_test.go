@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/wire"
 )
 
 // A world is a cluster whose only expression counts the samples in a window.
@@ -110,6 +111,62 @@ func TestOnlyNewAndTouchedStepsAreComputed(t *testing.T) {
 		require.Equal(t, 0, w.computes(t, steps.Range(20, 1020, 10)), "which left the long one whole")
 		w.write(501, false)
 		require.Equal(t, 3, w.computes(t, steps.Range(20, 1020, 10)), "a late write")
+	})
+}
+
+func TestAShortRangeKeepsWhatLiesBeyondALateWrite(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.computes(t, steps.Range(0, 1000, 10))
+		for now := int64(1010); now <= 1200; now += 10 {
+			w.write(now-299, false)
+			require.Equal(t, 1, w.computes(t, steps.Range(now-100, now, 10)))
+		}
+		require.Equal(t, 22, w.computes(t, steps.Range(200, 1200, 10)), "the steps that read the late writes")
+		require.Len(t, w.find(slotOf(plan.Key{Text: "outer"}, steps.Range(200, 1200, 10)), steps.Range(200, 1200, 10)).stretches, 1)
+	})
+}
+
+func TestGapsThatAreFilledSideBySideAreBothKept(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.latency = time.Second
+		w.ask(t, g)
+		w.write(301, true)
+		w.write(701, true)
+		require.Equal(t, 6, w.computes(t, g))
+		table, reused, err := w.Reuse(t.Context(), w.reader(), count, g, w.compute)
+		require.NoError(t, err)
+		require.Equal(t, w.truth(g), table)
+		require.Equal(t, g.Len, reused, "for another query with the same aggregation")
+	})
+}
+
+// Each step has a basis of its own, also once it has moved to another node.
+func TestNoStepIsStaleForLongerThanTheGrace(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for seed := range uint64(100) {
+			random, w, other := rand.New(rand.NewPCG(seed, 1)), newWorld(), New(1<<30, nil)
+			w.latency = 50 * time.Millisecond
+			var written []time.Time // beside w.changes
+			for range 100 {
+				time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+				w.write(random.Int64N(1000), false)
+				written = slices.Insert(written, 0, time.Now())
+				start := random.Int64N(40) * 20
+				g := steps.Range(start, start+random.Int64N(600), 10+10*random.Int64N(2))
+				var e wire.Encoder
+				if outer := (plan.Key{Text: "outer"}); random.IntN(8) == 0 && w.Export(&e, outer, g) {
+					require.NoError(t, other.Import(wire.NewDecoder(e.B), outer, time.Now()))
+					w.Cache, other = other, w.Cache
+				}
+				recent := slices.IndexFunc(append(written, time.Time{}), func(at time.Time) bool { return time.Since(at) >= maxGrace })
+				least, most := (&world{changes: w.changes[recent:]}).truth(g), w.truth(g)
+				for i, v := range w.ask(t, g).Rows[0].Floats {
+					require.True(t, least.Rows[0].Floats[i] <= v && v <= most.Rows[0].Floats[i], "seed %d", seed)
+				}
+			}
+		}
 	})
 }
 

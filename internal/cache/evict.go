@@ -13,15 +13,32 @@ const (
 	trackOverhead  = 400 // bytes
 )
 
-// keep makes t the slot's track.
-func (c *Cache) keep(s slot, t *track) {
+// update replaces a slot's track, or its lack of one, with what next makes of it.
+// Other steps of the track may be renewed meanwhile, and then next runs again.
+func (c *Cache) update(s slot, next func(*track) *track) *track {
+	const tries = 3 // after which only this work goes uncached
+	for try := 1; ; try++ {
+		c.mu.Lock()
+		old := c.tracks[s]
+		c.mu.Unlock()
+		if t := next(old); c.swap(s, old, t) || try == tries {
+			return t
+		}
+	}
+}
+
+// swap makes t the slot's track, if it is small enough. It fails if old no longer is.
+func (c *Cache) swap(s slot, old, t *track) bool {
 	t.size, t.used = t.table.Size()+int64(len(s.text))+trackOverhead, time.Now()
 	if t.size > c.limit/largestShare {
-		return
+		return true
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if old := c.tracks[s]; old != nil {
+	if c.tracks[s] != old {
+		return false
+	}
+	if old != nil {
 		t.uses = old.uses
 		c.remove(s)
 	}
@@ -33,6 +50,7 @@ func (c *Cache) keep(s slot, t *track) {
 	if s.aligned {
 		c.stepsOf[s.text] = append(c.stepsOf[s.text], s.step)
 	}
+	return true
 }
 
 func (c *Cache) remove(s slot) {

@@ -17,7 +17,8 @@ import (
 func (c *Cache) Holds(r Reader, key plan.Key, g steps.Grid) (mostly, wholly bool) {
 	s := slotOf(key, g)
 	if t := c.find(s, g); t != nil && most(t.table.Grid, g) {
-		return true, t.answers(r, key, g)
+		_, wholly = t.answers(r, key, g)
+		return true, wholly
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -33,24 +34,33 @@ func (c *Cache) Export(e *wire.Encoder, key plan.Key, g steps.Grid) bool {
 	}
 	table := t.table.Pick(t.table.Grid.Within(g))
 	e.B = slices.Grow(e.B, int(table.Size()))
-	e.Varint(t.asOf)
-	for _, d := range [...]time.Duration{time.Since(t.since), t.grace, t.cost} {
-		e.Varint(int64(d))
-	}
 	table.Encode(e)
+	e.Varint(int64(t.cost))
+	stretches := slices.Collect(t.within(g))
+	e.Count(len(stretches))
+	for _, s := range stretches {
+		s.grid.Encode(e)
+		e.Varint(s.asOf)
+		e.Varint(int64(time.Since(s.since)))
+		e.Varint(int64(s.grace))
+	}
 	return true
 }
 
 // Import keeps what another node's Export wrote, at some time after asked.
 func (c *Cache) Import(d *wire.Decoder, key plan.Key, asked time.Time) error {
 	duration := func() time.Duration { return time.Duration(d.Varint()) }
-	t := &track{
-		basis: basis{asOf: d.Varint(), since: asked.Add(-duration()), grace: duration()},
-		cost:  duration(), table: steps.DecodeTable(d),
+	t := &track{table: steps.DecodeTable(d), cost: duration()}
+	for range d.Count() {
+		s := stretch{steps.DecodeGrid(d), basis{asOf: d.Varint(), since: asked.Add(-duration()), grace: duration()}}
+		if s.grid.Step != t.table.Grid.Step || t.table.Grid.Within(s.grid) != s.grid {
+			d.Fail(wire.ErrMalformed)
+		}
+		t.stretches = append(t.stretches, s)
 	}
 	if err := d.Finish(); err != nil {
 		return err
 	}
-	c.keep(slotOf(key, t.table.Grid), t)
+	c.update(slotOf(key, t.table.Grid), func(*track) *track { return t })
 	return nil
 }

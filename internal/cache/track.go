@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/steps"
 )
@@ -20,11 +19,13 @@ const (
 	spareSteps = 2
 )
 
-// A track is one expression over a run of steps.
+// A track is one expression over a run of steps. Ranges of any length share
+// it, and each brings only its own steps up to date.
 type track struct {
 	table *steps.Table
-	basis
-	cost time.Duration // the longest that any of it took to compute
+	// stretches are in order and share no step. The table's other steps are holes.
+	stretches []stretch
+	cost      time.Duration // the longest that any of it took to compute
 
 	// Cache.mu guards the rest.
 	size int64
@@ -34,112 +35,125 @@ type track struct {
 
 func (t *track) overlaps(g steps.Grid) bool { return t != nil && t.table.Grid.Within(g).Len > 0 }
 
-// touched yields each change that the track may lack, with the steps of g,
-// from up to but not including to, that read its sample times.
-func (t *track) touched(r Reader, key plan.Key, g steps.Grid) iter.Seq2[feed.Change, [2]int] {
-	return func(yield func(feed.Change, [2]int) bool) {
-		for _, c := range r.View.Changes.Since(t.asOf) {
-			// Clamped first, since a change may span all of time.
-			first := min(max(c.MinT, g.Start-key.Back-1), g.End()+key.Ahead+1) - key.Ahead
-			last := min(max(c.MaxT, g.Start-key.Back-1), g.End()+key.Ahead+1) + key.Back
-			if from, to := g.Between(first, last); from < to && !yield(c, [2]int{from, to}) {
+// within yields what the track, which may be nil, has of g.
+func (t *track) within(g steps.Grid) iter.Seq[stretch] {
+	return func(yield func(stretch) bool) {
+		if t == nil {
+			return
+		}
+		for _, s := range t.stretches {
+			if s.grid = s.grid.Within(g); s.grid.Len > 0 && !yield(s) {
 				return
 			}
 		}
 	}
 }
 
-// answers reports whether the track can stand for all of g as it is.
-func (t *track) answers(r Reader, key plan.Key, g steps.Grid) bool {
-	if t.table.Grid.Within(g) != g {
-		return false
-	}
-	young := r.Arrived.Sub(t.since) < t.grace && t.asOf >= r.Demand.SafeTime
-	for c := range t.touched(r, key, g) {
-		// A backfill shows at once, and so does all that the seal claims.
-		if !young || c.Backfill || c.MinT <= r.View.Seal {
-			return false
+// answers reports whether the track can stand for all of g as it is, and on what basis.
+func (t *track) answers(r Reader, key plan.Key, g steps.Grid) (basis, bool) {
+	whole, lacks := noBasis(r.Arrived), g.Len
+	for s := range t.within(g) {
+		b, ok := s.serves(r, key)
+		if !ok {
+			return basis{}, false
 		}
+		whole, lacks = whole.and(b), lacks-s.grid.Len
 	}
-	return true
+	return whole, lacks == 0
 }
 
-// basisFor is the basis of the steps of g.
-func (t *track) basisFor(r Reader, key plan.Key, g steps.Grid) basis {
-	for range t.touched(r, key, g) {
-		return t.basis
-	}
-	return t.confirmed(r)
+// A renewal is a stretch that is up to date, in parts that are not joined yet.
+type renewal struct {
+	stretch
+	parts    []*steps.Table
+	computed int // steps
+	cost     time.Duration
 }
 
-// confirmed is the basis of the steps that no change in the reader's view touches.
-func (t *track) confirmed(r Reader) basis {
-	return basis{asOf: max(t.asOf, r.View.Heard), since: r.Arrived, grace: t.grace}
-}
-
-// renew returns a track that has all of g, and how many steps it computed. It
-// keeps the untouched steps of t, which may be nil.
-func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (*track, int, error) {
+// renew brings g up to date. It keeps the untouched steps of t, which may be nil.
+func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (renewal, error) {
 	started := time.Now()
 	ctx, record := withRecord(ctx)
-	fresh := &track{}
-	extent, missing := g, slices.Repeat([]bool{true}, g.Len)
-	if t != nil {
-		extent, missing = t.salvage(r, key, g)
-		fresh.cost = t.cost
+	missing := slices.Repeat([]bool{true}, g.Len)
+	for s := range t.within(g) {
+		for part, clean := range s.sift(r, key) {
+			if clean {
+				clear(missing[g.Index(part.grid.Start):][:part.grid.Len])
+				part.grace = 0 // the new steps set it
+				restOn(ctx, part.basis)
+			}
+		}
 	}
 
 	gaps := runs(missing, true)
 	if len(gaps) > maxGaps {
 		gaps = [][2]int{{gaps[0][0], gaps[len(gaps)-1][1]}}
 	}
-	parts, computed := make([]*steps.Table, len(gaps)), 0
+	n := renewal{parts: make([]*steps.Table, len(gaps))}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, gap := range gaps {
-		computed += gap[1] - gap[0]
-		fill(missing[gap[0]:gap[1]], true)
+		n.computed += gap[1] - gap[0]
+		for step := gap[0]; step < gap[1]; step++ {
+			missing[step] = true
+		}
 		group.Go(func() (err error) {
-			parts[i], err = compute(groupCtx, extent.Slice(gap[0], gap[1]))
+			n.parts[i], err = compute(groupCtx, g.Slice(gap[0], gap[1]))
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, 0, err
+		return renewal{}, err
 	}
 	for _, kept := range runs(missing, false) {
-		parts = append(parts, t.table.Pick(extent.Slice(kept[0], kept[1])))
-		restOn(ctx, basis{asOf: t.confirmed(r).asOf, since: r.Arrived}) // the new steps set the grace
+		n.parts = append(n.parts, t.table.Pick(g.Slice(kept[0], kept[1])))
 	}
-
-	fresh.table, fresh.basis = steps.Join(extent, parts...), record.basis
-	fresh.cost = max(fresh.cost, time.Since(started))
-	return fresh, computed, nil
+	if n.stretch, n.cost = (stretch{g, record.basis}), time.Since(started); t != nil {
+		n.cost = max(n.cost, t.cost)
+	}
+	return n, nil
 }
 
-// salvage returns the grid of the next track, which is g and perhaps some
-// untouched steps of t on either side, and which of its steps t cannot supply.
-func (t *track) salvage(r Reader, key plan.Key, g steps.Grid) (extent steps.Grid, missing []bool) {
+// with returns a track that has the renewal, and what t, which may be nil, has on either side of it.
+func (t *track) with(n renewal, r Reader, key plan.Key) *track {
+	g := n.grid
+	if !t.overlaps(g) || g.Step == 0 {
+		return &track{table: steps.Join(g, n.parts...), stretches: []stretch{n.stretch}, cost: n.cost}
+	}
 	// A short query leaves a long track whole, but sliding does not grow it.
-	margin := 0
-	if have := t.table.Grid; have.Step == g.Step && g.Step > 0 {
-		margin = max(have.Len-g.Len, spareSteps)
-	}
-	extent = g.Slice(-margin, g.Len+margin)
-	missing = slices.Repeat([]bool{true}, extent.Len)
-	have := t.table.Grid.Within(extent)
-	fill(missing[extent.Index(have.Start):][:have.Len], false)
-	for _, span := range t.touched(r, key, extent) {
-		fill(missing[span[0]:span[1]], true)
-	}
+	have := t.table.Grid
+	margin := max(have.Len-g.Len, spareSteps)
+	ahead := min(max(g.Index(have.End())+1-g.Len, 0), margin)
+	behind := min(max(-g.Index(have.Start), 0), margin-ahead)
 
-	from, to := margin, margin+g.Len
-	for to < extent.Len && !missing[to] {
-		to++
+	before, after := t.salvage(r, key, g.Slice(-behind, 0)), t.salvage(r, key, g.Slice(g.Len, g.Len+ahead))
+	parts := slices.Clone(n.parts)
+	for _, s := range slices.Concat(before, after) {
+		parts = append(parts, t.table.Pick(s.grid))
 	}
-	for from > to-g.Len-margin && !missing[from-1] {
-		from--
+	return &track{
+		table:     steps.Join(g.Slice(-behind, g.Len+ahead), parts...),
+		stretches: slices.Concat(before, []stretch{n.stretch}, after),
+		cost:      max(n.cost, t.cost),
 	}
-	return extent.Slice(from, to), missing[from:to]
+}
+
+// salvage returns the stretches of g that may still be served, with clean neighbours joined.
+func (t *track) salvage(r Reader, key plan.Key, g steps.Grid) (kept []stretch) {
+	var open *stretch // the last, if it is clean
+	for s := range t.within(g) {
+		for part, clean := range s.sift(r, key) {
+			switch {
+			case clean && open != nil && open.grid.At(open.grid.Len) == part.grid.Start:
+				open.grid.Len, open.basis = open.grid.Len+part.grid.Len, open.and(part.basis)
+			case clean:
+				kept = append(kept, part)
+				open = &kept[len(kept)-1]
+			case part.young(r):
+				kept, open = append(kept, part), nil
+			}
+		}
+	}
+	return kept
 }
 
 // runs returns the longest spans, from up to but not including to, in which
@@ -155,10 +169,4 @@ func runs(flags []bool, want bool) (spans [][2]int) {
 		}
 	}
 	return spans
-}
-
-func fill(flags []bool, with bool) {
-	for i := range flags {
-		flags[i] = with
-	}
 }

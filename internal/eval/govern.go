@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/partial"
 	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 // Nearly all fragments are small, and asking first would double their cost. So
@@ -25,6 +26,15 @@ const (
 	// blindWave is how many shards at once answer a fragment of unknown size.
 	blindWave = 6
 )
+
+// trusted returns the points that a fragment may have on trust. Over a few steps,
+// finding a series costs more than its points do, and a store's memo has most of those.
+func trusted(g steps.Grid) int64 {
+	if g.Len > memoSteps {
+		return trustedPoints
+	}
+	return trustedPoints * int64(max(g.Len/8, 1))
+}
 
 // A governor is a Cluster that holds one request to its budgets.
 type governor struct {
@@ -59,7 +69,7 @@ func oversize(err error) bool { return failure.KindOf(err) == failure.Oversize }
 // Scatter runs f, or fails with tooLarge.
 func (g *governor) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
 	f.Allowance = plan.Allowance{
-		Series: g.share(g.limits.Series), Points: g.share(min(g.limits.Points, trustedPoints)), Bytes: g.share(g.whole()),
+		Series: g.share(g.limits.Series), Points: g.share(min(g.limits.Points, trusted(f.Grid))), Bytes: g.share(g.whole()),
 	}
 	merged, err := g.Cluster.Scatter(ctx, f)
 	switch {
@@ -148,7 +158,7 @@ func (g *governor) heavy(ctx context.Context, f *plan.Fragment, work budget.Work
 		}
 		defer leave()
 	}
-	f.Heavy = work.Points > trustedPoints
+	f.Heavy = work.Points > trusted(f.Grid)
 	return g.Cluster.Scatter(ctx, f)
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// memoSteps is the longest grid that is remembered. Over more, a kernel costs about as little
 	// as looking up its results.
-	memoSteps = 8
+	memoSteps = 48
 	pageCells = 32
 )
 

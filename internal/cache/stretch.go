@@ -1,0 +1,77 @@
+package cache
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// A stretch is neighbouring steps that have one basis.
+type stretch struct {
+	grid steps.Grid
+	basis
+}
+
+// touched yields each change that the stretch may lack, with its steps, from
+// up to but not including to, that read the change's sample times.
+func (s stretch) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
+	return func(yield func(feed.Change, [2]int) bool) {
+		g := s.grid
+		for _, c := range r.View.Changes.Since(s.asOf) {
+			// Clamped first, since a change may span all of time.
+			first := min(max(c.MinT, g.Start-key.Back-1), g.End()+key.Ahead+1) - key.Ahead
+			last := min(max(c.MaxT, g.Start-key.Back-1), g.End()+key.Ahead+1) + key.Back
+			if from, to := g.Between(first, last); from < to && !yield(c, [2]int{from, to}) {
+				return
+			}
+		}
+	}
+}
+
+// serves reports whether the reader may have the stretch as it is, and on what basis.
+func (s stretch) serves(r Reader, key plan.Key) (basis, bool) {
+	b := s.confirmed(r)
+	for c := range s.touched(r, key) {
+		// A backfill shows at once, and so does all that the seal claims.
+		if !s.young(r) || c.Backfill || c.MinT <= r.View.Seal {
+			return basis{}, false
+		}
+		b = s.basis
+	}
+	return b, true
+}
+
+func (b basis) young(r Reader) bool {
+	return r.Arrived.Sub(b.since) < b.grace && b.asOf >= r.Demand.SafeTime
+}
+
+// confirmed is the basis of steps that no change in the reader's view touches.
+func (b basis) confirmed(r Reader) basis {
+	return basis{asOf: max(b.asOf, r.View.Heard), since: r.Arrived, grace: b.grace}
+}
+
+// sift yields all of the stretch in order, and for each part whether it is clean of changes.
+func (s stretch) sift(r Reader, key plan.Key) iter.Seq2[stretch, bool] {
+	return func(yield func(stretch, bool) bool) {
+		clean := slices.Repeat([]bool{true}, s.grid.Len)
+		for _, span := range s.touched(r, key) {
+			clear(clean[span[0]:span[1]])
+		}
+		for from, to := 0, 1; from < len(clean); to++ {
+			if to < len(clean) && clean[to] == clean[from] {
+				continue
+			}
+			part := stretch{s.grid.Slice(from, to), s.basis}
+			if clean[from] {
+				part.basis = s.confirmed(r)
+			}
+			if !yield(part, clean[from]) {
+				return
+			}
+			from = to
+		}
+	}
+}
