@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"hash/maphash"
 	"iter"
 	"math"
 	"math/bits"
@@ -218,6 +219,26 @@ func (s *Side) Match(signature []byte) iter.Seq[Row] {
 			}
 		}
 	}
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+// Fingerprint is the same for two sides, within one process, if they have the same
+// rows for the signatures with these hashes, which must be sorted and distinct.
+func (s *Side) Fingerprint(hashes []uint32) (sum uint64) {
+	for len(hashes) > 0 {
+		bucket, n := bucketOf(hashes[0], s.buckets()), 1
+		for n < len(hashes) && bucketOf(hashes[n], s.buckets()) == bucket {
+			n++
+		}
+		for row, b := range each(s.bucket(bucket)) {
+			if slices.Contains(hashes[:n], Hash(row.Signature)) {
+				sum += maphash.Bytes(fingerprintSeed, b)
+			}
+		}
+		hashes = hashes[n:]
+	}
+	return sum
 }
 
 // Narrow returns a side that has at least the rows whose signatures have these

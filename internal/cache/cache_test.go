@@ -127,6 +127,23 @@ func TestAShortRangeKeepsWhatLiesBeyondALateWrite(t *testing.T) {
 	})
 }
 
+func TestALateSendersGapRepeats(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const step, hour = 15_000, 3_600_000
+		w, asked := newWorld(), map[steps.Grid]int{}
+		w.computes(t, steps.Range(0, 2*hour, step))
+		for late := int64(hour); late < hour+2*tile; late += step {
+			w.write(late, false)
+			_, _, err := w.Reuse(t.Context(), w.reader(), count, steps.Range(0, 2*hour, step), func(ctx context.Context, g steps.Grid) (*steps.Table, error) {
+				asked[g]++
+				return w.compute(ctx, g)
+			})
+			require.NoError(t, err)
+		}
+		require.Equal(t, map[steps.Grid]int{{Start: hour, Step: step, Len: 20}: 20, {Start: hour + tile, Step: step, Len: 20}: 20}, asked)
+	})
+}
+
 func TestGapsThatAreFilledSideBySideAreBothKept(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, g := newWorld(), steps.Range(0, 1000, 10)

@@ -17,6 +17,8 @@ const (
 	maxGaps = 3
 	// spareSteps are kept behind a sliding window, for clients that lag.
 	spareSteps = 2
+	// tile is in milliseconds.
+	tile = 5 * 60_000
 )
 
 // A track is one expression over a run of steps. Ranges of any length share
@@ -85,6 +87,7 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		}
 	}
 
+	widen(missing, g)
 	gaps := runs(missing, true)
 	if len(gaps) > maxGaps {
 		gaps = [][2]int{{gaps[0][0], gaps[len(gaps)-1][1]}}
@@ -93,9 +96,7 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, gap := range gaps {
 		n.computed += gap[1] - gap[0]
-		for step := gap[0]; step < gap[1]; step++ {
-			missing[step] = true
-		}
+		fill(missing[gap[0]:gap[1]])
 		group.Go(func() (err error) {
 			n.parts[i], err = compute(groupCtx, g.Slice(gap[0], gap[1]))
 			return err
@@ -154,6 +155,28 @@ func (t *track) salvage(r Reader, key plan.Key, g steps.Grid) (kept []stretch) {
 		}
 	}
 	return kept
+}
+
+// widen rounds the gaps in the middle of g outward to whole tiles. A late sender's
+// gap slides with the clock, and stores have little to do only if a fragment repeats.
+func widen(missing []bool, g steps.Grid) {
+	if g.Step == 0 || g.Step > tile/2 {
+		return
+	}
+	tileSteps, gaps := tile/g.Step, runs(missing, true)
+	for i, gap := range gaps {
+		sinceTile := func(step int) int { return int((g.At(step)/g.Step%tileSteps + tileSteps) % tileSteps) }
+		from, to := gap[0]-sinceTile(gap[0]), gap[1]-1-sinceTile(gap[1]-1)+int(tileSteps)
+		if from >= 0 && to < g.Len && (i+1 == len(gaps) || to < gaps[i+1][0]) {
+			fill(missing[from:to])
+		}
+	}
+}
+
+func fill(flags []bool) {
+	for i := range flags {
+		flags[i] = true
+	}
 }
 
 // runs returns the longest spans, from up to but not including to, in which

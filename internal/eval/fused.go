@@ -27,8 +27,12 @@ import (
 // which two series could end up with the same labels.
 var errUnfit = errors.New("the kernels cannot run this")
 
-// pointsBetweenChecks is how much is evaluated before the context is looked at again.
-const pointsBetweenChecks = 1 << 15
+const (
+	// pointsBetweenChecks is how much is evaluated before the context is looked at again.
+	pointsBetweenChecks = 1 << 15
+	// pointsToFind is what it costs to find a series' samples, in points.
+	pointsToFind = 32
+)
 
 // A fused scan takes each series from its chunks into the partial in one go,
 // through a row that stays in the processor's cache.
@@ -46,18 +50,19 @@ type fused struct {
 	grouping     []string                  // if grouped
 	joinedGroups map[string]partial.Handle // by a series' values for grouping, then the side's
 	matched      bool                      // a series has reached the join
+	settling     *settled                  // if not nil, it notes the signatures of those
 }
 
 // A workspace is what one fused scan leaves for the next.
 type workspace struct {
-	reader      samples.Reader
-	kernel      kernel.Scratch
-	recall      recall
-	row, joined []float64
-	handles     []partial.Handle // by class; -1 until it has a sample
-	signature   []byte
-	behind      []samples.ID
-	key         wire.Encoder
+	reader       samples.Reader
+	kernel       kernel.Scratch
+	recall       recall
+	row, joined  []float64
+	handles      []partial.Handle // by class; -1 until it has a sample
+	signature    []byte
+	picks, ahead []int32 // places in a selection
+	key          wire.Encoder
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -66,7 +71,7 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 const largestPooled = 512 << 10
 
 func (w *workspace) size() int64 {
-	return w.kernel.Size() + int64(16*cap(w.row)+16*cap(w.reader.T)+4*cap(w.handles)+4*cap(w.behind))
+	return w.kernel.Size() + int64(16*cap(w.row)+16*cap(w.reader.T)+4*cap(w.handles)+4*cap(w.picks)+4*cap(w.ahead))
 }
 
 func (w *workspace) recycle() {
@@ -157,16 +162,24 @@ func (f *fused) runShard(ctx context.Context, shard Shard) error {
 	g := f.fragment.Grid
 	g.Start -= f.offset
 	f.reader.Reset(view, g.Start-f.width+1, g.End())
-	f.recall.open(shard.Memo, view, f.pipeline, g)
-	defer f.recall.close()
-	if f.recall.memo != nil && f.grouped && len(f.fragment.Brackets) == 0 && len(sel.ids) >= leastSettled {
-		return f.runUnsettled(ctx, view, sel, g)
+	if shard.Memo != nil && f.mayRecur(view, g) {
+		f.recall.open(shard.Memo, view, f.pipeline, g)
+		defer f.recall.close()
+		if f.grouped && len(f.fragment.Brackets) == 0 && len(sel.ids) >= leastSettled {
+			return f.runUnsettled(ctx, shard.Memo, view, sel, g)
+		}
 	}
-	return f.runSeries(ctx, view, sel, g, func(i int) bool { return sel.holds(i, &f.fragment.Partition) })
+	f.picks = f.picks[:0]
+	for i := range sel.visible(view) {
+		if sel.holds(i, &f.fragment.Partition) {
+			f.picks = append(f.picks, int32(i))
+		}
+	}
+	return f.runSeries(ctx, view, sel, g, f.picks)
 }
 
-// runSeries adds those of a selection's series that wanted picks. It asks about each in turn.
-func (f *fused) runSeries(ctx context.Context, view *samples.View, sel *selection, g steps.Grid, wanted func(i int) bool) error {
+// runSeries adds the series at some places of a selection.
+func (f *fused) runSeries(ctx context.Context, view *samples.View, sel *selection, g steps.Grid, places []int32) error {
 	f.handles = slices.Grow(f.handles[:0], len(sel.classes))[:len(sel.classes)]
 	for class := range f.handles {
 		f.handles[class] = -1
@@ -174,19 +187,16 @@ func (f *fused) runSeries(ctx context.Context, view *samples.View, sel *selectio
 	f.remark = f.remarkOn(sel.metadata.Name, f.fragment.Grid)
 
 	points := pointsBetweenChecks
-	for i, id := range sel.ids[:sel.visible(view)] {
-		if !wanted(i) {
-			continue
-		}
-		if points += g.Len + 32; points > pointsBetweenChecks {
+	for _, i := range places {
+		if points += g.Len + pointsToFind; points > pointsBetweenChecks {
 			points = 0
-			if err := cpu.Yield(ctx, f.shards*int64(len(sel.ids))*int64(g.Len+8)); err != nil {
+			if err := cpu.Yield(ctx, f.shards*int64(len(places))*int64(g.Len+pointsToFind)); err != nil {
 				return err
 			}
 		}
-		first, row, err := f.readRow(id, g)
+		first, row, err := f.readRow(sel.ids[i], g)
 		if err == nil && len(row) > 0 {
-			err = f.deliver(origin{view, sel, i}, first, row)
+			err = f.deliver(origin{view, sel, int(i)}, first, row)
 		}
 		if err != nil {
 			return err

@@ -21,6 +21,9 @@ func (f *fused) deliverMatches(from origin, first int, row []float64) error {
 	}
 	f.matched = true
 	f.signature = broadcast.Signature(f.signature[:0], m, series)
+	if s := f.settling; s != nil {
+		s.signatures = append(s.signatures, broadcast.Hash(f.signature))
+	}
 	end := first + len(row)
 	joined := f.joined[first:end]
 	for match := range f.fragment.Inputs[join.slot].Side.Match(f.signature) {

@@ -28,12 +28,12 @@ const (
 )
 
 // trusted returns the points that a fragment may have on trust. Over a few steps,
-// finding a series costs more than its points do, and a store's memo has most of those.
+// finding a series costs more than its points do, and most series are settled.
 func trusted(g steps.Grid) int64 {
-	if g.Len > memoSteps {
+	if g.Len >= shortSteps {
 		return trustedPoints
 	}
-	return trustedPoints * int64(max(g.Len/8, 1))
+	return trustedPoints * int64(1+g.Len/8)
 }
 
 // A governor is a Cluster that holds one request to its budgets.

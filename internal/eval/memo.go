@@ -12,7 +12,7 @@ import (
 const (
 	// memoSteps is the longest grid that is remembered. Over more, a kernel costs about as little
 	// as looking up its results.
-	memoSteps = 48
+	memoSteps = 8
 	pageCells = 32
 )
 
@@ -68,11 +68,9 @@ type recall struct {
 	sheets []*sheet // by step
 }
 
-// open finds the sheets for g's steps, if they are likely to be asked for again: if they are few,
-// and are multiples of the step, as a dashboard's are and a rule's are not.
+// open finds the sheets for g's steps, if they are few enough.
 func (r *recall) open(m *Memo, v *samples.View, p *pipeline, g steps.Grid) {
-	if m == nil || g.Len > memoSteps || g.Step == 0 || (g.Start+p.offset)%g.Step != 0 ||
-		p.width >= math.MaxInt32 || g.Start-p.width < v.Floor() {
+	if g.Len > memoSteps || p.width >= math.MaxInt32 {
 		return
 	}
 	generation := v.Generation()

@@ -65,8 +65,13 @@ func TestSettledSeriesFollowEveryWrite(t *testing.T) {
 		newest[n] = max(newest[n], end-4*minute) + 1 + rng.Int64N(minute)
 		at := newest[n] - chunktest.Pick(rng, 0, 0, 0, 0, 0, 1+rng.Int64N(3*minute))
 		c.loadFloats(labels.FromStrings("__name__", "x", "n", fmt.Sprint(n), "odd", fmt.Sprint(n%2)), []int64{at}, []float64{rng.Float64()})
-		for _, text := range []string{"sum by (odd) (rate(x[3m]))", "avg(x offset 1m)", "max(x * on (n) group_left () count by (n) (x))"} {
+		if round%7 == 0 { // the side changes, for a series that may be settled or may have had no match
+			c.loadFloats(labels.FromStrings("__name__", "y", "n", fmt.Sprint(rng.IntN(8+round/20))), []int64{end - 2*minute + int64(round)}, []float64{rng.Float64()})
+		}
+		for _, text := range []string{"sum by (odd) (rate(x[3m]))", "avg(x offset 1m)", "max(x * on (n) group_left () count by (n) (x))",
+			"sum by (odd) (x * on (n) group_left () y)", "sum(x * scalar(sum(y)))"} {
 			require.Zero(t, c.unfit(t, suite.Query{Text: text, Start: end - minute, End: end, Step: minute}))
+			require.Zero(t, c.unfit(t, suite.Query{Text: text, Start: end - 5*minute, End: end, Step: minute / 4}))
 		}
 	}
 	require.Positive(t, c.shards[0].Memo.settled.bytes)

@@ -39,14 +39,23 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 
 var digestSeed = maphash.MakeSeed()
 
-// Digest tells fragments apart, within one process.
+// Digest tells fragments apart, within one process, unless only the sides of their joins differ.
 func (f *Fragment) Digest() uint64 {
-	if f.digest != 0 {
-		return f.digest
+	digest := f.digest
+	if digest == 0 {
+		var e wire.Encoder
+		bare := *f
+		bare.Inputs = nil
+		bare.Encode(&e)
+		digest = maphash.Bytes(digestSeed, e.B)
 	}
-	var e wire.Encoder
-	f.Encode(&e)
-	return maphash.Bytes(digestSeed, e.B)
+	for _, in := range f.Inputs {
+		var e wire.Encoder
+		e.Uint64(digest)
+		e.Floats(in.Scalar)
+		digest = maphash.Bytes(digestSeed, e.B)
+	}
+	return digest
 }
 
 // DecodeFragment reads what Encode wrote. The fragment points into b.
@@ -57,11 +66,12 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 	if err := text.Finish(); err != nil {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
-	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d), digest: maphash.Bytes(digestSeed, b)}
+	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
 	f.Partition, f.Allowance = DecodePartition(d), Allowance{d.Varint(), d.Varint(), d.Varint()}
 	if f.Estimate, f.Brackets = d.Bool(), d.Bytes(); f.Estimate { // it has no inputs
 		return f, d.Finish()
 	}
+	f.digest = maphash.Bytes(digestSeed, b[:len(b)-len(d.B)])
 	for range program.inputs {
 		if d.Bool() {
 			f.Inputs = append(f.Inputs, Input{Side: broadcast.Decode(d)})

@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -157,22 +158,21 @@ func (v *View) Revision(id ID, mint int64) (r Revision, ok bool) {
 		return r, false
 	}
 	r.Last, r.Insertions = p.spans[id%pageIDs].last.Load(), p.insertions.Load()
-	r.Current = v.db.layout.Load() == v.sharedLayout
+	r.Current = v.Current()
 	return r, r.Last >= mint
 }
 
-// Behind appends those of ids whose last sample is before t, and returns the
-// shard's Insertions. While that and the Epoch stay the same, the other series'
-// samples in [Floor, t] stay as this view has them, if it is current.
-func (v *View) Behind(dst, ids []ID, t int64) (_ []ID, insertions uint64, current bool) {
-	insertions = v.Insertions()
-	for _, id := range ids {
-		if sp := v.spans.get(id); sp == nil || sp.last.Load() < t {
-			dst = append(dst, id)
-		}
+// Last returns the time of a series' last sample, or the least int64. While the Epoch and
+// Insertions stay the same, so do its samples from Floor until then.
+func (v *View) Last(id ID) int64 {
+	if sp := v.spans.get(id); sp != nil {
+		return sp.last.Load()
 	}
-	return dst, insertions, v.db.layout.Load() == v.sharedLayout
+	return math.MinInt64
 }
+
+// Current reports whether the view has every sample that was written before the call.
+func (v *View) Current() bool { return v.db.layout.Load() == v.sharedLayout }
 
 // Insertions counts the samples that came after a later one of their series.
 func (v *View) Insertions() uint64 { return v.spans.insertions.Load() }
