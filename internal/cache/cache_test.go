@@ -129,7 +129,7 @@ func TestAShortRangeKeepsWhatLiesBeyondALateWrite(t *testing.T) {
 
 func TestALateSendersGapRepeats(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const step, hour = 15_000, 3_600_000
+		const step, tile, hour = 15_000, 300_000, 3_600_000
 		w, asked := newWorld(), map[steps.Grid]int{}
 		w.computes(t, steps.Range(0, 2*hour, step))
 		for late := int64(hour); late < hour+2*tile; late += step {

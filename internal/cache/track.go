@@ -17,8 +17,8 @@ const (
 	maxGaps = 3
 	// spareSteps are kept behind a sliding window, for clients that lag.
 	spareSteps = 2
-	// tile is in milliseconds.
-	tile = 5 * 60_000
+	// A tile is the steps of so much time, but no more than so many.
+	tileTime, tileSteps = 5 * time.Minute, 20
 )
 
 // A track is one expression over a run of steps. Ranges of any length share
@@ -87,7 +87,7 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		}
 	}
 
-	widen(missing, g)
+	widen(missing, g, r.Arrived)
 	gaps := runs(missing, true)
 	if len(gaps) > maxGaps {
 		gaps = [][2]int{{gaps[0][0], gaps[len(gaps)-1][1]}}
@@ -157,18 +157,18 @@ func (t *track) salvage(r Reader, key plan.Key, g steps.Grid) (kept []stretch) {
 	return kept
 }
 
-// widen rounds the gaps in the middle of g outward to whole tiles. A late sender's
+// widen rounds gaps outward to whole tiles, as far as those are well past. A late sender's
 // gap slides with the clock, and stores have little to do only if a fragment repeats.
-func widen(missing []bool, g steps.Grid) {
-	if g.Step == 0 || g.Step > tile/2 {
+func widen(missing []bool, g steps.Grid, now time.Time) {
+	if g.Step < time.Second.Milliseconds() {
 		return
 	}
-	tileSteps, gaps := tile/g.Step, runs(missing, true)
-	for i, gap := range gaps {
-		sinceTile := func(step int) int { return int((g.At(step)/g.Step%tileSteps + tileSteps) % tileSteps) }
-		from, to := gap[0]-sinceTile(gap[0]), gap[1]-1-sinceTile(gap[1]-1)+int(tileSteps)
-		if from >= 0 && to < g.Len && (i+1 == len(gaps) || to < gaps[i+1][0]) {
-			fill(missing[from:to])
+	past := g.Before(now.Add(-time.Minute).UnixMilli())
+	tile := min(max(tileTime.Milliseconds()/g.Step, 1), tileSteps)
+	tileOf := func(step int) int { return step - int((g.At(step)/g.Step%tile+tile)%tile) }
+	for _, gap := range runs(missing, true) {
+		if to := min(tileOf(gap[1]-1)+int(tile), g.Len); to <= past {
+			fill(missing[max(tileOf(gap[0]), 0):to])
 		}
 	}
 }

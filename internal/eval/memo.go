@@ -30,7 +30,7 @@ type Memo struct {
 
 // NewMemo returns a memo that holds up to limit bytes. A series at a step takes 16.
 func NewMemo(limit int64) *Memo {
-	return &Memo{newLRU[sheetKey, *sheet](limit / 4 * 3), newLRU[settledKey, *settled](limit / 4)}
+	return &Memo{newLRU[sheetKey, *sheet](limit / 8 * 5), newLRU[settledKey, *settled](limit / 8 * 3)}
 }
 
 // A sheet has one function's values over one window of one shard, by series id.

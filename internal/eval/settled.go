@@ -129,7 +129,7 @@ func (f *fused) settle(ctx context.Context, old *settled, view *samples.View, se
 	}
 	slices.Sort(s.signatures)
 	s.signatures = slices.Clone(slices.Compact(s.signatures))
-	s.state, s.matches = f.out.Encode(nil), f.fingerprint(s.signatures)
+	s.state, s.matches = slices.Clone(f.out.Encode(nil)), f.fingerprint(s.signatures)
 	return s, nil
 }
 

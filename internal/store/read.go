@@ -19,7 +19,7 @@ import (
 )
 
 // memoBytes has room for the newest steps of some 100,000 series under a few functions.
-const memoBytes = 24 << 20
+const memoBytes = 32 << 20
 
 func (n *Node) serveReads() {
 	n.cpu = cpu.NewScheduler(runtime.GOMAXPROCS(0))
