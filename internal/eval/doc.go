@@ -27,7 +27,7 @@
 //	fused.go      runs one, a series at a time; fused_join.go if it has a join
 //	selection.go  remembers which series a selector finds, and their groups
 //	memo.go       remembers single series' newest steps
-//	settled.go    remembers the partial of the series that are not late; lru.go bounds all three
+//	settled.go    remembers the partial of the series that are not late
 //	batch.go      runs any other subtree, a batch of series at a time
 //	evidence.go   notices the rare data for which a pushdown is wrong
 //

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/fanoutdb/fanout/internal/lru"
 	"github.com/fanoutdb/fanout/internal/samples"
 	"github.com/fanoutdb/fanout/internal/steps"
 )
@@ -24,13 +25,13 @@ const (
 // also keeps the partials of settled series. It is safe for concurrent use, and may serve any
 // number of shards.
 type Memo struct {
-	sheets  *lru[sheetKey, *sheet]
-	settled *lru[settledKey, *settled]
+	sheets  *lru.Cache[sheetKey, *sheet]
+	settled *lru.Cache[settledKey, *settled]
 }
 
 // NewMemo returns a memo that holds up to limit bytes. A series at a step takes 16.
 func NewMemo(limit int64) *Memo {
-	return &Memo{newLRU[sheetKey, *sheet](limit / 8 * 5), newLRU[settledKey, *settled](limit / 8 * 3)}
+	return &Memo{lru.New[sheetKey, *sheet](limit / 8 * 5), lru.New[settledKey, *settled](limit / 8 * 3)}
 }
 
 // A sheet has one function's values over one window of one shard, by series id.
@@ -77,11 +78,11 @@ func (r *recall) open(m *Memo, v *samples.View, p *pipeline, g steps.Grid) {
 	r.memo, r.view = m, v
 	for i := range g.Len {
 		key := sheetKey{generation.Epoch, p.function, g.At(i), p.width}
-		s, ok := m.sheets.get(key)
+		s, ok := m.sheets.Get(key)
 		if pages := int(generation.Next)/pageCells + 1; !ok || len(s.pages) < pages {
 			s = &sheet{key: key, pages: make([]atomic.Pointer[page], pages+pages/8)} // with room for new series
 			s.size.Store(int64(256 + 8*len(s.pages)))
-			m.sheets.put(key, s, s.size.Load())
+			m.sheets.Put(key, s, s.size.Load())
 		}
 		r.sheets = append(r.sheets, s)
 	}
@@ -90,7 +91,7 @@ func (r *recall) open(m *Memo, v *samples.View, p *pipeline, g steps.Grid) {
 // close charges the memo for what the sheets have grown by.
 func (r *recall) close() {
 	for _, s := range r.sheets {
-		r.memo.sheets.put(s.key, s, s.size.Load())
+		r.memo.sheets.Put(s.key, s, s.size.Load())
 	}
 	clear(r.sheets)
 	*r = recall{sheets: r.sheets[:0]}

@@ -46,7 +46,7 @@ func TestMemoFollowsEveryWrite(t *testing.T) {
 		require.NoError(t, c.scribble(rng, now))
 		require.Zero(t, c.unfit(t, newestSteps(rng, now)))
 	}
-	require.Positive(t, c.shards[0].Memo.sheets.bytes)
+	require.Positive(t, c.shards[0].Memo.sheets.Bytes())
 }
 
 func (c *cluster) fragmentOf(t *testing.T, q suite.Query) *plan.Fragment {
@@ -74,7 +74,7 @@ func TestSettledSeriesFollowEveryWrite(t *testing.T) {
 			require.Zero(t, c.unfit(t, suite.Query{Text: text, Start: end - 5*minute, End: end, Step: minute / 4}))
 		}
 	}
-	require.Positive(t, c.shards[0].Memo.settled.bytes)
+	require.Positive(t, c.shards[0].Memo.settled.Bytes())
 }
 
 // Scans that race with writes and cuts must leave nothing wrong behind.
@@ -124,17 +124,4 @@ func TestMemoKeepsNothingFromAnOldView(t *testing.T) {
 	db.Cut(samples.Checkpoint{})
 	c.loadFloats(series, []int64{2}, []float64{2}) // into a head that the view lacks
 	require.False(t, remembers())
-}
-
-func TestRecentStaysWithinItsLimit(t *testing.T) {
-	r := newLRU[string, int](10)
-	r.put("a", 1, 4)
-	r.put("b", 2, 4)
-	r.put("a", 1, 6)
-	_, ok := r.get("b")
-	require.True(t, ok)
-	r.put("c", 3, 1)
-	_, ok = r.get("a")
-	require.False(t, ok)
-	require.EqualValues(t, 5, r.bytes)
 }

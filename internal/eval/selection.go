@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/lru"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/samples"
 	"github.com/fanoutdb/fanout/internal/wire"
@@ -74,20 +75,16 @@ type selectionKey struct {
 	selector string
 }
 
-var selections = newLRU[selectionKey, *selection](selectionBytes)
+var selections = lru.New[selectionKey, *selection](selectionBytes)
 
 // LimitSelections lowers that bound, for a store with little memory.
-func LimitSelections(bytes int64) {
-	selections.mu.Lock()
-	defer selections.mu.Unlock()
-	selections.limit = min(bytes, selectionBytes)
-}
+func LimitSelections(bytes int64) { selections.Limit(bytes) }
 
 // findSelection returns a selection that has all of a view's series, and perhaps newer ones.
 func findSelection(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	generation := v.Generation()
 	key := selectionKey{generation.Epoch, sel.key}
-	s, kept := selections.get(key)
+	s, kept := selections.Get(key)
 	if !kept {
 		s = &selection{size: 320 + int64(len(sel.key))}
 	}
@@ -105,7 +102,7 @@ func findSelection(v *samples.View, sel selector, account *budget.Account) (*sel
 	}
 	s.next.Store(uint32(generation.Next))
 	if !kept && s.size <= selectionBytes/2 {
-		selections.put(key, s, s.size)
+		selections.Put(key, s, s.size)
 	}
 	return s, nil
 }

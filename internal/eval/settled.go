@@ -54,7 +54,7 @@ func (p *pipeline) mayRecur(v *samples.View, g steps.Grid) bool {
 // runUnsettled is runSeries for all of a selection, by way of the memo.
 func (f *fused) runUnsettled(ctx context.Context, memo *Memo, view *samples.View, sel *selection, g steps.Grid) error {
 	key, insertions := settledKey{view.Generation().Epoch, f.fragment.Digest()}, view.Insertions()
-	s, ok := memo.settled.get(key)
+	s, ok := memo.settled.Get(key)
 	if !ok || s.insertions != insertions || s.matches != f.fingerprint(s.signatures) || !f.sortOut(s, view, sel, g) {
 		s = &settled{insertions: insertions}
 		f.sortOut(s, view, sel, g)
@@ -65,7 +65,7 @@ func (f *fused) runUnsettled(ctx context.Context, memo *Memo, view *samples.View
 			return err
 		}
 		if s.size() <= largestSettled {
-			memo.settled.put(key, s, s.size())
+			memo.settled.Put(key, s, s.size())
 		}
 	} else {
 		f.picks = append(f.picks, f.ahead...)

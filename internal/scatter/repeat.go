@@ -2,9 +2,9 @@ package scatter
 
 import (
 	"crypto/sha256"
-	"sync"
+	"slices"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/fanoutdb/fanout/internal/lru"
 )
 
 // A join's fragment carries its side, which may be a megabyte, and while a sender
@@ -14,61 +14,41 @@ import (
 const (
 	leastRepeated = 8 << 10 // bytes
 	keptBytes     = 8 << 20
-	keptFragments = 1024
 )
 
 type digest = [sha256.Size]byte
 
-// A shelf holds the fragments that were used last. On a query node they are nil.
-type shelf struct {
-	mu           sync.Mutex
-	fragments    *simplelru.LRU[digest, []byte]
-	bytes, limit int
-}
+// A shelf holds the fragments that were used last. On a query node they are nil,
+// but count as they do on a store, so that both forget the same ones.
+type shelf struct{ *lru.Cache[digest, []byte] }
 
-func newShelf() *shelf {
-	s := &shelf{limit: keptBytes}
-	s.fragments, _ = simplelru.NewLRU(keptFragments, func(_ digest, b []byte) { s.bytes -= len(b) })
-	return s
-}
+func newShelf() shelf { return shelf{lru.New[digest, []byte](keptBytes)} }
 
-func (s *shelf) get(d digest) ([]byte, bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.fragments.Get(d)
-}
-
-// put reports whether the shelf had the fragment already.
-func (s *shelf) put(d digest, fragment []byte) (had bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if _, had = s.fragments.Get(d); !had {
-		s.fragments.Add(d, append([]byte(nil), fragment...)) // it lies in a whole batch
-		for s.bytes += len(fragment); s.bytes > s.limit; {
-			s.fragments.RemoveOldest()
-		}
+// name gives a job a digest if it may come again, and reports whether it has come before.
+func (s shelf) name(job *Job) (had bool) {
+	size := len(job.Fragment)
+	if !job.Memo || size < leastRepeated || size > keptBytes/4 {
+		return false
+	}
+	job.digest = sha256.Sum256(job.Fragment)
+	if _, had = s.Get(job.digest); !had {
+		s.Put(job.digest, nil, int64(size))
 	}
 	return had
 }
 
-// name gives a job a digest if it may come again, and reports whether it has come before.
-func (s *shelf) name(job *Job) bool {
-	if size := len(job.Fragment); !job.Memo || size < leastRepeated || size > keptBytes/4 {
-		return false
-	}
-	job.digest = sha256.Sum256(job.Fragment)
-	return s.put(job.digest, nil)
-}
-
 // resolve keeps a job's fragment, or fills it in. It reports whether the job has one.
-func (s *shelf) resolve(job *Job) (ok bool) {
+func (s shelf) resolve(job *Job) bool {
 	if job.digest == (digest{}) {
 		return true
 	}
-	if len(job.Fragment) > 0 {
-		s.put(job.digest, job.Fragment)
-		return true
+	kept, ok := s.Get(job.digest)
+	if len(job.Fragment) == 0 {
+		job.Fragment = kept
+		return ok
 	}
-	job.Fragment, ok = s.get(job.digest)
-	return ok
+	if !ok {
+		s.Put(job.digest, slices.Clone(job.Fragment), int64(len(job.Fragment))) // it lies in a whole batch
+	}
+	return true
 }

@@ -84,7 +84,7 @@ type Scatterer struct {
 	peers     *transport.Peers
 	credit    credit
 	rounds    rounds
-	shelf     *shelf
+	shelf     shelf
 	shunned   sync.Map // store name → time.Time until which it is asked last
 	abandoned sync.Map // store name → time.Time at which a query last gave it up
 	asked     *prometheus.CounterVec

@@ -29,7 +29,7 @@ type Scanner func(ctx context.Context, job Job, shards []int, account *budget.Ac
 // Serve makes a store answer both calls. Memory comes from pool.
 func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scanner) {
 	if pool != nil {
-		s.shelf.limit = min(s.shelf.limit, int(pool.Size()/16))
+		s.shelf.Limit(pool.Size() / 16)
 	}
 	serve := func(method string, run func(context.Context, Job, []route, *budget.Account) (Scan, Cost, error)) {
 		server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
