@@ -124,14 +124,22 @@ func TestBackfillWaitsForADroppedStoreUntilItIsRemoved(t *testing.T) {
 	c.Signal(syscall.SIGSTOP, "store-2")
 	harness.MustRun(t, append(rebalance, "--retire", "store-2", "--add", fmt.Sprintf("store-3,c,%s,%s", harness.FreeAddress(t), harness.FreeAddress(t)))...)
 	harness.Start(t, harness.Program("fanout"), "store", "--name", "store-3", "--topology", path, "--data", filepath.Join(c.Dir, "store-3"), "--memory-limit", "1GiB")
-	harness.Eventually(t, func() error {
-		r := backfill()
-		require.Equal(t, 503, r.Code, r.Body)
-		if !strings.Contains(r.Body, "fanout rebalance --remove store-2") {
-			return errors.New("the error does not name the remedy: " + r.Body)
-		}
-		return nil
-	})
+	refused := func(why string) {
+		harness.Eventually(t, func() error {
+			r := backfill()
+			require.Equal(t, 503, r.Code, r.Body)
+			if !strings.Contains(r.Body, why) || !strings.Contains(r.Body, "fanout rebalance --remove store-2") {
+				return errors.New("the error does not name the cause and the remedy: " + r.Body)
+			}
+			return nil
+		})
+	}
+	refused("when store-2 can confirm it")
+	// A query node that has never heard from store-2 leaves it to the other stores to object.
+	c.Signal(syscall.SIGKILL, "query-0")
+	c.Restart("query-0")
+	refused("the shard is leaving store-2")
+	refused("the shard is leaving store-2") // the first took seconds, so the move is over
 	c.Signal(syscall.SIGKILL, "store-2")
 	harness.MustRun(t, append(rebalance, "--remove", "store-2")...)
 	harness.Eventually(t, func() error { return backfill().Err() })
