@@ -22,12 +22,13 @@ func trafficFlags(cmd *kingpin.CmdClause, c *witness.Config) {
 	cmd.Flag("seed", "What the traffic and the faults are drawn from.").Default("1").Uint64Var(&c.Seed)
 	cmd.Flag("late-window", "The stores' late window.").Default("2h").DurationVar(&c.LateWindow)
 	cmd.Flag("series", "How many series make the load, at two samples a second each.").Default("2000").IntVar(&c.Series)
+	cmd.Flag("herd", "How many more series lag, stall and start late, and are asked for as dashboards do. Other senders are then late only in bursts.").Default("0").IntVar(&c.Herd)
 	cmd.Flag("rate", "Queries a second.").Default("100").Float64Var(&c.Rate)
 }
 
 func checkTraffic(c witness.Config, length time.Duration) error {
-	if c.Series < 200 || c.Rate <= 0 || length <= 0 {
-		return errors.New("--series must be at least 200, to reach every shard, and rates and times must be positive")
+	if c.Series < 200 || c.Herd != 0 && c.Herd < 300 || c.Rate <= 0 || length <= 0 {
+		return errors.New("--series must be at least 200, to reach every shard; --herd 0 or at least 300, to fill them; and rates and times must be positive")
 	}
 	return nil
 }
@@ -81,8 +82,8 @@ func runFault(ctx context.Context, f faults.Fault, c faults.Config, parent strin
 		}
 		err = errors.Join(errors.New("a promise is broken"), record.Save(filepath.Join(c.Dir, "record")))
 	}
-	return fmt.Errorf("%s: %w; see %s, and repeat with\n    fanout-lab faults --fault %[1]s --seed %[4]d --late-window %s --hold %s --series %d --rate %g",
-		f.Name, err, c.Dir, c.Seed, c.LateWindow, c.Hold, c.Series, c.Rate)
+	return fmt.Errorf("%s: %w; see %s, and repeat with\n    fanout-lab faults --fault %[1]s --seed %[4]d --late-window %s --hold %s --series %d --herd %d --rate %g",
+		f.Name, err, c.Dir, c.Seed, c.LateWindow, c.Hold, c.Series, c.Herd, c.Rate)
 }
 
 func witnessCommand(cmd *kingpin.CmdClause) func(context.Context) error {

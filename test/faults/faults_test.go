@@ -13,12 +13,12 @@ import (
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
-var all = flag.Bool("all", os.Getenv("CI") != "", "deal every fault, and hold each for its full time")
+var all = flag.Bool("all", os.Getenv("CI") != "", "deal every plain fault, and hold each for its full time")
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
 func TestPromisesHold(t *testing.T) {
-	for i, f := range faults.All {
+	for i, f := range faults.Plain {
 		if !*all && !slices.Contains([]string{"kill-all", "pause-zone"}, f.Name) {
 			continue
 		}

@@ -32,6 +32,7 @@ type cluster struct {
 	needs     need
 	ports     *launch.Ports
 	processes map[string]*launch.Process
+	grouped   []string       // the nodes that have a Unix group, in its order
 	undo      []func() error // mounts and packet filters
 }
 
@@ -53,7 +54,7 @@ func (c *cluster) found() (err error) {
 			return err
 		}
 	}
-	if err := c.Save(c.topologyPath()); err != nil {
+	if err := errors.Join(c.Save(c.topologyPath()), c.shareTopology(c.everyone())); err != nil {
 		return err
 	}
 	for _, name := range c.names(topology.Store) {
@@ -84,7 +85,6 @@ func (c *cluster) claim() (http, rpc string, err error) {
 	return http, rpc, err
 }
 
-func (c *cluster) topologyPath() string    { return filepath.Join(c.Dir, launch.TopologyFile) }
 func (c *cluster) data(name string) string { return filepath.Join(c.Dir, name) }
 func (c *cluster) log(name string) string  { return filepath.Join(c.Dir, "logs", name+".log") }
 
@@ -116,7 +116,7 @@ func without(all []string, some ...string) []string {
 func (c *cluster) start(names []string, flags ...string) error {
 	for _, name := range names {
 		n, _ := c.Node(name)
-		argv := []string{c.Program, string(n.Role), "--name", name, "--topology", c.topologyPath(), "--data", c.data(name), "--memory-limit=512MiB", "--cpus=3"}
+		argv := []string{c.Program, string(n.Role), "--name", name, "--topology", c.topologyOf(name), "--data", c.data(name), "--memory-limit=512MiB", "--cpus=3"}
 		if n.Role == topology.Store {
 			argv = append(argv, fmt.Sprintf("--late-window=%dms", c.LateWindow.Milliseconds()))
 		} else {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -32,7 +31,10 @@ type Fault struct {
 }
 
 // All lists the faults.
-var All = []Fault{
+var All = slices.Concat(Plain, Seams)
+
+// Plain lists the faults that do one thing at a time.
+var Plain = []Fault{
 	{Name: "kill-store", Help: "SIGKILL of a store, or of a zone", deal: (*trial).killStore},
 	{Name: "kill-query", Help: "SIGKILL of a query node", deal: (*trial).killQuery},
 	{Name: "kill-all", Help: "SIGKILL of every node at once", deal: (*trial).killAll},
@@ -62,10 +64,9 @@ var All = []Fault{
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }
 
-func (t *trial) any(role topology.Role) []string {
-	names := t.names(role)
-	return []string{names[t.random.IntN(len(names))]}
-}
+func (t *trial) oneOf(names []string) string { return names[t.random.IntN(len(names))] }
+
+func (t *trial) any(role topology.Role) []string { return []string{t.oneOf(t.names(role))} }
 
 func (t *trial) storeOrZone() []string {
 	if t.random.IntN(2) == 0 {
@@ -95,7 +96,7 @@ func (t *trial) leader() ([]string, error) {
 	if len(leaders) == 0 {
 		return nil, errors.Join(err, errors.New("no store leads"))
 	}
-	return []string{leaders[t.random.IntN(len(leaders))]}, nil
+	return []string{t.oneOf(leaders)}, nil
 }
 
 // A blow hurts the cluster, and returns how to lift that.
@@ -355,35 +356,30 @@ func (t *trial) threeDown(hold time.Duration) error {
 
 func (t *trial) reshape(time.Duration) error {
 	var flags, added []string
-	for i, zone := range strings.Split("abc", "") {
-		http, rpc, err := t.claim()
+	for zone := range topology.Replicas {
+		name, flag, err := t.newStore(zone, zone)
 		if err != nil {
 			return err
 		}
-		added = append(added, fmt.Sprint("store-", stores+i))
-		flags = append(flags, fmt.Sprintf("--add=%s,%s,%s,%s", added[i], zone, http, rpc))
+		added, flags = append(added, name), append(flags, flag)
 	}
 	if err := t.rebalance(func() error { return t.start(added) }, flags...); err != nil {
 		return err
 	}
 	t.sleep(t.upTo(5 * time.Second))
-	retired := t.any(topology.Store)
-	if err := t.rebalance(func() error { return nil }, "--retire", retired[0]); err != nil {
+	retired := t.oneOf(t.names(topology.Store))
+	if err := t.rebalance(func() error { return nil }, "--retire", retired); err != nil {
 		return err
 	}
-	return t.rebalance(func() error { return t.stop(retired, healing) }, "--remove", retired[0])
+	return t.remove(retired)
 }
 
 // rebalance edits the topology, does what follows from that, and waits for the replicas to move.
 func (t *trial) rebalance(then func() error, flags ...string) error {
-	return t.wound(named("rebalance %v", flags), 0, func() (func() error, error) {
-		if err := run(append([]string{t.Program, "rebalance", "--topology", t.topologyPath()}, flags...)...); err != nil {
-			return nil, err
-		}
-		next, err := topology.Load(t.topologyPath())
-		if err == nil {
-			t.Topology = next
-		}
-		return then, err
-	})
+	return t.wound(named("rebalance %v", flags), 0, func() (func() error, error) { return then, t.edit(flags...) })
+}
+
+// remove strikes out a store that holds nothing, and stops it.
+func (t *trial) remove(name string) error {
+	return t.rebalance(func() error { return t.stop([]string{name}, healing) }, "--remove", name)
 }

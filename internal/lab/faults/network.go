@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // On loopback a packet does not say which process sent it. So each node runs in
@@ -16,7 +14,10 @@ import (
 const firstGroup = 61000
 
 func (c *cluster) group(name string) uint32 {
-	return firstGroup + uint32(slices.IndexFunc(c.Nodes, func(n topology.Node) bool { return n.Name == name }))
+	if !slices.Contains(c.grouped, name) {
+		c.grouped = append(c.grouped, name)
+	}
+	return firstGroup + uint32(slices.Index(c.grouped, name))
 }
 
 func (c *cluster) port(name string) uint16 {

@@ -70,6 +70,9 @@ func (j *judge) checkAnswer(r *Read) {
 		}
 	}
 	if stats != nil && stats.CachedSteps > 0 {
+		if r.Kind == herd {
+			j.Seen[seenHerd]++
+		}
 		if j.Seen[seenCached]++; r.NoStore {
 			j.Violate(Repeatable, "a cache answered %s", r)
 		}
@@ -249,13 +252,15 @@ var crcTable = crc64.MakeTable(crc64.ECMA)
 
 func (j *judge) compareBytes(r *Read, samples int) {
 	var envelope struct {
-		Data struct{ Result json.RawMessage }
+		Data            struct{ Result json.RawMessage }
+		Warnings, Infos json.RawMessage
 	}
 	body, _ := r.Body()
 	if samples == 0 || json.Unmarshal(body, &envelope) != nil {
 		return // judged already
 	}
-	key, sum := twinKey{client.Query{Text: r.Text, Start: r.Start, End: r.End, Step: r.Step}, samples}, crc64.Checksum(envelope.Data.Result, crcTable)
+	key := twinKey{client.Query{Text: r.Text, Start: r.Start, End: r.End, Step: r.Step}, samples}
+	sum := crc64.Checksum(slices.Concat(envelope.Data.Result, envelope.Warnings, envelope.Infos), crcTable)
 	if other, ok := j.twins[key]; ok && other.sum != sum {
 		j.Violate(Repeatable, "the bytes differ between %s and %s", other.Read, r)
 	} else if ok && other.NoStore != r.NoStore {

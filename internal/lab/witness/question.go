@@ -153,7 +153,7 @@ func (w *Witness) rareQuestion(random *rand.Rand) Question {
 		}
 		return q.saying(texts[random.IntN(len(texts))])
 	}
-	q = Question{Kind: Kind(random.IntN(int(kinds))), Form: spelled, Reach: slot}
+	q = Question{Kind: Kind(random.IntN(int(herd))), Form: spelled, Reach: slot}
 	q.Group, q.Step = random.Int32N(w.groups(q.Kind)), slot<<random.IntN(2)
 	q.End = floor(Now(), q.Step)
 	q.Start = q.End - (longSteps+random.Int64N(longSteps))*q.Step

@@ -37,12 +37,13 @@ const (
 	edge                   // just before or after the seal, deep in the late window, or too new
 	backfilled             // at any time, by backfill
 	native                 // native histograms, as late as late, and as short-lived as churn
+	herd                   // in order, but some far behind others; see herd.go
 	kinds
 	floatKinds = native
 )
 
 func (k Kind) String() string {
-	return [...]string{"on_time", "crowd", "churn", "late", "once", "rival", "edge", "backfilled", "native"}[k]
+	return [...]string{"on_time", "crowd", "churn", "late", "once", "rival", "edge", "backfilled", "native", "herd"}[k]
 }
 
 // steady reports whether the kind's sender behaves as Prometheus does.

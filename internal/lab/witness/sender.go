@@ -73,17 +73,20 @@ type sender struct {
 
 	held map[int64][]Sample // late samples, by the slot in which they leave
 	used map[Cell]bool
+
+	sentTo map[int32]int64 // by group of the herd
+	holes  []Sample        // what the herd has left out
 }
 
 // mostSlots bounds the batch of a sender that is catching up.
 const mostSlots = 10
 
 func (s *sender) run(ctx context.Context) {
-	s.held, s.used = map[int64][]Sample{}, map[Cell]bool{}
+	s.held, s.used, s.sentTo = map[int64][]Sample{}, map[Cell]bool{}, map[int32]int64{}
 	for next := floor(Now(), slot) + slot; sleep(ctx, next-Now()+s.random.Int64N(slot/2)); {
 		var samples []Sample
 		for n := 0; n < mostSlots && next <= Now(); n, next = n+1, next+slot {
-			samples = append(samples, s.due(next)...)
+			samples = append(samples, s.due(ctx, next)...)
 		}
 		if len(samples) > 0 {
 			s.send(ctx, samples)
@@ -92,11 +95,16 @@ func (s *sender) run(ctx context.Context) {
 }
 
 // due returns what the sender has to send in the slot at t.
-func (s *sender) due(t int64) (samples []Sample) {
+func (s *sender) due(ctx context.Context, t int64) (samples []Sample) {
 	switch s.kind {
+	case herd:
+		return s.herdDue(ctx, t)
 	case late, native:
 		for _, sample := range s.row(s.kind, t) {
 			leaves := t + floor(s.random.Int64N(20*second), slot)
+			for s.lull(leaves) {
+				leaves += slot
+			}
 			s.held[leaves] = append(s.held[leaves], sample)
 		}
 		samples = s.held[t]
@@ -104,8 +112,9 @@ func (s *sender) due(t int64) (samples []Sample) {
 		s.random.Shuffle(len(samples), func(i, j int) { samples[i], samples[j] = samples[j], samples[i] })
 		return samples
 	case edge, backfilled:
-		if s.kind == backfilled && (t-s.record.Began)%(12*second) > 3*second {
-			return nil // a backfill empties caches, and would hide their faults
+		// A backfill empties caches, and would hide their faults.
+		if s.lull(t) || s.config.Herd == 0 && s.kind == backfilled && (t-s.record.Began)%(12*second) > 3*second {
+			return nil
 		}
 		for range 16 {
 			c := Cell{floor(s.oddTime(), slot), s.random.Int32N(s.groups(s.kind)), s.kind, uint8(s.random.IntN(digits))}

@@ -41,6 +41,7 @@ const (
 	seenListed   = "series and labels that were due in a list"
 	seenBorrowed = "answers borrowed from another query node"
 	seenTwins    = "cached answers compared with uncached"
+	seenHerd     = "answers about the herd from a cache"
 	seenLost     = "refusals for a lost shard"
 	seenAlone    = "answers from a last replica"
 )
@@ -126,6 +127,9 @@ func (j *judge) checkExercise() {
 	least[seenParts], least[seenListed] = 1000, 100
 	if slices.ContainsFunc(j.Reads, func(r *Read) bool { return r.Node != j.Reads[0].Node }) {
 		least[seenBorrowed] = 10
+	}
+	if len(j.byTime[herd]) > 0 {
+		least[seenHerd] = 100
 	}
 	for _, w := range j.Wounds {
 		if len(w.Lost) > 0 {

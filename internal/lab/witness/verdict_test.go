@@ -230,6 +230,11 @@ func TestTheJudgeCatches(t *testing.T) {
 			r := s.sum(after, past, s.stored)
 			r.Raw, r.NoStore = bytes.Replace(r.Raw, []byte(`"]`), []byte(`.0"]`), 1), true
 		}},
+		{"the same numbers with another warning", Repeatable, func(s *story) {
+			s.sum(after, past, s.stored)
+			r := s.sum(after, past, s.stored)
+			r.Raw = bytes.Replace(r.Raw, []byte(`{"data"`), []byte(`{"warnings":["new"],"data"`), 1)
+		}},
 		{"6 s of staleness on a healthy cluster", Fresh, func(s *story) { s.sum(end+6*second, end, s.without(at(end))) }},
 		{"nothing in 10 s of it on a wounded one", "", func(s *story) {
 			s.wound(Wound{})

@@ -26,6 +26,7 @@ type Config struct {
 	LateWindow time.Duration     // the stores'
 	Seed       uint64
 	Series     int     // in the crowd, each with two samples a second
+	Herd       int     // series in the herd, if there is to be one
 	Rate       float64 // queries a second
 }
 
@@ -54,6 +55,9 @@ func Start(ctx context.Context, config Config) (*Witness, error) {
 	if err := w.backfillHistory(ctx); err != nil {
 		return nil, err
 	}
+	if err := w.backfillHerd(ctx); err != nil {
+		return nil, err
+	}
 	ctx, w.stop = context.WithCancel(ctx)
 	stream := func(k Kind, use uint64) *rand.Rand { return rand.New(rand.NewPCG(config.Seed, use<<8|uint64(k))) }
 	for k := range kinds {
@@ -62,12 +66,19 @@ func Start(ctx context.Context, config Config) (*Witness, error) {
 	}
 	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 0), config.Rate, w.question) })
 	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 2), config.Rate/4, w.rareQuestion) })
+	if config.Herd > 0 {
+		w.running.Go(func() { w.readAll(ctx, stream(herd, 2), config.Rate/8, panel) })
+		w.running.Go(func() { w.readAll(ctx, stream(herd, 3), config.Rate/3, w.glance) })
+	}
 	return w, nil
 }
 
 func (w *Witness) groups(k Kind) int32 {
-	if k == crowd {
+	switch k {
+	case crowd:
 		return int32(max(1, w.config.Series/digits))
+	case herd:
+		return int32(w.config.Herd / digits)
 	}
 	return 3
 }

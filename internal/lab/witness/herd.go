@@ -1,0 +1,176 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+)
+
+// The herd is traffic for what stores and query nodes keep between refreshes of a dashboard:
+// many series that arrive in order, but not together. A store forgets what it kept whenever a
+// sample is inserted before a later one. So beside a herd, senders insert only in bursts.
+const (
+	burstCycle, burstLength = 15 * second, 2 * second
+
+	herdHistory = 3 * minute
+	// farBehind is where a cache takes a late sender for a steady one, and widens its gaps.
+	farBehind = 90 * second
+	// One sample in holeOdds is left out until the next burst.
+	holeOdds = 400
+)
+
+// Of every ten groups in a herd, one has each of these habits, and the rest are on time.
+const (
+	lagsFar = iota
+	lagsALittle
+	stalls     // and then catches up at once
+	startsLate // with a past
+	habits     = 10
+)
+
+// lull reports whether senders must not insert at t.
+func (w *Witness) lull(t int64) bool { return w.config.Herd > 0 && t%burstCycle >= burstLength }
+
+// reached returns the time of the newest sample that a group of the herd has by t, if it has any.
+func (w *Witness) reached(group int32, t int64) (_ int64, born bool) {
+	switch nth := int64(group / habits); group % habits {
+	case lagsFar:
+		t -= min(farBehind, w.record.LateWindow/2)
+	case lagsALittle:
+		t -= (1 + nth) * second
+	case stalls:
+		if stalled := t % (28 * second); stalled < 7*second {
+			t -= stalled
+		}
+	case startsLate:
+		if t < w.record.Began+(1+nth)*7*second {
+			return 0, false
+		}
+	}
+	return floor(t, second), true
+}
+
+// graze returns a group's samples in (from, to]: one a second.
+func graze(group int32, from, to int64) (samples []Sample) {
+	for t := from + second; t <= to; t += second {
+		for digit := range uint8(digits) {
+			samples = append(samples, Cell{t, group, herd, digit}.sample())
+		}
+	}
+	return samples
+}
+
+// backfillHerd writes the herd's past, and for each of its series one to join it with.
+func (w *Witness) backfillHerd(ctx context.Context) error {
+	if w.config.Herd == 0 {
+		return nil
+	}
+	var past []Sample
+	var batch client.Batch
+	began := w.record.Began
+	for group := range w.groups(herd) {
+		if to, born := w.reached(group, began); born {
+			past = append(past, graze(group, floor(began, second)-herdHistory, to)...)
+		}
+		for digit := range digits {
+			// The sample in the future settles the series.
+			batch.Add([]labels.Label{
+				{Name: "__name__", Value: "teams"}, {Name: "digit", Value: strconv.Itoa(digit)},
+				{Name: "group", Value: strconv.Itoa(int(group))}, {Name: "team", Value: fmt.Sprint("t", (int(group)*7+digit)%23)},
+			}, []int64{began - hour/2, began + mostAhead - minute}, []float64{1, 1})
+		}
+	}
+	for samples := range slices.Chunk(past, 50_000) {
+		if err := w.backfill(ctx, samples); err != nil {
+			return err
+		}
+	}
+	reply, err := w.clients[w.nodes[0]].Backfill(ctx, batch.Take())
+	if err != nil {
+		return err
+	}
+	return reply.Err()
+}
+
+// herdDue is due for the herd. Every other burst closes its holes by backfill.
+func (s *sender) herdDue(ctx context.Context, t int64) (samples []Sample) {
+	for group := range s.groups(herd) {
+		to, born := s.reached(group, t)
+		if !born {
+			continue
+		}
+		from, known := s.sentTo[group]
+		if !known {
+			if from, born = s.reached(group, s.record.Began); !born {
+				from = to - 22*second
+			}
+		}
+		for _, sample := range graze(group, from, to) {
+			if s.random.IntN(holeOdds) == 0 {
+				s.holes = append(s.holes, sample)
+			} else {
+				samples = append(samples, sample)
+			}
+		}
+		s.sentTo[group] = to
+	}
+	if holes := s.holes; t%burstCycle == 0 && len(holes) > 0 {
+		if s.holes = nil; t/burstCycle%2 == 0 {
+			return append(samples, holes...)
+		}
+		s.running.Go(func() { (&sender{Witness: s.Witness, kind: backfilled}).deliver(ctx, holes) })
+	}
+	return samples
+}
+
+var (
+	// In the joins the side is constant; changes in the rows that late series match; and changes
+	// in the rows that settled ones match.
+	herdTexts = []string{
+		`sum by (group) (sum_over_time(X[W]))`,
+		`sum by (group) (2 * (max_over_time(X[W]) / on (digit, group) group_left (team) last_over_time(teams[1h]))) / 2`,
+		`sum by (group) (last_over_time(X[W]) * on (group, digit) group_left () count_over_time(X[W]))`,
+		`sum by (group) (last_over_time(teams[1h]) * on (group, digit) group_left (life) last_over_time(X[W]))`,
+	}
+	// These have too many rows for a long range.
+	herdShortTexts = map[form][]string{
+		spelled: append([]string{
+			`sum by (group, team) (sum_over_time(X[W]) * on (group, digit) group_left (team) last_over_time(teams[1h]))`,
+			`max by (group, digit, life, kind) (min_over_time(X[W]) > 0)`,
+		}, herdTexts...),
+		computed: {
+			`sum by (digit) (rate(X[W]))`,
+			`stdvar by (digit) (delta(X[W]))`,
+			`count by (digit) (resets(X[W]) > 1)`,
+			`quantile by (digit) (0.3, increase(X[W]))`,
+		},
+	}
+)
+
+// panel draws a range up to now. Those of every length share one step, and so one place in a cache.
+func panel(random *rand.Rand) Question {
+	q := Question{Kind: herd, Group: allGroups, Form: spelled, Reach: slot}
+	q.Step, q.End = second, floor(Now(), second)
+	q.Start = q.End - []int64{10, 45, 100, 150}[random.IntN(4)]*second
+	return q.saying(herdTexts[random.IntN(len(herdTexts))])
+}
+
+// glance draws a few steps whose samples are still arriving.
+func (w *Witness) glance(random *rand.Rand) Question {
+	q := Question{Kind: herd, Group: allGroups, Form: spelled, Reach: slot}
+	if random.IntN(6) == 0 {
+		q.Form, q.Reach = computed, 4*second
+	}
+	q.Step = second << random.IntN(2)
+	end, _ := w.reached(random.Int32N(startsLate+1), Now())
+	q.End = floor(max(end, Now()-farBehind)+random.Int64N(3*second), q.Step)
+	q.Start = q.End - random.Int64N(8)*q.Step
+	texts := herdShortTexts[q.Form]
+	return q.saying(texts[random.IntN(len(texts))])
+}
