@@ -168,9 +168,26 @@ func (w *Witness) glance(random *rand.Rand) Question {
 		q.Form, q.Reach = computed, 4*second
 	}
 	q.Step = second << random.IntN(2)
-	end, _ := w.reached(random.Int32N(startsLate+1), Now())
-	q.End = floor(max(end, Now()-farBehind)+random.Int64N(3*second), q.Step)
+	front, _ := w.reached(random.Int32N(startsLate), Now())
+	q.End = floor(front+random.Int64N(6*second), q.Step)
 	q.Start = q.End - random.Int64N(8)*q.Step
 	texts := herdShortTexts[q.Form]
 	return q.saying(texts[random.IntN(len(texts))])
+}
+
+// stare keeps to a few glances, each for many seconds, so that stores get the same fragments again.
+func (w *Witness) stare(ctx context.Context, random *rand.Rand, rate float64) {
+	var kept [6]struct {
+		Question
+		until int64
+	}
+	for sleep(ctx, int64(float64(second)/rate)) {
+		k := &kept[random.IntN(len(kept))]
+		if Now() > k.until {
+			k.Question, k.until = w.glance(random), Now()+freshHealthy+random.Int64N(burstCycle)
+		}
+		q, node := k.Question, w.nodes[random.IntN(len(w.nodes))]
+		q.NoStore, q.Strong, q.Stats = random.IntN(8) == 0, random.IntN(3) == 0, true
+		w.running.Go(func() { w.read(node, q, false) })
+	}
 }
