@@ -15,7 +15,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/lab/faults"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 func trafficFlags(cmd *kingpin.CmdClause, c *witness.Config) {
@@ -94,11 +93,10 @@ func witnessCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	out := cmd.Flag("out", "The file for the record.").Required().String()
 
 	return func(ctx context.Context) error {
-		t, err := topology.Load(*path)
-		if err = errors.Join(err, checkTraffic(c, *length)); err != nil {
+		if err := checkTraffic(c, *length); err != nil {
 			return err
 		}
-		record, err := faults.Watch(ctx, t, c, *length)
+		record, err := faults.Watch(ctx, *path, c, *length)
 		if record == nil {
 			return err
 		}

@@ -77,14 +77,22 @@ func (f Fault) Run(ctx context.Context, config Config) (_ *witness.Record, err e
 }
 
 // Watch records the traffic of a running cluster for a while, and leaves the
-// faults to somebody else. The cluster must be whole at the start and the end.
-func Watch(ctx context.Context, t *topology.Topology, config witness.Config, length time.Duration) (*witness.Record, error) {
+// faults to somebody else. The cluster must be whole at the start and the end,
+// by the topology that its file has then.
+func Watch(ctx context.Context, topologyPath string, config witness.Config, length time.Duration) (*witness.Record, error) {
+	t, err := topology.Load(topologyPath)
+	if err != nil {
+		return nil, err
+	}
 	w, err := begin(ctx, t, config)
 	if err != nil {
 		return nil, err
 	}
 	(&trial{ctx: ctx}).sleep(length)
-	if err = await(ctx, func(ctx context.Context) error { return whole(ctx, t) }); err == nil {
+	if t, err = topology.Load(topologyPath); err == nil {
+		err = await(ctx, func(ctx context.Context) error { return whole(ctx, t) })
+	}
+	if err == nil {
 		err = w.Finish(ctx)
 	}
 	return w.Record(), err
