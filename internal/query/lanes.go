@@ -16,10 +16,16 @@ import (
 // on every store, where it would slow the pings that tell a busy store from a
 // lost one. Instants, short ranges and long ones each have a lane, so that
 // neither a step's rollover nor a cold cache holds up the rules.
-type lanes struct{ instant, short, long *lane }
+type lanes struct {
+	instant, short, long *lane
+	barrier              *lane // wide, since a barrier is little work but may be a long wait
+}
 
 func newLanes() lanes {
-	return lanes{instant: newLane(96, 4096, 5*time.Second), short: newLane(96, 4096, 5*time.Second), long: newLane(24, 4096, 10*time.Second)}
+	return lanes{
+		instant: newLane(96, 4096, 5*time.Second), short: newLane(96, 4096, 5*time.Second), long: newLane(24, 4096, 10*time.Second),
+		barrier: newLane(4096, 0, 0),
+	}
 }
 
 // A lane runs so many fragments at once, queues so many more for so long, and
@@ -46,6 +52,10 @@ func (ls lanes) enter(ctx context.Context, f *plan.Fragment) (leave func(), err 
 	case f.Grid.Len >= scatter.WideSteps && !f.Estimate:
 		l = ls.long
 	}
+	return l.enter(ctx)
+}
+
+func (l *lane) enter(ctx context.Context) (leave func(), err error) {
 	if l.room.Add(-1) < 0 || !l.acquire(ctx) {
 		l.room.Add(1)
 		if err := ctx.Err(); err != nil {

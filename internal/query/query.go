@@ -155,8 +155,14 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, acco
 		return nil, err
 	}
 	demand.Strong = o.Strong
-	return &Read{
+	r := &Read{
 		Reader: cache.Reader{Arrived: arrived, View: view, Demand: demand},
 		node:   n, options: o, account: account, stats: Stats{Shards: len(view.Shards)},
-	}, nil
+	}
+	if o.Strong {
+		if err := r.barrier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/cache"
 	"github.com/fanoutdb/fanout/internal/partial"
@@ -37,6 +39,26 @@ func (r *Read) SealedThrough() int64 { return r.View.Seal }
 func (r *Read) cached() bool { return !r.options.NoStore && !r.options.Strong }
 
 func (r *Read) Shards() int { return len(r.View.Shards) }
+
+// barrier reads nothing, strongly. A shard without a quorum takes seconds to refuse a strong
+// fragment. This way those are not spent in a place that other reads are waiting for.
+func (r *Read) barrier(ctx context.Context) error {
+	leave, err := r.node.lanes.barrier.enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	var e wire.Encoder
+	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
+	result, err := r.node.scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand}, 1, r.View, r.account)
+	if err == nil {
+		result.Partial.Release()
+	}
+	return err
+}
+
+// No series has a label without a name.
+var nothing = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "", "any")}}
 
 // Scatter runs f on every shard.
 func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -187,4 +188,21 @@ func (j judge) agrees(c harness.Client, query string, start, end time.Time, step
 			require.InDelta(t, p.F, float64(got[i].Values[k].Value), 1e-9*math.Abs(p.F), "%s: %s at %d", query, s.Metric, p.T)
 		}
 	}
+}
+
+// Each of them takes seconds to fail, and there are more than a query node runs at once.
+func TestStrongReadsWithoutAQuorumHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	c, now := small(t), time.Now()
+	c.Signal(syscall.SIGKILL, "store-1", "store-2")
+	var readers sync.WaitGroup
+	codes := make([]int, 300)
+	for i := range codes {
+		readers.Go(func() { codes[i] = c.Strong().Query("sum(x)", now).Code })
+	}
+	time.Sleep(time.Second / 4)
+	plain := c.Query("sum(x)", now)
+	readers.Wait()
+	plain.OK()
+	require.Equal(t, []int{http.StatusServiceUnavailable}, slices.Compact(codes))
 }
