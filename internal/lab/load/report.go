@@ -32,6 +32,8 @@ type Report struct {
 	Setup Setup `json:"setup"`
 	// Lighter names every way in which the run asked less than the promise does.
 	Lighter []string `json:"lighter"`
+	// StolenCores is what its host kept from the generator's machine, on average.
+	StolenCores float64 `json:"stolenCores"`
 
 	Dashboards Row   `json:"dashboards"`
 	Rules      Row   `json:"rules"`

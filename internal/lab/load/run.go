@@ -234,7 +234,7 @@ func (r *run) narrate(ctx context.Context) {
 func (r *run) measure(ctx context.Context) {
 	r.until(ctx, r.WarmUp)
 	r.Meter.Reset(ctx)
-	counters, before := r.counters(ctx), r.writes.status()
+	counters, before, stolen := r.counters(ctx), r.writes.status(), usage.Stolen()
 	end := r.WarmUp + r.Duration
 	for at := r.WarmUp; at < end && ctx.Err() == nil; {
 		at = min(end, at+2*time.Second)
@@ -242,6 +242,7 @@ func (r *run) measure(ctx context.Context) {
 		r.report.Usage = r.Meter.Poll(ctx)
 		r.report.Writes.MaxLag = max(r.report.Writes.MaxLag, Latency(r.writes.status().Lag))
 	}
+	r.report.StolenCores = (usage.Stolen() - stolen).Seconds() / r.Duration.Seconds()
 	after := r.writes.status()
 	r.report.Writes.Rate = float64(after.Samples-before.Samples) / r.Duration.Seconds()
 	r.report.Writes.Retries, r.report.Writes.Refused = after.Retries-before.Retries, after.Refused

@@ -22,7 +22,7 @@ func (r *Report) Text() string {
 	seconds := time.Duration(s.Duration).Seconds()
 	line("%s mix on %s (seed %d), begun %s with --seed %d", s.Mix, s.Dataset.Size, s.Dataset.Seed, s.Began.Format(time.RFC3339), s.Seed)
 	line("%s measured after %s of warm-up; fault: %s", time.Duration(s.Duration), time.Duration(s.WarmUp), s.fault())
-	line("hardware: %s", s.Hardware)
+	line("hardware: %s; %.1f cores stolen by its host", s.Hardware, r.StolenCores)
 	for _, flags := range s.NodeFlags {
 		line("node: %s", flags)
 	}

@@ -158,6 +158,16 @@ func Hardware() string {
 	return strings.Join(append(parts, runtime.GOOS+"/"+runtime.GOARCH, runtime.Version()), ", ")
 }
 
+// Stolen returns the CPU time for which this virtual machine has waited for its host since it booted.
+func Stolen() time.Duration {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat()
+	return time.Duration(stat.CPUTotal.Steal * float64(time.Second))
+}
+
 // InMemory reports whether dir is on a file system that lives in memory.
 func InMemory(dir string) bool {
 	const tmpfsMagic = 0x01021994
