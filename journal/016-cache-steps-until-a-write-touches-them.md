@@ -50,6 +50,7 @@ a round trip.
 
 - The list of changes knows times, not labels. A late sender in one region spoils the newest steps of queries on every other.
   [027](027-keep-what-is-settled.md) makes that cheap.
+- One number for a whole table let a short range cut a long one off. [030](030-let-a-late-gap-repeat.md) gives each stretch of steps its own.
 - A cold cluster takes three to six minutes to catch up at full rate ([020](020-bottlenecks-in-order.md); two since [026](026-one-queue-for-heavy-scans.md)). Nothing is kept on disk, and a coarser `by()` is not derived from a finer.
 - If the client that started a computation leaves, the next one waiting starts it again.
 

@@ -44,4 +44,5 @@ we guessed wrong. The entries are history; [docs/](../docs/architecture.md) desc
 | [018](018-huffman-only-responses.md) | Write JSON from dense rows, and compress it with Huffman codes alone |
 | [026](026-one-queue-for-heavy-scans.md) | Queue heavy scans in one place, the most awaited first |
 | [027](027-keep-what-is-settled.md) | Keep the partial of the series that are not late, and send a large fragment once |
+| [030](030-let-a-late-gap-repeat.md) | Let a late sender's gap repeat, and give each stretch of steps its own basis |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
