@@ -20,6 +20,8 @@ Each row is one run. Until row 4, and in rows 8 to 12, the machine was busy with
 | 13. Refreshes for the late sender | 14 to 17% of the stores' time, for the fleet alone | [027](027-keep-what-is-settled.md) | caught up in 110 s; each 10 s had a p99 of 80 to 230 ms |
 | 14. The wait for a round | a job's refresh took 33 ms, and its whole week, which does not wait, 9 | the gap grows in step with the rate of calls, not with its square | 40 to 65 ms in quiet minutes, from 80 to 90, with another seed; **p99 104 ms** over 10 minutes |
 | 15. Lanes without a limit on the wait | in an overload, 6,000 fragments queued and their requests timed out | 429 after 5 or 10 s, and a lane for rules | not measured alone |
+| 16. In `day`, a late gap that slides, and short ranges that cut long ones off | 100 a second took 26 cores; a third of the stores' time went to the late gap | [030](030-let-a-late-gap-repeat.md) | 18 cores; `week` as before, at 92 to 170 ms |
+| 17. In `day`, the incident's new queries | on 23 machines, 429s while the stores took 55 of 144 cores; the two machines with all the merging stores were full | none yet | |
 
 Two smaller ones: a join of unknown size ran on six shards at a time and took 20 s, and a stage with a small state but much traffic was
 cut into 27 pieces, each of which hashed every label set.
@@ -58,8 +60,8 @@ No one thing is large. 62% of what stores allocate is the arrays of partials and
 
 ## What to try next
 
-1. The `day` mix, which fails at a sixth of its rate. Profile it first. At a step of 15 s a late sender spoils twenty steps, in a range that slides, so the partial
-   of [027](027-keep-what-is-settled.md) would have to be kept for each step and not for each fragment.
+1. For row 17, choose a fragment's lane, and whether stores merge it, by its cost and not by its steps: an hour of one job waits and travels like a week of the fleet.
+   And spread the merging stores by a hash, so that no regular placement puts them together.
 2. One scan for all the queued queries that read the same series, and hot results kept on disk. In `week`, only the cold minutes fail.
-3. Compute the next step of popular queries as it falls due, a few at a time. A rollover is the worst moment of a warm run.
+3. Compute the next step of popular queries as it falls due, a few at a time. A rollover is the worst moment of a warm run: on the hour it set the p99 of three runs.
 4. Keep a small job's series on a few shards ([001](001-shard-by-labels-without-the-name.md)): most fragments would ask 3 stores, not 100.
