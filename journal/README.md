@@ -45,4 +45,5 @@ we guessed wrong. The entries are history; [docs/](../docs/architecture.md) desc
 | [026](026-one-queue-for-heavy-scans.md) | Queue heavy scans in one place, the most awaited first |
 | [027](027-keep-what-is-settled.md) | Keep the partial of the series that are not late, and send a large fragment once |
 | [030](030-let-a-late-gap-repeat.md) | Let a late sender's gap repeat, and give each stretch of steps its own basis |
+| [031](031-ask-for-a-barrier-first.md) | A strong read asks for a barrier before it takes a place in any queue |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
