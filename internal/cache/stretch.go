@@ -56,22 +56,18 @@ func (b basis) confirmed(r Reader) basis {
 // sift yields all of the stretch in order, and for each part whether it is clean of changes.
 func (s stretch) sift(r Reader, key plan.Key) iter.Seq2[stretch, bool] {
 	return func(yield func(stretch, bool) bool) {
-		clean := slices.Repeat([]bool{true}, s.grid.Len)
+		untouched := slices.Repeat([]bool{true}, s.grid.Len)
 		for _, span := range s.touched(r, key) {
-			clear(clean[span[0]:span[1]])
+			clear(untouched[span[0]:span[1]])
 		}
-		for from, to := 0, 1; from < len(clean); to++ {
-			if to < len(clean) && clean[to] == clean[from] {
-				continue
-			}
-			part := stretch{s.grid.Slice(from, to), s.basis}
-			if clean[from] {
+		for run, clean := range runs(untouched) {
+			part := stretch{s.grid.Slice(run[0], run[1]), s.basis}
+			if clean {
 				part.basis = s.confirmed(r)
 			}
-			if !yield(part, clean[from]) {
+			if !yield(part, clean) {
 				return
 			}
-			from = to
 		}
 	}
 }

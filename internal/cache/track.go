@@ -88,7 +88,7 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	}
 
 	widen(missing, g, r.Arrived)
-	gaps := runs(missing, true)
+	gaps := gapsIn(missing)
 	if len(gaps) > maxGaps {
 		gaps = [][2]int{{gaps[0][0], gaps[len(gaps)-1][1]}}
 	}
@@ -105,8 +105,10 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	if err := group.Wait(); err != nil {
 		return renewal{}, err
 	}
-	for _, kept := range runs(missing, false) {
-		n.parts = append(n.parts, t.table.Pick(g.Slice(kept[0], kept[1])))
+	for run, computed := range runs(missing) {
+		if !computed {
+			n.parts = append(n.parts, t.table.Pick(g.Slice(run[0], run[1])))
+		}
 	}
 	if n.stretch, n.cost = (stretch{g, record.basis}), time.Since(started); t != nil {
 		n.cost = max(n.cost, t.cost)
@@ -166,7 +168,7 @@ func widen(missing []bool, g steps.Grid, now time.Time) {
 	past := g.Before(now.Add(-time.Minute).UnixMilli())
 	tile := min(max(tileTime.Milliseconds()/g.Step, 1), tileSteps)
 	tileOf := func(step int) int { return step - int((g.At(step)/g.Step%tile+tile)%tile) }
-	for _, gap := range runs(missing, true) {
+	for _, gap := range gapsIn(missing) {
 		if to := min(tileOf(gap[1]-1)+int(tile), g.Len); to <= past {
 			fill(missing[max(tileOf(gap[0]), 0):to])
 		}
@@ -179,17 +181,26 @@ func fill(flags []bool) {
 	}
 }
 
-// runs returns the longest spans, from up to but not including to, in which
-// every flag is want.
-func runs(flags []bool, want bool) (spans [][2]int) {
-	for i, flag := range flags {
-		switch {
-		case flag != want:
-		case i > 0 && flags[i-1] == want:
-			spans[len(spans)-1][1]++
-		default:
-			spans = append(spans, [2]int{i, i + 1})
+// runs yields in order each longest span of equal flags, from up to but not including to, and its flag.
+func runs(flags []bool) iter.Seq2[[2]int, bool] {
+	return func(yield func([2]int, bool) bool) {
+		for from, to := 0, 1; from < len(flags); to++ {
+			if to == len(flags) || flags[to] != flags[from] {
+				if !yield([2]int{from, to}, flags[from]) {
+					return
+				}
+				from = to
+			}
 		}
 	}
-	return spans
+}
+
+// gapsIn returns the runs of missing steps.
+func gapsIn(missing []bool) (gaps [][2]int) {
+	for run, isGap := range runs(missing) {
+		if isGap {
+			gaps = append(gaps, run)
+		}
+	}
+	return gaps
 }
