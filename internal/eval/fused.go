@@ -44,6 +44,7 @@ type fused struct {
 	// grouped says that the partial needs only a series' class, and not all its labels.
 	grouped  bool
 	reserved int64
+	digest   uint64 // the fragment's, once a shard has needed it
 
 	remark *steps.Note // for each step at which this shard's metric has a rate
 

@@ -53,7 +53,10 @@ func (p *pipeline) mayRecur(v *samples.View, g steps.Grid) bool {
 
 // runUnsettled is runSeries for all of a selection, by way of the memo.
 func (f *fused) runUnsettled(ctx context.Context, memo *Memo, view *samples.View, sel *selection, g steps.Grid) error {
-	key, insertions := settledKey{view.Generation().Epoch, f.fragment.Digest()}, view.Insertions()
+	if f.digest == 0 {
+		f.digest = f.fragment.Digest()
+	}
+	key, insertions := settledKey{view.Generation().Epoch, f.digest}, view.Insertions()
 	s, ok := memo.settled.Get(key)
 	if !ok || s.insertions != insertions || s.matches != f.fingerprint(s.signatures) || !f.sortOut(s, view, sel, g) {
 		s = &settled{insertions: insertions}
