@@ -58,7 +58,7 @@ func (s *scan) batches(ctx context.Context, shards []Shard) error {
 			return
 		}
 		for i := 0; i < len(views) && err == nil; i++ {
-			all, err = s.selectSeries(all, views[i], n, g, &reserved)
+			all, err = s.selectSeries(all, shards[i].Selections, views[i], n, g, &reserved)
 		}
 	})
 	if err != nil {
@@ -95,8 +95,8 @@ func (s *scan) batches(ctx context.Context, shards []Shard) error {
 }
 
 // selectSeries appends what a Scan node reads on one shard, and adds to reserved.
-func (s *scan) selectSeries(all []selected, view *samples.View, n *plan.Node, g steps.Grid, reserved *int64) ([]selected, error) {
-	sel, err := findSelection(view, newSelector(n.Selector.LabelMatchers, nil, s.fragment.Partition.Key), s.account)
+func (s *scan) selectSeries(all []selected, selections *Selections, view *samples.View, n *plan.Node, g steps.Grid, reserved *int64) ([]selected, error) {
+	sel, err := selections.find(view, newSelector(n.Selector.LabelMatchers, nil, s.fragment.Partition.Key), s.account)
 	if err != nil {
 		return nil, err
 	}

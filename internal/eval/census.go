@@ -79,7 +79,7 @@ func (c *census) bytes(f *plan.Fragment) (memory, sent, table float64) {
 func runCensus(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
 	var c census
 	for _, shard := range shards {
-		if err := cmp.Or(ctx.Err(), c.countShard(f, shard.Samples, account)); err != nil {
+		if err := cmp.Or(ctx.Err(), c.countShard(f, shard, account)); err != nil {
 			return nil, err
 		}
 	}
@@ -87,8 +87,8 @@ func runCensus(ctx context.Context, f *plan.Fragment, shards []Shard, account *b
 	return out, out.AddRecord(c.encode())
 }
 
-func (c *census) countShard(f *plan.Fragment, db *samples.DB, account *budget.Account) (err error) {
-	view := db.View()
+func (c *census) countShard(f *plan.Fragment, shard Shard, account *budget.Account) (err error) {
+	view := shard.Samples.View()
 	defer view.Close()
 	if f.Root == nil {
 		for _, matchers := range f.Lookup.Matchers {
@@ -109,7 +109,7 @@ func (c *census) countShard(f *plan.Fragment, db *samples.DB, account *budget.Ac
 			return
 		}
 		var sel *selection
-		if sel, err = findSelection(view, newSelector(n.Selector.LabelMatchers, nil, f.Root.Grouping()), account); err != nil {
+		if sel, err = shard.Selections.find(view, newSelector(n.Selector.LabelMatchers, nil, f.Root.Grouping()), account); err != nil {
 			return
 		}
 		one := make([]samples.ID, 0, 1)

@@ -55,11 +55,11 @@ func newCluster(t testing.TB, shards int, seed uint64) *cluster {
 		t: t, dir: t.TempDir(), options: plan.Options{Features: plan.AllFeatures},
 		rand: rand.New(rand.NewPCG(seed, 0)), cache: map[cachedStep]*steps.Table{},
 	}
-	memo := NewMemo(16 << 20)
+	selections, memo := NewSelections(selectionBytes), NewMemo(16<<20)
 	for id := range shards {
 		db, err := samples.Open(fmt.Sprint(c.dir, "/", id), samples.Options{})
 		require.NoError(t, err)
-		c.shards = append(c.shards, Shard{id, db, memo})
+		c.shards = append(c.shards, Shard{id, db, selections, memo})
 	}
 	t.Cleanup(c.Close)
 	return c

@@ -16,9 +16,10 @@ import (
 
 // A Shard is a store's replica of one shard.
 type Shard struct {
-	ID      int
-	Samples *samples.DB
-	Memo    *Memo // nil: nothing is reused or kept
+	ID         int
+	Samples    *samples.DB
+	Selections *Selections
+	Memo       *Memo // nil: no value is reused or kept
 }
 
 // Fragment runs f on some of a store's shards, and returns one partial for them all.

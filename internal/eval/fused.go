@@ -150,7 +150,7 @@ func (f *fused) reserve(size int64) error {
 func (f *fused) runShard(ctx context.Context, shard Shard) error {
 	view := shard.Samples.View()
 	defer view.Close()
-	sel, err := findSelection(view, f.selector, f.account)
+	sel, err := shard.Selections.find(view, f.selector, f.account)
 	if err != nil || len(sel.ids) == 0 {
 		return err
 	}

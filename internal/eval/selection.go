@@ -67,7 +67,7 @@ func (s *selection) visible(v *samples.View) int {
 // holds reports whether series i is in a partition by the selector's hash.
 func (s *selection) holds(i int, p *plan.Partition) bool { return p.Count == 0 || p.Holds(s.hashes[i]) }
 
-// selectionBytes bounds the selections that a process keeps. A series takes 8 or 12 bytes.
+// selectionBytes bounds the selections that a store keeps. A series takes 8 or 12 bytes.
 const selectionBytes = 24 << 20
 
 type selectionKey struct {
@@ -75,16 +75,23 @@ type selectionKey struct {
 	selector string
 }
 
-var selections = lru.New[selectionKey, *selection](selectionBytes)
+// Selections remembers which series each selector finds. It holds nothing of their samples, so
+// even a fragment that may use no Memo uses it. It is safe for concurrent use, and may serve any
+// number of shards.
+type Selections struct {
+	kept *lru.Cache[selectionKey, *selection]
+}
 
-// LimitSelections lowers that bound, for a store with little memory.
-func LimitSelections(bytes int64) { selections.Limit(bytes) }
+// NewSelections returns one that holds up to limit bytes, and no more than selectionBytes.
+func NewSelections(limit int64) *Selections {
+	return &Selections{lru.New[selectionKey, *selection](min(limit, selectionBytes))}
+}
 
-// findSelection returns a selection that has all of a view's series, and perhaps newer ones.
-func findSelection(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
+// find returns a selection that has all of a view's series, and perhaps newer ones.
+func (c *Selections) find(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	generation := v.Generation()
 	key := selectionKey{generation.Epoch, sel.key}
-	s, kept := selections.Get(key)
+	s, kept := c.kept.Get(key)
 	if !kept {
 		s = &selection{size: 320 + int64(len(sel.key))}
 	}
@@ -102,7 +109,7 @@ func findSelection(v *samples.View, sel selector, account *budget.Account) (*sel
 	}
 	s.next.Store(uint32(generation.Next))
 	if !kept && s.size <= selectionBytes/2 {
-		selections.Put(key, s, s.size)
+		c.kept.Put(key, s, s.size)
 	}
 	return s, nil
 }

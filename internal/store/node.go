@@ -48,8 +48,10 @@ type Node struct {
 	raft    *replica.Node
 	feed    *feed.Publisher
 	cpu     *cpu.Scheduler
-	memo    *eval.Memo
 	started chan struct{} // closed once Open has set raft, or failed to
+
+	selections *eval.Selections
+	memo       *eval.Memo
 }
 
 // Open starts a store. It refuses the folder of another store or cluster.

@@ -28,7 +28,7 @@ func (n *Node) serveReads() {
 		cacheBytes = min(cacheBytes, pool.Size()/4)
 	}
 	n.memo = eval.NewMemo(cacheBytes)
-	eval.LimitSelections(cacheBytes)
+	n.selections = eval.NewSelections(cacheBytes)
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.config.Server.Handle(feed.Method, n.feed.Serve)
 	scatter.New(n.config.Peers, n.config.Registerer).Serve(n.config.Server, n.config.Pool, n.scan)
@@ -52,7 +52,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 			result.Excuse = err.Error()
 			continue
 		}
-		shards = append(shards, eval.Shard{ID: id, Samples: r.Samples(), Memo: memo})
+		shards = append(shards, eval.Shard{ID: id, Samples: r.Samples(), Selections: n.selections, Memo: memo})
 		result.AsOf = min(result.AsOf, safeTime)
 	}
 	if len(shards) == 0 {
