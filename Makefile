@@ -3,7 +3,7 @@
 STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
 TESTFLAGS ?=
 
-.PHONY: build demo test lint web
+.PHONY: build demo test tiny lint web
 
 build:
 	go build -o bin/ ./cmd/...
@@ -19,6 +19,10 @@ test:
 	go test -timeout 30m $(TESTFLAGS) ./cmd/... ./internal/...
 	go test -timeout 80m $(TESTFLAGS) -count=1 -p 1 ./test/...
 	@scripts/skipped.sh
+
+# Also builds bin/fanout-tiny, whose low thresholds let the fault checker reach more paths.
+tiny: build
+	go run ./test/tiny
 
 lint:
 	@unformatted=$$(gofmt -l cmd internal test); test -z "$$unformatted" || { echo "gofmt would change:" $$unformatted; exit 1; }

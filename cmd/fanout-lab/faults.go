@@ -81,8 +81,8 @@ func runFault(ctx context.Context, f faults.Fault, c faults.Config, parent strin
 		}
 		err = errors.Join(errors.New("a promise is broken"), record.Save(filepath.Join(c.Dir, "record")))
 	}
-	return fmt.Errorf("%s: %w; see %s, and repeat with\n    fanout-lab faults --fault %[1]s --seed %[4]d --late-window %s --hold %s --series %d --herd %d --rate %g",
-		f.Name, err, c.Dir, c.Seed, c.LateWindow, c.Hold, c.Series, c.Herd, c.Rate)
+	return fmt.Errorf("%s: %w; see %s, and repeat with\n    fanout-lab faults --fault %[1]s --seed %[4]d --late-window %s --hold %s --series %d --herd %d --rate %g --program %s",
+		f.Name, err, c.Dir, c.Seed, c.LateWindow, c.Hold, c.Series, c.Herd, c.Rate, c.Program)
 }
 
 func witnessCommand(cmd *kingpin.CmdClause) func(context.Context) error {

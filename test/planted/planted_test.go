@@ -3,21 +3,20 @@
 package planted
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/overlay"
 )
 
 var plant = flag.Bool("plant", false, "run the tests of internal/eval with each bug, which takes minutes")
 
-// An edit replaces the only occurrence of old in a file under internal/.
+// An edit is an overlay.Edit of a file under internal/, which vet lets a table write without field names.
 type edit struct{ file, old, new string }
 
 const covered = "	for _, shard := range shards {\n		out.Shards.Add("
@@ -62,13 +61,13 @@ var failed = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for name, edits := range bugs {
 		t.Run(name, func(t *testing.T) {
-			overlay := overlayOf(t, edits) // even without -plant, so that the edits keep up with the source
+			planted := overlayOf(t, edits) // even without -plant, so that the edits keep up with the source
 			if !*plant {
 				return
 			}
 			var catchers []string
 			for _, test := range []string{"TestPrometheusSuite", "TestCases", "TestAgainstPrometheus"} {
-				output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^"+test+"$", "../../internal/eval").CombinedOutput()
+				output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "-run", "^"+test+"$", "../../internal/eval").CombinedOutput()
 				require.NotContains(t, string(output), "[build failed]")
 				if failed.Match(output) {
 					catchers = append(catchers, test)
@@ -80,23 +79,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-func overlayOf(t *testing.T, edits []edit) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	for _, e := range edits {
-		path, err := filepath.Abs(filepath.Join("../../internal", e.file))
-		require.NoError(t, err)
-		from := path
-		if replace[path] != "" {
-			from = replace[path]
-		}
-		source, err := os.ReadFile(from)
-		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(source), e.old), "%s has changed: plant this bug anew", e.file)
-		replace[path] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
-		require.NoError(t, os.WriteFile(replace[path], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600))
+func overlayOf(t *testing.T, bug []edit) string {
+	var edits []overlay.Edit
+	for _, e := range bug {
+		edits = append(edits, overlay.Edit{File: e.file, Old: e.old, New: e.new})
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	path, err := overlay.Write(t.TempDir(), "../../internal", edits)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600))
-	return filepath.Join(dir, "overlay.json")
+	return path
 }
