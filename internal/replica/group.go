@@ -103,6 +103,7 @@ func (g *Group) steer() {
 	if !g.joined {
 		g.join()
 	}
+	g.heedRecovery()
 	if g.log.lost && g.joined && g.log.exists() && !g.behind() {
 		g.log.lost, g.log.dirty = false, true
 	}

@@ -21,12 +21,25 @@ type standing struct {
 	// floor is the latest log end that it was told of. Until its own log gets
 	// there it does not stand, and votes for no log that ends earlier.
 	floor position
+	// bedrock is how far it was told that the log is committed. A floor may rest
+	// on entries that never were, and sink if they go, but not below this.
+	bedrock position
 	// answerAfter is a log end past which the machine must get before it answers.
 	answerAfter position
 	excused     bool // an operator has accepted the loss of two disks
 }
 
 func (g *Group) behind() bool { return g.log.last().before(g.floor) }
+
+// committed returns a position that every complete log has reached. The
+// machine is a witness too, and may outlive the end of the log.
+func (g *Group) committed() position {
+	own := g.log.baseAt(g.log.commit).position
+	if !g.log.spoilt {
+		own.index = max(own.index, g.applied)
+	}
+	return later(own, g.bedrock)
+}
 
 func (g *Group) caughtUp() bool {
 	if r := g.log.roster(); r.learner == g.core.name && g.applied < r.index {
@@ -40,7 +53,8 @@ type census struct {
 	reports []*report // without our own
 	silent  []string
 	voters  int
-	lost    int // our own log included
+	lost    int      // our own log included
+	best    position // the latest end of a log, our own included
 	excused bool
 }
 
@@ -52,12 +66,12 @@ func (g *Group) census() census {
 	if noRoster {
 		voters = g.wanted
 	}
-	c := census{voters: len(voters), excused: g.excused}
+	c := census{voters: len(voters), best: g.log.last(), excused: g.excused}
 	for _, name := range voters {
 		r := g.reportOf(name)
 		if r != nil {
 			c.reports = append(c.reports, r)
-			c.excused = c.excused || r.excused
+			c.best, c.excused = later(c.best, r.last), c.excused || r.excused
 		} else if name != g.core.name {
 			c.silent = append(c.silent, name)
 		}
@@ -78,32 +92,22 @@ func (g *Group) join() {
 		return
 	}
 	l := g.log
-	term, floor := l.term, l.last()
+	term, bedrock := l.term, g.committed()
 	for _, r := range c.reports {
-		term, floor = max(term, r.term), later(floor, r.reach)
+		term, bedrock = max(term, r.term), later(bedrock, r.committed)
 	}
 	if g.excused {
-		floor = later(l.last(), c.bestLog())
+		bedrock = position{}
 	}
 	if term > l.term || l.vote == raft.None {
 		l.term, l.vote = term, idOf(g.core.name) // it may have voted in this term: it will not again
 	}
 	l.dirty = true
-	g.joined, g.floor = true, floor
-	if g.excused && g.applied > floor.index && !l.spoilt {
+	g.joined, g.bedrock, g.floor = true, bedrock, later(bedrock, c.best)
+	if g.excused && g.applied > g.floor.index && !l.spoilt {
 		g.refound()
-	} else if c.excused && l.lost && g.applied > l.commit {
-		l.spoilt = true // it may hold entries that the group is about to replace
 	}
 	g.answerAfter = g.floor
-}
-
-func (c census) bestLog() position {
-	var best position
-	for _, r := range c.reports {
-		best = later(best, r.last)
-	}
-	return best
 }
 
 // refound starts the log anew from a machine that is ahead of every log left.
@@ -131,10 +135,7 @@ func (g *Group) atImpasse() bool {
 		return false
 	}
 	c := g.census()
-	if c.excused {
-		return false
-	}
-	return c.lost > 1 || g.log.lost && g.floorIsGone(c)
+	return !c.excused && (c.lost > 1 || g.floorIsGone(c) && g.harmed(c))
 }
 
 func (g *Group) noSoundCopy() bool {
@@ -143,9 +144,11 @@ func (g *Group) noSoundCopy() bool {
 }
 
 // floorIsGone reports whether the log that set the floor has since been cut short.
-func (g *Group) floorIsGone(c census) bool {
-	return g.behind() && len(c.silent) == 0 && c.bestLog().before(g.floor)
-}
+func (g *Group) floorIsGone(c census) bool { return len(c.silent) == 0 && c.best.before(g.floor) }
+
+// harmed reports whether, besides the log that set the floor, another is known
+// to have lost entries: our own, or whichever shared those that were committed.
+func (g *Group) harmed(c census) bool { return g.log.lost || c.best.before(g.bedrock) }
 
 // reviewFloor lowers a floor that no log will reach. If a peer's disk has
 // failed, then ours is taken not to have, unless we know better.
@@ -153,9 +156,19 @@ func (g *Group) reviewFloor() {
 	if !g.behind() {
 		return
 	}
-	if c := g.census(); g.floorIsGone(c) && (c.excused || !g.log.lost) {
-		g.floor = later(g.log.last(), c.bestLog())
-		g.answerAfter = g.floor
+	if c := g.census(); g.floorIsGone(c) && (c.excused || !g.harmed(c)) {
+		g.floor, g.answerAfter = c.best, c.best
+		if c.excused {
+			g.bedrock = position{}
+		}
+	}
+}
+
+// heedRecovery gives up a machine that may hold entries which another replica,
+// at an operator's word, is about to replace.
+func (g *Group) heedRecovery() {
+	if l := g.log; g.behind() && g.applied > l.commit && !l.spoilt && !g.excused && g.census().excused {
+		l.spoilt, l.dirty = true, true
 	}
 }
 

@@ -15,10 +15,10 @@ import (
 // every beat, and at once when its headline changes.
 type report struct {
 	headline
-	last   position // of its log
-	reach  position // no entry that it ever acknowledged is beyond this, unless lost
-	roster roster
-	wish   uint64
+	last      position // of its log
+	committed position // as far as it knows, or has been told
+	roster    roster
+	wish      uint64
 }
 
 type headline struct {
@@ -43,7 +43,7 @@ func (r *report) encode(e *wire.Encoder) {
 		e.Bool(*flag)
 	}
 	r.last.encode(e)
-	r.reach.encode(e)
+	r.committed.encode(e)
 	r.roster.encode(e)
 	e.Uint64(r.wish)
 }
@@ -53,7 +53,7 @@ func decodeReport(d *wire.Decoder) *report {
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
-	r.last, r.reach, r.roster, r.wish = decodePosition(d), decodePosition(d), decodeRoster(d), d.Uint64()
+	r.last, r.committed, r.roster, r.wish = decodePosition(d), decodePosition(d), decodeRoster(d), d.Uint64()
 	return r
 }
 
@@ -259,8 +259,7 @@ func (c *core) asked(p *peer, shard int) bool {
 }
 
 func (g *Group) report() *report {
-	last := g.log.last()
-	return &report{g.headline(), last, later(last, g.floor), g.log.roster(), wishOf(g.wanted)}
+	return &report{g.headline(), g.log.last(), g.committed(), g.log.roster(), wishOf(g.wanted)}
 }
 
 func (g *Group) headline() headline {

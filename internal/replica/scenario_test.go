@@ -433,6 +433,61 @@ func TestRecoveryFromOneDisk(t *testing.T) {
 	}
 }
 
+func TestOneDamagedLogIsNotTakenForTwo(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	b.disk.log.Full, c.disk.log.Full = true, true
+	w.run(5 * time.Second) // a's log gets an end that no other has
+	b.restartWith(b.disk)
+	w.run(tick)
+	floor := b.process.group(0).floor
+
+	a.kill()
+	names, err := a.disk.log.List()
+	require.NoError(t, err)
+	segment := a.disk.log.Bytes(names[len(names)-2])
+	segment[len(segment)-1] ^= 1
+	a.start()
+	left := a.process.group(0).log
+	require.True(t, left.lost && left.last().before(floor) && b.process.group(0).log.last().before(left.last()))
+	w.run(tick)
+	b.disk.log.Full, c.disk.log.Full = false, false
+	w.requireHealthy(15 * time.Second)
+}
+
+// The first disk to go back is told what was committed, and remembers it when the second does.
+func TestTwoDisksThatGoBackInTurnAreNoticed(t *testing.T) {
+	for name, keepsSamples := range map[string]bool{"whole": false, "one of them only its log": true} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, c := busyWorld(t, 1)
+			oldA, oldB := a.disk.clone(), b.disk.clone()
+			c.disk.log.Full = true
+			w.run(time.Second) // only a and b have these writes
+			oldB.log.Full = true
+			b.restartWith(oldB)
+			w.run(tick)
+			if keepsSamples {
+				require.NoError(t, a.process.group(0).machine.Checkpoint())
+				oldA.machines[0] = a.disk.machines[0]
+			}
+			a.restartWith(oldA)
+			b.disk.log.Full, c.disk.log.Full = false, false
+			w.requireNoWritesFor(10 * time.Second)
+			require.Contains(t, a.status(0).Problem, "fanout recover --shard 0")
+
+			c.restartWith(c.disk) // ends the strong reads that wait for what is about to be written off
+			w.run(tick)
+			for shard, book := range w.books {
+				book.forgetAfter(b.process.group(shard).census().best.index)
+				b.excuses = append(b.excuses, shard)
+			}
+			for _, s := range w.stores {
+				clear(s.process.owes)
+			}
+			w.requireHealthy(15 * time.Second)
+		})
+	}
+}
+
 func TestLeadersAreSpreadOverTheZones(t *testing.T) {
 	layout, err := topology.New(18, 1)
 	require.NoError(t, err)

@@ -18,7 +18,7 @@ import (
 
 const (
 	// protocolVersion covers the frames and every body that they carry.
-	protocolVersion = "3"
+	protocolVersion = "4"
 
 	// MaxBody is the largest request or reply, in bytes.
 	MaxBody = 256 << 20
