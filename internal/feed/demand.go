@@ -23,9 +23,6 @@ type Demand struct {
 	// To be repeatable, it has every write behind the seal that the client is
 	// told of: it has sealed as far, or has got past the last such write.
 	Seal, SealedStamp int64
-	// Strong asks, besides, for every write acknowledged until now. Only the
-	// replica itself can see to that.
-	Strong bool
 }
 
 // MetBy reports whether a replica can vouch for the query.
@@ -48,10 +45,9 @@ func (d Demand) Encode(e *wire.Encoder) {
 	e.Varint(d.MaxT)
 	e.Varint(d.Seal)
 	e.Varint(d.SealedStamp)
-	e.Bool(d.Strong)
 }
 
 // DecodeDemand reads what Encode wrote.
 func DecodeDemand(d *wire.Decoder) Demand {
-	return Demand{SafeTime: d.Varint(), MaxT: d.Varint(), Seal: d.Varint(), SealedStamp: d.Varint(), Strong: d.Bool()}
+	return Demand{SafeTime: d.Varint(), MaxT: d.Varint(), Seal: d.Varint(), SealedStamp: d.Varint()}
 }

@@ -181,7 +181,7 @@ func (s *testStore) values(t *testing.T) map[string][]float64 {
 func (c *cluster) requireStored(want map[string][]float64) {
 	for _, s := range c.stores {
 		for _, r := range s.Shards() {
-			require.Eventually(c.t, func() bool { return r.Barrier(c.t.Context()) == nil }, time.Minute, 10*time.Millisecond)
+			require.Eventually(c.t, func() bool { _, err := r.Barrier(c.t.Context()); return err == nil }, time.Minute, 10*time.Millisecond)
 		}
 		require.Equal(c.t, want, s.values(c.t))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/scatter"
 	"github.com/fanoutdb/fanout/internal/transport"
 	"github.com/fanoutdb/fanout/internal/wire"
 )
@@ -17,7 +18,7 @@ import (
 // methodPiece asks another query node to run a piece of a large stage.
 const methodPiece = "piece"
 
-// Helpers returns the other query nodes. They hold to this read's demand, so a
+// Helpers returns the other query nodes. They hold to this read's demand and marks, so a
 // piece is as fresh wherever it runs.
 func (r *Read) Helpers() []eval.Helper {
 	var helpers []eval.Helper
@@ -33,6 +34,7 @@ func (r *Read) askHelp(ctx context.Context, peer *transport.Peer, piece eval.Pie
 	var e wire.Encoder
 	r.request.encode(&e)
 	r.Demand.Encode(&e)
+	r.marks.Encode(&e)
 	piece.Encode(&e)
 
 	started := time.Now()
@@ -57,7 +59,7 @@ func (r *Read) askHelp(ctx context.Context, peer *transport.Peer, piece eval.Pie
 // could not say how fresh they are to the node that asks.
 func (n *Node) servePiece(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
-	request, demand, piece := decodeRequest(d), feed.DecodeDemand(d), eval.DecodePiece(d)
+	request, demand, marks, piece := decodeRequest(d), feed.DecodeDemand(d), scatter.DecodeMarks(d), eval.DecodePiece(d)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -72,7 +74,7 @@ func (n *Node) servePiece(ctx context.Context, body []byte) ([]byte, error) {
 	defer account.Close()
 	r := &Read{
 		Reader: cache.Reader{View: n.View(), Demand: demand},
-		node:   n, options: Options{NoStore: true}, account: account, asOf: math.MaxInt64,
+		node:   n, options: Options{NoStore: true}, account: account, marks: marks, asOf: math.MaxInt64,
 	}
 	out, err := eval.Help(ctx, p, piece, r, account)
 	if err != nil {

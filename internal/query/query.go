@@ -154,7 +154,6 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, acco
 	if err != nil {
 		return nil, err
 	}
-	demand.Strong = o.Strong
 	r := &Read{
 		Reader: cache.Reader{Arrived: arrived, View: view, Demand: demand},
 		node:   n, options: o, account: account, stats: Stats{Shards: len(view.Shards)},

@@ -23,6 +23,7 @@ type Read struct {
 	request Request // of a query
 	options Options
 	account *budget.Account
+	marks   scatter.Marks // of a strong read
 	// borrowed counts the steps that another node computed for this read. They
 	// reach it through the cache.
 	borrowed int64
@@ -40,8 +41,8 @@ func (r *Read) cached() bool { return !r.options.NoStore && !r.options.Strong }
 
 func (r *Read) Shards() int { return len(r.View.Shards) }
 
-// barrier reads nothing, strongly. A shard without a quorum takes seconds to refuse a strong
-// fragment. This way those are not spent in a place that other reads are waiting for.
+// barrier gets a strong read its marks. Only this needs a quorum, and may wait seconds
+// for one, so it comes before the read holds a place that others are waiting for.
 func (r *Read) barrier(ctx context.Context) error {
 	leave, err := r.node.lanes.barrier.enter(ctx)
 	if err != nil {
@@ -50,8 +51,9 @@ func (r *Read) barrier(ctx context.Context) error {
 	defer leave()
 	var e wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
-	result, err := r.node.scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand}, 1, r.View, r.account)
+	result, err := r.node.scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, Barrier: true}, 1, r.View, r.account)
 	if err == nil {
+		r.marks = result.Marks
 		result.Partial.Release()
 	}
 	return err
@@ -70,7 +72,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial,
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Wave: r.node.wave(f, r.Shards()), Memo: r.cached(), Estimate: f.Estimate}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Marks: r.marks, Wave: r.node.wave(f, r.Shards()), Memo: r.cached(), Estimate: f.Estimate}
 	// The newest view has the best routes. The demand stays the read's own.
 	result, err := r.node.scatterer.Run(ctx, job, f.Grid.Len, r.node.View(), r.account)
 	if err != nil {

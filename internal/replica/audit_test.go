@@ -162,12 +162,15 @@ func (w *world) write(shard int) {
 func (w *world) read(shard int) {
 	want := w.books[shard].lastAcked()
 	w.eachReplica(shard, func(p *process, g *Group) {
-		g.barrier(w.Context(), func(err error) {
+		waiter := &waiter{ctx: w.Context()}
+		waiter.done = func(err error) {
 			if err == nil {
+				w.check(waiter.index >= want, "a barrier on %s/%d stands at %d, before %d", p.name, shard, waiter.index, want)
 				w.check(g.machine.(*simMachine).index >= want, "a strong read on %s/%d misses %d", p.name, shard, want)
 				p.owes[shard] = max(p.owes[shard], want)
 			}
-		})
+		}
+		g.barrier(waiter)
 	})
 }
 

@@ -192,7 +192,11 @@ func (c *cluster) requireAllWritten(names ...string) {
 	for _, name := range names {
 		c.eventually(name+" serves", func() bool {
 			g := c.nodes[name].Group(0)
-			return g != nil && c.nodes[name].Ready() == nil && g.Barrier(c.Context()) == nil
+			if g == nil || c.nodes[name].Ready() != nil {
+				return false
+			}
+			_, err := g.Barrier(c.Context())
+			return err == nil
 		})
 		m := c.nodes[name].Group(0).Machine().(*fileMachine)
 		m.mu.Lock()

@@ -106,18 +106,22 @@ func (g *Group) settle(id, index uint64, result any, err error) {
 }
 
 // Barrier returns once this replica has applied every write that was
-// acknowledged before the call. It needs a leader with a quorum.
-func (g *Group) Barrier(ctx context.Context) error {
-	return g.core.host.post(ctx, func(done func(error)) { g.barrier(ctx, done) })
+// acknowledged before the call. None of those is beyond index. It needs a leader with a quorum.
+func (g *Group) Barrier(ctx context.Context) (index uint64, err error) {
+	w := &waiter{ctx: ctx}
+	if err := g.core.host.post(ctx, func(done func(error)) { w.done = done; g.barrier(w) }); err != nil {
+		return 0, err
+	}
+	return w.index, nil
 }
 
-func (g *Group) barrier(ctx context.Context, done func(error)) {
+func (g *Group) barrier(w *waiter) {
 	if s := g.Status(); !s.Serving {
-		done(g.unavailable(s.Problem))
+		w.done(g.unavailable(s.Problem))
 		return
 	}
 	g.nextID++
-	w := &waiter{ctx: ctx, id: g.nextID, deadline: g.core.ticks + barrierTicks, done: done}
+	w.id, w.deadline = g.nextID, g.core.ticks+barrierTicks
 	g.waiters = append(g.waiters, w)
 	g.askBarrier(w)
 }

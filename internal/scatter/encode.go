@@ -13,6 +13,8 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 	}
 	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+64)}
 	job.Demand.Encode(&e)
+	job.Marks.of(a.tasks).Encode(&e)
+	e.Bool(job.Barrier)
 	e.Bytes(job.Fragment)
 	e.Bool(job.Memo)
 	if e.Bool(job.digest != digest{}); job.digest != (digest{}) {
@@ -38,7 +40,7 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 
 func decodeRequest(b []byte) (Job, []route, error) {
 	d := wire.NewDecoder(b)
-	job := Job{Demand: feed.DecodeDemand(d), Fragment: d.Bytes(), Memo: d.Bool()}
+	job := Job{Demand: feed.DecodeDemand(d), Marks: DecodeMarks(d), Barrier: d.Bool(), Fragment: d.Bytes(), Memo: d.Bool()}
 	if d.Bool() {
 		copy(job.digest[:], d.Take(len(job.digest)))
 	}
@@ -55,6 +57,7 @@ func decodeRequest(b []byte) (Job, []route, error) {
 type reply struct {
 	lacks   bool // the store has not kept the fragment; such a reply is empty
 	asOf    int64
+	marks   Marks
 	cost    Cost
 	excuse  string
 	shards  topology.ShardSet
@@ -68,6 +71,7 @@ func encodeReply(s Scan, cost Cost) []byte {
 	}
 	e := wire.Encoder{B: make([]byte, 0, size)}
 	e.Varint(s.AsOf)
+	s.Marks.Encode(&e)
 	e.Varint(cost.Fragments)
 	e.Varint(cost.Hedges)
 	e.Varint(cost.NetworkBytes)
@@ -85,7 +89,7 @@ func decodeReply(b []byte) (reply, error) {
 		return reply{lacks: true}, nil
 	}
 	d := wire.NewDecoder(b)
-	r := reply{asOf: d.Varint(), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
+	r := reply{asOf: d.Varint(), marks: DecodeMarks(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
 	r.partial = d.B
 	return r, d.Err()
 }

@@ -258,6 +258,9 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 		return err
 	}
 	g.result.AsOf = min(g.result.AsOf, r.asOf)
+	for shard, index := range r.marks {
+		g.result.Marks.set(shard, index)
+	}
 	var rivals []*attempt
 	for _, t := range a.tasks {
 		if r.shards.Has(t.shard) {

@@ -12,6 +12,7 @@
 //	repeat.go  a large fragment goes once, and then only its digest
 //	gather.go  one job's calls, and their merge; inbox.go holds the replies
 //	hedge.go   when to ask another replica
+//	marks.go   how far each log must be applied for a strong read
 //	serve.go   the store's end; encode.go has the bytes between the two
 package scatter
 
@@ -49,6 +50,8 @@ const (
 type Job struct {
 	Fragment []byte // encoded
 	Demand   feed.Demand
+	Marks    Marks  // what a replica must have applied, besides
+	Barrier  bool   // each replica first waits for a mark of its own, and returns it
 	Memo     bool   // stores may reuse, and keep, what they have computed before
 	digest   digest // if not zero, stores keep the fragment under it
 
@@ -61,7 +64,8 @@ type Job struct {
 type Result struct {
 	Partial *partial.Partial
 	// AsOf is the least safe time of the replicas that were read.
-	AsOf int64
+	AsOf  int64
+	Marks Marks // of a barrier
 	Cost
 }
 

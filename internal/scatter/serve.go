@@ -20,6 +20,7 @@ const (
 type Scan struct {
 	Partial *partial.Partial // of the shards that it can vouch for; nil if none
 	AsOf    int64            // their least safe time, before they were read
+	Marks   Marks            // theirs, for a barrier
 	Excuse  string           // why the other shards were left out
 }
 
@@ -66,7 +67,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		err := g.run(ctx, mergerPatience, func() bool {
 			return !slices.ContainsFunc(g.tasks, func(t *task) bool { return !t.done && !t.lost() })
 		})
-		return Scan{Partial: g.result.Partial, AsOf: g.result.AsOf}, g.result.Cost, err
+		return Scan{Partial: g.result.Partial, AsOf: g.result.AsOf, Marks: g.result.Marks}, g.result.Cost, err
 	})
 }
 

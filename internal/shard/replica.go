@@ -35,7 +35,8 @@ func (r *Replica) Status() Status {
 func (r *Replica) Samples() *samples.DB { return r.machine.db }
 
 // Barrier returns once this replica has every write acknowledged before the call.
-func (r *Replica) Barrier(ctx context.Context) error { return r.group.Barrier(ctx) }
+// So has any other that has applied the index.
+func (r *Replica) Barrier(ctx context.Context) (index uint64, err error) { return r.group.Barrier(ctx) }
 
 // WaitApplied returns once the entry of a Receipt is on this replica's disk, and visible.
 func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {

@@ -41,14 +41,14 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if job.Memo {
 		memo = n.memo
 	}
-	behind := make([]error, len(ids))
-	if job.Demand.Strong {
-		n.barriers(ctx, ids, behind)
+	var unmarked map[int]error
+	if job.Barrier {
+		result.Marks, unmarked = n.barriers(ctx, ids)
 	}
 	var shards []eval.Shard
-	for i, id := range ids {
-		r, safeTime, err := n.vouch(id, job.Demand)
-		if err = cmp.Or(behind[i], err); err != nil {
+	for _, id := range ids {
+		r, safeTime, err := n.vouch(id, job)
+		if err = cmp.Or(unmarked[id], err); err != nil {
 			result.Excuse = err.Error()
 			continue
 		}
@@ -76,33 +76,41 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	return result, err
 }
 
-// barriers waits for each shard to show every write acknowledged so far. All
-// wait at once, since each that has no leader takes seconds to give up.
-func (n *Node) barriers(ctx context.Context, ids []int, errs []error) {
+// barriers returns the mark of each shard, or why it has none. All wait at
+// once, since each that has no leader takes seconds to give up.
+func (n *Node) barriers(ctx context.Context, ids []int) (scatter.Marks, map[int]error) {
+	marks, failed := scatter.Marks{}, map[int]error{}
+	var mu sync.Mutex
 	var all sync.WaitGroup
-	for i, id := range ids {
+	for _, id := range ids {
 		all.Go(func() {
+			var mark uint64
 			r, err := n.serving(id)
 			if err == nil {
-				err = r.Barrier(ctx)
+				mark, err = r.Barrier(ctx)
 			}
-			errs[i] = err
+			mu.Lock()
+			defer mu.Unlock()
+			if failed[id] = err; err == nil {
+				marks[id] = mark
+			}
 		})
 	}
 	all.Wait()
+	return marks, failed
 }
 
-// vouch returns a shard's replica, and its safe time, if it meets the demand.
-func (n *Node) vouch(id int, demand feed.Demand) (*shard.Replica, int64, error) {
+// vouch returns a shard's replica, and its safe time, if it has what the job demands.
+func (n *Node) vouch(id int, job scatter.Job) (*shard.Replica, int64, error) {
 	r, err := n.serving(id)
 	if err != nil {
 		return nil, 0, err
 	}
-	p := progress(r.Status())
-	if !demand.MetBy(p) {
+	status := r.Status()
+	if p := progress(status); !job.Demand.MetBy(p) || status.Applied < job.Marks[id] {
 		return nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
 	}
-	return r, p.SafeTime, nil
+	return r, status.SafeTime, nil
 }
 
 func progress(s shard.Status) feed.Progress {
