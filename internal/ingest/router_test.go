@@ -155,9 +155,9 @@ func TestWriteOutlivesASilentLeader(t *testing.T) {
 		want := map[string][]float64{}
 		requireStatus(t, http.StatusNoContent, c.write(spread(now, 1, want)...))
 		leader := c.leaderOf(0)
-		leader.deaf.Store(true)
+		leader.Deaf.Store(true)
 		requireStatus(t, http.StatusNoContent, c.write(spread(now+1, 2, want)...))
-		leader.deaf.Store(false)
+		leader.Deaf.Store(false)
 		c.requireStored(want)
 	})
 }
@@ -166,10 +166,10 @@ func TestWriteGoesAroundAStuckLink(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, now := startCluster(t), time.Now().UnixMilli()
 		want := map[string][]float64{}
-		c.network.Listen("hole") // it never answers
-		askew := *c.layout
+		c.Network.Listen("hole") // it never answers
+		askew := *c.Layout
 		askew.Nodes = slices.Clone(askew.Nodes)
-		askew.Nodes[slices.Index(c.stores, c.leaderOf(0))].RPC = "hole"
+		askew.Nodes[slices.Index(c.Stores, c.leaderOf(0))].RPC = "hole"
 		c.router.peers.SetTopology(&askew)
 		for i := range 3 {
 			requireStatus(t, http.StatusNoContent, c.write(spread(now+int64(i), 1, want)...))
@@ -183,15 +183,15 @@ func TestWriteWithoutAQuorumNamesTheShards(t *testing.T) {
 		c, now := startCluster(t), time.Now().UnixMilli()
 		want := map[string][]float64{}
 		series := spread(now, 1, want)
-		c.stores[0].deaf.Store(true)
-		c.stores[1].deaf.Store(true)
+		c.Stores[0].Deaf.Store(true)
+		c.Stores[1].Deaf.Store(true)
 		reply := c.write(series...)
 		requireStatus(t, http.StatusServiceUnavailable, reply)
 		require.Contains(t, reply.Body.String(), "shards [0 1 2]")
 
-		c.stores[1].deaf.Store(false)
+		c.Stores[1].Deaf.Store(false)
 		requireStatus(t, http.StatusNoContent, c.write(series...))
-		c.stores[0].deaf.Store(false)
+		c.Stores[0].Deaf.Store(false)
 		c.requireStored(want)
 	})
 }
@@ -201,16 +201,16 @@ func TestBackfillNeedsEveryReplica(t *testing.T) {
 		c, past := startCluster(t), time.Now().UnixMilli()-day
 		want := map[string][]float64{}
 		requireStatus(t, http.StatusNoContent, c.backfill(spread(past, 1, want)...))
-		for _, s := range c.stores {
-			require.Equal(t, want, s.values(t), "every replica has it before the reply")
+		for _, s := range c.Stores {
+			require.Equal(t, want, valuesOf(t, s), "every replica has it before the reply")
 		}
 		requireStatus(t, http.StatusBadRequest, c.backfill(point("expired", past-30*day, 1)))
 
-		c.stores[2].deaf.Store(true)
+		c.Stores[2].Deaf.Store(true)
 		reply := c.backfill(spread(past+1, 2, nil)...)
 		requireStatus(t, http.StatusServiceUnavailable, reply)
 		require.Contains(t, reply.Body.String(), "store-2")
-		c.stores[2].deaf.Store(false)
+		c.Stores[2].Deaf.Store(false)
 		c.requireStored(want)
 	})
 }
@@ -222,8 +222,8 @@ func TestStuckWritesLeaveMemoryForQueries(t *testing.T) {
 		for i := range wide {
 			wide[i] = point(fmt.Sprintf("%050000d", i), now, 1)
 		}
-		for _, s := range c.stores {
-			s.deaf.Store(true)
+		for _, s := range c.Stores {
+			s.Deaf.Store(true)
 		}
 		var senders sync.WaitGroup
 		for !c.router.full() {
@@ -234,8 +234,8 @@ func TestStuckWritesLeaveMemoryForQueries(t *testing.T) {
 		require.Contains(t, c.write(wide...).Body.String(), "too many samples are waiting")
 		require.Less(t, c.pool.Used(), c.pool.Size()*2/3)
 
-		for _, s := range c.stores {
-			s.deaf.Store(false)
+		for _, s := range c.Stores {
+			s.Deaf.Store(false)
 		}
 		senders.Wait()
 		requireStatus(t, http.StatusNoContent, c.write(wide...))

@@ -121,6 +121,26 @@ func unless(bad Scanner, pick func(store int) bool) behaviour {
 	}
 }
 
+func TestMarksReachTheirShardsThroughMergers(t *testing.T) {
+	echo := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+		scan, err := working(ctx, job, shards, a)
+		if scan.Marks = job.Marks; len(job.Marks) != len(shards) {
+			return Scan{}, failure.New(failure.BadData, "marks %v for shards %v", job.Marks, shards)
+		}
+		return scan, err
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, directShards+3, func(int) Scanner { return echo })
+		job := Job{Fragment: []byte{byte(len(c.view.Shards))}, Marks: Marks{}}
+		for shard := range c.view.Shards {
+			job.Marks[shard] = uint64(1000 + shard)
+		}
+		result, err := c.root.Run(t.Context(), job, WideSteps, c.view, nil)
+		require.NoError(t, err)
+		require.Equal(t, job.Marks, result.Marks)
+	})
+}
+
 func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
 	stuck := func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
 		<-ctx.Done()

@@ -1,0 +1,112 @@
+// Package storetest runs three real stores on a network in memory, for tests
+// inside a bubble.
+package storetest
+
+import (
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/transport/transporttest"
+)
+
+// A Cluster has three shards, each on all three stores.
+type Cluster struct {
+	Network transporttest.Network
+	Layout  *topology.Topology
+	Stores  []*Store
+}
+
+// A Store is a running store.
+type Store struct {
+	*store.Node
+	Deaf atomic.Bool // it reads nothing from those who dial it, and closes nothing
+}
+
+// Start returns once every store is ready. They stop with the test.
+func Start(t *testing.T) *Cluster {
+	layout, err := topology.New(3, 1)
+	require.NoError(t, err)
+	c := &Cluster{Layout: layout}
+	var listeners []net.Listener
+	for i := range 3 {
+		layout.Nodes[i].RPC = layout.Nodes[i].Name
+		listeners = append(listeners, c.Network.Listen(layout.Nodes[i].RPC))
+	}
+	for i, l := range listeners {
+		c.Stores = append(c.Stores, c.start(t, layout.Nodes[i].Name, l))
+	}
+	t.Cleanup(c.Heal)
+	for _, s := range c.Stores {
+		require.Eventually(t, func() bool { return s.Ready() == nil }, time.Minute, 10*time.Millisecond)
+	}
+	return c
+}
+
+func (c *Cluster) start(t *testing.T, name string, l net.Listener) *Store {
+	dir, server, peers := t.TempDir(), transport.NewServer(c.Identity(name)), c.Peers(name)
+	require.NoError(t, store.Init(dir, c.Layout, name))
+	node, err := store.Open(store.Config{
+		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Limits: shard.Limits{LateWindow: shard.DefaultLateWindow, Retention: shard.DefaultRetention},
+	})
+	require.NoError(t, err)
+	s := &Store{Node: node}
+	go func() { _ = server.Serve(deafListener{l, &s.Deaf}) }()
+	t.Cleanup(func() {
+		require.NoError(t, node.Close())
+		server.Close()
+		peers.Close()
+	})
+	return s
+}
+
+// Identity is that of a node of this cluster.
+func (c *Cluster) Identity(name string) transport.Identity {
+	return transport.Identity{Cluster: c.Layout.Cluster, Node: name}
+}
+
+// Peers returns a node's way to the stores. The caller must close it.
+func (c *Cluster) Peers(name string) *transport.Peers {
+	peers := transport.NewPeers(c.Identity(name), c.Layout)
+	peers.Dial = c.Network.Dial
+	return peers
+}
+
+// Heal has every store hear again.
+func (c *Cluster) Heal() {
+	for _, s := range c.Stores {
+		s.Deaf.Store(false)
+	}
+}
+
+type deafListener struct {
+	net.Listener
+	deaf *atomic.Bool
+}
+
+func (l deafListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return deafConn{conn, l.deaf}, err
+}
+
+type deafConn struct {
+	net.Conn
+	deaf *atomic.Bool
+}
+
+func (c deafConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	for c.deaf.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return n, err
+}
