@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
@@ -25,6 +27,7 @@ func writeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("backfill", "Send by backfill what remote write refuses, such as a gap that has been sealed.").BoolVar(&c.Backfill)
 	share := cmd.Flag("share", "Write this sender's part of the targets: 0/3, 1/3 and 2/3 make the whole.").Default("0/1").String()
 	until := momentFlag(cmd, "until", "Stop once this time is written.")
+	listen := cmd.Flag("listen", "Publish how far writing has come at this address, for `load --sender`.").PlaceHolder("HOST:PORT").String()
 	period := cmd.Flag("report-every", "How often to log the rate and the lag.").Default("10s").Duration()
 
 	return func(ctx context.Context) (err error) {
@@ -42,6 +45,14 @@ func writeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		c.Client, c.Until = client.New(s.urls...), int64(*until)
 		w := writer.New(c)
+		if *listen != "" {
+			listener, err := net.Listen("tcp", *listen)
+			if err != nil {
+				return err
+			}
+			defer listener.Close()
+			go http.Serve(listener, w)
+		}
 		logger.Info("writing", "dataset", c.Fleet.Spec().Size, "to", s.urls, "behind", w.Status().Lag.Round(time.Second))
 		go logRate(w, max(*period, time.Second))
 		err = w.Run(ctx)

@@ -56,6 +56,14 @@ func (r *run) chooseChecks() {
 	}
 }
 
+// freshness returns how old a sample may be and still lack from an answer that came at some time.
+func (r *run) freshness(done time.Duration) time.Duration {
+	if r.Fault == "none" || r.injects() && done < r.WarmUp+r.FaultAt {
+		return healthyFreshness
+	}
+	return woundedFreshness
+}
+
 func (r *run) check(ctx context.Context) error {
 	reference := oracle.New(r.Fleet, io.Discard)
 	bar := progress.New(r.Progress, "checking answers", int64(r.Checks*(1+tailsPerCheck)))
@@ -71,11 +79,7 @@ func (r *run) check(ctx context.Context) error {
 			checks.Wrong = append(checks.Wrong, err.Error())
 			continue
 		}
-		freshness := woundedFreshness
-		if r.Fault == "none" || r.injects() && o.done < r.WarmUp+r.FaultAt {
-			freshness = healthyFreshness
-		}
-		seen := r.writes.between(r.began.Add(o.sent-freshness), r.began.Add(o.done))
+		seen := r.writes.between(r.began.Add(o.sent-r.freshness(o.done)), r.began.Add(o.done))
 		tally, err := reference.VerifyPart(ctx, r.query(r.requests[i]), answer, seen, o.check)
 		checks.Steps.Add(tally)
 		if errors.Is(err, oracle.ErrWrong) {

@@ -23,12 +23,15 @@ import (
 	"github.com/fanoutdb/fanout/internal/lab/oracle"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
 	"github.com/fanoutdb/fanout/internal/lab/workload"
+	"github.com/fanoutdb/fanout/internal/lab/writer"
 )
 
-// play runs a short load against a server that answers from the oracle. For
-// each request, meddle gives the status and a factor for every value.
-func play(t *testing.T, meddle func(request int64) (status int, factor float64)) *Report {
-	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 1, End: time.Now().UnixMilli(), History: time.Hour.Milliseconds()})
+const seededAgo = 90 * time.Second
+
+// play runs a short load against a server that answers from the oracle, with the
+// seeded samples only. For each request, meddle gives the status and a factor for every value.
+func play(t *testing.T, meddle func(request int64) (status int, factor float64), changes ...func(*Config)) *Report {
+	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 1, End: time.Now().Add(-seededAgo).UnixMilli(), History: time.Hour.Milliseconds()})
 	require.NoError(t, err)
 	l := &ledger.Ledger{Spec: fleet.Spec(), Seeded: ledger.At(fleet.Spec().End)}
 	require.NoError(t, l.Create(t.TempDir()))
@@ -58,12 +61,16 @@ func play(t *testing.T, meddle func(request int64) (status int, factor float64))
 		assert.NoError(t, json.NewEncoder(w).Encode(map[string]any{"data": map[string]any{"resultType": "matrix", "result": answer.Series}}))
 	}))
 	defer server.Close()
-	report, err := Run(t.Context(), Config{
+	c := Config{
 		Config: workload.Config{Mix: "week", Seed: 1, Rate: 30, RuleRate: 10, Duration: time.Second},
 		Ledger: l, Fleet: fleet, URLs: []string{server.URL}, Meter: &usage.Meter{},
 		Writes: "none", Fault: "none", Timeout: 5 * time.Minute, Checks: 20,
 		Progress: io.Discard, Logger: slog.New(slog.DiscardHandler),
-	})
+	}
+	for _, change := range changes {
+		change(&c)
+	}
+	report, err := Run(t.Context(), c)
 	require.NoError(t, err)
 	require.Greater(t, report.Dashboards.Count, 10)
 	return report
@@ -83,6 +90,44 @@ func TestATripledSumFailsTheRun(t *testing.T) {
 	require.NotEmpty(t, report.Checks.Wrong)
 	report.Dashboards.P99, report.Rules.P99 = 0, 0
 	require.False(t, report.Holds())
+}
+
+// sender has a writer elsewhere continue the fleet, and get one status for every write.
+func sender(t *testing.T, status int) func(*Config) {
+	return func(c *Config) {
+		sink := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			w.WriteHeader(status)
+		}))
+		t.Cleanup(sink.Close)
+		w := writer.New(writer.Config{Fleet: c.Fleet, Client: client.New(sink.URL), From: ledger.Settled(c.Ledger.Seeded), LongOnly: true, Logger: c.Logger})
+		go w.Run(t.Context())
+		require.Eventually(t, func() bool { s := w.Status(); return s.Retries > 0 || s.Lag < seededAgo/3 }, 5*time.Minute, 10*time.Millisecond)
+		published := httptest.NewServer(w)
+		t.Cleanup(published.Close)
+		c.Mix, c.Writes, c.Senders = "day", "external", []string{published.URL}
+	}
+}
+
+func TestAnswersAreHeldToWhatAnExternalSenderHadAcknowledged(t *testing.T) {
+	for name, c := range map[string]struct {
+		write  int
+		factor float64
+		wrong  bool
+	}{
+		"a stalled sender's samples may lack": {http.StatusServiceUnavailable, 1, false},
+		"but that excuses no wrong value":     {http.StatusServiceUnavailable, 1.001, true},
+		"acknowledged samples may not lack":   {http.StatusNoContent, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := play(t, func(int64) (int, float64) { return http.StatusOK, c.factor }, sender(t, c.write))
+			require.Equal(t, c.wrong, len(report.Checks.Wrong) > 0, report.Checks.Wrong)
+			if c.write != http.StatusNoContent {
+				require.Contains(t, report.Text(), "the writes fell")
+			}
+		})
+	}
 }
 
 func TestARefusalIsInfinitelySlow(t *testing.T) {

@@ -47,7 +47,8 @@ type Config struct {
 	Cluster *launch.Cluster // nil unless it runs on this machine
 	Meter   *usage.Meter
 
-	Writes     string // one of WriteModes
+	Writes     string   // one of WriteModes
+	Senders    []string // the URLs at which external senders publish their progress, by share
 	LateRegion bool
 	Fault      string        // one of Faults
 	FaultAt    time.Duration // after the warm-up
@@ -119,7 +120,7 @@ func (r *run) play(ctx context.Context) (err error) {
 	defer stop()
 	group, playing := errgroup.WithContext(playing)
 	group.Go(func() error { return r.writes.run(playing) })
-	r.writes.awaitCaughtUp(playing, r.Progress)
+	r.awaitWrites(playing)
 
 	r.began = time.Now()
 	group.Go(func() error { return r.wound(playing) })

@@ -2,9 +2,10 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/lab/client"
@@ -17,53 +18,57 @@ import (
 var WriteModes = []string{"all", "long", "none", "external"}
 
 const (
-	// externalLag is how far behind senders elsewhere are taken to be at most.
-	externalLag    = 15 * time.Second
 	caughtUp       = 5 * time.Second
 	snapshotPeriod = 250 * time.Millisecond
+	// senderPatience is how long senders elsewhere may take to say how far they
+	// are. Then the run fails, rather than check its answers less strictly.
+	senderPatience = 10 * time.Second
 )
 
-// writes runs the writer, and remembers what had been acknowledged when.
+// writes runs the writer, or follows those elsewhere, and remembers what had
+// been acknowledged when. The server under test has no say in that.
 type writes struct {
 	writer    *writer.Writer // nil if it is not this process that writes
-	status    func() writer.Status
+	ask       func() (writer.Status, error)
+	latest    atomic.Pointer[writer.Status]
 	snapshots []snapshot // read only after run has returned
 }
 
+// A snapshot was asked for after the one before it was taken, and had come by its time.
 type snapshot struct {
 	at time.Time
 	ledger.Progress
 }
 
 func newWrites(c Config) (*writes, error) {
+	if (c.Writes == "external") != (len(c.Senders) > 0) {
+		return nil, errors.New("--writes external and --sender go together")
+	}
 	from, err := c.Ledger.Progress(ledger.Whole)
+	if err != nil {
+		return nil, err
+	}
 	w := &writes{snapshots: []snapshot{{Progress: from}}}
 	switch c.Writes {
 	case "none":
-		w.status = func() writer.Status { return writer.Status{Progress: from} }
+		w.ask = func() (writer.Status, error) { return writer.Status{Progress: from}, nil }
 	case "external":
-		w.status = func() writer.Status { return writer.Status{Progress: assume(from, time.Now(), c.LateRegion)} }
-		// They were already at work, so the run does not begin from the ledger.
-		w.snapshots[0].Progress = assume(from, time.Now().Add(-woundedFreshness), c.LateRegion)
+		w.ask = func() (writer.Status, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), senderPatience)
+			defer cancel()
+			return writer.StatusOf(ctx, c.Senders, c.Fleet.Spec())
+		}
 	default:
 		w.writer = writer.New(writer.Config{
 			Fleet: c.Fleet, Ledger: c.Ledger, From: from, Client: client.New(c.URLs...),
 			LongOnly: c.Writes == "long", LateRegion: c.LateRegion, Logger: c.Logger,
 		})
-		w.status = w.writer.Status
+		w.ask = func() (writer.Status, error) { return w.writer.Status(), nil }
 	}
-	return w, err
+	return w, w.snapshot()
 }
 
-// assume returns where senders that keep up have come at a time.
-func assume(from ledger.Progress, now time.Time, lateRegion bool) ledger.Progress {
-	const clockSkew = time.Second
-	acknowledged, sent := ledger.At(now.Add(-externalLag).UnixMilli()), ledger.At(now.Add(clockSkew).UnixMilli())
-	if lateRegion {
-		acknowledged, sent = acknowledged.Delayed(), sent.Delayed()
-	}
-	return ledger.Progress{Acknowledged: from.Acknowledged.Max(acknowledged), Sent: from.Sent.Max(sent)}
-}
+func (w *writes) status() writer.Status { return *w.latest.Load() }
 
 func (w *writes) run(ctx context.Context) error {
 	done := make(chan error, 1)
@@ -78,23 +83,37 @@ func (w *writes) run(ctx context.Context) error {
 	for {
 		select {
 		case <-time.After(snapshotPeriod):
-			w.snapshot()
+			if err := w.snapshot(); err != nil {
+				return err
+			}
 		case err := <-done:
-			w.snapshot()
-			return err
+			return errors.Join(err, w.snapshot())
 		}
 	}
 }
 
-func (w *writes) snapshot() {
-	progress := w.status().Progress
-	w.snapshots = append(w.snapshots, snapshot{time.Now(), progress})
+func (w *writes) snapshot() error {
+	s, err := w.ask()
+	if err == nil {
+		w.latest.Store(&s)
+		w.snapshots = append(w.snapshots, snapshot{time.Now(), s.Progress})
+	}
+	return err
 }
 
-func (w *writes) awaitCaughtUp(ctx context.Context, progress io.Writer) {
-	for i := 0; w.status().Lag > caughtUp && ctx.Err() == nil; i++ {
-		if s := w.status(); i%20 == 0 {
-			fmt.Fprintf(progress, "catching up: %s behind, %d samples written\n", s.Lag.Round(time.Second), s.Samples)
+// awaitWrites returns when the run can begin.
+func (r *run) awaitWrites(ctx context.Context) {
+	if r.Writes == "external" {
+		// The first answer that is checked is held to what was acknowledged some time before.
+		select {
+		case <-time.After(r.freshness(0) - r.WarmUp):
+		case <-ctx.Done():
+		}
+		return
+	}
+	for i := 0; r.writes.status().Lag > caughtUp && ctx.Err() == nil; i++ {
+		if s := r.writes.status(); i%20 == 0 {
+			fmt.Fprintf(r.Progress, "catching up: %s behind, %d samples written\n", s.Lag.Round(time.Second), s.Samples)
 		}
 		time.Sleep(snapshotPeriod)
 	}
