@@ -1,5 +1,8 @@
 //go:build !purego
 
+// This is run.sweepPortable for four times at once, one in each lane. Read that first: the comments
+// here name the Go functions and variables that each part stands for.
+
 #include "go_asm.h"
 #include "textflag.h"
 
@@ -46,6 +49,7 @@ EACH(halves, 0x4530000080100000)   // their sum
 #define BIT_COUNTS Y14
 #define ONES Y15
 
+// KEEP spreads a value over a place on the stack, and leaves it in Y0 for KEEP_MASK, which keeps so many ones.
 #define KEEP(value, place) VPBROADCASTQ value, Y0; VMOVDQA Y0, place
 #define KEEP_MASK(place) VPSLLVQ Y0, ONES, Y0; VPXOR ONES, Y0, Y0; VMOVDQA Y0, place
 
@@ -56,6 +60,7 @@ EACH(halves, 0x4530000080100000)   // their sum
 	MOVL 16(items)(DX*8), R11 \
 	MOVL 24(items)(DX*8), R12
 
+// REPEAT ends a pass: DX goes through the CX times, four at once, and then back to 0.
 #define REPEAT(pass) ADDQ $4, DX; CMPQ DX, CX; JLT pass; XORQ DX, DX
 
 // PACKED loads into out, for each frame in Y2, the bits of a packed list from its item on.
@@ -101,7 +106,8 @@ EACH(halves, 0x4530000080100000)   // their sum
 // func sweepAVX2(r *run, x, step, rank int64, n int, ts *int64, vs *float64, ranks *int64)
 //
 // n is a positive multiple of 4. One loop would wait on its own long chain of loads, so there are
-// three, and each leaves what the next needs in ts and vs.
+// three, and each leaves what the next needs in ts and vs. SI has the column's starts, R13 its
+// anchors and DI its planes.
 TEXT ·sweepAVX2(SB), $384-64
 	MOVQ r+0(FP), BX
 	MOVQ n+32(FP), CX
@@ -132,7 +138,7 @@ TEXT ·sweepAVX2(SB), $384-64
 
 	// A slot is (x + 0.5) * (1 / interval), truncated, as in sweepAVX512.
 	VCVTSI2SDQ   run_interval(BX), X15, X0
-	VMOVSD       lanes<>+8(SB), X1
+	VMOVSD       lanes<>+8(SB), X1         // 1.0
 	VDIVSD       X0, X1, X0
 	VBROADCASTSD X0, Y3                    // 1 / interval
 	VCVTSI2SDQ   step+16(FP), X15, X0
@@ -237,7 +243,7 @@ summed:
 	VPXOR    highHalf<>(SB), Y1, Y1
 	VSUBPD   halves<>(SB), Y1, Y1
 	VADDPD   Y1, Y0, Y0
-	CMPQ     AX, lanes<>+8(SB)
+	CMPQ     AX, lanes<>+8(SB) // 1.0
 	JEQ      store
 	VDIVPD   DIVISOR, Y0, Y0
 

@@ -1,5 +1,8 @@
 //go:build !purego
 
+// This is extrapolation.allPortable for four steps at once, one in each lane. Read that first: the
+// names here are its names, and each result must have its bits, so no arithmetic may be reordered.
+
 #include "go_asm.h"
 #include "textflag.h"
 
@@ -13,7 +16,7 @@
 EACH(thousand, 1000.0)
 EACH(slack, 1.1)
 EACH(half, 0.5)
-EACH(absent, 0x7ff0000000000002)
+EACH(absent, 0x7ff0000000000002)   // steps.Absent
 EACH(lowHalf, 0x4330000000000000)  // 2^52
 EACH(highHalf, 0x4530000080000000) // 2^84 + 2^63
 EACH(halves, 0x4530000080100000)   // their sum
@@ -44,6 +47,7 @@ EACH(halves, 0x4530000080100000)   // their sum
 #define ENDS Y14
 #define ZERO Y15
 
+// There are too few registers, so these are on the stack.
 #define STEP 0(SP)
 #define FOUR_STEPS 32(SP)
 #define WIDTH 64(SP)
@@ -52,6 +56,8 @@ EACH(halves, 0x4530000080100000)   // their sum
 #define KEEP(value, place) VPBROADCASTQ value, Y0; VMOVDQU Y0, place
 
 // func extrapolateAVX2(x *extrapolation, first, last columns, out *float64, n int)
+//
+// n is at least 4.
 TEXT ·extrapolateAVX2(SB), NOSPLIT, $128-72
 	MOVQ x+0(FP), BX
 	MOVQ first_t+8(FP), R8
@@ -98,6 +104,7 @@ loop:
 	VPTEST FULL, Y3
 	JZ     measured
 
+	// This is measure, for all lanes if the stretch of any has changed.
 	VMOVDQA   Y0, BEFORE
 	VMOVDQA   Y1, AFTER
 	VMOVDQA   Y2, GAPS

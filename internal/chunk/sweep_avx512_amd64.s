@@ -1,5 +1,8 @@
 //go:build !purego
 
+// This is run.sweepPortable for eight times at once, one in each lane. Read that first: the comments
+// here name the Go functions and variables that each part stands for.
+
 #include "go_asm.h"
 #include "textflag.h"
 
@@ -10,9 +13,12 @@ GLOBL eachByte<>(SB), RODATA|NOPTR, $8
 DATA reach<>+0(SB)/8, $56
 GLOBL reach<>(SB), RODATA|NOPTR, $8
 
+// Greater than, for signed integers.
 #define ABOVE $6
+
 #define CONSTANT(value, reg) MOVQ value, AX; VPBROADCASTQ AX, reg
 
+// These are set up before the loop. Z0 to Z9 are scratch.
 #define RANK Z10
 #define ORIGIN Z11
 #define INTERVAL Z12
@@ -67,6 +73,9 @@ done:                                     \
 	VPSHRDQ      $8, Z9, counts, counts
 
 // func sweepAVX512(r *run, x, step, rank int64, n int, ts *int64, vs *float64, ranks *int64)
+//
+// n is positive. SI has the column's starts, R13 its anchors and DI its planes; R14 is two aligned
+// lines of the stack. DX counts the times that are done, and CX those that are left.
 TEXT ·sweepAVX512(SB), $192-64
 	MOVQ r+0(FP), BX
 	MOVQ n+32(FP), CX
@@ -213,16 +222,4 @@ store:
 	SUBQ      $8, CX
 	JGT       loop
 	VZEROUPPER
-	RET
-
-// func prefetch(b []byte)
-TEXT ·prefetch(SB), NOSPLIT, $0-24
-	MOVQ b_base+0(FP), SI
-	MOVQ b_len+8(FP), CX
-
-line:
-	PREFETCHT0 (SI)
-	ADDQ       $64, SI
-	SUBQ       $64, CX
-	JGT        line
 	RET

@@ -1,5 +1,8 @@
 //go:build !purego
 
+// This is extrapolation.allPortable for eight steps at once, one in each lane. Read that first: the
+// names here are its names, and each result must have its bits, so no arithmetic may be reordered.
+
 #include "go_asm.h"
 #include "textflag.h"
 
@@ -57,7 +60,7 @@ TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-72
 	CONSTANT($0x408f400000000000, THOUSAND)
 	CONSTANT($0x3ff199999999999a, SLACK) // 1.1
 	CONSTANT($0x3fe0000000000000, HALF)
-	CONSTANT($0x7ff0000000000002, ABSENT)
+	CONSTANT($0x7ff0000000000002, ABSENT) // steps.Absent
 	VPXORQ       ZERO, ZERO, ZERO
 	VPXORQ       GAPS, GAPS, GAPS        // no window with a result has none, so the first measures
 
@@ -95,6 +98,7 @@ loop:
 	KTESTB     K3, K3
 	JZ         measured
 
+	// This is measure, for all lanes if the stretch of any has changed.
 	VMOVDQA64 Z0, BEFORE
 	VMOVDQA64 Z1, AFTER
 	VMOVDQA64 Z2, GAPS
