@@ -51,14 +51,14 @@ async function run() {
   const { signal } = (running = new AbortController());
   form.dataset.tab = fields.tab.value;
   document.title = editor.get() ? `${editor.get()} · Fanout` : "Fanout";
-  show(null);
+  clearMessages(); // The last answer stays until there is a new one.
   document.body.classList.toggle("busy", editor.get().trim() !== "");
   try {
     if (editor.get().trim()) show(await ask(request(), signal));
-    else $("answer").hidden = $("explained").hidden = true;
+    else revealAnswer(false);
   } catch (error) {
     if (signal.aborted) return;
-    $("answer").hidden = $("explained").hidden = true;
+    revealAnswer(false);
     $("error").textContent = error.message;
     $("error").hidden = false;
     editor.blame(error.message);
@@ -75,14 +75,19 @@ async function ask(params, signal) {
   return { params, answer, explained };
 }
 
-// With null, show clears the messages and leaves the last answer until there is a new one.
-function show(outcome) {
+function clearMessages() {
   $("error").hidden = true;
   $("notes").replaceChildren();
   editor.blame("");
-  if (!outcome) return;
-  const { params, answer: { data, warnings = [], infos = [] }, explained } = outcome;
-  $("answer").hidden = $("explained").hidden = false;
+}
+
+function revealAnswer(visible) {
+  $("answer").hidden = $("explained").hidden = !visible;
+}
+
+function show({ params, answer: { data, warnings = [], infos = [] }, explained }) {
+  clearMessages();
+  revealAnswer(true);
   $("notes").append(...warnings.map((text) => el("p.warning", text)), ...infos.map((text) => el("p", text)));
   if (params.step) drawGraph($("result"), data.result, params, zoom);
   else drawTable($("result"), data);
