@@ -38,3 +38,8 @@ No backfill waits for a store before it is in the roster, so a learner is promot
 Both timers are gone, and query nodes no longer treat a former holder specially. A store that is in reach holds up backfills
 for about 2 s after its drop, which a request waits out. A dead one holds them up until it is removed, where it used to take 35 s.
 An operator who removes a store that still runs, cut off with a query node, can still get the old history from those two.
+
+## Wrong guesses
+
+We took the test from outside, `TestBackfillWaitsForADroppedStoreUntilItIsRemoved`, to hold the stores' refusal. It passed with that refusal
+taken out: the query node still remembered the store, and its own roll call failed first. The test now restarts the query node (`f2e42c1`).

@@ -1,7 +1,8 @@
 # The journal
 
 One entry for each key decision: the problem and how we knew, the options with their numbers, the choice, what failed, and what
-we guessed wrong. The entries are history; [docs/](../docs/architecture.md) describes today.
+we guessed wrong. The entries are history; [docs/](../docs/architecture.md) describes today. They are grouped by subject here, and
+there is no 019: that number was skipped.
 
 | | Shape |
 | --- | --- |
