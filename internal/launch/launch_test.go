@@ -102,3 +102,11 @@ func TestPausedProcessEndsGracefully(t *testing.T) {
 	p.Stop(time.Minute)
 	require.True(t, p.Outcome().Success(), p.Outcome())
 }
+
+func TestCrashesAreFoundInALog(t *testing.T) {
+	log := filepath.Join(t.TempDir(), "log")
+	for _, crash := range []string{"", "WARNING: DATA RACE\n", "panic: no\n", "panic serving 127.0.0.1\n", "fatal error: no\n"} {
+		require.NoError(t, os.WriteFile(log, []byte("level=info msg=ready\n"+crash), 0o600))
+		require.Equal(t, crash, Crash(log))
+	}
+}

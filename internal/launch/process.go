@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -116,4 +117,17 @@ func Tail(log string, lines int) string {
 	n, _ := f.ReadAt(b, info.Size()-int64(len(b)))
 	all := strings.Split(strings.TrimSpace(string(b[:n])), "\n")
 	return strings.Join(all[max(0, len(all)-lines):], "\n")
+}
+
+var crashSigns = regexp.MustCompile(`WARNING: DATA RACE|panic: |panic serving|fatal error: `)
+
+// Crash returns what a log says from its first panic or data race on, or "" if it shows none.
+func Crash(log string) string {
+	const mostBytes = 6000
+	text, _ := os.ReadFile(log)
+	at := crashSigns.FindIndex(text)
+	if at == nil {
+		return ""
+	}
+	return string(text[at[0]:min(len(text), at[0]+mostBytes)])
 }

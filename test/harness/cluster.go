@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/lab/inject"
 	"github.com/fanoutdb/fanout/internal/launch"
 )
 
@@ -79,10 +80,8 @@ func (c *Cluster) Via(name string) Client { return NewClient(c.t, c.Node(name).U
 // Zone names the stores of a zone.
 func (c *Cluster) Zone(zone string) []string {
 	var names []string
-	for _, n := range c.Role("store") {
-		if n.Zone == zone {
-			names = append(names, n.Name)
-		}
+	for _, n := range inject.Zone(c.Cluster, zone) {
+		names = append(names, n.Name)
 	}
 	return names
 }

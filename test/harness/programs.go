@@ -111,14 +111,9 @@ func Start(t testing.TB, argv ...string) *launch.Process {
 
 // review fails the test if a log shows a crash, and prints the log's end if the test has failed.
 func review(t testing.TB, log string) {
-	text, _ := os.ReadFile(log)
-	for _, sign := range []string{"WARNING: DATA RACE", "panic: ", "panic serving", "fatal error: "} {
-		if i := strings.Index(string(text), sign); i >= 0 {
-			t.Errorf("%s:\n%s", filepath.Base(log), text[i:min(len(text), i+6000)])
-			return
-		}
-	}
-	if t.Failed() {
+	if crash := launch.Crash(log); crash != "" {
+		t.Errorf("%s:\n%s", filepath.Base(log), crash)
+	} else if t.Failed() {
 		t.Logf("%s ends with:\n%s", filepath.Base(log), launch.Tail(log, 12))
 	}
 }

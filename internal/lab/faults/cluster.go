@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -165,8 +164,6 @@ func (c *cluster) checkAlive() error {
 	return nil
 }
 
-var crashSigns = regexp.MustCompile(`(?s)(WARNING: DATA RACE|panic: |panic serving|fatal error: ).{0,1000}`)
-
 // close ends every process, and reports any crash in their logs.
 func (c *cluster) close() (err error) {
 	for _, p := range c.processes {
@@ -178,8 +175,8 @@ func (c *cluster) close() (err error) {
 	c.ports.Release()
 	logs, _ := filepath.Glob(c.log("*"))
 	for _, log := range logs {
-		if text, _ := os.ReadFile(log); crashSigns.Match(text) {
-			err = errors.Join(err, fmt.Errorf("%s: %s", log, crashSigns.Find(text)))
+		if crash := launch.Crash(log); crash != "" {
+			err = errors.Join(err, fmt.Errorf("%s: %s", log, crash))
 		}
 	}
 	return err

@@ -88,7 +88,7 @@ func Watch(ctx context.Context, topologyPath string, config witness.Config, leng
 	if err != nil {
 		return nil, err
 	}
-	(&trial{ctx: ctx}).sleep(length)
+	sleep(ctx, length)
 	if t, err = topology.Load(topologyPath); err == nil {
 		err = await(ctx, func(ctx context.Context) error { return whole(ctx, t) })
 	}
@@ -194,9 +194,11 @@ func (t *trial) heal() error {
 
 func (t *trial) upTo(d time.Duration) time.Duration { return time.Duration(t.random.Int64N(int64(d))) }
 
-func (t *trial) sleep(d time.Duration) {
+func (t *trial) sleep(d time.Duration) { sleep(t.ctx, d) }
+
+func sleep(ctx context.Context, d time.Duration) {
 	select {
-	case <-t.ctx.Done():
+	case <-ctx.Done():
 	case <-time.After(d):
 	}
 }

@@ -27,8 +27,8 @@ import (
 // hands them back to the engine as stored series for the rest of the query.
 
 const (
-	batchTargets = 16
-	partLabel    = "__part__" // on those stored series: which aggregation they are of
+	batchTargets     = 16
+	aggregationLabel = "__aggregation__" // on those stored series: which one they are of
 )
 
 // combiners has the aggregations that can be put together from batches.
@@ -77,7 +77,7 @@ func (o *Oracle) answer(ctx context.Context, q client.Query, targets []*dataset.
 	if err != nil {
 		return nil, err
 	}
-	parts := map[string][]storage.Series{}
+	results := map[string][]storage.Series{}
 	var warnings []string
 	for i, agg := range batchable(expr) {
 		t, err := o.aggregate(ctx, q, *agg, targets, through)
@@ -85,18 +85,18 @@ func (o *Oracle) answer(ctx context.Context, q client.Query, targets []*dataset.
 			return nil, err
 		}
 		name := strconv.Itoa(i)
-		parts[name], warnings = t.stored(name), append(warnings, t.warnings...)
+		results[name], warnings = t.stored(name), append(warnings, t.warnings...)
 		// Each group now has one series, and the max of one value is that value.
 		agg.Op = parser.MAX
-		agg.Expr = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, partLabel, name)}}
+		agg.Expr = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, aggregationLabel, name)}}
 		if agg.Without {
-			agg.Grouping = append(agg.Grouping, partLabel)
+			agg.Grouping = append(agg.Grouping, aggregationLabel)
 		}
 	}
 	q.Text = expr.String()
 	answer, err := Evaluate(ctx, func(mint, maxt int64, matchers []*labels.Matcher) []storage.Series {
-		if matchers[0].Name == partLabel {
-			return parts[matchers[0].Value]
+		if matchers[0].Name == aggregationLabel {
+			return results[matchers[0].Value]
 		}
 		return o.generated(targets, through)(mint, maxt, matchers)
 	}, q)
@@ -205,9 +205,9 @@ func (t *table) answer() *client.Answer {
 }
 
 // stored returns the rows as series with a sample or a stale marker at every step.
-func (t *table) stored(part string) (all []storage.Series) {
+func (t *table) stored(name string) (all []storage.Series) {
 	for _, r := range t.rows {
-		lset := labels.NewBuilder(r.metric).Set(partLabel, part).Labels()
+		lset := labels.NewBuilder(r.metric).Set(aggregationLabel, name).Labels()
 		all = append(all, newSeries(lset, func(ts []int64, vs []float64) ([]int64, []float64) {
 			for i := range r.values {
 				ts = append(ts, t.query.Time(i))
