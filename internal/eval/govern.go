@@ -3,6 +3,7 @@ package eval
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/dustin/go-humanize"
@@ -21,6 +22,9 @@ import (
 const (
 	// trustedPoints is about half a second of one core.
 	trustedPoints = 32 << 20
+	// lightPoints is a week of a few thousand series. Up to there, the calls cost
+	// more than the points do, unless a side of over lightSide bytes goes with each.
+	lightPoints, lightSide = trustedPoints / 8, 64 << 10
 	// A stage of up to so many pieces' bytes still runs in one.
 	wholePieces = 4
 	// blindWave is how many shards at once answer a fragment of unknown size.
@@ -30,7 +34,7 @@ const (
 // trusted returns the points that a fragment may have on trust. Over a few steps,
 // finding a series costs more than its points do, and most series are settled.
 func trusted(g steps.Grid) int64 {
-	if g.Len >= shortSteps {
+	if g.Len >= plan.WideSteps {
 		return trustedPoints
 	}
 	return trustedPoints * int64(1+g.Len/8)
@@ -71,7 +75,7 @@ func (g *governor) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Part
 	f.Allowance = plan.Allowance{
 		Series: g.share(g.limits.Series), Points: g.share(min(g.limits.Points, trusted(f.Grid))), Bytes: g.share(g.whole()),
 	}
-	merged, err := g.Cluster.Scatter(ctx, f)
+	merged, err := g.lightFirst(ctx, f)
 	switch {
 	case err == nil:
 		if err = g.account.Spend(budget.Work{Points: merged.Series * int64(f.Grid.Len)}); err != nil {
@@ -100,6 +104,20 @@ func (g *governor) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Part
 		}
 	}
 	return nil, tooLarge{budget.ErrOversize, f.Root}
+}
+
+// lightFirst tries a wide fragment on a small allowance before its own. Most are
+// a new filter on one job, and need not travel or queue as large ones do.
+func (g *governor) lightFirst(ctx context.Context, f *plan.Fragment) (*partial.Partial, error) {
+	largeSide := func(in plan.Input) bool { return in.Side != nil && in.Side.Size() > lightSide }
+	if f.Wide() && !slices.ContainsFunc(f.Inputs, largeSide) {
+		light := f.With(f.Allowance)
+		light.Light, light.Allowance.Points = true, min(f.Allowance.Points, g.share(lightPoints))
+		if merged, err := g.Cluster.Scatter(ctx, light); !oversize(err) {
+			return merged, err
+		}
+	}
+	return g.Cluster.Scatter(ctx, f)
 }
 
 // scatterPiece runs a fragment of a piece, whose stage has been sized up already.

@@ -8,6 +8,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/samples"
 	"github.com/fanoutdb/fanout/internal/steps"
 )
@@ -34,12 +35,8 @@ type settledKey struct{ epoch, fragment uint64 }
 // leastSettled is the fewest series of a shard that cost more than merging their partial. Tests lower it.
 var leastSettled = 32
 
-const (
-	// shortSteps bounds the grids of refreshes. A longer one is a cold cache's, and does not come again.
-	shortSteps = 64
-	// largestSettled is in bytes.
-	largestSettled = 256 << 10
-)
+// largestSettled is in bytes.
+const largestSettled = 256 << 10
 
 func (s *settled) size() int64 {
 	return int64(256 + cap(s.state) + 8*len(s.series.Words()) + 4*cap(s.signatures))
@@ -48,7 +45,7 @@ func (s *settled) size() int64 {
 // mayRecur reports whether a pipeline's steps are likely to be asked for again: if they are few,
 // and are multiples of the step, as a dashboard's are and a rule's are not.
 func (p *pipeline) mayRecur(v *samples.View, g steps.Grid) bool {
-	return g.Len < shortSteps && g.Step > 0 && (g.Start+p.offset)%g.Step == 0 && g.Start-p.width >= v.Floor()
+	return g.Len < plan.WideSteps && g.Step > 0 && (g.Start+p.offset)%g.Step == 0 && g.Start-p.width >= v.Floor()
 }
 
 // runUnsettled is runSeries for all of a selection, by way of the memo.

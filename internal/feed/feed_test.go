@@ -3,6 +3,7 @@ package feed
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -202,4 +203,17 @@ func TestAStaleReplicaIsNoHedgeWhileACurrentOneLives(t *testing.T) {
 		stores[2].server.Close()
 		require.Eventually(t, metByBehind, 20*time.Second, time.Millisecond)
 	})
+}
+
+func TestTheOtherZonesShareTheWorkOfTheHomeZone(t *testing.T) {
+	layout, err := topology.New(300, 1)
+	require.NoError(t, err)
+	w, toB := &Watcher{zone: "a"}, 0
+	for triple := range slices.Chunk(layout.Nodes[:300], topology.Replicas) {
+		a, b, c := w.rank(triple[0]), w.rank(triple[1]), w.rank(triple[2])
+		if require.Less(t, a, min(b, c)); b < c {
+			toB++
+		}
+	}
+	require.InDelta(t, 50, toB, 10)
 }

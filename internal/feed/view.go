@@ -27,6 +27,7 @@ type Holder struct {
 	Fit bool
 	Progress
 
+	rank    uint64
 	leased  time.Time // Progress counts until then
 	problem error     // why the last poll failed
 	excuse  string    // the replica's own Problem

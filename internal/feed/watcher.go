@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
 )
@@ -190,16 +192,11 @@ func (w *Watcher) build(now time.Time) *View {
 		if alive && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Serving }) {
 			skews = append(skews, s.skew)
 		}
+		rank := w.rank(s.node)
 		add := func(shard int, p Progress, excuse string) {
-			h := Holder{Store: s.node.Name, Progress: p, leased: s.leased, problem: s.problem, excuse: excuse}
+			h := Holder{Store: s.node.Name, Progress: p, rank: rank, leased: s.leased, problem: s.problem, excuse: excuse}
 			h.Fit = alive && h.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
-			// Among equals, staying in this node's zone saves traffic
-			// between zones, and lets small fragments share messages.
-			at := len(v.Shards[shard])
-			if s.node.Zone == w.zone {
-				at = 0
-			}
-			v.Shards[shard] = slices.Insert(v.Shards[shard], at, h)
+			v.Shards[shard] = append(v.Shards[shard], h)
 		}
 		for _, r := range s.replicas {
 			add(r.Shard, r.Progress, r.Problem)
@@ -211,7 +208,9 @@ func (w *Watcher) build(now time.Time) *View {
 		}
 	}
 	for shard, holders := range v.Shards {
-		slices.SortStableFunc(holders, func(a, b Holder) int { return cmp.Compare(b.merit(), a.merit()) })
+		slices.SortStableFunc(holders, func(a, b Holder) int {
+			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
+		})
 		w.seals[shard] = max(w.seals[shard], commonSeal(holders, now))
 		v.Seal = min(v.Seal, w.seals[shard])
 	}
@@ -219,6 +218,16 @@ func (w *Watcher) build(now time.Time) *View {
 		v.skew = skews[len(skews)/2]
 	}
 	return v
+}
+
+// rank orders stores of equal merit. It is fixed, so that small fragments share
+// messages. This node's zone comes first, which saves traffic between zones. When
+// that is down, the other two take half of its work each.
+func (w *Watcher) rank(store topology.Node) uint64 {
+	if store.Zone == w.zone {
+		return 0
+	}
+	return xxhash.Sum64String(store.Name)
 }
 
 // commonSeal returns the seal that the two best live holders have reached, and

@@ -81,9 +81,17 @@ type Fragment struct {
 	Wave int
 	// Heavy says that it will keep the stores busy for long. Like Wave, it is not sent.
 	Heavy bool
+	// Light says that its allowance keeps it small, however many steps it has. Nor is this sent.
+	Light bool
 
 	digest uint64 // of a decoded fragment
 }
+
+// WideSteps bounds the grids of refreshes. From there on a grid is a cold cache's, and does not come again.
+const WideSteps = 64
+
+// Wide reports whether f's work and its partials may be large.
+func (f *Fragment) Wide() bool { return f.Grid.Len >= WideSteps && !f.Light && !f.Estimate }
 
 // NewFragment returns the fragment that runs a program on g.
 func NewFragment(p *Program, g steps.Grid, inputs []Input) *Fragment {
@@ -96,8 +104,8 @@ func NewLookup(task Task, l Lookup) *Fragment {
 	return &Fragment{Program: &Program{Task: task}, Grid: steps.Grid{Len: 1}, Lookup: l}
 }
 
-// With returns the same work with another allowance. Estimate, Wave and Heavy,
-// which say how it is run, start afresh.
+// With returns the same work with another allowance. Estimate, Wave, Heavy and
+// Light, which say how it is run, start afresh.
 func (f *Fragment) With(a Allowance) *Fragment {
 	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Allowance: a, Brackets: f.Brackets}
 }

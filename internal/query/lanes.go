@@ -9,21 +9,22 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/plan"
-	"github.com/fanoutdb/fanout/internal/scatter"
 )
 
 // Under overload, fragments queue here, where one costs a goroutine, and not
 // on every store, where it would slow the pings that tell a busy store from a
-// lost one. Instants, short ranges and long ones each have a lane, so that
-// neither a step's rollover nor a cold cache holds up the rules.
+// lost one. Instants, short ranges, light long ones and wide ones each have a
+// lane, so that neither a step's rollover nor a cold cache holds up the rules,
+// and an incident's new filters do not wait behind scans of the fleet.
 type lanes struct {
-	instant, short, long *lane
-	barrier              *lane // wide, since a barrier is little work but may be a long wait
+	instant, short, light, wide *lane
+	barrier                     *lane // wide, since a barrier is little work but may be a long wait
 }
 
 func newLanes() lanes {
 	return lanes{
-		instant: newLane(96, 4096, 5*time.Second), short: newLane(96, 4096, 5*time.Second), long: newLane(24, 4096, 10*time.Second),
+		instant: newLane(96, 4096, 5*time.Second), short: newLane(96, 4096, 5*time.Second),
+		light: newLane(96, 4096, 10*time.Second), wide: newLane(24, 4096, 10*time.Second),
 		barrier: newLane(4096, 0, 0),
 	}
 }
@@ -49,8 +50,10 @@ func (ls lanes) enter(ctx context.Context, f *plan.Fragment) (leave func(), err 
 	switch {
 	case f.Grid.Step == 0:
 		l = ls.instant
-	case f.Grid.Len >= scatter.WideSteps && !f.Estimate:
-		l = ls.long
+	case f.Light:
+		l = ls.light
+	case f.Wide():
+		l = ls.wide
 	}
 	return l.enter(ctx)
 }

@@ -51,7 +51,7 @@ func (r *Read) barrier(ctx context.Context) error {
 	defer leave()
 	var e wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
-	result, err := r.node.scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, Barrier: true}, 1, r.View, r.account)
+	result, err := r.node.scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, Barrier: true}, r.View, r.account)
 	if err == nil {
 		r.marks = result.Marks
 		result.Partial.Release()
@@ -72,9 +72,9 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial,
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Marks: r.marks, Wave: r.node.wave(f, r.Shards()), Memo: r.cached(), Estimate: f.Estimate}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Marks: r.marks, Wave: r.node.wave(f, r.Shards()), Memo: r.cached(), Wide: f.Wide(), Estimate: f.Estimate}
 	// The newest view has the best routes. The demand stays the read's own.
-	result, err := r.node.scatterer.Run(ctx, job, f.Grid.Len, r.node.View(), r.account)
+	result, err := r.node.scatterer.Run(ctx, job, r.node.View(), r.account)
 	if err != nil {
 		return nil, err
 	}

@@ -74,11 +74,13 @@ func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) 
 	return g
 }
 
-// appointMergers gives each run of shards to a store that holds the first.
-// Always the same few merge, so that stores need few links to each other.
+// appointMergers gives each run of shards to a store that holds one of them.
+// Always the same few merge, so that stores need few links to each other. Each
+// is one triple further into its run than the last: stores are often dealt to
+// machines in turn, and every twelfth may then be on the same one.
 func (g *gather) appointMergers() {
 	for run := range slices.Chunk(g.tasks, mergeShards) {
-		merger := g.choose(run[0]).store
+		merger := g.choose(run[run[0].shard/mergeShards*topology.Replicas%len(run)]).store
 		for _, t := range run {
 			t.merger = merger
 		}

@@ -34,9 +34,6 @@ import (
 )
 
 const (
-	// WideSteps is the number of steps from which a fragment's work and its
-	// partials count as large.
-	WideSteps = 64
 	// directShards is the most shards whose large partials go straight to the
 	// query node. mergeShards is how many share one merging store otherwise.
 	directShards = 72
@@ -57,6 +54,7 @@ type Job struct {
 
 	// The rest is not sent to the stores.
 	Wave     int  // the most shards to ask at once, or 0 for all
+	Wide     bool // its work and its partials may be large
 	Estimate bool // it reads only indexes, and the metrics leave it out
 }
 
@@ -106,20 +104,19 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 	}
 }
 
-// Run runs a job of so many steps on every shard of a view.
-func (s *Scatterer) Run(ctx context.Context, job Job, steps int, view *feed.View, account *budget.Account) (Result, error) {
-	wide := steps >= WideSteps && !job.Estimate
-	if !wide && job.Wave == 0 {
+// Run runs a job on every shard of a view.
+func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *budget.Account) (Result, error) {
+	if !job.Wide && job.Wave == 0 {
 		s.rounds.join(ctx, len(view.Shards)/topology.Replicas)
 	}
-	repeated := !wide && s.shelf.name(&job)
+	repeated := !job.Wide && s.shelf.name(&job)
 	result := Result{AsOf: math.MaxInt64}
-	for wave := range slices.Chunk(routes(view, wide), cmp.Or(job.Wave, len(view.Shards))) {
+	for wave := range slices.Chunk(routes(view, job.Wide), cmp.Or(job.Wave, len(view.Shards))) {
 		g := s.newGather(job, wave, account)
-		if g.brief = repeated; wide {
+		if g.brief = repeated; job.Wide {
 			g.weight = wideWeight
 		}
-		if (wide || len(job.Fragment) > largeFragment && !repeated) && len(g.tasks) > directShards && !job.Estimate {
+		if (job.Wide || len(job.Fragment) > largeFragment && !repeated) && len(g.tasks) > directShards && !job.Estimate {
 			g.appointMergers()
 		}
 		if g.result = result; result.Partial != nil {

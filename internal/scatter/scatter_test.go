@@ -98,12 +98,12 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 	return c
 }
 
-func (c cluster) run(ctx context.Context, steps int) (Result, error) {
-	return c.root.Run(ctx, Job{Fragment: []byte{byte(len(c.view.Shards))}, Wave: c.wave}, steps, c.view, nil)
+func (c cluster) run(ctx context.Context, wide bool) (Result, error) {
+	return c.root.Run(ctx, Job{Fragment: []byte{byte(len(c.view.Shards))}, Wave: c.wave, Wide: wide}, c.view, nil)
 }
 
-func requireEachShardOnce(t *testing.T, c cluster, steps int) Result {
-	result, err := c.run(t.Context(), steps)
+func requireEachShardOnce(t *testing.T, c cluster, wide bool) Result {
+	result, err := c.run(t.Context(), wide)
 	require.NoError(t, err)
 	table, err := result.Partial.Finish()
 	require.NoError(t, err)
@@ -131,11 +131,11 @@ func TestMarksReachTheirShardsThroughMergers(t *testing.T) {
 	}
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, directShards+3, func(int) Scanner { return echo })
-		job := Job{Fragment: []byte{byte(len(c.view.Shards))}, Marks: Marks{}}
+		job := Job{Fragment: []byte{byte(len(c.view.Shards))}, Marks: Marks{}, Wide: true}
 		for shard := range c.view.Shards {
 			job.Marks[shard] = uint64(1000 + shard)
 		}
-		result, err := c.root.Run(t.Context(), job, WideSteps, c.view, nil)
+		result, err := c.root.Run(t.Context(), job, c.view, nil)
 		require.NoError(t, err)
 		require.Equal(t, job.Marks, result.Marks)
 	})
@@ -164,8 +164,8 @@ func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, %d stores", name, stores), func(t *testing.T) {
 				bubble.Test(t, func(t *testing.T) {
 					c := start(t, stores, behave)
-					for _, steps := range []int{1, WideSteps, WideSteps, WideSteps} {
-						requireEachShardOnce(t, c, steps)
+					for _, wide := range []bool{false, true, true, true} {
+						requireEachShardOnce(t, c, wide)
 					}
 				})
 			})
@@ -176,7 +176,7 @@ func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
 func TestLostShardsAreNamed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, 6, unless(paused, func(store int) bool { return store >= 3 }))
-		_, err := c.run(t.Context(), 1)
+		_, err := c.run(t.Context(), false)
 		require.Equal(t, failure.Unavailable, failure.KindOf(err))
 		require.ErrorContains(t, err, "shards 3, 4, 5 (store-3 is silent;")
 	})
@@ -189,7 +189,7 @@ func TestASilenceIsCountedOnce(t *testing.T) {
 		c := start(t, 3, func(int) Scanner { return paused })
 		refusal := func() time.Duration {
 			began := time.Now()
-			_, err := c.run(t.Context(), 1)
+			_, err := c.run(t.Context(), false)
 			require.ErrorContains(t, err, "is silent")
 			return time.Since(began)
 		}
@@ -212,7 +212,7 @@ func TestAnEarlierSilenceIsNotHeldAgainstAStore(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second) // as if this node were starved, and had checked nothing
 		time.AfterFunc(lostChecks*checkEvery/2, func() { c.resume(2, working) })
-		requireEachShardOnce(t, c, 1)
+		requireEachShardOnce(t, c, false)
 	})
 }
 
@@ -220,7 +220,7 @@ func TestARefusedQueryIsNotALostReplica(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		for _, kind := range []failure.Kind{failure.Execution, failure.Busy} {
 			c := start(t, 3, func(int) Scanner { return failing(kind) })
-			_, err := c.run(t.Context(), 1)
+			_, err := c.run(t.Context(), false)
 			require.Equal(t, kind, failure.KindOf(err))
 		}
 	})
@@ -242,7 +242,7 @@ func TestAQueryThatIsGivenUpStopsOnEveryStore(t *testing.T) {
 				return Scan{}, ctx.Err()
 			}
 		})
-		_, err := c.run(ctx, WideSteps)
+		_, err := c.run(ctx, true)
 		require.ErrorIs(t, err, context.Canceled)
 		for range started.Load() {
 			<-stopped
@@ -271,7 +271,7 @@ func TestWavesCoverEachShardOnce(t *testing.T) {
 			}
 			c := start(t, 12, func(store int) Scanner { return []Scanner{failing(failure.Busy), paused, watched}[store%3] })
 			c.wave = wave
-			requireEachShardOnce(t, c, 1)
+			requireEachShardOnce(t, c, false)
 			require.Zero(t, largest.Load())
 		}
 	})
@@ -282,7 +282,7 @@ func TestALargeFragmentTravelsOnce(t *testing.T) {
 		const stores, size = directShards + 3, 2 * largeFragment
 		c := start(t, stores, func(int) Scanner { return working })
 		copies := func(job Job) int64 {
-			result, err := c.root.Run(t.Context(), job, 1, c.view, nil)
+			result, err := c.root.Run(t.Context(), job, c.view, nil)
 			require.NoError(t, err)
 			require.Equal(t, stores, result.Partial.Shards.Len())
 			return result.NetworkBytes / size
@@ -325,7 +325,7 @@ func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
 				return working(ctx, job, shards, a)
 			})
 		}()
-		require.Positive(t, requireEachShardOnce(t, c, 1).Hedges)
+		require.Positive(t, requireEachShardOnce(t, c, false).Hedges)
 	})
 }
 
@@ -362,4 +362,26 @@ func TestRoundsFormOnlyUnderLoad(t *testing.T) {
 		_, longest = send(50, 100)
 		require.Zero(t, longest, "the load is forgotten")
 	})
+}
+
+func TestMergersAreNotAllOnOneMachine(t *testing.T) {
+	layout, err := topology.New(300, 1)
+	require.NoError(t, err)
+	var routes []route
+	for shard, stores := range layout.Shards {
+		routes = append(routes, route{shard, stores})
+	}
+	peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
+	defer peers.Close()
+	g := New(peers, nil).newGather(Job{}, routes, nil)
+	g.appointMergers()
+	for _, machines := range []int{2, 3, 4, 6, 12} { // of a zone, which take its stores in turn
+		merging := make([]int, machines)
+		for i, task := range g.tasks {
+			if i%topology.Replicas == 0 && task.merger == task.stores[0] {
+				merging[i/topology.Replicas%machines]++
+			}
+		}
+		require.LessOrEqual(t, slices.Max(merging), 9/machines+2, merging)
+	}
 }
