@@ -21,4 +21,4 @@ The second, as the smallest change. **It costs** a strong read one more round tr
 ## What failed
 
 It does not help a read that has passed the barrier when the quorum goes. That is probably why `two-down`, seed 13125, timed out three heavy queries on the tiny build.
-The third option would mend that, and do away with the second barrier.
+The third option would mend that, and do away with the second barrier; [033](033-mark-strong-reads.md) builds it, with indexes in place of safe times.

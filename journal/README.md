@@ -21,6 +21,7 @@ there is no 019: that number was skipped.
 | [024](024-ask-the-kernel-who-is-slow.md) | Ask the kernel whether the link or the process is slow |
 | [025](025-fence-late-copies-and-leavers.md) | Fence late copies of a batch, and replicas that were dropped unawares |
 | [029](029-remember-leavers-in-the-roster.md) | Keep a dropped replica in the roster until it says that it has stopped |
+| [032](032-stop-on-the-evidence-of-a-commit.md) | Stop for two bad disks on the evidence of a commit |
 
 | | Being right |
 | --- | --- |
@@ -47,4 +48,5 @@ there is no 019: that number was skipped.
 | [027](027-keep-what-is-settled.md) | Keep the partial of the series that are not late, and send a large fragment once |
 | [030](030-let-a-late-gap-repeat.md) | Let a late sender's gap repeat, and give each stretch of steps its own basis |
 | [031](031-ask-for-a-barrier-first.md) | A strong read asks for a barrier before it takes a place in any queue |
+| [033](033-mark-strong-reads.md) | A strong read needs a quorum once, and gets a mark for each shard |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
