@@ -1,7 +1,7 @@
 // Package cpu keeps a store's heavy scans out of the way of everything else.
 //
-// Light work never waits. Heavy work takes turns on all cores but one, the
-// smallest first.
+// Light work never waits. All other work takes turns, the smallest first, and
+// heavy work leaves one core alone.
 package cpu
 
 import (
@@ -13,26 +13,34 @@ import (
 	"sync"
 )
 
-// lightWork is the most work that needs no turn: about ten milliseconds. The
-// unit is one point through a kernel.
-const lightWork = 1 << 20
+// The unit of work is one point through a kernel.
+const (
+	// lightWork is the most that needs no turn: a millisecond or two. When a step
+	// rolls over, dozens of scans a little larger than that arrive together.
+	lightWork = 1 << 17
+	// heavyClass is the first class that is heavy: from about ten milliseconds.
+	heavyClass = 3
+)
 
 // A Scheduler hands out turns.
 type Scheduler struct {
-	mu      sync.Mutex
-	free    int
-	arrived uint64
-	queue   []*task // the next to run first
+	mu        sync.Mutex
+	free      int // turns
+	freeHeavy int // those that heavy tasks may still take
+	arrived   uint64
+	queue     []*task // the next to run first
 }
 
 // NewScheduler shares so many cores.
-func NewScheduler(cores int) *Scheduler { return &Scheduler{free: max(1, cores-1)} }
+func NewScheduler(cores int) *Scheduler {
+	return &Scheduler{free: cores, freeHeavy: max(1, cores-1)}
+}
 
 // A task is one call of Run.
 type task struct {
 	*Scheduler
 	class   int    // 0 while it is light
-	arrival uint64 // among heavy tasks
+	arrival uint64 // among those that take turns
 	running bool   // it has a turn; Scheduler.mu guards this
 	turn    chan struct{}
 }
@@ -98,16 +106,23 @@ func (t *task) leave() {
 func (t *task) withdraw() {
 	if t.running {
 		t.running = false
-		t.free++
+		t.book(+1)
 	} else {
 		t.queue = slices.DeleteFunc(t.queue, func(other *task) bool { return other == t })
 	}
 }
 
+func (t *task) book(turns int) {
+	if t.free += turns; t.class >= heavyClass {
+		t.freeHeavy += turns
+	}
+}
+
 func (s *Scheduler) dispatch() {
-	for ; s.free > 0 && len(s.queue) > 0; s.free-- {
+	for s.free > 0 && len(s.queue) > 0 && (s.freeHeavy > 0 || s.queue[0].class < heavyClass) {
 		t := s.queue[0]
 		s.queue, t.running = slices.Delete(s.queue, 0, 1), true
+		t.book(-1)
 		select {
 		case t.turn <- struct{}{}:
 		default: // its context has ended, and it did not take its last turn

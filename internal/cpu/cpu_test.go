@@ -13,7 +13,7 @@ import (
 
 func TestSmallWorkOvertakesLargeWhichKeepsItsOrder(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		s := NewScheduler(2)
+		s := NewScheduler(1)
 		ended := make(chan string, 5)
 		var tasks sync.WaitGroup
 		start := func(ctx context.Context, name string, size int64, slices int) {
@@ -40,4 +40,23 @@ func TestSmallWorkOvertakesLargeWhichKeepsItsOrder(t *testing.T) {
 		}
 		require.Equal(t, 1, s.free)
 	})
+}
+
+func TestOnlyHeavyWorkLeavesACoreAlone(t *testing.T) {
+	for size, want := range map[int64]time.Duration{lightWork: 1, 2 * lightWork: 2, 7 * lightWork: 2, 8 * lightWork: 4} {
+		bubble.Test(t, func(t *testing.T) {
+			s, started := NewScheduler(2), time.Now()
+			var tasks sync.WaitGroup
+			for range 4 {
+				tasks.Go(func() {
+					s.Run(t.Context(), func(ctx context.Context) {
+						_ = Yield(ctx, size)
+						time.Sleep(time.Second)
+					})
+				})
+			}
+			tasks.Wait()
+			require.Equal(t, want*time.Second, time.Since(started), "work of %d", size)
+		})
+	}
 }
