@@ -63,5 +63,5 @@ No one thing is large. 62% of what stores allocate is the arrays of partials and
 1. For row 17, choose a fragment's lane, and whether stores merge it, by its cost and not by its steps: an hour of one job waits and travels like a week of the fleet.
    And spread the merging stores by a hash, so that no regular placement puts them together.
 2. One scan for all the queued queries that read the same series, and hot results kept on disk. In `week`, only the cold minutes fail.
-3. Compute the next step of popular queries as it falls due, a few at a time. A rollover is the worst moment of a warm run: on the hour it set the p99 of three runs.
+3. Compute the next step of popular queries as it falls due, a few at a time. A rollover is the worst moment of a warm run: on the hour it set the p99 of three runs. ([035](035-let-short-scans-take-turns.md) found a better way.)
 4. Keep a small job's series on a few shards ([001](001-shard-by-labels-without-the-name.md)): most fragments would ask 3 stores, not 100.

@@ -49,4 +49,5 @@ there is no 019: that number was skipped.
 | [030](030-let-a-late-gap-repeat.md) | Let a late sender's gap repeat, and give each stretch of steps its own basis |
 | [031](031-ask-for-a-barrier-first.md) | A strong read asks for a barrier before it takes a place in any queue |
 | [033](033-mark-strong-reads.md) | A strong read needs a quorum once, and gets a mark for each shard |
+| [035](035-let-short-scans-take-turns.md) | Let the short scans of a rollover take turns |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
