@@ -1,5 +1,7 @@
 # Send every fragment on trust, and estimate only those that turn out large
 
+[034](034-try-a-long-range-as-a-light-one.md) puts a smaller allowance before this one.
+
 ## Problem, and how we knew
 
 A hopeless query should be refused before it runs, a large one cut into pieces, and a heavy one queued. All three need

@@ -60,7 +60,7 @@ The new code won each pair, but always ran second, and the ranges overlap except
 **What is left,** outside an incident, is the first time that each fragment comes: the newest steps of every fleet-wide panel are new every 15 s, and
 each grouping reads all its series for itself. At 250 a second those first times fill the machine. Then the lane for short ranges fills too, and
 a small query waits in it behind large ones. Deriving a coarse grouping from a finer one, or one pass for all the panels that are due, would attack the first;
-a lane ordered by cost, the second.
+a lane ordered by cost, the second. [034](034-try-a-long-range-as-a-light-one.md) deals with the incident.
 
 ## What failed
 

@@ -50,4 +50,5 @@ there is no 019: that number was skipped.
 | [031](031-ask-for-a-barrier-first.md) | A strong read asks for a barrier before it takes a place in any queue |
 | [033](033-mark-strong-reads.md) | A strong read needs a quorum once, and gets a mark for each shard |
 | [035](035-let-short-scans-take-turns.md) | Let the short scans of a rollover take turns |
+| [034](034-try-a-long-range-as-a-light-one.md) | Try a long range as a light fragment first, and spread the work that fell on one machine |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
