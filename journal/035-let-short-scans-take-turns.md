@@ -36,7 +36,8 @@ On the hour, for real, the worst 10 s then had a p99 of 1.1 s, in one run. It ha
 ## What failed
 
 - **Polling the network at each yield,** by way of a pipe. A Go process with one thread otherwise reads its sockets only every 10 ms while it computes. No gain.
-- **Half the gap between rounds** of small fragments. In five turns each, 2.0% of requests between rollovers took over 100 ms, against 2.6%; but it won only two of the five, and rollovers were worse.
+- **Half the gap between rounds** of small fragments. Between rollovers, 2.2, 4.1 and 2.0% of requests took over 100 ms in three runs, against 3.5, 7.5 and 2.6%. But the host was noisy in all three: in the last
+  it won only two turns of five, and rollovers were worse. It deserves another try on a quiet machine.
 
 Each was one line in the throw-away build, and neither was committed.
 
