@@ -18,7 +18,7 @@ import (
 // and an incident's new filters do not wait behind scans of the fleet.
 type lanes struct {
 	instant, short, light, wide *lane
-	barrier                     *lane // wide, since a barrier is little work but may be a long wait
+	barrier                     *lane // roomy, since a barrier is little work but may be a long wait
 }
 
 func newLanes() lanes {
