@@ -73,6 +73,29 @@ type chaos struct {
 	*world
 	backups map[*store][]disk
 	badDisk *store
+	flips   []flip
+}
+
+// A flip is a bad byte in the log of a process, which may not have read it yet.
+type flip struct {
+	under *process
+	file  string
+	at    int
+	value byte
+}
+
+// lurks is needed beside a replay, which takes a flip in the last batch for a torn
+// tail. It is damage all the same, as shows once the process has written another.
+func (f flip) lurks() bool {
+	if f.under == nil || !f.under.alive() {
+		return false
+	}
+	disk := f.under.store.disk.log
+	if names, _ := disk.List(); !slices.Contains(names, f.file) {
+		return false
+	}
+	b := disk.Bytes(f.file)
+	return f.at < len(b) && b[f.at] == f.value
 }
 
 func (c *chaos) faults() []func(*store) {
@@ -176,7 +199,7 @@ func (c *chaos) skewClock(s *store) {
 
 // mayHarm reports whether the last disk that was harmed is whole again.
 func (c *chaos) mayHarm(s *store, what string) bool {
-	if b := c.badDisk; b != nil && b != s && !b.isWhole() {
+	if b := c.badDisk; b != nil && b != s && (!b.isWhole() || slices.ContainsFunc(c.flips, flip.lurks)) {
 		return false
 	}
 	c.say("%s on %s", what, s.name)
@@ -228,8 +251,11 @@ func (c *chaos) flipBit(s *store) {
 	if len(names) == 0 || !c.mayHarm(s, "flipped bit") {
 		return
 	}
-	if b := s.disk.log.Bytes(names[c.rand.IntN(len(names))]); len(b) > 0 {
-		b[c.rand.IntN(len(b))] ^= 1 << c.rand.IntN(8)
+	file := names[c.rand.IntN(len(names))]
+	if b := s.disk.log.Bytes(file); len(b) > 0 {
+		at := c.rand.IntN(len(b))
+		b[at] ^= 1 << c.rand.IntN(8)
+		c.flips = append(c.flips, flip{s.process, file, at, b[at]})
 	}
 	if c.chance(0.5) {
 		c.crash(s)
