@@ -35,6 +35,12 @@ copied that entry. If nothing earlier is missing, the shard now goes on. That ca
 The test for two old disks found another hole. A replica gave up samples that `fanout recover` was about to write off only if it joined *after* the operator's word.
 One that had joined before kept them, and from then on differed from its peers. It now checks for as long as it is behind.
 
+The next 20,000 seeds had three more failures, all older than this change:
+
+- **61921 was a deadlock.** A learner had been promoted, had not heard so, and had the only log that reached the others' floors. Raft lets no learner stand. It now takes a
+  peer's word for that commit. So a report gives the commit as an exact entry, and apart from it how far the machine has got, which names no term.
+- **73877 and 74895 were the simulation's own.** A bit flipped in the last batch of a paused store's log replays like a torn tail, so the disk passed for whole, and a second was harmed.
+
 ## Wrong guesses
 
 That the two cases could not be told apart at all, and so that healing would be blind. The logs are the same, but somebody nearly always remembers the commit.

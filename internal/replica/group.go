@@ -86,6 +86,7 @@ func (g *Group) tick() {
 	if g.core.ticks%beatTicks == 0 {
 		g.heedOperator()
 		g.reviewFloor()
+		g.heedPromotion()
 		g.retire()
 	}
 }

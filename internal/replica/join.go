@@ -18,11 +18,13 @@ import (
 type standing struct {
 	joined  bool
 	heardOf roster // see newestRoster
+	// heardCommit is the latest commit that it was told of, and passes on.
+	heardCommit position
 	// floor is the latest log end that it was told of. Until its own log gets
 	// there it does not stand, and votes for no log that ends earlier.
 	floor position
-	// bedrock is how far it was told that the log is committed. A floor may rest
-	// on entries that never were, and sink if they go, but not below this.
+	// bedrock is how far logs and machines had committed. A floor may rest on
+	// entries that never were, and sink if they go, but not below this.
 	bedrock position
 	// answerAfter is a log end past which the machine must get before it answers.
 	answerAfter position
@@ -30,16 +32,6 @@ type standing struct {
 }
 
 func (g *Group) behind() bool { return g.log.last().before(g.floor) }
-
-// committed returns a position that every complete log has reached. The
-// machine is a witness too, and may outlive the end of the log.
-func (g *Group) committed() position {
-	own := g.log.baseAt(g.log.commit).position
-	if !g.log.spoilt {
-		own.index = max(own.index, g.applied)
-	}
-	return later(own, g.bedrock)
-}
 
 func (g *Group) caughtUp() bool {
 	if r := g.log.roster(); r.learner == g.core.name && g.applied < r.index {
@@ -92,18 +84,17 @@ func (g *Group) join() {
 		return
 	}
 	l := g.log
-	term, bedrock := l.term, g.committed()
-	for _, r := range c.reports {
-		term, bedrock = max(term, r.term), later(bedrock, r.committed)
-	}
-	if g.excused {
-		bedrock = position{}
+	term := l.term
+	for _, r := range append(c.reports, g.report()) {
+		if term = max(term, r.term); !g.excused {
+			g.heardCommit, g.bedrock = later(g.heardCommit, r.committed), later(g.bedrock, r.bedrock())
+		}
 	}
 	if term > l.term || l.vote == raft.None {
 		l.term, l.vote = term, idOf(g.core.name) // it may have voted in this term: it will not again
 	}
 	l.dirty = true
-	g.joined, g.bedrock, g.floor = true, bedrock, later(bedrock, c.best)
+	g.joined, g.floor = true, later(g.bedrock, c.best)
 	if g.excused && g.applied > g.floor.index && !l.spoilt {
 		g.refound()
 	}
@@ -159,7 +150,7 @@ func (g *Group) reviewFloor() {
 	if c := g.census(); g.floorIsGone(c) && (c.excused || !g.harmed(c)) {
 		g.floor, g.answerAfter = c.best, c.best
 		if c.excused {
-			g.bedrock = position{}
+			g.heardCommit, g.bedrock = position{}, position{}
 		}
 	}
 }

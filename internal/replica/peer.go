@@ -16,7 +16,8 @@ import (
 type report struct {
 	headline
 	last      position // of its log
-	committed position // as far as it knows, or has been told
+	committed position // the last entry that it knows to be, or was told is
+	applied   uint64   // by a machine that it trusts, which can be further
 	roster    roster
 	wish      uint64
 }
@@ -33,6 +34,11 @@ type headline struct {
 	excused  bool // an operator has accepted the loss of two disks
 }
 
+// bedrock returns a position that every complete log has reached. It may name no entry.
+func (r *report) bedrock() position {
+	return position{r.committed.term, max(r.committed.index, r.applied)}
+}
+
 func (r *report) flags() []*bool {
 	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.eager, &r.caughtUp, &r.excused}
 }
@@ -44,6 +50,7 @@ func (r *report) encode(e *wire.Encoder) {
 	}
 	r.last.encode(e)
 	r.committed.encode(e)
+	e.Uvarint(r.applied)
 	r.roster.encode(e)
 	e.Uint64(r.wish)
 }
@@ -53,7 +60,8 @@ func decodeReport(d *wire.Decoder) *report {
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
-	r.last, r.committed, r.roster, r.wish = decodePosition(d), decodePosition(d), decodeRoster(d), d.Uint64()
+	r.last, r.committed, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
+	r.roster, r.wish = decodeRoster(d), d.Uint64()
 	return r
 }
 
@@ -259,7 +267,12 @@ func (c *core) asked(p *peer, shard int) bool {
 }
 
 func (g *Group) report() *report {
-	return &report{g.headline(), g.log.last(), g.committed(), g.log.roster(), wishOf(g.wanted)}
+	l := g.log
+	r := &report{g.headline(), l.last(), later(l.baseAt(l.commit).position, g.heardCommit), g.applied, l.roster(), wishOf(g.wanted)}
+	if l.spoilt {
+		r.applied = 0
+	}
+	return r
 }
 
 func (g *Group) headline() headline {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
@@ -201,6 +202,21 @@ func (g *Group) newestRoster() roster {
 		}
 	}
 	return g.heardOf
+}
+
+// heedPromotion has a learner without a leader take a peer's word that it votes.
+// Raft would never let it stand, and its log may be the only one at the others' floors.
+func (g *Group) heedPromotion() {
+	l, name := g.log, g.core.name
+	if !g.joined || g.leader != raft.None || l.roster().learner != name {
+		return
+	}
+	for _, r := range g.census().reports {
+		if at := r.committed; at.index > l.commit && l.has(at) && l.rosterAt(at.index).votes(name) {
+			g.stopRaft() // it starts again with the new roster
+			l.commit, l.dirty = at.index, true
+		}
+	}
 }
 
 // retire deletes a replica that neither the topology nor the group wants.

@@ -299,6 +299,34 @@ func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 }
 
+func TestALearnerWithTheBestLogHearsThatItVotes(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+	w.shards = [][]string{{"a", "b", "f"}, w.shards[1], w.shards[2]}
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+	w.until("f is promoted", 20*time.Second, func() bool { return len(b.process.group(0).log.roster().voters) == 4 })
+	w.run(3 * tick) // for that commit to be saved
+	old := a.disk.clone()
+	b.disk.log.Full, c.disk.log.Full = true, true
+	w.run(3 * time.Second) // a and f get an end that the others lack
+
+	g := w.store("f").process.group(0)
+	g.stopRaft()
+	g.log.commit = g.log.roster().index - 1 // as if word of that commit had been lost
+	require.Equal(t, "f", g.log.roster().learner)
+	a.disk = old
+	for i, s := range []*store{a, b, c} {
+		link := [2]string{w.stores[(i+1)%3].name, s.name} // so that it must ask f
+		w.cut[link], s.disk.log.Full = true, false
+		s.restartWith(s.disk)
+		w.until(s.name+" joins", time.Second, func() bool { return s.process.group(0).joined })
+		w.cut[link] = false
+		require.Equal(t, g.log.last(), s.process.group(0).floor)
+	}
+	w.requireHealthy(20 * time.Second)
+}
+
 func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
 	for seed := range uint64(20) {
 		w, a, b, c := busyWorld(t, seed+1, "d")
