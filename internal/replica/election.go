@@ -163,7 +163,7 @@ func (g *Group) lonely() bool {
 			with++
 		}
 	}
-	return with <= len(voters)/2
+	return with < quorumOf(len(voters))
 }
 
 // patienceWith returns the ticks for which a leader waits for a follower. One

@@ -205,6 +205,7 @@ func (g *Group) advance(rd raft.Ready) {
 	for _, e := range rd.CommittedEntries {
 		if change, _, ok := changeIn(e); ok {
 			g.raft.ApplyConfChange(change)
+			g.log.dirty = true // peers count on its knowing the roster
 		}
 	}
 	g.raft.Advance(rd)

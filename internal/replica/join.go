@@ -45,6 +45,7 @@ type census struct {
 	reports []*report // without our own
 	silent  []string
 	voters  int
+	votes   bool     // this replica is one of them
 	lost    int      // our own log included
 	best    position // the latest end of a log, our own included
 	excused bool
@@ -58,7 +59,7 @@ func (g *Group) census() census {
 	if noRoster {
 		voters = g.wanted
 	}
-	c := census{voters: len(voters), best: g.log.last(), excused: g.excused}
+	c := census{voters: len(voters), votes: slices.Contains(voters, g.core.name), best: g.log.last(), excused: g.excused}
 	for _, name := range voters {
 		r := g.reportOf(name)
 		if r != nil {
@@ -75,8 +76,13 @@ func (g *Group) census() census {
 }
 
 // complete reports whether every quorum holds another voter that has reported.
-// Of three voters, that takes both others.
-func (c census) complete() bool { return len(c.reports) > c.voters-(c.voters/2+1) }
+// A voter must hear all others, even of four: a silent one may be a leader that has
+// dropped a third, unknown to the rest, and then had a quorum in this replica alone.
+func (c census) complete() bool {
+	return len(c.silent) == 0 || !c.votes && len(c.reports) > c.voters-quorumOf(c.voters)
+}
+
+func quorumOf(voters int) int { return voters/2 + 1 }
 
 func (g *Group) join() {
 	c := g.census()

@@ -35,7 +35,7 @@ type base struct {
 // A state is what a replica saves beside its entries.
 type state struct {
 	term, vote uint64
-	commit     uint64 // saved only along with something else
+	commit     uint64 // saved only along with something else, or for a new roster
 	base       base   // at index 0 if the replica has no log
 	lost       bool   // the log is known to lack entries that it once had
 	spoilt     bool   // the machine must be replaced

@@ -137,7 +137,7 @@ func (g *Group) reshape() {
 			g.change(raftpb.ConfChangeAddNode, r.learner)
 		}
 	case len(r.voters) > len(g.wanted):
-		if name := r.voters[g.surplus(r)]; name != g.core.name { // a leader hands over first
+		if name := r.voters[g.surplus(r)]; name != g.core.name && g.wellKnown(r) { // a leader hands over first
 			g.change(raftpb.ConfChangeRemoveNode, name)
 		}
 	default:
@@ -148,6 +148,18 @@ func (g *Group) reshape() {
 			}
 		}
 	}
+}
+
+// wellKnown reports whether a quorum knows that a roster is committed. Until then,
+// a newcomer that lost its disk could be told that it is still a learner, and ask too few.
+func (g *Group) wellKnown(r roster) bool {
+	knowing := 0
+	for _, name := range r.voters {
+		if rep := g.reportOf(name); name == g.core.name || rep != nil && rep.roster.index == r.index {
+			knowing++
+		}
+	}
+	return knowing >= quorumOf(len(r.voters))
 }
 
 // disputed reports whether a wanted store has read another topology. Until an

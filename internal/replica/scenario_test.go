@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -299,6 +300,34 @@ func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 }
 
+func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+	w.shards = [][]string{{"a", "b", "f"}, w.shards[1], w.shards[2]}
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+	leader := a.process.group(0).log
+	for len(leader.roster().voters) != 3 || !leader.roster().votes("f") {
+		w.run(10 * time.Microsecond)
+		if leader.rosterAt(leader.last().index).leaves("c") {
+			for _, link := range [][2]string{{"a", "b"}, {"a", "c"}, {"f", "c"}} {
+				w.cut[link] = true // b and c get the entry that drops c, and no word of its commit
+			}
+		}
+		w.check(w.time < 20*time.Second, "c is never dropped")
+	}
+	w.run(500 * time.Millisecond) // only a and f have these writes
+	require.Len(t, slices.Concat(b.process.group(0).log.roster().voters, c.process.group(0).log.roster().voters), 8)
+	a.kill()
+	f := w.store("f")
+	f.restartWith(emptyDisk())
+	clear(w.cut)
+	w.run(10 * time.Second)
+	require.Equal(t, "waiting to compare logs with a", f.status(0).Problem)
+	a.start()
+	w.requireHealthy(20 * time.Second)
+}
+
 func TestALearnerWithTheBestLogHearsThatItVotes(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
 	w.shards = [][]string{{"a", "b", "f"}, w.shards[1], w.shards[2]}
@@ -316,12 +345,10 @@ func TestALearnerWithTheBestLogHearsThatItVotes(t *testing.T) {
 	g.log.commit = g.log.roster().index - 1 // as if word of that commit had been lost
 	require.Equal(t, "f", g.log.roster().learner)
 	a.disk = old
-	for i, s := range []*store{a, b, c} {
-		link := [2]string{w.stores[(i+1)%3].name, s.name} // so that it must ask f
-		w.cut[link], s.disk.log.Full = true, false
+	for _, s := range []*store{a, b, c} {
+		s.disk.log.Full = false
 		s.restartWith(s.disk)
 		w.until(s.name+" joins", time.Second, func() bool { return s.process.group(0).joined })
-		w.cut[link] = false
 		require.Equal(t, g.log.last(), s.process.group(0).floor)
 	}
 	w.requireHealthy(20 * time.Second)
