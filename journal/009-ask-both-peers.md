@@ -48,7 +48,7 @@ The other faults reduce to that one:
 **It costs availability.** With one store down, restarting a second stops the shard's writes until the first is back, or
 is replaced by an empty one. That case cannot be told from an old disk beside a lagging replica. Two *old* disks cannot be
 noticed at all. A flipped bit in the log can cost a copy of the store's shards, where mending one frame from a peer would do.
-What would reopen it: storage with a counter that cannot go back, which would let a current disk prove itself. [032](032-stop-on-the-evidence-of-a-commit.md) changes how two bad disks are noticed.
+What would reopen it: storage with a counter that cannot go back, which would let a current disk prove itself. [032](032-stop-on-the-evidence-of-a-commit.md) changes how two bad disks are noticed, and [036](036-ask-every-voter.md) whom a replica asks during a move.
 
 ## What failed
 

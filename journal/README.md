@@ -22,6 +22,7 @@ there is no 019: that number was skipped.
 | [025](025-fence-late-copies-and-leavers.md) | Fence late copies of a batch, and replicas that were dropped unawares |
 | [029](029-remember-leavers-in-the-roster.md) | Keep a dropped replica in the roster until it says that it has stopped |
 | [032](032-stop-on-the-evidence-of-a-commit.md) | Stop for two bad disks on the evidence of a commit |
+| [036](036-ask-every-voter.md) | A voter that starts asks every other, even of four |
 
 | | Being right |
 | --- | --- |
