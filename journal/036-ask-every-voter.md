@@ -29,5 +29,6 @@ four voters, so does restarting the newcomer.
 ## Wrong guesses
 
 - That quorums which intersect under the roster that everybody reports are enough. The roster in force can be one ahead of that.
-- That 20,000 clean seeds meant a safe protocol. Both losses that the simulation has found in finished code were in moves, which have few seeds' worth of time in which to go wrong.
-  A simulation that aimed its faults at the moments of a move would be worth more than further seeds.
+- That 20,000 clean seeds meant a safe protocol. Both losses that the simulation has found in finished code were in moves.
+- That aiming would find such things sooner. A throw-away simulation dealt bursts of faults just as a roster changed. The new code passed its 6,000 seeds, but so did the old.
+  A model checker is probably the right tool for joining and moving together; none has been tried.
