@@ -16,6 +16,7 @@ import (
 var Seams = []Fault{
 	{Name: "medley", Help: "twenty kinds of fault, briefly and in any order", needs: filters, once: true, deal: (*trial).medley},
 	{Name: "flicker", Help: "a store stutters, and is killed while it is hedged", once: true, deal: (*trial).flicker},
+	{Name: "laggard", Help: "a zone loses the other stores again and again, and queries still reach it", needs: filters, once: true, deal: (*trial).laggard},
 	{Name: "snapshot-crash", Help: "an emptied store, or its peer, is killed while it is refilled", once: true, deal: (*trial).snapshotCrash},
 	{Name: "move-crash", Help: "stores are killed while replicas move", once: true, deal: (*trial).moveCrash},
 	{Name: "retire-silent", Help: "a paused, a cut-off and a dead store are retired, and come back", needs: filters, once: true, deal: (*trial).retireSilent},
@@ -73,6 +74,15 @@ func (t *trial) flicker(hold time.Duration) error {
 				t.sleep(t.upTo(100 * time.Millisecond))
 			}
 		})
+	})
+}
+
+// laggard aims at the moment in which a replica lacks acknowledged writes, and is still asked.
+func (t *trial) laggard(hold time.Duration) error {
+	return t.repeat(hold, time.Second, func() error {
+		names := t.anyZone()
+		peers := without(t.names(topology.Store), names...)
+		return t.wound(named("cut %v from %v", names, peers), 200*time.Millisecond+t.upTo(6*time.Second), t.cut(t.between(names, peers)))
 	})
 }
 
