@@ -215,7 +215,15 @@ func (h *head) read(id ID, r *Reader) {
 	if s == nil {
 		return
 	}
-	if hi := int(s.n.Load()); hi > 0 {
+	hi := int(s.n.Load())
+	spilled := s.spilled.Load()
+	if spilled {
+		// The slot may have filled up since, and to read on in the spill would leave a hole.
+		h.mu.RLock()
+		defer h.mu.RUnlock()
+		hi = int(s.n.Load())
+	}
+	if hi > 0 {
 		lo := 0
 		for lo < hi && s.base+int64(s.offsets[lo]) < r.MinT {
 			lo++
@@ -231,15 +239,12 @@ func (h *head) read(id ID, r *Reader) {
 		}
 		r.noteRun(start)
 	}
-	if s.spilled.Load() {
-		h.readSpill(id, r)
+	if spilled {
+		h.spills[id].read(r)
 	}
 }
 
-func (h *head) readSpill(id ID, r *Reader) {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	sp := h.spills[id]
+func (sp *spill) read(r *Reader) {
 	lo, _ := slices.BinarySearch(sp.ts, r.MinT)
 	hi, found := slices.BinarySearch(sp.ts, r.MaxT)
 	if found {
