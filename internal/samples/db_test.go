@@ -117,6 +117,38 @@ func TestReadersSeeEachSampleOnceBesideWritesCutsAndCompactions(t *testing.T) {
 	}
 }
 
+func TestAReaderSeesNoHoleWhileASlotOverflows(t *testing.T) {
+	db := openTest(t, t.TempDir(), Options{})
+	const series = 20_000
+	scrape(t, db, 0, series, 0)
+	var (
+		filling atomic.Uint32
+		readers sync.WaitGroup
+	)
+	for range 4 {
+		readers.Go(func() {
+			v := db.View()
+			defer v.Close()
+			var r Reader
+			r.Reset(v, start, math.MaxInt64)
+			for id := filling.Load(); id < series; id = filling.Load() {
+				if !assert.NoError(t, r.Read(ID(id))) || r.V[len(r.V)-1] != float64(len(r.V)-1) {
+					t.Errorf("series %d has %v", id, r.V)
+					return
+				}
+			}
+		})
+	}
+	for id := range ID(series) {
+		for n := 1; n <= slotSamples; n++ {
+			_, err := db.Append(id, start+int64(n)*interval, float64(n))
+			assert.NoError(t, err)
+		}
+		filling.Add(1)
+	}
+	readers.Wait()
+}
+
 func TestCompactionEndsDuringAFlush(t *testing.T) {
 	dir := t.TempDir()
 	db := openTest(t, dir, Options{})
