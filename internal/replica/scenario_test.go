@@ -29,6 +29,14 @@ func (s *store) restartWith(d disk) {
 	s.start()
 }
 
+// moveShard0 edits the topology, and every store reads it at once.
+func (w *world) moveShard0(to ...string) {
+	w.shards = [][]string{to, w.shards[1], w.shards[2]}
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+}
+
 func (w *world) requireNoWritesFor(d time.Duration) {
 	w.Helper()
 	before := w.acked()
@@ -177,10 +185,7 @@ func TestAMoveLeavesNoOldGroupToRevive(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d")
 	old := b.disk.clone()
 	c.kill()
-	w.shards = [][]string{{"d", "b", "c"}, w.shards[1], w.shards[2]}
-	for _, s := range w.stores {
-		s.readTopology()
-	}
+	w.moveShard0("d", "b", "c")
 	w.until("a lets go", 20*time.Second, func() bool { return a.process.group(0) == nil })
 	w.run(time.Second)
 	w.isolate("d", true, true)
@@ -267,16 +272,10 @@ func TestADroppedVoterThatIsDeadIsForgottenOnceItIsRemoved(t *testing.T) {
 func TestATopologyFromBeforeAStoreWasAddedDoesNotRemoveIt(t *testing.T) {
 	w, a, _, c := busyWorld(t, 1, "d", "e", "f")
 	old := &topology.Topology{Shards: w.shards, Nodes: w.latest().Nodes[:3]}
-	move := func(to ...string) {
-		w.shards = [][]string{to, w.shards[1], w.shards[2]}
-		for _, s := range w.stores {
-			s.readTopology()
-		}
-	}
-	move("a", "b", "f")
+	w.moveShard0("a", "b", "f")
 	w.requireHealthy(20 * time.Second)
 	w.isolate("f", true, true)
-	move("a", "b", "c")
+	w.moveShard0("a", "b", "c")
 	a.process.do(func() { a.process.replace(old) })
 	w.run(time.Minute)
 	require.True(t, a.status(0).Leader && c.status(0).Serving)
@@ -302,10 +301,7 @@ func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
 
 func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
-	w.shards = [][]string{{"a", "b", "f"}, w.shards[1], w.shards[2]}
-	for _, s := range w.stores {
-		s.readTopology()
-	}
+	w.moveShard0("a", "b", "f")
 	leader := a.process.group(0).log
 	for len(leader.roster().voters) != 3 || !leader.roster().votes("f") {
 		w.run(10 * time.Microsecond)
@@ -330,10 +326,7 @@ func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
 
 func TestALearnerWithTheBestLogHearsThatItVotes(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
-	w.shards = [][]string{{"a", "b", "f"}, w.shards[1], w.shards[2]}
-	for _, s := range w.stores {
-		s.readTopology()
-	}
+	w.moveShard0("a", "b", "f")
 	w.until("f is promoted", 20*time.Second, func() bool { return len(b.process.group(0).log.roster().voters) == 4 })
 	w.run(3 * tick) // for that commit to be saved
 	old := a.disk.clone()
@@ -357,10 +350,7 @@ func TestALearnerWithTheBestLogHearsThatItVotes(t *testing.T) {
 func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
 	for seed := range uint64(20) {
 		w, a, b, c := busyWorld(t, seed+1, "d")
-		w.shards = [][]string{{"a", "b", "d"}, w.shards[1], w.shards[2]}
-		for _, s := range w.stores {
-			s.readTopology()
-		}
+		w.moveShard0("a", "b", "d")
 		w.until("c holds nothing", 20*time.Second, func() bool { return c.process.group(0) == nil })
 		c.kill()
 		w.until("c is forgotten", 3*time.Second, func() bool { return a.status(0).Leaver+b.status(0).Leaver == "" })
@@ -370,10 +360,7 @@ func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
 // An empty disk knows only where the topology wants the shard, and not who has been voting.
 func TestAnEmptyDiskDoesNotTakeTheWordOfNewcomers(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d", "e")
-	w.shards = [][]string{{"d", "e", "c"}, w.shards[1], w.shards[2]}
-	for _, s := range w.stores {
-		s.readTopology()
-	}
+	w.moveShard0("d", "e", "c")
 	waiting := func(name string) bool {
 		g := w.store(name).process.group(0)
 		return g != nil && g.joined && g.log.roster().index == 0
