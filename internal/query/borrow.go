@@ -51,13 +51,13 @@ func (r *Read) borrow(ctx context.Context, p *plan.Plan) error {
 	}
 	defer r.account.Release(int64(2 * len(reply)))
 	d := wire.NewDecoder(reply)
-	cachedSteps, stage := d.Varint(), Stage{Fragment: "the query, on " + lender.Name(), Steps: g.Len, Seconds: d.Float(), Work: decodeWork(d)}
+	theirs := decodeStats(d)
 	if err := r.node.cache.Import(d, *key, asked); err != nil {
 		return err
 	}
-	stage.NetworkBytes += int64(len(e.B) + len(reply))
-	r.record(stage)
-	r.borrowed = int64(g.Len) - min(cachedSteps, int64(g.Len))
+	r.recordFrom(lender.Name(), theirs)
+	r.record(Stage{Fragment: "the result, from " + lender.Name(), Steps: g.Len, Seconds: time.Since(asked).Seconds(), Work: Work{NetworkBytes: int64(len(e.B) + len(reply))}})
+	r.borrowed = int64(g.Len) - min(theirs.CachedSteps, int64(g.Len))
 	return nil
 }
 
@@ -88,7 +88,7 @@ func (n *Node) serveLend(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	stats, began := Stats{CachedSteps: int64(p.Grid.Len)}, time.Now()
+	stats := Stats{CachedSteps: int64(p.Grid.Len)}
 	if owns {
 		account := n.config.Pool.Open()
 		defer account.Close()
@@ -102,9 +102,7 @@ func (n *Node) serveLend(ctx context.Context, body []byte) ([]byte, error) {
 		stats = read.Stats()
 	}
 	var e wire.Encoder
-	e.Varint(stats.CachedSteps)
-	e.Float(time.Since(began).Seconds())
-	stats.Work.encode(&e)
+	stats.encode(&e)
 	if !n.cache.Export(&e, key, p.Grid) {
 		return nil, nil
 	}

@@ -44,14 +44,14 @@ func (r *Read) askHelp(ctx context.Context, peer *transport.Peer, piece eval.Pie
 		return nil, err
 	}
 	d := wire.NewDecoder(reply)
-	asOf, work := d.Varint(), decodeWork(d)
+	asOf, theirs := d.Varint(), decodeStats(d)
 	out, err := partial.Decode(d.B, r.account)
 	if err != nil {
 		return nil, err
 	}
 	cache.RestOn(ctx, asOf, started)
-	work.NetworkBytes += int64(len(e.B) + len(reply))
-	r.record(Stage{Fragment: "a piece, on another query node", Steps: piece.Grid.Len, Seconds: time.Since(started).Seconds(), Work: work})
+	r.recordFrom(peer.Name(), theirs)
+	r.record(Stage{Fragment: "a piece, on another query node", Steps: piece.Grid.Len, Seconds: time.Since(started).Seconds(), Work: Work{NetworkBytes: int64(len(e.B) + len(reply))}})
 	return out, nil
 }
 
@@ -82,6 +82,6 @@ func (n *Node) servePiece(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	var e wire.Encoder
 	e.Varint(r.asOf)
-	r.stats.Work.encode(&e)
+	r.Stats().encode(&e)
 	return out.Encode(e.B), nil
 }

@@ -16,6 +16,7 @@ type Stage struct {
 	Fragment string  `json:"fragment"`
 	Steps    int     `json:"steps"`
 	Seconds  float64 `json:"seconds"`
+	Node     string  `json:"node,omitempty"` // the query node that ran it, if not the one that was asked
 	Work
 }
 
@@ -36,14 +37,19 @@ func (r *Read) Stats() Stats {
 	return stats
 }
 
-func (r *Read) record(s Stage) {
+func (r *Read) record(s Stage) { r.recordFrom("", Stats{Work: s.Work, Stages: []Stage{s}}) }
+
+// recordFrom adds the work that another query node did for this read.
+func (r *Read) recordFrom(node string, theirs Stats) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.stats.Fragments += s.Fragments
-	r.stats.Hedges += s.Hedges
-	r.stats.Series += s.Series
-	r.stats.NetworkBytes += s.NetworkBytes
-	if len(r.stats.Stages) < maxStages {
-		r.stats.Stages = append(r.stats.Stages, s)
+	r.stats.Fragments += theirs.Fragments
+	r.stats.Hedges += theirs.Hedges
+	r.stats.Series += theirs.Series
+	r.stats.NetworkBytes += theirs.NetworkBytes
+	for _, s := range theirs.Stages {
+		if s.Node = node; len(r.stats.Stages) < maxStages {
+			r.stats.Stages = append(r.stats.Stages, s)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/url"
 	"strings"
 	"sync"
 	"syscall"
@@ -96,6 +97,30 @@ func (b browser) sees(selector, want string) {
 // colourful counts the graph's pixels that are far from grey, which only lines are.
 const colourful = `(c => c ? c.getContext("2d").getImageData(0, 0, c.width, c.height).data
 	.filter((v, i, all) => i % 4 == 0 && all[i+3] > 128 && Math.abs(v - all[i+2]) > 80).length : 0)(document.querySelector("#result canvas"))`
+
+// Whichever query node owns a long range computes it, so the page is asked on both.
+func TestPageSaysWhoComputedAQuery(t *testing.T) {
+	t.Parallel()
+	harness.Need(t, "chromium")
+	c := harness.Up(t, "--stores", "3", "--queries", "2")
+	end := time.Now().Add(-time.Hour).Truncate(time.Hour)
+	c.Backfill(harness.Series(end.Add(-2*time.Hour), time.Minute, 120, func(i int) float64 { return float64(i) }, "x")).OK()
+	settle(t, c.Via("query-0"), c.Via("query-1"))
+	var plans []string
+	for node, query := range map[string]string{"query-0": "min(x)", "query-1": "max(x)"} {
+		b := newBrowser(t, c.Via(node).URL)
+		address := c.Via(node).URL + "/?" + url.Values{"g0.expr": {query}, "g0.end_input": {end.UTC().Format(time.DateTime)}}.Encode()
+		b.do(chromedp.Navigate(address))
+		b.sees("#plan .exchange", "merge")
+		plan := b.evaluate(`document.querySelector("#plan .exchange").textContent`)
+		require.Contains(t, plan, "721 steps computed")
+		plans = append(plans, plan)
+
+		b.do(chromedp.Navigate(address))
+		b.sees("#plan .exchange", "all from the cache")
+	}
+	require.Equal(t, 1, strings.Count(strings.Join(plans, ""), "computed on query-"), plans)
+}
 
 func TestPage(t *testing.T) {
 	t.Parallel()

@@ -115,7 +115,12 @@ func (p *point) UnmarshalJSON(text []byte) error {
 type Stats struct {
 	Fragments, Hedges, CachedSteps int64
 
-	Stages []struct{ Fragment string }
+	Stages []Stage
+}
+
+// A Stage is one part of a query's work.
+type Stage struct {
+	Fragment string
 }
 
 // Stats finds the statistics in a reply without decoding its result. It

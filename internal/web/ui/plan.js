@@ -45,10 +45,12 @@ function cost(stage, runs, total) {
   const share = el("i");
   share.style.width = `${Math.min(100, (100 * seconds) / total)}%`;
   const cached = Math.max(0, stage.steps - sum("steps"));
+  const others = [...new Set(runs.flatMap((run) => run.node ?? []))].sort().join(", ");
+  const where = !others ? "" : runs.every((run) => run.node) ? ` on ${others}` : ` here and on ${others}`;
   return [
     el("div.figure", `${duration(seconds)} · ${bytes(sum("networkBytes"))}`),
     el("div.share", share),
     el("small", `${count(sum("series"))} series · ${plural(sum("hedges"), "hedge")}`),
-    el("small", `${plural(sum("steps"), "step")} computed · ${count(cached)} cached`),
+    el("small", `${plural(sum("steps"), "step")} computed${where} · ${count(cached)} cached`),
   ];
 }
