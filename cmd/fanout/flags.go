@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
-	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/plan"
-	"github.com/fanoutdb/fanout/internal/shard"
 )
 
 // A flagger is a command, or a part of one that `fanout up` passes on to its nodes.
@@ -39,20 +37,6 @@ func (f *commonFlags) logger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 }
 
-// storeFlags are the settings of a store that `fanout up` takes too.
-type storeFlags struct {
-	limits shard.Limits
-}
-
-func (f *storeFlags) add(cmd flagger) {
-	cmd.Flag("late-window", "How late remote write may bring a sample; older history is sealed.").
-		Default(model.Duration(shard.DefaultLateWindow).String()).SetValue(duration{&f.limits.LateWindow, shard.MinLateWindow})
-	cmd.Flag("retention", "How long samples are kept.").
-		Default(model.Duration(shard.DefaultRetention).String()).SetValue(duration{&f.limits.Retention, shard.MinLateWindow})
-	cmd.Flag("max-series", "The most series in one shard; 0 for no limit.").
-		Default("2000000").SetValue(count{&f.limits.MaxSeries, 0})
-}
-
 // queryFlags are the settings of a query node that `fanout up` takes too.
 type queryFlags struct {
 	timeout, slow time.Duration
@@ -62,6 +46,8 @@ type queryFlags struct {
 	limits        budget.Limits
 	scanWidth     int
 	cancel        bool
+
+	backfill, changeSettings bool // `fanout up` always enables these
 }
 
 func (f *queryFlags) add(cmd flagger) {

@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/web"
@@ -18,24 +19,20 @@ import (
 
 func storeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var base nodeFlags
-	var f storeFlags
 	base.add(cmd)
-	f.add(cmd)
+	flags := addSettingFlags(cmd, "Only a new cluster takes this from a store; see `fanout settings`.")
 	return func(ctx context.Context) error {
-		if err := f.limits.Validate(); err != nil {
-			return err
-		}
-		return base.run(ctx, topology.Store, f.open)
+		return base.run(ctx, topology.Store, func(n *node) (*service, error) { return openStore(n, flags) })
 	}
 }
 
-func (f *storeFlags) open(n *node) (*service, error) {
+func openStore(n *node, flags settings.Values) (*service, error) {
 	// The newest samples live outside the Go heap, so the collector must leave room for them.
 	headBytes := int64(n.memory) / 4
 	debug.SetMemoryLimit(debug.SetMemoryLimit(-1) - headBytes)
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
-		HeadBytes: headBytes, Limits: f.limits, Now: n.now, Logger: n.log, Registerer: n.registry,
+		HeadBytes: headBytes, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {
 		return nil, err
@@ -48,20 +45,21 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var f queryFlags
 	base.add(cmd)
 	f.add(cmd)
-	backfill := cmd.Flag("enable-backfill", "Let clients change sealed history, through /api/v1/backfill.").Bool()
+	cmd.Flag("enable-backfill", "Let clients change sealed history, through /api/v1/backfill.").BoolVar(&f.backfill)
+	cmd.Flag("enable-settings", "Let clients change the cluster's settings, retention among them.").BoolVar(&f.changeSettings)
 	return func(ctx context.Context) error {
 		if err := f.check(); err != nil {
 			return err
 		}
-		settings := map[string]string{}
+		flags := map[string]string{}
 		for _, flag := range cmd.Model().Flags {
-			settings[flag.Name] = flag.String()
+			flags[flag.Name] = flag.String()
 		}
-		return base.run(ctx, topology.Query, func(n *node) (*service, error) { return f.open(n, *backfill, settings), nil })
+		return base.run(ctx, topology.Query, func(n *node) (*service, error) { return f.open(n, flags), nil })
 	}
 }
 
-func (f *queryFlags) open(n *node, backfill bool, settings map[string]string) *service {
+func (f *queryFlags) open(n *node, flags map[string]string) *service {
 	collectAbove(min(int64(n.memory)/3, 1<<30))
 	n.pool.Limits = f.limits
 	reads := query.New(query.Config{
@@ -76,7 +74,7 @@ func (f *queryFlags) open(n *node, backfill bool, settings map[string]string) *s
 	mux.Handle("/api/", api.New(api.Config{
 		Name: n.name, Topology: n.current.Load, Query: reads, Ingest: writes, Parser: f.plan.Features.Parser(), Pool: n.pool,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow,
-		EnableBackfill: backfill, EnableCancel: f.cancel, Flags: settings,
+		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableSettings: f.changeSettings, Flags: flags,
 		Now: n.now, Logger: n.log, Registerer: n.registry,
 	}))
 	return &service{

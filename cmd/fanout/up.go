@@ -4,12 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
+	"net/http"
+	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/alecthomas/kingpin/v2"
 
+	"github.com/fanoutdb/fanout/internal/client"
 	"github.com/fanoutdb/fanout/internal/launch"
+	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/topology"
 )
@@ -26,11 +32,10 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 
 	var (
 		common  commonFlags
-		stores  storeFlags
 		queries queryFlags
 	)
 	toAll, toStores, toQueries := &relay{cmd: cmd}, &relay{cmd: cmd}, &relay{cmd: cmd}
-	stores.add(toStores)
+	values := addSettingFlags(toStores, "If given, it changes the cluster's setting.")
 	queries.add(toQueries)
 	common.add(toAll)
 
@@ -38,7 +43,7 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if cfg.Dir == "" {
 			return errors.New("--dir is empty: name a folder")
 		}
-		if err := cmp.Or(stores.limits.Validate(), queries.check()); err != nil {
+		if err := cmp.Or(checkNewCluster(cfg.Dir, values), queries.check()); err != nil {
 			return err
 		}
 		if cfg.Program, err = os.Executable(); err != nil {
@@ -47,10 +52,33 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		queryMemory = cmp.Or(queryMemory, memory)
 		cfg.Flags = map[topology.Role][]string{
 			topology.Store: slices.Concat([]string{"--memory-limit", memory.String()}, toStores.args(), toAll.args()),
-			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill"}, toQueries.args(), toAll.args()),
+			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill", "--enable-settings"}, toQueries.args(), toAll.args()),
 		}
 		cfg.Logger = common.logger()
+		if len(values) > 0 {
+			cfg.Configure = func(ctx context.Context, query *launch.Node) error { return configure(ctx, query, values, cfg.Logger) }
+		}
 		return launch.Up(ctx, cfg)
+	}
+}
+
+// checkNewCluster refuses settings that do not fit the defaults, unless dir holds a cluster with others.
+func checkNewCluster(dir string, values settings.Values) error {
+	if _, err := os.Stat(filepath.Join(dir, launch.TopologyFile)); err == nil {
+		return nil
+	}
+	return settings.Defaults().With(values).Validate()
+}
+
+// configure changes the settings of a cluster that has just started, and is patient with one that is slow.
+func configure(ctx context.Context, query *launch.Node, values settings.Values, log *slog.Logger) error {
+	c := &client.Client{URL: &url.URL{Scheme: "http", Host: query.HTTP}, HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	for {
+		err := c.Patch(ctx, "settings", settingParams(values), nil)
+		if status, ok := errors.AsType[*client.StatusError](err); !ok || status.Code != http.StatusServiceUnavailable {
+			return err
+		}
+		log.Warn("still changing the cluster's settings", "reason", err)
 	}
 }
 

@@ -35,8 +35,8 @@ type Config struct {
 	Timeout    time.Duration
 	SlowQuery  time.Duration // reads that take longer are logged; 0: none are
 
-	EnableBackfill, EnableCancel bool
-	Flags                        map[string]string // shown at /api/v1/status/flags
+	EnableBackfill, EnableCancel, EnableSettings bool
+	Flags                                        map[string]string // shown at /api/v1/status/flags
 
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -101,6 +101,9 @@ func (s *server) routes() {
 	s.route("status/runtimeinfo", s.serve(s.runtimeInfo), get)
 	s.route("status/flags", s.serve(constant(s.Flags)), get)
 	s.route("status/cluster", s.serve(s.clusterStatus), get)
+	s.route("settings", s.serve(s.showSettings), get)
+	// A web page cannot send a PATCH to another origin without that origin's consent, as it can a POST.
+	s.route("settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
 	s.route("queries", s.serve(s.listQueries), get)
 	s.route("queries/{id}", only(s.EnableCancel, "--enable-cancel", s.cancelQuery), http.MethodDelete)
 

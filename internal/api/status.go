@@ -71,6 +71,7 @@ type ClusterStatus struct {
 	Node            string        `json:"node"`
 	Shards          int           `json:"shards"`
 	Stores          []StoreStatus `json:"stores"`
+	Settings        Settings      `json:"settings"`
 }
 
 // StoreStatus is what was last heard from a store.
@@ -79,6 +80,8 @@ type StoreStatus struct {
 	Zone      string          `json:"zone"`
 	Reachable bool            `json:"reachable"`
 	Replicas  []ReplicaStatus `json:"replicas"`
+	// IgnoredFlags describes those of its flags that disagree with the cluster's settings.
+	IgnoredFlags []string `json:"ignoredFlags,omitempty"`
 }
 
 // ReplicaStatus describes a replica that a store has, or that the topology says it should have.
@@ -139,7 +142,7 @@ func (s *server) clusterStatus(c *call) error { return c.replyWith(s.cluster()) 
 
 func (s *server) cluster() ClusterStatus {
 	t, now := s.Topology(), s.Now().UnixMilli()
-	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: len(t.Shards)}
+	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: len(t.Shards), Settings: s.settings()}
 	for _, heard := range s.Query.Stores() {
 		status.Stores = append(status.Stores, storeStatus(heard, t, now))
 	}
@@ -147,7 +150,7 @@ func (s *server) cluster() ClusterStatus {
 }
 
 func storeStatus(heard feed.StoreStatus, t *topology.Topology, now int64) StoreStatus {
-	store := StoreStatus{Name: heard.Name, Zone: heard.Zone, Reachable: heard.Reachable, Replicas: []ReplicaStatus{}}
+	store := StoreStatus{Name: heard.Name, Zone: heard.Zone, Reachable: heard.Reachable, Replicas: []ReplicaStatus{}, IgnoredFlags: heard.IgnoredFlags}
 	for _, r := range heard.Shards {
 		replica := ReplicaStatus{Shard: r.Shard, Serving: r.Serving && heard.Reachable, Leader: r.Leader && heard.Reachable}
 		if heard.Reachable {

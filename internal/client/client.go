@@ -32,7 +32,17 @@ func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Mess
 
 // Get decodes the data of /api/v1/path, and returns its warnings and infos.
 func (c *Client) Get(ctx context.Context, path string, params url.Values, data any) (notes []string, err error) {
-	b, err := c.do(ctx, http.MethodGet, path, params, nil)
+	return c.call(ctx, http.MethodGet, path, params, data)
+}
+
+// Patch changes /api/v1/path, and decodes its new data.
+func (c *Client) Patch(ctx context.Context, path string, params url.Values, data any) error {
+	_, err := c.call(ctx, http.MethodPatch, path, params, data)
+	return err
+}
+
+func (c *Client) call(ctx context.Context, method, path string, params url.Values, data any) (notes []string, err error) {
+	b, err := c.do(ctx, method, path, params, nil)
 	if err != nil {
 		return nil, err
 	}

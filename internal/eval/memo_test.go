@@ -20,6 +20,7 @@ import (
 func init() { leastSettled = 1 }
 
 // scribble writes a few samples near now: mostly in order, some late, some before others.
+// Old ones are hidden, shown again and deleted.
 func (c *cluster) scribble(rng *rand.Rand, now int64) error {
 	for range 1 + rng.IntN(8) {
 		series := rng.IntN(int(1 + now/minute))
@@ -27,7 +28,7 @@ func (c *cluster) scribble(rng *rand.Rand, now int64) error {
 		c.loadFloats(labels.FromStrings("__name__", "x_total", "n", fmt.Sprint(series)), []int64{t}, []float64{rng.Float64()})
 	}
 	db := c.shards[0].Samples
-	if db.Expire(now - 5*minute); rng.IntN(40) > 0 {
+	if db.Expire(now-chunktest.Pick[int64](rng, 5, 5, 8, 11)*minute, now-12*minute); rng.IntN(40) > 0 {
 		return nil
 	}
 	db.Cut(samples.Checkpoint{})

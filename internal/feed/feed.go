@@ -2,7 +2,7 @@
 //
 // Every query node polls every store a few times a second. That one exchange
 // says which replicas are alive and how far they have got, which sample times
-// have changed, and where the seal stands.
+// have changed, and where the seal stands. It also spreads the cluster's settings.
 //
 // A report is a lease. For that long the query node may answer from its cache
 // on the replica's word, and in return the store acknowledges no backfill
@@ -12,6 +12,7 @@ package feed
 import (
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
@@ -47,15 +48,20 @@ type Replica struct {
 	// Problem says why it does not serve or its shard takes no writes, if it knows.
 	Problem string
 	Progress
+	SettingsVersion uint64 // of the settings that it goes by
+	// Gap is the downtime, in ms, that it leaves out of its samples' age until an
+	// operator confirms it. GapEnd is the stamp at which that ended.
+	Gap, GapEnd int64
 	// Changes has all that was written from the stamp asked for until SafeTime.
 	Changes []Change
 }
 
 type poll struct {
 	from     string
-	epoch    uint64        // of the last report that the query node has taken in
-	writable int64         // every shard was taking writes at this time
-	since    map[int]int64 // for each shard, the stamp from which changes are wanted
+	epoch    uint64            // of the last report that the query node has taken in
+	writable int64             // every shard was taking writes at this time
+	settings settings.Settings // the newest that the query node knows of
+	since    map[int]int64     // for each shard, the stamp from which changes are wanted
 }
 
 func (p poll) encode() []byte {
@@ -63,6 +69,7 @@ func (p poll) encode() []byte {
 	e.String(p.from)
 	e.Uint64(p.epoch)
 	e.Varint(p.writable)
+	p.settings.Encode(&e)
 	e.Count(len(p.since))
 	for shard, stamp := range p.since {
 		e.Int(shard)
@@ -73,7 +80,7 @@ func (p poll) encode() []byte {
 
 func decodePoll(b []byte) (poll, error) {
 	d := wire.NewDecoder(b)
-	p := poll{from: d.String(), epoch: d.Uint64(), writable: d.Varint(), since: map[int]int64{}}
+	p := poll{from: d.String(), epoch: d.Uint64(), writable: d.Varint(), settings: settings.Decode(d), since: map[int]int64{}}
 	for range d.Count() {
 		shard := d.Int()
 		p.since[shard] = d.Varint()
@@ -85,6 +92,9 @@ type report struct {
 	epoch    uint64
 	clock    int64
 	replicas []Replica
+
+	settings     settings.Settings // the newest that the store knows of
+	ignoredFlags []string
 }
 
 func (r report) encode() []byte {
@@ -99,6 +109,9 @@ func (r report) encode() []byte {
 		e.Bool(replica.Serving)
 		e.Varint(replica.SafeTime)
 		e.Varint(replica.Seal)
+		e.Uvarint(replica.SettingsVersion)
+		e.Varint(replica.Gap)
+		e.Varint(replica.GapEnd)
 		e.Count(len(replica.Changes))
 		for _, c := range replica.Changes {
 			e.Varint(c.MinT)
@@ -106,6 +119,11 @@ func (r report) encode() []byte {
 			e.Varint(c.Stamp)
 			e.Bool(c.Backfill)
 		}
+	}
+	r.settings.Encode(&e)
+	e.Count(len(r.ignoredFlags))
+	for _, message := range r.ignoredFlags {
+		e.String(message)
 	}
 	return e.B
 }
@@ -116,10 +134,15 @@ func decodeReport(b []byte) (report, error) {
 	for range d.Count() {
 		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String()}
 		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint()}
+		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
 		for range d.Count() {
 			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool()})
 		}
 		r.replicas = append(r.replicas, replica)
+	}
+	r.settings = settings.Decode(d)
+	for range d.Count() {
+		r.ignoredFlags = append(r.ignoredFlags, d.String())
 	}
 	return r, d.Finish()
 }

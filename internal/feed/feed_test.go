@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/bubble"
 	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
 	"github.com/fanoutdb/fanout/internal/transport/transporttest"
@@ -28,6 +29,10 @@ type fakeStore struct {
 }
 
 func (s *fakeStore) Writable(int64) {}
+
+func (s *fakeStore) ExchangeSettings(heard settings.Settings) (settings.Settings, []string) {
+	return heard, nil
+}
 
 func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 	s.mu.Lock()

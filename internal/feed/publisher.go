@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/settings"
 )
 
 // A Source is the store behind a Publisher.
@@ -15,6 +17,9 @@ type Source interface {
 	// Report describes each replica. One whose shard is missing from since is
 	// reported as not serving; the next poll will ask for it.
 	Report(since map[int]int64) []Replica
+	// ExchangeSettings passes on the newest settings that a query node knows of. It
+	// returns the newest that the store does, and which of its flags disagree with them.
+	ExchangeSettings(heard settings.Settings) (newest settings.Settings, ignoredFlags []string)
 }
 
 // A Publisher is a store's end of the feed.
@@ -55,6 +60,7 @@ func (p *Publisher) Serve(ctx context.Context, request []byte) ([]byte, error) {
 		return nil, err
 	}
 	p.source.Writable(poll.writable)
+	newest, ignoredFlags := p.source.ExchangeSettings(poll.settings)
 
 	p.mu.Lock()
 	p.lessees[poll.from] = lessee{epoch: poll.epoch, until: time.Now().Add(Lease)}
@@ -71,7 +77,7 @@ func (p *Publisher) Serve(ctx context.Context, request []byte) ([]byte, error) {
 			return nil, ctx.Err()
 		}
 	}
-	return report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since)}.encode(), nil
+	return report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since), settings: newest, ignoredFlags: ignoredFlags}.encode(), nil
 }
 
 // Announce returns once no query node can answer from its cache without

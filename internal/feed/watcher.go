@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
 )
@@ -42,6 +43,8 @@ type Watcher struct {
 	heard   int64
 	changes changeLog
 	view    *View // nil after urgent news
+
+	settings settings.Settings // the newest that any store has told of
 }
 
 // A store is what is known of one store. Watcher.mu guards it.
@@ -53,6 +56,8 @@ type store struct {
 	leased   time.Time
 	skew     time.Duration
 	problem  error
+
+	ignoredFlags []string
 }
 
 // Watch starts to poll every store, as the query node of that name.
@@ -119,7 +124,7 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := poll{from: w.name, epoch: epoch, writable: w.heard, since: map[int]int64{}}
+	p := poll{from: w.name, epoch: epoch, writable: w.heard, settings: w.settings, since: map[int]int64{}}
 	for _, shard := range s.placed {
 		p.since[shard] = w.shards[shard].SafeTime
 	}
@@ -137,6 +142,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		return
 	}
 	s.leased, s.skew = sent.Add(Lease), w.now().Sub(time.UnixMilli(r.clock))
+	if s.ignoredFlags = r.ignoredFlags; r.settings.Version > w.settings.Version {
+		w.settings = r.settings
+	}
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
 	for _, replica := range s.replicas {
 		if !replica.Serving {
@@ -160,6 +168,13 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 
 // Ready reports whether every shard has been heard from.
 func (w *Watcher) Ready() bool { return w.View().Seal > math.MinInt64 }
+
+// Settings returns the newest settings that this node has heard of. Their version is 0 if there are none.
+func (w *Watcher) Settings() settings.Settings {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.settings
+}
 
 // Holders names the stores that were last heard to have a shard, or should have it.
 func (w *Watcher) Holders(shard int) []string {
@@ -262,6 +277,8 @@ type StoreStatus struct {
 	Name, Zone string
 	Reachable  bool
 	Shards     []Replica
+	// IgnoredFlags describes those of its flags that disagree with the cluster's settings.
+	IgnoredFlags []string
 }
 
 // Stores describes every store, in the topology's order.
@@ -270,7 +287,7 @@ func (w *Watcher) Stores() []StoreStatus {
 	defer w.mu.Unlock()
 	all := make([]StoreStatus, len(w.stores))
 	for i, s := range w.stores {
-		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: time.Now().Before(s.leased), Shards: s.replicas}
+		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: time.Now().Before(s.leased), Shards: s.replicas, IgnoredFlags: s.ignoredFlags}
 	}
 	return all
 }

@@ -21,9 +21,12 @@ type Config struct {
 	Stores, Queries int
 	Listen          string // the first query node's address; port 0 is any free port
 	// Flags follow each node's own name, paths and addresses.
-	Flags  map[topology.Role][]string
-	Init   InitFunc
-	Logger *slog.Logger
+	Flags map[topology.Role][]string
+	Init  InitFunc
+	// Configure, unless it is nil, is given a query node once all nodes are ready,
+	// and before the cluster is published.
+	Configure func(context.Context, *Node) error
+	Logger    *slog.Logger
 }
 
 // Up runs the cluster in cfg.Dir, which it makes if need be, until ctx ends.
@@ -52,7 +55,10 @@ func Up(ctx context.Context, cfg Config) error {
 	r := &run{cluster: c, log: cfg.Logger}
 	defer os.Remove(published) // Only after the last node is gone.
 	defer r.stop()
-	if err := r.start(ctx); err != nil {
+	if err = r.start(ctx); err == nil && cfg.Configure != nil {
+		err = cfg.Configure(ctx, c.Role(topology.Query)[0])
+	}
+	if err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}

@@ -122,7 +122,7 @@ func open(dir string, o Options) (*DB, error) {
 
 // install makes a loaded checkpoint the whole of the DB.
 func (db *DB) install(loaded *layout) {
-	db.writer = writer{spans: loaded.spans, floor: loaded.floor, head: newHead(ID(loaded.spans.next.Load()))}
+	db.writer = writer{spans: loaded.spans, floor: loaded.floor, deleted: loaded.floor, head: newHead(ID(loaded.spans.next.Load()))}
 	db.pending.Store(nil)
 	db.corrupt.Store(false)
 	db.publish(func(l *layout) {

@@ -174,7 +174,7 @@ func TestChurnLevelsOff(t *testing.T) {
 	var days []Stats
 	for n := 0; n < 10*perDay; n += perDay / 8 {
 		scrape(t, db, n/10, n/10+200, n)
-		db.Expire(start + int64(n)*interval - 2*dayMillis)
+		db.Expire(start+int64(n)*interval-dayMillis, start+int64(n)*interval-2*dayMillis)
 		checkpoint(t, db, n)
 		if n%perDay == 0 {
 			days = append(days, db.Stats())
@@ -187,7 +187,7 @@ func TestChurnLevelsOff(t *testing.T) {
 
 	// With nothing more written, the rest goes too.
 	require.False(t, db.Due())
-	db.Expire(start + 20*dayMillis)
+	db.Expire(start+20*dayMillis, start+20*dayMillis)
 	require.True(t, db.Due())
 	checkpoint(t, db, 0)
 	require.Equal(t, Stats{}, db.Stats())
@@ -227,7 +227,8 @@ func TestHeadStaysWithinItsMemory(t *testing.T) {
 	requireCount(t, db, 1000)
 }
 
-func TestEpochChangesOnlyWhenSeriesExpire(t *testing.T) {
+// A new epoch empties the caches of a store, so routine expiry must not start one.
+func TestEpochChangesOnlyWhenManySeriesAreForgotten(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
 	generation := func() Generation {
 		v := db.View()
@@ -235,14 +236,34 @@ func TestEpochChangesOnlyWhenSeriesExpire(t *testing.T) {
 		return v.Generation()
 	}
 	epoch := generation().Epoch
+	for n := range 100 { // each series has one sample, later than the last one's
+		scrape(t, db, n, n+1, n)
+	}
+	checkpoint(t, db, 1)
+	db.Expire(start+100*interval, start)
+	checkpoint(t, db, 2)
+	requireCount(t, db, 0)
+	db.Expire(start, start+10*interval)
+	checkpoint(t, db, 3)
+	requireCount(t, db, 90)
+	require.Equal(t, Generation{epoch, 100}, generation())
+	db.Expire(start, start+12*interval)
+	require.NotEqual(t, epoch, generation().Epoch, "cached selections would fill with forgotten series")
+}
+
+func TestMissingManifestDeletesNothing(t *testing.T) {
+	dir := t.TempDir()
+	db := openTest(t, dir, Options{})
 	scrape(t, db, 0, 3, 0)
 	checkpoint(t, db, 1)
-	db.Expire(start)
-	checkpoint(t, db, 2)
-	requireCount(t, db, 3)
-	require.Equal(t, Generation{epoch, 3}, generation())
-	db.Expire(start + hourMillis)
-	require.NotEqual(t, epoch, generation().Epoch, "series were forgotten")
+	require.NoError(t, db.Close())
+	manifest, aside := filepath.Join(dir, manifestName), filepath.Join(t.TempDir(), manifestName)
+	require.NoError(t, os.Rename(manifest, aside))
+
+	_, err := Open(dir, Options{})
+	require.ErrorAs(t, err, new(*CorruptError))
+	require.NoError(t, os.Rename(aside, manifest))
+	requireCount(t, openTest(t, dir, Options{}), 3)
 }
 
 func TestExtremeTimes(t *testing.T) {

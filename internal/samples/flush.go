@@ -19,7 +19,7 @@ type Checkpoint struct {
 // A cut is the state of a DB at a checkpoint, on its way to disk.
 type cut struct {
 	Checkpoint
-	floor int64
+	floor int64 // earlier samples are deleted
 	spans *spans
 	head  *head // the last one before the checkpoint
 }
@@ -50,7 +50,7 @@ func (db *DB) Due() bool {
 func (db *DB) Cut(c Checkpoint) {
 	w := &db.writer
 	c.Meta = slices.Clone(c.Meta)
-	pending := &cut{c, w.floor, w.spans.clone(), w.head}
+	pending := &cut{c, w.deleted, w.spans.clone(), w.head}
 	w.head, w.expired = w.head.successor(ID(w.spans.next.Load())), false
 	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })
 	db.pending.Store(pending)

@@ -32,7 +32,7 @@ var suffixes = []string{blockSuffix, indexSuffix, spansSuffix, manifestSuffix}
 // which a folder's contents change meaning; files that it does not name are litter.
 type manifest struct {
 	Checkpoint
-	floor int64
+	floor int64    // earlier samples are deleted
 	files []string // those of one kind are in the layout's order
 }
 
@@ -89,10 +89,23 @@ func (m *manifest) write(dir string) (placed bool, err error) {
 
 func readManifestOrNone(dir string) (*manifest, error) {
 	if _, err := os.Stat(filepath.Join(dir, manifestName)); errors.Is(err, fs.ErrNotExist) {
+		if err := checkUnused(dir); err != nil {
+			return nil, err
+		}
 		// The folder is new, and its own name must last as long as what will be flushed to it.
 		return &manifest{floor: math.MinInt64}, fsync.Path(filepath.Dir(dir))
 	}
 	return readManifest(dir)
+}
+
+// checkUnused tells a new folder from one that has lost its manifest, whose
+// files would otherwise be swept away as litter. They may be the last copy.
+func checkUnused(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return slices.Contains(suffixes, filepath.Ext(e.Name())) }) {
+		return &CorruptError{Path: filepath.Join(dir, manifestName), Reason: "it is missing, though the folder has files of samples"}
+	}
+	return err
 }
 
 func readManifest(dir string) (*manifest, error) {

@@ -78,8 +78,9 @@ func (m *model) step() {
 		require.NoError(m, m.db.compact(m.Context()))
 	case n < 97:
 		before := m.now - dayMillis - m.rand.Int64N(dayMillis)
-		m.db.Expire(before)
-		m.twin.expire(before)
+		hide := before + m.rand.Int64N(dayMillis) - hourMillis
+		m.db.Expire(hide, before)
+		m.twin.expire(hide, before)
 	default:
 		m.restart()
 	}
@@ -223,7 +224,7 @@ func (m *model) read() {
 
 	var present []*twinSeries
 	for _, id := range m.twin.match(ms) {
-		if s := m.twin.series[id]; len(s.between(mint, maxt)) > 0 {
+		if s := m.twin.series[id]; len(s.between(max(mint, m.twin.hidden), maxt)) > 0 {
 			present = append(present, s)
 		}
 	}
@@ -235,7 +236,7 @@ func (m *model) read() {
 		require.True(m, set.Next())
 		require.Equal(m, s.labels.String(), set.At().Labels().String())
 		it = set.At().Iterator(it)
-		m.iterate(it, s.between(mint, maxt))
+		m.iterate(it, s.between(max(mint, m.twin.hidden), maxt))
 	}
 	require.False(m, set.Next())
 	require.NoError(m, set.Err())
@@ -258,7 +259,7 @@ func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 		require.Equal(m, id, found)
 		require.Equal(m, s.labels.Get("job"), v.Value(id, "job"))
 
-		all := s.between(mint, maxt)
+		all := s.between(max(mint, m.twin.hidden), maxt)
 		floats := slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return s.Text[0] == 'h' })
 		require.NoError(m, r.Read(id))
 		require.True(m, slices.Equal(floats, readFloats(&r)), "series %d: want %v, got %v", id, floats, readFloats(&r))

@@ -13,7 +13,8 @@ import (
 type twin struct {
 	series map[ID]*twinSeries
 	next   ID
-	floor  int64
+
+	hidden, deleted int64
 }
 
 type twinSeries struct {
@@ -21,10 +22,13 @@ type twinSeries struct {
 	samples map[int64]string
 }
 
-func newTwin() *twin { return &twin{series: map[ID]*twinSeries{}, floor: math.MinInt64} }
+func newTwin() *twin {
+	return &twin{series: map[ID]*twinSeries{}, hidden: math.MinInt64, deleted: math.MinInt64}
+}
 
+// clone returns what a checkpoint keeps, which is not what is hidden.
 func (w *twin) clone() *twin {
-	c := &twin{map[ID]*twinSeries{}, w.next, w.floor}
+	c := &twin{map[ID]*twinSeries{}, w.next, w.deleted, w.deleted}
 	for id, s := range w.series {
 		c.series[id] = &twinSeries{s.labels, maps.Clone(s.samples)}
 	}
@@ -48,7 +52,7 @@ func (w *twin) create(ls labels.Labels, limit int) (ID, error) {
 func (w *twin) append(id ID, t int64, text string) Outcome {
 	s := w.series[id]
 	switch {
-	case t < w.floor:
+	case t < w.hidden:
 		return Expired
 	case s == nil:
 		return Unknown
@@ -61,12 +65,11 @@ func (w *twin) append(id ID, t int64, text string) Outcome {
 	return Stored
 }
 
-func (w *twin) expire(before int64) {
-	floor := int64(math.Floor(float64(before)/hourMillis)) * hourMillis
-	if floor <= w.floor {
+func (w *twin) expire(hide, floor int64) {
+	if w.hidden = max(hide, floor, w.deleted); floor <= w.deleted {
 		return
 	}
-	w.floor = floor
+	w.deleted = floor
 	for id, s := range w.series {
 		maps.DeleteFunc(s.samples, func(t int64, _ string) bool { return t < floor })
 		if len(s.samples) == 0 {

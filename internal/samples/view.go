@@ -15,7 +15,7 @@ import (
 // layout, and the old one keeps its memory and files until its last reader is done.
 type layout struct {
 	epoch    uint64
-	floor    int64 // earlier samples have expired
+	floor    int64 // earlier samples are hidden
 	spans    *spans
 	segments []*index.Segment // in the order of their ids
 	blocks   []*block         // by day, then from oldest written to newest
@@ -104,7 +104,8 @@ func (v *View) Close() {
 
 // A Generation tells whether a selection made in another view still holds.
 // It does while Epoch is the same, and lacks only the series from that view's
-// Next on. Epochs are unique in the process.
+// Next on. It may have series that have since been forgotten, which have no
+// samples and no labels. Epochs are unique in the process.
 type Generation struct {
 	Epoch uint64
 	Next  ID
@@ -177,7 +178,7 @@ func (v *View) Current() bool { return v.db.layout.Load() == v.sharedLayout }
 // Insertions counts the samples that came after a later one of their series.
 func (v *View) Insertions() uint64 { return v.spans.insertions.Load() }
 
-// Floor is the time before which samples have expired.
+// Floor is the time before which samples are hidden. It can move either way.
 func (v *View) Floor() int64 { return v.floor }
 
 // Labels returns a copy of a series' labels.

@@ -47,13 +47,15 @@ const (
 
 // writer is what only the writer touches.
 type writer struct {
-	spans   *spans
-	head    *head
-	floor   int64
-	expired bool // something on disk has expired since the last cut
-	cramped bool // HeadBytes has been too few for the series, and the log says so
-	reader  Reader
-	scratch []byte
+	spans     *spans
+	head      *head
+	floor     int64 // earlier samples are hidden
+	deleted   int64 // earlier samples are gone, or go with the next flush; at most floor
+	forgotten int64 // series, since the epoch began
+	expired   bool  // something on disk has been deleted since the last cut
+	cramped   bool  // HeadBytes has been too few for the series, and the log says so
+	reader    Reader
+	scratch   []byte
 }
 
 // A value is a float, or an encoded histogram if that is not nil.
@@ -190,23 +192,37 @@ func (db *DB) compare(id ID, t int64, v value) (Outcome, error) {
 	return Conflict, nil
 }
 
-// Expire hides the samples before the last whole hour up to the given time,
-// and forgets the series that have no others. The next flush frees their
-// space. It is cheap until the hour changes, and never moves back. It returns
-// the times from which samples were visible, and are now.
-func (db *DB) Expire(before int64) (old, floor int64) {
+// Expire hides the samples before one time, and deletes those before another.
+//
+// Hiding is undone by a later call with an earlier time. It is not part of a
+// checkpoint, so the caller repeats it after Open and Restore. Deleting is for
+// good: it forgets the series that have no other samples, and the next flush
+// frees their space. The call is cheap unless one of the times has moved.
+func (db *DB) Expire(hideBefore, deleteBefore int64) {
 	w := &db.writer
-	if old, floor = w.floor, floorTo(before, hourMillis); floor <= old {
-		return old, old
+	if deleteBefore > w.deleted {
+		w.deleted = deleteBefore
+		db.deleteExpired()
 	}
-	w.floor = floor
-	forgotten := w.spans.forget(floor)
+	if floor := max(hideBefore, w.deleted); floor != w.floor {
+		w.floor = floor
+		db.publish(func(l *layout) { l.floor = floor })
+	}
+}
+
+// staleShare is how many living series a cached selection may have for each forgotten one.
+const staleShare = 8
+
+// deleteExpired starts a new epoch only when many series have been forgotten.
+// Until then their ids are harmless in a cached selection: they read as empty.
+func (db *DB) deleteExpired() {
+	w := &db.writer
+	forgotten := int64(w.spans.forget(w.deleted))
+	w.forgotten += forgotten
 	db.publish(func(l *layout) {
-		l.floor = floor
-		if forgotten > 0 {
-			l.epoch = epochs.Add(1)
+		if w.forgotten*staleShare > w.spans.count.Load() {
+			l.epoch, w.forgotten = epochs.Add(1), 0
 		}
-		w.expired = w.expired || forgotten > 0 || len(l.blocks) > 0 && l.blocks[0].maxT < floor
+		w.expired = w.expired || forgotten > 0 || len(l.blocks) > 0 && l.blocks[0].maxT < w.deleted
 	})
-	return old, floor
 }

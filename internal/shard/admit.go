@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/settings"
 )
 
 // An admission stores the records of one entry.
@@ -32,10 +33,11 @@ type admission struct {
 type outcome struct {
 	receipt            Receipt
 	stored, duplicates int
+	inForce            settings.Settings
 }
 
 func (a *admission) run(encoded []byte) error {
-	if a.lapsed < a.fullAt && !a.db.Full(a.MaxSeries) {
+	if a.lapsed < a.fullAt && !a.db.Full(int(a.settings.MaxSeries)) {
 		a.lapsed = a.fullAt
 	}
 	records, ahead := NewRecordReader(encoded), NewRecordReader(encoded)
@@ -77,7 +79,7 @@ func (a *admission) admit(r *Record) (Reason, error) {
 	switch {
 	case r.T > a.stamp+MaxAhead.Milliseconds():
 		return TooNew, nil
-	case r.T < a.stamp-a.Retention.Milliseconds():
+	case r.T < a.expiry.oldest(a.settings):
 		return a.refuseUnlessStored(r, Expired)
 	case r.T <= a.seal.through && !a.Backfill:
 		return a.refuseUnlessStored(r, Sealed)
@@ -92,7 +94,7 @@ func (a *admission) admit(r *Record) (Reason, error) {
 
 func (a *admission) store(r *Record) (Reason, error) {
 	if a.key != nil {
-		id, err := a.db.Create(a.key, a.MaxSeries)
+		id, err := a.db.Create(a.key, int(a.settings.MaxSeries))
 		if errors.Is(err, samples.ErrSeriesLimit) {
 			a.fullAt = a.stamp
 			return SeriesLimit, nil

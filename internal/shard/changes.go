@@ -18,7 +18,7 @@ const (
 	maxChanges = 2048
 )
 
-// A Change says that samples in [MinT, MaxT] were added, or have expired, by
+// A Change says that samples in [MinT, MaxT] were added, hidden or shown again by
 // entries of which the newest was stamped Stamp.
 type Change struct {
 	MinT, MaxT int64
@@ -60,6 +60,12 @@ func (l *changeLog) note(t int64, backfill bool) {
 // noteExpired records that the entry being applied has hidden the samples in [mint, maxt].
 func (l *changeLog) noteExpired(mint, maxt int64) {
 	l.pending = append(l.pending, Change{MinT: mint, MaxT: maxt})
+}
+
+// noteRevived records that it has brought back the samples in [mint, maxt]. Like a
+// backfill, that adds to sealed history, and caches may not lag behind it.
+func (l *changeLog) noteRevived(mint, maxt int64) {
+	l.pending = append(l.pending, Change{MinT: mint, MaxT: maxt, Backfill: true})
 }
 
 // commit publishes what was noted, as the work of the entry stamped stamp.

@@ -1,44 +1,20 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
 const (
-	// DefaultLateWindow is what a Prometheus that is cut off can buffer.
-	DefaultLateWindow = 2 * time.Hour
-	// MinLateWindow makes a window final as soon as it is sure to be fresh.
-	MinLateWindow    = 30 * time.Second
-	DefaultRetention = 30 * 24 * time.Hour
 	// MaxAhead is how far past the leader's clock a sample may be.
 	MaxAhead = 10 * time.Minute
 
 	// formatVersion leads every log entry and every checkpoint's state.
-	formatVersion = 2
+	formatVersion = 3
 )
-
-// Limits say which samples a shard admits. Only the leader's count: they travel
-// in each entry, so replicas agree even while their flags differ.
-type Limits struct {
-	LateWindow, Retention time.Duration
-	MaxSeries             int // in one shard; 0 is no limit
-}
-
-func (l Limits) Validate() error {
-	switch {
-	case l.LateWindow < MinLateWindow:
-		return fmt.Errorf("--late-window is %s, but must be at least %s", l.LateWindow, MinLateWindow)
-	case l.Retention < l.LateWindow:
-		return fmt.Errorf("--retention is %s, but must be at least --late-window, %s", l.Retention, l.LateWindow)
-	case l.MaxSeries < 0 || l.MaxSeries >= 1<<31:
-		return errors.New("--max-series must be below 2^31, and not negative: use 0 for no limit")
-	}
-	return nil
-}
 
 // An Origin is what the sender of a batch says about it.
 type Origin struct {
@@ -78,30 +54,20 @@ func DecodeOrigin(d *wire.Decoder) Origin {
 // leader. The entry's records follow it; a tick has none.
 type header struct {
 	Origin
-	Limits
-	writable int64 // every shard took writes through this time; 0 if unknown
+	offered  settings.Settings // the newest that the leader knew of
+	writable int64             // every shard took writes through this time; 0 if unknown
 }
 
 func (h header) encode(e *wire.Encoder) {
 	e.Byte(formatVersion)
 	h.Origin.Encode(e)
 	e.Varint(h.writable)
-	e.Varint(h.LateWindow.Milliseconds())
-	e.Varint(h.Retention.Milliseconds())
-	e.Int(h.MaxSeries)
+	h.offered.Encode(e)
 }
 
 func decodeHeader(d *wire.Decoder) header {
 	checkVersion(d)
-	return header{
-		Origin:   DecodeOrigin(d),
-		writable: d.Varint(),
-		Limits: Limits{
-			LateWindow: time.Duration(d.Varint()) * time.Millisecond,
-			Retention:  time.Duration(d.Varint()) * time.Millisecond,
-			MaxSeries:  d.Int(),
-		},
-	}
+	return header{Origin: DecodeOrigin(d), writable: d.Varint(), offered: settings.Decode(d)}
 }
 
 func checkVersion(d *wire.Decoder) {

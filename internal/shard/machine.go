@@ -18,6 +18,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
@@ -39,12 +40,15 @@ func Found(dir string) error {
 
 // Config is what Open needs.
 type Config struct {
-	Dir       string
-	Limits    Limits
-	HeadBytes func() int64 // as in samples.Options
-	Logger    *slog.Logger
-	Metrics   *Metrics
-	OnCorrupt func(error) // a read met a bad checksum
+	Dir string
+	// Settings returns those to offer in a new entry. A shard adopts the settings in
+	// its first entry, and afterwards only those with a higher version than its own.
+	Settings   func() settings.Settings
+	OnSettings func(settings.Settings) // the shard has adopted or loaded these
+	HeadBytes  func() int64            // as in samples.Options
+	Logger     *slog.Logger
+	Metrics    *Metrics
+	OnCorrupt  func(error) // a read met a bad checksum
 }
 
 // A Machine is one replica's copy of a shard. It implements replica.Machine.
@@ -53,14 +57,17 @@ type Machine struct {
 	db     *samples.DB
 
 	// Changed only by the goroutine that applies entries.
-	applied uint64
-	seal    seal
-	fullAt  int64 // the stamp of the last entry that met the series limit
-	lapsed  int64 // fullAt, as of the last entry that found room
-	changes changeLog
+	applied  uint64
+	settings settings.Settings // zero before the first entry
+	expiry   expiry
+	seal     seal
+	fullAt   int64 // the stamp of the last entry that met the series limit
+	lapsed   int64 // fullAt, as of the last entry that found room
+	changes  changeLog
 
-	shownSeal atomic.Int64 // follows seal once the entry's samples are visible
-	writable  atomic.Int64 // an input to the next entry, and no part of the state
+	shownSeal   atomic.Int64           // follows seal once the entry's samples are visible
+	shownPolicy atomic.Pointer[Policy] // follows settings and expiry in the same way
+	writable    atomic.Int64           // an input to the next entry, and no part of the state
 
 	flushing  atomic.Bool
 	unflushed atomic.Bool // a checkpoint is cut, and not yet on disk
@@ -105,13 +112,15 @@ func blame(err error) error {
 }
 
 func (m *Machine) header(origin Origin) header {
-	return header{origin, m.config.Limits, m.writable.Load()}
+	return header{origin, m.config.Settings(), m.writable.Load()}
 }
 
 // Tick returns an entry with no records, which keeps the seal moving.
-func (m *Machine) Tick() []byte {
+func (m *Machine) Tick() []byte { return m.tickOffering(m.config.Settings()) }
+
+func (m *Machine) tickOffering(s settings.Settings) []byte {
 	var e wire.Encoder
-	m.header(Origin{}).encode(&e)
+	header{offered: s, writable: m.writable.Load()}.encode(&e)
 	return e.B
 }
 
@@ -122,11 +131,9 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
-	m.seal.advance(e.Stamp, a.header.writable, a.LateWindow.Milliseconds())
-	// Nothing is served before the first entry, so no cache has what that one hides.
-	if from, to := m.db.Expire(e.Stamp - a.Retention.Milliseconds()); from < to && from != math.MinInt64 {
-		m.changes.noteExpired(from, to-1)
-	}
+	m.adopt(a.offered)
+	m.seal.advance(e.Stamp, a.header.writable, m.settings.LateWindow.Milliseconds())
+	m.expire(e.Stamp)
 	err := a.run(d.B)
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
@@ -134,12 +141,58 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	}
 	m.applied = e.Index
 	m.shownSeal.Store(m.seal.through)
+	m.showPolicy()
 	m.config.Metrics.count(a.outcome)
 	if m.db.Due() || m.unflushed.Load() {
 		m.startCheckpoint()
 	}
 	a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = e.Index, e.Stamp, m.seal.through
+	a.inForce = m.settings
 	return a.outcome, nil
+}
+
+// adopt puts the settings of an entry in force, if they are newer.
+func (m *Machine) adopt(offered settings.Settings) {
+	if offered.Version > m.settings.Version || m.settings == (settings.Settings{}) {
+		m.settings = offered
+		m.seal.hasten(offered.LateWindow.Milliseconds())
+		m.config.OnSettings(offered)
+	}
+}
+
+// expire hides, shows again and deletes samples, as of an entry's stamp.
+func (m *Machine) expire(stamp int64) {
+	old := m.expiry.hidden()
+	m.expiry.advance(stamp, m.settings)
+	hidden := m.expiry.hidden()
+	m.db.Expire(hidden, m.expiry.deleted)
+	switch {
+	case old == math.MinInt64: // nothing is served before the first entry, so no cache has what that one hides
+	case hidden > old:
+		m.changes.noteExpired(old, hidden-1)
+	case hidden < old:
+		m.changes.noteRevived(hidden, old-1)
+	}
+}
+
+// A Policy is what a replica goes by in keeping samples.
+type Policy struct {
+	SettingsVersion uint64
+	HiddenBefore    int64 // earlier samples have expired
+	Gap             Gap
+}
+
+func (m *Machine) showPolicy() {
+	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.gap}
+	old := m.shownPolicy.Load()
+	if old != nil && *old == now {
+		return
+	}
+	m.shownPolicy.Store(new(now))
+	if now.Gap.Millis > 0 && (old == nil || old.Gap != now.Gap) {
+		m.config.Logger.Warn("the shard seems to have been down for over a day, which expires nothing until you check the clocks and run `fanout settings --confirm-gap`",
+			"gap", time.Duration(now.Gap.Millis)*time.Millisecond)
+	}
 }
 
 func (m *Machine) Durable() uint64 { return m.db.Checkpoint().Applied }
@@ -205,6 +258,8 @@ func (m *Machine) encodeState() []byte {
 	e.Varint(m.seal.inStepBy)
 	e.Varint(m.fullAt)
 	e.Varint(m.lapsed)
+	m.settings.Encode(&e)
+	m.expiry.encode(&e)
 	m.changes.encode(&e)
 	return e.B
 }
@@ -213,6 +268,7 @@ func (m *Machine) encodeState() []byte {
 func (m *Machine) load() error {
 	checkpoint := m.db.Checkpoint()
 	m.applied, m.seal, m.fullAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
+	m.settings, m.expiry = settings.Settings{}, newExpiry()
 	if len(checkpoint.Meta) == 0 {
 		m.changes.reset(nil, 0)
 	} else {
@@ -220,11 +276,15 @@ func (m *Machine) load() error {
 		checkVersion(d)
 		m.seal = seal{through: d.Varint(), clock: d.Varint(), inStepBy: d.Varint()}
 		m.fullAt, m.lapsed = d.Varint(), d.Varint()
+		m.settings, m.expiry = settings.Decode(d), decodeExpiry(d)
 		m.changes.decode(d)
 		if err := d.Finish(); err != nil {
 			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
 		}
 	}
+	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
 	m.shownSeal.Store(m.seal.through)
+	m.showPolicy()
+	m.config.OnSettings(m.settings)
 	return nil
 }

@@ -20,17 +20,21 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/settings"
 )
 
-var testLimits = Limits{LateWindow: MinLateWindow, Retention: 48 * time.Hour}
+var testLimits = settings.Settings{Version: 1, LateWindow: settings.MinLateWindow, Retention: 48 * time.Hour}
 
-func open(t testing.TB, dir string, limits Limits) *Machine {
-	m, err := Open(Config{Dir: dir, Limits: limits, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil)})
+func open(t testing.TB, dir string, limits settings.Settings) *Machine {
+	m, err := Open(Config{
+		Dir: dir, Settings: func() settings.Settings { return limits }, OnSettings: func(settings.Settings) {},
+		Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+	})
 	require.NoError(t, err)
 	return m
 }
 
-func found(t testing.TB, limits Limits) *Machine {
+func found(t testing.TB, limits settings.Settings) *Machine {
 	dir := filepath.Join(t.TempDir(), "shard")
 	require.NoError(t, Found(dir))
 	m := open(t, dir, limits)
@@ -46,7 +50,7 @@ type leader struct {
 	log []replica.Entry
 }
 
-func newLeader(t testing.TB, limits Limits) *leader {
+func newLeader(t testing.TB, limits settings.Settings) *leader {
 	l := &leader{Machine: found(t, limits), t: t, now: epoch}
 	l.commit(l.Tick())
 	return l
@@ -64,6 +68,22 @@ func (l *leader) wait(duration int64) {
 	for end := l.now + duration; l.now < end; {
 		l.now += second
 		l.writable.Store(l.now)
+		l.commit(l.Tick())
+	}
+}
+
+// change commits the next version of the settings.
+func (l *leader) change(edit func(*settings.Settings)) {
+	next := l.settings
+	next.Version++
+	edit(&next)
+	require.Equal(l.t, next, l.commit(l.tickOffering(next)).inForce)
+}
+
+// idle lets hours pass, in strides that are too short to count as a gap.
+func (l *leader) idle(hours int) {
+	for range hours {
+		l.now += hour
 		l.commit(l.Tick())
 	}
 }
@@ -205,7 +225,7 @@ func TestDelayedCopyNeverStoresWhatWasOverTheLimit(t *testing.T) {
 
 	checkpoint(t, l.Machine)
 	require.NoError(t, l.load()) // as after a restart
-	l.config.Limits.MaxSeries = 2
+	l.change(func(s *settings.Settings) { s.MaxSeries = 2 })
 	l.wait(second)
 	require.True(t, deliver().Again)
 	require.Empty(t, l.write(float("b", epoch+1, 2)), "a new write is judged afresh")
@@ -243,11 +263,12 @@ func TestSeriesThatExpiresMidWriteIsWrittenAgain(t *testing.T) {
 	l := newLeader(t, testLimits)
 	l.write(float("a", epoch, 1))
 	checkpoint(t, l.Machine)
-	l.now += 30 * 24 * hour
+	l.idle(48 + 24)
+	l.now += hour
 	sample := float("a", l.now, 2)
 	require.True(t, l.commit(l.entry(false, sample)).receipt.Again)
 	require.Empty(t, l.write(sample))
-	require.Equal(t, []string{"a@2592000000=2"}, contents(t, l.Machine))
+	require.Equal(t, []string{"a@262800000=2"}, contents(t, l.Machine))
 }
 
 // A follower with other flags checkpoints, restarts and restores at random.
@@ -256,7 +277,7 @@ func TestReplicasAgree(t *testing.T) {
 	limits := testLimits
 	limits.MaxSeries = 40
 	l := newLeader(t, limits)
-	otherLimits := Limits{LateWindow: time.Hour, Retention: 2 * time.Hour, MaxSeries: 1}
+	otherLimits := settings.Settings{LateWindow: time.Hour, Retention: 2 * time.Hour, MaxSeries: 1}
 	follower := found(t, otherLimits)
 	defer func() { require.NoError(t, follower.Close()) }()
 	outcomes := map[uint64]outcome{}
@@ -265,6 +286,9 @@ func TestReplicasAgree(t *testing.T) {
 		l.wait(random.Int64N(3) * second)
 		if round%50 == 49 {
 			l.now += 20 * hour
+		}
+		if round%20 == 19 {
+			l.change(func(s *settings.Settings) { s.Retention = time.Duration(1+random.IntN(48)) * time.Hour })
 		}
 		var batch []Record
 		for range 20 {
@@ -325,7 +349,7 @@ func TestDamagedFolderWaitsForAPeer(t *testing.T) {
 
 func TestUnknownEntryVersionIsAClearError(t *testing.T) {
 	_, err := found(t, testLimits).Apply(replica.Entry{Index: 2, Stamp: epoch, Data: []byte{formatVersion + 1}})
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, fmt.Sprint("format version ", formatVersion+1))
 }
 
 // An entry that cannot be applied would stop every replica of its shard.

@@ -7,6 +7,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/settings"
 )
 
 // A Replica is a shard as a store uses it: the Raft group and its machine together.
@@ -21,15 +22,16 @@ func Of(group *replica.Group) *Replica {
 	return &Replica{ID: group.Shard(), group: group, machine: group.Machine().(*Machine)}
 }
 
-// A Status is the Raft group's, and the seal.
+// A Status is the Raft group's, the seal, and the policy.
 type Status struct {
 	replica.Status
 	Seal int64 // math.MinInt64 until the shard's first tick
+	Policy
 }
 
 // Status takes no lock. Whatever it tells of is already visible in Samples.
 func (r *Replica) Status() Status {
-	return Status{Status: r.group.Status(), Seal: r.machine.shownSeal.Load()}
+	return Status{Status: r.group.Status(), Seal: r.machine.shownSeal.Load(), Policy: *r.machine.shownPolicy.Load()}
 }
 
 func (r *Replica) Samples() *samples.DB { return r.machine.db }
@@ -71,6 +73,15 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin Origin) (Recei
 		return Receipt{}, err
 	}
 	return result.(outcome).receipt, nil
+}
+
+// ProposeSettings commits an entry that offers s, and returns the settings in force after it.
+func (r *Replica) ProposeSettings(ctx context.Context, s settings.Settings) (settings.Settings, error) {
+	_, result, err := r.group.Propose(ctx, r.machine.tickOffering(s))
+	if err != nil {
+		return settings.Settings{}, err
+	}
+	return result.(outcome).inForce, nil
 }
 
 // prepare turns a batch into a log entry, in which a series that the shard

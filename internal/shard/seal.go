@@ -55,6 +55,9 @@ func (s *seal) advance(stamp, writable, lateWindow int64) {
 	s.through += catchUp(lag, stride, s.inStepBy-clock)
 }
 
+// hasten keeps the end of a stall within one late window, when that has been shortened.
+func (s *seal) hasten(lateWindow int64) { s.inStepBy = min(s.inStepBy, s.clock+lateWindow*3/4) }
+
 // catchUp returns how much of lag to make up during one stride: twice the
 // stride, or what it takes to have no lag after the remaining time.
 func catchUp(lag, stride, remaining int64) int64 {

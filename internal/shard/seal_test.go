@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/settings"
 )
 
 const (
@@ -45,21 +47,21 @@ func (s *ticking) run(duration int64, healthy bool) {
 func (s *ticking) lag() int64 { return s.now - s.late - s.through }
 
 func TestSealTrailsTheClock(t *testing.T) {
-	s := newTicking(t, MinLateWindow)
+	s := newTicking(t, settings.MinLateWindow)
 	require.Zero(t, s.lag(), "a new shard starts in step")
 	s.run(minute, true)
 	require.Zero(t, s.lag())
 }
 
 func TestSealWaitsForAnotherShard(t *testing.T) {
-	s := newTicking(t, MinLateWindow)
+	s := newTicking(t, settings.MinLateWindow)
 	s.run(minute, true)
 	s.run(minute, false)
 	require.Equal(t, s.writable+writableGraceMillis-s.late, s.through)
 }
 
 func TestSealIsBackInStepWithinOneWindow(t *testing.T) {
-	for _, late := range []time.Duration{MinLateWindow, DefaultLateWindow} {
+	for _, late := range []time.Duration{settings.MinLateWindow, settings.Defaults().LateWindow} {
 		for _, stall := range []int64{5 * second, 40 * second, hour, 30 * 24 * hour} {
 			s := newTicking(t, late)
 			s.run(minute, true)
@@ -74,7 +76,7 @@ func TestSealIsBackInStepWithinOneWindow(t *testing.T) {
 }
 
 func TestSealCatchesUpAtTwiceTheClock(t *testing.T) {
-	s := newTicking(t, DefaultLateWindow)
+	s := newTicking(t, settings.Defaults().LateWindow)
 	s.run(minute, true)
 	s.run(10*minute, false)
 	s.run(tick, true)
@@ -89,7 +91,7 @@ func TestSealCatchesUpAtTwiceTheClock(t *testing.T) {
 }
 
 func TestSealFollowsAChangedWindow(t *testing.T) {
-	s := newTicking(t, MinLateWindow)
+	s := newTicking(t, settings.MinLateWindow)
 	s.run(minute, true)
 	before := s.through
 	s.late = 5 * minute

@@ -33,8 +33,8 @@ func openAlone(t *testing.T, dir string, layout *topology.Topology, name string)
 	t.Cleanup(peers.Close)
 	n, err := Open(Config{
 		Dir: dir, Name: name, Topology: layout, Server: transport.NewServer(id), Peers: peers,
-		HeadBytes: testHeadBytes, Limits: shard.Limits{LateWindow: shard.DefaultLateWindow, Retention: shard.DefaultRetention},
-		Now: time.Now, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewPedanticRegistry(),
+		HeadBytes: testHeadBytes,
+		Now:       time.Now, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewPedanticRegistry(),
 	})
 	if err == nil {
 		t.Cleanup(func() { require.NoError(t, n.Close()) })

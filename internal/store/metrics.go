@@ -5,6 +5,8 @@ import (
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanoutdb/fanout/internal/settings"
 )
 
 func shardDesc(name, help string) *prometheus.Desc {
@@ -14,13 +16,17 @@ func shardDesc(name, help string) *prometheus.Desc {
 var (
 	sealDesc   = shardDesc("seal_timestamp_seconds", "The time at or before which the shard refuses remote writes.")
 	seriesDesc = shardDesc("series", "Series in this replica, which --max-series limits.")
+	gapDesc    = shardDesc("unconfirmed_gap_seconds", "Downtime that expires nothing until an operator confirms it.")
+
+	settingDesc = prometheus.NewDesc("fanout_setting", "A setting of the cluster, as this store knows it. Durations are in seconds.", []string{"name"}, nil)
+	ignoredDesc = prometheus.NewDesc("fanout_setting_flag_ignored", "1 if this store's flag disagrees with the cluster's setting.", []string{"name"}, nil)
 )
 
 // collector reports on whichever replicas the store holds when it is scraped.
 type collector struct{ node *Node }
 
 func (collector) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{sealDesc, seriesDesc} {
+	for _, desc := range []*prometheus.Desc{sealDesc, seriesDesc, gapDesc, settingDesc, ignoredDesc} {
 		out <- desc
 	}
 }
@@ -34,5 +40,18 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(sealDesc, float64(seal)/1000)
 		}
 		gauge(seriesDesc, float64(r.Samples().Stats().Series))
+		gauge(gapDesc, float64(r.Status().Gap.Millis)/1000)
+	}
+	known := c.node.settings.get()
+	if known.Version == 0 {
+		return
+	}
+	for _, f := range settings.Fields {
+		ignored := 0.0
+		if c.node.settings.ignores(f, known) {
+			ignored = 1
+		}
+		out <- prometheus.MustNewConstMetric(settingDesc, prometheus.GaugeValue, f.Number(known), f.Name)
+		out <- prometheus.MustNewConstMetric(ignoredDesc, prometheus.GaugeValue, ignored, f.Name)
 	}
 }

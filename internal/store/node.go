@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/shard"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
@@ -29,13 +30,14 @@ const handOverTimeout = 2 * time.Second
 
 // Config is what Open needs.
 type Config struct {
-	Dir, Name  string
-	Topology   *topology.Topology
-	Server     *transport.Server // the caller serves it after Open, and closes it after Close
-	Peers      *transport.Peers
-	Pool       *budget.Pool
-	HeadBytes  int64 // for the newest samples of all its shards; 0 for no limit
-	Limits     shard.Limits
+	Dir, Name string
+	Topology  *topology.Topology
+	Server    *transport.Server // the caller serves it after Open, and closes it after Close
+	Peers     *transport.Peers
+	Pool      *budget.Pool
+	HeadBytes int64 // for the newest samples of all its shards; 0 for no limit
+	// Flags are the settings that the store was started with. They count only in a new cluster.
+	Flags      settings.Values
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -50,15 +52,13 @@ type Node struct {
 	cpu     *cpu.Scheduler
 	started chan struct{} // closed once Open has set raft, or failed to
 
+	settings   knownSettings
 	selections *eval.Selections
 	memo       *eval.Memo
 }
 
 // Open starts a store. It refuses the folder of another store or cluster.
 func Open(config Config) (*Node, error) {
-	if err := config.Limits.Validate(); err != nil {
-		return nil, err
-	}
 	id, err := identify(config.Topology, config.Name)
 	if err != nil {
 		return nil, err
@@ -68,6 +68,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{config: config, metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
+	n.settings.flags, n.settings.logger = config.Flags, config.Logger
 	n.raft, err = replica.Start(replica.Config{
 		Name:       config.Name,
 		Dir:        RaftDir(config.Dir),
@@ -92,12 +93,13 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) openMachine(id int) (replica.Machine, error) {
 	machine, err := shard.Open(shard.Config{
-		Dir:       SamplesDir(n.config.Dir, id),
-		Limits:    n.config.Limits,
-		HeadBytes: n.headShare,
-		Logger:    n.config.Logger.With("shard", id),
-		Metrics:   n.metrics,
-		OnCorrupt: func(err error) { n.reportCorrupt(id, err) },
+		Dir:        SamplesDir(n.config.Dir, id),
+		Settings:   func() settings.Settings { return n.settings.forEntry(id) },
+		OnSettings: n.settings.learn,
+		HeadBytes:  n.headShare,
+		Logger:     n.config.Logger.With("shard", id),
+		Metrics:    n.metrics,
+		OnCorrupt:  func(err error) { n.reportCorrupt(id, err) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", id, err)

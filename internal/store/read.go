@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/scatter"
+	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/shard"
 )
 
@@ -128,11 +129,19 @@ func (f feedSource) Writable(through int64) {
 	}
 }
 
+func (f feedSource) ExchangeSettings(heard settings.Settings) (settings.Settings, []string) {
+	known := &f.node.settings
+	known.learn(heard)
+	newest := known.get()
+	return newest, known.ignoredFlags(newest)
+}
+
 func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	var all []feed.Replica
 	for _, r := range f.node.Shards() {
 		status := r.Status() // first, so that the changes reach its safe time
 		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: status.Problem, Progress: progress(status)}
+		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {

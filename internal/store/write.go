@@ -28,6 +28,7 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(methodRelay, n.handleRelay)
 	n.config.Server.Handle(methodLeader, n.handleLeader)
 	n.config.Server.Handle(methodApplied, n.handleApplied)
+	n.config.Server.Handle(methodSettings, n.handleSettings)
 }
 
 // A Batch is a request to write to one shard. Append records to it.

@@ -22,6 +22,7 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 	}
 	fmt.Fprintln(table)
 	printProblems(table, c.Stores)
+	printGap(table, c.Settings)
 	report := func(shards []int, what string) {
 		if len(shards) > 0 {
 			fmt.Fprintf(table, "%d of %d shards %s: %v\n", len(shards), c.Shards, what, shards)
@@ -39,6 +40,9 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 
 func printProblems(w io.Writer, stores []api.StoreStatus) {
 	for _, s := range stores {
+		for _, message := range s.IgnoredFlags {
+			fmt.Fprintf(w, "On %s, %s.\n", s.Name, oneLine(message))
+		}
 		for _, r := range s.Replicas {
 			if r.Problem != "" {
 				fmt.Fprintf(w, "Shard %d on %s: %s\n", r.Shard, s.Name, oneLine(r.Problem))

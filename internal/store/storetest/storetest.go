@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/shard"
 	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
@@ -56,7 +55,6 @@ func (c *Cluster) start(t *testing.T, name string, l net.Listener) *Store {
 	require.NoError(t, store.Init(dir, c.Layout, name))
 	node, err := store.Open(store.Config{
 		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
-		Limits: shard.Limits{LateWindow: shard.DefaultLateWindow, Retention: shard.DefaultRetention},
 	})
 	require.NoError(t, err)
 	s := &Store{Node: node}

@@ -1,0 +1,116 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/settings"
+	"github.com/fanoutdb/fanout/internal/store"
+)
+
+// ChangeSettings gives new values to some of the cluster's settings, and may
+// confirm the gaps that the shards report. It returns once every replica that is
+// in step with its shard goes by them. The others follow when they catch up.
+//
+// A change is a compare-and-swap on the version. If another operator's change gets
+// in first, this one is made again on top of it, so neither is lost.
+func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values settings.Values, confirmGaps bool) (settings.Settings, error) {
+	var confirmed int64
+	if confirmGaps {
+		confirmed = lastGapEnd(w.Stores())
+	}
+	current := w.Settings()
+	if current.Version == 0 {
+		return current, failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
+	}
+	for {
+		next := current.With(values)
+		next.ConfirmedThrough = max(next.ConfirmedThrough, confirmed)
+		invalid := next.Validate()
+		if invalid != nil {
+			next = current
+		} else if next != current {
+			next.Version++
+		}
+		// Proposing what seems to be current already finds out whether it is.
+		decided, err := r.proposeSettings(ctx, next)
+		switch {
+		case err != nil:
+			return decided, err
+		case decided != next:
+			current = decided
+		case invalid != nil:
+			return decided, failure.New(failure.BadData, "%w", invalid)
+		default:
+			return decided, awaitAdoption(ctx, w, decided.Version)
+		}
+	}
+}
+
+func lastGapEnd(stores []feed.StoreStatus) (end int64) {
+	for _, s := range stores {
+		for _, r := range s.Shards {
+			end = max(end, r.GapEnd)
+		}
+	}
+	return end
+}
+
+// proposeSettings tries until a leader of the deciding shard has committed the proposal.
+func (r *Router) proposeSettings(ctx context.Context, s settings.Settings) (decided settings.Settings, err error) {
+	deciding := &lane{router: r, shard: settings.DecidingShard}
+	for {
+		var leader string
+		if leader, err = deciding.seekLeader(ctx, ""); err == nil {
+			attempt, cancel := context.WithTimeout(ctx, 2*shortestAttempt)
+			decided, err = store.ProposeSettings(attempt, r.peers.Get(leader), s)
+			cancel()
+		}
+		if err == nil {
+			return decided, nil
+		}
+		if sleep(ctx, probeInterval); ctx.Err() != nil {
+			return decided, failure.New(failure.Unavailable, "the settings may or may not have changed, so try again: %w", err)
+		}
+	}
+}
+
+// awaitAdoption returns once every shard has a fit replica, all fit replicas have
+// adopted a version, and no query node can answer from its cache without knowing that.
+func awaitAdoption(ctx context.Context, w *feed.Watcher, version uint64) error {
+	for waited := false; ; waited = true {
+		behind := shardsBehind(w, version)
+		if len(behind) == 0 {
+			if waited {
+				sleep(ctx, feed.Lease)
+			}
+			return nil
+		}
+		if sleep(ctx, probeInterval); ctx.Err() != nil {
+			return failure.New(failure.Unavailable, "the settings have changed, but shards %v will adopt them only when they take writes again", behind)
+		}
+	}
+}
+
+func shardsBehind(w *feed.Watcher, version uint64) (behind []int) {
+	type replica struct {
+		store string
+		shard int
+	}
+	adopted := map[replica]bool{}
+	for _, s := range w.Stores() {
+		for _, r := range s.Shards {
+			adopted[replica{s.Name, r.Shard}] = r.SettingsVersion >= version
+		}
+	}
+	for shard, holders := range w.View().Shards {
+		fit := func(h feed.Holder) bool { return h.Fit }
+		lags := func(h feed.Holder) bool { return h.Fit && !adopted[replica{h.Store, shard}] }
+		if !slices.ContainsFunc(holders, fit) || slices.ContainsFunc(holders, lags) {
+			behind = append(behind, shard)
+		}
+	}
+	return behind
+}
