@@ -57,6 +57,9 @@ type settingFlag struct {
 	values settings.Values
 }
 
+// IsCumulative lets the flag be repeated, so that one added to a command line overrides the one that was there.
+func (settingFlag) IsCumulative() bool { return true }
+
 func (f settingFlag) String() string { return f.values.Text()[f.Name] }
 
 func (f settingFlag) Set(text string) (err error) {

@@ -22,6 +22,7 @@ var Seams = []Fault{
 	{Name: "retire-silent", Help: "a paused, a cut-off and a dead store are retired, and come back", needs: filters, once: true, deal: (*trial).retireSilent},
 	{Name: "retire-dead", Help: "a dead store is retired and removed", once: true, deal: (*trial).retireDead},
 	{Name: "retire-minority", Help: "a zone is replaced while it is cut off with a query node, and neither is told", needs: filters, once: true, deal: (*trial).retireMinority},
+	{Name: "settings-race", Help: "two operators change settings at once, beside a paused zone and a dying query node", once: true, deal: (*trial).settingsRace},
 }
 
 // repeat deals blows for twice the hold, with rests of up to so long.
