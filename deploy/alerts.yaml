@@ -65,3 +65,15 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Some nodes follow an old topology. Copy the newest to every machine."}
+
+      - alert: FanoutFlagIgnored
+        expr: fanout_setting_flag_ignored == 1
+        for: 1h
+        labels: {severity: info}
+        annotations: {summary: "--{{ $labels.name }} of {{ $labels.instance }} disagrees with the cluster's setting, and is ignored."}
+
+      - alert: FanoutGapUnconfirmed
+        expr: max by (job) (fanout_shard_unconfirmed_gap_seconds) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Shards seem to have been down for {{ $value | humanizeDuration }}. Check the clocks, then run fanout settings --confirm-gap."}

@@ -23,6 +23,8 @@ there is no 019: that number was skipped.
 | [029](029-remember-leavers-in-the-roster.md) | Keep a dropped replica in the roster until it says that it has stopped |
 | [032](032-stop-on-the-evidence-of-a-commit.md) | Stop for two bad disks on the evidence of a commit |
 | [036](036-ask-every-voter.md) | A voter that starts asks every other, even of four |
+| [044](044-let-shard-0-decide-the-settings.md) | Let shard 0 decide the settings, and the feed spread them |
+| [045](045-hide-now-and-delete-a-day-later.md) | Hide expired samples at once, and delete them a day later |
 
 | | Being right |
 | --- | --- |

@@ -30,9 +30,9 @@ type fakeStore struct {
 
 func (s *fakeStore) Writable(int64) {}
 
-func (s *fakeStore) ExchangeSettings(heard settings.Settings) (settings.Settings, []string) {
-	return heard, nil
-}
+func (s *fakeStore) LearnSettings(settings.Settings) {}
+
+func (s *fakeStore) Settings() (settings.Settings, []string) { return settings.Settings{}, nil }
 
 func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 	s.mu.Lock()

@@ -17,9 +17,10 @@ type Source interface {
 	// Report describes each replica. One whose shard is missing from since is
 	// reported as not serving; the next poll will ask for it.
 	Report(since map[int]int64) []Replica
-	// ExchangeSettings passes on the newest settings that a query node knows of. It
-	// returns the newest that the store does, and which of its flags disagree with them.
-	ExchangeSettings(heard settings.Settings) (newest settings.Settings, ignoredFlags []string)
+	// LearnSettings passes on the newest settings that a query node knows of.
+	LearnSettings(settings.Settings)
+	// Settings returns the newest that the store knows of, and which of its flags disagree with them.
+	Settings() (newest settings.Settings, ignoredFlags []string)
 }
 
 // A Publisher is a store's end of the feed.
@@ -60,7 +61,7 @@ func (p *Publisher) Serve(ctx context.Context, request []byte) ([]byte, error) {
 		return nil, err
 	}
 	p.source.Writable(poll.writable)
-	newest, ignoredFlags := p.source.ExchangeSettings(poll.settings)
+	p.source.LearnSettings(poll.settings)
 
 	p.mu.Lock()
 	p.lessees[poll.from] = lessee{epoch: poll.epoch, until: time.Now().Add(Lease)}
@@ -77,7 +78,9 @@ func (p *Publisher) Serve(ctx context.Context, request []byte) ([]byte, error) {
 			return nil, ctx.Err()
 		}
 	}
-	return report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since), settings: newest, ignoredFlags: ignoredFlags}.encode(), nil
+	r := report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since)}
+	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones
+	return r.encode(), nil
 }
 
 // Announce returns once no query node can answer from its cache without

@@ -129,11 +129,11 @@ func (f feedSource) Writable(through int64) {
 	}
 }
 
-func (f feedSource) ExchangeSettings(heard settings.Settings) (settings.Settings, []string) {
-	known := &f.node.settings
-	known.learn(heard)
-	newest := known.get()
-	return newest, known.ignoredFlags(newest)
+func (f feedSource) LearnSettings(s settings.Settings) { f.node.settings.learn(s) }
+
+func (f feedSource) Settings() (settings.Settings, []string) {
+	newest := f.node.settings.get()
+	return newest, f.node.settings.ignoredFlags(newest)
 }
 
 func (f feedSource) Report(since map[int]int64) []feed.Replica {
