@@ -7,7 +7,9 @@
 package budget
 
 import (
+	"context"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/dustin/go-humanize"
 
@@ -56,7 +58,7 @@ func (p *Pool) Open() *Account {
 // and a nil account has no limit.
 type Account struct {
 	pool   *Pool
-	parent *Account // of an allowance
+	parent *Account // of an allowance or a scope
 	limit  int64
 	used   atomic.Int64
 
@@ -68,6 +70,32 @@ type Account struct {
 // limit bytes. It need not be closed.
 func (a *Account) Allow(limit int64) *Account {
 	return &Account{parent: a, limit: limit}
+}
+
+// Scope returns an account that draws on a, for one step of its work. Closing it
+// gives back all that the step reserved.
+func (a *Account) Scope() *Account { return a.Allow(unlimited) }
+
+// Grow is slices.Grow for a list whose capacity is reserved from account.
+func Grow[T any](account *Account, list []T, n int) ([]T, error) {
+	if len(list)+n <= cap(list) {
+		return list, nil
+	}
+	room, size := max(len(list)+n, cap(list)+cap(list)/2), int64(unsafe.Sizeof(list[0]))
+	if err := account.Reserve(int64(room) * size); err != nil {
+		return list, err
+	}
+	defer account.Release(int64(cap(list)) * size)
+	return append(make([]T, 0, room), list...), nil
+}
+
+// Hold reserves n bytes until ctx ends. It is for a reply, which outlives the
+// account of the work that made it.
+func (p *Pool) Hold(ctx context.Context, n int64) error {
+	account := p.Open()
+	err := account.Reserve(n)
+	context.AfterFunc(ctx, account.Close)
+	return err
 }
 
 // ErrOversize says that work was larger than its sender expected. The sender

@@ -26,13 +26,16 @@ func (c *Cache) Holds(r Reader, key plan.Key, g steps.Grid) (mostly, wholly bool
 	return f != nil && most(f.grid, g), false
 }
 
-// Export appends the track that has most of g, if there is one.
-func (c *Cache) Export(e *wire.Encoder, key plan.Key, g steps.Grid) bool {
+// Export appends the track that has most of g, if there is one and reserve grants its bytes.
+func (c *Cache) Export(e *wire.Encoder, key plan.Key, g steps.Grid, reserve func(int64) error) bool {
 	t := c.find(slotOf(key, g), g)
 	if t == nil || !most(t.table.Grid, g) {
 		return false
 	}
 	table := t.table.Pick(t.table.Grid.Within(g))
+	if reserve(table.Size()) != nil {
+		return false
+	}
 	e.B = slices.Grow(e.B, int(table.Size()))
 	table.Encode(e)
 	e.Varint(int64(t.cost))

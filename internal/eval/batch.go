@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/cpu"
 	"github.com/fanoutdb/fanout/internal/kernel"
 	"github.com/fanoutdb/fanout/internal/plan"
@@ -96,18 +97,22 @@ func (s *scan) batches(ctx context.Context, shards []Shard) error {
 
 // selectSeries appends what a Scan node reads on one shard, and adds to reserved.
 func (s *scan) selectSeries(all []selected, selections *Selections, view *samples.View, n *plan.Node, g steps.Grid, reserved *int64) ([]selected, error) {
-	sel, err := selections.find(view, newSelector(n.Selector.LabelMatchers, nil, s.fragment.Partition.Key), s.account)
+	scope := s.account.Scope()
+	defer scope.Close()
+	sel, err := selections.find(view, newSelector(n.Selector.LabelMatchers, nil, s.fragment.Partition.Key), scope)
 	if err != nil {
 		return nil, err
 	}
 	var ids []samples.ID
-	for i, id := range sel.ids[:sel.visible(view)] {
+	mint, maxt := n.Window(g, s.lookback)
+	for i := range sel.visible(view) {
 		if sel.holds(i, &s.fragment.Partition) {
-			ids = append(ids, id)
+			if ids, err = budget.Grow(scope, ids, 1); err != nil {
+				return nil, err
+			}
+			ids = view.Within(ids, sel.ids[i:i+1], mint, maxt)
 		}
 	}
-	mint, maxt := n.Window(g, s.lookback)
-	ids = view.Within(ids[:0], ids, mint, maxt)
 	if err := s.allow(len(ids), g.Len); err != nil {
 		return nil, err
 	}
@@ -159,8 +164,41 @@ func (s *scan) eval(ctx context.Context, n *plan.Node, g steps.Grid, batch []sel
 				scanned[i] = withoutBuckets{series}
 			}
 		}
+		scope := s.account.Scope()
+		defer scope.Close()
+		if n.Kind == plan.Scan {
+			if err := s.reserveSamples(n, g, batch, scope); err != nil {
+				return nil, err
+			}
+		}
 		return s.operate(ctx, n, g, inputs, scanned)
 	})
+}
+
+// reserveSamples reserves what the engine makes of a Scan's samples: the window
+// of one series at a time, and each histogram of the result.
+func (s *scan) reserveSamples(n *plan.Node, g steps.Grid, batch []selected, account *budget.Account) error {
+	mint, maxt := n.Window(g, s.lookback)
+	from, to := n.Window(g.Slice(0, 1), s.lookback)
+	stepsEach := float64(to-from)/float64(max(g.Step, 1)) + 1 // that see one sample
+	var reader samples.Reader
+	reader.ReserveFrom(account)
+	var window, result float64
+	for _, one := range batch {
+		if one.node != n {
+			continue
+		}
+		reader.Reset(one.view, mint-samples.HintReach, maxt)
+		if err := reader.Read(one.id); err != nil {
+			return err
+		}
+		size := reader.Measure(to - from)
+		window = max(window, float64(size.Window))
+		if !n.Selector.SkipHistogramBuckets {
+			result += float64(size.Largest) * min(float64(g.Len), float64(size.Histograms)*stepsEach)
+		}
+	}
+	return account.Reserve(clamp(2*window + result)) // the engine keeps a window in two buffers
 }
 
 // readRows is a Scan by a kernel, for the programs that the kernels cannot run whole.
@@ -174,6 +212,10 @@ func (s *scan) readRows(n *plan.Node, g steps.Grid, batch []selected) (*steps.Ta
 	if err := s.afford(len(batch)+8, g); err != nil { // the workspace is like a few rows
 		return nil, err
 	}
+
+	scope := s.account.Scope()
+	defer scope.Close()
+	w.reader.ReserveFrom(scope)
 
 	t, read := &steps.Table{Grid: g}, g
 	read.Start -= p.offset

@@ -92,9 +92,12 @@ func (c *census) countShard(f *plan.Fragment, shard Shard, account *budget.Accou
 	defer view.Close()
 	if f.Root == nil {
 		for _, matchers := range f.Lookup.Matchers {
-			_, n := view.Estimate(matchers, f.Lookup.MinT, f.Lookup.MaxT)
-			c.samples += float64(n)
-			c.uncounted += c.countSeries(f, view, matchers, f.Lookup.MinT, f.Lookup.MaxT, 1)
+			series, err := c.countSeries(f, view, matchers, f.Lookup.MinT, f.Lookup.MaxT, 1, account)
+			if err != nil {
+				return err
+			}
+			c.samples += series * view.SamplesEach(f.Lookup.MinT, f.Lookup.MaxT)
+			c.uncounted += series
 		}
 		return nil
 	}
@@ -103,7 +106,10 @@ func (c *census) countShard(f *plan.Fragment, shard Shard, account *budget.Accou
 			return
 		}
 		mint, maxt := n.Window(g, f.Lookback)
-		series := c.countSeries(f, view, n.Selector.LabelMatchers, mint, maxt, max(g.Len, f.Grid.Len))
+		var series float64
+		if series, err = c.countSeries(f, view, n.Selector.LabelMatchers, mint, maxt, max(g.Len, f.Grid.Len), account); err != nil {
+			return
+		}
 		if f.Task != plan.SendState || f.Root.Grouping().Empty() || series > float64(f.Allowance.Series) {
 			c.uncounted += series
 			return
@@ -112,6 +118,7 @@ func (c *census) countShard(f *plan.Fragment, shard Shard, account *budget.Accou
 		if sel, err = shard.Selections.find(view, newSelector(n.Selector.LabelMatchers, nil, f.Root.Grouping()), account); err != nil {
 			return
 		}
+		defer account.Release(sel.size)
 		one := make([]samples.ID, 0, 1)
 		for i, hash := range sel.hashes[:sel.visible(view)] {
 			if len(view.Within(one, sel.ids[i:i+1], mint, maxt)) > 0 {
@@ -122,8 +129,13 @@ func (c *census) countShard(f *plan.Fragment, shard Shard, account *budget.Accou
 	return err
 }
 
-func (c *census) countSeries(f *plan.Fragment, view *samples.View, matchers []*labels.Matcher, mint, maxt int64, steps int) float64 {
-	ids := view.Select(nil, matchers, 0)
+func (c *census) countSeries(f *plan.Fragment, view *samples.View, matchers []*labels.Matcher, mint, maxt int64, steps int, account *budget.Account) (float64, error) {
+	scope := account.Scope()
+	defer scope.Close()
+	ids, err := view.Select(matchers, 0, scope)
+	if err != nil {
+		return 0, err
+	}
 	ids = view.Within(ids[:0], ids, mint, maxt)
 	series := float64(len(ids))
 	c.series += series
@@ -138,7 +150,7 @@ func (c *census) countSeries(f *plan.Fragment, view *samples.View, matchers []*l
 		}
 		c.labelBytes += float64(l.ByteSize()) * series / float64(looked)
 	}
-	return series
+	return series, nil
 }
 
 // A sketch counts distinct hashes to about 3% (HyperLogLog).

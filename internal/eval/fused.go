@@ -150,7 +150,9 @@ func (f *fused) reserve(size int64) error {
 func (f *fused) runShard(ctx context.Context, shard Shard) error {
 	view := shard.Samples.View()
 	defer view.Close()
-	sel, err := shard.Selections.find(view, f.selector, f.account)
+	scope := f.account.Scope()
+	defer scope.Close()
+	sel, err := shard.Selections.find(view, f.selector, scope)
 	if err != nil || len(sel.ids) == 0 {
 		return err
 	}
@@ -160,9 +162,13 @@ func (f *fused) runShard(ctx context.Context, shard Shard) error {
 	if err := f.allow(len(sel.ids), f.fragment.Grid.Len); err != nil {
 		return err
 	}
+	if err := scope.Reserve(int64(8 * len(sel.ids))); err != nil { // picks and ahead, as they grow
+		return err
+	}
 	g := f.fragment.Grid
 	g.Start -= f.offset
 	f.reader.Reset(view, g.Start-f.width+1, g.End())
+	f.reader.ReserveFrom(scope)
 	if shard.Memo != nil && f.mayRecur(view, g) {
 		f.recall.open(shard.Memo, view, f.pipeline, g)
 		defer f.recall.close()

@@ -51,15 +51,26 @@ func growthOf(node parser.Node) growth {
 func workingBytes(n *plan.Node, length int, inputs []input, scanned int) int64 {
 	// It holds its inputs and its output at 16 bytes a point.
 	total := float64(scanned+1) * (seriesBytes + 16*n.Widest(length))
-	var series, labelBytes, longest float64
+	var series, labelBytes, longest, histogramBytes, largest float64
 	for _, in := range inputs {
 		total += float64(len(in.Rows)) * (seriesBytes + 32*float64(in.Grid.Len))
 		series += float64(len(in.Rows))
 		for _, row := range in.Rows {
 			size := float64(row.Labels.ByteSize())
 			labelBytes, longest = labelBytes+size, max(longest, size)
+			for _, h := range row.Histograms {
+				if h != nil {
+					histogramBytes, largest = histogramBytes+float64(h.Size()), max(largest, float64(h.Size()))
+				}
+			}
 		}
 	}
+	// It copies each histogram: in a join once for each series that matches, and
+	// over a subquery once for each step that sees it.
+	if m := n.Matching(); m != nil && m.Card != parser.CardOneToOne && m.Card != parser.CardManyToMany || len(inputs) > 0 && inputs[0].Grid.Len < length {
+		histogramBytes = series * float64(length) * largest
+	}
+	total += histogramBytes
 	if m := n.Matching(); m != nil && len(m.Include) > 0 {
 		total += series * longest
 	} else if n.Kind == plan.Raw || isCall(n, "label_join") || isCall(n, "label_replace") {

@@ -3,16 +3,15 @@ package eval
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/storage"
 
 	"github.com/fanoutdb/fanout/internal/broadcast"
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/partial"
 	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/samples"
 )
 
 // Series returns the label sets that l selects, in order. With a limit they are
@@ -64,95 +63,62 @@ func runLookup(ctx context.Context, f *plan.Fragment, shards []Shard, account *b
 	}
 	out := partial.New(spec, roomFor(f, len(shards), account))
 	for _, shard := range shards {
-		querier, err := shard.Samples.Querier(f.Window())
-		if err == nil {
-			err = errors.Join(lookUpShard(ctx, f, querier, out), querier.Close())
-		}
-		if err != nil {
+		if err := lookUpShard(ctx, f, shard, out, account); err != nil {
 			return out, err
 		}
 	}
 	return out, nil
 }
 
-func lookUpShard(ctx context.Context, f *plan.Fragment, querier storage.Querier, out *partial.Partial) error {
-	lists := f.Lookup.Matchers
-	if len(lists) == 0 {
-		lists = [][]*labels.Matcher{nil}
+func lookUpShard(ctx context.Context, f *plan.Fragment, shard Shard, out *partial.Partial, account *budget.Account) error {
+	view, scope := shard.Samples.View(), account.Scope()
+	defer view.Close()
+	defer scope.Close()
+	search := view.Search(f.Lookup.Matchers, f.Lookup.MinT, f.Lookup.MaxT, scope)
+	addString := func(s string) error {
+		_, err := out.Group(boxed(s))
+		return err
 	}
-	if f.Task == plan.SendLabelNames || f.Task == plan.SendLabelValues {
-		return addStrings(ctx, f, querier, lists, out)
+	switch f.Task {
+	case plan.SendLabelNames:
+		return search.LabelNames(ctx, addString)
+	case plan.SendLabelValues:
+		return search.LabelValues(ctx, f.Lookup.Name, addString)
+	case plan.SendSeries:
+		return search.Series(ctx, func(id samples.ID) error {
+			out.Series++
+			_, err := out.Group(view.Labels(id))
+			return err
+		})
 	}
-
-	hints := &storage.SelectHints{Start: f.Lookup.MinT, End: f.Lookup.MaxT}
-	if f.Task == plan.SendSeries {
-		hints.Func = "series" // only those that have a sample in the window
+	ids, err := search.Candidates(ctx)
+	if err != nil {
+		return err
 	}
-	sets := make([]storage.SeriesSet, len(lists))
-	for i, matchers := range lists {
-		sets[i] = querier.Select(ctx, len(lists) > 1, hints, matchers...)
-	}
-	set := storage.NewMergeSeriesSet(sets, 0, func(same ...storage.Series) storage.Series { return same[0] })
 	if f.Task == plan.SendSignatures {
-		return addSignatures(f, set, out)
+		return addSignatures(f, view, ids, out)
 	}
-	return eachSeries(set, func(series storage.Series) (err error) {
-		if out.Series++; f.Task == plan.SendSamples {
-			err = addSamples(series, out)
-		} else {
-			_, err = out.Group(series.Labels())
-		}
-		if err != nil {
-			return err
-		}
-		return ctx.Err()
-	})
-}
-
-func addStrings(ctx context.Context, f *plan.Fragment, querier storage.Querier, lists [][]*labels.Matcher, out *partial.Partial) (err error) {
-	for _, matchers := range lists {
-		var found []string
-		if f.Task == plan.SendLabelNames {
-			found, _, err = querier.LabelNames(ctx, nil, matchers...)
-		} else {
-			found, _, err = querier.LabelValues(ctx, f.Lookup.Name, nil, matchers...)
-		}
-		for i := 0; i < len(found) && err == nil; i++ {
-			_, err = out.Group(boxed(found[i]))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	out.Series += int64(len(ids))
+	return addSamples(ctx, f, view, ids, out, scope)
 }
 
 // addSignatures adds a record of hashes, or an empty one if there are too many.
-func addSignatures(f *plan.Fragment, set storage.SeriesSet, out *partial.Partial) error {
+func addSignatures(f *plan.Fragment, view *samples.View, ids []samples.ID, out *partial.Partial) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	if len(ids) > f.Lookup.Limit {
+		return out.AddRecord(nil)
+	}
 	var hashes []uint32
 	var signature, record []byte
-	for set.Next() {
-		if len(hashes) == f.Lookup.Limit {
-			return out.AddRecord(nil)
-		}
-		signature = broadcast.Signature(signature[:0], f.Matching, set.At().Labels())
+	for _, id := range ids {
+		signature = broadcast.Signature(signature[:0], f.Matching, view.Labels(id))
 		hashes = append(hashes, broadcast.Hash(signature))
-	}
-	if set.Err() != nil || len(hashes) == 0 {
-		return set.Err()
 	}
 	slices.Sort(hashes)
 	for _, h := range slices.Compact(hashes) {
 		record = binary.LittleEndian.AppendUint32(record, h)
 	}
 	return out.AddRecord(record)
-}
-
-func eachSeries(set storage.SeriesSet, visit func(storage.Series) error) error {
-	for set.Next() {
-		if err := visit(set.At()); err != nil {
-			return err
-		}
-	}
-	return set.Err()
 }

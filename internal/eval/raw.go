@@ -1,10 +1,12 @@
 package eval
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sort"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
@@ -13,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/partial"
 	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/samples"
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
@@ -56,11 +59,15 @@ func (r rawSamples) fetch(ctx context.Context, l plan.Lookup) (promql.Matrix, er
 	if err != nil {
 		return nil, err
 	}
-	series, labelBytes := float64(len(matrix)), 0.0
+	series, labelBytes, histogramBytes := float64(len(matrix)), 0.0, 0.0
 	for _, s := range matrix {
-		labelBytes += float64(s.Metric.ByteSize())
+		largest := 0
+		for _, p := range s.Histograms {
+			largest = max(largest, p.H.Size())
+		}
+		labelBytes, histogramBytes = labelBytes+float64(s.Metric.ByteSize()), histogramBytes+float64(largest)
 	}
-	points := series * (seriesBytes + 32*r.node.Widest(r.steps))
+	points := (series*32+histogramBytes)*r.node.Widest(r.steps) + series*seriesBytes
 	return matrix, r.cluster.account.Reserve(clamp(points + growthOf(r.node.Expr).of(series, labelBytes)))
 }
 
@@ -100,25 +107,43 @@ func (s *rawSet) Next() bool {
 func (s *rawSet) At() storage.Series { return promql.NewStorageSeries(s.rest[0]) }
 func (s *rawSet) Err() error         { return s.err }
 
-func addSamples(series storage.Series, out *partial.Partial) error {
-	var e wire.Encoder
-	e.Labels(series.Labels())
-	it, last, header := series.Iterator(nil), int64(0), len(e.B)
-	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+// addSamples adds a record for each series that has samples in f's window.
+func addSamples(ctx context.Context, f *plan.Fragment, view *samples.View, ids []samples.ID, out *partial.Partial, account *budget.Account) (err error) {
+	var record []byte
+	it := samples.NewIterator(account)
+	for _, id := range ids {
+		series := view.Series(id, f.Lookup.MinT, f.Lookup.MaxT)
+		if record, err = appendSamples(record[:0], series.Labels(), series.Iterator(it), account); len(record) > 0 {
+			err = out.AddRecord(record)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendSamples appends nothing if there are none. record's capacity is reserved from account.
+func appendSamples(record []byte, l labels.Labels, it chunkenc.Iterator, account *budget.Account) (_ []byte, err error) {
+	var e wire.Encoder // one sample, and before the first the labels
+	var h *histogram.FloatHistogram
+	e.Labels(l)
+	for kind, last := it.Next(), int64(0); kind != chunkenc.ValNone; kind = it.Next() {
 		e.Varint(it.AtT() - last)
 		last = it.AtT()
 		if e.Bool(kind == chunkenc.ValFloat); kind == chunkenc.ValFloat {
 			_, v := it.At()
 			e.Float(v)
 		} else {
-			_, h := it.AtFloatHistogram(nil)
+			_, h = it.AtFloatHistogram(h)
 			e.Histogram(h)
 		}
+		if record, err = budget.Grow(account, record, len(e.B)); err != nil {
+			return nil, err
+		}
+		record, e.B = append(record, e.B...), e.B[:0]
 	}
-	if it.Err() != nil || len(e.B) == header {
-		return it.Err()
-	}
-	return out.AddRecord(e.B)
+	return record, it.Err()
 }
 
 func decodeSamples(record []byte) (promql.Series, error) {

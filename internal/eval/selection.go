@@ -87,8 +87,18 @@ func NewSelections(limit int64) *Selections {
 	return &Selections{lru.New[selectionKey, *selection](min(limit, selectionBytes))}
 }
 
-// find returns a selection that has all of a view's series, and perhaps newer ones.
+// find returns a selection that has all of a view's series, and perhaps newer ones. It
+// reserves the selection's size, since the cache may drop it while it is in use.
 func (c *Selections) find(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
+	scope := account.Scope()
+	s, err := c.update(v, sel, scope)
+	if scope.Close(); err != nil {
+		return nil, err
+	}
+	return s, account.Reserve(s.size)
+}
+
+func (c *Selections) update(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	generation := v.Generation()
 	key := selectionKey{generation.Epoch, sel.key}
 	s, kept := c.kept.Get(key)
@@ -100,8 +110,11 @@ func (c *Selections) find(v *samples.View, sel selector, account *budget.Account
 		return s, nil
 	}
 
-	if added := v.Select(nil, sel.matchers, from); len(added) > 0 {
-		var err error
+	added, err := v.Select(sel.matchers, from, account)
+	if err != nil {
+		return nil, err
+	}
+	if len(added) > 0 {
 		if s, err = s.with(v, sel, added, account); err != nil {
 			return nil, err
 		}
@@ -114,7 +127,7 @@ func (c *Selections) find(v *samples.View, sel selector, account *budget.Account
 	return s, nil
 }
 
-// with returns a copy of s that has some newer series too.
+// with returns a copy of s that has some newer series too. What it reserves, the caller gives back.
 func (s *selection) with(v *samples.View, sel selector, added []samples.ID, account *budget.Account) (*selection, error) {
 	reserved := s.size + 8*int64(len(added))
 	if !sel.hashBy.Empty() {
@@ -123,7 +136,6 @@ func (s *selection) with(v *samples.View, sel selector, added []samples.ID, acco
 	if err := account.Reserve(reserved); err != nil {
 		return nil, err
 	}
-	defer func() { account.Release(reserved) }()
 	t := &selection{
 		ids: slices.Concat(s.ids, added), classOf: append(make([]int32, 0, len(s.ids)+len(added)), s.classOf...),
 		classes: slices.Clip(s.classes), size: reserved, metadata: s.metadata, mixed: s.mixed,
@@ -154,7 +166,7 @@ func (s *selection) with(v *samples.View, sel selector, added []samples.ID, acco
 		class = t.addClass(b.Labels())
 		size := int64(64 + 2*t.classes[class].ByteSize()) // with its entry in known
 		if err = account.Reserve(size); err == nil {
-			known[string(key.B)], reserved = class, reserved+size
+			known[string(key.B)] = class
 		}
 		return class
 	})

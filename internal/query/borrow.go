@@ -84,14 +84,14 @@ func (n *Node) serveLend(ctx context.Context, body []byte) ([]byte, error) {
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	p, err := n.Plan(request)
+	account := n.config.Pool.Open()
+	defer account.Close()
+	p, err := n.planForPeer(request, account)
 	if err != nil {
 		return nil, err
 	}
 	stats := Stats{CachedSteps: int64(p.Grid.Len)}
 	if owns {
-		account := n.config.Pool.Open()
-		defer account.Close()
 		read, err := n.beginQuery(ctx, request, p, account)
 		if err == nil {
 			_, err = eval.Query(ctx, p, read, account)
@@ -103,7 +103,7 @@ func (n *Node) serveLend(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	var e wire.Encoder
 	stats.encode(&e)
-	if !n.cache.Export(&e, key, p.Grid) {
+	if !n.cache.Export(&e, key, p.Grid, func(size int64) error { return n.config.Pool.Hold(ctx, size) }) {
 		return nil, nil
 	}
 	return e.B, nil

@@ -43,6 +43,10 @@ func (r *Read) askHelp(ctx context.Context, peer *transport.Peer, piece eval.Pie
 		r.record(Stage{Fragment: "a piece that another node did not finish", Work: Work{Hedges: 1}})
 		return nil, err
 	}
+	if err := r.account.Reserve(int64(len(reply))); err != nil {
+		return nil, err
+	}
+	defer r.account.Release(int64(len(reply)))
 	d := wire.NewDecoder(reply)
 	asOf, theirs := d.Varint(), decodeStats(d)
 	out, err := partial.Decode(d.B, r.account)
@@ -66,17 +70,20 @@ func (n *Node) servePiece(ctx context.Context, body []byte) ([]byte, error) {
 	if !n.Ready() {
 		return nil, failure.New(failure.Unavailable, "%s has not heard from every shard yet", n.config.Name)
 	}
-	p, err := n.Plan(request)
+	account := n.config.Pool.Open()
+	defer account.Close()
+	p, err := n.planForPeer(request, account)
 	if err != nil {
 		return nil, err
 	}
-	account := n.config.Pool.Open()
-	defer account.Close()
 	r := &Read{
 		Reader: cache.Reader{View: n.View(), Demand: demand},
 		node:   n, options: Options{NoStore: true}, account: account, marks: marks, asOf: math.MaxInt64,
 	}
 	out, err := eval.Help(ctx, p, piece, r, account)
+	if err == nil {
+		err = n.config.Pool.Hold(ctx, out.Size())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -100,6 +100,14 @@ func (n *Node) Plan(r Request) (*plan.Plan, error) {
 	return plan.New(r.Text, r.Start, r.End, r.Step, options)
 }
 
+// planForPeer is Plan for another node's request, whose text nothing has reserved for yet.
+func (n *Node) planForPeer(r Request, account *budget.Account) (*plan.Plan, error) {
+	if err := account.Reserve(plan.BytesPerChar * int64(len(r.Text))); err != nil {
+		return nil, err
+	}
+	return n.Plan(r)
+}
+
 // SizeUp estimates a plan from the stores' indexes.
 func (n *Node) SizeUp(ctx context.Context, p *plan.Plan, account *budget.Account) (eval.Estimate, error) {
 	mint, maxt := p.Window()

@@ -69,6 +69,15 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (*partial.Partial,
 		return nil, err
 	}
 	defer leave()
+	scope := r.account.Scope()
+	defer scope.Close()
+	for _, in := range f.Inputs {
+		if in.Side != nil { // the encoding has a copy
+			if err := scope.Reserve(in.Side.Size()); err != nil {
+				return nil, err
+			}
+		}
+	}
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)

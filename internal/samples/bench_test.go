@@ -137,7 +137,7 @@ func BenchmarkRead(b *testing.B) {
 	}
 	v := s.View()
 	defer v.Close()
-	all := v.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total")}, 0)
+	all := selected(v, 0, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"))
 	b.Run("value", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			v.Value(all[i%len(all)], "region")
@@ -155,7 +155,7 @@ func BenchmarkRead(b *testing.B) {
 		b.Run("select/"+c[0], func(b *testing.B) {
 			ids := slices.Clone(all)
 			for b.Loop() {
-				ids = v.Select(ids[:0], ms, 0)
+				ids = selected(v, 0, ms...)
 			}
 			b.ReportMetric(float64(len(ids)), "series")
 		})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/samples/mapped"
 )
 
-var blockFormat = fmt.Sprintf("fanout block 1, chunk %d", chunk.Version)
+var blockFormat = fmt.Sprintf("fanout block 2, chunk %d", chunk.Version)
 
 const (
 	hourMillis = 60 * 60 * 1000
@@ -34,7 +35,7 @@ type block struct {
 	blockHeader
 	data    []byte  // checked as it is read
 	ids     []ID    // of each entry, ascending
-	entries []entry // for each series its one chunk of floats, if any, then its runs of histograms
+	entries []entry // a series' chunks of floats ascend in time, as do its runs of histograms
 	flush   int     // the count of flushes since Open when its newest sample was written
 }
 
@@ -45,10 +46,29 @@ type blockHeader struct {
 
 type entry struct {
 	end        uint64 // in data; it starts where the entry before ends
-	minT, maxT uint32 // after day; maxT also carries histogramRun
+	minT, maxT uint32 // after day, in the low timeBits; above those, minT has a size class and maxT has histogramRun
 }
 
-const histogramRun = 1 << 31
+const (
+	timeBits     = 27
+	histogramRun = 1 << 31
+
+	// A chunk ends at so many floats, and a run once it has so many bytes. So each
+	// is small when decoded, however densely its series was written.
+	chunkFloats = 1<<15 - 1
+	runBytes    = 256 << 10
+	floatBytes  = 16 // decoded, with its time
+)
+
+// sizeClass rounds the bytes of a decoded entry up to a power of two. It is kept
+// beside the times, so that a reader knows the cost before it touches the data.
+func sizeClass(bytes int) uint32 { return uint32(bits.Len(uint(bytes))) << timeBits }
+
+func (e *entry) decodedBytes() int64 { return 1 << (e.minT >> timeBits) }
+
+func (e *entry) times(day int64) (mint, maxt int64) {
+	return day + int64(e.minT%(1<<timeBits)), day + int64(e.maxT%(1<<timeBits))
+}
 
 func openBlock(path string) (*block, error) {
 	f, err := mapped.Open(path, blockFormat, 4)
@@ -97,20 +117,23 @@ func newBlockWriter(dir string) *blockWriter {
 	return &blockWriter{dir: dir, days: map[int64]*dayWriter{}}
 }
 
-// addFloats takes all of a series' floats, in time order, before its histograms.
+// addFloats takes a series' next floats, in time order.
 func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
 	for len(ts) > 0 {
-		n := sameDay(len(ts), func(i int) int64 { return ts[i] })
+		n := sameDay(min(len(ts), chunkFloats), func(i int) int64 { return ts[i] })
 		w.scratch = chunk.Encode(w.scratch[:0], ts[:n], vs[:n])
-		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.scratch}, n, 0)
+		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.scratch}, n, n*floatBytes, 0)
 		ts, vs = ts[n:], vs[n:]
 	}
 }
 
 func (w *blockWriter) addHistograms(id ID, hs []histogramSample) {
 	for len(hs) > 0 {
-		n := sameDay(min(len(hs), runHistograms), func(i int) int64 { return hs[i].t })
-		w.add(id, chunk.Chunk{MinT: hs[0].t, MaxT: hs[n-1].t, Data: encodeRun(hs[:n])}, n, histogramRun)
+		n, bytes := 0, 0
+		for most := sameDay(min(len(hs), runHistograms), func(i int) int64 { return hs[i].t }); n < most && bytes < runBytes; n++ {
+			bytes += hs[n].size()
+		}
+		w.add(id, chunk.Chunk{MinT: hs[0].t, MaxT: hs[n-1].t, Data: encodeRun(hs[:n])}, n, bytes, histogramRun)
 		hs = hs[n:]
 	}
 }
@@ -124,7 +147,7 @@ func sameDay(n int, at func(int) int64) int {
 	return sort.Search(n, func(i int) bool { return floorTo(at(i), dayMillis) > day })
 }
 
-func (w *blockWriter) add(id ID, c chunk.Chunk, samples int, kind uint32) {
+func (w *blockWriter) add(id ID, c chunk.Chunk, samples, decodedBytes int, kind uint32) {
 	day := floorTo(c.MinT, dayMillis)
 	d := w.days[day]
 	if d == nil {
@@ -136,7 +159,7 @@ func (w *blockWriter) add(id ID, c chunk.Chunk, samples int, kind uint32) {
 	}
 	d.minT, d.maxT, d.samples = min(d.minT, c.MinT), max(d.maxT, c.MaxT), d.samples+int64(samples)
 	d.ids = append(d.ids, id)
-	d.entries = append(d.entries, entry{uint64(d.Append(c.Data)), uint32(c.MinT - day), uint32(c.MaxT-day) | kind})
+	d.entries = append(d.entries, entry{uint64(d.Append(c.Data)), uint32(c.MinT-day) | sizeClass(decodedBytes), uint32(c.MaxT-day) | kind})
 }
 
 // finish completes the blocks and hands them to files, which on an error must be discarded.

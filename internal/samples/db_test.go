@@ -53,7 +53,7 @@ func count(db *DB) (n int, err error) {
 	defer v.Close()
 	var r Reader
 	r.Reset(v, math.MinInt64, math.MaxInt64)
-	for _, id := range v.Select(nil, nil, 0) {
+	for _, id := range selected(v, 0) {
 		if err := r.Read(id); err != nil {
 			return 0, err
 		}
@@ -86,7 +86,7 @@ func TestReadersSeeEachSampleOnceBesideWritesCutsAndCompactions(t *testing.T) {
 			for n := written.Load(); n >= 0 && !t.Failed(); n = written.Load() {
 				v := db.View()
 				r.Reset(v, start, math.MaxInt64)
-				ids := v.Select(nil, nil, 0)
+				ids := selected(v, 0)
 				assert.GreaterOrEqual(t, len(ids), min(int(n), 1)*series)
 				for _, id := range ids {
 					assert.Equal(t, numbered(int(id)).String(), v.Labels(id).String())
@@ -388,9 +388,13 @@ func TestBuiltFolderTakesWrites(t *testing.T) {
 
 	v := db.View()
 	defer v.Close()
-	series, guess := v.Estimate([]*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "i", "[0-4]")}, start, start+dayMillis/2)
-	require.Equal(t, 5, series)
-	require.InEpsilon(t, 5*720, guess, 0.1)
+	require.Len(t, selected(v, 0, labels.MustNewMatcher(labels.MatchRegexp, "i", "[0-4]")), 5)
+	require.InEpsilon(t, 720, v.SamplesEach(start, start+dayMillis/2), 0.1)
+}
+
+func selected(v *View, from ID, ms ...*labels.Matcher) []ID {
+	ids, _ := v.Select(ms, from, nil) // only an account can refuse
+	return ids
 }
 
 func damage(t *testing.T, dir, pattern string) {

@@ -210,10 +210,10 @@ func (h *head) spill(id ID, t int64, v value) {
 }
 
 // read adds a series' samples in r's window to r.
-func (h *head) read(id ID, r *Reader) {
+func (h *head) read(id ID, r *Reader) error {
 	s := h.slot(id)
 	if s == nil {
-		return
+		return nil
 	}
 	hi := int(s.n.Load())
 	spilled := s.spilled.Load()
@@ -240,20 +240,26 @@ func (h *head) read(id ID, r *Reader) {
 		r.noteRun(start)
 	}
 	if spilled {
-		h.spills[id].read(r)
+		return h.spills[id].read(r)
 	}
+	return nil
 }
 
-func (sp *spill) read(r *Reader) {
+func (sp *spill) read(r *Reader) error {
 	lo, _ := slices.BinarySearch(sp.ts, r.MinT)
 	hi, found := slices.BinarySearch(sp.ts, r.MaxT)
 	if found {
 		hi++
 	}
+	histograms := clipHistograms(sp.histograms, r.MinT, r.MaxT)
+	if err := r.count(int64(floatBytes*(hi-lo) + histogramSample{}.size()*len(histograms))); err != nil {
+		return err
+	}
 	start := len(r.T)
 	r.T, r.V = append(r.T, sp.ts[lo:hi]...), append(r.V, sp.vs[lo:hi]...)
 	r.noteRun(start)
-	r.loose = append(r.loose, clipHistograms(sp.histograms, r.MinT, r.MaxT)...)
+	r.loose = append(r.loose, histograms...)
+	return nil
 }
 
 func (h *head) Retain() { h.refs.Add(1) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -19,6 +20,30 @@ const runHistograms = 120
 type histogramSample struct {
 	t    int64
 	data []byte // immutable
+}
+
+// size is the memory that h takes in a list.
+func (h histogramSample) size() int { return 48 + len(h.data) }
+
+// decodedSize is the memory that h takes as a FloatHistogram.
+func (h histogramSample) decodedSize() int64 {
+	d := &wire.Decoder{B: h.data}
+	d.Bool()
+	custom := histogram.IsCustomBucketsSchema(int32(d.Varint()))
+	for range 4 {
+		decodeNumber(d)
+	}
+	var words int64
+	for range 2 { // the positive spans, and the negative
+		for range d.Count() {
+			d.Varint()
+			words += 1 + int64(d.Uvarint())
+		}
+	}
+	if custom { // its bounds, each of which is a byte or more
+		words += int64(len(d.B))
+	}
+	return int64(unsafe.Sizeof(histogram.FloatHistogram{})) + 8*words
 }
 
 func searchHistograms(hs []histogramSample, t int64) (int, bool) {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/chunk"
 )
 
@@ -40,23 +41,26 @@ func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 		it.chunks, it.tail, it.histograms = r.Chunks, true, r.histograms()
 	}
 	if len(it.histograms) > 0 {
-		it.before, it.err = s.histogramBefore()
+		it.before, it.err = s.histogramBefore(r.account)
 	}
 	return it
 }
 
-// hintReach is how far apart two histograms may be, in milliseconds, for the
+// HintReach is how far apart two histograms may be, in milliseconds, for the
 // later one to be marked as no counter reset. Having a reach makes the mark the
 // same whatever window a query reads.
-const hintReach = 5 * 60_000
+const HintReach = 5 * 60_000
 
 // histogramBefore returns the last histogram within reach of the window, if any.
-func (s *series) histogramBefore() (histogramSample, error) {
-	if s.mint < math.MinInt64+hintReach {
+func (s *series) histogramBefore(account *budget.Account) (histogramSample, error) {
+	if s.mint < math.MinInt64+HintReach {
 		return histogramSample{}, nil
 	}
 	var r Reader
-	r.Reset(s.view, s.mint-hintReach, s.mint-1)
+	scope := account.Scope()
+	defer scope.Close()
+	r.ReserveFrom(scope)
+	r.Reset(s.view, s.mint-HintReach, s.mint-1)
 	if err := r.Read(s.id); err != nil {
 		return histogramSample{}, err
 	}
@@ -64,6 +68,14 @@ func (s *series) histogramBefore() (histogramSample, error) {
 		return hs[len(hs)-1], nil
 	}
 	return histogramSample{}, nil
+}
+
+// NewIterator returns an iterator for a series to reuse, which reserves from
+// account as a Reader does.
+func NewIterator(account *budget.Account) chunkenc.Iterator {
+	it := new(iterator)
+	it.reader.ReserveFrom(account)
+	return it
 }
 
 // An iterator interleaves a series' floats, which it decodes a chunk at a
@@ -176,7 +188,7 @@ func (it *iterator) AtFloatHistogram(h *histogram.FloatHistogram) (int64, *histo
 	}
 	current := it.histograms[0]
 	decodeHistogram(current.data, h)
-	if it.before.data != nil && current.t-it.before.t <= hintReach {
+	if it.before.data != nil && current.t-it.before.t <= HintReach {
 		if decodeHistogram(it.before.data, &it.earlier); continues(h, &it.earlier) {
 			h.CounterResetHint = histogram.NotCounterReset
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	promvalue "github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
@@ -212,41 +211,45 @@ func (m *model) read() {
 		mint, maxt = math.MinInt64, math.MaxInt64
 	}
 	ms := m.matchers()
-	q, err := m.db.Querier(mint, maxt)
-	require.NoError(m, err)
-	defer q.Close()
+	v := m.db.View()
+	defer v.Close()
 	if m.rand.IntN(4) == 0 { // a view outlives the layout that it began with
 		m.flush()
 		require.NoError(m, m.db.compact(m.Context()))
 	}
 	require.Equal(m, len(m.twin.series), m.db.Stats().Series)
-	m.readView(q.(*querier).view, ms, mint, maxt)
+	m.readView(v, ms, mint, maxt)
 
-	var present []*twinSeries
-	for _, id := range m.twin.match(ms) {
-		if s := m.twin.series[id]; len(s.between(max(mint, m.twin.hidden), maxt)) > 0 {
-			present = append(present, s)
-		}
+	selectors, matches := [][]*labels.Matcher{ms}, m.twin.match(ms)
+	for range m.rand.IntN(3) {
+		more := m.matchers()
+		selectors, matches = append(selectors, more), append(matches, m.twin.match(more)...)
 	}
-	slices.SortFunc(present, func(a, b *twinSeries) int { return labels.Compare(a.labels, b.labels) })
-	m.readLabels(q, ms, present)
-	set := q.Select(m.Context(), true, &storage.SelectHints{Start: mint, End: maxt, Func: "series"}, ms...)
+	if len(ms) == 0 {
+		selectors = nil
+	}
+	slices.Sort(matches)
+	present := slices.DeleteFunc(slices.Compact(matches), func(id ID) bool { return len(m.twin.series[id].between(max(mint, m.twin.hidden), maxt)) == 0 })
+	search := v.Search(selectors, mint, maxt, nil)
+	m.readLabels(search, present)
 	var it chunkenc.Iterator
-	for _, s := range present {
-		require.True(m, set.Next())
-		require.Equal(m, s.labels.String(), set.At().Labels().String())
-		it = set.At().Iterator(it)
-		m.iterate(it, s.between(max(mint, m.twin.hidden), maxt))
-	}
-	require.False(m, set.Next())
-	require.NoError(m, set.Err())
+	require.NoError(m, search.Series(m.Context(), func(id ID) error {
+		require.NotEmpty(m, present)
+		require.Equal(m, present[0], id)
+		series := v.Series(id, mint, maxt)
+		require.Equal(m, m.twin.series[id].labels.String(), series.Labels().String())
+		it, present = series.Iterator(it), present[1:]
+		m.iterate(it, m.twin.series[id].between(max(mint, m.twin.hidden), maxt))
+		return nil
+	}))
+	require.Empty(m, present)
 }
 
 func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 	want, from := m.twin.match(ms), ID(m.rand.IntN(int(m.twin.next)+1))
 	before, _ := slices.BinarySearch(want, from)
-	require.Equal(m, fmt.Sprint(want), fmt.Sprint(v.Select(slices.Clone(want[:before]), ms, from)), "%v from %d", ms, from)
-	require.Equal(m, fmt.Sprint(want), fmt.Sprint(v.Select(nil, ms, 0)), "%v", ms)
+	require.Equal(m, fmt.Sprint(want[before:]), fmt.Sprint(selected(v, from, ms...)), "%v from %d", ms, from)
+	require.Equal(m, fmt.Sprint(want), fmt.Sprint(selected(v, 0, ms...)), "%v", ms)
 
 	var r Reader
 	r.Reset(v, mint, maxt)
@@ -283,19 +286,21 @@ func readFloats(r *Reader) (all []sample) {
 	return all
 }
 
-func (m *model) readLabels(q storage.Querier, ms []*labels.Matcher, present []*twinSeries) {
+func (m *model) readLabels(search *Search, present []ID) {
 	names, jobs := map[string]bool{}, map[string]bool{}
-	for _, s := range present {
+	for _, id := range present {
+		s := m.twin.series[id]
 		s.labels.Range(func(l labels.Label) { names[l.Name] = true })
 		jobs[s.labels.Get("job")] = true
 	}
 	delete(jobs, "")
-	got, _, err := q.LabelNames(m.Context(), nil, ms...)
-	require.NoError(m, err)
-	require.Equal(m, append([]string{}, slices.Sorted(maps.Keys(names))...), got)
-	got, _, err = q.LabelValues(m.Context(), "job", &storage.LabelHints{Limit: 3}, ms...)
-	require.NoError(m, err)
-	require.Equal(m, append([]string{}, slices.Sorted(maps.Keys(jobs))[:min(len(jobs), 3)]...), got)
+	var got []string
+	add := func(s string) error { got = append(got, s); return nil }
+	require.NoError(m, search.LabelNames(m.Context(), add))
+	require.ElementsMatch(m, slices.Collect(maps.Keys(names)), got)
+	got = nil
+	require.NoError(m, search.LabelValues(m.Context(), "job", add))
+	require.ElementsMatch(m, slices.Collect(maps.Keys(jobs)), got)
 }
 
 // iterate walks want by a random mix of Next and Seek.

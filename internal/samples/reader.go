@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/chunk"
 	"github.com/fanoutdb/fanout/internal/samples/index"
 )
@@ -27,6 +28,31 @@ type Reader struct {
 	runs     []chunk.Chunk     // histograms in blocks
 	loose    []histogramSample // and in heads
 	unsorted bool              // T is several runs that interleave
+
+	account  *budget.Account
+	bytes    int64 // bounds the series' samples, once decoded
+	reserved int64 // the most that any series has needed
+}
+
+// ordinaryBytes is more than a series has that is scraped every 15 s for a month.
+// Kernels decode little of such a series, so it is not reserved for.
+const ordinaryBytes = 4 << 20
+
+// ReserveFrom makes Read reserve the memory for decoding any series that is larger
+// than ordinary: one with dense samples or wide histograms. The caller gives it back.
+func (r *Reader) ReserveFrom(account *budget.Account) { r.account, r.reserved = account, 0 }
+
+// count notes that the series has so many more bytes, before they are allocated.
+func (r *Reader) count(bytes int64) error {
+	if r.bytes += bytes; r.bytes <= max(r.reserved, ordinaryBytes) {
+		return nil
+	}
+	const copies = 3 // in a list that grows, or in a kernel's columns
+	err := r.account.Reserve(copies * (r.bytes - r.reserved))
+	if err == nil {
+		r.reserved = r.bytes
+	}
+	return err
 }
 
 // A cursor remembers where in a block the last series was.
@@ -51,10 +77,10 @@ func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
 }
 
 // Read finds a series. It is fastest when ids ascend from call to call. Its
-// only error is a *CorruptError.
+// errors are a *CorruptError, or the refusal of its account.
 func (r *Reader) Read(id ID) error {
 	r.Chunks, r.T, r.V, r.runs, r.loose = r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0], r.loose[:0]
-	r.Histograms, r.unsorted = false, false
+	r.Histograms, r.unsorted, r.bytes = false, false, 0
 	if r.view != nil && !r.view.spans.overlaps(id, r.MinT, r.MaxT) {
 		return nil
 	}
@@ -66,8 +92,13 @@ func (r *Reader) Read(id ID) error {
 			return err
 		}
 	}
+	if err := r.count(0); err != nil {
+		return err
+	}
 	for _, h := range r.heads {
-		h.read(id, r)
+		if err := h.read(id, r); err != nil {
+			return err
+		}
 	}
 	r.Histograms = len(r.runs)+len(r.loose) > 0
 	if r.unsorted || r.overlap() < len(r.Chunks) {
@@ -82,7 +113,7 @@ func (r *Reader) readBlock(c *cursor, id ID) error {
 	}
 	for c.at += index.Gallop(c.ids[c.at:], id); c.at < len(c.ids) && c.ids[c.at] == id; c.at++ {
 		e := &c.entries[c.at]
-		mint, maxt := c.day+int64(e.minT), c.day+int64(e.maxT&^histogramRun)
+		mint, maxt := e.times(c.day)
 		if maxt < r.MinT || r.MaxT < mint {
 			continue
 		}
@@ -90,7 +121,7 @@ func (r *Reader) readBlock(c *cursor, id ID) error {
 		if err != nil {
 			return err
 		}
-		if e.maxT&histogramRun != 0 {
+		if r.bytes += e.decodedBytes(); e.maxT&histogramRun != 0 {
 			r.runs = append(r.runs, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
 		} else {
 			r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
@@ -160,6 +191,29 @@ func (r *Reader) histograms() []histogramSample {
 	r.runs = r.runs[:0]
 	slices.SortFunc(r.loose, func(a, b histogramSample) int { return cmp.Compare(a.t, b.t) })
 	return r.loose
+}
+
+// A Measure is the memory that a series takes once its histograms are decoded too.
+type Measure struct {
+	Window     int64 // bounds the samples in any one window
+	Histograms int   // how many there are
+	Largest    int64 // of those
+}
+
+// Measure sizes up the series last read, for windows of the given width.
+func (r *Reader) Measure(width int64) Measure {
+	hs := r.histograms()
+	m := Measure{Histograms: len(hs)}
+	var held int64
+	for i, first := 0, 0; i < len(hs); i++ {
+		size := hs[i].decodedSize()
+		for held += size; hs[i].t-hs[first].t > width; first++ {
+			held -= hs[first].decodedSize()
+		}
+		m.Window, m.Largest = max(m.Window, held), max(m.Largest, size)
+	}
+	m.Window += r.bytes
+	return m
 }
 
 // copyTo writes everything that r holds of a series to w.

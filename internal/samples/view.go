@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/samples/index"
 )
 
@@ -123,12 +124,12 @@ func (v *View) Prefetch(keys [][]byte) {
 	}
 }
 
-// Select appends, in order, the series from the given id on that satisfy every
-// matcher. It ignores time, so that its result can be kept.
-func (v *View) Select(dst []ID, ms []*labels.Matcher, from ID) []ID {
-	start := len(dst)
-	dst = v.index.Select(dst, ms, from, v.next)
-	return dst[:start+len(slices.DeleteFunc(dst[start:], func(id ID) bool { return !v.spans.alive(id) }))]
+// Select returns, in order, the series from the given id on that satisfy every
+// matcher. It ignores time, so that its result can be kept. The list stays
+// reserved in account.
+func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) ([]ID, error) {
+	ids, err := v.index.Select(ms, from, v.next, account)
+	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 
 // Within appends the ids of series that began by maxt and went on until mint
@@ -193,16 +194,13 @@ func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) [
 	return index.Tabulate(dst, v.index, ids, names, f)
 }
 
-// Estimate sizes a selection without reading samples. series is an upper
-// bound. samples assumes that they are like the shard's average.
-func (v *View) Estimate(ms []*labels.Matcher, mint, maxt int64) (series int, samples int64) {
-	ids := v.Select(nil, ms, 0)
-	series = len(v.Within(ids[:0], ids, mint, maxt))
+// SamplesEach estimates how many samples the shard's average series has in a window.
+func (v *View) SamplesEach(mint, maxt int64) float64 {
 	each := float64(slotSamples)
 	for _, b := range v.blocks {
 		if from, to := max(mint, b.minT), min(maxt, b.maxT); from <= to {
 			each += float64(b.samples) / float64(len(b.ids)) * float64(to-from+1) / float64(b.maxT-b.minT+1)
 		}
 	}
-	return series, int64(each * float64(series))
+	return each
 }

@@ -20,10 +20,11 @@ import (
 // through its inbox.
 type gather struct {
 	*Scatterer
-	job     Job
-	account *budget.Account
-	weight  int  // of a shard, in the credit for hedges
-	brief   bool // requests have the fragment's digest in place of it
+	job      Job
+	account  *budget.Account
+	requests *budget.Account // a scope of account, for the large ones
+	weight   int             // of a shard, in the credit for hedges
+	brief    bool            // requests have the fragment's digest in place of it
 
 	ctx      context.Context
 	inbox    inbox
@@ -64,7 +65,7 @@ type target struct {
 }
 
 func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) *gather {
-	g := &gather{Scatterer: s, job: job, account: account, weight: 1, inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
+	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), weight: 1, inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
 	tasks := make([]task, len(routes))
 	g.tasks = make([]*task, len(routes))
 	for i, r := range routes {
@@ -125,6 +126,7 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 
 func (g *gather) end() {
 	g.inbox.close()
+	g.requests.Close()
 	for _, a := range g.attempts {
 		if !a.over {
 			a.call.Cancel()
@@ -190,8 +192,15 @@ func (t *task) lost() bool {
 }
 
 func (g *gather) start(a *attempt) {
-	method, request := encodeRequest(g.job, g.brief, a)
 	g.attempts = append(g.attempts, a)
+	// Each store gets its own copy of the fragment, which may hold a join's side.
+	if size := int64(len(g.job.Fragment)); size > smallMessage && !g.brief {
+		if err := g.requests.Reserve(size); err != nil {
+			g.inbox.put(outcome{attempt: a, dropped: err})
+			return
+		}
+	}
+	method, request := encodeRequest(g.job, g.brief, a)
 	g.result.Fragments++
 	g.result.NetworkBytes += int64(len(request))
 	a.call = a.peer.Begin(g.ctx, method, request, func(reply []byte, err error) {

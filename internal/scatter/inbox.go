@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// smallReply is the bytes up to which a reply is not worth reserving,
-	smallReply = 64 << 10
-	// and tinyReply those up to which it is merged faster than a goroutine wakes.
+	// smallMessage is the bytes up to which a request or a reply is not worth reserving,
+	smallMessage = 64 << 10
+	// and tinyReply those up to which a reply is merged faster than a goroutine wakes.
 	tinyReply = 8 << 10
 )
 
@@ -30,7 +30,7 @@ type outcome struct {
 	attempt *attempt
 	reply   []byte
 	err     error
-	dropped error // there was no memory for the reply
+	dropped error // there was no memory for the request or the reply
 }
 
 func (b *inbox) put(o outcome) {
@@ -40,7 +40,7 @@ func (b *inbox) put(o outcome) {
 		return
 	}
 	urgent := len(o.reply) == 0 || len(o.reply) > tinyReply
-	if size := int64(len(o.reply)); size > smallReply {
+	if size := int64(len(o.reply)); size > smallMessage {
 		if o.dropped = b.account.Reserve(size); o.dropped == nil {
 			b.held += size
 		} else {
@@ -78,7 +78,7 @@ func (b *inbox) take() []outcome {
 }
 
 func (b *inbox) release(reply []byte) {
-	if len(reply) > smallReply {
+	if len(reply) > smallMessage {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.account.Release(int64(len(reply)))

@@ -44,8 +44,8 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			account := pool.Open()
 			defer account.Close()
 			result, cost, err := run(ctx, job, routes, account)
-			if err == nil && result.Partial != nil {
-				err = holdReply(ctx, pool, result.Partial.Size())
+			if err == nil && result.Partial != nil && result.Partial.Size() > smallMessage {
+				err = pool.Hold(ctx, result.Partial.Size())
 			}
 			if err != nil {
 				return nil, err
@@ -69,15 +69,4 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		})
 		return Scan{Partial: g.result.Partial, AsOf: g.result.AsOf, Marks: g.result.Marks}, g.result.Cost, err
 	})
-}
-
-// holdReply reserves a large reply until its call ends, which a slow link delays.
-func holdReply(call context.Context, pool *budget.Pool, size int64) error {
-	if size <= smallReply {
-		return nil
-	}
-	account := pool.Open()
-	err := account.Reserve(size)
-	context.AfterFunc(call, account.Close)
-	return err
 }

@@ -35,7 +35,9 @@ func contents(t *testing.T, data string, shard int) (series []string) {
 	defer db.Close()
 	view := db.View()
 	defer view.Close()
-	for _, id := range view.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "job", "")}, 0) {
+	ids, err := view.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "job", "")}, 0, nil)
+	require.NoError(t, err)
+	for _, id := range ids {
 		series = append(series, view.Labels(id).String())
 	}
 	return series

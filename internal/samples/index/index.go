@@ -15,6 +15,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/budget"
 )
 
 // An ID names a series within its shard.
@@ -27,7 +29,7 @@ type Part interface {
 
 	first() ID
 	lookup(key []byte, hash uint64) (ID, bool)
-	match(dst []ID, ms []*labels.Matcher, from, to ID) []ID
+	match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) ([]ID, error)
 	appendKey(dst []byte, id ID) []byte
 	value(id ID, name string) string
 	names(keep func(ID) bool, found map[string]struct{})
@@ -49,14 +51,17 @@ func (x Index) Lookup(key []byte, alive func(ID) bool) (ID, bool) {
 	return 0, false
 }
 
-// Select appends, in order, the ids in [from, to) that satisfy every matcher.
-func (x Index) Select(dst []ID, ms []*labels.Matcher, from, to ID) []ID {
+// Select returns, in order, the ids in [from, to) that satisfy every matcher.
+// The list stays reserved in account.
+func (x Index) Select(ms []*labels.Matcher, from, to ID, account *budget.Account) (ids []ID, err error) {
 	for i, p := range x {
 		if i+1 == len(x) || x[i+1].first() > from {
-			dst = p.match(dst, ms, from, to)
+			if ids, err = p.match(ids, ms, from, to, account); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return dst
+	return ids, nil
 }
 
 // Labels returns a copy of a series' labels, or none if the index lacks it.
@@ -85,7 +90,7 @@ func (x Index) part(id ID) Part {
 }
 
 // Names returns the label names of the series that keep accepts. It asks about
-// few series: one is enough to prove a name.
+// few series: one is enough to prove a name, and so keep accepts once for each.
 func (x Index) Names(keep func(ID) bool) map[string]struct{} {
 	found := map[string]struct{}{}
 	for _, p := range x {

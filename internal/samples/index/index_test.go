@@ -52,8 +52,9 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 			ms = append(ms, labels.MustNewMatcher(labels.MatchType(r.IntN(4)), names[r.IntN(len(names))], values[r.IntN(len(values))]))
 		}
 		from, to := ID(r.IntN(2)*r.IntN(n+2*first)), ID(n+2*first-r.IntN(2)*r.IntN(n+2*first))
-		want := slices.DeleteFunc(recent.match(nil, ms, from, to), func(id ID) bool { return dropped[id] })
-		require.True(t, slices.Equal(want, s.match(nil, ms, from, to)), "%v in [%d, %d)", ms, from, to)
+		want, _ := recent.match(nil, ms, from, to, nil)
+		got, _ := s.match(nil, ms, from, to, nil)
+		require.True(t, slices.Equal(slices.DeleteFunc(want, func(id ID) bool { return dropped[id] }), got), "%v in [%d, %d)", ms, from, to)
 	}
 
 	ids, x := s.IDs(), Index{s}

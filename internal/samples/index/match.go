@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/samples/mapped"
 )
 
@@ -22,7 +23,7 @@ type term struct {
 // match walks the postings of the most selective matcher and tests those rows
 // against the others, so that a narrow selector costs what it selects however
 // wide its other matchers are.
-func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID) []ID {
+func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) (_ []ID, err error) {
 	var (
 		termSpace [8]term
 		pairSpace [16]uint32
@@ -34,15 +35,20 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID) []ID {
 			t, pairs = s.listed(t, more[len(pairs):]), more
 		}
 		if fewest = min(fewest, t.rows); fewest == 0 {
-			return dst
+			return dst, nil
 		}
 		terms = append(terms, t)
 	}
+	scope := account.Scope()
+	defer scope.Close()
 	for i, t := range terms {
 		// Testing every value of a label is worth it only if there are fewer values than rows to test.
 		if !t.listed && int(t.hi-t.lo) < fewest && !t.Matches("") {
-			more := s.matching(pairs, t.Matcher, t.column)
-			terms[i], pairs = s.listed(t, more[len(pairs):]), more
+			matching, err := s.matching(t.Matcher, t.column, scope)
+			if err != nil {
+				return nil, err
+			}
+			terms[i] = s.listed(t, matching)
 			fewest = min(fewest, terms[i].rows)
 		}
 	}
@@ -52,6 +58,9 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID) []ID {
 	start := len(dst)
 	lo, _ := s.row(from)
 	hi, _ := s.row(to)
+	if dst, err = budget.Grow(account, dst, min(fewest, int(max(lo, hi)-lo))); err != nil {
+		return nil, err
+	}
 	if len(terms) > 0 && terms[0].listed {
 		dst, terms = s.appendPostings(dst, terms[0].pairs, lo, max(lo, hi)), terms[1:]
 	} else {
@@ -73,7 +82,7 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID) []ID {
 	for i, row := range rows {
 		dst[start+i] = s.ids[row]
 	}
-	return dst[:start+len(rows)]
+	return dst[:start+len(rows)], nil
 }
 
 // literals appends the pairs of a matcher that spells out its values, none of them empty.
@@ -103,13 +112,16 @@ func (s *Segment) seek(c column, value string) uint32 {
 	return c.lo + uint32(sort.Search(int(c.hi-c.lo), func(i int) bool { return s.pairValue(c.lo+uint32(i)) >= value }))
 }
 
-func (s *Segment) matching(pairs []uint32, m *labels.Matcher, c column) []uint32 {
+func (s *Segment) matching(m *labels.Matcher, c column, account *budget.Account) (pairs []uint32, err error) {
 	for pair := c.lo; pair < c.hi; pair++ {
 		if m.Matches(s.pairValue(pair)) {
+			if pairs, err = budget.Grow(account, pairs, 1); err != nil {
+				return nil, err
+			}
 			pairs = append(pairs, pair)
 		}
 	}
-	return pairs
+	return pairs, nil
 }
 
 func (s *Segment) listed(t term, pairs []uint32) term {

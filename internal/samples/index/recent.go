@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/budget"
 )
 
 // Recent holds new series until they are written to a segment. It has no
@@ -59,15 +61,18 @@ func (r *Recent) lookup(key []byte, _ uint64) (ID, bool) {
 	return id, ok
 }
 
-func (r *Recent) match(dst []ID, ms []*labels.Matcher, from, to ID) []ID {
+func (r *Recent) match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) (_ []ID, err error) {
 	keys := r.snapshot()
 	for id := max(from, r.base); id < min(to, r.base+ID(len(keys))); id++ {
 		fails := func(m *labels.Matcher) bool { return !m.Matches(keyValue(keys[id-r.base], m.Name)) }
 		if !slices.ContainsFunc(ms, fails) {
+			if dst, err = budget.Grow(account, dst, 1); err != nil {
+				return nil, err
+			}
 			dst = append(dst, id)
 		}
 	}
-	return dst
+	return dst, nil
 }
 
 func (r *Recent) key(id ID) string {
