@@ -25,6 +25,7 @@ var commands = []struct {
 }{
 	{"up", "Run a whole cluster on this machine.", upCommand},
 	{"topology", "Print the topology of a new cluster on several machines.", topologyCommand},
+	{"certs", "Make the credentials with which nodes prove to each other who they are.", certsCommand},
 	{"init", "Prepare a store's data folder, once, when its cluster is new.", initCommand},
 	{"store", "Run a store, which holds replicas of shards.", storeCommand},
 	{"query", "Run a query node, which serves the HTTP API.", queryCommand},

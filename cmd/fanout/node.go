@@ -62,7 +62,7 @@ func (f *identityFlags) lockData() (io.Closer, error) {
 type nodeFlags struct {
 	identityFlags
 	commonFlags
-	tls               tlsFlags
+	credentialFlags
 	listen, rpcListen string
 	webConfig         string
 	memory            size
@@ -77,7 +77,7 @@ func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 	cmd.Flag("memory-limit", "The most memory that this node uses, page cache aside. By default, half of the machine's or cgroup's.").PlaceHolder("SIZE").SetValue(&f.memory)
 	cmd.Flag("cpus", "The most threads that run at once. By default, the machine's or cgroup's cores.").PlaceHolder("N").SetValue(count{&f.cpus, 1})
 	cmd.Flag("web.config.file", "TLS and basic auth for HTTP, in Prometheus's format.").PlaceHolder("FILE").StringVar(&f.webConfig)
-	f.tls.add(cmd)
+	f.credentialFlags.add(cmd)
 	f.commonFlags.add(cmd)
 	cmd.Flag("clock-offset", "Skews this node's clock, for fault tests.").Hidden().DurationVar(&f.clockOffset)
 }
@@ -116,8 +116,9 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	if err := toolkit.Validate(f.webConfig); err != nil {
 		return fmt.Errorf("--web.config.file: %w", err)
 	}
-	id := transport.Identity{Cluster: t.Cluster, Node: f.name}
-	if id.TLS, err = f.tls.config(); err != nil {
+	rpcAddress := cmp.Or(f.rpcListen, self.RPC)
+	id, err := f.identity(t.Cluster, self, rpcAddress)
+	if err != nil {
 		return err
 	}
 	web, err := listen("--listen", cmp.Or(f.listen, self.HTTP))
@@ -125,7 +126,7 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 		return err
 	}
 	defer web.Close()
-	rpc, err := listen("--rpc-listen", cmp.Or(f.rpcListen, self.RPC))
+	rpc, err := listen("--rpc-listen", rpcAddress)
 	if err != nil {
 		return err
 	}
@@ -145,6 +146,9 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	}
 	n.registry = n.newRegistry()
 	n.log.Info("starting", "role", role, "cluster", t.Cluster, "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", runtime.GOMAXPROCS(0))
+	if f.insecure {
+		n.log.Warn("--insecure: whoever reaches the RPC port can read, change and destroy all data")
+	}
 	return n.serve(ctx, web, rpc, open)
 }
 

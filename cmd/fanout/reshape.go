@@ -41,7 +41,7 @@ func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 				fmt.Printf("shard %d: %s -> %s\n", shard, strings.Join(old.Shards[shard], " "), strings.Join(holders, " "))
 			}
 		}
-		fmt.Printf("%s is now version %d. Start new stores with empty folders, without init; `fanout status` shows the replicas move.\n", *path, next.Version)
+		fmt.Printf("%s is now version %d. Run `fanout certs` again for new stores, and start them with empty folders, without init; `fanout status` shows the replicas move.\n", *path, next.Version)
 		return nil
 	}
 }

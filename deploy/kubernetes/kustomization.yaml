@@ -1,5 +1,5 @@
 # Three stores and two query nodes. docs/operating.md has the steps.
-resources: [services.yaml, stores.yaml, queries.yaml]
+resources: [services.yaml, network.yaml, stores.yaml, queries.yaml]
 configMapGenerator:
   - name: fanout-topology
     files: [topology.yaml]

@@ -12,11 +12,12 @@ spec:
     metadata:
       labels: {app: fanout, role: query}
     spec:
+      automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 65534}
       containers:
         - name: fanout
           image: fanout
-          args: [query, --name=$(NAME), --topology=/etc/fanout/topology.yaml, --data=/data, "--listen=:9090", "--rpc-listen=:9190", --memory-limit=3GiB]
+          args: [query, --name=$(NAME), --topology=/etc/fanout/topology.yaml, --data=/data, "--listen=:9090", "--rpc-listen=:9190", --credentials=/credentials.pem, --memory-limit=3GiB]
           env:
             - name: NAME
               valueFrom:
@@ -37,6 +38,9 @@ spec:
           volumeMounts:
             - {name: spool, mountPath: /data}
             - {name: topology, mountPath: /etc/fanout}
+            # Only its own file, so that it cannot pass for another node.
+            - {name: credentials, mountPath: /credentials.pem, subPathExpr: $(NAME).pem, readOnly: true}
       volumes:
+        - {name: credentials, secret: {secretName: fanout-credentials, defaultMode: 0440}}
         - {name: spool, emptyDir: {}}
         - {name: topology, configMap: {name: fanout-topology}}

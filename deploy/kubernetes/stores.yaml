@@ -11,6 +11,7 @@ spec:
     metadata:
       labels: {app: fanout, role: store}
     spec:
+      automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 65534}
       topologySpreadConstraints:
         - maxSkew: 1
@@ -38,7 +39,7 @@ spec:
       containers:
         - name: fanout
           image: fanout
-          args: [store, --name=$(NAME), --topology=/etc/fanout/topology.yaml, --data=/data/store, "--listen=:9090", "--rpc-listen=:9190"]
+          args: [store, --name=$(NAME), --topology=/etc/fanout/topology.yaml, --data=/data/store, "--listen=:9090", "--rpc-listen=:9190", --credentials=/credentials.pem]
           env:
             - name: NAME
               valueFrom:
@@ -56,7 +57,10 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: topology, mountPath: /etc/fanout}
+            # Only its own file, so that it cannot pass for another node.
+            - {name: credentials, mountPath: /credentials.pem, subPathExpr: $(NAME).pem, readOnly: true}
       volumes:
+        - {name: credentials, secret: {secretName: fanout-credentials, defaultMode: 0440}}
         - {name: topology, configMap: {name: fanout-topology}}
   volumeClaimTemplates:
     - metadata: {name: data}

@@ -57,7 +57,6 @@ type Replica struct {
 }
 
 type poll struct {
-	from     string
 	epoch    uint64            // of the last report that the query node has taken in
 	writable int64             // every shard was taking writes at this time
 	settings settings.Settings // the newest that the query node knows of
@@ -66,7 +65,6 @@ type poll struct {
 
 func (p poll) encode() []byte {
 	var e wire.Encoder
-	e.String(p.from)
 	e.Uint64(p.epoch)
 	e.Varint(p.writable)
 	p.settings.Encode(&e)
@@ -80,7 +78,7 @@ func (p poll) encode() []byte {
 
 func decodePoll(b []byte) (poll, error) {
 	d := wire.NewDecoder(b)
-	p := poll{from: d.String(), epoch: d.Uint64(), writable: d.Varint(), settings: settings.Decode(d), since: map[int]int64{}}
+	p := poll{epoch: d.Uint64(), writable: d.Varint(), settings: settings.Decode(d), since: map[int]int64{}}
 	for range d.Count() {
 		shard := d.Int()
 		p.since[shard] = d.Varint()

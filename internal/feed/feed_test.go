@@ -53,7 +53,7 @@ func watch(t *testing.T, now func() time.Time, progress ...Progress) (*Watcher, 
 		layout.Nodes[i].RPC = layout.Nodes[i].Name
 		s := &fakeStore{progress: p, server: transport.NewServer(transport.Identity{Node: layout.Nodes[i].Name})}
 		s.Publisher = NewPublisher(s, time.Now)
-		s.server.Handle(Method, s.Serve)
+		s.server.HandleNamed(Method, s.Serve)
 		go s.server.Serve(network.Listen(layout.Nodes[i].RPC))
 		t.Cleanup(s.server.Close)
 		stores = append(stores, s)

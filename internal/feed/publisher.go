@@ -55,7 +55,7 @@ func NewPublisher(source Source, now func() time.Time) *Publisher {
 
 // Serve answers a poll: at once if the query node is behind on announcements,
 // and otherwise at the next announcement or after pollTime.
-func (p *Publisher) Serve(ctx context.Context, request []byte) ([]byte, error) {
+func (p *Publisher) Serve(ctx context.Context, from string, request []byte) ([]byte, error) {
 	poll, err := decodePoll(request)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (p *Publisher) Serve(ctx context.Context, request []byte) ([]byte, error) {
 	p.source.LearnSettings(poll.settings)
 
 	p.mu.Lock()
-	p.lessees[poll.from] = lessee{epoch: poll.epoch, until: time.Now().Add(Lease)}
+	p.lessees[from] = lessee{epoch: poll.epoch, until: time.Now().Add(Lease)}
 	signal(&p.polled)
 	epoch, announced := p.epoch, p.announced
 	p.mu.Unlock()

@@ -124,7 +124,7 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := poll{from: w.name, epoch: epoch, writable: w.heard, settings: w.settings, since: map[int]int64{}}
+	p := poll{epoch: epoch, writable: w.heard, settings: w.settings, since: map[int]int64{}}
 	for _, shard := range s.placed {
 		p.since[shard] = w.shards[shard].SafeTime
 	}

@@ -33,6 +33,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		s.shelf.Limit(pool.Size() / 16)
 	}
 	serve := func(method string, run func(context.Context, Job, []route, *budget.Account) (Scan, Cost, error)) {
+		server.Share(method)
 		server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
 			job, routes, err := decodeRequest(request)
 			if err != nil {

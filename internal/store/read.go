@@ -31,7 +31,8 @@ func (n *Node) serveReads() {
 	n.memo = eval.NewMemo(cacheBytes)
 	n.selections = eval.NewSelections(cacheBytes)
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
-	n.config.Server.Handle(feed.Method, n.feed.Serve)
+	n.config.Server.HandleNamed(feed.Method, n.feed.Serve)
+	n.config.Server.Share(feed.Method)
 	scatter.New(n.config.Peers, n.config.Registerer).Serve(n.config.Server, n.config.Pool, n.scan)
 }
 

@@ -29,6 +29,7 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(methodLeader, n.handleLeader)
 	n.config.Server.Handle(methodApplied, n.handleApplied)
 	n.config.Server.Handle(methodSettings, n.handleSettings)
+	n.config.Server.Share(methodWrite, methodRelay, methodLeader, methodApplied, methodSettings)
 }
 
 // A Batch is a request to write to one shard. Append records to it.

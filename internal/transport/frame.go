@@ -4,6 +4,9 @@
 // is a batch of frames, so a call costs little more than its bytes. A call is
 // sent at most once, and ends with its whole reply or with an error. Nodes of
 // different clusters, or of different protocol versions, refuse each other.
+//
+// With credentials, a peer's name and role are those in its certificate. A node
+// serves only peers of its own role, but for the methods that it shares.
 package transport
 
 import (
@@ -18,7 +21,7 @@ import (
 
 const (
 	// protocolVersion covers the frames and every body that they carry.
-	protocolVersion = "4"
+	protocolVersion = "5"
 
 	// MaxBody is the largest request or reply, in bytes.
 	MaxBody = 256 << 20
@@ -28,14 +31,6 @@ const (
 	window = 4 << 20
 
 	serviceName = "fanout.Node"
-)
-
-// The stream's metadata, which the server checks before it reads any frame.
-const (
-	keyProtocol = "fanout-protocol"
-	keyCluster  = "fanout-cluster"
-	keyFrom     = "fanout-from"
-	keyTo       = "fanout-to"
 )
 
 var streamDesc = grpc.StreamDesc{StreamName: "Link", ServerStreams: true, ClientStreams: true}

@@ -9,12 +9,14 @@ import (
 	"sync/atomic"
 
 	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // A guest is the server's end of one link.
 type guest struct {
 	server  *Server
 	name    string
+	role    topology.Role
 	ctx     context.Context
 	outbox  *outbox
 	running sync.WaitGroup
@@ -36,7 +38,7 @@ func (g *guest) handle(batch []frame) {
 		case kindPing:
 			g.outbox.offer(frame{kind: kindPong})
 		case kindMessage:
-			if r := g.server.receivers[f.method]; r != nil {
+			if r := g.server.receivers[f.method]; r != nil && g.mayUse(f.method) {
 				r(g.name, f.body)
 			}
 		case kindCancel:
@@ -45,6 +47,10 @@ func (g *guest) handle(batch []frame) {
 			g.begin(f, unanswered)
 		}
 	}
+}
+
+func (g *guest) mayUse(method string) bool {
+	return g.role == g.server.id.Role || g.server.shared[method]
 }
 
 func (g *guest) begin(call frame, unanswered *atomic.Int32) {
@@ -88,8 +94,10 @@ func (g *guest) run(ctx context.Context, call frame, crowded bool) (reply []byte
 		return nil, failure.New(failure.Busy, "%s already runs %d calls for %s", g.server.id.Node, maxCalls, g.name)
 	case h == nil:
 		return nil, failure.New(failure.Unavailable, "%s has no method %q", g.server.id.Node, call.method)
+	case !g.mayUse(call.method):
+		return nil, fmt.Errorf("%s takes calls of %q only from %s nodes", g.server.id.Node, call.method, g.server.id.Role)
 	}
-	reply, err = h(ctx, call.body)
+	reply, err = h(ctx, g.name, call.body)
 	return reply, cmp.Or(err, checkSize(reply))
 }
 

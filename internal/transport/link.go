@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -64,7 +63,7 @@ func (l *link) run() error {
 		return errors.New("it is not in the topology")
 	}
 	conn, err := grpc.NewClient("passthrough:///"+node.RPC,
-		grpc.WithTransportCredentials(id.credentials()),
+		grpc.WithTransportCredentials(id.clientCredentials(node)),
 		grpc.WithContextDialer(l.dial),
 		grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(window),
@@ -74,9 +73,7 @@ func (l *link) run() error {
 		return err
 	}
 	defer conn.Close()
-	ctx := metadata.AppendToOutgoingContext(l.ctx,
-		keyProtocol, protocolVersion, keyCluster, id.Cluster, keyFrom, id.Node, keyTo, l.peer.name)
-	stream, err := conn.NewStream(ctx, &streamDesc, "/"+serviceName+"/"+streamDesc.StreamName,
+	stream, err := conn.NewStream(id.introduce(l.ctx, l.peer.name), &streamDesc, "/"+serviceName+"/"+streamDesc.StreamName,
 		grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(MaxBody+2*outboxBytes))
 	if err != nil {
 		return err

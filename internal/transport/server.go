@@ -2,19 +2,13 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 )
 
 const (
@@ -26,24 +20,12 @@ const (
 	replyLinger = 4 * time.Millisecond
 )
 
-// An Identity is who a node is to its peers.
-type Identity struct {
-	Cluster, Node string
-	// TLS, if set, secures both directions: it needs a certificate for each,
-	// RootCAs, ClientCAs and ClientAuth.
-	TLS *tls.Config
-}
-
-func (id Identity) credentials() credentials.TransportCredentials {
-	if id.TLS == nil {
-		return insecure.NewCredentials()
-	}
-	return credentials.NewTLS(id.TLS)
-}
-
 // A Handler answers one call, on a goroutine of its own. Its context ends when
 // the caller gives up or is lost. It may keep the request, and gives up the reply.
 type Handler func(ctx context.Context, request []byte) (reply []byte, err error)
+
+// A NamedHandler is a Handler that is told which node calls.
+type NamedHandler func(ctx context.Context, from string, request []byte) (reply []byte, err error)
 
 // A Receiver takes one-way messages, in the order sent. It must not block:
 // everything else from that peer waits for it.
@@ -53,7 +35,8 @@ type Receiver func(from string, message []byte)
 type Server struct {
 	id        Identity
 	grpc      *grpc.Server
-	handlers  map[string]Handler
+	handlers  map[string]NamedHandler
+	shared    map[string]bool
 	receivers map[string]Receiver
 	jobs      chan job // to goroutines that have answered a call, and wait for another
 	idle      atomic.Int32
@@ -63,10 +46,10 @@ type Server struct {
 
 // NewServer admits only peers of id's cluster that mean to reach id's node.
 func NewServer(id Identity) *Server {
-	s := &Server{id: id, handlers: map[string]Handler{}, receivers: map[string]Receiver{}, jobs: make(chan job)}
+	s := &Server{id: id, handlers: map[string]NamedHandler{}, shared: map[string]bool{}, receivers: map[string]Receiver{}, jobs: make(chan job)}
 	s.closed, s.close = context.WithCancel(context.Background())
 	s.grpc = grpc.NewServer(
-		grpc.Creds(id.credentials()),
+		grpc.Creds(id.serverCredentials()),
 		grpc.ForceServerCodecV2(rawCodec{}),
 		grpc.MaxRecvMsgSize(MaxBody+2*outboxBytes),
 		grpc.StaticStreamWindowSize(window),
@@ -81,8 +64,19 @@ func NewServer(id Identity) *Server {
 	return s
 }
 
-func (s *Server) Handle(method string, h Handler)   { s.handlers[method] = h }
-func (s *Server) Receive(method string, r Receiver) { s.receivers[method] = r }
+func (s *Server) Handle(method string, h Handler) {
+	s.HandleNamed(method, func(ctx context.Context, _ string, request []byte) ([]byte, error) { return h(ctx, request) })
+}
+
+func (s *Server) HandleNamed(method string, h NamedHandler) { s.handlers[method] = h }
+func (s *Server) Receive(method string, r Receiver)         { s.receivers[method] = r }
+
+// Share opens methods to nodes of any role. All others are only for nodes of the server's own.
+func (s *Server) Share(methods ...string) {
+	for _, method := range methods {
+		s.shared[method] = true
+	}
+}
 
 // Serve returns when the server is closed.
 func (s *Server) Serve(l net.Listener) error { return s.grpc.Serve(l) }
@@ -93,29 +87,13 @@ func (s *Server) Close() {
 	s.grpc.Stop()
 }
 
-// admit returns the name of the peer, or why it is not welcome.
-func (s *Server) admit(ctx context.Context) (string, error) {
-	get := func(key string) string {
-		return append(metadata.ValueFromIncomingContext(ctx, key), "")[0]
-	}
-	switch {
-	case get(keyProtocol) != protocolVersion:
-		return "", status.Errorf(codes.FailedPrecondition, "%s speaks protocol %s, not %q: run one version of Fanout", s.id.Node, protocolVersion, get(keyProtocol))
-	case get(keyCluster) != s.id.Cluster:
-		return "", status.Errorf(codes.FailedPrecondition, "that address belongs to another cluster than %q: check the topology file", get(keyCluster))
-	case get(keyTo) != s.id.Node:
-		return "", status.Errorf(codes.FailedPrecondition, "that address belongs to %s: check the topology file", s.id.Node)
-	}
-	return get(keyFrom), nil
-}
-
 func (s *Server) serveLink(stream grpc.ServerStream) error {
 	from, err := s.admit(stream.Context())
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(stream.Context())
-	g := &guest{server: s, name: from, ctx: ctx, outbox: newOutbox(), calls: map[uint64]context.CancelFunc{}}
+	g := &guest{server: s, name: from.Node, role: from.Role, ctx: ctx, outbox: newOutbox(), calls: map[uint64]context.CancelFunc{}}
 	defer g.running.Wait()
 	defer cancel()
 	// A failed send fails the stream, so receive reports it.

@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -18,7 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/bcrypt"
 
+	"github.com/fanoutdb/fanout/internal/certs"
 	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/transport"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
@@ -52,6 +55,23 @@ func newAuthority(t *testing.T) authority {
 	return a
 }
 
+// issue runs `fanout certs` for a topology, and returns the new folder.
+func issue(t *testing.T, topology string) string {
+	dir := filepath.Join(t.TempDir(), "certs")
+	harness.MustRun(t, fanout("certs", "--topology", topology, "--out", dir)...)
+	return dir
+}
+
+// forge returns credentials that trust the authority in dir, and come from another of the same name.
+func forge(t *testing.T, topology, dir, node string) string {
+	real, err := os.ReadFile(certs.AuthorityIn(dir))
+	require.NoError(t, err)
+	_, certificate := pem.Decode(real) // what follows the key
+	forged, err := os.ReadFile(string(certs.FileIn(issue(t, topology), node)))
+	require.NoError(t, err)
+	return file(t, "%s%s", forged, certificate)
+}
+
 // machines lays out a cluster as docs/operating.md does, with no `fanout up`.
 func machines(t *testing.T) (*topology.Topology, string) {
 	path := file(t, "%s", harness.MustRun(t, fanout("topology", "--store", "a", "--store", "b", "--store", "c:80", "--query", "d", "--query", "e", "--shards", "5")...))
@@ -69,11 +89,11 @@ func machines(t *testing.T) (*topology.Topology, string) {
 func TestStrangersCanReadAndWriteNothing(t *testing.T) {
 	t.Parallel()
 	layout, path := machines(t)
-	ours, theirs := newAuthority(t), newAuthority(t)
+	ours, issued := newAuthority(t), issue(t, path)
 	hash, err := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
 	require.NoError(t, err)
 	web := file(t, "tls_server_config: {cert_file: %s, key_file: %s}\nbasic_auth_users: {admin: %q}", ours.cert, ours.key, hash)
-	certified := []string{"--rpc-tls-ca", ours.ca, "--rpc-tls-cert", ours.cert, "--rpc-tls-key", ours.key}
+	certified := func(name string) []string { return []string{"--credentials", string(certs.FileIn(issued, name))} }
 	identity := func(name string) []string {
 		return []string{"--name", name, "--topology", path, "--data", filepath.Join(t.TempDir(), name)}
 	}
@@ -83,7 +103,7 @@ func TestStrangersCanReadAndWriteNothing(t *testing.T) {
 		if n.Role == topology.Store {
 			harness.MustRun(t, append(fanout("init"), id...)...)
 		}
-		harness.Start(t, slices.Concat(fanout(string(n.Role), "--web.config.file", web), id, certified)...)
+		harness.Start(t, slices.Concat(fanout(string(n.Role), "--web.config.file", web), id, certified(n.Name))...)
 	}
 
 	anonymous := func(addr string) harness.Client {
@@ -130,8 +150,8 @@ func TestStrangersCanReadAndWriteNothing(t *testing.T) {
 		harness.Eventually(t, func() error { return c.Get("/api/v1/status/buildinfo").Err() })
 		return c
 	}
-	plain, forged := impostor(), impostor("--rpc-tls-ca", ours.ca, "--rpc-tls-cert", theirs.cert, "--rpc-tls-key", theirs.key)
-	awaitValue(t, impostor(certified...), "x", 1)
+	plain, forged := impostor(), impostor("--credentials", forge(t, path, issued, "query-1"))
+	awaitValue(t, impostor(certified("query-1")...), "x", 1)
 	writes := make(chan int)
 	for _, c := range []harness.Client{plain, forged} {
 		go func() { writes <- c.Write(intrusion).Code }()
@@ -139,6 +159,76 @@ func TestStrangersCanReadAndWriteNothing(t *testing.T) {
 	}
 	require.Equal(t, []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable}, []int{<-writes, <-writes})
 	require.Len(t, admin.Strong().Query("x", now).Vector(), 1)
+}
+
+// The steps of docs/operating.md, with RPC on every interface.
+func TestOffLoopbackANodeNeedsCredentials(t *testing.T) {
+	t.Parallel()
+	layout, path := machines(t)
+	root := t.TempDir()
+	identity := func(n topology.Node) []string {
+		return []string{"--name", n.Name, "--topology", path, "--data", filepath.Join(root, n.Name)}
+	}
+	open := func(n topology.Node, flags ...string) []string {
+		_, port, _ := net.SplitHostPort(n.RPC)
+		return slices.Concat(fanout(string(n.Role), "--rpc-listen", ":"+port), identity(n), flags)
+	}
+	for _, n := range layout.Nodes[2:4] {
+		out, err := harness.Run(t, open(n)...)
+		require.Error(t, err)
+		require.Contains(t, out, "fanout certs --topology "+path+" --out DIR")
+		require.Contains(t, out, "--insecure")
+		require.NoDirExists(t, filepath.Join(root, n.Name))
+	}
+
+	// The last query node joins later, and the first store's file is replaced while it runs.
+	first, late := *layout, layout.Nodes[4]
+	first.Nodes = layout.Nodes[:4]
+	require.NoError(t, first.Save(path))
+	dir := issue(t, path)
+	credentials := func(name string) string { return string(certs.FileIn(dir, name)) }
+	out, err := harness.Run(t, open(layout.Nodes[0], "--credentials", credentials("store-1"))...)
+	require.Error(t, err)
+	require.Contains(t, out, "is that of store-1")
+	for _, n := range first.Nodes {
+		if n.Role == topology.Store {
+			harness.MustRun(t, append(fanout("init"), identity(n)...)...)
+		}
+		harness.Start(t, open(n, "--credentials", credentials(n.Name))...)
+	}
+	c := harness.NewClient(t, "http://"+layout.Nodes[3].HTTP)
+	harness.Eventually(t, func() error { return c.Write(harness.Sample(time.Now(), 1, "x")).Err() })
+
+	layout.Version++
+	require.NoError(t, layout.Save(path))
+	require.NoError(t, os.Remove(credentials("store-0")))
+	require.Contains(t, harness.MustRun(t, fanout("certs", "--topology", path, "--out", dir)...), "Issued 2, and kept 3.")
+	joined := harness.Start(t, open(late, "--credentials", credentials(late.Name))...)
+	lateClient := harness.NewClient(t, "http://"+late.HTTP)
+	awaitValue(t, lateClient, "x", 1)
+	harness.Eventually(t, func() error {
+		_, err := harness.Run(t, fanout("status", "--url", lateClient.URL)...)
+		return err
+	})
+
+	// Real credentials of a query node reach what a query node needs, and no more.
+	call := func(as transport.Identity, to, method string) error {
+		as.Cluster, as.Credentials = layout.Cluster, certs.FileIn(dir, "query-0")
+		peers := transport.NewPeers(as, layout)
+		defer peers.Close()
+		_, err := peers.Get(to).Call(t.Context(), method, []byte{0})
+		return err
+	}
+	honest := transport.Identity{Role: topology.Query, Node: "query-0"}
+	require.NoError(t, call(honest, "store-0", "leader"))
+	require.ErrorContains(t, call(honest, "store-0", "snapshot"), "only from store nodes")
+	for _, claim := range []transport.Identity{{Role: topology.Store, Node: "store-1"}, {Role: topology.Store, Node: "query-0"}, {Role: topology.Query, Node: "query-1"}} {
+		require.ErrorContains(t, call(claim, "store-0", "leader"), "has shown the certificate of")
+	}
+
+	joined.Stop(harness.Patience)
+	harness.Start(t, open(late, "--insecure")...)
+	harness.Eventually(t, func() error { return lateClient.Get("/-/healthy").Err() })
 }
 
 func TestNodesOfOtherClustersAreRefused(t *testing.T) {

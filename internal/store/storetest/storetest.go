@@ -69,7 +69,8 @@ func (c *Cluster) start(t *testing.T, name string, l net.Listener) *Store {
 
 // Identity is that of a node of this cluster.
 func (c *Cluster) Identity(name string) transport.Identity {
-	return transport.Identity{Cluster: c.Layout.Cluster, Node: name}
+	node, _ := c.Layout.Node(name)
+	return transport.Identity{Cluster: c.Layout.Cluster, Role: node.Role, Node: name}
 }
 
 // Peers returns a node's way to the stores. The caller must close it.
