@@ -50,6 +50,34 @@ func TestMemoFollowsEveryWrite(t *testing.T) {
 	require.Positive(t, c.shards[0].Memo.sheets.Bytes())
 }
 
+// Series live for five minutes each. The caches outlast their hiding, their return and their deletion.
+func TestCachesOutlastExpiry(t *testing.T) {
+	rng, c := rand.New(rand.NewPCG(7, 8)), newCluster(t, 1, 1)
+	db, epochs := c.shards[0].Samples, map[uint64]bool{}
+	for now := int64(0); now < 120*minute; now += minute {
+		for n := now / minute; n < now/minute+5; n++ {
+			c.loadFloats(labels.FromStrings("__name__", "x", "n", fmt.Sprint(n), "odd", fmt.Sprint(n%2)), []int64{now}, []float64{rng.Float64()})
+		}
+		db.Expire(now-rng.Int64N(60*minute), now-60*minute)
+		db.Cut(samples.Checkpoint{})
+		require.NoError(t, db.Flush())
+		view := db.View()
+		epochs[view.Generation().Epoch] = true
+		view.Close()
+
+		end := (now - rng.Int64N(70*minute)) / (20 * minute) * (20 * minute)
+		for _, text := range []string{"x", "sum by (odd) (rate(x[9m]))", "max by (n) (x)", "timestamp(x)"} {
+			f := c.fragmentOf(t, suite.Query{Text: text, Start: end - minute, End: end, Step: minute})
+			got, err := Fragment(t.Context(), f, c.shards, nil)
+			require.NoError(t, err)
+			want, err := Fragment(t.Context(), f, []Shard{{Samples: db, Selections: NewSelections(0)}}, nil)
+			require.NoError(t, err)
+			require.ElementsMatch(t, describePartial(t, f, want), describePartial(t, f, got), "%s at %d", text, now)
+		}
+	}
+	require.Less(t, len(epochs), 10, "a series was forgotten in each of 60 minutes")
+}
+
 func (c *cluster) fragmentOf(t *testing.T, q suite.Query) *plan.Fragment {
 	_, err := c.Query(q)
 	require.NoError(t, err)
