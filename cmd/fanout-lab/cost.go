@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/alecthomas/kingpin/v2"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/cost"
@@ -90,7 +91,7 @@ func fanoutSubject(ctx context.Context, s *server, held contents) (cost.Subject,
 		return subject, err
 	}
 	defer os.RemoveAll(scratch)
-	requests, err := seed.Seeder{Dir: scratch, Fleet: held.fleet, Through: ledger.At(held.ledger.Spec.End)}.Weigh(ctx, dataset.Requests, s.shards)
+	requests, err := seed.Seeder{Dir: scratch, Fleet: held.fleet, Through: ledger.At(held.ledger.Spec.End)}.Weigh(ctx, s.shards, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"))
 	subject.Storage = fmt.Sprintf("%.2f bytes a sample of http_requests_total and %.2f of all families, index included",
 		float64(requests.Bytes)/float64(requests.Samples), float64(held.ledger.Bytes)/float64(held.ledger.Samples))
 	return subject, err

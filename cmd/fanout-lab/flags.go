@@ -17,20 +17,21 @@ type fleetFlags struct {
 	history, shortHistory time.Duration
 }
 
-func newFleetFlags(cmd *kingpin.CmdClause, history string) *fleetFlags {
+func newFleetFlags(cmd *kingpin.CmdClause, size string) *fleetFlags {
 	f := &fleetFlags{}
-	cmd.Flag("dataset", "The fleet's size: small has 80,000 series, medium a million, and standin 20 million.").Default("small").EnumVar(&f.spec.Size, dataset.Sizes...)
+	cmd.Flag("dataset", "The fleet: small has 80,000 series, medium a million, and standin 20 million. In kinds, each job has one kind of data.").Default(size).EnumVar(&f.spec.Size, dataset.Sizes...)
 	cmd.Flag("seed", "What the fleet is drawn from.").Default("1").Uint64Var(&f.spec.Seed)
-	cmd.Flag("history", "How far back the long families go.").Default(history).DurationVar(&f.history)
+	cmd.Flag("aged", "Give the fleet 31 days, so that retention is at work, and replace half of its targets each day.").BoolVar(&f.spec.Aged)
+	cmd.Flag("history", "How far back the long families go.").PlaceHolder("7d").DurationVar(&f.history)
 	cmd.Flag("short-history", "How far back shipment_events_total and app_metric_* go, within that.").Default("1h").DurationVar(&f.shortHistory)
 	return f
 }
 
 func (f *fleetFlags) fleet(end int64) (*dataset.Fleet, error) {
-	if min(f.history, f.shortHistory) < time.Second {
+	if f.history != 0 && f.history < time.Second || f.shortHistory < time.Second {
 		return nil, fmt.Errorf("--history and --short-history must be at least a second")
 	}
-	f.spec.End, f.spec.History, f.spec.ShortHistory = end, f.history.Milliseconds(), min(f.history, f.shortHistory).Milliseconds()
+	f.spec.End, f.spec.History, f.spec.ShortHistory = end, f.history.Milliseconds(), f.shortHistory.Milliseconds()
 	return dataset.New(f.spec)
 }
 

@@ -11,17 +11,18 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 	"github.com/dustin/go-humanize"
 
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/seed"
 	"github.com/fanoutdb/fanout/internal/topology"
 )
 
-var defaultStores = map[string]int{"small": 6, "medium": 30, "standin": 300}
+var defaultStores = map[string]int{dataset.Kinds: 6, "small": 6, "medium": 30, "standin": 300}
 
 func seedCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	dir := cmd.Flag("dir", "The folder to fill.").Required().String()
 	stores := cmd.Flag("stores", "The number of stores. By default 6, 30 or 300, by dataset.").Int()
-	flags := newFleetFlags(cmd, "7d")
+	flags := newFleetFlags(cmd, "small")
 	end := momentFlag(cmd, "end", "Where the history ends, if not now.")
 	late := cmd.Flag("late-region", "Leave out one region's last 20 minutes, for a sender that runs that late.").Bool()
 	topologyFile := cmd.Flag("topology", "Seed part of a cluster on several machines: DIR/NAME for each --store. Give every machine the same --end.").ExistingFile()

@@ -18,9 +18,9 @@ import (
 
 func writeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.HelpLong("It first catches up from where the history or the last run ended. If the folder was never seeded, " +
-		"--dataset, --seed and --history name a new fleet, whose history is written too.")
+		"--dataset, --seed and --history name a new fleet, whose history is written too. By default it has none.")
 	s := serverFlags(cmd)
-	flags := newFleetFlags(cmd, "1s")
+	flags := newFleetFlags(cmd, "small")
 	c := writer.Config{Logger: logger}
 	cmd.Flag("long-only", "Write only the families that have a week's history.").BoolVar(&c.LongOnly)
 	cmd.Flag("late-region", "Run one region's sender 20 minutes late.").BoolVar(&c.LateRegion)
@@ -65,6 +65,9 @@ func openOrBegin(dir string, flags *fleetFlags) (*ledger.Ledger, *dataset.Fleet,
 	l, fleet, err := ledger.Open(dir)
 	if !errors.Is(err, ledger.ErrMissing) {
 		return l, fleet, err
+	}
+	if flags.history == 0 && !flags.spec.Aged {
+		flags.history = time.Second
 	}
 	if fleet, err = flags.fleet(time.Now().UnixMilli()); err != nil {
 		return nil, nil, err

@@ -107,24 +107,28 @@ func FuzzBits(f *testing.F) {
 
 const day = 24 * 60 * 60 * 1000
 
-// eachDay yields a day of samples from each of the small fleet's series with the given name.
-func eachDay(tb testing.TB, name string, yield func(ts []int64, vs []float64)) {
+// eachDay yields a day of samples from each of the small fleet's series with the given name,
+// of the targets that push or of those that are scraped.
+func eachDay(tb testing.TB, name string, pushed bool, yield func(ts []int64, vs []float64)) {
 	const end = 20_000 * day
 	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 1, End: end})
 	require.NoError(tb, err)
 	for s := range fleet.Select(end-day, end, labels.MustNewMatcher(labels.MatchEqual, "__name__", name)) {
-		if ts, vs := s.Append(nil, nil, end-day, end-1); len(ts) > 0 {
+		if ts, vs := s.Append(nil, nil, end-day, end-1); len(ts) > 0 && s.Target.Pushes() == pushed {
 			yield(ts, vs)
 		}
 	}
 }
 
 func TestUntidyCountersAreSmall(t *testing.T) {
-	var bytes, samples int
-	eachDay(t, "http_requests_total", func(ts []int64, vs []float64) {
-		bytes, samples = bytes+len(chunk.Encode(nil, ts, vs)), samples+len(ts)
-	})
-	require.Less(t, float64(bytes)/float64(samples), 0.56)
+	for pushed, limit := range map[bool]float64{false: 0.56, true: 2.1} {
+		var bytes, samples int
+		eachDay(t, "http_requests_total", pushed, func(ts []int64, vs []float64) {
+			bytes, samples = bytes+len(chunk.Encode(nil, ts, vs)), samples+len(ts)
+		})
+		t.Logf("pushed: %v: %.3f bytes a sample", pushed, float64(bytes)/float64(samples))
+		require.Less(t, float64(bytes)/float64(samples), limit)
+	}
 }
 
 func BenchmarkChunks(b *testing.B) {
@@ -134,7 +138,7 @@ func BenchmarkChunks(b *testing.B) {
 	} {
 		var series []chunk.Series
 		var bytes, samples int
-		eachDay(b, name, func(ts []int64, vs []float64) {
+		eachDay(b, name, false, func(ts []int64, vs []float64) {
 			data := chunk.Encode(nil, ts, vs)
 			series = append(series, chunk.Series{T: ts, V: vs, Chunks: []chunk.Chunk{{Data: data}}})
 			bytes, samples = bytes+len(data), samples+len(ts)

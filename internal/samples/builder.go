@@ -4,35 +4,72 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/samples/index"
 )
 
-// A Builder writes a DB's folder directly, as compaction would leave it: one
-// block a day and one index segment. The files never change, so replicas may
-// share them by hard links.
+// A Builder writes a DB's folder directly, with the files that flushes and
+// compaction would have left. Those never change, so replicas may share them by
+// hard links.
 type Builder struct {
-	dir    string
-	index  index.Builder
-	spans  spans
-	blocks *blockWriter
-	key    []byte
+	dir   string
+	spans spans
+	next  ID
+
+	indexes     []index.Builder // one for each segment
+	segmentEnds []ID            // the first id after each segment but the last
+	blocks      []*blockWriter  // each takes the samples up to its entry in blockEnds
+	blockEnds   []int64
+
+	key []byte
 }
 
-// NewBuilder builds in dir, which must be empty or missing.
-func NewBuilder(dir string) (*Builder, error) {
+// NewBuilder builds in dir, which must be empty or missing. Without flushes, it
+// makes one block for each day and one index segment.
+func NewBuilder(dir string, flushes ...Flush) (*Builder, error) {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: remove it, or choose another folder", dir)
 	}
-	return &Builder{dir: dir, blocks: newBlockWriter(dir)}, os.MkdirAll(dir, 0o755)
+	b := &Builder{dir: dir, segmentEnds: segmentEnds(flushes), blockEnds: append(blockEnds(flushes), math.MaxInt64)}
+	b.indexes = make([]index.Builder, len(b.segmentEnds)+1)
+	for range b.blockEnds {
+		b.blocks = append(b.blocks, newBlockWriter(dir))
+	}
+	return b, os.MkdirAll(dir, 0o755)
 }
 
 // Add takes the whole of a series that has not been added before, and keeps
-// none of its arguments. Series that are queried together are read fastest if
-// they are added together.
+// none of its arguments. Series get their ids in the order that they are added.
 func (b *Builder) Add(ls labels.Labels, ts []int64, vs []float64) error {
+	return b.add(ls, ts, func(w *blockWriter, id ID, from, to int) { w.addFloats(id, ts[from:to], vs[from:to]) })
+}
+
+// AddHistograms is Add for a series of valid native histograms.
+func (b *Builder) AddHistograms(ls labels.Labels, ts []int64, hs []*histogram.Histogram) error {
+	var (
+		encoder writer
+		float   histogram.FloatHistogram
+	)
+	return b.add(ls, ts, func(w *blockWriter, id ID, from, to int) {
+		var all spill
+		for i := from; i < to; i++ {
+			if v := encoder.histogramValue(hs[i].ToFloat(&float)); v.histogram == nil {
+				all.ts, all.vs = append(all.ts, ts[i]), append(all.vs, v.float)
+			} else {
+				all.histograms = append(all.histograms, histogramSample{ts[i], slices.Clone(v.histogram)})
+			}
+		}
+		w.addFloats(id, all.ts, all.vs)
+		w.addHistograms(id, all.histograms)
+	})
+}
+
+// add creates a series, and calls write with each stretch of ts that belongs in one blockWriter.
+func (b *Builder) add(ls labels.Labels, ts []int64, write func(w *blockWriter, id ID, from, to int)) error {
 	if b.key = AppendKey(b.key[:0], ls); !index.ValidKey(b.key) {
 		return fmt.Errorf("series %s: %w", ls, ErrBadKey)
 	}
@@ -41,40 +78,63 @@ func (b *Builder) Add(ls labels.Labels, ts []int64, vs []float64) error {
 			return fmt.Errorf("series %s: the sample at %d follows the one at %d", ls, ts[i], ts[i-1])
 		}
 	}
-	id := ID(b.index.Len())
-	b.index.Add(id, b.key)
+	id := b.next
+	b.next++
+	segment, _ := slices.BinarySearch(b.segmentEnds, id+1)
+	b.indexes[segment].Add(id, b.key)
 	b.spans.create(id)
 	if len(ts) > 0 {
 		b.spans.include(id, b.spans.get(id), ts[0])
 		b.spans.include(id, b.spans.get(id), ts[len(ts)-1])
 	}
-	b.blocks.addFloats(id, ts, vs)
-	for _, d := range b.blocks.days {
-		if err := d.Err(); err != nil {
-			b.blocks.abort()
-			return err
+	for from := 0; from < len(ts); {
+		i, _ := slices.BinarySearch(b.blockEnds, ts[from])
+		to, found := slices.BinarySearch(ts, b.blockEnds[i])
+		if found {
+			to++
 		}
+		write(b.blocks[i], id, from, to)
+		for _, d := range b.blocks[i].days {
+			if err := d.Err(); err != nil {
+				b.abort()
+				return err
+			}
+		}
+		from = to
 	}
 	return nil
 }
 
+func (b *Builder) abort() {
+	for _, w := range b.blocks {
+		w.abort()
+	}
+}
+
 // Finish completes the folder as checkpoint c.
 func (b *Builder) Finish(c Checkpoint) error {
-	files := new(draft)
+	files, built := new(draft), new(layout)
 	defer files.close()
-	blocks, err := b.blocks.finish(files)
-	if err != nil {
-		return err
+	defer b.abort()
+	for _, w := range b.blocks {
+		blocks, err := w.finish(files)
+		if err != nil {
+			return err
+		}
+		built.blocks = append(built.blocks, blocks...)
 	}
-	segments, err := writeSegment(b.dir, &b.index, files)
-	if err != nil {
-		return err
+	for i := range b.indexes {
+		segments, err := writeSegment(b.dir, &b.indexes[i], files)
+		if err != nil {
+			return err
+		}
+		built.segments = append(built.segments, segments...)
 	}
 	spansPath := newPath(b.dir, spansSuffix)
 	if err := b.spans.write(spansPath); err != nil {
 		return err
 	}
 	files.paths = nil
-	_, err = newManifest(c, math.MinInt64, spansPath, &layout{segments: segments, blocks: blocks}).write(b.dir)
+	_, err := newManifest(c, math.MinInt64, spansPath, built).write(b.dir)
 	return err
 }

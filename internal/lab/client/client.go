@@ -48,13 +48,14 @@ type Query struct {
 	Text       string
 	Start, End int64
 	Step       int64 // zero for an instant query, whose Start and End are equal
-	// Lookup makes it a request for metadata, with Text as its selector: "series",
+	// Lookup makes it a request for metadata, with Text, if any, as its selector: "series",
 	// "labels" or "label/NAME/values".
 	Lookup string
 
-	NoStore bool // bypass every cache
-	Strong  bool // see every acknowledged write
-	Stats   bool // ask for Fanout's statistics
+	User    string // sent as X-Grafana-User, unless empty
+	NoStore bool   // bypass every cache
+	Strong  bool   // see every acknowledged write
+	Stats   bool   // ask for Fanout's statistics
 }
 
 // Instant returns the query that evaluates text at one time.
@@ -95,11 +96,17 @@ func (c *Client) Query(ctx context.Context, q Query) (*Reply, error) {
 	if q.Strong {
 		header.Set("X-Read-Consistency", "strong")
 	}
+	if q.User != "" {
+		header.Set("X-Grafana-User", q.User)
+	}
 	if q.Stats {
 		form.Set("stats", "all")
 	}
 	if q.Lookup != "" {
-		form = url.Values{"match[]": {q.Text}, "start": {seconds(q.Start)}, "end": {seconds(q.End)}}
+		form = url.Values{"start": {seconds(q.Start)}, "end": {seconds(q.End)}}
+		if q.Text != "" {
+			form.Set("match[]", q.Text)
+		}
 		return c.do(ctx, http.MethodGet, "/api/v1/"+q.Lookup+"?"+form.Encode(), header, nil)
 	}
 	return c.do(ctx, http.MethodPost, path, header, []byte(form.Encode()))

@@ -52,10 +52,18 @@ func (b *Batch) Add(pairs []labels.Label, ts []int64, vs []float64) {
 
 // AddHistogram appends a series of one native histogram.
 func (b *Batch) AddHistogram(pairs []labels.Label, t int64, h *histogram.Histogram) {
-	series := prompb.TimeSeries{Labels: prompb.FromLabels(labels.New(pairs...), nil), Histograms: []prompb.Histogram{prompb.FromIntHistogram(t, h)}}
+	b.AddHistograms(pairs, []int64{t}, []*histogram.Histogram{h})
+}
+
+// AddHistograms appends a series of native histograms.
+func (b *Batch) AddHistograms(pairs []labels.Label, ts []int64, hs []*histogram.Histogram) {
+	series := prompb.TimeSeries{Labels: prompb.FromLabels(labels.New(pairs...), nil)}
+	for i, t := range ts {
+		series.Histograms = append(series.Histograms, prompb.FromIntHistogram(t, hs[i]))
+	}
 	s, _ := series.Marshal() // it has no field that can fail
 	b.request = append(binary.AppendUvarint(append(b.request, tagSeries), uint64(len(s))), s...)
-	b.samples++
+	b.samples += len(ts)
 }
 
 func fieldSize(text string) int {

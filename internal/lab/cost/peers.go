@@ -71,7 +71,7 @@ func VictoriaMetrics(ctx context.Context, fleet *dataset.Fleet, out io.Writer) (
 func fill(ctx context.Context, s Subject, c *client.Client, process *launch.Process, out io.Writer) (samples int64, err error) {
 	spec := s.Fleet.Spec()
 	w := writer.New(writer.Config{
-		Fleet: s.Fleet, Client: c, From: ledger.Settled(ledger.Empty(s.Fleet)), Until: spec.End, LongOnly: true, Logger: slog.New(slog.DiscardHandler),
+		Fleet: s.Fleet, Client: c, From: ledger.Settled(ledger.Empty(s.Fleet)), Until: spec.End, LongOnly: true, FloatsOnly: true, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -119,7 +119,7 @@ func Prometheus(fleet *dataset.Fleet, out io.Writer) (Subject, error) {
 	defer bar.Close()
 	slot := 0
 	for s := range fleet.Select(math.MinInt64, end) {
-		if !s.Family.Long() {
+		if !s.Family.Long() || s.Native() {
 			continue
 		}
 		ts, vs = s.Append(ts[:0], vs[:0], math.MinInt64, end)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -44,11 +45,19 @@ func TestShape(t *testing.T) {
 	require.Equal(t, 80_000, live)
 
 	standin := newFleet(t, "standin")
-	perTarget := 0
-	for _, family := range Families {
-		perTarget += family.PerTarget()
+	var series, native, pushers int
+	for target := range standin.Targets(testEnd, testEnd) {
+		if !target.AliveAt(testEnd) {
+			continue
+		}
+		for _, family := range Families {
+			series += target.seriesIn(family)
+		}
+		if native += target.seriesIn(RPCs); target.Pushes() {
+			pushers++
+		}
 	}
-	require.Equal(t, 20_000_000, standin.Slots()*perTarget)
+	require.Equal(t, []int{20_000_000, 2_500, 750}, []int{series, native, pushers})
 	require.Len(t, standin.Jobs(), 600)
 	require.InEpsilon(t, 10, float64(standin.Jobs()[0].Targets)/float64(standin.Jobs()[9].Targets), 0.01)
 	for _, size := range Sizes {
@@ -85,7 +94,7 @@ func TestSelectAgreesWithLabels(t *testing.T) {
 func TestEveryWayOfReadingAgrees(t *testing.T) {
 	f, r := newFleet(t, "small"), rand.New(rand.NewPCG(1, 2))
 	for s := range f.Select(math.MinInt64, testEnd+day) {
-		if r.IntN(1000) != 0 {
+		if r.IntN(1000) != 0 && (s.Family != CPU || !s.Target.Pushes()) {
 			continue
 		}
 		ts, vs := s.Append(nil, nil, math.MinInt64, testEnd+day)
@@ -105,6 +114,9 @@ func TestTargetsAreUntidy(t *testing.T) {
 	f := newFleet(t, "medium")
 	var targets, replaced, scrapes, failed, restarts, exactTargets, wobbly float64
 	for s := range f.Select(testEnd-7*day, testEnd, named("container_cpu.*")) {
+		if s.Target.Pushes() {
+			continue
+		}
 		ts, vs := s.Append(nil, nil, testEnd-7*day, testEnd)
 		targets++
 		scrapes += float64(len(ts))
@@ -132,12 +144,97 @@ func TestTargetsAreUntidy(t *testing.T) {
 			wobbly++
 		}
 	}
-	slotDays := float64(7 * f.Slots())
+	slotDays := 7 * 0.97 * float64(f.Slots())
 	require.InEpsilon(t, 0.10, replaced/slotDays, 0.1)
 	require.InEpsilon(t, 1.0/3, restarts/slotDays, 0.1)
 	require.InEpsilon(t, 0.001, failed/scrapes, 0.1)
 	require.InDelta(t, 0.80, exactTargets/targets, 0.03)
 	require.InDelta(t, 0.05, wobbly/targets, 0.015)
+}
+
+func TestPushersKeepToNoGrid(t *testing.T) {
+	periods := map[int64]bool{}
+	for s := range newFleet(t, "small").Select(testEnd-7*day, testEnd, named("container_cpu.*")) {
+		ts, vs := s.Append(nil, nil, testEnd-7*day, testEnd)
+		if !s.Target.Pushes() || len(ts) < 2000 {
+			continue
+		}
+		require.False(t, slices.ContainsFunc(vs, math.IsNaN), "a pusher has a stale marker")
+		periods[s.Target.pushPeriod] = true
+		// The grid through the first and the last push is the one that fits best.
+		gap, farthest := float64(ts[len(ts)-1]-ts[0])/float64(len(ts)-1), 0.0
+		for i := 1; i < len(ts); i++ {
+			require.GreaterOrEqual(t, ts[i]-ts[i-1], int64(LeastGap))
+			farthest = max(farthest, math.Abs(float64(ts[i]-ts[0])-float64(i)*gap))
+		}
+		require.InEpsilon(t, s.Target.pushPeriod, gap, 0.01)
+		require.Greater(t, farthest, 2.0*maxJitter)
+	}
+	require.Equal(t, map[int64]bool{10_000: true, 30_000: true, 60_000: true}, periods)
+}
+
+func TestAnAgedFleet(t *testing.T) {
+	f, err := New(Spec{Size: "medium", Seed: 7, End: testEnd, Aged: true})
+	require.NoError(t, err)
+	require.EqualValues(t, testEnd-31*day, f.Start(Requests))
+	replaced := len(slices.Collect(f.Targets(math.MinInt64, testEnd))) - f.Slots()
+	require.InEpsilon(t, 0.5, float64(replaced)/float64(31*f.Slots()), 0.02)
+}
+
+func TestEachJobOfKindsHasOneKind(t *testing.T) {
+	f := newFleet(t, Kinds)
+	type kind struct {
+		series, live int
+		timing       timing
+	}
+	got := map[string]kind{}
+	for s := range f.Select(math.MinInt64, testEnd) {
+		k := got[s.Target.job.Name]
+		if k.series++; s.Target.AliveAt(testEnd) {
+			k.live++
+		}
+		got[s.Target.job.Name] = kind{k.series, k.live, max(k.timing, s.Target.timing)}
+	}
+	require.InEpsilon(t, 10_000, got["churned"].series, 0.1)
+	require.Equal(t, map[string]kind{
+		"regular": {4100, 4100, onTime}, "jittered": {2000, 2000, jittered}, "pushed": {2000, 2000, pushed},
+		"churned": {got["churned"].series, 2000, onTime}, "floats": {4000, 4000, onTime},
+		"classic": {1200, 1200, onTime}, "native": {200, 200, onTime}, "wide": {70_200, 70_200, onTime},
+	}, got)
+}
+
+func TestNativeHistograms(t *testing.T) {
+	var samples, buckets, stale, resets float64
+	for s := range newFleet(t, "small").Select(testEnd-2*day, testEnd, named("rpc_duration_seconds")) {
+		ts, hs := s.Histograms(testEnd-2*day, testEnd)
+		var before *histogram.FloatHistogram
+		for i, h := range hs {
+			if value.IsStaleNaN(h.Sum) {
+				stale++
+				continue
+			}
+			if err := h.Validate(); err != nil {
+				t.Fatal(s.Labels(), ts[i], err)
+			}
+			samples, buckets = samples+1, buckets+float64(len(h.PositiveBuckets))
+			now := h.ToFloat(nil)
+			if before != nil && now.DetectReset(before) {
+				resets++
+			}
+			if before = now; i%500 == 0 {
+				_, alone := s.Histograms(ts[i], ts[i])
+				require.Equal(t, hs[i:i+1], alone)
+				var least, most float64
+				for it := now.PositiveBucketIterator(); it.Next(); {
+					least, most = least+it.At().Count*it.At().Lower, most+it.At().Count*it.At().Upper
+				}
+				require.True(t, least <= h.Sum && h.Sum <= most, "the sum %v does not fit the buckets", h)
+			}
+		}
+	}
+	require.InDelta(t, 40, buckets/samples, 1)
+	require.InEpsilon(t, 0.001, stale/samples, 0.4)
+	require.True(t, 0 < resets && resets < 20, "%v resets", resets)
 }
 
 // Data that compressed better than a real fleet's would flatter every store.

@@ -20,8 +20,9 @@ const (
 	Memory                  // container_memory_working_set_bytes: 1
 	PodInfo                 // kube_pod_info: 1
 	Up                      // up: 1
+	RPCs                    // rpc_duration_seconds, a native histogram: 1, on one target in ten
 	Shipments               // shipment_events_total: 200
-	Apps                    // app_metric_0000 to app_metric_1999: 502
+	Apps                    // app_metric_0000 to app_metric_1999: 502, less the native histogram
 )
 
 const (
@@ -32,13 +33,13 @@ const (
 )
 
 // Families lists every family, the long ones first.
-var Families = []Family{Requests, Durations, CPU, Memory, PodInfo, Up, Shipments, Apps}
+var Families = []Family{Requests, Durations, CPU, Memory, PodInfo, Up, RPCs, Shipments, Apps}
 
 // Long reports whether the family has the long history.
 func (f Family) Long() bool { return f < Shipments }
 
-// PerTarget returns how many series of the family each target has.
-func (f Family) PerTarget() int { return [...]int{80, 14, 1, 1, 1, 1, 200, 502}[f] }
+// PerTarget returns how many series of the family a target has at most.
+func (f Family) PerTarget() int { return [...]int{80, 14, 1, 1, 1, 1, 1, 200, 502}[f] }
 
 func (f Family) names() []string { return metricNames[f] }
 
@@ -50,6 +51,7 @@ var (
 		Memory:    {"container_memory_working_set_bytes"},
 		PodInfo:   {"kube_pod_info"},
 		Up:        {"up"},
+		RPCs:      {"rpc_duration_seconds"},
 		Shipments: {"shipment_events_total"},
 		Apps:      names(appMetrics, func(i int) string { return fmt.Sprintf("app_metric_%04d", i) }),
 	}
@@ -86,12 +88,26 @@ type Series struct {
 // Series yields the target's series of one family.
 func (t *Target) Series(family Family) iter.Seq[Series] {
 	return func(yield func(Series) bool) {
-		for i := range family.PerTarget() {
-			if !yield(Series{t, family, uint16(i), uint16(t.metricOf(family, i))}) {
+		for i := range t.seriesIn(family) {
+			s := Series{t, family, uint16(i), uint16(t.metricOf(family, i))}
+			if t.job.exposes(s.Name()) && !yield(s) {
 				return
 			}
 		}
 	}
+}
+
+// seriesIn returns how many series of a family the target has, if its job exposes them.
+// A native histogram takes the place of an app series, so every target has as many in all.
+func (t *Target) seriesIn(family Family) int {
+	// One slot of each ten, and another one each time, so that all regions have some.
+	native := t.Slot%10 == t.Slot/10%10
+	switch {
+	case t.job.metrics != nil:
+	case family == RPCs && !native, family == Apps && native:
+		return family.PerTarget() - 1
+	}
+	return family.PerTarget()
 }
 
 // Labels returns the series' labels.

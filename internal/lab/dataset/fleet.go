@@ -1,5 +1,6 @@
 // Package dataset generates a synthetic fleet's metrics, as untidy as a real
-// fleet's: jittered and failed scrapes, restarts, and replaced instances.
+// fleet's: jittered and failed scrapes, pushes on no grid, restarts, and replaced
+// instances.
 //
 // A sample is a pure function of the size, the seed, the series and the time,
 // and costs the same wherever in time it lies. So the seeder, the live writer
@@ -18,8 +19,8 @@ import (
 const (
 	// Interval is the time between two scrapes of a target, in milliseconds.
 	Interval = 15_000
-	// LeastGap is the least time between two scrapes of a target.
-	LeastGap = Interval - 2*maxJitter
+	// LeastGap is the least time between two samples of a series: the period of the fastest pushers.
+	LeastGap = 10_000
 	// Regions is the number of values that the region label has.
 	Regions = len(regionNames)
 	// Clusters is the same for the cluster label.
@@ -39,8 +40,8 @@ var regionNames = [...]string{
 	"eu-south", "eu-west", "us-east", "us-north", "us-south", "us-west",
 }
 
-// Sizes lists the names that Spec.Size accepts, smallest first.
-var Sizes = []string{"small", "medium", "standin"}
+// Sizes lists the names that Spec.Size accepts.
+var Sizes = []string{"small", "medium", "standin", Kinds}
 
 var slotsBySize = map[string]int{"small": 100, "medium": 1_250, "standin": 25_000}
 
@@ -51,10 +52,13 @@ type Spec struct {
 	Seed uint64 `json:"seed"`
 	// End is where the seeded history ends.
 	End int64 `json:"end"`
-	// History is how long before End the long families begin: 7 days if zero.
+	// History is how long before End the long families begin: if zero, 7 days,
+	// or 31 in an aged fleet.
 	History int64 `json:"history,omitempty"`
 	// ShortHistory is the same for the other families: an hour if zero.
 	ShortHistory int64 `json:"shortHistory,omitempty"`
+	// Aged replaces half of the targets each day, and not a tenth.
+	Aged bool `json:"aged,omitempty"`
 }
 
 // A Job is a service: a set of targets that expose the same routes.
@@ -65,6 +69,15 @@ type Job struct {
 	team   string
 	routes [routesPerJob]string
 	key    uint64
+
+	timing             timing
+	replacedPer100Days int
+	metrics            []string // sorted; nil if the job exposes every metric
+}
+
+func (j *Job) exposes(metric string) bool {
+	_, listed := slices.BinarySearch(j.metrics, metric)
+	return listed || j.metrics == nil
 }
 
 // A Fleet is a fixed number of slots, each held by one target at a time. It is
@@ -81,44 +94,56 @@ type Fleet struct {
 
 // New returns the fleet that spec names.
 func New(spec Spec) (*Fleet, error) {
-	slots, ok := slotsBySize[spec.Size]
-	if !ok {
+	var jobs []Job
+	switch slots := slotsBySize[spec.Size]; {
+	case spec.Size == Kinds && spec.Aged:
+		return nil, fmt.Errorf("the dataset %s cannot be aged: it has a churned job instead", Kinds)
+	case spec.Size == Kinds:
+		jobs, spec.History = kindsJobs(), cmp.Or(spec.History, kindsHistory)
+	case slots == 0:
 		return nil, fmt.Errorf("unknown dataset %q: choose one of %v", spec.Size, Sizes)
+	case spec.Aged:
+		jobs, spec.History = services(slots, agedReplacedPer100Days), cmp.Or(spec.History, 31*24*hour)
+	default:
+		jobs, spec.History = services(slots, replacedPer100Days), cmp.Or(spec.History, 7*24*hour)
 	}
-	spec.History = cmp.Or(spec.History, 7*24*hour)
-	spec.ShortHistory = cmp.Or(spec.ShortHistory, min(hour, spec.History))
+	spec.ShortHistory = min(cmp.Or(spec.ShortHistory, hour), spec.History)
 	f := &Fleet{spec: spec, key: hash(spec.Seed, 0)}
 	f.tables = &eventTables{seed: f.key}
-	f.placeJobs(slots)
+	f.placeJobs(jobs)
 	f.appFirst = []int{0}
-	for m, n := range zipf(appMetrics, slots*Apps.PerTarget()) {
+	for m, n := range zipf(appMetrics, f.Slots()*Apps.PerTarget()) {
 		f.appFirst = append(f.appFirst, f.appFirst[m]+n)
 	}
 	return f, nil
 }
 
-// placeJobs deals the slots to as many jobs as leaves the smallest big enough.
-func (f *Fleet) placeJobs(slots int) {
+// services deals the slots to as many jobs as leaves the smallest big enough.
+func services(slots, replacedPer100Days int) (jobs []Job) {
 	sizes := zipf(maxJobs, slots)
 	for sizes[len(sizes)-1] < minJobTargets {
 		sizes = zipf(len(sizes)-1, slots)
 	}
-	f.jobs = make([]Job, len(sizes))
 	for i, n := range sizes {
+		jobs = append(jobs, Job{Name: fmt.Sprintf("service-%03d", i), Targets: n, replacedPer100Days: replacedPer100Days})
+	}
+	return jobs
+}
+
+// placeJobs gives each job its slots, and draws what it is like.
+func (f *Fleet) placeJobs(jobs []Job) {
+	f.jobs = jobs
+	for i := range f.jobs {
 		job := &f.jobs[i]
-		*job = Job{
-			Name:      fmt.Sprintf("service-%03d", i),
-			Namespace: fmt.Sprintf("namespace-%02d", i%namespaces),
-			Targets:   n,
-			key:       hash(f.key^saltJob, int64(i)),
-		}
+		job.Namespace, job.key = fmt.Sprintf("namespace-%02d", i%namespaces), hash(f.key^saltJob, int64(i))
+		job.metrics = slices.Sorted(slices.Values(job.metrics))
 		job.team = fmt.Sprintf("team-%02d", job.key%teams)
 		for r := range job.routes {
 			// One route from each part of the pool, so that no two are the same.
 			const choices = len(routeNames) / routesPerJob
 			job.routes[r] = routeNames[r*choices+int(hash(job.key, int64(r))%uint64(choices))]
 		}
-		f.jobOfSlot = append(f.jobOfSlot, slices.Repeat([]*Job{job}, n)...)
+		f.jobOfSlot = append(f.jobOfSlot, slices.Repeat([]*Job{job}, job.Targets)...)
 	}
 }
 

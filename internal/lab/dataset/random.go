@@ -15,6 +15,7 @@ const (
 	saltScrape
 	saltSeries
 	saltNoise
+	saltBucket
 )
 
 // hash is the n-th output of a SplitMix64 generator that starts at key.

@@ -26,18 +26,18 @@ func newSelector(f *Fleet, maxt int64, matchers []*labels.Matcher) *selector {
 			sel.onOwn = append(sel.onOwn, m)
 		}
 	}
-	nameMatches := func(name string) bool {
-		return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
-			return m.Name == nameLabel && !m.Matches(name)
-		})
-	}
+	selected := func(name string) bool { return nameMatches(matchers, name) }
 	for _, family := range Families {
-		if f.Start(family) <= maxt && slices.ContainsFunc(family.names(), nameMatches) {
+		if f.Start(family) <= maxt && slices.ContainsFunc(family.names(), selected) {
 			sel.families = append(sel.families, family)
 			sel.start = min(sel.start, f.Start(family))
 		}
 	}
 	return sel
+}
+
+func nameMatches(matchers []*labels.Matcher, name string) bool {
+	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == nameLabel && !m.Matches(name) })
 }
 
 func (sel *selector) from(targets iter.Seq[*Target]) iter.Seq[Series] {

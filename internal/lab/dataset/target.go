@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	maxJitter = 500 // milliseconds, either way
+	restartsPer100Days     = 33
+	replacedPer100Days     = 10
+	agedReplacedPer100Days = 50
 
-	failuresPer100k     = 100
-	restartsPer100Days  = 33
-	replacedPer100Days  = 10
-	farthestScrapeAhead = 366 * scrapesPerDay // past End; it makes an open-ended window finite
+	// forever is a number of scrapes that no window reaches, before or after the epoch.
+	forever = 1 << 31
 )
 
 // Scrapes are numbered from the Unix epoch: scrape k of every target is due in
@@ -32,6 +32,9 @@ func (o occasion) on(day int64) (k int64, happens bool) {
 }
 
 func (o occasion) atOrBefore(k int64) int64 {
+	if o.per100Days == 0 {
+		return -forever
+	}
 	for day := floorDiv(k, scrapesPerDay); ; day-- {
 		if at, ok := o.on(day); ok && at <= k {
 			return at
@@ -40,21 +43,15 @@ func (o occasion) atOrBefore(k int64) int64 {
 }
 
 func (o occasion) after(k int64) int64 {
+	if o.per100Days == 0 {
+		return forever
+	}
 	for day := floorDiv(k, scrapesPerDay); ; day++ {
 		if at, ok := o.on(day); ok && at > k {
 			return at
 		}
 	}
 }
-
-// punctuality is how well a target's scrapes keep to their offset.
-type punctuality uint8
-
-const (
-	exact         punctuality = iota
-	sometimesLate             // one scrape in 25, by up to 50 ms
-	neverExact                // every scrape, by up to maxJitter
-)
 
 var targetLabelNames = [...]string{"cluster", "instance", "job", "namespace", "region"}
 
@@ -75,21 +72,24 @@ type Target struct {
 	slotKey     uint64 // draws what a successor inherits, such as its share of traffic
 	key         uint64
 	born, ended int64 // scrapes; the one at ended leaves only stale markers
-	offset      int64 // milliseconds into each Interval
-	punctuality punctuality
 	restarts    occasion
+
+	timing     timing
+	offset     int64     // milliseconds into each Interval, or into a pusher's first
+	pushPeriod int64     // milliseconds
+	pushDelays [2]stream // their events are the milliseconds that pushes take
 }
 
 // TargetsIn yields, oldest first, the targets that hold one slot at some time
 // in [mint, maxt].
 func (f *Fleet) TargetsIn(slot int, mint, maxt int64) iter.Seq[*Target] {
 	return func(yield func(*Target) bool) {
-		first, last := f.scrapesAround(mint, maxt)
+		first, last := scrapesAround(f.clamp(mint, maxt))
 		if first > last {
 			return
 		}
 		slotKey := hash(f.key^saltSlot, int64(slot))
-		replacements := occasion{slotKey ^ saltReplacement, replacedPer100Days}
+		replacements := occasion{slotKey ^ saltReplacement, f.jobOfSlot[slot].replacedPer100Days}
 		for born := replacements.atOrBefore(first - 1); born <= last; {
 			t := f.newTarget(slot, slotKey, born, replacements.after(born))
 			if !yield(t) {
@@ -100,16 +100,6 @@ func (f *Fleet) TargetsIn(slot int, mint, maxt int64) iter.Seq[*Target] {
 	}
 }
 
-// scrapesAround returns a range that holds every scrape in [mint, maxt].
-func (f *Fleet) scrapesAround(mint, maxt int64) (first, last int64) {
-	mint = max(mint, f.spec.End-max(f.spec.History, f.spec.ShortHistory))
-	maxt = min(maxt, f.spec.End+farthestScrapeAhead*Interval)
-	if mint > maxt {
-		return 0, -1
-	}
-	return floorDiv(mint-maxJitter, Interval), floorDiv(maxt+maxJitter, Interval)
-}
-
 func (f *Fleet) newTarget(slot int, slotKey uint64, born, ended int64) *Target {
 	t := &Target{
 		Slot: slot, Region: RegionOf(slot),
@@ -117,13 +107,8 @@ func (f *Fleet) newTarget(slot int, slotKey uint64, born, ended int64) *Target {
 		slotKey: slotKey, key: hash(slotKey, born),
 		born: born, ended: ended,
 	}
-	t.offset = int64(below(t.key, Interval))
 	t.restarts = occasion{t.key ^ saltRestart, restartsPer100Days}
-	if percent := below(t.key>>32, 100); percent >= 95 {
-		t.punctuality = neverExact
-	} else if percent >= 80 {
-		t.punctuality = sometimesLate
-	}
+	t.chooseTiming()
 	// A slot has at most one birth a day, so the day makes the address unique.
 	instance := "10." + strconv.Itoa(slot/250) + "." + strconv.Itoa(slot%250) + ".1:" + strconv.Itoa(t.birthday())
 	values := [...]string{clusterNames[slot%Clusters], instance, t.job.Name, t.job.Namespace, regionNames[t.Region]}
@@ -137,46 +122,6 @@ func (f *Fleet) newTarget(slot int, slotKey uint64, born, ended int64) *Target {
 func RegionOf(slot int) int { return slot % Regions }
 
 func (t *Target) birthday() int { return int(uint16(floorDiv(t.born, scrapesPerDay))) }
-
-// Scraped reports whether the target has a scrape in [mint, maxt].
-func (t *Target) Scraped(mint, maxt int64) bool {
-	first, last := t.scrapesIn(mint, maxt)
-	return first <= last
-}
-
-// scrapesIn returns exactly the target's scrapes in [mint, maxt].
-func (t *Target) scrapesIn(mint, maxt int64) (first, last int64) {
-	first, last = t.fleet.scrapesAround(mint, maxt)
-	first, last = max(first, t.born), min(last, t.ended)
-	for first <= last && t.timeOf(first) < mint {
-		first++
-	}
-	for first <= last && t.timeOf(last) > maxt {
-		last--
-	}
-	return first, last
-}
-
-func (t *Target) timeOf(k int64) int64 {
-	return k*Interval + t.offset + t.punctuality.jitter(t.luck(k))
-}
-
-// luck decides whether scrape k fails, by its low half, and its jitter.
-func (t *Target) luck(k int64) uint64 { return hash(t.key^saltScrape, k) }
-
-func fails(luck uint64) bool { return below(luck, 100_000) < failuresPer100k }
-
-func (p punctuality) jitter(luck uint64) int64 {
-	switch p {
-	case neverExact:
-		return int64(below(luck>>32, 2*maxJitter+1) - maxJitter)
-	case sometimesLate:
-		if late := below(luck>>32, 25*50); late < 50 {
-			return int64(late + 1)
-		}
-	}
-	return 0
-}
 
 // runningSince returns the scrape at which the counters were last zero.
 func (t *Target) runningSince(k int64) int64 { return max(t.born, t.restarts.atOrBefore(k)) }

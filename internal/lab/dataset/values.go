@@ -10,22 +10,26 @@ import (
 var staleMarker = math.Float64frombits(value.StaleNaN)
 
 // Append adds the series' samples in [mint, maxt], stale markers included, to
-// ts and vs, which must be equally long.
+// ts and vs, which must be equally long. Of a native histogram it gives the sum.
 func (s Series) Append(ts []int64, vs []float64, mint, maxt int64) ([]int64, []float64) {
+	return s.appendColumn(ts, vs, mint, maxt, s.fill)
+}
+
+// appendColumn is Append with the values that fill gives.
+func (s Series) appendColumn(ts []int64, vs []float64, mint, maxt int64, fill func(run)) ([]int64, []float64) {
 	t := s.Target
-	first, last := t.scrapesIn(max(mint, t.fleet.Start(s.Family)), maxt)
+	first, last := t.samplesIn(max(mint, t.fleet.Start(s.Family)), maxt)
 	if first > last {
 		return ts, vs
 	}
 	had, n := len(ts), int(last-first+1)
 	ts, vs = slices.Grow(ts, n)[:had+n], slices.Grow(vs, n)[:had+n]
 	times, values := ts[had:], vs[had:]
-	clear(values)
-	for k := first; k <= last; {
-		next := min(t.restarts.after(k), last+1)
-		s.fill(values[k-first:next-first], k, t.runningSince(k))
-		k = next
+	if t.Pushes() {
+		t.fillPushes(times, values, first, fill)
+		return ts, vs
 	}
+	t.fillScrapes(values, first, fill)
 	onFailure := staleMarker
 	if s.Family == Up {
 		onFailure = 0
@@ -33,7 +37,7 @@ func (s Series) Append(ts []int64, vs []float64, mint, maxt int64) ([]int64, []f
 	for i := range times {
 		k := first + int64(i)
 		luck := t.luck(k)
-		times[i] = k*Interval + t.offset + t.punctuality.jitter(luck)
+		times[i] = k*Interval + t.offset + t.timing.jitter(luck)
 		if fails(luck) {
 			values[i] = onFailure
 		}
@@ -44,6 +48,30 @@ func (s Series) Append(ts []int64, vs []float64, mint, maxt int64) ([]int64, []f
 	return ts, vs
 }
 
+// fillScrapes sets the values of the scrapes from first on, one run at a time.
+func (t *Target) fillScrapes(values []float64, first int64, fill func(run)) {
+	clear(values)
+	for k, end := first, first+int64(len(values)); k < end; {
+		next := min(t.restarts.after(k), end)
+		fill(run{t, values[k-first : next-first], k, t.runningSince(k)})
+		k = next
+	}
+}
+
+// fillPushes sets the pushes from first on. Each carries the value that a scrape
+// would have seen in the same Interval.
+func (t *Target) fillPushes(times []int64, values []float64, first int64, fill func(run)) {
+	for i := range times {
+		times[i] = t.timeOf(first + int64(i))
+	}
+	from, to := floorDiv(times[0], Interval), floorDiv(times[len(times)-1], Interval)
+	scraped := make([]float64, to-from+1)
+	t.fillScrapes(scraped, from, fill)
+	for i, at := range times {
+		values[i] = scraped[floorDiv(at, Interval)-from]
+	}
+}
+
 // A run is a stretch of one series' scrapes with no restart inside it.
 type run struct {
 	target   *Target
@@ -51,8 +79,7 @@ type run struct {
 	k, since int64
 }
 
-func (s Series) fill(dst []float64, k, since int64) {
-	r := run{s.Target, dst, k, since}
+func (s Series) fill(r run) {
 	number := int64(s.Family)<<16 | int64(s.index)
 	// What a series is like goes with its slot, and what happens to it with its target.
 	traits, key := hash(s.Target.slotKey^saltSeries, number), hash(s.Target.key^saltSeries, number)
@@ -67,6 +94,8 @@ func (s Series) fill(dst []float64, k, since int64) {
 		r.memoryBytes(traits, key)
 	case PodInfo, Up:
 		r.constant(1)
+	case RPCs:
+		r.observedSeconds()
 	case Shipments:
 		r.count(classFor(below(traits>>32, len(statuses)), traits), key, 1)
 	case Apps:

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -35,20 +36,52 @@ const (
 var combiners = map[parser.ItemType]func(a, b float64) float64{
 	parser.SUM:   func(a, b float64) float64 { return a + b },
 	parser.COUNT: func(a, b float64) float64 { return a + b },
-	parser.MIN:   math.Min,
-	parser.MAX:   math.Max,
+	parser.MIN:   ignoringNaN(math.Min),
+	parser.MAX:   ignoringNaN(math.Max),
 }
 
-// local reports whether no result series of expr depends on two targets.
+// ignoringNaN returns a combiner that gives NaN only if both values are, as PromQL's min and max do.
+func ignoringNaN(combine func(a, b float64) float64) func(a, b float64) float64 {
+	return func(a, b float64) float64 {
+		switch {
+		case math.IsNaN(a):
+			return b
+		case math.IsNaN(b):
+			return a
+		}
+		return combine(a, b)
+	}
+}
+
+// acrossSeries has the functions of which one result series may depend on two targets.
+var acrossSeries = []string{
+	"absent", "absent_over_time", "histogram_fraction", "histogram_quantile", "histogram_quantiles", "info", "scalar", "vector",
+}
+
+// local reports whether expr gives floats, and no series of them depends on two targets.
 func local(expr parser.Expr) bool {
 	switch e := expr.(type) {
-	case *parser.VectorSelector, *parser.MatrixSelector, *parser.NumberLiteral:
+	case *parser.NumberLiteral, *parser.StringLiteral:
 		return true
+	case *parser.VectorSelector:
+		return !dataset.SelectsNative(e.LabelMatchers)
+	case *parser.MatrixSelector:
+		return local(e.VectorSelector)
+	case *parser.SubqueryExpr:
+		return local(e.Expr)
 	case *parser.ParenExpr:
 		return local(e.Expr)
+	case *parser.UnaryExpr:
+		return local(e.Expr)
 	case *parser.Call:
-		overRange := slices.Contains(e.Func.ArgTypes, parser.ValueTypeMatrix) && e.Func.Name != "absent_over_time"
-		return overRange && !slices.ContainsFunc(e.Args, func(arg parser.Expr) bool { return !local(arg) })
+		// A function without arguments, such as hour(), gives one series that is of no target.
+		if len(e.Args) == 0 || slices.Contains(acrossSeries, e.Func.Name) {
+			return e.Type() == parser.ValueTypeScalar && len(e.Args) == 0
+		}
+		if strings.HasPrefix(e.Func.Name, "label_") && strings.Contains(e.Args[1].String(), "instance") {
+			return false
+		}
+		return !slices.ContainsFunc(e.Args, func(arg parser.Expr) bool { return !local(arg) })
 	case *parser.BinaryExpr:
 		m := e.VectorMatching
 		return (m == nil || m.On == slices.Contains(m.MatchingLabels, "instance")) && local(e.LHS) && local(e.RHS)

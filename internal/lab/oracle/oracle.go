@@ -25,8 +25,8 @@ import (
 const lookback = 5 * time.Minute
 
 var (
-	promParser = parser.NewParser(parser.Options{})
-	// engine has the Prometheus server's default options, but wider limits.
+	promParser = parser.NewParser(parser.Options{EnableExperimentalFunctions: true, EnableBinopFillModifiers: true})
+	// engine has the Prometheus server's default options, but wider limits and all of PromQL.
 	engine = promql.NewEngine(promql.EngineOpts{
 		Parser:                   promParser,
 		MaxSamples:               200_000_000,
@@ -111,12 +111,26 @@ func (o *Oracle) Points(q client.Query) (int64, error) {
 	return s.live * int64(q.Steps()), nil
 }
 
+// effort returns about what it costs the engine to answer a query, in points of
+// a float series and a window of five minutes.
+func (o *Oracle) effort(q client.Query) (int64, error) {
+	s, err := o.survey(client.Instant(q.Text, q.End))
+	if err != nil {
+		return 0, err
+	}
+	const floatsPerHistogram = 20
+	mint, maxt := s.window(q.End, q.End)
+	windows := 1 + (maxt-mint)/time.Hour.Milliseconds() // the engine reads a sample much faster than it makes a point
+	return (s.live + floatsPerHistogram*s.native) * int64(q.Steps()) * windows, nil
+}
+
 // A survey is what a query reads.
 type survey struct {
 	expr    parser.Expr
 	targets []*dataset.Target // by region
 	lanes   [ledger.Lanes]bool
 	live    int64 // series, at the query's end
+	native  int64 // of those, the native histograms
 }
 
 func (o *Oracle) survey(q client.Query) (*survey, error) {
@@ -136,7 +150,9 @@ func (o *Oracle) survey(q client.Query) (*survey, error) {
 			selected[series.Target] = true
 			s.lanes[ledger.LaneOf(series.Target.Region, series.Family)] = true
 			if series.Target.AliveAt(q.End) {
-				s.live++
+				if s.live++; series.Native() {
+					s.native++
+				}
 			}
 		}
 	}

@@ -43,10 +43,7 @@ func lastHour(text string) client.Query {
 func serve(t *testing.T, o *Oracle, q client.Query, through func(dataset.Series) int64) *client.Answer {
 	answer, err := Evaluate(t.Context(), func(mint, maxt int64, matchers []*labels.Matcher) (all []storage.Series) {
 		for s := range o.fleet.Select(mint, maxt, matchers...) {
-			last := min(maxt, through(s))
-			all = append(all, newSeries(s.Labels(), func(ts []int64, vs []float64) ([]int64, []float64) {
-				return s.Append(ts, vs, mint, last)
-			}))
+			all = append(all, generate(s, mint, min(maxt, through(s))))
 		}
 		return all
 	}, q)
@@ -63,8 +60,15 @@ func TestBatchesGiveTheEnginesAnswer(t *testing.T) {
 		`count by (__name__) ({__name__=~"up|app_metric_000."})`,
 		`avg(rate(http_request_duration_seconds_sum[5m]) / rate(http_request_duration_seconds_count[5m]) > 0)`,
 		`scalar(sum(up @ end())) * 2`,
-		`histogram_quantile(2, sum by (le) (rate(http_request_duration_seconds_bucket[5m])))`, // with a warning
+		`histogram_quantile(2, sum by (le) (rate(http_request_duration_seconds_bucket[5m])))`,            // with a warning
+		`max(rate(http_requests_total{status="500"}[1m]) / rate(http_requests_total{status="500"}[2m]))`, // some are NaN
+		`sum by (class) (label_replace(-clamp_min(up, time()), "class", "$1", "region", "(..).*"))`,
+		`sum(max_over_time(rate(container_cpu_usage_seconds_total[5m])[20m:1m]))`,
 		// These would go wrong in batches.
+		`histogram_quantile(0.9, sum(rate(rpc_duration_seconds[5m])))`,
+		`sum by (region) (rate(rpc_duration_seconds[5m]))`,
+		`sum(up or hour())`,
+		`count(label_replace(kube_pod_info{job="service-001"}, "instance", "x", "", "") and on (instance) label_replace(up{cluster="eu-west-1", job="service-000"}, "instance", "x", "", ""))`,
 		`max_over_time(sum(up)[7m:1m])`,
 		`sum(up and on (region) (container_memory_working_set_bytes > 2.5e9))`,
 		`count(count by (job) (up))`,

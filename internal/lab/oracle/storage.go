@@ -56,12 +56,20 @@ func (*seriesSet) Warnings() annotations.Annotations { return nil }
 func (o *Oracle) generated(targets []*dataset.Target, through ledger.Frontier) Source {
 	return func(mint, maxt int64, matchers []*labels.Matcher) (all []storage.Series) {
 		for s := range o.fleet.SelectFrom(targets, maxt, matchers...) {
-			all = append(all, newSeries(s.Labels(), func(ts []int64, vs []float64) ([]int64, []float64) {
-				return s.Append(ts, vs, mint, min(maxt, through.Of(s)))
-			}))
+			all = append(all, generate(s, mint, min(maxt, through.Of(s))))
 		}
 		return all
 	}
+}
+
+func generate(s dataset.Series, mint, maxt int64) storage.Series {
+	if !s.Native() {
+		return newSeries(s.Labels(), func(ts []int64, vs []float64) ([]int64, []float64) { return s.Append(ts, vs, mint, maxt) })
+	}
+	return &storage.SeriesEntry{Lset: s.Labels(), SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
+		ts, hs := s.Histograms(mint, maxt)
+		return &iterator{ts: ts, hs: hs, i: -1}
+	}}
 }
 
 func newSeries(lset labels.Labels, appendSamples func([]int64, []float64) ([]int64, []float64)) storage.Series {
@@ -71,7 +79,7 @@ func newSeries(lset labels.Labels, appendSamples func([]int64, []float64) ([]int
 			it = &iterator{}
 		}
 		it.ts, it.vs = appendSamples(it.ts[:0], it.vs[:0])
-		it.i = -1
+		it.hs, it.i = nil, -1
 		return it
 	}}
 }
@@ -79,6 +87,7 @@ func newSeries(lset labels.Labels, appendSamples func([]int64, []float64) ([]int
 type iterator struct {
 	ts []int64
 	vs []float64
+	hs []*histogram.Histogram // in place of vs, unless nil
 	i  int
 }
 
@@ -99,6 +108,9 @@ func (it *iterator) moveTo(i int) chunkenc.ValueType {
 	if it.i = i; i >= len(it.ts) {
 		return chunkenc.ValNone
 	}
+	if it.hs != nil {
+		return chunkenc.ValHistogram
+	}
 	return chunkenc.ValFloat
 }
 
@@ -107,10 +119,10 @@ func (it *iterator) AtT() int64           { return it.ts[it.i] }
 func (*iterator) AtST() int64             { return 0 }
 func (*iterator) Err() error              { return nil }
 
-func (*iterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) {
-	panic("the dataset has no native histograms")
+func (it *iterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) {
+	return it.ts[it.i], it.hs[it.i].Copy()
 }
 
-func (*iterator) AtFloatHistogram(*histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
-	panic("the dataset has no native histograms")
+func (it *iterator) AtFloatHistogram(reuse *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	return it.ts[it.i], it.hs[it.i].ToFloat(reuse)
 }

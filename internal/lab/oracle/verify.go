@@ -83,16 +83,19 @@ func (o *Oracle) Verify(ctx context.Context, q client.Query, answer *client.Answ
 	return tally, nil
 }
 
+// readsItsRange matches the queries whose values change with their start and end.
+var readsItsRange = regexp.MustCompile(`\b(start|end|range)\(\)`)
+
 // VerifyPart is Verify for at most about so many points. Of a larger query it
 // checks the last steps, where caches and writes meet, and a random stretch.
 func (o *Oracle) VerifyPart(ctx context.Context, q client.Query, answer *client.Answer, seen ledger.Progress, points int64) (Tally, error) {
-	all, err := o.Points(q)
+	all, err := o.effort(q)
 	if err != nil {
 		return Tally{}, err
 	}
 	const leastSteps = 4 // past the late region's last sample
 	steps := max(leastSteps, int(int64(q.Steps())*points/max(all, 1)/2))
-	if 2*steps >= q.Steps() {
+	if 2*steps >= q.Steps() || readsItsRange.MatchString(q.Text) {
 		return o.Verify(ctx, q, answer, seen)
 	}
 	if _, err := tabulate(q, answer); err != nil {

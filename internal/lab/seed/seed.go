@@ -1,6 +1,10 @@
 // Package seed gives a new cluster a fleet's history, by building each shard's
 // files directly instead of sending the samples through Raft.
 //
+// The files are those of a store that had taken the samples live: series are
+// numbered as their targets arrived, and blocks and index segments are merged as
+// far as compaction would have merged them.
+//
 // A shard's files depend only on the fleet, the frontier and the number of
 // shards. So its replicas can be links to one copy, or be built on three
 // machines, and agree on every series' id either way.
@@ -16,7 +20,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"sync"
 
@@ -152,23 +155,22 @@ func (s Seeder) effort(one dataset.Series) int64 {
 	return max(0, s.Through.Of(one)-s.Fleet.Start(one.Family)) / dataset.Interval
 }
 
-// deal returns the series of each wanted shard, in the order of their targets.
-func (s Seeder) deal(shards int, wanted topology.ShardSet) [][]dataset.Series {
-	end := slices.Max(s.Through[:])
-	targets := slices.Collect(s.Fleet.Targets(math.MinInt64, end))
+// deal returns each wanted shard's series that match, in the order of their arrival.
+func (s Seeder) deal(shards int, wanted topology.ShardSet, matchers ...*labels.Matcher) [][]dataset.Series {
+	end, targets := s.end(), s.arrivals()
 	hands := make([][][]dataset.Series, runtime.GOMAXPROCS(0))
 	var wg sync.WaitGroup
 	for i := range hands {
 		hands[i] = make([][]dataset.Series, shards)
 		wg.Go(func() {
 			var pairs []labels.Label
-			for one := range s.Fleet.SelectFrom(targets[i*len(targets)/len(hands):(i+1)*len(targets)/len(hands)], end) {
+			for one := range s.Fleet.SelectFrom(targets[i*len(targets)/len(hands):(i+1)*len(targets)/len(hands)], end, matchers...) {
 				pairs = one.AppendLabels(pairs[:0])
 				var h topology.Hash
 				for _, l := range pairs {
 					h.Add(l.Name, l.Value)
 				}
-				if id := h.Shard(shards); wanted.Has(id) && one.Target.Scraped(s.Fleet.Start(one.Family), s.Through.Of(one)) {
+				if id := h.Shard(shards); wanted.Has(id) && one.Target.Sampled(s.Fleet.Start(one.Family), s.Through.Of(one)) {
 					hands[i][id] = append(hands[i][id], one)
 				}
 			}
@@ -185,19 +187,25 @@ func (s Seeder) deal(shards int, wanted topology.ShardSet) [][]dataset.Series {
 }
 
 func (s Seeder) buildShard(ctx context.Context, dir string, series []dataset.Series, bar *progress.Bar) (size Size, err error) {
-	builder, err := samples.NewBuilder(dir)
+	builder, err := samples.NewBuilder(dir, s.flushes(series)...)
 	if err != nil {
 		return size, err
 	}
-	slices.SortStableFunc(series, func(a, b dataset.Series) int { return cmp.Compare(a.Name(), b.Name()) })
 	var ts []int64
 	var vs []float64
 	for _, one := range series {
-		ts, vs = one.Append(ts[:0], vs[:0], math.MinInt64, s.Through.Of(one))
-		if err := cmp.Or(ctx.Err(), builder.Add(one.Labels(), ts, vs)); err != nil {
+		if one.Native() {
+			times, histograms := one.Histograms(math.MinInt64, s.Through.Of(one))
+			size.Samples += int64(len(times))
+			err = builder.AddHistograms(one.Labels(), times, histograms)
+		} else {
+			ts, vs = one.Append(ts[:0], vs[:0], math.MinInt64, s.Through.Of(one))
+			size.Samples += int64(len(ts))
+			err = builder.Add(one.Labels(), ts, vs)
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return size, err
 		}
-		size.Samples += int64(len(ts))
 		bar.Add(s.effort(one))
 	}
 	if err := builder.Finish(shard.Founding); err != nil {
@@ -207,10 +215,10 @@ func (s Seeder) buildShard(ctx context.Context, dir string, series []dataset.Ser
 	return size, err
 }
 
-// Weigh builds one family's part of the first of a cluster's shards, index
-// included, and removes it again.
-func (s Seeder) Weigh(ctx context.Context, family dataset.Family, shards int) (Size, error) {
-	series := slices.DeleteFunc(s.deal(shards, topology.SetOf(0))[0], func(one dataset.Series) bool { return one.Family != family })
+// Weigh builds the first of a cluster's shards with only the series that match,
+// index included, and removes it again.
+func (s Seeder) Weigh(ctx context.Context, shards int, matchers ...*labels.Matcher) (Size, error) {
+	series := s.deal(shards, topology.SetOf(0), matchers...)[0]
 	size, err := s.buildShard(ctx, s.scratch(0), series, progress.New(io.Discard, "", 0))
 	return size, errors.Join(err, s.removeScratch())
 }

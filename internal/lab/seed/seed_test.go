@@ -76,6 +76,42 @@ func TestReplicasSeededApartAgreeOnIDs(t *testing.T) {
 	require.ErrorContains(t, err, "already holds a cluster")
 }
 
+// A live shard numbers series as they come, and a target sends all of its series
+// at once. Package samples holds the files' bytes to those of the write path.
+func TestSeriesAreNumberedAsTheyArrive(t *testing.T) {
+	const hour = 3_600_000
+	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 2, End: end, History: 14 * hour, ShortHistory: 60_000, Aged: true})
+	require.NoError(t, err)
+	s := Seeder{Dir: t.TempDir(), Fleet: fleet, Through: ledger.At(end), Progress: io.Discard}
+	_, err = s.Cluster(t.Context(), 3)
+	require.NoError(t, err)
+
+	targets, arrived := map[string]*dataset.Target{}, map[*dataset.Target]int64{}
+	for one := range fleet.Select(math.MinInt64, end) {
+		targets[one.Labels().String()] = one.Target
+		if one.Family == dataset.Up {
+			if ts, _ := one.Append(nil, nil, math.MinInt64, end); len(ts) > 0 {
+				arrived[one.Target] = ts[0]
+			}
+		}
+	}
+	var order []*dataset.Target
+	for _, series := range contents(t, filepath.Join(s.Dir, "store-0"), 0) {
+		order = append(order, targets[series])
+	}
+	order = slices.Compact(order)
+	require.Greater(t, len(arrived), fleet.Slots()+10, "some targets should be replaced")
+	require.Len(t, order, len(arrived), "each target's series should be together")
+	require.True(t, slices.IsSortedFunc(order, func(a, b *dataset.Target) int { return int(arrived[a] - arrived[b]) }))
+
+	// The history spans two days. Compaction has left one block of the first, and a few of the second.
+	for suffix, least := range map[string]int{"*.block": 3, "*.index": 2} {
+		files, err := filepath.Glob(filepath.Join(store.SamplesDir(filepath.Join(s.Dir, "store-0"), 0), suffix))
+		require.NoError(t, err)
+		require.True(t, least <= len(files) && len(files) < 10, "%d files are %s", len(files), suffix)
+	}
+}
+
 func TestAnInterruptedSeedLeavesNothing(t *testing.T) {
 	s := newSeeder(t)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -77,7 +77,7 @@ func (q *queue) flush(ctx context.Context, from, to int64) error {
 	var pending []dataset.Series
 	for _, slot := range q.slots {
 		for target := range q.writer.Fleet.TargetsIn(slot, from+1, to) {
-			if !target.Scraped(from+1, to) {
+			if !target.Sampled(from+1, to) {
 				continue
 			}
 			for _, family := range q.families {
@@ -115,7 +115,11 @@ type encoder struct {
 func (e *encoder) fill(series []dataset.Series, after *ledger.Frontier, to int64) []dataset.Series {
 	for ; len(series) > 0 && e.batch.Samples() < batchSamples; series = series[1:] {
 		s := series[0]
-		if e.ts, e.vs = s.Append(e.ts[:0], e.vs[:0], after.Of(s)+1, to); len(e.ts) > 0 {
+		if s.Native() {
+			if ts, hs := s.Histograms(after.Of(s)+1, to); len(ts) > 0 {
+				e.batch.AddHistograms(s.AppendLabels(e.pairs[:0]), ts, hs)
+			}
+		} else if e.ts, e.vs = s.Append(e.ts[:0], e.vs[:0], after.Of(s)+1, to); len(e.ts) > 0 {
 			e.pairs = s.AppendLabels(e.pairs[:0])
 			e.batch.Add(e.pairs, e.ts, e.vs)
 		}
@@ -150,7 +154,11 @@ func (q *queue) deliver(ctx context.Context, request []byte, samples int) error 
 func (w *Writer) attempt(ctx context.Context, request []byte) (status int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	reply, err := w.Client.Write(ctx, request)
+	send := w.Client.Write
+	if w.BackfillOnly {
+		send = w.Client.Backfill
+	}
+	reply, err := send(ctx, request)
 	if err == nil && reply.Status == http.StatusBadRequest && w.Backfill {
 		reply, err = w.Client.Backfill(ctx, request)
 	}

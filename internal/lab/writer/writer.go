@@ -37,6 +37,10 @@ type Config struct {
 	LongOnly   bool // leave out the short families
 	LateRegion bool // run ledger.LateRegion's sender late
 	Backfill   bool // send by backfill what remote write refuses
+	// BackfillOnly does not try remote write first, for a history that is known to be sealed.
+	BackfillOnly bool
+	// FloatsOnly leaves out native histograms, for a server that has none.
+	FloatsOnly bool
 	Logger     *slog.Logger
 }
 
@@ -83,7 +87,7 @@ func (w *Writer) addQueues(region int) {
 	var families []dataset.Family
 	perTarget := 0
 	for _, family := range dataset.Families {
-		if family.Long() || !w.LongOnly {
+		if (family.Long() || !w.LongOnly) && (family != dataset.RPCs || !w.FloatsOnly) {
 			families, perTarget = append(families, family), perTarget+family.PerTarget()
 		}
 	}

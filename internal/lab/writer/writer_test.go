@@ -24,8 +24,9 @@ import (
 )
 
 type sample struct {
-	t    int64
-	bits uint64
+	t         int64
+	bits      uint64 // of the value, or of a histogram's sum
+	histogram string
 }
 
 // A receiver decodes with Prometheus's own types, and keeps what it acknowledges.
@@ -58,7 +59,10 @@ func receive(t *testing.T, status func(path string, request int) int) (*receiver
 			}
 			key := b.Labels().String()
 			for _, p := range s.Samples {
-				r.series[key] = append(r.series[key], sample{p.Timestamp, math.Float64bits(p.Value)})
+				r.series[key] = append(r.series[key], sample{p.Timestamp, math.Float64bits(p.Value), ""})
+			}
+			for _, h := range s.Histograms {
+				r.series[key] = append(r.series[key], sample{h.Timestamp, math.Float64bits(h.Sum), h.ToIntHistogram().String()})
 			}
 		}
 	}))
@@ -74,7 +78,13 @@ func (r *receiver) requireHolds(t *testing.T, fleet *dataset.Fleet, after, throu
 		var want []sample
 		ts, vs := s.Append(nil, nil, after.Of(s)+1, through.Of(s))
 		for i := range ts {
-			want = append(want, sample{ts[i], math.Float64bits(vs[i])})
+			want = append(want, sample{ts[i], math.Float64bits(vs[i]), ""})
+		}
+		if s.Native() {
+			_, hs := s.Histograms(after.Of(s)+1, through.Of(s))
+			for i, h := range hs {
+				want[i].histogram = h.String()
+			}
 		}
 		if got := r.series[s.Labels().String()]; !slices.Equal(want, got) {
 			require.Equal(t, want, got, s.Labels())
