@@ -53,6 +53,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Samples are refused for good ({{ $labels.reason }}). The sender's log names some."}
 
+      - alert: FanoutSeriesNearLimit
+        expr: max by (job, series, scope, series_job, series_metric) (fanout_shard_series_limit_ratio) > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The {{ $labels.series }} series of
+            {{ if eq $labels.scope "shard" }}a whole shard{{ end -}}
+            {{ if match "metric" $labels.scope }}metric "{{ $labels.series_metric }}"{{ end -}}
+            {{ if eq $labels.scope "job_metric" }} from {{ end -}}
+            {{ if match "job" $labels.scope }}job "{{ $labels.series_job }}"{{ end }}
+            are at {{ $value | humanizePercentage }} of their limit, at which new ones are refused.
+
       - alert: FanoutDiskTrouble
         expr: |
           sum by (job, instance) (increase(fanout_samples_corruptions_total[1h])) > 0

@@ -77,7 +77,7 @@ func (c *cluster) Load(batch []promql.Sample) {
 	clear(c.cache)
 	for _, s := range batch {
 		db := c.shards[topology.ShardOf(s.Metric, len(c.shards))].Samples
-		id, err := db.Create(samples.AppendKey(nil, s.Metric), 0)
+		id, err := db.Create(samples.AppendKey(nil, s.Metric))
 		if err == nil && s.H != nil {
 			_, err = db.AppendHistogram(id, s.T, s.H)
 		} else if err == nil {

@@ -34,7 +34,7 @@ func liveCluster(b *testing.B) *cluster {
 	var dbs []*samples.DB
 	for s := range fleet.Select(0, benchNow, labels.MustNewMatcher(labels.MatchRegexp, "__name__", "http_requests_total|kube_pod_info")) {
 		db := c.shards[topology.ShardOf(s.Labels(), shards)].Samples
-		id, err := db.Create(samples.AppendKey(nil, s.Labels()), 0)
+		id, err := db.Create(samples.AppendKey(nil, s.Labels()))
 		require.NoError(b, err)
 		all, ids, dbs = append(all, s), append(ids, id), append(dbs, db)
 	}

@@ -22,7 +22,7 @@ func TestAFragmentIsRefusedBeforeItAllocates(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 	create := func(pairs ...string) samples.ID {
-		id, err := db.Create(samples.AppendKey(nil, labels.FromStrings(pairs...)), 0)
+		id, err := db.Create(samples.AppendKey(nil, labels.FromStrings(pairs...)))
 		require.NoError(t, err)
 		return id
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"github.com/fanoutdb/fanout/internal/samples"
 	"github.com/fanoutdb/fanout/internal/shard"
 )
@@ -18,14 +20,15 @@ const (
 )
 
 // reasonNames are the values of the metric's reason label.
-var reasonNames = [invalid + 1]string{
-	shard.Sealed:      "sealed",
-	shard.TooNew:      "too_new",
-	shard.Conflict:    "conflict",
-	shard.Expired:     "expired",
-	shard.SeriesLimit: "series_limit",
-	invalid:           "invalid",
-}
+var reasonNames = func() [invalid + 1]string {
+	names := [...]string{shard.Sealed: "sealed", shard.TooNew: "too_new", shard.Conflict: "conflict", shard.Expired: "expired", invalid: "invalid"}
+	for reason := range shard.Reasons {
+		if _, _, ok := reason.Limit(); ok {
+			names[reason] = "series_limit"
+		}
+	}
+	return names
+}()
 
 // refusals counts the samples of a request that were not stored, and names the first few.
 type refusals struct {
@@ -78,14 +81,14 @@ func (p *part) tally() (floats, histograms int) {
 		}
 		reason := rest[0].Reason
 		p.request.refuse(reason, func() string {
-			return fmt.Sprintf("sample %s at %s %s", quote(samples.KeyLabels(key)), instant(records.T), p.explain(reason))
+			return fmt.Sprintf("sample %s at %s %s", quote(samples.KeyLabels(key)), instant(records.T), p.explain(reason, key))
 		})
 		rest = rest[1:]
 	}
 	return floats, histograms
 }
 
-func (p *part) explain(reason shard.Reason) string {
+func (p *part) explain(reason shard.Reason, key []byte) string {
 	switch reason {
 	case shard.Sealed:
 		return fmt.Sprintf("is too old, at or before the seal at %s: send it to /api/v1/backfill, or raise --late-window", instant(p.receipt.Seal))
@@ -96,8 +99,47 @@ func (p *part) explain(reason shard.Reason) string {
 	case shard.Expired:
 		return "is too old, outside retention: raise --retention to keep such samples"
 	default:
-		return fmt.Sprintf("would start a new series, but shard %d is at its limit: drop a label that has many values, or raise --max-series", p.shard)
+		return p.explainLimit(reason, key)
 	}
+}
+
+// explainLimit names who has too many series, the limit, and the way out.
+func (p *part) explainLimit(reason shard.Reason, key []byte) string {
+	population, scope, _ := reason.Limit()
+	culprit, limits := nameScope(scope, key), p.receipt.Limits
+	bound, flag := fmt.Sprintf("--max-series=%d", limits.Shard), "--max-series"
+	if population == samples.StoredSeries {
+		bound, limits = fmt.Sprintf("%d times %s", shard.StoredPerActive, bound), shard.SeriesLimits{}
+	}
+	switch {
+	case scope == shard.JobScope && limits.Job > 0:
+		bound, flag = fmt.Sprintf("--max-series-per-job=%d", limits.Job), "--max-series-per-job"
+	case scope == shard.MetricScope && limits.Metric > 0:
+		bound, flag = fmt.Sprintf("--max-series-per-metric=%d", limits.Metric), "--max-series-per-metric"
+	case scope == shard.JobMetricScope && limits.Metric > 0:
+		bound, flag = fmt.Sprintf("three quarters of --max-series-per-metric=%d", limits.Metric), "--max-series-per-metric"
+	case scope == shard.JobMetricScope:
+		bound = "half of the room that others leave under " + bound
+	case scope != shard.ShardScope:
+		bound = "two thirds of the room that others leave under " + bound
+	}
+	return fmt.Sprintf("would add a series to shard %d, where the %s series of %s are at their limit, %s: drop a label that has many values, or raise %s with `fanout settings`",
+		p.shard, population, culprit, bound, flag)
+}
+
+// nameScope says whose series a limit counts, given one of them.
+func nameScope(scope shard.Scope, key []byte) string {
+	job := fmt.Sprintf("job %.*q", maxNamedBytes, samples.KeyValue(key, model.JobLabel))
+	if job == `job ""` {
+		job = "senders with no job label"
+	}
+	metric := fmt.Sprintf("metric %.*q", maxNamedBytes, samples.KeyValue(key, model.MetricNameLabel))
+	return [...]string{
+		shard.JobMetricScope: metric + " from " + job,
+		shard.JobScope:       job,
+		shard.MetricScope:    metric,
+		shard.ShardScope:     "all jobs together",
+	}[scope]
 }
 
 func instant(t int64) string {

@@ -39,7 +39,7 @@ func newBenchShard(b *testing.B) *benchShard {
 	}
 	s.DB = openTest(b, b.TempDir(), Options{})
 	for _, key := range s.keys {
-		id, err := s.Create(key, 0)
+		id, err := s.Create(key)
 		require.NoError(b, err)
 		s.ids = append(s.ids, id)
 	}

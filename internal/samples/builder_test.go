@@ -37,7 +37,7 @@ func TestBuilderLeavesTheFilesThatTheWritePathWould(t *testing.T) {
 			f.NewSeries = 300
 		}
 		for range f.NewSeries {
-			_, err := live.Create(AppendKey(nil, numbered(len(all))), 0)
+			_, err := live.Create(AppendKey(nil, numbered(len(all))))
 			require.NoError(t, err)
 			all = append(all, new(series))
 		}

@@ -167,13 +167,13 @@ func (db *DB) report(err error) {
 
 // Stats is the size of a DB.
 type Stats struct {
-	Series, Blocks       int
-	HeadBytes, DiskBytes int64
+	Series, ActiveSeries, Blocks int
+	HeadBytes, DiskBytes         int64
 }
 
 func (db *DB) Stats() Stats {
 	l := db.layout.Load()
-	s := Stats{Series: int(l.spans.count.Load()), Blocks: len(l.blocks)}
+	s := Stats{Series: int(l.spans.count.Load()), ActiveSeries: int(l.spans.active.Load()), Blocks: len(l.blocks)}
 	for _, h := range l.heads {
 		s.HeadBytes += h.bytes.Load()
 	}

@@ -33,7 +33,7 @@ func numbered(i int) labels.Labels { return labels.FromStrings("__name__", "m", 
 // scrape gives series lo to hi-1 their nth sample, whose value is n.
 func scrape(t testing.TB, db *DB, lo, hi, n int) {
 	for i := lo; i < hi; i++ {
-		id, err := db.Create(AppendKey(nil, numbered(i)), 0)
+		id, err := db.Create(AppendKey(nil, numbered(i)))
 		require.NoError(t, err)
 		outcome, err := db.Append(id, start+int64(n)*interval, float64(n))
 		require.NoError(t, err)
@@ -268,7 +268,7 @@ func TestMissingManifestDeletesNothing(t *testing.T) {
 
 func TestExtremeTimes(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
-	id, err := db.Create(nil, 0)
+	id, err := db.Create(nil)
 	require.NoError(t, err)
 	for _, want := range []Outcome{Stored, Duplicate} {
 		for _, at := range []int64{math.MinInt64, math.MaxInt64, -1, 0, math.MinInt64 + 1} {

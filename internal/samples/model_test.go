@@ -153,13 +153,14 @@ func (m *model) matchers() (ms []*labels.Matcher) {
 }
 
 func (m *model) write() {
-	const limit = 45
 	ls := m.labels()
-	id, err := m.db.Create(AppendKey(nil, ls), limit)
-	wantID, wantErr := m.twin.create(ls, limit)
-	require.Equal(m, wantErr, err)
-	require.Equal(m, wantID, id)
-	if err != nil || m.rand.IntN(10) == 0 {
+	id, ok := m.twin.create(ls, 45) // few series, so that they meet often
+	if ok {
+		got, err := m.db.Create(AppendKey(nil, ls))
+		require.NoError(m, err)
+		require.Equal(m, id, got)
+	}
+	if !ok || m.rand.IntN(10) == 0 {
 		id = ID(m.rand.IntN(int(m.twin.next) + 2)) // perhaps forgotten, or not yet made
 	}
 	// Times are coarse, so that they collide.

@@ -9,15 +9,16 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-const spansFormat = "fanout spans 1"
+const spansFormat = "fanout spans 2"
 
-// spans knows which series exist, and the times of each one's first and last
-// sample. It depends only on what was written, never on how that is laid out,
+// spans knows which series exist, which are active, and the times of each one's
+// first and last sample. It depends only on what was written, never on how that is laid out,
 // so replicas agree on it. It has one writer.
 type spans struct {
-	table table[spanPage]
-	count atomic.Int64  // series alive
-	next  atomic.Uint32 // the id that the next series gets
+	table  table[spanPage]
+	count  atomic.Int64  // series alive
+	active atomic.Int64  // of those
+	next   atomic.Uint32 // the id that the next series gets
 
 	insertions atomic.Uint64 // of all pages
 }
@@ -25,6 +26,7 @@ type spans struct {
 type spanPage struct {
 	alive      atomic.Uint64
 	insertions atomic.Uint32 // samples that came after a later one of their series
+	marks      marks         // the writer's own
 	spans      [pageIDs]span // valid where alive
 }
 
@@ -96,6 +98,7 @@ func (s *spans) forget(floor int64) (forgotten int) {
 				forgotten++
 			}
 		}
+		s.setMarks(p, marks{p.marks.current & p.alive.Load(), p.marks.previous & p.alive.Load()})
 		if p.alive.Load() == 0 {
 			s.table.set(base, nil)
 		}
@@ -127,7 +130,7 @@ func (s *spans) write(path string) error {
 	for base, p := range s.table.pages() {
 		for id := range members(base, p.alive.Load()) {
 			sp := &p.spans[id%pageIDs]
-			e.Uvarint(uint64(id - previous))
+			e.Uvarint(uint64(id-previous)<<2 | p.marks.of(id))
 			e.Varint(sp.first.Load() - first)
 			e.Varint(sp.last.Load() - last)
 			previous, first, last = id, sp.first.Load(), sp.last.Load()
@@ -146,8 +149,11 @@ func readSpans(path string) (*spans, error) {
 	var id ID
 	var first, last int64
 	for range d.Count() {
-		id, first, last = id+ID(d.Uvarint()), first+d.Varint(), last+d.Varint()
+		tag := d.Uvarint()
+		id, first, last = id+ID(tag>>2), first+d.Varint(), last+d.Varint()
 		s.put(id, first, last)
+		p := s.table.page(id)
+		s.setMarks(p, p.marks.with(id, tag&3))
 	}
 	if err := d.Finish(); err != nil {
 		return nil, &CorruptError{Path: path, Reason: err.Error()}

@@ -35,18 +35,18 @@ func (w *twin) clone() *twin {
 	return c
 }
 
-func (w *twin) create(ls labels.Labels, limit int) (ID, error) {
+func (w *twin) create(ls labels.Labels, limit int) (ID, bool) {
 	for id, s := range w.series {
 		if labels.Equal(s.labels, ls) {
-			return id, nil
+			return id, true
 		}
 	}
 	if len(w.series) >= limit {
-		return 0, ErrSeriesLimit
+		return 0, false
 	}
 	w.series[w.next] = &twinSeries{ls, map[int64]string{}}
 	w.next++
-	return w.next - 1, nil
+	return w.next - 1, true
 }
 
 func (w *twin) append(id ID, t int64, text string) Outcome {

@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	// ErrSeriesLimit refuses a new series in a shard that has as many as it may.
-	ErrSeriesLimit = errors.New("the shard has reached its series limit")
+	// ErrOutOfIDs refuses a new series in a shard that has had 2^32 of them.
+	ErrOutOfIDs = errors.New("the shard has given out all its series ids")
 	// ErrBadKey refuses bytes that AppendKey did not make, or that hold an empty label.
 	ErrBadKey = errors.New("malformed series key")
 )
@@ -33,6 +33,9 @@ func ValidKey(key []byte) bool { return index.ValidKey(key) }
 
 // KeyLabels is the inverse of AppendKey.
 func KeyLabels(key []byte) labels.Labels { return index.KeyLabels(key) }
+
+// KeyValue returns one label of a key, or "". The result shares the key's memory.
+func KeyValue(key []byte, name string) string { return index.KeyValue(key, name) }
 
 // An Outcome is what became of a sample.
 type Outcome uint8
@@ -78,9 +81,8 @@ func (w *writer) histogramValue(h *histogram.FloatHistogram) value {
 	return value{histogram: w.scratch}
 }
 
-// Create returns the id of the series with that key, making it if the shard
-// has fewer than limit series or limit is 0.
-func (db *DB) Create(key []byte, limit int) (ID, error) {
+// Create returns the id of the series with that key, making it if need be.
+func (db *DB) Create(key []byte) (ID, error) {
 	v := db.View()
 	defer v.Close()
 	if id, ok := v.Lookup(key); ok {
@@ -89,23 +91,12 @@ func (db *DB) Create(key []byte, limit int) (ID, error) {
 	if !index.ValidKey(key) {
 		return 0, ErrBadKey
 	}
-	if v.full(limit) {
-		return 0, ErrSeriesLimit
+	if v.next == math.MaxUint32 {
+		return 0, ErrOutOfIDs
 	}
 	id := db.writer.head.recent.Add(key)
 	v.spans.create(id)
 	return id, nil
-}
-
-// Full reports whether Create would refuse a new series.
-func (db *DB) Full(limit int) bool {
-	v := db.View()
-	defer v.Close()
-	return v.full(limit)
-}
-
-func (v *View) full(limit int) bool {
-	return limit > 0 && v.spans.count.Load() >= int64(limit) || v.next == math.MaxUint32
 }
 
 // Append stores a sample, in any time order. An error means that the outcome

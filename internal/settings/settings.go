@@ -34,7 +34,11 @@ type Settings struct {
 	Version uint64
 
 	Retention, LateWindow time.Duration
-	MaxSeries             int64 // in one shard; 0 is no limit
+
+	// These count the active series of one shard.
+	MaxSeries                           int64 // 0 is no limit
+	MaxSeriesPerJob, MaxSeriesPerMetric int64 // 0 is a share of MaxSeries
+	SeriesIdleAfter                     time.Duration
 
 	// ConfirmedThrough is a time in Unix milliseconds. An operator has confirmed
 	// that the gaps in the shards' logs which had ended by then were real.
@@ -64,9 +68,23 @@ var Fields = []Field{
 		in: func(s *Settings) *int64 { return (*int64)(&s.LateWindow) },
 	},
 	{
-		Name: "max-series", Help: "The most series in one shard; 0 for no limit.",
+		Name: "max-series", Help: "The most active series in one shard; 0 for no limit.",
 		Default: 2_000_000,
 		in:      func(s *Settings) *int64 { return &s.MaxSeries },
+	},
+	{
+		Name: "max-series-per-job", Help: "The most active series of one job in one shard; 0 for a share of --max-series.",
+		in: func(s *Settings) *int64 { return &s.MaxSeriesPerJob },
+	},
+	{
+		Name: "max-series-per-metric", Help: "The most active series of one metric in one shard; 0 for a share of --max-series.",
+		in: func(s *Settings) *int64 { return &s.MaxSeriesPerMetric },
+	},
+	{
+		// The default is PromQL's lookback, after which a series leaves instant queries too.
+		Name: "series-idle-after", Help: "A series stops being active after between one and two times this long without a write.",
+		Default: int64(5 * time.Minute), least: int64(10 * time.Second), isDuration: true,
+		in: func(s *Settings) *int64 { return (*int64)(&s.SeriesIdleAfter) },
 	},
 }
 

@@ -13,7 +13,7 @@ import (
 // refusals, as does running it for a resend: what was stored is then a
 // duplicate, and a duplicate is never refused, however old it has become.
 //
-// Two refusals lapse: a sample stops being too new, and a full shard finds room.
+// Two refusals lapse: a sample stops being too new, and a limit on series leaves room.
 // So a batch that may have been sent before such a refusal, and held up since,
 // does not store what it may have been refused. It asks to be sent again, which
 // only a sender that still waits for its answer will do.
@@ -37,9 +37,6 @@ type outcome struct {
 }
 
 func (a *admission) run(encoded []byte) error {
-	if a.lapsed < a.fullAt && !a.db.Full(int(a.settings.MaxSeries)) {
-		a.lapsed = a.fullAt
-	}
 	records, ahead := NewRecordReader(encoded), NewRecordReader(encoded)
 	for i := 0; records.Next(); i++ {
 		if i%prefetchRecords == 0 {
@@ -93,16 +90,17 @@ func (a *admission) admit(r *Record) (Reason, error) {
 }
 
 func (a *admission) store(r *Record) (Reason, error) {
-	if a.key != nil {
-		id, err := a.db.Create(a.key, int(a.settings.MaxSeries))
-		if errors.Is(err, samples.ErrSeriesLimit) {
-			a.fullAt = a.stamp
-			return SeriesLimit, nil
-		}
+	// A backfill of history makes no series active, so an import crowds out no sender.
+	live := !a.Backfill || r.T >= a.period.began-a.settings.SeriesIdleAfter.Milliseconds()
+	if isNew := !a.resolve(); isNew || live && a.db.Renew(a.id) {
+		reason, err := a.addSeries(isNew, live)
 		if err != nil {
 			return accepted, err
 		}
-		a.key, a.id = nil, id
+		if reason != accepted {
+			a.limitedAt = a.stamp
+			return a.refuseUnlessStored(r, reason)
+		}
 	}
 	result, err := a.append(r)
 	if err != nil {
@@ -127,16 +125,63 @@ func (a *admission) store(r *Record) (Reason, error) {
 	return accepted, nil
 }
 
-// refuseUnlessStored changes nothing, so a refused sample starts no series.
-func (a *admission) refuseUnlessStored(r *Record, reason Reason) (Reason, error) {
-	if a.key != nil {
-		view := a.db.View()
-		id, known := view.Lookup(a.key)
-		view.Close()
-		if !known {
-			return reason, nil
+// resolve reports whether the current record's series has an id, which it looks up if need be.
+func (a *admission) resolve() bool {
+	if a.key == nil {
+		return true
+	}
+	view := a.db.View()
+	defer view.Close()
+	id, known := view.Lookup(a.key)
+	if known {
+		a.key, a.id = nil, id
+	}
+	return known
+}
+
+// addSeries creates the current record's series, activates it, or does both,
+// unless a limit forbids either.
+func (a *admission) addSeries(create, activate bool) (Reason, error) {
+	view := a.db.View()
+	defer view.Close()
+	var o owner
+	if create {
+		o = ownerOfKey(a.key)
+	} else {
+		o = ownerOfID(view, a.id)
+	}
+	reason := accepted
+	if activate {
+		reason = a.limiter.check(samples.ActiveSeries, o)
+	}
+	if create && reason == accepted {
+		reason = a.limiter.check(samples.StoredSeries, o)
+	}
+	if reason != accepted {
+		return reason, nil
+	}
+	if create {
+		id, err := a.db.Create(a.key)
+		if errors.Is(err, samples.ErrOutOfIDs) {
+			return LimitReason(samples.StoredSeries, ShardScope), nil
+		}
+		if err != nil {
+			return accepted, err
 		}
 		a.key, a.id = nil, id
+		a.limiter.added(samples.StoredSeries, o)
+	}
+	if activate {
+		a.db.Activate(a.id)
+		a.limiter.added(samples.ActiveSeries, o)
+	}
+	return accepted, nil
+}
+
+// refuseUnlessStored changes nothing, so a refused sample starts no series.
+func (a *admission) refuseUnlessStored(r *Record, reason Reason) (Reason, error) {
+	if !a.resolve() {
+		return reason, nil
 	}
 	result, err := a.check(r)
 	if err != nil || result != samples.Duplicate {

@@ -27,7 +27,7 @@ func withHistory(t *testing.T) (l *leader, history []string) {
 func TestOnlyAHigherVersionChangesTheSettings(t *testing.T) {
 	l, history := withHistory(t)
 	for version := range testLimits.Version + 1 {
-		short := settings.Settings{Version: version, LateWindow: time.Hour, Retention: time.Hour}
+		short := settings.Settings{Version: version, LateWindow: time.Hour, Retention: time.Hour, SeriesIdleAfter: time.Hour}
 		require.Equal(t, testLimits, l.commit(l.tickOffering(short)).inForce)
 	}
 	require.Equal(t, history, contents(t, l.Machine))

@@ -57,13 +57,15 @@ type Machine struct {
 	db     *samples.DB
 
 	// Changed only by the goroutine that applies entries.
-	applied  uint64
-	settings settings.Settings // zero before the first entry
-	expiry   expiry
-	seal     seal
-	fullAt   int64 // the stamp of the last entry that met the series limit
-	lapsed   int64 // fullAt, as of the last entry that found room
-	changes  changeLog
+	applied   uint64
+	settings  settings.Settings // zero before the first entry
+	expiry    expiry
+	seal      seal
+	period    period
+	limiter   limiter
+	limitedAt int64 // the stamp of the last entry that met a limit on series
+	lapsed    int64 // limitedAt, as of the last entry that may have made room
+	changes   changeLog
 
 	shownSeal   atomic.Int64           // follows seal once the entry's samples are visible
 	shownPolicy atomic.Pointer[Policy] // follows settings and expiry in the same way
@@ -88,7 +90,7 @@ func Open(config Config) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{config: config, db: db}
+	m := &Machine{config: config, db: db, limiter: limiter{db: db}}
 	if err := m.load(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -134,6 +136,10 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	m.adopt(a.offered)
 	m.seal.advance(e.Stamp, a.header.writable, m.settings.LateWindow.Milliseconds())
 	m.expire(e.Stamp)
+	if m.period.advance(e.Stamp, m.settings.SeriesIdleAfter.Milliseconds()) {
+		m.db.EndPeriod()
+		m.makeRoom(samples.ActiveSeries)
+	}
 	err := a.run(d.B)
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
@@ -142,12 +148,13 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	m.applied = e.Index
 	m.shownSeal.Store(m.seal.through)
 	m.showPolicy()
+	m.limiter.publish()
 	m.config.Metrics.count(a.outcome)
 	if m.db.Due() || m.unflushed.Load() {
 		m.startCheckpoint()
 	}
 	a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = e.Index, e.Stamp, m.seal.through
-	a.inForce = m.settings
+	a.receipt.Limits, a.inForce = limitsOn(samples.ActiveSeries, m.settings), m.settings
 	return a.outcome, nil
 }
 
@@ -156,16 +163,28 @@ func (m *Machine) adopt(offered settings.Settings) {
 	if offered.Version > m.settings.Version || m.settings == (settings.Settings{}) {
 		m.settings = offered
 		m.seal.hasten(offered.LateWindow.Milliseconds())
+		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
 		m.config.OnSettings(offered)
+	}
+}
+
+// makeRoom follows whatever may have shrunk a population of series, or raised its limits.
+func (m *Machine) makeRoom(in ...samples.Population) {
+	m.lapsed = m.limitedAt
+	for _, p := range in {
+		m.limiter.reset(p, m.settings)
 	}
 }
 
 // expire hides, shows again and deletes samples, as of an entry's stamp.
 func (m *Machine) expire(stamp int64) {
-	old := m.expiry.hidden()
+	old, stored := m.expiry.hidden(), m.db.Count(samples.StoredSeries)
 	m.expiry.advance(stamp, m.settings)
 	hidden := m.expiry.hidden()
 	m.db.Expire(hidden, m.expiry.deleted)
+	if m.db.Count(samples.StoredSeries) < stored {
+		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
+	}
 	switch {
 	case old == math.MinInt64: // nothing is served before the first entry, so no cache has what that one hides
 	case hidden > old:
@@ -256,8 +275,11 @@ func (m *Machine) encodeState() []byte {
 	e.Varint(m.seal.through)
 	e.Varint(m.seal.clock)
 	e.Varint(m.seal.inStepBy)
-	e.Varint(m.fullAt)
+	e.Varint(m.limitedAt)
 	e.Varint(m.lapsed)
+	e.Varint(m.period.began)
+	e.Varint(m.period.last)
+	e.Varint(m.period.elapsed)
 	m.settings.Encode(&e)
 	m.expiry.encode(&e)
 	m.changes.encode(&e)
@@ -267,15 +289,16 @@ func (m *Machine) encodeState() []byte {
 // load takes the state from the durable checkpoint. A founding one has none.
 func (m *Machine) load() error {
 	checkpoint := m.db.Checkpoint()
-	m.applied, m.seal, m.fullAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
-	m.settings, m.expiry = settings.Settings{}, newExpiry()
+	m.applied, m.seal, m.limitedAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
+	m.settings, m.expiry, m.period = settings.Settings{}, newExpiry(), period{}
 	if len(checkpoint.Meta) == 0 {
 		m.changes.reset(nil, 0)
 	} else {
 		d := wire.NewDecoder(checkpoint.Meta)
 		checkVersion(d)
 		m.seal = seal{through: d.Varint(), clock: d.Varint(), inStepBy: d.Varint()}
-		m.fullAt, m.lapsed = d.Varint(), d.Varint()
+		m.limitedAt, m.lapsed = d.Varint(), d.Varint()
+		m.period = period{began: d.Varint(), last: d.Varint(), elapsed: d.Varint()}
 		m.settings, m.expiry = settings.Decode(d), decodeExpiry(d)
 		m.changes.decode(d)
 		if err := d.Finish(); err != nil {
@@ -285,6 +308,9 @@ func (m *Machine) load() error {
 	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
 	m.shownSeal.Store(m.seal.through)
 	m.showPolicy()
+	for p := range samples.Populations {
+		m.limiter.reset(p, m.settings)
+	}
 	m.config.OnSettings(m.settings)
 	return nil
 }

@@ -23,7 +23,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/settings"
 )
 
-var testLimits = settings.Settings{Version: 1, LateWindow: settings.MinLateWindow, Retention: 48 * time.Hour}
+var testLimits = settings.Settings{Version: 1, LateWindow: settings.MinLateWindow, Retention: 48 * time.Hour, SeriesIdleAfter: time.Minute}
 
 func open(t testing.TB, dir string, limits settings.Settings) *Machine {
 	m, err := Open(Config{
@@ -220,8 +220,8 @@ func TestDelayedCopyNeverStoresWhatWasOverTheLimit(t *testing.T) {
 		require.NoError(t, err)
 		return l.commit(entry).receipt
 	}
-	require.Equal(t, []Refusal{{0, SeriesLimit}}, deliver().Refusals)
-	require.Equal(t, []Refusal{{0, SeriesLimit}}, deliver().Refusals, "a shard that stays full sends nothing back")
+	require.Equal(t, []Refusal{{0, shardIsFull}}, deliver().Refusals)
+	require.Equal(t, []Refusal{{0, shardIsFull}}, deliver().Refusals, "a shard that stays full sends nothing back")
 
 	checkpoint(t, l.Machine)
 	require.NoError(t, l.load()) // as after a restart
@@ -245,7 +245,7 @@ func TestSeriesLimitSparesStoredSeries(t *testing.T) {
 	limits := testLimits
 	limits.MaxSeries = 2
 	l := newLeader(t, limits)
-	require.Equal(t, []Refusal{{2, SeriesLimit}}, l.write(float("a", epoch, 1), float("b", epoch, 1), float("c", epoch, 1), float("a", epoch+1, 1)))
+	require.Equal(t, []Refusal{{2, shardIsFull}}, l.write(float("a", epoch, 1), float("b", epoch, 1), float("c", epoch, 1), float("a", epoch+1, 1)))
 	require.Equal(t, []string{"a@0=1", "a@1=1", "b@0=1"}, contents(t, l.Machine))
 }
 
@@ -277,7 +277,7 @@ func TestReplicasAgree(t *testing.T) {
 	limits := testLimits
 	limits.MaxSeries = 40
 	l := newLeader(t, limits)
-	otherLimits := settings.Settings{LateWindow: time.Hour, Retention: 2 * time.Hour, MaxSeries: 1}
+	otherLimits := settings.Settings{LateWindow: time.Hour, Retention: 2 * time.Hour, MaxSeries: 1, SeriesIdleAfter: time.Hour}
 	follower := found(t, otherLimits)
 	defer func() { require.NoError(t, follower.Close()) }()
 	outcomes := map[uint64]outcome{}

@@ -36,6 +36,14 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) Samples() *samples.DB { return r.machine.db }
 
+// SeriesUsage says how near the shard, and its largest job and metric, are to the limits on series.
+func (r *Replica) SeriesUsage() []Usage {
+	if usage := r.machine.limiter.usage.Load(); usage != nil {
+		return *usage
+	}
+	return nil
+}
+
 // Barrier returns once this replica has every write acknowledged before the call.
 // So has any other that has applied the index.
 func (r *Replica) Barrier(ctx context.Context) (index uint64, err error) { return r.group.Barrier(ctx) }

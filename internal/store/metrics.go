@@ -15,8 +15,12 @@ func shardDesc(name, help string) *prometheus.Desc {
 
 var (
 	sealDesc   = shardDesc("seal_timestamp_seconds", "The time at or before which the shard refuses remote writes.")
-	seriesDesc = shardDesc("series", "Series in this replica, which --max-series limits.")
-	gapDesc    = shardDesc("unconfirmed_gap_seconds", "Downtime that expires nothing until an operator confirms it.")
+	seriesDesc = shardDesc("series", "Series in this replica, active or idle.")
+	activeDesc = shardDesc("active_series", "Series in this replica that were written lately, which --max-series limits.")
+	usageDesc  = prometheus.NewDesc("fanout_shard_series_limit_ratio",
+		"How much of a limit on series is used: by the shard and, once a limit is near, by its largest job and metric.",
+		[]string{"shard", "series", "scope", "series_job", "series_metric"}, nil)
+	gapDesc = shardDesc("unconfirmed_gap_seconds", "Downtime that expires nothing until an operator confirms it.")
 
 	settingDesc = prometheus.NewDesc("fanout_setting", "A setting of the cluster, as this store knows it. Durations are in seconds.", []string{"name"}, nil)
 	ignoredDesc = prometheus.NewDesc("fanout_setting_flag_ignored", "1 if this store's flag disagrees with the cluster's setting.", []string{"name"}, nil)
@@ -26,7 +30,7 @@ var (
 type collector struct{ node *Node }
 
 func (collector) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{sealDesc, seriesDesc, gapDesc, settingDesc, ignoredDesc} {
+	for _, desc := range []*prometheus.Desc{sealDesc, seriesDesc, activeDesc, usageDesc, gapDesc, settingDesc, ignoredDesc} {
 		out <- desc
 	}
 }
@@ -39,7 +43,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		if seal := r.Status().Seal; seal != math.MinInt64 {
 			gauge(sealDesc, float64(seal)/1000)
 		}
-		gauge(seriesDesc, float64(r.Samples().Stats().Series))
+		stats := r.Samples().Stats()
+		gauge(seriesDesc, float64(stats.Series))
+		gauge(activeDesc, float64(stats.ActiveSeries))
+		for _, u := range r.SeriesUsage() {
+			out <- prometheus.MustNewConstMetric(usageDesc, prometheus.GaugeValue, float64(u.Series)/float64(max(u.Limit, 1)),
+				strconv.Itoa(r.ID), u.Population.String(), u.Scope.String(), u.Job, u.Metric)
+		}
 		gauge(gapDesc, float64(r.Status().Gap.Millis)/1000)
 	}
 	known := c.node.settings.get()

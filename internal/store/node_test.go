@@ -25,7 +25,7 @@ func TestHeadsShareTheirMemoryWithShardsThatMoveIn(t *testing.T) {
 	for _, r := range n.Shards() {
 		db := r.Samples() // With no peers nothing is applied, so the test is its one writer.
 		for i := 0; !db.Due(); i++ {
-			id, err := db.Create(samples.AppendLabel(nil, "i", fmt.Sprint(i)), 0)
+			id, err := db.Create(samples.AppendLabel(nil, "i", fmt.Sprint(i)))
 			require.NoError(t, err)
 			_, err = db.Append(id, 1, 1)
 			require.NoError(t, err)

@@ -20,7 +20,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/harness"
@@ -343,21 +342,4 @@ func (c *bounded) crowd(t *testing.T, answers map[question]string) {
 	t.Logf("large queries by status: %v; %d light ones: median %s, p99 %s, worst %s",
 		codes, len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100], latencies[len(latencies)-1])
 	require.Positive(t, codes[200])
-}
-
-func TestAFloodOfSeriesIsRefused(t *testing.T) {
-	t.Parallel()
-	c, now := small(t, "--max-series", "100"), time.Now()
-	c.Write(harness.Sample(now.Add(-time.Second), 1, "kept")).OK()
-	var flood []prompb.TimeSeries
-	for i := range 5000 {
-		flood = append(flood, harness.Sample(now, 1, "flood", "id", strconv.Itoa(i)))
-	}
-	r := c.Write(flood...)
-	require.Equal(t, 400, r.Code)
-	require.Contains(t, r.Body, "--max-series")
-
-	c.Write(harness.Sample(now, 2, "kept")).OK()
-	require.EqualValues(t, 3, c.Strong().Query("sum_over_time(kept[1m])", now.Add(time.Second)).Vector()[0].Value)
-	require.EqualValues(t, 3*100-1, c.Strong().Query("count(flood)", now.Add(time.Second)).Vector()[0].Value)
 }

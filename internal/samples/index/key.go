@@ -66,6 +66,9 @@ func cutString(s string) (head, rest string) {
 	return s[n:][:size], s[n:][size:]
 }
 
+// KeyValue returns one label of a key, or "". The result shares the key's memory.
+func KeyValue(key []byte, name string) string { return keyValue(alias(key), name) }
+
 func keyValue(key, name string) string {
 	for key != "" {
 		n, value, rest := cutPair(key)
