@@ -55,7 +55,7 @@ func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			return err
 		}
 		if !terminal.PrintStatus(os.Stdout, status) {
-			return errors.New("the cluster is not whole")
+			return errors.New("the cluster is not whole: do not restart a store that is serving")
 		}
 		return nil
 	})

@@ -31,7 +31,7 @@ var commands = []struct {
 	{"query", "Run a query node, which serves the HTTP API.", queryCommand},
 	{"rebalance", "Add or retire stores in a topology, and spread the shards over them.", rebalanceCommand},
 	{"recover", "Go on with a shard that has lost two of its three disks.", recoverCommand},
-	{"status", "Show stores, shards and their lag. It fails unless the cluster is whole.", statusCommand},
+	{"status", "Show stores, shards and their lag. It fails unless a store can safely be restarted.", statusCommand},
 	{"settings", "Show or change the cluster's retention, late window and limits on series.", settingsCommand},
 	{"ask", "Run a query, and show its answer and its cost.", askCommand},
 	{"explain", "Show how a query would run.", explainCommand},

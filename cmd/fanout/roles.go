@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"runtime/debug"
 
@@ -79,12 +78,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) *service {
 	}))
 	return &service{
 		handler: mux,
-		ready: func() error {
-			if !reads.Ready() {
-				return errors.New("some shards have not been heard from yet; `fanout status` shows which")
-			}
-			return nil
-		},
+		ready:   reads.Readiness,
 		setTopology: func(t *topology.Topology) error {
 			reads.SetTopology(t)
 			return nil

@@ -69,6 +69,7 @@ type ClusterStatus struct {
 	Cluster         string        `json:"cluster"`
 	TopologyVersion int           `json:"topologyVersion"`
 	Node            string        `json:"node"`
+	NodeProblem     string        `json:"nodeProblem,omitempty"` // why that node is not ready
 	Shards          int           `json:"shards"`
 	Stores          []StoreStatus `json:"stores"`
 	Settings        Settings      `json:"settings"`
@@ -98,30 +99,41 @@ type ReplicaStatus struct {
 type Health struct {
 	Lost       []int // no replica serves, so every query fails
 	Leaderless []int // writes wait
-	Short      []int // a replica is missing, and nothing fails
+	Short      []int // a replica is missing, lags or cannot write, and nothing fails
+	Moving     []int // more than three stores have it, or should
 	Whole      []int
 }
 
 // Health judges every shard.
 func (c ClusterStatus) Health() Health {
-	serving, led := make([]int, c.Shards), make([]bool, c.Shards)
+	type tally struct{ holders, serving, sound, leaders int }
+	shards := make([]tally, c.Shards)
 	for _, s := range c.Stores {
 		for _, r := range s.Replicas {
+			t := &shards[r.Shard]
+			t.holders++
 			if r.Serving {
-				serving[r.Shard]++
+				t.serving++
 			}
-			led[r.Shard] = led[r.Shard] || r.Leader
+			if r.Serving && r.Problem == "" {
+				t.sound++
+			}
+			if r.Leader {
+				t.leaders++
+			}
 		}
 	}
 	var h Health
-	for shard, n := range serving {
+	for shard, t := range shards {
 		switch {
-		case n == 0:
+		case t.serving == 0:
 			h.Lost = append(h.Lost, shard)
-		case !led[shard]:
+		case t.leaders == 0:
 			h.Leaderless = append(h.Leaderless, shard)
-		case n < topology.Replicas:
+		case t.sound < topology.Replicas:
 			h.Short = append(h.Short, shard)
+		case t.holders > topology.Replicas:
+			h.Moving = append(h.Moving, shard)
 		default:
 			h.Whole = append(h.Whole, shard)
 		}
@@ -133,7 +145,7 @@ var shardsMetric = prometheus.NewDesc("fanout_shards", "Shards, by their state a
 
 func (s *server) collectHealth(metrics chan<- prometheus.Metric) {
 	h := s.cluster().Health()
-	for state, shards := range map[string][]int{"lost": h.Lost, "leaderless": h.Leaderless, "short": h.Short, "whole": h.Whole} {
+	for state, shards := range map[string][]int{"lost": h.Lost, "leaderless": h.Leaderless, "short": h.Short, "moving": h.Moving, "whole": h.Whole} {
 		metrics <- prometheus.MustNewConstMetric(shardsMetric, prometheus.GaugeValue, float64(len(shards)), state)
 	}
 }
@@ -143,6 +155,9 @@ func (s *server) clusterStatus(c *call) error { return c.replyWith(s.cluster()) 
 func (s *server) cluster() ClusterStatus {
 	t, now := s.Topology(), s.Now().UnixMilli()
 	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: len(t.Shards), Settings: s.settings()}
+	if err := s.Query.Readiness(); err != nil {
+		status.NodeProblem = err.Error()
+	}
 	for _, heard := range s.Query.Stores() {
 		status.Stores = append(status.Stores, storeStatus(heard, t, now))
 	}
@@ -151,7 +166,11 @@ func (s *server) cluster() ClusterStatus {
 
 func storeStatus(heard feed.StoreStatus, t *topology.Topology, now int64) StoreStatus {
 	store := StoreStatus{Name: heard.Name, Zone: heard.Zone, Reachable: heard.Reachable, Replicas: []ReplicaStatus{}, IgnoredFlags: heard.IgnoredFlags}
+	placed := t.ShardsOn(heard.Name)
 	for _, r := range heard.Shards {
+		if !heard.Reachable && !slices.Contains(placed, r.Shard) {
+			continue // a retired store that has stopped would hold its shards for ever
+		}
 		replica := ReplicaStatus{Shard: r.Shard, Serving: r.Serving && heard.Reachable, Leader: r.Leader && heard.Reachable}
 		if heard.Reachable {
 			replica.Problem = r.Problem
@@ -161,7 +180,7 @@ func storeStatus(heard feed.StoreStatus, t *topology.Topology, now int64) StoreS
 		}
 		store.Replicas = append(store.Replicas, replica)
 	}
-	for _, shard := range t.ShardsOn(heard.Name) {
+	for _, shard := range placed {
 		if !slices.ContainsFunc(store.Replicas, func(r ReplicaStatus) bool { return r.Shard == shard }) {
 			store.Replicas = append(store.Replicas, ReplicaStatus{Shard: shard})
 		}

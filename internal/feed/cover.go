@@ -30,7 +30,7 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 	end = min(end, w.now().UnixMilli())
 	for began, strikes := time.Now(), 0; ; {
 		v, now := w.View(), time.Now()
-		if v.skew.Abs() > maxSkew {
+		if v.ClockIsOff() {
 			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
 		}
 		demand := v.Demand(mint, maxt, end)

@@ -45,7 +45,7 @@ type Change struct {
 type Replica struct {
 	Shard  int
 	Leader bool
-	// Problem says why it does not serve or its shard takes no writes, if it knows.
+	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
 	Problem string
 	Progress
 	SettingsVersion uint64 // of the settings that it goes by

@@ -44,3 +44,6 @@ func (v *View) Demand(mint, maxt, end int64) Demand {
 		SealedStamp: v.Changes.newest(mint, sealed),
 	}
 }
+
+// ClockIsOff reports whether this node's clock is too far from the stores' to answer any read.
+func (v *View) ClockIsOff() bool { return v.skew.Abs() > maxSkew }

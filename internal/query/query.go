@@ -52,6 +52,9 @@ type Node struct {
 	cache     *cache.Cache
 	lanes     lanes
 	topology  atomic.Pointer[topology.Topology]
+
+	readiness  atomic.Pointer[error]
+	stopChecks context.CancelFunc
 }
 
 // New starts to follow the stores.
@@ -69,6 +72,7 @@ func New(config Config) *Node {
 	n.topology.Store(config.Topology)
 	config.Server.Handle(methodPiece, n.servePiece)
 	config.Server.Handle(methodLend, n.serveLend)
+	n.startChecks()
 	return n
 }
 

@@ -130,9 +130,6 @@ func (n *Node) Close() error {
 	return n.raft.Close()
 }
 
-// Ready returns nil once every replica has caught up, or says which has not.
-func (n *Node) Ready() error { return n.raft.Ready() }
-
 // SetTopology moves replicas to and from this store, as t wishes.
 func (n *Node) SetTopology(t *topology.Topology) error {
 	first := n.config.Topology

@@ -139,9 +139,10 @@ func (f feedSource) Settings() (settings.Settings, []string) {
 
 func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	var all []feed.Replica
+	diskProblem := f.node.diskProblem()
 	for _, r := range f.node.Shards() {
 		status := r.Status() // first, so that the changes reach its safe time
-		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: status.Problem, Progress: progress(status)}
+		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: progress(status)}
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {

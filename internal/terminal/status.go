@@ -11,7 +11,8 @@ import (
 )
 
 // PrintStatus writes a line for each store and a verdict. It reports whether
-// every shard has a leader and all of its replicas.
+// any one zone may be restarted: every shard has a leader, and three replicas
+// that are caught up and can write.
 func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 	table := columns(w)
 	defer table.Flush()
@@ -32,7 +33,11 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 	report(h.Lost, "have no replica, so queries fail")
 	report(h.Leaderless, "have no leader, so writes wait")
 	report(h.Short, "lack a replica, but take writes and answer queries")
-	if healthy = len(h.Whole) == c.Shards; healthy {
+	report(h.Moving, "are moving between stores")
+	if c.NodeProblem != "" {
+		fmt.Fprintf(table, "%s is not ready, so ask another query node: %s\n", c.Node, oneLine(c.NodeProblem))
+	}
+	if healthy = len(h.Whole) == c.Shards && c.NodeProblem == ""; healthy {
 		fmt.Fprintf(table, "All %d shards have a leader and %d replicas.\n", c.Shards, topology.Replicas)
 	}
 	return healthy
@@ -62,6 +67,8 @@ func storeLine(s api.StoreStatus) string {
 		shards = append(shards, name)
 		if !r.Serving {
 			state = "catching up"
+		} else if r.Problem != "" && state == "serving" {
+			state = "degraded"
 		}
 		if r.LagSeconds != nil && *r.LagSeconds > worst {
 			worst = *r.LagSeconds

@@ -48,3 +48,25 @@ store-2  c     unreachable  -     2
 1 of 3 shards lack a replica, but take writes and answer queries: [0]
 `, out.String())
 }
+
+func TestStatusFailsUnlessARestartIsSafe(t *testing.T) {
+	for want, harm := range map[string]func(*api.ClusterStatus){
+		"All 1 shards have a leader":     nil,
+		"Shard 0 on store-1: it is full": func(c *api.ClusterStatus) { c.Stores[1].Replicas[0].Problem = "it is full" },
+		"query-0 is not ready":           func(c *api.ClusterStatus) { c.NodeProblem = "its clock" },
+		"1 of 1 shards are moving": func(c *api.ClusterStatus) {
+			c.Stores = append(c.Stores, api.StoreStatus{Name: "store-3", Reachable: true, Replicas: []api.ReplicaStatus{{}}})
+		},
+	} {
+		c := api.ClusterStatus{Node: "query-0", Shards: 1}
+		for i, name := range []string{"store-0", "store-1", "store-2"} {
+			c.Stores = append(c.Stores, api.StoreStatus{Name: name, Reachable: true, Replicas: []api.ReplicaStatus{{Serving: true, Leader: i == 0}}})
+		}
+		if harm != nil {
+			harm(&c)
+		}
+		var out strings.Builder
+		require.Equal(t, harm == nil, PrintStatus(&out, c), want)
+		require.Contains(t, out.String(), want)
+	}
+}

@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -31,6 +33,7 @@ func (p *Peer) Lossy() bool {
 
 func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := l.peer.peers.Dial(ctx, address)
+	l.peer.refused.Store(errors.Is(err, syscall.ECONNREFUSED))
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		l.conn.Store(tcp)
 	}

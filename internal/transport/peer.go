@@ -81,6 +81,8 @@ type Peer struct {
 	heardAt atomic.Int64 // the last frame
 	askedAt atomic.Int64 // the first ping since that frame, or 0
 
+	refused atomic.Bool // the last attempt to connect was
+
 	mu   sync.Mutex
 	link *link
 }
@@ -121,6 +123,10 @@ func (p *Peer) Overdue() time.Duration {
 	}
 	return 0
 }
+
+// Refused reports whether the peer's machine has refused the last connection. That
+// tells a stopped node from one that is paused or cut off, which says nothing.
+func (p *Peer) Refused() bool { return p.refused.Load() }
 
 func (p *Peer) heard(l *link) {
 	now := p.uptime()

@@ -1,0 +1,162 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// A load balancer should drop a query node that fails reads through a fault of
+// its own, but not all query nodes when a shard is lost for everybody. Alone, a
+// node cannot tell the two apart. So one that fails reads asks the others how
+// they are doing.
+const (
+	// methodHorizon asks a query node for its horizon: the time until which it can
+	// read all writes of all shards, or noHorizon if it can answer no read at all.
+	methodHorizon = "horizon"
+	noHorizon     = math.MinInt64
+
+	// behindAfter is how far a horizon may trail, in ms. Beyond that, strong reads
+	// fail, and reads of the present soon will.
+	behindAfter = 5000
+	checkPeriod = 500 * time.Millisecond
+)
+
+var errNotHeard = errors.New("some shards have not been heard from yet; `fanout status` shows which")
+
+// Readiness returns nil if this node should be sent requests, or else says why not.
+func (n *Node) Readiness() error { return *n.readiness.Load() }
+
+func (n *Node) startChecks() {
+	n.config.Server.Handle(methodHorizon, n.serveHorizon)
+	n.readiness.Store(&errNotHeard)
+	var ctx context.Context
+	ctx, n.stopChecks = context.WithCancel(context.Background())
+	go n.watchReadiness(ctx)
+}
+
+// Close stops the checks of readiness, and the polls of the stores.
+func (n *Node) Close() {
+	n.stopChecks()
+	n.Watcher.Close()
+}
+
+// watchReadiness keeps Readiness up to date. Nodes notice a common fault at slightly
+// different times, so a ready node must be found at fault twice in a row.
+func (n *Node) watchReadiness(ctx context.Context) {
+	var previous error
+	for ctx.Err() == nil {
+		fault, pause := errNotHeard, checkPeriod/10
+		if n.Ready() {
+			fault, pause = n.ownFault(ctx), checkPeriod
+		}
+		if fault == nil || previous != nil || n.Readiness() != nil {
+			n.readiness.Store(&fault)
+		}
+		previous = fault
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *Node) ownFault(ctx context.Context) error {
+	s := survey{clockIsOff: n.View().ClockIsOff()}
+	if s.horizon, s.trouble = n.horizon(ctx); s.trouble == nil {
+		lag := n.config.Now().UnixMilli() - s.horizon
+		if lag <= behindAfter {
+			return nil
+		}
+		s.trouble = fmt.Errorf("no replica within reach has the last %d s of some shard", lag/1000)
+	}
+	for _, store := range n.Stores() {
+		if s.stores++; store.Reachable {
+			s.storesReached++
+		}
+	}
+	n.askOthers(ctx, &s)
+	return s.blame()
+}
+
+// horizon puts the oldest possible read to the test that every read must pass.
+func (n *Node) horizon(ctx context.Context) (int64, error) {
+	view, _, err := n.Cover(ctx, math.MinInt64, math.MinInt64, math.MinInt64)
+	if err != nil {
+		return noHorizon, err
+	}
+	return view.Heard, nil
+}
+
+func (n *Node) serveHorizon(ctx context.Context, request []byte) ([]byte, error) {
+	if len(request) > 0 {
+		return nil, wire.ErrMalformed
+	}
+	horizon, _ := n.horizon(ctx) // the error is this node's to report
+	var e wire.Encoder
+	e.Varint(horizon)
+	return e.B, nil
+}
+
+// A survey is what a query node that fails reads has found out.
+type survey struct {
+	trouble    error
+	horizon    int64
+	clockIsOff bool
+
+	stores, storesReached int
+	horizons              map[string]int64 // of the other query nodes that replied
+	silent                int              // query nodes that may be running beyond its reach
+}
+
+func (n *Node) askOthers(ctx context.Context, s *survey) {
+	s.horizons = map[string]int64{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, other := range n.topology.Load().WithRole(topology.Query) {
+		if other.Name == n.config.Name {
+			continue
+		}
+		calls.Go(func() {
+			peer := n.config.Peers.Get(other.Name)
+			reply, err := callUntilSilent(ctx, peer, methodHorizon, nil)
+			d := wire.NewDecoder(reply)
+			horizon := d.Varint()
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err == nil && d.Finish() == nil:
+				s.horizons[other.Name] = horizon
+			case peer.Refused() && s.storesReached > 0:
+				// It has stopped. If everybody refuses, the cause is more likely a firewall here.
+			default:
+				s.silent++
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// blame returns an error if another query node would answer what this one cannot.
+func (s survey) blame() error {
+	for other, horizon := range s.horizons {
+		if horizon > s.horizon+behindAfter {
+			return fmt.Errorf("%w, while %s has no such trouble", s.trouble, other)
+		}
+	}
+	switch failing := 1 + len(s.horizons); {
+	case failing > max(1, s.silent):
+		return nil // most of the query nodes that may be running are no better off
+	case s.clockIsOff:
+		return s.trouble
+	case s.silent > 0 && 2*s.storesReached < s.stores:
+		return fmt.Errorf("%w; this node seems cut off, since it reaches only %d of %d stores, and not %d of the query nodes", s.trouble, s.storesReached, s.stores, s.silent)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fanoutdb/fanout/internal/shard"
+)
+
+const (
+	// caughtUpWithin is how far a replica's safe time may trail the clock. On a
+	// healthy cluster every write shows within that time.
+	caughtUpWithin = 5 * time.Second
+	// leastFreeBytes is the room below which a disk counts as full, even while
+	// small writes still fit into blocks that its files already have.
+	leastFreeBytes = 1 << 20
+)
+
+// Ready returns nil while every replica is caught up and can take writes, and otherwise says which cannot.
+func (n *Node) Ready() error {
+	var all []error
+	diskProblem := n.diskProblem()
+	for _, r := range n.Shards() {
+		if problem := n.problem(r.Status(), diskProblem); problem != "" {
+			all = append(all, fmt.Errorf("shard %d on %s: %s", r.ID, n.config.Name, problem))
+		}
+	}
+	return errors.Join(all...)
+}
+
+// problem says why a replica could not stand in for one of its peers, or is empty.
+// Both /-/ready and `fanout status` go by it.
+func (n *Node) problem(s shard.Status, diskProblem string) string {
+	if problem := cmp.Or(s.Problem, diskProblem); problem != "" {
+		return problem
+	}
+	if lag := n.config.Now().Sub(time.UnixMilli(s.SafeTime)); lag > caughtUpWithin {
+		return fmt.Sprintf("%s, and is %s behind", progress(s).Shortfall(), lag.Round(time.Second))
+	}
+	return ""
+}
+
+func (n *Node) diskProblem() string {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(n.config.Dir, &disk); err != nil {
+		return fmt.Sprintf("cannot reach its data folder (%v)", err)
+	}
+	// A file system without a fixed size, or a fixed number of files, reports a total of 0.
+	if disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < leastFreeBytes || disk.Files > 0 && disk.Ffree == 0 {
+		return "its disk is full: free some space"
+	}
+	return ""
+}
