@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/eval"
+	"github.com/fanoutdb/fanout/internal/query/shuffle"
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
@@ -143,7 +143,7 @@ func (e *encoder) table(g steps.Grid, rows []steps.Row) {
 }
 
 // runs writes the first so many rows as a vector or a matrix, one at a time.
-func (e *encoder) runs(runs *eval.Runs, instant bool, limit int) {
+func (e *encoder) runs(runs *shuffle.Runs, instant bool, limit int) {
 	e.formatTimes(runs.Grid)
 	e.raw("[")
 	comma := ""

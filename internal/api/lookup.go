@@ -11,9 +11,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
 func (s *server) series(c *call) error {
@@ -22,10 +23,10 @@ func (s *server) series(c *call) error {
 	}
 	l, err := s.lookupParams(c)
 	c.check("match[]", err)
-	return lookUp(s, c, l, eval.Series, (*encoder).labels)
+	return lookUp(s, c, l, root.Series, (*encoder).labels)
 }
 
-func (s *server) labelNames(c *call) error { return s.lookUpStrings(c, "", eval.LabelNames) }
+func (s *server) labelNames(c *call) error { return s.lookUpStrings(c, "", root.LabelNames) }
 
 func (s *server) labelValues(c *call) error {
 	name := c.PathValue("name")
@@ -35,7 +36,7 @@ func (s *server) labelValues(c *call) error {
 	if !model.UTF8Validation.IsValidLabelName(name) {
 		c.reject("invalid label name: %q", name)
 	}
-	return s.lookUpStrings(c, name, eval.LabelValues)
+	return s.lookUpStrings(c, name, root.LabelValues)
 }
 
 func (s *server) lookUpStrings(c *call, name string, find finder[string]) error {
@@ -64,7 +65,7 @@ func (s *server) lookupParams(c *call) (l plan.Lookup, err error) {
 	return l, nil
 }
 
-type finder[T any] func(context.Context, plan.Lookup, eval.Cluster, *budget.Account) (found []T, truncated bool, err error)
+type finder[T any] func(context.Context, plan.Lookup, admission.Stores, *budget.Account) (found []T, truncated bool, err error)
 
 func lookUp[T any](s *server, c *call, l plan.Lookup, find finder[T], write func(*encoder, T)) error {
 	options := c.options()

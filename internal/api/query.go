@@ -8,10 +8,10 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
-	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/admission"
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
@@ -118,7 +118,7 @@ type Explanation struct {
 	Plan   *plan.Stage `json:"plan"`
 	Text   string      `json:"text"` // Plan, as an indented tree
 	// Cost is left out if the stores cannot be asked in costPatience.
-	Cost *eval.Estimate `json:"cost,omitempty"`
+	Cost *admission.Estimate `json:"cost,omitempty"`
 }
 
 const costPatience = time.Second

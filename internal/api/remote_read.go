@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
 // maxRead bounds a remote read request after decompression, in bytes.
@@ -43,7 +43,7 @@ func (s *server) remoteRead(c *call) error {
 			if err != nil {
 				return stats, err
 			}
-			results[i], err = eval.Samples(ctx, l, read, c.account)
+			results[i], err = root.Samples(ctx, l, read, c.account)
 			if stats = read.Stats(); err != nil {
 				return stats, err
 			}

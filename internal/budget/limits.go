@@ -23,6 +23,22 @@ type Limits struct {
 	// Piece is the bytes of state that one piece of a large stage should have.
 	// By default it follows from the pool's size.
 	Piece int64
+
+	Thresholds
+}
+
+// Thresholds say when work is done another way. They refuse nothing and change no
+// answer. Tests lower them, so that small data takes the paths of large data.
+// A zero gives the default.
+type Thresholds struct {
+	// BatchPoints bounds series times steps in one batch of a store's scan.
+	BatchPoints int
+	// EngineSamples bounds the samples of one series in one run of Prometheus's engine.
+	EngineSamples int
+	// NarrowBytes is the size from which a join's build side is filtered before it is sent.
+	NarrowBytes int64
+	// BracketWidth is how far, in standard errors, a quantile's brackets reach.
+	BracketWidth float64
 }
 
 // Limits returns the account's limits, none of them zero.
@@ -35,6 +51,12 @@ func (a *Account) Limits() Limits {
 	for _, limit := range []*int64{&l.Series, &l.Points, &l.Transfer, &l.Result} {
 		*limit = cmp.Or(*limit, unlimited)
 	}
+	l.Thresholds = Thresholds{
+		BatchPoints:   cmp.Or(l.BatchPoints, 1<<16),
+		EngineSamples: cmp.Or(l.EngineSamples, 1<<23), // about a second of the slowest function
+		NarrowBytes:   cmp.Or(l.NarrowBytes, 8<<10),
+		BracketWidth:  cmp.Or(l.BracketWidth, 5), // about one quantile in a million lies outside
+	}
 	return l
 }
 
@@ -43,6 +65,11 @@ type Work struct {
 	Series   int64 `json:"series"`
 	Points   int64 `json:"points"`
 	Transfer int64 `json:"networkBytes"`
+}
+
+// Plus returns the work of two stages. Series are limited for each stage, and so do not add up.
+func (w Work) Plus(other Work) Work {
+	return Work{Series: max(w.Series, other.Series), Points: w.Points + other.Points, Transfer: w.Transfer + other.Transfer}
 }
 
 type spent struct{ points, transfer atomic.Int64 }
@@ -76,3 +103,6 @@ func over(verb string, format func(int64) string, need, limit int64, unit, name,
 	return failure.New(failure.Execution, "query %s about %s%s, but the %s budget is %s: ask for fewer series, groups or steps, or raise %s",
 		verb, format(need), unit, name, format(limit), flag)
 }
+
+// Bound turns an estimate into an amount that can be added to without overflow.
+func Bound(estimate float64) int64 { return int64(math.Min(estimate, 1<<55)) }

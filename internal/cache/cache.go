@@ -32,8 +32,14 @@ type Reader struct {
 	Demand  feed.Demand
 }
 
+// A Value is an expression's table, with the version of the data that it was computed from.
+type Value struct {
+	*steps.Table
+	Version Version
+}
+
 // Compute evaluates an expression at some steps.
-type Compute = func(context.Context, steps.Grid) (*steps.Table, error)
+type Compute = func(context.Context, steps.Grid) (Value, error)
 
 // A Cache is safe for concurrent use. Its tables are shared, and never modified.
 type Cache struct {
@@ -87,25 +93,24 @@ func New(limit int64, registerer prometheus.Registerer) *Cache {
 	return c
 }
 
-// Reuse returns an expression's table over g, and how many of its steps were
+// Reuse returns an expression's value over g, and how many of its steps were
 // not computed for this call. Calls nest: compute may call Reuse for another key.
-func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (*steps.Table, int, error) {
+func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (Value, int, error) {
 	s := slotOf(key, g)
 	for waits := 0; ; {
 		old := c.find(s, g)
-		if b, ok := old.answers(r, key, g); ok {
+		if version, ok := old.answers(r, key, g); ok {
 			c.steps.WithLabelValues("reused").Add(float64(g.Len))
-			restOn(ctx, b)
-			return old.table.Pick(g), g.Len, nil
+			return Value{old.table.Pick(g), version}, g.Len, nil
 		}
 		f, mine := c.board(s, g, waits < maxWaits)
 		if mine {
 			defer c.land(s, f)
 			ctx := budget.WithAwaited(ctx, func() int { return int(f.waiters.Load()) })
-			table, reused, err := c.refresh(ctx, r, key, g, old, compute)
+			value, reused, err := c.refresh(ctx, r, key, g, old, compute)
 			kind := failure.KindOf(err)
 			f.abandoned = kind == failure.Busy || kind == failure.Timeout || kind == failure.Canceled
-			return table, reused, err
+			return value, reused, err
 		}
 		// Nothing but its track comes of a flight: if it fails, or its client
 		// leaves, the next in line takes over.
@@ -118,21 +123,20 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 			}
 		case <-ctx.Done():
 			f.waiters.Add(-1)
-			return nil, 0, ctx.Err()
+			return Value{}, 0, ctx.Err()
 		}
 	}
 }
 
-func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Grid, old *track, compute Compute) (*steps.Table, int, error) {
+func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Grid, old *track, compute Compute) (Value, int, error) {
 	n, err := old.renew(ctx, r, key, g, compute)
 	if err != nil {
-		return nil, 0, err
+		return Value{}, 0, err
 	}
 	c.steps.WithLabelValues("reused").Add(float64(g.Len - n.computed))
 	c.steps.WithLabelValues("computed").Add(float64(n.computed))
-	restOn(ctx, n.basis)
 	fresh := c.update(slotOf(key, g), func(t *track) *track { return t.with(n, r, key) })
-	return fresh.table.Pick(g), g.Len - n.computed, nil
+	return Value{fresh.table.Pick(g), n.Version}, g.Len - n.computed, nil
 }
 
 // find returns the slot's track if it has any step of g, or else a track of

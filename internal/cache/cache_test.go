@@ -55,12 +55,11 @@ func (w *world) truth(g steps.Grid) *steps.Table {
 	return &steps.Table{Grid: g, Rows: []steps.Row{row}}
 }
 
-func (w *world) compute(ctx context.Context, g steps.Grid) (*steps.Table, error) {
+func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
 	started, table := time.Now(), w.truth(g)
 	time.Sleep(w.latency)
 	w.computed.Add(int64(g.Len))
-	RestOn(ctx, w.stamp, started)
-	return table, nil
+	return Value{table, VersionOfRead(w.stamp, started)}, nil
 }
 
 func (w *world) reader() Reader {
@@ -70,12 +69,12 @@ func (w *world) reader() Reader {
 // ask goes through two keys, as a query does that has an aggregation inside.
 func (w *world) ask(t *testing.T, g steps.Grid) *steps.Table {
 	r, outer := w.reader(), plan.Key{Text: "outer", Back: count.Back, Ahead: count.Ahead}
-	table, _, err := w.Reuse(t.Context(), r, outer, g, func(ctx context.Context, g steps.Grid) (*steps.Table, error) {
+	table, _, err := w.Reuse(t.Context(), r, outer, g, func(ctx context.Context, g steps.Grid) (Value, error) {
 		table, _, err := w.Reuse(ctx, r, count, g, w.compute)
 		return table, err
 	})
 	require.NoError(t, err)
-	return table
+	return table.Table
 }
 
 // computes checks the answer over g, and returns how many steps it cost.
@@ -134,7 +133,7 @@ func TestALateSendersGapRepeats(t *testing.T) {
 		w.computes(t, steps.Range(0, 2*hour, step))
 		for late := int64(hour); late < hour+2*tile; late += step {
 			w.write(late, false)
-			_, _, err := w.Reuse(t.Context(), w.reader(), count, steps.Range(0, 2*hour, step), func(ctx context.Context, g steps.Grid) (*steps.Table, error) {
+			_, _, err := w.Reuse(t.Context(), w.reader(), count, steps.Range(0, 2*hour, step), func(ctx context.Context, g steps.Grid) (Value, error) {
 				asked[g]++
 				return w.compute(ctx, g)
 			})
@@ -154,12 +153,12 @@ func TestGapsThatAreFilledSideBySideAreBothKept(t *testing.T) {
 		require.Equal(t, 6, w.computes(t, g))
 		table, reused, err := w.Reuse(t.Context(), w.reader(), count, g, w.compute)
 		require.NoError(t, err)
-		require.Equal(t, w.truth(g), table)
+		require.Equal(t, w.truth(g), table.Table)
 		require.Equal(t, g.Len, reused, "for another query with the same aggregation")
 	})
 }
 
-// Each step has a basis of its own, also once it has moved to another node.
+// Each step has a version of its own, also once it has moved to another node.
 func TestNoStepIsStaleForLongerThanTheGrace(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		for seed := range uint64(100) {
@@ -221,9 +220,9 @@ func TestWorkInFlightRunsOnceAndOutlivesAFailure(t *testing.T) {
 		w.latency = time.Second
 		var readers sync.WaitGroup
 		readers.Go(func() {
-			_, _, err := w.Reuse(t.Context(), w.reader(), count, g, func(context.Context, steps.Grid) (*steps.Table, error) {
+			_, _, err := w.Reuse(t.Context(), w.reader(), count, g, func(context.Context, steps.Grid) (Value, error) {
 				time.Sleep(time.Second)
-				return nil, errors.New("its client left")
+				return Value{}, errors.New("its client left")
 			})
 			require.Error(t, err)
 		})
@@ -259,12 +258,12 @@ func TestWaitersOfShedWorkStillRunOneAtATime(t *testing.T) {
 		var readers sync.WaitGroup
 		for range 20 {
 			readers.Go(func() {
-				_, _, _ = w.Reuse(t.Context(), w.reader(), count, g, func(ctx context.Context, g steps.Grid) (*steps.Table, error) {
+				_, _, _ = w.Reuse(t.Context(), w.reader(), count, g, func(ctx context.Context, g steps.Grid) (Value, error) {
 					if tries.Add(1) > 5 {
 						return w.compute(ctx, g)
 					}
 					time.Sleep(time.Second)
-					return nil, failure.New(failure.Busy, "shed")
+					return Value{}, failure.New(failure.Busy, "shed")
 				})
 			})
 		}

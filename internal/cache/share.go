@@ -55,7 +55,7 @@ func (c *Cache) Import(d *wire.Decoder, key plan.Key, asked time.Time) error {
 	duration := func() time.Duration { return time.Duration(d.Varint()) }
 	t := &track{table: steps.DecodeTable(d), cost: duration()}
 	for range d.Count() {
-		s := stretch{steps.DecodeGrid(d), basis{asOf: d.Varint(), since: asked.Add(-duration()), grace: duration()}}
+		s := stretch{steps.DecodeGrid(d), Version{asOf: d.Varint(), since: asked.Add(-duration()), grace: duration()}}
 		if s.grid.Step != t.table.Grid.Step || t.table.Grid.Within(s.grid) != s.grid {
 			d.Fail(wire.ErrMalformed)
 		}

@@ -9,10 +9,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// A stretch is neighbouring steps that have one basis.
+// A stretch is neighbouring steps that have one version.
 type stretch struct {
 	grid steps.Grid
-	basis
+	Version
 }
 
 // touched yields each change that the stretch may lack, with its steps, from
@@ -31,26 +31,26 @@ func (s stretch) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] 
 	}
 }
 
-// serves reports whether the reader may have the stretch as it is, and on what basis.
-func (s stretch) serves(r Reader, key plan.Key) (basis, bool) {
+// serves reports whether the reader may have the stretch as it is, and on what version.
+func (s stretch) serves(r Reader, key plan.Key) (Version, bool) {
 	b := s.confirmed(r)
 	for c := range s.touched(r, key) {
 		// A backfill shows at once, and so does all that the seal claims.
 		if !s.young(r) || c.Backfill || c.MinT <= r.View.Seal {
-			return basis{}, false
+			return Version{}, false
 		}
-		b = s.basis
+		b = s.Version
 	}
 	return b, true
 }
 
-func (b basis) young(r Reader) bool {
+func (b Version) young(r Reader) bool {
 	return r.Arrived.Sub(b.since) < b.grace && b.asOf >= r.Demand.SafeTime
 }
 
-// confirmed is the basis of steps that no change in the reader's view touches.
-func (b basis) confirmed(r Reader) basis {
-	return basis{asOf: max(b.asOf, r.View.Heard), since: r.Arrived, grace: b.grace}
+// confirmed is the version of steps that no change in the reader's view touches.
+func (b Version) confirmed(r Reader) Version {
+	return Version{asOf: max(b.asOf, r.View.Heard), since: r.Arrived, grace: b.grace}
 }
 
 // sift yields all of the stretch in order, and for each part whether it is clean of changes.
@@ -61,9 +61,9 @@ func (s stretch) sift(r Reader, key plan.Key) iter.Seq2[stretch, bool] {
 			clear(untouched[span[0]:span[1]])
 		}
 		for run, clean := range runs(untouched) {
-			part := stretch{s.grid.Slice(run[0], run[1]), s.basis}
+			part := stretch{s.grid.Slice(run[0], run[1]), s.Version}
 			if clean {
-				part.basis = s.confirmed(r)
+				part.Version = s.confirmed(r)
 			}
 			if !yield(part, clean) {
 				return

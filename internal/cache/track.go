@@ -51,13 +51,13 @@ func (t *track) within(g steps.Grid) iter.Seq[stretch] {
 	}
 }
 
-// answers reports whether the track can stand for all of g as it is, and on what basis.
-func (t *track) answers(r Reader, key plan.Key, g steps.Grid) (basis, bool) {
-	whole, lacks := noBasis(r.Arrived), g.Len
+// answers reports whether the track can stand for all of g as it is, and on what version.
+func (t *track) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
+	whole, lacks := constant(r.Arrived), g.Len
 	for s := range t.within(g) {
 		b, ok := s.serves(r, key)
 		if !ok {
-			return basis{}, false
+			return Version{}, false
 		}
 		whole, lacks = whole.and(b), lacks-s.grid.Len
 	}
@@ -75,14 +75,14 @@ type renewal struct {
 // renew brings g up to date. It keeps the untouched steps of t, which may be nil.
 func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (renewal, error) {
 	started := time.Now()
-	ctx, record := withRecord(ctx)
+	read := NewDependencies()
 	missing := slices.Repeat([]bool{true}, g.Len)
 	for s := range t.within(g) {
 		for part, clean := range s.sift(r, key) {
 			if clean {
 				clear(missing[g.Index(part.grid.Start):][:part.grid.Len])
 				part.grace = 0 // the new steps set it
-				restOn(ctx, part.basis)
+				read.Add(part.Version)
 			}
 		}
 	}
@@ -97,8 +97,10 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	for i, gap := range gaps {
 		n.computed += gap[1] - gap[0]
 		fill(missing[gap[0]:gap[1]])
-		group.Go(func() (err error) {
-			n.parts[i], err = compute(groupCtx, g.Slice(gap[0], gap[1]))
+		group.Go(func() error {
+			value, err := compute(groupCtx, g.Slice(gap[0], gap[1]))
+			n.parts[i] = value.Table
+			read.Add(value.Version)
 			return err
 		})
 	}
@@ -110,7 +112,7 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 			n.parts = append(n.parts, t.table.Pick(g.Slice(run[0], run[1])))
 		}
 	}
-	if n.stretch, n.cost = (stretch{g, record.basis}), time.Since(started); t != nil {
+	if n.stretch, n.cost = (stretch{g, read.Version()}), time.Since(started); t != nil {
 		n.cost = max(n.cost, t.cost)
 	}
 	return n, nil
@@ -147,7 +149,7 @@ func (t *track) salvage(r Reader, key plan.Key, g steps.Grid) (kept []stretch) {
 		for part, clean := range s.sift(r, key) {
 			switch {
 			case clean && open != nil && open.grid.At(open.grid.Len) == part.grid.Start:
-				open.grid.Len, open.basis = open.grid.Len+part.grid.Len, open.and(part.basis)
+				open.grid.Len, open.Version = open.grid.Len+part.grid.Len, open.and(part.Version)
 			case clean:
 				kept = append(kept, part)
 				open = &kept[len(kept)-1]

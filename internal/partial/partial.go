@@ -190,13 +190,3 @@ func (p *Partial) byLabels() []Handle {
 	slices.SortFunc(order, func(a, b Handle) int { return labels.Compare(p.groups[a], p.groups[b]) })
 	return order
 }
-
-// Aggregate runs a whole aggregation in one place.
-func Aggregate(spec Spec, rows []steps.Row, groupOf func(labels.Labels) labels.Labels, account *budget.Account) (*steps.Table, error) {
-	p := New(spec, account)
-	defer p.Release()
-	if err := p.AddRows(rows, groupOf); err != nil {
-		return nil, err
-	}
-	return p.Finish()
-}

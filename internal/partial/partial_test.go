@@ -333,7 +333,11 @@ func TestEachShardCountsOnce(t *testing.T) {
 func TestRowsWithEqualLabels(t *testing.T) {
 	gather := func(a, b []float64) (*steps.Table, error) {
 		rows := []steps.Row{{Floats: a}, {Floats: b}}
-		return Aggregate(Spec{Op: Rows, Grid: steps.Grid{Step: 1, Len: 2}}, rows, func(l labels.Labels) labels.Labels { return l }, nil)
+		p := New(Spec{Op: Rows, Grid: steps.Grid{Step: 1, Len: 2}}, nil)
+		if err := p.AddRows(rows, func(l labels.Labels) labels.Labels { return l }); err != nil {
+			return nil, err
+		}
+		return p.Finish()
 	}
 	table, err := gather([]float64{1, steps.Absent}, []float64{steps.Absent, 2})
 	require.NoError(t, err)

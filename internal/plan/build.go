@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/steps"
 	"github.com/fanoutdb/fanout/internal/topology"
 )
@@ -158,7 +159,7 @@ func (b *builder) input(in *Node) parser.Expr {
 // scan makes the node read a selector, which may have a range.
 func (b *builder) scan(selector parser.Expr) parser.Expr {
 	b.Kind, b.Place, b.reads = Scan, Placed, true
-	return clone(selector, func(_, copied *parser.VectorSelector) {
+	return upstream.Clone(selector, func(_, copied *parser.VectorSelector) {
 		b.Selector = copied
 		b.Divisible = b.Divisible && !pinned(copied)
 	})
@@ -199,7 +200,7 @@ func (b *builder) call(e *parser.Call) {
 		case arg.Type() == parser.ValueTypeMatrix, selector && class == perSample:
 			call.Args[i] = b.scan(arg)
 		case class == enriches && i == 1: // matchers, which are not evaluated
-			call.Args[i] = clone(arg, func(_, _ *parser.VectorSelector) {})
+			call.Args[i] = upstream.Clone(arg, func(_, _ *parser.VectorSelector) {})
 		default:
 			call.Args[i] = b.operand(arg)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/broadcast"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/steps"
 	"github.com/fanoutdb/fanout/internal/wire"
 )
@@ -121,7 +122,7 @@ func (n *Node) encode(e *wire.Encoder, first int) {
 	e.Int(n.ID - first)
 	e.Bool(n.Once)
 	e.Bool(n.Divisible)
-	bare := clone(n.Expr, func(original, copied *parser.VectorSelector) {
+	bare := upstream.Clone(n.Expr, func(original, copied *parser.VectorSelector) {
 		if original == n.Selector {
 			copied.Name, copied.LabelMatchers = "_", nil
 		}
@@ -159,7 +160,7 @@ func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
 		return n
 	}
 	if n.Expr = expr; n.Kind == Scan {
-		n.Expr = clone(expr, func(_, _ *parser.VectorSelector) {})
+		n.Expr = upstream.Clone(expr, func(_, _ *parser.VectorSelector) {})
 		if n.Selector = selectorOf(n.Expr); n.Selector == nil {
 			d.Fail(wire.ErrMalformed)
 			return n

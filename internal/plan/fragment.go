@@ -42,6 +42,14 @@ type Program struct {
 	inputs int // how many Broadcast nodes it has
 }
 
+// Program returns what the shards run for a node that is pushed down to them.
+func (n *Node) Program(lookback time.Duration) *Program {
+	if n.Merges() {
+		return &Program{Task: SendState, Root: n, Lookback: lookback}
+	}
+	return &Program{Task: SendRows, Root: n, Lookback: lookback}
+}
+
 // A Lookup selects series without evaluating anything.
 type Lookup struct {
 	Name       string              // the label whose values are wanted

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/schema"
-	"github.com/prometheus/prometheus/storage"
 
 	"github.com/fanoutdb/fanout/internal/steps"
 )
@@ -267,17 +266,22 @@ func (n *Node) Presence() *Node {
 	}
 }
 
-// Bind returns a copy of Expr for Prometheus's engine, which writes to the trees
-// that it runs. A Scan's selector gets the scanned series, and _i gets input(i).
-func (n *Node) Bind(scanned []storage.Series, input func(i int) []storage.Series) parser.Expr {
-	return clone(n.Expr, func(original, copied *parser.VectorSelector) {
-		// The engine selects only for a selector whose Series is nil.
-		if original == n.Selector {
-			copied.Series = append([]storage.Series{}, scanned...)
-		} else if i, ok := inputOf(original); ok && n.Kind != Raw {
-			copied.Series = append([]storage.Series{}, input(i)...)
-		}
-	})
+// InputOf returns which input a selector in n's Expr stands for, if it stands for one.
+func (n *Node) InputOf(selector *parser.VectorSelector) (int, bool) {
+	i, ok := inputOf(selector)
+	return i, ok && n.Kind != Raw && selector != n.Selector
+}
+
+// Calls reports whether n is a call of the function with this name.
+func (n *Node) Calls(name string) bool {
+	call, ok := n.Expr.(*parser.Call)
+	return ok && call.Func.Name == name
+}
+
+// IsQuantile reports whether n is the aggregation quantile.
+func (n *Node) IsQuantile() bool {
+	e, ok := n.Expr.(*parser.AggregateExpr)
+	return ok && e.Op == parser.QUANTILE
 }
 
 func placeholder(input, operand int) *parser.VectorSelector {

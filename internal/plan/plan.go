@@ -18,11 +18,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 
 	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
@@ -145,7 +145,7 @@ func prepare(text string, s Span, o Options) (parser.Expr, error) {
 	if t := expr.Type(); s.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return nil, fmt.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(t))
 	}
-	expr, err = promql.PreprocessExpr(expr, time.UnixMilli(s.Start), time.UnixMilli(s.End), time.Duration(s.Step)*time.Millisecond)
+	expr, err = upstream.Prepare(expr, s.Start, s.End, s.Step)
 	if err != nil {
 		return nil, err
 	}
@@ -217,7 +217,5 @@ func (s Span) inside(q *parser.SubqueryExpr) Span {
 }
 
 func window(expr parser.Expr, s Span, lookback time.Duration) (mint, maxt int64) {
-	return promql.FindMinMaxTime(&parser.EvalStmt{
-		Expr: expr, Start: time.UnixMilli(s.Start), End: time.UnixMilli(s.End), LookbackDelta: lookback,
-	})
+	return upstream.Query{Expr: expr, Start: s.Start, End: s.End, Lookback: lookback}.Window()
 }

@@ -103,46 +103,6 @@ func Number(expr parser.Expr) (float64, bool) {
 	return 0, false
 }
 
-// clone copies a tree, and shows each selector and its copy to selector.
-func clone(expr parser.Expr, selector func(original, copied *parser.VectorSelector)) parser.Expr {
-	switch e := expr.(type) {
-	case *parser.VectorSelector:
-		c := *e
-		selector(e, &c)
-		return &c
-	case *parser.MatrixSelector:
-		c := *e
-		c.VectorSelector = clone(e.VectorSelector, selector)
-		return &c
-	case *parser.SubqueryExpr:
-		c := *e
-		c.Expr = clone(e.Expr, selector)
-		return &c
-	case *parser.Call:
-		c := *e
-		c.Args = make(parser.Expressions, len(e.Args))
-		for i, arg := range e.Args {
-			c.Args[i] = clone(arg, selector)
-		}
-		return &c
-	case *parser.AggregateExpr:
-		c := *e
-		c.Expr, c.Param, c.Grouping = clone(e.Expr, selector), clone(e.Param, selector), slices.Clone(e.Grouping)
-		return &c
-	case *parser.BinaryExpr:
-		c := *e
-		c.LHS, c.RHS = clone(e.LHS, selector), clone(e.RHS, selector)
-		return &c
-	case *parser.UnaryExpr:
-		return &parser.UnaryExpr{Op: e.Op, Expr: clone(e.Expr, selector), StartPos: e.StartPos}
-	case *parser.ParenExpr:
-		return &parser.ParenExpr{Expr: clone(e.Expr, selector), PosRange: e.PosRange}
-	case *parser.StepInvariantExpr:
-		return &parser.StepInvariantExpr{Expr: clone(e.Expr, selector)}
-	}
-	return expr // a literal, or nil
-}
-
 // selectorOf returns the selector that an expression is, or that a function
 // takes directly.
 func selectorOf(expr parser.Expr) *parser.VectorSelector {

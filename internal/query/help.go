@@ -2,14 +2,15 @@ package query
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/cache"
-	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/query/root"
+	"github.com/fanoutdb/fanout/internal/query/shuffle"
 	"github.com/fanoutdb/fanout/internal/scatter"
 	"github.com/fanoutdb/fanout/internal/transport"
 	"github.com/fanoutdb/fanout/internal/wire"
@@ -18,52 +19,53 @@ import (
 // methodPiece asks another query node to run a piece of a large stage.
 const methodPiece = "piece"
 
-// Helpers returns the other query nodes. They hold to this read's demand and marks, so a
-// piece is as fresh wherever it runs.
-func (r *Read) Helpers() []eval.Helper {
-	var helpers []eval.Helper
-	for _, peer := range r.node.others() {
-		helpers = append(helpers, func(ctx context.Context, piece eval.Piece) (*partial.Partial, error) {
-			return r.askHelp(ctx, peer, piece)
+// helpers returns the other query nodes. They ask the same of a replica as this query
+// does, so a piece is as fresh wherever it runs.
+func (q *prepared) helpers() []shuffle.Helper {
+	var helpers []shuffle.Helper
+	for _, peer := range q.node.others() {
+		helpers = append(helpers, func(ctx context.Context, piece shuffle.Piece) (dispatch.Result, error) {
+			return q.askHelp(ctx, peer, piece)
 		})
 	}
 	return helpers
 }
 
-func (r *Read) askHelp(ctx context.Context, peer *transport.Peer, piece eval.Piece) (*partial.Partial, error) {
+func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, piece shuffle.Piece) (dispatch.Result, error) {
 	var e wire.Encoder
-	r.request.encode(&e)
-	r.Demand.Encode(&e)
-	r.marks.Encode(&e)
+	q.request.encode(&e)
+	q.read.Demand.Encode(&e)
+	q.read.Marks.Encode(&e)
 	piece.Encode(&e)
 
 	started := time.Now()
 	reply, err := callUntilSilent(ctx, peer, methodPiece, e.B)
 	if err != nil {
-		r.record(Stage{Fragment: "a piece that another node did not finish", Work: Work{Hedges: 1}})
-		return nil, err
+		q.read.Record(dispatch.Stage{Fragment: "a piece that another node did not finish", Work: dispatch.Work{Hedges: 1}})
+		return dispatch.Result{}, err
 	}
-	if err := r.account.Reserve(int64(len(reply))); err != nil {
-		return nil, err
+	if err := q.read.Account.Reserve(int64(len(reply))); err != nil {
+		return dispatch.Result{}, err
 	}
-	defer r.account.Release(int64(len(reply)))
+	defer q.read.Account.Release(int64(len(reply)))
 	d := wire.NewDecoder(reply)
-	asOf, theirs := d.Varint(), decodeStats(d)
-	out, err := partial.Decode(d.B, r.account)
+	safeTime, theirs := d.Varint(), dispatch.DecodeStats(d)
+	out, err := partial.Decode(d.B, q.read.Account)
 	if err != nil {
-		return nil, err
+		return dispatch.Result{}, err
 	}
-	cache.RestOn(ctx, asOf, started)
-	r.recordFrom(peer.Name(), theirs)
-	r.record(Stage{Fragment: "a piece, on another query node", Steps: piece.Grid.Len, Seconds: time.Since(started).Seconds(), Work: Work{NetworkBytes: int64(len(e.B) + len(reply))}})
-	return out, nil
+	q.read.RecordFrom(peer.Name(), theirs)
+	q.read.Record(dispatch.Stage{
+		Fragment: "a piece, on another query node", Steps: piece.Grid.Len, Seconds: time.Since(started).Seconds(),
+		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
+	})
+	return dispatch.Result{Partial: out, Version: cache.VersionOfRead(safeTime, started)}, nil
 }
 
-// servePiece is the other end of askHelp. It goes round the cache, whose tables
-// could not say how fresh they are to the node that asks.
+// servePiece is the other end of askHelp.
 func (n *Node) servePiece(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
-	request, demand, marks, piece := decodeRequest(d), feed.DecodeDemand(d), scatter.DecodeMarks(d), eval.DecodePiece(d)
+	request, demand, marks, piece := decodeRequest(d), feed.DecodeDemand(d), scatter.DecodeMarks(d), shuffle.DecodePiece(d)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -76,19 +78,16 @@ func (n *Node) servePiece(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Read{
-		Reader: cache.Reader{View: n.View(), Demand: demand},
-		node:   n, options: Options{NoStore: true}, account: account, marks: marks, asOf: math.MaxInt64,
-	}
-	out, err := eval.Help(ctx, p, piece, r, account)
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: n.View(), Demand: demand, Marks: marks, Account: account}
+	result, err := root.Help(ctx, p, piece, read, account)
 	if err == nil {
-		err = n.config.Pool.Hold(ctx, out.Size())
+		err = n.config.Pool.Hold(ctx, result.Size())
 	}
 	if err != nil {
 		return nil, err
 	}
 	var e wire.Encoder
-	e.Varint(r.asOf)
-	r.Stats().encode(&e)
-	return out.Encode(e.B), nil
+	e.Varint(result.Version.SafeTime())
+	read.Stats().Encode(&e)
+	return result.Encode(e.B), nil
 }

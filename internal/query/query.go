@@ -1,15 +1,19 @@
-// Package query coordinates reads on a query node.
+// Package query answers reads on a query node.
 //
 // A read begins only if every shard has a live replica that can vouch for its
-// window. What it then takes from the stores, or from the cache, meets that
-// same demand, so the seal that it reports holds for all of its answer.
+// window. Whatever it then takes from the stores or the cache is held to the same
+// requirement, so the seal that it reports holds for all of its answer.
 //
-// Start at [Node.Query]. Evaluation reaches the cache and the stores through a
-// [Read], whose fragments wait in lanes and, if they are heavy, run in waves.
+// Start at [Node.Query]. From there a query goes down these packages in turn:
 //
-// Query nodes also work for each other: they borrow cached ranges (borrow.go),
-// and run pieces of large stages (help.go). If one falls silent, the node that
-// asked does the work itself.
+//	root       walks the plan, and evaluates the operators above the shards
+//	cache      has some steps of a subexpression; root computes the others
+//	admission  holds each fragment to the query's budgets
+//	dispatch   queues it, and sends it to the stores
+//
+// Query nodes also work for each other. They fill each other's caches (borrow.go),
+// and run the pieces of a stage that is too large for one node (help.go, and package
+// shuffle). If one falls silent, the node that asked does the work itself.
 package query
 
 import (
@@ -22,9 +26,11 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/cache"
-	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/scatter"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
@@ -47,11 +53,10 @@ type Config struct {
 // A Node answers queries.
 type Node struct {
 	*feed.Watcher
-	config    Config
-	scatterer *scatter.Scatterer
-	cache     *cache.Cache
-	lanes     lanes
-	topology  atomic.Pointer[topology.Topology]
+	config     Config
+	dispatcher *dispatch.Dispatcher
+	cache      *cache.Cache
+	topology   atomic.Pointer[topology.Topology]
 
 	readiness  atomic.Pointer[error]
 	stopChecks context.CancelFunc
@@ -60,15 +65,13 @@ type Node struct {
 // New starts to follow the stores.
 func New(config Config) *Node {
 	n := &Node{
-		Watcher:   feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
-		config:    config,
-		scatterer: scatter.New(config.Peers, config.Registerer),
-		lanes:     newLanes(),
-		cache:     cache.New(config.CacheBytes, config.Registerer),
+		Watcher: feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
+		config:  config,
+		cache:   cache.New(config.CacheBytes, config.Registerer),
 	}
-	if config.ScanWidth > 0 {
-		config.Pool.ScanOneAtATime()
-	}
+	n.dispatcher = dispatch.New(dispatch.Config{
+		Scatterer: scatter.New(config.Peers, config.Registerer), View: n.View, Pool: config.Pool, ScanWidth: config.ScanWidth,
+	})
 	n.topology.Store(config.Topology)
 	config.Server.Handle(methodPiece, n.servePiece)
 	config.Server.Handle(methodLend, n.serveLend)
@@ -92,10 +95,13 @@ type Request struct {
 
 // A Result is a query's answer, the seal that holds for it, and its cost.
 type Result struct {
-	eval.Result   // may be shared with the cache: read only
+	root.Result   // may be shared with the cache: read only
 	SealedThrough int64
 	Stats         Stats
 }
+
+// Stats is what a read has cost.
+type Stats = dispatch.Stats
 
 // Plan parses and plans a request, and runs nothing.
 func (n *Node) Plan(r Request) (*plan.Plan, error) {
@@ -113,13 +119,13 @@ func (n *Node) planForPeer(r Request, account *budget.Account) (*plan.Plan, erro
 }
 
 // SizeUp estimates a plan from the stores' indexes.
-func (n *Node) SizeUp(ctx context.Context, p *plan.Plan, account *budget.Account) (eval.Estimate, error) {
+func (n *Node) SizeUp(ctx context.Context, p *plan.Plan, account *budget.Account) (admission.Estimate, error) {
 	mint, maxt := p.Window()
 	read, err := n.Begin(ctx, mint, maxt, Options{}, account)
 	if err != nil {
-		return eval.Estimate{}, err
+		return admission.Estimate{}, err
 	}
-	return eval.SizeUp(ctx, p, read, account)
+	return admission.SizeUp(ctx, p, read, account)
 }
 
 // Query answers a request. The result's memory stays reserved in account.
@@ -128,52 +134,71 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (*
 	if err != nil {
 		return nil, err
 	}
-	read, err := n.beginQuery(ctx, r, p, account)
+	q, err := n.prepare(ctx, r, p, account)
 	if err != nil {
 		return nil, err
 	}
-	if err := read.borrow(ctx, p); err != nil {
+	if err := q.borrow(ctx); err != nil {
 		return nil, err
 	}
-	result, err := eval.Query(ctx, p, read, account)
-	if err != nil {
-		return nil, err
-	}
-	return &Result{Result: *result, SealedThrough: read.SealedThrough(), Stats: read.Stats()}, nil
+	return q.run(ctx)
 }
 
-func (n *Node) beginQuery(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*Read, error) {
+// A prepared query has its plan, and knows what a replica must have to answer it.
+type prepared struct {
+	node    *Node
+	request Request
+	plan    *plan.Plan
+	read    *dispatch.Read
+	reader  cache.Reader
+	// borrowed counts the steps that another node computed for this query. They
+	// reach it through the cache, but were not cached before it.
+	borrowed int64
+}
+
+func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*prepared, error) {
 	if r.Lookback = p.Lookback; p.Instant {
 		r.End = r.Start
 	}
+	arrived := time.Now()
 	mint, maxt := p.Window()
 	read, err := n.begin(ctx, mint, maxt, r.End, r.Options, account)
-	if err == nil {
-		read.request = r
+	if err != nil {
+		return nil, err
 	}
-	return read, err
+	return &prepared{node: n, request: r, plan: p, read: read, reader: cache.Reader{Arrived: arrived, View: read.View, Demand: read.Demand}}, nil
+}
+
+func (q *prepared) run(ctx context.Context) (*Result, error) {
+	from := root.Sources{Stores: q.read, Helpers: q.helpers}
+	if q.read.Cached {
+		from.Cache, from.Reader = q.node.cache, q.reader
+	}
+	result, err := root.Query(ctx, q.plan, from, q.read.Account)
+	if err != nil {
+		return nil, err
+	}
+	stats := q.read.Stats()
+	stats.CachedSteps = max(0, result.CachedSteps-q.borrowed)
+	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
 }
 
 // Begin starts a read of the samples in [mint, maxt] that is not a query: a
 // look-up of series or labels, or a remote read.
-func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *budget.Account) (*Read, error) {
+func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *budget.Account) (*dispatch.Read, error) {
 	return n.begin(ctx, mint, maxt, maxt, o, account)
 }
 
-func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, account *budget.Account) (*Read, error) {
-	arrived := time.Now()
+func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, account *budget.Account) (*dispatch.Read, error) {
 	view, demand, err := n.Cover(ctx, mint, maxt, end)
 	if err != nil {
 		return nil, err
 	}
-	r := &Read{
-		Reader: cache.Reader{Arrived: arrived, View: view, Demand: demand},
-		node:   n, options: o, account: account, stats: Stats{Shards: len(view.Shards)},
-	}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Account: account}
 	if o.Strong {
-		if err := r.barrier(ctx); err != nil {
+		if err := read.Barrier(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return r, nil
+	return read, nil
 }

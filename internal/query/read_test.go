@@ -7,16 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/bubble"
-	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/scatter"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 	"github.com/fanoutdb/fanout/internal/transport"
 )
 
 // beginStrong starts a cluster, and returns a strong read that has passed its barrier.
-func beginStrong(t *testing.T) (*storetest.Cluster, *Read) {
+func beginStrong(t *testing.T) (*storetest.Cluster, *Node, *dispatch.Read) {
 	c := storetest.Start(t)
 	peers := c.Peers("query-0")
 	n := New(Config{Name: "query-0", Topology: c.Layout, Peers: peers, Server: transport.NewServer(c.Identity("query-0")), Now: time.Now})
@@ -28,18 +29,18 @@ func beginStrong(t *testing.T) (*storetest.Cluster, *Read) {
 	require.Eventually(t, n.Ready, time.Minute, 10*time.Millisecond)
 	read, err := n.Begin(t.Context(), 0, time.Now().UnixMilli(), Options{Strong: true}, nil)
 	require.NoError(t, err)
-	return c, read
+	return c, n, read
 }
 
-func lookUp(t *testing.T, read *Read) error {
-	_, _, err := eval.LabelNames(t.Context(), plan.Lookup{MaxT: time.Now().UnixMilli()}, read, nil)
+func lookUp(t *testing.T, read *dispatch.Read) error {
+	_, _, err := root.LabelNames(t.Context(), plan.Lookup{MaxT: time.Now().UnixMilli()}, read, nil)
 	return err
 }
 
 // Otherwise it would hold its place, in a lane or at the gate, for the seconds that it takes to give a quorum up.
 func TestAStrongReadNeedsAQuorumOnlyForItsBarrier(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, read := beginStrong(t)
+		c, n, read := beginStrong(t)
 		time.Sleep(100 * time.Millisecond) // for every replica to reach its mark
 		c.Stores[0].Deaf.Store(true)
 		c.Stores[1].Deaf.Store(true)
@@ -47,23 +48,23 @@ func TestAStrongReadNeedsAQuorumOnlyForItsBarrier(t *testing.T) {
 		require.NoError(t, lookUp(t, read))
 		require.Less(t, time.Since(lost), time.Second)
 
-		_, err := read.node.Begin(t.Context(), 0, lost.UnixMilli(), Options{Strong: true}, nil)
+		_, err := n.Begin(t.Context(), 0, lost.UnixMilli(), Options{Strong: true}, nil)
 		require.Equal(t, failure.Unavailable, failure.KindOf(err))
 	})
 }
 
 func TestAStrongReadTakesNoReplicaThatIsShortOfItsMark(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, read := beginStrong(t)
+		c, _, read := beginStrong(t)
 		applied := scatter.Marks{}
 		for _, s := range c.Stores {
 			for _, r := range s.Shards() {
 				applied[r.ID] = max(applied[r.ID], r.Status().Applied)
 			}
 		}
-		require.Equal(t, applied, read.marks)
+		require.Equal(t, applied, read.Marks)
 
-		read.marks[1]++
+		read.Marks[1]++
 		require.ErrorContains(t, lookUp(t, read), "shard 1")
 		time.Sleep(time.Second) // an idle leader ticks
 		require.NoError(t, lookUp(t, read))

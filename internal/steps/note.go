@@ -73,6 +73,30 @@ func (ns *Notes) Raise(n Note, step, steps int) *Note {
 	return sum
 }
 
+// Repeat spreads the annotations of one step over so many. A count of repairs
+// is kept once, since there was one evaluation.
+func (ns Notes) Repeat(steps int) Notes {
+	repeated := slices.Clone(ns)
+	for i, note := range repeated {
+		repeated[i].Steps = slices.Repeat(note.Steps, steps)
+		if note.Repairs != nil {
+			repeated[i].Repairs = make([]Repair, steps)
+			copy(repeated[i].Repairs[max(steps-1, 0):], note.Repairs)
+		}
+	}
+	return repeated
+}
+
+// Renumber returns a copy with shift added to each operator. Fragments and cached
+// values count operators from the start of their subexpression, not of the query.
+func (ns Notes) Renumber(shift int) Notes {
+	shifted := slices.Clone(ns)
+	for i := range shifted {
+		shifted[i].Site.Operator += shift
+	}
+	return shifted
+}
+
 // slot finds the note like n, or makes one that no step has raised.
 func (ns *Notes) slot(n Note, steps int) *Note {
 	i := slices.IndexFunc(*ns, func(m Note) bool { return m.Site == n.Site && m.Text == n.Text })

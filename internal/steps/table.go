@@ -30,6 +30,23 @@ func (r Row) Empty() bool {
 	return true
 }
 
+// SetHistogram puts h at a step that has no float.
+func (r *Row) SetHistogram(step int, h *histogram.FloatHistogram) {
+	if r.Histograms == nil {
+		r.Histograms = make([]*histogram.FloatHistogram, len(r.Floats))
+	}
+	r.Histograms[step] = h
+}
+
+// Distinct reports whether no two rows have the same labels.
+func Distinct(rows []Row) bool {
+	seen := make(map[labels.Labels]bool, len(rows))
+	for _, row := range rows {
+		seen[row.Labels] = true
+	}
+	return len(seen) == len(rows)
+}
+
 // CopyHistogram copies h into to, which may be nil. Unlike h.CopyTo it keeps the NaN
 // that dividing custom buckets by zero leaves as their zero count: on that,
 // Prometheus's count_values fails.
@@ -47,6 +64,35 @@ type Table struct {
 	Grid  Grid
 	Rows  []Row // sorted by labels, none empty, no labels twice
 	Notes Notes
+}
+
+// Sorted returns t with its rows in the order of their labels. It does not modify t.
+func (t *Table) Sorted() *Table {
+	byLabels := func(a, b Row) int { return labels.Compare(a.Labels, b.Labels) }
+	if slices.IsSortedFunc(t.Rows, byLabels) {
+		return t
+	}
+	return &Table{Grid: t.Grid, Notes: t.Notes, Rows: slices.SortedFunc(slices.Values(t.Rows), byLabels)}
+}
+
+// Repeat gives every step of g the value of t's only step.
+func (t *Table) Repeat(g Grid) *Table {
+	whole := &Table{Grid: g, Rows: make([]Row, len(t.Rows)), Notes: t.Notes.Repeat(g.Len)}
+	for i, row := range t.Rows {
+		whole.Rows[i] = Row{Labels: row.Labels, Floats: slices.Repeat(row.Floats, g.Len)}
+		if row.Histograms != nil {
+			whole.Rows[i].Histograms = slices.Repeat(row.Histograms, g.Len)
+		}
+	}
+	return whole
+}
+
+// Renumber returns t, which may be nil, with shift added to the operator of each annotation.
+func (t *Table) Renumber(shift int) *Table {
+	if t == nil || len(t.Notes) == 0 || shift == 0 {
+		return t
+	}
+	return &Table{Grid: t.Grid, Rows: t.Rows, Notes: t.Notes.Renumber(shift)}
 }
 
 // Slice returns steps from up to, but not including, to. It shares t's memory.

@@ -15,12 +15,12 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/cpu"
-	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/store/scan"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport"
 )
@@ -53,8 +53,8 @@ type Node struct {
 	started chan struct{} // closed once Open has set raft, or failed to
 
 	settings   knownSettings
-	selections *eval.Selections
-	memo       *eval.Memo
+	selections *scan.Selections
+	memo       *scan.Memo
 }
 
 // Open starts a store. It refuses the folder of another store or cluster.

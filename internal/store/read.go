@@ -10,13 +10,13 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/cpu"
-	"github.com/fanoutdb/fanout/internal/eval"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/plan"
 	"github.com/fanoutdb/fanout/internal/scatter"
 	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/store/scan"
 )
 
 // memoBytes has room for the newest steps of some 100,000 series under a few functions.
@@ -28,8 +28,8 @@ func (n *Node) serveReads() {
 	if pool := n.config.Pool; pool != nil {
 		cacheBytes = min(cacheBytes, pool.Size()/4)
 	}
-	n.memo = eval.NewMemo(cacheBytes)
-	n.selections = eval.NewSelections(cacheBytes)
+	n.memo = scan.NewMemo(cacheBytes)
+	n.selections = scan.NewSelections(cacheBytes)
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.config.Server.HandleNamed(feed.Method, n.feed.Serve)
 	n.config.Server.Share(feed.Method)
@@ -39,7 +39,7 @@ func (n *Node) serveReads() {
 // scan runs a fragment on those of the shards that this store can vouch for.
 func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *budget.Account) (scatter.Scan, error) {
 	result := scatter.Scan{AsOf: math.MaxInt64}
-	var memo *eval.Memo
+	var memo *scan.Memo
 	if job.Memo {
 		memo = n.memo
 	}
@@ -47,14 +47,14 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if job.Barrier {
 		result.Marks, unmarked = n.barriers(ctx, ids)
 	}
-	var shards []eval.Shard
+	var shards []scan.Shard
 	for _, id := range ids {
 		r, safeTime, err := n.vouch(id, job)
 		if err = cmp.Or(unmarked[id], err); err != nil {
 			result.Excuse = err.Error()
 			continue
 		}
-		shards = append(shards, eval.Shard{ID: id, Samples: r.Samples(), Selections: n.selections, Memo: memo})
+		shards = append(shards, scan.Shard{ID: id, Samples: r.Samples(), Selections: n.selections, Memo: memo})
 		result.AsOf = min(result.AsOf, safeTime)
 	}
 	if len(shards) == 0 {
@@ -67,7 +67,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if err != nil {
 		return result, err
 	}
-	n.cpu.Run(ctx, func(ctx context.Context) { result.Partial, err = eval.Fragment(ctx, fragment, shards, account) })
+	n.cpu.Run(ctx, func(ctx context.Context) { result.Partial, err = scan.Run(ctx, fragment, shards, account) })
 	for _, s := range shards {
 		// What was read from a replica that has since been found damaged, or
 		// replaced, is void, and so is any error that it led to.

@@ -28,9 +28,9 @@ var wholeSuite = flag.Bool("suite", false, "run Prometheus's PromQL suite, which
 // Each time the suite clears its data, it gets a new cluster of six stores.
 func TestPrometheusSuite(t *testing.T) {
 	if !*wholeSuite {
-		t.Skip("slow: run it with -suite; internal/eval runs the same cases without processes")
+		t.Skip("slow: run it with -suite; internal/query/root runs the same cases without processes")
 	}
-	suite.Run(t, func(t testing.TB) suite.Target { return &realCluster{t: t, twin: suite.Prometheus(t)} })
+	suite.Run(t, func(t testing.TB) suite.Target { return &realCluster{t: t, twin: suite.NewPrometheus(t)} })
 }
 
 // A realCluster is loaded by backfill and asked over HTTP.

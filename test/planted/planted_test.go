@@ -14,7 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/test/overlay"
 )
 
-var plant = flag.Bool("plant", false, "run the tests of internal/eval with each bug, which takes minutes")
+var plant = flag.Bool("plant", false, "run the tests of internal/query/root with each bug, which takes minutes")
 
 // An edit is an overlay.Edit of a file under internal/, which vet lets a table write without field names.
 type edit struct{ file, old, new string }
@@ -22,10 +22,10 @@ type edit struct{ file, old, new string }
 const covered = "	for _, shard := range shards {\n		out.Shards.Add("
 
 var bugs = map[string][]edit{
-	"a replica counts twice": {{"eval/fragment.go", "	run := runProgram\n", `	run := runProgram
+	"a replica counts twice": {{"store/scan/scan.go", "	run := runProgram\n", `	run := runProgram
 	if len(shards) > 0 && shards[0].ID == 1 { shards = append(shards[:1:1], shards...) }
 `}},
-	"averages are averaged": {{"eval/fragment.go", covered, `	if out.Spec().Op == partial.Avg {
+	"averages are averaged": {{"store/scan/scan.go", covered, `	if out.Spec().Op == partial.Avg {
 		means, _ := out.Finish()
 		again := partial.New(out.Spec(), account)
 		again.Notes, again.Evidence, out.Evidence = means.Notes, out.Evidence, nil
@@ -37,9 +37,9 @@ var bugs = map[string][]edit{
 	"a window is cut at a time split": {
 		{"plan/plan.go", "	whole := Span{", "	QueryStart = start\n	whole := Span{"},
 		{"plan/plan.go", "// New plans a query.", "var QueryStart int64\n\n// New plans a query."},
-		{"eval/fragment.go", "(*scan).fuse,", "func(*scan, context.Context, []Shard) error { return errUnfit },"},
-		{"eval/batch.go", " && !s.engineOnly", " && false"},
-		{"eval/batch.go", "	ids = view.Within(", "	if g.Start > plan.QueryStart && g == s.fragment.Grid { mint = max(mint, g.Start-g.Step) }\n	ids = view.Within("},
+		{"store/scan/scan.go", "(*scan).fuse,", "func(*scan, context.Context, []Shard) error { return errUnfit },"},
+		{"store/scan/batch.go", " && !s.engineOnly", " && false"},
+		{"store/scan/batch.go", "	for i := range sel.visible(view) {", "	if g.Start > plan.QueryStart && g == s.fragment.Grid { mint = max(mint, g.Start-g.Step) }\n	for i := range sel.visible(view) {"},
 	},
 	"a mean is a last bit short": {{"partial/total.go", "float64(t.counts[cell]))", "float64(t.counts[cell])) * (1 - 0x1p-53)"}},
 	"a variance is slightly off": {{"partial/total.go", "return deviations/n + 0", "return deviations/n*(1+1e-8) + 0"}},
@@ -48,12 +48,15 @@ var bugs = map[string][]edit{
 `}},
 	"limitk keeps one too few":  {{"partial/rank.go", "	heap := r.heaps[cell]\n", "	heap := r.heaps[cell]\n	if r.sign == 0 && k >= 2 { k-- }\n"}},
 	"a mixed sum does not warn": {{"partial/total.go", "			out.note(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
-	"a rare error has the wrong text": {{"eval/engine.go", `	return promqlErrorf("%w", err)`, `	if text := err.Error(); len(text) > 60 && text[:8] == "multiple" && text[29] == 'g' { return promqlErrorf("no") }
-	return promqlErrorf("%w", err)`}},
-	"evidence is ignored":              {{"eval/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
-	"a subquery's gaps are skipped":    {{"plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
-	"a join on some labels is local":   {{"plan/build.go", "right.Place == Placed && !m.On &&", "right.Place == Placed &&"}},
-	"a cached note keeps its position": {{"eval/notes.go", "shifted.Notes[i].Site.Operator += shift", "shifted.Notes[i].Site.Operator += max(shift, 0) * 0"}},
+	"a rare error has the wrong text": {{"promql/upstream/errors.go", `	return Errorf("%w", err)`, `	if text := err.Error(); len(text) > 60 && text[:8] == "multiple" && text[29] == 'g' { return Errorf("no") }
+	return Errorf("%w", err)`}},
+	"the cache misses a late write":              {{"cache/stretch.go", "r.View.Changes.Since(s.asOf)", "r.View.Changes.Since(s.asOf + 1)"}},
+	"a cached value forgets its inputs' version": {{"query/root/root.go", "	r.read.Add(result.Version)\n", ""}},
+	"stored histograms are all gauges":           {{"samples/histogram.go", "	if d.Bool() {\n		h.CounterResetHint", "	if d.Bool() || true {\n		h.CounterResetHint"}},
+	"evidence is ignored":                        {{"promql/evidence/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
+	"a subquery's gaps are skipped":              {{"plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
+	"a join on some labels is local":             {{"plan/build.go", "right.Place == Placed && !m.On &&", "right.Place == Placed &&"}},
+	"a cached note keeps its position":           {{"steps/note.go", "shifted[i].Site.Operator += shift", "shifted[i].Site.Operator += max(shift, 0) * 0"}},
 }
 
 var failed = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
@@ -67,7 +70,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			var catchers []string
 			for _, test := range []string{"TestPrometheusSuite", "TestCases", "TestAgainstPrometheus"} {
-				output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "-run", "^"+test+"$", "../../internal/eval").CombinedOutput()
+				output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "-run", "^"+test+"$", "../../internal/query/root").CombinedOutput()
 				require.NotContains(t, string(output), "[build failed]")
 				if failed.Match(output) {
 					catchers = append(catchers, test)

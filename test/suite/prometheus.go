@@ -42,17 +42,21 @@ func Ask(samples storage.Queryable, q Query, lookback time.Duration) (Answer, er
 	return Answer{result.Value, warnings, infos}, result.Err
 }
 
-// Prometheus returns Prometheus's own engine and database as a target.
-func Prometheus(t testing.TB) Target {
-	return prometheus{t, teststorage.New(t, func(o *tsdb.Options) { o.WALSegmentSize = -1 })}
+// NewPrometheus returns an empty Prometheus.
+func NewPrometheus(t testing.TB) Prometheus {
+	return Prometheus{t, teststorage.New(t, func(o *tsdb.Options) { o.WALSegmentSize = -1 })}
 }
 
-type prometheus struct {
+// Storage returns its database.
+func (p Prometheus) Storage() storage.Queryable { return p.db }
+
+// Prometheus is Prometheus's own engine and database, as a Target.
+type Prometheus struct {
 	t  testing.TB
 	db *teststorage.TestStorage
 }
 
-func (p prometheus) Load(samples []promql.Sample) {
+func (p Prometheus) Load(samples []promql.Sample) {
 	appender := p.db.AppenderV2(context.Background())
 	for _, s := range samples {
 		_, err := appender.Append(0, s.Metric, 0, s.T, s.F, nil, s.H, storage.AppendV2Options{})
@@ -61,5 +65,5 @@ func (p prometheus) Load(samples []promql.Sample) {
 	require.NoError(p.t, appender.Commit())
 }
 
-func (p prometheus) Query(q Query) (Answer, error) { return Ask(p.db, q, 0) }
-func (p prometheus) Close()                        { require.NoError(p.t, p.db.Close()) }
+func (p Prometheus) Query(q Query) (Answer, error) { return Ask(p.db, q, 0) }
+func (p Prometheus) Close()                        { require.NoError(p.t, p.db.Close()) }

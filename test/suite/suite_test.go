@@ -2,4 +2,6 @@ package suite
 
 import "testing"
 
-func TestExcludedCasesAreThoseThatPrometheusFails(t *testing.T) { Run(t, Prometheus) }
+func TestExcludedCasesAreThoseThatPrometheusFails(t *testing.T) {
+	Run(t, func(t testing.TB) Target { return NewPrometheus(t) })
+}

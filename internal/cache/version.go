@@ -1,0 +1,74 @@
+package cache
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// While a late sender writes, the steps that it touches are never up to date. They
+// are then served for graceFactor times what it takes to read them again, and at
+// most for maxGrace. With the feed's delay, that is inside the 5 s in which any
+// sample must show.
+const (
+	graceFactor = 200
+	maxGrace    = 3500 * time.Millisecond
+)
+
+// A Version says which writes have gone into a value. Every read of the stores returns
+// one, and a value that is computed from several reads is as old as the oldest.
+//
+// The zero Version is older than every write, so a value that has it is never reused
+// after a write to its window.
+type Version struct {
+	// asOf is a commit timestamp. Every write with an earlier one went into the value.
+	asOf int64
+	// since is when the value was last known to be right, by this node's clock.
+	since time.Time
+	// grace is how long after that it is served in spite of new writes.
+	grace time.Duration
+}
+
+// VersionOfRead returns the version of a read that began at started and has just
+// ended, from replicas with this safe time.
+func VersionOfRead(safeTime int64, started time.Time) Version {
+	return Version{asOf: safeTime, since: started, grace: min(graceFactor*time.Since(started), maxGrace)}
+}
+
+// SafeTime returns a time before which every committed write has gone into the value.
+func (v Version) SafeTime() int64 { return v.asOf }
+
+// constant returns the version of a value that has read nothing.
+func constant(now time.Time) Version { return Version{asOf: math.MaxInt64, since: now} }
+
+func (v Version) and(other Version) Version {
+	if other.since.Before(v.since) {
+		v.since = other.since
+	}
+	v.asOf, v.grace = min(v.asOf, other.asOf), max(v.grace, other.grace)
+	return v
+}
+
+// Dependencies gathers the versions of all that one computation reads. It is safe
+// for concurrent use.
+type Dependencies struct {
+	mu     sync.Mutex
+	oldest Version
+}
+
+// NewDependencies begins a computation.
+func NewDependencies() *Dependencies { return &Dependencies{oldest: constant(time.Now())} }
+
+// Add records that the computation has read a value of this version.
+func (d *Dependencies) Add(v Version) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.oldest = d.oldest.and(v)
+}
+
+// Version returns the version of the computation's result.
+func (d *Dependencies) Version() Version {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.oldest
+}

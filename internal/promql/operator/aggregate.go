@@ -1,0 +1,145 @@
+package operator
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/schema"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// aggregate runs a whole aggregation in one place.
+func (ev *Evaluator) aggregate(n *plan.Node, g steps.Grid, param []float64, rows []steps.Row) (*steps.Table, error) {
+	state, err := ev.stateOf(n, g, param, rows)
+	if err != nil {
+		return nil, err
+	}
+	defer state.Release()
+	return Finish(n, state)
+}
+
+// State returns the partial of an Aggregate over some of its series, for the caller to merge and release.
+func (ev *Evaluator) State(n *plan.Node, g steps.Grid, inputs []Input) (*partial.Partial, error) {
+	state, err := ev.stateOf(n, g, paramOf(inputs), inputs[len(inputs)-1].Rows)
+	if err == nil {
+		state.Notes.Add(inheritNotes(n, g, inputs)...)
+	}
+	return state, err
+}
+
+func (ev *Evaluator) stateOf(n *plan.Node, g steps.Grid, param []float64, rows []steps.Row) (*partial.Partial, error) {
+	spec, notes, err := SpecOf(n, g, param)
+	if err != nil {
+		return nil, err
+	}
+	state, b := partial.New(spec, ev.Account), labels.NewBuilder(labels.EmptyLabels())
+	state.Notes = notes
+	if err := state.AddRows(rows, func(series labels.Labels) labels.Labels { return n.Group(series, b) }); err != nil {
+		state.Release()
+		return nil, err
+	}
+	return state, nil
+}
+
+// paramOf returns an aggregation's parameter, if it is one of its inputs.
+func paramOf(inputs []Input) []float64 {
+	if len(inputs) > 1 {
+		return inputs[0].Rows[0].Floats
+	}
+	return nil
+}
+
+// Finish returns n's value, from a partial that has all of its series.
+func Finish(n *plan.Node, state *partial.Partial) (*steps.Table, error) {
+	t, err := state.Finish()
+	if err != nil {
+		return nil, err
+	}
+	if n.Calls("scalar") && len(t.Rows) == 0 {
+		t.Rows = []steps.Row{{Floats: slices.Repeat([]float64{math.NaN()}, t.Grid.Len)}}
+	}
+	if n.Ordered {
+		return t, nil
+	}
+	return t.Sorted(), nil
+}
+
+// SpecOf says what an Aggregate node's partial computes, and what its parameter
+// alone raises. param is nil if the parameter is a number, or there is none.
+func SpecOf(n *plan.Node, g steps.Grid, param []float64) (partial.Spec, steps.Notes, error) {
+	spec := partial.Spec{Op: partial.Scalar, Grid: g, Param: param, Operator: n.ID}
+	e, ok := n.Expr.(*parser.AggregateExpr)
+	if !ok {
+		return spec, nil, nil
+	}
+	spec.Op = partial.OpOf(e.Op)
+	if v, ok := plan.Number(e.Param); ok {
+		spec.Param = []float64{v}
+	}
+
+	switch spec.Op {
+	case partial.CountValues:
+		label := e.Param.(*parser.StringLiteral).Val
+		if e.Without && (schema.IsMetadataLabel(label) || slices.Contains(e.Grouping, label)) {
+			spec.Op = partial.Count // the label is dropped as soon as it is set
+		} else {
+			spec.ValueLabel = label
+		}
+	case partial.TopK, partial.BottomK, partial.LimitK:
+		return spec, nil, checkK(spec.Param)
+	case partial.Quantile:
+		return spec, checkQuantile(n, g, spec.Param), nil
+	}
+	return spec, nil, nil
+}
+
+// checkK refuses what Prometheus does, in its words.
+func checkK(k []float64) error {
+	const limit = 1<<63 - 1024 // the greatest float64 that an int64 holds
+	switch least, most, nan := extremes(k); {
+	case most < 1:
+		return nil
+	case nan:
+		return upstream.Errorf("Parameter value is NaN")
+	case least <= math.MinInt64:
+		return upstream.Errorf("Scalar value %v underflows int64", least)
+	case most >= limit:
+		return upstream.Errorf("Scalar value %v overflows int64", most)
+	}
+	return nil
+}
+
+// extremes uses math's Min and Max, as Prometheus does: an infinity beats NaN.
+func extremes(values []float64) (least, most float64, nan bool) {
+	least, most = math.Inf(1), math.Inf(-1)
+	for _, v := range values {
+		least, most, nan = math.Min(least, v), math.Max(most, v), nan || math.IsNaN(v)
+	}
+	return least, most, nan
+}
+
+func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Notes {
+	var raised annotations.Annotations
+	at := posrange.PositionRange{Start: 2} // the second operand
+	least, most, nan := extremes(q)
+	if nan {
+		raised.Add(annotations.NewInvalidQuantileWarning(math.NaN(), at))
+	}
+	if most > 1 {
+		raised.Add(annotations.NewInvalidQuantileWarning(most, at))
+	}
+	if least < 0 {
+		raised.Add(annotations.NewInvalidQuantileWarning(least, at))
+	}
+	var notes steps.Notes
+	Raise(&notes, n, raised, 0, 1)
+	return notes.Repeat(g.Len)
+}

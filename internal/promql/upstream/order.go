@@ -1,0 +1,250 @@
+package upstream
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// An Aggregator computes one step of an aggregation, whatever the order of its rows.
+// param is nil if the aggregation has none.
+type Aggregator func(e *parser.AggregateExpr, g steps.Grid, param []float64, rows []steps.Row) (*steps.Table, error)
+
+// RunRepeatably is Run for an expression of several operators.
+//
+// The engine passes series between operators through Go maps, so ties, last bits and
+// annotations would differ from run to run. To prevent that, calls of hook functions
+// are inserted into the tree, which sort each step and replace aggregations' results.
+// A call changes no time and adds no selector, so the engine's quirks are kept.
+func (q Query) RunRepeatably(ctx context.Context, aggregate Aggregator, account *budget.Account) (parser.Value, annotations.Annotations, error) {
+	s := rewriter{ctx: ctx, lookback: q.Lookback, aggregate: aggregate, account: account}
+	defer s.close()
+	q.Expr = s.rewrite(q.Expr, q.Start == q.End)
+	return q.Run(ctx)
+}
+
+// A hook is the body of an inserted call. The engine finds functions by name in one
+// global table, so all hooks share a name, and a call's last argument is its key in hooks.
+type hook func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations)
+
+const hookName = "fanout_hook" // the parser does not know it
+
+var hooks sync.Map // by *parser.StringLiteral
+
+func init() {
+	promql.FunctionCalls[hookName] = func(in []promql.Vector, _ promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		last := len(args) - 1
+		body, _ := hooks.Load(args[last])
+		return body.(hook)(in[:last], args[:last], h)
+	}
+}
+
+// A rewriter inserts hooks for one run of the engine, and must then be closed.
+type rewriter struct {
+	lookback  time.Duration
+	aggregate Aggregator
+	account   *budget.Account
+	ctx       context.Context // of the run, as the engine gives a hook none
+	keys      []parser.Expr
+	held      int64 // reserved for results that no hook has taken yet
+}
+
+func (s *rewriter) close() {
+	for _, key := range s.keys {
+		hooks.Delete(key)
+	}
+	s.account.Release(s.held)
+}
+
+// call returns a call of body that stands in the place of like.
+func (s *rewriter) call(like parser.Expr, args parser.Expressions, body hook) parser.Expr {
+	key := &parser.StringLiteral{Val: hookName}
+	hooks.Store(key, body)
+	s.keys = append(s.keys, key)
+	return &parser.Call{
+		Func: &parser.Function{Name: hookName, ReturnType: like.Type()},
+		Args: append(slices.Clip(args), key), PosRange: like.PositionRange(),
+	}
+}
+
+// filter passes each step of expr through f.
+func (s *rewriter) filter(expr parser.Expr, f func(t int64, v promql.Vector) promql.Vector) parser.Expr {
+	return s.call(expr, parser.Expressions{expr}, func(in []promql.Vector, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		return append(h.Out, f(h.Ts, in[0])...), nil
+	})
+}
+
+// stepwise takes the operands out of e. It returns them, and a hook that runs e on
+// one sorted step of them: at an instant, the engine keeps their order.
+func (s *rewriter) stepwise(e parser.Expr, operands ...*parser.Expr) (args parser.Expressions, _ hook) {
+	var step []promql.Vector
+	for i, operand := range operands {
+		args = append(args, *operand)
+		*operand = s.call(*operand, nil, func(_ []promql.Vector, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+			return inOrder(h.Ts, step[i]), nil
+		})
+	}
+	return args, func(in []promql.Vector, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		step = in
+		out, raised, err := Query{Expr: e, Start: h.Ts, End: h.Ts, Lookback: s.lookback}.Run(s.ctx)
+		if err != nil {
+			panic(ownError{err})
+		}
+		return out.(promql.Vector), raised
+	}
+}
+
+// rewrite changes expr in place, so that nothing depends on the order of series. In an
+// instant query, where the engine passes an order on, that order is then always the same.
+func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
+	switch e := expr.(type) {
+	case *parser.ParenExpr:
+		e.Expr = s.rewrite(e.Expr, instant)
+	case *parser.StepInvariantExpr:
+		e.Expr = s.rewrite(e.Expr, true)
+	case *parser.SubqueryExpr:
+		e.Expr = s.rewrite(e.Expr, false)
+	case *parser.UnaryExpr:
+		e.Expr = s.rewrite(e.Expr, instant)
+	case *parser.BinaryExpr:
+		e.LHS, e.RHS = s.rewrite(e.LHS, instant), s.rewrite(e.RHS, instant)
+		if !instant && e.Type() == parser.ValueTypeVector && !e.Op.IsSetOperator() { // it raises only its last annotation
+			args, body := s.stepwise(e, &e.LHS, &e.RHS)
+			return s.call(e, args, body)
+		}
+	case *parser.AggregateExpr:
+		e.Param, e.Expr = s.rewrite(e.Param, instant), s.rewrite(e.Expr, instant)
+		switch {
+		case e.Op == parser.COUNT, e.Op == parser.GROUP, e.Op == parser.LIMIT_RATIO:
+		case e.Op == parser.LIMITK && instant: // the first k, as there is a first
+		case e.Op == parser.COUNT_VALUES:
+			return s.filter(e, inOrder)
+		default:
+			return s.aggregation(e)
+		}
+	case *parser.Call:
+		for i, arg := range e.Args {
+			e.Args[i] = s.rewrite(arg, instant)
+		}
+		switch name := e.Func.Name; {
+		case strings.HasPrefix(name, "histogram_quantile") || name == "histogram_fraction":
+			// Buckets with equal bounds are added, so the order going in counts too.
+			return s.call(e, e.Args, func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+				for _, v := range in {
+					inOrder(h.Ts, v)
+				}
+				out, raised := promql.FunctionCalls[name](in, nil, args, h)
+				return inOrder(h.Ts, out), raised
+			})
+		// Of series that these make one, the engine keeps the first one's DropName.
+		case !instant && (name == "label_replace" || name == "label_join"):
+			args, body := s.stepwise(e, &e.Args[0])
+			return s.call(e, args, body)
+		case name == "first_over_time" || name == "last_over_time":
+			s.sortSubquery(e)
+			fallthrough
+		case name == "info" || slices.Contains(e.Func.ArgTypes, parser.ValueTypeMatrix):
+			return s.filter(e, inOrder)
+		}
+	}
+	return expr
+}
+
+// sortSubquery gives e one more argument, which its function ignores. The engine
+// evaluates that after it has put a subquery's series in the subquery's place.
+func (s *rewriter) sortSubquery(e *parser.Call) {
+	if _, ok := e.Args[0].(*parser.SubqueryExpr); !ok {
+		return
+	}
+	sortSeries := sync.OnceFunc(func() {
+		series := e.Args[0].(*parser.MatrixSelector).VectorSelector.(*parser.VectorSelector).Series
+		slices.SortFunc(series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	})
+	e.Args = append(e.Args, s.filter(&parser.NumberLiteral{}, func(_ int64, v promql.Vector) promql.Vector {
+		sortSeries()
+		return v
+	}))
+}
+
+func inOrder(_ int64, v promql.Vector) promql.Vector {
+	slices.SortFunc(v, func(a, b promql.Sample) int { return labels.Compare(a.Metric, b.Metric) })
+	return v
+}
+
+// aggregation leaves e's errors and annotations to the engine, and swaps its samples
+// for those of the Aggregator. The engine evaluates all steps of the parameter,
+// then of the operand, and then of e.
+func (s *rewriter) aggregation(e *parser.AggregateExpr) parser.Expr {
+	op := &parser.AggregateExpr{Op: e.Op, Grouping: e.Grouping, Without: e.Without}
+	params, results := map[int64]float64{}, map[int64]*steps.Table{}
+	nameless := map[uint64]bool{} // the engine's DropName, by the hash of a series
+	remember := func(v promql.Vector) {
+		for _, sample := range v {
+			nameless[sample.Metric.Hash()] = sample.DropName
+		}
+	}
+
+	if e.Param != nil {
+		e.Param = s.filter(e.Param, func(t int64, v promql.Vector) promql.Vector {
+			params[t] = v[0].F
+			return v
+		})
+	}
+	e.Expr = s.filter(e.Expr, func(t int64, v promql.Vector) promql.Vector {
+		g := steps.Grid{Start: t, Len: 1}
+		var param []float64
+		if e.Param != nil {
+			param = []float64{params[t]}
+		}
+		result, err := s.aggregate(op, g, param, Rows(v, g))
+		if IsPromQLError(err) {
+			return v // the engine will refuse the parameter too
+		}
+		if err == nil {
+			err = s.account.Reserve(result.Size())
+		}
+		if err != nil {
+			panic(ownError{err})
+		}
+		results[t], s.held = result, s.held+result.Size()
+		if e.Op == parser.TOPK || e.Op == parser.BOTTOMK || e.Op == parser.LIMITK {
+			remember(v)
+		}
+		return v
+	})
+	checked := parser.Expr(e)
+	if e.Op == parser.SUM || e.Op == parser.AVG { // what they raise depends on the order of histograms
+		args, body := s.stepwise(e, &e.Expr)
+		checked = s.call(e, args, func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+			out, raised := body(in, args, h)
+			remember(out) // a group has its last step's, where a call would give it its first's
+			return nil, raised
+		})
+	}
+	return s.filter(checked, func(t int64, v promql.Vector) promql.Vector {
+		result := results[t]
+		if result == nil {
+			return v
+		}
+		delete(results, t)
+		s.account.Release(result.Size())
+		s.held -= result.Size()
+		remember(v)
+		v = Vector(result)
+		for i := range v {
+			v[i].DropName = nameless[v[i].Metric.Hash()]
+		}
+		return v
+	})
+}

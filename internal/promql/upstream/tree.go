@@ -1,0 +1,81 @@
+package upstream
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+)
+
+// Clone copies a tree, and calls selector with each selector and its copy.
+func Clone(expr parser.Expr, selector func(original, copied *parser.VectorSelector)) parser.Expr {
+	switch e := expr.(type) {
+	case *parser.VectorSelector:
+		c := *e
+		selector(e, &c)
+		return &c
+	case *parser.MatrixSelector:
+		c := *e
+		c.VectorSelector = Clone(e.VectorSelector, selector)
+		return &c
+	case *parser.SubqueryExpr:
+		c := *e
+		c.Expr = Clone(e.Expr, selector)
+		return &c
+	case *parser.Call:
+		c := *e
+		c.Args = make(parser.Expressions, len(e.Args))
+		for i, arg := range e.Args {
+			c.Args[i] = Clone(arg, selector)
+		}
+		return &c
+	case *parser.AggregateExpr:
+		c := *e
+		c.Expr, c.Param, c.Grouping = Clone(e.Expr, selector), Clone(e.Param, selector), slices.Clone(e.Grouping)
+		return &c
+	case *parser.BinaryExpr:
+		c := *e
+		c.LHS, c.RHS = Clone(e.LHS, selector), Clone(e.RHS, selector)
+		return &c
+	case *parser.UnaryExpr:
+		return &parser.UnaryExpr{Op: e.Op, Expr: Clone(e.Expr, selector), StartPos: e.StartPos}
+	case *parser.ParenExpr:
+		return &parser.ParenExpr{Expr: Clone(e.Expr, selector), PosRange: e.PosRange}
+	case *parser.StepInvariantExpr:
+		return &parser.StepInvariantExpr{Expr: Clone(e.Expr, selector)}
+	}
+	return expr // a literal, or nil
+}
+
+// Bind returns a copy of expr to run, since the engine writes to the trees that it
+// runs. A selector reads the series that seriesOf gives, if that reports true, and
+// otherwise selects from the query's Storage.
+func Bind(expr parser.Expr, seriesOf func(*parser.VectorSelector) ([]storage.Series, bool)) parser.Expr {
+	return Clone(expr, func(original, copied *parser.VectorSelector) {
+		series, ok := seriesOf(original)
+		if !ok {
+			return
+		}
+		// The engine selects only for a selector whose Series is nil.
+		copied.Series = append([]storage.Series{}, series...)
+		if original.SkipHistogramBuckets {
+			for i, s := range series {
+				copied.Series[i] = withoutBuckets{s}
+			}
+		}
+	})
+}
+
+// withoutBuckets is what the engine makes of a series that it selects for
+// histogram_count and the like. That changes more than speed: it also finds resets.
+type withoutBuckets struct{ storage.Series }
+
+func (s withoutBuckets) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	if it, ok := reuse.(*promql.HistogramStatsIterator); ok {
+		it.Reset(s.Series.Iterator(it.Iterator))
+		return it
+	}
+	return promql.NewHistogramStatsIterator(s.Series.Iterator(reuse))
+}

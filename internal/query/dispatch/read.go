@@ -1,0 +1,99 @@
+package dispatch
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/cache"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/scatter"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// A Read is the stores as one request sees them. Fill in the exported fields, and do
+// not change them once a fragment is sent. It is safe for concurrent use.
+type Read struct {
+	*Dispatcher
+	View    *feed.View // when the request began
+	Demand  feed.Demand
+	Marks   scatter.Marks // of a strong read
+	Cached  bool          // whether stores may use their caches
+	Account *budget.Account
+
+	mu    sync.Mutex
+	stats Stats
+}
+
+// A Result is the merged partial of all shards, and the version of the data that they read.
+// Whoever receives it must release it.
+type Result struct {
+	*partial.Partial
+	Version cache.Version
+}
+
+// SealedThrough is the time at and before which this read missed no remote
+// write, past or future.
+func (r *Read) SealedThrough() int64 { return r.View.Seal }
+
+// Shards returns how many shards the cluster has.
+func (r *Read) Shards() int { return len(r.View.Shards) }
+
+// Barrier makes the read a strong one: it asks each shard's leader for the log index that a
+// replica must have applied. Only this step needs a quorum, and may wait seconds for one,
+// so it comes before the read holds a place in a queue that others are waiting for.
+func (r *Read) Barrier(ctx context.Context) error {
+	leave, err := r.lanes.barrier.enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	var e wire.Encoder
+	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
+	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, Barrier: true}, r.View, r.Account)
+	if err == nil {
+		r.Marks = result.Marks
+		result.Partial.Release()
+	}
+	return err
+}
+
+// No series has a label without a name.
+var nothing = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "", "any")}}
+
+// Scatter runs f once on every shard.
+func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
+	leave, err := r.lanes.enter(ctx, f)
+	if err != nil {
+		return Result{}, err
+	}
+	defer leave()
+	scope := r.Account.Scope()
+	defer scope.Close()
+	for _, in := range f.Inputs {
+		if in.Side != nil { // the encoding has a copy
+			if err := scope.Reserve(in.Side.Size()); err != nil {
+				return Result{}, err
+			}
+		}
+	}
+	started := time.Now()
+	var e wire.Encoder
+	f.Encode(&e)
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Marks: r.Marks, Wave: r.wave(f, r.Shards()), Memo: r.Cached, Wide: f.Wide(), Estimate: f.Estimate}
+	// The newest view has the best routes. What a replica must have stays as it was.
+	result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
+	if err != nil {
+		return Result{}, err
+	}
+	r.Record(Stage{
+		Fragment: f.String(), Steps: f.Grid.Len, Seconds: time.Since(started).Seconds(),
+		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, Series: result.Partial.Series, NetworkBytes: result.NetworkBytes},
+	})
+	return Result{result.Partial, cache.VersionOfRead(result.AsOf, started)}, nil
+}

@@ -1,0 +1,98 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// maxStages bounds the stages that Stats lists. Its totals count them all.
+const maxStages = 64
+
+// Stats is what a client finds under data.stats.fanout.
+type Stats struct {
+	Shards      int   `json:"shards"`
+	CachedSteps int64 `json:"cachedSteps"`
+	Work
+	Stages []Stage `json:"stages"`
+}
+
+// A Stage is one fragment, run on every shard.
+type Stage struct {
+	Fragment string  `json:"fragment"`
+	Steps    int     `json:"steps"`
+	Seconds  float64 `json:"seconds"`
+	Node     string  `json:"node,omitempty"` // the query node that ran it, if not the one that was asked
+	Work
+}
+
+// Work is what a stage, or a whole read, has cost the cluster.
+type Work struct {
+	Fragments    int64 `json:"fragments"` // calls to stores
+	Hedges       int64 `json:"hedges"`
+	Series       int64 `json:"series"`
+	NetworkBytes int64 `json:"networkBytes"`
+}
+
+// Stats returns what the read has cost so far. CachedSteps is for the caller to fill in.
+func (r *Read) Stats() Stats {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	stats := r.stats
+	stats.Shards = r.Shards()
+	return stats
+}
+
+// Record adds a stage to the read's statistics.
+func (r *Read) Record(s Stage) { r.RecordFrom("", Stats{Work: s.Work, Stages: []Stage{s}}) }
+
+// RecordFrom adds the work that another query node did for this read.
+func (r *Read) RecordFrom(node string, theirs Stats) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stats.Fragments += theirs.Fragments
+	r.stats.Hedges += theirs.Hedges
+	r.stats.Series += theirs.Series
+	r.stats.NetworkBytes += theirs.NetworkBytes
+	for _, s := range theirs.Stages {
+		if s.Node = node; len(r.stats.Stages) < maxStages {
+			r.stats.Stages = append(r.stats.Stages, s)
+		}
+	}
+}
+
+func (s Stats) Encode(e *wire.Encoder) {
+	e.Varint(s.CachedSteps)
+	s.Work.encode(e)
+	e.Count(len(s.Stages))
+	for _, stage := range s.Stages {
+		e.String(stage.Fragment)
+		e.Int(stage.Steps)
+		e.Varint(int64(stage.Seconds * float64(time.Second)))
+		stage.Work.encode(e)
+	}
+}
+
+// DecodeStats reads what Encode wrote.
+func DecodeStats(d *wire.Decoder) Stats {
+	s := Stats{CachedSteps: d.Varint(), Work: decodeWork(d)}
+	n := d.Count()
+	if n > maxStages {
+		d.Fail(wire.ErrMalformed)
+		return s
+	}
+	for range n {
+		s.Stages = append(s.Stages, Stage{Fragment: d.String(), Steps: d.Int(), Seconds: time.Duration(d.Varint()).Seconds(), Work: decodeWork(d)})
+	}
+	return s
+}
+
+func (w Work) encode(e *wire.Encoder) {
+	for _, v := range [...]int64{w.Fragments, w.Hedges, w.Series, w.NetworkBytes} {
+		e.Varint(v)
+	}
+}
+
+func decodeWork(d *wire.Decoder) Work {
+	return Work{Fragments: d.Varint(), Hedges: d.Varint(), Series: d.Varint(), NetworkBytes: d.Varint()}
+}

@@ -1,0 +1,338 @@
+// Package querytest runs the read path in one process: real sample stores, the real
+// wire format and the real cache, with no network and no replication.
+//
+// All that must not matter to an answer is drawn from a seed: which shards share a
+// store, the order of replies, which steps are cached, and which helper dies.
+package querytest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/cache"
+	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
+	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/query/root"
+	"github.com/fanoutdb/fanout/internal/query/shuffle"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/store/scan"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+// A Cluster runs one query at a time.
+type Cluster struct {
+	Shards  []scan.Shard
+	Options plan.Options
+	Limits  budget.Limits
+	Rand    *rand.Rand
+	// Uncached leaves the cache out, so that time is cut only as the plan says.
+	Uncached bool
+	// Delayed makes each reply take a time that follows from the seed. On a fake
+	// clock, that decides the order in which a query's goroutines go on.
+	Delayed bool
+
+	// Sent and Bytes are the fragments of the last query, and their bytes with those of their replies.
+	Sent  []*plan.Fragment
+	Bytes int
+
+	t       testing.TB
+	dir     string
+	cache   *cache.Cache
+	changes feed.Changes
+	stamp   int64 // of the next change
+}
+
+// New returns an empty cluster, which is closed when the test ends.
+func New(t testing.TB, shards int, seed uint64) *Cluster {
+	c := &Cluster{
+		Options: plan.Options{Features: plan.AllFeatures}, Rand: rand.New(rand.NewPCG(seed, 0)),
+		t: t, dir: t.TempDir(), cache: cache.New(1<<34, nil),
+	}
+	selections, memo := scan.NewSelections(1<<30), scan.NewMemo(16<<20)
+	memo.MinSettled = 1 // tests have few series
+	for id := range shards {
+		db, err := samples.Open(fmt.Sprint(c.dir, "/", id), samples.Options{})
+		require.NoError(t, err)
+		c.Shards = append(c.Shards, scan.Shard{ID: id, Samples: db, Selections: selections, Memo: memo})
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func (c *Cluster) Close() {
+	for _, shard := range c.Shards {
+		require.NoError(c.t, shard.Samples.Close())
+	}
+	c.Shards, c.cache, c.Sent = nil, nil, nil // the test keeps c until it ends
+	require.NoError(c.t, os.RemoveAll(c.dir))
+}
+
+// Load stores samples, and tells the cache of their times as the feed would.
+func (c *Cluster) Load(batch []promql.Sample) {
+	mint, maxt := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, s := range batch {
+		db := c.Shards[topology.ShardOf(s.Metric, len(c.Shards))].Samples
+		id, err := db.Create(samples.AppendKey(nil, s.Metric))
+		if err == nil && s.H != nil {
+			_, err = db.AppendHistogram(id, s.T, s.H)
+		} else if err == nil {
+			_, err = db.Append(id, s.T, s.F)
+		}
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		mint, maxt = min(mint, s.T), max(maxt, s.T)
+	}
+	if len(batch) > 0 {
+		c.changed(mint, maxt)
+	}
+}
+
+func (c *Cluster) changed(mint, maxt int64) {
+	c.changes = slices.Insert(slices.Clip(c.changes), 0, feed.Change{MinT: mint, MaxT: maxt, Stamp: c.stamp})
+	c.stamp++
+}
+
+// LoadInBlocks loads the samples in up to three rounds, in no order of time, and
+// flushes all but the last to blocks.
+func (c *Cluster) LoadInBlocks(all []promql.Sample) {
+	rounds := make([][]promql.Sample, 1+c.Rand.IntN(3))
+	for some := range slices.Chunk(all, 1+c.Rand.IntN(100)) {
+		i := c.Rand.IntN(len(rounds))
+		rounds[i] = append(rounds[i], some...)
+	}
+	for i, round := range rounds {
+		if c.Load(round); i+1 == len(rounds) {
+			break
+		}
+		for _, shard := range c.Shards {
+			shard.Samples.Cut(samples.Checkpoint{Applied: uint64(i + 1)})
+			require.NoError(c.t, shard.Samples.Flush())
+		}
+	}
+}
+
+// Query answers q from a cache that has some of its steps. To that end it first asks
+// for parts of q's range, and reports a write that changes nothing, as the feed may.
+func (c *Cluster) Query(q suite.Query) (suite.Answer, error) {
+	if !c.Uncached && q.Step > 0 {
+		n := (q.End-q.Start)/q.Step + 1
+		for range c.Rand.IntN(3) {
+			part := q
+			part.Start += c.Rand.Int64N(n) * q.Step
+			part.End = part.Start + c.Rand.Int64N(n)*q.Step
+			_, _ = c.Ask(part)
+		}
+		if t := q.Start + c.Rand.Int64N(n*q.Step); c.Rand.IntN(4) == 0 {
+			c.changed(t, t)
+		}
+	}
+	return c.Ask(q)
+}
+
+// Ask answers q from the cache as it is.
+func (c *Cluster) Ask(q suite.Query) (suite.Answer, error) {
+	c.Sent, c.Bytes = nil, 0
+	p, err := plan.New(q.Text, q.Start, q.End, q.Step, c.Options)
+	if err == nil {
+		err = checkKeys(p.Root, p.Grid, p.Lookback)
+	}
+	if err != nil {
+		return suite.Answer{}, err
+	}
+	stores, pool := &stores{Cluster: c, plan: p, seed: c.Rand.Uint64()}, c.Pool()
+	from := root.Sources{Stores: stores, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
+	if !c.Uncached {
+		from.Cache, from.Reader = c.cache, cache.Reader{
+			Arrived: time.UnixMilli(q.End),
+			View:    &feed.View{Heard: c.stamp, Changes: c.changes, Seal: math.MinInt64},
+			Demand:  feed.Demand{SafeTime: c.stamp}, // so that no stale step is served
+		}
+	}
+	result, err := root.Query(context.Background(), p, from, pool.Open())
+	if pool.Used() < 0 {
+		return suite.Answer{}, errors.New("test: the root released more than it reserved")
+	}
+	if err != nil {
+		return suite.Answer{}, err
+	}
+	value, err := valueOf(result)
+	return suite.Answer{Value: value, Warnings: result.Warnings, Infos: result.Infos}, err
+}
+
+// valueOf returns an answer in the form in which Prometheus's engine does.
+func valueOf(r *root.Result) (parser.Value, error) {
+	switch {
+	case r.Table != nil:
+		return upstream.Matrix(r.Table), nil
+	case r.Runs == nil:
+		return r.Value, nil
+	}
+	t, err := r.Runs.Table(nil)
+	if err != nil {
+		return nil, err
+	}
+	if t.Grid.Step == 0 {
+		return upstream.Vector(t), nil
+	}
+	return upstream.Matrix(t), nil
+}
+
+// checkKeys requires that a cached subexpression reads no sample outside the window that its key gives.
+func checkKeys(n *plan.Node, g steps.Grid, lookback time.Duration) error {
+	if g = n.Steps(g); g.Len == 0 {
+		return nil
+	}
+	if n.Key != nil {
+		for _, step := range []steps.Grid{g.Slice(0, 1), g.Slice(g.Len-1, g.Len)} {
+			for _, x := range n.Exchanges(step, plan.Partition{}) {
+				if err := within(x.Node, x.Grid, lookback, step.Start-n.Key.Back, step.Start+n.Key.Ahead); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	for i, in := range n.Inputs {
+		if err := checkKeys(in, n.InputGrid(i, g), lookback); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func within(n *plan.Node, g steps.Grid, lookback time.Duration, mint, maxt int64) error {
+	if l := n.Selects(g, lookback); l.Matchers != nil && (l.MinT < mint || l.MaxT > maxt) {
+		return fmt.Errorf("test: %s reads [%d, %d], outside [%d, %d]", n.Expr, l.MinT, l.MaxT, mint, maxt)
+	}
+	return nil
+}
+
+// Pool returns a new node's memory, with the cluster's limits.
+func (c *Cluster) Pool() *budget.Pool {
+	pool := budget.NewPool("a node", 1<<30)
+	pool.Limits = c.Limits
+	return pool
+}
+
+// Stores returns the stores as a request that is not a query sees them.
+func (c *Cluster) Stores() admission.Stores { return &stores{Cluster: c, seed: c.Rand.Uint64()} }
+
+// stores is the cluster as one request sees it.
+type stores struct {
+	*Cluster
+	plan *plan.Plan
+	seed uint64
+
+	mu       sync.Mutex // also for Sent and Bytes
+	scatters int        // failed ones too
+}
+
+func (s *stores) Shards() int { return len(s.Cluster.Shards) }
+
+// receive returns the random numbers for one message. They depend on the message,
+// and not on which goroutine came first.
+func (s *stores) receive(message []byte) *rand.Rand {
+	r := rand.New(rand.NewPCG(s.seed, xxhash.Sum64(message)))
+	if s.Delayed {
+		time.Sleep(time.Duration(r.Int64N(int64(time.Millisecond))))
+	}
+	return r
+}
+
+func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {
+	if err := s.check(f); err != nil {
+		return dispatch.Result{}, err
+	}
+	var e wire.Encoder
+	f.Encode(&e)
+	started, r := time.Now(), s.receive(e.B)
+	byStore := make([][]scan.Shard, 1+r.IntN(s.Shards()))
+	for _, shard := range s.Cluster.Shards {
+		i := r.IntN(len(byStore))
+		byStore[i] = append(byStore[i], shard)
+	}
+	var merged *partial.Partial
+	for _, shards := range byStore {
+		reply, err := s.serve(ctx, e.B, shards)
+		if err == nil && merged == nil {
+			merged, err = partial.Decode(reply, nil)
+		} else if err == nil {
+			err = merged.MergeEncoded(reply)
+		}
+		if err != nil {
+			return dispatch.Result{}, err
+		}
+		s.mu.Lock()
+		s.Bytes += len(e.B) + len(reply)
+		s.mu.Unlock()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Sent = append(s.Sent, f)
+	return dispatch.Result{Partial: merged, Version: cache.VersionOfRead(s.stamp, started)}, nil
+}
+
+func (s *stores) check(f *plan.Fragment) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.scatters++; s.scatters > 50_000 {
+		return errors.New("test: the query sends fragments without end")
+	}
+	if s.plan == nil || f.Root == nil {
+		return nil
+	}
+	mint, maxt := s.plan.Window()
+	return within(f.Root, f.Grid, f.Lookback, mint, maxt)
+}
+
+// serve is a store.
+func (s *stores) serve(ctx context.Context, request []byte, shards []scan.Shard) ([]byte, error) {
+	f, err := plan.DecodeFragment(request)
+	if err != nil {
+		return nil, err
+	}
+	pool := s.Pool()
+	out, err := scan.Run(ctx, f, shards, pool.Open())
+	if err != nil {
+		return nil, err
+	}
+	reply := out.Encode(nil)
+	if out.Release(); pool.Used() != 0 {
+		return nil, fmt.Errorf("test: %s left %d bytes reserved", f, pool.Used())
+	}
+	return reply, nil
+}
+
+// help is another query node, which dies now and then.
+func (s *stores) help(ctx context.Context, piece shuffle.Piece) (dispatch.Result, error) {
+	var e wire.Encoder
+	if piece.Encode(&e); s.receive(e.B).IntN(8) == 0 {
+		return dispatch.Result{}, errors.New("test: the helper died")
+	}
+	result, err := root.Help(ctx, s.plan, shuffle.DecodePiece(wire.NewDecoder(e.B)), s, s.Pool().Open())
+	if err == nil {
+		result.Partial, err = partial.Decode(result.Encode(nil), nil)
+	}
+	return result, err
+}

@@ -1,0 +1,150 @@
+package root
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/broadcast"
+	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/evidence"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+const (
+	// A shard with more series than this does not list their signatures: the
+	// join will use most of the side anyway.
+	mostSignatures = 512
+	// largestSide is far beyond what can be sent to every store.
+	largestSide = 1 << 30
+)
+
+// side evaluates the side of a Join that is looked up, and reserves it.
+func (r *root) side(ctx context.Context, join *plan.Node, g steps.Grid) (operator.Input, error) {
+	in, err := r.gatherSide(ctx, join, g)
+	if err != nil || join.Matching().Card == parser.CardManyToMany {
+		return in, err
+	}
+	if conflicts := in.Side.Conflicts(g.Len); conflicts != nil {
+		if err := r.manyToMany(ctx, join, g, conflicts); err != nil {
+			r.Release(in)
+			return operator.Input{}, err
+		}
+	}
+	return in, nil
+}
+
+func (r *root) gatherSide(ctx context.Context, join *plan.Node, g steps.Grid) (operator.Input, error) {
+	_, i := join.Sides()
+	if one := join.Inputs[i]; one.Place != plan.Root && g.Len > 0 && one.Pushes(r.partition) {
+		program := &plan.Program{Task: plan.SendSide, Root: one, Lookback: r.Lookback, Matching: join.Matching()}
+		merged, notes, err := r.scatter(ctx, program, g)
+		if err == nil {
+			defer merged.Release()
+			notes.Add(merged.Notes.Renumber(one.First)...)
+			return r.newSide(g, notes, merged.Records()...)
+		}
+		if !errors.Is(err, evidence.ErrUnsafe) {
+			return operator.Input{}, err
+		}
+	}
+	t, err := r.eval(ctx, join.Inputs[i], g)
+	if err != nil {
+		return operator.Input{}, err
+	}
+	defer r.releaseTables(t)
+	var rows []byte
+	for _, row := range t.Rows {
+		rows = broadcast.AppendRow(rows, join.Matching(), row)
+	}
+	return r.newSide(g, t.Notes, rows)
+}
+
+func (r *root) newSide(g steps.Grid, notes steps.Notes, rows ...[]byte) (operator.Input, error) {
+	size := 0
+	for _, b := range rows {
+		size += len(b)
+	}
+	if size > largestSide {
+		return operator.Input{}, failure.New(failure.Execution, `the "one" side of a join has over 1 GiB: select fewer series or steps`)
+	}
+	side := broadcast.New(rows...)
+	if err := r.Account.Reserve(side.Size()); err != nil {
+		return operator.Input{}, err
+	}
+	return operator.Input{Table: &steps.Table{Grid: g, Notes: notes}, Side: side}, nil
+}
+
+// manyToMany is for steps at which a join's side has a signature twice.
+// Prometheus fails at such a step if the other side has any sample at all, even
+// one that matches nothing.
+func (r *root) manyToMany(ctx context.Context, join *plan.Node, g steps.Grid, conflicts []bool) error {
+	many, one := join.Sides()
+	present, err := r.evalUnsplit(ctx, join.Inputs[many].Presence(), asPresence, g)
+	if err != nil {
+		return err
+	}
+	defer r.releaseTables(present)
+	for step, conflict := range conflicts {
+		if !conflict || len(present.Rows) == 0 || !present.Rows[0].Has(step) {
+			continue
+		}
+		// The message names the two series, whose labels the side has not kept.
+		if join.Inputs[one].Divisible {
+			g = g.Slice(step, step+1)
+		}
+		inputs := make([]operator.Input, 2)
+		inputs[many].Table = present
+		if join.Splits(one, r.partition.Key) {
+			inputs[one].Table, err = r.eval(ctx, join.Inputs[one], g)
+		} else {
+			inputs[one].Table, err = r.evalUnsplit(ctx, join.Inputs[one], asRows, g)
+		}
+		if err != nil {
+			return err
+		}
+		defer r.Release(inputs[one])
+		if _, err = r.ApplyToRows(ctx, join, g, operator.Operands{Inputs: inputs}); err == nil {
+			err = failure.New(failure.Unavailable, "the series of a join changed while they were read: try again")
+		}
+		return err
+	}
+	return nil
+}
+
+// narrow swaps a large side for the rows that the other side's series can match.
+// A series that arrives after the shards were asked finds no match, which is the
+// same as its arriving after the query.
+func (r *root) narrow(ctx context.Context, join *plan.Node, g steps.Grid, in operator.Input) (operator.Input, error) {
+	if !join.Narrows || in.Side.Size() <= r.Account.Limits().NarrowBytes {
+		return in, nil
+	}
+	many, _ := join.Sides()
+	lookup := join.Inputs[many].Selects(join.Steps(g), r.Lookback)
+	lookup.Limit = mostSignatures
+	f := plan.NewLookup(plan.SendSignatures, lookup)
+	f.Matching = join.Matching()
+	merged, err := r.received(r.stores.Scatter(ctx, f))
+	if err != nil {
+		return in, err
+	}
+	defer merged.Release()
+
+	var hashes []uint32
+	for _, record := range merged.Records() {
+		if len(record) == 0 { // too many
+			return in, nil
+		}
+		for b := range slices.Chunk(record, 4) {
+			hashes = append(hashes, binary.LittleEndian.Uint32(b))
+		}
+	}
+	narrowed := in.Side.Narrow(hashes)
+	r.Account.Release(in.Side.Size() - narrowed.Size())
+	return operator.Input{Table: in.Table, Side: narrowed}, nil
+}

@@ -1,0 +1,69 @@
+package root
+
+import (
+	"context"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/query/admission"
+)
+
+// Series returns the label sets that l selects, in order. With a limit they are
+// the least ones, so every replica gives the same.
+func Series(ctx context.Context, l plan.Lookup, stores admission.Stores, account *budget.Account) (sets []labels.Labels, truncated bool, err error) {
+	return lookUp(ctx, plan.SendSeries, l, admission.New(stores, account), func(set labels.Labels) labels.Labels { return set })
+}
+
+// LabelNames is like Series, for the names of those series' labels.
+func LabelNames(ctx context.Context, l plan.Lookup, stores admission.Stores, account *budget.Account) (names []string, truncated bool, err error) {
+	return lookUp(ctx, plan.SendLabelNames, l, admission.New(stores, account), partial.StringOf)
+}
+
+// LabelValues is like Series, for those series' values of l.Name.
+func LabelValues(ctx context.Context, l plan.Lookup, stores admission.Stores, account *budget.Account) (values []string, truncated bool, err error) {
+	return lookUp(ctx, plan.SendLabelValues, l, admission.New(stores, account), partial.StringOf)
+}
+
+func lookUp[T any](ctx context.Context, task plan.Task, l plan.Lookup, stores *admission.Controller, convert func(labels.Labels) T) (found []T, truncated bool, err error) {
+	merged, err := stores.Scatter(ctx, plan.NewLookup(task, l))
+	if err != nil {
+		return nil, false, err
+	}
+	t, err := merged.Finish()
+	if err != nil {
+		return nil, false, err
+	}
+	if truncated = l.Limit > 0 && len(t.Rows) > l.Limit; truncated {
+		t.Rows = t.Rows[:l.Limit]
+	}
+	found = make([]T, len(t.Rows))
+	for i, row := range t.Rows {
+		found[i] = convert(row.Labels)
+	}
+	return found, truncated, nil
+}
+
+// Samples returns the raw samples that l selects, stale markers too, sorted by
+// labels. They stay reserved until the account is closed.
+func Samples(ctx context.Context, l plan.Lookup, stores admission.Stores, account *budget.Account) (promql.Matrix, error) {
+	merged, err := admission.New(stores, account).Scatter(ctx, plan.NewLookup(plan.SendSamples, l))
+	if err != nil {
+		return nil, err
+	}
+	return decodeSamples(merged.Partial, account)
+}
+
+// decodeSamples reserves the samples, and releases their partial.
+func decodeSamples(merged *partial.Partial, account *budget.Account) (promql.Matrix, error) {
+	defer merged.Release()
+	// Decoded, a sample takes up to twice its bytes on the wire, and the engine
+	// makes its own copy.
+	if err := account.Reserve(4 * merged.Size()); err != nil {
+		return nil, err
+	}
+	return merged.Samples()
+}

@@ -1,0 +1,100 @@
+package root
+
+import (
+	"context"
+	"errors"
+
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/evidence"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// push has the shards evaluate n, and finishes what they send.
+func (r *root) push(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	return r.joinSteps(g, n.TimeRanges(g), func(g steps.Grid) (*steps.Table, error) {
+		t, err := r.pushSteps(ctx, n, g)
+		if large, ok := errors.AsType[admission.TooLarge](err); ok && large.Node == n && n.Merges() {
+			return r.cut(ctx, n, g, large)
+		}
+		return t, err
+	})
+}
+
+func (r *root) pushSteps(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	merged, notes, err := r.scatter(ctx, n.Program(r.Lookback), g)
+	if err != nil {
+		return nil, err
+	}
+	defer merged.Release()
+	t, err := operator.Finish(n, merged)
+	if err != nil {
+		return nil, err
+	}
+	t = t.Renumber(n.First)
+	t.Notes.Add(notes...)
+	return t, nil
+}
+
+// scatter runs a program on every shard. It returns the merged partial, and the
+// notes that were raised here while preparing the program's inputs.
+func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid) (*partial.Partial, steps.Notes, error) {
+	var inputs []operator.Input
+	defer func() { r.Release(inputs...) }()
+	notes, err := r.prepare(ctx, program.Root, g, &inputs)
+	if err != nil {
+		return nil, nil, err
+	}
+	sent := make([]plan.Input, len(inputs))
+	for i, in := range inputs {
+		if sent[i].Side = in.Side; in.Side == nil && len(in.Rows) > 0 {
+			sent[i].Scalar = in.Rows[0].Floats
+		}
+	}
+	f, run := plan.NewFragment(program, g, sent), r.stores.Scatter
+	if r.whole != nil {
+		f.Partition, run = r.partition, r.stores.ScatterPiece
+	}
+	if r.sample > 0 {
+		if f.Brackets, err = r.brackets(ctx, f); err != nil {
+			return nil, nil, err
+		}
+	}
+	merged, err := r.received(run(ctx, f))
+	if err == nil && (evidence.Unsafe(merged) || operator.RivalsInSubquery(program.Root, false, merged.Notes, program.Root.First)) {
+		merged.Release()
+		return nil, nil, evidence.ErrUnsafe
+	}
+	return merged, notes, err
+}
+
+// prepare evaluates all that the shards must be sent for n, appends it to
+// inputs, and returns its notes on g.
+func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *[]operator.Input) (steps.Notes, error) {
+	var notes steps.Notes
+	for i, child := range n.Inputs {
+		var raised steps.Notes
+		var err error
+		if n.Receives(i) {
+			var in operator.Input
+			if in, err = r.input(ctx, n, i, g); err == nil && in.Side != nil {
+				in, err = r.narrow(ctx, n, g, in)
+			}
+			if *inputs = append(*inputs, in); err == nil {
+				raised, err = in.Notes, r.checkBroadcast(child, in)
+			}
+		} else {
+			raised, err = r.prepare(ctx, child, n.InputGrid(i, g), inputs)
+		}
+		if err != nil {
+			return nil, err
+		}
+		notes.Add(operator.LiftNotes(n, i, n.Steps(g), raised)...)
+	}
+	if n.Once {
+		return notes.Repeat(g.Len), nil
+	}
+	return notes, nil
+}

@@ -1,0 +1,109 @@
+// Package root evaluates a plan on a query node.
+//
+// It walks the plan from the top. A subexpression that has a key is asked of the
+// cache, which calls back for the steps that it lacks. A subtree that the shards can
+// run is sent to them as a fragment, and their merged partial is finished here. Any
+// other operator is applied here to the values of its inputs.
+//
+// An ordinary query needs only the first three files:
+//
+//	query.go    the entry point, and what it returns
+//	root.go     walks the plan, by way of the cache
+//	push.go     sends a subtree to the shards, and finishes what comes back
+//	join.go     gathers the build side of a join, to broadcast it
+//	lookup.go   series, label names, label values and raw samples
+//
+// The rest is for a stage that is too large for one place:
+//
+//	shuffle.go  chooses how to cut it into pieces
+//	piece.go    evaluates one piece
+//	unsplit.go  the inputs that every piece needs whole
+//	bracket.go  an exact quantile that moves few of its values
+package root
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/cache"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
+	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/shuffle"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// Sources are where a query's values come from.
+type Sources struct {
+	Stores admission.Stores
+
+	Cache  *cache.Cache // nil if nothing may be reused or kept
+	Reader cache.Reader
+
+	// Helpers, if not nil, returns the other nodes that may run pieces of a large stage.
+	Helpers func() []shuffle.Helper
+}
+
+// A Result is a query's answer. It may share memory with a cache: read only.
+type Result struct {
+	Table *steps.Table  // of a range query
+	Value parser.Value  // of an instant query
+	Runs  *shuffle.Runs // in place of either, if the rows are too many for a table
+
+	Warnings, Infos []string // as Prometheus's API gives them
+	CachedSteps     int64    // over all subexpressions
+}
+
+// Query evaluates a plan. PromQL's own errors are failure.Execution. What the
+// result holds stays reserved until the account is closed.
+func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Account) (*Result, error) {
+	r := newRoot(p, from, account)
+	for {
+		result, notes, err := r.query(ctx)
+		// If no operator could cut a stage into pieces, it may still fit in memory whole.
+		if large, ok := errors.AsType[admission.TooLarge](err); ok && r.stores.KeepWhole(large.Node) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		result.Warnings, result.Infos = operator.Texts(p, notes)
+		result.CachedSteps = r.cachedSteps.Load()
+		return result, nil
+	}
+}
+
+func (r *root) query(ctx context.Context) (*Result, steps.Notes, error) {
+	p := r.plan
+	if t := p.Root.Expr.Type(); t == parser.ValueTypeMatrix || t == parser.ValueTypeString {
+		inputs, err := r.inputs(ctx, p.Root, p.Grid)
+		if err != nil {
+			return nil, nil, err
+		}
+		value, notes, err := r.Value(ctx, p.Root, p.Grid, r.operands(p.Root, p.Grid, inputs))
+		return &Result{Value: value}, notes, err
+	}
+
+	table, err := r.eval(ctx, p.Root, p.Grid)
+	if large, ok := errors.AsType[admission.TooLarge](err); ok {
+		runs, err := r.stream(ctx, large)
+		if err != nil {
+			return nil, nil, err
+		}
+		return &Result{Runs: runs}, runs.Notes(), nil
+	}
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case p.Instant && p.Root.Expr.Type() == parser.ValueTypeScalar:
+		return &Result{Value: promql.Scalar{T: p.Grid.Start, V: table.Rows[0].Floats[0]}}, table.Notes, nil
+	case p.Instant:
+		return &Result{Value: upstream.Vector(table)}, table.Notes, nil
+	}
+	return &Result{Table: table.Sorted()}, table.Notes, nil
+}

@@ -1,0 +1,228 @@
+package root
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/cache"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/evidence"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
+	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// maxForks bounds how many of one query's inputs are evaluated beside the first.
+const maxForks = 8
+
+// A root evaluates one query. It is safe for concurrent use, and is copied to evaluate
+// a part of the query: a value for the cache, or a piece of a large stage.
+type root struct {
+	operator.Evaluator
+	plan        *plan.Plan
+	from        Sources
+	stores      *admission.Controller // the only way to from.Stores
+	forks       chan struct{}
+	cachedSteps *atomic.Int64
+
+	// read has the version of all that this root has taken from the stores or the cache.
+	read *cache.Dependencies
+
+	// A root that runs a piece evaluates only what has been estimated for it, on
+	// the piece's partition. It leaves all else to the root whose stage it is.
+	whole     *root
+	partition plan.Partition
+	sample    int
+	shared    *shared
+}
+
+func newRoot(p *plan.Plan, from Sources, account *budget.Account) *root {
+	return &root{
+		Evaluator: operator.Evaluator{Lookback: p.Lookback, Account: account},
+		plan:      p, from: from, stores: admission.New(from.Stores, account),
+		forks: make(chan struct{}, maxForks), cachedSteps: new(atomic.Int64), read: cache.NewDependencies(),
+	}
+}
+
+// eval returns n's value on g, sorted by labels unless n is Ordered. The table
+// is read only, and is reserved from the account until it is released.
+func (r *root) eval(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	if r.partition.Count > 0 && !n.Keeps(r.partition.Key) {
+		return r.sieve(ctx, n, g)
+	}
+	return r.OnGrid(n, g, func(g steps.Grid) (*steps.Table, error) {
+		if n.Key == nil || r.from.Cache == nil {
+			return r.compute(ctx, n, g)
+		}
+		return r.cached(ctx, n, g)
+	})
+}
+
+// cached takes what it can of n's value from the cache, and computes the other steps.
+func (r *root) cached(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	value, reused, err := r.from.Cache.Reuse(ctx, r.from.Reader, *n.Key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
+		missing := *r
+		missing.read = cache.NewDependencies()
+		t, err := missing.compute(ctx, n, g)
+		return cache.Value{Table: t.Renumber(-n.First), Version: missing.read.Version()}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.read.Add(value.Version)
+	r.cachedSteps.Add(int64(reused))
+	return value.Renumber(n.First), nil
+}
+
+// received takes the partial out of the stores' result, and records its version.
+func (r *root) received(result dispatch.Result, err error) (*partial.Partial, error) {
+	if err != nil {
+		return nil, err
+	}
+	r.read.Add(result.Version)
+	return result.Partial, nil
+}
+
+func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *steps.Table, err error) {
+	defer upstream.Recover(&err)
+	t, err := r.computeAtOnce(ctx, n, g)
+	if large, ok := errors.AsType[admission.TooLarge](err); ok && r.whole == nil && n.Kind == plan.Aggregate && large.Node != n {
+		return r.absorb(ctx, n, g, large)
+	}
+	return t, err
+}
+
+func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	if (n.Place != plan.Root || n.Merges()) && n.Pushes(r.partition) {
+		// If the pushdown is unsafe on this data, the operator runs here instead, and
+		// each of its inputs gets its own chance on the shards.
+		if t, err := r.push(ctx, n, g); !errors.Is(err, evidence.ErrUnsafe) {
+			return t, err
+		}
+	}
+	inputs, err := r.inputs(ctx, n, g)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Release(inputs...)
+	if r.partition.Count > 0 {
+		if err := r.checkSide(ctx, n, g, inputs); err != nil {
+			return nil, err
+		}
+	}
+	t, err := r.Apply(ctx, n, g, r.operands(n, g, inputs))
+	if err != nil || n.Ordered {
+		return t, err
+	}
+	return t.Sorted(), nil
+}
+
+// operands returns what n reads. Prometheus's engine gets raw samples from the whole cluster, if n needs any.
+func (r *root) operands(n *plan.Node, g steps.Grid, inputs []operator.Input) operator.Operands {
+	fetch := func(ctx context.Context, matchers []*labels.Matcher, mint, maxt int64) (promql.Matrix, error) {
+		l := plan.Lookup{Matchers: [][]*labels.Matcher{matchers}, MinT: mint, MaxT: maxt}
+		merged, err := r.received(r.stores.Scatter(ctx, plan.NewLookup(plan.SendSamples, l)))
+		if err != nil {
+			return nil, err
+		}
+		matrix, err := decodeSamples(merged, r.Account)
+		if err != nil {
+			return nil, err
+		}
+		return matrix, r.Account.Reserve(operator.RawBytes(n, g, matrix))
+	}
+	return operator.Operands{Inputs: inputs, Storage: upstream.Fetch(fetch)}
+}
+
+// inputs evaluates n's inputs side by side. If several fail, it returns the
+// error that Prometheus would have met first.
+func (r *root) inputs(ctx context.Context, n *plan.Node, g steps.Grid) ([]operator.Input, error) {
+	inputs, errs := make([]operator.Input, len(n.Inputs)), make([]error, len(n.Inputs))
+	var wait sync.WaitGroup
+	for i, in := range n.Inputs {
+		evaluate := func() { inputs[i], errs[i] = r.input(ctx, n, i, g) }
+		if i+1 < len(n.Inputs) && in.Reads() && n.Inputs[i+1].Reads() && r.fork() {
+			wait.Go(func() {
+				evaluate()
+				<-r.forks
+			})
+		} else if evaluate(); errs[i] != nil {
+			break
+		}
+	}
+	wait.Wait()
+	for _, err := range errs {
+		if err != nil {
+			r.Release(inputs...)
+			return nil, err
+		}
+	}
+	return inputs, nil
+}
+
+func (r *root) fork() bool {
+	select {
+	case r.forks <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *root) input(ctx context.Context, n *plan.Node, i int, g steps.Grid) (_ operator.Input, err error) {
+	defer upstream.Recover(&err) // it may be on a goroutine of its own
+	if r.whole != nil && !n.Splits(i, r.partition.Key) {
+		use := byte(asRows)
+		if n.IsSide(i) {
+			use = asSide
+		}
+		return r.unsplit(n.Inputs[i], use, n.InputGrid(i, g), func() (operator.Input, error) { return r.whole.input(ctx, n, i, g) })
+	}
+	if n.IsSide(i) {
+		return r.side(ctx, n, n.Steps(g))
+	}
+	t, err := r.eval(ctx, n.Inputs[i], n.InputGrid(i, g))
+	large, ok := errors.AsType[admission.TooLarge](err)
+	if ok && r.whole == nil && n.Kind != plan.Aggregate && n.PartitionFor([]*plan.Node{large.Node}).Key.Empty() {
+		if t, err = r.gather(ctx, n.Inputs[i], n.InputGrid(i, g), large); err == nil {
+			err = r.Account.Reserve(t.Size())
+		}
+	}
+	if err != nil {
+		return operator.Input{}, err
+	}
+	return operator.Input{Table: t}, nil
+}
+
+// joinSteps computes each part of g in turn, and joins the tables. Those are
+// reserved until then; the result is not.
+func (r *root) joinSteps(g steps.Grid, parts []steps.Grid, compute func(steps.Grid) (*steps.Table, error)) (*steps.Table, error) {
+	var tables []*steps.Table
+	defer func() { r.releaseTables(tables...) }()
+	for _, part := range parts {
+		t, err := compute(part)
+		if err == nil {
+			err = r.Account.Reserve(t.Size())
+		}
+		if err != nil {
+			return nil, err
+		}
+		tables = append(tables, t)
+	}
+	return steps.Join(g, tables...), nil
+}
+
+func (r *root) releaseTables(tables ...*steps.Table) {
+	for _, t := range tables {
+		r.Release(operator.Input{Table: t})
+	}
+}

@@ -1,0 +1,220 @@
+package root
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/broadcast"
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/shuffle"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// A stage that is too large for one place fails with admission.TooLarge, and the nearest
+// operator that can bring its result down to size runs it in pieces:
+//
+//   - the stage itself, if only its state is large, as for quantile (cut);
+//   - an aggregation above it, which merges a state from each partition (absorb);
+//   - an operator that needs all rows, in case few are left by then (gather);
+//   - the query, whose rows then stay encoded until they are written (stream).
+//
+// Each returns the error as it was if it cannot help.
+
+// pieceCopies is how many times its state a piece takes in all: as replies, merged,
+// finished, and as garbage.
+const pieceCopies = 4
+
+// byPartition runs the piece for each partition of source, which is the piece's node
+// or its operand. large is what failed in one piece.
+func (r *root) byPartition(ctx context.Context, n, source *plan.Node, piece shuffle.Piece, large admission.TooLarge, collect func(shuffle.Piece, *partial.Partial) error) error {
+	for culprits := []*plan.Node{large.Node}; ; {
+		if piece.Partition = source.PartitionFor(culprits); piece.Partition.Key.Empty() {
+			return large
+		}
+		var size, rows int64
+		piece.Work = budget.Work{}
+		for _, x := range source.Exchanges(piece.Grid, piece.Partition) {
+			c, err := r.stores.Charge(ctx, plan.NewFragment(x.Node.Program(r.Lookback), x.Grid, nil))
+			if err != nil {
+				return err
+			}
+			piece.Work, size, rows = piece.Work.Plus(c.Work), size+max(c.Memory, c.Transfer), max(rows, c.Rows)
+		}
+		count := min(size/r.Account.Limits().Piece, rows) + 1
+		piece.Node, piece.Partition.Count, piece.Memory = n.ID, int(count), pieceCopies*size/count
+
+		var notes steps.Notes
+		begun := false
+		err := r.spread(ctx, n, int(count), func(i int) shuffle.Piece {
+			nth := piece
+			nth.Partition.Index = i
+			return nth
+		}, func(p shuffle.Piece, out *partial.Partial) error {
+			begun = true
+			if notes.Add(out.Notes...); operator.RivalsInSubquery(n, false, notes, 0) {
+				out.Release()
+				return large
+			}
+			return collect(p, out)
+		})
+		// A side that was left whole may be too large as well.
+		other, ok := errors.AsType[admission.TooLarge](err)
+		if !ok || begun || slices.Contains(culprits, other.Node) {
+			return err
+		}
+		culprits, large = append(culprits, other.Node), other
+	}
+}
+
+// absorb evaluates an Aggregate whose operand is too large.
+func (r *root) absorb(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+	perSlice := g.Len
+	if n.IsQuantile() && n.Divisible {
+		// Its state has every value.
+		c, _ := r.stores.Charged(plan.Exchange{Node: large.Node, Grid: g})
+		perSlice = int(max(r.stores.StageBytes()/(8*c.Rows+1), 1))
+	}
+	return r.joinSteps(g, g.Split(perSlice), func(g steps.Grid) (*steps.Table, error) { return r.absorbSteps(ctx, n, g, large) })
+}
+
+func (r *root) absorbSteps(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+	var merged *partial.Partial
+	defer func() {
+		if merged != nil {
+			merged.Release()
+		}
+	}()
+	// If this result is large too, an operator further up may do better.
+	mayPass := !n.PartitionFor([]*plan.Node{large.Node}).Key.Empty() && !n.Ordered
+	err := r.byPartition(ctx, n, n.Operand(), shuffle.Piece{Grid: g, State: true}, large, func(_ shuffle.Piece, out *partial.Partial) error {
+		if merged == nil {
+			merged = out
+			return nil
+		}
+		defer out.Release()
+		if mayPass && merged.Size() > 2*r.stores.StageBytes() {
+			return large
+		}
+		return merged.Merge(out)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return operator.Finish(n, merged)
+}
+
+// cut evaluates a merged aggregation whose result is small, though its states
+// are not.
+func (r *root) cut(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+	c, _ := r.stores.Charged(plan.Exchange{Node: n, Grid: g})
+	size := max(c.Memory, c.Transfer)
+	if c.Sample > 0 {
+		size = c.Transfer
+	}
+	count, sliceable := size/r.Account.Limits().Piece+1, n.Divisible && g.Len > 1
+	switch {
+	case c.Table > r.stores.StageBytes():
+		return nil, large
+	case sliceable && n.IsQuantile(): // whose groups are as uneven as their series
+	case c.Rows >= 4*count && !n.Ordered: // enough groups to fill partitions evenly
+		return r.gather(ctx, n, g, large)
+	case !sliceable:
+		return nil, large
+	}
+	perPiece := max(g.Len/int(count), 1)
+	var parts []*steps.Table
+	defer func() { r.releaseTables(parts...) }()
+	err := r.spread(ctx, n, (g.Len+perPiece-1)/perPiece, func(i int) shuffle.Piece {
+		slice := g.Slice(i*perPiece, min((i+1)*perPiece, g.Len))
+		return shuffle.Piece{Node: n.ID, Grid: slice, Sample: c.Sample, Work: c.Work, Memory: pieceCopies * size / int64(g.Len) * int64(perPiece)}
+	}, func(p shuffle.Piece, out *partial.Partial) error {
+		runs := shuffle.Runs{Grid: p.Grid}
+		if err := runs.Add(out); err != nil {
+			runs.Release()
+			return err
+		}
+		t, err := runs.Table(r.Account)
+		if err == nil {
+			parts = append(parts, t)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return steps.Join(g, parts...), nil
+}
+
+// gather evaluates n by partition, and puts its rows together.
+func (r *root) gather(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+	runs, err := r.runs(ctx, n, g, large, func(*shuffle.Runs, int) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	t, err := runs.Table(r.Account)
+	if err == nil {
+		r.releaseTables(t)
+	}
+	return t, err
+}
+
+// stream evaluates the whole query by partition. Each partition is a fair sample
+// of the result, so one that is over its budget is refused after the first few.
+func (r *root) stream(ctx context.Context, large admission.TooLarge) (*shuffle.Runs, error) {
+	return r.runs(ctx, r.plan.Root, r.plan.Grid, large, func(runs *shuffle.Runs, of int) error {
+		return r.Account.CheckResult(runs.LeastJSON(of))
+	})
+}
+
+// runs calls check after each piece, with the number of them all.
+func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge, check func(*shuffle.Runs, int) error) (*shuffle.Runs, error) {
+	if n.Ordered || g.Len == 0 {
+		return nil, large
+	}
+	runs := &shuffle.Runs{Grid: g}
+	err := r.byPartition(ctx, n, n, shuffle.Piece{Grid: g}, large, func(p shuffle.Piece, out *partial.Partial) error {
+		if err := runs.Add(out); err != nil {
+			return err
+		}
+		return check(runs, p.Partition.Count)
+	})
+	if err != nil {
+		runs.Release()
+		return nil, err
+	}
+	return runs, nil
+}
+
+// checkBroadcast fails for a side that is too large to send to every store.
+func (r *root) checkBroadcast(n *plan.Node, in operator.Input) error {
+	if in.Side != nil && in.Side.Size() > r.Account.Limits().Piece/2 && r.whole == nil && !r.stores.StaysWhole(n) {
+		return admission.TooLarge{Node: n}
+	}
+	return nil
+}
+
+// checkSide raises what a binary operator would not in one partition: Prometheus
+// refuses a signature that is twice on the "one" side as soon as the other side
+// has a sample in any.
+func (r *root) checkSide(ctx context.Context, n *plan.Node, g steps.Grid, inputs []operator.Input) error {
+	m := n.Matching()
+	if m == nil || n.Kind != plan.Apply || m.Card == parser.CardManyToMany {
+		return nil
+	}
+	_, one := n.Sides()
+	var rows []byte
+	for _, row := range inputs[one].Rows {
+		rows = broadcast.AppendRow(rows, m, row)
+	}
+	if conflicts := broadcast.New(rows).Conflicts(g.Len); conflicts != nil {
+		return r.manyToMany(ctx, n, g, conflicts)
+	}
+	return nil
+}

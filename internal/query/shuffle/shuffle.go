@@ -1,0 +1,123 @@
+// Package shuffle runs a stage that is too large for one place, in pieces.
+//
+// A piece reads what it needs from the stores and leaves nothing behind, so any
+// query node can run it, any number of times. No piece is lost with a node: the
+// query's own node runs whatever another does not finish.
+//
+// Package root decides how a stage is cut, and what a piece computes.
+package shuffle
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
+
+// piecesAtOnce is how many of one stage's pieces each query node may run at
+// once. The node's gate may allow fewer.
+const piecesAtOnce = 8
+
+// A Piece is a part of a large stage: some of its steps, or one partition of its series.
+type Piece struct {
+	Node      int // its ID in the plan
+	Grid      steps.Grid
+	Partition plan.Partition
+	// State asks for the state of an Aggregate whose operand is partitioned.
+	// Otherwise the result is a run of the node's rows.
+	State bool
+	// Sample says to bracket a quantile first, from one series in so many.
+	Sample int
+
+	Work   budget.Work // of the whole stage
+	Memory int64       // bytes that this piece should need
+}
+
+func (p Piece) Encode(e *wire.Encoder) {
+	e.Int(p.Node)
+	p.Grid.Encode(e)
+	p.Partition.Encode(e)
+	e.Bool(p.State)
+	e.Int(p.Sample)
+	for _, n := range [...]int64{p.Work.Series, p.Work.Points, p.Work.Transfer, p.Memory} {
+		e.Varint(n)
+	}
+}
+
+// DecodePiece reads what Encode wrote.
+func DecodePiece(d *wire.Decoder) Piece {
+	return Piece{
+		Node: d.Int(), Grid: steps.DecodeGrid(d), Partition: plan.DecodePartition(d), State: d.Bool(), Sample: d.Int(),
+		Work: budget.Work{Series: d.Varint(), Points: d.Varint(), Transfer: d.Varint()}, Memory: max(d.Varint(), 0),
+	}
+}
+
+// A Helper runs a piece on another query node. It fails if that node falls silent.
+type Helper func(context.Context, Piece) (dispatch.Result, error)
+
+// A Stage is the pieces of one shuffle, and what to do with them.
+type Stage struct {
+	Count int
+	Piece func(i int) Piece
+	// Local runs a piece on this node.
+	Local func(context.Context, Piece) (dispatch.Result, error)
+	// Helpers is called once the first piece has ended. If it is nil, the pieces run one at a time.
+	Helpers func() []Helper
+	// Collect takes each piece's result and owns it. Calls do not overlap.
+	Collect func(Piece, dispatch.Result) error
+
+	collecting sync.Mutex
+}
+
+// Run runs every piece, or stops at the first error.
+func (s *Stage) Run(ctx context.Context) error {
+	// The first piece goes alone, so that a stage takes one place in the queue, and
+	// one that must fail does so early.
+	if _, err := s.run(ctx, 0, nil); err != nil {
+		return err
+	}
+	workers := []Helper{nil} // nil is this node
+	if s.Helpers != nil {
+		workers = slices.Repeat(append(workers, s.Helpers()...), piecesAtOnce)
+	}
+	var taken atomic.Int64
+	taken.Store(int64(len(workers)))
+	group, ctx := errgroup.WithContext(ctx)
+	for first, helper := range workers {
+		group.Go(func() error {
+			for i := 1 + first; i < s.Count; i = int(taken.Add(1)) {
+				if helped, err := s.run(ctx, i, helper); err != nil || helper != nil && !helped {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// run runs piece i, on this node if the helper is nil or fails. Whatever went wrong
+// on another node, only this one may decide what the client is told.
+func (s *Stage) run(ctx context.Context, i int, helper Helper) (helped bool, err error) {
+	var result dispatch.Result
+	piece := s.Piece(i)
+	if helper != nil {
+		result, err = helper(ctx, piece)
+	}
+	if helped = helper != nil && err == nil; !helped {
+		if result, err = s.Local(ctx, piece); err != nil {
+			return false, err
+		}
+	}
+	s.collecting.Lock()
+	defer s.collecting.Unlock()
+	return helped, s.Collect(piece, result)
+}

@@ -1,0 +1,93 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// count counts what f selects, from the index alone.
+func count(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
+	var c cardinality.Count
+	for _, shard := range shards {
+		if err := cmp.Or(ctx.Err(), countShard(&c, f, shard, account)); err != nil {
+			return nil, err
+		}
+	}
+	out := partial.New(partial.Spec{Op: partial.Records}, account)
+	return out, out.AddRecord(c.Encode())
+}
+
+func countShard(c *cardinality.Count, f *plan.Fragment, shard Shard, account *budget.Account) (err error) {
+	view := shard.Samples.View()
+	defer view.Close()
+	if f.Root == nil {
+		for _, matchers := range f.Lookup.Matchers {
+			series, err := countSeries(c, f, view, matchers, f.Lookup.MinT, f.Lookup.MaxT, 1, account)
+			if err != nil {
+				return err
+			}
+			c.Samples += series * view.SamplesEach(f.Lookup.MinT, f.Lookup.MaxT)
+			c.Uncounted += series
+		}
+		return nil
+	}
+	f.Root.Walk(f.Grid, func(n *plan.Node, g steps.Grid) {
+		if n.Kind != plan.Scan || g.Len == 0 || err != nil {
+			return
+		}
+		mint, maxt := n.Window(g, f.Lookback)
+		var series float64
+		if series, err = countSeries(c, f, view, n.Selector.LabelMatchers, mint, maxt, max(g.Len, f.Grid.Len), account); err != nil {
+			return
+		}
+		if f.Task != plan.SendState || f.Root.Grouping().Empty() || series > float64(f.Allowance.Series) {
+			c.Uncounted += series
+			return
+		}
+		var sel *selection
+		if sel, err = shard.Selections.find(view, newSelector(n.Selector.LabelMatchers, nil, f.Root.Grouping()), account); err != nil {
+			return
+		}
+		defer account.Release(sel.size)
+		one := make([]samples.ID, 0, 1)
+		for i, hash := range sel.hashes[:sel.visible(view)] {
+			if len(view.Within(one, sel.ids[i:i+1], mint, maxt)) > 0 {
+				c.Groups.Add(hash)
+			}
+		}
+	})
+	return err
+}
+
+func countSeries(c *cardinality.Count, f *plan.Fragment, view *samples.View, matchers []*labels.Matcher, mint, maxt int64, steps int, account *budget.Account) (float64, error) {
+	scope := account.Scope()
+	defer scope.Close()
+	ids, err := view.Select(matchers, 0, scope)
+	if err != nil {
+		return 0, err
+	}
+	ids = view.Within(ids[:0], ids, mint, maxt)
+	series := float64(len(ids))
+	c.Series += series
+	c.Points += series * float64(steps)
+
+	looked := min(len(ids), 16)
+	b := labels.NewBuilder(labels.EmptyLabels())
+	for i := range looked {
+		l := view.Labels(ids[i*len(ids)/looked])
+		if f.Task == plan.SendState && !f.Root.Ranks() {
+			l = f.Root.Group(l, b)
+		}
+		c.LabelBytes += float64(l.ByteSize()) * series / float64(looked)
+	}
+	return series, nil
+}

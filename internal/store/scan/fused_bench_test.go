@@ -1,0 +1,122 @@
+package scan_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/store/scan"
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+const (
+	minute     = 60_000
+	benchEnd   = 20_000*24*60*minute + 12*60*minute
+	benchNow   = benchEnd + minute/2
+	benchStart = benchEnd - 22*minute
+)
+
+// liveCluster has shards with as many request counters as those of the lab's `standin`, and together too many
+// for the processor's caches: an hour in one block, four small flushes after it, and a head. One region is late.
+func liveCluster(b *testing.B) cluster {
+	const shards = 15
+	fleet, err := dataset.New(dataset.Spec{Size: "medium", Seed: 1, End: benchStart, History: 60 * minute})
+	require.NoError(b, err)
+	c := newCluster(b, shards, 1)
+	var all []dataset.Series
+	var ids []samples.ID
+	var dbs []*samples.DB
+	for s := range fleet.Select(0, benchNow, labels.MustNewMatcher(labels.MatchRegexp, "__name__", "http_requests_total|kube_pod_info")) {
+		db := c.Shards[topology.ShardOf(s.Labels(), shards)].Samples
+		id, err := db.Create(samples.AppendKey(nil, s.Labels()))
+		require.NoError(b, err)
+		all, ids, dbs = append(all, s), append(ids, id), append(dbs, db)
+	}
+	var ts []int64
+	var vs []float64
+	for from, to := int64(0), int64(benchStart); ; from, to = to+1, min(benchNow, to+270_000) {
+		for i, s := range all {
+			until := to
+			if s.Labels().Get("region") == dataset.Region(0) {
+				until = min(to, benchEnd-2*minute)
+			}
+			ts, vs = s.Append(ts[:0], vs[:0], from, until)
+			for j, t := range ts {
+				if _, err := dbs[i].Append(ids[i], t, vs[j]); err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+		if to == benchNow {
+			return c
+		}
+		for _, shard := range c.Shards {
+			shard.Samples.Cut(samples.Checkpoint{})
+			require.NoError(b, shard.Samples.Flush())
+		}
+	}
+}
+
+// BenchmarkFragment times what a store does for a cached dashboard or a rule: the newest steps.
+// One operation is one fragment on one shard, from its bytes to the reply's.
+func BenchmarkFragment(b *testing.B) {
+	c := liveCluster(b)
+	const flagship = `sum by (region) (rate(http_requests_total[5m]))`
+	for _, q := range []struct {
+		name, text string
+		steps      int64
+	}{
+		{"wide_1", flagship, 1},
+		{"wide_3", flagship, 3},
+		{"wide_1_10m15s", `sum by (region) (rate(http_requests_total[10m15s]))`, 1},
+		{"wide_1_selector", `sum by (region) (http_requests_total)`, 1},
+		{"wide_1_join", `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`, 1},
+		{"wide_1_ratio", `sum(rate(http_requests_total[5m]) / rate(http_requests_total[5m] offset 10m))`, 1},
+		{"wide_8_ratio", `sum(rate(http_requests_total[5m]) / rate(http_requests_total[5m] offset 10m))`, 8},
+		{"narrow_1", `sum by (status) (rate(http_requests_total{instance=~"10.0.[12].1:.*"}[5m]))`, 1},
+		{"empty", `sum(rate(http_requests_total{job="none"}[5m]))`, 1},
+	} {
+		run := func(b *testing.B, memo *scan.Memo) {
+			for i := range c.Shards {
+				c.Shards[i].Memo = memo
+			}
+			_, err := c.Query(suite.Query{Text: q.text, Start: benchEnd, End: benchEnd})
+			require.NoError(b, err)
+			last := c.Sent[len(c.Sent)-1]
+			g := last.Grid
+			g.Start, g.Step, g.Len = g.Start-(q.steps-1)*10*minute, 10*minute, int(q.steps)
+			var request wire.Encoder
+			plan.NewFragment(last.Program, g, last.Inputs).Encode(&request)
+
+			var reply []byte
+			var series int64
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				f, err := plan.DecodeFragment(request.B)
+				if err != nil {
+					b.Fatal(err)
+				}
+				out, err := scan.Run(b.Context(), f, c.Shards[i%len(c.Shards):][:1], nil)
+				if err != nil {
+					b.Fatal(err)
+				}
+				reply, series = out.Encode(reply[:0]), series+out.Series
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(max(series, int64(b.N))), "ns/series")
+		}
+		b.Run(q.name, func(b *testing.B) { run(b, nil) })
+		b.Run(q.name+"_again", func(b *testing.B) { run(b, scan.NewMemo(64<<20)) })
+		b.Run(q.name+"_again_unsettled", func(b *testing.B) {
+			memo := scan.NewMemo(64 << 20)
+			memo.MinSettled = math.MaxInt
+			run(b, memo)
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/broadcast"
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/samples"
+)
+
+// runLookup runs a fragment that evaluates nothing: one for series, labels or raw samples.
+func runLookup(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
+	spec := partial.Spec{Op: partial.Records}
+	if f.Task >= plan.SendSeries {
+		if spec.Op = partial.Labels; f.Lookup.Limit > 0 {
+			spec.Limit = f.Lookup.Limit + 1 // one more shows that there are more
+		}
+	}
+	out := partial.New(spec, roomFor(f, len(shards), account))
+	for _, shard := range shards {
+		if err := lookUpShard(ctx, f, shard, out, account); err != nil {
+			return out, err
+		}
+	}
+	return out, nil
+}
+
+func lookUpShard(ctx context.Context, f *plan.Fragment, shard Shard, out *partial.Partial, account *budget.Account) error {
+	view, scope := shard.Samples.View(), account.Scope()
+	defer view.Close()
+	defer scope.Close()
+	search := view.Search(f.Lookup.Matchers, f.Lookup.MinT, f.Lookup.MaxT, scope)
+	switch f.Task {
+	case plan.SendLabelNames:
+		return search.LabelNames(ctx, out.AddString)
+	case plan.SendLabelValues:
+		return search.LabelValues(ctx, f.Lookup.Name, out.AddString)
+	case plan.SendSeries:
+		return search.Series(ctx, func(id samples.ID) error {
+			out.Series++
+			_, err := out.Group(view.Labels(id))
+			return err
+		})
+	}
+	ids, err := search.Candidates(ctx)
+	if err != nil {
+		return err
+	}
+	if f.Task == plan.SendSignatures {
+		return addSignatures(f, view, ids, out)
+	}
+	out.Series += int64(len(ids))
+	return addSamples(ctx, f, view, ids, out, scope)
+}
+
+// addSignatures adds a record of hashes, or an empty one if there are too many.
+func addSignatures(f *plan.Fragment, view *samples.View, ids []samples.ID, out *partial.Partial) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	if len(ids) > f.Lookup.Limit {
+		return out.AddRecord(nil)
+	}
+	var hashes []uint32
+	var signature, record []byte
+	for _, id := range ids {
+		signature = broadcast.Signature(signature[:0], f.Matching, view.Labels(id))
+		hashes = append(hashes, broadcast.Hash(signature))
+	}
+	slices.Sort(hashes)
+	for _, h := range slices.Compact(hashes) {
+		record = binary.LittleEndian.AppendUint32(record, h)
+	}
+	return out.AddRecord(record)
+}
+
+// addSamples adds a record for each series that has samples in f's window.
+func addSamples(ctx context.Context, f *plan.Fragment, view *samples.View, ids []samples.ID, out *partial.Partial, account *budget.Account) (err error) {
+	var record []byte
+	it := samples.NewIterator(account)
+	for _, id := range ids {
+		series := view.Series(id, f.Lookup.MinT, f.Lookup.MaxT)
+		if record, err = partial.AppendSamples(record[:0], series.Labels(), series.Iterator(it), account); len(record) > 0 {
+			err = out.AddRecord(record)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
