@@ -37,6 +37,15 @@ func (f *commonFlags) logger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 }
 
+// storeFlags are the flags of a store that `fanout up` takes too.
+type storeFlags struct {
+	catchUpRate int64
+}
+
+func (f *storeFlags) add(cmd flagger) {
+	cmd.Flag("catch-up-rate", "The most bytes a second that a store fetches from its peers to catch up.").Default("128MiB").SetValue(amount{&f.catchUpRate})
+}
+
 // queryFlags are the settings of a query node that `fanout up` takes too.
 type queryFlags struct {
 	timeout, slow time.Duration

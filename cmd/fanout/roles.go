@@ -18,20 +18,23 @@ import (
 
 func storeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var base nodeFlags
+	var f storeFlags
 	base.add(cmd)
+	f.add(cmd)
 	flags := addSettingFlags(cmd, "Only a new cluster takes this from a store; see `fanout settings`.")
 	return func(ctx context.Context) error {
-		return base.run(ctx, topology.Store, func(n *node) (*service, error) { return openStore(n, flags) })
+		return base.run(ctx, topology.Store, func(n *node) (*service, error) { return f.open(n, flags) })
 	}
 }
 
-func openStore(n *node, flags settings.Values) (*service, error) {
+func (f *storeFlags) open(n *node, flags settings.Values) (*service, error) {
 	// The newest samples live outside the Go heap, so the collector must leave room for them.
 	headBytes := int64(n.memory) / 4
 	debug.SetMemoryLimit(debug.SetMemoryLimit(-1) - headBytes)
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
 		HeadBytes: headBytes, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,
+		CatchUpRate: f.catchUpRate,
 	})
 	if err != nil {
 		return nil, err

@@ -32,10 +32,12 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 
 	var (
 		common  commonFlags
+		stores  storeFlags
 		queries queryFlags
 	)
 	toAll, toStores, toQueries := &relay{cmd: cmd}, &relay{cmd: cmd}, &relay{cmd: cmd}
 	values := addSettingFlags(toStores, "If given, it changes the cluster's setting.")
+	stores.add(toStores)
 	queries.add(toQueries)
 	common.add(toAll)
 

@@ -24,19 +24,19 @@ type applier struct {
 	working    bool
 	jobs       []func() func() // waiting for their turn
 	machineErr error
-	retryAt    int // ticks, as are the next two
+	retryAt    int // ticks, as is the next
 	saveAt     int
-	fetchAt    int
 
-	outrunAt  uint64 // where the leader's log starts, when that was beyond ours
-	fetching  bool
-	restoring bool
+	catchUp
 }
 
-// sound reports whether the log can carry the machine on from where it is.
-func (g *Group) sound() bool {
-	return g.log.exists() && !g.log.spoilt && !g.restoring && g.applied >= g.log.base.index
+// canReplay reports whether entries can carry the machine on from where it is, so that it needs no snapshot.
+func (g *Group) canReplay() bool {
+	return g.log.exists() && !g.log.spoilt && !g.restoring && g.applied > 0
 }
+
+// sound reports whether, moreover, the replica's own log reaches back to the machine.
+func (g *Group) sound() bool { return g.canReplay() && g.applied >= g.log.base.index }
 
 func (g *Group) work(job func() (then func())) {
 	if g.working {
@@ -58,14 +58,15 @@ func (g *Group) work(job func() (then func())) {
 }
 
 func (g *Group) feedMachine() {
-	if g.joined && !g.fetching && g.core.ticks >= g.fetchAt && (!g.sound() || g.outrunAt > g.log.commit) {
-		g.fetch()
-	}
-	if g.working || !g.sound() || g.applied >= g.log.commit || g.core.ticks < g.retryAt {
+	g.steerCatchUp()
+	if g.working || g.core.ticks < g.retryAt {
 		return
 	}
-	entries, _ := g.log.Entries(g.applied+1, g.log.commit+1, applyBytes) // a sound log has them
-	if g.log.damage != nil {
+	entries := g.fetched
+	if g.sound() && g.applied < g.log.commit {
+		entries, _ = g.log.Entries(g.applied+1, g.log.commit+1, applyBytes) // a sound log has them
+	}
+	if len(entries) == 0 || g.log.damage != nil {
 		return
 	}
 	g.work(func() func() {
@@ -124,31 +125,6 @@ func (g *Group) spoil(err error) bool {
 	return corrupt
 }
 
-// release reports whether the log can be cut at index, and works towards that.
-// The more segments the log has, the less it waits for.
-func (g *Group) release(index uint64, segments int) bool {
-	if index == g.log.base.index {
-		return true
-	}
-	if !g.sound() || index > g.log.commit {
-		return false
-	}
-	if g.machine.Durable() < index {
-		if g.applied >= index && segments > keptSegments {
-			g.checkpoint()
-		}
-		return false
-	}
-	for _, name := range g.log.roster().members() {
-		r := g.reportOf(name)
-		needs := name != g.core.name && (r == nil || r.last.index < index)
-		if needs && (segments <= keptSegments || segments < mostSegments && g.recentReport(name) != nil) {
-			return false
-		}
-	}
-	return true
-}
-
 func (g *Group) checkpoint() {
 	if g.core.ticks < g.saveAt || len(g.jobs) > 0 {
 		return
@@ -162,105 +138,4 @@ func (g *Group) checkpoint() {
 			}
 		}
 	})
-}
-
-// fetch gets a snapshot from any sound peer: all of them hold committed state.
-func (g *Group) fetch() {
-	var sources []string
-	for _, p := range g.core.peers {
-		if r := g.recentReport(p.name); r != nil && r.sound {
-			sources = append(sources, p.name)
-		}
-	}
-	if len(sources) == 0 || !g.newestRoster().has(g.core.name) {
-		return
-	}
-	from := sources[g.core.rand.IntN(len(sources))]
-	atLeast := max(g.outrunAt, g.log.base.index) // so that a log reaches back to it
-	g.fetching, g.fetchAt = true, g.core.ticks
-	g.core.host.fetch(g.shard, from, atLeast, func(dir string, at base, err error) {
-		if err != nil {
-			g.fetched(from, err)
-			return
-		}
-		g.restoring = true
-		g.publish()
-		g.work(func() func() {
-			err := g.machine.Restore(dir)
-			g.core.host.discard(dir)
-			return func() { g.restored(at, err); g.fetched(from, err) }
-		})
-	})
-}
-
-func (g *Group) fetched(from string, err error) {
-	took := g.core.ticks - g.fetchAt
-	g.fetching, g.fetchAt = false, g.core.ticks+beatTicks
-	if err != nil {
-		g.fetchAt += took // a copy that keeps failing at its end, for lack of space, must not hog the network
-		g.logger.Warn("could not take a snapshot from a peer; will try again", "from", from, "err", err)
-	} else {
-		g.logger.Info("took a snapshot from a peer", "from", from, "index", g.applied)
-	}
-}
-
-func (g *Group) restored(at base, err error) {
-	l := g.log
-	// The snapshot may be older than the machine was, and lack a backfill that
-	// this replica has vouched for.
-	g.answerAfter = later(g.answerAfter, g.stampedAt)
-	g.restoring, g.stampedAt, g.appliedTerm = false, position{}, 0
-	l.spoilt, l.dirty = err != nil, true
-	if err != nil {
-		return
-	}
-	g.applied, g.safeTime, g.outrunAt, g.machineErr = at.index, at.stamp, 0, nil
-	if at.index > l.base.index && !l.has(at.position) {
-		g.stopRaft()
-		l.cut(at)
-		if l.term < at.term {
-			l.term, l.vote = at.term, idOf(g.core.name)
-		}
-	}
-}
-
-// export has the machine put a snapshot in dir, for a peer.
-func (g *Group) export(dir string, atLeast uint64, done func(base, error)) {
-	if !g.sound() || g.applied < atLeast || len(g.jobs) > 2 {
-		done(base{}, g.unavailable("it has no snapshot to give yet"))
-		return
-	}
-	g.work(func() func() {
-		index, err := snapshotOf(g.machine, dir, atLeast)
-		return func() {
-			if err == nil && (index < max(atLeast, g.log.base.index) || index > g.vouchedFor()) {
-				err = g.unavailable("it has no snapshot to give yet")
-			}
-			if err != nil {
-				g.spoil(err)
-				done(base{}, err)
-				return
-			}
-			done(g.log.baseAt(index), nil)
-		}
-	})
-}
-
-// vouchedFor returns the index up to which the log is the one that the machine
-// has applied. After a restart the machine can be past the saved commit index,
-// and the group may commit nothing more until a peer has its snapshot.
-func (g *Group) vouchedFor() uint64 {
-	if g.joined && !g.behind() {
-		return g.log.last().index
-	}
-	return g.log.commit
-}
-
-func snapshotOf(m Machine, dir string, atLeast uint64) (uint64, error) {
-	if m.Durable() < atLeast {
-		if err := m.Checkpoint(); err != nil {
-			return 0, err
-		}
-	}
-	return m.Snapshot(dir)
 }

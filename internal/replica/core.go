@@ -34,8 +34,8 @@ const (
 	silence = silenceTicks * tick
 
 	defaultLogBytes = 64 << 20
-	keptSegments    = 4  // the log's length before it asks for checkpoints, and gives up on absent peers
-	mostSegments    = 32 // its length while it waits for a peer to catch up
+	keptSegments    = 4  // the log's length before it asks for checkpoints, and archives what absent peers lack
+	mostSegments    = 32 // its length while Raft feeds a peer that lags
 )
 
 // A host is the world around a core. Every function that a core hands to it
@@ -51,9 +51,15 @@ type host interface {
 	post(ctx context.Context, f func(done func(error))) error
 	// run calls job on another goroutine, and then what job returns.
 	run(job func() func())
-	// fetch copies a snapshot that has reached atLeast from a peer into a folder.
-	fetch(shard int, from string, atLeast uint64, done func(dir string, at base, err error))
-	discard(dir string)
+	// fetchEntries asks a peer's giveEntries for what follows an index.
+	fetchEntries(shard int, from string, after uint64, done func(batch, error))
+	// fetchSnapshot copies a snapshot from one of the sources, preferably the first,
+	// into a folder. What a failed call has copied is kept for the next, until discard.
+	fetchSnapshot(shard int, sources []string, atLeast uint64, done func(from, dir string, at base, err error))
+	// copyOf describes the snapshot that is being copied, if there is one.
+	copyOf(shard int) (copyState, bool)
+	discard(shard int)
+	diskSpace() (free, total int64) // in bytes
 	// excused reports, once, that an operator has asked to recover the shard.
 	excused(shard int) bool
 }
@@ -80,7 +86,9 @@ type core struct {
 
 	topology *topology.Topology
 
-	file *wal.Log
+	file    *wal.Log
+	archive archive
+	written atomic.Int64 // bytes of log, since the start
 	// graves are the erased logs of shards that have moved away. Each still knows
 	// where to, for a peer whose roster is out of date. Otherwise two such peers
 	// could take this store for a third with an empty disk, and revive the past.
@@ -97,6 +105,9 @@ func (c *core) start(disk wal.Disk, logBytes int, t *topology.Topology) error {
 	}
 	if err := file.Damage(); err != nil {
 		c.logger.Error("the log is damaged; what followed the damage will be fetched from peers", "err", err)
+	}
+	if err := c.archive.load(logs); err != nil {
+		return errors.Join(err, file.Close())
 	}
 	c.file, c.graves = file, logs
 	c.groups.Store(&[]*Group{})
@@ -158,6 +169,7 @@ func (c *core) add(shard int) error {
 
 func (c *core) remove(g *Group) {
 	c.graves[g.shard] = g.log
+	c.host.discard(g.shard)
 	c.groups.Store(new(slices.DeleteFunc(slices.Clone(c.held()), func(h *Group) bool { return h == g })))
 	g.abandon(g.unavailable("it has moved to another store"))
 	c.replace(c.topology) // the topology may have changed its mind
@@ -254,9 +266,7 @@ func (c *core) tick() {
 	if c.ticks%beatTicks == 0 && c.missesAny() {
 		c.replace(c.topology)
 	}
-	if c.file.Segments() > 1 && c.writeErr == nil {
-		c.compact()
-	}
+	c.compact()
 }
 
 // starved reports whether this process has lately been short of CPU or disk.
@@ -338,8 +348,11 @@ func (c *core) save(readies []ready) bool {
 	for i, r := range readies {
 		for j, e := range r.Entries {
 			r.log.add(e, positions[starts[i]+j])
+			r.writes.count(len(e.Data))
 		}
-		r.log.state = r.log.with(r.HardState)
+		if r.log.state = r.log.with(r.HardState); r.MustSync {
+			r.log.savedCommit = r.log.commit
+		}
 	}
 	return true
 }
@@ -374,6 +387,9 @@ func (c *core) write(records [][]byte) ([]wal.Position, bool) {
 	for _, l := range c.logs {
 		l.dirty = false
 	}
+	for _, record := range records {
+		c.written.Add(int64(len(record)))
+	}
 	return positions, true
 }
 
@@ -388,27 +404,5 @@ func (c *core) logs(yield func(shard int, l *log) bool) {
 		if !yield(shard, c.graves[shard]) {
 			return
 		}
-	}
-}
-
-// compact drops the oldest segment once no machine, and within limits no peer,
-// needs its entries.
-func (c *core) compact() {
-	oldest, free := c.file.Oldest(), true
-	for _, g := range c.held() {
-		free = g.release(g.log.lastIn(oldest), c.file.Segments()) && free
-	}
-	if !free {
-		return
-	}
-	for _, l := range c.logs {
-		// Even a log with no entry in the segment may have its state there.
-		l.cut(l.baseAt(l.lastIn(oldest)))
-	}
-	if !c.save(nil) {
-		return
-	}
-	if err := c.file.DropOldest(); err != nil {
-		c.logger.Warn("cannot delete a segment of the log", "err", err)
 	}
 }

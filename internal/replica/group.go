@@ -75,6 +75,7 @@ func (g *Group) tick() {
 		}
 	}
 	g.expireCallers()
+	g.measure()
 	if g.limping() {
 		g.falteredTill = g.core.ticks + shakyTicks
 	}
@@ -122,10 +123,10 @@ func (g *Group) startRaft() {
 		HeartbeatTick:             beatTicks,
 		Storage:                   g.log,
 		Applied:                   g.log.commit, // Raft only hands us changes of membership
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             256 << 10,
 		MaxInflightMsgs:           256,
-		MaxInflightBytes:          8 << 20,
-		CheckQuorum:               true, // so that no vote is given while a leader is heard
+		MaxInflightBytes:          1 << 20, // heartbeats queue behind this much on a slow link
+		CheckQuorum:               true,    // so that no vote is given while a leader is heard
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
@@ -227,7 +228,7 @@ func (g *Group) advance(rd raft.Ready) {
 }
 
 func (g *Group) publish() {
-	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Leaver: g.leaver()}
+	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Leaver: g.leaver(), CatchUp: g.progress}
 	s.Serving = s.Problem == ""
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
 	if p := g.core.peerByID(g.leader); p != nil {
@@ -262,7 +263,7 @@ func (g *Group) whyNotServing() string {
 	case !g.sound() && g.noSoundCopy():
 		return "its data is damaged or missing, and so is every other replica's: restore a backup"
 	case !g.sound():
-		return "fetching a snapshot from a peer"
+		return "fetching its data from a peer"
 	case !g.caughtUp():
 		return "catching up with the leader"
 	case !g.newestRoster().votes(g.core.name):

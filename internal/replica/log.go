@@ -52,7 +52,8 @@ type slot struct {
 // It holds only entries that are synced.
 type log struct {
 	state
-	dirty bool // state must be saved before Raft speaks again
+	dirty       bool   // state must be saved before Raft speaks again
+	savedCommit uint64 // a restart finds at least this commit index
 
 	file    *wal.Log
 	first   uint64 // index of slots[0]; base.index+1, once replay is over

@@ -18,7 +18,15 @@ var gauges = []struct {
 	{shardGauge("leader", "Whether the replica takes its shard's writes."), func(s Status) float64 { return oneIf(s.Leader) }},
 	{shardGauge("applied_index", "The last log entry that the replica has applied."), func(s Status) float64 { return float64(s.Applied) }},
 	{shardGauge("safe_time_seconds", "The replica has every write acknowledged before this Unix time."), func(s Status) float64 { return float64(s.SafeTime) / 1000 }},
+	{shardGauge("catch_up_left_seconds", "How much longer the replica expects to take to catch up, or 0."), func(s Status) float64 { return s.CatchUp.Left.Seconds() }},
+	{shardGauge("catch_up_stalled", "Whether the replica catches up more slowly than its shard is written."), func(s Status) float64 { return oneIf(s.CatchUp.Stalled) }},
 }
+
+var (
+	writtenDesc = prometheus.NewDesc("fanout_log_written_bytes_total", "Bytes appended to the store's log.", nil, nil)
+	archiveDesc = prometheus.NewDesc("fanout_log_archive_bytes", "Bytes of old log entries that are kept for replicas that lack them.", nil, nil)
+	fetchedDesc = prometheus.NewDesc("fanout_catch_up_fetched_bytes_total", "Bytes of entries and snapshots that the store has fetched to catch up.", nil, nil)
+)
 
 func oneIf(b bool) float64 {
 	if b {
@@ -34,9 +42,15 @@ func (collector) Describe(out chan<- *prometheus.Desc) {
 	for _, gauge := range gauges {
 		out <- gauge.Desc
 	}
+	out <- writtenDesc
+	out <- archiveDesc
+	out <- fetchedDesc
 }
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
+	out <- prometheus.MustNewConstMetric(writtenDesc, prometheus.CounterValue, float64(c.node.core.written.Load()))
+	out <- prometheus.MustNewConstMetric(archiveDesc, prometheus.GaugeValue, float64(c.node.core.archive.bytes.Load()))
+	out <- prometheus.MustNewConstMetric(fetchedDesc, prometheus.CounterValue, float64(c.node.pacer.fetched.Load()))
 	for _, g := range c.node.Groups() {
 		s := g.Status()
 		for _, gauge := range gauges {

@@ -30,17 +30,18 @@ const (
 // A Config is what Start needs.
 type Config struct {
 	Name     string
-	Dir      string // for the log and for snapshots in transit; on the machines' file system
+	Dir      string // for the log, its archive and snapshots in transit; on the machines' file system
 	Topology *topology.Topology
 	// Open loads a shard's machine, at the start or when the shard moves here. An
 	// empty or corrupt folder is no error: its machine has a Durable of 0.
-	Open       func(shard int) (Machine, error)
-	Peers      *transport.Peers
-	Server     *transport.Server // not yet serving
-	Now        func() time.Time
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer // may be nil
-	LogBytes   int64                 // the log asks for checkpoints beyond this; 0 means 64 MiB
+	Open        func(shard int) (Machine, error)
+	Peers       *transport.Peers
+	Server      *transport.Server // not yet serving
+	Now         func() time.Time
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer // may be nil
+	LogBytes    int64                 // the log asks for checkpoints beyond this; 0 means 64 MiB
+	CatchUpRate int64                 // the most bytes a second that replicas fetch to catch up; 0 means no limit
 }
 
 // A Node runs the replicas of one store.
@@ -48,7 +49,10 @@ type Node struct {
 	cfg     Config
 	core    *core
 	started time.Time
-	exports exports
+
+	offers    offers
+	downloads downloads
+	pacer     *pacer
 
 	inbox   chan func()
 	ctx     context.Context // ends with Close
@@ -67,6 +71,7 @@ func Found(dir, name string, shards [][]string) error { return found(logIn(dir),
 func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, started: time.Now(), inbox: make(chan func(), inboxSize)}
 	n.core = &core{name: cfg.Name, host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	n.core.archive.disk, n.pacer = wal.Dir(filepath.Join(cfg.Dir, "archive")), newPacer(cfg.CatchUpRate)
 	if err := os.RemoveAll(n.transitDir()); err != nil {
 		return nil, err
 	}
@@ -78,6 +83,8 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	cfg.Server.Receive(methodRaft, n.receive)
+	n.findDownloads()
+	cfg.Server.Handle(methodEntries, n.serveEntries)
 	cfg.Server.Handle(methodOffer, n.offerSnapshot)
 	cfg.Server.Handle(methodPiece, n.servePiece)
 	cfg.Server.Receive(methodRelease, n.releaseSnapshot)
@@ -115,7 +122,7 @@ func (n *Node) Ready() error {
 	var err error
 	for _, g := range n.Groups() {
 		if s := g.Status(); !s.Serving {
-			err = errors.Join(err, g.unavailable(s.Problem))
+			err = errors.Join(err, g.unavailable(s.Explain()))
 		}
 	}
 	return err
@@ -150,7 +157,7 @@ func (n *Node) HandOver(ctx context.Context) {
 func (n *Node) Close() error {
 	n.stop()
 	n.running.Wait()
-	n.exports.closeAll()
+	n.offers.stopTimers()
 	return n.core.close()
 }
 

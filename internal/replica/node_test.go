@@ -27,7 +27,7 @@ import (
 const patience = 30 * time.Second
 
 // seedData is what the shard holds before its log begins: several pieces of a snapshot.
-var seedData = strings.Repeat("seed", pieceBytes)
+var seedData = strings.Repeat("seed", maxPieceBytes/4)
 
 // A fileMachine is a list of strings. Its file has its index on the first line.
 type fileMachine struct {
@@ -71,17 +71,19 @@ func (m *fileMachine) Durable() uint64 {
 }
 
 func (m *fileMachine) Snapshot(dir string) (uint64, error) {
-	return m.Durable(), errors.Join(os.Mkdir(dir+"/sub", 0o777), os.Link(m.path, dir+"/sub/lines"))
+	return m.Durable(), os.Link(m.path, filepath.Join(dir, ManifestFile))
 }
 
 func (m *fileMachine) Restore(dir string) error {
 	defer m.load()
-	return os.Rename(dir+"/sub/lines", m.path)
+	return os.Rename(filepath.Join(dir, ManifestFile), m.path)
 }
 
-func (m *fileMachine) Tick() []byte { return nil }
-func (m *fileMachine) Wipe() error  { return os.Remove(m.path) }
-func (m *fileMachine) Close() error { return nil }
+func (m *fileMachine) Reuse(string, string) bool { return false }
+func (m *fileMachine) Clear() error              { return m.Wipe() }
+func (m *fileMachine) Tick() []byte              { return nil }
+func (m *fileMachine) Wipe() error               { return os.Remove(m.path) }
+func (m *fileMachine) Close() error              { return nil }
 
 // A cluster is one shard on real files.
 type cluster struct {

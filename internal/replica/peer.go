@@ -20,6 +20,8 @@ type report struct {
 	applied   uint64   // by a machine that it trusts, which can be further
 	roster    roster
 	wish      uint64
+	need      uint64 // see Group.need
+	writeRate uint64 // bytes of entries a second, lately
 }
 
 type headline struct {
@@ -53,6 +55,8 @@ func (r *report) encode(e *wire.Encoder) {
 	e.Uvarint(r.applied)
 	r.roster.encode(e)
 	e.Uint64(r.wish)
+	e.Uvarint(r.need)
+	e.Uvarint(r.writeRate)
 }
 
 func decodeReport(d *wire.Decoder) *report {
@@ -62,6 +66,7 @@ func decodeReport(d *wire.Decoder) *report {
 	}
 	r.last, r.committed, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
 	r.roster, r.wish = decodeRoster(d), d.Uint64()
+	r.need, r.writeRate = d.Uvarint(), d.Uvarint()
 	return r
 }
 
@@ -268,7 +273,7 @@ func (c *core) asked(p *peer, shard int) bool {
 
 func (g *Group) report() *report {
 	l := g.log
-	r := &report{g.headline(), l.last(), later(l.baseAt(l.commit).position, g.heardCommit), g.applied, l.roster(), wishOf(g.wanted)}
+	r := &report{g.headline(), l.last(), later(l.baseAt(l.commit).position, g.heardCommit), g.applied, l.roster(), wishOf(g.wanted), g.need(), uint64(g.writes.perSecond)}
 	if l.spoilt {
 		r.applied = 0
 	}

@@ -156,7 +156,7 @@ func (g *Group) WaitApplied(ctx context.Context, index uint64) error {
 
 func (g *Group) wakeWaiters() {
 	g.waiters = slices.DeleteFunc(g.waiters, func(w *waiter) bool {
-		reached := w.id == 0 && g.sound() && g.applied >= w.index
+		reached := w.id == 0 && g.sound() && g.applied >= w.index && max(g.log.commit, g.machine.Durable()) >= w.index
 		if reached {
 			w.done(nil)
 		}

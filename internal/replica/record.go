@@ -59,11 +59,15 @@ func recordOf(shard int, entry *raftpb.Entry) []byte {
 	e := wire.Encoder{B: make([]byte, 0, 32+len(entry.Data))}
 	e.Int(shard)
 	e.Byte(entryRecord)
+	encodeEntry(&e, entry)
+	return e.B
+}
+
+func encodeEntry(e *wire.Encoder, entry *raftpb.Entry) {
 	e.Uvarint(entry.GetTerm())
 	e.Uvarint(entry.GetIndex())
 	e.Byte(byte(entry.GetType()))
 	e.Bytes(entry.Data)
-	return e.B
 }
 
 func decodeEntry(d *wire.Decoder) *raftpb.Entry {
@@ -75,6 +79,10 @@ func (l *log) read(at wal.Position) (*raftpb.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	return entryIn(record)
+}
+
+func entryIn(record []byte) (*raftpb.Entry, error) {
 	d := wire.NewDecoder(record)
 	_, _ = d.Int(), d.Byte()
 	return decodeEntry(d), d.Finish()
@@ -111,6 +119,7 @@ func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
 			l.erase(l.base.roster)
 		}
 		l.commit = min(l.commit, l.last().index)
+		l.savedCommit = l.commit
 	}
 	return file, logs, nil
 }

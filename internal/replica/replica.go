@@ -11,14 +11,19 @@
 // passed in. Node runs a core in the real world; the tests also run it in a
 // simulated one, from a seed.
 //
-//	node.go, transfer.go  the real world: goroutines, sockets, snapshots on the wire
+//	node.go               the real world: goroutines and sockets
+//	transfer.go           entries and snapshots on the wire, paced to the link
+//	offer.go, download.go the two ends of a snapshot's copy
 //	core.go               one turn of all groups, and their one write to disk
 //	peer.go, clock.go     what stores tell each other, and whose clock is right
 //	group.go              one replica; the files below each hold a part of it
 //	join.go               what it must hear before it votes or answers
 //	election.go           when it stands, steps down or hands over
 //	propose.go            writes, and barriers for strong reads
-//	apply.go              feeding, saving and replacing its machine
+//	apply.go              feeding and saving its machine
+//	catchup.go            fetching what the leader's log no longer has
+//	progress.go           how far that has come, and whether it will end
+//	archive.go            cutting the log, and keeping what other replicas lack
 //	roster.go             moving it to another store
 //	leavers.go            remembering a dropped store until it has stopped answering
 //	log.go, record.go     its log, and that log's bytes
@@ -38,6 +43,9 @@ const (
 	// MaxEntryBytes is the most that one proposal may hold.
 	MaxEntryBytes = 8 << 20
 
+	// ManifestFile is the one file of a snapshot whose name does not identify its bytes.
+	ManifestFile = "manifest"
+
 	// Lease is how long a client may go on trusting a Status that has changed.
 	Lease = 1600 * time.Millisecond
 )
@@ -52,7 +60,7 @@ type Entry struct {
 	Data  []byte // read only
 }
 
-// A Machine is one shard's state. Durable and Tick may be called at any time;
+// A Machine is one shard's state. Durable, Reuse and Tick may be called at any time;
 // the other methods are called one at a time.
 type Machine interface {
 	// Apply must be deterministic. After a start or a Restore, entries begin just
@@ -60,16 +68,22 @@ type Machine interface {
 	// error the entry is tried again, and must end as if it had been applied once.
 	Apply(e Entry) (result any, err error)
 	// Durable returns the index of the state that a restart would load, or 0 if
-	// there is none: then only Restore, Wipe or Close will follow.
+	// there is none: then only Reuse, Clear, Restore, Wipe or Close will follow.
 	Durable() uint64
 	// Checkpoint asks that Durable reach what is applied now, so that the log can
 	// be cut. It may finish in the background, and is asked again until it has.
 	Checkpoint() error
 	// Snapshot links or writes the files of a durable state into the empty folder
-	// dir, and returns that state's index.
+	// dir, and returns that state's index. Except for ManifestFile, two files of
+	// the same name have the same bytes, whichever replica they are on.
 	Snapshot(dir string) (index uint64, err error)
-	// Restore checks a peer's snapshot in dir, and moves it into place. A crash
-	// must leave the old state, the new one, or none.
+	// Reuse links a file of a peer's snapshot into dir, if the machine has a sound one of that name.
+	Reuse(name, dir string) bool
+	// Clear deletes the state, to make room for a snapshot.
+	Clear() error
+	// Restore checks a peer's snapshot in dir, and links it into place. A crash
+	// must leave the old state, the new one, or none. If a file in dir is corrupt,
+	// Restore deletes it and returns ErrCorrupt.
 	Restore(dir string) error
 	// Tick returns the data of the entry that an idle leader proposes.
 	Tick() []byte
@@ -91,6 +105,17 @@ type Status struct {
 	// Leaver names a store that the shard is leaving, or has left without its
 	// knowing. While there is none, only the three voters can answer for the shard.
 	Leaver string
+	// CatchUp is zero unless the replica is fetching what the leader's log no longer has.
+	CatchUp Progress
+}
+
+// Explain returns the Problem and the progress of a catch-up, for people.
+func (s Status) Explain() string {
+	progress := s.CatchUp.String()
+	if s.Problem != "" && progress != "" {
+		return s.Problem + "; " + progress
+	}
+	return s.Problem + progress
 }
 
 // A NotLeaderError refuses a proposal before anything was appended.

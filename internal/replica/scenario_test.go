@@ -453,7 +453,7 @@ func TestRecoveryFromOneDisk(t *testing.T) {
 			a.restartWith(emptyDisk())
 			b.restartWith(emptyDisk())
 			if !keepsLog {
-				c.restartWith(disk{&waltest.Disk{}, c.disk.machines})
+				c.restartWith(disk{&waltest.Disk{}, c.disk.machines, c.disk.archive})
 			}
 			w.run(tick)
 			w.requireNoWritesFor(10 * time.Second)

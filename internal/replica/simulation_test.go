@@ -47,6 +47,7 @@ func simulate(t *testing.T, seed uint64) uint64 {
 	w := newWorld(t, seed, "d", "e", "f")
 	c := &chaos{world: w, backups: map[*store][]disk{}}
 	w.noise = []float64{0, 0.002, 0.03}[w.rand.IntN(3)]
+	w.diskBytes = []int64{0, 10 * simLogBytes, 1 << 30}[seed%3]                               // room for no archive, a short one, or any
 	faults := slices.DeleteFunc(c.faults(), func(func(*store)) bool { return w.chance(0.3) }) // each seed has its own mix
 	gap := time.Second + w.upTo(7*time.Second)
 	w.load()

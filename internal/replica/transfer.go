@@ -2,238 +2,181 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
 	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/wal"
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// A replica pulls a snapshot: it asks a peer for an offer, reads the offer's
-// files piece by piece, and releases it.
+// A replica that catches up pulls what it lacks, one piece at a time: entries
+// by index, and the files of a snapshot by offset.
 const (
+	methodEntries = "entries"
 	methodOffer   = "snapshot"
 	methodPiece   = "snapshot-piece"
 	methodRelease = "snapshot-release"
 
-	pieceBytes   = 512 << 10 // small, since Raft's messages share the stream
-	pieceTimeout = 5 * time.Second
-	offerTimeout = 30 * time.Second // also how long an unread offer is kept
+	maxPieceBytes = 2 << 20
+	minPieceBytes = maxPieceBytes >> 8
+	// queueDelay is how long pieces may hold up the heartbeats that share their link.
+	queueDelay = 150 * time.Millisecond
+	// stuckAfter ends a call to a peer that answers pings and nothing else.
+	stuckAfter = 2 * time.Minute
 )
 
-type offer struct {
-	name  string // of its folder
-	at    base
-	files []offeredFile
+// A pacer keeps a store's catch-up within its rate limit, and sizes pieces to the
+// link. A piece should take about queueDelay longer than the fastest did: that
+// keeps a link busy whatever its speed and round trip, and its queue short.
+type pacer struct {
+	limit   *rate.Limiter // its burst is the largest piece
+	fetched atomic.Int64  // bytes
+
+	mu    sync.Mutex
+	links map[string]*pacedLink // by peer; all shards use the same size, and so get equal shares
 }
 
-type offeredFile struct {
-	path string
-	size int64
+type pacedLink struct {
+	pieceBytes int
+	fastest    time.Duration
 }
 
-func (o offer) encode() []byte {
-	var e wire.Encoder
-	e.String(o.name)
-	o.at.encode(&e)
-	e.Count(len(o.files))
-	for _, f := range o.files {
-		e.String(f.path)
-		e.Varint(f.size)
+func newPacer(bytesPerSecond int64) *pacer {
+	limit := rate.NewLimiter(rate.Inf, maxPieceBytes)
+	if bytesPerSecond > 0 {
+		limit = rate.NewLimiter(rate.Limit(bytesPerSecond), int(min(max(bytesPerSecond/8, minPieceBytes), maxPieceBytes)))
 	}
-	return e.B
+	return &pacer{limit: limit, links: map[string]*pacedLink{}}
 }
 
-func decodeOffer(b []byte) (offer, error) {
-	d := wire.NewDecoder(b)
-	o := offer{name: d.String(), at: decodeBase(d)}
-	for range d.Count() {
-		f := offeredFile{d.String(), d.Varint()}
-		if !filepath.IsLocal(f.path) {
-			d.Fail(wire.ErrMalformed)
-		}
-		o.files = append(o.files, f)
+func (p *pacer) pieceBytes(from string) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.links[from] == nil {
+		p.links[from] = &pacedLink{pieceBytes: minPieceBytes}
 	}
-	return o, d.Finish()
+	return p.links[from].pieceBytes
 }
 
-// exports are the folders on offer. Each is deleted when its timer fires.
-type exports struct {
-	mu     sync.Mutex
-	timers map[string]*time.Timer // by folder
-}
-
-func (x *exports) add(dir string) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.timers == nil {
-		x.timers = map[string]*time.Timer{}
+// note takes in how long a piece took, and waits for the rate limit.
+func (p *pacer) note(ctx context.Context, from string, bytes int, took time.Duration) error {
+	p.fetched.Add(int64(bytes))
+	p.mu.Lock()
+	l := p.links[from]
+	if l.pieceBytes == minPieceBytes || took < l.fastest {
+		l.fastest = took // if even the smallest pieces are slow, the cause is not their size
 	}
-	x.timers[dir] = time.AfterFunc(offerTimeout, func() {
-		x.mu.Lock()
-		delete(x.timers, dir)
-		x.mu.Unlock()
-		_ = os.RemoveAll(dir) // or else the next start does it
-	})
-}
-
-// keep sets how much longer dir stays on offer, and reports whether it still is.
-func (x *exports) keep(dir string, d time.Duration) bool {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	t := x.timers[dir]
-	return t != nil && t.Reset(d)
-}
-
-func (x *exports) closeAll() {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	for _, t := range x.timers {
-		t.Stop()
+	if took > l.fastest+queueDelay {
+		l.pieceBytes = max(l.pieceBytes*3/4, minPieceBytes)
+	} else if 2*bytes >= l.pieceBytes {
+		l.pieceBytes = min(l.pieceBytes*5/4, p.limit.Burst())
 	}
-}
-
-func (n *Node) transitDir() string { return filepath.Join(n.cfg.Dir, "transit") }
-
-func (n *Node) newTransitDir() (string, error) {
-	if err := os.MkdirAll(n.transitDir(), 0o777); err != nil {
-		return "", err
-	}
-	return os.MkdirTemp(n.transitDir(), "")
-}
-
-func (n *Node) discard(dir string) { _ = os.RemoveAll(dir) } // or else the next start does it
-
-func (n *Node) offerSnapshot(_ context.Context, request []byte) ([]byte, error) {
-	d := wire.NewDecoder(request)
-	shard, atLeast := d.Int(), d.Uvarint()
-	g := n.Group(shard)
-	if d.Finish() != nil || g == nil {
-		return nil, failure.New(failure.Unavailable, "%s does not hold shard %d", n.cfg.Name, shard)
-	}
-	dir, err := n.newTransitDir()
-	if err != nil {
-		return nil, err
-	}
-	o := offer{name: filepath.Base(dir)}
-	// The machine is waited for even if the caller leaves, since it writes to dir.
-	err = n.post(n.ctx, func(done func(error)) {
-		g.export(dir, atLeast, func(at base, err error) { o.at = at; done(err) })
-	})
-	if err == nil {
-		o.files, err = filesIn(dir)
-	}
-	if err != nil {
-		n.discard(dir)
-		return nil, err
-	}
-	n.exports.add(dir)
-	return o.encode(), nil
-}
-
-func filesIn(dir string) (files []offeredFile, err error) {
-	err = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+	p.mu.Unlock()
+	for ; bytes > 0; bytes -= p.limit.Burst() { // one entry can be larger than a piece
+		if err := p.limit.WaitN(ctx, min(bytes, p.limit.Burst())); err != nil {
 			return err
 		}
-		info, err := entry.Info()
-		if err == nil {
-			files = append(files, offeredFile{path, info.Size()})
-		}
-		return err
-	})
-	return files, err
-}
-
-func (n *Node) servePiece(_ context.Context, request []byte) ([]byte, error) {
-	d := wire.NewDecoder(request)
-	dir, path, offset := filepath.Join(n.transitDir(), d.String()), d.String(), d.Varint()
-	if d.Finish() != nil || !n.exports.keep(dir, offerTimeout) {
-		return nil, failure.New(failure.Unavailable, "%s no longer offers that snapshot", n.cfg.Name)
 	}
-	f, err := os.OpenInRoot(dir, path)
-	if err != nil {
-		return nil, err
-	}
-	piece := make([]byte, pieceBytes)
-	size, err := f.ReadAt(piece, offset)
-	if errors.Is(err, io.EOF) && size > 0 {
-		err = nil
-	}
-	return piece[:size], errors.Join(err, f.Close())
+	return nil
 }
 
-func (n *Node) releaseSnapshot(_ string, name []byte) {
-	n.exports.keep(filepath.Join(n.transitDir(), string(name)), 0)
-}
-
-func (n *Node) fetch(shard int, from string, atLeast uint64, done func(string, base, error)) {
-	n.run(func() func() {
-		dir, err := n.newTransitDir()
-		var at base
-		if err == nil {
-			if at, err = n.download(dir, shard, from, atLeast); err != nil {
-				n.discard(dir)
-			}
-		}
-		return func() { done(dir, at, err) }
-	})
-}
-
-func (n *Node) call(to, method string, request []byte, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(n.ctx, timeout)
+func (n *Node) call(to, method string, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(n.ctx, stuckAfter)
 	defer cancel()
 	return n.cfg.Peers.Get(to).Call(ctx, method, request)
 }
 
-func (n *Node) download(dir string, shard int, from string, atLeast uint64) (base, error) {
-	var e wire.Encoder
-	e.Int(shard)
-	e.Uvarint(atLeast)
-	reply, err := n.call(from, methodOffer, e.B, offerTimeout)
+// fetchPiece ends a request with the most bytes that the reply should have, and makes the call.
+func (n *Node) fetchPiece(from, method string, request wire.Encoder) ([]byte, error) {
+	request.Int(n.pacer.pieceBytes(from))
+	start := time.Now()
+	reply, err := n.call(from, method, request.B)
 	if err != nil {
-		return base{}, err
+		return nil, err
 	}
-	o, err := decodeOffer(reply)
-	if err != nil {
-		return base{}, err
-	}
-	defer n.cfg.Peers.Get(from).Send(methodRelease, []byte(o.name))
-	for _, file := range o.files {
-		if err := n.downloadFile(dir, from, o.name, file); err != nil {
-			return base{}, fmt.Errorf("%s: %w", file.path, err)
-		}
-	}
-	return o.at, nil
+	return reply, n.pacer.note(n.ctx, from, len(reply), time.Since(start))
 }
 
-func (n *Node) downloadFile(dir, from, offerName string, file offeredFile) (err error) {
-	folder, name := filepath.Split(filepath.Join(dir, file.path))
-	disk := wal.Dir(filepath.Clean(folder))
-	f, _, err := disk.Open(name)
+func (b batch) encode() []byte {
+	size := 256
+	for _, entry := range b.entries {
+		size += 24 + len(entry.Data)
+	}
+	e := wire.Encoder{B: make([]byte, 0, size)}
+	e.Uvarint(b.priorTerm)
+	e.Count(len(b.entries))
+	for _, entry := range b.entries {
+		encodeEntry(&e, entry)
+	}
+	b.tip.encode(&e)
+	return e.B
+}
+
+func decodeBatch(reply []byte, after uint64) (batch, error) {
+	d := wire.NewDecoder(reply)
+	b := batch{priorTerm: d.Uvarint()}
+	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
+		entry := decodeEntry(d)
+		if after++; entry.GetIndex() != after {
+			d.Fail(wire.ErrMalformed)
+		}
+		b.entries = append(b.entries, entry)
+	}
+	b.tip = decodeBase(d)
+	return b, d.Finish()
+}
+
+func (n *Node) fetchEntries(shard int, from string, after uint64, done func(batch, error)) {
+	n.run(func() func() {
+		var request wire.Encoder
+		request.Int(shard)
+		request.Uvarint(after)
+		var b batch
+		reply, err := n.fetchPiece(from, methodEntries, request)
+		if err == nil {
+			b, err = decodeBatch(reply, after)
+		}
+		return func() { done(b, err) }
+	})
+}
+
+func (n *Node) serveEntries(ctx context.Context, request []byte) ([]byte, error) {
+	d := wire.NewDecoder(request)
+	shard, after, maxBytes := d.Int(), d.Uvarint(), min(d.Int(), applyBytes)
+	g, err := n.groupAskedFor(shard, d)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer func() { err = errors.Join(err, f.Close()) }()
-	for offset := int64(0); offset < file.size; offset += pieceBytes {
-		var e wire.Encoder
-		e.String(offerName)
-		e.String(file.path)
-		e.Varint(offset)
-		piece, err := n.call(from, methodPiece, e.B, pieceTimeout)
-		if err != nil {
-			return err
-		}
-		if _, err := f.WriteAt(piece, offset); err != nil {
-			return err
-		}
+	var given batch // read only after done, since the core may answer a caller that has left
+	err = n.post(ctx, func(done func(error)) {
+		g.giveEntries(after, maxBytes, func(b batch) { given = b; done(nil) })
+	})
+	if err != nil {
+		return nil, err
 	}
-	return errors.Join(f.Sync(), disk.Sync())
+	return given.encode(), nil
+}
+
+// groupAskedFor ends the decoding of a request that names a shard.
+func (n *Node) groupAskedFor(shard int, request *wire.Decoder) (*Group, error) {
+	if err := request.Finish(); err != nil {
+		return nil, err
+	}
+	if g := n.Group(shard); g != nil {
+		return g, nil
+	}
+	return nil, failure.New(failure.Unavailable, "%s does not hold shard %d", n.cfg.Name, shard)
+}
+
+// diskSpace takes a disk whose size cannot be had to be vast. Writes to it fail by themselves.
+func (n *Node) diskSpace() (free, total int64) {
+	var s unix.Statfs_t
+	if unix.Statfs(n.cfg.Dir, &s) != nil || s.Blocks == 0 {
+		return 1 << 50, 1 << 50
+	}
+	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks-s.Bfree+s.Bavail) * int64(s.Bsize)
 }

@@ -44,6 +44,9 @@ type world struct {
 	noise   float64            // the share of messages lost, and of those long delayed
 	books   []*book            // by shard
 	sent    int
+	// diskBytes is the size of each store's disk. An archive takes up to a tenth of it.
+	diskBytes int64
+	snapshots int // that stores have asked for
 }
 
 var traceSeed = maphash.MakeSeed()
@@ -70,7 +73,7 @@ func (h *events) Pop() any {
 
 // newWorld founds three shards on a, b and c. The spare stores start empty.
 func newWorld(t *testing.T, seed uint64, spares ...string) *world {
-	w := &world{T: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}}
+	w := &world{T: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}, diskBytes: 1 << 30}
 	w.trace.SetSeed(traceSeed)
 	for range 3 {
 		w.shards = append(w.shards, []string{"a", "b", "c"})
@@ -166,10 +169,11 @@ func (w *world) say(format string, args ...any) {
 type disk struct {
 	log      *waltest.Disk
 	machines map[int]simState
+	archive  *waltest.Disk
 }
 
-func emptyDisk() disk      { return disk{&waltest.Disk{}, map[int]simState{}} }
-func (d disk) clone() disk { return disk{d.log.Clone(), maps.Clone(d.machines)} }
+func emptyDisk() disk      { return disk{&waltest.Disk{}, map[int]simState{}, &waltest.Disk{}} }
+func (d disk) clone() disk { return disk{d.log.Clone(), maps.Clone(d.machines), d.archive.Clone()} }
 
 // A store is a machine room's view of a node.
 type store struct {
@@ -213,6 +217,7 @@ func (s *store) start() {
 		logger = slog.New(slog.NewTextHandler(s.Output(), &slog.HandlerOptions{ReplaceAttr: s.simulatedTime})).With("store", s.name)
 	}
 	p.core = &core{name: s.name, host: p, rand: s.rand, logger: logger}
+	p.archive.disk = s.disk.archive
 	s.disk.log.OnSync = func() {
 		if p.busyUntil = max(p.busyUntil, s.time+s.upTo(3*time.Millisecond)); p.doomed {
 			panic(errPowerCut)
@@ -241,6 +246,7 @@ func (s *store) kill() {
 func (s *store) powerCut() {
 	s.kill()
 	s.disk.log.PowerCut(s.rand)
+	s.disk.archive.PowerCut(s.rand)
 }
 
 func (p *process) alive() bool { return p.store.process == p }
@@ -290,7 +296,10 @@ func (p *process) later(limit time.Duration, f func()) {
 
 func (p *process) now() int64            { return epoch + (p.store.time + p.store.skew).Milliseconds() }
 func (p *process) uptime() time.Duration { return p.store.time - p.started }
-func (p *process) discard(dir string)    { delete(p.transit, dir) }
+func (p *process) discard(int)           {}
+
+func (p *process) copyOf(int) (copyState, bool)   { return copyState{}, false }
+func (p *process) diskSpace() (free, total int64) { return p.store.diskBytes, p.store.diskBytes }
 
 func (p *process) post(context.Context, func(func(error))) error {
 	panic("the simulation has no other goroutines")
@@ -343,25 +352,46 @@ func (p *process) excused(shard int) bool {
 	return len(p.store.excuses) < n
 }
 
-func (p *process) fetch(shard int, from string, atLeast uint64, done func(string, base, error)) {
-	w, answered := p.store.world, false
-	w.serial++
-	dir := fmt.Sprint(w.serial)
-	answer := func(at base, err error) {
-		if !answered {
-			answered = true
-			done(dir, at, err)
+// call runs ask on a peer's replica, if that can be reached. Then it runs, within
+// delay, what ask passes to reply; or else, after a while, lost.
+func (p *process) call(shard int, to string, delay time.Duration, ask func(q *process, g *Group, reply func(func())), lost func()) {
+	w, ended := p.store.world, false
+	once := func(f func()) func() {
+		return func() {
+			if !ended {
+				ended = true
+				f()
+			}
 		}
 	}
-	w.after(3*time.Second, func() { p.do(func() { answer(base{}, context.DeadlineExceeded) }) })
-	if q := w.store(from).process; q != nil && !w.cut[[2]string{p.name, from}] && !w.cut[[2]string{from, p.name}] {
+	w.after(3*time.Second, func() { p.do(once(lost)) })
+	if q := w.store(to).process; q != nil && !w.cut[[2]string{p.name, to}] && !w.cut[[2]string{to, p.name}] {
 		q.later(time.Millisecond, func() {
 			if g := q.group(shard); g != nil {
-				g.export(dir, atLeast, func(at base, err error) {
-					p.transit[dir] = q.transit[dir]
-					p.later(time.Second, func() { answer(at, err) })
-				})
+				ask(q, g, func(f func()) { p.later(delay, once(f)) })
 			}
 		})
 	}
+}
+
+func (p *process) fetchEntries(shard int, from string, after uint64, done func(batch, error)) {
+	p.call(shard, from, 50*time.Millisecond, func(_ *process, g *Group, reply func(func())) {
+		g.giveEntries(after, simLogBytes/16, func(b batch) {
+			encoded := b.encode()
+			reply(func() { done(decodeBatch(encoded, after)) })
+		})
+	}, func() { done(batch{}, context.DeadlineExceeded) })
+}
+
+func (p *process) fetchSnapshot(shard int, sources []string, atLeast uint64, done func(string, string, base, error)) {
+	w, from := p.store.world, sources[0]
+	w.serial++
+	w.snapshots++
+	dir := fmt.Sprint(w.serial)
+	p.call(shard, from, time.Second, func(q *process, g *Group, reply func(func())) {
+		g.export(dir, atLeast, func(at base, err error) {
+			p.transit[dir] = q.transit[dir]
+			reply(func() { done(from, dir, at, err) })
+		})
+	}, func() { done(from, "", base{}, context.DeadlineExceeded) })
 }

@@ -10,7 +10,7 @@
 // Checkpoint that Open finds.
 //
 // One goroutine at a time, the writer, calls Create, Append, Check, Prefetch,
-// Expire, Due, Cut and Restore. Everything else is safe from any goroutine, and
+// Expire, Due, Cut, Clear and Restore. Everything else is safe from any goroutine, and
 // readers never wait for the disk's writes.
 package samples
 

@@ -1,7 +1,9 @@
 package samples
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -30,10 +32,14 @@ func (db *DB) Snapshot(dir string) (Checkpoint, error) {
 }
 
 // Restore replaces the whole DB by the copy of a snapshot in dir, which is on
-// the same file system. It verifies every byte first, and moves the files out
-// of dir. After an error or a crash the DB is wholly one or the other.
+// the same file system. It verifies every byte first. A corrupt file that the
+// manifest names is deleted from dir, and the others stay there. After an error
+// or a crash the DB is wholly one or the other.
 func (db *DB) Restore(dir string) error {
 	m, err := verifySnapshot(dir)
+	if corrupt, ok := errors.AsType[*CorruptError](err); ok && filepath.Base(corrupt.Path) != manifestName {
+		_ = os.Remove(corrupt.Path) // it may be missing
+	}
 	if err != nil {
 		return fmt.Errorf("restore a snapshot: %w", err)
 	}
@@ -47,7 +53,7 @@ func (db *DB) Restore(dir string) error {
 		if err := fsync.Path(path); err != nil { // whoever copied it may not have
 			return err
 		}
-		if err := os.Rename(path, filepath.Join(db.dir, name)); err != nil {
+		if err := linkOver(path, filepath.Join(db.dir, name)); err != nil {
 			return err
 		}
 	}
@@ -57,6 +63,46 @@ func (db *DB) Restore(dir string) error {
 	}
 	defer l.each(resource.Release)
 	return db.commit(m, new(draft), func() { db.install(l) })
+}
+
+// linkOver is os.Link, but replaces what is at the new path.
+func linkOver(from, to string) error {
+	temporary := newPath(filepath.Dir(to), filepath.Ext(to))
+	if err := os.Link(from, temporary); err != nil {
+		return err
+	}
+	defer os.Remove(temporary) // a rename between two names of one file leaves both
+	return os.Rename(temporary, to)
+}
+
+// Clear makes the DB an empty one, and deletes its files.
+func (db *DB) Clear() error {
+	defer db.lockFolder()()
+	m := &manifest{floor: math.MinInt64}
+	return db.commit(m, new(draft), func() { db.install(&layout{floor: m.floor, spans: new(spans)}) })
+}
+
+// LinkIfSound links a file of a DB's folder into dir, if every byte of it
+// passes its checksum. It saves copying a snapshot's file of the same name.
+func LinkIfSound(path, dir string) bool {
+	if ext := filepath.Ext(path); ext != blockSuffix && ext != indexSuffix && ext != spansSuffix {
+		return false
+	}
+	l, err := (&manifest{files: []string{filepath.Base(path)}}).load(filepath.Dir(path))
+	if err != nil {
+		return false
+	}
+	defer l.each(resource.Release)
+	return l.verify() == nil && linkOver(path, filepath.Join(dir, filepath.Base(path))) == nil
+}
+
+func (l *layout) verify() error {
+	for _, f := range l.files() {
+		if err := f.Verify(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func verifySnapshot(dir string) (*manifest, error) {
@@ -69,10 +115,5 @@ func verifySnapshot(dir string) (*manifest, error) {
 		return nil, err
 	}
 	defer l.each(resource.Release)
-	for _, b := range l.blocks {
-		if err := b.Verify(); err != nil {
-			return nil, err
-		}
-	}
-	return m, nil
+	return m, l.verify()
 }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -247,9 +248,21 @@ func (m *Machine) Snapshot(dir string) (uint64, error) {
 	return checkpoint.Applied, blame(err)
 }
 
+// Reuse also looks among the files that were set aside, since most of them are sound.
+func (m *Machine) Reuse(name, dir string) bool {
+	return samples.LinkIfSound(filepath.Join(m.config.Dir, name), dir) || samples.LinkIfSound(filepath.Join(damagedDir(m.config.Dir), name), dir)
+}
+
+func (m *Machine) Clear() error { return m.replace(m.db.Clear) }
+
 func (m *Machine) Restore(dir string) error {
+	return blame(m.replace(func() error { return m.db.Restore(dir) }))
+}
+
+// replace has change put other contents in the DB, and starts again from those.
+func (m *Machine) replace(change func() error) error {
 	m.flusher.Wait()
-	if err := m.db.Restore(dir); err != nil {
+	if err := change(); err != nil {
 		return err
 	}
 	m.unflushed.Store(false)

@@ -36,6 +36,8 @@ type Config struct {
 	Peers     *transport.Peers
 	Pool      *budget.Pool
 	HeadBytes int64 // for the newest samples of all its shards; 0 for no limit
+	// CatchUpRate is the most bytes a second that the store fetches from peers; 0 for no limit.
+	CatchUpRate int64
 	// Flags are the settings that the store was started with. They count only in a new cluster.
 	Flags      settings.Values
 	Now        func() time.Time
@@ -79,6 +81,8 @@ func Open(config Config) (*Node, error) {
 		Now:        config.Now,
 		Logger:     config.Logger,
 		Registerer: config.Registerer,
+
+		CatchUpRate: config.CatchUpRate,
 	})
 	if err != nil {
 		return nil, err

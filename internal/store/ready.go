@@ -35,7 +35,8 @@ func (n *Node) Ready() error {
 // problem says why a replica could not stand in for one of its peers, or is empty.
 // Both /-/ready and `fanout status` go by it.
 func (n *Node) problem(s shard.Status, diskProblem string) string {
-	if problem := cmp.Or(s.Problem, diskProblem); problem != "" {
+	s.Problem = cmp.Or(s.Problem, diskProblem)
+	if problem := s.Explain(); problem != "" {
 		return problem
 	}
 	if lag := n.config.Now().Sub(time.UnixMilli(s.SafeTime)); lag > caughtUpWithin {

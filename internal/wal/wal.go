@@ -238,9 +238,15 @@ func (l *Log) newest() *segment {
 }
 
 // Read returns a record of a segment that has not been dropped.
-func (l *Log) Read(p Position) ([]byte, error) {
+func (l *Log) Read(p Position) ([]byte, error) { return l.segments[p.Segment-l.Oldest()].read(p) }
+
+// OldestReader returns a Read for the first segment that any goroutine may call,
+// until that segment is dropped.
+func (l *Log) OldestReader() func(Position) ([]byte, error) { return l.segments[0].read }
+
+func (s *segment) read(p Position) ([]byte, error) {
 	record := make([]byte, p.size)
-	if n, err := l.segments[p.Segment-l.Oldest()].file.ReadAt(record, int64(p.offset)); n < len(record) {
+	if n, err := s.file.ReadAt(record, int64(p.offset)); n < len(record) {
 		return nil, fmt.Errorf("read log segment %s: %w", nameOf(p.Segment), err)
 	}
 	if checksum(record) != p.sum {

@@ -1,0 +1,275 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A catchUp brings a machine to where Raft can feed it again, when the leader's
+// log or its own no longer reaches back to it.
+//
+// The replica pulls committed entries from any sound peer, out of that peer's
+// archive and then its log, and applies them without logging them. When it has
+// reached the peer, it saves the machine and starts its log again at that point.
+// Raft sees none of this: the replica acknowledges nothing until then.
+//
+// If the machine is missing or damaged, or no peer has the entries, it first
+// copies a snapshot.
+type catchUp struct {
+	outrunAt uint64 // where the leader's log starts, when that was beyond ours
+
+	fetching  bool
+	restoring bool
+	fetchAt   int      // ticks
+	source    string   // the peer that gave the last entries
+	lacking   []string // the peers that do not have the next ones
+
+	fetched     []*raftpb.Entry // those that follow the machine's last
+	fetchedUpTo uint64          // the last that was ever in fetched
+	resumeAt    base            // where the log starts again, once the machine is saved that far
+
+	corruptCopies []string // the source of each snapshot that failed its checksums, since the last that passed
+
+	gauge
+}
+
+// A batch is a peer's answer to a request for entries.
+type batch struct {
+	entries   []*raftpb.Entry // committed and consecutive; none if the peer has none to give
+	priorTerm uint64          // of the entry before them
+	tip       base            // where the peer's own machine is; at index 0 if it cannot help
+}
+
+// catchingUp reports whether Raft alone cannot bring the machine up to date.
+func (g *Group) catchingUp() bool { return !g.sound() || g.outrunAt > g.log.commit }
+
+// steerCatchUp takes the next step, if it is time for one.
+func (g *Group) steerCatchUp() {
+	g.fetched = g.unapplied(g.fetched)
+	switch {
+	case g.fetching:
+	case !g.catchingUp():
+		g.resumeAt, g.lacking = base{}, nil
+		if _, copying := g.core.host.copyOf(g.shard); copying && g.caughtUp() {
+			g.core.host.discard(g.shard) // entries got here first
+		}
+	case g.canReplay() && (len(g.fetched) > 0 || g.sound() && g.applied < g.log.commit):
+	case g.canReplay() && g.resumeAt.index > 0:
+		if g.machine.Durable() >= g.resumeAt.index {
+			g.restartLogAt(g.resumeAt)
+		} else {
+			g.checkpoint()
+		}
+	case g.joined && g.core.ticks >= g.fetchAt && g.newestRoster().has(g.core.name):
+		g.fetch()
+	}
+}
+
+// unapplied returns those of the entries that the machine can take next.
+func (g *Group) unapplied(entries []*raftpb.Entry) []*raftpb.Entry {
+	next := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() == g.applied+1 })
+	if next < 0 || !g.canReplay() {
+		return nil
+	}
+	return entries[next:]
+}
+
+// fetch asks for entries, or failing that for a snapshot.
+func (g *Group) fetch() {
+	if f, ok := g.core.archive.find(g.shard, g.applied+1); ok && g.canReplay() {
+		g.fetching = true // the log went on while a snapshot was on its way
+		g.core.readArchive(f, g.applied+1, applyBytes, func(b batch) { g.fetching, g.fetched = false, b.entries })
+		return
+	}
+	sources := g.sources()
+	if i := slices.IndexFunc(sources, func(name string) bool { return !slices.Contains(g.lacking, name) }); i >= 0 && g.canReplay() {
+		g.fetchEntries(sources[i])
+	} else if len(sources) > 0 {
+		g.fetchSnapshot(sources)
+	}
+}
+
+// sources returns the sound peers: the last source first, and the others in a random order.
+func (g *Group) sources() (sources []string) {
+	for _, p := range g.core.peers {
+		if r := g.recentReport(p.name); r != nil && r.sound {
+			sources = append(sources, p.name)
+		}
+	}
+	if i := slices.Index(sources, g.source); i >= 0 {
+		sources[0], sources[i] = sources[i], sources[0]
+	} else {
+		g.core.rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	}
+	return sources
+}
+
+func (g *Group) fetchEntries(from string) {
+	after, term := g.applied, g.appliedTerm
+	if term == 0 && after <= g.log.commit {
+		term, _ = g.log.Term(after) // 0 if it has been cut
+	}
+	g.fetching = true
+	g.core.host.fetchEntries(g.shard, from, after, func(b batch, err error) {
+		g.fetching = false
+		reached := after+uint64(len(b.entries)) >= b.tip.index && b.tip.index >= max(g.outrunAt, g.log.base.index)
+		switch {
+		case err != nil:
+			g.logger.Warn("could not fetch entries from a peer; will try again", "from", from, "err", err)
+			g.source, g.fetchAt = "", g.core.ticks+beatTicks
+		case len(b.entries) == 0 && !reached, len(b.entries) > 0 && term != 0 && term != b.priorTerm:
+			// The terms differ only if an operator's recovery has replaced entries that this machine applied.
+			g.lacking = append(g.lacking, from)
+		default:
+			if !g.caughtUp() {
+				g.answerAfter = later(g.answerAfter, b.tip.position) // the group may have gone on for hours since it joined
+			}
+			g.source, g.lacking = from, nil
+			g.fetched, g.fetchedUpTo = b.entries, max(g.fetchedUpTo, after+uint64(len(b.entries)))
+			if reached {
+				g.resumeAt = b.tip
+			}
+		}
+	})
+}
+
+func (g *Group) fetchSnapshot(sources []string) {
+	// One bad copy may have been spoilt on the way. After two, the source is suspect.
+	if n := len(g.corruptCopies); n >= 2 && len(sources) > 1 {
+		suspect := g.corruptCopies[n-1]
+		sources, g.corruptCopies = slices.DeleteFunc(sources, func(name string) bool { return name == suspect }), nil
+		g.core.host.discard(g.shard)
+	}
+	g.fetching, g.resumeAt = true, base{}
+	finish := func(from string, err error) {
+		g.fetching, g.lacking = false, nil
+		if g.source = from; err != nil {
+			g.logger.Warn("could not copy a snapshot from a peer; will resume", "from", from, "err", err)
+			g.fetchAt = g.core.ticks + beatTicks
+		} else {
+			g.logger.Info("copied a snapshot from a peer", "from", from, "index", g.applied)
+			g.core.host.discard(g.shard)
+			g.corruptCopies = nil
+		}
+	}
+	g.core.host.fetchSnapshot(g.shard, sources, max(g.outrunAt, g.log.base.index), func(from, dir string, at base, err error) {
+		if err != nil {
+			finish(from, err)
+			return
+		}
+		g.replaceMachine(func() error { return g.machine.Restore(dir) }, func(err error) {
+			if errors.Is(err, ErrCorrupt) {
+				g.corruptCopies = append(g.corruptCopies, from)
+			} else if err == nil {
+				g.log.spoilt = false
+				g.applied, g.appliedTerm, g.safeTime, g.machineErr = at.index, at.term, at.stamp, nil
+				g.restartLogAt(at)
+			}
+			finish(from, err)
+		})
+	})
+}
+
+// replaceMachine stops serving, and has change put another state in the machine.
+// The machine counts as damaged until done says otherwise.
+func (g *Group) replaceMachine(change func() error, done func(error)) {
+	g.restoring = true
+	g.publish()
+	g.work(func() func() {
+		err := change()
+		return func() {
+			// The next state may be older than this one was, and lack a backfill that
+			// this replica has vouched for.
+			g.answerAfter = later(g.answerAfter, g.stampedAt)
+			g.restoring, g.stampedAt, g.appliedTerm, g.fetched = false, position{}, 0, nil
+			g.log.spoilt, g.log.dirty = true, true
+			done(err)
+		}
+	})
+}
+
+// restartLogAt makes the log continue from a state that the machine has saved, unless it does already.
+func (g *Group) restartLogAt(at base) {
+	l := g.log
+	g.outrunAt, g.resumeAt = 0, base{}
+	if at.index > l.base.index && !l.has(at.position) {
+		g.stopRaft()
+		l.cut(at)
+		if l.term < at.term {
+			l.term, l.vote = at.term, idOf(g.core.name)
+		}
+	}
+}
+
+// giveEntries answers a peer that has everything up to after.
+func (g *Group) giveEntries(after uint64, maxBytes int, done func(batch)) {
+	l := g.log
+	// The peer's log will start again here, so it must be an index that a machine can be saved at.
+	index := max(g.machine.Durable(), g.stampedAt.index)
+	if !g.sound() || index < l.base.index || index > g.vouchedFor() {
+		done(batch{})
+		return
+	}
+	b := batch{tip: l.baseAt(index)}
+	switch f, archived := g.core.archive.find(g.shard, after+1); {
+	case after >= index:
+	case after >= l.base.index:
+		b.priorTerm = l.baseAt(after).term
+		if b.entries, _ = l.Entries(after+1, index+1, uint64(maxBytes)); l.damage != nil {
+			b = batch{}
+		}
+	case archived:
+		g.core.readArchive(f, after+1, maxBytes, func(old batch) { done(batch{old.entries, old.priorTerm, b.tip}) })
+		return
+	}
+	done(b)
+}
+
+// continues reports whether this replica can give the entries that follow an earlier snapshot of its own.
+func (g *Group) continues(snapshot base) bool {
+	_, archived := g.core.archive.find(g.shard, snapshot.index+1)
+	return g.sound() && (archived || g.log.has(snapshot.position))
+}
+
+// export has the machine put a snapshot in dir, for a peer.
+func (g *Group) export(dir string, atLeast uint64, done func(base, error)) {
+	if !g.sound() || g.applied < atLeast || len(g.jobs) > 2 {
+		done(base{}, g.unavailable("it has no snapshot to give yet"))
+		return
+	}
+	g.work(func() func() {
+		index, err := snapshotOf(g.machine, dir, atLeast)
+		return func() {
+			if err == nil && (index < max(atLeast, g.log.base.index) || index > g.vouchedFor()) {
+				err = g.unavailable("it has no snapshot to give yet")
+			}
+			if err != nil {
+				g.spoil(err)
+				done(base{}, err)
+				return
+			}
+			done(g.log.baseAt(index), nil)
+		}
+	})
+}
+
+// vouchedFor returns the index up to which the log is the one that the machine
+// has applied. After a restart the machine can be past the saved commit index,
+// and the group may commit nothing more until a peer has its snapshot.
+func (g *Group) vouchedFor() uint64 {
+	if g.joined && !g.behind() && g.fetchedUpTo <= g.log.commit {
+		return g.log.last().index
+	}
+	return g.log.commit
+}
+
+func snapshotOf(m Machine, dir string, atLeast uint64) (uint64, error) {
+	if m.Durable() < atLeast {
+		if err := m.Checkpoint(); err != nil {
+			return 0, err
+		}
+	}
+	return m.Snapshot(dir)
+}
