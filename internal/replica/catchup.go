@@ -45,6 +45,9 @@ type batch struct {
 // catchingUp reports whether Raft alone cannot bring the machine up to date.
 func (g *Group) catchingUp() bool { return !g.sound() || g.outrunAt > g.log.commit }
 
+// goal returns the index that the machine must reach, so that a log continues it.
+func (g *Group) goal() uint64 { return max(g.outrunAt, g.log.base.index) }
+
 // steerCatchUp takes the next step, if it is time for one.
 func (g *Group) steerCatchUp() {
 	g.fetched = g.unapplied(g.fetched)
@@ -86,7 +89,9 @@ func (g *Group) fetch() {
 	sources := g.sources()
 	if i := slices.IndexFunc(sources, func(name string) bool { return !slices.Contains(g.lacking, name) }); i >= 0 && g.canReplay() {
 		g.fetchEntries(sources[i])
-	} else if len(sources) > 0 {
+		return
+	}
+	if sources = slices.DeleteFunc(sources, func(name string) bool { return g.reportOf(name).applied < g.goal() }); len(sources) > 0 {
 		g.fetchSnapshot(sources)
 	}
 }
@@ -114,7 +119,7 @@ func (g *Group) fetchEntries(from string) {
 	g.fetching = true
 	g.core.host.fetchEntries(g.shard, from, after, func(b batch, err error) {
 		g.fetching = false
-		reached := after+uint64(len(b.entries)) >= b.tip.index && b.tip.index >= max(g.outrunAt, g.log.base.index)
+		reached := after+uint64(len(b.entries)) >= b.tip.index && b.tip.index >= g.goal()
 		switch {
 		case err != nil:
 			g.logger.Warn("could not fetch entries from a peer; will try again", "from", from, "err", err)
@@ -145,16 +150,16 @@ func (g *Group) fetchSnapshot(sources []string) {
 	g.fetching, g.resumeAt = true, base{}
 	finish := func(from string, err error) {
 		g.fetching, g.lacking = false, nil
-		if g.source = from; err != nil {
+		if err != nil {
 			g.logger.Warn("could not copy a snapshot from a peer; will resume", "from", from, "err", err)
-			g.fetchAt = g.core.ticks + beatTicks
+			g.source, g.fetchAt = "", g.core.ticks+beatTicks
 		} else {
 			g.logger.Info("copied a snapshot from a peer", "from", from, "index", g.applied)
 			g.core.host.discard(g.shard)
-			g.corruptCopies = nil
+			g.source, g.corruptCopies = from, nil
 		}
 	}
-	g.core.host.fetchSnapshot(g.shard, sources, max(g.outrunAt, g.log.base.index), func(from, dir string, at base, err error) {
+	g.core.host.fetchSnapshot(g.shard, sources, g.goal(), func(from, dir string, at base, err error) {
 		if err != nil {
 			finish(from, err)
 			return

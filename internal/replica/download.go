@@ -19,8 +19,9 @@ import (
 const (
 	// syncBytes bounds a download's unsynced bytes, which a sync of the log might have to wait for.
 	syncBytes = 8 << 20
-	// longestSourceWait is how long a download waits for its source to return, at most.
-	longestSourceWait = 10 * time.Minute
+	// A download waits between these two times for a source that has stopped giving.
+	shortestSourceWait = 2 * time.Second
+	longestSourceWait  = 10 * time.Minute
 )
 
 // downloads are the snapshots that this store is copying.
@@ -35,7 +36,7 @@ type downloads struct {
 
 type download struct {
 	copyState
-	sourceLostAt time.Time // zero while the source is there
+	failingSince time.Time // zero if a piece has arrived since the last attempt that failed
 }
 
 // update calls f with a shard's download, which it creates if there is none.
@@ -112,38 +113,42 @@ func (n *Node) fetchSnapshot(shard int, sources []string, atLeast uint64, done f
 		if err == nil {
 			at, err = n.download(g, from, atLeast)
 		}
+		n.downloads.update(shard, func(d *download) {
+			if err != nil && d.failingSince.IsZero() {
+				d.failingSince = time.Now()
+			}
+		})
 		return func() { done(from, n.downloadDir(shard), at, err) }
 	})
 }
 
-// chooseSource keeps to the source of what has been copied so far. If that one is
-// away, it waits twice as long as the copy has taken, before it starts again from another.
+// chooseSource keeps to the source of what has been copied so far, or of the last
+// snapshot. If that one fails, it waits twice as long as the copy has taken, and
+// then starts again from another.
 func (n *Node) chooseSource(shard int, sources []string) (string, error) {
 	note, _ := os.ReadFile(n.sourceNote(shard))
-	last := string(note)
-	var lostFor time.Duration
-	n.downloads.update(shard, func(d *download) {
-		if slices.Contains(sources, last) {
-			d.sourceLostAt = time.Time{}
-		} else if d.sourceLostAt.IsZero() {
-			d.sourceLostAt = time.Now()
-		} else {
-			lostFor = time.Since(d.sourceLostAt)
-		}
-	})
+	source, patience := string(note), time.Duration(0)
 	files, _ := filesIn(n.downloadDir(shard))
 	if began, err := os.Stat(n.sourceNote(shard)); err == nil && len(files) > 0 {
-		if slices.Contains(sources, last) {
-			return last, nil
-		}
-		if invested := files[len(files)-1].ModTime().Sub(began.ModTime()); lostFor < min(2*invested, longestSourceWait) {
-			return last, fmt.Errorf("waiting for %s to return, since the files copied so far are its own", last)
-		}
+		patience = min(2*files[len(files)-1].ModTime().Sub(began.ModTime()), longestSourceWait)
 	}
-	if !slices.Contains(sources, last) {
-		last = sources[0]
+	var failingFor time.Duration
+	n.downloads.update(shard, func(d *download) {
+		if !d.failingSince.IsZero() {
+			failingFor = time.Since(d.failingSince)
+		}
+	})
+	i := slices.Index(sources, source)
+	switch {
+	case i < 0 && failingFor < patience:
+		return source, fmt.Errorf("waiting for %s to return, since the files copied so far are its own", source)
+	case i < 0 || failingFor > max(patience, shortestSourceWait) && len(sources) > 1:
+		source = sources[(i+1)%len(sources)]
+		n.downloads.update(shard, func(d *download) { d.failingSince = time.Time{} })
+	case len(files) > 0:
+		return source, nil
 	}
-	return last, errors.Join(os.MkdirAll(n.downloadDir(shard), 0o777), os.WriteFile(n.sourceNote(shard), []byte(last), 0o666))
+	return source, errors.Join(os.MkdirAll(n.downloadDir(shard), 0o777), os.WriteFile(n.sourceNote(shard), []byte(source), 0o666))
 }
 
 // download completes the shard's folder, so that it holds the snapshot that from offers.
@@ -258,7 +263,9 @@ func (n *Node) downloadFile(key offerKey, from string, index uint64, file offere
 		if _, err := f.WriteAt(piece, offset); err != nil {
 			return err
 		}
-		n.downloads.update(key.shard, func(d *download) { d.copied, d.fetched = d.copied+size, d.fetched+size })
+		n.downloads.update(key.shard, func(d *download) {
+			d.copied, d.fetched, d.failingSince = d.copied+size, d.fetched+size, time.Time{}
+		})
 		if offset += size; offset-synced >= syncBytes {
 			if err := f.Sync(); err != nil {
 				return err

@@ -153,6 +153,7 @@ func (w *world) check(ok bool, format string, args ...any) {
 		if s.process != nil {
 			for _, g := range s.process.held() {
 				w.Logf("%s/%d: %+v, term %d, last %v, commit %d, %+v, %+v", s.name, g.shard, g.Status(), g.log.term, g.log.last(), g.log.commit, g.standing, g.log.roster())
+				w.Logf("    base %v, durable %d, stamped at %v, outrun at %d, resumes at %v, lacking %v", g.log.base.position, g.machine.Durable(), g.stampedAt, g.outrunAt, g.resumeAt.position, g.lacking)
 			}
 		}
 	}
