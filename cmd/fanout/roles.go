@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"net/http"
-	"runtime/debug"
 
 	"github.com/alecthomas/kingpin/v2"
 
@@ -28,12 +27,9 @@ func storeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 }
 
 func (f *storeFlags) open(n *node, flags settings.Values) (*service, error) {
-	// The newest samples live outside the Go heap, so the collector must leave room for them.
-	headBytes := int64(n.memory) / 4
-	debug.SetMemoryLimit(debug.SetMemoryLimit(-1) - headBytes)
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
-		HeadBytes: headBytes, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,
+		HeadBytes: int64(n.memory) / 4, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,
 		CatchUpRate: f.catchUpRate,
 	})
 	if err != nil {

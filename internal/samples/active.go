@@ -14,16 +14,6 @@ type marks struct{ current, previous uint64 }
 
 func (m marks) active() uint64 { return m.current | m.previous }
 
-// of returns one series' marks as two bits.
-func (m marks) of(id ID) uint64 {
-	return m.current>>(id%pageIDs)&1<<1 | m.previous>>(id%pageIDs)&1
-}
-
-// with adds the marks that of returned.
-func (m marks) with(id ID, pair uint64) marks {
-	return marks{m.current | pair>>1*bit(id), m.previous | pair&1*bit(id)}
-}
-
 // Renew marks a series if it is active. It reports whether the series is idle
 // instead: it exists, and only Activate will mark it.
 func (db *DB) Renew(id ID) (idle bool) {

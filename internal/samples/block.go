@@ -1,8 +1,11 @@
 package samples
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"math/bits"
@@ -103,7 +106,8 @@ func (b *block) bytes(i int) ([]byte, error) {
 type blockWriter struct {
 	dir     string
 	days    map[int64]*dayWriter
-	scratch []byte
+	tables  *mapped.Scratch // holds each day's ids and entries
+	encoded []byte
 }
 
 type dayWriter struct {
@@ -113,16 +117,32 @@ type dayWriter struct {
 	entries []entry
 }
 
-func newBlockWriter(dir string) *blockWriter {
-	return &blockWriter{dir: dir, days: map[int64]*dayWriter{}}
+func newBlockWriter(dir string, tables *mapped.Scratch) *blockWriter {
+	return &blockWriter{dir: dir, days: map[int64]*dayWriter{}, tables: tables}
+}
+
+// writeBlocks copies to new blocks what r holds of some series, whose ids ascend.
+func writeBlocks(ctx context.Context, dir string, r *Reader, ids iter.Seq[ID], files *draft) (blocks []*block, err error) {
+	err = mapped.WithScratch(dir, func(scratch *mapped.Scratch) error {
+		w := newBlockWriter(dir, scratch)
+		defer w.abort()
+		for id := range ids {
+			if err := cmp.Or(ctx.Err(), r.copyTo(w, id)); err != nil {
+				return err
+			}
+		}
+		blocks, err = w.finish(files)
+		return err
+	})
+	return blocks, err
 }
 
 // addFloats takes a series' next floats, in time order.
 func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
 	for len(ts) > 0 {
 		n := sameDay(min(len(ts), chunkFloats), func(i int) int64 { return ts[i] })
-		w.scratch = chunk.Encode(w.scratch[:0], ts[:n], vs[:n])
-		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.scratch}, n, n*floatBytes, 0)
+		w.encoded = chunk.Encode(w.encoded[:0], ts[:n], vs[:n])
+		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.encoded}, n, n*floatBytes, 0)
 		ts, vs = ts[n:], vs[n:]
 	}
 }
@@ -158,8 +178,8 @@ func (w *blockWriter) add(id ID, c chunk.Chunk, samples, decodedBytes int, kind 
 		w.days[day] = d
 	}
 	d.minT, d.maxT, d.samples = min(d.minT, c.MinT), max(d.maxT, c.MaxT), d.samples+int64(samples)
-	d.ids = append(d.ids, id)
-	d.entries = append(d.entries, entry{uint64(d.Append(c.Data)), uint32(c.MinT-day) | sizeClass(decodedBytes), uint32(c.MaxT-day) | kind})
+	d.ids = mapped.Append(w.tables, d.ids, id)
+	d.entries = mapped.Append(w.tables, d.entries, entry{uint64(d.Append(c.Data)), uint32(c.MinT-day) | sizeClass(decodedBytes), uint32(c.MaxT-day) | kind})
 }
 
 // finish completes the blocks and hands them to files, which on an error must be discarded.

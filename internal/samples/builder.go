@@ -37,7 +37,7 @@ func NewBuilder(dir string, flushes ...Flush) (*Builder, error) {
 	b := &Builder{dir: dir, segmentEnds: segmentEnds(flushes), blockEnds: append(blockEnds(flushes), math.MaxInt64)}
 	b.indexes = make([]index.Builder, len(b.segmentEnds)+1)
 	for range b.blockEnds {
-		b.blocks = append(b.blocks, newBlockWriter(dir))
+		b.blocks = append(b.blocks, newBlockWriter(dir, nil))
 	}
 	return b, os.MkdirAll(dir, 0o755)
 }
@@ -84,8 +84,8 @@ func (b *Builder) add(ls labels.Labels, ts []int64, write func(w *blockWriter, i
 	b.indexes[segment].Add(id, b.key)
 	b.spans.create(id)
 	if len(ts) > 0 {
-		b.spans.include(id, b.spans.get(id), ts[0])
-		b.spans.include(id, b.spans.get(id), ts[len(ts)-1])
+		b.spans.include(id, ts[0])
+		b.spans.include(id, ts[len(ts)-1])
 	}
 	for from := 0; from < len(ts); {
 		i, _ := slices.BinarySearch(b.blockEnds, ts[from])
@@ -124,11 +124,18 @@ func (b *Builder) Finish(c Checkpoint) error {
 		built.blocks = append(built.blocks, blocks...)
 	}
 	for i := range b.indexes {
-		segments, err := writeSegment(b.dir, &b.indexes[i], files)
+		if b.indexes[i].Len() == 0 {
+			continue
+		}
+		path := files.newPath(b.dir, indexSuffix)
+		if err := b.indexes[i].Write(path); err != nil {
+			return err
+		}
+		segment, err := files.openSegment(path)
 		if err != nil {
 			return err
 		}
-		built.segments = append(built.segments, segments...)
+		built.segments = append(built.segments, segment)
 	}
 	spansPath := newPath(b.dir, spansSuffix)
 	if err := b.spans.write(spansPath); err != nil {

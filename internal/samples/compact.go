@@ -2,10 +2,13 @@ package samples
 
 import (
 	"context"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/samples/index"
 )
 
 // scrubParts is how many flushes it takes to verify every file again: about a day's worth.
@@ -33,6 +36,9 @@ func (db *DB) maintain(ctx context.Context) {
 func (db *DB) scrub(part uint) {
 	v := db.View()
 	defer v.Close()
+	if f := v.spanFile.File; f != nil {
+		db.report(f.VerifyPart(part, scrubParts))
+	}
 	for _, f := range v.files() {
 		db.report(f.VerifyPart(part, scrubParts))
 	}
@@ -43,13 +49,15 @@ func (db *DB) compact(ctx context.Context) error {
 	for {
 		v := db.View()
 		inputs := pickMerge(v.blocks, int(db.flushes.Load())-db.quietFlushes)
-		if inputs == nil {
-			v.Close()
+		// A merge can take minutes, and a view would keep flushed heads in memory for that long.
+		held := layout{blocks: inputs}
+		held.each(resource.Retain)
+		if v.Close(); inputs == nil {
 			return nil
 		}
 		start := time.Now()
 		err := db.merge(ctx, inputs)
-		v.Close()
+		held.each(resource.Release)
 		db.options.Metrics.observe("compaction", start, err)
 		if err != nil {
 			return err
@@ -105,41 +113,39 @@ func (db *DB) merge(ctx context.Context, inputs []*block) error {
 }
 
 func writeMerged(ctx context.Context, dir string, inputs []*block, files *draft) (*block, error) {
-	var ids []ID
 	for _, b := range inputs {
 		if err := b.Verify(); err != nil { // or damage would get a fresh checksum
 			return nil, err
 		}
-		ids = union(ids, b.ids)
 	}
-	w := newBlockWriter(dir)
-	defer w.abort()
 	var r Reader
 	r.reset(inputs, nil, math.MinInt64, math.MaxInt64)
-	for _, id := range ids {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		if err := r.copyTo(w, id); err != nil {
-			return nil, err
-		}
-	}
-	blocks, err := w.finish(files)
+	blocks, err := writeBlocks(ctx, dir, &r, seriesIn(inputs), files)
 	if err != nil {
 		return nil, err
 	}
 	return blocks[0], nil
 }
 
-// union returns the distinct ids of two sorted lists.
-func union(a, b []ID) []ID {
-	all := make([]ID, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		if a[0] < b[0] {
-			all, a = append(all, a[0]), a[1:]
-		} else {
-			all, b = append(all, b[0]), b[1:]
+// seriesIn yields, in order, each series that any of the blocks has.
+func seriesIn(blocks []*block) iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		const none = math.MaxUint32 // is never given out
+		rest := make([][]ID, len(blocks))
+		for i, b := range blocks {
+			rest[i] = b.ids
+		}
+		for from := ID(0); ; {
+			least := ID(none)
+			for i, ids := range rest {
+				if rest[i] = ids[index.Gallop(ids, from):]; len(rest[i]) > 0 {
+					least = min(least, rest[i][0])
+				}
+			}
+			if least == none || !yield(least) {
+				return
+			}
+			from = least + 1
 		}
 	}
-	return slices.Compact(append(append(all, a...), b...))
 }

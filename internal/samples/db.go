@@ -24,6 +24,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/samples/index"
 	"github.com/fanoutdb/fanout/internal/samples/mapped"
 )
@@ -44,6 +45,9 @@ type Options struct {
 	// HeadBytes, unless it returns 0, makes a cut due early when the head is that
 	// large. Blocks then get short, and cost more to write and to read.
 	HeadBytes func() int64
+	// Memory is where heads reserve from. DBs may share it. When it is short, the
+	// writer waits for the flush, or for readers, and a cut is due early.
+	Memory *budget.Share
 	// OnCorrupt is called on a goroutine of its own when an open DB finds a
 	// *CorruptError, and not again until after a Restore.
 	OnCorrupt func(error)
@@ -58,6 +62,7 @@ type DB struct {
 	publishing sync.Mutex
 	pending    atomic.Pointer[cut] // awaits Flush
 	corrupt    atomic.Bool
+	heads      atomic.Int32 // that still hold memory
 
 	writer writer
 
@@ -122,7 +127,8 @@ func open(dir string, o Options) (*DB, error) {
 
 // install makes a loaded checkpoint the whole of the DB.
 func (db *DB) install(loaded *layout) {
-	db.writer = writer{spans: loaded.spans, floor: loaded.floor, deleted: loaded.floor, head: newHead(ID(loaded.spans.next.Load()))}
+	db.writer = writer{spans: loaded.spans, spanFile: loaded.spanFile, floor: loaded.floor, deleted: loaded.floor}
+	db.startHead(newHead(ID(loaded.spans.next.Load())))
 	db.pending.Store(nil)
 	db.corrupt.Store(false)
 	db.publish(func(l *layout) {
@@ -139,7 +145,9 @@ func (db *DB) Close() error {
 	defer db.lockFolder()()
 	db.closed = true
 	db.options.Metrics.forget(db)
-	db.publish(func(l *layout) { *l = layout{epoch: epochs.Add(1), floor: math.MinInt64, spans: new(spans)} })
+	db.publish(func(l *layout) {
+		*l = layout{epoch: epochs.Add(1), floor: math.MinInt64, spans: new(spans), spanFile: new(spanFile)}
+	})
 	return nil
 }
 

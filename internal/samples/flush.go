@@ -2,6 +2,7 @@ package samples
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -19,9 +20,10 @@ type Checkpoint struct {
 // A cut is the state of a DB at a checkpoint, on its way to disk.
 type cut struct {
 	Checkpoint
-	floor int64 // earlier samples are deleted
-	spans *spans
-	head  *head // the last one before the checkpoint
+	floor    int64 // earlier samples are deleted
+	spans    *spans
+	spanFile *spanFile // keeps them mapped
+	head     *head     // the last one before the checkpoint
 }
 
 // Checkpoint returns the last one that was flushed. Its Meta is read only.
@@ -33,8 +35,8 @@ func (db *DB) Due() bool {
 	switch limit := db.options.HeadBytes(); {
 	case db.pending.Load() != nil:
 		return false
-	case limit > 0 && w.head.bytes.Load() >= limit:
-		if !w.cramped && int64(w.head.spillBytes) < limit/2 {
+	case w.overdrawn || w.head.full(limit):
+		if !w.cramped && w.head.bytes.Load() >= limit && int64(w.head.spillBytes) < limit/2 {
 			w.cramped = true
 			db.options.Logger.Warn("more series are being written than memory holds, so blocks are cut early: raise --memory-limit", "headBytes", limit)
 		}
@@ -50,8 +52,10 @@ func (db *DB) Due() bool {
 func (db *DB) Cut(c Checkpoint) {
 	w := &db.writer
 	c.Meta = slices.Clone(c.Meta)
-	pending := &cut{c, w.deleted, w.spans.clone(), w.head}
-	w.head, w.expired = w.head.successor(ID(w.spans.next.Load())), false
+	w.spanFile = db.layout.Load().spanFile
+	pending := &cut{c, w.deleted, w.spans.freeze(), w.spanFile, w.head}
+	db.startHead(w.head.successor(ID(w.spans.next.Load())))
+	w.expired = false
 	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })
 	db.pending.Store(pending)
 }
@@ -101,9 +105,12 @@ func (db *DB) flush(v *View, c *cut) error {
 	if err != nil {
 		return err
 	}
-	spansPath := newPath(db.dir, spansSuffix)
-	files.paths = append(files.paths, spansPath)
-	if err := c.spans.write(spansPath); err != nil {
+	spansPath := files.newPath(db.dir, spansSuffix)
+	if err := cmp.Or(v.spanFile.verify(), c.spans.write(spansPath)); err != nil { // or damage would get a fresh checksum
+		return err
+	}
+	written, err := openSpanFile(spansPath)
+	if err != nil {
 		return err
 	}
 
@@ -118,21 +125,17 @@ func (db *DB) flush(v *View, c *cut) error {
 	m := newManifest(c.Checkpoint, c.floor, spansPath, &layout{segments: segments, blocks: blocks})
 	return db.commit(m, files, func() {
 		db.flushes.Add(1)
-		db.publish(func(l *layout) { l.segments, l.blocks, l.heads = segments, blocks, l.heads[len(heads):] })
+		v.spans.settle(c.spans, v.spanFile, written)
+		db.publish(func(l *layout) {
+			l.spanFile, l.segments, l.blocks, l.heads = written, segments, blocks, l.heads[len(heads):]
+		})
 	})
 }
 
 func writeHead(dir string, h *head, floor int64, files *draft) ([]*block, error) {
-	w := newBlockWriter(dir)
-	defer w.abort()
 	var r Reader
 	r.reset(nil, []*head{h}, floor, math.MaxInt64)
-	for id := range h.ids() {
-		if err := r.copyTo(w, id); err != nil {
-			return nil, err
-		}
-	}
-	return w.finish(files)
+	return writeBlocks(context.Background(), dir, &r, h.ids(), files)
 }
 
 // writeIndex adds the heads' new series to the segments. So that there are few
@@ -158,39 +161,17 @@ func writeIndex(dir string, segments []*index.Segment, heads []*head, live *span
 		}
 		after += alive
 	}
-	var parts []index.Part
+	var parts index.Index
 	for _, s := range segments[keep:] {
 		if err := s.Verify(); err != nil { // or damage would get a fresh checksum
 			return nil, err
 		}
 		parts = append(parts, s)
 	}
-	var b index.Builder
-	for _, p := range append(parts, recent...) {
-		for id, key := range p.Series() {
-			if live.alive(id) {
-				b.Add(id, key)
-			}
-		}
+	path := files.newPath(dir, indexSuffix)
+	if written, err := append(parts, recent...).Merge(path, live.alive); err != nil || !written {
+		return segments[:keep], err
 	}
-	written, err := writeSegment(dir, &b, files)
-	return slices.Concat(segments[:keep], written), err
-}
-
-// writeSegment returns one segment, or none if b is empty.
-func writeSegment(dir string, b *index.Builder, files *draft) ([]*index.Segment, error) {
-	if b.Len() == 0 {
-		return nil, nil
-	}
-	path := newPath(dir, indexSuffix)
-	files.paths = append(files.paths, path)
-	if err := b.Write(path); err != nil {
-		return nil, err
-	}
-	s, err := index.OpenSegment(path)
-	if err != nil {
-		return nil, err
-	}
-	files.open = append(files.open, s.File)
-	return []*index.Segment{s}, nil
+	s, err := files.openSegment(path)
+	return append(segments[:keep:keep], s), err
 }

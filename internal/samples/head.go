@@ -41,17 +41,20 @@ type head struct {
 	slabs  atomic.Pointer[[][]byte]
 	bytes  atomic.Int64 // of slots in use and spills
 	refs   atomic.Int32
+	freed  func() // is called with the last Release
 
 	mu     sync.RWMutex
 	spills map[ID]*spill
 
 	// The rest is the writer's.
-	reserved   uint32 // slots given out
-	used       int    // slots written to
-	fill       uint32 // samples at which a slot counts as filled
-	filled     int
-	samples    int
-	spillBytes int
+	reserved           uint32 // slots given out
+	used               int    // slots written to
+	fill               uint32 // samples at which a slot counts as filled
+	filled             int
+	samples            int
+	spillBytes         int
+	keyBytes           int64 // of recent
+	allocated, granted int64 // all of its memory, and what is reserved for that
 }
 
 type headPage struct {
@@ -105,6 +108,9 @@ func (h *head) successor(next ID) *head {
 
 func (h *head) slotsFilled() bool { return h.samples >= minCutSamples && 4*h.filled > h.used }
 
+// full reports whether the samples, or the new series, take limit bytes. 0 is no limit.
+func (h *head) full(limit int64) bool { return limit > 0 && max(h.bytes.Load(), h.keyBytes) >= limit }
+
 // due reports whether the head of a shard with that many series should be cut.
 func (h *head) due(series int) bool {
 	return h.slotsFilled() ||
@@ -134,12 +140,15 @@ func (h *head) slot(id ID) *slot {
 	return (*slot)(unsafe.Pointer(&(*h.slabs.Load())[n/slabSlots][n%slabSlots*slotSize]))
 }
 
-// open returns the slot of a series, making it if need be.
-func (h *head) open(id ID) (*slot, error) {
-	if s := h.slot(id); s != nil {
-		return s, nil
-	}
+// open gives a series its slot. It calls makeRoom before it allocates.
+func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 	p := h.table.page(id)
+	if p == nil || p.used.Load() == 0 {
+		// The first write to a page since the cut copies its spans too.
+		if err := makeRoom(int(unsafe.Sizeof(*p) + unsafe.Sizeof(pageTimes{}))); err != nil {
+			return nil, err
+		}
+	}
 	if p == nil {
 		p = new(headPage)
 		h.table.set(id, p)
@@ -148,13 +157,19 @@ func (h *head) open(id ID) (*slot, error) {
 		h.reserved++
 		p.slots[id%pageIDs] = h.reserved
 	}
-	for len(*h.slabs.Load())*slabSlots < int(p.slots[id%pageIDs]) {
+	slabs, i := *h.slabs.Load(), int(p.slots[id%pageIDs]-1)/slabSlots
+	if i >= len(slabs) || slabs[i] == nil {
+		if err := makeRoom(slabSlots * slotSize); err != nil {
+			return nil, err
+		}
 		slab, err := mapped.Allocate(slabSlots * slotSize)
 		if err != nil {
 			return nil, err
 		}
-		slabs := append(*h.slabs.Load(), slab)
-		h.slabs.Store(&slabs)
+		grown := make([][]byte, max(len(slabs), i+1))
+		copy(grown, slabs)
+		grown[i] = slab
+		h.slabs.Store(&grown)
 	}
 	p.used.Or(bit(id))
 	h.used++
@@ -163,12 +178,13 @@ func (h *head) open(id ID) (*slot, error) {
 }
 
 // add stores a sample at a time for which the series has none.
-func (h *head) add(id ID, t int64, v value) error {
-	s, err := h.open(id)
-	if err != nil {
-		return err
+func (h *head) add(id ID, t int64, v value, makeRoom func(bytes int) error) (err error) {
+	s := h.slot(id)
+	if s == nil {
+		if s, err = h.open(id, makeRoom); err != nil {
+			return err
+		}
 	}
-	h.samples++
 	n := s.n.Load()
 	if n == 0 {
 		s.base = t
@@ -176,10 +192,19 @@ func (h *head) add(id ID, t int64, v value) error {
 	offset := uint64(t - s.base)
 	inOrder := n == 0 || t > s.base+int64(s.offsets[n-1])
 	if v.histogram != nil || n == slotSamples || !inOrder || offset > math.MaxUint32 {
-		h.spill(id, t, v)
+		size := 32 + len(v.histogram) // with the slack of growing slices
+		if !s.spilled.Load() {
+			size += 128
+		}
+		if err := makeRoom(size); err != nil {
+			return err
+		}
+		h.spill(id, t, v, size)
 		s.spilled.Store(true)
+		h.samples++
 		return nil
 	}
+	h.samples++
 	s.offsets[n], s.values[n] = uint32(offset), v.float
 	s.n.Store(n + 1)
 	if n+1 == h.fill {
@@ -188,15 +213,13 @@ func (h *head) add(id ID, t int64, v value) error {
 	return nil
 }
 
-func (h *head) spill(id ID, t int64, v value) {
+func (h *head) spill(id ID, t int64, v value, size int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	size := 32 + len(v.histogram) // with the slack of growing slices
 	sp := h.spills[id]
 	if sp == nil {
 		sp = new(spill)
 		h.spills[id] = sp
-		size += 128
 	}
 	if v.histogram != nil {
 		i, _ := searchHistograms(sp.histograms, t)
@@ -267,7 +290,10 @@ func (h *head) Retain() { h.refs.Add(1) }
 func (h *head) Release() {
 	if h.refs.Add(-1) == 0 {
 		for _, slab := range *h.slabs.Swap(nil) {
-			mapped.Free(slab)
+			if slab != nil {
+				mapped.Free(slab)
+			}
 		}
+		h.freed()
 	}
 }

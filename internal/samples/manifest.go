@@ -133,7 +133,7 @@ func readManifest(dir string) (*manifest, error) {
 
 // load opens m's files. The caller releases them.
 func (m *manifest) load(dir string) (*layout, error) {
-	l := &layout{floor: m.floor, spans: new(spans)}
+	l := &layout{floor: m.floor, spans: new(spans), spanFile: new(spanFile)}
 	for _, name := range m.files {
 		if err := l.load(filepath.Join(dir, name)); err != nil {
 			l.each(resource.Release)
@@ -146,7 +146,9 @@ func (m *manifest) load(dir string) (*layout, error) {
 func (l *layout) load(path string) (err error) {
 	switch filepath.Ext(path) {
 	case spansSuffix:
-		l.spans, err = readSpans(path)
+		if l.spanFile, err = openSpanFile(path); err == nil {
+			l.spans = l.spanFile.spans()
+		}
 	case indexSuffix:
 		var s *index.Segment
 		if s, err = index.OpenSegment(path); err == nil {
@@ -181,6 +183,19 @@ func sweep(dir string, m *manifest) error {
 type draft struct {
 	paths []string
 	open  []*mapped.File
+}
+
+func (d *draft) newPath(dir, suffix string) string {
+	d.paths = append(d.paths, newPath(dir, suffix))
+	return d.paths[len(d.paths)-1]
+}
+
+func (d *draft) openSegment(path string) (*index.Segment, error) {
+	s, err := index.OpenSegment(path)
+	if err == nil {
+		d.open = append(d.open, s.File)
+	}
+	return s, err
 }
 
 func (d *draft) adopt(f *mapped.File) { d.paths, d.open = append(d.paths, f.Path()), append(d.open, f) }

@@ -2,6 +2,7 @@ package samples
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -107,11 +108,17 @@ func (r *Reader) Read(id ID) error {
 	return nil
 }
 
-func (r *Reader) readBlock(c *cursor, id ID) error {
+// seek moves to a series' first entry, or to where that would be.
+func (c *cursor) seek(id ID) int {
 	if c.at > 0 && c.ids[c.at-1] >= id {
 		c.at = 0
 	}
-	for c.at += index.Gallop(c.ids[c.at:], id); c.at < len(c.ids) && c.ids[c.at] == id; c.at++ {
+	c.at += index.Gallop(c.ids[c.at:], id)
+	return c.at
+}
+
+func (r *Reader) readBlock(c *cursor, id ID) error {
+	for c.seek(id); c.at < len(c.ids) && c.ids[c.at] == id; c.at++ {
 		e := &c.entries[c.at]
 		mint, maxt := e.times(c.day)
 		if maxt < r.MinT || r.MaxT < mint {
@@ -216,13 +223,40 @@ func (r *Reader) Measure(width int64) Measure {
 	return m
 }
 
-// copyTo writes everything that r holds of a series to w.
+// copyTo writes everything that r holds of a series to w, a few MiB at a time.
 func (r *Reader) copyTo(w *blockWriter, id ID) error {
-	if err := r.Read(id); err != nil {
-		return err
+	mint, maxt := r.MinT, r.MaxT
+	defer func() { r.MinT, r.MaxT = mint, maxt }()
+	for {
+		r.MaxT = min(r.sliceEnd(id), maxt)
+		if err := r.Read(id); err != nil {
+			return err
+		}
+		r.decodeFrom(0)
+		w.addFloats(id, r.T, r.V)
+		if w.addHistograms(id, r.histograms()); r.MaxT == maxt {
+			return nil
+		}
+		r.MinT = r.MaxT + 1
 	}
-	r.decodeFrom(0)
-	w.addFloats(id, r.T, r.V)
-	w.addHistograms(id, r.histograms())
-	return nil
+}
+
+// sliceEnd returns the earliest time from MinT on by which some block has its
+// part of ordinaryBytes of a series, or the greatest time if none has.
+func (r *Reader) sliceEnd(id ID) int64 {
+	end := int64(math.MaxInt64)
+	for i := range r.cursors {
+		c := &r.cursors[i]
+		var bytes [2]int64 // of floats and of histograms: each kind ascends in time
+		for at := c.seek(id); at < len(c.ids) && c.ids[at] == id; at++ {
+			e := &c.entries[at]
+			if _, maxt := e.times(c.day); maxt >= r.MinT {
+				kind := e.maxT / histogramRun
+				if bytes[kind] += e.decodedBytes(); bytes[kind] > ordinaryBytes/int64(len(r.cursors)) {
+					end = min(end, maxt)
+				}
+			}
+		}
+	}
+	return end
 }

@@ -79,7 +79,7 @@ func linkOver(from, to string) error {
 func (db *DB) Clear() error {
 	defer db.lockFolder()()
 	m := &manifest{floor: math.MinInt64}
-	return db.commit(m, new(draft), func() { db.install(&layout{floor: m.floor, spans: new(spans)}) })
+	return db.commit(m, new(draft), func() { db.install(&layout{floor: m.floor, spans: new(spans), spanFile: new(spanFile)}) })
 }
 
 // LinkIfSound links a file of a DB's folder into dir, if every byte of it

@@ -2,18 +2,17 @@ package samples
 
 import (
 	"math"
+	"math/bits"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/fanoutdb/fanout/internal/samples/mapped"
-	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-const spansFormat = "fanout spans 2"
-
 // spans knows which series exist, which are active, and the times of each one's
-// first and last sample. It depends only on what was written, never on how that is laid out,
-// so replicas agree on it. It has one writer.
+// first and last sample. It depends only on what was written, never on how that is
+// laid out, so replicas agree on it. It has one writer.
+//
+// The times lie in the last checkpoint's file, and a page of them is copied to the
+// heap when it is written to. So a series that gets no samples takes about a byte of memory.
 type spans struct {
 	table  table[spanPage]
 	count  atomic.Int64  // series alive
@@ -27,7 +26,24 @@ type spanPage struct {
 	alive      atomic.Uint64
 	insertions atomic.Uint32 // samples that came after a later one of their series
 	marks      marks         // the writer's own
-	spans      [pageIDs]span // valid where alive
+	owned      bool          // times is on the heap, and no checkpoint shares it; only the writer uses this
+	times      atomic.Pointer[pageTimes]
+}
+
+// pageTimes is valid for the series that are alive.
+type pageTimes [pageIDs]span
+
+func (p *spanPage) span(id ID) *span { return &p.times.Load()[id%pageIDs] }
+
+// writable returns a span that the writer may change.
+func (p *spanPage) writable(id ID) *span {
+	if !p.owned {
+		own := new(pageTimes)
+		copy(unsafe.Slice(own, 1), unsafe.Slice(p.times.Load(), 1)) // far cheaper than 128 atomic stores
+		p.times.Store(own)
+		p.owned = true
+	}
+	return p.span(id)
 }
 
 // A span with no samples has first > last.
@@ -36,7 +52,7 @@ type span struct{ first, last atomic.Int64 }
 // get returns the span of a series that is alive, or nil.
 func (s *spans) get(id ID) *span {
 	if p := s.table.page(id); p != nil && p.alive.Load()&bit(id) != 0 {
-		return &p.spans[id%pageIDs]
+		return p.span(id)
 	}
 	return nil
 }
@@ -54,37 +70,45 @@ func (s *spans) prefetch(ids []ID) {
 	for _, id := range ids {
 		if p := s.table.page(id); p != nil {
 			p.alive.Load()
-			p.spans[id%pageIDs].last.Load()
+			p.span(id).last.Load()
 		}
 	}
 }
 
 func (s *spans) create(id ID) {
-	s.put(id, math.MaxInt64, math.MinInt64)
+	p := s.table.page(id)
+	if p == nil {
+		p = s.addPage(id, 0, new(pageTimes))
+		p.owned = true
+	}
+	sp := p.writable(id)
+	sp.first.Store(math.MaxInt64)
+	sp.last.Store(math.MinInt64)
+	p.alive.Or(bit(id))
+	s.count.Add(1)
 	s.next.Store(uint32(id) + 1)
 }
 
-func (s *spans) put(id ID, first, last int64) {
-	p := s.table.page(id)
-	if p == nil {
-		p = new(spanPage)
-		s.table.set(id, p)
-	}
-	p.spans[id%pageIDs].first.Store(first)
-	p.spans[id%pageIDs].last.Store(last)
-	p.alive.Or(bit(id))
-	s.count.Add(1)
+func (s *spans) addPage(base ID, alive uint64, times *pageTimes) *spanPage {
+	p := new(spanPage)
+	p.alive.Store(alive)
+	p.times.Store(times)
+	s.table.set(base, p)
+	s.count.Add(int64(bits.OnesCount64(alive)))
+	return p
 }
 
 // include notes a sample, which readers must be able to see already.
-func (s *spans) include(id ID, sp *span, t int64) {
+func (s *spans) include(id ID, t int64) {
+	p := s.table.page(id)
+	sp := p.writable(id)
 	if t < sp.first.Load() {
 		sp.first.Store(t)
 	}
 	if t > sp.last.Load() {
 		sp.last.Store(t)
 	} else {
-		s.table.page(id).insertions.Add(1)
+		p.insertions.Add(1)
 		s.insertions.Add(1)
 	}
 }
@@ -93,7 +117,7 @@ func (s *spans) include(id ID, sp *span, t int64) {
 func (s *spans) forget(floor int64) (forgotten int) {
 	for base, p := range s.table.pages() {
 		for id := range members(base, p.alive.Load()) {
-			if p.spans[id%pageIDs].last.Load() < floor {
+			if p.span(id).last.Load() < floor {
 				p.alive.And(^bit(id))
 				forgotten++
 			}
@@ -107,56 +131,13 @@ func (s *spans) forget(floor int64) (forgotten int) {
 	return forgotten
 }
 
-// clone is for the writer, so nothing changes under it.
-func (s *spans) clone() *spans {
-	c := new(spans)
-	c.count.Store(s.count.Load())
-	c.next.Store(s.next.Load())
+// freeze returns the spans as they are now. It shares their times, which the writer will copy before it changes them.
+func (s *spans) freeze() *spans {
+	frozen := new(spans)
+	frozen.next.Store(s.next.Load())
 	for base, p := range s.table.pages() {
-		page := new(spanPage)
-		copy(unsafe.Slice(page, 1), unsafe.Slice(p, 1)) // far cheaper than 129 atomic stores
-		c.table.set(base, page)
+		frozen.addPage(base, p.alive.Load(), p.times.Load()).marks = p.marks
+		p.owned = false
 	}
-	return c
-}
-
-// write stores each field as the difference from the series before.
-func (s *spans) write(path string) error {
-	e := wire.Encoder{B: make([]byte, 0, 8*s.count.Load())}
-	e.Uvarint(uint64(s.next.Load()))
-	e.Count(int(s.count.Load()))
-	var previous ID
-	var first, last int64
-	for base, p := range s.table.pages() {
-		for id := range members(base, p.alive.Load()) {
-			sp := &p.spans[id%pageIDs]
-			e.Uvarint(uint64(id-previous)<<2 | p.marks.of(id))
-			e.Varint(sp.first.Load() - first)
-			e.Varint(sp.last.Load() - last)
-			previous, first, last = id, sp.first.Load(), sp.last.Load()
-		}
-	}
-	return mapped.Write(path, spansFormat, e.B)
-}
-
-func readSpans(path string) (*spans, error) {
-	b, err := mapped.Read(path, spansFormat)
-	if err != nil {
-		return nil, err
-	}
-	s, d := new(spans), wire.NewDecoder(b)
-	s.next.Store(uint32(d.Uvarint()))
-	var id ID
-	var first, last int64
-	for range d.Count() {
-		tag := d.Uvarint()
-		id, first, last = id+ID(tag>>2), first+d.Varint(), last+d.Varint()
-		s.put(id, first, last)
-		p := s.table.page(id)
-		s.setMarks(p, p.marks.with(id, tag&3))
-	}
-	if err := d.Finish(); err != nil {
-		return nil, &CorruptError{Path: path, Reason: err.Error()}
-	}
-	return s, nil
+	return frozen
 }

@@ -18,6 +18,7 @@ type layout struct {
 	epoch    uint64
 	floor    int64 // earlier samples are hidden
 	spans    *spans
+	spanFile *spanFile        // keeps them mapped
 	segments []*index.Segment // in the order of their ids
 	blocks   []*block         // by day, then from oldest written to newest
 	heads    []*head          // those awaiting a flush, then the one being written
@@ -159,7 +160,7 @@ func (v *View) Revision(id ID, mint int64) (r Revision, ok bool) {
 	if p == nil || p.alive.Load()&bit(id) == 0 {
 		return r, false
 	}
-	r.Last, r.Insertions = p.spans[id%pageIDs].last.Load(), p.insertions.Load()
+	r.Last, r.Insertions = p.span(id).last.Load(), p.insertions.Load()
 	r.Current = v.Current()
 	return r, r.Last >= mint
 }

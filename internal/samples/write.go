@@ -51,7 +51,9 @@ const (
 // writer is what only the writer touches.
 type writer struct {
 	spans     *spans
+	spanFile  *spanFile // keeps them mapped
 	head      *head
+	overdrawn bool  // the head has taken memory that was not there
 	floor     int64 // earlier samples are hidden
 	deleted   int64 // earlier samples are gone, or go with the next flush; at most floor
 	forgotten int64 // series, since the epoch began
@@ -81,11 +83,12 @@ func (w *writer) histogramValue(h *histogram.FloatHistogram) value {
 	return value{histogram: w.scratch}
 }
 
-// Create returns the id of the series with that key, making it if need be.
+// Create returns the id of the series with that key, making it if need be. Like
+// Append it may wait for memory that views hold, so its caller holds none.
 func (db *DB) Create(key []byte) (ID, error) {
 	v := db.View()
-	defer v.Close()
-	if id, ok := v.Lookup(key); ok {
+	id, known := v.Lookup(key)
+	if v.Close(); known {
 		return id, nil
 	}
 	if !index.ValidKey(key) {
@@ -94,8 +97,13 @@ func (db *DB) Create(key []byte) (ID, error) {
 	if v.next == math.MaxUint32 {
 		return 0, ErrOutOfIDs
 	}
-	id := db.writer.head.recent.Add(key)
-	v.spans.create(id)
+	w, size := &db.writer, index.RecentBytes(key)
+	if err := db.makeRoom(size); err != nil {
+		return 0, err
+	}
+	w.head.keyBytes += int64(size)
+	id = w.head.recent.Add(key)
+	w.spans.create(id)
 	return id, nil
 }
 
@@ -141,10 +149,10 @@ func (db *DB) append(id ID, t int64, v value) (Outcome, error) {
 	if outcome, err := db.check(span, id, t, v); outcome != Stored || err != nil {
 		return outcome, err
 	}
-	if err := db.writer.head.add(id, t, v); err != nil {
+	if err := db.writer.head.add(id, t, v, db.makeRoom); err != nil {
 		return Unknown, err
 	}
-	db.writer.spans.include(id, span, t)
+	db.writer.spans.include(id, t)
 	return Stored, nil
 }
 

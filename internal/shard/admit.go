@@ -142,12 +142,12 @@ func (a *admission) resolve() bool {
 // addSeries creates the current record's series, activates it, or does both,
 // unless a limit forbids either.
 func (a *admission) addSeries(create, activate bool) (Reason, error) {
-	view := a.db.View()
-	defer view.Close()
 	var o owner
 	if create {
 		o = ownerOfKey(a.key)
 	} else {
+		view := a.db.View()
+		defer view.Close()
 		o = ownerOfID(view, a.id)
 	}
 	reason := accepted

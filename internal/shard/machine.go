@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/samples"
 	"github.com/fanoutdb/fanout/internal/settings"
@@ -47,6 +48,7 @@ type Config struct {
 	Settings   func() settings.Settings
 	OnSettings func(settings.Settings) // the shard has adopted or loaded these
 	HeadBytes  func() int64            // as in samples.Options
+	Memory     *budget.Share           // the same
 	Logger     *slog.Logger
 	Metrics    *Metrics
 	OnCorrupt  func(error) // a read met a bad checksum
@@ -80,7 +82,7 @@ type Machine struct {
 // Open loads a shard's last checkpoint. A damaged one is set aside, which
 // leaves a machine that waits to be restored from a peer.
 func Open(config Config) (*Machine, error) {
-	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, OnCorrupt: config.OnCorrupt}
+	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, Memory: config.Memory, OnCorrupt: config.OnCorrupt}
 	db, err := samples.Open(config.Dir, options)
 	if isCorrupt(err) {
 		config.Logger.Error("samples are damaged, and will be copied from another replica", "err", err, "keptIn", damagedDir(config.Dir))

@@ -35,7 +35,7 @@ type Config struct {
 	Server    *transport.Server // the caller serves it after Open, and closes it after Close
 	Peers     *transport.Peers
 	Pool      *budget.Pool
-	HeadBytes int64 // for the newest samples of all its shards; 0 for no limit
+	HeadBytes int64 // for the newest samples of all its shards, which borrow from Pool beyond that
 	// CatchUpRate is the most bytes a second that the store fetches from peers; 0 for no limit.
 	CatchUpRate int64
 	// Flags are the settings that the store was started with. They count only in a new cluster.
@@ -49,6 +49,7 @@ type Config struct {
 type Node struct {
 	config  Config
 	metrics *shard.Metrics
+	heads   *budget.Share // the memory of the newest samples
 	raft    *replica.Node
 	feed    *feed.Publisher
 	cpu     *cpu.Scheduler
@@ -68,7 +69,7 @@ func Open(config Config) (*Node, error) {
 	if err := id.claim(config.Dir); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
+	n := &Node{config: config, heads: config.Pool.Share(config.HeadBytes), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
 	n.settings.flags, n.settings.logger = config.Flags, config.Logger
 	n.raft, err = replica.Start(replica.Config{
@@ -101,6 +102,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		Settings:   func() settings.Settings { return n.settings.forEntry(id) },
 		OnSettings: n.settings.learn,
 		HeadBytes:  n.headShare,
+		Memory:     n.heads,
 		Logger:     n.config.Logger.With("shard", id),
 		Metrics:    n.metrics,
 		OnCorrupt:  func(err error) { n.reportCorrupt(id, err) },

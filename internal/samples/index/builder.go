@@ -2,18 +2,13 @@ package index
 
 import (
 	"cmp"
-	"errors"
-	"math"
 	"slices"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 )
 
-// A Builder makes one segment. The zero value is ready to use.
+// A Builder sorts the pairs of some series, on the heap. The zero value is ready to use.
 type Builder struct {
 	ids     []ID
-	hashes  []uint64
 	rows    lists[uint32]     // of pairs numbered in the order first seen
 	pairs   []string          // in that order
 	numbers map[string]uint32 // its inverse
@@ -21,17 +16,18 @@ type Builder struct {
 }
 
 // Add copies a series with a valid key. Ids must ascend, and keys must differ.
-func (b *Builder) Add(id ID, key []byte) {
+func (b *Builder) Add(id ID, key []byte) { b.add(id, alias(key)) }
+
+func (b *Builder) add(id ID, key string) {
 	if b.numbers == nil {
 		b.numbers, b.rows.starts = map[string]uint32{}, []uint32{0}
 	}
-	for rest := alias(key); rest != ""; {
-		_, _, after := cutPair(rest)
-		b.rows.items = append(b.rows.items, b.number(rest[:len(rest)-len(after)]))
-		rest = after
+	for key != "" {
+		_, _, rest := cutPair(key)
+		b.rows.items = append(b.rows.items, b.number(key[:len(key)-len(rest)]))
+		key = rest
 	}
-	b.rows.starts = append(b.rows.starts, uint32(len(b.rows.items)))
-	b.ids, b.hashes = append(b.ids, id), append(b.hashes, xxhash.Sum64(key))
+	b.rows.starts, b.ids = append(b.rows.starts, uint32(len(b.rows.items))), append(b.ids, id)
 }
 
 func (b *Builder) number(pair string) uint32 {
@@ -45,64 +41,30 @@ func (b *Builder) number(pair string) uint32 {
 
 func (b *Builder) Len() int { return len(b.ids) }
 
-// Write writes the segment, which must not be empty, and spends the Builder.
+// Write writes a segment, which must not be empty, and spends the Builder.
 func (b *Builder) Write(path string) error {
-	if max(b.bytes, len(b.rows.items)) > math.MaxUint32 {
-		return errors.New("one shard has over 4 GiB of distinct labels: lower the series limit, or use more shards")
-	}
-	t := tables{ids: b.ids, rows: b.rows}
-	b.sortPairs(&t)
-	t.invert()
-	t.byKey = make([]uint64, len(b.ids)*3/2+1)
-	for row, hash := range b.hashes {
-		i := t.home(hash)
-		for t.byKey[i] != 0 {
-			i = (i + 1) % len(t.byKey)
-		}
-		t.byKey[i] = hash<<32 | uint64(row+1)
-	}
-	return t.write(path)
+	_, err := merge(path, []*tables{b.finish()}, func(ID) bool { return true }, nil)
+	return err
 }
 
-// sortPairs fills in pairs and byName, and renumbers the pairs in rows to match.
-func (b *Builder) sortPairs(t *tables) {
-	slices.SortFunc(b.pairs, func(p, q string) int {
-		pName, pValue, _ := cutPair(p)
-		qName, qValue, _ := cutPair(q)
-		return cmp.Or(strings.Compare(pName, qName), strings.Compare(pValue, qValue))
-	})
-	t.pairs = lists[byte]{make([]uint32, 1, len(b.pairs)+1), make([]byte, 0, b.bytes)}
+// finish spends the Builder, and returns the tables that a merge reads: ids, pairs and rows.
+func (b *Builder) finish() *tables {
+	slices.SortFunc(b.pairs, comparePairs)
+	t := &tables{ids: b.ids, rows: b.rows, pairs: makeLists[byte](nil, len(b.pairs), b.bytes)}
 	rank := make([]uint32, len(b.pairs))
-	for i, text := range b.pairs {
-		pair := uint32(i)
-		rank[b.numbers[text]] = pair
-		t.pairs.items = append(t.pairs.items, text...)
-		t.pairs.starts = append(t.pairs.starts, uint32(len(t.pairs.items)))
-		if pair == 0 || t.pairName(pair) != t.pairName(pair-1) {
-			t.byName = append(t.byName, pair)
-		}
+	for i, pair := range b.pairs {
+		rank[b.numbers[pair]] = uint32(i)
+		t.pairs.add([]byte(pair))
 	}
-	t.byName = append(t.byName, uint32(len(b.pairs)))
 	for i, n := range t.rows.items {
 		t.rows.items[i] = rank[n]
 	}
+	*b = Builder{}
+	return t
 }
 
-// invert makes postings from rows, by a counting sort.
-func (t *tables) invert() {
-	starts := make([]uint32, len(t.pairs.starts))
-	for _, pair := range t.rows.items {
-		starts[pair+1]++
-	}
-	for i := 1; i < len(starts); i++ {
-		starts[i] += starts[i-1]
-	}
-	t.postings = lists[uint32]{starts, make([]uint32, len(t.rows.items))}
-	next := slices.Clone(starts)
-	for row := range uint32(len(t.ids)) {
-		for _, pair := range t.rows.at(row) {
-			t.postings.items[next[pair]] = row
-			next[pair]++
-		}
-	}
+func comparePairs(p, q string) int {
+	pName, pValue, _ := cutPair(p)
+	qName, qValue, _ := cutPair(q)
+	return cmp.Or(strings.Compare(pName, qName), strings.Compare(pValue, qValue))
 }

@@ -11,8 +11,6 @@
 package index
 
 import (
-	"iter"
-
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -24,9 +22,7 @@ type ID uint32
 
 // A Part is a *Segment or a *Recent.
 type Part interface {
-	// Series yields ids in order, each with a key that is valid until the next.
-	Series() iter.Seq2[ID, []byte]
-
+	sorted() []*tables // as a merge reads them
 	first() ID
 	lookup(key []byte, hash uint64) (ID, bool)
 	match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) ([]ID, error)

@@ -37,7 +37,8 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 	require.NoError(t, err)
 	defer s.Release()
 
-	for id, key := range recent.Series() {
+	for id := ID(first); id < first+n; id++ {
+		key := recent.appendKey(nil, id)
 		found, ok := Index{s}.Lookup(key, func(ID) bool { return true })
 		require.Equal(t, !dropped[id], ok)
 		if ok {

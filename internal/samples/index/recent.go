@@ -1,7 +1,6 @@
 package index
 
 import (
-	"iter"
 	"slices"
 	"sync"
 
@@ -41,15 +40,23 @@ func (r *Recent) snapshot() []string {
 
 func (r *Recent) Len() int { return len(r.snapshot()) }
 
-func (r *Recent) Series() iter.Seq2[ID, []byte] {
-	return func(yield func(ID, []byte) bool) {
-		var b []byte
-		for i, key := range r.snapshot() {
-			if b = append(b[:0], key...); !yield(r.base+ID(i), b) {
-				return
-			}
+// RecentBytes bounds the memory of a series in a Recent: its key, its place in
+// the map, and its share of what sorted returns.
+func RecentBytes(key []byte) int { return 96 + 3*len(key) }
+
+// batchBytes is the keys that one Builder takes. Its map can be twenty times their size.
+const batchBytes = 256 << 10
+
+func (r *Recent) sorted() (batches []*tables) {
+	var b Builder
+	keys, bytes := r.snapshot(), 0
+	for i, key := range keys {
+		b.add(r.base+ID(i), key)
+		if bytes += len(key); bytes >= batchBytes || i+1 == len(keys) {
+			batches, bytes = append(batches, b.finish()), 0
 		}
 	}
+	return batches
 }
 
 func (r *Recent) first() ID { return r.base }

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"iter"
 	"runtime"
 	"slices"
 	"sort"
@@ -39,6 +38,13 @@ type lists[T any] struct {
 }
 
 func (l lists[T]) at(i uint32) []T { return l.items[l.starts[i]:l.starts[i+1]] }
+
+func (l lists[T]) len() int { return len(l.starts) - 1 }
+
+func (l *lists[T]) add(list []T) {
+	l.items = append(l.items, list...)
+	l.starts = append(l.starts, uint32(len(l.items)))
+}
 
 // between returns lists lo to hi-1 as one.
 func (l lists[T]) between(lo, hi uint32) []T { return l.items[l.starts[lo]:l.starts[hi]] }
@@ -79,16 +85,7 @@ func (t *tables) write(path string) error {
 // IDs returns the segment's series, in order. There is at least one.
 func (s *Segment) IDs() []ID { return s.ids }
 
-func (s *Segment) Series() iter.Seq2[ID, []byte] {
-	return func(yield func(ID, []byte) bool) {
-		var key []byte
-		for row, id := range s.ids {
-			if key = s.appendRow(key[:0], uint32(row)); !yield(id, key) {
-				return
-			}
-		}
-	}
-}
+func (s *Segment) sorted() []*tables { return []*tables{&s.tables} }
 
 func (s *Segment) first() ID { return s.ids[0] }
 
@@ -183,9 +180,9 @@ func (s *Segment) appendKey(dst []byte, id ID) []byte {
 	return dst
 }
 
-func (s *Segment) appendRow(dst []byte, row uint32) []byte {
-	for _, pair := range s.rows.at(row) {
-		dst = append(dst, s.pairs.at(pair)...)
+func (t *tables) appendRow(dst []byte, row uint32) []byte {
+	for _, pair := range t.rows.at(row) {
+		dst = append(dst, t.pairs.at(pair)...)
 	}
 	return dst
 }

@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"os"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -184,12 +186,12 @@ func (f *File) Retain() { f.refs.Add(1) }
 
 func (f *File) Release() {
 	if f.refs.Add(-1) == 0 {
-		Free(f.all)
+		unmap(f.all)
 	}
 }
 
 // Allocate returns zeroed memory outside the Go heap. The collector neither
-// scans it nor grows its goal by it.
+// scans it nor grows its goal by it, but has that much less of its memory limit.
 func Allocate(size int) ([]byte, error) {
 	b, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
@@ -200,11 +202,27 @@ func Allocate(size int) ([]byte, error) {
 	for i := 0; i < size; i += os.Getpagesize() {
 		b[i] = 0
 	}
+	moveMemoryLimit(-size)
 	return b, nil
 }
 
 // Free gives back what Allocate returned.
 func Free(b []byte) {
+	unmap(b)
+	moveMemoryLimit(len(b))
+}
+
+var memoryLimit sync.Mutex
+
+func moveMemoryLimit(by int) {
+	memoryLimit.Lock()
+	defer memoryLimit.Unlock()
+	if limit := debug.SetMemoryLimit(-1); limit < math.MaxInt64 { // or there is none
+		debug.SetMemoryLimit(max(limit+int64(by), 0))
+	}
+}
+
+func unmap(b []byte) {
 	if err := unix.Munmap(b); err != nil {
 		panic(err) // b was not mapped
 	}

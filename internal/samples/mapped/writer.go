@@ -26,7 +26,7 @@ type Writer struct {
 // Create starts a file. format names its kind and version. The caller ends
 // with Finish or Abort.
 func Create(path, format string) *Writer {
-	w := &Writer{path: path, format: format, buffer: make([]byte, 0, bufferSize)}
+	w := &Writer{path: path, format: format} // the buffer grows: a flush may write a small file for each of many days
 	w.fd, w.err = os.Create(path)
 	return w
 }

@@ -1,0 +1,89 @@
+package mapped
+
+import (
+	"fmt"
+	"os"
+	"runtime/debug"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// heapScratch is how much of a Scratch is on the heap. Most flushes need no more.
+const heapScratch = 2 << 20
+
+// A Scratch is working memory that grows with a shard's series, for writing one
+// file. Beyond its first few bytes it lies in nameless files, so it is page cache,
+// which the kernel can write out and take back. A nil Scratch is the heap.
+type Scratch struct {
+	dir      string
+	heap     int
+	mappings [][]byte
+}
+
+// A scratchError unwinds to WithScratch. So does a page that the disk has no
+// room for, at whichever line first touches it.
+type scratchError struct{ error }
+
+// WithScratch lends work a Scratch in dir, and frees it afterwards.
+func WithScratch(dir string, work func(*Scratch) error) (err error) {
+	s := &Scratch{dir: dir}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		for _, b := range s.mappings {
+			unmap(b)
+		}
+		switch cause := recover().(type) {
+		case nil:
+		case scratchError:
+			err = fmt.Errorf("make a working file: %w", cause.error)
+		case interface{ Addr() uintptr }:
+			err = fmt.Errorf("the disk of %s is full or failing", dir)
+		default:
+			panic(cause)
+		}
+	}()
+	return work(s)
+}
+
+// Make returns n zero values, which must hold no pointers.
+func Make[T any](s *Scratch, n int) []T {
+	var zero T
+	size := n * int(unsafe.Sizeof(zero))
+	if s == nil {
+		return make([]T, n)
+	}
+	if s.heap+size <= heapScratch || size < pageSize {
+		s.heap += size
+		return make([]T, n)
+	}
+	b, err := mapTemporary(s.dir, size)
+	if err != nil {
+		panic(scratchError{err})
+	}
+	s.mappings = append(s.mappings, b)
+	return Cast[T](b)
+}
+
+// Append is append for a list that grows in s.
+func Append[T any](s *Scratch, list []T, v T) []T {
+	if len(list) == cap(list) {
+		list = append(Make[T](s, 2*len(list)+16)[:0], list...)
+	}
+	return append(list, v)
+}
+
+func mapTemporary(dir string, size int) ([]byte, error) {
+	f, err := os.CreateTemp(dir, "scratch")
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if err := os.Remove(f.Name()); err != nil {
+		return nil, err
+	}
+	if err := f.Truncate(int64(size)); err != nil {
+		return nil, err
+	}
+	return unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}

@@ -1,0 +1,68 @@
+package samples
+
+import (
+	"errors"
+	"time"
+)
+
+// What a DB keeps in anonymous memory belongs to its heads: slots, spills, the
+// labels of new series, and the spans that have changed. The writer reserves it
+// from Options.Memory. A head gives it back once it is flushed and no view has it.
+// So when samples come faster than the disk takes them, the writer waits, the
+// caller's log holds them, and senders are told to try again.
+
+const (
+	// reserveAhead keeps most writes from touching the node's share.
+	reserveAhead = 64 << 10
+	// The writer waits so long for queries to let go of flushed heads.
+	memoryPatience = 2 * time.Second
+)
+
+var errNoMemory = errors.New("running queries hold the memory that new samples need: raise --memory-limit if this lasts")
+
+// makeRoom reserves n more bytes for the current head.
+func (db *DB) makeRoom(n int) error {
+	h := db.writer.head
+	if short := h.allocated + int64(n) - h.granted; short > 0 {
+		if err := db.reserve(short + reserveAhead); err != nil {
+			return err
+		}
+		h.granted += short + reserveAhead
+	}
+	h.allocated += int64(n)
+	return nil
+}
+
+func (db *DB) reserve(n int64) error {
+	w, memory := &db.writer, db.options.Memory
+	for began := time.Now(); ; {
+		flushing := db.pending.Load() != nil
+		switch {
+		case !(flushing && w.head.full(db.options.HeadBytes())) && memory.Reserve(n):
+			return nil
+		case flushing:
+			if err := db.Flush(); err != nil { // which waits for one that is under way
+				return err
+			}
+		case db.heads.Load() == 1:
+			// Only a cut can free anything, and that must wait for the end of the caller's entry.
+			memory.Overdraw(n)
+			w.overdrawn = true
+			return nil
+		case time.Since(began) > memoryPatience:
+			return errNoMemory
+		default:
+			time.Sleep(memoryPatience / 200)
+		}
+	}
+}
+
+// startHead makes h the one that is written to.
+func (db *DB) startHead(h *head) {
+	db.heads.Add(1)
+	h.freed = func() {
+		db.options.Memory.Release(h.granted)
+		db.heads.Add(-1)
+	}
+	db.writer.head, db.writer.overdrawn = h, false
+}
