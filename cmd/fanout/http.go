@@ -13,6 +13,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 )
 
+// A scrape of /metrics takes about a megabyte, mostly to compress.
+const (
+	maxScrapes    = 8
+	scrapeTimeout = 10 * time.Second
+)
+
 var errStarting = errors.New("the node is starting")
 
 // newHTTPServer serves the paths that every node has, and leaves the rest to the node's service.
@@ -26,7 +32,11 @@ func (n *node) newHTTPServer() *http.Server {
 		}
 		fmt.Fprintln(w, "Fanout is Ready.")
 	})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	metrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(scrapeTimeout)) // Every connection here has deadlines.
+		metrics.ServeHTTP(w, r)
+	})
 	if n.profiling {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

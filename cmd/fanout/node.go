@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	toolkit "github.com/prometheus/exporter-toolkit/web"
 
+	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/launch"
 	"github.com/fanoutdb/fanout/internal/topology"
@@ -85,12 +86,13 @@ func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 // A node is the part of a process that both roles have.
 type node struct {
 	*nodeFlags
-	current  atomic.Pointer[topology.Topology]
-	log      *slog.Logger
-	registry *prometheus.Registry
-	pool     *budget.Pool
-	peers    *transport.Peers
-	rpc      *transport.Server
+	current     atomic.Pointer[topology.Topology]
+	log         *slog.Logger
+	registry    *prometheus.Registry
+	pool        *budget.Pool
+	connections *budget.Share // the memory of HTTP connections
+	peers       *transport.Peers
+	rpc         *transport.Server
 	// service is nil while the node starts.
 	service atomic.Pointer[service]
 }
@@ -174,14 +176,17 @@ func (n *node) limitResources(role topology.Role) error {
 		}
 		n.memory = size(all / 2 >> 20 << 20)
 	}
-	// Requests may hold half on a query node, whose cache has a quarter. A store
-	// needs a quarter for the newest samples and about 3/16 for its caches. The
-	// rest is for garbage; the collector's aim is soft, so it lies below the limit.
-	share := int64(n.memory) / 2
+	// Requests may hold half on a query node, whose cache has a quarter and whose
+	// connections a sixteenth. A store needs a quarter for the newest samples and
+	// about 3/16 for its caches. The rest is for garbage; the collector's aim is
+	// soft, so it lies below the limit.
+	requests, connections := int64(n.memory)/2, int64(n.memory)/16
 	if role == topology.Store {
-		share = int64(n.memory) / 8 * 3
+		requests, connections = int64(n.memory)/8*3, int64(n.memory)/64
 	}
-	n.pool = budget.NewPool(n.name, share)
+	n.pool = budget.NewPool(n.name, requests)
+	n.connections = n.pool.Share(connections)
+	n.peers.Memory, n.rpc.Memory = n.pool, n.pool
 	debug.SetMemoryLimit(int64(n.memory) / 8 * 7)
 	return nil
 }
@@ -194,6 +199,7 @@ func (n *node) serve(ctx context.Context, web, rpc net.Listener, open func(*node
 	broken := make(chan error, 2)
 	server := n.newHTTPServer()
 	defer server.Close()
+	web = api.LimitConnections(server, web, n.connections)
 	go func() {
 		broken <- toolkit.Serve(web, server, &toolkit.FlagConfig{WebConfigFile: &n.webConfig}, n.log)
 	}()

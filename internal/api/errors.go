@@ -23,16 +23,22 @@ var statuses = map[failure.Kind]struct {
 	failure.Canceled:    {499, "canceled"}, // nginx's code, which Prometheus uses too
 }
 
-func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
+func (s *server) fail(w http.ResponseWriter, r *http.Request, query string, err error) {
 	clear(w.Header()) // It may describe a body that will not be sent.
 	kind := failure.KindOf(err)
 	switch kind {
 	case failure.Busy:
 		w.Header().Set("Retry-After", "1")
 	case failure.Internal:
-		s.Logger.Error("a request failed", "path", r.URL.Path, "query", abridge(r.Form.Get("query")), "err", err)
+		s.Logger.Error("a request failed", "path", r.URL.Path, "query", query, "err", err)
 	}
-	writeError(w, statuses[kind].code, statuses[kind].errorType, err.Error())
+	// A message may quote a whole parameter, and is held until the client has read it.
+	const copies = 8 // in the error, and escaped for JSON
+	message := err.Error()
+	if len(message) > shortText && s.Pool.Hold(r.Context(), copies*int64(len(message))) != nil {
+		message = abridge(message)
+	}
+	writeError(w, statuses[kind].code, statuses[kind].errorType, message)
 }
 
 func writeError(w http.ResponseWriter, code int, errorType, message string) {

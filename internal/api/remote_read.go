@@ -72,6 +72,9 @@ func decodeRead(body io.Reader) (*prompb.ReadRequest, error) {
 }
 
 func (c *call) checkPatterns(request *prompb.ReadRequest) error {
+	if err := c.account.Reserve(plan.BytesPerChar * int64(request.Size())); err != nil {
+		return err
+	}
 	var patterns []string
 	for _, q := range request.Queries {
 		for _, m := range q.Matchers {
@@ -81,7 +84,7 @@ func (c *call) checkPatterns(request *prompb.ReadRequest) error {
 	if err := plan.CheckPatterns(patterns); err != nil {
 		return failure.New(failure.BadData, "%w", err)
 	}
-	return c.account.Reserve(plan.BytesPerChar * int64(request.Size()))
+	return nil
 }
 
 var matchTypes = map[prompb.LabelMatcher_Type]labels.MatchType{

@@ -43,8 +43,11 @@ func (s *server) serve(e endpoint) http.HandlerFunc {
 		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
 		c := &call{Request: r, header: w.Header(), account: s.Pool.Open(), body: s.spooler.open()}
 		defer c.body.close()
-		if err := c.run(e); err != nil {
-			s.fail(w, r, err)
+		err := c.run(e)
+		text := abridge(r.Form.Get("query"))
+		r.Form, r.PostForm, r.MultipartForm = nil, nil, nil // They are no longer reserved, and the client may be slow.
+		if err != nil {
+			s.fail(w, r, text, err)
 			return
 		}
 		c.body.send(w)
@@ -120,13 +123,14 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	return err
 }
 
+const shortText = 4096 // bytes
+
 // abridge keeps a hostile query from filling a log or a list.
 func abridge(text string) string {
-	const most = 4096
-	if len(text) <= most {
+	if len(text) <= shortText {
 		return text
 	}
-	return strings.ToValidUTF8(text[:most], "") + "…"
+	return strings.ToValidUTF8(text[:shortText], "") + "…"
 }
 
 func (c *call) setSealed(through int64) {

@@ -33,6 +33,13 @@ func (l *lane) send(parts []*part, size int) (receipt shard.Receipt, err error) 
 			return receipt, err
 		}
 	}
+	if size > reserveStep { // the batch is a copy of the parts, and the link makes another
+		account := l.router.pool.Open()
+		defer account.Close()
+		if err := account.Reserve(2 * int64(size)); err != nil {
+			return receipt, err
+		}
+	}
 	batch := store.NewBatch(l.shard, shard.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again > 0}, size)
 	for _, p := range parts {
 		batch = p.appendTo(batch)

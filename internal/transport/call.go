@@ -19,7 +19,7 @@ type Call struct {
 	linger time.Duration
 }
 
-// Call sends a request and waits for its reply.
+// Call sends a request and waits for its reply. The request must not change afterwards.
 func (p *Peer) Call(ctx context.Context, method string, request []byte) (reply []byte, err error) {
 	ended := make(chan struct{})
 	c := p.expect(request, func(r []byte, e error) {

@@ -5,6 +5,9 @@
 // sent at most once, and ends with its whole reply or with an error. Nodes of
 // different clusters, or of different protocol versions, refuse each other.
 //
+// A large body follows its frame in parts, so the receiver knows its size and
+// reserves the memory first. If there is none, only that call fails.
+//
 // With credentials, a peer's name and role are those in its certificate. A node
 // serves only peers of its own role, but for the methods that it shares.
 package transport
@@ -15,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/wire"
 )
@@ -25,6 +29,13 @@ const (
 
 	// MaxBody is the largest request or reply, in bytes.
 	MaxBody = 256 << 20
+
+	// largeBody is more than any batch of writes, which so never waits for queries' memory.
+	largeBody = 2 << 20
+	// partBytes is one gRPC message of a large body,
+	partBytes = 256 << 10
+	// and maxMessage is more than any batch of frames.
+	maxMessage = 2 * outboxBytes
 
 	// window is gRPC's flow-control window. A fixed one saves the pings with
 	// which gRPC would measure the link after every message.
@@ -55,10 +66,16 @@ type frame struct {
 	method string
 	body   []byte
 
-	linger time.Duration // how long it may wait for company; not sent
+	// These are the sender's own.
+	linger time.Duration // how long it may wait for company
+	sent   chan struct{} // if not nil, it is closed when the frame has left
+
+	// These are the receiver's, for a large body.
+	account *budget.Account // holds it, until whoever handles the frame closes this
+	refused error           // why it was dropped
 }
 
-// encodeHead writes all but the bytes of the body, which follow it.
+// encodeHead writes all but the bytes of the body, which follow it: a large one in messages of its own.
 func (f frame) encodeHead(e *wire.Encoder) {
 	e.Byte(byte(f.kind))
 	e.Uvarint(f.id)
@@ -79,8 +96,8 @@ func errorFrame(id uint64, err error) frame {
 
 // result is what a reply or error frame means to the caller.
 func (f frame) result() ([]byte, error) {
-	if f.kind == kindReply {
-		return f.body, nil
+	if f.kind == kindReply || f.refused != nil {
+		return f.body, f.refused
 	}
 	d := wire.NewDecoder(f.body)
 	return nil, failure.New(failure.Kind(d.Byte()), "%s", d.B)
@@ -94,7 +111,7 @@ type stream interface {
 
 // receive hands each batch that arrives to handle, until the stream fails.
 // Bodies are never reused, so handle may keep them.
-func receive(s stream, handle func([]frame)) error {
+func receive(s stream, pool *budget.Pool, handle func([]frame)) error {
 	var frames []frame
 	for {
 		var batch []byte
@@ -102,15 +119,53 @@ func receive(s stream, handle func([]frame)) error {
 			return err
 		}
 		for d := wire.NewDecoder(batch); len(d.B) > 0; {
-			frames = append(frames, frame{kind: frameKind(d.Byte()), id: d.Uvarint(), method: d.String(), body: d.Bytes()})
-			if d.Err() != nil {
-				return d.Err()
+			f, size := frame{kind: frameKind(d.Byte()), id: d.Uvarint(), method: d.String()}, d.Uvarint()
+			switch {
+			case d.Err() != nil || size > MaxBody || size <= largeBody && size > uint64(len(d.B)) || size > largeBody && len(d.B) > 0:
+				return wire.ErrMalformed
+			case size <= largeBody:
+				f.body = d.Take(int(size))
+			default:
+				handle(frames) // those before it need not wait
+				clear(frames)
+				frames = frames[:0]
+				if err := f.receiveLarge(s, int(size), pool, func() { handle(nil) }); err != nil {
+					return err
+				}
 			}
+			frames = append(frames, f)
 		}
 		handle(frames)
 		clear(frames)
 		frames = frames[:0]
 	}
+}
+
+// receiveLarge reads a body's parts, and calls heard after each. Only the body of a
+// call or a reply is reserved: a one-way message is Raft's, which has its own window.
+func (f *frame) receiveLarge(s stream, size int, pool *budget.Pool, heard func()) error {
+	if f.kind == kindCall || f.kind == kindReply {
+		f.account = pool.Open()
+	}
+	if f.refused = f.account.Reserve(int64(size)); f.refused == nil {
+		f.body = make([]byte, 0, size)
+	}
+	for size > 0 {
+		var part []byte
+		err := s.RecvMsg(&part)
+		if err == nil && len(part) > size {
+			err = wire.ErrMalformed
+		}
+		if err != nil {
+			f.account.Close()
+			return err
+		}
+		if size -= len(part); f.refused == nil {
+			f.body = append(f.body, part...)
+		}
+		heard()
+	}
+	return nil
 }
 
 // rawCodec passes batches through gRPC as they are.

@@ -45,6 +45,8 @@ func (g *guest) handle(batch []frame) {
 			g.end(f.id)
 		case kindCall:
 			g.begin(f, unanswered)
+		default:
+			f.account.Close()
 		}
 	}
 }
@@ -61,6 +63,7 @@ func (g *guest) begin(call frame, unanswered *atomic.Int32) {
 	g.mu.Unlock()
 	answer := func() {
 		defer g.end(call.id)
+		defer call.account.Close()
 		reply := frame{kind: kindReply, id: call.id}
 		var err error
 		if reply.body, err = g.run(ctx, call, crowded); err != nil {
@@ -69,8 +72,15 @@ func (g *guest) begin(call frame, unanswered *atomic.Int32) {
 		if unanswered.Add(-1) > 0 {
 			reply.linger = replyLinger
 		}
-		if ctx.Err() == nil {
-			g.outbox.put(ctx, nil, reply)
+		if len(reply.body) > largeBody {
+			reply.sent = make(chan struct{})
+		}
+		// A handler may hold the reply's memory until ctx ends, so that waits for a slow link.
+		if ctx.Err() == nil && g.outbox.put(ctx, nil, reply) && reply.sent != nil {
+			select {
+			case <-reply.sent:
+			case <-ctx.Done():
+			}
 		}
 	}
 	if crowded {
@@ -92,6 +102,8 @@ func (g *guest) run(ctx context.Context, call frame, crowded bool) (reply []byte
 	switch {
 	case crowded:
 		return nil, failure.New(failure.Busy, "%s already runs %d calls for %s", g.server.id.Node, maxCalls, g.name)
+	case call.refused != nil:
+		return nil, call.refused
 	case h == nil:
 		return nil, failure.New(failure.Unavailable, "%s has no method %q", g.server.id.Node, call.method)
 	case !g.mayUse(call.method):

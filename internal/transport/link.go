@@ -74,15 +74,16 @@ func (l *link) run() error {
 	}
 	defer conn.Close()
 	stream, err := conn.NewStream(id.introduce(l.ctx, l.peer.name), &streamDesc, "/"+serviceName+"/"+streamDesc.StreamName,
-		grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(MaxBody+2*outboxBytes))
+		grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(maxMessage))
 	if err != nil {
 		return err
 	}
 	// A failed send fails the stream, and receive has the better reason.
 	go func() { _ = l.outbox.drain(l.ctx, stream) }()
-	return receive(stream, func(batch []frame) {
+	return receive(stream, l.peer.peers.Memory, func(batch []frame) {
 		l.peer.heard(l)
 		for _, f := range batch {
+			f.account.Close()                       // the caller reserves what it keeps
 			if done := l.claim(f.id); done != nil { // a pong's id is no call's
 				done(f.result())
 			}

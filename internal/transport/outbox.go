@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,8 +27,10 @@ type outbox struct {
 	ready chan struct{} // holds a token when batch should leave
 
 	mu     sync.Mutex
-	batch  mem.BufferSlice // the frames so far,
-	tail   wire.Encoder    // but for the last few bytes
+	whole  []mem.BufferSlice // messages that are complete: up to a large body's last part
+	sent   []chan struct{}   // of the frames in those
+	batch  mem.BufferSlice   // the frames since,
+	tail   wire.Encoder      // but for the last few bytes
 	size   int
 	usual  int           // about the bytes of a tail
 	leaves time.Time     // when ready gets its token; zero while batch is empty
@@ -62,12 +65,21 @@ func (o *outbox) offer(f frame) (room <-chan struct{}) {
 		o.tail.B = make([]byte, 0, o.usual)
 	}
 	o.size -= len(o.tail.B)
-	if f.encodeHead(&o.tail); f.kind != kindReply || len(f.body) < copyBytes {
-		o.tail.B = append(o.tail.B, f.body...)
-		o.size += len(o.tail.B)
-	} else {
-		o.size += len(o.tail.B) + len(f.body)
+	f.encodeHead(&o.tail)
+	o.size += len(o.tail.B) + len(f.body)
+	switch {
+	case len(f.body) > largeBody:
+		o.endBatch()
+		for part := range slices.Chunk(f.body, partBytes) {
+			o.whole = append(o.whole, mem.BufferSlice{mem.SliceBuffer(part)})
+		}
+	case f.kind == kindReply && len(f.body) >= copyBytes:
 		o.batch, o.tail.B = append(o.batch, mem.SliceBuffer(o.tail.B), mem.SliceBuffer(f.body)), nil
+	default:
+		o.tail.B = append(o.tail.B, f.body...)
+	}
+	if f.sent != nil {
+		o.sent = append(o.sent, f.sent)
 	}
 	if o.room == nil && o.size >= outboxBytes {
 		o.room = make(chan struct{})
@@ -103,20 +115,28 @@ func (o *outbox) put(ctx context.Context, gone <-chan struct{}, f frame) bool {
 	}
 }
 
-func (o *outbox) take() mem.BufferSlice {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	batch := o.batch
+func (o *outbox) endBatch() {
 	o.usual = min((o.usual+2*len(o.tail.B))/2, copyBytes)
 	if len(o.tail.B) > 0 {
-		batch = append(batch, mem.SliceBuffer(o.tail.B))
+		o.batch = append(o.batch, mem.SliceBuffer(o.tail.B))
 	}
-	o.batch, o.tail.B, o.size, o.leaves = nil, nil, 0, time.Time{}
+	if len(o.batch) > 0 {
+		o.whole = append(o.whole, o.batch)
+	}
+	o.batch, o.tail.B = nil, nil
+}
+
+func (o *outbox) take() (messages []mem.BufferSlice, sent []chan struct{}) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.endBatch()
+	messages, sent = o.whole, o.sent
+	o.whole, o.sent, o.size, o.leaves = nil, nil, 0, time.Time{}
 	if o.room != nil {
 		close(o.room)
 		o.room = nil
 	}
-	return batch
+	return messages, sent
 }
 
 // drain sends batches until ctx ends or the stream fails.
@@ -127,10 +147,14 @@ func (o *outbox) drain(ctx context.Context, s stream) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if batch := o.take(); len(batch) > 0 {
-			if err := s.SendMsg(batch); err != nil {
+		messages, sent := o.take()
+		for _, message := range messages {
+			if err := s.SendMsg(message); err != nil {
 				return err
 			}
+		}
+		for _, c := range sent {
+			close(c)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/topology"
 )
 
@@ -28,6 +29,8 @@ const (
 type Peers struct {
 	// Dial uses TCP, unless it is replaced before the first call.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Memory holds large replies while they arrive. It is set before the first call; nil is no limit.
+	Memory *budget.Pool
 
 	started  time.Time
 	id       Identity
@@ -93,7 +96,8 @@ func (p *Peer) uptime() int64 { return int64(time.Hour + time.Since(p.peers.star
 func (p *Peer) Name() string { return p.name }
 
 // Send queues a one-way message, and never waits. It reports false if it
-// dropped the message at once; true is no promise that it arrives.
+// dropped the message at once; true is no promise that it arrives. The message
+// must not change afterwards.
 func (p *Peer) Send(method string, message []byte) bool {
 	l := p.connect()
 	l.unconfirmed.Store(true)

@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/fanoutdb/fanout/internal/budget"
 )
 
 const (
@@ -33,6 +35,9 @@ type Receiver func(from string, message []byte)
 
 // A Server answers the peers that dial it. Methods are registered before Serve.
 type Server struct {
+	// Memory holds large requests while they run. It is set before Serve; nil is no limit.
+	Memory *budget.Pool
+
 	id        Identity
 	grpc      *grpc.Server
 	handlers  map[string]NamedHandler
@@ -51,7 +56,7 @@ func NewServer(id Identity) *Server {
 	s.grpc = grpc.NewServer(
 		grpc.Creds(id.serverCredentials()),
 		grpc.ForceServerCodecV2(rawCodec{}),
-		grpc.MaxRecvMsgSize(MaxBody+2*outboxBytes),
+		grpc.MaxRecvMsgSize(maxMessage),
 		grpc.StaticStreamWindowSize(window),
 		grpc.StaticConnWindowSize(window),
 		grpc.WaitForHandlers(true),
@@ -98,7 +103,7 @@ func (s *Server) serveLink(stream grpc.ServerStream) error {
 	defer cancel()
 	// A failed send fails the stream, so receive reports it.
 	go func() { _ = g.outbox.drain(ctx, stream) }()
-	return receive(stream, g.handle)
+	return receive(stream, s.Memory, g.handle)
 }
 
 type job struct {

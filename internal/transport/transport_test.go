@@ -3,15 +3,18 @@ package transport
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"net"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/fanoutdb/fanout/internal/bubble"
+	"github.com/fanoutdb/fanout/internal/budget"
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/internal/transport/transporttest"
@@ -166,5 +169,41 @@ func TestAHandlerThatPanicsFailsOnlyItsCall(t *testing.T) {
 		require.Equal(t, failure.Internal, failure.KindOf(err))
 		_, err = peer.Call(t.Context(), "m", []byte{1})
 		require.NoError(t, err)
+	})
+}
+
+func TestALargeBodyIsReservedBeforeItIsRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := new(transporttest.Network)
+		s := NewServer(Identity{Cluster: "c", Node: "callee"})
+		s.Memory = budget.NewPool("callee", 8*largeBody)
+		s.Handle("m", func(_ context.Context, request []byte) ([]byte, error) {
+			if len(request) > largeBody && s.Memory.Used() < int64(len(request)) {
+				t.Error("the request is not reserved")
+			}
+			return request, nil
+		})
+		go s.Serve(n.Listen("callee"))
+		defer s.Close()
+		peer := peerAt(t, "c", n)
+		peer.peers.Memory = budget.NewPool("caller", 4*largeBody)
+
+		var calls errgroup.Group
+		for size, refusedBy := range map[int]string{1: "", largeBody: "", largeBody + 1: "", 4 * largeBody: "caller", 8 * largeBody: "callee"} {
+			calls.Go(func() error {
+				request := make([]byte, size)
+				rand.Read(request)
+				reply, err := peer.Call(t.Context(), "m", request)
+				if refusedBy != "" {
+					assert.ErrorContains(t, err, refusedBy+" allows")
+					return nil
+				}
+				assert.True(t, bytes.Equal(request, reply), size)
+				return err
+			})
+		}
+		require.NoError(t, calls.Wait())
+		time.Sleep(time.Second)
+		require.Zero(t, s.Memory.Used()+peer.peers.Memory.Used())
 	})
 }

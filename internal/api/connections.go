@@ -1,0 +1,163 @@
+package api
+
+import (
+	"bytes"
+	linked "container/list"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/budget"
+)
+
+const (
+	// connectionBytes covers a connection's buffers and stacks, and ordinaryHeader more.
+	connectionBytes = 40 << 10
+	ordinaryHeader  = 16 << 10
+	// A header is held as it is read, as a string and unescaped, and each of its lines is an entry in a map.
+	headerCopies, lineBytes = 4, 128
+	// When memory is short, a connection that has gone so long without a whole request is closed.
+	evictAfter = time.Second
+)
+
+// LimitConnections returns a listener for server whose connections, and the
+// headers that they send, are reserved from memory. A handler cannot do that:
+// it runs only after they have been read. While memory is short, new connections
+// and long headers wait, and the connections that have been idle longest are closed.
+func LimitConnections(server *http.Server, l net.Listener, memory *budget.Share) net.Listener {
+	limited := &listener{Listener: l, memory: memory}
+	server.ConnState = func(c net.Conn, state http.ConnState) {
+		if secured, ok := c.(*tls.Conn); ok {
+			c = secured.NetConn()
+		}
+		c.(*connection).enter(state)
+	}
+	return limited
+}
+
+type listener struct {
+	net.Listener
+	memory *budget.Share
+
+	mu     sync.Mutex
+	idle   linked.List // of the connections that have no request running, oldest first
+	closed bool
+}
+
+type connection struct {
+	net.Conn
+	listener *listener
+
+	// The listener's mu guards these.
+	place     *linked.Element // in idle, or nil
+	idleSince time.Time
+	header    int64 // the memory for what has been read since then
+	reserved  int64 // of that
+	closed    bool
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if !l.reserve(connectionBytes, &l.closed) {
+		conn.Close()
+		return nil, net.ErrClosed
+	}
+	return &connection{Conn: conn, listener: l}, nil
+}
+
+func (l *listener) Close() error {
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
+	return l.Listener.Close()
+}
+
+// reserve waits for n bytes, unless *closed is set first.
+func (l *listener) reserve(n int64, closed *bool) bool {
+	for !l.memory.Reserve(n) {
+		l.mu.Lock()
+		var oldest *connection
+		if e := l.idle.Front(); e != nil && time.Since(e.Value.(*connection).idleSince) > evictAfter {
+			oldest = e.Value.(*connection)
+			oldest.leaveIdle()
+		}
+		over := *closed
+		l.mu.Unlock()
+		if oldest != nil {
+			oldest.Close()
+		}
+		if over {
+			return false
+		}
+		if oldest == nil {
+			time.Sleep(evictAfter / 20)
+		}
+	}
+	return true
+}
+
+// enter follows the server, which calls a connection active once it has read a request's header.
+func (c *connection) enter(state http.ConnState) {
+	l := c.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.leaveIdle()
+	if (state == http.StateNew || state == http.StateIdle) && !c.closed {
+		l.memory.Release(c.reserved)
+		c.place, c.idleSince, c.header, c.reserved = l.idle.PushBack(c), time.Now(), 0, 0
+	}
+}
+
+func (c *connection) leaveIdle() {
+	if c.place != nil {
+		c.listener.idle.Remove(c.place)
+		c.place = nil
+	}
+}
+
+func (c *connection) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	l, need := c.listener, int64(0)
+	l.mu.Lock()
+	if c.place != nil {
+		c.header += int64(headerCopies*n + lineBytes*bytes.Count(b[:n], []byte{'\n'}))
+		need = c.header - ordinaryHeader - c.reserved
+	}
+	l.mu.Unlock()
+	if need <= 0 {
+		return n, err
+	}
+	if !l.reserve(need, &c.closed) {
+		return 0, net.ErrClosed
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.reserved += need; c.closed {
+		l.memory.Release(need)
+	}
+	return n, err
+}
+
+func (c *connection) Close() error {
+	l := c.listener
+	l.mu.Lock()
+	if c.leaveIdle(); !c.closed {
+		l.memory.Release(connectionBytes + c.reserved)
+	}
+	c.closed = true
+	l.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets the server end a connection without resetting a reply that is still on its way.
+func (c *connection) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
