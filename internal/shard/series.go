@@ -135,10 +135,10 @@ func (l *limiter) check(p samples.Population, o owner) Reason {
 	}
 	for scope := range ShardScope {
 		own := min(t.count(scope, o), total)
-		if scope == MetricScope && limits.Metric == 0 {
-			// A job that has run away with a metric is stopped already. Its series
-			// must not close that metric to other jobs as the shard fills up.
-			own -= min(t.largestGroup(o), own)
+		if scope == JobScope && limits.Job == 0 || scope == MetricScope && limits.Metric == 0 {
+			// A job that has run away with one metric is stopped already. As the shard
+			// fills up, those series must close neither that job nor that metric.
+			own -= min(t.largestGroup(scope, o), own)
 		}
 		if own >= limits.allow(scope, total-own) {
 			return LimitReason(p, scope)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -69,8 +70,8 @@ func TestARunawayStopsOnlyItself(t *testing.T) {
 				require.Empty(t, l.write(many("old*", "old*", 0, before, epoch)...))
 				share := (600 - before) * c.sixths / 6
 				refusals := l.write(many(c.runaway.job, c.runaway.metric, 0, 1000, epoch)...)
-				if c.scope == MetricScope { // whose largest group of jobs does not count
-					require.InEpsilon(t, share, 1000-len(refusals), 0.06)
+				if c.scope != JobMetricScope { // since its largest group does not count
+					require.InEpsilon(t, share, 1000-len(refusals), 0.08)
 					share = 1000 - len(refusals)
 				}
 				requireAdmits(t, share, 1000, samples.ActiveSeries, c.scope, refusals)
@@ -84,11 +85,12 @@ func TestARunawayStopsOnlyItself(t *testing.T) {
 	}
 }
 
-func TestRunawaysInTurnCloseNoMetricToOthers(t *testing.T) {
+func TestLaterRunawaysCloseNeitherTheMetricNorTheJobOfTheFirst(t *testing.T) {
 	l := limitedTo(t, 1000)
 	for i, runaway := range [][2]string{{"a", "m"}, {"b", "m*"}, {"c", "n"}, {"d", "m"}} {
 		require.NotEmpty(t, l.write(many(runaway[0], runaway[1], 0, 1000, epoch)...))
 		require.Empty(t, l.write(many("good", "m", i, 1, epoch)...), runaway)
+		require.Empty(t, l.write(many("a", "up", i, 1, epoch)...), runaway)
 	}
 }
 
@@ -207,7 +209,7 @@ func (n *naiveShard) admits(series [3]string) bool {
 	active := func(s [3]string) bool { p, ok := n.lastWritten[s]; return ok && p >= n.period-1 }
 	fits := func(limit int, counts func([3]string) bool) bool {
 		var both, job, metric int
-		var groups [jobGroups]int
+		var ofJob, ofMetric [groups]int
 		free := limit
 		for s := range n.lastWritten {
 			if !counts(s) {
@@ -215,16 +217,17 @@ func (n *naiveShard) admits(series [3]string) bool {
 			}
 			if free--; s[0] == series[0] {
 				job++
+				ofJob[xxhash.Sum64String(s[1])%groups]++
 			}
 			if s[1] == series[1] {
 				metric++
-				groups[newOwner(s[0], s[1]).group()]++
+				ofMetric[xxhash.Sum64String(s[0])%groups]++
 			}
 			if s[0] == series[0] && s[1] == series[1] {
 				both++
 			}
 		}
-		return counts(series) || both < free && job < 2*free && metric-slices.Max(groups[:]) < 2*free
+		return counts(series) || both < free && job-slices.Max(ofJob[:]) < 2*free && metric-slices.Max(ofMetric[:]) < 2*free
 	}
 	stored := func(s [3]string) bool { _, ok := n.lastWritten[s]; return ok }
 	ok := fits(n.limit, active) && fits(StoredPerActive*n.limit, stored)

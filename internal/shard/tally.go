@@ -31,34 +31,35 @@ func ownerOfID(view *samples.View, id samples.ID) owner {
 	return newOwner(view.Value(id, model.JobLabel), view.Value(id, model.MetricNameLabel))
 }
 
-// A tally counts series by job, by metric and by both, in 768 KiB however many
+// A tally counts series by job, by metric and by both, in 960 KiB however many
 // names there are. Its counts do not depend on the order in which series are added.
 type tally struct {
 	sketches [ShardScope]sketch
-	byGroup  sketch            // by metric and group of jobs
+	grouped  [2]sketch         // see byGroup
 	largest  [ShardScope]Usage // for people; no decision reads it
 }
 
 func (t *tally) count(scope Scope, o owner) int64 { return t.sketches[scope].count(o.hashes[scope]) }
 
-// jobGroups is how many groups the jobs are hashed into. A metric's largest group
-// stands in for its largest job, which a sketch cannot find.
-const jobGroups = 16
+// groups is how many groups a job's metrics, or a metric's jobs, are hashed into.
+// The largest group stands in for the largest of them, which a sketch cannot find.
+const groups = 16
 
-func (o owner) group() uint64 { return o.hashes[JobScope] % jobGroups }
-
-func (o owner) inGroup(group uint64) uint64 { return combine(group+1, o.hashes[MetricScope]) }
-
-// largestGroup returns the most series that o's metric has in one group of jobs.
-func (t *tally) largestGroup(o owner) (most int64) {
-	for group := range uint64(jobGroups) {
-		most = max(most, t.byGroup.count(o.inGroup(group)))
+// largestGroup returns the most series that o's job has in one group of metrics,
+// or that o's metric has in one group of jobs.
+func (t *tally) largestGroup(scope Scope, o owner) (most int64) {
+	for group := range uint64(groups) {
+		most = max(most, t.byGroup(scope).count(combine(group, o.hashes[scope])))
 	}
 	return most
 }
 
+func (t *tally) byGroup(scope Scope) *sketch { return &t.grouped[scope-JobScope] }
+
 func (t *tally) add(o owner) {
-	t.byGroup.add(o.inGroup(o.group()))
+	job, metric := o.hashes[JobScope], o.hashes[MetricScope]
+	t.byGroup(JobScope).add(combine(metric%groups, job))
+	t.byGroup(MetricScope).add(combine(job%groups, metric))
 	for scope := range ShardScope {
 		n, largest := t.sketches[scope].add(o.hashes[scope]), &t.largest[scope]
 		if n <= largest.Series {

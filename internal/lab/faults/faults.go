@@ -61,6 +61,7 @@ var Plain = []Fault{
 	{Name: "three-down", Help: "all replicas of a shard are killed or paused", deal: (*trial).threeDown},
 	{Name: "reshape", Help: "six stores grow to nine, and one is retired", once: true, deal: (*trial).reshape},
 	{Name: "wrong-flag", Help: "stores come back with a shorter retention, on full disks and on empty ones", once: true, deal: (*trial).wrongFlag},
+	{Name: "runaway", Help: "three senders in turn flood the cluster with series, while nodes are killed, emptied and paused", once: true, deal: (*trial).runaway},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }

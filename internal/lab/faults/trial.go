@@ -54,7 +54,8 @@ type trial struct {
 	random  *rand.Rand
 	witness *witness.Witness
 	wounds  []witness.Wound
-	latent  bool // a store may have damage that it has not found yet
+	audits  []func() error // a fault's own checks, which each zone must pass alone
+	latent  bool           // a store may have damage that it has not found yet
 }
 
 // Run starts a cluster, and deals the fault to it under load: once for long, and
@@ -140,6 +141,9 @@ func (t *trial) audit() error {
 		err := t.wound(witness.Wound{Name: fmt.Sprint("audit ", t.zone(zone)), Stalls: true, Dark: t.latent}, 0, func() (func() error, error) {
 			lift, err := t.pause(others)()
 			failure = t.witness.Audit()
+			for _, check := range t.audits {
+				failure = errors.Join(failure, check())
+			}
 			return lift, err
 		})
 		if err == nil && failure != nil && t.latent && retries > 0 {
