@@ -65,6 +65,12 @@ groups:
             {{ if match "job" $labels.scope }}job "{{ $labels.series_job }}"{{ end }}
             are at {{ $value | humanizePercentage }} of their limit, at which new ones are refused.
 
+      - alert: FanoutCatchUpStalled
+        expr: max by (job, instance) (fanout_replica_catch_up_stalled) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} catches up more slowly than writes arrive, and so never will. See fanout status."}
+
       - alert: FanoutDiskTrouble
         expr: |
           sum by (job, instance) (increase(fanout_samples_corruptions_total[1h])) > 0

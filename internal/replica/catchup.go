@@ -123,7 +123,7 @@ func (g *Group) fetchEntries(from string) {
 		switch {
 		case err != nil:
 			g.logger.Warn("could not fetch entries from a peer; will try again", "from", from, "err", err)
-			g.source, g.fetchAt = "", g.core.ticks+beatTicks
+			g.source, g.fetchAt, g.fetchErr = "", g.core.ticks+beatTicks, err
 		case len(b.entries) == 0 && !reached, len(b.entries) > 0 && term != 0 && term != b.priorTerm:
 			// The terms differ only if an operator's recovery has replaced entries that this machine applied.
 			g.lacking = append(g.lacking, from)
@@ -131,7 +131,7 @@ func (g *Group) fetchEntries(from string) {
 			if !g.caughtUp() {
 				g.answerAfter = later(g.answerAfter, b.tip.position) // the group may have gone on for hours since it joined
 			}
-			g.source, g.lacking = from, nil
+			g.source, g.lacking, g.fetchErr = from, nil, nil
 			g.fetched, g.fetchedUpTo = b.entries, max(g.fetchedUpTo, after+uint64(len(b.entries)))
 			if reached {
 				g.resumeAt = b.tip
@@ -149,9 +149,12 @@ func (g *Group) fetchSnapshot(sources []string) {
 	}
 	g.fetching, g.resumeAt = true, base{}
 	finish := func(from string, err error) {
-		g.fetching, g.lacking = false, nil
+		repeated := g.fetchErr != nil && err != nil && g.fetchErr.Error() == err.Error()
+		g.fetching, g.lacking, g.fetchErr = false, nil, err
 		if err != nil {
-			g.logger.Warn("could not copy a snapshot from a peer; will resume", "from", from, "err", err)
+			if !repeated {
+				g.logger.Warn("could not copy a snapshot from a peer; will resume", "from", from, "err", err)
+			}
 			g.source, g.fetchAt = "", g.core.ticks+beatTicks
 		} else {
 			g.logger.Info("copied a snapshot from a peer", "from", from, "index", g.applied)

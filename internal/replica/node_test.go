@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -89,6 +90,7 @@ func (m *fileMachine) Close() error              { return nil }
 type cluster struct {
 	testing.TB
 	network  *transporttest.Network // nil for real sockets
+	link     *slowLink              // may be nil
 	logBytes int64
 	dir      string
 	topology *topology.Topology
@@ -98,12 +100,14 @@ type cluster struct {
 }
 
 // withCluster runs test in a bubble.
-func withCluster(t *testing.T, test func(*testing.T, *cluster)) {
-	bubble.Test(t, func(t *testing.T) { test(t, startCluster(t, new(transporttest.Network), 16<<10)) })
+func withCluster(t *testing.T, test func(*testing.T, *cluster)) { withSlowLink(t, nil, test) }
+
+func withSlowLink(t *testing.T, link *slowLink, test func(*testing.T, *cluster)) {
+	bubble.Test(t, func(t *testing.T) { test(t, startCluster(t, new(transporttest.Network), link, 16<<10)) })
 }
 
-func startCluster(t testing.TB, network *transporttest.Network, logBytes int64) *cluster {
-	c := &cluster{TB: t, network: network, logBytes: logBytes, dir: t.TempDir(), nodes: map[string]*Node{}, stop: map[string]func(){}, want: []string{seedData}}
+func startCluster(t testing.TB, network *transporttest.Network, link *slowLink, logBytes int64) *cluster {
+	c := &cluster{TB: t, network: network, link: link, logBytes: logBytes, dir: t.TempDir(), nodes: map[string]*Node{}, stop: map[string]func(){}, want: []string{seedData}}
 	c.topology = &topology.Topology{Shards: [][]string{{"a", "b", "c"}}}
 	for _, name := range c.topology.Shards[0] {
 		require.NoError(t, Found(c.folder(name), name, c.topology.Shards))
@@ -140,7 +144,10 @@ func (c *cluster) start(name string) {
 	id := transport.Identity{Cluster: c.dir, Node: name}
 	server, peers := transport.NewServer(id), transport.NewPeers(id, c.topology)
 	if c.network != nil {
-		peers.Dial = c.network.Dial
+		peers.Dial = func(ctx context.Context, to string) (net.Conn, error) {
+			conn, err := c.network.Dial(ctx, to)
+			return c.link.wrap(conn, name, to), err
+		}
 	}
 	n, err := Start(Config{
 		Name: name, Dir: c.folder(name), Topology: c.topology, Peers: peers, Server: server, Now: time.Now, LogBytes: c.logBytes,
@@ -309,7 +316,7 @@ func FuzzEnvelope(f *testing.F) {
 func BenchmarkPropose(b *testing.B) {
 	for _, writers := range []int{1, 64} {
 		b.Run(fmt.Sprint(writers, " writers"), func(b *testing.B) {
-			c := startCluster(b, nil, defaultLogBytes)
+			c := startCluster(b, nil, nil, defaultLogBytes)
 			g, data := c.nodes["a"].Group(0), make([]byte, 1000)
 			c.eventually("a leads", func() bool { return g.Status().Leader })
 			b.ResetTimer()

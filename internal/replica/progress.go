@@ -34,6 +34,7 @@ type Progress struct {
 
 	Left    time.Duration // until the replica has caught up with writes as well; 0 if unknown
 	Stalled bool          // at the present speed it never will
+	Error   string        // why the last attempt failed, if nothing has arrived since
 }
 
 func (p Progress) String() string {
@@ -47,6 +48,12 @@ func (p Progress) String() string {
 		text = fmt.Sprintf("replaying missed writes, %s behind", p.Behind)
 	}
 	switch {
+	case p.Error != "" && text == "":
+		text = p.Error
+	case p.Error != "" && p.Stalled:
+		text += ": NOT CONVERGING: " + p.Error
+	case p.Error != "":
+		text += ": " + p.Error
 	case p.Stalled:
 		text += ": NOT CONVERGING, since writes arrive faster: check the link, the disk and --catch-up-rate"
 	case p.Left > 0:
@@ -67,6 +74,7 @@ type copyState struct {
 type gauge struct {
 	progress Progress
 	readings []reading // of the present stage
+	fetchErr error     // of the last attempt, until more arrives
 	writes   writeRate
 }
 
@@ -92,7 +100,7 @@ func (w *writeRate) endSecond() {
 // measure brings g.progress up to date, once a second.
 func (g *Group) measure() {
 	if !g.catchingUp() {
-		g.progress, g.readings = Progress{}, nil
+		g.progress, g.readings, g.fetchErr = Progress{}, nil, nil
 	}
 	if g.core.ticks%measureTicks != 0 {
 		return
@@ -107,6 +115,12 @@ func (g *Group) measure() {
 		p = g.measureCopy(c)
 	case g.canReplay() && g.safeTime > 0:
 		p = g.measureReplay()
+	}
+	if n := len(g.readings); n > 1 && g.readings[n-1].done > g.readings[n-2].done && g.fetching {
+		g.fetchErr = nil
+	}
+	if g.fetchErr != nil {
+		p.Error = g.fetchErr.Error()
 	}
 	if p.Stalled && !g.progress.Stalled {
 		g.logger.Warn("the replica is not catching up", "progress", p.String())

@@ -47,6 +47,9 @@ type world struct {
 	// diskBytes is the size of each store's disk. An archive takes up to a tenth of it.
 	diskBytes int64
 	snapshots int // that stores have asked for
+	// slowCopy is, by shard, how much longer a snapshot takes to arrive. slowCopies counts those.
+	slowCopy   map[int]time.Duration
+	slowCopies int
 }
 
 var traceSeed = maphash.MakeSeed()
@@ -392,7 +395,14 @@ func (p *process) fetchSnapshot(shard int, sources []string, atLeast uint64, don
 	p.call(shard, from, time.Second, func(q *process, g *Group, reply func(func())) {
 		g.export(dir, atLeast, func(at base, err error) {
 			p.transit[dir] = q.transit[dir]
-			reply(func() { done(from, dir, at, err) })
+			reply(func() {
+				if delay := w.slowCopy[shard]; delay > 0 && err == nil {
+					w.slowCopies++
+					w.after(delay, func() { p.do(func() { done(from, dir, at, nil) }) })
+				} else {
+					done(from, dir, at, err)
+				}
+			})
 		})
 	}, func() { done(from, "", base{}, context.DeadlineExceeded) })
 }
