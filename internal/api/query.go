@@ -141,7 +141,7 @@ func (s *server) explain(c *call) error {
 	e := Explanation{Query: r.Text, Steps: p.Grid.Len, Shards: len(s.Topology().Shards), Plan: root, Text: root.String()}
 	ctx, cancel := context.WithTimeout(c.Context(), costPatience)
 	defer cancel()
-	if cost, err := s.Query.SizeUp(ctx, p, c.account); err == nil {
+	if cost, err := s.Query.Estimate(ctx, p, c.account); err == nil {
 		e.Cost = &cost
 	}
 	return c.replyWith(e)

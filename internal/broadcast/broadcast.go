@@ -1,4 +1,4 @@
-// Package broadcast holds the small side of a join, in the form in which it is
+// Package broadcast holds the build side (the small one) of a join, in the form in which it is
 // gathered from the shards and sent back to all of them.
 //
 // A row keeps only what the join reads: its signature, the labels that
@@ -49,7 +49,7 @@ func Signature(dst []byte, m *parser.VectorMatching, series labels.Labels) []byt
 // Hash is the hash by which a Side files a signature.
 func Hash(signature []byte) uint32 { return uint32(xxhash.Sum64(signature)) }
 
-// A Row is one series of a side. Its slices point into the side.
+// A Row is one series of a build side. Its slices point into the build side.
 type Row struct {
 	Signature []byte
 	Included  []byte // the values of the matching's Include; equal bytes mean equal values
@@ -156,15 +156,15 @@ func cut(b []byte) (field, rest []byte) {
 	return b[n:][:length], b[n+int(length):]
 }
 
-// A Side is immutable.
-type Side struct {
+// A BuildSide is immutable.
+type BuildSide struct {
 	ends []byte // where each bucket ends in rows: little-endian uint32s
 	rows []byte
 }
 
 // New files the rows that AppendRow wrote, which must be under 4 GiB together.
 // The same rows make the same bytes, in whatever order they come.
-func New(pieces ...[]byte) *Side {
+func New(pieces ...[]byte) *BuildSide {
 	type filed struct {
 		hash  uint32
 		bytes []byte
@@ -185,7 +185,7 @@ func New(pieces ...[]byte) *Side {
 	})
 	const rowsPerBucket = 2
 	buckets := len(rows)/rowsPerBucket + 1
-	s := &Side{ends: make([]byte, 0, 4*buckets), rows: make([]byte, 0, size)}
+	s := &BuildSide{ends: make([]byte, 0, 4*buckets), rows: make([]byte, 0, size)}
 	for bucket := range buckets {
 		for ; len(rows) > 0 && bucketOf(rows[0].hash, buckets) == bucket; rows = rows[1:] {
 			s.rows = append(s.rows, rows[0].bytes...)
@@ -197,9 +197,9 @@ func New(pieces ...[]byte) *Side {
 
 func bucketOf(hash uint32, buckets int) int { return int(uint64(hash) * uint64(buckets) >> 32) }
 
-func (s *Side) buckets() int { return len(s.ends) / 4 }
+func (s *BuildSide) buckets() int { return len(s.ends) / 4 }
 
-func (s *Side) bucket(i int) []byte {
+func (s *BuildSide) bucket(i int) []byte {
 	from, to := uint32(0), binary.LittleEndian.Uint32(s.ends[4*i:])
 	if i > 0 {
 		from = binary.LittleEndian.Uint32(s.ends[4*i-4:])
@@ -211,7 +211,7 @@ func (s *Side) bucket(i int) []byte {
 }
 
 // Match yields the rows that have a signature.
-func (s *Side) Match(signature []byte) iter.Seq[Row] {
+func (s *BuildSide) Match(signature []byte) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		for row := range each(s.bucket(bucketOf(Hash(signature), s.buckets()))) {
 			if bytes.Equal(row.Signature, signature) && !yield(row) {
@@ -225,7 +225,7 @@ var fingerprintSeed = maphash.MakeSeed()
 
 // Fingerprint is the same for two sides, within one process, if they have the same
 // rows for the signatures with these hashes, which must be sorted and distinct.
-func (s *Side) Fingerprint(hashes []uint32) (sum uint64) {
+func (s *BuildSide) Fingerprint(hashes []uint32) (sum uint64) {
 	for len(hashes) > 0 {
 		bucket, n := bucketOf(hashes[0], s.buckets()), 1
 		for n < len(hashes) && bucketOf(hashes[n], s.buckets()) == bucket {
@@ -241,9 +241,9 @@ func (s *Side) Fingerprint(hashes []uint32) (sum uint64) {
 	return sum
 }
 
-// Narrow returns a side that has at least the rows whose signatures have these
+// Narrow returns a build side that has at least the rows whose signatures have these
 // hashes, and few others.
-func (s *Side) Narrow(hashes []uint32) *Side {
+func (s *BuildSide) Narrow(hashes []uint32) *BuildSide {
 	var pieces [][]byte
 	taken := make([]bool, s.buckets())
 	for _, h := range hashes {
@@ -256,7 +256,7 @@ func (s *Side) Narrow(hashes []uint32) *Side {
 
 // Conflicts reports at which of n steps two rows with one signature both have a
 // sample. It returns nil if there is no such step.
-func (s *Side) Conflicts(n int) []bool {
+func (s *BuildSide) Conflicts(n int) []bool {
 	var conflicts []bool
 	var rows []Row
 	taken := make([]bool, n)
@@ -299,16 +299,16 @@ func overlap(rows []Row, taken, conflicts []bool) []bool {
 }
 
 // Size returns the bytes that s holds, in memory and on the wire.
-func (s *Side) Size() int64 { return int64(len(s.ends) + len(s.rows)) }
+func (s *BuildSide) Size() int64 { return int64(len(s.ends) + len(s.rows)) }
 
-func (s *Side) Encode(e *wire.Encoder) {
+func (s *BuildSide) Encode(e *wire.Encoder) {
 	e.Bytes(s.ends)
 	e.Bytes(s.rows)
 }
 
-// Decode returns a side that points into d's input.
-func Decode(d *wire.Decoder) *Side {
-	s := &Side{ends: d.Bytes(), rows: d.Bytes()}
+// Decode returns a build side that points into d's input.
+func Decode(d *wire.Decoder) *BuildSide {
+	s := &BuildSide{ends: d.Bytes(), rows: d.Bytes()}
 	if s.buckets() == 0 {
 		d.Fail(wire.ErrMalformed)
 	}

@@ -26,7 +26,7 @@ func signatureOf(pod int) []byte {
 	return Signature(nil, onPod, labels.FromStrings("pod", fmt.Sprint(pod), "code", "200"))
 }
 
-func matches(s *Side, pod int) (found []string) {
+func matches(s *BuildSide, pod int) (found []string) {
 	for row := range s.Match(signatureOf(pod)) {
 		b := labels.NewBuilder(labels.EmptyLabels())
 		row.Include(onPod, b)

@@ -21,16 +21,16 @@ type Pool struct {
 	// Limits hold for each account. Set them before opening any.
 	Limits Limits
 
-	node   string
-	size   int64
-	used   atomic.Int64
-	gate   gate
-	sizing chan struct{} // holds a token for each stage that is being sized up
+	node       string
+	size       int64
+	used       atomic.Int64
+	gate       gate
+	estimating chan struct{} // holds a token for each stage that is being estimated
 }
 
 // NewPool returns a pool of size bytes. Refusals name the node.
 func NewPool(node string, size int64) *Pool {
-	return &Pool{node: node, size: size, gate: gate{size: Need{size / 2, maxScans * largeScan}, patience: maxWait}, sizing: make(chan struct{}, maxSizing)}
+	return &Pool{node: node, size: size, gate: gate{size: Need{size / 2, maxScans * largeScan}, patience: maxWait}, estimating: make(chan struct{}, maxEstimates)}
 }
 
 func (p *Pool) Size() int64 { return p.size }
@@ -58,7 +58,7 @@ func (p *Pool) Open() *Account {
 // and a nil account has no limit.
 type Account struct {
 	pool   *Pool
-	parent *Account // of an allowance or a scope
+	parent *Account // of a quota or a scope
 	limit  int64
 	used   atomic.Int64
 
@@ -66,15 +66,15 @@ type Account struct {
 	ticket atomic.Uint64 // its place among equals at the gate; 0 until it first comes
 }
 
-// Allow returns an account that draws on a, and fails with ErrOversize beyond
+// WithQuota returns an account that draws on a, and fails with ErrOversize beyond
 // limit bytes. It need not be closed.
-func (a *Account) Allow(limit int64) *Account {
+func (a *Account) WithQuota(limit int64) *Account {
 	return &Account{parent: a, limit: limit}
 }
 
 // Scope returns an account that draws on a, for one step of its work. Closing it
 // gives back all that the step reserved.
-func (a *Account) Scope() *Account { return a.Allow(unlimited) }
+func (a *Account) Scope() *Account { return a.WithQuota(unlimited) }
 
 // Grow is slices.Grow for a list whose capacity is reserved from account.
 func Grow[T any](account *Account, list []T, n int) ([]T, error) {
@@ -99,8 +99,8 @@ func (p *Pool) Hold(ctx context.Context, n int64) error {
 }
 
 // ErrOversize says that work was larger than its sender expected. The sender
-// should size it up and send it again, so this never reaches a client.
-var ErrOversize = failure.New(failure.Oversize, "the work is larger than its allowance")
+// should estimate it and send it again, so this never reaches a client.
+var ErrOversize = failure.New(failure.Oversize, "the work is larger than its quota")
 
 // Reserve takes n more bytes, or takes nothing and says why.
 func (a *Account) Reserve(n int64) error {

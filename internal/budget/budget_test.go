@@ -27,7 +27,7 @@ func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
 func TestAllowance(t *testing.T) {
 	pool := NewPool("node", 1024)
 	account := pool.Open()
-	allowance := account.Allow(100)
+	allowance := account.WithQuota(100)
 	require.NoError(t, allowance.Reserve(100))
 	require.ErrorIs(t, allowance.Reserve(1), ErrOversize)
 	allowance.Release(30)

@@ -16,9 +16,9 @@ const (
 	// alone. To shed one that others wait for would only pass it on to them.
 	maxQueue = 256
 	maxWait  = 20 * time.Second
-	// maxSizing is how many stages are sized up at once. Each keeps every store
+	// maxEstimates is how many stages are estimated at once. Each keeps every store
 	// busy for a moment, and a burst of them would hold up light queries.
-	maxSizing = 4
+	maxEstimates = 4
 
 	// largeScan is the points from which a scan keeps every store busy: a few
 	// seconds of one core. maxScans of them overlap.
@@ -77,14 +77,14 @@ func awaited(ctx context.Context) func() int {
 // once, and smaller ones beside it. Call it before opening any account.
 func (p *Pool) ScanOneAtATime() { p.gate.size.Points = 2*largeScan - 1 }
 
-// EnterSizing waits until a stage may be sized up. The caller must call leave.
-func (a *Account) EnterSizing(ctx context.Context) (leave func(), err error) {
+// EnterEstimate waits until a stage may be estimated. The caller must call leave.
+func (a *Account) EnterEstimate(ctx context.Context) (leave func(), err error) {
 	if a == nil {
 		return func() {}, nil
 	}
 	select {
-	case a.pool.sizing <- struct{}{}:
-		return func() { <-a.pool.sizing }, nil
+	case a.pool.estimating <- struct{}{}:
+		return func() { <-a.pool.estimating }, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -20,9 +20,9 @@ type Limits struct {
 	Transfer int64 // bytes of large partials between nodes
 	Result   int64 // bytes of JSON
 
-	// Piece is the bytes of state that one piece of a large stage should have.
+	// TaskBytes is the bytes of state that one task of a large stage should have.
 	// By default it follows from the pool's size.
-	Piece int64
+	TaskBytes int64
 
 	Thresholds
 }
@@ -43,10 +43,10 @@ type Thresholds struct {
 
 // Limits returns the account's limits, none of them zero.
 func (a *Account) Limits() Limits {
-	l := Limits{Piece: 16 << 20}
+	l := Limits{TaskBytes: 16 << 20}
 	if a != nil {
 		l = a.pool.Limits
-		l.Piece = cmp.Or(l.Piece, min(a.pool.size/32, 16<<20)+1)
+		l.TaskBytes = cmp.Or(l.TaskBytes, min(a.pool.size/32, 16<<20)+1)
 	}
 	for _, limit := range []*int64{&l.Series, &l.Points, &l.Transfer, &l.Result} {
 		*limit = cmp.Or(*limit, unlimited)

@@ -19,7 +19,7 @@ func (p *Pool) Share(own int64) *Share {
 	if p == nil {
 		return nil
 	}
-	return &Share{own: own, loan: p.Open().Allow(p.size / 2)}
+	return &Share{own: own, loan: p.Open().WithQuota(p.size / 2)}
 }
 
 // Reserve takes n more bytes if there is room for them, and reports whether there was.

@@ -1,6 +1,6 @@
 // Package cache keeps the values of subexpressions, step by step.
 //
-// It never guesses from a step's age that the step is final. Each stretch of
+// It never guesses from a step's age that the step is final. Each extent of
 // steps records how far the shards had got when it was computed, the feed says which
 // sample times were written since, and only the steps that read those times
 // are computed again. Losing the cache costs nothing but time.
@@ -48,28 +48,28 @@ type Cache struct {
 
 	mu      sync.Mutex
 	size    int64
-	tracks  map[slot]*track
-	stepsOf map[string][]int64 // for each expression, the steps of its aligned tracks
-	flights map[slot]*flight
+	entries map[entryKey]*entry
+	stepsOf map[string][]int64 // for each expression, the steps of its aligned entries
+	calls   map[entryKey]*call
 }
 
-// A slot holds one track. Grids that are not on multiples of their step rarely
-// come twice, so they share a slot, and push out nothing but each other.
-type slot struct {
+// An entryKey holds one entry. Grids that are not on multiples of their step rarely
+// come twice, so they share a key, and push out nothing but each other.
+type entryKey struct {
 	text    string
 	step    int64
 	aligned bool
 }
 
-func slotOf(key plan.Key, g steps.Grid) slot {
-	return slot{key.Text, g.Step, g.Step > 0 && g.Start%g.Step == 0}
+func entryKeyOf(key plan.Key, g steps.Grid) entryKey {
+	return entryKey{key.Text, g.Step, g.Step > 0 && g.Start%g.Step == 0}
 }
 
 // most reports whether have has most of the steps of want.
 func most(have, want steps.Grid) bool { return 2*have.Within(want).Len > want.Len }
 
-// A flight is a track being brought up to date.
-type flight struct {
+// A call is one reader bringing an entry up to date, for which others wait (as in singleflight).
+type call struct {
 	grid    steps.Grid
 	done    chan struct{}
 	waiters atomic.Int64
@@ -79,7 +79,7 @@ type flight struct {
 
 // New returns a cache that holds up to limit bytes.
 func New(limit int64, registerer prometheus.Registerer) *Cache {
-	c := &Cache{limit: limit, tracks: map[slot]*track{}, stepsOf: map[string][]int64{}, flights: map[slot]*flight{}}
+	c := &Cache{limit: limit, entries: map[entryKey]*entry{}, stepsOf: map[string][]int64{}, calls: map[entryKey]*call{}}
 	metrics := promauto.With(registerer)
 	c.steps = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "fanout_cache_steps_total",
@@ -96,24 +96,24 @@ func New(limit int64, registerer prometheus.Registerer) *Cache {
 // Reuse returns an expression's value over g, and how many of its steps were
 // not computed for this call. Calls nest: compute may call Reuse for another key.
 func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (Value, int, error) {
-	s := slotOf(key, g)
+	s := entryKeyOf(key, g)
 	for waits := 0; ; {
 		old := c.find(s, g)
 		if version, ok := old.answers(r, key, g); ok {
 			c.steps.WithLabelValues("reused").Add(float64(g.Len))
 			return Value{old.table.Pick(g), version}, g.Len, nil
 		}
-		f, mine := c.board(s, g, waits < maxWaits)
+		f, mine := c.joinCall(s, g, waits < maxWaits)
 		if mine {
-			defer c.land(s, f)
+			defer c.endCall(s, f)
 			ctx := budget.WithAwaited(ctx, func() int { return int(f.waiters.Load()) })
 			value, reused, err := c.refresh(ctx, r, key, g, old, compute)
 			kind := failure.KindOf(err)
 			f.abandoned = kind == failure.Busy || kind == failure.Timeout || kind == failure.Canceled
 			return value, reused, err
 		}
-		// Nothing but its track comes of a flight: if it fails, or its client
-		// leaves, the next in line takes over.
+		// A call passes on its result only through the entry. So if it fails, or its
+		// client leaves, the next in line takes over.
 		f.waiters.Add(1)
 		select {
 		case <-f.done:
@@ -128,26 +128,26 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	}
 }
 
-func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Grid, old *track, compute Compute) (Value, int, error) {
-	n, err := old.renew(ctx, r, key, g, compute)
+func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Grid, old *entry, compute Compute) (Value, int, error) {
+	n, err := old.refresh(ctx, r, key, g, compute)
 	if err != nil {
 		return Value{}, 0, err
 	}
 	c.steps.WithLabelValues("reused").Add(float64(g.Len - n.computed))
 	c.steps.WithLabelValues("computed").Add(float64(n.computed))
-	fresh := c.update(slotOf(key, g), func(t *track) *track { return t.with(n, r, key) })
+	fresh := c.update(entryKeyOf(key, g), func(t *entry) *entry { return t.with(n, r, key) })
 	return Value{fresh.table.Pick(g), n.Version}, g.Len - n.computed, nil
 }
 
-// find returns the slot's track if it has any step of g, or else a track of
+// find returns the key's entry if it has any step of g, or else an entry of
 // the same expression at a finer step.
-func (c *Cache) find(s slot, g steps.Grid) *track {
+func (c *Cache) find(s entryKey, g steps.Grid) *entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t := c.tracks[s]
+	t := c.entries[s]
 	for _, step := range c.stepsOf[s.text] {
 		if !t.overlaps(g) {
-			t = c.tracks[slot{s.text, step, true}]
+			t = c.entries[entryKey{s.text, step, true}]
 		}
 	}
 	if !t.overlaps(g) {
@@ -157,27 +157,27 @@ func (c *Cache) find(s slot, g steps.Grid) *track {
 	return t
 }
 
-// board returns a flight that will compute most of g, if the caller may wait
-// for one. Otherwise the flight is the caller's own, and it must land it.
-func (c *Cache) board(s slot, g steps.Grid, mayWait bool) (f *flight, mine bool) {
+// joinCall returns a call that will compute most of g, if the caller may wait
+// for one. Otherwise the call is the caller's own, and it must end it.
+func (c *Cache) joinCall(s entryKey, g steps.Grid, mayWait bool) (f *call, mine bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	other := c.flights[s]
+	other := c.calls[s]
 	if other != nil && mayWait && most(other.grid, g) {
 		return other, false
 	}
-	f = &flight{grid: g, done: make(chan struct{})}
+	f = &call{grid: g, done: make(chan struct{})}
 	if other == nil {
-		c.flights[s] = f
+		c.calls[s] = f
 	}
 	return f, true
 }
 
-func (c *Cache) land(s slot, f *flight) {
+func (c *Cache) endCall(s entryKey, f *call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.flights[s] == f {
-		delete(c.flights, s)
+	if c.calls[s] == f {
+		delete(c.calls, s)
 	}
 	close(f.done)
 }

@@ -85,7 +85,7 @@ func (w *world) computes(t *testing.T, g steps.Grid) int {
 }
 
 func TestAnyMixOfQueriesAndWritesGivesTheTruth(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) { // reads take no time, so there is no grace
+	bubble.Test(t, func(t *testing.T) { // reads take no time, so there is no allowed staleness
 		for seed := range uint64(200) {
 			random, w := rand.New(rand.NewPCG(seed, 0)), newWorld()
 			for range 60 {
@@ -122,7 +122,7 @@ func TestAShortRangeKeepsWhatLiesBeyondALateWrite(t *testing.T) {
 			require.Equal(t, 1, w.computes(t, steps.Range(now-100, now, 10)))
 		}
 		require.Equal(t, 22, w.computes(t, steps.Range(200, 1200, 10)), "the steps that read the late writes")
-		require.Len(t, w.find(slotOf(plan.Key{Text: "outer"}, steps.Range(200, 1200, 10)), steps.Range(200, 1200, 10)).stretches, 1)
+		require.Len(t, w.find(entryKeyOf(plan.Key{Text: "outer"}, steps.Range(200, 1200, 10)), steps.Range(200, 1200, 10)).extents, 1)
 	})
 }
 
@@ -159,7 +159,7 @@ func TestGapsThatAreFilledSideBySideAreBothKept(t *testing.T) {
 }
 
 // Each step has a version of its own, also once it has moved to another node.
-func TestNoStepIsStaleForLongerThanTheGrace(t *testing.T) {
+func TestNoStepIsStaleForLongerThanAllowed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		for seed := range uint64(100) {
 			random, w, other := rand.New(rand.NewPCG(seed, 1)), newWorld(), New(1<<30, nil)
@@ -176,7 +176,7 @@ func TestNoStepIsStaleForLongerThanTheGrace(t *testing.T) {
 					require.NoError(t, other.Import(wire.NewDecoder(e.B), outer, time.Now()))
 					w.Cache, other = other, w.Cache
 				}
-				recent := slices.IndexFunc(append(written, time.Time{}), func(at time.Time) bool { return time.Since(at) >= maxGrace })
+				recent := slices.IndexFunc(append(written, time.Time{}), func(at time.Time) bool { return time.Since(at) >= maxStaleness })
 				least, most := (&world{changes: w.changes[recent:]}).truth(g), w.truth(g)
 				for i, v := range w.ask(t, g).Rows[0].Floats {
 					require.True(t, least.Rows[0].Floats[i] <= v && v <= most.Rows[0].Floats[i], "seed %d", seed)
@@ -186,16 +186,16 @@ func TestNoStepIsStaleForLongerThanTheGrace(t *testing.T) {
 	})
 }
 
-func TestGraceCoversOnlyLateWritesAheadOfTheSeal(t *testing.T) {
+func TestStalenessCoversOnlyLateWritesAheadOfTheSeal(t *testing.T) {
 	g := steps.Range(0, 1000, 10)
 	cases := map[string]struct {
 		then  func(w *world)
 		stale bool
 	}{
-		"a late write":           {func(w *world) { w.write(500, false) }, true},
-		"the grace is over":      {func(w *world) { w.write(500, false); time.Sleep(maxGrace) }, false},
-		"the seal has passed it": {func(w *world) { w.write(500, false); w.seal = 500 }, false},
-		"a backfill":             {func(w *world) { w.write(500, true) }, false},
+		"a late write":                  {func(w *world) { w.write(500, false) }, true},
+		"the allowed staleness is over": {func(w *world) { w.write(500, false); time.Sleep(maxStaleness) }, false},
+		"the seal has passed it":        {func(w *world) { w.write(500, false); w.seal = 500 }, false},
+		"a backfill":                    {func(w *world) { w.write(500, true) }, false},
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {

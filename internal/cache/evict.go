@@ -6,20 +6,20 @@ import (
 )
 
 const (
-	// largestShare bounds one track, so that no query empties the cache.
+	// largestShare bounds one entry, so that no query empties the cache.
 	largestShare = 16
-	// evictionSample is how many tracks are compared to evict one.
+	// evictionSample is how many entries are compared to evict one.
 	evictionSample = 12
-	trackOverhead  = 400 // bytes
+	entryOverhead  = 400 // bytes
 )
 
-// update replaces a slot's track, or its lack of one, with what next makes of it.
-// Other steps of the track may be renewed meanwhile, and then next runs again.
-func (c *Cache) update(s slot, next func(*track) *track) *track {
+// update replaces a key's entry, or its lack of one, with what next makes of it.
+// Other steps of the entry may be refreshed meanwhile, and then next runs again.
+func (c *Cache) update(s entryKey, next func(*entry) *entry) *entry {
 	const tries = 3 // after which only this work goes uncached
 	for try := 1; ; try++ {
 		c.mu.Lock()
-		old := c.tracks[s]
+		old := c.entries[s]
 		c.mu.Unlock()
 		if t := next(old); c.swap(s, old, t) || try == tries {
 			return t
@@ -27,15 +27,15 @@ func (c *Cache) update(s slot, next func(*track) *track) *track {
 	}
 }
 
-// swap makes t the slot's track, if it is small enough. It fails if old no longer is.
-func (c *Cache) swap(s slot, old, t *track) bool {
-	t.size, t.used = t.table.Size()+int64(len(s.text))+trackOverhead, time.Now()
+// swap makes t the key's entry, if it is small enough. It fails if old no longer is.
+func (c *Cache) swap(s entryKey, old, t *entry) bool {
+	t.size, t.used = t.table.Size()+int64(len(s.text))+entryOverhead, time.Now()
 	if t.size > c.limit/largestShare {
 		return true
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.tracks[s] != old {
+	if c.entries[s] != old {
 		return false
 	}
 	if old != nil {
@@ -45,7 +45,7 @@ func (c *Cache) swap(s slot, old, t *track) bool {
 	for c.size+t.size > c.limit {
 		c.remove(c.leastWorth())
 	}
-	c.tracks[s] = t
+	c.entries[s] = t
 	c.size += t.size
 	if s.aligned {
 		c.stepsOf[s.text] = append(c.stepsOf[s.text], s.step)
@@ -53,9 +53,9 @@ func (c *Cache) swap(s slot, old, t *track) bool {
 	return true
 }
 
-func (c *Cache) remove(s slot) {
-	c.size -= c.tracks[s].size
-	delete(c.tracks, s)
+func (c *Cache) remove(s entryKey) {
+	c.size -= c.entries[s].size
+	delete(c.entries, s)
 	if !s.aligned {
 		return
 	}
@@ -65,13 +65,13 @@ func (c *Cache) remove(s slot) {
 	}
 }
 
-// leastWorth picks among a few tracks, in the map's random order. Recency alone
+// leastWorth picks among a few entries, in the map's random order. Recency alone
 // would let a stream of one-off queries push out a scan of the whole fleet.
-func (c *Cache) leastWorth() slot {
-	var victim slot
+func (c *Cache) leastWorth() entryKey {
+	var victim entryKey
 	var least float64
 	now, seen := time.Now(), 0
-	for s, t := range c.tracks {
+	for s, t := range c.entries {
 		idle := now.Sub(t.used).Seconds() + 1
 		worth := t.cost.Seconds() * float64(min(t.uses, 8)+1) / float64(t.size) / idle
 		if seen == 0 || worth < least {

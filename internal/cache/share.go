@@ -9,26 +9,26 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// Stamps mean the same on every query node, so a track can move between them.
+// Commit timestamps mean the same on every query node, so an entry can move between them.
 // The node that takes it checks it against its own feed, as it does any other.
 
 // Holds reports whether the cache has most of g or is computing it, and whether
 // it can answer the reader for all of g as it is.
 func (c *Cache) Holds(r Reader, key plan.Key, g steps.Grid) (mostly, wholly bool) {
-	s := slotOf(key, g)
+	s := entryKeyOf(key, g)
 	if t := c.find(s, g); t != nil && most(t.table.Grid, g) {
 		_, wholly = t.answers(r, key, g)
 		return true, wholly
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f := c.flights[s]
+	f := c.calls[s]
 	return f != nil && most(f.grid, g), false
 }
 
-// Export appends the track that has most of g, if there is one and reserve grants its bytes.
+// Export appends the entry that has most of g, if there is one and reserve grants its bytes.
 func (c *Cache) Export(e *wire.Encoder, key plan.Key, g steps.Grid, reserve func(int64) error) bool {
-	t := c.find(slotOf(key, g), g)
+	t := c.find(entryKeyOf(key, g), g)
 	if t == nil || !most(t.table.Grid, g) {
 		return false
 	}
@@ -39,13 +39,13 @@ func (c *Cache) Export(e *wire.Encoder, key plan.Key, g steps.Grid, reserve func
 	e.B = slices.Grow(e.B, int(table.Size()))
 	table.Encode(e)
 	e.Varint(int64(t.cost))
-	stretches := slices.Collect(t.within(g))
-	e.Count(len(stretches))
-	for _, s := range stretches {
+	extents := slices.Collect(t.within(g))
+	e.Count(len(extents))
+	for _, s := range extents {
 		s.grid.Encode(e)
 		e.Varint(s.asOf)
 		e.Varint(int64(time.Since(s.since)))
-		e.Varint(int64(s.grace))
+		e.Varint(int64(s.staleness))
 	}
 	return true
 }
@@ -53,17 +53,17 @@ func (c *Cache) Export(e *wire.Encoder, key plan.Key, g steps.Grid, reserve func
 // Import keeps what another node's Export wrote, at some time after asked.
 func (c *Cache) Import(d *wire.Decoder, key plan.Key, asked time.Time) error {
 	duration := func() time.Duration { return time.Duration(d.Varint()) }
-	t := &track{table: steps.DecodeTable(d), cost: duration()}
+	t := &entry{table: steps.DecodeTable(d), cost: duration()}
 	for range d.Count() {
-		s := stretch{steps.DecodeGrid(d), Version{asOf: d.Varint(), since: asked.Add(-duration()), grace: duration()}}
+		s := extent{steps.DecodeGrid(d), Version{asOf: d.Varint(), since: asked.Add(-duration()), staleness: duration()}}
 		if s.grid.Step != t.table.Grid.Step || t.table.Grid.Within(s.grid) != s.grid {
 			d.Fail(wire.ErrMalformed)
 		}
-		t.stretches = append(t.stretches, s)
+		t.extents = append(t.extents, s)
 	}
 	if err := d.Finish(); err != nil {
 		return err
 	}
-	c.update(slotOf(key, t.table.Grid), func(*track) *track { return t })
+	c.update(entryKeyOf(key, t.table.Grid), func(*entry) *entry { return t })
 	return nil
 }

@@ -7,12 +7,12 @@ import (
 )
 
 // While a late sender writes, the steps that it touches are never up to date. They
-// are then served for graceFactor times what it takes to read them again, and at
-// most for maxGrace. With the feed's delay, that is inside the 5 s in which any
+// are then served for stalenessFactor times what it takes to read them again, and at
+// most for maxStaleness. With the feed's delay, that is inside the 5 s in which any
 // sample must show.
 const (
-	graceFactor = 200
-	maxGrace    = 3500 * time.Millisecond
+	stalenessFactor = 200
+	maxStaleness    = 3500 * time.Millisecond
 )
 
 // A Version says which writes have gone into a value. Every read of the stores returns
@@ -25,14 +25,14 @@ type Version struct {
 	asOf int64
 	// since is when the value was last known to be right, by this node's clock.
 	since time.Time
-	// grace is how long after that it is served in spite of new writes.
-	grace time.Duration
+	// staleness is how long after that it is served in spite of new writes.
+	staleness time.Duration
 }
 
 // VersionOfRead returns the version of a read that began at started and has just
 // ended, from replicas with this safe time.
 func VersionOfRead(safeTime int64, started time.Time) Version {
-	return Version{asOf: safeTime, since: started, grace: min(graceFactor*time.Since(started), maxGrace)}
+	return Version{asOf: safeTime, since: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness)}
 }
 
 // SafeTime returns a time before which every committed write has gone into the value.
@@ -45,7 +45,7 @@ func (v Version) and(other Version) Version {
 	if other.since.Before(v.since) {
 		v.since = other.since
 	}
-	v.asOf, v.grace = min(v.asOf, other.asOf), max(v.grace, other.grace)
+	v.asOf, v.staleness = min(v.asOf, other.asOf), max(v.staleness, other.staleness)
 	return v
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// Marks holds one sample for each step of a grid.
-type Marks struct {
+// Samples holds one sample for each step of a grid.
+type Samples struct {
 	T []int64
 	V []float64
 	// Rank orders the samples of a series. In a Seeker's windows, the rank of the last sample less
@@ -24,12 +24,12 @@ type Drop struct {
 // A Seeker finds the samples at the edges of windows without reading those between them.
 // Its results are valid until its next call. The zero value is ready.
 type Seeker struct {
-	First, Last Marks
+	First, Last Samples
 	Drops       []Drop // in time order; some may be in no window
 
-	first, last side
+	first, last edges
 	wantDrops   bool
-	latest      mark    // the last sample of the pieces visited so far
+	latest      sample  // the last sample of the pieces visited so far
 	nextRank    int64   // of the next piece's first slot
 	holes       []int64 // the times of those that took up a rank
 	run         run
@@ -42,16 +42,16 @@ func (k *Seeker) Size() int64 {
 	return int64(48*cap(k.Last.T) + 16*(cap(k.Drops)+cap(k.ts)) + 8*cap(k.holes))
 }
 
-// A mark is one item of Marks.
-type mark struct {
+// A sample is one item of Samples.
+type sample struct {
 	t    int64
 	v    float64
 	rank int64
 }
 
 var (
-	nothingBefore = mark{t: math.MinInt64, rank: -1}
-	nothingAfter  = mark{t: math.MaxInt64, rank: math.MaxInt64 / 2}
+	nothingBefore = sample{t: math.MinInt64, rank: -1}
+	nothingAfter  = sample{t: math.MaxInt64, rank: math.MaxInt64 / 2}
 )
 
 // Windows fills First and Last with the ends of the window (t-width, t] at each step t of g, and
@@ -80,7 +80,7 @@ func (k *Seeker) Latest(s *Series, g steps.Grid, width int64) {
 	k.visit(s, g.Start-width+1)
 }
 
-// visit offers each piece of s from mint on to both sides.
+// visit offers each piece of s from mint on to the starts and the ends of the windows.
 func (k *Seeker) visit(s *Series, mint int64) {
 	maxt := k.last.End()
 	k.Drops, k.holes, k.latest, k.nextRank = k.Drops[:0], k.holes[:0], nothingBefore, 0
@@ -110,7 +110,7 @@ func (k *Seeker) prefetch(c Chunk) {
 }
 
 // enter starts a piece, given its first sample: it is what every edge before it was waiting for.
-func (k *Seeker) enter(first mark) {
+func (k *Seeker) enter(first sample) {
 	k.first.fill(k.first.Before(first.t), first)
 	k.last.fill(k.last.Before(first.t), k.latest)
 	if k.wantDrops && k.latest.rank >= 0 && first.v < k.latest.v {
@@ -132,12 +132,12 @@ func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
 	rank := k.nextRank - int64(from) // of slot 0
 
 	// The values at a run's ends are likely to be far from any edge, and are read only if needed.
-	first, last := mark{t: r.time(from)}, mark{t: r.time(to), rank: rank + int64(to)}
+	first, last := sample{t: r.time(from)}, sample{t: r.time(to), rank: rank + int64(to)}
 	if !markers && first.t >= mint {
-		first = r.mark(from, 1, rank, false)
+		first = r.sample(from, 1, rank, false)
 	}
 	if last.t <= maxt {
-		last = r.mark(to, -1, rank, markers)
+		last = r.sample(to, -1, rank, markers)
 	}
 	k.enter(first)
 	k.first.seek(r, k.first.Before(last.t), rank)
@@ -178,11 +178,11 @@ func (k *Seeker) visitSamples(ts []int64, vs []float64) {
 	if len(ts) == 0 {
 		return
 	}
-	k.enter(mark{ts[0], vs[0], k.nextRank})
+	k.enter(sample{ts[0], vs[0], k.nextRank})
 	k.first.walk(ts, vs, k.nextRank)
 	k.last.walk(ts, vs, k.nextRank)
 	n := len(ts) - 1
-	k.latest = mark{ts[n], vs[n], k.nextRank + int64(n)}
+	k.latest = sample{ts[n], vs[n], k.nextRank + int64(n)}
 	if k.wantDrops {
 		k.findDrops(ts, vs)
 	}
@@ -212,11 +212,11 @@ func (r *run) skipHoles(slot, dir int, markers bool) (_ int, marker bool) {
 	return slot, false
 }
 
-// mark returns the sample that skipHoles finds, which must exist. rank is that of slot 0.
-func (r *run) mark(slot, dir int, rank int64, markers bool) mark {
+// sample returns the sample that skipHoles finds, which must exist. rank is that of slot 0.
+func (r *run) sample(slot, dir int, rank int64, markers bool) sample {
 	slot, marker := r.skipHoles(slot, dir, markers)
 	if marker {
-		return mark{r.time(slot), stale(), rank + int64(slot)}
+		return sample{r.time(slot), stale(), rank + int64(slot)}
 	}
-	return mark{r.time(slot), r.value(slot), rank + int64(slot)}
+	return sample{r.time(slot), r.value(slot), rank + int64(slot)}
 }

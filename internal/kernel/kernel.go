@@ -62,7 +62,7 @@ func lastOverTime(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []
 }
 
 // newest copies those of last's values that are inside their windows.
-func newest(last *chunk.Marks, g steps.Grid, width int64, out []float64) {
+func newest(last *chunk.Samples, g steps.Grid, width int64, out []float64) {
 	copy(out, last.V)
 	from := g.Start - width
 	for i, t := range last.T {

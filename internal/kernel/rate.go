@@ -13,7 +13,7 @@ const (
 
 // An extrapolation stretches the change between a window's first and last samples to its edges.
 type extrapolation struct {
-	first, last *chunk.Marks
+	first, last *chunk.Samples
 	start, step int64 // of the windows' ends
 	width       int64
 	kind        int64
@@ -35,7 +35,7 @@ func extrapolated(kind int64) Func {
 
 // allPortable fills out as if no counter had been reset.
 func (x *extrapolation) allPortable(out []float64) {
-	var s stretch
+	var s timing
 	for i := range out {
 		out[i] = x.at(i, x.last.V[i]-x.first.V[i], &s)
 	}
@@ -43,7 +43,7 @@ func (x *extrapolation) allPortable(out []float64) {
 
 // redoResets computes again the steps that have drops in their windows.
 func (x *extrapolation) redoResets(drops []chunk.Drop, out []float64) {
-	var s stretch
+	var s timing
 	for i := 0; len(drops) > 0 && i < len(out); {
 		switch late := drops[0].T - x.start - int64(i)*x.step; {
 		case late > 0 && x.step == 0:
@@ -63,16 +63,16 @@ func (x *extrapolation) redoResets(drops []chunk.Drop, out []float64) {
 	}
 }
 
-// A stretch is the part of an extrapolation that depends on times alone. It costs five divisions,
+// A timing is the part of an extrapolation that depends on times alone. It costs five divisions,
 // and is the same from step to step while scrapes are punctual and the step is a multiple of them.
-type stretch struct {
+type timing struct {
 	before, after, gaps     int64   // from the window's edges to its samples; between its samples
 	sampled, toStart, toEnd float64 // seconds
 	factor                  float64
 }
 
 // at extrapolates the change in window i. It keeps in s what the next call may use again.
-func (x *extrapolation) at(i int, change float64, s *stretch) float64 {
+func (x *extrapolation) at(i int, change float64, s *timing) float64 {
 	gaps := x.last.Rank[i] - x.first.Rank[i]
 	if gaps < 1 {
 		return steps.Absent
@@ -92,7 +92,7 @@ func (x *extrapolation) at(i int, change float64, s *stretch) float64 {
 	return change * s.factor
 }
 
-func (x *extrapolation) measure(s *stretch, before, after, gaps int64) {
+func (x *extrapolation) measure(s *timing, before, after, gaps int64) {
 	s.before, s.after, s.gaps = before, after, gaps
 	s.sampled = float64(x.width-before-after) / 1000
 	s.toStart, s.toEnd = float64(before)/1000, float64(after)/1000

@@ -32,7 +32,7 @@ type columns struct {
 	rank *int64
 }
 
-func columnsOf(m *chunk.Marks, n int) columns {
+func columnsOf(m *chunk.Samples, n int) columns {
 	return columns{&m.T[:n][0], &m.V[:n][0], &m.Rank[:n][0]}
 }
 

@@ -27,7 +27,7 @@ func (p *Partial) Encode(b []byte) []byte {
 	p.spec.encode(e)
 	p.Shards.Encode(e)
 	e.Varint(p.Series)
-	p.Notes.Encode(e)
+	p.Annotations.Encode(e)
 	e.Count(len(p.records))
 	for _, record := range p.records {
 		e.Bytes(record)
@@ -110,7 +110,7 @@ func (p *Partial) merge(d *decoder, depth int) error {
 	shards.Union(p.Shards) // p's set may be shared
 	p.Shards = shards
 	p.Series += d.Varint()
-	p.Notes.Add(steps.DecodeNotes(&d.Decoder, p.spec.Grid.Len)...)
+	p.Annotations.Add(steps.DecodeAnnotations(&d.Decoder, p.spec.Grid.Len)...)
 	for range d.Count() {
 		if err := p.AddRecord(d.Bytes()); err != nil {
 			return err

@@ -34,11 +34,11 @@ func (p *Partial) Finish() (*steps.Table, error) {
 	if r, ok := p.state.(*ranking); ok && (p.spec.Grid.Len > 1 || r.sign == 0) {
 		slices.SortFunc(out.rows, func(a, b steps.Row) int { return labels.Compare(a.Labels, b.Labels) })
 	}
-	out.notes.Add(p.Notes...)
-	slices.SortFunc(out.notes, func(a, b steps.Note) int {
+	out.annos.Add(p.Annotations...)
+	slices.SortFunc(out.annos, func(a, b steps.Annotation) int {
 		return cmp.Or(a.Site.Operator-b.Site.Operator, a.Site.Operand-b.Site.Operand, cmp.Compare(a.Text, b.Text))
 	})
-	return &steps.Table{Grid: p.spec.Grid, Rows: out.rows, Notes: out.notes}, nil
+	return &steps.Table{Grid: p.spec.Grid, Rows: out.rows, Annotations: out.annos}, nil
 }
 
 // kept returns the groups within Spec.Limit, in the order of their labels.
@@ -56,7 +56,7 @@ type result struct {
 	spec  *Spec
 	rows  []steps.Row
 	spare []float64 // all absent, left by a row that stayed empty
-	notes steps.Notes
+	annos steps.Annotations
 }
 
 const rowSize = 64
@@ -97,18 +97,18 @@ func (r *result) setHistogram(row *steps.Row, step int, h *histogram.FloatHistog
 	row.Histograms[step] = h
 }
 
-// note records one of Prometheus's annotations at a step.
-func (r *result) note(step int, annotation error) {
-	r.notes.Raise(r.spec.note(annotation), step, r.spec.Grid.Len)
+// raise records one of Prometheus's annotations at a step.
+func (r *result) raise(step int, annotation error) {
+	r.annos.Raise(r.spec.annotationOf(annotation), step, r.spec.Grid.Len)
 }
 
-// nowhere is the position of every annotation here: a note has a Site instead.
+// nowhere is the position of every annotation here: an annotation has a Site instead.
 var nowhere posrange.PositionRange
 
-func (s *Spec) note(annotation error) steps.Note {
+func (s *Spec) annotationOf(annotation error) steps.Annotation {
 	site := steps.Site{Operator: s.Operator, Operand: 1}
 	if s.Op == TopK || s.Op == BottomK {
 		site.Operand = 0
 	}
-	return steps.Note{Text: annotation.Error(), Warning: errors.Is(annotation, annotations.PromQLWarning), Site: site}
+	return steps.Annotation{Text: annotation.Error(), Warning: errors.Is(annotation, annotations.PromQLWarning), Site: site}
 }

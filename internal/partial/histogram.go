@@ -87,9 +87,9 @@ func (s *histogramSums) open(cell int, l layout, count int64, hints uint8, name 
 	return sum
 }
 
-// slot finds or makes a field, searching from the one at *cursor: keys mostly
+// field finds or makes a field, searching from the one at *cursor: keys mostly
 // come in order. It returns -1 if there is no memory for it.
-func (s *histogramSums) slot(sum *layoutSum, cursor *int, key int64) int {
+func (s *histogramSums) field(sum *layoutSum, cursor *int, key int64) int {
 	const fieldSize = 32 // with the slack of its slice
 	i := *cursor
 	if i >= len(sum.fields) || sum.fields[i].key != key {
@@ -124,7 +124,7 @@ func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, name string) 
 		if v == 0 {
 			return
 		}
-		if slot := s.slot(sum, &cursor, key); slot >= 0 {
+		if slot := s.field(sum, &cursor, key); slot >= 0 {
 			s.sums.add(slot, v)
 		}
 	}
@@ -186,7 +186,7 @@ func (s *histogramSums) merge(d *decoder, from, to int) {
 				d.Fail(wire.ErrMalformed)
 				return
 			}
-			slot := s.slot(sum, &cursor, key)
+			slot := s.field(sum, &cursor, key)
 			if slot < 0 {
 				return
 			}
@@ -208,7 +208,7 @@ func (l layout) allows(key int64) bool {
 func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogram.FloatHistogram {
 	sums := s.cells[cell]
 	if name, mixed := mixedSchemas(sums); mixed {
-		out.note(step, annotations.NewMixedExponentialCustomHistogramsWarning(name, nowhere))
+		out.raise(step, annotations.NewMixedExponentialCustomHistogramsWarning(name, nowhere))
 		return nil
 	}
 	var count int64
@@ -234,7 +234,7 @@ func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogra
 			return nil
 		}
 		if reconciled {
-			out.note(step, annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg))
+			out.raise(step, annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg))
 		}
 	}
 	const reset, noReset, gauge = 1 << histogram.CounterReset, 1 << histogram.NotCounterReset, 1 << histogram.GaugeType
@@ -247,7 +247,7 @@ func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogra
 		h.CounterResetHint = histogram.NotCounterReset
 	}
 	if hints&reset != 0 && hints&noReset != 0 {
-		out.note(step, annotations.NewHistogramCounterResetCollisionWarning(nowhere, annotations.HistogramAgg))
+		out.raise(step, annotations.NewHistogramCounterResetCollisionWarning(nowhere, annotations.HistogramAgg))
 	}
 	return h.Compact(0)
 }

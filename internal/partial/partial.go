@@ -29,7 +29,7 @@ type Spec struct {
 	Param      []float64 // k or q: one value, or one for each step
 	ValueLabel string    // of CountValues
 	Limit      int       // of Labels: keep the least so many; 0 keeps all
-	Operator   int       // for the Site of the notes that Finish raises
+	Operator   int       // for the Site of the annotations that Finish raises
 }
 
 func (s *Spec) param(step int) float64 {
@@ -46,11 +46,11 @@ type Handle int32
 // It is not safe for concurrent use. Once its account refuses it memory, it
 // fails every call.
 type Partial struct {
-	Shards topology.ShardSet
-	Series int64       // series read; merges add it up
-	Notes  steps.Notes // raised so far; Finish passes them on
+	Shards      topology.ShardSet
+	Series      int64             // series read; merges add it up
+	Annotations steps.Annotations // raised so far; Finish passes them on
 
-	// Evidence holds side states, from which the caller can tell whether the
+	// Evidence holds extra states, from which the caller can tell whether the
 	// whole input would have raised an error that no shard sees alone. They
 	// travel and merge with the partial, index by index, and may be nil.
 	Evidence []*Partial
@@ -59,7 +59,7 @@ type Partial struct {
 	state   state
 	groups  []labels.Labels // by handle
 	handles map[labels.Labels]Handle
-	ignored *steps.Note // made when a histogram is first left out
+	ignored *steps.Annotation // made when a histogram is first left out
 	records [][]byte
 	meter   meter
 }
@@ -176,9 +176,9 @@ func (p *Partial) step(cell int) int           { return cell % p.spec.Grid.Len }
 // ignore notes that the aggregator left out a histogram.
 func (p *Partial) ignore(cell int) {
 	if p.ignored == nil {
-		p.ignored = new(p.spec.note(annotations.NewHistogramIgnoredInAggregationInfo(p.spec.Op.String(), nowhere)))
+		p.ignored = new(p.spec.annotationOf(annotations.NewHistogramIgnoredInAggregationInfo(p.spec.Op.String(), nowhere)))
 	}
-	p.Notes.Raise(*p.ignored, p.step(cell), p.spec.Grid.Len)
+	p.Annotations.Raise(*p.ignored, p.step(cell), p.spec.Grid.Len)
 }
 
 // byLabels returns the handles in the order of their labels.

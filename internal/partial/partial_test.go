@@ -171,7 +171,7 @@ func bytesOf(table *steps.Table) []byte {
 			}
 		}
 	}
-	return fmt.Append(e.B, table.Notes)
+	return fmt.Append(e.B, table.Annotations)
 }
 
 func TestSameBytesInAnyOrder(t *testing.T) {
@@ -252,12 +252,12 @@ func TestEqualsPrometheus(t *testing.T) {
 					require.Contains(t, want, row.Labels.String(), where)
 					requireClose(t, want[row.Labels.String()], row, where)
 				}
-				var notes []string
-				for _, n := range got.Notes {
-					notes = append(notes, n.Text)
+				var annos []string
+				for _, n := range got.Annotations {
+					annos = append(annos, n.Text)
 					require.Equal(t, strings.HasPrefix(n.Text, "PromQL warning"), n.Warning)
 				}
-				require.Equal(t, wantNotes, notes, where)
+				require.Equal(t, wantNotes, annos, where)
 			}
 		}
 	}
@@ -357,12 +357,12 @@ func TestSideStatesTravel(t *testing.T) {
 		}
 		require.NoError(t, side.AddRecord([]byte(names[0])))
 		p.Evidence = []*Partial{nil, side}
-		p.Notes = steps.Notes{{Text: "note", Steps: []bool{i == 0, i == 1}}}
+		p.Annotations = steps.Annotations{{Text: "note", Steps: []bool{i == 0, i == 1}}}
 		require.NoError(t, whole.Merge(p))
 	}
 	table := finish(t, whole)
 	require.Equal(t, []steps.Row{{Labels: labels.FromStrings("n", "b")}, {Labels: labels.FromStrings("n", "c")}}, table.Rows)
-	require.Equal(t, steps.Notes{{Text: "note", Steps: []bool{true, true}}}, table.Notes)
+	require.Equal(t, steps.Annotations{{Text: "note", Steps: []bool{true, true}}}, table.Annotations)
 	require.Nil(t, whole.Evidence[0])
 	require.Equal(t, [][]byte{[]byte("d"), []byte("c")}, whole.Evidence[1].Records())
 }

@@ -67,7 +67,7 @@ func (t *total) finish(out *result, group labels.Labels, from, to int) {
 		hasFloats, hasHistograms := t.floats.has(cell), t.histograms.has(cell)
 		switch {
 		case hasFloats && hasHistograms:
-			out.note(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))
+			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))
 		case hasHistograms:
 			out.setHistogram(row, step, t.histograms.finish(out, cell, step, t.mean))
 		case hasFloats && t.mean:

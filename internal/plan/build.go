@@ -212,7 +212,7 @@ func (b *builder) call(e *parser.Call) {
 	case sorts:
 		b.Place, b.Ordered = Root, true
 		if b.span.Start < b.span.End {
-			b.plan.Notes = append(b.plan.Notes, steps.Note{
+			b.plan.Annotations = append(b.plan.Annotations, steps.Annotation{
 				Text: annotations.SortInRangeQueryWarning.Error(), Warning: true,
 				Site: steps.Site{Operator: len(b.plan.nodes)},
 			})

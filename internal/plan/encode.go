@@ -24,14 +24,14 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 	f.Grid.Encode(e)
 	f.Lookup.encode(e)
 	f.Partition.Encode(e)
-	for _, most := range [...]int64{f.Allowance.Series, f.Allowance.Points, f.Allowance.Bytes} {
+	for _, most := range [...]int64{f.Quota.Series, f.Quota.Points, f.Quota.Bytes} {
 		e.Varint(most)
 	}
 	e.Bool(f.Estimate)
 	e.Bytes(f.Brackets)
 	for _, in := range f.Inputs {
-		if e.Bool(in.Side != nil); in.Side != nil {
-			in.Side.Encode(e)
+		if e.Bool(in.BuildSide != nil); in.BuildSide != nil {
+			in.BuildSide.Encode(e)
 		} else {
 			e.Floats(in.Scalar)
 		}
@@ -68,14 +68,14 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
 	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
-	f.Partition, f.Allowance = DecodePartition(d), Allowance{d.Varint(), d.Varint(), d.Varint()}
+	f.Partition, f.Quota = DecodePartition(d), Quota{d.Varint(), d.Varint(), d.Varint()}
 	if f.Estimate, f.Brackets = d.Bool(), d.Bytes(); f.Estimate { // it has no inputs
 		return f, d.Finish()
 	}
 	f.digest = maphash.Bytes(digestSeed, b[:len(b)-len(d.B)])
 	for range program.inputs {
 		if d.Bool() {
-			f.Inputs = append(f.Inputs, Input{Side: broadcast.Decode(d)})
+			f.Inputs = append(f.Inputs, Input{BuildSide: broadcast.Decode(d)})
 		} else {
 			f.Inputs = append(f.Inputs, Input{Scalar: d.Floats()})
 		}
@@ -87,28 +87,28 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 }
 
 func (p *Program) encode(e *wire.Encoder) {
-	e.Byte(byte(p.Task))
-	if p.Task == SendSide || p.Task == SendSignatures {
+	e.Byte(byte(p.Output))
+	if p.Output == SendBuildSide || p.Output == SendSignatures {
 		e.Bool(p.Matching.On)
 		encodeStrings(e, p.Matching.MatchingLabels)
 		encodeStrings(e, p.Matching.Include)
 	}
-	if p.Task < SendSamples {
+	if p.Output < SendSamples {
 		e.Varint(int64(p.Lookback))
 		p.Root.encode(e, p.Root.First)
 	}
 }
 
 func decodeProgram(d *wire.Decoder) *Program {
-	p := &Program{Task: Task(d.Byte())}
-	if p.Task == SendSide || p.Task == SendSignatures {
+	p := &Program{Output: Output(d.Byte())}
+	if p.Output == SendBuildSide || p.Output == SendSignatures {
 		p.Matching = &parser.VectorMatching{On: d.Bool(), MatchingLabels: decodeStrings(d), Include: decodeStrings(d)}
 	}
-	if p.Task < SendSamples {
+	if p.Output < SendSamples {
 		p.Lookback = time.Duration(d.Varint())
 		p.Root = p.decodeNode(d, 0)
 	}
-	if p.Task >= tasks {
+	if p.Output >= outputs {
 		d.Fail(wire.ErrMalformed)
 	}
 	return p
@@ -148,7 +148,7 @@ func (n *Node) encode(e *wire.Encoder, first int) {
 func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
 	n := &Node{Kind: Kind(d.Byte())}
 	if n.Kind == Broadcast {
-		n.Slot = p.inputs
+		n.InputIndex = p.inputs
 		p.inputs++
 		return n
 	}
@@ -232,7 +232,7 @@ func decodeStrings(d *wire.Decoder) []string {
 // DecodedBytes bounds the memory that DecodeFragment takes for b.
 func DecodedBytes(b []byte) int64 {
 	text := wire.NewDecoder(b).Bytes()
-	if len(text) > 0 && Task(text[0]) >= SendSamples {
+	if len(text) > 0 && Output(text[0]) >= SendSamples {
 		text = b
 	}
 	return int64(BytesPerChar*len(text) + len(b))

@@ -78,10 +78,10 @@ func explainInput(n *Node, i int, g steps.Grid, where string) *Stage {
 		return explainOperator(in, g, where)
 	}
 	s, what := (*Stage)(nil), "scalar"
-	if n.IsSide(i) {
+	if n.IsBuildSide(i) {
 		what = "runs"
 	}
-	if n.IsSide(i) && in.Place != Root {
+	if n.IsBuildSide(i) && in.Place != Root {
 		s = exchange("gather", what, in, g)
 		s.Notes = nil // runs are not cut
 	} else {
@@ -89,7 +89,7 @@ func explainInput(n *Node, i int, g steps.Grid, where string) *Stage {
 	}
 	if where == "shards" {
 		s = &Stage{Op: "broadcast", Where: "root", Detail: what, Inputs: []*Stage{s}}
-		if n.IsSide(i) && n.Narrows {
+		if n.IsBuildSide(i) && n.Narrows {
 			s.Notes = []string{"if large, only the rows that can match"}
 		}
 	}

@@ -12,14 +12,14 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// A Task says what shards send back. Its number is part of the wire format.
-type Task uint8
+// An Output says what shards send back. Its number is part of the wire format.
+type Output uint8
 
 const (
 	// These evaluate a program's Root.
-	SendState Task = iota // the partial state of an Aggregate
-	SendRows              // the rows
-	SendSide              // the rows, as the side of a join
+	SendState     Output = iota // the partial state of an Aggregate
+	SendRows                    // the rows
+	SendBuildSide               // the rows, as the build side of a join
 
 	// These read what a Lookup selects.
 	SendSamples    // raw samples
@@ -28,14 +28,14 @@ const (
 	SendLabelNames
 	SendLabelValues
 
-	tasks
+	outputs
 )
 
 // A Program is the part of a fragment that is the same whenever a query is
 // asked. It is read only.
 type Program struct {
-	Task     Task
-	Root     *Node // nil for a task that reads a Lookup
+	Output   Output
+	Root     *Node // nil for an output that reads a Lookup
 	Lookback time.Duration
 	Matching *parser.VectorMatching // the join's, for SendSide and SendSignatures
 
@@ -45,9 +45,9 @@ type Program struct {
 // Program returns what the shards run for a node that is pushed down to them.
 func (n *Node) Program(lookback time.Duration) *Program {
 	if n.Merges() {
-		return &Program{Task: SendState, Root: n, Lookback: lookback}
+		return &Program{Output: SendState, Root: n, Lookback: lookback}
 	}
-	return &Program{Task: SendRows, Root: n, Lookback: lookback}
+	return &Program{Output: SendRows, Root: n, Lookback: lookback}
 }
 
 // A Lookup selects series without evaluating anything.
@@ -60,13 +60,13 @@ type Lookup struct {
 
 // An Input is what the root has computed for a Broadcast node.
 type Input struct {
-	Scalar []float64 // one a step
-	Side   *broadcast.Side
+	Scalar    []float64 // one a step
+	BuildSide *broadcast.BuildSide
 }
 
-// An Allowance is the most that a fragment may take on each shard; beyond that it
+// A Quota is the most that a fragment may take on each shard; beyond that it
 // fails with budget.ErrOversize. A zero sets no bound.
-type Allowance struct {
+type Quota struct {
 	Series, Points int64
 	Bytes          int64 // of its partial
 }
@@ -75,21 +75,21 @@ type Allowance struct {
 type Fragment struct {
 	*Program
 	Grid   steps.Grid
-	Inputs []Input // by Slot: in the order of the program's inputs, depth first
+	Inputs []Input // by InputIndex: in the order of the program's inputs, depth first
 	Lookup Lookup  // a program has only its times
 
 	Partition Partition // the series that a program's selectors see
-	Allowance Allowance
+	Quota     Quota
 	// Brackets is an encoded partial that each store's partial starts from.
 	Brackets []byte
 	// Estimate asks for a Records partial that says what the fragment would
 	// cost, from the index alone.
 	Estimate bool
-	// Wave is the most shards to ask at once, or 0 for all. It is not sent.
-	Wave int
-	// Heavy says that it will keep the stores busy for long. Like Wave, it is not sent.
+	// MaxFanout is the most shards to ask at once, or 0 for all. It is not sent.
+	MaxFanout int
+	// Heavy says that it will keep the stores busy for long. Like MaxFanout, it is not sent.
 	Heavy bool
-	// Light says that its allowance keeps it small, however many steps it has. Nor is this sent.
+	// Light says that its quota keeps it small, however many steps it has. Nor is this sent.
 	Light bool
 
 	digest uint64 // of a decoded fragment
@@ -108,14 +108,14 @@ func NewFragment(p *Program, g steps.Grid, inputs []Input) *Fragment {
 }
 
 // NewLookup returns the fragment that reads what l selects.
-func NewLookup(task Task, l Lookup) *Fragment {
-	return &Fragment{Program: &Program{Task: task}, Grid: steps.Grid{Len: 1}, Lookup: l}
+func NewLookup(output Output, l Lookup) *Fragment {
+	return &Fragment{Program: &Program{Output: output}, Grid: steps.Grid{Len: 1}, Lookup: l}
 }
 
-// With returns the same work with another allowance. Estimate, Wave, Heavy and
+// With returns the same work with another quota. Estimate, MaxFanout, Heavy and
 // Light, which say how it is run, start afresh.
-func (f *Fragment) With(a Allowance) *Fragment {
-	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Allowance: a, Brackets: f.Brackets}
+func (f *Fragment) With(a Quota) *Fragment {
+	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Quota: a, Brackets: f.Brackets}
 }
 
 // Selects returns all that n, and what runs on the shards with it, reads for g.
@@ -140,10 +140,10 @@ func (f *Fragment) Window() (mint, maxt int64) { return f.Lookup.MinT, f.Lookup.
 // String says what f asks for, in a line.
 func (f *Fragment) String() string {
 	if f.Estimate {
-		return "cost of " + f.With(Allowance{}).String()
+		return "cost of " + f.With(Quota{}).String()
 	}
 	if f.Root == nil {
-		return fmt.Sprintf("%s of %v", [...]string{"samples", "signatures", "series", "label names", "label values"}[f.Task-SendSamples], f.Lookup.Matchers)
+		return fmt.Sprintf("%s of %v", [...]string{"samples", "signatures", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)
 	}
 	return f.Root.name()
 }

@@ -55,14 +55,14 @@ type Node struct {
 
 	// Once says to evaluate the first step only, and to repeat its value.
 	Once bool
-	// Divisible says that each step's rows, notes and errors depend on that
+	// Divisible says that each step's rows, annotations and errors depend on that
 	// step's time alone. Any other node must be evaluated on its whole grid.
 	Divisible bool
 	// Ordered says that the rows' order is part of the answer, as for sort().
 	// Such a node has one step.
 	Ordered bool
 
-	// Narrows says that a Join's side may be cut down, before it is sent, to the
+	// Narrows says that a Join's build side may be cut down, before it is sent, to the
 	// signatures of the series that its other input selects.
 	Narrows bool
 
@@ -70,8 +70,8 @@ type Node struct {
 	Key *Key
 	// Span is a Raw node's range.
 	Span Span
-	// Slot is a Broadcast node's index in its fragment's Inputs.
-	Slot int
+	// InputIndex is a Broadcast node's index in its fragment's Inputs.
+	InputIndex int
 
 	source    parser.Expr    // the whole subexpression
 	positions []posrange.Pos // in the query's text, by operand
@@ -89,7 +89,7 @@ type Key struct {
 // Reads reports whether evaluating n reads any samples.
 func (n *Node) Reads() bool { return n.reads }
 
-// Counts reports whether n can raise a note that says how often it was raised.
+// Counts reports whether n can raise an annotation that says how often it was raised.
 func (n *Node) Counts() bool { return n.Kind == Apply && countsRepairs(n.Expr) }
 
 // Operand returns the input of an Aggregate that is aggregated.
@@ -143,8 +143,8 @@ func (n *Node) Sides() (many, one int) {
 	return 0, 1
 }
 
-// IsSide reports whether input i is the side of a Join that is looked up.
-func (n *Node) IsSide(i int) bool {
+// IsBuildSide reports whether input i is the build side of a Join that is looked up.
+func (n *Node) IsBuildSide(i int) bool {
 	if n.Kind != Join {
 		return false
 	}
@@ -154,7 +154,7 @@ func (n *Node) IsSide(i int) bool {
 
 // Receives reports whether, when n runs on the shards, the root must send them
 // input i.
-func (n *Node) Receives(i int) bool { return n.Inputs[i].Place == Root || n.IsSide(i) }
+func (n *Node) Receives(i int) bool { return n.Inputs[i].Place == Root || n.IsBuildSide(i) }
 
 // Subquery returns the subquery that n reads, or nil. Its operand is input 0.
 func (n *Node) Subquery() *parser.SubqueryExpr {

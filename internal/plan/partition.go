@@ -63,8 +63,8 @@ func (k Grouping) Hash(l labels.Labels) uint32 {
 type Partition struct {
 	Key          Grouping
 	Index, Count int
-	// Gathers says that a join whose side splits too runs where the partition
-	// is gathered, as even a part of that side is too much to send to every store.
+	// Gathers says that a join whose build side splits too runs where the partition
+	// is gathered, as even a part of that build side is too much to send to every store.
 	Gathers bool
 }
 
@@ -177,7 +177,7 @@ func (n *Node) Pushes(p Partition) bool {
 		return true
 	}
 	for i, in := range n.Inputs {
-		if p.Gathers && n.IsSide(i) && n.Splits(i, p.Key) || !n.Receives(i) && !in.Pushes(p) {
+		if p.Gathers && n.IsBuildSide(i) && n.Splits(i, p.Key) || !n.Receives(i) && !in.Pushes(p) {
 			return false
 		}
 	}
@@ -205,7 +205,7 @@ func (p *Partition) narrow(n, target *Node) {
 		p.Key = p.Key.and(n.signature())
 	}
 	if i >= 0 && n.Splits(i, p.Key) {
-		p.Gathers = p.Gathers || n.IsSide(i)
+		p.Gathers = p.Gathers || n.IsBuildSide(i)
 		p.narrow(n.Inputs[i], target)
 	} else {
 		p.Key = Grouping{}

@@ -94,9 +94,9 @@ type Plan struct {
 	Lookback time.Duration
 	Root     *Node
 
-	// Notes are the annotations that depend on the query's range and not on
+	// Annotations are the annotations that depend on the query's range and not on
 	// the data. They have no steps.
-	Notes steps.Notes
+	Annotations steps.Annotations
 
 	nodes      []*Node // by ID
 	mint, maxt int64
@@ -174,7 +174,7 @@ func (p *Plan) Node(id int) *Node {
 	return p.nodes[id]
 }
 
-// Position returns the line and column of a note's site, as Prometheus prints it.
+// Position returns the line and column of an annotation's site, as Prometheus prints it.
 func (p *Plan) Position(site steps.Site) string {
 	n, pos := p.nodes[site.Operator], posrange.Pos(site.Operand)
 	if n.Kind != Raw {

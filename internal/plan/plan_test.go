@@ -106,7 +106,7 @@ func FuzzDecodeFragment(f *testing.F) {
 	for i, text := range queries {
 		if p, err := New(text, 0, 0, 0, Options{Features: AllFeatures}); err == nil && p.Root.Place != Root && i%20 == 0 {
 			var e, lookup wire.Encoder
-			NewFragment(&Program{Task: SendRows, Root: p.Root}, steps.Grid{Len: 1}, nil).Encode(&e)
+			NewFragment(&Program{Output: SendRows, Root: p.Root}, steps.Grid{Len: 1}, nil).Encode(&e)
 			NewLookup(SendSeries, p.Root.Selects(p.Grid, p.Lookback)).Encode(&lookup)
 			f.Add(e.B)
 			f.Add(lookup.B)

@@ -16,32 +16,32 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// methodPiece asks another query node to run a piece of a large stage.
-const methodPiece = "piece"
+// methodTask asks another query node to run a task of a large stage.
+const methodTask = "task"
 
 // helpers returns the other query nodes. They ask the same of a replica as this query
-// does, so a piece is as fresh wherever it runs.
+// does, so a task is as fresh wherever it runs.
 func (q *prepared) helpers() []shuffle.Helper {
 	var helpers []shuffle.Helper
 	for _, peer := range q.node.others() {
-		helpers = append(helpers, func(ctx context.Context, piece shuffle.Piece) (dispatch.Result, error) {
-			return q.askHelp(ctx, peer, piece)
+		helpers = append(helpers, func(ctx context.Context, task shuffle.Task) (dispatch.Result, error) {
+			return q.askHelp(ctx, peer, task)
 		})
 	}
 	return helpers
 }
 
-func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, piece shuffle.Piece) (dispatch.Result, error) {
+func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuffle.Task) (dispatch.Result, error) {
 	var e wire.Encoder
 	q.request.encode(&e)
 	q.read.Demand.Encode(&e)
-	q.read.Marks.Encode(&e)
-	piece.Encode(&e)
+	q.read.ReadIndexes.Encode(&e)
+	task.Encode(&e)
 
 	started := time.Now()
-	reply, err := callUntilSilent(ctx, peer, methodPiece, e.B)
+	reply, err := callUntilSilent(ctx, peer, methodTask, e.B)
 	if err != nil {
-		q.read.Record(dispatch.Stage{Fragment: "a piece that another node did not finish", Work: dispatch.Work{Hedges: 1}})
+		q.read.Record(dispatch.Stage{Fragment: "a task that another node did not finish", Work: dispatch.Work{Hedges: 1}})
 		return dispatch.Result{}, err
 	}
 	if err := q.read.Account.Reserve(int64(len(reply))); err != nil {
@@ -56,16 +56,16 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, piece shuf
 	}
 	q.read.RecordFrom(peer.Name(), theirs)
 	q.read.Record(dispatch.Stage{
-		Fragment: "a piece, on another query node", Steps: piece.Grid.Len, Seconds: time.Since(started).Seconds(),
+		Fragment: "a task, on another query node", Steps: task.Grid.Len, Seconds: time.Since(started).Seconds(),
 		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
 	})
 	return dispatch.Result{Partial: out, Version: cache.VersionOfRead(safeTime, started)}, nil
 }
 
-// servePiece is the other end of askHelp.
-func (n *Node) servePiece(ctx context.Context, body []byte) ([]byte, error) {
+// serveTask is the other end of askHelp.
+func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
-	request, demand, marks, piece := decodeRequest(d), feed.DecodeDemand(d), scatter.DecodeMarks(d), shuffle.DecodePiece(d)
+	request, demand, readIndexes, task := decodeRequest(d), feed.DecodeDemand(d), scatter.DecodeReadIndexes(d), shuffle.DecodeTask(d)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -78,8 +78,8 @@ func (n *Node) servePiece(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: n.View(), Demand: demand, Marks: marks, Account: account}
-	result, err := root.Help(ctx, p, piece, read, account)
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: n.View(), Demand: demand, ReadIndexes: readIndexes, Account: account}
+	result, err := root.Help(ctx, p, task, read, account)
 	if err == nil {
 		err = n.config.Pool.Hold(ctx, result.Size())
 	}

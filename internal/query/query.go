@@ -11,8 +11,8 @@
 //	admission  holds each fragment to the query's budgets
 //	dispatch   queues it, and sends it to the stores
 //
-// Query nodes also work for each other. They fill each other's caches (borrow.go),
-// and run the pieces of a stage that is too large for one node (help.go, and package
+// Query nodes also work for each other. They fill each other's caches (peerfill.go),
+// and run the tasks of a stage that is too large for one node (help.go, and package
 // shuffle). If one falls silent, the node that asked does the work itself.
 package query
 
@@ -73,8 +73,8 @@ func New(config Config) *Node {
 		Scatterer: scatter.New(config.Peers, config.Registerer), View: n.View, Pool: config.Pool, ScanWidth: config.ScanWidth,
 	})
 	n.topology.Store(config.Topology)
-	config.Server.Handle(methodPiece, n.servePiece)
-	config.Server.Handle(methodLend, n.serveLend)
+	config.Server.Handle(methodTask, n.serveTask)
+	config.Server.Handle(methodFill, n.serveFill)
 	n.startChecks()
 	return n
 }
@@ -118,14 +118,14 @@ func (n *Node) planForPeer(r Request, account *budget.Account) (*plan.Plan, erro
 	return n.Plan(r)
 }
 
-// SizeUp estimates a plan from the stores' indexes.
-func (n *Node) SizeUp(ctx context.Context, p *plan.Plan, account *budget.Account) (admission.Estimate, error) {
+// Estimate estimates a plan from the stores' indexes.
+func (n *Node) Estimate(ctx context.Context, p *plan.Plan, account *budget.Account) (admission.Estimate, error) {
 	mint, maxt := p.Window()
 	read, err := n.Begin(ctx, mint, maxt, Options{}, account)
 	if err != nil {
 		return admission.Estimate{}, err
 	}
-	return admission.SizeUp(ctx, p, read, account)
+	return admission.EstimatePlan(ctx, p, read, account)
 }
 
 // Query answers a request. The result's memory stays reserved in account.
@@ -138,7 +138,7 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := q.borrow(ctx); err != nil {
+	if err := q.fillFromPeer(ctx); err != nil {
 		return nil, err
 	}
 	return q.run(ctx)
@@ -151,9 +151,9 @@ type prepared struct {
 	plan    *plan.Plan
 	read    *dispatch.Read
 	reader  cache.Reader
-	// borrowed counts the steps that another node computed for this query. They
+	// filled counts the steps that another node computed for this query. They
 	// reach it through the cache, but were not cached before it.
-	borrowed int64
+	filled int64
 }
 
 func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*prepared, error) {
@@ -179,7 +179,7 @@ func (q *prepared) run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	stats := q.read.Stats()
-	stats.CachedSteps = max(0, result.CachedSteps-q.borrowed)
+	stats.CachedSteps = max(0, result.CachedSteps-q.filled)
 	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
 }
 
@@ -196,7 +196,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, acco
 	}
 	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Account: account}
 	if o.Strong {
-		if err := read.Barrier(ctx); err != nil {
+		if err := read.GetReadIndexes(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -38,7 +38,7 @@ func lookUp(t *testing.T, read *dispatch.Read) error {
 }
 
 // Otherwise it would hold its place, in a lane or at the gate, for the seconds that it takes to give a quorum up.
-func TestAStrongReadNeedsAQuorumOnlyForItsBarrier(t *testing.T) {
+func TestAStrongReadNeedsAQuorumOnlyForItsReadIndexes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, n, read := beginStrong(t)
 		time.Sleep(100 * time.Millisecond) // for every replica to reach its mark
@@ -53,18 +53,18 @@ func TestAStrongReadNeedsAQuorumOnlyForItsBarrier(t *testing.T) {
 	})
 }
 
-func TestAStrongReadTakesNoReplicaThatIsShortOfItsMark(t *testing.T) {
+func TestAStrongReadTakesNoReplicaThatIsShortOfItsReadIndex(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, _, read := beginStrong(t)
-		applied := scatter.Marks{}
+		applied := scatter.ReadIndexes{}
 		for _, s := range c.Stores {
 			for _, r := range s.Shards() {
 				applied[r.ID] = max(applied[r.ID], r.Status().Applied)
 			}
 		}
-		require.Equal(t, applied, read.Marks)
+		require.Equal(t, applied, read.ReadIndexes)
 
-		read.Marks[1]++
+		read.ReadIndexes[1]++
 		require.ErrorContains(t, lookUp(t, read), "shard 1")
 		time.Sleep(time.Second) // an idle leader ticks
 		require.NoError(t, lookUp(t, read))

@@ -13,15 +13,15 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 	}
 	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+64)}
 	job.Demand.Encode(&e)
-	job.Marks.of(a.tasks).Encode(&e)
-	e.Bool(job.Barrier)
+	job.ReadIndexes.of(a.shards).Encode(&e)
+	e.Bool(job.GetReadIndexes)
 	e.Bytes(job.Fragment)
 	e.Bool(job.Memo)
 	if e.Bool(job.digest != digest{}); job.digest != (digest{}) {
 		e.B = append(e.B, job.digest[:]...)
 	}
-	e.Count(len(a.tasks))
-	for _, t := range a.tasks {
+	e.Count(len(a.shards))
+	for _, t := range a.shards {
 		e.Int(t.shard)
 		if !a.merge {
 			e.Count(0)
@@ -40,7 +40,7 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 
 func decodeRequest(b []byte) (Job, []route, error) {
 	d := wire.NewDecoder(b)
-	job := Job{Demand: feed.DecodeDemand(d), Marks: DecodeMarks(d), Barrier: d.Bool(), Fragment: d.Bytes(), Memo: d.Bool()}
+	job := Job{Demand: feed.DecodeDemand(d), ReadIndexes: DecodeReadIndexes(d), GetReadIndexes: d.Bool(), Fragment: d.Bytes(), Memo: d.Bool()}
 	if d.Bool() {
 		copy(job.digest[:], d.Take(len(job.digest)))
 	}
@@ -55,13 +55,13 @@ func decodeRequest(b []byte) (Job, []route, error) {
 }
 
 type reply struct {
-	lacks   bool // the store has not kept the fragment; such a reply is empty
-	asOf    int64
-	marks   Marks
-	cost    Cost
-	excuse  string
-	shards  topology.ShardSet
-	partial []byte
+	lacks       bool // the store has not kept the fragment; such a reply is empty
+	asOf        int64
+	readIndexes ReadIndexes
+	cost        Cost
+	excuse      string
+	shards      topology.ShardSet
+	partial     []byte
 }
 
 func encodeReply(s Scan, cost Cost) []byte {
@@ -71,7 +71,7 @@ func encodeReply(s Scan, cost Cost) []byte {
 	}
 	e := wire.Encoder{B: make([]byte, 0, size)}
 	e.Varint(s.AsOf)
-	s.Marks.Encode(&e)
+	s.ReadIndexes.Encode(&e)
 	e.Varint(cost.Fragments)
 	e.Varint(cost.Hedges)
 	e.Varint(cost.NetworkBytes)
@@ -89,7 +89,7 @@ func decodeReply(b []byte) (reply, error) {
 		return reply{lacks: true}, nil
 	}
 	d := wire.NewDecoder(b)
-	r := reply{asOf: d.Varint(), marks: DecodeMarks(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
+	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
 	r.partial = d.B
 	return r, d.Err()
 }

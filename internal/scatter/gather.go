@@ -28,17 +28,17 @@ type gather struct {
 
 	ctx      context.Context
 	inbox    inbox
-	tasks    []*task
+	shards   []*shardJob
 	attempts []*attempt
-	done     int // tasks
+	done     int // shards
 	started  time.Time
-	halfway  time.Duration // when half of the tasks were done; 0 until then
+	halfway  time.Duration // when half of the shards were done; 0 until then
 	result   Result
-	earlier  topology.ShardSet // of the waves before
+	earlier  topology.ShardSet // of the groups of shards that were asked before
 }
 
-// A task is one shard's part of a job.
-type task struct {
+// A shardJob is one shard's part of a job.
+type shardJob struct {
 	route
 	merger   string // the store to ask first, to gather this shard among others
 	attempts []*attempt
@@ -49,7 +49,7 @@ type task struct {
 type attempt struct {
 	target
 	peer     *transport.Peer
-	tasks    []*task
+	shards   []*shardJob
 	started  time.Time
 	call     transport.Call
 	hedged   reason // why others were asked in its place, if they were
@@ -66,11 +66,11 @@ type target struct {
 
 func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) *gather {
 	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), weight: 1, inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
-	tasks := make([]task, len(routes))
-	g.tasks = make([]*task, len(routes))
+	shards := make([]shardJob, len(routes))
+	g.shards = make([]*shardJob, len(routes))
 	for i, r := range routes {
-		tasks[i].route = r
-		g.tasks[i] = &tasks[i]
+		shards[i].route = r
+		g.shards[i] = &shards[i]
 	}
 	return g
 }
@@ -80,7 +80,7 @@ func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) 
 // is one triple further into its run than the last: stores are often dealt to
 // machines in turn, and every twelfth may then be on the same one.
 func (g *gather) appointMergers() {
-	for run := range slices.Chunk(g.tasks, mergeShards) {
+	for run := range slices.Chunk(g.shards, mergeShards) {
 		merger := g.choose(run[run[0].shard/mergeShards*topology.Replicas%len(run)]).store
 		for _, t := range run {
 			t.merger = merger
@@ -88,7 +88,7 @@ func (g *gather) appointMergers() {
 	}
 }
 
-// run returns once every task is done, or hopeless says so, or with an error
+// run returns once every shard is done, or hopeless says so, or with an error
 // that no other replica could mend.
 func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool) error {
 	var cancel context.CancelFunc
@@ -96,12 +96,12 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 	defer cancel()
 	defer g.end()
 	g.started = time.Now()
-	g.credit.earn(g.weight * len(g.tasks))
-	g.ask(g.tasks, first)
+	g.credit.earn(g.weight * len(g.shards))
+	g.ask(g.shards, first)
 
 	checks := time.NewTimer(firstCheck)
 	defer checks.Stop()
-	for g.done < len(g.tasks) {
+	for g.done < len(g.shards) {
 		due := false
 		select {
 		case <-g.inbox.await(g.awaited()):
@@ -134,10 +134,10 @@ func (g *gather) end() {
 	}
 }
 
-// ask finds a new store for each of tasks that has no hopeful attempt.
-func (g *gather) ask(tasks []*task, why reason) {
+// ask finds a new store for each of shards that has no hopeful attempt.
+func (g *gather) ask(shards []*shardJob, why reason) {
 	calls := map[target]*attempt{}
-	for _, t := range tasks {
+	for _, t := range shards {
 		if t.done || slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.hedged == "" }) {
 			continue
 		}
@@ -150,25 +150,25 @@ func (g *gather) ask(tasks []*task, why reason) {
 			a = &attempt{target: to, peer: g.peers.Get(to.store), started: time.Now()}
 			calls[to] = a
 		}
-		a.tasks, t.attempts, t.merger = append(a.tasks, t), append(t.attempts, a), ""
+		a.shards, t.attempts, t.merger = append(a.shards, t), append(t.attempts, a), ""
 	}
-	shards := 0
+	asked := 0
 	for _, a := range calls {
 		g.start(a)
 		if why != first {
 			g.result.Hedges++
 		}
 		if !a.merge { // the merger counts those
-			shards += len(a.tasks)
+			asked += len(a.shards)
 		}
 	}
-	if shards > 0 && !g.job.Estimate {
-		g.asked.WithLabelValues(string(why)).Add(float64(shards))
+	if asked > 0 && !g.job.Estimate {
+		g.asked.WithLabelValues(string(why)).Add(float64(asked))
 	}
 }
 
-// choose returns the best store that a task has not tried, if there is one.
-func (g *gather) choose(t *task) target {
+// choose returns the best store that a shard has not tried, if there is one.
+func (g *gather) choose(t *shardJob) target {
 	if t.merger != "" {
 		return target{store: t.merger, merge: true}
 	}
@@ -185,15 +185,15 @@ func (g *gather) choose(t *task) target {
 	return last
 }
 
-// lost reports whether every store has refused the task or stays silent. ask
-// leaves no such task with a store untried.
-func (t *task) lost() bool {
+// lost reports whether every store has refused the shard or stays silent. ask
+// leaves no such shard with a store untried.
+func (t *shardJob) lost() bool {
 	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && !a.hopeless })
 }
 
 func (g *gather) start(a *attempt) {
 	g.attempts = append(g.attempts, a)
-	// Each store gets its own copy of the fragment, which may hold a join's side.
+	// Each store gets its own copy of the fragment, which may hold a join's build side.
 	if size := int64(len(g.job.Fragment)); size > smallMessage && !g.brief {
 		if err := g.requests.Reserve(size); err != nil {
 			g.inbox.put(outcome{attempt: a, dropped: err})
@@ -248,7 +248,7 @@ func (g *gather) settle(o outcome) error {
 	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData || kind == failure.Oversize {
 		return a.err // every replica would say the same
 	}
-	g.ask(a.tasks, refused)
+	g.ask(a.shards, refused)
 	return nil
 }
 
@@ -269,11 +269,11 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 		return err
 	}
 	g.result.AsOf = min(g.result.AsOf, r.asOf)
-	for shard, index := range r.marks {
-		g.result.Marks.set(shard, index)
+	for shard, index := range r.readIndexes {
+		g.result.ReadIndexes.set(shard, index)
 	}
 	var rivals []*attempt
-	for _, t := range a.tasks {
+	for _, t := range a.shards {
 		if r.shards.Has(t.shard) {
 			t.done = true
 			g.done++
@@ -282,7 +282,7 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 			}
 		}
 	}
-	if g.halfway == 0 && 2*g.done >= len(g.tasks) {
+	if g.halfway == 0 && 2*g.done >= len(g.shards) {
 		g.halfway = max(1, time.Since(g.started))
 	}
 	for _, rival := range rivals {
@@ -307,10 +307,10 @@ func (g *gather) drop(a *attempt) {
 
 // retract forgets that a store was asked, and sees to the shards that are still open.
 func (g *gather) retract(a *attempt, why reason) {
-	for _, t := range a.tasks {
+	for _, t := range a.shards {
 		t.attempts = slices.DeleteFunc(t.attempts, func(b *attempt) bool { return b == a })
 	}
-	g.ask(a.tasks, why)
+	g.ask(a.shards, why)
 }
 
 // shortfall returns nil if the result covers exactly the shards asked for.
@@ -318,7 +318,7 @@ func (g *gather) shortfall() error {
 	all, lost := g.earlier.Clone(), topology.ShardSet{}
 	var reasons []string
 	var busy error
-	for _, t := range g.tasks {
+	for _, t := range g.shards {
 		if all.Add(t.shard); !t.lost() {
 			continue
 		}
@@ -341,7 +341,7 @@ func (g *gather) shortfall() error {
 	return nil
 }
 
-func (t *task) excuses() []string {
+func (t *shardJob) excuses() []string {
 	var all []string
 	for _, a := range t.attempts {
 		switch {

@@ -105,14 +105,14 @@ func (g *gather) check(share float64) (again time.Duration) {
 			continue
 		case silence >= sureSilence+8*delay:
 			a.hedged = silent
-		case silence >= hedgeSilence+3*delay && g.credit.spend(g.weight*len(a.tasks)):
+		case silence >= hedgeSilence+3*delay && g.credit.spend(g.weight*len(a.shards)):
 			a.hedged = silent
-		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(g.weight*len(a.tasks)):
+		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(g.weight*len(a.shards)):
 			a.hedged = slow
 		default:
 			continue
 		}
-		g.ask(a.tasks, a.hedged)
+		g.ask(a.shards, a.hedged)
 	}
 	return again
 }
@@ -128,7 +128,7 @@ func (s *Scatterer) abandonedSince(store string, t time.Time) bool {
 // would end later, so a false alarm costs no more work than the silence lasted.
 func (g *gather) recall(a *attempt) {
 	a.hedged = ""
-	for _, t := range a.tasks {
+	for _, t := range a.shards {
 		for _, rival := range slices.Clone(t.attempts) {
 			if rival.started.After(a.started) {
 				g.drop(rival)

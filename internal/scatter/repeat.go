@@ -7,7 +7,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/lru"
 )
 
-// A join's fragment carries its side, which may be a megabyte, and while a sender
+// A join's fragment carries its build side, which may be a megabyte, and while a sender
 // is late the same fragment goes out every few seconds. So stores keep large
 // fragments, and a node that has sent one before sends only its digest. A store
 // that has lost it says so, and is asked again.
@@ -18,14 +18,14 @@ const (
 
 type digest = [sha256.Size]byte
 
-// A shelf holds the fragments that were used last. On a query node they are nil,
+// A fragmentCache holds the fragments that were used last. On a query node they are nil,
 // but count as they do on a store, so that both forget the same ones.
-type shelf struct{ *lru.Cache[digest, []byte] }
+type fragmentCache struct{ *lru.Cache[digest, []byte] }
 
-func newShelf() shelf { return shelf{lru.New[digest, []byte](keptBytes)} }
+func newFragmentCache() fragmentCache { return fragmentCache{lru.New[digest, []byte](keptBytes)} }
 
 // name gives a job a digest if it may come again, and reports whether it has come before.
-func (s shelf) name(job *Job) (had bool) {
+func (s fragmentCache) name(job *Job) (had bool) {
 	size := len(job.Fragment)
 	if !job.Memo || size < leastRepeated || size > keptBytes/4 {
 		return false
@@ -38,7 +38,7 @@ func (s shelf) name(job *Job) (had bool) {
 }
 
 // resolve keeps a job's fragment, or fills it in. It reports whether the job has one.
-func (s shelf) resolve(job *Job) bool {
+func (s fragmentCache) resolve(job *Job) bool {
 	if job.digest == (digest{}) {
 		return true
 	}

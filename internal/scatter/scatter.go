@@ -45,25 +45,25 @@ const (
 
 // A Job is a fragment, and what a replica must have to run it.
 type Job struct {
-	Fragment []byte // encoded
-	Demand   feed.Demand
-	Marks    Marks  // what a replica must have applied, besides
-	Barrier  bool   // each replica first waits for a mark of its own, and returns it
-	Memo     bool   // stores may reuse, and keep, what they have computed before
-	digest   digest // if not zero, stores keep the fragment under it
+	Fragment       []byte // encoded
+	Demand         feed.Demand
+	ReadIndexes    ReadIndexes // what a replica must have applied, besides
+	GetReadIndexes bool        // each replica first waits for a read index of its own, and returns it
+	Memo           bool        // stores may reuse, and keep, what they have computed before
+	digest         digest      // if not zero, stores keep the fragment under it
 
 	// The rest is not sent to the stores.
-	Wave     int  // the most shards to ask at once, or 0 for all
-	Wide     bool // its work and its partials may be large
-	Estimate bool // it reads only indexes, and the metrics leave it out
+	MaxFanout int  // the most shards to ask at once, or 0 for all
+	Wide      bool // its work and its partials may be large
+	Estimate  bool // it reads only indexes, and the metrics leave it out
 }
 
 // A Result is a merged partial, and how it came about.
 type Result struct {
 	Partial *partial.Partial
 	// AsOf is the least safe time of the replicas that were read.
-	AsOf  int64
-	Marks Marks // of a barrier
+	AsOf        int64
+	ReadIndexes ReadIndexes // of GetReadIndexes
 	Cost
 }
 
@@ -85,8 +85,8 @@ func (c *Cost) Add(other Cost) {
 type Scatterer struct {
 	peers     *transport.Peers
 	credit    credit
-	rounds    rounds
-	shelf     shelf
+	coalescer coalescer
+	fragments fragmentCache
 	shunned   sync.Map // store name → time.Time until which it is asked last
 	abandoned sync.Map // store name → time.Time at which a query last gave it up
 	asked     *prometheus.CounterVec
@@ -95,8 +95,8 @@ type Scatterer struct {
 // New returns a Scatterer. A node needs one, whichever its role.
 func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 	return &Scatterer{
-		peers: peers,
-		shelf: newShelf(),
+		peers:     peers,
+		fragments: newFragmentCache(),
 		asked: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_fragment_shards_total",
 			Help: "Shards asked to run a fragment, by why: first, or because another replica was silent, was slow or refused.",
@@ -106,23 +106,23 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 
 // Run runs a job on every shard of a view.
 func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *budget.Account) (Result, error) {
-	if !job.Wide && job.Wave == 0 {
-		s.rounds.join(ctx, len(view.Shards)/topology.Replicas)
+	if !job.Wide && job.MaxFanout == 0 {
+		s.coalescer.join(ctx, len(view.Shards)/topology.Replicas)
 	}
-	repeated := !job.Wide && s.shelf.name(&job)
+	repeated := !job.Wide && s.fragments.name(&job)
 	result := Result{AsOf: math.MaxInt64}
-	for wave := range slices.Chunk(routes(view, job.Wide), cmp.Or(job.Wave, len(view.Shards))) {
+	for wave := range slices.Chunk(routes(view, job.Wide), cmp.Or(job.MaxFanout, len(view.Shards))) {
 		g := s.newGather(job, wave, account)
 		if g.brief = repeated; job.Wide {
 			g.weight = wideWeight
 		}
-		if (job.Wide || len(job.Fragment) > largeFragment && !repeated) && len(g.tasks) > directShards && !job.Estimate {
+		if (job.Wide || len(job.Fragment) > largeFragment && !repeated) && len(g.shards) > directShards && !job.Estimate {
 			g.appointMergers()
 		}
 		if g.result = result; result.Partial != nil {
 			g.earlier = result.Partial.Shards
 		}
-		err := g.run(ctx, rootPatience, func() bool { return slices.ContainsFunc(g.tasks, (*task).lost) })
+		err := g.run(ctx, rootPatience, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
 		if result = g.result; err == nil {
 			err = g.shortfall()
 		}

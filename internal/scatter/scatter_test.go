@@ -99,7 +99,7 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 }
 
 func (c cluster) run(ctx context.Context, wide bool) (Result, error) {
-	return c.root.Run(ctx, Job{Fragment: []byte{byte(len(c.view.Shards))}, Wave: c.wave, Wide: wide}, c.view, nil)
+	return c.root.Run(ctx, Job{Fragment: []byte{byte(len(c.view.Shards))}, MaxFanout: c.wave, Wide: wide}, c.view, nil)
 }
 
 func requireEachShardOnce(t *testing.T, c cluster, wide bool) Result {
@@ -124,20 +124,20 @@ func unless(bad Scanner, pick func(store int) bool) behaviour {
 func TestMarksReachTheirShardsThroughMergers(t *testing.T) {
 	echo := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
 		scan, err := working(ctx, job, shards, a)
-		if scan.Marks = job.Marks; len(job.Marks) != len(shards) {
-			return Scan{}, failure.New(failure.BadData, "marks %v for shards %v", job.Marks, shards)
+		if scan.ReadIndexes = job.ReadIndexes; len(job.ReadIndexes) != len(shards) {
+			return Scan{}, failure.New(failure.BadData, "marks %v for shards %v", job.ReadIndexes, shards)
 		}
 		return scan, err
 	}
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, directShards+3, func(int) Scanner { return echo })
-		job := Job{Fragment: []byte{byte(len(c.view.Shards))}, Marks: Marks{}, Wide: true}
+		job := Job{Fragment: []byte{byte(len(c.view.Shards))}, ReadIndexes: ReadIndexes{}, Wide: true}
 		for shard := range c.view.Shards {
-			job.Marks[shard] = uint64(1000 + shard)
+			job.ReadIndexes[shard] = uint64(1000 + shard)
 		}
 		result, err := c.root.Run(t.Context(), job, c.view, nil)
 		require.NoError(t, err)
-		require.Equal(t, job.Marks, result.Marks)
+		require.Equal(t, job.ReadIndexes, result.ReadIndexes)
 	})
 }
 
@@ -331,7 +331,7 @@ func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
 
 func TestRoundsFormOnlyUnderLoad(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var r rounds
+		var r coalescer
 		// send has so many fragments join, evenly over some seconds. It returns how
 		// many moments they left at, and the longest wait.
 		send := func(fragments, calls int) (departures int, longest time.Duration) {
@@ -377,7 +377,7 @@ func TestMergersAreNotAllOnOneMachine(t *testing.T) {
 	g.appointMergers()
 	for _, machines := range []int{2, 3, 4, 6, 12} { // of a zone, which take its stores in turn
 		merging := make([]int, machines)
-		for i, task := range g.tasks {
+		for i, task := range g.shards {
 			if i%topology.Replicas == 0 && task.merger == task.stores[0] {
 				merging[i/topology.Replicas%machines]++
 			}

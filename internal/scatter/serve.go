@@ -18,10 +18,10 @@ const (
 
 // A Scan is what a store makes of a job with its own replicas.
 type Scan struct {
-	Partial *partial.Partial // of the shards that it can vouch for; nil if none
-	AsOf    int64            // their least safe time, before they were read
-	Marks   Marks            // theirs, for a barrier
-	Excuse  string           // why the other shards were left out
+	Partial     *partial.Partial // of the shards that it can vouch for; nil if none
+	AsOf        int64            // their least safe time, before they were read
+	ReadIndexes ReadIndexes      // theirs, for GetReadIndexes
+	Excuse      string           // why the other shards were left out
 }
 
 // A Scanner runs a job on some shards of one store.
@@ -30,7 +30,7 @@ type Scanner func(ctx context.Context, job Job, shards []int, account *budget.Ac
 // Serve makes a store answer both calls. Memory comes from pool.
 func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scanner) {
 	if pool != nil {
-		s.shelf.Limit(pool.Size() / 16)
+		s.fragments.Limit(pool.Size() / 16)
 	}
 	serve := func(method string, run func(context.Context, Job, []route, *budget.Account) (Scan, Cost, error)) {
 		server.Share(method)
@@ -39,7 +39,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			if err != nil {
 				return nil, err
 			}
-			if !s.shelf.resolve(&job) {
+			if !s.fragments.resolve(&job) {
 				return nil, nil
 			}
 			account := pool.Open()
@@ -66,8 +66,8 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		// A merger returns what it could get. The query node sees to the rest.
 		g := s.newGather(job, routes, account)
 		err := g.run(ctx, mergerPatience, func() bool {
-			return !slices.ContainsFunc(g.tasks, func(t *task) bool { return !t.done && !t.lost() })
+			return !slices.ContainsFunc(g.shards, func(t *shardJob) bool { return !t.done && !t.lost() })
 		})
-		return Scan{Partial: g.result.Partial, AsOf: g.result.AsOf, Marks: g.result.Marks}, g.result.Cost, err
+		return Scan{Partial: g.result.Partial, AsOf: g.result.AsOf, ReadIndexes: g.result.ReadIndexes}, g.result.Cost, err
 	})
 }

@@ -19,7 +19,7 @@ func (t *Table) Encode(e *wire.Encoder) {
 			}
 		}
 	}
-	t.Notes.Encode(e)
+	t.Annotations.Encode(e)
 }
 
 // DecodeTable reads what Encode wrote.
@@ -40,6 +40,6 @@ func DecodeTable(d *wire.Decoder) *Table {
 		}
 		t.Rows = append(t.Rows, r)
 	}
-	t.Notes = DecodeNotes(d, t.Grid.Len)
+	t.Annotations = DecodeAnnotations(d, t.Grid.Len)
 	return t
 }

@@ -89,9 +89,9 @@ func tableOn(g Grid, seed uint64) *Table {
 	for i := range g.Len {
 		switch at := g.At(i); draw(4, at) {
 		case 0:
-			table.Notes.Raise(Note{Text: "warning", Warning: true, Site: Site{1, 2}}, i, g.Len)
+			table.Annotations.Raise(Annotation{Text: "warning", Warning: true, Site: Site{1, 2}}, i, g.Len)
 		case 1:
-			table.Notes.Raise(Note{Text: "repair", Repairs: []Repair{}}, i, g.Len).Repairs[i] = Repair{2, 0, at, at + 1, 3, 4, 5}
+			table.Annotations.Raise(Annotation{Text: "repair", Repairs: []Repair{}}, i, g.Len).Repairs[i] = Repair{2, 0, at, at + 1, 3, 4, 5}
 		}
 	}
 	return table
@@ -110,11 +110,11 @@ func describe(t *Table) []string {
 			}
 		}
 	}
-	var notes []string
-	for _, n := range t.Notes {
-		notes = append(notes, fmt.Sprint(n))
+	var annos []string
+	for _, n := range t.Annotations {
+		annos = append(annos, fmt.Sprint(n))
 	}
-	return append(lines, slices.Sorted(slices.Values(notes))...)
+	return append(lines, slices.Sorted(slices.Values(annos))...)
 }
 
 func TestPickGivesWhatEvaluatingWould(t *testing.T) {
@@ -154,7 +154,7 @@ func TestJoinSpreadsACoarserPart(t *testing.T) {
 	require.Equal(t, describe(coarse), describe(joined.Pick(coarse.Grid)))
 	between := joined.Pick(Grid{Start: 0, Step: 4, Len: 6})
 	require.Empty(t, between.Rows)
-	require.Empty(t, between.Notes)
+	require.Empty(t, between.Annotations)
 }
 
 func TestATableSurvivesTheWireAndNoPrefixPassesForOne(t *testing.T) {

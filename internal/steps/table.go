@@ -61,9 +61,9 @@ func CopyHistogram(to, h *histogram.FloatHistogram) *histogram.FloatHistogram {
 
 // A Table is an instant vector at every step of a grid.
 type Table struct {
-	Grid  Grid
-	Rows  []Row // sorted by labels, none empty, no labels twice
-	Notes Notes
+	Grid        Grid
+	Rows        []Row // sorted by labels, none empty, no labels twice
+	Annotations Annotations
 }
 
 // Sorted returns t with its rows in the order of their labels. It does not modify t.
@@ -72,12 +72,12 @@ func (t *Table) Sorted() *Table {
 	if slices.IsSortedFunc(t.Rows, byLabels) {
 		return t
 	}
-	return &Table{Grid: t.Grid, Notes: t.Notes, Rows: slices.SortedFunc(slices.Values(t.Rows), byLabels)}
+	return &Table{Grid: t.Grid, Annotations: t.Annotations, Rows: slices.SortedFunc(slices.Values(t.Rows), byLabels)}
 }
 
 // Repeat gives every step of g the value of t's only step.
 func (t *Table) Repeat(g Grid) *Table {
-	whole := &Table{Grid: g, Rows: make([]Row, len(t.Rows)), Notes: t.Notes.Repeat(g.Len)}
+	whole := &Table{Grid: g, Rows: make([]Row, len(t.Rows)), Annotations: t.Annotations.Repeat(g.Len)}
 	for i, row := range t.Rows {
 		whole.Rows[i] = Row{Labels: row.Labels, Floats: slices.Repeat(row.Floats, g.Len)}
 		if row.Histograms != nil {
@@ -89,10 +89,10 @@ func (t *Table) Repeat(g Grid) *Table {
 
 // Renumber returns t, which may be nil, with shift added to the operator of each annotation.
 func (t *Table) Renumber(shift int) *Table {
-	if t == nil || len(t.Notes) == 0 || shift == 0 {
+	if t == nil || len(t.Annotations) == 0 || shift == 0 {
 		return t
 	}
-	return &Table{Grid: t.Grid, Rows: t.Rows, Notes: t.Notes.Renumber(shift)}
+	return &Table{Grid: t.Grid, Rows: t.Rows, Annotations: t.Annotations.Renumber(shift)}
 }
 
 // Slice returns steps from up to, but not including, to. It shares t's memory.
@@ -110,10 +110,10 @@ func (t *Table) Pick(g Grid) *Table {
 			part.Rows = append(part.Rows, r)
 		}
 	}
-	for _, n := range t.Notes {
+	for _, n := range t.Annotations {
 		n.Steps, n.Repairs = pick(n.Steps, t.Grid, g), pick(n.Repairs, t.Grid, g)
 		if slices.Contains(n.Steps, true) {
-			part.Notes = append(part.Notes, n)
+			part.Annotations = append(part.Annotations, n)
 		}
 	}
 	return part
@@ -143,7 +143,7 @@ func Join(g Grid, parts ...*Table) *Table {
 	whole := &Table{Grid: g}
 	for _, part := range parts {
 		whole.addRows(part)
-		whole.addNotes(part)
+		whole.addAnnotations(part)
 	}
 	return whole
 }
@@ -173,9 +173,9 @@ func (t *Table) addRows(part *Table) {
 	t.Rows = append(merged, old...)
 }
 
-func (t *Table) addNotes(part *Table) {
-	for _, n := range part.Notes {
-		whole := t.Notes.slot(n, t.Grid.Len)
+func (t *Table) addAnnotations(part *Table) {
+	for _, n := range part.Annotations {
+		whole := t.Annotations.find(n, t.Grid.Len)
 		spread(whole.Steps, t.Grid, n.Steps, part.Grid)
 		spread(whole.Repairs, t.Grid, n.Repairs, part.Grid)
 	}
@@ -204,8 +204,8 @@ func (t *Table) Size() int64 {
 			}
 		}
 	}
-	for _, note := range t.Notes {
-		n += int64(len(note.Text) + len(note.Steps) + repairSize*len(note.Repairs))
+	for _, anno := range t.Annotations {
+		n += int64(len(anno.Text) + len(anno.Steps) + repairSize*len(anno.Repairs))
 	}
 	return n
 }

@@ -44,8 +44,8 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 		memo = n.memo
 	}
 	var unmarked map[int]error
-	if job.Barrier {
-		result.Marks, unmarked = n.barriers(ctx, ids)
+	if job.GetReadIndexes {
+		result.ReadIndexes, unmarked = n.barriers(ctx, ids)
 	}
 	var shards []scan.Shard
 	for _, id := range ids {
@@ -80,8 +80,8 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 
 // barriers returns the mark of each shard, or why it has none. All wait at
 // once, since each that has no leader takes seconds to give up.
-func (n *Node) barriers(ctx context.Context, ids []int) (scatter.Marks, map[int]error) {
-	marks, failed := scatter.Marks{}, map[int]error{}
+func (n *Node) barriers(ctx context.Context, ids []int) (scatter.ReadIndexes, map[int]error) {
+	marks, failed := scatter.ReadIndexes{}, map[int]error{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, id := range ids {
@@ -109,7 +109,7 @@ func (n *Node) vouch(id int, job scatter.Job) (*shard.Replica, int64, error) {
 		return nil, 0, err
 	}
 	status := r.Status()
-	if p := progress(status); !job.Demand.MetBy(p) || status.Applied < job.Marks[id] {
+	if p := progress(status); !job.Demand.MetBy(p) || status.Applied < job.ReadIndexes[id] {
 		return nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
 	}
 	return r, status.SafeTime, nil

@@ -28,7 +28,7 @@ var bugs = map[string][]edit{
 	"averages are averaged": {{"store/scan/scan.go", covered, `	if out.Spec().Op == partial.Avg {
 		means, _ := out.Finish()
 		again := partial.New(out.Spec(), account)
-		again.Notes, again.Evidence, out.Evidence = means.Notes, out.Evidence, nil
+		again.Annotations, again.Evidence, out.Evidence = means.Annotations, out.Evidence, nil
 		out.Release()
 		out = again
 		for _, row := range means.Rows { g, _ := out.Group(row.Labels); out.Add(g, row) }
@@ -47,16 +47,16 @@ var bugs = map[string][]edit{
 			if r.sign != 0 && j > 0 && sorted[j-1].value == s.value { continue }
 `}},
 	"limitk keeps one too few":  {{"partial/rank.go", "	heap := r.heaps[cell]\n", "	heap := r.heaps[cell]\n	if r.sign == 0 && k >= 2 { k-- }\n"}},
-	"a mixed sum does not warn": {{"partial/total.go", "			out.note(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
+	"a mixed sum does not warn": {{"partial/total.go", "			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
 	"a rare error has the wrong text": {{"promql/upstream/errors.go", `	return Errorf("%w", err)`, `	if text := err.Error(); len(text) > 60 && text[:8] == "multiple" && text[29] == 'g' { return Errorf("no") }
 	return Errorf("%w", err)`}},
-	"the cache misses a late write":              {{"cache/stretch.go", "r.View.Changes.Since(s.asOf)", "r.View.Changes.Since(s.asOf + 1)"}},
+	"the cache misses a late write":              {{"cache/extent.go", "r.View.Changes.Since(s.asOf)", "r.View.Changes.Since(s.asOf + 1)"}},
 	"a cached value forgets its inputs' version": {{"query/root/root.go", "	r.read.Add(result.Version)\n", ""}},
 	"stored histograms are all gauges":           {{"samples/histogram.go", "	if d.Bool() {\n		h.CounterResetHint", "	if d.Bool() || true {\n		h.CounterResetHint"}},
 	"evidence is ignored":                        {{"promql/evidence/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
 	"a subquery's gaps are skipped":              {{"plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
 	"a join on some labels is local":             {{"plan/build.go", "right.Place == Placed && !m.On &&", "right.Place == Placed &&"}},
-	"a cached note keeps its position":           {{"steps/note.go", "shifted[i].Site.Operator += shift", "shifted[i].Site.Operator += max(shift, 0) * 0"}},
+	"a cached annotation keeps its position":     {{"steps/annotation.go", "shifted[i].Site.Operator += shift", "shifted[i].Site.Operator += max(shift, 0) * 0"}},
 }
 
 var failed = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)

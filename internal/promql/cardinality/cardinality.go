@@ -56,7 +56,7 @@ func Decode(b []byte) (c Count, err error) {
 
 // Rows estimates the rows of f's result.
 func (c *Count) Rows(f *plan.Fragment) float64 {
-	if f.Task == plan.SendState && f.Root.Grouping().Empty() {
+	if f.Output == plan.SendState && f.Root.Grouping().Empty() {
 		return min(c.Series, 1)
 	}
 	return min(c.Series, c.Uncounted+c.Groups.Distinct())
@@ -64,13 +64,13 @@ func (c *Count) Rows(f *plan.Fragment) float64 {
 
 // Bytes estimates the size of f's partial in memory and on the wire, and of its result.
 func (c *Count) Bytes(f *plan.Fragment) (memory, sent, table float64) {
-	if f.Task == plan.SendSamples {
+	if f.Output == plan.SendSamples {
 		const onWire, inEngine = 11, 4 // bytes a sample
 		sent = c.LabelBytes + onWire*c.Samples
 		return (1 + inEngine) * sent, sent, sent
 	}
 	spec := partial.Spec{Op: partial.Rows, Grid: f.Grid}
-	if f.Task == plan.SendState {
+	if f.Output == plan.SendState {
 		spec, _, _ = operator.SpecOf(f.Root, f.Grid, []float64{1}) // a guess, if it is not a number
 	}
 	return spec.Estimate(partial.Shape{Series: c.Series, Groups: c.Rows(f), LabelBytes: c.LabelBytes / max(c.Series, 1)})

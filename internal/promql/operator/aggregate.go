@@ -30,18 +30,18 @@ func (ev *Evaluator) aggregate(n *plan.Node, g steps.Grid, param []float64, rows
 func (ev *Evaluator) State(n *plan.Node, g steps.Grid, inputs []Input) (*partial.Partial, error) {
 	state, err := ev.stateOf(n, g, paramOf(inputs), inputs[len(inputs)-1].Rows)
 	if err == nil {
-		state.Notes.Add(inheritNotes(n, g, inputs)...)
+		state.Annotations.Add(inheritAnnotations(n, g, inputs)...)
 	}
 	return state, err
 }
 
 func (ev *Evaluator) stateOf(n *plan.Node, g steps.Grid, param []float64, rows []steps.Row) (*partial.Partial, error) {
-	spec, notes, err := SpecOf(n, g, param)
+	spec, annos, err := SpecOf(n, g, param)
 	if err != nil {
 		return nil, err
 	}
 	state, b := partial.New(spec, ev.Account), labels.NewBuilder(labels.EmptyLabels())
-	state.Notes = notes
+	state.Annotations = annos
 	if err := state.AddRows(rows, func(series labels.Labels) labels.Labels { return n.Group(series, b) }); err != nil {
 		state.Release()
 		return nil, err
@@ -74,7 +74,7 @@ func Finish(n *plan.Node, state *partial.Partial) (*steps.Table, error) {
 
 // SpecOf says what an Aggregate node's partial computes, and what its parameter
 // alone raises. param is nil if the parameter is a number, or there is none.
-func SpecOf(n *plan.Node, g steps.Grid, param []float64) (partial.Spec, steps.Notes, error) {
+func SpecOf(n *plan.Node, g steps.Grid, param []float64) (partial.Spec, steps.Annotations, error) {
 	spec := partial.Spec{Op: partial.Scalar, Grid: g, Param: param, Operator: n.ID}
 	e, ok := n.Expr.(*parser.AggregateExpr)
 	if !ok {
@@ -126,7 +126,7 @@ func extremes(values []float64) (least, most float64, nan bool) {
 	return least, most, nan
 }
 
-func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Notes {
+func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Annotations {
 	var raised annotations.Annotations
 	at := posrange.PositionRange{Start: 2} // the second operand
 	least, most, nan := extremes(q)
@@ -139,7 +139,7 @@ func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Notes {
 	if least < 0 {
 		raised.Add(annotations.NewInvalidQuantileWarning(least, at))
 	}
-	var notes steps.Notes
-	Raise(&notes, n, raised, 0, 1)
-	return notes.Repeat(g.Len)
+	var annos steps.Annotations
+	Raise(&annos, n, raised, 0, 1)
+	return annos.Repeat(g.Len)
 }

@@ -144,7 +144,7 @@ func directQuantile(n *plan.Node, g steps.Grid, inputs []Input) *steps.Table {
 	}
 
 	t := &steps.Table{Grid: g}
-	repaired := steps.Note{
+	repaired := steps.Annotation{
 		Text: annotations.HistogramQuantileForcedMonotonicityInfo.Error(),
 		Site: steps.Site{Operator: n.ID, Operand: 2}, Repairs: []steps.Repair{},
 	}
@@ -164,7 +164,7 @@ func directQuantile(n *plan.Node, g steps.Grid, inputs []Input) *steps.Table {
 			}
 			r, forced := steps.Repair{Count: 1, MinT: g.At(step), MaxT: g.At(step)}, false
 			if values[step], forced, _, r.MinBucket, r.MaxBucket, r.MaxDiff = promql.BucketQuantile(q, buckets); forced {
-				t.Notes.Raise(repaired, step, g.Len).Repairs[step].Add(r)
+				t.Annotations.Raise(repaired, step, g.Len).Repairs[step].Add(r)
 			}
 		}
 		t.Rows = append(t.Rows, steps.Row{Labels: series.DropReserved(schema.IsMetadataLabel), Floats: values})

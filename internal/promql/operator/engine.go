@@ -29,14 +29,14 @@ func (ev *Evaluator) ApplyToRows(ctx context.Context, n *plan.Node, g steps.Grid
 		}
 	}
 	var parts []*steps.Table
-	notes := 0
+	annos := 0
 	for _, part := range ev.splitForEngine(n, g) {
 		t, err := ev.runSteps(ctx, n, part, o)
 		if err != nil || part == g {
 			return t, err
 		}
-		parts, notes = append(parts, t.Sorted()), notes+len(t.Notes)
-		if err := ev.Afford(notes/2, g); err != nil {
+		parts, annos = append(parts, t.Sorted()), annos+len(t.Annotations)
+		if err := ev.Afford(annos/2, g); err != nil {
 			return nil, err
 		}
 	}
@@ -69,7 +69,7 @@ func (ev *Evaluator) runSteps(ctx context.Context, n *plan.Node, g steps.Grid, o
 	}
 	t := &steps.Table{Grid: g, Rows: upstream.Rows(value, g)}
 	if len(raised) == 0 || !hasRivals(n) && (g.Len == 1 || !n.Divisible && !n.Counts()) {
-		Raise(&t.Notes, n, raised, g.Len-1, g.Len)
+		Raise(&t.Annotations, n, raised, g.Len-1, g.Len)
 		return t, nil
 	}
 	// The engine does not say which steps raised an annotation, and the cache
@@ -82,7 +82,7 @@ func (ev *Evaluator) runSteps(ctx context.Context, n *plan.Node, g steps.Grid, o
 		if err != nil {
 			return nil, err
 		}
-		Raise(&t.Notes, n, raised, step, g.Len)
+		Raise(&t.Annotations, n, raised, step, g.Len)
 	}
 	return t, nil
 }

@@ -26,7 +26,7 @@ func (ev *Evaluator) join(ctx context.Context, n *plan.Node, g steps.Grid, input
 			continue
 		}
 		seen[string(signature)] = true
-		for match := range inputs[one].Side.Match(signature) {
+		for match := range inputs[one].BuildSide.Match(signature) {
 			if b.Reset(row.Labels); matching.On {
 				b.Keep(matching.MatchingLabels...)
 			} else {

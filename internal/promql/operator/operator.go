@@ -26,17 +26,17 @@ type Evaluator struct {
 }
 
 // An Input is an evaluated operand. A scalar is one row without labels. The build
-// side of a join is in Side, and its table then has only annotations.
+// side of a join is in BuildSide, and its table then has only annotations.
 type Input struct {
 	*steps.Table
-	Side *broadcast.Side
+	BuildSide *broadcast.BuildSide
 }
 
 // Size returns the bytes that are reserved for the input.
 func (in Input) Size() int64 {
 	switch {
-	case in.Side != nil:
-		return in.Side.Size()
+	case in.BuildSide != nil:
+		return in.BuildSide.Size()
 	case in.Table != nil:
 		return in.Table.Size()
 	}
@@ -105,17 +105,17 @@ func (ev *Evaluator) Apply(ctx context.Context, n *plan.Node, g steps.Grid, o Op
 	if err != nil {
 		return nil, err
 	}
-	t.Notes.Add(inheritNotes(n, g, o.Inputs)...)
+	t.Annotations.Add(inheritAnnotations(n, g, o.Inputs)...)
 	return t, nil
 }
 
 // Value evaluates a node whose value is a string or a range vector, and so has no table.
-func (ev *Evaluator) Value(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (parser.Value, steps.Notes, error) {
+func (ev *Evaluator) Value(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (parser.Value, steps.Annotations, error) {
 	if err := ev.Account.Reserve(workingBytes(n, g.Len, o)); err != nil {
 		return nil, nil, err
 	}
 	value, raised, err := ev.run(ctx, n, g, o)
-	notes := inheritNotes(n, g, o.Inputs)
-	Raise(&notes, n, raised, 0, g.Len)
-	return value, notes, err
+	annos := inheritAnnotations(n, g, o.Inputs)
+	Raise(&annos, n, raised, 0, g.Len)
+	return value, annos, err
 }

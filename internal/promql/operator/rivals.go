@@ -105,40 +105,40 @@ func kindOf(row *steps.Row, step int) string {
 	return fmt.Sprint(h.UsesCustomBuckets(), h.CustomValues, h.CounterResetHint)
 }
 
-// oneRival returns the notes of n's subtree, with one a step left for each operator
+// oneRival returns the annotations of n's subtree, with one a step left for each operator
 // that has rivals. Those inside a subquery were chosen on the subquery's own steps.
-func oneRival(n *plan.Node, notes steps.Notes) steps.Notes {
-	if len(notes) < 2 {
-		return notes
+func oneRival(n *plan.Node, annos steps.Annotations) steps.Annotations {
+	if len(annos) < 2 {
+		return annos
 	}
 	for i, in := range n.Inputs {
 		if i > 0 || n.Subquery() == nil {
-			notes = oneRival(in, notes)
+			annos = oneRival(in, annos)
 		}
 	}
 	matching, _ := rivalry(n)
 	if matching == nil {
-		return notes
+		return annos
 	}
 	// Fills come last, and put a float on the "many" side: that text must win.
-	order := func(note steps.Note) string {
-		if matching.Card == parser.CardOneToMany && strings.HasSuffix(note.Text, " float") {
-			return " " + note.Text
+	order := func(anno steps.Annotation) string {
+		if matching.Card == parser.CardOneToMany && strings.HasSuffix(anno.Text, " float") {
+			return " " + anno.Text
 		}
-		return note.Text
+		return anno.Text
 	}
-	var kept steps.Notes
-	for _, note := range notes {
-		if note.Site.Operator != n.ID {
-			kept = append(kept, note)
+	var kept steps.Annotations
+	for _, anno := range annos {
+		if anno.Site.Operator != n.ID {
+			kept = append(kept, anno)
 			continue
 		}
-		for step, raised := range note.Steps {
-			beats := func(rival steps.Note) bool {
-				return rival.Site == note.Site && rival.Steps[step] && order(rival) < order(note)
+		for step, raised := range anno.Steps {
+			beats := func(rival steps.Annotation) bool {
+				return rival.Site == anno.Site && rival.Steps[step] && order(rival) < order(anno)
 			}
-			if raised && !slices.ContainsFunc(notes, beats) {
-				kept.Raise(note, step, len(note.Steps))
+			if raised && !slices.ContainsFunc(annos, beats) {
+				kept.Raise(anno, step, len(anno.Steps))
 			}
 		}
 	}
@@ -146,18 +146,18 @@ func oneRival(n *plan.Node, notes steps.Notes) steps.Notes {
 }
 
 // RivalsInSubquery reports whether the shards or partitions that ran n raised
-// different notes for an operator inside a subquery. Each has then chosen without the
-// others' rivals. Operators in notes count from first.
-func RivalsInSubquery(n *plan.Node, inside bool, notes steps.Notes, first int) bool {
-	if len(notes) < 2 {
+// different annotations for an operator inside a subquery. Each has then chosen without the
+// others' rivals. Operators in annotations count from first.
+func RivalsInSubquery(n *plan.Node, inside bool, annos steps.Annotations, first int) bool {
+	if len(annos) < 2 {
 		return false
 	}
-	own := func(note steps.Note) bool { return first+note.Site.Operator == n.ID }
-	if inside && hasRivals(n) && slices.ContainsFunc(notes[slices.IndexFunc(notes, own)+1:], own) {
+	own := func(anno steps.Annotation) bool { return first+anno.Site.Operator == n.ID }
+	if inside && hasRivals(n) && slices.ContainsFunc(annos[slices.IndexFunc(annos, own)+1:], own) {
 		return true
 	}
 	for i, in := range n.Inputs {
-		if RivalsInSubquery(in, inside || i == 0 && n.Subquery() != nil, notes, first) {
+		if RivalsInSubquery(in, inside || i == 0 && n.Subquery() != nil, annos, first) {
 			return true
 		}
 	}

@@ -11,19 +11,19 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// Note returns one of the engine's annotations, with no operator and no steps yet. If
+// Annotation returns one of the engine's annotations, with no operator and no steps yet. If
 // the annotation counts the histograms that were repaired, so does the Repair.
-func Note(text string, annotation error) (steps.Note, steps.Repair) {
+func Annotation(text string, annotation error) (steps.Annotation, steps.Repair) {
 	fields := reflect.ValueOf(annotation).Elem() // its type is not exported
-	note := steps.Note{Text: text, Warning: !errors.Is(annotation, annotations.PromQLInfo)}
+	anno := steps.Annotation{Text: text, Warning: !errors.Is(annotation, annotations.PromQLInfo)}
 	if position := fields.FieldByName("PositionRange"); position.IsValid() {
-		note.Site.Operand = int(position.FieldByName("Start").Int())
+		anno.Site.Operand = int(position.FieldByName("Start").Int())
 	}
 	if !errors.Is(annotation, annotations.HistogramQuantileForcedMonotonicityInfo) {
-		return note, steps.Repair{}
+		return anno, steps.Repair{}
 	}
-	note.Repairs = []steps.Repair{}
-	return note, steps.Repair{
+	anno.Repairs = []steps.Repair{}
+	return anno, steps.Repair{
 		Count: int(fields.FieldByName("count").Int()) + 1,
 		MinT:  fields.FieldByName("minTs").Int(), MaxT: fields.FieldByName("maxTs").Int(),
 		MinBucket: fields.FieldByName("minBucket").Float(), MaxBucket: fields.FieldByName("maxBucket").Float(),
@@ -40,7 +40,7 @@ func SumRepairs(repairs []steps.Repair) steps.Repair {
 	for _, r := range repairs {
 		began := sum.Count > 0
 		if sum.Add(r); began {
-			sum.Echoes += sum.Count + sum.Echoes
+			sum.Overcount += sum.Count + sum.Overcount
 		}
 	}
 	return sum
@@ -50,5 +50,5 @@ func SumRepairs(repairs []steps.Repair) steps.Repair {
 func DescribeRepairs(r steps.Repair) string {
 	date := func(t int64) string { return time.Unix(t/1000, 0).UTC().Format(time.RFC3339) }
 	return fmt.Sprintf(", from buckets %g to %g, with a max diff of %.2g, over %d samples from %s to %s",
-		r.MinBucket, r.MaxBucket, r.MaxDiff, r.Count+r.Echoes, date(r.MinT), date(r.MaxT))
+		r.MinBucket, r.MaxBucket, r.MaxDiff, r.Count+r.Overcount, date(r.MinT), date(r.MaxT))
 }

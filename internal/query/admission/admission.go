@@ -1,9 +1,9 @@
 // Package admission holds a request to its budgets before its work reaches the stores.
 //
 // Nearly all fragments are small, and estimating each one first would double its cost.
-// So a fragment is sent optimistically, with an allowance for each shard. Only one that
+// So a fragment is sent optimistically, with a quota for each shard. Only one that
 // exceeds it is estimated from the stores' indexes. It is then refused, made to wait
-// at the node's gate, or handed back as TooLarge, for the root to cut into pieces.
+// at the node's gate, or handed back as TooLarge, for the root to cut into tasks.
 package admission
 
 import (
@@ -21,24 +21,24 @@ import (
 )
 
 const (
-	// trustedPoints is the allowance of a fragment that has not been estimated: about half a second of one core.
-	trustedPoints = 32 << 20
+	// optimisticPoints is the quota of a fragment that has not been estimated: about half a second of one core.
+	optimisticPoints = 32 << 20
 	// lightPoints is a week of a few thousand series. Up to there, the calls cost
 	// more than the points do, unless a build side of over lightSide bytes goes with each.
-	lightPoints, lightSide = trustedPoints / 8, 64 << 10
-	// A stage of up to so many pieces' bytes is not cut.
-	wholePieces = 4
-	// blindWave is the fewest shards that answer a fragment of unknown size at once.
-	blindWave = 6
+	lightPoints, lightSide = optimisticPoints / 8, 64 << 10
+	// A stage of up to so many tasks' bytes is not cut.
+	wholeTasks = 4
+	// leastFanout is the fewest shards that answer a fragment of unknown size at once.
+	leastFanout = 6
 )
 
-// trusted returns the points that a fragment may have without an estimate. Over a few
+// pointsQuota returns the points that a fragment may have without an estimate. Over a few
 // steps, most series come from the stores' caches, and a point costs less.
-func trusted(g steps.Grid) int64 {
+func pointsQuota(g steps.Grid) int64 {
 	if g.Len >= plan.WideSteps {
-		return trustedPoints
+		return optimisticPoints
 	}
-	return trustedPoints * int64(1+g.Len/8)
+	return optimisticPoints * int64(1+g.Len/8)
 }
 
 // Stores is where admitted fragments go: a *dispatch.Read, but for tests.
@@ -62,7 +62,7 @@ type Controller struct {
 type history struct {
 	mu    sync.Mutex
 	costs map[plan.Exchange]Cost // counted against the budgets already
-	whole map[int]bool           // by ID: nothing could cut these into pieces
+	whole map[int]bool           // by ID: nothing could cut these into tasks
 }
 
 // New returns the Controller of a request.
@@ -89,12 +89,12 @@ func (c *Controller) Enter(ctx context.Context, work budget.Work, need budget.Ne
 }
 
 // StageBytes returns the most bytes that a stage should have in one place.
-func (c *Controller) StageBytes() int64 { return wholePieces * c.limits.Piece }
+func (c *Controller) StageBytes() int64 { return wholeTasks * c.limits.TaskBytes }
 
 func (c *Controller) perShard(total int64) int64 { return max(total/int64(c.stores.Shards()), 1) }
 
 // TooLarge says that a node's value does not fit in one place, and asks the
-// operators above it to run it in pieces.
+// operators above it to run it as tasks.
 type TooLarge struct{ Node *plan.Node }
 
 func (TooLarge) Error() string { return budget.ErrOversize.Error() }
@@ -104,8 +104,8 @@ func oversize(err error) bool { return failure.KindOf(err) == failure.Oversize }
 
 // Scatter runs f on every shard, or fails with TooLarge.
 func (c *Controller) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {
-	f.Allowance = plan.Allowance{
-		Series: c.perShard(c.limits.Series), Points: c.perShard(min(c.limits.Points, trusted(f.Grid))), Bytes: c.perShard(c.StageBytes()),
+	f.Quota = plan.Quota{
+		Series: c.perShard(c.limits.Series), Points: c.perShard(min(c.limits.Points, pointsQuota(f.Grid))), Bytes: c.perShard(c.StageBytes()),
 	}
 	result, err := c.optimistic(ctx, f)
 	switch {
@@ -117,7 +117,7 @@ func (c *Controller) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Re
 		return result, nil
 	case !oversize(err):
 		return dispatch.Result{}, err
-	case f.Task > plan.SendSamples:
+	case f.Output > plan.SendSamples:
 		return c.unknownSize(ctx, f, budget.Work{Transfer: c.StageBytes()})
 	}
 
@@ -126,11 +126,11 @@ func (c *Controller) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Re
 		return dispatch.Result{}, err
 	}
 	if f.Root == nil || c.StaysWhole(f.Root) || cost.Memory <= c.StageBytes() {
-		return c.inOnePiece(ctx, f, cost)
+		return c.inOneTask(ctx, f, cost)
 	}
 	// Rows may be filtered out, or have long runs, and so be small after all.
-	if f.Task != plan.SendState {
-		result, err = c.throughGate(ctx, f.With(plan.Allowance{Bytes: f.Allowance.Bytes}), cost.Work, c.StageBytes())
+	if f.Output != plan.SendState {
+		result, err = c.throughGate(ctx, f.With(plan.Quota{Bytes: f.Quota.Bytes}), cost.Work, c.StageBytes())
 		if !oversize(err) {
 			return result, err
 		}
@@ -138,13 +138,13 @@ func (c *Controller) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Re
 	return dispatch.Result{}, TooLarge{f.Root}
 }
 
-// optimistic sends f without an estimate. A long range is first sent with a smaller allowance,
+// optimistic sends f without an estimate. A long range is first sent with a smaller quota,
 // because most are a new filter on one job, and need not wait behind scans of the fleet.
 func (c *Controller) optimistic(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {
-	largeSide := func(in plan.Input) bool { return in.Side != nil && in.Side.Size() > lightSide }
+	largeSide := func(in plan.Input) bool { return in.BuildSide != nil && in.BuildSide.Size() > lightSide }
 	if f.Wide() && !slices.ContainsFunc(f.Inputs, largeSide) {
-		light := f.With(f.Allowance)
-		light.Light, light.Allowance.Points = true, min(f.Allowance.Points, c.perShard(lightPoints))
+		light := f.With(f.Quota)
+		light.Light, light.Quota.Points = true, min(f.Quota.Points, c.perShard(lightPoints))
 		if result, err := c.stores.Scatter(ctx, light); !oversize(err) {
 			return result, err
 		}
@@ -152,28 +152,28 @@ func (c *Controller) optimistic(ctx context.Context, f *plan.Fragment) (dispatch
 	return c.stores.Scatter(ctx, f)
 }
 
-// ScatterPiece runs a fragment of a piece, whose stage has been estimated and charged already.
-func (c *Controller) ScatterPiece(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {
-	f.Allowance.Bytes = c.perShard(c.StageBytes())
+// ScatterTask runs a fragment of a task, whose stage has been estimated and charged already.
+func (c *Controller) ScatterTask(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {
+	f.Quota.Bytes = c.perShard(c.StageBytes())
 	return c.estimatedSize(ctx, f, budget.Work{}, 0)
 }
 
-// inOnePiece runs f on as many shards at once as keeps the replies that are on
+// inOneTask runs f on as many shards at once as keeps the replies that are on
 // their way within bounds.
-func (c *Controller) inOnePiece(ctx context.Context, f *plan.Fragment, cost Cost) (dispatch.Result, error) {
-	if f.Task == plan.SendState || f.Task == plan.SendSamples {
+func (c *Controller) inOneTask(ctx context.Context, f *plan.Fragment, cost Cost) (dispatch.Result, error) {
+	if f.Output == plan.SendState || f.Output == plan.SendSamples {
 		if err := c.account.Fits(cost.Memory); err != nil {
 			return dispatch.Result{}, err
 		}
 	}
-	f = f.With(plan.Allowance{Bytes: c.perShard(max(c.StageBytes(), 2*cost.OnStores))})
+	f = f.With(plan.Quota{Bytes: c.perShard(max(c.StageBytes(), 2*cost.OnStores))})
 	if cost.Transfer > c.StageBytes() {
-		f.Wave = max(c.stores.Shards()/int(cost.Transfer/c.StageBytes()+1), 1)
+		f.MaxFanout = max(c.stores.Shards()/int(cost.Transfer/c.StageBytes()+1), 1)
 	}
 	return c.estimatedSize(ctx, f, cost.Work, cost.Memory+min(cost.Transfer, c.StageBytes()))
 }
 
-// estimatedSize runs a fragment whose allowance comes from an estimate. That can be too
+// estimatedSize runs a fragment whose quota comes from an estimate. That can be too
 // low: the index knows nothing of histograms, of the values in count_values, or of skew.
 func (c *Controller) estimatedSize(ctx context.Context, f *plan.Fragment, work budget.Work, memory int64) (dispatch.Result, error) {
 	result, err := c.throughGate(ctx, f, work, memory)
@@ -184,18 +184,18 @@ func (c *Controller) estimatedSize(ctx context.Context, f *plan.Fragment, work b
 }
 
 // unknownSize runs a fragment on ever fewer shards at a time, each with a larger
-// allowance, until it is done or one shard's part is too large for the account.
+// quota, until it is done or one shard's part is too large for the account.
 func (c *Controller) unknownSize(ctx context.Context, f *plan.Fragment, work budget.Work) (dispatch.Result, error) {
-	for wave := c.stores.Shards(); ; wave = max(wave/blindWave, blindWave) {
-		f = f.With(plan.Allowance{Bytes: max(c.account.Spare()/int64(2*wave), 1)})
-		f.Wave = wave
+	for fanout := c.stores.Shards(); ; fanout = max(fanout/leastFanout, leastFanout) {
+		f = f.With(plan.Quota{Bytes: max(c.account.Spare()/int64(2*fanout), 1)})
+		f.MaxFanout = fanout
 		if result, err := c.throughGate(ctx, f, work, 2*c.StageBytes()); !oversize(err) {
 			return result, err
 		}
-		if wave <= blindWave {
+		if fanout <= leastFanout {
 			return dispatch.Result{}, failure.New(failure.Execution,
 				"query needs over %s of memory for one shard's part, which is all that a query node can take: select fewer series or steps, or raise --memory-limit",
-				humanize.IBytes(uint64(f.Allowance.Bytes)))
+				humanize.IBytes(uint64(f.Quota.Bytes)))
 		}
 	}
 }
@@ -206,7 +206,7 @@ func (c *Controller) throughGate(ctx context.Context, f *plan.Fragment, work bud
 		return dispatch.Result{}, err
 	}
 	defer leave()
-	f.Heavy = work.Points > trusted(f.Grid)
+	f.Heavy = work.Points > pointsQuota(f.Grid)
 	return c.stores.Scatter(ctx, f)
 }
 
@@ -239,7 +239,7 @@ func (h *history) Charged(e plan.Exchange) (Cost, bool) {
 	return cost, ok
 }
 
-// KeepWhole has n run in one piece from now on, as far as memory allows. It reports
+// KeepWhole has n run in one task from now on, as far as memory allows. It reports
 // whether that is new.
 func (h *history) KeepWhole(n *plan.Node) bool {
 	h.mu.Lock()

@@ -22,7 +22,7 @@ type shardOf struct {
 func (s *shardOf) Shards() int { return 1 }
 
 func (s *shardOf) Scatter(_ context.Context, f *plan.Fragment) (dispatch.Result, error) {
-	if s.wide = append(s.wide, f.Wide()); s.series*int64(f.Grid.Len) > f.Allowance.Points {
+	if s.wide = append(s.wide, f.Wide()); s.series*int64(f.Grid.Len) > f.Quota.Points {
 		return dispatch.Result{}, budget.ErrOversize
 	}
 	return dispatch.Result{Partial: &partial.Partial{Series: s.series}}, nil

@@ -18,21 +18,21 @@ type Cost struct {
 	Rows          int64
 	Memory, Table int64 // bytes of the merged partial, and of its result
 	OnStores      int64 // bytes of all stores' partials
-	Sample        int   // for a quantile in brackets, as Piece.Sample; Transfer counts on it
+	Sample        int   // for a quantile in brackets, as Task.Sample; Transfer counts on it
 }
 
 // An Estimate is what a query would cost without the cache, by the index alone.
 type Estimate struct {
 	budget.Work
 	Rows        int64  `json:"rows"`              // the most that any stage has
-	MemoryBytes int64  `json:"memoryBytes"`       // of the largest stage, if in one piece
-	Pieces      int64  `json:"pieces"`            // into which that stage is cut, if it can be
+	MemoryBytes int64  `json:"memoryBytes"`       // of the largest stage, if in one task
+	Tasks       int64  `json:"tasks"`             // into which that stage is cut, if it can be
 	Refusal     string `json:"refusal,omitempty"` // by a budget
 }
 
-// SizeUp estimates a whole plan, and reads no samples.
-func SizeUp(ctx context.Context, p *plan.Plan, c Stores, account *budget.Account) (Estimate, error) {
-	e, limits := Estimate{Pieces: 1}, account.Limits()
+// EstimatePlan estimates a whole plan, and reads no samples.
+func EstimatePlan(ctx context.Context, p *plan.Plan, c Stores, account *budget.Account) (Estimate, error) {
+	e, limits := Estimate{Tasks: 1}, account.Limits()
 	for _, x := range p.Root.Exchanges(p.Grid, plan.Partition{}) {
 		stage, err := estimate(ctx, c, plan.NewFragment(x.Node.Program(p.Lookback), x.Grid, nil), account)
 		if err != nil {
@@ -40,8 +40,8 @@ func SizeUp(ctx context.Context, p *plan.Plan, c Stores, account *budget.Account
 		}
 		e.Work = e.Work.Plus(stage.Work)
 		e.Rows, e.MemoryBytes = max(e.Rows, stage.Rows), max(e.MemoryBytes, stage.Memory)
-		if stage.Memory > wholePieces*limits.Piece {
-			e.Pieces = max(e.Pieces, max(stage.Memory, stage.Transfer)/limits.Piece+1)
+		if stage.Memory > wholeTasks*limits.TaskBytes {
+			e.Tasks = max(e.Tasks, max(stage.Memory, stage.Transfer)/limits.TaskBytes+1)
 		}
 	}
 	if err := account.Spend(e.Work); err != nil {
@@ -52,13 +52,13 @@ func SizeUp(ctx context.Context, p *plan.Plan, c Stores, account *budget.Account
 
 // estimate asks every store to count what f selects.
 func estimate(ctx context.Context, c Stores, f *plan.Fragment, account *budget.Account) (Cost, error) {
-	leave, err := account.EnterSizing(ctx)
+	leave, err := account.EnterEstimate(ctx)
 	if err != nil {
 		return Cost{}, err
 	}
 	defer leave()
 	// A shard with far more than its share of series need not count their groups.
-	f = f.With(plan.Allowance{Series: account.Limits().Series / int64(c.Shards()) * 3 / 2})
+	f = f.With(plan.Quota{Series: account.Limits().Series / int64(c.Shards()) * 3 / 2})
 	f.Inputs, f.Estimate = nil, true
 	merged, err := c.Scatter(ctx, f)
 	if err != nil {
@@ -90,7 +90,7 @@ func estimate(ctx context.Context, c Stores, f *plan.Fragment, account *budget.A
 // planBrackets returns one in how many series to sample for a quantile's brackets, or 0 if
 // that is not worth it, and the share of all values that then moves.
 func planBrackets(f *plan.Fragment, series, groups, width float64) (sample int, share float64) {
-	if f.Task != plan.SendState || !f.Root.IsQuantile() || !f.Root.Divisible || f.Grid.Len == 1 {
+	if f.Output != plan.SendState || !f.Root.IsQuantile() || !f.Root.Divisible || f.Grid.Len == 1 {
 		return 0, 1
 	}
 	// A sample of m leaves 2·width·series·√(groups·φ(1-φ)/m) values inside the

@@ -18,14 +18,14 @@ import (
 // and an incident's new filters do not wait behind scans of the fleet.
 type lanes struct {
 	instant, short, light, wide *lane
-	barrier                     *lane // roomy, since a barrier is little work but may be a long wait
+	readIndex                   *lane // roomy, since asking for one is little work but may be a long wait
 }
 
 func newLanes() lanes {
 	return lanes{
 		instant: newLane(96, 4096, 5*time.Second), short: newLane(96, 4096, 5*time.Second),
 		light: newLane(96, 4096, 10*time.Second), wide: newLane(24, 4096, 10*time.Second),
-		barrier: newLane(4096, 0, 0),
+		readIndex: newLane(4096, 0, 0),
 	}
 }
 

@@ -20,11 +20,11 @@ import (
 // not change them once a fragment is sent. It is safe for concurrent use.
 type Read struct {
 	*Dispatcher
-	View    *feed.View // when the request began
-	Demand  feed.Demand
-	Marks   scatter.Marks // of a strong read
-	Cached  bool          // whether stores may use their caches
-	Account *budget.Account
+	View        *feed.View // when the request began
+	Demand      feed.Demand
+	ReadIndexes scatter.ReadIndexes // of a strong read
+	Cached      bool                // whether stores may use their caches
+	Account     *budget.Account
 
 	mu    sync.Mutex
 	stats Stats
@@ -44,20 +44,20 @@ func (r *Read) SealedThrough() int64 { return r.View.Seal }
 // Shards returns how many shards the cluster has.
 func (r *Read) Shards() int { return len(r.View.Shards) }
 
-// Barrier makes the read a strong one: it asks each shard's leader for the log index that a
+// GetReadIndexes makes the read a strong one: it asks each shard's leader for the log index that a
 // replica must have applied. Only this step needs a quorum, and may wait seconds for one,
 // so it comes before the read holds a place in a queue that others are waiting for.
-func (r *Read) Barrier(ctx context.Context) error {
-	leave, err := r.lanes.barrier.enter(ctx)
+func (r *Read) GetReadIndexes(ctx context.Context) error {
+	leave, err := r.lanes.readIndex.enter(ctx)
 	if err != nil {
 		return err
 	}
 	defer leave()
 	var e wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
-	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, Barrier: true}, r.View, r.Account)
+	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, GetReadIndexes: true}, r.View, r.Account)
 	if err == nil {
-		r.Marks = result.Marks
+		r.ReadIndexes = result.ReadIndexes
 		result.Partial.Release()
 	}
 	return err
@@ -76,8 +76,8 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	scope := r.Account.Scope()
 	defer scope.Close()
 	for _, in := range f.Inputs {
-		if in.Side != nil { // the encoding has a copy
-			if err := scope.Reserve(in.Side.Size()); err != nil {
+		if in.BuildSide != nil { // the encoding has a copy
+			if err := scope.Reserve(in.BuildSide.Size()); err != nil {
 				return Result{}, err
 			}
 		}
@@ -85,7 +85,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Marks: r.Marks, Wave: r.wave(f, r.Shards()), Memo: r.Cached, Wide: f.Wide(), Estimate: f.Estimate}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, MaxFanout: r.maxFanout(f, r.Shards()), Memo: r.Cached, Wide: f.Wide(), Estimate: f.Estimate}
 	// The newest view has the best routes. What a replica must have stays as it was.
 	result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
 	if err != nil {

@@ -325,12 +325,12 @@ func (s *stores) serve(ctx context.Context, request []byte, shards []scan.Shard)
 }
 
 // help is another query node, which dies now and then.
-func (s *stores) help(ctx context.Context, piece shuffle.Piece) (dispatch.Result, error) {
+func (s *stores) help(ctx context.Context, task shuffle.Task) (dispatch.Result, error) {
 	var e wire.Encoder
-	if piece.Encode(&e); s.receive(e.B).IntN(8) == 0 {
+	if task.Encode(&e); s.receive(e.B).IntN(8) == 0 {
 		return dispatch.Result{}, errors.New("test: the helper died")
 	}
-	result, err := root.Help(ctx, s.plan, shuffle.DecodePiece(wire.NewDecoder(e.B)), s, s.Pool().Open())
+	result, err := root.Help(ctx, s.plan, shuffle.DecodeTask(wire.NewDecoder(e.B)), s, s.Pool().Open())
 	if err == nil {
 		result.Partial, err = partial.Decode(result.Encode(nil), nil)
 	}

@@ -13,9 +13,9 @@ import (
 // can make it slow, but never wrong.
 
 func (r *root) brackets(ctx context.Context, f *plan.Fragment) ([]byte, error) {
-	f = f.With(plan.Allowance{})
+	f = f.With(plan.Quota{})
 	f.Partition = plan.Sample(r.sample)
-	sample, err := r.received(r.stores.ScatterPiece(ctx, f))
+	sample, err := r.received(r.stores.ScatterTask(ctx, f))
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +23,7 @@ func (r *root) brackets(ctx context.Context, f *plan.Fragment) ([]byte, error) {
 	return sample.Brackets(r.Account.Limits().BracketWidth), nil
 }
 
-// stepByStep is eval for a piece whose brackets have missed.
+// stepByStep is eval for a task whose brackets have missed.
 func (r *root) stepByStep(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
 	var parts []*steps.Table
 	defer func() { r.releaseTables(parts...) }()

@@ -53,7 +53,7 @@ func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) (transcript []s
 		defer c.Close()
 		c.Options.Lookback, c.Limits.Thresholds, c.Delayed = lookback, thresholds, true
 	}
-	twin.Limits.Piece = 64 << (seed % 6) // so that it shuffles nearly everything
+	twin.Limits.TaskBytes = 64 << (seed % 6) // so that it shuffles nearly everything
 	reference := suite.NewPrometheus(t)
 	defer reference.Close()
 	reference.Load(samples)

@@ -18,19 +18,19 @@ import (
 
 const (
 	// A shard with more series than this does not list their signatures: the
-	// join will use most of the side anyway.
+	// join will use most of the build side anyway.
 	mostSignatures = 512
 	// largestSide is far beyond what can be sent to every store.
 	largestSide = 1 << 30
 )
 
-// side evaluates the side of a Join that is looked up, and reserves it.
-func (r *root) side(ctx context.Context, join *plan.Node, g steps.Grid) (operator.Input, error) {
-	in, err := r.gatherSide(ctx, join, g)
+// buildSide evaluates the build side of a Join that is looked up, and reserves it.
+func (r *root) buildSide(ctx context.Context, join *plan.Node, g steps.Grid) (operator.Input, error) {
+	in, err := r.gatherBuildSide(ctx, join, g)
 	if err != nil || join.Matching().Card == parser.CardManyToMany {
 		return in, err
 	}
-	if conflicts := in.Side.Conflicts(g.Len); conflicts != nil {
+	if conflicts := in.BuildSide.Conflicts(g.Len); conflicts != nil {
 		if err := r.manyToMany(ctx, join, g, conflicts); err != nil {
 			r.Release(in)
 			return operator.Input{}, err
@@ -39,15 +39,15 @@ func (r *root) side(ctx context.Context, join *plan.Node, g steps.Grid) (operato
 	return in, nil
 }
 
-func (r *root) gatherSide(ctx context.Context, join *plan.Node, g steps.Grid) (operator.Input, error) {
+func (r *root) gatherBuildSide(ctx context.Context, join *plan.Node, g steps.Grid) (operator.Input, error) {
 	_, i := join.Sides()
 	if one := join.Inputs[i]; one.Place != plan.Root && g.Len > 0 && one.Pushes(r.partition) {
-		program := &plan.Program{Task: plan.SendSide, Root: one, Lookback: r.Lookback, Matching: join.Matching()}
-		merged, notes, err := r.scatter(ctx, program, g)
+		program := &plan.Program{Output: plan.SendBuildSide, Root: one, Lookback: r.Lookback, Matching: join.Matching()}
+		merged, annos, err := r.scatter(ctx, program, g)
 		if err == nil {
 			defer merged.Release()
-			notes.Add(merged.Notes.Renumber(one.First)...)
-			return r.newSide(g, notes, merged.Records()...)
+			annos.Add(merged.Annotations.Renumber(one.First)...)
+			return r.newBuildSide(g, annos, merged.Records()...)
 		}
 		if !errors.Is(err, evidence.ErrUnsafe) {
 			return operator.Input{}, err
@@ -62,10 +62,10 @@ func (r *root) gatherSide(ctx context.Context, join *plan.Node, g steps.Grid) (o
 	for _, row := range t.Rows {
 		rows = broadcast.AppendRow(rows, join.Matching(), row)
 	}
-	return r.newSide(g, t.Notes, rows)
+	return r.newBuildSide(g, t.Annotations, rows)
 }
 
-func (r *root) newSide(g steps.Grid, notes steps.Notes, rows ...[]byte) (operator.Input, error) {
+func (r *root) newBuildSide(g steps.Grid, annos steps.Annotations, rows ...[]byte) (operator.Input, error) {
 	size := 0
 	for _, b := range rows {
 		size += len(b)
@@ -77,10 +77,10 @@ func (r *root) newSide(g steps.Grid, notes steps.Notes, rows ...[]byte) (operato
 	if err := r.Account.Reserve(side.Size()); err != nil {
 		return operator.Input{}, err
 	}
-	return operator.Input{Table: &steps.Table{Grid: g, Notes: notes}, Side: side}, nil
+	return operator.Input{Table: &steps.Table{Grid: g, Annotations: annos}, BuildSide: side}, nil
 }
 
-// manyToMany is for steps at which a join's side has a signature twice.
+// manyToMany is for steps at which a join's build side has a signature twice.
 // Prometheus fails at such a step if the other side has any sample at all, even
 // one that matches nothing.
 func (r *root) manyToMany(ctx context.Context, join *plan.Node, g steps.Grid, conflicts []bool) error {
@@ -94,7 +94,7 @@ func (r *root) manyToMany(ctx context.Context, join *plan.Node, g steps.Grid, co
 		if !conflict || len(present.Rows) == 0 || !present.Rows[0].Has(step) {
 			continue
 		}
-		// The message names the two series, whose labels the side has not kept.
+		// The message names the two series, whose labels the build side has not kept.
 		if join.Inputs[one].Divisible {
 			g = g.Slice(step, step+1)
 		}
@@ -117,11 +117,11 @@ func (r *root) manyToMany(ctx context.Context, join *plan.Node, g steps.Grid, co
 	return nil
 }
 
-// narrow swaps a large side for the rows that the other side's series can match.
+// narrow swaps a large build side for the rows that the other side's series can match.
 // A series that arrives after the shards were asked finds no match, which is the
 // same as its arriving after the query.
 func (r *root) narrow(ctx context.Context, join *plan.Node, g steps.Grid, in operator.Input) (operator.Input, error) {
-	if !join.Narrows || in.Side.Size() <= r.Account.Limits().NarrowBytes {
+	if !join.Narrows || in.BuildSide.Size() <= r.Account.Limits().NarrowBytes {
 		return in, nil
 	}
 	many, _ := join.Sides()
@@ -144,7 +144,7 @@ func (r *root) narrow(ctx context.Context, join *plan.Node, g steps.Grid, in ope
 			hashes = append(hashes, binary.LittleEndian.Uint32(b))
 		}
 	}
-	narrowed := in.Side.Narrow(hashes)
-	r.Account.Release(in.Side.Size() - narrowed.Size())
-	return operator.Input{Table: in.Table, Side: narrowed}, nil
+	narrowed := in.BuildSide.Narrow(hashes)
+	r.Account.Release(in.BuildSide.Size() - narrowed.Size())
+	return operator.Input{Table: in.Table, BuildSide: narrowed}, nil
 }

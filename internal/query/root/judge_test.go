@@ -61,7 +61,7 @@ const retrials = 200
 type outcome struct {
 	err    error
 	points map[int64]map[string]promql.Sample
-	notes  []string
+	annos  []string
 }
 
 // quoted finds computed values in annotations, which are held to the tolerance of any other.
@@ -71,9 +71,9 @@ var quoted = regexp.MustCompile(`\d+\.\d{9,}(e.\d+)?`)
 const ranks = math.MinInt64
 
 func outcomeOf(sorted bool, a suite.Answer, err error) outcome {
-	o := outcome{err: err, points: map[int64]map[string]promql.Sample{}, notes: slices.Sorted(slices.Values(slices.Concat(a.Warnings, a.Infos)))}
-	for i, note := range o.notes {
-		o.notes[i] = quoted.ReplaceAllStringFunc(note, func(number string) string {
+	o := outcome{err: err, points: map[int64]map[string]promql.Sample{}, annos: slices.Sorted(slices.Values(slices.Concat(a.Warnings, a.Infos)))}
+	for i, anno := range o.annos {
+		o.annos[i] = quoted.ReplaceAllStringFunc(anno, func(number string) string {
 			v, _ := strconv.ParseFloat(number, 64)
 			return fmt.Sprintf("%.9g", v)
 		})
@@ -140,9 +140,9 @@ func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, er
 		other := ask(again, random)
 		if nudge && other.err == nil {
 			// The text, and so every position, has changed. What limitk takes can change the rest.
-			theirs := unplaced(other.notes)
-			if other.notes = want.notes; !slices.Equal(theirs, unplaced(want.notes)) && slices.Equal(theirs, unplaced(got.notes)) {
-				other.notes = got.notes
+			theirs := unplaced(other.annos)
+			if other.annos = want.annos; !slices.Equal(theirs, unplaced(want.annos)) && slices.Equal(theirs, unplaced(got.annos)) {
+				other.annos = got.annos
 			}
 		} else if !nudge {
 			shuffled = append(shuffled, other)
@@ -169,9 +169,9 @@ func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, er
 
 var position = regexp.MustCompile(` \(\d+:\d+\)$`)
 
-func unplaced(notes []string) (bare []string) {
-	for _, note := range notes {
-		bare = append(bare, position.ReplaceAllString(note, ""))
+func unplaced(annos []string) (bare []string) {
+	for _, anno := range annos {
+		bare = append(bare, position.ReplaceAllString(anno, ""))
 	}
 	return bare
 }
@@ -204,12 +204,12 @@ func (o outcome) agreesWith(wants, shuffled []outcome) error {
 			return fmt.Errorf("at %d:\n got %v\nwant %v", t, o.points[t], want)
 		}
 	}
-	if open || len(shuffled) == 0 || slices.ContainsFunc(o.notes, func(note string) bool { return strings.HasSuffix(note, "omitted") }) {
+	if open || len(shuffled) == 0 || slices.ContainsFunc(o.annos, func(anno string) bool { return strings.HasSuffix(anno, "omitted") }) {
 		return nil
 	}
-	for _, note := range slices.Concat(o.notes, shuffled[0].notes) {
-		if !slices.ContainsFunc(shuffled, func(other outcome) bool { return other.has(note) == o.has(note) }) {
-			return fmt.Errorf("annotations:\n got %q\nwant %q", o.notes, shuffled[0].notes)
+	for _, anno := range slices.Concat(o.annos, shuffled[0].annos) {
+		if !slices.ContainsFunc(shuffled, func(other outcome) bool { return other.has(anno) == o.has(anno) }) {
+			return fmt.Errorf("annotations:\n got %q\nwant %q", o.annos, shuffled[0].annos)
 		}
 	}
 	return nil
@@ -240,20 +240,20 @@ var rivals = []*regexp.Regexp{
 	regexp.MustCompile(`floats for aggregation|exponential and custom|reconciled during aggregation`),
 }
 
-func (o outcome) has(note string) bool {
+func (o outcome) has(anno string) bool {
 	for _, r := range rivals {
-		if r.MatchString(note) {
-			return slices.ContainsFunc(o.notes, r.MatchString)
+		if r.MatchString(anno) {
+			return slices.ContainsFunc(o.annos, r.MatchString)
 		}
 	}
-	return slices.Contains(o.notes, note)
+	return slices.Contains(o.annos, anno)
 }
 
 func (o outcome) equal(other outcome) bool {
 	if o.err != nil || other.err != nil {
 		return o.err != nil && other.err != nil && o.err.Error() == other.err.Error()
 	}
-	return slices.Equal(o.notes, other.notes) && maps.EqualFunc(o.points, other.points, samePoints)
+	return slices.Equal(o.annos, other.annos) && maps.EqualFunc(o.points, other.points, samePoints)
 }
 
 func samePoints(a, b map[string]promql.Sample) bool { return maps.EqualFunc(a, b, samePoint) }

@@ -28,8 +28,8 @@ func LabelValues(ctx context.Context, l plan.Lookup, stores admission.Stores, ac
 	return lookUp(ctx, plan.SendLabelValues, l, admission.New(stores, account), partial.StringOf)
 }
 
-func lookUp[T any](ctx context.Context, task plan.Task, l plan.Lookup, stores *admission.Controller, convert func(labels.Labels) T) (found []T, truncated bool, err error) {
-	merged, err := stores.Scatter(ctx, plan.NewLookup(task, l))
+func lookUp[T any](ctx context.Context, output plan.Output, l plan.Lookup, stores *admission.Controller, convert func(labels.Labels) T) (found []T, truncated bool, err error) {
+	merged, err := stores.Scatter(ctx, plan.NewLookup(output, l))
 	if err != nil {
 		return nil, false, err
 	}

@@ -17,14 +17,14 @@ func (r *root) push(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Tab
 	return r.joinSteps(g, n.TimeRanges(g), func(g steps.Grid) (*steps.Table, error) {
 		t, err := r.pushSteps(ctx, n, g)
 		if large, ok := errors.AsType[admission.TooLarge](err); ok && large.Node == n && n.Merges() {
-			return r.cut(ctx, n, g, large)
+			return r.splitState(ctx, n, g, large)
 		}
 		return t, err
 	})
 }
 
 func (r *root) pushSteps(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
-	merged, notes, err := r.scatter(ctx, n.Program(r.Lookback), g)
+	merged, annos, err := r.scatter(ctx, n.Program(r.Lookback), g)
 	if err != nil {
 		return nil, err
 	}
@@ -34,28 +34,28 @@ func (r *root) pushSteps(ctx context.Context, n *plan.Node, g steps.Grid) (*step
 		return nil, err
 	}
 	t = t.Renumber(n.First)
-	t.Notes.Add(notes...)
+	t.Annotations.Add(annos...)
 	return t, nil
 }
 
 // scatter runs a program on every shard. It returns the merged partial, and the
-// notes that were raised here while preparing the program's inputs.
-func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid) (*partial.Partial, steps.Notes, error) {
+// annotations that were raised here while preparing the program's inputs.
+func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid) (*partial.Partial, steps.Annotations, error) {
 	var inputs []operator.Input
 	defer func() { r.Release(inputs...) }()
-	notes, err := r.prepare(ctx, program.Root, g, &inputs)
+	annos, err := r.prepare(ctx, program.Root, g, &inputs)
 	if err != nil {
 		return nil, nil, err
 	}
 	sent := make([]plan.Input, len(inputs))
 	for i, in := range inputs {
-		if sent[i].Side = in.Side; in.Side == nil && len(in.Rows) > 0 {
+		if sent[i].BuildSide = in.BuildSide; in.BuildSide == nil && len(in.Rows) > 0 {
 			sent[i].Scalar = in.Rows[0].Floats
 		}
 	}
 	f, run := plan.NewFragment(program, g, sent), r.stores.Scatter
 	if r.whole != nil {
-		f.Partition, run = r.partition, r.stores.ScatterPiece
+		f.Partition, run = r.partition, r.stores.ScatterTask
 	}
 	if r.sample > 0 {
 		if f.Brackets, err = r.brackets(ctx, f); err != nil {
@@ -63,27 +63,27 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 		}
 	}
 	merged, err := r.received(run(ctx, f))
-	if err == nil && (evidence.Unsafe(merged) || operator.RivalsInSubquery(program.Root, false, merged.Notes, program.Root.First)) {
+	if err == nil && (evidence.Unsafe(merged) || operator.RivalsInSubquery(program.Root, false, merged.Annotations, program.Root.First)) {
 		merged.Release()
 		return nil, nil, evidence.ErrUnsafe
 	}
-	return merged, notes, err
+	return merged, annos, err
 }
 
 // prepare evaluates all that the shards must be sent for n, appends it to
-// inputs, and returns its notes on g.
-func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *[]operator.Input) (steps.Notes, error) {
-	var notes steps.Notes
+// inputs, and returns its annotations on g.
+func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *[]operator.Input) (steps.Annotations, error) {
+	var annos steps.Annotations
 	for i, child := range n.Inputs {
-		var raised steps.Notes
+		var raised steps.Annotations
 		var err error
 		if n.Receives(i) {
 			var in operator.Input
-			if in, err = r.input(ctx, n, i, g); err == nil && in.Side != nil {
+			if in, err = r.input(ctx, n, i, g); err == nil && in.BuildSide != nil {
 				in, err = r.narrow(ctx, n, g, in)
 			}
 			if *inputs = append(*inputs, in); err == nil {
-				raised, err = in.Notes, r.checkBroadcast(child, in)
+				raised, err = in.Annotations, r.checkBroadcast(child, in)
 			}
 		} else {
 			raised, err = r.prepare(ctx, child, n.InputGrid(i, g), inputs)
@@ -91,10 +91,10 @@ func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *
 		if err != nil {
 			return nil, err
 		}
-		notes.Add(operator.LiftNotes(n, i, n.Steps(g), raised)...)
+		annos.Add(operator.LiftAnnotations(n, i, n.Steps(g), raised)...)
 	}
 	if n.Once {
-		return notes.Repeat(g.Len), nil
+		return annos.Repeat(g.Len), nil
 	}
-	return notes, nil
+	return annos, nil
 }

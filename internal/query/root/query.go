@@ -45,7 +45,7 @@ type Sources struct {
 	Cache  *cache.Cache // nil if nothing may be reused or kept
 	Reader cache.Reader
 
-	// Helpers, if not nil, returns the other nodes that may run pieces of a large stage.
+	// Helpers, if not nil, returns the other nodes that may run tasks of a large stage.
 	Helpers func() []shuffle.Helper
 }
 
@@ -64,29 +64,29 @@ type Result struct {
 func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Account) (*Result, error) {
 	r := newRoot(p, from, account)
 	for {
-		result, notes, err := r.query(ctx)
-		// If no operator could cut a stage into pieces, it may still fit in memory whole.
+		result, annos, err := r.query(ctx)
+		// If no operator could cut a stage into tasks, it may still fit in memory whole.
 		if large, ok := errors.AsType[admission.TooLarge](err); ok && r.stores.KeepWhole(large.Node) {
 			continue
 		}
 		if err != nil {
 			return nil, err
 		}
-		result.Warnings, result.Infos = operator.Texts(p, notes)
+		result.Warnings, result.Infos = operator.Texts(p, annos)
 		result.CachedSteps = r.cachedSteps.Load()
 		return result, nil
 	}
 }
 
-func (r *root) query(ctx context.Context) (*Result, steps.Notes, error) {
+func (r *root) query(ctx context.Context) (*Result, steps.Annotations, error) {
 	p := r.plan
 	if t := p.Root.Expr.Type(); t == parser.ValueTypeMatrix || t == parser.ValueTypeString {
 		inputs, err := r.inputs(ctx, p.Root, p.Grid)
 		if err != nil {
 			return nil, nil, err
 		}
-		value, notes, err := r.Value(ctx, p.Root, p.Grid, r.operands(p.Root, p.Grid, inputs))
-		return &Result{Value: value}, notes, err
+		value, annos, err := r.Value(ctx, p.Root, p.Grid, r.operands(p.Root, p.Grid, inputs))
+		return &Result{Value: value}, annos, err
 	}
 
 	table, err := r.eval(ctx, p.Root, p.Grid)
@@ -95,15 +95,15 @@ func (r *root) query(ctx context.Context) (*Result, steps.Notes, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		return &Result{Runs: runs}, runs.Notes(), nil
+		return &Result{Runs: runs}, runs.Annotations(), nil
 	}
 	switch {
 	case err != nil:
 		return nil, nil, err
 	case p.Instant && p.Root.Expr.Type() == parser.ValueTypeScalar:
-		return &Result{Value: promql.Scalar{T: p.Grid.Start, V: table.Rows[0].Floats[0]}}, table.Notes, nil
+		return &Result{Value: promql.Scalar{T: p.Grid.Start, V: table.Rows[0].Floats[0]}}, table.Annotations, nil
 	case p.Instant:
-		return &Result{Value: upstream.Vector(table)}, table.Notes, nil
+		return &Result{Value: upstream.Vector(table)}, table.Annotations, nil
 	}
-	return &Result{Table: table.Sorted()}, table.Notes, nil
+	return &Result{Table: table.Sorted()}, table.Annotations, nil
 }

@@ -78,7 +78,7 @@ func TestOnlyPartialsMove(t *testing.T) {
 		ask(t, many, judgeOfMany, halfHour(text))
 		require.Less(t, many.Bytes, 2*few.Bytes, "%s: bytes moved for 50 times the series", text)
 		for _, f := range many.Sent {
-			require.Contains(t, []plan.Task{plan.SendState, plan.SendSide}, f.Task, text)
+			require.Contains(t, []plan.Output{plan.SendState, plan.SendBuildSide}, f.Output, text)
 		}
 	}
 }
@@ -89,7 +89,7 @@ func TestALargeSideIsNarrowedToWhatShardsCanMatch(t *testing.T) {
 	c.Uncached = true
 	sideOf := func(filter string) int64 {
 		ask(t, c, j, halfHour(`sum by (team) (http_requests_total{`+filter+`} * on (instance) group_left (team) kube_pod_info)`))
-		return c.Sent[len(c.Sent)-1].Inputs[0].Side.Size()
+		return c.Sent[len(c.Sent)-1].Inputs[0].BuildSide.Size()
 	}
 	require.Less(t, sideOf(`job="7"`), sideOf("")/20)
 }

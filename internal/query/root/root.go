@@ -25,7 +25,7 @@ import (
 const maxForks = 8
 
 // A root evaluates one query. It is safe for concurrent use, and is copied to evaluate
-// a part of the query: a value for the cache, or a piece of a large stage.
+// a part of the query: a value for the cache, or a task of a large stage.
 type root struct {
 	operator.Evaluator
 	plan        *plan.Plan
@@ -37,8 +37,8 @@ type root struct {
 	// read has the version of all that this root has taken from the stores or the cache.
 	read *cache.Dependencies
 
-	// A root that runs a piece evaluates only what has been estimated for it, on
-	// the piece's partition. It leaves all else to the root whose stage it is.
+	// A root that runs a task evaluates only what has been estimated for it, on
+	// the task's partition. It leaves all else to the root whose stage it is.
 	whole     *root
 	partition plan.Partition
 	sample    int
@@ -57,7 +57,7 @@ func newRoot(p *plan.Plan, from Sources, account *budget.Account) *root {
 // is read only, and is reserved from the account until it is released.
 func (r *root) eval(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
 	if r.partition.Count > 0 && !n.Keeps(r.partition.Key) {
-		return r.sieve(ctx, n, g)
+		return r.filterPartition(ctx, n, g)
 	}
 	return r.OnGrid(n, g, func(g steps.Grid) (*steps.Table, error) {
 		if n.Key == nil || r.from.Cache == nil {
@@ -96,7 +96,7 @@ func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *step
 	defer upstream.Recover(&err)
 	t, err := r.computeAtOnce(ctx, n, g)
 	if large, ok := errors.AsType[admission.TooLarge](err); ok && r.whole == nil && n.Kind == plan.Aggregate && large.Node != n {
-		return r.absorb(ctx, n, g, large)
+		return r.aggregateByPartition(ctx, n, g, large)
 	}
 	return t, err
 }
@@ -182,13 +182,13 @@ func (r *root) input(ctx context.Context, n *plan.Node, i int, g steps.Grid) (_ 
 	defer upstream.Recover(&err) // it may be on a goroutine of its own
 	if r.whole != nil && !n.Splits(i, r.partition.Key) {
 		use := byte(asRows)
-		if n.IsSide(i) {
+		if n.IsBuildSide(i) {
 			use = asSide
 		}
 		return r.unsplit(n.Inputs[i], use, n.InputGrid(i, g), func() (operator.Input, error) { return r.whole.input(ctx, n, i, g) })
 	}
-	if n.IsSide(i) {
-		return r.side(ctx, n, n.Steps(g))
+	if n.IsBuildSide(i) {
+		return r.buildSide(ctx, n, n.Steps(g))
 	}
 	t, err := r.eval(ctx, n.Inputs[i], n.InputGrid(i, g))
 	large, ok := errors.AsType[admission.TooLarge](err)

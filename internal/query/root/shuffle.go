@@ -18,53 +18,53 @@ import (
 )
 
 // A stage that is too large for one place fails with admission.TooLarge, and the nearest
-// operator that can bring its result down to size runs it in pieces:
+// operator that can bring its result down to size runs it as tasks:
 //
-//   - the stage itself, if only its state is large, as for quantile (cut);
-//   - an aggregation above it, which merges a state from each partition (absorb);
+//   - the stage itself, if only its state is large, as for quantile (splitState);
+//   - an aggregation above it, which merges a state from each partition (aggregateByPartition);
 //   - an operator that needs all rows, in case few are left by then (gather);
 //   - the query, whose rows then stay encoded until they are written (stream).
 //
 // Each returns the error as it was if it cannot help.
 
-// pieceCopies is how many times its state a piece takes in all: as replies, merged,
+// taskCopies is how many times its state a task takes in all: as replies, merged,
 // finished, and as garbage.
-const pieceCopies = 4
+const taskCopies = 4
 
-// byPartition runs the piece for each partition of source, which is the piece's node
-// or its operand. large is what failed in one piece.
-func (r *root) byPartition(ctx context.Context, n, source *plan.Node, piece shuffle.Piece, large admission.TooLarge, collect func(shuffle.Piece, *partial.Partial) error) error {
+// byPartition runs the task for each partition of source, which is the task's node
+// or its operand. large is what failed in one task.
+func (r *root) byPartition(ctx context.Context, n, source *plan.Node, task shuffle.Task, large admission.TooLarge, collect func(shuffle.Task, *partial.Partial) error) error {
 	for culprits := []*plan.Node{large.Node}; ; {
-		if piece.Partition = source.PartitionFor(culprits); piece.Partition.Key.Empty() {
+		if task.Partition = source.PartitionFor(culprits); task.Partition.Key.Empty() {
 			return large
 		}
 		var size, rows int64
-		piece.Work = budget.Work{}
-		for _, x := range source.Exchanges(piece.Grid, piece.Partition) {
+		task.Work = budget.Work{}
+		for _, x := range source.Exchanges(task.Grid, task.Partition) {
 			c, err := r.stores.Charge(ctx, plan.NewFragment(x.Node.Program(r.Lookback), x.Grid, nil))
 			if err != nil {
 				return err
 			}
-			piece.Work, size, rows = piece.Work.Plus(c.Work), size+max(c.Memory, c.Transfer), max(rows, c.Rows)
+			task.Work, size, rows = task.Work.Plus(c.Work), size+max(c.Memory, c.Transfer), max(rows, c.Rows)
 		}
-		count := min(size/r.Account.Limits().Piece, rows) + 1
-		piece.Node, piece.Partition.Count, piece.Memory = n.ID, int(count), pieceCopies*size/count
+		count := min(size/r.Account.Limits().TaskBytes, rows) + 1
+		task.Node, task.Partition.Count, task.Memory = n.ID, int(count), taskCopies*size/count
 
-		var notes steps.Notes
+		var annos steps.Annotations
 		begun := false
-		err := r.spread(ctx, n, int(count), func(i int) shuffle.Piece {
-			nth := piece
+		err := r.spread(ctx, n, int(count), func(i int) shuffle.Task {
+			nth := task
 			nth.Partition.Index = i
 			return nth
-		}, func(p shuffle.Piece, out *partial.Partial) error {
+		}, func(p shuffle.Task, out *partial.Partial) error {
 			begun = true
-			if notes.Add(out.Notes...); operator.RivalsInSubquery(n, false, notes, 0) {
+			if annos.Add(out.Annotations...); operator.RivalsInSubquery(n, false, annos, 0) {
 				out.Release()
 				return large
 			}
 			return collect(p, out)
 		})
-		// A side that was left whole may be too large as well.
+		// A build side that was left whole may be too large as well.
 		other, ok := errors.AsType[admission.TooLarge](err)
 		if !ok || begun || slices.Contains(culprits, other.Node) {
 			return err
@@ -73,18 +73,18 @@ func (r *root) byPartition(ctx context.Context, n, source *plan.Node, piece shuf
 	}
 }
 
-// absorb evaluates an Aggregate whose operand is too large.
-func (r *root) absorb(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+// aggregateByPartition evaluates an Aggregate whose operand is too large.
+func (r *root) aggregateByPartition(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
 	perSlice := g.Len
 	if n.IsQuantile() && n.Divisible {
 		// Its state has every value.
 		c, _ := r.stores.Charged(plan.Exchange{Node: large.Node, Grid: g})
 		perSlice = int(max(r.stores.StageBytes()/(8*c.Rows+1), 1))
 	}
-	return r.joinSteps(g, g.Split(perSlice), func(g steps.Grid) (*steps.Table, error) { return r.absorbSteps(ctx, n, g, large) })
+	return r.joinSteps(g, g.Split(perSlice), func(g steps.Grid) (*steps.Table, error) { return r.aggregateSteps(ctx, n, g, large) })
 }
 
-func (r *root) absorbSteps(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+func (r *root) aggregateSteps(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
 	var merged *partial.Partial
 	defer func() {
 		if merged != nil {
@@ -93,7 +93,7 @@ func (r *root) absorbSteps(ctx context.Context, n *plan.Node, g steps.Grid, larg
 	}()
 	// If this result is large too, an operator further up may do better.
 	mayPass := !n.PartitionFor([]*plan.Node{large.Node}).Key.Empty() && !n.Ordered
-	err := r.byPartition(ctx, n, n.Operand(), shuffle.Piece{Grid: g, State: true}, large, func(_ shuffle.Piece, out *partial.Partial) error {
+	err := r.byPartition(ctx, n, n.Operand(), shuffle.Task{Grid: g, State: true}, large, func(_ shuffle.Task, out *partial.Partial) error {
 		if merged == nil {
 			merged = out
 			return nil
@@ -110,15 +110,15 @@ func (r *root) absorbSteps(ctx context.Context, n *plan.Node, g steps.Grid, larg
 	return operator.Finish(n, merged)
 }
 
-// cut evaluates a merged aggregation whose result is small, though its states
+// splitState evaluates a merged aggregation whose result is small, though its states
 // are not.
-func (r *root) cut(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+func (r *root) splitState(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
 	c, _ := r.stores.Charged(plan.Exchange{Node: n, Grid: g})
 	size := max(c.Memory, c.Transfer)
 	if c.Sample > 0 {
 		size = c.Transfer
 	}
-	count, sliceable := size/r.Account.Limits().Piece+1, n.Divisible && g.Len > 1
+	count, sliceable := size/r.Account.Limits().TaskBytes+1, n.Divisible && g.Len > 1
 	switch {
 	case c.Table > r.stores.StageBytes():
 		return nil, large
@@ -128,13 +128,13 @@ func (r *root) cut(ctx context.Context, n *plan.Node, g steps.Grid, large admiss
 	case !sliceable:
 		return nil, large
 	}
-	perPiece := max(g.Len/int(count), 1)
+	perTask := max(g.Len/int(count), 1)
 	var parts []*steps.Table
 	defer func() { r.releaseTables(parts...) }()
-	err := r.spread(ctx, n, (g.Len+perPiece-1)/perPiece, func(i int) shuffle.Piece {
-		slice := g.Slice(i*perPiece, min((i+1)*perPiece, g.Len))
-		return shuffle.Piece{Node: n.ID, Grid: slice, Sample: c.Sample, Work: c.Work, Memory: pieceCopies * size / int64(g.Len) * int64(perPiece)}
-	}, func(p shuffle.Piece, out *partial.Partial) error {
+	err := r.spread(ctx, n, (g.Len+perTask-1)/perTask, func(i int) shuffle.Task {
+		slice := g.Slice(i*perTask, min((i+1)*perTask, g.Len))
+		return shuffle.Task{Node: n.ID, Grid: slice, Sample: c.Sample, Work: c.Work, Memory: taskCopies * size / int64(g.Len) * int64(perTask)}
+	}, func(p shuffle.Task, out *partial.Partial) error {
 		runs := shuffle.Runs{Grid: p.Grid}
 		if err := runs.Add(out); err != nil {
 			runs.Release()
@@ -173,13 +173,13 @@ func (r *root) stream(ctx context.Context, large admission.TooLarge) (*shuffle.R
 	})
 }
 
-// runs calls check after each piece, with the number of them all.
+// runs calls check after each task, with the number of them all.
 func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge, check func(*shuffle.Runs, int) error) (*shuffle.Runs, error) {
 	if n.Ordered || g.Len == 0 {
 		return nil, large
 	}
 	runs := &shuffle.Runs{Grid: g}
-	err := r.byPartition(ctx, n, n, shuffle.Piece{Grid: g}, large, func(p shuffle.Piece, out *partial.Partial) error {
+	err := r.byPartition(ctx, n, n, shuffle.Task{Grid: g}, large, func(p shuffle.Task, out *partial.Partial) error {
 		if err := runs.Add(out); err != nil {
 			return err
 		}
@@ -192,9 +192,9 @@ func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large admis
 	return runs, nil
 }
 
-// checkBroadcast fails for a side that is too large to send to every store.
+// checkBroadcast fails for a build side that is too large to send to every store.
 func (r *root) checkBroadcast(n *plan.Node, in operator.Input) error {
-	if in.Side != nil && in.Side.Size() > r.Account.Limits().Piece/2 && r.whole == nil && !r.stores.StaysWhole(n) {
+	if in.BuildSide != nil && in.BuildSide.Size() > r.Account.Limits().TaskBytes/2 && r.whole == nil && !r.stores.StaysWhole(n) {
 		return admission.TooLarge{Node: n}
 	}
 	return nil

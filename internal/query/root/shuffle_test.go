@@ -13,12 +13,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/admission"
 )
 
-// The fuzzer shows that pieces give right answers. These show that they are used.
+// The fuzzer shows that tasks give right answers. These show that they are used.
 
-func TestLargeStagesRunInBoundedPieces(t *testing.T) {
+func TestLargeStagesRunAsBoundedTasks(t *testing.T) {
 	samples := fleet(t, 100, 10)
 	c, j := loaded(t, 6, samples), newJudge(t, samples)
-	c.Uncached, c.Limits.Piece = true, 16<<10
+	c.Uncached, c.Limits.TaskBytes = true, 16<<10
 	const rates, byBoth = "rate(http_requests_total[5m])", "sum by (instance, n) (rate(http_requests_total[5m]))"
 	for query, cut := range map[string]string{
 		"count(" + byBoth + ")":                                           "[instance n]",
@@ -40,7 +40,7 @@ func TestLargeStagesRunInBoundedPieces(t *testing.T) {
 			if cut == "time" && f.Grid.Len < 5 || fmt.Sprint(f.Partition.Key.Names) == cut && f.Partition.Count > 8 {
 				pieces++
 			}
-			require.Zero(t, f.Wave, "%s: %s ran in one piece", query, f)
+			require.Zero(t, f.MaxFanout, "%s: %s ran in one piece", query, f)
 		}
 		require.Greater(t, pieces, 8, query)
 	}
@@ -53,7 +53,7 @@ func TestAQuantileOfManySeriesMovesFewValues(t *testing.T) {
 	}
 	samples := parseSamples(t, text.String(), 60_000)
 	c, j := loaded(t, 6, samples), newJudge(t, samples)
-	c.Uncached, c.Limits.Piece = true, 48<<10
+	c.Uncached, c.Limits.TaskBytes = true, 48<<10
 	for _, query := range []string{"quantile(0.99, x)", "quantile by (g) (0.5, x)", "quantile(0.1, x * 0)", "quantile(0.4, x / x)"} {
 		ask(t, c, j, halfHour(query))
 		require.Less(t, c.Bytes, 4000*26*8*2/3, query)
@@ -83,7 +83,7 @@ func TestPartitionsRaiseOneRivalInASubquery(t *testing.T) {
 	}
 	samples := parseSamples(t, text.String(), 60_000)
 	c, whole := loaded(t, 6, samples), loaded(t, 1, samples)
-	c.Uncached, c.Limits.Piece = true, 256
+	c.Uncached, c.Limits.TaskBytes = true, 256
 	for _, query := range []string{"max_over_time((a + b)[5m:1m])", "count(sum by (i) (max_over_time((a + b)[5m:1m])))"} {
 		want, err := whole.Query(halfHour(query))
 		require.NoError(t, err)
@@ -108,8 +108,8 @@ func TestBudgetsRefuseBeforeTheWorkIsDone(t *testing.T) {
 	for flag, limits := range map[string]budget.Limits{
 		"--max-query-series":   {Series: 900},
 		"--max-query-points":   {Points: 20_000},
-		"--max-query-transfer": {Transfer: 100 << 10, Piece: 16 << 10},
-		"--max-result-size":    {Result: 50 << 10, Piece: 64 << 10},
+		"--max-query-transfer": {Transfer: 100 << 10, TaskBytes: 16 << 10},
+		"--max-result-size":    {Result: 50 << 10, TaskBytes: 64 << 10},
 	} {
 		c.Limits = limits
 		_, err := c.Query(halfHour("sum by (instance, n) (rate(http_requests_total[5m]))"))
@@ -119,12 +119,12 @@ func TestBudgetsRefuseBeforeTheWorkIsDone(t *testing.T) {
 	}
 }
 
-func TestSizeUp(t *testing.T) {
+func TestEstimatePlan(t *testing.T) {
 	c := loaded(t, 6, fleet(t, 100, 10))
 	c.Limits.Points = 1000
 	p, err := plan.New("sum by (instance) (rate(http_requests_total[5m])) / on (instance) up", 300_000, 1_800_000, 60_000, plan.Options{})
 	require.NoError(t, err)
-	cost, err := admission.SizeUp(t.Context(), p, c.Stores(), c.Pool().Open())
+	cost, err := admission.EstimatePlan(t.Context(), p, c.Stores(), c.Pool().Open())
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, cost.Series)
 	require.EqualValues(t, 1100*26, cost.Points)

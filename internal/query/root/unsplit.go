@@ -38,7 +38,7 @@ func (s *shared) release(r *root) {
 	}
 }
 
-// unsplit returns and reserves what the whole root evaluates for n. Its notes go
+// unsplit returns and reserves what the whole root evaluates for n. Its annotations go
 // with the first partition only, since some are counted.
 func (r *root) unsplit(n *plan.Node, use byte, g steps.Grid, evaluate func() (operator.Input, error)) (in operator.Input, err error) {
 	if r.partition.Count == 0 {
@@ -72,13 +72,13 @@ func (r *root) evalUnsplit(ctx context.Context, n *plan.Node, use byte, g steps.
 	return in.Table, err
 }
 
-// sieve returns this partition of a node that cannot be evaluated by partition.
-func (r *root) sieve(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+// filterPartition returns this partition of a node that cannot be evaluated by partition.
+func (r *root) filterPartition(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
 	all, err := r.evalUnsplit(ctx, n, asRows, g)
 	if err != nil {
 		return nil, err
 	}
-	part := &steps.Table{Grid: g, Notes: all.Notes}
+	part := &steps.Table{Grid: g, Annotations: all.Annotations}
 	for _, row := range all.Rows {
 		if r.partition.Holds(r.partition.Key.Hash(row.Labels)) {
 			part.Rows = append(part.Rows, row)

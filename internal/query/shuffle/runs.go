@@ -14,8 +14,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// Runs are the rows of a table that was made in pieces. They stay encoded, in a
-// sorted run for each piece, which takes a third of a table's memory or less.
+// Runs are the rows of a table that was made as tasks. They stay encoded, in a
+// sorted run for each task, which takes a third of a table's memory or less.
 type Runs struct {
 	Grid  steps.Grid
 	parts []*partial.Partial // each has a header and a run, as records
@@ -53,7 +53,7 @@ func NewRun(t *steps.Table, account *budget.Account) (*partial.Partial, error) {
 	header.Varint(int64(json))
 
 	out := partial.New(partial.Spec{Op: partial.Records, Grid: t.Grid}, account)
-	out.Notes = t.Notes
+	out.Annotations = t.Annotations
 	_ = out.AddRecord(header.B) // a refusal sticks
 	if err := out.AddRecord(e.B); err != nil {
 		out.Release()
@@ -83,12 +83,12 @@ func (r *Runs) LeastJSON(of int) int64 {
 	return max(r.json, int64(float64(r.json)*margin*float64(of)/float64(len(r.parts))))
 }
 
-// Notes returns the annotations of all runs.
-func (r *Runs) Notes() (notes steps.Notes) {
+// Annotations returns the annotations of all runs.
+func (r *Runs) Annotations() (annos steps.Annotations) {
 	for _, part := range r.parts {
-		notes.Add(part.Notes...)
+		annos.Add(part.Annotations...)
 	}
-	return notes
+	return annos
 }
 
 // Release gives back the runs' memory.
@@ -101,7 +101,7 @@ func (r *Runs) Release() {
 // Table decodes and reserves all rows, and releases the runs.
 func (r *Runs) Table(account *budget.Account) (*steps.Table, error) {
 	defer r.Release()
-	t := &steps.Table{Grid: r.Grid, Notes: r.Notes()}
+	t := &steps.Table{Grid: r.Grid, Annotations: r.Annotations()}
 	held := int64(0)
 	for row, err := range r.All() {
 		size := (&steps.Table{Rows: []steps.Row{row}}).Size()

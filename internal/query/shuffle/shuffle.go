@@ -1,10 +1,10 @@
-// Package shuffle runs a stage that is too large for one place, in pieces.
+// Package shuffle runs a stage that is too large for one place, as tasks.
 //
-// A piece reads what it needs from the stores and leaves nothing behind, so any
-// query node can run it, any number of times. No piece is lost with a node: the
+// A task reads what it needs from the stores and leaves nothing behind, so any
+// query node can run it, any number of times. No task is lost with a node: the
 // query's own node runs whatever another does not finish.
 //
-// Package root decides how a stage is cut, and what a piece computes.
+// Package root decides how a stage is cut, and what a task computes.
 package shuffle
 
 import (
@@ -22,12 +22,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// piecesAtOnce is how many of one stage's pieces each query node may run at
+// tasksAtOnce is how many of one stage's tasks each query node may run at
 // once. The node's gate may allow fewer.
-const piecesAtOnce = 8
+const tasksAtOnce = 8
 
-// A Piece is a part of a large stage: some of its steps, or one partition of its series.
-type Piece struct {
+// A Task is a part of a large stage: some of its steps, or one partition of its series.
+type Task struct {
 	Node      int // its ID in the plan
 	Grid      steps.Grid
 	Partition plan.Partition
@@ -38,10 +38,10 @@ type Piece struct {
 	Sample int
 
 	Work   budget.Work // of the whole stage
-	Memory int64       // bytes that this piece should need
+	Memory int64       // bytes that this task should need
 }
 
-func (p Piece) Encode(e *wire.Encoder) {
+func (p Task) Encode(e *wire.Encoder) {
 	e.Int(p.Node)
 	p.Grid.Encode(e)
 	p.Partition.Encode(e)
@@ -52,41 +52,41 @@ func (p Piece) Encode(e *wire.Encoder) {
 	}
 }
 
-// DecodePiece reads what Encode wrote.
-func DecodePiece(d *wire.Decoder) Piece {
-	return Piece{
+// DecodeTask reads what Encode wrote.
+func DecodeTask(d *wire.Decoder) Task {
+	return Task{
 		Node: d.Int(), Grid: steps.DecodeGrid(d), Partition: plan.DecodePartition(d), State: d.Bool(), Sample: d.Int(),
 		Work: budget.Work{Series: d.Varint(), Points: d.Varint(), Transfer: d.Varint()}, Memory: max(d.Varint(), 0),
 	}
 }
 
-// A Helper runs a piece on another query node. It fails if that node falls silent.
-type Helper func(context.Context, Piece) (dispatch.Result, error)
+// A Helper runs a task on another query node. It fails if that node falls silent.
+type Helper func(context.Context, Task) (dispatch.Result, error)
 
-// A Stage is the pieces of one shuffle, and what to do with them.
+// A Stage is the tasks of one shuffle, and what to do with them.
 type Stage struct {
 	Count int
-	Piece func(i int) Piece
-	// Local runs a piece on this node.
-	Local func(context.Context, Piece) (dispatch.Result, error)
-	// Helpers is called once the first piece has ended. If it is nil, the pieces run one at a time.
+	Task  func(i int) Task
+	// Local runs a task on this node.
+	Local func(context.Context, Task) (dispatch.Result, error)
+	// Helpers is called once the first task has ended. If it is nil, the tasks run one at a time.
 	Helpers func() []Helper
-	// Collect takes each piece's result and owns it. Calls do not overlap.
-	Collect func(Piece, dispatch.Result) error
+	// Collect takes each task's result and owns it. Calls do not overlap.
+	Collect func(Task, dispatch.Result) error
 
 	collecting sync.Mutex
 }
 
-// Run runs every piece, or stops at the first error.
+// Run runs every task, or stops at the first error.
 func (s *Stage) Run(ctx context.Context) error {
-	// The first piece goes alone, so that a stage takes one place in the queue, and
+	// The first task goes alone, so that a stage takes one place in the queue, and
 	// one that must fail does so early.
 	if _, err := s.run(ctx, 0, nil); err != nil {
 		return err
 	}
 	workers := []Helper{nil} // nil is this node
 	if s.Helpers != nil {
-		workers = slices.Repeat(append(workers, s.Helpers()...), piecesAtOnce)
+		workers = slices.Repeat(append(workers, s.Helpers()...), tasksAtOnce)
 	}
 	var taken atomic.Int64
 	taken.Store(int64(len(workers)))
@@ -104,20 +104,20 @@ func (s *Stage) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// run runs piece i, on this node if the helper is nil or fails. Whatever went wrong
+// run runs task i, on this node if the helper is nil or fails. Whatever went wrong
 // on another node, only this one may decide what the client is told.
 func (s *Stage) run(ctx context.Context, i int, helper Helper) (helped bool, err error) {
 	var result dispatch.Result
-	piece := s.Piece(i)
+	task := s.Task(i)
 	if helper != nil {
-		result, err = helper(ctx, piece)
+		result, err = helper(ctx, task)
 	}
 	if helped = helper != nil && err == nil; !helped {
-		if result, err = s.Local(ctx, piece); err != nil {
+		if result, err = s.Local(ctx, task); err != nil {
 			return false, err
 		}
 	}
 	s.collecting.Lock()
 	defer s.collecting.Unlock()
-	return helped, s.Collect(piece, result)
+	return helped, s.Collect(task, result)
 }

@@ -12,13 +12,13 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-func FuzzPiecesAndRuns(f *testing.F) {
+func FuzzTasksAndRuns(f *testing.F) {
 	g := steps.Grid{Step: 1, Len: 3}
 	run, err := NewRun(&steps.Table{Grid: g, Rows: []steps.Row{{Labels: labels.FromStrings("a", "b"), Floats: []float64{1, steps.Absent, 2}}}}, nil)
 	require.NoError(f, err)
 	f.Add(run.Records()[0], run.Records()[1])
 	f.Fuzz(func(t *testing.T, header, rows []byte) {
-		DecodePiece(wire.NewDecoder(header))
+		DecodeTask(wire.NewDecoder(header))
 		_, _ = cardinality.Decode(rows)
 		run := partial.New(partial.Spec{Op: partial.Records}, nil)
 		require.NoError(t, run.AddRecord(header))

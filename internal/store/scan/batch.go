@@ -129,8 +129,8 @@ func (s *scan) eval(ctx context.Context, n *plan.Node, g steps.Grid, batch []sel
 		inputs := make([]operator.Input, len(n.Inputs))
 		for i, in := range n.Inputs {
 			if in.Kind == plan.Broadcast {
-				sent := s.fragment.Inputs[in.Slot]
-				inputs[i] = operator.Input{Side: sent.Side, Table: &steps.Table{Grid: g, Rows: []steps.Row{{Floats: sent.Scalar}}}}
+				sent := s.fragment.Inputs[in.InputIndex]
+				inputs[i] = operator.Input{BuildSide: sent.BuildSide, Table: &steps.Table{Grid: g, Rows: []steps.Row{{Floats: sent.Scalar}}}}
 				continue
 			}
 			t, err := s.eval(ctx, in, n.InputGrid(i, g), batch)
@@ -231,7 +231,7 @@ func (s *scan) readRows(n *plan.Node, g steps.Grid, batch []selected) (*steps.Ta
 			for step := range remark.Steps {
 				remark.Steps[step] = row.Has(step)
 			}
-			t.Notes.Add(*remark)
+			t.Annotations.Add(*remark)
 		}
 		if p.dropsName {
 			row.Labels = row.Labels.DropReserved(schema.IsMetadataLabel)

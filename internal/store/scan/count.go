@@ -49,7 +49,7 @@ func countShard(c *cardinality.Count, f *plan.Fragment, shard Shard, account *bu
 		if series, err = countSeries(c, f, view, n.Selector.LabelMatchers, mint, maxt, max(g.Len, f.Grid.Len), account); err != nil {
 			return
 		}
-		if f.Task != plan.SendState || f.Root.Grouping().Empty() || series > float64(f.Allowance.Series) {
+		if f.Output != plan.SendState || f.Root.Grouping().Empty() || series > float64(f.Quota.Series) {
 			c.Uncounted += series
 			return
 		}
@@ -84,7 +84,7 @@ func countSeries(c *cardinality.Count, f *plan.Fragment, view *samples.View, mat
 	b := labels.NewBuilder(labels.EmptyLabels())
 	for i := range looked {
 		l := view.Labels(ids[i*len(ids)/looked])
-		if f.Task == plan.SendState && !f.Root.Ranks() {
+		if f.Output == plan.SendState && !f.Root.Ranks() {
 			l = f.Root.Group(l, b)
 		}
 		c.LabelBytes += float64(l.ByteSize()) * series / float64(looked)

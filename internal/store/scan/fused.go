@@ -47,10 +47,10 @@ type fused struct {
 	reserved int64
 	digest   uint64 // the fragment's, once a shard has needed it
 
-	remark *steps.Note // for each step at which this shard's metric has a rate
+	remark *steps.Annotation // for each step at which this shard's metric has a rate
 
 	grouping     []string                  // if grouped
-	joinedGroups map[string]partial.Handle // by a series' values for grouping, then the side's
+	joinedGroups map[string]partial.Handle // by a series' values for grouping, then the build side's
 	matched      bool                      // a series has reached the join
 	settling     *settled                  // if not nil, it notes the signatures of those
 }
@@ -111,7 +111,7 @@ func (s *scan) fuse(ctx context.Context, shards []Shard) error {
 func (f *fused) prepare() error {
 	var names []string
 	m := f.matching()
-	if f.fragment.Task == plan.SendState {
+	if f.fragment.Output == plan.SendState {
 		e, _ := f.fragment.Root.Expr.(*parser.AggregateExpr) // nil for scalar()
 		ranks := f.fragment.Root.Ranks()
 		if ranks && m != nil {
@@ -211,23 +211,23 @@ func (f *fused) runSeries(ctx context.Context, view *samples.View, sel *selectio
 		}
 	}
 	if f.remark != nil && slices.Contains(f.remark.Steps, true) {
-		f.out.Notes.Add(*f.remark)
+		f.out.Annotations.Add(*f.remark)
 	}
 	return nil
 }
 
-// remarkOn returns the note that a rate of this metric raises, if any, with no steps yet.
-func (p *pipeline) remarkOn(name string, g steps.Grid) *steps.Note {
+// remarkOn returns the annotation that a rate of this metric raises, if any, with no steps yet.
+func (p *pipeline) remarkOn(name string, g steps.Grid) *steps.Annotation {
 	counts := func(suffix string) bool { return strings.HasSuffix(name, suffix) }
 	if !p.wantsCounter || name == "" || slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, counts) {
 		return nil
 	}
 	var raised annotations.Annotations
-	var notes steps.Notes
+	var annos steps.Annotations
 	raised.Add(annotations.NewPossibleNonCounterInfo(name, posrange.PositionRange{Start: 1})) // the first operand
-	operator.Raise(&notes, p.leaf, raised, 0, g.Len)
-	notes[0].Steps[0] = false
-	return &notes[0]
+	operator.Raise(&annos, p.leaf, raised, 0, g.Len)
+	annos[0].Steps[0] = false
+	return &annos[0]
 }
 
 // readRow returns one series' values up to any join, from step first on. If
@@ -301,10 +301,10 @@ func allAbsent(row []float64) bool {
 // runStages runs stages that are not joins.
 func (f *fused) runStages(stages []stage, first int, row []float64) {
 	for i := range stages {
-		if st := &stages[i]; st.slot < 0 {
+		if st := &stages[i]; st.input < 0 {
 			st.Apply(row, st.number)
 		} else {
-			st.ApplyEach(row, f.fragment.Inputs[st.slot].Scalar[first:])
+			st.ApplyEach(row, f.fragment.Inputs[st.input].Scalar[first:])
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // mostJoinedGroups bounds the map that spares a join from building each row's labels.
 const mostJoinedGroups = 1024
 
-// deliverMatches joins a row to each row of the side that has its signature. The
+// deliverMatches joins a row to each row of the build side that has its signature. The
 // root has made sure that no two of those have a sample where any series has one.
 func (f *fused) deliverMatches(from origin, first int, row []float64) error {
 	join, m, series := &f.stages[f.join], f.matching(), f.labelsOf(from)
@@ -26,7 +26,7 @@ func (f *fused) deliverMatches(from origin, first int, row []float64) error {
 	}
 	end := first + len(row)
 	joined := f.joined[first:end]
-	for match := range f.fragment.Inputs[join.slot].Side.Match(f.signature) {
+	for match := range f.fragment.Inputs[join.input].BuildSide.Match(f.signature) {
 		if err := f.joinRow(join, match, first, end); err != nil {
 			return err
 		}

@@ -36,13 +36,13 @@ func newCluster(t testing.TB, shards int, seed uint64) cluster {
 // describePartial spells out all that the root can learn from a partial.
 func describePartial(t *testing.T, f *plan.Fragment, p *partial.Partial) []string {
 	lines := []string{fmt.Sprint("doubt: ", evidence.Unsafe(p), ", evidence: ", len(p.Evidence) > 0)}
-	if f.Task == plan.SendSide {
+	if f.Output == plan.SendBuildSide {
 		return append(lines, fmt.Sprint("side bytes: ", len(strings.Join(stringsOf(p.Records()), ""))))
 	}
 	table, err := p.Finish()
 	require.NoError(t, err)
-	for _, note := range table.Notes {
-		lines = append(lines, fmt.Sprint(note))
+	for _, anno := range table.Annotations {
+		lines = append(lines, fmt.Sprint(anno))
 	}
 	for _, row := range table.Rows {
 		line := row.Labels.String()

@@ -16,7 +16,7 @@ import (
 // runLookup runs a fragment that evaluates nothing: one for series, labels or raw samples.
 func runLookup(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
 	spec := partial.Spec{Op: partial.Records}
-	if f.Task >= plan.SendSeries {
+	if f.Output >= plan.SendSeries {
 		if spec.Op = partial.Labels; f.Lookup.Limit > 0 {
 			spec.Limit = f.Lookup.Limit + 1 // one more shows that there are more
 		}
@@ -35,7 +35,7 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, shard Shard, out *partia
 	defer view.Close()
 	defer scope.Close()
 	search := view.Search(f.Lookup.Matchers, f.Lookup.MinT, f.Lookup.MaxT, scope)
-	switch f.Task {
+	switch f.Output {
 	case plan.SendLabelNames:
 		return search.LabelNames(ctx, out.AddString)
 	case plan.SendLabelValues:
@@ -51,7 +51,7 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, shard Shard, out *partia
 	if err != nil {
 		return err
 	}
-	if f.Task == plan.SendSignatures {
+	if f.Output == plan.SendSignatures {
 		return addSignatures(f, view, ids, out)
 	}
 	out.Series += int64(len(ids))

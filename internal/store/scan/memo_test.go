@@ -92,7 +92,7 @@ func TestSettledSeriesFollowEveryWrite(t *testing.T) {
 		newest[n] = max(newest[n], end-4*minute) + 1 + rng.Int64N(minute)
 		at := newest[n] - chunktest.Pick(rng, 0, 0, 0, 0, 0, 1+rng.Int64N(3*minute))
 		c.loadFloats(labels.FromStrings("__name__", "x", "n", fmt.Sprint(n), "odd", fmt.Sprint(n%2)), []int64{at}, []float64{rng.Float64()})
-		if round%7 == 0 { // the side changes, for a series that may be settled or may have had no match
+		if round%7 == 0 { // the build side changes, for a series that may be settled or may have had no match
 			c.loadFloats(labels.FromStrings("__name__", "y", "n", fmt.Sprint(rng.IntN(8+round/20))), []int64{end - 2*minute + int64(round)}, []float64{rng.Float64()})
 		}
 		for _, text := range []string{"sum by (odd) (rate(x[3m]))", "avg(x offset 1m)", "max(x * on (n) group_left () count by (n) (x))",

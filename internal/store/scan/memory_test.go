@@ -45,14 +45,14 @@ func TestAFragmentIsRefusedBeforeItAllocates(t *testing.T) {
 	db.Cut(samples.Checkpoint{})
 	require.NoError(t, db.Flush())
 
-	lookup := func(task plan.Task, metric string, times int) *plan.Fragment {
+	lookup := func(output plan.Output, metric string, times int) *plan.Fragment {
 		selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}
-		return plan.NewLookup(task, plan.Lookup{Name: "id", Matchers: slices.Repeat([][]*labels.Matcher{selector}, times), MaxT: 1e6})
+		return plan.NewLookup(output, plan.Lookup{Name: "id", Matchers: slices.Repeat([][]*labels.Matcher{selector}, times), MaxT: 1e6})
 	}
 	rows := func(text string, start, end, step int64) *plan.Fragment {
 		p, err := plan.New(text, start, end, step, plan.Options{Lookback: 5 * time.Minute})
 		require.NoError(t, err)
-		return plan.NewFragment(&plan.Program{Task: plan.SendRows, Root: p.Root, Lookback: p.Lookback}, p.Grid, nil)
+		return plan.NewFragment(&plan.Program{Output: plan.SendRows, Root: p.Root, Lookback: p.Lookback}, p.Grid, nil)
 	}
 	for name, f := range map[string]*plan.Fragment{
 		"the same selector again":    lookup(plan.SendSeries, "many", 4),

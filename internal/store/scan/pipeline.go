@@ -13,7 +13,7 @@ import (
 
 // A pipeline is a subtree that kernels can run one series at a time: a selector
 // or a function of one, then operators with scalars, among which may be one
-// join with a broadcast side.
+// join with a broadcast build side.
 type pipeline struct {
 	leaf          *plan.Node
 	function      string // empty for a plain selector
@@ -29,12 +29,12 @@ type pipeline struct {
 }
 
 // A stage is a binary operator. Its other operand is a number, or what the
-// root has sent in a slot.
+// root has sent as an input.
 type stage struct {
 	kernel.Operator
 	node   *plan.Node
 	number float64
-	slot   int // or -1
+	input  int // or -1
 }
 
 // compile returns the pipeline that computes n, or nil if there is none.
@@ -80,7 +80,7 @@ func compileScan(n *plan.Node, lookback time.Duration) *pipeline {
 
 // compileStage returns the stage that computes n from one of its inputs.
 func compileStage(n *plan.Node) (operand *plan.Node, st stage, ok bool) {
-	st = stage{node: n, slot: -1}
+	st = stage{node: n, input: -1}
 	switch e := n.Expr.(type) {
 	case *parser.UnaryExpr:
 		st.Operator, _ = kernel.LookupOperator(parser.MUL, false)
@@ -105,7 +105,7 @@ func compileStage(n *plan.Node) (operand *plan.Node, st stage, ok bool) {
 			return nil, st, false
 		}
 		if len(n.Inputs) == 2 {
-			st.slot = n.Inputs[1-row].Slot
+			st.input = n.Inputs[1-row].InputIndex
 		}
 		return n.Inputs[row], st, ok
 	}

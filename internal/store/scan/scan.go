@@ -68,7 +68,7 @@ type scan struct {
 
 	shards         int64
 	room           *budget.Account // for what is sent back
-	series, points float64         // counted against the allowance
+	series, points float64         // counted against the quota
 
 	engineOnly bool // for the tests that hold kernels to the engine
 
@@ -95,18 +95,18 @@ func runWith(ctx context.Context, feed source, f *plan.Fragment, shards []Shard,
 		shards: int64(len(shards)), room: roomFor(f, len(shards), account),
 		builder: labels.NewBuilder(labels.EmptyLabels()),
 	}
-	switch f.Task {
+	switch f.Output {
 	case plan.SendState:
 		var param []float64
 		if s.source = f.Root.Operand(); len(f.Root.Inputs) > 1 {
 			param = f.Inputs[0].Scalar
 		}
-		spec, notes, err := operator.SpecOf(f.Root, f.Grid, param)
+		spec, annos, err := operator.SpecOf(f.Root, f.Grid, param)
 		if err != nil {
 			return nil, err
 		}
 		s.out = partial.New(spec, s.room)
-		if s.out.Notes = notes; len(f.Brackets) > 0 {
+		if s.out.Annotations = annos; len(f.Brackets) > 0 {
 			if err := s.out.MergeEncoded(f.Brackets); err != nil {
 				return s.out, err
 			}
@@ -127,20 +127,20 @@ func runWith(ctx context.Context, feed source, f *plan.Fragment, shards []Shard,
 
 // roomFor returns the account for the partial that f makes of so many shards.
 func roomFor(f *plan.Fragment, shards int, account *budget.Account) *budget.Account {
-	if f.Allowance.Bytes == 0 {
+	if f.Quota.Bytes == 0 {
 		return account
 	}
 	// One shard may have all of a store's groups, and be asked alone by a hedge.
 	const shardsOfStore = 3
-	return account.Allow(f.Allowance.Bytes * int64(max(shards, shardsOfStore)))
+	return account.WithQuota(f.Quota.Bytes * int64(max(shards, shardsOfStore)))
 }
 
-// allow counts series that are about to be read against the fragment's allowance.
+// allow counts series that are about to be read against the fragment's quota.
 func (s *scan) allow(series, steps int) error {
 	s.series += float64(series)
 	s.points += float64(series) * float64(max(steps, s.fragment.Grid.Len))
 	over := func(n float64, most int64) bool { return most > 0 && n > float64(most)*float64(s.shards) }
-	if a := s.fragment.Allowance; over(s.series, a.Series) || over(s.points, a.Points) {
+	if a := s.fragment.Quota; over(s.series, a.Series) || over(s.points, a.Points) {
 		return budget.ErrOversize
 	}
 	return nil
@@ -148,8 +148,8 @@ func (s *scan) allow(series, steps int) error {
 
 // add puts some of the source's rows into the partial.
 func (s *scan) add(t *steps.Table) error {
-	s.out.Notes.Add(t.Notes...)
-	if s.fragment.Task == plan.SendSide {
+	s.out.Annotations.Add(t.Annotations...)
+	if s.fragment.Output == plan.SendBuildSide {
 		var rows []byte
 		for _, row := range t.Rows {
 			rows = broadcast.AppendRow(rows, s.fragment.Matching, row)
@@ -158,7 +158,7 @@ func (s *scan) add(t *steps.Table) error {
 	}
 	for _, row := range t.Rows {
 		group := row.Labels
-		if s.fragment.Task == plan.SendState {
+		if s.fragment.Output == plan.SendState {
 			group = s.fragment.Root.Group(group, s.builder)
 		}
 		handle, err := s.out.Group(group)

@@ -27,7 +27,7 @@ type settled struct {
 
 	// The side of a join changes with every late sample, but not in the rows that these series match.
 	signatures []uint32 // hashes, sorted
-	matches    uint64   // the side's fingerprint for those
+	matches    uint64   // the build side's fingerprint for those
 }
 
 type settledKey struct{ epoch, fragment uint64 }
@@ -134,5 +134,5 @@ func (f *fused) fingerprint(signatures []uint32) uint64 {
 	if len(signatures) == 0 {
 		return 0
 	}
-	return f.fragment.Inputs[f.stages[f.join].slot].Side.Fingerprint(signatures)
+	return f.fragment.Inputs[f.stages[f.join].input].BuildSide.Fingerprint(signatures)
 }

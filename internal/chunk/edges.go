@@ -6,11 +6,11 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// A side is one edge of every window: evenly spaced times, each of which needs the last sample at
+// edges are the starts, or the ends, of all windows: evenly spaced times, each of which needs the last sample at
 // or before it, or the first one after it. Edges are settled in order, as the pieces go by.
-type side struct {
-	*Marks
-	steps.Grid      // the edges
+type edges struct {
+	*Samples
+	steps.Grid      // their times
 	done       int  // edges settled so far
 	after      bool // the first sample after each edge is wanted
 	markers    bool // stale markers count as samples
@@ -19,24 +19,24 @@ type side struct {
 // minSweep is the fewest edges in a run for which a sweep beats looking each one up.
 const minSweep = 3
 
-func (s *side) reset(m *Marks, edges steps.Grid) {
-	if n := edges.Len; len(m.T) != n {
+func (s *edges) reset(m *Samples, times steps.Grid) {
+	if n := times.Len; len(m.T) != n {
 		m.T, m.V, m.Rank = resize(m.T, n), resize(m.V, n), resize(m.Rank, n)
 	}
-	s.Marks, s.Grid, s.done = m, edges, 0
+	s.Samples, s.Grid, s.done = m, times, 0
 }
 
-func (s *side) set(i int, m mark) { s.T[i], s.V[i], s.Rank[i] = m.t, m.v, m.rank }
+func (s *edges) set(i int, m sample) { s.T[i], s.V[i], s.Rank[i] = m.t, m.v, m.rank }
 
 // fill settles the edges below to with m.
-func (s *side) fill(to int, m mark) {
+func (s *edges) fill(to int, m sample) {
 	for ; s.done < to; s.done++ {
 		s.set(s.done, m)
 	}
 }
 
 // walk settles the edges from the first of some samples to just before the last.
-func (s *side) walk(ts []int64, vs []float64, rank int64) {
+func (s *edges) walk(ts []int64, vs []float64, rank int64) {
 	next := 1
 	for to := s.Before(ts[len(ts)-1]); s.done < to; s.done++ {
 		for edge := s.At(s.done); ts[next] <= edge; {
@@ -46,13 +46,13 @@ func (s *side) walk(ts []int64, vs []float64, rank int64) {
 		if !s.after {
 			i--
 		}
-		s.set(s.done, mark{ts[i], vs[i], rank + int64(i)})
+		s.set(s.done, sample{ts[i], vs[i], rank + int64(i)})
 	}
 }
 
 // seek settles the edges below to, which lie from r's first sample to just before its last.
 // It sweeps them as if every scrape had been punctual, and then mends the few where one was not.
-func (s *side) seek(r *run, to int, rank int64) {
+func (s *edges) seek(r *run, to int, rank int64) {
 	from := s.done
 	s.done = to
 	if to-from < minSweep || r.interval == 0 {
@@ -78,7 +78,7 @@ func (s *side) seek(r *run, to int, rank int64) {
 }
 
 // mendLate corrects swept times, and the edges that fell between a slot's due and real times.
-func (s *side) mendLate(r *run, from, to int, rank int64) {
+func (s *edges) mendLate(r *run, from, to int, rank int64) {
 	// An edge is safe if it is past the latest that the slot before it can be.
 	safe := r.maxLate
 	if s.after {
@@ -134,11 +134,11 @@ func untilLate(ts, ranks []int64, rank, limit, step int64, lateSlots []byte) int
 }
 
 // lookUp settles one edge with no assumptions.
-func (s *side) lookUp(r *run, i int, rank int64) {
+func (s *edges) lookUp(r *run, i int, rank int64) {
 	if slot := r.slotAt(s.At(i)); s.after {
-		s.set(i, r.mark(slot+1, 1, rank, false))
+		s.set(i, r.sample(slot+1, 1, rank, false))
 	} else {
-		s.set(i, r.mark(slot, -1, rank, s.markers))
+		s.set(i, r.sample(slot, -1, rank, s.markers))
 	}
 }
 

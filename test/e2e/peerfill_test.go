@@ -13,7 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
-func TestQueryNodesBorrowLongRanges(t *testing.T) {
+func TestQueryNodesFillEachOthersCaches(t *testing.T) {
 	c := harness.Up(t, "--stores", "3", "--queries", "2")
 	// Which node owns a metric is a matter of hashes, so there are enough for both.
 	const metrics, series, steps = 8, 10, 200
@@ -48,7 +48,7 @@ func TestQueryNodesBorrowLongRanges(t *testing.T) {
 		requireExact(warm, "sum", metric)
 	}
 
-	// The lender's steps are now out of date, and the borrower has never seen them.
+	// The owner's steps are now out of date, and the other node has never seen them.
 	for metric := range metrics {
 		ask(second, "max", metric).OK()
 		late := harness.Series(start.Add(time.Hour), time.Minute, 3, func(j int) float64 { return float64(j) * 1e6 }, fmt.Sprint("m", metric), "i", "late")

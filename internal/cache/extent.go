@@ -9,15 +9,15 @@ import (
 	"github.com/fanoutdb/fanout/internal/steps"
 )
 
-// A stretch is neighbouring steps that have one version.
-type stretch struct {
+// An extent is neighbouring steps that have one version.
+type extent struct {
 	grid steps.Grid
 	Version
 }
 
-// touched yields each change that the stretch may lack, with its steps, from
+// touched yields each change that the extent may lack, with its steps, from
 // up to but not including to, that read the change's sample times.
-func (s stretch) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
+func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 	return func(yield func(feed.Change, [2]int) bool) {
 		g := s.grid
 		for _, c := range r.View.Changes.Since(s.asOf) {
@@ -31,12 +31,12 @@ func (s stretch) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] 
 	}
 }
 
-// serves reports whether the reader may have the stretch as it is, and on what version.
-func (s stretch) serves(r Reader, key plan.Key) (Version, bool) {
+// serves reports whether the reader may have the extent as it is, and with what version.
+func (s extent) serves(r Reader, key plan.Key) (Version, bool) {
 	b := s.confirmed(r)
 	for c := range s.touched(r, key) {
 		// A backfill shows at once, and so does all that the seal claims.
-		if !s.young(r) || c.Backfill || c.MinT <= r.View.Seal {
+		if !s.withinStaleness(r) || c.Backfill || c.MinT <= r.View.Seal {
 			return Version{}, false
 		}
 		b = s.Version
@@ -44,24 +44,24 @@ func (s stretch) serves(r Reader, key plan.Key) (Version, bool) {
 	return b, true
 }
 
-func (b Version) young(r Reader) bool {
-	return r.Arrived.Sub(b.since) < b.grace && b.asOf >= r.Demand.SafeTime
+func (b Version) withinStaleness(r Reader) bool {
+	return r.Arrived.Sub(b.since) < b.staleness && b.asOf >= r.Demand.SafeTime
 }
 
 // confirmed is the version of steps that no change in the reader's view touches.
 func (b Version) confirmed(r Reader) Version {
-	return Version{asOf: max(b.asOf, r.View.Heard), since: r.Arrived, grace: b.grace}
+	return Version{asOf: max(b.asOf, r.View.Heard), since: r.Arrived, staleness: b.staleness}
 }
 
-// sift yields all of the stretch in order, and for each part whether it is clean of changes.
-func (s stretch) sift(r Reader, key plan.Key) iter.Seq2[stretch, bool] {
-	return func(yield func(stretch, bool) bool) {
+// splitByChanges yields all of the extent in order, and for each part whether it is clean of changes.
+func (s extent) splitByChanges(r Reader, key plan.Key) iter.Seq2[extent, bool] {
+	return func(yield func(extent, bool) bool) {
 		untouched := slices.Repeat([]bool{true}, s.grid.Len)
 		for _, span := range s.touched(r, key) {
 			clear(untouched[span[0]:span[1]])
 		}
-		for run, clean := range runs(untouched) {
-			part := stretch{s.grid.Slice(run[0], run[1]), s.Version}
+		for run, clean := range spans(untouched) {
+			part := extent{s.grid.Slice(run[0], run[1]), s.Version}
 			if clean {
 				part.Version = s.confirmed(r)
 			}

@@ -21,13 +21,13 @@ const (
 	tileTime, tileSteps = 5 * time.Minute, 20
 )
 
-// A track is one expression over a run of steps. Ranges of any length share
+// An entry is one expression over a run of steps. Ranges of any length share
 // it, and each brings only its own steps up to date.
-type track struct {
+type entry struct {
 	table *steps.Table
-	// stretches are in order and share no step. The table's other steps are holes.
-	stretches []stretch
-	cost      time.Duration // the longest that any of it took to compute
+	// extents are in order and share no step. The table's other steps are holes.
+	extents []extent
+	cost    time.Duration // the longest that any of it took to compute
 
 	// Cache.mu guards the rest.
 	size int64
@@ -35,15 +35,15 @@ type track struct {
 	uses int
 }
 
-func (t *track) overlaps(g steps.Grid) bool { return t != nil && t.table.Grid.Within(g).Len > 0 }
+func (t *entry) overlaps(g steps.Grid) bool { return t != nil && t.table.Grid.Within(g).Len > 0 }
 
-// within yields what the track, which may be nil, has of g.
-func (t *track) within(g steps.Grid) iter.Seq[stretch] {
-	return func(yield func(stretch) bool) {
+// within yields what the entry, which may be nil, has of g.
+func (t *entry) within(g steps.Grid) iter.Seq[extent] {
+	return func(yield func(extent) bool) {
 		if t == nil {
 			return
 		}
-		for _, s := range t.stretches {
+		for _, s := range t.extents {
 			if s.grid = s.grid.Within(g); s.grid.Len > 0 && !yield(s) {
 				return
 			}
@@ -51,8 +51,8 @@ func (t *track) within(g steps.Grid) iter.Seq[stretch] {
 	}
 }
 
-// answers reports whether the track can stand for all of g as it is, and on what version.
-func (t *track) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
+// answers reports whether the entry can stand for all of g as it is, and with what version.
+func (t *entry) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
 	whole, lacks := constant(r.Arrived), g.Len
 	for s := range t.within(g) {
 		b, ok := s.serves(r, key)
@@ -64,24 +64,24 @@ func (t *track) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
 	return whole, lacks == 0
 }
 
-// A renewal is a stretch that is up to date, in parts that are not joined yet.
-type renewal struct {
-	stretch
+// refreshed is an extent that is up to date, in parts that are not joined yet.
+type refreshed struct {
+	extent
 	parts    []*steps.Table
 	computed int // steps
 	cost     time.Duration
 }
 
-// renew brings g up to date. It keeps the untouched steps of t, which may be nil.
-func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (renewal, error) {
+// refresh brings g up to date. It keeps the untouched steps of t, which may be nil.
+func (t *entry) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (refreshed, error) {
 	started := time.Now()
 	read := NewDependencies()
 	missing := slices.Repeat([]bool{true}, g.Len)
 	for s := range t.within(g) {
-		for part, clean := range s.sift(r, key) {
+		for part, clean := range s.splitByChanges(r, key) {
 			if clean {
 				clear(missing[g.Index(part.grid.Start):][:part.grid.Len])
-				part.grace = 0 // the new steps set it
+				part.staleness = 0 // the new steps set it
 				read.Add(part.Version)
 			}
 		}
@@ -92,7 +92,7 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	if len(gaps) > maxGaps {
 		gaps = [][2]int{{gaps[0][0], gaps[len(gaps)-1][1]}}
 	}
-	n := renewal{parts: make([]*steps.Table, len(gaps))}
+	n := refreshed{parts: make([]*steps.Table, len(gaps))}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, gap := range gaps {
 		n.computed += gap[1] - gap[0]
@@ -105,55 +105,55 @@ func (t *track) renew(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return renewal{}, err
+		return refreshed{}, err
 	}
-	for run, computed := range runs(missing) {
+	for run, computed := range spans(missing) {
 		if !computed {
 			n.parts = append(n.parts, t.table.Pick(g.Slice(run[0], run[1])))
 		}
 	}
-	if n.stretch, n.cost = (stretch{g, read.Version()}), time.Since(started); t != nil {
+	if n.extent, n.cost = (extent{g, read.Version()}), time.Since(started); t != nil {
 		n.cost = max(n.cost, t.cost)
 	}
 	return n, nil
 }
 
-// with returns a track that has the renewal, and what t, which may be nil, has on either side of it.
-func (t *track) with(n renewal, r Reader, key plan.Key) *track {
+// with returns an entry that has the refreshed steps, and what t, which may be nil, has on either side of it.
+func (t *entry) with(n refreshed, r Reader, key plan.Key) *entry {
 	g := n.grid
 	if !t.overlaps(g) || g.Step == 0 {
-		return &track{table: steps.Join(g, n.parts...), stretches: []stretch{n.stretch}, cost: n.cost}
+		return &entry{table: steps.Join(g, n.parts...), extents: []extent{n.extent}, cost: n.cost}
 	}
-	// A short query leaves a long track whole, but sliding does not grow it.
+	// A short query leaves a long entry whole, but sliding does not grow it.
 	have := t.table.Grid
 	margin := max(have.Len-g.Len, spareSteps)
 	ahead := min(max(g.Index(have.End())+1-g.Len, 0), margin)
 	behind := min(max(-g.Index(have.Start), 0), margin-ahead)
 
-	before, after := t.salvage(r, key, g.Slice(-behind, 0)), t.salvage(r, key, g.Slice(g.Len, g.Len+ahead))
+	before, after := t.servable(r, key, g.Slice(-behind, 0)), t.servable(r, key, g.Slice(g.Len, g.Len+ahead))
 	parts := slices.Clone(n.parts)
 	for _, s := range slices.Concat(before, after) {
 		parts = append(parts, t.table.Pick(s.grid))
 	}
-	return &track{
-		table:     steps.Join(g.Slice(-behind, g.Len+ahead), parts...),
-		stretches: slices.Concat(before, []stretch{n.stretch}, after),
-		cost:      max(n.cost, t.cost),
+	return &entry{
+		table:   steps.Join(g.Slice(-behind, g.Len+ahead), parts...),
+		extents: slices.Concat(before, []extent{n.extent}, after),
+		cost:    max(n.cost, t.cost),
 	}
 }
 
-// salvage returns the stretches of g that may still be served, with clean neighbours joined.
-func (t *track) salvage(r Reader, key plan.Key, g steps.Grid) (kept []stretch) {
-	var open *stretch // the last, if it is clean
+// servable returns the extents of g that may still be served, with clean neighbours joined.
+func (t *entry) servable(r Reader, key plan.Key, g steps.Grid) (kept []extent) {
+	var open *extent // the last, if it is clean
 	for s := range t.within(g) {
-		for part, clean := range s.sift(r, key) {
+		for part, clean := range s.splitByChanges(r, key) {
 			switch {
 			case clean && open != nil && open.grid.At(open.grid.Len) == part.grid.Start:
 				open.grid.Len, open.Version = open.grid.Len+part.grid.Len, open.and(part.Version)
 			case clean:
 				kept = append(kept, part)
 				open = &kept[len(kept)-1]
-			case part.young(r):
+			case part.withinStaleness(r):
 				kept, open = append(kept, part), nil
 			}
 		}
@@ -183,8 +183,8 @@ func fill(flags []bool) {
 	}
 }
 
-// runs yields in order each longest span of equal flags, from up to but not including to, and its flag.
-func runs(flags []bool) iter.Seq2[[2]int, bool] {
+// spans yields in order each longest span of equal flags, from up to but not including to, and its flag.
+func spans(flags []bool) iter.Seq2[[2]int, bool] {
 	return func(yield func([2]int, bool) bool) {
 		for from, to := 0, 1; from < len(flags); to++ {
 			if to == len(flags) || flags[to] != flags[from] {
@@ -199,7 +199,7 @@ func runs(flags []bool) iter.Seq2[[2]int, bool] {
 
 // gapsIn returns the runs of missing steps.
 func gapsIn(missing []bool) (gaps [][2]int) {
-	for run, isGap := range runs(missing) {
+	for run, isGap := range spans(missing) {
 		if isGap {
 			gaps = append(gaps, run)
 		}

@@ -8,8 +8,8 @@ import (
 )
 
 // Waking a store costs several times what a small fragment does, so on a busy
-// node fragments leave together, in rounds, and share their messages. The gap
-// between rounds grows with the calls that fragments have lately made: 1.5 ms at
+// node fragments leave together, in batches, and share their messages. The gap
+// between batches grows with the calls that fragments have lately made: 1.5 ms at
 // a thousand a second, which is not worth a wait, and 15 ms at ten thousand.
 const (
 	gapAtThousand         = 1500 * time.Microsecond
@@ -17,16 +17,16 @@ const (
 	rateMemory            = time.Second
 )
 
-type rounds struct {
+type coalescer struct {
 	mu     sync.Mutex
 	rate   float64 // calls a second, each fading over rateMemory
 	rateAt time.Time
-	next   chan struct{} // closed when the next round leaves; nil if none waits
+	next   chan struct{} // closed when the next batch leaves; nil if none waits
 	left   time.Time     // when the last one did
 }
 
 // join returns when a fragment that makes so many calls should leave.
-func (r *rounds) join(ctx context.Context, calls int) {
+func (r *coalescer) join(ctx context.Context, calls int) {
 	if next := r.schedule(calls); next != nil {
 		select {
 		case <-next:
@@ -35,14 +35,14 @@ func (r *rounds) join(ctx context.Context, calls int) {
 	}
 }
 
-// Busy reports whether small fragments are so many that they leave in rounds.
+// Busy reports whether small fragments are so many that they leave in batches.
 func (s *Scatterer) Busy() bool {
-	s.rounds.mu.Lock()
-	defer s.rounds.mu.Unlock()
-	return s.rounds.next != nil || time.Since(s.rounds.left) < rateMemory
+	s.coalescer.mu.Lock()
+	defer s.coalescer.mu.Unlock()
+	return s.coalescer.next != nil || time.Since(s.coalescer.left) < rateMemory
 }
 
-func (r *rounds) schedule(calls int) <-chan struct{} {
+func (r *coalescer) schedule(calls int) <-chan struct{} {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()

@@ -18,22 +18,22 @@ import (
 // others fill their caches from it. An owner that lacks the range first looks in the
 // cache of the next node in that order, and so warms up fast after a restart.
 const (
-	methodLend = "lend"
-	// borrowSteps is the shortest range that is worth the round trip.
-	borrowSteps = 64
+	methodFill = "fill"
+	// fillSteps is the shortest range that is worth the round trip.
+	fillSteps = 64
 )
 
-// borrow tries to fill the cache from another node's. It fails only if the query does.
-func (q *prepared) borrow(ctx context.Context) error {
+// fillFromPeer tries to fill the cache from another node's. It fails only if the query does.
+func (q *prepared) fillFromPeer(ctx context.Context) error {
 	key, g, read := q.plan.Root.Key, q.plan.Grid, q.read
-	if key == nil || !read.Cached || g.Len < borrowSteps || g.Start%g.Step != 0 {
+	if key == nil || !read.Cached || g.Len < fillSteps || g.Start%g.Step != 0 {
 		return nil
 	}
 	mostly, wholly := q.node.cache.Holds(q.reader, *key, g)
 	if wholly {
 		return nil
 	}
-	peer, peerOwns := q.node.lender(q.plan)
+	peer, peerOwns := q.node.fillPeer(q.plan)
 	if peer == nil || mostly && !peerOwns {
 		return nil
 	}
@@ -42,7 +42,7 @@ func (q *prepared) borrow(ctx context.Context) error {
 	e.String(key.Text)
 	e.Bool(peerOwns)
 	asked := time.Now()
-	reply, err := callUntilSilent(ctx, peer, methodLend, e.B)
+	reply, err := callUntilSilent(ctx, peer, methodFill, e.B)
 	if failure.KindOf(err) == failure.Execution {
 		return err
 	}
@@ -60,14 +60,14 @@ func (q *prepared) borrow(ctx context.Context) error {
 		Fragment: "the result, from " + peer.Name(), Steps: g.Len, Seconds: time.Since(asked).Seconds(),
 		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
 	})
-	q.borrowed = int64(g.Len) - min(theirs.CachedSteps, int64(g.Len))
+	q.filled = int64(g.Len) - min(theirs.CachedSteps, int64(g.Len))
 	return nil
 }
 
-// lender returns the other query node that ranks highest for a plan, and whether it
+// fillPeer returns the other query node that ranks highest for a plan, and whether it
 // ranks above this one. Queries that start from the same series rank the nodes
 // alike, since they may share subexpressions.
-func (n *Node) lender(p *plan.Plan) (peer *transport.Peer, peerOwns bool) {
+func (n *Node) fillPeer(p *plan.Plan) (peer *transport.Peer, peerOwns bool) {
 	subject := p.FirstScan()
 	rank := func(node string) uint64 { return xxhash.Sum64String(node + subject) }
 	var best uint64
@@ -79,9 +79,9 @@ func (n *Node) lender(p *plan.Plan) (peer *transport.Peer, peerOwns bool) {
 	return peer, best > rank(n.config.Name)
 }
 
-// serveLend is the other end of borrow. It never borrows in turn, so no two
+// serveFill is the other end of fillFromPeer. It never asks a peer in turn, so no two
 // nodes wait for each other.
-func (n *Node) serveLend(ctx context.Context, body []byte) ([]byte, error) {
+func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
 	request, key, owner := decodeRequest(d), plan.Key{Text: d.String()}, d.Bool()
 	if err := d.Finish(); err != nil {

@@ -6,10 +6,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// A Note is one of Prometheus's annotations: a warning or an info. It holds no
+// An Annotation is one of Prometheus's annotations: a warning or an info. It holds no
 // position in the query's text, so queries that spell an expression differently
 // can share it.
-type Note struct {
+type Annotation struct {
 	Text    string
 	Warning bool
 	Site    Site
@@ -17,17 +17,17 @@ type Note struct {
 	Repairs []Repair // nil, or one a step
 }
 
-// A Site says where in an expression a note belongs.
+// A Site says where in an expression an annotation belongs.
 type Site struct {
 	Operator int // the one that raised it, counted in order of evaluation
-	Operand  int // what the note points at: 0 is the operator, 1 its first argument
+	Operand  int // what the annotation points at: 0 is the operator, 1 its first argument
 }
 
 // A Repair counts the histograms whose buckets histogram_quantile forced to
 // rise. It is the only annotation that says how often it was raised.
 type Repair struct {
 	Count                         int
-	Echoes                        int // what Prometheus counts on top; only the root has any
+	Overcount                     int // what Prometheus counts on top; only the root has any
 	MinT, MaxT                    int64
 	MinBucket, MaxBucket, MaxDiff float64
 }
@@ -41,7 +41,7 @@ func (r *Repair) Add(other Repair) {
 		*r = other
 	case other.Count > 0:
 		*r = Repair{
-			Count: r.Count + other.Count, Echoes: r.Echoes + other.Echoes,
+			Count: r.Count + other.Count, Overcount: r.Overcount + other.Overcount,
 			MinT: min(r.MinT, other.MinT), MaxT: max(r.MaxT, other.MaxT),
 			MinBucket: min(r.MinBucket, other.MinBucket), MaxBucket: max(r.MaxBucket, other.MaxBucket),
 			MaxDiff: max(r.MaxDiff, other.MaxDiff),
@@ -49,13 +49,13 @@ func (r *Repair) Add(other Repair) {
 	}
 }
 
-// Notes lie on one grid, and no two have the same text and site.
-type Notes []Note
+// Annotations lie on one grid, and no two have the same text and site.
+type Annotations []Annotation
 
-// Add takes in notes on the same grid. It keeps none of their slices.
-func (ns *Notes) Add(more ...Note) {
+// Add takes in annotations on the same grid. It keeps none of their slices.
+func (ns *Annotations) Add(more ...Annotation) {
 	for _, n := range more {
-		sum := ns.slot(n, len(n.Steps))
+		sum := ns.find(n, len(n.Steps))
 		for i, raised := range n.Steps {
 			sum.Steps[i] = sum.Steps[i] || raised
 		}
@@ -67,21 +67,21 @@ func (ns *Notes) Add(more ...Note) {
 
 // Raise records that one of a grid's steps raised n, whose own Steps are
 // ignored. The result is valid until ns next changes.
-func (ns *Notes) Raise(n Note, step, steps int) *Note {
-	sum := ns.slot(n, steps)
+func (ns *Annotations) Raise(n Annotation, step, steps int) *Annotation {
+	sum := ns.find(n, steps)
 	sum.Steps[step] = true
 	return sum
 }
 
 // Repeat spreads the annotations of one step over so many. A count of repairs
 // is kept once, since there was one evaluation.
-func (ns Notes) Repeat(steps int) Notes {
+func (ns Annotations) Repeat(steps int) Annotations {
 	repeated := slices.Clone(ns)
-	for i, note := range repeated {
-		repeated[i].Steps = slices.Repeat(note.Steps, steps)
-		if note.Repairs != nil {
+	for i, anno := range repeated {
+		repeated[i].Steps = slices.Repeat(anno.Steps, steps)
+		if anno.Repairs != nil {
 			repeated[i].Repairs = make([]Repair, steps)
-			copy(repeated[i].Repairs[max(steps-1, 0):], note.Repairs)
+			copy(repeated[i].Repairs[max(steps-1, 0):], anno.Repairs)
 		}
 	}
 	return repeated
@@ -89,7 +89,7 @@ func (ns Notes) Repeat(steps int) Notes {
 
 // Renumber returns a copy with shift added to each operator. Fragments and cached
 // values count operators from the start of their subexpression, not of the query.
-func (ns Notes) Renumber(shift int) Notes {
+func (ns Annotations) Renumber(shift int) Annotations {
 	shifted := slices.Clone(ns)
 	for i := range shifted {
 		shifted[i].Site.Operator += shift
@@ -97,12 +97,12 @@ func (ns Notes) Renumber(shift int) Notes {
 	return shifted
 }
 
-// slot finds the note like n, or makes one that no step has raised.
-func (ns *Notes) slot(n Note, steps int) *Note {
-	i := slices.IndexFunc(*ns, func(m Note) bool { return m.Site == n.Site && m.Text == n.Text })
+// find finds the annotation like n, or makes one that no step has raised.
+func (ns *Annotations) find(n Annotation, steps int) *Annotation {
+	i := slices.IndexFunc(*ns, func(m Annotation) bool { return m.Site == n.Site && m.Text == n.Text })
 	if i < 0 {
 		i = len(*ns)
-		*ns = append(*ns, Note{Text: n.Text, Warning: n.Warning, Site: n.Site, Steps: make([]bool, steps)})
+		*ns = append(*ns, Annotation{Text: n.Text, Warning: n.Warning, Site: n.Site, Steps: make([]bool, steps)})
 	}
 	sum := &(*ns)[i]
 	if n.Repairs != nil && sum.Repairs == nil {
@@ -111,7 +111,7 @@ func (ns *Notes) slot(n Note, steps int) *Note {
 	return sum
 }
 
-func (ns Notes) Encode(e *wire.Encoder) {
+func (ns Annotations) Encode(e *wire.Encoder) {
 	e.Count(len(ns))
 	for _, n := range ns {
 		e.String(n.Text)
@@ -134,11 +134,11 @@ func (ns Notes) Encode(e *wire.Encoder) {
 	}
 }
 
-// DecodeNotes reads notes that lie on a grid of the given length.
-func DecodeNotes(d *wire.Decoder, steps int) Notes {
-	var ns Notes
+// DecodeAnnotations reads annotations that lie on a grid of the given length.
+func DecodeAnnotations(d *wire.Decoder, steps int) Annotations {
+	var ns Annotations
 	for range d.Count() {
-		n := Note{Text: d.String(), Warning: d.Bool(), Site: Site{d.Int(), d.Int()}}
+		n := Annotation{Text: d.String(), Warning: d.Bool(), Site: Site{d.Int(), d.Int()}}
 		repairs := d.Bool()
 		if d.Err() != nil || steps > len(d.B) {
 			d.Fail(wire.ErrMalformed)

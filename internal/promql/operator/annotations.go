@@ -1,0 +1,108 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
+	"github.com/fanoutdb/fanout/internal/steps"
+)
+
+// Raise records that n raised the engine's annotations at one of so many steps.
+func Raise(annos *steps.Annotations, n *plan.Node, raised annotations.Annotations, step, of int) {
+	for text, annotation := range raised {
+		anno, repair := upstream.Annotation(text, annotation)
+		anno.Site.Operator = n.ID
+		recorded := annos.Raise(anno, step, of)
+		if repair.Count == 0 {
+			continue
+		}
+		// The engine runs all steps of a Raw node at once, so its count has been doubled already.
+		if n.Kind == plan.Raw {
+			repair.Count, repair.Overcount = 1, repair.Count-1
+		}
+		recorded.Repairs[step].Add(repair)
+	}
+}
+
+// inheritAnnotations returns the annotations of n's inputs, on g.
+func inheritAnnotations(n *plan.Node, g steps.Grid, inputs []Input) steps.Annotations {
+	var annos steps.Annotations
+	for i, in := range inputs {
+		annos.Add(LiftAnnotations(n, i, g, in.Annotations)...)
+	}
+	return annos
+}
+
+// LiftAnnotations moves the annotations of n's input i to g. Only a subquery changes the
+// grid: an outer step takes the annotations of the inner steps in its window.
+func LiftAnnotations(n *plan.Node, i int, g steps.Grid, annos steps.Annotations) steps.Annotations {
+	if len(annos) == 0 || i > 0 || n.Subquery() == nil {
+		return annos
+	}
+	var lifted steps.Annotations
+	inner := n.InputGrid(i, g)
+	for _, anno := range oneRival(n.Inputs[i], annos) {
+		if !n.Divisible { // nothing will cut it
+			if last := lifted.Raise(anno, g.Len-1, g.Len); anno.Repairs != nil {
+				last.Repairs[g.Len-1] = upstream.SumRepairs(anno.Repairs)
+			}
+			continue
+		}
+		for step := range g.Len {
+			window := n.InputGrid(i, g.Slice(step, step+1))
+			if window.Len > 0 && slices.Contains(anno.Steps[inner.Index(window.Start):][:window.Len], true) {
+				lifted.Raise(anno, step, g.Len)
+			}
+		}
+	}
+	return lifted
+}
+
+// Texts returns a query's warnings and infos, as the API gives them. As in Prometheus, a text is
+// given once, at the last place that raised it; a count is given at the first.
+func Texts(p *plan.Plan, annos steps.Annotations) (warnings, infos []string) {
+	annos = slices.Concat(oneRival(p.Root, annos), p.Annotations)
+	slices.SortFunc(annos, func(a, b steps.Annotation) int {
+		return cmp.Or(cmp.Compare(a.Text, b.Text), a.Site.Operator-b.Site.Operator, lastStep(a)-lastStep(b), a.Site.Operand-b.Site.Operand)
+	})
+	for len(annos) > 0 {
+		var repair steps.Repair
+		same := 0
+		for ; same < len(annos) && annos[same].Text == annos[0].Text; same++ {
+			repair.Add(upstream.SumRepairs(annos[same].Repairs))
+		}
+		anno := annos[same-1]
+		if repair.Count > 0 {
+			anno = annos[0]
+			anno.Text += upstream.DescribeRepairs(repair)
+		}
+		text := fmt.Sprintf("%s (%s)", anno.Text, p.Position(anno.Site))
+		if annos = annos[same:]; anno.Warning {
+			warnings = append(warnings, text)
+		} else {
+			infos = append(infos, text)
+		}
+	}
+	return firstFew(warnings, "warning"), firstFew(infos, "info")
+}
+
+func lastStep(n steps.Annotation) int {
+	last := len(n.Steps) - 1
+	for last > 0 && !n.Steps[last] {
+		last--
+	}
+	return last
+}
+
+func firstFew(texts []string, kind string) []string {
+	const few = 10 // as in Prometheus's API
+	if len(texts) <= few {
+		return texts
+	}
+	return append(texts[:few], fmt.Sprintf("%d more %s annotations omitted", len(texts)-few, kind))
+}
