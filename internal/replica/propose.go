@@ -94,7 +94,15 @@ func (g *Group) append(data []byte) bool {
 	}
 	g.nextID++
 	g.lastStamp, g.proposedAt = max(g.lastStamp, now), g.core.ticks
-	return g.raft.Propose(proposal{g.lastStamp, g.nextID, data}.encode()) == nil
+	return g.raft.Propose(proposal{g.lastStamp, g.nextID, g.recovery(), data}.encode()) == nil
+}
+
+// recovery returns the Recovery of a new entry.
+func (g *Group) recovery() uint64 {
+	if g.census().excused {
+		return g.leaderTerm
+	}
+	return 0
 }
 
 func (g *Group) settle(id, index uint64, result any, err error) {

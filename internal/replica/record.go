@@ -147,15 +147,17 @@ func found(disk wal.Disk, name string, shards [][]string) error {
 
 // A proposal is the data of a normal entry. Raft's own entries have none.
 type proposal struct {
-	stamp int64
-	id    uint64 // finds the caller, on the leader that made it
-	data  []byte
+	stamp    int64
+	id       uint64 // finds the caller, on the leader that made it
+	recovery uint64 // as in Entry
+	data     []byte
 }
 
 func (p proposal) encode() []byte {
-	e := wire.Encoder{B: make([]byte, 0, 16+len(p.data))}
+	e := wire.Encoder{B: make([]byte, 0, 32+len(p.data))}
 	e.Uint64(uint64(p.stamp))
 	e.Uint64(p.id)
+	e.Uvarint(p.recovery)
 	return append(e.B, p.data...)
 }
 
@@ -164,7 +166,7 @@ func proposalIn(e *raftpb.Entry) (proposal, bool) {
 		return proposal{}, false
 	}
 	d := wire.NewDecoder(e.Data)
-	p := proposal{stamp: int64(d.Uint64()), id: d.Uint64()}
+	p := proposal{stamp: int64(d.Uint64()), id: d.Uint64(), recovery: d.Uvarint()}
 	p.data = d.B
 	return p, true
 }

@@ -57,7 +57,10 @@ var ErrCorrupt = errors.New("corrupt data")
 type Entry struct {
 	Index uint64 // rises, with gaps where Raft has entries of its own
 	Stamp int64  // the leader's clock in Unix ms; never goes back along the log
-	Data  []byte // read only
+	// Recovery is higher than in any earlier entry if this is the first after `fanout
+	// recover`. Entries that the group had committed may then be missing from its log.
+	Recovery uint64
+	Data     []byte // read only
 }
 
 // A Machine is one shard's state. Durable, Reuse and Tick may be called at any time;

@@ -66,8 +66,9 @@ type Machine struct {
 	seal      seal
 	period    period
 	limiter   limiter
-	limitedAt int64 // the stamp of the last entry that met a limit on series
-	lapsed    int64 // limitedAt, as of the last entry that may have made room
+	limitedAt int64  // the stamp of the last entry that met a limit on series
+	lapsed    int64  // limitedAt, as of the last entry that may have made room
+	recovery  uint64 // the highest of any entry
 	changes   changeLog
 
 	shownSeal   atomic.Int64           // follows seal once the entry's samples are visible
@@ -135,6 +136,10 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	a := admission{Machine: m, header: decodeHeader(d), stamp: e.Stamp}
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
+	if e.Recovery > m.recovery {
+		m.recovery = e.Recovery
+		m.changes.reset(nil, e.Stamp) // caches may hold lost samples, of times that no replica knows
 	}
 	m.adopt(a.offered)
 	m.seal.advance(e.Stamp, a.header.writable, m.settings.LateWindow.Milliseconds())
@@ -295,6 +300,7 @@ func (m *Machine) encodeState() []byte {
 	e.Varint(m.period.began)
 	e.Varint(m.period.last)
 	e.Varint(m.period.elapsed)
+	e.Uvarint(m.recovery)
 	m.settings.Encode(&e)
 	m.expiry.encode(&e)
 	m.changes.encode(&e)
@@ -305,7 +311,7 @@ func (m *Machine) encodeState() []byte {
 func (m *Machine) load() error {
 	checkpoint := m.db.Checkpoint()
 	m.applied, m.seal, m.limitedAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
-	m.settings, m.expiry, m.period = settings.Settings{}, newExpiry(), period{}
+	m.settings, m.expiry, m.period, m.recovery = settings.Settings{}, newExpiry(), period{}, 0
 	if len(checkpoint.Meta) == 0 {
 		m.changes.reset(nil, 0)
 	} else {
@@ -314,6 +320,7 @@ func (m *Machine) load() error {
 		m.seal = seal{through: d.Varint(), clock: d.Varint(), inStepBy: d.Varint()}
 		m.limitedAt, m.lapsed = d.Varint(), d.Varint()
 		m.period = period{began: d.Varint(), last: d.Varint(), elapsed: d.Varint()}
+		m.recovery = d.Uvarint()
 		m.settings, m.expiry = settings.Decode(d), decodeExpiry(d)
 		m.changes.decode(d)
 		if err := d.Finish(); err != nil {

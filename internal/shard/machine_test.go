@@ -378,6 +378,22 @@ func TestCachesHearOfWhatExpires(t *testing.T) {
 	requireWritten(t, l.Machine, l.now, oldest)
 }
 
+func TestCachesHearThatARecoveryMayHaveChangedAnything(t *testing.T) {
+	l := newLeader(t, testLimits)
+	tick := func() {
+		l.now += second
+		_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Recovery: 7, Data: l.Tick()})
+		require.NoError(t, err)
+	}
+	tick()
+	recovered := l.now
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.load()) // as after a restart
+	tick()
+	require.Equal(t, []Change{{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: recovered, Backfill: true}}, l.changes.since(epoch))
+	require.Empty(t, l.changes.since(recovered+1), "caches fill again")
+}
+
 // A cache has a few seconds of grace for a remote write, and none for a backfill.
 func TestCachesHearOfABackfillThatRepeatsAWrite(t *testing.T) {
 	l := newLeader(t, testLimits)
