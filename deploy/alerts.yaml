@@ -25,7 +25,7 @@ groups:
         expr: max by (job) (fanout_shards{state="short"}) > 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "Shards that lack a replica: {{ $value }}. Losing another would stop writes; do not restart stores."}
+        annotations: {summary: "Shards that lack a replica: {{ $value }}. Writes stop while any other of their stores is down."}
 
       - alert: FanoutReplicaBehind
         expr: max by (job, instance) (timestamp(fanout_replica_safe_time_seconds) - fanout_replica_safe_time_seconds) > 20

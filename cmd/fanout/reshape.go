@@ -88,16 +88,19 @@ func parseStore(spec string, t *topology.Topology) (topology.Node, error) {
 	return n, err
 }
 
+const recoverRisk = "Acknowledged writes that neither of the two has are lost for good, even if the third store comes back. " +
+	"Nothing is lost if both have their own, latest disks."
+
 func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	data := cmd.Flag("data", "The data folder of the store that still has the shard. The store may be running.").PlaceHolder("DIR").Required().String()
-	shards := cmd.Flag("shard", "A shard that has lost two disks. Repeat it for each.").PlaceHolder("N").Required().Uint16List()
+	data := cmd.Flag("data", "The data folder of the store that has the most of the shard. The store may be running.").PlaceHolder("DIR").Required().String()
+	shards := cmd.Flag("shard", "A shard that has stopped. Repeat it for each.").PlaceHolder("N").Required().Uint16List()
 	return func(context.Context) error {
 		for _, shard := range *shards {
 			if err := replica.Recover(store.RaftDir(*data), int(shard)); err != nil {
 				return err
 			}
 		}
-		fmt.Println("Once all three stores are running, the shard goes on from the data that is left. Writes that only the lost disks held are gone.")
+		fmt.Println("Once this store and one other of the shard are running, they go on without the third, unless the shard has a leader.\n" + recoverRisk)
 		return nil
 	}
 }

@@ -65,7 +65,7 @@ func (g *Group) steerCatchUp() {
 		} else {
 			g.checkpoint()
 		}
-	case g.joined && g.core.ticks >= g.fetchAt && g.newestRoster().has(g.core.name):
+	case g.polled && g.core.ticks >= g.fetchAt && g.newestRoster().has(g.core.name):
 		g.fetch()
 	}
 }
@@ -205,9 +205,7 @@ func (g *Group) restartLogAt(at base) {
 	if at.index > l.base.index && !l.has(at.position) {
 		g.stopRaft()
 		l.cut(at)
-		if l.term < at.term {
-			l.term, l.vote = at.term, idOf(g.core.name)
-		}
+		l.enter(at.term, idOf(g.core.name))
 	}
 }
 
@@ -267,7 +265,7 @@ func (g *Group) export(dir string, atLeast uint64, done func(base, error)) {
 // has applied. After a restart the machine can be past the saved commit index,
 // and the group may commit nothing more until a peer has its snapshot.
 func (g *Group) vouchedFor() uint64 {
-	if g.joined && !g.behind() && g.fetchedUpTo <= g.log.commit {
+	if g.joined && g.fetchedUpTo <= g.log.commit {
 		return g.log.last().index
 	}
 	return g.log.commit

@@ -60,7 +60,7 @@ func (g *Group) clockAgrees(wall int64) bool {
 	var near, far int
 	for _, p := range g.core.peers {
 		switch {
-		case !p.clock.known || !r.votes(p.name):
+		case !p.clock.known || !r.holds(p.name):
 		case max(p.clock.start-start, start-p.clock.start) <= clockTolerance.Milliseconds():
 			near++
 		default:

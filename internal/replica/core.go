@@ -60,8 +60,8 @@ type host interface {
 	copyOf(shard int) (copyState, bool)
 	discard(shard int)
 	diskSpace() (free, total int64) // in bytes
-	// excused reports, once, that an operator has asked to recover the shard.
-	excused(shard int) bool
+	// recoveryAsked reports, once, that an operator has run `fanout recover` for the shard.
+	recoveryAsked(shard int) bool
 }
 
 // A core is all the replicas of one node. After each batch of events, its host
@@ -139,7 +139,7 @@ func (c *core) close() error {
 func (c *core) reboot() {
 	c.boot = c.rand.Uint64() | 1
 	for _, p := range c.peers {
-		p.reports, p.outbox, p.owed = nil, nil, true
+		p.reports, p.outbox, p.owed = nil, outbox{}, true
 	}
 }
 
@@ -188,7 +188,7 @@ func (c *core) missed(shard int) bool {
 	if grave := c.graves[shard]; grave != nil {
 		buried = grave.roster().index
 	}
-	unaware := func(l leaver) bool { return l.name == c.name && buried <= l.voted }
+	unaware := func(l leaver) bool { return l.name == c.name && buried <= l.held }
 	return c.group(shard) == nil && slices.ContainsFunc(c.peers, func(p *peer) bool {
 		r := p.reports[shard]
 		return r != nil && c.hears(p) && (r.roster.has(c.name) && buried < r.roster.index || slices.ContainsFunc(r.roster.leavers, unaware))
@@ -296,7 +296,9 @@ type ready struct {
 func (c *core) round() bool {
 	var readies []ready
 	for _, g := range c.held() {
-		g.steer()
+		if g.steer(); g.inOffice() {
+			g.reshape()
+		}
 		var rd raft.Ready
 		if g.raft != nil && g.raft.HasReady() {
 			rd = g.raft.Ready()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -45,16 +44,16 @@ func (g *Group) leads() bool {
 // eager reports whether this replica should lead. One that is not may still win
 // an election, since its log may be the only complete one; it then hands over.
 func (g *Group) eager() bool {
-	return g.raft != nil && g.sound() && !g.behind() && !g.core.leaving && !g.core.hidden() &&
+	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.hidden() &&
 		g.core.ticks >= g.falteredTill && g.clockAgrees(g.core.host.now())
 }
 
 func (g *Group) falter() { g.falteredTill = max(g.falteredTill, g.core.ticks+steadyTicks) }
 
-// limping reports whether the links to all other voters are slow, in which case the fault is likely here.
+// limping reports whether the links to all other holders are slow, in which case the fault is likely here.
 func (g *Group) limping() bool {
-	voters := g.log.roster().voters
-	return len(voters) > 0 && !slices.ContainsFunc(voters, func(name string) bool {
+	holders := g.log.roster().holders
+	return len(holders) > 0 && !slices.ContainsFunc(holders, func(name string) bool {
 		return name != g.core.name && g.core.ticks >= g.core.peer(name).slowTill
 	})
 }
@@ -80,37 +79,28 @@ func (g *Group) tickFollower() {
 	if g.quiet++; g.quiet >= silenceTicks {
 		_ = g.raft.ForgetLeader() // fails only in a mode that we do not use
 	}
-	if g.quiet >= g.standAt && !g.behind() && g.core.ticks >= g.restsTill {
+	if g.quiet >= g.standAt && g.core.ticks >= g.restsTill {
 		_ = g.raft.Campaign() // a round of pre-votes, which disturbs no live leader
 		g.standIn(2)
 	}
 }
 
-// leaderGone skips the wait for silence, and for the old leader's turn if it
-// has said that it will not stand.
-func (g *Group) leaderGone(name string, eager bool) {
+// noteLeaderGone skips the wait for silence when the leader reports that it no
+// longer leads, and the wait for its turn if it will not stand.
+func (g *Group) noteLeaderGone(p *peer, r *report) {
+	if g.raft == nil || g.leader != p.id || r.leading || r.term < g.log.term {
+		return
+	}
 	_ = g.raft.ForgetLeader()
 	g.standIn(0)
-	if !eager && slices.Index(g.favourites, name) < slices.Index(g.favourites, g.core.name) {
+	if !r.eager && slices.Index(g.favourites, p.name) < slices.Index(g.favourites, g.core.name) {
 		g.standAt -= rankTicks
 	}
 }
 
-func (g *Group) noteReport(p *peer) {
-	if r := p.reports[g.shard]; r != nil && g.raft != nil && g.leader == p.id && !r.leading && r.term >= g.log.term {
-		g.leaderGone(p.name, r.eager)
-	}
-}
-
-// peerRestarted has a leader begin a new term, the only way to make Raft
-// forget what a follower has acknowledged. Proposals in flight survive it.
-func (g *Group) peerRestarted(p *peer) {
-	if !g.leads() || g.progressOf(p.name).Match == 0 {
-		return
-	}
-	term := g.raft.BasicStatus().GetTerm() + 1
-	_ = g.raft.Step(&raftpb.Message{Type: new(raftpb.MsgAppResp), From: new(p.id), Term: &term})
-	_ = g.raft.Step(&raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: new(p.id), Term: &term})
+// inOffice reports whether this replica leads, and noteLeader has set its timers for this term.
+func (g *Group) inOffice() bool {
+	return g.leads() && g.leaderTerm == g.raft.BasicStatus().GetTerm() && g.leader == idOf(g.core.name)
 }
 
 func (g *Group) noteLeader() {
@@ -140,7 +130,9 @@ func (g *Group) tickLeader() {
 	// A handover would have to cross the same bad links; falling silent does not.
 	if g.led++; g.lonely() || g.limping() && g.handingOver() {
 		g.logger.Info("stepping down, for want of a prompt quorum")
-		g.falteredTill, g.restsTill = g.core.ticks+shakyTicks, g.core.ticks+restTicks
+		if !slices.ContainsFunc(g.log.roster().voters, g.isRejoining) { // or else the links are not to blame
+			g.falteredTill, g.restsTill = g.core.ticks+shakyTicks, g.core.ticks+restTicks
+		}
 		g.stopRaft() // it starts again as a follower
 		return
 	}
@@ -149,10 +141,14 @@ func (g *Group) tickLeader() {
 		if g.core.ticks-g.proposedAt >= beatTicks/2 {
 			g.proposeTick()
 		}
-		g.reshape()
 		g.commitAtBeat = g.log.commit
 	}
 	g.handOver()
+}
+
+func (g *Group) isRejoining(name string) bool {
+	r := g.recentReport(name)
+	return r != nil && !r.joined
 }
 
 // lonely reports whether a leader has waited long enough for a quorum.
@@ -182,7 +178,7 @@ func (c *core) patienceWith(name string) int {
 // handOver passes the lead to a better store, if there is one.
 func (g *Group) handOver() {
 	r := g.log.roster()
-	urgent := !g.eager() || len(r.voters) > len(g.wanted) && r.voters[g.surplus(r)] == g.core.name
+	urgent := !g.eager() || len(r.holders) > len(g.wanted) && g.surplus(r) == g.core.name
 	if g.led == g.handOverAt-steadyTicks {
 		g.raft.TransferLeader(idOf(g.core.name)) // calls off the last handover
 	}

@@ -30,7 +30,7 @@ type Group struct {
 	retired    bool
 	farewells  map[string]farewell // the latest, by store
 
-	standing
+	rejoin
 	election
 	applier
 	callers
@@ -61,34 +61,37 @@ func (g *Group) tick() {
 	if g.retired {
 		return
 	}
-	for _, name := range slices.Concat(g.wanted, g.newestRoster().members()) {
-		if name != g.core.name {
-			p := g.core.peer(name)
-			// The first tries may have found no connection, and word that a leader's disk
-			// has failed may have been overtaken by the entry that it failed on.
-			p.owed = p.owed || !g.joined || g.core.writeErr != nil
-		}
-	}
-	for _, l := range g.log.roster().leavers {
-		if l.name != g.core.name {
-			g.core.peer(l.name) // so that it is sent reports
-		}
-	}
+	g.meetPeers()
 	g.expireCallers()
 	g.measure()
 	if g.limping() {
 		g.falteredTill = g.core.ticks + shakyTicks
 	}
-	if g.leads() {
+	if g.inOffice() {
 		g.tickLeader()
-	} else if g.raft != nil {
+	} else if g.raft != nil && !g.leads() {
 		g.tickFollower()
 	}
 	if g.core.ticks%beatTicks == 0 {
 		g.heedOperator()
-		g.reviewFloor()
-		g.heedPromotion()
 		g.retire()
+	}
+}
+
+// meetPeers makes sure that reports go to every store that has a part in the shard.
+func (g *Group) meetPeers() {
+	for _, name := range slices.Concat(g.wanted, g.newestRoster().members()) {
+		if name != g.core.name {
+			p := g.core.peer(name)
+			// The first tries may have found no connection, and word that a leader's disk
+			// has failed may have been overtaken by the entry that it failed on.
+			p.owed = p.owed || !g.polled || g.core.writeErr != nil
+		}
+	}
+	for _, l := range g.newestRoster().leavers {
+		if l.name != g.core.name {
+			g.core.peer(l.name) // so that it is sent reports
+		}
 	}
 }
 
@@ -102,14 +105,11 @@ func (g *Group) steer() {
 		g.publish()
 		g.corruption.Store(nil)
 	}
+	g.heedFork()
 	if !g.joined {
 		g.join()
 	}
-	g.heedRecovery()
-	if g.log.lost && g.joined && g.log.exists() && !g.behind() {
-		g.log.lost, g.log.dirty = false, true
-	}
-	if g.raft == nil && g.joined && g.log.exists() && g.core.writeErr == nil {
+	if g.raft == nil && g.joined && g.core.writeErr == nil {
 		g.startRaft()
 	}
 	g.feedMachine()
@@ -140,11 +140,17 @@ func (g *Group) startRaft() {
 
 func (g *Group) stopRaft() { g.raft, g.leader = nil, raft.None }
 
-// step passes a peer's message to Raft, unless this replica must not act on it.
-// It shows only that its sender and its link worked age ticks ago.
-func (g *Group) step(m *raftpb.Message, age int) {
+// step passes a peer's message to Raft, if that is running. The message shows
+// only that its sender and its link worked age ticks ago.
+func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
+	if m.GetFrom() != from.id && m.GetType() == raftpb.MsgReadIndex {
+		return nil // passed on by a store that no longer leads; the asker will ask again
+	}
+	if m.GetFrom() != from.id || m.GetTo() != idOf(g.core.name) {
+		return fmt.Errorf("a %s is not from it to this store", m.GetType())
+	}
 	if g.steer(); g.raft == nil {
-		return
+		return nil
 	}
 	kind := m.GetType()
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
@@ -152,27 +158,19 @@ func (g *Group) step(m *raftpb.Message, age int) {
 		g.heardLeader(age)
 	}
 	switch kind {
-	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if g.behind() && (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {
-			return
-		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if g.leader == m.GetTo() {
 			g.answeredAt[m.GetFrom()] = max(g.answeredAt[m.GetFrom()], g.led-age)
-		}
-	case raftpb.MsgTimeoutNow:
-		if g.behind() {
-			return
 		}
 	case raftpb.MsgSnap:
 		// It brings no data. Raft may see it only if it will have no use for any.
 		meta := m.GetSnapshot().GetMetadata()
 		if meta.GetIndex() > g.log.commit && !g.log.has(position{meta.GetTerm(), meta.GetIndex()}) {
 			g.outrunAt = meta.GetIndex()
-			return
+			return nil
 		}
 	}
-	_ = g.raft.Step(m) // it refuses only replies from stores that have left the group
+	return g.stepRaft(m)
 }
 
 // queue puts in the outboxes either a leader's messages, which need not wait
@@ -183,7 +181,7 @@ func (g *Group) queue(messages []*raftpb.Message, early bool) {
 			continue
 		}
 		if p := g.core.peerByID(m.GetTo()); p != nil {
-			p.outbox = append(p.outbox, message{g.shard, m})
+			p.outbox.messages = append(p.outbox.messages, message{g.shard, m})
 			p.pressing = g.isNews(m) || p.pressing
 		}
 	}
@@ -204,9 +202,14 @@ func (g *Group) isNews(m *raftpb.Message) bool {
 func (g *Group) advance(rd raft.Ready) {
 	g.queue(rd.Messages, false)
 	for _, e := range rd.CommittedEntries {
-		if change, _, ok := changeIn(e); ok {
-			g.raft.ApplyConfChange(change)
+		if next, ok := rosterIn(e); ok {
 			g.log.dirty = true // peers count on its knowing the roster
+			change, ok := g.log.rosterAt(e.GetIndex() - 1).changeTo(next)
+			if !ok { // as after `fanout recover`: Raft starts again, with the roster that the log has
+				g.stopRaft()
+				return
+			}
+			g.raft.ApplyConfChange(change)
 		}
 	}
 	g.raft.Advance(rd)
@@ -228,7 +231,7 @@ func (g *Group) advance(rd raft.Ready) {
 }
 
 func (g *Group) publish() {
-	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Leaver: g.leaver(), CatchUp: g.progress}
+	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Leaver: g.leaver(), Voters: len(g.log.roster().voters), CatchUp: g.progress}
 	s.Serving = s.Problem == ""
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
 	if p := g.core.peerByID(g.leader); p != nil {
@@ -258,15 +261,15 @@ func (g *Group) whyNotServing() string {
 	switch now := g.core.host.now(); {
 	case g.retired:
 		return "the shard has moved to another store"
-	case !g.joined:
-		return g.whyNotJoined()
+	case !g.polled:
+		return g.whyNotPolled()
 	case !g.sound() && g.noSoundCopy():
 		return "its data is damaged or missing, and so is every other replica's: restore a backup"
 	case !g.sound():
 		return "fetching its data from a peer"
 	case !g.caughtUp():
 		return "catching up with the leader"
-	case !g.newestRoster().votes(g.core.name):
+	case !g.newestRoster().holds(g.core.name):
 		return "the shard is moving between stores"
 	case !g.clockAgrees(now):
 		return fmt.Sprintf("this store's clock is over %s from its peers': set it right", clockTolerance)
@@ -278,15 +281,12 @@ func (g *Group) whyNotServing() string {
 
 func (g *Group) whyNoWrites() string {
 	switch {
-	case g.atImpasse():
-		return fmt.Sprintf("two disks of shard %d are gone, and writes that only they held may be lost: "+
-			"put one back, or accept that and run `fanout recover --shard %d` on the store that still has its data", g.shard, g.shard)
 	case g.core.writeErr != nil:
 		return fmt.Sprintf("cannot write the log (%v): free some space or replace the disk", g.core.writeErr)
 	case g.machineErr != nil:
 		return fmt.Sprintf("cannot store samples (%v): free some space or replace the disk", g.machineErr)
 	}
-	return ""
+	return g.whyStuck()
 }
 
 // raftLogger keeps Raft's panics and errors. The rest is routine here, or is

@@ -3,186 +3,137 @@ package replica
 import (
 	"slices"
 	"strings"
-
-	"go.etcd.io/raft/v3"
 )
 
-// A standing is what a replica has learned about its own past.
+// A rejoin is a replica's way from a disk that it cannot trust to one that Raft can.
 //
-// Its disk may be an old copy, so it may have acknowledged entries and cast
-// votes that it no longer knows of. But whatever was committed with its help is
-// on another voter too, and whoever it voted for has saved that term. So it
-// asks the others, and takes the latest term and log end among their answers as
-// its own promises. A live leader's word alone would not do: that leader may
-// have been deposed, with this replica's forgotten vote.
-type standing struct {
-	joined  bool
-	heardOf roster // see newestRoster
-	// heardCommit is the latest commit that it was told of, and passes on.
-	heardCommit position
-	// floor is the latest log end that it was told of. Until its own log gets
-	// there it does not stand, and votes for no log that ends earlier.
-	floor position
-	// bedrock is how far logs and machines had committed. A floor may rest on
-	// entries that never were, and sink if they go, but not below this.
-	bedrock position
+// The disk may be empty or an old copy, so the replica may have acknowledged
+// entries and cast votes that it no longer knows of. But each such entry is in
+// the log of another voter too, and whoever it voted for has saved that term. So
+// it polls the other voters, takes the latest of their terms with its vote
+// spent, and copies the best of their logs (repair.go). Only then does it start
+// its Raft node, which needs no special rules. docs/replication.md has the argument.
+type rejoin struct {
+	polled bool // a poll has been conclusive since the start
+	joined bool // the log has reached rejoinAt, so Raft may run
+	// rejoinAt is the end of the best log in a conclusive poll. Any such poll will
+	// do, so it is the earliest of them: a target that rose could never be reached under load.
+	rejoinAt position
+	// knownCommit is the latest entry that any replica reported as committed. It
+	// commits nothing here. If no voter's log reaches it, two disks have lost it.
+	knownCommit position
 	// answerAfter is a log end past which the machine must get before it answers.
 	answerAfter position
-	excused     bool // an operator has accepted the loss of two disks
+	heardOf     roster // see newestRoster
+	forced      bool   // an operator has run `fanout recover` here
+	repair
 }
 
-func (g *Group) behind() bool { return g.log.last().before(g.floor) }
+// A poll is what the replicas that must be asked have reported in this process's lifetime.
+type poll struct {
+	silent []string // those that have not
+	lost   int      // logs that are known to lack entries
+	term   uint64   // the latest
+	best   position // the latest end of a log
+}
 
-func (g *Group) caughtUp() bool {
-	if r := g.log.roster(); r.learner == g.core.name && g.applied < r.index {
-		return false // no backfill waited for it until it was in the roster
+// poll asks everyone who may have led the group, or stood for election, with this replica's help.
+func (g *Group) poll() poll {
+	newest, own := g.newestRoster(), g.report()
+	asked := newest.electorate()
+	if newest.index == 0 {
+		asked = slices.Clone(g.wanted) // only to learn that none of them has a log
 	}
-	return g.joined && g.sound() && g.answerAfter.before(g.stampedAt)
-}
-
-// A census is what a group's voters have reported since this node's boot.
-type census struct {
-	reports []*report // without our own
-	silent  []string
-	voters  int
-	votes   bool     // this replica is one of them
-	lost    int      // our own log included
-	best    position // the latest end of a log, our own included
-	excused bool
-}
-
-func (g *Group) census() census {
-	voters := g.newestRoster().voters
-	// Without a roster, none that has reported has a log. They may be
-	// newcomers, who know nothing of our votes.
-	noRoster := len(voters) == 0
-	if noRoster {
-		voters = g.wanted
-	}
-	c := census{voters: len(voters), votes: slices.Contains(voters, g.core.name), best: g.log.last(), excused: g.excused}
-	for _, name := range voters {
-		r := g.reportOf(name)
-		if r != nil {
-			c.reports = append(c.reports, r)
-			c.best, c.excused = later(c.best, r.last), c.excused || r.excused
-		} else if name != g.core.name {
-			c.silent = append(c.silent, name)
-		}
-		if r != nil && (r.lost || noRoster) || name == g.core.name && g.log.lost && !g.joined {
-			c.lost++
+	p, anyJoined := poll{term: own.term, best: own.last}, false
+	ask := func(names []string) {
+		for _, name := range names {
+			if !slices.Contains(asked, name) {
+				asked = append(asked, name)
+			}
 		}
 	}
-	return c
+	for i := 0; i < len(asked); i++ {
+		r := g.reportOf(asked[i])
+		if asked[i] == g.core.name {
+			r = own
+		} else if r == nil {
+			p.silent = append(p.silent, asked[i])
+			continue
+		}
+		p.term, p.best, anyJoined = max(p.term, r.term), later(p.best, r.last), anyJoined || r.joined
+		if r.lost {
+			p.lost++
+		}
+		if newest.before(r.proposed) { // it may be committed, unknown to all who have reported
+			ask(r.proposed.voters)
+		}
+	}
+	if p.lost > 0 && !anyJoined {
+		// The roster may come from an old disk, and the empty store have left the group long ago.
+		for _, name := range g.wanted {
+			if name != g.core.name && !slices.Contains(asked, name) && g.reportOf(name) == nil {
+				p.silent = append(p.silent, name)
+			}
+		}
+	}
+	return p
 }
 
-// complete reports whether every quorum holds another voter that has reported.
-// A voter must hear all others, even of four: a silent one may be a leader that has
-// dropped a third, unknown to the rest, and then had a quorum in this replica alone.
-func (c census) complete() bool {
-	return len(c.silent) == 0 || !c.votes && len(c.reports) > c.voters-quorumOf(c.voters)
+// showsLoss reports whether, by a poll, a committed entry may be on no disk that is left.
+func (g *Group) showsLoss(p poll) bool {
+	return p.lost > 1 || len(p.silent) == 0 && p.best.before(g.knownCommit)
 }
 
-func quorumOf(voters int) int { return voters/2 + 1 }
-
+// join takes whichever step towards joining is due.
 func (g *Group) join() {
-	c := g.census()
-	if !c.complete() || c.lost > 1 && !c.excused {
-		return
+	p := g.poll()
+	if g.forced {
+		p = g.pollSurvivors()
 	}
-	l := g.log
-	term := l.term
-	for _, r := range append(c.reports, g.report()) {
-		if term = max(term, r.term); !g.excused {
-			g.heardCommit, g.bedrock = later(g.heardCommit, r.committed), later(g.bedrock, r.bedrock())
+	if len(p.silent) == 0 && (g.forced || !g.showsLoss(p)) {
+		if !g.polled || p.best.before(g.rejoinAt) {
+			g.polled, g.rejoinAt = true, p.best
+			g.log.enter(p.term, idOf(g.core.name))
 		}
 	}
-	if term > l.term || l.vote == raft.None {
-		l.term, l.vote = term, idOf(g.core.name) // it may have voted in this term: it will not again
+	switch {
+	case !g.polled:
+	case g.log.last().before(g.rejoinAt):
+		g.askForExcerpt()
+	case g.forced && !g.fork(p.term):
+	case g.log.exists():
+		g.joined, g.answerAfter = true, later(g.answerAfter, g.rejoinAt)
+		g.log.lost, g.log.dirty = false, true
 	}
-	l.dirty = true
-	g.joined, g.floor = true, later(g.bedrock, c.best)
-	if g.excused && g.applied > g.floor.index && !l.spoilt {
-		g.refound()
-	}
-	g.answerAfter = g.floor
 }
 
-// refound starts the log anew from a machine that is ahead of every log left.
-func (g *Group) refound() {
-	r := roster{index: g.applied, voters: g.newestRoster().voters, departures: g.newestRoster().departures}
-	if len(r.voters) == 0 {
-		r.voters = g.wanted
+// enter raises the term to one in which the replica may have voted, so it spends its vote on itself.
+func (l *log) enter(term, self uint64) {
+	if term > l.term || term == l.term && l.vote == 0 {
+		l.term, l.vote, l.dirty = term, self, true
 	}
-	g.log.term++
-	g.floor = position{g.log.term, g.applied}
-	g.log.cut(base{g.floor, g.core.host.now(), r})
 }
 
 // forget gives up the log, and starts over as an empty disk would.
 func (g *Group) forget() {
 	g.stopRaft()
 	g.log.erase(g.newestRoster())
-	g.standing = standing{}
+	g.rejoin = rejoin{}
 	g.core.reboot()
 }
 
-// atImpasse reports whether a committed entry may be on no disk that is left.
-func (g *Group) atImpasse() bool {
-	if g.leader != raft.None || g.retired {
-		return false
+func (g *Group) caughtUp() bool {
+	if r := g.log.roster(); r.newcomer == g.core.name && g.applied < r.index {
+		return false // no backfill waited for it until it was in the roster
 	}
-	c := g.census()
-	return !c.excused && (c.lost > 1 || g.floorIsGone(c) && g.harmed(c))
+	return g.joined && g.sound() && g.answerAfter.before(g.stampedAt)
 }
 
 func (g *Group) noSoundCopy() bool {
-	c := g.census()
-	return !g.restoring && len(c.silent) == 0 && !slices.ContainsFunc(c.reports, func(r *report) bool { return r.sound })
+	isSound := func(p *peer) bool { return p.reports[g.shard] != nil && p.reports[g.shard].sound }
+	return !g.restoring && len(g.poll().silent) == 0 && !slices.ContainsFunc(g.core.peers, isSound)
 }
 
-// floorIsGone reports whether the log that set the floor has since been cut short.
-func (g *Group) floorIsGone(c census) bool { return len(c.silent) == 0 && c.best.before(g.floor) }
-
-// harmed reports whether, besides the log that set the floor, another is known
-// to have lost entries: our own, or whichever shared those that were committed.
-func (g *Group) harmed(c census) bool { return g.log.lost || c.best.before(g.bedrock) }
-
-// reviewFloor lowers a floor that no log will reach. If a peer's disk has
-// failed, then ours is taken not to have, unless we know better.
-func (g *Group) reviewFloor() {
-	if !g.behind() {
-		return
-	}
-	if c := g.census(); g.floorIsGone(c) && (c.excused || !g.harmed(c)) {
-		g.floor, g.answerAfter = c.best, c.best
-		if c.excused {
-			g.heardCommit, g.bedrock = position{}, position{}
-		}
-	}
-}
-
-// heedRecovery gives up a machine that may hold entries which another replica,
-// at an operator's word, is about to replace.
-func (g *Group) heedRecovery() {
-	if l := g.log; g.behind() && g.applied > l.commit && !l.spoilt && !g.excused && g.census().excused {
-		l.spoilt, l.dirty = true, true
-	}
-}
-
-// heedOperator acts on `fanout recover`, but only at an impasse.
-func (g *Group) heedOperator() {
-	switch asked := g.core.host.excused(g.shard); {
-	case asked && g.atImpasse():
-		g.logger.Warn("recovering from the logs that are left, as an operator asked; acknowledged writes may be lost")
-		g.stopRaft()
-		g.standing = standing{excused: true}
-	case asked:
-		g.logger.Warn("ignoring `fanout recover`: the shard is not known to have lost two disks")
-	case g.excused && g.caughtUp() && g.census().lost == 0:
-		g.excused = false
-	}
-}
-
-func (g *Group) whyNotJoined() string {
-	return "waiting to compare logs with " + strings.Join(g.census().silent, " and ")
+func (g *Group) whyNotPolled() string {
+	return "waiting to compare logs with " + strings.Join(g.poll().silent, " and ")
 }

@@ -93,6 +93,14 @@ func (l *log) rosterAt(index uint64) roster {
 // roster returns who is in the group, as far as this replica knows for sure.
 func (l *log) roster() roster { return l.rosterAt(l.commit) }
 
+// proposedRoster returns the last roster in the log if that is not known to be committed, or else the zero roster.
+func (l *log) proposedRoster() roster {
+	if r := l.rosterAt(l.last().index); r.index > l.commit && l.exists() {
+		return r
+	}
+	return roster{}
+}
+
 func (l *log) has(p position) bool {
 	term, err := l.Term(p.index)
 	return err == nil && term == p.term
@@ -112,7 +120,7 @@ func (l *log) add(e *raftpb.Entry, at wal.Position) {
 	}
 	if p, ok := proposalIn(e); ok {
 		s.stamp = max(s.stamp, p.stamp)
-	} else if _, r, ok := changeIn(e); ok {
+	} else if r, ok := rosterIn(e); ok {
 		l.rosters = append(l.rosters, r)
 	}
 	l.slots = append(l.slots, s)

@@ -16,6 +16,7 @@ var gauges = []struct {
 }{
 	{shardGauge("serving", "Whether the replica answers queries."), func(s Status) float64 { return oneIf(s.Serving) }},
 	{shardGauge("leader", "Whether the replica takes its shard's writes."), func(s Status) float64 { return oneIf(s.Leader) }},
+	{shardGauge("voters", "How many replicas of the shard vote. At 2, it takes no writes without both."), func(s Status) float64 { return float64(s.Voters) }},
 	{shardGauge("applied_index", "The last log entry that the replica has applied."), func(s Status) float64 { return float64(s.Applied) }},
 	{shardGauge("safe_time_seconds", "The replica has every write acknowledged before this Unix time."), func(s Status) float64 { return float64(s.SafeTime) / 1000 }},
 	{shardGauge("catch_up_left_seconds", "How much longer the replica expects to take to catch up, or 0."), func(s Status) float64 { return s.CatchUp.Left.Seconds() }},

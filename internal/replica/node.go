@@ -162,13 +162,17 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) receive(from string, b []byte) {
+	complain := func(err error) {
+		if err != nil {
+			n.cfg.Logger.Error("dropping a message", "from", from, "err", err)
+		}
+	}
 	v, err := decodeEnvelope(b)
-	if err != nil {
-		n.cfg.Logger.Error("dropping a message", "from", from, "err", err)
+	if complain(err); err != nil {
 		return
 	}
 	select {
-	case n.inbox <- func() { n.core.receive(from, v) }:
+	case n.inbox <- func() { complain(n.core.receive(from, v)) }:
 	default: // as if the network had lost it
 	}
 }
@@ -202,17 +206,16 @@ func (n *Node) post(ctx context.Context, f func(done func(error))) error {
 	}
 }
 
-func excuseIn(dir string, shard int) string {
+func recoveryFile(dir string, shard int) string {
 	return filepath.Join(dir, "recover-"+strconv.Itoa(shard))
 }
 
-func (n *Node) excused(shard int) bool { return os.Remove(excuseIn(n.cfg.Dir, shard)) == nil }
+func (n *Node) recoveryAsked(shard int) bool { return os.Remove(recoveryFile(n.cfg.Dir, shard)) == nil }
 
 // Recover tells the store whose Config.Dir is dir to carry on with a shard that
-// has lost two disks, from the best log that is left. The store heeds this once
-// its peers have told it of that loss.
+// has no leader, from its own log or a better one in reach. See fork.
 func Recover(dir string, shard int) error {
-	if err := os.WriteFile(excuseIn(dir, shard), nil, 0o666); err != nil {
+	if err := os.WriteFile(recoveryFile(dir, shard), nil, 0o666); err != nil {
 		return fmt.Errorf("%w: give the data folder of the store that still has shard %d", err, shard)
 	}
 	return nil

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -15,34 +17,31 @@ import (
 // every beat, and at once when its headline changes.
 type report struct {
 	headline
-	last      position // of its log
-	committed position // the last entry that it knows to be, or was told is
-	applied   uint64   // by a machine that it trusts, which can be further
-	roster    roster
-	wish      uint64
-	need      uint64 // see Group.need
-	writeRate uint64 // bytes of entries a second, lately
+	last        position // of its log
+	knownCommit position // the latest that it has evidence of, or has been told of
+	applied     uint64   // by a machine that it trusts
+	roster      roster   // the latest in its log that it knows to be committed
+	proposed    roster   // a later one in its log, if any
+	wish        uint64
+	need        uint64 // see Group.need
+	writeRate   uint64 // bytes of entries a second, lately
 }
 
 type headline struct {
 	term     uint64
 	changes  uint64 // the roster's index; not sent, since the roster is
-	lost     bool   // it has lost entries, and does not yet know which
+	lost     bool   // its log is known to lack entries that it once had
 	gone     bool   // it has moved away, and only answers those who ask
+	polled   bool
+	joined   bool
 	leading  bool
 	sound    bool // it can give a snapshot
 	eager    bool // it would make a good leader
 	caughtUp bool
-	excused  bool // an operator has accepted the loss of two disks
-}
-
-// bedrock returns a position that every complete log has reached. It may name no entry.
-func (r *report) bedrock() position {
-	return position{r.committed.term, max(r.committed.index, r.applied)}
 }
 
 func (r *report) flags() []*bool {
-	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.eager, &r.caughtUp, &r.excused}
+	return []*bool{&r.lost, &r.gone, &r.polled, &r.joined, &r.leading, &r.sound, &r.eager, &r.caughtUp}
 }
 
 func (r *report) encode(e *wire.Encoder) {
@@ -51,21 +50,22 @@ func (r *report) encode(e *wire.Encoder) {
 		e.Bool(*flag)
 	}
 	r.last.encode(e)
-	r.committed.encode(e)
+	r.knownCommit.encode(e)
 	e.Uvarint(r.applied)
 	r.roster.encode(e)
+	r.proposed.encode(e)
 	e.Uint64(r.wish)
 	e.Uvarint(r.need)
 	e.Uvarint(r.writeRate)
 }
 
 func decodeReport(d *wire.Decoder) *report {
-	r := &report{headline: headline{term: d.Uvarint()}}
+	r := &report{headline: headline{term: decodeNumber(d)}}
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
-	r.last, r.committed, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
-	r.roster, r.wish = decodeRoster(d), d.Uint64()
+	r.last, r.knownCommit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
+	r.roster, r.proposed, r.wish = decodeRoster(d), decodeRoster(d), d.Uint64()
 	r.need, r.writeRate = d.Uvarint(), d.Uvarint()
 	return r
 }
@@ -75,14 +75,24 @@ type message struct {
 	*raftpb.Message
 }
 
+// An outbox is what waits to be sent to a peer.
+type outbox struct {
+	messages []message
+	requests []excerptRequest
+	excerpts []excerpt
+}
+
+func (o outbox) len() int { return len(o.messages) + len(o.requests) + len(o.excerpts) }
+
 // An envelope holds all that one node has to say to another at one moment.
 type envelope struct {
 	// A boot is a random number that a node draws whenever it may have forgotten
 	// something. An envelope that echoes the receiver's boot was written since.
 	boot, echo uint64
+	hears      bool // the sender has lately heard from the receiver
 	clocks     clockReading
 	reports    map[int]*report // all of them by shard, or none
-	messages   []message
+	outbox
 }
 
 func (v *envelope) encode() []byte {
@@ -93,6 +103,7 @@ func (v *envelope) encode() []byte {
 	e := wire.Encoder{B: make([]byte, 0, size)}
 	e.Uint64(v.boot)
 	e.Uint64(v.echo)
+	e.Bool(v.hears)
 	v.clocks.encode(&e)
 	e.Count(len(v.reports))
 	for shard, r := range v.reports {
@@ -105,12 +116,20 @@ func (v *envelope) encode() []byte {
 		e.Count(proto.Size(m.Message))
 		e.B, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(e.B, m.Message) // no field is required or text
 	}
+	e.Count(len(v.requests))
+	for _, request := range v.requests {
+		request.encode(&e)
+	}
+	e.Count(len(v.excerpts))
+	for _, x := range v.excerpts {
+		x.encode(&e)
+	}
 	return e.B
 }
 
 func decodeEnvelope(b []byte) (*envelope, error) {
 	d := wire.NewDecoder(b)
-	v := &envelope{boot: d.Uint64(), echo: d.Uint64(), clocks: decodeClockReading(d)}
+	v := &envelope{boot: d.Uint64(), echo: d.Uint64(), hears: d.Bool(), clocks: decodeClockReading(d)}
 	if n := d.Count(); n > 0 {
 		v.reports = map[int]*report{}
 		for range n {
@@ -122,8 +141,16 @@ func decodeEnvelope(b []byte) (*envelope, error) {
 		m := message{d.Int(), &raftpb.Message{}}
 		if err := proto.Unmarshal(d.Bytes(), m.Message); err != nil {
 			d.Fail(err)
+		} else if err := checkMessage(m.Message); err != nil {
+			d.Fail(err)
 		}
 		v.messages = append(v.messages, m)
+	}
+	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
+		v.requests = append(v.requests, decodeExcerptRequest(d))
+	}
+	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
+		v.excerpts = append(v.excerpts, decodeExcerpt(d))
 	}
 	return v, d.Finish()
 }
@@ -137,11 +164,13 @@ type peer struct {
 
 	reports     map[int]*report // by shard, all written since this core's boot
 	heardAt     time.Duration
+	hearsUs     bool          // by its last word
+	inTouchAt   time.Duration // when it last said so
 	steadySince time.Duration // it has not been silent or slow since
 	slowTill    int           // the tick until which a slow round trip is remembered
 	lossyTill   int           // the same, for a lost packet
 
-	outbox     []message
+	outbox     outbox
 	pressing   bool // the outbox should not wait for the next report
 	reportedAt time.Duration
 	owed       bool // it should have our reports at once
@@ -170,6 +199,12 @@ func (c *core) peerByID(id uint64) *peer {
 
 func (c *core) hears(p *peer) bool { return p.reports != nil && c.host.uptime()-p.heardAt < silence }
 
+// inTouch reports whether the links to and from a store both work.
+func (c *core) inTouch(name string) bool { return c.peer(name).hearsUs && c.hears(c.peer(name)) }
+
+// unheardFor returns how long it is since the links to and from a store both worked, or else since this node started.
+func (c *core) unheardFor(name string) time.Duration { return c.host.uptime() - c.peer(name).inTouchAt }
+
 func (c *core) lossy(p *peer) bool { return c.ticks < p.lossyTill }
 
 // reportOf returns what another store last said about this shard, if anything.
@@ -187,20 +222,21 @@ func (g *Group) recentReport(name string) *report {
 	return nil
 }
 
-func (c *core) receive(from string, v *envelope) {
+// receive returns an error for whatever in the envelope no sound peer would have sent, and ignores that part.
+func (c *core) receive(from string, v *envelope) (err error) {
+	if from == c.name {
+		return errors.New("it has this store's name")
+	}
 	p := c.peer(from)
 	if p.boot != v.boot {
 		c.flush() // what was meant for the old boot must not reach the new
-		p.boot, p.reports, p.outbox, p.owed = v.boot, nil, nil, true
-		for _, g := range c.held() {
-			g.peerRestarted(p)
-		}
+		p.boot, p.reports, p.outbox, p.owed = v.boot, nil, outbox{}, true
 	}
 	now := c.host.uptime()
 	p.clock.hear(v.clocks, now)
 	if v.echo != c.boot {
 		p.owed = true
-		return
+		return nil
 	}
 	p.clock.compare(v.clocks, now)
 	// A lossy link trickles: never silent for long, but ever further behind.
@@ -216,19 +252,45 @@ func (c *core) receive(from string, v *envelope) {
 	if !c.hears(p) || age >= silenceTicks {
 		p.steadySince = now
 	}
-	p.heardAt = now
+	p.owed = p.owed || !c.hears(p) // so that a store that is back has its vote again within a round trip
+	if p.heardAt, p.hearsUs = now, v.hears; v.hears {
+		p.inTouchAt = now
+	}
 	if v.reports != nil {
 		p.reports = v.reports
-		for _, g := range c.held() {
-			g.noteReport(p)
-			g.noteFarewell(p)
-		}
+	}
+	for _, g := range c.held() {
+		err = errors.Join(err, g.receive(p, v, age))
+	}
+	return err
+}
+
+// receive takes this shard's part of an envelope that was sent age ticks ago.
+func (g *Group) receive(p *peer, v *envelope, age int) (err error) {
+	if r := v.reports[g.shard]; r != nil {
+		g.knownCommit = later(g.knownCommit, r.knownCommit)
+		g.noteLeaderGone(p, r)
+		g.noteFarewell(p, r)
 	}
 	for _, m := range v.messages {
-		if g := c.group(m.shard); g != nil {
-			g.step(m.Message, age)
+		if m.shard == g.shard {
+			err = errors.Join(err, g.step(p, m.Message, age))
 		}
 	}
+	for _, request := range v.requests {
+		if request.shard == g.shard {
+			g.giveExcerpt(p, request)
+		}
+	}
+	for _, x := range v.excerpts {
+		if x.shard == g.shard {
+			err = errors.Join(err, g.takeExcerpt(x))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("shard %d: %w", g.shard, err)
+	}
+	return nil
 }
 
 // send writes to each peer that has messages waiting or is due a report.
@@ -240,14 +302,14 @@ func (c *core) send() {
 		if !p.pressing && !p.owed && age <= beat+tick {
 			continue
 		}
-		v := envelope{boot: c.boot, echo: p.boot, clocks: p.clock.reading(c.host.now(), now), messages: p.outbox}
+		v := envelope{boot: c.boot, echo: p.boot, hears: c.hears(p), clocks: p.clock.reading(c.host.now(), now), outbox: p.outbox}
 		if p.owed || age >= beat-tick {
 			v.reports, p.reportedAt = c.reportsFor(p), now
 		}
-		if p.owed || len(v.reports)+len(v.messages) > 0 {
+		if p.owed || len(v.reports)+v.len() > 0 {
 			c.host.send(p.name, v.encode())
 		}
-		p.outbox, p.pressing, p.owed = nil, false, false
+		p.outbox, p.pressing, p.owed = outbox{}, false, false
 	}
 }
 
@@ -273,7 +335,11 @@ func (c *core) asked(p *peer, shard int) bool {
 
 func (g *Group) report() *report {
 	l := g.log
-	r := &report{g.headline(), l.last(), later(l.baseAt(l.commit).position, g.heardCommit), g.applied, l.roster(), wishOf(g.wanted), g.need(), uint64(g.writes.perSecond)}
+	r := &report{
+		headline: g.headline(), last: l.last(), knownCommit: later(g.ownCommit(), g.knownCommit),
+		applied: g.applied, roster: l.roster(), proposed: l.proposedRoster(), wish: wishOf(g.wanted),
+		need: g.need(), writeRate: uint64(g.writes.perSecond),
+	}
 	if l.spoilt {
 		r.applied = 0
 	}
@@ -282,8 +348,8 @@ func (g *Group) report() *report {
 
 func (g *Group) headline() headline {
 	h := headline{
-		term: g.log.term, changes: g.log.roster().index, lost: g.log.lost && !g.joined, leading: g.leads(),
-		sound: g.sound(), eager: g.eager(), caughtUp: g.caughtUp(), excused: g.excused && g.joined,
+		term: g.log.term, changes: g.log.roster().index, lost: g.log.lost, polled: g.polled, joined: g.joined,
+		leading: g.leads(), sound: g.sound(), eager: g.eager(), caughtUp: g.caughtUp(),
 	}
 	if g.raft != nil {
 		h.term = g.raft.BasicStatus().GetTerm()

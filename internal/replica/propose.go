@@ -89,20 +89,12 @@ func (g *Group) proposeTick() {
 // append stamps data and gives it to Raft, with nextID as its id.
 func (g *Group) append(data []byte) bool {
 	now := g.core.host.now()
-	if !g.leads() || g.leaderTerm != g.raft.BasicStatus().GetTerm() || !g.clockAgrees(now) {
+	if !g.inOffice() || !g.clockAgrees(now) {
 		return false
 	}
 	g.nextID++
 	g.lastStamp, g.proposedAt = max(g.lastStamp, now), g.core.ticks
-	return g.raft.Propose(proposal{g.lastStamp, g.nextID, g.recovery(), data}.encode()) == nil
-}
-
-// recovery returns the Recovery of a new entry.
-func (g *Group) recovery() uint64 {
-	if g.census().excused {
-		return g.leaderTerm
-	}
-	return 0
+	return g.raft.Propose(proposal{g.lastStamp, g.nextID, g.log.roster().fork.term, data}.encode()) == nil
 }
 
 func (g *Group) settle(id, index uint64, result any, err error) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,7 +22,16 @@ func (p position) encode(e *wire.Encoder) {
 	e.Uvarint(p.index)
 }
 
-func decodePosition(d *wire.Decoder) position { return position{d.Uvarint(), d.Uvarint()} }
+func decodePosition(d *wire.Decoder) position { return position{decodeNumber(d), decodeNumber(d)} }
+
+// decodeNumber reads a term or an index.
+func decodeNumber(d *wire.Decoder) uint64 {
+	n := d.Uvarint()
+	if n > maxNumber {
+		d.Fail(wire.ErrMalformed)
+	}
+	return n
+}
 
 func (b base) encode(e *wire.Encoder) {
 	b.position.encode(e)
@@ -38,21 +48,14 @@ func (s state) record(shard int) []byte {
 	e.Uvarint(s.term)
 	e.Uvarint(s.vote)
 	e.Uvarint(s.commit)
-	s.base.position.encode(&e)
-	e.Varint(s.base.stamp)
-	s.base.roster.encodeMembers(&e)
+	s.base.encode(&e)
 	e.Bool(s.lost)
 	e.Bool(s.spoilt)
-	if p := s.base.roster.departures; p.version != 0 || len(p.leavers) > 0 {
-		p.encode(&e)
-	}
 	return e.B
 }
 
 func decodeState(d *wire.Decoder) state {
-	s := state{d.Uvarint(), d.Uvarint(), d.Uvarint(), base{decodePosition(d), d.Varint(), decodeMembers(d)}, d.Bool(), d.Bool()}
-	s.base.roster.departures = decodeDepartures(d)
-	return s
+	return state{d.Uvarint(), d.Uvarint(), d.Uvarint(), decodeBase(d), d.Bool(), d.Bool()}
 }
 
 func recordOf(shard int, entry *raftpb.Entry) []byte {
@@ -124,6 +127,10 @@ func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
 	return file, logs, nil
 }
 
+func foundingBase(stores []string) base {
+	return base{position: position{1, FoundingIndex}, roster: roster{index: FoundingIndex, holders: stores, voters: stores}}
+}
+
 // found writes the first log of a node in a new cluster.
 func found(disk wal.Disk, name string, shards [][]string) error {
 	file, logs, err := openLogs(disk, defaultLogBytes)
@@ -132,8 +139,8 @@ func found(disk wal.Disk, name string, shards [][]string) error {
 	}
 	var records [][]byte
 	for shard, stores := range shards {
-		if r := (roster{index: FoundingIndex, voters: stores}); r.has(name) {
-			s := state{term: 1, commit: FoundingIndex, base: base{position: position{1, FoundingIndex}, roster: r}}
+		if slices.Contains(stores, name) {
+			s := state{term: 1, commit: FoundingIndex, base: foundingBase(stores)}
 			records = append(records, s.record(shard))
 		}
 	}
@@ -168,5 +175,5 @@ func proposalIn(e *raftpb.Entry) (proposal, bool) {
 	d := wire.NewDecoder(e.Data)
 	p := proposal{stamp: int64(d.Uint64()), id: d.Uint64(), recovery: d.Uvarint()}
 	p.data = d.B
-	return p, true
+	return p, d.Err() == nil
 }

@@ -3,9 +3,9 @@
 //
 // An entry is acknowledged only once a quorum has synced it, and it is not lost
 // while at most one disk of its group is. Raft alone promises less, since it
-// takes a disk at its word. Here a replica that starts trusts nothing it may
-// have forgotten: it neither votes nor answers until its peers have told it how
-// far the group had got (join.go).
+// takes a disk at its word. Here a replica that starts first repairs its disk
+// from those of the other voters, and only then runs Raft, unchanged.
+// docs/replication.md gives the invariants, and why they hold.
 //
 // All decisions are made by core, on one goroutine, with clock, disk and network
 // passed in. Node runs a core in the real world; the tests also run it in a
@@ -17,14 +17,16 @@
 //	core.go               one turn of all groups, and their one write to disk
 //	peer.go, clock.go     what stores tell each other, and whose clock is right
 //	group.go              one replica; the files below each hold a part of it
-//	join.go               what it must hear before it votes or answers
+//	join.go, repair.go    whom it must hear, and what it must copy, before it runs Raft
+//	recover.go            `fanout recover`, for when it cannot
+//	check.go              what it refuses from a peer
 //	election.go           when it stands, steps down or hands over
 //	propose.go            writes, and barriers for strong reads
 //	apply.go              feeding and saving its machine
 //	catchup.go            fetching what the leader's log no longer has
 //	progress.go           how far that has come, and whether it will end
 //	archive.go            cutting the log, and keeping what other replicas lack
-//	roster.go             moving it to another store
+//	roster.go, reshape.go who is in its group; demoting a silent voter, and moving to another store
 //	leavers.go            remembering a dropped store until it has stopped answering
 //	log.go, record.go     its log, and that log's bytes
 package replica
@@ -105,8 +107,10 @@ type Status struct {
 	// write that was acknowledged before it, give or take MaxSkew.
 	SafeTime int64
 	Problem  string // for people: why it does not serve, or the shard takes no writes
+	// Voters is 2 while a silent replica has lost its vote, and the shard needs both others.
+	Voters int
 	// Leaver names a store that the shard is leaving, or has left without its
-	// knowing. While there is none, only the three voters can answer for the shard.
+	// knowing. While there is none, only the three holders can answer for the shard.
 	Leaver string
 	// CatchUp is zero unless the replica is fetching what the leader's log no longer has.
 	CatchUp Progress

@@ -1,24 +1,36 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
-// A roster is who is in a group. It is never changed in place.
+// A roster is a group's configuration. It is never changed in place.
 type roster struct {
-	index   uint64 // of the entry that brought it in
-	voters  []string
-	learner string // a store that is catching up to become a voter, if any
-	departures
+	index uint64 // of the entry that brought it in; 0 in the zero roster, which says nothing
+	// holders may answer for the shard. There are three, or four at the end of a move.
+	holders []string
+	// voters are two or more of the holders. The others have been silent, and are learners to Raft.
+	voters []string
+	// newcomer is a learner that is catching up to become a holder, if there is one.
+	newcomer string
+	// outgoing is the store whose vote this change took, if it took one. A replica
+	// that has not heard of this roster's commit can still be elected with that vote,
+	// but not once any later roster is committed.
+	outgoing string
+	leavers  []leaver
+	// version is that of the newest topology under which the roster has changed.
+	// An older one may lack a store because it had not been added yet.
+	version int
+	fork    fork
 }
 
 // idOf returns a store's number in Raft, which keeps 0 and the greatest
@@ -26,231 +38,185 @@ type roster struct {
 func idOf(name string) uint64 { return xxhash.Sum64String(name)>>1 | 1 }
 
 func (r roster) votes(name string) bool { return slices.Contains(r.voters, name) }
-func (r roster) has(name string) bool   { return r.votes(name) || r.learner == name }
+func (r roster) holds(name string) bool { return slices.Contains(r.holders, name) }
+func (r roster) has(name string) bool   { return r.holds(name) || r.newcomer == name }
 
-func (r roster) members() []string {
-	if r.learner == "" {
-		return r.voters
+func (r roster) before(s roster) bool {
+	return cmp.Or(cmp.Compare(r.fork.term, s.fork.term), cmp.Compare(r.index, s.index)) < 0
+}
+
+func (r roster) members() []string { return with(r.holders, r.newcomer) }
+
+// electorate returns all whose votes may count while this is the latest roster to be committed.
+func (r roster) electorate() []string { return with(slices.Clip(r.voters), r.outgoing) }
+
+// with returns a list that has name, unless name is empty. It leaves names as it is.
+func with(names []string, name string) []string {
+	if name == "" || slices.Contains(names, name) {
+		return names
 	}
-	return append(slices.Clone(r.voters), r.learner)
+	return append(slices.Clip(names), name)
+}
+
+func without(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(n string) bool { return n == name })
+}
+
+func (r roster) withVoter(name string) roster {
+	r.holders, r.voters = with(r.holders, name), with(r.voters, name)
+	if r.newcomer == name {
+		r.newcomer = ""
+	}
+	return r.withoutLeaver(name)
+}
+
+func (r roster) withoutVoter(name string) roster {
+	if r.votes(name) {
+		r.voters, r.outgoing = without(r.voters, name), name
+	}
+	return r
+}
+
+// withoutHolder puts the last holder, who came last, in the place of the one that leaves.
+func (r roster) withoutHolder(name string) roster {
+	holders, last := slices.Clone(r.holders), len(r.holders)-1
+	holders[slices.Index(holders, name)] = holders[last]
+	r.holders, r.leavers = holders[:last], append(slices.Clip(r.leavers), leaver{name, r.index})
+	return r.withoutVoter(name)
+}
+
+// role returns the change that would give a store its place in the roster.
+func (r roster) role(name string) raftpb.ConfChangeType {
+	switch {
+	case r.votes(name):
+		return raftpb.ConfChangeAddNode
+	case r.has(name):
+		return raftpb.ConfChangeAddLearnerNode
+	}
+	return raftpb.ConfChangeRemoveNode
 }
 
 func (r roster) confState() *raftpb.ConfState {
 	cs := raftpb.EnsureConfState(nil)
-	for _, name := range r.voters {
-		cs.Voters = append(cs.Voters, idOf(name))
-	}
-	if r.learner != "" {
-		cs.Learners = []uint64{idOf(r.learner)}
+	for _, name := range r.members() {
+		if r.votes(name) {
+			cs.Voters = append(cs.Voters, idOf(name))
+		} else {
+			cs.Learners = append(cs.Learners, idOf(name))
+		}
 	}
 	return cs
 }
 
-// leaverGone is a change that means nothing to Raft.
-const leaverGone = raftpb.ConfChangeUpdateNode
-
-// after returns the roster that a change leads to.
-func (r roster) after(kind raftpb.ConfChangeType, name string) roster {
-	r.voters = slices.Clone(r.voters)
-	r.leavers = slices.Clone(r.leavers)
-	strike := func() { r.leavers = slices.DeleteFunc(r.leavers, func(l leaver) bool { return l.name == name }) }
-	switch i, last := slices.Index(r.voters, name), len(r.voters)-1; {
-	case kind == raftpb.ConfChangeAddLearnerNode:
-		r.learner = name
-	case kind == raftpb.ConfChangeAddNode:
-		r.voters, r.learner = append(r.voters, name), ""
-		strike()
-	case kind == leaverGone:
-		strike()
-	case name == r.learner:
-		r.learner = ""
-	default:
-		r.voters[i] = r.voters[last]
-		r.voters, r.leavers = r.voters[:last], append(r.leavers, leaver{name, r.index})
+// changeTo returns the step that takes Raft from r to next, if one step does.
+// Where no store's role differs, the step names no store, and Raft passes over it.
+func (r roster) changeTo(next roster) (change *raftpb.ConfChange, ok bool) {
+	change = &raftpb.ConfChange{}
+	for _, name := range slices.Concat(r.members(), next.members()) {
+		if role := next.role(name); role != r.role(name) {
+			if change.NodeId != nil && change.GetNodeId() != idOf(name) {
+				return nil, false
+			}
+			change.Type, change.NodeId = &role, new(idOf(name))
+		}
 	}
-	return r
+	return change, true
+}
+
+// proposal returns the change that brings in r. It carries the whole roster and
+// nothing else, so the log knows the roster at every index.
+func (r roster) proposal() *raftpb.ConfChange {
+	var e wire.Encoder
+	r.encode(&e)
+	return &raftpb.ConfChange{Context: e.B}
+}
+
+func (r roster) entry(term, index uint64) *raftpb.Entry {
+	data, _ := proto.Marshal(r.proposal()) // no field is required or text
+	return &raftpb.Entry{Type: new(raftpb.EntryConfChange), Term: &term, Index: &index, Data: data}
+}
+
+// rosterIn returns the roster that an entry brings in. An entry is checked before it is saved.
+func rosterIn(e *raftpb.Entry) (roster, bool) {
+	if e.GetType() != raftpb.EntryConfChange {
+		return roster{}, false
+	}
+	r, err := parseRoster(e)
+	return r, err == nil
+}
+
+func parseRoster(e *raftpb.Entry) (roster, error) {
+	var change raftpb.ConfChange
+	if err := proto.Unmarshal(e.Data, &change); err != nil {
+		return roster{}, err
+	}
+	d := wire.NewDecoder(change.Context)
+	r := decodeRoster(d)
+	if r.index == 0 {
+		d.Fail(errors.New("a change of roster holds no roster"))
+	}
+	r.index = e.GetIndex()
+	return r, d.Finish()
 }
 
 func (r roster) encode(e *wire.Encoder) {
-	r.encodeMembers(e)
-	r.departures.encode(e)
-}
-
-func decodeRoster(d *wire.Decoder) roster {
-	r := decodeMembers(d)
-	r.departures = decodeDepartures(d)
-	return r
-}
-
-func (r roster) encodeMembers(e *wire.Encoder) {
-	e.Uvarint(r.index)
-	e.Count(len(r.voters))
-	for _, name := range r.voters {
-		e.String(name)
-	}
-	e.String(r.learner)
-}
-
-func decodeMembers(d *wire.Decoder) roster {
-	r := roster{index: d.Uvarint(), voters: make([]string, d.Count())}
-	for i := range r.voters {
-		r.voters[i] = d.String()
-	}
-	r.learner = d.String()
-	return r
-}
-
-// changeIn returns an entry's change of membership. Each carries the whole
-// roster that it leads to, so the log knows the roster at every index.
-func changeIn(e *raftpb.Entry) (*raftpb.ConfChange, roster, bool) {
-	if e.GetType() != raftpb.EntryConfChange {
-		return nil, roster{}, false
-	}
-	change := &raftpb.ConfChange{}
-	if err := proto.Unmarshal(e.Data, change); err != nil {
-		panic(err) // a leader encoded it, and it passed a checksum
-	}
-	r := decodeRoster(wire.NewDecoder(change.Context))
-	r.index = e.GetIndex()
-	return change, r, true
-}
-
-// wishOf digests where a topology puts a shard, so that stores can tell
-// whether they have read the same one.
-func wishOf(stores []string) uint64 { return xxhash.Sum64String(strings.Join(stores, "\x00")) }
-
-// reshape has the leader take one step towards the stores that the topology
-// wants: add a learner, promote it once it has caught up, drop the voter that it
-// replaces, and forget that one once it has left. The group never has fewer voters than before.
-func (g *Group) reshape() {
-	r := g.log.roster()
-	if g.log.rosterAt(g.log.last().index).index != r.index || g.disputed() {
+	if e.Uvarint(r.index); r.index == 0 {
 		return
 	}
-	switch left := slices.IndexFunc(r.leavers, g.hasLeft); {
-	case left >= 0:
-		g.change(leaverGone, r.leavers[left].name)
-	case r.learner != "" && !slices.Contains(g.wanted, r.learner):
-		g.change(raftpb.ConfChangeRemoveNode, r.learner)
-	case r.learner != "":
-		if rep := g.recentReport(r.learner); rep != nil && rep.caughtUp && rep.roster.index == r.index && g.keepsUp(r.learner) {
-			g.change(raftpb.ConfChangeAddNode, r.learner)
-		}
-	case len(r.voters) > len(g.wanted):
-		if name := r.voters[g.surplus(r)]; name != g.core.name && g.wellKnown(r) { // a leader hands over first
-			g.change(raftpb.ConfChangeRemoveNode, name)
-		}
-	default:
-		for _, name := range g.wanted {
-			if rep := g.recentReport(name); !r.votes(name) && rep != nil && !rep.gone {
-				g.change(raftpb.ConfChangeAddLearnerNode, name)
-				return
-			}
-		}
+	e.Count(len(r.holders))
+	for _, name := range r.holders {
+		e.String(name)
+		e.Bool(r.votes(name))
 	}
+	e.String(r.newcomer)
+	e.String(r.outgoing)
+	e.Count(len(r.leavers))
+	for _, l := range r.leavers {
+		e.String(l.name)
+		e.Uvarint(l.held)
+	}
+	e.Varint(int64(r.version))
+	e.Uvarint(r.fork.term)
+	r.fork.kept.encode(e)
 }
 
-// wellKnown reports whether a quorum knows that a roster is committed. Until then,
-// a newcomer that lost its disk could be told that it is still a learner, and ask too few.
-func (g *Group) wellKnown(r roster) bool {
-	knowing := 0
-	for _, name := range r.voters {
-		if rep := g.reportOf(name); name == g.core.name || rep != nil && rep.roster.index == r.index {
-			knowing++
+// decodeRoster accepts only a roster that Raft would.
+func decodeRoster(d *wire.Decoder) roster {
+	r := roster{index: d.Uvarint()}
+	if r.index == 0 {
+		return r
+	}
+	holders := d.Count()
+	for range min(holders, mostHolders) {
+		name := d.String()
+		if r.holders = with(r.holders, name); d.Bool() {
+			r.voters = with(r.voters, name)
 		}
 	}
-	return knowing >= quorumOf(len(r.voters))
-}
-
-// disputed reports whether a wanted store has read another topology. Until an
-// edit has reached them all, leaders could move a replica back and forth.
-func (g *Group) disputed() bool {
-	return slices.ContainsFunc(g.wanted, func(name string) bool {
-		rep := g.recentReport(name)
-		return rep != nil && !rep.gone && rep.wish != wishOf(g.wanted)
-	})
-}
-
-// surplus picks the voter to drop from a roster with one too many: a silent
-// one, or else the one in the newcomer's place, which is to say its zone.
-func (g *Group) surplus(r roster) int {
-	unwanted := func(name string) bool { return !slices.Contains(g.wanted, name) }
-	if i := slices.IndexFunc(r.voters, func(name string) bool {
-		return unwanted(name) && name != g.core.name && g.recentReport(name) == nil
-	}); i >= 0 {
-		return i
+	r.newcomer, r.outgoing = d.String(), d.String()
+	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
+		r.leavers = append(r.leavers, leaver{d.String(), d.Uvarint()})
 	}
-	if i := slices.Index(g.wanted, r.voters[len(r.voters)-1]); i >= 0 && unwanted(r.voters[i]) {
-		return i
+	r.version, r.fork = int(d.Varint()), fork{d.Uvarint(), decodePosition(d)}
+	if len(r.holders) != holders || len(r.voters) < 2 || r.holds(r.newcomer) {
+		d.Fail(fmt.Errorf("%w: a roster has the holders %q and the voters %q", wire.ErrMalformed, r.holders, r.voters))
 	}
-	return slices.IndexFunc(r.voters, unwanted)
+	return r
 }
 
-func (g *Group) change(kind raftpb.ConfChangeType, name string) {
-	to := g.log.roster().after(kind, name)
-	to.version = max(to.version, g.core.topology.Version)
-	var e wire.Encoder
-	to.encode(&e)
-	// If Raft drops it, the next beat proposes it again.
-	if g.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(idOf(name)), Context: e.B}) == nil {
-		g.logger.Info("moving a replica", "voters", to.voters, "learner", to.learner, "leavers", to.leavers)
-	}
-}
+// mostHolders is far above what moves and recoveries lead to.
+const mostHolders = 16
 
-// progressOf returns what a leader knows of a member's log.
-func (g *Group) progressOf(name string) tracker.Progress { return g.raft.Status().Progress[idOf(name)] }
-
-// keepsUp reports whether a member has all that was committed a beat ago.
-func (g *Group) keepsUp(name string) bool { return g.progressOf(name).Match >= g.commitAtBeat }
-
-// newestRoster returns the latest roster that this replica has or has heard of.
+// newestRoster returns the latest committed roster that this replica has or has heard of.
+// Raft never sees one that was only heard of.
 func (g *Group) newestRoster() roster {
-	if r := g.log.roster(); r.index >= g.heardOf.index {
+	if r := g.log.roster(); g.heardOf.before(r) {
 		g.heardOf = r
 	}
 	for _, p := range g.core.peers {
-		if rep := p.reports[g.shard]; rep != nil && rep.roster.index > g.heardOf.index {
-			g.heardOf = rep.roster
+		if r := p.reports[g.shard]; r != nil && g.heardOf.before(r.roster) {
+			g.heardOf = r.roster
 		}
 	}
 	return g.heardOf
-}
-
-// heedPromotion has a learner without a leader take a peer's word that it votes.
-// Raft would never let it stand, and its log may be the only one at the others' floors.
-func (g *Group) heedPromotion() {
-	l, name := g.log, g.core.name
-	if !g.joined || g.leader != raft.None || l.roster().learner != name {
-		return
-	}
-	for _, r := range g.census().reports {
-		if at := r.committed; at.index > l.commit && l.has(at) && l.rosterAt(at.index).votes(name) {
-			g.stopRaft() // it starts again with the new roster
-			l.commit, l.dirty = at.index, true
-		}
-	}
-}
-
-// retire deletes a replica that neither the topology nor the group wants.
-func (g *Group) retire() {
-	name := g.core.name
-	if slices.Contains(g.wanted, name) || g.working || g.fetching {
-		return
-	}
-	if r := g.newestRoster(); r.index == 0 || r.has(name) {
-		return
-	}
-	g.logger.Info("the shard has moved away; deleting its replica")
-	g.forget()
-	g.retired = true
-	g.publish()
-	g.work(func() func() {
-		err := g.machine.Wipe()
-		return func() {
-			if err != nil {
-				g.logger.Warn("could not delete the replica's files", "err", err)
-			}
-			g.core.remove(g)
-		}
-	})
 }

@@ -37,6 +37,14 @@ func (w *world) moveShard0(to ...string) {
 	}
 }
 
+// untilProposed stops as soon as the leader of shard 0 has such a roster in its log, and before it is committed.
+func (w *world) untilProposed(leader *store, is func(roster) bool) {
+	w.Helper()
+	for start := w.time; !is(leader.process.group(0).log.proposedRoster()); w.run(10 * time.Microsecond) {
+		w.check(w.time-start < time.Minute, "the roster is never proposed")
+	}
+}
+
 func (w *world) requireNoWritesFor(d time.Duration) {
 	w.Helper()
 	before := w.acked()
@@ -207,7 +215,7 @@ func dropC(t *testing.T, cutOff bool) (w *world, a, c *store) {
 			s.readTopology()
 		}
 	}
-	w.until("c is dropped", 20*time.Second, func() bool { return !a.process.group(0).log.roster().votes("c") })
+	w.until("c is dropped", 20*time.Second, func() bool { return !a.process.group(0).log.roster().holds("c") })
 	return w, a, c
 }
 
@@ -294,7 +302,7 @@ func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
 		s.readTopology()
 	}
 	w.run(10 * time.Second)
-	require.Equal(t, "f", a.process.group(0).log.roster().learner)
+	require.Equal(t, "f", a.process.group(0).log.roster().newcomer)
 	f.process.stuckAt = 0
 	w.requireHealthy(20 * time.Second)
 }
@@ -324,10 +332,12 @@ func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 }
 
-func TestALearnerWithTheBestLogHearsThatItVotes(t *testing.T) {
+func TestALearnerWithTheBestLogDoesNotHoldUpAnElection(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
 	w.moveShard0("a", "b", "f")
-	w.until("f is promoted", 20*time.Second, func() bool { return len(b.process.group(0).log.roster().voters) == 4 })
+	w.untilProposed(a, func(r roster) bool { return r.votes("f") })
+	a.process.group(0).wanted = []string{"a", "b", "c", "f"} // so that it drops nobody yet
+	w.until("f is promoted", time.Second, func() bool { return len(b.process.group(0).log.roster().voters) == 4 })
 	w.run(3 * tick) // for that commit to be saved
 	old := a.disk.clone()
 	b.disk.log.Full, c.disk.log.Full = true, true
@@ -336,13 +346,13 @@ func TestALearnerWithTheBestLogHearsThatItVotes(t *testing.T) {
 	g := w.store("f").process.group(0)
 	g.stopRaft()
 	g.log.commit = g.log.roster().index - 1 // as if word of that commit had been lost
-	require.Equal(t, "f", g.log.roster().learner)
+	require.Equal(t, "f", g.log.roster().newcomer)
 	a.disk = old
 	for _, s := range []*store{a, b, c} {
 		s.disk.log.Full = false
 		s.restartWith(s.disk)
 		w.until(s.name+" joins", time.Second, func() bool { return s.process.group(0).joined })
-		require.Equal(t, g.log.last(), s.process.group(0).floor)
+		require.Equal(t, g.log.last(), s.process.group(0).rejoinAt)
 	}
 	w.requireHealthy(20 * time.Second)
 }
@@ -363,7 +373,7 @@ func TestAnEmptyDiskDoesNotTakeTheWordOfNewcomers(t *testing.T) {
 	w.moveShard0("d", "e", "c")
 	waiting := func(name string) bool {
 		g := w.store(name).process.group(0)
-		return g != nil && g.joined && g.log.roster().index == 0
+		return g != nil && g.polled && g.log.roster().index == 0
 	}
 	w.until("the newcomers wait for snapshots", 5*time.Second, func() bool { return waiting("d") && waiting("e") })
 	a.kill()
@@ -371,7 +381,7 @@ func TestAnEmptyDiskDoesNotTakeTheWordOfNewcomers(t *testing.T) {
 	c.restartWith(emptyDisk())
 	w.run(3 * time.Second)
 	require.True(t, waiting("d") && waiting("e"))
-	require.False(t, c.process.group(0).joined)
+	require.False(t, c.process.group(0).polled)
 	a.start()
 	b.start()
 	w.requireHealthy(40 * time.Second)
@@ -481,7 +491,7 @@ func TestOneDamagedLogIsNotTakenForTwo(t *testing.T) {
 	w.run(5 * time.Second) // a's log gets an end that no other has
 	b.restartWith(b.disk)
 	w.run(tick)
-	floor := b.process.group(0).floor
+	floor := b.process.group(0).rejoinAt
 
 	a.kill()
 	names, err := a.disk.log.List()
@@ -519,7 +529,7 @@ func TestTwoDisksThatGoBackInTurnAreNoticed(t *testing.T) {
 			c.restartWith(c.disk) // ends the strong reads that wait for what is about to be written off
 			w.run(tick)
 			for shard, book := range w.books {
-				book.forgetAfter(b.process.group(shard).census().best.index)
+				book.forgetAfter(b.process.group(shard).poll().best.index)
 				b.excuses = append(b.excuses, shard)
 			}
 			for _, s := range w.stores {

@@ -57,7 +57,7 @@ func simulate(t *testing.T, seed uint64) uint64 {
 		c.backups[s] = append(c.backups[s], s.disk.clone())
 		faults[w.rand.IntN(len(faults))](s)
 	}
-	w.run(longestFault)
+	w.run(max(longestFault, c.outageEnds-w.time))
 	w.noise = 0
 	for _, s := range w.stores {
 		s.start()
@@ -75,6 +75,8 @@ type chaos struct {
 	backups map[*store][]disk
 	badDisk *store
 	flips   []flip
+	// outageEnds is when the one store that is away for long enough to lose its vote comes back.
+	outageEnds time.Duration
 }
 
 // A flip is a bad byte in the log of a process, which may not have read it yet.
@@ -103,6 +105,7 @@ func (c *chaos) faults() []func(*store) {
 	return []func(*store){
 		c.crash, c.crash, c.crashAll, c.crashInSync, c.pause, c.isolate, c.cutLink, c.fillDisk, c.failSyncs,
 		c.skewClock, c.oldDisk, c.oldDisk, c.wipeDisk, c.flipBit, c.tearTail, c.loseMachine, c.spoilMachine, c.stopGently, c.move,
+		c.outage, c.outage, c.outage,
 	}
 }
 
@@ -128,6 +131,16 @@ func (c *chaos) crash(s *store) {
 		s.powerCut()
 	}
 	c.soon(s.start)
+}
+
+// outage silences a store until about when it is demoted, or well after.
+func (c *chaos) outage(s *store) {
+	if c.time < c.outageEnds {
+		return
+	}
+	d := demoteAfter - time.Second + c.upTo([]time.Duration{2 * time.Second, 20 * time.Second}[c.rand.IntN(2)])
+	c.say("silence %s for %s", s.name, d)
+	c.outageEnds, s.silentUntil = c.time+d, c.time+d
 }
 
 func (c *chaos) crashAll(*store) {
@@ -325,7 +338,7 @@ func (w *world) healthy() bool {
 			if (g != nil) != slices.Contains(stores, s.name) {
 				return false
 			}
-			if g != nil && (!g.Status().Serving || g.Status().LeaderName != g.favourites[0] || len(g.log.roster().members()) != 3) {
+			if g != nil && (!g.Status().Serving || g.Status().LeaderName != g.favourites[0] || len(g.log.roster().members()) != 3 || g.Status().Voters != 3) {
 				return false
 			}
 		}

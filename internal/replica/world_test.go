@@ -119,6 +119,10 @@ func (w *world) store(name string) *store {
 	return w.stores[slices.IndexFunc(w.stores, func(s *store) bool { return s.name == name })]
 }
 
+func (w *world) isCut(from, to string) bool {
+	return w.cut[[2]string{from, to}] || w.time < max(w.store(from).silentUntil, w.store(to).silentUntil)
+}
+
 func (w *world) after(d time.Duration, f func()) {
 	w.serial++
 	heap.Push(&w.events, event{w.time + d, w.serial, f})
@@ -155,7 +159,7 @@ func (w *world) check(ok bool, format string, args ...any) {
 	for _, s := range w.stores {
 		if s.process != nil {
 			for _, g := range s.process.held() {
-				w.Logf("%s/%d: %+v, term %d, last %v, commit %d, %+v, %+v", s.name, g.shard, g.Status(), g.log.term, g.log.last(), g.log.commit, g.standing, g.log.roster())
+				w.Logf("%s/%d: %+v, term %d, last %v, commit %d, joined %t at %v, %v", s.name, g.shard, g.Status(), g.log.term, g.log.last(), g.log.commit, g.joined, g.rejoinAt, g.log.roster())
 				w.Logf("    base %v, durable %d, stamped at %v, outrun at %d, resumes at %v, lacking %v", g.log.base.position, g.machine.Durable(), g.stampedAt, g.outrunAt, g.resumeAt.position, g.lacking)
 			}
 		}
@@ -187,6 +191,7 @@ type store struct {
 	layout       *topology.Topology // its copy
 	skew         time.Duration
 	excuses      []int
+	silentUntil  time.Duration // its links are cut, whatever else mends them
 	process      *process      // nil while it is down
 	tricklesFrom time.Duration // if set, its links have since run at half the speed of what is sent
 }
@@ -311,7 +316,7 @@ func (p *process) post(context.Context, func(func(error))) error {
 
 func (p *process) send(to string, b []byte) {
 	w := p.store.world
-	if w.sent++; w.cut[[2]string{p.name, to}] || w.chance(w.noise) {
+	if w.sent++; w.isCut(p.name, to) || w.chance(w.noise) {
 		return
 	}
 	delay := w.upTo(time.Millisecond)
@@ -328,14 +333,17 @@ func (p *process) send(to string, b []byte) {
 		w.check(err == nil, "%v", err)
 		fmt.Fprint(&w.trace, w.time, to, len(b))
 		if q := w.store(to).process; q != nil {
-			q.do(func() { q.receive(p.name, v) })
+			q.do(func() {
+				err := q.receive(p.name, v)
+				w.check(err == nil, "%s refuses a message from %s: %v", to, p.name, err)
+			})
 		}
 	})
 }
 
 func (p *process) lossy(to string) bool {
 	w := p.store.world
-	return w.noise > 0 || w.cut[[2]string{p.name, to}] || w.cut[[2]string{to, p.name}] || max(p.store.tricklesFrom, w.store(to).tricklesFrom) > 0
+	return w.noise > 0 || w.isCut(p.name, to) || w.isCut(to, p.name) || max(p.store.tricklesFrom, w.store(to).tricklesFrom) > 0
 }
 
 func (p *process) open(shard int) (Machine, error) {
@@ -350,7 +358,7 @@ func (p *process) run(job func() func()) {
 	p.later(limit, func() { p.later(limit, job()) })
 }
 
-func (p *process) excused(shard int) bool {
+func (p *process) recoveryAsked(shard int) bool {
 	n := len(p.store.excuses)
 	p.store.excuses = slices.DeleteFunc(p.store.excuses, func(s int) bool { return s == shard })
 	return len(p.store.excuses) < n
@@ -369,7 +377,7 @@ func (p *process) call(shard int, to string, delay time.Duration, ask func(q *pr
 		}
 	}
 	w.after(3*time.Second, func() { p.do(once(lost)) })
-	if q := w.store(to).process; q != nil && !w.cut[[2]string{p.name, to}] && !w.cut[[2]string{to, p.name}] {
+	if q := w.store(to).process; q != nil && !w.isCut(p.name, to) && !w.isCut(to, p.name) {
 		q.later(time.Millisecond, func() {
 			if g := q.group(shard); g != nil {
 				ask(q, g, func(f func()) { p.later(delay, once(f)) })

@@ -52,6 +52,7 @@ var Plain = []Fault{
 	{Name: "empty-disk", Help: "a store or a zone comes back with nothing", deal: (*trial).emptyDisk},
 	{Name: "old-disk", Help: "a store comes back with an old copy of its disk", deal: (*trial).oldDisk},
 	{Name: "old-majority", Help: "an old disk and a lagging replica are the only majority", deal: (*trial).oldMajority},
+	{Name: "restart-in-outage", Help: "with a zone away for 30 s, a leader and a follower restart, with their own, old and empty disks", once: true, deal: (*trial).restartInOutage},
 	{Name: "torn-log", Help: "a store comes back with the end of its log torn", deal: (*trial).tornLog},
 	{Name: "flipped-bit", Help: "a store comes back with one bit of one file flipped", deal: (*trial).flippedBit},
 	{Name: "full-disk", Help: "one, two or three disks of a shard are full", needs: mounts, deal: (*trial).fullDisk},

@@ -17,6 +17,7 @@ var Seams = []Fault{
 	{Name: "medley", Help: "twenty kinds of fault, briefly and in any order", needs: filters, once: true, deal: (*trial).medley},
 	{Name: "flicker", Help: "a store stutters, and is killed while it is hedged", once: true, deal: (*trial).flicker},
 	{Name: "laggard", Help: "a zone loses the other stores again and again, and queries still reach it", needs: filters, once: true, deal: (*trial).laggard},
+	{Name: "zone-after-zone", Help: "SIGSTOP of each zone for 30 s, a second after the last one wakes", once: true, deal: (*trial).zoneAfterZone},
 	{Name: "snapshot-crash", Help: "an emptied store, or its peer, is killed while it is refilled", once: true, deal: (*trial).snapshotCrash},
 	{Name: "move-crash", Help: "stores are killed while replicas move", once: true, deal: (*trial).moveCrash},
 	{Name: "retire-silent", Help: "a paused, a cut-off and a dead store are retired, and come back", needs: filters, once: true, deal: (*trial).retireSilent},

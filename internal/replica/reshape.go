@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// demoteAfter is how long a voter may be silent before it becomes a learner. From
+// then on the other two hold every commit, and either can rejoin from the other
+// alone. But until it is heard again, the shard needs both: so this is as late as
+// leaves time to finish within 30 s.
+const demoteAfter = 25 * time.Second
+
+// reshape has the leader propose the next roster, if one is due. Each differs from
+// the last by one store's role, and none is proposed that could not commit at once.
+func (g *Group) reshape() {
+	l := g.log
+	r := l.roster()
+	if l.proposedRoster().index > 0 || l.baseAt(l.commit).term != g.leaderTerm {
+		return
+	}
+	next, due := g.nextRoster(r)
+	if !due {
+		return
+	}
+	next.version = max(next.version, g.core.topology.Version)
+	if g.raft.ProposeConfChange(next.proposal()) == nil { // Raft drops it during a handover
+		g.logger.Info("changing the roster", "holders", next.holders, "voters", next.voters, "newcomer", next.newcomer, "leavers", next.leavers)
+	}
+}
+
+func (g *Group) nextRoster(r roster) (next roster, due bool) {
+	unsettled := r.outgoing != ""
+	r.outgoing = ""
+	for _, name := range r.holders {
+		switch {
+		case name == g.core.name:
+			continue
+		case !r.votes(name) && g.core.inTouch(name):
+			next = r.withVoter(name) // it need not have caught up: a voter that lags is no worse than none
+		case r.votes(name) && g.core.unheardFor(name) >= g.patienceBeforeDemoting(r):
+			next = r.withoutVoter(name)
+		default:
+			continue
+		}
+		if g.couldCommit(next) {
+			return next, true
+		}
+	}
+	if unsettled {
+		return r, true
+	}
+	next, due = g.nextMove(r)
+	return next, due && !g.disputed() && g.couldCommit(next)
+}
+
+// patienceBeforeDemoting is short while a newcomer waits to hear every voter, as it does when it replaces a dead one.
+func (g *Group) patienceBeforeDemoting(r roster) time.Duration {
+	if rep := g.recentReport(r.newcomer); rep != nil && !rep.polled {
+		return steadyFor
+	}
+	return demoteAfter
+}
+
+// nextMove takes one step towards the stores that the topology wants: add a
+// newcomer, make it a holder once it has caught up, drop the holder that it
+// replaces, and forget that one once it has left.
+func (g *Group) nextMove(r roster) (next roster, due bool) {
+	switch left := slices.IndexFunc(r.leavers, g.hasLeft); {
+	case left >= 0:
+		return r.withoutLeaver(r.leavers[left].name), true
+	case r.newcomer != "" && !slices.Contains(g.wanted, r.newcomer):
+		r.newcomer = ""
+		return r, true
+	case r.newcomer != "":
+		rep := g.recentReport(r.newcomer)
+		return r.withVoter(r.newcomer), rep != nil && rep.caughtUp && rep.roster.index == r.index && g.keepsUp(r.newcomer)
+	case len(r.holders) > len(g.wanted):
+		name := g.surplus(r)
+		return r.withoutHolder(name), name != g.core.name // a leader hands over first
+	}
+	for _, name := range g.wanted {
+		if rep := g.recentReport(name); !r.holds(name) && rep != nil && !rep.gone {
+			r.newcomer = name
+			return r, true
+		}
+	}
+	return r, false
+}
+
+// surplus picks the holder to drop from a roster with one too many: a silent
+// one, or else the one in the last comer's place, which is to say its zone.
+func (g *Group) surplus(r roster) string {
+	unwanted := func(name string) bool { return !slices.Contains(g.wanted, name) }
+	if i := slices.IndexFunc(r.holders, func(name string) bool {
+		return unwanted(name) && name != g.core.name && g.recentReport(name) == nil
+	}); i >= 0 {
+		return r.holders[i]
+	}
+	if i := slices.Index(g.wanted, r.holders[len(r.holders)-1]); i >= 0 && unwanted(r.holders[i]) {
+		return r.holders[i]
+	}
+	return r.holders[slices.IndexFunc(r.holders, unwanted)]
+}
+
+// couldCommit reports whether a roster has two voters or more, and a quorum of them keeps up.
+func (g *Group) couldCommit(r roster) bool {
+	fit := 0
+	for _, name := range r.voters {
+		if rep := g.recentReport(name); name == g.core.name || rep != nil && rep.joined && g.keepsUp(name) {
+			fit++
+		}
+	}
+	return len(r.voters) >= 2 && fit >= quorumOf(len(r.voters))
+}
+
+func quorumOf(voters int) int { return voters/2 + 1 }
+
+// keepsUp reports whether a member has all that was committed a beat ago.
+func (g *Group) keepsUp(name string) (ok bool) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		ok = ok || id == idOf(name) && p.Match >= g.commitAtBeat
+	})
+	return ok
+}
+
+// wishOf digests where a topology puts a shard, so that stores can tell
+// whether they have read the same one.
+func wishOf(stores []string) uint64 { return xxhash.Sum64String(strings.Join(stores, "\x00")) }
+
+// disputed reports whether a wanted store has read another topology. Until an
+// edit has reached them all, leaders could move a replica back and forth.
+func (g *Group) disputed() bool {
+	return slices.ContainsFunc(g.wanted, func(name string) bool {
+		rep := g.recentReport(name)
+		return rep != nil && !rep.gone && rep.wish != wishOf(g.wanted)
+	})
+}
+
+// retire deletes a replica that neither the topology nor the group wants, and whose vote no longer counts.
+func (g *Group) retire() {
+	name := g.core.name
+	if slices.Contains(g.wanted, name) || g.working || g.fetching {
+		return
+	}
+	if r := g.newestRoster(); r.index == 0 || r.has(name) || r.outgoing == name {
+		return
+	}
+	g.logger.Info("the shard has moved away; deleting its replica")
+	g.forget()
+	g.retired = true
+	g.publish()
+	g.work(func() func() {
+		err := g.machine.Wipe()
+		return func() {
+			if err != nil {
+				g.logger.Warn("could not delete the replica's files", "err", err)
+			}
+			g.core.remove(g)
+		}
+	})
+}
