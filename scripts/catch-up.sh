@@ -21,7 +21,7 @@ dir=$1 mode=$2 bin=${BIN:-bin}
 victim=store-2 # the last in line to lead
 declare -A pid
 helpers=()
-trap 'kill -CONT "${pid[@]}" 2>/dev/null; kill "${helpers[@]}" "${pid[@]}" 2>/dev/null; wait' EXIT
+trap 'set +e; kill -CONT "${pid[@]}" 2>/dev/null; kill "${helpers[@]}" "${pid[@]}" 2>/dev/null; wait' EXIT
 trap 'exit 1' INT TERM HUP
 
 say() { echo "$(date +%T) $*"; }
@@ -41,6 +41,7 @@ start() {
 }
 
 stop() {
+	disown "${pid[$1]}" 2>/dev/null || true # or bash would report its death
 	kill -KILL "${pid[$1]}"
 	while kill -0 "${pid[$1]}" 2>/dev/null; do sleep 0.1; done
 }
@@ -88,7 +89,7 @@ interrupt() {
 	fi
 }
 
-ip link set lo up mtu 9000
+ip link set lo up mtu 1500 gso_max_size 16000 # or a slow link would drop bursts of 64 KiB whole
 # shellcheck disable=SC2086
 "$bin/fanout-lab" seed --dir "$dir" --stores 3 ${SEED:---dataset medium --short-history 3h} 2>/dev/null
 "$bin/fanout" up --dir "$dir" --queries 1 --memory-limit 1GiB 2>"$dir/up.log" &
@@ -114,7 +115,8 @@ say "kill $victim, which holds $(mb "$(du -sbc "$dir/$victim"/shard-* | tail -n 
 logged=$(metric store-0 fanout_log_written_bytes_total) peak=0
 stop $victim
 if [ "$mode" = away ]; then
-	sleep "$3"
+	sleep "$3" & helpers+=($!)
+	wait $!
 	missed=$(($(metric store-0 fanout_log_written_bytes_total) - logged))
 	say "it missed $(mb $missed) of log; store-0 keeps an archive of $(mb "$(metric store-0 fanout_log_archive_bytes)")," \
 		"and uses $(awk '/RssAnon/ { print int($2 / 1024) }' "/proc/${pid[store-0]}/status") MiB"
