@@ -25,6 +25,7 @@ there is no 019: that number was skipped.
 | [036](036-ask-every-voter.md) | A voter that starts asks every other, even of four |
 | [044](044-let-shard-0-decide-the-settings.md) | Let shard 0 decide the settings, and the feed spread them |
 | [045](045-hide-now-and-delete-a-day-later.md) | Hide expired samples at once, and delete them a day later |
+| [046](046-give-a-runaway-a-share-of-the-room.md) | Limit active series, and give a job or a metric a share of the room that is left |
 
 | | Being right |
 | --- | --- |

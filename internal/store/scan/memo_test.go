@@ -3,6 +3,7 @@ package scan_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -74,6 +75,33 @@ func TestCachesOutlastExpiry(t *testing.T) {
 		}
 	}
 	require.Less(t, len(epochs), 10, "a series was forgotten in each of 60 minutes")
+}
+
+// After `fanout recover`, a running replica can be set back to a copy that lacks samples. Other
+// series may then get the lost ones' ids, and be written up to the same times.
+func TestCachesEndWithARestore(t *testing.T) {
+	c, dir := newCluster(t, 1, 1), filepath.Join(t.TempDir(), "snapshot")
+	db := c.Shards[0].Samples
+	db.Cut(samples.Checkpoint{})
+	require.NoError(t, db.Flush())
+	_, err := db.Snapshot(dir)
+	require.NoError(t, err)
+	for i, history := range []string{"lost", "new"} {
+		for n := range 100 {
+			c.loadFloats(labels.FromStrings("__name__", "x", "of", history, "n", fmt.Sprint(n)), []int64{minute, 2 * minute}, []float64{0, float64(i + n)})
+		}
+		for _, text := range []string{"sum(rate(x[5m]))", `sum by (of) (x)`, `x{of="lost"}`} {
+			f := c.fragmentOf(t, suite.Query{Text: text, Start: minute, End: 2 * minute, Step: minute})
+			got, err := scan.Run(t.Context(), f, c.Shards, nil)
+			require.NoError(t, err)
+			want, err := scan.Run(t.Context(), f, []scan.Shard{{Samples: db, Selections: scan.NewSelections(0)}}, nil)
+			require.NoError(t, err)
+			require.ElementsMatch(t, describePartial(t, f, want), describePartial(t, f, got), "%s of the %s history", text, history)
+		}
+		if i == 0 {
+			require.NoError(t, db.Restore(dir))
+		}
+	}
 }
 
 func (c cluster) fragmentOf(t *testing.T, q suite.Query) *plan.Fragment {
