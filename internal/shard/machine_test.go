@@ -271,6 +271,27 @@ func TestSeriesThatExpiresMidWriteIsWrittenAgain(t *testing.T) {
 	require.Equal(t, []string{"a@262800000=2"}, contents(t, l.Machine))
 }
 
+// disturb checkpoints either replica, restarts the follower, or copies the leader
+// to it, for a draw below 4. It returns the follower as it is afterwards.
+func (l *leader) disturb(follower *Machine, draw int) *Machine {
+	switch draw {
+	case 0:
+		checkpoint(l.t, follower)
+	case 1:
+		checkpoint(l.t, l.Machine)
+	case 2:
+		require.NoError(l.t, follower.Close())
+		return open(l.t, follower.config.Dir, follower.config.Settings())
+	case 3:
+		dir := filepath.Join(l.t.TempDir(), "snapshot")
+		require.NoError(l.t, os.Mkdir(dir, 0o755))
+		_, err := l.Snapshot(dir)
+		require.NoError(l.t, err)
+		require.NoError(l.t, follower.Restore(dir))
+	}
+	return follower
+}
+
 // A follower with other flags checkpoints, restarts and restores at random.
 func TestReplicasAgree(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
@@ -300,21 +321,7 @@ func TestReplicasAgree(t *testing.T) {
 		result := l.commit(l.entry(random.IntN(5) == 0, batch...))
 		outcomes[result.receipt.Index] = result
 
-		switch random.IntN(20) {
-		case 0:
-			checkpoint(t, follower)
-		case 1:
-			checkpoint(t, l.Machine)
-		case 2:
-			require.NoError(t, follower.Close())
-			follower = open(t, follower.config.Dir, otherLimits)
-		case 3:
-			dir := filepath.Join(t.TempDir(), "snapshot")
-			require.NoError(t, os.Mkdir(dir, 0o755))
-			_, err := l.Snapshot(dir)
-			require.NoError(t, err)
-			require.NoError(t, follower.Restore(dir))
-		}
+		follower = l.disturb(follower, random.IntN(20))
 		for _, e := range l.log[follower.applied-replica.FoundingIndex:] {
 			got, err := follower.Apply(e)
 			require.NoError(t, err)

@@ -3,8 +3,6 @@ package shard
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -263,21 +261,7 @@ func TestReplicasAgreeOnLimits(t *testing.T) {
 		require.Equal(t, want, got, "round %d", round)
 		receipts[receipt.Index] = receipt
 
-		switch random.IntN(12) {
-		case 0:
-			checkpoint(t, follower)
-		case 1:
-			checkpoint(t, l.Machine)
-		case 2:
-			require.NoError(t, follower.Close())
-			follower = open(t, follower.config.Dir, testLimits)
-		case 3:
-			dir := filepath.Join(t.TempDir(), "snapshot")
-			require.NoError(t, os.Mkdir(dir, 0o755))
-			_, err := l.Snapshot(dir)
-			require.NoError(t, err)
-			require.NoError(t, follower.Restore(dir))
-		}
+		follower = l.disturb(follower, random.IntN(12))
 		for _, e := range l.log[follower.applied-replica.FoundingIndex:] {
 			result, err := follower.Apply(e)
 			require.NoError(t, err)
