@@ -23,23 +23,29 @@ func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("mix", "week: every query covers 7 days. day: an ordinary day, with an incident. uncached: week-long panels past every cache.").Default("week").EnumVar(&c.Mix, workload.Mixes...)
 	cmd.Flag("rate", "Dashboard queries a second.").Default(fmt.Sprint(workload.FullRate)).Float64Var(&c.Rate)
 	cmd.Flag("rule-rate", "Rules a second.").Default("417").Float64Var(&c.RuleRate)
+	cmd.Flag("without", "Leave out wild-shapes (one panel or rule in seven), long-rules or scripts. May be repeated.").PlaceHolder("PART").EnumsVar(&c.Without, workload.Parts...)
+	cmd.Flag("incident", "The job that the day mix's incident befalls: median, largest or none.").Default("median").EnumVar(&c.Incident, workload.Incidents...)
+	cmd.Flag("greedy-rate", "One more client asks for this many new fleet-wide weeks a second, from half way on.").PlaceHolder("RATE").Float64Var(&c.GreedyRate)
 	cmd.Flag("seed", "What the requests are drawn from. By default a fresh one.").Uint64Var(&c.Seed)
-	cmd.Flag("warm-up", "Traffic that is not measured. It reaches the full rate half way.").Default("2m").DurationVar(&c.WarmUp)
+	var warmUpGiven bool
+	cmd.Flag("warm-up", "Traffic that is not measured. It reaches the full rate half way.").Default("2m").IsSetByUser(&warmUpGiven).DurationVar(&c.WarmUp)
+	cmd.Flag("cold", "Measure the full rate from the first second. A cluster on this machine is first started anew, without the query nodes' folders, and ends with the run.").BoolVar(&c.Cold)
 	cmd.Flag("duration", "How long to measure.").Default("10m").DurationVar(&c.Duration)
 	cmd.Flag("writes", "all, long (the 7-day families), none, or external (senders elsewhere).").Default("all").EnumVar(&c.Writes, load.WriteModes...)
 	cmd.Flag("sender", "With --writes external, the URL at which `write --listen` publishes its progress. Give one for each share, in order.").StringsVar(&c.Senders)
 	cmd.Flag("late-region", "One region's sender runs 20 minutes late.").Default("true").BoolVar(&c.LateRegion)
 	cmd.Flag("fault", "pause-zone, cut-zone, stragglers, none, or external (injected by something else).").Default("pause-zone").EnumVar(&c.Fault, load.Faults...)
 	cmd.Flag("fault-at", "How far into the measurement the fault begins. By default half way.").DurationVar(&c.FaultAt)
+	cmd.Flag("heal-at", "How far into the measurement the fault ends. By default 2m before the end, or a fifth of a shorter run.").DurationVar(&c.HealAt)
 	cmd.Flag("zone", "The zone to pause or cut off.").Default("a").StringVar(&c.Zone)
-	cmd.Flag("restart", "After the measurement, restart a query node cold and go on this long. That node ends with the run.").DurationVar(&c.Restart)
+	cmd.Flag("restart", "After the measurement, kill all query nodes, start them again and go on this long. They end with the run.").DurationVar(&c.After)
 	cmd.Flag("timeout", "When a request counts as failed.").Default("60s").DurationVar(&c.Timeout)
 	cmd.Flag("checks", "How many of the answers to check afterwards. Of twice as many more, the last steps are checked.").Default("100").IntVar(&c.Checks)
 	out := cmd.Flag("out", "Save the report as OUT.txt, OUT.json and OUT.svg. By default DIR/reports/TIME.").String()
 
 	return func(ctx context.Context) error {
-		if c.Rate < 0 || c.RuleRate < 0 || c.WarmUp < 0 || c.Duration <= 0 {
-			return errors.New("the rates and --warm-up must not be negative, and --duration must be positive")
+		if c.Rate < 0 || c.RuleRate < 0 || c.GreedyRate < 0 || c.After < 0 || c.WarmUp < 0 || c.Duration <= 0 {
+			return errors.New("the rates and times must not be negative, and --duration must be positive")
 		}
 		held, err := s.open()
 		if err != nil {
@@ -51,7 +57,11 @@ func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		s.meter.Add("generator", usage.OfSelf())
 		c.Dir, c.Ledger, c.Fleet, c.URLs, c.Cluster, c.Meter = s.dir, held.ledger, held.fleet, s.urls, s.cluster, &s.meter
-		c.Seed, c.FaultAt = cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), cmp.Or(c.FaultAt, c.Duration/2)
+		c.GivenSeed, c.Seed, c.Restart = c.Seed != 0, cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), c.After > 0
+		c.FaultAt, c.HealAt = cmp.Or(c.FaultAt, c.Duration/2), cmp.Or(c.HealAt, c.Duration-min(load.FullHealing, c.Duration/5))
+		if c.Cold && !warmUpGiven {
+			c.WarmUp = 0
+		}
 		report, err := load.Run(ctx, c)
 		if report == nil {
 			return err

@@ -27,9 +27,11 @@ const (
 	tailsPerCheck = 2
 )
 
-// checkPercent is each class's part of the answers that are checked.
+// checkPercent is each class's part of the answers that are checked. No mix has
+// both new queries and an incident.
 var checkPercent = [workload.Classes]int{
-	workload.Cached: 45, workload.New: 15, workload.Unaligned: 10, workload.FleetNew: 3, workload.Rule: 12, workload.Probe: 15,
+	workload.Cached: 45, workload.New: 15, workload.Incident: 15, workload.Greedy: 2,
+	workload.Unaligned: 10, workload.FleetNew: 3, workload.Rule: 12, workload.Probe: 15,
 }
 
 // Checks is the result of comparing a sample of the answers with the oracle's.

@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"syscall"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/lab/client"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fanoutdb/fanout/internal/lab/inject"
 	"github.com/fanoutdb/fanout/internal/launch"
 	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // Faults lists what can befall the cluster. An external fault is one that
-// something else injects, at about Config.FaultAt.
+// something else injects, from about Config.FaultAt to about Config.HealAt.
 var Faults = []string{"pause-zone", "cut-zone", "stragglers", "none", "external"}
 
 func (c Config) injects() bool { return c.Fault != "none" && c.Fault != "external" }
@@ -22,26 +24,29 @@ func (c Config) injects() bool { return c.Fault != "none" && c.Fault != "externa
 // checkFault refuses, before anything is sent, a run that could not go on.
 func (r *run) checkFault() error {
 	switch {
-	case r.FaultAt >= r.Duration:
-		return errors.New("--fault-at must be less than --duration")
-	case r.Cluster == nil && (r.injects() || r.Restart > 0):
+	case r.Fault != "none" && (r.FaultAt >= r.HealAt || r.HealAt > r.Duration):
+		return errors.New("--fault-at must be less than --heal-at, and that at most --duration")
+	case r.Cold && r.WarmUp > 0:
+		return errors.New("a cold run has no warm-up")
+	case r.Cluster == nil && (r.injects() || r.Restart):
 		return errors.New("faults and restarts need a cluster that `fanout up` runs on this machine: use --fault none or --fault external")
 	case r.injects() && len(inject.Zone(r.Cluster, r.Zone)) == 0:
 		return fmt.Errorf("the cluster has no stores in zone %q", r.Zone)
-	case r.Restart > 0 && len(r.Cluster.Role(topology.Query)) < 2:
-		return errors.New("--restart needs a second query node, to serve meanwhile")
 	case r.Fault == "cut-zone":
 		return inject.CanCut()
 	}
 	return nil
 }
 
-// wound starts the fault at its time, and keeps it up to the end of the run.
+// wound starts the fault at its time, and keeps it up until it is time to heal.
 func (r *run) wound(ctx context.Context) error {
 	if !r.injects() || !r.until(ctx, r.WarmUp+r.FaultAt) {
 		return nil
 	}
 	fmt.Fprintln(r.Progress, "the fault begins:", r.Fault)
+	defer fmt.Fprintln(r.Progress, "the fault ends")
+	ctx, heal := context.WithDeadline(ctx, r.began.Add(r.WarmUp+r.HealAt))
+	defer heal()
 	switch r.Fault {
 	case "pause-zone":
 		return inject.Pause(ctx, inject.Zone(r.Cluster, r.Zone)...)
@@ -51,36 +56,53 @@ func (r *run) wound(ctx context.Context) error {
 	return inject.Stragglers(ctx, r.Cluster, r.Seed)
 }
 
-// restart replaces the last query node with a cold one, once the measurement is
-// over. As a load balancer would, it sends the node nothing until it is ready.
-// The new process is a child of this one, and ends with it.
-func (r *run) restart(ctx context.Context) error {
-	end := r.WarmUp + r.Duration
-	if r.Restart == 0 || !r.until(ctx, end) {
+// chill makes a cluster on this machine cold. Its nodes then end with this process.
+func (r *run) chill(ctx context.Context) error {
+	if !r.Cold || r.Cluster == nil {
 		return nil
 	}
-	nodes := r.Cluster.Role(topology.Query)
-	node := nodes[len(nodes)-1]
-	var others []string
-	for _, n := range nodes[:len(nodes)-1] {
-		others = append(others, n.URL())
-	}
-	all := r.client.Swap(client.New(others...))
-	r.until(ctx, end+2*time.Second) // its requests drain, and its counters are read
-	if err := kill(ctx, node); err != nil {
-		return err
+	fmt.Fprintln(r.Progress, "starting every node anew; they will end with this run")
+	return startAnew(ctx, append(r.Cluster.Role(topology.Store), r.Cluster.Role(topology.Query)...), func(n *launch.Node) error {
+		if n.Role == topology.Query {
+			return os.RemoveAll(n.Data)
+		}
+		return nil
+	})
+}
+
+// restart kills all query nodes and starts them again, with their disks. The
+// requests that are due meanwhile fail. The nodes then end with this process.
+func (r *run) restart(ctx context.Context) error {
+	if !r.Restart || ctx.Err() != nil {
+		return nil
 	}
 	killed := time.Since(r.began)
-	if _, err := node.Start(); err != nil {
-		return err
+	r.report.Restart = &Recovery{At: Latency(killed), Ready: Failed}
+	err := startAnew(ctx, r.Cluster.Role(topology.Query), func(*launch.Node) error { return nil })
+	if ctx.Err() != nil {
+		return nil
 	}
-	if err := node.WaitReady(ctx); err != nil {
-		return err
+	r.report.Restart.Ready = Latency(time.Since(r.began) - killed)
+	fmt.Fprintln(r.Progress, "the query nodes are back, and will end with this run")
+	return err
+}
+
+// startAnew kills the nodes, calls whileDown for each, and returns once all are ready again.
+func startAnew(ctx context.Context, nodes []*launch.Node, whileDown func(*launch.Node) error) error {
+	for _, step := range []func(*launch.Node) error{
+		func(n *launch.Node) error { return kill(ctx, n) },
+		whileDown,
+		func(n *launch.Node) error { _, err := n.Start(); return err },
+		func(n *launch.Node) error { return n.WaitReady(ctx) },
+	} {
+		var group errgroup.Group
+		for _, n := range nodes {
+			group.Go(func() error { return step(n) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
 	}
-	all.Close()
-	r.client.Swap(all).Close()
-	r.report.Restart = &Restart{Node: node.Name, At: Latency(killed), Ready: Latency(time.Since(r.began) - killed)}
-	fmt.Fprintf(r.Progress, "%s is back, cold, and will end with this run\n", node.Name)
 	return nil
 }
 

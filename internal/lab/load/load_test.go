@@ -153,6 +153,37 @@ func TestAStallDelaysEveryRequestDueInIt(t *testing.T) {
 	require.False(t, report.Holds())
 }
 
+func TestTheVerdict(t *testing.T) {
+	good, slow := Row{Summary: Summary{Count: 10_000, Failed: 9, P99: ruleLimit - 1}}, Row{Summary: Summary{Count: 10_000, P99: dashboardLimit}}
+	failing := good
+	failing.Failed++
+	largest := Setup{Incident: "largest"}
+	for name, c := range map[string]struct {
+		Report
+		holds bool
+	}{
+		"within the limits":         {Report{Dashboards: good, Rules: good, Wounded: []Row{good, good}}, true},
+		"one in 1,000 fails":        {Report{Dashboards: good, Rules: failing}, false},
+		"slow while wounded":        {Report{Dashboards: good, Rules: good, Wounded: []Row{slow, good}}, false},
+		"a slow incident":           {Report{Setup: Setup{Incident: "median"}, Dashboards: slow, Bystanders: []Row{good, good}}, false},
+		"slow on the largest job":   {Report{Setup: largest, Dashboards: slow, Bystanders: []Row{good, good}}, true},
+		"which slows everyone else": {Report{Setup: largest, Dashboards: good, Bystanders: []Row{slow, good}}, false},
+	} {
+		require.Equal(t, c.holds, c.Holds(), name)
+	}
+}
+
+func TestALighterRunSaysSo(t *testing.T) {
+	t.Parallel()
+	text := play(t, func(int64) (int, float64) { return http.StatusOK, 1 }, func(c *Config) {
+		c.Mix, c.Without, c.Incident, c.Cold, c.GivenSeed, c.Checks = "day", workload.Parts, "none", true, true, 0
+		c.Fault, c.HealAt = "external", c.Duration
+	}).Text()
+	for _, way := range []string{"plain aggregation", "no rule has a range", "no scripts", "no incident", "called cold", "seed was given", "heals 0s before", "no answer is checked"} {
+		require.Regexp(t, "lighter than the promise: .*"+way, text)
+	}
+}
+
 func TestQuantiles(t *testing.T) {
 	for failures, p99 := range map[int]Latency{0: 990, 10: 990, 11: Failed} {
 		latencies := make([]Latency, 1000)

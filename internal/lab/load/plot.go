@@ -44,10 +44,10 @@ func (r *Report) SVG() string {
 	}
 	shade("warm-up", "#f2f2f2", 0, s.WarmUp)
 	if s.Fault != "none" {
-		shade(s.Fault, "#fdf0ec", s.WarmUp+s.FaultAt, end)
+		shade(s.Fault, "#fdf0ec", s.WarmUp+s.FaultAt, s.WarmUp+s.HealAt)
 	}
 	if r.Restart != nil {
-		shade("cold restart", "#eef0fb", r.Restart.At, end)
+		shade("restart", "#eef0fb", r.Restart.At, end)
 	}
 	level := func(l Latency, style string) {
 		draw(`<path d="M%d %.1fH%d" %s/>`, plotLeft, y(l), plotRight, style)

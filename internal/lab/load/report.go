@@ -1,14 +1,13 @@
 package load
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 	"sort"
 	"strings"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
-	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
 	"github.com/fanoutdb/fanout/internal/lab/workload"
 	"github.com/fanoutdb/fanout/internal/topology"
@@ -19,6 +18,11 @@ const (
 	dashboardLimit = Latency(2 * time.Second)
 	ruleLimit      = Latency(time.Second)
 
+	// failedPerMille is the limit on the share of each that fails.
+	failedPerMille = 1
+
+	// FullHealing is how long before the end the fault heals.
+	FullHealing  = 2 * time.Minute
 	fullStores   = 300
 	fullDuration = 10 * time.Minute
 
@@ -35,10 +39,17 @@ type Report struct {
 	// StolenCores is what its host kept from the generator's machine, on average.
 	StolenCores float64 `json:"stolenCores"`
 
-	Dashboards Row   `json:"dashboards"`
-	Rules      Row   `json:"rules"`
-	Wounded    []Row `json:"wounded"` // the same two, from the fault on
-	Classes    []Row `json:"classes"`
+	Dashboards Row `json:"dashboards"`
+	Rules      Row `json:"rules"`
+	// Wounded has the same two while the fault stands, and Healed from then on.
+	Wounded []Row `json:"wounded"`
+	Healed  []Row `json:"healed"`
+	// Bystanders has them without the incident's queries.
+	Bystanders []Row `json:"bystanders,omitempty"`
+	// BeforeGreed has them before the greedy client begins, and BesideGreed from then on.
+	BeforeGreed []Row `json:"beforeGreed,omitempty"`
+	BesideGreed []Row `json:"besideGreed,omitempty"`
+	Classes     []Row `json:"classes"`
 
 	DistinctQueries int                `json:"distinctQueries"`
 	DistinctCached  int                `json:"distinctCached"`
@@ -54,7 +65,8 @@ type Report struct {
 	} `json:"writes"`
 	Usage    map[string]usage.Role `json:"usage"`
 	Counters map[string]float64    `json:"counters"` // the servers' own, summed
-	Restart  *Restart              `json:"restart,omitempty"`
+	Cold     *Recovery             `json:"cold,omitempty"`
+	Restart  *Recovery             `json:"restart,omitempty"`
 	Checks   Checks                `json:"checks"`
 	Timeline []Moment              `json:"timeline"` // of the whole run
 }
@@ -70,6 +82,10 @@ type Setup struct {
 	Duration   Latency      `json:"duration"`
 	Fault      string       `json:"fault"`
 	FaultAt    Latency      `json:"faultAt"`
+	HealAt     Latency      `json:"healAt"`
+	Incident   string       `json:"incident,omitempty"`
+	GreedyRate float64      `json:"greedyRate,omitempty"`
+	Without    []string     `json:"without,omitempty"`
 	Writes     string       `json:"writes"`
 	Dataset    dataset.Spec `json:"dataset"`
 	Hardware   string       `json:"hardware"` // of the generator's machine
@@ -97,15 +113,17 @@ type Failure struct {
 	Example string `json:"example"`
 }
 
-// A Restart says how long after a query node was killed things were well again.
-type Restart struct {
-	Node  string  `json:"node"`
+// A Recovery says how long after a cold start, or after the query nodes were
+// killed, things were well again.
+type Recovery struct {
 	At    Latency `json:"at"`
 	Ready Latency `json:"ready"`
-	// From these times on, p99 was under the limit, or under twice what it was
-	// in the minute before, in three windows running. They are Failed if it never was.
+	// From these times on, p99 was under the limit, or under twice that of the
+	// measurement's last minute, in three windows running. They are Failed if it never was.
 	WithinLimit Latency `json:"withinLimit"`
-	AsBefore    Latency `json:"asBefore"`
+	AsUsual     Latency `json:"asUsual"`
+	// Failed counts the dashboard queries and rules that did so from At on, but not those due before Ready.
+	Failed int `json:"failed"`
 }
 
 // A Moment describes the requests that were due in one plotWindow.
@@ -115,10 +133,21 @@ type Moment struct {
 	Rules      Summary `json:"rules"`
 }
 
-// Holds reports whether the run kept the promise, as far as it tested it.
+// Holds reports whether the run kept the promise, as far as it tested it. An
+// incident on the largest job may be more than the cluster can serve, so then
+// only everyone else is held to the limits.
 func (r *Report) Holds() bool {
-	within := func(dashboards, rules Row) bool { return dashboards.P99 < dashboardLimit && rules.P99 < ruleLimit }
-	return len(r.Checks.Wrong) == 0 && within(r.Dashboards, r.Rules) && (r.Wounded == nil || within(r.Wounded[0], r.Wounded[1]))
+	judged := [][]Row{{r.Dashboards, r.Rules}, r.Wounded}
+	if r.Setup.Incident == "largest" {
+		judged = [][]Row{r.Bystanders}
+	}
+	return len(r.Checks.Wrong) == 0 && !slices.ContainsFunc(judged, func(pair []Row) bool {
+		return pair != nil && !(pair[0].within(dashboardLimit) && pair[1].within(ruleLimit))
+	})
+}
+
+func (row Row) within(limit Latency) bool {
+	return row.Count == 0 || row.P99 < limit && 1000*row.Failed < failedPerMille*row.Count
 }
 
 type filter func(*workload.Question) bool
@@ -145,8 +174,7 @@ func (r *run) summary(from, to time.Duration, keep filter) Summary {
 	return summarize(latencies)
 }
 
-func (r *run) row(name string, from time.Duration, keep filter) Row {
-	to := r.WarmUp + r.Duration
+func (r *run) row(name string, from, to time.Duration, keep filter) Row {
 	row := Row{Name: name, Summary: r.summary(from, to, keep)}
 	for at := from; at == from || at+window <= to; at += plotWindow {
 		row.WorstP99 = max(row.WorstP99, r.summary(at, min(at+window, to), keep).P99)
@@ -166,40 +194,62 @@ func (r *run) row(name string, from time.Duration, keep filter) Row {
 
 func (r *run) summarize() {
 	report, rules := &r.report, ofClass(workload.Rule)
+	start, end := r.WarmUp, r.WarmUp+r.Duration
+	pair := func(when string, from, to time.Duration, keep filter) []Row {
+		return []Row{r.row("dashboards, "+when, from, to, keep), r.row("rules, "+when, from, to, rules)}
+	}
 	report.Setup = r.setup()
-	report.Dashboards, report.Rules = r.row("dashboards", r.WarmUp, dashboards), r.row("rules", r.WarmUp, rules)
-	if from := r.WarmUp + r.FaultAt; r.Fault != "none" {
-		report.Wounded = []Row{r.row("dashboards, wounded", from, dashboards), r.row("rules, wounded", from, rules)}
+	report.Dashboards, report.Rules = r.row("dashboards", start, end, dashboards), r.row("rules", start, end, rules)
+	if r.Fault != "none" {
+		report.Wounded = pair("wounded", start+r.FaultAt, start+r.HealAt, dashboards)
+		report.Healed = pair("healed", start+r.HealAt, end, dashboards)
+	}
+	if report.Setup.Incident != "" {
+		report.Bystanders = pair("but for the incident", start, end, func(q *workload.Question) bool { return dashboards(q) && q.Class != workload.Incident })
+	}
+	if r.GreedyRate > 0 {
+		report.BeforeGreed = pair("before the greedy client", start, r.GreedyFrom(), dashboards)
+		report.BesideGreed = pair("beside the greedy client", r.GreedyFrom(), end, dashboards)
 	}
 	for class := range workload.Classes {
-		if row := r.row(class.String(), r.WarmUp, ofClass(class)); row.Count > 0 && class != workload.Rule {
+		if row := r.row(class.String(), start, end, ofClass(class)); row.Count > 0 && class != workload.Rule {
 			report.Classes = append(report.Classes, row)
 		}
 	}
-	report.Classes = append(report.Classes, r.row("all fleet-wide", r.WarmUp, func(q *workload.Question) bool { return q.FleetWide }))
-	end := r.WarmUp + r.Duration + r.Restart
-	for at := time.Duration(0); at < end; at += plotWindow {
+	report.Classes = append(report.Classes, r.row("all fleet-wide", start, end, func(q *workload.Question) bool { return dashboards(q) && q.FleetWide }))
+	for at := time.Duration(0); at < end+r.After; at += plotWindow {
 		report.Timeline = append(report.Timeline, Moment{Latency(at), r.summary(at, at+plotWindow, dashboards), r.summary(at, at+plotWindow, rules)})
 	}
-	if restart := report.Restart; restart != nil {
-		before := r.summary(max(r.WarmUp, r.WarmUp+r.Duration-time.Minute), r.WarmUp+r.Duration, dashboards).P99
-		restart.WithinLimit, restart.AsBefore = r.recovery(dashboardLimit), r.recovery(2*min(before, dashboardLimit))
+	if r.Cold {
+		report.Cold = &Recovery{}
+		r.fillRecovery(report.Cold, end)
+	}
+	if report.Restart != nil {
+		r.fillRecovery(report.Restart, end+r.After)
 	}
 	r.count()
 	report.Lighter = r.lighter()
 }
 
-// recovery returns how long after the restart p99 settled under a limit.
-func (r *run) recovery(limit Latency) Latency {
-	killed := time.Duration(r.report.Restart.At)
-	for at := killed + time.Duration(r.report.Restart.Ready); at+3*window <= r.WarmUp+r.Duration+r.Restart; at += time.Second {
-		if !slices.ContainsFunc([]time.Duration{at, at + window, at + 2*window}, func(from time.Duration) bool {
-			return r.summary(from, from+window, dashboards).P99 >= limit
-		}) {
-			return Latency(at - killed)
-		}
+// fillRecovery says how things went from c.At to some time.
+func (r *run) fillRecovery(c *Recovery, until time.Duration) {
+	if c.WithinLimit, c.AsUsual = Failed, Failed; c.Ready == Failed {
+		return
 	}
-	return Failed
+	from, end := time.Duration(c.At+c.Ready), r.WarmUp+r.Duration
+	settled := func(limit Latency) Latency {
+		for at := from; at+3*window <= until; at += time.Second {
+			if !slices.ContainsFunc([]time.Duration{at, at + window, at + 2*window}, func(from time.Duration) bool {
+				return r.summary(from, from+window, dashboards).P99 >= limit
+			}) {
+				return Latency(at) - c.At
+			}
+		}
+		return Failed
+	}
+	usual := r.summary(max(r.WarmUp, end-time.Minute), end, dashboards).P99
+	c.WithinLimit, c.AsUsual = settled(dashboardLimit), settled(2*min(usual, dashboardLimit))
+	c.Failed = r.summary(from, until, dashboards).Failed + r.summary(from, until, ofClass(workload.Rule)).Failed
 }
 
 func (r *run) count() {
@@ -208,10 +258,10 @@ func (r *run) count() {
 	var delays []Latency
 	distinct := map[workload.Question]bool{}
 	for i, o := range r.outcomes {
-		if o.failure != "" {
-			report.Failures[o.failure] = Failure{report.Failures[o.failure].Count + 1, r.examples[o.failure]}
-		}
 		request := r.requests[i]
+		if kind := o.kindOfFailure(request); kind != "" {
+			report.Failures[kind] = Failure{report.Failures[kind].Count + 1, r.examples[kind]}
+		}
 		if request.Due < r.WarmUp || request.Due >= r.WarmUp+r.Duration {
 			continue
 		}
@@ -229,8 +279,12 @@ func (r *run) count() {
 func (r *run) setup() Setup {
 	s := Setup{
 		Began: r.began.UTC().Truncate(time.Second), Mix: r.Mix, Seed: r.Seed, Rate: r.Rate, RuleRate: r.RuleRate,
-		WarmUp: Latency(r.WarmUp), Duration: Latency(r.Duration), Fault: r.Fault, FaultAt: Latency(r.FaultAt),
+		WarmUp: Latency(r.WarmUp), Duration: Latency(r.Duration), Fault: r.Fault, FaultAt: Latency(r.FaultAt), HealAt: Latency(r.HealAt),
+		GreedyRate: r.GreedyRate, Without: r.Without,
 		Writes: r.Writes, Dataset: r.Fleet.Spec(), Hardware: usage.Hardware(), QueryNodes: len(r.URLs),
+	}
+	if r.Mix == "day" && r.Incident != "none" {
+		s.Incident = cmp.Or(r.Incident, workload.Incidents[0])
 	}
 	if r.Cluster != nil {
 		for _, role := range []topology.Role{topology.Store, topology.Query} {
@@ -238,39 +292,4 @@ func (r *run) setup() Setup {
 		}
 	}
 	return s
-}
-
-func (r *run) lighter() (ways []string) {
-	note := func(applies bool, format string, args ...any) {
-		if applies {
-			ways = append(ways, fmt.Sprintf(format, args...))
-		}
-	}
-	spec, report := r.Fleet.Spec(), &r.report
-	note(spec.Size != "standin", "the dataset is %s, not standin", spec.Size)
-	note(spec.History < workload.Week.Milliseconds(), "the history is %s long, not a week", time.Duration(spec.History)*time.Millisecond)
-	if stores := report.Usage[string(topology.Store)].Processes; stores > 0 {
-		note(stores < fullStores, "there are %d stores, not %d", stores, fullStores)
-	}
-	note(r.Cluster != nil, "all nodes share one machine with the generator, so there is no network between them")
-	note(r.Cluster != nil && r.Ledger.Linked, "a shard's seeded files are hard links, so its replicas share their page cache")
-	note(r.Cluster != nil && usage.InMemory(r.Dir), "the data folder is in memory, so fsync costs nothing")
-	note(r.Cluster == nil, "the servers' machines and flags are not known to this report")
-	note(r.Rate < workload.FullRate, "dashboards ask %g queries a second, not %d", r.Rate, workload.FullRate)
-	note(r.RuleRate < workload.FullRuleRate, "rules ask %.0f queries a second, not %.0f", r.RuleRate, workload.FullRuleRate)
-	note(report.DistinctCached < workload.MinDistinct, "only %d of the catalog's queries were asked, not %d", report.DistinctCached, workload.MinDistinct)
-	note(r.Duration < fullDuration, "the measurement lasts %s, not %s, so a step need not roll over", r.Duration, fullDuration)
-	note(r.Fault == "none", "there is no fault")
-	note(r.Fault == "external", "the fault is injected from outside, and this report cannot vouch for it")
-	note(r.Writes == "none", "nothing is written")
-	note(r.Writes == "long", "only the families with a week's history are written")
-	note(r.Writes == "external", "the senders' flags are not known to this report")
-	note(report.Writes.MaxLag > Latency(woundedFreshness), "the writes fell %s behind", report.Writes.MaxLag)
-	note(report.Writes.Refused > 0, "%d samples were in refused writes", report.Writes.Refused)
-	note(r.Writes != "none" && !r.LateRegion, "no region is late")
-	lateFrom := time.UnixMilli(r.writes.snapshots[1].Acknowledged[ledger.LateRegion]).Add(ledger.Lateness)
-	idle := lateFrom.Sub(r.began.Add(r.WarmUp)).Round(time.Second)
-	note(r.Writes != "none" && r.LateRegion && idle > 0, "the late region had nothing to send for %s: seed with --late-region", idle)
-	note(r.Checks == 0, "no answer is checked")
-	return ways
 }

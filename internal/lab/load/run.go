@@ -47,17 +47,20 @@ type Config struct {
 	Cluster *launch.Cluster // nil unless it runs on this machine
 	Meter   *usage.Meter
 
-	Writes     string   // one of WriteModes
-	Senders    []string // the URLs at which external senders publish their progress, by share
-	LateRegion bool
-	Fault      string        // one of Faults
-	FaultAt    time.Duration // after the warm-up
-	Zone       string
-	// Restart, if not zero, is how long traffic goes on after the measurement,
-	// with a query node restarted cold.
-	Restart time.Duration
-	Timeout time.Duration
-	Checks  int // answers to check against the oracle
+	Writes          string   // one of WriteModes
+	Senders         []string // the URLs at which external senders publish their progress, by share
+	LateRegion      bool
+	Fault           string        // one of Faults
+	FaultAt, HealAt time.Duration // after the warm-up
+	Zone            string
+	// Cold starts every node anew, without what the query nodes kept on disk. WarmUp must be zero.
+	Cold bool
+	// Restart kills all query nodes when the measurement ends, and starts them again under the traffic of After.
+	Restart bool
+	// GivenSeed says that Seed was chosen, and not drawn for this run.
+	GivenSeed bool
+	Timeout   time.Duration
+	Checks    int // answers to check against the oracle
 
 	Progress io.Writer
 	Logger   *slog.Logger
@@ -78,7 +81,7 @@ type run struct {
 	began    time.Time
 	requests []workload.Request
 	outcomes []outcome // each is written by its request's goroutine alone
-	client   atomic.Pointer[client.Client]
+	client   *client.Client
 	writes   *writes
 	inFlight atomic.Int64
 
@@ -95,22 +98,24 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	if err := r.checkFault(); err != nil {
 		return nil, err
 	}
-	schedule := c.Config
-	schedule.Duration += c.Restart
-	r.requests = workload.Schedule(c.Fleet, schedule)
+	r.requests = workload.Schedule(c.Fleet, c.Config)
 	r.outcomes = make([]outcome, len(r.requests))
 	r.chooseChecks()
-	r.client.Store(client.New(c.URLs...))
-	defer r.client.Load().Close()
+	if err := r.chill(ctx); err != nil {
+		return nil, err
+	}
+	r.client = client.New(c.URLs...)
+	defer r.client.Close()
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}
+	err := r.check(ctx)
 	r.summarize()
-	return &r.report, r.check(ctx)
+	return &r.report, err
 }
 
 func (r *run) play(ctx context.Context) (err error) {
-	if _, err := r.client.Load().Answer(ctx, client.Instant("vector(1)", time.Now().UnixMilli())); err != nil {
+	if _, err := r.client.Answer(ctx, client.Instant("vector(1)", time.Now().UnixMilli())); err != nil {
 		return fmt.Errorf("the server must be up before the run: %w", err)
 	}
 	if r.writes, err = newWrites(r.Config); err != nil {
@@ -124,10 +129,10 @@ func (r *run) play(ctx context.Context) (err error) {
 
 	r.began = time.Now()
 	group.Go(func() error { return r.wound(playing) })
-	group.Go(func() error { return r.restart(playing) })
 	group.Go(func() error { r.narrate(playing); return nil })
 	measured := make(chan struct{})
 	go func() { r.measure(playing); close(measured) }()
+	group.Go(func() error { <-measured; return r.restart(playing) })
 	r.dispatch(playing)
 	<-measured
 	stop()
@@ -162,9 +167,9 @@ func (r *run) query(request workload.Request) client.Query {
 
 func (r *run) send(ctx context.Context, request workload.Request, o *outcome) {
 	q := r.query(request)
-	q.Stats = rand.IntN(statsEvery) == 0
+	q.Stats = q.Lookup == "" && rand.IntN(statsEvery) == 0
 	o.sent = time.Since(r.began)
-	reply, err := r.ask(ctx, request.Question, q)
+	reply, err := r.ask(ctx, q)
 	o.done = time.Since(r.began)
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
@@ -187,23 +192,28 @@ func (r *run) send(ctx context.Context, request workload.Request, o *outcome) {
 	if request.Class.Dashboard() {
 		r.recent = append(r.recent, o.latency(request))
 	}
-	if _, known := r.examples[o.failure]; o.failure != "" && !known {
-		r.examples[o.failure] = fmt.Sprintf("%s: %v", q, err)
+	if kind := o.kindOfFailure(request); kind != "" && r.examples[kind] == "" {
+		r.examples[kind] = fmt.Sprintf("%s: %v", q, err)
 		r.Logger.Warn("a request failed", "query", q, "err", err)
 	}
 }
 
-func (r *run) ask(ctx context.Context, question *workload.Question, q client.Query) (*client.Reply, error) {
+func (r *run) ask(ctx context.Context, q client.Query) (*client.Reply, error) {
 	defer r.inFlight.Add(-1)
 	if r.inFlight.Add(1) > maxInFlight {
 		return nil, fmt.Errorf("over %d requests are waiting for a reply", maxInFlight)
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
-	if question.Class == workload.Lookup {
-		return r.client.Load().LabelValues(ctx, question.Label, q.Text, q.Start, q.End)
+	return r.client.Query(ctx, q)
+}
+
+// kindOfFailure keeps the greedy client's failures apart, since they are meant to happen.
+func (o *outcome) kindOfFailure(request workload.Request) string {
+	if o.failure != "" && request.Class == workload.Greedy {
+		return o.failure + " to the greedy client"
 	}
-	return r.client.Load().Query(ctx, q)
+	return o.failure
 }
 
 func (o *outcome) latency(request workload.Request) Latency {

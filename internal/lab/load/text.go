@@ -22,6 +22,12 @@ func (r *Report) Text() string {
 	seconds := time.Duration(s.Duration).Seconds()
 	line("%s mix on %s (seed %d), begun %s with --seed %d", s.Mix, s.Dataset.Size, s.Dataset.Seed, s.Began.Format(time.RFC3339), s.Seed)
 	line("%s measured after %s of warm-up; fault: %s", time.Duration(s.Duration), time.Duration(s.WarmUp), s.fault())
+	if s.Incident != "" {
+		line("the incident is on the %s job", s.Incident)
+	}
+	if from := s.Began.Add(time.Duration(s.WarmUp)); from.Add(time.Duration(s.Duration)).Truncate(time.Hour).After(from) {
+		line("the measurement crosses the top of an hour, when all sizes of step roll over")
+	}
 	line("hardware: %s; %.1f cores stolen by its host", s.Hardware, r.StolenCores)
 	for _, flags := range s.NodeFlags {
 		line("node: %s", flags)
@@ -42,8 +48,15 @@ func (r *Report) Text() string {
 		line("%s x %d: %.2f cores; peak memory %s in one, %s together", role, u.Processes, u.CPUSeconds/seconds,
 			humanize.IBytes(uint64(u.PeakBytes)), humanize.IBytes(uint64(u.PeakTotalBytes)))
 	}
+	if c := r.Cold; c != nil {
+		line("from cold: %s", c)
+	}
 	if c := r.Restart; c != nil {
-		line("cold restart of %s: ready after %s; p99 under %s after %s, and under twice what it was after %s", c.Node, c.Ready, dashboardLimit, c.WithinLimit, c.AsBefore)
+		line("all query nodes were killed, and ready after %s: %s", c.Ready, c)
+	}
+	if r.BesideGreed != nil {
+		line("beside a client that asks %g dear queries a second, the dashboards' p99 went from %s to %s, and %d rules failed",
+			s.GreedyRate, r.BeforeGreed[0].P99, r.BesideGreed[0].P99, r.BesideGreed[1].Failed)
 	}
 	failed := 0
 	for _, kind := range slices.Sorted(maps.Keys(r.Failures)) {
@@ -63,7 +76,10 @@ func (r *Report) Text() string {
 	if r.Holds() {
 		verdict = "HOLD"
 	}
-	line("\nthe limits %s (p99 under %s for dashboards and %s for rules, no wrong answer); %d requests failed in the measurement, %d in the whole run",
+	if s.Incident == "largest" {
+		verdict += " for all but the incident"
+	}
+	line("\nthe limits %s (p99 under %s for dashboards and %s for rules, under 0.1%% failed, no wrong answer); %d requests failed in the measurement, %d in the whole run",
 		verdict, dashboardLimit, ruleLimit, r.Dashboards.Failed+r.Rules.Failed, failed)
 	return b.String()
 }
@@ -72,7 +88,17 @@ func (s Setup) fault() string {
 	if s.Fault == "none" {
 		return s.Fault
 	}
-	return fmt.Sprintf("%s from %s on", s.Fault, time.Duration(s.FaultAt))
+	return fmt.Sprintf("%s from %s to %s", s.Fault, time.Duration(s.FaultAt), time.Duration(s.HealAt))
+}
+
+func (c *Recovery) String() string {
+	after := func(l Latency) string {
+		if l == Failed {
+			return "never"
+		}
+		return "after " + l.String()
+	}
+	return fmt.Sprintf("p99 was under %s %s, and under twice the usual %s; %d requests failed once the nodes were ready", dashboardLimit, after(c.WithinLimit), after(c.AsUsual), c.Failed)
 }
 
 func (r *Report) latencyTable(b *strings.Builder) {
@@ -84,7 +110,7 @@ func (r *Report) latencyTable(b *strings.Builder) {
 		}
 		return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(whole))
 	}
-	for _, row := range slices.Concat([]Row{r.Dashboards, r.Rules}, r.Wounded, r.Classes) {
+	for _, row := range slices.Concat([]Row{r.Dashboards, r.Rules}, r.Wounded, r.Healed, r.Bystanders[:min(1, len(r.Bystanders))], r.BeforeGreed, r.BesideGreed, r.Classes) {
 		if row.Count > 0 {
 			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t\n", row.Name, row.Count, row.Failed,
 				row.P50, row.P99, row.P999, row.Max, row.WorstP99, humanize.IBytes(uint64(row.MeanBytes)),

@@ -2,6 +2,8 @@ package workload
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
@@ -16,15 +18,19 @@ const (
 
 	// Shares of the dashboard queries. The rest are filtered ones from the catalog.
 	fleetShare, newShare, unalignedShare = 0.15, 0.03, 0.02
+	scriptShare                          = 0.05 // of the day mix, in place of the last two
 
-	fleetNewPeriod = 30 * time.Second
-	refreshPeriod  = 30 * time.Second
-	meanRefreshes  = 10 // before a viewer opens another dashboard
-	incidentLength = 2 * time.Minute
+	fleetNewPeriod    = 30 * time.Second
+	fleetScriptPeriod = 10 * time.Second
+	refreshPeriod     = 30 * time.Second
+	meanRefreshes     = 10 // before a viewer opens another dashboard
+	incidentLength    = 2 * time.Minute
 )
 
 // In Grafana a panel's step follows from its width.
 var weekSteps = []time.Duration{10 * time.Minute, 15 * time.Minute, 20 * time.Minute}
+
+var flagship = slot{panel: Panels[0], weekStep: FlagshipStep}
 
 // A dashboard is a set of panels with their filter.
 type dashboard struct {
@@ -36,6 +42,7 @@ type slot struct {
 	panel        Panel
 	weekStep     time.Duration
 	rateInterval bool
+	wild         bool
 }
 
 func (s slot) question(class Class, filter string, span time.Duration) *Question {
@@ -57,13 +64,22 @@ func (b dashboard) questions(class Class, span time.Duration) (all []*Question) 
 func (d *drawer) dashboard(filter string) dashboard {
 	b := dashboard{filter: filter}
 	for i, p := range d.rand.Perm(len(Panels))[:minPanels+d.rand.IntN(maxPanels-minPanels+1)] {
-		b.slots = append(b.slots, slot{Panels[p], pick(d, weekSteps), i%2 == 1})
+		b.slots = append(b.slots, d.place(Panels[p], i%2 == 1))
 	}
 	return b
 }
 
 func (d *drawer) slot(from []Panel) slot {
-	return slot{pick(d, from), pick(d, weekSteps), d.rand.IntN(2) == 1}
+	return d.place(pick(d, from), d.rand.IntN(2) == 1)
+}
+
+// place returns a slot with the given panel, unless it is the turn of a wild one.
+func (d *drawer) place(p Panel, rateInterval bool) slot {
+	wildPanel, wild := d.wild()
+	if wild {
+		p = wildPanel
+	}
+	return slot{p, pick(d, weekSteps), rateInterval, wild}
 }
 
 func (d *drawer) job() string       { return equals("job", pick(d, d.jobs).Name) }
@@ -97,7 +113,7 @@ func (d *drawer) catalog() (fleetWide, filtered []dashboard) {
 	}
 	for range fleetDashboards {
 		b := d.dashboard("")
-		b.slots[0] = slot{Panels[0], FlagshipStep, false}
+		b.slots[0] = flagship
 		fleetWide = append(fleetWide, enter(b))
 	}
 	for len(distinct) < MinDistinct {
@@ -113,22 +129,22 @@ func (d *drawer) week() {
 		for _, b := range boards {
 			loads = append(loads, b.questions(Cached, Week))
 		}
-		d.arrive(d.Rate*[]float64{fleetShare, 1 - fleetShare - newShare - unalignedShare}[i], zipf(d, loads))
+		d.arrive(d.Rate*[]float64{fleetShare, 1 - fleetShare - newShare - unalignedShare}[i], d.user, zipf(d, loads))
 	}
-	d.arrive(d.Rate*newShare, func() []*Question {
+	d.arrive(d.Rate*newShare, d.user, func() []*Question {
 		return []*Question{d.novel(New, d.job(), Panels)}
 	})
-	d.arrive(d.Rate*unalignedShare, func() []*Question {
+	d.arrive(d.Rate*unalignedShare, d.user, func() []*Question {
 		return []*Question{d.slot(Panels).question(Unaligned, d.job(), Week)}
 	})
 	for due := d.uniform(fleetNewPeriod); due < d.end; due += fleetNewPeriod {
-		d.add(due, d.novel(FleetNew, "", Panels[:requestPanels]))
+		d.add(due, d.user(), d.novel(FleetNew, "", Panels[:requestPanels]))
 	}
 }
 
 // uncached has single panels over a week, which bypass every cache.
 func (d *drawer) uncached() {
-	d.arrive(d.Rate, func() []*Question {
+	d.arrive(d.Rate, d.user, func() []*Question {
 		var filter string
 		if d.rand.Float64() >= fleetShare {
 			filter = d.filter()
@@ -144,21 +160,24 @@ var novelGroupings = []string{"method", "cluster", "namespace", "method, status"
 // novel draws a week's query that no one has asked: a panel with a new filter,
 // grouping or range.
 func (d *drawer) novel(class Class, filter string, panels []Panel) *Question {
-	for {
-		s := d.slot(panels)
+	for drawn := d.slot(panels); ; {
+		s := drawn
 		q := s.question(class, filter, Week)
-		switch d.rand.IntN(3) {
-		case 0:
+		switch change := d.rand.IntN(3); {
+		case change == 0 || s.wild:
 			q.Text = s.question(class, and(filter, d.novelFilter()), Week).Text
-		case 1:
+		case change == 1:
 			s.panel.Template = "sum by (" + pick(d, novelGroupings) + ") (rate(http_requests_total{$filter}[$range]))"
 			q.Text = s.question(class, filter, Week).Text
-		case 2:
+		default:
 			q.Text = s.panel.Text(filter, (2*time.Minute + d.uniform(18*time.Minute)).Round(time.Second))
 		}
 		if !d.asked[q.Text] {
 			d.asked[q.Text] = true
 			return q
+		}
+		if !drawn.wild { // it may have no new form left
+			drawn.panel = pick(d, panels)
 		}
 	}
 }
@@ -168,28 +187,71 @@ func (d *drawer) novelFilter() string {
 	return fmt.Sprintf(`cluster!~"%s|%s"`, dataset.Cluster(d.rand.IntN(dataset.Clusters)), dataset.Cluster(d.rand.IntN(dataset.Clusters)))
 }
 
-// day has viewers, each of whom keeps one dashboard open for a while. Half way
-// through the measurement, an incident brings twice as many again to one job.
+// day has viewers, each of whom keeps one dashboard open for a while, and scripts.
 func (d *drawer) day() {
 	fleetWide, filtered := d.catalog()
-	popularFleetWide, popularFiltered := zipf(d, fleetWide), zipf(d, filtered)
-	d.viewers(d.Rate*fleetShare, 0, d.end, Cached, popularFleetWide)
-	d.viewers(d.Rate*(1-fleetShare), 0, d.end, Cached, popularFiltered)
-	job, from := d.job(), d.WarmUp+max(0, d.Duration-incidentLength)/2
-	d.viewers(2*d.Rate, from, from+incidentLength, New, func() dashboard { return d.dashboard(and(job, d.novelFilter())) })
+	share := 1 - fleetShare
+	if d.Has(Scripts) {
+		share -= scriptShare
+		d.scripts(fleetWide, filtered)
+	}
+	d.viewers(d.Rate*fleetShare, 0, d.end, Cached, zipf(d, fleetWide))
+	d.viewers(d.Rate*share, 0, d.end, Cached, zipf(d, filtered))
+	d.incident()
+}
+
+// incident brings twice as many viewers again to one job, half way through the measurement.
+func (d *drawer) incident() {
+	job := d.jobs[len(d.jobs)/2]
+	switch d.Incident {
+	case "none":
+		return
+	case "largest":
+		job = d.jobs[0]
+	}
+	from := d.WarmUp + max(0, d.Duration-incidentLength)/2
+	d.viewers(2*d.Rate, from, from+incidentLength, Incident, func() dashboard { return d.dashboard(and(equals("job", job.Name), d.novelFilter())) })
+}
+
+// scripts ask for single panels of the catalog, and do not align their steps as Grafana does.
+func (d *drawer) scripts(fleetWide, filtered []dashboard) {
+	panel := func(from []dashboard) *Question {
+		b := pick(d, from)
+		return pick(d, b.slots).question(Unaligned, b.filter, d.span())
+	}
+	ofJobOrNamespace := slices.DeleteFunc(slices.Clone(filtered), func(b dashboard) bool { return strings.HasPrefix(b.filter, "region") })
+	if rate := d.Rate*scriptShare - 1/fleetScriptPeriod.Seconds(); rate > 0 {
+		d.arrive(rate, func() string { return "" }, func() []*Question { return []*Question{panel(ofJobOrNamespace)} })
+	}
+	for due := d.uniform(fleetScriptPeriod); due < d.end; due += fleetScriptPeriod {
+		d.add(due, "", panel(fleetWide))
+	}
+}
+
+// greedy is one client that asks for a week of the whole fleet's requests, with a new window each time.
+func (d *drawer) greedy() {
+	if d.GreedyRate == 0 {
+		return
+	}
+	for due := d.GreedyFrom(); due < d.WarmUp+d.Duration; due += time.Duration(float64(time.Second) / d.GreedyRate) {
+		q := slot{panel: pick(d, Panels[:requestPanels]), weekStep: FlagshipStep}.question(Greedy, "", Week)
+		q.Text = strings.ReplaceAll(q.Text, "[5m]", fmt.Sprintf("[%dms]", (FlagshipWindow+d.uniform(10*time.Minute)).Milliseconds()))
+		d.add(due, "greedy", q)
+	}
 }
 
 // viewers adds viewers until they ask rate queries a second between from and to.
 func (d *drawer) viewers(rate float64, from, to time.Duration, class Class, open func() dashboard) {
 	for wanted := int(rate * (to - from).Seconds()); wanted > 0; {
 		var showing []*Question
+		user := d.user()
 		for due := from + d.uniform(min(refreshPeriod, to-from)); due < to; due += refreshPeriod {
 			if showing == nil || d.rand.IntN(meanRefreshes) == 0 {
 				b, span := open(), d.span()
 				showing = b.questions(class, span)
-				d.add(due, variables(b, span)...)
+				d.add(due, user, variables(b, span)...)
 			}
-			d.add(due, showing...)
+			d.add(due, user, showing...)
 			wanted -= len(showing)
 		}
 	}

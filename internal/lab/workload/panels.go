@@ -40,7 +40,27 @@ var Panels = []Panel{
 	{"targets down", `count(up{$filter} == 0) or vector(0)`},
 }
 
+// WildPanels are not plain aggregations of a rate or a gauge. In public dashboards
+// and rules one query in seven is like them, and these are the commonest shapes.
+var WildPanels = []Panel{
+	{"mean latency", `avg by (route) (rate(http_request_duration_seconds_sum{$filter}[$range]) / rate(http_request_duration_seconds_count{$filter}[$range]))`},
+	{"failing now and lately", `count by (route) (rate(http_requests_total{status="500",$filter}[$range]) > 0.01 and rate(http_requests_total{status="500",$filter}[30m]) > 0.01)`},
+	{"small pods", `count by (region) (kube_pod_info{$filter} unless on (instance) container_memory_working_set_bytes{$filter} > 1e9)`},
+	{"errors or zero", `sum(rate(http_requests_total{status=~"5..",$filter}[$range]) or vector(0))`},
+	{"rate by class", `sum by (class) (label_replace(rate(http_requests_total{$filter}[$range]), "class", "${1}xx", "status", "(.).."))`},
+	{"CPU over its request", `sum by (region) (clamp_min(rate(container_cpu_usage_seconds_total{$filter}[$range]) - 0.1, 0))`},
+	{"flapping targets", `sum by (region) (changes(up{$filter}[$range]))`},
+	{"memory in four hours", `max by (region) (predict_linear(container_memory_working_set_bytes{$filter}[1h], 4 * 3600))`},
+	{"peak CPU", `max by (region) (max_over_time(rate(container_cpu_usage_seconds_total{$filter}[$range])[1h:5m]))`},
+	{"RPC latency p99", `histogram_quantile(0.99, sum(rate(rpc_duration_seconds{$filter}[$range])))`},
+	{"RPC rate", `sum by (region) (histogram_count(rate(rpc_duration_seconds{$filter}[$range])))`},
+	{"availability", `avg by (region) (avg_over_time(up{$filter}[1d]))`},
+}
+
 const (
+	// wildEvery is how many panels or rules there are to one of WildPanels.
+	wildEvery = 7
+
 	// Kinds is the number of kinds of panel.
 	Kinds = 10
 	// requestPanels is how many of the first panels read all of http_requests_total.

@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -19,8 +20,9 @@ type ruleKind struct {
 }
 
 var (
-	errorRatio = ruleKind{Panels[3], 0.1}
-	ruleKinds  = []ruleKind{
+	errorRatio   = ruleKind{Panels[3], 0.1}
+	availability = ruleKind{Panel{Template: `avg by (region) (avg_over_time(up{$filter}[$range]))`}, 1}
+	ruleKinds    = []ruleKind{
 		errorRatio,
 		{Panel{Template: `sum by (route) (rate(http_requests_total{$filter}[$range]))`}, 1000},
 		{Panel{Template: `sum by (region) (rate(http_requests_total{status=~"5..",$filter}[$range]))`}, 10},
@@ -44,18 +46,23 @@ func (d *drawer) rules() {
 		seen[text] = true
 		q := &Question{Class: Rule, Text: text}
 		for due := d.uniform(rulePeriod); due < d.end; due += rulePeriod {
-			d.requests = append(d.requests, Request{due, q})
+			d.requests = append(d.requests, Request{Due: due, Question: q})
 		}
 	}
 	for due := d.WarmUp; due < d.end && d.RuleRate > 0; due += probePeriod {
 		text, _ := d.rule()
-		d.add(due, &Question{Class: Probe, Text: text})
+		d.add(due, "", &Question{Class: Probe, Text: text})
 	}
 }
 
 func (d *drawer) rule() (text string, limit float64) {
-	if d.rand.Float64() < longRuleShare {
-		return errorRatio.Text(d.job(), pick(d, longWindows)), errorRatio.limit
+	wildPanel, wild := d.wild()
+	if d.rand.Float64() < longRuleShare && d.Has(LongRules) {
+		kind := errorRatio
+		if wild {
+			kind = availability
+		}
+		return kind.Text(d.job(), pick(d, longWindows)), kind.limit
 	}
 	var filter string
 	switch n := d.rand.IntN(1000); {
@@ -67,5 +74,9 @@ func (d *drawer) rule() (text string, limit float64) {
 		filter = d.region()
 	}
 	kind := pick(d, ruleKinds)
+	if wild {
+		// The long rules are those above, so a panel's window of a day is cut to an hour.
+		kind = ruleKind{Panel{Template: strings.ReplaceAll(wildPanel.Template, "[1d]", "[1h]")}, 1}
+	}
 	return kind.Text(filter, pick(d, shortWindows)), kind.limit
 }

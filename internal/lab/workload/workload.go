@@ -7,6 +7,7 @@ package workload
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ const (
 	FullRuleRate = 25_000.0 / 60
 )
 
+// Users is the number of people who open dashboards.
+const Users = 1800
+
 // A Class is a kind of request, whose latency is reported by itself.
 type Class uint8
 
@@ -28,10 +32,12 @@ type Class uint8
 const (
 	Cached    Class = iota // from the catalog: asked before, though not always for these steps
 	New                    // never asked before, on one job
-	Unaligned              // ends now, on one job
+	Unaligned              // ends now, as a script's query does
 	FleetNew               // never asked before, on the whole fleet
+	Incident               // with new filters, on the job that is in trouble
 	Rule
 	Lookup // of a label's values
+	Greedy // dear, and from one client that asks more than the cluster can answer
 	// Probe is a rule evaluated a little in the past. It is extra load, there
 	// because a rule at now has many right answers and this has one.
 	Probe
@@ -39,7 +45,7 @@ const (
 )
 
 func (c Class) String() string {
-	return [Classes]string{"cached", "new", "unaligned", "fleet-wide new", "rules", "look-ups", "probes"}[c]
+	return [Classes]string{"cached", "new", "unaligned", "fleet-wide new", "incident", "rules", "look-ups", "greedy client", "probes"}[c]
 }
 
 // Dashboard reports whether the class counts towards the headline figure.
@@ -58,8 +64,7 @@ type Question struct {
 // probeAge is past the 30 s within which a sample may still be missing.
 const probeAge = 40 * time.Second
 
-// At returns the query that is sent at a given time.
-func (q *Question) At(now time.Time) client.Query {
+func (q *Question) at(now time.Time) client.Query {
 	if q.Class == Probe {
 		now = now.Add(-probeAge)
 	}
@@ -67,17 +72,43 @@ func (q *Question) At(now time.Time) client.Query {
 	if step > 0 && q.Class != Unaligned {
 		start, end = start-start%step, end-end%step
 	}
-	return client.Query{Text: q.Text, Start: start, End: end, Step: step, NoStore: q.NoStore}
+	query := client.Query{Text: q.Text, Start: start, End: end, Step: step, NoStore: q.NoStore}
+	if q.Class == Lookup {
+		query.Lookup = "label/" + q.Label + "/values"
+	}
+	return query
 }
 
 // A Request is a question that is due some time after the run begins.
 type Request struct {
 	Due time.Duration
+	// User is who has the dashboard open. Rules and scripts have none.
+	User string
 	*Question
+}
+
+// At returns the query that is sent at a given time.
+func (r Request) At(now time.Time) client.Query {
+	q := r.Question.at(now)
+	q.User = r.User
+	return q
 }
 
 // Mixes lists the kinds of dashboard traffic.
 var Mixes = []string{"week", "day", "uncached"}
+
+// The parts of the traffic that a run can go without.
+const (
+	WildShapes = "wild-shapes"
+	LongRules  = "long-rules"
+	Scripts    = "scripts"
+)
+
+// Parts lists them.
+var Parts = []string{WildShapes, LongRules, Scripts}
+
+// Incidents lists the jobs that the day mix's incident can befall, by their size.
+var Incidents = []string{"median", "largest", "none"}
 
 // Config describes a run.
 type Config struct {
@@ -86,14 +117,28 @@ type Config struct {
 	Rate, RuleRate float64
 	// Dashboard traffic rises to Rate over the first half of WarmUp.
 	WarmUp, Duration time.Duration
+	// After is how long the traffic goes on once the measurement is over.
+	After time.Duration
+
+	Without  []string // some of Parts
+	Incident string   // one of Incidents; empty is the first
+	// GreedyRate is the queries a second of one more client, from half way through the measurement.
+	GreedyRate float64
 }
+
+// Has reports whether the run has one of Parts.
+func (c Config) Has(part string) bool { return !slices.Contains(c.Without, part) }
+
+// GreedyFrom returns when the greedy client begins.
+func (c Config) GreedyFrom() time.Duration { return c.WarmUp + c.Duration/2 }
 
 // Schedule returns a run's requests, in the order that they are due.
 func Schedule(fleet *dataset.Fleet, c Config) []Request {
 	d := &drawer{
-		Config: c, end: c.WarmUp + c.Duration,
+		Config: c, end: c.WarmUp + c.Duration + c.After,
 		rand: rand.New(rand.NewPCG(c.Seed, 0)), jobs: fleet.Jobs(), asked: map[string]bool{},
 	}
+	d.drawn = d.rand.IntN(wildEvery * len(WildPanels))
 	switch {
 	case c.Rate == 0:
 	case c.Mix == "day":
@@ -104,6 +149,7 @@ func Schedule(fleet *dataset.Fleet, c Config) []Request {
 		d.week()
 	}
 	d.rules()
+	d.greedy() // last, so that the others ask the same with it and without
 	slices.SortStableFunc(d.requests, func(a, b Request) int { return cmp.Compare(a.Due, b.Due) })
 	return d.requests
 }
@@ -114,8 +160,18 @@ type drawer struct {
 	rand     *rand.Rand
 	jobs     []dataset.Job
 	asked    map[string]bool // texts
+	drawn    int             // panels and rules
 	requests []Request
 }
+
+// wild returns the next of WildPanels if it is the turn of one. They take turns,
+// since the few most popular dashboards would otherwise decide their share by chance.
+func (d *drawer) wild() (p Panel, ok bool) {
+	d.drawn++
+	return WildPanels[d.drawn/wildEvery%len(WildPanels)], d.drawn%wildEvery == 0 && d.Has(WildShapes)
+}
+
+func (d *drawer) user() string { return fmt.Sprintf("user-%04d", d.rand.IntN(Users)) }
 
 func pick[T any](d *drawer, from []T) T { return from[d.rand.IntN(len(from))] }
 
@@ -124,20 +180,20 @@ func (d *drawer) uniform(below time.Duration) time.Duration {
 }
 
 // add schedules questions that arrive together.
-func (d *drawer) add(due time.Duration, questions ...*Question) {
+func (d *drawer) add(due time.Duration, user string, questions ...*Question) {
 	if due < 0 || due >= d.end || 2*due < time.Duration(d.rand.Float64()*float64(d.WarmUp)) {
 		return
 	}
 	for _, q := range questions {
-		d.requests = append(d.requests, Request{due, q})
+		d.requests = append(d.requests, Request{due, user, q})
 	}
 }
 
 // arrive schedules groups of questions at random times, at rate questions a second.
-func (d *drawer) arrive(rate float64, draw func() []*Question) {
+func (d *drawer) arrive(rate float64, user func() string, draw func() []*Question) {
 	for due := time.Duration(0); due < d.end; {
 		questions := draw()
-		d.add(due, questions...)
+		d.add(due, user(), questions...)
 		due += time.Duration(d.rand.ExpFloat64() * float64(len(questions)) / rate * float64(time.Second))
 	}
 }

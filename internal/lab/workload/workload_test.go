@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,10 +13,14 @@ import (
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 )
 
-func schedule(t *testing.T, size, mix string) []Request {
+func schedule(t *testing.T, size, mix string, changes ...func(*Config)) []Request {
 	fleet, err := dataset.New(dataset.Spec{Size: size})
 	require.NoError(t, err)
-	requests := Schedule(fleet, Config{Mix: mix, Seed: 1, Rate: FullRate, RuleRate: FullRuleRate, Duration: 10 * time.Minute})
+	c := Config{Mix: mix, Seed: 1, Rate: FullRate, RuleRate: FullRuleRate, Duration: 10 * time.Minute}
+	for _, change := range changes {
+		change(&c)
+	}
+	requests := Schedule(fleet, c)
 	parsed, promParser := map[string]bool{}, parser.NewParser(parser.Options{})
 	for _, r := range requests {
 		if !parsed[r.Text] {
@@ -25,6 +31,11 @@ func schedule(t *testing.T, size, mix string) []Request {
 	}
 	return requests
 }
+
+var (
+	longWindow = regexp.MustCompile(`\[(6h|12h|1d|3d)\]`)
+	wildShape  = regexp.MustCompile(`_count\{| and | unless |\) or vector\(0\)\)|label_replace|clamp_min|changes|predict_linear|:5m\]|rpc_|by \(region\) \(avg_over_time`)
+)
 
 func TestWeek(t *testing.T) {
 	for _, size := range []string{"small", "standin"} {
@@ -37,7 +48,7 @@ func TestWeek(t *testing.T) {
 			q := r.At(now)
 			if r.Class == Rule {
 				rules[r.Text] = true
-				if strings.Contains(r.Text, "h]") || strings.Contains(r.Text, "d]") {
+				if longWindow.MatchString(r.Text) {
 					longRules++
 				}
 			}
@@ -71,9 +82,9 @@ func TestWeek(t *testing.T) {
 		require.EqualValues(t, 250_000, count[Rule])
 		require.InDelta(t, 0.05, longRules/count[Rule], 0.005)
 
-		flagship := asked[*slot{Panels[0], FlagshipStep, false}.question(Cached, "", Week)]
+		mostAsked := asked[*flagship.question(Cached, "", Week)]
 		for q, n := range asked {
-			require.False(t, q.FleetWide && n > flagship, "%s is asked more than the flagship", q.Text)
+			require.False(t, q.FleetWide && n > mostAsked, "%s is asked more than the flagship", q.Text)
 		}
 	}
 }
@@ -101,4 +112,86 @@ func TestDay(t *testing.T) {
 	require.InDelta(t, 0.55, short/calm, 0.03)
 	require.InDelta(t, 0.15, weeks/calm, 0.03)
 	require.Positive(t, lookups)
+}
+
+// share returns the part of some classes' requests whose text matches.
+func share(requests []Request, text *regexp.Regexp, classes ...Class) float64 {
+	var all, matching float64
+	known := map[string]bool{}
+	for _, r := range requests {
+		if !slices.Contains(classes, r.Class) {
+			continue
+		}
+		if _, ok := known[r.Text]; !ok {
+			known[r.Text] = text.MatchString(r.Text)
+		}
+		if all++; known[r.Text] {
+			matching++
+		}
+	}
+	return matching / all
+}
+
+func TestOneInSevenIsWildAndDashboardsHaveUsers(t *testing.T) {
+	for _, mix := range []string{"week", "day"} {
+		requests := schedule(t, "standin", mix, func(c *Config) { c.Duration = 3 * time.Minute })
+		require.InDelta(t, 1.0/7, share(requests, wildShape, Cached, New, Unaligned, Incident), 0.015, mix)
+		require.InDelta(t, 1.0/7, share(requests, wildShape, Rule), 0.002, mix)
+		users := map[string]bool{}
+		for _, r := range requests {
+			anonymous := r.Class == Rule || r.Class == Probe || r.Class == Unaligned && mix == "day"
+			if users[r.At(time.Now()).User] = true; anonymous != (r.User == "") {
+				t.Fatalf("%s: a request of class %s has the user %q", mix, r.Class, r.User)
+			}
+		}
+		require.True(t, Users*8/10 < len(users) && len(users) <= Users+1, "%s has %d users", mix, len(users))
+	}
+	plain := schedule(t, "small", "day", func(c *Config) { c.Duration, c.Without = time.Minute, Parts })
+	require.Zero(t, share(plain, wildShape, Cached, Incident, Rule, Probe))
+	require.Zero(t, share(plain, longWindow, Rule, Probe))
+	require.False(t, slices.ContainsFunc(plain, func(r Request) bool { return r.Class == Unaligned }))
+}
+
+func TestScripts(t *testing.T) {
+	var scripts, fleetWide float64
+	now := time.UnixMilli(1_800_000_123_456)
+	requests := schedule(t, "standin", "day", func(c *Config) { c.RuleRate, c.Incident = 0, "none" })
+	for _, r := range requests {
+		if r.Class != Unaligned {
+			continue
+		}
+		require.Equal(t, now.UnixMilli(), r.At(now).End)
+		if scripts++; r.FleetWide {
+			fleetWide++
+		} else {
+			require.True(t, strings.Contains(r.Text, "job=") || strings.Contains(r.Text, "namespace="), r.Text)
+		}
+	}
+	require.InEpsilon(t, 0.05*600*FullRate, scripts, 0.03)
+	require.EqualValues(t, 60, fleetWide)
+}
+
+func TestTheIncidentsJob(t *testing.T) {
+	for incident, job := range map[string]string{"median": "service-300", "largest": "service-000"} {
+		requests := schedule(t, "standin", "day", func(c *Config) { c.Rate, c.RuleRate, c.Incident = 20, 0, incident })
+		require.EqualValues(t, 1, share(requests, regexp.MustCompile(job), Incident))
+	}
+}
+
+func TestAGreedyClientChangesNobodyElsesRequests(t *testing.T) {
+	light := func(c *Config) { c.Rate, c.RuleRate = 20, 5 }
+	var others []Request
+	texts := map[string]bool{}
+	for _, r := range schedule(t, "standin", "week", light, func(c *Config) { c.GreedyRate = 10 }) {
+		if r.Class != Greedy {
+			others = append(others, r)
+			continue
+		}
+		require.True(t, r.FleetWide && r.Span == Week && r.User == "greedy" && r.Due >= 5*time.Minute)
+		texts[r.Text] = true
+	}
+	require.InDelta(t, 3000, len(texts), 5)
+	require.True(t, slices.EqualFunc(schedule(t, "standin", "week", light), others, func(a, b Request) bool {
+		return a.Due == b.Due && a.User == b.User && *a.Question == *b.Question
+	}))
 }
