@@ -1,100 +1,172 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"time"
 
 	"github.com/alecthomas/kingpin/v2"
-	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/cost"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
-	"github.com/fanoutdb/fanout/internal/lab/seed"
-	"github.com/fanoutdb/fanout/internal/lab/usage"
 )
 
+// costFlags say what is compared.
+type costFlags struct {
+	cost.Comparison
+	running          *server
+	beside, programs []string
+	fleet            *fleetFlags
+	stores           int
+	peers            bool
+	keep             string
+	only             *regexp.Regexp
+}
+
 func costCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	s := serverFlags(cmd)
-	o := cost.Options{Progress: os.Stderr}
-	only := cmd.Flag("only", "Measure the queries whose names match, such as ^flagship$.").Default("").Regexp()
-	cmd.Flag("runs", "Timed runs of each query, after one that is not.").Default("3").IntVar(&o.Runs)
-	cmd.Flag("check-points", "Of a query with more points, check only the last steps and a random stretch.").Default("250000000").Int64Var(&o.CheckPoints)
-	peers := cmd.Flag("peers", "Also measure Debian's VictoriaMetrics, and Prometheus's engine over XOR chunks.").Bool()
-	peerSize := cmd.Flag("peer-dataset", "The size of the fleet that those hold.").Default("small").Enum(dataset.Sizes...)
-	out := cmd.Flag("out", "Also save the figures in this JSON file.").String()
+	cmd.HelpLong("Without --dir it starts each --fanout itself, fills it with the fleet `kinds`, and asks every shape of query. " +
+		"With --dir it measures the cluster that is running there; on another fleet than `kinds`, it asks a week's panels.")
+	f := &costFlags{running: &server{}, Comparison: cost.Comparison{Progress: os.Stderr}}
+	f.running.flags(cmd)
+	cmd.Flag("beside", "The folder of another running cluster, seeded with the same --dataset, --seed and --end. May be repeated.").PlaceHolder("DIR").StringsVar(&f.beside)
+	cmd.Flag("fanout", "A build to start and fill. May be repeated; all else is compared with the first. Without --dir, by default the one beside this program.").PlaceHolder("PROGRAM").ExistingFilesVar(&f.programs)
+	cmd.Flag("stores", "How many stores those builds run.").Default("6").IntVar(&f.stores)
+	f.fleet = newFleetFlags(cmd, dataset.Kinds)
+	cmd.Flag("peers", "Also measure Debian's VictoriaMetrics, or Prometheus's engine where that cannot answer.").BoolVar(&f.peers)
+	cmd.Flag("every-peer", "Measure Prometheus's engine on every query.").BoolVar(&f.EveryPeer)
+	cmd.Flag("keep", "Keep the data of the servers that are started in this folder, and use it again. A new build or day fills another.").PlaceHolder("DIR").StringVar(&f.keep)
+	cmd.Flag("only", "Measure the queries whose name or group matches, such as ^flagship$ or 'native|look-ups'.").Default("").RegexpVar(&f.only)
+	cmd.Flag("runs", "Timed runs of each query, after one that is not. By default 3 of a panel, and of a shape as many as fit in a moment.").IntVar(&f.Runs)
+	cmd.Flag("check-points", "Of a query with more points, check only the last steps and a random stretch. By default 250 million of a panel, and 200,000 of a shape.").Int64Var(&f.CheckPoints)
+	out := cmd.Flag("out", "Also save the report as OUT.txt, and every run's times as OUT.json.").String()
 
 	return func(ctx context.Context) error {
-		held, err := s.open()
-		if err != nil {
-			return err
-		}
-		cases := slices.DeleteFunc(cost.Cases(held.settled()), func(c cost.Case) bool { return !(*only).MatchString(c.Name) })
-		if len(cases) == 0 || o.Runs < 1 {
-			return errors.New("there is nothing to measure: check --only and --runs")
-		}
-		subjects := []func() (cost.Subject, error){func() (cost.Subject, error) { return fanoutSubject(ctx, s, held) }}
-		if *peers {
-			fleet, err := dataset.New(dataset.Spec{Size: *peerSize, Seed: held.ledger.Spec.Seed, End: held.settled()})
+		if f.keep == "" {
+			scratch, err := os.MkdirTemp("", "fanout-lab-")
 			if err != nil {
 				return err
 			}
-			subjects = append(subjects,
-				func() (cost.Subject, error) { return cost.VictoriaMetrics(ctx, fleet, os.Stderr) },
-				func() (cost.Subject, error) { return cost.Prometheus(fleet, os.Stderr) })
+			defer os.RemoveAll(scratch)
+			f.keep = scratch
 		}
-		results, err := measureAll(ctx, subjects, cases, o)
-		fmt.Print("hardware: ", usage.Hardware(), "\n", cost.Text(results))
-		if err == nil && slices.ContainsFunc(results[0].Cases, func(f cost.Figures) bool { return f.Failed }) {
+		report, err := f.run(ctx)
+		if report == nil {
+			return err
+		}
+		fmt.Print(report.Text())
+		if err == nil && report.Failures() > 0 {
 			err = errors.New("a query failed, or its answer was wrong")
 		}
 		if *out != "" {
-			err = errors.Join(err, saveJSON(*out, results))
+			err = errors.Join(err, saveJSON(*out+".json", report), os.WriteFile(*out+".txt", []byte(report.Text()), 0o644))
 		}
 		return err
 	}
 }
 
-// measureAll runs one subject at a time, so that none takes another's cores.
-func measureAll(ctx context.Context, subjects []func() (cost.Subject, error), cases []cost.Case, o cost.Options) (results []cost.Result, err error) {
-	for _, start := range subjects {
-		subject, err := start()
-		if err != nil {
-			return results, err
+func (f *costFlags) run(ctx context.Context) (*cost.Report, error) {
+	defer func() {
+		for _, s := range slices.Concat(f.Builds, f.Peers) {
+			s.Close()
 		}
-		result, err := cost.Measure(ctx, subject, cases, o)
-		if subject.Close(); err != nil {
-			return results, err
-		}
-		results = append(results, result)
+	}()
+	end, err := f.chooseFleet()
+	if err != nil {
+		return nil, err
 	}
-	return results, nil
+	cases, err := cost.Cases(f.Fleet, end)
+	if err != nil {
+		return nil, err
+	}
+	cases = slices.DeleteFunc(cases, func(c cost.Case) bool { return !f.only.MatchString(c.Name) && !f.only.MatchString(c.Group) })
+	if len(cases) == 0 || f.Runs < 0 {
+		return nil, errors.New("there is nothing to measure: check --only and --runs")
+	}
+	if f.Fleet.Spec().Size == dataset.Kinds {
+		f.CheckPoints = cmp.Or(f.CheckPoints, 200_000)
+	} else {
+		f.CheckPoints, f.Runs = cmp.Or(f.CheckPoints, 250_000_000), cmp.Or(f.Runs, 3)
+	}
+	if err := f.start(ctx, end, cases); err != nil {
+		return nil, err
+	}
+	report, err := f.Run(ctx, cases)
+	if err == nil && f.peers {
+		report.Weights, err = cost.Weigh(ctx, f.Fleet, cmp.Or(f.running.shards, f.stores))
+	}
+	return report, err
 }
 
-func fanoutSubject(ctx context.Context, s *server, held contents) (cost.Subject, error) {
-	c := client.New(s.urls...)
-	subject := cost.Subject{
-		Name: "Fanout", Fleet: held.fleet, Holds: held.written, Exact: true, Meter: &s.meter, Ask: cost.Over(c), Close: c.Close,
-		Storage: "size not known",
+// chooseFleet takes the fleet of the running clusters, or else a new one. It returns where the queries end.
+func (f *costFlags) chooseFleet() (end int64, err error) {
+	if f.running.dir == "" {
+		if len(f.beside) > 0 || len(f.running.urls) > 0 || f.running.topologyFile != "" {
+			return 0, errors.New("--beside, --url and --topology need --dir")
+		}
+		if len(f.programs) == 0 {
+			self, _ := os.Executable()
+			f.programs = []string{filepath.Join(filepath.Dir(self), "fanout")}
+		}
+		// Blocks end with the day, so the time of day is always the same: 18:00 UTC, yesterday.
+		end = time.Now().Truncate(24 * time.Hour).Add(-6 * time.Hour).UnixMilli()
+		f.Fleet, err = f.fleet.fleet(end)
+		f.Holds = ledger.Settled(ledger.At(end))
+		return end, err
 	}
-	if s.shards == 0 || held.ledger.Samples == 0 {
-		return subject, nil
-	}
-	// Families share their files, so one is weighed by building it alone.
-	scratch, err := os.MkdirTemp("", "fanout-lab-")
+	held, err := f.running.open()
 	if err != nil {
-		return subject, err
+		return 0, err
 	}
-	defer os.RemoveAll(scratch)
-	requests, err := seed.Seeder{Dir: scratch, Fleet: held.fleet, Through: ledger.At(held.ledger.Spec.End)}.Weigh(ctx, s.shards, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"))
-	subject.Storage = fmt.Sprintf("%.2f bytes a sample of http_requests_total and %.2f of all families, index included",
-		float64(requests.Bytes)/float64(requests.Samples), float64(held.ledger.Bytes)/float64(held.ledger.Samples))
-	return subject, err
+	f.Fleet, f.Holds, end = held.fleet, held.written, held.settled()
+	f.Builds = append(f.Builds, cost.Server("Fanout", &f.running.meter, f.running.urls...))
+	for _, dir := range f.beside {
+		other := &server{dir: dir}
+		has, err := other.open()
+		if err != nil {
+			return 0, err
+		}
+		if has.fleet.Spec() != held.fleet.Spec() {
+			return 0, fmt.Errorf("%s holds %+v, but %s holds %+v: seed both with the same flags and --end", dir, has.fleet.Spec(), f.running.dir, held.fleet.Spec())
+		}
+		end = min(end, has.settled())
+		f.Builds = append(f.Builds, cost.Server(dir, &other.meter, other.urls...))
+	}
+	return end, nil
+}
+
+// start adds the subjects that this command runs itself.
+func (f *costFlags) start(ctx context.Context, end int64, cases []cost.Case) error {
+	starter := cost.Starter{Fleet: f.Fleet, Through: end, Dir: f.keep, Progress: os.Stderr}
+	for _, program := range f.programs {
+		build, err := starter.Fanout(ctx, program, f.stores)
+		if err != nil {
+			return err
+		}
+		f.Builds = append(f.Builds, build)
+	}
+	if f.peers {
+		peer, err := starter.VictoriaMetrics(ctx)
+		if err != nil {
+			return err
+		}
+		f.Peers = append(f.Peers, peer)
+	}
+	if f.EveryPeer || f.peers && f.Fleet.Spec().Size == dataset.Kinds { // VictoriaMetrics can run all the panels
+		peer, err := cost.Prometheus(f.Fleet, end, cases)
+		if err != nil {
+			return err
+		}
+		f.Peers = append(f.Peers, peer)
+	}
+	return nil
 }
 
 func saveJSON(path string, v any) error {

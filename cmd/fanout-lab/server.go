@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"strings"
@@ -27,10 +28,15 @@ type server struct {
 
 func serverFlags(cmd *kingpin.CmdClause) *server {
 	s := &server{}
-	cmd.Flag("dir", "The folder that was seeded. It names the dataset, and notes how far that has been written.").Required().StringVar(&s.dir)
+	s.flags(cmd)
+	cmd.GetFlag("dir").Required()
+	return s
+}
+
+func (s *server) flags(cmd *kingpin.CmdClause) {
+	cmd.Flag("dir", "The folder that was seeded. It names the dataset, and notes how far that has been written.").StringVar(&s.dir)
 	cmd.Flag("url", "A server that holds that dataset, in place of the cluster running in the folder. May be repeated.").StringsVar(&s.urls)
 	cmd.Flag("topology", "The topology file of a cluster on other machines that holds that dataset.").ExistingFileVar(&s.topologyFile)
-	return s
 }
 
 // find fills in the URLs, and what else can be known about the server.
@@ -67,8 +73,9 @@ func (s *server) find() (err error) {
 	if s.cluster, err = launch.ReadCluster(s.dir); err != nil {
 		return err
 	}
-	for _, n := range s.cluster.Nodes {
-		add(n.Role, n.URL(), usage.OfPID(n.PID))
+	for i := range s.cluster.Nodes {
+		n := &s.cluster.Nodes[i] // its PID changes if a cold run starts it anew
+		add(n.Role, n.URL(), func(ctx context.Context) (time.Duration, int64, error) { return usage.OfPID(n.PID)(ctx) })
 	}
 	s.shards = len(s.cluster.Shards)
 	return nil

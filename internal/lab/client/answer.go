@@ -21,6 +21,7 @@ import (
 type Answer struct {
 	Series   promql.Matrix
 	Warnings []string
+	Found    []string // by a look-up, in place of Series
 }
 
 // Answer asks the next server, and decodes its reply.
@@ -44,6 +45,27 @@ func (r *Reply) Answer() (*Answer, error) {
 	answer, err := decodeAnswer(body)
 	if err != nil {
 		return nil, fmt.Errorf("%s sent a malformed answer: %w", r.Server, err)
+	}
+	return answer, nil
+}
+
+// Found decodes the reply to a look-up. Series come in the form that Labels.String gives.
+func (r *Reply) Found() (*Answer, error) {
+	body, err := r.Body()
+	if err := cmp.Or(r.Err(), err); err != nil {
+		return nil, err
+	}
+	var texts struct{ Data []string }
+	if json.Unmarshal(body, &texts) == nil {
+		return &Answer{Found: texts.Data}, nil
+	}
+	var series struct{ Data []labels.Labels }
+	if err := json.Unmarshal(body, &series); err != nil {
+		return nil, fmt.Errorf("%s sent a malformed answer: %w", r.Server, err)
+	}
+	answer := &Answer{}
+	for _, ls := range series.Data {
+		answer.Found = append(answer.Found, ls.String())
 	}
 	return answer, nil
 }

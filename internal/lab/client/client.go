@@ -112,11 +112,6 @@ func (c *Client) Query(ctx context.Context, q Query) (*Reply, error) {
 	return c.do(ctx, http.MethodPost, path, header, []byte(form.Encode()))
 }
 
-// LabelValues asks for a label's values among the series that match.
-func (c *Client) LabelValues(ctx context.Context, name, match string, start, end int64) (*Reply, error) {
-	return c.Query(ctx, Query{Lookup: "label/" + name + "/values", Text: match, Start: start, End: end})
-}
-
 // Get asks the next server for any path.
 func (c *Client) Get(ctx context.Context, path string) (*Reply, error) {
 	return c.do(ctx, http.MethodGet, path, http.Header{"Accept-Encoding": {"gzip"}}, nil)

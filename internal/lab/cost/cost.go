@@ -1,104 +1,83 @@
-// Package cost measures what uncached queries cost Fanout, VictoriaMetrics and
-// Prometheus's engine.
+// Package cost measures what uncached queries cost builds of Fanout,
+// VictoriaMetrics and Prometheus's engine.
 //
-// All three get the same queries over samples from the same generator, one
-// query at a time, and are charged the CPU time of all their processes, idle
-// work included. A figure counts only if Fanout's answer was right.
+// All hold the same samples, and take turns at each query. Each is charged the
+// CPU time of all its processes while it answers, idle work included. A figure of
+// Fanout's counts only if its answer was right.
 package cost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"slices"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/oracle"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
-	"github.com/fanoutdb/fanout/internal/lab/workload"
 )
-
-// A Case is a query whose cost is measured.
-type Case struct {
-	Name  string
-	Query client.Query
-}
-
-// Cases returns the flagship, its variants and one panel of each other kind,
-// fleet-wide, over a week that ends no later than end.
-func Cases(end int64) []Case {
-	const step, window = workload.FlagshipStep, workload.FlagshipWindow
-	end -= end % step.Milliseconds()
-	week := func(name string, p workload.Panel, window, step, shift time.Duration) Case {
-		last := end - shift.Milliseconds()
-		return Case{name, client.Query{
-			Text: p.Text("", window), Start: last - workload.Week.Truncate(step).Milliseconds(), End: last, Step: step.Milliseconds(), NoStore: true,
-		}}
-	}
-	flagship := workload.Panels[0]
-	cases := []Case{
-		week("flagship", flagship, window, step, 0),
-		week("flagship, unaligned", flagship, window, step, 277_123*time.Millisecond),
-		week("flagship, odd step", flagship, window, 613*time.Second, 0),
-		week("flagship, rate interval", flagship, workload.RateInterval(step), step, 0),
-	}
-	for _, p := range workload.Panels[1:workload.Kinds] {
-		cases = append(cases, week(p.Name, p, window, step, 0))
-	}
-	return cases
-}
 
 // A Subject is a system that holds a fleet's samples.
 type Subject struct {
 	Name  string
-	Fleet *dataset.Fleet
-	Holds ledger.Progress
-	// Exact says that the subject claims Prometheus's answers, so they are checked.
-	Exact   bool
-	Slow    bool   // only the first case is run
-	Storage string // what a sample takes, in words
-	Meter   *usage.Meter
+	Meter *usage.Meter
 	// Ask runs a query. What is timed ends before the answer is decoded.
 	Ask   func(context.Context, client.Query) (decode func() (*client.Answer, error), err error)
 	Close func()
 }
 
-// Over returns the Ask of a server.
-func Over(c *client.Client) func(context.Context, client.Query) (func() (*client.Answer, error), error) {
-	return func(ctx context.Context, q client.Query) (func() (*client.Answer, error), error) {
+// Server returns the subject that answers at some URLs, and whose processes meter follows.
+func Server(name string, meter *usage.Meter, urls ...string) Subject {
+	c := client.New(urls...)
+	return Subject{Name: name, Meter: meter, Close: c.Close, Ask: func(ctx context.Context, q client.Query) (func() (*client.Answer, error), error) {
 		reply, err := c.Query(ctx, q)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, err
+		case q.Lookup != "":
+			return reply.Found, reply.Err()
 		}
 		return reply.Answer, reply.Err()
-	}
+	}}
 }
 
-// Options say how thorough a measurement is.
-type Options struct {
-	Runs        int   // timed, after one that is not
+// A Comparison says what is measured, and how thoroughly.
+type Comparison struct {
+	Fleet *dataset.Fleet
+	Holds ledger.Progress // what every subject has of the fleet
+	// Builds are Fanout, or any server that claims Prometheus's answers. All else is compared with the first.
+	Builds []Subject
+	// Peers are tried in order, until one has answered.
+	Peers []Subject
+	// EveryPeer times all of the peers instead.
+	EveryPeer bool
+
+	// Runs is the number of timed runs, after one that is not. Zero leaves it to enough.
+	Runs        int
 	CheckPoints int64 // of a larger query, only part is checked
 	Progress    io.Writer
 }
 
-// A Result is what all cases cost one subject.
-type Result struct {
-	Subject   string                `json:"subject"`
-	Dataset   string                `json:"dataset"`
-	Storage   string                `json:"storage"`
-	IdleCores float64               `json:"idleCores"`
-	Memory    map[string]usage.Role `json:"memory"`
-	Cases     []Figures             `json:"cases"`
+// A Row is what one case cost.
+type Row struct {
+	Group  string `json:"group"`
+	Name   string `json:"name"`
+	Points int64  `json:"points"` // live series times steps
+	// Figures has an entry for each build, and then for each peer that was tried.
+	Figures []Figures `json:"figures"`
 }
 
-// Figures are what one case cost one subject. The lists have an entry for each run, sorted.
+// Figures are what one case cost one subject. The lists have an entry for each timed run, sorted.
 type Figures struct {
-	Name        string    `json:"name"`
-	Points      int64     `json:"points"`
+	Subject     string    `json:"subject"`
 	CPUSeconds  []float64 `json:"cpuSeconds"`
 	WallSeconds []float64 `json:"wallSeconds"`
 	Verdict     string    `json:"verdict"` // on the answer
@@ -107,68 +86,110 @@ type Figures struct {
 
 func median(sorted []float64) float64 { return sorted[len(sorted)/2] }
 
-// NanosPerPoint is the median CPU time for one series at one step.
-func (f Figures) NanosPerPoint() float64 { return 1e9 * median(f.CPUSeconds) / float64(f.Points) }
-
-// Measure runs the cases. One that fails is reported, and the rest go on.
-func Measure(ctx context.Context, s Subject, cases []Case, o Options) (Result, error) {
-	result := Result{Subject: s.Name, Dataset: s.Fleet.Spec().Size, Storage: s.Storage}
-	s.Meter.Reset(ctx)
-	result.IdleCores = s.idleCores(ctx)
-	reference := oracle.New(s.Fleet, o.Progress)
-	if s.Slow {
-		cases = cases[:1]
+// Run measures the cases. One that fails is reported, and the rest go on.
+func (c Comparison) Run(ctx context.Context, cases []Case) (*Report, error) {
+	report := &Report{Began: time.Now().UTC().Truncate(time.Second), Hardware: usage.Hardware(), Dataset: c.Fleet.Spec(), Builds: len(c.Builds)}
+	subjects := slices.Concat(c.Builds, c.Peers)
+	for _, s := range subjects {
+		s.Meter.Reset(ctx)
+		report.Subjects = append(report.Subjects, Usage{Name: s.Name, IdleCores: s.idleCores(ctx)})
 	}
-	for _, c := range cases {
-		f := Figures{Name: c.Name}
-		if err := s.measure(ctx, c.Query, reference, o, &f); err != nil {
-			f.Verdict, f.Failed = err.Error(), true
+	reference := oracle.New(c.Fleet, c.Progress)
+	for i, one := range cases {
+		row, err := c.measure(ctx, one, reference)
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return report, err
 		}
-		if ctx.Err() != nil {
-			return result, ctx.Err()
-		}
-		fmt.Fprintf(o.Progress, "%s: %s: %s\n", s.Name, c.Name, f.brief())
-		result.Cases = append(result.Cases, f)
+		fmt.Fprintf(c.Progress, "%d/%d %s: %s\n", i+1, len(cases), one.Name, row.brief())
+		report.Rows = append(report.Rows, row)
 	}
-	result.Memory = s.Meter.Poll(ctx)
-	return result, nil
+	for i, s := range subjects {
+		report.Subjects[i].Memory = s.Meter.Poll(ctx)
+	}
+	return report, nil
 }
 
-func (s Subject) measure(ctx context.Context, q client.Query, reference *oracle.Oracle, o Options, f *Figures) (err error) {
-	if f.Points, err = reference.Points(q); err != nil {
-		return err
+func (c Comparison) measure(ctx context.Context, one Case, reference *oracle.Oracle) (row Row, err error) {
+	q, row := one.Query, Row{Group: one.Group, Name: one.Name}
+	if q.Lookup == "" {
+		if row.Points, err = reference.Points(q); err != nil {
+			return row, fmt.Errorf("%s: %w", one.Name, err)
+		}
 	}
-	var decode func() (*client.Answer, error)
-	for run := range 1 + o.Runs {
+	var right *client.Answer
+	for _, s := range c.Builds {
+		row.Figures = append(row.Figures, c.time(ctx, s, q, func(answer *client.Answer) (string, error) {
+			verdict, err := c.check(ctx, reference, q, answer)
+			if err == nil {
+				right = answer
+			}
+			return verdict, err
+		}))
+	}
+	for _, s := range c.Peers {
+		f := c.time(ctx, s, q, func(answer *client.Answer) (string, error) { return deviation(answer, right) })
+		if row.Figures = append(row.Figures, f); !f.Failed && !c.EveryPeer {
+			break
+		}
+	}
+	return row, nil
+}
+
+func (c Comparison) check(ctx context.Context, reference *oracle.Oracle, q client.Query, answer *client.Answer) (verdict string, err error) {
+	if q.Lookup != "" {
+		return fmt.Sprintf("right in all %d items", len(answer.Found)), reference.VerifyLookup(q, answer, c.Holds.Acknowledged)
+	}
+	tally, err := reference.VerifyPart(ctx, q, answer, c.Holds, c.CheckPoints)
+	if err == nil && (len(answer.Series) == 0 || tally.Exact == 0) {
+		err = errors.New("the answer is empty, or no step of it is wholly written, so it proves nothing")
+	}
+	return fmt.Sprintf("right at %d of %d steps checked", tally.Exact, q.Steps()), err
+}
+
+// time runs a query several times, and has judge look at the last answer.
+func (c Comparison) time(ctx context.Context, s Subject, q client.Query, judge func(*client.Answer) (verdict string, err error)) Figures {
+	f := Figures{Subject: s.Name}
+	runtime.GC() // so that this process is not collecting the oracle's garbage meanwhile
+	answer, err := c.repeat(ctx, s, q, &f)
+	if err == nil {
+		f.Verdict, err = judge(answer)
+	}
+	if err != nil {
+		f.Verdict, f.Failed = err.Error(), true
+	}
+	return f
+}
+
+func (c Comparison) repeat(ctx context.Context, s Subject, q client.Query, f *Figures) (*client.Answer, error) {
+	for spent := time.Duration(0); ; {
 		cpu := s.cpuSeconds(ctx)
 		stop := s.watchMemory(ctx)
 		began := time.Now()
-		decode, err = s.Ask(ctx, q)
+		decode, err := s.Ask(ctx, q)
 		wall := time.Since(began)
 		if stop(); err != nil {
-			return err
+			return nil, err
 		}
-		if run > 0 {
-			f.CPUSeconds, f.WallSeconds = append(f.CPUSeconds, s.cpuSeconds(ctx)-cpu), append(f.WallSeconds, wall.Seconds())
+		f.CPUSeconds, f.WallSeconds = append(f.CPUSeconds, s.cpuSeconds(ctx)-cpu), append(f.WallSeconds, wall.Seconds())
+		if spent += wall; !c.enough(len(f.CPUSeconds)-1, spent) {
+			continue
 		}
+		if len(f.CPUSeconds) > 1 { // the first run warms the subject up, unless it is the only one
+			f.CPUSeconds, f.WallSeconds = f.CPUSeconds[1:], f.WallSeconds[1:]
+		}
+		slices.Sort(f.CPUSeconds)
+		slices.Sort(f.WallSeconds)
+		return decode()
 	}
-	slices.Sort(f.CPUSeconds)
-	slices.Sort(f.WallSeconds)
-	answer, err := decode()
-	if err != nil {
-		return err
+}
+
+// enough reports whether a query has been timed often enough. Left to itself, it
+// runs a quick query many times and a slow one once, so that a long list ends in minutes.
+func (c Comparison) enough(timed int, spent time.Duration) bool {
+	if c.Runs > 0 {
+		return timed >= c.Runs
 	}
-	if s.Exact {
-		tally, err := reference.VerifyPart(ctx, q, answer, s.Holds, o.CheckPoints)
-		f.Verdict = fmt.Sprintf("right at %d of %d steps checked", tally.Exact, q.Steps())
-		return err
-	}
-	want, err := reference.Answer(ctx, q, s.Holds.Acknowledged)
-	if err != nil {
-		return err
-	}
-	f.Verdict, err = deviation(answer, want)
-	return err
+	return spent >= 600*time.Millisecond || timed >= 3 && spent >= 150*time.Millisecond
 }
 
 func (s Subject) cpuSeconds(ctx context.Context) (total float64) {
@@ -200,32 +221,45 @@ func (s Subject) watchMemory(ctx context.Context) (stop func()) {
 	return func() { close(done) }
 }
 
-// deviation says how far an inexact subject's values are from Prometheus's, and
-// fails if it has not answered the same question.
-func deviation(got, want *client.Answer) (string, error) {
+// deviation says how far a peer's values are from the right ones, and fails if
+// it has not answered the same question. Metric names are left aside, since
+// VictoriaMetrics keeps some that Prometheus drops.
+func deviation(got, right *client.Answer) (string, error) {
+	if right == nil {
+		return "not compared, since no build was right", nil
+	}
+	if 2*len(got.Found) < len(right.Found) {
+		return "", fmt.Errorf("it has only %d of the %d items", len(got.Found), len(right.Found))
+	}
+	if len(right.Series) == 0 {
+		return fmt.Sprintf("%d items, of which %d are wanted", len(got.Found), len(right.Found)), nil
+	}
 	type place struct {
-		series string
+		series uint64
 		t      int64
 	}
+	hash := func(ls labels.Labels) uint64 { h, _ := ls.HashWithoutLabels(nil); return h }
 	values := map[place]float64{}
 	for _, s := range got.Series {
 		for _, p := range s.Floats {
-			values[place{s.Metric.String(), p.T}] = p.F
+			values[place{hash(s.Metric), p.T}] = p.F
 		}
 	}
-	var errors []float64
+	var offsets []float64
 	points := 0
-	for _, s := range want.Series {
+	for _, s := range right.Series {
 		for _, p := range s.Floats {
 			points++
-			if v, ok := values[place{s.Metric.String(), p.T}]; ok && p.F != 0 {
-				errors = append(errors, math.Abs(v/p.F-1))
+			if v, ok := values[place{hash(s.Metric), p.T}]; ok && v == p.F {
+				offsets = append(offsets, 0)
+			} else if ok {
+				offsets = append(offsets, math.Abs(v-p.F)/max(math.Abs(v), math.Abs(p.F)))
 			}
 		}
 	}
-	if 2*len(errors) <= points {
-		return "", fmt.Errorf("it has only %d of Prometheus's %d points", len(errors), points)
+	if 2*len(offsets) <= points {
+		return "", fmt.Errorf("it has only %d of the %d points", len(offsets), points)
 	}
-	slices.Sort(errors)
-	return fmt.Sprintf("off by %.2g%% at the median, %.2g%% at p99", 100*median(errors), 100*errors[len(errors)*99/100]), nil
+	slices.Sort(offsets)
+	return fmt.Sprintf("off by %.2g%% at the median", 100*median(offsets)), nil
 }

@@ -40,8 +40,17 @@ var (
 
 // Evaluate runs a query on Prometheus's engine, in one piece.
 func Evaluate(ctx context.Context, source Source, q client.Query) (*client.Answer, error) {
+	finish, err := Execute(ctx, source, q)
+	if err != nil {
+		return nil, err
+	}
+	return finish()
+}
+
+// Execute is the engine's own part of Evaluate. The rest, which turns its result
+// into an Answer, is left to finish. That may be called once.
+func Execute(ctx context.Context, source Source, q client.Query) (finish func() (*client.Answer, error), err error) {
 	var query promql.Query
-	var err error
 	if q.Step == 0 {
 		query, err = engine.NewInstantQuery(ctx, source, nil, q.Text, time.UnixMilli(q.End))
 	} else {
@@ -51,12 +60,19 @@ func Evaluate(ctx context.Context, source Source, q client.Query) (*client.Answe
 	if err != nil {
 		return nil, err
 	}
-	defer query.Close()
 	result := query.Exec(ctx)
 	if result.Err != nil {
+		query.Close()
 		return nil, fmt.Errorf("the reference engine failed: %w", result.Err)
 	}
-	answer := &client.Answer{}
+	return func() (*client.Answer, error) {
+		defer query.Close()
+		return answerOf(result, q)
+	}, nil
+}
+
+func answerOf(result *promql.Result, q client.Query) (answer *client.Answer, err error) {
+	answer = &client.Answer{}
 	answer.Warnings, _ = result.Warnings.AsStrings(q.Text, 0, 0)
 	add := func(metric labels.Labels, points ...promql.FPoint) {
 		// Close gives the engine's points to the next query.

@@ -74,7 +74,7 @@ func TestBatchesGiveTheEnginesAnswer(t *testing.T) {
 		`count(count by (job) (up))`,
 		`sum(absent_over_time(up{job="none"}[5m]) or up)`,
 	}
-	for _, p := range workload.Panels {
+	for _, p := range slices.Concat(workload.Panels, workload.WildPanels) {
 		texts = append(texts, p.Text("", 5*time.Minute))
 	}
 	for _, text := range texts {
@@ -173,6 +173,21 @@ func TestSamplesOnTheirWay(t *testing.T) {
 	tally, err := o.Verify(t.Context(), q, serve(t, o, q, seen.Sent.Of), seen)
 	require.NoError(t, err)
 	require.Equal(t, Tally{Exact: 5, Unchecked: 2}, tally)
+}
+
+func TestLookups(t *testing.T) {
+	o := newOracle(t)
+	verify := func(lookup, match string, ago int64, found ...string) error {
+		q := client.Query{Lookup: lookup, Text: match, Start: end - ago - minute, End: end - ago}
+		return o.VerifyLookup(q, &client.Answer{Found: found}, settled.Acknowledged)
+	}
+	require.NoError(t, verify("label/method/values", "", 0, "GET", "POST"))
+	require.NoError(t, verify("labels", "up", 0, "__name__", "cluster", "instance", "job", "namespace", "region"))
+	require.NoError(t, verify("series", "shipment_events_total", 61*minute))
+	require.ErrorIs(t, verify("series", "shipment_events_total", 59*minute), ErrWrong)
+	require.ErrorIs(t, verify("label/method/values", "", 0, "GET"), ErrWrong)
+	require.ErrorIs(t, verify("label/method/values", "", 0, "GET", "POST", "POST"), ErrWrong)
+	require.ErrorIs(t, verify("label/method/values", "up", 0, "GET"), ErrWrong)
 }
 
 func TestPoints(t *testing.T) {
