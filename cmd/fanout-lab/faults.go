@@ -41,6 +41,7 @@ func faultsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	}
 	names := cmd.Flag("fault", "By default each of these in turn: "+strings.Join(list, ", ")+".").PlaceHolder("NAME").Enums(all...)
 	cmd.Flag("hold", "How long a fault first stands. Staleness shows only past 30s.").Default("40s").DurationVar(&c.Hold)
+	memory := cmd.Flag("memory-limit", "Each node's. By default 512MiB, or 128MiB for a fault that attacks memory.").PlaceHolder("SIZE").Bytes()
 	self, _ := os.Executable()
 	cmd.Flag("program", "The fanout binary to try.").Default(filepath.Join(filepath.Dir(self), "fanout")).StringVar(&c.Program)
 	parent := cmd.Flag("dir", "Where each run makes a folder. That of a failed run is kept, with its logs and record.").Default(os.TempDir()).String()
@@ -49,6 +50,7 @@ func faultsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if err := errors.Join(checkTraffic(c.Config, c.Hold), os.MkdirAll(*parent, 0o755)); err != nil {
 			return err
 		}
+		c.Memory = int64(*memory)
 		for _, f := range faults.All {
 			if ctx.Err() == nil && (len(*names) == 0 || slices.Contains(*names, f.Name)) {
 				failed = errors.Join(failed, runFault(ctx, f, c, *parent))
@@ -81,8 +83,8 @@ func runFault(ctx context.Context, f faults.Fault, c faults.Config, parent strin
 		}
 		err = errors.Join(errors.New("a promise is broken"), record.Save(filepath.Join(c.Dir, "record")))
 	}
-	return fmt.Errorf("%s: %w; see %s, and repeat with\n    fanout-lab faults --fault %[1]s --seed %[4]d --late-window %s --hold %s --series %d --herd %d --rate %g --program %s",
-		f.Name, err, c.Dir, c.Seed, c.LateWindow, c.Hold, c.Series, c.Herd, c.Rate, c.Program)
+	return fmt.Errorf("%s: %w; see %s, and repeat with\n    fanout-lab faults --fault %[1]s --seed %[4]d --late-window %s --hold %s --series %d --herd %d --rate %g --memory-limit %dB --program %s",
+		f.Name, err, c.Dir, c.Seed, c.LateWindow, c.Hold, c.Series, c.Herd, c.Rate, c.Memory, c.Program)
 }
 
 func witnessCommand(cmd *kingpin.CmdClause) func(context.Context) error {

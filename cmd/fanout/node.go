@@ -187,7 +187,8 @@ func (n *node) limitResources(role topology.Role) error {
 	n.pool = budget.NewPool(n.name, requests)
 	n.connections = n.pool.Share(connections)
 	n.peers.Memory, n.rpc.Memory = n.pool, n.pool
-	debug.SetMemoryLimit(int64(n.memory) / 8 * 7)
+	const staticData = 8 << 20 // the program's own, which the collector does not count
+	debug.SetMemoryLimit(max(int64(n.memory)/8*7-staticData, requests))
 	return nil
 }
 

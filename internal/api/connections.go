@@ -16,6 +16,8 @@ const (
 	// connectionBytes covers a connection's buffers and stacks, and ordinaryHeader more.
 	connectionBytes = 40 << 10
 	ordinaryHeader  = 16 << 10
+	// unusualHeader is more than a TLS handshake and a first full record cost.
+	unusualHeader = 128 << 10
 	// A header is held as it is read, as a string and unescaped, and each of its lines is an entry in a map.
 	headerCopies, lineBytes = 4, 128
 	// When memory is short, a connection that has gone so long without a whole request is closed.
@@ -27,12 +29,15 @@ const (
 // it runs only after they have been read. While memory is short, new connections
 // and long headers wait, and the connections that have been idle longest are closed.
 func LimitConnections(server *http.Server, l net.Listener, memory *budget.Share) net.Listener {
+	// HTTP/2 would let one connection hold hundreds of headers and bodies, out of sight of this.
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){}
 	limited := &listener{Listener: l, memory: memory}
 	server.ConnState = func(c net.Conn, state http.ConnState) {
-		if secured, ok := c.(*tls.Conn); ok {
+		secured, encrypted := c.(*tls.Conn)
+		if encrypted {
 			c = secured.NetConn()
 		}
-		c.(*connection).enter(state)
+		c.(*connection).enter(state, encrypted)
 	}
 	return limited
 }
@@ -55,6 +60,7 @@ type connection struct {
 	idleSince time.Time
 	header    int64 // the memory for what has been read since then
 	reserved  int64 // of that
+	encrypted bool
 	closed    bool
 }
 
@@ -102,11 +108,12 @@ func (l *listener) reserve(n int64, closed *bool) bool {
 }
 
 // enter follows the server, which calls a connection active once it has read a request's header.
-func (c *connection) enter(state http.ConnState) {
+func (c *connection) enter(state http.ConnState, encrypted bool) {
 	l := c.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.leaveIdle()
+	c.encrypted = encrypted
 	if (state == http.StateNew || state == http.StateIdle) && !c.closed {
 		l.memory.Release(c.reserved)
 		c.place, c.idleSince, c.header, c.reserved = l.idle.PushBack(c), time.Now(), 0, 0
@@ -125,7 +132,11 @@ func (c *connection) Read(b []byte) (int, error) {
 	l, need := c.listener, int64(0)
 	l.mu.Lock()
 	if c.place != nil {
-		c.header += int64(headerCopies*n + lineBytes*bytes.Count(b[:n], []byte{'\n'}))
+		lines := bytes.Count(b[:n], []byte{'\n'})
+		if c.encrypted && c.header > unusualHeader {
+			lines = n / len("name:\n") // They cannot be counted, so assume the worst.
+		}
+		c.header += int64(headerCopies*n + lineBytes*lines)
 		need = c.header - ordinaryHeader - c.reserved
 	}
 	l.mu.Unlock()

@@ -41,7 +41,7 @@ func blockEnds(flushes []Flush) (ends []int64) {
 }
 
 // segmentEnds returns the first id after each index segment that is left after
-// the flushes. It follows writeIndex, for series of which none is forgotten.
+// the flushes. It follows pickSegments, for series of which none is forgotten.
 func segmentEnds(flushes []Flush) (ends []ID) {
 	var next ID
 	for _, f := range flushes {

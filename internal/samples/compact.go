@@ -2,6 +2,7 @@ package samples
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -26,7 +27,7 @@ func (db *DB) maintain(ctx context.Context) {
 		db.scrub(part)
 		if err := db.compact(ctx); err != nil && ctx.Err() == nil {
 			db.report(err)
-			db.options.Logger.Warn("cannot compact blocks", "dir", db.dir, "err", err)
+			db.options.Logger.Warn("cannot compact the index or the blocks", "dir", db.dir, "err", err)
 		}
 	}
 }
@@ -44,25 +45,96 @@ func (db *DB) scrub(part uint) {
 	}
 }
 
-// compact merges blocks until none are worth merging.
+// compact merges segments and blocks until none are worth merging. No flush
+// waits for it, and so no write does.
 func (db *DB) compact(ctx context.Context) error {
-	for {
-		v := db.View()
-		inputs := pickMerge(v.blocks, int(db.flushes.Load())-db.quietFlushes)
+	for ctx.Err() == nil {
 		// A merge can take minutes, and a view would keep flushed heads in memory for that long.
-		held := layout{blocks: inputs}
-		held.each(resource.Retain)
-		if v.Close(); inputs == nil {
+		v := db.View()
+		// Only what a checkpoint has forgotten may lose its labels: the log is replayed from there.
+		live := v.spanFile.spans()
+		inputs := layout{segments: pickSegments(v.segments, live), blocks: pickMerge(v.blocks, int(db.flushes.Load())-db.quietFlushes)}
+		inputs.each(resource.Retain)
+		if v.Close(); len(inputs.segments)+len(inputs.blocks) == 0 {
 			return nil
 		}
 		start := time.Now()
-		err := db.merge(ctx, inputs)
-		held.each(resource.Release)
+		err := errors.Join(db.mergeSegments(inputs.segments, live), db.mergeBlocks(ctx, inputs.blocks))
+		inputs.each(resource.Release)
 		db.options.Metrics.observe("compaction", start, err)
 		if err != nil {
 			return err
 		}
 	}
+	return ctx.Err()
+}
+
+// pickSegments returns segments to merge, so that there are few of them and few
+// forgotten series in them: all from the first that is small beside what follows
+// it, or that is a quarter forgotten.
+func pickSegments(segments []*index.Segment, live *spans) []*index.Segment {
+	from, after := len(segments), 0
+	for i, s := range slices.Backward(segments) {
+		alive := 0
+		for _, id := range s.IDs() {
+			if live.alive(id) {
+				alive++
+			}
+		}
+		if alive <= 4*after || 4*alive <= 3*len(s.IDs()) {
+			from = i
+		}
+		after += alive
+	}
+	return segments[from:]
+}
+
+// mergeSegments replaces consecutive segments by one, or by none. The caller keeps them mapped.
+func (db *DB) mergeSegments(inputs []*index.Segment, live *spans) error {
+	if len(inputs) == 0 {
+		return nil
+	}
+	var parts index.Index
+	for _, s := range inputs {
+		if err := s.Verify(); err != nil { // or damage would get a fresh checksum
+			return err
+		}
+		parts = append(parts, s)
+	}
+	files := new(draft)
+	defer files.close()
+	merged, err := writeSegment(db.dir, parts, live, files)
+	if err != nil {
+		return err
+	}
+	return db.replace(files, func(l *layout) (found bool) {
+		l.segments, found = replaced(l.segments, inputs, merged...)
+		return found
+	})
+}
+
+// replace commits a change to the segments or the blocks, unless it finds its
+// inputs gone: they have expired, or been restored over.
+func (db *DB) replace(files *draft, change func(*layout) (found bool)) error {
+	db.committing.Lock()
+	defer db.committing.Unlock()
+	next, old := db.layout.Load().layout, db.durable.Load()
+	if !change(&next) {
+		return nil
+	}
+	m := newManifest(old.Checkpoint, old.floor, old.files[0], &next)
+	return db.commit(m, files, func() {
+		db.publish(func(l *layout) { l.segments, l.blocks = next.segments, next.blocks })
+	})
+}
+
+// replaced returns a copy of list with outputs in place of inputs, if it has those in a row.
+func replaced[T comparable](list, inputs []T, outputs ...T) (_ []T, found bool) {
+	i := slices.Index(list, inputs[0])
+	if i < 0 || !slices.Equal(list[i:min(i+len(inputs), len(list))], inputs) {
+		return list, false
+	}
+	return slices.Concat(list[:i], outputs, list[i+len(inputs):]), true
 }
 
 // pickMerge returns blocks to merge, the newest days first, or nil.
@@ -90,8 +162,11 @@ func pickMerge(blocks []*block, quiet int) []*block {
 	return nil
 }
 
-// merge replaces consecutive blocks of one day by one. The caller keeps them mapped.
-func (db *DB) merge(ctx context.Context, inputs []*block) error {
+// mergeBlocks replaces consecutive blocks of one day by one. The caller keeps them mapped.
+func (db *DB) mergeBlocks(ctx context.Context, inputs []*block) error {
+	if len(inputs) == 0 {
+		return nil
+	}
 	files := new(draft)
 	defer files.close()
 	merged, err := writeMerged(ctx, db.dir, inputs, files)
@@ -99,17 +174,10 @@ func (db *DB) merge(ctx context.Context, inputs []*block) error {
 		return err
 	}
 	merged.flush = inputs[len(inputs)-1].flush
-
-	db.committing.Lock()
-	defer db.committing.Unlock()
-	now, old := db.layout.Load(), db.durable.Load()
-	i := slices.Index(now.blocks, inputs[0])
-	if i < 0 || !slices.Equal(now.blocks[i:min(i+len(inputs), len(now.blocks))], inputs) {
-		return nil // some have expired or been restored over
-	}
-	blocks := slices.Replace(slices.Clone(now.blocks), i, i+len(inputs), merged)
-	m := newManifest(old.Checkpoint, old.floor, old.files[0], &layout{segments: now.segments, blocks: blocks})
-	return db.commit(m, files, func() { db.publish(func(l *layout) { l.blocks = blocks }) })
+	return db.replace(files, func(l *layout) (found bool) {
+		l.blocks, found = replaced(l.blocks, inputs, merged)
+		return found
+	})
 }
 
 func writeMerged(ctx context.Context, dir string, inputs []*block, files *draft) (*block, error) {

@@ -94,14 +94,15 @@ func (db *DB) flush(v *View, c *cut) error {
 	heads := v.heads[:slices.Index(v.heads, c.head)+1]
 
 	var blocks []*block
+	var recent index.Index
 	for _, h := range heads {
 		written, err := writeHead(db.dir, h, c.floor, files)
 		if err != nil {
 			return err
 		}
-		blocks = append(blocks, written...)
+		blocks, recent = append(blocks, written...), append(recent, h.recent)
 	}
-	segments, err := writeIndex(db.dir, v.segments, heads, c.spans, files)
+	segments, err := writeSegment(db.dir, recent, c.spans, files)
 	if err != nil {
 		return err
 	}
@@ -119,7 +120,8 @@ func (db *DB) flush(v *View, c *cut) error {
 	for _, b := range blocks {
 		b.flush = int(db.flushes.Load()) + 1
 	}
-	blocks = slices.Concat(db.layout.Load().blocks, blocks) // not v's: a compaction may have ended since
+	now := db.layout.Load() // not v's: a compaction may have ended since
+	segments, blocks = slices.Concat(now.segments, segments), slices.Concat(now.blocks, blocks)
 	blocks = slices.DeleteFunc(blocks, func(b *block) bool { return b.maxT < c.floor })
 	slices.SortStableFunc(blocks, func(a, b *block) int { return cmp.Compare(a.day, b.day) })
 	m := newManifest(c.Checkpoint, c.floor, spansPath, &layout{segments: segments, blocks: blocks})
@@ -138,40 +140,12 @@ func writeHead(dir string, h *head, floor int64, files *draft) ([]*block, error)
 	return writeBlocks(context.Background(), dir, &r, h.ids(), files)
 }
 
-// writeIndex adds the heads' new series to the segments. So that there are few
-// segments, and few forgotten series in them, it rewrites the newest ones along
-// with them: all from the first that is small beside what follows it, or that
-// is a quarter forgotten.
-func writeIndex(dir string, segments []*index.Segment, heads []*head, live *spans, files *draft) ([]*index.Segment, error) {
-	var recent []index.Part
-	after := 0
-	for _, h := range heads {
-		recent, after = append(recent, h.recent), after+h.recent.Len()
-	}
-	keep := len(segments)
-	for i, s := range slices.Backward(segments) {
-		alive := 0
-		for _, id := range s.IDs() {
-			if live.alive(id) {
-				alive++
-			}
-		}
-		if alive <= 4*after || 4*alive <= 3*len(s.IDs()) {
-			keep = i
-		}
-		after += alive
-	}
-	var parts index.Index
-	for _, s := range segments[keep:] {
-		if err := s.Verify(); err != nil { // or damage would get a fresh checksum
-			return nil, err
-		}
-		parts = append(parts, s)
-	}
+// writeSegment returns one segment of the series of parts that are alive, or none if none is.
+func writeSegment(dir string, parts index.Index, live *spans, files *draft) ([]*index.Segment, error) {
 	path := files.newPath(dir, indexSuffix)
-	if written, err := append(parts, recent...).Merge(path, live.alive); err != nil || !written {
-		return segments[:keep], err
+	if written, err := parts.Merge(path, live.alive); err != nil || !written {
+		return nil, err
 	}
 	s, err := files.openSegment(path)
-	return append(segments[:keep:keep], s), err
+	return []*index.Segment{s}, err
 }

@@ -275,7 +275,9 @@ func (sp *spill) read(r *Reader) error {
 		hi++
 	}
 	histograms := clipHistograms(sp.histograms, r.MinT, r.MaxT)
-	if err := r.count(int64(floatBytes*(hi-lo) + histogramSample{}.size()*len(histograms))); err != nil {
+	r.floatBytes += int64(floatBytes * (hi - lo))
+	r.histogramBytes += int64(histogramSample{}.size() * len(histograms)) // their data stays where it is
+	if err := r.reserve(); err != nil {
 		return err
 	}
 	start := len(r.T)

@@ -30,9 +30,9 @@ type Reader struct {
 	loose    []histogramSample // and in heads
 	unsorted bool              // T is several runs that interleave
 
-	account  *budget.Account
-	bytes    int64 // bounds the series' samples, once decoded
-	reserved int64 // the most that any series has needed
+	account                    *budget.Account
+	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked
+	reserved                   int64 // the most that any series has needed
 }
 
 // ordinaryBytes is more than a series has that is scraped every 15 s for a month.
@@ -43,15 +43,16 @@ const ordinaryBytes = 4 << 20
 // than ordinary: one with dense samples or wide histograms. The caller gives it back.
 func (r *Reader) ReserveFrom(account *budget.Account) { r.account, r.reserved = account, 0 }
 
-// count notes that the series has so many more bytes, before they are allocated.
-func (r *Reader) count(bytes int64) error {
-	if r.bytes += bytes; r.bytes <= max(r.reserved, ordinaryBytes) {
+// reserve comes before the series' samples are unpacked.
+func (r *Reader) reserve() error {
+	const floatCopies = 3 // in a list that grows, or in a kernel's columns
+	need := floatCopies*r.floatBytes + r.histogramBytes
+	if r.floatBytes+r.histogramBytes <= ordinaryBytes || need <= r.reserved {
 		return nil
 	}
-	const copies = 3 // in a list that grows, or in a kernel's columns
-	err := r.account.Reserve(copies * (r.bytes - r.reserved))
+	err := r.account.Reserve(need - r.reserved)
 	if err == nil {
-		r.reserved = r.bytes
+		r.reserved = need
 	}
 	return err
 }
@@ -81,7 +82,7 @@ func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
 // errors are a *CorruptError, or the refusal of its account.
 func (r *Reader) Read(id ID) error {
 	r.Chunks, r.T, r.V, r.runs, r.loose = r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0], r.loose[:0]
-	r.Histograms, r.unsorted, r.bytes = false, false, 0
+	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes = false, false, 0, 0
 	if r.view != nil && !r.view.spans.overlaps(id, r.MinT, r.MaxT) {
 		return nil
 	}
@@ -93,7 +94,7 @@ func (r *Reader) Read(id ID) error {
 			return err
 		}
 	}
-	if err := r.count(0); err != nil {
+	if err := r.reserve(); err != nil {
 		return err
 	}
 	for _, h := range r.heads {
@@ -128,14 +129,31 @@ func (r *Reader) readBlock(c *cursor, id ID) error {
 		if err != nil {
 			return err
 		}
-		if r.bytes += e.decodedBytes(); e.maxT&histogramRun != 0 {
+		if e.maxT&histogramRun != 0 {
+			r.histogramBytes += e.decodedBytes()
 			r.runs = append(r.runs, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
 		} else {
+			r.floatBytes += e.decodedBytes()
 			r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
 		}
 	}
 	return nil
 }
+
+// endsInside reports whether a chunk or a run of a series begins or ends in the window. It reads no samples.
+func (r *Reader) endsInside(id ID) bool {
+	for i := range r.cursors {
+		c := &r.cursors[i]
+		for at := c.seek(id); at < len(c.ids) && c.ids[at] == id; at++ {
+			if first, last := c.entries[at].times(c.day); r.inside(first) || r.inside(last) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *Reader) inside(t int64) bool { return r.MinT <= t && t <= r.MaxT }
 
 // noteRun is told that T[start:] is in order, and notes whether all of T still is.
 func (r *Reader) noteRun(start int) {
@@ -219,7 +237,7 @@ func (r *Reader) Measure(width int64) Measure {
 		}
 		m.Window, m.Largest = max(m.Window, held), max(m.Largest, size)
 	}
-	m.Window += r.bytes
+	m.Window += r.floatBytes
 	return m
 }
 

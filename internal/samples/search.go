@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/chunk"
+	"github.com/fanoutdb/fanout/internal/cpu"
 )
 
 // A Search finds the series that match any of some selectors, and their labels.
@@ -19,11 +19,12 @@ import (
 // the window. Prometheus may add others, by the accident of where its chunks and
 // blocks end; here that would let replicas disagree.
 type Search struct {
-	view      *View
-	selectors [][]*labels.Matcher
-	account   *budget.Account
-	reader    Reader
-	err       error // the first; after it no series has a sample
+	view          *View
+	selectors     [][]*labels.Matcher
+	account       *budget.Account
+	reader        Reader
+	seen, yieldAt int   // series looked at
+	err           error // the first; after it no series has a sample
 }
 
 // Search starts a search of [mint, maxt]. No selectors means every series. What
@@ -42,11 +43,24 @@ func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
 		return s.addMatches(nil, nil)
 	}
 	for _, ms := range s.selectors {
-		if all, err = s.addMatches(all, ms); cmp.Or(err, ctx.Err()) != nil {
-			return nil, cmp.Or(err, ctx.Err())
+		if all, err = s.addMatches(all, ms); err == nil {
+			err = s.count(ctx, len(all))
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	return all, nil
+}
+
+// count notes that more series were looked at, and now and then lets smaller work go first.
+func (s *Search) count(ctx context.Context, series int) error {
+	const betweenYields, pointsEach = 4096, 8
+	if s.seen += series; s.seen < s.yieldAt {
+		return nil
+	}
+	s.yieldAt = s.seen + betweenYields
+	return cpu.Yield(ctx, pointsEach*int64(s.seen))
 }
 
 func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
@@ -80,7 +94,7 @@ func (s *Search) Series(ctx context.Context, visit func(ID) error) (err error) {
 		if s.hasSample(ctx, ids[i]) {
 			err = visit(ids[i])
 		}
-		err = cmp.Or(err, s.err, ctx.Err())
+		err = cmp.Or(err, s.err)
 	}
 	return err
 }
@@ -138,22 +152,24 @@ func (s *Search) visitAll(found map[string]struct{}, visit func(string) error) e
 func (s *Search) hasSample(ctx context.Context, id ID) bool {
 	r := &s.reader
 	span := s.view.spans.get(id)
+	if s.err == nil {
+		s.err = s.count(ctx, 1)
+	}
 	if span == nil || s.err != nil {
 		return false
 	}
 	// The first and last time of a series, or of a chunk, are samples' times: most windows need no decoding.
-	inside := func(t int64) bool { return r.MinT <= t && t <= r.MaxT }
-	if first, last := span.first.Load(), span.last.Load(); first <= last && (inside(first) || inside(last)) {
-		return true
-	}
-	if s.err = ctx.Err(); s.err != nil {
+	first, last := span.first.Load(), span.last.Load()
+	if max(first, r.MinT) > min(last, r.MaxT) {
 		return false
+	}
+	if r.inside(first) || r.inside(last) || r.endsInside(id) {
+		return true
 	}
 	if s.err = r.Read(id); s.err != nil {
 		return false
 	}
-	ends := func(c chunk.Chunk) bool { return inside(c.MinT) || inside(c.MaxT) }
-	if len(r.T) > 0 || slices.ContainsFunc(r.Chunks, ends) || slices.ContainsFunc(r.runs, ends) {
+	if len(r.T) > 0 {
 		return true
 	}
 	r.decodeFrom(0)

@@ -17,6 +17,7 @@ type spanFile struct {
 	*mapped.File
 	times   []pageTimes
 	headers []pageHeader // beside times
+	nextID  uint32
 	next    *spanFile
 }
 
@@ -44,11 +45,13 @@ func openSpanFile(path string) (*spanFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	file.ExpectRandomReads()
 	if err := file.Verify(); err != nil {
 		file.Release()
 		return nil, err
 	}
 	f := &spanFile{File: file, times: mapped.Cast[pageTimes](file.Section(0)), headers: mapped.Cast[pageHeader](file.Section(1))}
+	f.nextID = mapped.Cast[uint32](file.Section(2))[0]
 	runtime.AddCleanup(f, (*mapped.File).Release, file)
 	return f, nil
 }
@@ -63,7 +66,7 @@ func (f *spanFile) verify() error {
 // spans returns spans whose times all lie in the file.
 func (f *spanFile) spans() *spans {
 	s := new(spans)
-	s.next.Store(mapped.Cast[uint32](f.Section(2))[0])
+	s.next.Store(f.nextID)
 	for i, h := range f.headers {
 		s.setMarks(s.addPage(ID(h.base), h.alive, &f.times[i]), h.marks)
 	}

@@ -117,6 +117,11 @@ func (c *Client) Get(ctx context.Context, path string) (*Reply, error) {
 	return c.do(ctx, http.MethodGet, path, http.Header{"Accept-Encoding": {"gzip"}}, nil)
 }
 
+// Post sends the next server a form.
+func (c *Client) Post(ctx context.Context, path string, form url.Values) (*Reply, error) {
+	return c.do(ctx, http.MethodPost, path, http.Header{"Content-Type": {"application/x-www-form-urlencoded"}, "Accept-Encoding": {"gzip"}}, []byte(form.Encode()))
+}
+
 func (c *Client) do(ctx context.Context, method, path string, header http.Header, body []byte) (*Reply, error) {
 	base := c.urls[c.next.Add(1)%uint64(len(c.urls))]
 	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))

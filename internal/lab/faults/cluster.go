@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,18 +30,25 @@ type cluster struct {
 	Config
 	*topology.Topology
 	needs     need
+	memory    *memoryWatch
 	ports     *launch.Ports
 	processes map[string]*launch.Process
 	grouped   []string       // the nodes that have a Unix group, in its order
 	undo      []func() error // mounts and packet filters
 }
 
-func newCluster(config Config, needs need) (*cluster, error) {
+func newCluster(config Config, f Fault) (*cluster, error) {
 	t, err := topology.New(stores, queries)
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{Config: config, Topology: t, needs: needs, ports: launch.NewPorts(config.Dir), processes: map[string]*launch.Process{}}
+	c := &cluster{Config: config, Topology: t, needs: f.needs, ports: launch.NewPorts(config.Dir), processes: map[string]*launch.Process{}}
+	c.memory = newMemoryWatch(c.Program, cmp.Or(c.Memory, f.memory, defaultMemory))
+	if f.memory > 0 {
+		if why := c.memory.useCgroups(c.Dir); why != nil {
+			c.say("memory is only sampled, without cgroups: %v", why)
+		}
+	}
 	if err := c.found(); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
@@ -115,7 +123,7 @@ func without(all []string, some ...string) []string {
 func (c *cluster) start(names []string, flags ...string) error {
 	for _, name := range names {
 		n, _ := c.Node(name)
-		argv := []string{c.Program, string(n.Role), "--name", name, "--topology", c.topologyOf(name), "--data", c.data(name), "--memory-limit=512MiB", "--cpus=3"}
+		argv := []string{c.Program, string(n.Role), "--name", name, "--topology", c.topologyOf(name), "--data", c.data(name), fmt.Sprintf("--memory-limit=%dB", c.memory.limit), "--cpus=3"}
 		if n.Role == topology.Store {
 			argv = append(argv, fmt.Sprintf("--late-window=%dms", c.LateWindow.Milliseconds()))
 		} else {
@@ -130,6 +138,9 @@ func (c *cluster) start(names []string, flags ...string) error {
 			return err
 		}
 		c.processes[name] = p
+		if err := c.memory.add(n.Role, p); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -164,11 +175,13 @@ func (c *cluster) checkAlive() error {
 	return nil
 }
 
-// close ends every process, and reports any crash in their logs.
+// close ends every process, and reports any crash in their logs, or any that passed its memory limit.
 func (c *cluster) close() (err error) {
 	for _, p := range c.processes {
 		p.Stop(0)
 	}
+	peaks, err := c.memory.close()
+	c.say("%s", peaks)
 	for _, undo := range c.undo {
 		err = errors.Join(err, undo())
 	}

@@ -26,7 +26,8 @@ const (
 type Fault struct {
 	Name, Help string
 	needs      need
-	once       bool // it cannot be repeated on one cluster
+	once       bool  // it cannot be repeated on one cluster
+	memory     int64 // each node's limit, if the fault attacks that
 	deal       func(t *trial, hold time.Duration) error
 }
 
@@ -63,6 +64,9 @@ var Plain = []Fault{
 	{Name: "reshape", Help: "six stores grow to nine, and one is retired", once: true, deal: (*trial).reshape},
 	{Name: "wrong-flag", Help: "stores come back with a shorter retention, on full disks and on empty ones", once: true, deal: (*trial).wrongFlag},
 	{Name: "runaway", Help: "three senders in turn flood the cluster with series, while nodes are killed, emptied and paused", once: true, deal: (*trial).runaway},
+	{Name: "series-burst", Help: "new series come as fast as they are taken, a store restarts, and clients list them all", once: true, memory: floodMemory, deal: (*trial).seriesBurst},
+	{Name: "huge-samples", Help: "long labels, wide histograms and a sample every millisecond are written and read", once: true, memory: floodMemory, deal: (*trial).hugeSamples},
+	{Name: "hogged-connections", Help: "clients send huge headers and forms, never finish, and never read", once: true, memory: floodMemory, deal: (*trial).hoggedConnections},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }

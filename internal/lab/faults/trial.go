@@ -24,6 +24,7 @@ type Config struct {
 	Program        string
 	Dir            string        // empty, for the nodes' data and logs
 	Hold           time.Duration // how long the first wound stands
+	Memory         int64         // each node's --memory-limit; 0 leaves it to the fault
 	Progress       io.Writer
 }
 
@@ -62,7 +63,7 @@ type trial struct {
 // twice briefly. The record is nil if the cluster never took traffic. With a
 // record, an error means that the cluster crashed or did not heal.
 func (f Fault) Run(ctx context.Context, config Config) (_ *witness.Record, err error) {
-	c, err := newCluster(config, f.needs)
+	c, err := newCluster(config, f)
 	if err != nil {
 		return nil, err
 	}
@@ -207,6 +208,6 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
-func (t *trial) say(format string, args ...any) {
-	fmt.Fprintf(t.Progress, "%s %s\n", time.Now().UTC().Format("15:04:05.000"), fmt.Sprintf(format, args...))
+func (c *Config) say(format string, args ...any) {
+	fmt.Fprintf(c.Progress, "%s %s\n", time.Now().UTC().Format("15:04:05.000"), fmt.Sprintf(format, args...))
 }

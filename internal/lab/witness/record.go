@@ -78,6 +78,7 @@ type Wound struct {
 
 	Out      []string // query nodes that need not answer, though what they do answer must be right
 	Restarts bool     // the nodes in Out start again, so their seals may move back
+	Crowded  bool     // the nodes in Out are flooded with requests, so they may say 429
 	Stalls   bool     // some shard has no quorum: writes and strong reads may fail
 	Dark     bool     // some shard may have no replica that can vouch for anything
 	Lost     []int    // shards that no query node reaches: every query must fail

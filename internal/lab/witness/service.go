@@ -31,7 +31,8 @@ func (j *judge) checkStatus(r *Read) {
 	}
 	unavailable := r.Status == http.StatusServiceUnavailable && strings.Contains(r.text(), `"unavailable"`)
 	if j.excused(&r.Exchange) {
-		if !r.ok() && !unavailable && r.Status != 0 {
+		crowded := j.wounded(r.Sent, r.Done, func(w *Wound) bool { return w.Crowded && slices.Contains(w.Out, r.Node) })
+		if !r.ok() && !unavailable && r.Status != 0 && !(crowded && r.Status == http.StatusTooManyRequests) {
 			j.Violate(Available, "an outage is a 503 unavailable, not %s", r)
 		}
 		return

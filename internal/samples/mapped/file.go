@@ -48,6 +48,7 @@ type File struct {
 	sums     []byte          // four bytes for each page of the body
 	checked  []atomic.Uint64 // one bit for each page of the body
 	refs     atomic.Int32
+	random   bool
 }
 
 // Open maps a file that was written with the given format and that many
@@ -168,13 +169,27 @@ func (f *File) catchFault(wasPanicking bool, err *error) {
 	}
 }
 
+// ExpectRandomReads makes a read of a page that has left the page cache fetch that
+// page alone. By default the kernel fetches megabytes around it, and when the cache
+// is small those push out the pages that will be needed next. Call it before sharing f.
+func (f *File) ExpectRandomReads() {
+	f.random = true
+	_ = unix.Madvise(f.all, unix.MADV_RANDOM) // only a hint
+}
+
+// aheadPages is how far Verify reads ahead in a file for which the kernel does not.
+const aheadPages = 32
+
 // Verify checks every page, including those that passed before.
 func (f *File) Verify() error { return f.VerifyPart(0, 1) }
 
 // VerifyPart is Verify for the ith of n equal parts of the file.
 func (f *File) VerifyPart(i, n uint) error {
 	pages := uint(len(f.sums) / 4)
-	for page := pages * i / n; page < pages*(i+1)/n; page++ {
+	for page, end := pages*i/n, pages*(i+1)/n; page < end; page++ {
+		if f.random && page%aheadPages == 0 {
+			_ = unix.Madvise(f.all[page*pageSize:min((page+2*aheadPages)*pageSize, uint(len(f.all)))], unix.MADV_WILLNEED) // only a hint
+		}
 		if err := f.checkPage(page); err != nil {
 			return err
 		}

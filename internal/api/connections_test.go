@@ -1,0 +1,59 @@
+package api
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/bubble"
+	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/transport/transporttest"
+)
+
+func TestConnectionsThatHogMemoryGiveWay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const room = 20 * connectionBytes
+		pool, network := budget.NewPool("the node", 2*room), new(transporttest.Network)
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, len(r.URL.RawQuery)) })}
+		go server.Serve(LimitConnections(server, network.Listen("node"), pool.Share(0)))
+		send := func(request string) net.Conn {
+			conn, err := network.Dial(t.Context(), "node")
+			require.NoError(t, err)
+			go conn.Write([]byte(request))
+			return conn
+		}
+
+		const long = 100_000
+		request := "GET /?" + strings.Repeat("x", long)
+		oldest := send(request)
+		time.Sleep(evictAfter / 4)
+		require.GreaterOrEqual(t, pool.Used(), int64(headerCopies*long), "half a header is reserved")
+		hogs := []net.Conn{oldest}
+		for range 40 {
+			hogs = append(hogs, send(""))
+		}
+		time.Sleep(2 * evictAfter)
+		_, err := oldest.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+
+		client := send(request + " HTTP/1.1\r\nHost: h\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(client), nil)
+		require.NoError(t, err)
+		body, _ := io.ReadAll(response.Body)
+		require.Equal(t, fmt.Sprint(long), string(body))
+
+		for _, conn := range append(hogs, client) {
+			conn.Close()
+		}
+		server.Close()
+		time.Sleep(evictAfter)
+		require.Zero(t, pool.Used())
+	})
+}
