@@ -83,7 +83,7 @@ func (c *call) grid() (start, end, step int64) {
 	switch step = d.Milliseconds(); {
 	case d <= 0:
 		c.check("step", errors.New("zero or negative query resolution step widths are not accepted. Try a positive integer"))
-	case (end-start)/max(step, 1) > 11000:
+	case (end-start)/max(step, 1) > query.MaxSteps:
 		c.reject("exceeded maximum resolution of 11,000 points per timeseries. Try decreasing the query resolution (?step=XX)")
 	case step == 0:
 		c.check("step", errors.New("timestamps are in milliseconds, so a step must be 1ms or more"))

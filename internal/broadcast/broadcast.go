@@ -104,8 +104,9 @@ type Run struct {
 	Histogram *histogram.FloatHistogram
 }
 
-// Runs yields the row's samples in order.
-func (r Row) Runs() iter.Seq[Run] {
+// Runs yields the row's samples in order, on a grid of n steps. A side is not checked
+// when it arrives, since a store reads few of its rows: a malformed run ends the row.
+func (r Row) Runs(n int) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		d := wire.Decoder{B: r.runs}
 		for end := 0; len(d.B) > 0; {
@@ -117,7 +118,7 @@ func (r Row) Runs() iter.Seq[Run] {
 				run.Float = math.Float64frombits(bits.ReverseBytes64(d.Uvarint()))
 			}
 			end = run.From + length
-			if run.To = end; d.Err() != nil || !yield(run) {
+			if run.To = end; d.Err() != nil || end > n || !yield(run) {
 				return
 			}
 		}
@@ -283,7 +284,7 @@ func (s *BuildSide) Conflicts(n int) []bool {
 func overlap(rows []Row, taken, conflicts []bool) []bool {
 	clear(taken)
 	for _, row := range rows {
-		for run := range row.Runs() {
+		for run := range row.Runs(len(taken)) {
 			for i := run.From; i < run.To; i++ {
 				if taken[i] {
 					if conflicts == nil {

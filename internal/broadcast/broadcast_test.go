@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -30,7 +31,7 @@ func matches(s *BuildSide, pod int) (found []string) {
 	for row := range s.Match(signatureOf(pod)) {
 		b := labels.NewBuilder(labels.EmptyLabels())
 		row.Include(onPod, b)
-		for run := range row.Runs() {
+		for run := range row.Runs(math.MaxInt) {
 			found = append(found, fmt.Sprint(b.Labels(), " ", run.From, run.To, run.Float))
 		}
 	}

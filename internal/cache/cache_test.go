@@ -173,7 +173,7 @@ func TestNoStepIsStaleForLongerThanAllowed(t *testing.T) {
 				g := steps.Range(start, start+random.Int64N(600), 10+10*random.Int64N(2))
 				var e wire.Encoder
 				if outer := (plan.Key{Text: "outer"}); random.IntN(8) == 0 && w.Export(&e, outer, g, func(int64) error { return nil }) {
-					require.NoError(t, other.Import(wire.NewDecoder(e.B), outer, time.Now()))
+					require.NoError(t, other.Import(wire.NewDecoder(e.B), outer, g, time.Now()))
 					w.Cache, other = other, w.Cache
 				}
 				recent := slices.IndexFunc(append(written, time.Time{}), func(at time.Time) bool { return time.Since(at) >= maxStaleness })

@@ -50,13 +50,17 @@ func (c *Cache) Export(e *wire.Encoder, key plan.Key, g steps.Grid, reserve func
 	return true
 }
 
-// Import keeps what another node's Export wrote, at some time after asked.
-func (c *Cache) Import(d *wire.Decoder, key plan.Key, asked time.Time) error {
+// Import keeps what another node's Export wrote for g, at some time after asked.
+func (c *Cache) Import(d *wire.Decoder, key plan.Key, g steps.Grid, asked time.Time) error {
 	duration := func() time.Duration { return time.Duration(d.Varint()) }
 	t := &entry{table: steps.DecodeTable(d), cost: duration()}
-	for range d.Count() {
+	if have := t.table.Grid; have.Len == 0 || have.Step != g.Step || g.Within(have) != have {
+		d.Fail(wire.ErrMalformed)
+	}
+	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		s := extent{steps.DecodeGrid(d), Version{asOf: d.Varint(), since: asked.Add(-duration()), staleness: duration()}}
-		if s.grid.Step != t.table.Grid.Step || t.table.Grid.Within(s.grid) != s.grid {
+		inOrder := len(t.extents) == 0 || t.extents[len(t.extents)-1].grid.End() < s.grid.Start
+		if !inOrder || s.grid.Step != t.table.Grid.Step || t.table.Grid.Within(s.grid) != s.grid {
 			d.Fail(wire.ErrMalformed)
 		}
 		t.extents = append(t.extents, s)

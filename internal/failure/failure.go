@@ -22,6 +22,7 @@ const (
 	Timeout                 // the request's time ran out
 	Canceled                // nobody is waiting for the answer any more
 	Oversize                // a fragment needs more than it was allowed; never reaches a client
+	Kinds                   // one more than the last
 )
 
 type kinded struct {

@@ -69,18 +69,21 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 	}
 	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
 	f.Partition, f.Quota = DecodePartition(d), Quota{d.Varint(), d.Varint(), d.Varint()}
-	if f.Estimate, f.Brackets = d.Bool(), d.Bytes(); f.Estimate { // it has no inputs
-		return f, d.Finish()
-	}
-	f.digest = maphash.Bytes(digestSeed, b[:len(b)-len(d.B)])
-	for range program.inputs {
-		if d.Bool() {
-			f.Inputs = append(f.Inputs, Input{BuildSide: broadcast.Decode(d)})
-		} else {
-			f.Inputs = append(f.Inputs, Input{Scalar: d.Floats()})
+	if f.Estimate, f.Brackets = d.Bool(), d.Bytes(); !f.Estimate { // an estimate has no inputs
+		f.digest = maphash.Bytes(digestSeed, b[:len(b)-len(d.B)])
+		for range program.inputs {
+			if d.Bool() {
+				f.Inputs = append(f.Inputs, Input{BuildSide: broadcast.Decode(d)})
+			} else {
+				f.Inputs = append(f.Inputs, Input{Scalar: d.Floats()})
+			}
 		}
 	}
-	if err := d.Finish(); err != nil {
+	err := d.Finish()
+	if err == nil {
+		err = f.check()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
 	return f, nil

@@ -87,6 +87,9 @@ func (p Partition) Encode(e *wire.Encoder) {
 func DecodePartition(d *wire.Decoder) (p Partition) {
 	if p.Count = d.Int(); p.Count > 0 {
 		p.Index, p.Gathers, p.Key = d.Int(), d.Bool(), Grouping{Without: d.Bool(), Names: decodeStrings(d)}
+		if p.Index >= p.Count {
+			d.Fail(wire.ErrMalformed)
+		}
 	}
 	return p
 }

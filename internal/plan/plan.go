@@ -176,8 +176,12 @@ func (p *Plan) Node(id int) *Node {
 
 // Position returns the line and column of an annotation's site, as Prometheus prints it.
 func (p *Plan) Position(site steps.Site) string {
-	n, pos := p.nodes[site.Operator], posrange.Pos(site.Operand)
-	if n.Kind != Raw {
+	var pos posrange.Pos // A site from another node may lie outside this plan.
+	switch n := p.Node(site.Operator); {
+	case n == nil:
+	case n.Kind == Raw:
+		pos = posrange.Pos(site.Operand)
+	case site.Operand < len(n.positions):
 		pos = n.positions[site.Operand]
 	}
 	return posrange.PositionRange{Start: pos}.StartPosInput(p.Text, 0)

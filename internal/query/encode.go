@@ -15,5 +15,9 @@ func (r Request) encode(e *wire.Encoder) {
 }
 
 func decodeRequest(d *wire.Decoder) Request {
-	return Request{Text: d.String(), Start: d.Varint(), End: d.Varint(), Step: d.Varint(), Lookback: time.Duration(d.Varint())}
+	r := Request{Text: d.String(), Start: d.Varint(), End: d.Varint(), Step: d.Varint(), Lookback: time.Duration(d.Varint())}
+	if span := r.End - r.Start; r.Step < 0 || r.Step > 0 && (r.End < r.Start || span < 0 || span/r.Step > MaxSteps) {
+		d.Fail(wire.ErrMalformed)
+	}
+	return r
 }

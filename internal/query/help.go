@@ -8,6 +8,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/failure"
 	"github.com/fanoutdb/fanout/internal/feed"
 	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
@@ -51,6 +52,13 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 	d := wire.NewDecoder(reply)
 	safeTime, theirs := d.Varint(), dispatch.DecodeStats(d)
 	out, err := partial.Decode(d.B, q.read.Account)
+	if err == nil {
+		want := partial.Spec{Op: partial.Records, Grid: task.Grid}
+		if task.State {
+			want = operator.StateOf(q.plan.Node(task.Node), task.Grid)
+		}
+		err = dispatch.Expect(out, want)
+	}
 	if err != nil {
 		return dispatch.Result{}, err
 	}

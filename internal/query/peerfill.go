@@ -52,7 +52,7 @@ func (q *prepared) fillFromPeer(ctx context.Context) error {
 	defer read.Account.Release(int64(2 * len(reply)))
 	d := wire.NewDecoder(reply)
 	theirs := dispatch.DecodeStats(d)
-	if err := q.node.cache.Import(d, *key, asked); err != nil {
+	if err := q.node.cache.Import(d, *key, g, asked); err != nil {
 		return err
 	}
 	read.RecordFrom(peer.Name(), theirs)

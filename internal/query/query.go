@@ -85,6 +85,9 @@ type Options struct {
 	Strong  bool // see every write acknowledged before the read began
 }
 
+// MaxSteps is the most steps that a range query may have after its first, as in Prometheus.
+const MaxSteps = 11000
+
 // A Request is an instant or a range query.
 type Request struct {
 	Text             string

@@ -6,6 +6,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/wire"
 )
 
+// mostHolders is far more stores than have a shard, even in the middle of a move.
+const mostHolders = 32
+
 // encodeRequest returns the call for an attempt. A brief one has only the fragment's digest.
 func encodeRequest(job Job, brief bool, a *attempt) (method string, request []byte) {
 	if brief {
@@ -44,10 +47,16 @@ func decodeRequest(b []byte) (Job, []route, error) {
 	if d.Bool() {
 		copy(job.digest[:], d.Take(len(job.digest)))
 	}
-	routes := make([]route, d.Count())
+	routes := make([]route, d.CountUpTo(topology.MaxShards))
+	var seen topology.ShardSet
 	for i := range routes {
-		routes[i].shard = d.Int()
-		for range d.Count() {
+		shard := d.Int()
+		if shard >= topology.MaxShards || seen.Has(shard) { // it would be counted twice
+			return Job{}, nil, wire.ErrMalformed
+		}
+		seen.Add(shard)
+		routes[i].shard = shard
+		for range d.CountUpTo(mostHolders) {
 			routes[i].stores = append(routes[i].stores, d.String())
 		}
 	}

@@ -1,6 +1,9 @@
 package scatter
 
-import "github.com/fanoutdb/fanout/internal/wire"
+import (
+	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/wire"
+)
 
 // ReadIndexes are indexes in the logs of shards, by shard. A job with GetReadIndexes returns those
 // that cover every write acknowledged before it, and a replica that has applied
@@ -18,7 +21,7 @@ func (m ReadIndexes) Encode(e *wire.Encoder) {
 
 // DecodeReadIndexes reads what Encode wrote.
 func DecodeReadIndexes(d *wire.Decoder) (m ReadIndexes) {
-	for range d.Count() {
+	for range d.CountUpTo(topology.MaxShards) {
 		m.set(d.Int(), d.Uvarint())
 	}
 	return m

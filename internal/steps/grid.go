@@ -115,7 +115,8 @@ func (g Grid) Encode(e *wire.Encoder) {
 // DecodeGrid reads what Encode wrote.
 func DecodeGrid(d *wire.Decoder) Grid {
 	g := Grid{Start: d.Varint(), Step: d.Varint(), Len: d.Int()}
-	if g.Step < 0 || g.Step == 0 && g.Len > 1 {
+	overflows := g.Len > 1 && g.Step > 0 && (g.Step > math.MaxInt64/int64(g.Len-1) || g.End() < g.Start)
+	if g.Step < 0 || g.Step == 0 && g.Len > 1 || overflows {
 		d.Fail(wire.ErrMalformed)
 		return Grid{}
 	}

@@ -111,7 +111,7 @@ func (s ShardSet) Encode(e *wire.Encoder) {
 
 // DecodeShardSet reads what Encode wrote.
 func DecodeShardSet(d *wire.Decoder) ShardSet {
-	s := ShardSet{make([]uint64, d.Count())}
+	s := ShardSet{make([]uint64, d.CountUpTo(MaxShards/64))}
 	for i := range s.words {
 		s.words[i] = d.Uvarint()
 	}

@@ -21,6 +21,9 @@ import (
 // Replicas is the number of copies of each shard, and the number of zones.
 const Replicas = 3
 
+// MaxShards bounds the shards of a cluster, and so the lists of them in messages.
+const MaxShards = 1 << 14
+
 // A Role says whether a node holds replicas or serves the API.
 type Role string
 
@@ -113,6 +116,9 @@ func (t *Topology) Save(path string) error {
 func (t *Topology) Validate() error {
 	if t.Cluster == "" || len(t.Shards) == 0 {
 		return errors.New("it must name the cluster and list its shards")
+	}
+	if len(t.Shards) > MaxShards {
+		return fmt.Errorf("it has %d shards, and a cluster may have at most %d", len(t.Shards), MaxShards)
 	}
 	nodes := make(map[string]Node, len(t.Nodes))
 	for _, n := range t.Nodes {

@@ -37,6 +37,9 @@ const (
 	// and maxMessage is more than any batch of frames.
 	maxMessage = 2 * outboxBytes
 
+	// maxFrames is how many frames are handled at once. Each takes thirty times its least size on the wire.
+	maxFrames = 4096
+
 	// window is gRPC's flow-control window. A fixed one saves the pings with
 	// which gRPC would measure the link after every message.
 	window = 4 << 20
@@ -100,7 +103,11 @@ func (f frame) result() ([]byte, error) {
 		return f.body, f.refused
 	}
 	d := wire.NewDecoder(f.body)
-	return nil, failure.New(failure.Kind(d.Byte()), "%s", d.B)
+	kind := failure.Kind(d.Byte())
+	if kind >= failure.Kinds {
+		kind = failure.Internal
+	}
+	return nil, failure.New(kind, "%s", d.B)
 }
 
 // A stream is either end of a gRPC stream.
@@ -110,9 +117,15 @@ type stream interface {
 }
 
 // receive hands each batch that arrives to handle, until the stream fails.
-// Bodies are never reused, so handle may keep them.
-func receive(s stream, pool *budget.Pool, handle func([]frame)) error {
+// Bodies are never reused, so handle may keep them. A large one is reserved from pool,
+// unless it is a one-way message and raft is set: Raft has a window of its own.
+func receive(s stream, pool *budget.Pool, raft bool, handle func([]frame)) error {
 	var frames []frame
+	flush := func() {
+		handle(frames)
+		clear(frames)
+		frames = frames[:0]
+	}
 	for {
 		var batch []byte
 		if err := s.RecvMsg(&batch); err != nil {
@@ -126,27 +139,24 @@ func receive(s stream, pool *budget.Pool, handle func([]frame)) error {
 			case size <= largeBody:
 				f.body = d.Take(int(size))
 			default:
-				handle(frames) // those before it need not wait
-				clear(frames)
-				frames = frames[:0]
-				if err := f.receiveLarge(s, int(size), pool, func() { handle(nil) }); err != nil {
+				flush() // those before it need not wait
+				if !raft || f.kind != kindMessage {
+					f.account = pool.Open()
+				}
+				if err := f.receiveLarge(s, int(size), func() { handle(nil) }); err != nil {
 					return err
 				}
 			}
-			frames = append(frames, f)
+			if frames = append(frames, f); len(frames) == maxFrames {
+				flush()
+			}
 		}
-		handle(frames)
-		clear(frames)
-		frames = frames[:0]
+		flush()
 	}
 }
 
-// receiveLarge reads a body's parts, and calls heard after each. Only the body of a
-// call or a reply is reserved: a one-way message is Raft's, which has its own window.
-func (f *frame) receiveLarge(s stream, size int, pool *budget.Pool, heard func()) error {
-	if f.kind == kindCall || f.kind == kindReply {
-		f.account = pool.Open()
-	}
+// receiveLarge reads a body's parts, and calls heard after each.
+func (f *frame) receiveLarge(s stream, size int, heard func()) error {
 	if f.refused = f.account.Reserve(int64(size)); f.refused == nil {
 		f.body = make([]byte, 0, size)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -45,9 +46,9 @@ func (g *guest) handle(batch []frame) {
 			g.end(f.id)
 		case kindCall:
 			g.begin(f, unanswered)
-		default:
-			f.account.Close()
+			continue // the call holds its body until it ends
 		}
+		f.account.Close()
 	}
 }
 
@@ -58,6 +59,9 @@ func (g *guest) mayUse(method string) bool {
 func (g *guest) begin(call frame, unanswered *atomic.Int32) {
 	ctx, cancel := context.WithCancel(g.ctx)
 	g.mu.Lock()
+	if earlier := g.calls[call.id]; earlier != nil {
+		earlier() // or calls that share an id would count as one
+	}
 	g.calls[call.id] = cancel
 	crowded := len(g.calls) > maxCalls
 	g.mu.Unlock()
@@ -105,7 +109,7 @@ func (g *guest) run(ctx context.Context, call frame, crowded bool) (reply []byte
 	case call.refused != nil:
 		return nil, call.refused
 	case h == nil:
-		return nil, failure.New(failure.Unavailable, "%s has no method %q", g.server.id.Node, call.method)
+		return nil, failure.New(failure.Unavailable, "%s has no method %q; it has %s", g.server.id.Node, call.method, strings.Join(g.server.methods(), ", "))
 	case !g.mayUse(call.method):
 		return nil, fmt.Errorf("%s takes calls of %q only from %s nodes", g.server.id.Node, call.method, g.server.id.Role)
 	}

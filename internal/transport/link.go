@@ -80,7 +80,7 @@ func (l *link) run() error {
 	}
 	// A failed send fails the stream, and receive has the better reason.
 	go func() { _ = l.outbox.drain(l.ctx, stream) }()
-	return receive(stream, l.peer.peers.Memory, func(batch []frame) {
+	return receive(stream, l.peer.peers.Memory, false, func(batch []frame) {
 		l.peer.heard(l)
 		for _, f := range batch {
 			f.account.Close()                       // the caller reserves what it keeps

@@ -54,11 +54,12 @@ func (o *outbox) signal() {
 
 // offer queues f. If the outbox is full it returns, instead, a channel that is
 // closed once there is room. Frames without a body always fit: there is at
-// most one for each call, and they are what tells a peer to stop.
+// most one for each call, and they are what tells a peer to stop. A pong does
+// not fit: the full batch will be as good a sign of life.
 func (o *outbox) offer(f frame) (room <-chan struct{}) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.room != nil && len(f.body) > 0 {
+	if o.room != nil && (len(f.body) > 0 || f.kind == kindPong) {
 		return o.room
 	}
 	if o.tail.B == nil {

@@ -70,6 +70,9 @@ func (p *Peers) Patience() time.Duration { return lostAfter + 16*p.Delay() }
 func (p *Peers) Get(name string) *Peer {
 	peer, ok := p.peers.Load(name)
 	if !ok {
+		if _, listed := p.topology.Load().Node(name); !listed {
+			return &Peer{peers: p, name: name} // not kept, since a peer's message may hold any name
+		}
 		peer, _ = p.peers.LoadOrStore(name, &Peer{peers: p, name: name})
 	}
 	return peer.(*Peer)

@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,6 +85,10 @@ func (s *Server) Share(methods ...string) {
 	}
 }
 
+func (s *Server) methods() []string {
+	return append(slices.Sorted(maps.Keys(s.handlers)), slices.Sorted(maps.Keys(s.receivers))...)
+}
+
 // Serve returns when the server is closed.
 func (s *Server) Serve(l net.Listener) error { return s.grpc.Serve(l) }
 
@@ -103,7 +109,7 @@ func (s *Server) serveLink(stream grpc.ServerStream) error {
 	defer cancel()
 	// A failed send fails the stream, so receive reports it.
 	go func() { _ = g.outbox.drain(ctx, stream) }()
-	return receive(stream, s.Memory, g.handle)
+	return receive(stream, s.Memory, from.Role == s.id.Role, g.handle)
 }
 
 type job struct {

@@ -143,6 +143,9 @@ func (d *Decoder) Int() int { return d.atMost(math.MaxInt32) }
 // safe to allocate by.
 func (d *Decoder) Count() int { return d.atMost(len(d.B) - 1) }
 
+// CountUpTo is Count for a list whose elements are far larger in memory than on the wire.
+func (d *Decoder) CountUpTo(most int) int { return d.atMost(min(len(d.B)-1, most)) }
+
 func (d *Decoder) atMost(limit int) int {
 	v := d.Uvarint()
 	if v > uint64(max(limit, 0)) {

@@ -71,7 +71,7 @@ func (c *Count) Bytes(f *plan.Fragment) (memory, sent, table float64) {
 	}
 	spec := partial.Spec{Op: partial.Rows, Grid: f.Grid}
 	if f.Output == plan.SendState {
-		spec, _, _ = operator.SpecOf(f.Root, f.Grid, []float64{1}) // a guess, if it is not a number
+		spec = operator.StateOf(f.Root, f.Grid)
 	}
 	return spec.Estimate(partial.Shape{Series: c.Series, Groups: c.Rows(f), LabelBytes: c.LabelBytes / max(c.Series, 1)})
 }

@@ -143,3 +143,9 @@ func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Annotations {
 	Raise(&annos, n, raised, 0, 1)
 	return annos.Repeat(g.Len)
 }
+
+// StateOf is SpecOf for a caller that lacks the aggregation's parameter. Unless that is a number, it is taken as 1.
+func StateOf(n *plan.Node, g steps.Grid) partial.Spec {
+	spec, _, _ := SpecOf(n, g, []float64{1}) // a bad number fails where the state is made
+	return spec
+}

@@ -48,7 +48,7 @@ func (ev *Evaluator) join(ctx context.Context, n *plan.Node, g steps.Grid, input
 
 func expand(match broadcast.Row, series labels.Labels, g steps.Grid) steps.Row {
 	row := steps.Row{Labels: series, Floats: steps.Blank(g.Len)}
-	for run := range match.Runs() {
+	for run := range match.Runs(g.Len) {
 		for step := run.From; step < run.To; step++ {
 			row.Floats[step] = run.Float
 		}

@@ -88,6 +88,9 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	job := scatter.Job{Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, MaxFanout: r.maxFanout(f, r.Shards()), Memo: r.Cached, Wide: f.Wide(), Estimate: f.Estimate}
 	// The newest view has the best routes. What a replica must have stays as it was.
 	result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
+	if err == nil {
+		err = Expect(result.Partial, specOf(f))
+	}
 	if err != nil {
 		return Result{}, err
 	}

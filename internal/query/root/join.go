@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -14,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/wire"
 )
 
 const (
@@ -139,6 +141,9 @@ func (r *root) narrow(ctx context.Context, join *plan.Node, g steps.Grid, in ope
 	for _, record := range merged.Records() {
 		if len(record) == 0 { // too many
 			return in, nil
+		}
+		if len(record)%4 != 0 {
+			return in, fmt.Errorf("decoding signatures: %w", wire.ErrMalformed)
 		}
 		for b := range slices.Chunk(record, 4) {
 			hashes = append(hashes, binary.LittleEndian.Uint32(b))

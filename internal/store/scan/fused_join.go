@@ -43,7 +43,7 @@ func (f *fused) deliverMatches(from origin, first int, row []float64) error {
 // joinRow fills the steps of f.joined from first up to end, from those of f.row.
 func (f *fused) joinRow(join *stage, match broadcast.Row, first, end int) error {
 	done := first
-	for run := range match.Runs() {
+	for run := range match.Runs(len(f.row)) {
 		if run.Histogram != nil {
 			return errUnfit
 		}
