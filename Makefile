@@ -31,4 +31,4 @@ lint:
 
 # Rebuilds the page's bundle, which is committed. This alone needs npm.
 web:
-	cd internal/web/ui && npm ci --ignore-scripts && npm run build
+	cd internal/api/web/ui && npm ci --ignore-scripts && npm run build

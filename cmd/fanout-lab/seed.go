@@ -11,10 +11,10 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 	"github.com/dustin/go-humanize"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/seed"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 var defaultStores = map[string]int{dataset.Kinds: 6, "small": 6, "medium": 30, "standin": 300}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/alecthomas/kingpin/v2"
 
-	"github.com/fanoutdb/fanout/internal/certs"
-	"github.com/fanoutdb/fanout/internal/topology"
-	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/certs"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 func certsCommand(cmd *kingpin.CmdClause) func(context.Context) error {

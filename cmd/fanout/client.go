@@ -20,9 +20,9 @@ import (
 	"github.com/schollz/progressbar/v3"
 
 	"github.com/fanoutdb/fanout/internal/api"
-	"github.com/fanoutdb/fanout/internal/client"
-	"github.com/fanoutdb/fanout/internal/importer"
-	"github.com/fanoutdb/fanout/internal/terminal"
+	"github.com/fanoutdb/fanout/internal/cli/client"
+	"github.com/fanoutdb/fanout/internal/cli/importer"
+	"github.com/fanoutdb/fanout/internal/cli/terminal"
 )
 
 // withClient adds the flags that reach a query node, and hands run a client of it.

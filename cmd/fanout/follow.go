@@ -5,7 +5,7 @@ import (
 	"os"
 	"reflect"
 
-	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // followTopology adopts the topology file if it has changed since it was last seen.

@@ -23,10 +23,10 @@ import (
 	toolkit "github.com/prometheus/exporter-toolkit/web"
 
 	"github.com/fanoutdb/fanout/internal/api"
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/launch"
-	"github.com/fanoutdb/fanout/internal/topology"
-	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 // identityFlags say which node of which cluster this is.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/alecthomas/kingpin/v2"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {

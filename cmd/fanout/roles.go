@@ -7,12 +7,12 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/api/web"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
-	"github.com/fanoutdb/fanout/internal/settings"
 	"github.com/fanoutdb/fanout/internal/store"
-	"github.com/fanoutdb/fanout/internal/topology"
-	"github.com/fanoutdb/fanout/internal/web"
 )
 
 func storeCommand(cmd *kingpin.CmdClause) func(context.Context) error {

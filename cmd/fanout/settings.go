@@ -8,9 +8,9 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/api"
-	"github.com/fanoutdb/fanout/internal/client"
-	"github.com/fanoutdb/fanout/internal/settings"
-	"github.com/fanoutdb/fanout/internal/terminal"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cli/client"
+	"github.com/fanoutdb/fanout/internal/cli/terminal"
 )
 
 func settingsCommand(cmd *kingpin.CmdClause) func(context.Context) error {

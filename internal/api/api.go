@@ -15,10 +15,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // Config is what the API needs from the rest of a query node.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/base/budget"
 )
 
 const (

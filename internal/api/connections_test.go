@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/bubble"
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/transport/transporttest"
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 )
 
 func TestConnectionsThatHogMemoryGiveWay(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 // statuses says how each kind of failure reaches a client.

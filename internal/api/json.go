@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
-	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 // flushBytes is how much JSON gathers before it goes on to be compressed, while it is still in the CPU's cache.

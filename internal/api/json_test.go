@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/prometheus/util/jsonutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
 var awkwardFloats = []float64{

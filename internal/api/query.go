@@ -8,11 +8,11 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
-	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/admission"
-	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 const truncatedWarning = "results truncated due to limit"

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 var errCancelled = failure.New(failure.Canceled, "query was canceled by an operator")

@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/feed"
-	"github.com/fanoutdb/fanout/internal/settings"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 )
 
 // ConfirmGap is the parameter by which an operator confirms that shards were down for over a day.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/shard"
 	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const (

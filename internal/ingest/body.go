@@ -8,8 +8,8 @@ import (
 
 	"github.com/klauspost/compress/snappy"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 // Snappy's best is 64 bytes from 3, so a body that claims more is lying.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"unsafe"
 
-	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 // The fields of remote write that Fanout keeps. Exemplars and metadata are skipped.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const (

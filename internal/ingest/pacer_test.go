@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/bubble"
+	"github.com/fanoutdb/fanout/internal/base/bubble"
 )
 
 func TestPacerHoldsBatchesOnlyUnderLoad(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const (

@@ -3,7 +3,7 @@ package query
 import (
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 // encode leaves out the Options: what another node may reuse depends on the call.

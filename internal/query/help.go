@@ -4,17 +4,17 @@ import (
 	"context"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/cache"
-	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/feed"
-	"github.com/fanoutdb/fanout/internal/partial"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
-	"github.com/fanoutdb/fanout/internal/scatter"
-	"github.com/fanoutdb/fanout/internal/transport"
-	"github.com/fanoutdb/fanout/internal/wire"
 )
 
 // methodTask asks another query node to run a task of a large stage.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/topology"
-	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 // peerSilence is how long another query node may be silent before the work

@@ -24,16 +24,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/cache"
-	"github.com/fanoutdb/fanout/internal/feed"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
-	"github.com/fanoutdb/fanout/internal/scatter"
-	"github.com/fanoutdb/fanout/internal/topology"
-	"github.com/fanoutdb/fanout/internal/transport"
 )
 
 // Config is what New needs.

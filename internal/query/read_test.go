@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/bubble"
-	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
-	"github.com/fanoutdb/fanout/internal/scatter"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
-	"github.com/fanoutdb/fanout/internal/transport"
 )
 
 // beginStrong starts a cluster, and returns a strong read that has passed its barrier.

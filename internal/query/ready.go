@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/topology"
-	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 // A load balancer should drop a query node that fails reads through a fault of

@@ -13,7 +13,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/fanoutdb/fanout/internal/wal"
+	"github.com/fanoutdb/fanout/internal/replica/wal"
 )
 
 // An archive holds committed entries that have been cut from the write-ahead

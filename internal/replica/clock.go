@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fanoutdb/fanout/internal/wal"
+	"github.com/fanoutdb/fanout/internal/replica/wal"
 )
 
 // A position is the end of a log. Of two logs, the one that ends later holds

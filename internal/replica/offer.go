@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 // offerLifetime is how long an offer outlasts its last read. Its hard links hold

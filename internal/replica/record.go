@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fanoutdb/fanout/internal/wal"
-	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/replica/wal"
 )
 
 // A record in the write-ahead log is a shard, one of these kinds, and the rest.

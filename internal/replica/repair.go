@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 const (

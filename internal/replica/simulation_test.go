@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/wal/waltest"
+	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
 
 var (

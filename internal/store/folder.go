@@ -11,10 +11,10 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/fanoutdb/fanout/internal/fsync"
+	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/replica"
-	"github.com/fanoutdb/fanout/internal/shard"
-	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/fanoutdb/fanout/internal/settings"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 )
 
 func shardDesc(name, help string) *prometheus.Desc {

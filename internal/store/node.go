@@ -13,16 +13,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/cpu"
-	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/replica"
-	"github.com/fanoutdb/fanout/internal/settings"
-	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/store/cpu"
 	"github.com/fanoutdb/fanout/internal/store/scan"
-	"github.com/fanoutdb/fanout/internal/topology"
-	"github.com/fanoutdb/fanout/internal/transport"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 // handOverTimeout is how long Close waits for other replicas to take the lead.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 func TestHeadsShareTheirMemoryWithShardsThatMoveIn(t *testing.T) {

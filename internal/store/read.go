@@ -8,15 +8,15 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/cpu"
-	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/feed"
-	"github.com/fanoutdb/fanout/internal/plan"
-	"github.com/fanoutdb/fanout/internal/scatter"
-	"github.com/fanoutdb/fanout/internal/settings"
-	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/store/cpu"
 	"github.com/fanoutdb/fanout/internal/store/scan"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 // memoBytes has room for the newest steps of some 100,000 series under a few functions.

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fanoutdb/fanout/internal/shard"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const (

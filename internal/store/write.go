@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/failure"
-	"github.com/fanoutdb/fanout/internal/feed"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/replica"
-	"github.com/fanoutdb/fanout/internal/shard"
-	"github.com/fanoutdb/fanout/internal/transport"
-	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 // Each call of the write path is here with its handler. All but a relay start with the shard's id.

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/launch"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/test/harness"
 	"github.com/fanoutdb/fanout/test/tamper"
 )

@@ -17,9 +17,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/inject"
-	"github.com/fanoutdb/fanout/internal/launch"
-	"github.com/fanoutdb/fanout/internal/topology"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/inject"
-	"github.com/fanoutdb/fanout/internal/launch"
 )
 
 // A Cluster is one run of `fanout up`. As a Client it talks to the first query node.

@@ -21,7 +21,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/launch"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 )
 
 // Patience bounds every wait. It is no claim about speed, only the point at which a test gives up.

@@ -35,28 +35,28 @@ var bugs = map[string][]edit{
 	}
 ` + covered}},
 	"a window is cut at a time split": {
-		{"plan/plan.go", "	whole := Span{", "	QueryStart = start\n	whole := Span{"},
-		{"plan/plan.go", "// New plans a query.", "var QueryStart int64\n\n// New plans a query."},
+		{"promql/plan/plan.go", "	whole := Span{", "	QueryStart = start\n	whole := Span{"},
+		{"promql/plan/plan.go", "// New plans a query.", "var QueryStart int64\n\n// New plans a query."},
 		{"store/scan/scan.go", "(*scan).fuse,", "func(*scan, context.Context, []Shard) error { return errUnfit },"},
 		{"store/scan/batch.go", " && !s.engineOnly", " && false"},
 		{"store/scan/batch.go", "	for i := range sel.visible(view) {", "	if g.Start > plan.QueryStart && g == s.fragment.Grid { mint = max(mint, g.Start-g.Step) }\n	for i := range sel.visible(view) {"},
 	},
-	"a mean is a last bit short": {{"partial/total.go", "float64(t.counts[cell]))", "float64(t.counts[cell])) * (1 - 0x1p-53)"}},
-	"a variance is slightly off": {{"partial/total.go", "return deviations/n + 0", "return deviations/n*(1+1e-8) + 0"}},
-	"a tie loses both series": {{"partial/rank.go", "		for _, s := range sorted {\n", `		for j, s := range sorted {
+	"a mean is a last bit short": {{"promql/partial/total.go", "float64(t.counts[cell]))", "float64(t.counts[cell])) * (1 - 0x1p-53)"}},
+	"a variance is slightly off": {{"promql/partial/total.go", "return deviations/n + 0", "return deviations/n*(1+1e-8) + 0"}},
+	"a tie loses both series": {{"promql/partial/rank.go", "		for _, s := range sorted {\n", `		for j, s := range sorted {
 			if r.sign != 0 && j > 0 && sorted[j-1].value == s.value { continue }
 `}},
-	"limitk keeps one too few":  {{"partial/rank.go", "	heap := r.heaps[cell]\n", "	heap := r.heaps[cell]\n	if r.sign == 0 && k >= 2 { k-- }\n"}},
-	"a mixed sum does not warn": {{"partial/total.go", "			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
+	"limitk keeps one too few":  {{"promql/partial/rank.go", "	heap := r.heaps[cell]\n", "	heap := r.heaps[cell]\n	if r.sign == 0 && k >= 2 { k-- }\n"}},
+	"a mixed sum does not warn": {{"promql/partial/total.go", "			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
 	"a rare error has the wrong text": {{"promql/upstream/errors.go", `	return Errorf("%w", err)`, `	if text := err.Error(); len(text) > 60 && text[:8] == "multiple" && text[29] == 'g' { return Errorf("no") }
 	return Errorf("%w", err)`}},
-	"the cache misses a late write":              {{"cache/extent.go", "r.View.Changes.Since(s.asOf)", "r.View.Changes.Since(s.asOf + 1)"}},
+	"the cache misses a late write":              {{"query/cache/extent.go", "r.View.Changes.Since(s.asOf)", "r.View.Changes.Since(s.asOf + 1)"}},
 	"a cached value forgets its inputs' version": {{"query/root/root.go", "	r.read.Add(result.Version)\n", ""}},
-	"stored histograms are all gauges":           {{"samples/histogram.go", "	if d.Bool() {\n		h.CounterResetHint", "	if d.Bool() || true {\n		h.CounterResetHint"}},
+	"stored histograms are all gauges":           {{"storage/samples/histogram.go", "	if d.Bool() {\n		h.CounterResetHint", "	if d.Bool() || true {\n		h.CounterResetHint"}},
 	"evidence is ignored":                        {{"promql/evidence/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
-	"a subquery's gaps are skipped":              {{"plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
-	"a join on some labels is local":             {{"plan/build.go", "right.Place == Placed && !m.On &&", "right.Place == Placed &&"}},
-	"a cached annotation keeps its position":     {{"steps/annotation.go", "shifted[i].Site.Operator += shift", "shifted[i].Site.Operator += max(shift, 0) * 0"}},
+	"a subquery's gaps are skipped":              {{"promql/plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
+	"a join on some labels is local":             {{"promql/plan/build.go", "right.Place == Placed && !m.On &&", "right.Place == Placed &&"}},
+	"a cached annotation keeps its position":     {{"base/steps/annotation.go", "shifted[i].Site.Operator += shift", "shifted[i].Site.Operator += max(shift, 0) * 0"}},
 }
 
 var failed = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)

@@ -13,7 +13,7 @@ func TestThresholdsFitTheSource(t *testing.T) {
 
 func TestAThresholdThatHasMovedIsAnError(t *testing.T) {
 	defer func(all string) { thresholds = all }(thresholds)
-	thresholds += "wal/wal.go | noSuchConstant = 2 | noSuchConstant = 1\n"
+	thresholds += "replica/wal/wal.go | noSuchConstant = 2 | noSuchConstant = 1\n"
 	_, err := writeOverlay(t.TempDir(), "../../internal")
 	require.ErrorContains(t, err, "noSuchConstant")
 }

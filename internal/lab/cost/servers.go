@@ -14,14 +14,14 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/progress"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
 	"github.com/fanoutdb/fanout/internal/lab/writer"
-	"github.com/fanoutdb/fanout/internal/launch"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // A Starter starts servers on loopback, and gives them a fleet through their

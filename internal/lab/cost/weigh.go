@@ -5,10 +5,10 @@ import (
 	"math"
 	"os"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/seed"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // A Weight is the bytes that a sample of some series takes on disk.

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // A need is what a fault takes beyond an ordinary user's rights.

@@ -16,9 +16,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
-	"github.com/fanoutdb/fanout/internal/launch"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 const (

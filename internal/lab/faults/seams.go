@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // Seams lists the faults that strike while the cluster is coping with another, or with a move.

@@ -14,8 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // Config describes one run.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/fanoutdb/fanout/internal/launch"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 )
 
 // On loopback a packet does not say which process sent it, and a node that is

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/launch"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 )
 
 // listen tells, in order, where the connections to a new port come from.

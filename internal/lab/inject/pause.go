@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/launch"
-	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 )
 
 // Zone returns the stores of one zone: one replica of every shard.

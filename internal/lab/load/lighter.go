@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
 	"github.com/fanoutdb/fanout/internal/lab/workload"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 // limitFlag matches the flags that change a node's budgets or the late window.

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
 	"github.com/fanoutdb/fanout/internal/lab/workload"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 const (

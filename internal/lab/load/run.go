@@ -21,12 +21,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
 	"github.com/fanoutdb/fanout/internal/lab/workload"
-	"github.com/fanoutdb/fanout/internal/launch"
 )
 
 const (

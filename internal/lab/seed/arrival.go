@@ -7,7 +7,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
-	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // flushPeriod is how often a busy shard flushes: when most series have 18 samples in its head.

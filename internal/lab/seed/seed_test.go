@@ -12,12 +12,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
-	"github.com/fanoutdb/fanout/internal/launch"
-	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store"
-	"github.com/fanoutdb/fanout/internal/topology"
 )
 
 const end = 1_800_000_000_000

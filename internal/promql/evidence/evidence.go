@@ -18,14 +18,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/fanoutdb/fanout/internal/broadcast"
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/partial"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
-	"github.com/fanoutdb/fanout/internal/steps"
-	"github.com/fanoutdb/fanout/internal/wire"
 )
 
 // ErrUnsafe says that the shards cannot evaluate an operator by themselves, on this data.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
-	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 // Raise records that n raised the engine's annotations at one of so many steps.

@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
-	"github.com/fanoutdb/fanout/internal/broadcast"
-	"github.com/fanoutdb/fanout/internal/plan"
-	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/broadcast"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // join evaluates a Join, giving the engine only those rows of the build side that match.

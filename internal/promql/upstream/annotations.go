@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
 // Annotation returns one of the engine's annotations, with no operator and no steps yet. If

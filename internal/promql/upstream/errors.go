@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"github.com/fanoutdb/fanout/internal/failure"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 // A promqlError is one that PromQL defines, as against a refusal or a fault of Fanout's.

@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/partial"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
-	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 // A shardOf has so many series, and notes whether each fragment came as a wide one.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // A Cost is what the index says of a fragment, if no series is filtered out.

@@ -8,9 +8,9 @@
 package dispatch
 
 import (
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/feed"
-	"github.com/fanoutdb/fanout/internal/scatter"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
 // Config is what New needs.

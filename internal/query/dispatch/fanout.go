@@ -3,8 +3,8 @@ package dispatch
 import (
 	"cmp"
 
-	"github.com/fanoutdb/fanout/internal/plan"
-	"github.com/fanoutdb/fanout/internal/topology"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // A small fragment waits for its slowest store, so it suffers from every heavy scan.

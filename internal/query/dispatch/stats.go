@@ -3,7 +3,7 @@ package dispatch
 import (
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/wire"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 // maxStages bounds the stages that Stats lists. Its totals count them all.

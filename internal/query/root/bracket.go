@@ -3,8 +3,8 @@ package root
 import (
 	"context"
 
-	"github.com/fanoutdb/fanout/internal/plan"
-	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // An exact quantile needs every value, but not in one place. A sample of the

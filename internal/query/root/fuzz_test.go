@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/bubble"
-	"github.com/fanoutdb/fanout/internal/budget"
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/query/querytest"
-	"github.com/fanoutdb/fanout/internal/wire"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 

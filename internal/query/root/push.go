@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 
-	"github.com/fanoutdb/fanout/internal/partial"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/admission"
-	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 // push has the shards evaluate n, and finishes what they send.

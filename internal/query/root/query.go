@@ -28,14 +28,14 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/cache"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
-	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 // Sources are where a query's values come from.

@@ -9,16 +9,16 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/cache"
-	"github.com/fanoutdb/fanout/internal/partial"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
-	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 // maxForks bounds how many of one query's inputs are evaluated beside the first.

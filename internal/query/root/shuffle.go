@@ -7,14 +7,14 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/fanoutdb/fanout/internal/broadcast"
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/partial"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/admission"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
-	"github.com/fanoutdb/fanout/internal/steps"
 )
 
 // A stage that is too large for one place fails with admission.TooLarge, and the nearest

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
-	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // shared holds the inputs of which every partition needs all.

@@ -6,12 +6,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/partial"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
-	"github.com/fanoutdb/fanout/internal/samples"
-	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // count counts what f selects, from the index alone.

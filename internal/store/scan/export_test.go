@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/fanoutdb/fanout/internal/partial"
-	"github.com/fanoutdb/fanout/internal/plan"
-	"github.com/fanoutdb/fanout/internal/samples"
-	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // The tests that need a whole cluster are outside the package, since querytest imports it.

@@ -7,12 +7,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
-	"github.com/fanoutdb/fanout/internal/plan"
-	"github.com/fanoutdb/fanout/internal/samples"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/scan"
-	"github.com/fanoutdb/fanout/internal/topology"
-	"github.com/fanoutdb/fanout/internal/wire"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/fanoutdb/fanout/internal/broadcast"
-	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 )
 
 // mostJoinedGroups bounds the map that spares a join from building each row's labels.

@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 
-	"github.com/fanoutdb/fanout/internal/kernel"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/promql/kernel"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // A pipeline is a subtree that kernels can run one series at a time: a selector

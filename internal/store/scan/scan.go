@@ -18,15 +18,15 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/fanoutdb/fanout/internal/broadcast"
-	"github.com/fanoutdb/fanout/internal/budget"
-	"github.com/fanoutdb/fanout/internal/partial"
-	"github.com/fanoutdb/fanout/internal/plan"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
-	"github.com/fanoutdb/fanout/internal/samples"
-	"github.com/fanoutdb/fanout/internal/steps"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // A Shard is a store's replica of one shard.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/store"
-	"github.com/fanoutdb/fanout/internal/topology"
-	"github.com/fanoutdb/fanout/internal/transport"
-	"github.com/fanoutdb/fanout/internal/transport/transporttest"
 )
 
 // A Cluster has three shards, each on all three stores.

@@ -1,0 +1,170 @@
+// Package budget keeps a node inside its memory, and a query inside its limits.
+//
+// Whatever grows with the data or the query is reserved before it is
+// allocated. A request that is too large by itself fails for good; one that
+// only finds the pool taken by others may be sent again. Large requests never
+// get all of the pool, so small ones always find room.
+package budget
+
+import (
+	"context"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+// A Pool is the memory that one node shares among its requests.
+type Pool struct {
+	// Limits hold for each account. Set them before opening any.
+	Limits Limits
+
+	node       string
+	size       int64
+	used       atomic.Int64
+	gate       gate
+	estimating chan struct{} // holds a token for each stage that is being estimated
+}
+
+// NewPool returns a pool of size bytes. Refusals name the node.
+func NewPool(node string, size int64) *Pool {
+	return &Pool{node: node, size: size, gate: gate{size: Need{size / 2, maxScans * largeScan}, patience: maxWait}, estimating: make(chan struct{}, maxEstimates)}
+}
+
+func (p *Pool) Size() int64 { return p.size }
+func (p *Pool) Used() int64 { return p.used.Load() }
+
+// room returns how full the pool may get for an account that holds so much. Its
+// last eighth is kept for small ones.
+func (p *Pool) room(held int64) int64 {
+	if held <= p.size/128 {
+		return p.size
+	}
+	return p.size - p.size/8
+}
+
+// Open starts an account, which may hold all of the pool but what is kept for
+// small ones. A nil pool gives a nil account.
+func (p *Pool) Open() *Account {
+	if p == nil {
+		return nil
+	}
+	return &Account{pool: p, limit: p.room(p.size)}
+}
+
+// An Account is one request's share of a pool. It is safe for concurrent use,
+// and a nil account has no limit.
+type Account struct {
+	pool   *Pool
+	parent *Account // of a quota or a scope
+	limit  int64
+	used   atomic.Int64
+
+	spent  spent
+	ticket atomic.Uint64 // its place among equals at the gate; 0 until it first comes
+}
+
+// WithQuota returns an account that draws on a, and fails with ErrOversize beyond
+// limit bytes. It need not be closed.
+func (a *Account) WithQuota(limit int64) *Account {
+	return &Account{parent: a, limit: limit}
+}
+
+// Scope returns an account that draws on a, for one step of its work. Closing it
+// gives back all that the step reserved.
+func (a *Account) Scope() *Account { return a.WithQuota(unlimited) }
+
+// Grow is slices.Grow for a list whose capacity is reserved from account.
+func Grow[T any](account *Account, list []T, n int) ([]T, error) {
+	if len(list)+n <= cap(list) {
+		return list, nil
+	}
+	room, size := max(len(list)+n, cap(list)+cap(list)/2), int64(unsafe.Sizeof(list[0]))
+	if err := account.Reserve(int64(room) * size); err != nil {
+		return list, err
+	}
+	defer account.Release(int64(cap(list)) * size)
+	return append(make([]T, 0, room), list...), nil
+}
+
+// Hold reserves n bytes until ctx ends. It is for a reply, which outlives the
+// account of the work that made it.
+func (p *Pool) Hold(ctx context.Context, n int64) error {
+	account := p.Open()
+	err := account.Reserve(n)
+	context.AfterFunc(ctx, account.Close)
+	return err
+}
+
+// ErrOversize says that work was larger than its sender expected. The sender
+// should estimate it and send it again, so this never reaches a client.
+var ErrOversize = failure.New(failure.Oversize, "the work is larger than its quota")
+
+// Reserve takes n more bytes, or takes nothing and says why.
+func (a *Account) Reserve(n int64) error {
+	if a == nil {
+		return nil
+	}
+	held := a.used.Add(n)
+	var err error
+	switch {
+	case held > a.limit && a.pool == nil:
+		err = ErrOversize
+	case a.pool == nil:
+		err = a.parent.Reserve(n)
+	case held > a.limit:
+		err = a.tooLarge(held)
+	case a.pool.used.Add(n) > a.pool.room(held):
+		a.pool.used.Add(-n)
+		err = failure.New(failure.Busy, "other requests hold the memory of %s: try again, or raise --memory-limit", a.pool.node)
+	}
+	if err != nil {
+		a.used.Add(-n)
+	}
+	return err
+}
+
+// Fits refuses n bytes that the account could not hold even if it were empty.
+func (a *Account) Fits(n int64) error {
+	if a == nil || n <= a.limit {
+		return nil
+	}
+	return a.tooLarge(n)
+}
+
+func (a *Account) tooLarge(need int64) error {
+	return failure.New(failure.Execution,
+		"query needs at least %s of memory, but %s allows %s: select fewer series or steps, or raise --memory-limit",
+		bytes(need), a.pool.node, bytes(a.limit))
+}
+
+func bytes(n int64) string { return humanize.IBytes(uint64(n)) }
+
+// Spare returns how many more bytes the account's limit leaves.
+func (a *Account) Spare() int64 {
+	if a == nil {
+		return unlimited
+	}
+	return a.limit - a.used.Load()
+}
+
+// Release gives back n bytes that Reserve took.
+func (a *Account) Release(n int64) {
+	if a == nil {
+		return
+	}
+	if a.used.Add(-n); a.pool == nil {
+		a.parent.Release(n)
+	} else {
+		a.pool.used.Add(-n)
+	}
+}
+
+// Close gives back everything. Nothing may use the account afterwards.
+func (a *Account) Close() {
+	if a != nil {
+		a.Release(a.used.Load())
+	}
+}

@@ -1,0 +1,108 @@
+package budget
+
+import (
+	"cmp"
+	"math"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+// unlimited leaves room to add to it.
+const unlimited = math.MaxInt64 / 16
+
+// Limits bound one query. A zero sets no bound.
+type Limits struct {
+	Series   int64 // that one stage selects
+	Points   int64 // series times steps, over all stages
+	Transfer int64 // bytes of large partials between nodes
+	Result   int64 // bytes of JSON
+
+	// TaskBytes is the bytes of state that one task of a large stage should have.
+	// By default it follows from the pool's size.
+	TaskBytes int64
+
+	Thresholds
+}
+
+// Thresholds say when work is done another way. They refuse nothing and change no
+// answer. Tests lower them, so that small data takes the paths of large data.
+// A zero gives the default.
+type Thresholds struct {
+	// BatchPoints bounds series times steps in one batch of a store's scan.
+	BatchPoints int
+	// EngineSamples bounds the samples of one series in one run of Prometheus's engine.
+	EngineSamples int
+	// NarrowBytes is the size from which a join's build side is filtered before it is sent.
+	NarrowBytes int64
+	// BracketWidth is how far, in standard errors, a quantile's brackets reach.
+	BracketWidth float64
+}
+
+// Limits returns the account's limits, none of them zero.
+func (a *Account) Limits() Limits {
+	l := Limits{TaskBytes: 16 << 20}
+	if a != nil {
+		l = a.pool.Limits
+		l.TaskBytes = cmp.Or(l.TaskBytes, min(a.pool.size/32, 16<<20)+1)
+	}
+	for _, limit := range []*int64{&l.Series, &l.Points, &l.Transfer, &l.Result} {
+		*limit = cmp.Or(*limit, unlimited)
+	}
+	l.Thresholds = Thresholds{
+		BatchPoints:   cmp.Or(l.BatchPoints, 1<<16),
+		EngineSamples: cmp.Or(l.EngineSamples, 1<<23), // about a second of the slowest function
+		NarrowBytes:   cmp.Or(l.NarrowBytes, 8<<10),
+		BracketWidth:  cmp.Or(l.BracketWidth, 5), // about one quantile in a million lies outside
+	}
+	return l
+}
+
+// Work is what one stage of a query costs.
+type Work struct {
+	Series   int64 `json:"series"`
+	Points   int64 `json:"points"`
+	Transfer int64 `json:"networkBytes"`
+}
+
+// Plus returns the work of two stages. Series are limited for each stage, and so do not add up.
+func (w Work) Plus(other Work) Work {
+	return Work{Series: max(w.Series, other.Series), Points: w.Points + other.Points, Transfer: w.Transfer + other.Transfer}
+}
+
+type spent struct{ points, transfer atomic.Int64 }
+
+// Spend counts a stage against the limits.
+func (a *Account) Spend(w Work) error {
+	if a == nil {
+		return nil
+	}
+	w.Points, w.Transfer = a.spent.points.Add(w.Points), a.spent.transfer.Add(w.Transfer)
+	switch l := a.Limits(); {
+	case w.Series > l.Series:
+		return over("selects", humanize.Comma, w.Series, l.Series, " series", "series", "--max-query-series")
+	case w.Points > l.Points:
+		return over("evaluates", humanize.Comma, w.Points, l.Points, " points (series times steps)", "points", "--max-query-points")
+	case w.Transfer > l.Transfer:
+		return over("moves", bytes, w.Transfer, l.Transfer, " between nodes", "transfer", "--max-query-transfer")
+	}
+	return nil
+}
+
+// CheckResult refuses a result of so many bytes or more, if that is over the limit.
+func (a *Account) CheckResult(size int64) error {
+	if limit := a.Limits().Result; size > limit {
+		return over("returns", bytes, size, limit, " or more", "result", "--max-result-size")
+	}
+	return nil
+}
+
+func over(verb string, format func(int64) string, need, limit int64, unit, name, flag string) error {
+	return failure.New(failure.Execution, "query %s about %s%s, but the %s budget is %s: ask for fewer series, groups or steps, or raise %s",
+		verb, format(need), unit, name, format(limit), flag)
+}
+
+// Bound turns an estimate into an amount that can be added to without overflow.
+func Bound(estimate float64) int64 { return int64(math.Min(estimate, 1<<55)) }

@@ -1,0 +1,230 @@
+// Package settings defines what a cluster decides as a whole: how long samples
+// are kept, how late they may come, and how many series it admits.
+//
+// Settings are replicated state, and no running cluster takes them from a node's
+// flags. The log of shard 0 decides which settings get each version number.
+// Query nodes and stores pass on the highest version that they have heard of, and
+// every other shard adopts it through its own log. So a change is made once shard
+// 0 has committed it, and it reaches all shards whatever becomes of its author.
+package settings
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+const (
+	// DecidingShard is the shard whose log puts changes in order.
+	DecidingShard = 0
+	// MinLateWindow makes a window final as soon as it is sure to be fresh.
+	MinLateWindow = 30 * time.Second
+)
+
+// Settings are one version of a cluster's settings.
+type Settings struct {
+	// Version is 0 for settings that the deciding shard has not committed.
+	Version uint64
+
+	Retention, LateWindow time.Duration
+
+	// These count the active series of one shard.
+	MaxSeries                           int64 // 0 is no limit
+	MaxSeriesPerJob, MaxSeriesPerMetric int64 // 0 is a share of MaxSeries
+	SeriesIdleAfter                     time.Duration
+
+	// ConfirmedThrough is a time in Unix milliseconds. An operator has confirmed
+	// that the gaps in the shards' logs which had ended by then were real.
+	ConfirmedThrough int64
+}
+
+// A Field is one setting. Its name is that of its flag, and of its HTTP parameter.
+type Field struct {
+	Name, Help string
+	Default    int64
+	least      int64
+	isDuration bool
+	in         func(*Settings) *int64
+}
+
+// Fields lists the settings, in the order of their encoding.
+var Fields = []Field{
+	{
+		Name: "retention", Help: "How long samples are kept.",
+		Default: int64(30 * 24 * time.Hour), least: int64(MinLateWindow), isDuration: true,
+		in: func(s *Settings) *int64 { return (*int64)(&s.Retention) },
+	},
+	{
+		// The default is what a Prometheus that is cut off can buffer.
+		Name: "late-window", Help: "How late remote write may bring a sample; older history is sealed.",
+		Default: int64(2 * time.Hour), least: int64(MinLateWindow), isDuration: true,
+		in: func(s *Settings) *int64 { return (*int64)(&s.LateWindow) },
+	},
+	{
+		Name: "max-series", Help: "The most active series in one shard; 0 for no limit.",
+		Default: 2_000_000,
+		in:      func(s *Settings) *int64 { return &s.MaxSeries },
+	},
+	{
+		Name: "max-series-per-job", Help: "The most active series of one job in one shard; 0 for a share of --max-series.",
+		in: func(s *Settings) *int64 { return &s.MaxSeriesPerJob },
+	},
+	{
+		Name: "max-series-per-metric", Help: "The most active series of one metric in one shard; 0 for a share of --max-series.",
+		in: func(s *Settings) *int64 { return &s.MaxSeriesPerMetric },
+	},
+	{
+		// The default is PromQL's lookback, after which a series leaves instant queries too.
+		Name: "series-idle-after", Help: "A series stops being active after between one and two times this long without a write.",
+		Default: int64(5 * time.Minute), least: int64(10 * time.Second), isDuration: true,
+		in: func(s *Settings) *int64 { return (*int64)(&s.SeriesIdleAfter) },
+	},
+}
+
+// Parse reads a value of the field. A duration may be in Prometheus's form or in Go's.
+func (f Field) Parse(text string) (int64, error) {
+	if !f.isDuration {
+		n, err := strconv.ParseInt(text, 10, 32)
+		if err != nil || n < f.least {
+			return 0, fmt.Errorf("%q is not a whole number from %d to %d", text, f.least, math.MaxInt32)
+		}
+		return n, nil
+	}
+	d, err := time.ParseDuration(text)
+	if m, promErr := model.ParseDuration(text); promErr == nil {
+		d, err = time.Duration(m), nil
+	}
+	if err != nil || int64(d) < f.least {
+		return 0, fmt.Errorf("%q is not a duration of %s or more, such as 90s, 2h or 30d", text, f.Format(f.least))
+	}
+	return int64(d.Truncate(time.Millisecond)), nil
+}
+
+// Format is the inverse of Parse.
+func (f Field) Format(value int64) string {
+	if f.isDuration {
+		return model.Duration(value).String()
+	}
+	return strconv.FormatInt(value, 10)
+}
+
+// Of returns the field's value in s.
+func (f Field) Of(s Settings) int64 { return *f.in(&s) }
+
+// Number returns the field's value in s for a metric: a duration is in seconds.
+func (f Field) Number(s Settings) float64 {
+	if f.isDuration {
+		return time.Duration(f.Of(s)).Seconds()
+	}
+	return float64(f.Of(s))
+}
+
+// Values gives values to some of the fields, by name.
+type Values map[string]int64
+
+// ParseValues is the inverse of Values.Text.
+func ParseValues(text map[string]string) (Values, error) {
+	values := Values{}
+	for _, name := range slices.Sorted(maps.Keys(text)) {
+		i := slices.IndexFunc(Fields, func(f Field) bool { return f.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no setting named %q", name)
+		}
+		var err error
+		if values[name], err = Fields[i].Parse(text[name]); err != nil {
+			return nil, fmt.Errorf("--%s: %w", name, err)
+		}
+	}
+	return values, nil
+}
+
+// Text returns the values as people write them.
+func (v Values) Text() map[string]string {
+	text := map[string]string{}
+	for _, f := range Fields {
+		if value, given := v[f.Name]; given {
+			text[f.Name] = f.Format(value)
+		}
+	}
+	return text
+}
+
+// Defaults returns the settings of a new cluster that was given no flags.
+func Defaults() Settings {
+	var s Settings
+	for _, f := range Fields {
+		*f.in(&s) = f.Default
+	}
+	return s
+}
+
+// Initial returns the settings that a store with these flags proposes for a
+// cluster that has none yet. Such a cluster may have been seeded with history,
+// so a flag can lengthen the default retention, but cannot shorten it.
+func Initial(flags Values) Settings {
+	s := Defaults().With(flags)
+	s.Retention = max(s.Retention, s.LateWindow, Defaults().Retention)
+	return s
+}
+
+// With returns s with some of its values replaced.
+func (s Settings) With(values Values) Settings {
+	for _, f := range Fields {
+		if value, given := values[f.Name]; given {
+			*f.in(&s) = value
+		}
+	}
+	return s
+}
+
+// Values returns the value of every field.
+func (s Settings) Values() Values {
+	values := Values{}
+	for _, f := range Fields {
+		values[f.Name] = f.Of(s)
+	}
+	return values
+}
+
+// Validate checks each value, and that they fit together.
+func (s Settings) Validate() error {
+	for _, f := range Fields {
+		if value := f.Of(s); value < f.least || !f.isDuration && value > math.MaxInt32 {
+			return fmt.Errorf("--%s is out of range: %s", f.Name, f.Format(value))
+		}
+	}
+	if s.Retention < s.LateWindow {
+		return fmt.Errorf("--retention is %s, but must be at least --late-window, %s", model.Duration(s.Retention), model.Duration(s.LateWindow))
+	}
+	return nil
+}
+
+func (s Settings) Encode(e *wire.Encoder) {
+	e.Uvarint(s.Version)
+	e.Varint(s.ConfirmedThrough)
+	for _, f := range Fields {
+		e.Varint(f.Of(s))
+	}
+}
+
+// Decode reads what Encode wrote. It accepts valid settings, and the zero
+// value, which a node sends while it has heard of none.
+func Decode(d *wire.Decoder) Settings {
+	s := Settings{Version: d.Uvarint(), ConfirmedThrough: d.Varint()}
+	for _, f := range Fields {
+		*f.in(&s) = d.Varint()
+	}
+	if s != (Settings{}) {
+		if err := s.Validate(); err != nil {
+			d.Fail(err)
+		}
+	}
+	return s
+}

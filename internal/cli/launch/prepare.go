@@ -1,0 +1,108 @@
+package launch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+)
+
+// prepare gives every node its addresses, and saves them in the topology.
+func (f *Folder) prepare(cfg Config, ports *Ports) (*Cluster, error) {
+	t := f.Topology
+	stores := t.WithRole(topology.Store)
+	// Query nodes hold nothing, so each run may have as many as it likes.
+	layout, err := topology.New(len(stores), cmp.Or(cfg.Queries, len(t.WithRole(topology.Query)), defaultQueries))
+	if err != nil {
+		return nil, err
+	}
+	nodes := append(stores, layout.WithRole(topology.Query)...)
+	c := &Cluster{Shards: t.Shards}
+	for i := range nodes {
+		n := &nodes[i]
+		if err := checkIdle(f.Data(n.Name)); err != nil {
+			return nil, fmt.Errorf("%s is still running: %w", n.Name, err)
+		}
+		if n.HTTP, err = ports.Claim(); err != nil {
+			return nil, err
+		}
+		if n.RPC, err = ports.Claim(); err != nil {
+			return nil, err
+		}
+		listen := n.HTTP
+		if i == len(stores) {
+			listen, n.HTTP = frontDoor(cfg.Listen, n.HTTP)
+		}
+		c.Nodes = append(c.Nodes, f.describe(cfg, *n, listen))
+	}
+	if slices.Equal(nodes, t.Nodes) {
+		return c, nil
+	}
+	t.Nodes = nodes
+	t.Version++
+	return c, t.Save(f.topologyPath())
+}
+
+// checkIdle finds a node that somebody started by hand, and left running.
+func checkIdle(dataDir string) error {
+	lock, err := Lock(dataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
+// frontDoor returns the address that the first query node listens on, and the
+// one by which this machine reaches it. spare lends its port in place of 0.
+func frontDoor(flag, spare string) (listen, dial string) {
+	host, port, _ := net.SplitHostPort(flag)
+	if port == "0" || port == "" {
+		_, port, _ = net.SplitHostPort(spare)
+	}
+	listen = net.JoinHostPort(host, port)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return listen, net.JoinHostPort(host, port)
+}
+
+func (f *Folder) describe(cfg Config, n topology.Node, listen string) Node {
+	argv := []string{
+		cfg.Program, string(n.Role), "--name", n.Name, "--topology", f.topologyPath(), "--data", f.Data(n.Name),
+		"--listen", listen, "--rpc-listen", n.RPC,
+	}
+	cores, stores := runtime.GOMAXPROCS(0), len(f.Topology.WithRole(topology.Store))
+	if n.Role == topology.Store {
+		argv = append(argv, "--cpus", strconv.Itoa(storeCPUs(cores, stores)))
+	} else if stores > topology.Replicas*cores && !slices.Contains(cfg.Flags[n.Role], "--scan-width") {
+		// More scans than cores would starve pings, Raft and light queries alike.
+		argv = append(argv, "--scan-width", strconv.Itoa(cores))
+	}
+	return Node{
+		Name: n.Name, Role: n.Role, Zone: n.Zone, HTTP: n.HTTP, RPC: n.RPC,
+		Data: f.Data(n.Name), Log: filepath.Join(f.Path, logFolder, n.Name+".log"),
+		Argv: append(argv, cfg.Flags[n.Role]...),
+	}
+}
+
+// storeCPUs shares a machine among stores. Hundreds of runtimes that each took
+// it for their own would spend it on idle spinning and garbage collectors. A
+// query runs on a third of the stores: if those alone outnumber the cores, each
+// gets one thread. Otherwise they should still fill the machine, and have three
+// at least, so that Raft and heartbeats go on beside a scan.
+func storeCPUs(cores, stores int) int {
+	if stores > topology.Replicas*cores {
+		return 1
+	}
+	return max(3, min(cores, (4*cores+stores-1)/stores))
+}

@@ -1,0 +1,33 @@
+package terminal
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+)
+
+// PrintSettings writes a line for each setting, and then whatever needs attention.
+func PrintSettings(w io.Writer, s api.Settings) {
+	table := columns(w)
+	defer table.Flush()
+	for _, f := range settings.Fields {
+		fmt.Fprintf(table, "%s\t%s\n", f.Name, oneLine(s.Values[f.Name]))
+	}
+	if len(s.Behind) > 0 {
+		fmt.Fprintf(table, "These stores will adopt the settings when they have caught up: %s\n", oneLine(strings.Join(s.Behind, " ")))
+	}
+	printGap(table, s)
+}
+
+func printGap(w io.Writer, s api.Settings) {
+	if s.UnconfirmedGapSeconds > 0 {
+		fmt.Fprintf(w, "By the stores' clocks, shards were down for %s. That time expires nothing until you check the clocks and run `fanout settings --%s`.\n",
+			model.Duration(time.Duration(s.UnconfirmedGapSeconds)*time.Second), api.ConfirmGap)
+	}
+}

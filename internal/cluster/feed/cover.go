@@ -1,0 +1,118 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+)
+
+const (
+	// doubt is how many views in a row must find a shard lost. It may have been
+	// this node that was held up.
+	doubt = 6
+	// longestWait is how long a query waits for the report of a store that
+	// still answers pings.
+	longestWait = 10 * time.Second
+	// showsWithin lies between the cache's grace and the promised 5 s.
+	showsWithin = 4 * time.Second
+)
+
+// Cover returns a view in which every shard has a live replica that vouches
+// for a query ending at end and reading [mint, maxt], and the demand that
+// those replicas meet. Otherwise it names the shards that have none.
+func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Demand, error) {
+	end = min(end, w.now().UnixMilli())
+	for began, strikes := time.Now(), 0; ; {
+		v, now := w.View(), time.Now()
+		if v.ClockIsOff() {
+			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
+		}
+		demand := v.Demand(mint, maxt, end)
+		if raised := v.raise(demand, mint); len(v.uncovered(raised, now)) == 0 {
+			return v, raised, nil
+		}
+		missing := v.uncovered(demand, now)
+		if len(missing) == 0 {
+			return v, demand, nil
+		}
+		if now.Sub(began) < longestWait {
+			missing = slices.DeleteFunc(missing, func(shard int) bool { return w.awaited(v.Shards[shard], began, now) })
+		}
+		if strikes++; len(missing) == 0 {
+			strikes = 0
+		} else if strikes == doubt {
+			var reasons []string
+			for _, h := range v.Shards[missing[0]] {
+				reasons = append(reasons, h.reason(now))
+			}
+			return nil, Demand{}, Lost(topology.SetOf(missing...), reasons)
+		}
+		select {
+		case <-time.After(viewLife):
+		case <-ctx.Done():
+			return nil, Demand{}, ctx.Err()
+		}
+	}
+}
+
+// raise adds to a demand the late writes that must show by now on a healthy
+// cluster. A replica that lacks them can still vouch for an old window, and is
+// better than none. But as a hedge it would make samples come and go.
+func (v *View) raise(d Demand, mint int64) Demand {
+	if due := v.Heard - showsWithin.Milliseconds(); due < v.Heard { // not before anything is heard
+		d.SafeTime = max(d.SafeTime, min(v.Changes.newest(mint, d.MaxT)+1, due))
+	}
+	return d
+}
+
+// uncovered returns the shards for which no replica, under lease, vouches.
+func (v *View) uncovered(d Demand, now time.Time) (missing []int) {
+shards:
+	for shard, holders := range v.Shards {
+		for i := range holders {
+			if h := &holders[i]; d.MetBy(h.Progress) && now.Before(h.leased) {
+				continue shards
+			}
+		}
+		missing = append(missing, shard)
+	}
+	return missing
+}
+
+// awaited reports whether any of the holders is only late with its report, or
+// may have caught up: it was last asked before the query began.
+func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
+	for _, h := range holders { // all of them, since asking is what pings
+		old := !now.Before(h.leased) || h.leased.Add(-Lease).Before(began)
+		if h.problem == nil && old && w.peers.Get(h.Store).Silence() < w.peers.Patience() {
+			late = true
+		}
+	}
+	return late
+}
+
+// Lost returns the error for shards that no replica vouches for. reasons are
+// those of the first shard's replicas.
+func Lost(shards topology.ShardSet, reasons []string) error {
+	noun := "shards"
+	if shards.Len() == 1 {
+		noun = "shard"
+	}
+	return failure.New(failure.Unavailable, "no reachable replica can vouch for %s %s (%s)", noun, shards, strings.Join(reasons, "; "))
+}
+
+func (h Holder) reason(now time.Time) string {
+	switch {
+	case h.problem != nil:
+		return h.problem.Error()
+	case now.After(h.leased):
+		return fmt.Sprintf("%s is silent", h.Store)
+	}
+	return fmt.Sprintf("%s: %s", h.Store, cmp.Or(h.excuse, h.Shortfall()))
+}

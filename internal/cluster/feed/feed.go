@@ -1,0 +1,146 @@
+// Package feed keeps query nodes informed about the shards.
+//
+// Every query node polls every store a few times a second. That one exchange
+// says which replicas are alive and how far they have got, which sample times
+// have changed, and where the seal stands. It also spreads the cluster's settings.
+//
+// A report is a lease. For that long the query node may answer from its cache
+// on the replica's word, and in return the store acknowledges no backfill
+// that the query node has not heard of.
+package feed
+
+import (
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+const (
+	// Method is the call by which a query node polls a store.
+	Method = "feed"
+
+	// pollTime is how long a store holds a poll when it has no urgent news.
+	pollTime = 300 * time.Millisecond
+	// Lease is how long a report counts, from the moment its poll was sent.
+	Lease = 1600 * time.Millisecond
+)
+
+// Progress is how far one replica has got. Times are Unix milliseconds.
+type Progress struct {
+	Serving  bool  // it has caught up and its clock is sane; if not, the rest means nothing
+	SafeTime int64 // it has every write acknowledged before this
+	Seal     int64 // it has every remote write at or before this sample time, for good
+}
+
+// A Change says that samples in [MinT, MaxT] were written, last by a log entry
+// with this stamp. It may claim more than happened, never less.
+type Change struct {
+	MinT, MaxT int64
+	Stamp      int64
+	Backfill   bool
+}
+
+// A Replica is one shard on one store, as the store reports it.
+type Replica struct {
+	Shard  int
+	Leader bool
+	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
+	Problem string
+	Progress
+	SettingsVersion uint64 // of the settings that it goes by
+	// Gap is the downtime, in ms, that it leaves out of its samples' age until an
+	// operator confirms it. GapEnd is the stamp at which that ended.
+	Gap, GapEnd int64
+	// Changes has all that was written from the stamp asked for until SafeTime.
+	Changes []Change
+}
+
+type poll struct {
+	epoch    uint64            // of the last report that the query node has taken in
+	writable int64             // every shard was taking writes at this time
+	settings settings.Settings // the newest that the query node knows of
+	since    map[int]int64     // for each shard, the stamp from which changes are wanted
+}
+
+func (p poll) encode() []byte {
+	var e wire.Encoder
+	e.Uint64(p.epoch)
+	e.Varint(p.writable)
+	p.settings.Encode(&e)
+	e.Count(len(p.since))
+	for shard, stamp := range p.since {
+		e.Int(shard)
+		e.Varint(stamp)
+	}
+	return e.B
+}
+
+func decodePoll(b []byte) (poll, error) {
+	d := wire.NewDecoder(b)
+	p := poll{epoch: d.Uint64(), writable: d.Varint(), settings: settings.Decode(d), since: map[int]int64{}}
+	for range d.Count() {
+		shard := d.Int()
+		p.since[shard] = d.Varint()
+	}
+	return p, d.Finish()
+}
+
+type report struct {
+	epoch    uint64
+	clock    int64
+	replicas []Replica
+
+	settings     settings.Settings // the newest that the store knows of
+	ignoredFlags []string
+}
+
+func (r report) encode() []byte {
+	var e wire.Encoder
+	e.Uint64(r.epoch)
+	e.Varint(r.clock)
+	e.Count(len(r.replicas))
+	for _, replica := range r.replicas {
+		e.Int(replica.Shard)
+		e.Bool(replica.Leader)
+		e.String(replica.Problem)
+		e.Bool(replica.Serving)
+		e.Varint(replica.SafeTime)
+		e.Varint(replica.Seal)
+		e.Uvarint(replica.SettingsVersion)
+		e.Varint(replica.Gap)
+		e.Varint(replica.GapEnd)
+		e.Count(len(replica.Changes))
+		for _, c := range replica.Changes {
+			e.Varint(c.MinT)
+			e.Varint(c.MaxT)
+			e.Varint(c.Stamp)
+			e.Bool(c.Backfill)
+		}
+	}
+	r.settings.Encode(&e)
+	e.Count(len(r.ignoredFlags))
+	for _, message := range r.ignoredFlags {
+		e.String(message)
+	}
+	return e.B
+}
+
+func decodeReport(b []byte) (report, error) {
+	d := wire.NewDecoder(b)
+	r := report{epoch: d.Uint64(), clock: d.Varint()}
+	for range d.Count() {
+		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String()}
+		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint()}
+		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
+		for range d.Count() {
+			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool()})
+		}
+		r.replicas = append(r.replicas, replica)
+	}
+	r.settings = settings.Decode(d)
+	for range d.Count() {
+		r.ignoredFlags = append(r.ignoredFlags, d.String())
+	}
+	return r, d.Finish()
+}

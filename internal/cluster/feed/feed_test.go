@@ -1,0 +1,224 @@
+package feed
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+)
+
+// A fakeStore holds every shard, all equally far.
+type fakeStore struct {
+	*Publisher
+	server *transport.Server
+
+	mu       sync.Mutex
+	progress Progress
+	changes  Changes
+}
+
+func (s *fakeStore) Writable(int64) {}
+
+func (s *fakeStore) LearnSettings(settings.Settings) {}
+
+func (s *fakeStore) Settings() (settings.Settings, []string) { return settings.Settings{}, nil }
+
+func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for shard, stamp := range since {
+		all = append(all, Replica{Shard: shard, Progress: s.progress, Changes: s.changes.Since(stamp)})
+	}
+	return all
+}
+
+// watch follows three stores that stand at the given progress, inside a bubble.
+func watch(t *testing.T, now func() time.Time, progress ...Progress) (*Watcher, []*fakeStore) {
+	layout, err := topology.New(3, 1)
+	require.NoError(t, err)
+	var network transporttest.Network
+	var stores []*fakeStore
+	for i, p := range progress {
+		layout.Nodes[i].RPC = layout.Nodes[i].Name
+		s := &fakeStore{progress: p, server: transport.NewServer(transport.Identity{Node: layout.Nodes[i].Name})}
+		s.Publisher = NewPublisher(s, time.Now)
+		s.server.HandleNamed(Method, s.Serve)
+		go s.server.Serve(network.Listen(layout.Nodes[i].RPC))
+		t.Cleanup(s.server.Close)
+		stores = append(stores, s)
+	}
+	peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
+	peers.Dial = network.Dial
+	w := Watch("query-0", layout, peers, now)
+	t.Cleanup(func() { w.Close(); peers.Close() })
+	require.Eventually(t, func() bool {
+		v := w.View()
+		return v.Shards[0][0].Serving && v.Shards[0][len(progress)-1].Serving
+	}, 20*time.Second, time.Millisecond)
+	return w, stores
+}
+
+func TestNoViewMissesAnAnnouncedBackfill(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, stores := watch(t, time.Now, Progress{Serving: true, SafeTime: 1000})
+		s := stores[0]
+		for i := range int64(50) {
+			backfill := Change{MinT: -i, MaxT: 0, Stamp: 1000 + i, Backfill: true}
+			s.mu.Lock()
+			s.changes, s.progress.SafeTime = Changes{backfill}, backfill.Stamp
+			s.mu.Unlock()
+			require.NoError(t, s.Announce(t.Context()))
+			if v, _, err := w.Cover(t.Context(), 0, 0, 0); err == nil {
+				require.Equal(t, backfill.Stamp, v.Changes.newest(-i, -i))
+			}
+		}
+	})
+}
+
+func TestOneReplicaCoversOnlyWhatItCanVouchFor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		now := time.Now().UnixMilli()
+		current := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
+		behind := Progress{Serving: true, SafeTime: now - 60_000, Seal: now - 3_660_000}
+		w, stores := watch(t, time.Now, behind, current, current)
+		require.Equal(t, "store-0", w.View().Shards[0][2].Store, "the stale replica comes last, even in the query node's zone")
+
+		stores[1].server.Close()
+		stores[2].server.Close()
+		var err error
+		require.Eventually(t, func() bool {
+			_, _, err = w.Cover(t.Context(), 0, now, now)
+			return err != nil
+		}, 20*time.Second, time.Millisecond)
+		require.Equal(t, failure.Unavailable, failure.KindOf(err))
+		require.ErrorContains(t, err, "shards 0, 1, 2")
+
+		v, _, err := w.Cover(t.Context(), 0, now-50_000, now-50_000)
+		require.NoError(t, err)
+		require.Equal(t, current.Seal, v.Seal, "the seal never moves back")
+	})
+}
+
+func TestAShardIsNotLostOnAReportFromBeforeTheQuery(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, stores := watch(t, time.Now, Progress{Serving: true, SafeTime: math.MaxInt64 / 2})
+		serve := func(serving bool) {
+			stores[0].mu.Lock()
+			defer stores[0].mu.Unlock()
+			stores[0].progress.Serving = serving
+		}
+		for delay := time.Duration(0); delay < 2*pollTime; delay += pollTime / 7 {
+			serve(false)
+			time.Sleep(2*pollTime + delay)
+			began := time.Now()
+			_, _, err := w.Cover(t.Context(), 0, 0, 0)
+			require.ErrorContains(t, err, "not caught up")
+			require.Less(t, time.Since(began), time.Second)
+
+			time.Sleep(delay)
+			serve(true)
+			_, _, err = w.Cover(t.Context(), 0, 0, 0)
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestAReplicaThatMissedAWriteBehindTheSealCannotVouch(t *testing.T) {
+	v := View{Seal: 500, Changes: Changes{{MinT: 450, MaxT: 460, Stamp: 990}}}
+	missed := Progress{Serving: true, SafeTime: 980, Seal: 440}
+	require.False(t, v.Demand(0, 470, 470).MetBy(missed))
+	require.True(t, v.Demand(0, 449, 449).MetBy(missed))
+	require.True(t, v.Demand(0, 470, 470).MetBy(Progress{Serving: true, SafeTime: 991, Seal: 451}))
+}
+
+func TestFollowersCanVouchForTheSealOnceTheLeaderIsGone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		now := time.Now().UnixMilli()
+		follower := Progress{Serving: true, SafeTime: now - 200, Seal: now - 30_200}
+		w, stores := watch(t, time.Now, follower, follower, follower)
+		leader := stores[0]
+		leader.mu.Lock()
+		leader.progress = Progress{Serving: true, SafeTime: now, Seal: now - 30_000}
+		leader.changes = Changes{{MinT: now - 35_000, MaxT: now - 25_000, Stamp: now}}
+		leader.mu.Unlock()
+		require.Eventually(t, func() bool { return w.View().Heard == now }, 20*time.Second, time.Millisecond)
+
+		v, demand, err := w.Cover(t.Context(), 0, now, now)
+		require.NoError(t, err)
+		require.Equal(t, follower.Seal, v.Seal)
+		require.True(t, demand.MetBy(follower))
+	})
+}
+
+func TestAQueryNodeWithAWrongClockRefuses(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, _ := watch(t, func() time.Time { return time.Now().Add(-time.Minute) }, Progress{Serving: true, SafeTime: math.MaxInt64 / 2})
+		_, _, err := w.Cover(t.Context(), 0, 0, 0)
+		require.ErrorContains(t, err, "clock of query-0")
+	})
+}
+
+func TestTheLogNeverForgetsAChange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var log changeLog
+	var all []Change
+	for stamp := range int64(10 * maxChanges) {
+		minT := random.Int64N(1e10)
+		all = append(all, Change{MinT: minT, MaxT: minT + random.Int64N(30_000), Stamp: stamp})
+		log.add(all[stamp])
+		log.trim()
+	}
+	require.LessOrEqual(t, len(log.list()), maxChanges)
+	for _, c := range all {
+		require.GreaterOrEqual(t, log.list().newest(c.MinT, c.MinT), c.Stamp)
+		require.GreaterOrEqual(t, log.list().newest(c.MaxT, c.MaxT), c.Stamp)
+	}
+}
+
+func TestAStaleReplicaIsNoHedgeWhileACurrentOneLives(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		now := time.Now().UnixMilli()
+		current := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
+		behind := Progress{Serving: true, SafeTime: now - 60_000, Seal: now - 3_660_000}
+		w, stores := watch(t, time.Now, behind, current, current)
+		late := Change{MinT: now - 600_000, MaxT: now - 600_000, Stamp: now - 30_000}
+		w.mu.Lock()
+		w.changes.add(late)
+		w.view = nil
+		w.mu.Unlock()
+		metByBehind := func() bool {
+			_, demand, err := w.Cover(t.Context(), late.MinT, late.MaxT, late.MaxT)
+			require.NoError(t, err)
+			return demand.MetBy(behind)
+		}
+		require.False(t, metByBehind())
+
+		stores[1].server.Close()
+		stores[2].server.Close()
+		require.Eventually(t, metByBehind, 20*time.Second, time.Millisecond)
+	})
+}
+
+func TestTheOtherZonesShareTheWorkOfTheHomeZone(t *testing.T) {
+	layout, err := topology.New(300, 1)
+	require.NoError(t, err)
+	w, toB := &Watcher{zone: "a"}, 0
+	for triple := range slices.Chunk(layout.Nodes[:300], topology.Replicas) {
+		a, b, c := w.rank(triple[0]), w.rank(triple[1]), w.rank(triple[2])
+		if require.Less(t, a, min(b, c)); b < c {
+			toB++
+		}
+	}
+	require.InDelta(t, 50, toB, 10)
+}

@@ -1,0 +1,129 @@
+package feed
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+)
+
+// A Source is the store behind a Publisher.
+type Source interface {
+	// Writable passes on that every shard was taking writes at this time.
+	Writable(through int64)
+	// Report describes each replica. One whose shard is missing from since is
+	// reported as not serving; the next poll will ask for it.
+	Report(since map[int]int64) []Replica
+	// LearnSettings passes on the newest settings that a query node knows of.
+	LearnSettings(settings.Settings)
+	// Settings returns the newest that the store knows of, and which of its flags disagree with them.
+	Settings() (newest settings.Settings, ignoredFlags []string)
+}
+
+// A Publisher is a store's end of the feed.
+type Publisher struct {
+	source Source
+	now    func() time.Time
+
+	mu sync.Mutex
+	// epoch counts announcements. It starts at random, so that an epoch from
+	// before a restart is not taken for an acknowledgement.
+	epoch     uint64
+	announced chan struct{} // closed by the next announcement
+	polled    chan struct{} // closed by the next poll
+	lessees   map[string]lessee
+}
+
+// A lessee is a query node that may hold a lease.
+type lessee struct {
+	epoch uint64
+	until time.Time
+}
+
+// NewPublisher reports on source. The caller registers Serve under Method.
+func NewPublisher(source Source, now func() time.Time) *Publisher {
+	return &Publisher{
+		source: source, now: now,
+		epoch: rand.Uint64(), announced: make(chan struct{}), polled: make(chan struct{}),
+		// Who held a lease before a restart is not known, so that is waited out.
+		lessees: map[string]lessee{"": {until: time.Now().Add(Lease)}},
+	}
+}
+
+// Serve answers a poll: at once if the query node is behind on announcements,
+// and otherwise at the next announcement or after pollTime.
+func (p *Publisher) Serve(ctx context.Context, from string, request []byte) ([]byte, error) {
+	poll, err := decodePoll(request)
+	if err != nil {
+		return nil, err
+	}
+	p.source.Writable(poll.writable)
+	p.source.LearnSettings(poll.settings)
+
+	p.mu.Lock()
+	p.lessees[from] = lessee{epoch: poll.epoch, until: time.Now().Add(Lease)}
+	signal(&p.polled)
+	epoch, announced := p.epoch, p.announced
+	p.mu.Unlock()
+
+	if poll.epoch == epoch {
+		select {
+		case <-announced:
+			epoch++ // perhaps too low, which only costs another poll
+		case <-time.After(pollTime):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	r := report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since)}
+	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones
+	return r.encode(), nil
+}
+
+// Announce returns once no query node can answer from its cache without
+// knowing of all that this store has applied so far.
+func (p *Publisher) Announce(ctx context.Context) error {
+	p.mu.Lock()
+	p.epoch++
+	signal(&p.announced)
+	maps.DeleteFunc(p.lessees, func(_ string, l lessee) bool { return time.Now().After(l.until) })
+	epoch, owing := p.epoch, maps.Clone(p.lessees)
+	p.mu.Unlock()
+
+	for name, l := range owing {
+		if err := p.await(ctx, name, epoch, l.until); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// await returns when a query node has taken in an epoch, or at the end of the
+// last lease that it could have got without doing so.
+func (p *Publisher) await(ctx context.Context, name string, epoch uint64, until time.Time) error {
+	expired := time.After(time.Until(until))
+	for {
+		p.mu.Lock()
+		told, polled := p.lessees[name].epoch-epoch <= p.epoch-epoch, p.polled
+		p.mu.Unlock()
+		if told {
+			return nil
+		}
+		select {
+		case <-polled:
+		case <-expired:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// signal wakes all who wait on *c, and arms it again.
+func signal(c *chan struct{}) {
+	close(*c)
+	*c = make(chan struct{})
+}

@@ -1,0 +1,293 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+)
+
+const (
+	// viewLife is how long a View is handed out after newer reports came.
+	viewLife = 25 * time.Millisecond
+	// retryAfter spaces the polls of a store that refuses them.
+	retryAfter = 100 * time.Millisecond
+	// staleAfter is how far, in ms, a fit replica may trail its shard's best.
+	// It allows for an idle shard's ticks and for the age of reports.
+	staleAfter = 1500
+)
+
+// A Watcher is a query node's end of the feed.
+type Watcher struct {
+	name  string
+	peers *transport.Peers
+	now   func() time.Time
+
+	ctx   context.Context
+	close context.CancelFunc
+	polls sync.WaitGroup
+
+	mu      sync.Mutex
+	zone    string
+	stores  []*store   // in the topology's order
+	shards  []Progress // the furthest that any replica has been heard to get
+	seals   []int64    // for each shard, the seal that clients may be told of
+	heard   int64
+	changes changeLog
+	view    *View // nil after urgent news
+
+	settings settings.Settings // the newest that any store has told of
+}
+
+// A store is what is known of one store. Watcher.mu guards it.
+type store struct {
+	node     topology.Node
+	stop     context.CancelFunc
+	placed   []int // the shards that the topology gives it
+	replicas []Replica
+	leased   time.Time
+	skew     time.Duration
+	problem  error
+
+	ignoredFlags []string
+}
+
+// Watch starts to poll every store, as the query node of that name.
+func Watch(name string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
+	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64}
+	w.ctx, w.close = context.WithCancel(context.Background())
+	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
+	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
+	w.SetTopology(t)
+	return w
+}
+
+func (w *Watcher) Close() {
+	w.close()
+	w.polls.Wait()
+}
+
+// SetTopology follows stores that were added or removed.
+func (w *Watcher) SetTopology(t *topology.Topology) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	self, _ := t.Node(w.name)
+	w.zone, w.view = self.Zone, nil
+	gone := map[string]*store{}
+	for _, s := range w.stores {
+		gone[s.node.Name] = s
+	}
+	w.stores = nil
+	for _, node := range t.WithRole(topology.Store) {
+		s := gone[node.Name]
+		delete(gone, node.Name)
+		if s == nil {
+			ctx, stop := context.WithCancel(w.ctx)
+			s = &store{stop: stop}
+			w.polls.Go(func() { w.follow(ctx, s, w.peers.Get(node.Name)) })
+		}
+		s.node, s.placed = node, t.ShardsOn(node.Name)
+		w.stores = append(w.stores, s)
+	}
+	for _, s := range gone {
+		s.stop()
+	}
+}
+
+func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
+	var epoch uint64
+	for ctx.Err() == nil {
+		sent := time.Now()
+		reply, err := peer.Call(ctx, Method, w.nextPoll(s, epoch).encode())
+		var r report
+		if err == nil {
+			r, err = decodeReport(reply)
+		}
+		w.take(s, r, sent, err)
+		if epoch = r.epoch; err != nil {
+			select {
+			case <-time.After(retryAfter):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p := poll{epoch: epoch, writable: w.heard, settings: w.settings, since: map[int]int64{}}
+	for _, shard := range s.placed {
+		p.since[shard] = w.shards[shard].SafeTime
+	}
+	for _, r := range s.replicas {
+		p.since[r.Shard] = w.shards[r.Shard].SafeTime
+	}
+	return p
+}
+
+func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if s.problem = err; err != nil {
+		s.leased = time.Time{}
+		return
+	}
+	s.leased, s.skew = sent.Add(Lease), w.now().Sub(time.UnixMilli(r.clock))
+	if s.ignoredFlags = r.ignoredFlags; r.settings.Version > w.settings.Version {
+		w.settings = r.settings
+	}
+	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
+	for _, replica := range s.replicas {
+		if !replica.Serving {
+			continue
+		}
+		for _, c := range replica.Changes {
+			// The next poll acknowledges a backfill, so no query may miss it.
+			if w.changes.add(c); c.Backfill {
+				w.view = nil
+			}
+		}
+		best := &w.shards[replica.Shard]
+		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
+	}
+	w.changes.trim()
+	w.heard = math.MaxInt64
+	for _, best := range w.shards {
+		w.heard = min(w.heard, best.SafeTime)
+	}
+}
+
+// Ready reports whether every shard has been heard from.
+func (w *Watcher) Ready() bool { return w.View().Seal > math.MinInt64 }
+
+// Settings returns the newest settings that this node has heard of. Their version is 0 if there are none.
+func (w *Watcher) Settings() settings.Settings {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.settings
+}
+
+// Holders names the stores that were last heard to have a shard, or should have it.
+func (w *Watcher) Holders(shard int) []string {
+	var names []string
+	for _, h := range w.View().Shards[shard] {
+		names = append(names, h.Store)
+	}
+	return names
+}
+
+// View returns what is known now, give or take viewLife.
+func (w *Watcher) View() *View {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.view == nil || time.Since(w.view.built) > viewLife {
+		w.view = w.build(time.Now())
+	}
+	return w.view
+}
+
+func (w *Watcher) build(now time.Time) *View {
+	v := &View{Heard: w.heard, Changes: w.changes.list(), Seal: math.MaxInt64, Shards: make([][]Holder, len(w.shards)), built: now}
+	room := make([]Holder, len(w.shards)*topology.Replicas)
+	for shard := range w.shards {
+		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
+	}
+	var skews []time.Duration
+	for _, s := range w.stores {
+		alive := now.Before(s.leased)
+		if alive && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Serving }) {
+			skews = append(skews, s.skew)
+		}
+		rank := w.rank(s.node)
+		add := func(shard int, p Progress, excuse string) {
+			h := Holder{Store: s.node.Name, Progress: p, rank: rank, leased: s.leased, problem: s.problem, excuse: excuse}
+			h.Fit = alive && h.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
+			v.Shards[shard] = append(v.Shards[shard], h)
+		}
+		for _, r := range s.replicas {
+			add(r.Shard, r.Progress, r.Problem)
+		}
+		for _, shard := range s.placed {
+			if !slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard }) {
+				add(shard, Progress{}, "")
+			}
+		}
+	}
+	for shard, holders := range v.Shards {
+		slices.SortStableFunc(holders, func(a, b Holder) int {
+			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
+		})
+		w.seals[shard] = max(w.seals[shard], commonSeal(holders, now))
+		v.Seal = min(v.Seal, w.seals[shard])
+	}
+	if slices.Sort(skews); len(skews) > 0 {
+		v.skew = skews[len(skews)/2]
+	}
+	return v
+}
+
+// rank orders stores of equal merit. It is fixed, so that small fragments share
+// messages. This node's zone comes first, which saves traffic between zones. When
+// that is down, the other two take half of its work each.
+func (w *Watcher) rank(store topology.Node) uint64 {
+	if store.Zone == w.zone {
+		return 0
+	}
+	return xxhash.Sum64String(store.Name)
+}
+
+// commonSeal returns the seal that the two best live holders have reached, and
+// every fit one; holders are in order of merit. A seal cannot be taken back from
+// a client, and the leader's is always ahead: had that been told, its followers
+// could not answer once it was gone.
+func commonSeal(holders []Holder, now time.Time) int64 {
+	seal, counted := int64(math.MaxInt64), 0
+	for _, h := range holders {
+		if h.Fit || counted < 2 && h.Serving && now.Before(h.leased) {
+			seal, counted = min(seal, h.Seal), counted+1
+		}
+	}
+	if counted == 0 {
+		return math.MinInt64
+	}
+	return seal
+}
+
+func (h Holder) merit() int64 {
+	switch {
+	case h.Fit:
+		return math.MaxInt64
+	case h.Serving:
+		return h.SafeTime
+	}
+	return math.MinInt64
+}
+
+// A StoreStatus is a store as this query node sees it.
+type StoreStatus struct {
+	Name, Zone string
+	Reachable  bool
+	Shards     []Replica
+	// IgnoredFlags describes those of its flags that disagree with the cluster's settings.
+	IgnoredFlags []string
+}
+
+// Stores describes every store, in the topology's order.
+func (w *Watcher) Stores() []StoreStatus {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	all := make([]StoreStatus, len(w.stores))
+	for i, s := range w.stores {
+		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: time.Now().Before(s.leased), Shards: s.replicas, IgnoredFlags: s.ignoredFlags}
+	}
+	return all
+}

@@ -1,0 +1,104 @@
+package scatter
+
+import (
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+)
+
+// mostHolders is far more stores than have a shard, even in the middle of a move.
+const mostHolders = 32
+
+// encodeRequest returns the call for an attempt. A brief one has only the fragment's digest.
+func encodeRequest(job Job, brief bool, a *attempt) (method string, request []byte) {
+	if brief {
+		job.Fragment = nil
+	}
+	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+64)}
+	job.Demand.Encode(&e)
+	job.ReadIndexes.of(a.shards).Encode(&e)
+	e.Bool(job.GetReadIndexes)
+	e.Bytes(job.Fragment)
+	e.Bool(job.Memo)
+	if e.Bool(job.digest != digest{}); job.digest != (digest{}) {
+		e.B = append(e.B, job.digest[:]...)
+	}
+	e.Count(len(a.shards))
+	for _, t := range a.shards {
+		e.Int(t.shard)
+		if !a.merge {
+			e.Count(0)
+			continue
+		}
+		e.Count(len(t.stores))
+		for _, store := range t.stores {
+			e.String(store)
+		}
+	}
+	if a.merge {
+		return methodMerge, e.B
+	}
+	return methodScan, e.B
+}
+
+func decodeRequest(b []byte) (Job, []route, error) {
+	d := wire.NewDecoder(b)
+	job := Job{Demand: feed.DecodeDemand(d), ReadIndexes: DecodeReadIndexes(d), GetReadIndexes: d.Bool(), Fragment: d.Bytes(), Memo: d.Bool()}
+	if d.Bool() {
+		copy(job.digest[:], d.Take(len(job.digest)))
+	}
+	routes := make([]route, d.CountUpTo(topology.MaxShards))
+	var seen topology.ShardSet
+	for i := range routes {
+		shard := d.Int()
+		if shard >= topology.MaxShards || seen.Has(shard) { // it would be counted twice
+			return Job{}, nil, wire.ErrMalformed
+		}
+		seen.Add(shard)
+		routes[i].shard = shard
+		for range d.CountUpTo(mostHolders) {
+			routes[i].stores = append(routes[i].stores, d.String())
+		}
+	}
+	return job, routes, d.Finish()
+}
+
+type reply struct {
+	lacks       bool // the store has not kept the fragment; such a reply is empty
+	asOf        int64
+	readIndexes ReadIndexes
+	cost        Cost
+	excuse      string
+	shards      topology.ShardSet
+	partial     []byte
+}
+
+func encodeReply(s Scan, cost Cost) []byte {
+	size := int64(512)
+	if s.Partial != nil {
+		size += s.Partial.Size() // which its encoding seldom exceeds
+	}
+	e := wire.Encoder{B: make([]byte, 0, size)}
+	e.Varint(s.AsOf)
+	s.ReadIndexes.Encode(&e)
+	e.Varint(cost.Fragments)
+	e.Varint(cost.Hedges)
+	e.Varint(cost.NetworkBytes)
+	e.String(s.Excuse)
+	if s.Partial == nil {
+		topology.ShardSet{}.Encode(&e)
+		return e.B
+	}
+	s.Partial.Shards.Encode(&e)
+	return s.Partial.Encode(e.B)
+}
+
+func decodeReply(b []byte) (reply, error) {
+	if len(b) == 0 {
+		return reply{lacks: true}, nil
+	}
+	d := wire.NewDecoder(b)
+	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
+	r.partial = d.B
+	return r, d.Err()
+}

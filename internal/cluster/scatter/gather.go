@@ -1,0 +1,356 @@
+package scatter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+)
+
+// A gather is one job on its way. One goroutine owns it; calls report back
+// through its inbox.
+type gather struct {
+	*Scatterer
+	job      Job
+	account  *budget.Account
+	requests *budget.Account // a scope of account, for the large ones
+	weight   int             // of a shard, in the credit for hedges
+	brief    bool            // requests have the fragment's digest in place of it
+
+	ctx      context.Context
+	inbox    inbox
+	shards   []*shardJob
+	attempts []*attempt
+	done     int // shards
+	started  time.Time
+	halfway  time.Duration // when half of the shards were done; 0 until then
+	result   Result
+	earlier  topology.ShardSet // of the groups of shards that were asked before
+}
+
+// A shardJob is one shard's part of a job.
+type shardJob struct {
+	route
+	merger   string // the store to ask first, to gather this shard among others
+	attempts []*attempt
+	done     bool
+}
+
+// An attempt is one call to one store. It counts whole or not at all.
+type attempt struct {
+	target
+	peer     *transport.Peer
+	shards   []*shardJob
+	started  time.Time
+	call     transport.Call
+	hedged   reason // why others were asked in its place, if they were
+	mute     int    // checks in a row that found it long silent
+	hopeless bool   // it has been silent past all patience
+	over     bool
+	err      error // why it did not cover all its shards
+}
+
+type target struct {
+	store string
+	merge bool
+}
+
+func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) *gather {
+	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), weight: 1, inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
+	shards := make([]shardJob, len(routes))
+	g.shards = make([]*shardJob, len(routes))
+	for i, r := range routes {
+		shards[i].route = r
+		g.shards[i] = &shards[i]
+	}
+	return g
+}
+
+// appointMergers gives each run of shards to a store that holds one of them.
+// Always the same few merge, so that stores need few links to each other. Each
+// is one triple further into its run than the last: stores are often dealt to
+// machines in turn, and every twelfth may then be on the same one.
+func (g *gather) appointMergers() {
+	for run := range slices.Chunk(g.shards, mergeShards) {
+		merger := g.choose(run[run[0].shard/mergeShards*topology.Replicas%len(run)]).store
+		for _, t := range run {
+			t.merger = merger
+		}
+	}
+}
+
+// run returns once every shard is done, or hopeless says so, or with an error
+// that no other replica could mend.
+func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool) error {
+	var cancel context.CancelFunc
+	g.ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
+	defer g.end()
+	g.started = time.Now()
+	g.credit.earn(g.weight * len(g.shards))
+	g.ask(g.shards, first)
+
+	checks := time.NewTimer(firstCheck)
+	defer checks.Stop()
+	for g.done < len(g.shards) {
+		due := false
+		select {
+		case <-g.inbox.await(g.awaited()):
+		case <-checks.C:
+			due = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for _, o := range g.inbox.take() {
+			if err := g.settle(o); err != nil {
+				return err
+			}
+		}
+		if due {
+			if checks.Reset(g.check(patience)); hopeless() {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func (g *gather) end() {
+	g.inbox.close()
+	g.requests.Close()
+	for _, a := range g.attempts {
+		if !a.over {
+			a.call.Cancel()
+		}
+	}
+}
+
+// ask finds a new store for each of shards that has no hopeful attempt.
+func (g *gather) ask(shards []*shardJob, why reason) {
+	calls := map[target]*attempt{}
+	for _, t := range shards {
+		if t.done || slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.hedged == "" }) {
+			continue
+		}
+		to := g.choose(t)
+		if to.store == "" {
+			continue
+		}
+		a := calls[to]
+		if a == nil {
+			a = &attempt{target: to, peer: g.peers.Get(to.store), started: time.Now()}
+			calls[to] = a
+		}
+		a.shards, t.attempts, t.merger = append(a.shards, t), append(t.attempts, a), ""
+	}
+	asked := 0
+	for _, a := range calls {
+		g.start(a)
+		if why != first {
+			g.result.Hedges++
+		}
+		if !a.merge { // the merger counts those
+			asked += len(a.shards)
+		}
+	}
+	if asked > 0 && !g.job.Estimate {
+		g.asked.WithLabelValues(string(why)).Add(float64(asked))
+	}
+}
+
+// choose returns the best store that a shard has not tried, if there is one.
+func (g *gather) choose(t *shardJob) target {
+	if t.merger != "" {
+		return target{store: t.merger, merge: true}
+	}
+	var last target
+	for _, store := range t.stores {
+		switch to := (target{store: store}); {
+		case slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target == to }):
+		case !g.doubtful(store):
+			return to
+		case last.store == "":
+			last = to
+		}
+	}
+	return last
+}
+
+// lost reports whether every store has refused the shard or stays silent. ask
+// leaves no such shard with a store untried.
+func (t *shardJob) lost() bool {
+	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && !a.hopeless })
+}
+
+func (g *gather) start(a *attempt) {
+	g.attempts = append(g.attempts, a)
+	// Each store gets its own copy of the fragment, which may hold a join's build side.
+	if size := int64(len(g.job.Fragment)); size > smallMessage && !g.brief {
+		if err := g.requests.Reserve(size); err != nil {
+			g.inbox.put(outcome{attempt: a, dropped: err})
+			return
+		}
+	}
+	method, request := encodeRequest(g.job, g.brief, a)
+	g.result.Fragments++
+	g.result.NetworkBytes += int64(len(request))
+	a.call = a.peer.Begin(g.ctx, method, request, func(reply []byte, err error) {
+		g.inbox.put(outcome{attempt: a, reply: reply, err: err})
+	})
+}
+
+// awaited returns how many outcomes are worth waking for: all, until something
+// has gone wrong.
+func (g *gather) awaited() (n int) {
+	for _, a := range g.attempts {
+		if !a.over && g.result.Hedges == 0 {
+			n++
+		}
+	}
+	return max(n, 1)
+}
+
+// settle takes in the end of an attempt, and asks others for what it left out.
+func (g *gather) settle(o outcome) error {
+	defer g.inbox.release(o.reply)
+	a := o.attempt
+	if a.over {
+		return nil // it lost the race
+	}
+	if o.dropped != nil {
+		return o.dropped
+	}
+	a.over = true
+	g.result.NetworkBytes += int64(len(o.reply))
+	var r reply
+	if a.err = o.err; a.err == nil {
+		r, a.err = decodeReply(o.reply)
+	}
+	if a.err == nil && r.lacks {
+		// Every call from now on spells it out, so no store is asked a third time.
+		g.brief = false
+		g.retract(a, first)
+		return nil
+	}
+	if a.err == nil {
+		if err := g.merge(a, r); err != nil {
+			return err
+		}
+	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData || kind == failure.Oversize {
+		return a.err // every replica would say the same
+	}
+	g.ask(a.shards, refused)
+	return nil
+}
+
+func (g *gather) merge(a *attempt, r reply) (err error) {
+	g.result.Cost.Add(r.cost)
+	if r.excuse != "" {
+		a.err = failure.New(failure.Unavailable, "%s", r.excuse)
+	}
+	if r.shards.Len() == 0 {
+		return nil
+	}
+	if g.result.Partial == nil {
+		g.result.Partial, err = partial.Decode(r.partial, g.account)
+	} else {
+		err = g.result.Partial.MergeEncoded(r.partial)
+	}
+	if err != nil {
+		return err
+	}
+	g.result.AsOf = min(g.result.AsOf, r.asOf)
+	for shard, index := range r.readIndexes {
+		g.result.ReadIndexes.set(shard, index)
+	}
+	var rivals []*attempt
+	for _, t := range a.shards {
+		if r.shards.Has(t.shard) {
+			t.done = true
+			g.done++
+			if len(t.attempts) > 1 {
+				rivals = append(rivals, t.attempts...)
+			}
+		}
+	}
+	if g.halfway == 0 && 2*g.done >= len(g.shards) {
+		g.halfway = max(1, time.Since(g.started))
+	}
+	for _, rival := range rivals {
+		g.drop(rival)
+	}
+	return nil
+}
+
+// drop ends an attempt that has lost to another. The store did nothing wrong,
+// so it may be asked again for the shards that are still open.
+func (g *gather) drop(a *attempt) {
+	if a.over {
+		return
+	}
+	a.over = true
+	a.call.Cancel()
+	if a.hedged == slow && !a.merge {
+		g.shunned.Store(a.store, time.Now().Add(shunFor))
+	}
+	g.retract(a, refused)
+}
+
+// retract forgets that a store was asked, and sees to the shards that are still open.
+func (g *gather) retract(a *attempt, why reason) {
+	for _, t := range a.shards {
+		t.attempts = slices.DeleteFunc(t.attempts, func(b *attempt) bool { return b == a })
+	}
+	g.ask(a.shards, why)
+}
+
+// shortfall returns nil if the result covers exactly the shards asked for.
+func (g *gather) shortfall() error {
+	all, lost := g.earlier.Clone(), topology.ShardSet{}
+	var reasons []string
+	var busy error
+	for _, t := range g.shards {
+		if all.Add(t.shard); !t.lost() {
+			continue
+		}
+		if i := slices.IndexFunc(t.attempts, func(a *attempt) bool { return !a.merge && failure.KindOf(a.err) == failure.Busy }); i >= 0 {
+			busy = t.attempts[i].err
+			continue
+		}
+		if lost.Add(t.shard); reasons == nil {
+			reasons = t.excuses()
+		}
+	}
+	switch {
+	case lost.Len() > 0:
+		return feed.Lost(lost, reasons)
+	case busy != nil:
+		return busy
+	case g.result.Partial == nil || !g.result.Partial.Shards.Equal(all):
+		return errors.New("the merged partial does not cover every shard once")
+	}
+	return nil
+}
+
+func (t *shardJob) excuses() []string {
+	var all []string
+	for _, a := range t.attempts {
+		switch {
+		case a.merge:
+		case a.err != nil:
+			all = append(all, a.err.Error())
+		default:
+			all = append(all, fmt.Sprintf("%s is silent", a.store))
+		}
+	}
+	return all
+}

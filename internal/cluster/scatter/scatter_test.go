@@ -1,0 +1,387 @@
+package scatter
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+)
+
+// A behaviour is how a store of the test cluster treats its calls.
+type behaviour func(store int) Scanner
+
+// paused stands for a store that accepts connections and says nothing.
+var paused Scanner
+
+// working answers 1 at the step of each shard, so the sum shows how often each counted.
+func working(_ context.Context, job Job, shards []int, _ *budget.Account) (Scan, error) {
+	p := partial.New(partial.Spec{Op: partial.Sum, Grid: steps.Grid{Step: 1, Len: int(job.Fragment[0])}}, nil)
+	group, err := p.Group(labels.EmptyLabels())
+	for _, shard := range shards {
+		p.Shards.Add(shard)
+		if err == nil {
+			err = p.AddFloats(group, shard, []float64{1})
+		}
+	}
+	return Scan{Partial: p}, err
+}
+
+func failing(kind failure.Kind) Scanner {
+	return func(context.Context, Job, []int, *budget.Account) (Scan, error) {
+		return Scan{}, failure.New(kind, "no")
+	}
+}
+
+type cluster struct {
+	root *Scatterer
+	view *feed.View
+	wave int
+	// resume has a store that was paused begin to serve.
+	resume func(store int, scan Scanner)
+}
+
+// start runs stores inside a bubble. The view calls them all fit, as it
+// would in the first moment of a fault.
+func start(t *testing.T, stores int, behave behaviour) cluster {
+	layout, err := topology.New(stores, 1)
+	require.NoError(t, err)
+	var network transporttest.Network
+	listeners := make([]net.Listener, stores)
+	for i := range listeners {
+		layout.Nodes[i].RPC = layout.Nodes[i].Name
+		listeners[i] = network.Listen(layout.Nodes[i].RPC)
+		t.Cleanup(func() { listeners[i].Close() })
+	}
+	scatterer := func(id transport.Identity) *Scatterer {
+		peers := transport.NewPeers(id, layout)
+		peers.Dial = network.Dial
+		t.Cleanup(peers.Close)
+		return New(peers, nil)
+	}
+	serve := func(i int, scan Scanner) {
+		id := transport.Identity{Node: layout.Nodes[i].Name}
+		server := transport.NewServer(id)
+		scatterer(id).Serve(server, nil, scan)
+		t.Cleanup(server.Close)
+		go server.Serve(listeners[i])
+	}
+	for i := range listeners {
+		if scan := behave(i); scan != nil {
+			serve(i, scan)
+		}
+	}
+	c := cluster{root: scatterer(transport.Identity{Node: "query-0"}), view: &feed.View{}, resume: serve}
+	for _, names := range layout.Shards {
+		var holders []feed.Holder
+		for _, name := range names {
+			holders = append(holders, feed.Holder{Store: name, Fit: true})
+		}
+		c.view.Shards = append(c.view.Shards, holders)
+	}
+	return c
+}
+
+func (c cluster) run(ctx context.Context, wide bool) (Result, error) {
+	return c.root.Run(ctx, Job{Fragment: []byte{byte(len(c.view.Shards))}, MaxFanout: c.wave, Wide: wide}, c.view, nil)
+}
+
+func requireEachShardOnce(t *testing.T, c cluster, wide bool) Result {
+	result, err := c.run(t.Context(), wide)
+	require.NoError(t, err)
+	table, err := result.Partial.Finish()
+	require.NoError(t, err)
+	require.Equal(t, slices.Repeat([]float64{1}, len(c.view.Shards)), table.Rows[0].Floats)
+	return result
+}
+
+// unless makes the stores that pick chooses behave badly.
+func unless(bad Scanner, pick func(store int) bool) behaviour {
+	return func(store int) Scanner {
+		if pick(store) {
+			return bad
+		}
+		return working
+	}
+}
+
+func TestMarksReachTheirShardsThroughMergers(t *testing.T) {
+	echo := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+		scan, err := working(ctx, job, shards, a)
+		if scan.ReadIndexes = job.ReadIndexes; len(job.ReadIndexes) != len(shards) {
+			return Scan{}, failure.New(failure.BadData, "marks %v for shards %v", job.ReadIndexes, shards)
+		}
+		return scan, err
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, directShards+3, func(int) Scanner { return echo })
+		job := Job{Fragment: []byte{byte(len(c.view.Shards))}, ReadIndexes: ReadIndexes{}, Wide: true}
+		for shard := range c.view.Shards {
+			job.ReadIndexes[shard] = uint64(1000 + shard)
+		}
+		result, err := c.root.Run(t.Context(), job, c.view, nil)
+		require.NoError(t, err)
+		require.Equal(t, job.ReadIndexes, result.ReadIndexes)
+	})
+}
+
+func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
+	stuck := func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+		<-ctx.Done()
+		return Scan{}, ctx.Err()
+	}
+	partly := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+		scan, err := working(ctx, job, shards[:len(shards)/2], a)
+		scan.Excuse = "behind"
+		return scan, err
+	}
+	twoZones := func(store int) bool { return store%3 != 2 }
+	cases := map[string]behaviour{
+		"paused":        unless(paused, twoZones),
+		"busy":          unless(failing(failure.Busy), twoZones),
+		"broken":        unless(failing(failure.Internal), twoZones),
+		"partly behind": unless(partly, twoZones),
+		"one stuck":     unless(stuck, func(store int) bool { return store == 3 }),
+	}
+	for name, behave := range cases {
+		for _, stores := range []int{11, directShards + 4} {
+			t.Run(fmt.Sprintf("%s, %d stores", name, stores), func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
+					c := start(t, stores, behave)
+					for _, wide := range []bool{false, true, true, true} {
+						requireEachShardOnce(t, c, wide)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestLostShardsAreNamed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, 6, unless(paused, func(store int) bool { return store >= 3 }))
+		_, err := c.run(t.Context(), false)
+		require.Equal(t, failure.Unavailable, failure.KindOf(err))
+		require.ErrorContains(t, err, "shards 3, 4, 5 (store-3 is silent;")
+	})
+}
+
+// A query may first wait for another that computes the same thing. Together they
+// must still name the shard within the time that one has.
+func TestASilenceIsCountedOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, 3, func(int) Scanner { return paused })
+		refusal := func() time.Duration {
+			began := time.Now()
+			_, err := c.run(t.Context(), false)
+			require.ErrorContains(t, err, "is silent")
+			return time.Since(began)
+		}
+		first := refusal()
+		require.Greater(t, first, time.Second)
+		require.Less(t, first, 2*time.Second)
+		require.Less(t, refusal(), lostChecks*checkEvery/2)
+	})
+}
+
+func TestAnEarlierSilenceIsNotHeldAgainstAStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, 3, func(int) Scanner { return paused })
+		for _, holder := range c.view.Shards[0] {
+			c.root.abandoned.Store(holder.Store, time.Now())
+		}
+		time.Sleep(time.Second)
+		for _, holder := range c.view.Shards[0] {
+			c.root.peers.Get(holder.Store).Silence()
+		}
+		time.Sleep(2 * time.Second) // as if this node were starved, and had checked nothing
+		time.AfterFunc(lostChecks*checkEvery/2, func() { c.resume(2, working) })
+		requireEachShardOnce(t, c, false)
+	})
+}
+
+func TestARefusedQueryIsNotALostReplica(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for _, kind := range []failure.Kind{failure.Execution, failure.Busy} {
+			c := start(t, 3, func(int) Scanner { return failing(kind) })
+			_, err := c.run(t.Context(), false)
+			require.Equal(t, kind, failure.KindOf(err))
+		}
+	})
+}
+
+func TestAQueryThatIsGivenUpStopsOnEveryStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const triples = (directShards + 3) / 3
+		ctx, giveUp := context.WithCancel(t.Context())
+		var started atomic.Int32
+		stopped := make(chan struct{}, 3*triples)
+		c := start(t, 3*triples, func(int) Scanner {
+			return func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+				if started.Add(1) == triples {
+					giveUp()
+				}
+				<-ctx.Done()
+				stopped <- struct{}{}
+				return Scan{}, ctx.Err()
+			}
+		})
+		_, err := c.run(ctx, true)
+		require.ErrorIs(t, err, context.Canceled)
+		for range started.Load() {
+			<-stopped
+		}
+	})
+}
+
+func TestHedgesAreCapped(t *testing.T) {
+	var c credit
+	require.True(t, c.spend(hedgeBurst))
+	require.False(t, c.spend(1))
+	c.earn(100)
+	require.True(t, c.spend(4))
+	require.False(t, c.spend(1))
+}
+
+func TestWavesCoverEachShardOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for _, wave := range []int{1, 4, 11} {
+			var largest atomic.Int64
+			watched := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+				if len(shards) > wave {
+					largest.Store(int64(len(shards)))
+				}
+				return working(ctx, job, shards, a)
+			}
+			c := start(t, 12, func(store int) Scanner { return []Scanner{failing(failure.Busy), paused, watched}[store%3] })
+			c.wave = wave
+			requireEachShardOnce(t, c, false)
+			require.Zero(t, largest.Load())
+		}
+	})
+}
+
+func TestALargeFragmentTravelsOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const stores, size = directShards + 3, 2 * largeFragment
+		c := start(t, stores, func(int) Scanner { return working })
+		copies := func(job Job) int64 {
+			result, err := c.root.Run(t.Context(), job, c.view, nil)
+			require.NoError(t, err)
+			require.Equal(t, stores, result.Partial.Shards.Len())
+			return result.NetworkBytes / size
+		}
+		job := Job{Fragment: slices.Repeat([]byte{stores}, size), Memo: true}
+		require.GreaterOrEqual(t, copies(job), int64(stores/3))
+		require.Zero(t, copies(job))
+
+		for _, holders := range c.view.Shards[:6] {
+			slices.Reverse(holders) // two stores that have not seen it
+		}
+		require.EqualValues(t, 2, copies(job))
+		require.Zero(t, copies(job))
+
+		job.Memo = false
+		require.GreaterOrEqual(t, copies(job), int64(stores/3))
+	})
+}
+
+// The first store is paused until its hedge has begun, and answers only once that has ended.
+func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		hedged, recalled := make(chan struct{}), make(chan struct{})
+		begin, end := sync.OnceFunc(func() { close(hedged) }), sync.OnceFunc(func() { close(recalled) })
+		hedge := func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+			begin()
+			<-ctx.Done()
+			end()
+			return Scan{}, ctx.Err()
+		}
+		c := start(t, 3, func(store int) Scanner { return []Scanner{paused, hedge, hedge}[store] })
+		go func() {
+			<-hedged
+			c.resume(0, func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+				select {
+				case <-recalled:
+				case <-time.After(20 * time.Second):
+					t.Error("the hedge goes on")
+				}
+				return working(ctx, job, shards, a)
+			})
+		}()
+		require.Positive(t, requireEachShardOnce(t, c, false).Hedges)
+	})
+}
+
+func TestRoundsFormOnlyUnderLoad(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var r coalescer
+		// send has so many fragments join, evenly over some seconds. It returns how
+		// many moments they left at, and the longest wait.
+		send := func(fragments, calls int) (departures int, longest time.Duration) {
+			var mu sync.Mutex
+			var all sync.WaitGroup
+			left := map[time.Time]bool{}
+			for range fragments {
+				all.Go(func() {
+					joined := time.Now()
+					r.join(t.Context(), calls)
+					mu.Lock()
+					defer mu.Unlock()
+					left[time.Now()], longest = true, max(longest, time.Since(joined))
+				})
+				time.Sleep(5 * time.Second / time.Duration(fragments))
+			}
+			all.Wait()
+			return len(left), longest
+		}
+		_, longest := send(50, 100)
+		require.Zero(t, longest)
+
+		departures, longest := send(3000, 100)
+		require.Less(t, departures, 300)
+		require.LessOrEqual(t, longest, greatestGap)
+
+		time.Sleep(10 * rateMemory)
+		_, longest = send(50, 100)
+		require.Zero(t, longest, "the load is forgotten")
+	})
+}
+
+func TestMergersAreNotAllOnOneMachine(t *testing.T) {
+	layout, err := topology.New(300, 1)
+	require.NoError(t, err)
+	var routes []route
+	for shard, stores := range layout.Shards {
+		routes = append(routes, route{shard, stores})
+	}
+	peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
+	defer peers.Close()
+	g := New(peers, nil).newGather(Job{}, routes, nil)
+	g.appointMergers()
+	for _, machines := range []int{2, 3, 4, 6, 12} { // of a zone, which take its stores in turn
+		merging := make([]int, machines)
+		for i, task := range g.shards {
+			if i%topology.Replicas == 0 && task.merger == task.stores[0] {
+				merging[i/topology.Replicas%machines]++
+			}
+		}
+		require.LessOrEqual(t, slices.Max(merging), 9/machines+2, merging)
+	}
+}

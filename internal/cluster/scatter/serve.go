@@ -1,0 +1,73 @@
+package scatter
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+)
+
+const (
+	// methodScan asks a store to run a job on replicas of its own.
+	methodScan = "scan"
+	// methodMerge asks a store to gather a job from other stores.
+	methodMerge = "merge"
+)
+
+// A Scan is what a store makes of a job with its own replicas.
+type Scan struct {
+	Partial     *partial.Partial // of the shards that it can vouch for; nil if none
+	AsOf        int64            // their least safe time, before they were read
+	ReadIndexes ReadIndexes      // theirs, for GetReadIndexes
+	Excuse      string           // why the other shards were left out
+}
+
+// A Scanner runs a job on some shards of one store.
+type Scanner func(ctx context.Context, job Job, shards []int, account *budget.Account) (Scan, error)
+
+// Serve makes a store answer both calls. Memory comes from pool.
+func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scanner) {
+	if pool != nil {
+		s.fragments.Limit(pool.Size() / 16)
+	}
+	serve := func(method string, run func(context.Context, Job, []route, *budget.Account) (Scan, Cost, error)) {
+		server.Share(method)
+		server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
+			job, routes, err := decodeRequest(request)
+			if err != nil {
+				return nil, err
+			}
+			if !s.fragments.resolve(&job) {
+				return nil, nil
+			}
+			account := pool.Open()
+			defer account.Close()
+			result, cost, err := run(ctx, job, routes, account)
+			if err == nil && result.Partial != nil && result.Partial.Size() > smallMessage {
+				err = pool.Hold(ctx, result.Partial.Size())
+			}
+			if err != nil {
+				return nil, err
+			}
+			return encodeReply(result, cost), nil
+		})
+	}
+	serve(methodScan, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {
+		shards := make([]int, len(routes))
+		for i, r := range routes {
+			shards[i] = r.shard
+		}
+		result, err := scan(ctx, job, shards, account)
+		return result, Cost{}, err
+	})
+	serve(methodMerge, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {
+		// A merger returns what it could get. The query node sees to the rest.
+		g := s.newGather(job, routes, account)
+		err := g.run(ctx, mergerPatience, func() bool {
+			return !slices.ContainsFunc(g.shards, func(t *shardJob) bool { return !t.done && !t.lost() })
+		})
+		return Scan{Partial: g.result.Partial, AsOf: g.result.AsOf, ReadIndexes: g.result.ReadIndexes}, g.result.Cost, err
+	})
+}

@@ -1,0 +1,112 @@
+package kernel
+
+import (
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+)
+
+// What sets rate, increase and delta apart.
+const (
+	counter   = 1 << iota // a drop is a reset, and the series was never below zero
+	perSecond             // the result is divided by the window's width
+)
+
+// An extrapolation stretches the change between a window's first and last samples to its edges.
+type extrapolation struct {
+	first, last *chunk.Samples
+	start, step int64 // of the windows' ends
+	width       int64
+	kind        int64
+	seconds     float64 // what the result is divided by
+}
+
+func extrapolated(kind int64) Func {
+	return func(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []float64) {
+		k := &w.seeker
+		k.Windows(s, g, width, kind&counter != 0)
+		x := extrapolation{first: &k.First, last: &k.Last, start: g.Start, step: g.Step, width: width, kind: kind, seconds: 1}
+		if kind&perSecond != 0 {
+			x.seconds = float64(width/1000) + float64(width%1000*1e6)/1e9 // as time.Duration has it
+		}
+		x.all(out)
+		x.redoResets(k.Drops, out)
+	}
+}
+
+// allPortable fills out as if no counter had been reset.
+func (x *extrapolation) allPortable(out []float64) {
+	var s timing
+	for i := range out {
+		out[i] = x.at(i, x.last.V[i]-x.first.V[i], &s)
+	}
+}
+
+// redoResets computes again the steps that have drops in their windows.
+func (x *extrapolation) redoResets(drops []chunk.Drop, out []float64) {
+	var s timing
+	for i := 0; len(drops) > 0 && i < len(out); {
+		switch late := drops[0].T - x.start - int64(i)*x.step; {
+		case late > 0 && x.step == 0:
+			return
+		case late > 0:
+			i += int((late-1)/x.step) + 1
+		case drops[0].T <= x.first.T[i]:
+			drops = drops[1:]
+		default:
+			change := x.last.V[i] - x.first.V[i]
+			for j := 0; j < len(drops) && drops[j].T <= x.last.T[i]; j++ {
+				change += drops[j].From
+			}
+			out[i] = x.at(i, change, &s)
+			i++
+		}
+	}
+}
+
+// A timing is the part of an extrapolation that depends on times alone. It costs five divisions,
+// and is the same from step to step while scrapes are punctual and the step is a multiple of them.
+type timing struct {
+	before, after, gaps     int64   // from the window's edges to its samples; between its samples
+	sampled, toStart, toEnd float64 // seconds
+	factor                  float64
+}
+
+// at extrapolates the change in window i. It keeps in s what the next call may use again.
+func (x *extrapolation) at(i int, change float64, s *timing) float64 {
+	gaps := x.last.Rank[i] - x.first.Rank[i]
+	if gaps < 1 {
+		return steps.Absent
+	}
+	end := x.start + int64(i)*x.step
+	before, after := x.first.T[i]-(end-x.width), end-x.last.T[i]
+	if before != s.before || after != s.after || gaps != s.gaps {
+		x.measure(s, before, after, gaps)
+	}
+	// A counter is not stretched back past where it would have been zero. The division that finds
+	// that point is spared when it is clearly further back than the window goes.
+	if first := x.first.V[i]; x.kind&counter != 0 && !(first*s.sampled > change*(2*s.toStart)) && change > 0 && first >= 0 {
+		if toZero := float64(s.sampled * (first / change)); toZero < s.toStart {
+			return change * x.factor(s.sampled, toZero, s.toEnd)
+		}
+	}
+	return change * s.factor
+}
+
+func (x *extrapolation) measure(s *timing, before, after, gaps int64) {
+	s.before, s.after, s.gaps = before, after, gaps
+	s.sampled = float64(x.width-before-after) / 1000
+	s.toStart, s.toEnd = float64(before)/1000, float64(after)/1000
+	// An edge that is further off than a sample would be is where the series starts or ends.
+	gap := s.sampled / float64(gaps)
+	if s.toStart >= gap*1.1 {
+		s.toStart = gap / 2
+	}
+	if s.toEnd >= gap*1.1 {
+		s.toEnd = gap / 2
+	}
+	s.factor = x.factor(s.sampled, s.toStart, s.toEnd)
+}
+
+func (x *extrapolation) factor(sampled, toStart, toEnd float64) float64 {
+	return (sampled + toStart + toEnd) / sampled / x.seconds
+}

@@ -1,0 +1,73 @@
+package partial
+
+import (
+	"fmt"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+// Look-ups travel as partials too: raw samples as Records, and names and values as Labels.
+
+// AppendSamples appends the record of one series, or nothing if it has no samples. record's capacity is reserved from account.
+func AppendSamples(record []byte, l labels.Labels, it chunkenc.Iterator, account *budget.Account) (_ []byte, err error) {
+	var e wire.Encoder // one sample, and before the first the labels
+	var h *histogram.FloatHistogram
+	e.Labels(l)
+	for kind, last := it.Next(), int64(0); kind != chunkenc.ValNone; kind = it.Next() {
+		e.Varint(it.AtT() - last)
+		last = it.AtT()
+		if e.Bool(kind == chunkenc.ValFloat); kind == chunkenc.ValFloat {
+			_, v := it.At()
+			e.Float(v)
+		} else {
+			_, h = it.AtFloatHistogram(h)
+			e.Histogram(h)
+		}
+		if record, err = budget.Grow(account, record, len(e.B)); err != nil {
+			return nil, err
+		}
+		record, e.B = append(record, e.B...), e.B[:0]
+	}
+	return record, it.Err()
+}
+
+// Samples decodes the records that AppendSamples made, sorted by labels.
+func (p *Partial) Samples() (_ promql.Matrix, err error) {
+	matrix := make(promql.Matrix, len(p.records))
+	for i, record := range p.records {
+		if matrix[i], err = decodeSamples(record); err != nil {
+			return nil, fmt.Errorf("decoding raw samples: %w", err)
+		}
+	}
+	sort.Sort(matrix)
+	return matrix, nil
+}
+
+func decodeSamples(record []byte) (promql.Series, error) {
+	d := wire.NewDecoder(record)
+	s := promql.Series{Metric: d.Labels()}
+	for t := int64(0); len(d.B) > 0; {
+		if t += d.Varint(); d.Bool() {
+			s.Floats = append(s.Floats, promql.FPoint{T: t, F: d.Float()})
+		} else {
+			s.Histograms = append(s.Histograms, promql.HPoint{T: t, H: d.Histogram()})
+		}
+	}
+	return s, d.Finish()
+}
+
+// AddString adds a label's name or value, as a label set of its own.
+func (p *Partial) AddString(s string) error {
+	_, err := p.Group(labels.FromStrings("s", s))
+	return err
+}
+
+// StringOf returns the string of a row that AddString made.
+func StringOf(set labels.Labels) string { return set.Get("s") }

@@ -1,0 +1,58 @@
+package partial
+
+import (
+	"unsafe"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+)
+
+// A meter counts one partial's memory. It reserves a little ahead, so that
+// small steps do not each touch the node's pool. Its first refusal sticks.
+type meter struct {
+	account        *budget.Account
+	used, reserved int64
+	err            error
+}
+
+// take reports whether n more bytes may be allocated.
+func (m *meter) take(n int64) bool {
+	const ahead = 4 << 10
+	if short := m.used + n - m.reserved; m.err == nil && short > 0 {
+		if m.err = m.account.Reserve(short + ahead); m.err == nil {
+			m.reserved += short + ahead
+		}
+	}
+	if m.err == nil {
+		m.used += n
+	}
+	return m.err == nil
+}
+
+func (m *meter) release() {
+	m.account.Release(m.reserved)
+	m.used, m.reserved = 0, 0
+}
+
+// extend lengthens s to n elements, the new ones being fill. If m refuses the
+// memory, s comes back as it was.
+func extend[T any](m *meter, s []T, n int, fill T) []T {
+	if n > cap(s) {
+		room := max(n, cap(s)+cap(s)/2)
+		if !m.take(int64(room-cap(s)) * int64(unsafe.Sizeof(fill))) {
+			return s
+		}
+		s = append(make([]T, 0, room), s...)
+	}
+	for len(s) < n {
+		s = append(s, fill)
+	}
+	return s
+}
+
+// push appends v to s, unless m refuses the memory.
+func push[T any](m *meter, s []T, v T) []T {
+	if len(s) < cap(s) {
+		return append(s, v)
+	}
+	return extend(m, s, len(s)+1, v)
+}

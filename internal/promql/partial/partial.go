@@ -1,0 +1,192 @@
+// Package partial holds aggregations that are not finished yet, in a form that
+// merges.
+//
+// What Finish returns depends only on which samples were added: not on their
+// order, nor on how they were spread over partials, nor on the order of merges.
+// So sums are exact until their one rounding, and every tie has a rule. That
+// frees replicas, block layouts, merge trees and caches from agreeing on an
+// order.
+//
+// Each shard counts once: a partial knows the shards that it covers, and a
+// merge refuses overlap.
+package partial
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+)
+
+// A Spec says what a partial computes. Only partials of one Spec merge.
+type Spec struct {
+	Op         Op
+	Grid       steps.Grid
+	Param      []float64 // k or q: one value, or one for each step
+	ValueLabel string    // of CountValues
+	Limit      int       // of Labels: keep the least so many; 0 keeps all
+	Operator   int       // for the Site of the annotations that Finish raises
+}
+
+func (s *Spec) param(step int) float64 {
+	if len(s.Param) == 1 {
+		return s.Param[0]
+	}
+	return s.Param[step]
+}
+
+// A Handle names a group of one partial. Handles count up from 0.
+type Handle int32
+
+// A Partial is one aggregation's state for some groups at every step of a grid.
+// It is not safe for concurrent use. Once its account refuses it memory, it
+// fails every call.
+type Partial struct {
+	Shards      topology.ShardSet
+	Series      int64             // series read; merges add it up
+	Annotations steps.Annotations // raised so far; Finish passes them on
+
+	// Evidence holds extra states, from which the caller can tell whether the
+	// whole input would have raised an error that no shard sees alone. They
+	// travel and merge with the partial, index by index, and may be nil.
+	Evidence []*Partial
+
+	spec    Spec
+	state   state
+	groups  []labels.Labels // by handle
+	handles map[labels.Labels]Handle
+	ignored *steps.Annotation // made when a histogram is first left out
+	records [][]byte
+	meter   meter
+}
+
+// New returns an empty partial, which reserves memory from account as it grows.
+func New(spec Spec, account *budget.Account) *Partial {
+	p := &Partial{spec: spec, handles: map[labels.Labels]Handle{}, meter: meter{account: account}}
+	p.state = aggregators[spec.Op].state(p)
+	return p
+}
+
+// Spec returns what p computes.
+func (p *Partial) Spec() Spec { return p.spec }
+
+// Size returns the bytes of memory that p and its evidence hold.
+func (p *Partial) Size() int64 {
+	n := p.meter.used
+	for _, e := range p.Evidence {
+		if e != nil {
+			n += e.Size()
+		}
+	}
+	return n
+}
+
+// Release gives p's memory back to its account. Tables from Finish stay valid.
+func (p *Partial) Release() {
+	p.meter.release()
+	for _, e := range p.Evidence {
+		if e != nil {
+			e.Release()
+		}
+	}
+}
+
+// groupSize is an entry each in groups and handles, with their slack.
+const groupSize = 80
+
+// Group finds or makes the group with these labels.
+func (p *Partial) Group(l labels.Labels) (Handle, error) {
+	if g, ok := p.handles[l]; ok {
+		return g, p.meter.err
+	}
+	if p.meter.take(groupSize + int64(l.ByteSize())) {
+		p.state.grow((len(p.groups) + 1) * p.spec.Grid.Len)
+	}
+	if p.meter.err != nil {
+		return 0, p.meter.err
+	}
+	g := Handle(len(p.groups))
+	p.groups = append(p.groups, l)
+	p.handles[l] = g
+	return g, nil
+}
+
+// Add adds one series to a group. It keeps none of the row's slices or histograms.
+func (p *Partial) Add(g Handle, row steps.Row) error {
+	if p.meter.err != nil {
+		return p.meter.err
+	}
+	first := p.cell(g, 0)
+	p.state.add(first, row.Floats, row.Labels)
+	for step, h := range row.Histograms {
+		if h != nil && p.meter.err == nil {
+			p.state.addHistogram(first+step, h, row.Labels)
+		}
+	}
+	return p.meter.err
+}
+
+// AddRows adds each row to the group that groupOf gives for its labels.
+func (p *Partial) AddRows(rows []steps.Row, groupOf func(labels.Labels) labels.Labels) error {
+	for _, row := range rows {
+		g, err := p.Group(groupOf(row.Labels))
+		if err == nil {
+			err = p.Add(g, row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AddFloats adds a stretch of one series, which begins at step first. TopK,
+// BottomK and LimitK need the series' labels, and so need Add.
+func (p *Partial) AddFloats(g Handle, first int, values []float64) error {
+	if first+len(values) > p.spec.Grid.Len {
+		panic("partial: values run past the grid")
+	}
+	if p.meter.err == nil {
+		p.state.add(p.cell(g, first), values, labels.EmptyLabels())
+	}
+	return p.meter.err
+}
+
+// AddRecord adds a copy of b to a bag that travels with p, for what is not a
+// dense row, such as raw samples. A merge unites the bags.
+func (p *Partial) AddRecord(b []byte) error {
+	if p.meter.take(int64(len(b))) {
+		p.records = push(&p.meter, p.records, slices.Clone(b))
+	}
+	return p.meter.err
+}
+
+// Records returns the bag, read only. Its order follows that of the merges, and
+// must not reach a result.
+func (p *Partial) Records() [][]byte { return p.records }
+
+// cell numbers a group's steps consecutively. States are arrays of cells.
+func (p *Partial) cell(g Handle, step int) int { return int(g)*p.spec.Grid.Len + step }
+func (p *Partial) step(cell int) int           { return cell % p.spec.Grid.Len }
+
+// ignore notes that the aggregator left out a histogram.
+func (p *Partial) ignore(cell int) {
+	if p.ignored == nil {
+		p.ignored = new(p.spec.annotationOf(annotations.NewHistogramIgnoredInAggregationInfo(p.spec.Op.String(), nowhere)))
+	}
+	p.Annotations.Raise(*p.ignored, p.step(cell), p.spec.Grid.Len)
+}
+
+// byLabels returns the handles in the order of their labels.
+func (p *Partial) byLabels() []Handle {
+	order := make([]Handle, len(p.groups))
+	for i := range order {
+		order[i] = Handle(i)
+	}
+	slices.SortFunc(order, func(a, b Handle) int { return labels.Compare(p.groups[a], p.groups[b]) })
+	return order
+}

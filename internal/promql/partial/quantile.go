@@ -1,0 +1,182 @@
+package partial
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+// A sortKey is a float as an integer that sorts as quantile does: NaN first,
+// and -0 before +0.
+type sortKey uint64
+
+func keyOf(v float64) sortKey {
+	if math.IsNaN(v) {
+		return 0
+	}
+	bits := math.Float64bits(v)
+	return sortKey(bits ^ (uint64(int64(bits)>>63) | 1<<63))
+}
+
+func (k sortKey) value() float64 {
+	if k == 0 {
+		return math.NaN()
+	}
+	return math.Float64frombits(uint64(k) ^ (uint64(int64(^k)>>63) | 1<<63))
+}
+
+// quantile keeps values without their labels: all of them, or, given brackets,
+// those inside, and of the others only how many there are.
+type quantile struct {
+	p     *Partial
+	cells []bracket
+}
+
+// A bracket holds the values strictly between lo and hi. Those equal to either
+// are counted, so that ties take no room.
+type bracket struct {
+	lo, hi sortKey
+	inside []sortKey
+	counts [4]int64
+}
+
+const (
+	below = iota
+	atLo
+	atHi
+	above
+)
+
+var widest = bracket{hi: math.MaxUint64}
+
+// ErrMissed says that a quantile lies outside the brackets that it was given.
+var ErrMissed = errors.New("the quantile is outside its brackets")
+
+// Brackets takes p, a Quantile of a random sample of some series, and returns an
+// encoded partial without samples. A partial that merges that before it is given
+// all those series keeps only the values near the quantile: within width
+// standard errors of the sample's. Its result is exact, or ErrMissed.
+func (p *Partial) Brackets(width float64) []byte {
+	q, empty := p.state.(*quantile), New(p.spec, nil)
+	for g, group := range p.groups {
+		_, _ = empty.Group(group) // it has no limit, and the same handles
+		for step := range p.spec.Grid.Len {
+			cell, phi := p.cell(Handle(g), step), p.spec.param(step)
+			keys, b := q.cells[cell].inside, &empty.state.(*quantile).cells[cell]
+			slices.Sort(keys)
+			// NaN is counted apart, and sorts first.
+			nans := float64(q.cells[cell].counts[atLo])
+			n := nans + float64(len(keys))
+			rank, margin := phi*n-nans, width*(1+math.Sqrt(n*phi*(1-phi)))
+			if i := rank - margin - 1; i >= 0 && i < float64(len(keys)) {
+				b.lo = keys[int(i)]
+			}
+			if i := max(rank+margin+1, 0); i < float64(len(keys)) {
+				b.hi = keys[int(i)]
+			}
+		}
+	}
+	return empty.Encode(nil)
+}
+
+func (q *quantile) grow(cells int) { q.cells = extend(&q.p.meter, q.cells, cells, widest) }
+
+func (q *quantile) add(first int, values []float64, _ labels.Labels) {
+	for i, v := range values {
+		switch b, k := &q.cells[first+i], keyOf(v); {
+		case steps.IsAbsent(v):
+		case k < b.lo:
+			b.counts[below]++
+		case k > b.hi:
+			b.counts[above]++
+		case k == b.lo:
+			b.counts[atLo]++
+		case k == b.hi:
+			b.counts[atHi]++
+		default:
+			b.inside = push(&q.p.meter, b.inside, k)
+		}
+	}
+}
+
+func (q *quantile) addHistogram(cell int, _ *histogram.FloatHistogram, _ labels.Labels) {
+	q.p.ignore(cell)
+}
+
+func (q *quantile) encode(e *wire.Encoder, from, to int) {
+	for _, b := range q.cells[from:to] {
+		e.Uvarint(uint64(b.lo))
+		e.Uvarint(uint64(^b.hi))
+		for _, n := range b.counts {
+			e.Int(int(n))
+		}
+		e.Count(len(b.inside))
+		for _, k := range b.inside {
+			e.Uint64(uint64(k))
+		}
+	}
+}
+
+func (q *quantile) merge(d *decoder, from, to int) {
+	for cell := from; cell < to; cell++ {
+		b, lo, hi := &q.cells[cell], sortKey(d.Uvarint()), ^sortKey(d.Uvarint())
+		if b.len() > 0 && (lo != b.lo || hi != b.hi) {
+			d.Fail(wire.ErrMalformed)
+			return
+		}
+		b.lo, b.hi = lo, hi
+		for i := range b.counts {
+			b.counts[i] += int64(d.Int())
+		}
+		for range d.Count() {
+			b.inside = push(&q.p.meter, b.inside, sortKey(d.Uint64()))
+		}
+	}
+}
+
+func (b *bracket) len() int64 {
+	return b.counts[below] + b.counts[atLo] + int64(len(b.inside)) + b.counts[atHi] + b.counts[above]
+}
+
+// at returns the value of a rank. inside must be sorted.
+func (b *bracket) at(rank int64, out *result) float64 {
+	switch i, n := rank-b.counts[below]-b.counts[atLo], int64(len(b.inside)); {
+	case i < -b.counts[atLo] || i >= n+b.counts[atHi]:
+		out.err = ErrMissed
+		return 0
+	case i < 0:
+		return b.lo.value()
+	case i >= n:
+		return b.hi.value()
+	default:
+		return b.inside[i].value()
+	}
+}
+
+func (q *quantile) finish(out *result, group labels.Labels, from, _ int) {
+	out.fill(group, func(step int) float64 {
+		b, phi := &q.cells[from+step], q.p.spec.param(step)
+		switch {
+		case b.len() == 0:
+			return steps.Absent
+		case math.IsNaN(phi):
+			return math.NaN()
+		case phi < 0:
+			return math.Inf(-1)
+		case phi > 1:
+			return math.Inf(1)
+		}
+		slices.Sort(b.inside)
+		rank, weight := math.Modf(phi * float64(b.len()-1))
+		if weight == 0 {
+			return b.at(int64(rank), out)
+		}
+		return b.at(int64(rank), out)*(1-weight) + b.at(int64(rank)+1, out)*weight
+	})
+}

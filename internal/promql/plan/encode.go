@@ -1,0 +1,242 @@
+package plan
+
+import (
+	"fmt"
+	"hash/maphash"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/broadcast"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
+)
+
+// Encode appends f.
+func (f *Fragment) Encode(e *wire.Encoder) {
+	var program wire.Encoder
+	f.Program.encode(&program)
+	e.Bytes(program.B)
+	f.Grid.Encode(e)
+	f.Lookup.encode(e)
+	f.Partition.Encode(e)
+	for _, most := range [...]int64{f.Quota.Series, f.Quota.Points, f.Quota.Bytes} {
+		e.Varint(most)
+	}
+	e.Bool(f.Estimate)
+	e.Bytes(f.Brackets)
+	for _, in := range f.Inputs {
+		if e.Bool(in.BuildSide != nil); in.BuildSide != nil {
+			in.BuildSide.Encode(e)
+		} else {
+			e.Floats(in.Scalar)
+		}
+	}
+}
+
+var digestSeed = maphash.MakeSeed()
+
+// Digest tells fragments apart, within one process, unless only the sides of their joins differ.
+func (f *Fragment) Digest() uint64 {
+	digest := f.digest
+	if digest == 0 {
+		var e wire.Encoder
+		bare := *f
+		bare.Inputs = nil
+		bare.Encode(&e)
+		digest = maphash.Bytes(digestSeed, e.B)
+	}
+	for _, in := range f.Inputs {
+		var e wire.Encoder
+		e.Uint64(digest)
+		e.Floats(in.Scalar)
+		digest = maphash.Bytes(digestSeed, e.B)
+	}
+	return digest
+}
+
+// DecodeFragment reads what Encode wrote. The fragment points into b.
+func DecodeFragment(b []byte) (*Fragment, error) {
+	d := wire.NewDecoder(b)
+	text := wire.NewDecoder(d.Bytes())
+	program := decodeProgram(text)
+	if err := text.Finish(); err != nil {
+		return nil, fmt.Errorf("decoding a fragment: %w", err)
+	}
+	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
+	f.Partition, f.Quota = DecodePartition(d), Quota{d.Varint(), d.Varint(), d.Varint()}
+	if f.Estimate, f.Brackets = d.Bool(), d.Bytes(); !f.Estimate { // an estimate has no inputs
+		f.digest = maphash.Bytes(digestSeed, b[:len(b)-len(d.B)])
+		for range program.inputs {
+			if d.Bool() {
+				f.Inputs = append(f.Inputs, Input{BuildSide: broadcast.Decode(d)})
+			} else {
+				f.Inputs = append(f.Inputs, Input{Scalar: d.Floats()})
+			}
+		}
+	}
+	err := d.Finish()
+	if err == nil {
+		err = f.check()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decoding a fragment: %w", err)
+	}
+	return f, nil
+}
+
+func (p *Program) encode(e *wire.Encoder) {
+	e.Byte(byte(p.Output))
+	if p.Output == SendBuildSide || p.Output == SendSignatures {
+		e.Bool(p.Matching.On)
+		encodeStrings(e, p.Matching.MatchingLabels)
+		encodeStrings(e, p.Matching.Include)
+	}
+	if p.Output < SendSamples {
+		e.Varint(int64(p.Lookback))
+		p.Root.encode(e, p.Root.First)
+	}
+}
+
+func decodeProgram(d *wire.Decoder) *Program {
+	p := &Program{Output: Output(d.Byte())}
+	if p.Output == SendBuildSide || p.Output == SendSignatures {
+		p.Matching = &parser.VectorMatching{On: d.Bool(), MatchingLabels: decodeStrings(d), Include: decodeStrings(d)}
+	}
+	if p.Output < SendSamples {
+		p.Lookback = time.Duration(d.Varint())
+		p.Root = p.decodeNode(d, 0)
+	}
+	if p.Output >= outputs {
+		d.Fail(wire.ErrMalformed)
+	}
+	return p
+}
+
+// encode writes n as PromQL, with IDs that count from first, so that a
+// subexpression has the same bytes in every query. A selector's matchers go
+// apart: what is left is alike in thousands of queries, and is parsed once.
+func (n *Node) encode(e *wire.Encoder, first int) {
+	e.Byte(byte(n.Kind))
+	e.Int(n.ID - first)
+	e.Bool(n.Once)
+	e.Bool(n.Divisible)
+	bare := upstream.Clone(n.Expr, func(original, copied *parser.VectorSelector) {
+		if original == n.Selector {
+			copied.Name, copied.LabelMatchers = "_", nil
+		}
+	})
+	// The printer leaves this one character as it is, and the parser refuses it.
+	e.String(strings.ReplaceAll(bare.String(), "\ufffd", `\ufffd`))
+	if n.Kind == Scan {
+		e.Bool(n.Selector.SkipHistogramBuckets)
+		e.String(n.Selector.Name)
+		encodeMatchers(e, n.Selector.LabelMatchers)
+	}
+	e.Count(len(n.Inputs))
+	for i, in := range n.Inputs {
+		if n.Receives(i) {
+			e.Byte(byte(Broadcast))
+		} else {
+			in.encode(e, first)
+		}
+	}
+}
+
+// decodeNode calls every operator Together: a store need not know more.
+func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
+	n := &Node{Kind: Kind(d.Byte())}
+	if n.Kind == Broadcast {
+		n.InputIndex = p.inputs
+		p.inputs++
+		return n
+	}
+	n.Place, n.ID, n.Once, n.Divisible = Together, d.Int(), d.Bool(), d.Bool()
+	text := d.String()
+	expr, err := parseOperator(text)
+	if err != nil || n.Kind > Broadcast || depth > 2*maxDepth {
+		d.Fail(fmt.Errorf("%w: operator %q", wire.ErrMalformed, text))
+		return n
+	}
+	if n.Expr = expr; n.Kind == Scan {
+		n.Expr = upstream.Clone(expr, func(_, _ *parser.VectorSelector) {})
+		if n.Selector = selectorOf(n.Expr); n.Selector == nil {
+			d.Fail(wire.ErrMalformed)
+			return n
+		}
+		n.Selector.SkipHistogramBuckets, n.Selector.Name, n.Selector.LabelMatchers = d.Bool(), d.String(), decodeMatchers(d)
+	}
+	for i := d.Count(); i > 0 && d.Err() == nil; i-- {
+		n.Inputs = append(n.Inputs, p.decodeNode(d, depth+1))
+	}
+	return n
+}
+
+func (l Lookup) encode(e *wire.Encoder) {
+	e.String(l.Name)
+	e.Varint(l.MinT)
+	e.Varint(l.MaxT)
+	e.Int(min(l.Limit, math.MaxInt32))
+	e.Count(len(l.Matchers))
+	for _, matchers := range l.Matchers {
+		encodeMatchers(e, matchers)
+	}
+}
+
+func decodeLookup(d *wire.Decoder) Lookup {
+	l := Lookup{Name: d.String(), MinT: d.Varint(), MaxT: d.Varint(), Limit: d.Int()}
+	for range d.Count() {
+		l.Matchers = append(l.Matchers, decodeMatchers(d))
+	}
+	return l
+}
+
+func encodeMatchers(e *wire.Encoder, matchers []*labels.Matcher) {
+	e.Count(len(matchers))
+	for _, m := range matchers {
+		e.Byte(byte(m.Type))
+		e.String(m.Name)
+		e.String(m.Value)
+	}
+}
+
+func decodeMatchers(d *wire.Decoder) []*labels.Matcher {
+	matchers := make([]*labels.Matcher, d.Count())
+	for i := range matchers {
+		m, err := newMatcher(labels.MatchType(d.Byte()), d.String(), d.String())
+		if err != nil || m.Type > labels.MatchNotRegexp || d.Err() != nil {
+			d.Fail(wire.ErrMalformed)
+			return nil
+		}
+		matchers[i] = m
+	}
+	return matchers
+}
+
+func encodeStrings(e *wire.Encoder, list []string) {
+	e.Count(len(list))
+	for _, s := range list {
+		e.String(s)
+	}
+}
+
+func decodeStrings(d *wire.Decoder) []string {
+	list := make([]string, d.Count())
+	for i := range list {
+		list[i] = d.String()
+	}
+	return list
+}
+
+// DecodedBytes bounds the memory that DecodeFragment takes for b.
+func DecodedBytes(b []byte) int64 {
+	text := wire.NewDecoder(b).Bytes()
+	if len(text) > 0 && Output(text[0]) >= SendSamples {
+		text = b
+	}
+	return int64(BytesPerChar*len(text) + len(b))
+}

@@ -1,0 +1,156 @@
+package plan
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/broadcast"
+)
+
+// An Output says what shards send back. Its number is part of the wire format.
+type Output uint8
+
+const (
+	// These evaluate a program's Root.
+	SendState     Output = iota // the partial state of an Aggregate
+	SendRows                    // the rows
+	SendBuildSide               // the rows, as the build side of a join
+
+	// These read what a Lookup selects.
+	SendSamples    // raw samples
+	SendSignatures // the hashes of the series' signatures in a join
+	SendSeries
+	SendLabelNames
+	SendLabelValues
+
+	outputs
+)
+
+// A Program is the part of a fragment that is the same whenever a query is
+// asked. It is read only.
+type Program struct {
+	Output   Output
+	Root     *Node // nil for an output that reads a Lookup
+	Lookback time.Duration
+	Matching *parser.VectorMatching // the join's, for SendSide and SendSignatures
+
+	inputs int // how many Broadcast nodes it has
+}
+
+// Program returns what the shards run for a node that is pushed down to them.
+func (n *Node) Program(lookback time.Duration) *Program {
+	if n.Merges() {
+		return &Program{Output: SendState, Root: n, Lookback: lookback}
+	}
+	return &Program{Output: SendRows, Root: n, Lookback: lookback}
+}
+
+// A Lookup selects series without evaluating anything.
+type Lookup struct {
+	Name       string              // the label whose values are wanted
+	Matchers   [][]*labels.Matcher // a series must match one list; none means every series
+	MinT, MaxT int64
+	Limit      int // 0: none
+}
+
+// An Input is what the root has computed for a Broadcast node.
+type Input struct {
+	Scalar    []float64 // one a step
+	BuildSide *broadcast.BuildSide
+}
+
+// A Quota is the most that a fragment may take on each shard; beyond that it
+// fails with budget.ErrOversize. A zero sets no bound.
+type Quota struct {
+	Series, Points int64
+	Bytes          int64 // of its partial
+}
+
+// A Fragment is the work that every shard does for one exchange.
+type Fragment struct {
+	*Program
+	Grid   steps.Grid
+	Inputs []Input // by InputIndex: in the order of the program's inputs, depth first
+	Lookup Lookup  // a program has only its times
+
+	Partition Partition // the series that a program's selectors see
+	Quota     Quota
+	// Brackets is an encoded partial that each store's partial starts from.
+	Brackets []byte
+	// Estimate asks for a Records partial that says what the fragment would
+	// cost, from the index alone.
+	Estimate bool
+	// MaxFanout is the most shards to ask at once, or 0 for all. It is not sent.
+	MaxFanout int
+	// Heavy says that it will keep the stores busy for long. Like MaxFanout, it is not sent.
+	Heavy bool
+	// Light says that its quota keeps it small, however many steps it has. Nor is this sent.
+	Light bool
+
+	digest uint64 // of a decoded fragment
+}
+
+// WideSteps bounds the grids of refreshes. From there on a grid is a cold cache's, and does not come again.
+const WideSteps = 64
+
+// Wide reports whether f's work and its partials may be large.
+func (f *Fragment) Wide() bool { return f.Grid.Len >= WideSteps && !f.Light && !f.Estimate }
+
+// NewFragment returns the fragment that runs a program on g.
+func NewFragment(p *Program, g steps.Grid, inputs []Input) *Fragment {
+	l := p.Root.Selects(g, p.Lookback)
+	return &Fragment{Program: p, Grid: g, Inputs: inputs, Lookup: Lookup{MinT: l.MinT, MaxT: l.MaxT}}
+}
+
+// NewLookup returns the fragment that reads what l selects.
+func NewLookup(output Output, l Lookup) *Fragment {
+	return &Fragment{Program: &Program{Output: output}, Grid: steps.Grid{Len: 1}, Lookup: l}
+}
+
+// With returns the same work with another quota. Estimate, MaxFanout, Heavy and
+// Light, which say how it is run, start afresh.
+func (f *Fragment) With(a Quota) *Fragment {
+	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Quota: a, Brackets: f.Brackets}
+}
+
+// Selects returns all that n, and what runs on the shards with it, reads for g.
+func (n *Node) Selects(g steps.Grid, lookback time.Duration) Lookup {
+	l := Lookup{MinT: math.MaxInt64, MaxT: math.MinInt64}
+	n.Walk(g, func(n *Node, g steps.Grid) {
+		if n.Kind == Scan && g.Len > 0 {
+			mint, maxt := n.Window(g, lookback)
+			l.Matchers = append(l.Matchers, n.Selector.LabelMatchers)
+			l.MinT, l.MaxT = min(l.MinT, mint), max(l.MaxT, maxt)
+		}
+	})
+	if l.Matchers == nil { // a subquery without a step
+		l.MinT, l.MaxT = g.Start, g.Start
+	}
+	return l
+}
+
+// Window returns the times of the samples that f can read.
+func (f *Fragment) Window() (mint, maxt int64) { return f.Lookup.MinT, f.Lookup.MaxT }
+
+// String says what f asks for, in a line.
+func (f *Fragment) String() string {
+	if f.Estimate {
+		return "cost of " + f.With(Quota{}).String()
+	}
+	if f.Root == nil {
+		return fmt.Sprintf("%s of %v", [...]string{"samples", "signatures", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)
+	}
+	return f.Root.name()
+}
+
+func (n *Node) name() string {
+	if n.source != nil {
+		return n.source.String()
+	}
+	return n.Expr.String()
+}

@@ -1,0 +1,273 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+)
+
+// A world is a cluster whose only expression counts the samples in a window.
+type world struct {
+	*Cache
+	changes  feed.Changes // one for each sample
+	stamp    int64
+	seal     int64
+	latency  time.Duration
+	computed atomic.Int64
+}
+
+var count = plan.Key{Text: "count", Back: 25, Ahead: 5}
+
+func newWorld() *world { return &world{Cache: New(1<<30, nil), seal: math.MinInt64} }
+
+func (w *world) write(t int64, backfill bool) {
+	w.changes = slices.Insert(slices.Clone(w.changes), 0, feed.Change{MinT: t, MaxT: t, Stamp: w.stamp, Backfill: backfill})
+	w.stamp++
+}
+
+func (w *world) truth(g steps.Grid) *steps.Table {
+	row := steps.Row{Labels: labels.EmptyLabels(), Floats: make([]float64, g.Len)}
+	for i := range row.Floats {
+		for _, c := range w.changes {
+			if g.At(i)-count.Back <= c.MinT && c.MinT <= g.At(i)+count.Ahead {
+				row.Floats[i]++
+			}
+		}
+	}
+	return &steps.Table{Grid: g, Rows: []steps.Row{row}}
+}
+
+func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
+	started, table := time.Now(), w.truth(g)
+	time.Sleep(w.latency)
+	w.computed.Add(int64(g.Len))
+	return Value{table, VersionOfRead(w.stamp, started)}, nil
+}
+
+func (w *world) reader() Reader {
+	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, Seal: w.seal}}
+}
+
+// ask goes through two keys, as a query does that has an aggregation inside.
+func (w *world) ask(t *testing.T, g steps.Grid) *steps.Table {
+	r, outer := w.reader(), plan.Key{Text: "outer", Back: count.Back, Ahead: count.Ahead}
+	table, _, err := w.Reuse(t.Context(), r, outer, g, func(ctx context.Context, g steps.Grid) (Value, error) {
+		table, _, err := w.Reuse(ctx, r, count, g, w.compute)
+		return table, err
+	})
+	require.NoError(t, err)
+	return table.Table
+}
+
+// computes checks the answer over g, and returns how many steps it cost.
+func (w *world) computes(t *testing.T, g steps.Grid) int {
+	w.computed.Store(0)
+	require.Equal(t, w.truth(g), w.ask(t, g))
+	return int(w.computed.Load())
+}
+
+func TestAnyMixOfQueriesAndWritesGivesTheTruth(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) { // reads take no time, so there is no allowed staleness
+		for seed := range uint64(200) {
+			random, w := rand.New(rand.NewPCG(seed, 0)), newWorld()
+			for range 60 {
+				for range random.IntN(3) {
+					w.write(random.Int64N(1200)-100, false)
+				}
+				step := []int64{0, 10, 10, 20, 30}[random.IntN(5)]
+				start := random.Int64N(20)*30 - 60 + random.Int64N(4)/3
+				w.computes(t, steps.Range(start, start+random.Int64N(600), step))
+			}
+		}
+	})
+}
+
+func TestOnlyNewAndTouchedStepsAreComputed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld()
+		require.Equal(t, 101, w.computes(t, steps.Range(0, 1000, 10)))
+		require.Equal(t, 1, w.computes(t, steps.Range(10, 1010, 10)), "the window slides")
+		require.Equal(t, 0, w.computes(t, steps.Range(20, 1000, 20)), "a coarser step")
+		require.Equal(t, 1, w.computes(t, steps.Range(1000, 1020, 10)), "a short window")
+		require.Equal(t, 0, w.computes(t, steps.Range(20, 1020, 10)), "which left the long one whole")
+		w.write(501, false)
+		require.Equal(t, 3, w.computes(t, steps.Range(20, 1020, 10)), "a late write")
+	})
+}
+
+func TestAShortRangeKeepsWhatLiesBeyondALateWrite(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.computes(t, steps.Range(0, 1000, 10))
+		for now := int64(1010); now <= 1200; now += 10 {
+			w.write(now-299, false)
+			require.Equal(t, 1, w.computes(t, steps.Range(now-100, now, 10)))
+		}
+		require.Equal(t, 22, w.computes(t, steps.Range(200, 1200, 10)), "the steps that read the late writes")
+		require.Len(t, w.find(entryKeyOf(plan.Key{Text: "outer"}, steps.Range(200, 1200, 10)), steps.Range(200, 1200, 10)).extents, 1)
+	})
+}
+
+func TestALateSendersGapRepeats(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const step, tile, hour = 15_000, 300_000, 3_600_000
+		w, asked := newWorld(), map[steps.Grid]int{}
+		w.computes(t, steps.Range(0, 2*hour, step))
+		for late := int64(hour); late < hour+2*tile; late += step {
+			w.write(late, false)
+			_, _, err := w.Reuse(t.Context(), w.reader(), count, steps.Range(0, 2*hour, step), func(ctx context.Context, g steps.Grid) (Value, error) {
+				asked[g]++
+				return w.compute(ctx, g)
+			})
+			require.NoError(t, err)
+		}
+		require.Equal(t, map[steps.Grid]int{{Start: hour, Step: step, Len: 20}: 20, {Start: hour + tile, Step: step, Len: 20}: 20}, asked)
+	})
+}
+
+func TestGapsThatAreFilledSideBySideAreBothKept(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.latency = time.Second
+		w.ask(t, g)
+		w.write(301, true)
+		w.write(701, true)
+		require.Equal(t, 6, w.computes(t, g))
+		table, reused, err := w.Reuse(t.Context(), w.reader(), count, g, w.compute)
+		require.NoError(t, err)
+		require.Equal(t, w.truth(g), table.Table)
+		require.Equal(t, g.Len, reused, "for another query with the same aggregation")
+	})
+}
+
+// Each step has a version of its own, also once it has moved to another node.
+func TestNoStepIsStaleForLongerThanAllowed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for seed := range uint64(100) {
+			random, w, other := rand.New(rand.NewPCG(seed, 1)), newWorld(), New(1<<30, nil)
+			w.latency = 50 * time.Millisecond
+			var written []time.Time // beside w.changes
+			for range 100 {
+				time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+				w.write(random.Int64N(1000), false)
+				written = slices.Insert(written, 0, time.Now())
+				start := random.Int64N(40) * 20
+				g := steps.Range(start, start+random.Int64N(600), 10+10*random.Int64N(2))
+				var e wire.Encoder
+				if outer := (plan.Key{Text: "outer"}); random.IntN(8) == 0 && w.Export(&e, outer, g, func(int64) error { return nil }) {
+					require.NoError(t, other.Import(wire.NewDecoder(e.B), outer, g, time.Now()))
+					w.Cache, other = other, w.Cache
+				}
+				recent := slices.IndexFunc(append(written, time.Time{}), func(at time.Time) bool { return time.Since(at) >= maxStaleness })
+				least, most := (&world{changes: w.changes[recent:]}).truth(g), w.truth(g)
+				for i, v := range w.ask(t, g).Rows[0].Floats {
+					require.True(t, least.Rows[0].Floats[i] <= v && v <= most.Rows[0].Floats[i], "seed %d", seed)
+				}
+			}
+		}
+	})
+}
+
+func TestStalenessCoversOnlyLateWritesAheadOfTheSeal(t *testing.T) {
+	g := steps.Range(0, 1000, 10)
+	cases := map[string]struct {
+		then  func(w *world)
+		stale bool
+	}{
+		"a late write":                  {func(w *world) { w.write(500, false) }, true},
+		"the allowed staleness is over": {func(w *world) { w.write(500, false); time.Sleep(maxStaleness) }, false},
+		"the seal has passed it":        {func(w *world) { w.write(500, false); w.seal = 500 }, false},
+		"a backfill":                    {func(w *world) { w.write(500, true) }, false},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld()
+				w.latency = time.Second
+				before := w.ask(t, g)
+				c.then(w)
+				if c.stale {
+					require.Equal(t, before, w.ask(t, g))
+				} else {
+					require.Equal(t, w.truth(g), w.ask(t, g))
+				}
+			})
+		})
+	}
+}
+
+func TestWorkInFlightRunsOnceAndOutlivesAFailure(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.latency = time.Second
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			_, _, err := w.Reuse(t.Context(), w.reader(), count, g, func(context.Context, steps.Grid) (Value, error) {
+				time.Sleep(time.Second)
+				return Value{}, errors.New("its client left")
+			})
+			require.Error(t, err)
+		})
+		synctest.Wait()
+		for range 20 {
+			readers.Go(func() { require.Equal(t, w.truth(g), w.ask(t, g)) })
+		}
+		readers.Wait()
+		require.EqualValues(t, g.Len, w.computed.Load())
+	})
+}
+
+func TestOneOffQueriesDoNotPushOutAnExpensiveOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.Cache, w.latency = New(64<<10, nil), time.Second
+		w.ask(t, g)
+		w.latency = time.Millisecond
+		for i := range 1000 {
+			_, _, err := w.Reuse(t.Context(), w.reader(), plan.Key{Text: fmt.Sprint(i)}, g, w.compute)
+			require.NoError(t, err)
+			require.LessOrEqual(t, w.size, w.limit)
+		}
+		require.Zero(t, w.computes(t, g))
+	})
+}
+
+func TestWaitersOfShedWorkStillRunOneAtATime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.latency = time.Second
+		var tries atomic.Int32
+		var readers sync.WaitGroup
+		for range 20 {
+			readers.Go(func() {
+				_, _, _ = w.Reuse(t.Context(), w.reader(), count, g, func(ctx context.Context, g steps.Grid) (Value, error) {
+					if tries.Add(1) > 5 {
+						return w.compute(ctx, g)
+					}
+					time.Sleep(time.Second)
+					return Value{}, failure.New(failure.Busy, "shed")
+				})
+			})
+		}
+		readers.Wait()
+		require.EqualValues(t, g.Len, w.computed.Load())
+	})
+}

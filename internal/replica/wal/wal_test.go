@@ -1,0 +1,131 @@
+package wal_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/replica/wal"
+	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
+)
+
+func open(t *testing.T, disk wal.Disk) (*wal.Log, []string) {
+	records := []string{}
+	var positions []wal.Position
+	l, err := wal.Open(disk, 100, func(p wal.Position, record []byte) error {
+		records, positions = append(records, string(record)), append(positions, p)
+		return nil
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, l.Close()) })
+	for i, p := range positions {
+		record, err := l.Read(p)
+		require.NoError(t, err)
+		require.Equal(t, records[i], string(record))
+	}
+	return l, records
+}
+
+// fill appends ten batches of two records, over several segments.
+func fill(t *testing.T, disk wal.Disk) (l *wal.Log, records []string, positions []wal.Position) {
+	l, _ = open(t, disk)
+	for i := range 10 {
+		a, b := fmt.Sprint("first ", i), fmt.Sprint("second ", i)
+		p, err := l.Append([][]byte{[]byte(a), []byte(b)})
+		require.NoError(t, err)
+		records, positions = append(records, a, b), append(positions, p...)
+	}
+	require.Greater(t, l.Segments(), 2)
+	return l, records, positions
+}
+
+func TestDroppingASegmentKeepsTheRest(t *testing.T) {
+	disk := wal.Dir(filepath.Join(t.TempDir(), "not", "yet"))
+	l, records, positions := fill(t, disk)
+	require.NoError(t, l.DropOldest())
+	for positions[0].Segment < l.Oldest() {
+		records, positions = records[1:], positions[1:]
+	}
+	l, replayed := open(t, disk)
+	require.NoError(t, l.Damage())
+	require.Equal(t, records, replayed)
+}
+
+func TestEveryFlippedByteLeavesAPrefix(t *testing.T) {
+	const lastBatchBytes = 12 + 1 + len("first 9") + 1 + len("second 9")
+	sound := &waltest.Disk{}
+	_, records, _ := fill(t, sound)
+	names, _ := sound.List()
+	for _, name := range names {
+		for i := range sound.Bytes(name) {
+			disk := sound.Clone()
+			disk.Bytes(name)[i] ^= 1 << (i % 8)
+			l, replayed := open(t, disk)
+			require.Less(t, len(replayed), len(records))
+			require.Equal(t, records[:len(replayed)], replayed)
+			require.Zero(t, len(replayed)%2, "half a batch")
+			inLastBatch := name == names[len(names)-1] && i >= len(sound.Bytes(name))-lastBatchBytes
+			require.Equal(t, !inLastBatch, l.Damage() != nil, "%s, byte %d", name, i)
+
+			_, err := l.Append([][]byte{[]byte("more")})
+			require.NoError(t, err)
+			l, again := open(t, disk)
+			require.NoError(t, l.Damage())
+			require.Equal(t, append(replayed, "more"), again)
+		}
+	}
+}
+
+func TestAShortenedSegmentIsDamage(t *testing.T) {
+	sound := &waltest.Disk{}
+	_, records, _ := fill(t, sound)
+	names, _ := sound.List()
+	for size := range sound.Bytes(names[1]) {
+		disk := sound.Clone()
+		f, _, _ := disk.Open(names[1])
+		require.NoError(t, f.Truncate(int64(size)))
+		l, replayed := open(t, disk)
+		require.Error(t, l.Damage())
+		require.Equal(t, records[:len(replayed)], replayed)
+	}
+}
+
+func TestReadChecksTheRecord(t *testing.T) {
+	disk := &waltest.Disk{}
+	l, _, positions := fill(t, disk)
+	names, _ := disk.List()
+	last := disk.Bytes(names[len(names)-1])
+	last[len(last)-1]++
+	_, err := l.Read(positions[len(positions)-1])
+	require.ErrorContains(t, err, "damaged")
+}
+
+func TestFailedWritesAndPowerCutsLoseNothing(t *testing.T) {
+	for seed := range uint64(200) {
+		r, disk := rand.New(rand.NewPCG(seed, 0)), &waltest.Disk{}
+		l, want := open(t, disk)
+		for i := range 60 {
+			disk.Full, disk.FailSync = r.IntN(5) == 0, r.IntN(5) == 0
+			record := fmt.Sprintf("%0*d", 1+r.IntN(40), i)
+			_, err := l.Append([][]byte{[]byte(record)})
+			require.Equal(t, disk.Full || disk.FailSync, err != nil)
+			if err == nil {
+				want = append(want, record)
+			}
+			if r.IntN(4) > 0 {
+				continue
+			}
+			disk.Full, disk.FailSync = false, false
+			disk.PowerCut(r)
+			var got []string
+			l, got = open(t, disk)
+			require.NoError(t, l.Damage(), "seed %d", seed)
+			require.Equal(t, want, got[:min(len(want), len(got))], "seed %d", seed)
+			require.LessOrEqual(t, len(got), len(want)+1, "at most one failed batch survives")
+			want = got
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package chunk
+
+import (
+	"math"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
+)
+
+// Samples holds one sample for each step of a grid.
+type Samples struct {
+	T []int64
+	V []float64
+	// Rank orders the samples of a series. In a Seeker's windows, the rank of the last sample less
+	// that of the first is one less than the number of samples, and negative if there are none.
+	Rank []int64
+}
+
+// A Drop is a sample below the one before it: a reset, if the series is a counter.
+type Drop struct {
+	T    int64   // of the lower sample
+	From float64 // the value before it
+}
+
+// A Seeker finds the samples at the edges of windows without reading those between them.
+// Its results are valid until its next call. The zero value is ready.
+type Seeker struct {
+	First, Last Samples
+	Drops       []Drop // in time order; some may be in no window
+
+	first, last edges
+	wantDrops   bool
+	latest      sample  // the last sample of the pieces visited so far
+	nextRank    int64   // of the next piece's first slot
+	holes       []int64 // the times of those that took up a rank
+	run         run
+	ts          []int64
+	vs          []float64
+}
+
+// Size returns roughly the bytes that k holds.
+func (k *Seeker) Size() int64 {
+	return int64(48*cap(k.Last.T) + 16*(cap(k.Drops)+cap(k.ts)) + 8*cap(k.holes))
+}
+
+// A sample is one item of Samples.
+type sample struct {
+	t    int64
+	v    float64
+	rank int64
+}
+
+var (
+	nothingBefore = sample{t: math.MinInt64, rank: -1}
+	nothingAfter  = sample{t: math.MaxInt64, rank: math.MaxInt64 / 2}
+)
+
+// Windows fills First and Last with the ends of the window (t-width, t] at each step t of g, and
+// Drops if asked to. Stale markers do not count as samples.
+func (k *Seeker) Windows(s *Series, g steps.Grid, width int64, drops bool) {
+	k.first.reset(&k.First, steps.Grid{Start: g.Start - width, Step: g.Step, Len: g.Len})
+	k.last.reset(&k.Last, g)
+	k.first.after, k.last.markers, k.wantDrops = true, false, drops
+	k.visit(s, g.Start-width+1)
+
+	for _, t := range k.holes {
+		for i := k.last.Before(t); i < g.Len && k.first.At(i) < t; i++ {
+			if k.First.T[i] < t && t < k.Last.T[i] {
+				k.Last.Rank[i]--
+			}
+		}
+	}
+}
+
+// Latest fills Last with the newest sample or stale marker at each step of g. Where there is none
+// in (t-width, t], it holds an older one or a time of math.MinInt64.
+func (k *Seeker) Latest(s *Series, g steps.Grid, width int64) {
+	k.first.reset(&k.First, steps.Grid{})
+	k.last.reset(&k.Last, g)
+	k.last.markers, k.wantDrops = true, false
+	k.visit(s, g.Start-width+1)
+}
+
+// visit offers each piece of s from mint on to the starts and the ends of the windows.
+func (k *Seeker) visit(s *Series, mint int64) {
+	maxt := k.last.End()
+	k.Drops, k.holes, k.latest, k.nextRank = k.Drops[:0], k.holes[:0], nothingBefore, 0
+	mint = max(mint, s.Floor)
+	for i, c := range s.Chunks {
+		// Where the edges will touch most of a chunk, fetching it whole and early hides the wait
+		// for memory.
+		if i == 0 {
+			k.prefetch(c)
+		}
+		if i+1 < len(s.Chunks) {
+			k.prefetch(s.Chunks[i+1])
+		}
+		for c := (cursor{chunks: s.Chunks[i : i+1]}); c.next(&k.run, mint, maxt); {
+			k.visitRun(&k.run, s.Floor, mint, maxt)
+		}
+	}
+	k.visitSamples(s.T, s.V)
+	k.first.fill(k.first.Len, nothingAfter)
+	k.last.fill(k.last.Len, k.latest)
+}
+
+func (k *Seeker) prefetch(c Chunk) {
+	if k.last.Len >= minSweep && (k.last.Before(c.MaxT)-k.last.Before(c.MinT))*256 > len(c.Data) {
+		prefetch(c.Data)
+	}
+}
+
+// enter starts a piece, given its first sample: it is what every edge before it was waiting for.
+func (k *Seeker) enter(first sample) {
+	k.first.fill(k.first.Before(first.t), first)
+	k.last.fill(k.last.Before(first.t), k.latest)
+	if k.wantDrops && k.latest.rank >= 0 && first.v < k.latest.v {
+		k.Drops = append(k.Drops, Drop{first.t, k.latest.v})
+	}
+}
+
+// visitRun reads what [mint, maxt] needs of r, and nothing before floor.
+func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
+	from := 0
+	if floor > r.minT {
+		from = r.slotAt(floor-1) + 1
+	}
+	markers := k.last.markers
+	if from, _ = r.skipHoles(from, 1, markers); from == r.slots {
+		return
+	}
+	to, _ := r.skipHoles(r.slots-1, -1, markers)
+	rank := k.nextRank - int64(from) // of slot 0
+
+	// The values at a run's ends are likely to be far from any edge, and are read only if needed.
+	first, last := sample{t: r.time(from)}, sample{t: r.time(to), rank: rank + int64(to)}
+	if !markers && first.t >= mint {
+		first = r.sample(from, 1, rank, false)
+	}
+	if last.t <= maxt {
+		last = r.sample(to, -1, rank, markers)
+	}
+	k.enter(first)
+	k.first.seek(r, k.first.Before(last.t), rank)
+	k.last.seek(r, k.last.Before(last.t), rank)
+	k.latest, k.nextRank = last, last.rank+1
+
+	if markers {
+		return
+	}
+	for i := range r.holeCount() {
+		if slot := r.hole(i).slot(); from < slot && slot < to {
+			k.holes = append(k.holes, r.between(slot))
+		}
+	}
+	if k.wantDrops && r.flags&rising == 0 {
+		k.ts, k.vs = r.decode(mint, maxt, k.ts[:0], k.vs[:0])
+		k.findDrops(k.ts, k.vs)
+	}
+}
+
+func (k *Seeker) findDrops(ts []int64, vs []float64) {
+	prev := math.Inf(-1)
+	for i, v := range vs {
+		if v < prev {
+			k.Drops = append(k.Drops, Drop{ts[i], prev})
+		}
+		if !isStale(v) {
+			prev = v
+		}
+	}
+}
+
+func (k *Seeker) visitSamples(ts []int64, vs []float64) {
+	if !k.last.markers && untilStale(vs) < len(vs) {
+		k.ts, k.vs = DropStale(append(k.ts[:0], ts...), append(k.vs[:0], vs...))
+		ts, vs = k.ts, k.vs
+	}
+	if len(ts) == 0 {
+		return
+	}
+	k.enter(sample{ts[0], vs[0], k.nextRank})
+	k.first.walk(ts, vs, k.nextRank)
+	k.last.walk(ts, vs, k.nextRank)
+	n := len(ts) - 1
+	k.latest = sample{ts[n], vs[n], k.nextRank + int64(n)}
+	if k.wantDrops {
+		k.findDrops(ts, vs)
+	}
+}
+
+// DropStale removes the stale markers from some samples, in place.
+func DropStale(ts []int64, vs []float64) ([]int64, []float64) {
+	n := untilStale(vs)
+	for i := n; i < len(vs); i++ {
+		if !isStale(vs[i]) {
+			ts[n], vs[n] = ts[i], vs[i]
+			n++
+		}
+	}
+	return ts[:n], vs[:n]
+}
+
+// skipHoles returns the nearest slot with a sample, from the given one in direction dir (1 or -1).
+// With markers, it stops at a stale marker too, and says so. It may run off the end.
+func (r *run) skipHoles(slot, dir int, markers bool) (_ int, marker bool) {
+	for i := r.holesBefore(slot); uint(i) < uint(r.holeCount()) && r.hole(i).slot() == slot; i += dir {
+		if markers && !r.hole(i).missing() {
+			return slot, true
+		}
+		slot += dir
+	}
+	return slot, false
+}
+
+// sample returns the sample that skipHoles finds, which must exist. rank is that of slot 0.
+func (r *run) sample(slot, dir int, rank int64, markers bool) sample {
+	slot, marker := r.skipHoles(slot, dir, markers)
+	if marker {
+		return sample{r.time(slot), stale(), rank + int64(slot)}
+	}
+	return sample{r.time(slot), r.value(slot), rank + int64(slot)}
+}

@@ -1,0 +1,175 @@
+package samples
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+)
+
+// A benchShard is one of 15 shards of the medium fleet: 67,000 live series,
+// which are scraped in an order that has nothing to do with their ids.
+type benchShard struct {
+	*DB
+	now    int64
+	series []dataset.Series
+	keys   [][]byte
+	ids    []ID
+
+	samples                            int
+	appending, cutting, flush, merging time.Duration
+}
+
+func newBenchShard(b *testing.B) *benchShard {
+	s := &benchShard{now: start + 6*hourMillis}
+	fleet, err := dataset.New(dataset.Spec{Size: "medium", Seed: 1, End: s.now, History: hourMillis})
+	require.NoError(b, err)
+	for series := range fleet.Select(s.now, s.now) {
+		if ls := series.Labels(); topology.ShardOf(ls, 15) == 0 {
+			s.series, s.keys = append(s.series, series), append(s.keys, AppendKey(nil, ls))
+		}
+	}
+	s.DB = openTest(b, b.TempDir(), Options{})
+	for _, key := range s.keys {
+		id, err := s.Create(key)
+		require.NoError(b, err)
+		s.ids = append(s.ids, id)
+	}
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(s.ids), func(i, j int) { s.ids[i], s.ids[j] = s.ids[j], s.ids[i] })
+	checkpoint(b, s.DB, 0)
+	return s
+}
+
+func timed(total *time.Duration, f func()) {
+	start := time.Now()
+	f()
+	*total += time.Since(start)
+}
+
+// run writes the next stretch of time, cutting and compacting as a store would.
+func (s *benchShard) run(b *testing.B, millis int64) {
+	const batch = 64 // as the state machine prefetches
+	var (
+		ids []ID
+		ts  []int64
+		vs  []float64
+	)
+	for end := s.now + millis; s.now < end; s.now += dataset.Interval {
+		ids, ts, vs = ids[:0], ts[:0], vs[:0]
+		for _, id := range s.ids {
+			for ts, vs = s.series[id].Append(ts, vs, s.now, s.now+dataset.Interval-1); len(ids) < len(ts); {
+				ids = append(ids, id)
+			}
+		}
+		s.samples += len(ids)
+		timed(&s.appending, func() {
+			for i, id := range ids {
+				if i%batch == 0 {
+					s.Prefetch(ids[i:min(i+batch, len(ids))])
+				}
+				if outcome, err := s.Append(id, ts[i], vs[i]); outcome != Stored {
+					b.Fatal(outcome, err)
+				}
+			}
+		})
+		if s.Due() {
+			timed(&s.cutting, func() { s.Cut(Checkpoint{}) })
+			timed(&s.flush, func() { require.NoError(b, s.Flush()) })
+			timed(&s.merging, func() { require.NoError(b, s.compact(b.Context())) })
+		}
+	}
+}
+
+// BenchmarkWrite divides the wall time of an hour of writing by its samples.
+func BenchmarkWrite(b *testing.B) {
+	s := newBenchShard(b)
+	for b.Loop() {
+		s.run(b, hourMillis)
+	}
+	b.ReportMetric(float64(s.appending)/float64(s.samples), "append-ns/sample")
+	b.ReportMetric(float64(s.flush)/float64(s.samples), "flush-ns/sample")
+	b.ReportMetric(float64(s.merging)/float64(s.samples), "compact-ns/sample")
+	b.ReportMetric(s.cutting.Seconds()*1000/float64(s.flushes.Load()-1), "ms/cut")
+	b.ReportMetric(float64(s.Stats().DiskBytes)/float64(s.samples), "disk-B/sample")
+}
+
+// BenchmarkLookup empties the processor's caches between batches, as a store's other work does.
+func BenchmarkLookup(b *testing.B) {
+	s, other := newBenchShard(b), make([]byte, 128<<20)
+	v := s.View()
+	defer v.Close()
+	for _, prefetch := range []bool{false, true} {
+		b.Run(fmt.Sprint("prefetch=", prefetch), func(b *testing.B) {
+			var took time.Duration
+			keys := make([][]byte, 64)
+			for b.Loop() {
+				copy(other, other[len(other)/2:])
+				for i := range keys {
+					keys[i] = slices.Clone(s.keys[rand.IntN(len(s.keys))])
+				}
+				timed(&took, func() {
+					if prefetch {
+						v.Prefetch(keys)
+					}
+					for _, key := range keys {
+						v.Lookup(key)
+					}
+				})
+			}
+			b.ReportMetric(float64(took)/float64(b.N*len(keys)), "ns/key")
+		})
+	}
+}
+
+func BenchmarkRead(b *testing.B) {
+	s := newBenchShard(b)
+	s.run(b, hourMillis)
+	for s.writer.head.samples/len(s.ids) != cutFill/2 {
+		s.run(b, dataset.Interval)
+	}
+	v := s.View()
+	defer v.Close()
+	all := selected(v, 0, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"))
+	b.Run("value", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			v.Value(all[i%len(all)], "region")
+		}
+	})
+	job := v.Value(all[len(all)/2], "job")
+	for _, c := range [][2]string{
+		{"job", `http_requests_total{job="` + job + `"}`},
+		{"job+regexp", `http_requests_total{job="` + job + `",status=~"5.."}`},
+		{"metric", `http_requests_total`},
+		{"metric+regexp", `http_requests_total{status=~"5.."}`},
+	} {
+		ms, err := parser.NewParser(parser.Options{}).ParseMetricSelector(c[1])
+		require.NoError(b, err)
+		b.Run("select/"+c[0], func(b *testing.B) {
+			ids := slices.Clone(all)
+			for b.Loop() {
+				ids = selected(v, 0, ms...)
+			}
+			b.ReportMetric(float64(len(ids)), "series")
+		})
+	}
+	for _, window := range []time.Duration{time.Minute, 5 * time.Minute, 20 * time.Minute, time.Hour} {
+		b.Run("last/"+window.String(), func(b *testing.B) {
+			var r Reader
+			r.Reset(v, s.now-window.Milliseconds(), s.now)
+			for i := 0; b.Loop(); i++ {
+				if err := r.Read(all[i%len(all)]); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(r.Chunks)), "chunks")
+		})
+	}
+}

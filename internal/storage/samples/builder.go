@@ -1,0 +1,147 @@
+package samples
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+// A Builder writes a DB's folder directly, with the files that flushes and
+// compaction would have left. Those never change, so replicas may share them by
+// hard links.
+type Builder struct {
+	dir   string
+	spans spans
+	next  ID
+
+	indexes     []index.Builder // one for each segment
+	segmentEnds []ID            // the first id after each segment but the last
+	blocks      []*blockWriter  // each takes the samples up to its entry in blockEnds
+	blockEnds   []int64
+
+	key []byte
+}
+
+// NewBuilder builds in dir, which must be empty or missing. Without flushes, it
+// makes one block for each day and one index segment.
+func NewBuilder(dir string, flushes ...Flush) (*Builder, error) {
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty: remove it, or choose another folder", dir)
+	}
+	b := &Builder{dir: dir, segmentEnds: segmentEnds(flushes), blockEnds: append(blockEnds(flushes), math.MaxInt64)}
+	b.indexes = make([]index.Builder, len(b.segmentEnds)+1)
+	for range b.blockEnds {
+		b.blocks = append(b.blocks, newBlockWriter(dir, nil))
+	}
+	return b, os.MkdirAll(dir, 0o755)
+}
+
+// Add takes the whole of a series that has not been added before, and keeps
+// none of its arguments. Series get their ids in the order that they are added.
+func (b *Builder) Add(ls labels.Labels, ts []int64, vs []float64) error {
+	return b.add(ls, ts, func(w *blockWriter, id ID, from, to int) { w.addFloats(id, ts[from:to], vs[from:to]) })
+}
+
+// AddHistograms is Add for a series of valid native histograms.
+func (b *Builder) AddHistograms(ls labels.Labels, ts []int64, hs []*histogram.Histogram) error {
+	var (
+		encoder writer
+		float   histogram.FloatHistogram
+	)
+	return b.add(ls, ts, func(w *blockWriter, id ID, from, to int) {
+		var all spill
+		for i := from; i < to; i++ {
+			if v := encoder.histogramValue(hs[i].ToFloat(&float)); v.histogram == nil {
+				all.ts, all.vs = append(all.ts, ts[i]), append(all.vs, v.float)
+			} else {
+				all.histograms = append(all.histograms, histogramSample{ts[i], slices.Clone(v.histogram)})
+			}
+		}
+		w.addFloats(id, all.ts, all.vs)
+		w.addHistograms(id, all.histograms)
+	})
+}
+
+// add creates a series, and calls write with each stretch of ts that belongs in one blockWriter.
+func (b *Builder) add(ls labels.Labels, ts []int64, write func(w *blockWriter, id ID, from, to int)) error {
+	if b.key = AppendKey(b.key[:0], ls); !index.ValidKey(b.key) {
+		return fmt.Errorf("series %s: %w", ls, ErrBadKey)
+	}
+	for i := 1; i < len(ts); i++ {
+		if ts[i] <= ts[i-1] {
+			return fmt.Errorf("series %s: the sample at %d follows the one at %d", ls, ts[i], ts[i-1])
+		}
+	}
+	id := b.next
+	b.next++
+	segment, _ := slices.BinarySearch(b.segmentEnds, id+1)
+	b.indexes[segment].Add(id, b.key)
+	b.spans.create(id)
+	if len(ts) > 0 {
+		b.spans.include(id, ts[0])
+		b.spans.include(id, ts[len(ts)-1])
+	}
+	for from := 0; from < len(ts); {
+		i, _ := slices.BinarySearch(b.blockEnds, ts[from])
+		to, found := slices.BinarySearch(ts, b.blockEnds[i])
+		if found {
+			to++
+		}
+		write(b.blocks[i], id, from, to)
+		for _, d := range b.blocks[i].days {
+			if err := d.Err(); err != nil {
+				b.abort()
+				return err
+			}
+		}
+		from = to
+	}
+	return nil
+}
+
+func (b *Builder) abort() {
+	for _, w := range b.blocks {
+		w.abort()
+	}
+}
+
+// Finish completes the folder as checkpoint c.
+func (b *Builder) Finish(c Checkpoint) error {
+	files, built := new(draft), new(layout)
+	defer files.close()
+	defer b.abort()
+	for _, w := range b.blocks {
+		blocks, err := w.finish(files)
+		if err != nil {
+			return err
+		}
+		built.blocks = append(built.blocks, blocks...)
+	}
+	for i := range b.indexes {
+		if b.indexes[i].Len() == 0 {
+			continue
+		}
+		path := files.newPath(b.dir, indexSuffix)
+		if err := b.indexes[i].Write(path); err != nil {
+			return err
+		}
+		segment, err := files.openSegment(path)
+		if err != nil {
+			return err
+		}
+		built.segments = append(built.segments, segment)
+	}
+	spansPath := newPath(b.dir, spansSuffix)
+	if err := b.spans.write(spansPath); err != nil {
+		return err
+	}
+	files.paths = nil
+	_, err := newManifest(c, math.MinInt64, spansPath, built).write(b.dir)
+	return err
+}

@@ -1,0 +1,151 @@
+package samples
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+// A Checkpoint is the place in the caller's log that a DB's files reflect.
+type Checkpoint struct {
+	Applied uint64
+	Meta    []byte // the caller's own state at that place
+}
+
+// A cut is the state of a DB at a checkpoint, on its way to disk.
+type cut struct {
+	Checkpoint
+	floor    int64 // earlier samples are deleted
+	spans    *spans
+	spanFile *spanFile // keeps them mapped
+	head     *head     // the last one before the checkpoint
+}
+
+// Checkpoint returns the last one that was flushed. Its Meta is read only.
+func (db *DB) Checkpoint() Checkpoint { return db.durable.Load().Checkpoint }
+
+// Due reports that it is time for Cut, unless one still awaits its Flush.
+func (db *DB) Due() bool {
+	w := &db.writer
+	switch limit := db.options.HeadBytes(); {
+	case db.pending.Load() != nil:
+		return false
+	case w.overdrawn || w.head.full(limit):
+		if !w.cramped && w.head.bytes.Load() >= limit && int64(w.head.spillBytes) < limit/2 {
+			w.cramped = true
+			db.options.Logger.Warn("more series are being written than memory holds, so blocks are cut early: raise --memory-limit", "headBytes", limit)
+		}
+		return true
+	case w.head.samples == 0 && w.expired:
+		return true // an idle shard has no other cut coming that would free the space
+	}
+	return w.head.due(int(w.spans.count.Load()))
+}
+
+// Cut marks the present state as checkpoint c, and starts a new head. It does
+// no I/O: that is left to Flush.
+func (db *DB) Cut(c Checkpoint) {
+	w := &db.writer
+	c.Meta = slices.Clone(c.Meta)
+	w.spanFile = db.layout.Load().spanFile
+	pending := &cut{c, w.deleted, w.spans.freeze(), w.spanFile, w.head}
+	db.startHead(w.head.successor(ID(w.spans.next.Load())))
+	w.expired = false
+	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })
+	db.pending.Store(pending)
+}
+
+// Flush makes the latest Cut durable. If it fails, the samples stay in memory
+// and readable, the folder is as it was, and it can be called again.
+func (db *DB) Flush() error {
+	db.flushing.Lock()
+	defer db.flushing.Unlock()
+	if db.closed {
+		return ErrClosed
+	}
+	c := db.pending.Load()
+	if c == nil {
+		return nil
+	}
+	start, v := time.Now(), db.View()
+	defer v.Close()
+	err := db.flush(v, c)
+	db.options.Metrics.observe("flush", start, err)
+	if err != nil {
+		db.report(err)
+		return fmt.Errorf("flush samples to %s: %w", db.dir, err)
+	}
+	db.pending.CompareAndSwap(c, nil)
+	select {
+	case db.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (db *DB) flush(v *View, c *cut) error {
+	files := new(draft)
+	defer files.close()
+	heads := v.heads[:slices.Index(v.heads, c.head)+1]
+
+	var blocks []*block
+	var recent index.Index
+	for _, h := range heads {
+		written, err := writeHead(db.dir, h, c.floor, files)
+		if err != nil {
+			return err
+		}
+		blocks, recent = append(blocks, written...), append(recent, h.recent)
+	}
+	segments, err := writeSegment(db.dir, recent, c.spans, files)
+	if err != nil {
+		return err
+	}
+	spansPath := files.newPath(db.dir, spansSuffix)
+	if err := cmp.Or(v.spanFile.verify(), c.spans.write(spansPath)); err != nil { // or damage would get a fresh checksum
+		return err
+	}
+	written, err := openSpanFile(spansPath)
+	if err != nil {
+		return err
+	}
+
+	db.committing.Lock()
+	defer db.committing.Unlock()
+	for _, b := range blocks {
+		b.flush = int(db.flushes.Load()) + 1
+	}
+	now := db.layout.Load() // not v's: a compaction may have ended since
+	segments, blocks = slices.Concat(now.segments, segments), slices.Concat(now.blocks, blocks)
+	blocks = slices.DeleteFunc(blocks, func(b *block) bool { return b.maxT < c.floor })
+	slices.SortStableFunc(blocks, func(a, b *block) int { return cmp.Compare(a.day, b.day) })
+	m := newManifest(c.Checkpoint, c.floor, spansPath, &layout{segments: segments, blocks: blocks})
+	return db.commit(m, files, func() {
+		db.flushes.Add(1)
+		v.spans.settle(c.spans, v.spanFile, written)
+		db.publish(func(l *layout) {
+			l.spanFile, l.segments, l.blocks, l.heads = written, segments, blocks, l.heads[len(heads):]
+		})
+	})
+}
+
+func writeHead(dir string, h *head, floor int64, files *draft) ([]*block, error) {
+	var r Reader
+	r.reset(nil, []*head{h}, floor, math.MaxInt64)
+	return writeBlocks(context.Background(), dir, &r, h.ids(), files)
+}
+
+// writeSegment returns one segment of the series of parts that are alive, or none if none is.
+func writeSegment(dir string, parts index.Index, live *spans, files *draft) ([]*index.Segment, error) {
+	path := files.newPath(dir, indexSuffix)
+	if written, err := parts.Merge(path, live.alive); err != nil || !written {
+		return nil, err
+	}
+	s, err := files.openSegment(path)
+	return []*index.Segment{s}, err
+}

@@ -1,0 +1,105 @@
+// Package index finds series by their labels, and labels by their series.
+//
+// An index is a list of parts over ascending, disjoint ranges of ids:
+// immutable segments on disk, then the few series created since the last of
+// them was written. Nearly all of it is therefore page cache, not heap.
+// It knows nothing of time, nor of which series have been forgotten; callers
+// pass that in.
+//
+// Strings that this package returns alias its files, and are valid only while
+// the caller holds those.
+package index
+
+import (
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+)
+
+// An ID names a series within its shard.
+type ID uint32
+
+// A Part is a *Segment or a *Recent.
+type Part interface {
+	sorted() []*tables // as a merge reads them
+	first() ID
+	lookup(key []byte, hash uint64) (ID, bool)
+	match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) ([]ID, error)
+	appendKey(dst []byte, id ID) []byte
+	value(id ID, name string) string
+	names(keep func(ID) bool, found map[string]struct{})
+	values(name string, keep func(ID) bool, found map[string]struct{})
+}
+
+// An Index lists its parts in the order of their ids.
+type Index []Part
+
+// Lookup finds a series by its key. A forgotten series that comes back gets a
+// new id, so a key may occur in several parts, and alive tells which one counts.
+func (x Index) Lookup(key []byte, alive func(ID) bool) (ID, bool) {
+	hash := xxhash.Sum64(key)
+	for _, p := range x {
+		if id, ok := p.lookup(key, hash); ok && alive(id) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// Select returns, in order, the ids in [from, to) that satisfy every matcher.
+// The list stays reserved in account.
+func (x Index) Select(ms []*labels.Matcher, from, to ID, account *budget.Account) (ids []ID, err error) {
+	for i, p := range x {
+		if i+1 == len(x) || x[i+1].first() > from {
+			if ids, err = p.match(ids, ms, from, to, account); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return ids, nil
+}
+
+// Labels returns a copy of a series' labels, or none if the index lacks it.
+func (x Index) Labels(id ID) labels.Labels {
+	if p := x.part(id); p != nil {
+		return KeyLabels(p.appendKey(make([]byte, 0, 256), id))
+	}
+	return labels.EmptyLabels()
+}
+
+// Value returns one label of a series, or "".
+func (x Index) Value(id ID, name string) string {
+	if p := x.part(id); p != nil {
+		return p.value(id, name)
+	}
+	return ""
+}
+
+func (x Index) part(id ID) Part {
+	for i := len(x) - 1; i >= 0; i-- {
+		if x[i].first() <= id {
+			return x[i]
+		}
+	}
+	return nil
+}
+
+// Names returns the label names of the series that keep accepts. It asks about
+// few series: one is enough to prove a name, and so keep accepts once for each.
+func (x Index) Names(keep func(ID) bool) map[string]struct{} {
+	found := map[string]struct{}{}
+	for _, p := range x {
+		p.names(keep, found)
+	}
+	return found
+}
+
+// Values is Names for the values of one label.
+func (x Index) Values(name string, keep func(ID) bool) map[string]struct{} {
+	found := map[string]struct{}{}
+	for _, p := range x {
+		p.values(name, keep, found)
+	}
+	return found
+}

@@ -1,0 +1,211 @@
+package index
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+)
+
+// A term is a matcher, resolved against one segment as far as is cheap.
+type term struct {
+	*labels.Matcher
+	column
+	listed bool     // a row matches if and only if it has one of pairs
+	pairs  []uint32 // distinct
+	rows   int      // how many rows have one of pairs
+}
+
+// match walks the postings of the most selective matcher and tests those rows
+// against the others, so that a narrow selector costs what it selects however
+// wide its other matchers are.
+func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) (_ []ID, err error) {
+	var (
+		termSpace [8]term
+		pairSpace [16]uint32
+	)
+	terms, pairs, fewest := termSpace[:0], pairSpace[:0], math.MaxInt
+	for _, m := range ms {
+		t := term{Matcher: m, column: s.column(m.Name), rows: math.MaxInt}
+		if more, ok := s.literals(pairs, m, t.column); ok {
+			t, pairs = s.listed(t, more[len(pairs):]), more
+		}
+		if fewest = min(fewest, t.rows); fewest == 0 {
+			return dst, nil
+		}
+		terms = append(terms, t)
+	}
+	scope := account.Scope()
+	defer scope.Close()
+	for i, t := range terms {
+		// Testing every value of a label is worth it only if there are fewer values than rows to test.
+		if !t.listed && int(t.hi-t.lo) < fewest && !t.Matches("") {
+			matching, err := s.matching(t.Matcher, t.column, scope)
+			if err != nil {
+				return nil, err
+			}
+			terms[i] = s.listed(t, matching)
+			fewest = min(fewest, terms[i].rows)
+		}
+	}
+	slices.SortFunc(terms, func(a, b term) int { return a.rows - b.rows })
+
+	// Rows and ids are the same size, so the rows are worked on where the ids will be.
+	start := len(dst)
+	lo, _ := s.row(from)
+	hi, _ := s.row(to)
+	if dst, err = budget.Grow(account, dst, min(fewest, int(max(lo, hi)-lo))); err != nil {
+		return nil, err
+	}
+	if len(terms) > 0 && terms[0].listed {
+		dst, terms = s.appendPostings(dst, terms[0].pairs, lo, max(lo, hi)), terms[1:]
+	} else {
+		for row := lo; row < hi; row++ {
+			dst = append(dst, ID(row))
+		}
+	}
+	rows := mapped.Cast[uint32](dst[start:])
+	for _, t := range terms { // first, since an intersection can skip rows
+		if len(t.pairs) == 1 {
+			rows = intersect(rows, s.postings.at(t.pairs[0]))
+		}
+	}
+	for i := range terms {
+		if len(terms[i].pairs) != 1 {
+			rows = s.filter(rows, &terms[i])
+		}
+	}
+	for i, row := range rows {
+		dst[start+i] = s.ids[row]
+	}
+	return dst[:start+len(rows)], nil
+}
+
+// literals appends the pairs of a matcher that spells out its values, none of them empty.
+func (s *Segment) literals(pairs []uint32, m *labels.Matcher, c column) (_ []uint32, ok bool) {
+	var values []string
+	switch m.Type {
+	case labels.MatchEqual:
+		values = []string{m.Value}
+	case labels.MatchRegexp:
+		values = m.SetMatches()
+	}
+	if len(values) == 0 || slices.Contains(values, "") {
+		return pairs, false
+	}
+	start := len(pairs)
+	for _, value := range values {
+		if pair := s.seek(c, value); pair < c.hi && s.pairValue(pair) == value {
+			pairs = append(pairs, pair)
+		}
+	}
+	slices.Sort(pairs[start:])
+	return pairs[:start+len(slices.Compact(pairs[start:]))], true
+}
+
+// seek returns the first pair of a column whose value is at least value.
+func (s *Segment) seek(c column, value string) uint32 {
+	return c.lo + uint32(sort.Search(int(c.hi-c.lo), func(i int) bool { return s.pairValue(c.lo+uint32(i)) >= value }))
+}
+
+func (s *Segment) matching(m *labels.Matcher, c column, account *budget.Account) (pairs []uint32, err error) {
+	for pair := c.lo; pair < c.hi; pair++ {
+		if m.Matches(s.pairValue(pair)) {
+			if pairs, err = budget.Grow(account, pairs, 1); err != nil {
+				return nil, err
+			}
+			pairs = append(pairs, pair)
+		}
+	}
+	return pairs, nil
+}
+
+func (s *Segment) listed(t term, pairs []uint32) term {
+	t.listed, t.pairs, t.rows = true, pairs, 0
+	for _, pair := range pairs {
+		t.rows += len(s.postings.at(pair))
+	}
+	return t
+}
+
+// appendPostings appends, in order, the rows in [lo, hi) that have one of pairs.
+func (s *Segment) appendPostings(dst []ID, pairs []uint32, lo, hi uint32) []ID {
+	start := len(dst)
+	for _, pair := range pairs {
+		rows := s.postings.at(pair)
+		if int(hi) < len(s.ids) {
+			rows = rows[:Gallop(rows, hi)]
+		}
+		dst = append(dst, mapped.Cast[ID](rows[Gallop(rows, lo):])...)
+	}
+	if len(pairs) > 1 {
+		slices.Sort(dst[start:])
+	}
+	return dst
+}
+
+// filter keeps, in place, the rows that satisfy t.
+func (s *Segment) filter(rows []uint32, t *term) []uint32 {
+	kept := rows[:0]
+	// Neighbours mostly share a value, so the last verdict is worth keeping.
+	last, ok := t.hi, t.Matches("")
+	for _, row := range rows {
+		if pair := s.pairIn(t.column, row); pair != last {
+			last, ok = pair, s.accepts(t, pair)
+		}
+		if ok {
+			kept = append(kept, row)
+		}
+	}
+	return kept
+}
+
+// intersect keeps, in place, the rows that are also in others. Each list skips
+// ahead to the other, so long runs that only one of them has cost little.
+func intersect(rows, others []uint32) []uint32 {
+	kept := rows[:0]
+	for len(rows) > 0 && len(others) > 0 {
+		switch {
+		case rows[0] < others[0]:
+			rows = rows[Gallop(rows, others[0]):]
+		case rows[0] > others[0]:
+			others = others[Gallop(others, rows[0]):]
+		default:
+			kept, rows, others = append(kept, rows[0]), rows[1:], others[1:]
+		}
+	}
+	return kept
+}
+
+func (s *Segment) accepts(t *term, pair uint32) bool {
+	switch {
+	case t.listed:
+		_, ok := slices.BinarySearch(t.pairs, pair)
+		return ok
+	case pair == t.hi:
+		return t.Matches("")
+	default:
+		return t.Matches(s.pairValue(pair))
+	}
+}
+
+// Gallop returns how many elements of sorted are less than x, in time
+// logarithmic in that answer.
+func Gallop[T ~uint32](sorted []T, x T) int {
+	lo, hi := 0, 0
+	for hi < len(sorted) && sorted[hi] < x {
+		lo, hi = hi+1, 2*hi+1
+	}
+	for hi = min(hi, len(sorted)); lo < hi; {
+		if mid := int(uint(lo+hi) / 2); sorted[mid] < x {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo
+}

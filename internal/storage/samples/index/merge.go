@@ -1,0 +1,170 @@
+package index
+
+import (
+	"container/heap"
+	"errors"
+	"math"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+)
+
+// Merge writes one segment of those series of x that keep accepts, unless there
+// are none, and reports whether it did. It reads segments in place, and builds
+// the new one in scratch files, so the heap does not grow with the series.
+func (x Index) Merge(path string, keep func(ID) bool) (written bool, err error) {
+	err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
+		var inputs []*tables
+		for _, p := range x {
+			inputs = append(inputs, p.sorted()...)
+		}
+		written, err = merge(path, inputs, keep, scratch)
+		return err
+	})
+	return written, err
+}
+
+// A source is an input of a merge. Only its ids, pairs and rows are read.
+type source struct {
+	*tables
+	// renumber is first 1 for each pair that a kept series has, and then that
+	// pair's number in the new segment.
+	renumber []uint32
+	next     uint32 // the first pair that is kept and not merged yet
+}
+
+func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Scratch) (written bool, err error) {
+	var sources []*source
+	var series, items, pairs, pairBytes int
+	for _, in := range inputs {
+		s := &source{tables: in, renumber: mapped.Make[uint32](scratch, in.pairs.len())}
+		for row, id := range in.ids {
+			if keep(id) {
+				series, items = series+1, items+len(in.rows.at(uint32(row)))
+				for _, pair := range in.rows.at(uint32(row)) {
+					if s.renumber[pair] == 0 {
+						s.renumber[pair], pairs, pairBytes = 1, pairs+1, pairBytes+len(in.pairs.at(pair))
+					}
+				}
+			}
+		}
+		sources = append(sources, s)
+	}
+	if series == 0 {
+		return false, nil
+	}
+	if max(pairBytes, items) > math.MaxUint32 {
+		return false, errors.New("one shard has over 4 GiB of distinct labels: lower the series limit, or use more shards")
+	}
+	t := tables{
+		ids:   mapped.Make[ID](scratch, series)[:0],
+		pairs: makeLists[byte](scratch, pairs, pairBytes),
+		rows:  makeLists[uint32](scratch, series, items),
+		byKey: mapped.Make[uint64](scratch, series*3/2+1),
+	}
+	t.mergePairs(sources, scratch)
+	t.mergeRows(sources, keep)
+	t.invert(scratch)
+	return true, t.write(path)
+}
+
+// makeLists returns no lists, with room for so many that have so many items in all.
+func makeLists[T any](scratch *mapped.Scratch, n, items int) lists[T] {
+	return lists[T]{mapped.Make[uint32](scratch, n+1)[:1], mapped.Make[T](scratch, items)[:0]}
+}
+
+// mergePairs fills in pairs and byName, and each source's renumber.
+func (t *tables) mergePairs(sources []*source, scratch *mapped.Scratch) {
+	var rest byNextPair
+	for _, s := range sources {
+		if s.skipUnused() {
+			rest = append(rest, s)
+		}
+	}
+	for heap.Init(&rest); len(rest) > 0; {
+		s, n := rest[0], uint32(t.pairs.len())
+		if pair := s.pairs.at(s.next); n == 0 || string(pair) != string(t.pairs.at(n-1)) {
+			if t.pairs.add(pair); n == 0 || t.pairName(n) != t.pairName(n-1) {
+				t.byName = mapped.Append(scratch, t.byName, n)
+			}
+		}
+		s.renumber[s.next] = uint32(t.pairs.len() - 1)
+		if s.next++; s.skipUnused() {
+			heap.Fix(&rest, 0)
+		} else {
+			heap.Pop(&rest)
+		}
+	}
+	t.byName = mapped.Append(scratch, t.byName, uint32(t.pairs.len()))
+}
+
+// skipUnused moves next on to a pair that is kept, and reports whether there is one.
+func (s *source) skipUnused() bool {
+	for int(s.next) < len(s.renumber) && s.renumber[s.next] == 0 {
+		s.next++
+	}
+	return int(s.next) < len(s.renumber)
+}
+
+// byNextPair is a heap of sources.
+type byNextPair []*source
+
+func (h byNextPair) Len() int      { return len(h) }
+func (h byNextPair) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h byNextPair) Less(i, j int) bool {
+	return comparePairs(alias(h[i].pairs.at(h[i].next)), alias(h[j].pairs.at(h[j].next))) < 0
+}
+func (h *byNextPair) Push(s any) { *h = append(*h, s.(*source)) }
+func (h *byNextPair) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// mergeRows fills in ids, rows and byKey.
+func (t *tables) mergeRows(sources []*source, keep func(ID) bool) {
+	var key []byte
+	var pairs []uint32
+	for _, s := range sources {
+		for row, id := range s.ids {
+			if !keep(id) {
+				continue
+			}
+			pairs = pairs[:0]
+			for _, pair := range s.rows.at(uint32(row)) {
+				pairs = append(pairs, s.renumber[pair])
+			}
+			t.rows.add(pairs)
+			t.ids = append(t.ids, id)
+
+			key = s.appendRow(key[:0], uint32(row))
+			hash := xxhash.Sum64(key)
+			i := t.home(hash)
+			for t.byKey[i] != 0 {
+				i = (i + 1) % len(t.byKey)
+			}
+			t.byKey[i] = hash<<32 | uint64(len(t.ids))
+		}
+	}
+}
+
+// invert makes postings from rows, by a counting sort.
+func (t *tables) invert(scratch *mapped.Scratch) {
+	// Until it is filled, a pair's list is counted two places on, and then starts one place on.
+	starts := mapped.Make[uint32](scratch, t.pairs.len()+2)
+	for _, pair := range t.rows.items {
+		starts[pair+2]++
+	}
+	for i := 1; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	t.postings = lists[uint32]{starts[:len(starts)-1], mapped.Make[uint32](scratch, len(t.rows.items))}
+	for row := range uint32(len(t.ids)) {
+		for _, pair := range t.rows.at(row) {
+			t.postings.items[starts[pair+1]] = row
+			starts[pair+1]++
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package index
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+)
+
+// Recent holds new series until they are written to a segment. It has no
+// postings, and a selection reads every key, so its owner keeps it short.
+// It is safe for concurrent use.
+type Recent struct {
+	base ID
+
+	mu   sync.RWMutex
+	keys []string // of base, base+1, ...
+	ids  map[string]ID
+}
+
+// NewRecent returns an empty part whose first series will be next.
+func NewRecent(next ID) *Recent { return &Recent{base: next, ids: map[string]ID{}} }
+
+// Add copies a valid key, and gives it the next id.
+func (r *Recent) Add(key []byte) ID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	id, own := r.base+ID(len(r.keys)), string(key)
+	r.keys, r.ids[own] = append(r.keys, own), id
+	return id
+}
+
+func (r *Recent) snapshot() []string {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.keys
+}
+
+func (r *Recent) Len() int { return len(r.snapshot()) }
+
+// RecentBytes bounds the memory of a series in a Recent: its key, its place in
+// the map, and its share of what sorted returns.
+func RecentBytes(key []byte) int { return 96 + 3*len(key) }
+
+// batchBytes is the keys that one Builder takes. Its map can be twenty times their size.
+const batchBytes = 256 << 10
+
+func (r *Recent) sorted() (batches []*tables) {
+	var b Builder
+	keys, bytes := r.snapshot(), 0
+	for i, key := range keys {
+		b.add(r.base+ID(i), key)
+		if bytes += len(key); bytes >= batchBytes || i+1 == len(keys) {
+			batches, bytes = append(batches, b.finish()), 0
+		}
+	}
+	return batches
+}
+
+func (r *Recent) first() ID { return r.base }
+
+func (r *Recent) lookup(key []byte, _ uint64) (ID, bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	id, ok := r.ids[string(key)]
+	return id, ok
+}
+
+func (r *Recent) match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) (_ []ID, err error) {
+	keys := r.snapshot()
+	for id := max(from, r.base); id < min(to, r.base+ID(len(keys))); id++ {
+		fails := func(m *labels.Matcher) bool { return !m.Matches(keyValue(keys[id-r.base], m.Name)) }
+		if !slices.ContainsFunc(ms, fails) {
+			if dst, err = budget.Grow(account, dst, 1); err != nil {
+				return nil, err
+			}
+			dst = append(dst, id)
+		}
+	}
+	return dst, nil
+}
+
+func (r *Recent) key(id ID) string {
+	if keys := r.snapshot(); int(id-r.base) < len(keys) {
+		return keys[id-r.base]
+	}
+	return ""
+}
+
+func (r *Recent) appendKey(dst []byte, id ID) []byte { return append(dst, r.key(id)...) }
+func (r *Recent) value(id ID, name string) string    { return keyValue(r.key(id), name) }
+
+func (r *Recent) names(keep func(ID) bool, found map[string]struct{}) {
+	for i, key := range r.snapshot() {
+		for key != "" {
+			var name string
+			name, _, key = cutPair(key)
+			if _, ok := found[name]; !ok && keep(r.base+ID(i)) {
+				found[name] = struct{}{}
+			}
+		}
+	}
+}
+
+func (r *Recent) values(name string, keep func(ID) bool, found map[string]struct{}) {
+	for i, key := range r.snapshot() {
+		value := keyValue(key, name)
+		if _, ok := found[value]; !ok && value != "" && keep(r.base+ID(i)) {
+			found[value] = struct{}{}
+		}
+	}
+}

@@ -1,0 +1,253 @@
+package index
+
+import (
+	"runtime"
+	"slices"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+)
+
+const segmentFormat = "fanout index 1"
+
+// A Segment is an immutable part, read in place from its file.
+//
+// Inside it, a series goes by its row: its position in ids. A pair is a
+// distinct name and value, and goes by its position in their sorted order, so
+// the pairs of one name are consecutive.
+type Segment struct {
+	*mapped.File
+	tables
+}
+
+type tables struct {
+	ids      []ID
+	pairs    lists[byte]   // by pair: its bytes, as in a key
+	postings lists[uint32] // by pair: the rows that have it, ascending
+	rows     lists[uint32] // by row: its pairs, ascending
+	byName   []uint32      // the first pair of each name, then the number of pairs
+	byKey    []uint64      // open addressing; the low half of a key's hash above its row + 1
+}
+
+// lists packs many short lists into two arrays.
+type lists[T any] struct {
+	starts []uint32 // one more than there are lists
+	items  []T
+}
+
+func (l lists[T]) at(i uint32) []T { return l.items[l.starts[i]:l.starts[i+1]] }
+
+func (l lists[T]) len() int { return len(l.starts) - 1 }
+
+func (l *lists[T]) add(list []T) {
+	l.items = append(l.items, list...)
+	l.starts = append(l.starts, uint32(len(l.items)))
+}
+
+// between returns lists lo to hi-1 as one.
+func (l lists[T]) between(lo, hi uint32) []T { return l.items[l.starts[lo]:l.starts[hi]] }
+
+// OpenSegment maps a segment and verifies all of it: it is small beside the
+// samples, and its readers are then free of error paths.
+func OpenSegment(path string) (*Segment, error) {
+	f, err := mapped.Open(path, segmentFormat, 9)
+	if err != nil {
+		return nil, err
+	}
+	f.ExpectRandomReads()
+	if err := f.Verify(); err != nil {
+		f.Release()
+		return nil, err
+	}
+	words := func(i int) []uint32 { return mapped.Cast[uint32](f.Section(i)) }
+	return &Segment{f, tables{
+		ids:      mapped.Cast[ID](f.Section(0)),
+		pairs:    lists[byte]{words(1), f.Section(2)},
+		postings: lists[uint32]{words(3), words(4)},
+		rows:     lists[uint32]{words(5), words(6)},
+		byName:   words(7),
+		byKey:    mapped.Cast[uint64](f.Section(8)),
+	}}, nil
+}
+
+func (t *tables) write(path string) error {
+	bytes := mapped.Cast[byte, uint32]
+	return mapped.Write(path, segmentFormat,
+		mapped.Cast[byte](t.ids),
+		bytes(t.pairs.starts), t.pairs.items,
+		bytes(t.postings.starts), bytes(t.postings.items),
+		bytes(t.rows.starts), bytes(t.rows.items),
+		bytes(t.byName),
+		mapped.Cast[byte](t.byKey))
+}
+
+// IDs returns the segment's series, in order. There is at least one.
+func (s *Segment) IDs() []ID { return s.ids }
+
+func (s *Segment) sorted() []*tables { return []*tables{&s.tables} }
+
+func (s *Segment) first() ID { return s.ids[0] }
+
+// row returns the row of id, or else of the next id after it.
+func (s *Segment) row(id ID) (uint32, bool) {
+	// Ids ascend by at least one a row, which pins the row down where few are missing.
+	n := len(s.ids)
+	hi := min(max(int(id)-int(s.ids[0])+1, 0), n)
+	lo := min(max(n-1-int(s.ids[n-1])+int(id), 0), hi)
+	i, ok := slices.BinarySearch(s.ids[lo:hi], id)
+	return uint32(lo + i), ok
+}
+
+// home is where the search for a hash starts in byKey.
+func (t *tables) home(hash uint64) int { return int(hash >> 32 * uint64(len(t.byKey)) >> 32) }
+
+func (s *Segment) lookup(key []byte, hash uint64) (ID, bool) {
+	for i := s.probe(s.home(hash), hash); s.byKey[i] != 0; i = s.probe(i+1, hash) {
+		if row := uint32(s.byKey[i]) - 1; s.hasKey(row, key) {
+			return s.ids[row], true
+		}
+	}
+	return 0, false
+}
+
+// probe returns the first place in byKey, from i on, that has the hash or is empty.
+func (s *Segment) probe(i int, hash uint64) int {
+	for ; ; i++ {
+		if i == len(s.byKey) {
+			i = 0
+		}
+		if e := s.byKey[i]; e == 0 || uint32(e>>32) == uint32(hash) {
+			return i
+		}
+	}
+}
+
+// Prefetch makes the coming lookups of these keys cheaper. One lookup is a
+// chain of five loads, each of which misses the cache. This takes each step
+// for all the keys before the next, so that their misses overlap. It appends
+// the ids that they will probably find.
+func (s *Segment) Prefetch(dst []ID, keys [][]byte) []ID {
+	var sum uint32
+	hashes, rows, pairs := make([]uint64, 0, 64), make([]uint32, 0, 64), make([]uint32, 0, 1024)
+	for _, key := range keys {
+		hashes = append(hashes, xxhash.Sum64(key))
+	}
+	for _, hash := range hashes {
+		sum += uint32(s.byKey[s.home(hash)])
+	}
+	for _, hash := range hashes {
+		if i := s.probe(s.home(hash), hash); s.byKey[i] != 0 {
+			rows = append(rows, uint32(s.byKey[i])-1)
+		}
+	}
+	for _, row := range rows {
+		dst, sum = append(dst, s.ids[row]), sum+s.rows.starts[row+1]
+	}
+	for _, row := range rows {
+		if start := s.rows.starts[row]; int(start) < len(s.rows.items) {
+			sum += s.rows.items[start]
+		}
+	}
+	for _, row := range rows {
+		pairs = append(pairs, s.rows.at(row)...)
+	}
+	for i, pair := range pairs {
+		pairs[i] = s.pairs.starts[pair]
+	}
+	for _, start := range pairs {
+		sum += uint32(s.pairs.items[start])
+	}
+	runtime.KeepAlive(sum) // or the loads would be optimised away
+	return dst
+}
+
+func (s *Segment) hasKey(row uint32, key []byte) bool {
+	for _, pair := range s.rows.at(row) {
+		b := s.pairs.at(pair)
+		if len(b) > len(key) || string(b) != string(key[:len(b)]) {
+			return false
+		}
+		key = key[len(b):]
+	}
+	return len(key) == 0
+}
+
+func (s *Segment) appendKey(dst []byte, id ID) []byte {
+	if row, ok := s.row(id); ok {
+		return s.appendRow(dst, row)
+	}
+	return dst
+}
+
+func (t *tables) appendRow(dst []byte, row uint32) []byte {
+	for _, pair := range t.rows.at(row) {
+		dst = append(dst, t.pairs.at(pair)...)
+	}
+	return dst
+}
+
+func (t *tables) pairName(pair uint32) string {
+	name, _ := cutString(alias(t.pairs.at(pair)))
+	return name
+}
+
+func (t *tables) pairValue(pair uint32) string {
+	_, value, _ := cutPair(alias(t.pairs.at(pair)))
+	return value
+}
+
+// A column is the pairs of one name: lo to hi-1.
+type column struct{ lo, hi uint32 }
+
+func (s *Segment) column(name string) column {
+	n := len(s.byName) - 1
+	i := sort.Search(n, func(i int) bool { return s.pairName(s.byName[i]) >= name })
+	if i == n || s.pairName(s.byName[i]) != name {
+		return column{}
+	}
+	return column{s.byName[i], s.byName[i+1]}
+}
+
+// pairIn returns the pair that a row has in a column, or c.hi if it has none.
+func (s *Segment) pairIn(c column, row uint32) uint32 {
+	for _, pair := range s.rows.at(row) {
+		if pair >= c.lo {
+			return min(pair, c.hi)
+		}
+	}
+	return c.hi
+}
+
+func (s *Segment) value(id ID, name string) string {
+	if row, ok := s.row(id); ok {
+		for _, pair := range s.rows.at(row) {
+			if n, rest := cutString(alias(s.pairs.at(pair))); n == name {
+				value, _ := cutString(rest)
+				return value
+			}
+		}
+	}
+	return ""
+}
+
+func (s *Segment) names(keep func(ID) bool, found map[string]struct{}) {
+	for i, lo := range s.byName[:len(s.byName)-1] {
+		s.prove(s.pairName(lo), s.postings.between(lo, s.byName[i+1]), keep, found)
+	}
+}
+
+func (s *Segment) values(name string, keep func(ID) bool, found map[string]struct{}) {
+	c := s.column(name)
+	for pair := c.lo; pair < c.hi; pair++ {
+		s.prove(s.pairValue(pair), s.postings.at(pair), keep, found)
+	}
+}
+
+// prove adds text to found if keep accepts any of the rows.
+func (s *Segment) prove(text string, rows []uint32, keep func(ID) bool, found map[string]struct{}) {
+	if _, ok := found[text]; !ok && slices.ContainsFunc(rows, func(row uint32) bool { return keep(s.ids[row]) }) {
+		found[text] = struct{}{}
+	}
+}

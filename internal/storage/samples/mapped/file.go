@@ -1,0 +1,257 @@
+// Package mapped writes immutable files and reads them back through mmap.
+//
+// No byte is believed before its checksum is. A file is a list of sections,
+// checksummed page by page, so that opening one costs the same whatever its
+// size and a reader pays, once, only for the pages that it touches.
+// docs/formats.md draws the bytes.
+package mapped
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math"
+	"os"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+const (
+	pageSize   = 16 << 10
+	slack      = 64 // zero bytes after the last section, so that decoders may load past their data
+	footerSize = 12 // the body's length and the trailer's checksum
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A CorruptError reports a file that is not what was written. The remedy is a
+// copy from another replica.
+type CorruptError struct{ Path, Reason string }
+
+func (e *CorruptError) Error() string { return fmt.Sprintf("%s is corrupt: %s", e.Path, e.Reason) }
+
+// A File is an open, immutable file. It stays mapped, even if it is removed,
+// until its last reference is released.
+type File struct {
+	path     string
+	all      []byte
+	body     []byte
+	sections [][]byte
+	sums     []byte          // four bytes for each page of the body
+	checked  []atomic.Uint64 // one bit for each page of the body
+	refs     atomic.Int32
+	random   bool
+}
+
+// Open maps a file that was written with the given format and that many
+// sections. The caller holds the one reference.
+func Open(path, format string, sections int) (*File, error) {
+	all, err := mapFile(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{path: path, all: all}
+	f.Retain()
+	if err := f.readTrailer(format, sections); err != nil {
+		f.Release()
+		return nil, err
+	}
+	return f, nil
+}
+
+func mapFile(path string) ([]byte, error) {
+	fd, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, &CorruptError{path, "it is missing"}
+	} else if err != nil {
+		return nil, err
+	}
+	defer fd.Close()
+	info, err := fd.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() < footerSize {
+		return nil, &CorruptError{path, "it is cut short"}
+	}
+	all, err := unix.Mmap(int(fd.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w", path, err)
+	}
+	return all, nil
+}
+
+func (f *File) readTrailer(format string, sections int) (err error) {
+	defer f.catchFault(debug.SetPanicOnFault(true), &err)
+	footer := len(f.all) - footerSize
+	size := binary.LittleEndian.Uint64(f.all[footer:])
+	if size > uint64(footer) || checksum(f.all[size:footer+8]) != binary.LittleEndian.Uint32(f.all[footer+8:]) {
+		return &CorruptError{f.path, "its trailer fails its checksum"}
+	}
+	f.body = f.all[:size]
+	d := wire.NewDecoder(f.all[size:footer])
+	if got := d.String(); got != format {
+		return fmt.Errorf("%s has format %q, but this program reads %q: run the version that wrote it, or empty this node's data folder so that it copies from its peers",
+			f.path, got, format)
+	}
+	body := wire.NewDecoder(f.body)
+	for range d.Count() {
+		section := body.Take(int(d.Uvarint()))
+		body.Take(padding(len(section)))
+		f.sections = append(f.sections, section)
+	}
+	pages := (len(f.body) + pageSize - 1) / pageSize
+	f.sums = d.Take(4 * pages)
+	f.checked = make([]atomic.Uint64, pages/64+1)
+	if d.Finish() != nil || body.Err() != nil || len(f.sections) != sections {
+		return &CorruptError{f.path, "its trailer is malformed"}
+	}
+	return nil
+}
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// padding keeps every section aligned for Cast.
+func padding(size int) int { return -size & 7 }
+
+func (f *File) Path() string { return f.path }
+func (f *File) Size() int64  { return int64(len(f.all)) }
+
+// Section returns bytes that must pass Check before they are believed.
+func (f *File) Section(i int) []byte { return f.sections[i] }
+
+// Check verifies b, a part of a section, unless that has been done before.
+func (f *File) Check(b []byte) error {
+	if len(b) == 0 {
+		return nil
+	}
+	start := uint(uintptr(unsafe.Pointer(&b[0])) - uintptr(unsafe.Pointer(&f.body[0])))
+	for page := start / pageSize; page*pageSize < start+uint(len(b)); page++ {
+		if f.checked[page/64].Load()>>(page%64)&1 == 0 {
+			if err := f.checkPage(page); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (f *File) checkPage(page uint) (err error) {
+	defer f.catchFault(debug.SetPanicOnFault(true), &err)
+	b := f.body[page*pageSize:]
+	if checksum(b[:min(len(b), pageSize)]) != binary.LittleEndian.Uint32(f.sums[4*page:]) {
+		f.checked[page/64].And(^(1 << (page % 64)))
+		return &CorruptError{f.path, fmt.Sprintf("the page at byte %d fails its checksum", page*pageSize)}
+	}
+	f.checked[page/64].Or(1 << (page % 64))
+	return nil
+}
+
+// catchFault, when deferred, turns the SIGBUS of a page that the disk cannot read
+// into an error. It guards only checks. A page that fails after its check kills
+// the process, and the next one finds it here.
+func (f *File) catchFault(wasPanicking bool, err *error) {
+	debug.SetPanicOnFault(wasPanicking)
+	switch cause := recover().(type) {
+	case nil:
+	case interface{ Addr() uintptr }:
+		*err = &CorruptError{f.path, "the disk cannot read it"}
+	default:
+		panic(cause)
+	}
+}
+
+// ExpectRandomReads makes a read of a page that has left the page cache fetch that
+// page alone. By default the kernel fetches megabytes around it, and when the cache
+// is small those push out the pages that will be needed next. Call it before sharing f.
+func (f *File) ExpectRandomReads() {
+	f.random = true
+	_ = unix.Madvise(f.all, unix.MADV_RANDOM) // only a hint
+}
+
+// aheadPages is how far Verify reads ahead in a file for which the kernel does not.
+const aheadPages = 32
+
+// Verify checks every page, including those that passed before.
+func (f *File) Verify() error { return f.VerifyPart(0, 1) }
+
+// VerifyPart is Verify for the ith of n equal parts of the file.
+func (f *File) VerifyPart(i, n uint) error {
+	pages := uint(len(f.sums) / 4)
+	for page, end := pages*i/n, pages*(i+1)/n; page < end; page++ {
+		if f.random && page%aheadPages == 0 {
+			_ = unix.Madvise(f.all[page*pageSize:min((page+2*aheadPages)*pageSize, uint(len(f.all)))], unix.MADV_WILLNEED) // only a hint
+		}
+		if err := f.checkPage(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *File) Retain() { f.refs.Add(1) }
+
+func (f *File) Release() {
+	if f.refs.Add(-1) == 0 {
+		unmap(f.all)
+	}
+}
+
+// Allocate returns zeroed memory outside the Go heap. The collector neither
+// scans it nor grows its goal by it, but has that much less of its memory limit.
+func Allocate(size int) ([]byte, error) {
+	b, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return nil, fmt.Errorf("allocate %d bytes: %w", size, err)
+	}
+	// A page that is read before it is written faults twice, the second time
+	// interrupting every core that runs this process.
+	for i := 0; i < size; i += os.Getpagesize() {
+		b[i] = 0
+	}
+	moveMemoryLimit(-size)
+	return b, nil
+}
+
+// Free gives back what Allocate returned.
+func Free(b []byte) {
+	unmap(b)
+	moveMemoryLimit(len(b))
+}
+
+var memoryLimit sync.Mutex
+
+func moveMemoryLimit(by int) {
+	memoryLimit.Lock()
+	defer memoryLimit.Unlock()
+	if limit := debug.SetMemoryLimit(-1); limit < math.MaxInt64 { // or there is none
+		debug.SetMemoryLimit(max(limit+int64(by), 0))
+	}
+}
+
+func unmap(b []byte) {
+	if err := unix.Munmap(b); err != nil {
+		panic(err) // b was not mapped
+	}
+}
+
+// Cast views a slice of pointer-free values as another, in the machine's byte order.
+func Cast[To, From any](s []From) []To {
+	var (
+		from From
+		to   To
+	)
+	n := uintptr(len(s)) * unsafe.Sizeof(from) / unsafe.Sizeof(to)
+	if n == 0 {
+		return nil
+	}
+	return unsafe.Slice((*To)(unsafe.Pointer(&s[0])), n)
+}

@@ -1,0 +1,122 @@
+package mapped
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+// bufferSize is a multiple of pageSize, so that a full buffer holds whole pages.
+const bufferSize = 8 * pageSize
+
+// A Writer streams one file. Its first error sticks, and Finish returns it.
+type Writer struct {
+	path, format string
+	fd           *os.File
+	buffer       []byte
+	flushed      int   // bytes of the body that have left the buffer
+	section      int   // bytes in the open section
+	sections     []int // sizes of the closed ones
+	sums         []byte
+	err          error
+}
+
+// Create starts a file. format names its kind and version. The caller ends
+// with Finish or Abort.
+func Create(path, format string) *Writer {
+	w := &Writer{path: path, format: format} // the buffer grows: a flush may write a small file for each of many days
+	w.fd, w.err = os.Create(path)
+	return w
+}
+
+func (w *Writer) Path() string { return w.path }
+func (w *Writer) Err() error   { return w.err }
+
+// Append adds b to the open section, and returns that section's new size.
+func (w *Writer) Append(b []byte) int {
+	w.section += len(b)
+	for len(b) > 0 {
+		n := min(len(b), bufferSize-len(w.buffer))
+		w.buffer, b = append(w.buffer, b[:n]...), b[n:]
+		if len(w.buffer) == bufferSize {
+			w.flush()
+		}
+	}
+	return w.section
+}
+
+// EndSection adds b to the open section and closes it.
+func (w *Writer) EndSection(b []byte) {
+	size := w.Append(b)
+	w.sections = append(w.sections, size)
+	w.Append(make([]byte, padding(size)))
+	w.section = 0
+}
+
+func (w *Writer) flush() {
+	for b := w.buffer; len(b) > 0; b = b[min(len(b), pageSize):] {
+		w.sums = binary.LittleEndian.AppendUint32(w.sums, checksum(b[:min(len(b), pageSize)]))
+	}
+	w.write(w.buffer)
+	w.flushed += len(w.buffer)
+	w.buffer = w.buffer[:0]
+}
+
+func (w *Writer) write(b []byte) {
+	if w.err == nil {
+		_, w.err = w.fd.Write(b)
+	}
+}
+
+// Finish syncs the file, but not its folder. On an error it removes the file.
+func (w *Writer) Finish() error {
+	w.Append(make([]byte, slack))
+	w.flush()
+	var e wire.Encoder
+	e.String(w.format)
+	e.Count(len(w.sections))
+	for _, size := range w.sections {
+		e.Int(size)
+	}
+	e.B = append(e.B, w.sums...)
+	e.Uint64(uint64(w.flushed))
+	w.write(binary.LittleEndian.AppendUint32(e.B, checksum(e.B)))
+	if w.err == nil {
+		w.err = errors.Join(w.fd.Sync(), w.fd.Close())
+	}
+	if w.err != nil {
+		w.Abort()
+	}
+	return w.err
+}
+
+// Abort removes the file, finished or not.
+func (w *Writer) Abort() {
+	// Nothing refers to the file yet, so a failure here only leaves litter.
+	_ = w.fd.Close()
+	_ = os.Remove(w.path)
+}
+
+// Write makes a whole file from its sections.
+func Write(path, format string, sections ...[]byte) error {
+	w := Create(path, format)
+	for _, s := range sections {
+		w.EndSection(s)
+	}
+	return w.Finish()
+}
+
+// Read returns a verified copy of a small file that has one section.
+func Read(path, format string) ([]byte, error) {
+	f, err := Open(path, format, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Release()
+	if err := f.Verify(); err != nil {
+		return nil, err
+	}
+	return append([]byte(nil), f.Section(0)...), nil
+}

@@ -1,0 +1,124 @@
+package samples
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+)
+
+// allocatedBy returns the bytes of heap that work takes, garbage included.
+func allocatedBy(work func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
+func TestOldSeriesTakeNoHeap(t *testing.T) {
+	const series = 200_002
+	dir := t.TempDir()
+	b, err := NewBuilder(dir)
+	require.NoError(t, err)
+	for i := range series {
+		ts := []int64{start + int64(min(i%3, 1))*dayMillis}
+		require.NoError(t, b.Add(numbered(i), ts, []float64{1}))
+	}
+	require.NoError(t, b.Finish(Checkpoint{}))
+
+	var db *DB
+	require.Less(t, allocatedBy(func() { db = openTest(t, dir, Options{}) }), 3*series, "opening")
+	db.Expire(start+dayMillis/2, start+dayMillis/2) // a third are forgotten, so the index is rewritten
+	scrape(t, db, 1, 2, dayMillis/interval+1)
+	require.Less(t, allocatedBy(func() { checkpoint(t, db, 1) }), 6<<20, "rewriting")
+	db.quietFlushes = 0
+	require.NoError(t, db.compact(t.Context()))
+
+	v := db.View()
+	defer v.Close()
+	require.Len(t, v.blocks, 1)
+	require.Len(t, v.segments[0].IDs(), series/3*2)
+	for _, i := range []int{1, 2, series - 2} {
+		id, ok := v.Lookup(AppendKey(nil, numbered(i)))
+		require.True(t, ok)
+		require.EqualValues(t, i, id)
+	}
+	requireCount(t, db, series/3*2+1)
+}
+
+func TestADenseSeriesIsCompactedInSlices(t *testing.T) {
+	db := openTest(t, t.TempDir(), Options{})
+	const floats, histograms, buckets = 1_500_000, 60, 50_000
+	id, err := db.Create(AppendKey(nil, numbered(0)))
+	require.NoError(t, err)
+	wide := &histogram.FloatHistogram{PositiveSpans: []histogram.Span{{Length: buckets}}, PositiveBuckets: slices.Repeat([]float64{1}, buckets)}
+	for half := range int64(2) { // two blocks whose samples alternate
+		for at := half; at < floats+histograms; at += 2 {
+			if at%(floats/histograms+1) == 7 {
+				_, err = db.AppendHistogram(id, start+at, wide)
+			} else {
+				err = db.writer.head.add(id, start+at, value{float: float64(at)}, db.makeRoom) // Append would look for a duplicate
+				db.writer.spans.include(id, start+at)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		db.Cut(Checkpoint{})
+		require.NoError(t, db.Flush())
+	}
+	require.Less(t, allocatedBy(func() { require.NoError(t, db.compact(t.Context())) }), 3*floats*floatBytes)
+
+	v := db.View()
+	defer v.Close()
+	require.Len(t, v.blocks, 1)
+	var r Reader
+	r.Reset(v, math.MinInt64, math.MaxInt64)
+	require.NoError(t, r.Read(id))
+	r.decodeFrom(0)
+	require.Len(t, r.histograms(), histograms)
+	require.Equal(t, floats, len(r.T))
+	for i, at := range r.T {
+		if r.V[i] != float64(at-start) || i > 0 && at <= r.T[i-1] {
+			t.Fatalf("sample %d is %v at %d", i, r.V[i], at)
+		}
+	}
+}
+
+func TestTheWriterWaitsForMemory(t *testing.T) {
+	const own = 4 << 20
+	pool := budget.NewPool("the store", own)
+	db := openTest(t, t.TempDir(), Options{Memory: pool.Share(own)})
+	next := 0
+	fill := func() {
+		for ; !db.Due(); next++ {
+			_, err := db.Create(AppendLabel(nil, "long", fmt.Sprintf("%010000d", next)))
+			require.NoError(t, err)
+		}
+	}
+	fill()
+	require.InDelta(t, own/2, pool.Used(), own/16, "it borrows half of the pool, and then asks for a cut")
+
+	db.Cut(Checkpoint{Applied: 1})
+	scrape(t, db, next, next+1, 0)
+	require.EqualValues(t, 1, db.Checkpoint().Applied, "the next write waited for the flush")
+	require.Zero(t, pool.Used())
+
+	next++
+	fill()
+	slow := db.View()
+	db.Cut(Checkpoint{Applied: 2})
+	_, err := db.Append(0, start+dayMillis, 1)
+	require.ErrorIs(t, err, errNoMemory, "a reader still has the old head")
+	slow.Close()
+	scrape(t, db, next, next+1, 1)
+	require.NoError(t, db.Close())
+	require.Zero(t, pool.Used())
+}

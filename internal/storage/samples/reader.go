@@ -1,0 +1,280 @@
+package samples
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+// A Reader finds one series after another in a window of a View, without
+// decoding chunks or allocating. The zero value is ready for Reset. Its fields
+// are valid until the next Read, and no longer than the View.
+type Reader struct {
+	// Series has the floats. Each of its Chunks overlaps the window, may reach outside it, and
+	// lies verified in a block's file. Its T and V are all inside the window.
+	chunk.Series
+	// Histograms reports that the window may also hold native histograms, which View.Series reads.
+	Histograms bool
+	// MinT and MaxT are the window, less what has expired.
+	MinT, MaxT int64
+
+	view     *View // nil in a flush or a compaction, which read only some sources
+	cursors  []cursor
+	heads    []*head
+	runs     []chunk.Chunk     // histograms in blocks
+	loose    []histogramSample // and in heads
+	unsorted bool              // T is several runs that interleave
+
+	account                    *budget.Account
+	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked
+	reserved                   int64 // the most that any series has needed
+}
+
+// ordinaryBytes is more than a series has that is scraped every 15 s for a month.
+// Kernels decode little of such a series, so it is not reserved for.
+const ordinaryBytes = 4 << 20
+
+// ReserveFrom makes Read reserve the memory for decoding any series that is larger
+// than ordinary: one with dense samples or wide histograms. The caller gives it back.
+func (r *Reader) ReserveFrom(account *budget.Account) { r.account, r.reserved = account, 0 }
+
+// reserve comes before the series' samples are unpacked.
+func (r *Reader) reserve() error {
+	const floatCopies = 3 // in a list that grows, or in a kernel's columns
+	need := floatCopies*r.floatBytes + r.histogramBytes
+	if r.floatBytes+r.histogramBytes <= ordinaryBytes || need <= r.reserved {
+		return nil
+	}
+	err := r.account.Reserve(need - r.reserved)
+	if err == nil {
+		r.reserved = need
+	}
+	return err
+}
+
+// A cursor remembers where in a block the last series was.
+type cursor struct {
+	*block
+	at int
+}
+
+// Reset aims the reader at [mint, maxt] of a view.
+func (r *Reader) Reset(v *View, mint, maxt int64) {
+	r.reset(v.blocks, v.heads, max(mint, v.floor), maxt)
+	r.view, r.Floor = v, v.floor
+}
+
+func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
+	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
+	for _, b := range blocks {
+		if b.minT <= maxt && mint <= b.maxT {
+			r.cursors = append(r.cursors, cursor{block: b})
+		}
+	}
+}
+
+// Read finds a series. It is fastest when ids ascend from call to call. Its
+// errors are a *CorruptError, or the refusal of its account.
+func (r *Reader) Read(id ID) error {
+	r.Chunks, r.T, r.V, r.runs, r.loose = r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0], r.loose[:0]
+	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes = false, false, 0, 0
+	if r.view != nil && !r.view.spans.overlaps(id, r.MinT, r.MaxT) {
+		return nil
+	}
+	for i := range r.cursors {
+		if err := r.readBlock(&r.cursors[i], id); err != nil {
+			if r.view != nil {
+				r.view.db.report(err)
+			}
+			return err
+		}
+	}
+	if err := r.reserve(); err != nil {
+		return err
+	}
+	for _, h := range r.heads {
+		if err := h.read(id, r); err != nil {
+			return err
+		}
+	}
+	r.Histograms = len(r.runs)+len(r.loose) > 0
+	if r.unsorted || r.overlap() < len(r.Chunks) {
+		r.untangle()
+	}
+	return nil
+}
+
+// seek moves to a series' first entry, or to where that would be.
+func (c *cursor) seek(id ID) int {
+	if c.at > 0 && c.ids[c.at-1] >= id {
+		c.at = 0
+	}
+	c.at += index.Gallop(c.ids[c.at:], id)
+	return c.at
+}
+
+func (r *Reader) readBlock(c *cursor, id ID) error {
+	for c.seek(id); c.at < len(c.ids) && c.ids[c.at] == id; c.at++ {
+		e := &c.entries[c.at]
+		mint, maxt := e.times(c.day)
+		if maxt < r.MinT || r.MaxT < mint {
+			continue
+		}
+		data, err := c.bytes(c.at)
+		if err != nil {
+			return err
+		}
+		if e.maxT&histogramRun != 0 {
+			r.histogramBytes += e.decodedBytes()
+			r.runs = append(r.runs, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
+		} else {
+			r.floatBytes += e.decodedBytes()
+			r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
+		}
+	}
+	return nil
+}
+
+// endsInside reports whether a chunk or a run of a series begins or ends in the window. It reads no samples.
+func (r *Reader) endsInside(id ID) bool {
+	for i := range r.cursors {
+		c := &r.cursors[i]
+		for at := c.seek(id); at < len(c.ids) && c.ids[at] == id; at++ {
+			if first, last := c.entries[at].times(c.day); r.inside(first) || r.inside(last) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *Reader) inside(t int64) bool { return r.MinT <= t && t <= r.MaxT }
+
+// noteRun is told that T[start:] is in order, and notes whether all of T still is.
+func (r *Reader) noteRun(start int) {
+	if 0 < start && start < len(r.T) && r.T[start-1] > r.T[start] {
+		r.unsorted = true
+	}
+}
+
+// overlap returns the first chunk that does not end before all that follows it
+// begins, or len(r.Chunks). T must be sorted.
+func (r *Reader) overlap() int {
+	for i, c := range r.Chunks {
+		if i+1 < len(r.Chunks) && c.MaxT >= r.Chunks[i+1].MinT || len(r.T) > 0 && c.MaxT >= r.T[0] {
+			return i
+		}
+	}
+	return len(r.Chunks)
+}
+
+// untangle puts a series in order after samples arrived out of it. Compaction
+// makes this rare.
+func (r *Reader) untangle() {
+	slices.SortFunc(r.Chunks, func(a, b chunk.Chunk) int { return cmp.Compare(a.MinT, b.MinT) })
+	r.sortFloats()
+	r.decodeFrom(r.overlap())
+}
+
+// decodeFrom moves the samples of Chunks[i:] into T and V.
+func (r *Reader) decodeFrom(i int) {
+	for _, c := range r.Chunks[i:] {
+		start := len(r.T)
+		r.T, r.V = chunk.Decode(c.Data, r.MinT, r.MaxT, r.T, r.V)
+		r.noteRun(start)
+	}
+	r.Chunks = r.Chunks[:i]
+	r.sortFloats()
+}
+
+func (r *Reader) sortFloats() {
+	if r.unsorted {
+		sort.Sort((*byTime)(r))
+		r.unsorted = false
+	}
+}
+
+type byTime Reader
+
+func (r *byTime) Len() int           { return len(r.T) }
+func (r *byTime) Less(i, j int) bool { return r.T[i] < r.T[j] }
+func (r *byTime) Swap(i, j int) {
+	r.T[i], r.T[j] = r.T[j], r.T[i]
+	r.V[i], r.V[j] = r.V[j], r.V[i]
+}
+
+// histograms returns the histograms in the window, in time order.
+func (r *Reader) histograms() []histogramSample {
+	for _, run := range r.runs {
+		r.loose = decodeRun(r.loose, run.Data, r.MinT, r.MaxT)
+	}
+	r.runs = r.runs[:0]
+	slices.SortFunc(r.loose, func(a, b histogramSample) int { return cmp.Compare(a.t, b.t) })
+	return r.loose
+}
+
+// A Measure is the memory that a series takes once its histograms are decoded too.
+type Measure struct {
+	Window     int64 // bounds the samples in any one window
+	Histograms int   // how many there are
+	Largest    int64 // of those
+}
+
+// Measure sizes up the series last read, for windows of the given width.
+func (r *Reader) Measure(width int64) Measure {
+	hs := r.histograms()
+	m := Measure{Histograms: len(hs)}
+	var held int64
+	for i, first := 0, 0; i < len(hs); i++ {
+		size := hs[i].decodedSize()
+		for held += size; hs[i].t-hs[first].t > width; first++ {
+			held -= hs[first].decodedSize()
+		}
+		m.Window, m.Largest = max(m.Window, held), max(m.Largest, size)
+	}
+	m.Window += r.floatBytes
+	return m
+}
+
+// copyTo writes everything that r holds of a series to w, a few MiB at a time.
+func (r *Reader) copyTo(w *blockWriter, id ID) error {
+	mint, maxt := r.MinT, r.MaxT
+	defer func() { r.MinT, r.MaxT = mint, maxt }()
+	for {
+		r.MaxT = min(r.sliceEnd(id), maxt)
+		if err := r.Read(id); err != nil {
+			return err
+		}
+		r.decodeFrom(0)
+		w.addFloats(id, r.T, r.V)
+		if w.addHistograms(id, r.histograms()); r.MaxT == maxt {
+			return nil
+		}
+		r.MinT = r.MaxT + 1
+	}
+}
+
+// sliceEnd returns the earliest time from MinT on by which some block has its
+// part of ordinaryBytes of a series, or the greatest time if none has.
+func (r *Reader) sliceEnd(id ID) int64 {
+	end := int64(math.MaxInt64)
+	for i := range r.cursors {
+		c := &r.cursors[i]
+		var bytes [2]int64 // of floats and of histograms: each kind ascends in time
+		for at := c.seek(id); at < len(c.ids) && c.ids[at] == id; at++ {
+			e := &c.entries[at]
+			if _, maxt := e.times(c.day); maxt >= r.MinT {
+				kind := e.maxT / histogramRun
+				if bytes[kind] += e.decodedBytes(); bytes[kind] > ordinaryBytes/int64(len(r.cursors)) {
+					end = min(end, maxt)
+				}
+			}
+		}
+	}
+	return end
+}

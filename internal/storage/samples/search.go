@@ -1,0 +1,177 @@
+package samples
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/store/cpu"
+)
+
+// A Search finds the series that match any of some selectors, and their labels.
+// It holds four bytes for each series however many selectors there are, and
+// reserves those first.
+//
+// Series, LabelNames and LabelValues cover exactly the series with a sample in
+// the window. Prometheus may add others, by the accident of where its chunks and
+// blocks end; here that would let replicas disagree.
+type Search struct {
+	view          *View
+	selectors     [][]*labels.Matcher
+	account       *budget.Account
+	reader        Reader
+	seen, yieldAt int   // series looked at
+	err           error // the first; after it no series has a sample
+}
+
+// Search starts a search of [mint, maxt]. No selectors means every series. What
+// the search reserves from account, the caller gives back.
+func (v *View) Search(selectors [][]*labels.Matcher, mint, maxt int64, account *budget.Account) *Search {
+	s := &Search{view: v, selectors: selectors, account: account}
+	s.reader.Reset(v, mint, maxt)
+	s.reader.ReserveFrom(account)
+	return s
+}
+
+// Candidates returns, in order, the matching series that began by the window's
+// end and went on until its start or later. It reads no samples.
+func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
+	if len(s.selectors) == 0 {
+		return s.addMatches(nil, nil)
+	}
+	for _, ms := range s.selectors {
+		if all, err = s.addMatches(all, ms); err == nil {
+			err = s.count(ctx, len(all))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// count notes that more series were looked at, and now and then lets smaller work go first.
+func (s *Search) count(ctx context.Context, series int) error {
+	const betweenYields, pointsEach = 4096, 8
+	if s.seen += series; s.seen < s.yieldAt {
+		return nil
+	}
+	s.yieldAt = s.seen + betweenYields
+	return cpu.Yield(ctx, pointsEach*int64(s.seen))
+}
+
+func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
+	scope := s.account.Scope()
+	defer scope.Close()
+	ids, err := s.view.Select(ms, 0, scope)
+	if err != nil {
+		return nil, err
+	}
+	ids = s.view.Within(ids[:0], ids, s.reader.MinT, s.reader.MaxT)
+	if all, err = budget.Grow(s.account, all, len(ids)); err != nil {
+		return nil, err
+	}
+	// Merging from the back needs no third list.
+	old := all
+	all = all[:len(old)+len(ids)]
+	for len(ids) > 0 {
+		if last := len(old) + len(ids) - 1; len(old) > 0 && old[len(old)-1] > ids[len(ids)-1] {
+			all[last], old = old[len(old)-1], old[:len(old)-1]
+		} else {
+			all[last], ids = ids[len(ids)-1], ids[:len(ids)-1]
+		}
+	}
+	return slices.Compact(all), nil
+}
+
+// Series visits each series once, in the order of their ids.
+func (s *Search) Series(ctx context.Context, visit func(ID) error) (err error) {
+	ids, err := s.Candidates(ctx)
+	for i := 0; i < len(ids) && err == nil; i++ {
+		if s.hasSample(ctx, ids[i]) {
+			err = visit(ids[i])
+		}
+		err = cmp.Or(err, s.err)
+	}
+	return err
+}
+
+// LabelNames visits each name once, in no order. Names are valid while the view is.
+func (s *Search) LabelNames(ctx context.Context, visit func(string) error) error {
+	var ids []ID
+	if len(s.selectors) > 0 {
+		ids, s.err = s.Candidates(ctx)
+	}
+	found := s.view.index.Names(func(id ID) bool {
+		_, matches := slices.BinarySearch(ids, id)
+		return (matches || len(s.selectors) == 0) && s.proves(ctx, id)
+	})
+	return s.visitAll(found, visit)
+}
+
+// LabelValues is LabelNames for the values of one label.
+func (s *Search) LabelValues(ctx context.Context, name string, visit func(string) error) error {
+	if len(s.selectors) == 0 {
+		return s.visitAll(s.view.index.Values(name, func(id ID) bool { return s.proves(ctx, id) }), visit)
+	}
+	var ids []ID
+	ids, s.err = s.Candidates(ctx)
+	found := map[string]struct{}{}
+	for i := 0; i < len(ids) && s.err == nil; i++ {
+		value := s.view.Value(ids[i], name)
+		if _, ok := found[value]; !ok && value != "" && s.proves(ctx, ids[i]) {
+			found[value] = struct{}{}
+		}
+	}
+	return s.visitAll(found, visit)
+}
+
+// proves reports whether a series adds a string to those found, and reserves its place.
+func (s *Search) proves(ctx context.Context, id ID) bool {
+	const entryBytes = 48 // in a map that has just grown; the string itself stays in the index
+	if !s.hasSample(ctx, id) {
+		return false
+	}
+	s.err = s.account.Reserve(entryBytes)
+	return s.err == nil
+}
+
+func (s *Search) visitAll(found map[string]struct{}, visit func(string) error) error {
+	for text := range found {
+		if s.err != nil {
+			break
+		}
+		s.err = visit(text)
+	}
+	return s.err
+}
+
+func (s *Search) hasSample(ctx context.Context, id ID) bool {
+	r := &s.reader
+	span := s.view.spans.get(id)
+	if s.err == nil {
+		s.err = s.count(ctx, 1)
+	}
+	if span == nil || s.err != nil {
+		return false
+	}
+	// The first and last time of a series, or of a chunk, are samples' times: most windows need no decoding.
+	first, last := span.first.Load(), span.last.Load()
+	if max(first, r.MinT) > min(last, r.MaxT) {
+		return false
+	}
+	if r.inside(first) || r.inside(last) || r.endsInside(id) {
+		return true
+	}
+	if s.err = r.Read(id); s.err != nil {
+		return false
+	}
+	if len(r.T) > 0 {
+		return true
+	}
+	r.decodeFrom(0)
+	return len(r.T) > 0 || len(r.histograms()) > 0
+}

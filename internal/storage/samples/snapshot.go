@@ -1,0 +1,119 @@
+package samples
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/fanoutdb/fanout/internal/base/fsync"
+)
+
+// Snapshot makes the new folder dir a copy of the durable checkpoint, by hard
+// links. The caller removes it.
+func (db *DB) Snapshot(dir string) (Checkpoint, error) {
+	db.committing.Lock()
+	defer db.committing.Unlock()
+	if db.closed {
+		return Checkpoint{}, ErrClosed
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return Checkpoint{}, err
+	}
+	m := db.durable.Load()
+	for _, name := range m.files {
+		if err := os.Link(filepath.Join(db.dir, name), filepath.Join(dir, name)); err != nil {
+			return Checkpoint{}, err
+		}
+	}
+	_, err := m.write(dir)
+	return m.Checkpoint, err
+}
+
+// Restore replaces the whole DB by the copy of a snapshot in dir, which is on
+// the same file system. It verifies every byte first. A corrupt file that the
+// manifest names is deleted from dir, and the others stay there. After an error
+// or a crash the DB is wholly one or the other.
+func (db *DB) Restore(dir string) error {
+	m, err := verifySnapshot(dir)
+	if corrupt, ok := errors.AsType[*CorruptError](err); ok && filepath.Base(corrupt.Path) != manifestName {
+		_ = os.Remove(corrupt.Path) // it may be missing
+	}
+	if err != nil {
+		return fmt.Errorf("restore a snapshot: %w", err)
+	}
+	defer db.lockFolder()()
+	if db.closed {
+		return ErrClosed
+	}
+	// A name that the DB already has is the same file, so replacing it changes nothing, or heals it.
+	for _, name := range m.files {
+		path := filepath.Join(dir, name)
+		if err := fsync.Path(path); err != nil { // whoever copied it may not have
+			return err
+		}
+		if err := linkOver(path, filepath.Join(db.dir, name)); err != nil {
+			return err
+		}
+	}
+	l, err := m.load(db.dir)
+	if err != nil {
+		return err
+	}
+	defer l.each(resource.Release)
+	return db.commit(m, new(draft), func() { db.install(l) })
+}
+
+// linkOver is os.Link, but replaces what is at the new path.
+func linkOver(from, to string) error {
+	temporary := newPath(filepath.Dir(to), filepath.Ext(to))
+	if err := os.Link(from, temporary); err != nil {
+		return err
+	}
+	defer os.Remove(temporary) // a rename between two names of one file leaves both
+	return os.Rename(temporary, to)
+}
+
+// Clear makes the DB an empty one, and deletes its files.
+func (db *DB) Clear() error {
+	defer db.lockFolder()()
+	m := &manifest{floor: math.MinInt64}
+	return db.commit(m, new(draft), func() { db.install(&layout{floor: m.floor, spans: new(spans), spanFile: new(spanFile)}) })
+}
+
+// LinkIfSound links a file of a DB's folder into dir, if every byte of it
+// passes its checksum. It saves copying a snapshot's file of the same name.
+func LinkIfSound(path, dir string) bool {
+	if ext := filepath.Ext(path); ext != blockSuffix && ext != indexSuffix && ext != spansSuffix {
+		return false
+	}
+	l, err := (&manifest{files: []string{filepath.Base(path)}}).load(filepath.Dir(path))
+	if err != nil {
+		return false
+	}
+	defer l.each(resource.Release)
+	return l.verify() == nil && linkOver(path, filepath.Join(dir, filepath.Base(path))) == nil
+}
+
+func (l *layout) verify() error {
+	for _, f := range l.files() {
+		if err := f.Verify(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func verifySnapshot(dir string) (*manifest, error) {
+	m, err := readManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	l, err := m.load(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer l.each(resource.Release)
+	return m, l.verify()
+}

@@ -1,0 +1,207 @@
+package samples
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+// A layout is where a DB's samples are at one moment. Each sample is in exactly
+// one of its heads and blocks; a flush or a compaction swaps in a whole new
+// layout, and the old one keeps its memory and files until its last reader is done.
+type layout struct {
+	epoch    uint64
+	floor    int64 // earlier samples are hidden
+	spans    *spans
+	spanFile *spanFile        // keeps them mapped
+	segments []*index.Segment // in the order of their ids
+	blocks   []*block         // by day, then from oldest written to newest
+	heads    []*head          // those awaiting a flush, then the one being written
+	index    index.Index      // segments, then each head's new series
+}
+
+type sharedLayout struct {
+	layout
+	refs atomic.Int64
+}
+
+type resource interface {
+	Retain()
+	Release()
+}
+
+func (l *layout) each(f func(resource)) {
+	for _, s := range l.segments {
+		f(s)
+	}
+	for _, b := range l.blocks {
+		f(b)
+	}
+	for _, h := range l.heads {
+		f(h)
+	}
+}
+
+func (l *sharedLayout) release() {
+	if l.refs.Add(-1) == 0 {
+		l.each(resource.Release)
+	}
+}
+
+var epochs atomic.Uint64
+
+// publish replaces the layout by a changed copy.
+func (db *DB) publish(change func(*layout)) {
+	db.publishing.Lock()
+	defer db.publishing.Unlock()
+	old := db.layout.Load()
+	l := &sharedLayout{layout: old.layout}
+	l.segments, l.blocks, l.heads, l.index = slices.Clone(l.segments), slices.Clone(l.blocks), slices.Clone(l.heads), nil
+	change(&l.layout)
+	for _, s := range l.segments {
+		l.index = append(l.index, s)
+	}
+	for _, h := range l.heads {
+		l.index = append(l.index, h.recent)
+	}
+	l.each(resource.Retain)
+	l.refs.Store(1)
+	db.layout.Store(l)
+	old.release()
+}
+
+// A View reads a DB. It sees everything appended before it was taken, and
+// perhaps some of what is appended later. It is safe for concurrent use, and
+// pins memory and files until it is closed.
+type View struct {
+	*sharedLayout
+	db   *DB
+	next ID // later series may be in heads that this view lacks
+}
+
+// View returns a view, which the caller closes.
+func (db *DB) View() *View {
+	for {
+		l := db.layout.Load()
+		next := ID(l.spans.next.Load())
+		// While l is current, every id before next is in it.
+		if n := l.refs.Load(); n > 0 && db.layout.Load() == l && l.refs.CompareAndSwap(n, n+1) {
+			return &View{l, db, next}
+		}
+	}
+}
+
+// Close may be called more than once.
+func (v *View) Close() {
+	if v.sharedLayout != nil {
+		v.release()
+		v.sharedLayout = nil
+	}
+}
+
+// A Generation tells whether a selection made in another view still holds.
+// It does while Epoch is the same, and lacks only the series from that view's
+// Next on. It may have series that have since been forgotten, which have no
+// samples and no labels. Epochs are unique in the process.
+type Generation struct {
+	Epoch uint64
+	Next  ID
+}
+
+func (v *View) Generation() Generation { return Generation{v.epoch, v.next} }
+
+// Lookup finds a series by its key.
+func (v *View) Lookup(key []byte) (ID, bool) { return v.index.Lookup(key, v.spans.alive) }
+
+// Prefetch changes nothing, but makes the coming Lookups of a few dozen keys cheaper.
+func (v *View) Prefetch(keys [][]byte) {
+	if len(v.segments) > 0 {
+		v.spans.prefetch(v.segments[0].Prefetch(make([]ID, 0, 64), keys)) // the first has most of the series
+	}
+}
+
+// Select returns, in order, the series from the given id on that satisfy every
+// matcher. It ignores time, so that its result can be kept. The list stays
+// reserved in account.
+func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) ([]ID, error) {
+	ids, err := v.index.Select(ms, from, v.next, account)
+	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
+}
+
+// Within appends the ids of series that began by maxt and went on until mint
+// or later. dst may be ids[:0].
+func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
+	mint = max(mint, v.floor)
+	for _, id := range ids {
+		if v.spans.overlaps(id, mint, maxt) {
+			dst = append(dst, id)
+		}
+	}
+	return dst
+}
+
+// A Revision says how far a series has been written. Within one Epoch, its samples in
+// [Floor, t] are the same for any two revisions that agree on Insertions and on min(Last, t).
+type Revision struct {
+	Last       int64
+	Insertions uint32
+	// Current says that the view has every sample of this revision.
+	Current bool
+}
+
+// Revision returns a series' present revision, unless it has no sample from mint on.
+func (v *View) Revision(id ID, mint int64) (r Revision, ok bool) {
+	p := v.spans.table.page(id)
+	if p == nil || p.alive.Load()&bit(id) == 0 {
+		return r, false
+	}
+	r.Last, r.Insertions = p.span(id).last.Load(), p.insertions.Load()
+	r.Current = v.Current()
+	return r, r.Last >= mint
+}
+
+// Last returns the time of a series' last sample, or the least int64. While the Epoch and
+// Insertions stay the same, so do its samples from Floor until then.
+func (v *View) Last(id ID) int64 {
+	if sp := v.spans.get(id); sp != nil {
+		return sp.last.Load()
+	}
+	return math.MinInt64
+}
+
+// Current reports whether the view has every sample that was written before the call.
+func (v *View) Current() bool { return v.db.layout.Load() == v.sharedLayout }
+
+// Insertions counts the samples that came after a later one of their series.
+func (v *View) Insertions() uint64 { return v.spans.insertions.Load() }
+
+// Floor is the time before which samples are hidden. It can move either way.
+func (v *View) Floor() int64 { return v.floor }
+
+// Labels returns a copy of a series' labels.
+func (v *View) Labels(id ID) labels.Labels { return v.index.Labels(id) }
+
+// Value returns one label of a series, or "". It is valid until Close.
+func (v *View) Value(id ID, name string) string { return v.index.Value(id, name) }
+
+// Tabulate appends f of each id, for an f that depends only on the labels with
+// these names. It calls f about once for each combination of their values.
+func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) []T {
+	return index.Tabulate(dst, v.index, ids, names, f)
+}
+
+// SamplesEach estimates how many samples the shard's average series has in a window.
+func (v *View) SamplesEach(mint, maxt int64) float64 {
+	each := float64(slotSamples)
+	for _, b := range v.blocks {
+		if from, to := max(mint, b.minT), min(maxt, b.maxT); from <= to {
+			each += float64(b.samples) / float64(len(b.ids)) * float64(to-from+1) / float64(b.maxT-b.minT+1)
+		}
+	}
+	return each
+}

@@ -1,0 +1,227 @@
+package samples
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"runtime"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	promvalue "github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+var (
+	// ErrOutOfIDs refuses a new series in a shard that has had 2^32 of them.
+	ErrOutOfIDs = errors.New("the shard has given out all its series ids")
+	// ErrBadKey refuses bytes that AppendKey did not make, or that hold an empty label.
+	ErrBadKey = errors.New("malformed series key")
+)
+
+// AppendKey appends the bytes that identify a series.
+func AppendKey(dst []byte, ls labels.Labels) []byte { return index.AppendKey(dst, ls) }
+
+// AppendLabel builds a key one label at a time, in the order of their names.
+func AppendLabel[Text string | []byte](dst []byte, name, value Text) []byte {
+	return index.AppendLabel(dst, name, value)
+}
+
+// ValidKey reports whether Create would accept key.
+func ValidKey(key []byte) bool { return index.ValidKey(key) }
+
+// KeyLabels is the inverse of AppendKey.
+func KeyLabels(key []byte) labels.Labels { return index.KeyLabels(key) }
+
+// KeyValue returns one label of a key, or "". The result shares the key's memory.
+func KeyValue(key []byte, name string) string { return index.KeyValue(key, name) }
+
+// An Outcome is what became of a sample.
+type Outcome uint8
+
+const (
+	Stored    Outcome = iota
+	Duplicate         // the same bits are already there
+	Conflict          // another value is there, and stays
+	Expired           // it is older than retention
+	Unknown           // there is no such series, or it has been forgotten
+)
+
+// writer is what only the writer touches.
+type writer struct {
+	spans     *spans
+	spanFile  *spanFile // keeps them mapped
+	head      *head
+	overdrawn bool  // the head has taken memory that was not there
+	floor     int64 // earlier samples are hidden
+	deleted   int64 // earlier samples are gone, or go with the next flush; at most floor
+	forgotten int64 // series, since the epoch began
+	expired   bool  // something on disk has been deleted since the last cut
+	cramped   bool  // HeadBytes has been too few for the series, and the log says so
+	reader    Reader
+	scratch   []byte
+}
+
+// A value is a float, or an encoded histogram if that is not nil.
+type value struct {
+	float     float64
+	histogram []byte
+}
+
+func (v value) equal(w value) bool {
+	return math.Float64bits(v.float) == math.Float64bits(w.float) && bytes.Equal(v.histogram, w.histogram)
+}
+
+// histogramValue is valid until the next call. A stale histogram becomes the
+// stale float, which means the same to the engine.
+func (w *writer) histogramValue(h *histogram.FloatHistogram) value {
+	if promvalue.IsStaleNaN(h.Sum) {
+		return value{float: h.Sum}
+	}
+	w.scratch = encodeHistogram(w.scratch[:0], h)
+	return value{histogram: w.scratch}
+}
+
+// Create returns the id of the series with that key, making it if need be. Like
+// Append it may wait for memory that views hold, so its caller holds none.
+func (db *DB) Create(key []byte) (ID, error) {
+	v := db.View()
+	id, known := v.Lookup(key)
+	if v.Close(); known {
+		return id, nil
+	}
+	if !index.ValidKey(key) {
+		return 0, ErrBadKey
+	}
+	if v.next == math.MaxUint32 {
+		return 0, ErrOutOfIDs
+	}
+	w, size := &db.writer, index.RecentBytes(key)
+	if err := db.makeRoom(size); err != nil {
+		return 0, err
+	}
+	w.head.keyBytes += int64(size)
+	id = w.head.recent.Add(key)
+	w.spans.create(id)
+	return id, nil
+}
+
+// Append stores a sample, in any time order. An error means that the outcome
+// cannot be known, and the replica can no longer follow the others.
+func (db *DB) Append(id ID, t int64, v float64) (Outcome, error) {
+	return db.append(id, t, value{float: v})
+}
+
+// AppendHistogram is Append for a valid native histogram, which it copies.
+func (db *DB) AppendHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outcome, error) {
+	return db.append(id, t, db.writer.histogramValue(h))
+}
+
+// Prefetch changes nothing, but makes the coming Appends to these series
+// cheaper. An Append mostly waits for memory, and its atomic stores keep the
+// processor from starting on the next; here those waits overlap.
+func (db *DB) Prefetch(ids []ID) {
+	w := &db.writer
+	w.spans.prefetch(ids)
+	var sum int64
+	n := min(w.head.samples/max(w.head.used, 1), slotSamples-1) // where most slots are filled to
+	for _, id := range ids {
+		if s := w.head.slot(id); s != nil {
+			sum += s.base + int64(s.offsets[n]) + int64(math.Float64bits(s.values[n]))
+		}
+	}
+	runtime.KeepAlive(sum) // or the loads would be optimised away
+}
+
+// Check returns what Append would, and stores nothing.
+func (db *DB) Check(id ID, t int64, v float64) (Outcome, error) {
+	return db.check(db.writer.spans.get(id), id, t, value{float: v})
+}
+
+// CheckHistogram returns what AppendHistogram would, and stores nothing.
+func (db *DB) CheckHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outcome, error) {
+	return db.check(db.writer.spans.get(id), id, t, db.writer.histogramValue(h))
+}
+
+func (db *DB) append(id ID, t int64, v value) (Outcome, error) {
+	span := db.writer.spans.get(id)
+	if outcome, err := db.check(span, id, t, v); outcome != Stored || err != nil {
+		return outcome, err
+	}
+	if err := db.writer.head.add(id, t, v, db.makeRoom); err != nil {
+		return Unknown, err
+	}
+	db.writer.spans.include(id, t)
+	return Stored, nil
+}
+
+func (db *DB) check(span *span, id ID, t int64, v value) (Outcome, error) {
+	switch {
+	case t < db.writer.floor:
+		return Expired, nil
+	case span == nil:
+		return Unknown, nil
+	case t > span.last.Load() || t < span.first.Load():
+		return Stored, nil
+	}
+	return db.compare(id, t, v)
+}
+
+// compare reads what a series has at t. Only resends and gap fillers get here.
+func (db *DB) compare(id ID, t int64, v value) (Outcome, error) {
+	view, r := db.View(), &db.writer.reader
+	defer view.Close()
+	r.Reset(view, t, t)
+	if err := r.Read(id); err != nil {
+		return Unknown, err
+	}
+	r.decodeFrom(0)
+	var stored value
+	if len(r.V) > 0 {
+		stored.float = r.V[0]
+	} else if hs := r.histograms(); len(hs) > 0 {
+		stored.histogram = hs[0].data
+	} else {
+		return Stored, nil
+	}
+	if stored.equal(v) {
+		return Duplicate, nil
+	}
+	return Conflict, nil
+}
+
+// Expire hides the samples before one time, and deletes those before another.
+//
+// Hiding is undone by a later call with an earlier time. It is not part of a
+// checkpoint, so the caller repeats it after Open and Restore. Deleting is for
+// good: it forgets the series that have no other samples, and the next flush
+// frees their space. The call is cheap unless one of the times has moved.
+func (db *DB) Expire(hideBefore, deleteBefore int64) {
+	w := &db.writer
+	if deleteBefore > w.deleted {
+		w.deleted = deleteBefore
+		db.deleteExpired()
+	}
+	if floor := max(hideBefore, w.deleted); floor != w.floor {
+		w.floor = floor
+		db.publish(func(l *layout) { l.floor = floor })
+	}
+}
+
+// staleShare is how many living series a cached selection may have for each forgotten one.
+const staleShare = 8
+
+// deleteExpired starts a new epoch only when many series have been forgotten.
+// Until then their ids are harmless in a cached selection: they read as empty.
+func (db *DB) deleteExpired() {
+	w := &db.writer
+	forgotten := int64(w.spans.forget(w.deleted))
+	w.forgotten += forgotten
+	db.publish(func(l *layout) {
+		if w.forgotten*staleShare > w.spans.count.Load() {
+			l.epoch, w.forgotten = epochs.Add(1), 0
+		}
+		w.expired = w.expired || forgotten > 0 || len(l.blocks) > 0 && l.blocks[0].maxT < w.deleted
+	})
+}

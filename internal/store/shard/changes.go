@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+const (
+	// Remote write touches the same few seconds on every entry, and whatever
+	// shares a cell with them cannot be cached, so its cells are narrow.
+	writeCellMillis    = 15_000
+	backfillCellMillis = 3_600_000
+	// maxChanges is hours of ordinary writing.
+	maxChanges = 2048
+)
+
+// A Change says that samples in [MinT, MaxT] were added, hidden or shown again by
+// entries of which the newest was stamped Stamp.
+type Change struct {
+	MinT, MaxT int64
+	Stamp      int64
+	Backfill   bool
+}
+
+// cell names the stretch of sample time that a change may grow to fill.
+func (c Change) cell() int64 {
+	if c.Backfill {
+		return c.MinT/backfillCellMillis<<1 | 1
+	}
+	return c.MinT / writeCellMillis << 1
+}
+
+// A changeLog remembers which stretches of sample time changed lately, so that a
+// cache can drop only what a write touched. It may say too much, never too little.
+type changeLog struct {
+	pending []Change // of the entry being applied; the applying goroutine's own
+
+	mu        sync.RWMutex
+	kept      []Change // by Stamp; one for each cell
+	forgotten int64    // the newest stamp among the changes dropped
+}
+
+// note records a sample added by the entry being applied.
+func (l *changeLog) note(t int64, backfill bool) {
+	added := Change{MinT: t, MaxT: t, Backfill: backfill}
+	cell := added.cell()
+	for i := len(l.pending) - 1; i >= 0; i-- {
+		if change := &l.pending[i]; change.cell() == cell {
+			change.MinT, change.MaxT = min(change.MinT, t), max(change.MaxT, t)
+			return
+		}
+	}
+	l.pending = append(l.pending, added)
+}
+
+// noteExpired records that the entry being applied has hidden the samples in [mint, maxt].
+func (l *changeLog) noteExpired(mint, maxt int64) {
+	l.pending = append(l.pending, Change{MinT: mint, MaxT: maxt})
+}
+
+// noteRevived records that it has brought back the samples in [mint, maxt]. Like a
+// backfill, that adds to sealed history, and caches may not lag behind it.
+func (l *changeLog) noteRevived(mint, maxt int64) {
+	l.pending = append(l.pending, Change{MinT: mint, MaxT: maxt, Backfill: true})
+}
+
+// commit publishes what was noted, as the work of the entry stamped stamp.
+func (l *changeLog) commit(stamp int64) {
+	if len(l.pending) == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, change := range l.pending {
+		change.Stamp = stamp
+		for i, old := range slices.Backward(l.kept) {
+			if old.cell() == change.cell() {
+				change.MinT, change.MaxT = min(change.MinT, old.MinT), max(change.MaxT, old.MaxT)
+				l.kept = slices.Delete(l.kept, i, i+1)
+				break
+			}
+		}
+		l.kept = append(l.kept, change)
+	}
+	l.pending = l.pending[:0]
+	if excess := len(l.kept) - maxChanges; excess > 0 {
+		l.forgotten = l.kept[excess-1].Stamp
+		l.kept = slices.Delete(l.kept, 0, excess)
+	}
+}
+
+// since returns the changes made by entries stamped stamp or later.
+func (l *changeLog) since(stamp int64) []Change {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	first := sort.Search(len(l.kept), func(i int) bool { return l.kept[i].Stamp >= stamp })
+	changes := slices.Clone(l.kept[first:])
+	if l.forgotten != 0 && stamp <= l.forgotten {
+		changes = append(changes, Change{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: l.forgotten, Backfill: true})
+	}
+	return changes
+}
+
+func (l *changeLog) reset(changes []Change, forgotten int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pending, l.kept, l.forgotten = nil, changes, forgotten
+}
+
+// encode is for the applying goroutine, which needs no lock to read.
+func (l *changeLog) encode(e *wire.Encoder) {
+	e.Count(len(l.kept))
+	for _, change := range l.kept {
+		e.Varint(change.MinT)
+		e.Varint(change.MaxT - change.MinT)
+		e.Varint(change.Stamp - change.MinT)
+		e.Bool(change.Backfill)
+	}
+	e.Varint(l.forgotten)
+}
+
+func (l *changeLog) decode(d *wire.Decoder) {
+	changes := make([]Change, d.Count())
+	for i := range changes {
+		minT := d.Varint()
+		changes[i] = Change{MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool()}
+	}
+	l.reset(changes, d.Varint())
+}

@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+const (
+	// deletionDelayMillis is how long expired samples stay on disk, so that an
+	// operator can bring them back by raising retention.
+	deletionDelayMillis = int64(24 * time.Hour / time.Millisecond)
+	// longestTrustedGapMillis is the longest time between two entries that
+	// counts without an operator's word.
+	longestTrustedGapMillis = int64(24 * time.Hour / time.Millisecond)
+	// expiryStepMillis is how far expiry moves at once. Each step invalidates
+	// cached results that read the oldest samples.
+	expiryStepMillis = int64(time.Hour / time.Millisecond)
+)
+
+// expiry decides which samples are hidden, and which are deleted.
+//
+// Samples older than retention are hidden, and show again if retention is raised.
+// They are deleted once they have been hidden for a whole day without a break.
+//
+// A running shard has an entry every second, so a gap of over a day between two
+// stamps means that it was down, and that only the wall clocks can say for how
+// long. They may all be wrong. Such a gap does not count towards any sample's
+// age until an operator has confirmed it, and never counts towards that day.
+type expiry struct {
+	lastStamp int64 // 0 before the shard's first entry
+	uptime    int64 // the time since the first entry, less all long gaps
+	gap       Gap
+
+	deleted int64 // samples before this time are deleted; it never moves back
+	// pending is what is hidden and not yet deleted. Both fields rise along it.
+	pending []hiding
+}
+
+// A Gap is the time that a shard leaves out of its samples' age, until an operator confirms it.
+type Gap struct {
+	Millis int64 // 0 if there is none; the sum, if there were several
+	End    int64 // the stamp of the first entry after the last of them
+}
+
+// A hiding says that the samples before a time have been hidden since an uptime.
+type hiding struct{ before, since int64 }
+
+func newExpiry() expiry { return expiry{deleted: math.MinInt64} }
+
+// advance moves to an entry's stamp. Repeating it changes nothing.
+func (x *expiry) advance(stamp int64, s settings.Settings) {
+	switch stride := stamp - x.lastStamp; {
+	case x.lastStamp == 0 || stride <= 0:
+	case stride > longestTrustedGapMillis:
+		x.gap = Gap{Millis: x.gap.Millis + stride, End: stamp}
+	default:
+		x.uptime += stride
+	}
+	x.lastStamp = max(x.lastStamp, stamp)
+	if x.gap.End <= s.ConfirmedThrough {
+		x.gap = Gap{}
+	}
+
+	oldest := x.oldest(s)
+	x.hide(oldest - (oldest%expiryStepMillis+expiryStepMillis)%expiryStepMillis)
+	for len(x.pending) > 0 && x.uptime-x.pending[0].since >= deletionDelayMillis {
+		x.deleted, x.pending = x.pending[0].before, x.pending[1:]
+	}
+}
+
+// oldest returns the earliest sample time that is inside retention.
+func (x *expiry) oldest(s settings.Settings) int64 {
+	return x.lastStamp - x.gap.Millis - s.Retention.Milliseconds()
+}
+
+// hidden returns the time before which samples are hidden.
+func (x *expiry) hidden() int64 {
+	if len(x.pending) == 0 {
+		return x.deleted
+	}
+	return x.pending[len(x.pending)-1].before
+}
+
+// hide moves that time, either way. Samples that stay hidden keep their place in the queue.
+func (x *expiry) hide(before int64) {
+	switch i := slices.IndexFunc(x.pending, func(h hiding) bool { return h.before >= before }); {
+	case before <= x.deleted:
+		x.pending = nil
+	case i < 0:
+		x.pending = append(x.pending, hiding{before, x.uptime})
+	default:
+		x.pending[i].before, x.pending = before, x.pending[:i+1]
+	}
+}
+
+func (x *expiry) encode(e *wire.Encoder) {
+	e.Varint(x.lastStamp)
+	e.Varint(x.uptime)
+	e.Varint(x.gap.Millis)
+	e.Varint(x.gap.End)
+	e.Varint(x.deleted)
+	e.Count(len(x.pending))
+	for _, h := range x.pending {
+		e.Varint(h.before)
+		e.Varint(h.since)
+	}
+}
+
+func decodeExpiry(d *wire.Decoder) expiry {
+	x := expiry{lastStamp: d.Varint(), uptime: d.Varint(), gap: Gap{d.Varint(), d.Varint()}, deleted: d.Varint()}
+	for range d.Count() {
+		x.pending = append(x.pending, hiding{d.Varint(), d.Varint()})
+	}
+	return x
+}

@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+)
+
+const day = 24 * hour
+
+func (l *leader) retain(d time.Duration) { l.change(func(s *settings.Settings) { s.Retention = d }) }
+
+// withHistory returns a shard with a series that ended 40 hours ago, and one that goes on.
+func withHistory(t *testing.T) (l *leader, history []string) {
+	l = newLeader(t, testLimits)
+	require.Empty(t, l.backfill(float("ended", epoch-40*hour, 1), float("running", epoch-40*hour, 2), float("running", epoch, 3)))
+	return l, contents(t, l.Machine)
+}
+
+func TestOnlyAHigherVersionChangesTheSettings(t *testing.T) {
+	l, history := withHistory(t)
+	for version := range testLimits.Version + 1 {
+		short := settings.Settings{Version: version, LateWindow: time.Hour, Retention: time.Hour, SeriesIdleAfter: time.Hour}
+		require.Equal(t, testLimits, l.commit(l.tickOffering(short)).inForce)
+	}
+	require.Equal(t, history, contents(t, l.Machine))
+}
+
+func TestRaisingRetentionWithinADayBringsSamplesBack(t *testing.T) {
+	l, history := withHistory(t)
+	l.wait(second)
+	l.retain(time.Hour)
+	require.Equal(t, []string{"running@0=3"}, contents(t, l.Machine))
+	requireWritten(t, l.Machine, l.now, epoch-40*hour)
+	require.Equal(t, []Refusal{{0, Expired}}, l.backfill(float("ended", epoch-40*hour, 9)))
+
+	l.idle(23)
+	checkpoint(t, l.Machine)
+	dir := filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, os.Mkdir(dir, 0o755))
+	_, err := l.Snapshot(dir)
+	require.NoError(t, err)
+	refilled := found(t, testLimits)
+	require.NoError(t, refilled.Restore(dir))
+	require.Empty(t, contents(t, refilled))
+
+	l.retain(100 * time.Hour)
+	_, err = refilled.Apply(l.log[len(l.log)-1])
+	require.NoError(t, err)
+	for _, m := range []*Machine{l.Machine, refilled} {
+		require.Equal(t, history, contents(t, m))
+		requireWritten(t, m, l.now, epoch-40*hour)
+	}
+	require.Equal(t, []Refusal{{0, Conflict}}, l.backfill(float("ended", epoch-40*hour, 9)))
+}
+
+func TestSamplesAreDeletedAfterADay(t *testing.T) {
+	l, _ := withHistory(t)
+	checkpoint(t, l.Machine)
+	blocks := l.db.Stats().Blocks
+	l.retain(30 * time.Hour)
+	l.idle(24)
+	checkpoint(t, l.Machine)
+	require.Less(t, l.db.Stats().Blocks, blocks)
+	require.Equal(t, 1, l.db.Stats().Series)
+	l.retain(100 * time.Hour)
+	require.Equal(t, []string{"running@0=3"}, contents(t, l.Machine))
+}
+
+func TestGapExpiresNothingUntilConfirmed(t *testing.T) {
+	l, history := withHistory(t)
+	l.change(func(s *settings.Settings) { s.ConfirmedThrough = l.now }) // says nothing of a later gap
+	l.now += 365 * day
+	l.commit(l.Tick())
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.load()) // as after a restart
+	l.idle(2)
+	require.Equal(t, history, contents(t, l.Machine))
+	gap := l.shownPolicy.Load().Gap
+	require.Equal(t, Gap{Millis: 365 * day, End: epoch + 365*day}, gap)
+
+	l.change(func(s *settings.Settings) { s.ConfirmedThrough = gap.End })
+	require.Empty(t, contents(t, l.Machine))
+	require.Zero(t, l.shownPolicy.Load().Gap)
+	l.idle(23)
+	l.retain(400 * 24 * time.Hour)
+	require.Equal(t, history, contents(t, l.Machine), "a confirmation too can be undone for a day")
+}
+
+// The twin remembers what was hidden at every entry.
+func TestExpiryDeletesWhatWasHiddenForAWholeDay(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	x, s, stamp := newExpiry(), testLimits, epoch
+	var past []hiding
+	deleted := int64(math.MinInt64)
+	for range 5000 {
+		if stamp += random.Int64N(hour); random.IntN(30) == 0 {
+			s.Retention = time.Duration(1+random.IntN(100)) * time.Hour
+		}
+		x.advance(stamp, s)
+		hidden := max(deleted, (stamp-s.Retention.Milliseconds())/hour*hour)
+		past = append(past, hiding{hidden, stamp})
+		for i, least := len(past)-1, hidden; i >= 0; i-- {
+			if least = min(least, past[i].before); stamp-past[i].since >= day {
+				deleted = max(deleted, least)
+				break
+			}
+		}
+		require.Equal(t, [2]int64{hidden, deleted}, [2]int64{x.hidden(), x.deleted})
+		require.LessOrEqual(t, len(x.pending), 50)
+	}
+}
+
+func TestShorterLateWindowEndsAStallSooner(t *testing.T) {
+	limits := testLimits
+	limits.LateWindow = 2 * time.Hour
+	l := newLeader(t, limits)
+	l.now += minute // a restart
+	l.wait(5 * second)
+	l.change(func(s *settings.Settings) { s.LateWindow = 30 * time.Second })
+	l.wait(30 * second)
+	require.Equal(t, l.now-30*second, l.seal.through)
+
+	l.change(func(s *settings.Settings) { s.LateWindow = time.Hour })
+	sealed := l.seal.through
+	l.wait(minute)
+	require.Equal(t, sealed, l.seal.through)
+	require.Equal(t, []Refusal{{0, Sealed}}, l.write(float("a", sealed, 1)), "a longer window opens nothing that was sealed")
+}

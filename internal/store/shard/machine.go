@@ -1,0 +1,338 @@
+// Package shard is the state machine that each shard's Raft group replicates:
+// it decides which samples are stored, and where the seal stands.
+//
+// Applying an entry reads nothing but the entry and the state: no clock, no
+// flag. So every replica stores the same samples under the same series ids, and
+// once one has shown a seal, none stores a remote write at or before it.
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// flushRetry is the pause after a checkpoint could not be written.
+const flushRetry = time.Second
+
+// Founding is the checkpoint of a shard that has applied nothing yet.
+var Founding = samples.Checkpoint{Applied: replica.FoundingIndex}
+
+// Found gives a shard of a new cluster its first state, with no samples.
+func Found(dir string) error {
+	db, err := samples.Open(dir, samples.Options{})
+	if err != nil {
+		return err
+	}
+	db.Cut(Founding)
+	return errors.Join(db.Flush(), db.Close())
+}
+
+// Config is what Open needs.
+type Config struct {
+	Dir string
+	// Settings returns those to offer in a new entry. A shard adopts the settings in
+	// its first entry, and afterwards only those with a higher version than its own.
+	Settings   func() settings.Settings
+	OnSettings func(settings.Settings) // the shard has adopted or loaded these
+	HeadBytes  func() int64            // as in samples.Options
+	Memory     *budget.Share           // the same
+	Logger     *slog.Logger
+	Metrics    *Metrics
+	OnCorrupt  func(error) // a read met a bad checksum
+}
+
+// A Machine is one replica's copy of a shard. It implements replica.Machine.
+type Machine struct {
+	config Config
+	db     *samples.DB
+
+	// Changed only by the goroutine that applies entries.
+	applied   uint64
+	settings  settings.Settings // zero before the first entry
+	expiry    expiry
+	seal      seal
+	period    period
+	limiter   limiter
+	limitedAt int64  // the stamp of the last entry that met a limit on series
+	lapsed    int64  // limitedAt, as of the last entry that may have made room
+	recovery  uint64 // the highest of any entry
+	changes   changeLog
+
+	shownSeal   atomic.Int64           // follows seal once the entry's samples are visible
+	shownPolicy atomic.Pointer[Policy] // follows settings and expiry in the same way
+	writable    atomic.Int64           // an input to the next entry, and no part of the state
+
+	flushing  atomic.Bool
+	unflushed atomic.Bool // a checkpoint is cut, and not yet on disk
+	flusher   sync.WaitGroup
+}
+
+// Open loads a shard's last checkpoint. A damaged one is set aside, which
+// leaves a machine that waits to be restored from a peer.
+func Open(config Config) (*Machine, error) {
+	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, Memory: config.Memory, OnCorrupt: config.OnCorrupt}
+	db, err := samples.Open(config.Dir, options)
+	if isCorrupt(err) {
+		config.Logger.Error("samples are damaged, and will be copied from another replica", "err", err, "keptIn", damagedDir(config.Dir))
+		if err = errors.Join(os.RemoveAll(damagedDir(config.Dir)), os.Rename(config.Dir, damagedDir(config.Dir))); err == nil {
+			db, err = samples.Open(config.Dir, options)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{config: config, db: db, limiter: limiter{db: db}}
+	if err := m.load(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return m, nil
+}
+
+// damagedDir keeps damaged files until a peer has replaced them, since they may be the last copy.
+func damagedDir(dir string) string { return dir + ".damaged" }
+
+func isCorrupt(err error) bool {
+	_, corrupt := errors.AsType[*samples.CorruptError](err)
+	return corrupt
+}
+
+// blame marks the errors that a copy from a peer would cure.
+func blame(err error) error {
+	if isCorrupt(err) {
+		return fmt.Errorf("%w: %w", replica.ErrCorrupt, err)
+	}
+	return err
+}
+
+func (m *Machine) header(origin Origin) header {
+	return header{origin, m.config.Settings(), m.writable.Load()}
+}
+
+// Tick returns an entry with no records, which keeps the seal moving.
+func (m *Machine) Tick() []byte { return m.tickOffering(m.config.Settings()) }
+
+func (m *Machine) tickOffering(s settings.Settings) []byte {
+	var e wire.Encoder
+	header{offered: s, writable: m.writable.Load()}.encode(&e)
+	return e.B
+}
+
+// Apply stores an entry's samples. After an error it may be called again with the same entry.
+func (m *Machine) Apply(e replica.Entry) (any, error) {
+	d := wire.NewDecoder(e.Data)
+	a := admission{Machine: m, header: decodeHeader(d), stamp: e.Stamp}
+	if err := d.Err(); err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
+	if e.Recovery > m.recovery {
+		m.recovery = e.Recovery
+		m.changes.reset(nil, e.Stamp) // caches may hold lost samples, of times that no replica knows
+	}
+	m.adopt(a.offered)
+	m.seal.advance(e.Stamp, a.header.writable, m.settings.LateWindow.Milliseconds())
+	m.expire(e.Stamp)
+	if m.period.advance(e.Stamp, m.settings.SeriesIdleAfter.Milliseconds()) {
+		m.db.EndPeriod()
+		m.makeRoom(samples.ActiveSeries)
+	}
+	err := a.run(d.B)
+	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
+	if err != nil {
+		return nil, blame(fmt.Errorf("log entry %d: %w", e.Index, err))
+	}
+	m.applied = e.Index
+	m.shownSeal.Store(m.seal.through)
+	m.showPolicy()
+	m.limiter.publish()
+	m.config.Metrics.count(a.outcome)
+	if m.db.Due() || m.unflushed.Load() {
+		m.startCheckpoint()
+	}
+	a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = e.Index, e.Stamp, m.seal.through
+	a.receipt.Limits, a.inForce = limitsOn(samples.ActiveSeries, m.settings), m.settings
+	return a.outcome, nil
+}
+
+// adopt puts the settings of an entry in force, if they are newer.
+func (m *Machine) adopt(offered settings.Settings) {
+	if offered.Version > m.settings.Version || m.settings == (settings.Settings{}) {
+		m.settings = offered
+		m.seal.hasten(offered.LateWindow.Milliseconds())
+		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
+		m.config.OnSettings(offered)
+	}
+}
+
+// makeRoom follows whatever may have shrunk a population of series, or raised its limits.
+func (m *Machine) makeRoom(in ...samples.Population) {
+	m.lapsed = m.limitedAt
+	for _, p := range in {
+		m.limiter.reset(p, m.settings)
+	}
+}
+
+// expire hides, shows again and deletes samples, as of an entry's stamp.
+func (m *Machine) expire(stamp int64) {
+	old, stored := m.expiry.hidden(), m.db.Count(samples.StoredSeries)
+	m.expiry.advance(stamp, m.settings)
+	hidden := m.expiry.hidden()
+	m.db.Expire(hidden, m.expiry.deleted)
+	if m.db.Count(samples.StoredSeries) < stored {
+		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
+	}
+	switch {
+	case old == math.MinInt64: // nothing is served before the first entry, so no cache has what that one hides
+	case hidden > old:
+		m.changes.noteExpired(old, hidden-1)
+	case hidden < old:
+		m.changes.noteRevived(hidden, old-1)
+	}
+}
+
+// A Policy is what a replica goes by in keeping samples.
+type Policy struct {
+	SettingsVersion uint64
+	HiddenBefore    int64 // earlier samples have expired
+	Gap             Gap
+}
+
+func (m *Machine) showPolicy() {
+	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.gap}
+	old := m.shownPolicy.Load()
+	if old != nil && *old == now {
+		return
+	}
+	m.shownPolicy.Store(new(now))
+	if now.Gap.Millis > 0 && (old == nil || old.Gap != now.Gap) {
+		m.config.Logger.Warn("the shard seems to have been down for over a day, which expires nothing until you check the clocks and run `fanout settings --confirm-gap`",
+			"gap", time.Duration(now.Gap.Millis)*time.Millisecond)
+	}
+}
+
+func (m *Machine) Durable() uint64 { return m.db.Checkpoint().Applied }
+
+// Checkpoint starts to write what is applied to disk, unless that is under way.
+func (m *Machine) Checkpoint() error {
+	if m.applied > m.Durable() {
+		m.startCheckpoint()
+	}
+	return nil
+}
+
+func (m *Machine) startCheckpoint() {
+	if m.flushing.Swap(true) {
+		return
+	}
+	if !m.unflushed.Swap(true) {
+		m.db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
+	}
+	m.flusher.Go(func() {
+		defer m.flushing.Store(false)
+		err := m.db.Flush()
+		m.unflushed.Store(err != nil)
+		if err != nil {
+			m.config.Logger.Error("cannot write a checkpoint; the log keeps the samples meanwhile", "err", err)
+			time.Sleep(flushRetry)
+		}
+	})
+}
+
+func (m *Machine) Snapshot(dir string) (uint64, error) {
+	checkpoint, err := m.db.Snapshot(dir)
+	return checkpoint.Applied, blame(err)
+}
+
+// Reuse also looks among the files that were set aside, since most of them are sound.
+func (m *Machine) Reuse(name, dir string) bool {
+	return samples.LinkIfSound(filepath.Join(m.config.Dir, name), dir) || samples.LinkIfSound(filepath.Join(damagedDir(m.config.Dir), name), dir)
+}
+
+func (m *Machine) Clear() error { return m.replace(m.db.Clear) }
+
+func (m *Machine) Restore(dir string) error {
+	return blame(m.replace(func() error { return m.db.Restore(dir) }))
+}
+
+// replace has change put other contents in the DB, and starts again from those.
+func (m *Machine) replace(change func() error) error {
+	m.flusher.Wait()
+	if err := change(); err != nil {
+		return err
+	}
+	m.unflushed.Store(false)
+	if err := m.load(); err != nil {
+		return err
+	}
+	return os.RemoveAll(damagedDir(m.config.Dir))
+}
+
+func (m *Machine) Wipe() error {
+	return errors.Join(m.Close(), os.RemoveAll(m.config.Dir), os.RemoveAll(damagedDir(m.config.Dir)))
+}
+
+func (m *Machine) Close() error {
+	m.flusher.Wait()
+	return m.db.Close()
+}
+
+// encodeState returns the part of a checkpoint that is not samples.
+func (m *Machine) encodeState() []byte {
+	var e wire.Encoder
+	e.Byte(formatVersion)
+	e.Varint(m.seal.through)
+	e.Varint(m.seal.clock)
+	e.Varint(m.seal.inStepBy)
+	e.Varint(m.limitedAt)
+	e.Varint(m.lapsed)
+	e.Varint(m.period.began)
+	e.Varint(m.period.last)
+	e.Varint(m.period.elapsed)
+	e.Uvarint(m.recovery)
+	m.settings.Encode(&e)
+	m.expiry.encode(&e)
+	m.changes.encode(&e)
+	return e.B
+}
+
+// load takes the state from the durable checkpoint. A founding one has none.
+func (m *Machine) load() error {
+	checkpoint := m.db.Checkpoint()
+	m.applied, m.seal, m.limitedAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
+	m.settings, m.expiry, m.period, m.recovery = settings.Settings{}, newExpiry(), period{}, 0
+	if len(checkpoint.Meta) == 0 {
+		m.changes.reset(nil, 0)
+	} else {
+		d := wire.NewDecoder(checkpoint.Meta)
+		checkVersion(d)
+		m.seal = seal{through: d.Varint(), clock: d.Varint(), inStepBy: d.Varint()}
+		m.limitedAt, m.lapsed = d.Varint(), d.Varint()
+		m.period = period{began: d.Varint(), last: d.Varint(), elapsed: d.Varint()}
+		m.recovery = d.Uvarint()
+		m.settings, m.expiry = settings.Decode(d), decodeExpiry(d)
+		m.changes.decode(d)
+		if err := d.Finish(); err != nil {
+			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
+		}
+	}
+	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
+	m.shownSeal.Store(m.seal.through)
+	m.showPolicy()
+	for p := range samples.Populations {
+		m.limiter.reset(p, m.settings)
+	}
+	m.config.OnSettings(m.settings)
+	return nil
+}

@@ -1,0 +1,188 @@
+package shard
+
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// StoredPerActive is how many series a shard may keep, idle ones included, for
+// each that may be active. Without this second limit, a sender that keeps
+// replacing its series would grow the index until retention ends.
+const StoredPerActive = 5
+
+// A Scope is the series that one limit counts, among those of a shard. Series
+// without a job label count as one job, and those without a name as one metric.
+type Scope uint8
+
+// Scopes are in the order of blame: from the narrowest to the widest.
+const (
+	JobMetricScope Scope = iota // one metric within one job
+	JobScope
+	MetricScope
+	ShardScope
+	scopes
+)
+
+func (s Scope) String() string { return [...]string{"job_metric", "job", "metric", "shard"}[s] }
+
+// SeriesLimits are the settings that limit a population of series. 0 is not set.
+type SeriesLimits struct{ Shard, Job, Metric int64 }
+
+func limitsOn(p samples.Population, s settings.Settings) SeriesLimits {
+	if p == samples.StoredSeries {
+		return SeriesLimits{Shard: s.MaxSeries * StoredPerActive}
+	}
+	return SeriesLimits{s.MaxSeries, s.MaxSeriesPerJob, s.MaxSeriesPerMetric}
+}
+
+// allow returns how many series a scope may have, while the shard has so many others.
+//
+// Unless it is set, a limit is a share of the room that the others leave, as with
+// the dynamic thresholds of a switch's buffers. So a runaway stops short of filling
+// the shard, however full that was, and whatever is much smaller than it can still
+// grow. One metric of one job gets less than the job or the metric, so that it
+// blocks neither the job's other metrics, nor that metric in other jobs.
+func (l SeriesLimits) allow(scope Scope, others int64) int64 {
+	room := max(l.Shard-others, 0)
+	switch {
+	case scope == JobScope && l.Job > 0:
+		return l.Job
+	case scope == MetricScope && l.Metric > 0:
+		return l.Metric
+	case scope == JobMetricScope && l.Metric > 0:
+		return (3*l.Metric + 3) / 4
+	case l.Shard == 0:
+		return math.MaxInt64
+	case scope == ShardScope:
+		return room
+	case scope == JobMetricScope:
+		return (room + 1) / 2
+	}
+	return (2*room + 2) / 3
+}
+
+// distant reports whether no scope can have used two thirds of its limit, in a
+// shard with that many series. Such a shard need not know whose series they are.
+func (l SeriesLimits) distant(total int64) bool {
+	return total < min(l.allow(JobMetricScope, 0), l.allow(JobScope, 0), l.allow(ShardScope, 0))/3*2
+}
+
+// longestStrideMillis is the most that the time between two entries adds to a
+// period. Nobody could write during a longer one, so no series goes idle for it.
+const longestStrideMillis = 3000
+
+// A period is the stretch of the log in which a series must be written to stay
+// active during the next. Each lasts --series-idle-after.
+type period struct {
+	began, last int64 // the stamps of its first entry and of its latest
+	elapsed     int64
+}
+
+// advance moves to an entry's stamp, and reports whether that starts a new period.
+// Repeating it changes nothing.
+func (p *period) advance(stamp, length int64) bool {
+	p.elapsed += min(max(stamp-p.last, 0), longestStrideMillis)
+	if p.last = stamp; p.began != 0 && p.elapsed < length {
+		return false
+	}
+	p.began, p.elapsed = stamp, 0
+	return true
+}
+
+// A limiter decides whether a series may start, or become active again.
+//
+// Its decisions depend only on the settings and on which series are stored and
+// active, so replicas agree on them however they came by their state. Between
+// two resets a population only grows, so what was refused stays refused.
+type limiter struct {
+	db      *samples.DB
+	limits  [samples.Populations]SeriesLimits
+	tallies [samples.Populations]*tally // nil while the limits are distant
+	changed bool                        // since the last publish
+
+	usage atomic.Pointer[[]Usage]
+}
+
+// reset sets a population's limits, and has it counted afresh when that is next needed.
+func (l *limiter) reset(p samples.Population, s settings.Settings) {
+	l.limits[p], l.tallies[p], l.changed = limitsOn(p, s), nil, true
+}
+
+// tally returns the counts of a population, or nil if its limits are distant.
+func (l *limiter) tally(p samples.Population) *tally {
+	if l.tallies[p] == nil && !l.limits[p].distant(l.db.Count(p)) {
+		view := l.db.View()
+		defer view.Close()
+		l.tallies[p] = new(tally)
+		for id := range l.db.Members(p) {
+			l.tallies[p].add(ownerOfID(view, id))
+		}
+	}
+	return l.tallies[p]
+}
+
+// check returns why a population has no room for another series of that owner, or accepted.
+func (l *limiter) check(p samples.Population, o owner) Reason {
+	t, limits, total := l.tally(p), l.limits[p], l.db.Count(p)
+	if t == nil {
+		return accepted
+	}
+	if total >= limits.allow(ShardScope, 0) { // first, since then every scope is at its limit
+		return LimitReason(p, ShardScope)
+	}
+	for scope := range ShardScope {
+		own := min(t.count(scope, o), total)
+		if scope == JobScope && limits.Job == 0 || scope == MetricScope && limits.Metric == 0 {
+			// A job that has run away with one metric is stopped already. As the shard
+			// fills up, those series must close neither that job nor that metric.
+			own -= min(t.largestGroup(scope, o), own)
+		}
+		if own >= limits.allow(scope, total-own) {
+			return LimitReason(p, scope)
+		}
+	}
+	return accepted
+}
+
+// added notes that a series has joined a population.
+func (l *limiter) added(p samples.Population, o owner) {
+	if l.changed = true; l.tallies[p] != nil {
+		l.tallies[p].add(o)
+	}
+}
+
+// A Usage says how much of its limit the largest of some scope has used.
+type Usage struct {
+	Population    samples.Population
+	Scope         Scope
+	Job, Metric   string // as far as the scope has them; long ones are cut short
+	Series, Limit int64
+}
+
+// publish shows other goroutines the usage of the shard's limits, and of the
+// narrower ones unless those are distant.
+func (l *limiter) publish() {
+	if !l.changed {
+		return
+	}
+	var all []Usage
+	for p := range samples.Populations {
+		t, total := l.tally(p), l.db.Count(p)
+		add := func(u Usage) {
+			if u.Population, u.Limit = p, l.limits[p].allow(u.Scope, total-u.Series); u.Limit < math.MaxInt64 {
+				all = append(all, u)
+			}
+		}
+		add(Usage{Scope: ShardScope, Series: total})
+		for scope := range ShardScope {
+			if t != nil && t.largest[scope].Series > 0 {
+				add(t.largest[scope])
+			}
+		}
+	}
+	l.usage.Store(&all)
+	l.changed = false
+}

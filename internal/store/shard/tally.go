@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"math"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// An owner is the job and the metric of a series. Its strings are borrowed.
+type owner struct {
+	job, metric string
+	hashes      [ShardScope]uint64
+}
+
+func newOwner(job, metric string) owner {
+	j, m := xxhash.Sum64String(job), xxhash.Sum64String(metric)
+	return owner{job, metric, [...]uint64{JobMetricScope: combine(j, m), JobScope: j, MetricScope: m}}
+}
+
+func combine(a, hash uint64) uint64 { return a*0x9e3779b97f4a7c15 + hash }
+
+func ownerOfKey(key []byte) owner {
+	return newOwner(samples.KeyValue(key, model.JobLabel), samples.KeyValue(key, model.MetricNameLabel))
+}
+
+func ownerOfID(view *samples.View, id samples.ID) owner {
+	return newOwner(view.Value(id, model.JobLabel), view.Value(id, model.MetricNameLabel))
+}
+
+// A tally counts series by job, by metric and by both, in 960 KiB however many
+// names there are. Its counts do not depend on the order in which series are added.
+type tally struct {
+	sketches [ShardScope]sketch
+	grouped  [2]sketch         // see byGroup
+	largest  [ShardScope]Usage // for people; no decision reads it
+}
+
+func (t *tally) count(scope Scope, o owner) int64 { return t.sketches[scope].count(o.hashes[scope]) }
+
+// groups is how many groups a job's metrics, or a metric's jobs, are hashed into.
+// The largest group stands in for the largest of them, which a sketch cannot find.
+const groups = 16
+
+// largestGroup returns the most series that o's job has in one group of metrics,
+// or that o's metric has in one group of jobs.
+func (t *tally) largestGroup(scope Scope, o owner) (most int64) {
+	for group := range uint64(groups) {
+		most = max(most, t.byGroup(scope).count(combine(group, o.hashes[scope])))
+	}
+	return most
+}
+
+func (t *tally) byGroup(scope Scope) *sketch { return &t.grouped[scope-JobScope] }
+
+func (t *tally) add(o owner) {
+	job, metric := o.hashes[JobScope], o.hashes[MetricScope]
+	t.byGroup(JobScope).add(combine(metric%groups, job))
+	t.byGroup(MetricScope).add(combine(job%groups, metric))
+	for scope := range ShardScope {
+		n, largest := t.sketches[scope].add(o.hashes[scope]), &t.largest[scope]
+		if n <= largest.Series {
+			continue
+		}
+		largest.Scope, largest.Series = scope, n
+		if scope != MetricScope {
+			keepName(&largest.Job, o.job)
+		}
+		if scope != JobScope {
+			keepName(&largest.Metric, o.metric)
+		}
+	}
+}
+
+// keepName copies as much of a borrowed name as is worth showing.
+func keepName(kept *string, name string) {
+	const mostBytes = 200
+	if name = strings.ToValidUTF8(name[:min(len(name), mostBytes)], ""); name != *kept {
+		*kept = strings.Clone(name)
+	}
+}
+
+const (
+	sketchRows = 3
+	sketchBits = 14
+)
+
+// A sketch is a count-min sketch. A count is never too low. It is too high only if its
+// name shares a cell with others in every row: hardly ever among hundreds of names, and
+// among millions by about 1/16,000 of all series.
+type sketch [sketchRows][1 << sketchBits]uint32
+
+func (s *sketch) cell(row int, hash uint64) *uint32 {
+	return &s[row][hash>>(row*sketchBits)%(1<<sketchBits)]
+}
+
+func (s *sketch) count(hash uint64) int64 {
+	least := uint32(math.MaxUint32)
+	for row := range s {
+		least = min(least, *s.cell(row, hash))
+	}
+	return int64(least)
+}
+
+// add returns the new count.
+func (s *sketch) add(hash uint64) int64 {
+	for row := range s {
+		*s.cell(row, hash)++
+	}
+	return s.count(hash)
+}
