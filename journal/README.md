@@ -8,6 +8,7 @@ there is no 019: that number was skipped.
 | --- | --- |
 | [001](001-shard-by-labels-without-the-name.md) | Shard by a hash of the labels, without the name |
 | [004](004-the-baseline.md) | Measure everything against a whole, slow first version |
+| [052](052-lay-packages-out-by-role.md) | Lay the packages out by role, and return what a cached value rests on |
 | [017](017-stateless-dataset-and-batched-oracle.md) | Generate samples without state, and judge answers by Prometheus's engine in batches |
 
 | | Keeping samples |
@@ -32,6 +33,7 @@ there is no 019: that number was skipped.
 | [005](005-sum-exactly.md) | Sum exactly, so that order cannot reach the result |
 | [006](006-one-operator-at-a-time.md) | Plan and evaluate one operator at a time, and doubt instead of proving |
 | [007](007-let-prometheus-judge.md) | Let Prometheus judge, and ask it again when it disagrees |
+| [053](053-judge-on-prometheus-storage.md) | Give the fuzzer's judge Prometheus's own storage, and its cluster the real cache |
 | [021](021-plant-hooks-in-whole-trees.md) | Plant hooks in the trees that the engine gets whole, and raise every rival annotation |
 
 | | Scanning |
