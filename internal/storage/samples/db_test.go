@@ -5,11 +5,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
@@ -164,6 +166,24 @@ func TestCompactionEndsDuringAFlush(t *testing.T) {
 	require.NoError(t, db.flush(v, db.pending.Load()))
 	require.NoError(t, db.Close())
 	requireCount(t, openTest(t, dir, Options{}), 15)
+}
+
+// A long merge outlasts the file of spans that it began with.
+func TestFlushesEndDuringAMergeOfSegments(t *testing.T) {
+	db := openTest(t, t.TempDir(), Options{})
+	scrape(t, db, 0, 5, 0)
+	checkpoint(t, db, 0)
+	live := db.layout.Load().spanFile.spans()
+	unmapped := new(atomic.Bool)
+	runtime.AddCleanup(db.layout.Load().spanFile.File, unmapped.Store, true)
+	for n := 1; n <= 2; n++ {
+		scrape(t, db, 0, 5, n)
+		checkpoint(t, db, n)
+	}
+	require.Eventually(t, func() bool { runtime.GC(); return unmapped.Load() }, time.Minute, time.Millisecond)
+	v := db.View()
+	defer v.Close()
+	require.NoError(t, db.mergeSegments(v.segments, live))
 }
 
 // Series come and go for ten days; retention is two.

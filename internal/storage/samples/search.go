@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -101,13 +102,17 @@ func (s *Search) Series(ctx context.Context, visit func(ID) error) (err error) {
 
 // LabelNames visits each name once, in no order. Names are valid while the view is.
 func (s *Search) LabelNames(ctx context.Context, visit func(string) error) error {
-	var ids []ID
-	if len(s.selectors) > 0 {
-		ids, s.err = s.Candidates(ctx)
+	if len(s.selectors) == 0 {
+		return s.visitAll(s.view.index.Names(func(id ID) bool { return s.proves(ctx, id) }), visit)
 	}
-	found := s.view.index.Names(func(id ID) bool {
-		_, matches := slices.BinarySearch(ids, id)
-		return (matches || len(s.selectors) == 0) && s.proves(ctx, id)
+	found := map[string]struct{}{}
+	s.eachCandidate(ctx, func(id ID) {
+		s.view.Labels(id).Range(func(l labels.Label) {
+			if _, ok := found[l.Name]; !ok && s.proves(ctx, id) {
+				s.err = s.account.Reserve(int64(len(l.Name)))
+				found[strings.Clone(l.Name)] = struct{}{}
+			}
+		})
 	})
 	return s.visitAll(found, visit)
 }
@@ -117,16 +122,26 @@ func (s *Search) LabelValues(ctx context.Context, name string, visit func(string
 	if len(s.selectors) == 0 {
 		return s.visitAll(s.view.index.Values(name, func(id ID) bool { return s.proves(ctx, id) }), visit)
 	}
-	var ids []ID
-	ids, s.err = s.Candidates(ctx)
 	found := map[string]struct{}{}
-	for i := 0; i < len(ids) && s.err == nil; i++ {
-		value := s.view.Value(ids[i], name)
-		if _, ok := found[value]; !ok && value != "" && s.proves(ctx, ids[i]) {
+	s.eachCandidate(ctx, func(id ID) {
+		value := s.view.Value(id, name)
+		if _, ok := found[value]; !ok && value != "" && s.proves(ctx, id) {
 			found[value] = struct{}{}
 		}
-	}
+	})
 	return s.visitAll(found, visit)
+}
+
+// eachCandidate visits the candidates until the search fails. So a narrow selector
+// costs what it selects, however many other series the shard has.
+func (s *Search) eachCandidate(ctx context.Context, visit func(ID)) {
+	var ids []ID
+	ids, s.err = s.Candidates(ctx)
+	for i := 0; i < len(ids) && s.err == nil; i++ {
+		if s.err = s.count(ctx, 1); s.err == nil {
+			visit(ids[i])
+		}
+	}
 }
 
 // proves reports whether a series adds a string to those found, and reserves its place.

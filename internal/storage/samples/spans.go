@@ -57,7 +57,11 @@ func (s *spans) get(id ID) *span {
 	return nil
 }
 
-func (s *spans) alive(id ID) bool { return s.get(id) != nil }
+// alive touches no times, so it may be called after their file has been unmapped.
+func (s *spans) alive(id ID) bool {
+	p := s.table.page(id)
+	return p != nil && p.alive.Load()&bit(id) != 0
+}
 
 // overlaps reports whether a series may have samples in [mint, maxt].
 func (s *spans) overlaps(id ID, mint, maxt int64) bool {
