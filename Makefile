@@ -20,7 +20,8 @@ test:
 	go test -timeout 80m $(TESTFLAGS) -count=1 -p 1 ./test/...
 	@scripts/skipped.sh
 
-# Also builds bin/fanout-tiny, whose low thresholds let the fault checker reach more paths.
+# Also builds, for the fault checker, bin/fanout-shifted, whose wall clock it can move, and
+# bin/fanout-tiny, whose low thresholds also let it reach more paths.
 tiny: build
 	go run ./test/tiny
 

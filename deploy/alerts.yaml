@@ -90,8 +90,14 @@ groups:
         labels: {severity: info}
         annotations: {summary: "--{{ $labels.name }} of {{ $labels.instance }} disagrees with the cluster's setting, and is ignored."}
 
+      - alert: FanoutClockWrong
+        expr: max by (job, instance) (abs(fanout_replica_wall_clock_offset_seconds) and abs(delta(fanout_replica_wall_clock_offset_seconds[1h])) > 5) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} has jumped within the hour, and is {{ $value | humanizeDuration }} off its shards' time."}
+
       - alert: FanoutGapUnconfirmed
         expr: max by (job) (fanout_shard_unconfirmed_gap_seconds) > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Shards seem to have been down for {{ $value | humanizeDuration }}. Check the clocks, then run fanout settings --confirm-gap."}
+        annotations: {summary: "Shards seem to have been down, or clocks to have jumped, for {{ $value | humanizeDuration }}. Check the clocks, then run fanout settings --confirm-gap."}

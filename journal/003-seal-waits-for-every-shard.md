@@ -47,3 +47,5 @@ one. A promise to be in step later than one window would ease that.
 
 Waiting looked like the important half, and the gradual catch-up like polish. Waiting and then jumping lost *more* than not
 waiting at all: the first tick after the stall sealed the backlog on every shard, before the sender's next try.
+
+What clients are told of the seal has since changed in [042](042-report-a-seal-late-and-bound-it.md), and the clock that it trails in [043](043-give-each-shard-a-clock.md).

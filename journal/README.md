@@ -24,6 +24,8 @@ there is no 019: that number was skipped.
 | [029](029-remember-leavers-in-the-roster.md) | Keep a dropped replica in the roster until it says that it has stopped |
 | [032](032-stop-on-the-evidence-of-a-commit.md) | Stop for two bad disks on the evidence of a commit |
 | [036](036-ask-every-voter.md) | A voter that starts asks every other, even of four |
+| [042](042-report-a-seal-late-and-bound-it.md) | Report a seal only when every query node must respect it |
+| [043](043-give-each-shard-a-clock.md) | Give each shard a clock that runs on monotonic time |
 | [044](044-let-shard-0-decide-the-settings.md) | Let shard 0 decide the settings, and the feed spread them |
 | [045](045-hide-now-and-delete-a-day-later.md) | Hide expired samples at once, and delete them a day later |
 | [046](046-give-a-runaway-a-share-of-the-room.md) | Limit active series, and give a job or a metric a share of the room that is left |

@@ -64,7 +64,7 @@ func runFault(ctx context.Context, f faults.Fault, c faults.Config, parent strin
 	if c.Dir, err = os.MkdirTemp(parent, "fanout-"+f.Name+"-"); err != nil {
 		return err
 	}
-	if why := f.Unavailable(c.Dir); why != nil {
+	if why := f.Unavailable(c.Dir, c.Program); why != nil {
 		fmt.Printf("skipped: %v\n", why)
 		return os.RemoveAll(c.Dir)
 	}

@@ -68,7 +68,6 @@ type nodeFlags struct {
 	webConfig         string
 	memory            size
 	cpus              int
-	clockOffset       time.Duration
 }
 
 func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
@@ -80,7 +79,6 @@ func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 	cmd.Flag("web.config.file", "TLS and basic auth for HTTP, in Prometheus's format.").PlaceHolder("FILE").StringVar(&f.webConfig)
 	f.credentialFlags.add(cmd)
 	f.commonFlags.add(cmd)
-	cmd.Flag("clock-offset", "Skews this node's clock, for fault tests.").Hidden().DurationVar(&f.clockOffset)
 }
 
 // A node is the part of a process that both roles have.
@@ -105,7 +103,8 @@ type service struct {
 	close       func() error
 }
 
-func (n *node) now() time.Time { return time.Now().Add(n.clockOffset) }
+// now is the wall clock of all the node's parts.
+func (n *node) now() time.Time { return time.Now() }
 
 // run serves a role until ctx ends.
 func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node) (*service, error)) error {

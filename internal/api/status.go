@@ -153,18 +153,18 @@ func (s *server) collectHealth(metrics chan<- prometheus.Metric) {
 func (s *server) clusterStatus(c *call) error { return c.replyWith(s.cluster()) }
 
 func (s *server) cluster() ClusterStatus {
-	t, now := s.Topology(), s.Now().UnixMilli()
+	t := s.Topology()
 	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: len(t.Shards), Settings: s.settings()}
 	if err := s.Query.Readiness(); err != nil {
 		status.NodeProblem = err.Error()
 	}
 	for _, heard := range s.Query.Stores() {
-		status.Stores = append(status.Stores, storeStatus(heard, t, now))
+		status.Stores = append(status.Stores, storeStatus(heard, t))
 	}
 	return status
 }
 
-func storeStatus(heard feed.StoreStatus, t *topology.Topology, now int64) StoreStatus {
+func storeStatus(heard feed.StoreStatus, t *topology.Topology) StoreStatus {
 	store := StoreStatus{Name: heard.Name, Zone: heard.Zone, Reachable: heard.Reachable, Replicas: []ReplicaStatus{}, IgnoredFlags: heard.IgnoredFlags}
 	placed := t.ShardsOn(heard.Name)
 	for _, r := range heard.Shards {
@@ -176,7 +176,7 @@ func storeStatus(heard feed.StoreStatus, t *topology.Topology, now int64) StoreS
 			replica.Problem = r.Problem
 		}
 		if r.SafeTime > 0 {
-			replica.LagSeconds = new(float64(max(0, now-r.SafeTime)) / 1000)
+			replica.LagSeconds = new(float64(r.Lag+heard.Age.Milliseconds()) / 1000)
 		}
 		store.Replicas = append(store.Replicas, replica)
 	}

@@ -73,6 +73,7 @@ func New(config Config) *Node {
 		Scatterer: scatter.New(config.Peers, config.Registerer), View: n.View, Pool: config.Pool, ScanWidth: config.ScanWidth,
 	})
 	n.topology.Store(config.Topology)
+	config.Server.Handle(feed.SealMethod, n.ServeSeal)
 	config.Server.Handle(methodTask, n.serveTask)
 	config.Server.Handle(methodFill, n.serveFill)
 	n.startChecks()

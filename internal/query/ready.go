@@ -70,7 +70,7 @@ func (n *Node) watchReadiness(ctx context.Context) {
 func (n *Node) ownFault(ctx context.Context) error {
 	s := survey{clockIsOff: n.View().ClockIsOff()}
 	if s.horizon, s.trouble = n.horizon(ctx); s.trouble == nil {
-		lag := n.config.Now().UnixMilli() - s.horizon
+		lag := n.View().Present - s.horizon
 		if lag <= behindAfter {
 			return nil
 		}

@@ -81,7 +81,7 @@ func applyAll(m Machine, entries []*raftpb.Entry) ([]any, error) {
 	for i, e := range entries {
 		if p, ok := proposalIn(e); ok {
 			var err error
-			if results[i], err = m.Apply(Entry{Index: e.GetIndex(), Stamp: p.stamp, Recovery: p.recovery, Data: p.data}); err != nil {
+			if results[i], err = m.Apply(p.entry(e.GetIndex())); err != nil {
 				return results[:i], err
 			}
 		}

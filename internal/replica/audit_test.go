@@ -61,7 +61,7 @@ func (m *simMachine) Apply(e Entry) (any, error) {
 	}
 	s.check(m.index > 0 && e.Index > m.index, "%s/%d applies %d after %d", s.name, m.shard, e.Index, m.index)
 	s.check(e.Stamp >= m.stamp, "%s/%d: stamps go back at %d", s.name, m.shard, e.Index)
-	s.check(e.Stamp <= epoch+(s.time+MaxSkew).Milliseconds(), "%s/%d: entry %d is stamped in the future", s.name, m.shard, e.Index)
+	s.check(e.Stamp <= epoch+(s.time+s.timeMoved+MaxSkew).Milliseconds(), "%s/%d: entry %d is stamped in the future", s.name, m.shard, e.Index)
 	b := s.books[m.shard]
 	for i := m.index + 1; i < e.Index; i++ {
 		_, applied := b.states[i]
@@ -111,10 +111,10 @@ func (p *process) audit() {
 			continue
 		}
 		has := g.machine.(*simMachine).index
-		safe := time.Duration(s.SafeTime-epoch)*time.Millisecond - MaxSkew
+		safe := time.Duration(s.SafeTime-epoch)*time.Millisecond - w.timeMoved - MaxSkew
 		w.check(has >= p.owes[g.shard], "%s/%d serves at %d without %d", p.name, g.shard, has, p.owes[g.shard])
 		w.check(has >= w.books[g.shard].ackedBefore(safe), "%s/%d lacks a write from before its safe time", p.name, g.shard)
-		w.check(w.skew.Abs() <= MaxSkew, "%s/%d serves with a wrong clock", p.name, g.shard)
+		w.check((time.Duration(g.Now()-epoch)*time.Millisecond-w.time-w.timeMoved).Abs() <= MaxSkew, "%s/%d serves with a wrong clock", p.name, g.shard)
 		b := w.books[g.shard]
 		b.filled = max(b.filled, w.confirmed(g.shard))
 		w.check(has >= b.filled, "%s/%d serves at %d without a backfill at %d", p.name, g.shard, has, b.filled)

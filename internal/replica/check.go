@@ -48,8 +48,10 @@ func checkEntries(previous position, entries []*raftpb.Entry, term uint64) error
 		previous = position{e.GetTerm(), e.GetIndex()}
 		switch e.GetType() {
 		case raftpb.EntryNormal:
-			if _, ok := proposalIn(e); !ok && len(e.Data) > 0 {
+			if p, ok := proposalIn(e); !ok && len(e.Data) > 0 {
 				return fmt.Errorf("entry %d is cut short", e.GetIndex())
+			} else if p.appliedByAll >= e.GetIndex() {
+				return fmt.Errorf("entry %d says that entry %d was applied before it", e.GetIndex(), p.appliedByAll)
 			}
 		case raftpb.EntryConfChange:
 			if _, err := parseRoster(e); err != nil {

@@ -1,22 +1,38 @@
 package replica
 
 import (
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
+// Each shard has a clock of its own, which stamps its log. A replica runs that
+// clock on its monotonic one, so no jump of a wall clock can move it.
+//
+//   - A replica that starts takes the shard's time from a peer. Only if none has it,
+//     as after a restart of all three, is it set from the holders' wall clocks.
+//   - Followers track the leader's time, so that it carries over to the next leader.
+//   - The leader slews it towards the holders' median wall clock, which corrects
+//     drift. It does not follow a jump, since it cannot tell a fault from a
+//     correction. An operator can (AdvanceClock).
+//
+// A clock is held as its origin: the Unix time that it showed, or would have, when
+// this process's uptime was 0.
 const (
-	// MaxSkew is how far the clock of a replica that serves or stamps can be
-	// from that of the nearest other voter.
+	// MaxSkew is how far a shard's clock is from the true time, if most of the
+	// wall clocks were right when it was set.
 	MaxSkew = clockTolerance + slowestExchange/2
+	// MaxDrift is the largest distance from the wall clocks that is slewed away.
+	MaxDrift = 5 * time.Second
 
-	clockTolerance  = 2 * time.Second
+	slewPerTick     = tick / 100
+	clockTolerance  = 2 * time.Second // between the wall clocks from which a shard's is set
 	slowestExchange = 2 * time.Second // a longer round trip says too little about a clock
 )
 
-// A clockReading lets its receiver place the sender's wall clock within one
-// round trip, as NTP does.
+// A clockReading lets its receiver place the sender's clocks within one round trip, as NTP does.
 type clockReading struct {
 	wall   int64         // Unix ms
 	uptime time.Duration // the sender's
@@ -33,43 +49,155 @@ func decodeClockReading(d *wire.Decoder) clockReading {
 	return clockReading{d.Varint(), time.Duration(d.Varint()), time.Duration(d.Varint())}
 }
 
-// A peerClock follows a peer's wall clock by our monotonic one. So it keeps
-// time while the peer is down, and shows at once if our own wall clock jumps.
+// A peerClock relates the clocks of a peer's process to our uptime.
 type peerClock struct {
-	lead  time.Duration // the peer's uptime less ours, late by one trip
-	start int64         // the peer's wall clock when our uptime was 0
-	known bool
+	lastLead time.Duration // the peer's uptime less ours, too small by the delay of its last message
+
+	// The rest is from the last exchange that was quick enough.
+	known      bool
+	lead, trip time.Duration // the peer's uptime less ours is between lead and lead+trip
+	wall       time.Duration // the origin of its wall clock
 }
 
 func (c *peerClock) reading(wall int64, uptime time.Duration) clockReading {
-	return clockReading{wall, uptime, uptime + c.lead}
+	return clockReading{wall, uptime, uptime + c.lastLead}
 }
 
-func (c *peerClock) hear(r clockReading, uptime time.Duration) { c.lead = r.uptime - uptime }
+func (c *peerClock) hear(r clockReading, uptime time.Duration) { c.lastLead = r.uptime - uptime }
 
 func (c *peerClock) compare(r clockReading, uptime time.Duration) {
 	if trip := uptime - r.echo; trip.Abs() <= slowestExchange {
-		c.start, c.known = r.wall-(uptime-trip/2).Milliseconds(), true
+		c.known, c.lead, c.trip = true, r.uptime-uptime, max(trip, 0)
+		c.wall = originOf(r.wall, uptime-trip/2)
 	}
 }
 
-// clockAgrees reports whether a reading of our wall clock is close to the
-// clocks of at least half the other voters, and so to a majority's.
-func (g *Group) clockAgrees(wall int64) bool {
-	start, r := wall-g.core.host.uptime().Milliseconds(), g.log.roster()
-	var near, far int
-	for _, p := range g.core.peers {
-		switch {
-		case !p.clock.known || !r.holds(p.name):
-		case max(p.clock.start-start, start-p.clock.start) <= clockTolerance.Milliseconds():
-			near++
-		default:
-			far++
+// originOf returns the origin of a clock that shows a time, in Unix ms, at an uptime.
+func originOf(shows int64, uptime time.Duration) time.Duration {
+	return time.Duration(shows)*time.Millisecond - uptime
+}
+
+// A shardClock is one replica's copy of its shard's clock.
+type shardClock struct {
+	origin    atomic.Int64 // 0 until it is set; only the core's goroutine changes it
+	confirmed atomic.Int64 // a time that has passed, on an operator's word
+}
+
+func (c *shardClock) set() bool          { return c.get() != 0 }
+func (c *shardClock) get() time.Duration { return time.Duration(c.origin.Load()) }
+
+// Now returns the shard's time in Unix ms. It means nothing unless the replica serves.
+func (g *Group) Now() int64 { return (g.clock.get() + g.core.host.uptime()).Milliseconds() }
+
+// AdvanceClock moves the shard's clock forward to a time that is known to have passed, unless it is there already.
+func (g *Group) AdvanceClock(to int64) {
+	if to > g.clock.confirmed.Load() {
+		g.clock.confirmed.Store(to)
+	}
+}
+
+// keepTime sets the clock if it can, and otherwise corrects it by one tick's worth.
+func (g *Group) keepTime() {
+	origin := g.clock.get()
+	switch leader := g.core.peerByID(g.leader); {
+	case origin == 0:
+		if origin = g.firstOrigin(); origin == 0 {
+			return
+		}
+	case g.leads():
+		if offset := g.wallOffset(); offset.Abs() <= MaxDrift {
+			origin += min(max(offset, -slewPerTick), slewPerTick)
+		}
+	case leader != nil && leader.clock.known:
+		if r := g.recentReport(leader.name); r != nil && r.clock != 0 {
+			// It moves no further than it must, so that a slow message cannot spoil it.
+			earliest := r.clock + leader.clock.lead
+			origin = min(max(origin, earliest), earliest+leader.clock.trip)
 		}
 	}
-	return near > 0 && near >= far
+	g.clock.origin.Store(int64(origin))
+	g.passTime(max(g.log.baseAt(g.log.last().index).stamp, g.clock.confirmed.Load()))
 }
 
-// stampedAhead reports whether the log's stamps are in the future, which takes
-// two wrong clocks. Safe time says nothing until the present has caught up.
-func (g *Group) stampedAhead(wall int64) bool { return g.safeTime > wall+2*MaxSkew.Milliseconds() }
+// passTime makes the clock show at least t.
+func (g *Group) passTime(t int64) {
+	g.clock.origin.Store(int64(max(g.clock.get(), originOf(t, g.core.host.uptime()))))
+}
+
+// firstOrigin returns the origin for a clock that is not set, or 0 if it must wait.
+func (g *Group) firstOrigin() time.Duration {
+	running := false
+	for _, p := range g.core.peers {
+		if r := p.reports[g.shard]; r != nil && r.clock != 0 {
+			if p.clock.known {
+				return r.clock + p.clock.lead
+			}
+			running = running || g.core.hears(p)
+		}
+	}
+	if running || !g.joined {
+		return 0
+	}
+	// No single wall clock is believed: it takes two that agree.
+	walls, _ := g.wallOrigins()
+	slices.Sort(walls)
+	for i := 1; i < len(walls); i++ {
+		if walls[i]-walls[i-1] <= clockTolerance {
+			return walls[max(i-1, min(i, (len(walls)-1)/2))] // of these two, the nearer to the median
+		}
+	}
+	return 0
+}
+
+// wallOrigins returns the origins of the holders' wall clocks, and how many holders are silent.
+func (g *Group) wallOrigins() (origins []time.Duration, silent int) {
+	c := g.core
+	for _, name := range g.newestRoster().holders {
+		if name == c.name {
+			origins = append(origins, originOf(c.host.now(), c.host.uptime()))
+		} else if i, ok := c.findPeer(name); ok && c.peers[i].clock.known && c.hears(c.peers[i]) {
+			origins = append(origins, c.peers[i].clock.wall)
+		} else {
+			silent++
+		}
+	}
+	return origins, silent
+}
+
+// wallOffset returns how far the holders' median wall clock is ahead of the shard's
+// clock. A silent holder sides with the shard's clock, and so does a tie.
+func (g *Group) wallOffset() time.Duration {
+	own := g.clock.get()
+	origins, silent := g.wallOrigins()
+	for range silent {
+		origins = append(origins, own)
+	}
+	if len(origins) == 0 {
+		return 0
+	}
+	slices.Sort(origins)
+	return min(max(own, origins[(len(origins)-1)/2]), origins[len(origins)/2]) - own
+}
+
+// stamp returns a proposal with what it says of time and of the other replicas. The replica leads, and its clock is set.
+func (g *Group) stamp() proposal {
+	g.passTime(g.lastStamp)
+	g.lastStamp = max(g.lastStamp, g.Now())
+	return proposal{stamp: g.lastStamp, wallOffset: g.wallOffset().Milliseconds(), appliedByAll: g.appliedByAll()}
+}
+
+// appliedByAll returns an index that every replica which may serve has applied.
+func (g *Group) appliedByAll() uint64 {
+	if len(g.log.roster().leavers) > 0 {
+		return 0
+	}
+	least := g.applied
+	for _, name := range g.log.roster().members() {
+		if r := g.reportOf(name); r != nil {
+			least = min(least, r.applied)
+		} else if name != g.core.name {
+			return 0
+		}
+	}
+	return least
+}

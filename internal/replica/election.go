@@ -45,7 +45,7 @@ func (g *Group) leads() bool {
 // an election, since its log may be the only complete one; it then hands over.
 func (g *Group) eager() bool {
 	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.hidden() &&
-		g.core.ticks >= g.falteredTill && g.clockAgrees(g.core.host.now())
+		g.core.ticks >= g.falteredTill && g.clock.set()
 }
 
 func (g *Group) falter() { g.falteredTill = max(g.falteredTill, g.core.ticks+steadyTicks) }

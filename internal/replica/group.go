@@ -25,6 +25,7 @@ type Group struct {
 	raft       *raft.RawNode // nil until it has joined and has a log, and while the disk fails
 	wanted     []string      // the stores that the topology names
 	favourites []string      // the same, by their claim to lead
+	clock      shardClock
 	announced  headline
 	acked      position // the term and index of the last acknowledgement sent
 	retired    bool
@@ -62,6 +63,7 @@ func (g *Group) tick() {
 		return
 	}
 	g.meetPeers()
+	g.keepTime()
 	g.expireCallers()
 	g.measure()
 	if g.limping() {
@@ -108,6 +110,9 @@ func (g *Group) steer() {
 	g.heedFork()
 	if !g.joined {
 		g.join()
+	}
+	if !g.clock.set() {
+		g.keepTime()
 	}
 	if g.raft == nil && g.joined && g.core.writeErr == nil {
 		g.startRaft()
@@ -258,7 +263,7 @@ func (g *Group) publish() {
 }
 
 func (g *Group) whyNotServing() string {
-	switch now := g.core.host.now(); {
+	switch {
 	case g.retired:
 		return "the shard has moved to another store"
 	case !g.polled:
@@ -267,14 +272,12 @@ func (g *Group) whyNotServing() string {
 		return "its data is damaged or missing, and so is every other replica's: restore a backup"
 	case !g.sound():
 		return "fetching its data from a peer"
+	case !g.clock.set():
+		return fmt.Sprintf("waiting for the shard's time: from a running replica, or from two stores whose clocks are within %s", clockTolerance)
 	case !g.caughtUp():
 		return "catching up with the leader"
 	case !g.newestRoster().holds(g.core.name):
 		return "the shard is moving between stores"
-	case !g.clockAgrees(now):
-		return fmt.Sprintf("this store's clock is over %s from its peers': set it right", clockTolerance)
-	case g.stampedAhead(now):
-		return "the shard's log was stamped by clocks that were ahead: it serves again when that time comes"
 	}
 	return ""
 }

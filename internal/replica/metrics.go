@@ -18,12 +18,14 @@ var gauges = []struct {
 	{shardGauge("leader", "Whether the replica takes its shard's writes."), func(s Status) float64 { return oneIf(s.Leader) }},
 	{shardGauge("voters", "How many replicas of the shard vote. At 2, it takes no writes without both."), func(s Status) float64 { return float64(s.Voters) }},
 	{shardGauge("applied_index", "The last log entry that the replica has applied."), func(s Status) float64 { return float64(s.Applied) }},
-	{shardGauge("safe_time_seconds", "The replica has every write acknowledged before this Unix time."), func(s Status) float64 { return float64(s.SafeTime) / 1000 }},
+	{shardGauge("safe_time_seconds", "The replica has every write acknowledged before this Unix time, by its shard's clock."), func(s Status) float64 { return float64(s.SafeTime) / 1000 }},
 	{shardGauge("catch_up_left_seconds", "How much longer the replica expects to take to catch up, or 0."), func(s Status) float64 { return s.CatchUp.Left.Seconds() }},
 	{shardGauge("catch_up_stalled", "Whether the replica catches up more slowly than its shard is written."), func(s Status) float64 { return oneIf(s.CatchUp.Stalled) }},
 }
 
 var (
+	wallOffsetDesc = shardGauge("wall_clock_offset_seconds", "How far this store's wall clock is ahead of the clock of a shard that it serves.")
+
 	writtenDesc = prometheus.NewDesc("fanout_log_written_bytes_total", "Bytes appended to the store's log.", nil, nil)
 	archiveDesc = prometheus.NewDesc("fanout_log_archive_bytes", "Bytes of old log entries that are kept for replicas that lack them.", nil, nil)
 	fetchedDesc = prometheus.NewDesc("fanout_catch_up_fetched_bytes_total", "Bytes of entries and snapshots that the store has fetched to catch up.", nil, nil)
@@ -46,6 +48,7 @@ func (collector) Describe(out chan<- *prometheus.Desc) {
 	out <- writtenDesc
 	out <- archiveDesc
 	out <- fetchedDesc
+	out <- wallOffsetDesc
 }
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
@@ -56,6 +59,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s := g.Status()
 		for _, gauge := range gauges {
 			out <- prometheus.MustNewConstMetric(gauge.Desc, prometheus.GaugeValue, gauge.value(s), strconv.Itoa(g.shard))
+		}
+		if s.Serving {
+			out <- prometheus.MustNewConstMetric(wallOffsetDesc, prometheus.GaugeValue, float64(c.node.now()-g.Now())/1000, strconv.Itoa(g.shard))
 		}
 	}
 }

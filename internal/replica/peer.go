@@ -23,8 +23,9 @@ type report struct {
 	roster      roster   // the latest in its log that it knows to be committed
 	proposed    roster   // a later one in its log, if any
 	wish        uint64
-	need        uint64 // see Group.need
-	writeRate   uint64 // bytes of entries a second, lately
+	need        uint64        // see Group.need
+	writeRate   uint64        // bytes of entries a second, lately
+	clock       time.Duration // the origin of its shardClock
 }
 
 type headline struct {
@@ -57,6 +58,7 @@ func (r *report) encode(e *wire.Encoder) {
 	e.Uint64(r.wish)
 	e.Uvarint(r.need)
 	e.Uvarint(r.writeRate)
+	e.Varint(int64(r.clock))
 }
 
 func decodeReport(d *wire.Decoder) *report {
@@ -66,7 +68,10 @@ func decodeReport(d *wire.Decoder) *report {
 	}
 	r.last, r.knownCommit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
 	r.roster, r.proposed, r.wish = decodeRoster(d), decodeRoster(d), d.Uint64()
-	r.need, r.writeRate = d.Uvarint(), d.Uvarint()
+	r.need, r.writeRate, r.clock = d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
+	if r.clock < 0 {
+		d.Fail(fmt.Errorf("%w: a shard's clock is before 1970", wire.ErrMalformed))
+	}
 	return r
 }
 
@@ -230,7 +235,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	p := c.peer(from)
 	if p.boot != v.boot {
 		c.flush() // what was meant for the old boot must not reach the new
-		p.boot, p.reports, p.outbox, p.owed = v.boot, nil, outbox{}, true
+		p.boot, p.clock, p.reports, p.outbox, p.owed = v.boot, peerClock{}, nil, outbox{}, true
 	}
 	now := c.host.uptime()
 	p.clock.hear(v.clocks, now)
@@ -338,7 +343,7 @@ func (g *Group) report() *report {
 	r := &report{
 		headline: g.headline(), last: l.last(), knownCommit: later(g.ownCommit(), g.knownCommit),
 		applied: g.applied, roster: l.roster(), proposed: l.proposedRoster(), wish: wishOf(g.wanted),
-		need: g.need(), writeRate: uint64(g.writes.perSecond),
+		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(),
 	}
 	if l.spoilt {
 		r.applied = 0

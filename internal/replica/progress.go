@@ -162,10 +162,10 @@ func (g *Group) measureReplay() Progress {
 }
 
 func (g *Group) ageOf(stamp int64) time.Duration {
-	if stamp == 0 { // a snapshot of a shard's first state, which tells nothing of its age
+	if stamp == 0 || !g.clock.set() { // 0 is a snapshot of a shard's first state, which tells nothing of its age
 		return 0
 	}
-	return time.Duration(max(0, g.core.host.now()-stamp)/1000) * time.Second
+	return time.Duration(max(0, g.Now()-stamp)/1000) * time.Second
 }
 
 // timeLeft returns how long it takes to close a gap at so much a second, or 0 if it never closes.

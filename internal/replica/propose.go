@@ -88,13 +88,13 @@ func (g *Group) proposeTick() {
 
 // append stamps data and gives it to Raft, with nextID as its id.
 func (g *Group) append(data []byte) bool {
-	now := g.core.host.now()
-	if !g.inOffice() || !g.clockAgrees(now) {
+	if !g.inOffice() || !g.clock.set() {
 		return false
 	}
 	g.nextID++
-	g.lastStamp, g.proposedAt = max(g.lastStamp, now), g.core.ticks
-	return g.raft.Propose(proposal{g.lastStamp, g.nextID, g.log.roster().fork.term, data}.encode()) == nil
+	p := g.stamp()
+	p.id, p.recovery, p.data, g.proposedAt = g.nextID, g.log.roster().fork.term, data, g.core.ticks
+	return g.raft.Propose(p.encode()) == nil
 }
 
 func (g *Group) settle(id, index uint64, result any, err error) {

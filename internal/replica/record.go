@@ -154,18 +154,26 @@ func found(disk wal.Disk, name string, shards [][]string) error {
 
 // A proposal is the data of a normal entry. Raft's own entries have none.
 type proposal struct {
-	stamp    int64
-	id       uint64 // finds the caller, on the leader that made it
-	recovery uint64 // as in Entry
-	data     []byte
+	stamp        int64
+	id           uint64 // finds the caller, on the leader that made it
+	recovery     uint64 // as in Entry
+	wallOffset   int64  // Entry.Wall less the stamp
+	appliedByAll uint64
+	data         []byte
 }
 
 func (p proposal) encode() []byte {
-	e := wire.Encoder{B: make([]byte, 0, 32+len(p.data))}
+	e := wire.Encoder{B: make([]byte, 0, 48+len(p.data))}
 	e.Uint64(uint64(p.stamp))
 	e.Uint64(p.id)
 	e.Uvarint(p.recovery)
+	e.Varint(p.wallOffset)
+	e.Uvarint(p.appliedByAll)
 	return append(e.B, p.data...)
+}
+
+func (p proposal) entry(index uint64) Entry {
+	return Entry{Index: index, Stamp: p.stamp, Wall: p.stamp + p.wallOffset, AppliedByAll: p.appliedByAll, Recovery: p.recovery, Data: p.data}
 }
 
 func proposalIn(e *raftpb.Entry) (proposal, bool) {
@@ -173,7 +181,7 @@ func proposalIn(e *raftpb.Entry) (proposal, bool) {
 		return proposal{}, false
 	}
 	d := wire.NewDecoder(e.Data)
-	p := proposal{stamp: int64(d.Uint64()), id: d.Uint64(), recovery: d.Uvarint()}
+	p := proposal{stamp: int64(d.Uint64()), id: d.Uint64(), recovery: d.Uvarint(), wallOffset: d.Varint(), appliedByAll: d.Uvarint()}
 	p.data = d.B
 	return p, d.Err() == nil
 }

@@ -15,7 +15,7 @@
 //	transfer.go           entries and snapshots on the wire, paced to the link
 //	offer.go, download.go the two ends of a snapshot's copy
 //	core.go               one turn of all groups, and their one write to disk
-//	peer.go, clock.go     what stores tell each other, and whose clock is right
+//	peer.go, clock.go     what stores tell each other, and what time it is
 //	group.go              one replica; the files below each hold a part of it
 //	join.go, repair.go    whom it must hear, and what it must copy, before it runs Raft
 //	recover.go            `fanout recover`, for when it cannot
@@ -58,7 +58,13 @@ var ErrCorrupt = errors.New("corrupt data")
 // An Entry is a committed proposal or tick.
 type Entry struct {
 	Index uint64 // rises, with gaps where Raft has entries of its own
-	Stamp int64  // the leader's clock in Unix ms; never goes back along the log
+	// Stamp is the shard's clock in Unix ms (clock.go). It never goes back along the
+	// log, and no wall clock makes it jump while any replica keeps running.
+	Stamp int64
+	// Wall is the median of the voters' wall clocks at that moment. It may jump either way.
+	Wall int64
+	// AppliedByAll is an index that every replica which may serve had applied by then.
+	AppliedByAll uint64
 	// Recovery is higher than in any earlier entry if this is the first after `fanout
 	// recover`. Entries that the group had committed may then be missing from its log.
 	Recovery uint64
@@ -99,7 +105,7 @@ type Machine interface {
 
 // A Status is what a replica can do at one moment.
 type Status struct {
-	Serving    bool   // caught up since it started, with a sound machine and clock
+	Serving    bool   // caught up since it started, with a sound machine and the shard's time
 	Leader     bool   // takes proposals; implies Serving
 	LeaderName string // a best guess, or empty
 	Applied    uint64

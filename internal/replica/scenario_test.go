@@ -86,8 +86,6 @@ func TestWritesResumeWithoutTheLeader(t *testing.T) {
 		{"trickling", 4 * time.Second, func(s *store) { s.tricklesFrom = s.time }},
 		{"hidden from clients", 3 * time.Second, func(s *store) { s.process.reached.Store(true) }},
 		{"disk full", time.Second, func(s *store) { s.disk.log.Full = true }},
-		{"clock ahead", time.Second, func(s *store) { s.skew = 5 * time.Minute }},
-		{"clock behind", time.Second, func(s *store) { s.skew = -5 * time.Minute }},
 		{"stopping", tick, func(s *store) { s.process.do(s.process.leave) }},
 	} {
 		t.Run(fault.name, func(t *testing.T) {
@@ -441,16 +439,6 @@ func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
 	}
 	require.Less(t, w.untilWritesSucceed(), 2*time.Second)
 	w.requireHealthy(15 * time.Second)
-}
-
-func TestAWrongClockStillMakesAQuorum(t *testing.T) {
-	w, a, b, c := busyWorld(t, 1)
-	a.skew = time.Hour
-	w.run(time.Second)
-	require.Contains(t, a.status(0).Problem, "clock")
-	c.kill()
-	w.untilWritesSucceed()
-	require.True(t, b.status(0).Leader)
 }
 
 func TestRecoveryFromOneDisk(t *testing.T) {

@@ -50,6 +50,8 @@ type world struct {
 	// slowCopy is, by shard, how much longer a snapshot takes to arrive. slowCopies counts those.
 	slowCopy   map[int]time.Duration
 	slowCopies int
+
+	timeMoved time.Duration // how far a test has rightly moved the shards' clocks
 }
 
 var traceSeed = maphash.MakeSeed()

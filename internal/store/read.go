@@ -109,15 +109,18 @@ func (n *Node) vouch(id int, job scatter.Job) (*shard.Replica, int64, error) {
 		return nil, 0, err
 	}
 	status := r.Status()
-	if p := progress(status); !job.Demand.MetBy(p) || status.Applied < job.ReadIndexes[id] {
+	if p := n.progress(status); !job.Demand.MetBy(p) || status.Applied < job.ReadIndexes[id] {
 		return nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
 	}
 	return r, status.SafeTime, nil
 }
 
-func progress(s shard.Status) feed.Progress {
-	// A new shard has no seal to vouch for until its first entry.
-	return feed.Progress{Serving: s.Serving && s.Seal != math.MinInt64, SafeTime: s.SafeTime, Seal: s.Seal}
+func (n *Node) progress(s shard.Status) feed.Progress {
+	return feed.Progress{
+		Serving:  s.Serving && s.Seal != math.MinInt64, // a new shard has no seal to vouch for until its first entry
+		SafeTime: s.SafeTime, Seal: s.Seal,
+		Lag: max(0, s.Now-s.SafeTime), Ahead: max(0, s.Now-n.config.Now().UnixMilli()),
+	}
 }
 
 // feedSource is the store as its feed sees it.
@@ -127,6 +130,7 @@ func (f feedSource) Writable(through int64) {
 	f.node.raft.Reached() // every poll comes by here
 	for _, r := range f.node.Shards() {
 		r.Writable(through)
+		r.AdvanceClock()
 	}
 }
 
@@ -142,7 +146,8 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	diskProblem := f.node.diskProblem()
 	for _, r := range f.node.Shards() {
 		status := r.Status() // first, so that the changes reach its safe time
-		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: progress(status)}
+		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
+		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// caughtUpWithin is how far a replica's safe time may trail the clock. On a
+	// caughtUpWithin is how far a replica's safe time may trail its shard's clock. On a
 	// healthy cluster every write shows within that time.
 	caughtUpWithin = 5 * time.Second
 	// leastFreeBytes is the room below which a disk counts as full, even while
@@ -39,8 +39,8 @@ func (n *Node) problem(s shard.Status, diskProblem string) string {
 	if problem := s.Explain(); problem != "" {
 		return problem
 	}
-	if lag := n.config.Now().Sub(time.UnixMilli(s.SafeTime)); lag > caughtUpWithin {
-		return fmt.Sprintf("%s, and is %s behind", progress(s).Shortfall(), lag.Round(time.Second))
+	if lag := time.Duration(s.Now-s.SafeTime) * time.Millisecond; lag > caughtUpWithin {
+		return fmt.Sprintf("%s, and is %s behind", n.progress(s).Shortfall(), lag.Round(time.Second))
 	}
 	return ""
 }

@@ -158,9 +158,10 @@ func TestQueryNodesStayReadyWhenAShardIsLostForAll(t *testing.T) {
 
 func TestAQueryNodeWithAWrongClockIsNotReady(t *testing.T) {
 	t.Parallel()
-	c := harness.Up(t, "--stores", "3", "--queries", "2")
+	c := harness.UpShifted(t, "--stores", "3", "--queries", "2")
 	c.Signal(syscall.SIGKILL, "query-1")
-	harness.Start(t, append(c.Node("query-1").Argv, "--clock-offset", "1m")...)
+	c.ShiftClocks(time.Minute, "query-1")
+	harness.Start(t, c.Node("query-1").Argv...)
 	awaitUnready(t, c, "query-1", "the clock of query-1")
 	awaitUnsafe(t, c.Via("query-1"), "query-1 is not ready")
 	requireReadyFor(t, c, time.Second, "query-0")

@@ -210,7 +210,8 @@ func TestRacingOperatorsBothGetTheirWay(t *testing.T) {
 func leap(t *testing.T, c *harness.Cluster, ahead time.Duration) {
 	names := append(slices.Clone(c.Shards[0]), "query-0")
 	kill(t, c, names...)
-	restartWith(c, names, fmt.Sprint("--clock-offset=", ahead))
+	c.ShiftClocks(ahead, names...)
+	c.Restart(names...)
 	var series []prompb.TimeSeries
 	for i := range 30 {
 		series = append(series, harness.Sample(time.Now().Add(ahead), 1, "present", "n", strconv.Itoa(i)))
@@ -220,8 +221,7 @@ func leap(t *testing.T, c *harness.Cluster, ahead time.Duration) {
 
 func TestLongGapExpiresNothingUntilConfirmed(t *testing.T) {
 	t.Parallel()
-	const year = 365 * 24 * time.Hour
-	c := small(t)
+	c := smallShifted(t)
 	h := backfillHistory(t, c)
 	leap(t, c, year)
 	h.requireCount(c.Client, wholeHistory)
@@ -236,7 +236,7 @@ func TestLongGapExpiresNothingUntilConfirmed(t *testing.T) {
 
 func TestExpiredSamplesAreDeletedAfterADay(t *testing.T) {
 	t.Parallel()
-	c := small(t)
+	c := smallShifted(t)
 	h := backfillHistory(t, c)
 	changeSettings(t, c.Client, "--retention", "3h")
 	leap(t, c, 23*time.Hour)

@@ -23,12 +23,16 @@ func TestPromisesHold(t *testing.T) {
 			continue
 		}
 		t.Run(f.Name, func(t *testing.T) {
-			if err := f.Unavailable(t.TempDir()); err != nil {
+			program := harness.Program("fanout")
+			if f.ShiftsClocks {
+				program = harness.Program("fanout-shifted")
+			}
+			if err := f.Unavailable(t.TempDir(), program); err != nil {
 				require.Empty(t, os.Getenv("CI"), "CI skips nothing, but %v", err)
 				t.Skip(err)
 			}
 			argv := []string{
-				harness.Program("fanout-lab"), "faults", "--program", harness.Program("fanout"), "--fault", f.Name,
+				harness.Program("fanout-lab"), "faults", "--program", program, "--fault", f.Name,
 				"--late-window", []string{"30s", "2h"}[i%2], "--series=300", "--rate=40",
 			}
 			if !*all {

@@ -30,8 +30,19 @@ func Up(t testing.TB, flags ...string) *Cluster {
 	return UpIn(t, t.TempDir(), flags...)
 }
 
+// UpShifted is Up with nodes that heed ShiftClocks.
+func UpShifted(t testing.TB, flags ...string) *Cluster {
+	t.Helper()
+	return up(t, Program("fanout-shifted"), t.TempDir(), flags)
+}
+
 // UpIn starts the cluster in dir.
 func UpIn(t testing.TB, dir string, flags ...string) *Cluster {
+	t.Helper()
+	return up(t, Program("fanout"), dir, flags)
+}
+
+func up(t testing.TB, program, dir string, flags []string) *Cluster {
 	t.Helper()
 	t.Cleanup(func() {
 		logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
@@ -39,7 +50,7 @@ func UpIn(t testing.TB, dir string, flags ...string) *Cluster {
 			review(t, log)
 		}
 	})
-	argv := append([]string{Program("fanout"), "up", "--dir", dir, "--listen", "127.0.0.1:0"}, flags...)
+	argv := append([]string{program, "up", "--dir", dir, "--listen", "127.0.0.1:0"}, flags...)
 	stale := publishedAt(dir) // by a launcher that was killed
 	launcher, err := launch.Start(filepath.Join(dir, "logs", "up.log"), argv...)
 	require.NoError(t, err)
@@ -91,6 +102,15 @@ func (c *Cluster) Signal(sig syscall.Signal, names ...string) {
 	c.t.Helper()
 	for _, name := range names {
 		require.NoError(c.t, c.Node(name).Signal(sig), name)
+	}
+}
+
+// ShiftClocks sets the wall clocks of nodes so far ahead of the true time. It
+// has an effect on those that run Program("fanout-shifted"), now or later.
+func (c *Cluster) ShiftClocks(by time.Duration, names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		require.NoError(c.t, os.WriteFile(c.Node(name).Data+".clock", []byte(by.String()), 0o600))
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/cli/launch"
+	"github.com/fanoutdb/fanout/test/overlay"
 )
 
 // Patience bounds every wait. It is no claim about speed, only the point at which a test gives up.
@@ -53,10 +54,21 @@ var programs = map[string]func() string{
 	"fanout": sync.OnceValue(func() string {
 		return build("fanout", Race())
 	}),
+	"fanout-shifted": sync.OnceValue(func() string {
+		root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+		path := filepath.Join(binDir, "fanout-shifted")
+		if err == nil {
+			err = overlay.Build(path, strings.TrimSpace(string(root)), overlay.ShiftedClock, fmt.Sprint("-race=", Race()))
+		}
+		if err != nil {
+			panic(err)
+		}
+		return path
+	}),
 	"fanout-lab": sync.OnceValue(func() string { return build("fanout-lab", false) }),
 }
 
-// Program returns the path of fanout or fanout-lab, which it builds on first use.
+// Program returns the path of fanout, fanout-lab or fanout-shifted (see overlay.ShiftedClock), which it builds on first use.
 func Program(name string) string { return programs[name]() }
 
 func build(name string, race bool) string {

@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -45,4 +47,22 @@ func Write(dir, root string, edits []Edit) (string, error) {
 	}
 	path := filepath.Join(dir, "overlay.json")
 	return path, os.WriteFile(path, text, 0o600)
+}
+
+// Build builds fanout, with edits to the repository at root, into the file out.
+func Build(out, root string, edits []Edit, flags ...string) error {
+	dir, err := os.MkdirTemp("", "fanout-overlay")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	path, err := Write(dir, root, edits)
+	if err != nil {
+		return err
+	}
+	args := slices.Concat([]string{"build", "-overlay", path, "-o", out}, flags, []string{"github.com/fanoutdb/fanout/cmd/fanout"})
+	if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("build %s: %w\n%s", out, err, output)
+	}
+	return nil
 }

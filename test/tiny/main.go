@@ -1,12 +1,14 @@
-// Tiny builds bin/fanout-tiny: fanout with the thresholds in thresholds.txt, for the fault checker.
+// Tiny builds two variants of fanout for the fault checker: bin/fanout-shifted, whose wall
+// clock can be moved, and bin/fanout-tiny, which also has the thresholds in thresholds.txt.
 // `make tiny` runs it, from the root of the repository.
 package main
 
 import (
 	_ "embed"
+	"errors"
 	"fmt"
 	"os"
-	"os/exec"
+	"slices"
 	"strings"
 
 	"github.com/fanoutdb/fanout/test/overlay"
@@ -16,39 +18,27 @@ import (
 var thresholds string
 
 func main() {
-	if err := build(); err != nil {
-		fmt.Fprintln(os.Stderr, "test/tiny/thresholds.txt:", err)
+	edits, err := tinyEdits()
+	if err == nil {
+		err = errors.Join(overlay.Build("bin/fanout-shifted", ".", overlay.ShiftedClock), overlay.Build("bin/fanout-tiny", ".", edits))
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "test/tiny:", err)
 		os.Exit(1)
 	}
 }
 
-func build() error {
-	dir, err := os.MkdirTemp("", "fanout-tiny")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	path, err := writeOverlay(dir, "internal")
-	if err != nil {
-		return err
-	}
-	cmd := exec.Command("go", "build", "-overlay", path, "-o", "bin/fanout-tiny", "./cmd/fanout")
-	cmd.Stderr = os.Stderr
-	return cmd.Run()
-}
-
-// writeOverlay is overlay.Write for the thresholds.
-func writeOverlay(dir, root string) (string, error) {
-	var edits []overlay.Edit
+func tinyEdits() ([]overlay.Edit, error) {
+	edits := slices.Clone(overlay.ShiftedClock)
 	for line := range strings.Lines(thresholds) {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
 		f := strings.Split(line, " | ")
 		if len(f) != 3 {
-			return "", fmt.Errorf("%q is not FILE | OLD | NEW", line)
+			return nil, fmt.Errorf("%q in thresholds.txt is not FILE | OLD | NEW", line)
 		}
-		edits = append(edits, overlay.Edit{File: strings.TrimSpace(f[0]), Old: strings.TrimSpace(f[1]), New: strings.TrimSpace(f[2])})
+		edits = append(edits, overlay.Edit{File: "internal/" + strings.TrimSpace(f[0]), Old: strings.TrimSpace(f[1]), New: strings.TrimSpace(f[2])})
 	}
-	return overlay.Write(dir, root, edits)
+	return edits, nil
 }

@@ -27,7 +27,7 @@ func PrintSettings(w io.Writer, s api.Settings) {
 
 func printGap(w io.Writer, s api.Settings) {
 	if s.UnconfirmedGapSeconds > 0 {
-		fmt.Fprintf(w, "By the stores' clocks, shards were down for %s. That time expires nothing until you check the clocks and run `fanout settings --%s`.\n",
+		fmt.Fprintf(w, "By the stores' clocks, shards were down for %s, or the clocks have jumped that far. That time expires nothing until you check the clocks and run `fanout settings --%s`.\n",
 			model.Duration(time.Duration(s.UnconfirmedGapSeconds)*time.Second), api.ConfirmGap)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,8 @@ const (
 	// longestWait is how long a query waits for the report of a store that
 	// still answers pings.
 	longestWait = 10 * time.Second
+	// electionWait is how long a query waits for a shard that has a quorum to move its seal.
+	electionWait = 5 * time.Second
 	// showsWithin lies between the cache's grace and the promised 5 s.
 	showsWithin = 4 * time.Second
 )
@@ -27,35 +30,35 @@ const (
 // for a query ending at end and reading [mint, maxt], and the demand that
 // those replicas meet. Otherwise it names the shards that have none.
 func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Demand, error) {
-	end = min(end, w.now().UnixMilli())
 	for began, strikes := time.Now(), 0; ; {
 		v, now := w.View(), time.Now()
 		if v.ClockIsOff() {
 			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
 		}
 		demand := v.Demand(mint, maxt, end)
-		if raised := v.raise(demand, mint); len(v.uncovered(raised, now)) == 0 {
+		started := v.Seal > math.MinInt64 // otherwise it has no seal to report yet
+		if raised := v.raise(demand, mint); started && len(v.uncovered(raised, now)) == 0 {
 			return v, raised, nil
 		}
 		missing := v.uncovered(demand, now)
-		if len(missing) == 0 {
+		if started && len(missing) == 0 {
 			return v, demand, nil
 		}
-		if now.Sub(began) < longestWait {
-			missing = slices.DeleteFunc(missing, func(shard int) bool { return w.awaited(v.Shards[shard], began, now) })
-		}
+		waited := now.Sub(began)
+		missing = slices.DeleteFunc(missing, func(shard int) bool {
+			holders := v.Shards[shard]
+			return waited < longestWait && w.awaited(holders, began, now) || waited < electionWait && electing(holders, demand, now)
+		})
 		if strikes++; len(missing) == 0 {
 			strikes = 0
 		} else if strikes == doubt {
 			var reasons []string
 			for _, h := range v.Shards[missing[0]] {
-				reasons = append(reasons, h.reason(now))
+				reasons = append(reasons, h.reason(demand, now))
 			}
 			return nil, Demand{}, Lost(topology.SetOf(missing...), reasons)
 		}
-		select {
-		case <-time.After(viewLife):
-		case <-ctx.Done():
+		if !sleep(ctx, viewLife) {
 			return nil, Demand{}, ctx.Err()
 		}
 	}
@@ -97,6 +100,18 @@ func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
 	return late
 }
 
+// electing reports whether a quorum of the holders is alive and fresh. If their seal
+// falls short of the demand, then they are between two leaders, and it will soon move.
+func electing(holders []Holder, d Demand, now time.Time) bool {
+	fresh := 0
+	for _, h := range holders {
+		if h.Serving && now.Before(h.leased) && d.fresh(h.Progress) {
+			fresh++
+		}
+	}
+	return fresh > topology.Replicas/2
+}
+
 // Lost returns the error for shards that no replica vouches for. reasons are
 // those of the first shard's replicas.
 func Lost(shards topology.ShardSet, reasons []string) error {
@@ -107,12 +122,14 @@ func Lost(shards topology.ShardSet, reasons []string) error {
 	return failure.New(failure.Unavailable, "no reachable replica can vouch for %s %s (%s)", noun, shards, strings.Join(reasons, "; "))
 }
 
-func (h Holder) reason(now time.Time) string {
+func (h Holder) reason(d Demand, now time.Time) string {
 	switch {
 	case h.problem != nil:
 		return h.problem.Error()
 	case now.After(h.leased):
 		return fmt.Sprintf("%s is silent", h.Store)
+	case h.Serving && d.fresh(h.Progress):
+		return fmt.Sprintf("%s: %s, and its peers may since have sealed part of the window", h.Store, h.Shortfall())
 	}
 	return fmt.Sprintf("%s: %s", h.Store, cmp.Or(h.excuse, h.Shortfall()))
 }

@@ -7,6 +7,9 @@
 // A report is a lease. For that long the query node may answer from its cache
 // on the replica's word, and in return the store acknowledges no backfill
 // that the query node has not heard of.
+//
+// Query nodes also poll each other, so that none answers without the writes
+// behind a seal that another has reported (seal.go).
 package feed
 
 import (
@@ -28,9 +31,11 @@ const (
 
 // Progress is how far one replica has got. Times are Unix milliseconds.
 type Progress struct {
-	Serving  bool  // it has caught up and its clock is sane; if not, the rest means nothing
-	SafeTime int64 // it has every write acknowledged before this
+	Serving  bool  // it has caught up and has its shard's time; if not, the rest means nothing
+	SafeTime int64 // it has every write acknowledged before this, by the shard's clock
 	Seal     int64 // it has every remote write at or before this sample time, for good
+	Lag      int64 // how far the shard's clock is past SafeTime
+	Ahead    int64 // how far the shard's clock is past the store's wall clock, if at all
 }
 
 // A Change says that samples in [MinT, MaxT] were written, last by a log entry
@@ -48,6 +53,9 @@ type Replica struct {
 	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
 	Problem string
 	Progress
+	// Ceiling is the late window before the present, by the later of the replica's two
+	// clocks. Its peers cannot have moved the seal past that, even if it is cut off from them.
+	Ceiling         int64
 	SettingsVersion uint64 // of the settings that it goes by
 	// Gap is the downtime, in ms, that it leaves out of its samples' age until an
 	// operator confirms it. GapEnd is the stamp at which that ended.
@@ -107,6 +115,9 @@ func (r report) encode() []byte {
 		e.Bool(replica.Serving)
 		e.Varint(replica.SafeTime)
 		e.Varint(replica.Seal)
+		e.Varint(replica.Lag)
+		e.Varint(replica.Ahead)
+		e.Varint(replica.Ceiling)
 		e.Uvarint(replica.SettingsVersion)
 		e.Varint(replica.Gap)
 		e.Varint(replica.GapEnd)
@@ -131,7 +142,10 @@ func decodeReport(b []byte) (report, error) {
 	r := report{epoch: d.Uint64(), clock: d.Varint()}
 	for range d.Count() {
 		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String()}
-		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint()}
+		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint(), Lag: d.Varint(), Ahead: d.Varint()}
+		if replica.Ceiling = d.Varint(); replica.Lag < 0 || replica.Ahead < 0 {
+			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound
+		}
 		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
 		for range d.Count() {
 			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool()})

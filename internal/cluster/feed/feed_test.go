@@ -26,6 +26,8 @@ type fakeStore struct {
 	mu       sync.Mutex
 	progress Progress
 	changes  Changes
+	leader   bool
+	ceiling  int64
 }
 
 func (s *fakeStore) Writable(int64) {}
@@ -38,7 +40,7 @@ func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for shard, stamp := range since {
-		all = append(all, Replica{Shard: shard, Progress: s.progress, Changes: s.changes.Since(stamp)})
+		all = append(all, Replica{Shard: shard, Leader: s.leader, Ceiling: s.ceiling, Progress: s.progress, Changes: s.changes.Since(stamp)})
 	}
 	return all
 }
@@ -64,7 +66,7 @@ func watch(t *testing.T, now func() time.Time, progress ...Progress) (*Watcher, 
 	t.Cleanup(func() { w.Close(); peers.Close() })
 	require.Eventually(t, func() bool {
 		v := w.View()
-		return v.Shards[0][0].Serving && v.Shards[0][len(progress)-1].Serving
+		return w.Ready() && v.Shards[0][0].Serving && v.Shards[0][len(progress)-1].Serving
 	}, 20*time.Second, time.Millisecond)
 	return w, stores
 }
@@ -135,7 +137,7 @@ func TestAShardIsNotLostOnAReportFromBeforeTheQuery(t *testing.T) {
 }
 
 func TestAReplicaThatMissedAWriteBehindTheSealCannotVouch(t *testing.T) {
-	v := View{Seal: 500, Changes: Changes{{MinT: 450, MaxT: 460, Stamp: 990}}}
+	v := View{SealBound: 500, sealHeard: 500, Present: 1000, Changes: Changes{{MinT: 450, MaxT: 460, Stamp: 990}}}
 	missed := Progress{Serving: true, SafeTime: 980, Seal: 440}
 	require.False(t, v.Demand(0, 470, 470).MetBy(missed))
 	require.True(t, v.Demand(0, 449, 449).MetBy(missed))

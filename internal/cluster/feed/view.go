@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"time"
 )
 
@@ -11,13 +12,17 @@ type View struct {
 	// with an earlier stamp.
 	Heard   int64
 	Changes Changes
-	// Seal is the least seal of any shard's fit replicas. It never moves back.
-	Seal int64
+	// Seal is what clients are told: a seal that every shard's fit replicas have reached.
+	// It never moves back. SealBound is no less than what any query node has told any client.
+	Seal, SealBound int64
+	// Present is the earliest of the shards' clocks, as last reported.
+	Present int64
 	// Shards lists the holders of each shard, the best to ask first.
 	Shards [][]Holder
 
-	built time.Time
-	skew  time.Duration // how far this node's clock is ahead of the stores'
+	sealHeard int64 // Changes has every remote write at or before this sample time
+	built     time.Time
+	skew      time.Duration // how far this node's clock is ahead of the stores'
 }
 
 // A Holder is a store that has a replica, or should have.
@@ -33,16 +38,21 @@ type Holder struct {
 	excuse  string    // the replica's own Problem
 }
 
-// Demand returns what a replica must have to answer a query that reads the
-// samples in [mint, maxt]. end is the query's end or its arrival, if earlier.
+// Demand returns what a replica must have to answer a query that ends at end,
+// and reads the samples in [mint, maxt].
 func (v *View) Demand(mint, maxt, end int64) Demand {
-	sealed := min(v.Seal, maxt)
-	return Demand{
-		SafeTime:    min(end-maxLag.Milliseconds(), end), // end may be the least int64
+	due, sealed := min(end, v.Present), min(v.SealBound, maxt)
+	d := Demand{
+		SafeTime:    min(due-maxLag.Milliseconds(), due), // due may be the least int64
 		MaxT:        maxt,
+		End:         end,
 		Seal:        sealed,
 		SealedStamp: v.Changes.newest(mint, sealed),
 	}
+	if mint <= sealed && v.sealHeard < sealed {
+		d.SealedStamp = math.MaxInt64 // there may be such writes that this node has not heard of
+	}
+	return d
 }
 
 // ClockIsOff reports whether this node's clock is too far from the stores' to answer any read.

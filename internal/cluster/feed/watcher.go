@@ -18,6 +18,8 @@ import (
 const (
 	// viewLife is how long a View is handed out after newer reports came.
 	viewLife = 25 * time.Millisecond
+	// idleViewLife spaces the views that are built without a query, to keep the seal moving.
+	idleViewLife = 100 * time.Millisecond
 	// retryAfter spaces the polls of a store that refuses them.
 	retryAfter = 100 * time.Millisecond
 	// staleAfter is how far, in ms, a fit replica may trail its shard's best.
@@ -35,14 +37,16 @@ type Watcher struct {
 	close context.CancelFunc
 	polls sync.WaitGroup
 
-	mu      sync.Mutex
-	zone    string
-	stores  []*store   // in the topology's order
-	shards  []Progress // the furthest that any replica has been heard to get
-	seals   []int64    // for each shard, the seal that clients may be told of
-	heard   int64
-	changes changeLog
-	view    *View // nil after urgent news
+	mu       sync.Mutex
+	zone     string
+	stores   []*store            // in the topology's order
+	shards   []Progress          // the furthest that any replica has been heard to get
+	seals    []int64             // for each shard, the highest seal that its replicas have had in common
+	siblings map[string]*sibling // by name
+	ledger   sealLedger
+	heard    int64
+	changes  changeLog
+	view     *View // nil after urgent news
 
 	settings settings.Settings // the newest that any store has told of
 }
@@ -53,6 +57,7 @@ type store struct {
 	stop     context.CancelFunc
 	placed   []int // the shards that the topology gives it
 	replicas []Replica
+	heardAt  time.Time // when replicas came
 	leased   time.Time
 	skew     time.Duration
 	problem  error
@@ -62,11 +67,16 @@ type store struct {
 
 // Watch starts to poll every store, as the query node of that name.
 func Watch(name string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
-	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64}
+	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64, siblings: map[string]*sibling{}, ledger: newSealLedger(time.Now())}
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
 	w.SetTopology(t)
+	w.polls.Go(func() {
+		for sleep(w.ctx, idleViewLife) {
+			w.View()
+		}
+	})
 	return w
 }
 
@@ -75,7 +85,7 @@ func (w *Watcher) Close() {
 	w.polls.Wait()
 }
 
-// SetTopology follows stores that were added or removed.
+// SetTopology follows nodes that were added or removed.
 func (w *Watcher) SetTopology(t *topology.Topology) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -100,6 +110,20 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 	for _, s := range gone {
 		s.stop()
 	}
+	for name, s := range w.siblings {
+		if node, _ := t.Node(name); node.Role != topology.Query {
+			s.stop()
+			delete(w.siblings, name)
+		}
+	}
+	for _, node := range t.WithRole(topology.Query) {
+		if node.Name != w.name && w.siblings[node.Name] == nil {
+			ctx, stop := context.WithCancel(w.ctx)
+			s := &sibling{stop: stop, learned: math.MinInt64}
+			w.siblings[node.Name] = s
+			w.polls.Go(func() { w.followSibling(ctx, s, w.peers.Get(node.Name)) })
+		}
+	}
 }
 
 func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
@@ -113,10 +137,7 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 		}
 		w.take(s, r, sent, err)
 		if epoch = r.epoch; err != nil {
-			select {
-			case <-time.After(retryAfter):
-			case <-ctx.Done():
-			}
+			sleep(ctx, retryAfter)
 		}
 	}
 }
@@ -141,7 +162,8 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		s.leased = time.Time{}
 		return
 	}
-	s.leased, s.skew = sent.Add(Lease), w.now().Sub(time.UnixMilli(r.clock))
+	wall := w.now()
+	s.heardAt, s.leased, s.skew = time.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
 	if s.ignoredFlags = r.ignoredFlags; r.settings.Version > w.settings.Version {
 		w.settings = r.settings
 	}
@@ -150,6 +172,11 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		if !replica.Serving {
 			continue
 		}
+		// Where a store's two clocks disagree, either may be right.
+		if skew := wall.Sub(time.UnixMilli(replica.SafeTime + replica.Lag)); skew.Abs() < s.skew.Abs() {
+			s.skew = skew
+		}
+		w.ledger.limitBy(replica, sent, s.heardAt)
 		for _, c := range replica.Changes {
 			// The next poll acknowledges a backfill, so no query may miss it.
 			if w.changes.add(c); c.Backfill {
@@ -166,7 +193,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	}
 }
 
-// Ready reports whether every shard has been heard from.
+// Ready reports whether every shard has been heard from, and there is a seal to report.
 func (w *Watcher) Ready() bool { return w.View().Seal > math.MinInt64 }
 
 // Settings returns the newest settings that this node has heard of. Their version is 0 if there are none.
@@ -196,7 +223,8 @@ func (w *Watcher) View() *View {
 }
 
 func (w *Watcher) build(now time.Time) *View {
-	v := &View{Heard: w.heard, Changes: w.changes.list(), Seal: math.MaxInt64, Shards: make([][]Holder, len(w.shards)), built: now}
+	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now}
+	v.sealHeard, v.Present = math.MaxInt64, math.MaxInt64
 	room := make([]Holder, len(w.shards)*topology.Replicas)
 	for shard := range w.shards {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
@@ -222,13 +250,16 @@ func (w *Watcher) build(now time.Time) *View {
 			}
 		}
 	}
+	common := int64(math.MaxInt64)
 	for shard, holders := range v.Shards {
 		slices.SortStableFunc(holders, func(a, b Holder) int {
 			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
 		})
 		w.seals[shard] = max(w.seals[shard], commonSeal(holders, now))
-		v.Seal = min(v.Seal, w.seals[shard])
+		common, v.sealHeard = min(common, w.seals[shard]), min(v.sealHeard, w.shards[shard].Seal)
+		v.Present = min(v.Present, presentOf(holders, w.shards[shard]))
 	}
+	v.Seal, v.SealBound = w.seal(common, now)
 	if slices.Sort(skews); len(skews) > 0 {
 		v.skew = skews[len(skews)/2]
 	}
@@ -262,6 +293,17 @@ func commonSeal(holders []Holder, now time.Time) int64 {
 	return seal
 }
 
+// presentOf returns the latest reading of a shard's clock.
+func presentOf(holders []Holder, best Progress) int64 {
+	present := best.SafeTime
+	for _, h := range holders {
+		if h.Serving {
+			present = max(present, h.SafeTime+h.Lag)
+		}
+	}
+	return present
+}
+
 func (h Holder) merit() int64 {
 	switch {
 	case h.Fit:
@@ -276,6 +318,7 @@ func (h Holder) merit() int64 {
 type StoreStatus struct {
 	Name, Zone string
 	Reachable  bool
+	Age        time.Duration // of what it has said of its shards
 	Shards     []Replica
 	// IgnoredFlags describes those of its flags that disagree with the cluster's settings.
 	IgnoredFlags []string
@@ -287,7 +330,7 @@ func (w *Watcher) Stores() []StoreStatus {
 	defer w.mu.Unlock()
 	all := make([]StoreStatus, len(w.stores))
 	for i, s := range w.stores {
-		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: time.Now().Before(s.leased), Shards: s.replicas, IgnoredFlags: s.ignoredFlags}
+		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: time.Now().Before(s.leased), Age: time.Since(s.heardAt), Shards: s.replicas, IgnoredFlags: s.ignoredFlags}
 	}
 	return all
 }

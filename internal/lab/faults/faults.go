@@ -24,11 +24,12 @@ const (
 
 // A Fault is one way to hurt a cluster.
 type Fault struct {
-	Name, Help string
-	needs      need
-	once       bool  // it cannot be repeated on one cluster
-	memory     int64 // each node's limit, if the fault attacks that
-	deal       func(t *trial, hold time.Duration) error
+	Name, Help   string
+	needs        need
+	ShiftsClocks bool  // it needs a program whose wall clock can be shifted
+	once         bool  // it cannot be repeated on one cluster
+	memory       int64 // each node's limit, if the fault attacks that
+	deal         func(t *trial, hold time.Duration) error
 }
 
 // All lists the faults.
@@ -57,11 +58,15 @@ var Plain = []Fault{
 	{Name: "torn-log", Help: "a store comes back with the end of its log torn", deal: (*trial).tornLog},
 	{Name: "flipped-bit", Help: "a store comes back with one bit of one file flipped", deal: (*trial).flippedBit},
 	{Name: "full-disk", Help: "one, two or three disks of a shard are full", needs: mounts, deal: (*trial).fullDisk},
-	{Name: "store-clock", Help: "a store's clock is minutes ahead or behind", deal: (*trial).storeClock},
-	{Name: "query-clock", Help: "a query node's clock is minutes ahead or behind", deal: (*trial).queryClock},
+	{Name: "store-clock", Help: "a store's clock is minutes ahead or behind", ShiftsClocks: true, deal: (*trial).storeClock},
+	{Name: "query-clock", Help: "a query node's clock is minutes ahead or behind", ShiftsClocks: true, deal: (*trial).queryClock},
 	{Name: "two-down", Help: "two replicas of a shard are killed or paused", deal: (*trial).twoDown},
 	{Name: "three-down", Help: "all replicas of a shard are killed or paused", deal: (*trial).threeDown},
 	{Name: "reshape", Help: "six stores grow to nine, and one is retired", once: true, deal: (*trial).reshape},
+	{Name: "seal-minority", Help: "a zone and a query node are cut off while the others seal what they miss", needs: filters, once: true, deal: (*trial).sealMinority},
+	{Name: "seal-survivor", Help: "a zone sleeps while the others seal what it misses, and wakes alone, to new query nodes", once: true, deal: (*trial).sealSurvivor},
+	{Name: "clocks-ahead", Help: "two zones' clocks jump 10 minutes ahead, then all clocks a year, while leaders change", ShiftsClocks: true, once: true, deal: (*trial).clocksAhead},
+	{Name: "clocks-behind", Help: "the same, backwards", ShiftsClocks: true, once: true, deal: (*trial).clocksBehind},
 	{Name: "wrong-flag", Help: "stores come back with a shorter retention, on full disks and on empty ones", once: true, deal: (*trial).wrongFlag},
 	{Name: "runaway", Help: "three senders in turn flood the cluster with series, while nodes are killed, emptied and paused", once: true, deal: (*trial).runaway},
 	{Name: "series-burst", Help: "new series come as fast as they are taken, a store restarts, and clients list them all", once: true, memory: floodMemory, deal: (*trial).seriesBurst},
@@ -303,11 +308,7 @@ func (t *trial) oldMajority(hold time.Duration) error {
 	if err != nil {
 		return err
 	}
-	var wake func() error
-	err = t.strike(named("pause %v", lagging), 3*time.Second+hold/briefly, func() (lift func() error, err error) {
-		wake, err = t.pause(lagging)()
-		return func() error { return nil }, err
-	})
+	wake, err := t.leave(named("pause %v", lagging), 3*time.Second+hold/briefly, t.pause(lagging))
 	if err != nil {
 		return err
 	}
@@ -331,24 +332,6 @@ func (t *trial) fullDisk(hold time.Duration) error {
 			}
 			return err
 		}, err
-	})
-}
-
-func (t *trial) storeClock(hold time.Duration) error {
-	return t.skew(witness.Wound{}, t.storeOrZone(), hold)
-}
-
-func (t *trial) queryClock(hold time.Duration) error {
-	names := t.any(topology.Query)
-	return t.skew(witness.Wound{Out: names, Restarts: true}, names, hold)
-}
-
-func (t *trial) skew(w witness.Wound, names []string, hold time.Duration) error {
-	offset := time.Duration((2+t.random.IntN(14))*(1-2*t.random.IntN(2))) * time.Minute
-	w.Name = fmt.Sprintf("move the clocks of %v by %s", names, offset)
-	return t.wound(w, hold, func() (func() error, error) {
-		lift := func() error { return errors.Join(t.stop(names, 0), t.start(names)) }
-		return lift, errors.Join(t.stop(names, 0), t.start(names, fmt.Sprint("--clock-offset=", offset)))
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 
 // Seams lists the faults that strike while the cluster is coping with another, or with a move.
 var Seams = []Fault{
-	{Name: "medley", Help: "twenty kinds of fault, briefly and in any order", needs: filters, once: true, deal: (*trial).medley},
+	{Name: "medley", Help: "twenty kinds of fault, briefly and in any order", needs: filters, ShiftsClocks: true, once: true, deal: (*trial).medley},
 	{Name: "flicker", Help: "a store stutters, and is killed while it is hedged", once: true, deal: (*trial).flicker},
 	{Name: "laggard", Help: "a zone loses the other stores again and again, and queries still reach it", needs: filters, once: true, deal: (*trial).laggard},
 	{Name: "zone-after-zone", Help: "SIGSTOP of each zone for 30 s, a second after the last one wakes", once: true, deal: (*trial).zoneAfterZone},

@@ -32,7 +32,10 @@ type Config struct {
 const calm = 10 * time.Second
 
 // Unavailable says why the fault cannot be dealt here, if it cannot. dir is for trying.
-func (f Fault) Unavailable(dir string) error {
+func (f Fault) Unavailable(dir, program string) error {
+	if f.ShiftsClocks && !canShiftClock(program) {
+		return fmt.Errorf("%s needs a program whose clock can be shifted: run `make tiny`, and give --program bin/fanout-shifted", f.Name)
+	}
 	var err error
 	switch {
 	case f.needs != nothing && os.Geteuid() != 0:
@@ -177,6 +180,15 @@ func (t *trial) strike(w witness.Wound, hold time.Duration, b blow) error {
 	w.Healed = witness.Now()
 	t.wounds = append(t.wounds, w)
 	return err
+}
+
+// leave is strike for a blow that is to stand through the next wound. It returns how to lift it.
+func (t *trial) leave(w witness.Wound, hold time.Duration, b blow) (lift func() error, err error) {
+	err = t.strike(w, hold, func() (_ func() error, err error) {
+		lift, err = b()
+		return func() error { return nil }, err
+	})
+	return lift, err
 }
 
 func (t *trial) heal() error {

@@ -84,7 +84,7 @@ func (j *judge) checkAnswer(r *Read) {
 	if r.Kind == native && r.Form != computed {
 		j.checkBuckets(r, marks)
 	}
-	seal, _ := r.seal()
+	seal := j.sealFor(r)
 	healthy := !j.wounded(r.Sent-freshHealthy, r.Done, nil)
 	var due []*fact
 	var doubts []int64 // the times of samples that it may or may not have seen

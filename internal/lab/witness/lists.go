@@ -23,7 +23,7 @@ func (j *judge) checkList(r *Read) {
 	if len(explained) < len(items) || r.Lookup != "series" && !slices.IsSorted(items) {
 		j.Violate(Exact, "there are repeats or disorder in %s", r)
 	}
-	seal, _ := r.seal()
+	seal := j.sealFor(r)
 	healthy := !j.wounded(r.Sent-freshHealthy, r.Done, nil)
 	due := map[string]bool{}
 	for _, f := range j.selected(r) {

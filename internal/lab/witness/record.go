@@ -82,6 +82,12 @@ type Wound struct {
 	Stalls   bool     // some shard has no quorum: writes and strong reads may fail
 	Dark     bool     // some shard may have no replica that can vouch for anything
 	Lost     []int    // shards that no query node reaches: every query must fail
+
+	// MinoritySince, if set, says that the nodes in Out reach one replica of every shard, which has had no write since then.
+	MinoritySince int64
+	// ClockShift is how far the wall clocks of two or all of the zones are ahead. While they
+	// are behind the seal may wait, and while they are ahead a sample may be that much newer.
+	ClockShift int64
 }
 
 func (w *Wound) overlaps(from, to int64) bool { return w.Began <= to && from <= w.Healed }

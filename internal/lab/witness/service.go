@@ -35,6 +35,7 @@ func (j *judge) checkStatus(r *Read) {
 		if !r.ok() && !unavailable && r.Status != 0 && !(crowded && r.Status == http.StatusTooManyRequests) {
 			j.Violate(Available, "an outage is a 503 unavailable, not %s", r)
 		}
+		j.checkMinority(r)
 		return
 	}
 	mayFail, alone := false, false
@@ -58,6 +59,28 @@ func (j *judge) checkStatus(r *Read) {
 		}
 	case !r.ok() && !(mayFail && unavailable):
 		j.Violate(Available, "%s", r)
+	}
+}
+
+// checkMinority holds a query node that has only one replica of each shard to the
+// windows that need no word from the majority: those that were sealed before
+// the replica was cut off, and those that nobody can have sealed yet.
+func (j *judge) checkMinority(r *Read) {
+	for _, w := range j.Wounds {
+		if w.MinoritySince == 0 || !slices.Contains(w.Out, r.Node) || r.Strong || r.Sent < w.Struck || r.Done >= w.Lifted {
+			continue
+		}
+		sealed := j.told.before(r.Sent)
+		if slices.ContainsFunc(j.selected(r), func(f *fact) bool { return !f.backfilled && f.T <= sealed && f.offered > w.MinoritySince }) {
+			j.Seen[seenMissed]++
+		}
+		open := r.Start-r.Reach > r.Done-j.LateWindow+sealSlack && r.End <= w.MinoritySince+vouchesFor
+		if !open && r.End > j.told.before(w.MinoritySince) {
+			continue
+		}
+		if j.Seen[seenMinority]++; !r.ok() {
+			j.Violate(Available, "a minority could have vouched for %s", r)
+		}
 	}
 }
 
@@ -120,7 +143,11 @@ func sealsOf(reads []*Read, keep func(*Read) bool) (h sealHistory) {
 	return h
 }
 
-func (j *judge) sealsTold() sealHistory { return sealsOf(j.Reads, func(*Read) bool { return true }) }
+// sealFor returns the seal that an answer is held to: its own, or the highest that any client had seen before.
+func (j *judge) sealFor(r *Read) int64 {
+	own, _ := r.seal()
+	return max(own, j.told.before(r.Sent))
+}
 
 // before returns the highest seal that had been told of before t.
 func (h sealHistory) before(t int64) int64 {
@@ -173,11 +200,15 @@ func (j *judge) checkSeals() {
 	}
 }
 
-// stalled returns how long writes have been stalled, in stalls that ended less than a late window before a read.
+// stalled returns how long writes have been stalled, in stalls that ended less than a late window
+// before a read, and how far the wall clocks were behind just before it.
 func (j *judge) stalled(r *Read) (total int64) {
 	for _, w := range j.Wounds {
 		if w.Stalls && w.overlaps(r.Sent-j.LateWindow, r.Done) {
 			total += min(w.Healed, r.Done) - w.Began
+		}
+		if w.ClockShift < 0 && w.overlaps(r.Sent-sealSlack, r.Done) {
+			total -= w.ClockShift
 		}
 	}
 	return total

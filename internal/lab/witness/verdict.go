@@ -44,6 +44,8 @@ const (
 	seenHerd     = "answers about the herd from a cache"
 	seenLost     = "refusals for a lost shard"
 	seenAlone    = "answers from a last replica"
+	seenMinority = "answers that a minority owed"
+	seenMissed   = "questions to a minority about sealed samples that it missed"
 )
 
 func seenDue(r Rule) string { return "samples due by the rule " + string(r) }
@@ -93,13 +95,14 @@ type judge struct {
 	facts  map[Cell]*fact
 	byTime [kinds][]*fact // those that were stored
 	twins  map[twinKey]twin
+	told   sealHistory // by all nodes
 }
 
 // Judge checks a record against every promise.
 func Judge(r *Record) *Verdict {
 	j := &judge{
 		Record: r, Verdict: Verdict{Violations: map[Rule]int{}, Seen: map[string]int{}},
-		facts: map[Cell]*fact{}, twins: map[twinKey]twin{},
+		facts: map[Cell]*fact{}, twins: map[twinKey]twin{}, told: sealsOf(r.Reads, func(*Read) bool { return true }),
 	}
 	if j.learnFacts() {
 		j.checkWrites()
@@ -132,6 +135,9 @@ func (j *judge) checkExercise() {
 		least[seenHerd] = 100
 	}
 	for _, w := range j.Wounds {
+		if w.MinoritySince != 0 {
+			least[seenMinority], least[seenMissed] = 10, 10
+		}
 		if len(w.Lost) > 0 {
 			least[seenLost] = 10
 		} else if w.Stalls && !w.Dark && w.Began < j.Ended {

@@ -225,6 +225,24 @@ func TestTheJudgeCatches(t *testing.T) {
 			s.write(after+second, http.StatusNoContent, "", tardy)
 			s.stored = append(s.stored, tardy)
 		}},
+		{"an answer without a sample that another node has reported as sealed", Repeatable, func(s *story) {
+			s.wound(Wound{Out: []string{"query-1"}})
+			s.sum(began+100*second, end, s.stored)
+			s.sum(began+101*second, end, s.without(at(end))).sealed(past).Node = "query-1"
+		}},
+		{"nothing in a minority's 503 for a window that may be sealed", "", func(s *story) {
+			s.wound(Wound{Out: []string{"query-0"}, MinoritySince: began + minute})
+			s.sum(began+100*second, end, nil).failed("shard 4")
+		}},
+		{"a minority's 503 for a window that nobody can have sealed", Available, func(s *story) {
+			s.wound(Wound{Out: []string{"query-0"}, MinoritySince: began + minute})
+			s.sum(began+minute+second, end, nil).failed("shard 4")
+		}},
+		{"a minority's 503 for a window that it had sealed", Available, func(s *story) {
+			s.sum(began+59*second, past, s.stored)
+			s.wound(Wound{Out: []string{"query-0"}, MinoritySince: began + minute})
+			s.sum(began+100*second, past, nil).failed("shard 4")
+		}},
 		{"the same numbers in other bytes", Repeatable, func(s *story) {
 			s.sum(after, past, s.stored)
 			r := s.sum(after, past, s.stored)
@@ -278,6 +296,10 @@ func TestTheJudgeCatches(t *testing.T) {
 		{"a seal that stands still with one replica out", Seal, func(s *story) {
 			s.wound(Wound{})
 			s.sum(during, past, s.stored).sealed(began + minute - lateWindow)
+		}},
+		{"a seal that runs ahead with the clocks", Seal, func(s *story) {
+			s.wound(Wound{ClockShift: minute})
+			s.sum(during, past, s.stored).sealed(during - lateWindow + second)
 		}},
 		{"a missing seal", Seal, func(s *story) { s.sum(after, past, s.stored).Header.Del(sealHeader) }},
 	} {

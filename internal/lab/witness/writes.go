@@ -79,7 +79,6 @@ func (j *judge) checkWrites() {
 			j.Violate(Writable, "a sender would not try again after a write %s", &w.Exchange)
 		}
 	}
-	told := j.sealsTold()
 	for _, f := range j.facts {
 		if f.acked != never {
 			j.Seen[seenAcked]++
@@ -87,8 +86,10 @@ func (j *judge) checkWrites() {
 		switch {
 		case f.offered == never:
 			j.Violate(Exact, "%s has the mark %d, which nobody wrote", f.Cell, f.Mark)
-		case !f.backfilled && f.T <= told.before(f.offered):
-			j.Violate(Repeatable, "%s is stored, though it was first sent at %s, behind the seal %d", f.Cell, clock(f.offered), told.before(f.offered))
+		case !f.backfilled && f.T <= j.told.before(f.offered):
+			j.Violate(Repeatable, "%s is stored, though it was first sent at %s, behind the seal %d", f.Cell, clock(f.offered), j.told.before(f.offered))
+		case j.wounded(f.offered, f.acked, func(w *Wound) bool { return w.ClockShift > 0 && f.T <= w.Healed+w.ClockShift+mostAhead }):
+			// It was not too new by the wall clocks, and the cluster cannot know that they were wrong.
 		case f.T > j.Ended+mostAhead || f.acked != never && f.T > f.acked+mostAhead+clockSlack:
 			j.Violate(Refusals, "%s is stored, though it was over 10 minutes ahead", f.Cell)
 		}

@@ -63,7 +63,7 @@ func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
 }
 
 func (w *world) reader() Reader {
-	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, Seal: w.seal}}
+	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal}}
 }
 
 // ask goes through two keys, as a query does that has an aggregation inside.

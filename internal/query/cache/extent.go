@@ -35,8 +35,8 @@ func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 func (s extent) serves(r Reader, key plan.Key) (Version, bool) {
 	b := s.confirmed(r)
 	for c := range s.touched(r, key) {
-		// A backfill shows at once, and so does all that the seal claims.
-		if !s.withinStaleness(r) || c.Backfill || c.MinT <= r.View.Seal {
+		// A backfill shows at once, and so does all that any node's seal claims.
+		if !s.withinStaleness(r) || c.Backfill || c.MinT <= r.View.SealBound {
 			return Version{}, false
 		}
 		b = s.Version

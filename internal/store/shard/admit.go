@@ -20,7 +20,8 @@ import (
 type admission struct {
 	*Machine
 	header
-	stamp int64
+	stamp    int64
+	maxAhead int64 // how far past a stamp a sample may be: MaxAhead, if the clocks agree
 
 	// The series of the current record: its labels until it has an id.
 	key []byte
@@ -74,15 +75,15 @@ func (a *admission) prefetch(ahead *RecordReader) {
 
 func (a *admission) admit(r *Record) (Reason, error) {
 	switch {
-	case r.T > a.stamp+MaxAhead.Milliseconds():
+	case r.T > a.stamp+a.maxAhead:
 		return TooNew, nil
 	case r.T < a.expiry.oldest(a.settings):
 		return a.refuseUnlessStored(r, Expired)
 	case r.T <= a.seal.through && !a.Backfill:
 		return a.refuseUnlessStored(r, Sealed)
-	case r.T > a.After+MaxAhead.Milliseconds() && a.Again:
+	case r.T > a.After+a.maxAhead && a.Again:
 		return a.refuseUnlessStored(r, TooNew)
-	case r.T > a.After+MaxAhead.Milliseconds(), a.After <= a.lapsed:
+	case r.T > a.After+a.maxAhead, a.After <= a.lapsed:
 		a.receipt.Again = true
 		return accepted, nil
 	}

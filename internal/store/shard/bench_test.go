@@ -30,7 +30,7 @@ func BenchmarkApply(b *testing.B) {
 			var longest time.Duration
 			apply := func(data []byte) time.Duration {
 				start := time.Now()
-				result, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Data: data})
+				result, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Data: data})
 				took := time.Since(start)
 				require.NoError(b, err)
 				require.Empty(b, result.(outcome).receipt.Refusals)

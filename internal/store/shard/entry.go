@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxAhead is how far past the leader's clock a sample may be.
+	// MaxAhead is how far past the present a sample may be.
 	MaxAhead = 10 * time.Minute
 
 	// formatVersion leads every log entry and every checkpoint's state.

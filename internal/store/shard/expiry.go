@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/replica"
 )
 
 const (
@@ -46,6 +47,19 @@ type Gap struct {
 	End    int64 // the stamp of the first entry after the last of them
 }
 
+// byWallClocks returns the gap that an operator is asked to confirm, when the wall
+// clocks are offset ahead of the shard's time now. A jump forward that the shard's
+// clock has not followed adds to the gap. A gap that the clocks have taken back was never real.
+func (g Gap) byWallClocks(now, offset int64) Gap {
+	switch drift := replica.MaxDrift.Milliseconds(); {
+	case offset > drift:
+		return Gap{Millis: g.Millis + offset, End: now + offset}
+	case offset < -drift && g.Millis+offset <= longestTrustedGapMillis:
+		return Gap{}
+	}
+	return g
+}
+
 // A hiding says that the samples before a time have been hidden since an uptime.
 type hiding struct{ before, since int64 }
 
@@ -55,10 +69,10 @@ func newExpiry() expiry { return expiry{deleted: math.MinInt64} }
 func (x *expiry) advance(stamp int64, s settings.Settings) {
 	switch stride := stamp - x.lastStamp; {
 	case x.lastStamp == 0 || stride <= 0:
-	case stride > longestTrustedGapMillis:
-		x.gap = Gap{Millis: x.gap.Millis + stride, End: stamp}
-	default:
+	case stride <= longestTrustedGapMillis:
 		x.uptime += stride
+	case stamp-s.ConfirmedThrough > longestTrustedGapMillis:
+		x.gap = Gap{Millis: x.gap.Millis + stride, End: stamp}
 	}
 	x.lastStamp = max(x.lastStamp, stamp)
 	if x.gap.End <= s.ConfirmedThrough {

@@ -73,6 +73,7 @@ type Machine struct {
 
 	shownSeal   atomic.Int64           // follows seal once the entry's samples are visible
 	shownPolicy atomic.Pointer[Policy] // follows settings and expiry in the same way
+	wallOffset  atomic.Int64           // how far the wall clocks were ahead of the last entry's stamp
 	writable    atomic.Int64           // an input to the next entry, and no part of the state
 
 	flushing  atomic.Bool
@@ -142,8 +143,10 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 		m.changes.reset(nil, e.Stamp) // caches may hold lost samples, of times that no replica knows
 	}
 	m.adopt(a.offered)
-	m.seal.advance(e.Stamp, a.header.writable, m.settings.LateWindow.Milliseconds())
 	m.expire(e.Stamp)
+	earliest, latest := m.present(e)
+	m.seal.advance(e, earliest, a.header.writable, m.settings.LateWindow.Milliseconds())
+	a.maxAhead = latest + MaxAhead.Milliseconds() - e.Stamp
 	if m.period.advance(e.Stamp, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
 		m.makeRoom(samples.ActiveSeries)
@@ -154,6 +157,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 		return nil, blame(fmt.Errorf("log entry %d: %w", e.Index, err))
 	}
 	m.applied = e.Index
+	m.wallOffset.Store(e.Wall - e.Stamp)
 	m.shownSeal.Store(m.seal.through)
 	m.showPolicy()
 	m.limiter.publish()
@@ -166,11 +170,24 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	return a.outcome, nil
 }
 
+// present returns the earliest and the latest time that it may be at an entry.
+//
+// Where the shard's clock and the wall clocks disagree, either may be right. A
+// refusal cannot be undone, so a sample is too old only by the earlier, and too
+// new only by the later. An unconfirmed gap longer than retention is more likely
+// a wrong clock than an outage, and sealing it would refuse all writes for that long.
+func (m *Machine) present(e replica.Entry) (earliest, latest int64) {
+	stamp := e.Stamp
+	if gap := m.expiry.gap.Millis; gap > m.settings.Retention.Milliseconds() {
+		stamp -= gap
+	}
+	return min(stamp, e.Wall), max(stamp, e.Wall)
+}
+
 // adopt puts the settings of an entry in force, if they are newer.
 func (m *Machine) adopt(offered settings.Settings) {
 	if offered.Version > m.settings.Version || m.settings == (settings.Settings{}) {
 		m.settings = offered
-		m.seal.hasten(offered.LateWindow.Milliseconds())
 		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
 		m.config.OnSettings(offered)
 	}
@@ -205,12 +222,14 @@ func (m *Machine) expire(stamp int64) {
 // A Policy is what a replica goes by in keeping samples.
 type Policy struct {
 	SettingsVersion uint64
-	HiddenBefore    int64 // earlier samples have expired
+	LateWindow      time.Duration // the seal stays this far behind, until this replica has applied another
+	HiddenBefore    int64         // earlier samples have expired
 	Gap             Gap
+	confirmed       int64 // as settings.Settings.ConfirmedThrough
 }
 
 func (m *Machine) showPolicy() {
-	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.gap}
+	now := Policy{m.settings.Version, m.settings.LateWindow, m.expiry.hidden(), m.expiry.gap, m.settings.ConfirmedThrough}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
 		return
@@ -292,9 +311,7 @@ func (m *Machine) Close() error {
 func (m *Machine) encodeState() []byte {
 	var e wire.Encoder
 	e.Byte(formatVersion)
-	e.Varint(m.seal.through)
-	e.Varint(m.seal.clock)
-	e.Varint(m.seal.inStepBy)
+	m.seal.encode(&e)
 	e.Varint(m.limitedAt)
 	e.Varint(m.lapsed)
 	e.Varint(m.period.began)
@@ -317,7 +334,7 @@ func (m *Machine) load() error {
 	} else {
 		d := wire.NewDecoder(checkpoint.Meta)
 		checkVersion(d)
-		m.seal = seal{through: d.Varint(), clock: d.Varint(), inStepBy: d.Varint()}
+		m.seal = decodeSeal(d)
 		m.limitedAt, m.lapsed = d.Varint(), d.Varint()
 		m.period = period{began: d.Varint(), last: d.Varint(), elapsed: d.Varint()}
 		m.recovery = d.Uvarint()

@@ -45,9 +45,9 @@ func found(t testing.TB, limits settings.Settings) *Machine {
 // leader plays a Raft group of one, and keeps its log.
 type leader struct {
 	*Machine
-	t   testing.TB
-	now int64
-	log []replica.Entry
+	t               testing.TB
+	now, wallOffset int64
+	log             []replica.Entry
 }
 
 func newLeader(t testing.TB, limits settings.Settings) *leader {
@@ -57,7 +57,7 @@ func newLeader(t testing.TB, limits settings.Settings) *leader {
 }
 
 func (l *leader) commit(data []byte) outcome {
-	e := replica.Entry{Index: l.applied + 1, Stamp: l.now, Data: data}
+	e := replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now + l.wallOffset, AppliedByAll: l.applied, Data: data}
 	l.log = append(l.log, e)
 	result, err := l.Apply(e)
 	require.NoError(l.t, err)
@@ -389,7 +389,7 @@ func TestCachesHearThatARecoveryMayHaveChangedAnything(t *testing.T) {
 	l := newLeader(t, testLimits)
 	tick := func() {
 		l.now += second
-		_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Recovery: 7, Data: l.Tick()})
+		_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Recovery: 7, Data: l.Tick()})
 		require.NoError(t, err)
 	}
 	tick()

@@ -11,7 +11,7 @@ type Reason uint8
 const (
 	accepted   Reason = iota // stored now, or already there
 	Sealed                   // at or before the seal
-	TooNew                   // over MaxAhead past the leader's clock
+	TooNew                   // over MaxAhead past the present
 	Conflict                 // the series has another value at that time
 	Expired                  // older than retention
 	firstLimit               // and those that follow: one series too many; see LimitReason

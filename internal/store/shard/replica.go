@@ -22,17 +22,23 @@ func Of(group *replica.Group) *Replica {
 	return &Replica{ID: group.Shard(), group: group, machine: group.Machine().(*Machine)}
 }
 
-// A Status is the Raft group's, the seal, and the policy.
+// A Status is the Raft group's, the seal, the time and the policy.
 type Status struct {
 	replica.Status
 	Seal int64 // math.MinInt64 until the shard's first tick
+	Now  int64 // the shard's clock
 	Policy
 }
 
 // Status takes no lock. Whatever it tells of is already visible in Samples.
 func (r *Replica) Status() Status {
-	return Status{Status: r.group.Status(), Seal: r.machine.shownSeal.Load(), Policy: *r.machine.shownPolicy.Load()}
+	s := Status{Status: r.group.Status(), Seal: r.machine.shownSeal.Load(), Now: r.group.Now(), Policy: *r.machine.shownPolicy.Load()}
+	s.Gap = s.Gap.byWallClocks(s.Now, r.machine.wallOffset.Load())
+	return s
 }
+
+// AdvanceClock moves the shard's clock forward to the time that an operator has confirmed, if it is behind that.
+func (r *Replica) AdvanceClock() { r.group.AdvanceClock(r.machine.shownPolicy.Load().confirmed) }
 
 func (r *Replica) Samples() *samples.DB { return r.machine.db }
 

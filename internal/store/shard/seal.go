@@ -1,6 +1,11 @@
 package shard
 
-import "math"
+import (
+	"math"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/replica"
+)
 
 const (
 	// writableGraceMillis is how far the seal's clock may run past the last
@@ -18,23 +23,47 @@ const (
 // cluster cannot take writes: a sender's queue is blocked by one stuck shard,
 // so its samples for every other shard are late too. When that clock jumps, the
 // seal does not jump with it, but gains on it gradually while senders catch up.
+//
+// It never comes within the late window of the shard's clock, nor of the wall
+// clocks, whichever is earlier. A replica that is cut off relies on that to tell
+// which windows its peers cannot have sealed. So a shorter late window counts only
+// once every replica has applied it.
 type seal struct {
-	through  int64 // math.MinInt64 until the shard's first entry; never moves back
+	through int64 // math.MinInt64 until the shard's first entry; never moves back
+
+	// These go by stamps, even while the wall clocks are behind them.
+	paced    int64 // where the seal would stand by stamps alone
 	clock    int64
 	inStepBy int64 // the reading of clock by which the last stall is made up for
+
+	window    int64  // the late window that counts, in ms; never less than setting
+	setting   int64  // the late window in the shard's settings
+	settingAt uint64 // the index of the entry that brought it
 }
 
-func newSeal() seal { return seal{through: math.MinInt64} }
+func newSeal() seal { return seal{through: math.MinInt64, paced: math.MinInt64} }
 
-// advance moves the seal for an entry stamped stamp, whose leader knew that
-// every shard took writes through writable (0 if it has not heard).
-func (s *seal) advance(stamp, writable, lateWindow int64) {
+// advance moves the seal for an entry whose leader knew that every shard took
+// writes through the stamp writable (0 if it has not heard). The present may be as early as earliest.
+func (s *seal) advance(e replica.Entry, earliest, writable, lateWindow int64) {
+	if lateWindow != s.setting {
+		s.setting, s.settingAt = lateWindow, e.Index
+	}
+	if s.setting > s.window || s.setting < s.window && e.AppliedByAll >= s.settingAt {
+		s.window = s.setting
+		s.inStepBy = min(s.inStepBy, s.clock+s.window*3/4)
+	}
+	s.pace(e.Stamp, writable)
+	s.through = max(s.through, s.paced-(e.Stamp-earliest))
+}
+
+func (s *seal) pace(stamp, writable int64) {
 	clock := min(stamp, writable+writableGraceMillis)
-	if s.through == math.MinInt64 {
+	if s.paced == math.MinInt64 {
 		if writable == 0 {
 			clock = stamp
 		}
-		s.through, s.clock = clock-lateWindow, clock
+		s.paced, s.clock = clock-s.window, clock
 		return
 	}
 	stride := clock - s.clock
@@ -42,21 +71,18 @@ func (s *seal) advance(stamp, writable, lateWindow int64) {
 		return
 	}
 	s.clock = clock
-	lag := clock - lateWindow - s.through
+	lag := clock - s.window - s.paced
 	if lag <= 0 {
 		return // the late window has been widened
 	}
 	if stride > stallMillis {
 		// The stall was over a little before this entry could say so, so aim short of a whole window.
-		s.inStepBy = clock + lateWindow*3/4
-		s.through += min(lag, stallMillis)
+		s.inStepBy = clock + s.window*3/4
+		s.paced += min(lag, stallMillis)
 		return
 	}
-	s.through += catchUp(lag, stride, s.inStepBy-clock)
+	s.paced += catchUp(lag, stride, s.inStepBy-clock)
 }
-
-// hasten keeps the end of a stall within one late window, when that has been shortened.
-func (s *seal) hasten(lateWindow int64) { s.inStepBy = min(s.inStepBy, s.clock+lateWindow*3/4) }
 
 // catchUp returns how much of lag to make up during one stride: twice the
 // stride, or what it takes to have no lag after the remaining time.
@@ -66,4 +92,15 @@ func catchUp(lag, stride, remaining int64) int64 {
 	}
 	share := (lag - stride) * stride / (remaining + stride)
 	return min(lag, stride+max(stride, share))
+}
+
+func (s *seal) encode(e *wire.Encoder) {
+	for _, v := range []int64{s.through, s.paced, s.clock, s.inStepBy, s.window, s.setting} {
+		e.Varint(v)
+	}
+	e.Uvarint(s.settingAt)
+}
+
+func decodeSeal(d *wire.Decoder) seal {
+	return seal{d.Varint(), d.Varint(), d.Varint(), d.Varint(), d.Varint(), d.Varint(), d.Uvarint()}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/replica"
 )
 
 const (
@@ -22,12 +23,22 @@ type ticking struct {
 	seal
 	t                   *testing.T
 	now, writable, late int64
+	index, appliedByAll uint64
+	replicaAway         bool
 }
 
 func newTicking(t *testing.T, late time.Duration) *ticking {
 	s := &ticking{seal: newSeal(), t: t, now: epoch, late: late.Milliseconds()}
-	s.advance(s.now, 0, s.late)
+	s.apply()
 	return s
+}
+
+func (s *ticking) apply() {
+	if !s.replicaAway {
+		s.appliedByAll = s.index
+	}
+	s.index++
+	s.advance(replica.Entry{Index: s.index, Stamp: s.now, AppliedByAll: s.appliedByAll}, s.now, s.writable, s.late)
 }
 
 // run ticks for a while. News of a healthy cluster is a second old when it arrives.
@@ -38,7 +49,7 @@ func (s *ticking) run(duration int64, healthy bool) {
 			s.writable = s.now - second
 		}
 		before := s.through
-		s.advance(s.now, s.writable, s.late)
+		s.apply()
 		require.GreaterOrEqual(s.t, s.through, before, "the seal moved back")
 		require.LessOrEqual(s.t, s.through, max(before, s.now-s.late), "the seal is inside the late window")
 	}
@@ -103,4 +114,40 @@ func TestSealFollowsAChangedWindow(t *testing.T) {
 	s.late = minute
 	s.run(minute, true)
 	require.Zero(t, s.lag())
+}
+
+func TestAShorterWindowWaitsForEveryReplica(t *testing.T) {
+	s := newTicking(t, time.Hour)
+	s.run(minute, true)
+	s.replicaAway, s.late = true, minute
+	s.run(10*minute, true)
+	require.Equal(t, s.now-hour, s.through, "the replica that is away counts on the old window")
+
+	s.late = 2 * hour
+	s.run(minute, true)
+	require.Equal(t, s.now-minute-hour, s.through, "a longer one counts at once")
+
+	s.replicaAway, s.late = false, minute
+	s.run(second, true)
+	require.Zero(t, s.lag())
+}
+
+func TestWrongWallClocksSealAndRefuseNothing(t *testing.T) {
+	for _, offset := range []int64{minute, 10 * minute, 365 * 24 * hour, -minute, -365 * 24 * hour} {
+		l := newLeader(t, testLimits)
+		l.wait(minute)
+		before := l.seal.through
+		l.wallOffset = offset
+		l.wait(40 * second)
+		if offset < 0 {
+			require.Equal(t, before, l.seal.through, "the wall clocks may be right")
+		}
+		require.LessOrEqual(t, l.seal.through, l.now-30*second)
+		_, latest := l.present(replica.Entry{Stamp: l.now, Wall: l.now + offset})
+		require.Equal(t, l.now+max(offset, 0), latest)
+
+		l.wallOffset = 0
+		l.wait(second)
+		require.Equal(t, l.now-30*second, l.seal.through)
+	}
 }

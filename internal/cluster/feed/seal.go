@@ -1,0 +1,167 @@
+package feed
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+)
+
+// Once any query node has reported a seal to a client, no query node may answer
+// without the writes behind that seal. So each one needs a seal bound: a time that
+// no seal reported anywhere has passed. It demands of a replica every write up to there.
+//
+// A query node has learned a seal when it has heard that every shard has reached it,
+// and its bound is never below that. It reports the seal once all other query nodes have
+// learned it too, or else after reportDelay. So knowledge of any one moment gives a
+// bound that holds for that long afterwards, as a lease does. There are three
+// kinds, and the least bound counts:
+//
+//   - A leader's seal, from the moment at which it proposed its last applied entry.
+//     Whatever its shard had committed by then precedes that entry.
+//   - The highest seal that any query node has learned, from the moment at which
+//     all of them were asked. This serves while no shard has a leader.
+//   - Any replica's ceiling, which follows from its clocks and the late window.
+//     This is all that a query node has when it is cut off with a minority.
+//
+// The first two need no wall clock, and do not depend on the late window.
+const (
+	// SealMethod is the call by which a query node asks another which seal it has learned.
+	SealMethod = "seal"
+
+	// reportDelay must outlast an idle leader's tick and two polls, or a leader's
+	// bound would expire before the next one came.
+	reportDelay = 2 * time.Second
+	// ceilingMargin allows for a replica's clocks to be behind its leader's.
+	ceilingMargin = 2 * maxSkew
+)
+
+type timedSeal struct {
+	seal int64
+	at   time.Time
+}
+
+// A sealLedger is what a query node may report, and what any may have reported.
+type sealLedger struct {
+	learned, reported int64
+	waiting           []timedSeal // learned seals, each with the time from which it may be reported; both rise
+	bounds            []timedSeal // each with the time until which it holds; none is outdone by another
+
+	// A node forgets what it had learned before it was started. inherited is a bound on that.
+	started   time.Time
+	inherited int64
+}
+
+func newSealLedger(now time.Time) sealLedger {
+	return sealLedger{learned: math.MinInt64, reported: math.MinInt64, started: now, inherited: math.MaxInt64}
+}
+
+// learn takes note of a seal that every shard has reached, and of one that all other
+// query nodes have learned. It returns the seal to report now.
+func (l *sealLedger) learn(seal, bySiblings int64, now time.Time) int64 {
+	if seal > l.learned {
+		l.learned, l.waiting = seal, append(l.waiting, timedSeal{seal, now.Add(reportDelay)})
+	}
+	for len(l.waiting) > 0 && !now.Before(l.waiting[0].at) {
+		l.reported, l.waiting = max(l.reported, l.waiting[0].seal), l.waiting[1:]
+	}
+	l.reported = max(l.reported, min(l.learned, bySiblings))
+	return l.reported
+}
+
+// highest bounds all that this node has learned, before a restart too.
+func (l *sealLedger) highest() int64 { return max(l.learned, l.inherited) }
+
+// limit takes note that no query node had learned of a seal past bound at the moment asOf.
+func (l *sealLedger) limit(bound int64, asOf, now time.Time) {
+	until := asOf.Add(reportDelay)
+	outdoes := func(b timedSeal) bool { return b.seal <= bound && !b.at.Before(until) }
+	if !now.Before(until) || asOf.Before(l.started) || slices.ContainsFunc(l.bounds, outdoes) {
+		return
+	}
+	l.bounds = slices.DeleteFunc(l.bounds, func(b timedSeal) bool { return b.at.Before(now) || b.seal >= bound && !b.at.After(until) })
+	l.bounds, l.inherited = append(l.bounds, timedSeal{bound, until}), min(l.inherited, bound)
+}
+
+// bound returns a time that no seal reported by the moment t is past.
+func (l *sealLedger) bound(t time.Time) int64 {
+	least := int64(math.MaxInt64)
+	for _, b := range l.bounds {
+		if t.Before(b.at) {
+			least = min(least, b.seal)
+		}
+	}
+	return max(least, l.learned)
+}
+
+// limitBy takes the bounds from a serving replica's answer to a poll.
+func (l *sealLedger) limitBy(r Replica, sent, now time.Time) {
+	l.limit(max(r.Seal, r.Ceiling+ceilingMargin.Milliseconds()), sent, now)
+	if r.Leader {
+		l.limit(r.Seal, sent.Add(-time.Duration(r.Lag)*time.Millisecond), now)
+	}
+}
+
+// A sibling is another query node. Watcher.mu guards it.
+type sibling struct {
+	stop             context.CancelFunc
+	learned, highest int64 // its last answer
+	askedAt          time.Time
+}
+
+// ServeSeal answers another query node. The caller registers it under SealMethod.
+func (w *Watcher) ServeSeal(context.Context, []byte) ([]byte, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var e wire.Encoder
+	e.Varint(w.ledger.learned)
+	e.Varint(w.ledger.highest())
+	return e.B, nil
+}
+
+func (w *Watcher) followSibling(ctx context.Context, s *sibling, peer *transport.Peer) {
+	for ok := true; ok; ok = sleep(ctx, pollTime) {
+		sent := time.Now()
+		reply, err := peer.Call(ctx, SealMethod, nil)
+		if learned, highest, malformed := decodeSeals(reply); err == nil && malformed == nil {
+			w.mu.Lock()
+			s.learned, s.highest, s.askedAt = learned, highest, sent
+			w.mu.Unlock()
+		}
+	}
+}
+
+// decodeSeals reads what ServeSeal wrote.
+func decodeSeals(b []byte) (learned, highest int64, err error) {
+	d := wire.NewDecoder(b)
+	if learned, highest = d.Varint(), d.Varint(); highest < learned {
+		d.Fail(wire.ErrMalformed)
+	}
+	return learned, highest, d.Finish()
+}
+
+// seal takes in a seal that every shard has reached, and returns the Seal and the
+// SealBound of a view that is built now. The caller holds mu.
+func (w *Watcher) seal(common int64, now time.Time) (reported, bound int64) {
+	byAll, byAny, asOf := int64(math.MaxInt64), int64(math.MinInt64), now
+	for _, s := range w.siblings {
+		if byAll, byAny = min(byAll, s.learned), max(byAny, s.highest); s.askedAt.Before(asOf) {
+			asOf = s.askedAt
+		}
+	}
+	reported = w.ledger.learn(common, byAll, now)
+	w.ledger.limit(max(byAny, w.ledger.highest()), asOf, now)
+	return reported, w.ledger.bound(now.Add(viewLife))
+}
+
+// sleep reports whether ctx has outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const year = 365 * 24 * time.Hour
+
+// requireTrueTime holds every serving replica's clock to the true time, more closely than the audit does.
+func (w *world) requireTrueTime() {
+	w.Helper()
+	for shard := range w.shards {
+		w.eachReplica(shard, func(p *process, g *Group) {
+			if off := g.Now() - epoch - (w.time + w.timeMoved).Milliseconds(); g.Status().Serving {
+				w.check(off <= 5 && off >= -50, "the clock of %s/%d is off by %d ms", p.name, shard, off)
+			}
+		})
+	}
+}
+
+func (w *world) skewAll(by time.Duration) {
+	for _, s := range w.stores {
+		s.skew = by
+	}
+}
+
+func TestAWrongClockCostsNoWrites(t *testing.T) {
+	for _, skew := range []time.Duration{5 * time.Minute, -5 * time.Minute, time.Hour} {
+		for seed := range uint64(20) {
+			w, a, _, c := busyWorld(t, seed)
+			w.run(w.upTo(2 * time.Second))
+			a.skew = skew
+			for range 3 {
+				require.Less(t, w.untilWritesSucceed(), time.Second)
+			}
+			c.kill() // the wrong clock is now half of the quorum
+			w.run(2 * time.Second)
+			w.untilWritesSucceed()
+			w.requireTrueTime()
+		}
+	}
+}
+
+// Between jumps of any of the wall clocks, stores are paused, cut off and restarted, one or two at a time.
+func TestNoJumpMovesTheShardsClock(t *testing.T) {
+	for seed := range uint64(5) {
+		w, _, _, _ := busyWorld(t, seed)
+		for range 12 {
+			jump := []time.Duration{time.Minute, 10 * time.Minute, year}[w.rand.IntN(3)] * time.Duration(1-2*w.rand.IntN(2))
+			order := w.rand.Perm(3)
+			w.skewAll(0)
+			for _, i := range order[:1+w.rand.IntN(3)] {
+				w.stores[i].skew = jump
+			}
+			switch s := w.stores[w.rand.IntN(3)]; w.rand.IntN(4) {
+			case 0:
+				s.process.busyUntil = w.time + 3*time.Second
+			case 1:
+				s.isolate(s.name, true, true)
+			case 2:
+				s.restartWith(s.disk)
+			case 3:
+				w.stores[order[2]].process.busyUntil = w.time + 3*time.Second // the only one that keeps running
+				for _, i := range order[:2] {
+					w.stores[i].restartWith(w.stores[i].disk)
+				}
+			}
+			w.run(3 * time.Second)
+			clear(w.cut)
+			w.untilWritesSucceed()
+			w.requireTrueTime()
+			w.requireHealthy(40 * time.Second) // a leader that was cut off waits to lead again
+			w.requireTrueTime()
+		}
+	}
+}
+
+func TestAfterARestartOfAllTheTimeComesFromTwoClocksThatAgree(t *testing.T) {
+	for _, downtime := range []time.Duration{time.Hour, 7 * 24 * time.Hour} {
+		for _, wrong := range []time.Duration{year, -year} {
+			t.Run(fmt.Sprint(downtime, wrong), func(t *testing.T) {
+				w, a, b, _ := busyWorld(t, 1)
+				for _, s := range w.stores {
+					s.kill()
+				}
+				w.timeMoved = downtime
+				w.skewAll(downtime)
+				a.skew, b.skew = wrong, wrong/2
+				for _, s := range w.stores {
+					s.start()
+				}
+				w.requireNoWritesFor(3 * time.Second)
+				require.Contains(t, a.status(0).Problem, "clocks")
+
+				b.skew = downtime
+				w.requireHealthy(3 * time.Second)
+				w.requireTrueTime()
+			})
+		}
+	}
+}
+
+func TestTheShardsClockFollowsDrift(t *testing.T) {
+	for _, step := range []time.Duration{5 * time.Millisecond, -5 * time.Millisecond} {
+		w := newWorld(t, 1)
+		w.requireHealthy(time.Second)
+		// Half of one percent, for long enough to be well past MaxDrift.
+		for range 1500 {
+			w.timeMoved += step
+			w.skewAll(w.timeMoved)
+			w.run(time.Second)
+		}
+		w.run(2 * time.Second)
+		w.requireTrueTime()
+	}
+}
+
+func TestALastingCorrectionMovesTheClockOnlyAtAnOperatorsWord(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	w.skewAll(time.Hour)
+	w.run(time.Minute)
+	w.requireTrueTime()
+	require.InDelta(t, time.Hour, a.process.group(0).wallOffset(), float64(10*time.Millisecond))
+
+	for _, s := range w.stores {
+		for _, g := range s.process.held() {
+			g.AdvanceClock(a.process.now())
+			g.keepTime()
+		}
+	}
+	w.timeMoved = time.Hour
+	w.run(2 * time.Second)
+	w.requireTrueTime()
+}
+
+func TestAppliedByAllWaitsForAReplicaThatIsCutOff(t *testing.T) {
+	w, a, _, c := busyWorld(t, 1)
+	c.isolate(c.name, true, true)
+	w.run(3 * time.Second)
+	leader := a.process.group(0)
+	require.LessOrEqual(t, leader.appliedByAll(), c.status(0).Applied)
+
+	applied := a.status(0).Applied
+	clear(w.cut)
+	w.until("the leader hears of it", 3*time.Second, func() bool { return leader.appliedByAll() >= applied })
+}

@@ -1,0 +1,166 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+const (
+	day  = 24 * time.Hour
+	year = 365 * day
+)
+
+var smallCluster = []string{"store-0", "store-1", "store-2", "query-0"}
+
+func smallShifted(t *testing.T, flags ...string) *harness.Cluster {
+	return harness.UpShifted(t, append([]string{"--stores", "3", "--queries", "1"}, flags...)...)
+}
+
+// onEveryShard returns enough samples at one time to reach all shards of a small cluster.
+func onEveryShard(at time.Time) (series []prompb.TimeSeries) {
+	for i := range 30 {
+		series = append(series, harness.Sample(at, 1, "x", "n", strconv.Itoa(i)))
+	}
+	return series
+}
+
+func countAt(c harness.Client, at time.Time) harness.Response {
+	return c.Query("sum(count_over_time(x[1ms])) or vector(0)", at)
+}
+
+func sealOf(t *testing.T, r harness.Response) time.Time {
+	t.Helper()
+	ms, err := strconv.ParseInt(r.OK().Header.Get("Fanout-Sealed-Through"), 10, 64)
+	require.NoError(t, err)
+	return time.UnixMilli(ms)
+}
+
+func awaitSeal(t *testing.T, c harness.Client, at time.Time) {
+	t.Helper()
+	harness.Eventually(t, func() error {
+		r := countAt(c, at)
+		if r.Err() == nil && sealOf(t, r).Before(at) {
+			return fmt.Errorf("the seal is at %s, short of %s", sealOf(t, r), at)
+		}
+		return r.Err()
+	})
+}
+
+// requireService writes samples at a time, and waits until a query that is not strong shows them.
+func requireService(t *testing.T, c harness.Client, at time.Time) {
+	t.Helper()
+	harness.Eventually(t, func() error {
+		r := c.Write(onEveryShard(at)...)
+		require.NotEqual(t, http.StatusBadRequest, r.Code, r.Body)
+		return r.Err()
+	})
+	harness.Eventually(t, func() error {
+		r := countAt(c, at)
+		if r.Err() == nil && r.Vector()[0].Value != 30 {
+			return fmt.Errorf("it shows %s", r.Body)
+		}
+		return r.Err()
+	})
+}
+
+// A replica that is away takes the late window to be the one that it knows.
+func TestAShorterLateWindowSealsNothingBehindAReplicasBack(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	old, missed := time.Now().Add(-time.Hour), time.Now().Add(-10*time.Minute)
+	requireService(t, c.Client, old)
+	time.Sleep(time.Second) // for every replica to apply it
+	c.Signal(syscall.SIGSTOP, "store-0")
+	requireService(t, c.Client, missed)
+	changeSettings(t, c.Client, "--late-window", "30s")
+	time.Sleep(4 * time.Second)
+	require.True(t, sealOf(t, countAt(c.Client, missed)).Before(old))
+
+	kill(t, c, "store-1", "store-2", "query-0")
+	c.Signal(syscall.SIGCONT, "store-0")
+	c.Restart("query-0")
+	require.EqualValues(t, 30, countAt(c.Client, old).Vector()[0].Value, "one replica is enough for what nobody can have sealed")
+	require.Equal(t, http.StatusServiceUnavailable, c.Query("count_over_time(x[3h])", old).Code)
+
+	c.Restart("store-1", "store-2")
+	awaitSeal(t, c.Client, missed)
+}
+
+func TestALastingCorrectionOfTheClocks(t *testing.T) {
+	t.Parallel()
+	for _, by := range []time.Duration{time.Hour, 2 * day, -time.Hour} {
+		t.Run(by.String(), func(t *testing.T) {
+			t.Parallel()
+			c := smallShifted(t)
+			c.ShiftClocks(by, smallCluster...)
+			time.Sleep(2 * time.Second) // for the stores to hear of each other's clocks
+			requireService(t, c.Client, time.Now().Add(by))
+			requireService(t, c.Client, time.Now().Add(by+9*time.Minute))
+			require.Equal(t, http.StatusBadRequest, c.Write(onEveryShard(time.Now().Add(max(by, 0)+11*time.Minute))...).Code)
+			awaitWhole(t, c)
+			require.True(t, sealOf(t, countAt(c.Client, time.Now())).Before(time.Now().Add(-2*time.Hour)))
+			if by < 0 {
+				return
+			}
+			require.Contains(t, changeSettings(t, c.Client), "--confirm-gap")
+			changeSettings(t, c.Client, "--confirm-gap")
+			harness.Eventually(t, func() error {
+				if gap := settingsOf(c.Client).UnconfirmedGapSeconds; gap > 0 {
+					return fmt.Errorf("%d s are still unconfirmed", gap)
+				}
+				return nil
+			})
+			changeSettings(t, c.Client, "--late-window", "30s") // so as not to wait an hour for the seal to catch up
+			awaitSeal(t, c.Client, time.Now().Add(by-time.Minute))
+		})
+	}
+}
+
+// The shards' clocks are an hour ahead of the client's here, so by stamps alone the last replica would seem fresh.
+func TestAStaleReplicaIsNotFreshAfterTheClocksWereSetBack(t *testing.T) {
+	t.Parallel()
+	c := smallShifted(t)
+	c.ShiftClocks(-time.Hour, smallCluster...)
+	time.Sleep(2 * time.Second)
+	kill(t, c, "store-1", "store-2")
+	cutOff := time.Now()
+	time.Sleep(30 * time.Second)
+	countAt(c.Client, cutOff.Add(-time.Hour)).OK()
+	require.Equal(t, http.StatusServiceUnavailable, countAt(c.Client, time.Now().Add(-time.Hour)).Code)
+}
+
+func TestAClusterThatWasStoppedForAWeekServesAtOnce(t *testing.T) {
+	t.Parallel()
+	c := smallShifted(t, "--late-window", "30s")
+	stopped := time.Now()
+	requireService(t, c.Client, stopped)
+	leap(t, c, 7*day)
+	requireService(t, c.Client, time.Now().Add(7*day))
+	require.EqualValues(t, 30, countAt(c.Client, stopped).Vector()[0].Value)
+	awaitSeal(t, c.Client, stopped.Add(7*day-time.Minute))
+}
+
+func TestARestartWithAllClocksAYearAheadCanBeUndone(t *testing.T) {
+	t.Parallel()
+	c := smallShifted(t, "--late-window", "30s")
+	stopped := time.Now()
+	requireService(t, c.Client, stopped)
+	leap(t, c, year)
+	time.Sleep(3 * time.Second) // in which the seal could gain weeks
+	c.ShiftClocks(0, smallCluster...)
+	time.Sleep(2 * time.Second)
+	requireService(t, c.Client, time.Now())
+	require.EqualValues(t, 30, countAt(c.Client, stopped).Vector()[0].Value)
+	require.Equal(t, http.StatusBadRequest, c.Write(onEveryShard(time.Now().Add(time.Hour))...).Code)
+	require.Zero(t, settingsOf(c.Client).UnconfirmedGapSeconds)
+	awaitSeal(t, c.Client, stopped.Add(-20*time.Second))
+}
