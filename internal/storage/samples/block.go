@@ -3,7 +3,6 @@ package samples
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -16,7 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-var blockFormat = fmt.Sprintf("fanout block 2, chunk %d", chunk.Version)
+var blockFormat = fmt.Sprintf("fanout block 3, chunk %d", chunk.Version)
 
 const (
 	hourMillis = 60 * 60 * 1000
@@ -33,12 +32,15 @@ func floorTo(t, unit int64) int64 {
 
 // A block is an immutable file of samples from one UTC day. The blocks of a
 // day may overlap in time, but no two hold the same sample.
+//
+// The series of one metric lie side by side. A query nearly always names its
+// metric, and so reads one stretch of the file, from the disk or from memory.
 type block struct {
 	*mapped.File
 	blockHeader
+	directory
 	data    []byte  // checked as it is read
-	ids     []ID    // of each entry, ascending
-	entries []entry // a series' chunks of floats ascend in time, as do its runs of histograms
+	entries []entry // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
 	flush   int     // the count of flushes since Open when its newest sample was written
 }
 
@@ -49,12 +51,13 @@ type blockHeader struct {
 
 type entry struct {
 	end        uint64 // in data; it starts where the entry before ends
-	minT, maxT uint32 // after day, in the low timeBits; above those, minT has a size class and maxT has histogramRun
+	minT, maxT uint32 // after day, in the low timeBits; above those, minT has a size class and maxT has flags
 }
 
 const (
 	timeBits     = 27
 	histogramRun = 1 << 31
+	continued    = 1 << 30 // the next entry is of the same series
 
 	// A chunk ends at so many floats, and a run once it has so many bytes. So each
 	// is small when decoded, however densely its series was written.
@@ -73,47 +76,65 @@ func (e *entry) times(day int64) (mint, maxt int64) {
 	return day + int64(e.minT%(1<<timeBits)), day + int64(e.maxT%(1<<timeBits))
 }
 
+// next returns the number of the series' next entry after e, which is number at, or -1.
+func (e *entry) next(at int) int {
+	if e.maxT&continued == 0 {
+		return -1
+	}
+	return at + 1
+}
+
+func (h *blockHeader) overlaps(mint, maxt int64) bool { return max(h.minT, mint) <= min(h.maxT, maxt) }
+
 func openBlock(path string) (*block, error) {
-	f, err := mapped.Open(path, blockFormat, 4)
+	const sections = 6
+	f, err := mapped.Open(path, blockFormat, sections)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(f.Check(f.Section(1)), f.Check(f.Section(2)), f.Check(f.Section(3))); err != nil {
-		f.Release()
-		return nil, err
+	for i := 1; i < sections; i++ {
+		if err := f.Check(f.Section(i)); err != nil {
+			f.Release()
+			return nil, err
+		}
 	}
 	return &block{
 		File:        f,
 		data:        f.Section(0),
-		ids:         mapped.Cast[ID](f.Section(1)),
-		entries:     mapped.Cast[entry](f.Section(2)),
-		blockHeader: mapped.Cast[blockHeader](f.Section(3))[0],
+		entries:     mapped.Cast[entry](f.Section(1)),
+		directory:   directory{mapped.Cast[ID](f.Section(2)), mapped.Cast[directoryPage](f.Section(3)), mapped.Cast[uint32](f.Section(4))},
+		blockHeader: mapped.Cast[blockHeader](f.Section(5))[0],
 	}, nil
+}
+
+// unchecked returns the data of the entries from first to last, which must not be believed yet.
+func (b *block) unchecked(first, last int) []byte {
+	var start uint64
+	if first > 0 {
+		start = b.entries[first-1].end
+	}
+	return b.data[start:b.entries[last].end]
 }
 
 // bytes returns the data of an entry, verified.
 func (b *block) bytes(i int) ([]byte, error) {
-	var start uint64
-	if i > 0 {
-		start = b.entries[i-1].end
-	}
-	data := b.data[start:b.entries[i].end]
+	data := b.unchecked(i, i)
 	return data, b.Check(data)
 }
 
-// A blockWriter takes series in the order of their ids and deals their samples
+// A blockWriter takes one series after another and deals their samples
 // out to one new block for each day.
 type blockWriter struct {
 	dir     string
 	days    map[int64]*dayWriter
-	tables  *mapped.Scratch // holds each day's ids and entries
+	tables  *mapped.Scratch // holds each day's series, entries and directory
 	encoded []byte
 }
 
 type dayWriter struct {
 	*mapped.Writer
 	blockHeader
-	ids     []ID
+	series  []uint64 // as newDirectory takes them
 	entries []entry
 }
 
@@ -121,7 +142,7 @@ func newBlockWriter(dir string, tables *mapped.Scratch) *blockWriter {
 	return &blockWriter{dir: dir, days: map[int64]*dayWriter{}, tables: tables}
 }
 
-// writeBlocks copies to new blocks what r holds of some series, whose ids ascend.
+// writeBlocks copies to new blocks what r holds of some series, in their order.
 func writeBlocks(ctx context.Context, dir string, r *Reader, ids iter.Seq[ID], files *draft) (blocks []*block, err error) {
 	err = mapped.WithScratch(dir, func(scratch *mapped.Scratch) error {
 		w := newBlockWriter(dir, scratch)
@@ -169,17 +190,29 @@ func sameDay(n int, at func(int) int64) int {
 
 func (w *blockWriter) add(id ID, c chunk.Chunk, samples, decodedBytes int, kind uint32) {
 	day := floorTo(c.MinT, dayMillis)
-	d := w.days[day]
-	if d == nil {
-		d = &dayWriter{
-			Writer:      mapped.Create(newPath(w.dir, blockSuffix), blockFormat),
-			blockHeader: blockHeader{day: day, minT: c.MinT, maxT: c.MaxT},
-		}
-		w.days[day] = d
-	}
+	d := w.day(blockHeader{day: day, minT: c.MinT, maxT: c.MaxT})
 	d.minT, d.maxT, d.samples = min(d.minT, c.MinT), max(d.maxT, c.MaxT), d.samples+int64(samples)
-	d.ids = mapped.Append(w.tables, d.ids, id)
-	d.entries = mapped.Append(w.tables, d.entries, entry{uint64(d.Append(c.Data)), uint32(c.MinT-day) | sizeClass(decodedBytes), uint32(c.MaxT-day) | kind})
+	d.add(w.tables, id, entry{minT: uint32(c.MinT-day) | sizeClass(decodedBytes), maxT: uint32(c.MaxT-day) | kind}, c.Data)
+}
+
+// day returns the writer of a header's day. A new one starts with that header.
+func (w *blockWriter) day(h blockHeader) *dayWriter {
+	d := w.days[h.day]
+	if d == nil {
+		d = &dayWriter{Writer: mapped.Create(newPath(w.dir, blockSuffix), blockFormat), blockHeader: h}
+		w.days[h.day] = d
+	}
+	return d
+}
+
+func (d *dayWriter) add(tables *mapped.Scratch, id ID, e entry, data []byte) {
+	if n := len(d.series); n > 0 && ID(d.series[n-1]>>32) == id {
+		d.entries[len(d.entries)-1].maxT |= continued
+	} else {
+		d.series = mapped.Append(tables, d.series, uint64(id)<<32|uint64(len(d.entries)))
+	}
+	e.end = uint64(d.Append(data))
+	d.entries = mapped.Append(tables, d.entries, e)
 }
 
 // finish completes the blocks and hands them to files, which on an error must be discarded.
@@ -189,8 +222,11 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 	for _, day := range slices.Sorted(maps.Keys(w.days)) {
 		d := w.days[day]
 		d.EndSection(nil)
-		d.EndSection(mapped.Cast[byte](d.ids))
 		d.EndSection(mapped.Cast[byte](d.entries))
+		directory := newDirectory(w.tables, d.series, d.entries)
+		d.EndSection(mapped.Cast[byte](directory.bases))
+		d.EndSection(mapped.Cast[byte](directory.pages))
+		d.EndSection(mapped.Cast[byte](directory.firsts))
 		d.EndSection(mapped.Cast[byte]([]blockHeader{d.blockHeader}))
 		if err := d.Finish(); err != nil {
 			return nil, err

@@ -116,13 +116,6 @@ func (b *Builder) Finish(c Checkpoint) error {
 	files, built := new(draft), new(layout)
 	defer files.close()
 	defer b.abort()
-	for _, w := range b.blocks {
-		blocks, err := w.finish(files)
-		if err != nil {
-			return err
-		}
-		built.blocks = append(built.blocks, blocks...)
-	}
 	for i := range b.indexes {
 		if b.indexes[i].Len() == 0 {
 			continue
@@ -137,6 +130,13 @@ func (b *Builder) Finish(c Checkpoint) error {
 		}
 		built.segments = append(built.segments, segment)
 	}
+	for _, w := range b.blocks {
+		blocks, err := b.finishByMetric(w, built.segments, files)
+		if err != nil {
+			return err
+		}
+		built.blocks = append(built.blocks, blocks...)
+	}
 	spansPath := newPath(b.dir, spansSuffix)
 	if err := b.spans.write(spansPath); err != nil {
 		return err
@@ -144,4 +144,27 @@ func (b *Builder) Finish(c Checkpoint) error {
 	files.paths = nil
 	_, err := newManifest(c, math.MinInt64, spansPath, built).write(b.dir)
 	return err
+}
+
+// finishByMetric completes the blocks of w, whose series are in the order of their ids, and
+// replaces them by copies in the order that a flush gives.
+func (b *Builder) finishByMetric(w *blockWriter, segments []*index.Segment, files *draft) ([]*block, error) {
+	discarded := new(draft)
+	defer discarded.close()
+	byID, err := w.finish(discarded)
+	if err != nil {
+		return nil, err
+	}
+	for _, from := range byID {
+		if err := from.Verify(); err != nil {
+			return nil, err
+		}
+		c, to := cursor{block: from}, w.day(from.blockHeader)
+		for id := range index.ByMetric(segments, seriesIn([]*block{from}, nil, math.MinInt64, math.MaxInt64, b.next)) {
+			for at := c.first(id); at >= 0; at = c.entries[at].next(at) {
+				to.add(nil, id, c.entries[at], c.unchecked(at, at))
+			}
+		}
+	}
+	return w.finish(files)
 }

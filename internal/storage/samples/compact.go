@@ -54,13 +54,16 @@ func (db *DB) compact(ctx context.Context) error {
 		// Only what a checkpoint has forgotten may lose its labels: the log is replayed from there.
 		live := v.spanFile.spans()
 		inputs := layout{segments: pickSegments(v.segments, live), blocks: pickMerge(v.blocks, int(db.flushes.Load())-db.quietFlushes)}
-		inputs.each(resource.Retain)
-		if v.Close(); len(inputs.segments)+len(inputs.blocks) == 0 {
+		if len(inputs.segments)+len(inputs.blocks) == 0 {
+			v.Close()
 			return nil
 		}
+		held, next := layout{segments: v.segments, blocks: inputs.blocks}, v.next
+		held.each(resource.Retain)
+		v.Close()
 		start := time.Now()
-		err := errors.Join(db.mergeSegments(inputs.segments, live), db.mergeBlocks(ctx, inputs.blocks))
-		inputs.each(resource.Release)
+		err := errors.Join(db.mergeSegments(inputs.segments, live), db.mergeBlocks(ctx, inputs.blocks, held.segments, next))
+		held.each(resource.Release)
 		db.options.Metrics.observe("compaction", start, err)
 		if err != nil {
 			return err
@@ -162,14 +165,16 @@ func pickMerge(blocks []*block, quiet int) []*block {
 	return nil
 }
 
-// mergeBlocks replaces consecutive blocks of one day by one. The caller keeps them mapped.
-func (db *DB) mergeBlocks(ctx context.Context, inputs []*block) error {
+// mergeBlocks replaces consecutive blocks of one day by one. Their series
+// are below next, and have their names in segments. The caller keeps all these mapped.
+func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*index.Segment, next ID) error {
 	if len(inputs) == 0 {
 		return nil
 	}
 	files := new(draft)
 	defer files.close()
-	merged, err := writeMerged(ctx, db.dir, inputs, files)
+	order := index.ByMetric(segments, seriesIn(inputs, nil, math.MinInt64, math.MaxInt64, next))
+	merged, err := writeMerged(ctx, db.dir, inputs, order, files)
 	if err != nil {
 		return err
 	}
@@ -180,7 +185,7 @@ func (db *DB) mergeBlocks(ctx context.Context, inputs []*block) error {
 	})
 }
 
-func writeMerged(ctx context.Context, dir string, inputs []*block, files *draft) (*block, error) {
+func writeMerged(ctx context.Context, dir string, inputs []*block, order iter.Seq[ID], files *draft) (*block, error) {
 	for _, b := range inputs {
 		if err := b.Verify(); err != nil { // or damage would get a fresh checksum
 			return nil, err
@@ -188,32 +193,9 @@ func writeMerged(ctx context.Context, dir string, inputs []*block, files *draft)
 	}
 	var r Reader
 	r.reset(inputs, nil, math.MinInt64, math.MaxInt64)
-	blocks, err := writeBlocks(ctx, dir, &r, seriesIn(inputs), files)
+	blocks, err := writeBlocks(ctx, dir, &r, order, files)
 	if err != nil {
 		return nil, err
 	}
 	return blocks[0], nil
-}
-
-// seriesIn yields, in order, each series that any of the blocks has.
-func seriesIn(blocks []*block) iter.Seq[ID] {
-	return func(yield func(ID) bool) {
-		const none = math.MaxUint32 // is never given out
-		rest := make([][]ID, len(blocks))
-		for i, b := range blocks {
-			rest[i] = b.ids
-		}
-		for from := ID(0); ; {
-			least := ID(none)
-			for i, ids := range rest {
-				if rest[i] = ids[index.Gallop(ids, from):]; len(rest[i]) > 0 {
-					least = min(least, rest[i][0])
-				}
-			}
-			if least == none || !yield(least) {
-				return
-			}
-			from = least + 1
-		}
-	}
 }

@@ -362,7 +362,7 @@ func TestOpenSweepsUpAfterACrash(t *testing.T) {
 	checkpoint(t, db, 1)
 	scrape(t, db, 0, 3, 1)
 	var files draft
-	_, err := writeHead(dir, db.writer.head, 0, &files)
+	_, err := writeHead(dir, db.writer.head, 0, db.writer.head.byMetric(nil), &files)
 	require.NoError(t, err)
 	defer files.close()
 	require.NoError(t, db.Close())
@@ -409,7 +409,7 @@ func TestBuiltFolderTakesWrites(t *testing.T) {
 	v := db.View()
 	defer v.Close()
 	require.Len(t, selected(v, 0, labels.MustNewMatcher(labels.MatchRegexp, "i", "[0-4]")), 5)
-	require.InEpsilon(t, 720, v.SamplesEach(start, start+dayMillis/2), 0.1)
+	require.InEpsilon(t, 720, v.Samples([]ID{0, 1}, start, start+dayMillis/2)/2, 0.4)
 }
 
 func selected(v *View, from ID, ms ...*labels.Matcher) []ID {

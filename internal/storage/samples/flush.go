@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -47,14 +48,16 @@ func (db *DB) Due() bool {
 	return w.head.due(int(w.spans.count.Load()))
 }
 
-// Cut marks the present state as checkpoint c, and starts a new head. It does
-// no I/O: that is left to Flush.
+// Cut marks the present state as checkpoint c, and starts a new head. It writes
+// nothing: that is left to Flush.
 func (db *DB) Cut(c Checkpoint) {
 	w := &db.writer
 	c.Meta = slices.Clone(c.Meta)
 	w.spanFile = db.layout.Load().spanFile
 	pending := &cut{c, w.deleted, w.spans.freeze(), w.spanFile, w.head}
-	db.startHead(w.head.successor(ID(w.spans.next.Load())))
+	v := db.View()
+	db.startHead(w.head.successor(v.next, v.segments))
+	v.Close()
 	w.expired = false
 	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })
 	db.pending.Store(pending)
@@ -93,18 +96,21 @@ func (db *DB) flush(v *View, c *cut) error {
 	defer files.close()
 	heads := v.heads[:slices.Index(v.heads, c.head)+1]
 
-	var blocks []*block
 	var recent index.Index
 	for _, h := range heads {
-		written, err := writeHead(db.dir, h, c.floor, files)
-		if err != nil {
-			return err
-		}
-		blocks, recent = append(blocks, written...), append(recent, h.recent)
+		recent = append(recent, h.recent)
 	}
 	segments, err := writeSegment(db.dir, recent, c.spans, files)
 	if err != nil {
 		return err
+	}
+	var blocks []*block
+	for _, h := range heads {
+		written, err := writeHead(db.dir, h, c.floor, h.byMetric(slices.Concat(v.segments, segments)), files)
+		if err != nil {
+			return err
+		}
+		blocks = append(blocks, written...)
 	}
 	spansPath := files.newPath(db.dir, spansSuffix)
 	if err := cmp.Or(v.spanFile.verify(), c.spans.write(spansPath)); err != nil { // or damage would get a fresh checksum
@@ -134,10 +140,10 @@ func (db *DB) flush(v *View, c *cut) error {
 	})
 }
 
-func writeHead(dir string, h *head, floor int64, files *draft) ([]*block, error) {
+func writeHead(dir string, h *head, floor int64, order iter.Seq[ID], files *draft) ([]*block, error) {
 	var r Reader
 	r.reset(nil, []*head{h}, floor, math.MaxInt64)
-	return writeBlocks(context.Background(), dir, &r, h.ids(), files)
+	return writeBlocks(context.Background(), dir, &r, order, files)
 }
 
 // writeSegment returns one segment of the series of parts that are alive, or none if none is.

@@ -36,12 +36,13 @@ const (
 // floats in time order without a lock. Whatever does not fit there (a sample
 // out of order, one too many, a histogram) spills to the heap.
 type head struct {
-	recent *index.Recent
-	table  table[headPage]
-	slabs  atomic.Pointer[[][]byte]
-	bytes  atomic.Int64 // of slots in use and spills
-	refs   atomic.Int32
-	freed  func() // is called with the last Release
+	recent     *index.Recent
+	table      table[headPage]
+	slabs      atomic.Pointer[[][]byte]
+	bytes      atomic.Int64 // of slots in use and spills
+	minT, maxT atomic.Int64 // of its samples; they move before a sample is added
+	refs       atomic.Int32
+	freed      func() // is called with the last Release
 
 	mu     sync.RWMutex
 	spills map[ID]*spill
@@ -70,11 +71,30 @@ type slot struct {
 	values  [slotSamples]float64
 }
 
+func (s *slot) time(i int) int64 { return s.base + int64(s.offsets[i]) }
+
+func (s *slot) bytes() []byte { return unsafe.Slice((*byte)(unsafe.Pointer(s)), slotSize) }
+
+// clip returns which of the first n samples are in [mint, maxt]: those from lo up to hi.
+func (s *slot) clip(n int, mint, maxt int64) (lo, hi int) {
+	if n == 0 || s.base > maxt || s.time(n-1) < mint {
+		return 0, 0
+	}
+	for hi = n; s.time(hi-1) > maxt; {
+		hi--
+	}
+	for s.time(lo) < mint {
+		lo++
+	}
+	return lo, hi
+}
+
 // A spill keeps each of its lists in time order.
 type spill struct {
 	ts         []int64
 	vs         []float64
 	histograms []histogramSample
+	bytes      int // in all of them
 }
 
 // newHead starts with a random fill, so that shards which start together are
@@ -82,26 +102,26 @@ type spill struct {
 func newHead(next ID) *head {
 	h := &head{recent: index.NewRecent(next), spills: map[ID]*spill{}, fill: 2 + rand.Uint32N(cutFill-1)}
 	h.slabs.Store(new([][]byte))
+	h.minT.Store(math.MaxInt64)
+	h.maxT.Store(math.MinInt64)
 	return h
 }
 
-// successor reserves slots for h's series in the order of their ids, whatever
-// the order of their samples, so that a scan walks through memory in order.
-func (h *head) successor(next ID) *head {
+// successor reserves slots for h's series in the order of a block, whatever the
+// order of their samples, so that the scan of a metric walks through memory in order.
+func (h *head) successor(next ID, segments []*index.Segment) *head {
 	s := newHead(next)
 	if h.slotsFilled() {
 		s.fill = cutFill
 	}
-	for base, p := range h.table.pages() {
-		if p.used.Load() == 0 {
-			continue
+	for id := range h.byMetric(segments) {
+		page := s.table.page(id)
+		if page == nil {
+			page = new(headPage)
+			s.table.set(id, page)
 		}
-		page := new(headPage)
-		for id := range members(base, p.used.Load()) {
-			s.reserved++
-			page.slots[id%pageIDs] = s.reserved
-		}
-		s.table.set(base, page)
+		s.reserved++
+		page.slots[id%pageIDs] = s.reserved
 	}
 	return s
 }
@@ -118,16 +138,25 @@ func (h *head) due(series int) bool {
 		h.recent.Len() >= max(minCutNewSeries, series/16)
 }
 
-func (h *head) ids() iter.Seq[ID] {
-	return func(yield func(ID) bool) {
-		for base, p := range h.table.pages() {
-			for id := range members(base, p.used.Load()) {
-				if !yield(id) {
-					return
-				}
-			}
+// byMetric yields the series of a head that is no longer written to, in the order of a block.
+func (h *head) byMetric(segments []*index.Segment) iter.Seq[ID] {
+	end := ID(min(len(h.table.slots())*pageIDs, math.MaxUint32))
+	return index.ByMetric(segments, seriesIn(nil, []*head{h}, math.MinInt64, math.MaxInt64, end))
+}
+
+// overlaps reports whether the head may have a sample in [mint, maxt].
+func (h *head) overlaps(mint, maxt int64) bool {
+	return max(h.minT.Load(), mint) <= min(h.maxT.Load(), maxt)
+}
+
+// words yields the series that have been written to, a page at a time.
+func (h *head) words(yield func(ID, uint64) bool) bool {
+	for base, p := range h.table.pages() {
+		if !yield(base, p.used.Load()) {
+			return false
 		}
 	}
+	return true
 }
 
 // slot returns the slot of a series that has been written to, or nil.
@@ -185,6 +214,12 @@ func (h *head) add(id ID, t int64, v value, makeRoom func(bytes int) error) (err
 			return err
 		}
 	}
+	if t < h.minT.Load() {
+		h.minT.Store(t)
+	}
+	if t > h.maxT.Load() {
+		h.maxT.Store(t)
+	}
 	n := s.n.Load()
 	if n == 0 {
 		s.base = t
@@ -228,6 +263,7 @@ func (h *head) spill(id ID, t int64, v value, size int) {
 		i, _ := slices.BinarySearch(sp.ts, t)
 		sp.ts, sp.vs = slices.Insert(sp.ts, i, t), slices.Insert(sp.vs, i, v.float)
 	}
+	sp.bytes += size
 	h.spillBytes += size
 	h.bytes.Add(int64(size))
 }
@@ -238,22 +274,15 @@ func (h *head) read(id ID, r *Reader) error {
 	if s == nil {
 		return nil
 	}
-	hi := int(s.n.Load())
+	n := int(s.n.Load())
 	spilled := s.spilled.Load()
 	if spilled {
 		// The slot may have filled up since, and to read on in the spill would leave a hole.
 		h.mu.RLock()
 		defer h.mu.RUnlock()
-		hi = int(s.n.Load())
+		n = int(s.n.Load())
 	}
-	if hi > 0 {
-		lo := 0
-		for lo < hi && s.base+int64(s.offsets[lo]) < r.MinT {
-			lo++
-		}
-		for lo < hi && s.base+int64(s.offsets[hi-1]) > r.MaxT {
-			hi--
-		}
+	if lo, hi := s.clip(n, r.MinT, r.MaxT); lo < hi {
 		start := len(r.T)
 		r.T, r.V = slices.Grow(r.T, hi-lo)[:start+hi-lo], append(r.V, s.values[lo:hi]...)
 		ts, base := r.T[start:], s.base

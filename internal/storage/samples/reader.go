@@ -8,7 +8,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
-	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A Reader finds one series after another in a window of a View, without
@@ -28,7 +28,9 @@ type Reader struct {
 	heads    []*head
 	runs     []chunk.Chunk     // histograms in blocks
 	loose    []histogramSample // and in heads
-	unsorted bool              // T is several runs that interleave
+	ahead    mapped.ReadAhead
+	found    []int32 // what locate returns
+	unsorted bool    // T is several runs that interleave
 
 	account                    *budget.Account
 	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked
@@ -60,8 +62,11 @@ func (r *Reader) reserve() error {
 // A cursor remembers where in a block the last series was.
 type cursor struct {
 	*block
-	at int
+	page int
 }
+
+// first returns a series' first entry, or -1.
+func (c *cursor) first(id ID) int { return c.find(id, &c.page) }
 
 // Reset aims the reader at [mint, maxt] of a view.
 func (r *Reader) Reset(v *View, mint, maxt int64) {
@@ -72,7 +77,7 @@ func (r *Reader) Reset(v *View, mint, maxt int64) {
 func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
 	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
 	for _, b := range blocks {
-		if b.minT <= maxt && mint <= b.maxT {
+		if b.overlaps(mint, maxt) {
 			r.cursors = append(r.cursors, cursor{block: b})
 		}
 	}
@@ -81,8 +86,7 @@ func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
 // Read finds a series. It is fastest when ids ascend from call to call. Its
 // errors are a *CorruptError, or the refusal of its account.
 func (r *Reader) Read(id ID) error {
-	r.Chunks, r.T, r.V, r.runs, r.loose = r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0], r.loose[:0]
-	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes = false, false, 0, 0
+	r.clear()
 	if r.view != nil && !r.view.spans.overlaps(id, r.MinT, r.MaxT) {
 		return nil
 	}
@@ -98,6 +102,9 @@ func (r *Reader) Read(id ID) error {
 		return err
 	}
 	for _, h := range r.heads {
+		if !h.overlaps(r.MinT, r.MaxT) {
+			continue
+		}
 		if err := h.read(id, r); err != nil {
 			return err
 		}
@@ -109,23 +116,20 @@ func (r *Reader) Read(id ID) error {
 	return nil
 }
 
-// seek moves to a series' first entry, or to where that would be.
-func (c *cursor) seek(id ID) int {
-	if c.at > 0 && c.ids[c.at-1] >= id {
-		c.at = 0
-	}
-	c.at += index.Gallop(c.ids[c.at:], id)
-	return c.at
+// clear forgets the last series.
+func (r *Reader) clear() {
+	r.Chunks, r.T, r.V, r.runs, r.loose = r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0], r.loose[:0]
+	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes = false, false, 0, 0
 }
 
 func (r *Reader) readBlock(c *cursor, id ID) error {
-	for c.seek(id); c.at < len(c.ids) && c.ids[c.at] == id; c.at++ {
-		e := &c.entries[c.at]
+	for at := c.first(id); at >= 0; at = c.entries[at].next(at) {
+		e := &c.entries[at]
 		mint, maxt := e.times(c.day)
 		if maxt < r.MinT || r.MaxT < mint {
 			continue
 		}
-		data, err := c.bytes(c.at)
+		data, err := c.bytes(at)
 		if err != nil {
 			return err
 		}
@@ -144,7 +148,7 @@ func (r *Reader) readBlock(c *cursor, id ID) error {
 func (r *Reader) endsInside(id ID) bool {
 	for i := range r.cursors {
 		c := &r.cursors[i]
-		for at := c.seek(id); at < len(c.ids) && c.ids[at] == id; at++ {
+		for at := c.first(id); at >= 0; at = c.entries[at].next(at) {
 			if first, last := c.entries[at].times(c.day); r.inside(first) || r.inside(last) {
 				return true
 			}
@@ -266,7 +270,7 @@ func (r *Reader) sliceEnd(id ID) int64 {
 	for i := range r.cursors {
 		c := &r.cursors[i]
 		var bytes [2]int64 // of floats and of histograms: each kind ascends in time
-		for at := c.seek(id); at < len(c.ids) && c.ids[at] == id; at++ {
+		for at := c.first(id); at >= 0; at = c.entries[at].next(at) {
 			e := &c.entries[at]
 			if _, maxt := e.times(c.day); maxt >= r.MinT {
 				kind := e.maxT / histogramRun

@@ -45,7 +45,6 @@ func openSpanFile(path string) (*spanFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	file.ExpectRandomReads()
 	if err := file.Verify(); err != nil {
 		file.Release()
 		return nil, err

@@ -4,10 +4,12 @@ import (
 	"iter"
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
 // pageIDs is how many consecutive ids share a page of a table: one word of bits.
-const pageIDs = 64
+const pageIDs = index.WordIDs
 
 // A table maps ids to pages that are made on demand and hold no pointers. It
 // has one writer and any number of readers. The zero value is empty.

@@ -133,16 +133,35 @@ func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) ([
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 
-// Within appends the ids of series that began by maxt and went on until mint
-// or later. dst may be ids[:0].
+// Within appends those of some ascending ids whose series may have a sample in [mint, maxt].
+// It leaves out at least those that began after the window or ended before it, and
+// it costs by the others, however many have ended. dst may be ids[:0].
 func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
+	const patience = 256 // series outside the window, before it is worth finding those inside
 	mint = max(mint, v.floor)
-	for _, id := range ids {
-		if v.spans.overlaps(id, mint, maxt) {
-			dst = append(dst, id)
+	var present *index.Set
+	for outside := 0; len(ids) > 0; {
+		if present != nil && !present.Has(ids[0]) {
+			next, ok := present.Next(ids[0])
+			if !ok {
+				break
+			}
+			ids = ids[index.Gallop(ids, next):]
+			continue
 		}
+		if v.spans.overlaps(ids[0], mint, maxt) {
+			dst = append(dst, ids[0])
+		} else if outside++; outside == patience && index.SetBytes(v.next) < 8*int64(len(ids)) {
+			present = v.present(mint, maxt)
+		}
+		ids = ids[1:]
 	}
 	return dst
+}
+
+// present returns the series that the blocks and heads of a window have, and so all that have a sample in it.
+func (v *View) present(mint, maxt int64) *index.Set {
+	return seriesIn(v.blocks, v.heads, mint, maxt, v.next)
 }
 
 // A Revision says how far a series has been written. Within one Epoch, its samples in
@@ -195,13 +214,54 @@ func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) [
 	return index.Tabulate(dst, v.index, ids, names, f)
 }
 
-// SamplesEach estimates how many samples the shard's average series has in a window.
-func (v *View) SamplesEach(mint, maxt int64) float64 {
-	each := float64(slotSamples)
-	for _, b := range v.blocks {
-		if from, to := max(mint, b.minT), min(maxt, b.maxT); from <= to {
-			each += float64(b.samples) / float64(len(b.ids)) * float64(to-from+1) / float64(b.maxT-b.minT+1)
+// Samples estimates how many samples some series have in a window, from the entries of a few
+// of them. A native histogram counts as the floats that take as much memory.
+func (v *View) Samples(ids []ID, mint, maxt int64) float64 {
+	const mostLookedAt = 16
+	mint = max(mint, v.floor)
+	looked := min(len(ids), mostLookedAt)
+	var sum float64
+	for i := range looked {
+		id := ids[(2*i+1)*len(ids)/(2*looked)]
+		for _, b := range v.blocks {
+			if b.overlaps(mint, maxt) {
+				sum += b.estimate(id, mint, maxt)
+			}
+		}
+		for _, h := range v.heads {
+			sum += h.estimate(id, mint, maxt)
 		}
 	}
-	return each
+	return sum * float64(len(ids)) / float64(max(looked, 1))
+}
+
+func (b *block) estimate(id ID, mint, maxt int64) (samples float64) {
+	for at := b.find(id, new(int)); at >= 0; at = b.entries[at].next(at) {
+		first, last := b.entries[at].times(b.day)
+		// A size class is one to two times the size.
+		samples += float64(b.entries[at].decodedBytes()) / (math.Sqrt2 * floatBytes) * share(first, last, mint, maxt)
+	}
+	return samples
+}
+
+func (h *head) estimate(id ID, mint, maxt int64) float64 {
+	s := h.slot(id)
+	if s == nil || !h.overlaps(mint, maxt) {
+		return 0
+	}
+	samples := float64(s.n.Load())
+	if s.spilled.Load() {
+		h.mu.RLock()
+		defer h.mu.RUnlock()
+		samples += float64(h.spills[id].bytes) / floatBytes
+	}
+	return samples
+}
+
+// share returns how much of [first, last] lies in [mint, maxt].
+func share(first, last, mint, maxt int64) float64 {
+	if from, to := max(first, mint), min(last, maxt); from <= to {
+		return float64(to-from+1) / float64(last-first+1)
+	}
+	return 0
 }

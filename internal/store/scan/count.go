@@ -35,7 +35,6 @@ func countShard(c *cardinality.Count, f *plan.Fragment, shard Shard, account *bu
 			if err != nil {
 				return err
 			}
-			c.Samples += series * view.SamplesEach(f.Lookup.MinT, f.Lookup.MaxT)
 			c.Uncounted += series
 		}
 		return nil
@@ -78,6 +77,9 @@ func countSeries(c *cardinality.Count, f *plan.Fragment, view *samples.View, mat
 	ids = view.Within(ids[:0], ids, mint, maxt)
 	series := float64(len(ids))
 	c.Series += series
+	if f.Root == nil {
+		c.Samples += view.Samples(ids, mint, maxt)
+	}
 	c.Points += series * float64(steps)
 
 	looked := min(len(ids), 16)

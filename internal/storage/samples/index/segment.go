@@ -56,7 +56,6 @@ func OpenSegment(path string) (*Segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.ExpectRandomReads()
 	if err := f.Verify(); err != nil {
 		f.Release()
 		return nil, err

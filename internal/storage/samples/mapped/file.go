@@ -41,14 +41,15 @@ func (e *CorruptError) Error() string { return fmt.Sprintf("%s is corrupt: %s", 
 // A File is an open, immutable file. It stays mapped, even if it is removed,
 // until its last reference is released.
 type File struct {
-	path     string
-	all      []byte
-	body     []byte
-	sections [][]byte
-	sums     []byte          // four bytes for each page of the body
-	checked  []atomic.Uint64 // one bit for each page of the body
-	refs     atomic.Int32
-	random   bool
+	path      string
+	all       []byte
+	body      []byte
+	sections  [][]byte
+	sums      []byte // four bytes for each page of the body
+	checked   pageBits
+	ready     pageBits     // checked, and believed to be in memory
+	evictions atomic.Int64 // as of the last Doubt
+	refs      atomic.Int32
 }
 
 // Open maps a file that was written with the given format and that many
@@ -86,6 +87,9 @@ func mapFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
+	// By default a fault fetches megabytes around its page: other metrics' samples, which push
+	// out pages that are needed. So every reader of more than a page asks for what it wants.
+	_ = unix.Madvise(all, unix.MADV_RANDOM) // only a hint
 	return all, nil
 }
 
@@ -93,6 +97,9 @@ func (f *File) readTrailer(format string, sections int) (err error) {
 	defer f.catchFault(debug.SetPanicOnFault(true), &err)
 	footer := len(f.all) - footerSize
 	size := binary.LittleEndian.Uint64(f.all[footer:])
+	if size <= uint64(footer) {
+		f.request(uint(size/pageSize), uint(footer/pageSize)+1)
+	}
 	if size > uint64(footer) || checksum(f.all[size:footer+8]) != binary.LittleEndian.Uint32(f.all[footer+8:]) {
 		return &CorruptError{f.path, "its trailer fails its checksum"}
 	}
@@ -110,7 +117,7 @@ func (f *File) readTrailer(format string, sections int) (err error) {
 	}
 	pages := (len(f.body) + pageSize - 1) / pageSize
 	f.sums = d.Take(4 * pages)
-	f.checked = make([]atomic.Uint64, pages/64+1)
+	f.checked, f.ready = make(pageBits, pages/64+1), make(pageBits, pages/64+1)
 	if d.Finish() != nil || body.Err() != nil || len(f.sections) != sections {
 		return &CorruptError{f.path, "its trailer is malformed"}
 	}
@@ -130,17 +137,47 @@ func (f *File) Section(i int) []byte { return f.sections[i] }
 
 // Check verifies b, a part of a section, unless that has been done before.
 func (f *File) Check(b []byte) error {
-	if len(b) == 0 {
-		return nil
-	}
-	start := uint(uintptr(unsafe.Pointer(&b[0])) - uintptr(unsafe.Pointer(&f.body[0])))
-	for page := start / pageSize; page*pageSize < start+uint(len(b)); page++ {
-		if f.checked[page/64].Load()>>(page%64)&1 == 0 {
-			if err := f.checkPage(page); err != nil {
-				return err
-			}
+	from, to := f.pagesOf(b)
+	for page := from; page < to; page++ {
+		if !f.ready.has(page) {
+			return f.fetch(page, to, f.makeReady)
 		}
 	}
+	return nil
+}
+
+// pagesOf returns the pages that a part of a section lies in, from one up to another.
+func (f *File) pagesOf(b []byte) (from, to uint) {
+	if len(b) == 0 {
+		return 0, 0
+	}
+	start := uint(uintptr(unsafe.Pointer(unsafe.SliceData(b))) - uintptr(unsafe.Pointer(unsafe.SliceData(f.body))))
+	return start / pageSize, (start+uint(len(b))-1)/pageSize + 1
+}
+
+// aheadPages is how far fetch keeps the disk ahead, at least.
+const aheadPages = 64
+
+// fetch calls visit with each of some pages, which it reads ahead.
+func (f *File) fetch(from, to uint, visit func(page uint) error) error {
+	for page, requested := from, from; page < to; page++ {
+		if requested < min(page+aheadPages, to) {
+			f.request(requested, min(page+2*aheadPages, to))
+			requested = page + 2*aheadPages
+		}
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeReady is told that a page is in memory or on its way, and checks it unless it has passed before.
+func (f *File) makeReady(page uint) error {
+	if !f.checked.has(page) {
+		return f.checkPage(page)
+	}
+	f.ready.set(page)
 	return nil
 }
 
@@ -148,10 +185,12 @@ func (f *File) checkPage(page uint) (err error) {
 	defer f.catchFault(debug.SetPanicOnFault(true), &err)
 	b := f.body[page*pageSize:]
 	if checksum(b[:min(len(b), pageSize)]) != binary.LittleEndian.Uint32(f.sums[4*page:]) {
-		f.checked[page/64].And(^(1 << (page % 64)))
+		f.checked.unset(page)
+		f.ready.unset(page)
 		return &CorruptError{f.path, fmt.Sprintf("the page at byte %d fails its checksum", page*pageSize)}
 	}
-	f.checked[page/64].Or(1 << (page % 64))
+	f.checked.set(page)
+	f.ready.set(page)
 	return nil
 }
 
@@ -169,32 +208,13 @@ func (f *File) catchFault(wasPanicking bool, err *error) {
 	}
 }
 
-// ExpectRandomReads makes a read of a page that has left the page cache fetch that
-// page alone. By default the kernel fetches megabytes around it, and when the cache
-// is small those push out the pages that will be needed next. Call it before sharing f.
-func (f *File) ExpectRandomReads() {
-	f.random = true
-	_ = unix.Madvise(f.all, unix.MADV_RANDOM) // only a hint
-}
-
-// aheadPages is how far Verify reads ahead in a file for which the kernel does not.
-const aheadPages = 32
-
 // Verify checks every page, including those that passed before.
 func (f *File) Verify() error { return f.VerifyPart(0, 1) }
 
 // VerifyPart is Verify for the ith of n equal parts of the file.
 func (f *File) VerifyPart(i, n uint) error {
 	pages := uint(len(f.sums) / 4)
-	for page, end := pages*i/n, pages*(i+1)/n; page < end; page++ {
-		if f.random && page%aheadPages == 0 {
-			_ = unix.Madvise(f.all[page*pageSize:min((page+2*aheadPages)*pageSize, uint(len(f.all)))], unix.MADV_WILLNEED) // only a hint
-		}
-		if err := f.checkPage(page); err != nil {
-			return err
-		}
-	}
-	return nil
+	return f.fetch(pages*i/n, pages*(i+1)/n, f.checkPage)
 }
 
 func (f *File) Retain() { f.refs.Add(1) }

@@ -61,7 +61,7 @@ func Make[T any](s *Scratch, n int) []T {
 	if err != nil {
 		panic(scratchError{err})
 	}
-	_ = unix.Madvise(b, unix.MADV_RANDOM) // only a hint; see ExpectRandomReads
+	_ = unix.Madvise(b, unix.MADV_RANDOM) // only a hint; see mapFile
 	s.mappings = append(s.mappings, b)
 	return Cast[T](b)
 }

@@ -1,0 +1,106 @@
+package samples
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+)
+
+// A directory finds a series in a block, whose entries are in the order of their
+// metrics and not of their ids. It is a bitmap of ids with ranks, so a search
+// takes no longer in a larger block. It also says which series the block has at
+// which times, and so the directories together are the shard's index of time.
+type directory struct {
+	bases  []ID            // the first id of each page that has a series, ascending
+	pages  []directoryPage // beside bases
+	firsts []uint32        // each series' first entry, in the order of their ids
+}
+
+type directoryPage struct {
+	word       uint64 // a bit for each series of the page
+	rank       uint32 // series in the pages before
+	minT, maxT uint16 // of their samples, in ticks since the day began
+}
+
+// tickShift makes a tick about two seconds, so that a day's fit in 16 bits.
+const tickShift = 11
+
+// find returns a series' first entry, or -1. page is where the last search ended.
+func (d *directory) find(id ID, page *int) int {
+	base := id &^ (pageIDs - 1)
+	at := int((base - d.bases[0]) / pageIDs) // which is right unless pages are missing
+	if at >= len(d.bases) || d.bases[at] != base {
+		if at = *page; d.bases[at] != base {
+			if at = d.search(base, page); at < 0 {
+				return -1
+			}
+		}
+	}
+	p := &d.pages[at]
+	if p.word&bit(id) == 0 {
+		return -1
+	}
+	return int(d.firsts[int(p.rank)+bits.OnesCount64(p.word&(bit(id)-1))])
+}
+
+// search leaves page at the last one that begins by base, and returns it if it begins there, or else -1.
+func (d *directory) search(base ID, page *int) int {
+	if d.bases[*page] > base {
+		*page = 0
+	}
+	if *page += index.Gallop(d.bases[*page+1:], base+1); d.bases[*page] != base {
+		return -1
+	}
+	return *page
+}
+
+// words yields the pages that may have a sample in [mint, maxt], which must overlap the block.
+func (b *block) words(mint, maxt int64, yield func(ID, uint64) bool) bool {
+	from, to := uint16((max(mint, b.minT)-b.day)>>tickShift), uint16((min(maxt, b.maxT)-b.day)>>tickShift)
+	for i := range b.pages {
+		if p := &b.pages[i]; p.minT <= to && from <= p.maxT && !yield(b.bases[i], p.word) {
+			return false
+		}
+	}
+	return true
+}
+
+// seriesIn returns the series that may have a sample in [mint, maxt] in any of
+// some blocks and heads. It may leave out those above end.
+func seriesIn(blocks []*block, heads []*head, mint, maxt int64, end ID) *index.Set {
+	return index.NewSet(end, func(yield func(ID, uint64) bool) {
+		for _, b := range blocks {
+			if b.overlaps(mint, maxt) && !b.words(mint, maxt, yield) {
+				return
+			}
+		}
+		for _, h := range heads {
+			if h.overlaps(mint, maxt) && !h.words(yield) {
+				return
+			}
+		}
+	})
+}
+
+// newDirectory takes each series' id, above the number of its first entry. It sorts those.
+func newDirectory(scratch *mapped.Scratch, series []uint64, entries []entry) (d directory) {
+	slices.Sort(series)
+	d.firsts = mapped.Make[uint32](scratch, len(series))
+	for rank, s := range series {
+		id, first := ID(s>>32), uint32(s)
+		if base := id &^ (pageIDs - 1); rank == 0 || base != d.bases[len(d.bases)-1] {
+			d.bases = mapped.Append(scratch, d.bases, base)
+			d.pages = mapped.Append(scratch, d.pages, directoryPage{rank: uint32(rank), minT: math.MaxUint16})
+		}
+		p := &d.pages[len(d.pages)-1]
+		p.word, d.firsts[rank] = p.word|bit(id), first
+		for at := int(first); at >= 0; at = entries[at].next(at) {
+			mint, maxt := entries[at].times(0)
+			p.minT, p.maxT = min(p.minT, uint16(mint>>tickShift)), max(p.maxT, uint16(maxt>>tickShift))
+		}
+	}
+	return d
+}

@@ -1,0 +1,106 @@
+package mapped
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A ReadAhead brings parts of files into memory before they are read, and nothing around them.
+//
+// Page faults would fetch the parts one after another, and a goroutine that waits
+// for a fault keeps its processor from all others. A ReadAhead has the disk work
+// on all parts at once, and waits in a system call. For parts that are believed
+// to be in memory it makes no call. The zero value is ready.
+type ReadAhead struct{ extents []extent }
+
+// An extent is the pages of a file from one up to another.
+type extent struct {
+	file     *File
+	from, to uint
+}
+
+// Want adds b, a part of a section of f, which must stay open until Wait returns.
+func (r *ReadAhead) Want(f *File, b []byte) {
+	from, to := f.pagesOf(b)
+	for page := from; page < to; page++ {
+		if f.ready.has(page) {
+			continue
+		}
+		if n := len(r.extents) - 1; n >= 0 && r.extents[n].file == f && r.extents[n].from <= page && page <= r.extents[n].to {
+			r.extents[n].to = max(r.extents[n].to, page+1)
+		} else {
+			r.extents = append(r.extents, extent{f, page, page + 1})
+		}
+	}
+}
+
+// Wait returns once all that is wanted is in memory. It leaves errors for Check to find.
+func (r *ReadAhead) Wait() {
+	for _, e := range r.extents {
+		e.file.request(e.from, e.to)
+	}
+	for _, e := range r.extents {
+		populate(e.file.pageBytes(e.from, e.to))
+		for page := e.from; page < e.to; page++ {
+			_ = e.file.makeReady(page)
+		}
+	}
+	clear(r.extents)
+	r.extents = r.extents[:0]
+}
+
+// requestPages is the most to ask for in one call: the kernel ignores what is beyond the disk's read-ahead.
+const requestPages = 8
+
+// request starts the disk on some pages, and does not wait for them.
+func (f *File) request(from, to uint) {
+	for ; from < to; from += requestPages {
+		_ = unix.Madvise(f.pageBytes(from, min(from+requestPages, to)), unix.MADV_WILLNEED) // only a hint
+	}
+}
+
+func (f *File) pageBytes(from, to uint) []byte {
+	return f.all[from*pageSize : min(to*pageSize, uint(len(f.all)))]
+}
+
+// The kernel does not say when it evicts a page. But once the process takes major
+// faults, pages that were in memory evidently are not, and all files start to ask again.
+const (
+	faultsToDoubt = 32
+	faultInterval = 100 * time.Millisecond // between two looks at their count
+)
+
+var (
+	began                         = time.Now()
+	faultsLookedAt, faultsAtDoubt atomic.Int64
+)
+
+// Evictions returns a number that changes when pages seem to have left memory. Pass it to Doubt.
+func Evictions() int64 {
+	now, last := int64(time.Since(began)), faultsLookedAt.Load()
+	if now-last > int64(faultInterval) && faultsLookedAt.CompareAndSwap(last, now) {
+		var usage unix.Rusage
+		if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil && int64(usage.Majflt) >= faultsAtDoubt.Load()+faultsToDoubt {
+			faultsAtDoubt.Store(int64(usage.Majflt))
+		}
+	}
+	return faultsAtDoubt.Load()
+}
+
+// Doubt forgets which of f's pages are in memory, if there have been evictions since the last call.
+func (f *File) Doubt(evictions int64) {
+	if f.evictions.Load() < evictions && f.evictions.Swap(evictions) < evictions {
+		for i := range f.ready {
+			f.ready[i].Store(0)
+		}
+	}
+}
+
+// pageBits has a bit for each page of a file's body.
+type pageBits []atomic.Uint64
+
+func (b pageBits) has(page uint) bool { return b[page/64].Load()>>(page%64)&1 != 0 }
+func (b pageBits) set(page uint)      { b[page/64].Or(1 << (page % 64)) }
+func (b pageBits) unset(page uint)    { b[page/64].And(^(1 << (page % 64))) }
