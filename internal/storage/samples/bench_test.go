@@ -13,6 +13,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
 // A benchShard is one of 15 shards of the medium fleet: 67,000 live series,
@@ -170,6 +171,46 @@ func BenchmarkRead(b *testing.B) {
 				}
 			}
 			b.ReportMetric(float64(len(r.Chunks)), "chunks")
+		})
+	}
+}
+
+// BenchmarkNewest finds the ends of one window for every series of a metric, as a rule or a cached panel
+// needs. It empties the processor's caches first, as the work of other stores on the machine does.
+func BenchmarkNewest(b *testing.B) {
+	s, other := newBenchShard(b), make([]byte, 128<<20)
+	for s.run(b, hourMillis); s.writer.head.samples/len(s.ids) != cutFill/2; {
+		s.run(b, dataset.Interval)
+	}
+	v := s.View()
+	defer v.Close()
+	all := selected(v, 0, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"))
+	for _, c := range [][2]time.Duration{{5, 0}, {5, 3}, {5, 10}, {5, 20}, {10, 0}, {20, 5}} {
+		width, ago := c[0]*time.Minute, c[1]*time.Minute
+		b.Run(fmt.Sprintf("%v/%v_ago", width, ago), func(b *testing.B) {
+			var (
+				r      Reader
+				ends   chunk.Ends
+				within []ID
+				took   []time.Duration
+			)
+			maxt := s.now - ago.Milliseconds()
+			mint := maxt - width.Milliseconds() + 1
+			for b.Loop() {
+				copy(other, other[len(other)/2:])
+				began := time.Now()
+				r.Reset(v, mint, maxt)
+				within = v.Within(within[:0], all, mint, maxt)
+				for ids := range slices.Chunk(within, 128) {
+					r.Prefetch(ids)
+					ends.Reset(len(ids), chunk.NeedRising)
+					require.NoError(b, r.Ends(ids, mint, maxt, &ends))
+				}
+				took = append(took, time.Since(began))
+			}
+			slices.Sort(took)
+			b.ReportMetric(float64(took[len(took)/2])/float64(len(within)), "ns/series")
+			b.ReportMetric(float64(len(r.cursors)), "blocks")
 		})
 	}
 }

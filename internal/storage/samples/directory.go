@@ -69,7 +69,7 @@ func (b *block) words(mint, maxt int64, yield func(ID, uint64) bool) bool {
 }
 
 // seriesIn returns the series that may have a sample in [mint, maxt] in any of
-// some blocks and heads. It may leave out those above end.
+// some blocks and heads. It leaves out those from end on.
 func seriesIn(blocks []*block, heads []*head, mint, maxt int64, end ID) *index.Set {
 	return index.NewSet(end, func(yield func(ID, uint64) bool) {
 		for _, b := range blocks {

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/store/cpu"
 )
 
@@ -24,8 +24,9 @@ type Search struct {
 	selectors     [][]*labels.Matcher
 	account       *budget.Account
 	reader        Reader
-	seen, yieldAt int   // series looked at
-	err           error // the first; after it no series has a sample
+	inWindow      *index.Set // what present returns, once it has been called
+	seen, yieldAt int        // series looked at
+	err           error      // the first; after it no series has a sample
 }
 
 // Search starts a search of [mint, maxt]. No selectors means every series. What
@@ -67,8 +68,8 @@ func (s *Search) count(ctx context.Context, series int) error {
 func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 	scope := s.account.Scope()
 	defer scope.Close()
-	ids, err := s.view.Select(ms, 0, scope)
-	if err != nil {
+	ids, err := s.view.index.Select(ms, index.Bounds{To: s.view.next, Wanted: s.present}, scope)
+	if err = cmp.Or(err, s.err); err != nil {
 		return nil, err
 	}
 	ids = s.view.Within(ids[:0], ids, s.reader.MinT, s.reader.MaxT)
@@ -100,47 +101,57 @@ func (s *Search) Series(ctx context.Context, visit func(ID) error) (err error) {
 	return err
 }
 
+// present returns the series that the window's blocks and heads have. After an error it returns none.
+func (s *Search) present() *index.Set {
+	if s.inWindow != nil {
+		return s.inWindow
+	}
+	if s.err = cmp.Or(s.err, s.account.Reserve(index.SetBytes(s.view.next))); s.err != nil {
+		return seriesIn(nil, nil, 0, 0, 0)
+	}
+	s.inWindow = s.view.present(s.reader.MinT, s.reader.MaxT)
+	return s.inWindow
+}
+
 // LabelNames visits each name once, in no order. Names are valid while the view is.
 func (s *Search) LabelNames(ctx context.Context, visit func(string) error) error {
+	c := s.collector(ctx)
 	if len(s.selectors) == 0 {
-		return s.visitAll(s.view.index.Names(func(id ID) bool { return s.proves(ctx, id) }), visit)
+		s.view.index.Names(s.present(), c)
+	} else {
+		s.inBatches(ctx, func(ids []ID) { s.view.index.NamesOf(ids, c) })
 	}
-	found := map[string]struct{}{}
-	s.eachCandidate(ctx, func(id ID) {
-		s.view.Labels(id).Range(func(l labels.Label) {
-			if _, ok := found[l.Name]; !ok && s.proves(ctx, id) {
-				s.err = s.account.Reserve(int64(len(l.Name)))
-				found[strings.Clone(l.Name)] = struct{}{}
-			}
-		})
-	})
-	return s.visitAll(found, visit)
+	return s.visitAll(c.Found, visit)
 }
 
 // LabelValues is LabelNames for the values of one label.
 func (s *Search) LabelValues(ctx context.Context, name string, visit func(string) error) error {
+	c := s.collector(ctx)
 	if len(s.selectors) == 0 {
-		return s.visitAll(s.view.index.Values(name, func(id ID) bool { return s.proves(ctx, id) }), visit)
+		s.view.index.Values(name, s.present(), c)
+	} else {
+		s.inBatches(ctx, func(ids []ID) { s.view.index.ValuesOf(name, ids, c) })
 	}
-	found := map[string]struct{}{}
-	s.eachCandidate(ctx, func(id ID) {
-		value := s.view.Value(id, name)
-		if _, ok := found[value]; !ok && value != "" && s.proves(ctx, id) {
-			found[value] = struct{}{}
-		}
-	})
-	return s.visitAll(found, visit)
+	return s.visitAll(c.Found, visit)
 }
 
-// eachCandidate visits the candidates until the search fails. So a narrow selector
+func (s *Search) collector(ctx context.Context) *index.Collector {
+	return &index.Collector{Found: map[string]struct{}{}, Proves: func(id ID) bool { return s.proves(ctx, id) }}
+}
+
+// inBatches visits the candidates until the search fails. So a narrow selector
 // costs what it selects, however many other series the shard has.
-func (s *Search) eachCandidate(ctx context.Context, visit func(ID)) {
+func (s *Search) inBatches(ctx context.Context, visit func([]ID)) {
 	var ids []ID
 	ids, s.err = s.Candidates(ctx)
-	for i := 0; i < len(ids) && s.err == nil; i++ {
-		if s.err = s.count(ctx, 1); s.err == nil {
-			visit(ids[i])
+	for batch := range slices.Chunk(ids, 4096) {
+		if s.err == nil {
+			s.err = s.count(ctx, len(batch))
 		}
+		if s.err != nil {
+			return
+		}
+		visit(batch)
 	}
 }
 

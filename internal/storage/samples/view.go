@@ -129,7 +129,7 @@ func (v *View) Prefetch(keys [][]byte) {
 // matcher. It ignores time, so that its result can be kept. The list stays
 // reserved in account.
 func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) ([]ID, error) {
-	ids, err := v.index.Select(ms, from, v.next, account)
+	ids, err := v.index.Select(ms, index.Bounds{From: from, To: v.next}, account)
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 

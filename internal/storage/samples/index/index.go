@@ -11,6 +11,8 @@
 package index
 
 import (
+	"iter"
+
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -25,11 +27,11 @@ type Part interface {
 	sorted() []*tables // as a merge reads them
 	first() ID
 	lookup(key []byte, hash uint64) (ID, bool)
-	match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) ([]ID, error)
+	match(dst []ID, ms []*labels.Matcher, in Bounds, account *budget.Account) ([]ID, error)
 	appendKey(dst []byte, id ID) []byte
 	value(id ID, name string) string
-	names(keep func(ID) bool, found map[string]struct{})
-	values(name string, keep func(ID) bool, found map[string]struct{})
+	namesOf(ids iter.Seq[ID], c *Collector)
+	valuesOf(name string, ids iter.Seq[ID], c *Collector)
 }
 
 // An Index lists its parts in the order of their ids.
@@ -47,12 +49,20 @@ func (x Index) Lookup(key []byte, alive func(ID) bool) (ID, bool) {
 	return 0, false
 }
 
-// Select returns, in order, the ids in [from, to) that satisfy every matcher.
+// Bounds limit a selection.
+type Bounds struct {
+	From, To ID // the ids from one up to the other
+	// Wanted may be nil. It returns a set outside which series may be left out. It is
+	// called only by a selection that would otherwise look at many.
+	Wanted func() *Set
+}
+
+// Select returns, in order, the ids within bounds that satisfy every matcher.
 // The list stays reserved in account.
-func (x Index) Select(ms []*labels.Matcher, from, to ID, account *budget.Account) (ids []ID, err error) {
+func (x Index) Select(ms []*labels.Matcher, in Bounds, account *budget.Account) (ids []ID, err error) {
 	for i, p := range x {
-		if i+1 == len(x) || x[i+1].first() > from {
-			if ids, err = p.match(ids, ms, from, to, account); err != nil {
+		if i+1 == len(x) || x[i+1].first() > in.From {
+			if ids, err = p.match(ids, ms, in, account); err != nil {
 				return nil, err
 			}
 		}
@@ -83,23 +93,4 @@ func (x Index) part(id ID) Part {
 		}
 	}
 	return nil
-}
-
-// Names returns the label names of the series that keep accepts. It asks about
-// few series: one is enough to prove a name, and so keep accepts once for each.
-func (x Index) Names(keep func(ID) bool) map[string]struct{} {
-	found := map[string]struct{}{}
-	for _, p := range x {
-		p.names(keep, found)
-	}
-	return found
-}
-
-// Values is Names for the values of one label.
-func (x Index) Values(name string, keep func(ID) bool) map[string]struct{} {
-	found := map[string]struct{}{}
-	for _, p := range x {
-		p.values(name, keep, found)
-	}
-	return found
 }

@@ -53,8 +53,8 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 			ms = append(ms, labels.MustNewMatcher(labels.MatchType(r.IntN(4)), names[r.IntN(len(names))], values[r.IntN(len(values))]))
 		}
 		from, to := ID(r.IntN(2)*r.IntN(n+2*first)), ID(n+2*first-r.IntN(2)*r.IntN(n+2*first))
-		want, _ := recent.match(nil, ms, from, to, nil)
-		got, _ := s.match(nil, ms, from, to, nil)
+		want, _ := recent.match(nil, ms, Bounds{From: from, To: to}, nil)
+		got, _ := s.match(nil, ms, Bounds{From: from, To: to}, nil)
 		require.True(t, slices.Equal(slices.DeleteFunc(want, func(id ID) bool { return dropped[id] }), got), "%v in [%d, %d)", ms, from, to)
 	}
 

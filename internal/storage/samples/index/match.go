@@ -20,10 +20,13 @@ type term struct {
 	rows   int      // how many rows have one of pairs
 }
 
-// match walks the postings of the most selective matcher and tests those rows
-// against the others, so that a narrow selector costs what it selects however
-// wide its other matchers are.
-func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) (_ []ID, err error) {
+// manyRows is how many rows take longer to look at than a set of the wanted series takes to make.
+const manyRows = 4096
+
+// match walks the postings of the most selective matcher, or the wanted series if
+// they are fewer, and tests those rows against the other matchers. So a selector
+// costs neither by its wide matchers nor by the series that are not wanted.
+func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budget.Account) (_ []ID, err error) {
 	var (
 		termSpace [8]term
 		pairSpace [16]uint32
@@ -38,6 +41,11 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID, account *bu
 			return dst, nil
 		}
 		terms = append(terms, t)
+	}
+	var wanted *Set
+	if in.Wanted != nil && min(fewest, len(s.ids)) > manyRows {
+		wanted = in.Wanted()
+		fewest = min(fewest, wanted.atMost(s.ids[0], s.ids[len(s.ids)-1]))
 	}
 	scope := account.Scope()
 	defer scope.Close()
@@ -56,14 +64,21 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, from, to ID, account *bu
 
 	// Rows and ids are the same size, so the rows are worked on where the ids will be.
 	start := len(dst)
-	lo, _ := s.row(from)
-	hi, _ := s.row(to)
+	lo, _ := s.row(in.From)
+	hi, _ := s.row(in.To)
 	if dst, err = budget.Grow(account, dst, min(fewest, int(max(lo, hi)-lo))); err != nil {
 		return nil, err
 	}
-	if len(terms) > 0 && terms[0].listed {
+	switch {
+	case len(terms) > 0 && terms[0].listed && terms[0].rows == fewest:
 		dst, terms = s.appendPostings(dst, terms[0].pairs, lo, max(lo, hi)), terms[1:]
-	} else {
+	case wanted != nil:
+		for id := range wanted.between(s.ids[0], s.ids[len(s.ids)-1]) {
+			if row, ok := s.row(id); ok && lo <= row && row < hi {
+				dst = append(dst, ID(row))
+			}
+		}
+	default:
 		for row := lo; row < hi; row++ {
 			dst = append(dst, ID(row))
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -67,6 +68,7 @@ func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Sc
 	t.mergePairs(sources, scratch)
 	t.mergeRows(sources, keep)
 	t.invert(scratch)
+	t.findExtents(scratch)
 	return true, t.write(path)
 }
 
@@ -166,5 +168,13 @@ func (t *tables) invert(scratch *mapped.Scratch) {
 			t.postings.items[starts[pair+1]] = row
 			starts[pair+1]++
 		}
+	}
+}
+
+func (t *tables) findExtents(scratch *mapped.Scratch) {
+	t.extents = mapped.Make[extent](scratch, len(t.byName)-1)
+	for n := range t.extents {
+		rows := t.postings.between(t.byName[n], t.byName[n+1])
+		t.extents[n] = extent{t.ids[slices.Min(rows)], t.ids[slices.Max(rows)]}
 	}
 }

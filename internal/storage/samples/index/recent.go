@@ -68,9 +68,9 @@ func (r *Recent) lookup(key []byte, _ uint64) (ID, bool) {
 	return id, ok
 }
 
-func (r *Recent) match(dst []ID, ms []*labels.Matcher, from, to ID, account *budget.Account) (_ []ID, err error) {
+func (r *Recent) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budget.Account) (_ []ID, err error) {
 	keys := r.snapshot()
-	for id := max(from, r.base); id < min(to, r.base+ID(len(keys))); id++ {
+	for id := max(in.From, r.base); id < min(in.To, r.base+ID(len(keys))); id++ {
 		fails := func(m *labels.Matcher) bool { return !m.Matches(keyValue(keys[id-r.base], m.Name)) }
 		if !slices.ContainsFunc(ms, fails) {
 			if dst, err = budget.Grow(account, dst, 1); err != nil {
@@ -91,24 +91,3 @@ func (r *Recent) key(id ID) string {
 
 func (r *Recent) appendKey(dst []byte, id ID) []byte { return append(dst, r.key(id)...) }
 func (r *Recent) value(id ID, name string) string    { return keyValue(r.key(id), name) }
-
-func (r *Recent) names(keep func(ID) bool, found map[string]struct{}) {
-	for i, key := range r.snapshot() {
-		for key != "" {
-			var name string
-			name, _, key = cutPair(key)
-			if _, ok := found[name]; !ok && keep(r.base+ID(i)) {
-				found[name] = struct{}{}
-			}
-		}
-	}
-}
-
-func (r *Recent) values(name string, keep func(ID) bool, found map[string]struct{}) {
-	for i, key := range r.snapshot() {
-		value := keyValue(key, name)
-		if _, ok := found[value]; !ok && value != "" && keep(r.base+ID(i)) {
-			found[value] = struct{}{}
-		}
-	}
-}

@@ -10,7 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-const segmentFormat = "fanout index 1"
+const segmentFormat = "fanout index 2"
 
 // A Segment is an immutable part, read in place from its file.
 //
@@ -29,7 +29,11 @@ type tables struct {
 	rows     lists[uint32] // by row: its pairs, ascending
 	byName   []uint32      // the first pair of each name, then the number of pairs
 	byKey    []uint64      // open addressing; the low half of a key's hash above its row + 1
+	extents  []extent      // beside byName
 }
+
+// An extent is the first and the last series that have some label name.
+type extent struct{ first, last ID }
 
 // lists packs many short lists into two arrays.
 type lists[T any] struct {
@@ -52,7 +56,7 @@ func (l lists[T]) between(lo, hi uint32) []T { return l.items[l.starts[lo]:l.sta
 // OpenSegment maps a segment and verifies all of it: it is small beside the
 // samples, and its readers are then free of error paths.
 func OpenSegment(path string) (*Segment, error) {
-	f, err := mapped.Open(path, segmentFormat, 9)
+	f, err := mapped.Open(path, segmentFormat, 10)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +72,7 @@ func OpenSegment(path string) (*Segment, error) {
 		rows:     lists[uint32]{words(5), words(6)},
 		byName:   words(7),
 		byKey:    mapped.Cast[uint64](f.Section(8)),
+		extents:  mapped.Cast[extent](f.Section(9)),
 	}}, nil
 }
 
@@ -79,7 +84,8 @@ func (t *tables) write(path string) error {
 		bytes(t.postings.starts), bytes(t.postings.items),
 		bytes(t.rows.starts), bytes(t.rows.items),
 		bytes(t.byName),
-		mapped.Cast[byte](t.byKey))
+		mapped.Cast[byte](t.byKey),
+		mapped.Cast[byte](t.extents))
 }
 
 // IDs returns the segment's series, in order. There is at least one.
@@ -201,12 +207,16 @@ func (t *tables) pairValue(pair uint32) string {
 type column struct{ lo, hi uint32 }
 
 func (s *Segment) column(name string) column {
-	n := len(s.byName) - 1
-	i := sort.Search(n, func(i int) bool { return s.pairName(s.byName[i]) >= name })
-	if i == n || s.pairName(s.byName[i]) != name {
-		return column{}
+	if n, ok := s.nameNumber(name); ok {
+		return column{s.byName[n], s.byName[n+1]}
 	}
-	return column{s.byName[i], s.byName[i+1]}
+	return column{}
+}
+
+// nameNumber returns the place of a name in byName.
+func (s *Segment) nameNumber(name string) (n int, ok bool) {
+	n = sort.Search(len(s.extents), func(n int) bool { return s.pairName(s.byName[n]) >= name })
+	return n, n < len(s.extents) && s.pairName(s.byName[n]) == name
 }
 
 // pairIn returns the pair that a row has in a column, or c.hi if it has none.
@@ -229,24 +239,4 @@ func (s *Segment) value(id ID, name string) string {
 		}
 	}
 	return ""
-}
-
-func (s *Segment) names(keep func(ID) bool, found map[string]struct{}) {
-	for i, lo := range s.byName[:len(s.byName)-1] {
-		s.prove(s.pairName(lo), s.postings.between(lo, s.byName[i+1]), keep, found)
-	}
-}
-
-func (s *Segment) values(name string, keep func(ID) bool, found map[string]struct{}) {
-	c := s.column(name)
-	for pair := c.lo; pair < c.hi; pair++ {
-		s.prove(s.pairValue(pair), s.postings.at(pair), keep, found)
-	}
-}
-
-// prove adds text to found if keep accepts any of the rows.
-func (s *Segment) prove(text string, rows []uint32, keep func(ID) bool, found map[string]struct{}) {
-	if _, ok := found[text]; !ok && slices.ContainsFunc(rows, func(row uint32) bool { return keep(s.ids[row]) }) {
-		found[text] = struct{}{}
-	}
 }

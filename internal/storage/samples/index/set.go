@@ -25,13 +25,13 @@ type Set struct {
 func SetBytes(end ID) int64 { return (int64(end)/groupIDs + 2) * (8*groupWords + 4) }
 
 // NewSet returns the union of some words, each of which has a bit for the ids from
-// its base on. Bases are multiples of WordIDs, and those above end are left out.
+// its base on. Bases are multiples of WordIDs, and ids from end on are left out.
 func NewSet(end ID, words iter.Seq2[ID, uint64]) *Set {
 	groups := int(end/groupIDs) + 1
 	s := &Set{make([]uint64, groups*groupWords), make([]uint32, groups+1)}
 	for base, word := range words {
-		if base <= end {
-			s.words[base/WordIDs] |= word
+		if base < end {
+			s.words[base/WordIDs] |= word & (1<<min(end-base, WordIDs) - 1)
 		}
 	}
 	for g := range groups {

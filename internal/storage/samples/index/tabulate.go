@@ -9,18 +9,15 @@ const mostCombinations = 1024
 // names, so that it need not be called again for a series that agrees on them
 // with an earlier one. ids ascend.
 func Tabulate[T any](dst []T, x Index, ids []ID, names []string, f func(ID) T) []T {
-	for i, p := range x {
+	for p, ids := range x.split(ids) {
 		n := len(ids)
-		if i+1 < len(x) {
-			n = Gallop(ids, x[i+1].first())
-		}
 		var columns []column
 		s, ok := p.(*Segment)
 		if ok && n > 2 {
 			columns, ok = s.columns(names)
 		}
 		known := map[uint64]T{}
-		for _, id := range ids[:n] {
+		for _, id := range ids {
 			if !ok || n <= 2 {
 				dst = append(dst, f(id))
 				continue
@@ -34,7 +31,6 @@ func Tabulate[T any](dst []T, x Index, ids []ID, names []string, f func(ID) T) [
 			}
 			dst = append(dst, v)
 		}
-		ids = ids[n:]
 	}
 	return dst
 }

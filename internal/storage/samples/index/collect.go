@@ -1,0 +1,196 @@
+package index
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"sort"
+)
+
+// A Collector gathers the distinct label names, or values, of some series. One series
+// is enough to prove a string, so it asks about few.
+type Collector struct {
+	Found map[string]struct{}
+	// Proves reports whether a series counts. Each time that it does, Found gains a string.
+	Proves func(ID) bool
+}
+
+func (c *Collector) has(text string) bool {
+	_, ok := c.Found[text]
+	return ok
+}
+
+// offer adds a string that a series has, if the series counts, and reports whether it is among those found.
+func (c *Collector) offer(text string, id ID) bool {
+	if c.has(text) {
+		return true
+	}
+	ok := c.Proves(id)
+	if ok {
+		c.Found[text] = struct{}{}
+	}
+	return ok
+}
+
+// NamesOf collects the label names of some series, whose ids ascend. It reads each of them.
+func (x Index) NamesOf(ids []ID, c *Collector) {
+	for p, ids := range x.split(ids) {
+		p.namesOf(slices.Values(ids), c)
+	}
+}
+
+// ValuesOf is NamesOf for the values of one label.
+func (x Index) ValuesOf(name string, ids []ID, c *Collector) {
+	for p, ids := range x.split(ids) {
+		p.valuesOf(name, slices.Values(ids), c)
+	}
+}
+
+// Names collects the label names of a set of series. It works from the postings of
+// a name or from the members of the set, whichever are fewer.
+func (x Index) Names(among *Set, c *Collector) {
+	for i, p := range x {
+		s, ok := p.(*Segment)
+		if !ok {
+			p.namesOf(among.between(p.first(), x.last(i)), c)
+			continue
+		}
+		for n, e := range s.extents {
+			if name := s.pairName(s.byName[n]); !c.has(name) {
+				s.proveName(name, column{s.byName[n], s.byName[n+1]}, e, among, c)
+			}
+		}
+	}
+}
+
+// Values is Names for the values of one label.
+func (x Index) Values(name string, among *Set, c *Collector) {
+	for i, p := range x {
+		s, ok := p.(*Segment)
+		if !ok {
+			p.valuesOf(name, among.between(p.first(), x.last(i)), c)
+			continue
+		}
+		n, ok := s.nameNumber(name)
+		if !ok {
+			continue
+		}
+		lo, hi, e := s.byName[n], s.byName[n+1], s.extents[n]
+		if int(hi-lo) > among.atMost(e.first, e.last) {
+			s.valuesOf(name, among.between(e.first, e.last), c)
+			continue
+		}
+		for pair := lo; pair < hi; pair++ {
+			s.prove(s.pairValue(pair), s.postings.at(pair), among, c)
+		}
+	}
+}
+
+// last returns the greatest id that part i may have.
+func (x Index) last(i int) ID {
+	if i+1 == len(x) {
+		return math.MaxUint32
+	}
+	return max(x[i+1].first(), 1) - 1
+}
+
+// split yields each part that has any of some ascending ids, with those.
+func (x Index) split(ids []ID) iter.Seq2[Part, []ID] {
+	return func(yield func(Part, []ID) bool) {
+		for i, p := range x {
+			n := len(ids)
+			if i+1 < len(x) {
+				n = Gallop(ids, x[i+1].first())
+			}
+			if n > 0 && !yield(p, ids[:n]) {
+				return
+			}
+			ids = ids[n:]
+		}
+	}
+}
+
+func (s *Segment) proveName(name string, col column, e extent, among *Set, c *Collector) {
+	if len(s.postings.between(col.lo, col.hi)) <= among.atMost(e.first, e.last) {
+		for pair := col.lo; pair < col.hi && !s.prove(name, s.postings.at(pair), among, c); {
+			pair++
+		}
+		return
+	}
+	for id := range among.between(e.first, e.last) {
+		if row, ok := s.row(id); ok && s.pairIn(col, row) < col.hi && c.offer(name, id) {
+			return
+		}
+	}
+}
+
+// prove offers text for each of some ascending rows that is in a set, until it is found.
+// Where the set has a gap, it skips ahead.
+func (s *Segment) prove(text string, rows []uint32, among *Set, c *Collector) bool {
+	for len(rows) > 0 {
+		id := s.ids[rows[0]]
+		if among.Has(id) && c.offer(text, id) {
+			return true
+		}
+		if rows = rows[1:]; len(rows) > 0 {
+			next, ok := among.Next(id + 1)
+			if !ok {
+				break
+			}
+			row, _ := s.row(next)
+			rows = rows[Gallop(rows, row):]
+		}
+	}
+	return false
+}
+
+func (s *Segment) namesOf(ids iter.Seq[ID], c *Collector) {
+	var found [32]column // by place in a row: most series have the names of the one before
+	for id := range ids {
+		row, ok := s.row(id)
+		if !ok {
+			continue
+		}
+		for place, pair := range s.rows.at(row) {
+			known := &found[place%len(found)]
+			if (pair < known.lo || pair >= known.hi) && c.offer(s.pairName(pair), id) {
+				n := sort.Search(len(s.byName), func(n int) bool { return s.byName[n] > pair })
+				*known = column{s.byName[n-1], s.byName[n]}
+			}
+		}
+	}
+}
+
+func (s *Segment) valuesOf(name string, ids iter.Seq[ID], c *Collector) {
+	col := s.column(name)
+	if col.lo == col.hi {
+		return
+	}
+	var found [256]uint32 // some of the pairs, each plus one
+	for id := range ids {
+		if row, ok := s.row(id); ok {
+			pair := s.pairIn(col, row)
+			if known := &found[pair%uint32(len(found))]; pair < col.hi && *known != pair+1 && c.offer(s.pairValue(pair), id) {
+				*known = pair + 1
+			}
+		}
+	}
+}
+
+func (r *Recent) namesOf(ids iter.Seq[ID], c *Collector) {
+	for id := range ids {
+		for key := r.key(id); key != ""; {
+			var name string
+			name, _, key = cutPair(key)
+			c.offer(name, id)
+		}
+	}
+}
+
+func (r *Recent) valuesOf(name string, ids iter.Seq[ID], c *Collector) {
+	for id := range ids {
+		if value := r.value(id, name); value != "" {
+			c.offer(value, id)
+		}
+	}
+}
