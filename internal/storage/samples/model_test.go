@@ -254,6 +254,8 @@ func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 
 	var r Reader
 	r.Reset(v, mint, maxt)
+	r.Prefetch(want)
+	within := v.Within(nil, want, mint, maxt)
 	for _, id := range slices.Concat(want, want[:min(len(want), 2)]) {
 		s := m.twin.series[id]
 		key := AppendKey(nil, s.labels)
@@ -268,6 +270,7 @@ func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 		require.NoError(m, r.Read(id))
 		require.True(m, slices.Equal(floats, readFloats(&r)), "series %d: want %v, got %v", id, floats, readFloats(&r))
 		require.True(m, r.Histograms || len(floats) == len(all))
+		require.True(m, len(all) == 0 || slices.Contains(within, id))
 	}
 }
 

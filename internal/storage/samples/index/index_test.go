@@ -84,3 +84,23 @@ func FuzzValidKey(f *testing.F) {
 		}
 	})
 }
+
+func TestSetAgreesWithAList(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	for range 200 {
+		var ids []ID
+		for id := ID(r.IntN(3000)); len(ids) < r.IntN(200); id += ID(1 + r.IntN([]int{2, 100, 5000}[r.IntN(3)])) {
+			ids = append(ids, id)
+		}
+		end := ID(r.IntN(20_000))
+		set := NewSet(end, func(yield func(ID, uint64) bool) {
+			for _, id := range ids {
+				yield(id&^(WordIDs-1), 1<<(id%WordIDs))
+			}
+		})
+		first, last := ID(r.IntN(2)*r.IntN(20_000)), ID(r.IntN(30_000))
+		want := slices.DeleteFunc(slices.Clone(ids), func(id ID) bool { return id < first || id > last || id >= end })
+		require.True(t, slices.Equal(want, slices.Collect(set.between(first, last))))
+		require.True(t, len(want) == 0 || set.atMost(first, last) >= len(want))
+	}
+}
