@@ -32,6 +32,16 @@ missing from the map in the docs. [The glossary](../docs/glossary.md) maps the o
 
 *Seal*, *demand* and *vouch* stay although the field has other words, since users meet them in a header and in errors.
 
+It cost no speed. The `week` mix ran on `medium` for 50 s, with all writes and rules and a zone paused and healed, three times on each commit in turn,
+on a quiet machine of 32 cores:
+
+| | p99 of dashboards, ms | Cores of stores | Cores of query nodes |
+| --- | --- | --- | --- |
+| Before, `fabfd52` | 38.6, 33.9, 43.9 | 5.3, 4.9, 5.3 | 2.3, 2.0, 2.2 |
+| After, `70f2939` | 38.0, 34.8, 31.6 | 5.5, 5.1, 5.1 | 2.2, 2.1, 2.2 |
+
+    fanout-lab load --dir DIR --without wild-shapes --without long-rules --warm-up 40s --duration 50s
+
 ## What failed
 
 Moving folders while other work is in flight makes every open branch conflict in its imports. So `eval` was split and the words were
