@@ -45,22 +45,31 @@ func (e *Ends) Reset(n int, need Need) {
 // Skip marks a series that has something other than floats.
 func (e *Ends) Skip(i int) { e.Skipped[i] = true }
 
-// add takes a piece of n samples, which rise if that is needed.
-func (e *Ends) add(i int, firstT, lastT int64, firstV, lastV float64, n int) {
+// A Piece is some samples of one series that are inside the window. Unless the latest is needed, none is a stale marker.
+type Piece struct {
+	FirstT, LastT int64
+	FirstV, LastV float64
+	Len           int
+}
+
+// Add adds a piece to series i. rises promises that no value in it is below the one before.
+func (e *Ends) Add(i int, p Piece, rises bool) {
 	empty := e.Last.Rank[i] < 0
-	e.Last.Rank[i] += int64(n)
-	if !empty && e.need == NeedRising {
-		after := firstT > e.Last.T[i] && firstV >= e.Last.V[i]
-		if !after && !(lastT < e.First.T[i] && lastV <= e.First.V[i]) {
-			e.Skipped[i] = true // it drops, or the pieces interleave and it may
-		}
+	e.Last.Rank[i] += int64(p.Len)
+	if e.need == NeedRising && !(rises && (empty || e.continuedBy(i, p))) {
+		e.Skipped[i] = true
 	}
-	if empty || firstT < e.First.T[i] {
-		e.First.T[i], e.First.V[i] = firstT, firstV
+	if empty || p.FirstT < e.First.T[i] {
+		e.First.T[i], e.First.V[i] = p.FirstT, p.FirstV
 	}
-	if lastT >= e.Last.T[i] {
-		e.Last.T[i], e.Last.V[i] = lastT, lastV
+	if p.LastT >= e.Last.T[i] {
+		e.Last.T[i], e.Last.V[i] = p.LastT, p.LastV
 	}
+}
+
+// continuedBy reports whether a piece lies wholly after or before what series i has so far, with no drop in between.
+func (e *Ends) continuedBy(i int, p Piece) bool {
+	return p.FirstT > e.Last.T[i] && p.FirstV >= e.Last.V[i] || p.LastT < e.First.T[i] && p.LastV <= e.First.V[i]
 }
 
 // AddChunk adds a chunk's samples in [mint, maxt] to series i.
@@ -83,41 +92,15 @@ func (e *Ends) addRun(i int, r *run, mint, maxt int64) {
 	}
 	switch {
 	case from > to:
-	case marker:
-		e.add(i, r.time(to), r.time(to), stale(), stale(), 1)
 	case markers:
-		t, v := r.time(to), r.value(to)
-		e.add(i, t, t, v, v, 1)
-	case e.need == NeedRising && r.flags&rising == 0:
-		e.Skipped[i] = true
+		t, v := r.time(to), stale()
+		if !marker {
+			v = r.value(to)
+		}
+		e.Add(i, Piece{t, t, v, v, 1}, true)
 	default:
-		e.add(i, r.time(from), r.time(to), r.value(from), r.value(to), to-from+1-holes)
+		e.Add(i, Piece{r.time(from), r.time(to), r.value(from), r.value(to), to - from + 1 - holes}, r.flags&rising != 0)
 	}
-}
-
-// AddStretch adds to series i some values inside the window, given the times of the first and the
-// last. It adds nothing, and returns false, if it needs the other times: AddSamples takes those.
-func (e *Ends) AddStretch(i int, firstT, lastT int64, vs []float64) bool {
-	if e.need != NeedLatest && !ascending(vs) {
-		if untilStale(vs) < len(vs) {
-			return false
-		}
-		e.Skipped[i] = e.Skipped[i] || e.need == NeedRising
-	}
-	e.add(i, firstT, lastT, vs[0], vs[len(vs)-1], len(vs))
-	return true
-}
-
-// ascending reports whether no value is below the one before it, and none is a NaN.
-func ascending(vs []float64) bool {
-	prev := math.Inf(-1)
-	for _, v := range vs {
-		if !(v >= prev) {
-			return false
-		}
-		prev = v
-	}
-	return true
 }
 
 // AddSamples adds to series i those of some samples that are in [mint, maxt]. It may change them.
@@ -130,9 +113,14 @@ func (e *Ends) AddSamples(i int, ts []int64, vs []float64, mint, maxt int64) {
 	if found {
 		to++
 	}
-	if from < to {
-		e.AddStretch(i, ts[from], ts[to-1], vs[from:to])
+	if from >= to {
+		return
 	}
+	rises := true
+	for j := from + 1; j < to && rises; j++ {
+		rises = vs[j] >= vs[j-1]
+	}
+	e.Add(i, Piece{ts[from], ts[to-1], vs[from], vs[to-1], to - from}, rises)
 }
 
 // Prefetch asks the processor to load b, which is not empty, and does not wait for it.

@@ -25,7 +25,8 @@ type benchShard struct {
 	keys   [][]byte
 	ids    []ID
 
-	samples                            int
+	samples, scrapes                   int
+	headBytes                          int64 // summed over the scrapes
 	appending, cutting, flush, merging time.Duration
 }
 
@@ -81,6 +82,7 @@ func (s *benchShard) run(b *testing.B, millis int64) {
 				}
 			}
 		})
+		s.scrapes, s.headBytes = s.scrapes+1, s.headBytes+s.Stats().HeadBytes
 		if s.Due() {
 			timed(&s.cutting, func() { s.Cut(Checkpoint{}) })
 			timed(&s.flush, func() { require.NoError(b, s.Flush()) })
@@ -99,6 +101,7 @@ func BenchmarkWrite(b *testing.B) {
 	b.ReportMetric(float64(s.flush)/float64(s.samples), "flush-ns/sample")
 	b.ReportMetric(float64(s.merging)/float64(s.samples), "compact-ns/sample")
 	b.ReportMetric(s.cutting.Seconds()*1000/float64(s.flushes.Load()-1), "ms/cut")
+	b.ReportMetric(float64(s.headBytes)/float64(s.scrapes*len(s.ids)), "head-B/series")
 	b.ReportMetric(float64(s.Stats().DiskBytes)/float64(s.samples), "disk-B/sample")
 }
 

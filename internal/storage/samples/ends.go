@@ -97,18 +97,12 @@ func (r *Reader) addHeadEnds(h *head, id ID, i int, mint, maxt int64, e *chunk.E
 	if s == nil {
 		return nil
 	}
-	n := int(s.n.Load())
-	if !s.spilled.Load() {
-		if lo, hi := s.clip(n, mint, maxt); lo < hi && !e.AddStretch(i, s.time(lo), s.time(hi-1), s.values[lo:hi]) {
-			return r.addLooseEnds(h, id, i, mint, maxt, e)
+	if !s.spilled() {
+		for s := range h.chain(s) {
+			s.addEnds(i, mint, maxt, e)
 		}
 		return nil
 	}
-	return r.addLooseEnds(h, id, i, mint, maxt, e)
-}
-
-// addLooseEnds copies and sorts what a head has of a series: it may have spilled, or have stale markers.
-func (r *Reader) addLooseEnds(h *head, id ID, i int, mint, maxt int64, e *chunk.Ends) error {
 	r.clear()
 	if err := h.read(id, r); err != nil {
 		return err

@@ -14,16 +14,16 @@ import (
 )
 
 const (
-	slotSamples = 20   // what fits in four cache lines
-	slabSlots   = 4096 // 1 MiB
-	slotSize    = int(unsafe.Sizeof(slot{}))
+	slabSlots = 4096 // 512 KiB
+	// chainSlots is how many slots a series may have. It needs two if they are wide, or
+	// if it is scraped more often than most.
+	chainSlots = 4
 
-	// A head is cut when its slots hold this many samples, which leaves room
-	// for those that arrive meanwhile,
-	cutFill = slotSamples - 2
+	// A head is cut when a good part of its series have this many samples,
+	cutFill = slotSamples
 	// but not while it is so small that the files would cost more than the memory,
 	minCutSamples = 1 << 16
-	// and also when it has put this much on the heap, or as much again as its slots take,
+	// and also when it has put this much on the heap, or twice what its slots take,
 	minCutSpillBytes = 8 << 20
 	// or has this many new series, which selections must read one by one.
 	minCutNewSeries = 4096
@@ -32,9 +32,9 @@ const (
 // A head holds what has arrived since the last cut, whatever its timestamps.
 // It has one writer, and none once it is cut.
 //
-// Each series that is written to has a slot outside the Go heap, which takes
-// floats in time order without a lock. Whatever does not fit there (a sample
-// out of order, one too many, a histogram) spills to the heap.
+// Each series that is written to has a slot outside the Go heap, or a short chain
+// of them, which takes floats in time order without a lock. Whatever does not fit
+// there (a sample out of order, one too many, a histogram) spills to the heap.
 type head struct {
 	recent     *index.Recent
 	table      table[headPage]
@@ -49,8 +49,8 @@ type head struct {
 
 	// The rest is the writer's.
 	reserved           uint32 // slots given out
-	used               int    // slots written to
-	fill               uint32 // samples at which a slot counts as filled
+	used               int    // series written to
+	fill               uint32 // samples at which a series counts as filled
 	filled             int
 	samples            int
 	spillBytes         int
@@ -60,33 +60,7 @@ type head struct {
 
 type headPage struct {
 	used  atomic.Uint64   // set after the slot is mapped
-	slots [pageIDs]uint32 // a slot's number + 1, or 0
-}
-
-type slot struct {
-	n       atomic.Uint32 // raised after the sample is in place
-	spilled atomic.Bool
-	base    int64
-	offsets [slotSamples]uint32 // from base, ascending
-	values  [slotSamples]float64
-}
-
-func (s *slot) time(i int) int64 { return s.base + int64(s.offsets[i]) }
-
-func (s *slot) bytes() []byte { return unsafe.Slice((*byte)(unsafe.Pointer(s)), slotSize) }
-
-// clip returns which of the first n samples are in [mint, maxt]: those from lo up to hi.
-func (s *slot) clip(n int, mint, maxt int64) (lo, hi int) {
-	if n == 0 || s.base > maxt || s.time(n-1) < mint {
-		return 0, 0
-	}
-	for hi = n; s.time(hi-1) > maxt; {
-		hi--
-	}
-	for s.time(lo) < mint {
-		lo++
-	}
-	return lo, hi
+	slots [pageIDs]uint32 // the number + 1 of a series' first slot, or 0
 }
 
 // A spill keeps each of its lists in time order.
@@ -134,7 +108,7 @@ func (h *head) full(limit int64) bool { return limit > 0 && max(h.bytes.Load(), 
 // due reports whether the head of a shard with that many series should be cut.
 func (h *head) due(series int) bool {
 	return h.slotsFilled() ||
-		h.spillBytes >= max(minCutSpillBytes, h.used*slotSize) ||
+		h.spillBytes >= max(minCutSpillBytes, 2*h.used*slotSize) ||
 		h.recent.Len() >= max(minCutNewSeries, series/16)
 }
 
@@ -159,14 +133,35 @@ func (h *head) words(yield func(ID, uint64) bool) bool {
 	return true
 }
 
-// slot returns the slot of a series that has been written to, or nil.
+// slot returns the first slot of a series that has been written to, or nil.
 func (h *head) slot(id ID) *slot {
 	p := h.table.page(id)
 	if p == nil || p.used.Load()&bit(id) == 0 {
 		return nil
 	}
-	n := int(p.slots[id%pageIDs] - 1)
-	return (*slot)(unsafe.Pointer(&(*h.slabs.Load())[n/slabSlots][n%slabSlots*slotSize]))
+	return h.numbered(p.slots[id%pageIDs])
+}
+
+// numbered takes a slot's number + 1, and returns nil for 0.
+func (h *head) numbered(n uint32) *slot {
+	if n == 0 {
+		return nil
+	}
+	n--
+	return (*slot)(unsafe.Pointer(&(*h.slabs.Load())[n/slabSlots][int(n%slabSlots)*slotSize]))
+}
+
+// chain yields a slot and those that continue it.
+func (h *head) chain(s *slot) iter.Seq[*slot] {
+	return func(yield func(*slot) bool) {
+		for s != nil {
+			next := s.next.Load() // first, or s might fill up unseen and leave a hole
+			if !yield(s) {
+				return
+			}
+			s = h.numbered(next)
+		}
+	}
 }
 
 // open gives a series its slot. It calls makeRoom before it allocates.
@@ -186,7 +181,17 @@ func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 		h.reserved++
 		p.slots[id%pageIDs] = h.reserved
 	}
-	slabs, i := *h.slabs.Load(), int(p.slots[id%pageIDs]-1)/slabSlots
+	s, err := h.allocate(p.slots[id%pageIDs], makeRoom)
+	if err == nil {
+		p.used.Or(bit(id))
+		h.used++
+	}
+	return s, err
+}
+
+// allocate maps the slot with a number + 1 that has been given out.
+func (h *head) allocate(n uint32, makeRoom func(bytes int) error) (*slot, error) {
+	slabs, i := *h.slabs.Load(), int(n-1)/slabSlots
 	if i >= len(slabs) || slabs[i] == nil {
 		if err := makeRoom(slabSlots * slotSize); err != nil {
 			return nil, err
@@ -200,10 +205,39 @@ func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 		grown[i] = slab
 		h.slabs.Store(&grown)
 	}
-	p.used.Or(bit(id))
-	h.used++
 	h.bytes.Add(int64(slotSize))
-	return h.slot(id), nil
+	return h.numbered(n), nil
+}
+
+// addToChain stores a float at the end of a series' slots, and reports whether it could.
+func (h *head) addToChain(s *slot, t int64, v float64, makeRoom func(bytes int) error) (bool, error) {
+	slots, samples := 1, s.load().len()
+	for ; s.next.Load() != 0; slots++ {
+		s = h.numbered(s.next.Load())
+		samples += s.load().len()
+	}
+	if !s.precedes(t) {
+		return false, nil
+	}
+	if !s.add(t, v) {
+		if slots == chainSlots {
+			return false, nil
+		}
+		next, err := h.allocate(h.reserved+1, makeRoom)
+		if err != nil {
+			return false, err
+		}
+		if s.load().len() < slotSamples { // it was not for want of room, and may happen again
+			next.state.Store(uint32(isWide))
+		}
+		next.add(t, v)
+		h.reserved++
+		s.next.Store(h.reserved)
+	}
+	if h.samples++; samples+1 == int(h.fill) {
+		h.filled++
+	}
+	return true, nil
 }
 
 // add stores a sample at a time for which the series has none.
@@ -220,31 +254,21 @@ func (h *head) add(id ID, t int64, v value, makeRoom func(bytes int) error) (err
 	if t > h.maxT.Load() {
 		h.maxT.Store(t)
 	}
-	n := s.n.Load()
-	if n == 0 {
-		s.base = t
-	}
-	offset := uint64(t - s.base)
-	inOrder := n == 0 || t > s.base+int64(s.offsets[n-1])
-	if v.histogram != nil || n == slotSamples || !inOrder || offset > math.MaxUint32 {
-		size := 32 + len(v.histogram) // with the slack of growing slices
-		if !s.spilled.Load() {
-			size += 128
-		}
-		if err := makeRoom(size); err != nil {
+	if v.histogram == nil {
+		if added, err := h.addToChain(s, t, v.float, makeRoom); added || err != nil {
 			return err
 		}
-		h.spill(id, t, v, size)
-		s.spilled.Store(true)
-		h.samples++
-		return nil
 	}
+	size := 32 + len(v.histogram) // with the slack of growing slices
+	if !s.spilled() {
+		size += 128
+	}
+	if err := makeRoom(size); err != nil {
+		return err
+	}
+	h.spill(id, t, v, size)
+	s.state.Or(uint32(hasSpill))
 	h.samples++
-	s.offsets[n], s.values[n] = uint32(offset), v.float
-	s.n.Store(n + 1)
-	if n+1 == h.fill {
-		h.filled++
-	}
 	return nil
 }
 
@@ -274,23 +298,17 @@ func (h *head) read(id ID, r *Reader) error {
 	if s == nil {
 		return nil
 	}
-	n := int(s.n.Load())
-	spilled := s.spilled.Load()
+	spilled := s.spilled()
 	if spilled {
-		// The slot may have filled up since, and to read on in the spill would leave a hole.
+		// Or the slots might fill up after they were read, and to read on in the spill would leave a hole.
 		h.mu.RLock()
 		defer h.mu.RUnlock()
-		n = int(s.n.Load())
 	}
-	if lo, hi := s.clip(n, r.MinT, r.MaxT); lo < hi {
-		start := len(r.T)
-		r.T, r.V = slices.Grow(r.T, hi-lo)[:start+hi-lo], append(r.V, s.values[lo:hi]...)
-		ts, base := r.T[start:], s.base
-		for i, offset := range s.offsets[lo:hi] {
-			ts[i] = base + int64(offset)
-		}
-		r.noteRun(start)
+	start := len(r.T)
+	for s := range h.chain(s) {
+		r.T, r.V = s.decode(r.MinT, r.MaxT, r.T, r.V)
 	}
+	r.noteRun(start)
 	if spilled {
 		return h.spills[id].read(r)
 	}

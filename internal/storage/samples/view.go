@@ -249,8 +249,12 @@ func (h *head) estimate(id ID, mint, maxt int64) float64 {
 	if s == nil || !h.overlaps(mint, maxt) {
 		return 0
 	}
-	samples := float64(s.n.Load())
-	if s.spilled.Load() {
+	var samples float64
+	for s := range h.chain(s) {
+		lo, hi, _, _ := s.clip(s.load(), mint, maxt)
+		samples += float64(hi - lo + 1)
+	}
+	if s.spilled() {
 		h.mu.RLock()
 		defer h.mu.RUnlock()
 		samples += float64(h.spills[id].bytes) / floatBytes

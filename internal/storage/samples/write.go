@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"runtime"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	promvalue "github.com/prometheus/prometheus/model/value"
 
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
@@ -124,14 +124,11 @@ func (db *DB) AppendHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outc
 func (db *DB) Prefetch(ids []ID) {
 	w := &db.writer
 	w.spans.prefetch(ids)
-	var sum int64
-	n := min(w.head.samples/max(w.head.used, 1), slotSamples-1) // where most slots are filled to
 	for _, id := range ids {
 		if s := w.head.slot(id); s != nil {
-			sum += s.base + int64(s.offsets[n]) + int64(math.Float64bits(s.values[n]))
+			chunk.Prefetch(s.bytes())
 		}
 	}
-	runtime.KeepAlive(sum) // or the loads would be optimised away
 }
 
 // Check returns what Append would, and stores nothing.
