@@ -2,7 +2,9 @@ package kernel
 
 import (
 	"math"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -18,69 +20,96 @@ const (
 	now    = 20_000 * day
 )
 
-// week returns a week of the small fleet's request counters, laid out as a store has them: a
-// block for each day. At 170 MB, they do not fit in the processor's caches.
-func week(b *testing.B) []chunk.Series {
-	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 1, End: now})
+// A family is the series of one metric, laid out as a store has them: a block for each day.
+type family struct {
+	series         []chunk.Series
+	bytes, samples int
+}
+
+func load(b *testing.B, size string, days int64, matchers ...*labels.Matcher) (f family) {
+	fleet, err := dataset.New(dataset.Spec{Size: size, Seed: 1, End: now})
 	require.NoError(b, err)
-	var blocks [7][]byte
+	blocks := make([][]byte, days)
 	for d := range blocks {
-		blocks[d] = make([]byte, 0, 32<<20)
+		blocks[d] = make([]byte, 0, 64<<20)
 	}
-	var all []chunk.Series
 	var ts []int64
 	var vs []float64
-	for s := range fleet.Select(now-7*day, now, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total")) {
+	for s := range fleet.Select(now-days*day, now, matchers...) {
 		series := chunk.Series{Floor: math.MinInt64}
 		for d, block := range blocks {
-			from := now + int64(d-7)*day
+			from := now + (int64(d)-days)*day
 			if ts, vs = s.Append(ts[:0], vs[:0], from, from+day-1); len(ts) > 0 {
 				blocks[d] = chunk.Encode(block, ts, vs)
 				series.Chunks = append(series.Chunks, chunk.Chunk{MinT: ts[0], MaxT: ts[len(ts)-1], Data: blocks[d][len(block):]})
+				f.bytes, f.samples = f.bytes+len(blocks[d])-len(block), f.samples+len(ts)
 			}
 		}
-		all = append(all, series)
+		f.series = append(f.series, series)
 	}
-	return all
+	return f
 }
 
-// BenchmarkWeek reports the cost of a point: one live series at one step.
-func BenchmarkWeek(b *testing.B) {
-	all := week(b)
-	live := 0
-	for _, s := range all {
-		if n := len(s.Chunks); n > 0 && s.Chunks[n-1].MaxT > now-minute {
-			live++
+// run reports the cost of a point: one live series at one step.
+func (f family) run(b *testing.B, kernel Func, at Windows) {
+	var w Scratch
+	var part Windows
+	row, points := make([]float64, at.Len), 0
+	for b.Loop() {
+		for i := range f.series {
+			if from, to := at.Span(&f.series[i]); from < to {
+				part, points = at.Slice(from, to), points+to-from
+				kernel(&w, &f.series[i], &part, row[from:to])
+			}
 		}
 	}
+	b.ReportMetric(float64(b.Elapsed())/float64(points), "ns/point")
+	b.ReportMetric(float64(f.bytes)/float64(f.samples), "B/sample")
+}
+
+// BenchmarkWeek reads the small fleet's request counters, which do not fit in the processor's caches.
+func BenchmarkWeek(b *testing.B) {
+	f := load(b, "small", 7, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"))
 	aligned := steps.Range(now-7*day, now, 10*minute)
-	for _, c := range []struct {
-		name  string
-		f     Func
-		grid  steps.Grid
-		width int64
-	}{
-		{"rate_5m", Lookup("rate"), aligned, 5 * minute},
-		{"rate_10m15s", Lookup("rate"), aligned, 10*minute + 15_000},
-		{"rate_1h", Lookup("rate"), aligned, 60 * minute},
-		{"rate_odd_step", Lookup("rate"), steps.Range(now-7*day+1234, now, 601_000), 5 * minute},
-		{"rate_one_step", Lookup("rate"), steps.Range(now-minute, 0, 0), 5 * minute},
-		{"selector", Select, aligned, 5 * minute},
-		{"irate_5m", Lookup("irate"), aligned, 5 * minute},
-		{"avg_over_time_5m", Lookup("avg_over_time"), aligned, 5 * minute},
-		{"max_over_time_5m", Lookup("max_over_time"), aligned, 5 * minute},
+	for name, at := range map[string]Windows{
+		"5m":       {Grid: aligned, Width: 5 * minute},
+		"10m15s":   {Grid: aligned, Width: 10*minute + 15_000},
+		"odd_step": {Grid: steps.Range(now-7*day+1234, now, 601_000), Width: 5 * minute},
+		"one_step": {Grid: steps.Range(now-minute, 0, 0), Width: 5 * minute},
 	} {
-		b.Run(c.name, func(b *testing.B) {
-			var w Scratch
-			row := make([]float64, c.grid.Len)
-			for b.Loop() {
-				for i := range all {
-					if from, to := Span(&all[i], c.grid, c.width); from < to {
-						c.f(&w, &all[i], c.grid.Slice(from, to), c.width, row[from:to])
-					}
+		b.Run(name, func(b *testing.B) { f.run(b, Lookup("rate"), at) })
+	}
+}
+
+// BenchmarkKinds runs kernels on each kind of data, as function_window_step.
+func BenchmarkKinds(b *testing.B) {
+	for _, kind := range []struct{ name, metric, job string }{
+		{"regular", "http_requests_total", "regular"},
+		{"jittered", "http_requests_total", "jittered"},
+		{"churned", "http_requests_total", "churned"},
+		{"pushed", "http_requests_total", "pushed"},
+		{"cpu", "container_cpu_usage_seconds_total", "floats"},
+		{"seconds", "http_request_duration_seconds_sum", "floats"},
+		{"memory", "container_memory_working_set_bytes", "floats"},
+	} {
+		b.Run(kind.name, func(b *testing.B) {
+			f := load(b, dataset.Kinds, 3, labels.MustNewMatcher(labels.MatchEqual, "__name__", kind.metric), labels.MustNewMatcher(labels.MatchEqual, "job", kind.job))
+			for _, c := range []string{
+				"rate 2m 15s", "rate 5m 1m", "rate 5m 10m", "rate 24h 10m", "select 5m 15s", "select 5m 1m", "select 5m 10m",
+				"irate 1m 15s", "changes 1h 1m", "avg_over_time 5m 1m", "avg_over_time 24h 10m", "max_over_time 1m 15s", "max_over_time 24h 10m",
+				"stddev_over_time 5m 15s", "deriv 5m 1m", "predict_linear 6h 10m", "quantile_over_time 5m 1m", "quantile_over_time 6h 10m",
+			} {
+				words := strings.Fields(c)
+				width, _ := time.ParseDuration(words[1])
+				step, _ := time.ParseDuration(words[2])
+				at := Windows{Width: width.Milliseconds(), Params: [2][]float64{{0.9}}}
+				at.Grid = steps.Range(now-min(3*day, 720*step.Milliseconds()), now, step.Milliseconds())
+				kernel := Lookup(words[0])
+				if kernel == nil {
+					kernel = Select
 				}
+				b.Run(c, func(b *testing.B) { f.run(b, kernel, at) })
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*live*c.grid.Len), "ns/point")
 		})
 	}
 }

@@ -4,70 +4,22 @@ import (
 	"math"
 
 	"github.com/prometheus/prometheus/util/kahansum"
-
-	"github.com/fanoutdb/fanout/internal/base/steps"
-	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
-// decodeSpan is how many milliseconds of window ends are decoded at once. It keeps the samples of
-// a usual scrape interval in the processor's cache, however long the query.
-const decodeSpan = 6 * 60 * 60 * 1000
+// The functions in this file read one whole window, and round where Prometheus rounds, so they give
+// its bits even where its arithmetic is ill-conditioned. They decide wherever a sliding result is
+// in doubt.
 
-// folded makes a Func of a function that needs every sample in a window, of which there is at
-// least one.
-func folded(fold func(ts []int64, vs []float64) float64) Func {
-	return func(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []float64) {
-		batch := 1 // where windows are far apart, what lies between them is not decoded
-		if g.Step > 0 && g.Step*2 < width*3 {
-			batch = int(max(decodeSpan, width)/g.Step) + 1
-		}
-		for from := 0; from < g.Len; from += batch {
-			part := g.Slice(from, min(g.Len, from+batch))
-			w.ts, w.vs = s.Decode(part.Start-width+1, part.End(), w.ts[:0], w.vs[:0])
-			ts, vs := chunk.DropStale(w.ts, w.vs)
-			lo, hi := 0, 0
-			for i := range part.Len {
-				end := part.At(i)
-				for hi < len(ts) && ts[hi] <= end {
-					hi++
-				}
-				for lo < hi && ts[lo] <= end-width {
-					lo++
-				}
-				out[from+i] = steps.Absent
-				if lo < hi {
-					out[from+i] = fold(ts[lo:hi], vs[lo:hi])
-				}
-			}
-		}
-	}
-}
-
-func irate(ts []int64, vs []float64) float64 {
-	n := len(ts) - 1
-	if n < 1 {
-		return steps.Absent
-	}
-	change := vs[n] - vs[n-1]
-	if vs[n] < vs[n-1] {
-		change = vs[n]
-	}
-	return change / (float64(ts[n]-ts[n-1]) / 1000)
-}
-
-func sumOverTime(_ []int64, vs []float64) float64 {
+func foldSum(vs []float64) float64 {
 	var sum, lost float64
 	for _, v := range vs {
 		sum, lost = kahansum.Inc(v, sum, lost)
 	}
-	if math.IsInf(sum, 0) {
-		return sum
-	}
 	return sum + lost
 }
 
-// avgOverTime divides a sum, and goes over to a running mean from where that would overflow.
-func avgOverTime(_ []int64, vs []float64) float64 {
+// foldMean divides a sum, and goes over to a running mean from where that would overflow.
+func foldMean(vs []float64) float64 {
 	sum, lost, n := vs[0], 0.0, 1
 	for ; n < len(vs); n++ {
 		nextSum, nextLost := kahansum.Inc(vs[n], sum, lost)
@@ -85,22 +37,85 @@ func avgOverTime(_ []int64, vs []float64) float64 {
 	return mean + lost
 }
 
-func minOverTime(_ []int64, vs []float64) float64 {
-	least := vs[0]
-	for _, v := range vs {
-		if v < least || math.IsNaN(least) {
-			least = v
-		}
-	}
-	return least
+// A compensated sum carries what its roundings have lost.
+type compensated struct{ sum, lost float64 }
+
+func (c compensated) plus(v float64) compensated {
+	c.sum, c.lost = kahansum.Inc(v, c.sum, c.lost)
+	return c
 }
 
-func maxOverTime(_ []int64, vs []float64) float64 {
-	most := vs[0]
-	for _, v := range vs {
-		if v > most || math.IsNaN(most) {
-			most = v
-		}
+func (c compensated) value() float64 { return c.sum + c.lost }
+
+// foldVariance is Welford's method.
+func foldVariance(vs []float64) float64 {
+	var mean, deviations compensated
+	for i, v := range vs {
+		off := v - mean.value()
+		mean = mean.plus(off / float64(i+1))
+		deviations = deviations.plus(off * (v - mean.value()))
 	}
-	return most
+	return deviations.value() / float64(len(vs))
+}
+
+// foldLine returns the least-squares line's slope per second, and its value at the time origin. The
+// values must not all be one finite number.
+func foldLine(ts []int64, vs []float64, origin int64) (slope, intercept float64) {
+	var xs, ys, xxs, xys compensated
+	for i, y := range vs {
+		x := seconds(ts[i] - origin)
+		xs, ys, xxs, xys = xs.plus(x), ys.plus(y), xxs.plus(x*x), xys.plus(x*y)
+	}
+	n, x, y := float64(len(vs)), xs.value(), ys.value()
+	slope = (xys.value() - x*y/n) / (xxs.value() - x*x/n)
+	return slope, y/n - slope*x/n
+}
+
+// foldSmoothing is Holt's linear method, over two values or more.
+func foldSmoothing(vs []float64, levelWeight, trendWeight float64) float64 {
+	level, trend := vs[0], vs[1]-vs[0]
+	for _, v := range vs[1:] {
+		next := levelWeight*v + (1-levelWeight)*(level+trend)
+		level, trend = next, trendWeight*(next-level)+(1-trendWeight)*trend
+	}
+	return level
+}
+
+// The rules of integration. Any other number stands for trapezoids.
+const (
+	leftPoints = iota
+	rightPoints
+	trapezoids
+)
+
+// foldIntegral is the area under the samples, in which NaN counts as zero.
+func foldIntegral(ts []int64, vs []float64, rule float64) float64 {
+	var area compensated
+	var left float64
+	for i, right := range vs {
+		if math.IsNaN(right) {
+			right = 0
+		}
+		height := compensated{sum: left}
+		if rule == rightPoints {
+			height.sum = right
+		} else if rule != leftPoints {
+			height = midpoint(left, right)
+		}
+		if i > 0 && height != (compensated{}) {
+			width := seconds(ts[i] - ts[i-1])
+			area.lost += height.lost * width
+			area = area.plus(height.sum * width)
+		}
+		left = right
+	}
+	return area.value()
+}
+
+func midpoint(a, b float64) compensated {
+	both := compensated{sum: a}.plus(b)
+	if math.IsInf(both.sum, 0) {
+		return compensated{sum: a / 2}.plus(b / 2)
+	}
+	return compensated{both.sum / 2, both.lost / 2}
 }

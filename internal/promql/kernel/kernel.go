@@ -1,8 +1,10 @@
-// Package kernel evaluates the commonest PromQL on one float series, straight from its chunks
-// into a dense row.
+// Package kernel evaluates PromQL's selectors and range functions on one series, straight from its
+// chunks into a dense row.
 //
-// Every result has the same bits as Prometheus's engine gives for that series (any NaN standing
-// for any other). So a kernel may skip work, but may never reorder or simplify arithmetic.
+// A step's result depends only on its window: never on the other steps, on how the samples lie in
+// chunks, or on the processor. It has the same bits as Prometheus's engine gives (any NaN standing
+// for any other), except for sums, means, variances and regressions over many samples. Those
+// slide, and are used only where they are sure to be within a tenth of the promised error.
 package kernel
 
 import (
@@ -10,75 +12,85 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
-// A Func fills out with a function of the window (t-width, t] at each step t of g, or with
-// steps.Absent where it has no value. out is as long as g.
-type Func func(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []float64)
+// A Func fills out with a function of each window, or with steps.Absent where it has no value. out
+// has an item for each window. A Func raises no annotations, and checks no parameters.
+type Func func(w *Scratch, s *chunk.Series, at *Windows, out []float64)
 
-// Scratch is a Func's working memory, for one goroutine. The zero value is ready.
-type Scratch struct {
-	seeker chunk.Seeker
-	ts     []int64
-	vs     []float64
+// Windows are the ranges (t-Width, t] at each step t of a grid, in milliseconds.
+type Windows struct {
+	steps.Grid
+	Width  int64        // for a plain selector, the lookback
+	Offset int64        // from a window's end to the time at which the query evaluates it
+	Params [2][]float64 // the function's scalar arguments, in order: one value, or one for each step
 }
 
-// Size returns roughly the bytes that w holds. It grows with the steps and the widest window.
-func (w *Scratch) Size() int64 { return int64(16*cap(w.ts)) + w.seeker.Size() }
-
-var funcs = map[string]Func{
-	"rate":            extrapolated(counter | perSecond),
-	"increase":        extrapolated(counter),
-	"delta":           extrapolated(0),
-	"count_over_time": countOverTime,
-	"last_over_time":  lastOverTime,
-	"irate":           folded(irate),
-	"sum_over_time":   folded(sumOverTime),
-	"avg_over_time":   folded(avgOverTime),
-	"min_over_time":   folded(minOverTime),
-	"max_over_time":   folded(maxOverTime),
+// Slice returns the windows from up to, but not including, to.
+func (at *Windows) Slice(from, to int) Windows {
+	part := *at
+	part.Grid = at.Grid.Slice(from, to)
+	for p, values := range part.Params {
+		if len(values) > 1 {
+			part.Params[p] = values[from:to]
+		}
+	}
+	return part
 }
 
-// Lookup returns the kernel of a PromQL function over a range, or nil if it has none.
-func Lookup(name string) Func { return funcs[name] }
-
-// Span returns the steps of g, from up to but not including to, outside which no window of the
-// given width has a sample of s. Where series come and go, evaluating only those saves much.
-func Span(s *chunk.Series, g steps.Grid, width int64) (from, to int) {
+// Span returns the windows, from up to but not including to, outside which none has a sample of s.
+// Where series come and go, evaluating only those saves much.
+func (at *Windows) Span(s *chunk.Series) (from, to int) {
 	mint, maxt, ok := s.Bounds()
 	if !ok {
 		return 0, 0
 	}
-	return g.Before(mint), g.Before(maxt + width)
+	return at.Before(mint), at.Before(maxt + at.Width)
 }
 
-// Select is the Func of a plain selector, whose width is the lookback.
-func Select(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []float64) {
-	w.seeker.Latest(s, g, width)
-	newest(&w.seeker.Last, g, width, out) // a stale marker is steps.Absent already
+func (at *Windows) param(p, step int) float64 { return at.Params[p][min(step, len(at.Params[p])-1)] }
+
+// Scratch is a Func's working memory, for one goroutine. The zero value is ready.
+type Scratch struct {
+	seeker chunk.Seeker
+	batch  batch
 }
 
-func lastOverTime(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []float64) {
-	w.seeker.Windows(s, g, width, false)
-	newest(&w.seeker.Last, g, width, out)
+// Size returns roughly the bytes that w holds. It grows with the steps and the widest window.
+func (w *Scratch) Size() int64 { return w.batch.size() + w.seeker.Size() }
+
+var funcs = map[string]Func{
+	// These need only the samples at a window's edges.
+	"rate":                  extrapolated(counter | perSecond),
+	"increase":              extrapolated(counter),
+	"delta":                 extrapolated(0),
+	"resets":                resets,
+	"count_over_time":       ofEdges(count),
+	"present_over_time":     ofEdges(present),
+	"first_over_time":       ofEdges(firstValue),
+	"last_over_time":        ofEdges(lastValue),
+	"ts_of_first_over_time": ofEdges(firstTime),
+	"ts_of_last_over_time":  ofEdges(lastTime),
+
+	// These read each sample once or twice, however many windows it is in.
+	"irate":               decoded(lastChange(counter | perSecond)),
+	"idelta":              decoded(lastChange(0)),
+	"changes":             decoded(changes),
+	"sum_over_time":       decoded(total(false)),
+	"avg_over_time":       decoded(total(true)),
+	"min_over_time":       decoded(extreme(-1, false)),
+	"max_over_time":       decoded(extreme(+1, false)),
+	"ts_of_min_over_time": decoded(extreme(-1, true)),
+	"ts_of_max_over_time": decoded(extreme(+1, true)),
+	"stdvar_over_time":    decoded(spread(false)),
+	"stddev_over_time":    decoded(spread(true)),
+	"deriv":               decoded(regression(false)),
+	"predict_linear":      decoded(regression(true)),
+	"quantile_over_time":  decoded(quantiles),
+	"mad_over_time":       decoded(medianDeviations),
+
+	// These read each window whole.
+	"double_exponential_smoothing": decoded(smoothings),
+	"integral":                     decoded(integrals),
 }
 
-// newest copies those of last's values that are inside their windows.
-func newest(last *chunk.Samples, g steps.Grid, width int64, out []float64) {
-	copy(out, last.V)
-	from := g.Start - width
-	for i, t := range last.T {
-		if t <= from {
-			out[i] = steps.Absent
-		}
-		from += g.Step
-	}
-}
-
-func countOverTime(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []float64) {
-	w.seeker.Windows(s, g, width, false)
-	for i := range out {
-		out[i] = steps.Absent
-		if n := w.seeker.Last.Rank[i] - w.seeker.First.Rank[i] + 1; n > 0 {
-			out[i] = float64(n)
-		}
-	}
-}
+// Lookup returns the kernel of a PromQL function over a range, or nil if it has none.
+func Lookup(name string) Func { return funcs[name] }

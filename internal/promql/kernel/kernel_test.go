@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/chunk/chunktest"
 )
 
-var engine = promql.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Minute})
+var engine = promql.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Minute, Parser: parser.NewParser(parser.Options{EnableExperimentalFunctions: true})})
 
 // fixture is storage with one series for each metric name.
 type fixture map[string]promql.Series
@@ -59,6 +60,10 @@ func (*oneSeries) Warnings() annotations.Annotations { return nil }
 
 // requireSame holds a row to the bits that Prometheus's engine gives.
 func (f fixture) requireSame(t *testing.T, query string, g steps.Grid, lookback int64, got []float64) {
+	f.requireClose(t, query, g, lookback, got, 0)
+}
+
+func (f fixture) requireClose(t *testing.T, query string, g steps.Grid, lookback int64, got []float64, tolerance float64) {
 	opts := promql.NewPrometheusQueryOpts(false, time.Duration(lookback)*time.Millisecond, nil)
 	q, err := engine.NewRangeQuery(t.Context(), f, opts, query, time.UnixMilli(g.Start), time.UnixMilli(g.End()), time.Duration(max(1, g.Step))*time.Millisecond)
 	require.NoError(t, err)
@@ -71,16 +76,22 @@ func (f fixture) requireSame(t *testing.T, query string, g steps.Grid, lookback 
 			want[g.Index(p.T)] = p.F
 		}
 	}
-	isNaN := func(v float64) bool { return math.IsNaN(v) && !steps.IsAbsent(v) }
 	for i, v := range want {
-		if math.Float64bits(v) != math.Float64bits(got[i]) && (!isNaN(v) || !isNaN(got[i])) {
+		if !near(got[i], v, tolerance) {
 			t.Fatalf("%s on %+v, step %d: got %v (%#x), want %v (%#x)", query, g, i, got[i], math.Float64bits(got[i]), v, math.Float64bits(v))
 		}
 	}
 }
 
+func near(got, want, tolerance float64) bool {
+	if math.IsNaN(got) && math.IsNaN(want) {
+		return steps.IsAbsent(got) == steps.IsAbsent(want)
+	}
+	return math.Float64bits(got) == math.Float64bits(want) || tolerance > 0 && (got == want || math.Abs(got/want-1) <= tolerance)
+}
+
 func FuzzFuncs(f *testing.F) {
-	for seed := range uint64(1500) {
+	for seed := range uint64(600) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -97,24 +108,96 @@ func FuzzFuncs(f *testing.F) {
 
 		var w Scratch
 		for range 3 {
-			g, width := chunktest.Windows(rng, ts, interval)
-			row := make([]float64, g.Len)
-			Select(&w, series, g, width, row)
-			data.requireSame(t, "x", g, width, row)
-			for _, name := range slices.Sorted(maps.Keys(funcs)) {
-				check := func() {
-					clear(row)
-					Lookup(name)(&w, series, g, width, row)
-					data.requireSame(t, fmt.Sprintf("%s(x[%dms])", name, width), g, width, row)
+			at := Windows{Offset: chunktest.Pick[int64](rng, 0, 0, 7, 86_400_000)}
+			at.Grid, at.Width = chunktest.Windows(rng, ts, interval)
+			check := func(f Func, query string, tolerance float64) {
+				row := make([]float64, at.Len)
+				f(&w, series, &at, row)
+				g := at.Grid
+				g.Start += at.Offset
+				data.requireClose(t, query, g, at.Width, row, tolerance)
+
+				// Neither the grid nor the chunks may change a bit, or a cache would.
+				from := rng.IntN(at.Len)
+				part := at.Slice(from, from+1+rng.IntN(at.Len-from))
+				again := make([]float64, part.Len)
+				f(&w, &chunk.Series{T: ts[hidden:], V: vs[hidden:]}, &part, again)
+				for i, v := range again {
+					if !near(v, row[from+i], 0) {
+						t.Fatalf("%s on %+v, step %d: %v alone, but %v among others", query, g, from+i, v, row[from+i])
+					}
 				}
+			}
+			selector := fmt.Sprintf("x offset %dms", at.Offset)
+			check(Select, selector, 0)
+			check(Timestamp, "timestamp("+selector+")", 0)
+			for _, name := range slices.Sorted(maps.Keys(funcs)) {
+				query := drawCall(rng, name, &at)
 				if name == "rate" || name == "increase" || name == "delta" {
-					eachExtrapolation(check)
+					eachExtrapolation(func() { check(Lookup(name), query, 0) })
 				} else {
-					check()
+					check(Lookup(name), query, tolerances[name])
 				}
 			}
 		}
 	})
+}
+
+// tolerances are relative. The order of the two zeros in Prometheus's sort is chance.
+var tolerances = map[string]float64{
+	"sum_over_time": tolerance, "avg_over_time": tolerance, "stdvar_over_time": tolerance, "stddev_over_time": tolerance,
+	"deriv": tolerance, "predict_linear": tolerance, "quantile_over_time": math.SmallestNonzeroFloat64,
+}
+
+// drawCall sets the parameters of a function, and returns the same call in PromQL.
+func drawCall(rng *rand.Rand, name string, at *Windows) string {
+	choices := map[string][]float64{
+		"quantile_over_time":           {0, 0.5, 0.9, 0.99, 1, -1, 2, math.NaN()},
+		"predict_linear":               {0, 60, -3600, 86400, math.Inf(1)},
+		"integral":                     {0, 1, 2, 0.5},
+		"double_exponential_smoothing": {0.1, 0.5, 0.99},
+	}[name]
+	var args []string
+	at.Params = [2][]float64{}
+	for p, kind := range parser.Functions[name].ArgTypes {
+		if kind == parser.ValueTypeMatrix {
+			args = append(args, fmt.Sprintf("x[%dms] offset %dms", at.Width, at.Offset))
+			continue
+		}
+		// The parameter changes after some step, if at all.
+		early, late, steps := chunktest.Pick(rng, choices...), chunktest.Pick(rng, choices...), 1+rng.IntN(at.Len)
+		values, text := []float64{early}, fmt.Sprint(early)
+		if rng.IntN(2) == 0 {
+			values = append(slices.Repeat(values, steps), slices.Repeat([]float64{late}, at.Len-steps)...)
+			text = fmt.Sprintf("scalar(vector(%v) and vector(time()) <= (%v) or vector(%v))", early, seconds(at.At(steps-1)+at.Offset), late)
+		}
+		at.Params[max(0, p-1)], args = values, append(args, text)
+	}
+	return name + "(" + strings.Join(args, ", ") + ")"
+}
+
+func TestEveryRangeFunctionHasAKernel(t *testing.T) {
+	for name, f := range parser.Functions {
+		if slices.Contains(f.ArgTypes, parser.ValueTypeMatrix) && name != "absent_over_time" {
+			require.NotNil(t, Lookup(name), name)
+		}
+	}
+}
+
+// Alerts compare these for equality, so that being close is not enough.
+func TestConstantsComeOutExactly(t *testing.T) {
+	for _, v := range []float64{1, 0.1, -1e9 / 3} {
+		s := chunk.Series{V: slices.Repeat([]float64{v}, 1000)}
+		for i := range s.V {
+			s.T = append(s.T, int64(i*15_001))
+		}
+		at := Windows{Grid: steps.Range(60_000, 15_000_000, 70_000), Width: 3_600_000, Params: [2][]float64{{600}}}
+		for name, want := range map[string]float64{"avg_over_time": v, "predict_linear": v, "deriv": 0, "stddev_over_time": 0} {
+			row := make([]float64, at.Len)
+			Lookup(name)(new(Scratch), &s, &at, row)
+			require.Equal(t, slices.Repeat([]float64{want}, at.Len), row, name)
+		}
+	}
 }
 
 // An edge that is exactly 1.1 gaps from its sample is too rare for FuzzFuncs to find.
@@ -123,7 +206,7 @@ func TestEdgesAtTheThreshold(t *testing.T) {
 	g := steps.Grid{Start: 50_995, Step: 1, Len: 11}
 	eachExtrapolation(func() {
 		row := make([]float64, g.Len)
-		Lookup("rate")(new(Scratch), &chunk.Series{T: ts, V: vs}, g, 42_000, row)
+		Lookup("rate")(new(Scratch), &chunk.Series{T: ts, V: vs}, &Windows{Grid: g, Width: 42_000}, row)
 		fixture{}.add("x", ts, vs).requireSame(t, "rate(x[42s])", g, 42_000, row)
 	})
 }

@@ -21,8 +21,8 @@ type extrapolation struct {
 }
 
 func extrapolated(kind int64) Func {
-	return func(w *Scratch, s *chunk.Series, g steps.Grid, width int64, out []float64) {
-		k := &w.seeker
+	return func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
+		k, g, width := &w.seeker, at.Grid, at.Width
 		k.Windows(s, g, width, kind&counter != 0)
 		x := extrapolation{first: &k.First, last: &k.Last, start: g.Start, step: g.Step, width: width, kind: kind, seconds: 1}
 		if kind&perSecond != 0 {

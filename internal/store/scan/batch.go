@@ -221,8 +221,10 @@ func (s *scan) readRows(n *plan.Node, g steps.Grid, batch []selected) (*steps.Ta
 			return nil, errUnfit
 		}
 		row := steps.Row{Labels: one.series.Labels(), Floats: steps.Blank(g.Len)}
-		if from, to := kernel.Span(&w.reader.Series, read, p.width); from < to {
-			p.read(&w.kernel, &w.reader.Series, read.Slice(from, to), p.width, row.Floats[from:to])
+		at := kernel.Windows{Grid: read, Width: p.width}
+		if from, to := at.Span(&w.reader.Series); from < to {
+			at = at.Slice(from, to)
+			p.read(&w.kernel, &w.reader.Series, &at, row.Floats[from:to])
 		}
 		if row.Empty() {
 			continue

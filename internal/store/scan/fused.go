@@ -59,6 +59,7 @@ type fused struct {
 type workspace struct {
 	reader       samples.Reader
 	kernel       kernel.Scratch
+	windows      kernel.Windows
 	recall       recall
 	row, joined  []float64
 	handles      []partial.Handle // by class; -1 until it has a sample
@@ -270,11 +271,13 @@ func (f *fused) compute(id samples.ID, g steps.Grid, first, end int) (_, _ int, 
 	if r.Histograms {
 		return 0, 0, errUnfit
 	}
-	from, to := kernel.Span(&r.Series, g, f.width)
+	f.windows = kernel.Windows{Grid: g, Width: f.width}
+	from, to := f.windows.Span(&r.Series)
 	if first, end = max(first, from), min(end, to); first >= end {
 		return first, first, nil
 	}
-	f.read(&f.kernel, &r.Series, g.Slice(first, end), f.width, f.row[first:end])
+	f.windows.Grid = g.Slice(first, end)
+	f.read(&f.kernel, &r.Series, &f.windows, f.row[first:end])
 	return first, end, f.reserve(f.size())
 }
 

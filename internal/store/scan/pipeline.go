@@ -69,11 +69,11 @@ func compileScan(n *plan.Node, lookback time.Duration) *pipeline {
 	if call, ok := n.Expr.(*parser.Call); ok {
 		name := call.Func.Name
 		p.function = name
-		if p.read = kernel.Lookup(name); p.read == nil {
+		if p.read = kernel.Lookup(name); p.read == nil || len(call.Args) > 1 {
 			return nil
 		}
 		p.width = call.Args[0].(*parser.MatrixSelector).Range.Milliseconds()
-		p.dropsName, p.wantsCounter = name != "last_over_time", name == "rate" || name == "increase"
+		p.dropsName, p.wantsCounter = name != "last_over_time" && name != "first_over_time", name == "rate" || name == "increase"
 	}
 	return p
 }

@@ -1,0 +1,127 @@
+package kernel
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
+)
+
+// nanKey is the key of every NaN, which Prometheus sorts first.
+const nanKey = math.MinInt64
+
+// keyOf returns an integer that sorts as v does, with -0 before 0.
+func keyOf(v float64) int64 {
+	if math.IsNaN(v) {
+		return nanKey
+	}
+	return flip(int64(math.Float64bits(v)))
+}
+
+func valueOf(key int64) float64 { return math.Float64frombits(uint64(flip(key))) }
+
+func flip(bits int64) int64 { return bits ^ (bits >> 63 & math.MaxInt64) }
+
+// An ordered window holds the keys of some values, ascending.
+type ordered []int64
+
+// sorted fills out with a function of the values of each window that has any. It keeps them in
+// order from one window to the next, as samples leave and enter.
+func (b *batch) sorted(out []float64, f func(step int, keys ordered) float64) {
+	keys, lo, hi := ordered(b.integers[:0]), 0, 0
+	for i, w := range b.bounds {
+		if w.hi-hi > 2*(hi-w.lo) { // too few stay for that to pay
+			keys, lo, hi = keys[:0], w.lo, w.hi
+			for _, v := range b.vs[lo:hi] {
+				keys = append(keys, keyOf(v))
+			}
+			slices.Sort(keys)
+		}
+		for ; lo < w.lo && hi < w.hi; lo, hi = lo+1, hi+1 {
+			keys.replace(keyOf(b.vs[lo]), keyOf(b.vs[hi]))
+		}
+		for ; lo < w.lo; lo++ {
+			at := keys.below(keyOf(b.vs[lo]))
+			keys = append(keys[:at], keys[at+1:]...)
+		}
+		for ; hi < w.hi; hi++ {
+			key := keyOf(b.vs[hi])
+			keys = slices.Insert(keys, keys.below(key), key)
+		}
+		out[i] = steps.Absent
+		if lo < hi {
+			out[i] = f(i, keys)
+		}
+	}
+	b.integers = keys
+}
+
+// below counts the keys that are less than the given one. It has no branch to mispredict.
+func (o ordered) below(key int64) int {
+	at := 0
+	for n := len(o); n > 0; n /= 2 {
+		var less int
+		if o[at+n/2] < key {
+			less = 1
+		}
+		at += (n - n/2) & -less
+	}
+	return at
+}
+
+func (o ordered) replace(leaving, entering int64) {
+	if leaving == entering {
+		return
+	}
+	from, to := o.below(leaving), o.below(entering)
+	if from < to {
+		to--
+		copy(o[from:to], o[from+1:])
+	} else {
+		copy(o[to+1:], o[to:from])
+	}
+	o[to] = entering
+}
+
+func (o ordered) quantile(q float64) float64 {
+	switch {
+	case math.IsNaN(q):
+		return q
+	case q < 0:
+		return math.Inf(-1)
+	case q > 1:
+		return math.Inf(1)
+	}
+	rank := q * float64(len(o)-1)
+	at := int(rank)
+	if weight := rank - float64(at); weight != 0 {
+		return valueOf(o[at])*(1-weight) + valueOf(o[at+1])*weight
+	}
+	return valueOf(o[at])
+}
+
+func quantiles(b *batch, out []float64) {
+	b.sorted(out, func(step int, keys ordered) float64 { return keys.quantile(b.param(0, step)) })
+}
+
+func medianDeviations(b *batch, out []float64) {
+	b.sorted(out, func(_ int, keys ordered) float64 {
+		median := keys.quantile(0.5)
+		// If the median is infinite, so are half of the values, whose deviations are then NaN.
+		if keys[0] == nanKey || math.IsNaN(median) || math.IsInf(median, 0) {
+			return math.NaN()
+		}
+		n := len(keys)
+		if n%2 == 1 {
+			return keys.nearest(n/2+1, median)
+		}
+		return keys.nearest(n/2, median)*0.5 + keys.nearest(n/2+1, median)*0.5
+	})
+}
+
+// nearest returns how far from the centre the furthest of the k nearest values is.
+func (o ordered) nearest(k int, centre float64) float64 {
+	first := sort.Search(len(o)-k, func(i int) bool { return centre-valueOf(o[i]) <= valueOf(o[i+k])-centre })
+	return max(math.Abs(valueOf(o[first])-centre), math.Abs(valueOf(o[first+k-1])-centre))
+}
