@@ -51,7 +51,7 @@ func decoded(fill func(b *batch, out []float64)) Func {
 }
 
 func (b *batch) load(s *chunk.Series) {
-	b.ts, b.vs = chunk.DropStale(s.Decode(b.Start-b.Width+1, b.End(), b.ts[:0], b.vs[:0]))
+	b.ts, b.vs = s.Decode(b.Start-b.Width+1, b.End(), b.ts[:0], b.vs[:0])
 	b.bounds = resize(b.bounds, b.Len)
 	ts, end := b.ts, b.Start
 	lo, hi, stride := 0, len(ts), 0

@@ -39,18 +39,28 @@ type Series struct {
 
 // Decode appends the samples in [mint, maxt] to ts and vs, stale markers included.
 func Decode(data []byte, mint, maxt int64, ts []int64, vs []float64) ([]int64, []float64) {
-	return cursor{rest: data}.decode(mint, maxt, ts, vs)
+	return cursor{rest: data}.decode(mint, maxt, true, ts, vs)
 }
 
-// Decode appends the samples in [mint, maxt] to ts and vs, stale markers included.
+// Decode appends the samples in [mint, maxt] to ts and vs. Stale markers are left out.
 func (s *Series) Decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []float64) {
-	ts, vs = cursor{chunks: s.Chunks}.decode(max(mint, s.Floor), maxt, ts, vs)
+	ts, vs = cursor{chunks: s.Chunks}.decode(max(mint, s.Floor), maxt, false, ts, vs)
 	from, _ := slices.BinarySearch(s.T, mint)
-	to := from
-	for to < len(s.T) && s.T[to] <= maxt {
-		to++
+	n, found := slices.BinarySearch(s.T[from:], maxt)
+	if found {
+		n++
 	}
-	return append(ts, s.T[from:to]...), append(vs, s.V[from:to]...)
+	return appendLive(ts, vs, s.T[from:from+n], s.V[from:from+n])
+}
+
+// appendLive appends those of some samples that are not stale markers.
+func appendLive(ts []int64, vs []float64, moreTs []int64, moreVs []float64) ([]int64, []float64) {
+	for at := 0; at < len(moreVs); at++ {
+		if n := untilStale(moreVs[at:]); n > 0 {
+			ts, vs, at = append(ts, moreTs[at:at+n]...), append(vs, moreVs[at:at+n]...), at+n
+		}
+	}
+	return ts, vs
 }
 
 // Bounds returns the first and the last timestamp, hidden ones included, if there are any.
@@ -97,10 +107,10 @@ func (c *cursor) next(r *run, mint, maxt int64) bool {
 	}
 }
 
-func (c cursor) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []float64) {
+func (c cursor) decode(mint, maxt int64, markers bool, ts []int64, vs []float64) ([]int64, []float64) {
 	var r run
 	for c.next(&r, mint, maxt) {
-		ts, vs = r.decode(mint, maxt, ts, vs)
+		ts, vs = r.decode(mint, maxt, markers, ts, vs)
 	}
 	return ts, vs
 }

@@ -1,19 +1,24 @@
 package chunk
 
 import (
-	"encoding/binary"
+	"math/bits"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
-// edges are the starts, or the ends, of all windows: evenly spaced times, each of which needs the last sample at
-// or before it, or the first one after it. Edges are settled in order, as the pieces go by.
+// edges are the starts, or the ends, of all windows: evenly spaced times, each of which needs the
+// last sample at or before it, or the first one after it. Edges are settled in order, as the runs
+// go by: locate finds the slots of all those in a run, fetch their values, and mend looks again at
+// the few that locate was in doubt about.
 type edges struct {
 	*Samples
 	steps.Grid      // their times
 	done       int  // edges settled so far
 	after      bool // the first sample after each edge is wanted
 	markers    bool // stale markers count as samples
+
+	slots  []int64  // of the edges from done on that are in the run at hand
+	doubts []uint64 // a bit for each of those
 }
 
 // minSweep is the fewest edges in a run for which a sweep beats looking each one up.
@@ -50,87 +55,46 @@ func (s *edges) walk(ts []int64, vs []float64, rank int64) {
 	}
 }
 
-// seek settles the edges below to, which lie from r's first sample to just before its last.
-// It sweeps them as if every scrape had been punctual, and then mends the few where one was not.
-func (s *edges) seek(r *run, to int, rank int64) {
-	from := s.done
-	s.done = to
-	if to-from < minSweep || r.interval == 0 {
-		for i := from; i < to; i++ {
-			s.lookUp(r, i, rank)
+// A sweep is some edges inside one run, from its first sample to just before its last.
+type sweep struct {
+	x, step int64 // the first edge, counted from the run's origin, and the distance to the next
+	after   int64 // 1 if the sample after each edge is wanted, else 0
+	rank    int64 // of the run's first sample
+
+	// These are the results, for each edge. Where its bit in doubts is set, the slot is only near.
+	slots, ts, ranks []int64
+	doubts           []uint64
+}
+
+// locate starts on the edges below to, which lie from r's first sample to just before its last.
+func (s *edges) locate(r *run, to int, rank int64) {
+	n := to - s.done
+	if n < minSweep || r.interval == 0 {
+		for s.slots = s.slots[:0]; s.done < to; s.done++ {
+			s.lookUp(r, s.done, rank)
 		}
 		return
 	}
-	lead := int64(0) // from an edge to a time in the slot that it wants
+	s.slots, s.doubts = resize(s.slots, n), resize(s.doubts, (n+63)/64)
+	clear(s.doubts)
+	w := sweep{x: s.At(s.done) - r.origin, step: s.Step, rank: rank, slots: s.slots, ts: s.T[s.done:to], ranks: s.Rank[s.done:to], doubts: s.doubts}
 	if s.after {
-		lead = r.interval
+		w.after = 1
 	}
-	r.sweep(s.At(from)+lead-r.origin, s.Step, rank, s.T[from:to], s.V[from:to], s.Rank[from:to])
-	if r.maxLate > 0 {
-		s.mendLate(r, from, to, rank)
-	}
-	for h := range r.holeCount() {
-		due := r.due(r.hole(h).slot()) - lead
-		for i := max(from, s.Before(due)); i < to && s.At(i) < due+r.interval; i++ {
-			s.lookUp(r, i, rank)
-		}
-	}
+	r.locate(&w)
 }
 
-// mendLate corrects swept times, and the edges that fell between a slot's due and real times.
-func (s *edges) mendLate(r *run, from, to int, rank int64) {
-	// An edge is safe if it is past the latest that the slot before it can be.
-	safe := r.maxLate
-	if s.after {
-		safe -= r.interval
-	}
-	counted, item := 0, 0 // a slot, and how many before it are late
-	for i := from; i < to; i++ {
-		ts, ranks := s.T[i:to], s.Rank[i:to]
-		if r.flags&allLate != 0 {
-			i += addLate(ts, ranks, rank, s.At(i)-safe, s.Step, r.late)
-		} else {
-			i += untilLate(ts, ranks, rank, s.At(i)-safe, s.Step, r.lateSlots)
-		}
-		switch {
-		case i == to:
-		case s.At(i)-safe < s.T[i] || r.flags&allLate != 0:
-			s.lookUp(r, i, rank)
-		default:
-			slot := int(s.Rank[i] - rank)
-			counted, item = slot, item+r.countLate(counted, slot)
-			s.T[i] += int64(r.late.at(item))
-		}
-	}
-}
+// values returns where the values of the located edges go.
+func (s *edges) values() []float64 { return s.V[s.done : s.done+len(s.slots)] }
 
-// addLate makes due times real, until one is after its limit, and returns how many it changed.
-//
-//go:noinline // inlined, its loop spills registers
-func addLate(ts, ranks []int64, rank, limit, step int64, late packed) int {
-	ranks, mask := ranks[:len(ts)], lowBits[uint8(late.width)]
-	for i, due := range ts {
-		bit := uint(ranks[i]-rank) * late.width
-		if due > limit || bit>>3+8 > uint(len(late.bytes)) {
-			return i
+// mend finishes the located edges.
+func (s *edges) mend(r *run, rank int64) {
+	for word, doubts := range s.doubts[:(len(s.slots)+63)/64] {
+		for ; doubts != 0; doubts &= doubts - 1 {
+			s.lookUp(r, s.done+64*word+bits.TrailingZeros64(doubts), rank)
 		}
-		ts[i], limit = due+int64(binary.LittleEndian.Uint64(late.bytes[bit>>3:bit>>3+8])>>(bit&7)&mask), limit+step
 	}
-	return len(ts)
-}
-
-// untilLate counts the due times before the first that is after its limit, or whose slot is late.
-//
-//go:noinline // inlined, its loop spills registers
-func untilLate(ts, ranks []int64, rank, limit, step int64, lateSlots []byte) int {
-	ranks = ranks[:len(ts)]
-	for i, due := range ts {
-		if slot := uint(ranks[i] - rank); due > limit || lateSlots[slot>>3]&(1<<(slot&7)) != 0 {
-			return i
-		}
-		limit += step
-	}
-	return len(ts)
+	s.done += len(s.slots)
 }
 
 // lookUp settles one edge with no assumptions.
@@ -142,32 +106,95 @@ func (s *edges) lookUp(r *run, i int, rank int64) {
 	}
 }
 
-// sweepPortable reports, for the times origin+x, origin+x+step and so on, the slot that was due
-// last (or the run's last slot): its due time, its value and its number plus rank.
-func (r *run) sweepPortable(x, step, rank int64, ts []int64, vs []float64, ranks []int64) {
-	interval, last := r.interval, int64(r.slots-1)
-	slot, into := x/interval, x%interval
-	slots, more := step/interval, step%interval
-	ranks = ranks[:len(ts)]
-	for i := range ts {
-		at := min(slot, last)
-		ts[i], ranks[i] = r.origin+at*interval, rank+at
-		into += more - interval
-		short := into >> 63 // -1 if the remainders do not add up to a slot
-		slot, into = slot+slots+1+short, into+interval&short
+// locatePortable fills w's results. It is in doubt where an edge wants a hole, or a slot that is
+// one of a few late ones, since finding how late takes a count of them.
+func (r *run) locatePortable(w *sweep) {
+	r.locateDue(w)
+	switch {
+	case r.flags&allLate != 0:
+		r.addLate(w)
+	case r.flags&someLate != 0:
+		r.doubtLate(w)
 	}
-	r.valuesAt(ranks, rank, vs)
+	rank, i := w.rank, 0
+	for h := range r.holeCount() {
+		hole := int64(r.hole(h).slot())
+		for i += rankBelow(hole, w.slots[i:], w.ranks[i:], rank); i < len(w.slots) && w.slots[i] == hole; i++ {
+			w.ranks[i] = rank + hole
+			w.doubt(i)
+		}
+		if rank--; i == len(w.slots) {
+			return
+		}
+	}
+	rankBelow(maxSlots, w.slots[i:], w.ranks[i:], rank)
 }
 
-// valuesAt fills vs with the values in some slots, given as their numbers plus rank. It opens a
-// frame once for all the neighbours that share it.
-func (r *run) valuesAt(ranks []int64, rank int64, vs []float64) {
-	vs = vs[:len(ranks)]
-	for i := 0; i < len(ranks); {
-		f := (ranks[i] - rank) >> frameShift
+func (w *sweep) doubt(i int) { w.doubts[i/64] |= 1 << (i & 63) }
+
+// locateDue finds slots and times as if every scrape had been punctual.
+func (r *run) locateDue(w *sweep) {
+	interval, origin, ts := r.interval, r.origin, w.ts
+	slot, into := w.x/interval+w.after, w.x%interval
+	whole, more := w.step/interval, w.step%interval
+	slots := w.slots[:len(ts)]
+	for i := range ts {
+		slots[i], ts[i] = slot, origin+slot*interval
+		into += more - interval
+		short := into >> 63 // -1 if the remainders do not add up to a slot
+		slot, into = slot+whole+1+short, into+interval&short
+	}
+}
+
+// addLate makes due times real, and takes the slot before where an edge came before its scrape.
+func (r *run) addLate(w *sweep) {
+	edge := r.origin + w.x + w.after*r.interval // ahead of the due time by as much as it is into its slot
+	for i, due := range w.ts {
+		slot := int(w.slots[i])
+		if into := edge - due; into < r.maxLate && into < int64(r.late.at(slot-int(w.after))) {
+			slot, due = slot-1, due-r.interval
+		}
+		w.slots[i], w.ts[i], edge = int64(slot), due+int64(r.late.at(slot)), edge+w.step
+	}
+}
+
+func (r *run) doubtLate(w *sweep) {
+	edge := r.origin + w.x + w.after*r.interval
+	for i, due := range w.ts {
+		slot := int(w.slots[i])
+		if edge-due < r.maxLate && r.isLate(slot-int(w.after)) {
+			w.slots[i] = int64(slot - 1)
+			w.doubt(i)
+		} else if r.isLate(slot) {
+			w.doubt(i)
+		}
+		edge += w.step
+	}
+}
+
+// rankBelow ranks the slots before the given one, and returns how many there are.
+//
+//go:noinline // inlined, its loop spills registers
+func rankBelow(limit int64, slots, ranks []int64, rank int64) int {
+	ranks = ranks[:len(slots)]
+	for i, slot := range slots {
+		if slot >= limit {
+			return i
+		}
+		ranks[i] = rank + slot
+	}
+	return len(slots)
+}
+
+// fetchPortable fills vs with the values in some slots. It opens a frame once for all the
+// neighbours that share it.
+func (r *run) fetchPortable(slots []int64, vs []float64) {
+	vs = vs[:len(slots)]
+	for i := 0; i < len(slots); {
+		f := slots[i] >> frameShift
 		anchor, planes, bias := r.values.frame(int(f))
-		for first := rank + f<<frameShift; i < len(ranks) && uint64(ranks[i]-first) < frameLen; i++ {
-			j := ranks[i] - first
+		for ; i < len(slots) && slots[i]>>frameShift == f; i++ {
+			j := slots[i] & (frameLen - 1)
 			vs[i] = toFloat(anchor+sumBefore(planes, int(j))-bias*j, r.divisor)
 		}
 	}

@@ -25,6 +25,8 @@ type run struct {
 	lateSlots        []byte // with someLate, a bit for each slot that has an item in late
 	late             packed
 	values           column
+
+	countedWords, countedLate int // so many words of lateSlots have so many bits set
 }
 
 // A run's flags.
@@ -80,6 +82,7 @@ func (r *run) openLate(b []byte) []byte {
 	count := uint64(r.slots)
 	if r.flags&someLate != 0 {
 		count, r.lateSlots = uvarint(b)
+		r.countedWords, r.countedLate = 0, 0
 		b = r.lateSlots[(r.slots+7)/8:]
 	}
 	return r.late.open(b, int(count), widthOf(maxLate))
@@ -115,29 +118,24 @@ func (r *run) time(slot int) int64 {
 	case r.flags&allLate != 0:
 		return r.due(slot) + int64(r.late.at(slot))
 	case r.flags&someLate != 0 && r.isLate(slot):
-		return r.due(slot) + int64(r.late.at(r.countLate(0, slot)))
-	}
-	return r.due(slot)
-}
-
-// between is a time after the slot before this one, and before the next.
-func (r *run) between(slot int) int64 {
-	if r.interval == 0 {
-		return r.time(slot)
+		return r.due(slot) + int64(r.late.at(r.lateBefore(slot)))
 	}
 	return r.due(slot)
 }
 
 func (r *run) isLate(slot int) bool { return r.lateSlots[slot>>3]>>(slot&7)&1 != 0 }
 
-// countLate counts the bits of lateSlots from one slot up to another.
-func (r *run) countLate(from, to int) int {
-	b := r.lateSlots[from>>6*8:]
-	n := -bits.OnesCount64(load(b) & lowBits[from&63])
-	for range to>>6 - from>>6 {
-		n, b = n+bits.OnesCount64(binary.LittleEndian.Uint64(b)), b[8:]
+// lateBefore counts the bits of lateSlots below a slot, from where it last stopped counting.
+func (r *run) lateBefore(slot int) int {
+	word, n := r.countedWords, r.countedLate
+	for ; word < slot>>6; word++ {
+		n += bits.OnesCount64(binary.LittleEndian.Uint64(r.lateSlots[8*word:]))
 	}
-	return n + bits.OnesCount64(load(b)&lowBits[to&63])
+	for ; word > slot>>6; word-- {
+		n -= bits.OnesCount64(binary.LittleEndian.Uint64(r.lateSlots[8*word-8:]))
+	}
+	r.countedWords, r.countedLate = word, n
+	return n + bits.OnesCount64(load(r.lateSlots[8*word:])&lowBits[slot&63])
 }
 
 // value is the value in a slot that is not a hole.
@@ -178,8 +176,8 @@ func (r *run) slotAt(t int64) int {
 	return slot
 }
 
-// decode appends the samples in [mint, maxt].
-func (r *run) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []float64) {
+// decode appends the samples in [mint, maxt], and the stale markers if asked to.
+func (r *run) decode(mint, maxt int64, markers bool, ts []int64, vs []float64) ([]int64, []float64) {
 	from, to := 0, r.slotAt(maxt)+1
 	if mint > r.minT {
 		from = r.slotAt(mint-1) + 1
@@ -191,17 +189,23 @@ func (r *run) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []flo
 	ts, vs = slices.Grow(ts, n), slices.Grow(vs, n)
 	newTs, newVs := ts[len(ts):len(ts)+n], vs[len(vs):len(vs)+n]
 	r.readTimes(from, newTs)
+	if r.flags&someLate != 0 {
+		r.addSomeLate(from, newTs)
+	}
 	r.readValues(from, newVs)
 
 	kept, next := 0, 0 // the slots before next have been moved down to [0, kept)
 	for i := r.holesBefore(from); i < r.holeCount() && r.hole(i).slot() < to; i++ {
 		at := r.hole(i).slot() - from
-		if !r.hole(i).missing() {
+		if markers && !r.hole(i).missing() {
 			newVs[at] = stale()
 			continue
 		}
-		copy(newTs[kept:], newTs[next:at])
-		kept, next = kept+copy(newVs[kept:], newVs[next:at]), at+1
+		if kept < next {
+			copy(newTs[kept:], newTs[next:at])
+			copy(newVs[kept:], newVs[next:at])
+		}
+		kept, next = kept+at-next, at+1
 	}
 	if next > 0 {
 		copy(newTs[kept:], newTs[next:])
@@ -210,28 +214,32 @@ func (r *run) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []flo
 	return ts[:len(ts)+n], vs[:len(vs)+n]
 }
 
-func (r *run) readTimes(from int, out []int64) {
+// readTimesPortable fills out with the times of slots, as if none of a few late ones were.
+func (r *run) readTimesPortable(from int, out []int64) {
 	t, interval := r.due(from), r.interval
 	for i := range out {
 		out[i], t = t, t+interval
 	}
-	switch {
-	case r.flags&allLate != 0:
+	if r.flags&allLate != 0 {
 		for i := range out {
 			out[i] += int64(r.late.at(from + i))
-		}
-	case r.flags&someLate != 0:
-		item := r.countLate(0, from)
-		for i := range out {
-			if r.isLate(from + i) {
-				out[i] += int64(r.late.at(item))
-				item++
-			}
 		}
 	}
 }
 
-func (r *run) readValues(from int, out []float64) {
+// addSomeLate completes what readTimes began.
+func (r *run) addSomeLate(from int, out []int64) {
+	const stride = 56 // the bits that one load is sure to have
+	item := r.lateBefore(from)
+	for at := 0; at < len(out); at += stride {
+		late := load(r.lateSlots[(from+at)>>3:]) >> ((from + at) & 7) & lowBits[min(stride, len(out)-at)]
+		for ; late != 0; late, item = late&(late-1), item+1 {
+			out[at+bits.TrailingZeros64(late)] += int64(r.late.at(item))
+		}
+	}
+}
+
+func (r *run) readValuesPortable(from int, out []float64) {
 	xs := unsafe.Slice((*int64)(unsafe.Pointer(&out[0])), len(out)) // converted in place
 	r.values.read(from, xs)
 	switch divisor := r.divisor; divisor {

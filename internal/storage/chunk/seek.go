@@ -29,9 +29,8 @@ type Seeker struct {
 
 	first, last edges
 	wantDrops   bool
-	latest      sample  // the last sample of the pieces visited so far
-	nextRank    int64   // of the next piece's first slot
-	holes       []int64 // the times of those that took up a rank
+	latest      sample // the last sample of the pieces visited so far
+	nextRank    int64  // of the next piece's first sample
 	run         run
 	ts          []int64
 	vs          []float64
@@ -39,7 +38,7 @@ type Seeker struct {
 
 // Size returns roughly the bytes that k holds.
 func (k *Seeker) Size() int64 {
-	return int64(48*cap(k.Last.T) + 16*(cap(k.Drops)+cap(k.ts)) + 8*cap(k.holes))
+	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + 8*(cap(k.ts)+cap(k.vs)))
 }
 
 // A sample is one item of Samples.
@@ -61,14 +60,6 @@ func (k *Seeker) Windows(s *Series, g steps.Grid, width int64, drops bool) {
 	k.last.reset(&k.Last, g)
 	k.first.after, k.last.markers, k.wantDrops = true, false, drops
 	k.visit(s, g.Start-width+1)
-
-	for _, t := range k.holes {
-		for i := k.last.Before(t); i < g.Len && k.first.At(i) < t; i++ {
-			if k.First.T[i] < t && t < k.Last.T[i] {
-				k.Last.Rank[i]--
-			}
-		}
-	}
 }
 
 // Latest fills Last with the newest sample or stale marker at each step of g. Where there is none
@@ -83,7 +74,7 @@ func (k *Seeker) Latest(s *Series, g steps.Grid, width int64) {
 // visit offers each piece of s from mint on to the starts and the ends of the windows.
 func (k *Seeker) visit(s *Series, mint int64) {
 	maxt := k.last.End()
-	k.Drops, k.holes, k.latest, k.nextRank = k.Drops[:0], k.holes[:0], nothingBefore, 0
+	k.Drops, k.latest, k.nextRank = k.Drops[:0], nothingBefore, 0
 	mint = max(mint, s.Floor)
 	for i, c := range s.Chunks {
 		// Where the edges will touch most of a chunk, fetching it whole and early hides the wait
@@ -129,10 +120,10 @@ func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
 		return
 	}
 	to, _ := r.skipHoles(r.slots-1, -1, markers)
-	rank := k.nextRank - int64(from) // of slot 0
+	rank := k.nextRank - r.samplesBefore(from)
 
 	// The values at a run's ends are likely to be far from any edge, and are read only if needed.
-	first, last := sample{t: r.time(from)}, sample{t: r.time(to), rank: rank + int64(to)}
+	first, last := sample{t: r.time(from)}, sample{t: r.time(to), rank: rank + r.samplesBefore(to)}
 	if !markers && first.t >= mint {
 		first = r.sample(from, 1, rank, false)
 	}
@@ -140,22 +131,23 @@ func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
 		last = r.sample(to, -1, rank, markers)
 	}
 	k.enter(first)
-	k.first.seek(r, k.first.Before(last.t), rank)
-	k.last.seek(r, k.last.Before(last.t), rank)
+	k.first.locate(r, k.first.Before(last.t), rank)
+	k.last.locate(r, k.last.Before(last.t), rank)
+	k.fetch(r)
+	k.first.mend(r, rank)
+	k.last.mend(r, rank)
 	k.latest, k.nextRank = last, last.rank+1
 
-	if markers {
-		return
-	}
-	for i := range r.holeCount() {
-		if slot := r.hole(i).slot(); from < slot && slot < to {
-			k.holes = append(k.holes, r.between(slot))
-		}
-	}
 	if k.wantDrops && r.flags&rising == 0 {
-		k.ts, k.vs = r.decode(mint, maxt, k.ts[:0], k.vs[:0])
+		k.ts, k.vs = r.decode(mint, maxt, false, k.ts[:0], k.vs[:0])
 		k.findDrops(k.ts, k.vs)
 	}
+}
+
+// fetchEach gives the located edges their values, without reading those in between.
+func (k *Seeker) fetchEach(r *run) {
+	r.fetch(k.first.slots, k.first.values())
+	r.fetch(k.last.slots, k.last.values())
 }
 
 func (k *Seeker) findDrops(ts []int64, vs []float64) {
@@ -164,15 +156,13 @@ func (k *Seeker) findDrops(ts []int64, vs []float64) {
 		if v < prev {
 			k.Drops = append(k.Drops, Drop{ts[i], prev})
 		}
-		if !isStale(v) {
-			prev = v
-		}
+		prev = v
 	}
 }
 
 func (k *Seeker) visitSamples(ts []int64, vs []float64) {
 	if !k.last.markers && untilStale(vs) < len(vs) {
-		k.ts, k.vs = DropStale(append(k.ts[:0], ts...), append(k.vs[:0], vs...))
+		k.ts, k.vs = appendLive(k.ts[:0], k.vs[:0], ts, vs)
 		ts, vs = k.ts, k.vs
 	}
 	if len(ts) == 0 {
@@ -188,18 +178,6 @@ func (k *Seeker) visitSamples(ts []int64, vs []float64) {
 	}
 }
 
-// DropStale removes the stale markers from some samples, in place.
-func DropStale(ts []int64, vs []float64) ([]int64, []float64) {
-	n := untilStale(vs)
-	for i := n; i < len(vs); i++ {
-		if !isStale(vs[i]) {
-			ts[n], vs[n] = ts[i], vs[i]
-			n++
-		}
-	}
-	return ts[:n], vs[:n]
-}
-
 // skipHoles returns the nearest slot with a sample, from the given one in direction dir (1 or -1).
 // With markers, it stops at a stale marker too, and says so. It may run off the end.
 func (r *run) skipHoles(slot, dir int, markers bool) (_ int, marker bool) {
@@ -212,11 +190,13 @@ func (r *run) skipHoles(slot, dir int, markers bool) (_ int, marker bool) {
 	return slot, false
 }
 
-// sample returns the sample that skipHoles finds, which must exist. rank is that of slot 0.
+func (r *run) samplesBefore(slot int) int64 { return int64(slot - r.holesBefore(slot)) }
+
+// sample returns the sample that skipHoles finds, which must exist. rank is that of r's first sample.
 func (r *run) sample(slot, dir int, rank int64, markers bool) sample {
 	slot, marker := r.skipHoles(slot, dir, markers)
-	if marker {
-		return sample{r.time(slot), stale(), rank + int64(slot)}
+	if rank += r.samplesBefore(slot); marker {
+		return sample{r.time(slot), stale(), rank}
 	}
-	return sample{r.time(slot), r.value(slot), rank + int64(slot)}
+	return sample{r.time(slot), r.value(slot), rank}
 }

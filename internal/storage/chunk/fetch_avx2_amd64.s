@@ -1,6 +1,6 @@
 //go:build !purego
 
-// This is run.sweepPortable for four times at once, one in each lane. Read that first: the comments
+// This is run.fetchPortable for four slots at once, one in each lane. Read that first: the comments
 // here name the Go functions and variables that each part stands for.
 
 #include "go_asm.h"
@@ -14,7 +14,6 @@
 	GLOBL name<>(SB), RODATA|NOPTR, $32
 #define EACH(name, x) WORDS(name, x, x, x, x)
 
-WORDS(lanes, 0.0, 1.0, 2.0, 3.0)
 WORDS(bitCounts, 0x0302020102010100, 0x0403030203020201, 0x0302020102010100, 0x0403030203020201)
 EACH(nibbles, 0x0f0f0f0f0f0f0f0f)
 EACH(zero, 0)
@@ -24,27 +23,22 @@ EACH(three, 3)
 EACH(four, 4)
 EACH(seven, 7)
 EACH(lastItem, const_frameLen-1)
-EACH(half, 0.5)
+EACH(whole, 1.0)
 EACH(lowHalf, 0x4330000000000000)  // 2^52
 EACH(highHalf, 0x4530000080000000) // 2^84 + 2^63
 EACH(halves, 0x4530000080100000)   // their sum
 
 // There are too few registers, so what is the same in every lane is on the stack.
-#define RANK 0(R14)
-#define ORIGIN 32(R14)
-#define INTERVAL 64(R14)
-#define LAST_SLOT 96(R14)
-#define BASE 128(R14)
-#define SIGNED 160(R14)
-#define DIVISOR 192(R14)
-#define START_WIDTH 224(R14)
-#define START_MASK 256(R14)
-#define ANCHOR_WIDTH 288(R14)
-#define ANCHOR_MASK 320(R14)
+#define BASE 0(R14)
+#define SIGNED 32(R14)
+#define DIVISOR 64(R14)
+#define START_WIDTH 96(R14)
+#define START_MASK 128(R14)
+#define ANCHOR_WIDTH 160(R14)
+#define ANCHOR_MASK 192(R14)
 
-#define TS R8
 #define VS R9
-#define RANKS R10
+#define SLOTS R10
 
 #define BIT_COUNTS Y14
 #define ONES Y15
@@ -53,20 +47,20 @@ EACH(halves, 0x4530000080100000)   // their sum
 #define KEEP(value, place) VPBROADCASTQ value, Y0; VMOVDQA Y0, place
 #define KEEP_MASK(place) VPSLLVQ Y0, ONES, Y0; VPXOR ONES, Y0, Y0; VMOVDQA Y0, place
 
-// SPLIT loads the low halves of four items into AX, BX, R11 and R12.
-#define SPLIT(items) \
-	MOVL (items)(DX*8), AX    \
-	MOVL 8(items)(DX*8), BX   \
-	MOVL 16(items)(DX*8), R11 \
-	MOVL 24(items)(DX*8), R12
+// SPLIT loads 32 bits of each of four items, from the given byte on, into AX, BX, R11 and R12.
+#define SPLIT(items, at) \
+	MOVL at(items)(DX*8), AX       \
+	MOVL (at+8)(items)(DX*8), BX   \
+	MOVL (at+16)(items)(DX*8), R11 \
+	MOVL (at+24)(items)(DX*8), R12
 
-// REPEAT ends a pass: DX goes through the CX times, four at once, and then back to 0.
+// REPEAT ends a pass: DX goes through the CX slots, four at once, and then back to 0.
 #define REPEAT(pass) ADDQ $4, DX; CMPQ DX, CX; JLT pass; XORQ DX, DX
 
 // PACKED loads into out, for each frame in Y2, the bits of a packed list from its item on.
 // It does without a gather, which is slow on most processors that have nothing better than AVX2.
-#define PACKED(bytes, offsets, width, out) \
-	SPLIT(offsets)                    \
+#define PACKED(bytes, at, width, out) \
+	SPLIT(VS, at)                     \
 	VPBROADCASTQ (bytes)(AX*1), out   \
 	VPBROADCASTQ (bytes)(BX*1), Y9    \
 	VPBROADCASTQ (bytes)(R11*1), Y10  \
@@ -103,17 +97,16 @@ EACH(halves, 0x4530000080100000)   // their sum
 	VPADDB      Y9, out, out                    \
 	VPADDB      Y9, out, out
 
-// func sweepAVX2(r *run, x, step, rank int64, n int, ts *int64, vs *float64, ranks *int64)
+// func fetchAVX2(r *run, slots *int64, vs *float64, n int)
 //
 // n is a positive multiple of 4. One loop would wait on its own long chain of loads, so there are
-// three, and each leaves what the next needs in ts and vs. SI has the column's starts, R13 its
+// three, and each leaves what the next needs in slots and vs. SI has the column's starts, R13 its
 // anchors and DI its planes.
-TEXT ·sweepAVX2(SB), $384-64
+TEXT ·fetchAVX2(SB), $256-32
 	MOVQ r+0(FP), BX
-	MOVQ n+32(FP), CX
-	MOVQ ts+40(FP), TS
-	MOVQ vs+48(FP), VS
-	MOVQ ranks+56(FP), RANKS
+	MOVQ slots+8(FP), SLOTS
+	MOVQ vs+16(FP), VS
+	MOVQ n+24(FP), CX
 	MOVQ (run_values+column_starts+packed_bytes)(BX), SI
 	MOVQ (run_values+column_anchors+packed_bytes)(BX), R13
 	MOVQ (run_values+column_planes)(BX), DI
@@ -122,9 +115,6 @@ TEXT ·sweepAVX2(SB), $384-64
 
 	VPCMPEQQ ONES, ONES, ONES
 	VMOVDQU  bitCounts<>(SB), BIT_COUNTS
-	KEEP(rank+24(FP), RANK)
-	KEEP(run_origin(BX), ORIGIN)
-	KEEP(run_interval(BX), INTERVAL)
 	KEEP(run_divisor(BX), DIVISOR)
 	KEEP((run_values+column_base)(BX), BASE)
 	KEEP((run_values+column_signed)(BX), SIGNED)
@@ -132,60 +122,38 @@ TEXT ·sweepAVX2(SB), $384-64
 	KEEP_MASK(START_MASK)
 	KEEP((run_values+column_anchors+packed_width)(BX), ANCHOR_WIDTH)
 	KEEP_MASK(ANCHOR_MASK)
-	VPBROADCASTQ run_slots(BX), Y0
-	VPADDQ       ONES, Y0, Y0
-	VMOVDQA      Y0, LAST_SLOT
+	XORQ DX, DX
 
-	// A slot is (x + 0.5) * (1 / interval), truncated, as in sweepAVX512.
-	VCVTSI2SDQ   run_interval(BX), X15, X0
-	VMOVSD       lanes<>+8(SB), X1         // 1.0
-	VDIVSD       X0, X1, X0
-	VBROADCASTSD X0, Y3                    // 1 / interval
-	VCVTSI2SDQ   step+16(FP), X15, X0
-	VBROADCASTSD X0, Y0
-	VMULPD       lanes<>(SB), Y0, Y4
-	VADDPD       Y0, Y0, Y0
-	VADDPD       Y0, Y0, Y5                // four steps
-	VCVTSI2SDQ   x+8(FP), X15, X0
-	VBROADCASTSD X0, Y0
-	VADDPD       half<>(SB), Y0, Y0
-	VADDPD       Y0, Y4, Y4                // the times
-	XORQ         DX, DX
-
-slots:
-	VMULPD      Y3, Y4, Y1
-	VADDPD      Y5, Y4, Y4
-	VCVTTPD2DQY Y1, X1
-	VPMOVZXDQ   X1, Y1
-	VPMINUD     LAST_SLOT, Y1, Y1         // the slot
-	VPADDQ      RANK, Y1, Y2
-	VMOVDQU     Y2, (RANKS)(DX*8)
-	VPSRLQ      $const_frameShift, Y1, Y2
-	VPMULUDQ    START_WIDTH, Y2, Y0
-	VPSRLQ      $3, Y0, Y0
-	VMOVDQU     Y0, (TS)(DX*8)            // the byte that has the frame's start
-	VPMULUDQ    ANCHOR_WIDTH, Y2, Y0
-	VPSRLQ      $3, Y0, Y0
-	VMOVDQU     Y0, (VS)(DX*8)            // and its anchor
-	REPEAT(slots)
+offsets:
+	VMOVDQU  (SLOTS)(DX*8), Y1
+	VPSRLQ   $const_frameShift, Y1, Y2
+	VPMULUDQ START_WIDTH, Y2, Y0
+	VPSRLQ   $3, Y0, Y0           // the byte that has the frame's start
+	VPMULUDQ ANCHOR_WIDTH, Y2, Y1
+	VPSRLQ   $3, Y1, Y1           // and its anchor
+	VPSLLQ   $32, Y1, Y1
+	VPOR     Y1, Y0, Y0
+	VMOVDQU  Y0, (VS)(DX*8)
+	REPEAT(offsets)
 
 frames:
 	// This is column.frame.
-	VMOVDQU (RANKS)(DX*8), Y1
-	VPSUBQ  RANK, Y1, Y1
+	VMOVDQU (SLOTS)(DX*8), Y1
 	VPSRLQ  $const_frameShift, Y1, Y2
 	VPAND   lastItem<>(SB), Y1, Y1    // j
-	PACKED(SI, TS, START_WIDTH, Y3)
-	PACKED(R13, VS, ANCHOR_WIDTH, Y0)
+	PACKED(SI, 0, START_WIDTH, Y3)
+	PACKED(R13, 4, ANCHOR_WIDTH, Y0)
 	VPSRLVQ START_WIDTH, Y3, Y4
 	VPAND   START_MASK, Y3, Y3        // from
 	VPAND   START_MASK, Y4, Y4        // to
 	VPAND   ANCHOR_MASK, Y0, Y0
 	VPADDQ  BASE, Y0, Y0
 	VPSUBQ  Y3, Y4, Y5
-	VPSLLQ  $32, Y5, Y4
+	VPSLLQ  $8, Y1, Y4
+	VPOR    Y5, Y4, Y4
+	VPSLLQ  $32, Y4, Y4
 	VPOR    Y3, Y4, Y4
-	VMOVDQU Y4, (TS)(DX*8)            // the first plane, and above it the number of planes
+	VMOVDQU Y4, (SLOTS)(DX*8)         // the first plane; above it the number of planes, and j
 
 	// Less j times the bias, which is 0 for 64 planes as it is for none.
 	VPAND   lastItem<>(SB), Y5, Y6
@@ -197,23 +165,21 @@ frames:
 	REPEAT(frames)
 
 sums:
-	VMOVDQU  (RANKS)(DX*8), Y1
-	VPSUBQ   RANK, Y1, Y1
-	VPMULUDQ INTERVAL, Y1, Y12
-	VPAND    lastItem<>(SB), Y1, Y1
+	VMOVDQU  (SLOTS)(DX*8), Y3
+	VPSRLQ   $40, Y3, Y1
 	VPSLLVQ  Y1, ONES, Y1
 	VPXOR    ONES, Y1, Y1
 	VPSRLQ   $4, Y1, Y2
 	VPAND    nibbles<>(SB), Y1, Y1
 	VPAND    nibbles<>(SB), Y2, Y2
 	VMOVDQU  (VS)(DX*8), Y0
-	VMOVDQU  (TS)(DX*8), Y3
-	VPSRLQ   $32, Y3, Y5            // planes left
+	VPSLLQ   $24, Y3, Y5
+	VPSRLQ   $56, Y5, Y5            // planes left
 	VPXOR    Y6, Y6, Y6             // planes done
 
 planes:
 	// This is sumBefore, for four planes. A byte holds their weighted counts: at most 8 * 15.
-	SPLIT(TS)
+	SPLIT(SLOTS, 0)
 	PAIR(0, zero, one, Y7)
 	PAIR(16, two, three, Y8)
 	VPSLLQ  $2, Y8, Y8
@@ -230,7 +196,7 @@ planes:
 	VPMINUD   four<>(SB), Y5, Y7 // no lane goes past the end of its frame
 	VPSUBQ    Y7, Y5, Y5
 	VPADDQ    Y7, Y3, Y3
-	VMOVDQU   Y3, (TS)(DX*8)
+	VMOVDQU   Y3, (SLOTS)(DX*8)
 	JMP       planes
 
 summed:
@@ -243,14 +209,12 @@ summed:
 	VPXOR    highHalf<>(SB), Y1, Y1
 	VSUBPD   halves<>(SB), Y1, Y1
 	VADDPD   Y1, Y0, Y0
-	CMPQ     AX, lanes<>+8(SB) // 1.0
+	CMPQ     AX, whole<>(SB)
 	JEQ      store
 	VDIVPD   DIVISOR, Y0, Y0
 
 store:
 	VMOVDQU Y0, (VS)(DX*8)
-	VPADDQ  ORIGIN, Y12, Y12
-	VMOVDQU Y12, (TS)(DX*8)
 	REPEAT(sums)
 	VZEROUPPER
 	RET
