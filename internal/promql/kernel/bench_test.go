@@ -3,6 +3,7 @@ package kernel
 import (
 	"math"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,11 +51,18 @@ func load(b *testing.B, size string, days int64, matchers ...*labels.Matcher) (f
 	return f
 }
 
-// run reports the cost of a point: one live series at one step.
+func cpuTime() int64 {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+	return used.Utime.Nano() + used.Stime.Nano()
+}
+
+// run reports the CPU time of a point: one live series at one step.
 func (f family) run(b *testing.B, kernel Func, at Windows) {
 	var w Scratch
 	var part Windows
 	row, points := make([]float64, at.Len), 0
+	began := cpuTime()
 	for b.Loop() {
 		for i := range f.series {
 			if from, to := at.Span(&f.series[i]); from < to {
@@ -63,7 +71,7 @@ func (f family) run(b *testing.B, kernel Func, at Windows) {
 			}
 		}
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(points), "ns/point")
+	b.ReportMetric(float64(cpuTime()-began)/float64(points), "ns/point")
 	b.ReportMetric(float64(f.bytes)/float64(f.samples), "B/sample")
 }
 

@@ -16,8 +16,9 @@ import (
 // order whatever grid it is part of.
 
 const (
-	// fewSamples is the most for which a variance or a regression is simply folded.
-	fewSamples = 8
+	// fewSamples is the most for which a variance or a regression is simply folded. Then
+	// it has Prometheus's bits, which matter where a query subtracts two results that should be equal.
+	fewSamples = 48
 	// tolerance bounds the relative difference from Prometheus of a result that slid.
 	tolerance = 1e-10
 	epsilon   = 0x1p-53 // the relative error of one rounding
