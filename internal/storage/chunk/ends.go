@@ -106,7 +106,7 @@ func (e *Ends) addRun(i int, r *run, mint, maxt int64) {
 // AddSamples adds to series i those of some samples that are in [mint, maxt]. It may change them.
 func (e *Ends) AddSamples(i int, ts []int64, vs []float64, mint, maxt int64) {
 	if e.need != NeedLatest {
-		ts, vs = DropStale(ts, vs)
+		ts, vs = appendLive(ts[:0], vs[:0], ts, vs)
 	}
 	from, _ := slices.BinarySearch(ts, mint)
 	to, found := slices.BinarySearch(ts, maxt)
