@@ -16,9 +16,9 @@ import (
 // order whatever grid it is part of.
 
 const (
-	// fewSamples is the most for which a variance or a regression is simply folded. Then
+	// fewSamples is the most for which a mean, a variance or a regression is folded. Then
 	// it has Prometheus's bits, which matter where a query subtracts two results that should be equal.
-	fewSamples = 48
+	fewSamples = 100
 	// tolerance bounds the relative difference from Prometheus of a result that slid.
 	tolerance = 1e-10
 	epsilon   = 0x1p-53 // the relative error of one rounding
@@ -148,10 +148,10 @@ func total(mean bool) func(*batch, []float64) {
 			switch {
 			case n == 0:
 				out[i] = steps.Absent
-			case sure && mean:
+			case sure && mean && n > fewSamples:
 				quotient := whole / n
 				out[i] = quotient + (math.FMA(-quotient, n, whole)+rest)/n
-			case sure:
+			case sure && !mean:
 				out[i] = whole
 			case mean:
 				out[i] = foldMean(vs[w.lo:w.hi])

@@ -79,8 +79,9 @@ func requireEnds(t *testing.T, e *chunk.Ends, i int, need chunk.Need, s *chunk.S
 		return
 	}
 	ts, vs := s.Decode(mint, maxt, nil, nil)
-	if need != chunk.NeedLatest {
-		ts, vs = chunk.DropStale(ts, vs)
+	if need == chunk.NeedLatest {
+		ts, vs = chunk.Decode(chunk.Encode(nil, s.T, s.V), mint, maxt, nil, nil) // with stale markers
+	} else {
 		require.EqualValues(t, len(ts), e.Last.Rank[i]-e.First.Rank[i]+1)
 	}
 	n := len(ts) - 1
