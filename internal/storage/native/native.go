@@ -1,0 +1,153 @@
+// Package native stores the native histograms of one series so that a reader pays for the
+// histograms that it asks for, and not for those in between.
+//
+// Every timestamp, every span and every bit of every number comes back as it went in. Of the counter
+// reset hint, only whether a histogram is a gauge is kept: the other hints speak of the sample
+// before, which a late write can change. The package checks nothing: whoever stores a run keeps its
+// checksum.
+//
+// A run is a table with a row for each histogram and a column for each bucket. No counter resets
+// inside a run, so a rate needs only the two rows at the edges of its window.
+// docs/formats.md draws the bytes.
+package native
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+	"unsafe"
+)
+
+// Version names this encoding in the files that hold it.
+const Version = 1
+
+// A run's flags.
+const (
+	gauge     = 1 << iota
+	rawCounts // the integers of the count, the zero count and the buckets are their IEEE 754 bits
+	rawSum    // and so are those of the sum
+	odd       // see Series.Odd
+)
+
+// A Run is some consecutive rows of what an Encoder emitted.
+type Run struct {
+	MinT, MaxT int64
+	Data       []byte // immutable
+	from, to   int32
+}
+
+// NewRun returns all the rows of data, whose first and last timestamps are given.
+func NewRun(data []byte, mint, maxt int64) Run {
+	return Run{MinT: mint, MaxT: maxt, Data: data, to: int32(data[0])}
+}
+
+// Len returns the number of histograms.
+func (r *Run) Len() int { return int(r.to - r.from) }
+
+// RowBytes bounds the memory that Sort and a Series take for each histogram.
+const RowBytes = 2*int(unsafe.Sizeof(Run{})) + 24
+
+// ReadBytes bounds the memory that it takes to read the run: RowBytes for each histogram, and a
+// few cursors and histograms of its width.
+func (r *Run) ReadBytes() int {
+	const columnBytes = 192
+	var t table
+	t.open(r.Data)
+	return r.Len()*RowBytes + t.width*columnBytes
+}
+
+// A table is the start of a run, which is enough to read its times.
+type table struct {
+	flags  byte
+	gap    int64 // from the histogram that the first row is known to continue, or 0
+	width  int   // the number of its buckets, spans and custom bounds together
+	stride int
+	rows   []byte // with padding
+	time   column
+	bits   uint // of a row, that the columns opened so far take
+}
+
+// open returns the bytes between the column of times and the rows.
+func (t *table) open(data []byte) decoder {
+	d := decoder(data[2:])
+	t.flags, t.gap, t.width, t.stride = data[1], int64(d.uvarint()), int(d.uvarint()), int(d.uvarint())
+	t.rows, t.bits = noRows[:], 0
+	if t.stride > 0 {
+		t.rows = data[len(data)-int(data[0])*t.stride-len(noRows):]
+	}
+	t.openColumn(&t.time, &d)
+	return d
+}
+
+// noRows stands in for rows of no bytes. Other rows are followed by as many zeros, since a column
+// is read by loading 8 bytes.
+var noRows [8]byte
+
+func (t *table) row(i int) unsafe.Pointer { return unsafe.Pointer(&t.rows[i*t.stride]) }
+
+func (t *table) timeAt(i int) int64 { return t.time.at(t.row(i), int64(i)) }
+
+// Clip returns the rows in [mint, maxt], of which there may be none.
+func (r Run) Clip(mint, maxt int64) Run {
+	if mint <= r.MinT && r.MaxT <= maxt {
+		return r
+	}
+	var t table
+	t.open(r.Data)
+	from := int(r.from)
+	to := from + sort.Search(r.Len(), func(i int) bool { return t.timeAt(from+i) > maxt })
+	from += sort.Search(to-from, func(i int) bool { return t.timeAt(from+i) >= mint })
+	if from == to {
+		return Run{}
+	}
+	return Run{MinT: t.timeAt(from), MaxT: t.timeAt(to - 1), Data: r.Data, from: int32(from), to: int32(to)}
+}
+
+// Sort puts runs in time order, in place. It cuts those that overlap, as after a late write, into
+// single rows. No two may have the same timestamp.
+func Sort(runs []Run) []Run {
+	byTime := func(a, b Run) int { return cmp.Compare(a.MinT, b.MinT) }
+	slices.SortFunc(runs, byTime)
+	whole, reach := len(runs), int64(math.MinInt64)
+	for i := range whole {
+		r := runs[i]
+		if r.MinT < reach || i+1 < whole && r.MaxT > runs[i+1].MinT {
+			var t table
+			t.open(r.Data)
+			for row := r.from + 1; row < r.to; row++ {
+				at := t.timeAt(int(row))
+				runs = append(runs, Run{MinT: at, MaxT: at, Data: r.Data, from: row, to: row + 1})
+			}
+			runs[i].MaxT, runs[i].to = r.MinT, r.from+1
+		}
+		reach = max(reach, r.MaxT)
+	}
+	if len(runs) > whole {
+		slices.SortFunc(runs, byTime)
+	}
+	return runs
+}
+
+type decoder []byte
+
+func (d *decoder) byte() byte {
+	b := (*d)[0]
+	*d = (*d)[1:]
+	return b
+}
+
+func (d *decoder) uvarint() uint64 {
+	x, n := binary.Uvarint(*d)
+	*d = (*d)[n:]
+	return x
+}
+
+func (d *decoder) varint() int64 {
+	x := d.uvarint()
+	return int64(x>>1) ^ -int64(x&1)
+}
+
+// resize returns s with n items, whose contents are unspecified.
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
