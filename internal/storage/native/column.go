@@ -40,7 +40,10 @@ func (c *column) place(used, width uint) uint {
 const sloped = 0x80
 
 func (t *table) openColumn(c *column, d *decoder) {
-	head := d.byte()
+	var head byte
+	if !t.single {
+		head = d.byte()
+	}
 	c.anchor, c.slope = d.varint(), 0
 	if head&sloped != 0 {
 		c.slope = d.varint()
@@ -104,10 +107,27 @@ func readRow(out []float64, columns []column, row unsafe.Pointer, i int64, raw b
 	}
 }
 
+// isFraction reports whether no int64 gives back every bit of v.
+func isFraction(v float64) bool { return math.Float64bits(float64(int64(v))) != math.Float64bits(v) }
+
+func toInteger(v float64, raw bool) int64 {
+	if raw {
+		return int64(math.Float64bits(v))
+	}
+	return int64(v)
+}
+
+func toFloat(x int64, raw bool) float64 {
+	if raw {
+		return math.Float64frombits(uint64(x))
+	}
+	return float64(x)
+}
+
 // toIntegers replaces the bits of floats by their values if all are whole, and reports whether they were.
 func toIntegers(xs []int64) bool {
 	for _, x := range xs {
-		if math.Float64bits(float64(int64(math.Float64frombits(uint64(x))))) != uint64(x) {
+		if isFraction(math.Float64frombits(uint64(x))) {
 			return false
 		}
 	}

@@ -42,7 +42,6 @@ type Encoder struct {
 	cells     []int64 // column by column
 	columns   []column
 	data      []byte
-	cursor    Cursor
 }
 
 // A stretch is the rows, from one on, that have one layout.
@@ -74,8 +73,8 @@ func (e *Encoder) Add(t int64, h *histogram.FloatHistogram) (ended Run, ok bool)
 	e.numbers = append(append(append(e.numbers, h.Sum, h.Count, h.ZeroCount), h.NegativeBuckets...), h.PositiveBuckets...)
 	e.rows, e.times, e.lastT = e.rows+1, append(e.times, t), t
 	bounds := e.last.CustomValues
-	h.CopyTo(&e.last)
-	e.last.ZeroThreshold, e.last.CustomValues = h.ZeroThreshold, append(bounds[:0], h.CustomValues...)
+	h.CopyTo(&e.last) // which shares custom bounds, and drops the sign of a zero beside them
+	e.last.ZeroThreshold, e.last.ZeroCount, e.last.CustomValues = h.ZeroThreshold, h.ZeroCount, append(bounds[:0], h.CustomValues...)
 	return ended, ok
 }
 
@@ -102,6 +101,17 @@ func (e *Encoder) End() (Run, bool) {
 	if e.rows == 0 {
 		return Run{}, false
 	}
+	if e.rows == 1 {
+		e.data = appendOne(e.data[:0], e.lastT, e.gap, &e.last)
+	} else {
+		e.data = e.appendTable(e.data[:0])
+	}
+	run := NewRun(e.data, e.times[0], e.lastT)
+	e.rows, e.gap, e.numbers, e.times, e.stretches = 0, 0, e.numbers[:0], e.times[:0], e.stretches[:0]
+	return run, true
+}
+
+func (e *Encoder) appendTable(b []byte) []byte {
 	flags, n := e.tabulate(), e.rows
 	e.columns = resize(e.columns, len(e.cells)/n)
 	var used uint
@@ -109,22 +119,19 @@ func (e *Encoder) End() (Run, bool) {
 		used = e.columns[k].place(used, e.columns[k].fit(e.cells[k*n:][:n]))
 	}
 	stride := int(used+7) / 8
-
-	b := e.appendHeader(append(e.data[:0], byte(n), flags), stride)
-	if stride > 0 {
-		start := len(b)
-		b = append(b, make([]byte, n*stride+len(noRows))...)
-		for k := range e.columns {
-			e.columns[k].write(b[start:], stride, e.cells[k*n:][:n])
-		}
+	if b = e.appendHeader(append(b, byte(n), flags), stride); stride == 0 {
+		return b
 	}
-	run := NewRun(b, e.times[0], e.lastT)
-	e.data, e.rows, e.gap, e.numbers, e.times, e.stretches = b, 0, 0, e.numbers[:0], e.times[:0], e.stretches[:0]
-	return run, true
+	start := len(b)
+	b = append(b, make([]byte, n*stride+len(noRows))...)
+	for k := range e.columns {
+		e.columns[k].write(b[start:], stride, e.cells[k*n:][:n])
+	}
+	return b
 }
 
 // tabulate fills e.cells, and returns the run's flags.
-func (e *Encoder) tabulate() (flags byte) {
+func (e *Encoder) tabulate() byte {
 	n, numbers, negatives := e.rows, e.numbers, countBuckets(e.whole.Negative)
 	e.cells = resize(e.cells, n*(bucketColumns+e.whole.buckets()))
 	clear(e.cells)
@@ -151,31 +158,13 @@ func (e *Encoder) tabulate() (flags byte) {
 			take(bucketColumns+negatives+place, count)
 		}
 	}
-	if !toIntegers(e.cells[sumColumn*n : countColumn*n]) {
-		flags |= rawSum
-	}
-	if !toIntegers(e.cells[countColumn*n:]) {
-		flags |= rawCounts
-	}
-	if isGauge(&e.last) {
-		flags |= gauge
-	}
-	if e.odd {
-		flags |= odd
-	}
-	return flags
+	return flagIf(gauge, isGauge(&e.last)) | flagIf(odd, e.odd) |
+		flagIf(rawSum, !toIntegers(e.cells[sumColumn*n:countColumn*n])) | flagIf(rawCounts, !toIntegers(e.cells[countColumn*n:]))
 }
 
 func (e *Encoder) appendHeader(b []byte, stride int) []byte {
-	b = binary.AppendUvarint(b, uint64(e.gap))
-	b = binary.AppendUvarint(b, uint64(len(e.columns)-bucketColumns+len(e.last.CustomValues)+len(e.whole.Negative)+len(e.whole.Positive)))
-	b = e.columns[timeColumn].appendHeader(binary.AppendUvarint(b, uint64(stride)))
-	b = appendBound(binary.AppendVarint(b, int64(e.last.Schema)), e.last.ZeroThreshold)
-	b = binary.AppendUvarint(b, uint64(len(e.last.CustomValues)))
-	for _, bound := range e.last.CustomValues {
-		b = appendBound(b, bound)
-	}
-	b = e.whole.append(b)
+	b = appendSizes(b, e.gap, &e.last, &e.whole, stride)
+	b = appendShape(e.columns[timeColumn].appendHeader(b), &e.last, &e.whole)
 	for k := sumColumn; k < len(e.columns); k++ {
 		b = e.columns[k].appendHeader(b)
 	}
@@ -189,23 +178,63 @@ func (e *Encoder) appendHeader(b []byte, stride int) []byte {
 	return b
 }
 
-// One returns a run of h alone, which is valid until the next call. If before is not nil, it is a
-// run that ends earlier, and readers are spared comparing h with its last histogram. The encoder
-// must have no run under way.
-func (e *Encoder) One(t int64, h *histogram.FloatHistogram, before *Run) Run {
-	if before != nil {
-		e.cursor.open(before)
-		e.cursor.read(int(before.to)-1, &e.cursor.scratch)
-		if continues(h, &e.cursor.scratch) {
-			e.gap = t - before.MaxT
-		}
-	}
-	e.Add(t, h)
-	run, _ := e.End()
-	return run
+func appendSizes(b []byte, gap int64, h *histogram.FloatHistogram, l *Layout, stride int) []byte {
+	width := l.buckets() + len(l.Negative) + len(l.Positive) + len(h.CustomValues)
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(gap)), uint64(width)), uint64(stride))
 }
 
-// Same reports whether two histograms would be stored alike. The encoder must have no run under way.
-func (e *Encoder) Same(a, b *histogram.FloatHistogram) bool {
-	return bytes.Equal(slices.Clone(e.One(0, a, nil).Data), e.One(0, b, nil).Data)
+func appendShape(b []byte, h *histogram.FloatHistogram, l *Layout) []byte {
+	b = appendBound(binary.AppendVarint(b, int64(h.Schema)), h.ZeroThreshold)
+	b = binary.AppendUvarint(b, uint64(len(h.CustomValues)))
+	for _, bound := range h.CustomValues {
+		b = appendBound(b, bound)
+	}
+	return l.append(b)
+}
+
+// appendOne appends a run of h alone, which has only the anchors of its columns.
+func appendOne(b []byte, t, gap int64, h *histogram.FloatHistogram) []byte {
+	counts := [...][]float64{{h.Count, h.ZeroCount}, h.NegativeBuckets, h.PositiveBuckets}
+	flags, l := flagIf(gauge, isGauge(h))|flagIf(odd, isOdd(h))|flagIf(rawSum, isFraction(h.Sum)), layoutOf(h)
+	for _, vs := range counts {
+		flags |= flagIf(rawCounts, slices.ContainsFunc(vs, isFraction))
+	}
+	b = appendShape(binary.AppendVarint(appendSizes(append(b, 1, flags), gap, h, &l, 0), t), h, &l)
+	b = binary.AppendVarint(b, toInteger(h.Sum, flags&rawSum != 0))
+	for _, vs := range counts {
+		for _, v := range vs {
+			b = binary.AppendVarint(b, toInteger(v, flags&rawCounts != 0))
+		}
+	}
+	return append(b, 0)
+}
+
+func flagIf(flag byte, holds bool) byte {
+	if holds {
+		return flag
+	}
+	return 0
+}
+
+// Singles makes runs of one histogram each, for a head. The zero value is ready.
+type Singles struct {
+	cursor Cursor
+	data   []byte
+}
+
+// Encode returns a run of h alone, which is valid until the next call. If before is not nil, it is
+// a run that ends earlier, and readers may be spared comparing h with its last histogram.
+func (s *Singles) Encode(t int64, h *histogram.FloatHistogram, before *Run) Run {
+	const largest = 64 << 10 // bounds the memory that s keeps
+	var gap int64
+	if before != nil && before.HistogramBytes() <= largest && continues(h, s.cursor.row(before, before.to-1)) {
+		gap = t - before.MaxT
+	}
+	s.data = appendOne(s.data[:0], t, gap, h)
+	return NewRun(s.data, t, t)
+}
+
+// StartsWith reports whether the run's first histogram is what h would come back as.
+func (r *Run) StartsWith(h *histogram.FloatHistogram) bool {
+	return bytes.Equal(appendOne(nil, 0, 0, h), appendOne(nil, 0, 0, new(Cursor).row(r, r.from)))
 }

@@ -18,6 +18,8 @@ import (
 	"slices"
 	"sort"
 	"unsafe"
+
+	"github.com/prometheus/prometheus/model/histogram"
 )
 
 // Version names this encoding in the files that hold it.
@@ -46,21 +48,44 @@ func NewRun(data []byte, mint, maxt int64) Run {
 // Len returns the number of histograms.
 func (r *Run) Len() int { return int(r.to - r.from) }
 
-// RowBytes bounds the memory that Sort and a Series take for each histogram.
-const RowBytes = 2*int(unsafe.Sizeof(Run{})) + 24
+// RunBytes is the memory that a Run takes in a list that grows, and in a Series.
+const RunBytes = 2*int(unsafe.Sizeof(Run{})) + 32
 
-// ReadBytes bounds the memory that it takes to read the run: RowBytes for each histogram, and a
-// few cursors and histograms of its width.
-func (r *Run) ReadBytes() int {
-	const columnBytes = 192
+// HistogramBytes bounds the memory that one of the run's histograms takes when it is decoded.
+func (r *Run) HistogramBytes() int {
 	var t table
 	t.open(r.Data)
-	return r.Len()*RowBytes + t.width*columnBytes
+	return int(unsafe.Sizeof(histogram.FloatHistogram{})) + 16*t.width
+}
+
+// ReadBytes bounds the memory that it takes to Sort runs, to make a Series of them, and to read
+// that with a few cursors into a few histograms.
+func ReadBytes(runs []Run) int64 {
+	const copies = 24 // a cursor is as large as four histograms
+	rows, widest := 0, 0
+	for i := range runs {
+		rows, widest = rows+runs[i].Len(), max(widest, runs[i].HistogramBytes())
+	}
+	pieces := len(runs)
+	if !sorted(runs) {
+		pieces = rows
+	}
+	return int64(pieces*RunBytes + 16*rows + copies*widest)
+}
+
+func sorted(runs []Run) bool {
+	for i := 1; i < len(runs); i++ {
+		if runs[i-1].MaxT > runs[i].MinT {
+			return false
+		}
+	}
+	return true
 }
 
 // A table is the start of a run, which is enough to read its times.
 type table struct {
 	flags  byte
+	single bool  // it has one row
 	gap    int64 // from the histogram that the first row is known to continue, or 0
 	width  int   // the number of its buckets, spans and custom bounds together
 	stride int
@@ -73,7 +98,7 @@ type table struct {
 func (t *table) open(data []byte) decoder {
 	d := decoder(data[2:])
 	t.flags, t.gap, t.width, t.stride = data[1], int64(d.uvarint()), int(d.uvarint()), int(d.uvarint())
-	t.rows, t.bits = noRows[:], 0
+	t.single, t.rows, t.bits = data[0] == 1, noRows[:], 0
 	if t.stride > 0 {
 		t.rows = data[len(data)-int(data[0])*t.stride-len(noRows):]
 	}
@@ -85,9 +110,9 @@ func (t *table) open(data []byte) decoder {
 // is read by loading 8 bytes.
 var noRows [8]byte
 
-func (t *table) row(i int) unsafe.Pointer { return unsafe.Pointer(&t.rows[i*t.stride]) }
+func (t *table) rowAt(i int) unsafe.Pointer { return unsafe.Pointer(&t.rows[i*t.stride]) }
 
-func (t *table) timeAt(i int) int64 { return t.time.at(t.row(i), int64(i)) }
+func (t *table) timeAt(i int) int64 { return t.time.at(t.rowAt(i), int64(i)) }
 
 // Clip returns the rows in [mint, maxt], of which there may be none.
 func (r Run) Clip(mint, maxt int64) Run {
@@ -108,6 +133,9 @@ func (r Run) Clip(mint, maxt int64) Run {
 // Sort puts runs in time order, in place. It cuts those that overlap, as after a late write, into
 // single rows. No two may have the same timestamp.
 func Sort(runs []Run) []Run {
+	if sorted(runs) {
+		return runs
+	}
 	byTime := func(a, b Run) int { return cmp.Compare(a.MinT, b.MinT) }
 	slices.SortFunc(runs, byTime)
 	whole, reach := len(runs), int64(math.MinInt64)

@@ -42,7 +42,8 @@ func FuzzRuns(f *testing.F) {
 			ts         []int64
 			hs         []*histogram.FloatHistogram
 			runs, head []Run
-			encoders   [3]Encoder
+			encoders   [2]Encoder
+			singles    Singles
 			to         int
 		)
 		for range 1 + r.IntN(500) {
@@ -52,13 +53,13 @@ func FuzzRuns(f *testing.F) {
 			if ts, hs = append(ts, at), append(hs, h); r.IntN(100) == 0 {
 				to = r.IntN(3)
 			}
-			if to > 0 {
+			if to < len(encoders) {
 				ended, ok := encoders[to].Add(at, h)
 				runs = keep(runs, ended, ok)
 			} else if len(head) == 0 {
-				head = keep(head, encoders[0].One(at, h, nil), true)
+				head = keep(head, singles.Encode(at, h, nil), true)
 			} else {
-				head = keep(head, encoders[0].One(at, h, &head[len(head)-1]), true)
+				head = keep(head, singles.Encode(at, h, &head[len(head)-1]), true)
 			}
 		}
 		for i := range encoders {

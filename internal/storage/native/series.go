@@ -68,11 +68,7 @@ func (t *table) readTimes(from int, out []int64) {
 
 // compare notes whether there is a break between two runs.
 func (s *Series) compare(earlier, later *Run, at int) {
-	before, h := &s.earlier.scratch, &s.later.scratch
-	s.earlier.open(earlier)
-	s.earlier.read(int(earlier.to)-1, before)
-	s.later.open(later)
-	s.later.read(int(later.from), h)
+	before, h := s.earlier.row(earlier, earlier.to-1), s.later.row(later, later.from)
 	if !continues(h, before) {
 		s.Breaks = append(s.Breaks, Break{At: at, Reshapes: !sameShape(h, before)})
 	}
@@ -138,6 +134,13 @@ func (c *Cursor) seekRun(i int) {
 	r := &s.runs[c.run]
 	c.first, c.end, c.rowOfFirst = s.starts[c.run], s.starts[c.run]+r.Len(), int(r.from)
 	c.open(r)
+}
+
+// row decodes a row of a run that is in no series. The result is valid until the next call.
+func (c *Cursor) row(r *Run, i int32) *histogram.FloatHistogram {
+	c.open(r)
+	c.read(int(i), &c.scratch)
+	return &c.scratch
 }
 
 func (c *Cursor) open(r *Run) {
@@ -213,23 +216,16 @@ func (c *Cursor) readNumbers(i int, h *histogram.FloatHistogram) {
 	if c.Gauge() {
 		h.CounterResetHint = histogram.GaugeType
 	}
-	row, columns := c.row(i), c.columns[:bucketColumns-sumColumn]
+	row, columns := c.rowAt(i), c.columns[:bucketColumns-sumColumn]
 	h.Sum = toFloat(columns[0].at(row, int64(i)), c.flags&rawSum != 0)
 	h.Count = toFloat(columns[1].at(row, int64(i)), c.flags&rawCounts != 0)
 	h.ZeroCount = toFloat(columns[2].at(row, int64(i)), c.flags&rawCounts != 0)
 }
 
-func toFloat(x int64, raw bool) float64 {
-	if raw {
-		return math.Float64frombits(uint64(x))
-	}
-	return float64(x)
-}
-
 func (c *Cursor) readPadded(i int, h *histogram.FloatHistogram) {
 	c.readNumbers(i, h)
 	h.ZeroThreshold, h.CustomValues = c.threshold, c.bounds
-	row, raw, buckets := c.row(i), c.flags&rawCounts != 0, c.columns[bucketColumns-sumColumn:]
+	row, raw, buckets := c.rowAt(i), c.flags&rawCounts != 0, c.columns[bucketColumns-sumColumn:]
 	h.NegativeSpans, h.NegativeBuckets = h.NegativeSpans[:0], h.NegativeBuckets[:0]
 	if len(c.whole.Negative) > 0 {
 		h.NegativeSpans, h.NegativeBuckets = append(h.NegativeSpans, c.whole.Negative...), resize(h.NegativeBuckets, c.negatives)

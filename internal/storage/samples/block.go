@@ -11,11 +11,14 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-var blockFormat = fmt.Sprintf("fanout block 3, chunk %d", chunk.Version)
+var blockFormat = fmt.Sprintf("fanout block 3, chunk %d, histograms %d", chunk.Version, native.Version)
 
 const (
 	hourMillis = 60 * 60 * 1000
@@ -59,10 +62,8 @@ const (
 	histogramRun = 1 << 31
 	continued    = 1 << 30 // the next entry is of the same series
 
-	// A chunk ends at so many floats, and a run once it has so many bytes. So each
-	// is small when decoded, however densely its series was written.
+	// A chunk ends at so many floats. So it is small when decoded, however densely its series was written.
 	chunkFloats = 1<<15 - 1
-	runBytes    = 256 << 10
 	floatBytes  = 16 // decoded, with its time
 )
 
@@ -129,6 +130,11 @@ type blockWriter struct {
 	days    map[int64]*dayWriter
 	tables  *mapped.Scratch // holds each day's series, entries and directory
 	encoded []byte
+
+	encoder      native.Encoder
+	histogramDay int64 // of the run that encoder has under way
+	cursor       native.Cursor
+	histogram    histogram.FloatHistogram
 }
 
 type dayWriter struct {
@@ -165,17 +171,6 @@ func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
 		w.encoded = chunk.Encode(w.encoded[:0], ts[:n], vs[:n])
 		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.encoded}, n, n*floatBytes, 0)
 		ts, vs = ts[n:], vs[n:]
-	}
-}
-
-func (w *blockWriter) addHistograms(id ID, hs []histogramSample) {
-	for len(hs) > 0 {
-		n, bytes := 0, 0
-		for most := sameDay(min(len(hs), runHistograms), func(i int) int64 { return hs[i].t }); n < most && bytes < runBytes; n++ {
-			bytes += hs[n].size()
-		}
-		w.add(id, chunk.Chunk{MinT: hs[0].t, MaxT: hs[n-1].t, Data: encodeRun(hs[:n])}, n, bytes, histogramRun)
-		hs = hs[n:]
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	promvalue "github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
@@ -50,21 +51,21 @@ func (b *Builder) Add(ls labels.Labels, ts []int64, vs []float64) error {
 
 // AddHistograms is Add for a series of valid native histograms.
 func (b *Builder) AddHistograms(ls labels.Labels, ts []int64, hs []*histogram.Histogram) error {
-	var (
-		encoder writer
-		float   histogram.FloatHistogram
-	)
+	var float histogram.FloatHistogram
 	return b.add(ls, ts, func(w *blockWriter, id ID, from, to int) {
-		var all spill
+		var stale spill
 		for i := from; i < to; i++ {
-			if v := encoder.histogramValue(hs[i].ToFloat(&float)); v.histogram == nil {
-				all.ts, all.vs = append(all.ts, ts[i]), append(all.vs, v.float)
-			} else {
-				all.histograms = append(all.histograms, histogramSample{ts[i], slices.Clone(v.histogram)})
+			if promvalue.IsStaleNaN(hs[i].Sum) {
+				stale.ts, stale.vs = append(stale.ts, ts[i]), append(stale.vs, hs[i].Sum)
 			}
 		}
-		w.addFloats(id, all.ts, all.vs)
-		w.addHistograms(id, all.histograms)
+		w.addFloats(id, stale.ts, stale.vs)
+		for i := from; i < to; i++ {
+			if !promvalue.IsStaleNaN(hs[i].Sum) {
+				w.addHistogram(id, ts[i], hs[i].ToFloat(&float))
+			}
+		}
+		w.endHistograms(id)
 	})
 }
 

@@ -107,7 +107,7 @@ func (r *Reader) addHeadEnds(h *head, id ID, i int, mint, maxt int64, e *chunk.E
 	if err := h.read(id, r); err != nil {
 		return err
 	}
-	if len(r.loose) > 0 {
+	if len(r.runs) > 0 {
 		e.Skip(i)
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -48,6 +49,7 @@ type head struct {
 	spills map[ID]*spill
 
 	// The rest is the writer's.
+	encoder            native.Singles
 	reserved           uint32 // slots given out
 	used               int    // series written to
 	fill               uint32 // samples at which a series counts as filled
@@ -67,8 +69,8 @@ type headPage struct {
 type spill struct {
 	ts         []int64
 	vs         []float64
-	histograms []histogramSample
-	bytes      int // in all of them
+	histograms []native.Run // of one each
+	bytes      int          // in all the lists
 }
 
 // newHead starts with a random fill, so that shards which start together are
@@ -259,20 +261,26 @@ func (h *head) add(id ID, t int64, v value, makeRoom func(bytes int) error) (err
 			return err
 		}
 	}
-	size := 32 + len(v.histogram) // with the slack of growing slices
+	size := 32 // with the slack of growing slices
+	var run native.Run
+	if v.histogram != nil {
+		run = h.encode(id, t, v.histogram)
+		size = native.RunBytes + len(run.Data)
+	}
 	if !s.spilled() {
 		size += 128
 	}
 	if err := makeRoom(size); err != nil {
 		return err
 	}
-	h.spill(id, t, v, size)
+	h.spill(id, t, v.float, run, size)
 	s.state.Or(uint32(hasSpill))
 	h.samples++
 	return nil
 }
 
-func (h *head) spill(id ID, t int64, v value, size int) {
+// spill stores a copy of run, or v if run is empty.
+func (h *head) spill(id ID, t int64, v float64, run native.Run, size int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	sp := h.spills[id]
@@ -280,12 +288,13 @@ func (h *head) spill(id ID, t int64, v value, size int) {
 		sp = new(spill)
 		h.spills[id] = sp
 	}
-	if v.histogram != nil {
-		i, _ := searchHistograms(sp.histograms, t)
-		sp.histograms = slices.Insert(sp.histograms, i, histogramSample{t, slices.Clone(v.histogram)})
+	if run.Len() > 0 {
+		i, _ := searchRuns(sp.histograms, t)
+		run.Data = slices.Clone(run.Data)
+		sp.histograms = slices.Insert(sp.histograms, i, run)
 	} else {
 		i, _ := slices.BinarySearch(sp.ts, t)
-		sp.ts, sp.vs = slices.Insert(sp.ts, i, t), slices.Insert(sp.vs, i, v.float)
+		sp.ts, sp.vs = slices.Insert(sp.ts, i, t), slices.Insert(sp.vs, i, v)
 	}
 	sp.bytes += size
 	h.spillBytes += size
@@ -321,16 +330,20 @@ func (sp *spill) read(r *Reader) error {
 	if found {
 		hi++
 	}
-	histograms := clipHistograms(sp.histograms, r.MinT, r.MaxT)
+	from, _ := searchRuns(sp.histograms, r.MinT)
+	to, found := searchRuns(sp.histograms, r.MaxT)
+	if found {
+		to++
+	}
 	r.floatBytes += int64(floatBytes * (hi - lo))
-	r.histogramBytes += int64(histogramSample{}.size() * len(histograms)) // their data stays where it is
+	r.histogramBytes += int64(native.RunBytes * (to - from)) // their data stays where it is
 	if err := r.reserve(); err != nil {
 		return err
 	}
 	start := len(r.T)
 	r.T, r.V = append(r.T, sp.ts[lo:hi]...), append(r.V, sp.vs[lo:hi]...)
 	r.noteRun(start)
-	r.loose = append(r.loose, histograms...)
+	r.runs = append(r.runs, sp.histograms[from:to]...)
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/native"
 )
 
 // Series returns a series' samples in [mint, maxt] for Prometheus's engine. It
@@ -37,37 +38,18 @@ func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	r := &it.reader
 	r.Reset(s.view, s.mint, s.maxt)
 	it.position = position{err: r.Read(s.id)}
-	if it.err == nil {
-		it.chunks, it.tail, it.histograms = r.Chunks, true, r.histograms()
+	if it.err == nil && r.Histograms {
+		var histograms *native.Series
+		if histograms, it.err = r.ReadHistograms(s.id); it.err == nil {
+			it.cursor.Reset(histograms)
+			it.histogramTs = histograms.T
+			it.seekHistograms(r.MinT)
+		}
 	}
-	if len(it.histograms) > 0 {
-		it.before, it.err = s.histogramBefore(r.account)
+	if it.err == nil {
+		it.chunks, it.tail = r.Chunks, true
 	}
 	return it
-}
-
-// HintReach is how far apart two histograms may be, in milliseconds, for the
-// later one to be marked as no counter reset. Having a reach makes the mark the
-// same whatever window a query reads.
-const HintReach = 5 * 60_000
-
-// histogramBefore returns the last histogram within reach of the window, if any.
-func (s *series) histogramBefore(account *budget.Account) (histogramSample, error) {
-	if s.mint < math.MinInt64+HintReach {
-		return histogramSample{}, nil
-	}
-	var r Reader
-	scope := account.Scope()
-	defer scope.Close()
-	r.ReserveFrom(scope)
-	r.Reset(s.view, s.mint-HintReach, s.mint-1)
-	if err := r.Read(s.id); err != nil {
-		return histogramSample{}, err
-	}
-	if hs := r.histograms(); len(hs) > 0 {
-		return hs[len(hs)-1], nil
-	}
-	return histogramSample{}, nil
 }
 
 // NewIterator returns an iterator for a series to reuse, which reserves from
@@ -84,21 +66,21 @@ type iterator struct {
 	reader   Reader
 	decodedT []int64
 	decodedV []float64
-	earlier  histogram.FloatHistogram // scratch
+	cursor   native.Cursor
 	position
 }
 
 // A position holds what is left to iterate. The current sample is the first of
-// ts or of histograms, as kind says.
+// ts or of histogramTs, as kind says.
 type position struct {
-	kind       chunkenc.ValueType
-	ts         []int64
-	vs         []float64
-	chunks     []chunk.Chunk // follow ts
-	tail       bool          // and then the reader's T does
-	histograms []histogramSample
-	before     histogramSample // the one before histograms; without data if there is none
-	err        error
+	kind        chunkenc.ValueType
+	ts          []int64
+	vs          []float64
+	chunks      []chunk.Chunk // follow ts
+	tail        bool          // and then the reader's T does
+	histogramTs []int64
+	passed      int // histograms before those
+	err         error
 }
 
 func (it *iterator) Next() chunkenc.ValueType {
@@ -124,15 +106,17 @@ func (it *iterator) Seek(t millis) chunkenc.ValueType {
 	if !it.skipFloats(t) {
 		it.refill(t)
 	}
-	i, _ := searchHistograms(it.histograms, t)
-	it.skipHistograms(i)
+	it.seekHistograms(t)
 	return it.choose()
 }
 
+func (it *iterator) seekHistograms(t int64) {
+	n, _ := slices.BinarySearch(it.histogramTs, t)
+	it.skipHistograms(n)
+}
+
 func (it *iterator) skipHistograms(n int) {
-	if n > 0 {
-		it.before, it.histograms = it.histograms[n-1], it.histograms[n:]
-	}
+	it.histogramTs, it.passed = it.histogramTs[n:], it.passed+n
 }
 
 // skipFloats drops the decoded floats before t, and reports whether any are left.
@@ -160,7 +144,7 @@ func (it *iterator) refill(t int64) {
 
 func (it *iterator) choose() chunkenc.ValueType {
 	switch {
-	case len(it.histograms) > 0 && (len(it.ts) == 0 || it.histograms[0].t < it.ts[0]):
+	case len(it.histogramTs) > 0 && (len(it.ts) == 0 || it.histogramTs[0] < it.ts[0]):
 		it.kind = chunkenc.ValFloatHistogram
 	case len(it.ts) > 0:
 		it.kind = chunkenc.ValFloat
@@ -175,7 +159,7 @@ func (it *iterator) AtT() int64 {
 	case chunkenc.ValFloat:
 		return it.ts[0]
 	case chunkenc.ValFloatHistogram:
-		return it.histograms[0].t
+		return it.histogramTs[0]
 	}
 	return math.MinInt64
 }
@@ -186,22 +170,9 @@ func (it *iterator) AtFloatHistogram(h *histogram.FloatHistogram) (int64, *histo
 	if h == nil {
 		h = new(histogram.FloatHistogram)
 	}
-	current := it.histograms[0]
-	decodeHistogram(current.data, h)
-	if it.before.data != nil && current.t-it.before.t <= HintReach {
-		if decodeHistogram(it.before.data, &it.earlier); continues(h, &it.earlier) {
-			h.CounterResetHint = histogram.NotCounterReset
-		}
-	}
-	return current.t, h
-}
-
-// continues reports whether Prometheus would put h in one chunk with the counter
-// before it, and so mark it as no reset. Some of PromQL's warnings read the mark.
-func continues(h, before *histogram.FloatHistogram) bool {
-	return h.CounterResetHint != histogram.GaugeType && before.CounterResetHint != histogram.GaugeType &&
-		h.Schema == before.Schema && h.ZeroThreshold == before.ZeroThreshold && slices.Equal(h.CustomValues, before.CustomValues) &&
-		!h.DetectReset(before)
+	it.cursor.Seek(it.passed)
+	it.cursor.Read(h)
+	return it.histogramTs[0], h
 }
 
 func (it *iterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) {

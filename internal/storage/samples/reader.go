@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
@@ -18,7 +19,7 @@ type Reader struct {
 	// Series has the floats. Each of its Chunks overlaps the window, may reach outside it, and
 	// lies verified in a block's file. Its T and V are all inside the window.
 	chunk.Series
-	// Histograms reports that the window may also hold native histograms, which View.Series reads.
+	// Histograms reports that the window also holds native histograms, which ReadHistograms returns.
 	Histograms bool
 	// MinT and MaxT are the window, less what has expired.
 	MinT, MaxT int64
@@ -26,8 +27,9 @@ type Reader struct {
 	view     *View // nil in a flush or a compaction, which read only some sources
 	cursors  []cursor
 	heads    []*head
-	runs     []chunk.Chunk     // histograms in blocks
-	loose    []histogramSample // and in heads
+	runs     []native.Run  // of histograms: inside the window, and in order
+	series   native.Series // of runs, where it is needed
+	wider    *Reader       // for ReadHistograms
 	ahead    mapped.ReadAhead
 	found    []int32 // what locate returns
 	unsorted bool    // T is several runs that interleave
@@ -43,7 +45,11 @@ const ordinaryBytes = 4 << 20
 
 // ReserveFrom makes Read reserve the memory for decoding any series that is larger
 // than ordinary: one with dense samples or wide histograms. The caller gives it back.
-func (r *Reader) ReserveFrom(account *budget.Account) { r.account, r.reserved = account, 0 }
+func (r *Reader) ReserveFrom(account *budget.Account) {
+	if r.account, r.reserved = account, 0; r.wider != nil {
+		r.wider.ReserveFrom(account)
+	}
+}
 
 // reserve comes before the series' samples are unpacked.
 func (r *Reader) reserve() error {
@@ -109,16 +115,18 @@ func (r *Reader) Read(id ID) error {
 			return err
 		}
 	}
-	r.Histograms = len(r.runs)+len(r.loose) > 0
 	if r.unsorted || r.overlap() < len(r.Chunks) {
 		r.untangle()
+	}
+	if len(r.runs) > 0 {
+		return r.sortRuns()
 	}
 	return nil
 }
 
 // clear forgets the last series.
 func (r *Reader) clear() {
-	r.Chunks, r.T, r.V, r.runs, r.loose = r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0], r.loose[:0]
+	r.Chunks, r.T, r.V, r.runs = r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0]
 	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes = false, false, 0, 0
 }
 
@@ -134,8 +142,7 @@ func (r *Reader) readBlock(c *cursor, id ID) error {
 			return err
 		}
 		if e.maxT&histogramRun != 0 {
-			r.histogramBytes += e.decodedBytes()
-			r.runs = append(r.runs, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
+			r.addRun(native.NewRun(data, mint, maxt))
 		} else {
 			r.floatBytes += e.decodedBytes()
 			r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
@@ -212,39 +219,6 @@ func (r *byTime) Swap(i, j int) {
 	r.V[i], r.V[j] = r.V[j], r.V[i]
 }
 
-// histograms returns the histograms in the window, in time order.
-func (r *Reader) histograms() []histogramSample {
-	for _, run := range r.runs {
-		r.loose = decodeRun(r.loose, run.Data, r.MinT, r.MaxT)
-	}
-	r.runs = r.runs[:0]
-	slices.SortFunc(r.loose, func(a, b histogramSample) int { return cmp.Compare(a.t, b.t) })
-	return r.loose
-}
-
-// A Measure is the memory that a series takes once its histograms are decoded too.
-type Measure struct {
-	Window     int64 // bounds the samples in any one window
-	Histograms int   // how many there are
-	Largest    int64 // of those
-}
-
-// Measure sizes up the series last read, for windows of the given width.
-func (r *Reader) Measure(width int64) Measure {
-	hs := r.histograms()
-	m := Measure{Histograms: len(hs)}
-	var held int64
-	for i, first := 0, 0; i < len(hs); i++ {
-		size := hs[i].decodedSize()
-		for held += size; hs[i].t-hs[first].t > width; first++ {
-			held -= hs[first].decodedSize()
-		}
-		m.Window, m.Largest = max(m.Window, held), max(m.Largest, size)
-	}
-	m.Window += r.floatBytes
-	return m
-}
-
 // copyTo writes everything that r holds of a series to w, a few MiB at a time.
 func (r *Reader) copyTo(w *blockWriter, id ID) error {
 	mint, maxt := r.MinT, r.MaxT
@@ -256,7 +230,7 @@ func (r *Reader) copyTo(w *blockWriter, id ID) error {
 		}
 		r.decodeFrom(0)
 		w.addFloats(id, r.T, r.V)
-		if w.addHistograms(id, r.histograms()); r.MaxT == maxt {
+		if w.copyHistograms(id, r); r.MaxT == maxt {
 			return nil
 		}
 		r.MinT = r.MaxT + 1

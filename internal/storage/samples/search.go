@@ -199,5 +199,5 @@ func (s *Search) hasSample(ctx context.Context, id ID) bool {
 		return true
 	}
 	r.decodeFrom(0)
-	return len(r.T) > 0 || len(r.histograms()) > 0
+	return len(r.T) > 0 || r.Histograms
 }

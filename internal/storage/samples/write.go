@@ -1,7 +1,6 @@
 package samples
 
 import (
-	"bytes"
 	"errors"
 	"math"
 
@@ -60,27 +59,20 @@ type writer struct {
 	expired   bool  // something on disk has been deleted since the last cut
 	cramped   bool  // HeadBytes has been too few for the series, and the log says so
 	reader    Reader
-	scratch   []byte
 }
 
-// A value is a float, or an encoded histogram if that is not nil.
+// A value is a float, or a histogram if that is not nil.
 type value struct {
 	float     float64
-	histogram []byte
+	histogram *histogram.FloatHistogram
 }
 
-func (v value) equal(w value) bool {
-	return math.Float64bits(v.float) == math.Float64bits(w.float) && bytes.Equal(v.histogram, w.histogram)
-}
-
-// histogramValue is valid until the next call. A stale histogram becomes the
-// stale float, which means the same to the engine.
-func (w *writer) histogramValue(h *histogram.FloatHistogram) value {
+// histogramValue makes the stale float of a stale histogram, which means the same to the engine.
+func histogramValue(h *histogram.FloatHistogram) value {
 	if promvalue.IsStaleNaN(h.Sum) {
 		return value{float: h.Sum}
 	}
-	w.scratch = encodeHistogram(w.scratch[:0], h)
-	return value{histogram: w.scratch}
+	return value{histogram: h}
 }
 
 // Create returns the id of the series with that key, making it if need be. Like
@@ -115,7 +107,7 @@ func (db *DB) Append(id ID, t int64, v float64) (Outcome, error) {
 
 // AppendHistogram is Append for a valid native histogram, which it copies.
 func (db *DB) AppendHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outcome, error) {
-	return db.append(id, t, db.writer.histogramValue(h))
+	return db.append(id, t, histogramValue(h))
 }
 
 // Prefetch changes nothing, but makes the coming Appends to these series
@@ -138,7 +130,7 @@ func (db *DB) Check(id ID, t int64, v float64) (Outcome, error) {
 
 // CheckHistogram returns what AppendHistogram would, and stores nothing.
 func (db *DB) CheckHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outcome, error) {
-	return db.check(db.writer.spans.get(id), id, t, db.writer.histogramValue(h))
+	return db.check(db.writer.spans.get(id), id, t, histogramValue(h))
 }
 
 func (db *DB) append(id ID, t int64, v value) (Outcome, error) {
@@ -174,15 +166,11 @@ func (db *DB) compare(id ID, t int64, v value) (Outcome, error) {
 		return Unknown, err
 	}
 	r.decodeFrom(0)
-	var stored value
-	if len(r.V) > 0 {
-		stored.float = r.V[0]
-	} else if hs := r.histograms(); len(hs) > 0 {
-		stored.histogram = hs[0].data
-	} else {
+	switch {
+	case len(r.V) == 0 && !r.Histograms:
 		return Stored, nil
-	}
-	if stored.equal(v) {
+	case len(r.V) > 0 && v.histogram == nil && math.Float64bits(r.V[0]) == math.Float64bits(v.float),
+		r.Histograms && v.histogram != nil && r.runs[0].StartsWith(v.histogram):
 		return Duplicate, nil
 	}
 	return Conflict, nil

@@ -178,7 +178,7 @@ func (s *scan) reserveSamples(n *plan.Node, g steps.Grid, batch []selected, acco
 		if one.node != n {
 			continue
 		}
-		reader.Reset(one.view, mint-samples.HintReach, maxt)
+		reader.Reset(one.view, mint, maxt)
 		if err := reader.Read(one.id); err != nil {
 			return err
 		}
