@@ -36,13 +36,13 @@ func NewPool(node string, size int64) *Pool {
 func (p *Pool) Size() int64 { return p.size }
 func (p *Pool) Used() int64 { return p.used.Load() }
 
-// room returns how full the pool may get for an account that holds so much. Its
-// last eighth is kept for small ones.
+// room returns how full the pool may get for an account that holds so much. The
+// more an account holds, the more it must leave for smaller ones, up to an eighth.
 func (p *Pool) room(held int64) int64 {
 	if held <= p.size/128 {
 		return p.size
 	}
-	return p.size - p.size/8
+	return p.size - min(p.size/32+held, p.size/8)
 }
 
 // Open starts an account, which may hold all of the pool but what is kept for

@@ -14,12 +14,17 @@ import (
 
 func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
 	pool := NewPool("node", 1024)
-	large, other, small := pool.Open(), pool.Open(), pool.Open()
+	large, medium, other, small := pool.Open(), pool.Open(), pool.Open(), pool.Open()
 	require.Equal(t, failure.Execution, failure.KindOf(large.Reserve(897)))
 	require.NoError(t, large.Reserve(896))
-	require.Equal(t, failure.Busy, failure.KindOf(other.Reserve(9)))
+	require.Equal(t, failure.Busy, failure.KindOf(medium.Reserve(49)))
+	require.NoError(t, medium.Reserve(48))
+	require.NoError(t, other.Reserve(24))
+	require.Equal(t, failure.Busy, failure.KindOf(other.Reserve(1)))
 	require.NoError(t, small.Reserve(8))
 	large.Close()
+	medium.Close()
+	other.Close()
 	small.Close()
 	require.Zero(t, pool.Used())
 }

@@ -57,7 +57,7 @@ func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
 
 // count notes that more series were looked at, and now and then lets smaller work go first.
 func (s *Search) count(ctx context.Context, series int) error {
-	const betweenYields, pointsEach = 4096, 8
+	const betweenYields, pointsEach = 4096, 64 // reading a series' labels costs as much as so many points
 	if s.seen += series; s.seen < s.yieldAt {
 		return nil
 	}
