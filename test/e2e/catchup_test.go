@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/harness"
@@ -38,7 +40,11 @@ func bytesIn(t *testing.T, pattern string) (bytes int) {
 }
 
 func fetchedBy(t *testing.T, c *harness.Cluster, store string) int {
-	_, rest, _ := strings.Cut(c.Via(store).Get("/metrics").Body, "\nfanout_catch_up_fetched_bytes_total ")
+	return bytesMetric(t, c, store, "fanout_catch_up_fetched_bytes_total")
+}
+
+func bytesMetric(t *testing.T, c *harness.Cluster, store, name string) int {
+	_, rest, _ := strings.Cut(c.Via(store).Get("/metrics").Body, "\n"+name+" ")
 	bytes, err := strconv.ParseFloat(strings.Fields(rest)[0], 64)
 	require.NoError(t, err)
 	return int(bytes)
@@ -129,6 +135,42 @@ func TestADamagedStoreFetchesOnlyTheFilesThatItLacks(t *testing.T) {
 	c.Restart(node.Name)
 	require.Less(t, fetchedBy(t, c, node.Name), lacked+size/10)
 	requireRightAlone(t, c, node.Name)
+}
+
+// The replicas of a store share one log, which is normally cut at 64 MiB.
+func TestAStoreCutsItsLogWhileOneReplicaWaitsForACopy(t *testing.T) {
+	t.Parallel()
+	c, _ := seededTriple(t)
+	node := c.Node("store-2")
+	kill(t, c, node.Name)
+	require.NoError(t, os.RemoveAll(node.Data+"/shard-0"))
+	node.Argv = append(node.Argv, "--catch-up-rate", "1KiB")
+	p, err := node.Start()
+	require.NoError(t, err)
+	t.Cleanup(func() { p.Stop(0) })
+	harness.Eventually(t, func() error { return c.Via(node.Name).Get("/-/healthy").Err() })
+
+	var series []prompb.TimeSeries
+	for range 60 {
+		var text strings.Builder // random, since entries are compressed
+		for text.Len() < 50_000 {
+			text.WriteString(rand.Text())
+		}
+		series = append(series, harness.Sample(time.Now(), 1, "bulky", "text", text.String()))
+	}
+	for bytesMetric(t, c, node.Name, "fanout_log_written_bytes_total") < 192<<20 {
+		for _, s := range series {
+			s.Samples[0].Timestamp++
+		}
+		harness.Eventually(t, func() error { return c.Write(series...).Err() })
+	}
+	harness.Eventually(t, func() error {
+		if size := bytesIn(t, node.Data+"/raft/log/*"); size == 0 || size > 96<<20 {
+			return fmt.Errorf("the log has %d bytes", size)
+		}
+		return nil
+	})
+	require.Contains(t, c.Via(node.Name).Get("/-/ready").Body, "shard 0", "the copy is still under way")
 }
 
 func TestARefillNeedsNoRoomForTwoCopies(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 var (
 	malformedCopies = flag.Int("malformed.copies", 3, "how many changed copies of each message are delivered")
 	malformedSeed   = flag.Uint64("malformed.seed", 1, "decides the changes")
-	malformedOnly   = flag.String("malformed.only", "", "the methods whose messages are changed; by default all but Raft's")
+	malformedOnly   = flag.String("malformed.only", "", "the methods whose messages are changed; by default all")
 )
 
 // A tampered is a cluster of real processes behind tamper's proxies.
@@ -108,7 +108,7 @@ func TestChangedMessagesCrashNoNode(t *testing.T) {
 	c := startTampered(t)
 	random, wanted := rand.New(rand.NewPCG(*malformedSeed, 0)), regexp.MustCompile(*malformedOnly)
 	for _, m := range c.Record() {
-		if !wanted.MatchString(m.Method) || *malformedOnly == "" && m.Method == "raft" {
+		if !wanted.MatchString(m.Method) {
 			continue
 		}
 		original := m.Body
