@@ -150,17 +150,14 @@ func TestAStoreCutsItsLogWhileOneReplicaWaitsForACopy(t *testing.T) {
 	t.Cleanup(func() { p.Stop(0) })
 	harness.Eventually(t, func() error { return c.Via(node.Name).Get("/-/healthy").Err() })
 
-	var series []prompb.TimeSeries
-	for range 60 {
-		var text strings.Builder // random, since entries are compressed
-		for text.Len() < 50_000 {
-			text.WriteString(rand.Text())
-		}
-		series = append(series, harness.Sample(time.Now(), 1, "bulky", "text", text.String()))
-	}
-	for bytesMetric(t, c, node.Name, "fanout_log_written_bytes_total") < 192<<20 {
-		for _, s := range series {
-			s.Samples[0].Timestamp++
+	for bytesMetric(t, c, node.Name, "fanout_log_written_bytes_total") < 160<<20 {
+		var series []prompb.TimeSeries
+		for range 60 {
+			var text strings.Builder // new each time, since only a series' first entry has its labels
+			for text.Len() < 50_000 {
+				text.WriteString(rand.Text())
+			}
+			series = append(series, harness.Sample(time.Now(), 1, "bulky", "text", text.String()))
 		}
 		harness.Eventually(t, func() error { return c.Write(series...).Err() })
 	}

@@ -41,12 +41,13 @@ func (v *View) Search(selectors [][]*labels.Matcher, mint, maxt int64, account *
 // Candidates returns, in order, the matching series that began by the window's
 // end and went on until its start or later. It reads no samples.
 func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
-	if len(s.selectors) == 0 {
-		return s.addMatches(nil, nil)
+	selectors := s.selectors
+	if len(selectors) == 0 {
+		selectors = [][]*labels.Matcher{nil}
 	}
-	for _, ms := range s.selectors {
-		if all, err = s.addMatches(all, ms); err == nil {
-			err = s.count(ctx, len(all))
+	for _, ms := range selectors {
+		if err = s.count(ctx, len(all)+s.view.MostMatches(ms, 0)); err == nil {
+			all, err = s.addMatches(all, ms)
 		}
 		if err != nil {
 			return nil, err
@@ -55,14 +56,17 @@ func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
 	return all, nil
 }
 
-// count notes that more series were looked at, and now and then lets smaller work go first.
+// SeriesPoints is the cost of finding a series and reading its labels, in points through a kernel.
+const SeriesPoints = 64
+
+// count notes that more series will be looked at, and now and then lets smaller work go first.
 func (s *Search) count(ctx context.Context, series int) error {
-	const betweenYields, pointsEach = 4096, 64 // reading a series' labels costs as much as so many points
+	const betweenYields = 4096
 	if s.seen += series; s.seen < s.yieldAt {
 		return nil
 	}
 	s.yieldAt = s.seen + betweenYields
-	return cpu.Yield(ctx, pointsEach*int64(s.seen))
+	return cpu.Yield(ctx, SeriesPoints*int64(s.seen))
 }
 
 func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {

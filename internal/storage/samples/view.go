@@ -133,6 +133,17 @@ func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) ([
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 
+// MostMatches bounds the series on disk that Select would look at, so that a caller
+// can price a selection before it makes it.
+func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
+	for _, s := range v.segments {
+		if ids := s.IDs(); ids[len(ids)-1] >= from {
+			most += s.MostMatches(ms)
+		}
+	}
+	return min(most, int(v.next-min(from, v.next)))
+}
+
 // Within appends those of some ascending ids whose series may have a sample in [mint, maxt].
 // It leaves out at least those that began after the window or ended before it, and
 // it costs by the others, however many have ended. dst may be ids[:0].

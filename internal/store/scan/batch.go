@@ -54,7 +54,7 @@ func (s *scan) batches(ctx context.Context, shards []Shard) error {
 			return
 		}
 		for i := 0; i < len(views) && err == nil; i++ {
-			all, err = s.selectSeries(all, shards[i].Selections, views[i], n, g, &reserved)
+			all, err = s.selectSeries(ctx, all, shards[i].Selections, views[i], n, g, &reserved)
 		}
 	})
 	if err != nil {
@@ -91,10 +91,10 @@ func (s *scan) batches(ctx context.Context, shards []Shard) error {
 }
 
 // selectSeries appends what a Scan node reads on one shard, and adds to reserved.
-func (s *scan) selectSeries(all []selected, selections *Selections, view *samples.View, n *plan.Node, g steps.Grid, reserved *int64) ([]selected, error) {
+func (s *scan) selectSeries(ctx context.Context, all []selected, selections *Selections, view *samples.View, n *plan.Node, g steps.Grid, reserved *int64) ([]selected, error) {
 	scope := s.Account.Scope()
 	defer scope.Close()
-	sel, err := selections.find(view, newSelector(n.Selector.LabelMatchers, nil, s.fragment.Partition.Key), scope)
+	sel, err := selections.find(ctx, view, newSelector(n.Selector.LabelMatchers, nil, s.fragment.Partition.Key), scope)
 	if err != nil {
 		return nil, err
 	}

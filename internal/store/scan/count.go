@@ -18,7 +18,7 @@ import (
 func count(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
 	var c cardinality.Count
 	for _, shard := range shards {
-		if err := cmp.Or(ctx.Err(), countShard(&c, f, shard, account)); err != nil {
+		if err := cmp.Or(ctx.Err(), countShard(ctx, &c, f, shard, account)); err != nil {
 			return nil, err
 		}
 	}
@@ -26,7 +26,7 @@ func count(ctx context.Context, f *plan.Fragment, shards []Shard, account *budge
 	return out, out.AddRecord(c.Encode())
 }
 
-func countShard(c *cardinality.Count, f *plan.Fragment, shard Shard, account *budget.Account) (err error) {
+func countShard(ctx context.Context, c *cardinality.Count, f *plan.Fragment, shard Shard, account *budget.Account) (err error) {
 	view := shard.Samples.View()
 	defer view.Close()
 	if f.Root == nil {
@@ -53,7 +53,7 @@ func countShard(c *cardinality.Count, f *plan.Fragment, shard Shard, account *bu
 			return
 		}
 		var sel *selection
-		if sel, err = shard.Selections.find(view, newSelector(n.Selector.LabelMatchers, nil, f.Root.Grouping()), account); err != nil {
+		if sel, err = shard.Selections.find(ctx, view, newSelector(n.Selector.LabelMatchers, nil, f.Root.Grouping()), account); err != nil {
 			return
 		}
 		defer account.Release(sel.size)

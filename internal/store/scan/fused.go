@@ -154,7 +154,7 @@ func (f *fused) runShard(ctx context.Context, shard Shard) error {
 	defer view.Close()
 	scope := f.Account.Scope()
 	defer scope.Close()
-	sel, err := shard.Selections.find(view, f.selector, scope)
+	sel, err := shard.Selections.find(ctx, view, f.selector, scope)
 	if err != nil || len(sel.ids) == 0 {
 		return err
 	}

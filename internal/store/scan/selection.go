@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/cpu"
 )
 
 // A selector says which series a pipeline reads, and which of their labels it needs.
@@ -89,16 +91,16 @@ func NewSelections(limit int64) *Selections {
 
 // find returns a selection that has all of a view's series, and perhaps newer ones. It
 // reserves the selection's size, since the cache may drop it while it is in use.
-func (c *Selections) find(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
+func (c *Selections) find(ctx context.Context, v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	scope := account.Scope()
-	s, err := c.update(v, sel, scope)
+	s, err := c.update(ctx, v, sel, scope)
 	if scope.Close(); err != nil {
 		return nil, err
 	}
 	return s, account.Reserve(s.size)
 }
 
-func (c *Selections) update(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
+func (c *Selections) update(ctx context.Context, v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	generation := v.Generation()
 	key := selectionKey{generation.Epoch, sel.key}
 	s, kept := c.kept.Get(key)
@@ -110,6 +112,9 @@ func (c *Selections) update(v *samples.View, sel selector, account *budget.Accou
 		return s, nil
 	}
 
+	if err := cpu.Yield(ctx, samples.SeriesPoints*int64(v.MostMatches(sel.matchers, from))); err != nil {
+		return nil, err
+	}
 	added, err := v.Select(sel.matchers, from, account)
 	if err != nil {
 		return nil, err

@@ -100,6 +100,19 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 	return dst[:start+len(rows)], nil
 }
 
+// MostMatches bounds the rows that a selection would look at, by the matchers that
+// spell out their values. It costs a few binary searches.
+func (s *Segment) MostMatches(ms []*labels.Matcher) int {
+	most := len(s.ids)
+	var space [16]uint32
+	for _, m := range ms {
+		if pairs, ok := s.literals(space[:0], m, s.column(m.Name)); ok {
+			most = min(most, s.listed(term{}, pairs).rows)
+		}
+	}
+	return most
+}
+
 // literals appends the pairs of a matcher that spells out its values, none of them empty.
 func (s *Segment) literals(pairs []uint32, m *labels.Matcher, c column) (_ []uint32, ok bool) {
 	var values []string
