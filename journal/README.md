@@ -29,6 +29,8 @@ there is no 019: that number was skipped.
 | [044](044-let-shard-0-decide-the-settings.md) | Let shard 0 decide the settings, and the feed spread them |
 | [045](045-hide-now-and-delete-a-day-later.md) | Hide expired samples at once, and delete them a day later |
 | [046](046-give-a-runaway-a-share-of-the-room.md) | Limit active series, and give a job or a metric a share of the room that is left |
+| [047](047-reserve-before-allocating.md) | Reserve before allocating, and keep what grows with a shard's series in files |
+| [049](049-require-credentials-and-check-what-peers-send.md) | Require credentials off loopback, and check what peers send |
 
 | | Being right |
 | --- | --- |

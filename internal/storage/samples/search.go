@@ -46,7 +46,8 @@ func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
 		selectors = [][]*labels.Matcher{nil}
 	}
 	for _, ms := range selectors {
-		if err = s.count(ctx, len(all)+s.view.MostMatches(ms, 0)); err == nil {
+		s.seen += len(all)
+		if err = cpu.Yield(ctx, SeriesPoints*int64(s.seen+s.view.MostMatches(ms, 0))); err == nil {
 			all, err = s.addMatches(all, ms)
 		}
 		if err != nil {
@@ -59,7 +60,7 @@ func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
 // SeriesPoints is the cost of finding a series and reading its labels, in points through a kernel.
 const SeriesPoints = 64
 
-// count notes that more series will be looked at, and now and then lets smaller work go first.
+// count notes that more series were looked at, and now and then lets smaller work go first.
 func (s *Search) count(ctx context.Context, series int) error {
 	const betweenYields = 4096
 	if s.seen += series; s.seen < s.yieldAt {
