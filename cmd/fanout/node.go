@@ -187,6 +187,7 @@ func (n *node) limitResources(role topology.Role) error {
 	n.connections = n.pool.Share(connections)
 	n.peers.Memory, n.rpc.Memory = n.pool, n.pool
 	const staticData = 8 << 20 // the program's own, which the collector does not count
+	n.pool.Ceiling = int64(n.memory)/16*15 - staticData
 	debug.SetMemoryLimit(max(int64(n.memory)/8*7-staticData, requests))
 	return nil
 }

@@ -20,6 +20,8 @@ import (
 type Pool struct {
 	// Limits hold for each account. Set them before opening any.
 	Limits Limits
+	// Ceiling, if it is set, is the most memory that the Go runtime should hold. See collectFor.
+	Ceiling int64
 
 	node       string
 	size       int64
@@ -119,6 +121,8 @@ func (a *Account) Reserve(n int64) error {
 	case a.pool.used.Add(n) > a.pool.room(held):
 		a.pool.used.Add(-n)
 		err = failure.New(failure.Busy, "other requests hold the memory of %s: try again, or raise --memory-limit", a.pool.node)
+	case n >= a.pool.size/64:
+		a.pool.collectFor(n)
 	}
 	if err != nil {
 		a.used.Add(-n)

@@ -1,0 +1,22 @@
+package budget
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+// collectFor comes before a large allocation, and waits for a collection if n more
+// bytes would pass the ceiling. What earlier requests gave back to the pool is still
+// garbage, and the collector's own limit is soft: on a busy machine it falls behind.
+func (p *Pool) collectFor(n int64) {
+	if p.Ceiling > 0 && runtimeBytes()+n > p.Ceiling {
+		debug.FreeOSMemory()
+	}
+}
+
+// runtimeBytes returns the memory that the Go runtime holds, garbage included.
+func runtimeBytes() int64 {
+	s := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(s)
+	return int64(s[0].Value.Uint64() - s[1].Value.Uint64())
+}
