@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
 
 const year = 365 * 24 * time.Hour
@@ -147,4 +151,35 @@ func TestAppliedByAllWaitsForAReplicaThatIsCutOff(t *testing.T) {
 	applied := a.status(0).Applied
 	clear(w.cut)
 	w.until("the leader hears of it", 3*time.Second, func() bool { return leader.appliedByAll() >= applied })
+}
+
+func TestARecoveryBelievesNoSingleWallClock(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	w.run(10 * time.Second)
+	a.restartWith(emptyDisk())
+	b.restartWith(emptyDisk())
+	c.skew = year
+	c.restartWith(disk{&waltest.Disk{}, c.disk.machines, c.disk.archive}) // no log says how late it is
+	w.run(time.Second)
+	for shard, book := range w.books {
+		book.forgetAfter(c.process.group(shard).applied)
+		c.excuses = append(c.excuses, shard)
+	}
+	for _, s := range w.stores {
+		clear(s.process.owes)
+	}
+	w.requireHealthy(15 * time.Second)
+	w.requireTrueTime()
+}
+
+func TestImpossibleClocksAndClaimsAreRefused(t *testing.T) {
+	_, err := decodeEnvelope((&envelope{reports: map[int]*report{0: {clock: -time.Second}}}).encode())
+	require.ErrorIs(t, err, wire.ErrMalformed)
+
+	claim := func(appliedByAll uint64) error {
+		e := &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(9)), Data: proposal{appliedByAll: appliedByAll}.encode()}
+		return checkEntries(position{1, 8}, []*raftpb.Entry{e}, 1)
+	}
+	require.NoError(t, claim(8))
+	require.Error(t, claim(9))
 }

@@ -162,7 +162,7 @@ func (g *Group) measureReplay() Progress {
 }
 
 func (g *Group) ageOf(stamp int64) time.Duration {
-	if stamp == 0 || !g.clock.set() { // 0 is a snapshot of a shard's first state, which tells nothing of its age
+	if stamp == 0 || !g.clock.set() { // 0 is a snapshot of a shard's first state, or of a recovered one, which tells nothing of its age
 		return 0
 	}
 	return time.Duration(max(0, g.Now()-stamp)/1000) * time.Second

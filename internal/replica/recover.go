@@ -79,11 +79,8 @@ func (g *Group) fork(term uint64) bool {
 	l.enter(r.fork.term, idOf(g.core.name))
 	if fromMachine {
 		r.index, r.fork.kept = g.applied, position{index: g.applied}
-		stamp := g.core.host.now()
-		if g.clock.set() {
-			stamp = g.Now() // a partner has kept running, and no wall clock may move its time
-		}
-		l.cut(base{position{l.term, g.applied}, stamp, r})
+		// The base has no stamp, since one from this store's wall clock alone would move the shard's clock.
+		l.cut(base{position{l.term, g.applied}, 0, r})
 	} else if e := r.entry(l.term, l.last().index+1); !g.saveEntries([]*raftpb.Entry{e}, e.GetIndex()) {
 		return false
 	}

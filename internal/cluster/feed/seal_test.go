@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 )
@@ -191,4 +192,17 @@ func TestASealWaitsOnlyForQueryNodesThatHaveNotLearnedIt(t *testing.T) {
 		time.Sleep(2 * pollTime)
 		require.Equal(t, s.stores[1].progress.Seal, second.View().Seal)
 	})
+}
+
+func TestImpossibleBoundsAreRefused(t *testing.T) {
+	_, err := decodeReport(report{replicas: []Replica{{Progress: Progress{Lag: 1}}}}.encode())
+	require.NoError(t, err)
+	_, err = decodeReport(report{replicas: []Replica{{Progress: Progress{Lag: -1}}}}.encode())
+	require.ErrorIs(t, err, wire.ErrMalformed)
+
+	var e wire.Encoder
+	e.Varint(2) // learned
+	e.Varint(1) // highest
+	_, _, err = decodeSeals(e.B)
+	require.ErrorIs(t, err, wire.ErrMalformed)
 }
