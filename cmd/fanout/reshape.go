@@ -88,8 +88,8 @@ func parseStore(spec string, t *topology.Topology) (topology.Node, error) {
 	return n, err
 }
 
-const recoverRisk = "Acknowledged writes that neither of the two has are lost for good, even if the third store comes back. " +
-	"Nothing is lost if both have their own, latest disks."
+const recoverRisk = "Acknowledged writes that neither of those two stores has are lost for good, even if the third comes back. " +
+	"Nothing is lost if both have their own, latest disks, and the shard was not moving."
 
 func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	data := cmd.Flag("data", "The data folder of the store that has the most of the shard. The store may be running.").PlaceHolder("DIR").Required().String()

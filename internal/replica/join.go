@@ -69,9 +69,10 @@ func (g *Group) poll() poll {
 		}
 	}
 	if p.lost > 0 && !anyJoined {
-		// The roster may come from an old disk, and the empty store have left the group long ago.
+		// The roster may come from an old disk, and the empty store may have left the group
+		// long ago. The topology then names its successor, which the roster lacks.
 		for _, name := range g.wanted {
-			if name != g.core.name && !slices.Contains(asked, name) && g.reportOf(name) == nil {
+			if name != g.core.name && !newest.holds(name) && !slices.Contains(asked, name) && g.reportOf(name) == nil {
 				p.silent = append(p.silent, name)
 			}
 		}

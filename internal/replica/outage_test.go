@@ -105,6 +105,17 @@ func TestTwoRestartsBesideADeadStore(t *testing.T) {
 	w.requireHealthy(15 * time.Second)
 }
 
+func TestTwoRestartsBesideADeadStoreWithOneDiskEmpty(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	c.kill()
+	w.run(30 * time.Second)
+	a.restartWith(a.disk)
+	b.restartWith(emptyDisk())
+	w.untilBack(8*time.Second, a, b)
+	c.start()
+	w.requireHealthy(15 * time.Second)
+}
+
 func TestADemotedStoreVouchesForThePastAndVotesOnceItIsHeard(t *testing.T) {
 	var worst time.Duration
 	for seed := range uint64(10) {
