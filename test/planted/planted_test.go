@@ -1,5 +1,5 @@
-// Package planted shows that the tests of PromQL can fail. It builds them with
-// one bug at a time laid over the source, which stays as it is on disk.
+// Package planted shows that the tests of PromQL and the search of the replication protocol
+// can fail. It builds them with one bug at a time laid over the source, which stays as it is on disk.
 package planted
 
 import (
@@ -14,7 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/test/overlay"
 )
 
-var plant = flag.Bool("plant", false, "run the tests of internal/query/root with each bug, which takes minutes")
+var plant = flag.Bool("plant", false, "run the tests with each bug, which takes minutes")
 
 // An edit is an overlay.Edit of a file under internal/, which vet lets a table write without field names.
 type edit struct{ file, old, new string }

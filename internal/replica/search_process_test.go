@@ -1,0 +1,391 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
+)
+
+// This file runs the real core for the exhaustive search, one store at a time.
+//
+// A core is a function of its disk and the events since its start. So the search
+// never copies one: it remembers where each event led from each state, and to try
+// a new event it replays the events that first led to that state. Time stands
+// still, and the timers that matter are events.
+
+// A stimulus is one event in the life of a process.
+type stimulus struct {
+	kind   stimulusKind
+	packet *packet // that arrives
+	stores set     // that time out
+}
+
+type stimulusKind int
+
+const (
+	arrive      stimulusKind = iota
+	beatTimer                // reports, heartbeats and whatever is retried
+	shortTimer               // some peers have been silent for long enough to elect another leader
+	longTimer                // and for long enough to be demoted
+	standTimer               // it stands for election
+	clientWrite              // if it leads
+	newTopology
+)
+
+// A set has a bit for each of the stores a, b, c...
+type set uint8
+
+func (s set) has(store int) bool { return s>>store&1 != 0 }
+
+func (s set) String() string {
+	var names []string
+	for i := range mostStores {
+		if s.has(i) {
+			names = append(names, storeName(i))
+		}
+	}
+	return fmt.Sprint(names)
+}
+
+func storeName(store int) string { return string(rune('a' + store)) }
+func storeNamed(name string) int { return int(name[0] - 'a') }
+
+type packet struct {
+	key      uint64 // its digest
+	from, to int
+	envelope []byte
+}
+
+// A diskImage is the contents of a disk. Two have the same key if a start would find the same on them.
+type diskImage struct {
+	key     uint64
+	log     *waltest.Disk
+	machine bool     // it has the shard's first state. No later one is ever saved
+	entries []uint64 // a digest of each, from the one after FoundingIndex
+}
+
+// A processState is one state of one process, with what the invariants need to know of it. It never changes.
+type processState struct {
+	key uint64 // its fingerprint
+
+	// How it was reached: by a stimulus, or else by starting on disk.
+	previous *processState
+	cause    stimulus
+	store    int
+	boot     int
+	layout   *topology.Topology
+
+	disk       *diskImage
+	held       bool // it has a replica
+	joined     bool
+	leads      bool
+	term, vote uint64
+	commit     int // the number of disk.entries that are committed
+	status     Status
+	roster     roster
+	leader     string // as far as Raft knows
+	err        error  // from the stimulus
+}
+
+// started returns the first state of a process. Each boot of a store must have its own number.
+func started(store, boot int, disk *diskImage, layout *topology.Topology) *processState {
+	return &processState{key: digest(uint64(store), uint64(boot), disk.key, uint64(layout.Version)), store: store, boot: boot, disk: disk, layout: layout}
+}
+
+type transition struct {
+	to   *processState
+	sent []*packet
+}
+
+// A runner finds where stimuli lead, for one goroutine.
+type runner struct {
+	moved       *topology.Topology     // what newTopology brings
+	transitions map[uint64]transition  // the latest many, by state and stimulus
+	running     map[uint64]*searchHost // the latest few, by state: these need no replay
+	fields      map[reflect.Type][]int // those that a fingerprint takes in
+}
+
+func newRunner(moved *topology.Topology) *runner {
+	return &runner{moved, map[uint64]transition{}, map[uint64]*searchHost{}, map[reflect.Type][]int{}}
+}
+
+func (r *runner) after(from *processState, s stimulus) transition {
+	step := digest(from.key, uint64(s.kind), uint64(s.stores))
+	if s.packet != nil {
+		step = mix(step, s.packet.key)
+	}
+	if t, ok := r.transitions[step]; ok {
+		return t
+	}
+	h := r.running[from.key]
+	if delete(r.running, from.key); h == nil {
+		h = r.replay(from)
+	}
+	written := h.written.Load()
+	to := &processState{previous: from, cause: s, store: from.store, disk: from.disk, err: h.take(s, r.moved)}
+	if h.written.Load() != written || h.hasMachine != from.disk.machine {
+		to.disk = r.imageOf(h.disk, h.hasMachine)
+	}
+	to.key, to.layout = r.fingerprint(h.core, h.held(), h.topology.Version, to.disk.key), h.topology
+	to.observe(h.group(0))
+	if len(r.running) >= 200 {
+		clear(r.running)
+	}
+	if len(r.transitions) >= 200_000 {
+		clear(r.transitions)
+	}
+	r.running[to.key], r.transitions[step] = h, transition{to, h.sent}
+	return transition{to, h.sent}
+}
+
+func (m *processState) observe(g *Group) {
+	if g == nil {
+		return
+	}
+	m.held, m.joined, m.leads, m.term, m.vote = true, g.joined, g.leads(), g.log.term, g.log.vote
+	m.commit, m.status, m.roster = max(0, int(g.log.commit)-FoundingIndex), g.Status(), g.log.roster()
+	if p := g.core.peerByID(g.leader); p != nil {
+		m.leader = p.name
+	}
+}
+
+func (r *runner) replay(m *processState) *searchHost {
+	if m.previous != nil {
+		h := r.replay(m.previous)
+		_ = h.take(m.cause, r.moved) // it did not fail the first time
+		return h
+	}
+	h := &searchHost{store: m.store, starts: m.boot, disk: m.disk.log.Clone(), hasMachine: m.disk.machine}
+	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), logger: slog.New(slog.DiscardHandler)}
+	h.archive.disk = &waltest.Disk{}
+	if err := h.core.start(h.disk, defaultLogBytes, m.layout); err != nil {
+		panic(err)
+	}
+	return h
+}
+
+func (r *runner) imageOf(disk *waltest.Disk, machine bool) *diskImage {
+	img := &diskImage{log: disk.Clone(), machine: machine}
+	_, logs, err := openLogs(img.log, defaultLogBytes)
+	if err != nil {
+		panic(err)
+	}
+	var saved state
+	if l := logs[0]; l != nil {
+		saved = l.state
+		for _, s := range l.slots {
+			record, _ := l.file.Read(s.at)
+			img.entries = append(img.entries, xxhash.Sum64(record))
+		}
+	}
+	img.key = r.fingerprint(saved, img.entries, machine)
+	return img
+}
+
+// A searchHost is the host of a core that holds shard 0 at most, and is that shard's machine.
+type searchHost struct {
+	*core
+	store, starts int
+	disk          *waltest.Disk
+	hasMachine    bool
+	jobs          []func()
+	sent          []*packet
+}
+
+func (h *searchHost) take(s stimulus, moved *topology.Topology) (err error) {
+	h.sent = nil
+	switch g := h.group(0); {
+	case s.kind == arrive:
+		var v *envelope
+		if v, err = decodeEnvelope(s.packet.envelope); err == nil {
+			err = h.receive(storeName(s.packet.from), v)
+		}
+	case s.kind == newTopology:
+		err = h.place(moved)
+	case s.kind == beatTimer:
+		h.beat()
+	case g == nil:
+	case s.kind == shortTimer:
+		h.timeOut(g, s.stores, silence)
+	case s.kind == longTimer:
+		h.timeOut(g, s.stores, demoteAfter)
+		for name, f := range g.farewells {
+			g.farewells[name] = farewell{f.roster, -Lease}
+		}
+	case s.kind == standTimer && g.raft != nil:
+		err = g.raft.Campaign()
+	case s.kind == clientWrite:
+		g.proposeTick()
+	}
+	for h.flush(); len(h.jobs) > 0; h.flush() {
+		job := h.jobs[0]
+		h.jobs = h.jobs[1:]
+		job()
+	}
+	return err
+}
+
+// beat does what core.tick would in one beat, but for elections and stepping down.
+func (h *searchHost) beat() {
+	if h.missesAny() {
+		h.replace(h.topology)
+	}
+	if g := h.group(0); g != nil {
+		g.meetPeers()
+		g.askAt, g.waitTicks, g.fetchAt = 0, 0, 0
+		if g.inOffice() {
+			for range beatTicks {
+				g.raft.Tick()
+			}
+			g.raft.TransferLeader(idOf(h.name)) // calls off the last handover
+			g.commitAtBeat, g.handOverAt = g.log.commit, 0
+			g.handOver()
+		}
+		g.retire()
+	}
+	for _, p := range h.peers {
+		p.owed = true
+	}
+}
+
+func (h *searchHost) timeOut(g *Group, silent set, d time.Duration) {
+	for _, p := range h.peers {
+		if silent.has(storeNamed(p.name)) {
+			p.heardAt, p.inTouchAt = min(p.heardAt, -d), min(p.inTouchAt, -d)
+			if g.leader == p.id {
+				_ = g.raft.ForgetLeader()
+			}
+		}
+	}
+}
+
+// Uint64 is the core's source of chance. It gives another number only after a reboot.
+func (h *searchHost) Uint64() uint64 {
+	return (h.boot + uint64(h.starts<<8+h.store+1)) * 0x9e3779b97f4a7c15
+}
+
+func (h *searchHost) send(to string, envelope []byte) {
+	h.sent = append(h.sent, &packet{digest(uint64(h.store), uint64(storeNamed(to)), xxhash.Sum64(envelope)), h.store, storeNamed(to), envelope})
+}
+
+func (h *searchHost) run(job func() func()) { h.jobs = append(h.jobs, func() { job()() }) }
+
+// fetchSnapshot succeeds at once, since every peer's snapshot is the shard's first state.
+func (h *searchHost) fetchSnapshot(_ int, sources []string, _ uint64, done func(string, string, base, error)) {
+	h.jobs = append(h.jobs, func() { done(sources[0], "", foundingBase([]string{"a", "b", "c"}), nil) })
+}
+
+func (h *searchHost) fetchEntries(int, string, uint64, func(batch, error)) { panic("no log is cut") }
+func (h *searchHost) post(context.Context, func(func(error))) error        { panic("it has one goroutine") }
+
+func (h *searchHost) now() int64                     { return epoch }
+func (h *searchHost) uptime() time.Duration          { return 0 }
+func (h *searchHost) lossy(string) bool              { return false }
+func (h *searchHost) recoveryAsked(int) bool         { return false }
+func (h *searchHost) copyOf(int) (copyState, bool)   { return copyState{}, false }
+func (h *searchHost) discard(int)                    {}
+func (h *searchHost) diskSpace() (free, total int64) { return 0, 0 }
+func (h *searchHost) open(int) (Machine, error)      { return searchMachine{present: &h.hasMachine}, nil }
+
+// A searchMachine keeps nothing, since the invariants are about the logs.
+type searchMachine struct {
+	Machine // for the methods that are never called
+	present *bool
+}
+
+func (searchMachine) Apply(Entry) (any, error) { return nil, nil }
+func (searchMachine) Tick() []byte             { return nil }
+func (m searchMachine) Restore(string) error   { *m.present = true; return nil }
+func (m searchMachine) Wipe() error            { *m.present = false; return nil }
+
+func (m searchMachine) Durable() uint64 {
+	if *m.present {
+		return FoundingIndex
+	}
+	return 0
+}
+
+// unseen lists the fields that a fingerprint leaves out. Every other field counts,
+// down into Raft's own, so a new one cannot make two states pass for the same.
+var unseen = []string{
+	"core", "host", "rand", "logger", "traceLogger", "machine", "storage", "topology", // the surroundings
+	"file", "archive", "at", "written", "gauge", // where the log's bytes lie, and how many there were; the image has the entries
+	"standAt", "electionElapsed", "randomizedElectionTimeout", // timers that are events here
+	"sizeCache", // protobuf's
+}
+
+// fingerprint digests values by reflection.
+func (r *runner) fingerprint(values ...any) uint64 { return r.add(0, reflect.ValueOf(values)) }
+
+func digest(numbers ...uint64) (sum uint64) {
+	for _, n := range numbers {
+		sum = mix(sum, n)
+	}
+	return sum
+}
+
+func mix(sum, n uint64) uint64 {
+	sum = (sum ^ n + 1) * 0x9e3779b97f4a7c15
+	sum = (sum ^ sum>>32) * 0xbf58476d1ce4e5b9
+	return sum ^ sum>>29
+}
+
+func (r *runner) add(sum uint64, v reflect.Value) uint64 {
+	switch kind := v.Kind(); {
+	case v.CanUint():
+		return mix(sum, v.Uint())
+	case v.CanInt():
+		return mix(sum, uint64(v.Int()))
+	case kind == reflect.Bool:
+		return mix(sum, uint64(oneIf(v.Bool())))
+	case kind == reflect.String:
+		return mix(sum, xxhash.Sum64String(v.String()))
+	case kind == reflect.Pointer || kind == reflect.Interface:
+		if v.IsNil() {
+			return mix(sum, 0)
+		}
+		return r.add(mix(sum, 1), v.Elem())
+	case kind == reflect.Slice || kind == reflect.Array:
+		for i := range v.Len() {
+			sum = r.add(sum, v.Index(i))
+		}
+		return mix(sum, uint64(v.Len()))
+	case kind == reflect.Map:
+		var pairs uint64
+		for pair := v.MapRange(); pair.Next(); {
+			pairs += r.add(r.add(0, pair.Key()), pair.Value())
+		}
+		return mix(sum, pairs)
+	case kind == reflect.Struct:
+		for _, i := range r.fieldsOf(v.Type()) {
+			sum = r.add(sum, v.Field(i))
+		}
+		return sum
+	case kind == reflect.Func || kind == reflect.UnsafePointer: // Raft's follow from its role, and an atomic.Pointer's from the rest
+		return sum
+	}
+	panic(fmt.Sprint("cannot fingerprint a ", v.Type()))
+}
+
+func (r *runner) fieldsOf(t reflect.Type) []int {
+	seen, ok := r.fields[t]
+	if ok {
+		return seen
+	}
+	for field := range t.Fields() {
+		if !slices.Contains(unseen, field.Name) && field.Type.Name() != "MessageState" { // protobuf's again
+			seen = append(seen, field.Index[0])
+		}
+	}
+	r.fields[t] = seen
+	return seen
+}

@@ -1,0 +1,455 @@
+package replica
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
+)
+
+// The search tries every way to deal a few faults to one shard, and checks the
+// invariants of docs/replication.md after every event.
+//
+// Messages move in rounds: each round delivers all that was sent in the one before.
+// When none is left, the next timer of a fixed routine fires. Between any two rounds
+// a store may restart, with its own disk, an old one or none, or the network may
+// split in two in any way. What was on a link when it was cut arrives once it is mended,
+// and what is sent meanwhile is lost. So the search is exhaustive over faults and their
+// timing, but not over the order of messages within a round.
+
+var searchBounds = flag.String("search", "", "search within each of these bounds, such as '1,2,1,join 2,0,0,heal': see the type bounds")
+
+// bounds say how far a search goes.
+type bounds struct {
+	restarts int
+	splits   int // changes of the network
+	midway   int // how many of those faults may strike while messages are on their way
+	// until is how far a run goes after its last fault: "join", until a restarted store has
+	// had its chance to; or "heal", until the network has healed, and then the shard, which it must.
+	until string
+}
+
+// A scenario is the scene in which a search begins. The shard is founded on a, b and c.
+type scenario struct {
+	name    string
+	stores  int
+	cutOff  set    // for long enough to lose its vote, before the search begins
+	suspect set    // the leader gives it up as the search begins, just when its link works again
+	moveTo  string // the topology that all stores read as the search begins
+	brief   string // the bounds that apply without -search
+}
+
+var searchScenarios = []scenario{
+	{name: "steady", stores: 3, brief: "1,0,1,heal 0,1,0,heal"},
+	{name: "two-voters", stores: 3, cutOff: 0b100, brief: "1,0,1,heal"},
+	{name: "demotion", stores: 3, suspect: 0b100, brief: "1,0,1,heal"},
+	{name: "move", stores: 4, moveTo: "abd", brief: "1,0,1,heal"},
+	{name: "move-the-leader", stores: 4, moveTo: "dbc", brief: "1,0,0,heal"},
+	{name: "replace-a-silent-store", stores: 4, cutOff: 0b100, moveTo: "abd", brief: "1,0,0,heal"},
+	{name: "move-two", stores: 5, moveTo: "dec", brief: "1,0,0,heal"},
+}
+
+func TestSearch(t *testing.T) {
+	for _, p := range searchScenarios {
+		for _, text := range strings.Fields(cmp.Or(*searchBounds, p.brief)) {
+			t.Run(p.name+"/"+text, func(t *testing.T) {
+				var b bounds
+				_, err := fmt.Sscanf(text, "%d,%d,%d,%s", &b.restarts, &b.splits, &b.midway, &b.until)
+				require.NoError(t, err)
+				require.Contains(t, []string{"join", "heal"}, b.until)
+				s := p.search(t, b)
+				if failure := s.failure.Load(); failure != nil {
+					t.Fatalf("after %d states: %s", s.states.Load(), *failure)
+				}
+				t.Logf("%d states, and %d ends of runs", s.states.Load(), s.ends.Load())
+			})
+		}
+	}
+}
+
+const mostStores = 5
+
+// A clusterState is one state of the whole cluster. Its slices are never changed in place.
+type clusterState struct {
+	stores   [mostStores]*processState
+	inFlight []*packet // oldest first
+	side     set       // the stores that are cut off from the rest
+	timer    int       // the next in the routine
+	laps     int       // routines run since the network healed
+	left     bounds
+
+	backups [mostStores]*diskImage // as they were at the last fault
+	badDisk set                    // the store that has not joined since its disk went back
+
+	// The past, for the invariants.
+	committed  []uint64           // each entry's digest
+	owed       [mostStores]int    // how many of them there were when each store started
+	votes      [mostStores]ballot // each store's latest for another
+	lastLeader ballot
+
+	path *link // how it was reached
+}
+
+type ballot struct{ term, candidate uint64 }
+
+type link struct {
+	previous *link
+	step     string
+}
+
+func (l *link) String() string {
+	if l.previous == nil {
+		return l.step
+	}
+	return l.previous.String() + "; " + l.step
+}
+
+func (at *clusterState) note(step string) { at.path = &link{at.path, step} }
+
+func (at *clusterState) key() uint64 {
+	sum := digest(uint64(at.side), uint64(at.timer), uint64(at.laps), uint64(at.left.restarts), uint64(at.left.splits), uint64(at.left.midway),
+		digest(at.committed...), at.lastLeader.term, at.lastLeader.candidate)
+	for _, p := range at.inFlight {
+		sum = mix(sum, p.key)
+	}
+	for i, m := range at.stores {
+		if m != nil {
+			sum = digest(sum, m.key, uint64(at.owed[i]), at.votes[i].term, at.votes[i].candidate)
+		}
+		if at.backups[i] != nil && at.left.restarts > 0 {
+			sum = digest(sum, at.backups[i].key, uint64(at.badDisk))
+		}
+	}
+	return sum
+}
+
+// record adds the state of a process to the past, unless it contradicts it.
+func (at *clusterState) record(m *processState) error {
+	agreed := 0
+	for agreed < min(len(m.disk.entries), len(at.committed)) && m.disk.entries[agreed] == at.committed[agreed] {
+		agreed++
+	}
+	self, owed, voted := idOf(storeName(m.store)), at.owed[m.store], at.votes[m.store]
+	switch {
+	case m.err != nil:
+		return fmt.Errorf("refuses a message: %w", m.err)
+	case agreed < min(m.commit, len(at.committed)):
+		return fmt.Errorf("has lost a committed entry: it commits another at index %d", agreed+FoundingIndex+1)
+	case m.joined && agreed < owed:
+		return fmt.Errorf("has lost a committed entry: it joins without index %d", agreed+FoundingIndex+1)
+	case m.joined && (m.term < voted.term || m.term == voted.term && m.vote != voted.candidate && m.vote != self):
+		return fmt.Errorf("could vote twice in term %d", voted.term)
+	case m.leads && m.term == at.lastLeader.term && self != at.lastLeader.candidate:
+		return fmt.Errorf("is the second leader of term %d", m.term)
+	case m.status.Serving && int(m.status.Applied)-FoundingIndex < owed:
+		return fmt.Errorf("answers without index %d", m.status.Applied+1)
+	}
+	if m.leads && m.term > at.lastLeader.term {
+		at.lastLeader = ballot{m.term, self}
+	}
+	if m.joined && m.vote != 0 && m.vote != self {
+		at.votes[m.store] = ballot{m.term, m.vote}
+	}
+	if m.joined {
+		at.badDisk &^= 1 << m.store
+	}
+	if m.commit > agreed {
+		at.committed = m.disk.entries[:m.commit]
+	}
+	return nil
+}
+
+func (at *clusterState) links(from, to int) bool { return at.side.has(from) == at.side.has(to) }
+
+// A search is what its explorers share.
+type search struct {
+	stores   int
+	wanted   []string
+	founding [mostStores]*diskImage
+	empty    *diskImage
+
+	seen [256]struct {
+		sync.Mutex
+		keys map[uint64]bool
+	}
+	idle         chan *explorer
+	busy         sync.WaitGroup
+	states, ends atomic.Int64
+	failure      atomic.Pointer[string]
+}
+
+// An explorer is one goroutine of a search.
+type explorer struct {
+	*search
+	*runner
+}
+
+func (p scenario) search(t *testing.T, b bounds) *search {
+	first := &topology.Topology{Version: 1, Shards: [][]string{{"a", "b", "c"}}}
+	for i := range p.stores {
+		first.Nodes = append(first.Nodes, topology.Node{Name: storeName(i)})
+	}
+	s := &search{stores: p.stores, wanted: first.Shards[0], idle: make(chan *explorer, runtime.GOMAXPROCS(0))}
+	if p.moveTo != "" {
+		s.wanted = strings.Split(p.moveTo, "")
+	}
+	for i := range s.seen {
+		s.seen[i].keys = map[uint64]bool{}
+	}
+	for range cap(s.idle) {
+		s.idle <- &explorer{s, newRunner(&topology.Topology{Version: 2, Nodes: first.Nodes, Shards: [][]string{s.wanted}})}
+	}
+	e := <-s.idle
+	s.empty = e.imageOf(&waltest.Disk{}, false)
+	var at clusterState
+	for i := range p.stores {
+		disk := &waltest.Disk{}
+		require.NoError(t, found(disk, storeName(i), first.Shards))
+		s.founding[i] = e.imageOf(disk, i < 3)
+		at.stores[i] = started(i, 0, s.founding[i], first)
+	}
+	at.note(p.name)
+	if at = e.runRoutine(at); p.cutOff != 0 {
+		at.side = p.cutOff
+		at = e.runRoutine(at)
+		require.Len(t, at.stores[0].roster.voters, 2)
+	}
+	if p.suspect != 0 {
+		require.True(t, at.stores[0].leads)
+		e.fire(&at, 0, stimulus{kind: longTimer, stores: p.suspect})
+	}
+	if p.moveTo != "" {
+		e.fireAll(&at, newTopology)
+	}
+	at.left = b
+	e.explore(at)
+	s.idle <- e
+	s.busy.Wait()
+	return s
+}
+
+func (s *search) fail(at *clusterState, what string) {
+	text := fmt.Sprintf("%s\n%s", what, at.path)
+	for i, m := range at.stores[:s.stores] {
+		text += fmt.Sprintf("\n%s: term %d, %d entries, %d committed, joined %t, leader %q, %q, %v",
+			storeName(i), m.term, len(m.disk.entries), m.commit, m.joined, m.leader, m.status.Problem, m.roster)
+	}
+	s.failure.CompareAndSwap(nil, &text)
+}
+
+// isNew reports whether a state is met for the first time.
+func (s *search) isNew(at *clusterState) bool {
+	key := at.key()
+	part := &s.seen[key%uint64(len(s.seen))]
+	part.Lock()
+	defer part.Unlock()
+	if part.keys[key] {
+		return false
+	}
+	part.keys[key] = true
+	s.states.Add(1)
+	return true
+}
+
+// fire gives one store a stimulus, and checks the invariants.
+func (e *explorer) fire(at *clusterState, store int, cause stimulus) {
+	t := e.after(at.stores[store], cause)
+	at.stores[store] = t.to
+	for _, p := range t.sent {
+		if at.links(p.from, p.to) {
+			at.inFlight = append(slices.Clip(at.inFlight), p)
+		}
+	}
+	if err := at.record(t.to); err != nil {
+		e.fail(at, fmt.Sprint(storeName(store), " ", err))
+	}
+}
+
+func (e *explorer) fireAll(at *clusterState, kind stimulusKind) {
+	for i := range e.stores {
+		cause := stimulus{kind: kind}
+		for peer := range e.stores {
+			if (kind == shortTimer || kind == longTimer) && !at.links(i, peer) {
+				cause.stores |= 1 << peer
+			}
+		}
+		e.fire(at, i, cause)
+	}
+}
+
+// deliver runs one round, if any packet can move.
+func (e *explorer) deliver(at clusterState) (_ clusterState, moved bool) {
+	packets := at.inFlight
+	at.inFlight = nil
+	for _, p := range packets {
+		if at.links(p.from, p.to) {
+			e.fire(&at, p.to, stimulus{kind: arrive, packet: p})
+			moved = true
+		} else {
+			at.inFlight = append(at.inFlight, p)
+		}
+	}
+	return at, moved
+}
+
+// The routine lets each side of the network find its peers, elect a leader, write, demote or move, and write again.
+var routine = []struct {
+	name string
+	kind stimulusKind
+}{
+	{"beat", beatTimer}, {"short silence", shortTimer}, {"election", standTimer}, {"the rest stand in turn", standTimer},
+	{"write", clientWrite}, {"beat", beatTimer}, {"long silence", longTimer}, {"write", clientWrite},
+}
+
+// advance returns the states that the next timer can lead to.
+func (e *explorer) advance(at clusterState) (next []clusterState) {
+	timer := routine[at.timer]
+	at.note(timer.name)
+	at.timer++
+	mayStand := func(i int) bool {
+		m := at.stores[i]
+		return m.joined && !m.leads && m.leader == "" && m.roster.votes(storeName(i))
+	}
+	switch {
+	case timer.kind != standTimer:
+		e.fireAll(&at, timer.kind)
+	case routine[at.timer].kind == standTimer: // any one voter stands, or all at once
+		all := at
+		for i := range e.stores {
+			if one := at; mayStand(i) {
+				one.note(storeName(i) + " stands")
+				e.fire(&one, i, stimulus{kind: standTimer})
+				e.fire(&all, i, stimulus{kind: standTimer})
+				next = append(next, one)
+			}
+		}
+		at = all
+	default: // so that one wins if any can
+		for i := range e.stores {
+			if mayStand(i) {
+				e.fire(&at, i, stimulus{kind: standTimer})
+				at = e.settle(at)
+			}
+		}
+	}
+	return append(next, at)
+}
+
+func (e *explorer) settle(at clusterState) clusterState {
+	for moved := true; moved; {
+		at, moved = e.deliver(at)
+	}
+	return at
+}
+
+// runRoutine sets a scene, without faults.
+func (e *explorer) runRoutine(at clusterState) clusterState {
+	path := at.path
+	for at.timer < len(routine) {
+		at = e.settle(e.advance(at)[0])
+	}
+	at.timer, at.path = 0, path
+	return at
+}
+
+func (e *explorer) explore(at clusterState) {
+	if e.failure.Load() != nil || !e.isNew(&at) {
+		return
+	}
+	next, busy := e.deliver(at)
+	spent, over := at.left.restarts+at.left.splits == 0, at.timer == len(routine)
+	switch {
+	case busy:
+		next.note("round")
+		e.explore(next)
+	case at.left.until == "join" && at.timer > 0 && (spent || over || at.left.restarts == 0), (spent || over) && e.healthy(at):
+		e.ends.Add(1)
+	case !over:
+		for _, next := range e.advance(at) {
+			e.explore(next)
+		}
+	case at.laps == 4:
+		e.fail(&at, "the shard does not heal")
+	default:
+		next.side, next.timer, next.laps = 0, 0, at.laps+1
+		next.note("the network is whole")
+		e.explore(next)
+	}
+	if busy {
+		at.left.midway--
+	}
+	if at.left.midway >= 0 {
+		e.dealFaults(at)
+	}
+}
+
+// branch explores on another goroutine, if one is idle.
+func (e *explorer) branch(at clusterState, fault string) {
+	at.note(fault)
+	select {
+	case other := <-e.idle:
+		e.busy.Go(func() {
+			other.explore(at)
+			e.idle <- other
+		})
+	default:
+		e.explore(at)
+	}
+}
+
+var diskKinds = []string{"its own disk", "an empty disk", "its first disk", "its disk of the last fault"}
+
+func (e *explorer) dealFaults(at clusterState) {
+	backups := at.backups
+	at.timer, at.laps = 0, 0
+	for i, m := range at.stores[:e.stores] {
+		at.backups[i] = m.disk
+	}
+	for i := 0; i < e.stores && at.left.restarts > 0; i++ {
+		own := at.stores[i].disk
+		for kind, disk := range []*diskImage{own, e.empty, e.founding[i], backups[i]} {
+			next := at
+			if kind > 0 {
+				if disk == nil || disk.key == own.key || at.badDisk&^(1<<i) != 0 { // one bad disk at a time
+					continue
+				}
+				next.badDisk = 1 << i
+			}
+			next.stores[i], next.owed[i] = started(i, at.left.restarts, disk, at.stores[i].layout), len(at.committed)
+			next.left.restarts--
+			e.branch(next, storeName(i)+" RESTARTS with "+diskKinds[kind])
+		}
+	}
+	for side := set(0); side < 1<<e.stores && at.left.splits > 0; side += 2 { // a is among the rest
+		if next := at; side != at.side {
+			next.side = side
+			next.left.splits--
+			e.branch(next, side.String()+" are CUT OFF")
+		}
+	}
+}
+
+// healthy reports whether the shard is led, and served by three voters where it is wanted and nowhere else.
+func (s *search) healthy(at clusterState) bool {
+	led := false
+	for i, m := range at.stores[:s.stores] {
+		if m.held != slices.Contains(s.wanted, storeName(i)) {
+			return false
+		}
+		if m.held && (!m.status.Serving || m.status.Voters != 3 || m.status.Leaver != "" || m.commit < len(at.committed)) {
+			return false
+		}
+		led = led || m.status.Leader
+	}
+	return led && at.side == 0
+}

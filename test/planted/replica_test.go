@@ -1,0 +1,83 @@
+package planted
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A flaw is a change to the replication protocol, and the search that must refute it.
+type flaw struct {
+	scenario, bounds string
+	symptom          string
+	edits            []edit
+}
+
+const (
+	lostEntry = "has lost a committed entry"
+	stuck     = "does not heal"
+)
+
+var flaws = map[string]flaw{
+	// These two lost writes in an earlier protocol, each in one seed of the simulation in thousands.
+	"an empty disk takes the word of stores that have no log": {"move-two", "1,1,0,heal", lostEntry, []edit{
+		{"replica/join.go", "		if r.lost {\n", "		if r.lost && newest.index > 0 {\n"},
+	}},
+	"one of four voters hears only two others": {"move", "1,1,1,join", lostEntry, []edit{
+		{"replica/join.go", "	if p.lost > 0 && !anyJoined {", `	if len(newest.voters) == 4 && len(p.silent) == 1 { p.silent = nil }
+	if p.lost > 0 && !anyJoined {`},
+	}},
+
+	"the poll leaves out the outgoing voter": {"demotion", "1,2,1,join", "", []edit{
+		{"replica/join.go", "asked := newest.electorate()", "asked := slices.Clone(newest.voters)"},
+	}},
+	"the poll leaves out the voters of a proposed roster": {"two-voters", "1,1,1,heal", "", []edit{
+		{"replica/join.go", "ask(r.proposed.voters)", "ask(nil)"},
+	}},
+	"a replica may vote again in the polled term": {"steady", "1,1,1,join", "could vote twice", []edit{
+		{"replica/join.go", "l.term, l.vote, l.dirty = term, self, true", "l.term, l.vote, l.dirty = term, 0, true"},
+	}},
+	"a replica joins before it has copied the best log": {"steady", "1,0,0,heal", lostEntry, []edit{
+		{"replica/join.go", "	case g.log.last().before(g.rejoinAt):", "	case false:"},
+	}},
+	"a store forgets a shard that has moved away": {"move-the-leader", "1,1,0,heal", "", []edit{
+		{"replica/core.go", "	c.graves[g.shard] = g.log\n", ""},
+	}},
+
+	// These are the two ways to give each disk a member id of its own; see journal 038.
+	"a disk that has a member id is trusted": {"steady", "1,0,0,heal", lostEntry, append([]edit{
+		{"replica/join.go", "	if g.forced {\n", "	if !g.log.lost { p = poll{term: g.log.term, best: g.log.last()} }\n	if g.forced {\n"},
+	}, newMember...)},
+	"an empty disk is a new member": {"two-voters", "1,0,0,heal", stuck, newMember},
+}
+
+// newMember has an empty disk go the way of a new member: the leader takes its
+// predecessor's vote, it joins as a learner, and only then is it made a voter.
+var newMember = []edit{
+	{"replica/join.go", "	case g.log.exists():\n", "	case g.log.lost && slices.Contains(g.newestRoster().electorate(), g.core.name):\n	case g.log.exists():\n"},
+	{"replica/reshape.go", "		case !r.votes(name) && g.core.inTouch(name):", `		case g.reportOf(name) != nil && g.reportOf(name).lost:
+			if !r.votes(name) { continue }
+			next = r.withoutVoter(name)
+		case !r.votes(name) && g.core.inTouch(name):`},
+}
+
+var refutation = regexp.MustCompile(`after \d+ states: .*\n.*`)
+
+func TestTheSearchRefutesFlawedProtocols(t *testing.T) {
+	for name, f := range flaws {
+		t.Run(name, func(t *testing.T) {
+			planted := overlayOf(t, f.edits)
+			if !*plant {
+				return
+			}
+			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "../../internal/replica",
+				"-run", "^TestSearch$/^"+f.scenario+"$", "-search", f.bounds).CombinedOutput()
+			found := string(refutation.Find(output))
+			require.NotEmpty(t, found, "%s", output)
+			require.Contains(t, found, f.symptom)
+			t.Log(found)
+		})
+	}
+}
