@@ -32,7 +32,7 @@ type applier struct {
 
 // canReplay reports whether entries can carry the machine on from where it is, so that it needs no snapshot.
 func (g *Group) canReplay() bool {
-	return g.log.exists() && !g.log.spoilt && !g.restoring && g.applied > 0
+	return g.log.exists() && !g.log.machineCorrupt && !g.restoring && g.applied > 0
 }
 
 // sound reports whether, moreover, the replica's own log reaches back to the machine.
@@ -97,9 +97,9 @@ func (g *Group) noteApplied(entries []*raftpb.Entry, results []any, err error) {
 			g.stampedAt, g.safeTime = position{e.GetTerm(), e.GetIndex()}, p.stamp
 		}
 	}
-	if g.machineErr = nil; err != nil && !g.spoil(err) {
+	if g.machineErr = nil; err != nil && !g.noteCorruption(err) {
 		g.machineErr, g.retryAt = err, g.core.ticks+retryTicks
-		g.falter()
+		g.avoidLeading()
 	}
 	g.publish() // before any caller hears of these entries
 	for i, e := range entries {
@@ -116,11 +116,11 @@ func (g *Group) ReportCorrupt(err error) {
 	g.corruption.Store(new(fmt.Errorf("%w: %w", ErrCorrupt, err)))
 }
 
-func (g *Group) spoil(err error) bool {
+func (g *Group) noteCorruption(err error) bool {
 	corrupt := errors.Is(err, ErrCorrupt)
-	if corrupt && !g.log.spoilt && !g.restoring {
+	if corrupt && !g.log.machineCorrupt && !g.restoring {
 		g.logger.Error("the replica's data is damaged, and will be fetched from a peer", "err", err)
-		g.log.spoilt, g.log.dirty = true, true
+		g.log.machineCorrupt, g.log.dirty = true, true
 	}
 	return corrupt
 }
@@ -133,7 +133,7 @@ func (g *Group) checkpoint() {
 	g.work(func() func() {
 		err := g.machine.Checkpoint()
 		return func() {
-			if err != nil && !g.spoil(err) {
+			if err != nil && !g.noteCorruption(err) {
 				g.logger.Warn("cannot save the shard, so its log keeps growing", "err", err)
 			}
 		}

@@ -240,7 +240,7 @@ func (g *Group) release(index uint64, segments int) bool {
 		return g.leastNeed() >= index
 	}
 	// A peer that Raft is still feeding would otherwise have to stop, and start again from the archive.
-	return segments >= mostSegments || !slices.ContainsFunc(l.roster().members(), func(name string) bool {
+	return segments >= mostSegments || !slices.ContainsFunc(l.configuration().members(), func(name string) bool {
 		r := g.recentReport(name)
 		return r != nil && l.base.index <= r.last.index && r.last.index < index
 	})
@@ -271,7 +271,7 @@ func (g *Group) need() uint64 {
 // leastNeed returns the least need of any store that has the shard, or is to get it.
 func (g *Group) leastNeed() uint64 {
 	least := g.need()
-	for _, name := range slices.Concat(g.log.roster().members(), g.wanted) {
+	for _, name := range slices.Concat(g.log.configuration().members(), g.wanted) {
 		if r := g.reportOf(name); r != nil {
 			least = min(least, r.need)
 		} else if name != g.core.name {

@@ -130,7 +130,7 @@ func (w *world) confirmed(shard int) uint64 {
 			continue
 		}
 		g := s.process.group(shard)
-		if status, has := g.Status(), g.machine.(*simMachine).index; status.Serving && status.Leaver == "" && has <= status.Applied {
+		if status, has := g.Status(), g.machine.(*simMachine).index; status.Serving && status.Removing == "" && has <= status.Applied {
 			zones[i%3] = max(zones[i%3], has)
 		}
 	}

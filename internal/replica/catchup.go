@@ -65,7 +65,7 @@ func (g *Group) steerCatchUp() {
 		} else {
 			g.checkpoint()
 		}
-	case g.polled && g.core.ticks >= g.fetchAt && g.newestRoster().has(g.core.name):
+	case g.polled && g.core.ticks >= g.fetchAt && g.newestConfiguration().has(g.core.name):
 		g.fetch()
 	}
 }
@@ -141,7 +141,7 @@ func (g *Group) fetchEntries(from string) {
 }
 
 func (g *Group) fetchSnapshot(sources []string) {
-	// One bad copy may have been spoilt on the way. After two, the source is suspect.
+	// One bad copy may have been damaged on the way. After two, the source is suspect.
 	if n := len(g.corruptCopies); n >= 2 && len(sources) > 1 {
 		suspect := g.corruptCopies[n-1]
 		sources, g.corruptCopies = slices.DeleteFunc(sources, func(name string) bool { return name == suspect }), nil
@@ -171,7 +171,7 @@ func (g *Group) fetchSnapshot(sources []string) {
 			if errors.Is(err, ErrCorrupt) {
 				g.corruptCopies = append(g.corruptCopies, from)
 			} else if err == nil {
-				g.log.spoilt = false
+				g.log.machineCorrupt = false
 				g.applied, g.appliedTerm, g.safeTime, g.machineErr = at.index, at.term, at.stamp, nil
 				g.restartLogAt(at)
 			}
@@ -192,7 +192,7 @@ func (g *Group) replaceMachine(change func() error, done func(error)) {
 			// this replica has vouched for.
 			g.answerAfter = later(g.answerAfter, g.stampedAt)
 			g.restoring, g.stampedAt, g.appliedTerm, g.fetched = false, position{}, 0, nil
-			g.log.spoilt, g.log.dirty = true, true
+			g.log.machineCorrupt, g.log.dirty = true, true
 			done(err)
 		}
 	})
@@ -252,7 +252,7 @@ func (g *Group) export(dir string, atLeast uint64, done func(base, error)) {
 				err = g.unavailable("it has no snapshot to give yet")
 			}
 			if err != nil {
-				g.spoil(err)
+				g.noteCorruption(err)
 				done(base{}, err)
 				return
 			}

@@ -54,7 +54,7 @@ func checkEntries(previous position, entries []*raftpb.Entry, term uint64) error
 				return fmt.Errorf("entry %d says that entry %d was applied before it", e.GetIndex(), p.appliedByAll)
 			}
 		case raftpb.EntryConfChange:
-			if _, err := parseRoster(e); err != nil {
+			if _, err := parseConfiguration(e); err != nil {
 				return fmt.Errorf("entry %d: %w", e.GetIndex(), err)
 			}
 		default:

@@ -110,7 +110,7 @@ func (g *Group) keepTime() {
 		}
 	case leader != nil && leader.clock.known:
 		if r := g.recentReport(leader.name); r != nil && r.clock != 0 {
-			// It moves no further than it must, so that a slow message cannot spoil it.
+			// It moves no further than it must, so that a slow message cannot distort it.
 			earliest := r.clock + leader.clock.lead
 			origin = min(max(origin, earliest), earliest+leader.clock.trip)
 		}
@@ -152,7 +152,7 @@ func (g *Group) firstOrigin() time.Duration {
 // wallOrigins returns the origins of the holders' wall clocks, and how many holders are silent.
 func (g *Group) wallOrigins() (origins []time.Duration, silent int) {
 	c := g.core
-	for _, name := range g.newestRoster().holders {
+	for _, name := range g.newestConfiguration().holders {
 		if name == c.name {
 			origins = append(origins, originOf(c.host.now(), c.host.uptime()))
 		} else if i, ok := c.findPeer(name); ok && c.peers[i].clock.known && c.hears(c.peers[i]) {
@@ -188,11 +188,11 @@ func (g *Group) stamp() proposal {
 
 // appliedByAll returns an index that every replica which may serve has applied.
 func (g *Group) appliedByAll() uint64 {
-	if len(g.log.roster().leavers) > 0 {
+	if len(g.log.configuration().removals) > 0 {
 		return 0
 	}
 	least := g.applied
-	for _, name := range g.log.roster().members() {
+	for _, name := range g.log.configuration().members() {
 		if r := g.reportOf(name); r != nil {
 			least = min(least, r.applied)
 		} else if name != g.core.name {

@@ -80,19 +80,19 @@ type core struct {
 	reached   atomic.Bool
 	reachedAt int // ticks; 0 until the first
 
-	boot   uint64
-	peers  []*peer                  // by name
-	groups atomic.Pointer[[]*Group] // by shard; replaced, not changed
+	incarnation uint64
+	peers       []*peer                  // by name
+	groups      atomic.Pointer[[]*Group] // by shard; replaced, not changed
 
 	topology *topology.Topology
 
 	file    *wal.Log
 	archive archive
 	written atomic.Int64 // bytes of log, since the start
-	// graves are the erased logs of shards that have moved away. Each still knows
-	// where to, for a peer whose roster is out of date. Otherwise two such peers
+	// tombstones are the erased logs of shards that have moved away. Each still knows
+	// where to, for a peer whose configuration is out of date. Otherwise two such peers
 	// could take this store for a third with an empty disk, and revive the past.
-	graves     map[int]*log
+	tombstones map[int]*log
 	writeErr   error // while set, no group takes part in Raft
 	writeAfter int   // the tick at which to try the disk again
 	leaving    bool  // the node is about to stop
@@ -109,9 +109,9 @@ func (c *core) start(disk wal.Disk, logBytes int, t *topology.Topology) error {
 	if err := c.archive.load(logs); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	c.file, c.graves = file, logs
+	c.file, c.tombstones = file, logs
 	c.groups.Store(&[]*Group{})
-	c.reboot()
+	c.newIncarnation()
 	for shard := range t.Shards {
 		if l := logs[shard]; l != nil && l.exists() {
 			err = errors.Join(err, c.add(shard))
@@ -134,10 +134,10 @@ func (c *core) close() error {
 	return err
 }
 
-// reboot tells peers that what this node has acknowledged no longer counts, and
+// newIncarnation tells peers that what this node has acknowledged no longer counts, and
 // has them report afresh.
-func (c *core) reboot() {
-	c.boot = c.rand.Uint64() | 1
+func (c *core) newIncarnation() {
+	c.incarnation = c.rand.Uint64() | 1
 	for _, p := range c.peers {
 		p.reports, p.outbox, p.owed = nil, outbox{}, true
 	}
@@ -159,8 +159,8 @@ func (c *core) add(shard int) error {
 	if err != nil {
 		return fmt.Errorf("open shard %d: %w", shard, err)
 	}
-	l := cmp.Or(c.graves[shard], &log{state: state{lost: true}, file: c.file})
-	delete(c.graves, shard)
+	l := cmp.Or(c.tombstones[shard], &log{state: state{lost: true}, file: c.file})
+	delete(c.tombstones, shard)
 	groups := append(slices.Clone(c.held()), newGroup(c, shard, l, machine))
 	slices.SortFunc(groups, func(a, b *Group) int { return cmp.Compare(a.shard, b.shard) })
 	c.groups.Store(&groups)
@@ -168,7 +168,7 @@ func (c *core) add(shard int) error {
 }
 
 func (c *core) remove(g *Group) {
-	c.graves[g.shard] = g.log
+	c.tombstones[g.shard] = g.log
 	c.host.discard(g.shard)
 	c.groups.Store(new(slices.DeleteFunc(slices.Clone(c.held()), func(h *Group) bool { return h == g })))
 	g.abandon(g.unavailable("it has moved to another store"))
@@ -181,17 +181,17 @@ func (c *core) replace(t *topology.Topology) {
 	}
 }
 
-// missed reports whether a peer counts on a replica here, or waits for its
-// farewell, and there is no trace of it: the disk was lost while the shard was moving away.
+// missed reports whether a peer counts on a replica here, or waits for it to acknowledge its
+// removal, and there is no trace of it: the disk was lost while the shard was moving away.
 func (c *core) missed(shard int) bool {
-	var buried uint64
-	if grave := c.graves[shard]; grave != nil {
-		buried = grave.roster().index
+	var tombstoneIndex uint64
+	if tombstone := c.tombstones[shard]; tombstone != nil {
+		tombstoneIndex = tombstone.configuration().index
 	}
-	unaware := func(l leaver) bool { return l.name == c.name && buried <= l.held }
+	unaware := func(l removal) bool { return l.name == c.name && tombstoneIndex <= l.held }
 	return c.group(shard) == nil && slices.ContainsFunc(c.peers, func(p *peer) bool {
 		r := p.reports[shard]
-		return r != nil && c.hears(p) && (r.roster.has(c.name) && buried < r.roster.index || slices.ContainsFunc(r.roster.leavers, unaware))
+		return r != nil && c.hears(p) && (r.configuration.has(c.name) && tombstoneIndex < r.configuration.index || slices.ContainsFunc(r.configuration.removals, unaware))
 	})
 }
 
@@ -206,11 +206,11 @@ func (c *core) missesAny() bool {
 	return false
 }
 
-// favouritesOf ranks each shard's stores by their claim to lead, the same way on
+// preferredLeadersOf ranks each shard's stores by their claim to lead, the same way on
 // every node. Neighbouring shards on the same stores get one leader, so that
 // their entries share envelopes and syncs. Beyond that, the lead is spread.
-func favouritesOf(shards [][]string) [][]string {
-	favourites, led, turn := make([][]string, len(shards)), map[string]int{}, 0
+func preferredLeadersOf(shards [][]string) [][]string {
+	preferredLeaders, led, turn := make([][]string, len(shards)), map[string]int{}, 0
 	var order []string
 	for shard, stores := range shards {
 		if shard == 0 || !slices.Equal(stores, shards[shard-1]) {
@@ -218,22 +218,22 @@ func favouritesOf(shards [][]string) [][]string {
 			slices.SortStableFunc(order, func(a, b string) int { return cmp.Compare(led[a], led[b]) })
 			turn++
 		}
-		favourites[shard] = order
+		preferredLeaders[shard] = order
 		led[order[0]]++
 	}
-	return favourites
+	return preferredLeaders
 }
 
 // place takes in where the topology wants each shard.
 func (c *core) place(t *topology.Topology) (err error) {
 	c.topology = t
-	favourites := favouritesOf(t.Shards)
+	preferredLeaders := preferredLeadersOf(t.Shards)
 	for shard, stores := range t.Shards {
 		if c.group(shard) == nil && slices.Contains(stores, c.name) || c.missed(shard) {
 			err = errors.Join(err, c.add(shard))
 		}
 		if g := c.group(shard); g != nil {
-			g.wanted, g.favourites = stores, favourites[shard]
+			g.wanted, g.preferredLeaders = stores, preferredLeaders[shard]
 		}
 	}
 	return err
@@ -382,7 +382,7 @@ func (c *core) write(records [][]byte) ([]wal.Position, bool) {
 	if err != nil {
 		for _, g := range c.held() {
 			g.stopRaft()
-			g.falter()
+			g.avoidLeading()
 		}
 		return nil, false
 	}
@@ -395,15 +395,15 @@ func (c *core) write(records [][]byte) ([]wal.Position, bool) {
 	return positions, true
 }
 
-// logs yields the log of each group, and then each grave.
+// logs yields the log of each group, and then each tombstone.
 func (c *core) logs(yield func(shard int, l *log) bool) {
 	for _, g := range c.held() {
 		if !yield(g.shard, g.log) {
 			return
 		}
 	}
-	for _, shard := range slices.Sorted(maps.Keys(c.graves)) {
-		if !yield(shard, c.graves[shard]) {
+	for _, shard := range slices.Sorted(maps.Keys(c.tombstones)) {
+		if !yield(shard, c.tombstones[shard]) {
 			return
 		}
 	}

@@ -8,14 +8,14 @@ import (
 )
 
 const (
-	// A favourite gets the lead back only when it has been well for this long, so
+	// A preferred leader gets the lead back only when it has been well for this long, so
 	// that a flapping store does not keep interrupting writes.
 	steadyFor   = 5 * time.Second
 	steadyTicks = int(steadyFor / tick)
 	rankTicks   = 2 // between the turns of two candidates
 	// A leader that has stepped down leaves the lead to others for this long, since
 	// links that come and go would win it back.
-	shakyTicks = 4 * steadyTicks
+	avoidLeadTicks = 4 * steadyTicks
 	// It does not stand at all for this long. Its log is the longest, so it would win.
 	restTicks = 2 * silenceTicks
 	// slowTrip is a round trip in which TCP has had to send something twice.
@@ -25,34 +25,34 @@ const (
 // An election holds a replica's timers. They are kept here and not by Raft,
 // whose timeouts can neither be seeded, nor favour a store, nor allow for load.
 type election struct {
-	leader       uint64 // as Raft last said
-	leaderTerm   uint64
-	quiet        int // ticks since a leader was heard
-	standAt      int // the value of quiet at which to stand for election
-	led          int // ticks as leader in this term
-	handOverAt   int // the value of led from which to try a handover
-	falteredTill int // the core's tick until which others make better leaders
-	restsTill    int // the core's tick until which it does not stand
-	commitAtBeat uint64
-	answeredAt   map[uint64]int // by follower: the value of led at its last answer
+	leader        uint64 // as Raft last said
+	leaderTerm    uint64
+	quiet         int // ticks since a leader was heard
+	standAt       int // the value of quiet at which to stand for election
+	led           int // ticks as leader in this term
+	handOverAt    int // the value of led from which to try a handover
+	avoidLeadTill int // the core's tick until which others make better leaders
+	restsTill     int // the core's tick until which it does not stand
+	commitAtBeat  uint64
+	answeredAt    map[uint64]int // by follower: the value of led at its last answer
 }
 
 func (g *Group) leads() bool {
 	return g.raft != nil && g.raft.BasicStatus().RaftState == raft.StateLeader
 }
 
-// eager reports whether this replica should lead. One that is not may still win
+// fitToLead reports whether this replica should lead. One that is not may still win
 // an election, since its log may be the only complete one; it then hands over.
-func (g *Group) eager() bool {
+func (g *Group) fitToLead() bool {
 	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.hidden() &&
-		g.core.ticks >= g.falteredTill && g.clock.set()
+		g.core.ticks >= g.avoidLeadTill && g.clock.set()
 }
 
-func (g *Group) falter() { g.falteredTill = max(g.falteredTill, g.core.ticks+steadyTicks) }
+func (g *Group) avoidLeading() { g.avoidLeadTill = max(g.avoidLeadTill, g.core.ticks+steadyTicks) }
 
-// limping reports whether the links to all other holders are slow, in which case the fault is likely here.
-func (g *Group) limping() bool {
-	holders := g.log.roster().holders
+// hasGrayFailure reports whether the links to all other holders are slow, in which case the fault is likely here.
+func (g *Group) hasGrayFailure() bool {
+	holders := g.log.configuration().holders
 	return len(holders) > 0 && !slices.ContainsFunc(holders, func(name string) bool {
 		return name != g.core.name && g.core.ticks >= g.core.peer(name).slowTill
 	})
@@ -60,9 +60,9 @@ func (g *Group) limping() bool {
 
 // standIn sets the time to stand: after ticks, and after every better candidate.
 func (g *Group) standIn(ticks int) {
-	rank := slices.Index(g.favourites, g.core.name)
-	if rank < 0 || !g.eager() {
-		rank = len(g.favourites)
+	rank := slices.Index(g.preferredLeaders, g.core.name)
+	if rank < 0 || !g.fitToLead() {
+		rank = len(g.preferredLeaders)
 	}
 	g.standAt = g.quiet + ticks + 1 + rankTicks*rank + g.core.rand.IntN(2)
 }
@@ -93,7 +93,7 @@ func (g *Group) noteLeaderGone(p *peer, r *report) {
 	}
 	_ = g.raft.ForgetLeader()
 	g.standIn(0)
-	if !r.eager && slices.Index(g.favourites, p.name) < slices.Index(g.favourites, g.core.name) {
+	if !r.fitToLead && slices.Index(g.preferredLeaders, p.name) < slices.Index(g.preferredLeaders, g.core.name) {
 		g.standAt -= rankTicks
 	}
 }
@@ -128,10 +128,10 @@ func (g *Group) noteLeader() {
 
 func (g *Group) tickLeader() {
 	// A handover would have to cross the same bad links; falling silent does not.
-	if g.led++; g.lonely() || g.limping() && g.handingOver() {
+	if g.led++; g.lostQuorum() || g.hasGrayFailure() && g.handingOver() {
 		g.logger.Info("stepping down, for want of a prompt quorum")
-		if !slices.ContainsFunc(g.log.roster().voters, g.isRejoining) { // or else the links are not to blame
-			g.falteredTill, g.restsTill = g.core.ticks+shakyTicks, g.core.ticks+restTicks
+		if !slices.ContainsFunc(g.log.configuration().voters, g.isRejoining) { // or else the links are not to blame
+			g.avoidLeadTill, g.restsTill = g.core.ticks+avoidLeadTicks, g.core.ticks+restTicks
 		}
 		g.stopRaft() // it starts again as a follower
 		return
@@ -151,9 +151,9 @@ func (g *Group) isRejoining(name string) bool {
 	return r != nil && !r.joined
 }
 
-// lonely reports whether a leader has waited long enough for a quorum.
-func (g *Group) lonely() bool {
-	voters, with := g.log.roster().voters, 0
+// lostQuorum reports whether a leader has waited long enough for a quorum.
+func (g *Group) lostQuorum() bool {
+	voters, with := g.log.configuration().voters, 0
 	for _, name := range voters {
 		if name == g.core.name || g.led-g.answeredAt[idOf(name)] < g.core.patienceWith(name) {
 			with++
@@ -177,20 +177,20 @@ func (c *core) patienceWith(name string) int {
 
 // handOver passes the lead to a better store, if there is one.
 func (g *Group) handOver() {
-	r := g.log.roster()
-	urgent := !g.eager() || len(r.holders) > len(g.wanted) && g.surplus(r) == g.core.name
+	r := g.log.configuration()
+	urgent := !g.fitToLead() || len(r.holders) > len(g.wanted) && g.surplus(r) == g.core.name
 	if g.led == g.handOverAt-steadyTicks {
 		g.raft.TransferLeader(idOf(g.core.name)) // calls off the last handover
 	}
 	if g.led < g.handOverAt {
 		return
 	}
-	for _, name := range slices.Concat(g.favourites, r.voters) {
+	for _, name := range slices.Concat(g.preferredLeaders, r.voters) {
 		if name == g.core.name && !urgent {
 			return
 		}
 		rep := g.recentReport(name)
-		if rep == nil || !rep.eager || !r.votes(name) || !g.keepsUp(name) {
+		if rep == nil || !rep.fitToLead || !r.votes(name) || !g.keepsUp(name) {
 			continue
 		}
 		if urgent || rep.caughtUp && !g.disputed() && g.core.host.uptime()-g.core.peer(name).steadySince >= steadyFor {
@@ -221,8 +221,8 @@ func (g *Group) handingOver() bool {
 	if g.raft == nil || g.leader != raft.None && !g.leads() {
 		return false
 	}
-	return slices.ContainsFunc(g.log.roster().voters, func(name string) bool {
+	return slices.ContainsFunc(g.log.configuration().voters, func(name string) bool {
 		r := g.recentReport(name)
-		return r != nil && r.eager
+		return r != nil && r.fitToLead
 	})
 }

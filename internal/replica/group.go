@@ -19,17 +19,17 @@ type Group struct {
 	status     atomic.Pointer[Status]
 	corruption atomic.Pointer[error] // reported, and not yet in status
 
-	core       *core
-	logger     *slog.Logger
-	log        *log
-	raft       *raft.RawNode // nil until it has joined and has a log, and while the disk fails
-	wanted     []string      // the stores that the topology names
-	favourites []string      // the same, by their claim to lead
-	clock      shardClock
-	announced  headline
-	acked      position // the term and index of the last acknowledgement sent
-	retired    bool
-	farewells  map[string]farewell // the latest, by store
+	core             *core
+	logger           *slog.Logger
+	log              *log
+	raft             *raft.RawNode // nil until it has joined and has a log, and while the disk fails
+	wanted           []string      // the stores that the topology names
+	preferredLeaders []string      // the same, by their claim to lead
+	clock            shardClock
+	announced        summary
+	acked            position // the term and index of the last acknowledgement sent
+	retired          bool
+	removalAcks      map[string]removalAck // the latest, by store
 
 	rejoin
 	election
@@ -41,7 +41,7 @@ func newGroup(c *core, shard int, l *log, machine Machine) *Group {
 	g := &Group{shard: shard, machine: machine, core: c, logger: c.logger.With("shard", shard), log: l}
 	g.applied = machine.Durable()
 	g.nextID = c.rand.Uint64()
-	g.farewells = map[string]farewell{}
+	g.removalAcks = map[string]removalAck{}
 	g.proposals = map[uint64]*pending{}
 	g.status.Store(&Status{Problem: "the store is starting"})
 	return g
@@ -66,8 +66,8 @@ func (g *Group) tick() {
 	g.keepTime()
 	g.expireCallers()
 	g.measure()
-	if g.limping() {
-		g.falteredTill = g.core.ticks + shakyTicks
+	if g.hasGrayFailure() {
+		g.avoidLeadTill = g.core.ticks + avoidLeadTicks
 	}
 	if g.inOffice() {
 		g.tickLeader()
@@ -82,7 +82,7 @@ func (g *Group) tick() {
 
 // meetPeers makes sure that reports go to every store that has a part in the shard.
 func (g *Group) meetPeers() {
-	for _, name := range slices.Concat(g.wanted, g.newestRoster().members()) {
+	for _, name := range slices.Concat(g.wanted, g.newestConfiguration().members()) {
 		if name != g.core.name {
 			p := g.core.peer(name)
 			// The first tries may have found no connection, and word that a leader's disk
@@ -90,7 +90,7 @@ func (g *Group) meetPeers() {
 			p.owed = p.owed || !g.polled || g.core.writeErr != nil
 		}
 	}
-	for _, l := range g.newestRoster().leavers {
+	for _, l := range g.newestConfiguration().removals {
 		if l.name != g.core.name {
 			g.core.peer(l.name) // so that it is sent reports
 		}
@@ -103,7 +103,7 @@ func (g *Group) steer() {
 		return
 	}
 	if err := g.corruption.Load(); err != nil {
-		g.spoil(*err)
+		g.noteCorruption(*err)
 		g.publish()
 		g.corruption.Store(nil)
 	}
@@ -207,10 +207,10 @@ func (g *Group) isNews(m *raftpb.Message) bool {
 func (g *Group) advance(rd raft.Ready) {
 	g.queue(rd.Messages, false)
 	for _, e := range rd.CommittedEntries {
-		if next, ok := rosterIn(e); ok {
-			g.log.dirty = true // peers count on its knowing the roster
-			change, ok := g.log.rosterAt(e.GetIndex() - 1).changeTo(next)
-			if !ok { // as after `fanout recover`: Raft starts again, with the roster that the log has
+		if next, ok := configurationIn(e); ok {
+			g.log.dirty = true // peers count on its knowing the configuration
+			change, ok := g.log.configurationAt(e.GetIndex() - 1).changeTo(next)
+			if !ok { // as after `fanout recover`: Raft starts again, with the configuration that the log has
 				g.stopRaft()
 				return
 			}
@@ -236,7 +236,7 @@ func (g *Group) advance(rd raft.Ready) {
 }
 
 func (g *Group) publish() {
-	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Leaver: g.leaver(), Voters: len(g.log.roster().voters), CatchUp: g.progress}
+	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Removing: g.removing(), Voters: len(g.log.configuration().voters), CatchUp: g.progress}
 	s.Serving = s.Problem == ""
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
 	if p := g.core.peerByID(g.leader); p != nil {
@@ -254,7 +254,7 @@ func (g *Group) publish() {
 		}
 	}
 	g.wakeWaiters()
-	if h := g.headline(); h != g.announced {
+	if h := g.summary(); h != g.announced {
 		g.announced = h
 		for _, p := range g.core.peers {
 			p.owed = true
@@ -276,7 +276,7 @@ func (g *Group) whyNotServing() string {
 		return fmt.Sprintf("waiting for the shard's time: from a running replica, or from two stores whose clocks are within %s", clockTolerance)
 	case !g.caughtUp():
 		return "catching up with the leader"
-	case !g.newestRoster().holds(g.core.name):
+	case !g.newestConfiguration().holds(g.core.name):
 		return "the shard is moving between stores"
 	}
 	return ""

@@ -24,8 +24,8 @@ type rejoin struct {
 	knownCommit position
 	// answerAfter is a log end past which the machine must get before it answers.
 	answerAfter position
-	heardOf     roster // see newestRoster
-	forced      bool   // an operator has run `fanout recover` here
+	heardOf     configuration // see newestConfiguration
+	forced      bool          // an operator has run `fanout recover` here
 	repair
 }
 
@@ -39,7 +39,7 @@ type poll struct {
 
 // poll asks everyone who may have led the group, or stood for election, with this replica's help.
 func (g *Group) poll() poll {
-	newest, own := g.newestRoster(), g.report()
+	newest, own := g.newestConfiguration(), g.report()
 	asked := newest.electorate()
 	if newest.index == 0 {
 		asked = slices.Clone(g.wanted) // only to learn that none of them has a log
@@ -69,8 +69,8 @@ func (g *Group) poll() poll {
 		}
 	}
 	if p.lost > 0 && !anyJoined {
-		// The roster may come from an old disk, and the empty store may have left the group
-		// long ago. The topology then names its successor, which the roster lacks.
+		// The configuration may come from an old disk, and the empty store may have left the group
+		// long ago. The topology then names its successor, which the configuration lacks.
 		for _, name := range g.wanted {
 			if name != g.core.name && !newest.holds(name) && !slices.Contains(asked, name) && g.reportOf(name) == nil {
 				p.silent = append(p.silent, name)
@@ -118,14 +118,14 @@ func (l *log) enter(term, self uint64) {
 // forget gives up the log, and starts over as an empty disk would.
 func (g *Group) forget() {
 	g.stopRaft()
-	g.log.erase(g.newestRoster())
+	g.log.erase(g.newestConfiguration())
 	g.rejoin = rejoin{}
-	g.core.reboot()
+	g.core.newIncarnation()
 }
 
 func (g *Group) caughtUp() bool {
-	if r := g.log.roster(); r.newcomer == g.core.name && g.applied < r.index {
-		return false // no backfill waited for it until it was in the roster
+	if r := g.log.configuration(); r.incoming == g.core.name && g.applied < r.index {
+		return false // no backfill waited for it until it was in the configuration
 	}
 	return g.joined && g.sound() && g.answerAfter.before(g.stampedAt)
 }

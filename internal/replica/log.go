@@ -28,17 +28,17 @@ func later(p, q position) position {
 // A base is all that is kept of the entries that have been cut from a log.
 type base struct {
 	position
-	stamp  int64
-	roster roster
+	stamp         int64
+	configuration configuration
 }
 
 // A state is what a replica saves beside its entries.
 type state struct {
-	term, vote uint64
-	commit     uint64 // saved only along with something else, or for a new roster
-	base       base   // at index 0 if the replica has no log
-	lost       bool   // the log is known to lack entries that it once had
-	spoilt     bool   // the machine must be replaced
+	term, vote     uint64
+	commit         uint64 // saved only along with something else, or for a new configuration
+	base           base   // at index 0 if the replica has no log
+	lost           bool   // the log is known to lack entries that it once had
+	machineCorrupt bool   // the machine must be replaced
 }
 
 // A slot stands for an entry, whose bytes stay on disk.
@@ -55,11 +55,11 @@ type log struct {
 	dirty       bool   // state must be saved before Raft speaks again
 	savedCommit uint64 // a restart finds at least this commit index
 
-	file    *wal.Log
-	first   uint64 // index of slots[0]; base.index+1, once replay is over
-	slots   []slot
-	rosters []roster // those that the slots bring in
-	damage  error    // an entry could not be read back
+	file           *wal.Log
+	first          uint64 // index of slots[0]; base.index+1, once replay is over
+	slots          []slot
+	configurations []configuration // those that the slots bring in
+	damage         error           // an entry could not be read back
 }
 
 func (l *log) exists() bool { return l.base.index > 0 }
@@ -78,27 +78,27 @@ func (l *log) baseAt(index uint64) base {
 		return l.base
 	}
 	s := l.slots[index-l.first]
-	return base{position{s.term, index}, max(s.stamp, l.base.stamp), l.rosterAt(index)}
+	return base{position{s.term, index}, max(s.stamp, l.base.stamp), l.configurationAt(index)}
 }
 
-func (l *log) rosterAt(index uint64) roster {
-	for _, r := range slices.Backward(l.rosters) {
+func (l *log) configurationAt(index uint64) configuration {
+	for _, r := range slices.Backward(l.configurations) {
 		if r.index <= index {
 			return r
 		}
 	}
-	return l.base.roster
+	return l.base.configuration
 }
 
-// roster returns who is in the group, as far as this replica knows for sure.
-func (l *log) roster() roster { return l.rosterAt(l.commit) }
+// configuration returns who is in the group, as far as this replica knows for sure.
+func (l *log) configuration() configuration { return l.configurationAt(l.commit) }
 
-// proposedRoster returns the last roster in the log if that is not known to be committed, or else the zero roster.
-func (l *log) proposedRoster() roster {
-	if r := l.rosterAt(l.last().index); r.index > l.commit && l.exists() {
+// proposedConfiguration returns the last configuration in the log if that is not known to be committed, or else the zero configuration.
+func (l *log) proposedConfiguration() configuration {
+	if r := l.configurationAt(l.last().index); r.index > l.commit && l.exists() {
 		return r
 	}
-	return roster{}
+	return configuration{}
 }
 
 func (l *log) has(p position) bool {
@@ -110,18 +110,18 @@ func (l *log) has(p position) bool {
 func (l *log) add(e *raftpb.Entry, at wal.Position) {
 	index := e.GetIndex()
 	if index < l.first || index > l.first+uint64(len(l.slots)) {
-		l.first, l.slots, l.rosters = index, nil, nil // in replay: what came before was cut
+		l.first, l.slots, l.configurations = index, nil, nil // in replay: what came before was cut
 	}
 	l.slots = l.slots[:index-l.first]
-	l.rosters = slices.DeleteFunc(l.rosters, func(r roster) bool { return r.index >= index })
+	l.configurations = slices.DeleteFunc(l.configurations, func(r configuration) bool { return r.index >= index })
 	s := slot{term: e.GetTerm(), at: at}
 	if len(l.slots) > 0 {
 		s.stamp = l.slots[len(l.slots)-1].stamp
 	}
 	if p, ok := proposalIn(e); ok {
 		s.stamp = max(s.stamp, p.stamp)
-	} else if r, ok := rosterIn(e); ok {
-		l.rosters = append(l.rosters, r)
+	} else if r, ok := configurationIn(e); ok {
+		l.configurations = append(l.configurations, r)
 	}
 	l.slots = append(l.slots, s)
 }
@@ -136,16 +136,16 @@ func (l *log) cut(b base) {
 	}
 	if i := b.index - l.first; i < uint64(len(l.slots)) && l.slots[i].term == b.term {
 		l.slots = slices.Clone(l.slots[i+1:])
-		l.rosters = slices.DeleteFunc(l.rosters, func(r roster) bool { return r.index <= b.index })
+		l.configurations = slices.DeleteFunc(l.configurations, func(r configuration) bool { return r.index <= b.index })
 	} else {
-		l.slots, l.rosters, l.commit = nil, nil, b.index
+		l.slots, l.configurations, l.commit = nil, nil, b.index
 	}
 	l.first = b.index + 1
 }
 
 // erase drops every entry, and keeps only the latest word on who is in the group.
-func (l *log) erase(r roster) {
-	l.cut(base{roster: r})
+func (l *log) erase(r configuration) {
+	l.cut(base{configuration: r})
 	l.lost, l.damage = true, nil
 }
 
@@ -158,7 +158,7 @@ func (l *log) lastIn(segment uint32) uint64 {
 }
 
 func (l *log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)}, l.roster().confState(), nil
+	return &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)}, l.configuration().confState(), nil
 }
 
 func (l *log) FirstIndex() (uint64, error) { return l.base.index + 1, nil }
@@ -199,6 +199,6 @@ func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 // fetches the files for itself.
 func (l *log) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Term: new(l.base.term), Index: new(l.base.index), ConfState: l.base.roster.confState(),
+		Term: new(l.base.term), Index: new(l.base.index), ConfState: l.base.configuration.confState(),
 	}}, nil
 }

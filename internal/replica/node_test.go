@@ -302,7 +302,7 @@ func TestAReplicaMoves(t *testing.T) {
 }
 
 func FuzzEnvelope(f *testing.F) {
-	f.Add((&envelope{boot: 1, reports: map[int]*report{3: {roster: roster{index: 1, holders: []string{"a", "b"}, voters: []string{"a", "b"}}}}}).encode())
+	f.Add((&envelope{incarnation: 1, reports: map[int]*report{3: {configuration: configuration{index: 1, holders: []string{"a", "b"}, voters: []string{"a", "b"}}}}}).encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if v, err := decodeEnvelope(b); err == nil && len(v.reports) < 2 {
 			again, err := decodeEnvelope(v.encode())

@@ -20,7 +20,7 @@ import (
 const offerLifetime = 15 * time.Minute
 
 // An offer is a snapshot that a peer may read. The peer gets the same one when it
-// asks again, so no compaction here can spoil a copy that was interrupted.
+// asks again, so no compaction here can break a copy that was interrupted.
 type offer struct {
 	at    base
 	files []offeredFile // oldest first: those are the likeliest to be in a later offer too

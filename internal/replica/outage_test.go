@@ -138,7 +138,7 @@ func TestAVoterIsNotDemotedWhileTheThirdCannotCommit(t *testing.T) {
 	w.run(demoteAfter - time.Second)
 	b.restartWith(b.disk) // it waits for c, so a has no quorum
 	w.run(10 * time.Second)
-	require.Zero(t, a.process.group(0).log.proposedRoster().index)
+	require.Zero(t, a.process.group(0).log.proposedConfiguration().index)
 	c.start()
 	w.requireHealthy(15 * time.Second)
 }

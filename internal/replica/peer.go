@@ -14,35 +14,35 @@ import (
 )
 
 // A report is what a replica tells its peers about itself, outside Raft: on
-// every beat, and at once when its headline changes.
+// every beat, and at once when its summary changes.
 type report struct {
-	headline
-	last        position // of its log
-	knownCommit position // the latest that it has evidence of, or has been told of
-	applied     uint64   // by a machine that it trusts
-	roster      roster   // the latest in its log that it knows to be committed
-	proposed    roster   // a later one in its log, if any
-	wish        uint64
-	need        uint64        // see Group.need
-	writeRate   uint64        // bytes of entries a second, lately
-	clock       time.Duration // the origin of its shardClock
+	summary
+	last          position      // of its log
+	knownCommit   position      // the latest that it has evidence of, or has been told of
+	applied       uint64        // by a machine that it trusts
+	configuration configuration // the latest in its log that it knows to be committed
+	proposed      configuration // a later one in its log, if any
+	placement     uint64
+	need          uint64        // see Group.need
+	writeRate     uint64        // bytes of entries a second, lately
+	clock         time.Duration // the origin of its shardClock
 }
 
-type headline struct {
-	term     uint64
-	changes  uint64 // the roster's index; not sent, since the roster is
-	lost     bool   // its log is known to lack entries that it once had
-	gone     bool   // it has moved away, and only answers those who ask
-	polled   bool
-	joined   bool
-	leading  bool
-	sound    bool // it can give a snapshot
-	eager    bool // it would make a good leader
-	caughtUp bool
+type summary struct {
+	term      uint64
+	changes   uint64 // the configuration's index; not sent, since the configuration is
+	lost      bool   // its log is known to lack entries that it once had
+	gone      bool   // it has moved away, and only answers those who ask
+	polled    bool
+	joined    bool
+	leading   bool
+	sound     bool // it can give a snapshot
+	fitToLead bool // it would make a good leader
+	caughtUp  bool
 }
 
 func (r *report) flags() []*bool {
-	return []*bool{&r.lost, &r.gone, &r.polled, &r.joined, &r.leading, &r.sound, &r.eager, &r.caughtUp}
+	return []*bool{&r.lost, &r.gone, &r.polled, &r.joined, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp}
 }
 
 func (r *report) encode(e *wire.Encoder) {
@@ -53,21 +53,21 @@ func (r *report) encode(e *wire.Encoder) {
 	r.last.encode(e)
 	r.knownCommit.encode(e)
 	e.Uvarint(r.applied)
-	r.roster.encode(e)
+	r.configuration.encode(e)
 	r.proposed.encode(e)
-	e.Uint64(r.wish)
+	e.Uint64(r.placement)
 	e.Uvarint(r.need)
 	e.Uvarint(r.writeRate)
 	e.Varint(int64(r.clock))
 }
 
 func decodeReport(d *wire.Decoder) *report {
-	r := &report{headline: headline{term: decodeNumber(d)}}
+	r := &report{summary: summary{term: decodeNumber(d)}}
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
 	r.last, r.knownCommit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
-	r.roster, r.proposed, r.wish = decodeRoster(d), decodeRoster(d), d.Uint64()
+	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
 	r.need, r.writeRate, r.clock = d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
 	if r.clock < 0 {
 		d.Fail(fmt.Errorf("%w: a shard's clock is before 1970", wire.ErrMalformed))
@@ -91,12 +91,12 @@ func (o outbox) len() int { return len(o.messages) + len(o.requests) + len(o.exc
 
 // An envelope holds all that one node has to say to another at one moment.
 type envelope struct {
-	// A boot is a random number that a node draws whenever it may have forgotten
-	// something. An envelope that echoes the receiver's boot was written since.
-	boot, echo uint64
-	hears      bool // the sender has lately heard from the receiver
-	clocks     clockReading
-	reports    map[int]*report // all of them by shard, or none
+	// An incarnation is a random number that a node draws whenever it may have forgotten
+	// something. An envelope that echoes the receiver's incarnation was written since.
+	incarnation, echo uint64
+	hears             bool // the sender has lately heard from the receiver
+	clocks            clockReading
+	reports           map[int]*report // all of them by shard, or none
 	outbox
 }
 
@@ -106,7 +106,7 @@ func (v *envelope) encode() []byte {
 		size += 8 + proto.Size(m.Message)
 	}
 	e := wire.Encoder{B: make([]byte, 0, size)}
-	e.Uint64(v.boot)
+	e.Uint64(v.incarnation)
 	e.Uint64(v.echo)
 	e.Bool(v.hears)
 	v.clocks.encode(&e)
@@ -134,7 +134,7 @@ func (v *envelope) encode() []byte {
 
 func decodeEnvelope(b []byte) (*envelope, error) {
 	d := wire.NewDecoder(b)
-	v := &envelope{boot: d.Uint64(), echo: d.Uint64(), hears: d.Bool(), clocks: decodeClockReading(d)}
+	v := &envelope{incarnation: d.Uint64(), echo: d.Uint64(), hears: d.Bool(), clocks: decodeClockReading(d)}
 	if n := d.Count(); n > 0 {
 		v.reports = map[int]*report{}
 		for range n {
@@ -162,12 +162,12 @@ func decodeEnvelope(b []byte) (*envelope, error) {
 
 // A peer is another store, as a core knows it. Times are core.uptime's.
 type peer struct {
-	name  string
-	id    uint64
-	boot  uint64
-	clock peerClock
+	name        string
+	id          uint64
+	incarnation uint64
+	clock       peerClock
 
-	reports     map[int]*report // by shard, all written since this core's boot
+	reports     map[int]*report // by shard, all written during this core's incarnation
 	heardAt     time.Duration
 	hearsUs     bool          // by its last word
 	inTouchAt   time.Duration // when it last said so
@@ -233,13 +233,13 @@ func (c *core) receive(from string, v *envelope) (err error) {
 		return errors.New("it has this store's name")
 	}
 	p := c.peer(from)
-	if p.boot != v.boot {
-		c.flush() // what was meant for the old boot must not reach the new
-		p.boot, p.clock, p.reports, p.outbox, p.owed = v.boot, peerClock{}, nil, outbox{}, true
+	if p.incarnation != v.incarnation {
+		c.flush() // what was meant for the old incarnation must not reach the new
+		p.incarnation, p.clock, p.reports, p.outbox, p.owed = v.incarnation, peerClock{}, nil, outbox{}, true
 	}
 	now := c.host.uptime()
 	p.clock.hear(v.clocks, now)
-	if v.echo != c.boot {
+	if v.echo != c.incarnation {
 		p.owed = true
 		return nil
 	}
@@ -275,7 +275,7 @@ func (g *Group) receive(p *peer, v *envelope, age int) (err error) {
 	if r := v.reports[g.shard]; r != nil {
 		g.knownCommit = later(g.knownCommit, r.knownCommit)
 		g.noteLeaderGone(p, r)
-		g.noteFarewell(p, r)
+		g.noteRemovalAck(p, r)
 	}
 	for _, m := range v.messages {
 		if m.shard == g.shard {
@@ -307,7 +307,7 @@ func (c *core) send() {
 		if !p.pressing && !p.owed && age <= beat+tick {
 			continue
 		}
-		v := envelope{boot: c.boot, echo: p.boot, hears: c.hears(p), clocks: p.clock.reading(c.host.now(), now), outbox: p.outbox}
+		v := envelope{incarnation: c.incarnation, echo: p.incarnation, hears: c.hears(p), clocks: p.clock.reading(c.host.now(), now), outbox: p.outbox}
 		if p.owed || age >= beat-tick {
 			v.reports, p.reportedAt = c.reportsFor(p), now
 		}
@@ -321,13 +321,13 @@ func (c *core) send() {
 func (c *core) reportsFor(p *peer) map[int]*report {
 	reports := map[int]*report{}
 	for _, g := range c.held() {
-		if r := g.newestRoster(); r.has(p.name) || r.leaves(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) {
+		if r := g.newestConfiguration(); r.has(p.name) || r.isRemoving(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) {
 			reports[g.shard] = g.report()
 		}
 	}
-	for shard, l := range c.graves {
+	for shard, l := range c.tombstones {
 		if c.asked(p, shard) {
-			reports[shard] = &report{headline: headline{term: l.term, lost: true, gone: true}, roster: l.roster()}
+			reports[shard] = &report{summary: summary{term: l.term, lost: true, gone: true}, configuration: l.configuration()}
 		}
 	}
 	return reports
@@ -341,20 +341,20 @@ func (c *core) asked(p *peer, shard int) bool {
 func (g *Group) report() *report {
 	l := g.log
 	r := &report{
-		headline: g.headline(), last: l.last(), knownCommit: later(g.ownCommit(), g.knownCommit),
-		applied: g.applied, roster: l.roster(), proposed: l.proposedRoster(), wish: wishOf(g.wanted),
+		summary: g.summary(), last: l.last(), knownCommit: later(g.ownCommit(), g.knownCommit),
+		applied: g.applied, configuration: l.configuration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
 		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(),
 	}
-	if l.spoilt {
+	if l.machineCorrupt {
 		r.applied = 0
 	}
 	return r
 }
 
-func (g *Group) headline() headline {
-	h := headline{
-		term: g.log.term, changes: g.log.roster().index, lost: g.log.lost, polled: g.polled, joined: g.joined,
-		leading: g.leads(), sound: g.sound(), eager: g.eager(), caughtUp: g.caughtUp(),
+func (g *Group) summary() summary {
+	h := summary{
+		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost, polled: g.polled, joined: g.joined,
+		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(),
 	}
 	if g.raft != nil {
 		h.term = g.raft.BasicStatus().GetTerm()

@@ -93,7 +93,7 @@ func (g *Group) append(data []byte) bool {
 	}
 	g.nextID++
 	p := g.stamp()
-	p.id, p.recovery, p.data, g.proposedAt = g.nextID, g.log.roster().fork.term, data, g.core.ticks
+	p.id, p.recovery, p.data, g.proposedAt = g.nextID, g.log.configuration().fork.term, data, g.core.ticks
 	return g.raft.Propose(p.encode()) == nil
 }
 

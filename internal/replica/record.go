@@ -36,10 +36,12 @@ func decodeNumber(d *wire.Decoder) uint64 {
 func (b base) encode(e *wire.Encoder) {
 	b.position.encode(e)
 	e.Varint(b.stamp)
-	b.roster.encode(e)
+	b.configuration.encode(e)
 }
 
-func decodeBase(d *wire.Decoder) base { return base{decodePosition(d), d.Varint(), decodeRoster(d)} }
+func decodeBase(d *wire.Decoder) base {
+	return base{decodePosition(d), d.Varint(), decodeConfiguration(d)}
+}
 
 func (s state) record(shard int) []byte {
 	e := wire.Encoder{B: make([]byte, 0, 96)}
@@ -50,7 +52,7 @@ func (s state) record(shard int) []byte {
 	e.Uvarint(s.commit)
 	s.base.encode(&e)
 	e.Bool(s.lost)
-	e.Bool(s.spoilt)
+	e.Bool(s.machineCorrupt)
 	return e.B
 }
 
@@ -119,7 +121,7 @@ func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
 		l.file, l.dirty = file, file.Damage() != nil
 		l.lost = l.lost || file.Damage() != nil
 		if !l.exists() || l.first != l.base.index+1 { // its start is missing
-			l.erase(l.base.roster)
+			l.erase(l.base.configuration)
 		}
 		l.commit = min(l.commit, l.last().index)
 		l.savedCommit = l.commit
@@ -128,7 +130,7 @@ func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
 }
 
 func foundingBase(stores []string) base {
-	return base{position: position{1, FoundingIndex}, roster: roster{index: FoundingIndex, holders: stores, voters: stores}}
+	return base{position: position{1, FoundingIndex}, configuration: configuration{index: FoundingIndex, holders: stores, voters: stores}}
 }
 
 // found writes the first log of a node in a new cluster.

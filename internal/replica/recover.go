@@ -43,7 +43,7 @@ func (g *Group) heedOperator() {
 
 // partner returns the other store in reach with the best log, if it may hold the shard.
 func (g *Group) partner() (name string, best *report) {
-	for _, other := range slices.Concat(g.newestRoster().holders, g.wanted) {
+	for _, other := range slices.Concat(g.newestConfiguration().holders, g.wanted) {
 		if r := g.recentReport(other); r != nil && !r.gone && (best == nil || best.last.before(r.last)) {
 			name, best = other, r
 		}
@@ -60,12 +60,12 @@ func (g *Group) pollSurvivors() poll {
 	return poll{term: max(g.log.term, r.term), best: later(g.log.last(), r.last)}
 }
 
-// fork commits, on nobody's word but the operator's, a roster whose voters are
+// fork commits, on nobody's word but the operator's, a configuration whose voters are
 // this replica and its partner. Any other holder votes again once it is heard.
 func (g *Group) fork(term uint64) bool {
-	l, r := g.log, g.newestRoster()
+	l, r := g.log, g.newestConfiguration()
 	partner, _ := g.partner()
-	fromMachine := !l.spoilt && g.applied > l.last().index
+	fromMachine := !l.machineCorrupt && g.applied > l.last().index
 	if partner == "" || !l.exists() && !fromMachine || g.working || g.fetching {
 		return false
 	}
@@ -90,14 +90,14 @@ func (g *Group) fork(term uint64) bool {
 
 // heedFork gives up a replica that has committed entries which a fork has written off.
 func (g *Group) heedFork() {
-	l, f := g.log, g.newestRoster().fork
-	if f.term <= l.roster().fork.term {
+	l, f := g.log, g.newestConfiguration().fork
+	if f.term <= l.configuration().fork.term {
 		return
 	}
 	if own := g.ownCommit(); f.kept.before(own) || own.index > f.kept.index {
 		g.logger.Warn("`fanout recover` has written off entries that this replica has; it will be fetched from a peer")
 		g.forget()
-		l.spoilt = true
+		l.machineCorrupt = true
 	}
 }
 
@@ -105,7 +105,7 @@ func (g *Group) heedFork() {
 // evidence of this disk. The machine can be ahead of the log, so it may name no entry.
 func (g *Group) ownCommit() position {
 	at := g.log.baseAt(g.log.commit).position
-	if !g.log.spoilt {
+	if !g.log.machineCorrupt {
 		at.index = max(at.index, g.applied)
 	}
 	return at
@@ -120,7 +120,7 @@ func (g *Group) whyStuck() string {
 		return fmt.Sprintf("two disks of shard %d are gone, and writes that only they held may be lost: "+
 			"put one back, or accept that and run `fanout recover --shard %[1]d` on the store that still has its data", g.shard)
 	}
-	if r := g.log.roster(); g.joined && len(r.voters) == 2 {
+	if r := g.log.configuration(); g.joined && len(r.voters) == 2 {
 		for _, name := range r.voters {
 			if name != g.core.name && g.core.unheardFor(name) > steadyFor {
 				return fmt.Sprintf("shard %d takes no writes without %s, one of its only two voters: "+

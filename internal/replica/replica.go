@@ -26,8 +26,9 @@
 //	catchup.go            fetching what the leader's log no longer has
 //	progress.go           how far that has come, and whether it will end
 //	archive.go            cutting the log, and keeping what other replicas lack
-//	roster.go, reshape.go who is in its group; demoting a silent voter, and moving to another store
-//	leavers.go            remembering a dropped store until it has stopped answering
+//	configuration.go      who is in its group
+//	reshape.go            demoting a silent voter, and moving to another store
+//	removal.go            remembering a dropped store until it has stopped answering
 //	log.go, record.go     its log, and that log's bytes
 package replica
 
@@ -115,9 +116,9 @@ type Status struct {
 	Problem  string // for people: why it does not serve, or the shard takes no writes
 	// Voters is 2 while a silent replica has lost its vote, and the shard needs both others.
 	Voters int
-	// Leaver names a store that the shard is leaving, or has left without its
+	// Removing names a store that the shard is leaving, or has left without its
 	// knowing. While there is none, only the three holders can answer for the shard.
-	Leaver string
+	Removing string
 	// CatchUp is zero unless the replica is fetching what the leader's log no longer has.
 	CatchUp Progress
 }

@@ -16,25 +16,25 @@ import (
 // leaves time to finish within 30 s.
 const demoteAfter = 25 * time.Second
 
-// reshape has the leader propose the next roster, if one is due. Each differs from
+// reshape has the leader propose the next configuration, if one is due. Each differs from
 // the last by one store's role, and none is proposed that could not commit at once.
 func (g *Group) reshape() {
 	l := g.log
-	r := l.roster()
-	if l.proposedRoster().index > 0 || l.baseAt(l.commit).term != g.leaderTerm {
+	r := l.configuration()
+	if l.proposedConfiguration().index > 0 || l.baseAt(l.commit).term != g.leaderTerm {
 		return
 	}
-	next, due := g.nextRoster(r)
+	next, due := g.nextConfiguration(r)
 	if !due {
 		return
 	}
 	next.version = max(next.version, g.core.topology.Version)
 	if g.raft.ProposeConfChange(next.proposal()) == nil { // Raft drops it during a handover
-		g.logger.Info("changing the roster", "holders", next.holders, "voters", next.voters, "newcomer", next.newcomer, "leavers", next.leavers)
+		g.logger.Info("changing the configuration", "holders", next.holders, "voters", next.voters, "incoming", next.incoming, "removing", next.removals)
 	}
 }
 
-func (g *Group) nextRoster(r roster) (next roster, due bool) {
+func (g *Group) nextConfiguration(r configuration) (next configuration, due bool) {
 	unsettled := r.outgoing != ""
 	r.outgoing = ""
 	for _, name := range r.holders {
@@ -59,43 +59,43 @@ func (g *Group) nextRoster(r roster) (next roster, due bool) {
 	return next, due && !g.disputed() && g.couldCommit(next)
 }
 
-// patienceBeforeDemoting is short while a newcomer waits to hear every voter, as it does when it replaces a dead one.
-func (g *Group) patienceBeforeDemoting(r roster) time.Duration {
-	if rep := g.recentReport(r.newcomer); rep != nil && !rep.polled {
+// patienceBeforeDemoting is short while an incoming learner waits to hear every voter, as it does when it replaces a dead one.
+func (g *Group) patienceBeforeDemoting(r configuration) time.Duration {
+	if rep := g.recentReport(r.incoming); rep != nil && !rep.polled {
 		return steadyFor
 	}
 	return demoteAfter
 }
 
-// nextMove takes one step towards the stores that the topology wants: add a
-// newcomer, make it a holder once it has caught up, drop the holder that it
+// nextMove takes one step towards the stores that the topology wants: add an
+// incoming learner, make it a holder once it has caught up, drop the holder that it
 // replaces, and forget that one once it has left.
-func (g *Group) nextMove(r roster) (next roster, due bool) {
-	switch left := slices.IndexFunc(r.leavers, g.hasLeft); {
+func (g *Group) nextMove(r configuration) (next configuration, due bool) {
+	switch left := slices.IndexFunc(r.removals, g.hasLeft); {
 	case left >= 0:
-		return r.withoutLeaver(r.leavers[left].name), true
-	case r.newcomer != "" && !slices.Contains(g.wanted, r.newcomer):
-		r.newcomer = ""
+		return r.withoutRemoval(r.removals[left].name), true
+	case r.incoming != "" && !slices.Contains(g.wanted, r.incoming):
+		r.incoming = ""
 		return r, true
-	case r.newcomer != "":
-		rep := g.recentReport(r.newcomer)
-		return r.withVoter(r.newcomer), rep != nil && rep.caughtUp && rep.roster.index == r.index && g.keepsUp(r.newcomer)
+	case r.incoming != "":
+		rep := g.recentReport(r.incoming)
+		return r.withVoter(r.incoming), rep != nil && rep.caughtUp && rep.configuration.index == r.index && g.keepsUp(r.incoming)
 	case len(r.holders) > len(g.wanted):
 		name := g.surplus(r)
 		return r.withoutHolder(name), name != g.core.name // a leader hands over first
 	}
 	for _, name := range g.wanted {
 		if rep := g.recentReport(name); !r.holds(name) && rep != nil && !rep.gone {
-			r.newcomer = name
+			r.incoming = name
 			return r, true
 		}
 	}
 	return r, false
 }
 
-// surplus picks the holder to drop from a roster with one too many: a silent
+// surplus picks the holder to drop from a configuration with one too many: a silent
 // one, or else the one in the last comer's place, which is to say its zone.
-func (g *Group) surplus(r roster) string {
+func (g *Group) surplus(r configuration) string {
 	unwanted := func(name string) bool { return !slices.Contains(g.wanted, name) }
 	if i := slices.IndexFunc(r.holders, func(name string) bool {
 		return unwanted(name) && name != g.core.name && g.recentReport(name) == nil
@@ -108,8 +108,8 @@ func (g *Group) surplus(r roster) string {
 	return r.holders[slices.IndexFunc(r.holders, unwanted)]
 }
 
-// couldCommit reports whether a roster has two voters or more, and a quorum of them keeps up.
-func (g *Group) couldCommit(r roster) bool {
+// couldCommit reports whether a configuration has two voters or more, and a quorum of them keeps up.
+func (g *Group) couldCommit(r configuration) bool {
 	fit := 0
 	for _, name := range r.voters {
 		if rep := g.recentReport(name); name == g.core.name || rep != nil && rep.joined && g.keepsUp(name) {
@@ -129,16 +129,16 @@ func (g *Group) keepsUp(name string) (ok bool) {
 	return ok
 }
 
-// wishOf digests where a topology puts a shard, so that stores can tell
+// placementOf digests where a topology puts a shard, so that stores can tell
 // whether they have read the same one.
-func wishOf(stores []string) uint64 { return xxhash.Sum64String(strings.Join(stores, "\x00")) }
+func placementOf(stores []string) uint64 { return xxhash.Sum64String(strings.Join(stores, "\x00")) }
 
 // disputed reports whether a wanted store has read another topology. Until an
 // edit has reached them all, leaders could move a replica back and forth.
 func (g *Group) disputed() bool {
 	return slices.ContainsFunc(g.wanted, func(name string) bool {
 		rep := g.recentReport(name)
-		return rep != nil && !rep.gone && rep.wish != wishOf(g.wanted)
+		return rep != nil && !rep.gone && rep.placement != placementOf(g.wanted)
 	})
 }
 
@@ -148,7 +148,7 @@ func (g *Group) retire() {
 	if slices.Contains(g.wanted, name) || g.working || g.fetching {
 		return
 	}
-	if r := g.newestRoster(); r.index == 0 || r.has(name) || r.outgoing == name {
+	if r := g.newestConfiguration(); r.index == 0 || r.has(name) || r.outgoing == name {
 		return
 	}
 	g.logger.Info("the shard has moved away; deleting its replica")

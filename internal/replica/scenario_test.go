@@ -37,11 +37,11 @@ func (w *world) moveShard0(to ...string) {
 	}
 }
 
-// untilProposed stops as soon as the leader of shard 0 has such a roster in its log, and before it is committed.
-func (w *world) untilProposed(leader *store, is func(roster) bool) {
+// untilProposed stops as soon as the leader of shard 0 has such a configuration in its log, and before it is committed.
+func (w *world) untilProposed(leader *store, is func(configuration) bool) {
 	w.Helper()
-	for start := w.time; !is(leader.process.group(0).log.proposedRoster()); w.run(10 * time.Microsecond) {
-		w.check(w.time-start < time.Minute, "the roster is never proposed")
+	for start := w.time; !is(leader.process.group(0).log.proposedConfiguration()); w.run(10 * time.Microsecond) {
+		w.check(w.time-start < time.Minute, "the configuration is never proposed")
 	}
 }
 
@@ -213,7 +213,7 @@ func dropC(t *testing.T, cutOff bool) (w *world, a, c *store) {
 			s.readTopology()
 		}
 	}
-	w.until("c is dropped", 20*time.Second, func() bool { return !a.process.group(0).log.roster().holds("c") })
+	w.until("c is dropped", 20*time.Second, func() bool { return !a.process.group(0).log.configuration().holds("c") })
 	return w, a, c
 }
 
@@ -231,7 +231,7 @@ func TestADroppedVoterThatIsCutOffHoldsUpBackfills(t *testing.T) {
 	w, a, c := dropC(t, true)
 	w.run(2 * time.Minute)
 	require.True(t, c.status(0).Serving, "c still vouches for the past")
-	require.Equal(t, "c", a.status(0).Leaver)
+	require.Equal(t, "c", a.status(0).Removing)
 	w.isolate("c", false, false)
 	c.readTopology()
 	w.untilBackfillsResume(0)
@@ -248,7 +248,7 @@ func TestADroppedVoterIsRememberedThroughRestarts(t *testing.T) {
 		w.run(10 * time.Second)
 		for _, name := range w.shards[0] {
 			require.True(t, w.store(name).status(0).Serving)
-			require.Equal(t, "c", w.store(name).status(0).Leaver)
+			require.Equal(t, "c", w.store(name).status(0).Removing)
 		}
 		w.run(time.Minute)
 	}
@@ -267,7 +267,7 @@ func TestADroppedVoterThatIsDeadIsForgottenOnceItIsRemoved(t *testing.T) {
 	w, a, c := dropC(t, true)
 	c.kill()
 	w.run(time.Minute)
-	require.Equal(t, "c", a.status(0).Leaver)
+	require.Equal(t, "c", a.status(0).Removing)
 	w.removed = []string{"c"}
 	for _, s := range w.stores {
 		s.readTopology()
@@ -285,7 +285,7 @@ func TestATopologyFromBeforeAStoreWasAddedDoesNotRemoveIt(t *testing.T) {
 	a.process.do(func() { a.process.replace(old) })
 	w.run(time.Minute)
 	require.True(t, a.status(0).Leader && c.status(0).Serving)
-	require.Equal(t, "f", a.status(0).Leaver)
+	require.Equal(t, "f", a.status(0).Removing)
 }
 
 func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
@@ -300,7 +300,7 @@ func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
 		s.readTopology()
 	}
 	w.run(10 * time.Second)
-	require.Equal(t, "f", a.process.group(0).log.roster().newcomer)
+	require.Equal(t, "f", a.process.group(0).log.configuration().incoming)
 	f.process.stuckAt = 0
 	w.requireHealthy(20 * time.Second)
 }
@@ -309,9 +309,9 @@ func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
 	w.moveShard0("a", "b", "f")
 	leader := a.process.group(0).log
-	for len(leader.roster().voters) != 3 || !leader.roster().votes("f") {
+	for len(leader.configuration().voters) != 3 || !leader.configuration().votes("f") {
 		w.run(10 * time.Microsecond)
-		if leader.rosterAt(leader.last().index).leaves("c") {
+		if leader.configurationAt(leader.last().index).isRemoving("c") {
 			for _, link := range [][2]string{{"a", "b"}, {"a", "c"}, {"f", "c"}} {
 				w.cut[link] = true // b and c get the entry that drops c, and no word of its commit
 			}
@@ -319,7 +319,7 @@ func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
 		w.check(w.time < 20*time.Second, "c is never dropped")
 	}
 	w.run(500 * time.Millisecond) // only a and f have these writes
-	require.Len(t, slices.Concat(b.process.group(0).log.roster().voters, c.process.group(0).log.roster().voters), 8)
+	require.Len(t, slices.Concat(b.process.group(0).log.configuration().voters, c.process.group(0).log.configuration().voters), 8)
 	a.kill()
 	f := w.store("f")
 	f.restartWith(emptyDisk())
@@ -333,9 +333,9 @@ func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
 func TestALearnerWithTheBestLogDoesNotHoldUpAnElection(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
 	w.moveShard0("a", "b", "f")
-	w.untilProposed(a, func(r roster) bool { return r.votes("f") })
+	w.untilProposed(a, func(r configuration) bool { return r.votes("f") })
 	a.process.group(0).wanted = []string{"a", "b", "c", "f"} // so that it drops nobody yet
-	w.until("f is promoted", time.Second, func() bool { return len(b.process.group(0).log.roster().voters) == 4 })
+	w.until("f is promoted", time.Second, func() bool { return len(b.process.group(0).log.configuration().voters) == 4 })
 	w.run(3 * tick) // for that commit to be saved
 	old := a.disk.clone()
 	b.disk.log.Full, c.disk.log.Full = true, true
@@ -343,8 +343,8 @@ func TestALearnerWithTheBestLogDoesNotHoldUpAnElection(t *testing.T) {
 
 	g := w.store("f").process.group(0)
 	g.stopRaft()
-	g.log.commit = g.log.roster().index - 1 // as if word of that commit had been lost
-	require.Equal(t, "f", g.log.roster().newcomer)
+	g.log.commit = g.log.configuration().index - 1 // as if word of that commit had been lost
+	require.Equal(t, "f", g.log.configuration().incoming)
 	a.disk = old
 	for _, s := range []*store{a, b, c} {
 		s.disk.log.Full = false
@@ -361,19 +361,19 @@ func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
 		w.moveShard0("a", "b", "d")
 		w.until("c holds nothing", 20*time.Second, func() bool { return c.process.group(0) == nil })
 		c.kill()
-		w.until("c is forgotten", 3*time.Second, func() bool { return a.status(0).Leaver+b.status(0).Leaver == "" })
+		w.until("c is forgotten", 3*time.Second, func() bool { return a.status(0).Removing+b.status(0).Removing == "" })
 	}
 }
 
 // An empty disk knows only where the topology wants the shard, and not who has been voting.
-func TestAnEmptyDiskDoesNotTakeTheWordOfNewcomers(t *testing.T) {
+func TestAnEmptyDiskDoesNotTakeTheWordOfNewStores(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d", "e")
 	w.moveShard0("d", "e", "c")
 	waiting := func(name string) bool {
 		g := w.store(name).process.group(0)
-		return g != nil && g.polled && g.log.roster().index == 0
+		return g != nil && g.polled && g.log.configuration().index == 0
 	}
-	w.until("the newcomers wait for snapshots", 5*time.Second, func() bool { return waiting("d") && waiting("e") })
+	w.until("the new stores wait for snapshots", 5*time.Second, func() bool { return waiting("d") && waiting("e") })
 	a.kill()
 	b.kill()
 	c.restartWith(emptyDisk())
@@ -532,7 +532,7 @@ func TestLeadersAreSpreadOverTheZones(t *testing.T) {
 	layout, err := topology.New(18, 1)
 	require.NoError(t, err)
 	led := map[string]int{}
-	for _, order := range favouritesOf(layout.Shards) {
+	for _, order := range preferredLeadersOf(layout.Shards) {
 		leader, _ := layout.Node(order[0])
 		led[leader.Zone]++
 	}

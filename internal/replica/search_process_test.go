@@ -78,27 +78,27 @@ type processState struct {
 	key uint64 // its fingerprint
 
 	// How it was reached: by a stimulus, or else by starting on disk.
-	previous *processState
-	cause    stimulus
-	store    int
-	boot     int
-	layout   *topology.Topology
+	previous    *processState
+	cause       stimulus
+	store       int
+	incarnation int
+	layout      *topology.Topology
 
-	disk       *diskImage
-	held       bool // it has a replica
-	joined     bool
-	leads      bool
-	term, vote uint64
-	commit     int // the number of disk.entries that are committed
-	status     Status
-	roster     roster
-	leader     string // as far as Raft knows
-	err        error  // from the stimulus
+	disk          *diskImage
+	held          bool // it has a replica
+	joined        bool
+	leads         bool
+	term, vote    uint64
+	commit        int // the number of disk.entries that are committed
+	status        Status
+	configuration configuration
+	leader        string // as far as Raft knows
+	err           error  // from the stimulus
 }
 
-// started returns the first state of a process. Each boot of a store must have its own number.
-func started(store, boot int, disk *diskImage, layout *topology.Topology) *processState {
-	return &processState{key: digest(uint64(store), uint64(boot), disk.key, uint64(layout.Version)), store: store, boot: boot, disk: disk, layout: layout}
+// started returns the first state of a process. Each incarnation of a store must have its own number.
+func started(store, incarnation int, disk *diskImage, layout *topology.Topology) *processState {
+	return &processState{key: digest(uint64(store), uint64(incarnation), disk.key, uint64(layout.Version)), store: store, incarnation: incarnation, disk: disk, layout: layout}
 }
 
 type transition struct {
@@ -152,7 +152,7 @@ func (m *processState) observe(g *Group) {
 		return
 	}
 	m.held, m.joined, m.leads, m.term, m.vote = true, g.joined, g.leads(), g.log.term, g.log.vote
-	m.commit, m.status, m.roster = max(0, int(g.log.commit)-FoundingIndex), g.Status(), g.log.roster()
+	m.commit, m.status, m.configuration = max(0, int(g.log.commit)-FoundingIndex), g.Status(), g.log.configuration()
 	if p := g.core.peerByID(g.leader); p != nil {
 		m.leader = p.name
 	}
@@ -164,7 +164,7 @@ func (r *runner) replay(m *processState) *searchHost {
 		_ = h.take(m.cause, r.moved) // it did not fail the first time
 		return h
 	}
-	h := &searchHost{store: m.store, starts: m.boot, disk: m.disk.log.Clone(), hasMachine: m.disk.machine}
+	h := &searchHost{store: m.store, starts: m.incarnation, disk: m.disk.log.Clone(), hasMachine: m.disk.machine}
 	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), logger: slog.New(slog.DiscardHandler)}
 	h.archive.disk = &waltest.Disk{}
 	if err := h.core.start(h.disk, defaultLogBytes, m.layout); err != nil {
@@ -218,8 +218,8 @@ func (h *searchHost) take(s stimulus, moved *topology.Topology) (err error) {
 		h.timeOut(g, s.stores, silence)
 	case s.kind == longTimer:
 		h.timeOut(g, s.stores, demoteAfter)
-		for name, f := range g.farewells {
-			g.farewells[name] = farewell{f.roster, -Lease}
+		for name, f := range g.removalAcks {
+			g.removalAcks[name] = removalAck{f.configuration, -Lease}
 		}
 	case s.kind == standTimer && g.raft != nil:
 		err = g.raft.Campaign()
@@ -268,9 +268,9 @@ func (h *searchHost) timeOut(g *Group, silent set, d time.Duration) {
 	}
 }
 
-// Uint64 is the core's source of chance. It gives another number only after a reboot.
+// Uint64 is the core's source of chance. It gives another number only in a new incarnation.
 func (h *searchHost) Uint64() uint64 {
-	return (h.boot + uint64(h.starts<<8+h.store+1)) * 0x9e3779b97f4a7c15
+	return (h.incarnation + uint64(h.starts<<8+h.store+1)) * 0x9e3779b97f4a7c15
 }
 
 func (h *searchHost) send(to string, envelope []byte) {

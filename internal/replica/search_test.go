@@ -222,7 +222,7 @@ func (p scenario) search(t *testing.T, b bounds) *search {
 	if at = e.runRoutine(at); p.cutOff != 0 {
 		at.side = p.cutOff
 		at = e.runRoutine(at)
-		require.Len(t, at.stores[0].roster.voters, 2)
+		require.Len(t, at.stores[0].configuration.voters, 2)
 	}
 	if p.suspect != 0 {
 		require.True(t, at.stores[0].leads)
@@ -242,7 +242,7 @@ func (s *search) fail(at *clusterState, what string) {
 	text := fmt.Sprintf("%s\n%s", what, at.path)
 	for i, m := range at.stores[:s.stores] {
 		text += fmt.Sprintf("\n%s: term %d, %d entries, %d committed, joined %t, leader %q, %q, %v",
-			storeName(i), m.term, len(m.disk.entries), m.commit, m.joined, m.leader, m.status.Problem, m.roster)
+			storeName(i), m.term, len(m.disk.entries), m.commit, m.joined, m.leader, m.status.Problem, m.configuration)
 	}
 	s.failure.CompareAndSwap(nil, &text)
 }
@@ -318,7 +318,7 @@ func (e *explorer) advance(at clusterState) (next []clusterState) {
 	at.timer++
 	mayStand := func(i int) bool {
 		m := at.stores[i]
-		return m.joined && !m.leads && m.leader == "" && m.roster.votes(storeName(i))
+		return m.joined && !m.leads && m.leader == "" && m.configuration.votes(storeName(i))
 	}
 	switch {
 	case timer.kind != standTimer:
@@ -446,7 +446,7 @@ func (s *search) healthy(at clusterState) bool {
 		if m.held != slices.Contains(s.wanted, storeName(i)) {
 			return false
 		}
-		if m.held && (!m.status.Serving || m.status.Voters != 3 || m.status.Leaver != "" || m.commit < len(at.committed)) {
+		if m.held && (!m.status.Serving || m.status.Voters != 3 || m.status.Removing != "" || m.commit < len(at.committed)) {
 			return false
 		}
 		led = led || m.status.Leader

@@ -240,7 +240,7 @@ func (s *store) mayBeMember(shard int) bool {
 			return true
 		}
 		g := other.process.group(shard)
-		return g != nil && g.log.roster().has(s.name)
+		return g != nil && g.log.configuration().has(s.name)
 	})
 }
 
@@ -330,7 +330,7 @@ func (s *store) readTopology() {
 }
 
 // healthy reports whether each shard is served where it is wanted and nowhere
-// else, and is led by its favourite.
+// else, and is led by its preferred leader.
 func (w *world) healthy() bool {
 	for _, s := range w.stores {
 		for shard, stores := range w.shards {
@@ -338,7 +338,7 @@ func (w *world) healthy() bool {
 			if (g != nil) != slices.Contains(stores, s.name) {
 				return false
 			}
-			if g != nil && (!g.Status().Serving || g.Status().LeaderName != g.favourites[0] || len(g.log.roster().members()) != 3 || g.Status().Voters != 3) {
+			if g != nil && (!g.Status().Serving || g.Status().LeaderName != g.preferredLeaders[0] || len(g.log.configuration().members()) != 3 || g.Status().Voters != 3) {
 				return false
 			}
 		}

@@ -161,7 +161,7 @@ func (w *world) check(ok bool, format string, args ...any) {
 	for _, s := range w.stores {
 		if s.process != nil {
 			for _, g := range s.process.held() {
-				w.Logf("%s/%d: %+v, term %d, last %v, commit %d, joined %t at %v, %v", s.name, g.shard, g.Status(), g.log.term, g.log.last(), g.log.commit, g.joined, g.rejoinAt, g.log.roster())
+				w.Logf("%s/%d: %+v, term %d, last %v, commit %d, joined %t at %v, %v", s.name, g.shard, g.Status(), g.log.term, g.log.last(), g.log.commit, g.joined, g.rejoinAt, g.log.configuration())
 				w.Logf("    base %v, durable %d, stamped at %v, outrun at %d, resumes at %v, lacking %v", g.log.base.position, g.machine.Durable(), g.stampedAt, g.outrunAt, g.resumeAt.position, g.lacking)
 			}
 		}

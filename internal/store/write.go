@@ -141,32 +141,32 @@ func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error
 	if err := r.WaitApplied(ctx, index); err != nil {
 		return nil, err
 	}
-	if err := awaitLeaver(ctx, r); err != nil {
+	if err := awaitRemoval(ctx, r); err != nil {
 		return nil, err
 	}
 	return nil, n.feed.Announce(ctx)
 }
 
-// leaverWait is ample for a store that is in reach to hear that it was dropped, and say so.
-const leaverWait = 5 * time.Second
+// removalWait is ample for a store that is in reach to hear that it was dropped, and say so.
+const removalWait = 5 * time.Second
 
-// awaitLeaver returns once r is one of just three replicas that can answer for the shard.
-func awaitLeaver(ctx context.Context, r *shard.Replica) error {
-	ctx, cancel := context.WithTimeout(ctx, leaverWait)
+// awaitRemoval returns once r is one of just three replicas that can answer for the shard.
+func awaitRemoval(ctx context.Context, r *shard.Replica) error {
+	ctx, cancel := context.WithTimeout(ctx, removalWait)
 	defer cancel()
 	for {
 		s := r.Status()
 		if !s.Serving {
 			return failure.New(failure.Unavailable, "it has stopped serving the shard: %s", s.Problem)
 		}
-		if s.Leaver == "" {
+		if s.Removing == "" {
 			return nil
 		}
 		select {
-		case <-time.After(leaverWait / 100):
+		case <-time.After(removalWait / 100):
 		case <-ctx.Done():
 			return failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it: let that store run with the current topology "+
-				"until it has let go, or stop it for good and run `fanout rebalance --remove %[1]s`", s.Leaver)
+				"until it has let go, or stop it for good and run `fanout rebalance --remove %[1]s`", s.Removing)
 		}
 	}
 }

@@ -33,7 +33,7 @@ var flaws = map[string]flaw{
 	"the poll leaves out the outgoing voter": {"demotion", "1,2,1,join", "", []edit{
 		{"replica/join.go", "asked := newest.electorate()", "asked := slices.Clone(newest.voters)"},
 	}},
-	"the poll leaves out the voters of a proposed roster": {"two-voters", "1,1,1,heal", "", []edit{
+	"the poll leaves out the voters of a proposed configuration": {"two-voters", "1,1,1,heal", "", []edit{
 		{"replica/join.go", "ask(r.proposed.voters)", "ask(nil)"},
 	}},
 	"a replica may vote again in the polled term": {"steady", "1,1,1,join", "could vote twice", []edit{
@@ -43,7 +43,7 @@ var flaws = map[string]flaw{
 		{"replica/join.go", "	case g.log.last().before(g.rejoinAt):", "	case false:"},
 	}},
 	"a store forgets a shard that has moved away": {"move-the-leader", "1,1,0,heal", "", []edit{
-		{"replica/core.go", "	c.graves[g.shard] = g.log\n", ""},
+		{"replica/core.go", "	c.tombstones[g.shard] = g.log\n", ""},
 	}},
 
 	// These are the two ways to give each disk a member id of its own; see journal 038.
@@ -56,7 +56,7 @@ var flaws = map[string]flaw{
 // newMember has an empty disk go the way of a new member: the leader takes its
 // predecessor's vote, it joins as a learner, and only then is it made a voter.
 var newMember = []edit{
-	{"replica/join.go", "	case g.log.exists():\n", "	case g.log.lost && slices.Contains(g.newestRoster().electorate(), g.core.name):\n	case g.log.exists():\n"},
+	{"replica/join.go", "	case g.log.exists():\n", "	case g.log.lost && slices.Contains(g.newestConfiguration().electorate(), g.core.name):\n	case g.log.exists():\n"},
 	{"replica/reshape.go", "		case !r.votes(name) && g.core.inTouch(name):", `		case g.reportOf(name) != nil && g.reportOf(name).lost:
 			if !r.votes(name) { continue }
 			next = r.withoutVoter(name)

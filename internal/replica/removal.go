@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// A removal names a holder that was dropped, and may not know it. Cut off from the
+// rest, it would vouch for sealed history for ever. So it stays in the configuration, and
+// holds up backfills, until it shows that it knows or an operator removes it.
+type removal struct {
+	name string
+	held uint64 // the index of the last configuration in which it was a holder
+}
+
+func (r configuration) isRemoving(name string) bool {
+	return slices.ContainsFunc(r.removals, func(l removal) bool { return l.name == name })
+}
+
+func (r configuration) withoutRemoval(name string) configuration {
+	r.removals = slices.DeleteFunc(slices.Clone(r.removals), func(l removal) bool { return l.name == name })
+	return r
+}
+
+// A removalAck is a store's word that it has, on its disk, a configuration in which it is no holder.
+type removalAck struct {
+	configuration uint64
+	heardAt       time.Duration
+}
+
+// noteRemovalAck keeps that word, since the store may stop as soon as it has given it.
+func (g *Group) noteRemovalAck(p *peer, r *report) {
+	if !r.configuration.holds(p.name) && r.configuration.index > g.removalAcks[p.name].configuration {
+		g.removalAcks[p.name] = removalAck{r.configuration.index, p.heardAt}
+	}
+}
+
+// hasLeft reports whether nothing can be answered on a removed store's word any more.
+func (g *Group) hasLeft(l removal) bool {
+	if f := g.removalAcks[l.name]; f.configuration > l.held {
+		return g.core.host.uptime()-f.heardAt >= Lease
+	}
+	_, listed := g.core.topology.Node(l.name)
+	return !listed && g.core.topology.Version >= g.log.configuration().version
+}
+
+// removing is Status.Removing.
+func (g *Group) removing() string {
+	r := g.log.configuration()
+	if len(r.removals) > 0 {
+		return r.removals[0].name
+	}
+	for _, name := range r.members() {
+		if !slices.Contains(g.wanted, name) {
+			return name
+		}
+	}
+	return ""
+}
