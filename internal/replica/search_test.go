@@ -34,8 +34,9 @@ type bounds struct {
 	restarts int
 	splits   int // changes of the network
 	midway   int // how many of those faults may strike while messages are on their way
-	// until is how far a run goes after its last fault: "join", until a restarted store has
-	// had its chance to; or "heal", until the network has healed, and then the shard, which it must.
+	// until is how far a run goes after its last fault. With "heal", the network is mended, and
+	// then the shard must heal. With "join", the run ends once the last restarted store has had
+	// its chance to join. That is cheaper, so this store also meets every split of the network.
 	until string
 }
 
@@ -44,6 +45,7 @@ type scenario struct {
 	name    string
 	stores  int
 	cutOff  set    // for long enough to lose its vote, before the search begins
+	mended  bool   // the network is whole again as the search begins
 	suspect set    // the leader gives it up as the search begins, just when its link works again
 	moveTo  string // the topology that all stores read as the search begins
 	brief   string // the bounds that apply without -search
@@ -52,6 +54,7 @@ type scenario struct {
 var searchScenarios = []scenario{
 	{name: "steady", stores: 3, brief: "1,0,1,heal 0,1,0,heal"},
 	{name: "two-voters", stores: 3, cutOff: 0b100, brief: "1,0,1,heal"},
+	{name: "promotion", stores: 3, cutOff: 0b100, mended: true, brief: "1,0,1,heal"},
 	{name: "demotion", stores: 3, suspect: 0b100, brief: "1,0,1,heal"},
 	{name: "move", stores: 4, moveTo: "abd", brief: "1,0,1,heal"},
 	{name: "move-the-leader", stores: 4, moveTo: "dbc", brief: "1,0,0,heal"},
@@ -223,6 +226,9 @@ func (p scenario) search(t *testing.T, b bounds) *search {
 		at.side = p.cutOff
 		at = e.runRoutine(at)
 		require.Len(t, at.stores[0].configuration.voters, 2)
+	}
+	if p.mended {
+		at.side = 0
 	}
 	if p.suspect != 0 {
 		require.True(t, at.stores[0].leads)
@@ -427,14 +433,22 @@ func (e *explorer) dealFaults(at clusterState) {
 			}
 			next.stores[i], next.owed[i] = started(i, at.left.restarts, disk, at.stores[i].layout), len(at.committed)
 			next.left.restarts--
-			e.branch(next, storeName(i)+" RESTARTS with "+diskKinds[kind])
+			fault := storeName(i) + " RESTARTS with " + diskKinds[kind]
+			if e.branch(next, fault); next.left.until == "join" && next.left.restarts == 0 {
+				e.dealSplits(next, fault+", and ")
+			}
 		}
 	}
-	for side := set(0); side < 1<<e.stores && at.left.splits > 0; side += 2 { // a is among the rest
+	if at.left.splits--; at.left.splits >= 0 {
+		e.dealSplits(at, "")
+	}
+}
+
+func (e *explorer) dealSplits(at clusterState, after string) {
+	for side := set(0); side < 1<<e.stores; side += 2 { // a is among the rest
 		if next := at; side != at.side {
 			next.side = side
-			next.left.splits--
-			e.branch(next, side.String()+" are CUT OFF")
+			e.branch(next, after+side.String()+" are CUT OFF")
 		}
 	}
 }

@@ -30,10 +30,10 @@ var flaws = map[string]flaw{
 	if p.lost > 0 && !anyJoined {`},
 	}},
 
-	"the poll leaves out the outgoing voter": {"demotion", "1,2,1,join", "", []edit{
+	"the poll leaves out the outgoing voter": {"demotion", "1,1,1,join", "", []edit{
 		{"replica/join.go", "asked := newest.electorate()", "asked := slices.Clone(newest.voters)"},
 	}},
-	"the poll leaves out the voters of a proposed configuration": {"two-voters", "1,1,1,heal", "", []edit{
+	"the poll leaves out the voters of a proposed configuration": {"promotion", "1,1,1,join", "", []edit{
 		{"replica/join.go", "ask(r.proposed.voters)", "ask(nil)"},
 	}},
 	"a replica may vote again in the polled term": {"steady", "1,1,1,join", "could vote twice", []edit{
