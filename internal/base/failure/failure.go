@@ -21,7 +21,7 @@ const (
 	Unavailable             // the node or shard cannot vouch for an answer
 	Timeout                 // the request's time ran out
 	Canceled                // nobody is waiting for the answer any more
-	Oversize                // a fragment needs more than it was allowed; never reaches a client
+	Shed                    // a store has too much of this client's work waiting; no other replica is asked
 	Kinds                   // one more than the last
 )
 

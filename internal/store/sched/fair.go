@@ -1,0 +1,191 @@
+package sched
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+const (
+	// boost multiplies a flow's weight if it is cheap, and again if it is of rules.
+	boost = 32
+	// burst is the reads of a large dashboard. A client may have so many waiting however dear they are,
+	burst = 40
+	// unless the store is so many times its patience behind that they would time out anyway.
+	hopeless = 12
+
+	unbounded = time.Duration(math.MaxInt64)
+)
+
+// A flow is the tasks of one client that have one weight. It lasts only as long as it has
+// tasks, so a client is not made to pay for work that is over.
+type flow[S Scan] struct {
+	flowKey
+	// tasks are in the order in which they should run. Those without a price come first.
+	tasks []*task[S]
+	// served is the flow's virtual time: what it has been given, divided by its weight.
+	served  float64
+	backlog time.Duration // the price of the units that are still to hand out
+	bytes   int64
+}
+
+type flowKey struct {
+	client              string
+	dear, rule, instant bool
+}
+
+func (k flowKey) weight() float64 {
+	weight := 1.0
+	if !k.dear {
+		weight *= boost
+	}
+	if k.rule || k.instant {
+		weight *= boost
+	}
+	return weight
+}
+
+func (f *flow[S]) charge(d time.Duration) { f.served += float64(d) / f.weight() }
+
+// fairCharge returns what a client pays for a slice. A price that is somewhat too low
+// stands: otherwise a read would fall behind its equals as it ran, they would take turns, and all
+// would end late. A price that is far too low buys no more than three times its worth.
+func fairCharge(price, took time.Duration) time.Duration { return min(took, max(price, took/3)) }
+
+// byCost orders the tasks of a flow. Those within a factor of four run in order of arrival,
+// which is the same on every store, as their exact prices are not.
+func byCost[S Scan](a, b *task[S]) int {
+	return cmp.Compare((bits.Len64(uint64(a.Cost))+1)/2, (bits.Len64(uint64(b.Cost))+1)/2)
+}
+
+// enter puts a task in its flow. A new flow starts level with the one that has had least.
+func (q *Queue[S]) enter(t *task[S]) {
+	dear := t.Cost > dearCost
+	key := flowKey{client: t.sender.Client, dear: dear, rule: t.sender.Rule, instant: t.sender.Instant && !dear}
+	var least float64
+	for i, f := range q.flows {
+		if f.flowKey == key {
+			t.flow = f
+			break
+		}
+		if i == 0 || f.served < least {
+			least = f.served
+		}
+	}
+	if t.flow == nil {
+		t.flow = &flow[S]{flowKey: key, served: least}
+		q.flows = append(q.flows, t.flow)
+	}
+	t.flow.add(t)
+}
+
+func (f *flow[S]) add(t *task[S]) {
+	i := len(f.tasks)
+	for i > 0 && byCost(f.tasks[i-1], t) > 0 {
+		i--
+	}
+	f.tasks = slices.Insert(f.tasks, i, t)
+	f.backlog += t.costOf(t.left)
+	f.bytes += t.Bytes
+}
+
+func (f *flow[S]) remove(t *task[S]) {
+	i := slices.Index(f.tasks, t)
+	f.tasks = slices.Delete(f.tasks, i, i+1)
+	f.backlog -= t.costOf(t.left)
+	f.bytes -= t.Bytes
+}
+
+func (q *Queue[S]) leave(t *task[S]) {
+	f := t.flow
+	if f.remove(t); len(f.tasks) == 0 {
+		i := slices.Index(q.flows, f)
+		q.flows = slices.Delete(q.flows, i, i+1)
+	}
+	t.flow = nil
+}
+
+// reprice moves a task to the place that its price gives it.
+func (q *Queue[S]) reprice(t *task[S], work Work[S]) {
+	work.Cost = min(work.Cost, unbounded>>20) // hours, and safe to add up
+	if work.Cost > dearCost {
+		q.leave(t)
+		t.Work, t.left = work, work.Units
+		q.enter(t)
+		return
+	}
+	t.flow.remove(t)
+	t.Work, t.left = work, work.Units
+	t.flow.add(t)
+	q.lastCheap = time.Now()
+}
+
+// next returns the task that would end first if each flow had its share of the cores, or nil.
+func (q *Queue[S]) next() (best *task[S]) {
+	soonest := math.Inf(1)
+	for _, f := range q.flows {
+		if f.dear && q.dearBusy == q.dearWorkers {
+			continue
+		}
+		i := slices.IndexFunc(f.tasks, func(t *task[S]) bool { return t.price != nil || t.left > 0 })
+		if i < 0 {
+			continue
+		}
+		t := f.tasks[i]
+		if ends := f.served + float64(t.costOf(t.left))/f.weight(); ends < soonest {
+			best, soonest = t, ends
+		}
+	}
+	return best
+}
+
+// shed refuses the dearest task of a flow that has just grown, if its client has too much
+// waiting. That task has not begun here, and seldom has on another store, so little work is lost.
+func (q *Queue[S]) shed(f *flow[S]) {
+	t := f.tasks[len(f.tasks)-1]
+	if f.rule || t.started() {
+		return
+	}
+	wait := q.timeFor(q.backlogUpTo(f.backlog) - t.Cost)
+	greedy := len(f.tasks) > burst && (wait > q.config.Patience || f.bytes > q.config.ClientBytes)
+	if greedy || f.dear && wait > hopeless*q.config.Patience {
+		q.refused.Inc()
+		q.end(t, failure.New(failure.Shed,
+			"%s is too busy: client %q has %d reads like this one waiting, which would take %s: try again, ask for less at once, or raise --queue-patience",
+			q.config.Name, f.client, len(f.tasks)-1, wait.Round(time.Millisecond)))
+	}
+}
+
+// backlogUpTo returns the work that is done by the time that each flow has had so much.
+func (q *Queue[S]) backlogUpTo(each time.Duration) (all time.Duration) {
+	for _, f := range q.flows {
+		all += min(f.backlog, each)
+	}
+	return all
+}
+
+// timeFor returns how long work of that price takes this store, as it has lately been doing.
+func (q *Queue[S]) timeFor(price time.Duration) time.Duration {
+	return time.Duration(min(float64(price)*q.speed.secondsForOne()/float64(q.dearWorkers), float64(unbounded/2)))
+}
+
+// speed compares the price of recent dear slices with the time that they took. So the
+// wait that a client is refused for allows for slow cores, shared passes and a crowded machine.
+type speed struct{ priced, took float64 }
+
+// speedMemory is the workers' time after which a slice has faded to a third.
+const speedMemory = 5 * time.Second
+
+func (s *speed) observe(priced, took time.Duration) {
+	fade := math.Exp(-float64(took) / float64(speedMemory))
+	s.priced, s.took = s.priced*fade+priced.Seconds(), s.took*fade+took.Seconds()
+}
+
+func (s *speed) secondsForOne() float64 {
+	const prior = 0.1 // seconds that went as priced
+	return (s.took + prior) / (s.priced + prior)
+}

@@ -1,0 +1,37 @@
+package sched
+
+import "time"
+
+// Where stores outnumber their machine's cores, the kernel runs all that have work in turn,
+// and a store's cheap read waits behind the other stores' dear ones. No queue of one process
+// can see that. But each can see how long its threads wait for a core, and rest between dear slices
+// when they do. Together the stores then keep the kernel's queue short, as LEDBAT's
+// senders do a router's. With a machine to itself a store never rests.
+const (
+	// restEvery is how much dear work a worker does between rests.
+	restEvery = 2 * sliceTime
+	// A rest is restGain times the square of the delay, as a multiple of the work before it,
+	// and no more than longestRest times that work.
+	restGain, longestRest = 16, 8
+	// cheapMemory is how long after a cheap read the store expects another. Without any, there
+	// is nobody to give way to.
+	cheapMemory = time.Second
+)
+
+// rest is called after a dear slice, and returns how long it has rested. The worker
+// still counts as busy with dear work meanwhile.
+func (w *worker[S]) rest(worked time.Duration) time.Duration {
+	if w.unrested += worked; w.unrested < restEvery {
+		return 0
+	}
+	worked, w.unrested = min(w.unrested, 2*restEvery), 0 // any more was spent waiting for a core
+	if w.config.Delay == nil || time.Since(w.lastCheap) > cheapMemory {
+		return 0
+	}
+	return w.unlocked(func() {
+		delay := w.config.Delay()
+		if rest := time.Duration(min(restGain*delay*delay, longestRest) * float64(worked)); rest >= sliceTime/2 {
+			time.Sleep(rest)
+		}
+	})
+}

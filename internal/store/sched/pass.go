@@ -1,0 +1,68 @@
+package sched
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// largestPass bounds the scans of one pass, whose partials must all be in memory, and
+	// better in the processor's cache.
+	largestPass = 16
+	// followerShare is about the part of its price that a scan adds to another's pass.
+	followerShare = 0.25
+)
+
+func (q *Queue[S]) joinPass(t *task[S]) {
+	if t.Pass != nil {
+		q.passes[t.Pass] = append(q.passes[t.Pass], t)
+	}
+}
+
+func (q *Queue[S]) leavePass(t *task[S]) {
+	if t.Pass == nil {
+		return
+	}
+	if q.passes[t.Pass] = slices.DeleteFunc(q.passes[t.Pass], func(other *task[S]) bool { return other == t }); len(q.passes[t.Pass]) == 0 {
+		delete(q.passes, t.Pass)
+	}
+}
+
+// gatherPass appends the leader, whose turn it is, and the tasks that follow it through its next
+// units. A task that has not begun joins a pass wherever that has got to, and wraps round.
+func (q *Queue[S]) gatherPass(pass []*task[S], leader *task[S]) []*task[S] {
+	pass = append(pass, leader)
+	if leader.Pass == nil {
+		return pass
+	}
+	others := q.passes[leader.Pass]
+	if !leader.started() {
+		if i := slices.IndexFunc(others, func(t *task[S]) bool { return t.started() && t.mayFollow(leader) }); i >= 0 {
+			leader.next = others[i].next
+		}
+	}
+	for _, t := range others {
+		if len(pass) < largestPass && t != leader && t.mayFollow(leader) && (!t.started() || t.next == leader.next) {
+			pass = append(pass, t)
+		}
+	}
+	return pass
+}
+
+// mayFollow reports whether t may run out of turn, in the leader's pass. Followers
+// delay the leader, so they may not be much dearer than it, and another client's may
+// get ahead by no more than half of its price.
+func (t *task[S]) mayFollow(leader *task[S]) bool {
+	ahead := (t.flow.served - leader.flow.served) * t.flow.weight()
+	return t.left > 0 && t.Cost <= 2*leader.Cost && time.Duration(ahead) <= leader.Cost/2
+}
+
+// sliceUnits returns how many units a pass runs in one slice.
+func sliceUnits[S Scan](pass []*task[S]) int {
+	leader := pass[0]
+	most, cost := min(leader.left, leader.Units-leader.next), float64(leader.Cost)
+	for _, t := range pass[1:] {
+		most, cost = min(most, t.left), cost+followerShare*float64(t.Cost)
+	}
+	return int(min(1+float64(leader.Units)*float64(sliceTime)/max(cost, 1), float64(most)))
+}

@@ -1,0 +1,310 @@
+// Package sched is the one queue of a store's reads: it decides which runs next, on
+// which core, and which is refused.
+//
+// A read waits for no more of another client's work than it costs itself. So cheap work
+// passes dear work, and a client that asks too much delays only itself. Every store
+// sees the same reads at about the same prices, so all order them alike without
+// talking to each other, however many query nodes send them.
+//
+//	sched.go  a read's way through the queue, and the workers that run its slices
+//	fair.go   which read is next (weighted fair queueing), and which is shed
+//	pass.go   which other reads share that slice
+//	pace.go   how dear work gives way to other processes on a crowded machine
+package sched
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// sliceTime is how long a worker runs one read before it chooses again.
+	sliceTime = time.Millisecond
+	// dearCost is the price above which a read is dear. Dear reads never take the last
+	// worker, and they give way on a crowded machine.
+	dearCost = 5 * time.Millisecond
+)
+
+// A Scan is a read that is ready to run.
+type Scan interface {
+	// Failed reports whether the rest of its units need not run.
+	Failed() bool
+}
+
+// Work is a scan with its price.
+type Work[S Scan] struct {
+	Scan  S
+	Cost  time.Duration // of one core
+	Units int           // which may run in any order, on several cores at once
+	Bytes int64         // that it holds while it waits
+	// Pass, unless it is nil, is equal for scans that have the same units, and that cost
+	// less if they run them together.
+	Pass any
+}
+
+// A Sender is who wants a read.
+type Sender struct {
+	Client string
+	// Rule says that a query node's own ruler does. Such a read is never shed.
+	Rule bool
+	// Instant says that the read has one step. If it is cheap too, it may be an outside
+	// ruler's, and has a rule's weight.
+	Instant bool
+}
+
+// Config is what New needs.
+type Config[S Scan] struct {
+	Name  string // the store's, for refusals
+	Cores int
+	// Run runs units [from, to) of scans that have the same Pass.
+	Run func(from, to int, scans ...S)
+	// Patience is how long a client's reads may be expected to wait, and ClientBytes
+	// how much memory they may hold meanwhile.
+	Patience    time.Duration
+	ClientBytes int64
+	// Delay, unless it is nil, is called by a worker to learn how long its thread has
+	// waited for a core, for each second that it has run. See KernelDelay.
+	Delay      func() float64
+	Registerer prometheus.Registerer
+}
+
+// A Queue runs reads on a store's cores. It is safe for concurrent use.
+type Queue[S Scan] struct {
+	config      Config[S]
+	dearWorkers int // the most that run dear slices at once
+	workers     sync.WaitGroup
+
+	priced, spent, shared, refused prometheus.Counter
+
+	mu        sync.Mutex
+	wake      sync.Cond // of idle workers
+	closed    bool
+	flows     []*flow[S]
+	passes    map[any][]*task[S] // in order of arrival
+	dearBusy  int                // workers
+	speed     speed
+	lastCheap time.Time // when a cheap read was last priced
+}
+
+// A task is one call of Do. Its queue's mutex guards it.
+type task[S Scan] struct {
+	Work[S]
+	sender Sender
+	price  func() (Work[S], error) // nil once a worker has called it
+	flow   *flow[S]                // nil once it has left the queue
+
+	// Units go round in a circle, from wherever the task joined a pass.
+	next, left int // the next unit to hand out, and how many are still to hand out
+	running    int // slices
+	err        error
+	done       chan struct{} // closed once it has left the queue and no slice of it runs
+}
+
+func (t *task[S]) started() bool { return t.left < t.Units }
+
+// costOf returns the price of so many of the task's units.
+func (t *task[S]) costOf(units int) time.Duration {
+	return time.Duration(float64(t.Cost) * float64(units) / float64(max(t.Units, 1)))
+}
+
+// New starts a queue, which the caller closes.
+func New[S Scan](config Config[S]) *Queue[S] {
+	q := &Queue[S]{config: config, dearWorkers: max(config.Cores-1, 1), passes: map[any][]*task[S]{}}
+	q.wake.L = &q.mu
+	metrics := promauto.With(config.Registerer)
+	counter := func(name, help string) prometheus.Counter {
+		return metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_queue_" + name, Help: help})
+	}
+	q.priced = counter("priced_seconds_total", "The price of the reads that have run, in seconds of one core.")
+	q.spent = counter("spent_seconds_total", "The time that workers have spent on reads.")
+	q.shared = counter("shared_seconds_total", "The price of the reads that ran in another read's pass.")
+	q.refused = counter("shed_total", "Reads that were refused because their client had too much waiting.")
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fanout_queue_backlog_seconds", Help: "How long the reads that wait now are expected to take.",
+	}, func() float64 {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		return q.timeFor(q.backlogUpTo(unbounded)).Seconds()
+	})
+	for range q.dearWorkers + 1 {
+		q.workers.Go(q.work)
+	}
+	return q
+}
+
+// Close returns once the reads that are in the queue have ended. Later ones fail.
+func (q *Queue[S]) Close() {
+	q.mu.Lock()
+	q.closed = true
+	q.mu.Unlock()
+	q.wake.Broadcast()
+	q.workers.Wait()
+}
+
+// Do has a worker call price, and then runs each unit of that work once. It fails if price
+// does, if ctx ends, or with failure.Shed. When it returns, no worker uses the scan any more.
+func (q *Queue[S]) Do(ctx context.Context, sender Sender, price func() (Work[S], error)) error {
+	t := &task[S]{sender: sender, price: price, done: make(chan struct{})}
+	q.mu.Lock()
+	if q.closed {
+		q.mu.Unlock()
+		return fmt.Errorf("%s is stopping", q.config.Name)
+	}
+	q.enter(t)
+	q.mu.Unlock()
+	q.wake.Signal()
+	select {
+	case <-t.done:
+	case <-ctx.Done():
+		q.mu.Lock()
+		q.end(t, ctx.Err())
+		q.mu.Unlock()
+		<-t.done
+	}
+	return t.err
+}
+
+// end takes a task out of the queue, if it is still there.
+func (q *Queue[S]) end(t *task[S], err error) {
+	if t.flow == nil {
+		return
+	}
+	q.leavePass(t)
+	q.leave(t)
+	if t.err = err; t.running == 0 {
+		close(t.done)
+	}
+}
+
+// release notes that a slice of a task has ended, and ends the task if that was its last.
+func (q *Queue[S]) release(t *task[S], err error) {
+	t.running--
+	switch {
+	case t.flow == nil && t.running == 0:
+		close(t.done)
+	case err != nil, t.left == 0 && t.running == 0, t.started() && t.Scan.Failed():
+		q.end(t, err)
+	}
+}
+
+// A worker is one goroutine of a queue. It holds the mutex unless it runs a slice or rests.
+type worker[S Scan] struct {
+	*Queue[S]
+	pass  []*task[S]
+	scans []S
+	// unyielded and unrested are the time that it has run since it last gave way
+	// to other goroutines, and to other processes.
+	unyielded, unrested time.Duration
+}
+
+func (q *Queue[S]) work() {
+	w := &worker[S]{Queue: q}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for !q.closed || len(q.flows) > 0 {
+		switch t := q.next(); {
+		case t == nil:
+			q.wake.Wait()
+		case t.price != nil:
+			w.runPrice(t)
+		default:
+			w.runSlice(t)
+		}
+		if w.unyielded >= sliceTime {
+			// On one core, nothing else could so much as join the queue.
+			w.unyielded = 0
+			w.unlocked(runtime.Gosched)
+		}
+	}
+	q.wake.Broadcast()
+}
+
+// unlocked calls f without the mutex, and returns how long it took.
+func (w *worker[S]) unlocked(f func()) time.Duration {
+	w.mu.Unlock()
+	defer w.mu.Lock()
+	began := time.Now()
+	f()
+	return time.Since(began)
+}
+
+// run is unlocked for a part of a read. Another worker takes whatever else is ready.
+func (w *worker[S]) run(f func()) (took time.Duration, err error) {
+	if w.next() != nil {
+		w.wake.Signal()
+	}
+	took = w.unlocked(func() {
+		// A read that fails is sent to the next store, so one bad query would end them all.
+		defer func() {
+			if cause := recover(); cause != nil {
+				err = fmt.Errorf("%s panicked in a read: %v\n%s", w.config.Name, cause, debug.Stack())
+			}
+		}()
+		f()
+	})
+	w.unyielded += took
+	w.spent.Add(took.Seconds())
+	return took, err
+}
+
+func (w *worker[S]) runPrice(t *task[S]) {
+	price, from := t.price, t.flow
+	t.price = nil
+	t.running++
+	var work Work[S]
+	var refusal error
+	took, err := w.run(func() { work, refusal = price() })
+	from.charge(took)
+	if err == nil {
+		err = refusal
+	}
+	if err == nil && t.flow != nil && work.Units > 0 {
+		w.reprice(t, work)
+		w.joinPass(t)
+		w.shed(t.flow)
+	}
+	w.release(t, err)
+}
+
+func (w *worker[S]) runSlice(leader *task[S]) {
+	dear := leader.flow.dear
+	if dear {
+		w.dearBusy++
+	}
+	w.pass = w.gatherPass(w.pass, leader)
+	from, units := leader.next, sliceUnits(w.pass)
+	for _, t := range w.pass {
+		t.flow.backlog -= t.costOf(t.left) - t.costOf(t.left-units)
+		t.next, t.left = (from+units)%t.Units, t.left-units
+		t.running++
+		w.scans = append(w.scans, t.Scan)
+	}
+	took, err := w.run(func() { w.config.Run(from, from+units, w.scans...) })
+
+	var priced time.Duration
+	for _, t := range w.pass {
+		cost := t.costOf(units)
+		if priced += cost; t != leader {
+			w.shared.Add(cost.Seconds())
+		}
+		if t.flow != nil {
+			t.flow.charge(fairCharge(cost, took/time.Duration(len(w.pass))))
+		}
+		w.release(t, err)
+	}
+	w.priced.Add(priced.Seconds())
+	clear(w.pass)
+	clear(w.scans)
+	w.pass, w.scans = w.pass[:0], w.scans[:0]
+	if dear {
+		w.speed.observe(priced, took+w.rest(took))
+		w.dearBusy--
+	}
+}
