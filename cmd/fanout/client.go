@@ -120,8 +120,8 @@ func explainCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		fmt.Println(strings.TrimRight(e.Text, "\n"))
 		if c := e.Cost; c != nil {
-			fmt.Printf("\nat most %s series, %s points, %s rows; %s between nodes; %s of state in %d task(s)\n",
-				humanize.Comma(c.Series), humanize.Comma(c.Points), humanize.Comma(c.Rows),
+			fmt.Printf("\nat most %s series, %s samples, %s rows; %.3f s of CPU on the stores; %s between nodes; %s of state in %d task(s)\n",
+				humanize.Comma(c.Series), humanize.Comma(c.Samples), humanize.Comma(c.Rows), c.CPU,
 				humanize.IBytes(uint64(c.Transfer)), humanize.IBytes(uint64(c.MemoryBytes)), c.Tasks)
 			if c.Refusal != "" {
 				fmt.Println("would be refused:", c.Refusal)

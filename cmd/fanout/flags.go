@@ -53,7 +53,7 @@ type queryFlags struct {
 	features      []string
 	spoolLimit    size
 	limits        budget.Limits
-	scanWidth     int
+	clientHeader  string
 	cancel        bool
 
 	backfill, changeSettings bool // `fanout up` always enables these
@@ -64,7 +64,7 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("slow-query", "Log queries that take this long; 0 for none.").Default("5s").SetValue(duration{&f.slow, 0})
 	cmd.Flag("lookback-delta", "How far back a selector looks for a sample.").Default("5m").SetValue(duration{&f.plan.Lookback, time.Millisecond})
 	f.addLimits(cmd)
-	cmd.Flag("scan-width", "The most stores that run a heavy scan at once, for stores that outnumber their cores. By default all.").PlaceHolder("N").SetValue(count{&f.scanWidth, 0})
+	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, the HTTP user or the address does.").Default("X-Grafana-User").StringVar(&f.clientHeader)
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
 	cmd.Flag("enable-feature", "Experimental PromQL, by Prometheus's names for it.").PlaceHolder("NAME,...").StringsVar(&f.features)
 	cmd.Flag("enable-cancel", "Let clients cancel running queries.").BoolVar(&f.cancel)
@@ -73,7 +73,7 @@ func (f *queryFlags) add(cmd flagger) {
 func (f *queryFlags) addLimits(cmd flagger) {
 	l := &f.limits
 	cmd.Flag("max-query-series", "The most series that one stage of a query may select.").Default("15M").SetValue(amount{&l.Series})
-	cmd.Flag("max-query-points", "The most points (series times steps) that a query may evaluate.").Default("50G").SetValue(amount{&l.Points})
+	cmd.Flag("max-query-cpu", "The most CPU time that a query may take on all stores together, by their price for it.").Default("30m").SetValue(duration{&l.CPU, time.Millisecond})
 	cmd.Flag("max-query-transfer", "The most bytes that a query may move between nodes.").Default("64GiB").SetValue(amount{&l.Transfer})
 	cmd.Flag("max-result-size", "The most bytes of JSON in a response, before compression.").Default("256MiB").SetValue(amount{&l.Result})
 }

@@ -22,16 +22,6 @@ func (n *node) newRegistry() *prometheus.Registry {
 	gauge("fanout_memory_limit_bytes", "The node's --memory-limit.", func() int64 { return int64(n.memory) })
 	gauge("fanout_memory_pool_size_bytes", "Memory that requests may reserve.", n.pool.Size)
 	gauge("fanout_memory_pool_used_bytes", "Memory that requests have reserved.", n.pool.Used)
-	gauge("fanout_heavy_stages_waiting", "Heavy stages that wait for their turn.", func() int64 {
-		waiting, _ := n.pool.Queue()
-		return int64(waiting)
-	})
-	promauto.With(r).NewCounterFunc(prometheus.CounterOpts{
-		Name: "fanout_heavy_queries_shed_total", Help: "Heavy queries turned away because too many waited, or for too long.",
-	}, func() float64 {
-		_, shed := n.pool.Queue()
-		return float64(shed)
-	})
 	gauge("fanout_topology_version", "The version of the topology in use.", func() int64 { return int64(n.current.Load().Version) })
 	gauge("fanout_ready", "1 if /-/ready says so, or else 0.", func() int64 {
 		if n.ready() != nil {

@@ -62,7 +62,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) *service {
 	n.pool.Limits = f.limits
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
-		ScanWidth: f.scanWidth, Plan: f.plan, Now: n.now, Registerer: n.registry,
+		Plan: f.plan, Now: n.now, Registerer: n.registry,
 	})
 	writes := ingest.New(ingest.Config{
 		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Peers: n.peers, Pool: n.pool, Logger: n.log, Registerer: n.registry,
@@ -71,7 +71,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) *service {
 	web.Register(mux)
 	mux.Handle("/api/", api.New(api.Config{
 		Name: n.name, Topology: n.current.Load, Query: reads, Ingest: writes, Parser: f.plan.Features.Parser(), Pool: n.pool,
-		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow,
+		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableSettings: f.changeSettings, Flags: flags,
 		Now: n.now, Logger: n.log, Registerer: n.registry,
 	}))

@@ -30,6 +30,8 @@ type Config struct {
 	Parser   parser.Parser // with the features that Query has
 	Pool     *budget.Pool
 
+	ClientHeader string // names the client, if a request has it
+
 	SpoolDir   string // where large responses wait for their clients
 	SpoolLimit int64  // bytes, for all of them together
 	Timeout    time.Duration

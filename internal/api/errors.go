@@ -16,7 +16,7 @@ var statuses = map[failure.Kind]struct {
 	failure.Internal:    {http.StatusInternalServerError, "internal"},
 	failure.BadData:     {http.StatusBadRequest, "bad_data"},
 	failure.Execution:   {http.StatusUnprocessableEntity, "execution"},
-	failure.Oversize:    {http.StatusInternalServerError, "internal"},
+	failure.Shed:        {http.StatusTooManyRequests, "unavailable"},
 	failure.Busy:        {http.StatusTooManyRequests, "unavailable"},
 	failure.Unavailable: {http.StatusServiceUnavailable, "unavailable"},
 	failure.Timeout:     {http.StatusServiceUnavailable, "timeout"},
@@ -27,7 +27,7 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, query string, err 
 	clear(w.Header()) // It may describe a body that will not be sent.
 	kind := failure.KindOf(err)
 	switch kind {
-	case failure.Busy:
+	case failure.Busy, failure.Shed:
 		w.Header().Set("Retry-After", "1")
 	case failure.Internal:
 		s.Logger.Error("a request failed", "path", r.URL.Path, "query", query, "err", err)

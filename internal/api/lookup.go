@@ -13,7 +13,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
-	"github.com/fanoutdb/fanout/internal/query/admission"
 	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
@@ -65,7 +64,7 @@ func (s *server) lookupParams(c *call) (l plan.Lookup, err error) {
 	return l, nil
 }
 
-type finder[T any] func(context.Context, plan.Lookup, admission.Stores, *budget.Account) (found []T, truncated bool, err error)
+type finder[T any] func(context.Context, plan.Lookup, root.Stores, *budget.Account) (found []T, truncated bool, err error)
 
 func lookUp[T any](s *server, c *call, l plan.Lookup, find finder[T], write func(*encoder, T)) error {
 	options := c.options()

@@ -119,7 +119,7 @@ func (c *call) lookback() time.Duration {
 }
 
 func (c *call) options() query.Options {
-	var o query.Options
+	o := query.Options{Client: c.client}
 	for _, directives := range c.Header.Values("Cache-Control") {
 		o.NoStore = o.NoStore || strings.Contains(strings.ToLower(directives), "no-store")
 	}

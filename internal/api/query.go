@@ -12,7 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
-	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
 const truncatedWarning = "results truncated due to limit"
@@ -118,7 +118,7 @@ type Explanation struct {
 	Plan   *plan.Stage `json:"plan"`
 	Text   string      `json:"text"` // Plan, as an indented tree
 	// Cost is left out if the stores cannot be asked in costPatience.
-	Cost *admission.Estimate `json:"cost,omitempty"`
+	Cost *root.Estimate `json:"cost,omitempty"`
 }
 
 const costPatience = time.Second
@@ -141,7 +141,7 @@ func (s *server) explain(c *call) error {
 	e := Explanation{Query: r.Text, Steps: p.Grid.Len, Shards: len(s.Topology().Shards), Plan: root, Text: root.String()}
 	ctx, cancel := context.WithTimeout(c.Context(), costPatience)
 	defer cancel()
-	if cost, err := s.Query.Estimate(ctx, p, c.account); err == nil {
+	if cost, err := s.Query.Estimate(ctx, p, c.client, c.account); err == nil {
 		e.Cost = &cost
 	}
 	return c.replyWith(e)

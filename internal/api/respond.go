@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -30,6 +31,7 @@ const callBytes = 32 << 10
 type call struct {
 	*http.Request
 	header  http.Header // the response's
+	client  string
 	account *budget.Account
 	body    *spool
 	err     error // the first bad parameter
@@ -41,7 +43,7 @@ type endpoint func(*call) error
 func (s *server) serve(e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
-		c := &call{Request: r, header: w.Header(), account: s.Pool.Open(), body: s.spooler.open()}
+		c := &call{Request: r, header: w.Header(), client: s.clientOf(r), account: s.Pool.Open(), body: s.spooler.open()}
 		defer c.body.close()
 		err := c.run(e)
 		text := abridge(r.Form.Get("query"))
@@ -52,6 +54,16 @@ func (s *server) serve(e endpoint) http.HandlerFunc {
 		}
 		c.body.send(w)
 	}
+}
+
+// clientOf names who shares the stores with the other clients. It is for fairness among
+// people who mean no harm: nothing checks the name.
+func (s *server) clientOf(r *http.Request) string {
+	const longest = 64 // it goes to every store
+	user, _, _ := r.BasicAuth()
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	name := cmp.Or(r.Header.Get(s.ClientHeader), user, host)
+	return name[:min(len(name), longest)]
 }
 
 // run gives back the query's memory before the client starts to read.
@@ -117,8 +129,8 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	}
 	if took := time.Since(began); s.SlowQuery > 0 && took >= s.SlowQuery {
 		s.Logger.Warn("slow query", "seconds", took.Seconds(), "path", c.URL.Path, "query", abridge(text),
-			"start", c.Form.Get("start"), "end", c.Form.Get("end"), "step", c.Form.Get("step"), "client", c.RemoteAddr,
-			"series", stats.Series, "networkBytes", stats.NetworkBytes, "hedges", stats.Hedges, "cachedSteps", stats.CachedSteps, "err", err)
+			"start", c.Form.Get("start"), "end", c.Form.Get("end"), "step", c.Form.Get("step"), "client", c.RemoteAddr, "user", c.client,
+			"series", stats.Series, "cpuSeconds", stats.CPUSeconds, "networkBytes", stats.NetworkBytes, "hedges", stats.Hedges, "cachedSteps", stats.CachedSteps, "err", err)
 	}
 	return err
 }

@@ -43,7 +43,7 @@ func (q *prepared) fillFromPeer(ctx context.Context) error {
 	e.Bool(peerOwns)
 	asked := time.Now()
 	reply, err := callUntilSilent(ctx, peer, methodFill, e.B)
-	if failure.KindOf(err) == failure.Execution {
+	if kind := failure.KindOf(err); kind == failure.Execution || kind == failure.Shed {
 		return err
 	}
 	if len(reply) == 0 || read.Account.Reserve(int64(2*len(reply))) != nil {

@@ -8,8 +8,7 @@
 //
 //	root       walks the plan, and evaluates the operators above the shards
 //	cache      has some steps of a subexpression; root computes the others
-//	admission  holds each fragment to the query's budgets
-//	dispatch   queues it, and sends it to the stores
+//	dispatch   sends a fragment to the stores, which price and queue it
 //
 // Query nodes also work for each other. They fill each other's caches (peerfill.go),
 // and run the tasks of a stage that is too large for one node (help.go, and package
@@ -30,7 +29,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/query/admission"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -44,7 +42,6 @@ type Config struct {
 	Server     *transport.Server
 	Pool       *budget.Pool
 	CacheBytes int64 // beside the pool
-	ScanWidth  int   // the most stores that run a heavy fragment at once; 0 for all
 	Plan       plan.Options
 	Now        func() time.Time
 	Registerer prometheus.Registerer
@@ -70,7 +67,7 @@ func New(config Config) *Node {
 		cache:   cache.New(config.CacheBytes, config.Registerer),
 	}
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Scatterer: scatter.New(config.Peers, config.Registerer), View: n.View, Pool: config.Pool, ScanWidth: config.ScanWidth,
+		Scatterer: scatter.New(config.Peers, config.Registerer), View: n.View, Pool: config.Pool,
 	})
 	n.topology.Store(config.Topology)
 	config.Server.Handle(feed.SealMethod, n.ServeSeal)
@@ -84,7 +81,12 @@ func New(config Config) *Node {
 type Options struct {
 	NoStore bool // neither read nor fill any cache
 	Strong  bool // see every write acknowledged before the read began
+
+	Client string // who asks; the stores give each client a fair share
+	Rule   bool   // the cluster's own ruler asks: the read goes first, and is never shed
 }
+
+func (o Options) sender() scatter.Sender { return scatter.Sender{Client: o.Client, Rule: o.Rule} }
 
 // MaxSteps is the most steps that a range query may have after its first, as in Prometheus.
 const MaxSteps = 11000
@@ -123,13 +125,13 @@ func (n *Node) planForPeer(r Request, account *budget.Account) (*plan.Plan, erro
 }
 
 // Estimate estimates a plan from the stores' indexes.
-func (n *Node) Estimate(ctx context.Context, p *plan.Plan, account *budget.Account) (admission.Estimate, error) {
+func (n *Node) Estimate(ctx context.Context, p *plan.Plan, client string, account *budget.Account) (root.Estimate, error) {
 	mint, maxt := p.Window()
-	read, err := n.Begin(ctx, mint, maxt, Options{}, account)
+	read, err := n.Begin(ctx, mint, maxt, Options{Client: client}, account)
 	if err != nil {
-		return admission.Estimate{}, err
+		return root.Estimate{}, err
 	}
-	return admission.EstimatePlan(ctx, p, read, account)
+	return root.EstimatePlan(ctx, p, read, account)
 }
 
 // Query answers a request. The result's memory stays reserved in account.
@@ -198,7 +200,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, acco
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Sender: o.sender(), Account: account}
 	if o.Strong {
 		if err := read.GetReadIndexes(ctx); err != nil {
 			return nil, err

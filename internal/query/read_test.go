@@ -37,7 +37,7 @@ func lookUp(t *testing.T, read *dispatch.Read) error {
 	return err
 }
 
-// Otherwise it would hold its place, in a lane or at the gate, for the seconds that it takes to give a quorum up.
+// Otherwise it would hold memory that others wait for, for the seconds that it takes to give a quorum up.
 func TestAStrongReadNeedsAQuorumOnlyForItsReadIndexes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, n, read := beginStrong(t)

@@ -67,7 +67,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if err != nil {
 		return result, err
 	}
-	n.cpu.Run(ctx, func(ctx context.Context) { result.Partial, err = scan.Run(ctx, fragment, shards, account) })
+	n.cpu.Run(ctx, func(ctx context.Context) { result.Answer, err = scan.Answer(ctx, fragment, shards, account) })
 	for _, s := range shards {
 		// What was read from a replica that has since been found damaged, or
 		// replaced, is void, and so is any error that it led to.
@@ -147,7 +147,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	for _, r := range f.node.Shards() {
 		status := r.Status() // first, so that the changes reach its safe time
 		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
-		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
+		report.Cap = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {

@@ -8,6 +8,7 @@ package budget
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"unsafe"
 
@@ -23,16 +24,14 @@ type Pool struct {
 	// Ceiling, if it is set, is the most memory that the Go runtime should hold. See collectFor.
 	Ceiling int64
 
-	node       string
-	size       int64
-	used       atomic.Int64
-	gate       gate
-	estimating chan struct{} // holds a token for each stage that is being estimated
+	node string
+	size int64
+	used atomic.Int64
 }
 
 // NewPool returns a pool of size bytes. Refusals name the node.
 func NewPool(node string, size int64) *Pool {
-	return &Pool{node: node, size: size, gate: gate{size: Need{size / 2, maxScans * largeScan}, patience: maxWait}, estimating: make(chan struct{}, maxEstimates)}
+	return &Pool{node: node, size: size}
 }
 
 func (p *Pool) Size() int64 { return p.size }
@@ -63,12 +62,10 @@ type Account struct {
 	parent *Account // of a quota or a scope
 	limit  int64
 	used   atomic.Int64
-
 	spent  spent
-	ticket atomic.Uint64 // its place among equals at the gate; 0 until it first comes
 }
 
-// WithQuota returns an account that draws on a, and fails with ErrOversize beyond
+// WithQuota returns an account that draws on a, and fails with ErrOverQuota beyond
 // limit bytes. It need not be closed.
 func (a *Account) WithQuota(limit int64) *Account {
 	return &Account{parent: a, limit: limit}
@@ -100,9 +97,8 @@ func (p *Pool) Hold(ctx context.Context, n int64) error {
 	return err
 }
 
-// ErrOversize says that work was larger than its sender expected. The sender
-// should estimate it and send it again, so this never reaches a client.
-var ErrOversize = failure.New(failure.Oversize, "the work is larger than its quota")
+// ErrOverQuota is for whoever set the quota, and never reaches a client.
+var ErrOverQuota = errors.New("the work is larger than its quota")
 
 // Reserve takes n more bytes, or takes nothing and says why.
 func (a *Account) Reserve(n int64) error {
@@ -113,7 +109,7 @@ func (a *Account) Reserve(n int64) error {
 	var err error
 	switch {
 	case held > a.limit && a.pool == nil:
-		err = ErrOversize
+		err = ErrOverQuota
 	case a.pool == nil:
 		err = a.parent.Reserve(n)
 	case held > a.limit:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -15,10 +16,10 @@ const unlimited = math.MaxInt64 / 16
 
 // Limits bound one query. A zero sets no bound.
 type Limits struct {
-	Series   int64 // that one stage selects
-	Points   int64 // series times steps, over all stages
-	Transfer int64 // bytes of large partials between nodes
-	Result   int64 // bytes of JSON
+	Series   int64         // that one stage selects
+	CPU      time.Duration // the price of all stages on all stores
+	Transfer int64         // bytes of large partials between nodes
+	Result   int64         // bytes of JSON
 
 	// TaskBytes is the bytes of state that one task of a large stage should have.
 	// By default it follows from the pool's size.
@@ -48,7 +49,7 @@ func (a *Account) Limits() Limits {
 		l = a.pool.Limits
 		l.TaskBytes = cmp.Or(l.TaskBytes, min(a.pool.size/32, 16<<20)+1)
 	}
-	for _, limit := range []*int64{&l.Series, &l.Points, &l.Transfer, &l.Result} {
+	for _, limit := range []*int64{&l.Series, (*int64)(&l.CPU), &l.Transfer, &l.Result} {
 		*limit = cmp.Or(*limit, unlimited)
 	}
 	l.Thresholds = Thresholds{
@@ -62,29 +63,31 @@ func (a *Account) Limits() Limits {
 
 // Work is what one stage of a query costs.
 type Work struct {
-	Series   int64 `json:"series"`
-	Points   int64 `json:"points"`
-	Transfer int64 `json:"networkBytes"`
+	Series   int64   `json:"series"`
+	Samples  int64   `json:"samples"`
+	CPU      float64 `json:"cpuSeconds"` // of the stores, by their price
+	Transfer int64   `json:"networkBytes"`
 }
 
 // Plus returns the work of two stages. Series are limited for each stage, and so do not add up.
 func (w Work) Plus(other Work) Work {
-	return Work{Series: max(w.Series, other.Series), Points: w.Points + other.Points, Transfer: w.Transfer + other.Transfer}
+	return Work{Series: max(w.Series, other.Series), Samples: w.Samples + other.Samples, CPU: w.CPU + other.CPU, Transfer: w.Transfer + other.Transfer}
 }
 
-type spent struct{ points, transfer atomic.Int64 }
+type spent struct{ cpuMicros, transfer atomic.Int64 }
 
 // Spend counts a stage against the limits.
 func (a *Account) Spend(w Work) error {
 	if a == nil {
 		return nil
 	}
-	w.Points, w.Transfer = a.spent.points.Add(w.Points), a.spent.transfer.Add(w.Transfer)
+	cpuMicros := a.spent.cpuMicros.Add(Bound(w.CPU * 1e6))
+	w.Transfer = a.spent.transfer.Add(w.Transfer)
 	switch l := a.Limits(); {
 	case w.Series > l.Series:
 		return over("selects", humanize.Comma, w.Series, l.Series, " series", "series", "--max-query-series")
-	case w.Points > l.Points:
-		return over("evaluates", humanize.Comma, w.Points, l.Points, " points (series times steps)", "points", "--max-query-points")
+	case cpuMicros > l.CPU.Microseconds():
+		return over("takes", seconds, cpuMicros, l.CPU.Microseconds(), " of the stores' CPU", "CPU", "--max-query-cpu")
 	case w.Transfer > l.Transfer:
 		return over("moves", bytes, w.Transfer, l.Transfer, " between nodes", "transfer", "--max-query-transfer")
 	}
@@ -98,6 +101,8 @@ func (a *Account) CheckResult(size int64) error {
 	}
 	return nil
 }
+
+func seconds(micros int64) string { return humanize.Commaf(math.Round(float64(micros)/1e3)/1e3) + " s" }
 
 func over(verb string, format func(int64) string, need, limit int64, unit, name, flag string) error {
 	return failure.New(failure.Execution, "query %s about %s%s, but the %s budget is %s: ask for fewer series, groups or steps, or raise %s",

@@ -81,12 +81,9 @@ func (f *Folder) describe(cfg Config, n topology.Node, listen string) Node {
 		cfg.Program, string(n.Role), "--name", n.Name, "--topology", f.topologyPath(), "--data", f.Data(n.Name),
 		"--listen", listen, "--rpc-listen", n.RPC,
 	}
-	cores, stores := runtime.GOMAXPROCS(0), len(f.Topology.WithRole(topology.Store))
 	if n.Role == topology.Store {
+		cores, stores := runtime.GOMAXPROCS(0), len(f.Topology.WithRole(topology.Store))
 		argv = append(argv, "--cpus", strconv.Itoa(storeCPUs(cores, stores)))
-	} else if stores > topology.Replicas*cores && !slices.Contains(cfg.Flags[n.Role], "--scan-width") {
-		// More scans than cores would starve pings, Raft and light queries alike.
-		argv = append(argv, "--scan-width", strconv.Itoa(cores))
 	}
 	return Node{
 		Name: n.Name, Role: n.Role, Zone: n.Zone, HTTP: n.HTTP, RPC: n.RPC,

@@ -35,13 +35,6 @@ func (r *coalescer) join(ctx context.Context, calls int) {
 	}
 }
 
-// Busy reports whether small fragments are so many that they leave in batches.
-func (s *Scatterer) Busy() bool {
-	s.coalescer.mu.Lock()
-	defer s.coalescer.mu.Unlock()
-	return s.coalescer.next != nil || time.Since(s.coalescer.left) < rateMemory
-}
-
 func (r *coalescer) schedule(calls int) <-chan struct{} {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -4,10 +4,19 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 )
 
 // mostHolders is far more stores than have a shard, even in the middle of a move.
 const mostHolders = 32
+
+func (s Sender) Encode(e *wire.Encoder) {
+	e.String(s.Client)
+	e.Bool(s.Rule)
+}
+
+// DecodeSender reads what Encode wrote.
+func DecodeSender(d *wire.Decoder) Sender { return Sender{Client: d.String(), Rule: d.Bool()} }
 
 // encodeRequest returns the call for an attempt. A brief one has only the fragment's digest.
 func encodeRequest(job Job, brief bool, a *attempt) (method string, request []byte) {
@@ -20,6 +29,8 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 	e.Bool(job.GetReadIndexes)
 	e.Bytes(job.Fragment)
 	e.Bool(job.Memo)
+	job.Sender.Encode(&e)
+	e.Bool(job.Instant)
 	if e.Bool(job.digest != digest{}); job.digest != (digest{}) {
 		e.B = append(e.B, job.digest[:]...)
 	}
@@ -44,6 +55,7 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 func decodeRequest(b []byte) (Job, []route, error) {
 	d := wire.NewDecoder(b)
 	job := Job{Demand: feed.DecodeDemand(d), ReadIndexes: DecodeReadIndexes(d), GetReadIndexes: d.Bool(), Fragment: d.Bytes(), Memo: d.Bool()}
+	job.Sender, job.Instant = DecodeSender(d), d.Bool()
 	if d.Bool() {
 		copy(job.digest[:], d.Take(len(job.digest)))
 	}
@@ -70,7 +82,9 @@ type reply struct {
 	cost        Cost
 	excuse      string
 	shards      topology.ShardSet
-	partial     []byte
+	price       cardinality.Price
+	count       *cardinality.Count
+	partial     []byte // empty if every shard is in the count
 }
 
 func encodeReply(s Scan, cost Cost) []byte {
@@ -85,11 +99,14 @@ func encodeReply(s Scan, cost Cost) []byte {
 	e.Varint(cost.Hedges)
 	e.Varint(cost.NetworkBytes)
 	e.String(s.Excuse)
+	s.Shards().Encode(&e)
+	s.Price.Encode(&e)
+	if e.Bool(s.Count != nil); s.Count != nil {
+		s.Count.Encode(&e)
+	}
 	if s.Partial == nil {
-		topology.ShardSet{}.Encode(&e)
 		return e.B
 	}
-	s.Partial.Shards.Encode(&e)
 	return s.Partial.Encode(e.B)
 }
 
@@ -99,6 +116,9 @@ func decodeReply(b []byte) (reply, error) {
 	}
 	d := wire.NewDecoder(b)
 	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
+	if r.price = cardinality.DecodePrice(d); d.Bool() {
+		r.count = cardinality.DecodeCount(d)
+	}
 	r.partial = d.B
 	return r, d.Err()
 }

@@ -23,7 +23,6 @@ type gather struct {
 	job      Job
 	account  *budget.Account
 	requests *budget.Account // a scope of account, for the large ones
-	weight   int             // of a shard, in the credit for hedges
 	brief    bool            // requests have the fragment's digest in place of it
 
 	ctx      context.Context
@@ -34,7 +33,6 @@ type gather struct {
 	started  time.Time
 	halfway  time.Duration // when half of the shards were done; 0 until then
 	result   Result
-	earlier  topology.ShardSet // of the groups of shards that were asked before
 }
 
 // A shardJob is one shard's part of a job.
@@ -65,7 +63,7 @@ type target struct {
 }
 
 func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) *gather {
-	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), weight: 1, inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
+	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
 	shards := make([]shardJob, len(routes))
 	g.shards = make([]*shardJob, len(routes))
 	for i, r := range routes {
@@ -96,7 +94,7 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 	defer cancel()
 	defer g.end()
 	g.started = time.Now()
-	g.credit.earn(g.weight * len(g.shards))
+	g.credit.earn(len(g.shards))
 	g.ask(g.shards, first)
 
 	checks := time.NewTimer(firstCheck)
@@ -162,7 +160,7 @@ func (g *gather) ask(shards []*shardJob, why reason) {
 			asked += len(a.shards)
 		}
 	}
-	if asked > 0 && !g.job.Estimate {
+	if asked > 0 {
 		g.asked.WithLabelValues(string(why)).Add(float64(asked))
 	}
 }
@@ -189,6 +187,11 @@ func (g *gather) choose(t *shardJob) target {
 // leaves no such shard with a store untried.
 func (t *shardJob) lost() bool {
 	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && !a.hopeless })
+}
+
+// unattended reports whether no store that speaks is at work on an open shard.
+func (t *shardJob) unattended() bool {
+	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.hedged != silent })
 }
 
 func (g *gather) start(a *attempt) {
@@ -245,8 +248,12 @@ func (g *gather) settle(o outcome) error {
 		if err := g.merge(a, r); err != nil {
 			return err
 		}
-	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData || kind == failure.Oversize {
+	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData {
 		return a.err // every replica would say the same
+	} else if kind == failure.Shed && slices.ContainsFunc(a.shards, (*shardJob).unattended) {
+		// To ask another replica would spread the overload, and to wait would let the other
+		// stores finish what is of no use. But a slow store may still answer, if its hedge is shed.
+		return a.err
 	}
 	g.ask(a.shards, refused)
 	return nil
@@ -260,13 +267,20 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 	if r.shards.Len() == 0 {
 		return nil
 	}
-	if g.result.Partial == nil {
+	switch {
+	case len(r.partial) == 0:
+	case g.result.Partial == nil:
 		g.result.Partial, err = partial.Decode(r.partial, g.account)
-	} else {
+	default:
 		err = g.result.Partial.MergeEncoded(r.partial)
 	}
 	if err != nil {
 		return err
+	}
+	if g.result.Price.Add(r.price); g.result.Count == nil {
+		g.result.Count = r.count
+	} else if r.count != nil {
+		g.result.Count.Add(r.count)
 	}
 	g.result.AsOf = min(g.result.AsOf, r.asOf)
 	for shard, index := range r.readIndexes {
@@ -315,7 +329,7 @@ func (g *gather) retract(a *attempt, why reason) {
 
 // shortfall returns nil if the result covers exactly the shards asked for.
 func (g *gather) shortfall() error {
-	all, lost := g.earlier.Clone(), topology.ShardSet{}
+	var all, lost topology.ShardSet
 	var reasons []string
 	var busy error
 	for _, t := range g.shards {
@@ -335,7 +349,7 @@ func (g *gather) shortfall() error {
 		return feed.Lost(lost, reasons)
 	case busy != nil:
 		return busy
-	case g.result.Partial == nil || !g.result.Partial.Shards.Equal(all):
+	case !g.result.Shards().Equal(all):
 		return errors.New("the merged partial does not cover every shard once")
 	}
 	return nil

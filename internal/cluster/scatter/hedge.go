@@ -41,9 +41,6 @@ const (
 	// this many, so that they cannot feed an overload.
 	hedgeShare = 0.04
 	hedgeBurst = 2000
-	// A shard of a wide job counts as so many. Such jobs last longer, and would
-	// otherwise spend what the small ones earn.
-	wideWeight = 4
 )
 
 // A credit pays for hedges. It is a token bucket, in shards, that starts full.
@@ -105,9 +102,9 @@ func (g *gather) check(share float64) (again time.Duration) {
 			continue
 		case silence >= sureSilence+8*delay:
 			a.hedged = silent
-		case silence >= hedgeSilence+3*delay && g.credit.spend(g.weight*len(a.shards)):
+		case silence >= hedgeSilence+3*delay && g.credit.spend(len(a.shards)):
 			a.hedged = silent
-		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(g.weight*len(a.shards)):
+		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(len(a.shards)):
 			a.hedged = slow
 		default:
 			continue

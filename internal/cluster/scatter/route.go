@@ -1,7 +1,6 @@
 package scatter
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -13,26 +12,15 @@ type route struct {
 	stores []string
 }
 
-// routes orders each shard's holders. Small fragments all take the view's
-// first choice, so that they share messages; wide ones take turns among the fit.
-func routes(view *feed.View, wide bool) []route {
-	turn := 0
-	if wide {
-		turn = rand.IntN(6) // fair to two holders and to three
-	}
+// routes orders each shard's holders. All fragments take the view's first choice, so that
+// they share messages on the way, and passes over the same series once they are there.
+func routes(view *feed.View) []route {
 	all := make([]route, len(view.Shards))
 	names := make([]string, 0, 3*len(all))
 	for shard, holders := range view.Shards {
-		fit := 0
-		for fit < len(holders) && holders[fit].Fit {
-			fit++
-		}
 		from := len(names)
-		for i := range holders {
-			if i < fit {
-				i = (i + turn) % fit
-			}
-			names = append(names, holders[i].Store)
+		for _, holder := range holders {
+			names = append(names, holder.Store)
 		}
 		all[shard] = route{shard, names[from:]}
 	}

@@ -17,9 +17,7 @@
 package scatter
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 
@@ -30,16 +28,14 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
-	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 )
 
 const (
-	// directShards is the most shards whose large partials go straight to the
-	// query node. mergeShards is how many share one merging store otherwise.
-	directShards = 72
-	mergeShards  = 36
-	// largeFragment is the bytes from which those stores also spare the query
-	// node a copy of the fragment for every store.
+	// A fragment of over largeFragment bytes, for over directShards shards, goes by way of
+	// merging stores, one for each mergeShards. That spares the query node a copy for every store.
+	directShards  = 72
+	mergeShards   = 36
 	largeFragment = 64 << 10
 )
 
@@ -50,17 +46,21 @@ type Job struct {
 	ReadIndexes    ReadIndexes // what a replica must have applied, besides
 	GetReadIndexes bool        // each replica first waits for a read index of its own, and returns it
 	Memo           bool        // stores may reuse, and keep, what they have computed before
-	digest         digest      // if not zero, stores keep the fragment under it
-
-	// The rest is not sent to the stores.
-	MaxFanout int  // the most shards to ask at once, or 0 for all
-	Wide      bool // its work and its partials may be large
-	Estimate  bool // it reads only indexes, and the metrics leave it out
+	Sender         Sender
+	Instant        bool   // it has one step, as a rule's has
+	digest         digest // if not zero, stores keep the fragment under it
 }
 
-// A Result is a merged partial, and how it came about.
+// A Sender is who a read is for, as far as the stores' queues must know.
+type Sender struct {
+	Client string // clients have equal shares
+	Rule   bool   // the cluster's own ruler wants it: it goes first, and is never shed
+}
+
+// A Result is the merged answer of all shards, and how it came about. It has a
+// Partial, or else a Count.
 type Result struct {
-	Partial *partial.Partial
+	cardinality.Answer
 	// AsOf is the least safe time of the replicas that were read.
 	AsOf        int64
 	ReadIndexes ReadIndexes // of GetReadIndexes
@@ -106,32 +106,23 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 
 // Run runs a job on every shard of a view.
 func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *budget.Account) (Result, error) {
-	if !job.Wide && job.MaxFanout == 0 {
-		s.coalescer.join(ctx, len(view.Shards)/topology.Replicas)
+	s.coalescer.join(ctx, len(view.Shards)/topology.Replicas)
+	repeated := s.fragments.name(&job)
+	g := s.newGather(job, routes(view), account)
+	if g.brief = repeated; len(job.Fragment) > largeFragment && !repeated && len(g.shards) > directShards {
+		g.appointMergers()
 	}
-	repeated := !job.Wide && s.fragments.name(&job)
-	result := Result{AsOf: math.MaxInt64}
-	for wave := range slices.Chunk(routes(view, job.Wide), cmp.Or(job.MaxFanout, len(view.Shards))) {
-		g := s.newGather(job, wave, account)
-		if g.brief = repeated; job.Wide {
-			g.weight = wideWeight
-		}
-		if (job.Wide || len(job.Fragment) > largeFragment && !repeated) && len(g.shards) > directShards && !job.Estimate {
-			g.appointMergers()
-		}
-		if g.result = result; result.Partial != nil {
-			g.earlier = result.Partial.Shards
-		}
-		err := g.run(ctx, rootPatience, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
-		if result = g.result; err == nil {
-			err = g.shortfall()
-		}
-		if err != nil {
-			if result.Partial != nil {
-				result.Partial.Release()
-			}
-			return Result{}, err
-		}
+	err := g.run(ctx, rootPatience, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
+	if err == nil {
+		err = g.shortfall()
+	}
+	result := g.result
+	if result.Partial != nil && (err != nil || result.Count != nil) {
+		result.Partial.Release()
+		result.Partial = nil
+	}
+	if err != nil {
+		return Result{}, err
 	}
 	return result, nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 )
 
@@ -40,7 +41,7 @@ func working(_ context.Context, job Job, shards []int, _ *budget.Account) (Scan,
 			err = p.AddFloats(group, shard, []float64{1})
 		}
 	}
-	return Scan{Partial: p}, err
+	return Scan{Answer: cardinality.Answer{Partial: p, Price: cardinality.Price{Series: float64(len(shards))}}}, err
 }
 
 func failing(kind failure.Kind) Scanner {
@@ -52,7 +53,6 @@ func failing(kind failure.Kind) Scanner {
 type cluster struct {
 	root *Scatterer
 	view *feed.View
-	wave int
 	// resume has a store that was paused begin to serve.
 	resume func(store int, scan Scanner)
 }
@@ -98,12 +98,21 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 	return c
 }
 
-func (c cluster) run(ctx context.Context, wide bool) (Result, error) {
-	return c.root.Run(ctx, Job{Fragment: []byte{byte(len(c.view.Shards))}, MaxFanout: c.wave, Wide: wide}, c.view, nil)
+// job returns a small job, or one so large that it goes by way of mergers, if there are enough shards.
+func (c cluster) job(large bool) Job {
+	fragment := []byte{byte(len(c.view.Shards))}
+	if large {
+		fragment = slices.Repeat(fragment, largeFragment+1)
+	}
+	return Job{Fragment: fragment}
 }
 
-func requireEachShardOnce(t *testing.T, c cluster, wide bool) Result {
-	result, err := c.run(t.Context(), wide)
+func (c cluster) run(ctx context.Context, large bool) (Result, error) {
+	return c.root.Run(ctx, c.job(large), c.view, nil)
+}
+
+func requireEachShardOnce(t *testing.T, c cluster, large bool) Result {
+	result, err := c.run(t.Context(), large)
 	require.NoError(t, err)
 	table, err := result.Partial.Finish()
 	require.NoError(t, err)
@@ -131,7 +140,8 @@ func TestMarksReachTheirShardsThroughMergers(t *testing.T) {
 	}
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, directShards+3, func(int) Scanner { return echo })
-		job := Job{Fragment: []byte{byte(len(c.view.Shards))}, ReadIndexes: ReadIndexes{}, Wide: true}
+		job := c.job(true)
+		job.ReadIndexes = ReadIndexes{}
 		for shard := range c.view.Shards {
 			job.ReadIndexes[shard] = uint64(1000 + shard)
 		}
@@ -164,8 +174,8 @@ func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, %d stores", name, stores), func(t *testing.T) {
 				bubble.Test(t, func(t *testing.T) {
 					c := start(t, stores, behave)
-					for _, wide := range []bool{false, true, true, true} {
-						requireEachShardOnce(t, c, wide)
+					for _, large := range []bool{false, true, true, true} {
+						requireEachShardOnce(t, c, large)
 					}
 				})
 			})
@@ -259,20 +269,63 @@ func TestHedgesAreCapped(t *testing.T) {
 	require.False(t, c.spend(1))
 }
 
-func TestWavesCoverEachShardOnce(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		for _, wave := range []int{1, 4, 11} {
-			var largest atomic.Int64
-			watched := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
-				if len(shards) > wave {
-					largest.Store(int64(len(shards)))
+func TestAShedJobIsAskedOnceAndStopsEverywhere(t *testing.T) {
+	for _, large := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			const triples = (directShards + 3) / 3
+			var asked, stopped atomic.Int32
+			c := start(t, 3*triples, func(store int) Scanner {
+				return func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+					if asked.Add(1); store == 6 {
+						time.Sleep(time.Millisecond)
+						return Scan{}, failure.New(failure.Shed, "no")
+					}
+					<-ctx.Done()
+					stopped.Add(1)
+					return Scan{}, ctx.Err()
 				}
-				return working(ctx, job, shards, a)
-			}
-			c := start(t, 12, func(store int) Scanner { return []Scanner{failing(failure.Busy), paused, watched}[store%3] })
-			c.wave = wave
-			requireEachShardOnce(t, c, false)
-			require.Zero(t, largest.Load())
+			})
+			began := time.Now()
+			_, err := c.run(t.Context(), large)
+			require.Equal(t, failure.Shed, failure.KindOf(err))
+			require.Less(t, time.Since(began), firstCheck)
+			time.Sleep(time.Second)
+			require.EqualValues(t, triples, asked.Load())
+			require.EqualValues(t, triples-1, stopped.Load())
+		})
+	}
+}
+
+func TestAShedHedgeDoesNotFailTheJob(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		slowly := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+			time.Sleep(time.Second)
+			return working(ctx, job, shards, a)
+		}
+		c := start(t, 6, func(store int) Scanner {
+			return []Scanner{slowly, failing(failure.Shed), failing(failure.Shed), working}[min(store, 3)]
+		})
+		require.Positive(t, requireEachShardOnce(t, c, false).Hedges)
+	})
+}
+
+func TestOneStoreThatFindsAJobTooLargeSpeaksForAll(t *testing.T) {
+	counting := func(_ context.Context, _ Job, shards []int, _ *budget.Account) (Scan, error) {
+		count := &cardinality.Count{Series: 100}
+		for _, shard := range shards {
+			count.Shards.Add(shard)
+		}
+		return Scan{Answer: cardinality.Answer{Count: count, Price: cardinality.Price{Series: 100}}}, nil
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const stores = directShards + 3
+		c := start(t, stores, unless(counting, func(store int) bool { return store == 3 || store == 60 }))
+		for _, large := range []bool{false, true} {
+			result, err := c.run(t.Context(), large)
+			require.NoError(t, err)
+			require.Nil(t, result.Partial)
+			require.EqualValues(t, 200, result.Count.Series)
+			require.EqualValues(t, 200+stores-6, result.Price.Series)
 		}
 	})
 }

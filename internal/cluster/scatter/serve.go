@@ -6,7 +6,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
-	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 )
 
 const (
@@ -18,10 +18,10 @@ const (
 
 // A Scan is what a store makes of a job with its own replicas.
 type Scan struct {
-	Partial     *partial.Partial // of the shards that it can vouch for; nil if none
-	AsOf        int64            // their least safe time, before they were read
-	ReadIndexes ReadIndexes      // theirs, for GetReadIndexes
-	Excuse      string           // why the other shards were left out
+	cardinality.Answer             // of the shards that it can vouch for
+	AsOf               int64       // their least safe time, before they were read
+	ReadIndexes        ReadIndexes // theirs, for GetReadIndexes
+	Excuse             string      // why the other shards were left out
 }
 
 // A Scanner runs a job on some shards of one store.
@@ -68,6 +68,6 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		err := g.run(ctx, mergerPatience, func() bool {
 			return !slices.ContainsFunc(g.shards, func(t *shardJob) bool { return !t.done && !t.lost() })
 		})
-		return Scan{Partial: g.result.Partial, AsOf: g.result.AsOf, ReadIndexes: g.result.ReadIndexes}, g.result.Cost, err
+		return Scan{Answer: g.result.Answer, AsOf: g.result.AsOf, ReadIndexes: g.result.ReadIndexes}, g.result.Cost, err
 	})
 }

@@ -1,33 +1,90 @@
-// Package cardinality estimates the size of a fragment from the stores' indexes.
+// Package cardinality is what stores say of a fragment from their indexes: its price,
+// and the size of one that is too large to answer.
 //
-// Each store counts what the fragment selects, and the counts add up. They are upper
-// bounds on series, since nothing is evaluated and so nothing is filtered out.
+// The figures of all stores add up. They are upper bounds on series, since nothing is
+// evaluated and so nothing is filtered out.
 package cardinality
 
 import (
 	"math"
 	"math/bits"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
-// A Count is what a fragment selects, on one store or on all.
+// An Answer is what some shards make of a fragment.
+type Answer struct {
+	Partial *partial.Partial // of those that ran it; nil if none did
+	Count   *Count           // of those that found it over its cap; nil if none did
+	Price   Price            // of both
+}
+
+// Shards returns the shards that the answer covers.
+func (a Answer) Shards() (all topology.ShardSet) {
+	if a.Partial != nil {
+		all.Union(a.Partial.Shards)
+	}
+	if a.Count != nil {
+		all.Union(a.Count.Shards)
+	}
+	return all
+}
+
+// A Price is what it costs to run a fragment. A store knows it before it reads any sample.
+// It orders the store's queue, counts against the query's budgets, and shows in explain and stats.
+type Price struct {
+	Series, Samples float64
+	CPU             float64 // seconds
+}
+
+func (p *Price) Add(other Price) {
+	*p = Price{p.Series + other.Series, p.Samples + other.Samples, p.CPU + other.CPU}
+}
+
+// Work returns the price as budgets count it.
+func (p Price) Work() budget.Work {
+	return budget.Work{Series: budget.Bound(p.Series), Samples: budget.Bound(p.Samples), CPU: p.CPU}
+}
+
+// Exceeds reports whether the price of so many shards is over a cap.
+func (p Price) Exceeds(c plan.Cap, shards int) bool {
+	return c.Series > 0 && p.Series > float64(c.Series)*float64(shards) || c.CPU > 0 && p.CPU > c.CPU*float64(shards)
+}
+
+func (p Price) Encode(e *wire.Encoder) {
+	for _, n := range [...]float64{p.Series, p.Samples, p.CPU * 1e9} {
+		e.Varint(budget.Bound(n))
+	}
+}
+
+// DecodePrice reads what Encode wrote.
+func DecodePrice(d *wire.Decoder) Price {
+	next := func() float64 { return float64(max(d.Varint(), 0)) }
+	return Price{next(), next(), next() / 1e9}
+}
+
+// A Count is the size of what a fragment selects, on one store or on several.
 type Count struct {
-	Series, Points, Samples float64
-	LabelBytes              float64 // of the row that each series goes into
-	Uncounted               float64 // series whose groups are not in the sketch
-	Groups                  Sketch
+	Shards          topology.ShardSet
+	Series, Samples float64
+	LabelBytes      float64 // of the row that each series goes into
+	Sent            float64 // the bytes of each store's partial on the wire, added up
+	Uncounted       float64 // series whose groups are not in the sketch
+	Groups          Sketch
 }
 
 func (c *Count) counts() [5]*float64 {
-	return [...]*float64{&c.Series, &c.Points, &c.Samples, &c.LabelBytes, &c.Uncounted}
+	return [...]*float64{&c.Series, &c.Samples, &c.LabelBytes, &c.Sent, &c.Uncounted}
 }
 
 // Add takes in another store's count.
 func (c *Count) Add(other *Count) {
+	c.Shards.Union(other.Shards)
 	for i, n := range other.counts() {
 		*c.counts()[i] += *n
 	}
@@ -36,22 +93,22 @@ func (c *Count) Add(other *Count) {
 	}
 }
 
-func (c *Count) Encode() []byte {
-	var e wire.Encoder
+func (c *Count) Encode(e *wire.Encoder) {
+	c.Shards.Encode(e)
 	for _, n := range c.counts() {
-		e.Float(*n)
+		e.Varint(budget.Bound(*n))
 	}
-	return append(e.B, c.Groups[:]...)
+	e.B = append(e.B, c.Groups[:]...)
 }
 
-// Decode reads what Encode wrote.
-func Decode(b []byte) (c Count, err error) {
-	d := wire.NewDecoder(b)
+// DecodeCount reads what Encode wrote.
+func DecodeCount(d *wire.Decoder) *Count {
+	c := &Count{Shards: topology.DecodeShardSet(d)}
 	for _, n := range c.counts() {
-		*n = d.Float()
+		*n = float64(max(d.Varint(), 0))
 	}
 	copy(c.Groups[:], d.Take(len(c.Groups)))
-	return c, d.Finish()
+	return c
 }
 
 // Rows estimates the rows of f's result.

@@ -15,10 +15,13 @@ import (
 var errShape = errors.New("its operators and inputs do not fit together")
 
 func (f *Fragment) check() error {
+	if f.Root == nil && f.SizeOnly {
+		return errShape
+	}
 	if f.Root == nil {
 		return nil
 	}
-	if f.Output == SendState && f.Root.Kind != Aggregate || !f.Root.wellFormed() || !f.Estimate && !f.hasInputsOf(f.Root, f.Grid) {
+	if f.Output == SendState && f.Root.Kind != Aggregate || !f.Root.wellFormed() || !f.SizeOnly && !f.hasInputsOf(f.Root, f.Grid) {
 		return errShape
 	}
 	return nil

@@ -24,10 +24,10 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 	f.Grid.Encode(e)
 	f.Lookup.encode(e)
 	f.Partition.Encode(e)
-	for _, most := range [...]int64{f.Quota.Series, f.Quota.Points, f.Quota.Bytes} {
-		e.Varint(most)
-	}
-	e.Bool(f.Estimate)
+	e.Varint(f.Cap.Series)
+	e.Float(f.Cap.CPU)
+	e.Varint(f.Cap.Bytes)
+	e.Bool(f.SizeOnly)
 	e.Bytes(f.Brackets)
 	for _, in := range f.Inputs {
 		if e.Bool(in.BuildSide != nil); in.BuildSide != nil {
@@ -68,8 +68,8 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
 	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
-	f.Partition, f.Quota = DecodePartition(d), Quota{d.Varint(), d.Varint(), d.Varint()}
-	if f.Estimate, f.Brackets = d.Bool(), d.Bytes(); !f.Estimate { // an estimate has no inputs
+	f.Partition, f.Cap = DecodePartition(d), Cap{d.Varint(), d.Float(), d.Varint()}
+	if f.SizeOnly, f.Brackets = d.Bool(), d.Bytes(); !f.SizeOnly {
 		f.digest = maphash.Bytes(digestSeed, b[:len(b)-len(d.B)])
 		for range program.inputs {
 			if d.Bool() {

@@ -64,11 +64,12 @@ type Input struct {
 	BuildSide *broadcast.BuildSide
 }
 
-// A Quota is the most that a fragment may take on each shard; beyond that it
-// fails with budget.ErrOversize. A zero sets no bound.
-type Quota struct {
-	Series, Points int64
-	Bytes          int64 // of its partial
+// A Cap is the most that a fragment may take on each shard. A store that finds it
+// larger answers with its size instead. A zero sets no bound.
+type Cap struct {
+	Series int64
+	CPU    float64 // seconds
+	Bytes  int64   // of its partial
 }
 
 // A Fragment is the work that every shard does for one exchange.
@@ -79,27 +80,14 @@ type Fragment struct {
 	Lookup Lookup  // a program has only its times
 
 	Partition Partition // the series that a program's selectors see
-	Quota     Quota
+	Cap       Cap
 	// Brackets is an encoded partial that each store's partial starts from.
 	Brackets []byte
-	// Estimate asks for a Records partial that says what the fragment would
-	// cost, from the index alone.
-	Estimate bool
-	// MaxFanout is the most shards to ask at once, or 0 for all. It is not sent.
-	MaxFanout int
-	// Heavy says that it will keep the stores busy for long. Like MaxFanout, it is not sent.
-	Heavy bool
-	// Light says that its quota keeps it small, however many steps it has. Nor is this sent.
-	Light bool
+	// SizeOnly has every store answer with its size. Such a fragment needs no Inputs.
+	SizeOnly bool
 
 	digest uint64 // of a decoded fragment
 }
-
-// WideSteps bounds the grids of refreshes. From there on a grid is a cold cache's, and does not come again.
-const WideSteps = 64
-
-// Wide reports whether f's work and its partials may be large.
-func (f *Fragment) Wide() bool { return f.Grid.Len >= WideSteps && !f.Light && !f.Estimate }
 
 // NewFragment returns the fragment that runs a program on g.
 func NewFragment(p *Program, g steps.Grid, inputs []Input) *Fragment {
@@ -110,12 +98,6 @@ func NewFragment(p *Program, g steps.Grid, inputs []Input) *Fragment {
 // NewLookup returns the fragment that reads what l selects.
 func NewLookup(output Output, l Lookup) *Fragment {
 	return &Fragment{Program: &Program{Output: output}, Grid: steps.Grid{Len: 1}, Lookup: l}
-}
-
-// With returns the same work with another quota. Estimate, MaxFanout, Heavy and
-// Light, which say how it is run, start afresh.
-func (f *Fragment) With(a Quota) *Fragment {
-	return &Fragment{Program: f.Program, Grid: f.Grid, Inputs: f.Inputs, Lookup: f.Lookup, Partition: f.Partition, Quota: a, Brackets: f.Brackets}
 }
 
 // Selects returns all that n, and what runs on the shards with it, reads for g.
@@ -139,8 +121,8 @@ func (f *Fragment) Window() (mint, maxt int64) { return f.Lookup.MinT, f.Lookup.
 
 // String says what f asks for, in a line.
 func (f *Fragment) String() string {
-	if f.Estimate {
-		return "cost of " + f.With(Quota{}).String()
+	if f.SizeOnly {
+		return "size of " + f.Root.name()
 	}
 	if f.Root == nil {
 		return fmt.Sprintf("%s of %v", [...]string{"samples", "signatures", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)

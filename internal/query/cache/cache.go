@@ -9,13 +9,11 @@ package cache
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -70,9 +68,8 @@ func most(have, want steps.Grid) bool { return 2*have.Within(want).Len > want.Le
 
 // A call is one reader bringing an entry up to date, for which others wait (as in singleflight).
 type call struct {
-	grid    steps.Grid
-	done    chan struct{}
-	waiters atomic.Int64
+	grid steps.Grid
+	done chan struct{}
 	// abandoned says, once it is done, that it was shed or that its client left.
 	abandoned bool
 }
@@ -106,15 +103,13 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		f, mine := c.joinCall(s, g, waits < maxWaits)
 		if mine {
 			defer c.endCall(s, f)
-			ctx := budget.WithAwaited(ctx, func() int { return int(f.waiters.Load()) })
 			value, reused, err := c.refresh(ctx, r, key, g, old, compute)
 			kind := failure.KindOf(err)
-			f.abandoned = kind == failure.Busy || kind == failure.Timeout || kind == failure.Canceled
+			f.abandoned = kind == failure.Busy || kind == failure.Shed || kind == failure.Timeout || kind == failure.Canceled
 			return value, reused, err
 		}
 		// A call passes on its result only through the entry. So if it fails, or its
 		// client leaves, the next in line takes over.
-		f.waiters.Add(1)
 		select {
 		case <-f.done:
 			// Under overload, many that each did their own would do nothing else.
@@ -122,7 +117,6 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 				waits++
 			}
 		case <-ctx.Done():
-			f.waiters.Add(-1)
 			return Value{}, 0, ctx.Err()
 		}
 	}

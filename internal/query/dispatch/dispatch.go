@@ -3,8 +3,9 @@
 // A Read fixes what a replica must have to answer the request, and every fragment
 // is held to that, so the seal that the client is told of holds for all of the answer.
 //
-// This is the last step on a query node: a fragment waits for a place in its lane,
-// and then goes to package scatter, which chooses the replicas.
+// This is the last step on a query node: package scatter then chooses the replicas.
+// Fragments do not queue here for the stores, which order their own work. Only a stage that is known
+// to be large waits, for this node's memory (room.go).
 package dispatch
 
 import (
@@ -18,19 +19,19 @@ type Config struct {
 	Scatterer *scatter.Scatterer
 	View      func() *feed.View // the newest
 	Pool      *budget.Pool
-	ScanWidth int // the most stores that run a heavy fragment at once; 0 for all
 }
 
 // A Dispatcher is what all of a query node's reads share.
 type Dispatcher struct {
 	config Config
-	lanes  lanes
+	room   *room // nil if memory has no limit
 }
 
-// New returns a Dispatcher. No account of the pool may be open yet.
+// New returns a Dispatcher.
 func New(config Config) *Dispatcher {
-	if config.ScanWidth > 0 {
-		config.Pool.ScanOneAtATime()
+	d := &Dispatcher{config: config}
+	if config.Pool != nil {
+		d.room = newRoom(config.Pool.Size() / 2)
 	}
-	return &Dispatcher{config: config, lanes: newLanes()}
+	return d
 }

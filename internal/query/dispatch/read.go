@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/cache"
@@ -24,6 +26,7 @@ type Read struct {
 	Demand      feed.Demand
 	ReadIndexes scatter.ReadIndexes // of a strong read
 	Cached      bool                // whether stores may use their caches
+	Sender      scatter.Sender
 	Account     *budget.Account
 
 	mu    sync.Mutex
@@ -31,9 +34,12 @@ type Read struct {
 }
 
 // A Result is the merged partial of all shards, and the version of the data that they read.
-// Whoever receives it must release it.
+// Whoever receives it must release it. If a store found the fragment over its
+// cap, there is a Count instead.
 type Result struct {
 	*partial.Partial
+	Count   *cardinality.Count
+	Price   cardinality.Price
 	Version cache.Version
 }
 
@@ -46,18 +52,12 @@ func (r *Read) Shards() int { return len(r.View.Shards) }
 
 // GetReadIndexes makes the read a strong one: it asks each shard's leader for the log index that a
 // replica must have applied. Only this step needs a quorum, and may wait seconds for one,
-// so it comes before the read holds a place in a queue that others are waiting for.
+// so it comes before the read holds memory that others are waiting for.
 func (r *Read) GetReadIndexes(ctx context.Context) error {
-	leave, err := r.lanes.readIndex.enter(ctx)
-	if err != nil {
-		return err
-	}
-	defer leave()
 	var e wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
-	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, GetReadIndexes: true}, r.View, r.Account)
-	if err == nil {
-		r.ReadIndexes = result.ReadIndexes
+	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, GetReadIndexes: true, Sender: r.Sender}, r.View, r.Account)
+	if r.ReadIndexes = result.ReadIndexes; result.Partial != nil {
 		result.Partial.Release()
 	}
 	return err
@@ -68,11 +68,6 @@ var nothing = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "", 
 
 // Scatter runs f once on every shard.
 func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
-	leave, err := r.lanes.enter(ctx, f)
-	if err != nil {
-		return Result{}, err
-	}
-	defer leave()
 	scope := r.Account.Scope()
 	defer scope.Close()
 	for _, in := range f.Inputs {
@@ -85,18 +80,27 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, MaxFanout: r.maxFanout(f, r.Shards()), Memo: r.Cached, Wide: f.Wide(), Estimate: f.Estimate}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, Memo: r.Cached, Sender: r.Sender, Instant: f.Root != nil && f.Grid.Step == 0}
 	// The newest view has the best routes. What a replica must have stays as it was.
 	result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
-	if err == nil {
+	switch {
+	case err != nil, result.Count != nil:
+	case f.SizeOnly:
+		result.Partial.Release()
+		err = fmt.Errorf("%w: it has a partial, not a size", wire.ErrMalformed)
+	default:
 		err = Expect(result.Partial, specOf(f))
 	}
 	if err != nil {
 		return Result{}, err
 	}
-	r.Record(Stage{
+	stage := Stage{
 		Fragment: f.String(), Steps: f.Grid.Len, Seconds: time.Since(started).Seconds(),
-		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, Series: result.Partial.Series, NetworkBytes: result.NetworkBytes},
-	})
-	return Result{result.Partial, cache.VersionOfRead(result.AsOf, started)}, nil
+		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, NetworkBytes: result.NetworkBytes},
+	}
+	if stage.TooLarge = result.Count != nil; !stage.TooLarge {
+		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU
+	}
+	r.Record(stage)
+	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, started)}, nil
 }

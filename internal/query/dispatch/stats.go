@@ -22,16 +22,19 @@ type Stage struct {
 	Fragment string  `json:"fragment"`
 	Steps    int     `json:"steps"`
 	Seconds  float64 `json:"seconds"`
-	Node     string  `json:"node,omitempty"` // the query node that ran it, if not the one that was asked
+	Node     string  `json:"node,omitempty"`     // the query node that ran it, if not the one that was asked
+	TooLarge bool    `json:"tooLarge,omitempty"` // the stores answered with its size
 	Work
 }
 
 // Work is what a stage, or a whole read, has cost the cluster.
 type Work struct {
-	Fragments    int64 `json:"fragments"` // calls to stores
-	Hedges       int64 `json:"hedges"`
-	Series       int64 `json:"series"`
-	NetworkBytes int64 `json:"networkBytes"`
+	Fragments    int64   `json:"fragments"` // calls to stores
+	Hedges       int64   `json:"hedges"`
+	Series       int64   `json:"series"`
+	Samples      int64   `json:"samples"`
+	CPUSeconds   float64 `json:"cpuSeconds"` // of the stores, by their price
+	NetworkBytes int64   `json:"networkBytes"`
 }
 
 // Stats returns what the read has cost so far. CachedSteps is for the caller to fill in.
@@ -53,6 +56,8 @@ func (r *Read) RecordFrom(node string, theirs Stats) {
 	r.stats.Fragments += theirs.Fragments
 	r.stats.Hedges += theirs.Hedges
 	r.stats.Series += theirs.Series
+	r.stats.Samples += theirs.Samples
+	r.stats.CPUSeconds += theirs.CPUSeconds
 	r.stats.NetworkBytes += theirs.NetworkBytes
 	for _, s := range theirs.Stages {
 		if s.Node = node; len(r.stats.Stages) < maxStages {
@@ -69,6 +74,7 @@ func (s Stats) Encode(e *wire.Encoder) {
 		e.String(stage.Fragment)
 		e.Int(stage.Steps)
 		e.Varint(int64(stage.Seconds * float64(time.Second)))
+		e.Bool(stage.TooLarge)
 		stage.Work.encode(e)
 	}
 }
@@ -82,17 +88,20 @@ func DecodeStats(d *wire.Decoder) Stats {
 		return s
 	}
 	for range n {
-		s.Stages = append(s.Stages, Stage{Fragment: d.String(), Steps: d.Int(), Seconds: time.Duration(d.Varint()).Seconds(), Work: decodeWork(d)})
+		s.Stages = append(s.Stages, Stage{Fragment: d.String(), Steps: d.Int(), Seconds: time.Duration(d.Varint()).Seconds(), TooLarge: d.Bool(), Work: decodeWork(d)})
 	}
 	return s
 }
 
 func (w Work) encode(e *wire.Encoder) {
-	for _, v := range [...]int64{w.Fragments, w.Hedges, w.Series, w.NetworkBytes} {
+	for _, v := range [...]int64{w.Fragments, w.Hedges, w.Series, w.Samples, int64(w.CPUSeconds * float64(time.Second)), w.NetworkBytes} {
 		e.Varint(v)
 	}
 }
 
 func decodeWork(d *wire.Decoder) Work {
-	return Work{Fragments: d.Varint(), Hedges: d.Varint(), Series: d.Varint(), NetworkBytes: d.Varint()}
+	return Work{
+		Fragments: d.Varint(), Hedges: d.Varint(), Series: d.Varint(), Samples: d.Varint(),
+		CPUSeconds: time.Duration(d.Varint()).Seconds(), NetworkBytes: d.Varint(),
+	}
 }

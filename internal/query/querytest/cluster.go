@@ -6,6 +6,7 @@
 package querytest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,10 +28,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
-	"github.com/fanoutdb/fanout/internal/query/admission"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -52,9 +53,11 @@ type Cluster struct {
 	// clock, that decides the order in which a query's goroutines go on.
 	Delayed bool
 
-	// Sent and Bytes are the fragments of the last query, and their bytes with those of their replies.
-	Sent  []*plan.Fragment
-	Bytes int
+	// Sent are the fragments that the stores ran for the last query. Bytes counts those with
+	// their replies, and Largest is the memory of the largest merged partial.
+	Sent    []*plan.Fragment
+	Bytes   int
+	Largest int64
 
 	t       testing.TB
 	dir     string
@@ -153,7 +156,7 @@ func (c *Cluster) Query(q suite.Query) (suite.Answer, error) {
 
 // Ask answers q from the cache as it is.
 func (c *Cluster) Ask(q suite.Query) (suite.Answer, error) {
-	c.Sent, c.Bytes = nil, 0
+	c.Sent, c.Bytes, c.Largest = nil, 0, 0
 	p, err := plan.New(q.Text, q.Start, q.End, q.Step, c.Options)
 	if err == nil {
 		err = checkKeys(p.Root, p.Grid, p.Lookback)
@@ -236,7 +239,7 @@ func (c *Cluster) Pool() *budget.Pool {
 }
 
 // Stores returns the stores as a request that is not a query sees them.
-func (c *Cluster) Stores() admission.Stores { return &stores{Cluster: c, seed: c.Rand.Uint64()} }
+func (c *Cluster) Stores() root.Stores { return &stores{Cluster: c, seed: c.Rand.Uint64()} }
 
 // stores is the cluster as one request sees it.
 type stores struct {
@@ -244,11 +247,15 @@ type stores struct {
 	plan *plan.Plan
 	seed uint64
 
-	mu       sync.Mutex // also for Sent and Bytes
+	mu       sync.Mutex // also for Sent, Bytes and Largest
 	scatters int        // failed ones too
 }
 
 func (s *stores) Shards() int { return len(s.Cluster.Shards) }
+
+func (s *stores) AwaitMemory(context.Context, int64, bool) (leave func(), err error) {
+	return func() {}, nil
+}
 
 // receive returns the random numbers for one message. They depend on the message,
 // and not on which goroutine came first.
@@ -272,13 +279,18 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 		i := r.IntN(len(byStore))
 		byStore[i] = append(byStore[i], shard)
 	}
-	var merged *partial.Partial
+	result := dispatch.Result{Version: cache.VersionOfRead(s.stamp, started)}
 	for _, shards := range byStore {
-		reply, err := s.serve(ctx, e.B, shards)
-		if err == nil && merged == nil {
-			merged, err = partial.Decode(reply, nil)
-		} else if err == nil {
-			err = merged.MergeEncoded(reply)
+		answer, reply, err := s.serve(ctx, e.B, shards)
+		switch result.Price.Add(answer.Price); {
+		case err != nil:
+		case answer.Count != nil:
+			result.Count = cmp.Or(result.Count, new(cardinality.Count))
+			result.Count.Add(answer.Count)
+		case result.Partial == nil:
+			result.Partial, err = partial.Decode(reply, nil)
+		default:
+			err = result.MergeEncoded(reply)
 		}
 		if err != nil {
 			return dispatch.Result{}, err
@@ -287,10 +299,14 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 		s.Bytes += len(e.B) + len(reply)
 		s.mu.Unlock()
 	}
+	if result.Count != nil {
+		result.Partial = nil
+		return result, nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.Sent = append(s.Sent, f)
-	return dispatch.Result{Partial: merged, Version: cache.VersionOfRead(s.stamp, started)}, nil
+	s.Sent, s.Largest = append(s.Sent, f), max(s.Largest, result.Size())
+	return result, nil
 }
 
 func (s *stores) check(f *plan.Fragment) error {
@@ -306,22 +322,24 @@ func (s *stores) check(f *plan.Fragment) error {
 	return within(f.Root, f.Grid, f.Lookback, mint, maxt)
 }
 
-// serve is a store.
-func (s *stores) serve(ctx context.Context, request []byte, shards []scan.Shard) ([]byte, error) {
+// serve is a store. It returns its partial, if it has one, encoded.
+func (s *stores) serve(ctx context.Context, request []byte, shards []scan.Shard) (answer cardinality.Answer, reply []byte, err error) {
 	f, err := plan.DecodeFragment(request)
 	if err != nil {
-		return nil, err
+		return answer, nil, err
 	}
 	pool := s.Pool()
-	out, err := scan.Run(ctx, f, shards, pool.Open())
-	if err != nil {
-		return nil, err
+	if answer, err = scan.Answer(ctx, f, shards, pool.Open()); err != nil {
+		return answer, nil, err
 	}
-	reply := out.Encode(nil)
-	if out.Release(); pool.Used() != 0 {
-		return nil, fmt.Errorf("test: %s left %d bytes reserved", f, pool.Used())
+	if answer.Partial != nil {
+		reply = answer.Partial.Encode(nil)
+		answer.Partial.Release()
 	}
-	return reply, nil
+	if pool.Used() != 0 {
+		err = fmt.Errorf("test: %s left %d bytes reserved", f, pool.Used())
+	}
+	return answer, reply, err
 }
 
 // help is another query node, which dies now and then.

@@ -13,9 +13,9 @@ import (
 // can make it slow, but never wrong.
 
 func (r *root) brackets(ctx context.Context, f *plan.Fragment) ([]byte, error) {
-	f = f.With(plan.Quota{})
-	f.Partition = plan.Sample(r.sample)
-	sample, err := r.received(r.stores.ScatterTask(ctx, f))
+	some := *f
+	some.Partition = plan.Sample(r.sample)
+	sample, err := r.received(r.stores.runCharged(ctx, &some))
 	if err != nil {
 		return nil, err
 	}

@@ -131,7 +131,7 @@ func (r *root) narrow(ctx context.Context, join *plan.Node, g steps.Grid, in ope
 	lookup.Limit = mostSignatures
 	f := plan.NewLookup(plan.SendSignatures, lookup)
 	f.Matching = join.Matching()
-	merged, err := r.received(r.stores.Scatter(ctx, f))
+	merged, err := r.received(r.stores.run(ctx, f, r.hasRoom))
 	if err != nil {
 		return in, err
 	}

@@ -9,27 +9,26 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/query/admission"
 )
 
 // Series returns the label sets that l selects, in order. With a limit they are
 // the least ones, so every replica gives the same.
-func Series(ctx context.Context, l plan.Lookup, stores admission.Stores, account *budget.Account) (sets []labels.Labels, truncated bool, err error) {
-	return lookUp(ctx, plan.SendSeries, l, admission.New(stores, account), func(set labels.Labels) labels.Labels { return set })
+func Series(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (sets []labels.Labels, truncated bool, err error) {
+	return lookUp(ctx, plan.SendSeries, l, newStages(stores, account), func(set labels.Labels) labels.Labels { return set })
 }
 
 // LabelNames is like Series, for the names of those series' labels.
-func LabelNames(ctx context.Context, l plan.Lookup, stores admission.Stores, account *budget.Account) (names []string, truncated bool, err error) {
-	return lookUp(ctx, plan.SendLabelNames, l, admission.New(stores, account), partial.StringOf)
+func LabelNames(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (names []string, truncated bool, err error) {
+	return lookUp(ctx, plan.SendLabelNames, l, newStages(stores, account), partial.StringOf)
 }
 
 // LabelValues is like Series, for those series' values of l.Name.
-func LabelValues(ctx context.Context, l plan.Lookup, stores admission.Stores, account *budget.Account) (values []string, truncated bool, err error) {
-	return lookUp(ctx, plan.SendLabelValues, l, admission.New(stores, account), partial.StringOf)
+func LabelValues(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (values []string, truncated bool, err error) {
+	return lookUp(ctx, plan.SendLabelValues, l, newStages(stores, account), partial.StringOf)
 }
 
-func lookUp[T any](ctx context.Context, output plan.Output, l plan.Lookup, stores *admission.Controller, convert func(labels.Labels) T) (found []T, truncated bool, err error) {
-	merged, err := stores.Scatter(ctx, plan.NewLookup(output, l))
+func lookUp[T any](ctx context.Context, output plan.Output, l plan.Lookup, stores *stages, convert func(labels.Labels) T) (found []T, truncated bool, err error) {
+	merged, err := stores.run(ctx, plan.NewLookup(output, l), false)
 	if err != nil {
 		return nil, false, err
 	}
@@ -49,8 +48,8 @@ func lookUp[T any](ctx context.Context, output plan.Output, l plan.Lookup, store
 
 // Samples returns the raw samples that l selects, stale markers too, sorted by
 // labels. They stay reserved until the account is closed.
-func Samples(ctx context.Context, l plan.Lookup, stores admission.Stores, account *budget.Account) (promql.Matrix, error) {
-	merged, err := admission.New(stores, account).Scatter(ctx, plan.NewLookup(plan.SendSamples, l))
+func Samples(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (promql.Matrix, error) {
+	merged, err := newStages(stores, account).run(ctx, plan.NewLookup(plan.SendSamples, l), false)
 	if err != nil {
 		return nil, err
 	}

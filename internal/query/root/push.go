@@ -9,14 +9,14 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
 // push has the shards evaluate n, and finishes what they send.
 func (r *root) push(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
 	return r.joinSteps(g, n.TimeRanges(g), func(g steps.Grid) (*steps.Table, error) {
 		t, err := r.pushSteps(ctx, n, g)
-		if large, ok := errors.AsType[admission.TooLarge](err); ok && large.Node == n && n.Merges() {
+		if large, ok := errors.AsType[tooLarge](err); ok && large.node == n && n.Merges() {
 			return r.splitState(ctx, n, g, large)
 		}
 		return t, err
@@ -53,21 +53,27 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 			sent[i].Scalar = in.Rows[0].Floats
 		}
 	}
-	f, run := plan.NewFragment(program, g, sent), r.stores.Scatter
-	if r.whole != nil {
-		f.Partition, run = r.partition, r.stores.ScatterTask
-	}
+	f := plan.NewFragment(program, g, sent)
+	f.Partition = r.partition
 	if r.sample > 0 {
 		if f.Brackets, err = r.brackets(ctx, f); err != nil {
 			return nil, nil, err
 		}
 	}
-	merged, err := r.received(run(ctx, f))
+	merged, err := r.received(r.send(ctx, f))
 	if err == nil && (evidence.Unsafe(merged) || operator.RivalsInSubquery(program.Root, false, merged.Annotations, program.Root.First)) {
 		merged.Release()
 		return nil, nil, evidence.ErrUnsafe
 	}
 	return merged, annos, err
+}
+
+// send runs a fragment of this root. A task's was charged with its whole stage.
+func (r *root) send(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {
+	if r.whole != nil {
+		return r.stores.runCharged(ctx, f)
+	}
+	return r.stores.run(ctx, f, r.hasRoom)
 }
 
 // prepare evaluates all that the shards must be sent for n, appends it to

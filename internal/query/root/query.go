@@ -5,16 +5,18 @@
 // run is sent to them as a fragment, and their merged partial is finished here. Any
 // other operator is applied here to the values of its inputs.
 //
-// An ordinary query needs only the first three files:
+// An ordinary query needs only the first four files:
 //
 //	query.go    the entry point, and what it returns
 //	root.go     walks the plan, by way of the cache
 //	push.go     sends a subtree to the shards, and finishes what comes back
+//	stages.go   holds each such stage to the query's budgets
 //	join.go     gathers the build side of a join, to broadcast it
 //	lookup.go   series, label names, label values and raw samples
 //
 // The rest is for a stage that is too large for one place:
 //
+//	size.go     how large it is, by what the stores say
 //	shuffle.go  chooses how to cut it into pieces
 //	piece.go    evaluates one piece
 //	unsplit.go  the inputs that every piece needs whole
@@ -33,14 +35,13 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
-	"github.com/fanoutdb/fanout/internal/query/admission"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
 )
 
 // Sources are where a query's values come from.
 type Sources struct {
-	Stores admission.Stores
+	Stores Stores
 
 	Cache  *cache.Cache // nil if nothing may be reused or kept
 	Reader cache.Reader
@@ -66,7 +67,7 @@ func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Acco
 	for {
 		result, annos, err := r.query(ctx)
 		// If no operator could cut a stage into tasks, it may still fit in memory whole.
-		if large, ok := errors.AsType[admission.TooLarge](err); ok && r.stores.KeepWhole(large.Node) {
+		if large, ok := errors.AsType[tooLarge](err); ok && r.stores.keepWhole(large.node) {
 			continue
 		}
 		if err != nil {
@@ -90,7 +91,7 @@ func (r *root) query(ctx context.Context) (*Result, steps.Annotations, error) {
 	}
 
 	table, err := r.eval(ctx, p.Root, p.Grid)
-	if large, ok := errors.AsType[admission.TooLarge](err); ok {
+	if large, ok := errors.AsType[tooLarge](err); ok {
 		runs, err := r.stream(ctx, large)
 		if err != nil {
 			return nil, nil, err

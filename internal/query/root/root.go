@@ -16,7 +16,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
-	"github.com/fanoutdb/fanout/internal/query/admission"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
@@ -30,9 +29,10 @@ type root struct {
 	operator.Evaluator
 	plan        *plan.Plan
 	from        Sources
-	stores      *admission.Controller // the only way to from.Stores
+	stores      *stages // the only way to from.Stores
 	forks       chan struct{}
 	cachedSteps *atomic.Int64
+	hasRoom     bool // it works for a task, which has waited for memory
 
 	// read has the version of all that this root has taken from the stores or the cache.
 	read *cache.Dependencies
@@ -48,7 +48,7 @@ type root struct {
 func newRoot(p *plan.Plan, from Sources, account *budget.Account) *root {
 	return &root{
 		Evaluator: operator.Evaluator{Lookback: p.Lookback, Account: account},
-		plan:      p, from: from, stores: admission.New(from.Stores, account),
+		plan:      p, from: from, stores: newStages(from.Stores, account),
 		forks: make(chan struct{}, maxForks), cachedSteps: new(atomic.Int64), read: cache.NewDependencies(),
 	}
 }
@@ -95,7 +95,7 @@ func (r *root) received(result dispatch.Result, err error) (*partial.Partial, er
 func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *steps.Table, err error) {
 	defer upstream.Recover(&err)
 	t, err := r.computeAtOnce(ctx, n, g)
-	if large, ok := errors.AsType[admission.TooLarge](err); ok && r.whole == nil && n.Kind == plan.Aggregate && large.Node != n {
+	if large, ok := errors.AsType[tooLarge](err); ok && r.whole == nil && n.Kind == plan.Aggregate && large.node != n {
 		return r.aggregateByPartition(ctx, n, g, large)
 	}
 	return t, err
@@ -130,7 +130,7 @@ func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*
 func (r *root) operands(n *plan.Node, g steps.Grid, inputs []operator.Input) operator.Operands {
 	fetch := func(ctx context.Context, matchers []*labels.Matcher, mint, maxt int64) (promql.Matrix, error) {
 		l := plan.Lookup{Matchers: [][]*labels.Matcher{matchers}, MinT: mint, MaxT: maxt}
-		merged, err := r.received(r.stores.Scatter(ctx, plan.NewLookup(plan.SendSamples, l)))
+		merged, err := r.received(r.stores.run(ctx, plan.NewLookup(plan.SendSamples, l), r.hasRoom))
 		if err != nil {
 			return nil, err
 		}
@@ -191,8 +191,8 @@ func (r *root) input(ctx context.Context, n *plan.Node, i int, g steps.Grid) (_ 
 		return r.buildSide(ctx, n, n.Steps(g))
 	}
 	t, err := r.eval(ctx, n.Inputs[i], n.InputGrid(i, g))
-	large, ok := errors.AsType[admission.TooLarge](err)
-	if ok && r.whole == nil && n.Kind != plan.Aggregate && n.PartitionFor([]*plan.Node{large.Node}).Key.Empty() {
+	large, ok := errors.AsType[tooLarge](err)
+	if ok && r.whole == nil && n.Kind != plan.Aggregate && n.PartitionFor([]*plan.Node{large.node}).Key.Empty() {
 		if t, err = r.gather(ctx, n.Inputs[i], n.InputGrid(i, g), large); err == nil {
 			err = r.Account.Reserve(t.Size())
 		}

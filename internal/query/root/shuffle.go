@@ -7,17 +7,15 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/query/admission"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
 )
 
-// A stage that is too large for one place fails with admission.TooLarge, and the nearest
+// A stage that is too large for one place fails with tooLarge, and the nearest
 // operator that can bring its result down to size runs it as tasks:
 //
 //   - the stage itself, if only its state is large, as for quantile (splitState);
@@ -33,19 +31,19 @@ const taskCopies = 4
 
 // byPartition runs the task for each partition of source, which is the task's node
 // or its operand. large is what failed in one task.
-func (r *root) byPartition(ctx context.Context, n, source *plan.Node, task shuffle.Task, large admission.TooLarge, collect func(shuffle.Task, *partial.Partial) error) error {
-	for culprits := []*plan.Node{large.Node}; ; {
+func (r *root) byPartition(ctx context.Context, n, source *plan.Node, task shuffle.Task, large tooLarge, collect func(shuffle.Task, *partial.Partial) error) error {
+	for culprits := []*plan.Node{large.node}; ; {
 		if task.Partition = source.PartitionFor(culprits); task.Partition.Key.Empty() {
 			return large
 		}
 		var size, rows int64
-		task.Work = budget.Work{}
 		for _, x := range source.Exchanges(task.Grid, task.Partition) {
-			c, err := r.stores.Charge(ctx, plan.NewFragment(x.Node.Program(r.Lookback), x.Grid, nil))
+			c, err := r.stores.measure(ctx, r.plan, x)
 			if err != nil {
 				return err
 			}
-			task.Work, size, rows = task.Work.Plus(c.Work), size+max(c.Memory, c.Transfer), max(rows, c.Rows)
+			c.sample = 0 // partitions are not bracketed
+			size, rows = size+c.toCut(), max(rows, c.rows)
 		}
 		count := min(size/r.Account.Limits().TaskBytes, rows) + 1
 		task.Node, task.Partition.Count, task.Memory = n.ID, int(count), taskCopies*size/count
@@ -65,26 +63,26 @@ func (r *root) byPartition(ctx context.Context, n, source *plan.Node, task shuff
 			return collect(p, out)
 		})
 		// A build side that was left whole may be too large as well.
-		other, ok := errors.AsType[admission.TooLarge](err)
-		if !ok || begun || slices.Contains(culprits, other.Node) {
+		other, ok := errors.AsType[tooLarge](err)
+		if !ok || begun || slices.Contains(culprits, other.node) {
 			return err
 		}
-		culprits, large = append(culprits, other.Node), other
+		culprits, large = append(culprits, other.node), other
 	}
 }
 
 // aggregateByPartition evaluates an Aggregate whose operand is too large.
-func (r *root) aggregateByPartition(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+func (r *root) aggregateByPartition(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
 	perSlice := g.Len
 	if n.IsQuantile() && n.Divisible {
 		// Its state has every value.
-		c, _ := r.stores.Charged(plan.Exchange{Node: large.Node, Grid: g})
-		perSlice = int(max(r.stores.StageBytes()/(8*c.Rows+1), 1))
+		c, _ := r.stores.charged(plan.Exchange{Node: large.node, Grid: g})
+		perSlice = int(max(r.stores.bytes()/(8*c.rows+1), 1))
 	}
 	return r.joinSteps(g, g.Split(perSlice), func(g steps.Grid) (*steps.Table, error) { return r.aggregateSteps(ctx, n, g, large) })
 }
 
-func (r *root) aggregateSteps(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+func (r *root) aggregateSteps(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
 	var merged *partial.Partial
 	defer func() {
 		if merged != nil {
@@ -92,14 +90,14 @@ func (r *root) aggregateSteps(ctx context.Context, n *plan.Node, g steps.Grid, l
 		}
 	}()
 	// If this result is large too, an operator further up may do better.
-	mayPass := !n.PartitionFor([]*plan.Node{large.Node}).Key.Empty() && !n.Ordered
+	mayPass := !n.PartitionFor([]*plan.Node{large.node}).Key.Empty() && !n.Ordered
 	err := r.byPartition(ctx, n, n.Operand(), shuffle.Task{Grid: g, State: true}, large, func(_ shuffle.Task, out *partial.Partial) error {
 		if merged == nil {
 			merged = out
 			return nil
 		}
 		defer out.Release()
-		if mayPass && merged.Size() > 2*r.stores.StageBytes() {
+		if mayPass && merged.Size() > 2*r.stores.bytes() {
 			return large
 		}
 		return merged.Merge(out)
@@ -112,18 +110,15 @@ func (r *root) aggregateSteps(ctx context.Context, n *plan.Node, g steps.Grid, l
 
 // splitState evaluates a merged aggregation whose result is small, though its states
 // are not.
-func (r *root) splitState(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
-	c, _ := r.stores.Charged(plan.Exchange{Node: n, Grid: g})
-	size := max(c.Memory, c.Transfer)
-	if c.Sample > 0 {
-		size = c.Transfer
-	}
+func (r *root) splitState(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
+	c, _ := r.stores.charged(plan.Exchange{Node: n, Grid: g})
+	size := c.toCut()
 	count, sliceable := size/r.Account.Limits().TaskBytes+1, n.Divisible && g.Len > 1
 	switch {
-	case c.Table > r.stores.StageBytes():
+	case c.table > r.stores.bytes():
 		return nil, large
 	case sliceable && n.IsQuantile(): // whose groups are as uneven as their series
-	case c.Rows >= 4*count && !n.Ordered: // enough groups to fill partitions evenly
+	case c.rows >= 4*count && !n.Ordered: // enough groups to fill partitions evenly
 		return r.gather(ctx, n, g, large)
 	case !sliceable:
 		return nil, large
@@ -133,7 +128,7 @@ func (r *root) splitState(ctx context.Context, n *plan.Node, g steps.Grid, large
 	defer func() { r.releaseTables(parts...) }()
 	err := r.spread(ctx, n, (g.Len+perTask-1)/perTask, func(i int) shuffle.Task {
 		slice := g.Slice(i*perTask, min((i+1)*perTask, g.Len))
-		return shuffle.Task{Node: n.ID, Grid: slice, Sample: c.Sample, Work: c.Work, Memory: taskCopies * size / int64(g.Len) * int64(perTask)}
+		return shuffle.Task{Node: n.ID, Grid: slice, Sample: c.sample, Memory: taskCopies * size / int64(g.Len) * int64(perTask)}
 	}, func(p shuffle.Task, out *partial.Partial) error {
 		runs := shuffle.Runs{Grid: p.Grid}
 		if err := runs.Add(out); err != nil {
@@ -153,7 +148,7 @@ func (r *root) splitState(ctx context.Context, n *plan.Node, g steps.Grid, large
 }
 
 // gather evaluates n by partition, and puts its rows together.
-func (r *root) gather(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge) (*steps.Table, error) {
+func (r *root) gather(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
 	runs, err := r.runs(ctx, n, g, large, func(*shuffle.Runs, int) error { return nil })
 	if err != nil {
 		return nil, err
@@ -167,14 +162,14 @@ func (r *root) gather(ctx context.Context, n *plan.Node, g steps.Grid, large adm
 
 // stream evaluates the whole query by partition. Each partition is a fair sample
 // of the result, so one that is over its budget is refused after the first few.
-func (r *root) stream(ctx context.Context, large admission.TooLarge) (*shuffle.Runs, error) {
+func (r *root) stream(ctx context.Context, large tooLarge) (*shuffle.Runs, error) {
 	return r.runs(ctx, r.plan.Root, r.plan.Grid, large, func(runs *shuffle.Runs, of int) error {
 		return r.Account.CheckResult(runs.LeastJSON(of))
 	})
 }
 
 // runs calls check after each task, with the number of them all.
-func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large admission.TooLarge, check func(*shuffle.Runs, int) error) (*shuffle.Runs, error) {
+func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge, check func(*shuffle.Runs, int) error) (*shuffle.Runs, error) {
 	if n.Ordered || g.Len == 0 {
 		return nil, large
 	}
@@ -194,8 +189,8 @@ func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large admis
 
 // checkBroadcast fails for a build side that is too large to send to every store.
 func (r *root) checkBroadcast(n *plan.Node, in operator.Input) error {
-	if in.BuildSide != nil && in.BuildSide.Size() > r.Account.Limits().TaskBytes/2 && r.whole == nil && !r.stores.StaysWhole(n) {
-		return admission.TooLarge{Node: n}
+	if in.BuildSide != nil && in.BuildSide.Size() > r.Account.Limits().TaskBytes/2 && r.whole == nil && !r.stores.staysWhole(n) {
+		return tooLarge{node: n}
 	}
 	return nil
 }

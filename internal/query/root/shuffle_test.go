@@ -5,12 +5,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/query/admission"
+	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
 // The fuzzer shows that tasks give right answers. These show that they are used.
@@ -40,9 +41,9 @@ func TestLargeStagesRunAsBoundedTasks(t *testing.T) {
 			if cut == "time" && f.Grid.Len < 5 || fmt.Sprint(f.Partition.Key.Names) == cut && f.Partition.Count > 8 {
 				pieces++
 			}
-			require.Zero(t, f.MaxFanout, "%s: %s ran in one piece", query, f)
 		}
 		require.Greater(t, pieces, 8, query)
+		require.LessOrEqual(t, c.Largest, 4*c.Limits.TaskBytes, "%s: a stage ran in one piece", query)
 	}
 }
 
@@ -107,27 +108,26 @@ func TestBudgetsRefuseBeforeTheWorkIsDone(t *testing.T) {
 	c.Uncached = true
 	for flag, limits := range map[string]budget.Limits{
 		"--max-query-series":   {Series: 900},
-		"--max-query-points":   {Points: 20_000},
+		"--max-query-cpu":      {CPU: 100 * time.Microsecond},
 		"--max-query-transfer": {Transfer: 100 << 10, TaskBytes: 16 << 10},
 		"--max-result-size":    {Result: 50 << 10, TaskBytes: 64 << 10},
 	} {
 		c.Limits = limits
 		_, err := c.Query(halfHour("sum by (instance, n) (rate(http_requests_total[5m]))"))
 		require.ErrorContains(t, err, flag)
-		scans := slices.DeleteFunc(c.Sent, func(f *plan.Fragment) bool { return f.Estimate })
-		require.LessOrEqual(t, len(scans), 1, flag)
+		require.LessOrEqual(t, len(c.Sent), 1, flag)
 	}
 }
 
 func TestEstimatePlan(t *testing.T) {
 	c := loaded(t, 6, fleet(t, 100, 10))
-	c.Limits.Points = 1000
+	c.Limits.CPU = time.Microsecond
 	p, err := plan.New("sum by (instance) (rate(http_requests_total[5m])) / on (instance) up", 300_000, 1_800_000, 60_000, plan.Options{})
 	require.NoError(t, err)
-	cost, err := admission.EstimatePlan(t.Context(), p, c.Stores(), c.Pool().Open())
+	cost, err := root.EstimatePlan(t.Context(), p, c.Stores(), c.Pool().Open())
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, cost.Series)
-	require.EqualValues(t, 1100*26, cost.Points)
+	require.Positive(t, cost.CPU)
 	require.InDelta(t, 100, cost.Rows, 10)
-	require.Contains(t, cost.Refusal, "--max-query-points")
+	require.Contains(t, cost.Refusal, "--max-query-cpu")
 }

@@ -11,13 +11,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
-	"github.com/fanoutdb/fanout/internal/query/admission"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
 )
 
 const (
-	// helperPatience is how long a task waits at another node's gate. Its own
+	// helperPatience is how long a task waits for another node's memory. Its own
 	// node is the better place to wait.
 	helperPatience = time.Second
 
@@ -25,14 +24,14 @@ const (
 )
 
 // Help runs a task for another query node. It uses no cache.
-func Help(ctx context.Context, p *plan.Plan, task shuffle.Task, stores admission.Stores, account *budget.Account) (dispatch.Result, error) {
+func Help(ctx context.Context, p *plan.Plan, task shuffle.Task, stores Stores, account *budget.Account) (dispatch.Result, error) {
 	n := p.Node(task.Node)
 	if n == nil || task.State && n.Kind != plan.Aggregate || task.Grid.Len == 0 {
 		return dispatch.Result{}, failure.New(failure.Internal, "the two nodes plan %q differently", p.Text)
 	}
 	wait, cancel := context.WithTimeout(ctx, helperPatience)
 	defer cancel()
-	leave, err := account.Enter(wait, task.Work, budget.Need{Memory: task.Memory})
+	leave, err := stores.AwaitMemory(wait, task.Memory, true)
 	if err != nil {
 		return dispatch.Result{}, err
 	}
@@ -49,8 +48,8 @@ func (r *root) spread(ctx context.Context, n *plan.Node, count int, nth func(i i
 	defer shared.release(r)
 	stage := shuffle.Stage{
 		Count: count, Task: nth,
-		Local: func(ctx context.Context, task shuffle.Task) (dispatch.Result, error) {
-			out, err := r.runHere(ctx, n, task, shared)
+		Local: func(ctx context.Context, task shuffle.Task, first bool) (dispatch.Result, error) {
+			out, err := r.runHere(ctx, n, task, first, shared)
 			return dispatch.Result{Partial: out, Version: r.read.Version()}, err
 		},
 		Collect: func(task shuffle.Task, result dispatch.Result) error {
@@ -58,8 +57,8 @@ func (r *root) spread(ctx context.Context, n *plan.Node, count int, nth func(i i
 			return collect(task, result.Partial)
 		},
 	}
-	// A stage inside a task has only that task's place at the gate.
-	if !r.stores.IsAdmitted() {
+	// A stage inside a task has only that task's memory.
+	if !r.hasRoom {
 		stage.Helpers = func() []shuffle.Helper {
 			// Another node would have to evaluate the shared inputs anew for every task.
 			if r.from.Helpers == nil || r.plan.Node(n.ID) != n || shared.reads {
@@ -71,12 +70,14 @@ func (r *root) spread(ctx context.Context, n *plan.Node, count int, nth func(i i
 	return stage.Run(ctx)
 }
 
-func (r *root) runHere(ctx context.Context, n *plan.Node, task shuffle.Task, shared *shared) (*partial.Partial, error) {
-	leave, err := r.stores.Enter(ctx, task.Work, budget.Need{Memory: task.Memory})
-	if err != nil {
-		return nil, err
+func (r *root) runHere(ctx context.Context, n *plan.Node, task shuffle.Task, first bool, shared *shared) (*partial.Partial, error) {
+	if !r.hasRoom {
+		leave, err := r.stores.AwaitMemory(ctx, task.Memory, !first)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
 	}
-	defer leave()
 	// Memory that others hold is soon free again, and a query that has begun
 	// should not be lost to that.
 	for pause := firstPause; ; pause *= 2 {
@@ -92,12 +93,12 @@ func (r *root) runHere(ctx context.Context, n *plan.Node, task shuffle.Task, sha
 	}
 }
 
-// runTask evaluates a task that has a place at the gate.
+// runTask evaluates a task that has waited for memory.
 func (r *root) runTask(ctx context.Context, n *plan.Node, task shuffle.Task, shared *shared) (_ *partial.Partial, err error) {
 	defer upstream.Recover(&err)
-	// A task uses no cache: if it waited for another query's work, it could keep that work from the gate.
+	// A task uses no cache: if it waited for another query's work, it could hold the memory that this work waits for.
 	whole := *r
-	whole.stores, whole.from.Cache = r.stores.Admitted(), nil
+	whole.hasRoom, whole.from.Cache = true, nil
 	part := whole
 	part.whole, part.shared = &whole, shared
 	unbracketed := part

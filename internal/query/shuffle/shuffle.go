@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -23,7 +23,7 @@ import (
 )
 
 // tasksAtOnce is how many of one stage's tasks each query node may run at
-// once. The node's gate may allow fewer.
+// once. The node's memory may allow fewer.
 const tasksAtOnce = 8
 
 // A Task is a part of a large stage: some of its steps, or one partition of its series.
@@ -37,8 +37,7 @@ type Task struct {
 	// Sample says to bracket a quantile first, from one series in so many.
 	Sample int
 
-	Work   budget.Work // of the whole stage
-	Memory int64       // bytes that this task should need
+	Memory int64 // bytes that this task should need
 }
 
 func (p Task) Encode(e *wire.Encoder) {
@@ -47,16 +46,14 @@ func (p Task) Encode(e *wire.Encoder) {
 	p.Partition.Encode(e)
 	e.Bool(p.State)
 	e.Int(p.Sample)
-	for _, n := range [...]int64{p.Work.Series, p.Work.Points, p.Work.Transfer, p.Memory} {
-		e.Varint(n)
-	}
+	e.Varint(p.Memory)
 }
 
 // DecodeTask reads what Encode wrote.
 func DecodeTask(d *wire.Decoder) Task {
 	return Task{
 		Node: d.Int(), Grid: steps.DecodeGrid(d), Partition: plan.DecodePartition(d), State: d.Bool(), Sample: d.Int(),
-		Work: budget.Work{Series: d.Varint(), Points: d.Varint(), Transfer: d.Varint()}, Memory: max(d.Varint(), 0),
+		Memory: max(d.Varint(), 0),
 	}
 }
 
@@ -68,7 +65,7 @@ type Stage struct {
 	Count int
 	Task  func(i int) Task
 	// Local runs a task on this node.
-	Local func(context.Context, Task) (dispatch.Result, error)
+	Local func(ctx context.Context, task Task, first bool) (dispatch.Result, error)
 	// Helpers is called once the first task has ended. If it is nil, the tasks run one at a time.
 	Helpers func() []Helper
 	// Collect takes each task's result and owns it. Calls do not overlap.
@@ -105,15 +102,18 @@ func (s *Stage) Run(ctx context.Context) error {
 }
 
 // run runs task i, on this node if the helper is nil or fails. Whatever went wrong
-// on another node, only this one may decide what the client is told.
+// on another node, only this one may decide what the client is told, unless a store shed the task.
 func (s *Stage) run(ctx context.Context, i int, helper Helper) (helped bool, err error) {
 	var result dispatch.Result
 	task := s.Task(i)
 	if helper != nil {
 		result, err = helper(ctx, task)
 	}
+	if failure.KindOf(err) == failure.Shed {
+		return false, err
+	}
 	if helped = helper != nil && err == nil; !helped {
-		if result, err = s.Local(ctx, task); err != nil {
+		if result, err = s.Local(ctx, task, i == 0); err != nil {
 			return false, err
 		}
 	}

@@ -19,7 +19,7 @@ func FuzzTasksAndRuns(f *testing.F) {
 	f.Add(run.Records()[0], run.Records()[1])
 	f.Fuzz(func(t *testing.T, header, rows []byte) {
 		DecodeTask(wire.NewDecoder(header))
-		_, _ = cardinality.Decode(rows)
+		cardinality.DecodeCount(wire.NewDecoder(rows))
 		run := partial.New(partial.Spec{Op: partial.Records}, nil)
 		require.NoError(t, run.AddRecord(header))
 		require.NoError(t, run.AddRecord(rows))

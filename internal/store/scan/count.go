@@ -3,35 +3,53 @@ package scan
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
-	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// count counts what f selects, from the index alone.
-func count(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
-	var c cardinality.Count
-	for _, shard := range shards {
-		if err := cmp.Or(ctx.Err(), countShard(ctx, &c, f, shard, account)); err != nil {
-			return nil, err
+// pointSeconds is the price of one series at one step.
+const pointSeconds = 20e-9
+
+// Answer runs f, or counts what it selects if that is over its cap.
+func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (cardinality.Answer, error) {
+	if !f.SizeOnly {
+		out, err := Run(ctx, f, shards, account)
+		if err == nil {
+			price := cardinality.Price{CPU: float64(out.Series) * float64(f.Grid.Len) * pointSeconds}
+			return cardinality.Answer{Partial: out, Price: price}, nil
+		}
+		if !errors.Is(err, budget.ErrOverQuota) {
+			return cardinality.Answer{}, err
 		}
 	}
-	out := partial.New(partial.Spec{Op: partial.Records}, account)
-	return out, out.AddRecord(c.Encode())
+	a := cardinality.Answer{Count: new(cardinality.Count)}
+	for _, shard := range shards {
+		a.Count.Shards.Add(shard.ID)
+		if f.Output > plan.SendSamples {
+			continue // the index cannot tell how many labels there are without listing them
+		}
+		if err := cmp.Or(ctx.Err(), countShard(ctx, a.Count, &a.Price, f, shard, account)); err != nil {
+			return cardinality.Answer{}, err
+		}
+	}
+	a.Price.Series, a.Price.Samples = a.Count.Series, a.Count.Samples
+	_, a.Count.Sent, _ = a.Count.Bytes(f)
+	return a, nil
 }
 
-func countShard(ctx context.Context, c *cardinality.Count, f *plan.Fragment, shard Shard, account *budget.Account) (err error) {
+func countShard(ctx context.Context, c *cardinality.Count, price *cardinality.Price, f *plan.Fragment, shard Shard, account *budget.Account) (err error) {
 	view := shard.Samples.View()
 	defer view.Close()
 	if f.Root == nil {
 		for _, matchers := range f.Lookup.Matchers {
-			series, err := countSeries(c, f, view, matchers, f.Lookup.MinT, f.Lookup.MaxT, 1, account)
+			series, err := countSeries(c, f, view, matchers, f.Lookup.MinT, f.Lookup.MaxT, account)
 			if err != nil {
 				return err
 			}
@@ -45,10 +63,12 @@ func countShard(ctx context.Context, c *cardinality.Count, f *plan.Fragment, sha
 		}
 		mint, maxt := n.Window(g, f.Lookback)
 		var series float64
-		if series, err = countSeries(c, f, view, n.Selector.LabelMatchers, mint, maxt, max(g.Len, f.Grid.Len), account); err != nil {
+		if series, err = countSeries(c, f, view, n.Selector.LabelMatchers, mint, maxt, account); err != nil {
 			return
 		}
-		if f.Output != plan.SendState || f.Root.Grouping().Empty() || series > float64(f.Quota.Series) {
+		price.CPU += series * float64(max(g.Len, f.Grid.Len)) * pointSeconds
+		hopeless := f.Cap.Series > 0 && series > 1.5*float64(f.Cap.Series)
+		if f.Output != plan.SendState || f.Root.Grouping().Empty() || hopeless {
 			c.Uncounted += series
 			return
 		}
@@ -67,7 +87,7 @@ func countShard(ctx context.Context, c *cardinality.Count, f *plan.Fragment, sha
 	return err
 }
 
-func countSeries(c *cardinality.Count, f *plan.Fragment, view *samples.View, matchers []*labels.Matcher, mint, maxt int64, steps int, account *budget.Account) (float64, error) {
+func countSeries(c *cardinality.Count, f *plan.Fragment, view *samples.View, matchers []*labels.Matcher, mint, maxt int64, account *budget.Account) (float64, error) {
 	scope := account.Scope()
 	defer scope.Close()
 	ids, err := view.Select(matchers, 0, scope)
@@ -77,10 +97,7 @@ func countSeries(c *cardinality.Count, f *plan.Fragment, view *samples.View, mat
 	ids = view.Within(ids[:0], ids, mint, maxt)
 	series := float64(len(ids))
 	c.Series += series
-	if f.Root == nil {
-		c.Samples += view.Samples(ids, mint, maxt)
-	}
-	c.Points += series * float64(steps)
+	c.Samples += view.Samples(ids, mint, maxt)
 
 	looked := min(len(ids), 16)
 	b := labels.NewBuilder(labels.EmptyLabels())

@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
@@ -41,9 +42,7 @@ type Shard struct {
 func Run(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (_ *partial.Partial, err error) {
 	defer upstream.Recover(&err)
 	run := runProgram
-	if f.Estimate {
-		run = count
-	} else if f.Root == nil {
+	if f.Root == nil {
 		run = runLookup
 	}
 	out, err := run(ctx, f, shards, account)
@@ -127,21 +126,20 @@ func runWith(ctx context.Context, feed source, f *plan.Fragment, shards []Shard,
 
 // roomFor returns the account for the partial that f makes of so many shards.
 func roomFor(f *plan.Fragment, shards int, account *budget.Account) *budget.Account {
-	if f.Quota.Bytes == 0 {
+	if f.Cap.Bytes == 0 {
 		return account
 	}
 	// One shard may have all of a store's groups, and be asked alone by a hedge.
 	const shardsOfStore = 3
-	return account.WithQuota(f.Quota.Bytes * int64(max(shards, shardsOfStore)))
+	return account.WithQuota(f.Cap.Bytes * int64(max(shards, shardsOfStore)))
 }
 
-// allow counts series that are about to be read against the fragment's quota.
+// allow counts series that are about to be read against the fragment's cap.
 func (s *scan) allow(series, steps int) error {
 	s.series += float64(series)
 	s.points += float64(series) * float64(max(steps, s.fragment.Grid.Len))
-	over := func(n float64, most int64) bool { return most > 0 && n > float64(most)*float64(s.shards) }
-	if a := s.fragment.Quota; over(s.series, a.Series) || over(s.points, a.Points) {
-		return budget.ErrOversize
+	if (cardinality.Price{Series: s.series, CPU: s.points * pointSeconds}).Exceeds(s.fragment.Cap, int(s.shards)) {
+		return budget.ErrOverQuota
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ func (s *settled) size() int64 {
 // mayRecur reports whether a pipeline's steps are likely to be asked for again: if they are few,
 // and are multiples of the step, as a dashboard's are and a rule's are not.
 func (p *pipeline) mayRecur(v *samples.View, g steps.Grid) bool {
-	return g.Len < plan.WideSteps && g.Step > 0 && (g.Start+p.offset)%g.Step == 0 && g.Start-p.width >= v.Floor()
+	return g.Len < 64 && g.Step > 0 && (g.Start+p.offset)%g.Step == 0 && g.Start-p.width >= v.Floor()
 }
 
 // runUnsettled is runSeries for all of a selection, by way of the memo.

@@ -244,7 +244,9 @@ func TestManyModestClientsAreShedOnlyWhenItIsHopeless(t *testing.T) {
 
 func TestReadsOfTheSameSeriesShareAPass(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
-		panel := func(i int) *read { return &read{Sender: Sender{Client: fmt.Sprint(i % 3)}, cost: time.Second, pass: "x"} }
+		panel := func(i int) *read {
+			return &read{Sender: Sender{Client: fmt.Sprint(i % 3)}, cost: time.Second, pass: "x"}
+		}
 		early := s.sendMany(6, panel)
 		time.Sleep(700 * ms)
 		late := s.sendMany(4, panel)
