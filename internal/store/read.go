@@ -147,7 +147,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	for _, r := range f.node.Shards() {
 		status := r.Status() // first, so that the changes reach its safe time
 		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
-		report.Cap = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
+		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {

@@ -160,7 +160,7 @@ func (g *gather) ask(shards []*shardJob, why reason) {
 			asked += len(a.shards)
 		}
 	}
-	if asked > 0 {
+	if asked > 0 && !g.job.SizeOnly {
 		g.asked.WithLabelValues(string(why)).Add(float64(asked))
 	}
 }

@@ -49,6 +49,8 @@ type Job struct {
 	Sender         Sender
 	Instant        bool   // it has one step, as a rule's has
 	digest         digest // if not zero, stores keep the fragment under it
+
+	SizeOnly bool // it reads only indexes, so the metrics leave it out. This is not sent.
 }
 
 // A Sender is who a read is for, as far as the stores' queues must know.

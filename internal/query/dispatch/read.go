@@ -80,7 +80,10 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, Memo: r.Cached, Sender: r.Sender, Instant: f.Root != nil && f.Grid.Step == 0}
+	job := scatter.Job{
+		Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, Memo: r.Cached,
+		Sender: r.Sender, Instant: f.Root != nil && f.Grid.Step == 0, SizeOnly: f.SizeOnly,
+	}
 	// The newest view has the best routes. What a replica must have stays as it was.
 	result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
 	switch {
