@@ -2,8 +2,8 @@ package kernel
 
 import (
 	"math"
+	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -51,27 +51,32 @@ func load(b *testing.B, size string, days int64, matchers ...*labels.Matcher) (f
 	return f
 }
 
-func cpuTime() int64 {
-	var used syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
-	return used.Utime.Nano() + used.Stime.Nano()
-}
-
-// run reports the CPU time of a point: one live series at one step.
+// run reports the cost of a point: one live series at one step. It times a few series at a go, and
+// adds up the best times, so that other work on the machine matters little.
 func (f family) run(b *testing.B, kernel Func, at Windows) {
+	const few = 16
 	var w Scratch
 	var part Windows
 	row, points := make([]float64, at.Len), 0
-	began := cpuTime()
+	best := slices.Repeat([]time.Duration{time.Hour}, (len(f.series)+few-1)/few)
 	for b.Loop() {
-		for i := range f.series {
-			if from, to := at.Span(&f.series[i]); from < to {
-				part, points = at.Slice(from, to), points+to-from
-				kernel(&w, &f.series[i], &part, row[from:to])
+		points = 0
+		for k := range best {
+			began := time.Now()
+			for i := k * few; i < min(len(f.series), (k+1)*few); i++ {
+				if from, to := at.Span(&f.series[i]); from < to {
+					part, points = at.Slice(from, to), points+to-from
+					kernel(&w, &f.series[i], &part, row[from:to])
+				}
 			}
+			best[k] = min(best[k], time.Since(began))
 		}
 	}
-	b.ReportMetric(float64(cpuTime()-began)/float64(points), "ns/point")
+	var all time.Duration
+	for _, d := range best {
+		all += d
+	}
+	b.ReportMetric(float64(all)/float64(points), "ns/point")
 	b.ReportMetric(float64(f.bytes)/float64(f.samples), "B/sample")
 }
 
