@@ -16,11 +16,11 @@ import (
 )
 
 // Version names this encoding in the files that hold it.
-const Version = 2
+const Version = 3
 
 // Slack is how much capacity a chunk's slice needs beyond its length for the fastest reads, which
 // load whole cache lines.
-const Slack = 64
+const Slack = 128
 
 // A Chunk is the output of one call to Encode, with its first and last timestamps.
 type Chunk struct {

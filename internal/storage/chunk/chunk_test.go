@@ -61,7 +61,7 @@ func FuzzSeries(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		n := 1 + rng.IntN(chunktest.Pick(rng, 3, 300, 300, 20_000))
-		interval := chunktest.Pick[int64](rng, 1, 7, 15_000, 1<<32-1, 1<<32, 1<<33)
+		interval := chunktest.Pick[int64](rng, 1, 7, 15_000, 1<<20, 1<<27, 1<<33)
 		ts, vs := chunktest.Samples(rng, n, interval)
 		data := slices.Clip(chunk.Encode([]byte("x"), ts, vs))[1:]
 		requireRange(t, data, ts, vs, math.MinInt64, math.MaxInt64)

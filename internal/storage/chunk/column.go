@@ -29,20 +29,6 @@ type column struct {
 	planes  []byte
 }
 
-// signedColumn is set in the byte that holds the anchors' width.
-const signedColumn = 0x80
-
-// open reads a column of n items from the start of b.
-func (c *column) open(b []byte, n int) {
-	base, b := uvarint(b)
-	planes, b := uvarint(b)
-	c.base, c.signed = unzigzag(base), uint64(int64(int8(b[0]))>>7)
-	frames := frameCount(n)
-	b = c.anchors.open(b[1:], frames, uint(b[0]&^signedColumn))
-	b = c.starts.open(b, frames+1, uint(bits.Len64(planes)))
-	c.planes = b[:8*planes]
-}
-
 func frameCount(n int) int { return (n + frameLen - 1) >> frameShift }
 
 // frame returns a frame's first item, its planes, and what was added to its differences.
@@ -54,6 +40,9 @@ func (c *column) frame(f int) (anchor int64, planes []byte, bias int64) {
 }
 
 func (c *column) at(i int) int64 {
+	if i == 0 {
+		return c.base + int64(c.anchors.at(0))
+	}
 	anchor, planes, bias := c.frame(i >> frameShift)
 	j := i & (frameLen - 1)
 	return anchor + sumBefore(planes, j) - bias*int64(j)
@@ -137,42 +126,46 @@ type columnEncoder struct {
 	planes          []byte
 }
 
-// append encodes xs, of which there are at most maxSlots.
-func (e *columnEncoder) append(dst []byte, xs []int64) []byte {
-	signed := !slices.IsSorted(xs)
+// append encodes xs, of which there are at most maxSlots, and describes them in their run's header.
+func (e *columnEncoder) append(dst []byte, h *[headerSize]byte, xs []int64) []byte {
+	drops := !slices.IsSorted(xs)
+	if h[atFlags] |= narrow; drops {
+		h[atFlags] |= signed
+	}
 	e.anchors, e.starts, e.planes = e.anchors[:0], append(e.starts[:0], 0), e.planes[:0]
 	for items := range slices.Chunk(xs, frameLen) {
 		var differences [frameLen]uint64
-		width := differ(&differences, items, signed)
+		width := differ(&differences, items, drops)
+		if width > narrowPlanes {
+			h[atFlags] &^= narrow
+		}
 		for p := 0; p < width; p += 8 {
 			e.planes = appendPlanes(e.planes, &differences, uint(p), min(8, width-p))
 		}
 		e.anchors, e.starts = append(e.anchors, items[0]), append(e.starts, int64(len(e.planes)/8))
 	}
-	base, planes := slices.Min(e.anchors), uint64(len(e.planes)/8)
-	width := widthOf(uint64(slices.Max(e.anchors) - base))
+	base := slices.Min(e.anchors)
+	anchorWidth, startWidth := widthOf(uint64(slices.Max(e.anchors)-base)), widthOf(uint64(len(e.planes)/8))
 	for f := range e.anchors {
 		e.anchors[f] -= base
 	}
 
-	dst = append(binary.AppendUvarint(binary.AppendVarint(dst, base), planes), byte(width))
-	if signed {
-		dst[len(dst)-1] |= signedColumn
-	}
-	dst = appendPacked(dst, e.anchors, width)
-	dst = appendPacked(dst, e.starts, uint(bits.Len64(planes)))
+	le.PutUint64(h[atBase:], uint64(base))
+	le.PutUint64(h[atLast:], uint64(xs[len(xs)-1]))
+	h[atAnchorWidth], h[atStartWidth] = byte(anchorWidth), byte(startWidth)
+	dst = appendPacked(appendPacked(dst, e.anchors, anchorWidth), e.starts, startWidth)
 	return append(dst, e.planes...)
 }
 
 // differ fills ds with a frame's differences, as they are stored, and returns their width.
-func differ(ds *[frameLen]uint64, xs []int64, signed bool) (width int) {
+func differ(ds *[frameLen]uint64, xs []int64, drops bool) (width int) {
 	var all uint64
 	used := ds[:len(xs)-1]
 	for j, x := range xs[1:] {
 		d := uint64(x - xs[j])
 		used[j], all = d, all|d
 	}
-	if !signed || all == 0 {
+	if !drops || all == 0 {
 		return bits.Len64(all)
 	}
 	all = 0

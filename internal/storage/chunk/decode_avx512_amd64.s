@@ -1,31 +1,26 @@
 //go:build !purego
 
-// These are run.readTimesPortable and run.readValuesPortable for eight slots at once.
+// These decode a packed list, and a column as run.readValuesPortable does, eight items at once.
 
 #include "go_asm.h"
 #include "textflag.h"
 #include "avx512_amd64.h"
 
-// func readTimesAVX512(r *run, from int, out *int64, n int)
+// func unpackAVX512(p *packed, from int, base, stride int64, out *int64, n int)
 //
-// Eight latenesses take a whole number of bytes, DX, so one shuffle and one shift unpack every eight.
-TEXT ·readTimesAVX512(SB), NOSPLIT, $0-32
-	MOVQ r+0(FP), BX
-	MOVQ out+16(FP), DI
-	MOVQ n+24(FP), CX
-
-	// A run with no such list reads items of no bits from its anchors.
-	XORQ    DX, DX
-	MOVQ    (run_values+column_anchors+packed_bytes)(BX), SI
-	TESTB   $const_allLate, run_flags(BX)
-	CMOVQNE (run_late+packed_width)(BX), DX
-	CMOVQNE (run_late+packed_bytes)(BX), SI
+// Eight items take a whole number of bytes, DX, so one shuffle and one shift unpack every eight.
+TEXT ·unpackAVX512(SB), NOSPLIT, $0-48
+	MOVQ p+0(FP), BX
+	MOVQ out+32(FP), DI
+	MOVQ n+40(FP), CX
+	MOVQ packed_width(BX), DX
+	MOVQ packed_bytes(BX), SI
 
 	VPMOVZXBQ    lanes<>(SB), Z0
-	VPADDQ.BCST  from+8(FP), Z0, Z0    // the slots
-	VPBROADCASTQ run_interval(BX), Z1
+	VPADDQ.BCST  from+8(FP), Z0, Z0  // i
+	VPBROADCASTQ stride+24(FP), Z1
 	VPMULLQ      Z1, Z0, Z2
-	VPADDQ.BCST  run_origin(BX), Z2, Z2 // their due times
+	VPADDQ.BCST  base+16(FP), Z2, Z2
 	VPSLLQ       $3, Z1, Z1
 
 	VPBROADCASTQ DX, Z3
@@ -43,17 +38,24 @@ TEXT ·readTimesAVX512(SB), NOSPLIT, $0-32
 	VPADDQ.BCST  lanes<>(SB), Z0, Z0    // the shuffle
 
 loop:
-	LEFT
 	VPERMB    (SI), Z0, Z3
 	VPSRLVQ   Z5, Z3, Z3
 	VPANDNQ   Z3, Z4, Z3
 	VPADDQ    Z2, Z3, Z3
-	VMOVDQU64 Z3, K1, (DI)
+	SUBQ      $8, CX
+	JLE       last
+	VMOVDQU64 Z3, (DI)
 	VPADDQ    Z1, Z2, Z2
 	ADDQ      DX, SI
 	ADDQ      $64, DI
-	SUBQ      $8, CX
-	JGT       loop
+	JMP       loop
+
+last:
+	ADDQ      $8, CX
+	MOVQ      $-1, AX
+	BZHIQ     CX, AX, AX
+	KMOVB     AX, K1
+	VMOVDQU64 Z3, K1, (DI)
 	VZEROUPPER
 	RET
 

@@ -14,11 +14,9 @@ type edges struct {
 	*Samples
 	steps.Grid      // their times
 	done       int  // edges settled so far
-	after      bool // the first sample after each edge is wanted
 	markers    bool // stale markers count as samples
 
-	slots  []int64  // of the edges from done on that are in the run at hand
-	doubts []uint64 // a bit for each of those
+	sweep sweep // of the edges from done on that are in the run at hand
 }
 
 // minSweep is the fewest edges in a run for which a sweep beats looking each one up.
@@ -26,10 +24,16 @@ const minSweep = 3
 
 func (s *edges) reset(m *Samples, times steps.Grid) {
 	if n := times.Len; len(m.T) != n {
-		m.T, m.V, m.Rank = resize(m.T, n), resize(m.V, n), resize(m.Rank, n)
+		m.T, m.V, m.Rank = padded(m.T, n), padded(m.V, n), padded(m.Rank, n)
 	}
 	s.Samples, s.Grid, s.done = m, times, 0
 }
+
+// lanes is how many edges the vector code takes at once. It finishes its last vector, and so may
+// write to edges that are not settled yet, or past them all.
+const lanes = 8
+
+func padded[T any](s []T, n int) []T { return resize(s, n+lanes)[:n] }
 
 func (s *edges) set(i int, m sample) { s.T[i], s.V[i], s.Rank[i] = m.t, m.v, m.rank }
 
@@ -48,7 +52,7 @@ func (s *edges) walk(ts []int64, vs []float64, rank int64) {
 			next++
 		}
 		i := next
-		if !s.after {
+		if s.sweep.after == 0 {
 			i--
 		}
 		s.set(s.done, sample{ts[i], vs[i], rank + int64(i)})
@@ -64,57 +68,60 @@ type sweep struct {
 	// These are the results, for each edge. Where its bit in doubts is set, the slot is only near.
 	slots, ts, ranks []int64
 	doubts           []uint64
+	lates            []uint64 // scratch: a bit for each edge whose slot is one of a few late ones
 }
 
 // locate starts on the edges below to, which lie from r's first sample to just before its last.
 func (s *edges) locate(r *run, to int, rank int64) {
-	n := to - s.done
+	w, n := &s.sweep, to-s.done
 	if n < minSweep || r.interval == 0 {
-		for s.slots = s.slots[:0]; s.done < to; s.done++ {
+		for w.slots, w.doubts = w.slots[:0], w.doubts[:0]; s.done < to; s.done++ {
 			s.lookUp(r, s.done, rank)
 		}
 		return
 	}
-	s.slots, s.doubts = resize(s.slots, n), resize(s.doubts, (n+63)/64)
-	clear(s.doubts)
-	w := sweep{x: s.At(s.done) - r.origin, step: s.Step, rank: rank, slots: s.slots, ts: s.T[s.done:to], ranks: s.Rank[s.done:to], doubts: s.doubts}
-	if s.after {
-		w.after = 1
+	if cap(w.slots) < n+lanes {
+		w.slots, w.doubts, w.lates = make([]int64, s.Len+lanes), make([]uint64, s.Len/64+1), make([]uint64, s.Len/64+1)
 	}
-	r.locate(&w)
+	w.x, w.step, w.rank = s.At(s.done)-r.origin, s.Step, rank
+	w.slots, w.doubts, w.ts, w.ranks = w.slots[:n], w.doubts[:(n+63)/64], s.T[s.done:to], s.Rank[s.done:to]
+	r.locate(w)
 }
 
 // values returns where the values of the located edges go.
-func (s *edges) values() []float64 { return s.V[s.done : s.done+len(s.slots)] }
+func (s *edges) values() []float64 { return s.V[s.done : s.done+len(s.sweep.slots)] }
 
-// mend finishes the located edges.
+// mend finishes the located edges, and leaves no doubts.
 func (s *edges) mend(r *run, rank int64) {
-	for word, doubts := range s.doubts[:(len(s.slots)+63)/64] {
-		for ; doubts != 0; doubts &= doubts - 1 {
-			s.lookUp(r, s.done+64*word+bits.TrailingZeros64(doubts), rank)
+	from := s.done
+	s.done += len(s.sweep.slots)
+	for word, doubts := range s.sweep.doubts {
+		for s.sweep.doubts[word] = 0; doubts != 0; doubts &= doubts - 1 {
+			if i := from + 64*word + bits.TrailingZeros64(doubts); i < s.done {
+				s.lookUp(r, i, rank)
+			}
 		}
 	}
-	s.done += len(s.slots)
 }
 
 // lookUp settles one edge with no assumptions.
 func (s *edges) lookUp(r *run, i int, rank int64) {
-	if slot := r.slotAt(s.At(i)); s.after {
+	if slot := r.slotAt(s.At(i)); s.sweep.after != 0 {
 		s.set(i, r.sample(slot+1, 1, rank, false))
 	} else {
 		s.set(i, r.sample(slot, -1, rank, s.markers))
 	}
 }
 
-// locatePortable fills w's results. It is in doubt where an edge wants a hole, or a slot that is
-// one of a few late ones, since finding how late takes a count of them.
+// locatePortable fills w's results. It is in doubt where an edge wants a hole, or may lie between
+// the due time and the real time of one of a few late slots.
 func (r *run) locatePortable(w *sweep) {
 	r.locateDue(w)
 	switch {
 	case r.flags&allLate != 0:
-		r.addLate(w)
+		r.addAllLate(w)
 	case r.flags&someLate != 0:
-		r.doubtLate(w)
+		r.addSomeLate(w)
 	}
 	rank, i := w.rank, 0
 	for h := range r.holeCount() {
@@ -146,8 +153,8 @@ func (r *run) locateDue(w *sweep) {
 	}
 }
 
-// addLate makes due times real, and takes the slot before where an edge came before its scrape.
-func (r *run) addLate(w *sweep) {
+// addAllLate makes due times real, and takes the slot before where an edge came before its scrape.
+func (r *run) addAllLate(w *sweep) {
 	edge := r.origin + w.x + w.after*r.interval // ahead of the due time by as much as it is into its slot
 	for i, due := range w.ts {
 		slot := int(w.slots[i])
@@ -158,7 +165,7 @@ func (r *run) addLate(w *sweep) {
 	}
 }
 
-func (r *run) doubtLate(w *sweep) {
+func (r *run) addSomeLate(w *sweep) {
 	edge := r.origin + w.x + w.after*r.interval
 	for i, due := range w.ts {
 		slot := int(w.slots[i])
@@ -166,7 +173,7 @@ func (r *run) doubtLate(w *sweep) {
 			w.slots[i] = int64(slot - 1)
 			w.doubt(i)
 		} else if r.isLate(slot) {
-			w.doubt(i)
+			w.ts[i] = r.time(slot)
 		}
 		edge += w.step
 	}

@@ -1,7 +1,6 @@
 package chunk
 
 import (
-	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -20,8 +19,6 @@ type encoder struct {
 	column   columnEncoder
 	slotted  []float64
 	integers []int64
-	holes    []byte
-	body     []byte
 }
 
 // Encode appends to dst a chunk with the given samples, whose timestamps must increase.
@@ -29,16 +26,48 @@ func Encode(dst []byte, ts []int64, vs []float64) []byte {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	for len(ts) > 0 {
-		n, flags := untilReset(vs[:min(len(vs), maxSlots)])
-		n = e.schedule.fit(ts[:n])
-		e.encodeRun(vs[:n], flags)
-
-		dst = binary.AppendVarint(dst, ts[0])
-		dst = binary.AppendUvarint(dst, uint64(ts[n-1]-ts[0]))
-		dst = append(binary.AppendUvarint(dst, uint64(len(e.body))), e.body...)
-		ts, vs = ts[n:], vs[n:]
+		for alike := untilOdd(vs); alike > 0; {
+			n, flags := untilReset(vs[:min(alike, maxSlots)])
+			n = e.schedule.fit(ts[:n])
+			dst = e.appendRun(dst, ts[:n], vs[:n], flags)
+			ts, vs, alike = ts[n:], vs[n:], alike-n
+		}
 	}
 	return dst
+}
+
+// minScaled is the fewest values for which a scale saves more than the run that it takes.
+const minScaled = 64
+
+// untilOdd returns how many of vs should be stored alike: as scaled integers, or as raw bits. So a
+// NaN, or a value with all its decimals, does not make its neighbours take eight bytes each.
+func untilOdd(vs []float64) int {
+	if n := scalable(vs); n >= min(minScaled, len(vs)) {
+		return n
+	}
+	// Where all values are odd, looking ever more seldom keeps this cheap.
+	for n := 1; n+minScaled <= len(vs); n += min(n, 4*minScaled) {
+		if scalable(vs[n:n+minScaled]) == minScaled {
+			return n
+		}
+	}
+	return len(vs)
+}
+
+// scalable returns the most values from the start of vs that one scale suits.
+func scalable(vs []float64) (most int) {
+	for _, scale := range divisors[:rawBits] {
+		n := 0
+		for ; n < len(vs); n++ {
+			if _, ok := toInteger(vs[n], scale); !ok && !isStale(vs[n]) {
+				break
+			}
+		}
+		if most = max(most, n); most == len(vs) {
+			break
+		}
+	}
+	return most
 }
 
 // untilReset returns how many of vs belong in one run, and the flag rising if they never drop.
@@ -63,25 +92,27 @@ func untilReset(vs []float64) (n int, flags byte) {
 	return n, rising
 }
 
-// encodeRun fills e.body with the run whose times e.schedule has just fitted.
-func (e *encoder) encodeRun(vs []float64, flags byte) {
+// appendRun appends the run whose times e.schedule has just fitted.
+func (e *encoder) appendRun(dst []byte, ts []int64, vs []float64, flags byte) []byte {
 	vs = e.intoSlots(vs)
 	e.integers = resize(e.integers, len(vs))
 	decimals, twos := toIntegers(e.integers, vs)
-	e.holes = appendHoles(e.holes[:0], vs, e.schedule.missing)
 
-	b := binary.AppendUvarint(append(e.body[:0], 0), uint64(len(vs)))
-	b = binary.AppendUvarint(b, uint64(e.schedule.interval))
-	b = append(binary.AppendUvarint(b, uint64(len(e.holes)/2)), e.holes...)
-	if decimals < 0 {
-		flags |= rawBits
-	} else if decimals > 0 || twos > 0 {
-		flags |= scaled
-		b = append(b, byte(decimals), byte(twos))
-	}
-	b, lateFlag := e.schedule.appendLate(b)
-	b[0] = flags | lateFlag
-	e.body = e.column.append(b, e.integers)
+	var h [headerSize]byte
+	start := len(dst)
+	dst = appendHoles(append(dst, h[:]...), vs, e.schedule.missing)
+	le.PutUint16(h[atHoles:], uint16((len(dst)-start-headerSize)/2))
+	dst, lateFlag := e.schedule.appendLate(dst)
+	h[atFlags], h[atDecimals], h[atTwos] = flags|lateFlag, byte(decimals), byte(twos)
+	dst = e.column.append(dst, &h, e.integers)
+
+	le.PutUint64(h[atMinT:], uint64(ts[0]))
+	le.PutUint32(h[atLength:], uint32(ts[len(ts)-1]-ts[0]))
+	le.PutUint32(h[atInterval:], uint32(e.schedule.interval))
+	le.PutUint32(h[atSize:], uint32(len(dst)-start))
+	le.PutUint16(h[atSlots:], uint16(len(vs)))
+	copy(dst[start:], h[:])
+	return dst
 }
 
 // intoSlots returns a value for each slot. A missing slot gets a stale marker.
@@ -107,20 +138,18 @@ func appendHoles(dst []byte, slotted []float64, missing []int) []byte {
 		if len(missing) > 0 && missing[0] == slot {
 			h, missing = h|1, missing[1:]
 		}
-		dst = binary.LittleEndian.AppendUint16(dst, h)
+		dst = le.AppendUint16(dst, h)
 	}
 }
 
-var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12}
-
 // toIntegers fills xs so that vs[i] is exactly xs[i] * 2^twos / 10^decimals; or, when decimals is
-// negative, so that xs[i] is the bits of vs[i]. A stale marker repeats a neighbour.
+// rawBits, so that xs[i] is the bits of vs[i]. A stale marker repeats a neighbour.
 func toIntegers(xs []int64, vs []float64) (decimals, twos int) {
 	first := 0.0
 	if i := slices.IndexFunc(vs, func(v float64) bool { return !isStale(v) }); i >= 0 {
 		first = vs[i]
 	}
-	for decimals, scale := range powersOfTen {
+	for decimals, scale := range divisors[:rawBits] {
 		all, ok := scaleBy(xs, vs, first, scale)
 		if !ok {
 			continue
@@ -140,22 +169,17 @@ func toIntegers(xs []int64, vs []float64) (decimals, twos int) {
 		}
 		xs[i] = int64(math.Float64bits(first))
 	}
-	return -1, 0
+	return rawBits, 0
 }
 
 // scaleBy fills xs with vs times scale, if dividing gives every value back, and ORs them together.
 // first stands in for leading stale markers.
 func scaleBy(xs []int64, vs []float64, first, scale float64) (all int64, ok bool) {
 	xs = xs[:len(vs)]
-	prev := int64(first*scale + math.Copysign(0.5, first))
+	prev, _ := toInteger(first, scale)
 	for i, v := range vs {
-		x := int64(v)
-		back := float64(x)
-		if scale != 1 {
-			x = int64(v*scale + math.Copysign(0.5, v))
-			back = float64(x) / scale
-		}
-		if math.Float64bits(back) != math.Float64bits(v) {
+		x, ok := toInteger(v, scale)
+		if !ok {
 			if !isStale(v) {
 				return 0, false
 			}
@@ -164,6 +188,17 @@ func scaleBy(xs []int64, vs []float64, first, scale float64) (all int64, ok bool
 		xs[i], all, prev = x, all|x, x
 	}
 	return all, true
+}
+
+// toInteger returns v times scale, and whether dividing that gives back every bit of v.
+func toInteger(v, scale float64) (x int64, ok bool) {
+	x = int64(v)
+	back := float64(x)
+	if scale != 1 {
+		x = int64(v*scale + math.Copysign(0.5, v))
+		back = float64(x) / scale
+	}
+	return x, math.Float64bits(back) == math.Float64bits(v)
 }
 
 // resize returns s with n items, whose contents are unspecified.

@@ -20,6 +20,7 @@ type run struct {
 	slots            int
 	flags            byte
 	divisor          float64 // a value is its integer over this; 0: the integer is its bits
+	last             int64   // the last slot's integer
 	holes            []byte  // ascending, 16 bits each
 	maxLate          int64
 	lateSlots        []byte // with someLate, a bit for each slot that has an item in late
@@ -29,64 +30,11 @@ type run struct {
 	countedWords, countedLate int // so many words of lateSlots have so many bits set
 }
 
-// A run's flags.
-const (
-	rising   = 1 << iota // no value is below the one before it, holes aside
-	someLate             // late has an item for each bit set in lateSlots
-	allLate              // late has an item for each slot
-	scaled               // the header has a number of decimals and a power of two
-	rawBits              // the values' integers are their IEEE 754 bits
-)
-
 // A hole is a slot's number, doubled, plus one if it has no sample rather than a stale marker.
 type hole uint16
 
 func (h hole) slot() int     { return int(h >> 1) }
 func (h hole) missing() bool { return h&1 != 0 }
-
-// splitRun takes the first run off a chunk.
-func splitRun(chunk []byte) (mint, maxt int64, body, rest []byte) {
-	first, chunk := uvarint(chunk)
-	mint = unzigzag(first)
-	length, chunk := uvarint(chunk)
-	size, chunk := uvarint(chunk)
-	return mint, mint + int64(length), chunk[:size], chunk[size:]
-}
-
-// open reads a run's body; minT and maxT are already set.
-func (r *run) open(b []byte) {
-	r.flags = b[0]
-	slots, b := uvarint(b[1:])
-	interval, b := uvarint(b)
-	holes, b := uvarint(b)
-	r.slots, r.interval, r.holes, b = int(slots), int64(interval), b[:2*holes], b[2*holes:]
-
-	r.divisor = 1
-	if r.flags&rawBits != 0 {
-		r.divisor = 0
-	} else if r.flags&scaled != 0 {
-		r.divisor, b = powersOfTen[b[0]]/float64(uint64(1)<<b[1]), b[2:]
-	}
-
-	r.origin, r.maxLate = r.minT, 0
-	if r.flags&(someLate|allLate) != 0 {
-		b = r.openLate(b)
-	}
-	r.values.open(b, r.slots)
-}
-
-func (r *run) openLate(b []byte) []byte {
-	firstLate, b := uvarint(b)
-	maxLate, b := uvarint(b)
-	r.origin, r.maxLate = r.minT-int64(firstLate), int64(maxLate)
-	count := uint64(r.slots)
-	if r.flags&someLate != 0 {
-		count, r.lateSlots = uvarint(b)
-		r.countedWords, r.countedLate = 0, 0
-		b = r.lateSlots[(r.slots+7)/8:]
-	}
-	return r.late.open(b, int(count), widthOf(maxLate))
-}
 
 func (r *run) holeCount() int  { return len(r.holes) / 2 }
 func (r *run) hole(i int) hole { return hole(binary.LittleEndian.Uint16(r.holes[2*i:])) }
@@ -139,7 +87,12 @@ func (r *run) lateBefore(slot int) int {
 }
 
 // value is the value in a slot that is not a hole.
-func (r *run) value(slot int) float64 { return toFloat(r.values.at(slot), r.divisor) }
+func (r *run) value(slot int) float64 {
+	if slot == r.slots-1 {
+		return toFloat(r.last, r.divisor)
+	}
+	return toFloat(r.values.at(slot), r.divisor)
+}
 
 func toFloat(x int64, divisor float64) float64 {
 	switch divisor {
@@ -190,7 +143,7 @@ func (r *run) decode(mint, maxt int64, markers bool, ts []int64, vs []float64) (
 	newTs, newVs := ts[len(ts):len(ts)+n], vs[len(vs):len(vs)+n]
 	r.readTimes(from, newTs)
 	if r.flags&someLate != 0 {
-		r.addSomeLate(from, newTs)
+		r.delaySome(from, newTs)
 	}
 	r.readValues(from, newVs)
 
@@ -227,8 +180,8 @@ func (r *run) readTimesPortable(from int, out []int64) {
 	}
 }
 
-// addSomeLate completes what readTimes began.
-func (r *run) addSomeLate(from int, out []int64) {
+// delaySome completes what readTimes began.
+func (r *run) delaySome(from int, out []int64) {
 	const stride = 56 // the bits that one load is sure to have
 	item := r.lateBefore(from)
 	for at := 0; at < len(out); at += stride {

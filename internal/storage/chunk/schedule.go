@@ -1,15 +1,17 @@
 package chunk
 
 import (
-	"encoding/binary"
+	"math"
 	"slices"
 )
 
 const (
 	// maxGap is the most slots from one sample of a run to the next; a new run costs less.
 	maxGap = 16
-	// maxInterval keeps a run's length in milliseconds exact in a float64, with room to spare.
-	maxInterval = 1 << 32
+	// maxInterval lets one load hold the latenesses of two slots. It is over a day.
+	maxInterval = 1 << 27
+	// maxLength is the most milliseconds from a run's first sample to its last.
+	maxLength = math.MaxUint32
 	// Samples that keep to a grid for fewer than minRegular scrapes go into a run with none,
 	// of at most maxIrregular samples, after which the encoder looks for a grid again.
 	minRegular   = 16
@@ -25,6 +27,9 @@ type schedule struct {
 
 // fit gives slots to as many of ts as fit in one run, and returns how many that is.
 func (s *schedule) fit(ts []int64) int {
+	for uint64(ts[len(ts)-1]-ts[0]) > maxLength {
+		ts = ts[:len(ts)/2]
+	}
 	guess := typicalGap(ts)
 	// A clock that drifts, or an interval that changes a little, fits for a shorter while.
 	for n := len(ts); guess > 0; n /= 2 {
@@ -128,7 +133,7 @@ func (s *schedule) appendLate(b []byte) ([]byte, byte) {
 	if count == 0 {
 		return b, 0
 	}
-	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.late[0])), most)
+	b = le.AppendUint32(le.AppendUint32(b, uint32(s.late[0])), uint32(most))
 	if count > len(s.late)/2 {
 		return appendPacked(b, s.late, widthOf(most)), allLate
 	}
@@ -140,6 +145,6 @@ func (s *schedule) appendLate(b []byte) ([]byte, byte) {
 			items = append(items, d)
 		}
 	}
-	b = append(binary.AppendUvarint(b, uint64(count)), slots[:(len(s.late)+7)/8]...)
+	b = append(le.AppendUint16(b, uint16(count)), slots[:(len(s.late)+7)/8]...)
 	return appendPacked(b, items, widthOf(most)), someLate
 }

@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
@@ -32,6 +33,7 @@ type Seeker struct {
 	latest      sample // the last sample of the pieces visited so far
 	nextRank    int64  // of the next piece's first sample
 	run         run
+	frames      frames
 	ts          []int64
 	vs          []float64
 }
@@ -58,7 +60,7 @@ var (
 func (k *Seeker) Windows(s *Series, g steps.Grid, width int64, drops bool) {
 	k.first.reset(&k.First, steps.Grid{Start: g.Start - width, Step: g.Step, Len: g.Len})
 	k.last.reset(&k.Last, g)
-	k.first.after, k.last.markers, k.wantDrops = true, false, drops
+	k.first.sweep.after, k.last.markers, k.wantDrops = 1, false, drops
 	k.visit(s, g.Start-width+1)
 }
 
@@ -76,15 +78,8 @@ func (k *Seeker) visit(s *Series, mint int64) {
 	maxt := k.last.End()
 	k.Drops, k.latest, k.nextRank = k.Drops[:0], nothingBefore, 0
 	mint = max(mint, s.Floor)
-	for i, c := range s.Chunks {
-		// Where the edges will touch most of a chunk, fetching it whole and early hides the wait
-		// for memory.
-		if i == 0 {
-			k.prefetch(c)
-		}
-		if i+1 < len(s.Chunks) {
-			k.prefetch(s.Chunks[i+1])
-		}
+	for i := range s.Chunks {
+		k.lookAhead(s.Chunks[i+1:])
 		for c := (cursor{chunks: s.Chunks[i : i+1]}); c.next(&k.run, mint, maxt); {
 			k.visitRun(&k.run, s.Floor, mint, maxt)
 		}
@@ -94,9 +89,13 @@ func (k *Seeker) visit(s *Series, mint int64) {
 	k.last.fill(k.last.Len, k.latest)
 }
 
-func (k *Seeker) prefetch(c Chunk) {
-	if k.last.Len >= minSweep && (k.last.Before(c.MaxT)-k.last.Before(c.MinT))*256 > len(c.Data) {
-		prefetch(c.Data)
+// lookAhead aims the prefetching at the next chunk. Where the edges will touch most of it, fetching
+// it whole and early hides the wait for memory.
+func (k *Seeker) lookAhead(next []Chunk) {
+	if len(next) > 0 && k.last.Len >= minSweep {
+		data := next[0].Data
+		k.frames.ahead = uintptr(unsafe.Pointer(&data[0]))
+		k.frames.end = k.frames.ahead + uintptr(len(data))
 	}
 }
 
@@ -144,10 +143,10 @@ func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
 	}
 }
 
-// fetchEach gives the located edges their values, without reading those in between.
-func (k *Seeker) fetchEach(r *run) {
-	r.fetch(k.first.slots, k.first.values())
-	r.fetch(k.last.slots, k.last.values())
+// frames are a run's anchors and starts, unpacked for the vector code, which reads past the last.
+type frames struct {
+	anchors, starts [maxFrames + 2*lanes]int64
+	ahead, end      uintptr // what is left to prefetch of the next chunk
 }
 
 func (k *Seeker) findDrops(ts []int64, vs []float64) {

@@ -2,74 +2,101 @@
 
 package chunk
 
-import "golang.org/x/sys/cpu"
+import (
+	"math/bits"
+
+	"golang.org/x/sys/cpu"
+)
 
 // Each function here does what its portable twin does, eight or four items at once where the
 // processor can. The vector code reads past what it needs, so it also takes a chunk with slack.
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI &&
-	cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VPOPCNTDQ && cpu.X86.HasAVX512GFNI && cpu.X86.HasBMI2
+	cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VPOPCNTDQ && cpu.X86.HasAVX512GFNI && cpu.X86.HasAVX512VNNI && cpu.X86.HasBMI2
 
 func (r *run) slack() int      { return cap(r.values.planes) - len(r.values.planes) }
 func (r *run) useAVX512() bool { return hasAVX512 && r.slack() >= Slack }
 
 func (r *run) locate(w *sweep) {
-	// The vector code multiplies by 32 bits of the interval, and takes two latenesses from one load.
-	if r.useAVX512() && r.interval < 1<<28 {
-		locateAVX512(r, w)
-	} else {
+	if !r.useAVX512() {
 		r.locatePortable(w)
+		return
 	}
-}
-
-func (r *run) fetch(slots []int64, vs []float64) {
-	switch n := len(slots); {
-	case n > 0 && r.useAVX512():
-		fetchAVX512(r, &slots[0], &vs[:n][0], n)
-	case n >= 4 && cpu.X86.HasAVX2 && r.slack() >= Slack/2:
-		done := n &^ 3
-		fetchAVX2(r, &slots[0], &vs[:n][0], done)
-		r.fetchPortable(slots[done:], vs[done:])
-	default:
-		r.fetchPortable(slots, vs)
+	locateAVX512(r, w)
+	if r.flags&someLate == 0 {
+		return
+	}
+	for word, lates := range w.lates[:len(w.doubts)] {
+		for ; lates != 0; lates &= lates - 1 {
+			if i := 64*word + bits.TrailingZeros64(lates); i < len(w.slots) {
+				w.ts[i] += int64(r.late.at(r.lateBefore(int(w.slots[i]))))
+			}
+		}
 	}
 }
 
 const (
 	// slotsPerFetch is how many slots are decoded in the time that it takes to fetch one.
-	slotsPerFetch = 6
+	slotsPerFetch = 5
 	// pickReach is how many values pickAVX512 loads at once.
 	pickReach = 32
 )
 
-// fetch decodes a stretch of r and picks from that, if the edges in it are close together.
+// fetch gives the located edges their values. If they are close together, it decodes all that lies
+// between them, and picks from that.
 func (k *Seeker) fetch(r *run) {
-	starts, ends := k.first.slots, k.last.slots
-	from, to := int64(maxSlots), int64(0)
-	for _, slots := range [...][]int64{starts, ends} {
-		if len(slots) > 0 {
-			from, to = min(from, slots[0]), max(to, slots[len(slots)-1]+1)
+	sides := [...]*edges{&k.first, &k.last}
+	if !r.useAVX512() {
+		for _, s := range sides {
+			r.fetchAVX2(s.sweep.slots, s.values())
 		}
-	}
-	n := int(to - from)
-	if n <= 0 || n > slotsPerFetch*(len(starts)+len(ends)) || !r.useAVX512() {
-		k.fetchEach(r)
 		return
 	}
-	k.vs = resize(k.vs, n+pickReach)
-	r.readValues(int(from), k.vs[:n])
-	for _, s := range [...]*edges{&k.first, &k.last} {
-		if len(s.slots) > 0 {
-			pickAVX512(&k.vs[0], from, &s.slots[0], &s.values()[0], len(s.slots))
+	from, last, wanted := maxSlots, 0, 0
+	for _, s := range sides {
+		if slots := s.sweep.slots; len(slots) > 0 {
+			slots = slots[:(len(slots)+lanes-1)&^(lanes-1)]
+			from, last, wanted = min(from, int(slots[0])), max(last, int(slots[len(slots)-1])), wanted+len(slots)
+		}
+	}
+	if wanted == 0 {
+		return
+	}
+	dense := last-from < slotsPerFetch*wanted
+	if c, f, n := &r.values, from>>frameShift, last>>frameShift-from>>frameShift+1; dense {
+		k.vs = resize(k.vs, last+1-from+pickReach)
+		readValuesAVX512(r, from, &k.vs[0], last+1-from)
+	} else {
+		unpackAVX512(&c.anchors, f, c.base, 0, &k.frames.anchors[f], n)
+		unpackAVX512(&c.starts, f, 0, 0, &k.frames.starts[f], n+1)
+	}
+	for _, s := range sides {
+		switch slots := s.sweep.slots; {
+		case len(slots) == 0:
+		case dense:
+			pickAVX512(&k.vs[0], from, &slots[0], &s.V[s.done], len(slots))
+		default:
+			fetchAVX512(r, &k.frames, &slots[0], &s.V[s.done], len(slots))
 		}
 	}
 }
 
+func (r *run) fetchAVX2(slots []int64, vs []float64) {
+	if n := len(slots) &^ 3; n > 0 && cpu.X86.HasAVX2 && r.slack() >= Slack/2 {
+		fetchAVX2(r, &slots[0], &vs[:n][0], n)
+		slots, vs = slots[n:], vs[n:]
+	}
+	r.fetchPortable(slots, vs)
+}
+
 func (r *run) readTimes(from int, out []int64) {
-	if r.useAVX512() {
-		readTimesAVX512(r, from, &out[0], len(out))
-	} else {
+	switch {
+	case !r.useAVX512():
 		r.readTimesPortable(from, out)
+	case r.flags&allLate != 0:
+		unpackAVX512(&r.late, from, r.origin, r.interval, &out[0], len(out))
+	default:
+		unpackAVX512(&packed{bytes: r.holes}, from, r.origin, r.interval, &out[0], len(out)) // items of no bits
 	}
 }
 
@@ -85,7 +112,7 @@ func (r *run) readValues(from int, out []float64) {
 func locateAVX512(r *run, w *sweep)
 
 //go:noescape
-func fetchAVX512(r *run, slots *int64, vs *float64, n int)
+func fetchAVX512(r *run, f *frames, slots *int64, vs *float64, n int)
 
 // fetchAVX2 overwrites the slots.
 //
@@ -95,10 +122,12 @@ func fetchAVX2(r *run, slots *int64, vs *float64, n int)
 // pickAVX512 sets vs[i] to decoded[slots[i]-from]. The slots ascend.
 //
 //go:noescape
-func pickAVX512(decoded *float64, from int64, slots *int64, vs *float64, n int)
+func pickAVX512(decoded *float64, from int, slots *int64, vs *float64, n int)
 
+// unpackAVX512 fills out with base + i*stride + p.at(i), for each i from the given one on.
+//
 //go:noescape
-func readTimesAVX512(r *run, from int, out *int64, n int)
+func unpackAVX512(p *packed, from int, base, stride int64, out *int64, n int)
 
 //go:noescape
 func readValuesAVX512(r *run, from int, out *float64, n int)
