@@ -86,6 +86,9 @@ func (s *edges) locate(r *run, to int, rank int64) {
 	w.x, w.step, w.rank = s.At(s.done)-r.origin, s.Step, rank
 	w.slots, w.doubts, w.ts, w.ranks = w.slots[:n], w.doubts[:(n+63)/64], s.T[s.done:to], s.Rank[s.done:to]
 	r.locate(w)
+	for i := 0; i < n && w.slots[i] < 0; i++ {
+		w.slots[i] = 0 // It is in doubt after a late first slot, but fetch still reads it.
+	}
 }
 
 // values returns where the values of the located edges go.
