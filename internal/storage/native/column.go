@@ -7,103 +7,226 @@ import (
 	"unsafe"
 )
 
-// slopeShift is the number of bits of a slope that lie after its binary point.
-const slopeShift = 7
+// Every eighth row is a key row.
+const (
+	keyShift   = 3
+	keySpacing = 1 << keyShift
+)
 
-// A column is a list of integers, kept as a straight line and as each integer's height above that
-// line. A counter strays from its line about as far as its differences do from their mean, so that
-// is as small as a list of differences, and any item can be read at once. All arithmetic wraps.
-type column struct {
-	anchor, slope int64
+// A line is a list of integers, kept as a straight line and as each integer's height above it, so
+// that any item can be read at once. The heights lie in rows, beside those of other lines. All
+// arithmetic wraps.
+type line struct {
+	anchor, slope int64  // the slope is the rise over keySpacing items
 	mask          uint64 // of a height
 	offset, shift uint32 // where in a row the height is: the byte, and the bit in it
 }
 
-func (c *column) line(i int64) int64 { return c.anchor + c.slope*i>>slopeShift }
+// under returns where the line is at item i.
+func (l *line) under(i int) int64 { return l.anchor + l.slope*int64(i)>>keyShift }
 
-// at returns item i, given row i.
-func (c *column) at(row unsafe.Pointer, i int64) int64 {
-	return c.line(i) + int64(*(*uint64)(unsafe.Add(row, c.offset))>>(c.shift&63)&c.mask)
+// at returns item i, given its row.
+func (l *line) at(row unsafe.Pointer, i int) int64 {
+	return l.under(i) + int64(*(*uint64)(unsafe.Add(row, l.offset))>>(l.shift&63)&l.mask)
 }
 
-// place gives the column so many bits of a row, after those that are used, and returns how many are
-// used then. One load must hold a height, so the widest start on a byte.
-func (c *column) place(used, width uint) uint {
+// put adds the height of item i, which is x, to a row that is zero where that goes.
+func (l *line) put(row []byte, i int, x int64) {
+	word := row[l.offset:]
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|uint64(x-l.under(i))<<l.shift)
+}
+
+// place gives the heights so many bits of a row, after those that are used, and adds them to those.
+// One load must hold a height, so the widest start on a byte.
+func (l *line) place(used *uint, width uint) {
 	if width > 57 {
-		used = (used + 7) &^ 7
+		*used = (*used + 7) &^ 7
 	}
-	c.offset, c.shift, c.mask = uint32(used/8), uint32(used%8), 1<<width-1
-	return used + width
+	l.offset, l.shift, l.mask = uint32(*used/8), uint32(*used%8), 1<<width-1
+	*used += width
 }
 
-// sloped is set in the byte that holds a column's width.
-const sloped = 0x80
+func (l *line) width() byte { return byte(bits.Len64(l.mask)) }
 
-func (t *table) openColumn(c *column, d *decoder) {
-	var head byte
-	if !t.single {
-		head = d.byte()
+// readRow fills out with item i of each line.
+func readRow(out []float64, lines []line, row unsafe.Pointer, i int, raw bool) {
+	lines = lines[:len(out)]
+	if raw {
+		for k := range lines {
+			out[k] = math.Float64frombits(uint64(lines[k].at(row, i)))
+		}
+		return
 	}
-	c.anchor, c.slope = d.varint(), 0
-	if head&sloped != 0 {
-		c.slope = d.varint()
+	for k := range lines {
+		out[k] = float64(lines[k].at(row, i))
 	}
-	t.bits = c.place(t.bits, uint(head&^sloped))
 }
 
-func (c *column) appendHeader(b []byte) []byte {
-	width := byte(bits.Len64(c.mask))
-	if c.slope == 0 {
-		return binary.AppendVarint(append(b, width), c.anchor)
-	}
-	return binary.AppendVarint(binary.AppendVarint(append(b, width|sloped), c.anchor), c.slope)
+// A column is one number of each histogram in a run. Its keys are the items of one line. The items
+// between two keys are on a line that is parallel to the one through those. A counter strays from
+// so short a line hardly more than its differences do from their mean.
+type column struct {
+	keys    line
+	between line // without a slope, and with its anchor counted from the earlier key
 }
 
-// fit lays the line under xs, either level or parallel to their ends, and returns the heights' width.
-func (c *column) fit(xs []int64) uint {
-	last := len(xs) - 1
-	anchor, width := lineUnder(xs, 0)
-	c.anchor, c.slope = anchor, 0
-	if width > 1 {
-		slope := (xs[last] - xs[0]) << slopeShift / int64(last)
-		if anchor, narrower := lineUnder(xs, slope); narrower < width {
-			c.anchor, c.slope, width = anchor, slope, narrower
+// segment returns the line of the items from key k up to the next.
+func (c *column) segment(keyRow, nextKeyRow unsafe.Pointer, k int) line {
+	l, key := c.between, c.keys.at(keyRow, k)
+	l.anchor, l.slope = l.anchor+key, c.keys.at(nextKeyRow, k+1)-key
+	return l
+}
+
+// keyCount returns how many keys a column of n items has. If it does not end on a key, it gets one
+// beyond its end.
+func keyCount(n int) int { return 1 + (n-1+keySpacing-1)>>keyShift }
+
+// appendKeys appends the keys of xs.
+func appendKeys(keys, xs []int64) []int64 {
+	for i := 0; i < len(xs); i += keySpacing {
+		keys = append(keys, xs[i])
+	}
+	if after := (len(xs) - 1) % keySpacing; after > 0 {
+		key := keys[len(keys)-1]
+		keys = append(keys, key+(xs[len(xs)-1]-key)<<keyShift/int64(after))
+	}
+	return keys
+}
+
+// rowBits counts the bits that columns take of a key row, and of any other.
+type rowBits struct{ key, between uint }
+
+// fit makes c the column of xs, which has those keys.
+func (c *column) fit(xs, keys []int64, used *rowBits) {
+	anchor, width := lineUnder(keys, 0)
+	c.keys.anchor, c.keys.slope = anchor, 0
+	if last := len(keys) - 1; width > 0 {
+		slope := (keys[last] - keys[0]) << keyShift / int64(last)
+		if anchor, narrower := lineUnder(keys, slope); narrower < width {
+			c.keys.anchor, c.keys.slope, width = anchor, slope, narrower
 		}
 	}
-	return width
+	c.keys.place(&used.key, width)
+
+	var least, most int64
+	for k := range len(keys) - 1 {
+		l := line{anchor: keys[k], slope: keys[k+1] - keys[k]}
+		for i, x := range xs[k*keySpacing : min((k+1)*keySpacing, len(xs))] {
+			least, most = min(least, x-l.under(i)), max(most, x-l.under(i))
+		}
+	}
+	c.between.anchor = least
+	c.between.place(&used.between, uint(bits.Len64(uint64(most-least))))
 }
 
 func lineUnder(xs []int64, slope int64) (anchor int64, width uint) {
-	least, most := xs[0], xs[0]
+	l, least, most := line{slope: slope}, xs[0], xs[0]
 	for i, x := range xs {
-		x -= slope * int64(i) >> slopeShift
-		least, most = min(least, x), max(most, x)
+		least, most = min(least, x-l.under(i)), max(most, x-l.under(i))
 	}
 	return least, uint(bits.Len64(uint64(most - least)))
 }
 
-// write puts the heights of xs into rows that are zero where they go.
-func (c *column) write(rows []byte, stride int, xs []int64) {
-	if c.mask == 0 {
+// write puts the heights of xs and of its keys into a table whose rows are still zero there.
+func (c *column) write(t *rows, xs, keys []int64) {
+	for k, key := range keys {
+		c.keys.put(t.keys[k*t.keyStride:], k, key)
+	}
+	if c.between.mask == 0 {
 		return
 	}
-	for i, x := range xs {
-		word := rows[i*stride+int(c.offset):]
-		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|uint64(x-c.line(int64(i)))<<c.shift)
+	for k := range len(keys) - 1 {
+		l, row := c.segment(t.keyRow(k), t.keyRow(k+1), k), t.between[k*(keySpacing-1)*t.stride:]
+		for i, x := range xs[k*keySpacing+1 : min((k+1)*keySpacing, len(xs))] {
+			l.put(row[i*t.stride:], i+1, x)
+		}
 	}
 }
 
-// readRow fills out with item i of each column.
-func readRow(out []float64, columns []column, row unsafe.Pointer, i int64, raw bool) {
-	columns = columns[:len(out)]
-	if raw {
-		for k := range columns {
-			out[k] = math.Float64frombits(uint64(columns[k].at(row, i)))
-		}
+// sloped is set in the byte that holds the width of a column's keys.
+const sloped = 0x80
+
+func (c *column) appendHeader(b []byte) []byte {
+	b = binary.AppendVarint(append(b, c.keys.width()|flagIf(sloped, c.keys.slope != 0)), c.keys.anchor)
+	if c.keys.slope != 0 {
+		b = binary.AppendVarint(b, c.keys.slope)
+	}
+	if b = append(b, c.between.width()); c.between.mask != 0 {
+		b = binary.AppendUvarint(b, uint64(-c.between.anchor))
+	}
+	return b
+}
+
+// open reads what appendHeader wrote; or only an anchor, if the run has a single row.
+func (c *column) open(d *decoder, single bool, used *rowBits) {
+	if single {
+		*c = column{keys: line{anchor: d.varint()}}
 		return
 	}
-	for k := range columns {
-		out[k] = float64(columns[k].at(row, i))
+	head := d.byte()
+	c.keys.anchor, c.keys.slope = d.varint(), 0
+	if head&sloped != 0 {
+		c.keys.slope = d.varint()
+	}
+	c.keys.place(&used.key, uint(head&^sloped))
+	c.between.place(&used.between, uint(d.byte()))
+	if c.between.anchor = 0; c.between.mask != 0 {
+		c.between.anchor = -int64(d.uvarint())
+	}
+}
+
+// rows are the heights of a run's columns. Both lists reach 8 bytes beyond their last row, since a
+// height is read by loading that many.
+type rows struct {
+	keys, between     []byte
+	keyStride, stride int
+}
+
+const padding = 8
+
+// size returns the bytes that the heights of n histograms take.
+func (t *rows) size(n int) int {
+	return keyCount(n)*t.keyStride + (n-1-(n-1)>>keyShift)*t.stride + padding
+}
+
+// lay finds the heights of n histograms at the end of a run.
+func (t *rows) lay(data []byte, n int) {
+	t.keys = data[len(data)-t.size(n):]
+	t.between = t.keys[keyCount(n)*t.keyStride:]
+}
+
+func (t *rows) keyRow(k int) unsafe.Pointer { return unsafe.Pointer(&t.keys[k*t.keyStride]) }
+
+// row returns row i, which is not a key row.
+func (t *rows) row(i int) unsafe.Pointer {
+	return unsafe.Pointer(&t.between[(i-1-i>>keyShift)*t.stride])
+}
+
+// at returns item i of a column.
+func (t *rows) at(c *column, i int) int64 {
+	k := i >> keyShift
+	if i%keySpacing == 0 {
+		return c.keys.at(t.keyRow(k), k)
+	}
+	l := c.segment(t.keyRow(k), t.keyRow(k+1), k)
+	return l.at(t.row(i), i%keySpacing)
+}
+
+// read fills out with the items of a column from i on.
+func (t *rows) read(c *column, i int, out []int64) {
+	for len(out) > 0 {
+		k, first := i>>keyShift, i%keySpacing
+		if first == 0 {
+			out[0], out, i = c.keys.at(t.keyRow(k), k), out[1:], i+1
+			continue
+		}
+		l, items := c.segment(t.keyRow(k), t.keyRow(k+1), k), out[:min(len(out), keySpacing-first)]
+		for j := range items {
+			if items[j] = l.under(first + j); l.mask != 0 { // or the row need not be fetched
+				items[j] = l.at(t.row(i+j), first+j)
+			}
+		}
+		out, i = out[len(items):], i+len(items)
 	}
 }
 
@@ -127,12 +250,12 @@ func toFloat(x int64, raw bool) float64 {
 // toIntegers replaces the bits of floats by their values if all are whole, and reports whether they were.
 func toIntegers(xs []int64) bool {
 	for _, x := range xs {
-		if isFraction(math.Float64frombits(uint64(x))) {
+		if isFraction(toFloat(x, true)) {
 			return false
 		}
 	}
 	for i, x := range xs {
-		xs[i] = int64(math.Float64frombits(uint64(x)))
+		xs[i] = int64(toFloat(x, true))
 	}
 	return true
 }

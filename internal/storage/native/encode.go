@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	maxRows = 1 << slopeShift
+	maxRows = 16*keySpacing + 1
 	// maxCells bounds a run of several rows, and with it the memory of an Encoder.
 	maxCells = 1 << 17
 )
@@ -40,6 +40,7 @@ type Encoder struct {
 	whole     Layout // of the columns
 	wider     Layout
 	cells     []int64 // column by column
+	keys      []int64 // likewise
 	columns   []column
 	data      []byte
 }
@@ -114,18 +115,18 @@ func (e *Encoder) End() (Run, bool) {
 func (e *Encoder) appendTable(b []byte) []byte {
 	flags, n := e.tabulate(), e.rows
 	e.columns = resize(e.columns, len(e.cells)/n)
-	var used uint
+	var used rowBits
+	keys := keyCount(n)
+	e.keys = e.keys[:0]
 	for k := range e.columns {
-		used = e.columns[k].place(used, e.columns[k].fit(e.cells[k*n:][:n]))
+		e.keys = appendKeys(e.keys, e.cells[k*n:][:n])
+		e.columns[k].fit(e.cells[k*n:][:n], e.keys[k*keys:], &used)
 	}
-	stride := int(used+7) / 8
-	if b = e.appendHeader(append(b, byte(n), flags), stride); stride == 0 {
-		return b
-	}
-	start := len(b)
-	b = append(b, make([]byte, n*stride+len(noRows))...)
+	heights := rows{keyStride: int(used.key+7) / 8, stride: int(used.between+7) / 8}
+	b = append(e.appendHeader(append(b, byte(n), flags), &heights), make([]byte, heights.size(n))...)
+	heights.lay(b, n)
 	for k := range e.columns {
-		e.columns[k].write(b[start:], stride, e.cells[k*n:][:n])
+		e.columns[k].write(&heights, e.cells[k*n:][:n], e.keys[k*keys:][:keys])
 	}
 	return b
 }
@@ -162,8 +163,9 @@ func (e *Encoder) tabulate() byte {
 		flagIf(rawSum, !toIntegers(e.cells[sumColumn*n:countColumn*n])) | flagIf(rawCounts, !toIntegers(e.cells[countColumn*n:]))
 }
 
-func (e *Encoder) appendHeader(b []byte, stride int) []byte {
-	b = appendSizes(b, e.gap, &e.last, &e.whole, stride)
+func (e *Encoder) appendHeader(b []byte, heights *rows) []byte {
+	b = appendSizes(b, e.gap, &e.last, &e.whole)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(heights.keyStride)), uint64(heights.stride))
 	b = appendShape(e.columns[timeColumn].appendHeader(b), &e.last, &e.whole)
 	for k := sumColumn; k < len(e.columns); k++ {
 		b = e.columns[k].appendHeader(b)
@@ -178,9 +180,9 @@ func (e *Encoder) appendHeader(b []byte, stride int) []byte {
 	return b
 }
 
-func appendSizes(b []byte, gap int64, h *histogram.FloatHistogram, l *Layout, stride int) []byte {
+func appendSizes(b []byte, gap int64, h *histogram.FloatHistogram, l *Layout) []byte {
 	width := l.buckets() + len(l.Negative) + len(l.Positive) + len(h.CustomValues)
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(gap)), uint64(width)), uint64(stride))
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(gap)), uint64(width))
 }
 
 func appendShape(b []byte, h *histogram.FloatHistogram, l *Layout) []byte {
@@ -199,7 +201,7 @@ func appendOne(b []byte, t, gap int64, h *histogram.FloatHistogram) []byte {
 	for _, vs := range counts {
 		flags |= flagIf(rawCounts, slices.ContainsFunc(vs, isFraction))
 	}
-	b = appendShape(binary.AppendVarint(appendSizes(append(b, 1, flags), gap, h, &l, 0), t), h, &l)
+	b = appendShape(binary.AppendVarint(appendSizes(append(b, 1, flags), gap, h, &l), t), h, &l)
 	b = binary.AppendVarint(b, toInteger(h.Sum, flags&rawSum != 0))
 	for _, vs := range counts {
 		for _, v := range vs {
@@ -227,7 +229,7 @@ type Singles struct {
 func (s *Singles) Encode(t int64, h *histogram.FloatHistogram, before *Run) Run {
 	const largest = 64 << 10 // bounds the memory that s keeps
 	var gap int64
-	if before != nil && before.HistogramBytes() <= largest && continues(h, s.cursor.row(before, before.to-1)) {
+	if before != nil && before.HistogramBytes() <= largest && continues(h, s.cursor.decodeRow(before, before.to-1)) {
 		gap = t - before.MaxT
 	}
 	s.data = appendOne(s.data[:0], t, gap, h)
@@ -236,5 +238,5 @@ func (s *Singles) Encode(t int64, h *histogram.FloatHistogram, before *Run) Run 
 
 // StartsWith reports whether the run's first histogram is what h would come back as.
 func (r *Run) StartsWith(h *histogram.FloatHistogram) bool {
-	return bytes.Equal(appendOne(nil, 0, 0, h), appendOne(nil, 0, 0, new(Cursor).row(r, r.from)))
+	return bytes.Equal(appendOne(nil, 0, 0, h), appendOne(nil, 0, 0, new(Cursor).decodeRow(r, r.from)))
 }

@@ -23,7 +23,7 @@ import (
 )
 
 // Version names this encoding in the files that hold it.
-const Version = 1
+const Version = 2
 
 // A run's flags.
 const (
@@ -88,31 +88,29 @@ type table struct {
 	single bool  // it has one row
 	gap    int64 // from the histogram that the first row is known to continue, or 0
 	width  int   // the number of its buckets, spans and custom bounds together
-	stride int
-	rows   []byte // with padding
-	time   column
-	bits   uint // of a row, that the columns opened so far take
+	rows
+	time column
+	used rowBits // by the columns opened so far
 }
 
-// open returns the bytes between the column of times and the rows.
+// open returns the bytes after the column of times.
 func (t *table) open(data []byte) decoder {
 	d := decoder(data[2:])
-	t.flags, t.gap, t.width, t.stride = data[1], int64(d.uvarint()), int(d.uvarint()), int(d.uvarint())
-	t.single, t.rows, t.bits = data[0] == 1, noRows[:], 0
-	if t.stride > 0 {
-		t.rows = data[len(data)-int(data[0])*t.stride-len(noRows):]
+	t.single, t.flags, t.gap, t.width = data[0] == 1, data[1], int64(d.uvarint()), int(d.uvarint())
+	if t.single {
+		t.rows = rows{keys: noHeights[:]}
+	} else {
+		t.keyStride, t.stride = int(d.uvarint()), int(d.uvarint())
+		t.lay(data, int(data[0]))
 	}
-	t.openColumn(&t.time, &d)
+	t.used = rowBits{}
+	t.time.open(&d, t.single, &t.used)
 	return d
 }
 
-// noRows stands in for rows of no bytes. Other rows are followed by as many zeros, since a column
-// is read by loading 8 bytes.
-var noRows [8]byte
+var noHeights [padding]byte
 
-func (t *table) rowAt(i int) unsafe.Pointer { return unsafe.Pointer(&t.rows[i*t.stride]) }
-
-func (t *table) timeAt(i int) int64 { return t.time.at(t.rowAt(i), int64(i)) }
+func (t *table) timeAt(i int) int64 { return t.at(&t.time, i) }
 
 // Clip returns the rows in [mint, maxt], of which there may be none.
 func (r Run) Clip(mint, maxt int64) Run {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 )
@@ -42,7 +43,7 @@ func (s *Series) Reset(runs []Run) {
 		t.open(r.Data)
 		s.starts, s.Odd = append(s.starts, start), s.Odd || t.flags&odd != 0
 		s.T = slices.Grow(s.T, r.Len())[:start+r.Len()]
-		t.readTimes(int(r.from), s.T[start:])
+		t.read(&t.time, int(r.from), s.T[start:])
 
 		continued := r.MinT - t.gap
 		if r.from > 0 {
@@ -54,21 +55,9 @@ func (s *Series) Reset(runs []Run) {
 	}
 }
 
-func (t *table) readTimes(from int, out []int64) {
-	if t.time.mask == 0 { // and the rows need not be fetched
-		for i := range out {
-			out[i] = t.time.line(int64(from + i))
-		}
-		return
-	}
-	for i := range out {
-		out[i] = t.timeAt(from + i)
-	}
-}
-
 // compare notes whether there is a break between two runs.
 func (s *Series) compare(earlier, later *Run, at int) {
-	before, h := s.earlier.row(earlier, earlier.to-1), s.later.row(later, later.from)
+	before, h := s.earlier.decodeRow(earlier, earlier.to-1), s.later.decodeRow(later, later.from)
 	if !continues(h, before) {
 		s.Breaks = append(s.Breaks, Break{At: at, Reshapes: !sameShape(h, before)})
 	}
@@ -96,7 +85,7 @@ type Cursor struct {
 	first, end int // the numbers of the open run's histograms
 	run        int
 	rowOfFirst int
-	at         int
+	index      int // of the histogram that it is at
 
 	table
 	schema    int32
@@ -104,7 +93,10 @@ type Cursor struct {
 	bounds    []float64 // never overwritten, since Prometheus shares them between copies of a histogram
 	whole     Layout
 	negatives int
-	columns   []column // from sumColumn on
+	sum       column
+	counts    []column // the count, the zero count and the buckets
+	lines     []line   // of each of those, at the row last read
+	linesOf   int      // the key that those follow, or -1
 	stretches decoder  // of the run: their count, then each one's first row and layout
 	own       stretch  // the last that was decoded
 	unread    decoder  // the stretches after that one, or nil before the first
@@ -116,11 +108,11 @@ type Cursor struct {
 func (c *Cursor) Reset(s *Series) { c.series, c.first, c.end, c.run = s, 0, 0, -1 }
 
 // Size returns roughly the bytes that c holds.
-func (c *Cursor) Size() int64 { return int64(64*cap(c.columns) + 8*len(c.bounds)) }
+func (c *Cursor) Size() int64 { return int64(96*cap(c.counts) + 8*len(c.bounds)) }
 
 // Seek moves to histogram i.
 func (c *Cursor) Seek(i int) {
-	if c.at = i; i < c.first || i >= c.end {
+	if c.index = i; i < c.first || i >= c.end {
 		c.seekRun(i)
 	}
 }
@@ -136,10 +128,10 @@ func (c *Cursor) seekRun(i int) {
 	c.open(r)
 }
 
-// row decodes a row of a run that is in no series. The result is valid until the next call.
-func (c *Cursor) row(r *Run, i int32) *histogram.FloatHistogram {
+// decodeRow decodes a row of a run that is in no series. The result is valid until the next call.
+func (c *Cursor) decodeRow(r *Run, i int32) *histogram.FloatHistogram {
 	c.open(r)
-	c.read(int(i), &c.scratch)
+	c.readExact(int(i), &c.scratch)
 	return &c.scratch
 }
 
@@ -149,10 +141,12 @@ func (c *Cursor) open(r *Run) {
 	c.openBounds(&d)
 	c.whole.decode(&d)
 	c.negatives = countBuckets(c.whole.Negative)
-	c.columns = resize(c.columns, bucketColumns-sumColumn+c.negatives+countBuckets(c.whole.Positive))
-	for k := range c.columns {
-		c.openColumn(&c.columns[k], &d)
+	c.sum.open(&d, c.single, &c.used)
+	c.counts = resize(c.counts, bucketColumns-countColumn+c.negatives+countBuckets(c.whole.Positive))
+	for k := range c.counts {
+		c.counts[k].open(&d, c.single, &c.used)
 	}
+	c.lines, c.linesOf = resize(c.lines, len(c.counts)), -1
 	c.stretches, c.unread = d, nil
 }
 
@@ -177,7 +171,7 @@ func (c *Cursor) Gauge() bool { return c.flags&gauge != 0 }
 // Hint returns the histogram's counter reset hint. As in Prometheus's storage, a reset is never
 // marked, and the absence of one is marked where it is known.
 func (c *Cursor) Hint() histogram.CounterResetHint {
-	s, i := c.series, c.at
+	s, i := c.series, c.index
 	switch {
 	case c.Gauge():
 		return histogram.GaugeType
@@ -189,53 +183,77 @@ func (c *Cursor) Hint() histogram.CounterResetHint {
 
 // Columns returns the buckets that any histogram in the same run has, and how many those are on each side.
 func (c *Cursor) Columns() (l *Layout, negative, positive int) {
-	return &c.whole, c.negatives, len(c.columns) - (bucketColumns - sumColumn) - c.negatives
+	return &c.whole, c.negatives, len(c.counts) - (bucketColumns - countColumn) - c.negatives
 }
 
 // Read overwrites h with the histogram, and reuses its slices. h gets no more spans than Columns has
 // spans and buckets together, and no more buckets.
 func (c *Cursor) Read(h *histogram.FloatHistogram) {
-	c.read(c.rowOfFirst+c.at-c.first, h)
+	c.readExact(c.rowOfFirst+c.index-c.first, h)
 	h.CounterResetHint = c.Hint()
 }
 
 // ReadPadded is Read, but gives h an empty bucket for each of Columns that the histogram lacks. Of
 // the hint it sets only whether h is a gauge.
-func (c *Cursor) ReadPadded(h *histogram.FloatHistogram) { c.readPadded(c.rowOfFirst+c.at-c.first, h) }
+func (c *Cursor) ReadPadded(h *histogram.FloatHistogram) {
+	c.readPadded(c.rowOfFirst+c.index-c.first, h)
+}
 
 // ReadTotals is ReadPadded for only the schema, the count and the sum. It leaves h without buckets.
 func (c *Cursor) ReadTotals(h *histogram.FloatHistogram) {
-	c.readNumbers(c.rowOfFirst+c.at-c.first, h)
+	i := c.rowOfFirst + c.index - c.first
+	c.readSum(i, h)
+	h.Count = toFloat(c.at(&c.counts[0], i), c.flags&rawCounts != 0)
 	h.ZeroThreshold, h.ZeroCount, h.CustomValues = 0, 0, nil
 	h.NegativeSpans, h.NegativeBuckets = h.NegativeSpans[:0], h.NegativeBuckets[:0]
 	h.PositiveSpans, h.PositiveBuckets = h.PositiveSpans[:0], h.PositiveBuckets[:0]
 }
 
-func (c *Cursor) readNumbers(i int, h *histogram.FloatHistogram) {
+// readSum also sets the schema, and whether h is a gauge.
+func (c *Cursor) readSum(i int, h *histogram.FloatHistogram) {
 	h.CounterResetHint, h.Schema = histogram.UnknownCounterReset, c.schema
 	if c.Gauge() {
 		h.CounterResetHint = histogram.GaugeType
 	}
-	row, columns := c.rowAt(i), c.columns[:bucketColumns-sumColumn]
-	h.Sum = toFloat(columns[0].at(row, int64(i)), c.flags&rawSum != 0)
-	h.Count = toFloat(columns[1].at(row, int64(i)), c.flags&rawCounts != 0)
-	h.ZeroCount = toFloat(columns[2].at(row, int64(i)), c.flags&rawCounts != 0)
+	h.Sum = toFloat(c.at(&c.sum, i), c.flags&rawSum != 0)
+}
+
+// aim sets c.lines for row i, and returns the row and its place on those lines.
+func (c *Cursor) aim(i int) (row unsafe.Pointer, place int) {
+	k, lines := i>>keyShift, c.lines[:len(c.counts)]
+	if i%keySpacing == 0 {
+		for j := range lines {
+			lines[j] = c.counts[j].keys
+		}
+		c.linesOf = -1
+		return c.keyRow(k), k
+	}
+	if c.linesOf != k {
+		keyRow, next := c.keyRow(k), c.keyRow(k+1)
+		for j := range lines {
+			lines[j] = c.counts[j].segment(keyRow, next, k)
+		}
+		c.linesOf = k
+	}
+	return c.row(i), i % keySpacing
 }
 
 func (c *Cursor) readPadded(i int, h *histogram.FloatHistogram) {
-	c.readNumbers(i, h)
+	c.readSum(i, h)
+	row, i := c.aim(i)
+	raw, buckets := c.flags&rawCounts != 0, c.lines[bucketColumns-countColumn:]
+	h.Count, h.ZeroCount = toFloat(c.lines[0].at(row, i), raw), toFloat(c.lines[1].at(row, i), raw)
 	h.ZeroThreshold, h.CustomValues = c.threshold, c.bounds
-	row, raw, buckets := c.rowAt(i), c.flags&rawCounts != 0, c.columns[bucketColumns-sumColumn:]
 	h.NegativeSpans, h.NegativeBuckets = h.NegativeSpans[:0], h.NegativeBuckets[:0]
 	if len(c.whole.Negative) > 0 {
 		h.NegativeSpans, h.NegativeBuckets = append(h.NegativeSpans, c.whole.Negative...), resize(h.NegativeBuckets, c.negatives)
-		readRow(h.NegativeBuckets, buckets, row, int64(i), raw)
+		readRow(h.NegativeBuckets, buckets, row, i, raw)
 	}
 	h.PositiveSpans, h.PositiveBuckets = append(h.PositiveSpans[:0], c.whole.Positive...), resize(h.PositiveBuckets, len(buckets)-c.negatives)
-	readRow(h.PositiveBuckets, buckets[c.negatives:], row, int64(i), raw)
+	readRow(h.PositiveBuckets, buckets[c.negatives:], row, i, raw)
 }
 
-func (c *Cursor) read(i int, h *histogram.FloatHistogram) {
+func (c *Cursor) readExact(i int, h *histogram.FloatHistogram) {
 	c.readPadded(i, h)
 	if c.stretches[0] == 0 {
 		return
