@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -18,8 +19,11 @@ import (
 // So each cell keeps a sum for each layout that it meets, and Prometheus's own
 // code reconciles them at the end, in the layouts' order.
 type histogramSums struct {
-	cells map[int][]*layoutSum // sorted by layout
-	sums  exactSums            // the fields of all layouts
+	meter *meter
+	cells [][]*layoutSum // as far as the last that has a histogram; each sorted by layout
+
+	wanted, united []stretch // scratch
+	latest         []stretch // of the sum that grew last, which the next may share
 }
 
 type layout struct {
@@ -32,12 +36,17 @@ func (a layout) compare(b layout) int {
 	return cmp.Or(cmp.Compare(a.schema, b.schema), cmp.Compare(a.zeroThreshold, b.zeroThreshold), slices.Compare(a.bounds, b.bounds))
 }
 
+func (a *layout) equal(b *layout) bool {
+	return a.schema == b.schema && a.zeroThreshold == b.zeroThreshold && slices.Equal(a.bounds, b.bounds)
+}
+
 type layoutSum struct {
 	layout
-	count  int64   // of histograms
-	hints  uint8   // a bit for each CounterResetHint met, and those below
-	name   string  // the least metric name met, for a warning
-	fields []field // sorted by key
+	count int64  // of histograms
+	hints uint8  // a bit for each CounterResetHint met, and those below
+	name  string // the least metric name met, for a warning
+	buckets
+	alone [1]*layoutSum // spares most cells a list of their own
 }
 
 // Exact sums have no -0, but Prometheus leaves a histogram that is alone in its group as it is.
@@ -46,65 +55,54 @@ const (
 	minusSum
 )
 
-// A field is a number in a histogram, and where in sums its total is.
-type field struct {
-	key  int64
-	slot int
-}
-
-// Keys of fields. A bucket's key is its side plus its index, an int32.
-const (
-	countKey = iota
-	sumKey
-	zeroKey
-	negativeSide = 1 << 33
-	positiveSide = 1 << 34
-)
-
-func (s *histogramSums) has(cell int) bool { return len(s.cells) > 0 && s.cells[cell] != nil }
+func (s *histogramSums) has(cell int) bool { return cell < len(s.cells) && s.cells[cell] != nil }
 
 // open counts histograms into the cell's sum for their layout, and returns that
-// sum, or nil if there is no memory for it.
+// sum with room for the buckets in s.wanted, or nil if there is no memory for it.
 func (s *histogramSums) open(cell int, l layout, count int64, hints uint8, name string) *layoutSum {
-	const overhead = 160
-	sums := s.cells[cell]
-	i, ok := slices.BinarySearchFunc(sums, l, func(sum *layoutSum, l layout) int { return sum.compare(l) })
-	if !ok {
-		if !s.sums.meter.take(overhead + int64(8*len(l.bounds)+len(name))) {
+	if cell >= len(s.cells) {
+		if s.cells = extend(s.meter, s.cells, cell+1, nil); s.meter.err != nil {
 			return nil
 		}
-		if s.cells == nil {
-			s.cells = map[int][]*layoutSum{}
+	}
+	sums, i := s.cells[cell], 0
+	if len(sums) != 1 || !sums[0].equal(&l) {
+		var ok bool
+		if i, ok = slices.BinarySearchFunc(sums, l, func(sum *layoutSum, l layout) int { return sum.compare(l) }); !ok {
+			if !s.meter.take(int64(unsafe.Sizeof(layoutSum{})) + int64(16+8*len(l.bounds)+len(name))) {
+				return nil
+			}
+			l.zeroThreshold += 0 // -0 and +0 are one layout
+			sum := &layoutSum{layout: l, name: name, buckets: buckets{sums: exactSums{meter: s.meter}}}
+			if sums == nil {
+				sums = sum.alone[:0]
+			}
+			sums = slices.Insert(sums, i, sum)
+			s.cells[cell] = sums
 		}
-		l.zeroThreshold += 0 // -0 and +0 are one layout
-		sums = slices.Insert(sums, i, &layoutSum{layout: l, name: name})
-		s.cells[cell] = sums
 	}
 	sum := sums[i]
 	sum.count += count
 	sum.hints |= hints
 	sum.name = min(sum.name, name)
+	if !sum.holds(s.wanted) && !s.widen(sum) {
+		return nil
+	}
 	return sum
 }
 
-// field finds or makes a field, searching from the one at *cursor: keys mostly
-// come in order. It returns -1 if there is no memory for it.
-func (s *histogramSums) field(sum *layoutSum, cursor *int, key int64) int {
-	const fieldSize = 32 // with the slack of its slice
-	i := *cursor
-	if i >= len(sum.fields) || sum.fields[i].key != key {
-		var ok bool
-		i, ok = slices.BinarySearchFunc(sum.fields, key, func(f field, key int64) int { return cmp.Compare(f.key, key) })
-		if !ok {
-			slot := len(s.sums.hi)
-			if s.sums.grow(slot + 1); !s.sums.meter.take(fieldSize) {
-				return -1
-			}
-			sum.fields = slices.Insert(sum.fields, i, field{key, slot})
+// widen gives a sum room for the buckets in s.wanted, and reports whether there was memory for that.
+func (s *histogramSums) widen(sum *layoutSum) bool {
+	const stretchSize = 16
+	_, end := sum.keys(positiveSide)
+	s.united = unite(s.united[:0], sum.stretches, s.wanted, end)
+	if !slices.Equal(s.united, s.latest) {
+		if !s.meter.take(3 * stretchSize * int64(len(s.united))) { // with the scratch
+			return false
 		}
+		s.latest = slices.Clone(s.united)
 	}
-	*cursor = i + 1
-	return sum.fields[i].slot
+	return sum.moveTo(s.latest)
 }
 
 func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, name string) {
@@ -115,40 +113,28 @@ func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, name string) 
 	if math.Signbit(h.Sum) {
 		hints |= minusSum
 	}
+	s.wanted = appendStretches(appendStretches(s.wanted[:0], negativeSide, h.NegativeSpans), positiveSide, h.PositiveSpans)
 	sum := s.open(cell, layout{h.Schema, h.ZeroThreshold, h.CustomValues}, 1, hints, name)
 	if sum == nil {
 		return
 	}
-	cursor := 0
-	add := func(key int64, v float64) {
-		if v == 0 {
-			return
-		}
-		if slot := s.field(sum, &cursor, key); slot >= 0 {
-			s.sums.add(slot, v)
-		}
+	sum.sums.add(countSlot, h.Count)
+	sum.sums.add(sumSlot, h.Sum)
+	if h.ZeroCount != 0 && !h.UsesCustomBuckets() { // where arithmetic can leave a NaN, which a sum drops
+		sum.sums.add(zeroSlot, h.ZeroCount)
 	}
-	addSide := func(key int64, spans []histogram.Span, buckets []float64) {
-		for _, span := range spans {
-			key += int64(span.Offset)
-			for _, v := range buckets[:span.Length] {
-				add(key, v)
-				key++
-			}
-			buckets = buckets[span.Length:]
+	counts, then := h.NegativeBuckets, h.PositiveBuckets
+	for slot, n := range sum.slots(s.wanted) {
+		if len(counts) == 0 {
+			counts = then
 		}
+		sum.sums.addAll(slot, counts[:n])
+		counts = counts[n:]
 	}
-	add(countKey, h.Count)
-	add(sumKey, h.Sum)
-	if !h.UsesCustomBuckets() { // where arithmetic can leave a NaN, which a sum drops
-		add(zeroKey, h.ZeroCount)
-	}
-	addSide(negativeSide, h.NegativeSpans, h.NegativeBuckets)
-	addSide(positiveSide, h.PositiveSpans, h.PositiveBuckets)
 }
 
 func (s *histogramSums) encode(e *wire.Encoder, from, to int) {
-	for cell := from; cell < to && len(s.cells) > 0; cell++ {
+	for cell := from; cell < min(to, len(s.cells)); cell++ {
 		for _, sum := range s.cells[cell] {
 			e.Int(1 + cell - from)
 			e.Varint(int64(sum.schema))
@@ -157,12 +143,16 @@ func (s *histogramSums) encode(e *wire.Encoder, from, to int) {
 			e.Int(int(sum.count))
 			e.Byte(sum.hints)
 			e.String(sum.name)
-			e.Count(len(sum.fields))
-			key := int64(0)
-			for _, f := range sum.fields {
-				e.Varint(f.key - key)
-				s.sums.encode(e, f.slot, f.slot+1)
-				key = f.key
+			e.Count(len(sum.stretches))
+			end := int64(0)
+			for _, st := range sum.stretches {
+				e.Uvarint(uint64(st.key - end))
+				e.Int(int(st.end - st.key))
+				end = st.end
+			}
+			sum.sums.encode(e, 0, bucketSlots)
+			for slot, n := range sum.slots(sum.stretches) {
+				sum.sums.encode(e, slot, slot+n)
 			}
 		}
 	}
@@ -172,36 +162,50 @@ func (s *histogramSums) encode(e *wire.Encoder, from, to int) {
 func (s *histogramSums) merge(d *decoder, from, to int) {
 	for cell := range d.cells(from, to) {
 		l := layout{d.schema(), d.Float(), d.Floats()}
-		if !(l.zeroThreshold >= 0) {
+		count, hints, name := int64(d.Int()), d.Byte(), d.String()
+		if s.wanted = d.stretches(s.wanted[:0], &l); !(l.zeroThreshold >= 0) {
 			d.Fail(wire.ErrMalformed)
+		}
+		if d.Err() != nil {
 			return
 		}
-		sum := s.open(cell, l, int64(d.Int()), d.Byte(), d.String())
+		sum := s.open(cell, l, count, hints, name)
 		if sum == nil {
 			return
 		}
-		cursor, key := 0, int64(0)
-		for range d.Count() {
-			if key += d.Varint(); !l.allows(key) {
-				d.Fail(wire.ErrMalformed)
-				return
-			}
-			slot := s.field(sum, &cursor, key)
-			if slot < 0 {
-				return
-			}
-			s.sums.merge(d, slot, slot+1)
+		sum.sums.merge(d, 0, bucketSlots)
+		for slot, n := range sum.slots(s.wanted) {
+			sum.sums.merge(d, slot, slot+n)
 		}
 	}
 }
 
-func (l layout) allows(key int64) bool {
-	within := func(base, least, most int64) bool { return key >= base+least && key <= base+most }
-	if histogram.IsCustomBucketsSchema(l.schema) {
-		return within(0, countKey, zeroKey) || within(positiveSide, 0, int64(len(l.bounds)))
+// stretches appends those of a sum with layout l.
+func (d *decoder) stretches(dst []stretch, l *layout) []stretch {
+	var end, buckets int64
+	for range d.Count() {
+		gap, n := int64(min(d.Uvarint(), 2*positiveSide)), int64(d.Int())
+		st := stretch{end + gap, end + gap + n}
+		first, last := l.keys(sideOf(st.key))
+		// At least one bucket in each group of them has a sum, which takes a byte for each.
+		if end, buckets = st.end, buckets+n; n == 0 || st.key < first || st.end > last || buckets > int64(len(d.B)) {
+			d.Fail(wire.ErrMalformed)
+			return dst
+		}
+		dst = append(dst, st)
 	}
-	return within(0, countKey, zeroKey) ||
-		within(negativeSide, math.MinInt32, math.MaxInt32) || within(positiveSide, math.MinInt32, math.MaxInt32)
+	return dst
+}
+
+// keys returns the keys that buckets on one side may have, from first up to but not including end.
+func (l *layout) keys(side int64) (first, end int64) {
+	switch {
+	case !histogram.IsCustomBucketsSchema(l.schema):
+		return side + math.MinInt32, side + math.MaxInt32 + 1
+	case side == positiveSide:
+		return side, side + int64(len(l.bounds)) + 1
+	}
+	return 0, 0
 }
 
 // finish returns a cell's sum or mean, or nil if its layouts cannot be added.
@@ -220,7 +224,7 @@ func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogra
 	if !mean {
 		count = 1
 	}
-	h := s.histogram(sums[0], float64(count))
+	h := sums[0].histogram(float64(count))
 	if alone && hints&minusCount != 0 {
 		h.Count = math.Copysign(h.Count, -1)
 	}
@@ -228,7 +232,7 @@ func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogra
 		h.Sum = math.Copysign(h.Sum, -1)
 	}
 	for _, sum := range sums[1:] {
-		_, _, reconciled, err := h.Add(s.histogram(sum, float64(count)))
+		_, _, reconciled, err := h.Add(sum.histogram(float64(count)))
 		if err != nil {
 			out.err = errors.Join(out.err, err)
 			return nil
@@ -249,7 +253,10 @@ func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogra
 	if hints&reset != 0 && hints&noReset != 0 {
 		out.raise(step, annotations.NewHistogramCounterResetCollisionWarning(nowhere, annotations.HistogramAgg))
 	}
-	return h.Compact(0)
+	if len(sums) > 1 {
+		h.Compact(0)
+	}
+	return h
 }
 
 // mixedSchemas reports whether sums has both custom and exponential buckets.
@@ -266,33 +273,14 @@ func mixedSchemas(sums []*layoutSum) (name string, mixed bool) {
 	return max(slices.MinFunc(sums[:custom], byName).name, slices.MinFunc(sums[custom:], byName).name), true
 }
 
-// histogram returns sum divided by n.
-func (s *histogramSums) histogram(sum *layoutSum, n float64) *histogram.FloatHistogram {
-	h := &histogram.FloatHistogram{Schema: sum.schema, ZeroThreshold: sum.zeroThreshold, CustomValues: sum.bounds}
-	next := int64(0) // the key that would continue the last span
-	addBucket := func(spans *[]histogram.Span, buckets *[]float64, side, key int64, v float64) {
-		if len(*spans) == 0 {
-			*spans = append(*spans, histogram.Span{Offset: int32(key - side)})
-		} else if key != next {
-			*spans = append(*spans, histogram.Span{Offset: int32(key - next)})
-		}
-		(*spans)[len(*spans)-1].Length++
-		*buckets, next = append(*buckets, v), key+1
+// histogram returns the sum divided by n, without empty buckets.
+func (sum *layoutSum) histogram(n float64) *histogram.FloatHistogram {
+	h := &histogram.FloatHistogram{
+		Schema: sum.schema, ZeroThreshold: sum.zeroThreshold, CustomValues: sum.bounds,
+		Count: sum.sums.quotient(countSlot, n), Sum: sum.sums.quotient(sumSlot, n), ZeroCount: sum.sums.quotient(zeroSlot, n),
 	}
-	for _, f := range sum.fields {
-		switch v := s.sums.quotient(f.slot, n); {
-		case f.key == countKey:
-			h.Count = v
-		case f.key == sumKey:
-			h.Sum = v
-		case f.key == zeroKey:
-			h.ZeroCount = v
-		case f.key < (negativeSide+positiveSide)/2:
-			addBucket(&h.NegativeSpans, &h.NegativeBuckets, negativeSide, f.key, v)
-		default:
-			addBucket(&h.PositiveSpans, &h.PositiveBuckets, positiveSide, f.key, v)
-		}
-	}
+	h.NegativeSpans, h.NegativeBuckets = sum.side(negativeSide, n)
+	h.PositiveSpans, h.PositiveBuckets = sum.side(positiveSide, n)
 	return h
 }
 

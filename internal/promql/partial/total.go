@@ -22,8 +22,7 @@ type total struct {
 }
 
 func newTotal(p *Partial, mean bool) *total {
-	empty := exactSums{meter: &p.meter}
-	return &total{p: p, mean: mean, floats: empty, histograms: histogramSums{sums: empty}}
+	return &total{p: p, mean: mean, floats: exactSums{meter: &p.meter}, histograms: histogramSums{meter: &p.meter}}
 }
 
 func (t *total) grow(cells int) {

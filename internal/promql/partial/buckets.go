@@ -1,0 +1,159 @@
+package partial
+
+import (
+	"iter"
+	"math/big"
+
+	"github.com/prometheus/prometheus/model/histogram"
+)
+
+// A bucket's key is its side plus its index, an int32.
+const (
+	negativeSide = 1 << 33
+	positiveSide = 1 << 34
+)
+
+func sideOf(key int64) int64 {
+	if key < (negativeSide+positiveSide)/2 {
+		return negativeSide
+	}
+	return positiveSide
+}
+
+// A stretch is the buckets from one key up to, but not including, another. In a list, they ascend.
+type stretch struct{ key, end int64 }
+
+func appendStretches(dst []stretch, key int64, spans []histogram.Span) []stretch {
+	for _, span := range spans {
+		if key += int64(span.Offset); span.Length > 0 {
+			dst = append(dst, stretch{key, key + int64(span.Length)})
+		}
+		key += int64(span.Length)
+	}
+	return dst
+}
+
+// unite appends the buckets that a or b has, in whole groups of eight up to the key limit. The
+// series of a sum differ a little in their buckets, and so it seldom has to grow for one.
+func unite(dst, a, b []stretch, limit int64) []stretch {
+	const group = 8
+	for len(a)+len(b) > 0 {
+		if len(a) == 0 || len(b) > 0 && b[0].key < a[0].key {
+			a, b = b, a
+		}
+		next := stretch{a[0].key &^ (group - 1), max(a[0].end, min((a[0].end+group-1)&^(group-1), limit))}
+		if last := len(dst) - 1; last >= 0 && next.key <= dst[last].end {
+			dst[last].end = max(dst[last].end, next.end)
+		} else {
+			dst = append(dst, next)
+		}
+		a = a[1:]
+	}
+	return dst
+}
+
+// The slots of a sum of histograms. Those of the buckets follow.
+const (
+	countSlot = iota
+	sumSlot
+	zeroSlot
+	bucketSlots
+)
+
+// buckets are the exact sums of the numbers in some histograms. Neighbouring buckets have
+// neighbouring slots, so a span is added as a row of floats is.
+type buckets struct {
+	stretches []stretch // read only; no two touch
+	sums      exactSums
+}
+
+// holds reports whether b has slots for these buckets.
+func (b *buckets) holds(wanted []stretch) bool {
+	have := b.stretches
+	for _, st := range wanted {
+		for len(have) > 0 && have[0].end < st.end {
+			have = have[1:]
+		}
+		if len(have) == 0 || have[0].key > st.key {
+			return false
+		}
+	}
+	return b.sums.hi != nil
+}
+
+// slots yields the first slot and the length of each of some stretches that b holds.
+func (b *buckets) slots(wanted []stretch) iter.Seq2[int, int] {
+	return func(yield func(slot, n int) bool) {
+		have, slot := b.stretches, int64(bucketSlots)
+		for _, st := range wanted {
+			for have[0].end < st.end {
+				slot, have = slot+have[0].end-have[0].key, have[1:]
+			}
+			if !yield(int(slot+st.key-have[0].key), int(st.end-st.key)) {
+				return
+			}
+		}
+	}
+}
+
+// moveTo gives b more stretches, which include its own, and reports whether there was memory for them.
+func (b *buckets) moveTo(stretches []stretch) bool {
+	n := bucketSlots
+	for _, st := range stretches {
+		n += int(st.end - st.key)
+	}
+	old := *b
+	if !old.sums.meter.take(16 * int64(n-len(old.sums.hi))) {
+		return false
+	}
+	pairs := make([]float64, 2*n)
+	for i := range n {
+		pairs[i] = negativeZero
+	}
+	b.stretches, b.sums.hi, b.sums.lo = stretches, pairs[:n], pairs[n:]
+	if old.sums.hi == nil {
+		return true
+	}
+	if old.sums.spill != nil {
+		b.sums.spill = map[int]*big.Float{}
+	}
+	from := 0
+	move := func(to, n int) {
+		copy(b.sums.hi[to:to+n], old.sums.hi[from:])
+		copy(b.sums.lo[to:to+n], old.sums.lo[from:])
+		for i := 0; i < n && old.sums.spill != nil; i++ {
+			if spill := old.sums.spill[from+i]; spill != nil {
+				b.sums.spill[to+i] = spill
+			}
+		}
+		from += n
+	}
+	move(0, bucketSlots)
+	for slot, n := range b.slots(old.stretches) {
+		move(slot, n)
+	}
+	return true
+}
+
+// side returns the buckets of one side that are not empty, divided by n.
+func (b *buckets) side(side int64, n float64) (spans []histogram.Span, counts []float64) {
+	slot, next := bucketSlots, side // next is the key that would continue the last span
+	for _, st := range b.stretches {
+		for key := st.key; key < st.end && sideOf(key) == side; key++ {
+			count := b.sums.quotient(slot+int(key-st.key), n)
+			if count == 0 {
+				continue
+			}
+			if counts == nil {
+				counts = make([]float64, 0, len(b.sums.hi)-slot-int(key-st.key))
+			}
+			if len(spans) == 0 || key != next {
+				spans = append(spans, histogram.Span{Offset: int32(key - next)})
+			}
+			spans[len(spans)-1].Length++
+			counts, next = append(counts, count), key+1
+		}
+		slot += int(st.end - st.key)
+	}
+	return spans, counts
+}
