@@ -72,9 +72,17 @@ type column struct {
 
 // segment returns the line of the items from key k up to the next.
 func (c *column) segment(keyRow, nextKeyRow unsafe.Pointer, k int) line {
-	l, key := c.between, c.keys.at(keyRow, k)
-	l.anchor, l.slope = l.anchor+key, c.keys.at(nextKeyRow, k+1)-key
-	return l
+	key := c.keys.at(keyRow, k)
+	return line{c.between.anchor + key, c.keys.at(nextKeyRow, k+1) - key, c.between.mask, c.between.offset, c.between.shift}
+}
+
+// joinKeys is segment for many columns, whose lines between keys it moves in place.
+func joinKeys(between, keys []line, depths []int64, keyRow, nextKeyRow unsafe.Pointer, k int) {
+	between, depths = between[:len(keys)], depths[:len(keys)]
+	for j := range keys {
+		key := keys[j].at(keyRow, k)
+		between[j].anchor, between[j].slope = key-depths[j], keys[j].at(nextKeyRow, k+1)-key
+	}
 }
 
 // keyCount returns how many keys a column of n items has. If it does not end on a key, it gets one
@@ -157,21 +165,21 @@ func (c *column) appendHeader(b []byte) []byte {
 	return b
 }
 
-// open reads what appendHeader wrote; or only an anchor, if the run has a single row.
-func (c *column) open(d *decoder, single bool, used *rowBits) {
+// openColumn reads what appendHeader wrote; or only an anchor, if the run has a single row.
+func openColumn(keys, between *line, d *decoder, single bool, used *rowBits) {
 	if single {
-		*c = column{keys: line{anchor: d.varint()}}
+		*keys = line{anchor: d.varint()}
 		return
 	}
 	head := d.byte()
-	c.keys.anchor, c.keys.slope = d.varint(), 0
+	keys.anchor, keys.slope = d.varint(), 0
 	if head&sloped != 0 {
-		c.keys.slope = d.varint()
+		keys.slope = d.varint()
 	}
-	c.keys.place(&used.key, uint(head&^sloped))
-	c.between.place(&used.between, uint(d.byte()))
-	if c.between.anchor = 0; c.between.mask != 0 {
-		c.between.anchor = -int64(d.uvarint())
+	keys.place(&used.key, uint(head&^sloped))
+	between.place(&used.between, uint(d.byte()))
+	if between.anchor = 0; between.mask != 0 {
+		between.anchor = -int64(d.uvarint())
 	}
 }
 
@@ -208,8 +216,9 @@ func (t *rows) at(c *column, i int) int64 {
 	if i%keySpacing == 0 {
 		return c.keys.at(t.keyRow(k), k)
 	}
-	l := c.segment(t.keyRow(k), t.keyRow(k+1), k)
-	return l.at(t.row(i), i%keySpacing)
+	key := c.keys.at(t.keyRow(k), k)
+	rise := c.keys.at(t.keyRow(k+1), k+1) - key
+	return key + rise*int64(i%keySpacing)>>keyShift + c.between.at(t.row(i), 0)
 }
 
 // read fills out with the items of a column from i on.

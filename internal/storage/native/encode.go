@@ -37,8 +37,8 @@ type Encoder struct {
 	numbers   []float64 // of each row in turn: sum, count, zero count, and its own buckets
 	times     []int64
 	stretches []stretch
-	whole     Layout // of the columns
-	wider     Layout
+	whole     layout // of the columns
+	wider     layout
 	cells     []int64 // column by column
 	keys      []int64 // likewise
 	columns   []column
@@ -48,7 +48,7 @@ type Encoder struct {
 // A stretch is the rows, from one on, that have one layout.
 type stretch struct {
 	from int
-	Layout
+	layout
 }
 
 // Add takes the histogram after the last. If that ends a run, Add returns the run, which is valid
@@ -66,7 +66,7 @@ func (e *Encoder) Add(t int64, h *histogram.FloatHistogram) (ended Run, ok bool)
 		e.odd = isOdd(h)
 		e.whole.set(layoutOf(h))
 	}
-	if l, n := layoutOf(h), len(e.stretches); n == 0 || !l.Equal(&e.stretches[n-1].Layout) {
+	if l, n := layoutOf(h), len(e.stretches); n == 0 || !l.equal(&e.stretches[n-1].layout) {
 		e.stretches = slices.Grow(e.stretches, 1)[:n+1]
 		e.stretches[n].from = e.rows
 		e.stretches[n].set(l)
@@ -82,13 +82,13 @@ func (e *Encoder) Add(t int64, h *histogram.FloatHistogram) (ended Run, ok bool)
 // widen gives the run a column for each of h's buckets, unless h is better off in a run of its own.
 func (e *Encoder) widen(h *histogram.FloatHistogram) bool {
 	l := layoutOf(h)
-	if l.Equal(&e.stretches[len(e.stretches)-1].Layout) {
-		return (e.rows+1)*(e.whole.buckets()+len(l.Negative)+len(l.Positive)) <= maxCells
+	if l.equal(&e.stretches[len(e.stretches)-1].layout) {
+		return (e.rows+1)*(e.whole.buckets()+len(l.negative)+len(l.positive)) <= maxCells
 	}
 	if e.odd || isOdd(h) {
 		return false
 	}
-	e.wider = Layout{unite(e.wider.Negative[:0], e.whole.Negative, l.Negative), unite(e.wider.Positive[:0], e.whole.Positive, l.Positive)}
+	e.wider = layout{unite(e.wider.negative[:0], e.whole.negative, l.negative), unite(e.wider.positive[:0], e.whole.positive, l.positive)}
 	const emptyColumns = 256 // more than so many cost more than a new run
 	if n := e.wider.buckets(); (e.rows+1)*n > maxCells || n > l.buckets()+emptyColumns {
 		return false
@@ -133,7 +133,7 @@ func (e *Encoder) appendTable(b []byte) []byte {
 
 // tabulate fills e.cells, and returns the run's flags.
 func (e *Encoder) tabulate() byte {
-	n, numbers, negatives := e.rows, e.numbers, countBuckets(e.whole.Negative)
+	n, numbers, negatives := e.rows, e.numbers, countBuckets(e.whole.negative)
 	e.cells = resize(e.cells, n*(bucketColumns+e.whole.buckets()))
 	clear(e.cells)
 	copy(e.cells, e.times)
@@ -152,10 +152,10 @@ func (e *Encoder) tabulate() byte {
 			stretches = stretches[1:]
 		}
 		take(sumColumn, bucketColumns-sumColumn)
-		for place, count := range places(stretches[0].Negative, e.whole.Negative) {
+		for place, count := range places(stretches[0].negative, e.whole.negative) {
 			take(bucketColumns+place, count)
 		}
-		for place, count := range places(stretches[0].Positive, e.whole.Positive) {
+		for place, count := range places(stretches[0].positive, e.whole.positive) {
 			take(bucketColumns+negatives+place, count)
 		}
 	}
@@ -180,12 +180,12 @@ func (e *Encoder) appendHeader(b []byte, heights *rows) []byte {
 	return b
 }
 
-func appendSizes(b []byte, gap int64, h *histogram.FloatHistogram, l *Layout) []byte {
-	width := l.buckets() + len(l.Negative) + len(l.Positive) + len(h.CustomValues)
+func appendSizes(b []byte, gap int64, h *histogram.FloatHistogram, l *layout) []byte {
+	width := l.buckets() + len(l.negative) + len(l.positive) + len(h.CustomValues)
 	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(gap)), uint64(width))
 }
 
-func appendShape(b []byte, h *histogram.FloatHistogram, l *Layout) []byte {
+func appendShape(b []byte, h *histogram.FloatHistogram, l *layout) []byte {
 	b = appendBound(binary.AppendVarint(b, int64(h.Schema)), h.ZeroThreshold)
 	b = binary.AppendUvarint(b, uint64(len(h.CustomValues)))
 	for _, bound := range h.CustomValues {

@@ -10,23 +10,23 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 )
 
-// A Layout says which buckets a histogram has.
-type Layout struct {
-	Negative, Positive []histogram.Span
+// A layout says which buckets a histogram has.
+type layout struct {
+	negative, positive []histogram.Span
 }
 
-func layoutOf(h *histogram.FloatHistogram) Layout { return Layout{h.NegativeSpans, h.PositiveSpans} }
+func layoutOf(h *histogram.FloatHistogram) layout { return layout{h.NegativeSpans, h.PositiveSpans} }
 
-// Equal compares span by span.
-func (l *Layout) Equal(m *Layout) bool {
-	return slices.Equal(l.Positive, m.Positive) && slices.Equal(l.Negative, m.Negative)
+// equal compares span by span.
+func (l *layout) equal(m *layout) bool {
+	return slices.Equal(l.positive, m.positive) && slices.Equal(l.negative, m.negative)
 }
 
-func (l *Layout) set(m Layout) {
-	l.Negative, l.Positive = append(l.Negative[:0], m.Negative...), append(l.Positive[:0], m.Positive...)
+func (l *layout) set(m layout) {
+	l.negative, l.positive = append(l.negative[:0], m.negative...), append(l.positive[:0], m.positive...)
 }
 
-func (l *Layout) buckets() int { return countBuckets(l.Negative) + countBuckets(l.Positive) }
+func (l *layout) buckets() int { return countBuckets(l.negative) + countBuckets(l.positive) }
 
 func countBuckets(spans []histogram.Span) (n int) {
 	for _, s := range spans {
@@ -35,8 +35,8 @@ func countBuckets(spans []histogram.Span) (n int) {
 	return n
 }
 
-func (l *Layout) append(b []byte) []byte {
-	for _, spans := range [...][]histogram.Span{l.Negative, l.Positive} {
+func (l *layout) append(b []byte) []byte {
+	for _, spans := range [...][]histogram.Span{l.negative, l.positive} {
 		b = binary.AppendUvarint(b, uint64(len(spans)))
 		for _, s := range spans {
 			b = binary.AppendUvarint(binary.AppendVarint(b, int64(s.Offset)), uint64(s.Length))
@@ -45,8 +45,8 @@ func (l *Layout) append(b []byte) []byte {
 	return b
 }
 
-func (l *Layout) decode(d *decoder) {
-	for _, spans := range [...]*[]histogram.Span{&l.Negative, &l.Positive} {
+func (l *layout) decode(d *decoder) {
+	for _, spans := range [...]*[]histogram.Span{&l.negative, &l.positive} {
 		*spans = resize(*spans, int(d.uvarint()))
 		for i := range *spans {
 			(*spans)[i] = histogram.Span{Offset: int32(d.varint()), Length: uint32(d.uvarint())}
@@ -132,7 +132,7 @@ func continues(h, before *histogram.FloatHistogram) bool {
 		return true
 	}
 	// This spares DetectReset's iterators where nothing has dropped.
-	if l, m := layoutOf(h), layoutOf(before); l.Equal(&m) && h.ZeroThreshold >= 0 && h.Count >= before.Count && h.ZeroCount >= before.ZeroCount &&
+	if l, m := layoutOf(h), layoutOf(before); l.equal(&m) && h.ZeroThreshold >= 0 && h.Count >= before.Count && h.ZeroCount >= before.ZeroCount &&
 		noneDrops(h.PositiveBuckets, before.PositiveBuckets) && noneDrops(h.NegativeBuckets, before.NegativeBuckets) {
 		return true
 	}

@@ -104,7 +104,7 @@ func (t *table) open(data []byte) decoder {
 		t.lay(data, int(data[0]))
 	}
 	t.used = rowBits{}
-	t.time.open(&d, t.single, &t.used)
+	openColumn(&t.time.keys, &t.time.between, &d, t.single, &t.used)
 	return d
 }
 

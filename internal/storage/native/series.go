@@ -88,19 +88,21 @@ type Cursor struct {
 	index      int // of the histogram that it is at
 
 	table
-	schema    int32
-	threshold float64
-	bounds    []float64 // never overwritten, since Prometheus shares them between copies of a histogram
-	whole     Layout
-	negatives int
-	sum       column
-	counts    []column // the count, the zero count and the buckets
-	lines     []line   // of each of those, at the row last read
-	linesOf   int      // the key that those follow, or -1
-	stretches decoder  // of the run: their count, then each one's first row and layout
-	own       stretch  // the last that was decoded
-	unread    decoder  // the stretches after that one, or nil before the first
-	left      int      // how many those are
+	schema     int32
+	threshold  float64
+	bounds     []float64 // never overwritten, since Prometheus shares them between copies of a histogram
+	whole      layout
+	negatives  int
+	sum, count column
+	// The columns of the count, the zero count and the buckets:
+	keys      []line
+	between   []line  // for the rows after key betweenOf, if that is not -1
+	depths    []int64 // how far below that key each of those starts
+	betweenOf int
+	stretches decoder // of the run: their count, then each one's first row and layout
+	own       stretch // the last that was decoded
+	unread    decoder // the stretches after that one, or nil before the first
+	left      int     // how many those are
 	scratch   histogram.FloatHistogram
 }
 
@@ -108,7 +110,7 @@ type Cursor struct {
 func (c *Cursor) Reset(s *Series) { c.series, c.first, c.end, c.run = s, 0, 0, -1 }
 
 // Size returns roughly the bytes that c holds.
-func (c *Cursor) Size() int64 { return int64(96*cap(c.counts) + 8*len(c.bounds)) }
+func (c *Cursor) Size() int64 { return int64(80*cap(c.keys) + 8*len(c.bounds)) }
 
 // Seek moves to histogram i.
 func (c *Cursor) Seek(i int) {
@@ -140,13 +142,15 @@ func (c *Cursor) open(r *Run) {
 	c.schema, c.threshold = int32(d.varint()), d.bound()
 	c.openBounds(&d)
 	c.whole.decode(&d)
-	c.negatives = countBuckets(c.whole.Negative)
-	c.sum.open(&d, c.single, &c.used)
-	c.counts = resize(c.counts, bucketColumns-countColumn+c.negatives+countBuckets(c.whole.Positive))
-	for k := range c.counts {
-		c.counts[k].open(&d, c.single, &c.used)
+	c.negatives = countBuckets(c.whole.negative)
+	openColumn(&c.sum.keys, &c.sum.between, &d, c.single, &c.used)
+	n := bucketColumns - countColumn + c.negatives + countBuckets(c.whole.positive)
+	c.keys, c.between, c.depths, c.betweenOf = resize(c.keys, n), resize(c.between, n), resize(c.depths, n), -1
+	for k := range n {
+		openColumn(&c.keys[k], &c.between[k], &d, c.single, &c.used)
+		c.depths[k] = -c.between[k].anchor
 	}
-	c.lines, c.linesOf = resize(c.lines, len(c.counts)), -1
+	c.count = column{c.keys[0], c.between[0]}
 	c.stretches, c.unread = d, nil
 }
 
@@ -181,19 +185,16 @@ func (c *Cursor) Hint() histogram.CounterResetHint {
 	return histogram.NotCounterReset
 }
 
-// Columns returns the buckets that any histogram in the same run has, and how many those are on each side.
-func (c *Cursor) Columns() (l *Layout, negative, positive int) {
-	return &c.whole, c.negatives, len(c.counts) - (bucketColumns - countColumn) - c.negatives
-}
+// Width returns how many buckets, spans and custom bounds the histogram's run has together.
+func (c *Cursor) Width() int { return c.width }
 
-// Read overwrites h with the histogram, and reuses its slices. h gets no more spans than Columns has
-// spans and buckets together, and no more buckets.
+// Read overwrites h with the histogram, and reuses its slices.
 func (c *Cursor) Read(h *histogram.FloatHistogram) {
 	c.readExact(c.rowOfFirst+c.index-c.first, h)
 	h.CounterResetHint = c.Hint()
 }
 
-// ReadPadded is Read, but gives h an empty bucket for each of Columns that the histogram lacks. Of
+// ReadPadded is Read, but gives h an empty bucket for each that only others in its run have. Of
 // the hint it sets only whether h is a gauge.
 func (c *Cursor) ReadPadded(h *histogram.FloatHistogram) {
 	c.readPadded(c.rowOfFirst+c.index-c.first, h)
@@ -203,7 +204,7 @@ func (c *Cursor) ReadPadded(h *histogram.FloatHistogram) {
 func (c *Cursor) ReadTotals(h *histogram.FloatHistogram) {
 	i := c.rowOfFirst + c.index - c.first
 	c.readSum(i, h)
-	h.Count = toFloat(c.at(&c.counts[0], i), c.flags&rawCounts != 0)
+	h.Count = toFloat(c.at(&c.count, i), c.flags&rawCounts != 0)
 	h.ZeroThreshold, h.ZeroCount, h.CustomValues = 0, 0, nil
 	h.NegativeSpans, h.NegativeBuckets = h.NegativeSpans[:0], h.NegativeBuckets[:0]
 	h.PositiveSpans, h.PositiveBuckets = h.PositiveSpans[:0], h.PositiveBuckets[:0]
@@ -218,38 +219,31 @@ func (c *Cursor) readSum(i int, h *histogram.FloatHistogram) {
 	h.Sum = toFloat(c.at(&c.sum, i), c.flags&rawSum != 0)
 }
 
-// aim sets c.lines for row i, and returns the row and its place on those lines.
-func (c *Cursor) aim(i int) (row unsafe.Pointer, place int) {
-	k, lines := i>>keyShift, c.lines[:len(c.counts)]
+// aim returns the lines that row i is on, the row, and its place on those lines.
+func (c *Cursor) aim(i int) (lines []line, row unsafe.Pointer, place int) {
+	k := i >> keyShift
 	if i%keySpacing == 0 {
-		for j := range lines {
-			lines[j] = c.counts[j].keys
-		}
-		c.linesOf = -1
-		return c.keyRow(k), k
+		return c.keys, c.keyRow(k), k
 	}
-	if c.linesOf != k {
-		keyRow, next := c.keyRow(k), c.keyRow(k+1)
-		for j := range lines {
-			lines[j] = c.counts[j].segment(keyRow, next, k)
-		}
-		c.linesOf = k
+	if c.betweenOf != k {
+		c.betweenOf = k
+		joinKeys(c.between, c.keys, c.depths, c.keyRow(k), c.keyRow(k+1), k)
 	}
-	return c.row(i), i % keySpacing
+	return c.between, c.row(i), i % keySpacing
 }
 
 func (c *Cursor) readPadded(i int, h *histogram.FloatHistogram) {
 	c.readSum(i, h)
-	row, i := c.aim(i)
-	raw, buckets := c.flags&rawCounts != 0, c.lines[bucketColumns-countColumn:]
-	h.Count, h.ZeroCount = toFloat(c.lines[0].at(row, i), raw), toFloat(c.lines[1].at(row, i), raw)
+	lines, row, i := c.aim(i)
+	raw, buckets := c.flags&rawCounts != 0, lines[bucketColumns-countColumn:]
+	h.Count, h.ZeroCount = toFloat(lines[0].at(row, i), raw), toFloat(lines[1].at(row, i), raw)
 	h.ZeroThreshold, h.CustomValues = c.threshold, c.bounds
 	h.NegativeSpans, h.NegativeBuckets = h.NegativeSpans[:0], h.NegativeBuckets[:0]
-	if len(c.whole.Negative) > 0 {
-		h.NegativeSpans, h.NegativeBuckets = append(h.NegativeSpans, c.whole.Negative...), resize(h.NegativeBuckets, c.negatives)
+	if len(c.whole.negative) > 0 {
+		h.NegativeSpans, h.NegativeBuckets = append(h.NegativeSpans, c.whole.negative...), resize(h.NegativeBuckets, c.negatives)
 		readRow(h.NegativeBuckets, buckets, row, i, raw)
 	}
-	h.PositiveSpans, h.PositiveBuckets = append(h.PositiveSpans[:0], c.whole.Positive...), resize(h.PositiveBuckets, len(buckets)-c.negatives)
+	h.PositiveSpans, h.PositiveBuckets = append(h.PositiveSpans[:0], c.whole.positive...), resize(h.PositiveBuckets, len(buckets)-c.negatives)
 	readRow(h.PositiveBuckets, buckets[c.negatives:], row, i, raw)
 }
 
@@ -259,12 +253,12 @@ func (c *Cursor) readExact(i int, h *histogram.FloatHistogram) {
 		return
 	}
 	own := c.layoutAt(i)
-	h.NegativeSpans, h.NegativeBuckets = append(h.NegativeSpans[:0], own.Negative...), narrow(h.NegativeBuckets, own.Negative, c.whole.Negative)
-	h.PositiveSpans, h.PositiveBuckets = append(h.PositiveSpans[:0], own.Positive...), narrow(h.PositiveBuckets, own.Positive, c.whole.Positive)
+	h.NegativeSpans, h.NegativeBuckets = append(h.NegativeSpans[:0], own.negative...), narrow(h.NegativeBuckets, own.negative, c.whole.negative)
+	h.PositiveSpans, h.PositiveBuckets = append(h.PositiveSpans[:0], own.positive...), narrow(h.PositiveBuckets, own.positive, c.whole.positive)
 }
 
 // layoutAt returns the layout of row i, in a run that has several.
-func (c *Cursor) layoutAt(i int) *Layout {
+func (c *Cursor) layoutAt(i int) *layout {
 	if c.own.from > i || c.unread == nil {
 		c.unread, c.left = c.stretches[1:], int(c.stretches[0])
 	}
@@ -272,7 +266,7 @@ func (c *Cursor) layoutAt(i int) *Layout {
 		c.own.from = int(c.unread.byte())
 		c.own.decode(&c.unread)
 	}
-	return &c.own.Layout
+	return &c.own.layout
 }
 
 // narrow keeps, of the buckets of whole, those of part.

@@ -1,0 +1,320 @@
+package kernel
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/native"
+)
+
+// A HistogramFunc is a selector or a range function, for the windows that hold native histograms.
+// It has the same bits as Prometheus's engine. The zero value leaves every such window to the engine.
+type HistogramFunc struct {
+	window histogramWindow
+	// newest says that only a window's newest sample counts, be it a stale marker.
+	newest bool
+	// hints says that the result shows the samples' counter reset hints.
+	hints bool
+}
+
+// A histogramWindow evaluates the histograms from first to last into a float or a histogram. It is
+// not ok if it leaves them to the engine.
+type histogramWindow func(w *Histograms, first, last int) (v float64, h *histogram.FloatHistogram, ok bool)
+
+// The HistogramFuncs of a plain selector, and of timestamp() of one.
+var (
+	SelectHistograms    = HistogramFunc{window: lastHistogram, newest: true, hints: true}
+	TimestampHistograms = HistogramFunc{window: lastHistogramTime, newest: true}
+)
+
+var histogramFuncs = map[string]HistogramFunc{
+	"rate":                  {window: histogramRate(counter | perSecond)},
+	"increase":              {window: histogramRate(counter)},
+	"delta":                 {window: histogramRate(0)},
+	"irate":                 {window: lastHistogramChange(counter | perSecond)},
+	"idelta":                {window: lastHistogramChange(0)},
+	"resets":                {window: histogramResets},
+	"changes":               {window: histogramChanges},
+	"count_over_time":       {window: histogramCount},
+	"present_over_time":     {window: always(1)},
+	"first_over_time":       {window: firstHistogram, hints: true},
+	"last_over_time":        {window: lastHistogram, hints: true},
+	"ts_of_first_over_time": {window: firstHistogramTime},
+	"ts_of_last_over_time":  {window: lastHistogramTime},
+	"sum_over_time":         {hints: true},
+	"avg_over_time":         {hints: true},
+
+	// These see only floats.
+	"min_over_time":       {window: always(steps.Absent)},
+	"max_over_time":       {window: always(steps.Absent)},
+	"ts_of_min_over_time": {window: always(steps.Absent)},
+	"ts_of_max_over_time": {window: always(steps.Absent)},
+	"stdvar_over_time":    {window: always(steps.Absent)},
+	"stddev_over_time":    {window: always(steps.Absent)},
+	"deriv":               {window: always(steps.Absent)},
+	"predict_linear":      {window: always(steps.Absent)},
+	"quantile_over_time":  {window: always(steps.Absent)},
+	"mad_over_time":       {window: always(steps.Absent)},
+	"integral":            {window: always(steps.Absent)},
+}
+
+// LookupHistograms returns the HistogramFunc of a PromQL function over a range.
+func LookupHistograms(name string) HistogramFunc { return histogramFuncs[name] }
+
+// Histograms evaluates HistogramFuncs on one goroutine, and owns the histograms that they return.
+// The zero value is ready.
+type Histograms struct {
+	// Account is where it reserves memory, which the caller gives back.
+	Account *budget.Account
+	// SkipBuckets is the selector's SkipHistogramBuckets.
+	SkipBuckets bool
+	// Padded lets a rate keep empty buckets, where its consumer cannot tell.
+	Padded bool
+
+	series      *native.Series
+	first, last native.Cursor
+	start, end  int64 // of the window
+	other       histogram.FloatHistogram
+	spans       []histogram.Span
+	changes     changeCounts
+	ts          []int64 // of the series' floats
+	vs          []float64
+	left        []Stretch
+
+	results  [][]result // in slabs
+	used     int
+	pointers []*histogram.FloatHistogram // for rows; those beyond its length are free
+	err      error
+}
+
+// A result keeps its slices for the next that takes its place.
+type result struct {
+	histogram.FloatHistogram
+	width int // that is reserved for them
+}
+
+// A Stretch is the steps from one up to, but not including, another.
+type Stretch struct{ From, To int }
+
+// Recycle ends the life of the histograms in the rows that w has filled.
+func (w *Histograms) Recycle() { w.used, w.pointers = 0, w.pointers[:0] }
+
+// Evaluate completes a row that the function's Func has filled from a series' floats. It returns the
+// steps that it leaves to Prometheus's engine, at which the row is absent: wherever an annotation is
+// raised, a window mixes floats with histograms, or it has histograms of different shapes. They are
+// valid until the next call.
+func (w *Histograms) Evaluate(f HistogramFunc, s *native.Series, floats *chunk.Series, at *Windows, row *steps.Row) ([]Stretch, error) {
+	w.series, w.left, w.changes.counts = s, w.left[:0], w.changes.counts[:0]
+	w.first.Reset(s)
+	w.last.Reset(s)
+	floatTs := w.floatTimes(floats, at, f.newest)
+
+	var first, end, floatEnd int // the histograms in the window, and the floats up to its end
+	for step := 0; step < at.Len && w.err == nil; step++ {
+		w.start, w.end = at.At(step)-at.Width, at.At(step)
+		first, end = after(s.T, first, w.start), after(s.T, end, w.end)
+		if first == end {
+			continue
+		}
+		floatEnd = after(floatTs, floatEnd, w.end)
+		mixed := floatEnd > 0 && floatTs[floatEnd-1] > w.start
+		if f.newest && mixed && floatTs[floatEnd-1] > s.T[end-1] {
+			continue
+		}
+		if f.window != nil && (f.newest || !mixed) {
+			if v, h, ok := f.window(w, first, end-1); ok {
+				w.set(row, step, v, h)
+				continue
+			}
+		}
+		w.leave(row, step, step+1)
+	}
+	if w.SkipBuckets && f.hints && len(w.left) > 0 {
+		// The engine marks a reset only if it has read the sample before, so it must read them all.
+		w.left = w.left[:0]
+		w.leave(row, 0, at.Len)
+	}
+	return w.left, w.err
+}
+
+// floatTimes returns the times of the floats in the windows, with or without stale markers.
+func (w *Histograms) floatTimes(s *chunk.Series, at *Windows, markers bool) []int64 {
+	mint, maxt := at.Start-at.Width+1, at.End()
+	if w.ts, w.vs = w.ts[:0], w.vs[:0]; !markers {
+		w.ts, w.vs = s.Decode(mint, maxt, w.ts, w.vs)
+		return w.ts
+	}
+	for _, c := range s.Chunks {
+		w.ts, w.vs = chunk.Decode(c.Data, max(mint, s.Floor), maxt, w.ts, w.vs)
+	}
+	w.ts = append(w.ts, s.T...)
+	return w.ts
+}
+
+// after returns the first of ts that is later than t, which is not before place i.
+func after(ts []int64, i int, t int64) int {
+	for stride := 1; i < len(ts) && ts[i] <= t; stride *= 2 {
+		if i+stride >= len(ts) || ts[i+stride] > t {
+			n, _ := slices.BinarySearch(ts[i+1:min(i+stride, len(ts))], t+1)
+			return i + 1 + n
+		}
+		i += stride
+	}
+	return i
+}
+
+func (w *Histograms) set(row *steps.Row, step int, v float64, h *histogram.FloatHistogram) {
+	if row.Floats[step] = v; h == nil {
+		return
+	}
+	if n := len(row.Floats); row.Histograms == nil {
+		if len(w.pointers)+n > cap(w.pointers) { // the rows so far keep the old list
+			room := 2*cap(w.pointers) + n
+			if !w.reserve(8 * room) {
+				return
+			}
+			w.pointers = make([]*histogram.FloatHistogram, 0, room)
+		}
+		row.Histograms = w.pointers[len(w.pointers):][:n:n]
+		w.pointers = w.pointers[:len(w.pointers)+n]
+		clear(row.Histograms)
+	}
+	row.Histograms[step] = h
+}
+
+func (w *Histograms) leave(row *steps.Row, from, to int) {
+	if steps.Clear(row.Floats[from:to]); row.Histograms != nil {
+		clear(row.Histograms[from:to])
+	}
+	if last := len(w.left) - 1; last >= 0 && w.left[last].To == from {
+		w.left[last].To = to
+	} else {
+		w.left = append(w.left, Stretch{from, to})
+	}
+}
+
+// reserve reports whether so many more bytes may be allocated. The first refusal sticks.
+func (w *Histograms) reserve(bytes int) bool {
+	if w.err == nil {
+		w.err = w.Account.Reserve(int64(bytes))
+	}
+	return w.err == nil
+}
+
+// take returns a histogram to overwrite, which may get so many buckets and spans together, or nil
+// if there is no memory for that.
+func (w *Histograms) take(width int) *histogram.FloatHistogram {
+	const (
+		slabLen   = 64
+		itemBytes = 20 // a bucket, or a span, and a span for every other bucket, in slices that grow
+	)
+	if w.used == slabLen*len(w.results) {
+		if !w.reserve(slabLen * int(unsafe.Sizeof(result{}))) {
+			return nil
+		}
+		w.results = append(w.results, make([]result, slabLen))
+	}
+	r := &w.results[w.used/slabLen][w.used%slabLen]
+	if width > r.width && !w.SkipBuckets {
+		if width += width / 8; !w.reserve(itemBytes * (width - r.width)) {
+			return nil
+		}
+		r.width = width
+	}
+	w.used++
+	return &r.FloatHistogram
+}
+
+// sample returns histogram i as a selector gives it.
+func (w *Histograms) sample(i int) (float64, *histogram.FloatHistogram, bool) {
+	c := &w.last
+	c.Seek(i)
+	h := w.take(c.Width())
+	switch {
+	case h == nil:
+		return 0, nil, false
+	case !w.SkipBuckets:
+		c.Read(h)
+		return steps.Absent, h, true
+	}
+	c.ReadTotals(h)
+	h.CounterResetHint = c.Hint()
+	// Without buckets, the engine works out an unknown hint if there is an earlier histogram to read.
+	return steps.Absent, h, i == 0 || h.CounterResetHint != histogram.UnknownCounterReset
+}
+
+func firstHistogram(w *Histograms, first, _ int) (float64, *histogram.FloatHistogram, bool) {
+	return w.sample(first)
+}
+
+func lastHistogram(w *Histograms, _, last int) (float64, *histogram.FloatHistogram, bool) {
+	return w.sample(last)
+}
+
+func firstHistogramTime(w *Histograms, first, _ int) (float64, *histogram.FloatHistogram, bool) {
+	return float64(w.series.T[first]) / 1000, nil, true
+}
+
+func lastHistogramTime(w *Histograms, _, last int) (float64, *histogram.FloatHistogram, bool) {
+	return float64(w.series.T[last]) / 1000, nil, true
+}
+
+func histogramCount(_ *Histograms, first, last int) (float64, *histogram.FloatHistogram, bool) {
+	return float64(last + 1 - first), nil, true
+}
+
+func always(v float64) histogramWindow {
+	return func(*Histograms, int, int) (float64, *histogram.FloatHistogram, bool) { return v, nil, true }
+}
+
+// resets returns the resets among the histograms from first to last, and leaves w.first at the first.
+// It reports whether they all have one shape, and are counters or gauges as is wanted.
+func (w *Histograms) resets(first, last int, counters bool) ([]native.Break, bool) {
+	breaks := w.series.BreaksIn(first, last)
+	for _, b := range breaks {
+		if b.Reshapes {
+			return nil, false
+		}
+	}
+	w.first.Seek(first)
+	return breaks, w.first.Gauge() != counters
+}
+
+func histogramResets(w *Histograms, first, last int) (float64, *histogram.FloatHistogram, bool) {
+	resets, ok := w.resets(first, last, true)
+	return float64(len(resets)), nil, ok
+}
+
+// changeCounts count how often a series' histograms have changed, as far as windows have needed.
+type changeCounts struct {
+	counts []int32 // at each histogram; only differences inside one window mean anything
+	a, b   histogram.FloatHistogram
+}
+
+func histogramChanges(w *Histograms, first, last int) (float64, *histogram.FloatHistogram, bool) {
+	c := &w.changes
+	if len(c.counts) <= first {
+		c.counts = slices.Grow(c.counts[:0], len(w.series.T))[:first+1]
+	}
+	for i := len(c.counts); i <= last; i++ {
+		w.first.Seek(i - 1)
+		w.last.Seek(i)
+		w.first.ReadTotals(&c.a)
+		w.last.ReadTotals(&c.b)
+		same := c.b.Equals(&c.a)
+		if same && !w.SkipBuckets {
+			w.first.Read(&c.a)
+			w.last.Read(&c.b)
+			same = c.b.Equals(&c.a)
+		}
+		if c.counts = append(c.counts, c.counts[i-1]); !same {
+			c.counts[i]++
+		}
+	}
+	return float64(c.counts[last] - c.counts[first]), nil, true
+}

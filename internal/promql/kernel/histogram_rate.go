@@ -1,0 +1,162 @@
+package kernel
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/storage/native"
+)
+
+// histogramRate reads a window's first and last histograms, and the one before each reset.
+func histogramRate(kind int64) histogramWindow {
+	return func(w *Histograms, first, last int) (float64, *histogram.FloatHistogram, bool) {
+		if first == last {
+			return steps.Absent, nil, true
+		}
+		h, firstCount := w.change(first, last, kind)
+		if h == nil {
+			return 0, nil, false
+		}
+		ts := w.series.T
+		sampled := float64(ts[last]-ts[first]) / 1000
+		toStart, toEnd := float64(ts[first]-w.start)/1000, float64(w.end-ts[last])/1000
+		gap := sampled / float64(last-first)
+		if toStart >= gap*1.1 {
+			toStart = gap / 2
+		}
+		if toEnd >= gap*1.1 {
+			toEnd = gap / 2
+		}
+		if kind&counter != 0 && h.Count > 0 && firstCount >= 0 {
+			if toZero := float64(sampled * (firstCount / h.Count)); toZero < toStart {
+				toStart = toZero
+			}
+		}
+		factor := (sampled + toStart + toEnd) / sampled
+		if kind&perSecond != 0 {
+			factor /= (time.Duration(w.end-w.start) * time.Millisecond).Seconds()
+		}
+		return steps.Absent, h.Mul(factor), true
+	}
+}
+
+// lastHistogramChange is irate and idelta.
+func lastHistogramChange(kind int64) histogramWindow {
+	return func(w *Histograms, first, last int) (float64, *histogram.FloatHistogram, bool) {
+		if first == last {
+			return steps.Absent, nil, true
+		}
+		h, _ := w.change(last-1, last, kind)
+		if h != nil && kind&perSecond != 0 {
+			h.Div(float64(w.series.T[last]-w.series.T[last-1]) / 1000)
+		}
+		return steps.Absent, h, h != nil
+	}
+}
+
+// change returns how much the histograms have grown from first to last, and the count of the first.
+// It returns nil if that is left to the engine.
+func (w *Histograms) change(first, last int, kind int64) (h *histogram.FloatHistogram, firstCount float64) {
+	resets, ok := w.resets(first, last, kind&counter != 0)
+	if !ok || w.series.Odd && !w.SkipBuckets {
+		return nil, 0
+	}
+	w.last.Seek(last)
+	if h = w.take(w.last.Width()); h == nil {
+		return nil, 0
+	}
+	w.read(&w.last, h)
+	w.read(&w.first, &w.other)
+	firstCount = w.other.Count
+
+	// A histogram that is reset at once is left out, where Prometheus would subtract and add it.
+	if len(resets) > 0 && resets[0].At == first+1 {
+		resets = resets[1:]
+	} else if !w.add(h, &w.other, -1) {
+		return nil, 0
+	}
+	for _, reset := range resets {
+		w.last.Seek(reset.At - 1)
+		if w.read(&w.last, &w.other); !w.add(h, &w.other, 1) {
+			return nil, 0
+		}
+	}
+	if h.CounterResetHint = histogram.GaugeType; !w.Padded {
+		w.compact(&h.NegativeSpans, &h.NegativeBuckets)
+		w.compact(&h.PositiveSpans, &h.PositiveBuckets)
+	}
+	return h, firstCount
+}
+
+func (w *Histograms) read(c *native.Cursor, h *histogram.FloatHistogram) {
+	if w.SkipBuckets {
+		c.ReadTotals(h)
+	} else {
+		c.ReadPadded(h)
+	}
+}
+
+// add adds other, times 1 or -1, to the histogram that was taken last. It reports
+// whether there was memory for that.
+func (w *Histograms) add(h, other *histogram.FloatHistogram, sign float64) bool {
+	if !slices.Equal(h.PositiveSpans, other.PositiveSpans) || !slices.Equal(h.NegativeSpans, other.NegativeSpans) {
+		w.used-- // to take it again, with room for more buckets
+		if w.take(width(h)+width(other)) == nil {
+			return false
+		}
+		if sign < 0 {
+			_, _, _, w.err = h.Sub(other)
+		} else {
+			_, _, _, w.err = h.Add(other)
+		}
+		return w.err == nil
+	}
+	h.Count, h.Sum, h.ZeroCount = h.Count+sign*other.Count, h.Sum+sign*other.Sum, h.ZeroCount+sign*other.ZeroCount
+	addScaled(h.NegativeBuckets, other.NegativeBuckets, sign)
+	addScaled(h.PositiveBuckets, other.PositiveBuckets, sign)
+	return true
+}
+
+func width(h *histogram.FloatHistogram) int {
+	return len(h.NegativeSpans) + len(h.NegativeBuckets) + len(h.PositiveSpans) + len(h.PositiveBuckets)
+}
+
+func addScaled(sums, vs []float64, sign float64) {
+	for i, v := range vs[:len(sums)] {
+		sums[i] += sign * v
+	}
+}
+
+// compact drops the empty buckets of one side, as FloatHistogram.Compact(0) does more slowly.
+func (w *Histograms) compact(spans *[]histogram.Span, buckets *[]float64) {
+	if len(*spans) == 0 {
+		return
+	}
+	w.spans = append(w.spans[:0], *spans...)
+	kept, counts := (*spans)[:0], *buckets
+	var read, written int
+	var gap int32 // the buckets since the last that was kept
+	for _, span := range w.spans {
+		gap += span.Offset
+		for end := read + int(span.Length); read < end; {
+			for ; read < end && counts[read] == 0; read++ {
+				gap++
+			}
+			from := written
+			for ; read < end && counts[read] != 0; read, written = read+1, written+1 {
+				counts[written] = counts[read]
+			}
+			switch n := uint32(written - from); {
+			case n == 0:
+			case gap == 0 && len(kept) > 0:
+				kept[len(kept)-1].Length += n
+			default:
+				kept, gap = append(kept, histogram.Span{Offset: gap, Length: n}), 0
+			}
+		}
+	}
+	*spans, *buckets = kept, counts[:written]
+}
