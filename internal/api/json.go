@@ -58,6 +58,17 @@ func (e *encoder) marshal(v any) {
 	e.b = append(e.b, b...)
 }
 
+// text is marshal for a string, and quick where nothing needs escaping.
+func (e *encoder) text(s string) {
+	for i := range len(s) {
+		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&' {
+			e.marshal(s)
+			return
+		}
+	}
+	e.b = append(append(append(e.b, '"'), s...), '"')
+}
+
 // list writes a JSON array of items.
 func list[T any](e *encoder, items []T, write func(T)) {
 	e.raw("[")

@@ -44,7 +44,7 @@ func (s *server) lookUpStrings(c *call, name string, find finder[string]) error 
 		c.reject("%w", err)
 	}
 	l.Name = name
-	return lookUp(s, c, l, find, func(e *encoder, text string) { e.marshal(text) })
+	return lookUp(s, c, l, find, (*encoder).text)
 }
 
 // lookupParams returns the error of match[], which each endpoint words in its own way.

@@ -19,7 +19,7 @@ import (
 
 // Encode appends p to b:
 //
-//	spec, shards, series, notes, records
+//	spec, shards, series, notes, records, a run of sorted items
 //	count, then for each group: labels, cells as its state writes them
 //	count, then for each piece of evidence: whether it is there, a partial
 func (p *Partial) Encode(b []byte) []byte {
@@ -32,21 +32,12 @@ func (p *Partial) Encode(b []byte) []byte {
 	for _, record := range p.records {
 		e.Bytes(record)
 	}
+	e.Bytes(p.oneRun())
 
-	encodeGroup := func(g Handle) {
-		e.Labels(p.groups[g])
-		p.state.encode(e, p.cell(g, 0), p.cell(g+1, 0))
-	}
-	if p.spec.Limit > 0 && len(p.groups) > p.spec.Limit {
-		e.Count(p.spec.Limit)
-		for _, g := range p.kept() {
-			encodeGroup(g)
-		}
-	} else {
-		e.Count(len(p.groups))
-		for g := range p.groups {
-			encodeGroup(Handle(g))
-		}
+	e.Count(len(p.groups))
+	for g, l := range p.groups {
+		e.Labels(l)
+		p.state.encode(e, p.cell(Handle(g), 0), p.cell(Handle(g+1), 0))
 	}
 
 	e.Count(len(p.Evidence))
@@ -116,6 +107,7 @@ func (p *Partial) merge(d *decoder, depth int) error {
 			return err
 		}
 	}
+	p.addRun(d, d.Bytes())
 	for range d.Count() {
 		l := d.borrowLabels()
 		if d.Err() != nil {

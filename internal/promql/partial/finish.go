@@ -19,12 +19,12 @@ import (
 func (p *Partial) Finish() (*steps.Table, error) {
 	out := &result{spec: &p.spec, meter: meter{account: p.meter.account, err: p.meter.err}}
 	defer out.release()
-	for _, g := range p.kept() {
+	for _, g := range p.byLabels() {
 		if out.err != nil {
 			break
 		}
 		p.state.finish(out, p.groups[g], p.cell(g, 0), p.cell(g+1, 0))
-		if last := len(out.rows) - 1; p.spec.Op != Labels && last >= 0 && out.rows[last].Empty() {
+		if last := len(out.rows) - 1; last >= 0 && out.rows[last].Empty() {
 			out.spare, out.rows = out.rows[last].Floats, out.rows[:last]
 		}
 	}
@@ -39,15 +39,6 @@ func (p *Partial) Finish() (*steps.Table, error) {
 		return cmp.Or(a.Site.Operator-b.Site.Operator, a.Site.Operand-b.Site.Operand, cmp.Compare(a.Text, b.Text))
 	})
 	return &steps.Table{Grid: p.spec.Grid, Rows: out.rows, Annotations: out.annos}, nil
-}
-
-// kept returns the groups within Spec.Limit, in the order of their labels.
-func (p *Partial) kept() []Handle {
-	order := p.byLabels()
-	if p.spec.Limit > 0 && len(order) > p.spec.Limit {
-		return order[:p.spec.Limit]
-	}
-	return order
 }
 
 // A result is a table in the making. Its first error sticks.

@@ -13,7 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
-// Look-ups travel as partials too: raw samples as Records, and names and values as Labels.
+// Look-ups travel as partials too: raw samples as Records, and all else as a sortedSet.
 
 // AppendSamples appends the record of one series, or nothing if it has no samples. record's capacity is reserved from account.
 func AppendSamples(record []byte, l labels.Labels, it chunkenc.Iterator, account *budget.Account) (_ []byte, err error) {
@@ -62,12 +62,3 @@ func decodeSamples(record []byte) (promql.Series, error) {
 	}
 	return s, d.Finish()
 }
-
-// AddString adds a label's name or value, as a label set of its own.
-func (p *Partial) AddString(s string) error {
-	_, err := p.Group(labels.FromStrings("s", s))
-	return err
-}
-
-// StringOf returns the string of a row that AddString made.
-func StringOf(set labels.Labels) string { return set.Get("s") }

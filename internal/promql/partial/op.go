@@ -17,8 +17,8 @@ const (
 	// Rows gathers series as they are: each is its own group. Series with
 	// equal labels become one if they share no step, and are an error if they do.
 	Rows Op = iota
-	// Labels is a set of label sets, without values. Only Group adds to it.
-	Labels
+	// Strings is a sorted set of label names or values, without groups: see AddString.
+	Strings
 	Sum
 	Avg
 	Count
@@ -37,6 +37,8 @@ const (
 	Scalar
 	// Records is a bag of byte strings, without groups: see AddRecord.
 	Records
+	// LabelSets is a sorted set of series, without groups: see AddLabelSet.
+	LabelSets
 )
 
 // A state holds an aggregator's cells, one for each group and step. It takes
@@ -63,7 +65,7 @@ var aggregators = [...]struct {
 	state     func(*Partial) state
 }{
 	Rows:        {"rows", 0, false, 8, func(p *Partial) state { return &gathered{p: p} }},
-	Labels:      {"labels", 0, false, 0, func(*Partial) state { return labelSet{} }},
+	Strings:     {"strings", 0, false, 0, func(*Partial) state { return noCells{} }},
 	Sum:         {"sum", parser.SUM, false, 16, func(p *Partial) state { return newTotal(p, false) }},
 	Avg:         {"avg", parser.AVG, false, 24, func(p *Partial) state { return newTotal(p, true) }},
 	Count:       {"count", parser.COUNT, false, 8, func(p *Partial) state { return &counter{p: p, most: math.MaxInt64} }},
@@ -78,7 +80,8 @@ var aggregators = [...]struct {
 	CountValues: {"count_values", parser.COUNT_VALUES, false, 8, newValueCounter},
 	Quantile:    {"quantile", parser.QUANTILE, true, 72, func(p *Partial) state { return &quantile{p: p} }},
 	Scalar:      {"scalar", 0, false, 8, func(p *Partial) state { return &single{p: p} }},
-	Records:     {"records", 0, false, 0, func(*Partial) state { return labelSet{} }},
+	Records:     {"records", 0, false, 0, func(*Partial) state { return noCells{} }},
+	LabelSets:   {"label sets", 0, false, 0, func(*Partial) state { return noCells{} }},
 }
 
 // OpOf returns the Op for one of the parser's aggregators. limit_ratio has

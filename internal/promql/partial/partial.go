@@ -28,7 +28,7 @@ type Spec struct {
 	Grid       steps.Grid
 	Param      []float64 // k or q: one value, or one for each step
 	ValueLabel string    // of CountValues
-	Limit      int       // of Labels: keep the least so many; 0 keeps all
+	Limit      int       // of Strings and LabelSets: keep the least so many; 0 keeps all
 	Operator   int       // for the Site of the annotations that Finish raises
 }
 
@@ -61,6 +61,7 @@ type Partial struct {
 	handles map[labels.Labels]Handle
 	ignored *steps.Annotation // made when a histogram is first left out
 	records [][]byte
+	sorted  sortedSet
 	meter   meter
 }
 

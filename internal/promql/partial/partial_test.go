@@ -347,13 +347,12 @@ func TestRowsWithEqualLabels(t *testing.T) {
 }
 
 func TestSideStatesTravel(t *testing.T) {
-	spec := Spec{Op: Labels, Grid: steps.Grid{Step: 1, Len: 2}, Limit: 2}
+	spec := Spec{Op: Strings, Grid: steps.Grid{Step: 1, Len: 2}, Limit: 2}
 	whole := New(spec, nil)
 	for i, names := range [][]string{{"d", "b", "e"}, {"c", "b"}} {
 		p, side := New(spec, nil), New(Spec{Op: Records}, nil)
 		for _, name := range names {
-			_, err := p.Group(labels.FromStrings("n", name))
-			require.NoError(t, err)
+			require.NoError(t, p.AddString(name))
 		}
 		require.NoError(t, side.AddRecord([]byte(names[0])))
 		p.Evidence = []*Partial{nil, side}
@@ -361,7 +360,9 @@ func TestSideStatesTravel(t *testing.T) {
 		require.NoError(t, whole.Merge(p))
 	}
 	table := finish(t, whole)
-	require.Equal(t, []steps.Row{{Labels: labels.FromStrings("n", "b")}, {Labels: labels.FromStrings("n", "c")}}, table.Rows)
+	names, err := whole.Strings()
+	require.NoError(t, err)
+	require.Equal(t, []string{"b", "c"}, names)
 	require.Equal(t, steps.Annotations{{Text: "note", Steps: []bool{true, true}}}, table.Annotations)
 	require.Nil(t, whole.Evidence[0])
 	require.Equal(t, [][]byte{[]byte("d"), []byte("c")}, whole.Evidence[1].Records())

@@ -158,17 +158,12 @@ func (g *gathered) finish(out *result, group labels.Labels, from, to int) {
 	}
 }
 
-// labelSet is Labels and Records, which have no cells.
-type labelSet struct{}
+// noCells is the state of the partials that have no groups.
+type noCells struct{}
 
-func (labelSet) grow(int)                                                   {}
-func (labelSet) add(int, []float64, labels.Labels)                          {}
-func (labelSet) addHistogram(int, *histogram.FloatHistogram, labels.Labels) {}
-func (labelSet) encode(*wire.Encoder, int, int)                             {}
-func (labelSet) merge(*decoder, int, int)                                   {}
-
-func (labelSet) finish(out *result, group labels.Labels, _, _ int) {
-	if out.take(rowSize + int64(group.ByteSize())) {
-		out.rows = append(out.rows, steps.Row{Labels: group})
-	}
-}
+func (noCells) grow(int)                                                   {}
+func (noCells) add(int, []float64, labels.Labels)                          {}
+func (noCells) addHistogram(int, *histogram.FloatHistogram, labels.Labels) {}
+func (noCells) encode(*wire.Encoder, int, int)                             {}
+func (noCells) merge(*decoder, int, int)                                   {}
+func (noCells) finish(*result, labels.Labels, int, int)                    {}

@@ -20,8 +20,10 @@ func specOf(f *plan.Fragment) partial.Spec {
 		return partial.Spec{Op: partial.Rows, Grid: f.Grid}
 	case f.Output == plan.SendBuildSide:
 		return partial.Spec{Op: partial.Records, Grid: f.Grid}
+	case f.Output == plan.SendSeries:
+		return partial.Spec{Op: partial.LabelSets}
 	}
-	return partial.Spec{Op: partial.Labels}
+	return partial.Spec{Op: partial.Strings}
 }
 
 // Expect fails, and releases p, unless p has the operation and the steps that

@@ -14,36 +14,29 @@ import (
 // Series returns the label sets that l selects, in order. With a limit they are
 // the least ones, so every replica gives the same.
 func Series(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (sets []labels.Labels, truncated bool, err error) {
-	return lookUp(ctx, plan.SendSeries, l, newStages(stores, account), func(set labels.Labels) labels.Labels { return set })
+	return lookUp(ctx, plan.SendSeries, l, newStages(stores, account), (*partial.Partial).LabelSets)
 }
 
 // LabelNames is like Series, for the names of those series' labels.
 func LabelNames(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (names []string, truncated bool, err error) {
-	return lookUp(ctx, plan.SendLabelNames, l, newStages(stores, account), partial.StringOf)
+	return lookUp(ctx, plan.SendLabelNames, l, newStages(stores, account), (*partial.Partial).Strings)
 }
 
 // LabelValues is like Series, for those series' values of l.Name.
 func LabelValues(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (values []string, truncated bool, err error) {
-	return lookUp(ctx, plan.SendLabelValues, l, newStages(stores, account), partial.StringOf)
+	return lookUp(ctx, plan.SendLabelValues, l, newStages(stores, account), (*partial.Partial).Strings)
 }
 
-func lookUp[T any](ctx context.Context, output plan.Output, l plan.Lookup, stores *stages, convert func(labels.Labels) T) (found []T, truncated bool, err error) {
+func lookUp[T any](ctx context.Context, output plan.Output, l plan.Lookup, stores *stages, items func(*partial.Partial) ([]T, error)) (found []T, truncated bool, err error) {
 	merged, err := stores.run(ctx, plan.NewLookup(output, l), false)
 	if err != nil {
 		return nil, false, err
 	}
-	t, err := merged.Finish()
-	if err != nil {
-		return nil, false, err
+	found, err = items(merged.Partial)
+	if l.Limit > 0 && len(found) > l.Limit {
+		return found[:l.Limit], true, err
 	}
-	if truncated = l.Limit > 0 && len(t.Rows) > l.Limit; truncated {
-		t.Rows = t.Rows[:l.Limit]
-	}
-	found = make([]T, len(t.Rows))
-	for i, row := range t.Rows {
-		found[i] = convert(row.Labels)
-	}
-	return found, truncated, nil
+	return found, false, err
 }
 
 // Samples returns the raw samples that l selects, stale markers too, sorted by

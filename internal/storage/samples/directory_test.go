@@ -114,7 +114,7 @@ func TestSearchAmongDeadSeries(t *testing.T) {
 					require.NoError(t, search.LabelValues(t.Context(), name, add))
 				}
 				slices.Sort(got)
-				require.Equal(t, slices.Compact(slices.Sorted(slices.Values(found[name]))), got, "hour %d, %v, label %q", hour, ms, name)
+				require.Equal(t, slices.Compact(slices.Sorted(slices.Values(found[name]))), slices.Compact(got), "hour %d, %v, label %q", hour, ms, name)
 				require.Less(t, search.seen, 10*len(want)+2000, "hour %d, %v, label %q: series looked at", hour, ms, name)
 			}
 		}

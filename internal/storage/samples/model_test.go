@@ -235,11 +235,10 @@ func (m *model) read() {
 	m.readLabels(search, present)
 	var it chunkenc.Iterator
 	require.NoError(m, search.Series(m.Context(), func(id ID) error {
-		require.NotEmpty(m, present)
-		require.Equal(m, present[0], id)
+		require.Contains(m, present, id)
 		series := v.Series(id, mint, maxt)
 		require.Equal(m, m.twin.series[id].labels.String(), series.Labels().String())
-		it, present = series.Iterator(it), present[1:]
+		it, present = series.Iterator(it), slices.DeleteFunc(present, func(other ID) bool { return other == id })
 		m.iterate(it, m.twin.series[id].between(max(mint, m.twin.hidden), maxt))
 		return nil
 	}))
@@ -304,7 +303,7 @@ func (m *model) readLabels(search *Search, present []ID) {
 	require.ElementsMatch(m, slices.Collect(maps.Keys(names)), got)
 	got = nil
 	require.NoError(m, search.LabelValues(m.Context(), "job", add))
-	require.ElementsMatch(m, slices.Collect(maps.Keys(jobs)), got)
+	require.ElementsMatch(m, slices.Collect(maps.Keys(jobs)), slices.Compact(slices.Sorted(slices.Values(got))))
 }
 
 // iterate walks want by a random mix of Next and Seek.

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/store/cpu"
 )
@@ -24,6 +25,7 @@ type Search struct {
 	selectors     [][]*labels.Matcher
 	account       *budget.Account
 	reader        Reader
+	ends          chunk.Ends
 	inWindow      *index.Set // what present returns, once it has been called
 	seen, yieldAt int        // series looked at
 	err           error      // the first; after it no series has a sample
@@ -94,14 +96,14 @@ func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 	return slices.Compact(all), nil
 }
 
-// Series visits each series once, in the order of their ids.
-func (s *Search) Series(ctx context.Context, visit func(ID) error) (err error) {
+// Series visits each series once. Long stretches of them come in the order of their labels.
+func (s *Search) Series(ctx context.Context, visit func(ID) error) error {
 	ids, err := s.Candidates(ctx)
+	ids = slices.DeleteFunc(ids, func(id ID) bool { return !s.hasSample(ctx, id) })
+	s.view.index.SortByLabels(ids)
+	err = cmp.Or(err, s.err)
 	for i := 0; i < len(ids) && err == nil; i++ {
-		if s.hasSample(ctx, ids[i]) {
-			err = visit(ids[i])
-		}
-		err = cmp.Or(err, s.err)
+		err = cmp.Or(visit(ids[i]), s.count(ctx, 1))
 	}
 	return err
 }
@@ -118,30 +120,42 @@ func (s *Search) present() *index.Set {
 	return s.inWindow
 }
 
-// LabelNames visits each name once, in no order. Names are valid while the view is.
+// LabelNames visits each name at least once, in no order. Names are valid while the view is.
 func (s *Search) LabelNames(ctx context.Context, visit func(string) error) error {
-	c := s.collector(ctx)
+	c := s.collector(ctx, visit)
 	if len(s.selectors) == 0 {
 		s.view.index.Names(s.present(), c)
 	} else {
 		s.inBatches(ctx, func(ids []ID) { s.view.index.NamesOf(ids, c) })
 	}
-	return s.visitAll(c.Found, visit)
+	return s.err
 }
 
 // LabelValues is LabelNames for the values of one label.
 func (s *Search) LabelValues(ctx context.Context, name string, visit func(string) error) error {
-	c := s.collector(ctx)
+	c := s.collector(ctx, visit)
 	if len(s.selectors) == 0 {
 		s.view.index.Values(name, s.present(), c)
 	} else {
 		s.inBatches(ctx, func(ids []ID) { s.view.index.ValuesOf(name, ids, c) })
 	}
-	return s.visitAll(c.Found, visit)
+	return s.err
 }
 
-func (s *Search) collector(ctx context.Context) *index.Collector {
-	return &index.Collector{Found: map[string]struct{}{}, Proves: func(id ID) bool { return s.proves(ctx, id) }}
+// collector visits a string once a series that has it turns out to have a sample in the window.
+func (s *Search) collector(ctx context.Context, visit func(string) error) *index.Collector {
+	const entryBytes, entriesAtOnce = 48, 64 // in a map that has just grown; the string itself stays in the index
+	entries := 0
+	return &index.Collector{Accept: func(text string, id ID) bool {
+		if !s.hasSample(ctx, id) {
+			return false
+		}
+		if s.err = visit(text); s.err == nil && entries%entriesAtOnce == 0 {
+			s.err = s.account.Reserve(entryBytes * entriesAtOnce)
+		}
+		entries++
+		return s.err == nil
+	}}
 }
 
 // inBatches visits the candidates until the search fails. So a narrow selector
@@ -158,26 +172,6 @@ func (s *Search) inBatches(ctx context.Context, visit func([]ID)) {
 		}
 		visit(batch)
 	}
-}
-
-// proves reports whether a series adds a string to those found, and reserves its place.
-func (s *Search) proves(ctx context.Context, id ID) bool {
-	const entryBytes = 48 // in a map that has just grown; the string itself stays in the index
-	if !s.hasSample(ctx, id) {
-		return false
-	}
-	s.err = s.account.Reserve(entryBytes)
-	return s.err == nil
-}
-
-func (s *Search) visitAll(found map[string]struct{}, visit func(string) error) error {
-	for text := range found {
-		if s.err != nil {
-			break
-		}
-		s.err = visit(text)
-	}
-	return s.err
 }
 
 func (s *Search) hasSample(ctx context.Context, id ID) bool {
@@ -197,11 +191,12 @@ func (s *Search) hasSample(ctx context.Context, id ID) bool {
 	if r.inside(first) || r.inside(last) || r.endsInside(id) {
 		return true
 	}
+	s.ends.Reset(1, chunk.NeedLatest)
+	if s.err = r.Ends([]ID{id}, r.MinT, r.MaxT, &s.ends); s.err != nil || !s.ends.Skipped[0] {
+		return s.err == nil && s.ends.Last.Rank[0] >= 0
+	}
 	if s.err = r.Read(id); s.err != nil {
 		return false
-	}
-	if len(r.T) > 0 {
-		return true
 	}
 	r.decodeFrom(0)
 	return len(r.T) > 0 || r.Histograms

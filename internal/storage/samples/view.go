@@ -216,6 +216,9 @@ func (v *View) Floor() int64 { return v.floor }
 // Labels returns a copy of a series' labels.
 func (v *View) Labels(id ID) labels.Labels { return v.index.Labels(id) }
 
+// AppendKey appends a series' key.
+func (v *View) AppendKey(dst []byte, id ID) []byte { return v.index.AppendKey(dst, id) }
+
 // Value returns one label of a series, or "". It is valid until Close.
 func (v *View) Value(id ID, name string) string { return v.index.Value(id, name) }
 

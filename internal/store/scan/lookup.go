@@ -17,7 +17,10 @@ import (
 func runLookup(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
 	spec := partial.Spec{Op: partial.Records}
 	if f.Output >= plan.SendSeries {
-		if spec.Op = partial.Labels; f.Lookup.Limit > 0 {
+		if spec.Op = partial.Strings; f.Output == plan.SendSeries {
+			spec.Op = partial.LabelSets
+		}
+		if f.Lookup.Limit > 0 {
 			spec.Limit = f.Lookup.Limit + 1 // one more shows that there are more
 		}
 	}
@@ -41,10 +44,11 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, shard Shard, out *partia
 	case plan.SendLabelValues:
 		return search.LabelValues(ctx, f.Lookup.Name, out.AddString)
 	case plan.SendSeries:
+		var key []byte
 		return search.Series(ctx, func(id samples.ID) error {
 			out.Series++
-			_, err := out.Group(view.Labels(id))
-			return err
+			key = view.AppendKey(key[:0], id)
+			return out.AddLabelSet(key)
 		})
 	}
 	ids, err := search.Candidates(ctx)

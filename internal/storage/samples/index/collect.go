@@ -7,27 +7,38 @@ import (
 	"sort"
 )
 
-// A Collector gathers the distinct label names, or values, of some series. One series
-// is enough to prove a string, so it asks about few.
+// A Collector gathers the label names, or values, of some series. One series is enough
+// to prove a string, so it asks about few.
 type Collector struct {
-	Found map[string]struct{}
-	// Proves reports whether a series counts. Each time that it does, Found gains a string.
-	Proves func(ID) bool
+	// Accept takes a string that a series has, and reports whether that series counts. It may be
+	// called again for a string that it has taken, but at most once for each part.
+	Accept func(string, ID) bool
+	taken  map[string]struct{}
 }
 
+// worthRemembering is the most values of a label that are remembered only so that a later segment need not prove them again.
+const worthRemembering = 4096
+
 func (c *Collector) has(text string) bool {
-	_, ok := c.Found[text]
+	_, ok := c.taken[text]
 	return ok
 }
 
-// offer adds a string that a series has, if the series counts, and reports whether it is among those found.
+func (c *Collector) remember(text string) {
+	if c.taken == nil {
+		c.taken = map[string]struct{}{}
+	}
+	c.taken[text] = struct{}{}
+}
+
+// offer reports whether a string has been taken, now or before.
 func (c *Collector) offer(text string, id ID) bool {
 	if c.has(text) {
 		return true
 	}
-	ok := c.Proves(id)
+	ok := c.Accept(text, id)
 	if ok {
-		c.Found[text] = struct{}{}
+		c.remember(text)
 	}
 	return ok
 }
@@ -80,8 +91,11 @@ func (x Index) Values(name string, among *Set, c *Collector) {
 			s.valuesOf(name, among.between(e.first, e.last), c)
 			continue
 		}
+		comesAgain := slices.ContainsFunc(x[i+1:], func(p Part) bool { _, ok := p.(*Segment); return ok })
 		for pair := lo; pair < hi; pair++ {
-			s.prove(s.pairValue(pair), s.postings.at(pair), among, c)
+			if value := s.pairValue(pair); !c.has(value) && s.prove(value, s.postings.at(pair), among, c) && comesAgain && hi-lo <= worthRemembering {
+				c.remember(value)
+			}
 		}
 	}
 }
@@ -111,9 +125,13 @@ func (x Index) split(ids []ID) iter.Seq2[Part, []ID] {
 }
 
 func (s *Segment) proveName(name string, col column, e extent, among *Set, c *Collector) {
-	if len(s.postings.between(col.lo, col.hi)) <= among.atMost(e.first, e.last) {
-		for pair := col.lo; pair < col.hi && !s.prove(name, s.postings.at(pair), among, c); {
-			pair++
+	const postingsPerRow = 4 // that take as long to test
+	if len(s.postings.between(col.lo, col.hi)) <= postingsPerRow*among.atMost(e.first, e.last) {
+		for pair := col.lo; pair < col.hi; pair++ {
+			if s.prove(name, s.postings.at(pair), among, c) {
+				c.remember(name)
+				return
+			}
 		}
 		return
 	}
@@ -124,12 +142,12 @@ func (s *Segment) proveName(name string, col column, e extent, among *Set, c *Co
 	}
 }
 
-// prove offers text for each of some ascending rows that is in a set, until it is found.
+// prove offers text for each of some ascending rows that is in a set, until it is taken.
 // Where the set has a gap, it skips ahead.
 func (s *Segment) prove(text string, rows []uint32, among *Set, c *Collector) bool {
 	for len(rows) > 0 {
 		id := s.ids[rows[0]]
-		if among.Has(id) && c.offer(text, id) {
+		if among.Has(id) && c.Accept(text, id) {
 			return true
 		}
 		if rows = rows[1:]; len(rows) > 0 {

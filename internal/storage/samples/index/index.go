@@ -12,6 +12,7 @@ package index
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
@@ -70,12 +71,31 @@ func (x Index) Select(ms []*labels.Matcher, in Bounds, account *budget.Account) 
 	return ids, nil
 }
 
-// Labels returns a copy of a series' labels, or none if the index lacks it.
-func (x Index) Labels(id ID) labels.Labels {
-	if p := x.part(id); p != nil {
-		return KeyLabels(p.appendKey(make([]byte, 0, 256), id))
+// SortByLabels takes ascending ids that the index has, and sorts those of each segment in the order of their labels.
+func (x Index) SortByLabels(ids []ID) {
+	for p, ids := range x.split(ids) {
+		if s, ok := p.(*Segment); ok {
+			for i, id := range ids {
+				row, _ := s.row(id)
+				ids[i] = ID(row)
+			}
+			slices.SortFunc(ids, func(a, b ID) int { return slices.Compare(s.rows.at(uint32(a)), s.rows.at(uint32(b))) })
+			for i, row := range ids {
+				ids[i] = s.ids[row]
+			}
+		}
 	}
-	return labels.EmptyLabels()
+}
+
+// Labels returns a copy of a series' labels, or none if the index lacks it.
+func (x Index) Labels(id ID) labels.Labels { return KeyLabels(x.AppendKey(make([]byte, 0, 256), id)) }
+
+// AppendKey appends a series' key, or nothing if the index lacks it.
+func (x Index) AppendKey(dst []byte, id ID) []byte {
+	if p := x.part(id); p != nil {
+		return p.appendKey(dst, id)
+	}
+	return dst
 }
 
 // Value returns one label of a series, or "".
