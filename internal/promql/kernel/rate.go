@@ -20,14 +20,19 @@ type extrapolation struct {
 	seconds     float64 // what the result is divided by
 }
 
+func newExtrapolation(kind int64, first, last *chunk.Samples, g steps.Grid, width int64) extrapolation {
+	x := extrapolation{first: first, last: last, start: g.Start, step: g.Step, width: width, kind: kind, seconds: 1}
+	if kind&perSecond != 0 {
+		x.seconds = float64(width/1000) + float64(width%1000*1e6)/1e9 // as time.Duration has it
+	}
+	return x
+}
+
 func extrapolated(kind int64) Func {
 	return func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
 		k, g, width := &w.seeker, at.Grid, at.Width
 		k.Windows(s, g, width, kind&counter != 0)
-		x := extrapolation{first: &k.First, last: &k.Last, start: g.Start, step: g.Step, width: width, kind: kind, seconds: 1}
-		if kind&perSecond != 0 {
-			x.seconds = float64(width/1000) + float64(width%1000*1e6)/1e9 // as time.Duration has it
-		}
+		x := newExtrapolation(kind, &k.First, &k.Last, g, width)
 		x.all(out)
 		x.redoResets(k.Drops, out)
 	}

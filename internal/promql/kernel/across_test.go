@@ -1,0 +1,61 @@
+package kernel
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/chunk/chunktest"
+)
+
+// Which of the two forms computed a step must not show, or a cache would change an answer.
+func FuzzAcross(f *testing.F) {
+	for seed := range uint64(200) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		interval := chunktest.Pick[int64](rng, 3, 1000, 15_000)
+		all := make([]*chunk.Series, 1+rng.IntN(20))
+		var ts []int64
+		for i := range all {
+			var vs []float64
+			ts, vs = chunktest.Samples(rng, 1+rng.IntN(chunktest.Pick(rng, 5, 300, 3000)), interval)
+			for j := range slices.Backward(ts) {
+				ts[j] += int64(i) - ts[0]
+			}
+			all[i] = chunktest.Series(rng, ts, vs)
+		}
+		var w Scratch
+		var e chunk.Ends
+		for range 10 {
+			g, width := chunktest.Windows(rng, ts, interval)
+			end := g.At(rng.IntN(g.Len))
+			for name, a := range across {
+				e.Reset(len(all), a.Need)
+				for i, s := range all {
+					for _, c := range s.Chunks {
+						e.AddChunk(i, c.Data, end-width+1, end)
+					}
+					e.AddSamples(i, slices.Clone(s.T), slices.Clone(s.V), end-width+1, end)
+				}
+				along := map[string]Func{"": Select, "timestamp": Timestamp}[name]
+				if along == nil {
+					along = Lookup(name)
+				}
+				eachExtrapolation(func() {
+					got, want := make([]float64, len(all)), make([]float64, 1)
+					a.Fill(&e, end, width, got)
+					for i, s := range all {
+						along(&w, s, &Windows{Grid: steps.Grid{Start: end, Len: 1}, Width: width}, want)
+						if !e.Skipped[i] && !near(got[i], want[0], 0) {
+							t.Fatalf("%q of series %d in (%d, %d]: %v across, but %v along", name, i, end-width, end, got[i], want[0])
+						}
+					}
+				})
+			}
+		}
+	})
+}
