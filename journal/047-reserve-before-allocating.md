@@ -45,6 +45,8 @@ The first time that these faults ran, on four busy cores, every node stayed with
 | Writes stalled for 8 s | Look-ups and scans asked for a turn only after they had selected their series. Goroutine dumps showed about ten selections runnable at once on a store of three cores | `a17bb07` |
 | In `TestBounded`, a query node of 96 MiB reached 108 MiB | Probably garbage: memory that is back in the pool is not yet collected, and Go's limit is soft. A large reservation now waits for a collection if it would pass the limit | `60bbab0` |
 
+`huge-samples` later also crashed all three replicas of a shard, through a new window kernel that read the slot before a run whose first sample was late. `TestAnEdgeJustAfterALateFirstSample` holds that case.
+
 ## What it costs
 
 The page cache now does the work that the heap did. In a cgroup of 1.25 times the limit, a store took some 80,000 major page faults during a 40 s burst, so a container needs twice the limit.
