@@ -71,6 +71,7 @@ type diskImage struct {
 	log     *waltest.Disk
 	machine bool     // it has the shard's first state. No later one is ever saved
 	entries []uint64 // a digest of each, from the one after FoundingIndex
+	terms   []uint64 // of the same
 }
 
 // A processState is one state of one process, with what the invariants need to know of it. It never changes.
@@ -86,6 +87,8 @@ type processState struct {
 
 	disk          *diskImage
 	held          bool // it has a replica
+	polled        bool
+	rejoinAt      position
 	joined        bool
 	leads         bool
 	term, vote    uint64
@@ -151,6 +154,7 @@ func (m *processState) observe(g *Group) {
 	if g == nil {
 		return
 	}
+	m.polled, m.rejoinAt = g.polled, g.rejoinAt
 	m.held, m.joined, m.leads, m.term, m.vote = true, g.joined, g.leads(), g.log.term, g.log.vote
 	m.commit, m.status, m.configuration = max(0, int(g.log.commit)-FoundingIndex), g.Status(), g.log.configuration()
 	if p := g.core.peerByID(g.leader); p != nil {
@@ -184,7 +188,7 @@ func (r *runner) imageOf(disk *waltest.Disk, machine bool) *diskImage {
 		saved = l.state
 		for _, s := range l.slots {
 			record, _ := l.file.Read(s.at)
-			img.entries = append(img.entries, xxhash.Sum64(record))
+			img.entries, img.terms = append(img.entries, xxhash.Sum64(record)), append(img.terms, s.term)
 		}
 	}
 	img.key = r.fingerprint(saved, img.entries, machine)

@@ -24,8 +24,9 @@ import (
 // When none is left, the next timer of a fixed routine fires. Between any two rounds
 // a store may restart, with its own disk, an old one or none, or the network may
 // split in two in any way. What was on a link when it was cut arrives once it is mended,
-// and what is sent meanwhile is lost. So the search is exhaustive over faults and their
-// timing, but not over the order of messages within a round.
+// and what is sent meanwhile is lost. A restarted store's last messages arrive, or do not.
+// So the search is exhaustive over faults and their timing, but not over the order of
+// messages within a round.
 
 var searchBounds = flag.String("search", "", "search within each of these bounds, such as '1,2,1,join 2,0,0,heal': see the type bounds")
 
@@ -96,6 +97,7 @@ type clusterState struct {
 
 	// The past, for the invariants.
 	committed  []uint64           // each entry's digest
+	terms      []uint64           // and its term
 	owed       [mostStores]int    // how many of them there were when each store started
 	votes      [mostStores]ballot // each store's latest for another
 	lastLeader ballot
@@ -150,6 +152,8 @@ func (at *clusterState) record(m *processState) error {
 		return fmt.Errorf("has lost a committed entry: it commits another at index %d", agreed+FoundingIndex+1)
 	case m.joined && agreed < owed:
 		return fmt.Errorf("has lost a committed entry: it joins without index %d", agreed+FoundingIndex+1)
+	case m.polled && !m.joined && owed > 0 && m.rejoinAt.before(position{at.terms[owed-1], uint64(owed + FoundingIndex)}):
+		return fmt.Errorf("has lost a committed entry: its poll ends at a log without index %d", owed+FoundingIndex)
 	case m.joined && (m.term < voted.term || m.term == voted.term && m.vote != voted.candidate && m.vote != self):
 		return fmt.Errorf("could vote twice in term %d", voted.term)
 	case m.leads && m.term == at.lastLeader.term && self != at.lastLeader.candidate:
@@ -167,7 +171,7 @@ func (at *clusterState) record(m *processState) error {
 		at.badDisk &^= 1 << m.store
 	}
 	if m.commit > agreed {
-		at.committed = m.disk.entries[:m.commit]
+		at.committed, at.terms = m.disk.entries[:m.commit], m.disk.terms[:m.commit]
 	}
 	return nil
 }
@@ -434,13 +438,19 @@ func (e *explorer) dealFaults(at clusterState) {
 			next.stores[i], next.owed[i] = started(i, at.left.restarts, disk, at.stores[i].layout), len(at.committed)
 			next.left.restarts--
 			fault := storeName(i) + " RESTARTS with " + diskKinds[kind]
-			if e.branch(next, fault); next.left.until == "join" && next.left.restarts == 0 {
-				e.dealSplits(next, fault+", and ")
-			}
+			e.afterRestart(next, fault)
+			next.inFlight = slices.DeleteFunc(slices.Clone(at.inFlight), func(p *packet) bool { return p.from == i })
+			e.afterRestart(next, fault+", and its last messages are lost")
 		}
 	}
 	if at.left.splits--; at.left.splits >= 0 {
 		e.dealSplits(at, "")
+	}
+}
+
+func (e *explorer) afterRestart(at clusterState, fault string) {
+	if e.branch(at, fault); at.left.until == "join" && at.left.restarts == 0 {
+		e.dealSplits(at, fault+", and ")
 	}
 }
 

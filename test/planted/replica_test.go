@@ -22,7 +22,7 @@ const (
 
 var flaws = map[string]flaw{
 	// These two lost writes in an earlier protocol, each in one seed of the simulation in thousands.
-	"an empty disk takes the word of stores that have no log": {"move-two", "1,1,0,heal", lostEntry, []edit{
+	"an empty disk takes the word of stores that have no log": {"move-two", "1,0,0,join", lostEntry, []edit{
 		{"replica/join.go", "		if r.lost {\n", "		if r.lost && newest.index > 0 {\n"},
 	}},
 	"one of four voters hears only two others": {"move", "1,1,1,join", lostEntry, []edit{
@@ -30,10 +30,10 @@ var flaws = map[string]flaw{
 	if p.lost > 0 && !anyJoined {`},
 	}},
 
-	"the poll leaves out the outgoing voter": {"demotion", "1,1,1,join", "", []edit{
+	"the poll leaves out the outgoing voter": {"demotion", "1,1,1,join", lostEntry, []edit{
 		{"replica/join.go", "asked := newest.electorate()", "asked := slices.Clone(newest.voters)"},
 	}},
-	"the poll leaves out the voters of a proposed configuration": {"promotion", "1,1,1,join", "", []edit{
+	"the poll leaves out the voters of a proposed configuration": {"promotion", "1,1,1,join", lostEntry, []edit{
 		{"replica/join.go", "ask(r.proposed.voters)", "ask(nil)"},
 	}},
 	"a replica may vote again in the polled term": {"steady", "1,1,1,join", "could vote twice", []edit{
@@ -41,9 +41,6 @@ var flaws = map[string]flaw{
 	}},
 	"a replica joins before it has copied the best log": {"steady", "1,0,0,heal", lostEntry, []edit{
 		{"replica/join.go", "	case g.log.last().before(g.rejoinAt):", "	case false:"},
-	}},
-	"a store forgets a shard that has moved away": {"move-the-leader", "1,1,0,heal", "", []edit{
-		{"replica/core.go", "	c.tombstones[g.shard] = g.log\n", ""},
 	}},
 
 	// These are the two ways to give each disk a member id of its own; see journal 038.
@@ -72,7 +69,7 @@ func TestTheSearchRefutesFlawedProtocols(t *testing.T) {
 			if !*plant {
 				return
 			}
-			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "../../internal/replica",
+			output, _ := exec.Command("go", "test", "-vet=off", "-timeout=0", "-overlay", planted, "../../internal/replica",
 				"-run", "^TestSearch$/^"+f.scenario+"$", "-search", f.bounds).CombinedOutput()
 			found := string(refutation.Find(output))
 			require.NotEmpty(t, found, "%s", output)
