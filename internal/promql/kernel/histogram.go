@@ -46,8 +46,8 @@ var histogramFuncs = map[string]HistogramFunc{
 	"last_over_time":        {window: lastHistogram, hints: true},
 	"ts_of_first_over_time": {window: firstHistogramTime},
 	"ts_of_last_over_time":  {window: lastHistogramTime},
-	"sum_over_time":         {hints: true},
-	"avg_over_time":         {hints: true},
+	"sum_over_time":         {window: histogramTotal(false), hints: true},
+	"avg_over_time":         {window: histogramTotal(true), hints: true},
 
 	// These see only floats.
 	"min_over_time":       {window: always(steps.Absent)},
@@ -79,7 +79,7 @@ type Histograms struct {
 	series      *native.Series
 	first, last native.Cursor
 	start, end  int64 // of the window
-	other       histogram.FloatHistogram
+	other, lost histogram.FloatHistogram
 	spans       []histogram.Span
 	changes     changeCounts
 	ts          []int64 // of the series' floats
@@ -230,22 +230,23 @@ func (w *Histograms) take(width int) *histogram.FloatHistogram {
 	return &r.FloatHistogram
 }
 
-// sample returns histogram i as a selector gives it.
+// sample returns a result that is histogram i.
 func (w *Histograms) sample(i int) (float64, *histogram.FloatHistogram, bool) {
-	c := &w.last
-	c.Seek(i)
-	h := w.take(c.Width())
-	switch {
-	case h == nil:
-		return 0, nil, false
-	case !w.SkipBuckets:
-		c.Read(h)
-		return steps.Absent, h, true
+	w.last.Seek(i)
+	h := w.take(w.last.Width())
+	return steps.Absent, h, h != nil && w.readSample(i, h)
+}
+
+// readSample reads histogram i as a selector gives it, and reports whether that is known.
+func (w *Histograms) readSample(i int, h *histogram.FloatHistogram) bool {
+	if w.last.Seek(i); !w.SkipBuckets {
+		w.last.Read(h)
+		return true
 	}
-	c.ReadTotals(h)
-	h.CounterResetHint = c.Hint()
+	w.last.ReadTotals(h)
+	h.CounterResetHint = w.last.Hint()
 	// Without buckets, the engine works out an unknown hint if there is an earlier histogram to read.
-	return steps.Absent, h, i == 0 || h.CounterResetHint != histogram.UnknownCounterReset
+	return i == 0 || h.CounterResetHint != histogram.UnknownCounterReset
 }
 
 func firstHistogram(w *Histograms, first, _ int) (float64, *histogram.FloatHistogram, bool) {
@@ -276,14 +277,11 @@ func always(v float64) histogramWindow {
 // It reports whether they all have one shape, and are counters or gauges as is wanted.
 func (w *Histograms) resets(first, last int, counters bool) ([]native.Break, bool) {
 	breaks := w.series.BreaksIn(first, last)
-	for _, b := range breaks {
-		if b.Reshapes {
-			return nil, false
-		}
-	}
 	w.first.Seek(first)
-	return breaks, w.first.Gauge() != counters
+	return breaks, w.first.Gauge() != counters && !slices.ContainsFunc(breaks, reshapes)
 }
+
+func reshapes(b native.Break) bool { return b.Reshapes }
 
 func histogramResets(w *Histograms, first, last int) (float64, *histogram.FloatHistogram, bool) {
 	resets, ok := w.resets(first, last, true)

@@ -85,8 +85,10 @@ func (w *Histograms) change(first, last int, kind int64) (h *histogram.FloatHist
 		}
 	}
 	if h.CounterResetHint = histogram.GaugeType; !w.Padded {
-		w.compact(&h.NegativeSpans, &h.NegativeBuckets)
-		w.compact(&h.PositiveSpans, &h.PositiveBuckets)
+		w.spans = append(append(w.spans[:0], h.NegativeSpans...), h.PositiveSpans...)
+		negative, positive := w.spans[:len(h.NegativeSpans)], w.spans[len(h.NegativeSpans):]
+		h.NegativeSpans, h.NegativeBuckets = compact(h.NegativeSpans[:0], negative, h.NegativeBuckets)
+		h.PositiveSpans, h.PositiveBuckets = compact(h.PositiveSpans[:0], positive, h.PositiveBuckets)
 	}
 	return h, firstCount
 }
@@ -102,7 +104,7 @@ func (w *Histograms) read(c *native.Cursor, h *histogram.FloatHistogram) {
 // add adds other, times 1 or -1, to the histogram that was taken last. It reports
 // whether there was memory for that.
 func (w *Histograms) add(h, other *histogram.FloatHistogram, sign float64) bool {
-	if !slices.Equal(h.PositiveSpans, other.PositiveSpans) || !slices.Equal(h.NegativeSpans, other.NegativeSpans) {
+	if !sameSpans(h, other) {
 		w.used-- // to take it again, with room for more buckets
 		if w.take(width(h)+width(other)) == nil {
 			return false
@@ -120,6 +122,10 @@ func (w *Histograms) add(h, other *histogram.FloatHistogram, sign float64) bool 
 	return true
 }
 
+func sameSpans(a, b *histogram.FloatHistogram) bool {
+	return slices.Equal(a.PositiveSpans, b.PositiveSpans) && slices.Equal(a.NegativeSpans, b.NegativeSpans)
+}
+
 func width(h *histogram.FloatHistogram) int {
 	return len(h.NegativeSpans) + len(h.NegativeBuckets) + len(h.PositiveSpans) + len(h.PositiveBuckets)
 }
@@ -130,16 +136,12 @@ func addScaled(sums, vs []float64, sign float64) {
 	}
 }
 
-// compact drops the empty buckets of one side, as FloatHistogram.Compact(0) does more slowly.
-func (w *Histograms) compact(spans *[]histogram.Span, buckets *[]float64) {
-	if len(*spans) == 0 {
-		return
-	}
-	w.spans = append(w.spans[:0], *spans...)
-	kept, counts := (*spans)[:0], *buckets
+// compact drops the empty buckets of one side in place, as FloatHistogram.Compact(0) does more
+// slowly. It appends the spans of the rest to kept, which is empty.
+func compact(kept, spans []histogram.Span, counts []float64) ([]histogram.Span, []float64) {
 	var read, written int
 	var gap int32 // the buckets since the last that was kept
-	for _, span := range w.spans {
+	for _, span := range spans {
 		gap += span.Offset
 		for end := read + int(span.Length); read < end; {
 			for ; read < end && counts[read] == 0; read++ {
@@ -158,5 +160,5 @@ func (w *Histograms) compact(spans *[]histogram.Span, buckets *[]float64) {
 			}
 		}
 	}
-	*spans, *buckets = kept, counts[:written]
+	return kept, counts[:written]
 }

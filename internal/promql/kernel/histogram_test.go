@@ -179,6 +179,16 @@ func FuzzHistogramValues(f *testing.F) {
 				got, raised := HistogramQuantile(q, h, "x", posrange.PositionRange{})
 				require.True(t, near(got, want, 0) && len(raised) == len(wantRaised), "quantile %v of %v: %v, not %v", q, h, got, want)
 			}
+			bound := func() float64 {
+				return chunktest.Pick(rng, -1, 0, 0.0005, h.ZeroThreshold, 1, 2, math.Inf(1), math.NaN(), 1+rng.Float64()/10, 10*rng.Float64(), math.Exp2(40*rng.Float64()))
+			}
+			for range 6 {
+				a, b, upper := bound(), bound(), rng.IntN(2) == 0
+				want, wantRaised := promql.HistogramFraction(a, b, h, "x", posrange.PositionRange{})
+				got, raised := HistogramFraction(a, b, h, "x", posrange.PositionRange{})
+				require.True(t, near(got, want, 0) && len(raised) == len(wantRaised), "fraction from %v to %v of %v: %v, not %v", a, b, h, got, want)
+				require.Equal(t, fmt.Sprint(*h.Copy().TrimBuckets(a, upper)), fmt.Sprint(*TrimHistogram(h, a, upper)), "%v trimmed at %v", h, a)
+			}
 		}
 		var variances []float64
 		for _, p := range s.Histograms {
@@ -215,7 +225,7 @@ func steady() *native.Series {
 
 func TestOrdinaryHistogramsNeedNeitherTheEngineNorNewMemory(t *testing.T) {
 	s, at := steady(), Windows{Grid: steps.Range(0, 86_000_000, 60_000), Width: 300_000}
-	for _, name := range []string{"rate", "increase", "irate", "resets", "changes", "last_over_time"} {
+	for _, name := range []string{"rate", "increase", "irate", "resets", "changes", "last_over_time", "avg_over_time"} {
 		var w Histograms
 		floats := steps.Blank(at.Len)
 		require.Zero(t, testing.AllocsPerRun(2, func() {

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"iter"
 	"math"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -108,6 +109,98 @@ func bucketIndex(spans []histogram.Span, place int) int {
 	return index
 }
 
+// HistogramFraction is promql.HistogramFraction.
+func HistogramFraction(lower, upper float64, h *histogram.FloatHistogram, name string, pos posrange.PositionRange) (float64, annotations.Annotations) {
+	o, ok := plainOctave(h)
+	if !ok || !(lower < upper) || h.Count == 0 || math.IsNaN(h.Sum) {
+		return promql.HistogramFraction(lower, upper, h, name, pos)
+	}
+	atMostAll := func(rank float64) float64 {
+		if rank > h.Count {
+			return h.Count
+		}
+		return rank
+	}
+	return (atMostAll(o.rankOf(upper, h)) - atMostAll(o.rankOf(lower, h))) / h.Count, nil
+}
+
+// rankOf estimates how many of h's observations are below v.
+func (o *octave) rankOf(v float64, h *histogram.FloatHistogram) (rank float64) {
+	if h.ZeroCount > 0 {
+		if v <= 0 {
+			return 0
+		} else if v < h.ZeroThreshold {
+			return h.ZeroCount * (v / h.ZeroThreshold)
+		}
+		rank = h.ZeroCount
+	}
+	for index, count := range positiveBuckets(h) {
+		if upper := scaled(o.upper, h.Schema, index); upper > v {
+			if b := (histogram.Bucket[float64]{Lower: scaled(o.upper, h.Schema, index-1), Upper: upper}); b.Lower < v {
+				rank += count * b.FractionBelow(v, false)
+			}
+			return rank
+		}
+		rank += count
+	}
+	return h.Count
+}
+
+// positiveBuckets yields their indexes and counts.
+func positiveBuckets(h *histogram.FloatHistogram) iter.Seq2[int, float64] {
+	return func(yield func(int, float64) bool) {
+		index, counts := 0, h.PositiveBuckets
+		for _, span := range h.PositiveSpans {
+			index += int(span.Offset)
+			for i, count := range counts[:span.Length] {
+				if !yield(index+i, count) {
+					return
+				}
+			}
+			index, counts = index+int(span.Length), counts[span.Length:]
+		}
+	}
+}
+
+// TrimHistogram is h.Copy().TrimBuckets.
+func TrimHistogram(h *histogram.FloatHistogram, at float64, upper bool) *histogram.FloatHistogram {
+	o, ok := plainOctave(h)
+	if !ok || !(at > h.ZeroThreshold) {
+		return h.Copy().TrimBuckets(at, upper)
+	}
+	out := &histogram.FloatHistogram{
+		CounterResetHint: h.CounterResetHint, Schema: h.Schema, ZeroThreshold: h.ZeroThreshold, ZeroCount: h.ZeroCount,
+		PositiveBuckets: make([]float64, 0, len(h.PositiveBuckets)),
+	}
+	trimmed, occupied := false, false
+	for index, count := range positiveBuckets(h) {
+		kept, middle := count, scaled(o.middle, h.Schema, index)
+		switch b := (histogram.Bucket[float64]{Lower: scaled(o.upper, h.Schema, index-1), Upper: scaled(o.upper, h.Schema, index)}); {
+		case count == 0 || upper && b.Upper <= at || !upper && b.Lower >= at:
+		case b.Upper <= at || b.Lower >= at:
+			kept = 0
+		case upper:
+			kept, middle = count*b.FractionBelow(at, false), math.Sqrt(b.Lower*at)
+		default:
+			kept, middle = count-float64(count*b.FractionBelow(at, false)), math.Sqrt(at*b.Upper)
+		}
+		out.Count, out.Sum, out.PositiveBuckets = out.Count+kept, out.Sum+middle*kept, append(out.PositiveBuckets, kept)
+		trimmed, occupied = trimmed || kept != count, occupied || count != 0
+	}
+	if h.ZeroCount > 0 && !upper {
+		out.ZeroCount, trimmed = 0, true
+	} else if h.ZeroCount > 0 {
+		out.Count, out.Sum = out.Count+h.ZeroCount, out.Sum+h.ZeroThreshold/2*h.ZeroCount
+	}
+	if !trimmed {
+		return h.Copy()
+	} else if !occupied {
+		return h.Copy().TrimBuckets(at, upper)
+	}
+	out.PositiveSpans, out.PositiveBuckets = compact(make([]histogram.Span, 0, len(h.PositiveSpans)), h.PositiveSpans, out.PositiveBuckets)
+	return out
+}
+
 // HistogramVariance is histogram_stdvar, which puts each observation in the middle of its bucket.
 func HistogramVariance(h *histogram.FloatHistogram) float64 {
 	var sum, lost float64
@@ -124,13 +217,8 @@ func HistogramVariance(h *histogram.FloatHistogram) float64 {
 		if h.ZeroCount > 0 {
 			add(h.ZeroCount, 0)
 		}
-		index, counts := 0, h.PositiveBuckets
-		for _, span := range h.PositiveSpans {
-			index += int(span.Offset)
-			for i, count := range counts[:span.Length] {
-				add(count, scaled(o.middle, h.Schema, index+i))
-			}
-			index, counts = index+int(span.Length), counts[span.Length:]
+		for index, count := range positiveBuckets(h) {
+			add(count, scaled(o.middle, h.Schema, index))
 		}
 	} else {
 		for it := h.AllBucketIterator(); it.Next(); {
