@@ -20,6 +20,9 @@ func histogramRate(kind int64) histogramWindow {
 		if h == nil {
 			return 0, nil, false
 		}
+		if w.SkipBuckets && h.Sum == 0 && len(w.series.BreaksIn(first, first+1)) > 0 {
+			h.Sum = 0 // and not -0, since the engine adds an empty histogram for that reset
+		}
 		ts := w.series.T
 		sampled := float64(ts[last]-ts[first]) / 1000
 		toStart, toEnd := float64(ts[first]-w.start)/1000, float64(w.end-ts[last])/1000
