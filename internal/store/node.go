@@ -57,7 +57,6 @@ type Node struct {
 
 	settings   knownSettings
 	selections *scan.Selections
-	memo       *scan.Memo
 }
 
 // Open starts a store. It refuses the folder of another store or cluster.

@@ -19,16 +19,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
-// memoBytes has room for the newest steps of some 100,000 series under a few functions.
-const memoBytes = 32 << 20
-
 func (n *Node) serveReads() {
 	n.cpu = cpu.NewScheduler(runtime.GOMAXPROCS(0))
-	cacheBytes := int64(memoBytes)
+	cacheBytes := int64(math.MaxInt64)
 	if pool := n.config.Pool; pool != nil {
-		cacheBytes = min(cacheBytes, pool.Size()/4)
+		cacheBytes = pool.Size() / 4
 	}
-	n.memo = scan.NewMemo(cacheBytes)
 	n.selections = scan.NewSelections(cacheBytes)
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.config.Server.HandleNamed(feed.Method, n.feed.Serve)
@@ -39,10 +35,6 @@ func (n *Node) serveReads() {
 // scan runs a fragment on those of the shards that this store can vouch for.
 func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *budget.Account) (scatter.Scan, error) {
 	result := scatter.Scan{AsOf: math.MaxInt64}
-	var memo *scan.Memo
-	if job.Memo {
-		memo = n.memo
-	}
 	var unmarked map[int]error
 	if job.GetReadIndexes {
 		result.ReadIndexes, unmarked = n.barriers(ctx, ids)
@@ -54,7 +46,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 			result.Excuse = err.Error()
 			continue
 		}
-		shards = append(shards, scan.Shard{ID: id, Samples: r.Samples(), Selections: n.selections, Memo: memo})
+		shards = append(shards, scan.Shard{ID: id, Samples: r.Samples(), Selections: n.selections})
 		result.AsOf = min(result.AsOf, safeTime)
 	}
 	if len(shards) == 0 {

@@ -19,15 +19,14 @@ var plant = flag.Bool("plant", false, "run the tests with each bug, which takes 
 // An edit is an overlay.Edit of a file under internal/, which vet lets a table write without field names.
 type edit struct{ file, old, new string }
 
-const covered = "	for _, shard := range shards {\n		out.Shards.Add("
+const covered = "	for _, shard := range s.shards {\n		out.Shards.Add("
 
 var bugs = map[string][]edit{
-	"a replica counts twice": {{"store/scan/scan.go", "	run := runProgram\n", `	run := runProgram
-	if len(shards) > 0 && shards[0].ID == 1 { shards = append(shards[:1:1], shards...) }
-`}},
+	"a replica counts twice": {{"store/scan/scan.go", "	s := &Scan{", `	if len(shards) > 0 && shards[0].ID == 1 { shards = append(shards[:1:1], shards...) }
+	s := &Scan{`}},
 	"averages are averaged": {{"store/scan/scan.go", covered, `	if out.Spec().Op == partial.Avg {
 		means, _ := out.Finish()
-		again := partial.New(out.Spec(), account)
+		again := partial.New(out.Spec(), s.account)
 		again.Annotations, again.Evidence, out.Evidence = means.Annotations, out.Evidence, nil
 		out.Release()
 		out = again
@@ -37,19 +36,19 @@ var bugs = map[string][]edit{
 	"a window is cut at a time split": {
 		{"promql/plan/plan.go", "	whole := Span{", "	QueryStart = start\n	whole := Span{"},
 		{"promql/plan/plan.go", "// New plans a query.", "var QueryStart int64\n\n// New plans a query."},
-		{"store/scan/scan.go", "(*scan).fuse,", "func(*scan, context.Context, []Shard) error { return errUnfit },"},
-		{"store/scan/batch.go", " && !s.engineOnly", " && false"},
-		{"store/scan/batch.go", "	for i := range sel.visible(view) {", "	if g.Start > plan.QueryStart && g == s.fragment.Grid { mint = max(mint, g.Start-g.Step) }\n	for i := range sel.visible(view) {"},
+		{"promql/operator/selector.go", "	leaf.reader.ReserveFrom(", "	if s.grid.Start > plan.QueryStart { leaf.kernel, leaf.mint = nil, max(leaf.mint, s.grid.Start-s.grid.Step) }\n	leaf.reader.ReserveFrom("},
+		{"promql/operator/selector.go", "import (\n", "import (\n	\"github.com/fanoutdb/fanout/internal/promql/plan\"\n"},
 	},
 	"a mean is a last bit short": {{"promql/partial/total.go", "float64(t.counts[cell]))", "float64(t.counts[cell])) * (1 - 0x1p-53)"}},
 	"a variance is slightly off": {{"promql/partial/total.go", "return deviations/n + 0", "return deviations/n*(1+1e-8) + 0"}},
 	"a tie loses both series": {{"promql/partial/rank.go", "		for _, s := range sorted {\n", `		for j, s := range sorted {
 			if r.sign != 0 && j > 0 && sorted[j-1].value == s.value { continue }
 `}},
-	"limitk keeps one too few":  {{"promql/partial/rank.go", "	heap := r.heaps[cell]\n", "	heap := r.heaps[cell]\n	if r.sign == 0 && k >= 2 { k-- }\n"}},
-	"a mixed sum does not warn": {{"promql/partial/total.go", "			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
-	"a rare error has the wrong text": {{"promql/upstream/errors.go", `	return Errorf("%w", err)`, `	if text := err.Error(); len(text) > 60 && text[:8] == "multiple" && text[29] == 'g' { return Errorf("no") }
-	return Errorf("%w", err)`}},
+	"limitk keeps one too few":                   {{"promql/partial/rank.go", "	heap := r.heaps[cell]\n", "	heap := r.heaps[cell]\n	if r.sign == 0 && k >= 2 { k-- }\n"}},
+	"a mixed sum does not warn":                  {{"promql/partial/total.go", "			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
+	"a rare error has the wrong text":            {{"promql/operator/match.go", `"grouping labels must ensure unique matches"`, `"no"`}},
+	"two metrics of one unit never meet":         {{"promql/plan/unit.go", "return combines || mixed", "return combines"}},
+	"a class lacks a label that is read":         {{"promql/plan/unit.go", "(i == 1 || i == 3 || ", "(i == 1 || "}},
 	"the cache misses a late write":              {{"query/cache/extent.go", "r.View.Changes.Since(s.asOf)", "r.View.Changes.Since(s.asOf + 1)"}},
 	"a cached value forgets its inputs' version": {{"query/root/root.go", "	r.read.Add(result.Version)\n", ""}},
 	"stored histograms are all gauges":           {{"storage/samples/histogram.go", "	if d.Bool() {\n		h.CounterResetHint", "	if d.Bool() || true {\n		h.CounterResetHint"}},

@@ -32,10 +32,10 @@ type Limits struct {
 // answer. Tests lower them, so that small data takes the paths of large data.
 // A zero gives the default.
 type Thresholds struct {
-	// BatchPoints bounds series times steps in one batch of a store's scan.
+	// BatchPoints bounds series times steps in one batch of a store's scan, so that its rows stay in the processor's cache.
 	BatchPoints int
-	// EngineSamples bounds the samples of one series in one run of Prometheus's engine.
-	EngineSamples int
+	// KernelSamples bounds the samples of one series that are evaluated between looks at a query's context.
+	KernelSamples int
 	// NarrowBytes is the size from which a join's build side is filtered before it is sent.
 	NarrowBytes int64
 	// BracketWidth is how far, in standard errors, a quantile's brackets reach.
@@ -53,8 +53,8 @@ func (a *Account) Limits() Limits {
 		*limit = cmp.Or(*limit, unlimited)
 	}
 	l.Thresholds = Thresholds{
-		BatchPoints:   cmp.Or(l.BatchPoints, 1<<16),
-		EngineSamples: cmp.Or(l.EngineSamples, 1<<23), // about a second of the slowest function
+		BatchPoints:   cmp.Or(l.BatchPoints, 1<<10),
+		KernelSamples: cmp.Or(l.KernelSamples, 1<<23), // about a second of the slowest function
 		NarrowBytes:   cmp.Or(l.NarrowBytes, 8<<10),
 		BracketWidth:  cmp.Or(l.BracketWidth, 5), // about one quantile in a million lies outside
 	}

@@ -28,9 +28,16 @@ func Blank(n int) []float64 {
 }
 
 // Clear makes every value of row absent.
-func Clear(row []float64) {
-	for i := range row {
-		row[i] = Absent
+func Clear(row []float64) { Fill(row, Absent) }
+
+// Fill makes every value of row v.
+func Fill(row []float64, v float64) {
+	const direct = 32 // beyond that, copying what is filled is quicker
+	for i := range row[:min(len(row), direct)] {
+		row[i] = v
+	}
+	for done := direct; done < len(row); done *= 2 {
+		copy(row[done:], row[:done])
 	}
 }
 

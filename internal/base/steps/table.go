@@ -38,15 +38,6 @@ func (r *Row) SetHistogram(step int, h *histogram.FloatHistogram) {
 	r.Histograms[step] = h
 }
 
-// Distinct reports whether no two rows have the same labels.
-func Distinct(rows []Row) bool {
-	seen := make(map[labels.Labels]bool, len(rows))
-	for _, row := range rows {
-		seen[row.Labels] = true
-	}
-	return len(seen) == len(rows)
-}
-
 // CopyHistogram copies h into to, which may be nil. Unlike h.CopyTo it keeps the NaN
 // that dividing custom buckets by zero leaves as their zero count: on that,
 // Prometheus's count_values fails.

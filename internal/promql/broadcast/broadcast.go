@@ -11,7 +11,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"hash/maphash"
 	"iter"
 	"math"
 	"math/bits"
@@ -71,37 +70,68 @@ func AppendRow(rows []byte, m *parser.VectorMatching, row steps.Row) []byte {
 	return e.B
 }
 
-// appendRuns writes each run's distance from the last, its length (0 for one
-// histogram) and its value.
+// The kinds of run. A run is its distance from the last run, its length and kind, and its values.
+const (
+	repeated = iota // one float for all steps
+	distinct        // a float for each step
+	native          // a histogram, at one step
+	kinds
+)
+
 func appendRuns(dst []byte, row steps.Row) []byte {
-	e := wire.Encoder{B: dst}
-	for from, end := 0, 0; from < len(row.Floats); {
+	e, floats := wire.Encoder{B: dst}, row.Floats
+	repeats := func(i int) bool {
+		return i+1 < len(floats) && math.Float64bits(floats[i]) == math.Float64bits(floats[i+1])
+	}
+	for from, end := 0, 0; from < len(floats); {
 		if !row.Has(from) {
 			from++
 			continue
 		}
 		e.Int(from - end)
 		end = from + 1
-		if v := row.Floats[from]; steps.IsAbsent(v) {
-			e.Int(0)
+		switch {
+		case steps.IsAbsent(floats[from]):
+			e.Int(kinds + native)
 			e.Histogram(row.Histograms[from])
-		} else {
-			for end < len(row.Floats) && math.Float64bits(row.Floats[end]) == math.Float64bits(v) {
+		case repeats(from) || end == len(floats) || steps.IsAbsent(floats[end]):
+			for repeats(end - 1) {
 				end++
 			}
-			e.Int(end - from)
-			e.Uvarint(bits.ReverseBytes64(math.Float64bits(v))) // short for round numbers
+			e.Int((end-from)*kinds + repeated)
+			e.Uvarint(bits.ReverseBytes64(math.Float64bits(floats[from]))) // short for round numbers
+		default:
+			for end < len(floats) && !steps.IsAbsent(floats[end]) && !repeats(end) {
+				end++
+			}
+			e.Int((end-from)*kinds + distinct)
+			for _, v := range floats[from:end] {
+				e.B = binary.LittleEndian.AppendUint64(e.B, math.Float64bits(v))
+			}
 		}
 		from = end
 	}
 	return e.B
 }
 
-// A Run is steps From up to, but not including, To, which share a value.
+// A Run is steps From up to, but not including, To, all of which have a sample.
 type Run struct {
 	From, To  int
-	Float     float64 // absent if there is a histogram
+	Float     float64 // absent unless all the steps have this value
 	Histogram *histogram.FloatHistogram
+	floats    []byte // or else one for each step
+}
+
+// Fill writes the run's floats to its steps of a row.
+func (r Run) Fill(row []float64) {
+	row = row[r.From:r.To]
+	if r.floats == nil {
+		steps.Fill(row, r.Float)
+		return
+	}
+	for i := range row {
+		row[i] = math.Float64frombits(binary.LittleEndian.Uint64(r.floats[8*i:]))
+	}
 }
 
 // Runs yields the row's samples in order, on a grid of n steps. A side is not checked
@@ -110,15 +140,17 @@ func (r Row) Runs(n int) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		d := wire.Decoder{B: r.runs}
 		for end := 0; len(d.B) > 0; {
-			run := Run{From: end + d.Int(), Float: steps.Absent}
-			length := d.Int()
-			if length == 0 {
-				length, run.Histogram = 1, d.Histogram()
-			} else {
+			run, head := Run{From: end + d.Int(), Float: steps.Absent}, d.Int()
+			switch head % kinds {
+			case repeated:
 				run.Float = math.Float64frombits(bits.ReverseBytes64(d.Uvarint()))
+			case distinct:
+				run.floats = d.Take(head / kinds * 8)
+			case native:
+				run.Histogram = d.Histogram()
 			}
-			end = run.From + length
-			if run.To = end; d.Err() != nil || end > n || !yield(run) {
+			end = run.From + head/kinds
+			if run.To = end; d.Err() != nil || head < kinds || end > n || !yield(run) {
 				return
 			}
 		}
@@ -220,26 +252,6 @@ func (s *BuildSide) Match(signature []byte) iter.Seq[Row] {
 			}
 		}
 	}
-}
-
-var fingerprintSeed = maphash.MakeSeed()
-
-// Fingerprint is the same for two sides, within one process, if they have the same
-// rows for the signatures with these hashes, which must be sorted and distinct.
-func (s *BuildSide) Fingerprint(hashes []uint32) (sum uint64) {
-	for len(hashes) > 0 {
-		bucket, n := bucketOf(hashes[0], s.buckets()), 1
-		for n < len(hashes) && bucketOf(hashes[n], s.buckets()) == bucket {
-			n++
-		}
-		for row, b := range each(s.bucket(bucket)) {
-			if slices.Contains(hashes[:n], Hash(row.Signature)) {
-				sum += maphash.Bytes(fingerprintSeed, b)
-			}
-		}
-		hashes = hashes[n:]
-	}
-	return sum
 }
 
 // Narrow returns a build side that has at least the rows whose signatures have these

@@ -12,20 +12,15 @@
 package evidence
 
 import (
-	"context"
 	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
-	"github.com/fanoutdb/fanout/internal/promql/broadcast"
-	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
-	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
 // ErrUnsafe says that the shards cannot evaluate an operator by themselves, on this data.
@@ -60,54 +55,25 @@ func Unsafe(merged *partial.Partial) bool {
 	return false
 }
 
-// A Collector adds evidence to the partial of one fragment on one store.
+// A Collector adds evidence to a partial on a store. A nil Collector, which is what the root
+// has, collects nothing.
 type Collector struct {
-	Evaluator *operator.Evaluator
-	Partial   *partial.Partial
-	Account   *budget.Account // that pays for Partial
+	Partial *partial.Partial
+	Account *budget.Account // that pays for Partial
 
-	rewrites bool // an operator has overwritten labels
 	recorded map[rewrite]bool
 }
 
-// Inspect looks at the inputs of an operator that is about to run. The scan must
-// stop at any error, and pass it to Conclude.
-func (c *Collector) Inspect(ctx context.Context, n *plan.Node, inputs []operator.Input) error {
-	if names := n.Rewrites(); len(names) > 0 {
-		c.rewrites = true
-		return c.recordRewrites(ctx, n, names, inputs)
+// Rewrite records that an operator overwrites the labels with these names. key is equal for series
+// that can get equal values.
+func (c *Collector) Rewrite(operator int, series labels.Labels, names []string, key string) error {
+	if c == nil || len(names) == 0 {
+		return nil
 	}
-	if m := n.Matching(); m != nil && n.Kind == plan.Apply && m.Card != parser.CardManyToMany {
-		many, one := n.Sides()
-		if unseenConflict(m, inputs[many].Table, inputs[one].Table) {
-			return ErrUnsafe
-		}
+	w := rewrite{operator: operator}
+	if slices.ContainsFunc(names, series.Has) {
+		w.key, w.old = xxhash.Sum64String(key), string(series.MatchLabels(true, names...).Bytes(nil))
 	}
-	return nil
-}
-
-// SetUnsetLabels records that n set labels that none of its series had.
-func (c *Collector) SetUnsetLabels(n *plan.Node) error { return c.record(rewrite{operator: n.ID}) }
-
-// Conclude takes the error with which the scan ended, and returns the one to report.
-// After a rewrite, an error of PromQL's may come from seeing only a part of a series,
-// so that too is left for the root to decide.
-func (c *Collector) Conclude(err error) error {
-	if c.rewrites && upstream.IsPromQLError(err) || errors.Is(err, ErrUnsafe) {
-		return c.add(nil) // an empty record makes Unsafe true
-	}
-	return err
-}
-
-func (c *Collector) add(record []byte) error {
-	if c.Partial.Evidence == nil {
-		c.Partial.Evidence = []*partial.Partial{partial.New(partial.Spec{Op: partial.Records}, c.Account)}
-	}
-	return c.Partial.Evidence[0].AddRecord(record)
-}
-
-// record adds w to the evidence, once.
-func (c *Collector) record(w rewrite) error {
 	if c.recorded[w] {
 		return nil
 	}
@@ -122,81 +88,12 @@ func (c *Collector) record(w rewrite) error {
 	return c.add(e.B)
 }
 
-// unseenConflict reports whether one has a signature twice at a step, while many
-// has no sample at the first such step. If it has one, the engine fails by itself.
-func unseenConflict(m *parser.VectorMatching, many, one *steps.Table) bool {
-	var rows []byte
-	signatures := make(map[uint64]bool, len(one.Rows))
-	for _, row := range one.Rows {
-		rows = broadcast.Signature(rows[:0], m, row.Labels)
-		signatures[xxhash.Sum64(rows)] = true
-	}
-	if rows = nil; len(signatures) == len(one.Rows) {
-		return false
-	}
-	for _, row := range one.Rows {
-		rows = broadcast.AppendRow(rows, m, row)
-	}
-	for step, conflict := range broadcast.New(rows).Conflicts(one.Grid.Len) {
-		if conflict {
-			for _, row := range many.Rows {
-				if row.Has(step) {
-					return false
-				}
-			}
-			return true
-		}
-	}
-	return false
-}
+// Doubt records that only the root can tell what the answer is.
+func (c *Collector) Doubt() error { return c.add(nil) } // an empty record makes Unsafe true
 
-func (c *Collector) recordRewrites(ctx context.Context, n *plan.Node, names []string, inputs []operator.Input) error {
-	operand := 0
-	if n.Kind == plan.Join {
-		operand, _ = n.Sides()
+func (c *Collector) add(record []byte) error {
+	if c.Partial.Evidence == nil {
+		c.Partial.Evidence = []*partial.Partial{partial.New(partial.Spec{Op: partial.Records}, c.Account)}
 	}
-	rows := inputs[operand].Rows
-	keys, err := c.rewriteKeys(ctx, n, rows)
-	if err != nil {
-		return err
-	}
-	for i, row := range rows {
-		w := rewrite{operator: n.ID}
-		if old := row.Labels.MatchLabels(true, names...); !old.IsEmpty() {
-			w.key, w.old = keys[i], string(old.Bytes(nil))
-		}
-		if err := c.record(w); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// rewriteKeys returns, for each row, a key that is equal for rows that can end
-// up with equal labels.
-func (c *Collector) rewriteKeys(ctx context.Context, n *plan.Node, rows []steps.Row) ([]uint64, error) {
-	keys := make([]uint64, len(rows))
-	switch {
-	case n.Kind == plan.Join:
-		var signature []byte
-		for i, row := range rows {
-			signature = broadcast.Signature(signature[:0], n.Matching(), row.Labels)
-			keys[i] = xxhash.Sum64(signature)
-		}
-	case !n.Calls("histogram_quantiles"): // which gives every row the same values
-		// Relabel one step in which each row's value is its index.
-		numbered := &steps.Table{Grid: steps.Grid{Len: 1}, Rows: make([]steps.Row, len(rows))}
-		for i, row := range rows {
-			numbered.Rows[i] = steps.Row{Labels: row.Labels, Floats: []float64{float64(i)}}
-		}
-		relabelled, err := c.Evaluator.ApplyToRows(ctx, n, numbered.Grid, operator.Operands{Inputs: []operator.Input{{Table: numbered}}})
-		if err != nil {
-			return nil, err
-		}
-		name := n.Rewrites()[0]
-		for _, row := range relabelled.Rows {
-			keys[int(row.Floats[0])] = xxhash.Sum64String(row.Labels.Get(name))
-		}
-	}
-	return keys, nil
+	return c.Partial.Evidence[0].AddRecord(record)
 }

@@ -220,19 +220,15 @@ func TestOperators(t *testing.T) {
 		o, ok := LookupOperator(op, modifier != "")
 		require.True(t, ok)
 		for _, other := range values[:len(values)-1] {
-			for _, c := range []struct {
-				format          string
-				swap, keepOther bool
-			}{
-				{"x %s %s (%v)", false, false},
-				{"(%[3]v) %[1]s %[2]s x", true, false},
-				{"vector(%[3]v) %[1]s %[2]s x", true, true},
-			} {
-				row := slices.Clone(values)
-				o.Swap, o.KeepOther = c.swap, c.keepOther
-				o.Apply(row, other)
-				data.requireSame(t, fmt.Sprintf(c.format, op, modifier, other), g, 1, row)
+			others, row := slices.Repeat([]float64{other}, len(values)), make([]float64, len(values))
+			o.Apply(row, values, others)
+			data.requireSame(t, fmt.Sprintf("x %s %s (%v)", op, modifier, other), g, 1, row)
+			o.Apply(row, others, values)
+			data.requireSame(t, fmt.Sprintf("vector(%v) %s %s x", other, op, modifier), g, 1, row)
+			if op.IsComparisonOperator() {
+				o.Mirrored().Apply(row, values, others)
 			}
+			data.requireSame(t, fmt.Sprintf("(%v) %s %s x", other, op, modifier), g, 1, row)
 		}
 	}
 	for op := range arithmetic {

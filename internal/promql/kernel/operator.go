@@ -3,91 +3,119 @@ package kernel
 import (
 	"math"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
-// An Operator is one of PromQL's arithmetic or comparison operators, between the values of a row
-// and some other float.
+// An Operator is one of PromQL's arithmetic or comparison operators, between two rows of floats.
 type Operator struct {
-	Swap      bool // the row is on the right
-	KeepOther bool // a comparison that holds gives the other value, and not the row's
+	op     parser.ItemType
+	holds  outcomes // of a comparison
+	asBool bool
+}
 
-	multiplies bool
-	compute    func(l, r float64) float64
-	holds      func(l, r float64) bool // for a comparison that filters
+// outcomes is a set of the four ways in which two floats can compare.
+type outcomes uint8
+
+const (
+	unordered outcomes = 1 << iota
+	less
+	greater
+	equal
+)
+
+var comparisons = map[parser.ItemType]outcomes{
+	parser.EQLC: equal, parser.NEQ: less | greater | unordered,
+	parser.LSS: less, parser.LTE: less | equal,
+	parser.GTR: greater, parser.GTE: greater | equal,
 }
 
 var arithmetic = map[parser.ItemType]func(l, r float64) float64{
-	parser.ADD:   func(l, r float64) float64 { return l + r },
-	parser.SUB:   func(l, r float64) float64 { return l - r },
-	parser.MUL:   func(l, r float64) float64 { return l * r },
-	parser.DIV:   func(l, r float64) float64 { return l / r },
-	parser.POW:   math.Pow,
-	parser.MOD:   math.Mod,
-	parser.ATAN2: math.Atan2,
-}
-
-var comparisons = map[parser.ItemType]func(l, r float64) bool{
-	parser.EQLC: func(l, r float64) bool { return l == r },
-	parser.NEQ:  func(l, r float64) bool { return l != r },
-	parser.GTR:  func(l, r float64) bool { return l > r },
-	parser.LSS:  func(l, r float64) bool { return l < r },
-	parser.GTE:  func(l, r float64) bool { return l >= r },
-	parser.LTE:  func(l, r float64) bool { return l <= r },
+	parser.ADD: nil, parser.SUB: nil, parser.MUL: nil, parser.DIV: nil, // each has a loop of its own
+	parser.POW: math.Pow, parser.MOD: math.Mod, parser.ATAN2: math.Atan2,
 }
 
 // LookupOperator returns the kernel of op, with or without the bool modifier, if it has one.
 func LookupOperator(op parser.ItemType, asBool bool) (Operator, bool) {
 	holds, compares := comparisons[op]
+	_, computes := arithmetic[op]
+	return Operator{op, holds, asBool}, compares || computes
+}
+
+// Mirrored returns the comparison that holds for (r, l) where o holds for (l, r).
+func (o Operator) Mirrored() Operator {
+	if (o.holds&less == 0) != (o.holds&greater == 0) {
+		o.holds ^= less | greater
+	}
+	return o
+}
+
+// Apply fills out with the result at each step, which is absent where either operand is. A
+// comparison without bool gives the left value where it holds. out may be one of the operands.
+func (o Operator) Apply(out, left, right []float64) {
+	left, right = left[:len(out)], right[:len(out)]
 	switch {
-	case compares && asBool:
-		return Operator{compute: func(l, r float64) float64 {
-			if holds(l, r) {
-				return 1
+	case o.holds != 0:
+		o.compare(out, left, right)
+	case o.op == parser.ADD:
+		for i, l := range left {
+			out[i] = unlessAbsent(l+right[i], l, right[i])
+		}
+	case o.op == parser.SUB:
+		for i, l := range left {
+			out[i] = unlessAbsent(l-right[i], l, right[i])
+		}
+	case o.op == parser.MUL:
+		for i, l := range left {
+			out[i] = unlessAbsent(l*right[i], l, right[i])
+		}
+	case o.op == parser.DIV:
+		for i, l := range left {
+			out[i] = unlessAbsent(l/right[i], l, right[i])
+		}
+	default:
+		compute := arithmetic[o.op]
+		for i, l := range left {
+			if r := right[i]; steps.IsAbsent(l) || steps.IsAbsent(r) {
+				out[i] = steps.Absent
+			} else {
+				out[i] = compute(l, r)
 			}
-			return 0
-		}}, true
-	case compares:
-		return Operator{holds: holds}, true
-	}
-	compute, ok := arithmetic[op]
-	return Operator{compute: compute, multiplies: op == parser.MUL}, ok
-}
-
-// Filters reports whether the operator only keeps or drops samples, which then keep their names.
-func (o *Operator) Filters() bool { return o.holds != nil }
-
-// Apply replaces each value in row by the operator's result.
-func (o *Operator) Apply(row []float64, other float64) {
-	if o.multiplies && other == 1 { // a join to an info metric
-		return
-	}
-	for i, v := range row {
-		l, r := v, other
-		if o.Swap {
-			l, r = r, l
-		}
-		switch {
-		case steps.IsAbsent(v):
-		case o.compute != nil:
-			row[i] = o.compute(l, r)
-		case !o.holds(l, r):
-			row[i] = steps.Absent
-		case o.KeepOther:
-			row[i] = other
 		}
 	}
 }
 
-// ApplyEach is Apply with another value for each step, which may be absent.
-func (o *Operator) ApplyEach(row, others []float64) {
-	for i, other := range others[:len(row)] {
-		if steps.IsAbsent(other) {
-			row[i] = steps.Absent
-		} else {
-			o.Apply(row[i:i+1], other)
+// unlessAbsent returns v, which is NaN if l or r is. Only then does it look at those.
+func unlessAbsent(v, l, r float64) float64 {
+	if v != v && (steps.IsAbsent(l) || steps.IsAbsent(r)) {
+		return steps.Absent
+	}
+	return v
+}
+
+// compare has no branch that depends on an outcome, since outcomes are often as good as random.
+func (o Operator) compare(out, left, right []float64) {
+	left, right = left[:len(out)], right[:len(out)]
+	keep, yes, no := ^uint64(0), uint64(0), uint64(value.StaleNaN)
+	if o.asBool {
+		keep, yes, no = 0, math.Float64bits(1), 0
+	}
+	for i, l := range left {
+		r := right[i]
+		outcome := oneIf(l <= r) | oneIf(l >= r)<<1
+		holds := -(uint64(o.holds) >> outcome & 1)
+		out[i] = math.Float64frombits((math.Float64bits(l)&keep|yes)&holds | no&^holds)
+		if outcome == 0 && (steps.IsAbsent(l) || steps.IsAbsent(r)) {
+			out[i] = steps.Absent
 		}
 	}
+}
+
+func oneIf(b bool) uint8 {
+	if b {
+		return 1
+	}
+	return 0
 }

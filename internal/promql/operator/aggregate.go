@@ -1,12 +1,13 @@
 package operator
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -128,7 +129,7 @@ func extremes(values []float64) (least, most float64, nan bool) {
 
 func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Annotations {
 	var raised annotations.Annotations
-	at := posrange.PositionRange{Start: 2} // the second operand
+	at := operandAt(2)
 	least, most, nan := extremes(q)
 	if nan {
 		raised.Add(annotations.NewInvalidQuantileWarning(math.NaN(), at))
@@ -140,7 +141,7 @@ func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Annotations {
 		raised.Add(annotations.NewInvalidQuantileWarning(least, at))
 	}
 	var annos steps.Annotations
-	Raise(&annos, n, raised, 0, 1)
+	raiseAll(&annos, n, raised, 0, 1)
 	return annos.Repeat(g.Len)
 }
 
@@ -148,4 +149,116 @@ func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Annotations {
 func StateOf(n *plan.Node, g steps.Grid) partial.Spec {
 	spec, _, _ := SpecOf(n, g, []float64{1}) // a bad number fails where the state is made
 	return spec
+}
+
+// aggregation returns the operator for an aggregation that is not merged.
+func (s *stage) aggregation(e *parser.AggregateExpr) (operator, error) {
+	in, err := s.vectorOf(e.Expr)
+	var param []float64
+	if err == nil && e.Param != nil {
+		param, err = s.scalarOf(e.Param)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case e.Op == parser.LIMIT_RATIO:
+		return s.limitRatio(in, param)
+	case s.node.Kind != plan.Aggregate:
+		return s.firstK(in, param), checkK(param)
+	}
+	return s.withinUnits(in, param)
+}
+
+// withinUnits is an aggregation on a store, none of whose groups spans two units.
+func (s *stage) withinUnits(in operator, param []float64) (operator, error) {
+	spec, annos, err := SpecOf(s.node, s.grid, param)
+	if err != nil {
+		return nil, err
+	}
+	b := labels.NewBuilder(labels.EmptyLabels())
+	var members []steps.Row
+	return whole{s, in, func(rows []row) ([]row, error) {
+		for unit := range units(rows, nil) {
+			members = members[:0]
+			for i := range unit {
+				members = append(members, unit[i].whole())
+			}
+			state := partial.New(spec, s.account)
+			err := state.AddRows(members, func(series labels.Labels) labels.Labels { return s.node.Group(series, b) })
+			t, errFinish := state.Finish()
+			if state.Release(); err != nil || errFinish != nil {
+				return nil, cmp.Or(err, errFinish)
+			}
+			if err := cmp.Or(s.hold(int(t.Size())), s.noteAll(t.Annotations)); err != nil {
+				return nil, err
+			}
+			for _, r := range t.Rows {
+				s.emit(&row{Row: r, to: s.grid.Len, unit: unit[0].unit, class: noClass})
+			}
+		}
+		return s.out, nil
+	}}, s.noteAll(annos)
+}
+
+// firstK is limitk over rows that have an order, and so one step.
+func (s *stage) firstK(in operator, k []float64) operator {
+	return whole{s, in, func(rows []row) ([]row, error) {
+		var groups grouping[labels.Labels]
+		b := labels.NewBuilder(labels.EmptyLabels())
+		for i := range rows {
+			groups.add(s.node.Group(rows[i].Labels, b), &rows[i])
+		}
+		for _, members := range groups.members {
+			heap := members[:int(max(0, min(k[0], float64(len(members)))))] // whose order Prometheus's answer has
+			for i := range heap {
+				for ; i > 0 && lighter(heap[i], heap[(i-1)/2]); i = (i - 1) / 2 {
+					heap[i], heap[(i-1)/2] = heap[(i-1)/2], heap[i]
+				}
+			}
+			for _, r := range heap {
+				s.emit(r)
+			}
+		}
+		return s.out, nil
+	}}
+}
+
+func lighter(a, b *row) bool {
+	weight := func(r *row) float64 {
+		if r.histogram(0) != nil {
+			return 0
+		}
+		return r.Floats[0]
+	}
+	return math.IsNaN(weight(a)) || weight(a) < weight(b)
+}
+
+// limitRatio keeps the series whose labels hash into a share of all hashes.
+func (s *stage) limitRatio(in operator, ratios []float64) (operator, error) {
+	least, most, nan := extremes(ratios)
+	if nan {
+		return nil, upstream.Errorf("Ratio value is NaN")
+	}
+	var raised annotations.Annotations
+	if most > 1 {
+		raised.Add(annotations.NewInvalidRatioWarning(most, 1, operandAt(2)))
+	}
+	if least < -1 {
+		raised.Add(annotations.NewInvalidRatioWarning(least, -1, operandAt(2)))
+	}
+	var annos steps.Annotations
+	raiseAll(&annos, s.node, raised, 0, 1)
+
+	var sampler promql.HashRatioSampler
+	return &mapping{stage: s, in: in, fill: func(out, in *row) error {
+		offset := sampler.SampleOffset(&in.Labels)
+		for step := in.from; step < in.to; step++ {
+			if out.Floats[step] = steps.Absent; sampler.AddRatioSampleWithOffset(max(-1, min(1, ratios[step])), offset) {
+				if err := s.copySample(out, in, step); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}}, s.noteAll(annos.Repeat(s.grid.Len))
 }

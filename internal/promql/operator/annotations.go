@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
@@ -12,8 +13,60 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
-// Raise records that n raised the engine's annotations at one of so many steps.
-func Raise(annos *steps.Annotations, n *plan.Node, raised annotations.Annotations, step, of int) {
+// operandAt is the position that stands for an operand of an operator: see steps.Site.
+func operandAt(operand int) posrange.PositionRange {
+	return posrange.PositionRange{Start: posrange.Pos(operand)}
+}
+
+// annotationOf returns one of Prometheus's annotations as n's, with no steps yet.
+func annotationOf(n *plan.Node, annotation error) steps.Annotation {
+	anno, _ := upstream.Annotation(annotation.Error(), annotation)
+	anno.Site.Operator = n.ID
+	return anno
+}
+
+func (s *stage) raiseAll(step int, raised annotations.Annotations) error {
+	if len(raised) == 0 {
+		return nil
+	}
+	for _, annotation := range raised {
+		if err := s.raise(step, annotation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteAll records annotations that have their steps.
+func (s *stage) noteAll(annos steps.Annotations) error {
+	for _, anno := range annos {
+		recorded, err := s.note(anno, slices.Index(anno.Steps, true))
+		if err != nil {
+			return err
+		}
+		for step, raised := range anno.Steps {
+			recorded.Steps[step] = recorded.Steps[step] || raised
+		}
+	}
+	return nil
+}
+
+// noteAtFloats records an annotation at each step at which r has a float.
+func (s *stage) noteAtFloats(anno steps.Annotation, r *row) error {
+	first := slices.IndexFunc(r.span(), func(v float64) bool { return !steps.IsAbsent(v) })
+	if first < 0 {
+		return nil
+	}
+	recorded, err := s.note(anno, r.from+first)
+	raised := recorded.Steps[r.from:r.to]
+	for i, v := range r.span() {
+		raised[i] = raised[i] || !steps.IsAbsent(v)
+	}
+	return err
+}
+
+// raiseAll records that n raised the engine's annotations at one of so many steps.
+func raiseAll(annos *steps.Annotations, n *plan.Node, raised annotations.Annotations, step, of int) {
 	for text, annotation := range raised {
 		anno, repair := upstream.Annotation(text, annotation)
 		anno.Site.Operator = n.ID
@@ -22,9 +75,7 @@ func Raise(annos *steps.Annotations, n *plan.Node, raised annotations.Annotation
 			continue
 		}
 		// The engine runs all steps of a Raw node at once, so its count has been doubled already.
-		if n.Kind == plan.Raw {
-			repair.Count, repair.Overcount = 1, repair.Count-1
-		}
+		repair.Count, repair.Overcount = 1, repair.Count-1
 		recorded.Repairs[step].Add(repair)
 	}
 }

@@ -1,9 +1,21 @@
-// Package operator evaluates one operator of a plan over dense rows.
+// Package operator evaluates a plan's operators over batches of dense rows.
 //
-// Query nodes and stores run the same code here, so where an operator runs
-// cannot change its result. Aggregations go through package partial, so that no
-// order of series reaches an answer. The commonest other operators are evaluated
-// row by row (direct.go), and the rest by Prometheus's engine (engine.go).
+// Each operator is written once, and query nodes and stores run the same code, so where it runs
+// cannot change its result. A store runs a fragment's whole tree on a few series at a time, so that
+// rows stay in the processor's cache (fragment.go). A query node runs one operator at a time, on
+// whole tables (this file). No operator modifies its input, and aggregations go through package
+// partial, so that no order of series reaches an answer.
+//
+//	program.go, row.go    what all operators share: rows, memory, and work on labels once for a class
+//	selector.go           reads stored series
+//	window.go, slide.go   selectors, and functions over ranges and subqueries
+//	function.go           functions of one value
+//	label.go              functions of labels, and sorting
+//	histogram.go          histogram_quantile and its kin
+//	binary.go, match.go   arithmetic and comparison, and the matching of two vectors
+//	set.go                and, or, unless
+//	aggregate.go          aggregations
+//	engine.go             the few expressions that are left to Prometheus's engine
 package operator
 
 import (
@@ -17,9 +29,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
-// An Evaluator evaluates the operators of one query or fragment.
+// An Evaluator evaluates the operators of one query, on a query node.
 type Evaluator struct {
 	Lookback time.Duration
 	Account  *budget.Account
@@ -46,7 +59,6 @@ func (in Input) Size() int64 {
 // Operands are all that an operator reads. It modifies none of them.
 type Operands struct {
 	Inputs  []Input
-	Series  []storage.Series  // that a Scan has selected, on a store
 	Storage storage.Queryable // for a Raw node and for info(), on a query node
 }
 
@@ -92,15 +104,15 @@ func (ev *Evaluator) Afford(rows int, g steps.Grid) error {
 	return err
 }
 
-// Apply evaluates n on g. Rows come in no set order, unless g has one step.
+// Apply evaluates n on g. Rows come in no set order, unless g has one step. They may share memory with the inputs.
 func (ev *Evaluator) Apply(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (t *steps.Table, err error) {
-	switch n.Kind {
-	case plan.Aggregate:
+	switch {
+	case n.Kind == plan.Aggregate:
 		t, err = ev.aggregate(n, g, paramOf(o.Inputs), o.Inputs[len(o.Inputs)-1].Rows)
-	case plan.Join:
-		t, err = ev.join(ctx, n, g, o.Inputs)
+	case n.NeedsEngine():
+		t, err = ev.byEngine(ctx, n, g, o)
 	default:
-		t, err = ev.ApplyToRows(ctx, n, g, o)
+		t, err = ev.ApplyToRows(ctx, n, g, o.Inputs)
 	}
 	if err != nil {
 		return nil, err
@@ -109,13 +121,50 @@ func (ev *Evaluator) Apply(ctx context.Context, n *plan.Node, g steps.Grid, o Op
 	return t, nil
 }
 
+// ApplyToRows runs n's operator on one batch, which has all rows. It leaves out the inputs'
+// annotations. A Join may be given rows in place of its build side.
+func (ev *Evaluator) ApplyToRows(ctx context.Context, n *plan.Node, g steps.Grid, inputs []Input) (*steps.Table, error) {
+	p := newProgram(ctx, ev.Lookback, ev.Account)
+	defer p.close()
+	operands := make([]operand, len(inputs))
+	for i, in := range inputs {
+		switch {
+		case in.BuildSide != nil:
+			operands[i].side = in.BuildSide
+		case n.Inputs[i].Expr.Type() == parser.ValueTypeScalar:
+			operands[i].scalar = in.Rows[0].Floats
+		default:
+			operands[i].vector = table{in.Rows}
+		}
+		if err := p.keep(rowBytes * len(in.Rows)); err != nil {
+			return nil, err
+		}
+	}
+	o, err := p.compile(n, g, operands)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := o.eval(&Batch{})
+	if err != nil {
+		return nil, err
+	}
+	t := &steps.Table{Grid: g, Rows: make([]steps.Row, len(rows)), Annotations: p.annotations(n)}
+	for i := range rows {
+		t.Rows[i] = rows[i].whole()
+	}
+	return t, nil
+}
+
 // Value evaluates a node whose value is a string or a range vector, and so has no table.
 func (ev *Evaluator) Value(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (parser.Value, steps.Annotations, error) {
 	if err := ev.Account.Reserve(workingBytes(n, g.Len, o)); err != nil {
 		return nil, nil, err
 	}
-	value, raised, err := ev.run(ctx, n, g, o)
 	annos := inheritAnnotations(n, g, o.Inputs)
-	Raise(&annos, n, raised, 0, g.Len)
+	if n.Subquery() != nil {
+		return upstream.Matrix(o.Inputs[0].Sorted()), annos, nil
+	}
+	value, raised, err := ev.run(ctx, n, g, o)
+	raiseAll(&annos, n, raised, 0, g.Len)
 	return value, annos, err
 }

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"hash/maphash"
 	"math"
 	"strings"
 	"time"
@@ -38,27 +37,6 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 	}
 }
 
-var digestSeed = maphash.MakeSeed()
-
-// Digest tells fragments apart, within one process, unless only the sides of their joins differ.
-func (f *Fragment) Digest() uint64 {
-	digest := f.digest
-	if digest == 0 {
-		var e wire.Encoder
-		bare := *f
-		bare.Inputs = nil
-		bare.Encode(&e)
-		digest = maphash.Bytes(digestSeed, e.B)
-	}
-	for _, in := range f.Inputs {
-		var e wire.Encoder
-		e.Uint64(digest)
-		e.Floats(in.Scalar)
-		digest = maphash.Bytes(digestSeed, e.B)
-	}
-	return digest
-}
-
 // DecodeFragment reads what Encode wrote. The fragment points into b.
 func DecodeFragment(b []byte) (*Fragment, error) {
 	d := wire.NewDecoder(b)
@@ -70,7 +48,6 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
 	f.Partition, f.Cap = DecodePartition(d), Cap{d.Varint(), d.Float(), d.Varint()}
 	if f.SizeOnly, f.Brackets = d.Bool(), d.Bytes(); !f.SizeOnly {
-		f.digest = maphash.Bytes(digestSeed, b[:len(b)-len(d.B)])
 		for range program.inputs {
 			if d.Bool() {
 				f.Inputs = append(f.Inputs, Input{BuildSide: broadcast.Decode(d)})

@@ -85,8 +85,6 @@ type Fragment struct {
 	Brackets []byte
 	// SizeOnly has every store answer with its size. Such a fragment needs no Inputs.
 	SizeOnly bool
-
-	digest uint64 // of a decoded fragment
 }
 
 // NewFragment returns the fragment that runs a program on g.

@@ -21,13 +21,13 @@ type Grouping struct {
 var everyLabel = Grouping{Names: []string{"__name__", "__type__", "__unit__", "le"}, Without: true}
 
 func (k Grouping) Empty() bool          { return !k.Without && len(k.Names) == 0 }
-func (k Grouping) has(name string) bool { return slices.Contains(k.Names, name) != k.Without }
+func (k Grouping) Has(name string) bool { return slices.Contains(k.Names, name) != k.Without }
 
 // and returns the names that are in both.
 func (k Grouping) and(other Grouping) Grouping {
 	both := Grouping{Without: k.Without && other.Without}
 	for _, name := range slices.Concat(k.Names, other.Names) {
-		if (k.has(name) && other.has(name)) != both.Without {
+		if (k.Has(name) && other.Has(name)) != both.Without {
 			both.Names = append(both.Names, name)
 		}
 	}
@@ -35,6 +35,11 @@ func (k Grouping) and(other Grouping) Grouping {
 	both.Names = slices.Compact(both.Names)
 	return both
 }
+
+// or returns the names that are in either.
+func (k Grouping) or(other Grouping) Grouping { return k.not().and(other.not()).not() }
+
+func (k Grouping) not() Grouping { return Grouping{k.Names, !k.Without} }
 
 func (k Grouping) but(names ...string) Grouping { return k.and(Grouping{names, true}) }
 
@@ -46,7 +51,7 @@ func (k Grouping) equal(other Grouping) bool {
 func (k Grouping) Hash(l labels.Labels) uint32 {
 	var sum uint64
 	l.Range(func(l labels.Label) {
-		if k.has(l.Name) {
+		if k.Has(l.Name) {
 			sum = (sum + xxhash.Sum64String(l.Value)) * 0x9e3779b97f4a7c15
 		}
 	})

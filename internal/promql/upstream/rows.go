@@ -89,6 +89,11 @@ func Series(t *steps.Table) []storage.Series {
 	return series
 }
 
+// Iterator returns a row's samples, with a stale marker at each step that has none.
+func Iterator(row steps.Row, g steps.Grid) chunkenc.Iterator {
+	return &rowIterator{rowSeries{&row, &g}, -1}
+}
+
 // A rowSeries shows a row to the engine as a series with a sample at every step.
 // An absent step is a stale marker, so no value leaks into it by lookback.
 type rowSeries struct {

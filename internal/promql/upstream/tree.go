@@ -3,10 +3,8 @@ package upstream
 import (
 	"slices"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 )
 
 // Clone copies a tree, and calls selector with each selector and its copy.
@@ -60,22 +58,5 @@ func Bind(expr parser.Expr, seriesOf func(*parser.VectorSelector) ([]storage.Ser
 		}
 		// The engine selects only for a selector whose Series is nil.
 		copied.Series = append([]storage.Series{}, series...)
-		if original.SkipHistogramBuckets {
-			for i, s := range series {
-				copied.Series[i] = withoutBuckets{s}
-			}
-		}
 	})
-}
-
-// withoutBuckets is what the engine makes of a series that it selects for
-// histogram_count and the like. That changes more than speed: it also finds resets.
-type withoutBuckets struct{ storage.Series }
-
-func (s withoutBuckets) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
-	if it, ok := reuse.(*promql.HistogramStatsIterator); ok {
-		it.Reset(s.Series.Iterator(it.Iterator))
-		return it
-	}
-	return promql.NewHistogramStatsIterator(s.Series.Iterator(reuse))
 }

@@ -72,12 +72,11 @@ func New(t testing.TB, shards int, seed uint64) *Cluster {
 		Options: plan.Options{Features: plan.AllFeatures}, Rand: rand.New(rand.NewPCG(seed, 0)),
 		t: t, dir: t.TempDir(), cache: cache.New(1<<34, nil),
 	}
-	selections, memo := scan.NewSelections(1<<30), scan.NewMemo(16<<20)
-	memo.MinSettled = 1 // tests have few series
+	selections := scan.NewSelections(1 << 30)
 	for id := range shards {
 		db, err := samples.Open(fmt.Sprint(c.dir, "/", id), samples.Options{})
 		require.NoError(t, err)
-		c.Shards = append(c.Shards, scan.Shard{ID: id, Samples: db, Selections: selections, Memo: memo})
+		c.Shards = append(c.Shards, scan.Shard{ID: id, Samples: db, Selections: selections})
 	}
 	t.Cleanup(c.Close)
 	return c

@@ -118,7 +118,7 @@ func (g generator) queries(j judge) (all []suite.Query) {
 func lowThresholds(r *rand.Rand) budget.Thresholds {
 	batch := 1 << r.IntN(12)
 	return budget.Thresholds{
-		BatchPoints: batch, EngineSamples: 8 * batch, NarrowBytes: 1 + int64(r.IntN(2))<<20,
+		BatchPoints: batch, KernelSamples: 8 * batch, NarrowBytes: 1 + int64(r.IntN(2))<<20,
 		BracketWidth: 0.1, // so that a handful of series are bracketed, and often missed
 	}
 }

@@ -104,6 +104,9 @@ func (v *View) Close() {
 	}
 }
 
+// SameSamples reports whether reading a series now gives the same samples through both views.
+func (v *View) SameSamples(other *View) bool { return v.sharedLayout == other.sharedLayout }
+
 // A Generation tells whether a selection made in another view still holds.
 // It does while Epoch is the same, and lacks only the series from that view's
 // Next on. It may have series that have since been forgotten, which have no

@@ -73,7 +73,7 @@ func countShard(ctx context.Context, c *cardinality.Count, price *cardinality.Pr
 			return
 		}
 		var sel *selection
-		if sel, err = shard.Selections.find(ctx, view, newSelector(n.Selector.LabelMatchers, nil, f.Root.Grouping()), account); err != nil {
+		if sel, err = shard.Selections.find(ctx, view, newSelector(n.Selector.LabelMatchers, plan.Unhashed, f.Root.Grouping()), account); err != nil {
 			return
 		}
 		defer account.Release(sel.size)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
@@ -13,9 +14,15 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// runLookup runs a fragment that evaluates nothing: one for series, labels or raw samples.
-func runLookup(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
-	spec := partial.Spec{Op: partial.Records}
+// A lookup is the job of a fragment that evaluates nothing: one for series, labels or raw samples.
+// Each shard is a unit.
+type lookup struct {
+	*Scan
+	out *partial.Partial
+}
+
+func (s *Scan) newLookup() (job, error) {
+	f, spec := s.fragment, partial.Spec{Op: partial.Records}
 	if f.Output >= plan.SendSeries {
 		if spec.Op = partial.Strings; f.Output == plan.SendSeries {
 			spec.Op = partial.LabelSets
@@ -24,13 +31,45 @@ func runLookup(ctx context.Context, f *plan.Fragment, shards []Shard, account *b
 			spec.Limit = f.Lookup.Limit + 1 // one more shows that there are more
 		}
 	}
-	out := partial.New(spec, roomFor(f, len(shards), account))
-	for _, shard := range shards {
-		if err := lookUpShard(ctx, f, shard, out, account); err != nil {
-			return out, err
+	return &lookup{s, partial.New(spec, s.room())}, nil
+}
+
+// prepareLookup prices a look-up by the most series that it can match.
+func (s *Scan) prepareLookup() {
+	s.newJob, s.units = s.newLookup, len(s.shards)
+	for _, shard := range s.shards {
+		view := shard.Samples.View()
+		for _, matchers := range s.fragment.Lookup.Matchers {
+			s.cost.Series += int64(view.MostMatches(matchers, 0))
+		}
+		view.Close()
+	}
+	s.cost.CPU = time.Duration(s.cost.Series) * lookupEach
+}
+
+// lookupEach is about what it takes to select a series and to read its labels.
+const lookupEach = time.Microsecond
+
+func (l *lookup) run(from, to, _ int) error {
+	for _, shard := range l.shards[from:to] {
+		if err := lookUpShard(l.ctx, l.fragment, shard, l.out, l.account); err != nil {
+			return err
 		}
 	}
-	return out, nil
+	return nil
+}
+
+func (l *lookup) Finish(err error) (out *partial.Partial, _ error) {
+	if err == nil {
+		out, l.out = l.out, nil
+	}
+	return out, err
+}
+
+func (l *lookup) Close() {
+	if l.out != nil {
+		l.out.Release()
+	}
 }
 
 func lookUpShard(ctx context.Context, f *plan.Fragment, shard Shard, out *partial.Partial, account *budget.Account) error {

@@ -59,7 +59,7 @@ func TestAFragmentIsRefusedBeforeItAllocates(t *testing.T) {
 		"many label values":          lookup(plan.SendLabelValues, "many", 1),
 		"raw dense samples":          lookup(plan.SendSamples, "dense", 1),
 		"a dense window in a kernel": rows("max_over_time(dense[1h])", 1e6, 1e6, 0),
-		"the same in the engine":     rows("quantile_over_time(0.5, dense[1h])", 1e6, 1e6, 0),
+		"the same without a kernel":  rows("changes(dense[1h] anchored)", 1e6, 1e6, 0),
 		"a histogram at many steps":  rows("sum_over_time(wide[1h])", 0, 1e6, 1000),
 	} {
 		const poolBytes = 2 << 20

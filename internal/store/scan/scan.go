@@ -1,33 +1,35 @@
 // Package scan runs a fragment on the shards of one store, and returns one partial.
 //
-// There are two ways to run it, which a fuzzer holds to the same result. If kernels
-// exist for the whole fragment (pipeline.go), each series goes from its chunks into
-// the partial in one pass (fused.go). Otherwise the series are evaluated in batches,
-// one operator at a time (batch.go).
+// A scan is prepared, which selects its series and so tells its cost; it is run in morsels, by any
+// goroutines in any order; and it is finished. Each goroutine adds to a partial of its own, and
+// partials merge exactly, so no answer depends on how a scan was cut.
 //
-// A store keeps three caches for its scans: the series that each selector matches
-// (selection.go), single series' values at the newest steps (memo.go), and the
-// partials of the series that no late sample can change any more (settled.go).
+// A morsel is a range of units. A unit is the series whose hashed labels are equal, which is all
+// that an operator on the shards may need to see together (pairing.go). In most fragments each
+// series is a unit by itself.
 //
-// Look-ups of series, labels and raw samples are in lookup.go, and estimates in count.go.
+//	scan.go       prepare, morsels, finish
+//	program.go    cuts the units of a program into batches for package operator
+//	selection.go  the series that each selector matches, which a store keeps
+//	pairing.go    which of those are one unit, which it keeps too
+//	lookup.go     look-ups of series, labels and raw samples
+//	count.go      estimates
 package scan
 
 import (
+	"cmp"
 	"context"
-	"errors"
-
-	"github.com/prometheus/prometheus/model/labels"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/steps"
-	"github.com/fanoutdb/fanout/internal/promql/broadcast"
-	"github.com/fanoutdb/fanout/internal/promql/cardinality"
-	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/cpu"
 )
 
 // A Shard is a store's replica of one shard.
@@ -35,137 +37,220 @@ type Shard struct {
 	ID         int
 	Samples    *samples.DB
 	Selections *Selections
-	Memo       *Memo // nil: no value is reused or kept
 }
 
-// Run runs f on some of a store's shards, and returns one partial for them all.
-func Run(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (_ *partial.Partial, err error) {
-	defer upstream.Recover(&err)
-	run := runProgram
-	if f.Root == nil {
-		run = runLookup
-	}
-	out, err := run(ctx, f, shards, account)
-	if err != nil {
-		if out != nil {
-			out.Release()
+// A Cost is what a scan will take, as far as that can be known before any sample is read.
+type Cost struct {
+	Series  int64 // that are alive in its window, once for each selector in the query
+	Samples int64 // that those have in the window
+	Points  int64 // series times steps
+	CPU     time.Duration
+}
+
+// A Scan is one fragment on one store.
+type Scan struct {
+	ctx      context.Context
+	fragment *plan.Fragment
+	shards   []Shard
+	account  *budget.Account
+
+	units  int
+	cost   Cost
+	newJob func() (job, error)
+	program
+
+	failed atomic.Bool
+	mu     sync.Mutex
+	err    error // the first
+	jobs   []job // those that are not running
+}
+
+// A job runs some of a scan's units on one goroutine at a time, and keeps their partial.
+type job interface {
+	// run runs the units from up to to. It may fetch ahead as far as end.
+	run(from, to, end int) error
+	// Finish hands over the partial. It takes the scan's error, if any, and returns the one to report.
+	Finish(error) (*partial.Partial, error)
+	Close()
+}
+
+// Prepare selects the series that f reads on some of a store's shards. Once ctx ends, the scan
+// fails. The caller must close the scan, unless there is an error.
+func Prepare(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (_ *Scan, err error) {
+	s := &Scan{ctx: ctx, fragment: f, shards: shards, account: account}
+	defer func() {
+		if err != nil {
+			s.Close()
 		}
+	}()
+	defer upstream.Recover(&err)
+	if f.Root == nil {
+		s.prepareLookup()
+	} else if err := s.prepareProgram(); err != nil {
 		return nil, err
 	}
-	for _, shard := range shards {
+	// Even without units there is a job, as some errors and warnings need no data.
+	first, err := s.newJob()
+	if err != nil {
+		return nil, err
+	}
+	s.jobs = append(s.jobs, first)
+	return s, nil
+}
+
+func (s *Scan) Cost() Cost { return s.cost }
+
+// Len returns how many units the scan has.
+func (s *Scan) Len() int { return s.units }
+
+// morselTime is long beside what a morsel costs to start, and short beside a small query's wait.
+const morselTime = 500 * time.Microsecond
+
+// Stride returns how many units make a morsel.
+func (s *Scan) Stride() int {
+	return int(max(min(float64(s.units)*float64(morselTime)/float64(s.cost.CPU+1), float64(s.units)), 1))
+}
+
+// A PassKey is equal for scans that read the same series in the same order, and which may
+// therefore share morsels. The zero PassKey is that of a scan that shares with none.
+type PassKey struct {
+	series string
+	units  int
+}
+
+// Failed reports whether the scan needs no more morsels, because Finish will not use them.
+func (s *Scan) Failed() bool { return s.failed.Load() }
+
+// Morsel runs the units from up to to of each scan. Several scans must have one PassKey: they take
+// turns on a few series at a time, so that those are fetched from memory once, and equal selectors
+// are evaluated once. Each unit of a scan must be run just once, but morsels may run concurrently.
+// If ctx has ended, all the scans fail.
+func Morsel(ctx context.Context, from, to int, scans ...*Scan) {
+	jobs, pipelines, turn := make([]job, len(scans)), make([]*operator.Pipeline, 0, len(scans)), to-from
+	for i, s := range scans {
+		if jobs[i] = s.takeJob(ctx); jobs[i] == nil {
+			continue
+		}
+		defer s.putJob(jobs[i])
+		if w, ok := jobs[i].(*worker); ok {
+			pipelines = append(pipelines, w.Pipeline)
+		}
+		if len(scans) > 1 {
+			turn = min(turn, s.batchSeries)
+		}
+	}
+	operator.Share(pipelines...)
+	for turn = max(turn, 1); from < to; from += turn {
+		for i, s := range scans {
+			if !s.Failed() {
+				s.fail(runJob(jobs[i], from, min(from+turn, to), to))
+			}
+		}
+	}
+}
+
+func runJob(j job, from, to, end int) (err error) {
+	defer upstream.Recover(&err)
+	return j.run(from, to, end)
+}
+
+// takeJob returns a job that is not running, or nil if the scan has failed.
+func (s *Scan) takeJob(ctx context.Context) job {
+	if s.fail(cmp.Or(ctx.Err(), s.ctx.Err())); s.Failed() {
+		return nil
+	}
+	s.mu.Lock()
+	if last := len(s.jobs) - 1; last >= 0 {
+		defer s.mu.Unlock()
+		j := s.jobs[last]
+		s.jobs = s.jobs[:last]
+		return j
+	}
+	s.mu.Unlock()
+	j, err := s.newJob()
+	s.fail(err)
+	return j
+}
+
+func (s *Scan) putJob(j job) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.jobs = append(s.jobs, j)
+}
+
+func (s *Scan) fail(err error) {
+	if err == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = cmp.Or(s.err, err)
+	s.failed.Store(true)
+}
+
+// Finish returns one partial for all the scan's shards. No morsel may be running.
+func (s *Scan) Finish() (out *partial.Partial, err error) {
+	defer upstream.Recover(&err)
+	if out, err = s.jobs[0].Finish(s.err); err != nil {
+		return nil, err
+	}
+	for _, j := range s.jobs[1:] {
+		if s.err != nil { // the first partial says that only the root can tell
+			break
+		}
+		other, err := j.Finish(nil)
+		if err == nil {
+			err = out.Merge(other)
+			other.Release()
+		}
+		if err != nil {
+			out.Release()
+			return nil, err
+		}
+	}
+	if s.parts != nil {
+		out.Series = s.cost.Series
+	}
+	for _, shard := range s.shards {
 		out.Shards.Add(shard.ID)
 	}
 	return out, nil
 }
 
-// A scan runs one program on one store: a source of dense rows feeds a partial.
-type scan struct {
-	operator.Evaluator
-	fragment *plan.Fragment
-	source   *plan.Node // whose rows go into out
-	out      *partial.Partial
-
-	shards         int64
-	room           *budget.Account // for what is sent back
-	series, points float64         // counted against the quota
-
-	engineOnly bool // for the tests that hold kernels to the engine
-
-	builder  *labels.Builder
-	evidence evidence.Collector
+// Close gives back all that the scan holds, but for the partial that Finish has returned. No morsel may be running.
+func (s *Scan) Close() {
+	for _, j := range s.jobs {
+		j.Close()
+	}
+	for _, p := range s.parts {
+		p.view.Close()
+	}
+	s.selected.Close()
+	s.jobs, s.parts = nil, nil
 }
 
-// runProgram tries the kernels, and then the engine.
-func runProgram(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
-	out, err := runWith(ctx, (*scan).fuse, f, shards, account)
-	if !errors.Is(err, errUnfit) {
-		return out, err
-	}
-	out.Release()
-	return runWith(ctx, (*scan).batches, f, shards, account)
-}
-
-// A source feeds a scan's partial with the rows of some shards.
-type source func(*scan, context.Context, []Shard) error
-
-func runWith(ctx context.Context, feed source, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
-	s := &scan{
-		Evaluator: operator.Evaluator{Lookback: f.Lookback, Account: account}, fragment: f, source: f.Root,
-		shards: int64(len(shards)), room: roomFor(f, len(shards), account),
-		builder: labels.NewBuilder(labels.EmptyLabels()),
-	}
-	switch f.Output {
-	case plan.SendState:
-		var param []float64
-		if s.source = f.Root.Operand(); len(f.Root.Inputs) > 1 {
-			param = f.Inputs[0].Scalar
-		}
-		spec, annos, err := operator.SpecOf(f.Root, f.Grid, param)
-		if err != nil {
-			return nil, err
-		}
-		s.out = partial.New(spec, s.room)
-		if s.out.Annotations = annos; len(f.Brackets) > 0 {
-			if err := s.out.MergeEncoded(f.Brackets); err != nil {
-				return s.out, err
-			}
-		}
-	case plan.SendRows:
-		s.out = partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid}, s.room)
-	default:
-		s.out = partial.New(partial.Spec{Op: partial.Records, Grid: f.Grid}, s.room)
-	}
-
-	s.evidence = evidence.Collector{Evaluator: &s.Evaluator, Partial: s.out, Account: s.room}
-	err := feed(s, ctx, shards)
-	if corrupt, ok := errors.AsType[*samples.CorruptError](err); ok {
-		return s.out, corrupt // which Prometheus's engine may have passed on as an error of its own
-	}
-	return s.out, s.evidence.Conclude(err)
-}
-
-// roomFor returns the account for the partial that f makes of so many shards.
-func roomFor(f *plan.Fragment, shards int, account *budget.Account) *budget.Account {
-	if f.Cap.Bytes == 0 {
-		return account
+// room returns the account for one job's partial.
+func (s *Scan) room() *budget.Account {
+	if s.fragment.Cap.Bytes == 0 {
+		return s.account
 	}
 	// One shard may have all of a store's groups, and be asked alone by a hedge.
 	const shardsOfStore = 3
-	return account.WithQuota(f.Cap.Bytes * int64(max(shards, shardsOfStore)))
+	return s.account.WithQuota(s.fragment.Cap.Bytes * int64(max(len(s.shards), shardsOfStore)))
 }
 
-// allow counts series that are about to be read against the fragment's cap.
-func (s *scan) allow(series, steps int) error {
-	s.series += float64(series)
-	s.points += float64(series) * float64(max(steps, s.fragment.Grid.Len))
-	if (cardinality.Price{Series: s.series, CPU: s.points * pointSeconds}).Exceeds(s.fragment.Cap, int(s.shards)) {
-		return budget.ErrOverQuota
+// Run runs f on the calling goroutine.
+func Run(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
+	s, err := Prepare(ctx, f, shards, account)
+	if err != nil {
+		return nil, err
 	}
-	return nil
-}
-
-// add puts some of the source's rows into the partial.
-func (s *scan) add(t *steps.Table) error {
-	s.out.Annotations.Add(t.Annotations...)
-	if s.fragment.Output == plan.SendBuildSide {
-		var rows []byte
-		for _, row := range t.Rows {
-			rows = broadcast.AppendRow(rows, s.fragment.Matching, row)
+	defer s.Close()
+	for from, stride := 0, s.Stride(); from < s.Len() && !s.Failed(); from += stride {
+		if s.parts != nil {
+			s.fail(cpu.Yield(ctx, int64(s.cost.CPU/10))) // a point of the scheduler's is about 10 ns
 		}
-		return s.out.AddRecord(rows)
+		Morsel(ctx, from, min(from+stride, s.Len()), s)
 	}
-	for _, row := range t.Rows {
-		group := row.Labels
-		if s.fragment.Output == plan.SendState {
-			group = s.fragment.Root.Group(group, s.builder)
-		}
-		handle, err := s.out.Group(group)
-		if err == nil {
-			err = s.out.Add(handle, row)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.Finish()
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
@@ -17,30 +16,34 @@ import (
 	"github.com/fanoutdb/fanout/internal/store/cpu"
 )
 
-// A selector says which series a pipeline reads, and which of their labels it needs.
+// A selector says which series a fragment reads, and which of their labels it needs.
 type selector struct {
 	matchers []*labels.Matcher
-	names    []string      // sorted; the metadata labels are needed too
+	needed   plan.Grouping // it has the unhashed labels
 	hashBy   plan.Grouping // if it is not empty, each series has a hash
+
 	key      string
+	matchKey string // the part of key that says which series
 }
 
-func newSelector(matchers []*labels.Matcher, names []string, hashBy plan.Grouping) selector {
-	slices.Sort(names)
-	names = slices.Compact(names)
-	e := wire.Encoder{B: make([]byte, 0, 128)}
+func newSelector(matchers []*labels.Matcher, needed, hashBy plan.Grouping) selector {
+	e := wire.Encoder{B: make([]byte, 0, 192)}
 	e.Count(len(matchers))
 	for _, m := range matchers {
 		e.Byte(byte(m.Type))
 		e.String(m.Name)
 		e.String(m.Value)
 	}
-	e.Bool(hashBy.Without)
-	e.Count(len(hashBy.Names))
-	for _, name := range slices.Concat(hashBy.Names, names) {
-		e.String(name)
+	matching := len(e.B)
+	for _, g := range [...]plan.Grouping{needed, hashBy} {
+		e.Bool(g.Without)
+		e.Count(len(g.Names))
+		for _, name := range g.Names {
+			e.String(name)
+		}
 	}
-	return selector{matchers, names, hashBy, string(e.B)}
+	key := string(e.B)
+	return selector{matchers, needed, hashBy, key, key[:matching]}
 }
 
 // A selection is what a selector finds in one shard, at any time. Series that
@@ -66,27 +69,25 @@ func (s *selection) visible(v *samples.View) int {
 	return n
 }
 
-// holds reports whether series i is in a partition by the selector's hash.
-func (s *selection) holds(i int, p *plan.Partition) bool { return p.Count == 0 || p.Holds(s.hashes[i]) }
-
 // selectionBytes bounds the selections that a store keeps. A series takes 8 or 12 bytes.
 const selectionBytes = 24 << 20
 
 type selectionKey struct {
 	epoch    uint64
-	selector string
+	selector string // or the keys of several, for their pairing
+	paired   bool
 }
 
-// Selections remembers which series each selector finds. It holds nothing of their samples, so
-// even a fragment that may use no Memo uses it. It is safe for concurrent use, and may serve any
-// number of shards.
+// Selections remembers which series each selector finds, and which of them are one unit. It holds
+// nothing of their samples, so even a query that may use no cache uses it. It is safe for
+// concurrent use, and may serve any number of shards.
 type Selections struct {
-	kept *lru.Cache[selectionKey, *selection]
+	kept *lru.Cache[selectionKey, any] // a *selection or a *pairing
 }
 
 // NewSelections returns one that holds up to limit bytes, and no more than selectionBytes.
 func NewSelections(limit int64) *Selections {
-	return &Selections{lru.New[selectionKey, *selection](min(limit, selectionBytes))}
+	return &Selections{lru.New[selectionKey, any](min(limit, selectionBytes))}
 }
 
 // find returns a selection that has all of a view's series, and perhaps newer ones. It
@@ -102,8 +103,9 @@ func (c *Selections) find(ctx context.Context, v *samples.View, sel selector, ac
 
 func (c *Selections) update(ctx context.Context, v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	generation := v.Generation()
-	key := selectionKey{generation.Epoch, sel.key}
-	s, kept := c.kept.Get(key)
+	key := selectionKey{epoch: generation.Epoch, selector: sel.key}
+	found, _ := c.kept.Get(key)
+	s, kept := found.(*selection)
 	if !kept {
 		s = &selection{size: 320 + int64(len(sel.key))}
 	}
@@ -147,54 +149,59 @@ func (s *selection) with(v *samples.View, sel selector, added []samples.ID, acco
 	}
 
 	if !sel.hashBy.Empty() {
-		t.hashes = appendHashes(append(make([]uint32, 0, len(t.ids)), s.hashes...), v, added, sel.hashBy)
+		hash := func(id samples.ID) uint32 { return sel.hashBy.Hash(v.Labels(id)) }
+		t.hashes = tabulate(append(make([]uint32, 0, len(t.ids)), s.hashes...), v, added, sel.hashBy, hash)
 	}
 
-	names := append([]string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}, sel.names...)
-	var key wire.Encoder
-	known := make(map[string]int32, len(s.classes))
+	known := make(map[labels.Labels]int32, len(s.classes))
 	for class, l := range s.classes {
-		known[string(classKey(&key, names, l.Get))] = int32(class)
+		known[l] = int32(class)
 	}
-	b := labels.NewBuilder(labels.EmptyLabels())
+	var b labels.ScratchBuilder
+	var projected labels.Labels
 	var err error
-	t.classOf = samples.Tabulate(t.classOf, v, added, names, func(id samples.ID) int32 {
-		value := func(name string) string { return v.Value(id, name) }
-		class, ok := known[string(classKey(&key, names, value))]
+	t.classOf = tabulate(t.classOf, v, added, sel.needed, func(id samples.ID) int32 {
+		project(&b, v, id, sel.needed)
+		b.Overwrite(&projected)
+		class, ok := known[projected]
 		if ok || err != nil {
 			return class
 		}
-		b.Reset(labels.EmptyLabels())
-		for _, name := range names {
-			b.Set(name, value(name))
-		}
-		class = t.addClass(b.Labels())
-		size := int64(64 + 2*t.classes[class].ByteSize()) // with its entry in known
-		if err = account.Reserve(size); err == nil {
-			known[string(key.B)] = class
+		if err = account.Reserve(int64(80 + projected.ByteSize())); err == nil { // with its entry in known
+			class = t.addClass(projected.Copy())
+			known[t.classes[class]] = class
 		}
 		return class
 	})
 	return t, err
 }
 
-func appendHashes(dst []uint32, v *samples.View, ids []samples.ID, by plan.Grouping) []uint32 {
-	hash := func(id samples.ID) uint32 { return by.Hash(v.Labels(id)) }
-	if !by.Without {
-		return samples.Tabulate(dst, v, ids, by.Names, hash)
+// tabulate appends f of each id, for an f that depends only on some labels.
+func tabulate[T any](dst []T, v *samples.View, ids []samples.ID, on plan.Grouping, f func(samples.ID) T) []T {
+	if !on.Without {
+		return samples.Tabulate(dst, v, ids, on.Names, f)
 	}
 	for _, id := range ids {
-		dst = append(dst, hash(id))
+		dst = append(dst, f(id))
 	}
 	return dst
 }
 
-func classKey(e *wire.Encoder, names []string, value func(name string) string) []byte {
-	e.B = e.B[:0]
-	for _, name := range names {
-		e.String(value(name))
+// project leaves b with some of a series' labels.
+func project(b *labels.ScratchBuilder, v *samples.View, id samples.ID, onto plan.Grouping) {
+	if b.Reset(); onto.Without {
+		v.Labels(id).Range(func(l labels.Label) {
+			if onto.Has(l.Name) {
+				b.Add(l.Name, l.Value)
+			}
+		})
+		return
 	}
-	return e.B
+	for _, name := range onto.Names {
+		if value := v.Value(id, name); value != "" {
+			b.Add(name, value)
+		}
+	}
 }
 
 func (s *selection) addClass(l labels.Labels) int32 {

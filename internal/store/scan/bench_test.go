@@ -1,7 +1,6 @@
 package scan_test
 
 import (
-	"math"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -83,10 +82,7 @@ func BenchmarkFragment(b *testing.B) {
 		{"narrow_1", `sum by (status) (rate(http_requests_total{instance=~"10.0.[12].1:.*"}[5m]))`, 1},
 		{"empty", `sum(rate(http_requests_total{job="none"}[5m]))`, 1},
 	} {
-		run := func(b *testing.B, memo *scan.Memo) {
-			for i := range c.Shards {
-				c.Shards[i].Memo = memo
-			}
+		b.Run(q.name, func(b *testing.B) {
 			_, err := c.Query(suite.Query{Text: q.text, Start: benchEnd, End: benchEnd})
 			require.NoError(b, err)
 			last := c.Sent[len(c.Sent)-1]
@@ -110,13 +106,6 @@ func BenchmarkFragment(b *testing.B) {
 				reply, series = out.Encode(reply[:0]), series+out.Series
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(max(series, int64(b.N))), "ns/series")
-		}
-		b.Run(q.name, func(b *testing.B) { run(b, nil) })
-		b.Run(q.name+"_again", func(b *testing.B) { run(b, scan.NewMemo(64<<20)) })
-		b.Run(q.name+"_again_unsettled", func(b *testing.B) {
-			memo := scan.NewMemo(64 << 20)
-			memo.MinSettled = math.MaxInt
-			run(b, memo)
 		})
 	}
 }

@@ -1,0 +1,211 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/broadcast"
+	"github.com/fanoutdb/fanout/internal/promql/evidence"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// A Pipeline runs a fragment's operators on a store: batches go in, and their rows into a partial.
+// It is for one goroutine. The partials of several merge into what one would have made of all batches.
+type Pipeline struct {
+	*program
+	fragment *plan.Fragment
+	source   operator
+	rewrites bool // some operator overwrites a hashed label
+
+	out     *partial.Partial
+	handles memo[partial.Handle]
+	whole   bool // the partial needs a row's labels beside its group's
+	record  []byte
+}
+
+// NewPipeline compiles f. The operators take their memory from account, and the partial from room.
+// selectorOf says where in a Batch the series of a Scan are. The caller must close the pipeline.
+func NewPipeline(ctx context.Context, f *plan.Fragment, selectorOf func(*plan.Node) int, account, room *budget.Account) (_ *Pipeline, err error) {
+	p := &Pipeline{program: newProgram(ctx, f.Lookback, account), fragment: f}
+	if err = p.openPartial(room); err == nil {
+		p.evidence = &evidence.Collector{Partial: p.out, Account: room}
+		p.source, err = p.compileTree(f.Source(), f.Grid)
+	}
+	if err != nil {
+		p.Close()
+		return nil, err
+	}
+	for _, s := range p.selectors {
+		s.index = selectorOf(s.node)
+	}
+	return p, nil
+}
+
+func (p *Pipeline) openPartial(room *budget.Account) error {
+	f := p.fragment
+	switch f.Output {
+	case plan.SendBuildSide:
+		p.out = partial.New(partial.Spec{Op: partial.Records, Grid: f.Grid}, room)
+		return nil
+	case plan.SendRows:
+		p.out = partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid}, room)
+		p.handles.compute = p.out.Group
+		return nil
+	}
+	var param []float64
+	if len(f.Root.Inputs) > 1 {
+		param = f.Inputs[0].Scalar
+	}
+	spec, annos, err := SpecOf(f.Root, f.Grid, param)
+	if err != nil {
+		return err
+	}
+	p.out, p.whole = partial.New(spec, room), f.Root.Ranks()
+	b := labels.NewBuilder(labels.EmptyLabels())
+	p.handles.compute = func(series labels.Labels) (partial.Handle, error) { return p.out.Group(f.Root.Group(series, b)) }
+	if p.out.Annotations = annos; len(f.Brackets) > 0 {
+		return p.out.MergeEncoded(f.Brackets)
+	}
+	return nil
+}
+
+// compileTree returns the operator for n and all beneath it.
+func (p *Pipeline) compileTree(n *plan.Node, g steps.Grid) (_ operator, err error) {
+	if g.Len == 0 {
+		return none{}, nil
+	}
+	if err := p.keep(int(budget.Bound(8 * float64(g.Len)))); err != nil { // a subquery can have any number of steps
+		return nil, err
+	}
+	inputs := make([]operand, len(n.Inputs))
+	for i, in := range n.Inputs {
+		if sent := p.fragment.Inputs; in.Kind == plan.Broadcast {
+			inputs[i] = operand{scalar: sent[in.InputIndex].Scalar, side: sent[in.InputIndex].BuildSide}
+		} else if inputs[i].vector, err = p.compileTree(in, n.InputGrid(i, g)); err != nil {
+			return nil, err
+		}
+	}
+	p.rewrites = p.rewrites || len(n.Rewrites()) > 0
+	o, err := p.compile(n, n.Steps(g), inputs)
+	if n.Steps(g).Len < g.Len {
+		o = (&stage{program: p.program, node: n, grid: g}).repeated(o)
+	}
+	return o, err
+}
+
+// Share lets the selectors of some pipelines reuse the rows of an equal one, of the same pipeline or
+// an earlier. Until the next call, each batch must be run on one goroutine, in the pipelines' order.
+func Share(pipelines ...*Pipeline) {
+	var leaders []*selector
+	for _, p := range pipelines {
+		for _, s := range p.selectors {
+			s.twin, s.reusable = nil, false
+			if len(pipelines) == 1 && len(p.selectors) == 1 {
+				return
+			}
+			if i := slices.IndexFunc(leaders, func(t *selector) bool { return t.index == s.index && t.equal(s) }); i >= 0 {
+				s.twin = leaders[i]
+			} else {
+				leaders = append(leaders, s)
+			}
+		}
+	}
+}
+
+// Prefetch makes it cheaper to run the batches that have these series of one of a Batch's Selected.
+func (p *Pipeline) Prefetch(view *samples.View, selected int, ids []samples.ID) {
+	for _, s := range p.selectors {
+		if s.index == selected && s.twin == nil {
+			s.aim(view)
+			s.reader.Prefetch(ids)
+		}
+	}
+}
+
+// Run adds a batch to the partial. After an error the pipeline runs no more, and the error goes to Finish.
+func (p *Pipeline) Run(b *Batch) error {
+	p.held = 0
+	rows, err := p.source.eval(b)
+	if upstream.IsPromQLError(err) {
+		return p.inFull(b, err)
+	}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = p.add(&rows[i])
+	}
+	return err
+}
+
+// inFull returns the error that a batch gives when its series have all their labels, which the message may quote.
+func (p *Pipeline) inFull(b *Batch, err error) error {
+	full := *b
+	full.Selected = slices.Clone(b.Selected)
+	for i := range full.Selected {
+		full.Selected[i].Labels = nil
+	}
+	if _, again := p.source.eval(&full); upstream.IsPromQLError(again) {
+		return again
+	}
+	return err
+}
+
+func (p *Pipeline) add(r *row) error {
+	if p.fragment.Output == plan.SendBuildSide {
+		p.record = broadcast.AppendRow(p.record[:0], p.fragment.Matching, r.whole())
+		return p.out.AddRecord(p.record)
+	}
+	group, err := p.handles.of(p.program, r)
+	switch {
+	case err != nil:
+		return err
+	case p.whole || r.Histograms != nil:
+		return p.out.Add(*group, r.whole())
+	}
+	return p.out.AddFloats(*group, r.from, r.span())
+}
+
+// Finish hands over the partial. It takes the error with which the scan has stopped, if any, and
+// returns the one to report. After a rewrite, an error of PromQL's may come from seeing only a part
+// of a series, so that too is left for the root to decide.
+func (p *Pipeline) Finish(err error) (*partial.Partial, error) {
+	if p.rewrites && upstream.IsPromQLError(err) || errors.Is(err, evidence.ErrUnsafe) {
+		err = p.evidence.Doubt()
+	}
+	if err != nil {
+		return nil, err
+	}
+	out := p.out
+	if p.out = nil; len(p.raised) > 0 {
+		out.Annotations.Add(p.annotationsOfTree(p.fragment.Source(), p.fragment.Grid)...)
+	}
+	return out, nil
+}
+
+func (p *Pipeline) annotationsOfTree(n *plan.Node, g steps.Grid) steps.Annotations {
+	if g.Len == 0 {
+		return nil
+	}
+	annos := p.annotations(n)
+	for i, in := range n.Inputs {
+		annos.Add(LiftAnnotations(n, i, n.Steps(g), p.annotationsOfTree(in, n.InputGrid(i, g)))...)
+	}
+	if n.Once {
+		return annos.Repeat(g.Len)
+	}
+	return annos
+}
+
+// Close gives back the pipeline's memory, and its partial's unless Finish has handed that over.
+func (p *Pipeline) Close() {
+	if p.close(); p.out != nil {
+		p.out.Release()
+		p.out = nil
+	}
+}

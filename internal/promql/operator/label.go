@@ -1,0 +1,157 @@
+package operator
+
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/facette/natsort"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
+)
+
+// This file has the functions that change labels or the order of rows, and no value.
+
+func stringsOf(args []parser.Expr) (texts []string) {
+	for _, arg := range args {
+		texts = append(texts, arg.(*parser.StringLiteral).Val)
+	}
+	return texts
+}
+
+func (s *stage) labelReplace(e *parser.Call) (operator, error) {
+	args := stringsOf(e.Args[1:])
+	name, replacement, source := args[0], args[1], args[2]
+	pattern, err := regexp.Compile("^(?s:" + args[3] + ")$")
+	if err != nil {
+		return nil, upstream.Errorf("invalid regular expression in label_replace(): %s", args[3])
+	}
+	var lastText, lastValue string // series that follow each other often have one source
+	var lastMatch []int
+	known := false
+	return s.setLabel(e, name, func(series labels.Labels) (string, error) {
+		if text := series.Get(source); !known || text != lastText {
+			if err := s.hold(2 * (len(replacement) + strings.Count(replacement, "$")*len(text))); err != nil {
+				return "", err
+			}
+			known, lastText, lastMatch = true, text, pattern.FindStringSubmatchIndex(text)
+			if lastMatch != nil {
+				lastValue = string(pattern.ExpandString(nil, replacement, text, lastMatch))
+			}
+		}
+		if lastMatch == nil {
+			return series.Get(name), nil
+		}
+		return lastValue, nil
+	})
+}
+
+func (s *stage) labelJoin(e *parser.Call) (operator, error) {
+	args := stringsOf(e.Args[1:])
+	name, separator, sources := args[0], args[1], args[2:]
+	for _, source := range sources {
+		if !model.UTF8Validation.IsValidLabelName(source) {
+			return nil, upstream.Errorf("invalid source label name in label_join(): %s", source)
+		}
+	}
+	values := make([]string, len(sources))
+	return s.setLabel(e, name, func(series labels.Labels) (string, error) {
+		size := 0
+		for i, source := range sources {
+			values[i] = series.Get(source)
+			size += len(values[i]) + len(separator)
+		}
+		if err := s.hold(size); err != nil {
+			return "", err
+		}
+		return strings.Join(values, separator), nil
+	})
+}
+
+// setLabel returns the operator that gives each series a value for one label.
+func (s *stage) setLabel(e *parser.Call, name string, valueOf func(labels.Labels) (string, error)) (operator, error) {
+	if !model.UTF8Validation.IsValidLabelName(name) {
+		return nil, upstream.Errorf("invalid destination label name in %s(): %s", e.Func.Name, name)
+	}
+	rewrites, b := s.node.Rewrites(), labels.NewBuilder(labels.EmptyLabels())
+	names := &renaming{compute: func(series labels.Labels) (labels.Labels, error) {
+		value, err := valueOf(series)
+		if err == nil {
+			err = cmp.Or(s.hold(len(name)+len(value)), s.evidence.Rewrite(s.node.ID, series, rewrites, value))
+		}
+		if err != nil {
+			return series, err
+		}
+		b.Reset(series)
+		return b.Set(name, value).Labels(), nil
+	}}
+	in, err := s.vectorOf(e.Args[0])
+	return whole{s, in, func(rows []row) ([]row, error) { return s.rename(rows, names) }}, err
+}
+
+// absentLabels returns the labels for which a selector has one matcher, of equality. As in
+// Prometheus, matchers of other kinds do not count if they come before it.
+func absentLabels(matchers []*labels.Matcher) labels.Labels {
+	b := labels.NewBuilder(labels.EmptyLabels())
+	for i, m := range matchers {
+		equal := func(o *labels.Matcher) bool { return o.Name == m.Name && o.Type == labels.MatchEqual }
+		if b.Del(m.Name); equal(m) && !slices.ContainsFunc(matchers[:i], equal) && !schema.IsMetadataLabel(m.Name) {
+			b.Set(m.Name, m.Value)
+		}
+	}
+	return b.Labels()
+}
+
+// sortByValue drops histograms, and puts NaN last. Rows have an order only if there is one step.
+func (s *stage) sortByValue(e *parser.Call) (operator, error) {
+	sign := 1
+	if e.Func.Name == "sort_desc" {
+		sign = -1
+	}
+	in, err := s.vectorOf(e.Args[0])
+	return whole{s, in, func(rows []row) ([]row, error) {
+		for _, r := range rows {
+			r.Histograms = nil
+			s.emit(&r)
+		}
+		if s.grid.Len == 1 {
+			slices.SortStableFunc(s.out, func(a, b row) int {
+				if x, y := a.Floats[0], b.Floats[0]; math.IsNaN(x) || math.IsNaN(y) {
+					return cmp.Compare(y, x)
+				}
+				return sign * cmp.Compare(a.Floats[0], b.Floats[0])
+			})
+		}
+		return s.out, nil
+	}}, err
+}
+
+func (s *stage) sortByLabel(e *parser.Call) (operator, error) {
+	names, sign := stringsOf(e.Args[1:]), 1
+	if e.Func.Name == "sort_by_label_desc" {
+		sign = -1
+	}
+	compare := func(a, b row) int {
+		for _, name := range names {
+			if x, y := a.Labels.Get(name), b.Labels.Get(name); x != y && natsort.Compare(x, y) {
+				return -sign
+			} else if x != y {
+				return sign
+			}
+		}
+		return sign * labels.Compare(a.Labels, b.Labels)
+	}
+	in, err := s.vectorOf(e.Args[0])
+	return whole{s, in, func(rows []row) ([]row, error) {
+		if s.grid.Len == 1 {
+			slices.SortFunc(rows, compare)
+		}
+		return rows, nil
+	}}, err
+}

@@ -1,0 +1,179 @@
+package operator
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// A Batch is some units of one shard.
+type Batch struct {
+	View     *samples.View
+	Selected []Selected // for each distinct selector of the fragment
+	// Unlabelled is the unit whose series have no hashed label, or -1 if that is not in the batch.
+	Unlabelled int32
+}
+
+// Selected is the series of a batch that one selector matches, in the order of their units.
+type Selected struct {
+	IDs     []samples.ID
+	Units   []int32
+	Classes []int32
+
+	// Labels has the fragment's NeededLabels for each class of the shard. If it is nil, all labels
+	// are read from the view. FirstClass keeps the classes of several shards apart.
+	Labels     []labels.Labels
+	FirstClass int32
+}
+
+// A selector is a window over stored series: the leaf of a fragment.
+type selector struct {
+	*window
+	index      int // in Batch.Selected
+	mint, maxt int64
+	view       *samples.View // at which the reader is aimed
+	iterator   chunkenc.Iterator
+
+	// These are the latest batch's series, and a row for each, without labels. They are reusable
+	// if they came from the kernel alone, so that nothing was raised.
+	ids      []samples.ID
+	rows     []row
+	reusable bool
+	// twin is an equal selector that runs before this one on the same goroutine, if there is any.
+	twin *selector
+}
+
+func (s *stage) selector() (operator, error) {
+	w, err := s.window()
+	if err != nil {
+		return nil, err
+	}
+	leaf := &selector{window: w}
+	leaf.mint, leaf.maxt = s.node.Window(s.grid, s.lookback)
+	leaf.reader.ReserveFrom(s.account)
+	s.selectors = append(s.selectors, leaf)
+	return leaf, nil
+}
+
+// equal reports whether two selectors give equal rows for equal series.
+func (s *selector) equal(t *selector) bool {
+	name := func(s *selector) string {
+		if s.call == nil {
+			return ""
+		}
+		return s.call.Func.Name
+	}
+	a, b := &s.at, &t.at
+	return s.kernel != nil && t.kernel != nil && name(s) == name(t) && s.pinned == t.pinned &&
+		a.Grid == b.Grid && a.Width == b.Width && a.Offset == b.Offset &&
+		slices.Equal(a.Params[0], b.Params[0]) && slices.Equal(a.Params[1], b.Params[1])
+}
+
+func (s *selector) eval(b *Batch) ([]row, error) {
+	selected := &b.Selected[s.index]
+	if s.node.Calls("start_timestamp") { // none is stored
+		return nil, nil
+	}
+	s.begin()
+	s.reusable = false
+	source := s.twin
+	if source == nil || !source.reusable || !slices.Equal(source.ids, selected.IDs) || !source.view.SameSamples(b.View) {
+		source = s
+		if err := s.read(b.View, selected.IDs); err != nil {
+			return nil, err
+		}
+	}
+	for i := range source.rows {
+		if source.rows[i].from == source.rows[i].to {
+			continue
+		}
+		s.out = append(s.out, source.rows[i])
+		r := &s.out[len(s.out)-1]
+		if r.unit = selected.Units[i]; selected.Labels != nil {
+			r.Labels, r.class = selected.Labels[selected.Classes[i]], selected.FirstClass+selected.Classes[i]
+			continue
+		}
+		r.Labels, r.class = b.View.Labels(selected.IDs[i]), noClass
+		if err := s.hold(int(r.Labels.ByteSize())); err != nil {
+			return nil, err
+		}
+	}
+	return s.finish(s.out)
+}
+
+func (s *selector) aim(view *samples.View) {
+	if s.view != view {
+		s.view, s.reusable = view, false
+		s.reader.Reset(view, s.mint, s.maxt)
+	}
+}
+
+// read fills s.rows, and trims each.
+func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
+	s.aim(view)
+	s.ids, s.rows = append(s.ids[:0], ids...), slices.Grow(s.rows[:0], len(ids))[:len(ids)]
+	floatsOnly := true
+	for i, id := range ids {
+		r := &s.rows[i]
+		r.Histograms, r.from, r.to = nil, 0, 0
+		if r.Floats, err = s.buffer(); err != nil {
+			return err
+		}
+		if s.kernel != nil {
+			if err = s.reader.Read(id); err == nil {
+				err = s.runKernel(r, &s.reader.Series, 0)
+			}
+		}
+		if err == nil && (s.kernel == nil || s.reader.Histograms) {
+			floatsOnly, err = false, s.slideOver(id, r)
+		}
+		if err != nil {
+			return err
+		}
+		r.trim()
+	}
+	s.reusable = floatsOnly
+	return nil
+}
+
+func (s *selector) slideOver(id samples.ID, r *row) error {
+	if s.iterator == nil {
+		s.iterator = samples.NewIterator(s.account)
+	}
+	series := s.view.Series(id, s.mint, s.maxt)
+	it := series.Iterator(s.iterator)
+	if s.selector.SkipHistogramBuckets { // That changes more than speed: this iterator also finds resets.
+		it = promql.NewHistogramStatsIterator(it)
+	}
+	return s.slide(series.Labels(), it, r, 0, s.grid.Len)
+}
+
+// none is an operator on a grid without steps.
+type none struct{}
+
+func (none) eval(*Batch) ([]row, error) { return nil, nil }
+
+// repeated gives every step the value that an operator has at its only step.
+func (s *stage) repeated(in operator) operator {
+	return whole{s, in, func(rows []row) (_ []row, err error) {
+		for i := range rows {
+			r, v, h := &rows[i], rows[i].Floats[0], rows[i].histogram(0)
+			if *r, err = s.derive(r); err != nil {
+				return nil, err
+			}
+			r.from, r.to = 0, s.grid.Len
+			steps.Fill(r.Floats, v)
+			for step := 0; h != nil && step < r.to; step++ {
+				if err := s.setHistogram(r, step, h); err != nil {
+					return nil, err
+				}
+			}
+		}
+		return rows, nil
+	}}
+}

@@ -1,0 +1,315 @@
+package scan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+const (
+	// mostBatchSeries bounds a batch of short rows.
+	mostBatchSeries = 128
+	// fetchSeries is how many series' samples are fetched together, from the disk or into the processor's cache.
+	fetchSeries = 32
+)
+
+// program is what a scan knows of a fragment that evaluates something.
+type program struct {
+	readings    []reading
+	leaves      []leaf
+	unlabelled  bool // an operator has a row of its own, in the unit without labels
+	batchSeries int
+
+	parts    []part          // one for each shard
+	selected *budget.Account // pays for the parts
+}
+
+// A reading is one selector, and the times of the samples that all its leaves read.
+type reading struct {
+	selector
+	mint, maxt int64
+}
+
+// A leaf is a Scan node. Leaves with equal matchers have one reading.
+type leaf struct {
+	*plan.Node
+	grid    steps.Grid
+	reading int
+}
+
+// A part is a scan's series in one shard.
+type part struct {
+	view        *samples.View
+	first, size int  // of its units, in the scan's numbering
+	paired      bool // a unit may have several series
+	// all has, for each reading, the series that are alive in its window. Units count from the part's first.
+	all operator.Batch
+}
+
+func (s *Scan) prepareProgram() error {
+	f := s.fragment
+	needed, projects := f.NeededLabels()
+	widest := 1
+	f.Source().Walk(f.Grid, func(n *plan.Node, g steps.Grid) {
+		if widest = max(widest, g.Len); n.Kind == plan.Scan && g.Len > 0 {
+			s.addLeaf(n, g, newSelector(n.Selector.LabelMatchers, needed, f.Partition.Key))
+		}
+		s.unlabelled = s.unlabelled || n.Calls("vector")
+	})
+	s.newJob, s.selected = s.newWorker, s.account.Scope()
+	s.batchSeries = min(max(s.account.Limits().BatchPoints/widest, 1), mostBatchSeries)
+
+	classes := make([]int32, len(s.readings)) // of the shards so far
+	for _, shard := range s.shards {
+		s.parts = append(s.parts, part{view: shard.Samples.View(), first: s.units})
+		p := &s.parts[len(s.parts)-1]
+		if err := s.selectPart(p, shard); err != nil {
+			return err
+		}
+		for i := range p.all.Selected {
+			selected := &p.all.Selected[i]
+			selected.FirstClass, classes[i] = classes[i], classes[i]+int32(len(selected.Labels))
+			if !projects {
+				selected.Labels = nil
+			}
+		}
+		s.units += p.size
+	}
+	return s.price()
+}
+
+func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
+	i := slices.IndexFunc(s.readings, func(r reading) bool { return r.key == sel.key })
+	if i < 0 {
+		i, s.readings = len(s.readings), append(s.readings, reading{sel, math.MaxInt64, math.MinInt64})
+	}
+	r := &s.readings[i]
+	mint, maxt := n.Window(g, s.fragment.Lookback)
+	r.mint, r.maxt = min(r.mint, mint), max(r.maxt, maxt)
+	s.leaves = append(s.leaves, leaf{n, g, i})
+}
+
+// selectPart finds a shard's series, and numbers their units.
+func (s *Scan) selectPart(p *part, shard Shard) (err error) {
+	selections, mixed := make([]*selection, len(s.readings)), false
+	for i, r := range s.readings {
+		if selections[i], err = shard.Selections.find(s.ctx, p.view, r.selector, s.selected); err != nil {
+			return err
+		}
+		mixed, p.size = mixed || selections[i].mixed, len(selections[i].ids)
+	}
+	p.all = operator.Batch{View: p.view, Selected: make([]operator.Selected, len(selections)), Unlabelled: -1}
+	var pairs *pairing
+	if p.paired = len(selections) != 1 || s.fragment.Source().Combines(mixed); p.paired {
+		if pairs, err = shard.Selections.pair(p.view, s.readings, selections, s.selected); err != nil {
+			return err
+		}
+		// The series without hashed labels hash to the first shard, however many there are.
+		if p.size = pairs.units; s.unlabelled && shard.ID == 0 {
+			p.all.Unlabelled = unlabelledUnit
+		}
+	}
+	for i := 0; i < len(selections) && err == nil; i++ {
+		var unitOf []int32
+		if p.paired {
+			unitOf = pairs.unitOf[i]
+		}
+		p.all.Selected[i], err = s.alive(p.view, &s.readings[i], selections[i], unitOf)
+	}
+	return err
+}
+
+// alive returns those of a selection's series that are in the fragment's partition and may have
+// samples in the reading's window. Without unitOf, a series' unit is its place in the selection.
+func (s *Scan) alive(view *samples.View, r *reading, sel *selection, unitOf []int32) (out operator.Selected, err error) {
+	visible, partition := sel.ids[:sel.visible(view)], &s.fragment.Partition
+	ids := visible
+	if partition.Count > 0 {
+		ids = nil
+		for i, id := range visible {
+			if !partition.Holds(sel.hashes[i]) {
+				continue
+			}
+			if ids, err = budget.Grow(s.selected, ids, 1); err != nil {
+				return out, err
+			}
+			ids = append(ids, id)
+		}
+	}
+	if err := s.selected.Reserve(4 * int64(len(ids))); err != nil {
+		return out, err
+	}
+	ids = view.Within(make([]samples.ID, 0, len(ids)), ids, r.mint, r.maxt)
+	if err := s.selected.Reserve(16 * int64(len(ids))); err != nil { // with room to sort them
+		return out, err
+	}
+	out = operator.Selected{IDs: ids, Units: make([]int32, len(ids)), Classes: make([]int32, len(ids)), Labels: sel.classes}
+	place := 0
+	for i, id := range ids {
+		if visible[place] != id {
+			place += index.Gallop(visible[place:], id)
+		}
+		out.Units[i], out.Classes[i] = int32(place), sel.classOf[place]
+		place++
+	}
+	if unitOf == nil {
+		return out, nil
+	}
+	order := make([]uint64, len(ids))
+	for i, place := range out.Units {
+		order[i] = uint64(unitOf[place])<<32 | uint64(place)
+	}
+	slices.Sort(order)
+	for i, o := range order {
+		out.IDs[i], out.Units[i], out.Classes[i] = visible[uint32(o)], int32(o>>32), sel.classOf[uint32(o)]
+	}
+	return out, nil
+}
+
+// price works out the scan's cost, and holds it to the fragment's cap.
+func (s *Scan) price() error {
+	f := s.fragment
+	var points float64
+	loads := make([]operator.Load, len(s.leaves))
+	for i, l := range s.leaves {
+		mint, maxt := l.Window(l.grid, f.Lookback)
+		for _, p := range s.parts {
+			ids := p.all.Selected[l.reading].IDs
+			loads[i].Series += float64(len(ids))
+			loads[i].Samples += p.view.Samples(ids, mint, maxt)
+		}
+		s.cost.Series, s.cost.Samples = s.cost.Series+int64(loads[i].Series), s.cost.Samples+int64(loads[i].Samples)
+		points += loads[i].Series * float64(max(l.grid.Len, f.Grid.Len))
+	}
+	s.cost.Points = budget.Bound(points)
+	s.cost.CPU = operator.Price(f, func(n *plan.Node) operator.Load { return loads[s.leafOf(n)] })
+
+	if (cardinality.Price{Series: float64(s.cost.Series), CPU: points * pointSeconds}).Exceeds(f.Cap, len(s.shards)) {
+		return budget.ErrOverQuota
+	}
+	return nil
+}
+
+func (s *Scan) leafOf(n *plan.Node) int {
+	return slices.IndexFunc(s.leaves, func(l leaf) bool { return l.Node == n })
+}
+
+// PassKey says with which scans this one may share morsels.
+func (s *Scan) PassKey() PassKey {
+	if len(s.readings) == 0 || s.fragment.Partition.Count > 0 {
+		return PassKey{}
+	}
+	var e wire.Encoder
+	for _, r := range s.readings {
+		e.String(r.matchKey)
+	}
+	for _, p := range s.parts {
+		e.Uint64(p.view.Generation().Epoch)
+		e.Int(p.size)
+		e.Bool(p.paired)
+	}
+	return PassKey{string(e.B), s.units}
+}
+
+// A worker is the job of a program: it feeds batches to a pipeline.
+type worker struct {
+	*Scan
+	*operator.Pipeline
+	batch   operator.Batch
+	cursors []cursor // one for each reading
+	part    *part
+	next    int // the unit at which the cursors are, in the scan's numbering
+}
+
+// A cursor has places in the series of one reading of one part.
+type cursor struct {
+	at      int // the first that has not been run
+	fetched int // the first that has not been fetched
+	end     int // of the morsel
+}
+
+func (s *Scan) newWorker() (job, error) {
+	readingOf := func(n *plan.Node) int { return s.leaves[s.leafOf(n)].reading }
+	pipeline, err := operator.NewPipeline(s.ctx, s.fragment, readingOf, s.account, s.room())
+	if err != nil {
+		return nil, err
+	}
+	n := len(s.readings)
+	return &worker{Scan: s, Pipeline: pipeline, batch: operator.Batch{Selected: make([]operator.Selected, n)}, cursors: make([]cursor, n)}, nil
+}
+
+func (w *worker) Finish(err error) (*partial.Partial, error) { return w.Pipeline.Finish(err) }
+func (w *worker) Close()                                     { w.Pipeline.Close() }
+
+func (w *worker) run(from, to, end int) error {
+	for i := range w.parts {
+		p := &w.parts[i]
+		first, last := max(from, p.first)-p.first, min(to, p.first+p.size)-p.first
+		if first >= last {
+			continue
+		}
+		w.seek(p, first, min(end-p.first, p.size))
+		for first < last {
+			first = w.cut(int32(first), int32(last))
+			if err := w.Pipeline.Run(&w.batch); err != nil {
+				return err
+			}
+		}
+		w.next = p.first + last
+	}
+	return nil
+}
+
+// seek moves the cursors to a unit of a part.
+func (w *worker) seek(p *part, unit, end int) {
+	continues := w.part == p && w.next == p.first+unit
+	w.part, w.batch.View = p, p.view
+	for i := range w.cursors {
+		c, units := &w.cursors[i], p.all.Selected[i].Units
+		if !continues {
+			c.at, _ = slices.BinarySearch(units, int32(unit))
+			c.fetched = c.at
+		}
+		if !continues || c.end < len(units) && units[c.end] < int32(end) {
+			c.end, _ = slices.BinarySearch(units, int32(end))
+		}
+	}
+}
+
+// cut makes the batch of the next few units from first on, and returns the unit at which it ends.
+func (w *worker) cut(first, last int32) int {
+	all := &w.part.all
+	for i, c := range w.cursors {
+		if units := all.Selected[i].Units; c.at+w.batchSeries < len(units) {
+			last = min(last, max(units[c.at+w.batchSeries], units[c.at]+1))
+		}
+	}
+	for i := range w.cursors {
+		c, selected := &w.cursors[i], &all.Selected[i]
+		from := c.at
+		for c.at < len(selected.Units) && selected.Units[c.at] < last {
+			c.at++
+		}
+		if c.at > c.fetched {
+			upTo := max(c.at, min(c.fetched+fetchSeries, c.end))
+			w.Prefetch(all.View, i, selected.IDs[c.fetched:upTo])
+			c.fetched = upTo
+		}
+		b := &w.batch.Selected[i]
+		*b = *selected
+		b.IDs, b.Units, b.Classes = b.IDs[from:c.at], b.Units[from:c.at], b.Classes[from:c.at]
+	}
+	if w.batch.Unlabelled = all.Unlabelled; all.Unlabelled < first {
+		w.batch.Unlabelled = -1
+	}
+	return int(last)
+}

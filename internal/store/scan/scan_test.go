@@ -1,0 +1,222 @@
+package scan_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/broadcast"
+	"github.com/fanoutdb/fanout/internal/promql/evidence"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/querytest"
+	"github.com/fanoutdb/fanout/internal/storage/chunk/chunktest"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/scan"
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+// A cluster has no cache on its query node, so that every query reaches the scans.
+type cluster struct {
+	*querytest.Cluster
+	reference *suite.Prometheus // if not nil, it gets the same samples
+}
+
+func newCluster(t testing.TB, shards int, seed uint64) cluster {
+	c := querytest.New(t, shards, seed)
+	c.Uncached = true
+	return cluster{Cluster: c}
+}
+
+// describe spells out all that the root can learn from a scan.
+func describe(f *plan.Fragment, p *partial.Partial, err error) []string {
+	switch {
+	case err != nil:
+		return []string{"an error"} // of several, any may come first
+	case evidence.Unsafe(p):
+		return []string{"doubt"}
+	case f.Output == plan.SendBuildSide:
+		return []string{fmt.Sprint(broadcast.New(p.Records()...))}
+	}
+	table, err := p.Finish()
+	if err != nil {
+		return []string{err.Error()}
+	}
+	var lines []string
+	for _, anno := range table.Annotations {
+		lines = append(lines, fmt.Sprint(anno))
+	}
+	for _, row := range table.Rows {
+		line := row.Labels.String()
+		for _, v := range row.Floats {
+			if steps.IsAbsent(v) {
+				line += " _"
+			} else {
+				line += fmt.Sprint(" ", v)
+			}
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// programsSent returns the last query's fragments that evaluate something, as a store has them.
+func (c cluster) programsSent(t *testing.T) (fragments []*plan.Fragment) {
+	for _, sent := range c.Sent {
+		var e wire.Encoder
+		sent.Encode(&e)
+		f, err := plan.DecodeFragment(e.B)
+		require.NoError(t, err)
+		if f.Root != nil && !f.SizeOnly {
+			fragments = append(fragments, f)
+		}
+	}
+	return fragments
+}
+
+// requireSameInPasses runs fragments in shared passes, in morsels that run all at once. Each must
+// give what it gives when it runs alone and in one piece. It returns how many shared a pass.
+func (c cluster) requireSameInPasses(t *testing.T, rng *rand.Rand, fragments []*plan.Fragment) (shared int) {
+	pool := c.Pool()
+	scans, passes := make([]*scan.Scan, len(fragments)), map[scan.PassKey][]*scan.Scan{}
+	for i, f := range fragments {
+		s, err := scan.Prepare(t.Context(), f, c.Shards, pool.Open())
+		require.NoError(t, err, f)
+		scans[i], passes[s.PassKey()] = s, append(passes[s.PassKey()], s)
+	}
+	var morsels sync.WaitGroup
+	for _, s := range scans {
+		pass := passes[s.PassKey()]
+		if s.PassKey() == (scan.PassKey{}) {
+			pass = []*scan.Scan{s}
+		} else if s != pass[0] {
+			shared++
+			continue
+		}
+		for _, s := range pass {
+			require.NoError(t, s.AddJobs(3))
+		}
+		for next := 0; next < s.Len(); {
+			from, to := next, next+1+rng.IntN(s.Len()-next)
+			morsels.Go(func() { scan.Morsel(t.Context(), from, to, pass...) })
+			next = to
+		}
+	}
+	morsels.Wait()
+	for i, f := range fragments {
+		whole, errWhole := scan.Run(t.Context(), f, c.Shards, nil)
+		pieces, err := scans[i].Finish()
+		require.ElementsMatch(t, describe(f, whole, errWhole), describe(f, pieces, err), "%s on %+v", f, f.Grid)
+		if scans[i].Close(); err == nil {
+			pieces.Release()
+		}
+	}
+	require.Zero(t, pool.Used())
+	return shared
+}
+
+func (c cluster) loadFloats(series labels.Labels, ts []int64, vs []float64) {
+	batch := make([]promql.Sample, len(ts))
+	for i, t := range ts {
+		batch[i] = promql.Sample{Metric: series, T: t, F: vs[i]}
+	}
+	if c.Load(batch); c.reference != nil {
+		c.reference.Load(batch)
+	}
+}
+
+// loadAwkward adds some series that have never been seen, and may move all into blocks.
+func (c cluster) loadAwkward(t *testing.T, rng *rand.Rand, round int) {
+	for i := range 12 {
+		ts, vs := chunktest.Samples(rng, 1+rng.IntN(200), 15_000)
+		for j, first := len(ts)-1, ts[0]-rng.Int64N(1e6); j >= 0; j-- {
+			ts[j] -= first
+		}
+		name, pod := chunktest.Pick(rng, "x_total", "x_total", "y"), fmt.Sprint(rng.IntN(4))
+		c.loadFloats(labels.FromStrings("__name__", name, "pod", pod, "zone", fmt.Sprint(i%3), "n", fmt.Sprint(round, i)), ts, vs)
+	}
+	// A pod changes teams, and has a gap in between.
+	for i := range int64(200) {
+		info := labels.FromStrings("__name__", "info", "pod", fmt.Sprint(round), "team", fmt.Sprint(i/100))
+		c.loadFloats(info, []int64{i * 15_000}, []float64{[]float64{1, 1, 1, 5, steps.Absent}[i%100/20]})
+	}
+	for _, shard := range c.Shards[:rng.IntN(len(c.Shards)+1)] {
+		shard.Samples.Cut(samples.Checkpoint{})
+		require.NoError(t, shard.Samples.Flush())
+	}
+}
+
+func drawPipeline(rng *rand.Rand) string {
+	pick := func(from ...string) string { return chunktest.Pick(rng, from...) }
+	wrap := func(q string, forms ...string) string { return strings.Replace(pick(forms...), "$", q, 1) }
+	q := pick("x_total", "y", `x_total{zone!="1"}`, `{__name__="y",pod=~"1|2"}`)
+	if offset := pick("", "", " offset 100s", " offset -1m"); rng.IntN(4) == 0 {
+		q += offset
+	} else {
+		q = wrap(q+pick("[1m]", "[5m]", "[20m15s]")+offset, "rate($)", "rate($)", "increase($)", "delta($)", "irate($)",
+			"last_over_time($)", "count_over_time($)", "avg_over_time($)", "max_over_time($)")
+	}
+	operators := []string{"$", "$", "$", "-($)", "($) * 8", "2 ^ ($)", "(-2) ^ ($)", "($) > 1", "1 < ($)", "($) == bool 0", "time() - ($)", "time() >= ($)", "($) / scalar(count(y))",
+		"($) / x_total", "($) unless y > 5", "y or ($)", "($) or vector(1)", `label_replace($, "team", "t$1", "pod", "(.*)")`, "max_over_time(($)[5m:1m])"}
+	q = wrap(wrap(q, operators...), "$", "$", "$", "($) * on (pod) group_left (team) info", "($) > on (pod) group_left () info",
+		"info < on (pod) group_right (team) ($)", "info / ignoring (zone, n, team) group_right (team) ($)")
+	return wrap(wrap(q, operators...), "$", "sum($)", "sum by (zone, team) ($)", "avg by (__name__, pod) ($)", "max without (n) ($)",
+		"count by (team) ($)", `count_values by (zone) ("v", $)`, "quantile(0.5, $)", "stddev by (pod) ($)", "topk by (zone) (2, $)", "scalar($)")
+}
+
+// FuzzScans has awkward chunks, which the fuzzer of query/root lacks, and series that arrive between queries.
+func FuzzScans(f *testing.F) {
+	for seed := range uint64(30) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng, c := rand.New(rand.NewPCG(seed, 1)), newCluster(t, 2, seed)
+		c.Limits.BatchPoints, c.reference = 1<<rng.IntN(12), new(suite.NewPrometheus(t))
+		defer c.reference.Close()
+		queries := make([]string, 20)
+		for i := range queries {
+			queries[i] = drawPipeline(rng)
+		}
+		// The same queries come again, so that kept selections and pairings must take in new series.
+		for round := range 3 {
+			c.loadAwkward(t, rng, round)
+			var fragments []*plan.Fragment
+			q := suite.Query{}
+			for i, text := range queries {
+				if q.Text = text; i%10 == 0 { // equal grids let selectors share rows
+					q.Start, q.Step = rng.Int64N(2e6), chunktest.Pick[int64](rng, 0, 30_000, 61_000)
+					q.End = q.Start + q.Step*rng.Int64N(60)
+				}
+				got, err := c.Query(q)
+				if fragments = append(fragments, c.programsSent(t)...); exact.MatchString(text) {
+					want, errWant := c.reference.Query(q)
+					require.Equal(t, errWant != nil, err != nil, "%+v: %v, %v", q, err, errWant)
+					require.Equal(t, linesOf(want), linesOf(got), q)
+				}
+			}
+			require.Positive(t, c.requireSameInPasses(t, rng, fragments))
+		}
+	})
+}
+
+// exact matches the queries whose every digit is Prometheus's, whatever the order of series.
+var exact = regexp.MustCompile(`^(max without|count|scalar|-|\(|\w+\(\w+[[{])`)
+
+func linesOf(a suite.Answer) []string {
+	if a.Value == nil {
+		return nil
+	}
+	text := strings.ReplaceAll(a.Value.String(), "=>\n", "=> ")
+	text = strings.ReplaceAll(strings.ReplaceAll(text, "]\n", "] "), "] {", "]\n{")
+	return slices.Sorted(slices.Values(slices.Concat(strings.Split(strings.ReplaceAll(text, "-0 ", "0 "), "\n"), a.Warnings, a.Infos)))
+}
