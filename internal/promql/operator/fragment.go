@@ -123,7 +123,7 @@ func Share(pipelines ...*Pipeline) {
 // Prefetch makes it cheaper to run the batches that have these series of one of a Batch's Selected.
 func (p *Pipeline) Prefetch(view *samples.View, selected int, ids []samples.ID) {
 	for _, s := range p.selectors {
-		if s.index == selected && s.twin == nil {
+		if s.index == selected && s.twin == nil && s.across == nil {
 			s.aim(view)
 			s.reader.Prefetch(ids)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/kernel"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -38,6 +39,7 @@ type selector struct {
 	mint, maxt int64
 	view       *samples.View // at which the reader is aimed
 	iterator   chunkenc.Iterator
+	across     *kernel.Across // nil unless the steps are few
 
 	// These are the latest batch's series, and a row for each, without labels. They are reusable
 	// if they came from the kernel alone, so that nothing was raised.
@@ -48,6 +50,9 @@ type selector struct {
 	twin *selector
 }
 
+// fewSteps is the most steps for which it is quicker to go across a batch of series, a step at a time, than along each series.
+const fewSteps = 4
+
 func (s *stage) selector() (operator, error) {
 	w, err := s.window()
 	if err != nil {
@@ -56,20 +61,25 @@ func (s *stage) selector() (operator, error) {
 	leaf := &selector{window: w}
 	leaf.mint, leaf.maxt = s.node.Window(s.grid, s.lookback)
 	leaf.reader.ReserveFrom(s.account)
+	if w.kernel != nil && !w.pinned && s.grid.Len <= fewSteps {
+		leaf.across = kernel.LookupAcross(leaf.function())
+	}
 	s.selectors = append(s.selectors, leaf)
 	return leaf, nil
 }
 
+// function returns the name of the selector's function, or "" if it has none.
+func (s *selector) function() string {
+	if s.call == nil {
+		return ""
+	}
+	return s.call.Func.Name
+}
+
 // equal reports whether two selectors give equal rows for equal series.
 func (s *selector) equal(t *selector) bool {
-	name := func(s *selector) string {
-		if s.call == nil {
-			return ""
-		}
-		return s.call.Func.Name
-	}
 	a, b := &s.at, &t.at
-	return s.kernel != nil && t.kernel != nil && name(s) == name(t) && s.pinned == t.pinned &&
+	return s.kernel != nil && t.kernel != nil && s.function() == t.function() && s.pinned == t.pinned &&
 		a.Grid == b.Grid && a.Width == b.Width && a.Offset == b.Offset &&
 		slices.Equal(a.Params[0], b.Params[0]) && slices.Equal(a.Params[1], b.Params[1])
 }
@@ -117,12 +127,24 @@ func (s *selector) aim(view *samples.View) {
 func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 	s.aim(view)
 	s.ids, s.rows = append(s.ids[:0], ids...), slices.Grow(s.rows[:0], len(ids))[:len(ids)]
-	floatsOnly := true
-	for i, id := range ids {
+	for i := range s.rows {
 		r := &s.rows[i]
 		r.Histograms, r.from, r.to = nil, 0, 0
 		if r.Floats, err = s.buffer(); err != nil {
 			return err
+		}
+	}
+	if s.across != nil {
+		if err := s.readAcross(ids); err != nil {
+			return err
+		}
+	}
+	floatsOnly := true
+	for i, id := range ids {
+		r := &s.rows[i]
+		if r.to > 0 { // readAcross has filled it
+			r.trim()
+			continue
 		}
 		if s.kernel != nil {
 			if err = s.reader.Read(id); err == nil {
@@ -139,6 +161,27 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 	}
 	s.reusable = floatsOnly
 	return nil
+}
+
+// readAcross fills the rows of the series whose windows' ends tell enough, and leaves the others with no span.
+func (s *selector) readAcross(ids []samples.ID) error {
+	s.column = slices.Grow(s.column[:0], len(ids))[:len(ids)]
+	for step := range s.grid.Len {
+		end := s.at.At(step)
+		s.ends.Reset(len(ids), s.across.Need)
+		if err := s.reader.Ends(ids, end-s.at.Width+1, end, &s.ends); err != nil {
+			return err
+		}
+		s.across.Fill(&s.ends, end, s.at.Width, s.column)
+		for i, v := range s.column {
+			if r := &s.rows[i]; r.to == step && !s.ends.Skipped[i] {
+				r.Floats[step], r.to = v, step+1
+			} else {
+				r.to = 0
+			}
+		}
+	}
+	return s.reserveScratch(s.size())
 }
 
 func (s *selector) slideOver(id samples.ID, r *row) error {

@@ -46,11 +46,13 @@ type window struct {
 type scratch struct {
 	reader  samples.Reader
 	kernels kernel.Scratch
+	ends    chunk.Ends
+	column  []float64 // one step of a batch
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (s *scratch) size() int { return int(s.kernels.Size()) + 16*cap(s.reader.T) }
+func (s *scratch) size() int { return int(s.kernels.Size()) + 16*cap(s.reader.T) + 64*cap(s.column) }
 
 func (w *window) recycle() {
 	const largestPooled = 512 << 10

@@ -45,37 +45,39 @@ func (e *Ends) Reset(n int, need Need) {
 // Skip marks a series that has something other than floats.
 func (e *Ends) Skip(i int) { e.Skipped[i] = true }
 
-// A Piece is some samples of one series that are inside the window. Unless the latest is needed, none is a stale marker.
-type Piece struct {
-	FirstT, LastT int64
-	FirstV, LastV float64
-	Len           int
-}
-
-// Add adds a piece to series i. rises promises that no value in it is below the one before.
-func (e *Ends) Add(i int, p Piece, rises bool) {
-	empty := e.Last.Rank[i] < 0
-	e.Last.Rank[i] += int64(p.Len)
-	if e.need == NeedRising && !(rises && (empty || e.continuedBy(i, p))) {
+// Add adds a piece to series i: n samples inside the window, given the first and the last. Unless the latest
+// is needed, none is a stale marker. rises promises that no value is below the one before it.
+func (e *Ends) Add(i, n int, firstT, lastT int64, firstV, lastV float64, rises bool) {
+	gaps := e.Last.Rank[i]
+	e.Last.Rank[i] = gaps + int64(n)
+	switch {
+	case gaps < 0:
+		e.First.T[i], e.First.V[i], e.Last.T[i], e.Last.V[i] = firstT, firstV, lastT, lastV
+	case firstT > e.Last.T[i]:
+		rises = rises && firstV >= e.Last.V[i]
+		e.Last.T[i], e.Last.V[i] = lastT, lastV
+	default: // it came late
+		rises = rises && lastT < e.First.T[i] && lastV <= e.First.V[i]
+		if firstT < e.First.T[i] {
+			e.First.T[i], e.First.V[i] = firstT, firstV
+		}
+		if lastT > e.Last.T[i] {
+			e.Last.T[i], e.Last.V[i] = lastT, lastV
+		}
+	}
+	if !rises && e.need == NeedRising {
 		e.Skipped[i] = true
 	}
-	if empty || p.FirstT < e.First.T[i] {
-		e.First.T[i], e.First.V[i] = p.FirstT, p.FirstV
-	}
-	if p.LastT >= e.Last.T[i] {
-		e.Last.T[i], e.Last.V[i] = p.LastT, p.LastV
-	}
-}
-
-// continuedBy reports whether a piece lies wholly after or before what series i has so far, with no drop in between.
-func (e *Ends) continuedBy(i int, p Piece) bool {
-	return p.FirstT > e.Last.T[i] && p.FirstV >= e.Last.V[i] || p.LastT < e.First.T[i] && p.LastV <= e.First.V[i]
 }
 
 // AddChunk adds a chunk's samples in [mint, maxt] to series i.
 func (e *Ends) AddChunk(i int, data []byte, mint, maxt int64) {
-	for c := (cursor{rest: data}); c.next(&e.run, mint, maxt); {
-		e.addRun(i, &e.run, mint, maxt)
+	for r := &e.run; len(data) > 0; {
+		var body []byte
+		if r.minT, r.maxT, body, data = splitRun(data); r.minT <= maxt && mint <= r.maxT {
+			r.open(body)
+			e.addRun(i, r, mint, maxt)
+		}
 	}
 }
 
@@ -97,9 +99,9 @@ func (e *Ends) addRun(i int, r *run, mint, maxt int64) {
 		if !marker {
 			v = r.value(to)
 		}
-		e.Add(i, Piece{t, t, v, v, 1}, true)
+		e.Add(i, 1, t, t, v, v, true)
 	default:
-		e.Add(i, Piece{r.time(from), r.time(to), r.value(from), r.value(to), to - from + 1 - holes}, r.flags&rising != 0)
+		e.Add(i, to-from+1-holes, r.time(from), r.time(to), r.value(from), r.value(to), r.flags&rising != 0)
 	}
 }
 
@@ -120,8 +122,16 @@ func (e *Ends) AddSamples(i int, ts []int64, vs []float64, mint, maxt int64) {
 	for j := from + 1; j < to && rises; j++ {
 		rises = vs[j] >= vs[j-1]
 	}
-	e.Add(i, Piece{ts[from], ts[to-1], vs[from], vs[to-1], to - from}, rises)
+	e.Add(i, to-from, ts[from], ts[to-1], vs[from], vs[to-1], rises)
 }
 
 // Prefetch asks the processor to load b, which is not empty, and does not wait for it.
 func Prefetch(b []byte) { prefetch(b) }
+
+// PrefetchEnds is Prefetch for the header of a chunk and for its newest samples.
+func PrefetchEnds(chunk []byte) {
+	const each = 128
+	if prefetch(chunk[:min(len(chunk), each)]); len(chunk) > each {
+		prefetch(chunk[len(chunk)-each:])
+	}
+}

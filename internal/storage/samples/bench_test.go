@@ -205,7 +205,6 @@ func BenchmarkNewest(b *testing.B) {
 				r.Reset(v, mint, maxt)
 				within = v.Within(within[:0], all, mint, maxt)
 				for ids := range slices.Chunk(within, 128) {
-					r.Prefetch(ids)
 					ends.Reset(len(ids), chunk.NeedRising)
 					require.NoError(b, r.Ends(ids, mint, maxt, &ends))
 				}

@@ -103,7 +103,9 @@ func TestSearchAmongDeadSeries(t *testing.T) {
 					})
 				}
 			}
-			require.Equal(t, want, v.Within(nil, selected(v, 0, ms...), mint, maxt), "hour %d, %v", hour, ms)
+			within := v.Within(nil, selected(v, 0, ms...), mint, maxt)
+			require.Less(t, len(within), len(want)+1000, "hour %d, %v: only series that share a page with a live one may be left in", hour, ms)
+			require.True(t, slices.Equal(want, slices.DeleteFunc(within, func(id ID) bool { return !slices.Contains(c.hours[id], hour) })), "hour %d, %v", hour, ms)
 			for _, name := range []string{"", "job", "serial", "only10"} {
 				search := v.Search([][]*labels.Matcher{ms}[:min(len(ms), 1)], mint, maxt, nil)
 				var got []string

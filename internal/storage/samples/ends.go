@@ -7,96 +7,110 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-// Prefetch changes nothing, but makes the coming reads of a batch of series cheaper. It has
+// Prefetch changes nothing, but makes the coming Reads of a batch of series cheaper. It has
 // the disk fetch their chunks all at once, and overlaps their misses in the processor's cache.
 func (r *Reader) Prefetch(ids []ID) {
 	evictions := mapped.Evictions()
 	for i := range r.cursors {
-		c := &r.cursors[i]
-		c.Doubt(evictions)
-		for _, first := range r.locate(c, ids) {
-			for at := int(first); at >= 0; at = c.entries[at].next(at) {
-				if mint, maxt := c.entries[at].times(c.day); mint <= r.MaxT && r.MinT <= maxt {
-					data := c.unchecked(at, at)
-					r.ahead.Want(c.File, data)
-					chunk.Prefetch(data[:1])
-				}
-			}
-		}
+		r.locate(&r.cursors[i], ids, r.MinT, r.MaxT, evictions)
 	}
 	for _, h := range r.heads {
 		if h.overlaps(r.MinT, r.MaxT) {
-			for _, id := range ids {
-				if s := h.slot(id); s != nil {
-					chunk.Prefetch(s.bytes())
-				}
+			r.locateSlots(h, ids)
+		}
+	}
+	_ = r.ahead.Wait() // a Read will meet the same error
+}
+
+// A place is an entry of a block that one series of a batch has.
+type place struct{ series, entry int32 }
+
+// locate finds the entries of a batch that overlap [mint, maxt], and asks for their data. Each stage
+// is a loop of its own, so that its cache misses overlap. The list is valid until the next call.
+func (r *Reader) locate(c *cursor, ids []ID, mint, maxt, evictions int64) []place {
+	c.Doubt(evictions)
+	firsts := slices.Grow(r.firsts[:0], len(ids))[:len(ids)]
+	for i, id := range ids {
+		firsts[i] = int32(c.first(id))
+	}
+	places := r.places[:0]
+	for i, first := range firsts {
+		for at := int(first); at >= 0; at = c.entries[at].next(at) {
+			if from, to := c.entries[at].times(c.day); from <= maxt && mint <= to {
+				places = append(places, place{int32(i), int32(at)})
 			}
 		}
 	}
-	r.ahead.Wait()
+	for rest := places; len(rest) > 0; {
+		n := 1 // neighbours, of which one metric has long rows
+		for n < len(rest) && rest[n].entry == rest[n-1].entry+1 {
+			n++
+		}
+		r.ahead.Want(c.File, c.unchecked(int(rest[0].entry), int(rest[n-1].entry)))
+		rest = rest[n:]
+	}
+	for _, p := range places {
+		chunk.PrefetchEnds(c.unchecked(int(p.entry), int(p.entry)))
+	}
+	r.firsts, r.places = firsts, places
+	return places
 }
 
-// locate returns each series' first entry in a block, or -1. The list is valid until the next call.
-func (r *Reader) locate(c *cursor, ids []ID) []int32 {
-	r.found = slices.Grow(r.found[:0], len(ids))[:len(ids)]
+// locateSlots is locate for a head. It returns each series' first slot, or nil.
+func (r *Reader) locateSlots(h *head, ids []ID) []*slot {
+	slots := slices.Grow(r.slots[:0], len(ids))[:len(ids)]
 	for i, id := range ids {
-		r.found[i] = int32(c.first(id))
+		if slots[i] = h.slot(id); slots[i] != nil {
+			chunk.Prefetch(slots[i].bytes())
+		}
 	}
-	return r.found
+	r.slots = slots
+	return slots
 }
 
 // Ends finds the ends of [mint, maxt], which is inside the reader's window, for a batch of series.
-// The caller has reset e for as many. Its errors are those of Read.
+// The caller has reset e for as many. It needs no Prefetch, and its errors are those of Read.
 //
 // It goes through the batch once for each block and head, and not through those once for each
 // series. So it reads memory in order, and no series waits for the one before it.
 func (r *Reader) Ends(ids []ID, mint, maxt int64, e *chunk.Ends) error {
 	mint = max(mint, r.MinT)
+	evictions := mapped.Evictions()
 	for i := range r.cursors {
-		if c := &r.cursors[i]; c.overlaps(mint, maxt) {
-			if err := c.addEnds(r.locate(c, ids), mint, maxt, e); err != nil {
-				r.view.db.report(err)
-				return err
+		c := &r.cursors[i]
+		if !c.overlaps(mint, maxt) {
+			continue
+		}
+		places := r.locate(c, ids, mint, maxt, evictions)
+		if err := r.ahead.Wait(); err != nil {
+			r.view.db.report(err)
+			return err
+		}
+		for _, p := range places {
+			if c.entries[p.entry].maxT&histogramRun != 0 {
+				e.Skip(int(p.series))
+			} else {
+				e.AddChunk(int(p.series), c.unchecked(int(p.entry), int(p.entry)), mint, maxt) // Wait has checked it
 			}
 		}
 	}
 	for _, h := range r.heads {
-		if h.overlaps(mint, maxt) {
-			for i, id := range ids {
-				if err := r.addHeadEnds(h, id, i, mint, maxt, e); err != nil {
-					return err
-				}
-			}
+		if !h.overlaps(mint, maxt) {
+			continue
 		}
-	}
-	return nil
-}
-
-func (b *block) addEnds(firsts []int32, mint, maxt int64, e *chunk.Ends) error {
-	for i, first := range firsts {
-		for at := int(first); at >= 0; at = b.entries[at].next(at) {
-			if from, to := b.entries[at].times(b.day); to < mint || maxt < from {
+		for i, s := range r.locateSlots(h, ids) {
+			if s == nil {
 				continue
 			}
-			if b.entries[at].maxT&histogramRun != 0 {
-				e.Skip(i)
-				break
-			}
-			data, err := b.bytes(at)
-			if err != nil {
+			if err := r.addHeadEnds(h, s, ids[i], i, mint, maxt, e); err != nil {
 				return err
 			}
-			e.AddChunk(i, data, mint, maxt)
 		}
 	}
 	return nil
 }
 
-func (r *Reader) addHeadEnds(h *head, id ID, i int, mint, maxt int64, e *chunk.Ends) error {
-	s := h.slot(id)
-	if s == nil {
-		return nil
-	}
+func (r *Reader) addHeadEnds(h *head, s *slot, id ID, i int, mint, maxt int64, e *chunk.Ends) error {
 	if !s.spilled() {
 		for s := range h.chain(s) {
 			s.addEnds(i, mint, maxt, e)

@@ -31,8 +31,10 @@ type Reader struct {
 	series   native.Series // of runs, where it is needed
 	wider    *Reader       // for ReadHistograms
 	ahead    mapped.ReadAhead
-	found    []int32 // what locate returns
-	unsorted bool    // T is several runs that interleave
+	firsts   []int32 // the rest is scratch for a batch
+	places   []place
+	slots    []*slot
+	unsorted bool // T is several runs that interleave
 
 	account                    *budget.Account
 	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked

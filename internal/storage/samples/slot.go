@@ -161,6 +161,6 @@ func (s *slot) addEnds(i int, mint, maxt int64, e *chunk.Ends) {
 		times, values := s.decode(mint, maxt, ts[:0], vs[:0])
 		e.AddSamples(i, times, values, mint, maxt)
 	} else if lo, hi, first, last := s.clip(st, mint, maxt); lo <= hi {
-		e.Add(i, chunk.Piece{FirstT: first, LastT: last, FirstV: s.value(st, lo), LastV: s.value(st, hi), Len: hi - lo + 1}, st&hasDrop == 0)
+		e.Add(i, hi-lo+1, first, last, s.value(st, lo), s.value(st, hi), st&hasDrop == 0)
 	}
 }

@@ -148,29 +148,23 @@ func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
 }
 
 // Within appends those of some ascending ids whose series may have a sample in [mint, maxt].
-// It leaves out at least those that began after the window or ended before it, and
-// it costs by the others, however many have ended. dst may be ids[:0].
+// It costs by the series that do, however many have ended. dst may be ids[:0].
+//
+// Of a few ids it leaves out just those that began after the window or ended before it. Of many
+// it leaves out those that the window's blocks and heads lack, which takes no cache miss for each.
+// So replicas may differ on a series that has no sample in the window.
 func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
-	const patience = 256 // series outside the window, before it is worth finding those inside
+	const few, setBytesPerMiss = 1024, 32
 	mint = max(mint, v.floor)
-	var present *index.Set
-	for outside := 0; len(ids) > 0; {
-		if present != nil && !present.Has(ids[0]) {
-			next, ok := present.Next(ids[0])
-			if !ok {
-				break
+	if len(ids) <= few || int64(len(ids))*setBytesPerMiss < index.SetBytes(v.next) {
+		for _, id := range ids {
+			if v.spans.overlaps(id, mint, maxt) {
+				dst = append(dst, id)
 			}
-			ids = ids[index.Gallop(ids, next):]
-			continue
 		}
-		if v.spans.overlaps(ids[0], mint, maxt) {
-			dst = append(dst, ids[0])
-		} else if outside++; outside == patience && index.SetBytes(v.next) < 8*int64(len(ids)) {
-			present = v.present(mint, maxt)
-		}
-		ids = ids[1:]
+		return dst
 	}
-	return dst
+	return v.present(mint, maxt).Keep(dst, ids)
 }
 
 // present returns the series that the blocks and heads of a window have, and so all that have a sample in it.

@@ -1,9 +1,9 @@
 package scan_test
 
 import (
+	"syscall"
 	"testing"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -19,11 +19,12 @@ const (
 	minute     = 60_000
 	benchEnd   = 20_000*24*60*minute + 12*60*minute
 	benchNow   = benchEnd + minute/2
-	benchStart = benchEnd - 22*minute
+	benchStart = benchEnd - 24*minute
 )
 
-// liveCluster has shards with as many request counters as those of the lab's `standin`, and together too many
-// for the processor's caches: an hour in one block, four small flushes after it, and a head. One region is late.
+// liveCluster has shards with as many series as those of the lab's `standin`, numbered in the order of their arrival,
+// and together too many for the processor's caches: an hour in one block, five flushes after it, and a head. One
+// region is late. The metrics that no query reads have just one sample in each flush, which saves minutes.
 func liveCluster(b *testing.B) cluster {
 	const shards = 15
 	fleet, err := dataset.New(dataset.Spec{Size: "medium", Seed: 1, End: benchStart, History: 60 * minute})
@@ -32,7 +33,10 @@ func liveCluster(b *testing.B) cluster {
 	var all []dataset.Series
 	var ids []samples.ID
 	var dbs []*samples.DB
-	for s := range fleet.Select(0, benchNow, labels.MustNewMatcher(labels.MatchRegexp, "__name__", "http_requests_total|kube_pod_info")) {
+	var read, late []bool
+	for s := range fleet.Select(0, benchNow) {
+		name := s.Labels().Get("__name__")
+		read, late = append(read, name == "http_requests_total" || name == "kube_pod_info"), append(late, s.Labels().Get("region") == dataset.Region(0))
 		db := c.Shards[topology.ShardOf(s.Labels(), shards)].Samples
 		id, err := db.Create(samples.AppendKey(nil, s.Labels()))
 		require.NoError(b, err)
@@ -42,11 +46,14 @@ func liveCluster(b *testing.B) cluster {
 	var vs []float64
 	for from, to := int64(0), int64(benchStart); ; from, to = to+1, min(benchNow, to+270_000) {
 		for i, s := range all {
-			until := to
-			if s.Labels().Get("region") == dataset.Region(0) {
+			since, until := from, to
+			if !read[i] {
+				since = max(from, to-dataset.Interval)
+			}
+			if late[i] {
 				until = min(to, benchEnd-2*minute)
 			}
-			ts, vs = s.Append(ts[:0], vs[:0], from, until)
+			ts, vs = s.Append(ts[:0], vs[:0], since, until)
 			for j, t := range ts {
 				if _, err := dbs[i].Append(ids[i], t, vs[j]); err != nil {
 					b.Fatal(err)
@@ -73,7 +80,11 @@ func BenchmarkFragment(b *testing.B) {
 		steps      int64
 	}{
 		{"wide_1", flagship, 1},
+		{"wide_2", flagship, 2},
 		{"wide_3", flagship, 3},
+		{"wide_4", flagship, 4},
+		{"wide_1_3m_ago", `sum by (region) (rate(http_requests_total[5m] offset 3m))`, 1},
+		{"wide_1_20m_ago", `sum by (region) (rate(http_requests_total[5m] offset 20m))`, 1},
 		{"wide_1_10m15s", `sum by (region) (rate(http_requests_total[10m15s]))`, 1},
 		{"wide_1_selector", `sum by (region) (http_requests_total)`, 1},
 		{"wide_1_join", `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`, 1},
@@ -94,6 +105,7 @@ func BenchmarkFragment(b *testing.B) {
 			var reply []byte
 			var series int64
 			b.ReportAllocs()
+			began := cpuTime(b)
 			for i := 0; b.Loop(); i++ {
 				f, err := plan.DecodeFragment(request.B)
 				if err != nil {
@@ -105,7 +117,14 @@ func BenchmarkFragment(b *testing.B) {
 				}
 				reply, series = out.Encode(reply[:0]), series+out.Series
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(max(series, int64(b.N))), "ns/series")
+			b.ReportMetric(float64(cpuTime(b)-began)/float64(max(series, int64(b.N))), "cpu-ns/series")
 		})
 	}
+}
+
+// cpuTime returns the nanoseconds that the process has run, its collector included.
+func cpuTime(b *testing.B) int64 {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Utime.Nano() + usage.Stime.Nano()
 }

@@ -62,6 +62,23 @@ func (s *Set) Next(id ID) (ID, bool) {
 	return 0, false
 }
 
+// Keep appends those of some ascending ids that are members. dst may be ids[:0].
+func (s *Set) Keep(dst, ids []ID) []ID {
+	for i := 0; i < len(ids); i++ {
+		switch id := ids[i]; {
+		case s.Has(id):
+			dst = append(dst, id)
+		case s.atMost(id, id) == 0: // it is in a gap, which may be long
+			next, ok := s.Next(id)
+			if !ok {
+				return dst
+			}
+			i += Gallop(ids[i:], next) - 1
+		}
+	}
+	return dst
+}
+
 // between yields the members from first to last.
 func (s *Set) between(first, last ID) iter.Seq[ID] {
 	return func(yield func(ID) bool) {

@@ -36,19 +36,20 @@ func (r *ReadAhead) Want(f *File, b []byte) {
 	}
 }
 
-// Wait returns once all that is wanted is in memory. It leaves errors for Check to find.
-func (r *ReadAhead) Wait() {
+// Wait returns once all that is wanted is in memory. Unless it fails, all that has passed Check.
+func (r *ReadAhead) Wait() (err error) {
 	for _, e := range r.extents {
 		e.file.request(e.from, e.to)
 	}
 	for _, e := range r.extents {
 		populate(e.file.pageBytes(e.from, e.to))
-		for page := e.from; page < e.to; page++ {
-			_ = e.file.makeReady(page)
+		for page := e.from; page < e.to && err == nil; page++ {
+			err = e.file.makeReady(page)
 		}
 	}
 	clear(r.extents)
 	r.extents = r.extents[:0]
+	return err
 }
 
 // requestPages is the most to ask for in one call: the kernel ignores what is beyond the disk's read-ahead.
