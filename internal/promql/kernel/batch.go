@@ -20,18 +20,27 @@ type batch struct {
 	Windows
 	ts     []int64
 	vs     []float64
-	bounds []bounds // of each window
+	lo, hi []int // each window has the samples from its lo up to, but not including, its hi
 
 	// These are scratch.
+	pivots   []int
 	halves   []moments
 	integers []int64
+	floats   []float64
 }
 
-// bounds are the samples of one window, from lo up to hi. slide.go explains the pivot.
-type bounds struct{ lo, pivot, hi int }
-
 func (b *batch) size() int64 {
-	return int64(16*cap(b.ts) + 24*cap(b.bounds) + 40*cap(b.halves) + 8*cap(b.integers))
+	return int64(16*cap(b.ts) + 40*cap(b.halves) + 8*(2*cap(b.lo)+cap(b.pivots)+cap(b.integers)+cap(b.floats)))
+}
+
+func (b *batch) values(window int) []float64 { return b.vs[b.lo[window]:b.hi[window]] }
+
+// widest counts the samples of the window that has most.
+func (b *batch) widest() (n int) {
+	for i, hi := range b.hi {
+		n = max(n, hi-b.lo[i])
+	}
+	return n
 }
 
 // decoded makes a Func of a function that needs the samples inside its windows.
@@ -52,16 +61,24 @@ func decoded(fill func(b *batch, out []float64)) Func {
 
 func (b *batch) load(s *chunk.Series) {
 	b.ts, b.vs = s.Decode(b.Start-b.Width+1, b.End(), b.ts[:0], b.vs[:0])
-	b.bounds = resize(b.bounds, b.Len)
-	ts, end := b.ts, b.Start
-	lo, hi, stride := 0, len(ts), 0
-	if b.Len > 1 {
-		hi, _ = slices.BinarySearch(ts, end+1)
+	b.ts, b.vs = slices.Grow(b.ts, laneReach+2), slices.Grow(b.vs, laneReach+2)
+	b.lo, b.hi = resize(b.lo, b.Len), resize(b.hi, b.Len)
+	countAll(b.hi, b.ts, b.Start, b.Step)
+	own := b.Len // the windows that do not start where another ends
+	if b.Step > 0 && b.Width%b.Step == 0 {
+		own = int(min(b.Width/b.Step, int64(own)))
+		copy(b.lo[own:], b.hi)
 	}
-	for i := range b.bounds {
-		next := countThrough(ts, end, hi+stride)
-		lo, hi, stride = countThrough(ts, end-b.Width, lo+next-hi), next, next-hi
-		b.bounds[i], end = bounds{lo: lo, hi: hi}, end+b.Step
+	countAll(b.lo[:own], b.ts, b.Start-b.Width, b.Step)
+}
+
+// countAll fills counts with the number of times up to and including t, t+step, and so on.
+func countAll(counts []int, ts []int64, t, step int64) {
+	n, _ := slices.BinarySearch(ts, t+1)
+	stride := 0
+	for i := range counts {
+		next := countThrough(ts, t, n+stride)
+		counts[i], n, stride, t = next, next, next-n, t+step
 	}
 }
 
@@ -83,18 +100,18 @@ func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 // lastChange is irate and idelta.
 func lastChange(kind int64) func(*batch, []float64) {
 	return func(b *batch, out []float64) {
-		for i, w := range b.bounds {
-			if w.hi-w.lo < 2 {
+		for i, hi := range b.hi {
+			if hi-b.lo[i] < 2 {
 				out[i] = steps.Absent
 				continue
 			}
-			before, last := b.vs[w.hi-2], b.vs[w.hi-1]
+			before, last := b.vs[hi-2], b.vs[hi-1]
 			change := last - before
 			if kind&counter != 0 && last < before {
 				change = last
 			}
 			if kind&perSecond != 0 {
-				change /= seconds(b.ts[w.hi-1] - b.ts[w.hi-2])
+				change /= seconds(b.ts[hi-1] - b.ts[hi-2])
 			}
 			out[i] = change
 		}
@@ -111,32 +128,10 @@ func changes(b *batch, out []float64) {
 		}
 		soFar[j], before = n, key
 	}
-	for i, w := range b.bounds {
+	for i, lo := range b.lo {
 		out[i] = steps.Absent
-		if w.lo < w.hi {
-			out[i] = float64(soFar[w.hi-1] - soFar[w.lo])
-		}
-	}
-}
-
-func smoothings(b *batch, out []float64) {
-	for i, w := range b.bounds {
-		out[i] = steps.Absent
-		if w.hi-w.lo >= 2 {
-			out[i] = foldSmoothing(b.vs[w.lo:w.hi], b.param(0, i), b.param(1, i))
-		}
-	}
-}
-
-func integrals(b *batch, out []float64) {
-	for i, w := range b.bounds {
-		rule := float64(trapezoids)
-		if len(b.Params[0]) > 0 {
-			rule = b.param(0, i)
-		}
-		out[i] = steps.Absent
-		if w.lo < w.hi {
-			out[i] = foldIntegral(b.ts[w.lo:w.hi], b.vs[w.lo:w.hi], rule)
+		if hi := b.hi[i]; lo < hi {
+			out[i] = float64(soFar[hi-1] - soFar[lo])
 		}
 	}
 }

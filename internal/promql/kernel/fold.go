@@ -2,8 +2,11 @@ package kernel
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/util/kahansum"
+
+	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
 // The functions in this file read one whole window, and round where Prometheus rounds, so they give
@@ -58,9 +61,11 @@ func foldVariance(vs []float64) float64 {
 	return deviations.value() / float64(len(vs))
 }
 
-// foldLine returns the least-squares line's slope per second, and its value at the time origin. The
-// values must not all be one finite number.
+// foldLine returns the least-squares line's slope per second, and its value at the time origin.
 func foldLine(ts []int64, vs []float64, origin int64) (slope, intercept float64) {
+	if finite(vs[0]) && !slices.ContainsFunc(vs, func(v float64) bool { return v != vs[0] }) {
+		return 0, vs[0]
+	}
 	var xs, ys, xxs, xys compensated
 	for i, y := range vs {
 		x := seconds(ts[i] - origin)
@@ -69,6 +74,17 @@ func foldLine(ts []int64, vs []float64, origin int64) (slope, intercept float64)
 	n, x, y := float64(len(vs)), xs.value(), ys.value()
 	slope = (xys.value() - x*y/n) / (xxs.value() - x*x/n)
 	return slope, y/n - slope*x/n
+}
+
+// foldExtreme returns the first value that is greatest when multiplied by sign, if there are any.
+func foldExtreme(vs []float64, sign float64) float64 {
+	best := steps.Absent
+	for _, v := range vs {
+		if replaces(sign*v, sign*best, false) {
+			best = v
+		}
+	}
+	return best
 }
 
 // foldSmoothing is Holt's linear method, over two values or more.

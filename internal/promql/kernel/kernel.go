@@ -70,7 +70,7 @@ var funcs = map[string]Func{
 	"ts_of_first_over_time": ofEdges(firstTime),
 	"ts_of_last_over_time":  ofEdges(lastTime),
 
-	// These read each sample once or twice, however many windows it is in.
+	// Over long windows, these read each sample once or twice, however many windows it is in.
 	"irate":               decoded(lastChange(counter | perSecond)),
 	"idelta":              decoded(lastChange(0)),
 	"changes":             decoded(changes),
@@ -88,8 +88,8 @@ var funcs = map[string]Func{
 	"mad_over_time":       decoded(medianDeviations),
 
 	// These read each window whole.
-	"double_exponential_smoothing": decoded(smoothings),
-	"integral":                     decoded(integrals),
+	"double_exponential_smoothing": decoded(smooth),
+	"integral":                     decoded(integrate),
 }
 
 // Lookup returns the kernel of a PromQL function over a range, or nil if it has none.

@@ -117,30 +117,33 @@ func FuzzFuncs(f *testing.F) {
 				g.Start += at.Offset
 				data.requireClose(t, query, g, at.Width, row, tolerance)
 
-				// Neither the grid nor the chunks may change a bit, or a cache would.
+				// Neither the processor, the grid nor the chunks may change a bit, or a replica or a cache would.
 				from := rng.IntN(at.Len)
 				part := at.Slice(from, from+1+rng.IntN(at.Len-from))
-				again := make([]float64, part.Len)
-				f(&w, &chunk.Series{T: ts[hidden:], V: vs[hidden:]}, &part, again)
-				for i, v := range again {
-					if !near(v, row[from+i], 0) {
-						t.Fatalf("%s on %+v, step %d: %v alone, but %v among others", query, g, from+i, v, row[from+i])
-					}
-				}
+				eachVersion(func() {
+					requireRepeats(t, query, f, &w, series, &at, row)
+					requireRepeats(t, query, f, &w, &chunk.Series{T: ts[hidden:], V: vs[hidden:]}, &part, row[from:from+part.Len])
+				})
 			}
 			selector := fmt.Sprintf("x offset %dms", at.Offset)
 			check(Select, selector, 0)
 			check(Timestamp, "timestamp("+selector+")", 0)
 			for _, name := range slices.Sorted(maps.Keys(funcs)) {
 				query := drawCall(rng, name, &at)
-				if name == "rate" || name == "increase" || name == "delta" {
-					eachExtrapolation(func() { check(Lookup(name), query, 0) })
-				} else {
-					check(Lookup(name), query, tolerances[name])
-				}
+				check(Lookup(name), query, tolerances[name])
 			}
 		}
 	})
+}
+
+func requireRepeats(t *testing.T, query string, f Func, w *Scratch, s *chunk.Series, at *Windows, want []float64) {
+	got := make([]float64, at.Len)
+	f(w, s, at, got)
+	for i, v := range got {
+		if !near(v, want[i], 0) {
+			t.Fatalf("%s on %+v, step %d: got %v, but %v before", query, at.Grid, i, v, want[i])
+		}
+	}
 }
 
 // tolerances are relative. The order of the two zeros in Prometheus's sort is chance.
@@ -204,7 +207,7 @@ func TestConstantsComeOutExactly(t *testing.T) {
 func TestEdgesAtTheThreshold(t *testing.T) {
 	ts, vs := []int64{20_000, 30_000, 40_000}, []float64{100, 101, 103}
 	g := steps.Grid{Start: 50_995, Step: 1, Len: 11}
-	eachExtrapolation(func() {
+	eachVersion(func() {
 		row := make([]float64, g.Len)
 		Lookup("rate")(new(Scratch), &chunk.Series{T: ts, V: vs}, &Windows{Grid: g, Width: 42_000}, row)
 		fixture{}.add("x", ts, vs).requireSame(t, "rate(x[42s])", g, 42_000, row)

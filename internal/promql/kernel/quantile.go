@@ -30,22 +30,23 @@ type ordered []int64
 // order from one window to the next, as samples leave and enter.
 func (b *batch) sorted(out []float64, f func(step int, keys ordered) float64) {
 	keys, lo, hi := ordered(b.integers[:0]), 0, 0
-	for i, w := range b.bounds {
-		if w.hi-hi > 2*(hi-w.lo) { // too few stay for that to pay
-			keys, lo, hi = keys[:0], w.lo, w.hi
+	for i := range out {
+		nextLo, nextHi := b.lo[i], b.hi[i]
+		if nextHi-hi > 2*(hi-nextLo) { // too few stay for that to pay
+			keys, lo, hi = keys[:0], nextLo, nextHi
 			for _, v := range b.vs[lo:hi] {
 				keys = append(keys, keyOf(v))
 			}
 			slices.Sort(keys)
 		}
-		for ; lo < w.lo && hi < w.hi; lo, hi = lo+1, hi+1 {
+		for ; lo < nextLo && hi < nextHi; lo, hi = lo+1, hi+1 {
 			keys.replace(keyOf(b.vs[lo]), keyOf(b.vs[hi]))
 		}
-		for ; lo < w.lo; lo++ {
+		for ; lo < nextLo; lo++ {
 			at := keys.below(keyOf(b.vs[lo]))
 			keys = append(keys[:at], keys[at+1:]...)
 		}
-		for ; hi < w.hi; hi++ {
+		for ; hi < nextHi; hi++ {
 			key := keyOf(b.vs[hi])
 			keys = slices.Insert(keys, keys.below(key), key)
 		}

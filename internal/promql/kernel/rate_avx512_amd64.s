@@ -15,11 +15,19 @@ GLOBL lanes<>(SB), RODATA|NOPTR, $8
 #define LT $0x11
 #define GE $0x1d
 #define GT $0x1e
+#define NOT_GT $0x1a // true for NaN
 
 // Greater than, for signed integers.
 #define ABOVE $6
 
-// A stretch for each lane.
+// DIVIDE divides x by a divisor whose rounded reciprocal is known. Correcting the product by its
+// exact remainder gives the same bits as a division (Markstein), in a fraction of the time.
+#define DIVIDE(x, divisor, reciprocal) \
+	VMULPD       reciprocal, x, Z3 \
+	VFNMADD231PD divisor, Z3, x    \
+	VFMADD213PD  Z3, reciprocal, x
+
+// A timing for each lane.
 #define BEFORE Z24
 #define AFTER Z25
 #define GAPS Z26
@@ -28,6 +36,12 @@ GLOBL lanes<>(SB), RODATA|NOPTR, $8
 #define TO_END Z29
 #define FACTOR Z30
 
+#define LEAST_GAPS Z14 // the timing holds for any number of gaps from this up to GAPS
+#define TWICE_TO_START Z13
+
+#define THOUSANDTH Z10
+#define PER_SECOND Z11
+#define NEAR Z12
 #define ENDS Z16
 #define EIGHT_STEPS Z17
 #define WIDTH Z18
@@ -61,7 +75,12 @@ TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-72
 	CONSTANT($0x3ff199999999999a, SLACK) // 1.1
 	CONSTANT($0x3fe0000000000000, HALF)
 	CONSTANT($0x7ff0000000000002, ABSENT) // steps.Absent
+	CONSTANT($0x3ff1700000000000, NEAR)   // a little less than 1.1
+	CONSTANT($0x3ff0000000000000, Z0)
+	VDIVPD       THOUSAND, Z0, THOUSANDTH
+	VDIVPD       SECONDS, Z0, PER_SECOND
 	VPXORQ       ZERO, ZERO, ZERO
+	VPXORQ       LEAST_GAPS, LEAST_GAPS, LEAST_GAPS
 	VPXORQ       GAPS, GAPS, GAPS        // no window with a result has none, so the first measures
 
 	// K7 is all ones for a counter, else all zeros.
@@ -71,16 +90,14 @@ TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-72
 	KMOVB AX, K7
 
 	XORQ DX, DX
-	MOVQ $-1, R13
+	KXNORB K1, K1, K1
 
 loop:
 	// K1 has a bit for each of up to eight steps left, and K2 for those that have a result.
-	MOVQ    $8, AX
-	CMPQ    CX, AX
-	CMOVQLT CX, AX
-	BZHIQ   AX, R13, AX
-	KMOVB   AX, K1
+	CMPQ CX, $8
+	JLT  few
 
+step:
 	VMOVDQU64.Z (SI)(DX*8), K1, Z2
 	VPSUBQ.Z    (R10)(DX*8), Z2, K1, Z2   // gaps
 	VPCMPQ      ABOVE, ZERO, Z2, K2
@@ -91,36 +108,50 @@ loop:
 	VPADDQ      EIGHT_STEPS, ENDS, ENDS
 
 	VPXORQ     BEFORE, Z0, Z3
-	VPXORQ     AFTER, Z1, Z4
-	VPXORQ     GAPS, Z2, Z5
+	VPMINSQ    GAPS, Z2, Z4
+	VPMAXSQ    LEAST_GAPS, Z4, Z4
+	VPXORQ     Z2, Z4, Z4
+	VPXORQ     AFTER, Z1, Z5
 	VPTERNLOGQ $0xfe, Z3, Z4, Z5 // OR
 	VPTESTMQ   Z5, Z5, K2, K3
 	KTESTB     K3, K3
 	JZ         measured
 
-	// This is measure, for all lanes if the stretch of any has changed.
+	// This is measure, for all lanes if the timing of any has changed.
 	VMOVDQA64 Z0, BEFORE
 	VMOVDQA64 Z1, AFTER
 	VMOVDQA64 Z2, GAPS
 	VPSUBQ    Z0, WIDTH, Z3
 	VPSUBQ    Z1, Z3, Z3
-	VCVTQQ2PD Z3, Z3
-	VCVTQQ2PD Z0, Z0
-	VCVTQQ2PD Z1, Z1
+	VCVTQQ2PD Z3, SAMPLED
+	VCVTQQ2PD Z0, TO_START
+	VCVTQQ2PD Z1, TO_END
 	VCVTQQ2PD Z2, Z2
-	VDIVPD    THOUSAND, Z3, SAMPLED
-	VDIVPD    THOUSAND, Z0, TO_START
-	VDIVPD    THOUSAND, Z1, TO_END
-	VDIVPD    Z2, SAMPLED, Z2          // gap
-	VMULPD    SLACK, Z2, Z3
-	VCMPPD    GE, Z3, TO_START, K3
-	VMULPD    HALF, Z2, K3, TO_START
-	VCMPPD    GE, Z3, TO_END, K3
-	VMULPD    HALF, Z2, K3, TO_END
-	VADDPD    TO_START, SAMPLED, Z3
-	VADDPD    TO_END, Z3, Z3
-	VDIVPD    SAMPLED, Z3, Z3
-	VDIVPD    SECONDS, Z3, FACTOR
+	DIVIDE(SAMPLED, THOUSAND, THOUSANDTH)
+	DIVIDE(TO_START, THOUSAND, THOUSANDTH)
+	DIVIDE(TO_END, THOUSAND, THOUSANDTH)
+
+	// Where both edges are clearly nearer than 1.1 gaps, they also are if a scrape is missing.
+	VMAXPD      TO_START, TO_END, Z3
+	VMULPD      Z2, Z3, Z3
+	VMULPD      NEAR, SAMPLED, Z4
+	VCMPPD      GE, Z4, Z3, K2, K3
+	VMOVDQA64.Z GAPS, K3, LEAST_GAPS
+	KTESTB      K3, K3
+	JZ          near
+	VDIVPD      Z2, SAMPLED, Z2      // gap
+	VMULPD      SLACK, Z2, Z3
+	VCMPPD      GE, Z3, TO_START, K3
+	VMULPD      HALF, Z2, K3, TO_START
+	VCMPPD      GE, Z3, TO_END, K3
+	VMULPD      HALF, Z2, K3, TO_END
+
+near:
+	VADDPD TO_START, TO_START, TWICE_TO_START
+	VADDPD TO_START, SAMPLED, Z3
+	VADDPD TO_END, Z3, Z3
+	VDIVPD SAMPLED, Z3, FACTOR
+	DIVIDE(FACTOR, SECONDS, PER_SECOND)
 
 measured:
 	VMOVUPD.Z (R9)(DX*8), K1, Z0  // first
@@ -129,17 +160,14 @@ measured:
 	VMOVAPD   FACTOR, Z2
 
 	// K3: the lanes whose counter may have been zero inside the window.
-	KANDB  K7, K2, K3
-	VCMPPD GT, ZERO, Z1, K3, K3
-	VCMPPD GE, ZERO, Z0, K3, K3
-	VADDPD TO_START, TO_START, Z3
-	VMULPD Z1, Z3, Z3
+	VCMPPD GT, ZERO, Z1, K7, K3
+	VMULPD Z1, TWICE_TO_START, Z3
 	VMULPD SAMPLED, Z0, Z4
-	VCMPPD GT, Z3, Z4, K4
-	KANDNB K3, K4, K3
-	KTESTB K3, K3
+	VCMPPD NOT_GT, Z3, Z4, K3, K3
+	KTESTB K2, K3
 	JZ     store
 
+	VCMPPD GE, ZERO, Z0, K3, K3
 	VDIVPD Z1, Z0, Z3
 	VMULPD Z3, SAMPLED, Z3          // toZero
 	VCMPPD LT, TO_START, Z3, K3, K3
@@ -157,3 +185,9 @@ store:
 	JGT     loop
 	VZEROUPPER
 	RET
+
+few:
+	MOVQ  $-1, AX
+	BZHIQ CX, AX, AX
+	KMOVB AX, K1
+	JMP   step

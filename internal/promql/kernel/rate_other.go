@@ -3,3 +3,5 @@
 package kernel
 
 func (x *extrapolation) all(out []float64) { x.allPortable(out) }
+
+func foldLanes(*lanes, foldKind) bool { return false }

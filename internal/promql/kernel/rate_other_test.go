@@ -2,4 +2,4 @@
 
 package kernel
 
-func eachExtrapolation(f func()) { f() }
+func eachVersion(f func()) { f() }

@@ -16,8 +16,8 @@ import (
 // order whatever grid it is part of.
 
 const (
-	// fewSamples is the most for which a mean, a variance or a regression is folded. Then
-	// it has Prometheus's bits, which matter where a query subtracts two results that should be equal.
+	// fewSamples is the most for which a window is always folded. It then has Prometheus's bits,
+	// which matter where a query subtracts or compares two results that should be equal.
 	fewSamples = 100
 	// tolerance bounds the relative difference from Prometheus of a result that slid.
 	tolerance = 1e-10
@@ -26,48 +26,262 @@ const (
 	tiny, huge = 1e-130, 1e130
 )
 
+// moments summarise some samples, in fields whose meaning is up to each function.
+type moments struct{ x, y, xx, xy, size float64 }
+
+// A slider is the arithmetic of one function.
+type slider struct {
+	// extend adds samples to m, from j in direction dir (1 or -1), up to but not including end.
+	extend func(b *batch, m *moments, pivot, j, end, dir int)
+	// finish returns the result of window i, or steps.Absent if it cannot vouch for one.
+	finish func(b *batch, i, pivot int, earlier, later *moments) float64
+	// fold fills out with the results of the windows from the given one on.
+	fold func(b *batch, from int, out []float64)
+}
+
+func (s slider) run(b *batch, out []float64) {
+	if b.widest() <= fewSamples {
+		s.fold(b, 0, out)
+		return
+	}
+	b.placePivots()
+	b.halves = resize(b.halves, b.Len+1)
+	m, pivot, j := &b.halves[b.Len], -1, 0
+	for i := b.Len - 1; i >= 0; i-- {
+		if b.pivots[i] != pivot {
+			pivot, j, *m = b.pivots[i], b.pivots[i]-1, moments{}
+		}
+		if end := b.lo[i] - 1; j > end {
+			s.extend(b, m, pivot, j, end, -1)
+			j = end
+		}
+		b.halves[i] = *m
+	}
+	pivot = -1
+	for i, end := range b.hi {
+		if b.pivots[i] != pivot {
+			pivot, j, *m = b.pivots[i], b.pivots[i], moments{}
+		}
+		if j < end {
+			s.extend(b, m, pivot, j, end, 1)
+			j = end
+		}
+		if out[i] = steps.Absent; end-b.lo[i] > fewSamples {
+			out[i] = s.finish(b, i, pivot, &b.halves[i], m)
+		}
+	}
+	for from := 0; from < len(out); from++ {
+		to := from
+		for to < len(out) && steps.IsAbsent(out[to]) {
+			to++
+		}
+		if from < to {
+			s.fold(b, from, out[from:to])
+		}
+		from = to
+	}
+}
+
 // placePivots sets the pivot of each window. That of an empty one is its lo.
 func (b *batch) placePivots() {
-	b.halves = resize(b.halves, b.Len)
+	b.pivots = resize(b.pivots, b.Len)
 	end, past := b.Start, b.Start%b.Width
 	if past < 0 {
 		past += b.Width
 	}
 	multiple, through := end-past-b.Width, 0 // through counts the samples up to the multiple
-	for i := range b.bounds {
-		w := &b.bounds[i]
+	for i, lo := range b.lo {
 		if ahead := end - multiple; ahead >= b.Width {
-			if multiple += b.Width; ahead >= 2*b.Width {
-				multiple = end - (end-multiple)%b.Width
-			}
+			multiple = end - ahead%b.Width
 			share := float64(end-multiple) / float64(b.Width)
-			through = countThrough(b.ts, multiple, w.hi-int(share*float64(w.hi-w.lo)))
+			through = countThrough(b.ts, multiple, b.hi[i]-int(share*float64(b.hi[i]-lo)))
 		}
-		w.pivot, end = max(through-1, w.lo), end+b.Step
+		b.pivots[i], end = max(through-1, lo), end+b.Step
 	}
 }
 
-// moments summarise half a window, in fields whose meaning is up to each function.
-type moments struct{ x, y, xx, xy, size float64 }
+// twoSum returns a+b rounded, and what the rounding lost (Knuth).
+func twoSum(a, b float64) (sum, lost float64) {
+	sum = a + b
+	fromB := sum - a
+	return sum, (a - (sum - fromB)) + (b - fromB)
+}
+
+// total is the sum or the mean. It keeps twice a float's bits, as Prometheus does, in x and y. So
+// the two differ only in the last bit of a mean, and not at all for whole numbers or a constant.
+func total(mean bool) func(*batch, []float64) {
+	s := slider{extend: extendSum, fold: func(b *batch, from int, out []float64) { b.foldTotals(mean, from, out) }}
+	s.finish = func(b *batch, i, _ int, earlier, later *moments) float64 {
+		sum, rest := twoSum(earlier.x, later.x)
+		sum, rest = twoSum(sum, rest+(earlier.y+later.y))
+		n, size := float64(b.hi[i]-b.lo[i]), earlier.size+later.size
+		switch {
+		case size != 0 && !(size > tiny && size < huge && n*n*size*(2*epsilon*epsilon/tolerance) <= math.Abs(sum)):
+			return steps.Absent
+		case mean && rest != 0:
+			quotient := sum / n
+			return quotient + (math.FMA(-quotient, n, sum)+rest)/n
+		case mean:
+			return sum / n
+		}
+		return sum
+	}
+	return func(b *batch, out []float64) {
+		if !b.wholeTotals(mean, out) {
+			s.run(b, out)
+		}
+	}
+}
+
+func extendSum(b *batch, m *moments, _, j, end, dir int) {
+	vs, sum, lost, size := b.vs, m.x, m.y, m.size
+	for ; j != end; j += dir {
+		next, carry := twoSum(sum, vs[j])
+		sum, lost, size = next, lost+carry, size+math.Abs(vs[j])
+	}
+	m.x, m.y, m.size = sum, lost, size
+}
+
+// wholeTotals fills out from prefix sums if the values are whole numbers, too small for any sum of a
+// window to round. Then every way of adding gives the same bits.
+func (b *batch) wholeTotals(mean bool, out []float64) bool {
+	b.integers = resize(b.integers, len(b.vs)+1)
+	before := b.integers
+	if size, ok := prefixSums(b.vs, before); !ok || float64(size)*float64(b.widest()) >= 1<<52 {
+		return false
+	}
+	for i, lo := range b.lo {
+		hi := b.hi[i]
+		if out[i] = float64(before[hi] - before[lo]); lo == hi {
+			out[i] = steps.Absent
+		} else if mean {
+			out[i] /= float64(hi - lo)
+		}
+	}
+	return true
+}
+
+// prefixSums sets before[j] to the sum of vs[:j], which may wrap, if all are whole. No value's
+// magnitude is over twice the size.
+func prefixSums(vs []float64, before []int64) (size int64, ok bool) {
+	var sum int64
+	before[0], before = 0, before[1:][:len(vs)]
+	for j, v := range vs {
+		x := int64(v)
+		if float64(x) != v {
+			return 0, false
+		}
+		sum, size = sum+x, size|(x^x>>63)
+		before[j] = sum
+	}
+	return size, true
+}
+
+// spread is the variance or its root. It adds up the values' distances y from the pivot's, and in
+// xx their squares.
+func spread(root bool) func(*batch, []float64) {
+	s := slider{extend: extendSquares, fold: func(b *batch, from int, out []float64) { b.foldSpreads(root, from, out) }}
+	s.finish = func(b *batch, i, pivot int, earlier, later *moments) float64 {
+		n, size := float64(b.hi[i]-b.lo[i]), earlier.size+later.size
+		mean, meanSquare := (earlier.y+later.y)/n, (earlier.xx+later.xx)/n
+		variance := meanSquare - float64(mean*mean)
+		// Our error grows with the mean square, and Prometheus's with the level of the values.
+		level := (math.Abs(b.vs[pivot]) + size/n) * (4 * epsilon / tolerance)
+		switch {
+		case size != 0 && !(size > tiny && size < huge && level*level < variance && n*meanSquare*(4*epsilon/tolerance) < variance):
+			return steps.Absent
+		case root:
+			return math.Sqrt(variance)
+		}
+		return variance
+	}
+	return s.run
+}
+
+func extendSquares(b *batch, m *moments, pivot, j, end, dir int) {
+	vs, base, sum, squares, size := b.vs, b.vs[pivot], m.y, m.xx, m.size
+	for ; j != end; j += dir {
+		y := vs[j] - base
+		sum, squares, size = sum+y, squares+float64(y*y), size+math.Abs(y)
+	}
+	m.y, m.xx, m.size = sum, squares, size
+}
+
+// regression is the slope of the least-squares line, or its value some time ahead. It adds up the
+// samples' distances from the pivot: x in milliseconds, and y.
+func regression(predict bool) func(*batch, []float64) {
+	s := slider{extend: extendProducts, fold: func(b *batch, from int, out []float64) { b.foldLines(predict, from, out) }}
+	s.finish = func(b *batch, i, pivot int, earlier, later *moments) float64 {
+		m := moments{earlier.x + later.x, earlier.y + later.y, earlier.xx + later.xx, earlier.xy + later.xy, earlier.size + later.size}
+		return b.fitLine(i, pivot, &m, predict)
+	}
+	return s.run
+}
+
+func extendProducts(b *batch, m *moments, pivot, j, end, dir int) {
+	ts, vs := b.ts, b.vs[:len(b.ts)]
+	origin, base, sumX, sumY, sumXX, sumXY, size := ts[pivot], vs[pivot], m.x, m.y, m.xx, m.xy, m.size
+	for ; j != end; j += dir {
+		x, y := float64(ts[j]-origin), vs[j]-base
+		sumX, sumY, sumXX, sumXY, size = sumX+x, sumY+y, sumXX+float64(x*x), sumXY+float64(x*y), size+math.Abs(y)
+	}
+	m.x, m.y, m.xx, m.xy, m.size = sumX, sumY, sumXX, sumXY, size
+}
+
+func (b *batch) fitLine(i, pivot int, m *moments, predict bool) float64 {
+	base, origin := b.vs[pivot], b.origin(i, predict)
+	switch {
+	case m.size == 0 && predict:
+		return 0*b.param(0, i) + b.vs[b.lo[i]]
+	case m.size == 0:
+		return 0
+	}
+	n, first, last := float64(b.hi[i]-b.lo[i]), b.ts[b.lo[i]], b.ts[b.hi[i]-1]
+	meanX := m.x / n
+	perVariation := 1 / (m.xx - float64(m.x*meanX))
+	slope := (m.xy - float64(meanX*m.y)) * perVariation // per millisecond
+
+	// Prometheus rounds a few times at the scale of the samples, and we round n times at the scale
+	// of their distances from the pivot. The doubt bounds both errors, in units of epsilon.
+	reach := float64(max(origin-first, last-origin))
+	level := float64(n*math.Abs(base)) + m.size
+	theirs := 8 * float64(reach*(level+float64(n*reach*math.Abs(slope))))
+	ours := float64(n * (float64(float64(last-first)*m.size) + float64(m.xx*math.Abs(slope))))
+	result, doubt := slope*1000, (theirs+ours)*math.Abs(perVariation)*1000
+	if predict {
+		ahead := b.param(0, i)
+		result = base + m.y/n + float64(slope*(float64(origin-b.ts[pivot])-meanX+float64(ahead*1000)))
+		doubt = float64(doubt*(reach/1000+math.Abs(ahead))) + 4*level/n + m.size
+	}
+	if m.size > tiny && level < huge && doubt*(epsilon/tolerance) < math.Abs(result) {
+		return result
+	}
+	return steps.Absent
+}
 
 // extreme is the greatest of the values times sign, or the time of its last occurrence. It is NaN
 // only if all values are.
 func extreme(sign float64, wantTime bool) func(*batch, []float64) {
 	return func(b *batch, out []float64) {
+		if !wantTime && b.widest() <= fewSamples {
+			b.foldExtremes(sign, out)
+			return
+		}
 		b.placePivots()
 		b.integers = resize(b.integers, b.Len)
 		vs, earlier := b.vs, b.integers
 		// Of equal values, which may be zeros of either sign, Prometheus takes the first.
 		pivot, j, best, most := -1, 0, 0, 0.0
 		for i := len(out) - 1; i >= 0; i-- {
-			w := b.bounds[i]
-			if w.lo == w.hi {
+			lo, hi := b.lo[i], b.hi[i]
+			if lo == hi {
 				continue
 			}
-			if w.pivot != pivot {
-				pivot, j, best, most = w.pivot, w.pivot-1, w.pivot, sign*vs[w.pivot]
+			if b.pivots[i] != pivot {
+				pivot = b.pivots[i]
+				j, best, most = pivot-1, pivot, sign*vs[pivot]
 			}
-			for ; j >= w.lo; j-- {
+			for ; j >= lo; j-- {
 				if v := sign * vs[j]; !(v < most) && v == v && (v != most || !wantTime) {
 					best, most = j, v
 				}
@@ -75,15 +289,17 @@ func extreme(sign float64, wantTime bool) func(*batch, []float64) {
 			earlier[i] = int64(best)
 		}
 		pivot = -1
-		for i, w := range b.bounds {
-			if w.lo == w.hi {
+		for i, lo := range b.lo {
+			hi := b.hi[i]
+			if lo == hi {
 				out[i] = steps.Absent
 				continue
 			}
-			if w.pivot != pivot {
-				pivot, j, best, most = w.pivot, w.pivot+1, w.pivot, sign*vs[w.pivot]
+			if b.pivots[i] != pivot {
+				pivot = b.pivots[i]
+				j, best, most = pivot+1, pivot, sign*vs[pivot]
 			}
-			for ; j < w.hi; j++ {
+			for ; j < hi; j++ {
 				if v := sign * vs[j]; !(v < most) && replaces(v, most, wantTime) {
 					best, most = j, v
 				}
@@ -102,189 +318,4 @@ func extreme(sign float64, wantTime bool) func(*batch, []float64) {
 // replaces reports whether a later value becomes the greatest.
 func replaces(later, most float64, ifEqual bool) bool {
 	return later > most || most != most || ifEqual && later == most
-}
-
-// twoSum returns a+b rounded, and what the rounding lost (Knuth).
-func twoSum(a, b float64) (sum, lost float64) {
-	sum = a + b
-	fromB := sum - a
-	return sum, (a - (sum - fromB)) + (b - fromB)
-}
-
-// total is the sum or the mean. It keeps twice a float's bits, as Prometheus does, so the two
-// differ only in the last bit of a mean, and not at all for whole numbers or a constant.
-func total(mean bool) func(*batch, []float64) {
-	return func(b *batch, out []float64) {
-		b.placePivots()
-		vs := b.vs
-		var sum, lost, size, carry float64
-		pivot, j := -1, 0
-		for i := len(out) - 1; i >= 0; i-- {
-			w := b.bounds[i]
-			if w.pivot != pivot {
-				pivot, j, sum, lost, size = w.pivot, w.pivot-1, 0, 0, 0
-			}
-			for ; j >= w.lo; j-- {
-				sum, carry = twoSum(sum, vs[j])
-				lost, size = lost+carry, size+math.Abs(vs[j])
-			}
-			half := &b.halves[i]
-			half.x, half.y, half.size = sum, lost, size
-		}
-		pivot = -1
-		for i, w := range b.bounds {
-			if w.pivot != pivot {
-				pivot, j, sum, lost, size = w.pivot, w.pivot, 0, 0, 0
-			}
-			for ; j < w.hi; j++ {
-				sum, carry = twoSum(sum, vs[j])
-				lost, size = lost+carry, size+math.Abs(vs[j])
-			}
-			half, n := &b.halves[i], float64(w.hi-w.lo)
-			whole, rest := twoSum(half.x, sum)
-			whole, rest = twoSum(whole, rest+(half.y+lost))
-			all := half.size + size
-			sure := all == 0 || all > tiny && all < huge && n*n*all*(2*epsilon*epsilon/tolerance) <= math.Abs(whole)
-			switch {
-			case n == 0:
-				out[i] = steps.Absent
-			case sure && mean && n > fewSamples:
-				quotient := whole / n
-				out[i] = quotient + (math.FMA(-quotient, n, whole)+rest)/n
-			case sure && !mean:
-				out[i] = whole
-			case mean:
-				out[i] = foldMean(vs[w.lo:w.hi])
-			default:
-				out[i] = foldSum(vs[w.lo:w.hi])
-			}
-		}
-	}
-}
-
-// spread is the variance or its root. It adds up the values' distances y from the pivot's, and
-// their squares.
-func spread(root bool) func(*batch, []float64) {
-	return func(b *batch, out []float64) {
-		b.placePivots()
-		vs := b.vs
-		var sum, squares, size float64
-		pivot, j := -1, 0
-		for i := len(out) - 1; i >= 0; i-- {
-			w := b.bounds[i]
-			if w.pivot != pivot {
-				pivot, j, sum, squares, size = w.pivot, w.pivot-1, 0, 0, 0
-			}
-			for ; j >= w.lo; j-- {
-				y := vs[j] - vs[pivot]
-				sum, squares, size = sum+y, squares+float64(y*y), size+math.Abs(y)
-			}
-			half := &b.halves[i]
-			half.y, half.xx, half.size = sum, squares, size
-		}
-		pivot = -1
-		for i, w := range b.bounds {
-			if w.lo == w.hi {
-				out[i] = steps.Absent
-				continue
-			}
-			if w.pivot != pivot {
-				pivot, j, sum, squares, size = w.pivot, w.pivot, 0, 0, 0
-			}
-			for ; j < w.hi; j++ {
-				y := vs[j] - vs[pivot]
-				sum, squares, size = sum+y, squares+float64(y*y), size+math.Abs(y)
-			}
-			half, n := &b.halves[i], float64(w.hi-w.lo)
-			mean, meanSquare, all := (half.y+sum)/n, (half.xx+squares)/n, half.size+size
-			variance := meanSquare - float64(mean*mean)
-			// Our error grows with the mean square, and Prometheus's with the level of the values.
-			level := (math.Abs(vs[pivot]) + all/n) * (4 * epsilon / tolerance)
-			sure := all > tiny && all < huge && level*level < variance && 3*n*meanSquare*(2*epsilon/tolerance) < variance
-			if all != 0 && (n <= fewSamples || !sure) {
-				variance = foldVariance(vs[w.lo:w.hi])
-			}
-			if out[i] = variance; root {
-				out[i] = math.Sqrt(variance)
-			}
-		}
-	}
-}
-
-// regression is the slope of the least-squares line, or its value some time ahead. It adds up the
-// samples' distances from the pivot: x in milliseconds, and y.
-func regression(predict bool) func(*batch, []float64) {
-	return func(b *batch, out []float64) {
-		b.placePivots()
-		ts, vs := b.ts, b.vs
-		var sumX, sumY, sumXX, sumXY, size float64
-		pivot, j := -1, 0
-		for i := len(out) - 1; i >= 0; i-- {
-			w := b.bounds[i]
-			if w.pivot != pivot {
-				pivot, j, sumX, sumY, sumXX, sumXY, size = w.pivot, w.pivot-1, 0, 0, 0, 0, 0
-			}
-			for ; j >= w.lo; j-- {
-				x, y := float64(ts[j]-ts[pivot]), vs[j]-vs[pivot]
-				sumX, sumY, sumXX, sumXY, size = sumX+x, sumY+y, sumXX+float64(x*x), sumXY+float64(x*y), size+math.Abs(y)
-			}
-			b.halves[i] = moments{sumX, sumY, sumXX, sumXY, size}
-		}
-		pivot = -1
-		for i, w := range b.bounds {
-			if w.hi-w.lo < 2 {
-				out[i] = steps.Absent
-				continue
-			}
-			if w.pivot != pivot {
-				pivot, j, sumX, sumY, sumXX, sumXY, size = w.pivot, w.pivot, 0, 0, 0, 0, 0
-			}
-			for ; j < w.hi; j++ {
-				x, y := float64(ts[j]-ts[pivot]), vs[j]-vs[pivot]
-				sumX, sumY, sumXX, sumXY, size = sumX+x, sumY+y, sumXX+float64(x*x), sumXY+float64(x*y), size+math.Abs(y)
-			}
-			m := &b.halves[i]
-			m.x, m.y, m.xx, m.xy, m.size = m.x+sumX, m.y+sumY, m.xx+sumXX, m.xy+sumXY, m.size+size
-			out[i] = b.fitLine(i, predict)
-		}
-	}
-}
-
-// fitLine finishes the regression of a window whose moments are whole.
-func (b *batch) fitLine(i int, predict bool) float64 {
-	w, m := b.bounds[i], &b.halves[i]
-	ts, vs := b.ts[w.lo:w.hi], b.vs[w.lo:w.hi]
-	origin, ahead := ts[0], 0.0 // Prometheus counts time from the origin
-	if predict {
-		origin, ahead = b.At(i)+b.Offset, b.param(0, i)
-	}
-	slope, intercept := 0.0, vs[0]
-	if m.size != 0 {
-		n, base := float64(len(ts)), b.vs[w.pivot]
-		meanX := m.x / n
-		perVariation := 1 / (m.xx - float64(m.x*meanX))
-		slope = (m.xy - float64(meanX*m.y)) * perVariation // per millisecond
-
-		// Prometheus rounds a few times at the scale of the samples, and we round n times at the
-		// scale of their distances from the pivot.
-		span := float64(ts[len(ts)-1] - ts[0])
-		reach := max(math.Abs(float64(ts[0]-origin)), math.Abs(float64(ts[len(ts)-1]-origin)))
-		level := float64(n*math.Abs(base)) + m.size
-		theirs := 8 * float64(reach*(level+float64(n*reach*math.Abs(slope))))
-		ours := float64(n * (float64(span*m.size) + float64(m.xx*math.Abs(slope))))
-		result, doubt := slope*1000, (theirs+ours)*math.Abs(perVariation)*1000
-		if predict {
-			distance := float64(origin-b.ts[w.pivot]) - meanX + float64(ahead*1000)
-			result = base + m.y/n + float64(slope*distance)
-			doubt = float64(doubt*(reach/1000+math.Abs(ahead))) + 4*level/n + m.size
-		}
-		if n > fewSamples && m.size > tiny && level < huge && doubt*(epsilon/tolerance) < math.Abs(result) {
-			return result
-		}
-		slope, intercept = foldLine(ts, vs, origin)
-	}
-	if predict {
-		return slope*ahead + intercept
-	}
-	return slope
 }

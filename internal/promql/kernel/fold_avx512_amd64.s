@@ -1,0 +1,280 @@
+//go:build !purego
+
+// These are the folds of fold.go for eight windows at once, one in each lane. Read those first: each
+// finite result must have their bits, so no arithmetic may be reordered.
+
+#include "go_asm.h"
+#include "textflag.h"
+
+DATA numbers<>+0(SB)/8, $0x0706050403020100
+GLOBL numbers<>(SB), RODATA|NOPTR, $8
+
+// Comparisons of floats, and then of signed integers.
+#define DIFFERS $0x04
+#define NOT_AT_MOST $0x16
+#define ORDERED $0x07
+#define ABOVE $6
+
+#define CONSTANT(value, reg) MOVQ value, AX; VPBROADCASTQ AX, reg
+#define ZERO(reg) VPXORQ reg, reg, reg
+
+// Z0 to Z4 are scratch, and Z5 to Z14 each fold's own.
+#define PLACES Z16 // of each lane's first sample, from the first lane's
+#define COUNTS Z17
+#define DONE Z18   // samples folded, in every lane
+#define ONES Z19
+#define P Z20
+#define Q Z21
+#define ONE Z22
+
+// In a group, R12 is the place of the first lane's next sample, and R13 how far the last lane's is
+// from that. K1 has the lanes that are windows, K2 those that have a next sample, and K3 those whose
+// place is 16 or more. DX counts the windows that are done, and CX those that are left.
+#define TS SI
+#define VS DI
+
+#define BEGIN \
+	MOVQ         l+0(FP), BX       \
+	MOVQ         lanes_ts(BX), TS  \
+	MOVQ         lanes_vs(BX), VS  \
+	MOVQ         lanes_lo(BX), R8  \
+	MOVQ         (lanes_lo+8)(BX), CX \
+	MOVQ         lanes_hi(BX), R9  \
+	MOVQ         lanes_a(BX), R10  \
+	MOVQ         lanes_b(BX), R11  \
+	VBROADCASTSD lanes_p(BX), P    \
+	VBROADCASTSD lanes_q(BX), Q    \
+	CONSTANT($-1, ONES)            \
+	CONSTANT($0x3ff0000000000000, ONE) \
+	XORQ         DX, DX
+
+#define GROUP \
+	MOVQ           $8, R13                       \
+	CMPQ           CX, R13                       \
+	CMOVQLT        CX, R13                       \
+	MOVQ           $-1, AX                       \
+	BZHIQ          R13, AX, AX                   \
+	KMOVB          AX, K1                        \
+	ADDQ           DX, R13                       \
+	MOVQ           (R8)(DX*8), R12               \
+	MOVQ           -8(R8)(R13*8), R13            \
+	SUBQ           R12, R13                      \
+	VMOVDQU64.Z    (R8)(DX*8), K1, Z0            \
+	VMOVDQU64.Z    (R9)(DX*8), K1, COUNTS        \
+	VPSUBQ         Z0, COUNTS, COUNTS            \
+	VPSUBQ.BCST.Z  (R8)(DX*8), Z0, K1, PLACES    \
+	CONSTANT($16, Z0)                            \
+	VPTESTMQ       Z0, PLACES, K3                \
+	ZERO(DONE)                                   \
+	VPTESTMQ       COUNTS, COUNTS, K2
+
+// LOAD fetches each lane's next item. Neighbouring windows are often close enough for shuffles.
+#define LOAD(items, out, far, done) \
+	CMPQ       R13, $const_laneReach            \
+	JGE        far                              \
+	VMOVDQU64  (items)(R12*8), out              \
+	VMOVDQU64  128(items)(R12*8), Z4            \
+	VPERMT2Q   64(items)(R12*8), PLACES, out    \
+	VPERMT2Q   192(items)(R12*8), PLACES, Z4    \
+	VMOVDQA64  Z4, K3, out                      \
+	JMP        done                             \
+far:                                            \
+	LEAQ       (items)(R12*8), AX               \
+	KMOVB      K2, K4                           \
+	ZERO(out)                                   \
+	VPGATHERQQ (AX)(PLACES*8), K4, out          \
+done:
+
+// ADVANCE moves to the next sample, and clears the zero flag if any lane has one.
+#define ADVANCE \
+	INCQ   R12                      \
+	VPSUBQ ONES, DONE, DONE         \
+	VPCMPQ ABOVE, DONE, COUNTS, K2  \
+	KTESTB K2, K2
+
+#define END(a, b, group) \
+	VMOVUPD a, K1, (R10)(DX*8) \
+	VMOVUPD b, K1, (R11)(DX*8) \
+	ADDQ    $8, DX             \
+	SUBQ    $8, CX             \
+	JGT     group              \
+	VZEROUPPER                 \
+	RET
+
+// PLUS is compensated.plus, by way of twoSum. It overwrites v.
+#define PLUS(v, sum, lost) \
+	VADDPD  v, sum, Z2         \
+	VSUBPD  sum, Z2, Z3        \
+	VSUBPD  Z3, v, v           \
+	VSUBPD  Z3, Z2, Z3         \
+	VSUBPD  Z3, sum, Z3        \
+	VADDPD  Z3, v, v           \
+	VMOVAPD Z2, K2, sum        \
+	VADDPD  v, lost, K2, lost
+
+// func sumAVX512(l *lanes)
+TEXT ·sumAVX512(SB), NOSPLIT, $0-8
+	BEGIN
+
+group:
+	GROUP
+	ZERO(Z5)
+	ZERO(Z6)
+
+sample:
+	LOAD(VS, Z0, far, loaded)
+	PLUS(Z0, Z5, Z6)
+	ADVANCE
+	JNZ sample
+	END(Z5, Z6, group)
+
+// func varianceAVX512(l *lanes)
+TEXT ·varianceAVX512(SB), NOSPLIT, $0-8
+	BEGIN
+
+group:
+	GROUP
+	ZERO(Z5) // the mean
+	ZERO(Z6)
+	ZERO(Z7) // the deviations
+	ZERO(Z8)
+	ZERO(Z9) // the mean's value
+	ZERO(Z10)
+
+sample:
+	LOAD(VS, Z11, far, loaded)
+	VADDPD ONE, Z10, Z10
+	VSUBPD Z9, Z11, Z1   // off
+	VDIVPD Z10, Z1, Z0
+	PLUS(Z0, Z5, Z6)
+	VADDPD Z6, Z5, Z9
+	VSUBPD Z9, Z11, Z0
+	VMULPD Z0, Z1, Z0
+	PLUS(Z0, Z7, Z8)
+	ADVANCE
+	JNZ    sample
+	END(Z7, Z8, group)
+
+#define ORIGINS Z23
+#define EIGHT_STEPS Z24
+#define THOUSAND Z25
+#define THOUSANDTH Z26
+#define ORIGIN Z27
+#define FIRST Z28
+
+// func lineAVX512(l *lanes)
+TEXT ·lineAVX512(SB), NOSPLIT, $0-8
+	BEGIN
+	CONSTANT($0x408f400000000000, THOUSAND)
+	VDIVPD       THOUSAND, ONE, THOUSANDTH
+	VPMOVZXBQ    numbers<>(SB), ORIGINS
+	VPBROADCASTQ lanes_step(BX), EIGHT_STEPS
+	VPMULLQ      EIGHT_STEPS, ORIGINS, ORIGINS
+	VPADDQ.BCST  lanes_origin(BX), ORIGINS, ORIGINS
+	VPSLLQ       $3, EIGHT_STEPS, EIGHT_STEPS
+	MOVBQZX      lanes_predict(BX), AX
+	NEGQ         AX
+	KMOVB        AX, K7
+
+group:
+	GROUP
+	LOAD(TS, ORIGIN, firstTimeFar, haveFirstTime)
+	LOAD(VS, FIRST, firstFar, haveFirst)
+	VMOVDQA64 ORIGINS, K7, ORIGIN
+	VPADDQ    EIGHT_STEPS, ORIGINS, ORIGINS
+	KXORB     K5, K5, K5                    // the lanes whose values are not all one
+	ZERO(Z5)                                // xs
+	ZERO(Z6)
+	ZERO(Z7)                                // ys
+	ZERO(Z8)
+	ZERO(Z9)                                // xxs
+	ZERO(Z10)
+	ZERO(Z11)                               // xys
+	ZERO(Z12)
+
+sample:
+	LOAD(TS, Z13, timeFar, haveTime)
+	LOAD(VS, Z14, far, loaded)
+	VCMPPD DIFFERS, FIRST, Z14, K2, K4
+	KORB   K4, K5, K5
+
+	// A product, corrected by its exact remainder, has the bits of the quotient (Markstein).
+	VPSUBQ       ORIGIN, Z13, Z13
+	VCVTQQ2PD    Z13, Z13
+	VMULPD       THOUSANDTH, Z13, Z0
+	VFNMADD231PD THOUSAND, Z0, Z13
+	VFMADD213PD  Z0, THOUSANDTH, Z13
+
+	VMULPD Z13, Z13, Z0
+	VMULPD Z14, Z13, Z1
+	PLUS(Z13, Z5, Z6)
+	PLUS(Z14, Z7, Z8)
+	PLUS(Z0, Z9, Z10)
+	PLUS(Z1, Z11, Z12)
+	ADVANCE
+	JNZ    sample
+
+	VCVTQQ2PD COUNTS, Z0       // n
+	VADDPD    Z6, Z5, Z5       // x
+	VADDPD    Z8, Z7, Z7       // y
+	VADDPD    Z10, Z9, Z9
+	VADDPD    Z12, Z11, Z11
+	VMULPD    Z7, Z5, Z1
+	VDIVPD    Z0, Z1, Z1
+	VSUBPD    Z1, Z11, Z11
+	VMULPD    Z5, Z5, Z1
+	VDIVPD    Z0, Z1, Z1
+	VSUBPD    Z1, Z9, Z9
+	VDIVPD.Z  Z9, Z11, K5, Z11 // the slope
+	VDIVPD    Z0, Z7, Z7
+	VMULPD    Z5, Z11, Z1
+	VDIVPD    Z0, Z1, Z1
+	VSUBPD    Z1, Z7, K5, FIRST
+	END(Z11, FIRST, group)
+
+// func smoothingAVX512(l *lanes)
+TEXT ·smoothingAVX512(SB), NOSPLIT, $0-8
+	BEGIN
+	VSUBPD P, ONE, Z7
+	VSUBPD Q, ONE, Z8
+
+group:
+	GROUP
+	LOAD(VS, Z5, firstFar, haveFirst) // the level
+	ADVANCE
+	LOAD(VS, Z6, secondFar, haveSecond)
+	VSUBPD Z5, Z6, Z6                 // the trend
+
+sample:
+	LOAD(VS, Z0, far, loaded)
+	VMULPD  P, Z0, Z0
+	VADDPD  Z6, Z5, Z1
+	VMULPD  Z7, Z1, Z1
+	VADDPD  Z1, Z0, Z0 // next
+	VSUBPD  Z5, Z0, Z1
+	VMULPD  Q, Z1, Z1
+	VMULPD  Z8, Z6, Z6
+	VADDPD  Z6, Z1, Z6
+	VMOVAPD Z0, K2, Z5
+	ADVANCE
+	JNZ     sample
+	END(Z5, Z5, group)
+
+// func maximumAVX512(l *lanes)
+TEXT ·maximumAVX512(SB), NOSPLIT, $0-8
+	BEGIN
+
+group:
+	GROUP
+	VMOVDQA64 ONES, Z5 // NaN
+
+sample:
+	LOAD(VS, Z0, far, loaded)
+	VMULPD  P, Z0, Z0
+	VCMPPD  ORDERED, Z0, Z0, K2, K4
+	VCMPPD  NOT_AT_MOST, Z5, Z0, K4, K4
+	VMOVAPD Z0, K4, Z5
+	ADVANCE
+	JNZ     sample
+	VMULPD  P, Z5, Z5
+	END(Z5, Z5, group)
