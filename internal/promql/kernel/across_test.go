@@ -45,7 +45,7 @@ func FuzzAcross(f *testing.F) {
 				if along == nil {
 					along = Lookup(name)
 				}
-				eachExtrapolation(func() {
+				eachVersion(func() {
 					got, want := make([]float64, len(all)), make([]float64, 1)
 					a.Fill(&e, end, width, got)
 					for i, s := range all {

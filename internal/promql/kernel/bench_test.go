@@ -62,11 +62,18 @@ func (f family) run(b *testing.B, kernel Func, at Windows) {
 	for b.Loop() {
 		points = 0
 		for k := range best {
-			began := time.Now()
-			for i := k * few; i < min(len(f.series), (k+1)*few); i++ {
-				if from, to := at.Span(&f.series[i]); from < to {
+			began, some := time.Now(), f.series[k*few:min(len(f.series), (k+1)*few)]
+			for i := range some {
+				for _, c := range some[i].Chunks {
+					if c.MaxT > at.Start-at.Width {
+						chunk.Prefetch(c.Data[:1]) // as a store's reader does
+					}
+				}
+			}
+			for i := range some {
+				if from, to := at.Span(&some[i]); from < to {
 					part, points = at.Slice(from, to), points+to-from
-					kernel(&w, &f.series[i], &part, row[from:to])
+					kernel(&w, &some[i], &part, row[from:to])
 				}
 			}
 			best[k] = min(best[k], time.Since(began))

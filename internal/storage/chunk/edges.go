@@ -86,9 +86,6 @@ func (s *edges) locate(r *run, to int, rank int64) {
 	w.x, w.step, w.rank = s.At(s.done)-r.origin, s.Step, rank
 	w.slots, w.doubts, w.ts, w.ranks = w.slots[:n], w.doubts[:(n+63)/64], s.T[s.done:to], s.Rank[s.done:to]
 	r.locate(w)
-	for i := 0; i < n && w.slots[i] < 0; i++ {
-		w.slots[i] = 0 // It is in doubt after a late first slot, but fetch still reads it.
-	}
 }
 
 // values returns where the values of the located edges go.
@@ -173,7 +170,6 @@ func (r *run) addSomeLate(w *sweep) {
 	for i, due := range w.ts {
 		slot := int(w.slots[i])
 		if edge-due < r.maxLate && r.isLate(slot-int(w.after)) {
-			w.slots[i] = int64(slot - 1)
 			w.doubt(i)
 		} else if r.isLate(slot) {
 			w.ts[i] = r.time(slot)

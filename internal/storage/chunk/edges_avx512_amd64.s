@@ -185,7 +185,6 @@ some:
 	// And this is addSomeLate, which leaves the adding to its caller.
 	VPTESTMQ Z6, Z6, K3
 	VPCMPQ   ABOVE, Z1, MAX_LATE, K3, K3
-	VPADDQ   ONES, Z0, K3, Z0
 	DOUBT(K3)
 	VPTESTMQ Z3, Z3, K4
 	KANDNB   K4, K3, K4

@@ -66,15 +66,3 @@ func appendPacked(dst []byte, xs []int64, width uint) []byte {
 	}
 	return binary.LittleEndian.AppendUint64(dst, pending)[:end]
 }
-
-// uvarint is binary.Uvarint for bytes that are known to be sound, and small enough to be inlined.
-func uvarint(b []byte) (x uint64, rest []byte) {
-	for i := 0; ; i++ {
-		x |= uint64(b[i]&0x7f) << (7 * i & 63)
-		if b[i] < 0x80 {
-			return x, b[i+1:]
-		}
-	}
-}
-
-func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }

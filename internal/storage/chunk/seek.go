@@ -110,6 +110,9 @@ func (k *Seeker) enter(first sample) {
 
 // visitRun reads what [mint, maxt] needs of r, and nothing before floor.
 func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
+	if k.last.Len >= minSweep {
+		r.prefetch(mint, maxt, k.last.Step)
+	}
 	from := 0
 	if floor > r.minT {
 		from = r.slotAt(floor-1) + 1
