@@ -36,3 +36,17 @@ func smoothingAVX512(l *lanes)
 
 //go:noescape
 func maximumAVX512(l *lanes)
+
+// replacesQuickly reports whether passing over all of o, eight keys at once, beats searching it.
+func (o ordered) replacesQuickly() bool { return hasAVX512 && len(o) <= 384 }
+
+// replaceInLanes is replaceAll, if that can be done quickly. o's length is a multiple of 8.
+func (o ordered) replaceInLanes(leaving, entering []int64) bool {
+	if o.replacesQuickly() {
+		replaceAVX512(&o[0], len(o), &leaving[0], &entering[:len(leaving)][0], len(leaving))
+	}
+	return o.replacesQuickly()
+}
+
+//go:noescape
+func replaceAVX512(keys *int64, room int, leaving, entering *int64, n int)

@@ -278,3 +278,53 @@ sample:
 	JNZ     sample
 	VMULPD  P, Z5, Z5
 	END(Z5, Z5, group)
+
+// func replaceAVX512(keys *int64, room int, leaving, entering *int64, n int)
+//
+// This is ordered.replace with no search. Without the leaving key, place i has keys[i] if that is
+// below it, and else keys[i+1]. With the entering key, it has that, clamped to places i-1 and i.
+TEXT ·replaceAVX512(SB), NOSPLIT, $0-40
+	MOVQ keys+0(FP), SI
+	MOVQ room+8(FP), DX
+	LEAQ -64(SI)(DX*8), DX // the last vector
+	MOVQ leaving+16(FP), R8
+	MOVQ entering+24(FP), R9
+	MOVQ n+32(FP), CX
+	CONSTANT($const_nanKey, Z10)
+	CONSTANT($const_vacant, Z11)
+
+#define REPLACE(next) \
+	VALIGNQ   $1, Z0, next, Z2   \
+	VPCMPQ    ABOVE, Z0, Z8, K1  \
+	VMOVDQA64 Z0, K1, Z2         \
+	VALIGNQ   $7, Z1, Z2, Z3     \
+	VPMAXSQ   Z9, Z3, Z3         \
+	VPMINSQ   Z2, Z3, Z3         \
+	VMOVDQU64 Z3, (DI)
+
+pair:
+	VPBROADCASTQ (R8), Z8
+	VPBROADCASTQ (R9), Z9
+	MOVQ         SI, DI
+	VMOVDQU64    (DI), Z0
+	VMOVDQA64    Z10, Z1  // the places before, without the leaving key
+	CMPQ         DI, DX
+	JEQ          last
+
+vector:
+	VMOVDQU64 64(DI), Z4
+	REPLACE(Z4)
+	VMOVDQA64 Z2, Z1
+	VMOVDQA64 Z4, Z0
+	ADDQ      $64, DI
+	CMPQ      DI, DX
+	JNE       vector
+
+last:
+	REPLACE(Z11)
+	ADDQ $8, R8
+	ADDQ $8, R9
+	DECQ CX
+	JNZ  pair
+	VZEROUPPER
+	RET

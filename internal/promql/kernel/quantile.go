@@ -23,39 +23,42 @@ func valueOf(key int64) float64 { return math.Float64frombits(uint64(flip(key)))
 
 func flip(bits int64) int64 { return bits ^ (bits >> 63 & math.MaxInt64) }
 
-// An ordered window holds the keys of some values, ascending.
+// vacant is above the key of every value.
+const vacant = math.MaxInt64
+
+// An ordered window holds the keys of some values, ascending, and may be filled up with vacant ones.
 type ordered []int64
 
 // sorted fills out with a function of the values of each window that has any. It keeps them in
 // order from one window to the next, as samples leave and enter.
 func (b *batch) sorted(out []float64, f func(step int, keys ordered) float64) {
-	keys, lo, hi := ordered(b.integers[:0]), 0, 0
+	room := (b.widest() + 7) &^ 7
+	b.integers = resize(b.integers, len(b.vs)+2*room)
+	window, vacancies, keys := ordered(b.integers[:room]), b.integers[room:2*room], b.integers[2*room:]
+	for j, v := range b.vs {
+		keys[j] = keyOf(v)
+	}
+	for j := range vacancies {
+		vacancies[j] = vacant
+	}
+	lo, hi := 0, 0
 	for i := range out {
 		nextLo, nextHi := b.lo[i], b.hi[i]
-		if nextHi-hi > 2*(hi-nextLo) { // too few stay for that to pay
-			keys, lo, hi = keys[:0], nextLo, nextHi
-			for _, v := range b.vs[lo:hi] {
-				keys = append(keys, keyOf(v))
+		if i == 0 || nextHi-hi > 2*(hi-nextLo) { // too few stay to be worth keeping
+			copy(window, vacancies)
+			if lo, hi = nextLo, nextLo; !window.replacesQuickly() {
+				slices.Sort(window[:copy(window, keys[lo:nextHi])])
+				hi = nextHi
 			}
-			slices.Sort(keys)
 		}
-		for ; lo < nextLo && hi < nextHi; lo, hi = lo+1, hi+1 {
-			keys.replace(keyOf(b.vs[lo]), keyOf(b.vs[hi]))
-		}
-		for ; lo < nextLo; lo++ {
-			at := keys.below(keyOf(b.vs[lo]))
-			keys = append(keys[:at], keys[at+1:]...)
-		}
-		for ; hi < nextHi; hi++ {
-			key := keyOf(b.vs[hi])
-			keys = slices.Insert(keys, keys.below(key), key)
-		}
-		out[i] = steps.Absent
-		if lo < hi {
-			out[i] = f(i, keys)
+		both := min(nextLo-lo, nextHi-hi)
+		window.replaceAll(keys[lo:lo+both], keys[hi:])
+		window.replaceAll(keys[lo+both:nextLo], vacancies)
+		window.replaceAll(vacancies[:nextHi-hi-both], keys[hi+both:])
+		if lo, hi, out[i] = nextLo, nextHi, steps.Absent; lo < hi {
+			out[i] = f(i, window[:hi-lo])
 		}
 	}
-	b.integers = keys
 }
 
 // below counts the keys that are less than the given one. It has no branch to mispredict.
@@ -69,6 +72,15 @@ func (o ordered) below(key int64) int {
 		at += (n - n/2) & -less
 	}
 	return at
+}
+
+// replaceAll replaces each leaving key by the entering one at the same index.
+func (o ordered) replaceAll(leaving, entering []int64) {
+	if len(leaving) > 0 && !o.replaceInLanes(leaving, entering) {
+		for j, key := range leaving {
+			o.replace(key, entering[j])
+		}
+	}
 }
 
 func (o ordered) replace(leaving, entering int64) {

@@ -5,3 +5,6 @@ package kernel
 func (x *extrapolation) all(out []float64) { x.allPortable(out) }
 
 func foldLanes(*lanes, foldKind) bool { return false }
+
+func (ordered) replacesQuickly() bool            { return false }
+func (ordered) replaceInLanes(_, _ []int64) bool { return false }

@@ -51,3 +51,44 @@ done:
 	VZEROUPPER
 	MOVQ AX, done+32(FP)
 	RET
+
+// func addPairsAVX512(hi, lo, values *float64, n int) (done int)
+TEXT ·addPairsAVX512(SB), NOSPLIT, $0-40
+	MOVQ hi+0(FP), DI
+	MOVQ lo+8(FP), DX
+	MOVQ values+16(FP), SI
+	MOVQ n+24(FP), CX
+
+	MOVQ         $0x7ff0000000000002, AX
+	VPBROADCASTQ AX, Z14                 // steps.Absent
+	VPXORQ       Z12, Z12, Z12           // +0
+	XORQ         AX, AX
+
+loop:
+	// K1 has the values that are present. Any other becomes +0, and is not stored.
+	VMOVUPD  (SI)(AX*8), Z0
+	VPCMPQ   $4, Z14, Z0, K1
+	VADDPD.Z Z12, Z0, K1, Z0
+	VMOVUPD  (DI)(AX*8), Z1
+	TWOSUM(Z1, Z0, Z2, Z3)
+
+	// A sum is exact if taking either term away leaves the other.
+	VMOVUPD  (DX)(AX*8), Z1
+	VADDPD   Z0, Z1, Z4
+	VSUBPD   Z0, Z4, Z5
+	VSUBPD   Z1, Z4, Z6
+	VCMPPD   $4, Z1, Z5, K2 // not equal, or NaN
+	VCMPPD   $4, Z0, Z6, K3
+	KORTESTB K2, K3
+	JNZ      done
+
+	VMOVUPD Z2, K1, (DI)(AX*8)
+	VMOVUPD Z4, K1, (DX)(AX*8)
+	ADDQ    $8, AX
+	CMPQ    AX, CX
+	JLT     loop
+
+done:
+	VZEROUPPER
+	MOVQ AX, done+32(FP)
+	RET

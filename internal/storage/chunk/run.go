@@ -216,7 +216,7 @@ func (r *run) prefetch(mint, maxt, step int64) {
 		margin = 64   // by which the guess may be off
 	)
 	c, length := &r.values, float64(r.maxT-r.minT+1)
-	if len(c.planes) <= margin || step > 2*frameLen*r.interval {
+	if len(c.planes) <= margin || mint > maxt || step > 2*frameLen*r.interval {
 		return
 	}
 	from, to := float64(max(mint, r.minT)-r.minT)/length, float64(min(maxt, r.maxT)-r.minT+1)/length
