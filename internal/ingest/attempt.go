@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/store"
-	"github.com/fanoutdb/fanout/internal/store/shard"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 const (
@@ -24,8 +24,9 @@ const (
 	shortestAttempt = time.Second
 )
 
-// send makes one attempt to commit parts. It gives up on a leader as soon as there is another.
-func (l *lane) send(parts []*part, size int) (receipt shard.Receipt, err error) {
+// send makes one attempt to commit parts, which takes a second call if some series are new.
+// It gives up on a leader as soon as there is another.
+func (l *lane) send(parts []*part, size int) (receipt write.Receipt, err error) {
 	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(parts[0].request.deadline), shortestAttempt))
 	defer cancel()
 	if l.leader == "" {
@@ -33,16 +34,12 @@ func (l *lane) send(parts []*part, size int) (receipt shard.Receipt, err error) 
 			return receipt, err
 		}
 	}
-	if size > reserveStep { // the batch is a copy of the parts, and the link makes another
+	if size > reserveStep { // the batch may take that much, and the link makes a copy
 		account := l.router.pool.Open()
 		defer account.Close()
 		if err := account.Reserve(2 * int64(size)); err != nil {
 			return receipt, err
 		}
-	}
-	batch := store.NewBatch(l.shard, shard.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again > 0}, size)
-	for _, p := range parts {
-		batch = p.appendTo(batch)
 	}
 	leader := l.leader
 	doubt := time.AfterFunc(patience, func() {
@@ -50,18 +47,39 @@ func (l *lane) send(parts []*part, size int) (receipt shard.Receipt, err error) 
 		cancel()
 	})
 	defer doubt.Stop()
-	if receipt, err = l.hedge(ctx, batch); err != nil {
-		return receipt, fmt.Errorf("%s, the leader of shard %d: %w", leader, l.shard, err)
+	for {
+		receipt, err = l.hedge(ctx, l.encode(parts))
+		switch {
+		case err != nil:
+			return receipt, fmt.Errorf("%s, the leader of shard %d: %w", leader, l.shard, err)
+		case len(receipt.Unknown) == 0:
+			return receipt, nil
+		case !markUnknown(parts, receipt.Unknown):
+			return receipt, fmt.Errorf("%s, the leader of shard %d, asks for labels that it was sent", leader, l.shard)
+		}
+		l.router.metrics.labelResends.Inc()
 	}
-	return receipt, nil
+}
+
+// encode returns a batch of parts.
+func (l *lane) encode(parts []*part) []byte {
+	size := 0
+	for _, p := range parts {
+		size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
+	}
+	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again > 0}, size)
+	for _, p := range parts {
+		p.appendTo(batch)
+	}
+	return batch.B
 }
 
 // hedge sends a batch to the leader and, once that link is stuck, by way of each
 // follower too: after a few lost packets TCP waits for seconds. A leader that is
 // only busy still answers pings, and so gets no copies to add to its work.
-func (l *lane) hedge(ctx context.Context, batch store.Batch) (shard.Receipt, error) {
+func (l *lane) hedge(ctx context.Context, batch []byte) (write.Receipt, error) {
 	type outcome struct {
-		receipt shard.Receipt
+		receipt write.Receipt
 		err     error
 	}
 	peers, outcomes, calls := l.router.peers, make(chan outcome), 0
@@ -70,7 +88,7 @@ func (l *lane) hedge(ctx context.Context, batch store.Batch) (shard.Receipt, err
 	call := func(name string) {
 		calls++
 		go func() {
-			receipt, err := store.Write(ctx, peers.Get(name), leader.Name(), batch)
+			receipt, err := write.Commit(ctx, peers.Get(name), leader.Name(), batch)
 			select {
 			case outcomes <- outcome{receipt, err}:
 			case <-over:
@@ -112,7 +130,7 @@ func (l *lane) seekLeader(ctx context.Context, except string) (string, error) {
 		for ctx.Err() == nil {
 			// Hearsay may be stale, so it counts only for a store that cannot speak for
 			// itself: one that is silent, or is handing the shard over to its successor.
-			switch name, err := store.Leader(ctx, peers.Get(holder), l.shard); {
+			switch name, err := write.Leader(ctx, peers.Get(holder), l.shard); {
 			case err != nil && ctx.Err() == nil:
 				excuse.Store(err.Error())
 			case name == "" || name == except:

@@ -5,7 +5,7 @@ import (
 	"math"
 	"unsafe"
 
-	"github.com/fanoutdb/fanout/internal/store/shard"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
 // The fields of remote write that Fanout keeps. Exemplars and metadata are skipped.
@@ -183,7 +183,7 @@ func (d *decoder) samples(series []byte, histogramTag uint64) error {
 	}
 	f := fields{message: series}
 	for f.next() {
-		var record shard.Record
+		var record write.Record
 		var err error
 		switch {
 		case f.tag != seriesSample && f.tag != histogramTag:
@@ -226,6 +226,6 @@ func checkHistogram(encoded []byte) (t int64, err error) {
 	if len(encoded) > maxHistogramBytes {
 		return 0, fmt.Errorf("it takes %d bytes, and the limit is %d: lower its resolution", len(encoded), maxHistogramBytes)
 	}
-	_, t, err = shard.ParseHistogram(encoded)
+	_, t, err = write.ParseHistogram(encoded)
 	return t, err
 }

@@ -23,8 +23,8 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
-	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const testShards = 7
@@ -40,23 +40,20 @@ func decoded(t *testing.T, decode func(*decoder, []byte) error, message []byte) 
 	if err := decode(&decoder{out: r}, message); err != nil {
 		return nil, err
 	}
+	require.NoError(t, r.split())
 	var lines []string
 	for _, p := range r.parts {
-		var series labels.Labels
-		records := shard.NewRecordReader(p.appendTo(nil))
-		for records.Next() {
-			if records.Labels != nil {
-				require.True(t, samples.ValidKey(records.Labels))
-				series = samples.KeyLabels(records.Labels)
-			}
-			if records.Histogram != nil {
-				h, _, err := shard.ParseHistogram(records.Histogram)
+		for _, s := range p.samples() {
+			series, v := r.series[s.series], s.f
+			require.True(t, samples.ValidKey(r.at(series.key)))
+			require.Equal(t, samples.DigestOf(r.at(series.key)), series.digest)
+			if s.histogram != (span{}) {
+				h, _, err := write.ParseHistogram(r.at(s.histogram))
 				require.NoError(t, err)
-				records.F = h.Sum
+				v = h.Sum
 			}
-			lines = append(lines, line(p.shard, series, records.T, records.F))
+			lines = append(lines, line(p.shard, samples.KeyLabels(r.at(series.key)), s.t, v))
 		}
-		require.NoError(t, records.Err())
 	}
 	slices.Sort(lines)
 	return lines, nil
@@ -223,6 +220,7 @@ func BenchmarkDecode(b *testing.B) {
 			for b.Loop() {
 				r := newRequest(300, nil)
 				require.NoError(b, readMessage(bytes.NewReader(body), nil, func(message []byte) error { return decode(&decoder{out: r}, message) }))
+				require.NoError(b, r.split())
 				r.release()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/sample")

@@ -66,6 +66,9 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, deliver func(*
 	if err := readMessage(req.Body, account, func(message []byte) error { return decode(&decoder{out: samples}, message) }); err != nil {
 		return refuseBody(err)
 	}
+	if err := samples.split(); err != nil {
+		return refuseBody(err)
+	}
 	if err := deliver(samples); err != nil {
 		return http.StatusServiceUnavailable, err
 	}

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/store/shard"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
 const (
@@ -94,7 +94,7 @@ func (l *lane) peek() (parts []*part, size int) {
 		expired++
 	}
 	l.remove(expired, func(p *part) {
-		p.finish(shard.Receipt{}, cmp.Or(closed, l.problem, errBehind))
+		p.finish(write.Receipt{}, cmp.Or(closed, l.problem, errBehind))
 	})
 	l.again = max(0, l.again-expired)
 	count := 0
@@ -116,7 +116,7 @@ func (l *lane) remove(n int, finish func(*part)) {
 }
 
 // acknowledge gives each of the first n parts its share of their batch's receipt.
-func (l *lane) acknowledge(n int, receipt shard.Receipt) {
+func (l *lane) acknowledge(n int, receipt write.Receipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	first, rest := 0, receipt.Refusals

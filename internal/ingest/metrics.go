@@ -10,6 +10,7 @@ type metrics struct {
 	accepted         prometheus.Counter
 	refused          *prometheus.CounterVec
 	batches, retries prometheus.Counter
+	labelResends     prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -26,9 +27,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "fanout_ingest_samples_refused_total",
 			Help: "Samples refused for good, with status 400.",
 		}, []string{"reason"}),
-		accepted: counter("fanout_ingest_samples_accepted_total", "Samples acknowledged to senders, resends included."),
-		batches:  counter("fanout_ingest_batches_total", "Batches that a shard's leader committed."),
-		retries:  counter("fanout_ingest_batch_failures_total", "Attempts to commit a batch that failed, as they do when a leader changes."),
+		accepted:     counter("fanout_ingest_samples_accepted_total", "Samples acknowledged to senders, resends included."),
+		batches:      counter("fanout_ingest_batches_total", "Batches that a shard's leader committed."),
+		retries:      counter("fanout_ingest_batch_failures_total", "Attempts to commit a batch that failed, as they do when a leader changes."),
+		labelResends: counter("fanout_ingest_batch_label_resends_total", "Batches that were sent again with the labels of series that their shard did not have."),
 	}
 	for _, reason := range reasonNames[1:] {
 		m.refused.WithLabelValues(reason)

@@ -8,21 +8,21 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
-	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const (
 	// invalid is the one reason for which a sample never reaches its shard.
-	invalid = shard.Reasons
+	invalid = write.Reasons
 	// namedPerReason keeps a reply short when a whole batch is refused.
 	namedPerReason = 5
 )
 
 // reasonNames are the values of the metric's reason label.
 var reasonNames = func() [invalid + 1]string {
-	names := [...]string{shard.Sealed: "sealed", shard.TooNew: "too_new", shard.Conflict: "conflict", shard.Expired: "expired", invalid: "invalid"}
-	for reason := range shard.Reasons {
+	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", invalid: "invalid"}
+	for reason := range write.Reasons {
 		if _, _, ok := reason.Limit(); ok {
 			names[reason] = "series_limit"
 		}
@@ -36,7 +36,7 @@ type refusals struct {
 	named  []string
 }
 
-func (r *refusals) refuse(reason shard.Reason, describe func() string) {
+func (r *refusals) refuse(reason write.Reason, describe func() string) {
 	if r.counts[reason]++; r.counts[reason] <= namedPerReason {
 		r.named = append(r.named, describe())
 	}
@@ -64,39 +64,34 @@ func (p *part) tally() (floats, histograms int) {
 	if len(p.receipt.Refusals) == 0 {
 		return floats, histograms
 	}
-	var key []byte
-	rest := p.receipt.Refusals
-	records := shard.NewRecordReader(p.appendTo(nil))
-	for i := 0; len(rest) > 0 && records.Next(); i++ {
-		if records.Labels != nil {
-			key = records.Labels
-		}
-		if rest[0].Record != i {
+	r, rest := p.request, p.receipt.Refusals
+	for n, s := range p.samples() {
+		if len(rest) == 0 || rest[0].Record != n {
 			continue
 		}
-		if records.Histogram != nil {
+		if s.histogram != (span{}) {
 			histograms--
 		} else {
 			floats--
 		}
-		reason := rest[0].Reason
-		p.request.refuse(reason, func() string {
-			return fmt.Sprintf("sample %s at %s %s", quote(samples.KeyLabels(key)), instant(records.T), p.explain(reason, key))
+		reason, key := rest[0].Reason, r.at(r.series[s.series].key)
+		r.refuse(reason, func() string {
+			return fmt.Sprintf("sample %s at %s %s", quote(samples.KeyLabels(key)), instant(s.t), p.explain(reason, key))
 		})
 		rest = rest[1:]
 	}
 	return floats, histograms
 }
 
-func (p *part) explain(reason shard.Reason, key []byte) string {
+func (p *part) explain(reason write.Reason, key []byte) string {
 	switch reason {
-	case shard.Sealed:
+	case write.Sealed:
 		return fmt.Sprintf("is too old, at or before the seal at %s: send it to /api/v1/backfill, or raise --late-window", instant(p.receipt.Seal))
-	case shard.TooNew:
-		return fmt.Sprintf("is too far in the future, over %.0f minutes ahead of the clock: check the sender's clock", shard.MaxAhead.Minutes())
-	case shard.Conflict:
+	case write.TooNew:
+		return fmt.Sprintf("is too far in the future, over %.0f minutes ahead of the clock: check the sender's clock", write.MaxAhead.Minutes())
+	case write.Conflict:
 		return "is in conflict with a stored sample, which has another value and stays: check for two senders with the same labels"
-	case shard.Expired:
+	case write.Expired:
 		return "is too old, outside retention: raise --retention to keep such samples"
 	default:
 		return p.explainLimit(reason, key)
@@ -104,23 +99,23 @@ func (p *part) explain(reason shard.Reason, key []byte) string {
 }
 
 // explainLimit names who has too many series, the limit, and the way out.
-func (p *part) explainLimit(reason shard.Reason, key []byte) string {
+func (p *part) explainLimit(reason write.Reason, key []byte) string {
 	population, scope, _ := reason.Limit()
 	culprit, limits := nameScope(scope, key), p.receipt.Limits
 	bound, flag := fmt.Sprintf("--max-series=%d", limits.Shard), "--max-series"
 	if population == samples.StoredSeries {
-		bound, limits = fmt.Sprintf("%d times %s", shard.StoredPerActive, bound), shard.SeriesLimits{}
+		bound, limits = fmt.Sprintf("%d times %s", write.StoredPerActive, bound), write.SeriesLimits{}
 	}
 	switch {
-	case scope == shard.JobScope && limits.Job > 0:
+	case scope == write.JobScope && limits.Job > 0:
 		bound, flag = fmt.Sprintf("--max-series-per-job=%d", limits.Job), "--max-series-per-job"
-	case scope == shard.MetricScope && limits.Metric > 0:
+	case scope == write.MetricScope && limits.Metric > 0:
 		bound, flag = fmt.Sprintf("--max-series-per-metric=%d", limits.Metric), "--max-series-per-metric"
-	case scope == shard.JobMetricScope && limits.Metric > 0:
+	case scope == write.JobMetricScope && limits.Metric > 0:
 		bound, flag = fmt.Sprintf("three quarters of --max-series-per-metric=%d", limits.Metric), "--max-series-per-metric"
-	case scope == shard.JobMetricScope:
+	case scope == write.JobMetricScope:
 		bound = "half of the room that others leave under " + bound
-	case scope != shard.ShardScope:
+	case scope != write.ShardScope:
 		bound = "two thirds of the room that others leave under " + bound
 	}
 	return fmt.Sprintf("would add a series to shard %d, where the %s series of %s are at their limit, %s: drop a label that has many values, or raise %s with `fanout settings`",
@@ -128,17 +123,17 @@ func (p *part) explainLimit(reason shard.Reason, key []byte) string {
 }
 
 // nameScope says whose series a limit counts, given one of them.
-func nameScope(scope shard.Scope, key []byte) string {
+func nameScope(scope write.Scope, key []byte) string {
 	job := fmt.Sprintf("job %.*q", maxNamedBytes, samples.KeyValue(key, model.JobLabel))
 	if job == `job ""` {
 		job = "senders with no job label"
 	}
 	metric := fmt.Sprintf("metric %.*q", maxNamedBytes, samples.KeyValue(key, model.MetricNameLabel))
 	return [...]string{
-		shard.JobMetricScope: metric + " from " + job,
-		shard.JobScope:       job,
-		shard.MetricScope:    metric,
-		shard.ShardScope:     "all jobs together",
+		write.JobMetricScope: metric + " from " + job,
+		write.JobScope:       job,
+		write.MetricScope:    metric,
+		write.ShardScope:     "all jobs together",
 	}[scope]
 }
 

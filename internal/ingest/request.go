@@ -3,59 +3,55 @@ package ingest
 import (
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/store/shard"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 const (
-	// maxPartBytes is where a shard's share of a request is split, so that no
-	// log entry is much larger than maxBatchBytes.
-	maxPartBytes = 256 << 10
-	// recordOverhead bounds what a record costs beyond its labels and its
-	// histogram: its own bytes, and a run.
-	recordOverhead = 64
-	partOverhead   = 256
-	reserveStep    = 64 << 10
+	reserveStep = 64 << 10
+	// These are what a request holds for each, with the slack of a growing slice.
+	seriesBytes = int64(unsafe.Sizeof(requestSeries{})) * 5 / 4
+	sampleBytes = int64(unsafe.Sizeof(sample{})) * 5 / 4
+	partBytes   = int64(unsafe.Sizeof(part{})) * 5 / 4
 )
 
-// A request is one HTTP request's samples, sorted by shard. Its handler owns
-// it, except that each part is a lane's from submit until it is done.
+// A request is one HTTP request's samples. Its handler owns it, except that
+// each part, with its samples and their series, is a lane's from submit until it is done.
 type request struct {
 	account        *budget.Account
-	used, reserved int64 // of account, for records
+	used, reserved int64 // of account
 	deadline       time.Time
 
-	records shard.RecordWriter // in the order of the message
-	runs    []run
+	// These are in the order of the message. They hold no pointers, so the collector skips them.
+	series  []requestSeries
+	samples []sample
+	bytes   []byte // keys and histograms
+
 	parts   []part
 	open    []int32 // for each shard, 1 + the index of the part being filled
 	pending sync.WaitGroup
 	refusals
-
-	// The series being added.
-	key     []byte
-	shard   int
-	started bool // it has a run in its shard's open part
 }
 
-// A run is some records of one series, the first of which has its labels.
-type run struct {
-	start, end int32 // in request.records
-	next       int32 // the part's next run, or 0
+// A span is a stretch of request.bytes.
+type span struct{ start, end int32 }
+
+type requestSeries struct {
+	key     span
+	shard   int32
+	digest  samples.Digest // set once it has a sample in a part
+	unknown bool           // to the shard, which must be sent the key
 }
 
-// A part is some of a request's runs that are all for one shard.
-type part struct {
-	request             *request
-	shard               int
-	first, last         int32
-	bytes               int
-	records, histograms int
-
-	// Set by the lane. The receipt's refusals count from this part's first record.
-	receipt shard.Receipt
-	err     error
+type sample struct {
+	t         int64
+	f         float64
+	histogram span  // zero for a float; any other span follows a key
+	series    int32 // in request.series
+	next      int32 // the next sample of its part
 }
 
 var requests = sync.Pool{New: func() any { return new(request) }}
@@ -68,52 +64,45 @@ func newRequest(shards int, account *budget.Account) *request {
 }
 
 func (r *request) release() {
-	if cap(r.records.B) > maxPooledBytes {
+	if r.used > maxPooledBytes {
 		return
 	}
 	clear(r.parts)
-	buffer := r.records.B[:0]
-	*r = request{runs: r.runs[:0], parts: r.parts[:0], open: r.open[:0]}
-	r.records.B = buffer
+	*r = request{series: r.series[:0], samples: r.samples[:0], bytes: r.bytes[:0], parts: r.parts[:0], open: r.open[:0]}
 	requests.Put(r)
 }
 
 // startSeries charges for the labels even if no sample follows, which bounds the work of reading them.
 func (r *request) startSeries(s *series) error {
-	r.key, r.shard, r.started = s.key, s.hash.Shard(len(r.open)), false
-	return r.reserve(int64(len(s.key)))
-}
-
-// add appends a sample to the series last started.
-func (r *request) add(record *shard.Record) error {
-	need := recordOverhead + len(record.Histogram)
-	if open := r.open[r.shard]; open == 0 || r.parts[open-1].bytes >= maxPartBytes {
-		r.parts = append(r.parts, part{request: r, shard: r.shard})
-		r.open[r.shard], r.started = int32(len(r.parts)), false
-		need += partOverhead + len(r.key)
-	}
-	p := &r.parts[r.open[r.shard]-1]
-	start := len(r.records.B)
-	if !r.started {
-		r.started, record.Labels = true, r.key
-		r.runs = append(r.runs, run{start: int32(start)})
-		p.link(int32(len(r.runs) - 1))
-	}
-	if err := r.reserve(int64(need)); err != nil {
+	if err := r.reserve(seriesBytes + int64(len(s.key))); err != nil {
 		return err
 	}
-	r.records.Write(record)
-	r.runs[p.last].end = int32(len(r.records.B))
-	p.bytes += len(r.records.B) - start
-	p.records++
-	if record.Histogram != nil {
-		p.histograms++
-	}
+	r.series = append(r.series, requestSeries{key: r.keep(s.key), shard: int32(s.hash.Shard(len(r.open)))})
 	return nil
 }
 
+// add appends a sample to the series last started.
+func (r *request) add(record *write.Record) error {
+	if err := r.reserve(sampleBytes + int64(len(record.Histogram))); err != nil {
+		return err
+	}
+	s := sample{t: record.T, f: record.F, series: int32(len(r.series) - 1)}
+	if record.Histogram != nil {
+		s.histogram = r.keep(record.Histogram)
+	}
+	r.samples = append(r.samples, s)
+	return nil
+}
+
+func (r *request) keep(b []byte) span {
+	r.bytes = append(r.bytes, b...)
+	return span{int32(len(r.bytes) - len(b)), int32(len(r.bytes))}
+}
+
+func (r *request) at(s span) []byte { return r.bytes[s.start:s.end] }
+
 // reserve accounts for n more bytes. Version 2.0 spells each label once, so a
-// small message can stand for any amount of records.
+// small message can stand for any amount of series.
 func (r *request) reserve(n int64) error {
 	if r.used += n; r.used <= r.reserved {
 		return nil
@@ -126,28 +115,32 @@ func (r *request) reserve(n int64) error {
 	return r.account.Reserve(more)
 }
 
-func (p *part) link(next int32) {
-	if p.records == 0 {
-		p.first = next
-	} else {
-		p.request.runs[p.last].next = next
-	}
-	p.last = next
-}
-
-// appendTo appends the part's records to a batch.
-func (p *part) appendTo(batch []byte) []byte {
-	r := p.request
-	for i := p.first; ; i = r.runs[i].next {
-		batch = append(batch, r.records.B[r.runs[i].start:r.runs[i].end]...)
-		if i == p.last {
-			return batch
+// split deals the samples into parts.
+func (r *request) split() error {
+	digested := int32(-1)
+	for i := range r.samples {
+		s := &r.samples[i]
+		series := &r.series[s.series]
+		if s.series != digested {
+			series.digest, digested = samples.DigestOf(r.at(series.key)), s.series
 		}
+		p, err := r.openPart(int(series.shard))
+		if err != nil {
+			return err
+		}
+		p.link(int32(i))
 	}
+	return nil
 }
 
-// finish hands the part back to its request, after which the lane must not touch it.
-func (p *part) finish(receipt shard.Receipt, err error) {
-	p.receipt, p.err = receipt, err
-	p.request.pending.Done()
+// openPart returns a part for a shard that has room for more.
+func (r *request) openPart(shard int) (*part, error) {
+	if open := r.open[shard]; open == 0 || r.parts[open-1].bytes >= maxPartBytes {
+		if err := r.reserve(partBytes); err != nil {
+			return nil, err
+		}
+		r.parts = append(r.parts, part{request: r, shard: shard})
+		r.open[shard] = int32(len(r.parts))
+	}
+	return &r.parts[r.open[shard]-1], nil
 }

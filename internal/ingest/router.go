@@ -22,7 +22,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
-	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
 const (
@@ -132,7 +132,7 @@ func (r *Router) backfill(samples *request) error {
 	}
 	shards := slices.Sorted(maps.Keys(newest))
 	err := r.everyReplica(shards, rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
-		if _, err := store.Leader(ctx, holder, id); err != nil {
+		if _, err := write.Leader(ctx, holder, id); err != nil {
 			return fmt.Errorf("%w (if it has stopped for good, retire it and run `fanout rebalance --remove %s`)", err, holder.Name())
 		}
 		return nil
@@ -148,7 +148,7 @@ func (r *Router) backfill(samples *request) error {
 		newest[p.shard] = max(newest[p.shard], p.receipt.Index)
 	}
 	return r.everyReplica(shards, backfillTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
-		return store.Applied(ctx, holder, id, newest[id])
+		return write.Applied(ctx, holder, id, newest[id])
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
-	"github.com/fanoutdb/fanout/internal/store/shard"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
 const day = int64(24 * 60 * 60 * 1000)
@@ -61,7 +61,7 @@ func TestSamplesAroundTheLimitDoNotHoldUpALane(t *testing.T) {
 		c := startCluster(t)
 		requireStatus(t, http.StatusNoContent, c.write(point("ahead", time.Now().UnixMilli(), 0)))
 		time.Sleep(time.Second)
-		limit := time.Now().Add(shard.MaxAhead).UnixMilli()
+		limit := time.Now().Add(write.MaxAhead).UnixMilli()
 		series := point("ahead", limit, 1)
 		for i := range int64(2000) {
 			series.Samples = append(series.Samples, prompb.Sample{Timestamp: limit + 1 + i, Value: 1})
@@ -158,6 +158,29 @@ func TestWriteOutlivesASilentLeader(t *testing.T) {
 		leader.Deaf.Store(true)
 		requireStatus(t, http.StatusNoContent, c.write(spread(now+1, 2, want)...))
 		leader.Deaf.Store(false)
+		c.requireStored(want)
+	})
+}
+
+func TestLabelsTravelOnlyWithNewSeries(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		want := map[string][]float64{}
+		resends := func() float64 { return testutil.ToFloat64(c.router.metrics.labelResends) }
+		requireStatus(t, http.StatusNoContent, c.write(spread(now, 1, want)...))
+		require.Equal(t, 3.0, resends(), "one for each shard")
+		c.requireStored(want)
+
+		leader := c.leaderOf(0)
+		leader.Deaf.Store(true)
+		requireStatus(t, http.StatusNoContent, c.write(spread(now+1, 2, want)...))
+		require.Equal(t, 3.0, resends(), "a new leader knows the same series")
+		leader.Deaf.Store(false)
+
+		want["new"] = []float64{4, 5}
+		series := spread(now+2, 3, want)
+		requireStatus(t, http.StatusNoContent, c.write(slices.Concat(series[:20], []prompb.TimeSeries{point("new", now, 4)}, series[20:], []prompb.TimeSeries{point("new", now+1, 5)})...))
+		require.Equal(t, 4.0, resends())
 		c.requireStored(want)
 	})
 }

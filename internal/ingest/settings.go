@@ -7,7 +7,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
-	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
 // ChangeSettings gives new values to some of the cluster's settings, and may
@@ -65,7 +65,7 @@ func (r *Router) proposeSettings(ctx context.Context, s settings.Settings) (deci
 		var leader string
 		if leader, err = deciding.seekLeader(ctx, ""); err == nil {
 			attempt, cancel := context.WithTimeout(ctx, 2*shortestAttempt)
-			decided, err = store.ProposeSettings(attempt, r.peers.Get(leader), s)
+			decided, err = write.ProposeSettings(attempt, r.peers.Get(leader), s)
 			cancel()
 		}
 		if err == nil {

@@ -9,10 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/wire"
-	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
-
-const methodSettings = "settings"
 
 // knownSettings is what a store knows of its cluster's settings, from its own
 // replicas and from query nodes. Its leaders put them in their log entries.
@@ -70,21 +67,6 @@ func (k *knownSettings) ignoredFlags(s settings.Settings) (messages []string) {
 		}
 	}
 	return messages
-}
-
-// ProposeSettings asks the leader of the deciding shard to commit s, and returns
-// the settings in force after that entry. They are s only if no other proposal
-// had taken that version, or a higher one. So a late copy of the call does no harm.
-func ProposeSettings(ctx context.Context, leader *transport.Peer, s settings.Settings) (settings.Settings, error) {
-	var e wire.Encoder
-	s.Encode(&e)
-	reply, err := leader.Call(ctx, methodSettings, e.B)
-	if err != nil {
-		return settings.Settings{}, err
-	}
-	d := wire.NewDecoder(reply)
-	s = settings.Decode(d)
-	return s, d.Finish()
 }
 
 func (n *Node) handleSettings(ctx context.Context, request []byte) ([]byte, error) {

@@ -7,63 +7,27 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
-	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store/shard"
-)
-
-// Each call of the write path is here with its handler. All but a relay start with the shard's id.
-const (
-	methodWrite   = "write"
-	methodRelay   = "relay"
-	methodLeader  = "leader"
-	methodApplied = "applied"
 )
 
 // A replica that has left must be waited out for as long as a query node trusts its last report.
 const _ = uint64(replica.Lease - feed.Lease)
 
+// serveWrites answers the calls of package write.
 func (n *Node) serveWrites() {
-	n.config.Server.Handle(methodWrite, n.handleWrite)
-	n.config.Server.Handle(methodRelay, n.handleRelay)
-	n.config.Server.Handle(methodLeader, n.handleLeader)
-	n.config.Server.Handle(methodApplied, n.handleApplied)
-	n.config.Server.Handle(methodSettings, n.handleSettings)
-	n.config.Server.Share(methodWrite, methodRelay, methodLeader, methodApplied, methodSettings)
-}
-
-// A Batch is a request to write to one shard. Append records to it.
-type Batch []byte
-
-// NewBatch returns an empty batch with room for size bytes of records.
-func NewBatch(id int, origin shard.Origin, size int) Batch {
-	e := wire.Encoder{B: make([]byte, 0, size+16)}
-	e.Int(id)
-	origin.Encode(&e)
-	return e.B
-}
-
-// Write has a shard's leader commit a batch; a replica that does not lead refuses
-// it. If to is not that leader, it passes the batch on.
-func Write(ctx context.Context, to *transport.Peer, leader string, batch Batch) (shard.Receipt, error) {
-	method, request := methodWrite, []byte(batch)
-	if to.Name() != leader {
-		var e wire.Encoder
-		e.String(leader)
-		method, request = methodRelay, append(e.B, batch...)
-	}
-	reply, err := to.Call(ctx, method, request)
-	if err != nil {
-		return shard.Receipt{}, err
-	}
-	d := wire.NewDecoder(reply)
-	receipt := shard.DecodeReceipt(d)
-	return receipt, d.Finish()
+	n.config.Server.Handle(write.MethodCommit, n.handleWrite)
+	n.config.Server.Handle(write.MethodRelay, n.handleRelay)
+	n.config.Server.Handle(write.MethodLeader, n.handleLeader)
+	n.config.Server.Handle(write.MethodApplied, n.handleApplied)
+	n.config.Server.Handle(write.MethodSettings, n.handleSettings)
+	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodSettings)
 }
 
 func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)
-	id, origin := d.Int(), shard.DecodeOrigin(d)
+	id, origin := d.Int(), write.DecodeOrigin(d)
 	if err := d.Err(); err != nil {
 		return nil, err
 	}
@@ -86,16 +50,7 @@ func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) 
 	if err := d.Err(); err != nil {
 		return nil, err
 	}
-	return n.config.Peers.Get(leader).Call(ctx, methodWrite, d.B)
-}
-
-// Leader asks a replica who leads its shard. The answer is its own name only if
-// it takes writes now, and may be empty. An error says why it is of no help.
-func Leader(ctx context.Context, holder *transport.Peer, id int) (string, error) {
-	var e wire.Encoder
-	e.Int(id)
-	name, err := holder.Call(ctx, methodLeader, e.B)
-	return string(name), err
+	return n.config.Peers.Get(leader).Call(ctx, write.MethodCommit, d.B)
 }
 
 func (n *Node) handleLeader(_ context.Context, request []byte) ([]byte, error) {
@@ -117,15 +72,6 @@ func (n *Node) handleLeader(_ context.Context, request []byte) ([]byte, error) {
 		return []byte(status.LeaderName), nil
 	}
 	return nil, nil
-}
-
-// Applied returns once a replica has the entry of a receipt on its disk, and shows it to every query.
-func Applied(ctx context.Context, holder *transport.Peer, id int, index uint64) error {
-	var e wire.Encoder
-	e.Int(id)
-	e.Uvarint(index)
-	_, err := holder.Call(ctx, methodApplied, e.B)
-	return err
 }
 
 func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error) {

@@ -27,7 +27,8 @@ var folders = []string{"lab", "cli", "api", "rules", "query", "ingest", "store",
 // barred lists the downward imports that would mix two roles.
 var barred = map[string][]string{
 	"query":   {"ingest", "store", "replica"}, // a query node knows a store only by the messages in cluster/
-	"replica": {"promql", "storage"},          // Raft does not know its state machine
+	"ingest":  {"store", "replica"},
+	"replica": {"promql", "storage"}, // Raft does not know its state machine
 }
 
 // A source is one file of a package under internal/, other than a test.

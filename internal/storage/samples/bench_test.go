@@ -113,11 +113,11 @@ func BenchmarkLookup(b *testing.B) {
 	for _, prefetch := range []bool{false, true} {
 		b.Run(fmt.Sprint("prefetch=", prefetch), func(b *testing.B) {
 			var took time.Duration
-			keys := make([][]byte, 64)
+			keys := make([]*Digest, 64)
 			for b.Loop() {
 				copy(other, other[len(other)/2:])
 				for i := range keys {
-					keys[i] = slices.Clone(s.keys[rand.IntN(len(s.keys))])
+					keys[i] = new(DigestOf(s.keys[rand.IntN(len(s.keys))]))
 				}
 				timed(&took, func() {
 					if prefetch {

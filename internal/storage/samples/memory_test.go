@@ -46,7 +46,7 @@ func TestOldSeriesTakeNoHeap(t *testing.T) {
 	require.Len(t, v.blocks, 1)
 	require.Len(t, v.segments[0].IDs(), series/3*2)
 	for _, i := range []int{1, 2, series - 2} {
-		id, ok := v.Lookup(AppendKey(nil, numbered(i)))
+		id, ok := v.Lookup(new(DigestOf(AppendKey(nil, numbered(i)))))
 		require.True(t, ok)
 		require.EqualValues(t, i, id)
 	}

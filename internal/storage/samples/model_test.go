@@ -258,8 +258,9 @@ func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 	for _, id := range slices.Concat(want, want[:min(len(want), 2)]) {
 		s := m.twin.series[id]
 		key := AppendKey(nil, s.labels)
-		v.Prefetch([][]byte{key, nil})
-		found, ok := v.Lookup(key)
+		digest := DigestOf(key)
+		v.Prefetch([]*Digest{&digest, {}})
+		found, ok := v.Lookup(&digest)
 		require.True(m, ok)
 		require.Equal(m, id, found)
 		require.Equal(m, s.labels.Get("job"), v.Value(id, "job"))

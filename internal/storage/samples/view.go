@@ -118,13 +118,13 @@ type Generation struct {
 
 func (v *View) Generation() Generation { return Generation{v.epoch, v.next} }
 
-// Lookup finds a series by its key.
-func (v *View) Lookup(key []byte) (ID, bool) { return v.index.Lookup(key, v.spans.alive) }
+// Lookup finds a series by the digest of its key.
+func (v *View) Lookup(d *Digest) (ID, bool) { return v.index.Lookup(d, v.spans.alive) }
 
-// Prefetch changes nothing, but makes the coming Lookups of a few dozen keys cheaper.
-func (v *View) Prefetch(keys [][]byte) {
+// Prefetch changes nothing, but makes the coming Lookups of a few dozen series cheaper.
+func (v *View) Prefetch(digests []*Digest) {
 	if len(v.segments) > 0 {
-		v.spans.prefetch(v.segments[0].Prefetch(make([]ID, 0, 64), keys)) // the first has most of the series
+		v.segments[0].Prefetch(digests) // the first has most of the series
 	}
 }
 

@@ -27,6 +27,12 @@ func AppendLabel[Text string | []byte](dst []byte, name, value Text) []byte {
 	return index.AppendLabel(dst, name, value)
 }
 
+// A Digest stands for a key, and is what a series is looked up by.
+type Digest = index.Digest
+
+// DigestOf returns the digest of a key.
+func DigestOf(key []byte) Digest { return index.DigestOf(key) }
+
 // ValidKey reports whether Create would accept key.
 func ValidKey(key []byte) bool { return index.ValidKey(key) }
 
@@ -79,7 +85,7 @@ func histogramValue(h *histogram.FloatHistogram) value {
 // Append it may wait for memory that views hold, so its caller holds none.
 func (db *DB) Create(key []byte) (ID, error) {
 	v := db.View()
-	id, known := v.Lookup(key)
+	id, known := v.Lookup(new(DigestOf(key)))
 	if v.Close(); known {
 		return id, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -32,80 +33,78 @@ type admission struct {
 
 // An outcome is the result of applying an entry.
 type outcome struct {
-	receipt            Receipt
+	receipt            write.Receipt
 	stored, duplicates int
 	inForce            settings.Settings
 }
 
 func (a *admission) run(encoded []byte) error {
-	records, ahead := NewRecordReader(encoded), NewRecordReader(encoded)
-	for i := 0; records.Next(); i++ {
-		if i%prefetchRecords == 0 {
-			a.prefetch(ahead)
-		}
-		switch {
-		case records.Labels != nil:
-			a.key = records.Labels
-		case records.ID != 0:
-			a.key, a.id = nil, samples.ID(records.ID-1)
-		}
-		reason, err := a.admit(&records.Record)
-		if err != nil {
-			return err
-		}
-		if reason != accepted {
-			a.receipt.Refusals = append(a.receipt.Refusals, Refusal{Record: i, Reason: reason})
+	reader, number := write.NewRecordReader(encoded), 0
+	for records := reader.Next(); len(records) > 0; records = reader.Next() {
+		a.prefetch(records)
+		for i := range records {
+			switch r := &records[i]; {
+			case r.Labels != nil:
+				a.key = r.Labels
+			case r.ID != 0:
+				a.key, a.id = nil, samples.ID(r.ID-1)
+			}
+			reason, err := a.admit(&records[i])
+			if err != nil {
+				return err
+			}
+			if reason != write.Accepted {
+				a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: number, Reason: reason})
+			}
+			number++
 		}
 	}
-	return records.Err()
+	return reader.Err()
 }
 
-// prefetchRecords is few enough that what is fetched for them stays in the nearest caches.
-const prefetchRecords = 64
-
-func (a *admission) prefetch(ahead *RecordReader) {
-	ids := make([]samples.ID, 0, prefetchRecords)
-	for i := 0; i < prefetchRecords && ahead.Next(); i++ {
-		if ahead.ID != 0 {
-			ids = append(ids, samples.ID(ahead.ID-1))
+func (a *admission) prefetch(records []write.Record) {
+	ids := make([]samples.ID, 0, write.RecordsAtOnce)
+	for i := range records {
+		if id := records[i].ID; id != 0 {
+			ids = append(ids, samples.ID(id-1))
 		}
 	}
 	a.db.Prefetch(ids)
 }
 
-func (a *admission) admit(r *Record) (Reason, error) {
+func (a *admission) admit(r *write.Record) (write.Reason, error) {
 	switch {
 	case r.T > a.stamp+a.maxAhead:
-		return TooNew, nil
+		return write.TooNew, nil
 	case r.T < a.expiry.oldest(a.settings):
-		return a.refuseUnlessStored(r, Expired)
+		return a.refuseUnlessStored(r, write.Expired)
 	case r.T <= a.seal.through && !a.Backfill:
-		return a.refuseUnlessStored(r, Sealed)
+		return a.refuseUnlessStored(r, write.Sealed)
 	case r.T > a.After+a.maxAhead && a.Again:
-		return a.refuseUnlessStored(r, TooNew)
+		return a.refuseUnlessStored(r, write.TooNew)
 	case r.T > a.After+a.maxAhead, a.After <= a.lapsed:
 		a.receipt.Again = true
-		return accepted, nil
+		return write.Accepted, nil
 	}
 	return a.store(r)
 }
 
-func (a *admission) store(r *Record) (Reason, error) {
+func (a *admission) store(r *write.Record) (write.Reason, error) {
 	// A backfill of history makes no series active, so an import crowds out no sender.
 	live := !a.Backfill || r.T >= a.period.began-a.settings.SeriesIdleAfter.Milliseconds()
 	if isNew := !a.resolve(); isNew || live && a.db.Renew(a.id) {
 		reason, err := a.addSeries(isNew, live)
 		if err != nil {
-			return accepted, err
+			return write.Accepted, err
 		}
-		if reason != accepted {
+		if reason != write.Accepted {
 			a.limitedAt = a.stamp
 			return a.refuseUnlessStored(r, reason)
 		}
 	}
 	result, err := a.append(r)
 	if err != nil {
-		return accepted, err
+		return write.Accepted, err
 	}
 	switch result {
 	case samples.Stored:
@@ -117,13 +116,13 @@ func (a *admission) store(r *Record) (Reason, error) {
 			a.changes.note(r.T, true)
 		}
 	case samples.Conflict:
-		return Conflict, nil
+		return write.Conflict, nil
 	case samples.Expired:
-		return Expired, nil
+		return write.Expired, nil
 	case samples.Unknown: // retention removed the series after the leader had looked up its id
 		a.receipt.Again = true
 	}
-	return accepted, nil
+	return write.Accepted, nil
 }
 
 // resolve reports whether the current record's series has an id, which it looks up if need be.
@@ -133,7 +132,7 @@ func (a *admission) resolve() bool {
 	}
 	view := a.db.View()
 	defer view.Close()
-	id, known := view.Lookup(a.key)
+	id, known := view.Lookup(new(samples.DigestOf(a.key)))
 	if known {
 		a.key, a.id = nil, id
 	}
@@ -142,7 +141,7 @@ func (a *admission) resolve() bool {
 
 // addSeries creates the current record's series, activates it, or does both,
 // unless a limit forbids either.
-func (a *admission) addSeries(create, activate bool) (Reason, error) {
+func (a *admission) addSeries(create, activate bool) (write.Reason, error) {
 	var o owner
 	if create {
 		o = ownerOfKey(a.key)
@@ -151,23 +150,23 @@ func (a *admission) addSeries(create, activate bool) (Reason, error) {
 		defer view.Close()
 		o = ownerOfID(view, a.id)
 	}
-	reason := accepted
+	reason := write.Accepted
 	if activate {
 		reason = a.limiter.check(samples.ActiveSeries, o)
 	}
-	if create && reason == accepted {
+	if create && reason == write.Accepted {
 		reason = a.limiter.check(samples.StoredSeries, o)
 	}
-	if reason != accepted {
+	if reason != write.Accepted {
 		return reason, nil
 	}
 	if create {
 		id, err := a.db.Create(a.key)
 		if errors.Is(err, samples.ErrOutOfIDs) {
-			return LimitReason(samples.StoredSeries, ShardScope), nil
+			return write.LimitReason(samples.StoredSeries, write.ShardScope), nil
 		}
 		if err != nil {
-			return accepted, err
+			return write.Accepted, err
 		}
 		a.key, a.id = nil, id
 		a.limiter.added(samples.StoredSeries, o)
@@ -176,11 +175,11 @@ func (a *admission) addSeries(create, activate bool) (Reason, error) {
 		a.db.Activate(a.id)
 		a.limiter.added(samples.ActiveSeries, o)
 	}
-	return accepted, nil
+	return write.Accepted, nil
 }
 
 // refuseUnlessStored changes nothing, so a refused sample starts no series.
-func (a *admission) refuseUnlessStored(r *Record, reason Reason) (Reason, error) {
+func (a *admission) refuseUnlessStored(r *write.Record, reason write.Reason) (write.Reason, error) {
 	if !a.resolve() {
 		return reason, nil
 	}
@@ -189,25 +188,25 @@ func (a *admission) refuseUnlessStored(r *Record, reason Reason) (Reason, error)
 		return reason, err
 	}
 	a.duplicates++
-	return accepted, nil
+	return write.Accepted, nil
 }
 
-func (a *admission) append(r *Record) (samples.Outcome, error) {
+func (a *admission) append(r *write.Record) (samples.Outcome, error) {
 	if r.Histogram == nil {
 		return a.db.Append(a.id, r.T, r.F)
 	}
-	h, _, err := ParseHistogram(r.Histogram)
+	h, _, err := write.ParseHistogram(r.Histogram)
 	if err != nil {
 		return 0, err
 	}
 	return a.db.AppendHistogram(a.id, r.T, h)
 }
 
-func (a *admission) check(r *Record) (samples.Outcome, error) {
+func (a *admission) check(r *write.Record) (samples.Outcome, error) {
 	if r.Histogram == nil {
 		return a.db.Check(a.id, r.T, r.F)
 	}
-	h, _, err := ParseHistogram(r.Histogram)
+	h, _, err := write.ParseHistogram(r.Histogram)
 	if err != nil {
 		return 0, err
 	}

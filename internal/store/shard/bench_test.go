@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -43,9 +44,9 @@ func BenchmarkApply(b *testing.B) {
 					took += apply(l.Tick())
 				}
 				for first := 0; first < series; first += batch {
-					records := make([]Record, batch)
+					records := make([]write.Record, batch)
 					for i := range records {
-						records[i] = Record{Labels: keys[first+i], T: l.now, F: 1}
+						records[i] = write.Record{Labels: keys[first+i], T: l.now, F: 1}
 					}
 					took += apply(l.entry(false, records...))
 				}

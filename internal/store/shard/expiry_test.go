@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
 const day = 24 * hour
@@ -39,7 +40,7 @@ func TestRaisingRetentionWithinADayBringsSamplesBack(t *testing.T) {
 	l.retain(time.Hour)
 	require.Equal(t, []string{"running@0=3"}, contents(t, l.Machine))
 	requireWritten(t, l.Machine, l.now, epoch-40*hour)
-	require.Equal(t, []Refusal{{0, Expired}}, l.backfill(float("ended", epoch-40*hour, 9)))
+	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Expired}}, l.backfill(float("ended", epoch-40*hour, 9)))
 
 	l.idle(23)
 	checkpoint(t, l.Machine)
@@ -58,7 +59,7 @@ func TestRaisingRetentionWithinADayBringsSamplesBack(t *testing.T) {
 		require.Equal(t, history, contents(t, m))
 		requireWritten(t, m, l.now, epoch-40*hour)
 	}
-	require.Equal(t, []Refusal{{0, Conflict}}, l.backfill(float("ended", epoch-40*hour, 9)))
+	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Conflict}}, l.backfill(float("ended", epoch-40*hour, 9)))
 }
 
 func TestSamplesAreDeletedAfterADay(t *testing.T) {
@@ -132,5 +133,5 @@ func TestShorterLateWindowEndsAStallSooner(t *testing.T) {
 	sealed := l.seal.through
 	l.wait(minute)
 	require.Equal(t, sealed, l.seal.through)
-	require.Equal(t, []Refusal{{0, Sealed}}, l.write(float("a", sealed, 1)), "a longer window opens nothing that was sealed")
+	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Sealed}}, l.write(float("a", sealed, 1)), "a longer window opens nothing that was sealed")
 }

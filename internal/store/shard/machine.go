@@ -20,6 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -118,7 +119,7 @@ func blame(err error) error {
 	return err
 }
 
-func (m *Machine) header(origin Origin) header {
+func (m *Machine) header(origin write.Origin) header {
 	return header{origin, m.config.Settings(), m.writable.Load()}
 }
 
@@ -146,7 +147,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	m.expire(e.Stamp)
 	earliest, latest := m.present(e)
 	m.seal.advance(e, earliest, a.header.writable, m.settings.LateWindow.Milliseconds())
-	a.maxAhead = latest + MaxAhead.Milliseconds() - e.Stamp
+	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	if m.period.advance(e.Stamp, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
 		m.makeRoom(samples.ActiveSeries)
@@ -166,7 +167,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 		m.startCheckpoint()
 	}
 	a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = e.Index, e.Stamp, m.seal.through
-	a.receipt.Limits, a.inForce = limitsOn(samples.ActiveSeries, m.settings), m.settings
+	a.receipt.Limits, a.inForce = write.SeriesLimits(limitsOn(samples.ActiveSeries, m.settings)), m.settings
 	return a.outcome, nil
 }
 

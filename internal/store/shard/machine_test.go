@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -88,29 +89,29 @@ func (l *leader) idle(hours int) {
 	}
 }
 
-func (l *leader) entry(backfill bool, records ...Record) []byte {
-	var batch RecordWriter
+func (l *leader) entry(backfill bool, records ...write.Record) []byte {
+	var batch write.RecordWriter
 	for i := range records {
 		batch.Write(&records[i])
 	}
-	entry, err := l.prepare(batch.B, Origin{Backfill: backfill, After: l.now})
+	entry, _, err := l.prepare(batch.B, write.Origin{Backfill: backfill, After: l.now})
 	require.NoError(l.t, err)
 	return entry
 }
 
-func (l *leader) write(records ...Record) []Refusal {
+func (l *leader) write(records ...write.Record) []write.Refusal {
 	return l.commit(l.entry(false, records...)).receipt.Refusals
 }
 
-func (l *leader) backfill(records ...Record) []Refusal {
+func (l *leader) backfill(records ...write.Record) []write.Refusal {
 	return l.commit(l.entry(true, records...)).receipt.Refusals
 }
 
-func float(name string, t int64, v float64) Record {
-	return Record{Labels: samples.AppendKey(nil, labels.FromStrings("__name__", name)), T: t, F: v}
+func float(name string, t int64, v float64) write.Record {
+	return write.Record{Labels: samples.AppendKey(nil, labels.FromStrings("__name__", name)), T: t, F: v}
 }
 
-func buckets(name string, t, variant int64) Record {
+func buckets(name string, t, variant int64) write.Record {
 	message := prompb.FromIntHistogram(t, tsdbutil.GenerateTestHistogram(variant))
 	record := float(name, t, 0)
 	record.Histogram, _ = message.Marshal()
@@ -162,14 +163,14 @@ func TestRefusalsLeaveTheOtherSamples(t *testing.T) {
 		buckets("a", ahead, 0),
 		float("ancient", math.MinInt64, 6),
 	)
-	require.Equal(t, []Refusal{{0, Sealed}, {3, TooNew}, {4, Conflict}, {6, Conflict}, {7, Expired}}, refusals)
+	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Sealed}, {Record: 3, Reason: write.TooNew}, {Record: 4, Reason: write.Conflict}, {Record: 6, Reason: write.Conflict}, {Record: 7, Reason: write.Expired}}, refusals)
 	require.Equal(t, []string{"a@-29999=2", "a@600000=3"}, contents(t, l.Machine))
 	require.Equal(t, 1, l.db.Stats().Series, "a refused sample starts no series")
 }
 
 func TestResendIsAcceptedBehindTheSeal(t *testing.T) {
 	l := newLeader(t, testLimits)
-	batch := []Record{float("a", epoch, 1), float("b", epoch, math.NaN()), float("b", epoch+1, math.Float64frombits(value.StaleNaN)), buckets("h", epoch, 1)}
+	batch := []write.Record{float("a", epoch, 1), float("b", epoch, math.NaN()), float("b", epoch+1, math.Float64frombits(value.StaleNaN)), buckets("h", epoch, 1)}
 	unknownSeries := l.entry(false, batch...)
 	require.Empty(t, l.write(batch...))
 	stored := contents(t, l.Machine)
@@ -180,7 +181,7 @@ func TestResendIsAcceptedBehindTheSeal(t *testing.T) {
 	require.Greater(t, l.shownSeal.Load(), epoch+1)
 	require.Empty(t, l.write(batch...))
 	require.Empty(t, l.commit(unknownSeries).receipt.Refusals)
-	require.Equal(t, []Refusal{{0, Sealed}, {1, Sealed}, {2, Sealed}}, l.write(float("a", epoch, 2), float("a", epoch+1, 1), buckets("h", epoch, 2)))
+	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Sealed}, {Record: 1, Reason: write.Sealed}, {Record: 2, Reason: write.Sealed}}, l.write(float("a", epoch, 2), float("a", epoch+1, 1), buckets("h", epoch, 2)))
 	require.Equal(t, stored, contents(t, l.Machine))
 	require.Empty(t, l.changes.since(epoch+1), "nothing has changed, so no cache needs to hear of it")
 }
@@ -190,15 +191,15 @@ func TestDelayedWriteNeverSurfacesBehindTheSeal(t *testing.T) {
 	l := newLeader(t, testLimits)
 	delayed := l.entry(false, float("a", epoch, 1))
 	l.wait(30 * second)
-	require.Equal(t, []Refusal{{0, Sealed}}, l.commit(delayed).receipt.Refusals)
+	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Sealed}}, l.commit(delayed).receipt.Refusals)
 	require.Empty(t, contents(t, l.Machine))
 }
 
 func TestDelayedCopyNeverStoresWhatWasTooNew(t *testing.T) {
 	l := newLeader(t, testLimits)
-	sample := float("a", epoch+MaxAhead.Milliseconds()+1, 1)
+	sample := float("a", epoch+write.MaxAhead.Milliseconds()+1, 1)
 	delayed := l.entry(false, sample)
-	require.Equal(t, []Refusal{{0, TooNew}}, l.commit(delayed).receipt.Refusals)
+	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.TooNew}}, l.commit(delayed).receipt.Refusals)
 	l.wait(second)
 	require.True(t, l.commit(delayed).receipt.Again)
 	require.Empty(t, contents(t, l.Machine))
@@ -212,16 +213,16 @@ func TestDelayedCopyNeverStoresWhatWasOverTheLimit(t *testing.T) {
 	limits.MaxSeries = 1
 	l := newLeader(t, limits)
 	l.write(float("a", epoch, 1))
-	var batch RecordWriter
+	var batch write.RecordWriter
 	batch.Write(new(float("b", epoch, 1)))
-	origin := Origin{After: l.now}
-	deliver := func() Receipt {
-		entry, err := l.prepare(batch.B, origin)
+	origin := write.Origin{After: l.now}
+	deliver := func() write.Receipt {
+		entry, _, err := l.prepare(batch.B, origin)
 		require.NoError(t, err)
 		return l.commit(entry).receipt
 	}
-	require.Equal(t, []Refusal{{0, shardIsFull}}, deliver().Refusals)
-	require.Equal(t, []Refusal{{0, shardIsFull}}, deliver().Refusals, "a shard that stays full sends nothing back")
+	require.Equal(t, []write.Refusal{{Record: 0, Reason: shardIsFull}}, deliver().Refusals)
+	require.Equal(t, []write.Refusal{{Record: 0, Reason: shardIsFull}}, deliver().Refusals, "a shard that stays full sends nothing back")
 
 	checkpoint(t, l.Machine)
 	require.NoError(t, l.load()) // as after a restart
@@ -236,7 +237,7 @@ func TestDelayedCopyNeverStoresWhatWasOverTheLimit(t *testing.T) {
 func TestBackfillReachesBackToRetention(t *testing.T) {
 	l := newLeader(t, testLimits)
 	oldest := epoch - 48*hour
-	require.Equal(t, []Refusal{{1, Expired}, {2, Conflict}}, l.backfill(float("a", oldest, 1), float("a", oldest-1, 2), float("a", oldest, 3)))
+	require.Equal(t, []write.Refusal{{Record: 1, Reason: write.Expired}, {Record: 2, Reason: write.Conflict}}, l.backfill(float("a", oldest, 1), float("a", oldest-1, 2), float("a", oldest, 3)))
 	require.Equal(t, []string{"a@-172800000=1"}, contents(t, l.Machine))
 	require.Equal(t, []Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.changes.since(epoch))
 }
@@ -245,18 +246,44 @@ func TestSeriesLimitSparesStoredSeries(t *testing.T) {
 	limits := testLimits
 	limits.MaxSeries = 2
 	l := newLeader(t, limits)
-	require.Equal(t, []Refusal{{2, shardIsFull}}, l.write(float("a", epoch, 1), float("b", epoch, 1), float("c", epoch, 1), float("a", epoch+1, 1)))
+	require.Equal(t, []write.Refusal{{Record: 2, Reason: shardIsFull}}, l.write(float("a", epoch, 1), float("b", epoch, 1), float("c", epoch, 1), float("a", epoch+1, 1)))
 	require.Equal(t, []string{"a@0=1", "a@1=1", "b@0=1"}, contents(t, l.Machine))
 }
 
 func TestKnownSeriesCostAFewBytes(t *testing.T) {
 	l := newLeader(t, testLimits)
-	var batch []Record
+	var batch []write.Record
 	for i := range 1000 {
 		batch = append(batch, float(fmt.Sprintf("series_%0200d", i), epoch+int64(i), 12345))
 	}
 	l.write(batch...)
 	require.Less(t, len(l.entry(false, batch...)), 6*len(batch))
+}
+
+func TestDigestNamesOnlyTheSeriesThatItWasMadeFrom(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("on_disk", epoch, 1))
+	checkpoint(t, l.Machine)
+	l.write(float("in_memory", epoch, 1))
+	send := func(alter func(*samples.Digest)) ([]byte, []int) {
+		var batch write.RecordWriter
+		for _, name := range []string{"on_disk", "in_memory"} {
+			digest := samples.DigestOf(float(name, 0, 0).Labels)
+			alter(&digest)
+			batch.Write(&write.Record{Digest: &digest, T: epoch + 1, F: 2})
+		}
+		entry, unknown, err := l.prepare(batch.B, write.Origin{After: l.now})
+		require.NoError(t, err)
+		return entry, unknown
+	}
+	for i := range len(samples.Digest{}) {
+		entry, unknown := send(func(d *samples.Digest) { d[i] ^= 1 })
+		require.Nil(t, entry)
+		require.Equal(t, []int{0, 1}, unknown, "byte %d", i)
+	}
+	entry, _ := send(func(*samples.Digest) {})
+	l.commit(entry)
+	require.Equal(t, []string{"in_memory@0=1", "in_memory@1=2", "on_disk@0=1", "on_disk@1=2"}, contents(t, l.Machine))
 }
 
 func TestSeriesThatExpiresMidWriteIsWrittenAgain(t *testing.T) {
@@ -311,7 +338,7 @@ func TestReplicasAgree(t *testing.T) {
 		if round%20 == 19 {
 			l.change(func(s *settings.Settings) { s.Retention = time.Duration(1+random.IntN(48)) * time.Hour })
 		}
-		var batch []Record
+		var batch []write.Record
 		for range 20 {
 			name, at := fmt.Sprint("s", round/10+random.IntN(30)), l.now-random.Int64N(45)*second
 			if batch = append(batch, float(name, at, float64(random.IntN(2)))); random.IntN(20) == 0 {
@@ -361,14 +388,14 @@ func TestUnknownEntryVersionIsAClearError(t *testing.T) {
 
 // An entry that cannot be applied would stop every replica of its shard.
 func FuzzPreparedEntriesApply(f *testing.F) {
-	for _, record := range []Record{float("a", epoch, 0.5), buckets("h", epoch, 1), {ID: 1}, {Labels: []byte{9}, T: epoch}, {T: epoch}} {
-		var batch RecordWriter
+	for _, record := range []write.Record{float("a", epoch, 0.5), buckets("h", epoch, 1), {ID: 1}, {Digest: new(samples.Digest)}, {Labels: []byte{9}, T: epoch}, {T: epoch}} {
+		var batch write.RecordWriter
 		batch.Write(&record)
 		f.Add(batch.B)
 	}
 	l := newLeader(f, testLimits)
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		if entry, err := l.prepare(batch, Origin{After: l.now}); err == nil {
+		if entry, unknown, err := l.prepare(batch, write.Origin{After: l.now}); err == nil && len(unknown) == 0 {
 			l.t, l.log = t, nil
 			l.commit(entry)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -75,16 +76,19 @@ func (r *Replica) Writable(through int64) {
 	}
 }
 
-// Write commits a batch of records that name their series by labels. After an
-// error, some or all of them may still be stored.
-func (r *Replica) Write(ctx context.Context, batch []byte, origin Origin) (Receipt, error) {
-	entry, err := r.machine.prepare(batch, origin)
+// Write commits a batch of records that name their series by digest or by labels.
+// After an error, some or all of them may still be stored.
+func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) (write.Receipt, error) {
+	entry, unknown, err := r.machine.prepare(batch, origin)
 	if err != nil {
-		return Receipt{}, failure.New(failure.BadData, "batch for shard %d: %w", r.ID, err)
+		return write.Receipt{}, failure.New(failure.BadData, "batch for shard %d: %w", r.ID, err)
+	}
+	if len(unknown) > 0 {
+		return write.Receipt{Unknown: unknown}, nil
 	}
 	_, result, err := r.group.Propose(ctx, entry)
 	if err != nil {
-		return Receipt{}, err
+		return write.Receipt{}, err
 	}
 	return result.(outcome).receipt, nil
 }
@@ -101,44 +105,63 @@ func (r *Replica) ProposeSettings(ctx context.Context, s settings.Settings) (set
 // prepare turns a batch into a log entry, in which a series that the shard
 // already has is an id of a few bytes. It lets nothing through that Apply would
 // fail on, since every replica would then be stuck on the same entry.
-func (m *Machine) prepare(batch []byte, origin Origin) ([]byte, error) {
+//
+// If the shard lacks some of the batch's digests, prepare returns the numbers of those records, and no entry.
+func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unknown []int, err error) {
 	view := m.db.View()
 	defer view.Close()
-	var entry RecordWriter
-	entry.B = make([]byte, 0, 64+len(batch)/12)
-	m.header(origin).encode(&entry.Encoder)
-	records, ahead := NewRecordReader(batch), NewRecordReader(batch)
-	for i := 0; records.Next(); i++ {
-		if i%prefetchRecords == 0 {
-			prefetchKeys(view, ahead)
-		}
-		record := records.Record
-		if record.ID != 0 || i == 0 && record.Labels == nil {
-			return nil, errors.New("a record has no labels")
-		}
-		if record.Labels != nil {
-			if id, known := view.Lookup(record.Labels); known {
-				record.Labels, record.ID = nil, uint64(id)+1
-			} else if !samples.ValidKey(record.Labels) {
-				return nil, samples.ErrBadKey
+	var out write.RecordWriter
+	out.B = make([]byte, 0, 64+len(batch)/3)
+	m.header(origin).encode(&out.Encoder)
+	reader, number := write.NewRecordReader(batch), 0
+	for records := reader.Next(); len(records) > 0; records = reader.Next() {
+		prefetchDigests(view, records)
+		for i := range records {
+			r := &records[i]
+			if err := checkRecord(r, number); err != nil {
+				return nil, nil, err
 			}
-		}
-		if record.Histogram != nil {
-			if _, _, err := ParseHistogram(record.Histogram); err != nil {
-				return nil, err
+			if r.Digest != nil {
+				if id, known := view.Lookup(r.Digest); known {
+					r.Labels, r.ID = nil, uint64(id)+1
+				} else if r.Labels == nil {
+					unknown = append(unknown, number)
+				}
 			}
+			r.Digest = nil
+			out.Write(r)
+			number++
 		}
-		entry.Write(&record)
 	}
-	return entry.B, records.Err()
+	if reader.Err() != nil || len(unknown) > 0 {
+		return nil, unknown, reader.Err()
+	}
+	return out.B, nil, nil
 }
 
-func prefetchKeys(view *samples.View, ahead *RecordReader) {
-	keys := make([][]byte, 0, prefetchRecords)
-	for i := 0; i < prefetchRecords && ahead.Next(); i++ {
-		if ahead.Labels != nil {
-			keys = append(keys, ahead.Labels)
+// prefetchDigests also gives a digest to each record that has labels.
+func prefetchDigests(view *samples.View, records []write.Record) {
+	digests := make([]*samples.Digest, 0, write.RecordsAtOnce)
+	for i := range records {
+		r := &records[i]
+		if r.Labels != nil {
+			r.Digest = new(samples.DigestOf(r.Labels))
+		}
+		if r.Digest != nil {
+			digests = append(digests, r.Digest)
 		}
 	}
-	view.Prefetch(keys)
+	view.Prefetch(digests)
+}
+
+func checkRecord(r *write.Record, number int) (err error) {
+	switch {
+	case r.ID != 0 || number == 0 && r.Digest == nil:
+		return errors.New("a record has neither labels nor a digest")
+	case r.Labels != nil && !samples.ValidKey(r.Labels):
+		return samples.ErrBadKey
+	case r.Histogram != nil:
+		_, _, err = write.ParseHistogram(r.Histogram)
+	}
+	return err
 }

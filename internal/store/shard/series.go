@@ -5,37 +5,18 @@ import (
 	"sync/atomic"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// StoredPerActive is how many series a shard may keep, idle ones included, for
-// each that may be active. Without this second limit, a sender that keeps
-// replacing its series would grow the index until retention ends.
-const StoredPerActive = 5
+// limits are the settings that limit a population of series.
+type limits write.SeriesLimits
 
-// A Scope is the series that one limit counts, among those of a shard. Series
-// without a job label count as one job, and those without a name as one metric.
-type Scope uint8
-
-// Scopes are in the order of blame: from the narrowest to the widest.
-const (
-	JobMetricScope Scope = iota // one metric within one job
-	JobScope
-	MetricScope
-	ShardScope
-	scopes
-)
-
-func (s Scope) String() string { return [...]string{"job_metric", "job", "metric", "shard"}[s] }
-
-// SeriesLimits are the settings that limit a population of series. 0 is not set.
-type SeriesLimits struct{ Shard, Job, Metric int64 }
-
-func limitsOn(p samples.Population, s settings.Settings) SeriesLimits {
+func limitsOn(p samples.Population, s settings.Settings) limits {
 	if p == samples.StoredSeries {
-		return SeriesLimits{Shard: s.MaxSeries * StoredPerActive}
+		return limits{Shard: s.MaxSeries * write.StoredPerActive}
 	}
-	return SeriesLimits{s.MaxSeries, s.MaxSeriesPerJob, s.MaxSeriesPerMetric}
+	return limits{Shard: s.MaxSeries, Job: s.MaxSeriesPerJob, Metric: s.MaxSeriesPerMetric}
 }
 
 // allow returns how many series a scope may have, while the shard has so many others.
@@ -45,20 +26,20 @@ func limitsOn(p samples.Population, s settings.Settings) SeriesLimits {
 // the shard, however full that was, and whatever is much smaller than it can still
 // grow. One metric of one job gets less than the job or the metric, so that it
 // blocks neither the job's other metrics, nor that metric in other jobs.
-func (l SeriesLimits) allow(scope Scope, others int64) int64 {
+func (l limits) allow(scope write.Scope, others int64) int64 {
 	room := max(l.Shard-others, 0)
 	switch {
-	case scope == JobScope && l.Job > 0:
+	case scope == write.JobScope && l.Job > 0:
 		return l.Job
-	case scope == MetricScope && l.Metric > 0:
+	case scope == write.MetricScope && l.Metric > 0:
 		return l.Metric
-	case scope == JobMetricScope && l.Metric > 0:
+	case scope == write.JobMetricScope && l.Metric > 0:
 		return (3*l.Metric + 3) / 4
 	case l.Shard == 0:
 		return math.MaxInt64
-	case scope == ShardScope:
+	case scope == write.ShardScope:
 		return room
-	case scope == JobMetricScope:
+	case scope == write.JobMetricScope:
 		return (room + 1) / 2
 	}
 	return (2*room + 2) / 3
@@ -66,8 +47,8 @@ func (l SeriesLimits) allow(scope Scope, others int64) int64 {
 
 // distant reports whether no scope can have used two thirds of its limit, in a
 // shard with that many series. Such a shard need not know whose series they are.
-func (l SeriesLimits) distant(total int64) bool {
-	return total < min(l.allow(JobMetricScope, 0), l.allow(JobScope, 0), l.allow(ShardScope, 0))/3*2
+func (l limits) distant(total int64) bool {
+	return total < min(l.allow(write.JobMetricScope, 0), l.allow(write.JobScope, 0), l.allow(write.ShardScope, 0))/3*2
 }
 
 // longestStrideMillis is the most that the time between two entries adds to a
@@ -99,7 +80,7 @@ func (p *period) advance(stamp, length int64) bool {
 // two resets a population only grows, so what was refused stays refused.
 type limiter struct {
 	db      *samples.DB
-	limits  [samples.Populations]SeriesLimits
+	limits  [samples.Populations]limits
 	tallies [samples.Populations]*tally // nil while the limits are distant
 	changed bool                        // since the last publish
 
@@ -125,26 +106,26 @@ func (l *limiter) tally(p samples.Population) *tally {
 }
 
 // check returns why a population has no room for another series of that owner, or accepted.
-func (l *limiter) check(p samples.Population, o owner) Reason {
+func (l *limiter) check(p samples.Population, o owner) write.Reason {
 	t, limits, total := l.tally(p), l.limits[p], l.db.Count(p)
 	if t == nil {
-		return accepted
+		return write.Accepted
 	}
-	if total >= limits.allow(ShardScope, 0) { // first, since then every scope is at its limit
-		return LimitReason(p, ShardScope)
+	if total >= limits.allow(write.ShardScope, 0) { // first, since then every scope is at its limit
+		return write.LimitReason(p, write.ShardScope)
 	}
-	for scope := range ShardScope {
+	for scope := range write.ShardScope {
 		own := min(t.count(scope, o), total)
-		if scope == JobScope && limits.Job == 0 || scope == MetricScope && limits.Metric == 0 {
+		if scope == write.JobScope && limits.Job == 0 || scope == write.MetricScope && limits.Metric == 0 {
 			// A job that has run away with one metric is stopped already. As the shard
 			// fills up, those series must close neither that job nor that metric.
 			own -= min(t.largestGroup(scope, o), own)
 		}
 		if own >= limits.allow(scope, total-own) {
-			return LimitReason(p, scope)
+			return write.LimitReason(p, scope)
 		}
 	}
-	return accepted
+	return write.Accepted
 }
 
 // added notes that a series has joined a population.
@@ -157,7 +138,7 @@ func (l *limiter) added(p samples.Population, o owner) {
 // A Usage says how much of its limit the largest of some scope has used.
 type Usage struct {
 	Population    samples.Population
-	Scope         Scope
+	Scope         write.Scope
 	Job, Metric   string // as far as the scope has them; long ones are cut short
 	Series, Limit int64
 }
@@ -176,8 +157,8 @@ func (l *limiter) publish() {
 				all = append(all, u)
 			}
 		}
-		add(Usage{Scope: ShardScope, Series: total})
-		for scope := range ShardScope {
+		add(Usage{Scope: write.ShardScope, Series: total})
+		for scope := range write.ShardScope {
 			if t != nil && t.largest[scope].Series > 0 {
 				add(t.largest[scope])
 			}

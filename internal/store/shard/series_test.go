@@ -13,11 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-var shardIsFull = LimitReason(samples.ActiveSeries, ShardScope)
+var shardIsFull = write.LimitReason(samples.ActiveSeries, write.ShardScope)
 
 func limitedTo(t *testing.T, maxSeries int64) *leader {
 	s := testLimits
@@ -27,22 +28,22 @@ func limitedTo(t *testing.T, maxSeries int64) *leader {
 
 // many returns a sample each of series first to first+n-1. A * in the job or the
 // metric stands for the series' number, and an empty job is no label.
-func many(job, metric string, first, n int, t int64) []Record {
-	records := make([]Record, n)
+func many(job, metric string, first, n int, t int64) []write.Record {
+	records := make([]write.Record, n)
 	for i := range records {
 		id := fmt.Sprint(first + i)
 		ls := labels.FromStrings("__name__", strings.ReplaceAll(metric, "*", id), "id", id, "job", strings.ReplaceAll(job, "*", id))
-		records[i] = Record{Labels: samples.AppendKey(nil, ls.WithoutEmpty()), T: t, F: 1}
+		records[i] = write.Record{Labels: samples.AppendKey(nil, ls.WithoutEmpty()), T: t, F: 1}
 	}
 	return records
 }
 
 // requireAdmits checks that just the first n of the records were stored, and the rest refused for one reason.
-func requireAdmits(t *testing.T, n, of int, p samples.Population, scope Scope, refusals []Refusal) {
+func requireAdmits(t *testing.T, n, of int, p samples.Population, scope write.Scope, refusals []write.Refusal) {
 	t.Helper()
-	var want []Refusal
+	var want []write.Refusal
 	for i := n; i < of; i++ {
-		want = append(want, Refusal{i, LimitReason(p, scope)})
+		want = append(want, write.Refusal{Record: i, Reason: write.LimitReason(p, scope)})
 	}
 	require.Len(t, refusals, len(want))
 	require.Equal(t, want, refusals)
@@ -52,15 +53,15 @@ func TestARunawayStopsOnlyItself(t *testing.T) {
 	type name struct{ job, metric string }
 	for _, c := range []struct {
 		runaway   name
-		scope     Scope
+		scope     write.Scope
 		sixths    int // of the room, that it gets
 		innocents []name
 	}{
-		{name{"bad", "m"}, JobMetricScope, 3, []name{{"good", "m"}, {"bad", "other"}, {"", "other"}}},
-		{name{"", "m"}, JobMetricScope, 3, []name{{"good", "m"}, {"", "other"}}},
-		{name{"bad", "m*"}, JobScope, 4, []name{{"good", "m1"}, {"", "other"}}},
-		{name{"", "m*"}, JobScope, 4, []name{{"good", "m1"}}},
-		{name{"j*", "m"}, MetricScope, 4, []name{{"j1", "other"}, {"", "other"}}},
+		{name{"bad", "m"}, write.JobMetricScope, 3, []name{{"good", "m"}, {"bad", "other"}, {"", "other"}}},
+		{name{"", "m"}, write.JobMetricScope, 3, []name{{"good", "m"}, {"", "other"}}},
+		{name{"bad", "m*"}, write.JobScope, 4, []name{{"good", "m1"}, {"", "other"}}},
+		{name{"", "m*"}, write.JobScope, 4, []name{{"good", "m1"}}},
+		{name{"j*", "m"}, write.MetricScope, 4, []name{{"j1", "other"}, {"", "other"}}},
 	} {
 		for _, before := range []int{0, 540} {
 			t.Run(fmt.Sprint(c.runaway, before), func(t *testing.T) {
@@ -68,7 +69,7 @@ func TestARunawayStopsOnlyItself(t *testing.T) {
 				require.Empty(t, l.write(many("old*", "old*", 0, before, epoch)...))
 				share := (600 - before) * c.sixths / 6
 				refusals := l.write(many(c.runaway.job, c.runaway.metric, 0, 1000, epoch)...)
-				if c.scope != JobMetricScope { // since its largest group does not count
+				if c.scope != write.JobMetricScope { // since its largest group does not count
 					require.InEpsilon(t, share, 1000-len(refusals), 0.08)
 					share = 1000 - len(refusals)
 				}
@@ -95,10 +96,10 @@ func TestLaterRunawaysCloseNeitherTheMetricNorTheJobOfTheFirst(t *testing.T) {
 func TestLimitsThatAreSetReplaceTheShares(t *testing.T) {
 	l := limitedTo(t, 1000)
 	l.change(func(s *settings.Settings) { s.MaxSeriesPerJob, s.MaxSeriesPerMetric = 900, 40 })
-	requireAdmits(t, 30, 50, samples.ActiveSeries, JobMetricScope, l.write(many("a", "m", 0, 50, epoch)...))
-	requireAdmits(t, 10, 50, samples.ActiveSeries, MetricScope, l.write(many("b", "m", 0, 50, epoch)...))
-	requireAdmits(t, 900, 950, samples.ActiveSeries, JobScope, l.write(many("c", "m*", 0, 950, epoch)...))
-	requireAdmits(t, 60, 70, samples.ActiveSeries, ShardScope, l.write(many("d", "m*", 0, 70, epoch)...))
+	requireAdmits(t, 30, 50, samples.ActiveSeries, write.JobMetricScope, l.write(many("a", "m", 0, 50, epoch)...))
+	requireAdmits(t, 10, 50, samples.ActiveSeries, write.MetricScope, l.write(many("b", "m", 0, 50, epoch)...))
+	requireAdmits(t, 900, 950, samples.ActiveSeries, write.JobScope, l.write(many("c", "m*", 0, 950, epoch)...))
+	requireAdmits(t, 60, 70, samples.ActiveSeries, write.ShardScope, l.write(many("d", "m*", 0, 70, epoch)...))
 }
 
 func TestIdleSeriesStopCountingUntilTheyComeBack(t *testing.T) {
@@ -110,7 +111,7 @@ func TestIdleSeriesStopCountingUntilTheyComeBack(t *testing.T) {
 	require.Zero(t, l.db.Stats().ActiveSeries)
 
 	require.Empty(t, l.write(many("j", "m", 0, 4, l.now)...))
-	requireAdmits(t, 6, 10, samples.ActiveSeries, JobMetricScope, l.write(many("j", "m", 10, 10, l.now)...))
+	requireAdmits(t, 6, 10, samples.ActiveSeries, write.JobMetricScope, l.write(many("j", "m", 10, 10, l.now)...))
 	require.Len(t, l.write(many("j", "m", 4, 6, l.now)...), 6, "an idle series is judged as a new one is")
 	require.Empty(t, l.write(many("j", "m", 0, 10, epoch)...), "but a resend is never refused")
 }
@@ -136,11 +137,11 @@ func TestNoSeriesGoesIdleDuringAnOutage(t *testing.T) {
 
 func TestChurnIsLimitedUntilRetentionEnds(t *testing.T) {
 	l := limitedTo(t, 20)
-	for round := range StoredPerActive {
+	for round := range write.StoredPerActive {
 		require.Empty(t, l.write(many("bad", "m", 10*round, 10, l.now)...))
 		l.wait(2 * minute)
 	}
-	requireAdmits(t, 0, 10, samples.StoredSeries, JobMetricScope, l.write(many("bad", "m", 100, 10, l.now)...))
+	requireAdmits(t, 0, 10, samples.StoredSeries, write.JobMetricScope, l.write(many("bad", "m", 100, 10, l.now)...))
 	require.Empty(t, l.write(many("bad", "m", 0, 1, l.now)...), "a stored series can come back")
 	require.Empty(t, l.write(many("good", "m", 0, 5, l.now)...))
 	for range 5 { // retention, and the day for which expired samples are kept
@@ -152,9 +153,9 @@ func TestChurnIsLimitedUntilRetentionEnds(t *testing.T) {
 
 func TestHistoryCrowdsOutNoSender(t *testing.T) {
 	l := limitedTo(t, 20)
-	requireAdmits(t, 50, 60, samples.StoredSeries, JobMetricScope, l.backfill(many("old", "m", 0, 60, epoch-hour)...))
+	requireAdmits(t, 50, 60, samples.StoredSeries, write.JobMetricScope, l.backfill(many("old", "m", 0, 60, epoch-hour)...))
 	require.Zero(t, l.db.Stats().ActiveSeries)
-	requireAdmits(t, 10, 20, samples.ActiveSeries, JobMetricScope, l.backfill(many("new", "m", 0, 20, epoch)...))
+	requireAdmits(t, 10, 20, samples.ActiveSeries, write.JobMetricScope, l.backfill(many("new", "m", 0, 20, epoch)...))
 	require.Len(t, l.write(many("new", "m", 20, 5, epoch-20*second)...), 5)
 }
 
@@ -173,7 +174,7 @@ func TestUsageNamesTheCulpritBeforeAnyRefusal(t *testing.T) {
 	require.Empty(t, l.write(many("good", "up", 0, 100, epoch)...))
 	require.Len(t, *l.limiter.usage.Load(), 2, "far from the limits, only the shard's own are shown")
 	require.Empty(t, l.write(many("bad", "m", 0, 400, epoch)...))
-	require.Contains(t, *l.limiter.usage.Load(), Usage{Population: samples.ActiveSeries, Scope: JobMetricScope, Job: "bad", Metric: "m", Series: 400, Limit: 450})
+	require.Contains(t, *l.limiter.usage.Load(), Usage{Population: samples.ActiveSeries, Scope: write.JobMetricScope, Job: "bad", Metric: "m", Series: 400, Limit: 450})
 	l.wait(2 * minute)
 	require.Len(t, *l.limiter.usage.Load(), 2)
 }
@@ -191,7 +192,7 @@ func TestATallyIsSmallAndNearlyExactAmongAMillionNames(t *testing.T) {
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	require.Less(t, int64(after.HeapAlloc)-int64(before.HeapAlloc), int64(4<<20))
-	for scope := range ShardScope {
+	for scope := range write.ShardScope {
 		require.Less(t, counts.count(scope, newOwner("good", "up")), int64(names/10_000))
 	}
 }
@@ -228,7 +229,7 @@ func (n *naiveShard) admits(series [3]string) bool {
 		return counts(series) || both < free && job-slices.Max(ofJob[:]) < 2*free && metric-slices.Max(ofMetric[:]) < 2*free
 	}
 	stored := func(s [3]string) bool { _, ok := n.lastWritten[s]; return ok }
-	ok := fits(n.limit, active) && fits(StoredPerActive*n.limit, stored)
+	ok := fits(n.limit, active) && fits(write.StoredPerActive*n.limit, stored)
 	if ok {
 		n.lastWritten[series] = n.period
 	}
@@ -241,11 +242,11 @@ func TestReplicasAgreeOnLimits(t *testing.T) {
 	l, follower := limitedTo(t, 60), found(t, testLimits)
 	defer func() { require.NoError(t, follower.Close()) }()
 	twin := naiveShard{limit: 60, lastWritten: map[[3]string]int{}}
-	receipts, seen := map[uint64]Receipt{}, map[Reason]bool{}
+	receipts, seen := map[uint64]write.Receipt{}, map[write.Reason]bool{}
 	for round := range 200 {
 		l.wait((1 + random.Int64N(30)) * second)
 		twin.period = int((l.now - epoch) / minute)
-		var batch []Record
+		var batch []write.Record
 		var want []int
 		for i := range 15 {
 			job, metric, id := fmt.Sprint("j", random.IntN(1+round/20%3*3)), fmt.Sprint("m", random.IntN(1+round/10%2*5)), round/8+random.IntN(25)

@@ -7,18 +7,19 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // An owner is the job and the metric of a series. Its strings are borrowed.
 type owner struct {
 	job, metric string
-	hashes      [ShardScope]uint64
+	hashes      [write.ShardScope]uint64
 }
 
 func newOwner(job, metric string) owner {
 	j, m := xxhash.Sum64String(job), xxhash.Sum64String(metric)
-	return owner{job, metric, [...]uint64{JobMetricScope: combine(j, m), JobScope: j, MetricScope: m}}
+	return owner{job, metric, [...]uint64{write.JobMetricScope: combine(j, m), write.JobScope: j, write.MetricScope: m}}
 }
 
 func combine(a, hash uint64) uint64 { return a*0x9e3779b97f4a7c15 + hash }
@@ -34,12 +35,14 @@ func ownerOfID(view *samples.View, id samples.ID) owner {
 // A tally counts series by job, by metric and by both, in 960 KiB however many
 // names there are. Its counts do not depend on the order in which series are added.
 type tally struct {
-	sketches [ShardScope]sketch
-	grouped  [2]sketch         // see byGroup
-	largest  [ShardScope]Usage // for people; no decision reads it
+	sketches [write.ShardScope]sketch
+	grouped  [2]sketch               // see byGroup
+	largest  [write.ShardScope]Usage // for people; no decision reads it
 }
 
-func (t *tally) count(scope Scope, o owner) int64 { return t.sketches[scope].count(o.hashes[scope]) }
+func (t *tally) count(scope write.Scope, o owner) int64 {
+	return t.sketches[scope].count(o.hashes[scope])
+}
 
 // groups is how many groups a job's metrics, or a metric's jobs, are hashed into.
 // The largest group stands in for the largest of them, which a sketch cannot find.
@@ -47,29 +50,29 @@ const groups = 16
 
 // largestGroup returns the most series that o's job has in one group of metrics,
 // or that o's metric has in one group of jobs.
-func (t *tally) largestGroup(scope Scope, o owner) (most int64) {
+func (t *tally) largestGroup(scope write.Scope, o owner) (most int64) {
 	for group := range uint64(groups) {
 		most = max(most, t.byGroup(scope).count(combine(group, o.hashes[scope])))
 	}
 	return most
 }
 
-func (t *tally) byGroup(scope Scope) *sketch { return &t.grouped[scope-JobScope] }
+func (t *tally) byGroup(scope write.Scope) *sketch { return &t.grouped[scope-write.JobScope] }
 
 func (t *tally) add(o owner) {
-	job, metric := o.hashes[JobScope], o.hashes[MetricScope]
-	t.byGroup(JobScope).add(combine(metric%groups, job))
-	t.byGroup(MetricScope).add(combine(job%groups, metric))
-	for scope := range ShardScope {
+	job, metric := o.hashes[write.JobScope], o.hashes[write.MetricScope]
+	t.byGroup(write.JobScope).add(combine(metric%groups, job))
+	t.byGroup(write.MetricScope).add(combine(job%groups, metric))
+	for scope := range write.ShardScope {
 		n, largest := t.sketches[scope].add(o.hashes[scope]), &t.largest[scope]
 		if n <= largest.Series {
 			continue
 		}
 		largest.Scope, largest.Series = scope, n
-		if scope != MetricScope {
+		if scope != write.MetricScope {
 			keepName(&largest.Job, o.job)
 		}
-		if scope != JobScope {
+		if scope != write.JobScope {
 			keepName(&largest.Metric, o.metric)
 		}
 	}

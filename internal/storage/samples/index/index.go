@@ -14,7 +14,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -27,7 +26,7 @@ type ID uint32
 type Part interface {
 	sorted() []*tables // as a merge reads them
 	first() ID
-	lookup(key []byte, hash uint64) (ID, bool)
+	lookup(d *Digest) (ID, bool)
 	match(dst []ID, ms []*labels.Matcher, in Bounds, account *budget.Account) ([]ID, error)
 	appendKey(dst []byte, id ID) []byte
 	value(id ID, name string) string
@@ -38,12 +37,11 @@ type Part interface {
 // An Index lists its parts in the order of their ids.
 type Index []Part
 
-// Lookup finds a series by its key. A forgotten series that comes back gets a
-// new id, so a key may occur in several parts, and alive tells which one counts.
-func (x Index) Lookup(key []byte, alive func(ID) bool) (ID, bool) {
-	hash := xxhash.Sum64(key)
+// Lookup finds a series by its digest. A forgotten series that comes back gets a
+// new id, so a digest may occur in several parts, and alive tells which one counts.
+func (x Index) Lookup(d *Digest, alive func(ID) bool) (ID, bool) {
 	for _, p := range x {
-		if id, ok := p.lookup(key, hash); ok && alive(id) {
+		if id, ok := p.lookup(d); ok && alive(id) {
 			return id, true
 		}
 	}

@@ -39,7 +39,7 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 
 	for id := ID(first); id < first+n; id++ {
 		key := recent.appendKey(nil, id)
-		found, ok := Index{s}.Lookup(key, func(ID) bool { return true })
+		found, ok := Index{s}.Lookup(new(DigestOf(key)), func(ID) bool { return true })
 		require.Equal(t, !dropped[id], ok)
 		if ok {
 			require.Equal(t, id, found)

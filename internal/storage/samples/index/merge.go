@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
@@ -60,10 +58,11 @@ func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Sc
 		return false, errors.New("one shard has over 4 GiB of distinct labels: lower the series limit, or use more shards")
 	}
 	t := tables{
-		ids:   mapped.Make[ID](scratch, series)[:0],
-		pairs: makeLists[byte](scratch, pairs, pairBytes),
-		rows:  makeLists[uint32](scratch, series, items),
-		byKey: mapped.Make[uint64](scratch, series*3/2+1),
+		ids:     mapped.Make[ID](scratch, series)[:0],
+		pairs:   makeLists[byte](scratch, pairs, pairBytes),
+		rows:    makeLists[uint32](scratch, series, items),
+		digests: mapped.Make[Digest](scratch, series)[:0],
+		byKey:   mapped.Make[uint64](scratch, series*3/2+1),
 	}
 	t.mergePairs(sources, scratch)
 	t.mergeRows(sources, keep)
@@ -125,7 +124,7 @@ func (h *byNextPair) Pop() any {
 	return last
 }
 
-// mergeRows fills in ids, rows and byKey.
+// mergeRows fills in ids, rows, digests and byKey.
 func (t *tables) mergeRows(sources []*source, keep func(ID) bool) {
 	var key []byte
 	var pairs []uint32
@@ -142,7 +141,9 @@ func (t *tables) mergeRows(sources []*source, keep func(ID) bool) {
 			t.ids = append(t.ids, id)
 
 			key = s.appendRow(key[:0], uint32(row))
-			hash := xxhash.Sum64(key)
+			digest := DigestOf(key)
+			t.digests = append(t.digests, digest)
+			hash := digest.hash()
 			i := t.home(hash)
 			for t.byKey[i] != 0 {
 				i = (i + 1) % len(t.byKey)

@@ -17,18 +17,18 @@ type Recent struct {
 
 	mu   sync.RWMutex
 	keys []string // of base, base+1, ...
-	ids  map[string]ID
+	ids  map[Digest]ID
 }
 
 // NewRecent returns an empty part whose first series will be next.
-func NewRecent(next ID) *Recent { return &Recent{base: next, ids: map[string]ID{}} }
+func NewRecent(next ID) *Recent { return &Recent{base: next, ids: map[Digest]ID{}} }
 
 // Add copies a valid key, and gives it the next id.
 func (r *Recent) Add(key []byte) ID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	id, own := r.base+ID(len(r.keys)), string(key)
-	r.keys, r.ids[own] = append(r.keys, own), id
+	id := r.base + ID(len(r.keys))
+	r.keys, r.ids[DigestOf(key)] = append(r.keys, string(key)), id
 	return id
 }
 
@@ -61,10 +61,10 @@ func (r *Recent) sorted() (batches []*tables) {
 
 func (r *Recent) first() ID { return r.base }
 
-func (r *Recent) lookup(key []byte, _ uint64) (ID, bool) {
+func (r *Recent) lookup(d *Digest) (ID, bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	id, ok := r.ids[string(key)]
+	id, ok := r.ids[*d]
 	return id, ok
 }
 

@@ -5,12 +5,10 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-const segmentFormat = "fanout index 2"
+const segmentFormat = "fanout index 3"
 
 // A Segment is an immutable part, read in place from its file.
 //
@@ -28,8 +26,9 @@ type tables struct {
 	postings lists[uint32] // by pair: the rows that have it, ascending
 	rows     lists[uint32] // by row: its pairs, ascending
 	byName   []uint32      // the first pair of each name, then the number of pairs
-	byKey    []uint64      // open addressing; the low half of a key's hash above its row + 1
+	byKey    []uint64      // open addressing; the low half of a digest's hash above its row + 1
 	extents  []extent      // beside byName
+	digests  []Digest      // by row
 }
 
 // An extent is the first and the last series that have some label name.
@@ -56,7 +55,7 @@ func (l lists[T]) between(lo, hi uint32) []T { return l.items[l.starts[lo]:l.sta
 // OpenSegment maps a segment and verifies all of it: it is small beside the
 // samples, and its readers are then free of error paths.
 func OpenSegment(path string) (*Segment, error) {
-	f, err := mapped.Open(path, segmentFormat, 10)
+	f, err := mapped.Open(path, segmentFormat, 11)
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +72,7 @@ func OpenSegment(path string) (*Segment, error) {
 		byName:   words(7),
 		byKey:    mapped.Cast[uint64](f.Section(8)),
 		extents:  mapped.Cast[extent](f.Section(9)),
+		digests:  mapped.Cast[Digest](f.Section(10)),
 	}}, nil
 }
 
@@ -85,7 +85,8 @@ func (t *tables) write(path string) error {
 		bytes(t.rows.starts), bytes(t.rows.items),
 		bytes(t.byName),
 		mapped.Cast[byte](t.byKey),
-		mapped.Cast[byte](t.extents))
+		mapped.Cast[byte](t.extents),
+		mapped.Cast[byte](t.digests))
 }
 
 // IDs returns the segment's series, in order. There is at least one.
@@ -108,9 +109,10 @@ func (s *Segment) row(id ID) (uint32, bool) {
 // home is where the search for a hash starts in byKey.
 func (t *tables) home(hash uint64) int { return int(hash >> 32 * uint64(len(t.byKey)) >> 32) }
 
-func (s *Segment) lookup(key []byte, hash uint64) (ID, bool) {
+func (s *Segment) lookup(d *Digest) (ID, bool) {
+	hash := d.hash()
 	for i := s.probe(s.home(hash), hash); s.byKey[i] != 0; i = s.probe(i+1, hash) {
-		if row := uint32(s.byKey[i]) - 1; s.hasKey(row, key) {
+		if row := uint32(s.byKey[i]) - 1; s.digests[row] == *d {
 			return s.ids[row], true
 		}
 	}
@@ -129,54 +131,21 @@ func (s *Segment) probe(i int, hash uint64) int {
 	}
 }
 
-// Prefetch makes the coming lookups of these keys cheaper. One lookup is a
-// chain of five loads, each of which misses the cache. This takes each step
-// for all the keys before the next, so that their misses overlap. It appends
-// the ids that they will probably find.
-func (s *Segment) Prefetch(dst []ID, keys [][]byte) []ID {
+// Prefetch makes the coming lookups of these digests cheaper. One lookup is a
+// chain of two loads, both of which miss the cache. This takes the first step
+// for all the digests before the second, so that their misses overlap.
+func (s *Segment) Prefetch(digests []*Digest) {
 	var sum uint32
-	hashes, rows, pairs := make([]uint64, 0, 64), make([]uint32, 0, 64), make([]uint32, 0, 1024)
-	for _, key := range keys {
-		hashes = append(hashes, xxhash.Sum64(key))
+	for _, d := range digests {
+		sum += uint32(s.byKey[s.home(d.hash())])
 	}
-	for _, hash := range hashes {
-		sum += uint32(s.byKey[s.home(hash)])
-	}
-	for _, hash := range hashes {
-		if i := s.probe(s.home(hash), hash); s.byKey[i] != 0 {
-			rows = append(rows, uint32(s.byKey[i])-1)
+	for _, d := range digests {
+		if i := s.probe(s.home(d.hash()), d.hash()); s.byKey[i] != 0 {
+			row := uint32(s.byKey[i]) - 1
+			sum += uint32(s.ids[row]) + uint32(s.digests[row][0])
 		}
-	}
-	for _, row := range rows {
-		dst, sum = append(dst, s.ids[row]), sum+s.rows.starts[row+1]
-	}
-	for _, row := range rows {
-		if start := s.rows.starts[row]; int(start) < len(s.rows.items) {
-			sum += s.rows.items[start]
-		}
-	}
-	for _, row := range rows {
-		pairs = append(pairs, s.rows.at(row)...)
-	}
-	for i, pair := range pairs {
-		pairs[i] = s.pairs.starts[pair]
-	}
-	for _, start := range pairs {
-		sum += uint32(s.pairs.items[start])
 	}
 	runtime.KeepAlive(sum) // or the loads would be optimised away
-	return dst
-}
-
-func (s *Segment) hasKey(row uint32, key []byte) bool {
-	for _, pair := range s.rows.at(row) {
-		b := s.pairs.at(pair)
-		if len(b) > len(key) || string(b) != string(key[:len(b)]) {
-			return false
-		}
-		key = key[len(b):]
-	}
-	return len(key) == 0
 }
 
 func (s *Segment) appendKey(dst []byte, id ID) []byte {

@@ -1,4 +1,4 @@
-package shard
+package write
 
 import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -9,7 +9,7 @@ import (
 type Reason uint8
 
 const (
-	accepted   Reason = iota // stored now, or already there
+	Accepted   Reason = iota // stored now, or already there
 	Sealed                   // at or before the seal
 	TooNew                   // over MaxAhead past the present
 	Conflict                 // the series has another value at that time
@@ -33,6 +33,29 @@ func (r Reason) Limit() (p samples.Population, s Scope, ok bool) {
 	return samples.Population((r - firstLimit) / Reason(scopes)), Scope(r-firstLimit) % scopes, true
 }
 
+// StoredPerActive is how many series a shard may keep, idle ones included, for
+// each that may be active. Without this second limit, a sender that keeps
+// replacing its series would grow the index until retention ends.
+const StoredPerActive = 5
+
+// A Scope is the series that one limit counts, among those of a shard. Series
+// without a job label count as one job, and those without a name as one metric.
+type Scope uint8
+
+// Scopes are in the order of blame: from the narrowest to the widest.
+const (
+	JobMetricScope Scope = iota // one metric within one job
+	JobScope
+	MetricScope
+	ShardScope
+	scopes
+)
+
+func (s Scope) String() string { return [...]string{"job_metric", "job", "metric", "shard"}[s] }
+
+// SeriesLimits are the settings that limit a population of series. 0 is not set.
+type SeriesLimits struct{ Shard, Job, Metric int64 }
+
 // A Refusal names a record of a batch, counting from 0.
 type Refusal struct {
 	Record int
@@ -41,6 +64,11 @@ type Refusal struct {
 
 // A Receipt says that a batch is committed, and which of its records were not stored.
 type Receipt struct {
+	// Unknown lists the records whose digests the shard does not have, in ascending order.
+	// If there are any, nothing was committed, and the rest of the receipt is empty.
+	// The sender must send the batch again, with labels in place of those digests.
+	Unknown []int
+
 	Index    uint64 // of the log entry
 	Stamp    int64  // the same
 	Seal     int64
@@ -65,19 +93,26 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 		e.Int(refusal.Record)
 		e.Byte(byte(refusal.Reason))
 	}
+	e.Count(len(r.Unknown))
+	for _, record := range r.Unknown {
+		e.Int(record)
+	}
 }
 
-// DecodeReceipt reads what Encode wrote.
-func DecodeReceipt(d *wire.Decoder) Receipt {
+// decodeReceipt reads what Encode wrote.
+func decodeReceipt(d *wire.Decoder) Receipt {
 	r := Receipt{Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
 	r.Limits = SeriesLimits{d.Varint(), d.Varint(), d.Varint()}
 	for range d.Count() {
 		refusal := Refusal{Record: d.Int(), Reason: Reason(d.Byte())}
-		if refusal.Reason == accepted || refusal.Reason >= Reasons {
+		if refusal.Reason == Accepted || refusal.Reason >= Reasons {
 			d.Fail(wire.ErrMalformed)
 			break
 		}
 		r.Refusals = append(r.Refusals, refusal)
+	}
+	for range d.Count() {
+		r.Unknown = append(r.Unknown, d.Int())
 	}
 	return r
 }

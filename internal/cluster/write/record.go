@@ -1,0 +1,129 @@
+package write
+
+import (
+	"math"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// A Record is one sample in a batch or a log entry. It names its series by Labels,
+// by Digest, by ID, or not at all if the record before it has the same series.
+// What it points to belongs to whoever holds the encoded bytes.
+type Record struct {
+	Labels []byte          // as samples.AppendKey writes them
+	Digest *samples.Digest // only in a batch
+	ID     uint64          // 1 + a samples.ID, or 0; only in the log
+
+	T         int64
+	F         float64
+	Histogram []byte // if not nil, F is unused; see ParseHistogram
+}
+
+// The low bits of a record's tag say how its value is written, and the others
+// how its series is.
+const (
+	valueFloat = iota
+	valueInteger
+	valueHistogram
+	valueBits = 2
+
+	seriesSame   = 0
+	seriesLabels = 1
+	seriesDigest = 2 // and above it, 2 + Record.ID
+)
+
+// A RecordWriter appends records to B.
+type RecordWriter struct {
+	wire.Encoder
+	lastT int64
+}
+
+func (w *RecordWriter) Write(r *Record) {
+	value := uint64(valueFloat)
+	switch {
+	case r.Histogram != nil:
+		value = valueHistogram
+	case r.F >= 0 && r.F < 1<<48 && math.Float64bits(float64(int64(r.F))) == math.Float64bits(r.F):
+		value = valueInteger
+	}
+	switch {
+	case r.Labels != nil:
+		w.Uvarint(seriesLabels<<valueBits | value)
+		w.Bytes(r.Labels)
+	case r.Digest != nil:
+		w.Uvarint(seriesDigest<<valueBits | value)
+		w.B = append(w.B, r.Digest[:]...)
+	case r.ID != 0:
+		w.Uvarint((seriesDigest+r.ID)<<valueBits | value)
+	default:
+		w.Uvarint(seriesSame<<valueBits | value)
+	}
+	w.Varint(r.T - w.lastT)
+	w.lastT = r.T
+	switch value {
+	case valueFloat:
+		w.Float(r.F)
+	case valueInteger:
+		w.Uvarint(uint64(r.F))
+	case valueHistogram:
+		w.Bytes(r.Histogram)
+	}
+}
+
+// RecordsAtOnce is how many records a reader returns together, so that their caller can
+// prefetch for them. It is few enough that what is fetched stays in the nearest caches.
+const RecordsAtOnce = 64
+
+// A RecordReader reads what a RecordWriter wrote.
+type RecordReader struct {
+	in      wire.Decoder
+	lastT   int64
+	records [RecordsAtOnce]Record
+}
+
+// NewRecordReader reads in place: each Record points into encoded.
+func NewRecordReader(encoded []byte) *RecordReader {
+	return &RecordReader{in: wire.Decoder{B: encoded}}
+}
+
+// Next returns the next few records, which are valid until the next call. It
+// returns none at the end, or after an error.
+func (r *RecordReader) Next() []Record {
+	n := 0
+	for n < len(r.records) && len(r.in.B) > 0 && r.read(&r.records[n]) {
+		n++
+	}
+	return r.records[:n]
+}
+
+func (r *RecordReader) read(record *Record) bool {
+	*record = Record{}
+	tag := r.in.Uvarint()
+	switch series := tag >> valueBits; series {
+	case seriesSame:
+	case seriesLabels:
+		record.Labels = r.in.Bytes()
+	case seriesDigest:
+		if digest := r.in.Take(len(record.Digest)); digest != nil {
+			record.Digest = (*samples.Digest)(digest)
+		}
+	default:
+		record.ID = series - seriesDigest
+	}
+	r.lastT += r.in.Varint()
+	record.T = r.lastT
+	switch tag & (1<<valueBits - 1) {
+	case valueFloat:
+		record.F = r.in.Float()
+	case valueInteger:
+		record.F = float64(r.in.Uvarint())
+	case valueHistogram:
+		record.Histogram = r.in.Bytes()
+	default:
+		r.in.Fail(wire.ErrMalformed)
+	}
+	return r.in.Err() == nil
+}
+
+func (r *RecordReader) Err() error { return r.in.Err() }

@@ -1,0 +1,122 @@
+// Package write holds what a query node and a store say to each other about
+// writes: the batch of samples for one shard, its receipt, and the calls around them.
+//
+// Every call may be repeated, and a copy may arrive late, without harm. A batch
+// names a series by its digest, which the shard's index keeps. So neither end
+// remembers anything about the other, and a new leader knows what the old one did.
+package write
+
+import (
+	"context"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+)
+
+// The methods that a store serves. The requests of commit, leader and applied start with the shard's id.
+const (
+	MethodCommit   = "write"
+	MethodRelay    = "relay"
+	MethodLeader   = "leader"
+	MethodApplied  = "applied"
+	MethodSettings = "settings"
+)
+
+// MaxAhead is how far past the present a sample may be.
+const MaxAhead = 10 * time.Minute
+
+// An Origin is what the sender of a batch says about it.
+type Origin struct {
+	Backfill bool
+	// After is the Stamp of any receipt of this shard that the sender had before
+	// it sent the batch, or 0. It shows that the batch is no older than that.
+	After int64
+	// Again says that all these records were in the batch that got that receipt.
+	// What was too new then is refused, so that the second try is the last.
+	Again bool
+}
+
+const (
+	backfillFlag = 1 << iota
+	againFlag
+)
+
+func (o Origin) Encode(e *wire.Encoder) {
+	var flags byte
+	if o.Backfill {
+		flags |= backfillFlag
+	}
+	if o.Again {
+		flags |= againFlag
+	}
+	e.Byte(flags)
+	e.Varint(o.After)
+}
+
+// DecodeOrigin reads what Encode wrote.
+func DecodeOrigin(d *wire.Decoder) Origin {
+	flags := d.Byte()
+	return Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, After: d.Varint()}
+}
+
+// NewBatch starts a request to write to one shard, with room for size bytes of records.
+func NewBatch(shard int, origin Origin, size int) *RecordWriter {
+	var w RecordWriter
+	w.B = make([]byte, 0, size+16)
+	w.Int(shard)
+	origin.Encode(&w.Encoder)
+	return &w
+}
+
+// Commit has a shard's leader commit a batch; a replica that does not lead refuses
+// it. If to is not that leader, it passes the batch on.
+func Commit(ctx context.Context, to *transport.Peer, leader string, batch []byte) (Receipt, error) {
+	method := MethodCommit
+	if to.Name() != leader {
+		var e wire.Encoder
+		e.String(leader)
+		method, batch = MethodRelay, append(e.B, batch...)
+	}
+	reply, err := to.Call(ctx, method, batch)
+	if err != nil {
+		return Receipt{}, err
+	}
+	d := wire.NewDecoder(reply)
+	receipt := decodeReceipt(d)
+	return receipt, d.Finish()
+}
+
+// Leader asks a replica who leads its shard. The answer is its own name only if
+// it takes writes now, and may be empty. An error says why it is of no help.
+func Leader(ctx context.Context, holder *transport.Peer, shard int) (string, error) {
+	var e wire.Encoder
+	e.Int(shard)
+	name, err := holder.Call(ctx, MethodLeader, e.B)
+	return string(name), err
+}
+
+// Applied returns once a replica has the entry of a receipt on its disk, and shows it to every query.
+func Applied(ctx context.Context, holder *transport.Peer, shard int, index uint64) error {
+	var e wire.Encoder
+	e.Int(shard)
+	e.Uvarint(index)
+	_, err := holder.Call(ctx, MethodApplied, e.B)
+	return err
+}
+
+// ProposeSettings asks the leader of the deciding shard to commit s, and returns
+// the settings in force after that entry. They are s only if no other proposal
+// had taken that version, or a higher one.
+func ProposeSettings(ctx context.Context, leader *transport.Peer, s settings.Settings) (settings.Settings, error) {
+	var e wire.Encoder
+	s.Encode(&e)
+	reply, err := leader.Call(ctx, MethodSettings, e.B)
+	if err != nil {
+		return settings.Settings{}, err
+	}
+	d := wire.NewDecoder(reply)
+	s = settings.Decode(d)
+	return s, d.Finish()
+}

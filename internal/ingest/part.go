@@ -1,0 +1,96 @@
+package ingest
+
+import (
+	"iter"
+
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
+
+const (
+	// maxPartBytes is where a shard's share of a request is split, so that no
+	// log entry is much larger than maxBatchBytes.
+	maxPartBytes = 256 << 10
+	// recordBytes is about what a record takes beside its series and its histogram.
+	recordBytes = 12
+)
+
+// A part is some of a request's samples that are all for one shard. Each becomes one record of a batch.
+type part struct {
+	request             *request
+	shard               int
+	first, last         int32 // in request.samples
+	bytes               int   // in a batch, if every series goes by its labels
+	records, histograms int
+
+	// Set by the lane. The receipt's refusals count from this part's first record.
+	receipt write.Receipt
+	err     error
+}
+
+// link adds a sample of the request to the end of the part.
+func (p *part) link(i int32) {
+	r := p.request
+	s := &r.samples[i]
+	if p.records == 0 || r.samples[p.last].series != s.series {
+		p.bytes += len(r.at(r.series[s.series].key))
+	}
+	if p.records == 0 {
+		p.first = i
+	} else {
+		r.samples[p.last].next = i
+	}
+	p.last, p.records, p.bytes = i, p.records+1, p.bytes+recordBytes
+	if s.histogram != (span{}) {
+		p.histograms, p.bytes = p.histograms+1, p.bytes+len(r.at(s.histogram))
+	}
+}
+
+// samples yields the part's samples, each with the number of its record in the part.
+func (p *part) samples() iter.Seq2[int, *sample] {
+	return func(yield func(int, *sample) bool) {
+		for n, i := 0, p.first; n < p.records && yield(n, &p.request.samples[i]); n++ {
+			i = p.request.samples[i].next
+		}
+	}
+}
+
+// appendTo appends the part's records to a batch.
+func (p *part) appendTo(batch *write.RecordWriter) {
+	r, named := p.request, int32(-1)
+	for _, s := range p.samples() {
+		record := write.Record{T: s.t, F: s.f}
+		switch series := &r.series[s.series]; {
+		case s.series == named:
+		case series.unknown:
+			record.Labels = r.at(series.key)
+		default:
+			record.Digest = &series.digest
+		}
+		if named = s.series; s.histogram != (span{}) {
+			record.Histogram = r.at(s.histogram)
+		}
+		batch.Write(&record)
+	}
+}
+
+// markUnknown notes the series of some records of a batch as unknown to their shard,
+// and reports whether that is news. The numbers ascend.
+func markUnknown(parts []*part, records []int) (news bool) {
+	first := 0
+	for _, p := range parts {
+		for n, s := range p.samples() {
+			if len(records) > 0 && records[0] == first+n {
+				series := &p.request.series[s.series]
+				news, series.unknown, records = news || !series.unknown, true, records[1:]
+			}
+		}
+		first += p.records
+	}
+	return news
+}
+
+// finish hands the part back to its request, after which the lane must not touch it.
+func (p *part) finish(receipt write.Receipt, err error) {
+	p.receipt, p.err = receipt, err
+	p.request.pending.Done()
+}
