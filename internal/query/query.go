@@ -186,6 +186,7 @@ func (q *prepared) run(ctx context.Context) (*Result, error) {
 	}
 	stats := q.read.Stats()
 	stats.CachedSteps = max(0, result.CachedSteps-q.filled)
+	stats.Engine = q.plan.LeftToEngine()
 	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
 }
 

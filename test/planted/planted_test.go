@@ -53,6 +53,8 @@ var bugs = map[string][]edit{
 	"a cached value forgets its inputs' version": {{"query/root/root.go", "	r.read.Add(result.Version)\n", ""}},
 	"stored histograms are all gauges":           {{"storage/samples/histogram.go", "	if d.Bool() {\n		h.CounterResetHint", "	if d.Bool() || true {\n		h.CounterResetHint"}},
 	"evidence is ignored":                        {{"promql/evidence/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
+	"a match on some labels sends no evidence":   {{"promql/operator/match.go", "a.evidence != nil && ", "false && "}},
+	"every shard makes vector(0)":                {{"store/scan/program.go", " && shard.ID == 0", ""}},
 	"a subquery's gaps are skipped":              {{"promql/plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
 	"a join on some labels is local":             {{"promql/plan/build.go", "right.Place == Placed && !m.On &&", "right.Place == Placed &&"}},
 	"a cached annotation keeps its position":     {{"base/steps/annotation.go", "shifted[i].Site.Operator += shift", "shifted[i].Site.Operator += max(shift, 0) * 0"}},

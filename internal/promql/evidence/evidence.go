@@ -1,9 +1,11 @@
 // Package evidence detects the rare data for which a pushdown is wrong.
 //
-// The planner pushes down two things that are right for almost all data:
+// The planner pushes down three things that are right for almost all data:
 //
 //   - An operator that overwrites a hashed label. It may give series on two shards the
 //     same labels, where Prometheus would fail or make one series of them.
+//   - One-to-one matching on some of the hashed labels. Series that match may differ in
+//     the others, and so be on two shards.
 //   - A join on the shards. It may have a signature twice on its "one" side, where
 //     Prometheus fails if the other side has a sample on any shard.
 //
@@ -12,6 +14,7 @@
 package evidence
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -19,6 +22,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 )
@@ -26,31 +30,37 @@ import (
 // ErrUnsafe says that the shards cannot evaluate an operator by themselves, on this data.
 var ErrUnsafe = errors.New("the shards cannot evaluate this alone")
 
-// A rewrite says that an operator overwrote a label. Two series can collide only
-// if they had different old values and got the same new one.
-type rewrite struct {
+// A loss says that an operator overwrote or ignored some hashed labels of a series. Two series of
+// different units can meet only if they have the same key, and lost different labels.
+type loss struct {
 	operator int
-	key      uint64 // a hash of what decides the new value
-	old      string // empty if the label was not set; key is then left out, to keep evidence small
+	key      uint64 // a hash of what decides the labels that the series has afterwards
+	lost     uint64 // a hash of the labels, or 0 if it had none; key is then left out, to keep evidence small
 }
+
+// BytesEach bounds the memory that one series' evidence takes on the root.
+const BytesEach = 64
 
 // Unsafe judges the evidence that all shards have sent with their partials.
 func Unsafe(merged *partial.Partial) bool {
 	if len(merged.Evidence) == 0 {
 		return false
 	}
-	olds := map[rewrite]string{}
-	unset := map[int]bool{} // by operator: whether the label was unset in its first rewrite
+	var losses []loss
 	for _, record := range merged.Evidence[0].Records() {
 		d := wire.NewDecoder(record)
-		w, old := rewrite{operator: d.Int(), key: d.Uint64()}, d.String()
-		if other, seen := olds[w]; d.Err() != nil || seen && other != old {
+		for first := true; first || len(d.B) > 0; first = false {
+			if losses = append(losses, loss{d.Int(), d.Uint64(), d.Uint64()}); d.Err() != nil {
+				return true
+			}
+		}
+	}
+	slices.SortFunc(losses, func(a, b loss) int { return cmp.Or(a.operator-b.operator, cmp.Compare(a.key, b.key)) })
+	for i := 1; i < len(losses); i++ {
+		a, b := losses[i-1], losses[i]
+		if a.operator == b.operator && a.lost != b.lost && (a.key == b.key || a.lost == 0 || b.lost == 0) {
 			return true
 		}
-		if other, seen := unset[w.operator]; seen && other != (old == "") {
-			return true
-		}
-		olds[w], unset[w.operator] = old, old == ""
 	}
 	return false
 }
@@ -61,30 +71,62 @@ type Collector struct {
 	Partial *partial.Partial
 	Account *budget.Account // that pays for Partial
 
-	recorded map[rewrite]bool
+	pending []loss
 }
 
-// Rewrite records that an operator overwrites the labels with these names. key is equal for series
-// that can get equal values.
+// Record notes that an operator overwrites or ignores those of a series' hashed labels for which
+// loses is true. key is equal for series that can have equal labels afterwards.
+func (c *Collector) Record(operator int, series labels.Labels, loses func(name string) bool, key uint64) error {
+	if c == nil {
+		return nil
+	}
+	l := loss{operator: operator, lost: Hash(series, loses)}
+	if l.lost != 0 {
+		l.key = key
+	}
+	if last := len(c.pending) - 1; last < 0 || c.pending[last] != l {
+		c.pending = append(c.pending, l)
+	}
+	if len(c.pending) < 1024 {
+		return nil
+	}
+	return c.Flush()
+}
+
+// Rewrite is Record for an operator that overwrites the labels with these names, if there are any.
 func (c *Collector) Rewrite(operator int, series labels.Labels, names []string, key string) error {
-	if c == nil || len(names) == 0 {
+	if len(names) == 0 {
 		return nil
 	}
-	w := rewrite{operator: operator}
-	if slices.ContainsFunc(names, series.Has) {
-		w.key, w.old = xxhash.Sum64String(key), string(series.MatchLabels(true, names...).Bytes(nil))
-	}
-	if c.recorded[w] {
+	return c.Record(operator, series, func(name string) bool { return slices.Contains(names, name) }, xxhash.Sum64String(key))
+}
+
+// Hash returns a hash of those of a series' hashed labels that are wanted, or 0 if it has none.
+func Hash(series labels.Labels, wanted func(name string) bool) uint64 {
+	var h topology.Hash
+	series.Range(func(l labels.Label) {
+		if wanted(l.Name) {
+			h.Add(l.Name, l.Value)
+		}
+	})
+	return uint64(h)
+}
+
+// Flush adds what has been recorded to the partial.
+func (c *Collector) Flush() error {
+	if len(c.pending) == 0 {
 		return nil
 	}
-	if c.recorded == nil {
-		c.recorded = map[rewrite]bool{}
-	}
-	c.recorded[w] = true
+	slices.SortFunc(c.pending, func(a, b loss) int {
+		return cmp.Or(a.operator-b.operator, cmp.Compare(a.key, b.key), cmp.Compare(a.lost, b.lost))
+	})
 	var e wire.Encoder
-	e.Int(w.operator)
-	e.Uint64(w.key)
-	e.String(w.old)
+	for _, l := range slices.Compact(c.pending) {
+		e.Int(l.operator)
+		e.Uint64(l.key)
+		e.Uint64(l.lost)
+	}
+	c.pending = c.pending[:0]
 	return c.add(e.B)
 }
 

@@ -23,7 +23,7 @@ type Pipeline struct {
 	*program
 	fragment *plan.Fragment
 	source   operator
-	rewrites bool // some operator overwrites a hashed label
+	rewrites bool // some operator overwrites or ignores a hashed label
 
 	out     *partial.Partial
 	handles memo[partial.Handle]
@@ -93,7 +93,7 @@ func (p *Pipeline) compileTree(n *plan.Node, g steps.Grid) (_ operator, err erro
 			return nil, err
 		}
 	}
-	p.rewrites = p.rewrites || len(n.Rewrites()) > 0
+	p.rewrites = p.rewrites || len(n.Rewrites()) > 0 || n.MatchesOnSome()
 	o, err := p.compile(n, n.Steps(g), inputs)
 	if n.Steps(g).Len < g.Len {
 		o = (&stage{program: p.program, node: n, grid: g}).repeated(o)
@@ -177,6 +177,8 @@ func (p *Pipeline) add(r *row) error {
 func (p *Pipeline) Finish(err error) (*partial.Partial, error) {
 	if p.rewrites && upstream.IsPromQLError(err) || errors.Is(err, evidence.ErrUnsafe) {
 		err = p.evidence.Doubt()
+	} else if err == nil {
+		err = p.evidence.Flush()
 	}
 	if err != nil {
 		return nil, err

@@ -65,6 +65,9 @@ func (a *arithmetic) matching(e *parser.BinaryExpr) (_ operator, err error) {
 	many, one := a.node.Sides()
 	m.many, m.one, m.side = a.inputs[many].vector, a.inputs[one].vector, a.inputs[one].side
 	m.manyLabels.compute, m.oneSignatures.compute = m.labelsOfMany, signatures(m.VectorMatching)
+	if a.evidence != nil && a.node.MatchesOnSome() {
+		m.oneSignatures.compute = m.withEvidence(m.oneSignatures.compute)
+	}
 	fills := [2]*float64{m.FillValues.LHS, m.FillValues.RHS}
 	if fills[many] != nil {
 		m.fillMany, err = a.filled(*fills[many])
@@ -84,11 +87,23 @@ func signatures(m *parser.VectorMatching) func(labels.Labels) (string, error) {
 	}
 }
 
+// withEvidence also reports the labels that a signature leaves out. Unless those are the same for all
+// series of a signature, they may be in several units.
+func (m *matcher) withEvidence(signature func(labels.Labels) (string, error)) func(labels.Labels) (string, error) {
+	matched := func(name string) bool { return slices.Contains(m.MatchingLabels, name) == m.On }
+	ignored := func(name string) bool { return !matched(name) }
+	return func(series labels.Labels) (string, error) {
+		if err := m.evidence.Record(m.node.ID, series, ignored, evidence.Hash(series, matched)); err != nil {
+			return "", err
+		}
+		return signature(series)
+	}
+}
+
 func (m *matcher) labelsOfMany(series labels.Labels) (l manyLabels, err error) {
-	l.signature, _ = m.oneSignatures.compute(series)
 	l.result = m.resultOf(series)
-	if m.side == nil {
-		return l, nil
+	if l.signature, err = m.oneSignatures.compute(series); err != nil || m.side == nil {
+		return l, err
 	}
 	for match := range m.side.Match([]byte(l.signature)) {
 		if err := m.hold(rowBytes + int(l.result.ByteSize()) + len(match.Included)); err != nil {

@@ -291,6 +291,10 @@ func (b *builder) binary(e *parser.BinaryExpr) {
 	op.VectorMatching = m
 	left, right := b.Inputs[0], b.plan.build(e.RHS, b.span)
 
+	// A row without labels hashes to the first shard, which can make it.
+	if e.Op == parser.LOR && left.Place == Placed && right.Calls("vector") && right.Kind == Apply && !b.MatchesOnSome() {
+		right.Place = Placed
+	}
 	// Series that match are on one shard if the match is on all hashed labels.
 	local := left.Place == Placed && right.Place == Placed && !m.On && !slices.ContainsFunc(m.MatchingLabels, topology.Hashed)
 	filters := e.Op == parser.LAND || e.Op == parser.LUNLESS
@@ -299,6 +303,11 @@ func (b *builder) binary(e *parser.BinaryExpr) {
 	}
 	op.RHS = b.input(right)
 	if local {
+		return
+	}
+	// Series that match one to one mostly agree on their other labels too. Evidence will show.
+	if m.Card == parser.CardOneToOne && left.Place == Placed && right.Place == Placed && !selectsApart(m, left.source, right.source) {
+		b.Place = Together
 		return
 	}
 
@@ -311,22 +320,42 @@ func (b *builder) binary(e *parser.BinaryExpr) {
 		b.Kind, b.Place, b.Ordered = Join, b.Inputs[many].Place, b.Inputs[many].Ordered
 
 		// Only the hashed labels of a placed row are sure to be its stored series'.
-		stored := b.Place == Placed && m.On && !slices.ContainsFunc(m.MatchingLabels, unhashed)
+		stored := b.Place == Placed && m.On && !slices.ContainsFunc(m.MatchingLabels, unhashed) && !contains(b.Inputs[many].source, makesVector)
 		b.Narrows = stored && e.Op != parser.LUNLESS && filtersMore(b.Inputs[many].source, b.Inputs[one].source)
 	}
 }
 
 func unhashed(name string) bool { return !topology.Hashed(name) }
 
+func makesVector(node parser.Node) bool {
+	call, ok := node.(*parser.Call)
+	return ok && call.Func.Name == "vector"
+}
+
+// selectsApart reports whether the matchers of two operands suggest that their series differ in a
+// hashed label that m does not look at, as with code="500" and code="200".
+func selectsApart(m *parser.VectorMatching, a, b parser.Expr) bool {
+	signature := Grouping{m.MatchingLabels, !m.On}
+	apart := func(ours, theirs []*labels.Matcher) bool {
+		return slices.ContainsFunc(ours, func(x *labels.Matcher) bool {
+			named := !m.On || slices.ContainsFunc(theirs, func(y *labels.Matcher) bool { return y.Name == x.Name })
+			return topology.Hashed(x.Name) && !signature.Has(x.Name) && named && !hasMatcher(theirs, x)
+		})
+	}
+	return apart(matchersOf(a), matchersOf(b)) || apart(matchersOf(b), matchersOf(a))
+}
+
+func matchersOf(e parser.Expr) []*labels.Matcher { return slices.Concat(parser.ExtractSelectors(e)...) }
+
+func hasMatcher(list []*labels.Matcher, m *labels.Matcher) bool {
+	return slices.ContainsFunc(list, func(o *labels.Matcher) bool { return o.Name == m.Name && o.Type == m.Type && o.Value == m.Value })
+}
+
 // filtersMore reports whether a has a matcher, the name aside, that b lacks. If it
 // has none, as when a dashboard's variables filter both, it is likely to match all of b.
 func filtersMore(a, b parser.Expr) bool {
-	others := slices.Concat(parser.ExtractSelectors(b)...)
-	return slices.ContainsFunc(slices.Concat(parser.ExtractSelectors(a)...), func(m *labels.Matcher) bool {
-		return m.Name != model.MetricNameLabel && !slices.ContainsFunc(others, func(o *labels.Matcher) bool {
-			return o.Name == m.Name && o.Type == m.Type && o.Value == m.Value
-		})
-	})
+	others := matchersOf(b)
+	return slices.ContainsFunc(matchersOf(a), func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel && !hasMatcher(others, m) })
 }
 
 // signatures reduces the right side of "and" or "unless" to the signatures that

@@ -31,7 +31,7 @@ func explainAtRoot(n *Node, g steps.Grid) *Stage {
 	var s *Stage
 	switch {
 	case n.Kind == Raw:
-		s = &Stage{Op: "evaluate", Where: "root", Detail: n.Expr.String(), Notes: onceNote(n)}
+		s = &Stage{Op: "evaluate", Where: "root", Detail: n.Expr.String(), Notes: notesOf(n)}
 		if contains(n.Expr, func(node parser.Node) bool { _, ok := node.(*parser.VectorSelector); return ok }) {
 			s.Inputs = []*Stage{{Op: "gather", Where: "root", Detail: "raw samples"}}
 		}
@@ -59,9 +59,12 @@ func exchange(op, what string, n *Node, g steps.Grid) *Stage {
 
 func explainOperator(n *Node, g steps.Grid, where string) *Stage {
 	op := map[Kind]string{Scan: "scan", Apply: "evaluate", Aggregate: "aggregate", Join: "join"}[n.Kind]
-	s := &Stage{Op: op, Where: where, Detail: n.Expr.String(), Notes: onceNote(n)}
+	s := &Stage{Op: op, Where: where, Detail: n.Expr.String(), Notes: notesOf(n)}
 	if names := n.Rewrites(); where == "shards" && len(names) > 0 {
 		s.Notes = append(s.Notes, "reports overwritten "+strings.Join(names, ", "))
+	}
+	if where == "shards" && n.MatchesOnSome() {
+		s.Notes = append(s.Notes, "reports the labels that it does not match on")
 	}
 	for i := range n.Inputs {
 		s.Inputs = append(s.Inputs, explainInput(n, i, n.InputGrid(i, g), where))
@@ -96,11 +99,24 @@ func explainInput(n *Node, i int, g steps.Grid, where string) *Stage {
 	return s
 }
 
-func onceNote(n *Node) []string {
-	if n.Once {
-		return []string{"once"}
+func notesOf(n *Node) (notes []string) {
+	if n.NeedsEngine() {
+		notes = append(notes, "by Prometheus's engine")
 	}
-	return nil
+	if n.Once {
+		notes = append(notes, "once")
+	}
+	return notes
+}
+
+// LeftToEngine returns the subexpressions that Prometheus's engine evaluates.
+func (p *Plan) LeftToEngine() (texts []string) {
+	for _, n := range p.nodes {
+		if n.NeedsEngine() {
+			texts = append(texts, n.name())
+		}
+	}
+	return texts
 }
 
 // String prints a stage a line, with its inputs beneath it. The first of them is

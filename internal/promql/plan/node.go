@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // A Kind says how an operator is evaluated. Its number is part of the wire format.
@@ -240,6 +241,13 @@ func (n *Node) Rewrites() []string {
 		names = slices.Clone(n.Matching().Include)
 	}
 	return slices.DeleteFunc(names, unhashed)
+}
+
+// MatchesOnSome reports whether n matches series that may differ in a hashed label, and is not a Join.
+// On the shards, it must report which other labels each signature came with.
+func (n *Node) MatchesOnSome() bool {
+	m := n.Matching()
+	return m != nil && n.Kind == Apply && (m.On || slices.ContainsFunc(m.MatchingLabels, topology.Hashed))
 }
 
 // Group returns the labels of the group in which an Aggregate puts a series. For

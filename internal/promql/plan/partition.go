@@ -134,7 +134,7 @@ func (n *Node) kept(key Grouping) Grouping {
 		switch class := classes[e.Func.Name]; {
 		case class == rewrites:
 			return key.but(stringOf(e.Args[1]))
-		case n.Kind == Scan, slices.ContainsFunc(e.Args, isSeries) && (class == perSeries || class == perSample || class == perHistogram):
+		case n.Kind == Scan, n.Place != Root && n.Calls("vector"), slices.ContainsFunc(e.Args, isSeries) && (class == perSeries || class == perSample || class == perHistogram):
 			return key
 		}
 		return Grouping{}

@@ -40,6 +40,8 @@ func (f *Fragment) NeededLabels() (needed Grouping, ok bool) {
 		case *parser.BinaryExpr:
 			if n.Kind == Join { // any other matching is within a unit
 				needed = needed.or(matched(e.VectorMatching))
+			} else if n.MatchesOnSome() {
+				needed = Grouping{Without: true}
 			}
 		case *parser.AggregateExpr:
 			if e.Op == parser.LIMIT_RATIO {
@@ -82,7 +84,7 @@ func (n *Node) Combines(mixed bool) (combines bool) {
 			combines = combines || n.Kind == Aggregate
 		case *parser.BinaryExpr:
 			if m := e.VectorMatching; m != nil {
-				combines = combines || slices.ContainsFunc(m.Include, unhashed) || n.Kind == Apply && slices.Contains(m.MatchingLabels, labels.BucketLabel)
+				combines = combines || slices.ContainsFunc(m.Include, unhashed) || n.Kind == Apply && !n.signature().Has(labels.BucketLabel)
 			}
 		case *parser.Call:
 			class := classes[e.Func.Name]

@@ -15,6 +15,8 @@ type Stats struct {
 	CachedSteps int64 `json:"cachedSteps"`
 	Work
 	Stages []Stage `json:"stages"`
+	// Engine has the subexpressions that were left to Prometheus's engine, which is slow.
+	Engine []string `json:"engine,omitempty"`
 }
 
 // A Stage is one fragment, run on every shard.

@@ -254,6 +254,10 @@ func (g generator) join(depth int) string {
 		}
 		left, right = mixed(), mixed()
 	}
+	if !g.narrow && g.oneIn(8) { // what the shards can often do alone
+		right = pick(g, " or vector("+g.scalar(depth-1)+")", " / on (instance) c", " > on (instance, job) c offset 1m", " - ignoring (job) fill (1) c")
+		return "(" + pick(g, left, left, "c", "k", "native") + ")" + right
+	}
 	matching := pick(g, "", "", "ignoring (le)", "on "+g.labels(), "on (instance)", "ignoring "+g.labels())
 	if g.oneIn(3) {
 		return fmt.Sprintf("(%s) %s %s (%s)", left, pick(g, "and", "or", "unless"), matching, right)

@@ -43,7 +43,7 @@ func (r *root) buildSide(ctx context.Context, join *plan.Node, g steps.Grid) (op
 
 func (r *root) gatherBuildSide(ctx context.Context, join *plan.Node, g steps.Grid) (operator.Input, error) {
 	_, i := join.Sides()
-	if one := join.Inputs[i]; one.Place != plan.Root && g.Len > 0 && one.Pushes(r.partition) {
+	if one := join.Inputs[i]; one.Place != plan.Root && g.Len > 0 && r.pushes(one) {
 		program := &plan.Program{Output: plan.SendBuildSide, Root: one, Lookback: r.Lookback, Matching: join.Matching()}
 		merged, annos, err := r.scatter(ctx, program, g)
 		if err == nil {

@@ -12,6 +12,18 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
+// pushes reports whether the shards should be asked for n, which is placed on them.
+func (r *root) pushes(n *plan.Node) bool {
+	ok := n.Pushes(r.partition)
+	n.Walk(steps.Grid{}, func(n *plan.Node, _ steps.Grid) {
+		if n.MatchesOnSome() {
+			_, doubted := r.doubted.Load(n.ID)
+			ok = ok && !doubted
+		}
+	})
+	return ok
+}
+
 // push has the shards evaluate n, and finishes what they send.
 func (r *root) push(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
 	return r.joinSteps(g, n.TimeRanges(g), func(g steps.Grid) (*steps.Table, error) {
@@ -63,6 +75,11 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 	merged, err := r.received(r.send(ctx, f))
 	if err == nil && (evidence.Unsafe(merged) || operator.RivalsInSubquery(program.Root, false, merged.Annotations, program.Root.First)) {
 		merged.Release()
+		program.Root.Walk(g, func(n *plan.Node, _ steps.Grid) {
+			if n.MatchesOnSome() {
+				r.doubted.Store(n.ID, true)
+			}
+		})
 		return nil, nil, evidence.ErrUnsafe
 	}
 	return merged, annos, err

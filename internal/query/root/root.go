@@ -32,7 +32,8 @@ type root struct {
 	stores      *stages // the only way to from.Stores
 	forks       chan struct{}
 	cachedSteps *atomic.Int64
-	hasRoom     bool // it works for a task, which has waited for memory
+	doubted     *sync.Map // has, by ID, the matches that the shards have failed to make by themselves
+	hasRoom     bool      // it works for a task, which has waited for memory
 
 	// read has the version of all that this root has taken from the stores or the cache.
 	read *cache.Dependencies
@@ -49,7 +50,7 @@ func newRoot(p *plan.Plan, from Sources, account *budget.Account) *root {
 	return &root{
 		Evaluator: operator.Evaluator{Lookback: p.Lookback, Account: account},
 		plan:      p, from: from, stores: newStages(from.Stores, account),
-		forks: make(chan struct{}, maxForks), cachedSteps: new(atomic.Int64), read: cache.NewDependencies(),
+		forks: make(chan struct{}, maxForks), cachedSteps: new(atomic.Int64), doubted: new(sync.Map), read: cache.NewDependencies(),
 	}
 }
 
@@ -102,7 +103,7 @@ func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *step
 }
 
 func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
-	if (n.Place != plan.Root || n.Merges()) && n.Pushes(r.partition) {
+	if (n.Place != plan.Root || n.Merges()) && r.pushes(n) {
 		// If the pushdown is unsafe on this data, the operator runs here instead, and
 		// each of its inputs gets its own chance on the shards.
 		if t, err := r.push(ctx, n, g); !errors.Is(err, evidence.ErrUnsafe) {

@@ -8,6 +8,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
+	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -58,12 +59,12 @@ type part struct {
 func (s *Scan) prepareProgram() error {
 	f := s.fragment
 	needed, projects := f.NeededLabels()
-	widest := 1
+	widest, guesses := 1, false
 	f.Source().Walk(f.Grid, func(n *plan.Node, g steps.Grid) {
 		if widest = max(widest, g.Len); n.Kind == plan.Scan && g.Len > 0 {
 			s.addLeaf(n, g, newSelector(n.Selector.LabelMatchers, needed, f.Partition.Key))
 		}
-		s.unlabelled = s.unlabelled || n.Calls("vector")
+		s.unlabelled, guesses = s.unlabelled || n.Calls("vector"), guesses || n.MatchesOnSome()
 	})
 	s.newJob, s.selected = s.newWorker, s.account.Scope()
 	s.batchSeries = min(max(s.account.Limits().BatchPoints/widest, 1), mostBatchSeries)
@@ -84,7 +85,29 @@ func (s *Scan) prepareProgram() error {
 		}
 		s.units += p.size
 	}
+	if guesses && s.guessIsBad() {
+		s.fail(evidence.ErrUnsafe)
+		return nil
+	}
 	return s.price()
+}
+
+// guessIsBad is for a fragment that matches series on some of their hashed labels, in the hope that
+// they agree on the others. It tells, before any sample is read, whether the root had better do that:
+// because a shard has series of two selectors and no unit has both, or the evidence would be too large.
+func (s *Scan) guessIsBad() bool {
+	var series int64
+	for _, p := range s.parts {
+		for _, other := range p.all.Selected {
+			first := p.all.Selected[0].Units
+			meets := func(unit int32) bool { _, ok := slices.BinarySearch(first, unit); return ok }
+			if series += int64(len(other.IDs)); len(first) > 0 && len(other.Units) > 0 && !slices.ContainsFunc(other.Units, meets) {
+				return true
+			}
+		}
+	}
+	most := s.fragment.Cap.Bytes * int64(len(s.shards))
+	return most > 0 && series*evidence.BytesEach > most
 }
 
 func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
@@ -113,8 +136,8 @@ func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 		if pairs, err = shard.Selections.pair(p.view, s.readings, selections, s.selected); err != nil {
 			return err
 		}
-		// The series without hashed labels hash to the first shard, however many there are.
-		if p.size = pairs.units; s.unlabelled && shard.ID == 0 {
+		// Series without hashed labels are in the first shard and the first partition, however many there are.
+		if p.size = pairs.units; s.unlabelled && shard.ID == 0 && s.fragment.Partition.Holds(0) {
 			p.all.Unlabelled = unlabelledUnit
 		}
 	}
