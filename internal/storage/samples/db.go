@@ -72,7 +72,8 @@ type DB struct {
 	durable    atomic.Pointer[manifest]
 	flushes    atomic.Int64
 
-	quietFlushes int // without a write to a day, after which it becomes one block
+	quietFlushes int   // without a write to a day, after which it becomes one block
+	staleShare   int64 // living series for each forgotten one, below which cached selections are made anew
 	wake         chan struct{}
 	stop         context.CancelFunc
 	background   sync.WaitGroup
@@ -116,8 +117,9 @@ func open(dir string, o Options) (*DB, error) {
 	if err := sweep(dir, m); err != nil {
 		return nil, err
 	}
-	// Every shard's day ends at once; they should not all rewrite it at once.
-	db := &DB{dir: dir, options: o, quietFlushes: 8 + rand.IntN(16), wake: make(chan struct{}, 1), stop: func() {}}
+	// Every shard's day ends at once, and all forget series on the same hour. They should
+	// not all rewrite that day, or empty their caches, at once.
+	db := &DB{dir: dir, options: o, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
 	db.layout.Store(new(sharedLayout))
 	db.durable.Store(m)
 	db.install(l)

@@ -250,6 +250,7 @@ func TestHeadStaysWithinItsMemory(t *testing.T) {
 // A new epoch empties the caches of a store, so routine expiry must not start one.
 func TestEpochChangesOnlyWhenManySeriesAreForgotten(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
+	db.staleShare = 8
 	generation := func() Generation {
 		v := db.View()
 		defer v.Close()

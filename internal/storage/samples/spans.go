@@ -18,16 +18,13 @@ type spans struct {
 	count  atomic.Int64  // series alive
 	active atomic.Int64  // of those
 	next   atomic.Uint32 // the id that the next series gets
-
-	insertions atomic.Uint64 // of all pages
 }
 
 type spanPage struct {
-	alive      atomic.Uint64
-	insertions atomic.Uint32 // samples that came after a later one of their series
-	marks      marks         // the writer's own
-	owned      bool          // times is on the heap, and no checkpoint shares it; only the writer uses this
-	times      atomic.Pointer[pageTimes]
+	alive atomic.Uint64
+	marks marks // the writer's own
+	owned bool  // times is on the heap, and no checkpoint shares it; only the writer uses this
+	times atomic.Pointer[pageTimes]
 }
 
 // pageTimes is valid for the series that are alive.
@@ -104,16 +101,12 @@ func (s *spans) addPage(base ID, alive uint64, times *pageTimes) *spanPage {
 
 // include notes a sample, which readers must be able to see already.
 func (s *spans) include(id ID, t int64) {
-	p := s.table.page(id)
-	sp := p.writable(id)
+	sp := s.table.page(id).writable(id)
 	if t < sp.first.Load() {
 		sp.first.Store(t)
 	}
 	if t > sp.last.Load() {
 		sp.last.Store(t)
-	} else {
-		p.insertions.Add(1)
-		s.insertions.Add(1)
 	}
 }
 

@@ -172,44 +172,6 @@ func (v *View) present(mint, maxt int64) *index.Set {
 	return seriesIn(v.blocks, v.heads, mint, maxt, v.next)
 }
 
-// A Revision says how far a series has been written. Within one Epoch, its samples in
-// [Floor, t] are the same for any two revisions that agree on Insertions and on min(Last, t).
-type Revision struct {
-	Last       int64
-	Insertions uint32
-	// Current says that the view has every sample of this revision.
-	Current bool
-}
-
-// Revision returns a series' present revision, unless it has no sample from mint on.
-func (v *View) Revision(id ID, mint int64) (r Revision, ok bool) {
-	p := v.spans.table.page(id)
-	if p == nil || p.alive.Load()&bit(id) == 0 {
-		return r, false
-	}
-	r.Last, r.Insertions = p.span(id).last.Load(), p.insertions.Load()
-	r.Current = v.Current()
-	return r, r.Last >= mint
-}
-
-// Last returns the time of a series' last sample, or the least int64. While the Epoch and
-// Insertions stay the same, so do its samples from Floor until then.
-func (v *View) Last(id ID) int64 {
-	if sp := v.spans.get(id); sp != nil {
-		return sp.last.Load()
-	}
-	return math.MinInt64
-}
-
-// Current reports whether the view has every sample that was written before the call.
-func (v *View) Current() bool { return v.db.layout.Load() == v.sharedLayout }
-
-// Insertions counts the samples that came after a later one of their series.
-func (v *View) Insertions() uint64 { return v.spans.insertions.Load() }
-
-// Floor is the time before which samples are hidden. It can move either way.
-func (v *View) Floor() int64 { return v.floor }
-
 // Labels returns a copy of a series' labels.
 func (v *View) Labels(id ID) labels.Labels { return v.index.Labels(id) }
 

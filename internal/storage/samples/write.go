@@ -200,9 +200,6 @@ func (db *DB) Expire(hideBefore, deleteBefore int64) {
 	}
 }
 
-// staleShare is how many living series a cached selection may have for each forgotten one.
-const staleShare = 8
-
 // deleteExpired starts a new epoch only when many series have been forgotten.
 // Until then their ids are harmless in a cached selection: they read as empty.
 func (db *DB) deleteExpired() {
@@ -210,7 +207,7 @@ func (db *DB) deleteExpired() {
 	forgotten := int64(w.spans.forget(w.deleted))
 	w.forgotten += forgotten
 	db.publish(func(l *layout) {
-		if w.forgotten*staleShare > w.spans.count.Load() {
+		if w.forgotten*db.staleShare > w.spans.count.Load() {
 			l.epoch, w.forgotten = epochs.Add(1), 0
 		}
 		w.expired = w.expired || forgotten > 0 || len(l.blocks) > 0 && l.blocks[0].maxT < w.deleted
