@@ -74,11 +74,37 @@ func (e *Ends) Add(i, n int, firstT, lastT int64, firstV, lastV float64, rises b
 func (e *Ends) AddChunk(i int, data []byte, mint, maxt int64) {
 	for r := &e.run; len(data) > 0; {
 		var body []byte
-		if r.minT, r.maxT, body, data = splitRun(data); r.minT <= maxt && mint <= r.maxT {
+		if r.minT, r.maxT, body, data = splitRun(data); r.minT <= maxt && mint <= r.maxT && !e.addPlainRun(i, body, mint, maxt) {
 			r.open(body)
 			e.addRun(i, r, mint, maxt)
 		}
 	}
+}
+
+// addPlainRun is addRun for what most series have in a young block: one frame of rising whole
+// numbers, all on time. It reads the header in place, and reports whether the run was of that kind.
+func (e *Ends) addPlainRun(i int, body []byte, mint, maxt int64) bool {
+	h := (*[headerSize]byte)(body)
+	slots, interval := le.Uint16(h[atSlots:]), le.Uint32(h[atInterval:])
+	odd := le.Uint16(h[atHoles:]) | uint16(h[atFlags]&(someLate|allLate|signed)|h[atDecimals]|h[atTwos])
+	if odd != 0 || slots > frameLen || interval == 0 {
+		return false
+	}
+	origin, anchor := e.run.minT, int64(le.Uint64(h[atBase:]))
+	planes := body[headerSize+(2*int(h[atStartWidth])+7)/8:]
+	from, to, first, last := uint32(0), uint32(slots-1), anchor, int64(le.Uint64(h[atLast:]))
+	if mint > origin {
+		from = uint32(mint-1-origin)/interval + 1
+		first += sumBefore(planes, int(from))
+	}
+	if maxt < e.run.maxT {
+		to = uint32(maxt-origin) / interval
+		last = anchor + sumBefore(planes, int(to))
+	}
+	if from <= to {
+		e.Add(i, int(to-from+1), origin+int64(from*interval), origin+int64(to*interval), float64(first), float64(last), h[atFlags]&rising != 0)
+	}
+	return true
 }
 
 func (e *Ends) addRun(i int, r *run, mint, maxt int64) {

@@ -18,7 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-var blockFormat = fmt.Sprintf("fanout block 3, chunk %d, histograms %d", chunk.Version, native.Version)
+var blockFormat = fmt.Sprintf("fanout block 4, chunk %d, histograms %d", chunk.Version, native.Version)
 
 const (
 	hourMillis = 60 * 60 * 1000
@@ -44,6 +44,7 @@ type block struct {
 	directory
 	data    []byte  // checked as it is read
 	entries []entry // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
+	ids     []ID    // beside entries
 	flush   int     // the count of flushes since Open when its newest sample was written
 }
 
@@ -54,13 +55,12 @@ type blockHeader struct {
 
 type entry struct {
 	end        uint64 // in data; it starts where the entry before ends
-	minT, maxT uint32 // after day, in the low timeBits; above those, minT has a size class and maxT has flags
+	minT, maxT uint32 // after day, in the low timeBits; above those, minT has a size class and maxT has histogramRun
 }
 
 const (
 	timeBits     = 27
 	histogramRun = 1 << 31
-	continued    = 1 << 30 // the next entry is of the same series
 
 	// A chunk ends at so many floats. So it is small when decoded, however densely its series was written.
 	chunkFloats = 1<<15 - 1
@@ -77,9 +77,9 @@ func (e *entry) times(day int64) (mint, maxt int64) {
 	return day + int64(e.minT%(1<<timeBits)), day + int64(e.maxT%(1<<timeBits))
 }
 
-// next returns the number of the series' next entry after e, which is number at, or -1.
-func (e *entry) next(at int) int {
-	if e.maxT&continued == 0 {
+// nextEntry takes the ids of some entries, and returns the next entry of the same series as number at, or -1.
+func nextEntry(ids []ID, at int) int {
+	if at+1 == len(ids) || ids[at+1] != ids[at] {
 		return -1
 	}
 	return at + 1
@@ -88,7 +88,7 @@ func (e *entry) next(at int) int {
 func (h *blockHeader) overlaps(mint, maxt int64) bool { return max(h.minT, mint) <= min(h.maxT, maxt) }
 
 func openBlock(path string) (*block, error) {
-	const sections = 6
+	const sections = 7
 	f, err := mapped.Open(path, blockFormat, sections)
 	if err != nil {
 		return nil, err
@@ -105,6 +105,7 @@ func openBlock(path string) (*block, error) {
 		entries:     mapped.Cast[entry](f.Section(1)),
 		directory:   directory{mapped.Cast[ID](f.Section(2)), mapped.Cast[directoryPage](f.Section(3)), mapped.Cast[uint32](f.Section(4))},
 		blockHeader: mapped.Cast[blockHeader](f.Section(5))[0],
+		ids:         mapped.Cast[ID](f.Section(6)),
 	}, nil
 }
 
@@ -128,7 +129,7 @@ func (b *block) bytes(i int) ([]byte, error) {
 type blockWriter struct {
 	dir     string
 	days    map[int64]*dayWriter
-	tables  *mapped.Scratch // holds each day's series, entries and directory
+	tables  *mapped.Scratch // holds each day's ids, entries and directory
 	encoded []byte
 
 	encoder      native.Encoder
@@ -140,7 +141,7 @@ type blockWriter struct {
 type dayWriter struct {
 	*mapped.Writer
 	blockHeader
-	series  []uint64 // as newDirectory takes them
+	ids     []ID
 	entries []entry
 }
 
@@ -201,11 +202,7 @@ func (w *blockWriter) day(h blockHeader) *dayWriter {
 }
 
 func (d *dayWriter) add(tables *mapped.Scratch, id ID, e entry, data []byte) {
-	if n := len(d.series); n > 0 && ID(d.series[n-1]>>32) == id {
-		d.entries[len(d.entries)-1].maxT |= continued
-	} else {
-		d.series = mapped.Append(tables, d.series, uint64(id)<<32|uint64(len(d.entries)))
-	}
+	d.ids = mapped.Append(tables, d.ids, id)
 	e.end = uint64(d.Append(data))
 	d.entries = mapped.Append(tables, d.entries, e)
 }
@@ -218,11 +215,12 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 		d := w.days[day]
 		d.EndSection(nil)
 		d.EndSection(mapped.Cast[byte](d.entries))
-		directory := newDirectory(w.tables, d.series, d.entries)
+		directory := newDirectory(w.tables, d.ids, d.entries)
 		d.EndSection(mapped.Cast[byte](directory.bases))
 		d.EndSection(mapped.Cast[byte](directory.pages))
 		d.EndSection(mapped.Cast[byte](directory.firsts))
 		d.EndSection(mapped.Cast[byte]([]blockHeader{d.blockHeader}))
+		d.EndSection(mapped.Cast[byte](d.ids))
 		if err := d.Finish(); err != nil {
 			return nil, err
 		}

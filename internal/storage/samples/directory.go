@@ -85,8 +85,14 @@ func seriesIn(blocks []*block, heads []*head, mint, maxt int64, end ID) *index.S
 	})
 }
 
-// newDirectory takes each series' id, above the number of its first entry. It sorts those.
-func newDirectory(scratch *mapped.Scratch, series []uint64, entries []entry) (d directory) {
+// newDirectory takes a block's entries, and their ids.
+func newDirectory(scratch *mapped.Scratch, ids []ID, entries []entry) (d directory) {
+	series := mapped.Make[uint64](scratch, len(ids))[:0] // each one's id above its first entry
+	for at, id := range ids {
+		if at == 0 || id != ids[at-1] {
+			series = append(series, uint64(id)<<32|uint64(at))
+		}
+	}
 	slices.Sort(series)
 	d.firsts = mapped.Make[uint32](scratch, len(series))
 	for rank, s := range series {
@@ -97,7 +103,7 @@ func newDirectory(scratch *mapped.Scratch, series []uint64, entries []entry) (d 
 		}
 		p := &d.pages[len(d.pages)-1]
 		p.word, d.firsts[rank] = p.word|bit(id), first
-		for at := int(first); at >= 0; at = entries[at].next(at) {
+		for at := int(first); at >= 0; at = nextEntry(ids, at) {
 			mint, maxt := entries[at].times(0)
 			p.minT, p.maxT = min(p.minT, uint16(mint>>tickShift)), max(p.maxT, uint16(maxt>>tickShift))
 		}

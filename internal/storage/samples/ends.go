@@ -12,11 +12,16 @@ import (
 func (r *Reader) Prefetch(ids []ID) {
 	evictions := mapped.Evictions()
 	for i := range r.cursors {
-		r.locate(&r.cursors[i], ids, r.MinT, r.MaxT, evictions)
+		c := &r.cursors[i]
+		for _, p := range r.locate(c, ids, r.MinT, r.MaxT, evictions) {
+			chunk.PrefetchEnds(c.at(p))
+		}
 	}
 	for _, h := range r.heads {
 		if h.overlaps(r.MinT, r.MaxT) {
-			r.locateSlots(h, ids)
+			for _, s := range r.locateSlots(h, ids) {
+				s.prefetch()
+			}
 		}
 	}
 	_ = r.ahead.Wait() // a Read will meet the same error
@@ -25,8 +30,11 @@ func (r *Reader) Prefetch(ids []ID) {
 // A place is an entry of a block that one series of a batch has.
 type place struct{ series, entry int32 }
 
-// locate finds the entries of a batch that overlap [mint, maxt], and asks for their data. Each stage
-// is a loop of its own, so that its cache misses overlap. The list is valid until the next call.
+// at returns the data at a place, which must not be believed yet.
+func (b *block) at(p place) []byte { return b.unchecked(int(p.entry), int(p.entry)) }
+
+// locate finds the entries of a batch that overlap [mint, maxt], and has their pages read ahead.
+// Each stage is a loop of its own, so that its cache misses overlap. The list is valid until the next call.
 func (r *Reader) locate(c *cursor, ids []ID, mint, maxt, evictions int64) []place {
 	c.Doubt(evictions)
 	firsts := slices.Grow(r.firsts[:0], len(ids))[:len(ids)]
@@ -35,7 +43,7 @@ func (r *Reader) locate(c *cursor, ids []ID, mint, maxt, evictions int64) []plac
 	}
 	places := r.places[:0]
 	for i, first := range firsts {
-		for at := int(first); at >= 0; at = c.entries[at].next(at) {
+		for at := int(first); at >= 0; at = nextEntry(c.ids, at) {
 			if from, to := c.entries[at].times(c.day); from <= maxt && mint <= to {
 				places = append(places, place{int32(i), int32(at)})
 			}
@@ -49,9 +57,6 @@ func (r *Reader) locate(c *cursor, ids []ID, mint, maxt, evictions int64) []plac
 		r.ahead.Want(c.File, c.unchecked(int(rest[0].entry), int(rest[n-1].entry)))
 		rest = rest[n:]
 	}
-	for _, p := range places {
-		chunk.PrefetchEnds(c.unchecked(int(p.entry), int(p.entry)))
-	}
 	r.firsts, r.places = firsts, places
 	return places
 }
@@ -60,9 +65,7 @@ func (r *Reader) locate(c *cursor, ids []ID, mint, maxt, evictions int64) []plac
 func (r *Reader) locateSlots(h *head, ids []ID) []*slot {
 	slots := slices.Grow(r.slots[:0], len(ids))[:len(ids)]
 	for i, id := range ids {
-		if slots[i] = h.slot(id); slots[i] != nil {
-			chunk.Prefetch(slots[i].bytes())
-		}
+		slots[i] = h.slot(id)
 	}
 	r.slots = slots
 	return slots
@@ -77,32 +80,18 @@ func (r *Reader) Ends(ids []ID, mint, maxt int64, e *chunk.Ends) error {
 	mint = max(mint, r.MinT)
 	evictions := mapped.Evictions()
 	for i := range r.cursors {
-		c := &r.cursors[i]
-		if !c.overlaps(mint, maxt) {
-			continue
-		}
-		places := r.locate(c, ids, mint, maxt, evictions)
-		if err := r.ahead.Wait(); err != nil {
-			r.view.db.report(err)
-			return err
-		}
-		for _, p := range places {
-			if c.entries[p.entry].maxT&histogramRun != 0 {
-				e.Skip(int(p.series))
-			} else {
-				e.AddChunk(int(p.series), c.unchecked(int(p.entry), int(p.entry)), mint, maxt) // Wait has checked it
+		if c := &r.cursors[i]; c.overlaps(mint, maxt) {
+			places := r.locate(c, ids, mint, maxt, evictions)
+			if err := r.ahead.Wait(); err != nil {
+				r.view.db.report(err)
+				return err
 			}
+			c.addEnds(places, mint, maxt, e)
 		}
 	}
 	for _, h := range r.heads {
-		if !h.overlaps(mint, maxt) {
-			continue
-		}
-		for i, s := range r.locateSlots(h, ids) {
-			if s == nil {
-				continue
-			}
-			if err := r.addHeadEnds(h, s, ids[i], i, mint, maxt, e); err != nil {
+		if h.overlaps(mint, maxt) {
+			if err := r.addHeadEnds(h, ids, mint, maxt, e); err != nil {
 				return err
 			}
 		}
@@ -110,13 +99,48 @@ func (r *Reader) Ends(ids []ID, mint, maxt int64, e *chunk.Ends) error {
 	return nil
 }
 
-func (r *Reader) addHeadEnds(h *head, s *slot, id ID, i int, mint, maxt int64, e *chunk.Ends) error {
-	if !s.spilled() {
-		for s := range h.chain(s) {
-			s.addEnds(i, mint, maxt, e)
+// lookAhead is how many series are on their way into the processor's cache while one is read.
+const lookAhead = 8
+
+// addEnds takes places whose data has been checked.
+func (b *block) addEnds(places []place, mint, maxt int64, e *chunk.Ends) {
+	for i := -lookAhead; i < len(places); i++ {
+		if i+lookAhead < len(places) {
+			chunk.PrefetchEnds(b.at(places[i+lookAhead]))
 		}
-		return nil
+		switch {
+		case i < 0:
+		case b.entries[places[i].entry].maxT&histogramRun != 0:
+			e.Skip(int(places[i].series))
+		default:
+			e.AddChunk(int(places[i].series), b.at(places[i]), mint, maxt)
+		}
 	}
+}
+
+func (r *Reader) addHeadEnds(h *head, ids []ID, mint, maxt int64, e *chunk.Ends) error {
+	slots := r.locateSlots(h, ids)
+	for i := -lookAhead; i < len(slots); i++ {
+		if i+lookAhead < len(slots) {
+			slots[i+lookAhead].prefetch()
+		}
+		switch {
+		case i < 0 || slots[i] == nil:
+		case slots[i].spilled():
+			if err := r.addSpilledEnds(h, ids[i], i, mint, maxt, e); err != nil {
+				return err
+			}
+		default:
+			for s := range h.chain(slots[i]) {
+				s.addEnds(i, mint, maxt, e)
+			}
+		}
+	}
+	return nil
+}
+
+// addSpilledEnds copies and sorts what a head has of a series, which is number i of its batch.
+func (r *Reader) addSpilledEnds(h *head, id ID, i int, mint, maxt int64, e *chunk.Ends) error {
 	r.clear()
 	if err := h.read(id, r); err != nil {
 		return err

@@ -70,11 +70,25 @@ func (r *Reader) reserve() error {
 // A cursor remembers where in a block the last series was.
 type cursor struct {
 	*block
-	page int
+	page, entry int
 }
 
-// first returns a series' first entry, or -1.
-func (c *cursor) first(id ID) int { return c.find(id, &c.page) }
+// first returns a series' first entry, or -1. In the scan of a metric that is just
+// after the last series', and is found without a look at the directory.
+func (c *cursor) first(id ID) int {
+	const nearby = 8
+	at, end := c.entry+1, min(c.entry+nearby, len(c.ids))
+	for at < end && c.ids[at] < id {
+		at++
+	}
+	if at >= end || c.ids[at] != id || c.ids[at-1] == id {
+		if at = c.find(id, &c.page); at < 0 {
+			return -1
+		}
+	}
+	c.entry = at
+	return at
+}
 
 // Reset aims the reader at [mint, maxt] of a view.
 func (r *Reader) Reset(v *View, mint, maxt int64) {
@@ -133,7 +147,7 @@ func (r *Reader) clear() {
 }
 
 func (r *Reader) readBlock(c *cursor, id ID) error {
-	for at := c.first(id); at >= 0; at = c.entries[at].next(at) {
+	for at := c.first(id); at >= 0; at = nextEntry(c.ids, at) {
 		e := &c.entries[at]
 		mint, maxt := e.times(c.day)
 		if maxt < r.MinT || r.MaxT < mint {
@@ -157,7 +171,7 @@ func (r *Reader) readBlock(c *cursor, id ID) error {
 func (r *Reader) endsInside(id ID) bool {
 	for i := range r.cursors {
 		c := &r.cursors[i]
-		for at := c.first(id); at >= 0; at = c.entries[at].next(at) {
+		for at := c.first(id); at >= 0; at = nextEntry(c.ids, at) {
 			if first, last := c.entries[at].times(c.day); r.inside(first) || r.inside(last) {
 				return true
 			}
@@ -246,7 +260,7 @@ func (r *Reader) sliceEnd(id ID) int64 {
 	for i := range r.cursors {
 		c := &r.cursors[i]
 		var bytes [2]int64 // of floats and of histograms: each kind ascends in time
-		for at := c.first(id); at >= 0; at = c.entries[at].next(at) {
+		for at := c.first(id); at >= 0; at = nextEntry(c.ids, at) {
 			e := &c.entries[at]
 			if _, maxt := e.times(c.day); maxt >= r.MinT {
 				kind := e.maxT / histogramRun

@@ -62,7 +62,13 @@ func (s *slot) load() slotState { return slotState(s.state.Load()) }
 func (s *slot) spilled() bool   { return s.load()&hasSpill != 0 }
 func (s *slot) narrow() *narrow { return (*narrow)(unsafe.Pointer(&s.rest)) }
 func (s *slot) wide() *wide     { return (*wide)(unsafe.Pointer(&s.rest)) }
-func (s *slot) bytes() []byte   { return unsafe.Slice((*byte)(unsafe.Pointer(s)), slotSize) }
+
+// prefetch may be called on nil.
+func (s *slot) prefetch() {
+	if s != nil {
+		chunk.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(s)), slotSize))
+	}
+}
 
 func (s *slot) value(st slotState, i int) float64 {
 	switch {

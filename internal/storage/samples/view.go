@@ -209,7 +209,7 @@ func (v *View) Samples(ids []ID, mint, maxt int64) float64 {
 }
 
 func (b *block) estimate(id ID, mint, maxt int64) (samples float64) {
-	for at := b.find(id, new(int)); at >= 0; at = b.entries[at].next(at) {
+	for at := b.find(id, new(int)); at >= 0; at = nextEntry(b.ids, at) {
 		first, last := b.entries[at].times(b.day)
 		// A size class is one to two times the size.
 		samples += float64(b.entries[at].decodedBytes()) / (math.Sqrt2 * floatBytes) * share(first, last, mint, maxt)

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	promvalue "github.com/prometheus/prometheus/model/value"
 
-	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
@@ -123,9 +122,7 @@ func (db *DB) Prefetch(ids []ID) {
 	w := &db.writer
 	w.spans.prefetch(ids)
 	for _, id := range ids {
-		if s := w.head.slot(id); s != nil {
-			chunk.Prefetch(s.bytes())
-		}
+		w.head.slot(id).prefetch()
 	}
 }
 
