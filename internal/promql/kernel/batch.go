@@ -60,8 +60,8 @@ func decoded(fill func(b *batch, out []float64)) Func {
 }
 
 func (b *batch) load(s *chunk.Series) {
-	b.ts, b.vs = s.Decode(b.Start-b.Width+1, b.End(), b.ts[:0], b.vs[:0])
-	b.ts, b.vs = slices.Grow(b.ts, laneReach+2), slices.Grow(b.vs, laneReach+2)
+	b.ts, b.vs = s.Decode(b.Start-b.Width+1-b.Lookback, b.End()+b.Lookback, b.ts[:0], b.vs[:0])
+	b.ts, b.vs = slices.Grow(b.ts, laneReach), slices.Grow(b.vs, laneReach)
 	b.lo, b.hi = resize(b.lo, b.Len), resize(b.hi, b.Len)
 	countAll(b.hi, b.ts, b.Start, b.Step)
 	own := b.Len // the windows that do not start where another ends

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/util/kahansum"
-
-	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
 // The functions in this file read one whole window, and round where Prometheus rounds, so they give
@@ -76,15 +74,21 @@ func foldLine(ts []int64, vs []float64, origin int64) (slope, intercept float64)
 	return slope, y/n - slope*x/n
 }
 
-// foldExtreme returns the first value that is greatest when multiplied by sign, if there are any.
-func foldExtreme(vs []float64, sign float64) float64 {
-	best := steps.Absent
-	for _, v := range vs {
-		if replaces(sign*v, sign*best, false) {
-			best = v
+// foldExtreme returns the place of the value that is greatest when multiplied by sign: the first
+// of equals, or the last. It is a NaN only if all are.
+func foldExtreme(vs []float64, sign float64, last bool) (best int) {
+	most := math.NaN()
+	for j, v := range vs {
+		if replaces(sign*v, most, last) {
+			best, most = j, sign*v
 		}
 	}
 	return best
+}
+
+// replaces reports whether a later value becomes the greatest.
+func replaces(later, most float64, ifEqual bool) bool {
+	return later > most || math.IsNaN(most) || ifEqual && later == most
 }
 
 // foldSmoothing is Holt's linear method, over two values or more.

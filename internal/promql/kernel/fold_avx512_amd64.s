@@ -8,6 +8,9 @@
 
 DATA numbers<>+0(SB)/8, $0x0706050403020100
 GLOBL numbers<>(SB), RODATA|NOPTR, $8
+DATA pairs<>+0(SB)/8, $0x0d0c050409080100
+DATA pairs<>+8(SB)/8, $0x0f0e07060b0a0302
+GLOBL pairs<>(SB), RODATA|NOPTR, $16
 
 // Comparisons of floats, and then of signed integers.
 #define DIFFERS $0x04
@@ -19,19 +22,25 @@ GLOBL numbers<>(SB), RODATA|NOPTR, $8
 #define ZERO(reg) VPXORQ reg, reg, reg
 
 // Z0 to Z4 are scratch, and Z5 to Z14 each fold's own.
-#define PLACES Z16 // of each lane's first sample, from the first lane's
-#define COUNTS Z17
-#define DONE Z18   // samples folded, in every lane
+#define PLACES Z16 // of each lane's next sample
+#define HIS Z17
+#define PAIRS_LOW Z18
+#define PAIRS_HIGH Z29
 #define ONES Z19
 #define P Z20
 #define Q Z21
 #define ONE Z22
 
-// In a group, R12 is the place of the first lane's next sample, and R13 how far the last lane's is
-// from that. K1 has the lanes that are windows, K2 those that have a next sample, and K3 those whose
-// place is 16 or more. DX counts the windows that are done, and CX those that are left.
+// In a group, K1 has the lanes that are windows, and K2 those that have a next sample. DX counts
+// the windows that are done, and CX those that are left.
+//
+// The next four samples of all lanes are turned on their side, into aligned lines of the stack at
+// R14. R12 is the offset among them of the next.
 #define TS SI
 #define VS DI
+#define TIMES 0
+#define VALUES 256
+#define SCRATCH 512
 
 #define BEGIN \
 	MOVQ         l+0(FP), BX       \
@@ -46,50 +55,68 @@ GLOBL numbers<>(SB), RODATA|NOPTR, $8
 	VBROADCASTSD lanes_q(BX), Q    \
 	CONSTANT($-1, ONES)            \
 	CONSTANT($0x3ff0000000000000, ONE) \
+	VPMOVZXBQ    pairs<>(SB), PAIRS_LOW \
+	VPMOVZXBQ    pairs<>+8(SB), PAIRS_HIGH \
+	LEAQ         63(SP), R14       \
+	ANDQ         $-64, R14         \
 	XORQ         DX, DX
 
 #define GROUP \
-	MOVQ           $8, R13                       \
-	CMPQ           CX, R13                       \
-	CMOVQLT        CX, R13                       \
-	MOVQ           $-1, AX                       \
-	BZHIQ          R13, AX, AX                   \
-	KMOVB          AX, K1                        \
-	ADDQ           DX, R13                       \
-	MOVQ           (R8)(DX*8), R12               \
-	MOVQ           -8(R8)(R13*8), R13            \
-	SUBQ           R12, R13                      \
-	VMOVDQU64.Z    (R8)(DX*8), K1, Z0            \
-	VMOVDQU64.Z    (R9)(DX*8), K1, COUNTS        \
-	VPSUBQ         Z0, COUNTS, COUNTS            \
-	VPSUBQ.BCST.Z  (R8)(DX*8), Z0, K1, PLACES    \
-	CONSTANT($16, Z0)                            \
-	VPTESTMQ       Z0, PLACES, K3                \
-	ZERO(DONE)                                   \
-	VPTESTMQ       COUNTS, COUNTS, K2
+	MOVQ        $8, R13                \
+	CMPQ        CX, R13                \
+	CMOVQLT     CX, R13                \
+	MOVQ        $-1, AX                \
+	BZHIQ       R13, AX, AX            \
+	KMOVB       AX, K1                 \
+	VMOVDQU64.Z (R8)(DX*8), K1, PLACES \
+	VMOVDQU64.Z (R9)(DX*8), K1, HIS    \
+	VPCMPQ      ABOVE, PLACES, HIS, K2 \
+	XORQ        R12, R12
 
-// LOAD fetches each lane's next item. Neighbouring windows are often close enough for shuffles.
-#define LOAD(items, out, far, done) \
-	CMPQ       R13, $const_laneReach            \
-	JGE        far                              \
-	VMOVDQU64  (items)(R12*8), out              \
-	VMOVDQU64  128(items)(R12*8), Z4            \
-	VPERMT2Q   64(items)(R12*8), PLACES, out    \
-	VPERMT2Q   192(items)(R12*8), PLACES, Z4    \
-	VMOVDQA64  Z4, K3, out                      \
-	JMP        done                             \
-far:                                            \
-	LEAQ       (items)(R12*8), AX               \
-	KMOVB      K2, K4                           \
-	ZERO(out)                                   \
-	VPGATHERQQ (AX)(PLACES*8), K4, out          \
-done:
+// ROWS loads four items of one lane, and above them four of the lane four further on.
+#define ROWS(items, lane, low, both) \
+	MOVQ         (SCRATCH+8*lane)(R14), AX    \
+	MOVQ         (SCRATCH+32+8*lane)(R14), R13 \
+	VMOVDQU      (items)(AX*8), low           \
+	VINSERTI64X4 $1, (items)(R13*8), both, both
+
+// COLUMNS stores the items k and k+2 of all lanes, given those of each pair of lanes.
+#define COLUMNS(first, second, at) \
+	VMOVDQA64 first, Z3                \
+	VPERMT2Q  second, PAIRS_LOW, Z3    \
+	VPERMT2Q  second, PAIRS_HIGH, first \
+	VMOVDQA64 Z3, (at)(R14)            \
+	VMOVDQA64 first, (at+128)(R14)
+
+// TURN turns the next four items of each lane. A lane that is finished stays at its end.
+#define TURN(items, at) \
+	VPMINSQ     HIS, PLACES, Z0  \
+	VMOVDQA64   Z0, SCRATCH(R14) \
+	ROWS(items, 0, Y0, Z0)       \
+	ROWS(items, 1, Y1, Z1)       \
+	ROWS(items, 2, Y2, Z2)       \
+	ROWS(items, 3, Y3, Z3)       \
+	VPUNPCKLQDQ Z1, Z0, Z4       \
+	VPUNPCKHQDQ Z1, Z0, Z0       \
+	VPUNPCKLQDQ Z3, Z2, Z1       \
+	VPUNPCKHQDQ Z3, Z2, Z2       \
+	COLUMNS(Z4, Z1, at)          \
+	COLUMNS(Z0, Z2, at+64)
+
+// LOAD fetches each lane's next item.
+#define LOAD(items, at, out, turned) \
+	TESTQ     R12, R12 \
+	JNZ       turned   \
+	TURN(items, at)    \
+turned:                \
+	VMOVDQA64 at(R14)(R12*1), out
 
 // ADVANCE moves to the next sample, and clears the zero flag if any lane has one.
 #define ADVANCE \
-	INCQ   R12                      \
-	VPSUBQ ONES, DONE, DONE         \
-	VPCMPQ ABOVE, DONE, COUNTS, K2  \
+	ADDQ   $64, R12               \
+	ANDQ   $255, R12              \
+	VPSUBQ ONES, PLACES, PLACES   \
+	VPCMPQ ABOVE, PLACES, HIS, K2 \
 	KTESTB K2, K2
 
 #define END(a, b, group) \
@@ -113,7 +140,7 @@ done:
 	VADDPD  v, lost, K2, lost
 
 // func sumAVX512(l *lanes)
-TEXT ·sumAVX512(SB), NOSPLIT, $0-8
+TEXT ·sumAVX512(SB), $640-8
 	BEGIN
 
 group:
@@ -122,14 +149,14 @@ group:
 	ZERO(Z6)
 
 sample:
-	LOAD(VS, Z0, far, loaded)
+	LOAD(VS, VALUES, Z0, loaded)
 	PLUS(Z0, Z5, Z6)
 	ADVANCE
 	JNZ sample
 	END(Z5, Z6, group)
 
 // func varianceAVX512(l *lanes)
-TEXT ·varianceAVX512(SB), NOSPLIT, $0-8
+TEXT ·varianceAVX512(SB), $640-8
 	BEGIN
 
 group:
@@ -142,7 +169,7 @@ group:
 	ZERO(Z10)
 
 sample:
-	LOAD(VS, Z11, far, loaded)
+	LOAD(VS, VALUES, Z11, loaded)
 	VADDPD ONE, Z10, Z10
 	VSUBPD Z9, Z11, Z1   // off
 	VDIVPD Z10, Z1, Z0
@@ -161,9 +188,10 @@ sample:
 #define THOUSANDTH Z26
 #define ORIGIN Z27
 #define FIRST Z28
+#define COUNTS Z30
 
 // func lineAVX512(l *lanes)
-TEXT ·lineAVX512(SB), NOSPLIT, $0-8
+TEXT ·lineAVX512(SB), $640-8
 	BEGIN
 	CONSTANT($0x408f400000000000, THOUSAND)
 	VDIVPD       THOUSAND, ONE, THOUSANDTH
@@ -178,8 +206,11 @@ TEXT ·lineAVX512(SB), NOSPLIT, $0-8
 
 group:
 	GROUP
-	LOAD(TS, ORIGIN, firstTimeFar, haveFirstTime)
-	LOAD(VS, FIRST, firstFar, haveFirst)
+	LOAD(TS, TIMES, ORIGIN, haveFirstTime)
+	LOAD(VS, VALUES, FIRST, haveFirst)
+	VPSUBQ    PLACES, HIS, COUNTS
+	VMOVDQA64 ORIGIN, Z13
+	VMOVDQA64 FIRST, Z14
 	VMOVDQA64 ORIGINS, K7, ORIGIN
 	VPADDQ    EIGHT_STEPS, ORIGINS, ORIGINS
 	KXORB     K5, K5, K5                    // the lanes whose values are not all one
@@ -191,10 +222,13 @@ group:
 	ZERO(Z10)
 	ZERO(Z11)                               // xys
 	ZERO(Z12)
+	JMP       add
 
 sample:
-	LOAD(TS, Z13, timeFar, haveTime)
-	LOAD(VS, Z14, far, loaded)
+	LOAD(TS, TIMES, Z13, haveTime)
+	LOAD(VS, VALUES, Z14, loaded)
+
+add:
 	VCMPPD DIFFERS, FIRST, Z14, K2, K4
 	KORB   K4, K5, K5
 
@@ -233,20 +267,20 @@ sample:
 	END(Z11, FIRST, group)
 
 // func smoothingAVX512(l *lanes)
-TEXT ·smoothingAVX512(SB), NOSPLIT, $0-8
+TEXT ·smoothingAVX512(SB), $640-8
 	BEGIN
 	VSUBPD P, ONE, Z7
 	VSUBPD Q, ONE, Z8
 
 group:
 	GROUP
-	LOAD(VS, Z5, firstFar, haveFirst) // the level
+	LOAD(VS, VALUES, Z5, haveFirst) // the level
 	ADVANCE
-	LOAD(VS, Z6, secondFar, haveSecond)
+	LOAD(VS, VALUES, Z6, haveSecond)
 	VSUBPD Z5, Z6, Z6                 // the trend
 
 sample:
-	LOAD(VS, Z0, far, loaded)
+	LOAD(VS, VALUES, Z0, loaded)
 	VMULPD  P, Z0, Z0
 	VADDPD  Z6, Z5, Z1
 	VMULPD  Z7, Z1, Z1
@@ -261,7 +295,7 @@ sample:
 	END(Z5, Z5, group)
 
 // func maximumAVX512(l *lanes)
-TEXT ·maximumAVX512(SB), NOSPLIT, $0-8
+TEXT ·maximumAVX512(SB), $640-8
 	BEGIN
 
 group:
@@ -269,7 +303,7 @@ group:
 	VMOVDQA64 ONES, Z5 // NaN
 
 sample:
-	LOAD(VS, Z0, far, loaded)
+	LOAD(VS, VALUES, Z0, loaded)
 	VMULPD  P, Z0, Z0
 	VCMPPD  ORDERED, Z0, Z0, K2, K4
 	VCMPPD  NOT_AT_MOST, Z5, Z0, K4, K4

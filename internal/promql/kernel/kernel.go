@@ -22,6 +22,7 @@ type Windows struct {
 	Width  int64        // for a plain selector, the lookback
 	Offset int64        // from a window's end to the time at which the query evaluates it
 	Params [2][]float64 // the function's scalar arguments, in order: one value, or one for each step
+	Extension
 }
 
 // Slice returns the windows from up to, but not including, to.

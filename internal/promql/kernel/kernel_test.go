@@ -132,6 +132,13 @@ func FuzzFuncs(f *testing.F) {
 				query := drawCall(rng, name, &at)
 				check(Lookup(name), query, tolerances[name])
 			}
+			// The engine's lookback is the width here.
+			for _, name := range slices.Sorted(maps.Keys(extendedFuncs)) {
+				for _, modifier := range []string{"anchored", "smoothed"} {
+					at.Extension = Extension{Lookback: at.Width, Smoothed: modifier == "smoothed"}
+					check(LookupExtended(name), fmt.Sprintf("%s(x[%dms] %s offset %dms)", name, at.Width, modifier, at.Offset), 0)
+				}
+			}
 		}
 	})
 }

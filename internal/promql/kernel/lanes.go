@@ -22,7 +22,7 @@ const (
 )
 
 // laneReach is how many samples the vector code loads at once, and so may read past the last.
-const laneReach = 32
+const laneReach = 4
 
 // lanes are the arguments and the results of foldLanes.
 type lanes struct {
@@ -111,11 +111,22 @@ func (b *batch) origin(i int, predict bool) int64 {
 	return b.ts[b.lo[i]]
 }
 
-func (b *batch) foldExtremes(sign float64, out []float64) {
-	b.inLanes(maxima, lanes{p: sign}, 0, out)
+func (b *batch) foldExtremes(sign float64, wantTime bool, from int, out []float64) {
+	if !wantTime {
+		b.inLanes(maxima, lanes{p: sign}, from, out)
+	}
 	for i, v := range out {
-		if math.IsNaN(v) {
-			out[i] = foldExtreme(b.values(i), sign)
+		if !wantTime && !math.IsNaN(v) {
+			continue
+		}
+		best := b.lo[from+i] + foldExtreme(b.values(from+i), sign, wantTime)
+		switch {
+		case best == b.hi[from+i]:
+			out[i] = steps.Absent
+		case wantTime:
+			out[i] = seconds(b.ts[best])
+		default:
+			out[i] = b.vs[best]
 		}
 	}
 }

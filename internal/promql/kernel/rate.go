@@ -23,7 +23,7 @@ type extrapolation struct {
 func newExtrapolation(kind int64, first, last *chunk.Samples, g steps.Grid, width int64) extrapolation {
 	x := extrapolation{first: first, last: last, start: g.Start, step: g.Step, width: width, kind: kind, seconds: 1}
 	if kind&perSecond != 0 {
-		x.seconds = float64(width/1000) + float64(width%1000*1e6)/1e9 // as time.Duration has it
+		x.seconds = rangeSeconds(width)
 	}
 	return x
 }
@@ -37,6 +37,9 @@ func extrapolated(kind int64) Func {
 		x.redoResets(k.Drops, out)
 	}
 }
+
+// rangeSeconds rounds as time.Duration does.
+func rangeSeconds(width int64) float64 { return float64(width/1000) + float64(width%1000*1e6)/1e9 }
 
 // allPortable fills out as if no counter had been reset.
 func (x *extrapolation) allPortable(out []float64) {

@@ -259,63 +259,44 @@ func (b *batch) fitLine(i, pivot int, m *moments, predict bool) float64 {
 	return steps.Absent
 }
 
-// extreme is the greatest of the values times sign, or the time of its last occurrence. It is NaN
-// only if all values are.
+// extreme is the value that is greatest when multiplied by sign, or the time of its last occurrence.
+// Of equal values, which may be zeros of either sign, it is the first. x is the greatest product,
+// y its place, and size is 0 until there has been a value other than NaN.
 func extreme(sign float64, wantTime bool) func(*batch, []float64) {
-	return func(b *batch, out []float64) {
-		if !wantTime && b.widest() <= fewSamples {
-			b.foldExtremes(sign, out)
-			return
-		}
-		b.placePivots()
-		b.integers = resize(b.integers, b.Len)
-		vs, earlier := b.vs, b.integers
-		// Of equal values, which may be zeros of either sign, Prometheus takes the first.
-		pivot, j, best, most := -1, 0, 0, 0.0
-		for i := len(out) - 1; i >= 0; i-- {
-			lo, hi := b.lo[i], b.hi[i]
-			if lo == hi {
-				continue
+	return slider{
+		extend: func(b *batch, m *moments, _, j, end, dir int) {
+			if m.size == 0 {
+				m.x = math.Inf(-1)
 			}
-			if b.pivots[i] != pivot {
-				pivot = b.pivots[i]
-				j, best, most = pivot-1, pivot, sign*vs[pivot]
+			if best, most := greatest(b.vs, j, end, dir, sign, m.x, wantTime == (dir > 0)); best >= 0 {
+				m.x, m.y, m.size = most, float64(best), 1
 			}
-			for ; j >= lo; j-- {
-				if v := sign * vs[j]; !(v < most) && v == v && (v != most || !wantTime) {
-					best, most = j, v
-				}
+		},
+		finish: func(b *batch, _, _ int, earlier, later *moments) float64 {
+			if later.size == 0 || earlier.size != 0 && !replaces(later.x, earlier.x, wantTime) {
+				later = earlier
 			}
-			earlier[i] = int64(best)
-		}
-		pivot = -1
-		for i, lo := range b.lo {
-			hi := b.hi[i]
-			if lo == hi {
-				out[i] = steps.Absent
-				continue
+			switch {
+			case later.size == 0 || math.IsInf(later.x, -1):
+				return steps.Absent
+			case wantTime:
+				return seconds(b.ts[int(later.y)])
 			}
-			if b.pivots[i] != pivot {
-				pivot = b.pivots[i]
-				j, best, most = pivot+1, pivot, sign*vs[pivot]
-			}
-			for ; j < hi; j++ {
-				if v := sign * vs[j]; !(v < most) && replaces(v, most, wantTime) {
-					best, most = j, v
-				}
-			}
-			winner := int(earlier[i])
-			if replaces(most, sign*vs[winner], wantTime) {
-				winner = best
-			}
-			if out[i] = vs[winner]; wantTime {
-				out[i] = seconds(b.ts[winner])
-			}
-		}
-	}
+			return sign * later.x
+		},
+		fold: func(b *batch, from int, out []float64) { b.foldExtremes(sign, wantTime, from, out) },
+	}.run
 }
 
-// replaces reports whether a later value becomes the greatest.
-func replaces(later, most float64, ifEqual bool) bool {
-	return later > most || most != most || ifEqual && later == most
+// greatest returns the place, or -1, of the value that times sign is furthest above most, and that
+// product. With ties, a value that equals it takes its place.
+//
+//go:noinline // inlined, its loop spills registers
+func greatest(vs []float64, j, end, dir int, sign, most float64, ties bool) (best int, _ float64) {
+	for best = -1; j != end; j += dir {
+		if v := sign * vs[j]; v >= most && (ties || v > most) {
+			best, most = j, v
+		}
+	}
+	return best, most
 }

@@ -61,7 +61,7 @@ func (s *stage) selector() (operator, error) {
 	leaf := &selector{window: w}
 	leaf.mint, leaf.maxt = s.node.Window(s.grid, s.lookback)
 	leaf.reader.ReserveFrom(s.account)
-	if w.kernel != nil && !w.pinned && s.grid.Len <= fewSteps {
+	if w.kernel != nil && !w.pinned && w.at.Lookback == 0 && s.grid.Len <= fewSteps {
 		leaf.across = kernel.LookupAcross(leaf.function())
 	}
 	s.selectors = append(s.selectors, leaf)
@@ -80,7 +80,7 @@ func (s *selector) function() string {
 func (s *selector) equal(t *selector) bool {
 	a, b := &s.at, &t.at
 	return s.kernel != nil && t.kernel != nil && s.function() == t.function() && s.pinned == t.pinned &&
-		a.Grid == b.Grid && a.Width == b.Width && a.Offset == b.Offset &&
+		a.Grid == b.Grid && a.Width == b.Width && a.Offset == b.Offset && a.Extension == b.Extension &&
 		slices.Equal(a.Params[0], b.Params[0]) && slices.Equal(a.Params[1], b.Params[1])
 }
 

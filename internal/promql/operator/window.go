@@ -91,7 +91,10 @@ func (s *stage) window() (*window, error) {
 	}
 	w.at.Start -= w.at.Offset
 	if err == nil && w.selector != nil && !w.timestamps() && (w.selector.Anchored || w.selector.Smoothed) {
-		w.kernel, err = nil, w.checkModifier()
+		w.at.Extension = kernel.Extension{Lookback: s.lookback.Milliseconds(), Smoothed: w.selector.Smoothed}
+		if w.kernel, err = nil, w.checkModifier(); w.call != nil && at == nil && w.at.Lookback > 0 {
+			w.kernel = kernel.LookupExtended(w.call.Func.Name)
+		}
 	}
 	if err != nil {
 		return nil, err
