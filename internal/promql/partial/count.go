@@ -15,7 +15,8 @@ import (
 type counts []int64
 
 func (c counts) add(first int, values []float64) {
-	c = c[first : first+len(values)]
+	done := countPresent(c[first:], values)
+	c, values = c[first+done:first+len(values)], values[done:]
 	for i, v := range values {
 		var present int64
 		if !steps.IsAbsent(v) {

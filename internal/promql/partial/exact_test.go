@@ -56,6 +56,27 @@ func TestVectorLoopEqualsPlain(t *testing.T) {
 	}
 }
 
+func TestRowsEqualSingleSteps(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		spec := Spec{Op: []Op{Min, Max, Count}[seed%3], Grid: steps.Grid{Step: 1, Len: 1 + r.IntN(40)}}
+		whole, single := New(spec, nil), New(spec, nil)
+		g, _ := whole.Group(labels.EmptyLabels())
+		_, _ = single.Group(labels.EmptyLabels())
+		for range 8 {
+			row := make([]float64, spec.Grid.Len)
+			for i := range row {
+				if row[i] = r.NormFloat64(); r.IntN(1+int(seed%7)) == 0 {
+					row[i] = []float64{steps.Absent, negativeZero, 0, math.NaN(), math.Inf(-1)}[r.IntN(5)]
+				}
+				require.NoError(t, single.AddFloats(g, i, row[i:i+1]))
+			}
+			require.NoError(t, whole.AddFloats(g, 0, row))
+			require.Equal(t, single.Encode(nil), whole.Encode(nil), "seed %d", seed)
+		}
+	}
+}
+
 // rates returns rows like those of rate(): half zero, the rest over four decades.
 func rates(series, length int) [][]float64 {
 	r := rand.New(rand.NewPCG(1, 0))

@@ -24,7 +24,16 @@ type extreme struct {
 func (x *extreme) grow(cells int) { x.best = extend(&x.p.meter, x.best, cells, steps.Absent) }
 
 func (x *extreme) add(first int, values []float64, _ labels.Labels) {
-	best, sign := x.best[first:first+len(values)], x.sign
+	best := x.best[first : first+len(values)]
+	for i := 0; i < len(values); {
+		i += keepGreater(best[i:], values[i:], x.sign)
+		end := min(i+16, len(values))
+		keepGreaterPlain(best[i:end], values[i:end], x.sign)
+		i = end
+	}
+}
+
+func keepGreaterPlain(best, values []float64, sign float64) {
 	for i, v := range values {
 		switch a, b := sign*v, sign*best[i]; {
 		case a < b, steps.IsAbsent(v):

@@ -17,6 +17,7 @@ type ranking struct {
 	p     *Partial
 	sign  float64
 	heaps [][]ranked
+	bars  []float64 // no value that times sign is below its cell's bar can enter the heap
 }
 
 type ranked struct {
@@ -38,7 +39,10 @@ func (r *ranking) compare(a, b ranked) int {
 	return labels.Compare(a.series, b.series)
 }
 
-func (r *ranking) grow(cells int) { r.heaps = extend(&r.p.meter, r.heaps, cells, nil) }
+func (r *ranking) grow(cells int) {
+	r.heaps = extend(&r.p.meter, r.heaps, cells, nil)
+	r.bars = extend(&r.p.meter, r.bars, cells, math.Inf(-1))
+}
 
 // k is a float, and at least 1 if anything is wanted at the step. A heap is
 // full when one more sample would exceed it.
@@ -46,16 +50,32 @@ func (r *ranking) k(cell int) float64 { return r.p.spec.param(r.p.step(cell)) }
 
 func (r *ranking) add(first int, values []float64, series labels.Labels) {
 	step, kept := r.p.step(first), false
-	for i, v := range values {
-		heap, k := r.heaps[first+i], r.p.spec.param(step+i)
-		if steps.IsAbsent(v) || len(heap) > 0 && float64(len(heap)+1) > k && r.sign*v < r.sign*heap[0].value {
-			continue
+	for i := 0; ; i++ {
+		if i += untilContender(r.bars[first+i:], values[i:], r.sign); i == len(values) {
+			break
 		}
-		kept = r.offer(first+i, ranked{series: series, value: v}, k) || kept
+		k := r.p.spec.param(step + i)
+		kept = r.offer(first+i, ranked{series: series, value: values[i]}, k) || kept
+		if heap := r.heaps[first+i]; len(heap) > 0 && float64(len(heap)+1) > k {
+			r.bars[first+i] = r.sign * heap[0].value
+		}
 	}
 	if kept {
 		r.p.meter.take(int64(series.ByteSize()))
 	}
+}
+
+// untilContender counts the values before the first that is present, and not below its bar.
+//
+//go:noinline // inlined, its loop spills registers
+func untilContender(bars, values []float64, sign float64) int {
+	bars = bars[:len(values)]
+	for i, v := range values {
+		if !(sign*v < bars[i]) && !steps.IsAbsent(v) {
+			return i
+		}
+	}
+	return len(values)
 }
 
 func (r *ranking) addHistogram(cell int, h *histogram.FloatHistogram, series labels.Labels) {

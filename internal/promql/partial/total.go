@@ -106,15 +106,18 @@ func (s *spread) grow(cells int) {
 func (s *spread) add(first int, values []float64, _ labels.Labels) {
 	s.counts.add(first, values)
 	s.values.addRow(first, values)
-	var squares, lost [32]float64
+	var squares, lost [64]float64
 	for len(values) > 0 {
 		n := min(len(values), len(squares))
 		for i, v := range values[:n] {
-			squares[i], lost[i] = steps.Absent, steps.Absent
-			if size := math.Abs(v); size > 0x1p-450 && size < 0x1p500 {
-				squares[i] = float64(v * v)
-				lost[i] = math.FMA(v, v, -squares[i])
-			} else if size > 0 && finite(v) { // two floats cannot hold this square
+			// Zeros come at random, and the subtraction lets them pass without a branch of their own.
+			const least, most = (1023 - 450) << 53, (1023 + 500) << 53 // 2^-450 and 2^500, less the sign bit
+			if size := math.Float64bits(v) << 1; size-1 >= least && size < most {
+				square := float64(v * v)
+				squares[i], lost[i] = square, math.FMA(v, v, -square)
+				continue
+			}
+			if squares[i], lost[i] = steps.Absent, steps.Absent; finite(v) { // two floats cannot hold this square
 				square := exactly(v)
 				s.squares.addSpill(first+i, square.Mul(square, square))
 			}

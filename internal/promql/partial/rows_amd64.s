@@ -92,3 +92,66 @@ done:
 	VZEROUPPER
 	MOVQ AX, done+32(FP)
 	RET
+
+// func countPresentAVX2(c *int64, values *float64, n int)
+TEXT ·countPresentAVX2(SB), NOSPLIT, $0-24
+	MOVQ c+0(FP), DI
+	MOVQ values+8(FP), SI
+	MOVQ n+16(FP), CX
+
+	MOVQ         $0x7ff0000000000002, AX
+	VMOVQ        AX, X14
+	VPBROADCASTQ X14, Y14                // steps.Absent
+	VPCMPEQQ     Y13, Y13, Y13           // -1
+	XORQ         AX, AX
+
+loop:
+	VPCMPEQQ (SI)(AX*8), Y14, Y0
+	VPSUBQ   Y13, Y0, Y0         // 0 if absent, else 1
+	VPADDQ   (DI)(AX*8), Y0, Y0
+	VMOVDQU  Y0, (DI)(AX*8)
+	ADDQ     $4, AX
+	CMPQ     AX, CX
+	JLT      loop
+	VZEROUPPER
+	RET
+
+// func keepGreaterAVX2(best, values *float64, sign float64, n int) (done int)
+TEXT ·keepGreaterAVX2(SB), NOSPLIT, $0-40
+	MOVQ best+0(FP), DI
+	MOVQ values+8(FP), SI
+	MOVQ n+24(FP), CX
+
+	MOVQ         $0x7ff0000000000002, AX
+	VMOVQ        AX, X14
+	VPBROADCASTQ X14, Y14                // steps.Absent
+	VBROADCASTSD sign+16(FP), Y13
+	XORQ         AX, AX
+
+loop:
+	VMOVUPD (SI)(AX*8), Y0
+	VMOVUPD (DI)(AX*8), Y1
+	VMULPD  Y13, Y0, Y2
+	VMULPD  Y13, Y1, Y3
+
+	// A lane is decided if its two values are ordered and differ, have the same bits, or the new one is absent.
+	VCMPPD    $0x0c, Y3, Y2, Y4
+	VPCMPEQQ  Y1, Y0, Y5
+	VPCMPEQQ  Y14, Y0, Y6
+	VPOR      Y5, Y4, Y4
+	VPOR      Y6, Y4, Y4
+	VMOVMSKPD Y4, BX
+	CMPL      BX, $15
+	JNE       done
+
+	VCMPPD    $0x1e, Y3, Y2, Y4 // greater
+	VBLENDVPD Y4, Y0, Y1, Y1
+	VMOVUPD   Y1, (DI)(AX*8)
+	ADDQ      $4, AX
+	CMPQ      AX, CX
+	JLT       loop
+
+done:
+	VZEROUPPER
+	MOVQ AX, done+32(FP)
+	RET

@@ -24,3 +24,29 @@ func addPairsAVX2(hi, lo, values *float64, n int) (done int)
 //
 //go:noescape
 func addPairsAVX512(hi, lo, values *float64, n int) (done int)
+
+// countPresent does the start of counts.add, four values at a time, and returns how many it has done.
+func countPresent(c []int64, values []float64) int {
+	n := len(values) &^ 3
+	if n == 0 || !cpu.X86.HasAVX2 {
+		return 0
+	}
+	countPresentAVX2(&c[:n][0], &values[0], n)
+	return n
+}
+
+//go:noescape
+func countPresentAVX2(c *int64, values *float64, n int)
+
+// keepGreater does the start of extreme.add, four values at a time, and returns how many it has
+// done. It stops where a NaN or the sign of a zero must decide.
+func keepGreater(best, values []float64, sign float64) int {
+	n := len(values) &^ 3
+	if n == 0 || !cpu.X86.HasAVX2 {
+		return 0
+	}
+	return keepGreaterAVX2(&best[:n][0], &values[0], sign, n)
+}
+
+//go:noescape
+func keepGreaterAVX2(best, values *float64, sign float64, n int) (done int)
