@@ -200,6 +200,8 @@ func decodeConfiguration(d *wire.Decoder) configuration {
 	r.version, r.fork = int(d.Varint()), fork{d.Uvarint(), decodePosition(d)}
 	if len(r.holders) != holders || len(r.voters) < 2 || r.holds(r.incoming) {
 		d.Fail(fmt.Errorf("%w: a configuration has the holders %q and the voters %q", wire.ErrMalformed, r.holders, r.voters))
+	} else if !r.fork.possible() {
+		d.Fail(fmt.Errorf("%w: no recovery makes the fork %v", wire.ErrMalformed, r.fork))
 	}
 	return r
 }

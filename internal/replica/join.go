@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"strings"
+
+	"go.etcd.io/raft/v3"
 )
 
 // A rejoin is a replica's way from a disk that it cannot trust to one that Raft can.
@@ -22,6 +24,7 @@ type rejoin struct {
 	// knownCommit is the latest entry that any replica reported as committed. It
 	// commits nothing here. If no voter's log reaches it, two disks have lost it.
 	knownCommit position
+	knownFork   uint64 // the term of the fork in whose history that is
 	// answerAfter is a log end past which the machine must get before it answers.
 	answerAfter position
 	heardOf     configuration // see newestConfiguration
@@ -83,6 +86,25 @@ func (g *Group) poll() poll {
 // showsLoss reports whether, by a poll, a committed entry may be on no disk that is left.
 func (g *Group) showsLoss(p poll) bool {
 	return p.lost > 1 || len(p.silent) == 0 && p.best.before(g.knownCommit)
+}
+
+// noteCommit takes in a peer's word on how far the log is committed. Replicas pass
+// that word on, so a false one would outlive every restart but for two rules. A
+// leader has all that is committed, so while there is one only its word counts. And
+// `fanout recover` voids all that was said of the history before it.
+func (g *Group) noteCommit(from *peer, r *report) {
+	if fork := g.newestConfiguration().fork.term; fork > g.knownFork {
+		g.knownCommit, g.knownFork = position{}, fork
+	}
+	switch {
+	case r.configuration.fork.term < g.knownFork:
+	case g.leads():
+		g.knownCommit = position{}
+	case g.leader == from.id:
+		g.knownCommit = r.knownCommit
+	case g.leader == raft.None:
+		g.knownCommit = later(g.knownCommit, r.knownCommit)
+	}
 }
 
 // join takes whichever step towards joining is due.

@@ -218,3 +218,44 @@ func TestANewLeaderDoesNotJudgeItsQuorumByAnEarlierTerm(t *testing.T) {
 	g.tick()
 	require.True(t, g.leads())
 }
+
+// falseCommit is what a faulty peer reports: it is beyond any term that a recovery would reach.
+var falseCommit = position{1 << 40, 1}
+
+func TestALeaderOverrulesAFalseReportOfACommit(t *testing.T) {
+	w, _, _, _ := busyWorld(t, 1)
+	for _, s := range w.stores {
+		s.process.group(0).knownCommit = falseCommit
+	}
+	w.run(3 * beat)
+	for _, s := range w.stores {
+		s.restartWith(s.disk)
+		w.requireHealthy(15 * time.Second)
+	}
+}
+
+func TestARecoveryOverrulesAFalseReportOfACommit(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	for _, s := range w.stores {
+		s.restartWith(s.disk)
+		s.process.group(0).knownCommit = falseCommit
+	}
+	w.run(5 * time.Second)
+	require.Contains(t, a.status(0).Problem, "fanout recover --shard 0")
+	a.excuses = []int{0}
+	w.requireHealthy(20 * time.Second)
+}
+
+func TestAFalseReportOfARecoveryErasesNothing(t *testing.T) {
+	for _, f := range []fork{{term: 1}, {term: 1 << 40}, {term: 1 << 40, kept: position{1, FoundingIndex}}} {
+		_, a, b, _ := busyWorld(t, 1)
+		r := b.process.group(0).report()
+		r.configuration.fork = f
+		sent := envelope{incarnation: b.process.incarnation, echo: a.process.incarnation, reports: map[int]*report{0: r}}
+		if v, err := decodeEnvelope(sent.encode()); err == nil {
+			require.NoError(t, a.process.receive("b", v))
+			a.process.flush()
+		}
+		require.True(t, a.process.group(0).sound(), "%v", f)
+	}
+}

@@ -273,7 +273,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 // receive takes this shard's part of an envelope that was sent age ticks ago.
 func (g *Group) receive(p *peer, v *envelope, age int) (err error) {
 	if r := v.reports[g.shard]; r != nil {
-		g.knownCommit = later(g.knownCommit, r.knownCommit)
+		g.noteCommit(p, r)
 		g.noteLeaderGone(p, r)
 		g.noteRemovalAck(p, r)
 	}

@@ -18,6 +18,11 @@ type fork struct {
 	kept position // the end of what it kept of the old
 }
 
+// possible reports whether f is no fork, or one that a recovery could have made.
+func (f fork) possible() bool {
+	return f == fork{} || f.term >= forkTerms && f.kept.index >= FoundingIndex
+}
+
 // leaderless reports whether neither this replica nor any in reach knows of a leader.
 func (g *Group) leaderless() bool {
 	return g.leader == 0 && !slices.ContainsFunc(g.core.peers, func(p *peer) bool {
@@ -89,9 +94,15 @@ func (g *Group) fork(term uint64) bool {
 }
 
 // heedFork gives up a replica that has committed entries which a fork has written off.
+// It does so only once a peer's log has entered the new history. Otherwise one false
+// report would erase every replica, as each passed the news to the next.
 func (g *Group) heedFork() {
 	l, f := g.log, g.newestConfiguration().fork
-	if f.term <= l.configuration().fork.term {
+	hasEntered := func(p *peer) bool {
+		r := p.reports[g.shard]
+		return r != nil && r.configuration.fork == f && r.last.term >= f.term
+	}
+	if f.term <= l.configuration().fork.term || !slices.ContainsFunc(g.core.peers, hasEntered) {
 		return
 	}
 	if own := g.ownCommit(); f.kept.before(own) || own.index > f.kept.index {
