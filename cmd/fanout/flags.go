@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
 
+	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
@@ -20,11 +23,13 @@ type flagger interface {
 type commonFlags struct {
 	logLevel, logFormat string
 	profiling           bool
+	routePrefix         string
 }
 
 func (f *commonFlags) add(cmd flagger) {
 	cmd.Flag("log-level", "The least level that is logged: debug, info, warn or error.").Default("info").EnumVar(&f.logLevel, "debug", "info", "warn", "error")
 	cmd.Flag("log-format", "logfmt or json.").Default("logfmt").EnumVar(&f.logFormat, "logfmt", "json")
+	cmd.Flag("web.route-prefix", "Also serve every path under this one, such as /prometheus.").PlaceHolder("PATH").StringVar(&f.routePrefix)
 	cmd.Flag("enable-profiling", "Serve Go's profiles under /debug/pprof/.").BoolVar(&f.profiling)
 }
 
@@ -55,6 +60,8 @@ type queryFlags struct {
 	limits        budget.Limits
 	clientHeader  string
 	cancel        bool
+	access        api.Access
+	origins       string
 
 	backfill, changeSettings bool // `fanout up` always enables these
 }
@@ -67,6 +74,8 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, the HTTP user or the address does.").Default("X-Grafana-User").StringVar(&f.clientHeader)
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
 	cmd.Flag("enable-feature", "Experimental PromQL, by Prometheus's names for it.").PlaceHolder("NAME,...").StringsVar(&f.features)
+	cmd.Flag("single-tenant", "Take requests that name a tenant, since there is only one.").BoolVar(&f.access.SingleTenant)
+	cmd.Flag("web.cors.origin", "A regular expression for the origins of web pages that may read.").Default(".*").StringVar(&f.origins)
 	cmd.Flag("enable-cancel", "Let clients cancel running queries.").BoolVar(&f.cancel)
 }
 
@@ -79,6 +88,9 @@ func (f *queryFlags) addLimits(cmd flagger) {
 }
 
 func (f *queryFlags) check() (err error) {
+	if f.access.Origins, err = regexp.Compile("^(?s:" + f.origins + ")$"); err != nil {
+		return fmt.Errorf("--web.cors.origin: %w", err)
+	}
 	f.plan.Features, err = plan.ParseFeatures(f.features)
 	return err
 }

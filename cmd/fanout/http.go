@@ -1,14 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"os"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/fanoutdb/fanout/internal/api"
 )
@@ -53,13 +59,50 @@ func (n *node) newHTTPServer() *http.Server {
 		}
 	})
 	return &http.Server{
-		Handler:           mux,
+		Handler:           alsoUnder(n.routePrefix, mux),
 		MaxHeaderBytes:    320 << 10, // the longest query fits, if little of it is escaped
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       10 * time.Minute, // Longer than clients', so that they close first.
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 	}
+}
+
+// alsoUnder serves h's paths under a prefix too. They stay where they were, for probes and for Fanout's own tools.
+func alsoUnder(prefix string, h http.Handler) http.Handler {
+	if prefix = path.Join("/", prefix); prefix == "/" {
+		return h
+	}
+	stripped := http.StripPrefix(prefix, h)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == prefix: // The page's links are relative.
+			http.Redirect(w, r, prefix+"/", http.StatusFound)
+		case strings.HasPrefix(r.URL.Path, prefix+"/"):
+			stripped.ServeHTTP(w, r)
+		default:
+			h.ServeHTTP(w, r)
+		}
+	})
+}
+
+// checkUsers refuses permissions for users whose passwords nothing would check.
+func checkUsers(access api.Access, webConfig string) error {
+	var config struct {
+		Users map[string]string `yaml:"basic_auth_users"`
+	}
+	if webConfig != "" {
+		text, err := os.ReadFile(webConfig)
+		if err := cmp.Or(err, yaml.Unmarshal(text, &config)); err != nil {
+			return fmt.Errorf("--web.config.file: %w", err)
+		}
+	}
+	for _, user := range slices.Concat(access.Readers, access.Writers, access.Admins) {
+		if _, ok := config.Users[user]; !ok {
+			return fmt.Errorf("the user %q has a permission but no password: add it to basic_auth_users in --web.config.file", user)
+		}
+	}
+	return nil
 }
 
 func (n *node) ready() error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -45,8 +46,11 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	f.add(cmd)
 	cmd.Flag("enable-backfill", "Let clients change sealed history, through /api/v1/backfill.").BoolVar(&f.backfill)
 	cmd.Flag("enable-settings", "Let clients change the cluster's settings, retention among them.").BoolVar(&f.changeSettings)
+	cmd.Flag("readers", "A user of --web.config.file who may query. May be repeated.").PlaceHolder("USER").StringsVar(&f.access.Readers)
+	cmd.Flag("writers", "A user who may write samples.").PlaceHolder("USER").StringsVar(&f.access.Writers)
+	cmd.Flag("admins", "A user who may do everything. If none of these three flags is given, every user may.").PlaceHolder("USER").StringsVar(&f.access.Admins)
 	return func(ctx context.Context) error {
-		if err := f.check(); err != nil {
+		if err := cmp.Or(f.check(), checkUsers(f.access, base.webConfig)); err != nil {
 			return err
 		}
 		flags := map[string]string{}
@@ -69,12 +73,14 @@ func (f *queryFlags) open(n *node, flags map[string]string) *service {
 	})
 	mux := http.NewServeMux()
 	web.Register(mux)
-	mux.Handle("/api/", api.New(api.Config{
+	endpoints := api.New(api.Config{
 		Name: n.name, Topology: n.current.Load, Query: reads, Ingest: writes, Parser: f.plan.Features.Parser(), Pool: n.pool,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableSettings: f.changeSettings, Flags: flags,
-		Now: n.now, Logger: n.log, Registerer: n.registry,
-	}))
+		Lookback: f.plan.Lookback, Access: f.access, Now: n.now, Logger: n.log, Registerer: n.registry,
+	})
+	mux.Handle("/api/", endpoints)
+	mux.Handle("/federate", endpoints)
 	return &service{
 		handler: mux,
 		ready:   reads.Readiness,

@@ -28,7 +28,9 @@ type Config struct {
 	Query    *query.Node
 	Ingest   *ingest.Router
 	Parser   parser.Parser // with the features that Query has
+	Lookback time.Duration // likewise
 	Pool     *budget.Pool
+	Access   Access
 
 	ClientHeader string // names the client, if a request has it
 
@@ -56,7 +58,7 @@ type server struct {
 	durations *prometheus.HistogramVec
 }
 
-// New returns the handler of every path under /api/.
+// New returns the handler of /federate and of every path under /api/.
 func New(cfg Config) http.Handler {
 	metrics := promauto.With(cfg.Registerer)
 	s := &server{
@@ -95,22 +97,23 @@ func (s *server) routes() {
 	s.route("label/{name}/values", s.serve(s.labelValues), get, post)
 	s.route("explain", s.serve(s.explain), get, post)
 	s.route("format_query", s.serve(s.formatQuery), get, post)
+	s.route("parse_query", s.serve(s.parseQuery), get, post)
+	s.handle(reading, "/federate", s.serve(s.federate), get)
 	s.route("read", s.serve(s.remoteRead), post)
-	s.route("write", s.Ingest.ServeWrite, post)
-	s.route("backfill", only(s.EnableBackfill, "--enable-backfill", s.Ingest.ServeBackfill), post)
+	s.handle(writing, "/api/v1/write", s.Ingest.ServeWrite, post)
+	s.handle(administering, "/api/v1/backfill", only(s.EnableBackfill, "--enable-backfill", s.Ingest.ServeBackfill), post)
 
 	s.route("status/buildinfo", s.serve(s.buildInfo), get)
 	s.route("status/runtimeinfo", s.serve(s.runtimeInfo), get)
 	s.route("status/flags", s.serve(constant(s.Flags)), get)
 	s.route("status/cluster", s.serve(s.clusterStatus), get)
 	s.route("settings", s.serve(s.showSettings), get)
-	// A web page cannot send a PATCH to another origin without that origin's consent, as it can a POST.
-	s.route("settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
+	// A web page can send a POST to another site without that site's consent, but not a PATCH.
+	s.handle(administering, "/api/v1/settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
 	s.route("queries", s.serve(s.listQueries), get)
-	s.route("queries/{id}", only(s.EnableCancel, "--enable-cancel", s.cancelQuery), http.MethodDelete)
+	s.handle(administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", s.cancelQuery), http.MethodDelete)
 
 	// Fanout neither scrapes nor alerts, and keeps no metadata or exemplars, but clients ask.
-	type object = map[string]any
 	none := []any{}
 	s.route("query_exemplars", s.serve(constant(none)), get, post)
 	s.route("metadata", s.serve(constant(object{})), get)
@@ -121,8 +124,16 @@ func (s *server) routes() {
 	s.route("alertmanagers", s.serve(constant(object{"activeAlertmanagers": none, "droppedAlertmanagers": none})), get)
 }
 
+// route adds a path under /api/v1/ that only reads.
 func (s *server) route(path string, h http.HandlerFunc, methods ...string) {
-	path = "/api/v1/" + path
+	s.handle(reading, "/api/v1/"+path, h, methods...)
+}
+
+func (s *server) handle(needs permission, path string, h http.HandlerFunc, methods ...string) {
+	if needs == reading {
+		s.mux.HandleFunc(http.MethodOptions+" "+path, s.Access.preflight)
+	}
+	h = s.Access.guard(needs, h)
 	handler := prometheus.Labels{"handler": path}
 	h = promhttp.InstrumentHandlerCounter(s.requests.MustCurryWith(handler), h)
 	h = promhttp.InstrumentHandlerDuration(s.durations.MustCurryWith(handler), h)

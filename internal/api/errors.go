@@ -24,7 +24,6 @@ var statuses = map[failure.Kind]struct {
 }
 
 func (s *server) fail(w http.ResponseWriter, r *http.Request, query string, err error) {
-	clear(w.Header()) // It may describe a body that will not be sent.
 	kind := failure.KindOf(err)
 	switch kind {
 	case failure.Busy, failure.Shed:

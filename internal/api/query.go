@@ -146,11 +146,3 @@ func (s *server) explain(c *call) error {
 	}
 	return c.replyWith(e)
 }
-
-func (s *server) formatQuery(c *call) error {
-	expr, err := s.Parser.ParseExpr(c.Form.Get("query"))
-	if c.check("query", err); c.err != nil {
-		return c.err
-	}
-	return c.replyWith(expr.Pretty(0))
-}

@@ -30,7 +30,7 @@ const callBytes = 32 << 10
 // A call is one request, and what it holds until its response is spooled.
 type call struct {
 	*http.Request
-	header  http.Header // the response's
+	header  http.Header // the response's, if the call succeeds
 	client  string
 	account *budget.Account
 	body    *spool
@@ -43,7 +43,7 @@ type endpoint func(*call) error
 func (s *server) serve(e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
-		c := &call{Request: r, header: w.Header(), client: s.clientOf(r), account: s.Pool.Open(), body: s.spooler.open()}
+		c := &call{Request: r, header: http.Header{}, client: s.clientOf(r), account: s.Pool.Open(), body: s.spooler.open()}
 		defer c.body.close()
 		err := c.run(e)
 		text := abridge(r.Form.Get("query"))
@@ -51,6 +51,9 @@ func (s *server) serve(e endpoint) http.HandlerFunc {
 		if err != nil {
 			s.fail(w, r, text, err)
 			return
+		}
+		for name, values := range c.header {
+			w.Header()[name] = append(w.Header()[name], values...)
 		}
 		c.body.send(w)
 	}
@@ -161,25 +164,31 @@ var (
 
 // reply spools a successful response in JSON.
 func (c *call) reply(data func(*encoder), warnings, infos []string) error {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
-	e.out, e.err, e.account, e.written = c.body, nil, c.account, 0
-	var z *gzip.Writer
-	if acceptsGzip(c.Header.Get("Accept-Encoding")) {
-		z = compressors.Get().(*gzip.Writer)
-		defer compressors.Put(z)
-		z.Reset(c.body)
-		e.out = z
-		c.header.Set("Content-Encoding", "gzip")
-	}
 	c.header.Set("Content-Type", "application/json")
-	c.header.Set("Vary", "Accept-Encoding")
+	return c.compress(func(w io.Writer) error {
+		e := encoders.Get().(*encoder)
+		defer encoders.Put(e)
+		e.out, e.err, e.account, e.written = w, nil, c.account, 0
+		e.success(data, warnings, infos)
+		e.flush()
+		return e.err
+	})
+}
 
-	e.success(data, warnings, infos)
-	if e.flush(); e.err == nil && z != nil {
-		return z.Close()
+// compress spools a body, through gzip if the client accepts that.
+func (c *call) compress(write func(io.Writer) error) error {
+	c.header.Set("Vary", "Accept-Encoding")
+	if !acceptsGzip(c.Header.Get("Accept-Encoding")) {
+		return write(c.body)
 	}
-	return e.err
+	c.header.Set("Content-Encoding", "gzip")
+	z := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(z)
+	z.Reset(c.body)
+	if err := write(z); err != nil {
+		return err
+	}
+	return z.Close()
 }
 
 // replyWith is reply for small data that encoding/json can write.

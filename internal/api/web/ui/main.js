@@ -51,11 +51,12 @@ async function run() {
   const { signal } = (running = new AbortController());
   form.dataset.tab = fields.tab.value;
   document.title = editor.get() ? `${editor.get()} · Fanout` : "Fanout";
+  $("example").hidden = true;
   clearMessages(); // The last answer stays until there is a new one.
   document.body.classList.toggle("busy", editor.get().trim() !== "");
   try {
     if (editor.get().trim()) show(await ask(request(), signal));
-    else revealAnswer(false);
+    else await suggest(signal);
   } catch (error) {
     if (signal.aborted) return;
     revealAnswer(false);
@@ -64,6 +65,18 @@ async function run() {
     editor.blame(error.message);
   }
   document.body.classList.remove("busy");
+}
+
+// An empty page offers a query that this cluster has data for.
+async function suggest(signal) {
+  revealAnswer(false);
+  const counters = new URLSearchParams({ "match[]": '{__name__=~"[a-z_]+_total"}', start: Date.now() / 1000 - 3600, limit: 1 });
+  const [name] = await api(`label/__name__/values?${counters}`, { signal }).then(({ data }) => data, () => []);
+  if (signal.aborted) return;
+  const link = $("example").firstElementChild;
+  link.textContent = name ? `sum by (job) (rate(${name}[5m]))` : "count by (job) (up)";
+  link.href = `?${new URLSearchParams({ "g0.expr": link.textContent })}`;
+  $("example").hidden = false;
 }
 
 async function ask(params, signal) {

@@ -1,0 +1,147 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/root"
+)
+
+// federate serves the newest sample of each matching series, for another Prometheus to scrape.
+func (s *server) federate(c *call) error {
+	matchers, err := s.Parser.ParseMetricSelectors(c.Form["match[]"])
+	c.check("match[]", err)
+	now, options := s.Now(), c.options()
+	l := plan.Lookup{Matchers: matchers, MinT: now.Add(-s.Lookback).UnixMilli(), MaxT: now.UnixMilli()}
+	return s.read(c, strings.Join(c.Form["match[]"], " "), func(ctx context.Context) (query.Stats, error) {
+		if len(matchers) == 0 {
+			return query.Stats{}, c.expose(nil)
+		}
+		read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
+		if err != nil {
+			return query.Stats{}, err
+		}
+		matrix, err := root.Samples(ctx, l, read, c.account)
+		if err != nil {
+			return read.Stats(), err
+		}
+		c.setSealed(read.SealedThrough())
+		return read.Stats(), c.expose(matrix)
+	})
+}
+
+// expose writes the newest samples in the exposition format that the client prefers.
+func (c *call) expose(matrix promql.Matrix) error {
+	format := expfmt.Negotiate(c.Header)
+	c.header.Set("Content-Type", string(format))
+	slices.SortStableFunc(matrix, func(a, b promql.Series) int {
+		return cmp.Compare(a.Metric.Get(labels.MetricName), b.Metric.Get(labels.MetricName))
+	})
+	return c.compress(func(w io.Writer) error {
+		encoder := expfmt.NewEncoder(w, format)
+		held := c.account.Scope()
+		defer func() { held.Close() }()
+		var family *dto.MetricFamily
+		flush := func() error {
+			held.Close()
+			if held = c.account.Scope(); family == nil {
+				return nil
+			}
+			return encoder.Encode(family)
+		}
+		for _, s := range matrix {
+			name := s.Metric.Get(labels.MetricName)
+			m, kind := newestSample(s, format.FormatType() != expfmt.TypeTextPlain)
+			if m == nil || name == "" {
+				continue
+			}
+			if family == nil || family.GetName() != name || family.GetType() != kind {
+				if err := flush(); err != nil {
+					return err
+				}
+				family = &dto.MetricFamily{Name: &name, Type: &kind}
+			}
+			const bytesEach = 128 // of a label or a bucket as a message, and then encoded
+			if err := held.Reserve(int64(bytesEach*(2+len(m.Label)+len(m.Histogram.GetBucket())) + 2*int(s.Metric.ByteSize()))); err != nil {
+				return err
+			}
+			family.Metric = append(family.Metric, m)
+		}
+		return flush()
+	})
+}
+
+// newestSample returns nil if the series is stale, or if it needs native histograms and the format has none.
+func newestSample(s promql.Series, nativeHistograms bool) (*dto.Metric, dto.MetricType) {
+	f, h := promql.FPoint{T: math.MinInt64}, promql.HPoint{T: math.MinInt64}
+	if len(s.Floats) > 0 {
+		f = s.Floats[len(s.Floats)-1]
+	}
+	if len(s.Histograms) > 0 {
+		h = s.Histograms[len(s.Histograms)-1]
+	}
+	m, kind := &dto.Metric{TimestampMs: new(max(f.T, h.T))}, dto.MetricType_UNTYPED
+	switch {
+	case f.T > h.T && !value.IsStaleNaN(f.F):
+		m.Untyped = &dto.Untyped{Value: &f.F}
+	case h.T > f.T && !value.IsStaleNaN(h.H.Sum) && (nativeHistograms || h.H.UsesCustomBuckets()):
+		if m.Histogram, kind = exposedHistogram(h.H), dto.MetricType_HISTOGRAM; h.H.CounterResetHint == histogram.GaugeType {
+			kind = dto.MetricType_GAUGE_HISTOGRAM
+		}
+	default:
+		return nil, kind
+	}
+	s.Metric.Range(func(l labels.Label) {
+		if l.Name != labels.MetricName {
+			m.Label = append(m.Label, &dto.LabelPair{Name: &l.Name, Value: &l.Value})
+		}
+	})
+	if !s.Metric.Has(model.InstanceLabel) { // An empty one keeps the scraper from adding its own.
+		m.Label = append(m.Label, &dto.LabelPair{Name: new(model.InstanceLabel), Value: new("")})
+	}
+	return m, kind
+}
+
+// exposedHistogram returns a histogram with custom buckets as a classic one, and any other as a native one.
+func exposedHistogram(h *histogram.FloatHistogram) *dto.Histogram {
+	out := &dto.Histogram{SampleCountFloat: &h.Count, SampleSum: &h.Sum}
+	if h.UsesCustomBuckets() {
+		counts := make([]float64, len(h.CustomValues)+1)
+		for it := h.PositiveBucketIterator(); it.Next(); {
+			counts[it.At().Index] = it.At().Count
+		}
+		total := 0.0
+		for i, bound := range h.CustomValues {
+			total += counts[i]
+			out.Bucket = append(out.Bucket, &dto.Bucket{UpperBound: &bound, CumulativeCountFloat: new(total)})
+		}
+		return out
+	}
+	spans := func(in []histogram.Span) (out []*dto.BucketSpan) {
+		for _, s := range in {
+			out = append(out, &dto.BucketSpan{Offset: &s.Offset, Length: &s.Length})
+		}
+		return out
+	}
+	out.Schema, out.ZeroThreshold, out.ZeroCountFloat = &h.Schema, &h.ZeroThreshold, &h.ZeroCount
+	out.NegativeSpan, out.NegativeCount = spans(h.NegativeSpans), h.NegativeBuckets
+	out.PositiveSpan, out.PositiveCount = spans(h.PositiveSpans), h.PositiveBuckets
+	if len(out.PositiveSpan)+len(out.NegativeSpan) == 0 { // A scraper knows an empty native histogram by an empty span.
+		out.PositiveSpan = spans([]histogram.Span{{}})
+	}
+	return out
+}
