@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/native"
@@ -67,10 +66,11 @@ var histogramFuncs = map[string]HistogramFunc{
 func LookupHistograms(name string) HistogramFunc { return histogramFuncs[name] }
 
 // Histograms evaluates HistogramFuncs on one goroutine, and owns the histograms that they return.
-// The zero value is ready.
 type Histograms struct {
-	// Account is where it reserves memory, which the caller gives back.
-	Account *budget.Account
+	// Reserve is asked for memory before that is allocated. Size adds up what it has granted.
+	Reserve func(bytes int) error
+	// Interrupt is called now and then in a long evaluation, which its error ends.
+	Interrupt func() error
 	// SkipBuckets is the selector's SkipHistogramBuckets.
 	SkipBuckets bool
 	// Padded lets a rate keep empty buckets, where its consumer cannot tell.
@@ -89,6 +89,8 @@ type Histograms struct {
 	results  [][]result // in slabs
 	used     int
 	pointers []*histogram.FloatHistogram // for rows; those beyond its length are free
+	size     int
+	work     int // in buckets, since Interrupt was called
 	err      error
 }
 
@@ -101,15 +103,17 @@ type result struct {
 // A Stretch is the steps from one up to, but not including, another.
 type Stretch struct{ From, To int }
 
+// Size returns roughly the bytes that w keeps for its results.
+func (w *Histograms) Size() int { return w.size }
+
 // Recycle ends the life of the histograms in the rows that w has filled.
 func (w *Histograms) Recycle() { w.used, w.pointers = 0, w.pointers[:0] }
 
 // Evaluate completes a row that the function's Func has filled from a series' floats. It returns the
-// steps that it leaves to Prometheus's engine, at which the row is absent: wherever an annotation is
-// raised, a window mixes floats with histograms, or it has histograms of different shapes. They are
-// valid until the next call.
+// steps that it leaves to Prometheus's engine: those that raise an annotation, or whose window mixes
+// floats with histograms or has histograms of different shapes. They are valid until the next call.
 func (w *Histograms) Evaluate(f HistogramFunc, s *native.Series, floats *chunk.Series, at *Windows, row *steps.Row) ([]Stretch, error) {
-	w.series, w.left, w.changes.counts = s, w.left[:0], w.changes.counts[:0]
+	w.series, w.left, w.changes.counts, w.err = s, w.left[:0], w.changes.counts[:0], nil
 	w.first.Reset(s)
 	w.last.Reset(s)
 	floatTs := w.floatTimes(floats, at, f.newest)
@@ -188,7 +192,7 @@ func (w *Histograms) set(row *steps.Row, step int, v float64, h *histogram.Float
 }
 
 func (w *Histograms) leave(row *steps.Row, from, to int) {
-	if steps.Clear(row.Floats[from:to]); row.Histograms != nil {
+	if row.Histograms != nil {
 		clear(row.Histograms[from:to])
 	}
 	if last := len(w.left) - 1; last >= 0 && w.left[last].To == from {
@@ -201,7 +205,17 @@ func (w *Histograms) leave(row *steps.Row, from, to int) {
 // reserve reports whether so many more bytes may be allocated. The first refusal sticks.
 func (w *Histograms) reserve(bytes int) bool {
 	if w.err == nil {
-		w.err = w.Account.Reserve(int64(bytes))
+		if w.err = w.Reserve(bytes); w.err == nil {
+			w.size += bytes
+		}
+	}
+	return w.err == nil
+}
+
+// proceed reports whether to go on with a window after one more of its histograms.
+func (w *Histograms) proceed(h *histogram.FloatHistogram) bool {
+	if w.work += 16 + width(h); w.work > 1<<20 && w.err == nil {
+		w.work, w.err = 0, w.Interrupt()
 	}
 	return w.err == nil
 }

@@ -83,7 +83,7 @@ func (w *Histograms) change(first, last int, kind int64) (h *histogram.FloatHist
 	}
 	for _, reset := range resets {
 		w.last.Seek(reset.At - 1)
-		if w.read(&w.last, &w.other); !w.add(h, &w.other, 1) {
+		if w.read(&w.last, &w.other); !w.add(h, &w.other, 1) || !w.proceed(h) {
 			return nil, 0
 		}
 	}

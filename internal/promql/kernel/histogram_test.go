@@ -1,10 +1,12 @@
 package kernel
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +17,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/chunk/chunktest"
@@ -109,7 +110,7 @@ func FuzzHistogramFuncs(f *testing.F) {
 		at.Len = min(at.Len, 150)
 
 		var scratch Scratch
-		var w Histograms
+		w := unbounded()
 		// check compares the steps that are not left to the engine, after one more function.
 		check := func(floats Func, f HistogramFunc, query string, then func(*steps.Row, int)) {
 			row := steps.Row{Floats: make([]float64, at.Len)}
@@ -226,7 +227,7 @@ func steady() *native.Series {
 func TestOrdinaryHistogramsNeedNeitherTheEngineNorNewMemory(t *testing.T) {
 	s, at := steady(), Windows{Grid: steps.Range(0, 86_000_000, 60_000), Width: 300_000}
 	for _, name := range []string{"rate", "increase", "irate", "resets", "changes", "last_over_time", "avg_over_time"} {
-		var w Histograms
+		w := unbounded()
 		floats := steps.Blank(at.Len)
 		require.Zero(t, testing.AllocsPerRun(2, func() {
 			w.Recycle()
@@ -240,11 +241,29 @@ func TestOrdinaryHistogramsNeedNeitherTheEngineNorNewMemory(t *testing.T) {
 
 var noFloats chunk.Series
 
-func TestHistogramsAreReserved(t *testing.T) {
-	at := Windows{Grid: steps.Range(0, 86_000_000, 15_000), Width: 300_000}
-	w := Histograms{Account: budget.NewPool("the store", 1<<20).Open()}
-	_, err := w.Evaluate(LookupHistograms("rate"), steady(), &noFloats, &at, &steps.Row{Floats: steps.Blank(at.Len)})
-	require.ErrorContains(t, err, "memory")
+func unbounded() *Histograms {
+	return &Histograms{Reserve: func(int) error { return nil }, Interrupt: func() error { return nil }}
+}
+
+func TestHistogramsAreReservedAndCanBeInterrupted(t *testing.T) {
+	s, at := steady(), Windows{Grid: steps.Range(0, 86_000_000, 15_000), Width: 300_000}
+	evaluate := func(w *Histograms, name string) error {
+		_, err := w.Evaluate(LookupHistograms(name), s, &noFloats, &at, &steps.Row{Floats: steps.Blank(at.Len)})
+		return err
+	}
+	var before, after runtime.MemStats
+	w := unbounded()
+	runtime.ReadMemStats(&before)
+	require.NoError(t, evaluate(w, "rate"))
+	runtime.ReadMemStats(&after)
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), w.Size())
+
+	w, refusal := unbounded(), errors.New("no")
+	w.Interrupt = func() error { return refusal }
+	require.ErrorIs(t, evaluate(w, "sum_over_time"), refusal)
+	w = unbounded()
+	w.Reserve = func(int) error { return refusal }
+	require.ErrorIs(t, evaluate(w, "rate"), refusal)
 }
 
 func BenchmarkHistogramRate(b *testing.B) {
@@ -253,7 +272,8 @@ func BenchmarkHistogramRate(b *testing.B) {
 		for _, mode := range []string{"compact", "padded", "totals"} {
 			b.Run(fmt.Sprintf("%ds/%s", step/1000, mode), func(b *testing.B) {
 				at := Windows{Grid: steps.Range(0, min(86_000_000, 720*step), step), Width: 300_000}
-				w, floats := Histograms{Padded: mode == "padded", SkipBuckets: mode == "totals"}, steps.Blank(at.Len)
+				w, floats := unbounded(), steps.Blank(at.Len)
+				w.Padded, w.SkipBuckets = mode == "padded", mode == "totals"
 				for b.Loop() {
 					w.Recycle()
 					_, _ = w.Evaluate(LookupHistograms("rate"), s, &noFloats, &at, &steps.Row{Floats: floats})

@@ -27,7 +27,7 @@ func histogramTotal(mean bool) histogramWindow {
 		clear(lost.NegativeBuckets)
 		clear(lost.PositiveBuckets)
 		for i := first + 1; i <= last; i++ {
-			if !w.readSample(i, h) || !sameSpans(sum, h) {
+			if !w.readSample(i, h) || !sameSpans(sum, h) || !w.proceed(h) {
 				return 0, nil, false
 			}
 			if h.CounterResetHint != sum.CounterResetHint {

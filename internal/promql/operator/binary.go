@@ -123,7 +123,7 @@ func (a *arithmetic) ofHistograms(leftFloat, rightFloat float64, left, right *hi
 	case onlyLeft && op == parser.DIV:
 		return left.Copy().Div(rightFloat).Compact(0), true, nil, nil
 	case onlyLeft && !a.takesFloats:
-		return left.Copy().TrimBuckets(rightFloat, op == parser.TRIM_UPPER), true, nil, nil
+		return kernel.TrimHistogram(left, rightFloat, op == parser.TRIM_UPPER), true, nil, nil
 	case left == nil && right != nil && op == parser.MUL:
 		return right.Copy().Mul(leftFloat).Compact(0), true, nil, nil
 	}

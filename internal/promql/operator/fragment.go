@@ -45,6 +45,7 @@ func NewPipeline(ctx context.Context, f *plan.Fragment, selectorOf func(*plan.No
 	}
 	for _, s := range p.selectors {
 		s.index = selectorOf(s.node)
+		s.summed = p.source == operator(s) && (p.out.Spec().Op == partial.Sum || p.out.Spec().Op == partial.Avg)
 	}
 	return p, nil
 }

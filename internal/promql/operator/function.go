@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/kernel"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
@@ -71,8 +72,8 @@ var histogramFunctions = map[string]func(*histogram.FloatHistogram) float64{
 	"histogram_count":  func(h *histogram.FloatHistogram) float64 { return h.Count },
 	"histogram_sum":    func(h *histogram.FloatHistogram) float64 { return h.Sum },
 	"histogram_avg":    func(h *histogram.FloatHistogram) float64 { return h.Sum / h.Count },
-	"histogram_stdvar": histogramVariance,
-	"histogram_stddev": func(h *histogram.FloatHistogram) float64 { return math.Sqrt(histogramVariance(h)) },
+	"histogram_stdvar": kernel.HistogramVariance,
+	"histogram_stddev": func(h *histogram.FloatHistogram) float64 { return math.Sqrt(kernel.HistogramVariance(h)) },
 }
 
 var otherFunctions = map[string]func(*stage, *parser.Call) (operator, error){

@@ -6,14 +6,13 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
-	"github.com/prometheus/prometheus/util/kahansum"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/kernel"
 )
 
 // histograms is a function of whole histograms, native or classic: histogram_quantile and its kin.
@@ -190,9 +189,9 @@ func (h *histograms) native(r *row, yields bool) error {
 		for i, s := range h.statistics {
 			var raised annotations.Annotations
 			if s.quantiles != nil {
-				h.results[i].Floats[step], raised = promql.HistogramQuantile(s.quantiles[step], native, "", operandAt(h.operand))
+				h.results[i].Floats[step], raised = kernel.HistogramQuantile(s.quantiles[step], native, "", operandAt(h.operand))
 			} else {
-				h.results[i].Floats[step], raised = promql.HistogramFraction(s.lower[step], s.upper[step], native, "", operandAt(h.operand))
+				h.results[i].Floats[step], raised = kernel.HistogramFraction(s.lower[step], s.upper[step], native, "", operandAt(h.operand))
 			}
 			if err := h.raiseAll(step, raised); err != nil {
 				return err
@@ -277,24 +276,4 @@ func (h *histograms) emitLabelled(r *row, quantiles []float64) error {
 		h.emit(&part)
 	}
 	return nil
-}
-
-// histogramVariance takes each observation to be at the mean of its bucket's bounds: the geometric
-// mean where bounds are exponential.
-func histogramVariance(h *histogram.FloatHistogram) float64 {
-	var sum, lost float64
-	for it := h.AllBucketIterator(); it.Next(); {
-		b, middle := it.At(), 0.0
-		switch {
-		case b.Count == 0:
-			continue
-		case h.UsesCustomBuckets():
-			middle = (b.Upper + b.Lower) / 2
-		case b.Lower > 0 || b.Upper < 0:
-			middle = math.Copysign(math.Sqrt(b.Upper*b.Lower), b.Upper)
-		}
-		distance := middle - h.Sum/h.Count
-		sum, lost = kahansum.Inc(b.Count*distance*distance, sum, lost)
-	}
-	return (sum + lost) / h.Count
 }

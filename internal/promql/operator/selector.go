@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
@@ -40,6 +39,7 @@ type selector struct {
 	view       *samples.View // at which the reader is aimed
 	iterator   chunkenc.Iterator
 	across     *kernel.Across // nil unless the steps are few
+	summed     bool           // its rows go straight into a sum or a mean, which drops empty buckets
 
 	// These are the latest batch's series, and a row for each, without labels. They are reusable
 	// if they came from the kernel alone, so that nothing was raised.
@@ -92,7 +92,7 @@ func (s *selector) eval(b *Batch) ([]row, error) {
 	s.begin()
 	s.reusable = false
 	source := s.twin
-	if source == nil || !source.reusable || !slices.Equal(source.ids, selected.IDs) || !source.view.SameSamples(b.View) {
+	if source == nil || !source.reusable || !s.readsNativeAs(source) || !slices.Equal(source.ids, selected.IDs) || !source.view.SameSamples(b.View) {
 		source = s
 		if err := s.read(b.View, selected.IDs); err != nil {
 			return nil, err
@@ -127,6 +127,9 @@ func (s *selector) aim(view *samples.View) {
 func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 	s.aim(view)
 	s.ids, s.rows = append(s.ids[:0], ids...), slices.Grow(s.rows[:0], len(ids))[:len(ids)]
+	if s.native != nil {
+		s.native.Recycle()
+	}
 	for i := range s.rows {
 		r := &s.rows[i]
 		r.Histograms, r.from, r.to = nil, 0, 0
@@ -139,27 +142,29 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 			return err
 		}
 	}
-	floatsOnly := true
+	byKernels := s.kernel != nil
 	for i, id := range ids {
 		r := &s.rows[i]
 		if r.to > 0 { // readAcross has filled it
 			r.trim()
 			continue
 		}
-		if s.kernel != nil {
-			if err = s.reader.Read(id); err == nil {
-				err = s.runKernel(r, &s.reader.Series, 0)
-			}
+		if s.kernel == nil {
+			err = s.slideOver(id, r, 0, s.grid.Len)
+		} else if err = s.reader.Read(id); err == nil {
+			err = s.runKernel(r, &s.reader.Series, 0)
 		}
-		if err == nil && (s.kernel == nil || s.reader.Histograms) {
-			floatsOnly, err = false, s.slideOver(id, r)
+		if err == nil && s.kernel != nil && s.reader.Histograms {
+			var done bool
+			done, err = s.readNative(id, r)
+			byKernels = byKernels && done
 		}
 		if err != nil {
 			return err
 		}
 		r.trim()
 	}
-	s.reusable = floatsOnly
+	s.reusable = byKernels
 	return nil
 }
 
@@ -182,18 +187,6 @@ func (s *selector) readAcross(ids []samples.ID) error {
 		}
 	}
 	return s.reserveScratch(s.size())
-}
-
-func (s *selector) slideOver(id samples.ID, r *row) error {
-	if s.iterator == nil {
-		s.iterator = samples.NewIterator(s.account)
-	}
-	series := s.view.Series(id, s.mint, s.maxt)
-	it := series.Iterator(s.iterator)
-	if s.selector.SkipHistogramBuckets { // That changes more than speed: this iterator also finds resets.
-		it = promql.NewHistogramStatsIterator(it)
-	}
-	return s.slide(series.Labels(), it, r, 0, s.grid.Len)
 }
 
 // none is an operator on a grid without steps.

@@ -38,6 +38,7 @@ type window struct {
 
 	names       *renaming
 	nonCounters *memo[*steps.Annotation] // for rate and increase
+	native      *kernel.Histograms       // once it is needed
 	slider      *slider                  // once it is needed
 	reserved    int                      // for the scratch
 }
@@ -52,7 +53,7 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (s *scratch) size() int { return int(s.kernels.Size()) + 16*cap(s.reader.T) + 64*cap(s.column) }
+func (s *scratch) size() int { return int(s.kernels.Size()) + s.reader.Size() + 64*cap(s.column) }
 
 func (w *window) recycle() {
 	const largestPooled = 512 << 10
@@ -60,6 +61,7 @@ func (w *window) recycle() {
 		scratches.Put(w.scratch)
 	}
 	w.scratch = nil
+	w.recycleNative()
 }
 
 // window returns the part that a Scan and a function of a subquery have in common.

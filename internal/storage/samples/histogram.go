@@ -46,28 +46,12 @@ func (r *Reader) ReadHistograms(id ID) (*native.Series, error) {
 	return r.wider.histograms(), nil
 }
 
-// A Measure is the memory that a series takes once its histograms are decoded too.
-type Measure struct {
-	Window     int64 // bounds the samples in any one window
-	Histograms int   // how many there are
-	Largest    int64 // of those
-}
-
-// Measure sizes up the series last read, for windows of the given width.
-func (r *Reader) Measure(width int64) Measure {
-	var m Measure
-	for i := range r.runs {
-		m.Largest = max(m.Largest, int64(r.runs[i].HistogramBytes()))
+// Size returns roughly the bytes that r keeps from one series to the next.
+func (r *Reader) Size() int {
+	if r == nil {
+		return 0
 	}
-	ts, first := r.histograms().T, 0
-	for i, t := range ts {
-		for t-ts[first] > width {
-			first++
-		}
-		m.Window = max(m.Window, int64(i+1-first)*m.Largest)
-	}
-	m.Window, m.Histograms = m.Window+r.floatBytes, len(ts)
-	return m
+	return floatBytes*cap(r.T) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
 }
 
 // searchRuns returns the place of time t in runs of one histogram each.
