@@ -77,8 +77,9 @@ type Histograms struct {
 	Padded bool
 
 	series      *native.Series
-	first, last native.Cursor
-	start, end  int64 // of the window
+	cursors     [2]native.Cursor // for the two edges of a window
+	latest      int              // which was used last
+	start, end  int64            // of the window
 	other, lost histogram.FloatHistogram
 	spans       []histogram.Span
 	changes     changeCounts
@@ -114,8 +115,8 @@ func (w *Histograms) Recycle() { w.used, w.pointers = 0, w.pointers[:0] }
 // floats with histograms or has histograms of different shapes. They are valid until the next call.
 func (w *Histograms) Evaluate(f HistogramFunc, s *native.Series, floats *chunk.Series, at *Windows, row *steps.Row) ([]Stretch, error) {
 	w.series, w.left, w.changes.counts, w.err = s, w.left[:0], w.changes.counts[:0], nil
-	w.first.Reset(s)
-	w.last.Reset(s)
+	w.cursors[0].Reset(s)
+	w.cursors[1].Reset(s)
 	floatTs := w.floatTimes(floats, at, f.newest)
 
 	var first, end, floatEnd int // the histograms in the window, and the floats up to its end
@@ -244,21 +245,30 @@ func (w *Histograms) take(width int) *histogram.FloatHistogram {
 	return &r.FloatHistogram
 }
 
+// at returns a cursor at histogram i. The one that it returned before stays in its run.
+func (w *Histograms) at(i int) *native.Cursor {
+	if !w.cursors[w.latest].Near(i) {
+		w.latest ^= 1
+	}
+	w.cursors[w.latest].Seek(i)
+	return &w.cursors[w.latest]
+}
+
 // sample returns a result that is histogram i.
 func (w *Histograms) sample(i int) (float64, *histogram.FloatHistogram, bool) {
-	w.last.Seek(i)
-	h := w.take(w.last.Width())
+	h := w.take(w.at(i).Width())
 	return steps.Absent, h, h != nil && w.readSample(i, h)
 }
 
 // readSample reads histogram i as a selector gives it, and reports whether that is known.
 func (w *Histograms) readSample(i int, h *histogram.FloatHistogram) bool {
-	if w.last.Seek(i); !w.SkipBuckets {
-		w.last.Read(h)
+	c := w.at(i)
+	if !w.SkipBuckets {
+		c.Read(h)
 		return true
 	}
-	w.last.ReadTotals(h)
-	h.CounterResetHint = w.last.Hint()
+	c.ReadTotals(h)
+	h.CounterResetHint = c.Hint()
 	// Without buckets, the engine works out an unknown hint if there is an earlier histogram to read.
 	return i == 0 || h.CounterResetHint != histogram.UnknownCounterReset
 }
@@ -287,12 +297,11 @@ func always(v float64) histogramWindow {
 	return func(*Histograms, int, int) (float64, *histogram.FloatHistogram, bool) { return v, nil, true }
 }
 
-// resets returns the resets among the histograms from first to last, and leaves w.first at the first.
-// It reports whether they all have one shape, and are counters or gauges as is wanted.
+// resets returns the resets among the histograms from first to last, and reports whether
+// they all have one shape, and are counters or gauges as is wanted.
 func (w *Histograms) resets(first, last int, counters bool) ([]native.Break, bool) {
 	breaks := w.series.BreaksIn(first, last)
-	w.first.Seek(first)
-	return breaks, w.first.Gauge() != counters && !slices.ContainsFunc(breaks, reshapes)
+	return breaks, w.at(first).Gauge() != counters && !slices.ContainsFunc(breaks, reshapes)
 }
 
 func reshapes(b native.Break) bool { return b.Reshapes }
@@ -314,14 +323,12 @@ func histogramChanges(w *Histograms, first, last int) (float64, *histogram.Float
 		c.counts = slices.Grow(c.counts[:0], len(w.series.T))[:first+1]
 	}
 	for i := len(c.counts); i <= last; i++ {
-		w.first.Seek(i - 1)
-		w.last.Seek(i)
-		w.first.ReadTotals(&c.a)
-		w.last.ReadTotals(&c.b)
+		w.at(i - 1).ReadTotals(&c.a)
+		w.at(i).ReadTotals(&c.b)
 		same := c.b.Equals(&c.a)
 		if same && !w.SkipBuckets {
-			w.first.Read(&c.a)
-			w.last.Read(&c.b)
+			w.at(i - 1).Read(&c.a)
+			w.at(i).Read(&c.b)
 			same = c.b.Equals(&c.a)
 		}
 		if c.counts = append(c.counts, c.counts[i-1]); !same {

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
-	"github.com/fanoutdb/fanout/internal/storage/native"
 )
 
 // histogramRate reads a window's first and last histograms, and the one before each reset.
@@ -67,12 +66,11 @@ func (w *Histograms) change(first, last int, kind int64) (h *histogram.FloatHist
 	if !ok || w.series.Odd && !w.SkipBuckets {
 		return nil, 0
 	}
-	w.last.Seek(last)
-	if h = w.take(w.last.Width()); h == nil {
+	w.read(first, &w.other)
+	if h = w.take(w.at(last).Width()); h == nil {
 		return nil, 0
 	}
-	w.read(&w.last, h)
-	w.read(&w.first, &w.other)
+	w.read(last, h)
 	firstCount = w.other.Count
 
 	// A histogram that is reset at once is left out, where Prometheus would subtract and add it.
@@ -82,8 +80,7 @@ func (w *Histograms) change(first, last int, kind int64) (h *histogram.FloatHist
 		return nil, 0
 	}
 	for _, reset := range resets {
-		w.last.Seek(reset.At - 1)
-		if w.read(&w.last, &w.other); !w.add(h, &w.other, 1) || !w.proceed(h) {
+		if w.read(reset.At-1, &w.other); !w.add(h, &w.other, 1) || !w.proceed(h) {
 			return nil, 0
 		}
 	}
@@ -96,11 +93,11 @@ func (w *Histograms) change(first, last int, kind int64) (h *histogram.FloatHist
 	return h, firstCount
 }
 
-func (w *Histograms) read(c *native.Cursor, h *histogram.FloatHistogram) {
+func (w *Histograms) read(i int, h *histogram.FloatHistogram) {
 	if w.SkipBuckets {
-		c.ReadTotals(h)
+		w.at(i).ReadTotals(h)
 	} else {
-		c.ReadPadded(h)
+		w.at(i).ReadPadded(h)
 	}
 }
 

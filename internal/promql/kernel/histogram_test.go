@@ -214,7 +214,7 @@ func steady() *native.Series {
 			h.PositiveBuckets[b], h.Count, h.Sum = h.PositiveBuckets[b]+n, h.Count+n, h.Sum+n*0.01*float64(b)
 		}
 		if r, ok := encoder.Add(i*15_000, h); ok {
-			r.Data = slices.Clone(r.Data)
+			r.Data = slices.Grow(slices.Clone(r.Data), 64)
 			runs = append(runs, r)
 		}
 	}

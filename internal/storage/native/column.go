@@ -36,31 +36,24 @@ func (l *line) put(row []byte, i int, x int64) {
 	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|uint64(x-l.under(i))<<l.shift)
 }
 
-// place gives the heights so many bits of a row, after those that are used, and adds them to those.
-// One load must hold a height, so the widest start on a byte.
 func (l *line) place(used *uint, width uint) {
-	if width > 57 {
+	bit := place(used, width)
+	l.offset, l.shift, l.mask = uint32(bit/8), uint32(bit%8), 1<<width-1
+}
+
+// widestUnaligned is the widest height that one load holds wherever in a byte it starts.
+const widestUnaligned = 57
+
+// place returns where in a row a height starts that follows the bits used, and adds it to those.
+func place(used *uint, width uint) uint {
+	if width > widestUnaligned {
 		*used = (*used + 7) &^ 7
 	}
-	l.offset, l.shift, l.mask = uint32(*used/8), uint32(*used%8), 1<<width-1
 	*used += width
+	return *used - width
 }
 
 func (l *line) width() byte { return byte(bits.Len64(l.mask)) }
-
-// readRow fills out with item i of each line.
-func readRow(out []float64, lines []line, row unsafe.Pointer, i int, raw bool) {
-	lines = lines[:len(out)]
-	if raw {
-		for k := range lines {
-			out[k] = math.Float64frombits(uint64(lines[k].at(row, i)))
-		}
-		return
-	}
-	for k := range lines {
-		out[k] = float64(lines[k].at(row, i))
-	}
-}
 
 // A column is one number of each histogram in a run. Its keys are the items of one line. The items
 // between two keys are on a line that is parallel to the one through those. A counter strays from
@@ -74,15 +67,6 @@ type column struct {
 func (c *column) segment(keyRow, nextKeyRow unsafe.Pointer, k int) line {
 	key := c.keys.at(keyRow, k)
 	return line{c.between.anchor + key, c.keys.at(nextKeyRow, k+1) - key, c.between.mask, c.between.offset, c.between.shift}
-}
-
-// joinKeys is segment for many columns, whose lines between keys it moves in place.
-func joinKeys(between, keys []line, depths []int64, keyRow, nextKeyRow unsafe.Pointer, k int) {
-	between, depths = between[:len(keys)], depths[:len(keys)]
-	for j := range keys {
-		key := keys[j].at(keyRow, k)
-		between[j].anchor, between[j].slope = key-depths[j], keys[j].at(nextKeyRow, k+1)-key
-	}
 }
 
 // keyCount returns how many keys a column of n items has. If it does not end on a key, it gets one
@@ -165,21 +149,19 @@ func (c *column) appendHeader(b []byte) []byte {
 	return b
 }
 
-// openColumn reads what appendHeader wrote; or only an anchor, if the run has a single row.
-func openColumn(keys, between *line, d *decoder, single bool, used *rowBits) {
-	if single {
-		*keys = line{anchor: d.varint()}
+// open reads what appendHeader wrote; or only an anchor, if the run has a single row.
+func (c *column) open(d *decoder, single bool, used *rowBits) {
+	if *c = (column{}); single {
+		c.keys.anchor = d.varint()
 		return
 	}
 	head := d.byte()
-	keys.anchor, keys.slope = d.varint(), 0
-	if head&sloped != 0 {
-		keys.slope = d.varint()
+	if c.keys.anchor = d.varint(); head&sloped != 0 {
+		c.keys.slope = d.varint()
 	}
-	keys.place(&used.key, uint(head&^sloped))
-	between.place(&used.between, uint(d.byte()))
-	if between.anchor = 0; between.mask != 0 {
-		between.anchor = -int64(d.uvarint())
+	c.keys.place(&used.key, uint(head&^sloped))
+	if c.between.place(&used.between, uint(d.byte())); c.between.mask != 0 {
+		c.between.anchor = -int64(d.uvarint())
 	}
 }
 
@@ -210,15 +192,13 @@ func (t *rows) row(i int) unsafe.Pointer {
 	return unsafe.Pointer(&t.between[(i-1-i>>keyShift)*t.stride])
 }
 
-// at returns item i of a column.
-func (t *rows) at(c *column, i int) int64 {
-	k := i >> keyShift
-	if i%keySpacing == 0 {
-		return c.keys.at(t.keyRow(k), k)
+// at returns the column's item in a row.
+func (c *column) at(r *rowRef) int64 {
+	key := c.keys.at(r.key, r.k)
+	if r.j == 0 {
+		return key
 	}
-	key := c.keys.at(t.keyRow(k), k)
-	rise := c.keys.at(t.keyRow(k+1), k+1) - key
-	return key + rise*int64(i%keySpacing)>>keyShift + c.between.at(t.row(i), 0)
+	return key + (c.keys.at(r.nextKey, r.k+1)-key)*int64(r.j)>>keyShift + c.between.at(r.row, 0)
 }
 
 // read fills out with the items of a column from i on.

@@ -167,9 +167,10 @@ func (e *Encoder) appendHeader(b []byte, heights *rows) []byte {
 	b = appendSizes(b, e.gap, &e.last, &e.whole)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(heights.keyStride)), uint64(heights.stride))
 	b = appendShape(e.columns[timeColumn].appendHeader(b), &e.last, &e.whole)
-	for k := sumColumn; k < len(e.columns); k++ {
+	for k := sumColumn; k < bucketColumns; k++ {
 		b = e.columns[k].appendHeader(b)
 	}
+	b = appendBucketLists(b, e.columns[bucketColumns:])
 	if len(e.stretches) == 1 {
 		return append(b, 0)
 	}
@@ -203,12 +204,15 @@ func appendOne(b []byte, t, gap int64, h *histogram.FloatHistogram) []byte {
 	}
 	b = appendShape(binary.AppendVarint(appendSizes(append(b, 1, flags), gap, h, &l), t), h, &l)
 	b = binary.AppendVarint(b, toInteger(h.Sum, flags&rawSum != 0))
-	for _, vs := range counts {
-		for _, v := range vs {
-			b = binary.AppendVarint(b, toInteger(v, flags&rawCounts != 0))
+	raw := flags&rawCounts != 0
+	b = binary.AppendVarint(binary.AppendVarint(b, toInteger(h.Count, raw)), toInteger(h.ZeroCount, raw))
+	b = appendList(b, len(h.NegativeBuckets)+len(h.PositiveBuckets), func(i int) int64 {
+		if i < len(h.NegativeBuckets) {
+			return toInteger(h.NegativeBuckets[i], raw)
 		}
-	}
-	return append(b, 0)
+		return toInteger(h.PositiveBuckets[i-len(h.NegativeBuckets)], raw)
+	})
+	return append(b, make([]byte, 1+padding)...) // no stretches, and no heights
 }
 
 func flagIf(flag byte, holds bool) byte {

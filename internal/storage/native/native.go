@@ -23,7 +23,7 @@ import (
 )
 
 // Version names this encoding in the files that hold it.
-const Version = 2
+const Version = 3
 
 // A run's flags.
 const (
@@ -97,20 +97,20 @@ type table struct {
 func (t *table) open(data []byte) decoder {
 	d := decoder(data[2:])
 	t.single, t.flags, t.gap, t.width = data[0] == 1, data[1], int64(d.uvarint()), int(d.uvarint())
-	if t.single {
-		t.rows = rows{keys: noHeights[:]}
-	} else {
+	if t.rows = (rows{}); !t.single {
 		t.keyStride, t.stride = int(d.uvarint()), int(d.uvarint())
-		t.lay(data, int(data[0]))
 	}
+	t.lay(data, int(data[0]))
 	t.used = rowBits{}
-	openColumn(&t.time.keys, &t.time.between, &d, t.single, &t.used)
+	t.time.open(&d, t.single, &t.used)
 	return d
 }
 
-var noHeights [padding]byte
-
-func (t *table) timeAt(i int) int64 { return t.at(&t.time, i) }
+func (t *table) timeAt(i int) int64 {
+	var r rowRef
+	t.refer(&r, i)
+	return t.time.at(&r)
+}
 
 // Clip returns the rows in [mint, maxt], of which there may be none.
 func (r Run) Clip(mint, maxt int64) Run {

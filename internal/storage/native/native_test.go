@@ -26,7 +26,8 @@ func keep(runs []Run, r Run, ok bool) []Run {
 	if !ok {
 		return runs
 	}
-	r.Data = slices.Clip(slices.Clone(r.Data))
+	// With slack, a run is read by the vector code, if there is any.
+	r.Data = append(make([]byte, 0, len(r.Data)+len(runs)%2*slack), r.Data...)
 	return append(runs, r)
 }
 
@@ -109,6 +110,7 @@ func TestEveryBitOfACountComesBack(t *testing.T) {
 				e.Add(math.MinInt64+int64(i)<<61, hs[i])
 			}
 			run, _ := e.End()
+			run.Data = slices.Grow(run.Data, slack)
 			var s Series
 			var c Cursor
 			s.Reset([]Run{run})

@@ -1,0 +1,9 @@
+//go:build !amd64 || purego
+
+package native
+
+var vectors = false
+
+func readGroupsVector([]float64, []group, *rowRef) { panic("native: this build has no vector code") }
+
+func prefetch([]byte) {}
