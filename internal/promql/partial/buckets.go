@@ -1,10 +1,15 @@
 package partial
 
 import (
+	"encoding/binary"
 	"iter"
+	"math"
 	"math/big"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 // A bucket's key is its side plus its index, an int32.
@@ -64,7 +69,7 @@ const (
 // neighbouring slots, so a span is added as a row of floats is.
 type buckets struct {
 	stretches []stretch // read only; no two touch
-	sums      exactSums
+	sums      exactSums // which start at +0, since an empty bucket is as good as none
 }
 
 // holds reports whether b has slots for these buckets.
@@ -98,18 +103,11 @@ func (b *buckets) slots(wanted []stretch) iter.Seq2[int, int] {
 
 // moveTo gives b more stretches, which include its own, and reports whether there was memory for them.
 func (b *buckets) moveTo(stretches []stretch) bool {
-	n := bucketSlots
-	for _, st := range stretches {
-		n += int(st.end - st.key)
-	}
-	old := *b
+	n, old := slotCount(stretches), *b
 	if !old.sums.meter.take(16 * int64(n-len(old.sums.hi))) {
 		return false
 	}
 	pairs := make([]float64, 2*n)
-	for i := range n {
-		pairs[i] = negativeZero
-	}
 	b.stretches, b.sums.hi, b.sums.lo = stretches, pairs[:n], pairs[n:]
 	if old.sums.hi == nil {
 		return true
@@ -133,6 +131,79 @@ func (b *buckets) moveTo(stretches []stretch) bool {
 		move(slot, n)
 	}
 	return true
+}
+
+// encode writes every slot, since few are empty. The low parts of a few additions have few bits,
+// so they mostly go as float32.
+func (b *buckets) encode(e *wire.Encoder) {
+	hi, lo := b.sums.hi, b.sums.lo
+	wide := slices.ContainsFunc(lo, func(v float64) bool { return float64(float32(v)) != v })
+	e.Bool(wide)
+	out := slices.Grow(e.B, 16*len(hi))
+	for _, v := range hi {
+		out = binary.LittleEndian.AppendUint64(out, math.Float64bits(v))
+	}
+	for _, v := range lo {
+		if wide {
+			out = binary.LittleEndian.AppendUint64(out, math.Float64bits(v))
+		} else {
+			out = binary.LittleEndian.AppendUint32(out, math.Float32bits(float32(v)))
+		}
+	}
+	e.B = out
+	b.sums.encodeSpills(e, 0, len(hi))
+}
+
+// merge adds what encode wrote of a sum with other stretches, which b holds.
+func (b *buckets) merge(d *decoder, other []stretch) {
+	n, wide := slotCount(other), d.Bool()
+	values := slices.Grow(d.floats[:0], n)[:n]
+	d.floats = values
+	for _, wide := range [...]bool{true, wide} { // the high parts, then the low
+		if !d.readFloats(values, wide) {
+			return
+		}
+		b.sums.addRow(0, values[:bucketSlots])
+		rest := values[bucketSlots:]
+		for slot, n := range b.slots(other) {
+			b.sums.addRow(slot, rest[:n])
+			rest = rest[n:]
+		}
+	}
+	for from := range d.cells(0, n) {
+		to, first := from, bucketSlots
+		for slot, n := range b.slots(other) {
+			if from >= first {
+				to = slot + from - first
+			}
+			first += n
+		}
+		b.sums.mergeSpill(d, to)
+	}
+}
+
+// readFloats fills values with floats of 64 bits, or else of 32, and reports whether there were enough.
+func (d *decoder) readFloats(values []float64, wide bool) bool {
+	if wide {
+		b := d.Take(8 * len(values))
+		for i := range len(b) / 8 {
+			values[i] = math.Float64frombits(binary.LittleEndian.Uint64(b[8*i:]))
+		}
+	} else {
+		b := d.Take(4 * len(values))
+		for i := range len(b) / 4 {
+			values[i] = float64(math.Float32frombits(binary.LittleEndian.Uint32(b[4*i:])))
+		}
+	}
+	return d.Err() == nil
+}
+
+func slotCount(stretches []stretch) int {
+	n := bucketSlots
+	for _, st := range stretches {
+		n += int(st.end - st.key)
+	}
+	return n
 }
 
 // side returns the buckets of one side that are not empty, divided by n.

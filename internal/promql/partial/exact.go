@@ -161,6 +161,10 @@ func (s *exactSums) quotient(cell int, n float64) float64 {
 func (s *exactSums) encode(e *wire.Encoder, from, to int) {
 	encodeRuns(e, s.hi[from:to], negativeZeroBits)
 	encodeRuns(e, s.lo[from:to], 0)
+	s.encodeSpills(e, from, to)
+}
+
+func (s *exactSums) encodeSpills(e *wire.Encoder, from, to int) {
 	if len(s.spill) > 0 {
 		for cell := from; cell < to; cell++ {
 			if spill := s.spill[cell]; spill != nil {
@@ -179,16 +183,20 @@ func (s *exactSums) merge(d *decoder, from, to int) {
 		}
 	}
 	for cell := range d.cells(from, to) {
-		text := d.Bytes()
-		if len(text) > exactBits {
-			d.Fail(wire.ErrMalformed)
-			return
-		}
-		v, _, err := big.ParseFloat(string(text), 0, exactBits, big.ToZero)
-		if err != nil || v.IsInf() || max(v.MantExp(nil), -v.MantExp(nil)) > exactBits/2 {
-			d.Fail(wire.ErrMalformed)
-			return
-		}
-		s.addSpill(cell, v)
+		s.mergeSpill(d, cell)
 	}
+}
+
+func (s *exactSums) mergeSpill(d *decoder, cell int) {
+	text := d.Bytes()
+	if len(text) > exactBits {
+		d.Fail(wire.ErrMalformed)
+		return
+	}
+	v, _, err := big.ParseFloat(string(text), 0, exactBits, big.ToZero)
+	if err != nil || v.IsInf() || max(v.MantExp(nil), -v.MantExp(nil)) > exactBits/2 {
+		d.Fail(wire.ErrMalformed)
+		return
+	}
+	s.addSpill(cell, v)
 }

@@ -150,10 +150,7 @@ func (s *histogramSums) encode(e *wire.Encoder, from, to int) {
 				e.Int(int(st.end - st.key))
 				end = st.end
 			}
-			sum.sums.encode(e, 0, bucketSlots)
-			for slot, n := range sum.slots(sum.stretches) {
-				sum.sums.encode(e, slot, slot+n)
-			}
+			sum.buckets.encode(e)
 		}
 	}
 	e.Int(0)
@@ -173,10 +170,7 @@ func (s *histogramSums) merge(d *decoder, from, to int) {
 		if sum == nil {
 			return
 		}
-		sum.sums.merge(d, 0, bucketSlots)
-		for slot, n := range sum.slots(s.wanted) {
-			sum.sums.merge(d, slot, slot+n)
-		}
+		sum.buckets.merge(d, s.wanted)
 	}
 }
 
@@ -187,8 +181,7 @@ func (d *decoder) stretches(dst []stretch, l *layout) []stretch {
 		gap, n := int64(min(d.Uvarint(), 2*positiveSide)), int64(d.Int())
 		st := stretch{end + gap, end + gap + n}
 		first, last := l.keys(sideOf(st.key))
-		// At least one bucket in each group of them has a sum, which takes a byte for each.
-		if end, buckets = st.end, buckets+n; n == 0 || st.key < first || st.end > last || buckets > int64(len(d.B)) {
+		if end, buckets = st.end, buckets+n; n == 0 || st.key < first || st.end > last || 8*buckets > int64(len(d.B)) {
 			d.Fail(wire.ErrMalformed)
 			return dst
 		}

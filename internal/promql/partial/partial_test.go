@@ -114,6 +114,16 @@ func exponential(r *rand.Rand, _ int) (float64, *histogram.FloatHistogram) {
 	return steps.Absent, h
 }
 
+// far has buckets in many places, with counts that two floats cannot add exactly.
+func far(r *rand.Rand, _ int) (float64, *histogram.FloatHistogram) {
+	h := &histogram.FloatHistogram{Count: 1, PositiveSpans: []histogram.Span{{Offset: 8 * r.Int32N(4), Length: 1}, {Offset: 30 + r.Int32N(2), Length: 1}}}
+	for range 2 {
+		v, _ := awkward(r, 0)
+		h.PositiveBuckets = append(h.PositiveBuckets, v)
+	}
+	return steps.Absent, h
+}
+
 func custom(r *rand.Rand, _ int) (float64, *histogram.FloatHistogram) {
 	return steps.Absent, &histogram.FloatHistogram{
 		Schema: histogram.CustomBucketsSchema, Count: 9 * r.Float64(), Sum: r.NormFloat64(),
@@ -178,7 +188,7 @@ func TestSameBytesInAnyOrder(t *testing.T) {
 	for query, spec := range specs {
 		for seed := range uint64(100) {
 			r := rand.New(rand.NewPCG(seed, 0))
-			rows := randomRows(r, ordinary, awkward, ties, exponential, custom, either(exponential, custom), either(awkward, custom))
+			rows := randomRows(r, ordinary, awkward, ties, exponential, far, custom, either(exponential, custom), either(awkward, custom))
 			first := bytesOf(finish(t, scattered(t, r, spec, rows)))
 			for range 3 {
 				require.Equal(t, first, bytesOf(finish(t, scattered(t, r, spec, rows))), "%s, seed %d", query, seed)

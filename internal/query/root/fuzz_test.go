@@ -44,6 +44,7 @@ const queriesPerWorld = 250
 // each query, with its answers and the state of the random numbers.
 func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) (transcript []string) {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 1)), narrow: slices.Contains(onceFailed, seed)}
+	g.natives = seed%4 == 3 && !g.narrow
 	// Around the epoch, around a midnight at which stores cut blocks, or neither.
 	g.origin = pick[int64](g, -5*60_000, 86_400_000*20_000-600_000, 1_800_000_180_000)
 	ours, twin := querytest.New(t, 2+g.IntN(6), seed), querytest.New(t, 1+g.IntN(12), ^seed)

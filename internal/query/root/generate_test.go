@@ -14,14 +14,16 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/storage/native/nativetest"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
 // A generator draws awkward data, and queries over it.
 type generator struct {
 	*rand.Rand
-	origin int64 // when the data begins
-	narrow bool  // draw only the forms that there were when the worlds in onceFailed did
+	origin  int64 // when the data begins
+	narrow  bool  // draw only the forms that there were when the worlds in onceFailed did
+	natives bool  // half of the selectors read native histograms, and untidy ones
 }
 
 const dataSpan = 20 * 60_000
@@ -68,7 +70,7 @@ func (g generator) samples() []promql.Sample {
 			one := func(int) (float64, *histogram.FloatHistogram) { return 1, nil }
 			add(with(pick(g, "pod", "pod", "pod", "target_info"), "team", pick(g, "red", "blue", "")), g.times(), one)
 		}
-		if g.oneIn(2) {
+		if g.oneIn(2) || g.natives {
 			add(with("native"), g.times(), g.native())
 		}
 		if times, count := g.times(), g.IntN(4); g.oneIn(2) {
@@ -123,6 +125,10 @@ func (g generator) odd() values {
 }
 
 func (g generator) native() values {
+	if g.natives {
+		source := nativetest.NewPadded(g.Rand)
+		return func(int) (float64, *histogram.FloatHistogram) { return 0, source.Next() }
+	}
 	h := &histogram.FloatHistogram{
 		Schema:           pick[int32](g, 0, 0, 0, 1, histogram.CustomBucketsSchema),
 		CounterResetHint: pick(g, histogram.UnknownCounterReset, histogram.UnknownCounterReset, histogram.GaugeType),
@@ -315,6 +321,9 @@ func (g generator) selector() string {
 		return pick(g, `{__name__=~"a_total|b"}`, `{__name__=~"c|pod"}`, `{instance="1"}`, `{"zone.name"=~".+"}`, "missing")
 	}
 	name := pick(g, "a_total", "a_total", "a_total", "b", "b", "b", "c", "c", "pod", "k", "native", "h_bucket")
+	if g.natives && g.oneIn(2) {
+		name = "native"
+	}
 	if g.oneIn(3) {
 		return name + pick(g, `{job="x"}`, `{code="200"}`, `{code=""}`, `{instance=~"[0-2]"}`, `{instance!="0",job!~"y"}`, `{job=~"x|y",job="x"}`, `{job="x",job=~"x|y"}`)
 	}

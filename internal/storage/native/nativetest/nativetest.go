@@ -15,11 +15,12 @@ import (
 // bucket or in all, and now and then the schema, the zero threshold or the kind changes.
 type Source struct {
 	*rand.Rand
-	calm  int // about one histogram in so many is a surprise
-	shape histogram.FloatHistogram
-	unit  float64
-	first int32 // the least index of a bucket
-	sides [2]map[int32]float64
+	calm   int // about one histogram in so many is a surprise
+	shape  histogram.FloatHistogram
+	unit   float64
+	first  int32 // the least index of a bucket
+	sides  [2]map[int32]float64
+	padded bool
 }
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
@@ -29,6 +30,15 @@ func New(r *rand.Rand) *Source {
 	s := &Source{Rand: r, calm: pick(r, 5, 30, 300, 3000)}
 	s.reshape()
 	s.restart()
+	return s
+}
+
+// NewPadded returns a source whose histograms of one kind all list the same buckets. Prometheus's
+// storage returns those as they were written. To others it adds empty buckets, which depend on
+// where its chunks end.
+func NewPadded(r *rand.Rand) *Source {
+	s := New(r)
+	s.padded = true
 	return s
 }
 
@@ -43,7 +53,9 @@ func (s *Source) reshape() {
 }
 
 func (s *Source) restart() {
-	s.unit, s.first = pick(s.Rand, 1, 1, 1, 1, 1e6, 0.1), pick[int32](s.Rand, -2, 0, 0, 1, 30)
+	if s.unit = pick(s.Rand, 1, 1, 1, 1, 1e6, 0.1); !s.padded {
+		s.first = pick[int32](s.Rand, -2, 0, 0, 1, 30)
+	}
 	s.sides, s.shape.Sum, s.shape.ZeroCount = [2]map[int32]float64{{}, {}}, 0, 0
 }
 
@@ -58,6 +70,9 @@ func (s *Source) Next() *histogram.FloatHistogram {
 	}
 	for range s.IntN(6) {
 		s.observe()
+	}
+	if s.padded {
+		s.pad()
 	}
 	h.Sum, h.ZeroCount = s.shape.Sum, s.shape.ZeroCount
 	h.Count = h.ZeroCount
@@ -83,10 +98,26 @@ func (s *Source) surprise() {
 	}
 }
 
+func (s *Source) pad() {
+	first, n := s.first, int32(buckets)
+	if s.shape.UsesCustomBuckets() {
+		first, n = 0, int32(len(s.shape.CustomValues)+1)
+	}
+	maps.DeleteFunc(s.sides[0], func(index int32, _ float64) bool { return index < first || index >= first+n })
+	for index := first; index < first+n; index++ {
+		if s.sides[0][index] += 0; first == 1 {
+			s.sides[1][index] += 0
+		}
+	}
+}
+
+// buckets is how many a histogram may have on one side.
+const buckets = 24
+
 func (s *Source) observe() {
 	count := s.unit * float64(s.IntN(4))
 	s.shape.Sum += count * pick(s.Rand, 1, 1, 1, s.unit*0.37)
-	side, index := s.sides[0], s.first+s.Int32N(1+s.Int32N(24))
+	side, index := s.sides[0], s.first+s.Int32N(1+s.Int32N(buckets))
 	switch {
 	case s.shape.UsesCustomBuckets():
 		index = s.Int32N(int32(len(s.shape.CustomValues) + 1))
@@ -102,17 +133,20 @@ func (s *Source) observe() {
 	side[index] += count
 }
 
-func (s *Source) side(counts map[int32]float64, total *float64) (spans []histogram.Span, buckets []float64) {
+// ragged reports, once in n times for some sources, that spans should be odd.
+func (s *Source) ragged(n int) bool { return s.calm < 10 && !s.padded && s.IntN(n) == 0 }
+
+func (s *Source) side(counts map[int32]float64, total *float64) (spans []histogram.Span, values []float64) {
 	var end int32
 	for _, index := range slices.Sorted(maps.Keys(counts)) {
-		if len(spans) == 0 || index > end || s.calm < 10 && s.IntN(20) == 0 { // spans may touch
+		if len(spans) == 0 || index > end || s.ragged(20) { // spans may touch
 			spans = append(spans, histogram.Span{Offset: index - end})
 		}
 		spans[len(spans)-1].Length++
-		buckets, end, *total = append(buckets, counts[index]), index+1, *total+counts[index]
+		values, end, *total = append(values, counts[index]), index+1, *total+counts[index]
 	}
-	if len(spans) > 0 && s.calm < 10 && s.IntN(300) == 0 {
+	if len(spans) > 0 && s.ragged(300) {
 		spans = append(spans, histogram.Span{})
 	}
-	return spans, buckets
+	return spans, values
 }
