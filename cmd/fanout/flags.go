@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
@@ -59,6 +60,7 @@ type queryFlags struct {
 	spoolLimit    size
 	limits        budget.Limits
 	clientHeader  string
+	ha            ingest.HALabels
 	cancel        bool
 	access        api.Access
 	origins       string
@@ -72,6 +74,8 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("lookback-delta", "How far back a selector looks for a sample.").Default("5m").SetValue(duration{&f.plan.Lookback, time.Millisecond})
 	f.addLimits(cmd)
 	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, the HTTP user or the address does.").Default("X-Grafana-User").StringVar(&f.clientHeader)
+	cmd.Flag("ha-replica-label", "The label that tells the senders of an HA group apart. It is dropped, and one sender's samples are kept.").Default("__replica__").StringVar(&f.ha.Replica)
+	cmd.Flag("ha-cluster-label", "The label that names an HA group.").Default("cluster").StringVar(&f.ha.Cluster)
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
 	cmd.Flag("enable-feature", "Experimental PromQL, by Prometheus's names for it.").PlaceHolder("NAME,...").StringsVar(&f.features)
 	cmd.Flag("single-tenant", "Take requests that name a tenant, since there is only one.").BoolVar(&f.access.SingleTenant)

@@ -69,7 +69,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) *service {
 		Plan: f.plan, Now: n.now, Registerer: n.registry,
 	})
 	writes := ingest.New(ingest.Config{
-		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Peers: n.peers, Pool: n.pool, Logger: n.log, Registerer: n.registry,
+		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Peers: n.peers, Pool: n.pool, HA: f.ha, Logger: n.log, Registerer: n.registry,
 	})
 	mux := http.NewServeMux()
 	web.Register(mux)

@@ -47,27 +47,27 @@ func (l *lane) send(parts []*part, size int) (receipt write.Receipt, err error) 
 		cancel()
 	})
 	defer doubt.Stop()
-	for {
-		receipt, err = l.hedge(ctx, l.encode(parts))
+	for claims := claimsOf(parts); ; {
+		receipt, err = l.hedge(ctx, l.encode(parts, claims))
 		switch {
 		case err != nil:
 			return receipt, fmt.Errorf("%s, the leader of shard %d: %w", leader, l.shard, err)
-		case len(receipt.Unknown) == 0:
+		case len(receipt.Unknown) == 0 && len(receipt.Rulings) == len(claims):
 			return receipt, nil
 		case !markUnknown(parts, receipt.Unknown):
-			return receipt, fmt.Errorf("%s, the leader of shard %d, asks for labels that it was sent", leader, l.shard)
+			return receipt, fmt.Errorf("%s, the leader of shard %d, sent a receipt that does not fit the batch", leader, l.shard)
 		}
 		l.router.metrics.labelResends.Inc()
 	}
 }
 
 // encode returns a batch of parts.
-func (l *lane) encode(parts []*part) []byte {
+func (l *lane) encode(parts []*part, claims []write.Claim) []byte {
 	size := 0
 	for _, p := range parts {
 		size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
 	}
-	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again > 0}, size)
+	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again > 0, Claims: claims}, size)
 	for _, p := range parts {
 		p.appendTo(batch)
 	}

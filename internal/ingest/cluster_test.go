@@ -30,16 +30,24 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) *cluster {
-	c := &cluster{Cluster: storetest.Start(t), t: t, pool: budget.NewPool("query-0", 64<<20)}
-	peers := c.Peers("query-0")
-	c.router = New(Config{Shards: 3, Holders: func(id int) []string { return c.Layout.Shards[id] }, Peers: peers, Pool: c.pool, Logger: slog.New(slog.DiscardHandler)})
+	return (&cluster{Cluster: storetest.Start(t), t: t}).withRouter()
+}
+
+// withRouter returns the same stores behind a new router, as on another query node.
+func (c cluster) withRouter() *cluster {
+	t, peers := c.t, c.Peers("query-0")
+	c.pool = budget.NewPool("query-0", 64<<20)
+	c.router = New(Config{
+		Shards: 3, Holders: func(id int) []string { return c.Layout.Shards[id] }, Peers: peers, Pool: c.pool,
+		HA: HALabels{Replica: "__replica__", Cluster: "cluster"}, Logger: slog.New(slog.DiscardHandler),
+	})
 	t.Cleanup(func() {
 		c.Heal()
 		c.router.Close()
 		peers.Close()
 		require.Zero(t, c.pool.Used())
 	})
-	return c
+	return &c
 }
 
 func (c *cluster) leaderOf(id int) *storetest.Store {
@@ -91,6 +99,7 @@ func valuesOf(t *testing.T, s *storetest.Store) map[string][]float64 {
 		set := querier.Select(t.Context(), false, nil, labels.MustNewMatcher(labels.MatchEqual, "__name__", "up"))
 		for set.Next() {
 			require.Equal(t, r.ID, topology.ShardOf(set.At().Labels(), 3))
+			require.False(t, set.At().Labels().Has("__replica__"))
 			instance, it := set.At().Labels().Get("instance"), set.At().Iterator(nil)
 			for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 				var v float64

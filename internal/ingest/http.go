@@ -63,8 +63,11 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, deliver func(*
 
 	// Not every ResponseWriter has deadlines, and one without needs none.
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-	if err := readMessage(req.Body, account, func(message []byte) error { return decode(&decoder{out: samples}, message) }); err != nil {
+	if err := readMessage(req.Body, account, func(message []byte) error { return decode(&decoder{out: samples, series: series{ha: r.ha}}, message) }); err != nil {
 		return refuseBody(err)
+	}
+	if err := r.elect(samples); err != nil {
+		return http.StatusServiceUnavailable, err
 	}
 	if err := samples.split(); err != nil {
 		return refuseBody(err)
@@ -75,6 +78,9 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, deliver func(*
 	r.report(w.Header(), samples)
 	if err := samples.refusals.err(); err != nil {
 		return http.StatusBadRequest, err
+	}
+	if samples.standby.floats+samples.standby.histograms > 0 {
+		return http.StatusAccepted, nil
 	}
 	return http.StatusNoContent, nil
 }
@@ -108,16 +114,18 @@ func refuseBody(err error) (int, error) {
 }
 
 // report counts what became of the samples, in metrics and in the headers of version 2.0.
+// The headers include a standby's samples, since a sender takes fewer for a failure.
 func (r *Router) report(header http.Header, samples *request) {
 	var floats, histograms int
 	for i := range samples.parts {
 		f, h := samples.parts[i].tally()
 		floats, histograms = floats+f, histograms+h
 	}
-	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(floats))
-	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(histograms))
+	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(floats+samples.standby.floats))
+	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(histograms+samples.standby.histograms))
 	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
 	r.metrics.accepted.Add(float64(floats + histograms))
+	r.metrics.standby.Add(float64(samples.standby.floats + samples.standby.histograms))
 	for reason, count := range samples.counts {
 		if count > 0 {
 			r.metrics.refused.WithLabelValues(reasonNames[reason]).Add(float64(count))

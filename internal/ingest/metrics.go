@@ -6,11 +6,11 @@ import (
 )
 
 type metrics struct {
-	requests         *prometheus.HistogramVec
-	accepted         prometheus.Counter
-	refused          *prometheus.CounterVec
-	batches, retries prometheus.Counter
-	labelResends     prometheus.Counter
+	requests          *prometheus.HistogramVec
+	accepted, standby prometheus.Counter
+	refused           *prometheus.CounterVec
+	batches, retries  prometheus.Counter
+	labelResends      prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -28,6 +28,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help: "Samples refused for good, with status 400.",
 		}, []string{"reason"}),
 		accepted:     counter("fanout_ingest_samples_accepted_total", "Samples acknowledged to senders, resends included."),
+		standby:      counter("fanout_ingest_samples_standby_total", "Samples from the standby senders of HA groups, which get status 202 and are not stored."),
 		batches:      counter("fanout_ingest_batches_total", "Batches that a shard's leader committed."),
 		retries:      counter("fanout_ingest_batch_failures_total", "Attempts to commit a batch that failed, as they do when a leader changes."),
 		labelResends: counter("fanout_ingest_batch_label_resends_total", "Batches that were sent again with the labels of series that their shard did not have."),

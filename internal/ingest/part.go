@@ -15,14 +15,16 @@ const (
 )
 
 // A part is some of a request's samples that are all for one shard. Each becomes one record of a batch.
+// A part with a claimant has no samples, and carries that sender's claim.
 type part struct {
 	request             *request
 	shard               int
+	claimant            *sender
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int
 
-	// Set by the lane. The receipt's refusals count from this part's first record.
+	// Set by the lane. The receipt's refusals count from this part's first record, and its rulings are this part's alone.
 	receipt write.Receipt
 	err     error
 }
@@ -71,6 +73,15 @@ func (p *part) appendTo(batch *write.RecordWriter) {
 		}
 		batch.Write(&record)
 	}
+}
+
+func claimsOf(parts []*part) (claims []write.Claim) {
+	for _, p := range parts {
+		if p.claimant != nil {
+			claims = append(claims, p.claimant.Claim)
+		}
+	}
+	return claims
 }
 
 // markUnknown notes the series of some records of a batch as unknown to their shard,

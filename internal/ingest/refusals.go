@@ -74,23 +74,27 @@ func (p *part) tally() (floats, histograms int) {
 		} else {
 			floats--
 		}
-		reason, key := rest[0].Reason, r.at(r.series[s.series].key)
-		r.refuse(reason, func() string {
-			return fmt.Sprintf("sample %s at %s %s", quote(samples.KeyLabels(key)), instant(s.t), p.explain(reason, key))
-		})
+		reason := rest[0].Reason
+		r.refuse(reason, func() string { return r.describe(s, p.explain(reason, r.at(r.series[s.series].key))) })
 		rest = rest[1:]
 	}
 	return floats, histograms
 }
+
+func (r *request) describe(s *sample, problem string) string {
+	return fmt.Sprintf("sample %s at %s %s", quote(samples.KeyLabels(r.at(r.series[s.series].key))), instant(s.t), problem)
+}
+
+var tooNew = fmt.Sprintf("is too far in the future, over %.0f minutes ahead of the clock: check the sender's clock", write.MaxAhead.Minutes())
 
 func (p *part) explain(reason write.Reason, key []byte) string {
 	switch reason {
 	case write.Sealed:
 		return fmt.Sprintf("is too old, at or before the seal at %s: send it to /api/v1/backfill, or raise --late-window", instant(p.receipt.Seal))
 	case write.TooNew:
-		return fmt.Sprintf("is too far in the future, over %.0f minutes ahead of the clock: check the sender's clock", write.MaxAhead.Minutes())
+		return tooNew
 	case write.Conflict:
-		return "is in conflict with a stored sample, which has another value and stays: check for two senders with the same labels"
+		return "is in conflict with a stored sample, which has another value and stays: check for two senders with the same labels, or an HA pair with no replica label"
 	case write.Expired:
 		return "is too old, outside retention: raise --retention to keep such samples"
 	default:

@@ -30,6 +30,10 @@ type request struct {
 	samples []sample
 	bytes   []byte // keys and histograms
 
+	senders       []sender                         // of HA groups
+	senderNumbers map[[2]string]int32              // by group and name, 1 + the index in senders
+	standby       struct{ floats, histograms int } // samples that are not their sender's to write
+
 	parts   []part
 	open    []int32 // for each shard, 1 + the index of the part being filled
 	pending sync.WaitGroup
@@ -42,6 +46,7 @@ type span struct{ start, end int32 }
 type requestSeries struct {
 	key     span
 	shard   int32
+	sender  int32          // see senderOf
 	digest  samples.Digest // set once it has a sample in a part
 	unknown bool           // to the shard, which must be sent the key
 }
@@ -67,7 +72,7 @@ func (r *request) release() {
 	if r.used > maxPooledBytes {
 		return
 	}
-	clear(r.parts)
+	clear(r.parts[:cap(r.parts)])
 	*r = request{series: r.series[:0], samples: r.samples[:0], bytes: r.bytes[:0], parts: r.parts[:0], open: r.open[:0]}
 	requests.Put(r)
 }
@@ -77,8 +82,9 @@ func (r *request) startSeries(s *series) error {
 	if err := r.reserve(seriesBytes + int64(len(s.key))); err != nil {
 		return err
 	}
-	r.series = append(r.series, requestSeries{key: r.keep(s.key), shard: int32(s.hash.Shard(len(r.open)))})
-	return nil
+	sender, err := r.senderOf(s)
+	r.series = append(r.series, requestSeries{key: r.keep(s.key), shard: int32(s.hash.Shard(len(r.open))), sender: sender})
+	return err
 }
 
 // add appends a sample to the series last started.
@@ -115,12 +121,15 @@ func (r *request) reserve(n int64) error {
 	return r.account.Reserve(more)
 }
 
-// split deals the samples into parts.
+// split deals the samples that are to be stored into parts.
 func (r *request) split() error {
 	digested := int32(-1)
 	for i := range r.samples {
 		s := &r.samples[i]
 		series := &r.series[s.series]
+		if series.sender != 0 && !r.keeps(s) {
+			continue
+		}
 		if s.series != digested {
 			series.digest, digested = samples.DigestOf(r.at(series.key)), s.series
 		}

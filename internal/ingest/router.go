@@ -4,6 +4,9 @@
 // A request succeeds only when every shard that it touches has committed its
 // share. Sending a share twice is harmless, because the shard's log knows a
 // duplicate, so any doubt is settled by sending it again.
+//
+// Of an HA group's samples, only those that lie in a tenure of their sender go
+// on. One shard decides each group's tenures, so every query node keeps the same.
 package ingest
 
 import (
@@ -21,6 +24,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
@@ -40,6 +44,7 @@ type Config struct {
 	Holders    func(shard int) []string
 	Peers      *transport.Peers
 	Pool       *budget.Pool // not nil
+	HA         HALabels
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -51,6 +56,8 @@ type Router struct {
 	pool    *budget.Pool
 	logger  *slog.Logger
 	metrics *metrics
+	ha      HALabels
+	tenures *lru.Cache[string, write.Tenures] // by HA group
 
 	writeLanes, backfillLanes []lane // by shard
 	pacer                     *pacer
@@ -70,6 +77,8 @@ func New(config Config) *Router {
 		pool:          config.Pool,
 		logger:        config.Logger,
 		metrics:       newMetrics(config.Registerer),
+		ha:            config.HA,
+		tenures:       lru.New[string, write.Tenures](tenureCacheBytes),
 		writeLanes:    make([]lane, shards),
 		backfillLanes: make([]lane, shards),
 		pacer:         newPacer(shards),

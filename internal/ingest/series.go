@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -26,6 +27,7 @@ var tooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in 
 // Neighbours come from one scrape and differ in few labels. So a label stays in
 // its place until another takes it, and only a new one is checked and hashed.
 type series struct {
+	ha     HALabels
 	labels []label // the first count are this series'
 	count  int
 	sorted int // so many labels are known to have ascending names
@@ -33,17 +35,29 @@ type series struct {
 	flaw   string // why the series is refused, if it is
 
 	// Set by finish.
-	key  []byte
-	hash topology.Hash
+	key           []byte
+	hash          topology.Hash
+	group, sender string // the values of the HA labels
 }
 
 type label struct {
 	name, value string
-	key         []byte        // its share of the series' key; empty if its value is
+	key         []byte        // its share of the series' key; empty if it is dropped
 	hash        topology.Hash // its share of the series' hash
 	valid       bool
-	metricName  bool
+	role        role
 }
+
+// A role is what a label means to the write path.
+type role uint8
+
+const (
+	plainRole role = iota
+	metricRole
+	groupRole
+	senderRole
+	roles
+)
 
 func (s *series) reset() { s.count, s.size, s.flaw = 0, 0, "" }
 
@@ -58,23 +72,33 @@ func (s *series) add(name, value string) {
 	}
 	if l := &s.labels[s.count]; l.name != name {
 		s.sorted = min(s.sorted, s.count)
-		l.set(name, value)
+		l.set(name, value, &s.ha)
 	} else if l.value != value {
-		l.set(name, value)
+		l.set(name, value, &s.ha)
 	}
 	s.count++
 }
 
-func (l *label) set(name, value string) {
+func (l *label) set(name, value string, ha *HALabels) {
 	*l = label{name: name, value: value, key: l.key[:0], valid: true}
-	if value != "" {
-		l.key = samples.AppendLabel(l.key, name, value)
-		l.hash.Add(name, value)
-		l.valid, l.metricName = utf8.ValidString(name) && utf8.ValidString(value), name == model.MetricNameLabel
+	if value == "" {
+		return
 	}
+	l.valid = utf8.ValidString(name) && utf8.ValidString(value)
+	switch name {
+	case model.MetricNameLabel:
+		l.role = metricRole
+	case ha.Cluster:
+		l.role = groupRole
+	case ha.Replica:
+		l.role = senderRole
+		return
+	}
+	l.key = samples.AppendLabel(l.key, name, value)
+	l.hash.Add(name, value)
 }
 
-// finish puts the labels in their one canonical form: sorted, without empty values.
+// finish puts the labels in their one canonical form: sorted, without empty values or the replica label.
 func (s *series) finish() {
 	own := s.labels[:s.count]
 	if !s.ascending() {
@@ -83,19 +107,22 @@ func (s *series) finish() {
 			s.flaw = "a label name is empty or occurs twice"
 		}
 	}
-	key, hash, valid, named := s.key[:0], topology.Hash(0), true, false
+	var values [roles]string
+	key, hash, valid := s.key[:0], topology.Hash(0), true
 	for i := range own {
 		l := &own[i]
 		key, hash = append(key, l.key...), hash+l.hash
-		valid, named = valid && l.valid, named || l.metricName
+		valid, values[l.role] = valid && l.valid, l.value
 	}
-	s.key, s.hash = key, hash
+	s.key, s.hash, s.group, s.sender = key, hash, values[groupRole], values[senderRole]
 	switch {
 	case s.flaw != "":
 	case !valid:
 		s.flaw = "a label is not valid UTF-8"
-	case !named:
+	case values[metricRole] == "":
 		s.flaw = "it has no metric name"
+	case s.sender != "" && max(len(s.sender), len(s.group)) > write.MaxNameBytes:
+		s.flaw = fmt.Sprintf("the labels %s and %s of an HA group may have at most %d bytes each", s.ha.Replica, s.ha.Cluster, write.MaxNameBytes)
 	}
 }
 

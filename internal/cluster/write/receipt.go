@@ -72,6 +72,8 @@ type Receipt struct {
 	Index    uint64 // of the log entry
 	Stamp    int64  // the same
 	Seal     int64
+	Latest   int64     // later samples were too new
+	Rulings  []Ruling  // one for each claim
 	Refusals []Refusal // by Record
 	// Limits are those on active series, to explain a refusal with.
 	Limits SeriesLimits
@@ -84,6 +86,8 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 	e.Uvarint(r.Index)
 	e.Varint(r.Stamp)
 	e.Varint(r.Seal)
+	e.Varint(r.Latest)
+	encodeRulings(e, r.Rulings)
 	e.Bool(r.Again)
 	e.Varint(r.Limits.Shard)
 	e.Varint(r.Limits.Job)
@@ -101,7 +105,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 
 // decodeReceipt reads what Encode wrote.
 func decodeReceipt(d *wire.Decoder) Receipt {
-	r := Receipt{Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
+	r := Receipt{Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Latest: d.Varint(), Rulings: decodeRulings(d), Again: d.Bool()}
 	r.Limits = SeriesLimits{d.Varint(), d.Varint(), d.Varint()}
 	for range d.Count() {
 		refusal := Refusal{Record: d.Int(), Reason: Reason(d.Byte())}

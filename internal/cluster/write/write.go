@@ -36,6 +36,8 @@ type Origin struct {
 	// Again says that all these records were in the batch that got that receipt.
 	// What was too new then is refused, so that the second try is the last.
 	Again bool
+	// Claims are for the HA groups whose elections the shard holds. They have no bearing on the batch's records.
+	Claims []Claim
 }
 
 const (
@@ -53,12 +55,13 @@ func (o Origin) Encode(e *wire.Encoder) {
 	}
 	e.Byte(flags)
 	e.Varint(o.After)
+	encodeClaims(e, o.Claims)
 }
 
 // DecodeOrigin reads what Encode wrote.
 func DecodeOrigin(d *wire.Decoder) Origin {
 	flags := d.Byte()
-	return Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, After: d.Varint()}
+	return Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, After: d.Varint(), Claims: decodeClaims(d)}
 }
 
 // NewBatch starts a request to write to one shard, with room for size bytes of records.

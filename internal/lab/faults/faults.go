@@ -72,6 +72,7 @@ var Plain = []Fault{
 	{Name: "series-burst", Help: "new series come as fast as they are taken, a store restarts, and clients list them all", once: true, memory: floodMemory, deal: (*trial).seriesBurst},
 	{Name: "huge-samples", Help: "long labels, wide histograms and a sample every millisecond are written and read", once: true, memory: floodMemory, deal: (*trial).hugeSamples},
 	{Name: "hogged-connections", Help: "clients send huge headers and forms, never finish, and never read", once: true, memory: floodMemory, deal: (*trial).hoggedConnections},
+	{Name: "ha-pairs", Help: "HA pairs write through restarts, and then each sender is cut off in turn while a leader changes", once: true, deal: (*trial).haPairs},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }

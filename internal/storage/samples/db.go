@@ -9,7 +9,7 @@
 // A DB has no log of its own. Its caller keeps one, and replays it from the
 // Checkpoint that Open finds.
 //
-// One goroutine at a time, the writer, calls Create, Append, Check, Prefetch,
+// One goroutine at a time, the writer, calls Create, Append, Check, Prefetch, RecentTimes,
 // Expire, Due, Cut, Clear and Restore. Everything else is safe from any goroutine, and
 // readers never wait for the disk's writes.
 package samples

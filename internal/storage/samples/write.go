@@ -3,6 +3,8 @@ package samples
 import (
 	"errors"
 	"math"
+	"slices"
+	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -124,6 +126,22 @@ func (db *DB) Prefetch(ids []ID) {
 	for _, id := range ids {
 		w.head.slot(id).prefetch()
 	}
+}
+
+// RecentTimes returns the times of a series' last n floats up to t, in order, as far as they arrived since the last cut.
+func (db *DB) RecentTimes(id ID, t int64, n int) []int64 {
+	h := db.writer.head
+	var times []int64
+	var values []float64
+	for s := range h.chain(h.slot(id)) {
+		times, values = s.decode(math.MinInt64, t, times, values)
+	}
+	if sp := h.spills[id]; sp != nil {
+		end := sort.Search(len(sp.ts), func(i int) bool { return sp.ts[i] > t })
+		times = append(times, sp.ts[max(0, end-n):end]...)
+		slices.Sort(times)
+	}
+	return times[max(0, len(times)-n):]
 }
 
 // Check returns what Append would, and stores nothing.

@@ -39,7 +39,7 @@ type outcome struct {
 }
 
 func (a *admission) run(encoded []byte) error {
-	reader, number := write.NewRecordReader(encoded), 0
+	reader, number, lastT := write.NewRecordReader(encoded), 0, int64(0)
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
 		a.prefetch(records)
 		for i := range records {
@@ -56,10 +56,24 @@ func (a *admission) run(encoded []byte) error {
 			if reason != write.Accepted {
 				a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: number, Reason: reason})
 			}
-			number++
+			number, lastT = number+1, records[i].T
 		}
 	}
+	if a.stored > 0 && a.key == nil && !a.Backfill {
+		a.probe(a.id, lastT)
+	}
 	return reader.Err()
+}
+
+func (a *admission) ruleOnClaims() {
+	a.receipt.Latest = a.stamp + a.maxAhead
+	for _, c := range a.Claims {
+		ruling, deposed := a.elections.rule(c, a.stamp, a.receipt.Latest)
+		if a.receipt.Rulings = append(a.receipt.Rulings, ruling); deposed != "" {
+			a.config.Metrics.takeovers.Inc()
+			a.config.Logger.Info("an HA group has a new elected sender", "group", c.Group, "sender", c.Sender, "silent", deposed)
+		}
+	}
 }
 
 func (a *admission) prefetch(records []write.Record) {

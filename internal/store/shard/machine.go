@@ -71,6 +71,7 @@ type Machine struct {
 	lapsed    int64  // limitedAt, as of the last entry that may have made room
 	recovery  uint64 // the highest of any entry
 	changes   changeLog
+	elections elections
 
 	shownSeal   atomic.Int64           // follows seal once the entry's samples are visible
 	shownPolicy atomic.Pointer[Policy] // follows settings and expiry in the same way
@@ -150,6 +151,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	if m.period.advance(e.Stamp, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
+		m.elections.forget(m.seal.through)
 		m.makeRoom(samples.ActiveSeries)
 	}
 	err := a.run(d.B)
@@ -157,6 +159,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	if err != nil {
 		return nil, blame(fmt.Errorf("log entry %d: %w", e.Index, err))
 	}
+	a.ruleOnClaims() // last, since it must not be repeated
 	m.applied = e.Index
 	m.wallOffset.Store(e.Wall - e.Stamp)
 	m.shownSeal.Store(m.seal.through)
@@ -322,6 +325,7 @@ func (m *Machine) encodeState() []byte {
 	m.settings.Encode(&e)
 	m.expiry.encode(&e)
 	m.changes.encode(&e)
+	m.elections.encode(&e)
 	return e.B
 }
 
@@ -332,6 +336,7 @@ func (m *Machine) load() error {
 	m.settings, m.expiry, m.period, m.recovery = settings.Settings{}, newExpiry(), period{}, 0
 	if len(checkpoint.Meta) == 0 {
 		m.changes.reset(nil, 0)
+		m.elections = elections{}
 	} else {
 		d := wire.NewDecoder(checkpoint.Meta)
 		checkVersion(d)
@@ -341,6 +346,7 @@ func (m *Machine) load() error {
 		m.recovery = d.Uvarint()
 		m.settings, m.expiry = settings.Decode(d), decodeExpiry(d)
 		m.changes.decode(d)
+		m.elections = decodeElections(d)
 		if err := d.Finish(); err != nil {
 			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
 		}

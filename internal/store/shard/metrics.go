@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -11,6 +14,8 @@ import (
 type Metrics struct {
 	samples                     *samples.Metrics
 	stored, duplicates, refused prometheus.Counter
+	takeovers, interleaved      prometheus.Counter
+	warnInterleaved             rate.Sometimes
 }
 
 // NewMetrics registers the metrics, unless registerer is nil.
@@ -24,6 +29,15 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		stored:     applied.WithLabelValues("stored"),
 		duplicates: applied.WithLabelValues("duplicate"),
 		refused:    applied.WithLabelValues("refused"),
+		takeovers: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "fanout_shard_ha_takeovers_total",
+			Help: "Times that the standby of an HA group took over, in the log entries that this store's replicas have applied.",
+		}),
+		interleaved: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "fanout_shard_interleaved_series_total",
+			Help: "Times that a series seemed to have two senders and no replica label. Each log entry probes one series.",
+		}),
+		warnInterleaved: rate.Sometimes{Interval: time.Minute},
 	}
 }
 

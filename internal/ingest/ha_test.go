@@ -1,0 +1,74 @@
+package ingest
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+)
+
+// from gives series the external labels of a sender of an HA group.
+func from(group, sender string, series ...prompb.TimeSeries) []prompb.TimeSeries {
+	for i := range series {
+		series[i].Labels = append(series[i].Labels, prompb.Label{Name: "cluster", Value: group}, prompb.Label{Name: "__replica__", Value: sender})
+	}
+	return series
+}
+
+func TestQueryNodesKeepTheSameSender(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		nodes, want := []*cluster{c, c.withRouter()}, map[string][]float64{}
+		now := func() int64 { return time.Now().UnixMilli() }
+		var last int64
+		for i := range 20 {
+			last = now()
+			requireStatus(t, http.StatusNoContent, nodes[i%2].write(from("east", "a", spread(last, 1, want)...)...))
+			requireStatus(t, http.StatusAccepted, nodes[i/2%2].write(from("east", "b", spread(last+1, 2, nil)...)...))
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, 10*30.0, testutil.ToFloat64(c.router.metrics.standby))
+
+		leader := c.leaderOf(0)
+		leader.Deaf.Store(true)
+		for nodes[1].write(from("east", "b", spread(now(), 2, nil)...)...).Code == http.StatusAccepted {
+			require.Less(t, now()-last, int64(30_000))
+			time.Sleep(time.Second)
+		}
+		leader.Deaf.Store(false)
+
+		// The first sender comes back, to the node that has not heard of the takeover. Only the start of its buffer is kept.
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", spread(last+1000, 3, want)...)...))
+		requireStatus(t, http.StatusAccepted, c.write(from("east", "a", slices.Concat(spread(last+2000, 4, want), spread(last+12_000, 5, nil), spread(now(), 6, nil))...)...))
+		spread(0, 2, want)
+		c.requireStored(want)
+	})
+}
+
+func TestOneRequestFromSeveralSenders(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusAccepted, c.write(slices.Concat(
+			from("east", "a", point("east", now, 1)), from("east", "b", point("east", now+1, 2)),
+			from("west", "b", point("west", now, 3)), from("", "a", point("nameless", now, 4)),
+			from("east", "", point("no replica", now, 5)))...))
+
+		reply := c.write(slices.Concat(
+			from("east", "a", point("east", now+day, 6), point("east", now+20_000, 7)),
+			from("east", strings.Repeat("x", 201), point("east", now, 8)))...)
+		requireStatus(t, http.StatusBadRequest, reply)
+		require.Regexp(t, `(?s)refused 2 .*at most 200 bytes.*too far in the future`, reply.Body.String())
+
+		// The sample of tomorrow has not kept the standby out until then.
+		time.Sleep(time.Minute)
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "c", point("east", now+60_000, 9))...))
+		c.requireStored(map[string][]float64{"east": {1, 7, 9}, "west": {3}, "nameless": {4}, "no replica": {5}})
+	})
+}

@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
+
+// All of these are in milliseconds.
+const (
+	// tenureLead is how far a tenure reaches past its sender's newest sample, so that
+	// query nodes rarely have to wait for a ruling.
+	tenureLead = 10_000
+	// tenureGap lies between two tenures. A scrape reads its counters some time after its
+	// timestamp, and senders' clocks differ. Without a gap, the first value of the new sender
+	// could be older than the last of the old one, which would look like a counter reset.
+	tenureGap = 5_000
+	// takeoverSilence is how long the elected sender may be silent.
+	takeoverSilence = tenureLead + tenureGap
+	// A standby must also have gone on for challengeSpan of sample time, counted from when the
+	// elected sender had been silent for challengeAfter. Senders that write only once a minute
+	// are thus not deposed between two scrapes.
+	challengeAfter, challengeSpan = 5_000, 5_000
+	// A standby whose samples are over behindAfter old may have been cut off together with the
+	// elected sender. It waits for comebackWait, which is twice Prometheus's longest pause between tries.
+	behindAfter, comebackWait = 10_000, 10_000
+	// forgetAfter is how far behind the seal a group's last activity must be, for it to be forgotten.
+	forgetAfter = 24 * 3_600_000
+)
+
+// elections decide, for the HA groups whose names hash to this shard, whose samples are kept.
+//
+// They divide sample time, not the time of arrival. So a sample gets the same ruling
+// however late it comes and however often, and two senders' samples never interleave.
+type elections map[string]*election
+
+// An election is the state of one group. Its elected sender is that of its last tenure.
+type election struct {
+	tenures write.Tenures
+	heard   int64  // the stamp of the elected sender's last claim
+	standby string // the last other sender that was heard from
+
+	// These are 0 again whenever the elected sender is heard.
+	challenged int64 // the standby's newest sample when its challenge began
+	heldSince  int64 // the stamp at which a standby was first told to wait
+}
+
+// rule takes in a claim of an entry, in which no sample may be after latest.
+// It also returns the sender that the claim has deposed, if any.
+func (es elections) rule(c write.Claim, stamp, latest int64) (r write.Ruling, deposed string) {
+	e := es[c.Group]
+	switch {
+	case c.Newest > latest: // a tenure that reached so far would keep every other sender out
+		return write.Ruling{Verdict: write.ClaimTooNew}, ""
+	case e == nil && len(es) >= write.MaxGroups:
+		return write.Ruling{Verdict: write.TooManyGroups}, ""
+	case e == nil:
+		e = &election{tenures: write.Tenures{{Sender: c.Sender, From: math.MinInt64, Through: c.Newest}}}
+		es[c.Group] = e
+	}
+	if elected := e.last().Sender; c.Sender != elected {
+		switch wins, waits := e.challenge(c, stamp); {
+		case waits:
+			r.Verdict = write.Undecided
+		case wins:
+			e.tenures = append(e.tenures, write.Tenure{Sender: c.Sender, From: e.last().Through + tenureGap + 1, Through: c.Newest})
+			e.tenures = e.tenures[max(0, len(e.tenures)-write.MaxTenures):]
+			e.standby, deposed = elected, elected
+		}
+	}
+	if last := e.last(); c.Sender == last.Sender {
+		last.Through = max(last.Through, c.Newest+tenureLead)
+		e.heard, e.challenged, e.heldSince = stamp, 0, 0
+	}
+	r.Tenures = slices.Clone(e.tenures)
+	return r, deposed
+}
+
+func (e *election) last() *write.Tenure { return &e.tenures[len(e.tenures)-1] }
+
+// challenge takes in the claim of a sender that is not elected.
+func (e *election) challenge(c write.Claim, stamp int64) (wins, waits bool) {
+	// A sender that has not been seen before, such as the same one under a new name, has no rhythm to prove.
+	newcomer, silence := c.Sender != e.standby, stamp-e.heard
+	if e.standby = c.Sender; e.challenged == 0 && silence >= challengeAfter {
+		e.challenged = c.Newest
+	}
+	if silence < takeoverSilence {
+		return false, false
+	}
+	if e.heldSince == 0 && c.Newest < stamp-behindAfter {
+		e.heldSince = stamp
+	}
+	if stamp-e.heldSince < comebackWait {
+		return false, !e.tenures.Cover(c.Newest)
+	}
+	proven := newcomer || e.heldSince != 0 || c.Newest-e.challenged >= challengeSpan
+	return proven && c.Newest > e.last().Through+tenureGap, false
+}
+
+// forget drops the groups that have long been silent, and of which remote write can change nothing.
+func (es elections) forget(seal int64) {
+	maps.DeleteFunc(es, func(_ string, e *election) bool { return max(e.heard, e.last().Through)+forgetAfter < seal })
+}
+
+func (es elections) encode(out *wire.Encoder) {
+	out.Count(len(es))
+	for _, group := range slices.Sorted(maps.Keys(es)) {
+		e := es[group]
+		out.String(group)
+		e.tenures.Encode(out)
+		out.Varint(e.heard)
+		out.String(e.standby)
+		out.Varint(e.challenged)
+		out.Varint(e.heldSince)
+	}
+}
+
+func decodeElections(d *wire.Decoder) elections {
+	es := elections{}
+	for range d.CountUpTo(write.MaxGroups) {
+		group := d.String()
+		e := &election{tenures: write.DecodeTenures(d), heard: d.Varint(), standby: d.String(), challenged: d.Varint(), heldSince: d.Varint()}
+		if es[group] = e; len(e.tenures) == 0 {
+			d.Fail(wire.ErrMalformed)
+		}
+	}
+	return es
+}
