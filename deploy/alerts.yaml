@@ -53,6 +53,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Samples are refused for good ({{ $labels.reason }}). The sender's log names some."}
 
+      - alert: FanoutSendersInterleave
+        expr: max by (job) (increase(fanout_shard_interleaved_series_total[10m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Two senders write the same series with no replica label, so rates and counts are wrong. Stores' logs name a series."}
+
+      - alert: FanoutHAGroupsFlapping
+        expr: max by (job) (increase(fanout_shard_ha_takeovers_total[10m])) > 2
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "HA groups keep changing their elected sender, and each change leaves a gap. Stores' logs name the groups."}
+
       - alert: FanoutSeriesNearLimit
         expr: max by (job, series, scope, series_job, series_metric) (fanout_shard_series_limit_ratio) > 0.8
         labels: {severity: warning}

@@ -105,6 +105,9 @@ var workload = []step{
 	func(c *Cluster) harness.Response { return c.Client("query-0").Backfill(history(Epoch, 1)...) },
 	func(c *Cluster) harness.Response { return c.Client("query-1").Write(history(time.Now(), 1)...) },
 	func(c *Cluster) harness.Response {
+		return c.Client("query-1").Write(harness.Sample(time.Now(), 1, "paired", "__replica__", "a", "cluster", "pair"))
+	},
+	func(c *Cluster) harness.Response {
 		return c.Client("query-0").Do(http.MethodPatch, fmt.Sprint("/api/v1/settings?max-series=", 1e6+serial.Add(1)), nil)
 	},
 	func(c *Cluster) harness.Response {

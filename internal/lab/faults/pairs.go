@@ -68,12 +68,12 @@ func (s *scraper) run(ctx, over context.Context, c *client.Client) error {
 		for ; s.cutOff.Load() && over.Err() == nil; sleep(over, 100*time.Millisecond) {
 			wasCutOff = true
 		}
+		if over.Err() != nil {
+			break
+		}
 		var r scraperRequest
 		for ; len(r.times) == 0 || len(r.times) < mostScrapes && next <= witness.Now(); next += pairScrapeMillis {
 			r.times = append(r.times, next)
-		}
-		if s.cutOff.Load() {
-			continue
 		}
 		err := await(ctx, func(ctx context.Context) error {
 			reply, err := c.Write(ctx, s.encode(r.times))

@@ -1,0 +1,127 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/cli/launch"
+	"github.com/fanoutdb/fanout/test/harness"
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+// A scraper is a real Prometheus that scrapes one target every second, and writes to a cluster.
+type scraper struct {
+	harness.Client
+	*launch.Process
+	argv []string
+}
+
+func startScraper(t *testing.T, target, externalLabels, url string) *scraper {
+	addr := harness.FreeAddress(t)
+	settings := file(t, `
+global: {scrape_interval: 1s, external_labels: {%s}}
+scrape_configs: [{job_name: shop, static_configs: [{targets: [%s]}]}]
+remote_write: [{url: %s/api/v1/write, queue_config: {batch_send_deadline: 1s}}]
+`, externalLabels, target, url)
+	argv := []string{harness.Need(t, "prometheus"), "--config.file", settings, "--storage.tsdb.path", t.TempDir(), "--web.listen-address", addr}
+	return &scraper{harness.NewClient(t, "http://"+addr), harness.Start(t, argv...), argv}
+}
+
+// startCounters returns the address of a target whose counters rise between any two scrapes.
+func startCounters(t *testing.T) string {
+	began := time.Now()
+	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for i := range 12 {
+			fmt.Fprintf(w, "work_total{worker=\"%d\"} %d\n", i, time.Since(began).Microseconds()*int64(i+1))
+		}
+	}))
+	t.Cleanup(target.Close)
+	return target.Listener.Addr().String()
+}
+
+// awaitCounter waits until a counter of a node is above 0.
+func awaitCounter(t *testing.T, node harness.Client, name string) {
+	t.Helper()
+	harness.Eventually(t, func() error {
+		if r := node.Get("/metrics"); !strings.Contains(r.Body, "\n"+name+" ") || strings.Contains(r.Body, "\n"+name+" 0\n") {
+			return fmt.Errorf("%s has not moved", name)
+		}
+		return nil
+	})
+}
+
+func TestHAPairOfPrometheusServers(t *testing.T) {
+	t.Parallel()
+	harness.Need(t, "prometheus")
+	c, target := small(t), startCounters(t)
+	awaitSamplesAfter := func(since time.Time) {
+		awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(work_total) > %s)", harness.Seconds(since)), 12)
+	}
+	first := startScraper(t, target, "cluster: shop, __replica__: first", c.URL)
+	awaitSamplesAfter(time.Now())
+	second := startScraper(t, target, "cluster: shop, __replica__: second", c.URL)
+	awaitCounter(t, c.Client, "fanout_ingest_samples_standby_total")
+	awaitSamplesAfter(time.Now().Add(3 * time.Second))
+
+	killed := time.Now()
+	first.Stop(0)
+	awaitSamplesAfter(killed.Add(time.Second))
+	first.Process = harness.Start(t, first.argv...)
+	awaitValue(t, first.Client, fmt.Sprintf("count(timestamp(work_total) > %s)", harness.Seconds(time.Now())), 12)
+	end := time.Now().Add(3 * time.Second)
+	awaitSamplesAfter(end)
+
+	// Each series is the first server's up to its death, and the second's from the takeover on, though the first is back.
+	const raw = "work_total[1h]"
+	twin, kept := suite.NewPrometheus(t), c.Strong().Query(raw, end).Matrix()
+	defer twin.Close()
+	require.Len(t, kept, 12)
+	for _, series := range kept {
+		of := func(s *scraper) []model.SamplePair {
+			return s.Query(fmt.Sprintf("work_total{worker=%q}[1h]", series.Metric["worker"]), end).Matrix()[0].Values
+		}
+		values, firsts, seconds := series.Values, of(first), of(second)
+		cut := slices.IndexFunc(values, func(p model.SamplePair) bool { return p.Timestamp.Time().After(killed.Add(time.Second)) })
+		require.Equal(t, firsts[:cut], values[:cut])
+		require.Equal(t, seconds[len(seconds)-len(values[cut:]):], values[cut:])
+		require.LessOrEqual(t, values[cut].Timestamp.Sub(values[cut-1].Timestamp), 31*time.Second)
+		require.NotContains(t, series.Metric, model.LabelName("__replica__"))
+		for _, p := range values {
+			twin.Load([]promql.Sample{{Metric: labels.FromStrings("__name__", "work_total", "worker", string(series.Metric["worker"])), T: int64(p.Timestamp), F: float64(p.Value)}})
+		}
+	}
+	require.EqualValues(t, 0, c.Query("sum(resets(work_total[1h]))", end).Vector()[0].Value)
+	for _, query := range []string{"sum(rate(work_total[1m]))", "sum(count_over_time(work_total[40s]))", "max(work_total)"} {
+		for _, p := range c.QueryRange(query, killed, end, time.Second).Matrix()[0].Values {
+			want, err := twin.Query(suite.Query{Text: query, Start: int64(p.Timestamp), End: int64(p.Timestamp)})
+			require.NoError(t, err)
+			require.InEpsilon(t, want.Value.(promql.Vector)[0].F, float64(p.Value), 1e-9, "%s at %s", query, p.Timestamp)
+		}
+	}
+	require.NotRegexp(t, `(?m)^prometheus_remote_storage_\w+_(failed|dropped)_total\S* [^0]`, second.Get("/metrics").OK().Body)
+}
+
+func TestTwoSendersWithoutAReplicaLabelAreReported(t *testing.T) {
+	t.Parallel()
+	c, start := small(t), time.Now().Add(-5*time.Minute)
+	for i := range 4 {
+		for _, offset := range []time.Duration{0, 4 * time.Second} {
+			c.Write(harness.Sample(start.Add(time.Duration(i)*15*time.Second+offset), 1, "up", "job", "twice")).OK()
+		}
+	}
+	awaitCounter(t, c.Via("store-0"), "fanout_shard_interleaved_series_total")
+	log, err := os.ReadFile(c.Node("store-0").Log)
+	require.NoError(t, err)
+	require.Regexp(t, `two senders .* --ha-replica-label .*twice`, string(log))
+}
