@@ -283,6 +283,7 @@ func (c *core) flush() {
 	for c.round() {
 	}
 	for _, g := range c.held() {
+		g.unflushed = false
 		g.publish()
 	}
 	c.send()

@@ -108,6 +108,27 @@ func (n *Node) loop() {
 		for range len(n.inbox) {
 			(<-n.inbox)()
 		}
+		n.gatherProposals()
+	}
+}
+
+// gatherWait is the longest that a proposal waits for those of the node's other groups.
+const gatherWait = 2 * time.Millisecond
+
+// gatherProposals puts off the flush while only some of the groups that this node leads have a new
+// proposal. A client sends to all of them at about the same time, and one flush for all saves
+// syncs and messages on every replica.
+func (n *Node) gatherProposals() {
+	if !n.core.expectsProposals() {
+		return
+	}
+	for timeout := time.After(gatherWait); n.core.expectsProposals(); {
+		select {
+		case f := <-n.inbox:
+			f()
+		case <-timeout:
+			return
+		}
 	}
 }
 

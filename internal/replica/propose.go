@@ -23,6 +23,7 @@ type callers struct {
 	proposedAt   int   // ticks
 	proposals    map[uint64]*pending
 	pendingBytes int
+	unflushed    bool // a caller has proposed since the last flush
 	waiters      []*waiter
 }
 
@@ -76,8 +77,14 @@ func (g *Group) propose(data []byte, answer func(uint64, any, error)) {
 		answer(0, nil, &NotLeaderError{Shard: g.shard})
 	default:
 		g.proposals[g.nextID] = &pending{g.raft.BasicStatus().GetTerm(), len(data), g.core.ticks, answer}
-		g.pendingBytes += len(data)
+		g.pendingBytes, g.unflushed = g.pendingBytes+len(data), true
 	}
+}
+
+// expectsProposals reports whether some groups that this node leads have an unflushed proposal, and others have none.
+func (c *core) expectsProposals() bool {
+	return slices.ContainsFunc(c.held(), func(g *Group) bool { return g.unflushed }) &&
+		slices.ContainsFunc(c.held(), func(g *Group) bool { return !g.unflushed && g.Status().Leader })
 }
 
 func (g *Group) proposeTick() {
