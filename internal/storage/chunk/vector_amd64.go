@@ -16,16 +16,25 @@ var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW
 
 func (r *run) slack() int      { return cap(r.values.planes) - len(r.values.planes) }
 func (r *run) useAVX512() bool { return hasAVX512 && r.slack() >= Slack }
+func (r *run) useAVX2() bool   { return cpu.X86.HasAVX2 && r.slack() >= Slack/2 }
 
 func (r *run) locate(w *sweep) {
-	if !r.useAVX512() {
+	switch {
+	case r.useAVX512():
+		if locateAVX512(r, w); r.flags&someLate != 0 {
+			r.addMarkedLate(w)
+		}
+	case r.useAVX2() && r.flags&allLate == 0:
+		if locateAVX2(r, w); r.flags&someLate != 0 {
+			r.addSomeLate(w)
+		}
+	default:
 		r.locatePortable(w)
-		return
 	}
-	locateAVX512(r, w)
-	if r.flags&someLate == 0 {
-		return
-	}
+}
+
+// addMarkedLate makes real the due times that locateAVX512 has marked.
+func (r *run) addMarkedLate(w *sweep) {
 	for word, lates := range w.lates[:len(w.doubts)] {
 		for ; lates != 0; lates &= lates - 1 {
 			if i := 64*word + bits.TrailingZeros64(lates); i < len(w.slots) {
@@ -82,7 +91,7 @@ func (k *Seeker) fetch(r *run) {
 }
 
 func (r *run) fetchAVX2(slots []int64, vs []float64) {
-	if n := len(slots) &^ 3; n > 0 && cpu.X86.HasAVX2 && r.slack() >= Slack/2 {
+	if n := len(slots) &^ 3; n > 0 && r.useAVX2() {
 		fetchAVX2(r, &slots[0], &vs[:n][0], n)
 		slots, vs = slots[n:], vs[n:]
 	}
@@ -110,6 +119,9 @@ func (r *run) readValues(from int, out []float64) {
 
 //go:noescape
 func locateAVX512(r *run, w *sweep)
+
+//go:noescape
+func locateAVX2(r *run, w *sweep)
 
 //go:noescape
 func fetchAVX512(r *run, f *frames, slots *int64, vs *float64, n int)

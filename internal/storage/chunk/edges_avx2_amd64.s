@@ -1,7 +1,7 @@
 //go:build !purego
 
-// This is run.fetchPortable for four slots at once, one in each lane. Read that first: the comments
-// here name the Go functions and variables that each part stands for.
+// These are run.fetchPortable and run.locatePortable for four edges at once, one in each lane. Read
+// those first: the comments here name the Go functions and variables that each part stands for.
 
 #include "go_asm.h"
 #include "textflag.h"
@@ -14,6 +14,7 @@
 	GLOBL name<>(SB), RODATA|NOPTR, $32
 #define EACH(name, x) WORDS(name, x, x, x, x)
 
+WORDS(lanes, 0.0, 1.0, 2.0, 3.0)
 WORDS(bitCounts, 0x0302020102010100, 0x0403030203020201, 0x0302020102010100, 0x0403030203020201)
 EACH(nibbles, 0x0f0f0f0f0f0f0f0f)
 EACH(zero, 0)
@@ -23,6 +24,7 @@ EACH(three, 3)
 EACH(four, 4)
 EACH(seven, 7)
 EACH(lastItem, const_frameLen-1)
+EACH(half, 0.5)
 EACH(whole, 1.0)
 EACH(lowHalf, 0x4330000000000000)  // 2^52
 EACH(highHalf, 0x4530000080000000) // 2^84 + 2^63
@@ -218,3 +220,97 @@ store:
 	REPEAT(sums)
 	VZEROUPPER
 	RET
+
+// func locateAVX2(r *run, w *sweep)
+//
+// This is run.locatePortable as if every scrape had been punctual, and follows locateAVX512. SI and
+// R13 bound the holes that are still ahead. DX counts the edges that are done.
+TEXT ·locateAVX2(SB), NOSPLIT, $0-16
+	MOVQ r+0(FP), BX
+	MOVQ w+8(FP), DX
+	MOVQ run_holes(BX), SI
+	MOVQ (run_holes+8)(BX), R13
+	ADDQ SI, R13
+
+	VPCMPEQQ     ONES, ONES, ONES
+	VMOVDQA      ONES, Y6              // the next hole: at first, a made-up one before all slots
+	VPBROADCASTQ sweep_rank(DX), Y7
+	VPSUBQ       ONES, Y7, Y7
+	VPBROADCASTQ run_origin(BX), Y8
+	VPBROADCASTQ run_interval(BX), Y9
+	VPBROADCASTQ run_slots(BX), Y10
+	VPADDQ       ONES, Y10, Y10        // the last slot
+
+	VCVTSI2SDQ   run_interval(BX), X15, X0
+	VBROADCASTSD X0, Y0
+	VMOVUPD      whole<>(SB), Y3
+	VDIVPD       Y0, Y3, Y3                // 1 / interval
+	VCVTSI2SDQ   sweep_step(DX), X15, X0
+	VBROADCASTSD X0, Y0
+	VMULPD       lanes<>(SB), Y0, Y4
+	VADDPD       Y0, Y0, Y0
+	VADDPD       Y0, Y0, Y5                // four steps
+	MOVQ         run_interval(BX), AX
+	IMULQ        sweep_after(DX), AX
+	ADDQ         sweep_x(DX), AX
+	VCVTSI2SDQ   AX, X15, X0
+	VBROADCASTSD X0, Y0
+	VADDPD       half<>(SB), Y0, Y0
+	VADDPD       Y0, Y4, Y4                // the edges
+
+	MOVQ sweep_slots(DX), R9
+	MOVQ (sweep_slots+8)(DX), R11
+	MOVQ sweep_ts(DX), R8
+	MOVQ sweep_ranks(DX), R10
+	MOVQ sweep_doubts(DX), DI
+	XORQ DX, DX
+
+loop:
+	VMULPD      Y3, Y4, Y0
+	VADDPD      Y5, Y4, Y4
+	VCVTTPD2DQY Y0, X0
+	VPMOVZXDQ   X0, Y0
+	VPMINUD     Y10, Y0, Y0    // the slot
+	VMOVDQU     Y0, (R9)(DX*8)
+	VPMULUDQ    Y9, Y0, Y1
+	VPADDQ      Y8, Y1, Y1
+	VMOVDQU     Y1, (R8)(DX*8)
+	VPADDQ      Y7, Y0, Y1     // its rank
+
+holes:
+	VPCMPGTQ  Y0, Y6, Y2
+	VMOVMSKPD Y2, AX
+	CMPL      AX, $15
+	JNE       reached
+
+ranked:
+	VMOVDQU Y1, (R10)(DX*8)
+	ADDQ    $4, DX
+	CMPQ    DX, R11
+	JLT     loop
+	VZEROUPPER
+	RET
+
+reached:
+	VPCMPEQQ  Y6, Y0, Y2
+	VMOVMSKPD Y2, AX
+	MOVQ      DX, CX
+	SHLQ      CX, AX
+	SHRQ      $6, CX
+	ORQ       AX, (DI)(CX*8)
+	VPCMPGTQ  Y6, Y0, Y2
+	VPTEST    Y2, Y2
+	JZ        ranked
+	VPADDQ    Y2, Y1, Y1
+	VPADDQ    ONES, Y7, Y7
+	MOVQ      $(2*const_maxSlots), AX
+	CMPQ      SI, R13
+	JEQ       next
+	MOVWQZX   (SI), AX
+	ADDQ      $2, SI
+
+next:
+	SHRQ         $1, AX
+	VMOVQ        AX, X6
+	VPBROADCASTQ X6, Y6
+	JMP          holes
