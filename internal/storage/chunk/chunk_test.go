@@ -162,3 +162,21 @@ func BenchmarkChunks(b *testing.B) {
 		})
 	}
 }
+
+func TestAnOddValueSparesItsNeighbours(t *testing.T) {
+	var ts []int64
+	var vs []float64
+	for i := range 5760 {
+		ts, vs = append(ts, int64(i)*15_000), append(vs, float64(i*3+i%3))
+	}
+	tidy := len(chunk.Encode(nil, ts, vs))
+	for _, odd := range []float64{math.NaN(), math.Inf(1), 1.0 / 3} {
+		for _, at := range []int{0, 10, 3000, 5759} {
+			spoilt := slices.Clone(vs)
+			spoilt[at] = odd
+			data := chunk.Encode(nil, ts, spoilt)
+			requireRange(t, data, ts, spoilt, math.MinInt64, math.MaxInt64)
+			require.Less(t, len(data), tidy+800, "%v at %d", odd, at)
+		}
+	}
+}
