@@ -51,6 +51,10 @@ func (p *Peer) Begin(ctx context.Context, method string, request []byte, done Do
 	if c.link == nil {
 		return c
 	}
+	if conn := c.link.client.Load(); conn != nil && method == "scan" {
+		go c.invoke(ctx, conn, request)
+		return c
+	}
 	f := c.frame(method, request)
 	if room := c.link.outbox.offer(f); room != nil {
 		go c.sendLater(ctx, room, f)

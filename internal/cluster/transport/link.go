@@ -33,7 +33,8 @@ type link struct {
 	// unconfirmed says that a message was sent since the peer was last heard.
 	unconfirmed atomic.Bool
 	conn        atomic.Pointer[net.TCPConn] // nil until it is made
-	lost        int64                       // packets, as of the last Lossy; Peer.mu guards it
+	client      atomic.Pointer[grpc.ClientConn]
+	lost        int64 // packets, as of the last Lossy; Peer.mu guards it
 
 	mu       sync.Mutex
 	lastID   uint64
@@ -73,6 +74,7 @@ func (l *link) run() error {
 		return err
 	}
 	defer conn.Close()
+	l.client.Store(conn)
 	stream, err := conn.NewStream(id.introduce(l.ctx, l.peer.name), &streamDesc, "/"+serviceName+"/"+streamDesc.StreamName,
 		grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(maxMessage))
 	if err != nil {

@@ -62,12 +62,13 @@ func NewServer(id Identity) *Server {
 		grpc.StaticStreamWindowSize(window),
 		grpc.StaticConnWindowSize(window),
 		grpc.WaitForHandlers(true),
+		grpc.NumStreamWorkers(maxIdle),
 		grpc.ConnectionTimeout(giveUpAfter),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * giveUpAfter, Timeout: giveUpAfter}),
 	)
 	desc := streamDesc
 	desc.Handler = func(_ any, stream grpc.ServerStream) error { return s.serveLink(stream) }
-	s.grpc.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: []grpc.StreamDesc{desc}}, nil)
+	s.grpc.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: []grpc.StreamDesc{desc}, Methods: []grpc.MethodDesc{{MethodName: unaryMethod, Handler: s.serveUnary}}}, nil)
 	return s
 }
 
