@@ -8,9 +8,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
-// peerSilence is how long another query node may be silent before the work
-// that was asked of it is done here instead.
-const peerSilence = 500 * time.Millisecond
+// probeEvery spaces the looks at another query node that is being waited for.
+const probeEvery = 100 * time.Millisecond
 
 // SetTopology follows a new topology.
 func (n *Node) SetTopology(t *topology.Topology) {
@@ -24,7 +23,7 @@ func (n *Node) others() (peers []*transport.Peer) {
 		if other.Role != topology.Query || other.Name == n.config.Name {
 			continue
 		}
-		if peer := n.config.Peers.Get(other.Name); peer.Silence() < peerSilence {
+		if peer := n.config.Peers.Get(other.Name); peer.Probe() < transport.Silent {
 			peers = append(peers, peer)
 		}
 	}
@@ -37,9 +36,9 @@ func callUntilSilent(ctx context.Context, peer *transport.Peer, method string, r
 	defer cancel()
 	go func() {
 		defer cancel()
-		checks := time.NewTicker(peerSilence / 5)
+		checks := time.NewTicker(probeEvery)
 		defer checks.Stop()
-		for peer.Silence() < peerSilence {
+		for peer.Probe() < transport.Silent {
 			select {
 			case <-checks.C:
 			case <-ctx.Done():

@@ -84,6 +84,10 @@ type Options struct {
 
 	Client string // who asks; the stores give each client a fair share
 	Rule   bool   // the cluster's own ruler asks: the read goes first, and is never shed
+
+	// Linger is how long each of its fragments may wait for others. Those that leave together share one
+	// message to each store, so a caller that has many queries and no hurry saves most of their cost.
+	Linger time.Duration
 }
 
 func (o Options) sender() scatter.Sender { return scatter.Sender{Client: o.Client, Rule: o.Rule} }
@@ -201,7 +205,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, acco
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Sender: o.sender(), Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Sender: o.sender(), Linger: o.Linger, Account: account}
 	if o.Strong {
 		if err := read.GetReadIndexes(ctx); err != nil {
 			return nil, err

@@ -11,12 +11,10 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 const (
-	// doubt is how many views in a row must find a shard lost. It may have been
-	// this node that was held up.
-	doubt = 6
 	// longestWait is how long a query waits for the report of a store that
 	// still answers pings.
 	longestWait = 10 * time.Second
@@ -30,7 +28,7 @@ const (
 // for a query ending at end and reading [mint, maxt], and the demand that
 // those replicas meet. Otherwise it names the shards that have none.
 func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Demand, error) {
-	for began, strikes := time.Now(), 0; ; {
+	for began := time.Now(); ; {
 		v, now := w.View(), time.Now()
 		if v.ClockIsOff() {
 			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
@@ -49,9 +47,7 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 			holders := v.Shards[shard]
 			return waited < longestWait && w.awaited(holders, began, now) || waited < electionWait && electing(holders, demand, now)
 		})
-		if strikes++; len(missing) == 0 {
-			strikes = 0
-		} else if strikes == doubt {
+		if len(missing) > 0 {
 			var reasons []string
 			for _, h := range v.Shards[missing[0]] {
 				reasons = append(reasons, h.reason(demand, now))
@@ -93,7 +89,7 @@ shards:
 func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
 	for _, h := range holders { // all of them, since asking is what pings
 		old := !now.Before(h.leased) || h.leased.Add(-Lease).Before(began)
-		if h.problem == nil && old && w.peers.Get(h.Store).Silence() < w.peers.Patience() {
+		if h.problem == nil && old && w.peers.Get(h.Store).Probe() < transport.Lost {
 			late = true
 		}
 	}

@@ -23,8 +23,9 @@ const (
 	// Method is the call by which a query node polls a store.
 	Method = "feed"
 
-	// pollTime is how long a store holds a poll when it has no urgent news.
-	pollTime = 300 * time.Millisecond
+	// pollTime spaces the polls of one store. They fall on its multiples by the wall
+	// clock, so that a store wakes once for all query nodes, and a query node once for all stores.
+	pollTime = 400 * time.Millisecond
 	// Lease is how long a report counts, from the moment its poll was sent.
 	Lease = 1600 * time.Millisecond
 )

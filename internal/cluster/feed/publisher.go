@@ -31,10 +31,9 @@ type Publisher struct {
 	mu sync.Mutex
 	// epoch counts announcements. It starts at random, so that an epoch from
 	// before a restart is not taken for an acknowledgement.
-	epoch     uint64
-	announced chan struct{} // closed by the next announcement
-	polled    chan struct{} // closed by the next poll
-	lessees   map[string]lessee
+	epoch   uint64
+	polled  chan struct{} // closed by the next poll
+	lessees map[string]lessee
 }
 
 // A lessee is a query node that may hold a lease.
@@ -47,15 +46,14 @@ type lessee struct {
 func NewPublisher(source Source, now func() time.Time) *Publisher {
 	return &Publisher{
 		source: source, now: now,
-		epoch: rand.Uint64(), announced: make(chan struct{}), polled: make(chan struct{}),
+		epoch: rand.Uint64(), polled: make(chan struct{}),
 		// Who held a lease before a restart is not known, so that is waited out.
 		lessees: map[string]lessee{"": {until: time.Now().Add(Lease)}},
 	}
 }
 
-// Serve answers a poll: at once if the query node is behind on announcements,
-// and otherwise at the next announcement or after pollTime.
-func (p *Publisher) Serve(ctx context.Context, from string, request []byte) ([]byte, error) {
+// Serve answers a poll.
+func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byte, error) {
 	poll, err := decodePoll(request)
 	if err != nil {
 		return nil, err
@@ -65,19 +63,11 @@ func (p *Publisher) Serve(ctx context.Context, from string, request []byte) ([]b
 
 	p.mu.Lock()
 	p.lessees[from] = lessee{epoch: poll.epoch, until: time.Now().Add(Lease)}
-	signal(&p.polled)
-	epoch, announced := p.epoch, p.announced
+	close(p.polled)
+	p.polled = make(chan struct{})
+	epoch := p.epoch
 	p.mu.Unlock()
 
-	if poll.epoch == epoch {
-		select {
-		case <-announced:
-			epoch++ // perhaps too low, which only costs another poll
-		case <-time.After(pollTime):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 	r := report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since)}
 	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones
 	return r.encode(), nil
@@ -88,7 +78,6 @@ func (p *Publisher) Serve(ctx context.Context, from string, request []byte) ([]b
 func (p *Publisher) Announce(ctx context.Context) error {
 	p.mu.Lock()
 	p.epoch++
-	signal(&p.announced)
 	maps.DeleteFunc(p.lessees, func(_ string, l lessee) bool { return time.Now().After(l.until) })
 	epoch, owing := p.epoch, maps.Clone(p.lessees)
 	p.mu.Unlock()
@@ -120,10 +109,4 @@ func (p *Publisher) await(ctx context.Context, name string, epoch uint64, until 
 			return ctx.Err()
 		}
 	}
-}
-
-// signal wakes all who wait on *c, and arms it again.
-func signal(c *chan struct{}) {
-	close(*c)
-	*c = make(chan struct{})
 }

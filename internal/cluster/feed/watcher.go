@@ -20,6 +20,9 @@ const (
 	viewLife = 25 * time.Millisecond
 	// idleViewLife spaces the views that are built without a query, to keep the seal moving.
 	idleViewLife = 100 * time.Millisecond
+	// Backfills come in series, and each waits to be heard of. So after one the polls
+	// follow each other at this gap, which doubles until it is pollTime again.
+	leastGap = 10 * time.Millisecond
 	// retryAfter spaces the polls of a store that refuses them.
 	retryAfter = 100 * time.Millisecond
 	// staleAfter is how far, in ms, a fit replica may trail its shard's best.
@@ -128,18 +131,33 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 
 func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 	var epoch uint64
-	for ctx.Err() == nil {
+	for gap := pollTime; ctx.Err() == nil; {
 		sent := time.Now()
-		reply, err := peer.Call(ctx, Method, w.nextPoll(s, epoch).encode())
-		var r report
-		if err == nil {
-			r, err = decodeReport(reply)
+		r, err := w.poll(ctx, s, peer, epoch)
+		if err != nil { // that may have been an old link, which failed while this node was held up
+			sent = time.Now()
+			r, err = w.poll(ctx, s, peer, epoch)
 		}
-		w.take(s, r, sent, err)
-		if epoch = r.epoch; err != nil {
+		switch w.take(s, r, sent, err); {
+		case err != nil:
 			sleep(ctx, retryAfter)
+		case r.epoch != epoch: // the next poll acknowledges it
+			epoch, gap = r.epoch, leastGap
+		case gap < pollTime:
+			sleep(ctx, gap)
+			gap *= 2
+		default:
+			sleep(ctx, pollTime-time.Duration(sent.UnixNano())%pollTime-time.Since(sent))
 		}
 	}
+}
+
+func (w *Watcher) poll(ctx context.Context, s *store, peer *transport.Peer, epoch uint64) (report, error) {
+	reply, err := peer.Poll(ctx, Method, w.nextPoll(s, epoch).encode())
+	if err != nil {
+		return report{}, err
+	}
+	return decodeReport(reply)
 }
 
 func (w *Watcher) nextPoll(s *store, epoch uint64) poll {

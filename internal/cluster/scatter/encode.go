@@ -4,6 +4,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 )
 
@@ -23,7 +24,7 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 	if brief {
 		job.Fragment = nil
 	}
-	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+64)}
+	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+len(job.Sender.Client)+64)}
 	job.Demand.Encode(&e)
 	job.ReadIndexes.of(a.shards).Encode(&e)
 	e.Bool(job.GetReadIndexes)
@@ -43,7 +44,7 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 		}
 		e.Count(len(t.stores))
 		for _, store := range t.stores {
-			e.String(store)
+			e.String(store.Name())
 		}
 	}
 	if a.merge {
@@ -52,7 +53,7 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 	return methodScan, e.B
 }
 
-func decodeRequest(b []byte) (Job, []route, error) {
+func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 	d := wire.NewDecoder(b)
 	job := Job{Demand: feed.DecodeDemand(d), ReadIndexes: DecodeReadIndexes(d), GetReadIndexes: d.Bool(), Fragment: d.Bytes(), Memo: d.Bool()}
 	job.Sender, job.Instant = DecodeSender(d), d.Bool()
@@ -69,7 +70,7 @@ func decodeRequest(b []byte) (Job, []route, error) {
 		seen.Add(shard)
 		routes[i].shard = shard
 		for range d.CountUpTo(mostHolders) {
-			routes[i].stores = append(routes[i].stores, d.String())
+			routes[i].stores = append(routes[i].stores, peers.Get(d.String()))
 		}
 	}
 	return job, routes, d.Finish()

@@ -16,7 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 )
 
-// A gather is one job on its way. One goroutine owns it; calls report back
+// A gather is one job on its way. One goroutine owns it at a time; calls report back
 // through its inbox.
 type gather struct {
 	*Scatterer
@@ -26,6 +26,7 @@ type gather struct {
 	brief    bool            // requests have the fragment's digest in place of it
 
 	ctx      context.Context
+	cancel   context.CancelFunc
 	inbox    inbox
 	shards   []*shardJob
 	attempts []*attempt
@@ -38,36 +39,38 @@ type gather struct {
 // A shardJob is one shard's part of a job.
 type shardJob struct {
 	route
-	merger   string // the store to ask first, to gather this shard among others
+	merger   *transport.Peer // the store to ask first, to gather this shard among others
 	attempts []*attempt
 	done     bool
+	room     [1]*attempt // for attempts
 }
 
 // An attempt is one call to one store. It counts whole or not at all.
 type attempt struct {
 	target
-	peer     *transport.Peer
 	shards   []*shardJob
+	room     [topology.Replicas]*shardJob // for shards
 	started  time.Time
 	call     transport.Call
 	hedged   reason // why others were asked in its place, if they were
-	mute     int    // checks in a row that found it long silent
 	hopeless bool   // it has been silent past all patience
 	over     bool
 	err      error // why it did not cover all its shards
 }
 
 type target struct {
-	store string
+	store *transport.Peer
 	merge bool
 }
 
-func (s *Scatterer) newGather(job Job, routes []route, account *budget.Account) *gather {
+// newGather returns a gather that has not begun. It ends with run, or else with end.
+func (s *Scatterer) newGather(ctx context.Context, job Job, routes []route, account *budget.Account) *gather {
 	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
+	g.ctx, g.cancel = context.WithCancel(ctx)
 	shards := make([]shardJob, len(routes))
 	g.shards = make([]*shardJob, len(routes))
 	for i, r := range routes {
-		shards[i].route = r
+		shards[i].route, shards[i].attempts = r, shards[i].room[:0]
 		g.shards[i] = &shards[i]
 	}
 	return g
@@ -86,17 +89,24 @@ func (g *gather) appointMergers() {
 	}
 }
 
-// run returns once every shard is done, or hopeless says so, or with an error
-// that no other replica could mend.
-func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool) error {
-	var cancel context.CancelFunc
-	g.ctx, cancel = context.WithCancel(ctx)
-	defer cancel()
-	defer g.end()
+// begin asks one replica of each shard.
+func (g *gather) begin(calls *transport.Batch) {
 	g.started = time.Now()
 	g.credit.earn(len(g.shards))
-	g.ask(g.shards, first)
+	g.inbox.outcomes = make([]outcome, 0, len(g.shards)/topology.Replicas+1)
+	g.askIn(calls, g.shards, first)
+}
 
+func (g *gather) beginAlone() {
+	var calls transport.Batch
+	g.begin(&calls)
+	calls.Send()
+}
+
+// run returns once every shard is done, or hopeless says so, or with an error that no other
+// replica could mend. A store whose health is as bad as giveUp is no longer counted on.
+func (g *gather) run(giveUp transport.Health, hopeless func() bool) error {
+	defer g.end()
 	checks := time.NewTimer(firstCheck)
 	defer checks.Stop()
 	for g.done < len(g.shards) {
@@ -105,8 +115,8 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 		case <-g.inbox.await(g.awaited()):
 		case <-checks.C:
 			due = true
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-g.ctx.Done():
+			return g.ctx.Err()
 		}
 		for _, o := range g.inbox.take() {
 			if err := g.settle(o); err != nil {
@@ -114,7 +124,7 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 			}
 		}
 		if due {
-			if checks.Reset(g.check(patience)); hopeless() {
+			if checks.Reset(g.check(giveUp)); hopeless() {
 				return nil
 			}
 		}
@@ -123,6 +133,7 @@ func (g *gather) run(ctx context.Context, patience float64, hopeless func() bool
 }
 
 func (g *gather) end() {
+	defer g.cancel()
 	g.inbox.close()
 	g.requests.Close()
 	for _, a := range g.attempts {
@@ -134,25 +145,40 @@ func (g *gather) end() {
 
 // ask finds a new store for each of shards that has no hopeful attempt.
 func (g *gather) ask(shards []*shardJob, why reason) {
-	calls := map[target]*attempt{}
+	if slices.ContainsFunc(shards, (*shardJob).wanting) {
+		var calls transport.Batch
+		g.askIn(&calls, shards, why)
+		calls.Send()
+	}
+}
+
+func (g *gather) askIn(calls *transport.Batch, shards []*shardJob, why reason) {
+	stores := len(shards)/topology.Replicas + 1 // about
+	byTarget, room := make(map[target]*attempt, stores), make([]attempt, stores)
+	old, now := len(g.attempts), time.Now()
+	g.attempts = slices.Grow(g.attempts, stores)
 	for _, t := range shards {
-		if t.done || slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.hedged == "" }) {
+		if !t.wanting() {
 			continue
 		}
 		to := g.choose(t)
-		if to.store == "" {
+		if to.store == nil {
 			continue
 		}
-		a := calls[to]
+		a := byTarget[to]
 		if a == nil {
-			a = &attempt{target: to, peer: g.peers.Get(to.store), started: time.Now()}
-			calls[to] = a
+			if len(room) == 0 {
+				room = make([]attempt, stores)
+			}
+			a, room = &room[0], room[1:]
+			a.target, a.started, a.shards = to, now, a.room[:0]
+			byTarget[to], g.attempts = a, append(g.attempts, a)
 		}
-		a.shards, t.attempts, t.merger = append(a.shards, t), append(t.attempts, a), ""
+		a.shards, t.attempts, t.merger = append(a.shards, t), append(t.attempts, a), nil
 	}
 	asked := 0
-	for _, a := range calls {
-		g.start(a)
+	for _, a := range g.attempts[old:] {
+		g.start(calls, a)
 		if why != first {
 			g.result.Hedges++
 		}
@@ -167,20 +193,25 @@ func (g *gather) ask(shards []*shardJob, why reason) {
 
 // choose returns the best store that a shard has not tried, if there is one.
 func (g *gather) choose(t *shardJob) target {
-	if t.merger != "" {
+	if t.merger != nil {
 		return target{store: t.merger, merge: true}
 	}
 	var last target
 	for _, store := range t.stores {
 		switch to := (target{store: store}); {
 		case slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target == to }):
-		case !g.doubtful(store):
+		case !store.Doubtful():
 			return to
-		case last.store == "":
+		case last.store == nil:
 			last = to
 		}
 	}
 	return last
+}
+
+// wanting reports whether the shard is open, and every store that is at work on it has been hedged.
+func (t *shardJob) wanting() bool {
+	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.hedged == "" })
 }
 
 // lost reports whether every store has refused the shard or stays silent. ask
@@ -194,8 +225,7 @@ func (t *shardJob) unattended() bool {
 	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.hedged != silent })
 }
 
-func (g *gather) start(a *attempt) {
-	g.attempts = append(g.attempts, a)
+func (g *gather) start(calls *transport.Batch, a *attempt) {
 	// Each store gets its own copy of the fragment, which may hold a join's build side.
 	if size := int64(len(g.job.Fragment)); size > smallMessage && !g.brief {
 		if err := g.requests.Reserve(size); err != nil {
@@ -206,7 +236,7 @@ func (g *gather) start(a *attempt) {
 	method, request := encodeRequest(g.job, g.brief, a)
 	g.result.Fragments++
 	g.result.NetworkBytes += int64(len(request))
-	a.call = a.peer.Begin(g.ctx, method, request, func(reply []byte, err error) {
+	a.call = calls.Begin(g.ctx, a.store, method, request, func(reply []byte, err error) {
 		g.inbox.put(outcome{attempt: a, reply: reply, err: err})
 	})
 }
@@ -314,7 +344,7 @@ func (g *gather) drop(a *attempt) {
 	a.over = true
 	a.call.Cancel()
 	if a.hedged == slow && !a.merge {
-		g.shunned.Store(a.store, time.Now().Add(shunFor))
+		a.store.Shun()
 	}
 	g.retract(a, refused)
 }
@@ -363,7 +393,7 @@ func (t *shardJob) excuses() []string {
 		case a.err != nil:
 			all = append(all, a.err.Error())
 		default:
-			all = append(all, fmt.Sprintf("%s is silent", a.store))
+			all = append(all, fmt.Sprintf("%s is silent", a.store.Name()))
 		}
 	}
 	return all

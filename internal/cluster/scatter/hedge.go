@@ -4,38 +4,24 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 // A store is hedged for its silence, not for the time that it takes: a working
-// store answers pings, so the heaviest query is not run twice. The bounds on
-// silence grow with the time that the other stores take to answer theirs.
+// store answers pings, so the heaviest query is not run twice. A store that is
+// [transport.Late] is hedged while the credit lasts, and one that is Silent in any case.
 const (
 	// Most small jobs end before the first check, and so cost no pings.
 	firstCheck, checkEvery = 25 * time.Millisecond, 10 * time.Millisecond
 	// Each check may ping every store that is waited for. They get rarer as the
 	// job gets older, until they take this share of its time to notice silence.
 	checkShare, rarestCheck = 8, 100 * time.Millisecond
-	// hedgeSilence is worth a hedge while the credit lasts. A store on a
-	// crowded machine can be this late and still be working.
-	hedgeSilence = 40 * time.Millisecond
-	// sureSilence is worth a hedge in any case.
-	sureSilence = 300 * time.Millisecond
-
-	// A shard is given up when all its replicas have been silent for this share
-	// of the transport's patience. A merging store gives up sooner: the query
-	// node may reach what it cannot.
-	rootPatience   = 1.0
-	mergerPatience = 0.25
-	// The second half of that time is counted in checks, not by the clock: when
-	// this node is starved they come slowly, and so do its pings and their answers.
-	lostChecks = 50
 
 	// A store that speaks is slow once it has taken slowFactor times as long
 	// as half of the shards did, and slowSlack more.
 	slowFactor = 4
 	slowSlack  = 100 * time.Millisecond
-	// shunFor is how long a slow store that lost to its hedge is asked last.
-	shunFor = 3 * time.Second
 
 	// Hedges may add this share to the shards asked, and come in a burst of
 	// this many, so that they cannot feed an overload.
@@ -77,32 +63,24 @@ const (
 
 // check hedges the attempts that need it, marks those that are hopeless, and
 // says when to check again.
-func (g *gather) check(share float64) (again time.Duration) {
-	now, delay, patience := time.Now(), g.peers.Delay(), time.Duration(share*float64(g.peers.Patience()))
+func (g *gather) check(giveUp transport.Health) (again time.Duration) {
+	now := time.Now()
 	again = min(max(now.Sub(g.started)/checkShare, checkEvery), rarestCheck)
 	for _, a := range g.attempts {
 		if a.over {
 			continue
 		}
-		silence := a.peer.Silence()
-		if silence < patience/2 {
-			a.mute = 0
-		} else if a.mute++; silence < patience || float64(a.mute) < share*lostChecks {
+		health := a.store.Probe()
+		if a.hopeless = health >= giveUp; health >= transport.Silent {
 			again = checkEvery
 		}
-		a.hopeless = silence >= patience && (float64(a.mute) >= share*lostChecks || g.abandonedSince(a.store, now.Add(-silence)))
-		if a.hopeless && a.mute >= lostChecks {
-			g.abandoned.Store(a.store, now)
-		}
 		switch {
-		case a.hedged == silent && silence < hedgeSilence:
+		case a.hedged == silent && health == transport.Prompt:
 			g.recall(a)
 			continue
 		case a.hedged != "":
 			continue
-		case silence >= sureSilence+8*delay:
-			a.hedged = silent
-		case silence >= hedgeSilence+3*delay && g.credit.spend(len(a.shards)):
+		case health >= transport.Silent, health == transport.Late && g.credit.spend(len(a.shards)):
 			a.hedged = silent
 		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(len(a.shards)):
 			a.hedged = slow
@@ -112,13 +90,6 @@ func (g *gather) check(share float64) (again time.Duration) {
 		g.ask(a.shards, a.hedged)
 	}
 	return again
-}
-
-// abandonedSince spares a query the checks that another has counted in the same
-// silence. It may have spent that time waiting for the other's answer.
-func (s *Scatterer) abandonedSince(store string, t time.Time) bool {
-	at, ok := s.abandoned.Load(store)
-	return ok && at.(time.Time).After(t)
 }
 
 // recall ends the hedges of a store that speaks again. They began later and

@@ -1,37 +1,38 @@
 package scatter
 
 import (
-	"time"
-
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 // A route is the stores that may have a shard, the best first.
 type route struct {
 	shard  int
-	stores []string
+	stores []*transport.Peer
+}
+
+// A routing is the routes of one view.
+type routing struct {
+	view   *feed.View
+	routes []route
 }
 
 // routes orders each shard's holders. All fragments take the view's first choice, so that
 // they share messages on the way, and passes over the same series once they are there.
-func routes(view *feed.View) []route {
+func (s *Scatterer) routes(view *feed.View) []route {
+	if last := s.routing.Load(); last != nil && last.view == view {
+		return last.routes
+	}
 	all := make([]route, len(view.Shards))
-	names := make([]string, 0, 3*len(all))
+	stores := make([]*transport.Peer, 0, topology.Replicas*len(all))
 	for shard, holders := range view.Shards {
-		from := len(names)
+		from := len(stores)
 		for _, holder := range holders {
-			names = append(names, holder.Store)
+			stores = append(stores, s.peers.Get(holder.Store))
 		}
-		all[shard] = route{shard, names[from:]}
+		all[shard] = route{shard, stores[from:]}
 	}
+	s.routing.Store(&routing{view, all})
 	return all
-}
-
-// doubtful reports whether a store should be asked only after the others.
-func (s *Scatterer) doubtful(store string) bool {
-	if s.peers.Get(store).Overdue() >= hedgeSilence {
-		return true
-	}
-	until, ok := s.shunned.Load(store)
-	return ok && time.Now().Before(until.(time.Time))
 }

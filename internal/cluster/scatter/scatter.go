@@ -8,18 +8,19 @@
 // Start at [Scatterer.Run].
 //
 //	route.go   which replicas to ask, and in what order
-//	rounds.go  when small fragments leave, so that they share messages
+//	batch.go   when small fragments leave, so that they share messages
 //	repeat.go  a large fragment goes once, and then only its digest
 //	gather.go  one job's calls, and their merge; inbox.go holds the replies
 //	hedge.go   when to ask another replica
-//	marks.go   how far each log must be applied for a strong read
+//	readindex.go  how far each log must be applied for a strong read
 //	serve.go   the store's end; encode.go has the bytes between the two
 package scatter
 
 import (
 	"context"
 	"slices"
-	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -50,7 +51,9 @@ type Job struct {
 	Instant        bool   // it has one step, as a rule's has
 	digest         digest // if not zero, stores keep the fragment under it
 
-	SizeOnly bool // it reads only indexes, so the metrics leave it out. This is not sent.
+	// These are not sent.
+	SizeOnly bool          // it reads only indexes, so the metrics leave it out
+	Linger   time.Duration // how long it may wait for other jobs, to share their messages
 }
 
 // A Sender is who a read is for, as far as the stores' queues must know.
@@ -82,15 +85,13 @@ func (c *Cost) Add(other Cost) {
 	c.NetworkBytes += other.NetworkBytes
 }
 
-// A Scatterer is one node's way to the stores. It remembers which of them were
-// slow, and how much it has hedged.
+// A Scatterer is one node's way to the stores. It remembers how much it has hedged.
 type Scatterer struct {
 	peers     *transport.Peers
 	credit    credit
-	coalescer coalescer
+	batcher   batcher
+	routing   atomic.Pointer[routing] // of the last view
 	fragments fragmentCache
-	shunned   sync.Map // store name → time.Time until which it is asked last
-	abandoned sync.Map // store name → time.Time at which a query last gave it up
 	asked     *prometheus.CounterVec
 }
 
@@ -108,13 +109,18 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 
 // Run runs a job on every shard of a view.
 func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *budget.Account) (Result, error) {
-	s.coalescer.join(ctx, len(view.Shards)/topology.Replicas)
 	repeated := s.fragments.name(&job)
-	g := s.newGather(job, routes(view), account)
+	g := s.newGather(ctx, job, s.routes(view), account)
 	if g.brief = repeated; len(job.Fragment) > largeFragment && !repeated && len(g.shards) > directShards {
 		g.appointMergers()
 	}
-	err := g.run(ctx, rootPatience, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
+	if len(job.Fragment) > smallMessage && !repeated { // it would hold up a batch
+		g.beginAlone()
+	} else if err := s.batcher.join(ctx, len(g.shards)/topology.Replicas, job.Linger, g.begin); err != nil {
+		g.end()
+		return Result{}, err
+	}
+	err := g.run(transport.Lost, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
 	if err == nil {
 		err = g.shortfall()
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
@@ -87,15 +88,19 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 			serve(i, scan)
 		}
 	}
-	c := cluster{root: scatterer(transport.Identity{Node: "query-0"}), view: &feed.View{}, resume: serve}
+	return cluster{root: scatterer(transport.Identity{Node: "query-0"}), view: viewOf(layout), resume: serve}
+}
+
+func viewOf(layout *topology.Topology) *feed.View {
+	view := &feed.View{}
 	for _, names := range layout.Shards {
 		var holders []feed.Holder
 		for _, name := range names {
 			holders = append(holders, feed.Holder{Store: name, Fit: true})
 		}
-		c.view.Shards = append(c.view.Shards, holders)
+		view.Shards = append(view.Shards, holders)
 	}
-	return c
+	return view
 }
 
 // job returns a small job, or one so large that it goes by way of mergers, if there are enough shards.
@@ -206,22 +211,17 @@ func TestASilenceIsCountedOnce(t *testing.T) {
 		first := refusal()
 		require.Greater(t, first, time.Second)
 		require.Less(t, first, 2*time.Second)
-		require.Less(t, refusal(), lostChecks*checkEvery/2)
+		require.Less(t, refusal(), 250*time.Millisecond)
 	})
 }
 
 func TestAnEarlierSilenceIsNotHeldAgainstAStore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, 3, func(int) Scanner { return paused })
-		for _, holder := range c.view.Shards[0] {
-			c.root.abandoned.Store(holder.Store, time.Now())
-		}
-		time.Sleep(time.Second)
-		for _, holder := range c.view.Shards[0] {
-			c.root.peers.Get(holder.Store).Silence()
-		}
-		time.Sleep(2 * time.Second) // as if this node were starved, and had checked nothing
-		time.AfterFunc(lostChecks*checkEvery/2, func() { c.resume(2, working) })
+		_, err := c.run(t.Context(), false)
+		require.ErrorContains(t, err, "is silent")
+		c.resume(2, working)
+		time.Sleep(time.Millisecond)
 		requireEachShardOnce(t, c, false)
 	})
 }
@@ -344,6 +344,7 @@ func TestALargeFragmentTravelsOnce(t *testing.T) {
 		require.GreaterOrEqual(t, copies(job), int64(stores/3))
 		require.Zero(t, copies(job))
 
+		c.view = &feed.View{Shards: c.view.Shards}
 		for _, holders := range c.view.Shards[:6] {
 			slices.Reverse(holders) // two stores that have not seen it
 		}
@@ -382,9 +383,9 @@ func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
 	})
 }
 
-func TestRoundsFormOnlyUnderLoad(t *testing.T) {
+func TestBatchesFormOnlyUnderLoad(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var r coalescer
+		var r batcher
 		// send has so many fragments join, evenly over some seconds. It returns how
 		// many moments they left at, and the longest wait.
 		send := func(fragments, calls int) (departures int, longest time.Duration) {
@@ -394,7 +395,7 @@ func TestRoundsFormOnlyUnderLoad(t *testing.T) {
 			for range fragments {
 				all.Go(func() {
 					joined := time.Now()
-					r.join(t.Context(), calls)
+					assert.NoError(t, r.join(t.Context(), calls, 0, func(*transport.Batch) {}))
 					mu.Lock()
 					defer mu.Unlock()
 					left[time.Now()], longest = true, max(longest, time.Since(joined))
@@ -417,16 +418,40 @@ func TestRoundsFormOnlyUnderLoad(t *testing.T) {
 	})
 }
 
+func TestAJobThatLingersLeavesWithTheNextOrAfterItsTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var r batcher
+		began := time.Now()
+		join := func(ctx context.Context, linger time.Duration) <-chan time.Duration {
+			left := make(chan time.Duration, 1)
+			go func() {
+				defer close(left)
+				_ = r.join(ctx, 1, linger, func(*transport.Batch) { left <- time.Since(began) })
+			}()
+			time.Sleep(time.Second)
+			return left
+		}
+		ctx, giveUp := context.WithCancel(t.Context())
+		patient, withdrawn := join(t.Context(), time.Hour), join(ctx, time.Hour)
+		giveUp()
+		require.Zero(t, <-withdrawn)
+		require.Equal(t, 7*time.Second, <-join(t.Context(), 5*time.Second))
+		require.Equal(t, 7*time.Second, <-patient)
+
+		patient = join(t.Context(), time.Hour)
+		require.Equal(t, 8*time.Second, <-join(t.Context(), 0))
+		require.Equal(t, 8*time.Second, <-patient)
+	})
+}
+
 func TestMergersAreNotAllOnOneMachine(t *testing.T) {
 	layout, err := topology.New(300, 1)
 	require.NoError(t, err)
-	var routes []route
-	for shard, stores := range layout.Shards {
-		routes = append(routes, route{shard, stores})
-	}
 	peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
 	defer peers.Close()
-	g := New(peers, nil).newGather(Job{}, routes, nil)
+	s := New(peers, nil)
+	g := s.newGather(t.Context(), Job{}, s.routes(viewOf(layout)), nil)
+	defer g.end()
 	g.appointMergers()
 	for _, machines := range []int{2, 3, 4, 6, 12} { // of a zone, which take its stores in turn
 		merging := make([]int, machines)

@@ -35,7 +35,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 	serve := func(method string, run func(context.Context, Job, []route, *budget.Account) (Scan, Cost, error)) {
 		server.Share(method)
 		server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
-			job, routes, err := decodeRequest(request)
+			job, routes, err := decodeRequest(request, s.peers)
 			if err != nil {
 				return nil, err
 			}
@@ -63,9 +63,10 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		return result, Cost{}, err
 	})
 	serve(methodMerge, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {
-		// A merger returns what it could get. The query node sees to the rest.
-		g := s.newGather(job, routes, account)
-		err := g.run(ctx, mergerPatience, func() bool {
+		// A merger gives up soon, and returns what it could get. The query node may reach what it cannot.
+		g := s.newGather(ctx, job, routes, account)
+		g.beginAlone()
+		err := g.run(transport.Silent, func() bool {
 			return !slices.ContainsFunc(g.shards, func(t *shardJob) bool { return !t.done && !t.lost() })
 		})
 		return Scan{Answer: g.result.Answer, AsOf: g.result.AsOf, ReadIndexes: g.result.ReadIndexes}, g.result.Cost, err

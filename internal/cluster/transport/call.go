@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
@@ -14,9 +13,8 @@ type Done func(reply []byte, err error)
 
 // A Call is a request on its way.
 type Call struct {
-	link   *link
-	id     uint64
-	linger time.Duration
+	link *link
+	id   uint64
 }
 
 // Call sends a request and waits for its reply. The request must not change afterwards.
@@ -28,6 +26,7 @@ func (p *Peer) Call(ctx context.Context, method string, request []byte) (reply [
 	})
 	if c.link != nil {
 		c.link.outbox.put(ctx, c.link.ctx.Done(), c.frame(method, request))
+		c.link.outbox.flush()
 	}
 	select {
 	case <-ended:
@@ -43,23 +42,37 @@ func (p *Peer) Call(ctx context.Context, method string, request []byte) (reply [
 	return reply, err
 }
 
-// Begin is Call for one who asks a hundred peers at once: it never waits, and
-// costs no goroutine. The request must not change afterwards, and the caller
-// cancels the call, at the latest when ctx ends.
-func (p *Peer) Begin(ctx context.Context, method string, request []byte, done Done) Call {
-	c := p.expect(request, done)
+// Poll is Call with a ping in the same message, so a peer that is polled has its Health kept up to date.
+func (p *Peer) Poll(ctx context.Context, method string, request []byte) ([]byte, error) {
+	p.ping()
+	return p.Call(ctx, method, request)
+}
+
+// A Batch is calls that leave together, in one message for each peer, and whose replies
+// come back together if they are quick. It is for one goroutine, and is ready as its zero value.
+type Batch struct{ outboxes []*outbox }
+
+// Begin adds a call. It never waits, and costs no goroutine. The request must not
+// change afterwards, and the caller cancels the call, at the latest when ctx ends.
+func (b *Batch) Begin(ctx context.Context, to *Peer, method string, request []byte, done Done) Call {
+	c := to.expect(request, done)
 	if c.link == nil {
 		return c
 	}
-	if conn := c.link.client.Load(); conn != nil && method == "scan" {
-		go c.invoke(ctx, conn, request)
-		return c
-	}
-	f := c.frame(method, request)
-	if room := c.link.outbox.offer(f); room != nil {
-		go c.sendLater(ctx, room, f)
+	if first, room := c.link.outbox.offer(c.frame(method, request)); room != nil {
+		go c.sendLater(ctx, room, c.frame(method, request))
+	} else if first {
+		b.outboxes = append(b.outboxes, c.link.outbox)
 	}
 	return c
+}
+
+// Send has the calls leave, and empties the batch.
+func (b *Batch) Send() {
+	for _, o := range b.outboxes {
+		o.flush()
+	}
+	b.outboxes = b.outboxes[:0]
 }
 
 // sendLater queues a call once there is room, unless it has ended by then. The
@@ -75,7 +88,7 @@ func (c Call) sendLater(ctx context.Context, room <-chan struct{}, f frame) {
 		}
 		l.mu.Lock()
 		if room = nil; l.waiting[c.id] != nil {
-			room = l.outbox.offer(f)
+			room = l.outbox.send(f)
 		}
 		l.mu.Unlock()
 	}
@@ -96,7 +109,7 @@ func (p *Peer) expect(request []byte, done Done) Call {
 }
 
 func (c Call) frame(method string, request []byte) frame {
-	return frame{kind: kindCall, id: c.id, method: method, body: request, linger: c.linger}
+	return frame{kind: kindCall, id: c.id, method: method, body: request}
 }
 
 // Cancel tells the peer to stop, and reports whether the call had not ended. If
@@ -105,7 +118,7 @@ func (c Call) Cancel() bool {
 	if c.link == nil || c.link.claim(c.id) == nil {
 		return false
 	}
-	c.link.outbox.offer(frame{kind: kindCancel, id: c.id, linger: c.linger})
+	c.link.outbox.send(frame{kind: kindCancel, id: c.id})
 	return true
 }
 

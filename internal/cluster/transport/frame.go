@@ -1,22 +1,22 @@
 // Package transport carries calls and one-way messages between nodes.
 //
-// Each pair of nodes shares one long-lived gRPC stream, and each gRPC message
-// is a batch of frames, so a call costs little more than its bytes. A call is
-// sent at most once, and ends with its whole reply or with an error. Nodes of
-// different clusters, or of different protocol versions, refuse each other.
+// A node keeps one TCP connection, a link, to each peer that it talks to. Both ends write
+// frames, as many at a time as they have, so a call costs little more than its bytes. A call is
+// sent at most once, and ends with its whole reply or with an error.
 //
-// A large body follows its frame in parts, so the receiver knows its size and
-// reserves the memory first. If there is none, only that call fails.
+// The receiver of a large body reserves the memory first. If there is none, only that call fails.
 //
-// With credentials, a peer's name and role are those in its certificate. A node
-// serves only peers of its own role, but for the methods that it shares.
+//	call.go       calls, alone or in a [Batch]
+//	health.go     the one account of whether a peer answers
+//	handshake.go  who may open a link, and which version of the protocol it speaks
+//	link.go       the dialling end of a link; guest.go is the other end
+//	outbox.go     writes frames; frame.go reads them
 package transport
 
 import (
-	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
+	"bufio"
+	"encoding/binary"
+	"io"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -24,31 +24,15 @@ import (
 )
 
 const (
-	// protocolVersion covers the frames and every body that they carry.
-	protocolVersion = "5"
-
 	// MaxBody is the largest request or reply, in bytes.
 	MaxBody = 256 << 20
-
 	// largeBody is more than any batch of writes, which so never waits for queries' memory.
 	largeBody = 2 << 20
-	// partBytes is one gRPC message of a large body,
-	partBytes = 256 << 10
-	// and maxMessage is more than any batch of frames.
-	maxMessage = 2 * outboxBytes
-
-	// maxFrames is how many frames are handled at once. Each takes thirty times its least size on the wire.
-	maxFrames = 4096
-
-	// window is gRPC's flow-control window. A fixed one saves the pings with
-	// which gRPC would measure the link after every message.
-	window = 4 << 20
-
-	serviceName = "fanout.Node"
+	// readBytes has room for a batch of a hundred small calls.
+	readBytes = 32 << 10
 )
 
-var streamDesc = grpc.StreamDesc{StreamName: "Link", ServerStreams: true, ClientStreams: true}
-
+// A frameKind that the receiver does not know is skipped.
 type frameKind byte
 
 const (
@@ -66,23 +50,23 @@ const (
 type frame struct {
 	kind   frameKind
 	id     uint64 // pairs a call with its reply or cancellation
-	method string
+	method string // of under 256 bytes
 	body   []byte
 
-	// These are the sender's own.
-	linger time.Duration // how long it may wait for company
-	sent   chan struct{} // if not nil, it is closed when the frame has left
+	// sent is the sender's own. If it is not nil, it is closed when the frame has left.
+	sent chan struct{}
 
 	// These are the receiver's, for a large body.
 	account *budget.Account // holds it, until whoever handles the frame closes this
 	refused error           // why it was dropped
 }
 
-// encodeHead writes all but the bytes of the body, which follow it: a large one in messages of its own.
+// encodeHead writes all but the bytes of the body, which follow it.
 func (f frame) encodeHead(e *wire.Encoder) {
 	e.Byte(byte(f.kind))
 	e.Uvarint(f.id)
-	e.String(f.method)
+	e.Byte(byte(len(f.method)))
+	e.B = append(e.B, f.method...)
 	e.Count(len(f.body))
 }
 
@@ -110,84 +94,95 @@ func (f frame) result() ([]byte, error) {
 	return nil, failure.New(kind, "%s", d.B)
 }
 
-// A stream is either end of a gRPC stream.
-type stream interface {
-	SendMsg(any) error
-	RecvMsg(any) error
+// A frameReader is the receiving half of either end of a link.
+type frameReader struct {
+	conn io.Reader
+	// pool holds large bodies. With trusted set, it does not hold those of
+	// one-way messages: they are Raft's, which has a window of its own.
+	pool    *budget.Pool
+	trusted bool
+	// heard is called whenever bytes arrive.
+	heard func()
+	// handle takes the frames that arrived together. It may keep their bodies, and closes their accounts.
+	handle func([]frame)
+
+	frames []frame
+	method string // of the last frame that had one
 }
 
-// receive hands each batch that arrives to handle, until the stream fails.
-// Bodies are never reused, so handle may keep them. A large one is reserved from pool,
-// unless it is a one-way message and raft is set: Raft has a window of its own.
-func receive(s stream, pool *budget.Pool, raft bool, handle func([]frame)) error {
-	var frames []frame
-	flush := func() {
-		handle(frames)
-		clear(frames)
-		frames = frames[:0]
-	}
-	for {
-		var batch []byte
-		if err := s.RecvMsg(&batch); err != nil {
-			return err
-		}
-		for d := wire.NewDecoder(batch); len(d.B) > 0; {
-			f, size := frame{kind: frameKind(d.Byte()), id: d.Uvarint(), method: d.String()}, d.Uvarint()
-			switch {
-			case d.Err() != nil || size > MaxBody || size <= largeBody && size > uint64(len(d.B)) || size > largeBody && len(d.B) > 0:
-				return wire.ErrMalformed
-			case size <= largeBody:
-				f.body = d.Take(int(size))
-			default:
-				flush() // those before it need not wait
-				if !raft || f.kind != kindMessage {
-					f.account = pool.Open()
-				}
-				if err := f.receiveLarge(s, int(size), func() { handle(nil) }); err != nil {
-					return err
-				}
-			}
-			if frames = append(frames, f); len(frames) == maxFrames {
-				flush()
-			}
-		}
-		flush()
-	}
-}
-
-// receiveLarge reads a body's parts, and calls heard after each.
-func (f *frame) receiveLarge(s stream, size int, heard func()) error {
-	if f.refused = f.account.Reserve(int64(size)); f.refused == nil {
-		f.body = make([]byte, 0, size)
-	}
-	for size > 0 {
-		var part []byte
-		err := s.RecvMsg(&part)
-		if err == nil && len(part) > size {
-			err = wire.ErrMalformed
+// run returns once the connection fails.
+func (r *frameReader) run() error {
+	defer r.deliver()
+	for in := bufio.NewReaderSize(r, readBytes); ; {
+		f, size, err := r.readHead(in)
+		if err == nil {
+			err = r.readBody(in, &f, size)
 		}
 		if err != nil {
 			f.account.Close()
 			return err
 		}
-		if size -= len(part); f.refused == nil {
-			f.body = append(f.body, part...)
-		}
-		heard()
+		r.frames = append(r.frames, f)
 	}
-	return nil
 }
 
-// rawCodec passes batches through gRPC as they are.
-type rawCodec struct{}
-
-func (rawCodec) Name() string { return "fanout" }
-
-func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
-	return v.(mem.BufferSlice), nil
+// Read delivers the frames that are complete before it waits for more.
+func (r *frameReader) Read(b []byte) (int, error) {
+	r.deliver()
+	n, err := r.conn.Read(b)
+	if n > 0 {
+		r.heard()
+	}
+	return n, err
 }
 
-func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	*v.(*[]byte) = data.Materialize()
-	return nil
+func (r *frameReader) deliver() {
+	if len(r.frames) > 0 {
+		r.handle(r.frames)
+		clear(r.frames)
+		r.frames = r.frames[:0]
+	}
+}
+
+func (r *frameReader) readHead(in *bufio.Reader) (f frame, size uint64, err error) {
+	kind, err := in.ReadByte()
+	if err != nil {
+		return f, 0, err
+	}
+	f.kind = frameKind(kind)
+	if f.id, err = binary.ReadUvarint(in); err != nil {
+		return f, 0, err
+	}
+	length, err := in.ReadByte()
+	if err != nil {
+		return f, 0, err
+	}
+	if length > 0 {
+		method, err := in.Peek(int(length))
+		if err != nil {
+			return f, 0, err
+		}
+		if string(method) != r.method {
+			r.method = string(method)
+		}
+		f.method = r.method
+		_, _ = in.Discard(len(method)) // they are buffered
+	}
+	if size, err = binary.ReadUvarint(in); size > MaxBody {
+		err = wire.ErrMalformed
+	}
+	return f, size, err
+}
+
+func (r *frameReader) readBody(in *bufio.Reader, f *frame, size uint64) (err error) {
+	if size > largeBody && (!r.trusted || f.kind != kindMessage) {
+		f.account = r.pool.Open()
+		if f.refused = f.account.Reserve(int64(size)); f.refused != nil {
+			_, err = in.Discard(int(size))
+			return err
+		}
+	}
+	f.body = make([]byte, size)
+	_, err = io.ReadFull(in, f.body)
+	return err
 }

@@ -11,8 +11,8 @@ import (
 // longTrip is well beyond what a delayed ACK adds to TCP's round trip.
 const longTrip = 250 * time.Millisecond
 
-// A health is what the kernel knows of a connection.
-type health struct {
+// A tcpState is what the kernel knows of a connection.
+type tcpState struct {
 	lost int64 // packets, so far
 	bad  bool  // it is backing off, or its round trips are long
 }
@@ -26,7 +26,7 @@ func (p *Peer) Lossy() bool {
 	if p.link == nil || p.link.conn.Load() == nil {
 		return false
 	}
-	before, h := p.link.lost, healthOf(p.link.conn.Load())
+	before, h := p.link.lost, stateOf(p.link.conn.Load())
 	p.link.lost = h.lost
 	return h.bad || h.lost > before
 }

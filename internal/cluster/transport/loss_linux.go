@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func healthOf(conn *net.TCPConn) (h health) {
+func stateOf(conn *net.TCPConn) (h tcpState) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return h

@@ -5,4 +5,4 @@ package transport
 import "net"
 
 // Where the kernel does not say, the network stays under suspicion.
-func healthOf(*net.TCPConn) health { return health{bad: true} }
+func stateOf(*net.TCPConn) tcpState { return tcpState{bad: true} }

@@ -2,26 +2,24 @@ package transport
 
 import (
 	"context"
+	"errors"
+	"io"
 	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 )
 
 const (
-	// maxCalls bounds the calls that one peer may have running on a server.
-	maxCalls = 8192
 	// maxIdle bounds the goroutines that wait for a call.
 	maxIdle = 48
-	// replyLinger is how long a reply waits for the others of its batch.
-	replyLinger = 4 * time.Millisecond
+	// acceptPause is how long a server that is out of file descriptors waits for one.
+	acceptPause = 100 * time.Millisecond
 )
 
 // A Handler answers one call, on a goroutine of its own. Its context ends when
@@ -41,7 +39,6 @@ type Server struct {
 	Memory *budget.Pool
 
 	id        Identity
-	grpc      *grpc.Server
 	handlers  map[string]NamedHandler
 	shared    map[string]bool
 	receivers map[string]Receiver
@@ -49,26 +46,15 @@ type Server struct {
 	idle      atomic.Int32
 	closed    context.Context
 	close     context.CancelFunc
+
+	mu    sync.Mutex // keeps a link from being added once Close waits
+	links sync.WaitGroup
 }
 
 // NewServer admits only peers of id's cluster that mean to reach id's node.
 func NewServer(id Identity) *Server {
 	s := &Server{id: id, handlers: map[string]NamedHandler{}, shared: map[string]bool{}, receivers: map[string]Receiver{}, jobs: make(chan job)}
 	s.closed, s.close = context.WithCancel(context.Background())
-	s.grpc = grpc.NewServer(
-		grpc.Creds(id.serverCredentials()),
-		grpc.ForceServerCodecV2(rawCodec{}),
-		grpc.MaxRecvMsgSize(maxMessage),
-		grpc.StaticStreamWindowSize(window),
-		grpc.StaticConnWindowSize(window),
-		grpc.WaitForHandlers(true),
-		grpc.NumStreamWorkers(maxIdle),
-		grpc.ConnectionTimeout(giveUpAfter),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * giveUpAfter, Timeout: giveUpAfter}),
-	)
-	desc := streamDesc
-	desc.Handler = func(_ any, stream grpc.ServerStream) error { return s.serveLink(stream) }
-	s.grpc.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: []grpc.StreamDesc{desc}, Methods: []grpc.MethodDesc{{MethodName: unaryMethod, Handler: s.serveUnary}}}, nil)
 	return s
 }
 
@@ -90,27 +76,53 @@ func (s *Server) methods() []string {
 	return append(slices.Sorted(maps.Keys(s.handlers)), slices.Sorted(maps.Keys(s.receivers))...)
 }
 
-// Serve returns when the server is closed.
-func (s *Server) Serve(l net.Listener) error { return s.grpc.Serve(l) }
+// Serve returns nil when the server is closed, and closes l.
+func (s *Server) Serve(l net.Listener) error {
+	defer l.Close()
+	s.track(func() { <-s.closed.Done() }, l)
+	for {
+		conn, err := l.Accept()
+		switch {
+		case err == nil:
+			s.track(func() { s.serveLink(conn) }, conn)
+		case s.closed.Err() != nil:
+			return nil
+		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+			time.Sleep(acceptPause)
+		default:
+			return err
+		}
+	}
+}
+
+// track runs f on a goroutine that Close waits for. It closes c when f returns, or sooner if the server is closed.
+func (s *Server) track(f func(), c io.Closer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed.Err() != nil {
+		_ = c.Close()
+		return
+	}
+	s.links.Go(func() {
+		defer c.Close()
+		defer context.AfterFunc(s.closed, func() { _ = c.Close() })()
+		f()
+	})
+}
 
 // Close drops every peer, cancels their calls and waits for the handlers.
 func (s *Server) Close() {
+	s.mu.Lock()
 	s.close()
-	s.grpc.Stop()
+	s.mu.Unlock()
+	s.links.Wait()
 }
 
-func (s *Server) serveLink(stream grpc.ServerStream) error {
-	from, err := s.admit(stream.Context())
-	if err != nil {
-		return err
+func (s *Server) serveLink(raw net.Conn) {
+	_ = raw.SetDeadline(time.Now().Add(giveUpAfter)) // if that fails, so does the handshake
+	if conn, from, err := s.id.welcome(raw); err == nil {
+		newGuest(s, from).serve(conn, func() { _ = raw.Close() })
 	}
-	ctx, cancel := context.WithCancel(stream.Context())
-	g := &guest{server: s, name: from.Node, role: from.Role, ctx: ctx, outbox: newOutbox(), calls: map[uint64]context.CancelFunc{}}
-	defer g.running.Wait()
-	defer cancel()
-	// A failed send fails the stream, so receive reports it.
-	go func() { _ = g.outbox.drain(ctx, stream) }()
-	return receive(stream, s.Memory, from.Role == s.id.Role, g.handle)
 }
 
 type job struct {

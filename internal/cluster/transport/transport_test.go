@@ -5,18 +5,19 @@ import (
 	"context"
 	"crypto/rand"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/certs"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 )
 
@@ -71,9 +72,11 @@ func TestACallCancelledBehindAFullOutboxIsNeverSent(t *testing.T) {
 		peer := peerAt(t, "c", n)
 		ended := make(chan error, 2)
 		done := func(_ []byte, err error) { ended <- err }
-		peer.Begin(t.Context(), "m", make([]byte, outboxBytes), done)
-		require.True(t, peer.Begin(t.Context(), "m", []byte("cancelled"), done).Cancel())
-		peer.Begin(t.Context(), "m", []byte("wanted"), done)
+		var batch Batch
+		batch.Begin(t.Context(), peer, "m", make([]byte, outboxBytes), done)
+		require.True(t, batch.Begin(t.Context(), peer, "m", []byte("cancelled"), done).Cancel())
+		batch.Begin(t.Context(), peer, "m", []byte("wanted"), done)
+		batch.Send()
 		serveOn(t, l, func(_ context.Context, request []byte) ([]byte, error) {
 			if string(request) == "cancelled" {
 				t.Error("it was sent")
@@ -122,20 +125,114 @@ func TestAnotherClusterIsRefused(t *testing.T) {
 	})
 }
 
-func TestAnotherProtocolVersionIsRefused(t *testing.T) {
-	hello := metadata.Pairs(keyProtocol, "99", keyCluster, "c", keyFrom, "caller", keyTo, "callee")
-	_, err := NewServer(Identity{Cluster: "c", Node: "callee"}).admit(metadata.NewIncomingContext(t.Context(), hello))
-	require.ErrorContains(t, err, `not "99": run one version of Fanout`)
+func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
+	id := Identity{Cluster: "c", Node: "callee"}
+	h := hello{oldest: oldestVersion - 1, newest: newestVersion + 1, from: certs.Subject{Cluster: "c"}, to: "callee"}
+	h, err := decodeHello(append(h.encode(), "a later release's field"...))
+	require.NoError(t, err)
+	version, err := id.admit(h, h.from)
+	require.NoError(t, err)
+	require.EqualValues(t, newestVersion, version)
+
+	for _, other := range []uint64{oldestVersion - 1, newestVersion + 1} {
+		h.oldest, h.newest = other, other
+		_, err = id.admit(h, h.from)
+		require.ErrorContains(t, err, "closer together")
+	}
 }
 
-func TestSilenceGrowsUntilThePeerSpeaks(t *testing.T) {
+// A countingConn counts the reads that bring bytes, and the writes.
+type countingConn struct {
+	net.Conn
+	reads, writes *atomic.Int32
+}
+
+func (c countingConn) Read(b []byte) (int, error) {
+	defer c.reads.Add(1)
+	return c.Conn.Read(b)
+}
+
+func (c countingConn) Write(b []byte) (int, error) {
+	c.writes.Add(1)
+	return c.Conn.Write(b)
+}
+
+func TestABatchIsOneMessageEachWayButDoesNotWaitForASlowCall(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := new(transporttest.Network)
+		serve(t, n, func(_ context.Context, request []byte) ([]byte, error) {
+			time.Sleep(time.Duration(request[0]) * 100 * time.Microsecond)
+			return nil, nil
+		})
+		peer := peerAt(t, "c", n)
+		var reads, writes, replies atomic.Int32
+		peer.peers.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := n.Dial(ctx, address)
+			return countingConn{conn, &reads, &writes}, err
+		}
+		_, err := peer.Call(t.Context(), "m", []byte{0})
+		require.NoError(t, err)
+		reads.Store(0)
+		writes.Store(0)
+
+		var batch Batch
+		for _, takes := range []byte{1, 2, 3, 250} {
+			batch.Begin(t.Context(), peer, "m", []byte{takes}, func([]byte, error) { replies.Add(1) })
+			time.Sleep(time.Millisecond)
+		}
+		batch.Send()
+		time.Sleep(replyWait + time.Millisecond)
+		require.EqualValues(t, [3]int32{1, 1, 3}, [3]int32{writes.Load(), reads.Load(), replies.Load()})
+	})
+}
+
+func TestTheCallsOfAPeerThatFallsSilentAreCancelled(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, stopped := new(transporttest.Network), make(chan time.Time)
+		serve(t, n, func(ctx context.Context, _ []byte) ([]byte, error) {
+			<-ctx.Done()
+			stopped <- time.Now()
+			return nil, nil
+		})
+		peer := peerAt(t, "c", n)
+		peer.Probe()
+		go peer.Call(t.Context(), "m", nil)
+		time.Sleep(10*deafAfter + time.Second) // pings keep the link
+		paused := time.Now()
+		peer.timer.Stop()
+		require.InDelta(t, deafAfter, (<-stopped).Sub(paused), float64(keepAlive))
+	})
+}
+
+func TestHealthWorsensUntilThePeerSpeaks(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n := new(transporttest.Network)
 		l := n.Listen("callee") // like a paused process, it says nothing
-		peer := peerAt(t, "c", n)
-		require.Eventually(t, func() bool { return peer.Silence() > 50*time.Millisecond }, patience, time.Millisecond)
+		peer, began := peerAt(t, "c", n), time.Now()
+		require.Equal(t, Prompt, peer.Probe())
+		for h := Late; h <= Lost; h++ {
+			require.Eventually(t, func() bool { return peer.Health() == h }, patience, time.Millisecond)
+			require.InDelta(t, bounds[h].fixed, time.Since(began), float64(2*checkEvery))
+		}
+		_, err := peer.Call(t.Context(), "m", nil)
+		require.ErrorContains(t, err, "silent for 5s")
 		serveOn(t, l, echo)
-		require.Eventually(t, func() bool { return peer.Silence() == 0 }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return peer.Probe() == Prompt }, patience, time.Millisecond)
+	})
+}
+
+func TestANodeDoesNotBlameItsOwnStallOnAPeer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := new(transporttest.Network)
+		n.Listen("callee")
+		peer := peerAt(t, "c", n)
+		peer.Probe()
+		peer.timer.Reset(time.Minute) // as if this node were paused
+		time.Sleep(time.Minute + lostChecks*checkEvery/2)
+		require.Equal(t, Silent, peer.Health())
+		require.NoError(t, peer.connect().ctx.Err())
+		time.Sleep(lostChecks * checkEvery)
+		require.Equal(t, Lost, peer.Health())
 	})
 }
 

@@ -27,6 +27,7 @@ type Read struct {
 	ReadIndexes scatter.ReadIndexes // of a strong read
 	Cached      bool                // whether stores may use their caches
 	Sender      scatter.Sender
+	Linger      time.Duration // see scatter.Job
 	Account     *budget.Account
 
 	mu    sync.Mutex
@@ -82,7 +83,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	f.Encode(&e)
 	job := scatter.Job{
 		Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, Memo: r.Cached,
-		Sender: r.Sender, Instant: f.Root != nil && f.Grid.Step == 0, SizeOnly: f.SizeOnly,
+		Sender: r.Sender, Linger: r.Linger, Instant: f.Root != nil && f.Grid.Step == 0, SizeOnly: f.SizeOnly,
 	}
 	// The newest view has the best routes. What a replica must have stays as it was.
 	result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)

@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/certs"
+)
+
+// A link opens with a hello from the node that dials, and an answer to it. Nodes of different
+// clusters refuse each other. With credentials all of that is inside TLS, and a peer's name and role are
+// those in its certificate.
+//
+// The layout of these two messages never changes, except by fields added at the end. Each
+// node states a range of versions, and the link speaks the newest that is in both. So a release that
+// still speaks its predecessor's version can run beside it.
+const (
+	// A version covers the frames and every body that they carry.
+	oldestVersion, newestVersion = 6, 6
+
+	// greeting opens both messages, so that another protocol is told apart at once.
+	greeting = "fanout"
+)
+
+// An Identity is who a node is to its peers.
+type Identity struct {
+	Cluster, Node string
+	Role          topology.Role
+	// With Credentials, links are encrypted, and both ends prove who they are.
+	// Without, each takes the other at its word.
+	Credentials certs.File
+}
+
+type hello struct {
+	oldest, newest uint64
+	from           certs.Subject
+	to             string
+}
+
+func (h hello) encode() []byte {
+	var e wire.Encoder
+	e.Uvarint(h.oldest)
+	e.Uvarint(h.newest)
+	for _, text := range []string{h.from.Cluster, string(h.from.Role), h.from.Node, h.to} {
+		e.String(text)
+	}
+	return e.B
+}
+
+func decodeHello(b []byte) (hello, error) {
+	d := wire.NewDecoder(b)
+	h := hello{oldest: d.Uvarint(), newest: d.Uvarint()}
+	h.from, h.to = certs.Subject{Cluster: d.String(), Role: topology.Role(d.String()), Node: d.String()}, d.String()
+	return h, d.Err()
+}
+
+// introduce is the dialling node's half of the handshake. It returns the connection to go on with.
+func (id Identity) introduce(conn net.Conn, to topology.Node) (net.Conn, error) {
+	if id.Credentials != "" {
+		conn = tls.Client(conn, id.Credentials.ClientConfig(certs.Subject{Cluster: id.Cluster, Role: to.Role, Node: to.Name}))
+	}
+	self := certs.Subject{Cluster: id.Cluster, Role: id.Role, Node: id.Node}
+	if err := writeGreeting(conn, hello{oldestVersion, newestVersion, self, to.Name}.encode()); err != nil {
+		return nil, err
+	}
+	answer, err := readGreeting(conn)
+	if err != nil {
+		return nil, err
+	}
+	d := wire.NewDecoder(answer)
+	if version, refusal := d.Uvarint(), d.String(); refusal != "" {
+		return nil, errors.New(refusal)
+	} else if version < oldestVersion || version > newestVersion {
+		d.Fail(wire.ErrMalformed)
+	}
+	return conn, d.Err()
+}
+
+// welcome is the other half. It also returns who has dialled.
+func (id Identity) welcome(conn net.Conn) (_ net.Conn, from certs.Subject, err error) {
+	if id.Credentials != "" {
+		conn = tls.Server(conn, id.Credentials.ServerConfig())
+	}
+	request, err := readGreeting(conn)
+	if err != nil {
+		return nil, from, err
+	}
+	h, err := decodeHello(request)
+	if err != nil {
+		return nil, from, err
+	}
+	certified, refusal := h.from, ""
+	if secure, ok := conn.(*tls.Conn); ok {
+		certified = certs.SubjectOf(secure.ConnectionState().PeerCertificates[0])
+	}
+	version, refused := id.admit(h, certified)
+	if refused != nil {
+		refusal = refused.Error()
+	}
+	var e wire.Encoder
+	e.Uvarint(version)
+	e.String(refusal)
+	return conn, h.from, errors.Join(refused, writeGreeting(conn, e.B))
+}
+
+// admit returns the version that a link will speak, or why the node that has dialled is not welcome.
+func (id Identity) admit(h hello, certified certs.Subject) (version uint64, err error) {
+	switch version = min(h.newest, newestVersion); {
+	case version < max(h.oldest, oldestVersion):
+		return 0, fmt.Errorf("%s speaks versions %d to %d of the protocol, not %d to %d: run releases of Fanout that are closer together",
+			id.Node, oldestVersion, newestVersion, h.oldest, h.newest)
+	case h.from.Cluster != id.Cluster:
+		return 0, fmt.Errorf("that address belongs to another cluster than %q: check the topology file", h.from.Cluster)
+	case h.to != id.Node:
+		return 0, fmt.Errorf("that address belongs to %s: check the topology file", id.Node)
+	case h.from != certified:
+		return 0, fmt.Errorf("%s has shown the certificate of %s", h.from, certified)
+	}
+	return version, nil
+}
+
+// mostGreetingBytes bounds what a stranger can make a node hold.
+const mostGreetingBytes = 4 << 10
+
+func writeGreeting(conn io.Writer, body []byte) error {
+	body = body[:min(len(body), mostGreetingBytes)]
+	_, err := conn.Write(append(binary.LittleEndian.AppendUint16([]byte(greeting), uint16(len(body))), body...))
+	return err
+}
+
+func readGreeting(conn io.Reader) ([]byte, error) {
+	var head [len(greeting) + 2]byte
+	if _, err := io.ReadFull(conn, head[:]); err != nil {
+		return nil, fmt.Errorf("the handshake failed (do both nodes have credentials, or neither?): %w", err)
+	}
+	size := binary.LittleEndian.Uint16(head[len(greeting):])
+	if string(head[:len(greeting)]) != greeting || size > mostGreetingBytes {
+		return nil, errors.New("that address is not the RPC port of a node: check the topology file")
+	}
+	body := make([]byte, size)
+	_, err := io.ReadFull(conn, body)
+	return body, err
+}
