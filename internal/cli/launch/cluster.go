@@ -49,6 +49,8 @@ type Node struct {
 	Log  string        `json:"log"`
 	// Argv starts the node again, whatever is or is not in its data folder.
 	Argv []string `json:"argv"`
+
+	timerSlack time.Duration // 0: the system's
 }
 
 // ReadCluster describes the cluster that is running in dir.

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
@@ -81,16 +82,25 @@ func (f *Folder) describe(cfg Config, n topology.Node, listen string) Node {
 		cfg.Program, string(n.Role), "--name", n.Name, "--topology", f.topologyPath(), "--data", f.Data(n.Name),
 		"--listen", listen, "--rpc-listen", n.RPC,
 	}
+	var slack time.Duration
 	if n.Role == topology.Store {
 		cores, stores := runtime.GOMAXPROCS(0), len(f.Topology.WithRole(topology.Store))
 		argv = append(argv, "--cpus", strconv.Itoa(storeCPUs(cores, stores)))
+		if storeCPUs(cores, stores) == 1 {
+			slack = crowdedSlack
+		}
 	}
 	return Node{
 		Name: n.Name, Role: n.Role, Zone: n.Zone, HTTP: n.HTTP, RPC: n.RPC,
 		Data: f.Data(n.Name), Log: filepath.Join(f.Path, logFolder, n.Name+".log"),
-		Argv: append(argv, cfg.Flags[n.Role]...),
+		Argv: append(argv, cfg.Flags[n.Role]...), timerSlack: slack,
 	}
 }
+
+// crowdedSlack is how late the kernel may end a sleep of a store that has no core to itself. While a Go
+// program is awake, its runtime's monitor thread naps for 20 µs at a time. In hundreds of
+// processes those naps are over half of the machine's context switches.
+const crowdedSlack = 2 * time.Millisecond
 
 // storeCPUs shares a machine among stores. Hundreds of runtimes that each took
 // it for their own would spend it on idle spinning and garbage collectors. A

@@ -22,7 +22,7 @@ type Process struct {
 
 // Start runs the node's Argv with extra flags after it, and sets its PID.
 func (n *Node) Start(extra ...string) (*Process, error) {
-	p, err := Start(n.Log, slices.Concat(n.Argv, extra)...)
+	p, err := start(0, n.timerSlack, n.Log, slices.Concat(n.Argv, extra))
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", n.Name, err)
 	}
@@ -35,6 +35,10 @@ func Start(log string, argv ...string) (*Process, error) { return StartInGroup(0
 
 // StartInGroup is Start with another Unix group, which takes root. Group 0 is this program's.
 func StartInGroup(group uint32, log string, argv ...string) (*Process, error) {
+	return start(group, 0, log, argv)
+}
+
+func start(group uint32, timerSlack time.Duration, log string, argv []string) (*Process, error) {
 	if err := os.MkdirAll(filepath.Dir(log), 0o755); err != nil {
 		return nil, err
 	}
@@ -55,7 +59,7 @@ func StartInGroup(group uint32, log string, argv ...string) (*Process, error) {
 		// To the kernel the parent is this thread, so it must outlive the child.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := p.cmd.Start()
+		err := withTimerSlack(timerSlack, p.cmd.Start)
 		started <- err
 		if err == nil {
 			_ = p.cmd.Wait() // ProcessState keeps the outcome.
