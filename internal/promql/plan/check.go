@@ -15,13 +15,14 @@ import (
 var errShape = errors.New("its operators and inputs do not fit together")
 
 func (f *Fragment) check() error {
-	if f.Root == nil && f.SizeOnly {
+	if f.Root == nil && f.SizeOnly || f.Root != nil && !f.SizeOnly && !f.hasInputsOf(f.Root, f.Grid) {
 		return errShape
 	}
-	if f.Root == nil {
-		return nil
-	}
-	if f.Output == SendState && f.Root.Kind != Aggregate || !f.Root.wellFormed() || !f.SizeOnly && !f.hasInputsOf(f.Root, f.Grid) {
+	return nil
+}
+
+func (p *Program) check() error {
+	if p.Output == SendState && p.Root.Kind != Aggregate || !p.Root.wellFormed() {
 		return errShape
 	}
 	return nil

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -15,11 +16,20 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
-// Encode appends f.
+// Encode appends f. The matchers of its selectors go apart from its program, which is then alike in
+// thousands of queries, and which a store decodes once.
 func (f *Fragment) Encode(e *wire.Encoder) {
-	var program wire.Encoder
+	var program, selectors wire.Encoder
 	f.Program.encode(&program)
+	if f.Root != nil {
+		f.Root.Walk(steps.Grid{}, func(n *Node, _ steps.Grid) {
+			if n.Kind == Scan {
+				encodeMatchers(&selectors, f.Matchers(n))
+			}
+		})
+	}
 	e.Bytes(program.B)
+	e.Bytes(selectors.B)
 	f.Grid.Encode(e)
 	f.Lookup.encode(e)
 	f.Partition.Encode(e)
@@ -40,12 +50,16 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 // DecodeFragment reads what Encode wrote. The fragment points into b.
 func DecodeFragment(b []byte) (*Fragment, error) {
 	d := wire.NewDecoder(b)
-	text := wire.NewDecoder(d.Bytes())
-	program := decodeProgram(text)
-	if err := text.Finish(); err != nil {
+	program, err := programOf(d.Bytes())
+	if err != nil {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
-	f := &Fragment{Program: program, Grid: steps.DecodeGrid(d), Lookup: decodeLookup(d)}
+	f := &Fragment{Program: program, selectors: make([][]*labels.Matcher, program.scans)}
+	selectors := wire.NewDecoder(d.Bytes())
+	for i := range f.selectors {
+		f.selectors[i] = decodeMatchers(selectors)
+	}
+	f.Grid, f.Lookup = steps.DecodeGrid(d), decodeLookup(d)
 	f.Partition, f.Cap = DecodePartition(d), Cap{d.Varint(), d.Float(), d.Varint()}
 	if f.SizeOnly, f.Brackets = d.Bool(), d.Bytes(); !f.SizeOnly {
 		for range program.inputs {
@@ -56,8 +70,7 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 			}
 		}
 	}
-	err := d.Finish()
-	if err == nil {
+	if err = cmp.Or(selectors.Finish(), d.Finish()); err == nil {
 		err = f.check()
 	}
 	if err != nil {
@@ -79,7 +92,8 @@ func (p *Program) encode(e *wire.Encoder) {
 	}
 }
 
-func decodeProgram(d *wire.Decoder) *Program {
+func decodeProgram(b []byte) (*Program, error) {
+	d := wire.NewDecoder(b)
 	p := &Program{Output: Output(d.Byte())}
 	if p.Output == SendBuildSide || p.Output == SendSignatures {
 		p.Matching = &parser.VectorMatching{On: d.Bool(), MatchingLabels: decodeStrings(d), Include: decodeStrings(d)}
@@ -91,12 +105,20 @@ func decodeProgram(d *wire.Decoder) *Program {
 	if p.Output >= outputs {
 		d.Fail(wire.ErrMalformed)
 	}
-	return p
+	if err := d.Finish(); err != nil || p.Root == nil {
+		return p, err
+	}
+	if err := p.check(); err != nil {
+		return nil, err
+	}
+	p.Root.Walk(steps.Grid{}, func(n *Node, _ steps.Grid) { n.rememberReach(p.Lookback) })
+	needed, projects := p.neededLabels()
+	p.needs = &needs{needed, projects}
+	return p, nil
 }
 
 // encode writes n as PromQL, with IDs that count from first, so that a
-// subexpression has the same bytes in every query. A selector's matchers go
-// apart: what is left is alike in thousands of queries, and is parsed once.
+// subexpression has the same bytes in every query.
 func (n *Node) encode(e *wire.Encoder, first int) {
 	e.Byte(byte(n.Kind))
 	e.Int(n.ID - first)
@@ -111,8 +133,6 @@ func (n *Node) encode(e *wire.Encoder, first int) {
 	e.String(strings.ReplaceAll(bare.String(), "\ufffd", `\ufffd`))
 	if n.Kind == Scan {
 		e.Bool(n.Selector.SkipHistogramBuckets)
-		e.String(n.Selector.Name)
-		encodeMatchers(e, n.Selector.LabelMatchers)
 	}
 	e.Count(len(n.Inputs))
 	for i, in := range n.Inputs {
@@ -134,18 +154,19 @@ func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
 	}
 	n.Place, n.ID, n.Once, n.Divisible = Together, d.Int(), d.Bool(), d.Bool()
 	text := d.String()
-	expr, err := parseOperator(text)
+	expr, err := AllFeatures.unmeasured().ParseExpr(text)
 	if err != nil || n.Kind > Broadcast || depth > 2*maxDepth {
 		d.Fail(fmt.Errorf("%w: operator %q", wire.ErrMalformed, text))
 		return n
 	}
+	numberOperands(expr)
 	if n.Expr = expr; n.Kind == Scan {
-		n.Expr = upstream.Clone(expr, func(_, _ *parser.VectorSelector) {})
 		if n.Selector = selectorOf(n.Expr); n.Selector == nil {
 			d.Fail(wire.ErrMalformed)
 			return n
 		}
-		n.Selector.SkipHistogramBuckets, n.Selector.Name, n.Selector.LabelMatchers = d.Bool(), d.String(), decodeMatchers(d)
+		n.Selector.SkipHistogramBuckets, n.Selector.Name, n.scanIndex = d.Bool(), "_", p.scans
+		p.scans++
 	}
 	for i := d.Count(); i > 0 && d.Err() == nil; i-- {
 		n.Inputs = append(n.Inputs, p.decodeNode(d, depth+1))
@@ -211,8 +232,10 @@ func decodeStrings(d *wire.Decoder) []string {
 
 // DecodedBytes bounds the memory that DecodeFragment takes for b.
 func DecodedBytes(b []byte) int64 {
-	text := wire.NewDecoder(b).Bytes()
-	if len(text) > 0 && Output(text[0]) >= SendSamples {
+	d := wire.NewDecoder(b)
+	program, _ := d.Bytes(), d.Bytes()
+	text := b[:len(b)-len(d.B)] // with the selectors
+	if len(program) > 0 && Output(program[0]) >= SendSamples {
 		text = b
 	}
 	return int64(BytesPerChar*len(text) + len(b))

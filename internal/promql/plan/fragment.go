@@ -39,7 +39,9 @@ type Program struct {
 	Lookback time.Duration
 	Matching *parser.VectorMatching // the join's, for SendSide and SendSignatures
 
-	inputs int // how many Broadcast nodes it has
+	// These are set when it is decoded.
+	inputs, scans int // how many Broadcast and Scan nodes it has
+	needs         *needs
 }
 
 // Program returns what the shards run for a node that is pushed down to them.
@@ -85,6 +87,17 @@ type Fragment struct {
 	Brackets []byte
 	// SizeOnly has every store answer with its size. Such a fragment needs no Inputs.
 	SizeOnly bool
+
+	selectors [][]*labels.Matcher // of each Scan, if it was decoded
+}
+
+// Matchers returns those of one of f's Scans. The nodes of a decoded program do not have
+// them, since many fragments share it.
+func (f *Fragment) Matchers(n *Node) []*labels.Matcher {
+	if f.selectors == nil {
+		return n.Selector.LabelMatchers
+	}
+	return f.selectors[n.scanIndex]
 }
 
 // NewFragment returns the fragment that runs a program on g.

@@ -78,6 +78,10 @@ type Node struct {
 	positions []posrange.Pos // in the query's text, by operand
 	reads     bool           // the subtree reads samples
 	counts    bool           // something in the subtree Counts
+
+	// These are a decoded Scan's.
+	scanIndex int    // among its fragment's selectors
+	reach     *reach // nil if an @ fixes its window
 }
 
 // A Key names a subexpression whose value at time t depends only on the samples
@@ -213,11 +217,27 @@ func (n *Node) TimeRanges(g steps.Grid) []steps.Grid {
 
 // Window returns the times of the samples that a Scan reads for its value on g.
 func (n *Node) Window(g steps.Grid, lookback time.Duration) (mint, maxt int64) {
+	if r := n.reach; r != nil && r.lookback == lookback {
+		return g.Start + r.first, n.Steps(g).End() + r.last
+	}
 	expr := parser.Expr(n.Selector)
 	if call, ok := n.Expr.(*parser.Call); ok {
 		expr = call.Args[slices.IndexFunc(call.Args, isSeries)]
 	}
 	return window(expr, SpanOf(n.Steps(g)), lookback)
+}
+
+// A reach is a Scan's window for a step at time 0.
+type reach struct {
+	lookback    time.Duration
+	first, last int64
+}
+
+func (n *Node) rememberReach(lookback time.Duration) {
+	if n.Kind == Scan && n.Selector.Timestamp == nil {
+		first, last := n.Window(steps.Grid{Len: 1}, lookback)
+		n.reach = &reach{lookback, first, last}
+	}
 }
 
 // Walk visits n and all below it that runs on the shards with it, inputs first,

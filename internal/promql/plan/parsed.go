@@ -5,37 +5,34 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 )
 
-// Rules and dashboards make tens of thousands of programs out of a few hundred
-// operators and regular expressions. A store keeps those, and fragments share
+// Rules and dashboards make tens of thousands of fragments out of a few hundred
+// programs and regular expressions. A store keeps those, and fragments share
 // them: they are read only.
 var (
-	operators, _ = lru.New[string, parser.Expr](2048)
-	patterns, _  = lru.New[labels.Matcher, *labels.Matcher](512)
+	programs, _ = lru.New[string, *Program](1024)
+	patterns, _ = lru.New[labels.Matcher, *labels.Matcher](256)
 )
 
 // longestKept is in bytes of text.
-const longestKept = 512
+const longestKept = 1024
 
 // expands finds the repeats and classes that can make a short expression large.
 var expands = regexp.MustCompile(`[0-9,]\}|\\[pP]`)
 
 func small(text string) bool { return len(text) <= longestKept && !expands.MatchString(text) }
 
-func parseOperator(text string) (parser.Expr, error) {
-	if expr, ok := operators.Get(text); ok {
-		return expr, nil
+func programOf(encoded []byte) (*Program, error) {
+	key := string(encoded)
+	if p, ok := programs.Get(key); ok {
+		return p, nil
 	}
-	expr, err := AllFeatures.unmeasured().ParseExpr(text)
-	if err != nil {
-		return nil, err
+	p, err := decodeProgram(encoded)
+	if err == nil && small(key) {
+		programs.Add(key, p)
 	}
-	if numberOperands(expr); small(text) {
-		operators.Add(text, expr)
-	}
-	return expr, nil
+	return p, err
 }
 
 func newMatcher(t labels.MatchType, name, value string) (*labels.Matcher, error) {

@@ -28,14 +28,30 @@ func (p *Program) Source() *Node {
 // on those share all work on labels. It reports false if hardly any two series can be expected to.
 func (f *Fragment) NeededLabels() (needed Grouping, ok bool) {
 	switch {
-	case f.Partition.Count > 0, f.Output == SendRows, f.Output == SendState && f.Root.Ranks():
+	case f.Partition.Count > 0:
 		return Unhashed, false
-	case f.Output == SendBuildSide:
-		needed = matched(f.Matching)
-	default:
-		needed = f.Root.Grouping()
+	case f.needs != nil:
+		return f.needs.labels, f.needs.ok
 	}
-	f.Source().Walk(steps.Grid{}, func(n *Node, _ steps.Grid) {
+	return f.neededLabels()
+}
+
+// needs is what neededLabels has returned.
+type needs struct {
+	labels Grouping
+	ok     bool
+}
+
+func (p *Program) neededLabels() (needed Grouping, ok bool) {
+	switch {
+	case p.Output == SendRows, p.Output == SendState && p.Root.Ranks():
+		return Unhashed, false
+	case p.Output == SendBuildSide:
+		needed = matched(p.Matching)
+	default:
+		needed = p.Root.Grouping()
+	}
+	p.Source().Walk(steps.Grid{}, func(n *Node, _ steps.Grid) {
 		switch e := n.Expr.(type) {
 		case *parser.BinaryExpr:
 			if n.Kind == Join { // any other matching is within a unit

@@ -63,7 +63,7 @@ func countShard(ctx context.Context, c *cardinality.Count, price *cardinality.Pr
 		}
 		mint, maxt := n.Window(g, f.Lookback)
 		var series float64
-		if series, err = countSeries(c, f, view, n.Selector.LabelMatchers, mint, maxt, account); err != nil {
+		if series, err = countSeries(c, f, view, f.Matchers(n), mint, maxt, account); err != nil {
 			return
 		}
 		price.CPU += series * float64(max(g.Len, f.Grid.Len)) * pointSeconds
@@ -73,7 +73,7 @@ func countShard(ctx context.Context, c *cardinality.Count, price *cardinality.Pr
 			return
 		}
 		var sel *selection
-		if sel, err = shard.Selections.find(ctx, view, newSelector(n.Selector.LabelMatchers, plan.Unhashed, f.Root.Grouping()), account); err != nil {
+		if sel, err = shard.Selections.find(ctx, view, newSelector(f.Matchers(n), plan.Unhashed, f.Root.Grouping()), account); err != nil {
 			return
 		}
 		defer account.Release(sel.size)

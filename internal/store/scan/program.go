@@ -62,7 +62,7 @@ func (s *Scan) prepareProgram() error {
 	widest, guesses := 1, false
 	f.Source().Walk(f.Grid, func(n *plan.Node, g steps.Grid) {
 		if widest = max(widest, g.Len); n.Kind == plan.Scan && g.Len > 0 {
-			s.addLeaf(n, g, newSelector(n.Selector.LabelMatchers, needed, f.Partition.Key))
+			s.addLeaf(n, g, newSelector(f.Matchers(n), needed, f.Partition.Key))
 		}
 		s.unlabelled, guesses = s.unlabelled || n.Calls("vector"), guesses || n.MatchesOnSome()
 	})
