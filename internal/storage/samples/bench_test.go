@@ -216,3 +216,42 @@ func BenchmarkNewest(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBesideDeadSeries has one shard of a real store: a third of a million live series, and over a million
+// more that had one label too many and ended hours ago, on the same day. A few live ones began among those.
+func BenchmarkBesideDeadSeries(b *testing.B) {
+	const live, dead = 333_000, 1_167_000
+	dir := b.TempDir()
+	builder, err := NewBuilder(dir)
+	require.NoError(b, err)
+	for i := range live + dead {
+		ls, ts := labels.FromStrings("__name__", fmt.Sprint("m", i%2000), "job", fmt.Sprint(i/600), "instance", fmt.Sprint(i/40)), []int64{start + hourMillis, start + 6*hourMillis}
+		if i >= live && i%10_000 != 0 {
+			ls, ts = labels.FromStrings("__name__", "flood", "job", "flood", "request", fmt.Sprint(i)), ts[:1]
+		}
+		require.NoError(b, builder.Add(ls, ts, make([]float64, len(ts))))
+	}
+	require.NoError(b, builder.Finish(Checkpoint{}))
+	v := openTest(b, dir, Options{}).View()
+	defer v.Close()
+	const mint, maxt = start + 5*hourMillis, start + 6*hourMillis
+	flood, ignore := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "job", "flood")}, func(string) error { return nil }
+	ids := selected(v, 0, flood...)
+	for _, c := range []struct {
+		name string
+		run  func() error
+	}{
+		{"names", func() error { return v.Search(nil, mint, maxt, nil).LabelNames(b.Context(), ignore) }},
+		{"jobs", func() error { return v.Search(nil, mint, maxt, nil).LabelValues(b.Context(), "job", ignore) }},
+		{"metrics", func() error { return v.Search(nil, mint, maxt, nil).LabelValues(b.Context(), "__name__", ignore) }},
+		{"dead_values", func() error { return v.Search(nil, mint, maxt, nil).LabelValues(b.Context(), "request", ignore) }},
+		{"dead_selector", func() error { return v.Search([][]*labels.Matcher{flood}, mint, maxt, nil).LabelNames(b.Context(), ignore) }},
+		{"dead_selection", func() error { v.Within(nil, ids, mint, maxt); return nil }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, c.run())
+			}
+		})
+	}
+}

@@ -43,9 +43,10 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 		terms = append(terms, t)
 	}
 	var wanted *Set
+	var within extent
 	if in.Wanted != nil && min(fewest, len(s.ids)) > manyRows {
-		wanted = in.Wanted()
-		fewest = min(fewest, wanted.atMost(s.ids[0], s.ids[len(s.ids)-1]))
+		wanted, within = in.Wanted(), s.extentOf(terms)
+		fewest = min(fewest, wanted.atMost(within.first, within.last))
 	}
 	scope := account.Scope()
 	defer scope.Close()
@@ -73,7 +74,7 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 	case len(terms) > 0 && terms[0].listed && terms[0].rows == fewest:
 		dst, terms = s.appendPostings(dst, terms[0].pairs, lo, max(lo, hi)), terms[1:]
 	case wanted != nil:
-		for id := range wanted.between(s.ids[0], s.ids[len(s.ids)-1]) {
+		for id := range wanted.between(within.first, within.last) {
 			if row, ok := s.row(id); ok && lo <= row && row < hi {
 				dst = append(dst, ID(row))
 			}
@@ -111,6 +112,18 @@ func (s *Segment) MostMatches(ms []*labels.Matcher) int {
 		}
 	}
 	return most
+}
+
+// extentOf bounds the series that satisfy some terms.
+func (s *Segment) extentOf(terms []term) extent {
+	first, last := uint32(0), uint32(len(s.ids)-1)
+	for _, t := range terms {
+		if len(t.pairs) == 1 {
+			rows := s.postings.at(t.pairs[0])
+			first, last = max(first, rows[0]), min(last, rows[len(rows)-1])
+		}
+	}
+	return extent{s.ids[first], s.ids[last]}
 }
 
 // literals appends the pairs of a matcher that spells out its values, none of them empty.

@@ -31,7 +31,7 @@ type tables struct {
 	digests  []Digest      // by row
 }
 
-// An extent is the first and the last series that have some label name.
+// An extent is the first and the last of some series, such as those that have one label name.
 type extent struct{ first, last ID }
 
 // lists packs many short lists into two arrays.

@@ -91,5 +91,5 @@ func (s *Set) between(first, last ID) iter.Seq[ID] {
 // atMost bounds the number of members from first to last.
 func (s *Set) atMost(first, last ID) int {
 	groups := len(s.before) - 1
-	return int(s.before[min(int(last/groupIDs)+1, groups)] - s.before[min(int(first/groupIDs), groups)])
+	return max(0, int(s.before[min(int(last/groupIDs)+1, groups)])-int(s.before[min(int(first/groupIDs), groups)]))
 }
