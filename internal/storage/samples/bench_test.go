@@ -245,7 +245,9 @@ func BenchmarkBesideDeadSeries(b *testing.B) {
 		{"jobs", func() error { return v.Search(nil, mint, maxt, nil).LabelValues(b.Context(), "job", ignore) }},
 		{"metrics", func() error { return v.Search(nil, mint, maxt, nil).LabelValues(b.Context(), "__name__", ignore) }},
 		{"dead_values", func() error { return v.Search(nil, mint, maxt, nil).LabelValues(b.Context(), "request", ignore) }},
-		{"dead_selector", func() error { return v.Search([][]*labels.Matcher{flood}, mint, maxt, nil).LabelNames(b.Context(), ignore) }},
+		{"dead_selector", func() error {
+			return v.Search([][]*labels.Matcher{flood}, mint, maxt, nil).LabelNames(b.Context(), ignore)
+		}},
 		{"dead_selection", func() error { v.Within(nil, ids, mint, maxt); return nil }},
 	} {
 		b.Run(c.name, func(b *testing.B) {

@@ -1,0 +1,59 @@
+package mapped
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// inMemory returns how many bytes of f are in the page cache.
+func inMemory(t *testing.T, f *File) (bytes int) {
+	pages := make([]byte, (len(f.all)-1)/os.Getpagesize()+1)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&f.all[0])), uintptr(len(f.all)), uintptr(unsafe.Pointer(&pages[0])))
+	require.Zero(t, errno)
+	for _, page := range pages {
+		bytes += int(page&1) * os.Getpagesize()
+	}
+	return bytes
+}
+
+func evict(t *testing.T, f *File) {
+	fd, err := os.Open(f.path)
+	require.NoError(t, err)
+	defer fd.Close()
+	require.NoError(t, unix.Madvise(f.all, unix.MADV_DONTNEED))
+	require.NoError(t, unix.Fadvise(int(fd.Fd()), 0, 0, unix.FADV_DONTNEED))
+	if inMemory(t, f) > 0 {
+		t.Skip("this file system keeps its files in memory")
+	}
+}
+
+func TestOnlyWhatIsWantedIsRead(t *testing.T) {
+	const wanted, leeway = 1 << 20, 256 << 10 // for the checksums, and for large pages
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, Write(path, "test", make([]byte, 16*wanted)))
+	f, err := Open(path, "test", 1)
+	require.NoError(t, err)
+	defer f.Release()
+	readAhead := func(evictions int64) int {
+		var r ReadAhead
+		f.Doubt(evictions)
+		r.Want(f, f.Section(0)[5*wanted:][:wanted/2])
+		r.Want(f, f.Section(0)[9*wanted:][:wanted/2])
+		require.NoError(t, r.Wait())
+		return inMemory(t, f)
+	}
+
+	evict(t, f)
+	require.InDelta(t, wanted, readAhead(0), leeway)
+	require.NoError(t, f.Check(f.Section(0)[12*wanted:][:wanted]))
+	require.InDelta(t, 2*wanted, inMemory(t, f), leeway)
+
+	evict(t, f)
+	require.Zero(t, readAhead(0), "pages that are believed to be in memory cost no call")
+	require.InDelta(t, wanted, readAhead(1), leeway)
+}
