@@ -9,8 +9,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sys/cpu"
 )
 
 // ErrMalformed reports bytes that no Encoder wrote.
@@ -53,9 +55,33 @@ func (e *Encoder) String(v string) {
 
 func (e *Encoder) Floats(vs []float64) {
 	e.Count(len(vs))
+	e.RawFloats(vs)
+}
+
+// RawFloats is Floats without the count.
+func (e *Encoder) RawFloats(vs []float64) {
+	if !cpu.IsBigEndian {
+		e.B = append(e.B, bytesOf(vs)...)
+		return
+	}
 	for _, v := range vs {
 		e.Float(v)
 	}
+}
+
+// CopyFloats fills vs from what RawFloats wrote.
+func CopyFloats(vs []float64, b []byte) {
+	if !cpu.IsBigEndian {
+		copy(bytesOf(vs), b[:8*len(vs)])
+		return
+	}
+	for i := range vs {
+		vs[i] = math.Float64frombits(binary.LittleEndian.Uint64(b[8*i:]))
+	}
+}
+
+func bytesOf(vs []float64) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(vs))), 8*len(vs))
 }
 
 func (e *Encoder) Labels(ls labels.Labels) {
@@ -168,9 +194,7 @@ func (d *Decoder) Floats() []float64 {
 		return nil
 	}
 	vs := make([]float64, len(b)/8)
-	for i := range vs {
-		vs[i] = math.Float64frombits(binary.LittleEndian.Uint64(b[8*i:]))
-	}
+	CopyFloats(vs, b)
 	return vs
 }
 

@@ -105,9 +105,7 @@ func appendRuns(dst []byte, row steps.Row) []byte {
 				end++
 			}
 			e.Int((end-from)*kinds + distinct)
-			for _, v := range floats[from:end] {
-				e.B = binary.LittleEndian.AppendUint64(e.B, math.Float64bits(v))
-			}
+			e.RawFloats(floats[from:end])
 		}
 		from = end
 	}
@@ -124,13 +122,10 @@ type Run struct {
 
 // Fill writes the run's floats to its steps of a row.
 func (r Run) Fill(row []float64) {
-	row = row[r.From:r.To]
 	if r.floats == nil {
-		steps.Fill(row, r.Float)
-		return
-	}
-	for i := range row {
-		row[i] = math.Float64frombits(binary.LittleEndian.Uint64(r.floats[8*i:]))
+		steps.Fill(row[r.From:r.To], r.Float)
+	} else {
+		wire.CopyFloats(row[r.From:r.To], r.floats)
 	}
 }
 

@@ -123,7 +123,11 @@ func (c *Count) Rows(f *plan.Fragment) float64 {
 func (c *Count) Bytes(f *plan.Fragment) (memory, sent, table float64) {
 	if f.Output == plan.SendSamples {
 		const onWire, inEngine = 11, 4 // bytes a sample
-		sent = c.LabelBytes + onWire*c.Samples
+		samples := c.Samples
+		if f.Grid.Step > 0 {
+			samples = min(samples, c.Series*float64(f.Grid.Len))
+		}
+		sent = c.LabelBytes + onWire*samples
 		return (1 + inEngine) * sent, sent, sent
 	}
 	spec := partial.Spec{Op: partial.Rows, Grid: f.Grid}

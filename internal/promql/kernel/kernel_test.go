@@ -222,8 +222,8 @@ func TestEdgesAtTheThreshold(t *testing.T) {
 }
 
 func TestOperators(t *testing.T) {
-	values := []float64{0, math.Copysign(0, -1), 1, -1, 2.5, 1e308, math.Inf(1), math.NaN(), steps.Absent}
-	ts := []int64{0, 1, 2, 3, 4, 5, 6, 7, 8}
+	values := []float64{0, math.Copysign(0, -1), 1, -1, 2, -6, 2.5, 1e18, 1e308, math.Inf(1), math.NaN(), steps.Absent}
+	ts := []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}
 	data, g := fixture{}.add("x", ts, values), steps.Grid{Step: 1, Len: len(ts)}
 
 	check := func(op parser.ItemType, modifier string) {
@@ -232,6 +232,8 @@ func TestOperators(t *testing.T) {
 		for _, other := range values[:len(values)-1] {
 			others, row := slices.Repeat([]float64{other}, len(values)), make([]float64, len(values))
 			o.Apply(row, values, others)
+			data.requireSame(t, fmt.Sprintf("x %s %s (%v)", op, modifier, other), g, 1, row)
+			o.applyPlain(row, values, others)
 			data.requireSame(t, fmt.Sprintf("x %s %s (%v)", op, modifier, other), g, 1, row)
 			o.Apply(row, others, values)
 			data.requireSame(t, fmt.Sprintf("vector(%v) %s %s x", other, op, modifier), g, 1, row)

@@ -34,7 +34,7 @@ var comparisons = map[parser.ItemType]outcomes{
 
 var arithmetic = map[parser.ItemType]func(l, r float64) float64{
 	parser.ADD: nil, parser.SUB: nil, parser.MUL: nil, parser.DIV: nil, // each has a loop of its own
-	parser.POW: math.Pow, parser.MOD: math.Mod, parser.ATAN2: math.Atan2,
+	parser.POW: pow, parser.MOD: mod, parser.ATAN2: math.Atan2,
 }
 
 // LookupOperator returns the kernel of op, with or without the bool modifier, if it has one.
@@ -55,6 +55,13 @@ func (o Operator) Mirrored() Operator {
 // Apply fills out with the result at each step, which is absent where either operand is. A
 // comparison without bool gives the left value where it holds. out may be one of the operands.
 func (o Operator) Apply(out, left, right []float64) {
+	left, right = left[:len(out)], right[:len(out)]
+	if done := o.applyWide(out, left, right); done < len(out) {
+		o.applyPlain(out[done:], left[done:], right[done:])
+	}
+}
+
+func (o Operator) applyPlain(out, left, right []float64) {
 	left, right = left[:len(out)], right[:len(out)]
 	switch {
 	case o.holds != 0:
@@ -98,10 +105,7 @@ func unlessAbsent(v, l, r float64) float64 {
 // compare has no branch that depends on an outcome, since outcomes are often as good as random.
 func (o Operator) compare(out, left, right []float64) {
 	left, right = left[:len(out)], right[:len(out)]
-	keep, yes, no := ^uint64(0), uint64(0), uint64(value.StaleNaN)
-	if o.asBool {
-		keep, yes, no = 0, math.Float64bits(1), 0
-	}
+	keep, yes, no := o.results()
 	for i, l := range left {
 		r := right[i]
 		outcome := oneIf(l <= r) | oneIf(l >= r)<<1
@@ -111,6 +115,30 @@ func (o Operator) compare(out, left, right []float64) {
 			out[i] = steps.Absent
 		}
 	}
+}
+
+// results says which bits a comparison gives: left&keep | yes where it holds, and no where it does not.
+func (o Operator) results() (keep, yes, no uint64) {
+	if o.asBool {
+		return 0, math.Float64bits(1), 0
+	}
+	return math.MaxUint64, 0, value.StaleNaN
+}
+
+// pow is math.Pow, which is slow even for a square.
+func pow(l, r float64) float64 {
+	if size := math.Abs(l); r == 2 && size > 0x1p-500 && size < 0x1p500 {
+		return l * l
+	}
+	return math.Pow(l, r)
+}
+
+// mod is math.Mod, which takes a turn of a loop for each bit of the quotient.
+func mod(l, r float64) float64 {
+	if max(math.Abs(l), math.Abs(r)) < 1<<62 && r != 0 && l == math.Trunc(l) && r == math.Trunc(r) {
+		return math.Copysign(float64(int64(l)%int64(r)), l)
+	}
+	return math.Mod(l, r)
 }
 
 func oneIf(b bool) uint8 {

@@ -3,7 +3,6 @@ package operator
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -158,11 +157,4 @@ func (a *arithmetic) addHistograms(left, right *histogram.FloatHistogram) (_ *hi
 		h.CounterResetHint = histogram.GaugeType
 	}
 	return h.Compact(0), info, nil
-}
-
-// matches reports whether the last pair was matched at a step: both rows have a sample, and the
-// operator takes them. A comparison matches even if it does not hold.
-func (a *arithmetic) matches(x, y *row, step int) bool {
-	_, failed := slices.BinarySearch(a.failed, step)
-	return x.Has(step) && y.Has(step) && !failed
 }

@@ -184,14 +184,20 @@ func (s *stage) clamp(e *parser.Call) (operator, error) {
 	return s.mapped(in, func(out, in *row) error {
 		values, lower, upper := out.span(), bounds[0][in.from:in.to], bounds[1][in.from:in.to]
 		for i, v := range in.span() {
-			// The built-in functions are quick, and differ from math's only where they give NaN.
-			clamped := max(lower[i], min(upper[i], v))
-			if upper[i] < lower[i] || steps.IsAbsent(v) {
-				clamped = steps.Absent
-			} else if math.IsNaN(clamped) {
-				clamped = math.Max(lower[i], math.Min(upper[i], v))
+			switch lower, upper := lower[i], upper[i]; {
+			case lower < v && v < upper, steps.IsAbsent(v):
+			case upper < lower:
+				v = steps.Absent
+			case lower < upper && v < lower:
+				v = lower
+			case lower < upper && v > upper:
+				v = upper
+			case lower < upper && v == lower:
+				v = max(lower, v) // of two zeros
+			default:
+				v = math.Max(lower, math.Min(upper, v))
 			}
-			values[i] = clamped
+			values[i] = v
 		}
 		return nil
 	}), err

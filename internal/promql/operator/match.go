@@ -315,10 +315,15 @@ func (m *matcher) matchRow(r *row, group int) error {
 	if m.fillOne == nil {
 		return nil
 	}
-	fill, err := m.fillRow(m.fillOne, r, func(step int) bool {
-		return slices.ContainsFunc(ones, func(one *row) bool { return one.has(step) })
-	})
-	if err != nil {
+	fill, err := m.fillRow(m.fillOne, r)
+	for _, one := range ones {
+		for step := max(one.from, fill.from); step < min(one.to, fill.to); step++ {
+			if one.Has(step) {
+				fill.Floats[step] = steps.Absent
+			}
+		}
+	}
+	if err != nil || !fill.trim() {
 		return err
 	}
 	out, err := m.resultRow(r, m.matchedLabels(r.Labels))
@@ -331,32 +336,34 @@ func (m *matcher) fillFor(one *row) error {
 	if err != nil {
 		return err
 	}
-	matched := m.matched[*signature]
-	fill, err := m.fillRow(m.fillMany, one, func(step int) bool { return matched != nil && matched[step] })
+	fill, err := m.fillRow(m.fillMany, one)
 	if err != nil {
 		return err
+	}
+	for step, matched := range m.matched[*signature] {
+		if matched {
+			fill.Floats[step] = steps.Absent
+		}
+	}
+	if !fill.trim() {
+		return nil
 	}
 	fill.Labels = m.resultOf(m.matchedLabels(one.Labels))
 	out, err := m.resultRow(fill, one.Labels)
 	return cmp.Or(err, m.pair(&out, fill, one, *signature, false))
 }
 
-// fillRow returns a row that has a fill's value in the span of like, except where taken.
-func (m *matcher) fillRow(fill []float64, like *row, taken func(step int) bool) (_ *row, err error) {
-	floats := m.scratch.Floats
-	if floats == nil {
-		if floats, err = m.filled(0); err != nil {
-			return nil, err
+// fillRow returns a row that has a fill's values throughout the span of like.
+func (m *matcher) fillRow(fill []float64, like *row) (_ *row, err error) {
+	r := &m.scratch
+	if r.Floats == nil {
+		if r.Floats, err = m.filled(0); err != nil {
+			return r, err
 		}
 	}
-	m.scratch = row{Row: steps.Row{Floats: floats}, from: like.from, to: like.to, unit: like.unit, class: noClass}
-	for step := like.from; step < like.to; step++ {
-		if floats[step] = fill[step]; taken(step) {
-			floats[step] = steps.Absent
-		}
-	}
-	m.scratch.trim()
-	return &m.scratch, nil
+	r.from, r.to, r.unit, r.class = like.from, like.to, like.unit, noClass
+	copy(r.span(), fill[r.from:])
+	return r, nil
 }
 
 // resultRow returns a row without values that has r's labels, and those that are copied from one.
@@ -426,8 +433,11 @@ func mark[K comparable](m *matcher, marks *map[K][]bool, key K, out, many, one *
 		marked = make([]bool, m.grid.Len)
 		(*marks)[key] = marked
 	}
-	for step := out.from; step < out.to; step++ {
-		if m.matches(many, one, step) {
+	// A comparison matches even if it does not hold, but not with samples that it does not take.
+	for step, failed := out.from, m.failed; step < out.to; step++ {
+		if len(failed) > 0 && failed[0] == step {
+			failed = failed[1:]
+		} else if many.Has(step) && one.Has(step) {
 			twice, marked[step] = twice || marked[step], true
 		}
 	}

@@ -36,6 +36,11 @@ const (
 // span returns the floats that count.
 func (r *row) span() []float64 { return r.Floats[r.from:r.to] }
 
+// Has is steps.Row's, without a copy of the row.
+func (r *row) Has(step int) bool {
+	return !steps.IsAbsent(r.Floats[step]) || r.Histograms != nil && r.Histograms[step] != nil
+}
+
 func (r *row) has(step int) bool { return r.from <= step && step < r.to && r.Has(step) }
 
 func (r *row) histogram(step int) *histogram.FloatHistogram {

@@ -105,6 +105,12 @@ func (s *set) filterAll(rows, others []row, side int) error {
 		if err != nil {
 			return err
 		}
+		if s.side != nil && s.covers(*signature, &rows[i]) {
+			if s.op == parser.LAND {
+				s.emit(&rows[i])
+			}
+			continue
+		}
 		present, err := s.presenceOf(*signature)
 		if err == nil {
 			err = s.filter(&rows[i], present)
@@ -143,6 +149,18 @@ func (s *set) presenceOf(signature string) (_ *row, err error) {
 		s.presence[g] = &present
 	}
 	return s.presence[g], nil
+}
+
+// covers reports whether the build side has a signature throughout r's span, as an info metric mostly does.
+func (s *set) covers(signature string, r *row) bool {
+	for match := range s.side.Match([]byte(signature)) {
+		for run := range match.Runs(s.grid.Len) {
+			if run.To > r.from {
+				return run.From <= r.from && r.to <= run.To
+			}
+		}
+	}
+	return false
 }
 
 func (s *set) presenceInSide(signature string) (_ *row, err error) {

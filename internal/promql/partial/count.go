@@ -99,20 +99,23 @@ func newValueCounter(p *Partial) state {
 func (c *valueCounter) add(first int, values []float64, _ labels.Labels) {
 	const targetSize = 48
 	group, firstStep := Handle(first/c.p.spec.Grid.Len), c.p.step(first)
-	for i, v := range values {
-		if steps.IsAbsent(v) {
+	for i, end := 0, 0; i < len(values); i = end { // a run of equal values at a time
+		key := valueOfGroup{group, math.Float64bits(values[i])}
+		for end < len(values) && math.Float64bits(values[end]) == key.bits {
+			end++
+		}
+		if steps.IsAbsent(values[i]) {
 			continue
 		}
-		key := valueOfGroup{group, math.Float64bits(v)}
 		target, ok := c.targets[key]
 		if !ok {
-			target, ok = c.target(group, strconv.FormatFloat(v, 'f', -1, 64))
+			target, ok = c.target(group, strconv.FormatFloat(values[i], 'f', -1, 64))
 			if !ok || !c.p.meter.take(targetSize) {
 				return
 			}
 			c.targets[key] = target
 		}
-		c.counts[c.p.cell(target, firstStep+i)]++
+		c.counts.add(c.p.cell(target, firstStep+i), values[i:end])
 	}
 }
 

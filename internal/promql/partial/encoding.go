@@ -1,7 +1,6 @@
 package partial
 
 import (
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"math"
@@ -23,7 +22,10 @@ import (
 //	count, then for each group: labels, cells as its state writes them
 //	count, then for each piece of evidence: whether it is there, a partial
 func (p *Partial) Encode(b []byte) []byte {
-	e := &wire.Encoder{B: slices.Grow(b, int(p.meter.used)*3/4)} // growing by steps would copy it four times over
+	if p.spec.Op != Count && p.spec.Op != Group { // whose runs are short
+		b = slices.Grow(b, int(p.meter.used)) // growing by steps would copy it four times over
+	}
+	e := &wire.Encoder{B: b}
 	p.spec.encode(e)
 	p.Shards.Encode(e)
 	e.Varint(p.Series)
@@ -70,7 +72,7 @@ func (p *Partial) Merge(other *Partial) error {
 	if other.meter.err != nil {
 		return other.meter.err
 	}
-	return p.MergeEncoded(other.Encode(make([]byte, 0, other.Size()/2)))
+	return p.MergeEncoded(other.Encode(nil))
 }
 
 // MergeEncoded adds the partial in b to p. If their shards overlap or their
@@ -216,11 +218,7 @@ func encodeRuns(e *wire.Encoder, values []float64, blank uint64) {
 		if i > start {
 			e.Int(i - start)
 			e.Int(start)
-			b := slices.Grow(e.B, 8*(i-start))
-			for _, v := range values[start:i] {
-				b = binary.LittleEndian.AppendUint64(b, math.Float64bits(v))
-			}
-			e.B = b
+			e.RawFloats(values[start:i])
 		}
 	}
 	e.Int(0)
@@ -237,9 +235,7 @@ func (d *decoder) runs(from, to int) iter.Seq2[int, []float64] {
 				return
 			}
 			values := slices.Grow(d.floats[:0], n)[:n]
-			for i := range values {
-				values[i] = math.Float64frombits(binary.LittleEndian.Uint64(b[8*i:]))
-			}
+			wire.CopyFloats(values, b)
 			if d.floats = values; !yield(first, values) {
 				return
 			}

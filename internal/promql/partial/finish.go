@@ -15,7 +15,7 @@ import (
 
 // Finish returns the aggregation's result, which the caller reserves if it keeps
 // it. Rows are sorted by labels; but on a grid of one step, TopK and BottomK give
-// theirs group by group, best first.
+// theirs group by group, best first. Nothing may be added afterwards: the result may share memory with p.
 func (p *Partial) Finish() (*steps.Table, error) {
 	out := &result{spec: &p.spec, meter: meter{account: p.meter.account, err: p.meter.err}}
 	defer out.release()

@@ -38,15 +38,23 @@ func (m *meter) release() {
 func extend[T any](m *meter, s []T, n int, fill T) []T {
 	if n > cap(s) {
 		room := max(n, cap(s)+cap(s)/2)
+		if cap(s)*int(unsafe.Sizeof(fill)) < 1<<20 { // where slack costs less than copying
+			room = max(n, 2*cap(s))
+		}
 		if !m.take(int64(room-cap(s)) * int64(unsafe.Sizeof(fill))) {
 			return s
 		}
 		s = append(make([]T, 0, room), s...)
 	}
-	for len(s) < n {
-		s = append(s, fill)
+	if len(s) >= n {
+		return s
 	}
-	return s
+	added := s[len(s):n]
+	added[0] = fill
+	for done := 1; done < len(added); done *= 2 {
+		copy(added[done:], added[:done])
+	}
+	return s[:n]
 }
 
 // push appends v to s, unless m refuses the memory.

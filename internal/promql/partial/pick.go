@@ -99,27 +99,43 @@ func (s *single) finish(out *result, group labels.Labels, from, _ int) {
 // errDuplicate is Prometheus's error for two samples with equal labels at one step.
 var errDuplicate = failure.New(failure.Execution, "vector cannot contain metrics with the same labelset")
 
-// gathered is Rows.
+// gathered is Rows. Each group has a row of its own, which Finish hands on without a copy.
 type gathered struct {
 	p          *Partial
-	floats     []float64
+	rows       []gatheredRow
 	histograms map[int]*histogram.FloatHistogram
 	collided   bool
 }
 
-func (g *gathered) grow(cells int) { g.floats = extend(&g.p.meter, g.floats, cells, steps.Absent) }
+type gatheredRow struct {
+	floats []float64
+	end    int // no step from this one on has a sample
+}
 
-func (g *gathered) claim(cell int) {
-	if !steps.IsAbsent(g.floats[cell]) || len(g.histograms) > 0 && g.histograms[cell] != nil {
-		g.collided = true
+func (g *gathered) grow(cells int) {
+	if length := g.p.spec.Grid.Len; length > 0 && g.p.meter.take(8*int64(length)) {
+		g.rows = extend(&g.p.meter, g.rows, cells/length, gatheredRow{floats: steps.Blank(length)})
 	}
 }
 
+// claim takes one cell for a sample, and returns its place.
+func (g *gathered) claim(cell int) *float64 {
+	row, step := &g.rows[cell/g.p.spec.Grid.Len], g.p.step(cell)
+	if !steps.IsAbsent(row.floats[step]) || len(g.histograms) > 0 && g.histograms[cell] != nil {
+		g.collided = true
+	}
+	row.end = max(row.end, step+1)
+	return &row.floats[step]
+}
+
 func (g *gathered) add(first int, values []float64, _ labels.Labels) {
+	if row, step := &g.rows[first/g.p.spec.Grid.Len], g.p.step(first); step >= row.end {
+		row.end = step + copy(row.floats[step:], values)
+		return
+	}
 	for i, v := range values {
 		if !steps.IsAbsent(v) {
-			g.claim(first + i)
-			g.floats[first+i] = v
+			*g.claim(first + i) = v
 		}
 	}
 }
@@ -137,7 +153,7 @@ func (g *gathered) addHistogram(cell int, h *histogram.FloatHistogram, _ labels.
 
 func (g *gathered) encode(e *wire.Encoder, from, to int) {
 	e.Bool(g.collided)
-	encodeRuns(e, g.floats[from:to], value.StaleNaN)
+	encodeRuns(e, g.floatsOf(from, to), value.StaleNaN)
 	for cell := from; cell < to && len(g.histograms) > 0; cell++ {
 		if h := g.histograms[cell]; h != nil {
 			e.Int(1 + cell - from)
@@ -145,6 +161,14 @@ func (g *gathered) encode(e *wire.Encoder, from, to int) {
 		}
 	}
 	e.Int(0)
+}
+
+// floatsOf returns those of the group whose cells are [from, to).
+func (g *gathered) floatsOf(from, to int) []float64 {
+	if from == to {
+		return nil
+	}
+	return g.rows[from/(to-from)].floats
 }
 
 func (g *gathered) merge(d *decoder, from, to int) {
@@ -159,11 +183,15 @@ func (g *gathered) finish(out *result, group labels.Labels, from, to int) {
 	if g.collided {
 		out.err = errDuplicate
 	}
-	if row := out.row(group); row != nil {
-		copy(row.Floats, g.floats[from:to])
-		for cell := from; cell < to && len(g.histograms) > 0; cell++ {
-			out.setHistogram(row, cell-from, g.histograms[cell])
-		}
+	if !out.take(rowSize) {
+		return
+	}
+	row := steps.Row{Labels: group, Floats: g.floatsOf(from, to)}
+	for cell := from; cell < to && len(g.histograms) > 0; cell++ {
+		out.setHistogram(&row, cell-from, g.histograms[cell])
+	}
+	if !row.Empty() {
+		out.rows = append(out.rows, row)
 	}
 }
 

@@ -1,8 +1,10 @@
 package partial
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -20,8 +22,8 @@ func keyOf(v float64) sortKey {
 	if math.IsNaN(v) {
 		return 0
 	}
-	bits := math.Float64bits(v)
-	return sortKey(bits ^ (uint64(int64(bits)>>63) | 1<<63))
+	b := math.Float64bits(v)
+	return sortKey(b ^ (uint64(int64(b)>>63) | 1<<63))
 }
 
 func (k sortKey) value() float64 {
@@ -88,9 +90,12 @@ func (p *Partial) Brackets(width float64) []byte {
 func (q *quantile) grow(cells int) { q.cells = extend(&q.p.meter, q.cells, cells, widest) }
 
 func (q *quantile) add(first int, values []float64, _ labels.Labels) {
+	cells := q.cells[first : first+len(values)]
 	for i, v := range values {
-		switch b, k := &q.cells[first+i], keyOf(v); {
+		switch b, k := &cells[i], keyOf(v); {
 		case steps.IsAbsent(v):
+		case b.lo < k && k < b.hi && len(b.inside) < cap(b.inside):
+			b.inside = append(b.inside, k)
 		case k < b.lo:
 			b.counts[below]++
 		case k > b.hi:
@@ -134,8 +139,10 @@ func (q *quantile) merge(d *decoder, from, to int) {
 		for i := range b.counts {
 			b.counts[i] += int64(d.Int())
 		}
-		for range d.Count() {
-			b.inside = push(&q.p.meter, b.inside, sortKey(d.Uint64()))
+		keys, old := d.Take(8*d.Count()), len(b.inside)
+		b.inside = extend(&q.p.meter, b.inside, old+len(keys)/8, 0)
+		for i := range b.inside[old:] {
+			b.inside[old+i] = sortKey(binary.LittleEndian.Uint64(keys[8*i:]))
 		}
 	}
 }
@@ -144,7 +151,7 @@ func (b *bracket) len() int64 {
 	return b.counts[below] + b.counts[atLo] + int64(len(b.inside)) + b.counts[atHi] + b.counts[above]
 }
 
-// at returns the value of a rank. inside must be sorted.
+// at returns the value of a rank. It changes the order of inside.
 func (b *bracket) at(rank int64, out *result) float64 {
 	switch i, n := rank-b.counts[below]-b.counts[atLo], int64(len(b.inside)); {
 	case i < -b.counts[atLo] || i >= n+b.counts[atHi]:
@@ -155,8 +162,40 @@ func (b *bracket) at(rank int64, out *result) float64 {
 	case i >= n:
 		return b.hi.value()
 	default:
-		return b.inside[i].value()
+		return nth(b.inside, int(i)).value()
 	}
+}
+
+// nth returns the key that sorting would put at index n. It is quickselect, with no branch that depends
+// on a key.
+func nth(keys []sortKey, n int) sortKey {
+	for tries := 4 * bits.Len(uint(len(keys))); len(keys) > 12 && tries > 0; tries-- {
+		a, b, c := keys[0], keys[len(keys)/2], keys[len(keys)-1]
+		pivot := max(min(a, b), min(max(a, b), c))
+		less := partition(keys, pivot)
+		if less == 0 { // there are many ties, or the pivot was the least
+			if less = partition(keys, pivot+1); n < less {
+				return pivot
+			}
+		}
+		if n < less {
+			keys = keys[:less]
+		} else {
+			keys, n = keys[less:], n-less
+		}
+	}
+	slices.Sort(keys)
+	return keys[n]
+}
+
+// partition moves the keys that are less than pivot to the front, and counts them.
+func partition(keys []sortKey, pivot sortKey) (less int) {
+	for i, k := range keys {
+		keys[i], keys[less] = keys[less], k
+		_, borrow := bits.Sub64(uint64(k), uint64(pivot), 0)
+		less += int(borrow)
+	}
+	return less
 }
 
 func (q *quantile) finish(out *result, group labels.Labels, from, _ int) {
@@ -172,7 +211,6 @@ func (q *quantile) finish(out *result, group labels.Labels, from, _ int) {
 		case phi > 1:
 			return math.Inf(1)
 		}
-		slices.Sort(b.inside)
 		rank, weight := math.Modf(phi * float64(b.len()-1))
 		if weight == 0 {
 			return b.at(int64(rank), out)

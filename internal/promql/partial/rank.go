@@ -50,9 +50,16 @@ func (r *ranking) k(cell int) float64 { return r.p.spec.param(r.p.step(cell)) }
 
 func (r *ranking) add(first int, values []float64, series labels.Labels) {
 	step, kept := r.p.step(first), false
+	beatenBy := series // the last series that won a tie. It often does so at many steps
 	for i := 0; ; i++ {
 		if i += untilContender(r.bars[first+i:], values[i:], r.sign); i == len(values) {
 			break
+		}
+		if bar := r.bars[first+i]; r.sign*values[i] == bar && bar > math.Inf(-1) {
+			if worst := r.heaps[first+i][0].series; worst == beatenBy || labels.Compare(worst, series) < 0 {
+				beatenBy = worst
+				continue
+			}
 		}
 		k := r.p.spec.param(step + i)
 		kept = r.offer(first+i, ranked{series: series, value: values[i]}, k) || kept
@@ -90,6 +97,10 @@ func (r *ranking) addHistogram(cell int, h *histogram.FloatHistogram, series lab
 // taken to need as much memory as that did.
 func (r *ranking) offer(cell int, s ranked, k float64) bool {
 	heap := r.heaps[cell]
+	if heap == nil && k >= 1 {
+		const firstRoom = 4 // k may be far above the series there are
+		heap = extend(&r.p.meter, heap, int(min(k, firstRoom)), ranked{})[:0]
+	}
 	if float64(len(heap)+1) <= k {
 		heap = push(&r.p.meter, heap, s)
 		r.heaps[cell] = heap

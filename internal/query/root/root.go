@@ -131,7 +131,11 @@ func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*
 func (r *root) operands(n *plan.Node, g steps.Grid, inputs []operator.Input) operator.Operands {
 	fetch := func(ctx context.Context, matchers []*labels.Matcher, mint, maxt int64) (promql.Matrix, error) {
 		l := plan.Lookup{Matchers: [][]*labels.Matcher{matchers}, MinT: mint, MaxT: maxt}
-		merged, err := r.received(r.stores.run(ctx, plan.NewLookup(plan.SendSamples, l), r.hasRoom))
+		f := plan.NewLookup(plan.SendSamples, l)
+		if n.Kind != plan.Raw { // info looks at one sample a step
+			f.Grid = g
+		}
+		merged, err := r.received(r.stores.run(ctx, f, r.hasRoom))
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -128,7 +131,11 @@ func addSamples(ctx context.Context, f *plan.Fragment, view *samples.View, ids [
 	it := samples.NewIterator(account)
 	for _, id := range ids {
 		series := view.Series(id, f.Lookup.MinT, f.Lookup.MaxT)
-		if record, err = partial.AppendSamples(record[:0], series.Labels(), series.Iterator(it), account); len(record) > 0 {
+		source := series.Iterator(it)
+		if f.Grid.Step > 0 {
+			source = &thinned{Iterator: source, grid: f.Grid, ahead: source.Next()}
+		}
+		if record, err = partial.AppendSamples(record[:0], series.Labels(), source, account); len(record) > 0 {
 			err = out.AddRecord(record)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -137,3 +144,35 @@ func addSamples(ctx context.Context, f *plan.Fragment, view *samples.View, ids [
 	}
 	return nil
 }
+
+// A thinned iterator leaves out each float that another follows before the next step of a grid, since
+// no selector on that grid sees it. It cannot seek.
+type thinned struct {
+	chunkenc.Iterator
+	grid  steps.Grid
+	ahead chunkenc.ValueType // of the inner iterator's sample
+
+	isFloat bool // the inner iterator has moved on from the sample at t
+	started bool
+	t       int64
+	v       float64
+}
+
+func (it *thinned) Next() chunkenc.ValueType {
+	if it.started && !it.isFloat {
+		it.ahead = it.Iterator.Next()
+	}
+	it.started, it.isFloat, it.t = true, it.ahead == chunkenc.ValFloat, it.Iterator.AtT()
+	if !it.isFloat {
+		return it.ahead
+	}
+	for step := it.grid.At(it.grid.Before(it.t)); ; {
+		it.t, it.v = it.Iterator.At()
+		if it.ahead = it.Iterator.Next(); it.ahead != chunkenc.ValFloat || it.Iterator.AtT() > step {
+			return chunkenc.ValFloat
+		}
+	}
+}
+
+func (it *thinned) AtT() int64           { return it.t }
+func (it *thinned) At() (int64, float64) { return it.t, it.v }
