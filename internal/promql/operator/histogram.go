@@ -225,6 +225,9 @@ func (h *histograms) ofBuckets(s *statistic, step int) (v float64, err error) {
 	if s.quantiles == nil {
 		return promql.BucketFraction(s.lower[step], s.upper[step], h.counts), nil
 	}
+	if v, ok := tidyQuantile(s.quantiles[step], h.counts); ok {
+		return v, nil
+	}
 	r, forced := steps.Repair{Count: 1, MinT: h.grid.At(step), MaxT: h.grid.At(step)}, false
 	if v, forced, _, r.MinBucket, r.MaxBucket, r.MaxDiff = promql.BucketQuantile(s.quantiles[step], h.counts); !forced {
 		return v, nil
@@ -235,6 +238,38 @@ func (h *histograms) ofBuckets(s *statistic, step int) (v float64, err error) {
 	}, step)
 	repaired.Repairs[step].Add(r)
 	return v, err
+}
+
+// tidyQuantile is promql.BucketQuantile for buckets that need no sorting, merging or repair. It
+// reports whether they were such.
+func tidyQuantile(q float64, buckets promql.Buckets) (float64, bool) {
+	last := len(buckets) - 1
+	total := buckets[last].Count
+	if !(0 <= q && q <= 1) || last == 0 || !math.IsInf(buckets[last].UpperBound, 1) || !(0 <= buckets[0].Count && 0 < total && total < 1e300) {
+		return 0, false
+	}
+	rank, at := q*total, 0
+	for i, b := range buckets[:last] {
+		// Prometheus takes counts that differ by a trillionth to be equal.
+		next := buckets[i+1]
+		if !(b.UpperBound < next.UpperBound && (b.Count == next.Count || next.Count-b.Count > 1e-11*next.Count+1e-300)) {
+			return 0, false
+		}
+		if b.Count < rank {
+			at = i + 1
+		}
+	}
+	switch b := buckets[at]; {
+	case at == last:
+		return buckets[last-1].UpperBound, true
+	case at == 0 && b.UpperBound <= 0:
+		return b.UpperBound, true
+	}
+	var below promql.Bucket
+	if at > 0 {
+		below = buckets[at-1]
+	}
+	return below.UpperBound + (buckets[at].UpperBound-below.UpperBound)*((rank-below.Count)/(buckets[at].Count-below.Count)), true
 }
 
 func (h *histograms) beginResults(series labels.Labels, unit int32) error {

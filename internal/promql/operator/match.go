@@ -186,8 +186,8 @@ func (m *matcher) lookUp(many []row) error {
 			if r.class == noClass {
 				out.class = noClass
 			}
-			if p.from < p.to && m.op == parser.MUL && r.Histograms == nil && len(many) == 1 {
-				out.Floats, out.from, out.to = r.Floats, max(r.from, p.from), min(r.to, p.to)
+			if p.from <= r.from && r.to <= p.to && m.op == parser.MUL && r.Histograms == nil && len(many) == 1 {
+				out.Floats, out.from, out.to = r.Floats, r.from, r.to
 				m.emit(&out)
 			} else if err = m.expand(&m.scratch, p.Row); err == nil {
 				err = m.pair(&out, r, &m.scratch, l.signature, len(many) > 1)

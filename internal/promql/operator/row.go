@@ -17,7 +17,8 @@ import (
 type row struct {
 	steps.Row
 	// It has samples only at the steps from up to, but not including, to. Outside that span Floats
-	// may hold anything, so that a series that lived for an hour costs little in a week.
+	// may hold anything, so that a series that lived for an hour costs little in a week. Rows can
+	// share their floats, so an operator that leaves samples out of the span must copy the others.
 	from, to int
 
 	// Only rows of one unit are ever matched or compared.
