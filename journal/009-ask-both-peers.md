@@ -1,5 +1,7 @@
 # A replica that starts asks both peers how far it had got
 
+[037](037-repair-the-disk-then-run-plain-raft.md) replaces this mechanism.
+
 ## Problem, and how we knew
 
 Raft takes a disk at its word. A replica that comes back from a backup, with a torn or damaged log, or empty, has

@@ -1,6 +1,6 @@
 # A voter that starts asks every other, even of four
 
-This amends [009](009-ask-both-peers.md).
+This amends [009](009-ask-both-peers.md). [037](037-repair-the-disk-then-run-plain-raft.md) replaces the mechanism, and [039](039-search-every-placement-of-faults.md) checks it.
 
 ## Problem, and how we knew
 

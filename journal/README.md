@@ -24,6 +24,11 @@ there is no 019: that number was skipped.
 | [029](029-remember-leavers-in-the-roster.md) | Keep a dropped replica in the roster until it says that it has stopped |
 | [032](032-stop-on-the-evidence-of-a-commit.md) | Stop for two bad disks on the evidence of a commit |
 | [036](036-ask-every-voter.md) | A voter that starts asks every other, even of four |
+| [037](037-repair-the-disk-then-run-plain-raft.md) | Repair the disk first, then run plain Raft; and make a silent voter a learner |
+| [038](038-keep-the-member-id-across-disks.md) | A store keeps its member id, whatever its disk |
+| [039](039-search-every-placement-of-faults.md) | Search every placement of a few faults, over the real core |
+| [040](040-archive-what-a-replica-lacks.md) | Archive the entries that an absent replica lacks, and let it pull them |
+| [041](041-copy-a-snapshot-file-by-file.md) | Copy a snapshot file by file, and keep the copy's state in its folder |
 | [042](042-report-a-seal-late-and-bound-it.md) | Report a seal only when every query node must respect it |
 | [043](043-give-each-shard-a-clock.md) | Give each shard a clock that runs on monotonic time |
 | [044](044-let-shard-0-decide-the-settings.md) | Let shard 0 decide the settings, and the feed spread them |
