@@ -46,13 +46,6 @@ func (c *Cache[K, V]) Put(key K, value V, bytes int64) {
 	}
 }
 
-// Limit lowers the limit, from the next Put on.
-func (c *Cache[K, V]) Limit(bytes int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.limit = min(c.limit, bytes)
-}
-
 // Bytes returns the size of all that is kept.
 func (c *Cache[K, V]) Bytes() int64 {
 	c.mu.Lock()

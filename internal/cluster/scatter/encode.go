@@ -19,22 +19,15 @@ func (s Sender) Encode(e *wire.Encoder) {
 // DecodeSender reads what Encode wrote.
 func DecodeSender(d *wire.Decoder) Sender { return Sender{Client: d.String(), Rule: d.Bool()} }
 
-// encodeRequest returns the call for an attempt. A brief one has only the fragment's digest.
-func encodeRequest(job Job, brief bool, a *attempt) (method string, request []byte) {
-	if brief {
-		job.Fragment = nil
-	}
+// encodeRequest returns the call for an attempt.
+func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+len(job.Sender.Client)+64)}
 	job.Demand.Encode(&e)
 	job.ReadIndexes.of(a.shards).Encode(&e)
 	e.Bool(job.GetReadIndexes)
 	e.Bytes(job.Fragment)
-	e.Bool(job.Memo)
 	job.Sender.Encode(&e)
 	e.Bool(job.Instant)
-	if e.Bool(job.digest != digest{}); job.digest != (digest{}) {
-		e.B = append(e.B, job.digest[:]...)
-	}
 	e.Count(len(a.shards))
 	for _, t := range a.shards {
 		e.Int(t.shard)
@@ -55,11 +48,8 @@ func encodeRequest(job Job, brief bool, a *attempt) (method string, request []by
 
 func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 	d := wire.NewDecoder(b)
-	job := Job{Demand: feed.DecodeDemand(d), ReadIndexes: DecodeReadIndexes(d), GetReadIndexes: d.Bool(), Fragment: d.Bytes(), Memo: d.Bool()}
+	job := Job{Demand: feed.DecodeDemand(d), ReadIndexes: DecodeReadIndexes(d), GetReadIndexes: d.Bool(), Fragment: d.Bytes()}
 	job.Sender, job.Instant = DecodeSender(d), d.Bool()
-	if d.Bool() {
-		copy(job.digest[:], d.Take(len(job.digest)))
-	}
 	routes := make([]route, d.CountUpTo(topology.MaxShards))
 	var seen topology.ShardSet
 	for i := range routes {
@@ -77,7 +67,6 @@ func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 }
 
 type reply struct {
-	lacks       bool // the store has not kept the fragment; such a reply is empty
 	asOf        int64
 	readIndexes ReadIndexes
 	cost        Cost
@@ -112,9 +101,6 @@ func encodeReply(s Scan, cost Cost) []byte {
 }
 
 func decodeReply(b []byte) (reply, error) {
-	if len(b) == 0 {
-		return reply{lacks: true}, nil
-	}
 	d := wire.NewDecoder(b)
 	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
 	if r.price = cardinality.DecodePrice(d); d.Bool() {

@@ -23,7 +23,6 @@ type gather struct {
 	job      Job
 	account  *budget.Account
 	requests *budget.Account // a scope of account, for the large ones
-	brief    bool            // requests have the fragment's digest in place of it
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -227,13 +226,13 @@ func (t *shardJob) unattended() bool {
 
 func (g *gather) start(calls *transport.Batch, a *attempt) {
 	// Each store gets its own copy of the fragment, which may hold a join's build side.
-	if size := int64(len(g.job.Fragment)); size > smallMessage && !g.brief {
+	if size := int64(len(g.job.Fragment)); size > smallMessage {
 		if err := g.requests.Reserve(size); err != nil {
 			g.inbox.put(outcome{attempt: a, dropped: err})
 			return
 		}
 	}
-	method, request := encodeRequest(g.job, g.brief, a)
+	method, request := encodeRequest(g.job, a)
 	g.result.Fragments++
 	g.result.NetworkBytes += int64(len(request))
 	a.call = calls.Begin(g.ctx, a.store, method, request, func(reply []byte, err error) {
@@ -267,12 +266,6 @@ func (g *gather) settle(o outcome) error {
 	var r reply
 	if a.err = o.err; a.err == nil {
 		r, a.err = decodeReply(o.reply)
-	}
-	if a.err == nil && r.lacks {
-		// Every call from now on spells it out, so no store is asked a third time.
-		g.brief = false
-		g.retract(a, first)
-		return nil
 	}
 	if a.err == nil {
 		if err := g.merge(a, r); err != nil {
@@ -346,15 +339,10 @@ func (g *gather) drop(a *attempt) {
 	if a.hedged == slow && !a.merge {
 		a.store.Shun()
 	}
-	g.retract(a, refused)
-}
-
-// retract forgets that a store was asked, and sees to the shards that are still open.
-func (g *gather) retract(a *attempt, why reason) {
 	for _, t := range a.shards {
 		t.attempts = slices.DeleteFunc(t.attempts, func(b *attempt) bool { return b == a })
 	}
-	g.ask(a.shards, why)
+	g.ask(a.shards, refused)
 }
 
 // shortfall returns nil if the result covers exactly the shards asked for.

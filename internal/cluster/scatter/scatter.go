@@ -7,13 +7,12 @@
 //
 // Start at [Scatterer.Run].
 //
-//	route.go   which replicas to ask, and in what order
-//	batch.go   when small fragments leave, so that they share messages
-//	repeat.go  a large fragment goes once, and then only its digest
-//	gather.go  one job's calls, and their merge; inbox.go holds the replies
-//	hedge.go   when to ask another replica
+//	route.go      which replicas to ask, and in what order
+//	batch.go      when small fragments leave, so that they share messages
+//	gather.go     one job's calls, and their merge; inbox.go holds the replies
+//	hedge.go      when to ask another replica
 //	readindex.go  how far each log must be applied for a strong read
-//	serve.go   the store's end; encode.go has the bytes between the two
+//	serve.go      the store's end; encode.go has the bytes between the two
 package scatter
 
 import (
@@ -46,10 +45,8 @@ type Job struct {
 	Demand         feed.Demand
 	ReadIndexes    ReadIndexes // what a replica must have applied, besides
 	GetReadIndexes bool        // each replica first waits for a read index of its own, and returns it
-	Memo           bool        // stores may reuse, and keep, what they have computed before
 	Sender         Sender
-	Instant        bool   // it has one step, as a rule's has
-	digest         digest // if not zero, stores keep the fragment under it
+	Instant        bool // it has one step, as a rule's has
 
 	// These are not sent.
 	SizeOnly bool          // it reads only indexes, so the metrics leave it out
@@ -87,19 +84,17 @@ func (c *Cost) Add(other Cost) {
 
 // A Scatterer is one node's way to the stores. It remembers how much it has hedged.
 type Scatterer struct {
-	peers     *transport.Peers
-	credit    credit
-	batcher   batcher
-	routing   atomic.Pointer[routing] // of the last view
-	fragments fragmentCache
-	asked     *prometheus.CounterVec
+	peers   *transport.Peers
+	credit  credit
+	batcher batcher
+	routing atomic.Pointer[routing] // of the last view
+	asked   *prometheus.CounterVec
 }
 
 // New returns a Scatterer. A node needs one, whichever its role.
 func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 	return &Scatterer{
-		peers:     peers,
-		fragments: newFragmentCache(),
+		peers: peers,
 		asked: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_fragment_shards_total",
 			Help: "Shards asked to run a fragment, by why: first, or because another replica was silent, was slow or refused.",
@@ -109,12 +104,11 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 
 // Run runs a job on every shard of a view.
 func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *budget.Account) (Result, error) {
-	repeated := s.fragments.name(&job)
 	g := s.newGather(ctx, job, s.routes(view), account)
-	if g.brief = repeated; len(job.Fragment) > largeFragment && !repeated && len(g.shards) > directShards {
+	if len(job.Fragment) > largeFragment && len(g.shards) > directShards {
 		g.appointMergers()
 	}
-	if len(job.Fragment) > smallMessage && !repeated { // it would hold up a batch
+	if len(job.Fragment) > smallMessage { // it would hold up a batch
 		g.beginAlone()
 	} else if err := s.batcher.join(ctx, len(g.shards)/topology.Replicas, job.Linger, g.begin); err != nil {
 		g.end()

@@ -330,32 +330,6 @@ func TestOneStoreThatFindsAJobTooLargeSpeaksForAll(t *testing.T) {
 	})
 }
 
-func TestALargeFragmentTravelsOnce(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		const stores, size = directShards + 3, 2 * largeFragment
-		c := start(t, stores, func(int) Scanner { return working })
-		copies := func(job Job) int64 {
-			result, err := c.root.Run(t.Context(), job, c.view, nil)
-			require.NoError(t, err)
-			require.Equal(t, stores, result.Partial.Shards.Len())
-			return result.NetworkBytes / size
-		}
-		job := Job{Fragment: slices.Repeat([]byte{stores}, size), Memo: true}
-		require.GreaterOrEqual(t, copies(job), int64(stores/3))
-		require.Zero(t, copies(job))
-
-		c.view = &feed.View{Shards: c.view.Shards}
-		for _, holders := range c.view.Shards[:6] {
-			slices.Reverse(holders) // two stores that have not seen it
-		}
-		require.EqualValues(t, 2, copies(job))
-		require.Zero(t, copies(job))
-
-		job.Memo = false
-		require.GreaterOrEqual(t, copies(job), int64(stores/3))
-	})
-}
-
 // The first store is paused until its hedge has begun, and answers only once that has ended.
 func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

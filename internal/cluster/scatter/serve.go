@@ -29,18 +29,12 @@ type Scanner func(ctx context.Context, job Job, shards []int, account *budget.Ac
 
 // Serve makes a store answer both calls. Memory comes from pool.
 func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scanner) {
-	if pool != nil {
-		s.fragments.Limit(pool.Size() / 16)
-	}
 	serve := func(method string, run func(context.Context, Job, []route, *budget.Account) (Scan, Cost, error)) {
 		server.Share(method)
 		server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
 			job, routes, err := decodeRequest(request, s.peers)
 			if err != nil {
 				return nil, err
-			}
-			if !s.fragments.resolve(&job) {
-				return nil, nil
 			}
 			account := pool.Open()
 			defer account.Close()

@@ -25,7 +25,7 @@ type Read struct {
 	View        *feed.View // when the request began
 	Demand      feed.Demand
 	ReadIndexes scatter.ReadIndexes // of a strong read
-	Cached      bool                // whether stores may use their caches
+	Cached      bool                // whether it may use and fill caches
 	Sender      scatter.Sender
 	Linger      time.Duration // see scatter.Job
 	Account     *budget.Account
@@ -82,7 +82,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	var e wire.Encoder
 	f.Encode(&e)
 	job := scatter.Job{
-		Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, Memo: r.Cached,
+		Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes,
 		Sender: r.Sender, Linger: r.Linger, Instant: f.Root != nil && f.Grid.Step == 0, SizeOnly: f.SizeOnly,
 	}
 	// The newest view has the best routes. What a replica must have stays as it was.
