@@ -32,6 +32,8 @@ const (
 	// SealMethod is the call by which a query node asks another which seal it has learned.
 	SealMethod = "seal"
 
+	// siblingPollTime adds to the time that a new seal takes to reach clients, and there are few siblings.
+	siblingPollTime = 100 * time.Millisecond
 	// reportDelay must outlast an idle leader's tick and two polls, or a leader's
 	// bound would expire before the next one came.
 	reportDelay = 2 * time.Second
@@ -123,7 +125,7 @@ func (w *Watcher) ServeSeal(context.Context, []byte) ([]byte, error) {
 }
 
 func (w *Watcher) followSibling(ctx context.Context, s *sibling, peer *transport.Peer) {
-	for ok := true; ok; ok = sleep(ctx, pollTime) {
+	for ok := true; ok; ok = sleep(ctx, siblingPollTime) {
 		sent := time.Now()
 		reply, err := peer.Call(ctx, SealMethod, nil)
 		if learned, highest, malformed := decodeSeals(reply); err == nil && malformed == nil {
