@@ -23,6 +23,10 @@ import (
 const (
 	maxScrapes    = 8
 	scrapeTimeout = 10 * time.Second
+
+	// idleTimeout is longer than clients', so that they close first: a request that crosses a close is lost.
+	idleTimeout = 10 * time.Minute
+	bodyTimeout = time.Minute
 )
 
 var errStarting = errors.New("the node is starting")
@@ -59,13 +63,24 @@ func (n *node) newHTTPServer() *http.Server {
 		}
 	})
 	return &http.Server{
-		Handler:           alsoUnder(n.routePrefix, mux),
-		MaxHeaderBytes:    320 << 10, // the longest query fits, if little of it is escaped
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       time.Minute,
-		IdleTimeout:       10 * time.Minute, // Longer than clients', so that they close first.
+		Handler:        withBodyTimeout(alsoUnder(n.routePrefix, mux)),
+		MaxHeaderBytes: 320 << 10, // the longest query fits, if little of it is escaped
+		// A client's pool holds connections that it has never used, and for those the first of these counts.
+		// If memory is short, api.LimitConnections closes idle and slow ones much sooner.
+		ReadHeaderTimeout: idleTimeout,
+		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 	}
+}
+
+// withBodyTimeout is the server's ReadTimeout, but counts from the end of the header.
+func withBodyTimeout(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Body != http.NoBody { // the server lifts the deadline at the body's end
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+		}
+		h.ServeHTTP(w, r)
+	})
 }
 
 // alsoUnder serves h's paths under a prefix too. They stay where they were, for probes and for Fanout's own tools.
