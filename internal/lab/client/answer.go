@@ -136,6 +136,7 @@ func (p *point) UnmarshalJSON(text []byte) error {
 // Stats is what Fanout says about the work that a query took.
 type Stats struct {
 	Fragments, Hedges, CachedSteps int64
+	CPUSeconds                     float64 // the price of its work on the stores
 
 	Stages []Stage
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
@@ -30,14 +31,23 @@ type Subject struct {
 	Name  string
 	Meter *usage.Meter
 	// Ask runs a query. What is timed ends before the answer is decoded.
-	Ask   func(context.Context, client.Query) (decode func() (*client.Answer, error), err error)
+	Ask func(context.Context, client.Query) (decode func() (*client.Answer, error), err error)
+	// Price, unless it is nil, returns the seconds of CPU at which the stores price a query, or 0.
+	Price func(context.Context, client.Query) float64
 	Close func()
 }
 
 // Server returns the subject that answers at some URLs, and whose processes meter follows.
 func Server(name string, meter *usage.Meter, urls ...string) Subject {
 	c := client.New(urls...)
-	return Subject{Name: name, Meter: meter, Close: c.Close, Ask: func(ctx context.Context, q client.Query) (func() (*client.Answer, error), error) {
+	price := func(ctx context.Context, q client.Query) float64 {
+		q.Stats = true
+		if reply, err := c.Query(ctx, q); err == nil && reply.Stats() != nil {
+			return reply.Stats().CPUSeconds
+		}
+		return 0
+	}
+	return Subject{Name: name, Meter: meter, Close: c.Close, Price: price, Ask: func(ctx context.Context, q client.Query) (func() (*client.Answer, error), error) {
 		reply, err := c.Query(ctx, q)
 		switch {
 		case err != nil:
@@ -80,8 +90,11 @@ type Figures struct {
 	Subject     string    `json:"subject"`
 	CPUSeconds  []float64 `json:"cpuSeconds"`
 	WallSeconds []float64 `json:"wallSeconds"`
-	Verdict     string    `json:"verdict"` // on the answer
-	Failed      bool      `json:"failed"`
+	// StoreSeconds is the stores' part of CPUSeconds, and PriceSeconds what they expected it to be.
+	StoreSeconds []float64 `json:"storeSeconds,omitempty"`
+	PriceSeconds float64   `json:"priceSeconds,omitempty"`
+	Verdict      string    `json:"verdict"` // on the answer
+	Failed       bool      `json:"failed"`
 }
 
 func median(sorted []float64) float64 { return sorted[len(sorted)/2] }
@@ -126,6 +139,9 @@ func (c Comparison) measure(ctx context.Context, one Case, reference *oracle.Ora
 			return verdict, err
 		}))
 	}
+	if s := c.Builds[0]; s.Price != nil && q.Lookup == "" {
+		row.Figures[0].PriceSeconds = s.Price(ctx, q)
+	}
 	for _, s := range c.Peers {
 		f := c.time(ctx, s, q, func(answer *client.Answer) (string, error) { return deviation(answer, right) })
 		if row.Figures = append(row.Figures, f); !f.Failed && !c.EveryPeer {
@@ -162,7 +178,7 @@ func (c Comparison) time(ctx context.Context, s Subject, q client.Query, judge f
 
 func (c Comparison) repeat(ctx context.Context, s Subject, q client.Query, f *Figures) (*client.Answer, error) {
 	for spent := time.Duration(0); ; {
-		cpu := s.cpuSeconds(ctx)
+		cpu, ofStores := s.cpuSeconds(ctx)
 		stop := s.watchMemory(ctx)
 		began := time.Now()
 		decode, err := s.Ask(ctx, q)
@@ -170,15 +186,18 @@ func (c Comparison) repeat(ctx context.Context, s Subject, q client.Query, f *Fi
 		if stop(); err != nil {
 			return nil, err
 		}
-		f.CPUSeconds, f.WallSeconds = append(f.CPUSeconds, s.cpuSeconds(ctx)-cpu), append(f.WallSeconds, wall.Seconds())
+		cpuAfter, ofStoresAfter := s.cpuSeconds(ctx)
+		f.CPUSeconds, f.WallSeconds = append(f.CPUSeconds, cpuAfter-cpu), append(f.WallSeconds, wall.Seconds())
+		f.StoreSeconds = append(f.StoreSeconds, ofStoresAfter-ofStores)
 		if spent += wall; !c.enough(len(f.CPUSeconds)-1, spent) {
 			continue
 		}
-		if len(f.CPUSeconds) > 1 { // the first run warms the subject up, unless it is the only one
-			f.CPUSeconds, f.WallSeconds = f.CPUSeconds[1:], f.WallSeconds[1:]
+		for _, times := range []*[]float64{&f.CPUSeconds, &f.WallSeconds, &f.StoreSeconds} {
+			if len(*times) > 1 { // the first run warms the subject up, unless it is the only one
+				*times = (*times)[1:]
+			}
+			slices.Sort(*times)
 		}
-		slices.Sort(f.CPUSeconds)
-		slices.Sort(f.WallSeconds)
 		return decode()
 	}
 }
@@ -192,18 +211,20 @@ func (c Comparison) enough(timed int, spent time.Duration) bool {
 	return spent >= 600*time.Millisecond || timed >= 3 && spent >= 150*time.Millisecond
 }
 
-func (s Subject) cpuSeconds(ctx context.Context) (total float64) {
-	for _, role := range s.Meter.Poll(ctx) {
+func (s Subject) cpuSeconds(ctx context.Context) (total, ofStores float64) {
+	roles := s.Meter.Poll(ctx)
+	for _, role := range roles {
 		total += role.CPUSeconds
 	}
-	return total
+	return total, roles[string(topology.Store)].CPUSeconds
 }
 
 // idleCores returns the CPU that the subject uses in a second without queries.
 func (s Subject) idleCores(ctx context.Context) float64 {
-	before := s.cpuSeconds(ctx)
+	before, _ := s.cpuSeconds(ctx)
 	time.Sleep(time.Second)
-	return s.cpuSeconds(ctx) - before
+	after, _ := s.cpuSeconds(ctx)
+	return after - before
 }
 
 func (s Subject) watchMemory(ctx context.Context) (stop func()) {

@@ -150,3 +150,12 @@ func TestMeans(t *testing.T) {
 	report := Report{Subjects: []Usage{{Name: "new"}, {Name: "old"}}, Builds: 2, Rows: []Row{row("a", 1, 8), row("b", 2, 1)}}
 	require.Contains(t, report.Text(), "over 2 shapes, old takes 2.00 times the CPU and 3.00 times the wall time of new, and less CPU in 1\n  worst 0.50: b\n  best 8.00: a\n")
 }
+
+func TestTheReportNamesWhatIsPricedBadly(t *testing.T) {
+	report := &Report{Subjects: []Usage{{Name: "new"}}, Builds: 1}
+	for name, price := range map[string]float64{"right": 1, "too low": 0.25, "a look-up": 0} {
+		one := []float64{1}
+		report.Rows = append(report.Rows, Row{Name: name, Figures: []Figures{{CPUSeconds: one, WallSeconds: one, StoreSeconds: one, PriceSeconds: price}}})
+	}
+	require.Contains(t, report.Text(), "over 2 shapes, the stores take 2.00 times their price, from 1.00 to 4.00; 1 are off by over a factor of 3\n  4.00: too low\n")
+}

@@ -50,6 +50,14 @@ func (r *Report) Failures() (n int) {
 func (f Figures) cpuMillis() float64  { return 1000 * median(f.CPUSeconds) }
 func (f Figures) wallMillis() float64 { return 1000 * median(f.WallSeconds) }
 
+// overPrice returns the CPU that the first build's stores spent, as a multiple of their price, or 0 if there is none.
+func (row Row) overPrice() float64 {
+	if f := row.Figures[0]; !f.Failed && f.PriceSeconds > 0 {
+		return median(f.StoreSeconds) / f.PriceSeconds
+	}
+	return 0
+}
+
 func (row Row) brief() string {
 	var parts []string
 	for _, f := range row.Figures {
@@ -131,11 +139,13 @@ func (r *Report) Text() string {
 	for _, w := range r.Weights {
 		fmt.Fprintf(&b, "bytes a sample of %s: %.2f with the index, and %.2f in Prometheus's chunks\n", w.Selector, w.Fanout, w.Prometheus)
 	}
-	fmt.Fprintf(&b, "\nTimes are medians, in milliseconds. The first three columns are of %s, and each x is another's time over its time.\n", r.Subjects[0].Name)
+	fmt.Fprintf(&b, "\nTimes are medians, in milliseconds. The first four columns are of %s; x price is its stores' CPU over their price for the query.\n"+
+		"Each other x is another's time over its time.\n", r.Subjects[0].Name)
 	shown := r.rivals()
 	shown = shown[:min(len(shown), r.Builds)] // each peer by itself would be mostly blank
 	r.writeRows(&b, shown)
 	r.writeMeans(&b, shown)
+	r.writePrices(&b)
 	r.writeSummary(&b)
 	return b.String()
 }
@@ -159,7 +169,7 @@ func (r *Report) writeRows(out io.Writer, rivals []rival) {
 	table := newTable(out)
 	defer table.Flush()
 	for _, rows := range r.groups() {
-		fmt.Fprint(table, "\nns a point\tCPU\twall\t")
+		fmt.Fprint(table, "\nns a point\tCPU\twall\tx price\t")
 		for _, v := range rivals {
 			fmt.Fprintf(table, "%s: CPU\twall\tx CPU\tx wall\t", v.name)
 		}
@@ -173,6 +183,10 @@ func (r *Report) writeRows(out io.Writer, rivals []rival) {
 			default:
 				fmt.Fprintf(table, "%.1f\t%.1f\t%.1f\t", 1e6*first.cpuMillis()/float64(row.Points), first.cpuMillis(), first.wallMillis())
 			}
+			if ratio := row.overPrice(); ratio > 0 {
+				fmt.Fprintf(table, "%.2f", ratio)
+			}
+			fmt.Fprint(table, "\t")
 			note := ""
 			for i, v := range rivals {
 				f, ok := v.pick(row)
@@ -212,6 +226,22 @@ func (r *Report) writeMeans(out io.Writer, rivals []rival) {
 		line(rows[0].Group, rows)
 	}
 	line("all", r.Rows)
+}
+
+// writePrices says how well the first build's stores know what a query will cost them.
+func (r *Report) writePrices(out io.Writer) {
+	const factor = 3
+	rows := slices.DeleteFunc(slices.Clone(r.Rows), func(row Row) bool { return row.overPrice() == 0 })
+	if len(rows) == 0 {
+		return
+	}
+	slices.SortFunc(rows, func(a, b Row) int { return cmp.Compare(a.overPrice(), b.overPrice()) })
+	off := slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return row.overPrice() >= 1.0/factor && row.overPrice() <= factor })
+	fmt.Fprintf(out, "\nover %d shapes, the stores take %.2f times their price, from %.2f to %.2f; %d are off by over a factor of %d\n",
+		len(rows), geometricMean(rows, Row.overPrice), rows[0].overPrice(), rows[len(rows)-1].overPrice(), len(off), factor)
+	for _, row := range off {
+		fmt.Fprintf(out, "  %.2f: %s\n", row.overPrice(), row.Name)
+	}
 }
 
 func (r *Report) writeSummary(out io.Writer) {

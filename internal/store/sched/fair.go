@@ -25,7 +25,7 @@ const (
 // tasks, so a client is not made to pay for work that is over.
 type flow[S Scan] struct {
 	flowKey
-	// tasks are in the order in which they should run. Those without a price come first.
+	// tasks are in the order in which they should run.
 	tasks []*task[S]
 	// served is the flow's virtual time: what it has been given, divided by its weight.
 	served  float64
@@ -49,12 +49,12 @@ func (k flowKey) weight() float64 {
 	return weight
 }
 
-func (f *flow[S]) charge(d time.Duration) { f.served += float64(d) / f.weight() }
-
-// fairCharge returns what a client pays for a slice. A price that is somewhat too low
-// stands: otherwise a read would fall behind its equals as it ran, they would take turns, and all
-// would end late. A price that is far too low buys no more than three times its worth.
-func fairCharge(price, took time.Duration) time.Duration { return min(took, max(price, took/3)) }
+// charge has a flow pay for a slice. A price that is somewhat too low stands: otherwise a read
+// would fall behind its equals as it ran, they would take turns, and all would end late.
+// A price that is far too low buys no more than three times its worth.
+func (f *flow[S]) charge(price, took time.Duration) {
+	f.served += float64(min(took, max(price, took/3))) / f.weight()
+}
 
 // byCost orders the tasks of a flow. Those within a factor of four run in order of arrival,
 // which is the same on every store, as their exact prices are not.
@@ -62,25 +62,38 @@ func byCost[S Scan](a, b *task[S]) int {
 	return cmp.Compare((bits.Len64(uint64(a.Cost))+1)/2, (bits.Len64(uint64(b.Cost))+1)/2)
 }
 
-// enter puts a task in its flow. A new flow starts level with the one that has had least.
-func (q *Queue[S]) enter(t *task[S]) {
-	dear := t.Cost > dearCost
-	key := flowKey{client: t.sender.Client, dear: dear, rule: t.sender.Rule, instant: t.sender.Instant && !dear}
+// place gives a task its work, and puts it where the price of that belongs.
+func (q *Queue[S]) place(t *task[S], work Work[S]) {
+	work.Cost = min(work.Cost, unbounded>>20) // hours, and safe to add up
+	dear := work.Cost > dearCost
+	f := q.flowOf(flowKey{client: t.sender.Client, dear: dear, rule: t.sender.Rule, instant: t.sender.Instant && !dear})
+	if t.flow == f {
+		f.remove(t)
+	} else if t.flow != nil {
+		q.leave(t)
+	}
+	t.Work, t.flow, t.next, t.left = work, f, 0, work.Units
+	f.add(t)
+	if !dear && t.prepare == nil {
+		q.lastCheap = time.Now()
+	}
+	q.joinPass(t)
+	q.shed(f)
+}
+
+// flowOf finds a flow, or starts it level with the one that has had least.
+func (q *Queue[S]) flowOf(key flowKey) *flow[S] {
 	var least float64
 	for i, f := range q.flows {
 		if f.flowKey == key {
-			t.flow = f
-			break
+			return f
 		}
 		if i == 0 || f.served < least {
 			least = f.served
 		}
 	}
-	if t.flow == nil {
-		t.flow = &flow[S]{flowKey: key, served: least}
-		q.flows = append(q.flows, t.flow)
-	}
-	t.flow.add(t)
+	q.flows = append(q.flows, &flow[S]{flowKey: key, served: least})
+	return q.flows[len(q.flows)-1]
 }
 
 func (f *flow[S]) add(t *task[S]) {
@@ -109,21 +122,6 @@ func (q *Queue[S]) leave(t *task[S]) {
 	t.flow = nil
 }
 
-// reprice moves a task to the place that its price gives it.
-func (q *Queue[S]) reprice(t *task[S], work Work[S]) {
-	work.Cost = min(work.Cost, unbounded>>20) // hours, and safe to add up
-	if work.Cost > dearCost {
-		q.leave(t)
-		t.Work, t.left = work, work.Units
-		q.enter(t)
-		return
-	}
-	t.flow.remove(t)
-	t.Work, t.left = work, work.Units
-	t.flow.add(t)
-	q.lastCheap = time.Now()
-}
-
 // next returns the task that would end first if each flow had its share of the cores, or nil.
 func (q *Queue[S]) next() (best *task[S]) {
 	soonest := math.Inf(1)
@@ -131,7 +129,7 @@ func (q *Queue[S]) next() (best *task[S]) {
 		if f.dear && q.dearBusy == q.dearWorkers {
 			continue
 		}
-		i := slices.IndexFunc(f.tasks, func(t *task[S]) bool { return t.price != nil || t.left > 0 })
+		i := slices.IndexFunc(f.tasks, func(t *task[S]) bool { return t.left > 0 })
 		if i < 0 {
 			continue
 		}

@@ -90,15 +90,16 @@ type Queue[S Scan] struct {
 	passes    map[any][]*task[S] // in order of arrival
 	dearBusy  int                // workers
 	speed     speed
-	lastCheap time.Time // when a cheap read was last priced
+	lastCheap time.Time // when a read last turned out to be cheap
 }
 
 // A task is one call of Do. Its queue's mutex guards it.
 type task[S Scan] struct {
 	Work[S]
 	sender Sender
-	price  func() (Work[S], error) // nil once a worker has called it
-	flow   *flow[S]                // nil once it has left the queue
+	// Until prepare has returned, the task has one unit, which is to call it.
+	prepare func() (Work[S], error)
+	flow    *flow[S] // nil once it has left the queue
 
 	// Units go round in a circle, from wherever the task joined a pass.
 	next, left int // the next unit to hand out, and how many are still to hand out
@@ -148,16 +149,17 @@ func (q *Queue[S]) Close() {
 	q.workers.Wait()
 }
 
-// Do has a worker call price, and then runs each unit of that work once. It fails if price
-// does, if ctx ends, or with failure.Shed. When it returns, no worker uses the scan any more.
-func (q *Queue[S]) Do(ctx context.Context, sender Sender, price func() (Work[S], error)) error {
-	t := &task[S]{sender: sender, price: price, done: make(chan struct{})}
+// Do has a worker call prepare, which should cost about setup, and then runs each unit of
+// that work once. It fails if prepare does, if ctx ends, or with failure.Shed. When it
+// returns, no worker uses the scan any more.
+func (q *Queue[S]) Do(ctx context.Context, sender Sender, setup time.Duration, prepare func() (Work[S], error)) error {
+	t := &task[S]{sender: sender, prepare: prepare, done: make(chan struct{})}
 	q.mu.Lock()
 	if q.closed {
 		q.mu.Unlock()
 		return fmt.Errorf("%s is stopping", q.config.Name)
 	}
-	q.enter(t)
+	q.place(t, Work[S]{Cost: setup, Units: 1})
 	q.mu.Unlock()
 	q.wake.Signal()
 	select {
@@ -189,7 +191,7 @@ func (q *Queue[S]) release(t *task[S], err error) {
 	switch {
 	case t.flow == nil && t.running == 0:
 		close(t.done)
-	case err != nil, t.left == 0 && t.running == 0, t.started() && t.Scan.Failed():
+	case err != nil, t.left == 0 && t.running == 0, t.prepare == nil && t.started() && t.Scan.Failed():
 		q.end(t, err)
 	}
 }
@@ -209,13 +211,10 @@ func (q *Queue[S]) work() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for !q.closed || len(q.flows) > 0 {
-		switch t := q.next(); {
-		case t == nil:
-			q.wake.Wait()
-		case t.price != nil:
-			w.runPrice(t)
-		default:
+		if t := q.next(); t != nil {
 			w.runSlice(t)
+		} else {
+			q.wake.Wait()
 		}
 		if w.unyielded >= sliceTime {
 			// On one core, nothing else could so much as join the queue.
@@ -235,44 +234,7 @@ func (w *worker[S]) unlocked(f func()) time.Duration {
 	return time.Since(began)
 }
 
-// run is unlocked for a part of a read. Another worker takes whatever else is ready.
-func (w *worker[S]) run(f func()) (took time.Duration, err error) {
-	if w.next() != nil {
-		w.wake.Signal()
-	}
-	took = w.unlocked(func() {
-		// A read that fails is sent to the next store, so one bad query would end them all.
-		defer func() {
-			if cause := recover(); cause != nil {
-				err = fmt.Errorf("%s panicked in a read: %v\n%s", w.config.Name, cause, debug.Stack())
-			}
-		}()
-		f()
-	})
-	w.unyielded += took
-	w.spent.Add(took.Seconds())
-	return took, err
-}
-
-func (w *worker[S]) runPrice(t *task[S]) {
-	price, from := t.price, t.flow
-	t.price = nil
-	t.running++
-	var work Work[S]
-	var refusal error
-	took, err := w.run(func() { work, refusal = price() })
-	from.charge(took)
-	if err == nil {
-		err = refusal
-	}
-	if err == nil && t.flow != nil && work.Units > 0 {
-		w.reprice(t, work)
-		w.joinPass(t)
-		w.shed(t.flow)
-	}
-	w.release(t, err)
-}
-
+// runSlice runs some units of the task whose turn it is, and of those that follow it.
 func (w *worker[S]) runSlice(leader *task[S]) {
 	dear := leader.flow.dear
 	if dear {
@@ -286,25 +248,55 @@ func (w *worker[S]) runSlice(leader *task[S]) {
 		t.running++
 		w.scans = append(w.scans, t.Scan)
 	}
-	took, err := w.run(func() { w.config.Run(from, from+units, w.scans...) })
+	if w.next() != nil {
+		w.wake.Signal()
+	}
+	var prepared Work[S]
+	var err error
+	took := w.unlocked(func() { prepared, err = w.run(leader.prepare, from, from+units) })
 
-	var priced time.Duration
+	priced := w.account(units, took)
+	if leader.prepare != nil && leader.flow != nil && err == nil {
+		leader.prepare = nil
+		w.place(leader, prepared)
+	}
 	for _, t := range w.pass {
-		cost := t.costOf(units)
-		if priced += cost; t != leader {
-			w.shared.Add(cost.Seconds())
-		}
-		if t.flow != nil {
-			t.flow.charge(fairCharge(cost, took/time.Duration(len(w.pass))))
-		}
 		w.release(t, err)
 	}
-	w.priced.Add(priced.Seconds())
 	clear(w.pass)
 	clear(w.scans)
 	w.pass, w.scans = w.pass[:0], w.scans[:0]
-	if dear {
+	if w.unyielded += took; dear {
 		w.speed.observe(priced, took+w.rest(took))
 		w.dearBusy--
 	}
+}
+
+// run is the part of a slice that needs no mutex.
+func (w *worker[S]) run(prepare func() (Work[S], error), from, to int) (_ Work[S], err error) {
+	// A read that fails is sent to the next store, so one bad query would end them all.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s panicked in a read: %v\n%s", w.config.Name, cause, debug.Stack())
+		}
+	}()
+	if prepare != nil {
+		return prepare()
+	}
+	w.config.Run(from, to, w.scans...)
+	return Work[S]{}, nil
+}
+
+// account charges the clients of a pass for a slice, and returns its price.
+func (w *worker[S]) account(units int, took time.Duration) (priced time.Duration) {
+	for _, t := range w.pass {
+		price := t.costOf(units)
+		if priced += price; t.flow != nil {
+			t.flow.charge(price, took/time.Duration(len(w.pass)))
+		}
+	}
+	w.priced.Add(priced.Seconds())
+	w.shared.Add((priced - w.pass[0].costOf(units)).Seconds())
+	w.spent.Add(took.Seconds())
+	return priced
 }

@@ -25,6 +25,7 @@ const ms = time.Millisecond
 // A read is a scan that counts how often each of its units has run.
 type read struct {
 	Sender
+	setup  time.Duration
 	cost   time.Duration
 	really time.Duration // what it takes, if not its cost
 	pass   any
@@ -84,7 +85,8 @@ func (s store) send(r *read) *read {
 	go func() {
 		defer close(r.done)
 		began := time.Now()
-		r.err = s.Do(ctx, r.Sender, func() (Work[*read], error) {
+		r.err = s.Do(ctx, r.Sender, r.setup, func() (Work[*read], error) {
+			time.Sleep(r.setup)
 			return Work[*read]{Scan: r, Cost: r.cost, Units: len(r.runs), Bytes: r.bytes, Pass: r.pass}, nil
 		})
 		r.took = time.Since(began)
@@ -145,6 +147,14 @@ func TestCheapWorkPassesDearWork(t *testing.T) {
 			require.LessOrEqual(t, s.succeeded(s.send(from(client, 2*ms))), 2*ms)
 			require.Less(t, s.succeeded(s.send(from(client, 50*ms))), 53*ms)
 		}
+		s.succeeded(dear...)
+	})
+}
+
+func TestADearSelectionLeavesAWorkerForCheapReads(t *testing.T) {
+	onStore(t, 3, func(t *testing.T, s store) {
+		dear := s.sendMany(10, func(int) *read { return &read{setup: time.Second, cost: ms} })
+		require.Equal(t, ms, s.succeeded(s.send(from("", ms))))
 		s.succeeded(dear...)
 	})
 }
@@ -292,8 +302,8 @@ func TestAReadEndsWithItsFailure(t *testing.T) {
 		require.Equal(t, 3, failed.slices)
 
 		refusal := errors.New("no")
-		require.Equal(t, refusal, s.Do(t.Context(), Sender{}, func() (Work[*read], error) { return Work[*read]{}, refusal }))
-		require.ErrorContains(t, s.Do(t.Context(), Sender{}, func() (Work[*read], error) { panic("a bug") }), "a bug")
+		require.Equal(t, refusal, s.Do(t.Context(), Sender{}, 0, func() (Work[*read], error) { return Work[*read]{}, refusal }))
+		require.ErrorContains(t, s.Do(t.Context(), Sender{}, 0, func() (Work[*read], error) { panic("a bug") }), "a bug")
 		s.succeeded(s.send(from("a", ms)))
 	})
 }
@@ -307,7 +317,7 @@ func TestEachUnitRunsOnceWhateverOthersDo(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(3000)) * time.Microsecond)
 				r := s.send(&read{
 					Sender: Sender{Client: fmt.Sprint(random.IntN(4)), Instant: random.IntN(4) == 0},
-					cost:   ms / 4 << random.IntN(9), pass: []any{nil, "x", "y"}[random.IntN(3)],
+					setup:  time.Duration(random.IntN(3)) * 3 * ms, cost: ms / 4 << random.IntN(9), pass: []any{nil, "x", "y"}[random.IntN(3)],
 				})
 				if random.IntN(4) > 0 {
 					kept = append(kept, r)
