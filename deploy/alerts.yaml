@@ -47,6 +47,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "p99 of queries is {{ $value | humanizeDuration }}. The slow-query log names them."}
 
+      - alert: FanoutStoreOverloaded
+        expr: min_over_time(fanout_queue_backlog_seconds[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} always has {{ $value | humanizeDuration }} of reads waiting, or more. Dear queries are slow or shed."}
+
       - alert: FanoutSamplesRefused
         expr: sum by (job, reason) (rate(fanout_ingest_samples_refused_total[5m])) > 0
         for: 15m

@@ -46,10 +46,12 @@ func (f *commonFlags) logger() *slog.Logger {
 // storeFlags are the flags of a store that `fanout up` takes too.
 type storeFlags struct {
 	catchUpRate int64
+	patience    time.Duration
 }
 
 func (f *storeFlags) add(cmd flagger) {
 	cmd.Flag("catch-up-rate", "The most bytes a second that a store fetches from its peers to catch up.").Default("128MiB").SetValue(amount{&f.catchUpRate})
+	cmd.Flag("queue-patience", "How much waiting work one client may have on a store before its dearest reads get 429.").Default("10s").SetValue(duration{&f.patience, time.Millisecond})
 }
 
 // queryFlags are the settings of a query node that `fanout up` takes too.
