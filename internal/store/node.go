@@ -20,8 +20,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/replica"
-	"github.com/fanoutdb/fanout/internal/store/cpu"
 	"github.com/fanoutdb/fanout/internal/store/scan"
+	"github.com/fanoutdb/fanout/internal/store/sched"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
@@ -54,7 +54,7 @@ type Node struct {
 	heads   *budget.Share // the memory of the newest samples
 	raft    *replica.Node
 	feed    *feed.Publisher
-	cpu     *cpu.Scheduler
+	queue   *sched.Queue[*scan.Scan]
 	started chan struct{} // closed once Open has set raft, or failed to
 
 	settings   knownSettings
@@ -134,6 +134,7 @@ func (n *Node) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
 	n.raft.HandOver(ctx)
+	n.queue.Close()
 	return n.raft.Close()
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -14,18 +15,22 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/store/cpu"
 	"github.com/fanoutdb/fanout/internal/store/scan"
+	"github.com/fanoutdb/fanout/internal/store/sched"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 func (n *Node) serveReads() {
-	n.cpu = cpu.NewScheduler(runtime.GOMAXPROCS(0))
-	cacheBytes := int64(math.MaxInt64)
+	quarter := int64(math.MaxInt64)
 	if pool := n.config.Pool; pool != nil {
-		cacheBytes = pool.Size() / 4
+		quarter = pool.Size() / 4
 	}
-	n.selections = scan.NewSelections(cacheBytes)
+	n.selections = scan.NewSelections(quarter)
+	n.queue = sched.New(sched.Config[*scan.Scan]{
+		Name: n.config.Name, Cores: runtime.GOMAXPROCS(0), Run: scan.Morsel,
+		Patience: cmp.Or(n.config.QueuePatience, 24*time.Hour), ClientBytes: quarter,
+		Delay: sched.KernelDelay(), Registerer: n.config.Registerer,
+	})
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.config.Server.HandleNamed(feed.Method, n.feed.Serve)
 	n.config.Server.Share(feed.Method)
@@ -59,7 +64,10 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if err != nil {
 		return result, err
 	}
-	n.cpu.Run(ctx, func(ctx context.Context) { result.Answer, err = scan.Answer(ctx, fragment, shards, account) })
+	sender := sched.Sender{Client: job.Sender.Client, Rule: job.Sender.Rule, Instant: job.Instant}
+	result.Answer, err = scan.Answer(ctx, fragment, shards, account, func(setup time.Duration, prepare func() (scan.Work, error)) error {
+		return n.queue.Do(ctx, sender, setup, prepare)
+	})
 	for _, s := range shards {
 		// What was read from a replica that has since been found damaged, or
 		// replaced, is void, and so is any error that it led to.

@@ -81,7 +81,7 @@ func TestImportsRunDownward(t *testing.T) {
 			pkg, ours := strings.CutPrefix(imported, module)
 			folder := strings.Split(pkg, "/")[0]
 			switch {
-			case !ours || s.servesTests() || pkg == "store/cpu":
+			case !ours || s.servesTests():
 			case slices.Index(folders, folder) < slices.Index(folders, s.folder()):
 				t.Errorf("%s imports %s, which is above it", s.name, pkg)
 			case slices.Contains(barred[s.folder()], folder):

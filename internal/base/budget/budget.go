@@ -142,6 +142,14 @@ func (a *Account) tooLarge(need int64) error {
 
 func bytes(n int64) string { return humanize.IBytes(uint64(n)) }
 
+// Held returns the bytes that the account has reserved.
+func (a *Account) Held() int64 {
+	if a == nil {
+		return 0
+	}
+	return a.used.Load()
+}
+
 // Spare returns how many more bytes the account's limit leaves.
 func (a *Account) Spare() int64 {
 	if a == nil {

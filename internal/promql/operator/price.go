@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
@@ -30,14 +29,17 @@ var sampleCosts = map[string]float64{
 	"quantile_over_time": 40, "mad_over_time": 40, "double_exponential_smoothing": 5, "integral": 5,
 }
 
-// Price estimates the processor time that a store takes for f, given what each Scan reads.
-func Price(f *plan.Fragment, loadOf func(*plan.Node) Load) time.Duration {
+// FragmentTime is what any fragment takes a store: to receive and compile it, and to reply.
+const FragmentTime = 100 * time.Microsecond
+
+// Price estimates the seconds of processor time that a store takes for f, given what each Scan reads.
+func Price(f *plan.Fragment, loadOf func(*plan.Node) Load) float64 {
 	rows, nanos := price(f.Source(), f.Grid, f.Lookback, loadOf)
 	each := passRow + passPoint*float64(f.Grid.Len)
 	if _, projects := f.NeededLabels(); !projects {
 		each += readLabels
 	}
-	return time.Duration(budget.Bound(nanos + rows*each))
+	return FragmentTime.Seconds() + (nanos+rows*each)/1e9
 }
 
 // price returns how many rows n has at most, and what it and all beneath it take.

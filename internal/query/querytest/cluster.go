@@ -2,7 +2,7 @@
 // wire format and the real cache, with no network and no replication.
 //
 // All that must not matter to an answer is drawn from a seed: which shards share a
-// store, the order of replies, which steps are cached, and which helper dies.
+// store, where scans are cut, the order of replies, which steps are cached, and which helper dies.
 package querytest
 
 import (
@@ -280,7 +280,7 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 	}
 	result := dispatch.Result{Version: cache.VersionOfRead(s.stamp, started)}
 	for _, shards := range byStore {
-		answer, reply, err := s.serve(ctx, e.B, shards)
+		answer, reply, err := s.serve(ctx, e.B, shards, r)
 		switch result.Price.Add(answer.Price); {
 		case err != nil:
 		case answer.Count != nil:
@@ -322,13 +322,13 @@ func (s *stores) check(f *plan.Fragment) error {
 }
 
 // serve is a store. It returns its partial, if it has one, encoded.
-func (s *stores) serve(ctx context.Context, request []byte, shards []scan.Shard) (answer cardinality.Answer, reply []byte, err error) {
+func (s *stores) serve(ctx context.Context, request []byte, shards []scan.Shard, r *rand.Rand) (answer cardinality.Answer, reply []byte, err error) {
 	f, err := plan.DecodeFragment(request)
 	if err != nil {
 		return answer, nil, err
 	}
 	pool := s.Pool()
-	if answer, err = scan.Answer(ctx, f, shards, pool.Open()); err != nil {
+	if answer, err = scan.Answer(ctx, f, shards, pool.Open(), inMorsels(r)); err != nil {
 		return answer, nil, err
 	}
 	if answer.Partial != nil {
@@ -339,6 +339,19 @@ func (s *stores) serve(ctx context.Context, request []byte, shards []scan.Shard)
 		err = fmt.Errorf("test: %s left %d bytes reserved", f, pool.Used())
 	}
 	return answer, reply, err
+}
+
+// inMorsels runs a scan as the queue would if it joined a pass: from any unit on, and round to that unit.
+func inMorsels(r *rand.Rand) scan.Scheduler {
+	return func(_ time.Duration, prepare func() (scan.Work, error)) error {
+		work, err := prepare()
+		for from, left := r.IntN(max(work.Units, 1)), work.Units; left > 0; {
+			units := 1 + r.IntN(min(left, work.Units-from))
+			scan.Morsel(from, from+units, work.Scan)
+			from, left = (from+units)%work.Units, left-units
+		}
+		return err
+	}
 }
 
 // help is another query node, which dies now and then.

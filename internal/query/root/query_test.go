@@ -117,9 +117,9 @@ func TestAPartialThatCoversAShardTwiceIsRefused(t *testing.T) {
 	f := plan.NewLookup(plan.SendLabelNames, plan.Lookup{})
 	var partials []*partial.Partial
 	for _, shards := range [][]scan.Shard{c.Shards, c.Shards[1:]} {
-		p, err := scan.Run(t.Context(), f, shards, nil)
+		answer, err := scan.Answer(t.Context(), f, shards, nil, scan.Inline)
 		require.NoError(t, err)
-		partials = append(partials, p)
+		partials = append(partials, answer.Partial)
 	}
 	require.Error(t, partials[0].Merge(partials[1]))
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
-	"github.com/fanoutdb/fanout/internal/store/cpu"
 )
 
 // A Search finds the series that match any of some selectors, and their labels.
@@ -27,7 +26,7 @@ type Search struct {
 	reader        Reader
 	ends          chunk.Ends
 	inWindow      *index.Set // what present returns, once it has been called
-	seen, yieldAt int        // series looked at
+	seen, checkAt int        // series looked at
 	err           error      // the first; after it no series has a sample
 }
 
@@ -48,8 +47,7 @@ func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
 		selectors = [][]*labels.Matcher{nil}
 	}
 	for _, ms := range selectors {
-		s.seen += len(all)
-		if err = cpu.Yield(ctx, SeriesPoints*int64(s.seen+s.view.MostMatches(ms, 0))); err == nil {
+		if err = ctx.Err(); err == nil {
 			all, err = s.addMatches(all, ms)
 		}
 		if err != nil {
@@ -59,17 +57,14 @@ func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
 	return all, nil
 }
 
-// SeriesPoints is the cost of finding a series and reading its labels, in points through a kernel.
-const SeriesPoints = 64
-
-// count notes that more series were looked at, and now and then lets smaller work go first.
+// count notes that more series were looked at, and now and then asks whether the search should go on.
 func (s *Search) count(ctx context.Context, series int) error {
-	const betweenYields = 4096
-	if s.seen += series; s.seen < s.yieldAt {
+	const betweenChecks = 4096
+	if s.seen += series; s.seen < s.checkAt {
 		return nil
 	}
-	s.yieldAt = s.seen + betweenYields
-	return cpu.Yield(ctx, SeriesPoints*int64(s.seen))
+	s.checkAt = s.seen + betweenChecks
+	return ctx.Err()
 }
 
 func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {

@@ -111,11 +111,11 @@ func BenchmarkFragment(b *testing.B) {
 				if err != nil {
 					b.Fatal(err)
 				}
-				out, err := scan.Run(b.Context(), f, c.Shards[i%len(c.Shards):][:1], nil)
+				out, err := scan.Answer(b.Context(), f, c.Shards[i%len(c.Shards):][:1], nil, scan.Inline)
 				if err != nil {
 					b.Fatal(err)
 				}
-				reply, series = out.Encode(reply[:0]), series+out.Series
+				reply, series = out.Partial.Encode(reply[:0]), series+out.Partial.Series
 			}
 			b.ReportMetric(float64(cpuTime(b)-began)/float64(max(series, int64(b.N))), "cpu-ns/series")
 		})

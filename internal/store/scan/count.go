@@ -2,102 +2,66 @@ package scan
 
 import (
 	"cmp"
-	"context"
-	"errors"
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// pointSeconds is the price of one series at one step.
-const pointSeconds = 20e-9
-
-// Answer runs f, or counts what it selects if that is over its cap.
-func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (cardinality.Answer, error) {
-	if !f.SizeOnly {
-		out, err := Run(ctx, f, shards, account)
-		if err == nil {
-			price := cardinality.Price{CPU: float64(out.Series) * float64(f.Grid.Len) * pointSeconds}
-			return cardinality.Answer{Partial: out, Price: price}, nil
+// count returns the size and the price of the scan's fragment, from the index alone.
+func (s *Scan) count() (cardinality.Answer, error) {
+	f, c := s.fragment, new(cardinality.Count)
+	loads := map[*plan.Node]operator.Load{}
+	for i, shard := range s.shards {
+		c.Shards.Add(shard.ID)
+		view, err := s.parts[i].view, s.ctx.Err()
+		switch {
+		case f.Root != nil:
+			f.Root.Walk(f.Grid, func(n *plan.Node, g steps.Grid) {
+				if n.Kind == plan.Scan && g.Len > 0 && err == nil {
+					mint, maxt := n.Window(g, f.Lookback)
+					load := loads[n]
+					err = s.countSeries(c, &load, shard, view, f.Matchers(n), mint, maxt)
+					loads[n] = load
+				}
+			})
+		case f.Output == plan.SendSamples: // of labels, the index cannot tell how many there are without listing them
+			load := loads[nil]
+			for _, matchers := range f.Lookup.Matchers {
+				err = cmp.Or(err, s.countSeries(c, &load, shard, view, matchers, f.Lookup.MinT, f.Lookup.MaxT))
+			}
+			loads[nil] = load
 		}
-		if !errors.Is(err, budget.ErrOverQuota) {
+		if err != nil {
 			return cardinality.Answer{}, err
 		}
 	}
-	a := cardinality.Answer{Count: new(cardinality.Count)}
-	for _, shard := range shards {
-		a.Count.Shards.Add(shard.ID)
-		if f.Output > plan.SendSamples {
-			continue // the index cannot tell how many labels there are without listing them
-		}
-		if err := cmp.Or(ctx.Err(), countShard(ctx, a.Count, &a.Price, f, shard, account)); err != nil {
-			return cardinality.Answer{}, err
-		}
+	for _, load := range loads {
+		c.Series, c.Samples = c.Series+load.Series, c.Samples+load.Samples
 	}
-	a.Price.Series, a.Price.Samples = a.Count.Series, a.Count.Samples
-	_, a.Count.Sent, _ = a.Count.Bytes(f)
-	return a, nil
+	_, c.Sent, _ = c.Bytes(f)
+	price := cardinality.Price{Series: c.Series, Samples: c.Samples, CPU: s.price.CPU}
+	if f.Root != nil {
+		price.CPU = operator.Price(f, func(n *plan.Node) operator.Load { return loads[n] })
+	}
+	return cardinality.Answer{Count: c, Price: price}, nil
 }
 
-func countShard(ctx context.Context, c *cardinality.Count, price *cardinality.Price, f *plan.Fragment, shard Shard, account *budget.Account) (err error) {
-	view := shard.Samples.View()
-	defer view.Close()
-	if f.Root == nil {
-		for _, matchers := range f.Lookup.Matchers {
-			series, err := countSeries(c, f, view, matchers, f.Lookup.MinT, f.Lookup.MaxT, account)
-			if err != nil {
-				return err
-			}
-			c.Uncounted += series
-		}
-		return nil
-	}
-	f.Root.Walk(f.Grid, func(n *plan.Node, g steps.Grid) {
-		if n.Kind != plan.Scan || g.Len == 0 || err != nil {
-			return
-		}
-		mint, maxt := n.Window(g, f.Lookback)
-		var series float64
-		if series, err = countSeries(c, f, view, f.Matchers(n), mint, maxt, account); err != nil {
-			return
-		}
-		price.CPU += series * float64(max(g.Len, f.Grid.Len)) * pointSeconds
-		hopeless := f.Cap.Series > 0 && series > 1.5*float64(f.Cap.Series)
-		if f.Output != plan.SendState || f.Root.Grouping().Empty() || hopeless {
-			c.Uncounted += series
-			return
-		}
-		var sel *selection
-		if sel, err = shard.Selections.find(ctx, view, newSelector(f.Matchers(n), plan.Unhashed, f.Root.Grouping()), account); err != nil {
-			return
-		}
-		defer account.Release(sel.size)
-		one := make([]samples.ID, 0, 1)
-		for i, hash := range sel.hashes[:sel.visible(view)] {
-			if len(view.Within(one, sel.ids[i:i+1], mint, maxt)) > 0 {
-				c.Groups.Add(hash)
-			}
-		}
-	})
-	return err
-}
-
-func countSeries(c *cardinality.Count, f *plan.Fragment, view *samples.View, matchers []*labels.Matcher, mint, maxt int64, account *budget.Account) (float64, error) {
-	scope := account.Scope()
+// countSeries adds what one selector reads on one shard to load, and the groups and labels of that to c.
+func (s *Scan) countSeries(c *cardinality.Count, load *operator.Load, shard Shard, view *samples.View, matchers []*labels.Matcher, mint, maxt int64) error {
+	f, scope := s.fragment, s.account.Scope()
 	defer scope.Close()
 	ids, err := view.Select(matchers, 0, scope)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	ids = view.Within(ids[:0], ids, mint, maxt)
 	series := float64(len(ids))
-	c.Series += series
-	c.Samples += view.Samples(ids, mint, maxt)
+	addLoad(load, view, ids, mint, maxt)
 
 	looked := min(len(ids), 16)
 	b := labels.NewBuilder(labels.EmptyLabels())
@@ -108,5 +72,23 @@ func countSeries(c *cardinality.Count, f *plan.Fragment, view *samples.View, mat
 		}
 		c.LabelBytes += float64(l.ByteSize()) * series / float64(looked)
 	}
-	return series, nil
+
+	// A shard with far more than its share of the budget's series need not count their groups.
+	if hopeless := f.Cap.Series > 0 && series > 1.5*float64(f.Cap.Series); hopeless || f.Output != plan.SendState || f.Root.Grouping().Empty() {
+		c.Uncounted += series
+		return nil
+	}
+	sel, err := shard.Selections.find(view, newSelector(matchers, plan.Unhashed, f.Root.Grouping()), scope)
+	if err != nil {
+		return err
+	}
+	for i, id := range sel.ids {
+		for len(ids) > 0 && ids[0] < id {
+			ids = ids[1:]
+		}
+		if len(ids) > 0 && ids[0] == id {
+			c.Groups.Add(sel.hashes[i])
+		}
+	}
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -37,25 +36,9 @@ func (s *Scan) newLookup() (job, error) {
 	return &lookup{s, partial.New(spec, s.room())}, nil
 }
 
-// prepareLookup prices a look-up by the most series that it can match.
-func (s *Scan) prepareLookup() {
-	s.newJob, s.units = s.newLookup, len(s.shards)
-	for _, shard := range s.shards {
-		view := shard.Samples.View()
-		for _, matchers := range s.fragment.Lookup.Matchers {
-			s.cost.Series += int64(view.MostMatches(matchers, 0))
-		}
-		view.Close()
-	}
-	s.cost.CPU = time.Duration(s.cost.Series) * lookupEach
-}
-
-// lookupEach is about what it takes to select a series and to read its labels.
-const lookupEach = time.Microsecond
-
 func (l *lookup) run(from, to, _ int) error {
-	for _, shard := range l.shards[from:to] {
-		if err := lookUpShard(l.ctx, l.fragment, shard, l.out, l.account); err != nil {
+	for _, p := range l.parts[from:to] {
+		if err := lookUpShard(l.ctx, l.fragment, p.view, l.out, l.account); err != nil {
 			return err
 		}
 	}
@@ -75,9 +58,8 @@ func (l *lookup) Close() {
 	}
 }
 
-func lookUpShard(ctx context.Context, f *plan.Fragment, shard Shard, out *partial.Partial, account *budget.Account) error {
-	view, scope := shard.Samples.View(), account.Scope()
-	defer view.Close()
+func lookUpShard(ctx context.Context, f *plan.Fragment, view *samples.View, out *partial.Partial, account *budget.Account) error {
+	scope := account.Scope()
 	defer scope.Close()
 	search := view.Search(f.Lookup.Matchers, f.Lookup.MinT, f.Lookup.MaxT, scope)
 	switch f.Output {

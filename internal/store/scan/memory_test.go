@@ -67,7 +67,7 @@ func TestAFragmentIsRefusedBeforeItAllocates(t *testing.T) {
 		account := pool.Open()
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := Run(t.Context(), f, []Shard{{Samples: db, Selections: NewSelections(0)}}, account)
+		_, err := Answer(t.Context(), f, []Shard{{Samples: db, Selections: NewSelections(0)}}, account, Inline)
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 8*poolBytes { // garbage counts too
 			t.Errorf("%s: allocated %d MiB", name, allocated>>20)

@@ -7,10 +7,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
-	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
-	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -29,9 +27,8 @@ type program struct {
 	leaves      []leaf
 	unlabelled  bool // an operator has a row of its own, in the unit without labels
 	batchSeries int
-
-	parts    []part          // one for each shard
-	selected *budget.Account // pays for the parts
+	projects    bool // series that agree on the needed labels are one class
+	guesses     bool // see guessIsBad
 }
 
 // A reading is one selector, and the times of the samples that all its leaves read.
@@ -56,40 +53,42 @@ type part struct {
 	all operator.Batch
 }
 
-func (s *Scan) prepareProgram() error {
+func (s *Scan) findLeaves() {
 	f := s.fragment
 	needed, projects := f.NeededLabels()
-	widest, guesses := 1, false
+	widest := 1
 	f.Source().Walk(f.Grid, func(n *plan.Node, g steps.Grid) {
 		if widest = max(widest, g.Len); n.Kind == plan.Scan && g.Len > 0 {
 			s.addLeaf(n, g, newSelector(f.Matchers(n), needed, f.Partition.Key))
 		}
-		s.unlabelled, guesses = s.unlabelled || n.Calls("vector"), guesses || n.MatchesOnSome()
+		s.unlabelled, s.guesses = s.unlabelled || n.Calls("vector"), s.guesses || n.MatchesOnSome()
 	})
-	s.newJob, s.selected = s.newWorker, s.account.Scope()
+	s.projects = projects
 	s.batchSeries = min(max(s.account.Limits().BatchPoints/widest, 1), mostBatchSeries)
+}
 
+// selectAll finds the series of every shard.
+func (s *Scan) selectAll() error {
 	classes := make([]int32, len(s.readings)) // of the shards so far
-	for _, shard := range s.shards {
-		s.parts = append(s.parts, part{view: shard.Samples.View(), first: s.units})
-		p := &s.parts[len(s.parts)-1]
+	for i, shard := range s.shards {
+		p := &s.parts[i]
+		p.first = s.units
 		if err := s.selectPart(p, shard); err != nil {
 			return err
 		}
 		for i := range p.all.Selected {
 			selected := &p.all.Selected[i]
 			selected.FirstClass, classes[i] = classes[i], classes[i]+int32(len(selected.Labels))
-			if !projects {
+			if !s.projects {
 				selected.Labels = nil
 			}
 		}
 		s.units += p.size
 	}
-	if guesses && s.guessIsBad() {
+	if s.guesses && s.guessIsBad() {
 		s.fail(evidence.ErrUnsafe)
-		return nil
 	}
-	return s.price()
+	return nil
 }
 
 // guessIsBad is for a fragment that matches series on some of their hashed labels, in the hope that
@@ -125,7 +124,7 @@ func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
 func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 	selections, mixed := make([]*selection, len(s.readings)), false
 	for i, r := range s.readings {
-		if selections[i], err = shard.Selections.find(s.ctx, p.view, r.selector, s.selected); err != nil {
+		if selections[i], err = shard.Selections.find(p.view, r.selector, s.selected); err != nil {
 			return err
 		}
 		mixed, p.size = mixed || selections[i].mixed, len(selections[i].ids)
@@ -198,38 +197,15 @@ func (s *Scan) alive(view *samples.View, r *reading, sel *selection, unitOf []in
 	return out, nil
 }
 
-// price works out the scan's cost, and holds it to the fragment's cap.
-func (s *Scan) price() error {
-	f := s.fragment
-	var points float64
-	loads := make([]operator.Load, len(s.leaves))
-	for i, l := range s.leaves {
-		mint, maxt := l.Window(l.grid, f.Lookback)
-		for _, p := range s.parts {
-			ids := p.all.Selected[l.reading].IDs
-			loads[i].Series += float64(len(ids))
-			loads[i].Samples += p.view.Samples(ids, mint, maxt)
-		}
-		s.cost.Series, s.cost.Samples = s.cost.Series+int64(loads[i].Series), s.cost.Samples+int64(loads[i].Samples)
-		points += loads[i].Series * float64(max(l.grid.Len, f.Grid.Len))
-	}
-	s.cost.Points = budget.Bound(points)
-	s.cost.CPU = operator.Price(f, func(n *plan.Node) operator.Load { return loads[s.leafOf(n)] })
-
-	if (cardinality.Price{Series: float64(s.cost.Series), CPU: points * pointSeconds}).Exceeds(f.Cap, len(s.shards)) {
-		return budget.ErrOverQuota
-	}
-	return nil
-}
-
 func (s *Scan) leafOf(n *plan.Node) int {
 	return slices.IndexFunc(s.leaves, func(l leaf) bool { return l.Node == n })
 }
 
-// PassKey says with which scans this one may share morsels.
-func (s *Scan) PassKey() PassKey {
+// passKey is equal for scans that read the same series in the same order, and which may
+// therefore share morsels. It is nil for one that shares with none.
+func (s *Scan) passKey() any {
 	if len(s.readings) == 0 || s.fragment.Partition.Count > 0 {
-		return PassKey{}
+		return nil
 	}
 	var e wire.Encoder
 	for _, r := range s.readings {
@@ -240,7 +216,7 @@ func (s *Scan) PassKey() PassKey {
 		e.Int(p.size)
 		e.Bool(p.paired)
 	}
-	return PassKey{string(e.B), s.units}
+	return string(e.B)
 }
 
 // A worker is the job of a program: it feeds batches to a pipeline.
@@ -269,9 +245,6 @@ func (s *Scan) newWorker() (job, error) {
 	n := len(s.readings)
 	return &worker{Scan: s, Pipeline: pipeline, batch: operator.Batch{Selected: make([]operator.Selected, n)}, cursors: make([]cursor, n)}, nil
 }
-
-func (w *worker) Finish(err error) (*partial.Partial, error) { return w.Pipeline.Finish(err) }
-func (w *worker) Close()                                     { w.Pipeline.Close() }
 
 func (w *worker) run(from, to, end int) error {
 	for i := range w.parts {

@@ -8,28 +8,31 @@
 // that an operator on the shards may need to see together (pairing.go). In most fragments each
 // series is a unit by itself.
 //
+//	answer.go     the entry point
 //	scan.go       prepare, morsels, finish
+//	price.go      what a scan will cost
 //	program.go    cuts the units of a program into batches for package operator
 //	selection.go  the series that each selector matches, which a store keeps
 //	pairing.go    which of those are one unit, which it keeps too
 //	lookup.go     look-ups of series, labels and raw samples
-//	count.go      estimates
+//	count.go      the size of a fragment that is over its cap
 package scan
 
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
-	"github.com/fanoutdb/fanout/internal/store/cpu"
 )
 
 // A Shard is a store's replica of one shard.
@@ -39,14 +42,6 @@ type Shard struct {
 	Selections *Selections
 }
 
-// A Cost is what a scan will take, as far as that can be known before any sample is read.
-type Cost struct {
-	Series  int64 // that are alive in its window, once for each selector in the query
-	Samples int64 // that those have in the window
-	Points  int64 // series times steps
-	CPU     time.Duration
-}
-
 // A Scan is one fragment on one store.
 type Scan struct {
 	ctx      context.Context
@@ -54,9 +49,11 @@ type Scan struct {
 	shards   []Shard
 	account  *budget.Account
 
-	units  int
-	cost   Cost
-	newJob func() (job, error)
+	units    int
+	price    cardinality.Price
+	parts    []part          // one for each shard
+	selected *budget.Account // pays for their series
+	newJob   func() (job, error)
 	program
 
 	failed atomic.Bool
@@ -74,61 +71,62 @@ type job interface {
 	Close()
 }
 
-// Prepare selects the series that f reads on some of a store's shards. Once ctx ends, the scan
-// fails. The caller must close the scan, unless there is an error.
-func Prepare(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (_ *Scan, err error) {
-	s := &Scan{ctx: ctx, fragment: f, shards: shards, account: account}
-	defer func() {
-		if err != nil {
-			s.Close()
-		}
-	}()
+// open starts a scan of some of a store's shards, as they are now. Once ctx ends, the scan
+// fails. The caller must close it.
+func open(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) *Scan {
+	s := &Scan{ctx: ctx, fragment: f, shards: shards, account: account, selected: account.Scope(), parts: make([]part, len(shards))}
+	for i, shard := range shards {
+		s.parts[i].view = shard.Samples.View()
+	}
+	if f.Root != nil {
+		s.findLeaves()
+	}
+	return s
+}
+
+// prepare selects the scan's series, and prices it. It fails with budget.ErrOverQuota if that is over the fragment's cap.
+func (s *Scan) prepare() (_ Work, err error) {
 	defer upstream.Recover(&err)
-	if f.Root == nil {
-		s.prepareLookup()
-	} else if err := s.prepareProgram(); err != nil {
-		return nil, err
+	if s.fragment.Root == nil {
+		s.newJob, s.units = s.newLookup, len(s.shards)
+		s.priceLookup()
+	} else {
+		if s.newJob, err = s.newWorker, s.selectAll(); err != nil {
+			return Work{}, err
+		}
+		if s.Failed() {
+			s.units = 0
+		} else if s.priceProgram(); s.price.Exceeds(s.fragment.Cap, len(s.shards)) {
+			return Work{}, budget.ErrOverQuota
+		}
 	}
 	// Even without units there is a job, as some errors and warnings need no data.
 	first, err := s.newJob()
 	if err != nil {
-		return nil, err
+		return Work{}, err
 	}
 	s.jobs = append(s.jobs, first)
-	return s, nil
+	cost := time.Duration(budget.Bound(s.price.CPU * float64(time.Second)))
+	return Work{Scan: s, Cost: cost, Units: s.units, Bytes: s.account.Held(), Pass: s.passKey()}, nil
 }
 
-func (s *Scan) Cost() Cost { return s.cost }
-
-// Len returns how many units the scan has.
-func (s *Scan) Len() int { return s.units }
-
-// morselTime is long beside what a morsel costs to start, and short beside a small query's wait.
-const morselTime = 500 * time.Microsecond
-
-// Stride returns how many units make a morsel.
-func (s *Scan) Stride() int {
-	return int(max(min(float64(s.units)*float64(morselTime)/float64(s.cost.CPU+1), float64(s.units)), 1))
-}
-
-// A PassKey is equal for scans that read the same series in the same order, and which may
-// therefore share morsels. The zero PassKey is that of a scan that shares with none.
-type PassKey struct {
-	series string
-	units  int
-}
-
-// Failed reports whether the scan needs no more morsels, because Finish will not use them.
+// Failed reports whether the scan needs no more morsels, because finish will not use them.
 func (s *Scan) Failed() bool { return s.failed.Load() }
 
-// Morsel runs the units from up to to of each scan. Several scans must have one PassKey: they take
+// Parallel reports whether the scan can afford one more goroutine. Each has a partial of its own,
+// and those must not make a scan too large that would fit on one.
+func (s *Scan) Parallel() bool {
+	const share = 16 // of what the account may hold
+	return s.account.Held()-s.selected.Held() < s.account.Spare()/share
+}
+
+// Morsel runs the units from up to to of each scan. Several scans must have one Pass: they take
 // turns on a few series at a time, so that those are fetched from memory once, and equal selectors
 // are evaluated once. Each unit of a scan must be run just once, but morsels may run concurrently.
-// If ctx has ended, all the scans fail.
-func Morsel(ctx context.Context, from, to int, scans ...*Scan) {
+func Morsel(from, to int, scans ...*Scan) {
 	jobs, pipelines, turn := make([]job, len(scans)), make([]*operator.Pipeline, 0, len(scans)), to-from
 	for i, s := range scans {
-		if jobs[i] = s.takeJob(ctx); jobs[i] == nil {
+		if jobs[i] = s.takeJob(); jobs[i] == nil {
 			continue
 		}
 		defer s.putJob(jobs[i])
@@ -155,8 +153,8 @@ func runJob(j job, from, to, end int) (err error) {
 }
 
 // takeJob returns a job that is not running, or nil if the scan has failed.
-func (s *Scan) takeJob(ctx context.Context) job {
-	if s.fail(cmp.Or(ctx.Err(), s.ctx.Err())); s.Failed() {
+func (s *Scan) takeJob() job {
+	if s.fail(s.ctx.Err()); s.Failed() {
 		return nil
 	}
 	s.mu.Lock()
@@ -188,9 +186,10 @@ func (s *Scan) fail(err error) {
 	s.failed.Store(true)
 }
 
-// Finish returns one partial for all the scan's shards. No morsel may be running.
-func (s *Scan) Finish() (out *partial.Partial, err error) {
+// finish returns one partial for all the scan's shards. No morsel may be running.
+func (s *Scan) finish() (out *partial.Partial, err error) {
 	defer upstream.Recover(&err)
+	slices.Reverse(s.jobs) // the last to run has the largest partial, if any is large
 	if out, err = s.jobs[0].Finish(s.err); err != nil {
 		return nil, err
 	}
@@ -208,8 +207,8 @@ func (s *Scan) Finish() (out *partial.Partial, err error) {
 			return nil, err
 		}
 	}
-	if s.parts != nil {
-		out.Series = s.cost.Series
+	if s.fragment.Root != nil {
+		out.Series = int64(s.price.Series)
 	}
 	for _, shard := range s.shards {
 		out.Shards.Add(shard.ID)
@@ -217,16 +216,23 @@ func (s *Scan) Finish() (out *partial.Partial, err error) {
 	return out, nil
 }
 
-// Close gives back all that the scan holds, but for the partial that Finish has returned. No morsel may be running.
-func (s *Scan) Close() {
+// release gives back the scan's memory, but for the partial that finish has returned. No morsel may be running.
+func (s *Scan) release() {
 	for _, j := range s.jobs {
 		j.Close()
 	}
+	for i := range s.parts {
+		s.parts[i].all = operator.Batch{}
+	}
+	s.selected.Close()
+	s.jobs = nil
+}
+
+func (s *Scan) close() {
+	s.release()
 	for _, p := range s.parts {
 		p.view.Close()
 	}
-	s.selected.Close()
-	s.jobs, s.parts = nil, nil
 }
 
 // room returns the account for one job's partial.
@@ -237,20 +243,4 @@ func (s *Scan) room() *budget.Account {
 	// One shard may have all of a store's groups, and be asked alone by a hedge.
 	const shardsOfStore = 3
 	return s.account.WithQuota(s.fragment.Cap.Bytes * int64(max(len(s.shards), shardsOfStore)))
-}
-
-// Run runs f on the calling goroutine.
-func Run(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (*partial.Partial, error) {
-	s, err := Prepare(ctx, f, shards, account)
-	if err != nil {
-		return nil, err
-	}
-	defer s.Close()
-	for from, stride := 0, s.Stride(); from < s.Len() && !s.Failed(); from += stride {
-		if s.parts != nil {
-			s.fail(cpu.Yield(ctx, int64(s.cost.CPU/10))) // a point of the scheduler's is about 10 ns
-		}
-		Morsel(ctx, from, min(from+stride, s.Len()), s)
-	}
-	return s.Finish()
 }

@@ -88,36 +88,36 @@ func (c cluster) programsSent(t *testing.T) (fragments []*plan.Fragment) {
 // give what it gives when it runs alone and in one piece. It returns how many shared a pass.
 func (c cluster) requireSameInPasses(t *testing.T, rng *rand.Rand, fragments []*plan.Fragment) (shared int) {
 	pool := c.Pool()
-	scans, passes := make([]*scan.Scan, len(fragments)), map[scan.PassKey][]*scan.Scan{}
+	works, passes := make([]scan.Work, len(fragments)), map[any][]*scan.Scan{}
 	for i, f := range fragments {
-		s, err := scan.Prepare(t.Context(), f, c.Shards, pool.Open())
+		w, err := scan.Prepare(t.Context(), f, c.Shards, pool.Open())
 		require.NoError(t, err, f)
-		scans[i], passes[s.PassKey()] = s, append(passes[s.PassKey()], s)
+		works[i], passes[w.Pass] = w, append(passes[w.Pass], w.Scan)
 	}
 	var morsels sync.WaitGroup
-	for _, s := range scans {
-		pass := passes[s.PassKey()]
-		if s.PassKey() == (scan.PassKey{}) {
-			pass = []*scan.Scan{s}
-		} else if s != pass[0] {
+	for _, w := range works {
+		pass := passes[w.Pass]
+		if w.Pass == nil {
+			pass = []*scan.Scan{w.Scan}
+		} else if w.Scan != pass[0] {
 			shared++
 			continue
 		}
 		for _, s := range pass {
 			require.NoError(t, s.AddJobs(3))
 		}
-		for next := 0; next < s.Len(); {
-			from, to := next, next+1+rng.IntN(s.Len()-next)
-			morsels.Go(func() { scan.Morsel(t.Context(), from, to, pass...) })
+		for next := 0; next < w.Units; {
+			from, to := next, next+1+rng.IntN(w.Units-next)
+			morsels.Go(func() { scan.Morsel(from, to, pass...) })
 			next = to
 		}
 	}
 	morsels.Wait()
 	for i, f := range fragments {
-		whole, errWhole := scan.Run(t.Context(), f, c.Shards, nil)
-		pieces, err := scans[i].Finish()
-		require.ElementsMatch(t, describe(f, whole, errWhole), describe(f, pieces, err), "%s on %+v", f, f.Grid)
-		if scans[i].Close(); err == nil {
+		whole, errWhole := scan.Answer(t.Context(), f, c.Shards, nil, scan.Inline)
+		pieces, err := works[i].Scan.Result()
+		require.ElementsMatch(t, describe(f, whole.Partial, errWhole), describe(f, pieces, err), "%s on %+v", f, f.Grid)
+		if err == nil {
 			pieces.Release()
 		}
 	}

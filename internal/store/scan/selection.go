@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
-	"github.com/fanoutdb/fanout/internal/store/cpu"
 )
 
 // A selector says which series a fragment reads, and which of their labels it needs.
@@ -90,18 +88,27 @@ func NewSelections(limit int64) *Selections {
 	return &Selections{lru.New[selectionKey, any](min(limit, selectionBytes))}
 }
 
+// size returns how many series a kept selection has, and the most that find would have to add to it.
+func (c *Selections) size(v *samples.View, sel selector) (kept, most int) {
+	found, _ := c.kept.Get(selectionKey{epoch: v.Generation().Epoch, selector: sel.key})
+	if s, ok := found.(*selection); ok {
+		return len(s.ids), v.MostMatches(sel.matchers, samples.ID(s.next.Load()))
+	}
+	return 0, v.MostMatches(sel.matchers, 0)
+}
+
 // find returns a selection that has all of a view's series, and perhaps newer ones. It
 // reserves the selection's size, since the cache may drop it while it is in use.
-func (c *Selections) find(ctx context.Context, v *samples.View, sel selector, account *budget.Account) (*selection, error) {
+func (c *Selections) find(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	scope := account.Scope()
-	s, err := c.update(ctx, v, sel, scope)
+	s, err := c.update(v, sel, scope)
 	if scope.Close(); err != nil {
 		return nil, err
 	}
 	return s, account.Reserve(s.size)
 }
 
-func (c *Selections) update(ctx context.Context, v *samples.View, sel selector, account *budget.Account) (*selection, error) {
+func (c *Selections) update(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
 	generation := v.Generation()
 	key := selectionKey{epoch: generation.Epoch, selector: sel.key}
 	found, _ := c.kept.Get(key)
@@ -114,9 +121,6 @@ func (c *Selections) update(ctx context.Context, v *samples.View, sel selector, 
 		return s, nil
 	}
 
-	if err := cpu.Yield(ctx, samples.SeriesPoints*int64(v.MostMatches(sel.matchers, from))); err != nil {
-		return nil, err
-	}
 	added, err := v.Select(sel.matchers, from, account)
 	if err != nil {
 		return nil, err

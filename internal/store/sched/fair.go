@@ -129,7 +129,7 @@ func (q *Queue[S]) next() (best *task[S]) {
 		if f.dear && q.dearBusy == q.dearWorkers {
 			continue
 		}
-		i := slices.IndexFunc(f.tasks, func(t *task[S]) bool { return t.left > 0 })
+		i := slices.IndexFunc(f.tasks, (*task[S]).ready)
 		if i < 0 {
 			continue
 		}

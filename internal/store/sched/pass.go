@@ -54,7 +54,7 @@ func (q *Queue[S]) gatherPass(pass []*task[S], leader *task[S]) []*task[S] {
 // get ahead by no more than half of its price.
 func (t *task[S]) mayFollow(leader *task[S]) bool {
 	ahead := (t.flow.served - leader.flow.served) * t.flow.weight()
-	return t.left > 0 && t.Cost <= 2*leader.Cost && time.Duration(ahead) <= leader.Cost/2
+	return t.ready() && t.Cost <= 2*leader.Cost && time.Duration(ahead) <= leader.Cost/2
 }
 
 // sliceUnits returns how many units a pass runs in one slice.

@@ -22,6 +22,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 const (
@@ -36,6 +38,8 @@ const (
 type Scan interface {
 	// Failed reports whether the rest of its units need not run.
 	Failed() bool
+	// Parallel reports whether a slice may begin while another is running.
+	Parallel() bool
 }
 
 // Work is a scan with its price.
@@ -110,6 +114,10 @@ type task[S Scan] struct {
 
 func (t *task[S]) started() bool { return t.left < t.Units }
 
+func (t *task[S]) ready() bool {
+	return t.left > 0 && (t.running == 0 || t.prepare == nil && t.Scan.Parallel())
+}
+
 // costOf returns the price of so many of the task's units.
 func (t *task[S]) costOf(units int) time.Duration {
 	return time.Duration(float64(t.Cost) * float64(units) / float64(max(t.Units, 1)))
@@ -140,13 +148,19 @@ func New[S Scan](config Config[S]) *Queue[S] {
 	return q
 }
 
-// Close returns once the reads that are in the queue have ended. Later ones fail.
+// Close fails every read, now and later, and returns once no slice runs.
 func (q *Queue[S]) Close() {
 	q.mu.Lock()
-	q.closed = true
+	for q.closed = true; len(q.flows) > 0; {
+		q.end(q.flows[0].tasks[0], q.errClosed())
+	}
 	q.mu.Unlock()
 	q.wake.Broadcast()
 	q.workers.Wait()
+}
+
+func (q *Queue[S]) errClosed() error {
+	return failure.New(failure.Unavailable, "%s is stopping", q.config.Name)
 }
 
 // Do has a worker call prepare, which should cost about setup, and then runs each unit of
@@ -157,7 +171,7 @@ func (q *Queue[S]) Do(ctx context.Context, sender Sender, setup time.Duration, p
 	q.mu.Lock()
 	if q.closed {
 		q.mu.Unlock()
-		return fmt.Errorf("%s is stopping", q.config.Name)
+		return q.errClosed()
 	}
 	q.place(t, Work[S]{Cost: setup, Units: 1})
 	q.mu.Unlock()
@@ -210,7 +224,7 @@ func (q *Queue[S]) work() {
 	w := &worker[S]{Queue: q}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for !q.closed || len(q.flows) > 0 {
+	for !q.closed {
 		if t := q.next(); t != nil {
 			w.runSlice(t)
 		} else {
@@ -222,7 +236,6 @@ func (q *Queue[S]) work() {
 			w.unlocked(runtime.Gosched)
 		}
 	}
-	q.wake.Broadcast()
 }
 
 // unlocked calls f without the mutex, and returns how long it took.

@@ -30,6 +30,7 @@ type read struct {
 	really time.Duration // what it takes, if not its cost
 	pass   any
 	bytes  int64
+	serial bool
 	failAt int // the slice after which it has failed, if not 0
 
 	mu     sync.Mutex
@@ -47,6 +48,8 @@ func (r *read) Failed() bool {
 	defer r.mu.Unlock()
 	return r.failAt > 0 && r.slices >= r.failAt
 }
+
+func (r *read) Parallel() bool { return !r.serial }
 
 // runTogether takes the time of the dearest read, and a tenth of each other's.
 func runTogether(from, to int, reads ...*read) {
@@ -136,6 +139,7 @@ func from(client string, cost time.Duration) *read {
 func TestOneReadUsesEveryCoreButOne(t *testing.T) {
 	onStore(t, 7, func(t *testing.T, s store) {
 		require.InEpsilon(t, time.Second, s.succeeded(s.send(from("a", 7*time.Second))), 0.01)
+		require.InEpsilon(t, time.Second, s.succeeded(s.send(&read{cost: time.Second, serial: true})), 0.01)
 	})
 }
 
@@ -317,7 +321,7 @@ func TestEachUnitRunsOnceWhateverOthersDo(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(3000)) * time.Microsecond)
 				r := s.send(&read{
 					Sender: Sender{Client: fmt.Sprint(random.IntN(4)), Instant: random.IntN(4) == 0},
-					setup:  time.Duration(random.IntN(3)) * 3 * ms, cost: ms / 4 << random.IntN(9), pass: []any{nil, "x", "y"}[random.IntN(3)],
+					setup:  time.Duration(random.IntN(3)) * 3 * ms, cost: ms / 4 << random.IntN(9), serial: random.IntN(4) == 0, pass: []any{nil, "x", "y"}[random.IntN(3)],
 				})
 				if random.IntN(4) > 0 {
 					kept = append(kept, r)

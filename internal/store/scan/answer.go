@@ -1,0 +1,49 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/store/sched"
+)
+
+// Work is a prepared scan, as a store's queue sees it.
+type Work = sched.Work[*Scan]
+
+// A Scheduler calls prepare, which should take about setup, and then has Morsel run each unit of
+// that work once. It is a store's queue, but for tests.
+type Scheduler func(setup time.Duration, prepare func() (Work, error)) error
+
+// Answer runs f on some of a store's shards. If f is over its cap, it answers with f's size instead.
+func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account, schedule Scheduler) (answer cardinality.Answer, err error) {
+	s := open(ctx, f, shards, account)
+	defer s.close()
+	if !f.SizeOnly {
+		// Series and CPU are known to be over the cap before anything runs, and bytes soon after.
+		if err = schedule(s.setupTime(), s.prepare); err == nil {
+			answer.Partial, err = s.finish()
+		}
+		if answer.Price = s.price; !errors.Is(err, budget.ErrOverQuota) {
+			return answer, err
+		}
+		s.release()
+	}
+	err = schedule(s.countTime(), func() (_ Work, err error) {
+		answer, err = s.count()
+		return Work{}, err
+	})
+	return answer, err
+}
+
+// Inline is the Scheduler that runs a scan at once, on the calling goroutine.
+func Inline(_ time.Duration, prepare func() (Work, error)) error {
+	work, err := prepare()
+	if err == nil && work.Units > 0 {
+		Morsel(0, work.Units, work.Scan)
+	}
+	return err
+}

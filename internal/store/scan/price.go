@@ -1,0 +1,82 @@
+package scan
+
+import (
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// What it takes for each series that the index may match. Package operator prices the rest.
+const (
+	reuseSeries  = 10 * time.Nanosecond  // to take it from a kept selection
+	selectSeries = 100 * time.Nanosecond // to select it
+	listSeries   = 300 * time.Nanosecond // to select it and read its labels
+	// copySample is what a look-up of raw samples takes for each.
+	copySample = 20 * time.Nanosecond
+)
+
+// setupTime prices prepare, by the kept selections and a few binary searches.
+func (s *Scan) setupTime() (all time.Duration) {
+	for i, shard := range s.shards {
+		for _, r := range s.readings {
+			kept, most := shard.Selections.size(s.parts[i].view, r.selector)
+			all += time.Duration(kept)*reuseSeries + time.Duration(most)*selectSeries
+		}
+	}
+	return all
+}
+
+// countTime prices count.
+func (s *Scan) countTime() time.Duration {
+	selectors := s.fragment.Lookup.Matchers
+	for _, r := range s.readings {
+		selectors = append(selectors, r.matchers)
+	}
+	return time.Duration(s.mostMatches(selectors)) * listSeries
+}
+
+func (s *Scan) mostMatches(selectors [][]*labels.Matcher) (most int) {
+	for _, p := range s.parts {
+		for _, matchers := range selectors {
+			most += p.view.MostMatches(matchers, 0)
+		}
+	}
+	return most
+}
+
+// priceLookup prices a look-up by the most series that it can match. That is too rough to hold
+// against the budget for series, so the price has none.
+func (s *Scan) priceLookup() {
+	l := s.fragment.Lookup
+	series := float64(s.mostMatches(l.Matchers))
+	s.price.CPU = operator.FragmentTime.Seconds() + series*listSeries.Seconds()
+	if len(l.Matchers) == 0 { // the index lists its strings, and looks for one series that has each
+		s.price.CPU += float64(s.mostMatches([][]*labels.Matcher{nil})) * reuseSeries.Seconds()
+	}
+	if s.fragment.Output == plan.SendSamples {
+		const interval, longest = 15_000, 30 * 24 * 3600_000 // the usual ones, in ms
+		s.price.CPU += series * min(max(float64(l.MaxT)-float64(l.MinT), 0), longest) / interval * copySample.Seconds()
+	}
+}
+
+// priceProgram prices a program whose series have been selected.
+func (s *Scan) priceProgram() {
+	loads := make([]operator.Load, len(s.leaves))
+	for i, l := range s.leaves {
+		mint, maxt := l.Window(l.grid, s.fragment.Lookback)
+		for _, p := range s.parts {
+			addLoad(&loads[i], p.view, p.all.Selected[l.reading].IDs, mint, maxt)
+		}
+		s.price.Series, s.price.Samples = s.price.Series+loads[i].Series, s.price.Samples+loads[i].Samples
+	}
+	s.price.CPU = operator.Price(s.fragment, func(n *plan.Node) operator.Load { return loads[s.leafOf(n)] })
+}
+
+func addLoad(load *operator.Load, view *samples.View, ids []samples.ID, mint, maxt int64) {
+	load.Series += float64(len(ids))
+	load.Samples += view.Samples(ids, mint, maxt)
+}
