@@ -24,9 +24,10 @@ type Pool struct {
 	// Ceiling, if it is set, is the most memory that the Go runtime should hold. See collectFor.
 	Ceiling int64
 
-	node string
-	size int64
-	used atomic.Int64
+	node      string
+	size      int64
+	used      atomic.Int64
+	unchecked atomic.Int64 // bytes reserved since collectFor was last called
 }
 
 // NewPool returns a pool of size bytes. Refusals name the node.
@@ -117,7 +118,8 @@ func (a *Account) Reserve(n int64) error {
 	case a.pool.used.Add(n) > a.pool.room(held):
 		a.pool.used.Add(-n)
 		err = failure.New(failure.Busy, "other requests hold the memory of %s: try again, or raise --memory-limit", a.pool.node)
-	case n >= a.pool.size/64:
+	case a.pool.unchecked.Add(n) >= a.pool.size/64:
+		a.pool.unchecked.Store(0)
 		a.pool.collectFor(n)
 	}
 	if err != nil {

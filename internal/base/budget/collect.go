@@ -5,7 +5,7 @@ import (
 	"runtime/metrics"
 )
 
-// collectFor comes before a large allocation, and waits for a collection if n more
+// collectFor comes before a large allocation, or after many small ones, and waits for a collection if n more
 // bytes would pass the ceiling. What earlier requests gave back to the pool is still
 // garbage, and the collector's own limit is soft: on a busy machine it falls behind.
 func (p *Pool) collectFor(n int64) {

@@ -134,7 +134,7 @@ func (q *Queue[S]) next() (best *task[S]) {
 			continue
 		}
 		t := f.tasks[i]
-		if ends := f.served + float64(t.costOf(t.left))/f.weight(); ends < soonest {
+		if ends := f.served + float64(t.costOf(t.left))/f.weight(); ends < soonest && !q.awaitsFollower(t) {
 			best, soonest = t, ends
 		}
 	}

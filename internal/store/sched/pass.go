@@ -49,6 +49,14 @@ func (q *Queue[S]) gatherPass(pass []*task[S], leader *task[S]) []*task[S] {
 	return pass
 }
 
+// awaitsFollower reports whether a task has just been joined by another, which cannot use as many
+// workers yet. The pass slows down for a few slices, or it would leave that one behind for good.
+func (q *Queue[S]) awaitsFollower(leader *task[S]) bool {
+	return leader.Pass != nil && leader.running > 0 && slices.ContainsFunc(q.passes[leader.Pass], func(t *task[S]) bool {
+		return t.running > t.slices && t.left > 0 && t.next == leader.next
+	})
+}
+
 // mayFollow reports whether t may run out of turn, in the leader's pass. Followers
 // delay the leader, so they may not be much dearer than it, and another client's may
 // get ahead by no more than half of its price.

@@ -108,14 +108,17 @@ type task[S Scan] struct {
 	// Units go round in a circle, from wherever the task joined a pass.
 	next, left int // the next unit to hand out, and how many are still to hand out
 	running    int // slices
+	slices     int // of its scan, that have ended
 	err        error
 	done       chan struct{} // closed once it has left the queue and no slice of it runs
 }
 
 func (t *task[S]) started() bool { return t.left < t.Units }
 
+// ready reports whether a worker may begin a slice of t. A task gets one more worker for each slice
+// that it has ended, so that it has time to find out how much memory each takes.
 func (t *task[S]) ready() bool {
-	return t.left > 0 && (t.running == 0 || t.prepare == nil && t.Scan.Parallel())
+	return t.left > 0 && (t.running == 0 || t.running <= t.slices && t.Scan.Parallel())
 }
 
 // costOf returns the price of so many of the task's units.
@@ -270,7 +273,7 @@ func (w *worker[S]) runSlice(leader *task[S]) {
 
 	priced := w.account(units, took)
 	if leader.prepare != nil && leader.flow != nil && err == nil {
-		leader.prepare = nil
+		leader.prepare, leader.slices = nil, 0
 		w.place(leader, prepared)
 	}
 	for _, t := range w.pass {
@@ -303,6 +306,7 @@ func (w *worker[S]) run(prepare func() (Work[S], error), from, to int) (_ Work[S
 // account charges the clients of a pass for a slice, and returns its price.
 func (w *worker[S]) account(units int, took time.Duration) (priced time.Duration) {
 	for _, t := range w.pass {
+		t.slices++
 		price := t.costOf(units)
 		if priced += price; t.flow != nil {
 			t.flow.charge(price, took/time.Duration(len(w.pass)))

@@ -138,7 +138,7 @@ func from(client string, cost time.Duration) *read {
 
 func TestOneReadUsesEveryCoreButOne(t *testing.T) {
 	onStore(t, 7, func(t *testing.T, s store) {
-		require.InEpsilon(t, time.Second, s.succeeded(s.send(from("a", 7*time.Second))), 0.01)
+		require.InEpsilon(t, time.Second, s.succeeded(s.send(from("a", 7*time.Second))), 0.02)
 		require.InEpsilon(t, time.Second, s.succeeded(s.send(&read{cost: time.Second, serial: true})), 0.01)
 	})
 }
@@ -257,15 +257,17 @@ func TestManyModestClientsAreShedOnlyWhenItIsHopeless(t *testing.T) {
 }
 
 func TestReadsOfTheSameSeriesShareAPass(t *testing.T) {
-	onStore(t, 1, func(t *testing.T, s store) {
-		panel := func(i int) *read {
-			return &read{Sender: Sender{Client: fmt.Sprint(i % 3)}, cost: time.Second, pass: "x"}
-		}
-		early := s.sendMany(6, panel)
-		time.Sleep(700 * ms)
-		late := s.sendMany(4, panel)
-		require.Less(t, s.succeeded(slices.Concat(early, late)...), 1800*ms)
-	})
+	for _, workers := range []int{1, 4} {
+		onStore(t, workers, func(t *testing.T, s store) {
+			panel := func(i int) *read {
+				return &read{Sender: Sender{Client: fmt.Sprint(i % 3)}, cost: time.Duration(workers) * time.Second, pass: "x"}
+			}
+			early := s.sendMany(6, panel)
+			time.Sleep(700 * ms)
+			late := s.sendMany(4, panel)
+			require.Less(t, s.succeeded(slices.Concat(early, late)...), 1900*ms)
+		})
+	}
 }
 
 func TestFollowersDelayAReadByLittle(t *testing.T) {
