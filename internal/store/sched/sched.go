@@ -6,10 +6,11 @@
 // sees the same reads at about the same prices, so all order them alike without
 // talking to each other, however many query nodes send them.
 //
-//	sched.go  a read's way through the queue, and the workers that run its slices
-//	fair.go   which read is next (weighted fair queueing), and which is shed
-//	pass.go   which other reads share that slice
-//	pace.go   how dear work gives way to other processes on a crowded machine
+//	sched.go    a read's way through the queue, and the workers that run its slices
+//	fair.go     which read is next (weighted fair queueing), and which is shed
+//	pass.go     which other reads share that slice
+//	pace.go     how dear work gives way to other processes on a crowded machine
+//	overrun.go  what happens when a slice takes far longer than its price
 package sched
 
 import (
@@ -83,18 +84,21 @@ type Config[S Scan] struct {
 type Queue[S Scan] struct {
 	config      Config[S]
 	dearWorkers int // the most that run dear slices at once
-	workers     sync.WaitGroup
+	goroutines  sync.WaitGroup
 
 	priced, spent, shared, refused prometheus.Counter
 
-	mu        sync.Mutex
-	wake      sync.Cond // of idle workers
-	closed    bool
-	flows     []*flow[S]
-	passes    map[any][]*task[S] // in order of arrival
-	dearBusy  int                // workers
-	speed     speed
-	lastCheap time.Time // when a read last turned out to be cheap
+	mu             sync.Mutex
+	wake           sync.Cond // of idle workers
+	closed         bool
+	flows          []*flow[S]
+	passes         map[any][]*task[S] // in order of arrival
+	workers        []*worker[S]
+	idle, dearBusy int  // of those workers
+	overruns       int  // workers that were replaced, and have not ended
+	watching       bool // replaceOverruns is due
+	speed          speed
+	lastCheap      time.Time // when a read last turned out to be cheap
 }
 
 // A task is one call of Do. Its queue's mutex guards it.
@@ -146,7 +150,7 @@ func New[S Scan](config Config[S]) *Queue[S] {
 		return q.timeFor(q.backlogUpTo(unbounded)).Seconds()
 	})
 	for range q.dearWorkers + 1 {
-		q.workers.Go(q.work)
+		q.workers = append(q.workers, q.startWorker())
 	}
 	return q
 }
@@ -159,7 +163,7 @@ func (q *Queue[S]) Close() {
 	}
 	q.mu.Unlock()
 	q.wake.Broadcast()
-	q.workers.Wait()
+	q.goroutines.Wait()
 }
 
 func (q *Queue[S]) errClosed() error {
@@ -177,8 +181,8 @@ func (q *Queue[S]) Do(ctx context.Context, sender Sender, setup time.Duration, p
 		return q.errClosed()
 	}
 	q.place(t, Work[S]{Cost: setup, Units: 1})
+	q.findWorker()
 	q.mu.Unlock()
-	q.wake.Signal()
 	select {
 	case <-t.done:
 	case <-ctx.Done():
@@ -221,17 +225,31 @@ type worker[S Scan] struct {
 	// unyielded and unrested are the time that it has run since it last gave way
 	// to other goroutines, and to other processes.
 	unyielded, unrested time.Duration
+	cheapSince          time.Time // when its slice began, if that is a cheap one
+	replaced            bool
 }
 
-func (q *Queue[S]) work() {
+func (q *Queue[S]) startWorker() *worker[S] {
 	w := &worker[S]{Queue: q}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for !q.closed {
-		if t := q.next(); t != nil {
+	q.goroutines.Go(w.work)
+	return w
+}
+
+func (w *worker[S]) work() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for !w.closed {
+		if t := w.next(); t != nil {
 			w.runSlice(t)
 		} else {
-			q.wake.Wait()
+			w.idle++
+			w.wake.Wait()
+			w.idle--
+		}
+		if w.replaced {
+			w.overruns--
+			w.findWorker() // for the task's next slice
+			return
 		}
 		if w.unyielded >= sliceTime {
 			// On one core, nothing else could so much as join the queue.
@@ -255,6 +273,8 @@ func (w *worker[S]) runSlice(leader *task[S]) {
 	dear := leader.flow.dear
 	if dear {
 		w.dearBusy++
+	} else {
+		w.cheapSince = time.Now()
 	}
 	w.pass = w.gatherPass(w.pass, leader)
 	from, units := leader.next, sliceUnits(w.pass)
@@ -265,11 +285,12 @@ func (w *worker[S]) runSlice(leader *task[S]) {
 		w.scans = append(w.scans, t.Scan)
 	}
 	if w.next() != nil {
-		w.wake.Signal()
+		w.findWorker()
 	}
 	var prepared Work[S]
 	var err error
 	took := w.unlocked(func() { prepared, err = w.run(leader.prepare, from, from+units) })
+	w.cheapSince = time.Time{}
 
 	priced := w.account(units, took)
 	if leader.prepare != nil && leader.flow != nil && err == nil {

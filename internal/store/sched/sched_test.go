@@ -196,6 +196,16 @@ func TestAFalsePriceBuysLittle(t *testing.T) {
 	})
 }
 
+func TestSlicesThatOverrunDoNotHoldUpCheapReads(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		hostile := s.sendMany(10, func(int) *read { return &read{cost: ms / 2, really: time.Minute} })
+		require.Less(t, s.succeeded(s.send(from("", ms))), 10*overrunTime)
+		s.succeeded(hostile...)
+		synctest.Wait()
+		require.Zero(t, s.overruns)
+	})
+}
+
 func TestRulesPassAFloodOfCheapReads(t *testing.T) {
 	for _, ruler := range []Sender{{Rule: true}, {Client: "outside", Instant: true}} {
 		onStore(t, 1, func(t *testing.T, s store) {
