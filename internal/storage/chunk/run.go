@@ -63,6 +63,8 @@ func (r *run) due(slot int) int64 { return r.origin + int64(slot)*r.interval }
 
 func (r *run) time(slot int) int64 {
 	switch {
+	case slot == r.slots-1:
+		return r.maxT
 	case r.flags&allLate != 0:
 		return r.due(slot) + int64(r.late.at(slot))
 	case r.flags&someLate != 0 && r.isLate(slot):
