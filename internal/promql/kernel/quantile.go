@@ -45,11 +45,8 @@ func (b *batch) sorted(out []float64, f func(step int, keys ordered) float64) {
 	for i := range out {
 		nextLo, nextHi := b.lo[i], b.hi[i]
 		if i == 0 || nextHi-hi > 2*(hi-nextLo) { // too few stay to be worth keeping
-			copy(window, vacancies)
-			if lo, hi = nextLo, nextLo; !window.replacesQuickly() {
-				slices.Sort(window[:copy(window, keys[lo:nextHi])])
-				hi = nextHi
-			}
+			lo, hi = nextLo, nextHi
+			window.refill(keys[lo:hi], vacancies)
 		}
 		both := min(nextLo-lo, nextHi-hi)
 		window.replaceAll(keys[lo:lo+both], keys[hi:])
@@ -58,6 +55,19 @@ func (b *batch) sorted(out []float64, f func(step int, keys ordered) float64) {
 		if lo, hi, out[i] = nextLo, nextHi, steps.Absent; lo < hi {
 			out[i] = f(i, window[:hi-lo])
 		}
+	}
+}
+
+// refill makes o hold just the given keys.
+func (o ordered) refill(keys, vacancies []int64) {
+	if !o.replacesQuickly() || slices.IsSorted(keys) {
+		copy(o[len(keys):], vacancies)
+		slices.Sort(o[:copy(o, keys)])
+		return
+	}
+	copy(o, vacancies)
+	for n := 0; n < len(keys); n += 8 {
+		o[:n+8].replaceAll(vacancies[:min(8, len(keys)-n)], keys[n:])
 	}
 }
 
