@@ -51,7 +51,7 @@ var bugs = map[string][]edit{
 	"a class lacks a label that is read":         {{"promql/plan/unit.go", "(i == 1 || i == 3 || ", "(i == 1 || "}},
 	"the cache misses a late write":              {{"query/cache/extent.go", "r.View.Changes.Since(s.asOf)", "r.View.Changes.Since(s.asOf + 1)"}},
 	"a cached value forgets its inputs' version": {{"query/root/root.go", "	r.read.Add(result.Version)\n", ""}},
-	"stored histograms are all gauges":           {{"storage/samples/histogram.go", "	if d.Bool() {\n		h.CounterResetHint", "	if d.Bool() || true {\n		h.CounterResetHint"}},
+	"stored histograms are all gauges":           {{"storage/native/layout.go", "return h.CounterResetHint == histogram.GaugeType }", "return true }"}},
 	"evidence is ignored":                        {{"promql/evidence/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
 	"a match on some labels sends no evidence":   {{"promql/operator/match.go", "a.evidence != nil && ", "false && "}},
 	"every shard makes vector(0)":                {{"store/scan/program.go", " && shard.ID == 0", ""}},
