@@ -117,7 +117,7 @@ func (t *trial) haPairs(hold time.Duration) error {
 		t.sleep(3 * time.Second) // the first to write is elected
 	}
 
-	err := errors.Join(t.killQuery(hold/briefly), t.killAll(18*time.Second))
+	err := errors.Join(t.killQuery(hold/briefly), t.twoDown(18*time.Second), t.killAll(18*time.Second))
 	for index := 0; index < len(cutOff) && err == nil; index++ {
 		t.sleep(5 * time.Second) // for the senders to catch up
 		t.say("sender %d of each pair is cut off", index)

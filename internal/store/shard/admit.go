@@ -68,7 +68,7 @@ func (a *admission) run(encoded []byte) error {
 func (a *admission) ruleOnClaims() {
 	a.receipt.Latest = a.stamp + a.maxAhead
 	for _, c := range a.Claims {
-		ruling, deposed := a.elections.rule(c, a.stamp, a.receipt.Latest)
+		ruling, deposed := a.elections.rule(c, occasion{a.stamp, a.receipt.Latest, a.header.writable})
 		if a.receipt.Rulings = append(a.receipt.Rulings, ruling); deposed != "" {
 			a.config.Metrics.takeovers.Inc()
 			a.config.Logger.Info("an HA group has a new elected sender", "group", c.Group, "sender", c.Sender, "silent", deposed)

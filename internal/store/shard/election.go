@@ -24,8 +24,9 @@ const (
 	// elected sender had been silent for challengeAfter. Senders that write only once a minute
 	// are thus not deposed between two scrapes.
 	challengeAfter, challengeSpan = 5_000, 5_000
-	// A standby whose samples are over behindAfter old may have been cut off together with the
-	// elected sender. It waits for comebackWait, which is twice Prometheus's longest pause between tries.
+	// A standby whose samples are over behindAfter old may have been cut off together with the elected sender.
+	// If some shard has taken no writes for that long, the elected sender may only be pausing between tries.
+	// In both cases the standby waits for comebackWait, twice Prometheus's longest such pause.
 	behindAfter, comebackWait = 10_000, 10_000
 	// forgetAfter is how far behind the seal a group's last activity must be, for it to be forgotten.
 	forgetAfter = 24 * 3_600_000
@@ -45,15 +46,21 @@ type election struct {
 
 	// These are 0 again whenever the elected sender is heard.
 	challenged int64 // the standby's newest sample when its challenge began
-	heldSince  int64 // the stamp at which a standby was first told to wait
+	heldSince  int64 // the stamp from which a standby's wait counts
 }
 
-// rule takes in a claim of an entry, in which no sample may be after latest.
-// It also returns the sender that the claim has deposed, if any.
-func (es elections) rule(c write.Claim, stamp, latest int64) (r write.Ruling, deposed string) {
+// An occasion is what an election needs to know of the entry that brings a claim.
+type occasion struct {
+	stamp    int64
+	latest   int64 // later samples are too new
+	writable int64 // as in header
+}
+
+// rule takes in a claim. It also returns the sender that the claim has deposed, if any.
+func (es elections) rule(c write.Claim, at occasion) (r write.Ruling, deposed string) {
 	e := es[c.Group]
 	switch {
-	case c.Newest > latest: // a tenure that reached so far would keep every other sender out
+	case c.Newest > at.latest: // a tenure that reached so far would keep every other sender out
 		return write.Ruling{Verdict: write.ClaimTooNew}, ""
 	case e == nil && len(es) >= write.MaxGroups:
 		return write.Ruling{Verdict: write.TooManyGroups}, ""
@@ -62,7 +69,7 @@ func (es elections) rule(c write.Claim, stamp, latest int64) (r write.Ruling, de
 		es[c.Group] = e
 	}
 	if elected := e.last().Sender; c.Sender != elected {
-		switch wins, waits := e.challenge(c, stamp); {
+		switch wins, waits := e.challenge(c, at); {
 		case waits:
 			r.Verdict = write.Undecided
 		case wins:
@@ -73,7 +80,7 @@ func (es elections) rule(c write.Claim, stamp, latest int64) (r write.Ruling, de
 	}
 	if last := e.last(); c.Sender == last.Sender {
 		last.Through = max(last.Through, c.Newest+tenureLead)
-		e.heard, e.challenged, e.heldSince = stamp, 0, 0
+		e.heard, e.challenged, e.heldSince = at.stamp, 0, 0
 	}
 	r.Tenures = slices.Clone(e.tenures)
 	return r, deposed
@@ -82,19 +89,20 @@ func (es elections) rule(c write.Claim, stamp, latest int64) (r write.Ruling, de
 func (e *election) last() *write.Tenure { return &e.tenures[len(e.tenures)-1] }
 
 // challenge takes in the claim of a sender that is not elected.
-func (e *election) challenge(c write.Claim, stamp int64) (wins, waits bool) {
+func (e *election) challenge(c write.Claim, at occasion) (wins, waits bool) {
 	// A sender that has not been seen before, such as the same one under a new name, has no rhythm to prove.
-	newcomer, silence := c.Sender != e.standby, stamp-e.heard
+	newcomer, silence := c.Sender != e.standby, at.stamp-e.heard
 	if e.standby = c.Sender; e.challenged == 0 && silence >= challengeAfter {
 		e.challenged = c.Newest
 	}
 	if silence < takeoverSilence {
 		return false, false
 	}
-	if e.heldSince == 0 && c.Newest < stamp-behindAfter {
-		e.heldSince = stamp
+	behind, outage := c.Newest < at.stamp-behindAfter, at.writable != 0 && at.writable < at.stamp-behindAfter
+	if outage || behind && e.heldSince == 0 {
+		e.heldSince = at.stamp
 	}
-	if stamp-e.heldSince < comebackWait {
+	if at.stamp-e.heldSince < comebackWait {
 		return false, !e.tenures.Cover(c.Newest)
 	}
 	proven := newcomer || e.heldSince != 0 || c.Newest-e.challenged >= challengeSpan

@@ -32,7 +32,7 @@ func play(seconds int64, scrapers ...scraper) (runs []string) {
 			}
 			for ; s.next <= now; s.next += s.interval {
 				t, stamp := epoch+s.next*second, epoch+now*second
-				ruling, _ := es.rule(write.Claim{Sender: s.name, Newest: t}, stamp, stamp+minute)
+				ruling, _ := es.rule(write.Claim{Sender: s.name, Newest: t}, occasion{stamp: stamp, latest: stamp + minute})
 				if ruling.Verdict == write.Undecided {
 					break
 				}
@@ -87,6 +87,22 @@ func (l *leader) claim(group, sender string, newest int64) write.Ruling {
 	entry, _, err := l.prepare(nil, write.Origin{Claims: []write.Claim{{Group: group, Sender: sender, Newest: newest}}})
 	require.NoError(l.t, err)
 	return l.commit(entry).receipt.Rulings[0]
+}
+
+func TestStandbyWaitsWhileAShardTakesNoWrites(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.wait(second)
+	l.claim("pair", "a", l.now)
+	l.now += 15 * second
+	for range 60 {
+		l.now += second
+		require.Equal(t, write.Undecided, l.claim("pair", "b", l.now).Verdict)
+	}
+	waiting := l.now
+	l.wait(9 * second)
+	require.Equal(t, write.Undecided, l.claim("pair", "b", waiting).Verdict, "the elected sender gets time to try again")
+	l.wait(second)
+	require.True(t, l.claim("pair", "b", waiting).Tenures.Keeps("b", waiting))
 }
 
 func TestElectionsAreBounded(t *testing.T) {
