@@ -43,7 +43,7 @@ That took about 20 minutes with four threads on a crowded machine. The default b
 | Planted | Bound | Found after |
 | --- | --- | --- |
 | **An empty disk takes the word of stores that have no log** (seed 2410) | `1,0,0,join` | 8,367 states |
-| **One of four voters hears only two others** (seed 83807) | `1,1,1,join` | 1,424,101, by the same story as that seed |
+| **One of four voters hears only two others** (seed 83807) | `1,1,1,join` | 1,424,101, by the same story as that seed; 1,784,054 in the finished search |
 | The poll leaves out the outgoing voter | `1,1,1,join` | 331,047 |
 | The poll leaves out the voters of a proposed configuration | `1,1,1,join` | 311,310 |
 | A replica may vote again in the polled term | `1,1,1,join` | 921 |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
@@ -56,6 +57,9 @@ func TestRecoverEmptiesTheCaches(t *testing.T) {
 
 	c.Signal(syscall.SIGKILL, "store-0", "store-1")
 	for _, name := range []string{"store-0", "store-1"} {
+		lock, err := launch.Lock(c.Node(name).Data) // It waits for the old process to go, and with it its ports.
+		require.NoError(t, err)
+		require.NoError(t, lock.Close())
 		harness.Eventually(t, func() error { return os.RemoveAll(c.Node(name).Data) })
 	}
 	for _, n := range c.Role("store") {
