@@ -119,3 +119,21 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Shards seem to have been down, or clocks to have jumped, for {{ $value | humanizeDuration }}. Check the clocks, then run fanout settings --confirm-gap."}
+
+      - alert: FanoutRulesFailing
+        expr: sum by (job) (rate(fanout_rule_evaluation_failures_total[10m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Some rules fail, so their alerts can neither begin nor end. The query page lists them."}
+
+      - alert: FanoutRulesLate
+        expr: sum by (job) (rate(fanout_rule_evaluations_missed_total[10m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Some groups take longer than their interval. The query page lists the dearest."}
+
+      - alert: FanoutRuleFilesRefused
+        expr: fanout_rule_files_refused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refused its rule files, and runs older rules. Its log has the line."}

@@ -67,3 +67,7 @@ there is no 019: that number was skipped.
 | [035](035-let-short-scans-take-turns.md) | Let the short scans of a rollover take turns |
 | [034](034-try-a-long-range-as-a-light-one.md) | Try a long range as a light fragment first, and spread the work that fell on one machine |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
+
+| | Around the engine |
+| --- | --- |
+| [084](084-resume-rules-by-replay.md) | Evaluate rules on the query nodes, and take over a group by replaying it |

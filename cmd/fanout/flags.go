@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/rules"
 )
 
 // A flagger is a command, or a part of one that `fanout up` passes on to its nodes.
@@ -65,6 +66,7 @@ type queryFlags struct {
 	ha            ingest.HALabels
 	cancel        bool
 	access        api.Access
+	rules         rules.Options
 	origins       string
 
 	backfill, changeSettings bool // `fanout up` always enables these
@@ -75,6 +77,7 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("slow-query", "Log queries that take this long; 0 for none.").Default("5s").SetValue(duration{&f.slow, 0})
 	cmd.Flag("lookback-delta", "How far back a selector looks for a sample.").Default("5m").SetValue(duration{&f.plan.Lookback, time.Millisecond})
 	f.addLimits(cmd)
+	f.addRules(cmd)
 	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, the HTTP user or the address does.").Default("X-Grafana-User").StringVar(&f.clientHeader)
 	cmd.Flag("ha-replica-label", "The label that tells the senders of an HA group apart. It is dropped, and one sender's samples are kept.").Default("__replica__").StringVar(&f.ha.Replica)
 	cmd.Flag("ha-cluster-label", "The label that names an HA group.").Default("cluster").StringVar(&f.ha.Cluster)
@@ -93,10 +96,21 @@ func (f *queryFlags) addLimits(cmd flagger) {
 	cmd.Flag("max-result-size", "The most bytes of JSON in a response, before compression.").Default("256MiB").SetValue(amount{&l.Result})
 }
 
+func (f *queryFlags) addRules(cmd flagger) {
+	o := &f.rules
+	cmd.Flag("rule-files", "Prometheus's rule files. They are followed as they change. May be repeated.").PlaceHolder("GLOB").SetValue(list{&o.Files})
+	cmd.Flag("rule-interval", "How often a group is evaluated, unless it says.").Default("1m").SetValue(duration{&o.Interval, time.Second})
+	cmd.Flag("rule-query-offset", "How far behind the clock a group reads, unless it says.").Default("0s").SetValue(duration{&o.QueryOffset, 0})
+	cmd.Flag("alertmanager-url", "Where alerts go. Give it for each Alertmanager of a cluster.").PlaceHolder("URL").SetValue(list{&o.Alertmanagers})
+	cmd.Flag("web.external-url", "The query page as people reach it, for the links in alerts.").PlaceHolder("URL").URLVar(&o.ExternalURL)
+}
+
 func (f *queryFlags) check() (err error) {
 	if f.access.Origins, err = regexp.Compile("^(?s:" + f.origins + ")$"); err != nil {
 		return fmt.Errorf("--web.cors.origin: %w", err)
 	}
-	f.plan.Features, err = plan.ParseFeatures(f.features)
-	return err
+	if f.plan.Features, err = plan.ParseFeatures(f.features); err != nil {
+		return err
+	}
+	return f.rules.Check(f.plan.Features.Parser())
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"net/url"
 
 	"github.com/alecthomas/kingpin/v2"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/rules"
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
@@ -57,11 +59,11 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		for _, flag := range cmd.Model().Flags {
 			flags[flag.Name] = flag.String()
 		}
-		return base.run(ctx, topology.Query, func(n *node) (*service, error) { return f.open(n, flags), nil })
+		return base.run(ctx, topology.Query, func(n *node) (*service, error) { return f.open(n, flags) })
 	}
 }
 
-func (f *queryFlags) open(n *node, flags map[string]string) *service {
+func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	collectAbove(min(int64(n.memory)/3, 1<<30))
 	n.pool.Limits = f.limits
 	reads := query.New(query.Config{
@@ -71,10 +73,21 @@ func (f *queryFlags) open(n *node, flags map[string]string) *service {
 	writes := ingest.New(ingest.Config{
 		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Peers: n.peers, Pool: n.pool, HA: f.ha, Logger: n.log, Registerer: n.registry,
 	})
+	if f.rules.ExternalURL == nil {
+		self, _ := n.current.Load().Node(n.name)
+		f.rules.ExternalURL = &url.URL{Scheme: "http", Host: self.HTTP}
+	}
+	ruler, err := rules.Start(rules.Config{
+		Options: f.rules, Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes,
+		Parser: f.plan.Features.Parser(), Pool: n.pool, Timeout: f.timeout, Logger: n.log, Registerer: n.registry,
+	})
+	if err != nil {
+		return nil, err
+	}
 	mux := http.NewServeMux()
 	web.Register(mux)
 	endpoints := api.New(api.Config{
-		Name: n.name, Topology: n.current.Load, Query: reads, Ingest: writes, Parser: f.plan.Features.Parser(), Pool: n.pool,
+		Name: n.name, Topology: n.current.Load, Query: reads, Ingest: writes, Rules: ruler, Parser: f.plan.Features.Parser(), Pool: n.pool,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableSettings: f.changeSettings, Flags: flags,
 		Lookback: f.plan.Lookback, Access: f.access, Now: n.now, Logger: n.log, Registerer: n.registry,
@@ -89,9 +102,10 @@ func (f *queryFlags) open(n *node, flags map[string]string) *service {
 			return nil
 		},
 		close: func() error {
+			ruler.Close()
 			writes.Close()
 			reads.Close()
 			return nil
 		},
-	}
+	}, nil
 }

@@ -45,6 +45,11 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if cfg.Dir == "" {
 			return errors.New("--dir is empty: name a folder")
 		}
+		for i, pattern := range queries.rules.Files { // A node's argv must work from any folder.
+			if queries.rules.Files[i], err = filepath.Abs(pattern); err != nil {
+				return err
+			}
+		}
 		if err := cmp.Or(checkNewCluster(cfg.Dir, values), queries.check()); err != nil {
 			return err
 		}
@@ -103,7 +108,12 @@ func (r *relay) Flag(name, help string) *kingpin.FlagClause {
 func (r *relay) args() []string {
 	var args []string
 	for _, f := range r.given {
-		switch m := f.Model(); {
+		m := f.Model()
+		switch l, repeated := m.Value.(list); {
+		case repeated:
+			for _, value := range *l.values {
+				args = append(args, "--"+m.Name, value)
+			}
 		case !m.IsBoolFlag():
 			args = append(args, "--"+m.Name, m.String())
 		case m.String() == "true":

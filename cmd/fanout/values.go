@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -90,4 +92,15 @@ func (i instant) Set(text string) (err error) {
 		return fmt.Errorf("%q is not a time such as 2026-01-31T12:00:00Z", text)
 	}
 	return nil
+}
+
+// A list is a flag that may be repeated, and whose values may have commas.
+type list struct{ values *[]string }
+
+func (l list) Set(text string) error { *l.values = append(*l.values, text); return nil }
+func (l list) IsCumulative() bool    { return true }
+
+// String leaves out passwords in URLs, since the API shows it.
+func (l list) String() string {
+	return regexp.MustCompile(`://[^/ ]*@`).ReplaceAllString(strings.Join(*l.values, " "), "://")
 }

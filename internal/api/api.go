@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/rules"
 )
 
 // Config is what the API needs from the rest of a query node.
@@ -27,6 +28,7 @@ type Config struct {
 	Topology func() *topology.Topology
 	Query    *query.Node
 	Ingest   *ingest.Router
+	Rules    *rules.Ruler
 	Parser   parser.Parser // with the features that Query has
 	Lookback time.Duration // likewise
 	Pool     *budget.Pool
@@ -103,6 +105,10 @@ func (s *server) routes() {
 	s.handle(writing, "/api/v1/write", s.Ingest.ServeWrite, post)
 	s.handle(administering, "/api/v1/backfill", only(s.EnableBackfill, "--enable-backfill", s.Ingest.ServeBackfill), post)
 
+	s.route("rules", s.serve(s.rules), get)
+	s.route("alerts", s.serve(s.alerts), get)
+	s.route("alertmanagers", s.serve(s.alertmanagers), get)
+
 	s.route("status/buildinfo", s.serve(s.buildInfo), get)
 	s.route("status/runtimeinfo", s.serve(s.runtimeInfo), get)
 	s.route("status/flags", s.serve(constant(s.Flags)), get)
@@ -113,15 +119,12 @@ func (s *server) routes() {
 	s.route("queries", s.serve(s.listQueries), get)
 	s.handle(administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", s.cancelQuery), http.MethodDelete)
 
-	// Fanout neither scrapes nor alerts, and keeps no metadata or exemplars, but clients ask.
+	// Fanout does not scrape, and keeps no metadata or exemplars, but clients ask.
 	none := []any{}
 	s.route("query_exemplars", s.serve(constant(none)), get, post)
 	s.route("metadata", s.serve(constant(object{})), get)
 	s.route("targets/metadata", s.serve(constant(none)), get)
 	s.route("targets", s.serve(constant(object{"activeTargets": none, "droppedTargets": none})), get)
-	s.route("rules", s.serve(constant(object{"groups": none})), get)
-	s.route("alerts", s.serve(constant(object{"alerts": none})), get)
-	s.route("alertmanagers", s.serve(constant(object{"activeAlertmanagers": none, "droppedAlertmanagers": none})), get)
 }
 
 // route adds a path under /api/v1/ that only reads.

@@ -8,6 +8,7 @@ import { newEditor } from "./editor.js";
 import { bytes, count, duration, parseDuration, parseTime, timeText } from "./format.js";
 import { drawPlan } from "./plan.js";
 import { drawGraph, drawTable } from "./result.js";
+import { watchRules } from "./rules.js";
 
 const form = $("ask");
 const fields = form.elements;
@@ -146,3 +147,4 @@ form.onchange = submit;
 onpopstate = load;
 load();
 watchCluster();
+watchRules();

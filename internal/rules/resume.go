@@ -1,0 +1,176 @@
+package rules
+
+import (
+	"context"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+// outageTolerance is how long no node may evaluate a group before its alerts start over, as in Prometheus.
+const outageTolerance = time.Hour
+
+// A storedAlert is an alert as the last owner of its group left it.
+type storedAlert struct {
+	labels   labels.Labels
+	activeAt time.Time
+	firing   bool
+}
+
+// storedAlerts are by the hash of their labels.
+type storedAlerts map[uint64]storedAlert
+
+// resume gives the group the state that it would have just before its evaluation at next, if this node
+// had evaluated it all along.
+//
+// The stored series say which alerts were active, and since when. They do not have annotations, nor the
+// time at which keep_firing_for began to count. So the last evaluations are repeated, with no effect outside.
+// That also tells the library which series it must mark as stale if they vanish.
+func (g *group) resume(ctx context.Context, next time.Time) error {
+	select {
+	case g.ruler.resumes <- struct{}{}:
+		defer func() { <-g.ruler.resumes }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	stored, last, err := g.readAlerts(ctx, next)
+	switch {
+	case failure.KindOf(err) == failure.Execution: // It would fail again.
+		g.ruler.Logger.Warn("a group's alerts start over, since their state cannot be read", "file", g.File(), "group", g.Name(), "err", err)
+	case err != nil:
+		return err
+	}
+	silent := g.silent
+	g.instance, g.stored = g.ruler.newInstance(g.spec), map[*prom.AlertingRule]storedAlerts{}
+	g.silent, g.readOnly = true, true
+	defer func() { g.silent, g.readOnly = silent, false }()
+
+	for _, rule := range g.AlertingRules() {
+		own := stored.of(rule, next.Sub(last)-g.Interval())
+		if len(own) == 0 {
+			continue
+		}
+		g.stored[rule] = own
+		g.inheritFiring(rule)
+		steps := (rule.KeepFiringFor() + g.Interval() - 1) / g.Interval()
+		for at := last.Add(-steps * g.Interval()); !at.After(last); at = at.Add(g.Interval()) {
+			if err := g.replay(ctx, rule, at, next); err != nil {
+				break // keepFiring holds the alerts until the rule works again.
+			}
+			g.release()
+		}
+	}
+	g.Eval(ctx, last)
+	g.release()
+	for _, rule := range g.AlertingRules() {
+		g.correct(rule, next)
+		markUnsent(rule)
+	}
+	g.evaluated = next.Add(-g.Interval())
+	g.shown.Store(&snapshot{instance: g.instance})
+	return nil
+}
+
+// readAlerts returns the alerts that were active at the group's last evaluation before next, and the time of that evaluation.
+func (g *group) readAlerts(ctx context.Context, next time.Time) (_ storedAlerts, last time.Time, _ error) {
+	var names []string
+	for _, rule := range g.AlertingRules() {
+		names = append(names, regexp.QuoteMeta(rule.Name()))
+	}
+	previous := next.Add(-g.Interval())
+	if len(names) == 0 {
+		return nil, previous, nil
+	}
+	defer g.release()
+	end := next.Add(-g.QueryOffset())
+	matrix, err := g.samples(ctx, end.Add(-max(outageTolerance, 2*g.Interval())), end.Add(-time.Millisecond),
+		labels.MustNewMatcher(labels.MatchRegexp, labels.MetricName, alertsMetric+"|"+activeAtMetric),
+		labels.MustNewMatcher(labels.MatchRegexp, labels.AlertName, strings.Join(names, "|")))
+	alerts := storedAlerts{}
+	for _, s := range matrix {
+		if len(s.Floats) == 0 || value.IsStaleNaN(s.Floats[len(s.Floats)-1].F) {
+			continue
+		}
+		newest := s.Floats[len(s.Floats)-1]
+		at := time.UnixMilli(newest.T).Add(g.QueryOffset()).UTC()
+		if !g.dueAfter(at.Add(-time.Millisecond)).Equal(at) {
+			continue // Another group, with an alert of the same name, wrote it.
+		}
+		own := labels.NewBuilder(s.Metric).Del(labels.MetricName, "alertstate").Labels()
+		alert := alerts[own.Hash()]
+		if alert.labels = own; s.Metric.Get(labels.MetricName) == activeAtMetric {
+			alert.activeAt = time.Unix(int64(newest.F), 0).UTC()
+		} else if s.Metric.Get("alertstate") == prom.StateFiring.String() {
+			alert.firing = true
+		}
+		if alerts[own.Hash()] = alert; at.After(last) {
+			last = at
+		}
+	}
+	if last.IsZero() {
+		last = previous
+	}
+	return alerts, last, err
+}
+
+// of returns the alerts of one rule. The outage, in which nobody evaluated it, does not count toward its `for`.
+func (all storedAlerts) of(rule *prom.AlertingRule, outage time.Duration) storedAlerts {
+	own := storedAlerts{}
+	for hash, alert := range all {
+		ok := alert.labels.Get(labels.AlertName) == rule.Name() && !alert.activeAt.IsZero()
+		rule.Labels().Range(func(l labels.Label) {
+			ok = ok && (strings.Contains(l.Value, "{{") || alert.labels.Get(l.Name) == l.Value)
+		})
+		if !alert.firing {
+			alert.activeAt = alert.activeAt.Add(outage)
+		}
+		if ok {
+			own[hash] = alert
+		}
+	}
+	return own
+}
+
+// inheritFiring counts the stored alerts as those of the rule's last good evaluation.
+func (g *group) inheritFiring(rule *prom.AlertingRule) {
+	annotations := map[uint64]labels.Labels{}
+	for _, known := range g.firing[ruleKey(rule)] {
+		annotations[known.Labels.Hash()] = known.Annotations
+	}
+	var firing []*prom.Alert
+	for hash, alert := range g.stored[rule] {
+		if alert.firing {
+			firing = append(firing, &prom.Alert{Labels: alert.labels, Annotations: annotations[hash], FiredAt: alert.activeAt.Add(rule.HoldDuration())})
+		}
+	}
+	g.firing[ruleKey(rule)] = firing
+}
+
+// replay evaluates one rule, and neither writes nor notifies.
+func (g *group) replay(ctx context.Context, rule *prom.AlertingRule, at, next time.Time) error {
+	_, err := rule.Eval(ctx, g.QueryOffset(), at, g.query, g.ruler.ExternalURL, g.Limit())
+	g.correct(rule, next)
+	return err
+}
+
+// correct gives the alerts that a replay has found their stored history. One that has none begins at next.
+func (g *group) correct(rule *prom.AlertingRule, next time.Time) {
+	rule.ForEachActiveAlert(func(a *prom.Alert) {
+		stored, ok := g.stored[rule][a.Labels.Hash()]
+		switch {
+		case a.State == prom.StateInactive:
+		case !ok:
+			a.State, a.ActiveAt, a.FiredAt = prom.StatePending, next, time.Time{}
+		case stored.firing:
+			a.State, a.ActiveAt, a.FiredAt = prom.StateFiring, stored.activeAt, stored.activeAt.Add(rule.HoldDuration())
+		default:
+			a.State, a.ActiveAt, a.FiredAt = prom.StatePending, stored.activeAt, time.Time{}
+		}
+	})
+}

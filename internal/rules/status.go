@@ -1,0 +1,230 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+const methodStatus = "rules/status"
+
+// A Filter picks rules, as the parameters of Prometheus's /api/v1/rules do.
+type Filter struct {
+	Type                 string // "alerting", "recording", or "" for both
+	Files, Groups, Names []string
+	Match                []string // selectors, of which one must match a rule's labels
+	WithoutAlerts        bool
+	OnlyActive           bool // leave out the rules that have no alert
+}
+
+// A GroupStatus is a group in the JSON of Prometheus's API, with its node and its cost.
+type GroupStatus struct {
+	Name           string       `json:"name"`
+	File           string       `json:"file"`
+	Rules          []RuleStatus `json:"rules"`
+	Interval       float64      `json:"interval"`
+	Limit          int          `json:"limit"`
+	EvaluationTime float64      `json:"evaluationTime"`
+	LastEvaluation time.Time    `json:"lastEvaluation"`
+
+	Node       string  `json:"node"`
+	CPUSeconds float64 `json:"cpuSeconds"` // the stores' price for its last evaluation
+}
+
+// A RuleStatus is a rule in that JSON.
+type RuleStatus struct {
+	Type           string        `json:"type"`
+	Name           string        `json:"name"`
+	Query          string        `json:"query"`
+	Labels         labels.Labels `json:"labels"`
+	Health         string        `json:"health"`
+	LastError      string        `json:"lastError,omitempty"`
+	EvaluationTime float64       `json:"evaluationTime"`
+	LastEvaluation time.Time     `json:"lastEvaluation"`
+	*Alerting                    // nil for a recording rule
+}
+
+// Alerting is what only an alerting rule has.
+type Alerting struct {
+	State         string        `json:"state"`
+	Duration      float64       `json:"duration"`
+	KeepFiringFor float64       `json:"keepFiringFor"`
+	Annotations   labels.Labels `json:"annotations"`
+	Alerts        []Alert       `json:"alerts"`
+}
+
+// An Alert is one that is pending or firing.
+type Alert struct {
+	Labels          labels.Labels `json:"labels"`
+	Annotations     labels.Labels `json:"annotations"`
+	State           string        `json:"state"`
+	ActiveAt        time.Time     `json:"activeAt"`
+	KeepFiringSince time.Time     `json:"keepFiringSince,omitzero"`
+	Value           string        `json:"value"`
+}
+
+// A report is one node's groups.
+type report struct {
+	Groups  []GroupStatus
+	Problem string // with its files
+}
+
+// Status returns the groups of the whole cluster, by file and name, and warns of what is missing.
+func (r *Ruler) Status(ctx context.Context, f Filter, account *budget.Account) (groups []GroupStatus, warnings []string, err error) {
+	own, err := r.report(f, account)
+	if err != nil {
+		return nil, nil, err
+	}
+	r.mu.Lock()
+	nodes := append([]string{r.Name}, r.live...)
+	r.mu.Unlock()
+	reports, failures := make([]report, len(nodes)), make([]error, len(nodes))
+	reports[0] = own
+	var calls sync.WaitGroup
+	for i := 1; i < len(nodes); i++ {
+		calls.Go(func() { reports[i], failures[i] = r.askForReport(ctx, nodes[i], f, account) })
+	}
+	calls.Wait()
+	for i, node := range nodes {
+		switch kind := failure.KindOf(failures[i]); {
+		case failures[i] != nil && (kind == failure.Busy || kind == failure.Execution):
+			return nil, nil, failures[i]
+		case failures[i] != nil:
+			warnings = append(warnings, fmt.Sprintf("the groups of %s are missing, and will move if it stays silent: %v", node, failures[i]))
+		case reports[i].Problem != "":
+			warnings = append(warnings, fmt.Sprintf("%s refused its rule files, and its old rules go on: %s", node, reports[i].Problem))
+		}
+		groups = append(groups, reports[i].Groups...)
+	}
+	// While a group moves, two nodes have it. The later evaluation counts.
+	slices.SortFunc(groups, func(a, b GroupStatus) int {
+		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Name, b.Name), b.LastEvaluation.Compare(a.LastEvaluation))
+	})
+	return slices.CompactFunc(groups, func(a, b GroupStatus) bool { return a.File == b.File && a.Name == b.Name }), warnings, nil
+}
+
+func (r *Ruler) askForReport(ctx context.Context, node string, f Filter, account *budget.Account) (reply report, err error) {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	defer cancel()
+	peer := r.Peers.Get(node)
+	if peer == nil {
+		return reply, nil
+	}
+	request, _ := json.Marshal(f) // Strings always marshal.
+	b, err := peer.Call(ctx, methodStatus, request)
+	if err != nil {
+		return reply, err
+	}
+	const copies = 8 // decoded, and then encoded for the client
+	if err := account.Reserve(copies * int64(len(b))); err != nil {
+		return reply, err
+	}
+	return reply, json.Unmarshal(b, &reply)
+}
+
+func (r *Ruler) serveStatus(_ context.Context, request []byte) ([]byte, error) {
+	var f Filter
+	if err := decodeRequest(request, &f); err != nil {
+		return nil, err
+	}
+	account := r.Pool.Open()
+	defer account.Close()
+	own, err := r.report(f, account)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(own)
+}
+
+func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error) {
+	selectors, err := r.Parser.ParseMetricSelectors(f.Match)
+	if err != nil {
+		return own, failure.New(failure.BadData, "%w", err)
+	}
+	r.mu.Lock()
+	groups := slices.Collect(maps.Values(r.groups))
+	if r.problem != nil {
+		own.Problem = r.problem.Error()
+	}
+	r.mu.Unlock()
+
+	among := func(wanted []string, name string) bool { return len(wanted) == 0 || slices.Contains(wanted, name) }
+	for _, g := range groups {
+		s := g.shown.Load()
+		if s == nil || !among(f.Files, s.File()) || !among(f.Groups, s.Name()) {
+			continue
+		}
+		status := GroupStatus{
+			Name: s.Name(), File: s.File(), Interval: s.Interval().Seconds(), Limit: s.Limit(),
+			EvaluationTime: s.took.Seconds(), LastEvaluation: s.began, Node: r.Name, CPUSeconds: s.cpuSeconds,
+		}
+		for _, rule := range s.Rules(selectors...) {
+			if !among(f.Names, rule.Name()) {
+				continue
+			}
+			one, ok := f.statusOf(rule)
+			if !ok {
+				continue
+			}
+			if err := account.Reserve(one.size()); err != nil {
+				return own, err
+			}
+			status.Rules = append(status.Rules, one)
+		}
+		if len(status.Rules) > 0 {
+			own.Groups = append(own.Groups, status)
+		}
+	}
+	return own, nil
+}
+
+// statusOf reports false if the filter leaves the rule out.
+func (f Filter) statusOf(rule prom.Rule) (RuleStatus, bool) {
+	s := RuleStatus{Type: "recording"}
+	if rule, ok := rule.(*prom.AlertingRule); ok {
+		s.Type, s.Alerting = "alerting", &Alerting{
+			State: rule.State().String(), Duration: rule.HoldDuration().Seconds(), KeepFiringFor: rule.KeepFiringFor().Seconds(), Annotations: rule.Annotations(),
+		}
+		if !f.WithoutAlerts {
+			s.Alerts = []Alert{}
+			for _, a := range rule.ActiveAlerts() {
+				s.Alerts = append(s.Alerts, Alert{a.Labels, a.Annotations, a.State.String(), a.ActiveAt, a.KeepFiringSince, strconv.FormatFloat(a.Value, 'e', -1, 64)})
+			}
+			slices.SortFunc(s.Alerts, func(a, b Alert) int { return labels.Compare(a.Labels, b.Labels) })
+		}
+	}
+	if f.Type != "" && f.Type != s.Type || f.OnlyActive && (s.Alerting == nil || len(s.Alerts) == 0) {
+		return s, false
+	}
+	s.Name, s.Query, s.Labels, s.Health = rule.Name(), rule.Query().String(), rule.Labels(), string(rule.Health())
+	s.EvaluationTime, s.LastEvaluation = rule.GetEvaluationDuration().Seconds(), rule.GetEvaluationTimestamp()
+	if err := rule.LastError(); err != nil {
+		s.LastError = err.Error()
+	}
+	return s, true
+}
+
+// size is about what the status takes, with its JSON.
+func (s RuleStatus) size() int64 {
+	const fixed, copies = 256, 4
+	size := fixed + uint64(len(s.Query)+len(s.LastError)) + s.Labels.ByteSize()
+	if s.Alerting != nil {
+		size += s.Annotations.ByteSize()
+		for _, a := range s.Alerts {
+			size += fixed + a.Labels.ByteSize() + a.Annotations.ByteSize()
+		}
+	}
+	return copies * int64(size)
+}

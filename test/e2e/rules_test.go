@@ -1,0 +1,308 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
+	prom "github.com/prometheus/prometheus/rules"
+	"github.com/prometheus/prometheus/util/teststorage"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/rules"
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+func ruleGroups(c harness.Client, params ...string) ([]rules.GroupStatus, error) {
+	var reply struct {
+		Data struct{ Groups []rules.GroupStatus }
+	}
+	r := c.Get("/api/v1/rules", params...)
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	return reply.Data.Groups, json.Unmarshal([]byte(r.Body), &reply)
+}
+
+// awaitGroup waits until the cluster's one group has been evaluated, and passes a check.
+func awaitGroup(t *testing.T, c harness.Client, ok func(rules.GroupStatus) bool) (g rules.GroupStatus) {
+	t.Helper()
+	harness.Eventually(t, func() error {
+		groups, err := ruleGroups(c)
+		if len(groups) != 1 || groups[0].LastEvaluation.IsZero() || !ok(groups[0]) {
+			return fmt.Errorf("the groups are %+v, with the error %v", groups, err)
+		}
+		g = groups[0]
+		return nil
+	})
+	return g
+}
+
+func otherQueryNode(name string) string {
+	return map[string]string{"query-0": "query-1", "query-1": "query-0"}[name]
+}
+
+const chainedRules = `
+groups:
+- name: shop
+  interval: 1s
+  labels: {team: shop}
+  rules:
+  - {record: "earlier:total", expr: 'sum(total) or vector(-1)'}
+  - {record: "pod:doubled", expr: 2 * load}
+  - {record: total, expr: 'sum(pod:doubled)'}
+  - {record: "pod:busy", expr: 'pod:doubled > 10'}
+  - {alert: Busy, expr: 'pod:busy', for: 4s, labels: {pod_was: "{{ $labels.pod }}"}}
+  - {alert: Sticky, expr: load > 8, for: 1s, keep_firing_for: 6s}
+  - {alert: Busy, expr: load > 9, labels: {severity: page}}
+  - {record: "alerts:count", expr: 'count by (alertname, alertstate) (ALERTS)'}
+`
+
+// Prometheus's manager evaluates the same file over the same samples, one rule after another, and never fails.
+// In the cluster, the group's node is killed, and later comes back and takes the group again.
+func TestRulesGiveWhatPrometheusGives(t *testing.T) {
+	t.Parallel()
+	path := file(t, chainedRules)
+	c := harness.Up(t, "--stores", "3", "--queries", "2", "--rule-files", path)
+	reference := teststorage.New(t)
+
+	// The samples lie ahead, so they are in place before any evaluation that reads them. Pods are out of phase, so that
+	// at every second some alerts are pending, some firing and some only kept firing.
+	const seconds, pods = 8 * 60, 20
+	from := time.Now().Add(20 * time.Second).Truncate(time.Second)
+	var input []prompb.TimeSeries
+	appender := reference.Appender(t.Context())
+	for pod := range pods {
+		load := func(i int) float64 { return math.Round(6 + 5*math.Sin(float64(i+pod)*2*math.Pi/float64(pods+pod%3))) }
+		input = append(input, harness.Series(from, time.Second, seconds, load, "load", "pod", fmt.Sprint(pod)))
+		for _, s := range input[pod].Samples {
+			_, err := appender.Append(0, labels.FromStrings("__name__", "load", "pod", fmt.Sprint(pod)), s.Timestamp, s.Value)
+			require.NoError(t, err)
+		}
+	}
+	require.NoError(t, appender.Commit())
+	c.Write(input...).OK()
+
+	evaluatedFor := func(node string, since time.Time) func(rules.GroupStatus) bool {
+		return func(g rules.GroupStatus) bool {
+			return (node == "" || g.Node == node) && g.LastEvaluation.Sub(since) > 10*time.Second
+		}
+	}
+	first := awaitGroup(t, c.Client, evaluatedFor("", from)).Node
+	second := otherQueryNode(first)
+	survivor := c.Via(second)
+	c.Signal(syscall.SIGKILL, first)
+	awaitGroup(t, survivor, evaluatedFor(second, time.Now()))
+	c.Restart(first)
+	awaitGroup(t, survivor, evaluatedFor(first, time.Now()))
+	until := time.Now().Truncate(time.Second)
+	harness.Eventually(t, func() error {
+		if v := survivor.Strong().Query("max(timestamp(alerts:count))", time.Now()).OK().Vector(); len(v) == 0 || int64(v[0].Value) <= until.Unix() {
+			return fmt.Errorf("the last rule has recorded until %v", v)
+		}
+		return nil
+	})
+
+	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute})
+	manager := prom.NewManager(&prom.ManagerOptions{
+		QueryFunc: prom.EngineQueryFunc(engine, reference), AppendableV2: reference, Queryable: reference,
+		NotifyFunc: func(context.Context, string, ...*prom.Alert) {},
+	})
+	groups, errs := manager.LoadGroups(time.Minute, labels.EmptyLabels(), "", nil, false, path)
+	require.Empty(t, errs)
+	for _, g := range groups {
+		for _, rule := range g.AlertingRules() {
+			rule.SetRestored(true)
+		}
+		for at := from.Add(-2 * time.Second); !at.After(until); at = at.Add(time.Second) {
+			g.Eval(t.Context(), at)
+		}
+	}
+
+	// A gap would hide behind the lookback, so the times of the samples are compared too.
+	selectors := []string{`{team="shop"}`}
+	for _, name := range []string{"earlier:total", "pod:doubled", "total", "pod:busy", "alerts:count", "ALERTS", "ALERTS_FOR_STATE"} {
+		selectors = append(selectors, "timestamp("+name+")")
+	}
+	for _, text := range selectors {
+		query, err := engine.NewRangeQuery(t.Context(), reference, nil, text, from, until, time.Second)
+		require.NoError(t, err)
+		matrix, err := query.Exec(t.Context()).Matrix()
+		require.NoError(t, err)
+		require.NotEmpty(t, matrix, text)
+		want, got := map[string][]model.SamplePair{}, map[string][]model.SamplePair{}
+		for _, s := range matrix {
+			name := fmt.Sprint(s.Metric.Map())
+			for _, p := range s.Floats {
+				want[name] = append(want[name], model.SamplePair{Timestamp: model.Time(p.T), Value: model.SampleValue(p.F)})
+			}
+		}
+		for _, s := range survivor.Strong().QueryRange(text, from, until, time.Second).OK().Matrix() {
+			got[fmt.Sprint(map[model.LabelName]model.LabelValue(s.Metric))] = s.Values
+		}
+		require.Equal(t, want, got, text)
+	}
+}
+
+func TestAnAlertStaysFiringInAlertmanager(t *testing.T) {
+	t.Parallel()
+	addr := harness.FreeAddress(t)
+	harness.Start(t, harness.Need(t, "prometheus-alertmanager"), "--config.file", file(t, "{route: {receiver: nobody}, receivers: [{name: nobody}]}"),
+		"--storage.path", t.TempDir(), "--web.listen-address", addr, "--cluster.listen-address", "")
+	manager := harness.NewClient(t, "http://"+addr)
+	harness.Eventually(t, func() error { return manager.Get("/-/ready").Err() })
+	path := file(t, `groups: [{name: disks, interval: 1s, rules: [
+		{alert: DiskFull, expr: 'full * on (disk) disk_info == 1', for: 3s, annotations: {summary: "{{ $labels.disk }} is full"}}]}]`)
+	c := harness.Up(t, "--stores", "3", "--queries", "2", "--rule-files", path, "--alertmanager-url", manager.URL, "--web.external-url", "https://fanout.example")
+	require.Contains(t, c.Get("/api/v1/alertmanagers").OK().Body, manager.URL+"/api/v2/alerts")
+
+	type alert struct {
+		Annotations                 map[string]string
+		StartsAt, EndsAt, UpdatedAt time.Time
+		GeneratorURL                string
+	}
+	firing := func() (alerts []alert) {
+		require.NoError(t, json.Unmarshal([]byte(manager.Get("/api/v2/alerts").OK().Body), &alerts))
+		return alerts
+	}
+	c.Write(harness.Sample(time.Now(), 1, "full", "disk", "sda"), harness.Sample(time.Now(), 1, "disk_info", "disk", "sda")).OK()
+	require.Eventually(t, func() bool { return len(firing()) == 1 }, harness.Patience, 50*time.Millisecond)
+	before := firing()[0]
+	require.Equal(t, "sda is full", before.Annotations["summary"])
+	require.Contains(t, before.GeneratorURL, "https://fanout.example/graph?g0.expr=")
+
+	// renewed waits for Alertmanager to hear of the alert again, and requires that it fires throughout.
+	renewed := func() {
+		t.Helper()
+		since := time.Now()
+		harness.Eventually(t, func() error {
+			now := firing()
+			require.Len(t, now, 1)
+			require.Equal(t, before.StartsAt, now[0].StartsAt)
+			if now[0].UpdatedAt.Before(since) || now[0].EndsAt.Before(since.Add(3*time.Minute)) {
+				return fmt.Errorf("the alert is still %+v", now[0])
+			}
+			return nil
+		})
+	}
+	owner := awaitGroup(t, c.Client, func(rules.GroupStatus) bool { return true })
+	activeAt := func(c harness.Client) time.Time {
+		var data struct{ Alerts []rules.Alert }
+		c.Get("/api/v1/alerts").OK().Data(&data)
+		require.Len(t, data.Alerts, 1)
+		require.Equal(t, "firing", data.Alerts[0].State)
+		return data.Alerts[0].ActiveAt
+	}
+	survivor := c.Via(otherQueryNode(owner.Node))
+	began := activeAt(survivor)
+	c.Signal(syscall.SIGKILL, owner.Node)
+	renewed()
+	awaitGroup(t, survivor, func(g rules.GroupStatus) bool { return g.Node != owner.Node })
+	require.Equal(t, began, activeAt(survivor))
+
+	// The rule fails, first on its data and then for want of stores.
+	duplicate := func(at time.Time, v float64) {
+		harness.Eventually(t, func() error {
+			return survivor.Write(harness.Sample(at, v, "disk_info", "disk", "sda", "copy", "2")).Err()
+		})
+	}
+	failing := func(with string) func(rules.GroupStatus) bool {
+		return func(g rules.GroupStatus) bool { return strings.Contains(g.Rules[0].LastError, with) }
+	}
+	duplicate(time.Now(), 1)
+	awaitGroup(t, survivor, failing("duplicate series"))
+	renewed()
+	stores := []string{"store-0", "store-1", "store-2"}
+	c.Signal(syscall.SIGKILL, stores...)
+	awaitGroup(t, survivor, failing("shard"))
+	renewed()
+
+	c.Restart(stores...)
+	duplicate(time.Now(), math.Float64frombits(0x7ff0000000000002)) // a stale marker
+	awaitGroup(t, survivor, func(g rules.GroupStatus) bool { return g.Rules[0].Health == "ok" })
+	require.Equal(t, began, activeAt(survivor))
+	survivor.Write(harness.Sample(time.Now(), 0, "full", "disk", "sda")).OK()
+	require.Eventually(t, func() bool { return len(firing()) == 0 }, harness.Patience, 50*time.Millisecond)
+}
+
+func TestRuleFilesAreFollowed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	save := func(text string) {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "new"), []byte(text), 0o600))
+		require.NoError(t, os.Rename(filepath.Join(dir, "new"), filepath.Join(dir, "a.yml")))
+	}
+	const bad = "groups:\n- name: one\n  rules:\n  - record: x\n    expr: sum(\n"
+	flags := []string{"--rule-files", filepath.Join(dir, "*.yml"), "--rule-interval", "1s", "--rule-files", filepath.Join(dir, "*.yaml")}
+	save(bad)
+	output, err := harness.Run(t, slices.Concat(fanout("up", "--dir", t.TempDir(), "--listen", "127.0.0.1:0"), flags)...)
+	require.Error(t, err)
+	require.Contains(t, output, "a.yml: 5:11")
+
+	var many strings.Builder
+	for i := range 20 {
+		fmt.Fprintf(&many, "- {name: g%02d, rules: [{record: n, expr: vector(%[1]d), labels: {i: '%[1]d'}}]}\n", i)
+	}
+	const one = "groups:\n- {name: one, rules: [{record: x, expr: vector(%d)}, {alert: Always, expr: vector(1)}]}\n"
+	save(fmt.Sprintf(one, 1) + many.String())
+	c := harness.Up(t, append(flags, "--stores", "3", "--queries", "2")...)
+	awaitValue(t, c.Client, "x + count(n)", 21)
+	harness.Eventually(t, func() error {
+		groups, err := ruleGroups(c.Via("query-1"), "type", "record")
+		nodes := map[string]bool{}
+		for _, g := range groups {
+			nodes[g.Node] = true
+		}
+		if len(groups) != 21 || len(nodes) != 2 {
+			return fmt.Errorf("%d groups are on %v: %v", len(groups), nodes, err)
+		}
+		return nil
+	})
+	var page struct {
+		Groups         []rules.GroupStatus
+		GroupNextToken string
+	}
+	c.Get("/api/v1/rules", "group_limit", "20").OK().Data(&page)
+	c.Get("/api/v1/rules", "group_limit", "20", "group_next_token", page.GroupNextToken, "type", "alert").Data(&page)
+	require.Len(t, page.Groups, 1)
+	require.Equal(t, "Always", page.Groups[0].Rules[0].Name)
+
+	save(bad)
+	harness.Eventually(t, func() error {
+		if body := c.Get("/api/v1/rules").OK().Body; strings.Count(body, "a.yml: 5:11") != 2 {
+			return fmt.Errorf("not both nodes warn: %s", body)
+		}
+		return nil
+	})
+	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(n) > %d)", time.Now().Unix()), 20)
+
+	// A changed rule takes effect, an unchanged alert goes on, and the series of groups that are gone end at once.
+	began := c.Query("ALERTS_FOR_STATE", time.Now()).OK().Vector()[0].Value
+	save(fmt.Sprintf(one, 2))
+	awaitValue(t, c.Client, "x + on () absent(n)", 3)
+	awaitValue(t, c.Client, "ALERTS_FOR_STATE", float64(began))
+}
+
+func TestPageShowsRules(t *testing.T) {
+	t.Parallel()
+	harness.Need(t, "chromium")
+	c := small(t, "--rule-files", file(t, `groups: [{name: watchdog, interval: 1s, rules: [{alert: Alive, expr: vector(1), labels: {to: "<b>"}}]}]`))
+	b := newBrowser(t, c.URL)
+	b.do(chromedp.Navigate(c.URL + "/?" + url.Values{"g0.expr": {"1"}}.Encode()))
+	b.sees("#rules tr", `Alivefiringto="<b>"`)
+	b.sees("#rules tr", "watchdog1query-0")
+}
