@@ -124,7 +124,7 @@ func (c *Count) Bytes(f *plan.Fragment) (memory, sent, table float64) {
 	if f.Output == plan.SendSamples {
 		const onWire, inEngine = 11, 4 // bytes a sample
 		samples := c.Samples
-		if f.Grid.Step > 0 {
+		if f.Grid.Len > 1 {
 			samples = min(samples, c.Series*float64(f.Grid.Len))
 		}
 		sent = c.LabelBytes + onWire*samples

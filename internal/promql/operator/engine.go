@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -14,15 +13,15 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
-// byEngine has Prometheus's engine evaluate n, for which there is no operator. No such node is
-// divisible, so it does not matter which step has an annotation.
-func (ev *Evaluator) byEngine(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (*steps.Table, error) {
-	working := workingBytes(n, g.Len, o)
+// byEngine has Prometheus's engine evaluate a Raw node. That is not divisible, so it does not matter
+// which step has an annotation.
+func (ev *Evaluator) byEngine(ctx context.Context, n *plan.Node, g steps.Grid, fetch upstream.Fetch) (*steps.Table, error) {
+	working := workingBytes(n, g)
 	if err := ev.Account.Reserve(working); err != nil {
 		return nil, err
 	}
 	defer ev.Account.Release(working)
-	value, raised, err := ev.run(ctx, n, g, o)
+	value, raised, err := ev.run(ctx, n, fetch)
 	if err != nil {
 		return nil, err
 	}
@@ -35,38 +34,18 @@ func (ev *Evaluator) byEngine(ctx context.Context, n *plan.Node, g steps.Grid, o
 	return t, nil
 }
 
-// run has Prometheus's engine evaluate n.
-func (ev *Evaluator) run(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (parser.Value, annotations.Annotations, error) {
-	span := plan.SpanOf(g)
-	if n.Kind == plan.Raw {
-		span = n.Span
-	}
-	q := upstream.Query{Start: span.Start, End: span.End, Step: span.Step, Lookback: ev.Lookback, Storage: o.Storage}
-	q.Expr = upstream.Bind(n.Expr, func(selector *parser.VectorSelector) ([]storage.Series, bool) {
-		if i, ok := n.InputOf(selector); ok {
-			return upstream.Series(o.Inputs[i].Table), true
-		}
-		return nil, false
-	})
-	if n.Kind == plan.Raw {
-		return q.RunRepeatably(ctx, func(e *parser.AggregateExpr, g steps.Grid, param []float64, rows []steps.Row) (*steps.Table, error) {
-			return ev.aggregate(&plan.Node{Kind: plan.Aggregate, Expr: e, Ordered: true}, g, param, rows)
-		}, ev.Account)
-	}
-	return q.Run(ctx)
+// run has Prometheus's engine evaluate n over raw samples.
+func (ev *Evaluator) run(ctx context.Context, n *plan.Node, fetch upstream.Fetch) (parser.Value, annotations.Annotations, error) {
+	q := upstream.Query{Start: n.Span.Start, End: n.Span.End, Step: n.Span.Step, Lookback: ev.Lookback, Storage: fetch}
+	q.Expr = upstream.Clone(n.Expr, func(_, _ *parser.VectorSelector) {}) // the engine writes to the tree that it runs
+	return q.RunRepeatably(ctx, func(e *parser.AggregateExpr, g steps.Grid, param []float64, rows []steps.Row) (*steps.Table, error) {
+		return ev.aggregate(&plan.Node{Kind: plan.Aggregate, Expr: e, Ordered: true}, g, param, rows)
+	}, ev.Account)
 }
 
-// workingBytes bounds what the engine takes to evaluate n at so many steps, beside
-// what it fetches from storage.
-func workingBytes(n *plan.Node, length int, o Operands) int64 {
-	total := upstream.SeriesBytes(n.Widest(length))
-	if n.Kind == plan.Raw {
-		total += upstream.LabelBytes(n.Expr, 1, 0)
-	}
-	for _, in := range o.Inputs { // it copies each, as input and as output
-		total += float64(in.Size()) + float64(len(in.Rows))*upstream.SeriesBytes(2*float64(in.Grid.Len))
-	}
-	return budget.Bound(total)
+// workingBytes bounds what the engine takes to evaluate n on g, beside what it fetches.
+func workingBytes(n *plan.Node, g steps.Grid) int64 {
+	return budget.Bound(upstream.SeriesBytes(n.Widest(g.Len)) + upstream.LabelBytes(n.Expr, 1, 0))
 }
 
 // RawBytes bounds what the engine makes of the samples that it fetches to evaluate n on g.

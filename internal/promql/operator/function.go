@@ -81,6 +81,7 @@ var otherFunctions = map[string]func(*stage, *parser.Call) (operator, error){
 	"round":     (*stage).round,
 	"timestamp": (*stage).timestamp, "start_timestamp": (*stage).timestamp,
 	"min_of": (*stage).extremeOf, "max_of": (*stage).extremeOf,
+	"info":          (*stage).info,
 	"absent":        (*stage).absent,
 	"label_replace": (*stage).labelReplace, "label_join": (*stage).labelJoin,
 	"sort": (*stage).sortByValue, "sort_desc": (*stage).sortByValue,

@@ -13,6 +13,7 @@
 //	label.go              functions of labels, and sorting
 //	histogram.go          histogram_quantile and its kin
 //	binary.go, match.go   arithmetic and comparison, and the matching of two vectors
+//	info.go               the function info
 //	set.go                and, or, unless
 //	aggregate.go          aggregations
 //	engine.go             the few expressions that are left to Prometheus's engine
@@ -23,7 +24,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/storage"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
@@ -58,8 +58,8 @@ func (in Input) Size() int64 {
 
 // Operands are all that an operator reads. It modifies none of them.
 type Operands struct {
-	Inputs  []Input
-	Storage storage.Queryable // for a Raw node and for info(), on a query node
+	Inputs []Input
+	Fetch  upstream.Fetch // for a Raw node and for info()
 }
 
 // Release gives the inputs' memory back to the account.
@@ -106,13 +106,13 @@ func (ev *Evaluator) Afford(rows int, g steps.Grid) error {
 
 // Apply evaluates n on g. Rows come in no set order, unless g has one step. They may share memory with the inputs.
 func (ev *Evaluator) Apply(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (t *steps.Table, err error) {
-	switch {
-	case n.Kind == plan.Aggregate:
+	switch n.Kind {
+	case plan.Aggregate:
 		t, err = ev.aggregate(n, g, paramOf(o.Inputs), o.Inputs[len(o.Inputs)-1].Rows)
-	case n.NeedsEngine():
-		t, err = ev.byEngine(ctx, n, g, o)
+	case plan.Raw:
+		t, err = ev.byEngine(ctx, n, g, o.Fetch)
 	default:
-		t, err = ev.ApplyToRows(ctx, n, g, o.Inputs)
+		t, err = ev.ApplyToRows(ctx, n, g, o)
 	}
 	if err != nil {
 		return nil, err
@@ -123,11 +123,12 @@ func (ev *Evaluator) Apply(ctx context.Context, n *plan.Node, g steps.Grid, o Op
 
 // ApplyToRows runs n's operator on one batch, which has all rows. It leaves out the inputs'
 // annotations. A Join may be given rows in place of its build side.
-func (ev *Evaluator) ApplyToRows(ctx context.Context, n *plan.Node, g steps.Grid, inputs []Input) (*steps.Table, error) {
+func (ev *Evaluator) ApplyToRows(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (*steps.Table, error) {
 	p := newProgram(ctx, ev.Lookback, ev.Account)
 	defer p.close()
-	operands := make([]operand, len(inputs))
-	for i, in := range inputs {
+	p.fetch = o.Fetch
+	operands := make([]operand, len(o.Inputs))
+	for i, in := range o.Inputs {
 		switch {
 		case in.BuildSide != nil:
 			operands[i].side = in.BuildSide
@@ -140,11 +141,11 @@ func (ev *Evaluator) ApplyToRows(ctx context.Context, n *plan.Node, g steps.Grid
 			return nil, err
 		}
 	}
-	o, err := p.compile(n, g, operands)
+	compiled, err := p.compile(n, g, operands)
 	if err != nil {
 		return nil, err
 	}
-	rows, err := o.eval(&Batch{})
+	rows, err := compiled.eval(&Batch{})
 	if err != nil {
 		return nil, err
 	}
@@ -157,14 +158,18 @@ func (ev *Evaluator) ApplyToRows(ctx context.Context, n *plan.Node, g steps.Grid
 
 // Value evaluates a node whose value is a string or a range vector, and so has no table.
 func (ev *Evaluator) Value(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (parser.Value, steps.Annotations, error) {
-	if err := ev.Account.Reserve(workingBytes(n, g.Len, o)); err != nil {
+	if n.Kind == plan.Raw {
+		var annos steps.Annotations
+		if err := ev.Account.Reserve(workingBytes(n, g)); err != nil {
+			return nil, nil, err
+		}
+		value, raised, err := ev.run(ctx, n, o.Fetch)
+		raiseAll(&annos, n, raised, 0, g.Len)
+		return value, annos, err
+	}
+	subquery := o.Inputs[0]
+	if err := ev.Account.Reserve(2 * subquery.Size()); err != nil { // a point has its time too
 		return nil, nil, err
 	}
-	annos := inheritAnnotations(n, g, o.Inputs)
-	if n.Subquery() != nil {
-		return upstream.Matrix(o.Inputs[0].Sorted()), annos, nil
-	}
-	value, raised, err := ev.run(ctx, n, g, o)
-	raiseAll(&annos, n, raised, 0, g.Len)
-	return value, annos, err
+	return upstream.Matrix(subquery.Sorted()), inheritAnnotations(n, g, o.Inputs), nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
 // An operator evaluates one node of a plan, for one batch after another.
@@ -37,6 +38,7 @@ type program struct {
 	ctx        context.Context
 	lookback   time.Duration
 	thresholds budget.Thresholds
+	fetch      upstream.Fetch      // on the root
 	evidence   *evidence.Collector // nil on the root, where operators see all series
 
 	raised    map[*plan.Node]*steps.Annotations

@@ -70,7 +70,7 @@ func explainOperator(n *Node, g steps.Grid, where string) *Stage {
 		s.Inputs = append(s.Inputs, explainInput(n, i, n.InputGrid(i, g), where))
 	}
 	if call, ok := n.Expr.(*parser.Call); ok && classes[call.Func.Name] == enriches {
-		s.Inputs = append(s.Inputs, &Stage{Op: "gather", Where: "root", Detail: "raw samples of the info series"})
+		s.Inputs = append(s.Inputs, &Stage{Op: "gather", Where: "root", Detail: "the info series"})
 	}
 	return s
 }
@@ -100,7 +100,7 @@ func explainInput(n *Node, i int, g steps.Grid, where string) *Stage {
 }
 
 func notesOf(n *Node) (notes []string) {
-	if n.NeedsEngine() {
+	if n.Kind == Raw {
 		notes = append(notes, "by Prometheus's engine")
 	}
 	if n.Once {
@@ -112,7 +112,7 @@ func notesOf(n *Node) (notes []string) {
 // LeftToEngine returns the subexpressions that Prometheus's engine evaluates.
 func (p *Plan) LeftToEngine() (texts []string) {
 	for _, n := range p.nodes {
-		if n.NeedsEngine() {
+		if n.Kind == Raw {
 			texts = append(texts, n.name())
 		}
 	}

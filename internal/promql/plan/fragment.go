@@ -22,7 +22,7 @@ const (
 	SendBuildSide               // the rows, as the build side of a join
 
 	// These read what a Lookup selects.
-	SendSamples    // raw samples; if the fragment's grid has a step, only those that a selector sees on it
+	SendSamples    // raw samples; if the fragment's grid has several steps, floats are only those that its steps see, without their values
 	SendSignatures // the hashes of the series' signatures in a join
 	SendSeries
 	SendLabelNames

@@ -97,9 +97,6 @@ func (n *Node) Reads() bool { return n.reads }
 // Counts reports whether n can raise an annotation that says how often it was raised.
 func (n *Node) Counts() bool { return n.Kind == Apply && countsRepairs(n.Expr) }
 
-// NeedsEngine reports whether n is left to Prometheus's engine: it is Raw, or a call of info.
-func (n *Node) NeedsEngine() bool { return n.Kind == Raw || n.Calls("info") }
-
 // Operand returns the input of an Aggregate that is aggregated.
 func (n *Node) Operand() *Node { return n.Inputs[len(n.Inputs)-1] }
 

@@ -2,10 +2,8 @@ package upstream
 
 import (
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
@@ -79,41 +77,12 @@ func seriesOf(row steps.Row, g steps.Grid) promql.Series {
 	return s
 }
 
-// Series returns the rows of t in a form to Bind.
-func Series(t *steps.Table) []storage.Series {
-	rows, series := make([]rowSeries, len(t.Rows)), make([]storage.Series, len(t.Rows))
-	for i := range rows {
-		rows[i] = rowSeries{&t.Rows[i], &t.Grid}
-		series[i] = &rows[i]
-	}
-	return series
-}
-
 // Iterator returns a row's samples, with a stale marker at each step that has none.
-func Iterator(row steps.Row, g steps.Grid) chunkenc.Iterator {
-	return &rowIterator{rowSeries{&row, &g}, -1}
-}
-
-// A rowSeries shows a row to the engine as a series with a sample at every step.
-// An absent step is a stale marker, so no value leaks into it by lookback.
-type rowSeries struct {
-	row  *steps.Row
-	grid *steps.Grid
-}
-
-func (s *rowSeries) Labels() labels.Labels { return s.row.Labels }
-
-func (s *rowSeries) Iterator(old chunkenc.Iterator) chunkenc.Iterator {
-	it, ok := old.(*rowIterator)
-	if !ok {
-		it = new(rowIterator)
-	}
-	*it = rowIterator{*s, -1}
-	return it
-}
+func Iterator(row steps.Row, g steps.Grid) chunkenc.Iterator { return &rowIterator{row, g, -1} }
 
 type rowIterator struct {
-	rowSeries
+	row  steps.Row
+	grid steps.Grid
 	step int
 }
 

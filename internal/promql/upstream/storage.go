@@ -22,7 +22,7 @@ type fetchQuerier struct {
 }
 
 // Select fetches nothing until the engine reads the set, because the engine also
-// calls it for selectors whose series are bound.
+// calls it for selectors that it never evaluates, such as the second argument of info.
 func (q fetchQuerier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	mint, maxt := hints.Start, hints.End
 	return &lazySet{SeriesSet: storage.EmptySeriesSet(), fetch: func() (promql.Matrix, error) { return q.fetch(ctx, matchers, mint, maxt) }}

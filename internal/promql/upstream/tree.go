@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/storage"
 )
 
 // Clone copies a tree, and calls selector with each selector and its copy.
@@ -45,18 +44,4 @@ func Clone(expr parser.Expr, selector func(original, copied *parser.VectorSelect
 		return &parser.StepInvariantExpr{Expr: Clone(e.Expr, selector)}
 	}
 	return expr // a literal, or nil
-}
-
-// Bind returns a copy of expr to run, since the engine writes to the trees that it
-// runs. A selector reads the series that seriesOf gives, if that reports true, and
-// otherwise selects from the query's Storage.
-func Bind(expr parser.Expr, seriesOf func(*parser.VectorSelector) ([]storage.Series, bool)) parser.Expr {
-	return Clone(expr, func(original, copied *parser.VectorSelector) {
-		series, ok := seriesOf(original)
-		if !ok {
-			return
-		}
-		// The engine selects only for a selector whose Series is nil.
-		copied.Series = append([]storage.Series{}, series...)
-	})
 }

@@ -1,10 +1,10 @@
-// Package upstream runs Prometheus's own PromQL engine on parts of a query.
+// Package upstream runs Prometheus's own PromQL engine on the few expressions that Fanout leaves to it.
 //
 // It is the only package that relies on how that engine works inside, so an
 // upgrade of Prometheus starts here. It relies on these things:
 //
 //   - a query's statement can be replaced after the query is made (this file);
-//   - the engine selects nothing for a selector that has its series (tree.go);
+//   - a function over a range can be called for one window, without the engine (function.go);
 //   - annotations keep their details in unexported fields of known names, and
 //     one of them is counted wrongly in a known way (annotations.go);
 //   - functions are found by name in a global table (order.go);
@@ -41,7 +41,7 @@ type Query struct {
 	Expr             parser.Expr // from Prepare. Running it modifies it
 	Start, End, Step int64       // Unix milliseconds
 	Lookback         time.Duration
-	Storage          storage.Queryable // for the selectors that have no series bound; may be nil
+	Storage          storage.Queryable // may be nil
 }
 
 // Prepare resolves all in expr that depends on the query's whole range, such as

@@ -111,7 +111,7 @@ func (r *root) manyToMany(ctx context.Context, join *plan.Node, g steps.Grid, co
 			return err
 		}
 		defer r.Release(inputs[one])
-		if _, err = r.ApplyToRows(ctx, join, g, inputs); err == nil {
+		if _, err = r.ApplyToRows(ctx, join, g, operator.Operands{Inputs: inputs}); err == nil {
 			err = failure.New(failure.Unavailable, "the series of a join changed while they were read: try again")
 		}
 		return err

@@ -127,12 +127,12 @@ func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*
 	return t.Sorted(), nil
 }
 
-// operands returns what n reads. Prometheus's engine gets raw samples from the whole cluster, if n needs any.
+// operands returns what n reads. It fetches raw samples from the whole cluster, if n needs any.
 func (r *root) operands(n *plan.Node, g steps.Grid, inputs []operator.Input) operator.Operands {
 	fetch := func(ctx context.Context, matchers []*labels.Matcher, mint, maxt int64) (promql.Matrix, error) {
 		l := plan.Lookup{Matchers: [][]*labels.Matcher{matchers}, MinT: mint, MaxT: maxt}
 		f := plan.NewLookup(plan.SendSamples, l)
-		if n.Kind != plan.Raw { // info looks at one sample a step
+		if n.Kind != plan.Raw { // info needs only the times of the samples that its steps see
 			f.Grid = g
 		}
 		merged, err := r.received(r.stores.run(ctx, f, r.hasRoom))
@@ -140,12 +140,12 @@ func (r *root) operands(n *plan.Node, g steps.Grid, inputs []operator.Input) ope
 			return nil, err
 		}
 		matrix, err := decodeSamples(merged, r.Account)
-		if err != nil {
-			return nil, err
+		if err != nil || n.Kind != plan.Raw {
+			return matrix, err
 		}
 		return matrix, r.Account.Reserve(operator.RawBytes(n, g, matrix))
 	}
-	return operator.Operands{Inputs: inputs, Storage: upstream.Fetch(fetch)}
+	return operator.Operands{Inputs: inputs, Fetch: fetch}
 }
 
 // inputs evaluates n's inputs side by side. If several fail, it returns the

@@ -4,15 +4,19 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
+	"github.com/fanoutdb/fanout/internal/promql/kernel"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -110,12 +114,29 @@ func addSignatures(f *plan.Fragment, view *samples.View, ids []samples.ID, out *
 // addSamples adds a record for each series that has samples in f's window.
 func addSamples(ctx context.Context, f *plan.Fragment, view *samples.View, ids []samples.ID, out *partial.Partial, account *budget.Account) (err error) {
 	var record []byte
-	it := samples.NewIterator(account)
-	for _, id := range ids {
+	var reader samples.Reader
+	var scratch kernel.Scratch
+	it, thins := samples.NewIterator(account), f.Grid.Len > 1
+	reader.Reset(view, f.Lookup.MinT, f.Lookup.MaxT)
+	reader.ReserveFrom(account)
+	if err := account.Reserve(128 * int64(f.Grid.Len)); err != nil {
+		return err
+	}
+	for i, id := range ids {
+		if i%fetchSeries == 0 {
+			reader.Prefetch(ids[i:min(i+fetchSeries, len(ids))])
+		}
+		if thins {
+			if err := reader.Read(id); err != nil {
+				return err
+			}
+		}
 		series := view.Series(id, f.Lookup.MinT, f.Lookup.MaxT)
-		source := series.Iterator(it)
-		if f.Grid.Step > 0 {
-			source = &thinned{Iterator: source, grid: f.Grid, ahead: source.Next()}
+		var source chunkenc.Iterator
+		if thins && !reader.Histograms {
+			source = seenAt(f, &reader.Series, &scratch)
+		} else {
+			source = series.Iterator(it)
 		}
 		if record, err = partial.AppendSamples(record[:0], series.Labels(), source, account); len(record) > 0 {
 			err = out.AddRecord(record)
@@ -127,34 +148,21 @@ func addSamples(ctx context.Context, f *plan.Fragment, view *samples.View, ids [
 	return nil
 }
 
-// A thinned iterator leaves out each float that another follows before the next step of a grid, since
-// no selector on that grid sees it. It cannot seek.
-type thinned struct {
-	chunkenc.Iterator
-	grid  steps.Grid
-	ahead chunkenc.ValueType // of the inner iterator's sample
-
-	isFloat bool // the inner iterator has moved on from the sample at t
-	started bool
-	t       int64
-	v       float64
-}
-
-func (it *thinned) Next() chunkenc.ValueType {
-	if it.started && !it.isFloat {
-		it.ahead = it.Iterator.Next()
-	}
-	it.started, it.isFloat, it.t = true, it.ahead == chunkenc.ValFloat, it.Iterator.AtT()
-	if !it.isFloat {
-		return it.ahead
-	}
-	for step := it.grid.At(it.grid.Before(it.t)); ; {
-		it.t, it.v = it.Iterator.At()
-		if it.ahead = it.Iterator.Next(); it.ahead != chunkenc.ValFloat || it.Iterator.AtT() > step {
-			return chunkenc.ValFloat
+// seenAt returns the floats of a series that the steps of a look-up's grid see, each with the value 1,
+// and stale markers at the steps that see none.
+func seenAt(f *plan.Fragment, floats *chunk.Series, scratch *kernel.Scratch) chunkenc.Iterator {
+	times, seen := make([]float64, f.Grid.Len), promql.Series{Floats: make([]promql.FPoint, 0, f.Grid.Len)}
+	kernel.Timestamp(scratch, floats, &kernel.Windows{Grid: f.Grid, Width: max(f.Grid.Start-f.Lookup.MinT+1, 1)}, times)
+	last := steps.Absent
+	for step, t := range times {
+		switch {
+		case math.Float64bits(t) == math.Float64bits(last):
+		case steps.IsAbsent(t):
+			seen.Floats = append(seen.Floats, promql.FPoint{T: f.Grid.At(step), F: steps.Absent})
+		default:
+			seen.Floats = append(seen.Floats, promql.FPoint{T: int64(math.Round(1000 * t)), F: 1})
 		}
+		last = t
 	}
+	return promql.NewStorageSeries(seen).Iterator(nil)
 }
-
-func (it *thinned) AtT() int64           { return it.t }
-func (it *thinned) At() (int64, float64) { return it.t, it.v }
