@@ -39,8 +39,8 @@ func (v *View) Search(selectors [][]*labels.Matcher, mint, maxt int64, account *
 	return s
 }
 
-// Candidates returns, in order, the matching series that began by the window's
-// end and went on until its start or later. It reads no samples.
+// Candidates returns, in order, the matching series that may have a sample in
+// the window, as View.Within judges that. It reads no samples.
 func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
 	selectors := s.selectors
 	if len(selectors) == 0 {

@@ -3,3 +3,5 @@
 package mapped
 
 func populate([]byte) {}
+
+func readHugePage(string, int64) {}
