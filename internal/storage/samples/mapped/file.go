@@ -48,7 +48,6 @@ type File struct {
 	sums      []byte // four bytes for each page of the body
 	checked   pageBits
 	ready     pageBits     // checked, and believed to be in memory
-	begun     pageBits     // the huge pages that runAhead has asked for
 	evictions atomic.Int64 // as of the last Doubt
 	refs      atomic.Int32
 }
@@ -119,7 +118,6 @@ func (f *File) readTrailer(format string, sections int) (err error) {
 	pages := (len(f.body) + pageSize - 1) / pageSize
 	f.sums = d.Take(4 * pages)
 	f.checked, f.ready = make(pageBits, pages/64+1), make(pageBits, pages/64+1)
-	f.begun = make(pageBits, len(f.body)/hugePageSize/64+1)
 	if d.Finish() != nil || body.Err() != nil || len(f.sections) != sections {
 		return &CorruptError{f.path, "its trailer is malformed"}
 	}

@@ -3,5 +3,3 @@
 package mapped
 
 func populate([]byte) {}
-
-func readHugePage(string, int64) {}

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A ReadAhead brings parts of files into memory before they are read, and little around them.
+// A ReadAhead brings parts of files into memory before they are read, and nothing around them.
 //
 // Page faults would fetch the parts one after another, and a goroutine that waits
 // for a fault keeps its processor from all others. A ReadAhead has the disk work
@@ -40,7 +40,6 @@ func (r *ReadAhead) Want(f *File, b []byte) {
 func (r *ReadAhead) Wait() (err error) {
 	for _, e := range r.extents {
 		e.file.request(e.from, e.to)
-		e.file.runAhead(e.from, e.to)
 	}
 	for _, e := range r.extents {
 		populate(e.file.pageBytes(e.from, e.to))
@@ -63,32 +62,6 @@ func (f *File) request(from, to uint) {
 	}
 }
 
-const (
-	hugePageSize = 2 << 20
-	// longStretch is how many pages close together show that a scan is going through a large metric.
-	longStretch = 32
-)
-
-// runAhead is told of some pages that are wanted. If they end a long stretch, it starts to read the next huge
-// page, which may be in vain. The kernel takes a tenth of the CPU for that as for the same bytes in small pages.
-func (f *File) runAhead(from, to uint) {
-	next := to*pageSize/hugePageSize + 1
-	if (next+1)*hugePageSize > uint(len(f.body)) || f.begun.has(next) {
-		return
-	}
-	stretch := to - from
-	for page := from - min(from, 2*longStretch); page < from; page++ { // other cores may be at work on some
-		if f.ready.has(page) {
-			stretch++
-		}
-	}
-	if stretch < longStretch {
-		return
-	}
-	f.begun.set(next)
-	go readHugePage(f.path, int64(next)*hugePageSize)
-}
-
 func (f *File) pageBytes(from, to uint) []byte {
 	return f.all[from*pageSize : min(to*pageSize, uint(len(f.all)))]
 }
@@ -103,31 +76,26 @@ const (
 var (
 	began                         = time.Now()
 	faultsLookedAt, faultsAtDoubt atomic.Int64
-	ownFaults                     atomic.Int64 // those that reading ahead has taken on purpose
 )
 
 // Evictions returns a number that changes when pages seem to have left memory. Pass it to Doubt.
 func Evictions() int64 {
 	now, last := int64(time.Since(began)), faultsLookedAt.Load()
 	if now-last > int64(faultInterval) && faultsLookedAt.CompareAndSwap(last, now) {
-		if faults := majorFaults(unix.RUSAGE_SELF) - ownFaults.Load(); faults >= faultsAtDoubt.Load()+faultsToDoubt {
-			faultsAtDoubt.Store(faults)
+		var usage unix.Rusage
+		if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil && int64(usage.Majflt) >= faultsAtDoubt.Load()+faultsToDoubt {
+			faultsAtDoubt.Store(int64(usage.Majflt))
 		}
 	}
 	return faultsAtDoubt.Load()
 }
 
-func majorFaults(who int) int64 {
-	var usage unix.Rusage
-	_ = unix.Getrusage(who, &usage) // none, then
-	return int64(usage.Majflt)
-}
-
 // Doubt forgets which of f's pages are in memory, if there have been evictions since the last call.
 func (f *File) Doubt(evictions int64) {
 	if f.evictions.Load() < evictions && f.evictions.Swap(evictions) < evictions {
-		f.ready.clear()
-		f.begun.clear()
+		for i := range f.ready {
+			f.ready[i].Store(0)
+		}
 	}
 }
 
@@ -137,9 +105,3 @@ type pageBits []atomic.Uint64
 func (b pageBits) has(page uint) bool { return b[page/64].Load()>>(page%64)&1 != 0 }
 func (b pageBits) set(page uint)      { b[page/64].Or(1 << (page % 64)) }
 func (b pageBits) unset(page uint)    { b[page/64].And(^(1 << (page % 64))) }
-
-func (b pageBits) clear() {
-	for i := range b {
-		b[i].Store(0)
-	}
-}

@@ -33,7 +33,7 @@ func evict(t *testing.T, f *File) {
 }
 
 func TestOnlyWhatIsWantedIsRead(t *testing.T) {
-	const wanted, leeway = longStretch * pageSize, 128 << 10 // in two stretches, each too short to run ahead of
+	const wanted, leeway = 1 << 20, 256 << 10 // for the checksums, and for large pages
 	path := filepath.Join(t.TempDir(), "file")
 	require.NoError(t, Write(path, "test", make([]byte, 16*wanted)))
 	f, err := Open(path, "test", 1)
