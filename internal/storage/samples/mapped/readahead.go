@@ -19,6 +19,7 @@ type ReadAhead struct{ extents []extent }
 type extent struct {
 	file     *File
 	from, to uint
+	cold     bool // some of it is not in the page cache
 }
 
 // Want adds b, a part of a section of f, which must stay open until Wait returns.
@@ -31,18 +32,22 @@ func (r *ReadAhead) Want(f *File, b []byte) {
 		if n := len(r.extents) - 1; n >= 0 && r.extents[n].file == f && r.extents[n].from <= page && page <= r.extents[n].to {
 			r.extents[n].to = max(r.extents[n].to, page+1)
 		} else {
-			r.extents = append(r.extents, extent{f, page, page + 1})
+			r.extents = append(r.extents, extent{file: f, from: page, to: page + 1})
 		}
 	}
 }
 
 // Wait returns once all that is wanted is in memory. Unless it fails, all that has passed Check.
 func (r *ReadAhead) Wait() (err error) {
-	for _, e := range r.extents {
-		e.file.request(e.from, e.to)
+	for i, e := range r.extents {
+		if r.extents[i].cold = !resident(e.file.pageBytes(e.from, e.to)); r.extents[i].cold {
+			e.file.request(e.from, e.to)
+		}
 	}
 	for _, e := range r.extents {
-		populate(e.file.pageBytes(e.from, e.to))
+		if e.cold {
+			populate(e.file.pageBytes(e.from, e.to))
+		}
 		for page := e.from; page < e.to && err == nil; page++ {
 			err = e.file.makeReady(page)
 		}

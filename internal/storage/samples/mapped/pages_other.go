@@ -3,3 +3,5 @@
 package mapped
 
 func populate([]byte) {}
+
+func resident([]byte) bool { return false }
