@@ -64,7 +64,14 @@ func (d *decoder) version1(message []byte) error {
 func (d *decoder) labels1(series []byte) (rest []byte, err error) {
 	d.series.reset()
 	f, leading, end := fields{message: series}, true, 0
-	for f.next() {
+	for {
+		if f.at += d.series.repeatFields(view(series[f.at:])); leading {
+			end = f.at
+		}
+		start := f.at
+		if !f.next() {
+			return series[end:], f.err()
+		}
 		if f.tag != v1Label {
 			leading = false
 			continue
@@ -73,12 +80,8 @@ func (d *decoder) labels1(series []byte) (rest []byte, err error) {
 		if !ok {
 			return nil, errProtobuf
 		}
-		d.series.add(view(name), view(value))
-		if leading {
-			end = f.at
-		}
+		d.series.addField(view(name), view(value), view(series[start:f.at]))
 	}
-	return series[end:], f.err()
 }
 
 func parseLabel(b []byte) (name, value []byte, ok bool) {

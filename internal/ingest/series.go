@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
@@ -42,6 +43,7 @@ type series struct {
 
 type label struct {
 	name, value string
+	field       string        // as version 1.0 encoded it, or empty
 	key         []byte        // its share of the series' key; empty if it is dropped
 	hash        topology.Hash // its share of the series' hash
 	valid       bool
@@ -77,6 +79,28 @@ func (s *series) add(name, value string) {
 		l.set(name, value, &s.ha)
 	}
 	s.count++
+}
+
+// addField is add for a label that came in a protobuf field of its own.
+func (s *series) addField(name, value, field string) {
+	place := s.count
+	if s.add(name, value); s.count > place {
+		s.labels[place].field = field
+	}
+}
+
+// repeatFields adds the labels at the start of encoded that have the same bytes as those
+// already in their places, which spares parsing them. It returns how many bytes they take.
+func (s *series) repeatFields(encoded string) (n int) {
+	for ; s.count < len(s.labels); s.count++ {
+		l := &s.labels[s.count]
+		size := s.size + len(l.name) + len(l.value)
+		if l.field == "" || size > maxLabelBytes || !strings.HasPrefix(encoded[n:], l.field) {
+			break
+		}
+		n, s.size = n+len(l.field), size
+	}
+	return n
 }
 
 func (l *label) set(name, value string, ha *HALabels) {
