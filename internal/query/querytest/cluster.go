@@ -279,7 +279,7 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 		byStore[i] = append(byStore[i], shard)
 	}
 	result := dispatch.Result{Version: cache.VersionOfRead(s.stamp, started)}
-	for _, shards := range byStore {
+	for _, shards := range slices.DeleteFunc(byStore, func(shards []scan.Shard) bool { return shards == nil }) {
 		answer, reply, err := s.serve(ctx, e.B, shards, r)
 		switch result.Price.Add(answer.Price); {
 		case err != nil:

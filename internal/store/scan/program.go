@@ -97,8 +97,8 @@ func (s *Scan) selectAll() error {
 func (s *Scan) guessIsBad() bool {
 	var series int64
 	for _, p := range s.parts {
-		for _, other := range p.all.Selected {
-			first := p.all.Selected[0].Units
+		for _, l := range s.leaves {
+			first, other := p.all.Selected[0].Units, p.all.Selected[l.reading]
 			meets := func(unit int32) bool { _, ok := slices.BinarySearch(first, unit); return ok }
 			if series += int64(len(other.IDs)); len(first) > 0 && len(other.Units) > 0 && !slices.ContainsFunc(other.Units, meets) {
 				return true
