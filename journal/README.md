@@ -71,3 +71,4 @@ there is no 019: that number was skipped.
 | | Around the engine |
 | --- | --- |
 | [084](084-resume-rules-by-replay.md) | Evaluate rules on the query nodes, and take over a group by replaying it |
+| [088](088-back-up-files-and-restore-an-old-disk.md) | Back up a replica's own files, and restore them as an old disk |

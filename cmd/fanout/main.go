@@ -37,6 +37,8 @@ var commands = []struct {
 	{"explain", "Show how a query would run.", explainCommand},
 	{"queries", "List the queries that a query node is running.", queriesCommand},
 	{"cancel", "Cancel a running query.", cancelCommand},
+	{"backup", "Copy a running cluster to a folder or a bucket. Only new files are copied.", backupCommand},
+	{"restore", "Make a cluster's folder, or one store's, from a backup.", restoreCommand},
 	{"import", "Load Prometheus TSDB blocks, through backfill.", importCommand},
 }
 

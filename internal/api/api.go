@@ -17,6 +17,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules"
@@ -26,6 +27,7 @@ import (
 type Config struct {
 	Name     string
 	Topology func() *topology.Topology
+	Peers    *transport.Peers
 	Query    *query.Node
 	Ingest   *ingest.Router
 	Rules    *rules.Ruler
@@ -116,6 +118,8 @@ func (s *server) routes() {
 	s.route("settings", s.serve(s.showSettings), get)
 	// A web page can send a POST to another site without that site's consent, but not a PATCH.
 	s.handle(administering, "/api/v1/settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
+	s.handle(administering, "/api/v1/backup", s.serve(s.beginBackup), post)
+	s.handle(administering, "/api/v1/backup/snapshot/{call}", s.serve(s.relaySnapshot), post)
 	s.route("queries", s.serve(s.listQueries), get)
 	s.handle(administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", s.cancelQuery), http.MethodDelete)
 

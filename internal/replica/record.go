@@ -135,16 +135,25 @@ func foundingBase(stores []string) base {
 
 // found writes the first log of a node in a new cluster.
 func found(disk wal.Disk, name string, shards [][]string) error {
-	file, logs, err := openLogs(disk, defaultLogBytes)
-	if err != nil {
-		return err
-	}
+	return foundAt(disk, name, shards, func(shard int) (base, error) { return foundingBase(shards[shard]), nil })
+}
+
+// foundAt writes a first log in which each of the node's shards begins at some base.
+func foundAt(disk wal.Disk, name string, shards [][]string, baseOf func(shard int) (base, error)) error {
 	var records [][]byte
 	for shard, stores := range shards {
 		if slices.Contains(stores, name) {
-			s := state{term: 1, commit: FoundingIndex, base: foundingBase(stores)}
+			b, err := baseOf(shard)
+			if err != nil {
+				return err
+			}
+			s := state{term: b.term, commit: b.index, base: b}
 			records = append(records, s.record(shard))
 		}
+	}
+	file, logs, err := openLogs(disk, defaultLogBytes)
+	if err != nil {
+		return err
 	}
 	if len(logs) > 0 {
 		err = errors.New("this store already belongs to a cluster: start it instead, or use an empty folder")

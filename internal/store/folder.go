@@ -57,8 +57,8 @@ func Init(dir string, t *topology.Topology, name string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(filepath.Join(dir, identityFile)); err == nil {
-		return fmt.Errorf("%s is already a store's data folder: start that store, or choose an empty folder", dir)
+	if err := checkNotFounded(dir); err != nil {
+		return err
 	}
 	if err := id.save(dir); err != nil {
 		return err
@@ -69,6 +69,15 @@ func Init(dir string, t *topology.Topology, name string) error {
 		}
 	}
 	return replica.Found(RaftDir(dir), name, t.Shards)
+}
+
+func checkNotFounded(dir string) error {
+	for _, path := range []string{filepath.Join(dir, identityFile), RaftDir(dir)} {
+		if _, err := os.Stat(path); err == nil {
+			return fmt.Errorf("%s is already a store's data folder: start that store, or choose an empty folder", dir)
+		}
+	}
+	return nil
 }
 
 // Seed gives a shard its history, between Init and the store's first start. It

@@ -91,6 +91,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.serveWrites()
 	n.serveReads()
+	n.serveBackups()
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(collector{n})
 	}

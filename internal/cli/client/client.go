@@ -41,6 +41,17 @@ func (c *Client) Patch(ctx context.Context, path string, params url.Values, data
 	return err
 }
 
+// Post acts on /api/v1/path, and decodes the data of the reply.
+func (c *Client) Post(ctx context.Context, path string, data any) error {
+	_, err := c.call(ctx, http.MethodPost, path, nil, data)
+	return err
+}
+
+// Fetch is Post for a reply of plain bytes.
+func (c *Client) Fetch(ctx context.Context, path string, params url.Values) ([]byte, error) {
+	return c.do(ctx, http.MethodPost, path, params, nil)
+}
+
 func (c *Client) call(ctx context.Context, method, path string, params url.Values, data any) (notes []string, err error) {
 	b, err := c.do(ctx, method, path, params, nil)
 	if err != nil {

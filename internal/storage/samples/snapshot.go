@@ -88,12 +88,21 @@ func LinkIfSound(path, dir string) bool {
 	if ext := filepath.Ext(path); ext != blockSuffix && ext != indexSuffix && ext != spansSuffix {
 		return false
 	}
+	return VerifyFile(path) == nil && linkOver(path, filepath.Join(dir, filepath.Base(path))) == nil
+}
+
+// VerifyFile checks every byte of one file of a DB's folder or of a snapshot.
+func VerifyFile(path string) error {
+	if filepath.Base(path) == manifestName {
+		_, err := readManifest(filepath.Dir(path))
+		return err
+	}
 	l, err := (&manifest{files: []string{filepath.Base(path)}}).load(filepath.Dir(path))
 	if err != nil {
-		return false
+		return err
 	}
 	defer l.each(resource.Release)
-	return l.verify() == nil && linkOver(path, filepath.Join(dir, filepath.Base(path))) == nil
+	return l.verify()
 }
 
 func (l *layout) verify() error {

@@ -41,6 +41,22 @@ func Found(dir string) error {
 	return errors.Join(db.Flush(), db.Close())
 }
 
+// NoteRestored checks the files that a backup has put in dir. It has the shard report all
+// samples as changed until now, since caches may hold what came after the backup.
+func NoteRestored(dir string, now time.Time) error {
+	db, err := samples.Open(dir, samples.Options{})
+	if err != nil {
+		return err
+	}
+	m := &Machine{config: Config{OnSettings: func(settings.Settings) {}, Logger: slog.New(slog.DiscardHandler)}, db: db, limiter: limiter{db: db}}
+	if err = m.load(); err == nil {
+		m.changes.reset(nil, now.UnixMilli())
+		db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
+		err = db.Flush()
+	}
+	return errors.Join(err, db.Close())
+}
+
 // Config is what Open needs.
 type Config struct {
 	Dir string

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/alecthomas/kingpin/v2"
+	"github.com/dustin/go-humanize"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cli/backup"
+	"github.com/fanoutdb/fanout/internal/cli/client"
+)
+
+const placeHelp = "A folder, or s3://BUCKET/PREFIX with ?endpoint=URL unless it is Amazon's. Credentials are found where AWS's tools look."
+
+func backupCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	job := backup.Job{Logger: slog.Default()}
+	var keep int
+	to := cmd.Flag("to", placeHelp).PlaceHolder("DIR|BUCKET_URL").Required().String()
+	cmd.Flag("keep", "Then delete all but this many backups. By default all are kept.").PlaceHolder("N").SetValue(count{&keep, 1})
+	cmd.Flag("verify", "Read back the files that this backup shares with the last, and copy again any that is damaged.").BoolVar(&job.Verify)
+	cmd.Flag("parallel", "How many shards are copied at once.").Default("8").SetValue(count{&job.Parallel, 1})
+	return withClient(cmd, func(ctx context.Context, c *client.Client) (err error) {
+		job.Client = c
+		if job.To, err = backup.OpenPlace(*to); err != nil {
+			return err
+		}
+		made, copied, err := job.Run(ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%s Of its %s, this run copied %s.\n", describe(made), humanize.Bytes(uint64(made.Size())), humanize.Bytes(uint64(copied)))
+		if keep > 0 {
+			deleted, err := backup.Prune(ctx, job.To, keep)
+			if err != nil {
+				return fmt.Errorf("the backup is good, but older ones were not all deleted: %w", err)
+			}
+			fmt.Printf("Older backups deleted: %d.\n", deleted)
+		}
+		return nil
+	})
+}
+
+func describe(c *backup.Catalogue) string {
+	return fmt.Sprintf("Backup %s is complete up to %s: it has every write acknowledged before then.", c.Name(), c.Complete.Format(time.RFC3339Nano))
+}
+
+func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	var id identityFlags
+	from := cmd.Flag("from", placeHelp).PlaceHolder("DIR|BUCKET_URL").Required().String()
+	name := cmd.Flag("backup", "Which backup, if not the newest. All stores of a cluster must get the same.").PlaceHolder("NAME").String()
+	cmd.Flag("dir", "A new folder for `fanout up`; or with --name, that store's data folder.").Required().StringVar(&id.data)
+	cmd.Flag("name", "Restore only this store of --topology.").StringVar(&id.name)
+	cmd.Flag("topology", "The cluster's topology, with as many shards as the backup.").PlaceHolder("FILE").StringVar(&id.topology)
+	return func(ctx context.Context) error {
+		if (id.name == "") != (id.topology == "") {
+			return errors.New("give both --name and --topology, or neither")
+		}
+		place, err := backup.OpenPlace(*from)
+		if err != nil {
+			return err
+		}
+		c, err := backup.Load(ctx, place, *name)
+		if err != nil {
+			return err
+		}
+		if id.name == "" {
+			err = c.RestoreCluster(ctx, place, id.data)
+		} else {
+			err = restoreStore(ctx, c, place, id)
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was restored from %s: %w", c.Name(), err)
+		}
+		fmt.Printf("%s is restored. %s\n", id.data, describe(c))
+		return nil
+	}
+}
+
+func restoreStore(ctx context.Context, c *backup.Catalogue, from backup.Place, id identityFlags) error {
+	t, _, err := id.load(topology.Store)
+	if err != nil {
+		return err
+	}
+	lock, err := id.lockData()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return c.RestoreStore(ctx, from, id.data, t, id.name)
+}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
+	"github.com/fanoutdb/fanout/internal/query"
+)
+
+// A BackupPoint is the data of POST /api/v1/backup. Snapshots that reach these
+// indexes have every write that was acknowledged before Time.
+type BackupPoint struct {
+	Cluster string       `json:"cluster"`
+	Time    time.Time    `json:"time"`
+	Shards  []ShardPoint `json:"shards"`
+}
+
+// A ShardPoint is one shard's part of a BackupPoint.
+type ShardPoint struct {
+	Index  uint64   `json:"index"`
+	Stores []string `json:"stores"` // those that answer now
+}
+
+func (s *server) beginBackup(c *call) error {
+	return s.read(c, "", func(ctx context.Context) (query.Stats, error) {
+		point := BackupPoint{Cluster: s.Topology().Cluster, Time: s.Now().UTC()}
+		read, err := s.Query.Begin(ctx, minTime, point.Time.UnixMilli(), query.Options{Strong: true, Client: c.client}, c.account)
+		if err != nil {
+			return query.Stats{}, err
+		}
+		for shard := range s.Topology().Shards {
+			p := ShardPoint{Index: read.ReadIndexes[shard]}
+			for _, holder := range read.View.Shards[shard] {
+				if holder.Fit {
+					p.Stores = append(p.Stores, holder.Store)
+				}
+			}
+			point.Shards = append(point.Shards, p)
+		}
+		return read.Stats(), c.replyWith(point)
+	})
+}
+
+// relaySnapshot passes one of the calls of package snapshot to a store.
+func (s *server) relaySnapshot(c *call) error {
+	method, peer := "snapshot/"+c.PathValue("call"), s.Peers.Get(c.Form.Get("store"))
+	if peer == nil || !slices.Contains([]string{snapshot.MethodOpen, snapshot.MethodRead, snapshot.MethodClose}, method) {
+		return failure.New(failure.BadData, "there is no such store, or no such call")
+	}
+	if err := c.account.Reserve(snapshot.PieceBytes); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), s.Timeout)
+	defer cancel()
+	reply, err := peer.Call(ctx, method, []byte(c.Form.Get("request")))
+	if err != nil {
+		return err
+	}
+	c.header.Set("Content-Type", "application/octet-stream")
+	_, err = c.body.Write(reply)
+	return err
+}

@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	format = 1
+
+	cataloguesPrefix, catalogueSuffix = "backups/", ".json"
+	shardsPrefix                      = "shards/"
+)
+
+var errDamaged = errors.New("the backup is damaged")
+
+// A Catalogue describes one backup.
+type Catalogue struct {
+	Format   int
+	Cluster  string
+	Complete time.Time // it has every write that was acknowledged before then
+	Shards   []Shard
+}
+
+// A Shard is a snapshot of one replica.
+type Shard struct {
+	Store string
+	Base  []byte
+	Files []File
+}
+
+// A File has its Name in a shard's folder, and its Key in a Place.
+type File struct {
+	Name, Key string
+	Size      int64
+	SHA256    string
+}
+
+// A checkedCatalogue is the file.
+type checkedCatalogue struct {
+	Catalogue json.RawMessage
+	SHA256    string
+}
+
+func checksum(b []byte) string { return fmt.Sprintf("%x", sha256.Sum256(b)) }
+
+// Name names the backup. Names sort by time.
+func (c *Catalogue) Name() string { return c.Complete.UTC().Format("20060102T150405.000Z") }
+
+// Size is the bytes of all its files.
+func (c *Catalogue) Size() (size int64) {
+	for _, f := range c.files() {
+		size += f.Size
+	}
+	return size
+}
+
+func (c *Catalogue) files() (all []File) {
+	for _, s := range c.Shards {
+		all = append(all, s.Files...)
+	}
+	return all
+}
+
+func (c *Catalogue) save(ctx context.Context, to Place) error {
+	text, err := json.Marshal(c)
+	if err == nil {
+		text, err = json.Marshal(checkedCatalogue{text, checksum(text)})
+	}
+	if err != nil {
+		return err
+	}
+	return to.put(ctx, cataloguesPrefix+c.Name()+catalogueSuffix, bytes.NewReader(text), int64(len(text)))
+}
+
+// List returns the names of the backups in a place, oldest first.
+func List(ctx context.Context, in Place) (names []string, err error) {
+	keys, err := in.list(ctx, cataloguesPrefix)
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		if name, ok := strings.CutSuffix(strings.TrimPrefix(key, cataloguesPrefix), catalogueSuffix); ok {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// Load reads the catalogue of the backup that has a name, or of the newest if name is empty.
+func Load(ctx context.Context, from Place, name string) (*Catalogue, error) {
+	switch names, err := List(ctx, from); {
+	case err != nil:
+		return nil, err
+	case len(names) == 0:
+		return nil, fmt.Errorf("%s has no complete backup: check the place, or run an interrupted backup again", from)
+	case name == "":
+		name = names[len(names)-1]
+	case !slices.Contains(names, name):
+		return nil, fmt.Errorf("%s has no backup named %s, only %s", from, name, strings.Join(names, ", "))
+	}
+	var text bytes.Buffer
+	if err := from.get(ctx, cataloguesPrefix+name+catalogueSuffix, &text); err != nil {
+		return nil, err
+	}
+	file, c := checkedCatalogue{}, new(Catalogue)
+	switch {
+	case json.Unmarshal(text.Bytes(), &file) != nil || checksum(file.Catalogue) != file.SHA256 || json.Unmarshal(file.Catalogue, c) != nil:
+		return nil, fmt.Errorf("%w: the catalogue of %s fails its checksum", errDamaged, name)
+	case c.Format != format:
+		return nil, fmt.Errorf("backup %s has format %d, and this build knows only %d: use the build that made it", name, c.Format, format)
+	}
+	return c, nil
+}
+
+// checkPresent finds files that are missing or cut short, without reading any.
+func (c *Catalogue) checkPresent(ctx context.Context, in Place) error {
+	sizes, err := in.list(ctx, shardsPrefix)
+	if err != nil {
+		return err
+	}
+	for _, f := range c.files() {
+		if size, ok := sizes[f.Key]; !ok || size != f.Size {
+			return fmt.Errorf("%w: %s is missing, or has the wrong size", errDamaged, f.Key)
+		}
+	}
+	return nil
+}
+
+// copyTo reads a file, and checks it.
+func (f File) copyTo(ctx context.Context, w io.Writer, from Place) error {
+	hash := sha256.New()
+	if err := from.get(ctx, f.Key, io.MultiWriter(w, hash)); err != nil {
+		return err
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != f.SHA256 {
+		return fmt.Errorf("%w: %s fails its checksum", errDamaged, f.Key)
+	}
+	return nil
+}
+
+// Prune deletes all but the newest backups, and the files that none of those has. It returns how many backups it deleted.
+func Prune(ctx context.Context, in Place, keep int) (int, error) {
+	names, err := List(ctx, in)
+	if err != nil {
+		return 0, err
+	}
+	unused, err := in.list(ctx, shardsPrefix)
+	if err != nil {
+		return 0, err
+	}
+	old := max(0, len(names)-keep)
+	for _, name := range names[old:] {
+		c, err := Load(ctx, in, name)
+		if err != nil {
+			return 0, err
+		}
+		for _, f := range c.files() {
+			delete(unused, f.Key)
+		}
+	}
+	var doomed []string // catalogues first, so that none outlives its files
+	for _, name := range names[:old] {
+		doomed = append(doomed, cataloguesPrefix+name+catalogueSuffix)
+	}
+	for _, key := range slices.AppendSeq(doomed, maps.Keys(unused)) {
+		if err := in.remove(ctx, key); err != nil {
+			return 0, err
+		}
+	}
+	return old, nil
+}

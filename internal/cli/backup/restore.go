@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
+	"github.com/fanoutdb/fanout/internal/store"
+)
+
+// RestoreStore makes the data folder of one store of a topology.
+func (c *Catalogue) RestoreStore(ctx context.Context, from Place, dir string, t *topology.Topology, name string) error {
+	if err := c.checkPresent(ctx, from); err != nil {
+		return err
+	}
+	return store.Restore(dir, t, name, c.Cluster, c.bases(), func(shard int, dir string) error { return c.Shards[shard].fetch(ctx, from, dir) })
+}
+
+// RestoreCluster makes a new cluster in dir, for `fanout up`. A shard is fetched once, and its replicas are hard links.
+func (c *Catalogue) RestoreCluster(ctx context.Context, from Place, dir string) error {
+	if err := c.checkPresent(ctx, from); err != nil {
+		return err
+	}
+	scratch := filepath.Join(dir, "restoring")
+	fetchedTo := func(shard int) string { return store.SamplesDir(scratch, shard) }
+	fetch := make([]func() error, len(c.Shards))
+	for shard, s := range c.Shards {
+		fetch[shard] = sync.OnceValue(func() error { return s.fetch(ctx, from, fetchedTo(shard)) })
+	}
+	folder, err := launch.Create(dir, len(c.Shards), func(data string, t *topology.Topology, name string) error {
+		return store.Restore(data, t, name, c.Cluster, c.bases(), func(shard int, dir string) error {
+			if err := fetch[shard](); err != nil {
+				return err
+			}
+			return store.Seed(data, shard, fetchedTo(shard))
+		})
+	})
+	if err == nil {
+		err = folder.Close()
+	}
+	return errors.Join(err, os.RemoveAll(scratch))
+}
+
+func (c *Catalogue) bases() (bases [][]byte) {
+	for _, s := range c.Shards {
+		bases = append(bases, s.Base)
+	}
+	return bases
+}
+
+func (s Shard) fetch(ctx context.Context, from Place, dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for _, f := range s.Files {
+		if !filepath.IsLocal(f.Name) {
+			return fmt.Errorf("%w: it has a file named %q", errDamaged, f.Name)
+		}
+		out, err := os.Create(filepath.Join(dir, f.Name))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(f.copyTo(ctx, out, from), out.Sync(), out.Close()); err != nil {
+			return err
+		}
+	}
+	return fsync.Path(dir)
+}
