@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"context"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -134,6 +135,11 @@ func (v *View) Prefetch(digests []*Digest) {
 func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) ([]ID, error) {
 	ids, err := v.index.Select(ms, index.Bounds{From: from, To: v.next}, account)
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
+}
+
+// SelectWithin is Select and then Within, but costs only by the series that the window has.
+func (v *View) SelectWithin(ms []*labels.Matcher, mint, maxt int64, account *budget.Account) ([]ID, error) {
+	return v.Search([][]*labels.Matcher{ms}, mint, maxt, account).Candidates(context.Background())
 }
 
 // MostMatches bounds the series on disk that Select would look at, so that a caller

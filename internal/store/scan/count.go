@@ -55,11 +55,10 @@ func (s *Scan) count() (cardinality.Answer, error) {
 func (s *Scan) countSeries(c *cardinality.Count, load *operator.Load, shard Shard, view *samples.View, matchers []*labels.Matcher, mint, maxt int64) error {
 	f, scope := s.fragment, s.account.Scope()
 	defer scope.Close()
-	ids, err := view.Select(matchers, 0, scope)
+	ids, err := view.SelectWithin(matchers, mint, maxt, scope)
 	if err != nil {
 		return err
 	}
-	ids = view.Within(ids[:0], ids, mint, maxt)
 	series := float64(len(ids))
 	addLoad(load, view, ids, mint, maxt)
 
@@ -78,7 +77,7 @@ func (s *Scan) countSeries(c *cardinality.Count, load *operator.Load, shard Shar
 		c.Uncounted += series
 		return nil
 	}
-	sel, err := shard.Selections.find(view, newSelector(matchers, plan.Unhashed, f.Root.Grouping()), scope)
+	sel, err := shard.Selections.find(view, reading{newSelector(matchers, plan.Unhashed, f.Root.Grouping()), mint, maxt}, scope)
 	if err != nil {
 		return err
 	}

@@ -124,7 +124,7 @@ func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
 func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 	selections, mixed := make([]*selection, len(s.readings)), false
 	for i, r := range s.readings {
-		if selections[i], err = shard.Selections.find(p.view, r.selector, s.selected); err != nil {
+		if selections[i], err = shard.Selections.find(p.view, r, s.selected); err != nil {
 			return err
 		}
 		mixed, p.size = mixed || selections[i].mixed, len(selections[i].ids)

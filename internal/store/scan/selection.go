@@ -80,7 +80,7 @@ type selectionKey struct {
 // nothing of their samples, so even a query that may use no cache uses it. It is safe for
 // concurrent use, and may serve any number of shards.
 type Selections struct {
-	kept *lru.Cache[selectionKey, any] // a *selection or a *pairing
+	kept *lru.Cache[selectionKey, any] // a *selection, a *pairing or a mostlyEnded
 }
 
 // NewSelections returns one that holds up to limit bytes, and no more than selectionBytes.
@@ -94,22 +94,39 @@ func (c *Selections) size(v *samples.View, sel selector) (kept, most int) {
 	if s, ok := found.(*selection); ok {
 		return len(s.ids), v.MostMatches(sel.matchers, samples.ID(s.next.Load()))
 	}
+	if all, ok := found.(mostlyEnded); ok {
+		return 0, int(all) / endedShare
+	}
 	return 0, v.MostMatches(sel.matchers, 0)
 }
 
-// find returns a selection that has all of a view's series, and perhaps newer ones. It
-// reserves the selection's size, since the cache may drop it while it is in use.
-func (c *Selections) find(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
+// find returns a selection that has all of a view's series in a reading's window, and perhaps others.
+// It reserves the selection's size, since the cache may drop it while it is in use.
+func (c *Selections) find(v *samples.View, r reading, account *budget.Account) (*selection, error) {
 	scope := account.Scope()
-	s, err := c.update(v, sel, scope)
+	s, err := c.update(v, r, scope)
 	if scope.Close(); err != nil {
 		return nil, err
 	}
 	return s, account.Reserve(s.size)
 }
 
-func (c *Selections) update(v *samples.View, sel selector, account *budget.Account) (*selection, error) {
-	generation := v.Generation()
+// mostlyEnded is kept in place of a selection, and is the number of its series, of which a window had
+// very few. That is what a flood of series leaves behind. Such a selector is looked up anew for each window.
+type mostlyEnded int
+
+const (
+	floodSeries = 1 << 15 // the fewest for which that is worth while
+	endedShare  = 16      // series for each one in the window
+)
+
+// beside reports whether a selection of all series would be mostly ended, with so many in the window.
+func (all mostlyEnded) beside(inWindow int) bool {
+	return all >= floodSeries && inWindow < int(all)/endedShare
+}
+
+func (c *Selections) update(v *samples.View, r reading, account *budget.Account) (*selection, error) {
+	generation, sel := v.Generation(), r.selector
 	key := selectionKey{epoch: generation.Epoch, selector: sel.key}
 	found, _ := c.kept.Get(key)
 	s, kept := found.(*selection)
@@ -121,9 +138,27 @@ func (c *Selections) update(v *samples.View, sel selector, account *budget.Accou
 		return s, nil
 	}
 
+	if all, ok := found.(mostlyEnded); ok {
+		ids, err := v.SelectWithin(sel.matchers, r.mint, r.maxt, account)
+		if err != nil {
+			return nil, err
+		}
+		if all.beside(len(ids)) {
+			return s.with(v, sel, ids, account)
+		}
+	}
 	added, err := v.Select(sel.matchers, from, account)
 	if err != nil {
 		return nil, err
+	}
+	if all := mostlyEnded(len(added)); !kept && all.beside(0) {
+		if err := account.Reserve(4 * int64(len(added))); err != nil {
+			return nil, err
+		}
+		if ids := v.Within(make([]samples.ID, 0, len(added)), added, r.mint, r.maxt); all.beside(len(ids)) {
+			c.kept.Put(key, all, s.size)
+			return s.with(v, sel, ids, account)
+		}
 	}
 	if len(added) > 0 {
 		if s, err = s.with(v, sel, added, account); err != nil {

@@ -1,0 +1,84 @@
+package scan
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+const hour = 3_600_000
+
+// A selectionShard has one metric.
+type selectionShard struct {
+	*testing.T
+	db         *samples.DB
+	selections *Selections
+}
+
+func newSelectionShard(t *testing.T) selectionShard {
+	db, err := samples.Open(t.TempDir(), samples.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { db.Close() })
+	return selectionShard{t, db, NewSelections(selectionBytes)}
+}
+
+// write gives a sample to the series with numbers from one up to another.
+func (s selectionShard) write(from, to int, at int64) {
+	for i := from; i < to; i++ {
+		id, err := s.db.Create(samples.AppendKey(nil, labels.FromStrings("__name__", "m", "i", fmt.Sprint(i))))
+		if err == nil {
+			_, err = s.db.Append(id, at, 1)
+		}
+		if err != nil {
+			s.Fatal(err)
+		}
+	}
+}
+
+func (s selectionShard) flush() {
+	s.db.Cut(samples.Checkpoint{})
+	require.NoError(s, s.db.Flush())
+}
+
+func (s selectionShard) find(at int64) *selection {
+	v := s.db.View()
+	defer v.Close()
+	metric := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}
+	found, err := s.selections.find(v, reading{newSelector(metric, plan.Unhashed, plan.Grouping{}), at, at}, nil)
+	require.NoError(s, err)
+	return found
+}
+
+func TestSelectionsOutlastExpiry(t *testing.T) {
+	s := newSelectionShard(t)
+	const hours, each = 30 * 24, 5
+	for h := range hours {
+		s.write(h*each, (h+1)*each, int64(h)*hour)
+	}
+	kept := s.find(hours * hour)
+	for h := range int64(24) {
+		s.db.Expire((h+25)*hour, (h+1)*hour)
+		require.Same(t, kept, s.find(hours*hour), "hour %d", h)
+	}
+	s.db.Expire(0, hours/2*hour)
+	require.Len(t, s.find(hours*hour).ids, hours/2*each, "once many series are forgotten, the selection is made anew")
+}
+
+func TestAFloodThatHasEndedIsNotSelected(t *testing.T) {
+	s := newSelectionShard(t)
+	s.write(0, floodSeries, 0)
+	s.flush()
+	s.write(0, 10, hour)
+	require.Len(t, s.find(hour).ids, 10)
+	s.write(5000, 5005, hour)
+	require.Len(t, s.find(hour).ids, 15, "series that come back are found")
+
+	all := s.find(0)
+	require.Len(t, all.ids, floodSeries)
+	require.Same(t, all, s.find(0), "a selection that is of use is kept")
+}
