@@ -176,7 +176,7 @@ func (n *Node) serving(id int) (*shard.Replica, error) {
 	if r == nil {
 		return nil, failure.New(failure.Unavailable, "%s holds no replica of shard %d", n.config.Name, id)
 	}
-	if status := r.Status(); !status.Serving {
+	if status := r.RaftStatus(); !status.Serving {
 		return nil, failure.New(failure.Unavailable, "%s is not serving shard %d: %s", n.config.Name, id, status.Problem)
 	}
 	return r, nil

@@ -44,7 +44,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if job.GetReadIndexes {
 		result.ReadIndexes, unmarked = n.barriers(ctx, ids)
 	}
-	var shards []scan.Shard
+	shards := make([]scan.Shard, 0, len(ids))
 	for _, id := range ids {
 		r, safeTime, err := n.vouch(id, job)
 		if err = cmp.Or(unmarked[id], err); err != nil {

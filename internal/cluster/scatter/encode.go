@@ -78,7 +78,7 @@ type reply struct {
 }
 
 func encodeReply(s Scan, cost Cost) []byte {
-	size := int64(512)
+	size := int64(128)
 	if s.Partial != nil {
 		size += s.Partial.Size() // which its encoding seldom exceeds
 	}

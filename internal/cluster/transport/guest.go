@@ -19,7 +19,7 @@ import (
 const (
 	// maxCalls bounds the calls that one peer may have running on a server.
 	maxCalls = 8192
-	// replyWait is the longest that a reply waits for the others of its batch.
+	// replyWait is the longest that a reply waits for the others whose calls came with its own.
 	replyWait = 4 * time.Millisecond
 	// deafAfter is how long a server keeps a link on which not even pings arrive.
 	deafAfter = 3 * giveUpAfter
@@ -27,11 +27,12 @@ const (
 
 // A guest is the server's end of one link.
 type guest struct {
-	server  *Server
-	name    string
-	role    topology.Role
-	outbox  *outbox
-	running sync.WaitGroup
+	server   *Server
+	name     string
+	role     topology.Role
+	outbox   *outbox
+	running  sync.WaitGroup
+	resident chan *arrival // to a goroutine that lasts as long as the link
 
 	mu      sync.Mutex
 	calls   map[uint64]context.CancelFunc
@@ -40,7 +41,7 @@ type guest struct {
 }
 
 func newGuest(s *Server, from certs.Subject) *guest {
-	g := &guest{server: s, name: from.Node, role: from.Role, outbox: newOutbox(), calls: map[uint64]context.CancelFunc{}}
+	g := &guest{server: s, name: from.Node, role: from.Role, outbox: newOutbox(), resident: make(chan *arrival), calls: map[uint64]context.CancelFunc{}}
 	g.timer = time.AfterFunc(replyWait, g.flush)
 	return g
 }
@@ -53,6 +54,11 @@ func (g *guest) serve(conn net.Conn, abort func()) {
 		abort()
 		g.cancelAll() // the reader may be waiting for room in the outbox
 	})
+	g.running.Go(func() {
+		for a := range g.resident {
+			g.work(a)
+		}
+	})
 	var extended time.Time
 	heard := func() {
 		if time.Since(extended) > time.Second {
@@ -63,24 +69,35 @@ func (g *guest) serve(conn net.Conn, abort func()) {
 	heard()
 	reader := frameReader{conn: conn, pool: g.server.Memory, trusted: g.role == g.server.id.Role, heard: heard, handle: g.handle}
 	_ = reader.run()
+	close(g.resident)
 	cancel()
 	abort()
 	g.cancelAll()
 	g.running.Wait()
 }
 
-func (g *guest) handle(batch []frame) {
-	unanswered := new(atomic.Int32)
-	for _, f := range batch {
-		if f.kind == kindCall || f.kind == kindPing {
-			unanswered.Add(1)
+// An arrival is the calls of one message.
+type arrival struct {
+	calls      []call
+	taken      atomic.Int32 // of those, by a goroutine
+	unanswered atomic.Int32 // of those, and of the message's pings
+}
+
+type call struct {
+	frame
+	ctx context.Context
+}
+
+func (g *guest) handle(frames []frame) {
+	var a *arrival
+	for i, f := range frames {
+		if a == nil && (f.kind == kindCall || f.kind == kindPing) {
+			a = &arrival{calls: make([]call, 0, len(frames)-i)}
+			a.unanswered.Store(1) // nothing leaves before this loop ends
 		}
-	}
-	for _, f := range batch {
 		switch f.kind {
 		case kindPing:
 			g.outbox.offer(frame{kind: kindPong})
-			g.answered(unanswered, false)
 		case kindMessage:
 			if r := g.server.receivers[f.method]; r != nil && g.mayUse(f.method) && f.refused == nil {
 				r(g.name, f.body)
@@ -88,16 +105,52 @@ func (g *guest) handle(batch []frame) {
 		case kindCancel:
 			g.end(f.id)
 		case kindCall:
-			g.begin(f, unanswered)
+			a.unanswered.Add(1)
+			if c, crowded := g.register(f); crowded {
+				g.answer(c, a) // here, so that a peer that floods this node is not read meanwhile
+			} else {
+				a.calls = append(a.calls, c)
+			}
 			continue // the call holds its body until it ends
 		}
 		f.account.Close()
 	}
+	if a != nil {
+		if g.answered(a, false); len(a.calls) > 0 {
+			g.start(a)
+		}
+	}
 }
 
-// answered sees to it that a reply leaves: with the last one of its batch, or else after replyWait.
-func (g *guest) answered(unanswered *atomic.Int32, large bool) {
-	if unanswered.Add(-1) == 0 || large {
+// start prefers the link's resident goroutine. A new one would spend as long as a small call takes in growing its stack.
+func (g *guest) start(a *arrival) {
+	select {
+	case g.resident <- a:
+	default:
+		g.running.Go(func() { g.work(a) })
+	}
+}
+
+// work answers calls until none is left. It first starts a successor, which takes over if a call blocks
+// or if there is a core to spare. Otherwise small calls run one after another, on a stack that is in the cache.
+func (g *guest) work(a *arrival) {
+	for first := true; ; first = false {
+		taken := int(a.taken.Add(1))
+		if taken > len(a.calls) {
+			return
+		}
+		if first && taken < len(a.calls) {
+			g.running.Go(func() { g.work(a) })
+		}
+		c := a.calls[taken-1]
+		a.calls[taken-1] = call{} // a slow call must not keep the bodies of the others
+		g.answer(c, a)
+	}
+}
+
+// answered sees to it that a reply leaves: with the last one of its arrival, or else after replyWait.
+func (g *guest) answered(a *arrival, large bool) {
+	if a.unanswered.Add(-1) == 0 || large {
 		g.flush()
 		return
 	}
@@ -123,67 +176,64 @@ func (g *guest) mayUse(method string) bool {
 	return g.role == g.server.id.Role || g.server.shared[method]
 }
 
-func (g *guest) begin(call frame, unanswered *atomic.Int32) {
+// register makes a call one that can be cancelled, and refuses it if the peer has too many.
+func (g *guest) register(f frame) (_ call, crowded bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	g.mu.Lock()
-	if earlier := g.calls[call.id]; earlier != nil {
+	defer g.mu.Unlock()
+	if earlier := g.calls[f.id]; earlier != nil {
 		earlier() // or calls that share an id would count as one
 	}
 	if g.calls == nil {
 		cancel() // the link has failed
 	} else {
-		g.calls[call.id] = cancel
+		g.calls[f.id] = cancel
 	}
-	crowded := len(g.calls) > maxCalls
-	g.mu.Unlock()
-	answer := func() {
-		defer g.end(call.id)
-		defer call.account.Close()
-		reply := frame{kind: kindReply, id: call.id}
-		var err error
-		if reply.body, err = g.run(ctx, call, crowded); err != nil {
-			reply = errorFrame(call.id, err)
-		}
-		if len(reply.body) > largeBody {
-			reply.sent = make(chan struct{})
-		}
-		queued := ctx.Err() == nil && g.outbox.put(ctx, nil, reply)
-		g.answered(unanswered, len(reply.body) >= copyBytes)
-		// A handler may hold the reply's memory until ctx ends, so that waits for a slow link.
-		if queued && reply.sent != nil {
-			select {
-			case <-reply.sent:
-			case <-ctx.Done():
-			}
-		}
+	if crowded = len(g.calls) > maxCalls; crowded {
+		f.refused = failure.New(failure.Busy, "%s already runs %d calls for %s", g.server.id.Node, maxCalls, g.name)
 	}
-	if crowded {
-		answer()
-	} else {
-		g.running.Add(1)
-		g.server.start(job{answer, &g.running})
+	return call{f, ctx}, crowded
+}
+
+func (g *guest) answer(c call, a *arrival) {
+	defer g.end(c.id)
+	defer c.account.Close()
+	reply := frame{kind: kindReply, id: c.id}
+	var err error
+	if reply.body, err = g.run(c); err != nil {
+		reply = errorFrame(c.id, err)
+	}
+	if len(reply.body) > largeBody {
+		reply.sent = make(chan struct{})
+	}
+	queued := c.ctx.Err() == nil && g.outbox.put(c.ctx, nil, reply)
+	g.answered(a, len(reply.body) >= copyBytes)
+	// A handler may hold the reply's memory until its context ends, so that waits for a slow link.
+	if queued && reply.sent != nil {
+		select {
+		case <-reply.sent:
+		case <-c.ctx.Done():
+		}
 	}
 }
 
-func (g *guest) run(ctx context.Context, call frame, crowded bool) (reply []byte, err error) {
+func (g *guest) run(c call) (reply []byte, err error) {
 	// A call that fails is made again to the next node, so one bad query would end them all.
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%s panicked in a call of %q: %v\n%s", g.server.id.Node, call.method, cause, debug.Stack())
+			err = fmt.Errorf("%s panicked in a call of %q: %v\n%s", g.server.id.Node, c.method, cause, debug.Stack())
 		}
 	}()
-	h := g.server.handlers[call.method]
+	h := g.server.handlers[c.method]
 	switch {
-	case crowded:
-		return nil, failure.New(failure.Busy, "%s already runs %d calls for %s", g.server.id.Node, maxCalls, g.name)
-	case call.refused != nil:
-		return nil, call.refused
+	case c.refused != nil:
+		return nil, c.refused
 	case h == nil:
-		return nil, failure.New(failure.Unavailable, "%s has no method %q; it has %s", g.server.id.Node, call.method, strings.Join(g.server.methods(), ", "))
-	case !g.mayUse(call.method):
-		return nil, fmt.Errorf("%s takes calls of %q only from %s nodes", g.server.id.Node, call.method, g.server.id.Role)
+		return nil, failure.New(failure.Unavailable, "%s has no method %q; it has %s", g.server.id.Node, c.method, strings.Join(g.server.methods(), ", "))
+	case !g.mayUse(c.method):
+		return nil, fmt.Errorf("%s takes calls of %q only from %s nodes", g.server.id.Node, c.method, g.server.id.Role)
 	}
-	reply, err = h(ctx, g.name, call.body)
+	reply, err = h(c.ctx, g.name, c.body)
 	return reply, cmp.Or(err, checkSize(reply))
 }
 

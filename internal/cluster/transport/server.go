@@ -8,21 +8,16 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 )
 
-const (
-	// maxIdle bounds the goroutines that wait for a call.
-	maxIdle = 48
-	// acceptPause is how long a server that is out of file descriptors waits for one.
-	acceptPause = 100 * time.Millisecond
-)
+// acceptPause is how long a server that is out of file descriptors waits for one.
+const acceptPause = 100 * time.Millisecond
 
-// A Handler answers one call, on a goroutine of its own. Its context ends when
+// A Handler answers one call. It may block, which holds up no other. Its context ends when
 // the caller gives up or is lost. It may keep the request, and gives up the reply.
 type Handler func(ctx context.Context, request []byte) (reply []byte, err error)
 
@@ -42,8 +37,6 @@ type Server struct {
 	handlers  map[string]NamedHandler
 	shared    map[string]bool
 	receivers map[string]Receiver
-	jobs      chan job // to goroutines that have answered a call, and wait for another
-	idle      atomic.Int32
 	closed    context.Context
 	close     context.CancelFunc
 
@@ -53,7 +46,7 @@ type Server struct {
 
 // NewServer admits only peers of id's cluster that mean to reach id's node.
 func NewServer(id Identity) *Server {
-	s := &Server{id: id, handlers: map[string]NamedHandler{}, shared: map[string]bool{}, receivers: map[string]Receiver{}, jobs: make(chan job)}
+	s := &Server{id: id, handlers: map[string]NamedHandler{}, shared: map[string]bool{}, receivers: map[string]Receiver{}}
 	s.closed, s.close = context.WithCancel(context.Background())
 	return s
 }
@@ -122,37 +115,5 @@ func (s *Server) serveLink(raw net.Conn) {
 	_ = raw.SetDeadline(time.Now().Add(giveUpAfter)) // if that fails, so does the handshake
 	if conn, from, err := s.id.welcome(raw); err == nil {
 		newGuest(s, from).serve(conn, func() { _ = raw.Close() })
-	}
-}
-
-type job struct {
-	answer  func()
-	running *sync.WaitGroup
-}
-
-// start reuses a goroutine if one is idle. A new one would spend a tenth of a
-// small call in growing its stack.
-func (s *Server) start(j job) {
-	select {
-	case s.jobs <- j:
-	default:
-		go s.work(j)
-	}
-}
-
-func (s *Server) work(j job) {
-	for open := true; open; {
-		j.answer()
-		j.running.Done()
-		if j = (job{}); s.idle.Add(1) > maxIdle {
-			s.idle.Add(-1)
-			return
-		}
-		select {
-		case j = <-s.jobs:
-		case <-s.closed.Done():
-			open = false
-		}
-		s.idle.Add(-1)
 	}
 }

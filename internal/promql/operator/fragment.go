@@ -35,7 +35,8 @@ type Pipeline struct {
 // selectorOf says where in a Batch the series of a Scan are. The caller must close the pipeline.
 func NewPipeline(ctx context.Context, f *plan.Fragment, selectorOf func(*plan.Node) int, account, room *budget.Account) (_ *Pipeline, err error) {
 	p := &Pipeline{program: newProgram(ctx, f.Lookback, account), fragment: f}
-	if err = p.openPartial(room); err == nil {
+	if p.out, err = NewPartial(f, room); err == nil {
+		p.chooseGroups()
 		p.evidence = &evidence.Collector{Partial: p.out, Account: room}
 		p.source, err = p.compileTree(f.Source(), f.Grid)
 	}
@@ -50,16 +51,13 @@ func NewPipeline(ctx context.Context, f *plan.Fragment, selectorOf func(*plan.No
 	return p, nil
 }
 
-func (p *Pipeline) openPartial(room *budget.Account) error {
-	f := p.fragment
+// NewPartial returns f's partial before any series is added. Its memory comes from room.
+func NewPartial(f *plan.Fragment, room *budget.Account) (*partial.Partial, error) {
 	switch f.Output {
 	case plan.SendBuildSide:
-		p.out = partial.New(partial.Spec{Op: partial.Records, Grid: f.Grid}, room)
-		return nil
+		return partial.New(partial.Spec{Op: partial.Records, Grid: f.Grid}, room), nil
 	case plan.SendRows:
-		p.out = partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid}, room)
-		p.handles.compute = p.out.Group
-		return nil
+		return partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid}, room), nil
 	}
 	var param []float64
 	if len(f.Root.Inputs) > 1 {
@@ -67,15 +65,28 @@ func (p *Pipeline) openPartial(room *budget.Account) error {
 	}
 	spec, annos, err := SpecOf(f.Root, f.Grid, param)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	p.out, p.whole = partial.New(spec, room), f.Root.Ranks()
-	b := labels.NewBuilder(labels.EmptyLabels())
-	p.handles.compute = func(series labels.Labels) (partial.Handle, error) { return p.out.Group(f.Root.Group(series, b)) }
-	if p.out.Annotations = annos; len(f.Brackets) > 0 {
-		return p.out.MergeEncoded(f.Brackets)
+	out := partial.New(spec, room)
+	if out.Annotations = annos; len(f.Brackets) > 0 {
+		if err := out.MergeEncoded(f.Brackets); err != nil {
+			out.Release()
+			return nil, err
+		}
 	}
-	return nil
+	return out, nil
+}
+
+// chooseGroups says to which of the partial's groups a row goes.
+func (p *Pipeline) chooseGroups() {
+	switch f := p.fragment; f.Output {
+	case plan.SendRows:
+		p.handles.compute = p.out.Group
+	case plan.SendState:
+		p.whole = f.Root.Ranks()
+		b := labels.NewBuilder(labels.EmptyLabels())
+		p.handles.compute = func(series labels.Labels) (partial.Handle, error) { return p.out.Group(f.Root.Group(series, b)) }
+	}
 }
 
 // compileTree returns the operator for n and all beneath it.

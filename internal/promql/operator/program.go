@@ -52,10 +52,13 @@ func newProgram(ctx context.Context, lookback time.Duration, account *budget.Acc
 
 // close gives back the program's memory. Rows that it has returned stay as they are.
 func (p *program) close() {
+	for _, s := range p.selectors {
+		s.leaveRows()
+	}
 	for _, w := range p.windows {
 		w.recycle()
 	}
-	p.windows = nil
+	p.selectors, p.windows = nil, nil
 	p.account.Close()
 }
 

@@ -46,6 +46,7 @@ type selector struct {
 	ids      []samples.ID
 	rows     []row
 	reusable bool
+	mostRows int // of any batch
 	// twin is an equal selector that runs before this one on the same goroutine, if there is any.
 	twin *selector
 }
@@ -58,7 +59,10 @@ func (s *stage) selector() (operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	leaf := &selector{window: w}
+	leaf := &selector{window: w, rows: w.spareRows}
+	if s.out = w.spareOut; s.grid.Len == 1 {
+		s.buffers = w.singles
+	}
 	leaf.mint, leaf.maxt = s.node.Window(s.grid, s.lookback)
 	leaf.reader.ReserveFrom(s.account)
 	if w.kernel != nil && !w.pinned && w.at.Lookback == 0 && s.grid.Len <= fewSteps {
@@ -66,6 +70,15 @@ func (s *stage) selector() (operator, error) {
 	}
 	s.selectors = append(s.selectors, leaf)
 	return leaf, nil
+}
+
+// leaveRows hands the selector's lists to the next one that has its scratch.
+func (s *selector) leaveRows() {
+	clear(s.rows[:min(s.mostRows, cap(s.rows))]) // or they would keep labels and histograms alive
+	clear(s.out[:s.mostRows])
+	if s.spareRows, s.spareOut = s.rows[:0], s.out[:0]; s.grid.Len == 1 {
+		s.singles = s.buffers
+	}
 }
 
 // function returns the name of the selector's function, or "" if it has none.
@@ -98,6 +111,7 @@ func (s *selector) eval(b *Batch) ([]row, error) {
 			return nil, err
 		}
 	}
+	s.out, s.mostRows = slices.Grow(s.out, len(source.rows)), max(s.mostRows, len(source.rows))
 	for i := range source.rows {
 		if source.rows[i].from == source.rows[i].to {
 			continue

@@ -49,11 +49,16 @@ type scratch struct {
 	kernels kernel.Scratch
 	ends    chunk.Ends
 	column  []float64 // one step of a batch
+	// A selector's lists of rows, and the floats of rows that have one step.
+	spareRows, spareOut []row
+	singles             [][]float64
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (s *scratch) size() int { return int(s.kernels.Size()) + s.reader.Size() + 64*cap(s.column) }
+func (s *scratch) size() int {
+	return int(s.kernels.Size()) + s.reader.Size() + 64*cap(s.column) + rowBytes*cap(s.spareRows)
+}
 
 func (w *window) recycle() {
 	const largestPooled = 512 << 10

@@ -19,12 +19,24 @@ const (
 	copySample = 20 * time.Nanosecond
 )
 
-// setupTime prices prepare, by the kept selections and a few binary searches.
+// unreservedBytes is a selection that weighs no more than the scan that holds it.
+const unreservedBytes = 2 << 10
+
+// setupTime prices prepare, by the kept selections and a few binary searches. It leaves in each
+// part those that are up to date, and so small that they need no reservation while the scan waits.
 func (s *Scan) setupTime() (all time.Duration) {
+	room := make([]*selection, len(s.shards)*len(s.readings))
 	for i, shard := range s.shards {
-		for _, r := range s.readings {
-			kept, most := shard.Selections.size(s.parts[i].view, r.selector)
-			all += time.Duration(kept)*reuseSeries + time.Duration(most)*selectSeries
+		p := &s.parts[i]
+		p.selections, room = room[:len(s.readings)], room[len(s.readings):]
+		for j, r := range s.readings {
+			kept, most := shard.Selections.peek(p.view, r.selector)
+			if all += time.Duration(most) * selectSeries; kept == nil {
+				continue
+			}
+			if all += time.Duration(len(kept.ids)) * reuseSeries; kept.size <= unreservedBytes && kept.covers(p.view) {
+				p.selections[j] = kept
+			}
 		}
 	}
 	return all

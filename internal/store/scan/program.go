@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -47,8 +48,9 @@ type leaf struct {
 // A part is a scan's series in one shard.
 type part struct {
 	view        *samples.View
-	first, size int  // of its units, in the scan's numbering
-	paired      bool // a unit may have several series
+	first, size int          // of its units, in the scan's numbering
+	selections  []*selection // for each reading; nil until it is found
+	paired      bool         // a unit may have several series
 	// all has, for each reading, the series that are alive in its window. Units count from the part's first.
 	all operator.Batch
 }
@@ -122,14 +124,23 @@ func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
 
 // selectPart finds a shard's series, and numbers their units.
 func (s *Scan) selectPart(p *part, shard Shard) (err error) {
-	selections, mixed := make([]*selection, len(s.readings)), false
+	selections, mixed, series := p.selections, false, 0
+	p.selections = nil
+	if selections == nil {
+		selections = make([]*selection, len(s.readings))
+	}
 	for i, r := range s.readings {
-		if selections[i], err = shard.Selections.find(p.view, r, s.selected); err != nil {
-			return err
+		if selections[i] == nil {
+			if selections[i], err = shard.Selections.find(p.view, r, s.selected); err != nil {
+				return err
+			}
 		}
-		mixed, p.size = mixed || selections[i].mixed, len(selections[i].ids)
+		mixed, p.size, series = mixed || selections[i].mixed, len(selections[i].ids), series+len(selections[i].ids)
 	}
 	p.all = operator.Batch{View: p.view, Selected: make([]operator.Selected, len(selections)), Unlabelled: -1}
+	if series == 0 && shard.ID != 0 {
+		return nil
+	}
 	var pairs *pairing
 	if p.paired = len(selections) != 1 || s.fragment.Source().Combines(mixed); p.paired {
 		if pairs, err = shard.Selections.pair(p.view, s.readings, selections, s.selected); err != nil {
@@ -167,6 +178,9 @@ func (s *Scan) alive(view *samples.View, r *reading, sel *selection, unitOf []in
 			ids = append(ids, id)
 		}
 	}
+	if len(ids) == 0 {
+		return out, nil
+	}
 	if err := s.selected.Reserve(4 * int64(len(ids))); err != nil {
 		return out, err
 	}
@@ -174,7 +188,8 @@ func (s *Scan) alive(view *samples.View, r *reading, sel *selection, unitOf []in
 	if err := s.selected.Reserve(16 * int64(len(ids))); err != nil { // with room to sort them
 		return out, err
 	}
-	out = operator.Selected{IDs: ids, Units: make([]int32, len(ids)), Classes: make([]int32, len(ids)), Labels: sel.classes}
+	numbers := make([]int32, 2*len(ids))
+	out = operator.Selected{IDs: ids, Units: numbers[:len(ids)], Classes: numbers[len(ids):], Labels: sel.classes}
 	place := 0
 	for i, id := range ids {
 		if visible[place] != id {
@@ -204,7 +219,7 @@ func (s *Scan) leafOf(n *plan.Node) int {
 // passKey is equal for scans that read the same series in the same order, and which may
 // therefore share morsels. It is nil for one that shares with none.
 func (s *Scan) passKey() any {
-	if len(s.readings) == 0 || s.fragment.Partition.Count > 0 {
+	if s.units == 0 || len(s.readings) == 0 || s.fragment.Partition.Count > 0 {
 		return nil
 	}
 	var e wire.Encoder
@@ -308,4 +323,25 @@ func (w *worker) cut(first, last int32) int {
 		w.batch.Unlabelled = -1
 	}
 	return int(last)
+}
+
+// idle is the job of a program that finds no series. Most stores have none of a small query's.
+type idle struct{ out *partial.Partial }
+
+func (s *Scan) newIdle() (job, error) {
+	out, err := operator.NewPartial(s.fragment, s.room())
+	return &idle{out}, err
+}
+
+func (*idle) run(_, _, _ int) error { return nil }
+
+func (j *idle) Finish(error) (out *partial.Partial, _ error) {
+	out, j.out = j.out, nil
+	return out, nil
+}
+
+func (j *idle) Close() {
+	if j.out != nil {
+		j.out.Release()
+	}
 }

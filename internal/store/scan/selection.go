@@ -25,7 +25,7 @@ type selector struct {
 }
 
 func newSelector(matchers []*labels.Matcher, needed, hashBy plan.Grouping) selector {
-	e := wire.Encoder{B: make([]byte, 0, 192)}
+	e := wire.Encoder{B: make([]byte, 0, 128)}
 	e.Count(len(matchers))
 	for _, m := range matchers {
 		e.Byte(byte(m.Type))
@@ -61,6 +61,11 @@ type selection struct {
 	next atomic.Uint32
 }
 
+// covers reports whether s lacks none of a view's series.
+func (s *selection) covers(v *samples.View) bool {
+	return samples.ID(s.next.Load()) >= v.Generation().Next
+}
+
 // visible returns how many of the series a view has.
 func (s *selection) visible(v *samples.View) int {
 	n, _ := slices.BinarySearch(s.ids, v.Generation().Next)
@@ -88,16 +93,19 @@ func NewSelections(limit int64) *Selections {
 	return &Selections{lru.New[selectionKey, any](min(limit, selectionBytes))}
 }
 
-// size returns how many series a kept selection has, and the most that find would have to add to it.
-func (c *Selections) size(v *samples.View, sel selector) (kept, most int) {
+// peek returns the selection that is kept, if any, and the most series that find would have to add to it.
+func (c *Selections) peek(v *samples.View, sel selector) (_ *selection, most int) {
 	found, _ := c.kept.Get(selectionKey{epoch: v.Generation().Epoch, selector: sel.key})
-	if s, ok := found.(*selection); ok {
-		return len(s.ids), v.MostMatches(sel.matchers, samples.ID(s.next.Load()))
+	switch kept := found.(type) {
+	case mostlyEnded:
+		return nil, int(kept) / endedShare
+	case *selection:
+		if kept.covers(v) {
+			return kept, 0
+		}
+		return kept, v.MostMatches(sel.matchers, samples.ID(kept.next.Load()))
 	}
-	if all, ok := found.(mostlyEnded); ok {
-		return 0, int(all) / endedShare
-	}
-	return 0, v.MostMatches(sel.matchers, 0)
+	return nil, v.MostMatches(sel.matchers, 0)
 }
 
 // find returns a selection that has all of a view's series in a reading's window, and perhaps others.

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +34,9 @@ const (
 	// dearCost is the price above which a read is dear. Dear reads never take the last
 	// worker, and they give way on a crowded machine.
 	dearCost = 5 * time.Millisecond
+	// tinyCost is the price up to which a read runs where it arrives, unless cheap reads are waiting.
+	// To hand it to a worker and back would add half again to its cost.
+	tinyCost = 200 * time.Microsecond
 )
 
 // A Scan is a read that is ready to run.
@@ -170,17 +174,28 @@ func (q *Queue[S]) errClosed() error {
 	return failure.New(failure.Unavailable, "%s is stopping", q.config.Name)
 }
 
-// Do has a worker call prepare, which should cost about setup, and then runs each unit of
+// Do calls prepare, which should cost about setup, and then runs each unit of
 // that work once. It fails if prepare does, if ctx ends, or with failure.Shed. When it
 // returns, no worker uses the scan any more.
 func (q *Queue[S]) Do(ctx context.Context, sender Sender, setup time.Duration, prepare func() (Work[S], error)) error {
+	work := Work[S]{Cost: setup, Units: 1}
+	if setup <= tinyCost && q.admitsTiny() {
+		var err error
+		if work, err = q.tryInline(prepare); err != nil || work.Cost <= tinyCost {
+			return err
+		}
+		prepare = nil
+	}
+	if work.Units == 0 {
+		return nil
+	}
 	t := &task[S]{sender: sender, prepare: prepare, done: make(chan struct{})}
 	q.mu.Lock()
 	if q.closed {
 		q.mu.Unlock()
 		return q.errClosed()
 	}
-	q.place(t, Work[S]{Cost: setup, Units: 1})
+	q.place(t, work)
 	q.findWorker()
 	q.mu.Unlock()
 	select {
@@ -192,6 +207,30 @@ func (q *Queue[S]) Do(ctx context.Context, sender Sender, setup time.Duration, p
 		<-t.done
 	}
 	return t.err
+}
+
+// admitsTiny reports whether a tiny read would be next in any case.
+func (q *Queue[S]) admitsTiny() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return !q.closed && !slices.ContainsFunc(q.flows, func(f *flow[S]) bool { return !f.dear })
+}
+
+// tryInline prepares a read on the calling goroutine, and runs it there too if it turns out tiny.
+func (q *Queue[S]) tryInline(prepare func() (Work[S], error)) (Work[S], error) {
+	began := time.Now()
+	work, err := q.run(prepare, 0, 0)
+	if err == nil && work.Cost <= tinyCost {
+		if work.Units > 0 {
+			_, err = q.run(nil, 0, work.Units, work.Scan)
+		}
+		q.priced.Add(work.Cost.Seconds())
+		q.mu.Lock()
+		q.lastCheap = began
+		q.mu.Unlock()
+	}
+	q.spent.Add(time.Since(began).Seconds())
+	return work, err
 }
 
 // end takes a task out of the queue, if it is still there.
@@ -289,7 +328,7 @@ func (w *worker[S]) runSlice(leader *task[S]) {
 	}
 	var prepared Work[S]
 	var err error
-	took := w.unlocked(func() { prepared, err = w.run(leader.prepare, from, from+units) })
+	took := w.unlocked(func() { prepared, err = w.run(leader.prepare, from, from+units, w.scans...) })
 	w.cheapSince = time.Time{}
 
 	priced := w.account(units, took)
@@ -310,17 +349,17 @@ func (w *worker[S]) runSlice(leader *task[S]) {
 }
 
 // run is the part of a slice that needs no mutex.
-func (w *worker[S]) run(prepare func() (Work[S], error), from, to int) (_ Work[S], err error) {
+func (q *Queue[S]) run(prepare func() (Work[S], error), from, to int, scans ...S) (_ Work[S], err error) {
 	// A read that fails is sent to the next store, so one bad query would end them all.
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%s panicked in a read: %v\n%s", w.config.Name, cause, debug.Stack())
+			err = fmt.Errorf("%s panicked in a read: %v\n%s", q.config.Name, cause, debug.Stack())
 		}
 	}()
 	if prepare != nil {
 		return prepare()
 	}
-	w.config.Run(from, to, w.scans...)
+	q.config.Run(from, to, scans...)
 	return Work[S]{}, nil
 }
 

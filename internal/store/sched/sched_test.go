@@ -280,6 +280,19 @@ func TestReadsOfTheSameSeriesShareAPass(t *testing.T) {
 	}
 }
 
+func TestATinyReadNeedsNoWorkerButDoesNotJumpTheQueue(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		tiny := func() *read { return &read{cost: tinyCost} }
+		dear := s.send(&read{cost: time.Second})
+		require.Equal(t, tinyCost, s.succeeded(s.sendMany(10, func(int) *read { return tiny() })...))
+		s.succeeded(dear)
+
+		cheap := s.sendMany(2, func(int) *read { return &read{cost: sliceTime} })
+		require.Greater(t, s.succeeded(s.send(tiny())), tinyCost)
+		s.succeeded(cheap...)
+	})
+}
+
 func TestFollowersDelayAReadByLittle(t *testing.T) {
 	for _, cost := range []time.Duration{200 * ms, time.Second} {
 		onStore(t, 1, func(t *testing.T, s store) {
