@@ -1,6 +1,7 @@
 # Give the sweep and the extrapolation AVX2 twins
 
 Follows [010](010-series-major-runs-of-bit-planes.md), which said that many processors without AVX-512 would reopen it.
+[061](061-locate-then-fetch.md) has since split the sweep in two.
 
 ## Problem, and how we knew
 

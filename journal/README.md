@@ -51,6 +51,9 @@ there is no 019: that number was skipped.
 | [011](011-fused-kernels-and-a-memo.md) | Fuse scan, function and aggregate, and remember the newest steps of each series |
 | [012](012-short-raw-head-and-mapped-index.md) | Keep the head short and raw, and the index in files |
 | [028](028-avx2-twins.md) | Give the sweep and the extrapolation AVX2 twins |
+| [060](060-fold-short-windows-and-slide-long-ones.md) | Fold short windows eight at once, and slide long ones from a pivot |
+| [061](061-locate-then-fetch.md) | Locate all edges of a run, then fetch their values or decode between them |
+| [062](062-give-an-odd-value-its-own-run.md) | Give an odd value a run of its own, and leave untidy times as they are |
 
 | | Under load |
 | --- | --- |

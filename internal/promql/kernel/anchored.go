@@ -20,13 +20,13 @@ func LookupExtended(name string) Func { return extendedFuncs[name] }
 
 func extendedChange(kind int64) func(*batch, []float64) {
 	return func(b *batch, out []float64) {
-		drops := b.pivots[:0] // the places of the samples that are below the one before
+		drops := b.drops[:0] // the places of the samples that are below the one before
 		for j := 1; j < len(b.vs) && kind&counter != 0; j++ {
 			if b.vs[j] < b.vs[j-1] {
 				drops = append(drops, j)
 			}
 		}
-		b.pivots = drops
+		b.drops = drops
 		for i, lo := range b.lo {
 			left, right, ok := b.edgeValues(i, kind)
 			if !ok {

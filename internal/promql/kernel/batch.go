@@ -24,13 +24,14 @@ type batch struct {
 
 	// These are scratch.
 	pivots   []int
+	drops    []int
 	halves   []moments
 	integers []int64
 	floats   []float64
 }
 
 func (b *batch) size() int64 {
-	return int64(16*cap(b.ts) + 40*cap(b.halves) + 8*(2*cap(b.lo)+cap(b.pivots)+cap(b.integers)+cap(b.floats)))
+	return int64(16*cap(b.ts) + 40*cap(b.halves) + 8*(2*cap(b.lo)+cap(b.pivots)+cap(b.drops)+cap(b.integers)+cap(b.floats)))
 }
 
 func (b *batch) values(window int) []float64 { return b.vs[b.lo[window]:b.hi[window]] }

@@ -2,9 +2,9 @@
 // chunks into a dense row.
 //
 // A step's result depends only on its window: never on the other steps, on how the samples lie in
-// chunks, or on the processor. It has the same bits as Prometheus's engine gives (any NaN standing
-// for any other), except for sums, means, variances and regressions over many samples. Those
-// slide, and are used only where they are sure to be within a tenth of the promised error.
+// chunks, or on which vector instructions the processor has. It has the same bits as Prometheus's
+// engine gives (any NaN standing for any other), except for sums, means, variances and regressions
+// of over 100 samples. Those slide, wherever that is sure to be within 1e-10 of the engine.
 package kernel
 
 import (

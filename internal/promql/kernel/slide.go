@@ -162,7 +162,7 @@ func (b *batch) wholeTotals(mean bool, out []float64) bool {
 }
 
 // prefixSums sets before[j] to the sum of vs[:j], which may wrap, if all are whole. No value's
-// magnitude is over twice the size.
+// magnitude is over size + 1.
 func prefixSums(vs []float64, before []int64) (size int64, ok bool) {
 	var sum int64
 	before[0], before = 0, before[1:][:len(vs)]
