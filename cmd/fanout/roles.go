@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"path/filepath"
 
 	"github.com/alecthomas/kingpin/v2"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules"
 	"github.com/fanoutdb/fanout/internal/store"
@@ -70,8 +72,13 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		Plan: f.plan, Now: n.now, Registerer: n.registry,
 	})
+	described := metadata.Open(metadata.Config{
+		Name: n.name, File: filepath.Join(n.data, "metadata.json"), Bytes: min(int64(n.memory)/128, 32<<20),
+		Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Pool: n.pool, Logger: n.log,
+	})
 	writes := ingest.New(ingest.Config{
-		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Peers: n.peers, Pool: n.pool, HA: f.ha, Logger: n.log, Registerer: n.registry,
+		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
+		Logger: n.log, Registerer: n.registry,
 	})
 	if f.rules.ExternalURL == nil {
 		self, _ := n.current.Load().Node(n.name)
@@ -87,7 +94,8 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	mux := http.NewServeMux()
 	web.Register(mux)
 	endpoints := api.New(api.Config{
-		Name: n.name, Topology: n.current.Load, Peers: n.peers, Query: reads, Ingest: writes, Rules: ruler, Parser: f.plan.Features.Parser(), Pool: n.pool,
+		Name: n.name, Topology: n.current.Load, Peers: n.peers, Query: reads, Ingest: writes, Rules: ruler, Metadata: described,
+		Parser: f.plan.Features.Parser(), Pool: n.pool,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableSettings: f.changeSettings, Flags: flags,
 		Lookback: f.plan.Lookback, Access: f.access, Now: n.now, Logger: n.log, Registerer: n.registry,
@@ -104,6 +112,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		close: func() error {
 			ruler.Close()
 			writes.Close()
+			described.Close()
 			reads.Close()
 			return nil
 		},

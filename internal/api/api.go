@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules"
 )
@@ -30,6 +31,7 @@ type Config struct {
 	Peers    *transport.Peers
 	Query    *query.Node
 	Ingest   *ingest.Router
+	Metadata *metadata.Table
 	Rules    *rules.Ruler
 	Parser   parser.Parser // with the features that Query has
 	Lookback time.Duration // likewise
@@ -99,12 +101,14 @@ func (s *server) routes() {
 	s.route("series", s.serve(s.series), get, post)
 	s.route("labels", s.serve(s.labelNames), get, post)
 	s.route("label/{name}/values", s.serve(s.labelValues), get, post)
+	s.route("metadata", s.serve(s.metadata), get)
 	s.route("explain", s.serve(s.explain), get, post)
 	s.route("format_query", s.serve(s.formatQuery), get, post)
 	s.route("parse_query", s.serve(s.parseQuery), get, post)
 	s.handle(reading, "/federate", s.serve(s.federate), get)
 	s.route("read", s.serve(s.remoteRead), post)
 	s.handle(writing, "/api/v1/write", s.Ingest.ServeWrite, post)
+	s.handle(writing, "/api/v1/otlp/v1/metrics", s.Ingest.ServeOTLP, post)
 	s.handle(administering, "/api/v1/backfill", only(s.EnableBackfill, "--enable-backfill", s.Ingest.ServeBackfill), post)
 
 	s.route("rules", s.serve(s.rules), get)
@@ -123,10 +127,9 @@ func (s *server) routes() {
 	s.route("queries", s.serve(s.listQueries), get)
 	s.handle(administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", s.cancelQuery), http.MethodDelete)
 
-	// Fanout does not scrape, and keeps no metadata or exemplars, but clients ask.
+	// Fanout does not scrape, and keeps no exemplars, but clients ask.
 	none := []any{}
 	s.route("query_exemplars", s.serve(constant(none)), get, post)
-	s.route("metadata", s.serve(constant(object{})), get)
 	s.route("targets/metadata", s.serve(constant(none)), get)
 	s.route("targets", s.serve(constant(object{"activeTargets": none, "droppedTargets": none})), get)
 }

@@ -6,9 +6,10 @@ import (
 	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 )
 
-// The fields of remote write that Fanout keeps. Exemplars and metadata are skipped.
+// The fields of remote write that Fanout keeps. Exemplars are skipped.
 const (
 	v1Series    = 1<<3 | asBytes
 	v1Label     = 1<<3 | asBytes
@@ -37,6 +38,9 @@ type decoder struct {
 	out     *request
 	symbols []string
 	series  series
+
+	metadata  *metadata.Table
+	described metadata.Entry // the last that it was given
 }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
@@ -51,6 +55,10 @@ func (d *decoder) version1(message []byte) error {
 				err = d.samples(rest, v1Histogram)
 			}
 			if err != nil {
+				return err
+			}
+		case v1Metadata:
+			if err := d.metadata1(f.bytes()); err != nil {
 				return err
 			}
 		case v2Series:
@@ -189,6 +197,11 @@ func (d *decoder) samples(series []byte, histogramTag uint64) error {
 		var record write.Record
 		var err error
 		switch {
+		case f.tag == v2Metadata && histogramTag == v2Histogram:
+			if err := d.metadata2(f.bytes()); err != nil {
+				return err
+			}
+			continue
 		case f.tag != seriesSample && f.tag != histogramTag:
 			continue
 		case d.series.flaw != "":

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"mime"
 	"net/http"
 	"strconv"
@@ -29,14 +30,40 @@ var errTooLarge = failure.New(failure.Execution, "the request is too large: send
 var errFull = errors.New("too many samples are waiting for their shards, so send these again: if no shard is down, raise --memory-limit")
 
 // ServeWrite serves Prometheus's remote write, 1.0 and 2.0.
-func (r *Router) ServeWrite(w http.ResponseWriter, req *http.Request) { r.serve(w, req, r.write) }
+func (r *Router) ServeWrite(w http.ResponseWriter, req *http.Request) {
+	r.serve(w, req, remoteWrite, r.write)
+}
 
-// ServeBackfill serves the same protocol, for samples of any age inside retention.
-func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) { r.serve(w, req, r.backfill) }
+// ServeOTLP serves OTLP over HTTP, under the same rules.
+func (r *Router) ServeOTLP(w http.ResponseWriter, req *http.Request) {
+	r.serve(w, req, otlpProtocol, r.write)
+}
 
-func (r *Router) serve(w http.ResponseWriter, req *http.Request, deliver func(*request) error) {
-	began := time.Now()
-	status, err := r.handle(w, req, deliver)
+// ServeBackfill serves remote write, for samples of any age inside retention.
+func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) {
+	r.serve(w, req, remoteWrite, r.backfill)
+}
+
+// A protocol reads a request's body, and answers one that has succeeded with some status.
+type protocol struct {
+	read        func(body io.Reader, into *decoder) error
+	acknowledge func(w http.ResponseWriter, status int)
+}
+
+func remoteWrite(header http.Header) (protocol, error) {
+	decode, err := chooseDecoder(header)
+	read := func(body io.Reader, d *decoder) error {
+		return readMessage(body, d.out.account, func(message []byte) error { return decode(d, message) })
+	}
+	return protocol{read, http.ResponseWriter.WriteHeader}, err
+}
+
+func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(http.Header) (protocol, error), deliver func(*request) error) {
+	began, status := time.Now(), http.StatusUnsupportedMediaType
+	p, err := choose(req.Header)
+	if err == nil {
+		status, err = r.handle(w, req, p, deliver)
+	}
 	r.metrics.requests.WithLabelValues(strconv.Itoa(status)).Observe(time.Since(began).Seconds())
 	if status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
@@ -45,14 +72,10 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, deliver func(*r
 		http.Error(w, err.Error(), status)
 		return
 	}
-	w.WriteHeader(status)
+	p.acknowledge(w, status)
 }
 
-func (r *Router) handle(w http.ResponseWriter, req *http.Request, deliver func(*request) error) (status int, err error) {
-	decode, err := chooseDecoder(req.Header)
-	if err != nil {
-		return http.StatusUnsupportedMediaType, err
-	}
+func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, deliver func(*request) error) (status int, err error) {
 	if r.full() {
 		return http.StatusServiceUnavailable, errFull
 	}
@@ -63,7 +86,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, deliver func(*
 
 	// Not every ResponseWriter has deadlines, and one without needs none.
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-	if err := readMessage(req.Body, account, func(message []byte) error { return decode(&decoder{out: samples, series: series{ha: r.ha}}, message) }); err != nil {
+	if err := p.read(req.Body, &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}); err != nil {
 		return refuseBody(err)
 	}
 	if err := r.elect(samples); err != nil {

@@ -1,4 +1,4 @@
-// Package ingest takes remote write on a query node, and carries each sample to
+// Package ingest takes remote write and OTLP on a query node, and carries each sample to
 // the leader of its shard.
 //
 // A request succeeds only when every shard that it touches has committed its
@@ -27,6 +27,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 )
 
 const (
@@ -45,19 +46,21 @@ type Config struct {
 	Peers      *transport.Peers
 	Pool       *budget.Pool // not nil
 	HA         HALabels
+	Metadata   *metadata.Table
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
 
 // A Router serves remote write and backfill.
 type Router struct {
-	holders func(shard int) []string
-	peers   *transport.Peers
-	pool    *budget.Pool
-	logger  *slog.Logger
-	metrics *metrics
-	ha      HALabels
-	tenures *lru.Cache[string, write.Tenures] // by HA group
+	holders  func(shard int) []string
+	peers    *transport.Peers
+	pool     *budget.Pool
+	logger   *slog.Logger
+	metrics  *metrics
+	ha       HALabels
+	metadata *metadata.Table
+	tenures  *lru.Cache[string, write.Tenures] // by HA group
 
 	writeLanes, backfillLanes []lane // by shard
 	pacer                     *pacer
@@ -78,6 +81,7 @@ func New(config Config) *Router {
 		logger:        config.Logger,
 		metrics:       newMetrics(config.Registerer),
 		ha:            config.HA,
+		metadata:      config.Metadata,
 		tenures:       lru.New[string, write.Tenures](tenureCacheBytes),
 		writeLanes:    make([]lane, shards),
 		backfillLanes: make([]lane, shards),

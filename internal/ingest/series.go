@@ -36,6 +36,7 @@ type series struct {
 	flaw   string // why the series is refused, if it is
 
 	// Set by finish.
+	metric        string
 	key           []byte
 	hash          topology.Hash
 	group, sender string // the values of the HA labels
@@ -138,12 +139,13 @@ func (s *series) finish() {
 		key, hash = append(key, l.key...), hash+l.hash
 		valid, values[l.role] = valid && l.valid, l.value
 	}
+	s.metric = values[metricRole]
 	s.key, s.hash, s.group, s.sender = key, hash, values[groupRole], values[senderRole]
 	switch {
 	case s.flaw != "":
 	case !valid:
 		s.flaw = "a label is not valid UTF-8"
-	case values[metricRole] == "":
+	case s.metric == "":
 		s.flaw = "it has no metric name"
 	case s.sender != "" && max(len(s.sender), len(s.group)) > write.MaxNameBytes:
 		s.flaw = fmt.Sprintf("the labels %s and %s of an HA group may have at most %d bytes each", s.ha.Replica, s.ha.Cluster, write.MaxNameBytes)

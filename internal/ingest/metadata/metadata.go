@@ -1,0 +1,269 @@
+// Package metadata keeps the type, unit and help text of each metric, as senders report them.
+//
+// Senders repeat it, so it is not replicated as samples are. Each query node keeps what it is sent,
+// merges in what the others have, and saves that in its folder. So it outlasts any one node's disk,
+// and a restart of them all. A table has a fixed size, and forgets what was reported longest ago.
+package metadata
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+)
+
+const (
+	method     = "metadata"
+	syncPeriod = 2 * time.Second
+	day        = 24 * 60 * 60
+	// keptDays is how long an entry outlasts its last report.
+	keptDays = 30
+
+	entryBytes = 160  // beside its strings
+	longest    = 4096 // bytes of one entry's strings
+	// copies is what a table takes while it is encoded or decoded, as a multiple of its size. JSON escapes a byte with up to six.
+	copies = 12
+)
+
+// An Entry describes a family of metrics. A family has several if its senders disagree.
+type Entry struct {
+	Name string `json:"name,omitempty"`
+	Type string `json:"type"`
+	Help string `json:"help"`
+	Unit string `json:"unit"`
+}
+
+func (e Entry) size() int64 {
+	return int64(entryBytes + len(e.Name) + len(e.Type) + len(e.Help) + len(e.Unit))
+}
+
+// A Config is what Open needs.
+type Config struct {
+	Name, File string
+	Bytes      int64 // the most that the table holds
+	Topology   func() *topology.Topology
+	Peers      *transport.Peers
+	Server     *transport.Server
+	Pool       *budget.Pool
+	Logger     *slog.Logger
+}
+
+// A Table is one query node's metadata. A nil one drops what it is given.
+type Table struct {
+	config  Config
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.RWMutex
+	days    map[Entry]int64 // on which each was last reported, since the epoch
+	bytes   int64
+	version uint64 // drawn anew at each change
+}
+
+// A state is a table in its file, or on its way to another node.
+type state struct {
+	Version uint64
+	Entries []datedEntry
+}
+
+type datedEntry struct {
+	Entry
+	Day int64
+}
+
+// Open loads the table, and keeps it in step with the other query nodes until Close.
+func Open(config Config) *Table {
+	t := &Table{config: config, days: map[Entry]int64{}}
+	text, err := os.ReadFile(config.File)
+	if err == nil {
+		_, err = t.merge(text)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		config.Logger.Warn("cannot read the saved metadata, which other nodes and senders will repeat", "err", err)
+	}
+	config.Server.Handle(method, t.serve)
+	var ctx context.Context
+	ctx, t.stop = context.WithCancel(context.Background())
+	t.running.Go(func() { t.run(ctx) })
+	return t
+}
+
+// Close saves the table.
+func (t *Table) Close() {
+	t.stop()
+	t.running.Wait()
+}
+
+func today() int64 { return time.Now().Unix() / day }
+
+// Report notes that a sender has given an entry. It keeps no reference to the entry's strings.
+func (t *Table) Report(e Entry) {
+	if t != nil && e.Name != "" && e.size() <= entryBytes+longest {
+		t.add(e, today())
+	}
+}
+
+func (t *Table) add(e Entry, day int64) {
+	t.mu.RLock()
+	last, known := t.days[e]
+	t.mu.RUnlock()
+	if known && last >= day {
+		return
+	}
+	valid := func(s string) string { return strings.Clone(strings.ToValidUTF8(s, "?")) } // so that it survives JSON
+	e = Entry{valid(e.Name), valid(e.Type), valid(e.Help), valid(e.Unit)}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if last, known = t.days[e]; !known {
+		if t.bytes+e.size() > t.config.Bytes {
+			return // until expire has made room
+		}
+		t.bytes += e.size()
+	}
+	if day > last {
+		t.days[e], t.version = day, rand.Uint64()
+	}
+}
+
+// expire drops the entries that are too old. A table that is nearly full keeps only those of today and yesterday.
+func (t *Table) expire() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	oldest := today() - keptDays
+	if t.bytes > t.config.Bytes/8*7 {
+		oldest = today() - 1
+	}
+	for e, day := range t.days {
+		if day < oldest {
+			delete(t.days, e)
+			t.bytes -= e.size()
+		}
+	}
+}
+
+// Entries returns all entries by name, and those of one name with the latest first.
+func (t *Table) Entries(account *budget.Account) ([]Entry, error) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if err := account.Reserve(copies * t.bytes); err != nil {
+		return nil, err
+	}
+	return slices.SortedFunc(maps.Keys(t.days), func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(t.days[b], t.days[a]), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Help, b.Help), cmp.Compare(a.Unit, b.Unit))
+	}), nil
+}
+
+// encodeUnless returns nothing if the table has the given version.
+func (t *Table) encodeUnless(version uint64, account *budget.Account) ([]byte, uint64, error) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if t.version == version {
+		return nil, version, nil
+	}
+	if err := account.Reserve(copies * t.bytes); err != nil {
+		return nil, version, err
+	}
+	s := state{Version: t.version}
+	for e, day := range t.days {
+		s.Entries = append(s.Entries, datedEntry{e, day})
+	}
+	text, err := json.Marshal(s)
+	return text, s.Version, err
+}
+
+func (t *Table) merge(text []byte) (version uint64, err error) {
+	var s state
+	if err := json.Unmarshal(text, &s); err != nil {
+		return 0, err
+	}
+	for _, e := range s.Entries {
+		if day := min(e.Day, today()); day > 0 { // A wrong clock must not keep it for ever.
+			t.add(e.Entry, day)
+		}
+	}
+	return s.Version, nil
+}
+
+// serve answers a node that knows one version of the table.
+func (t *Table) serve(_ context.Context, request []byte) ([]byte, error) {
+	d := wire.NewDecoder(request)
+	known := d.Uvarint()
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	account := t.config.Pool.Open()
+	defer account.Close()
+	text, _, err := t.encodeUnless(known, account)
+	return text, err
+}
+
+func (t *Table) run(ctx context.Context) {
+	var saved uint64
+	known := map[string]uint64{} // the version that was last merged from each node
+	for tick, round := time.Tick(syncPeriod), 0; ctx.Err() == nil; round++ {
+		for _, node := range t.config.Topology().WithRole(topology.Query) {
+			if node.Name != t.config.Name {
+				known[node.Name] = t.pull(ctx, node.Name, known[node.Name])
+			}
+		}
+		if round%1000 == 0 {
+			t.expire()
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+		saved = t.save(saved)
+	}
+}
+
+// pull merges another node's table, unless it has the known version. It returns the version that is known afterwards.
+func (t *Table) pull(ctx context.Context, node string, known uint64) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, syncPeriod)
+	defer cancel()
+	var request wire.Encoder
+	request.Uvarint(known)
+	text, err := t.config.Peers.Get(node).Call(ctx, method, request.B)
+	account := t.config.Pool.Open()
+	defer account.Close()
+	decoded := int64(2*len(text) + entryBytes*bytes.Count(text, []byte(",")))
+	if err != nil || len(text) == 0 || account.Reserve(decoded) != nil {
+		return known
+	}
+	if version, err := t.merge(text); err == nil {
+		return version
+	}
+	return known
+}
+
+// save writes the table, unless the file has its version already. It returns the version in the file.
+func (t *Table) save(saved uint64) uint64 {
+	account := t.config.Pool.Open()
+	defer account.Close()
+	text, version, err := t.encodeUnless(saved, account)
+	if err == nil && text != nil {
+		err = renameio.WriteFile(t.config.File, text, 0o644)
+	}
+	if err != nil {
+		t.config.Logger.Debug("cannot save the metadata yet", "err", err)
+		return saved
+	}
+	return version
+}
