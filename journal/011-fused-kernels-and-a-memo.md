@@ -1,5 +1,7 @@
 # Fuse scan, function and aggregate, and remember the newest steps of each series
 
+The fused scan and the memo have since been replaced: see [055](055-run-every-operator-over-small-batches-of-rows.md).
+
 ## Problem, and how we knew
 
 Two kinds of fragment matter. An uncached week is 1,008 steps of each series, and cost 2,187 ns a point at `baseline`. A

@@ -1,5 +1,7 @@
 # Keep the partial of the series that are not late, and send a large fragment once
 
+Settled partials have since been deleted: see [055](055-run-every-operator-over-small-batches-of-rows.md).
+
 This adds to the memo of [011](011-fused-kernels-and-a-memo.md) and the cache of [016](016-cache-steps-until-a-write-touches-them.md).
 [030](030-let-a-late-gap-repeat.md) takes it to short steps and changing sides.
 

@@ -44,11 +44,13 @@ there is no 019: that number was skipped.
 | [007](007-let-prometheus-judge.md) | Let Prometheus judge, and ask it again when it disagrees |
 | [053](053-judge-on-prometheus-storage.md) | Give the fuzzer's judge Prometheus's own storage, and its cluster the real cache |
 | [021](021-plant-hooks-in-whole-trees.md) | Plant hooks in the trees that the engine gets whole, and raise every rival annotation |
+| [056](056-guess-that-one-to-one-matches-share-a-shard.md) | Guess that series which match one to one share a shard, and check it |
 
 | | Scanning |
 | --- | --- |
 | [010](010-series-major-runs-of-bit-planes.md) | Store each series as seekable runs, with differences in bit planes |
 | [011](011-fused-kernels-and-a-memo.md) | Fuse scan, function and aggregate, and remember the newest steps of each series |
+| [055](055-run-every-operator-over-small-batches-of-rows.md) | Run every operator over small batches of rows, at both ends; delete the fused scan and the memo |
 | [012](012-short-raw-head-and-mapped-index.md) | Keep the head short and raw, and the index in files |
 | [028](028-avx2-twins.md) | Give the sweep and the extrapolation AVX2 twins |
 | [060](060-fold-short-windows-and-slide-long-ones.md) | Fold short windows eight at once, and slide long ones from a pivot |

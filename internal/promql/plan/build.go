@@ -298,7 +298,7 @@ func (b *builder) binary(e *parser.BinaryExpr) {
 	// Series that match are on one shard if the match is on all hashed labels.
 	local := left.Place == Placed && right.Place == Placed && !m.On && !slices.ContainsFunc(m.MatchingLabels, topology.Hashed)
 	filters := e.Op == parser.LAND || e.Op == parser.LUNLESS
-	if !local && filters && right.Place != Root {
+	if !local && filters && (left.Place != Root || right.Place != Root) {
 		right = b.signatures(right, m)
 	}
 	op.RHS = b.input(right)

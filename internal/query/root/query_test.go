@@ -154,3 +154,21 @@ func TestLookups(t *testing.T) {
 	_, err = root.Samples(ctx, lookup(0, 0, 9, "a"), c.Stores(), budget.NewPool("the root", 10).Open())
 	require.ErrorContains(t, err, "--memory-limit")
 }
+
+func TestAGuessAtAMatchMovesNoRowsOrIsGivenUpAtOnce(t *testing.T) {
+	samples := fleet(t, 20, 10)
+	c, j := loaded(t, 4, samples), newJudge(t, samples)
+	c.Uncached = true
+	for query, outputs := range map[string][]plan.Output{
+		"sum(http_requests_total / on (instance, n) container_cpu_usage_seconds_total)": {plan.SendState},
+		"sum(http_requests_total or vector(1))":                                         {plan.SendState},
+		`sum(http_requests_total{n="1"} / on (instance) up)`:                            {plan.SendState, plan.SendRows, plan.SendRows},
+	} {
+		ask(t, c, j, halfHour(query))
+		var sent []plan.Output
+		for _, f := range c.Sent {
+			sent = append(sent, f.Output)
+		}
+		require.Equal(t, outputs, sent, query)
+	}
+}
