@@ -34,6 +34,14 @@ func validHistogram(message *prompb.Histogram) (*histogram.FloatHistogram, error
 				return nil, err
 			}
 		}
+		// The bits of a stale marker mean "no value" in a row of floats, and buckets are added as such rows.
+		for _, counts := range [...][]float64{h.NegativeBuckets, h.PositiveBuckets} {
+			for i, count := range counts {
+				if value.IsStaleNaN(count) {
+					counts[i] = math.NaN()
+				}
+			}
+		}
 		return h, h.Validate()
 	}
 	h := message.ToIntHistogram()

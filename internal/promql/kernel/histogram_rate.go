@@ -41,7 +41,7 @@ func histogramRate(kind int64) histogramWindow {
 		if kind&perSecond != 0 {
 			factor /= (time.Duration(w.end-w.start) * time.Millisecond).Seconds()
 		}
-		return steps.Absent, h.Mul(factor), true
+		return steps.Absent, combine(multiplyBuckets, h, h, factor), true
 	}
 }
 
@@ -53,7 +53,7 @@ func lastHistogramChange(kind int64) histogramWindow {
 		}
 		h, _ := w.change(last-1, last, kind)
 		if h != nil && kind&perSecond != 0 {
-			h.Div(float64(w.series.T[last]-w.series.T[last-1]) / 1000)
+			combine(divideBuckets, h, h, float64(w.series.T[last]-w.series.T[last-1])/1000)
 		}
 		return steps.Absent, h, h != nil
 	}
@@ -116,9 +116,7 @@ func (w *Histograms) add(h, other *histogram.FloatHistogram, sign float64) bool 
 		}
 		return w.err == nil
 	}
-	h.Count, h.Sum, h.ZeroCount = h.Count+sign*other.Count, h.Sum+sign*other.Sum, h.ZeroCount+sign*other.ZeroCount
-	addScaled(h.NegativeBuckets, other.NegativeBuckets, sign)
-	addScaled(h.PositiveBuckets, other.PositiveBuckets, sign)
+	combine(addBuckets, h, other, sign)
 	return true
 }
 
@@ -130,10 +128,36 @@ func width(h *histogram.FloatHistogram) int {
 	return len(h.NegativeSpans) + len(h.NegativeBuckets) + len(h.PositiveSpans) + len(h.PositiveBuckets)
 }
 
-func addScaled(sums, vs []float64, sign float64) {
-	for i, v := range vs[:len(sums)] {
-		sums[i] += sign * v
+// A bucketOp replaces a count by a function of it, of another histogram's count, and of a number x.
+type bucketOp int
+
+const (
+	addBuckets      bucketOp = iota // adds the other count times x
+	multiplyBuckets                 // by x
+	divideBuckets
+)
+
+func (op bucketOp) of(count, other, x float64) float64 {
+	switch op {
+	case addBuckets:
+		return count + other*x
+	case multiplyBuckets:
+		return count * x
 	}
+	return count / x
+}
+
+// combine applies op to every number in h, and returns h. The other histogram has the same buckets.
+func combine(op bucketOp, h, other *histogram.FloatHistogram, x float64) *histogram.FloatHistogram {
+	side := func(counts, others []float64) {
+		for i := combineInLanes(op, counts, others, x); i < len(counts); i++ {
+			counts[i] = op.of(counts[i], others[i], x)
+		}
+	}
+	h.Count, h.Sum, h.ZeroCount = op.of(h.Count, other.Count, x), op.of(h.Sum, other.Sum, x), op.of(h.ZeroCount, other.ZeroCount, x)
+	side(h.NegativeBuckets, other.NegativeBuckets)
+	side(h.PositiveBuckets, other.PositiveBuckets)
+	return h
 }
 
 // compact drops the empty buckets of one side in place, as FloatHistogram.Compact(0) does more

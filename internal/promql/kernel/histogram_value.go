@@ -3,6 +3,7 @@ package kernel
 import (
 	"iter"
 	"math"
+	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
@@ -165,24 +166,20 @@ func positiveBuckets(h *histogram.FloatHistogram) iter.Seq2[int, float64] {
 // TrimHistogram is h.Copy().TrimBuckets.
 func TrimHistogram(h *histogram.FloatHistogram, at float64, upper bool) *histogram.FloatHistogram {
 	o, ok := plainOctave(h)
-	if !ok || !(at > h.ZeroThreshold) {
+	if !ok || !(at > h.ZeroThreshold && at > 0x1p-400 && at < 0x1p400) {
 		return h.Copy().TrimBuckets(at, upper)
 	}
 	out := &histogram.FloatHistogram{
 		CounterResetHint: h.CounterResetHint, Schema: h.Schema, ZeroThreshold: h.ZeroThreshold, ZeroCount: h.ZeroCount,
 		PositiveBuckets: make([]float64, 0, len(h.PositiveBuckets)),
 	}
-	trimmed, occupied := false, false
+	trimmed, occupied, cut := false, false, o.indexAbove(at, h.Schema)
 	for index, count := range positiveBuckets(h) {
-		kept, middle := count, scaled(o.middle, h.Schema, index)
-		switch b := (histogram.Bucket[float64]{Lower: scaled(o.upper, h.Schema, index-1), Upper: scaled(o.upper, h.Schema, index)}); {
-		case count == 0 || upper && b.Upper <= at || !upper && b.Lower >= at:
-		case b.Upper <= at || b.Lower >= at:
-			kept = 0
-		case upper:
-			kept, middle = count*b.FractionBelow(at, false), math.Sqrt(b.Lower*at)
-		default:
-			kept, middle = count-float64(count*b.FractionBelow(at, false)), math.Sqrt(at*b.Upper)
+		kept, middle := 0.0, scaled(o.middle, h.Schema, index)
+		if index == cut && count != 0 {
+			kept, middle = o.trim(h.Schema, index, count, at, upper)
+		} else if index < cut == upper {
+			kept = count
 		}
 		out.Count, out.Sum, out.PositiveBuckets = out.Count+kept, out.Sum+middle*kept, append(out.PositiveBuckets, kept)
 		trimmed, occupied = trimmed || kept != count, occupied || count != 0
@@ -199,6 +196,24 @@ func TrimHistogram(h *histogram.FloatHistogram, at float64, upper bool) *histogr
 	}
 	out.PositiveSpans, out.PositiveBuckets = compact(make([]histogram.Span, 0, len(h.PositiveSpans)), h.PositiveSpans, out.PositiveBuckets)
 	return out
+}
+
+// indexAbove returns the index of the first bucket whose upper bound is above v.
+func (o *octave) indexAbove(v float64, schema int32) int {
+	half, exponent := math.Frexp(v)
+	return (exponent-1)<<schema + 1 + sort.Search(len(o.upper), func(i int) bool { return o.upper[i] > 2*half })
+}
+
+// trim returns the part of a bucket that is below at, or else above it, and the middle of that part.
+func (o *octave) trim(schema int32, index int, count, at float64, below bool) (kept, middle float64) {
+	b := histogram.Bucket[float64]{Lower: scaled(o.upper, schema, index-1), Upper: scaled(o.upper, schema, index)}
+	if b.Lower < at {
+		kept = count * b.FractionBelow(at, false)
+	}
+	if below {
+		return kept, math.Sqrt(b.Lower * at)
+	}
+	return count - kept, math.Sqrt(at * b.Upper)
 }
 
 // HistogramVariance is histogram_stdvar, which puts each observation in the middle of its bucket.

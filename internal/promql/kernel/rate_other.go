@@ -8,3 +8,5 @@ func foldLanes(*lanes, foldKind) bool { return false }
 
 func (ordered) replacesQuickly() bool            { return false }
 func (ordered) replaceInLanes(_, _ []int64) bool { return false }
+
+func combineInLanes(bucketOp, []float64, []float64, float64) int { return 0 }

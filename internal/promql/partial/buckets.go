@@ -72,8 +72,8 @@ type buckets struct {
 	sums      exactSums // which start at +0, since an empty bucket is as good as none
 }
 
-// holds reports whether b has slots for these buckets.
-func (b *buckets) holds(wanted []stretch) bool {
+// covers reports whether b has slots for these buckets.
+func (b *buckets) covers(wanted []stretch) bool {
 	have := b.stretches
 	for _, st := range wanted {
 		for len(have) > 0 && have[0].end < st.end {
@@ -83,10 +83,10 @@ func (b *buckets) holds(wanted []stretch) bool {
 			return false
 		}
 	}
-	return b.sums.hi != nil
+	return true
 }
 
-// slots yields the first slot and the length of each of some stretches that b holds.
+// slots yields the first slot and the length of each of some stretches that b covers.
 func (b *buckets) slots(wanted []stretch) iter.Seq2[int, int] {
 	return func(yield func(slot, n int) bool) {
 		have, slot := b.stretches, int64(bucketSlots)
@@ -154,7 +154,7 @@ func (b *buckets) encode(e *wire.Encoder) {
 	b.sums.encodeSpills(e, 0, len(hi))
 }
 
-// merge adds what encode wrote of a sum with other stretches, which b holds.
+// merge adds what encode wrote of a sum with other stretches, which b covers.
 func (b *buckets) merge(d *decoder, other []stretch) {
 	n, wide := slotCount(other), d.Bool()
 	values := slices.Grow(d.floats[:0], n)[:n]

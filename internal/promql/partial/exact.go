@@ -65,16 +65,6 @@ func (s *exactSums) addRow(first int, values []float64) {
 	}
 }
 
-// addAll is addRow for values among which steps.Absent is a NaN like any other.
-func (s *exactSums) addAll(first int, values []float64) {
-	s.addRow(first, values)
-	for i, v := range values {
-		if steps.IsAbsent(v) {
-			s.add(first+i, v)
-		}
-	}
-}
-
 // addPairsPlain adds values to the pairs until it meets one that two floats
 // cannot hold, and returns how many it has done.
 func addPairsPlain(hi, lo, values []float64) int {

@@ -85,7 +85,7 @@ func (s *histogramSums) open(cell int, l layout, count int64, hints uint8, name 
 	sum.count += count
 	sum.hints |= hints
 	sum.name = min(sum.name, name)
-	if !sum.holds(s.wanted) && !s.widen(sum) {
+	if (sum.sums.hi == nil || !sum.covers(s.wanted)) && !s.widen(sum) {
 		return nil
 	}
 	return sum
@@ -96,7 +96,9 @@ func (s *histogramSums) widen(sum *layoutSum) bool {
 	const stretchSize = 16
 	_, end := sum.keys(positiveSide)
 	s.united = unite(s.united[:0], sum.stretches, s.wanted, end)
-	if !slices.Equal(s.united, s.latest) {
+	// The series of a sum tend to have like buckets, so a new one starts with those that others needed.
+	latest := buckets{stretches: s.latest}
+	if !latest.covers(s.united) || slotCount(s.latest) > slotCount(s.united)*3/2 || !sum.allows(s.latest) {
 		if !s.meter.take(3 * stretchSize * int64(len(s.united))) { // with the scratch
 			return false
 		}
@@ -128,7 +130,7 @@ func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, name string) 
 		if len(counts) == 0 {
 			counts = then
 		}
-		sum.sums.addAll(slot, counts[:n])
+		sum.sums.addRow(slot, counts[:n])
 		counts = counts[n:]
 	}
 }
@@ -179,15 +181,21 @@ func (d *decoder) stretches(dst []stretch, l *layout) []stretch {
 	var end, buckets int64
 	for range d.Count() {
 		gap, n := int64(min(d.Uvarint(), 2*positiveSide)), int64(d.Int())
-		st := stretch{end + gap, end + gap + n}
-		first, last := l.keys(sideOf(st.key))
-		if end, buckets = st.end, buckets+n; n == 0 || st.key < first || st.end > last || 8*buckets > int64(len(d.B)) {
+		dst, end, buckets = append(dst, stretch{end + gap, end + gap + n}), end+gap+n, buckets+n
+		if n == 0 || 8*buckets > int64(len(d.B)) || !l.allows(dst[len(dst)-1:]) {
 			d.Fail(wire.ErrMalformed)
 			return dst
 		}
-		dst = append(dst, st)
 	}
 	return dst
+}
+
+// allows reports whether a histogram with layout l can have these buckets.
+func (l *layout) allows(stretches []stretch) bool {
+	return !slices.ContainsFunc(stretches, func(st stretch) bool {
+		first, end := l.keys(sideOf(st.key))
+		return st.key < first || st.end > end
+	})
 }
 
 // keys returns the keys that buckets on one side may have, from first up to but not including end.

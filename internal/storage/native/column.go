@@ -203,6 +203,14 @@ func (c *column) at(r *rowRef) int64 {
 
 // read fills out with the items of a column from i on.
 func (t *rows) read(c *column, i int, out []int64) {
+	if c.keys.mask == 0 && c.between.mask == 0 && c.keys.slope%(keySpacing*keySpacing) == 0 && uint64(c.keys.slope) < 1<<48 {
+		// Punctual scrapes are one straight line, for which no row need be fetched.
+		step := c.keys.slope / (keySpacing * keySpacing)
+		for j := range out {
+			out[j] = c.keys.anchor + step*int64(i+j)
+		}
+		return
+	}
 	for len(out) > 0 {
 		k, first := i>>keyShift, i%keySpacing
 		if first == 0 {
