@@ -169,6 +169,7 @@ func FuzzHistogramValues(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		source, s := nativetest.New(rng), promql.Series{Metric: labels.FromStrings("__name__", "x")}
+		var trimmed histogram.FloatHistogram
 		for i := range int64(100) {
 			h := source.Next()
 			if rng.IntN(4) == 0 { // which leaves counts below zero, unless the schemas are at odds
@@ -188,7 +189,7 @@ func FuzzHistogramValues(f *testing.F) {
 				want, wantRaised := promql.HistogramFraction(a, b, h, "x", posrange.PositionRange{})
 				got, raised := HistogramFraction(a, b, h, "x", posrange.PositionRange{})
 				require.True(t, near(got, want, 0) && len(raised) == len(wantRaised), "fraction from %v to %v of %v: %v, not %v", a, b, h, got, want)
-				require.Equal(t, fmt.Sprint(*h.Copy().TrimBuckets(a, upper)), fmt.Sprint(*TrimHistogram(h, a, upper)), "%v trimmed at %v", h, a)
+				require.Equal(t, fmt.Sprint(*h.Copy().TrimBuckets(a, upper)), fmt.Sprint(*TrimHistogram(&trimmed, h, a, upper)), "%v trimmed at %v", h, a)
 			}
 		}
 		var variances []float64

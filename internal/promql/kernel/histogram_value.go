@@ -3,6 +3,7 @@ package kernel
 import (
 	"iter"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -163,17 +164,19 @@ func positiveBuckets(h *histogram.FloatHistogram) iter.Seq2[int, float64] {
 	}
 }
 
-// TrimHistogram is h.Copy().TrimBuckets.
-func TrimHistogram(h *histogram.FloatHistogram, at float64, upper bool) *histogram.FloatHistogram {
+// TrimHistogram is h.Copy().TrimBuckets. It may overwrite out, and return that.
+func TrimHistogram(out, h *histogram.FloatHistogram, at float64, upper bool) *histogram.FloatHistogram {
 	o, ok := plainOctave(h)
 	if !ok || !(at > h.ZeroThreshold && at > 0x1p-400 && at < 0x1p400) {
 		return h.Copy().TrimBuckets(at, upper)
 	}
-	out := &histogram.FloatHistogram{
+	*out = histogram.FloatHistogram{
 		CounterResetHint: h.CounterResetHint, Schema: h.Schema, ZeroThreshold: h.ZeroThreshold, ZeroCount: h.ZeroCount,
-		PositiveBuckets: make([]float64, 0, len(h.PositiveBuckets)),
+		PositiveSpans: out.PositiveSpans[:0], PositiveBuckets: slices.Grow(out.PositiveBuckets[:0], len(h.PositiveBuckets))[:len(h.PositiveBuckets)],
 	}
 	trimmed, occupied, cut := false, false, o.indexAbove(at, h.Schema)
+	var all, sum float64
+	counts := out.PositiveBuckets
 	for index, count := range positiveBuckets(h) {
 		kept, middle := 0.0, scaled(o.middle, h.Schema, index)
 		if index == cut && count != 0 {
@@ -181,20 +184,22 @@ func TrimHistogram(h *histogram.FloatHistogram, at float64, upper bool) *histogr
 		} else if index < cut == upper {
 			kept = count
 		}
-		out.Count, out.Sum, out.PositiveBuckets = out.Count+kept, out.Sum+middle*kept, append(out.PositiveBuckets, kept)
+		all, sum, counts[0] = all+kept, sum+middle*kept, kept
+		counts = counts[1:]
 		trimmed, occupied = trimmed || kept != count, occupied || count != 0
 	}
-	if h.ZeroCount > 0 && !upper {
+	if out.Count, out.Sum = all, sum; h.ZeroCount > 0 && !upper {
 		out.ZeroCount, trimmed = 0, true
 	} else if h.ZeroCount > 0 {
 		out.Count, out.Sum = out.Count+h.ZeroCount, out.Sum+h.ZeroThreshold/2*h.ZeroCount
 	}
 	if !trimmed {
-		return h.Copy()
+		h.CopyTo(out)
+		return out
 	} else if !occupied {
 		return h.Copy().TrimBuckets(at, upper)
 	}
-	out.PositiveSpans, out.PositiveBuckets = compact(make([]histogram.Span, 0, len(h.PositiveSpans)), h.PositiveSpans, out.PositiveBuckets)
+	out.PositiveSpans, out.PositiveBuckets = compact(out.PositiveSpans, h.PositiveSpans, out.PositiveBuckets)
 	return out
 }
 

@@ -85,8 +85,14 @@ func (a *arithmetic) applyToOthers(out, left, right *row) error {
 		if !left.Has(step) || !right.Has(step) || l == nil && r == nil && a.takesFloats {
 			continue
 		}
-		h, holds, info, refusal := a.ofHistograms(left.Floats[step], right.Floats[step], l, r)
+		var room *histogram.FloatHistogram
 		var err error
+		if (l == nil) != (r == nil) {
+			if room, err = a.spareLike(cmp.Or(l, r)); err != nil {
+				return err
+			}
+		}
+		h, holds, info, refusal := a.ofHistograms(left.Floats[step], right.Floats[step], l, r, room)
 		switch {
 		case refusal != nil:
 			a.failed = append(a.failed, step)
@@ -108,8 +114,8 @@ func (a *arithmetic) applyToOthers(out, left, right *row) error {
 }
 
 // ofHistograms applies the operator to two samples, each of which is a histogram or else a float.
-// A refusal is the annotation that takes the place of a result.
-func (a *arithmetic) ofHistograms(leftFloat, rightFloat float64, left, right *histogram.FloatHistogram) (_ *histogram.FloatHistogram, holds bool, info, refusal error) {
+// A refusal is the annotation that takes the place of a result. With a float, the result may go into room.
+func (a *arithmetic) ofHistograms(leftFloat, rightFloat float64, left, right, room *histogram.FloatHistogram) (_ *histogram.FloatHistogram, holds bool, info, refusal error) {
 	both, onlyLeft := left != nil && right != nil, left != nil && right == nil
 	switch op := a.op; {
 	case both && (op == parser.ADD || op == parser.SUB):
@@ -118,15 +124,20 @@ func (a *arithmetic) ofHistograms(leftFloat, rightFloat float64, left, right *hi
 	case both && (op == parser.EQLC || op == parser.NEQ):
 		return left, left.Equals(right) == (op == parser.EQLC), nil, nil
 	case onlyLeft && op == parser.MUL:
-		return left.Copy().Mul(rightFloat).Compact(0), true, nil, nil
+		return copyTo(room, left).Mul(rightFloat).Compact(0), true, nil, nil
 	case onlyLeft && op == parser.DIV:
-		return left.Copy().Div(rightFloat).Compact(0), true, nil, nil
+		return copyTo(room, left).Div(rightFloat).Compact(0), true, nil, nil
 	case onlyLeft && !a.takesFloats:
-		return kernel.TrimHistogram(left, rightFloat, op == parser.TRIM_UPPER), true, nil, nil
+		return kernel.TrimHistogram(room, left, rightFloat, op == parser.TRIM_UPPER), true, nil, nil
 	case left == nil && right != nil && op == parser.MUL:
-		return right.Copy().Mul(leftFloat).Compact(0), true, nil, nil
+		return copyTo(room, right).Mul(leftFloat).Compact(0), true, nil, nil
 	}
 	return nil, false, nil, annotations.NewIncompatibleTypesInBinOpInfo(typeOf(left), a.op.String(), typeOf(right), operandAt(0))
+}
+
+func copyTo(room, h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	h.CopyTo(room)
+	return room
 }
 
 func typeOf(h *histogram.FloatHistogram) string {

@@ -3,6 +3,7 @@ package operator
 import (
 	"sync"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/promql/kernel"
@@ -63,6 +64,23 @@ func (w *window) recycleNative() {
 		nativeKernels.Put(w.native)
 	}
 	w.native = nil
+}
+
+// A spare is a histogram that a stage uses again in each batch.
+type spare struct {
+	histogram *histogram.FloatHistogram
+	size      int // that is reserved for it
+}
+
+// spareLike returns a histogram to overwrite with one no larger than h. It is valid for this batch.
+func (s *stage) spareLike(h *histogram.FloatHistogram) (*histogram.FloatHistogram, error) {
+	if s.usedSpares == len(s.spares) {
+		s.spares = append(s.spares, spare{histogram: new(histogram.FloatHistogram)})
+	}
+	next := &s.spares[s.usedSpares]
+	more := max(h.Size()-next.size, 0)
+	s.usedSpares, next.size = s.usedSpares+1, next.size+more
+	return next.histogram, s.keep(more)
 }
 
 // slideOver evaluates some steps of a series sample by sample.

@@ -91,10 +91,12 @@ type stage struct {
 	grid   steps.Grid
 	inputs []operand
 
-	out     []row
-	buffers [][]float64
-	used    int // buffers, in this batch
-	seen    numbering[labels.Labels]
+	out        []row
+	buffers    [][]float64
+	used       int // buffers, in this batch
+	spares     []spare
+	usedSpares int
+	seen       numbering[labels.Labels]
 }
 
 var errOperand = errors.New("an operator's operand is not one of its inputs")
@@ -154,7 +156,7 @@ func (s *stage) vectorOf(arg parser.Expr) (operator, error) {
 }
 
 // begin starts a batch: the rows of the last one are no longer needed.
-func (s *stage) begin() { s.out, s.used = s.out[:0], 0 }
+func (s *stage) begin() { s.out, s.used, s.usedSpares = s.out[:0], 0, 0 }
 
 // buffer returns room for one row's floats, with anything in it.
 func (s *stage) buffer() ([]float64, error) {

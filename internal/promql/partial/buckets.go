@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
@@ -139,18 +140,15 @@ func (b *buckets) encode(e *wire.Encoder) {
 	hi, lo := b.sums.hi, b.sums.lo
 	wide := slices.ContainsFunc(lo, func(v float64) bool { return float64(float32(v)) != v })
 	e.Bool(wide)
-	out := slices.Grow(e.B, 16*len(hi))
-	for _, v := range hi {
-		out = binary.LittleEndian.AppendUint64(out, math.Float64bits(v))
-	}
-	for _, v := range lo {
-		if wide {
-			out = binary.LittleEndian.AppendUint64(out, math.Float64bits(v))
-		} else {
-			out = binary.LittleEndian.AppendUint32(out, math.Float32bits(float32(v)))
+	if e.B = append(e.B, floatBytes(hi)...); wide {
+		e.B = append(e.B, floatBytes(lo)...)
+	} else {
+		narrow := slices.Grow(e.B, 4*len(lo))
+		for _, v := range lo {
+			narrow = binary.LittleEndian.AppendUint32(narrow, math.Float32bits(float32(v)))
 		}
+		e.B = narrow
 	}
-	e.B = out
 	b.sums.encodeSpills(e, 0, len(hi))
 }
 
@@ -185,10 +183,7 @@ func (b *buckets) merge(d *decoder, other []stretch) {
 // readFloats fills values with floats of 64 bits, or else of 32, and reports whether there were enough.
 func (d *decoder) readFloats(values []float64, wide bool) bool {
 	if wide {
-		b := d.Take(8 * len(values))
-		for i := range len(b) / 8 {
-			values[i] = math.Float64frombits(binary.LittleEndian.Uint64(b[8*i:]))
-		}
+		copy(floatBytes(values), d.Take(8*len(values)))
 	} else {
 		b := d.Take(4 * len(values))
 		for i := range len(b) / 4 {
@@ -196,6 +191,11 @@ func (d *decoder) readFloats(values []float64, wide bool) bool {
 		}
 	}
 	return d.Err() == nil
+}
+
+// floatBytes returns floats as they are in memory, which is little-endian as on the wire.
+func floatBytes(values []float64) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 8*len(values))
 }
 
 func slotCount(stretches []stretch) int {
@@ -211,12 +211,16 @@ func (b *buckets) side(side int64, n float64) (spans []histogram.Span, counts []
 	slot, next := bucketSlots, side // next is the key that would continue the last span
 	for _, st := range b.stretches {
 		for key := st.key; key < st.end && sideOf(key) == side; key++ {
-			count := b.sums.quotient(slot+int(key-st.key), n)
+			i := slot + int(key-st.key)
+			count := b.sums.hi[i] + b.sums.lo[i]
+			if n != 1 || b.sums.spill != nil || !finite(count) {
+				count = b.sums.quotient(i, n)
+			}
 			if count == 0 {
 				continue
 			}
 			if counts == nil {
-				counts = make([]float64, 0, len(b.sums.hi)-slot-int(key-st.key))
+				counts = make([]float64, 0, len(b.sums.hi)-i)
 			}
 			if len(spans) == 0 || key != next {
 				spans = append(spans, histogram.Span{Offset: int32(key - next)})

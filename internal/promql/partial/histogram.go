@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
 // histogramSums adds native histograms exactly.
@@ -20,7 +21,7 @@ import (
 // code reconciles them at the end, in the layouts' order.
 type histogramSums struct {
 	meter *meter
-	cells [][]*layoutSum // as far as the last that has a histogram; each sorted by layout
+	cells []*layoutSum // the first of each, as far as the last cell that has a histogram
 
 	wanted, united []stretch // scratch
 	latest         []stretch // of the sum that grew last, which the next may share
@@ -37,7 +38,7 @@ func (a layout) compare(b layout) int {
 }
 
 func (a *layout) equal(b *layout) bool {
-	return a.schema == b.schema && a.zeroThreshold == b.zeroThreshold && slices.Equal(a.bounds, b.bounds)
+	return a.schema == b.schema && (a.zeroThreshold == b.zeroThreshold && slices.Equal(a.bounds, b.bounds) || a.compare(*b) == 0)
 }
 
 type layoutSum struct {
@@ -46,7 +47,7 @@ type layoutSum struct {
 	hints uint8  // a bit for each CounterResetHint met, and those below
 	name  string // the least metric name met, for a warning
 	buckets
-	alone [1]*layoutSum // spares most cells a list of their own
+	next *layoutSum // of the cell, in the order of their layouts
 }
 
 // Exact sums have no -0, but Prometheus leaves a histogram that is alone in its group as it is.
@@ -65,23 +66,19 @@ func (s *histogramSums) open(cell int, l layout, count int64, hints uint8, name 
 			return nil
 		}
 	}
-	sums, i := s.cells[cell], 0
-	if len(sums) != 1 || !sums[0].equal(&l) {
-		var ok bool
-		if i, ok = slices.BinarySearchFunc(sums, l, func(sum *layoutSum, l layout) int { return sum.compare(l) }); !ok {
-			if !s.meter.take(int64(unsafe.Sizeof(layoutSum{})) + int64(16+8*len(l.bounds)+len(name))) {
-				return nil
-			}
-			l.zeroThreshold += 0 // -0 and +0 are one layout
-			sum := &layoutSum{layout: l, name: name, buckets: buckets{sums: exactSums{meter: s.meter}}}
-			if sums == nil {
-				sums = sum.alone[:0]
-			}
-			sums = slices.Insert(sums, i, sum)
-			s.cells[cell] = sums
-		}
+	s.prefetchAfter(cell)
+	link := &s.cells[cell]
+	for *link != nil && !(*link).equal(&l) && (*link).compare(l) < 0 {
+		link = &(*link).next
 	}
-	sum := sums[i]
+	if *link == nil || !(*link).equal(&l) {
+		if !s.meter.take(int64(unsafe.Sizeof(layoutSum{})) + int64(8*len(l.bounds)+len(name))) {
+			return nil
+		}
+		l.zeroThreshold += 0 // -0 and +0 are one layout
+		*link = &layoutSum{layout: l, name: name, buckets: buckets{sums: exactSums{meter: s.meter}}, next: *link}
+	}
+	sum := *link
 	sum.count += count
 	sum.hints |= hints
 	sum.name = min(sum.name, name)
@@ -89,6 +86,17 @@ func (s *histogramSums) open(cell int, l layout, count int64, hints uint8, name 
 		return nil
 	}
 	return sum
+}
+
+// prefetchAfter fetches the sums of the next steps. With a few groups, they no longer fit the processor's cache.
+func (s *histogramSums) prefetchAfter(cell int) {
+	if cell+4 >= len(s.cells) || s.cells[cell+4] == nil || s.cells[cell+2] == nil {
+		return
+	}
+	chunk.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(s.cells[cell+4])), unsafe.Sizeof(layoutSum{})))
+	if near := &s.cells[cell+2].sums; near.hi != nil {
+		chunk.Prefetch(floatBytes(near.hi[:2*len(near.hi)])) // lo follows hi
+	}
 }
 
 // widen gives a sum room for the buckets in s.wanted, and reports whether there was memory for that.
@@ -137,7 +145,8 @@ func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, name string) 
 
 func (s *histogramSums) encode(e *wire.Encoder, from, to int) {
 	for cell := from; cell < min(to, len(s.cells)); cell++ {
-		for _, sum := range s.cells[cell] {
+		s.prefetchAfter(cell)
+		for sum := s.cells[cell]; sum != nil; sum = sum.next {
 			e.Int(1 + cell - from)
 			e.Varint(int64(sum.schema))
 			e.Float(sum.zeroThreshold)
@@ -211,7 +220,10 @@ func (l *layout) keys(side int64) (first, end int64) {
 
 // finish returns a cell's sum or mean, or nil if its layouts cannot be added.
 func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogram.FloatHistogram {
-	sums := s.cells[cell]
+	sums := make([]*layoutSum, 0, 4)
+	for sum := s.cells[cell]; sum != nil; sum = sum.next {
+		sums = append(sums, sum)
+	}
 	if name, mixed := mixedSchemas(sums); mixed {
 		out.raise(step, annotations.NewMixedExponentialCustomHistogramsWarning(name, nowhere))
 		return nil

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
 // A Cursor decodes the histograms of a series. It is fastest when it moves forward. The zero value
@@ -61,7 +63,7 @@ func (c *Cursor) seekRun(i int) {
 	c.first, c.end, c.rowOfFirst = s.starts[c.run], s.starts[c.run]+r.Len(), int(r.from)
 	if c.open(r); c.run+1 < len(s.runs) {
 		next := s.runs[c.run+1].Data
-		prefetch(next[:min(len(next), 8<<10)])
+		chunk.Prefetch(next[:min(len(next), 8<<10)])
 	}
 }
 
@@ -71,9 +73,6 @@ func (c *Cursor) decodeRow(r *Run, i int32) *histogram.FloatHistogram {
 	c.readExact(int(i), &c.scratch)
 	return &c.scratch
 }
-
-// slack is how much capacity a run's slice needs beyond its length for the fastest reads.
-const slack = 64
 
 func (c *Cursor) open(r *Run) {
 	d := c.table.open(r.Data)
@@ -85,7 +84,7 @@ func (c *Cursor) open(r *Run) {
 	c.count.open(&d, c.single, &c.used)
 	c.zero.open(&d, c.single, &c.used)
 	c.lists.open(&d, c.negatives+c.positives, c.single)
-	c.groups, c.vector, c.ref.raw = c.groups[:0], vectors && cap(r.Data)-len(r.Data) >= slack, c.flags&rawCounts != 0
+	c.groups, c.vector, c.ref.raw = c.groups[:0], vectors && cap(r.Data)-len(r.Data) >= chunk.Slack, c.flags&rawCounts != 0
 	c.stretches, c.unread = d, nil
 }
 

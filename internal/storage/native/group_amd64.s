@@ -95,15 +95,3 @@ last:
 
 done:
 	RET
-
-// func prefetch(b []byte)
-TEXT ·prefetch(SB), NOSPLIT, $0-24
-	MOVQ b_base+0(FP), SI
-	MOVQ b_len+8(FP), CX
-
-line:
-	PREFETCHT1 (SI)
-	ADDQ       $64, SI
-	SUBQ       $64, CX
-	JGT        line
-	RET

@@ -5,5 +5,3 @@ package native
 var vectors = false
 
 func readGroupsVector([]float64, []group, *rowRef) { panic("native: this build has no vector code") }
-
-func prefetch([]byte) {}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/native/nativetest"
 )
 
@@ -27,7 +28,7 @@ func keep(runs []Run, r Run, ok bool) []Run {
 		return runs
 	}
 	// With slack, a run is read by the vector code, if there is any.
-	r.Data = append(make([]byte, 0, len(r.Data)+len(runs)%2*slack), r.Data...)
+	r.Data = append(make([]byte, 0, len(r.Data)+len(runs)%2*chunk.Slack), r.Data...)
 	return append(runs, r)
 }
 
@@ -110,7 +111,7 @@ func TestEveryBitOfACountComesBack(t *testing.T) {
 				e.Add(math.MinInt64+int64(i)<<61, hs[i])
 			}
 			run, _ := e.End()
-			run.Data = slices.Grow(run.Data, slack)
+			run.Data = slices.Grow(run.Data, chunk.Slack)
 			var s Series
 			var c Cursor
 			s.Reset([]Run{run})
