@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
+	"github.com/fanoutdb/fanout/internal/storage/native"
 )
 
 // build plans an expression that is evaluated over s, from the leaves up.
@@ -107,6 +108,9 @@ func (p *Plan) keep(n *Node) {
 		settings = " #" + settings
 	}
 	mint, maxt := window(n.source, Span{}, p.Lookback)
+	if marksResets(n.source) { // A warning then depends on the sample before each window too.
+		mint -= native.HintReach
+	}
 	n.Key = &Key{Text: n.source.String() + settings, Back: -mint, Ahead: maxt}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
@@ -136,7 +137,7 @@ func bytesOf(a suite.Answer) string {
 		for _, s := range v {
 			e.Labels(s.Metric)
 			if e.String(fmt.Sprint(s.F)); s.H != nil {
-				e.String(s.H.TestExpression())
+				e.String(textOf(s.H))
 			}
 		}
 	case promql.Matrix:
@@ -144,13 +145,22 @@ func bytesOf(a suite.Answer) string {
 			e.Labels(s.Metric)
 			e.String(fmt.Sprint(s.Floats))
 			for _, p := range s.Histograms {
-				e.String(fmt.Sprint(p.T, p.H.TestExpression()))
+				e.String(fmt.Sprint(p.T, textOf(p.H)))
 			}
 		}
 	default:
 		return fmt.Sprint(v)
 	}
 	return string(e.B)
+}
+
+// textOf leaves out the mark that a counter was not reset. No answer of the API has it, and the
+// cache does not watch the sample before a window, on which it depends.
+func textOf(h *histogram.FloatHistogram) string {
+	if h = h.Copy(); h.CounterResetHint == histogram.NotCounterReset {
+		h.CounterResetHint = histogram.UnknownCounterReset
+	}
+	return h.TestExpression()
 }
 
 // These worlds once failed on the cluster that shuffles, which text cases do not use.
