@@ -53,6 +53,9 @@ there is no 019: that number was skipped.
 | [055](055-run-every-operator-over-small-batches-of-rows.md) | Run every operator over small batches of rows, at both ends; delete the fused scan and the memo |
 | [012](012-short-raw-head-and-mapped-index.md) | Keep the head short and raw, and the index in files |
 | [028](028-avx2-twins.md) | Give the sweep and the extrapolation AVX2 twins |
+| [064](064-keep-histograms-as-heights-above-lines.md) | Keep native histograms in runs without resets, as heights above short lines |
+| [065](065-leave-rare-histogram-windows-to-prometheus.md) | Give native histograms kernels for the windows that raise nothing, and leave the rest to Prometheus's functions |
+| [066](066-add-a-span-as-a-row.md) | Keep the buckets of a sum side by side, and add a span as a row of floats |
 | [060](060-fold-short-windows-and-slide-long-ones.md) | Fold short windows eight at once, and slide long ones from a pivot |
 | [061](061-locate-then-fetch.md) | Locate all edges of a run, then fetch their values or decode between them |
 | [062](062-give-an-odd-value-its-own-run.md) | Give an odd value a run of its own, and leave untidy times as they are |

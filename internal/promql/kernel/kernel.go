@@ -5,6 +5,8 @@
 // chunks, or on which vector instructions the processor has. It has the same bits as Prometheus's
 // engine gives (any NaN standing for any other), except for sums, means, variances and regressions
 // of over 100 samples. Those slide, wherever that is sure to be within 1e-10 of the engine.
+//
+// Native histograms have kernels of their own, which leave rare windows to the engine.
 package kernel
 
 import (

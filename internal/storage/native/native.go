@@ -7,8 +7,8 @@
 // checksum.
 //
 // A run is a table with a row for each histogram and a column for each bucket. No counter resets
-// inside a run, so a rate needs only the two rows at the edges of its window.
-// docs/formats.md draws the bytes.
+// inside a run, so a rate needs only the two rows at the edges of its window, and any row
+// is read without those before it. docs/formats.md draws the bytes.
 package native
 
 import (
