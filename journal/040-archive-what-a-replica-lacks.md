@@ -36,6 +36,16 @@ For an absence of many days a snapshot is smaller than the log; the limit on the
 `scripts/catch-up.sh DIR away SECONDS` measures it. `TestAStoreThatWasAwayFetchesOnlyEntries` holds that no snapshot is taken when the store was killed, cut off or
 killed again half way, when both peers lost power, and when one peer's archive is damaged.
 
+At `31fdb5e`, with a million live series and 4.8 GB on each of three stores, under all writes, 40 rules and 2 dashboard queries a second. One run each, on a
+machine that other work kept full. The bytes are the kernel's count of all that the store received, the writes that went on included.
+
+| Away for | Log that it missed | Received | Ready after | Its peak memory |
+| --- | --- | --- | --- | --- |
+| 10 minutes | 264 MB | 280 MB (1.06 times) | 9 s | 489 MiB |
+| an hour | 1,586 MB | 1,674 MB (1.05 times) | 45 s | 515 MiB |
+
+Afterwards its peers were paused, and its answers alone were exact.
+
 ## What a shared log needed
 
 A replica that has fallen behind may hold entries which it does not know to be committed. Those cannot be cut, and would pin the oldest segment for every

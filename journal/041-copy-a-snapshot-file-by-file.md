@@ -32,6 +32,10 @@ With these, no byte is fetched twice unless the source changes, so a refill gain
 at twice the rate, where the copy must end with at most a tenth more bytes fetched than were lacking. `scripts/catch-up.sh DIR refill KBIT` measures it at full size,
 through a pause and a restart of each end.
 
+At `31fdb5e`, a store with a million live series and 4.8 GB was emptied, and refilled over 20 Mbit/s under all writes. The receiver was paused and restarted, and then the source, for 20 s each.
+It was ready after 41 minutes, having received 6.06 GB, of which about 1.1 GB were the writes of that time. Its memory peaked at 376 MiB, and its answers alone were then exact. That is one run.
+The time left that `fanout status` shows is that of each shard's copy: 26 minutes for the first, which took 27.
+
 **It costs** the source the disk space of files that compaction has replaced, while a copy lasts. A change of source loses most of what was copied.
 A copy so slow that the writes overflow the archive needs another snapshot.
 
