@@ -94,7 +94,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	mux := http.NewServeMux()
 	web.Register(mux)
 	endpoints := api.New(api.Config{
-		Name: n.name, Topology: n.current.Load, Peers: n.peers, Query: reads, Ingest: writes, Rules: ruler, Metadata: described,
+		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Rules: ruler, Metadata: described,
 		Parser: f.plan.Features.Parser(), Pool: n.pool,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableSettings: f.changeSettings, Flags: flags,

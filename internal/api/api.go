@@ -28,6 +28,7 @@ import (
 type Config struct {
 	Name     string
 	Topology func() *topology.Topology
+	Server   *transport.Server
 	Peers    *transport.Peers
 	Query    *query.Node
 	Ingest   *ingest.Router
@@ -58,6 +59,7 @@ type server struct {
 	started time.Time
 	spooler *spooler
 	running running
+	costs   costLedger
 
 	mux       *http.ServeMux
 	requests  *prometheus.CounterVec
@@ -90,6 +92,7 @@ func New(cfg Config) http.Handler {
 		Help: "Queries and look-ups that this node is working on.",
 	}, func() float64 { return float64(s.running.count()) })
 	cfg.Registerer.MustRegister(prometheus.CollectorFunc(s.collectHealth))
+	cfg.Server.Handle(methodCosts, s.serveCosts)
 	s.routes()
 	return s.mux
 }
@@ -117,6 +120,8 @@ func (s *server) routes() {
 
 	s.route("status/buildinfo", s.serve(s.buildInfo), get)
 	s.route("status/runtimeinfo", s.serve(s.runtimeInfo), get)
+	s.route("status/tsdb", s.serve(s.tsdbStatus), get)
+	s.route("status/costs", s.serve(s.costStatus), get)
 	s.route("status/flags", s.serve(constant(s.Flags)), get)
 	s.route("status/cluster", s.serve(s.clusterStatus), get)
 	s.route("settings", s.serve(s.showSettings), get)

@@ -123,6 +123,7 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	began := time.Now()
 	defer s.running.remove(s.running.add(c, text, began, cancel))
 	stats, err := work(ctx)
+	s.costs.note(s.Now(), cmp.Or(text, c.URL.Path), c.client, stats.CPUSeconds)
 	switch {
 	case err == nil:
 	case errors.Is(context.Cause(ctx), errCancelled):

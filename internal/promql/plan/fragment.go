@@ -24,6 +24,7 @@ const (
 	// These read what a Lookup selects.
 	SendSamples    // raw samples; if the fragment's grid has several steps, floats are only those that its steps see, without their values
 	SendSignatures // the hashes of the series' signatures in a join
+	SendTally      // the metrics, jobs and labels that have the most series
 	SendSeries
 	SendLabelNames
 	SendLabelValues
@@ -136,7 +137,7 @@ func (f *Fragment) String() string {
 		return "size of " + f.Root.name()
 	}
 	if f.Root == nil {
-		return fmt.Sprintf("%s of %v", [...]string{"samples", "signatures", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)
+		return fmt.Sprintf("%s of %v", [...]string{"samples", "signatures", "tally", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)
 	}
 	return f.Root.name()
 }

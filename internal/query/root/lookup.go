@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
@@ -37,6 +38,22 @@ func lookUp[T any](ctx context.Context, output plan.Output, l plan.Lookup, store
 		return found[:l.Limit], true, err
 	}
 	return found, false, err
+}
+
+// Tally counts the series that l selects, by their labels. Each shard sends its l.Limit largest of each kind.
+func Tally(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (*cardinality.Tally, error) {
+	merged, err := newStages(stores, account).run(ctx, plan.NewLookup(plan.SendTally, l), false)
+	if err != nil {
+		return nil, err
+	}
+	defer merged.Partial.Release()
+	tally := cardinality.NewTally()
+	for _, record := range merged.Partial.Records() {
+		if err := tally.Merge(record, account); err != nil {
+			return nil, err
+		}
+	}
+	return tally, nil
 }
 
 // Samples returns the raw samples that l selects, stale markers too, sorted by

@@ -12,7 +12,9 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/kernel"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -71,6 +73,13 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, view *samples.View, out 
 		return search.LabelNames(ctx, out.AddString)
 	case plan.SendLabelValues:
 		return search.LabelValues(ctx, f.Lookup.Name, out.AddString)
+	case plan.SendTally:
+		counter, record := cardinality.NewCounter(scope), new(wire.Encoder)
+		if err := search.Series(ctx, func(id samples.ID) error { return counter.Add(view.Labels(id)) }); err != nil {
+			return err
+		}
+		counter.Encode(record, f.Lookup.Limit)
+		return out.AddRecord(record.B)
 	case plan.SendSeries:
 		var key []byte
 		return search.Series(ctx, func(id samples.ID) error {

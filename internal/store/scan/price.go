@@ -69,6 +69,9 @@ func (s *Scan) priceLookup() {
 	if len(l.Matchers) == 0 { // the index lists its strings, and looks for one series that has each
 		s.price.CPU += float64(s.mostMatches([][]*labels.Matcher{nil})) * reuseSeries.Seconds()
 	}
+	if s.fragment.Output == plan.SendTally && len(l.Matchers) == 0 { // it reads the labels of every series
+		s.price.CPU += float64(s.mostMatches([][]*labels.Matcher{nil})) * listSeries.Seconds()
+	}
 	if s.fragment.Output == plan.SendSamples {
 		const interval, longest = 15_000, 30 * 24 * 3600_000 // the usual ones, in ms
 		s.price.CPU += series * min(max(float64(l.MaxT)-float64(l.MinT), 0), longest) / interval * copySample.Seconds()

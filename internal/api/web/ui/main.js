@@ -9,6 +9,7 @@ import { bytes, count, duration, parseDuration, parseTime, timeText } from "./fo
 import { drawPlan } from "./plan.js";
 import { drawGraph, drawTable } from "./result.js";
 import { watchRules } from "./rules.js";
+import { drawUsage } from "./usage.js";
 
 const form = $("ask");
 const fields = form.elements;
@@ -144,6 +145,7 @@ form.onsubmit = (event) => {
   submit();
 };
 form.onchange = submit;
+$("usage").querySelector("button").onclick = drawUsage;
 onpopstate = load;
 load();
 watchCluster();

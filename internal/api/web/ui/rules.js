@@ -1,9 +1,7 @@
 // The alerts that are active, and the dearest groups of rules. The card shows only on a cluster that has rules.
 import { api } from "./api.js";
-import { $, el } from "./dom.js";
+import { $, el, queryLink, table } from "./dom.js";
 import { count, duration, plural } from "./format.js";
-
-const shown = 20;
 
 export async function watchRules() {
   let rules = 0;
@@ -16,16 +14,7 @@ export async function watchRules() {
   setTimeout(watchRules, 3000 + 4 * rules); // The reply is large when the rules are many.
 }
 
-function table(heads, rows) {
-  const more = rows.length > shown && el("caption", `and ${count(rows.length - shown)} more`);
-  return rows.length > 0 && el("table", more, el("tr", ...heads.map((head) => el("th", head))), ...rows.slice(0, shown).map((row) => el("tr", ...row.map((cell) => el("td", cell)))));
-}
-
-function link(rule) {
-  const a = el("a", rule.name);
-  a.href = `?${new URLSearchParams({ "g0.expr": rule.query })}`;
-  return a;
-}
+const link = (rule) => queryLink(rule.name, rule.query);
 
 const labelsText = ({ alertname, ...labels }) => Object.entries(labels).map(([name, value]) => `${name}="${value}"`).join(", ");
 

@@ -1,0 +1,136 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+)
+
+const (
+	methodCosts = "costs"
+
+	costPeriod, costPeriods = 10 * time.Minute, 6
+	// A period remembers so many queries and so many clients. When it is full, it forgets the cheaper half.
+	costEntries = 256
+	costsShown  = 20
+	costText    = 1024 // bytes of a query
+)
+
+// A Cost is what one query's text, or one client, has cost the stores.
+type Cost struct {
+	Name       string  `json:"name"`
+	Requests   int64   `json:"requests"` // of those that reached the stores
+	CPUSeconds float64 `json:"cpuSeconds"`
+}
+
+// Costs is the data of /api/v1/status/costs: the dearest of about the last hour.
+type Costs struct {
+	Queries []Cost `json:"queries"`
+	Clients []Cost `json:"clients"`
+}
+
+type costTable map[string]Cost
+
+func (t costTable) add(costs ...Cost) {
+	for _, c := range costs {
+		sum, known := t[c.Name]
+		if !known {
+			sum.Name = strings.Clone(c.Name)
+		}
+		t[sum.Name] = Cost{sum.Name, sum.Requests + c.Requests, sum.CPUSeconds + c.CPUSeconds}
+		if len(t) > costEntries {
+			for _, cheap := range t.dearest(len(t))[costEntries/2:] {
+				delete(t, cheap.Name)
+			}
+		}
+	}
+}
+
+func (t costTable) dearest(n int) []Cost {
+	all := slices.AppendSeq([]Cost{}, maps.Values(t))
+	slices.SortFunc(all, func(a, b Cost) int { return cmp.Compare(b.CPUSeconds, a.CPUSeconds) })
+	return all[:min(len(all), n)]
+}
+
+// A costLedger has this node's costs, period by period.
+type costLedger struct {
+	mu      sync.Mutex
+	periods [costPeriods]struct {
+		began            time.Time
+		queries, clients costTable
+	}
+}
+
+func (l *costLedger) note(now time.Time, query, client string, cpuSeconds float64) {
+	if cpuSeconds == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	began := now.Truncate(costPeriod)
+	p := &l.periods[uint64(began.Unix())/uint64(costPeriod.Seconds())%costPeriods]
+	if !p.began.Equal(began) {
+		p.began, p.queries, p.clients = began, costTable{}, costTable{}
+	}
+	p.queries.add(Cost{query[:min(len(query), costText)], 1, cpuSeconds})
+	p.clients.add(Cost{client, 1, cpuSeconds})
+}
+
+func (l *costLedger) lastHour(now time.Time) Costs {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	queries, clients := costTable{}, costTable{}
+	for _, p := range l.periods {
+		if now.Sub(p.began) < costPeriods*costPeriod {
+			queries.add(p.queries.dearest(costEntries)...)
+			clients.add(p.clients.dearest(costEntries)...)
+		}
+	}
+	return Costs{queries.dearest(4 * costsShown), clients.dearest(4 * costsShown)}
+}
+
+func (s *server) serveCosts(context.Context, []byte) ([]byte, error) {
+	return json.Marshal(s.costs.lastHour(s.Now()))
+}
+
+// costStatus adds up the ledgers of all query nodes.
+func (s *server) costStatus(c *call) error {
+	const patience, longestReply = 2 * time.Second, 1 << 20
+	nodes := s.Topology().WithRole(topology.Query)
+	if err := c.account.Reserve(int64(len(nodes)) * longestReply); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	defer cancel()
+	ledgers, failures := make([]Costs, len(nodes)), make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		if node.Name == s.Name {
+			ledgers[i] = s.costs.lastHour(s.Now())
+			continue
+		}
+		calls.Go(func() {
+			reply, err := s.Peers.Get(node.Name).Call(ctx, methodCosts, nil)
+			failures[i] = cmp.Or(err, json.Unmarshal(reply[:min(len(reply), longestReply)], &ledgers[i]))
+		})
+	}
+	calls.Wait()
+	queries, clients := costTable{}, costTable{}
+	var warnings []string
+	for i, ledger := range ledgers {
+		if failures[i] != nil {
+			warnings = append(warnings, fmt.Sprintf("the queries of %s are missing: %v", nodes[i].Name, failures[i]))
+		}
+		queries.add(ledger.Queries...)
+		clients.add(ledger.Clients...)
+	}
+	return c.reply(func(e *encoder) { e.marshal(Costs{queries.dearest(costsShown), clients.dearest(costsShown)}) }, warnings, nil)
+}

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/prometheus/client_golang/api"
+	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+// withCulprit starts a cluster in which one job has grown from 10 series to 5,000 within the hour, and one client has queried it.
+func withCulprit(t *testing.T) *harness.Cluster {
+	c, now := harness.Up(t, "--stores", "3", "--queries", "2"), time.Now()
+	var all []prompb.TimeSeries
+	for i := range 5000 {
+		all = append(all, harness.Sample(now.Add(-time.Minute), 1, "clicks", "job", "shop", "user", fmt.Sprint(i)))
+	}
+	for i := range 30 {
+		all = append(all, harness.Series(now.Add(-70*time.Minute), time.Minute, 70, func(int) float64 { return 1 }, "up", "job", "node", "instance", fmt.Sprint(i)))
+	}
+	for i := range 10 {
+		all = append(all, harness.Sample(now.Add(-65*time.Minute), 1, "clicks", "job", "shop", "user", fmt.Sprint(i)))
+	}
+	c.Backfill(append(all, harness.Sample(now.Add(-5*time.Hour), 1, "ended"))...).OK()
+	c.Via("query-1").With("X-Grafana-User", "ann").Query("sum(clicks)", now).OK()
+	c.Via("query-0").With("X-Grafana-User", "ann").Uncached().Query("sum(clicks)", now).OK()
+	return c
+}
+
+func TestTheLargestAndTheDearest(t *testing.T) {
+	t.Parallel()
+	c := withCulprit(t)
+	client, err := api.NewClient(api.Config{Address: c.URL})
+	require.NoError(t, err)
+	status, err := v1.NewAPI(client).TSDB(t.Context(), v1.WithLimit(3))
+	require.NoError(t, err)
+	require.Equal(t, 5030, status.HeadStats.NumSeries)
+	require.Equal(t, []v1.Stat{{Name: "clicks", Value: 5000}, {Name: "up", Value: 30}}, status.SeriesCountByMetricName)
+	require.Equal(t, []v1.Stat{{Name: "__name__=clicks", Value: 5000}, {Name: "job=shop", Value: 5000}, {Name: "__name__=up", Value: 30}}, status.SeriesCountByLabelValuePair)
+	require.Equal(t, v1.Stat{Name: "__name__", Value: 5000*14 + 30*10}, status.MemoryInBytesByLabelName[0])
+	require.Equal(t, "user", status.LabelValueCountByLabelName[0].Name)
+	require.InEpsilon(t, 5000, status.LabelValueCountByLabelName[0].Value, 0.15)
+	require.Equal(t, v1.Stat{Name: "instance", Value: 30}, status.LabelValueCountByLabelName[1])
+
+	costs := c.Get("/api/v1/status/costs").OK().Body
+	require.Contains(t, costs, `{"name":"sum(clicks)","requests":2,`)
+	require.Contains(t, costs, `{"name":"ann","requests":2,`)
+}
+
+func TestPageShowsTheCulprit(t *testing.T) {
+	t.Parallel()
+	harness.Need(t, "chromium")
+	c := withCulprit(t)
+	b := newBrowser(t, c.URL)
+	b.do(chromedp.Navigate(c.URL), chromedp.Click(chromedp.CSS("#usage button")))
+	for _, row := range []string{"clicks5,000+4,990+5,000", "node30+0+30", "sum(clicks)2", "ann2"} {
+		b.sees("#usage tr", row)
+	}
+}
