@@ -10,7 +10,10 @@ import (
 )
 
 // A Load is what a Scan node reads.
-type Load struct{ Series, Samples float64 }
+type Load struct {
+	Series, Samples float64
+	Histograms      float64 // those of the series that have native histograms
+}
 
 // What the parts of an evaluation take, in nanoseconds.
 const (
@@ -59,7 +62,7 @@ func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan
 		return load.Series, load.Series*findSeries + priceWindows(n, g, load, float64(maxt-mint+1))
 	case n.Subquery() != nil:
 		inner := n.InputGrid(0, g)
-		return rows, nanos + priceWindows(n, g, Load{rows, rows * float64(inner.Len)}, float64(inner.Len)*float64(inner.Step)+1)
+		return rows, nanos + priceWindows(n, g, Load{Series: rows, Samples: rows * float64(inner.Len)}, float64(inner.Len)*float64(inner.Step)+1)
 	}
 	return rows, nanos + rows*(passRow+passPoint*float64(g.Len))
 }

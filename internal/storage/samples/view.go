@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
@@ -193,52 +194,65 @@ func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) [
 	return index.Tabulate(dst, v.index, ids, names, f)
 }
 
-// Samples estimates how many samples some series have in a window, from the entries of a few
-// of them. A native histogram counts as the floats that take as much memory.
-func (v *View) Samples(ids []ID, mint, maxt int64) float64 {
+// Samples estimates how many samples some series have in a window, and how many of the series have
+// native histograms, from the entries of a few of them.
+func (v *View) Samples(ids []ID, mint, maxt int64) (samples, histogramSeries float64) {
 	const mostLookedAt = 16
 	mint = max(mint, v.floor)
 	looked := min(len(ids), mostLookedAt)
-	var sum float64
 	for i := range looked {
 		id := ids[(2*i+1)*len(ids)/(2*looked)]
+		var e estimate
 		for _, b := range v.blocks {
 			if b.overlaps(mint, maxt) {
-				sum += b.estimate(id, mint, maxt)
+				b.estimate(&e, id, mint, maxt)
 			}
 		}
 		for _, h := range v.heads {
-			sum += h.estimate(id, mint, maxt)
+			h.estimate(&e, id, mint, maxt)
+		}
+		if samples += e.samples; e.histograms {
+			histogramSeries++
 		}
 	}
-	return sum * float64(len(ids)) / float64(max(looked, 1))
+	scale := float64(len(ids)) / float64(max(looked, 1))
+	return samples * scale, histogramSeries * scale
 }
 
-func (b *block) estimate(id ID, mint, maxt int64) (samples float64) {
+// An estimate is of one series in a window.
+type estimate struct {
+	samples    float64
+	histograms bool
+}
+
+func (b *block) estimate(e *estimate, id ID, mint, maxt int64) {
 	for at := b.find(id, new(int)); at >= 0; at = nextEntry(b.ids, at) {
-		first, last := b.entries[at].times(b.day)
+		entry := &b.entries[at]
+		first, last := entry.times(b.day)
+		each := floatBytes
+		if entry.maxT&histogramRun != 0 {
+			each, e.histograms = native.RunBytes, true
+		}
 		// A size class is one to two times the size.
-		samples += float64(b.entries[at].decodedBytes()) / (math.Sqrt2 * floatBytes) * share(first, last, mint, maxt)
+		e.samples += float64(entry.decodedBytes()) / (math.Sqrt2 * float64(each)) * share(first, last, mint, maxt)
 	}
-	return samples
 }
 
-func (h *head) estimate(id ID, mint, maxt int64) float64 {
+func (h *head) estimate(e *estimate, id ID, mint, maxt int64) {
 	s := h.slot(id)
 	if s == nil || !h.overlaps(mint, maxt) {
-		return 0
+		return
 	}
-	var samples float64
 	for s := range h.chain(s) {
 		lo, hi, _, _ := s.clip(s.load(), mint, maxt)
-		samples += float64(hi - lo + 1)
+		e.samples += float64(hi - lo + 1)
 	}
 	if s.spilled() {
 		h.mu.RLock()
 		defer h.mu.RUnlock()
-		samples += float64(h.spills[id].bytes) / floatBytes
+		spill := h.spills[id]
+		e.samples, e.histograms = e.samples+float64(len(spill.ts)+len(spill.histograms)), e.histograms || len(spill.histograms) > 0
 	}
-	return samples
 }
 
 // share returns how much of [first, last] lies in [mint, maxt].

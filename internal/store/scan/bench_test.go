@@ -1,9 +1,12 @@
 package scan_test
 
 import (
+	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -127,4 +130,80 @@ func cpuTime(b *testing.B) int64 {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
+// BenchmarkPass times four long panels over the same series, one after another and in one pass.
+func BenchmarkPass(b *testing.B) {
+	const history, step = 3 * 24 * 60 * minute, 10 * minute
+	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 1, End: benchEnd, History: history})
+	require.NoError(b, err)
+	c := newCluster(b, 1, 1)
+	db := c.Shards[0].Samples
+	var ts []int64
+	var vs []float64
+	for s := range fleet.Select(benchEnd-history, benchEnd, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total")) {
+		id, err := db.Create(samples.AppendKey(nil, s.Labels()))
+		ts, vs = s.Append(ts[:0], vs[:0], benchEnd-history, benchEnd)
+		for i := 0; i < len(ts) && err == nil; i++ {
+			_, err = db.Append(id, ts[i], vs[i])
+		}
+		if err == nil && id%1000 == 0 {
+			db.Cut(samples.Checkpoint{})
+			err = db.Flush()
+		}
+		require.NoError(b, err)
+	}
+	db.Cut(samples.Checkpoint{})
+	require.NoError(b, db.Flush())
+
+	for _, differ := range []struct {
+		in   string
+		text func(i int) string
+	}{
+		{"grouping", func(i int) string {
+			return fmt.Sprintf("sum by (%s) (rate(http_requests_total[5m]))", []string{"region", "status", "route", "method"}[i])
+		}},
+		{"window", func(i int) string { return fmt.Sprintf("sum by (region) (rate(http_requests_total[%dm]))", 5+i) }},
+		{"grid", func(i int) string {
+			return fmt.Sprintf("sum by (region) (rate(http_requests_total[5m] offset %ds))", 70*i)
+		}},
+	} {
+		var fragments []*plan.Fragment
+		for i := range 4 {
+			p, err := plan.New(differ.text(i), benchEnd-history, benchEnd, step, plan.Options{})
+			require.NoError(b, err)
+			fragments = append(fragments, plan.NewFragment(p.Root.Program(p.Lookback), p.Grid, nil))
+		}
+		for _, together := range []int{1, 4} {
+			b.Run(fmt.Sprintf("%s/%d_at_once", differ.in, together), func(b *testing.B) {
+				began, points := cpuTime(b), 0
+				for b.Loop() {
+					for pass := range slices.Chunk(fragments, together) {
+						points += runPass(b, c, pass)
+					}
+				}
+				b.ReportMetric(float64(cpuTime(b)-began)/float64(points), "cpu-ns/point")
+			})
+		}
+	}
+}
+
+// runPass runs fragments in morsels of about a slice of the queue's, and returns their points.
+func runPass(b *testing.B, c cluster, fragments []*plan.Fragment) (points int) {
+	const morsel = 64
+	var scans []*scan.Scan
+	var units int
+	for _, f := range fragments {
+		w, err := scan.Prepare(b.Context(), f, c.Shards, nil)
+		require.NoError(b, err)
+		scans, units, points = append(scans, w.Scan), w.Units, points+w.Units*f.Grid.Len
+	}
+	for from := 0; from < units; from += morsel {
+		scan.Morsel(from, min(from+morsel, units), scans...)
+	}
+	for _, s := range scans {
+		_, err := s.Result()
+		require.NoError(b, err)
+	}
+	return points
 }

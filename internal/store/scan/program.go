@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -216,8 +218,9 @@ func (s *Scan) leafOf(n *plan.Node) int {
 	return slices.IndexFunc(s.leaves, func(l leaf) bool { return l.Node == n })
 }
 
-// passKey is equal for scans that read the same series in the same order, and which may
-// therefore share morsels. It is nil for one that shares with none.
+// passKey is equal for scans that make the same rows of the same series, in the same order. It is nil
+// for one that shares with none. Scans with other windows or grids could share morsels too, but they would
+// save a twentieth, and all end late.
 func (s *Scan) passKey() any {
 	if s.units == 0 || len(s.readings) == 0 || s.fragment.Partition.Count > 0 {
 		return nil
@@ -225,6 +228,15 @@ func (s *Scan) passKey() any {
 	var e wire.Encoder
 	for _, r := range s.readings {
 		e.String(r.matchKey)
+	}
+	for _, l := range s.leaves {
+		if call, ok := l.Expr.(*parser.Call); ok {
+			e.String(call.Func.Name)
+		}
+		mint, maxt := l.Window(l.grid, s.fragment.Lookback)
+		e.Varint(mint)
+		e.Varint(maxt)
+		e.Varint(l.grid.Step)
 	}
 	for _, p := range s.parts {
 		e.Uint64(p.view.Generation().Epoch)

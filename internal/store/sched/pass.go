@@ -10,7 +10,7 @@ const (
 	// better in the processor's cache.
 	largestPass = 16
 	// followerShare is about the part of its price that a scan adds to another's pass.
-	followerShare = 0.25
+	followerShare = 0.1
 )
 
 func (q *Queue[S]) joinPass(t *task[S]) {
