@@ -123,22 +123,61 @@ func (q *Queue[S]) leave(t *task[S]) {
 }
 
 // next returns the task that would end first if each flow had its share of the cores, or nil.
-func (q *Queue[S]) next() (best *task[S]) {
+// Among dear tasks, the senior flow's may go instead.
+func (q *Queue[S]) next() (first *task[S]) {
 	soonest := math.Inf(1)
 	for _, f := range q.flows {
-		if f.dear && q.dearBusy == q.dearWorkers {
-			continue
-		}
-		i := slices.IndexFunc(f.tasks, (*task[S]).ready)
-		if i < 0 {
-			continue
-		}
-		t := f.tasks[i]
-		if ends := f.served + float64(t.costOf(t.left))/f.weight(); ends < soonest && !q.awaitsFollower(t) {
-			best, soonest = t, ends
+		if t := q.head(f); t != nil {
+			if ends := f.served + float64(t.costOf(t.left))/f.weight(); ends < soonest {
+				first, soonest = t, ends
+			}
 		}
 	}
-	return best
+	if first != nil && first.flow.dear && q.senior.owed > 0 {
+		return cmp.Or(q.head(q.senior.flow), first)
+	}
+	return first
+}
+
+// head returns the first task of a flow that a worker could begin a slice of now, or nil.
+func (q *Queue[S]) head(f *flow[S]) *task[S] {
+	if f.dear && q.dearBusy == q.dearWorkers {
+		return nil
+	}
+	if i := slices.IndexFunc(f.tasks, (*task[S]).ready); i >= 0 && !q.awaitsFollower(f.tasks[i]) {
+		return f.tasks[i]
+	}
+	return nil
+}
+
+// The senior is the flow of the dear task that has waited longest, floods aside. It gets at least
+// half of the time for dear work. Otherwise the dearest read would wait for as long as cheaper ones
+// kept coming, and when caches are cold, that is the read which most people are waiting for.
+type senior[S Scan] struct {
+	flow *flow[S]
+	owed time.Duration // how much less it has had than the other dear flows together
+}
+
+// repay notes that a dear flow has had a slice.
+func (q *Queue[S]) repay(served *flow[S], took time.Duration) {
+	var oldest *flow[S]
+	dearFlows := 0
+	for _, f := range q.flows {
+		if !f.dear {
+			continue
+		}
+		if dearFlows++; len(f.tasks) < burst && (oldest == nil || f.tasks[0].number < oldest.tasks[0].number) {
+			oldest = f
+		}
+	}
+	switch {
+	case oldest != q.senior.flow || oldest == nil || dearFlows == 1:
+		q.senior = senior[S]{flow: oldest}
+	case oldest == served:
+		q.senior.owed -= took
+	default:
+		q.senior.owed = min(q.senior.owed, overrunTime) + took // it may be unable to use all that it is owed
+	}
 }
 
 // shed refuses the dearest task of a flow that has just grown, if its client has too much
@@ -148,9 +187,12 @@ func (q *Queue[S]) shed(f *flow[S]) {
 	if f.rule || t.started() {
 		return
 	}
-	wait := q.timeFor(q.backlogUpTo(f.backlog) - t.Cost)
+	wait := f.backlog / time.Duration(q.dearWorkers) // cheap reads hardly wait for other clients', and do not rest
+	if f.dear {
+		wait = q.timeFor(q.backlogUpTo(f.backlog) - t.Cost)
+	}
 	greedy := len(f.tasks) > burst && (wait > q.config.Patience || f.bytes > q.config.ClientBytes)
-	if greedy || f.dear && wait > hopeless*q.config.Patience {
+	if greedy || wait > hopeless*q.config.Patience {
 		q.refused.Inc()
 		q.end(t, failure.New(failure.Shed,
 			"%s is too busy: client %q has %d reads like this one waiting, which would take %s: try again, ask for less at once, or raise --queue-patience",

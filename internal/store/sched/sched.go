@@ -1,7 +1,7 @@
 // Package sched is the one queue of a store's reads: it decides which runs next, on
 // which core, and which is refused.
 //
-// A read waits for no more of another client's work than it costs itself. So cheap work
+// A read waits for about as much of another client's work as it costs itself, at most. So cheap work
 // passes dear work, and a client that asks too much delays only itself. Every store
 // sees the same reads at about the same prices, so all order them alike without
 // talking to each other, however many query nodes send them.
@@ -94,6 +94,7 @@ type Queue[S Scan] struct {
 
 	mu             sync.Mutex
 	wake           sync.Cond // of idle workers
+	arrived        uint64    // so far
 	closed         bool
 	flows          []*flow[S]
 	passes         map[any][]*task[S] // in order of arrival
@@ -101,6 +102,7 @@ type Queue[S Scan] struct {
 	idle, dearBusy int  // of those workers
 	overruns       int  // workers that were replaced, and have not ended
 	watching       bool // replaceOverruns is due
+	senior         senior[S]
 	speed          speed
 	lastCheap      time.Time // when a read last turned out to be cheap
 }
@@ -109,6 +111,7 @@ type Queue[S Scan] struct {
 type task[S Scan] struct {
 	Work[S]
 	sender Sender
+	number uint64 // in order of arrival
 	// Until prepare has returned, the task has one unit, which is to call it.
 	prepare func() (Work[S], error)
 	flow    *flow[S] // nil once it has left the queue
@@ -195,6 +198,8 @@ func (q *Queue[S]) Do(ctx context.Context, sender Sender, setup time.Duration, p
 		q.mu.Unlock()
 		return q.errClosed()
 	}
+	q.arrived++
+	t.number = q.arrived
 	q.place(t, work)
 	q.findWorker()
 	q.mu.Unlock()
@@ -309,7 +314,8 @@ func (w *worker[S]) unlocked(f func()) time.Duration {
 
 // runSlice runs some units of the task whose turn it is, and of those that follow it.
 func (w *worker[S]) runSlice(leader *task[S]) {
-	dear := leader.flow.dear
+	served := leader.flow
+	dear := served.dear
 	if dear {
 		w.dearBusy++
 	} else {
@@ -343,6 +349,7 @@ func (w *worker[S]) runSlice(leader *task[S]) {
 	clear(w.scans)
 	w.pass, w.scans = w.pass[:0], w.scans[:0]
 	if w.unyielded += took; dear {
+		w.repay(served, took)
 		w.speed.observe(priced, took+w.rest(took))
 		w.dearBusy--
 	}

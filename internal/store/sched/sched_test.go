@@ -149,7 +149,7 @@ func TestCheapWorkPassesDearWork(t *testing.T) {
 		for _, client := range []string{"a", "b"} {
 			time.Sleep(1300 * ms)
 			require.LessOrEqual(t, s.succeeded(s.send(from(client, 2*ms))), 2*ms)
-			require.Less(t, s.succeeded(s.send(from(client, 50*ms))), 53*ms)
+			require.Less(t, s.succeeded(s.send(from(client, 50*ms))), 105*ms)
 		}
 		s.succeeded(dear...)
 	})
@@ -160,6 +160,18 @@ func TestADearSelectionLeavesAWorkerForCheapReads(t *testing.T) {
 		dear := s.sendMany(10, func(int) *read { return &read{setup: time.Second, cost: ms} })
 		require.Equal(t, ms, s.succeeded(s.send(from("", ms))))
 		s.succeeded(dear...)
+	})
+}
+
+func TestTheDearestReadDoesNotStarve(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		flagship := s.send(from("a", 500*ms))
+		others := s.sendMany(300, func(i int) *read {
+			time.Sleep(10 * ms)
+			return from(fmt.Sprint(i), 20*ms)
+		})
+		require.Less(t, s.succeeded(flagship), 1010*ms)
+		s.succeeded(others...)
 	})
 }
 
@@ -215,6 +227,16 @@ func TestRulesPassAFloodOfCheapReads(t *testing.T) {
 			require.Less(t, s.succeeded(rules...), 40*ms, "an equal share would take 220 ms")
 		})
 	}
+}
+
+func TestOutsideRulesAreNotShedForDearWork(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		s.sendMany(100, func(i int) *read {
+			return &read{Sender: Sender{Client: fmt.Sprint(i)}, cost: 100 * ms, really: 10 * time.Second}
+		})
+		time.Sleep(time.Minute)
+		s.succeeded(s.sendMany(200, func(int) *read { return &read{Sender: Sender{Instant: true}, cost: 2 * ms} })...)
+	})
 }
 
 func TestADearInstantQueryIsNotARule(t *testing.T) {
