@@ -132,6 +132,7 @@ func (g *gather) run(giveUp transport.Health, hopeless func() bool) error {
 }
 
 func (g *gather) end() {
+	g.credit.earn(g.priceInShards())
 	defer g.cancel()
 	g.inbox.close()
 	g.requests.Close()

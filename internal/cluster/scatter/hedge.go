@@ -27,6 +27,9 @@ const (
 	// this many, so that they cannot feed an overload.
 	hedgeShare = 0.04
 	hedgeBurst = 2000
+	// To hedge a store that speaks is to do its work twice, so there a shard counts once more for
+	// each shardPrice that it costs. The hedge of a late store is soon recalled, if it is at work.
+	shardPrice = time.Millisecond
 )
 
 // A credit pays for hedges. It is a token bucket, in shards, that starts full.
@@ -82,7 +85,7 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 			continue
 		case health >= transport.Silent, health == transport.Late && g.credit.spend(len(a.shards)):
 			a.hedged = silent
-		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(len(a.shards)):
+		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(len(a.shards)+g.priceInShards()*len(a.shards)/g.done):
 			a.hedged = slow
 		default:
 			continue
@@ -91,6 +94,9 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 	}
 	return again
 }
+
+// priceInShards returns the price of the shards that are done, as the credit counts it.
+func (g *gather) priceInShards() int { return int(min(g.result.Price.CPU/shardPrice.Seconds(), 1<<30)) }
 
 // recall ends the hedges of a store that speaks again. They began later and
 // would end later, so a false alarm costs no more work than the silence lasted.

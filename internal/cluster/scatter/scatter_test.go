@@ -296,6 +296,25 @@ func TestAShedJobIsAskedOnceAndStopsEverywhere(t *testing.T) {
 	}
 }
 
+func TestABusyStoreIsHedgedOnlyIfTheWorkIsCheap(t *testing.T) {
+	for price, hedges := range map[float64]int64{0.01: 1, 10: 0} {
+		bubble.Test(t, func(t *testing.T) {
+			c := start(t, 6, func(store int) Scanner {
+				return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+					if store == 0 {
+						time.Sleep(time.Minute)
+					}
+					scan, err := working(ctx, job, shards, a)
+					scan.Price.CPU = price
+					return scan, err
+				}
+			})
+			require.Equal(t, hedges, requireEachShardOnce(t, c, false).Hedges)
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func TestAShedHedgeDoesNotFailTheJob(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		slowly := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {

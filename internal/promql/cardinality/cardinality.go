@@ -72,14 +72,15 @@ func DecodePrice(d *wire.Decoder) Price {
 type Count struct {
 	Shards          topology.ShardSet
 	Series, Samples float64
+	Histograms      float64 // those of the series that have native histograms
 	LabelBytes      float64 // of the row that each series goes into
 	Sent            float64 // the bytes of each store's partial on the wire, added up
 	Uncounted       float64 // series whose groups are not in the sketch
 	Groups          Sketch
 }
 
-func (c *Count) counts() [5]*float64 {
-	return [...]*float64{&c.Series, &c.Samples, &c.LabelBytes, &c.Sent, &c.Uncounted}
+func (c *Count) counts() [6]*float64 {
+	return [...]*float64{&c.Series, &c.Samples, &c.Histograms, &c.LabelBytes, &c.Sent, &c.Uncounted}
 }
 
 // Add takes in another store's count.
@@ -134,7 +135,10 @@ func (c *Count) Bytes(f *plan.Fragment) (memory, sent, table float64) {
 	if f.Output == plan.SendState {
 		spec = operator.StateOf(f.Root, f.Grid)
 	}
-	return spec.Estimate(partial.Shape{Series: c.Series, Groups: c.Rows(f), LabelBytes: c.LabelBytes / max(c.Series, 1)})
+	memory, sent, table = spec.Estimate(partial.Shape{Series: c.Series, Groups: c.Rows(f), LabelBytes: c.LabelBytes / max(c.Series, 1)})
+	const histogramBytes = 500 // with some 40 buckets
+	more := min(c.Rows(f), c.Histograms) * float64(f.Grid.Len) * histogramBytes
+	return memory + more, sent + more, table + more
 }
 
 // A Sketch counts distinct hashes to about 3% (HyperLogLog).

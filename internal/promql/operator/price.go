@@ -1,83 +1,157 @@
 package operator
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
+
+// The figures in this file are nanoseconds of one core of a busy server. `fanout-lab cost`
+// reports the shapes of query for which they are off by more than a factor of three.
 
 // A Load is what a Scan node reads.
 type Load struct {
-	Series, Samples float64
-	Histograms      float64 // those of the series that have native histograms
+	Series float64
+	samples.Volume
 }
 
-// What the parts of an evaluation take, in nanoseconds.
+// FragmentTime is what any fragment takes a store that it has to wake: to receive and compile it, and to reply.
+const FragmentTime = 500 * time.Microsecond
+
 const (
-	findSeries = 150 // to find a series' samples
-	readLabels = 600 // to read and group all its labels
-	passRow    = 20  // for an operator to take a row
-	seekWindow = 5   // to find a window's edges, and a value from them
-	passPoint  = 1.5 // for an operator to make a value
+	findSeries = 400  // to find a series' samples
+	readLabels = 1500 // to read and group all its labels
+	passRow    = 20   // for an operator to take a row
+	sweepByte  = 0.35 // to pass over a byte of a chunk
+	seekWindow = 7    // to find a window's edges, and a value from them
+	passPoint  = 1.5  // for an operator to make a value
+	sendPoint  = 30   // to keep a value in a row of its own, and encode it
+	slidePoint = 25   // to move a long window on
+
+	seekHistogram  = 250 // beside seekWindow
+	passHistogram  = 350 // beside passPoint
+	sweepHistogram = 3   // times sweepByte
 )
 
-// sampleCosts are those of the functions that read every sample in their windows, for each sample.
-var sampleCosts = map[string]float64{
-	"irate": 3, "idelta": 3, "changes": 4, "sum_over_time": 5, "avg_over_time": 5,
-	"min_over_time": 5, "max_over_time": 5, "ts_of_min_over_time": 5, "ts_of_max_over_time": 5,
-	"stdvar_over_time": 10, "stddev_over_time": 10, "deriv": 12, "predict_linear": 12,
-	"quantile_over_time": 40, "mad_over_time": 40, "double_exponential_smoothing": 5, "integral": 5,
+// A sampleCost is what a function takes that looks at every sample in its windows.
+type sampleCost struct {
+	read  float64 // each time that a short window has the sample
+	slide float64 // once, for a sample of long windows; 0 if those are read like short ones
 }
 
-// FragmentTime is what any fragment takes a store: to receive and compile it, and to reply.
-const FragmentTime = 100 * time.Microsecond
+// shortWindow is the most samples in a window that is read by itself.
+const shortWindow = 100
+
+var sampleCosts = map[string]sampleCost{
+	"irate": {0.7, 1}, "idelta": {0.7, 1}, "changes": {1, 10}, "resets": {0.3, 1},
+	"sum_over_time": {1.5, 8}, "avg_over_time": {1.5, 8}, "min_over_time": {1.5, 15}, "max_over_time": {1.5, 15},
+	"ts_of_min_over_time": {4, 15}, "ts_of_max_over_time": {4, 15},
+	"stdvar_over_time": {2, 10}, "stddev_over_time": {2, 10}, "deriv": {2.5, 20}, "predict_linear": {2.5, 20},
+	"quantile_over_time": {6, 4}, "mad_over_time": {6, 5}, // which slide by the root of the window
+	"double_exponential_smoothing": {1.5, 0}, "integral": {15, 0},
+}
+
+// pointCosts are those of the operators that take much longer than passPoint.
+var pointCosts = func() map[string]float64 {
+	costs := map[string]float64{
+		"quantile": 50, "topk": 20, "bottomk": 20, "limitk": 20, "limit_ratio": 10, "count_values": 10, "stddev": 8, "stdvar": 8,
+		"%": 10, "^": 10, "atan2": 20, "histogram_quantile": 10, "histogram_fraction": 10, "histogram_quantiles": 10,
+	}
+	for _, name := range []string{
+		"exp", "ln", "log2", "log10", "sin", "cos", "tan", "asin", "acos", "atan", "sinh", "cosh", "tanh", "asinh", "acosh", "atanh",
+		"minute", "hour", "day_of_week", "day_of_month", "day_of_year", "days_in_month", "month", "year",
+	} {
+		costs[name] = 18
+	}
+	return costs
+}()
 
 // Price estimates the seconds of processor time that a store takes for f, given what each Scan reads.
 func Price(f *plan.Fragment, loadOf func(*plan.Node) Load) float64 {
-	rows, nanos := price(f.Source(), f.Grid, f.Lookback, loadOf)
-	each := passRow + passPoint*float64(f.Grid.Len)
+	out := price(f.Root, f.Grid, f.Lookback, loadOf)
 	if _, projects := f.NeededLabels(); !projects {
-		each += readLabels
+		out.nanos += out.rows * readLabels
 	}
-	return FragmentTime.Seconds() + (nanos+rows*each)/1e9
+	if f.Output != plan.SendState {
+		out.nanos += (out.rows*sendPoint + out.histograms*passHistogram) * float64(f.Grid.Len)
+	}
+	return FragmentTime.Seconds() + out.nanos/1e9
 }
 
-// price returns how many rows n has at most, and what it and all beneath it take.
-func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan.Node) Load) (rows, nanos float64) {
+// A priced node has at most so many rows, some of them of histograms, and takes so long with all beneath it.
+type priced struct{ rows, histograms, nanos float64 }
+
+func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan.Node) Load) (out priced) {
 	if g.Len == 0 || n.Kind == plan.Broadcast {
-		return 0, 0
+		return out
 	}
 	for i, in := range n.Inputs {
-		inRows, inNanos := price(in, n.InputGrid(i, g), lookback, loadOf)
-		rows, nanos = max(rows, inRows), nanos+inNanos
+		p := price(in, n.InputGrid(i, g), lookback, loadOf)
+		out = priced{max(out.rows, p.rows), max(out.histograms, p.histograms), out.nanos + p.nanos}
 	}
 	g = n.Steps(g)
 	switch {
 	case n.Kind == plan.Scan:
-		load := loadOf(n)
-		mint, maxt := n.Window(g, lookback)
-		return load.Series, load.Series*findSeries + priceWindows(n, g, load, float64(maxt-mint+1))
+		return priceScan(n, g, lookback, loadOf(n))
 	case n.Subquery() != nil:
 		inner := n.InputGrid(0, g)
-		return rows, nanos + priceWindows(n, g, Load{Series: rows, Samples: rows * float64(inner.Len)}, float64(inner.Len)*float64(inner.Step)+1)
+		load := Load{out.rows, samples.Volume{Samples: out.rows * float64(inner.Len)}}
+		out.nanos += priceWindows(n, g, load, float64(inner.Len)*float64(inner.Step)+1)
+	default:
+		out.nanos += out.rows * (passRow + max(passPoint, pointCosts[nameOf(n)])*float64(g.Len))
 	}
-	return rows, nanos + rows*(passRow+passPoint*float64(g.Len))
+	out.nanos += out.histograms * passHistogram * float64(g.Len)
+	return out
+}
+
+func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) priced {
+	mint, maxt := n.Window(g, lookback)
+	out := priced{rows: load.Series, nanos: load.Series*findSeries + priceWindows(n, g, load, float64(maxt)-float64(mint)+1)}
+	out.nanos += load.Histograms * seekHistogram * float64(g.Len)
+	sweep := load.Bytes * sweepByte
+	if load.Histograms > 0 && !n.Selector.SkipHistogramBuckets {
+		out.histograms, sweep = load.Histograms, sweep*sweepHistogram
+	}
+	out.nanos += sweep
+	return out
 }
 
 // priceWindows is for a load that is spread over so many milliseconds.
 func priceWindows(n *plan.Node, g steps.Grid, load Load, span float64) float64 {
-	nanos := load.Series * seekWindow * float64(g.Len)
-	call, ok := n.Expr.(*parser.Call)
-	if !ok {
-		return nanos
+	points := load.Series * float64(g.Len)
+	name := nameOf(n)
+	cost, readsAll := sampleCosts[name]
+	if n.Selector != nil && (n.Selector.Anchored || n.Selector.Smoothed) && !readsAll {
+		cost, readsAll = sampleCost{2, 2}, true
 	}
-	width := span - float64(g.End()-g.Start)
-	reads := float64(g.Len) * width / span // of each sample, if each window is read by itself
-	if name := call.Func.Name; name != "double_exponential_smoothing" && name != "integral" {
-		reads = min(reads, 1)
+	if !readsAll || points == 0 {
+		return points * seekWindow
 	}
-	return nanos + load.Samples*reads*sampleCosts[call.Func.Name]
+	window := load.Samples / load.Series * max(span-float64(g.End()-g.Start), 0) / span // samples
+	if window <= shortWindow || cost.slide == 0 {
+		return points * (seekWindow + window*cost.read)
+	}
+	if name == "quantile_over_time" || name == "mad_over_time" {
+		cost.slide *= math.Sqrt(window)
+	}
+	// A sample that only one window has is cheaper to read than to slide over.
+	return points*slidePoint + min(load.Samples*cost.slide, points*window*max(cost.read, cost.slide/8))
+}
+
+// nameOf returns the name of n's function or operator, if it has one.
+func nameOf(n *plan.Node) string {
+	switch e := n.Expr.(type) {
+	case *parser.Call:
+		return e.Func.Name
+	case *parser.AggregateExpr:
+		return e.Op.String()
+	case *parser.BinaryExpr:
+		return e.Op.String()
+	}
+	return ""
 }

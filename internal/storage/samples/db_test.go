@@ -410,8 +410,7 @@ func TestBuiltFolderTakesWrites(t *testing.T) {
 	v := db.View()
 	defer v.Close()
 	require.Len(t, selected(v, 0, labels.MustNewMatcher(labels.MatchRegexp, "i", "[0-4]")), 5)
-	estimate, _ := v.Samples([]ID{0, 1}, start, start+dayMillis/2)
-	require.InEpsilon(t, 720, estimate/2, 0.4)
+	require.InEpsilon(t, 720, v.Volume([]ID{0, 1}, start, start+dayMillis/2).Samples/2, 0.4)
 }
 
 func selected(v *View, from ID, ms ...*labels.Matcher) []ID {

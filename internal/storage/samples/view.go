@@ -194,64 +194,68 @@ func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) [
 	return index.Tabulate(dst, v.index, ids, names, f)
 }
 
-// Samples estimates how many samples some series have in a window, and how many of the series have
-// native histograms, from the entries of a few of them.
-func (v *View) Samples(ids []ID, mint, maxt int64) (samples, histogramSeries float64) {
+// A Volume is how much some series have in a window.
+type Volume struct {
+	Samples    float64
+	Bytes      float64 // of their chunks
+	Histograms float64 // the series that have native histograms
+}
+
+// Volume estimates that from the entries of a few of the series, and reads no chunk.
+func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
 	const mostLookedAt = 16
 	mint = max(mint, v.floor)
 	looked := min(len(ids), mostLookedAt)
 	for i := range looked {
 		id := ids[(2*i+1)*len(ids)/(2*looked)]
-		var e estimate
+		var one Volume
 		for _, b := range v.blocks {
 			if b.overlaps(mint, maxt) {
-				b.estimate(&e, id, mint, maxt)
+				b.estimate(&one, id, mint, maxt)
 			}
 		}
 		for _, h := range v.heads {
-			h.estimate(&e, id, mint, maxt)
+			h.estimate(&one, id, mint, maxt)
 		}
-		if samples += e.samples; e.histograms {
-			histogramSeries++
-		}
+		all.Add(one, float64(len(ids))/float64(looked))
 	}
-	scale := float64(len(ids)) / float64(max(looked, 1))
-	return samples * scale, histogramSeries * scale
+	return all
 }
 
-// An estimate is of one series in a window.
-type estimate struct {
-	samples    float64
-	histograms bool
+// Add takes in another volume so many times.
+func (v *Volume) Add(other Volume, times float64) {
+	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms}
 }
 
-func (b *block) estimate(e *estimate, id ID, mint, maxt int64) {
+func (b *block) estimate(v *Volume, id ID, mint, maxt int64) {
 	for at := b.find(id, new(int)); at >= 0; at = nextEntry(b.ids, at) {
-		entry := &b.entries[at]
-		first, last := entry.times(b.day)
-		each := floatBytes
+		entry, each := &b.entries[at], floatBytes
 		if entry.maxT&histogramRun != 0 {
-			each, e.histograms = native.RunBytes, true
+			each, v.Histograms = native.RunBytes, 1
 		}
+		first, last := entry.times(b.day)
 		// A size class is one to two times the size.
-		e.samples += float64(entry.decodedBytes()) / (math.Sqrt2 * float64(each)) * share(first, last, mint, maxt)
+		whole := Volume{Samples: float64(entry.decodedBytes()) / (math.Sqrt2 * float64(each)), Bytes: float64(len(b.unchecked(at, at)))}
+		v.Add(whole, share(first, last, mint, maxt))
 	}
 }
 
-func (h *head) estimate(e *estimate, id ID, mint, maxt int64) {
+func (h *head) estimate(v *Volume, id ID, mint, maxt int64) {
 	s := h.slot(id)
 	if s == nil || !h.overlaps(mint, maxt) {
 		return
 	}
 	for s := range h.chain(s) {
 		lo, hi, _, _ := s.clip(s.load(), mint, maxt)
-		e.samples += float64(hi - lo + 1)
+		v.Samples += float64(hi - lo + 1)
 	}
 	if s.spilled() {
 		h.mu.RLock()
 		defer h.mu.RUnlock()
 		spill := h.spills[id]
-		e.samples, e.histograms = e.samples+float64(len(spill.ts)+len(spill.histograms)), e.histograms || len(spill.histograms) > 0
+		if v.Add(Volume{Samples: float64(len(spill.ts) + len(spill.histograms)), Bytes: float64(spill.bytes)}, 1); len(spill.histograms) > 0 {
+			v.Histograms = 1
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *Scan) count() (cardinality.Answer, error) {
 		}
 	}
 	for _, load := range loads {
-		c.Series, c.Samples = c.Series+load.Series, c.Samples+load.Samples
+		c.Series, c.Samples, c.Histograms = c.Series+load.Series, c.Samples+load.Samples, c.Histograms+load.Histograms
 	}
 	_, c.Sent, _ = c.Bytes(f)
 	price := cardinality.Price{Series: c.Series, Samples: c.Samples, CPU: s.price.CPU}

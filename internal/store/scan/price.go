@@ -92,6 +92,6 @@ func (s *Scan) priceProgram() {
 }
 
 func addLoad(load *operator.Load, view *samples.View, ids []samples.ID, mint, maxt int64) {
-	count, histograms := view.Samples(ids, mint, maxt)
-	load.Series, load.Samples, load.Histograms = load.Series+float64(len(ids)), load.Samples+count, load.Histograms+histograms
+	load.Series += float64(len(ids))
+	load.Add(view.Volume(ids, mint, maxt), 1)
 }

@@ -108,8 +108,8 @@ func (s *Scan) prepare() (_ Work, err error) {
 		return Work{}, err
 	}
 	s.jobs = append(s.jobs, first)
-	cost := time.Duration(budget.Bound(s.price.CPU * float64(time.Second)))
-	return Work{Scan: s, Cost: cost, Units: s.units, Bytes: s.account.Held(), Pass: s.passKey()}, nil
+	cost := time.Duration(budget.Bound(s.price.CPU*float64(time.Second))) - operator.FragmentTime // which no worker spends
+	return Work{Scan: s, Cost: max(cost, 0), Units: s.units, Bytes: s.account.Held(), Pass: s.passKey()}, nil
 }
 
 // Failed reports whether the scan needs no more morsels, because finish will not use them.

@@ -144,7 +144,7 @@ func (q *Queue[S]) head(f *flow[S]) *task[S] {
 	if f.dear && q.dearBusy == q.dearWorkers {
 		return nil
 	}
-	if i := slices.IndexFunc(f.tasks, (*task[S]).ready); i >= 0 && !q.awaitsFollower(f.tasks[i]) {
+	if i := slices.IndexFunc(f.tasks, func(t *task[S]) bool { return t.ready() && !q.awaitsFollower(t) }); i >= 0 {
 		return f.tasks[i]
 	}
 	return nil

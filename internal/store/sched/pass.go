@@ -52,8 +52,8 @@ func (q *Queue[S]) gatherPass(pass []*task[S], leader *task[S]) []*task[S] {
 // awaitsFollower reports whether a task has just been joined by another, which cannot use as many
 // workers yet. The pass slows down for a few slices, or it would leave that one behind for good.
 func (q *Queue[S]) awaitsFollower(leader *task[S]) bool {
-	return leader.Pass != nil && leader.running > 0 && slices.ContainsFunc(q.passes[leader.Pass], func(t *task[S]) bool {
-		return t.running > t.slices && t.left > 0 && t.next == leader.next
+	return leader.Pass != nil && slices.ContainsFunc(q.passes[leader.Pass], func(t *task[S]) bool {
+		return t.running > t.slices && t.left > 0 && (t.next == leader.next || !leader.started())
 	})
 }
 
