@@ -28,14 +28,16 @@ const (
 	readLabels = 1500 // to read and group all its labels
 	passRow    = 20   // for an operator to take a row
 	sweepByte  = 0.35 // to pass over a byte of a chunk
-	seekWindow = 7    // to find a window's edges, and a value from them
+	seekWindow = 8    // to find a window's edges, and a value from them
 	passPoint  = 1.5  // for an operator to make a value
-	sendPoint  = 30   // to keep a value in a row of its own, and encode it
+	keepPoint  = 50   // to keep a group's value in the partial of each worker, merge those and encode it
+	sendPoint  = 45   // to keep a value in a row of its own, and encode it
 	slidePoint = 25   // to move a long window on
 
 	seekHistogram  = 250 // beside seekWindow
 	passHistogram  = 350 // beside passPoint
-	sweepHistogram = 3   // times sweepByte
+	keepHistogram  = 10_000
+	sweepHistogram = 3 // times sweepByte
 )
 
 // A sampleCost is what a function takes that looks at every sample in its windows.
@@ -59,7 +61,7 @@ var sampleCosts = map[string]sampleCost{
 // pointCosts are those of the operators that take much longer than passPoint.
 var pointCosts = func() map[string]float64 {
 	costs := map[string]float64{
-		"quantile": 50, "topk": 20, "bottomk": 20, "limitk": 20, "limit_ratio": 10, "count_values": 10, "stddev": 8, "stdvar": 8,
+		"quantile": 50, "topk": 35, "bottomk": 35, "limitk": 70, "limit_ratio": 10, "count_values": 10, "stddev": 8, "stdvar": 8,
 		"%": 10, "^": 10, "atan2": 20, "histogram_quantile": 10, "histogram_fraction": 10, "histogram_quantiles": 10,
 	}
 	for _, name := range []string{
@@ -71,14 +73,17 @@ var pointCosts = func() map[string]float64 {
 	return costs
 }()
 
-// Price estimates the seconds of processor time that a store takes for f, given what each Scan reads.
-func Price(f *plan.Fragment, loadOf func(*plan.Node) Load) float64 {
+// Price estimates the seconds of processor time that a store takes for f, given what each Scan reads
+// and, if that is known, how many groups its aggregation has there.
+func Price(f *plan.Fragment, groups float64, loadOf func(*plan.Node) Load) float64 {
 	out := price(f.Root, f.Grid, f.Lookback, loadOf)
 	if _, projects := f.NeededLabels(); !projects {
 		out.nanos += out.rows * readLabels
 	}
 	if f.Output != plan.SendState {
 		out.nanos += (out.rows*sendPoint + out.histograms*passHistogram) * float64(f.Grid.Len)
+	} else {
+		out.nanos += (min(groups, out.rows)*keepPoint + min(groups, out.histograms)*keepHistogram) * float64(f.Grid.Len)
 	}
 	return FragmentTime.Seconds() + out.nanos/1e9
 }
@@ -87,7 +92,7 @@ func Price(f *plan.Fragment, loadOf func(*plan.Node) Load) float64 {
 type priced struct{ rows, histograms, nanos float64 }
 
 func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan.Node) Load) (out priced) {
-	if g.Len == 0 || n.Kind == plan.Broadcast {
+	if g.Len == 0 || n.Kind == plan.Broadcast || n.Calls("start_timestamp") { // none is stored
 		return out
 	}
 	for i, in := range n.Inputs {

@@ -46,7 +46,7 @@ func (s *Scan) count() (cardinality.Answer, error) {
 	_, c.Sent, _ = c.Bytes(f)
 	price := cardinality.Price{Series: c.Series, Samples: c.Samples, CPU: s.price.CPU}
 	if f.Root != nil {
-		price.CPU = operator.Price(f, func(n *plan.Node) operator.Load { return loads[n] })
+		price.CPU = operator.Price(f, c.Rows(f), func(n *plan.Node) operator.Load { return loads[n] })
 	}
 	return cardinality.Answer{Count: c, Price: price}, nil
 }

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -88,7 +89,21 @@ func (s *Scan) priceProgram() {
 		}
 		s.price.Series, s.price.Samples = s.price.Series+loads[i].Series, s.price.Samples+loads[i].Samples
 	}
-	s.price.CPU = operator.Price(s.fragment, func(n *plan.Node) operator.Load { return loads[s.leafOf(n)] })
+	s.price.CPU = operator.Price(s.fragment, s.groups(), func(n *plan.Node) operator.Load { return loads[s.leafOf(n)] })
+}
+
+// groups guesses how many groups the scan's partial has: as many as one shard has classes of series.
+// With a join, classes are by its labels too, and say nothing.
+func (s *Scan) groups() (most float64) {
+	if slices.ContainsFunc(s.fragment.Inputs, func(in plan.Input) bool { return in.BuildSide != nil }) {
+		return 0
+	}
+	for _, p := range s.parts {
+		for _, selected := range p.all.Selected {
+			most = max(most, float64(len(selected.Labels)))
+		}
+	}
+	return most
 }
 
 func addLoad(load *operator.Load, view *samples.View, ids []samples.ID, mint, maxt int64) {
