@@ -90,7 +90,7 @@ writer had two cores of a busy machine.
 ## What failed
 
 Huge pages changed nothing that we could see. The digest turned five cache misses into two, but SHA-256 itself took
-300 ns, so it only drew level with comparing the labels, and would have made the index a fifth larger.
+300 ns, so it only drew level with comparing the labels, and would have made the index a fifth larger. [080](080-name-a-series-by-its-digest.md) chose it after all, for the bytes between nodes.
 
 Of six bugs planted in the store, two got past its tests: a flush that overlooks a compaction which ended meanwhile, and
 dropping a block whose last sample is exactly at the retention floor. Each now has a test.

@@ -56,7 +56,7 @@ new requests get 503 at a half. A leader also does three shards' look-ups while 
 
 **We missed 3 µs.** The next step, not tried, is to send a 128-bit hash of the labels, and the labels only when the leader
 does not know it. We estimate that it saves 1 to 1.5 µs, and most of the memory of waiting samples. It needs a second round
-trip for new series, a second table of them on each leader, and trust in a hash.
+trip for new series, a second table of them on each leader, and trust in a hash. [080](080-name-a-series-by-its-digest.md) takes that step.
 
 ## What failed
 
