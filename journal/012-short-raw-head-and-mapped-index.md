@@ -1,5 +1,7 @@
 # Keep the head short and raw, and the index in files
 
+[070](070-halve-the-slot.md) has since halved the slot, and [068](068-keep-a-metric-together.md) changed the order of a block.
+
 ## Problem, and how we knew
 
 In `standin`, a store holds three shards of 67,000 series, and 300 stores share 125 GiB with their blocks. That leaves

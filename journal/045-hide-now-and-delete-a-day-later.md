@@ -27,7 +27,7 @@ delete at the same entry. Both movements are changes in the feed; samples that c
 so a cluster whose operator never confirms keeps a bounded amount of data. A shorter gap counts at once: what it hides by mistake can be brought back for a day.
 
 **Epochs.** Hiding needs no new epoch, since stores cache nothing about a window that reaches below the floor. Deleting does not need one either: a forgotten series reads as empty. It only wastes room in cached selections, so
-an epoch now ends when there is one forgotten series for every eight that live. `TestCachesOutlastExpiry` hides, shows and deletes samples under the caches, and compares each answer with an uncached one. It forgets a series 60 times, and sees fewer than 10 epochs.
+an epoch now ends when there is one forgotten series for every eight that live. `TestCachesOutlastExpiry` hides, shows and deletes samples under the caches, and compares each answer with an uncached one. It forgets a series 60 times, and sees fewer than 10 epochs. That test went with the memo; see [069](069-let-blocks-say-who-is-alive.md).
 
 **A missing manifest** beside other files is damage. The folder is set aside until a peer has replaced it.
 

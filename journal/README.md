@@ -61,6 +61,10 @@ there is no 019: that number was skipped.
 | [060](060-fold-short-windows-and-slide-long-ones.md) | Fold short windows eight at once, and slide long ones from a pivot |
 | [061](061-locate-then-fetch.md) | Locate all edges of a run, then fetch their values or decode between them |
 | [062](062-give-an-odd-value-its-own-run.md) | Give an odd value a run of its own, and leave untidy times as they are |
+| [067](067-read-few-steps-across-series.md) | Read a few steps across series, and not along each |
+| [068](068-keep-a-metric-together.md) | Keep a metric's series together, and read ahead exactly |
+| [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
+| [070](070-halve-the-slot.md) | Halve the head's slot |
 
 | | Under load |
 | --- | --- |

@@ -66,7 +66,7 @@ func (x Index) Names(among *Set, c *Collector) {
 			p.namesOf(among.between(p.first(), x.last(i)), c)
 			continue
 		}
-		for n, e := range s.extents {
+		for n, e := range s.nameRanges {
 			if name := s.pairName(s.byName[n]); !c.has(name) {
 				s.proveName(name, column{s.byName[n], s.byName[n+1]}, e, among, c)
 			}
@@ -86,7 +86,7 @@ func (x Index) Values(name string, among *Set, c *Collector) {
 		if !ok {
 			continue
 		}
-		lo, hi, e := s.byName[n], s.byName[n+1], s.extents[n]
+		lo, hi, e := s.byName[n], s.byName[n+1], s.nameRanges[n]
 		if int(hi-lo) > among.atMost(e.first, e.last) {
 			s.valuesOf(name, among.between(e.first, e.last), c)
 			continue
@@ -124,7 +124,7 @@ func (x Index) split(ids []ID) iter.Seq2[Part, []ID] {
 	}
 }
 
-func (s *Segment) proveName(name string, col column, e extent, among *Set, c *Collector) {
+func (s *Segment) proveName(name string, col column, e idRange, among *Set, c *Collector) {
 	const postingsPerRow = 4 // that take as long to test
 	if len(s.postings.between(col.lo, col.hi)) <= postingsPerRow*among.atMost(e.first, e.last) {
 		for pair := col.lo; pair < col.hi; pair++ {

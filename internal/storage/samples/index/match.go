@@ -43,9 +43,9 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 		terms = append(terms, t)
 	}
 	var wanted *Set
-	var within extent
+	var within idRange
 	if in.Wanted != nil && min(fewest, len(s.ids)) > manyRows {
-		wanted, within = in.Wanted(), s.extentOf(terms)
+		wanted, within = in.Wanted(), s.rangeOf(terms)
 		fewest = min(fewest, wanted.atMost(within.first, within.last))
 	}
 	scope := account.Scope()
@@ -114,8 +114,8 @@ func (s *Segment) MostMatches(ms []*labels.Matcher) int {
 	return most
 }
 
-// extentOf bounds the series that satisfy some terms.
-func (s *Segment) extentOf(terms []term) extent {
+// rangeOf bounds the series that satisfy some terms.
+func (s *Segment) rangeOf(terms []term) idRange {
 	first, last := uint32(0), uint32(len(s.ids)-1)
 	for _, t := range terms {
 		if len(t.pairs) == 1 {
@@ -123,7 +123,7 @@ func (s *Segment) extentOf(terms []term) extent {
 			first, last = max(first, rows[0]), min(last, rows[len(rows)-1])
 		}
 	}
-	return extent{s.ids[first], s.ids[last]}
+	return idRange{s.ids[first], s.ids[last]}
 }
 
 // literals appends the pairs of a matcher that spells out its values, none of them empty.

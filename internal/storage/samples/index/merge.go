@@ -67,7 +67,7 @@ func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Sc
 	t.mergePairs(sources, scratch)
 	t.mergeRows(sources, keep)
 	t.invert(scratch)
-	t.findExtents(scratch)
+	t.findNameRanges(scratch)
 	return true, t.write(path)
 }
 
@@ -172,10 +172,10 @@ func (t *tables) invert(scratch *mapped.Scratch) {
 	}
 }
 
-func (t *tables) findExtents(scratch *mapped.Scratch) {
-	t.extents = mapped.Make[extent](scratch, len(t.byName)-1)
-	for n := range t.extents {
+func (t *tables) findNameRanges(scratch *mapped.Scratch) {
+	t.nameRanges = mapped.Make[idRange](scratch, len(t.byName)-1)
+	for n := range t.nameRanges {
 		rows := t.postings.between(t.byName[n], t.byName[n+1])
-		t.extents[n] = extent{t.ids[slices.Min(rows)], t.ids[slices.Max(rows)]}
+		t.nameRanges[n] = idRange{t.ids[slices.Min(rows)], t.ids[slices.Max(rows)]}
 	}
 }

@@ -21,18 +21,18 @@ type Segment struct {
 }
 
 type tables struct {
-	ids      []ID
-	pairs    lists[byte]   // by pair: its bytes, as in a key
-	postings lists[uint32] // by pair: the rows that have it, ascending
-	rows     lists[uint32] // by row: its pairs, ascending
-	byName   []uint32      // the first pair of each name, then the number of pairs
-	byKey    []uint64      // open addressing; the low half of a digest's hash above its row + 1
-	extents  []extent      // beside byName
-	digests  []Digest      // by row
+	ids        []ID
+	pairs      lists[byte]   // by pair: its bytes, as in a key
+	postings   lists[uint32] // by pair: the rows that have it, ascending
+	rows       lists[uint32] // by row: its pairs, ascending
+	byName     []uint32      // the first pair of each name, then the number of pairs
+	byKey      []uint64      // open addressing; the low half of a digest's hash above its row + 1
+	nameRanges []idRange     // beside byName
+	digests    []Digest      // by row
 }
 
-// An extent is the first and the last of some series, such as those that have one label name.
-type extent struct{ first, last ID }
+// An idRange is the first and the last of some series, such as those that have one label name.
+type idRange struct{ first, last ID }
 
 // lists packs many short lists into two arrays.
 type lists[T any] struct {
@@ -65,14 +65,14 @@ func OpenSegment(path string) (*Segment, error) {
 	}
 	words := func(i int) []uint32 { return mapped.Cast[uint32](f.Section(i)) }
 	return &Segment{f, tables{
-		ids:      mapped.Cast[ID](f.Section(0)),
-		pairs:    lists[byte]{words(1), f.Section(2)},
-		postings: lists[uint32]{words(3), words(4)},
-		rows:     lists[uint32]{words(5), words(6)},
-		byName:   words(7),
-		byKey:    mapped.Cast[uint64](f.Section(8)),
-		extents:  mapped.Cast[extent](f.Section(9)),
-		digests:  mapped.Cast[Digest](f.Section(10)),
+		ids:        mapped.Cast[ID](f.Section(0)),
+		pairs:      lists[byte]{words(1), f.Section(2)},
+		postings:   lists[uint32]{words(3), words(4)},
+		rows:       lists[uint32]{words(5), words(6)},
+		byName:     words(7),
+		byKey:      mapped.Cast[uint64](f.Section(8)),
+		nameRanges: mapped.Cast[idRange](f.Section(9)),
+		digests:    mapped.Cast[Digest](f.Section(10)),
 	}}, nil
 }
 
@@ -85,7 +85,7 @@ func (t *tables) write(path string) error {
 		bytes(t.rows.starts), bytes(t.rows.items),
 		bytes(t.byName),
 		mapped.Cast[byte](t.byKey),
-		mapped.Cast[byte](t.extents),
+		mapped.Cast[byte](t.nameRanges),
 		mapped.Cast[byte](t.digests))
 }
 
@@ -184,8 +184,8 @@ func (s *Segment) column(name string) column {
 
 // nameNumber returns the place of a name in byName.
 func (s *Segment) nameNumber(name string) (n int, ok bool) {
-	n = sort.Search(len(s.extents), func(n int) bool { return s.pairName(s.byName[n]) >= name })
-	return n, n < len(s.extents) && s.pairName(s.byName[n]) == name
+	n = sort.Search(len(s.nameRanges), func(n int) bool { return s.pairName(s.byName[n]) >= name })
+	return n, n < len(s.nameRanges) && s.pairName(s.byName[n]) == name
 }
 
 // pairIn returns the pair that a row has in a column, or c.hi if it has none.

@@ -13,10 +13,10 @@ import (
 // for a fault keeps its processor from all others. A ReadAhead has the disk work
 // on all parts at once, and waits in a system call. For parts that are believed
 // to be in memory it makes no call. The zero value is ready.
-type ReadAhead struct{ extents []extent }
+type ReadAhead struct{ wanted []pageRange }
 
-// An extent is the pages of a file from one up to another.
-type extent struct {
+// A pageRange is the pages of a file from one up to another.
+type pageRange struct {
 	file     *File
 	from, to uint
 	cold     bool // some of it is not in the page cache
@@ -29,22 +29,22 @@ func (r *ReadAhead) Want(f *File, b []byte) {
 		if f.ready.has(page) {
 			continue
 		}
-		if n := len(r.extents) - 1; n >= 0 && r.extents[n].file == f && r.extents[n].from <= page && page <= r.extents[n].to {
-			r.extents[n].to = max(r.extents[n].to, page+1)
+		if n := len(r.wanted) - 1; n >= 0 && r.wanted[n].file == f && r.wanted[n].from <= page && page <= r.wanted[n].to {
+			r.wanted[n].to = max(r.wanted[n].to, page+1)
 		} else {
-			r.extents = append(r.extents, extent{file: f, from: page, to: page + 1})
+			r.wanted = append(r.wanted, pageRange{file: f, from: page, to: page + 1})
 		}
 	}
 }
 
 // Wait returns once all that is wanted is in memory. Unless it fails, all that has passed Check.
 func (r *ReadAhead) Wait() (err error) {
-	for i, e := range r.extents {
-		if r.extents[i].cold = !resident(e.file.pageBytes(e.from, e.to)); r.extents[i].cold {
+	for i, e := range r.wanted {
+		if r.wanted[i].cold = !resident(e.file.pageBytes(e.from, e.to)); r.wanted[i].cold {
 			e.file.request(e.from, e.to)
 		}
 	}
-	for _, e := range r.extents {
+	for _, e := range r.wanted {
 		if e.cold {
 			populate(e.file.pageBytes(e.from, e.to))
 		}
@@ -52,8 +52,8 @@ func (r *ReadAhead) Wait() (err error) {
 			err = e.file.makeReady(page)
 		}
 	}
-	clear(r.extents)
-	r.extents = r.extents[:0]
+	clear(r.wanted)
+	r.wanted = r.wanted[:0]
 	return err
 }
 
