@@ -14,7 +14,7 @@ data of each block, and in the head, one miss after another. Then a kernel that 
 `go test ./internal/store/scan -run - -bench Fragment`: `sum by (region) (rate(http_requests_total[5m]))` from a fragment's bytes to its
 reply's, on 15 shards in turn, each with 67,000 series in order of arrival, of which 6,600 match. One region is late.
 The figures are nanoseconds of CPU a series. **The machine had a load average of 50 to 160 on 32 cores.** A loop of
-arithmetic ran at what we estimate to be half its quiet speed, so trust the ratios. The first and the last two rows ran side by side in pairs;
+arithmetic ran at what we estimate to be half its quiet speed, so trust the ratios. The first row and the fourth each ran side by side with the fifth;
 the others were single runs.
 
 | Option | Window ends now | 3 minutes ago | 20 minutes ago | 3 steps of 10 minutes |
@@ -31,7 +31,7 @@ the others were single runs.
 `rate`, `increase`, `delta`, a plain selector and a few more need only the first and last sample of a window, their count, and whether any value drops.
 `Reader.Ends` finds those for a batch of 128 series, going through the batch once for each block and head. The
 vector code that extrapolates eight steps of one series then does eight series at one step, so the bits are the same. This serves up to
-four steps; beyond that the usual kernel is no dearer where chunks are long.
+four steps; beyond that we estimate the usual kernel to be cheaper where chunks are long.
 
 First, last and count do not depend on the order in which pieces come. So a late sender, a gap that was filled, and samples out of order in the head
 all stay on this path. A series leaves it, alone, if it has a native histogram in the window, or if it is a counter that may drop there:

@@ -14,7 +14,7 @@ was shared, with a load average of 100 to 260; two or three runs each.
 | Option | Read from disk | Cold | CPU | Slowest small query |
 | --- | --- | --- | --- | --- |
 | In order of arrival, by page faults (`31fdb5e`; a scan had one core) | 3,910 MB | 5.0 to 6.5 s | 6.2 to 7.3 s | 7 to 12 ms |
-| By metric, exact ranges (`716a798`; one core) | 2,147 MB, of its own 2.1 GB | 6.0 to 7.2 s | 5.6 to 6.7 s | 10 to 18 ms |
+| By metric, exact ranges (`716a798`; one core) | 2,147 MB | 6.0 to 7.2 s | 5.6 to 6.7 s | 10 to 18 ms |
 | **The same on all cores** (`87d55a7`) | 2,154 MB | 2.0 s | 6.5 to 7.2 s | 11 to 17 ms |
 | Also, long stretches are read ahead in huge pages (`3eb3447`) | 2,233 to 2,240 MB | 2.3 to 3.0 s | 9.2 to 10.4 s | 21 to 37 ms |
 

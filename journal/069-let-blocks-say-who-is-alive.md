@@ -25,11 +25,23 @@ A scan filters its kept selection by the same set. If nearly all of a large sele
 that a wide query reports, and is priced by, may differ a little between replicas. No answer does. With these thresholds lowered to zero, the fuzzers against Prometheus passed.
 
 Shards used to renew their kept selections when a ninth of their series had been forgotten, which is the same hour for all of them. Each now draws its own share.
-AGED
+We ran `small --aged` under live writes across the top of an hour, asking every 5 s. The oldest hour disappeared, the cached flagship kept all of its old steps,
+and an uncached query took 14 ms on the hour, where it took 5 to 20 before. That run only hid samples; `TestSelectionsOutlastExpiry` also deletes them.
 
 ### Sorted runs
 
 Names, values and series travelled as the groups of a partial: a hash table on each store, another on the query node, and then a sort. They now travel as sorted runs, which
 the index yields nearly in order, and which merge linearly. With `fanout-lab cost --peers --only 'look-ups|one series'`, in milliseconds of CPU, on a machine with a load average over 100:
 
-LOOKUPS
+| Shape | `31fdb5e` | VictoriaMetrics beside it | `5e747ad` | VictoriaMetrics beside it |
+| --- | --- | --- | --- | --- |
+| Label names of 8,000 churned series, 3 days | 12.3 | 29.8 | 5.0 | 28.7 |
+| 20,000 values of `shipment_id` | 67.2 | 25.8 | 33.5 | 25.2 |
+| `series`, those churned ones | 102.9 | 38.3 | 60.7 | 45.3 |
+| Label names, an hour of yesterday | 10.1 | 0.9 | 5.7 | 0.7 |
+| Jobs, the last hour | 3.3 | 0.7 | 2.7 | 0.7 |
+| One series at an instant | 3.2 | 1.1 | 2.4 | 1.0 |
+
+**The aim was to take less CPU than VictoriaMetrics on each of these 20 shapes, and 15 miss it.** Most of them are at the floor of any uncached request, 2.3 to 2.8 ms on that machine:
+a query node and two stores must each be woken, where VictoriaMetrics is one process. The two large answers are a third dearer than its. A profile shows
+merging, JSON, compression and the collector, and nothing that stands out. One merge of all runs at once, in place of pairs, is untried.

@@ -12,7 +12,7 @@
 | Option | Slots, bytes a series | Anonymous memory of a store |
 | --- | --- | --- |
 | Raw samples (`31fdb5e`) | 256 | 75 to 76 MB (80) |
-| **A float32 change and a 16-bit gap, where they are exact** (`0f56602`) | 135, by `-bench Write` | 48 to 52 MB (55) |
+| **A float32 change and a 16-bit gap, where they are exact** (`7dac354`, measured at `0f56602`) | 135, by `-bench Write` | 48 to 52 MB (55) |
 | Raw samples, with each quarter of a slot mapped when it is first needed | not built: an estimated 185, since the series that are scraped fastest touch every page early | |
 | Cut twice as often | not built: twice the flushes, and twice the chunks in each newest window | |
 

@@ -157,8 +157,8 @@ func (p *Partial) compareItems(a, b string) int {
 
 // compareKeys orders keys as labels.Compare does their labels.
 func compareKeys(a, b string) int {
-	same := 0
-	for n := min(len(a), len(b)); same+8 <= n && a[same:same+8] == b[same:same+8]; {
+	same, x, y := 0, readOnlyBytes(a), readOnlyBytes(b)
+	for same+8 <= min(len(x), len(y)) && binary.LittleEndian.Uint64(x[same:]) == binary.LittleEndian.Uint64(y[same:]) {
 		same += 8
 	}
 	at := 0 // the start of a field
@@ -166,10 +166,10 @@ func compareKeys(a, b string) int {
 		at += 1 + int(a[at])
 	}
 	for a, b = a[at:], b[at:]; a != "" && b != ""; {
-		var x, y string
-		x, a, _ = cutField(a)
-		if y, b, _ = cutField(b); x != y {
-			return strings.Compare(x, y)
+		var ofA, ofB string
+		ofA, a, _ = cutField(a)
+		if ofB, b, _ = cutField(b); ofA != ofB {
+			return strings.Compare(ofA, ofB)
 		}
 	}
 	return len(a) - len(b)
@@ -180,7 +180,7 @@ func cutField(s string) (field, rest string, ok bool) {
 	if s != "" && s[0] < 0x80 && int(s[0]) < len(s) {
 		return s[1 : 1+s[0]], s[1+s[0]:], true
 	}
-	size, n := binary.Uvarint(unsafe.Slice(unsafe.StringData(s), len(s)))
+	size, n := binary.Uvarint(readOnlyBytes(s))
 	if n <= 0 || size > uint64(len(s)-n) {
 		return "", "", false
 	}
@@ -189,3 +189,6 @@ func cutField(s string) (field, rest string, ok bool) {
 
 // alias views bytes that will not change as a string.
 func alias(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// readOnlyBytes is the inverse of alias.
+func readOnlyBytes(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }

@@ -50,7 +50,7 @@ func (r *Reader) locate(c *cursor, ids []ID, mint, maxt, evictions int64) []plac
 		}
 	}
 	for rest := places; len(rest) > 0; {
-		n := 1 // neighbours, of which one metric has long rows
+		n := 1 // entries in a row; a metric's are all one row
 		for n < len(rest) && rest[n].entry == rest[n-1].entry+1 {
 			n++
 		}

@@ -30,11 +30,13 @@ type Reader struct {
 	runs     []native.Run  // of histograms: inside the window, and in order
 	series   native.Series // of runs, where it is needed
 	wider    *Reader       // for ReadHistograms
-	ahead    mapped.ReadAhead
-	firsts   []int32 // the rest is scratch for a batch
-	places   []place
-	slots    []*slot
-	unsorted bool // T is several runs that interleave
+	unsorted bool          // T is several runs that interleave
+
+	// These are scratch space for a batch of series.
+	ahead  mapped.ReadAhead
+	firsts []int32
+	places []place
+	slots  []*slot
 
 	account                    *budget.Account
 	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked
