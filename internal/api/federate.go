@@ -49,7 +49,7 @@ func (c *call) expose(matrix promql.Matrix) error {
 	format := expfmt.Negotiate(c.Header)
 	c.header.Set("Content-Type", string(format))
 	slices.SortStableFunc(matrix, func(a, b promql.Series) int {
-		return cmp.Compare(a.Metric.Get(labels.MetricName), b.Metric.Get(labels.MetricName))
+		return cmp.Compare(a.Metric.Get(model.MetricNameLabel), b.Metric.Get(model.MetricNameLabel))
 	})
 	return c.compress(func(w io.Writer) error {
 		encoder := expfmt.NewEncoder(w, format)
@@ -64,7 +64,7 @@ func (c *call) expose(matrix promql.Matrix) error {
 			return encoder.Encode(family)
 		}
 		for _, s := range matrix {
-			name := s.Metric.Get(labels.MetricName)
+			name := s.Metric.Get(model.MetricNameLabel)
 			m, kind := newestSample(s, format.FormatType() != expfmt.TypeTextPlain)
 			if m == nil || name == "" {
 				continue
@@ -106,7 +106,7 @@ func newestSample(s promql.Series, nativeHistograms bool) (*dto.Metric, dto.Metr
 		return nil, kind
 	}
 	s.Metric.Range(func(l labels.Label) {
-		if l.Name != labels.MetricName {
+		if l.Name != model.MetricNameLabel {
 			m.Label = append(m.Label, &dto.LabelPair{Name: &l.Name, Value: &l.Value})
 		}
 	})

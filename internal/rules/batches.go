@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
@@ -54,7 +55,7 @@ func newSchedule(rules []prom.Rule) *schedule {
 // maySelect reports whether a selector could match a series that a rule writes.
 func maySelect(selector []*labels.Matcher, rule prom.Rule) bool {
 	named := func(name string) bool {
-		return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == labels.MetricName && !m.Matches(name) })
+		return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(name) })
 	}
 	if _, alerting := rule.(*prom.AlertingRule); alerting {
 		return named(alertsMetric) || named(activeAtMetric)

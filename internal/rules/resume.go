@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	prom "github.com/prometheus/prometheus/rules"
@@ -90,7 +91,7 @@ func (g *group) readAlerts(ctx context.Context, next time.Time) (_ storedAlerts,
 	defer g.release()
 	end := next.Add(-g.QueryOffset())
 	matrix, err := g.samples(ctx, end.Add(-max(outageTolerance, 2*g.Interval())), end.Add(-time.Millisecond),
-		labels.MustNewMatcher(labels.MatchRegexp, labels.MetricName, alertsMetric+"|"+activeAtMetric),
+		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, alertsMetric+"|"+activeAtMetric),
 		labels.MustNewMatcher(labels.MatchRegexp, labels.AlertName, strings.Join(names, "|")))
 	alerts := storedAlerts{}
 	for _, s := range matrix {
@@ -102,9 +103,9 @@ func (g *group) readAlerts(ctx context.Context, next time.Time) (_ storedAlerts,
 		if !g.dueAfter(at.Add(-time.Millisecond)).Equal(at) {
 			continue // Another group, with an alert of the same name, wrote it.
 		}
-		own := labels.NewBuilder(s.Metric).Del(labels.MetricName, "alertstate").Labels()
+		own := labels.NewBuilder(s.Metric).Del(model.MetricNameLabel, "alertstate").Labels()
 		alert := alerts[own.Hash()]
-		if alert.labels = own; s.Metric.Get(labels.MetricName) == activeAtMetric {
+		if alert.labels = own; s.Metric.Get(model.MetricNameLabel) == activeAtMetric {
 			alert.activeAt = time.Unix(int64(newest.F), 0).UTC()
 		} else if s.Metric.Get("alertstate") == prom.StateFiring.String() {
 			alert.firing = true

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -101,7 +102,7 @@ func (c *Counter) Encode(e *wire.Encoder, n int) {
 			t.Pairs[name+"="+value] = *series
 			t.BytesByLabel[name] += *series * int64(len(name)+len(value))
 			switch name {
-			case labels.MetricName:
+			case model.MetricNameLabel:
 				t.Metrics[value] = *series
 			case "job":
 				t.Jobs[value] = *series
