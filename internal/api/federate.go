@@ -46,7 +46,7 @@ func (s *server) federate(c *call) error {
 
 // expose writes the newest samples in the exposition format that the client prefers.
 func (c *call) expose(matrix promql.Matrix) error {
-	format := expfmt.Negotiate(c.Header)
+	format := expfmt.NegotiateAccept(c.Header, expfmt.NewFormat(expfmt.TypeProtoDelim), expfmt.NewFormat(expfmt.TypeTextPlain))
 	c.header.Set("Content-Type", string(format))
 	slices.SortStableFunc(matrix, func(a, b promql.Series) int {
 		return cmp.Compare(a.Metric.Get(model.MetricNameLabel), b.Metric.Get(model.MetricNameLabel))
