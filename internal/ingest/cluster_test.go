@@ -122,7 +122,7 @@ func valuesOf(t *testing.T, s *storetest.Store) map[string][]float64 {
 func (c *cluster) requireStored(want map[string][]float64) {
 	for _, s := range c.Stores {
 		for _, r := range s.Shards() {
-			require.Eventually(c.t, func() bool { _, err := r.Barrier(c.t.Context()); return err == nil }, time.Minute, 10*time.Millisecond)
+			require.Eventually(c.t, func() bool { _, err := r.ReadIndex(c.t.Context()); return err == nil }, time.Minute, 10*time.Millisecond)
 		}
 		require.Equal(c.t, want, valuesOf(c.t, s))
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
-// beginStrong starts a cluster, and returns a strong read that has passed its barrier.
+// beginStrong starts a cluster, and returns a strong read that has got its read indexes.
 func beginStrong(t *testing.T) (*storetest.Cluster, *Node, *dispatch.Read) {
 	c := storetest.Start(t)
 	peers := c.Peers("query-0")

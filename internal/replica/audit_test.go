@@ -167,12 +167,12 @@ func (w *world) read(shard int) {
 		waiter := &waiter{ctx: w.Context()}
 		waiter.done = func(err error) {
 			if err == nil {
-				w.check(waiter.index >= want, "a barrier on %s/%d stands at %d, before %d", p.name, shard, waiter.index, want)
+				w.check(waiter.index >= want, "a read index on %s/%d stands at %d, before %d", p.name, shard, waiter.index, want)
 				w.check(g.machine.(*simMachine).index >= want, "a strong read on %s/%d misses %d", p.name, shard, want)
 				p.owes[shard] = max(p.owes[shard], want)
 			}
 		}
-		g.barrier(waiter)
+		g.readIndex(waiter)
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 // maxNumber bounds terms and indexes, so that no sum of them overflows.
 const maxNumber = 1 << 60
 
-const barrierIDBytes = 8
+const readIDBytes = 8
 
 func checkMessage(m *raftpb.Message) error {
 	snapshot := m.GetSnapshot().GetMetadata()
@@ -28,8 +28,8 @@ func checkMessage(m *raftpb.Message) error {
 	case raftpb.MsgApp:
 		return checkEntries(position{m.GetLogTerm(), m.GetIndex()}, m.Entries, m.GetTerm())
 	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
-		if len(m.Entries) != 1 || len(m.Entries[0].GetData()) != barrierIDBytes {
-			return fmt.Errorf("a %s names no barrier", kind)
+		if len(m.Entries) != 1 || len(m.Entries[0].GetData()) != readIDBytes {
+			return fmt.Errorf("a %s names no read", kind)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgSnap, raftpb.MsgTimeoutNow,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:

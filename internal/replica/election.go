@@ -123,7 +123,7 @@ func (g *Group) noteLeader() {
 			g.raft.Tick() // so that all of the node's heartbeats fall on its beat, and share envelopes
 		}
 	}
-	g.askBarriers()
+	g.askReadIndexes()
 }
 
 func (g *Group) tickLeader() {

@@ -230,7 +230,7 @@ func (g *Group) advance(rd raft.Ready) {
 		}
 	}
 	for _, read := range rd.ReadStates {
-		g.confirmBarrier(read)
+		g.confirmReadIndex(read)
 	}
 	g.noteLeader()
 }

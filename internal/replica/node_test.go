@@ -204,7 +204,7 @@ func (c *cluster) requireAllWritten(names ...string) {
 			if g == nil || c.nodes[name].Ready() != nil {
 				return false
 			}
-			_, err := g.Barrier(c.Context())
+			_, err := g.ReadIndex(c.Context())
 			return err == nil
 		})
 		m := c.nodes[name].Group(0).Machine().(*fileMachine)

@@ -13,7 +13,7 @@ import (
 
 const (
 	maxPendingBytes = 32 << 20 // proposed to one group and not yet applied
-	barrierTicks    = 30       // long enough for an election
+	readIndexTicks  = 30       // long enough for an election
 )
 
 // callers are those who wait for a group.
@@ -34,13 +34,13 @@ type pending struct {
 	answer func(index uint64, result any, err error)
 }
 
-// A waiter waits for an index to be applied. A barrier must first learn its
+// A waiter waits for an index to be applied. A strong read must first learn its
 // index from the leader, and has an id until then.
 type waiter struct {
 	ctx      context.Context
 	id       uint64
 	index    uint64
-	deadline int // ticks; 0 if it is no barrier
+	deadline int // ticks; 0 if it is no strong read
 	done     func(error)
 }
 
@@ -112,41 +112,41 @@ func (g *Group) settle(id, index uint64, result any, err error) {
 	}
 }
 
-// Barrier returns once this replica has applied every write that was
+// ReadIndex returns once this replica has applied every write that was
 // acknowledged before the call. None of those is beyond index. It needs a leader with a quorum.
-func (g *Group) Barrier(ctx context.Context) (index uint64, err error) {
+func (g *Group) ReadIndex(ctx context.Context) (index uint64, err error) {
 	w := &waiter{ctx: ctx}
-	if err := g.core.host.post(ctx, func(done func(error)) { w.done = done; g.barrier(w) }); err != nil {
+	if err := g.core.host.post(ctx, func(done func(error)) { w.done = done; g.readIndex(w) }); err != nil {
 		return 0, err
 	}
 	return w.index, nil
 }
 
-func (g *Group) barrier(w *waiter) {
+func (g *Group) readIndex(w *waiter) {
 	if s := g.Status(); !s.Serving {
 		w.done(g.unavailable(s.Problem))
 		return
 	}
 	g.nextID++
-	w.id, w.deadline = g.nextID, g.core.ticks+barrierTicks
+	w.id, w.deadline = g.nextID, g.core.ticks+readIndexTicks
 	g.waiters = append(g.waiters, w)
-	g.askBarrier(w)
+	g.askReadIndex(w)
 }
 
-func (g *Group) askBarrier(w *waiter) {
+func (g *Group) askReadIndex(w *waiter) {
 	if w.id != 0 && g.raft != nil {
 		g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, w.id))
 	}
 }
 
-// askBarriers repeats the questions that Raft or the network may have dropped.
-func (g *Group) askBarriers() {
+// askReadIndexes repeats the questions that Raft or the network may have dropped.
+func (g *Group) askReadIndexes() {
 	for _, w := range g.waiters {
-		g.askBarrier(w)
+		g.askReadIndex(w)
 	}
 }
 
-func (g *Group) confirmBarrier(read raft.ReadState) {
+func (g *Group) confirmReadIndex(read raft.ReadState) {
 	for _, w := range g.waiters {
 		if w.id == binary.LittleEndian.Uint64(read.RequestCtx) {
 			w.id, w.index = 0, read.Index
@@ -189,7 +189,7 @@ func (g *Group) expireCallers() {
 		return late || w.ctx.Err() != nil
 	})
 	if now%beatTicks == 0 {
-		g.askBarriers()
+		g.askReadIndexes()
 	}
 }
 

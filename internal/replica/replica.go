@@ -21,7 +21,7 @@
 //	recover.go            `fanout recover`, for when it cannot
 //	check.go              what it refuses from a peer
 //	election.go           when it stands, steps down or hands over
-//	propose.go            writes, and barriers for strong reads
+//	propose.go            writes, and read indexes for strong reads
 //	apply.go              feeding and saving its machine
 //	catchup.go            fetching what the leader's log no longer has
 //	progress.go           how far that has come, and whether it will end

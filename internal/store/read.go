@@ -40,14 +40,14 @@ func (n *Node) serveReads() {
 // scan runs a fragment on those of the shards that this store can vouch for.
 func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *budget.Account) (scatter.Scan, error) {
 	result := scatter.Scan{AsOf: math.MaxInt64}
-	var unmarked map[int]error
+	var noQuorum map[int]error
 	if job.GetReadIndexes {
-		result.ReadIndexes, unmarked = n.barriers(ctx, ids)
+		result.ReadIndexes, noQuorum = n.readIndexes(ctx, ids)
 	}
 	shards := make([]scan.Shard, 0, len(ids))
 	for _, id := range ids {
 		r, safeTime, err := n.vouch(id, job)
-		if err = cmp.Or(unmarked[id], err); err != nil {
+		if err = cmp.Or(noQuorum[id], err); err != nil {
 			result.Excuse = err.Error()
 			continue
 		}
@@ -78,28 +78,28 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	return result, err
 }
 
-// barriers returns the mark of each shard, or why it has none. All wait at
+// readIndexes returns the read index of each shard, or why it has none. All wait at
 // once, since each that has no leader takes seconds to give up.
-func (n *Node) barriers(ctx context.Context, ids []int) (scatter.ReadIndexes, map[int]error) {
-	marks, failed := scatter.ReadIndexes{}, map[int]error{}
+func (n *Node) readIndexes(ctx context.Context, ids []int) (scatter.ReadIndexes, map[int]error) {
+	indexes, failed := scatter.ReadIndexes{}, map[int]error{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, id := range ids {
 		all.Go(func() {
-			var mark uint64
+			var index uint64
 			r, err := n.serving(id)
 			if err == nil {
-				mark, err = r.Barrier(ctx)
+				index, err = r.ReadIndex(ctx)
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			if failed[id] = err; err == nil {
-				marks[id] = mark
+				indexes[id] = index
 			}
 		})
 	}
 	all.Wait()
-	return marks, failed
+	return indexes, failed
 }
 
 // vouch returns a shard's replica, and its safe time, if it has what the job demands.

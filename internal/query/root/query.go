@@ -17,9 +17,9 @@
 // The rest is for a stage that is too large for one place:
 //
 //	size.go     how large it is, by what the stores say
-//	shuffle.go  chooses how to cut it into pieces
-//	piece.go    evaluates one piece
-//	unsplit.go  the inputs that every piece needs whole
+//	shuffle.go  chooses how to cut it into tasks
+//	task.go     evaluates one task
+//	unsplit.go  the inputs that every task needs whole
 //	bracket.go  an exact quantile that moves few of its values
 package root
 

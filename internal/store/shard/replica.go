@@ -54,9 +54,11 @@ func (r *Replica) SeriesUsage() []Usage {
 	return nil
 }
 
-// Barrier returns once this replica has every write acknowledged before the call.
+// ReadIndex returns once this replica has every write acknowledged before the call.
 // So has any other that has applied the index.
-func (r *Replica) Barrier(ctx context.Context) (index uint64, err error) { return r.group.Barrier(ctx) }
+func (r *Replica) ReadIndex(ctx context.Context) (index uint64, err error) {
+	return r.group.ReadIndex(ctx)
+}
 
 // WaitApplied returns once the entry of a Receipt is on this replica's disk, and visible.
 func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
