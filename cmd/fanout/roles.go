@@ -91,6 +91,8 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
+	saving, stopSaving := context.WithCancel(context.Background())
+	go reads.PersistCache(saving, filepath.Join(n.data, "cache"), api.ThisBuild().FanoutVersion, n.log)
 	mux := http.NewServeMux()
 	web.Register(mux)
 	endpoints := api.New(api.Config{
@@ -110,6 +112,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 			return nil
 		},
 		close: func() error {
+			stopSaving()
 			ruler.Close()
 			writes.Close()
 			described.Close()

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -22,10 +22,10 @@ func (s *server) series(c *call) error {
 	}
 	l, err := s.lookupParams(c)
 	c.check("match[]", err)
-	return lookUp(s, c, l, root.Series, (*encoder).labels)
+	return s.lookUp(c, plan.SendSeries, l, func(e *encoder, row steps.Row) { e.labels(row.Labels) })
 }
 
-func (s *server) labelNames(c *call) error { return s.lookUpStrings(c, "", root.LabelNames) }
+func (s *server) labelNames(c *call) error { return s.lookUpStrings(c, "", plan.SendLabelNames) }
 
 func (s *server) labelValues(c *call) error {
 	name := c.PathValue("name")
@@ -35,16 +35,16 @@ func (s *server) labelValues(c *call) error {
 	if !model.UTF8Validation.IsValidLabelName(name) {
 		c.reject("invalid label name: %q", name)
 	}
-	return s.lookUpStrings(c, name, root.LabelValues)
+	return s.lookUpStrings(c, name, plan.SendLabelValues)
 }
 
-func (s *server) lookUpStrings(c *call, name string, find finder[string]) error {
+func (s *server) lookUpStrings(c *call, name string, output plan.Output) error {
 	l, err := s.lookupParams(c)
 	if err != nil {
 		c.reject("%w", err)
 	}
 	l.Name = name
-	return lookUp(s, c, l, find, (*encoder).text)
+	return s.lookUp(c, output, l, func(e *encoder, row steps.Row) { e.text(root.Text(row)) })
 }
 
 // lookupParams returns the error of match[], which each endpoint words in its own way.
@@ -64,24 +64,22 @@ func (s *server) lookupParams(c *call) (l plan.Lookup, err error) {
 	return l, nil
 }
 
-type finder[T any] func(context.Context, plan.Lookup, root.Stores, *budget.Account) (found []T, truncated bool, err error)
-
-func lookUp[T any](s *server, c *call, l plan.Lookup, find finder[T], write func(*encoder, T)) error {
+func (s *server) lookUp(c *call, output plan.Output, l plan.Lookup, write func(*encoder, steps.Row)) error {
 	options := c.options()
 	return s.read(c, strings.Join(c.Form["match[]"], " "), func(ctx context.Context) (query.Stats, error) {
 		read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
 		if err != nil {
 			return query.Stats{}, err
 		}
-		found, truncated, err := find(ctx, l, read, c.account)
+		found, err := root.LookUp(ctx, output, l, s.Query.Sources(read), c.account)
 		if err != nil {
 			return read.Stats(), err
 		}
 		var warnings []string
-		if truncated {
+		if found.Truncated {
 			warnings = []string{truncatedWarning}
 		}
 		c.setSealed(read.SealedThrough())
-		return read.Stats(), c.reply(func(e *encoder) { list(e, found, func(item T) { write(e, item) }) }, warnings, nil)
+		return read.Stats(), c.reply(func(e *encoder) { list(e, found.Rows, func(row steps.Row) { write(e, row) }) }, warnings, nil)
 	})
 }

@@ -50,7 +50,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 	}
 	defer q.read.Account.Release(int64(len(reply)))
 	d := wire.NewDecoder(reply)
-	safeTime, theirs := d.Varint(), dispatch.DecodeStats(d)
+	version, theirs := cache.DecodeVersion(d, started), dispatch.DecodeStats(d)
 	out, err := partial.Decode(d.B, q.read.Account)
 	if err == nil {
 		want := partial.Spec{Op: partial.Records, Grid: task.Grid}
@@ -67,7 +67,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 		Fragment: "a task, on another query node", Steps: task.Grid.Len, Seconds: time.Since(started).Seconds(),
 		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
 	})
-	return dispatch.Result{Partial: out, Version: cache.VersionOfRead(safeTime, started)}, nil
+	return dispatch.Result{Partial: out, Version: version}, nil
 }
 
 // serveTask is the other end of askHelp.
@@ -95,7 +95,7 @@ func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	var e wire.Encoder
-	e.Varint(result.Version.SafeTime())
+	result.Version.Encode(&e)
 	read.Stats().Encode(&e)
 	return result.Encode(e.B), nil
 }

@@ -7,83 +7,84 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
-	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
-// Every query node has a cache of its own, but a long range is computed, and kept up
-// to date, by one node only: the query's owner, chosen by rendezvous hashing. The
-// others fill their caches from it. An owner that lacks the range first looks in the
-// cache of the next node in that order, and so warms up fast after a restart.
+// Every query node has a cache of its own, but the stores should compute a step once, however many
+// query nodes there are. So each query has an owner, chosen by rendezvous hashing, and
+// the others ask it for the steps that they lack. It answers as it would a client, by way of its
+// own cache. It never asks a peer in turn, and a node asks only one that outranks it, so no
+// two nodes wait for each other.
 const (
 	methodFill = "fill"
-	// fillSteps is the shortest range that is worth the round trip.
+	// fillSteps is the shortest range that has an owner. A shorter one is too cheap to depend on a second node for.
 	fillSteps = 64
 )
 
-// fillFromPeer tries to fill the cache from another node's. It fails only if the query does.
-func (q *prepared) fillFromPeer(ctx context.Context) error {
-	key, g, read := q.plan.Root.Key, q.plan.Grid, q.read
-	if key == nil || !read.Cached || g.Len < fillSteps || g.Start%g.Step != 0 {
+// owner returns the node that should compute q's steps, or nil if that is this one. Queries that begin with
+// the same cached subexpression, such as several quantiles of one sum, have the same owner.
+func (q *prepared) owner() (owner *transport.Peer) {
+	if g := q.plan.Grid; g.Len < fillSteps || g.Start%g.Step != 0 {
 		return nil
 	}
-	mostly, wholly := q.node.cache.Holds(q.reader, *key, g)
-	if wholly {
-		return nil
+	subject := q.plan.FirstKey().Text
+	rank := func(node string) uint64 { return xxhash.Sum64String(node + subject) }
+	best := rank(q.node.config.Name)
+	for _, other := range q.node.others() {
+		if r := rank(other.Name()); r > best {
+			owner, best = other, r
+		}
 	}
-	peer, peerOwns := q.node.fillPeer(q.plan)
-	if peer == nil || mostly && !peerOwns {
-		return nil
+	return owner
+}
+
+// askOwner is a root.Owner.
+func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error) {
+	owner := q.owner()
+	if owner == nil {
+		return root.Part{}, nil
 	}
 	var e wire.Encoder
 	q.request.encode(&e)
-	e.String(key.Text)
-	e.Bool(peerOwns)
+	g.Encode(&e)
 	asked := time.Now()
-	reply, err := callUntilSilent(ctx, peer, methodFill, e.B)
+	reply, err := callUntilSilent(ctx, owner, methodFill, e.B)
 	if kind := failure.KindOf(err); kind == failure.Execution || kind == failure.Shed {
-		return err
+		return root.Part{}, err // the stores would tell this node the same
 	}
-	if len(reply) == 0 || read.Account.Reserve(int64(2*len(reply))) != nil {
-		return nil
+	if len(reply) == 0 {
+		return root.Part{}, nil
 	}
-	defer read.Account.Release(int64(2 * len(reply)))
+	if err := q.read.Account.Reserve(int64(2 * len(reply))); err != nil {
+		return root.Part{}, err
+	}
+	defer q.read.Account.Release(int64(2 * len(reply)))
 	d := wire.NewDecoder(reply)
 	theirs := dispatch.DecodeStats(d)
-	if err := q.node.cache.Import(d, *key, g, asked); err != nil {
-		return err
+	value := cache.Value{Version: cache.DecodeVersion(d, asked), Table: steps.DecodeTable(d)}
+	if value.Grid != g {
+		d.Fail(wire.ErrMalformed)
 	}
-	read.RecordFrom(peer.Name(), theirs)
-	read.Record(dispatch.Stage{
-		Fragment: "the result, from " + peer.Name(), Steps: g.Len, Seconds: time.Since(asked).Seconds(),
+	if err := d.Finish(); err != nil {
+		return root.Part{}, err
+	}
+	q.read.RecordFrom(owner.Name(), theirs)
+	q.read.Record(dispatch.Stage{
+		Fragment: "the result, from " + owner.Name(), Steps: g.Len, Seconds: time.Since(asked).Seconds(),
 		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
 	})
-	q.filled = int64(g.Len) - min(theirs.CachedSteps, int64(g.Len))
-	return nil
+	return root.Part{Value: value, CachedSteps: theirs.CachedSteps}, nil
 }
 
-// fillPeer returns the other query node that ranks highest for a plan, and whether it
-// ranks above this one. Queries that start from the same series rank the nodes
-// alike, since they may share subexpressions.
-func (n *Node) fillPeer(p *plan.Plan) (peer *transport.Peer, peerOwns bool) {
-	subject := p.FirstScan()
-	rank := func(node string) uint64 { return xxhash.Sum64String(node + subject) }
-	var best uint64
-	for _, other := range n.others() {
-		if r := rank(other.Name()); r >= best {
-			peer, best = other, r
-		}
-	}
-	return peer, best > rank(n.config.Name)
-}
-
-// serveFill is the other end of fillFromPeer. It never asks a peer in turn, so no two
-// nodes wait for each other.
+// serveFill is the other end of askOwner. An empty reply leaves the steps to the node that asked.
 func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
-	request, key, owner := decodeRequest(d), plan.Key{Text: d.String()}, d.Bool()
+	request, g := decodeRequest(d), steps.DecodeGrid(d)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -93,22 +94,24 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	stats := Stats{CachedSteps: int64(p.Grid.Len)}
-	if owner {
-		q, err := n.prepare(ctx, request, p, account)
-		if err != nil {
-			return nil, err
-		}
-		result, err := q.run(ctx)
-		if err != nil {
-			return nil, err
-		}
-		stats = result.Stats
+	if p.Root.Key == nil || g.Len == 0 || p.Grid.Within(g) != g {
+		return nil, wire.ErrMalformed
 	}
-	var e wire.Encoder
+	q, err := n.prepare(ctx, request, p, account)
+	if err != nil {
+		return nil, err
+	}
+	part, err := root.QueryPart(ctx, p, g, q.sources(), account)
+	if err != nil || part.Table == nil {
+		return nil, err
+	}
+	if err := n.config.Pool.Hold(ctx, part.Size()); err != nil {
+		return nil, err
+	}
+	e, stats := wire.Encoder{B: make([]byte, 0, part.Size())}, q.read.Stats()
+	stats.CachedSteps = part.CachedSteps
 	stats.Encode(&e)
-	if !n.cache.Export(&e, key, p.Grid, func(size int64) error { return n.config.Pool.Hold(ctx, size) }) {
-		return nil, nil
-	}
+	part.Version.Encode(&e)
+	part.Table.Encode(&e)
 	return e.B, nil
 }

@@ -18,6 +18,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -148,10 +149,15 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := q.fillFromPeer(ctx); err != nil {
+	from := q.sources()
+	from.Owner = q.askOwner
+	result, err := root.Query(ctx, p, from, account)
+	if err != nil {
 		return nil, err
 	}
-	return q.run(ctx)
+	stats := q.read.Stats()
+	stats.CachedSteps, stats.Engine = result.CachedSteps, p.LeftToEngine()
+	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
 }
 
 // A prepared query has its plan, and knows what a replica must have to answer it.
@@ -160,38 +166,38 @@ type prepared struct {
 	request Request
 	plan    *plan.Plan
 	read    *dispatch.Read
-	reader  cache.Reader
-	// filled counts the steps that another node computed for this query. They
-	// reach it through the cache, but were not cached before it.
-	filled int64
 }
 
 func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*prepared, error) {
 	if r.Lookback = p.Lookback; p.Instant {
 		r.End = r.Start
 	}
-	arrived := time.Now()
 	mint, maxt := p.Window()
 	read, err := n.begin(ctx, mint, maxt, r.End, r.Options, account)
 	if err != nil {
 		return nil, err
 	}
-	return &prepared{node: n, request: r, plan: p, read: read, reader: cache.Reader{Arrived: arrived, View: read.View, Demand: read.Demand}}, nil
+	return &prepared{node: n, request: r, plan: p, read: read}, nil
 }
 
-func (q *prepared) run(ctx context.Context) (*Result, error) {
-	from := root.Sources{Stores: q.read, Helpers: q.helpers}
-	if q.read.Cached {
-		from.Cache, from.Reader = q.node.cache, q.reader
+func (q *prepared) sources() root.Sources {
+	from := q.node.Sources(q.read)
+	from.Helpers = q.helpers
+	return from
+}
+
+// Sources returns the stores as a read sees them, and the cache if it may use that.
+func (n *Node) Sources(read *dispatch.Read) root.Sources {
+	if !read.Cached {
+		return root.Sources{Stores: read}
 	}
-	result, err := root.Query(ctx, q.plan, from, q.read.Account)
-	if err != nil {
-		return nil, err
-	}
-	stats := q.read.Stats()
-	stats.CachedSteps = max(0, result.CachedSteps-q.filled)
-	stats.Engine = q.plan.LeftToEngine()
-	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
+	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{Arrived: time.Now(), View: read.View, Demand: read.Demand}}
+}
+
+// PersistCache fills the cache from dir, and then keeps a copy of it there until ctx ends.
+// Only the same program, as build names it, uses that copy: another might compute other bytes.
+func (n *Node) PersistCache(ctx context.Context, dir, build string, log *slog.Logger) {
+	n.cache.Persist(ctx, dir, n.config.Topology.Cluster+" "+build, log)
 }
 
 // Begin starts a read of the samples in [mint, maxt] that is not a query: a

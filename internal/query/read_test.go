@@ -33,7 +33,7 @@ func beginStrong(t *testing.T) (*storetest.Cluster, *Node, *dispatch.Read) {
 }
 
 func lookUp(t *testing.T, read *dispatch.Read) error {
-	_, _, err := root.LabelNames(t.Context(), plan.Lookup{MaxT: time.Now().UnixMilli()}, read, nil)
+	_, err := root.LookUp(t.Context(), plan.SendLabelNames, plan.Lookup{MaxT: time.Now().UnixMilli()}, root.Sources{Stores: read}, nil)
 	return err
 }
 

@@ -30,7 +30,7 @@ func TestRecoverEmptiesTheCaches(t *testing.T) {
 			return c.Write(harness.Series(start, time.Minute, 30, one, "x", "lost", fmt.Sprint(i))).Err()
 		})
 	}
-	// The long range is borrowed between query nodes, and the short one is kept on the stores too.
+	// The long range has an owner among the query nodes, and the short one has none.
 	ask := func(client harness.Client) []harness.Response {
 		return []harness.Response{
 			client.QueryRange("sum(x)", start, start.Add(29*time.Minute), 15*time.Second),
@@ -55,7 +55,9 @@ func TestRecoverEmptiesTheCaches(t *testing.T) {
 		ask(c.Via(n.Name))
 	}
 
-	c.Signal(syscall.SIGKILL, "store-0", "store-1")
+	// One query node sees the recovery, and the other comes back to it with its cache on disk.
+	awaitCacheFiles(t, c, "query-1", 2)
+	c.Signal(syscall.SIGKILL, "query-1", "store-0", "store-1")
 	for _, name := range []string{"store-0", "store-1"} {
 		lock, err := launch.Lock(c.Node(name).Data) // It waits for the old process to go, and with it its ports.
 		require.NoError(t, err)
@@ -72,6 +74,7 @@ func TestRecoverEmptiesTheCaches(t *testing.T) {
 		return nil
 	})
 	harness.MustRun(t, fanout("recover", "--data", c.Node("store-2").Data, "--shard", "0", "--shard", "1", "--shard", "2")...)
+	c.Restart("query-1")
 
 	for _, n := range c.Role("query") {
 		harness.Eventually(t, func() error { return ask(c.Via(n.Name).Uncached())[0].Err() })

@@ -77,16 +77,23 @@ func (l *changeLog) list() Changes {
 	return l.sorted
 }
 
-// trim joins the older half of a full log in pairs, by sample time.
+// trim joins the older half of a full log in pairs, by sample time. It spares the quarter of the pairs
+// that would claim most, such as an hour that expired with one that was written a month later.
 func (l *changeLog) trim() {
+	width := func(c Change) float64 { return float64(c.MaxT) - float64(c.MinT) } // it may span all of time
+	growth := func(pair Changes) float64 {
+		a, b := pair[0], pair[len(pair)-1]
+		return width(a.join(b)) - min(width(a), width(b))
+	}
 	for len(l.cells) > maxChanges {
 		old := slices.Clone(l.list()[maxChanges/2:])
 		slices.SortFunc(old, func(a, b Change) int { return cmp.Compare(a.MaxT, b.MaxT) })
-		for _, c := range old {
+		pairs := slices.SortedFunc(slices.Chunk(old, 2), func(a, b Changes) int { return cmp.Compare(growth(a), growth(b)) })
+		pairs, l.sorted = pairs[:len(pairs)*3/4], nil
+		for _, c := range slices.Concat(pairs...) {
 			delete(l.cells, c.cell())
 		}
-		l.sorted = nil
-		for pair := range slices.Chunk(old, 2) {
+		for _, pair := range pairs {
 			l.add(pair[0].join(pair[len(pair)-1]))
 		}
 	}

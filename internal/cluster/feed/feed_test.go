@@ -188,6 +188,20 @@ func TestTheLogNeverForgetsAChange(t *testing.T) {
 	}
 }
 
+// Otherwise a cached week that was not asked for an hour would be computed again.
+func TestTheLogKeepsExpiryApartFromTheLastDaysWrites(t *testing.T) {
+	const hour, now = 3_600_000, 1000 * 3_600_000
+	var log changeLog
+	log.add(Change{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: now - 1, Backfill: true})
+	for stamp := int64(now); stamp < now+24*hour; stamp += 15_000 {
+		if log.add(Change{MinT: stamp, MaxT: stamp + 14_000, Stamp: stamp}); stamp%hour == 0 {
+			log.add(Change{MinT: stamp - 720*hour, MaxT: stamp - 719*hour - 1, Stamp: stamp})
+		}
+		log.trim()
+	}
+	require.EqualValues(t, now-1, log.list().newest(now-168*hour, now-1))
+}
+
 func TestAStaleReplicaIsNoHedgeWhileACurrentOneLives(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		now := time.Now().UnixMilli()

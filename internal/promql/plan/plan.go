@@ -156,14 +156,14 @@ func prepare(text string, s Span, o Options) (parser.Expr, error) {
 // Window returns the times of all the samples that the query can read.
 func (p *Plan) Window() (mint, maxt int64) { return p.mint, p.maxt }
 
-// FirstScan returns the text of the first operator that reads series, if any.
-func (p *Plan) FirstScan() string {
+// FirstKey returns the key of the first subexpression that has one, or nil.
+func (p *Plan) FirstKey() *Key {
 	for _, n := range p.nodes {
-		if n.Kind == Scan {
-			return n.source.String()
+		if n.Key != nil {
+			return n.Key
 		}
 	}
-	return ""
+	return nil
 }
 
 // Node returns the operator with an ID, or nil.

@@ -3,7 +3,8 @@
 // It never guesses from a step's age that the step is final. Each extent of
 // steps records how far the shards had got when it was computed, the feed says which
 // sample times were written since, and only the steps that read those times
-// are computed again. Losing the cache costs nothing but time.
+// are computed again. That holds alike for steps that come from another query node,
+// or from this node's disk (disk.go). Losing the cache costs nothing but time.
 package cache
 
 import (
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -43,6 +45,7 @@ type Compute = func(context.Context, steps.Grid) (Value, error)
 type Cache struct {
 	limit int64
 	steps *prometheus.CounterVec
+	asked *lru.Cache[string, sighting] // the latest look-ups
 
 	mu      sync.Mutex
 	size    int64
@@ -59,12 +62,9 @@ type entryKey struct {
 	aligned bool
 }
 
-func entryKeyOf(key plan.Key, g steps.Grid) entryKey {
-	return entryKey{key.Text, g.Step, g.Step > 0 && g.Start%g.Step == 0}
+func entryKeyOf(text string, g steps.Grid) entryKey {
+	return entryKey{text, g.Step, g.Step > 0 && g.Start%g.Step == 0}
 }
-
-// most reports whether have has most of the steps of want.
-func most(have, want steps.Grid) bool { return 2*have.Within(want).Len > want.Len }
 
 // A call is one reader bringing an entry up to date, for which others wait (as in singleflight).
 type call struct {
@@ -77,23 +77,26 @@ type call struct {
 // New returns a cache that holds up to limit bytes.
 func New(limit int64, registerer prometheus.Registerer) *Cache {
 	c := &Cache{limit: limit, entries: map[entryKey]*entry{}, stepsOf: map[string][]int64{}, calls: map[entryKey]*call{}}
+	c.asked = lru.New[string, sighting](askedBytes)
 	metrics := promauto.With(registerer)
 	c.steps = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "fanout_cache_steps_total",
 		Help: "Steps of subexpressions asked of the cache, by whether they were reused or computed.",
 	}, []string{"outcome"})
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanout_cache_bytes", Help: "Memory held by cached steps."}, func() float64 {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return float64(c.size)
-	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanout_cache_bytes", Help: "Memory held by cached steps."}, func() float64 { return float64(c.bytes()) })
 	return c
+}
+
+func (c *Cache) bytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.size
 }
 
 // Reuse returns an expression's value over g, and how many of its steps were
 // not computed for this call. Calls nest: compute may call Reuse for another key.
 func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (Value, int, error) {
-	s := entryKeyOf(key, g)
+	s := entryKeyOf(key.Text, g)
 	for waits := 0; ; {
 		old := c.find(s, g)
 		if version, ok := old.answers(r, key, g); ok {
@@ -129,7 +132,7 @@ func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Gri
 	}
 	c.steps.WithLabelValues("reused").Add(float64(g.Len - n.computed))
 	c.steps.WithLabelValues("computed").Add(float64(n.computed))
-	fresh := c.update(entryKeyOf(key, g), func(t *entry) *entry { return t.with(n, r, key) })
+	fresh := c.update(entryKeyOf(key.Text, g), func(t *entry) *entry { return t.with(n, r, key) })
 	return Value{fresh.table.Pick(g), n.Version}, g.Len - n.computed, nil
 }
 
@@ -157,7 +160,7 @@ func (c *Cache) joinCall(s entryKey, g steps.Grid, mayWait bool) (f *call, mine 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	other := c.calls[s]
-	if other != nil && mayWait && most(other.grid, g) {
+	if other != nil && mayWait && 2*other.grid.Within(g).Len > g.Len {
 		return other, false
 	}
 	f = &call{grid: g, done: make(chan struct{})}

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ import (
 // A world is a cluster whose only expression counts the samples in a window.
 type world struct {
 	*Cache
+	owner    *Cache       // if not nil, another node, which is asked for the steps that are lacking
 	changes  feed.Changes // one for each sample
 	stamp    int64
 	seal     int64
@@ -70,8 +72,15 @@ func (w *world) reader() Reader {
 func (w *world) ask(t *testing.T, g steps.Grid) *steps.Table {
 	r, outer := w.reader(), plan.Key{Text: "outer", Back: count.Back, Ahead: count.Ahead}
 	table, _, err := w.Reuse(t.Context(), r, outer, g, func(ctx context.Context, g steps.Grid) (Value, error) {
-		table, _, err := w.Reuse(ctx, r, count, g, w.compute)
-		return table, err
+		if w.owner == nil {
+			value, _, err := w.Reuse(ctx, r, count, g, w.compute)
+			return value, err
+		}
+		asked := time.Now()
+		value, _, err := w.owner.Reuse(ctx, w.reader(), count, g, w.compute)
+		var e wire.Encoder
+		value.Version.Encode(&e)
+		return Value{value.Table, DecodeVersion(wire.NewDecoder(e.B), asked)}, err
 	})
 	require.NoError(t, err)
 	return table.Table
@@ -122,24 +131,21 @@ func TestAShortRangeKeepsWhatLiesBeyondALateWrite(t *testing.T) {
 			require.Equal(t, 1, w.computes(t, steps.Range(now-100, now, 10)))
 		}
 		require.Equal(t, 22, w.computes(t, steps.Range(200, 1200, 10)), "the steps that read the late writes")
-		require.Len(t, w.find(entryKeyOf(plan.Key{Text: "outer"}, steps.Range(200, 1200, 10)), steps.Range(200, 1200, 10)).extents, 1)
+		require.Len(t, w.find(entryKeyOf("outer", steps.Range(200, 1200, 10)), steps.Range(200, 1200, 10)).extents, 1)
 	})
 }
 
-func TestALateSendersGapRepeats(t *testing.T) {
+func TestManyGapsAreJoinedWhereTheyAreNearest(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const step, tile, hour = 15_000, 300_000, 3_600_000
-		w, asked := newWorld(), map[steps.Grid]int{}
-		w.computes(t, steps.Range(0, 2*hour, step))
-		for late := int64(hour); late < hour+2*tile; late += step {
-			w.write(late, false)
-			_, _, err := w.Reuse(t.Context(), w.reader(), count, steps.Range(0, 2*hour, step), func(ctx context.Context, g steps.Grid) (Value, error) {
-				asked[g]++
-				return w.compute(ctx, g)
-			})
-			require.NoError(t, err)
+		w, g := newWorld(), steps.Range(0, 10_000, 10)
+		w.computes(t, g)
+		for _, at := range []int64{101, 5001, 5101, 9001} {
+			w.write(at, false)
 		}
-		require.Equal(t, map[steps.Grid]int{{Start: hour, Step: step, Len: 20}: 20, {Start: hour + tile, Step: step, Len: 20}: 20}, asked)
+		value, reused, err := w.Reuse(t.Context(), w.reader(), count, g, w.compute)
+		require.NoError(t, err)
+		require.Equal(t, w.truth(g), value.Table)
+		require.Equal(t, 3+13+3, g.Len-reused)
 	})
 }
 
@@ -171,10 +177,8 @@ func TestNoStepIsStaleForLongerThanAllowed(t *testing.T) {
 				written = slices.Insert(written, 0, time.Now())
 				start := random.Int64N(40) * 20
 				g := steps.Range(start, start+random.Int64N(600), 10+10*random.Int64N(2))
-				var e wire.Encoder
-				if outer := (plan.Key{Text: "outer"}); random.IntN(8) == 0 && w.Export(&e, outer, g, func(int64) error { return nil }) {
-					require.NoError(t, other.Import(wire.NewDecoder(e.B), outer, g, time.Now()))
-					w.Cache, other = other, w.Cache
+				if random.IntN(8) == 0 {
+					w.Cache, w.owner = cmp.Or(w.owner, other), w.Cache
 				}
 				recent := slices.IndexFunc(append(written, time.Time{}), func(at time.Time) bool { return time.Since(at) >= maxStaleness })
 				least, most := (&world{changes: w.changes[recent:]}).truth(g), w.truth(g)

@@ -17,8 +17,6 @@ const (
 	maxGaps = 3
 	// spareSteps are kept behind a sliding window, for clients that lag.
 	spareSteps = 2
-	// A tile is the steps of so much time, but no more than so many.
-	tileTime, tileSteps = 5 * time.Minute, 20
 )
 
 // An entry is one expression over a run of steps. Ranges of any length share
@@ -33,6 +31,8 @@ type entry struct {
 	size int64
 	used time.Time
 	uses int
+	// unsaved counts the steps that were computed since it was last written to disk.
+	unsaved int
 }
 
 func (t *entry) overlaps(g steps.Grid) bool { return t != nil && t.table.Grid.Within(g).Len > 0 }
@@ -87,16 +87,11 @@ func (t *entry) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Gri
 		}
 	}
 
-	widen(missing, g, r.Arrived)
 	gaps := gapsIn(missing)
-	if len(gaps) > maxGaps {
-		gaps = [][2]int{{gaps[0][0], gaps[len(gaps)-1][1]}}
-	}
 	n := refreshed{parts: make([]*steps.Table, len(gaps))}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, gap := range gaps {
 		n.computed += gap[1] - gap[0]
-		fill(missing[gap[0]:gap[1]])
 		group.Go(func() error {
 			value, err := compute(groupCtx, g.Slice(gap[0], gap[1]))
 			n.parts[i] = value.Table
@@ -107,10 +102,12 @@ func (t *entry) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Gri
 	if err := group.Wait(); err != nil {
 		return refreshed{}, err
 	}
-	for run, computed := range spans(missing) {
-		if !computed {
-			n.parts = append(n.parts, t.table.Pick(g.Slice(run[0], run[1])))
+	kept := 0
+	for _, gap := range append(gaps, [2]int{g.Len, g.Len}) {
+		if kept < gap[0] {
+			n.parts = append(n.parts, t.table.Pick(g.Slice(kept, gap[0])))
 		}
+		kept = gap[1]
 	}
 	if n.extent, n.cost = (extent{g, read.Version()}), time.Since(started); t != nil {
 		n.cost = max(n.cost, t.cost)
@@ -122,7 +119,7 @@ func (t *entry) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Gri
 func (t *entry) with(n refreshed, r Reader, key plan.Key) *entry {
 	g := n.grid
 	if !t.overlaps(g) || g.Step == 0 {
-		return &entry{table: steps.Join(g, n.parts...), extents: []extent{n.extent}, cost: n.cost}
+		return &entry{table: steps.Join(g, n.parts...), extents: []extent{n.extent}, cost: n.cost, unsaved: n.computed}
 	}
 	// A short query leaves a long entry whole, but sliding does not grow it.
 	have := t.table.Grid
@@ -139,6 +136,7 @@ func (t *entry) with(n refreshed, r Reader, key plan.Key) *entry {
 		table:   steps.Join(g.Slice(-behind, g.Len+ahead), parts...),
 		extents: slices.Concat(before, []extent{n.extent}, after),
 		cost:    max(n.cost, t.cost),
+		unsaved: n.computed,
 	}
 }
 
@@ -161,28 +159,6 @@ func (t *entry) servable(r Reader, key plan.Key, g steps.Grid) (kept []extent) {
 	return kept
 }
 
-// widen rounds gaps outward to whole tiles, as far as those are well past. A late sender's
-// gap slides with the clock, and stores have little to do only if a fragment repeats.
-func widen(missing []bool, g steps.Grid, now time.Time) {
-	if g.Step < time.Second.Milliseconds() {
-		return
-	}
-	past := g.Before(now.Add(-time.Minute).UnixMilli())
-	tile := min(max(tileTime.Milliseconds()/g.Step, 1), tileSteps)
-	tileOf := func(step int) int { return step - int((g.At(step)/g.Step%tile+tile)%tile) }
-	for _, gap := range gapsIn(missing) {
-		if to := min(tileOf(gap[1]-1)+int(tile), g.Len); to <= past {
-			fill(missing[max(tileOf(gap[0]), 0):to])
-		}
-	}
-}
-
-func fill(flags []bool) {
-	for i := range flags {
-		flags[i] = true
-	}
-}
-
 // spans yields in order each longest span of equal flags, from up to but not including to, and its flag.
 func spans(flags []bool) iter.Seq2[[2]int, bool] {
 	return func(yield func([2]int, bool) bool) {
@@ -197,12 +173,23 @@ func spans(flags []bool) iter.Seq2[[2]int, bool] {
 	}
 }
 
-// gapsIn returns the runs of missing steps.
+// gapsIn returns up to maxGaps runs that hold all missing steps, and as few others as can be.
 func gapsIn(missing []bool) (gaps [][2]int) {
 	for run, isGap := range spans(missing) {
-		if isGap {
-			gaps = append(gaps, run)
+		if !isGap {
+			continue
 		}
+		if gaps = append(gaps, run); len(gaps) <= maxGaps {
+			continue
+		}
+		nearest, distance := 1, func(i int) int { return gaps[i][0] - gaps[i-1][1] }
+		for i := 2; i < len(gaps); i++ {
+			if distance(i) < distance(nearest) {
+				nearest = i
+			}
+		}
+		gaps[nearest-1][1] = gaps[nearest][1]
+		gaps = slices.Delete(gaps, nearest, nearest+1)
 	}
 	return gaps
 }

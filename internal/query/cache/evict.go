@@ -27,9 +27,11 @@ func (c *Cache) update(s entryKey, next func(*entry) *entry) *entry {
 	}
 }
 
+func sizeOf(s entryKey, t *entry) int64 { return t.table.Size() + int64(len(s.text)) + entryOverhead }
+
 // swap makes t the key's entry, if it is small enough. It fails if old no longer is.
 func (c *Cache) swap(s entryKey, old, t *entry) bool {
-	t.size, t.used = t.table.Size()+int64(len(s.text))+entryOverhead, time.Now()
+	t.size, t.used = sizeOf(s, t), time.Now()
 	if t.size > c.limit/largestShare {
 		return true
 	}
@@ -39,7 +41,7 @@ func (c *Cache) swap(s entryKey, old, t *entry) bool {
 		return false
 	}
 	if old != nil {
-		t.uses = old.uses
+		t.uses, t.unsaved = old.uses, t.unsaved+old.unsaved
 		c.remove(s)
 	}
 	for c.size+t.size > c.limit {

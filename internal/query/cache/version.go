@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 // While a late sender writes, the steps that it touches are never up to date. They
@@ -35,8 +37,17 @@ func VersionOfRead(safeTime int64, started time.Time) Version {
 	return Version{asOf: safeTime, since: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness)}
 }
 
-// SafeTime returns a time before which every committed write has gone into the value.
-func (v Version) SafeTime() int64 { return v.asOf }
+// Encode is for another query node, on which commit timestamps mean the same.
+func (v Version) Encode(e *wire.Encoder) {
+	e.Varint(v.asOf)
+	e.Varint(int64(time.Since(v.since)))
+	e.Varint(int64(v.staleness))
+}
+
+// DecodeVersion reads what Encode wrote at some time after asked.
+func DecodeVersion(d *wire.Decoder, asked time.Time) Version {
+	return Version{asOf: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint())}
+}
 
 // constant returns the version of a value that has read nothing.
 func constant(now time.Time) Version { return Version{asOf: math.MaxInt64, since: now} }

@@ -1,43 +1,91 @@
 package root
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 )
 
-// Series returns the label sets that l selects, in order. With a limit they are
-// the least ones, so every replica gives the same.
-func Series(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (sets []labels.Labels, truncated bool, err error) {
-	return lookUp(ctx, plan.SendSeries, l, newStages(stores, account), (*partial.Partial).LabelSets)
+// Found is the answer to a look-up.
+type Found struct {
+	// Rows has one row for each series or string, in order. With a limit they are the least
+	// ones, so every replica gives the same. They may be shared with the cache: read only.
+	Rows      []steps.Row
+	Truncated bool
 }
 
-// LabelNames is like Series, for the names of those series' labels.
-func LabelNames(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (names []string, truncated bool, err error) {
-	return lookUp(ctx, plan.SendLabelNames, l, newStages(stores, account), (*partial.Partial).Strings)
-}
+// textLabel is the one label of a row that stands for a label's name or value.
+const textLabel = "text"
 
-// LabelValues is like Series, for those series' values of l.Name.
-func LabelValues(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (values []string, truncated bool, err error) {
-	return lookUp(ctx, plan.SendLabelValues, l, newStages(stores, account), (*partial.Partial).Strings)
-}
+// Text returns the string that a row of Found stands for.
+func Text(row steps.Row) string { return row.Labels.Get(textLabel) }
 
-func lookUp[T any](ctx context.Context, output plan.Output, l plan.Lookup, stores *stages, items func(*partial.Partial) ([]T, error)) (found []T, truncated bool, err error) {
-	merged, err := stores.run(ctx, plan.NewLookup(output, l), false)
+// LookUp returns the series that l selects, their labels' names or their values of l.Name, as output says.
+func LookUp(ctx context.Context, output plan.Output, l plan.Lookup, from Sources, account *budget.Account) (found Found, err error) {
+	search := func(ctx context.Context, mint, maxt int64) (cache.Value, error) {
+		over := l
+		over.MinT, over.MaxT = mint, maxt
+		return search(ctx, plan.NewLookup(output, over), from.Stores, account)
+	}
+	var value cache.Value
+	if from.Cache == nil || l.MinT > l.MaxT {
+		value, err = search(ctx, l.MinT, l.MaxT)
+	} else {
+		text := fmt.Sprintf("%d %d %q %q", output, l.Limit, l.Name, l.Matchers)
+		value.Table, err = from.Cache.LookUp(ctx, from.Reader, text, l.MinT, l.MaxT, search)
+	}
 	if err != nil {
-		return nil, false, err
+		return Found{}, err
 	}
-	found, err = items(merged.Partial)
-	if l.Limit > 0 && len(found) > l.Limit {
-		return found[:l.Limit], true, err
+	if found.Rows = value.Rows; l.Limit > 0 && len(found.Rows) > l.Limit {
+		found.Rows, found.Truncated = found.Rows[:l.Limit], true
 	}
-	return found, false, err
+	return found, nil
+}
+
+// search runs a look-up on the stores. What it finds stays reserved until the account is closed.
+func search(ctx context.Context, f *plan.Fragment, stores Stores, account *budget.Account) (cache.Value, error) {
+	merged, err := newStages(stores, account).run(ctx, f, false)
+	if err != nil {
+		return cache.Value{}, err
+	}
+	var sets []labels.Labels
+	var texts []string
+	if f.Output == plan.SendSeries {
+		sets, err = merged.LabelSets()
+	} else {
+		texts, err = merged.Strings()
+	}
+	const rowBytes = 96
+	count := len(sets) + len(texts)
+	size := rowBytes * int64(count)
+	for _, text := range texts {
+		if size += int64(len(text)); len(text) >= 1<<24 { // labels.Labels would panic
+			err = wire.ErrMalformed
+		}
+	}
+	if err = cmp.Or(err, account.Reserve(size)); err != nil {
+		return cache.Value{}, err
+	}
+	t, present := &steps.Table{Grid: steps.Grid{Start: f.Lookup.MaxT, Len: 1}, Rows: make([]steps.Row, 0, count)}, []float64{1}
+	for _, set := range sets {
+		t.Rows = append(t.Rows, steps.Row{Labels: set, Floats: present})
+	}
+	for _, text := range texts {
+		t.Rows = append(t.Rows, steps.Row{Labels: labels.FromStrings(textLabel, text), Floats: present})
+	}
+	return cache.Value{Table: t, Version: merged.Version}, nil
 }
 
 // Tally counts the series that l selects, by their labels. Each shard sends its l.Limit largest of each kind.

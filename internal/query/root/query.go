@@ -45,9 +45,20 @@ type Sources struct {
 
 	Cache  *cache.Cache // nil if nothing may be reused or kept
 	Reader cache.Reader
+	// Owner, if not nil, is offered the steps of the whole query that the cache lacks.
+	Owner Owner
 
 	// Helpers, if not nil, returns the other nodes that may run tasks of a large stage.
 	Helpers func() []shuffle.Helper
+}
+
+// An Owner is another query node. If it returns no table and no error, the caller computes the steps.
+type Owner func(context.Context, steps.Grid) (Part, error)
+
+// A Part is some steps of a query's answer.
+type Part struct {
+	cache.Value
+	CachedSteps int64 // over all subexpressions
 }
 
 // A Result is a query's answer. It may share memory with a cache: read only.
@@ -77,6 +88,17 @@ func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Acco
 		result.CachedSteps = r.cachedSteps.Load()
 		return result, nil
 	}
+}
+
+// QueryPart evaluates some steps of a plan whose root has a key, as its Owner. It returns no table
+// if the stores say that the rows are too many for one.
+func QueryPart(ctx context.Context, p *plan.Plan, g steps.Grid, from Sources, account *budget.Account) (Part, error) {
+	r := newRoot(p, from, account)
+	t, err := r.eval(ctx, p.Root, g)
+	if _, ok := errors.AsType[tooLarge](err); ok {
+		return Part{}, nil
+	}
+	return Part{cache.Value{Table: t, Version: r.read.Version()}, r.cachedSteps.Load()}, err
 }
 
 func (r *root) query(ctx context.Context) (*Result, steps.Annotations, error) {

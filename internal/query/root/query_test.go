@@ -133,20 +133,29 @@ func TestLookups(t *testing.T) {
 		require.NoError(t, err)
 		return plan.Lookup{Name: "i", Matchers: matchers, MinT: from * 60_000, MaxT: to * 60_000, Limit: limit}
 	}
-	say := func(found any, truncated bool, err error) string {
+	say := func(output plan.Output, l plan.Lookup) string {
+		found, err := root.LookUp(t.Context(), output, l, root.Sources{Stores: c.Stores()}, nil)
 		require.NoError(t, err)
-		return fmt.Sprint(found, truncated)
+		var items []any
+		for _, row := range found.Rows {
+			if output == plan.SendSeries {
+				items = append(items, row.Labels)
+			} else {
+				items = append(items, root.Text(row))
+			}
+		}
+		return fmt.Sprint(items, found.Truncated)
 	}
 	ctx := t.Context()
 
-	require.Equal(t, `[{__name__="a", i="1"} {__name__="a", i="2", zone="x"} {__name__="b", i="2"}] false`, say(root.Series(ctx, lookup(3, 0, 2, "a", `{i="2"}`), c.Stores(), nil)))
-	require.Equal(t, `[{__name__="a", i="1"}] true`, say(root.Series(ctx, lookup(1, 0, 9, "b", "a"), c.Stores(), nil)))
-	require.Equal(t, `[] false`, say(root.Series(ctx, lookup(0, 1, 2, "b"), c.Stores(), nil)))
-	require.Equal(t, `[__name__ i länd zone] false`, say(root.LabelNames(ctx, lookup(0, 0, 9), c.Stores(), nil)))
-	require.Equal(t, `[__name__ i] true`, say(root.LabelNames(ctx, lookup(2, 0, 9, "b"), c.Stores(), nil)))
-	require.Equal(t, `[1 2 3 4] false`, say(root.LabelValues(ctx, lookup(4, 0, 9), c.Stores(), nil)))
-	require.Equal(t, `[1 2] true`, say(root.LabelValues(ctx, lookup(2, 0, 9, "b", "a"), c.Stores(), nil)))
-	require.Equal(t, `[3 4] false`, say(root.LabelValues(ctx, lookup(0, 3, 9), c.Stores(), nil)))
+	require.Equal(t, `[{__name__="a", i="1"} {__name__="a", i="2", zone="x"} {__name__="b", i="2"}] false`, say(plan.SendSeries, lookup(3, 0, 2, "a", `{i="2"}`)))
+	require.Equal(t, `[{__name__="a", i="1"}] true`, say(plan.SendSeries, lookup(1, 0, 9, "b", "a")))
+	require.Equal(t, `[] false`, say(plan.SendSeries, lookup(0, 1, 2, "b")))
+	require.Equal(t, `[__name__ i länd zone] false`, say(plan.SendLabelNames, lookup(0, 0, 9)))
+	require.Equal(t, `[__name__ i] true`, say(plan.SendLabelNames, lookup(2, 0, 9, "b")))
+	require.Equal(t, `[1 2 3 4] false`, say(plan.SendLabelValues, lookup(4, 0, 9)))
+	require.Equal(t, `[1 2] true`, say(plan.SendLabelValues, lookup(2, 0, 9, "b", "a")))
+	require.Equal(t, `[3 4] false`, say(plan.SendLabelValues, lookup(0, 3, 9)))
 
 	raw, err := root.Samples(ctx, lookup(0, 1, 2, `a{i="1"}`, `{i="1"}`), c.Stores(), nil)
 	require.NoError(t, err)

@@ -71,6 +71,12 @@ func (r *root) eval(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Tab
 // cached takes what it can of n's value from the cache, and computes the other steps.
 func (r *root) cached(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
 	value, reused, err := r.from.Cache.Reuse(ctx, r.from.Reader, *n.Key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
+		if n == r.plan.Root && r.from.Owner != nil {
+			if part, err := r.from.Owner(ctx, g); part.Table != nil || err != nil {
+				r.cachedSteps.Add(part.CachedSteps)
+				return part.Value, err
+			}
+		}
 		missing := *r
 		missing.read = cache.NewDependencies()
 		t, err := missing.compute(ctx, n, g)

@@ -156,9 +156,10 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
-	if e.Recovery > m.recovery {
+	// Caches may hold samples of times that no replica knows: lost ones, or those of an earlier shard of this name.
+	if first := m.expiry.lastStamp == 0; first || e.Recovery > m.recovery {
 		m.recovery = e.Recovery
-		m.changes.reset(nil, e.Stamp) // caches may hold lost samples, of times that no replica knows
+		m.changes.reset(nil, e.Stamp)
 	}
 	m.adopt(a.offered)
 	m.expire(e.Stamp)

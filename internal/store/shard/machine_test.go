@@ -239,7 +239,15 @@ func TestBackfillReachesBackToRetention(t *testing.T) {
 	oldest := epoch - 48*hour
 	require.Equal(t, []write.Refusal{{Record: 1, Reason: write.Expired}, {Record: 2, Reason: write.Conflict}}, l.backfill(float("a", oldest, 1), float("a", oldest-1, 2), float("a", oldest, 3)))
 	require.Equal(t, []string{"a@-172800000=1"}, contents(t, l.Machine))
-	require.Equal(t, []Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.changes.since(epoch))
+	require.Equal(t, []Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.changes.kept)
+}
+
+func TestAShardsFirstEntryChangesAllOfTime(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	l.wait(second)
+	require.Contains(t, l.changes.since(epoch-hour), Change{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: epoch, Backfill: true})
+	require.Empty(t, l.changes.since(epoch+1))
 }
 
 func TestSeriesLimitSparesStoredSeries(t *testing.T) {

@@ -1,0 +1,134 @@
+package cache
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+)
+
+// restart gives the world a new cache, which has only what it finds in dir.
+func (w *world) restart(dir, origin string) *folder {
+	w.Cache = New(w.limit, nil)
+	f := &folder{w.Cache, dir, origin, map[entryKey]file{}}
+	f.load()
+	return f
+}
+
+func filesIn(t *testing.T, dir string) []string {
+	names, err := filepath.Glob(filepath.Join(dir, "*"))
+	require.NoError(t, err)
+	return names
+}
+
+func TestARestartComputesOnlyWhatChangedMeanwhile(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
+		w.latency = time.Second // which allows staleness, though not across a restart
+		f := w.restart(dir, "ours")
+		w.computes(t, g)
+		require.NoError(t, f.save())
+		w.write(501, false)
+		w.restart(dir, "ours")
+		require.Equal(t, 3, w.computes(t, g))
+
+		w.restart(dir, "another cluster's")
+		require.Empty(t, filesIn(t, dir))
+		require.Equal(t, g.Len, w.computes(t, g))
+	})
+}
+
+func TestAnyOldCopyOfTheFolderGivesTheTruth(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		random, w, dirs := rand.New(rand.NewPCG(1, 2)), newWorld(), []string{t.TempDir(), t.TempDir(), t.TempDir()}
+		f := w.restart(dirs[0], "")
+		for range 500 {
+			w.write(random.Int64N(1000), false)
+			start := random.Int64N(40) * 20
+			w.computes(t, steps.Range(start, start+random.Int64N(600), 10+10*random.Int64N(2)))
+			if require.NoError(t, f.save()); random.IntN(4) == 0 {
+				f = w.restart(dirs[random.IntN(len(dirs))], "")
+			}
+		}
+	})
+}
+
+func TestEveryTornOrDamagedFileIsDropped(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g, dir := newWorld(), steps.Range(0, 50, 10), t.TempDir()
+		f := w.restart(dir, "")
+		_, _, err := w.Reuse(t.Context(), w.reader(), count, g, w.compute)
+		require.NoError(t, err)
+		require.NoError(t, f.save())
+		name := filesIn(t, dir)[0]
+		sound, err := os.ReadFile(name)
+		require.NoError(t, err)
+		loads := func(content []byte) bool {
+			require.NoError(t, os.WriteFile(name, content, 0o600))
+			return len(w.restart(dir, "").entries) > 0
+		}
+		for i := range sound {
+			damaged := slices.Clone(sound)
+			damaged[i] ^= 1 << (i % 8)
+			require.False(t, loads(damaged) || loads(sound[:i]), "byte %d", i)
+		}
+		require.True(t, loads(sound))
+	})
+}
+
+func TestStepsFromAClockThatRanAheadAreDropped(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, dir := newWorld(), t.TempDir()
+		f := w.restart(dir, "")
+		w.stamp = time.Now().Add(time.Hour).UnixMilli()
+		w.ask(t, steps.Range(0, 1000, 10))
+		require.NoError(t, f.save())
+		require.NotEmpty(t, filesIn(t, dir))
+		require.Empty(t, w.restart(dir, "").entries)
+	})
+}
+
+func TestTheFolderIsBoundedAndASmallerCacheLoadsTheDearest(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
+		w.limit = 128 << 10
+		f := w.restart(dir, "")
+		for i := range 300 {
+			if w.latency = time.Millisecond; i == 150 {
+				w.latency = time.Second
+			}
+			_, _, err := w.Reuse(t.Context(), w.reader(), plan.Key{Text: fmt.Sprint(i)}, g, w.compute)
+			require.NoError(t, err)
+			require.NoError(t, f.save())
+			require.Equal(t, len(w.entries), len(filesIn(t, dir)))
+		}
+		w.limit /= 4
+		w.restart(dir, "")
+		require.LessOrEqual(t, w.size, w.limit)
+		require.Contains(t, w.entries, entryKeyOf("150", g))
+		require.Equal(t, len(w.entries), len(filesIn(t, dir)))
+	})
+}
+
+func TestSavingResumesOnceTheDiskWorksAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g, dir := newWorld(), steps.Range(0, 1000, 10), filepath.Join(t.TempDir(), "cache")
+		require.NoError(t, os.WriteFile(dir, nil, 0o600))
+		f := w.restart(dir, "")
+		w.computes(t, g)
+		require.Error(t, f.save())
+		require.NoError(t, os.Remove(dir))
+		require.NoError(t, f.save())
+		w.restart(dir, "")
+		require.Zero(t, w.computes(t, g))
+	})
+}
