@@ -348,7 +348,9 @@ func (w *Watcher) Stores() []StoreStatus {
 	defer w.mu.Unlock()
 	all := make([]StoreStatus, len(w.stores))
 	for i, s := range w.stores {
-		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: time.Now().Before(s.leased), Age: time.Since(s.heardAt), Shards: s.replicas, IgnoredFlags: s.ignoredFlags}
+		// A query finds a link broken before the next poll does.
+		reachable := time.Now().Before(s.leased) && w.peers.Get(s.node.Name).Linked()
+		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: reachable, Age: time.Since(s.heardAt), Shards: s.replicas, IgnoredFlags: s.ignoredFlags}
 	}
 	return all
 }

@@ -103,6 +103,13 @@ func (p *Peer) Send(method string, message []byte) bool {
 // tells a stopped node from one that is paused or cut off, which says nothing.
 func (p *Peer) Refused() bool { return p.refused.Load() }
 
+// Linked reports whether the peer has been heard on a link that has not failed since.
+func (p *Peer) Linked() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.link != nil && p.link.ctx.Err() == nil && p.heardAt.Load() >= p.link.dialledAt
+}
+
 // connect returns the current link, which may have failed a moment ago.
 func (p *Peer) connect() *link {
 	p.mu.Lock()

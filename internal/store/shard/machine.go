@@ -156,10 +156,11 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
-	// Caches may hold samples of times that no replica knows: lost ones, or those of an earlier shard of this name.
-	if first := m.expiry.lastStamp == 0; first || e.Recovery > m.recovery {
-		m.recovery = e.Recovery
-		m.changes.reset(nil, e.Stamp)
+	// Caches may hold samples, of times that no replica knows, from before the shard was recovered, founded
+	// or restored. The cluster that was backed up may have gone on running until this entry.
+	if restored := m.changes.forgotten > m.expiry.lastStamp; e.Recovery > m.recovery || m.expiry.lastStamp == 0 || restored {
+		m.recovery = max(m.recovery, e.Recovery)
+		m.changes.reset(nil, max(e.Stamp, m.changes.forgotten))
 	}
 	m.adopt(a.offered)
 	m.expire(e.Stamp)

@@ -242,12 +242,18 @@ func TestBackfillReachesBackToRetention(t *testing.T) {
 	require.Equal(t, []Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.changes.kept)
 }
 
-func TestAShardsFirstEntryChangesAllOfTime(t *testing.T) {
+func TestTheFirstEntryOfANewOrRestoredShardChangesAllOfTime(t *testing.T) {
 	l := newLeader(t, testLimits)
 	l.write(float("a", epoch, 1))
 	l.wait(second)
 	require.Contains(t, l.changes.since(epoch-hour), Change{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: epoch, Backfill: true})
 	require.Empty(t, l.changes.since(epoch+1))
+
+	l.changes.reset(nil, epoch+minute) // as NoteRestored does
+	l.now = epoch + hour
+	l.wait(3 * second)
+	require.NotEmpty(t, l.changes.since(epoch+hour), "what was cached between the restore and the start")
+	require.Empty(t, l.changes.since(epoch+hour+2*second))
 }
 
 func TestSeriesLimitSparesStoredSeries(t *testing.T) {
