@@ -8,7 +8,7 @@ import (
 
 // collectAbove lets the heap grow to floor bytes between collections, however
 // little of it is live. A query node has thousands of goroutines, so each
-// collection is dear, and its memory is there to be used.
+// collection is expensive, and its memory is there to be used.
 func collectAbove(floor int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)

@@ -65,8 +65,9 @@ func (n *node) newHTTPServer() *http.Server {
 	return &http.Server{
 		Handler:        withBodyTimeout(alsoUnder(n.routePrefix, mux)),
 		MaxHeaderBytes: 320 << 10, // the longest query fits, if little of it is escaped
-		// A client's pool holds connections that it has never used, and for those the first of these counts.
-		// If memory is short, api.LimitConnections closes idle and slow ones much sooner.
+		// A client's pool may hold connections that it has never used, and Go applies
+		// ReadHeaderTimeout to those, not IdleTimeout. If memory is short, api.LimitConnections closes
+		// idle and slow ones much sooner.
 		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),

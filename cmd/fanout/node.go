@@ -108,7 +108,8 @@ func (n *node) now() time.Time { return time.Now() }
 
 // run serves a role until ctx ends.
 func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node) (*service, error)) error {
-	// People send it to reload, but the topology, web config and certificates are followed without it.
+	// Operators send SIGHUP to reload a program. A node follows its topology, web config and
+	// certificates without that, and must not die of it.
 	signal.Ignore(syscall.SIGHUP)
 	t, self, err := f.load(role)
 	if err != nil {
@@ -175,10 +176,9 @@ func (n *node) limitResources(role topology.Role) error {
 		}
 		n.memory = size(all / 2 >> 20 << 20)
 	}
-	// Requests may hold half on a query node, whose cache has a quarter and whose
-	// connections a sixteenth. A store needs a quarter for the newest samples and
-	// about 3/16 for its caches. The rest is for garbage; the collector's aim is
-	// soft, so it lies below the limit.
+	// On a query node, requests may hold half of the memory limit, the cache a quarter and connections
+	// a sixteenth. A store needs a quarter for the newest samples and about 3/16 for its caches. The
+	// rest is left for garbage. The collector's limit is soft, so it is set below the node's.
 	requests, connections := int64(n.memory)/2, int64(n.memory)/16
 	if role == topology.Store {
 		requests, connections = int64(n.memory)/8*3, int64(n.memory)/64

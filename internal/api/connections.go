@@ -13,12 +13,14 @@ import (
 )
 
 const (
-	// connectionBytes covers a connection's buffers and stacks, and ordinaryHeader more.
+	// connectionBytes covers a connection's buffers and stacks, and a header of up to ordinaryHeader
+	// bytes.
 	connectionBytes = 40 << 10
 	ordinaryHeader  = 16 << 10
 	// unusualHeader is more than a TLS handshake and a first full record cost.
 	unusualHeader = 128 << 10
-	// A header is held as it is read, as a string and unescaped, and each of its lines is an entry in a map.
+	// A header is held in several copies: as it was read, as a string, and unescaped. Each of its
+	// lines is also an entry in a map.
 	headerCopies, lineBytes = 4, 128
 	// When memory is short, a connection that has gone so long without a whole request is closed.
 	evictAfter = time.Second
@@ -107,7 +109,8 @@ func (l *listener) reserve(n int64, closed *bool) bool {
 	return true
 }
 
-// enter follows the server, which calls a connection active once it has read a request's header.
+// enter tracks the connection's state in the HTTP server, which calls it active once it has read a
+// request's header.
 func (c *connection) enter(state http.ConnState, encrypted bool) {
 	l := c.listener
 	l.mu.Lock()

@@ -18,7 +18,8 @@ const (
 	methodCosts = "costs"
 
 	costPeriod, costPeriods = 10 * time.Minute, 6
-	// A period remembers so many queries and so many clients. When it is full, it forgets the cheaper half.
+	// costEntries is how many queries, and how many clients, the ledger keeps for one period. When it
+	// is full, it forgets the cheaper half.
 	costEntries = 256
 	costsShown  = 20
 	costText    = 1024 // bytes of a query
@@ -31,7 +32,7 @@ type Cost struct {
 	CPUSeconds float64 `json:"cpuSeconds"`
 }
 
-// Costs is the data of /api/v1/status/costs: the dearest of about the last hour.
+// Costs is the data of /api/v1/status/costs: the most expensive queries and clients of about the last hour.
 type Costs struct {
 	Queries []Cost `json:"queries"`
 	Clients []Cost `json:"clients"`

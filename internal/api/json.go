@@ -199,8 +199,8 @@ func (e *encoder) row(g steps.Grid, r steps.Row) {
 	e.raw("}")
 }
 
-// floatRow is where a dashboard's response spends its time. Each head also
-// closes the point before it, so that a point costs one copy and one number.
+// floatRow is where a dashboard's response spends its time. Each item of heads also closes the point
+// before it, so that a point costs one copy and one number.
 func (e *encoder) floatRow(row []float64) {
 	b, open := e.b, false
 	for i, v := range row {

@@ -47,7 +47,8 @@ func (s *server) query(c *call, limit int, r query.Request) error {
 	})
 }
 
-// blameQuery names the one parameter that is checked below this package.
+// blameQuery words a bad request as Prometheus's error about the parameter "query", the only one that
+// is checked below this package.
 func blameQuery(err error) error {
 	if failure.KindOf(err) == failure.BadData {
 		return fmt.Errorf(`invalid parameter "query": %w`, err)

@@ -59,8 +59,8 @@ func (s *server) serve(e endpoint) http.HandlerFunc {
 	}
 }
 
-// clientOf names who shares the stores with the other clients. It is for fairness among
-// people who mean no harm: nothing checks the name.
+// clientOf returns the name under which a request gets its fair share of the stores. Nothing checks
+// the name, so this is no defence against an attacker.
 func (s *server) clientOf(r *http.Request) string {
 	const longest = 64 // it goes to every store
 	user, _, _ := r.BasicAuth()
@@ -96,8 +96,8 @@ func (c *call) run(e endpoint) error {
 	return e(c)
 }
 
-// A reservedBody counts bytes as they arrive, and not as they are promised, so a
-// client must send much to hold much.
+// A reservedBody reserves memory for bytes as they arrive, and not for the Content-Length. So a client
+// cannot hold memory without sending that much.
 type reservedBody struct {
 	io.ReadCloser
 	account *budget.Account
@@ -109,7 +109,8 @@ func (r reservedBody) Read(b []byte) (int, error) {
 	return n, cmp.Or(r.account.Reserve(copies*int64(n)), err)
 }
 
-// read runs work, which goes to the stores, where it can be seen, cancelled and timed out.
+// read runs work that goes to the stores. Meanwhile the request is listed at /api/v1/queries, can be
+// cancelled, and is subject to its timeout.
 func (s *server) read(c *call, text string, work func(context.Context) (query.Stats, error)) error {
 	timeout := min(s.Timeout, c.timeout())
 	if c.err != nil {
@@ -155,8 +156,8 @@ func (c *call) setSealed(through int64) {
 
 var (
 	encoders = sync.Pool{New: func() any { return new(encoder) }}
-	// Looking for repeats makes a matrix only a fifth smaller than Huffman codes
-	// alone do, for several times the work. See BenchmarkPanel.
+	// Responses are compressed with Huffman codes alone. Full gzip would make a matrix only a fifth
+	// smaller, for several times the work. See BenchmarkPanel.
 	compressors = sync.Pool{New: func() any {
 		z, _ := gzip.NewWriterLevel(io.Discard, gzip.HuffmanOnly) // Only a bad level fails.
 		return z

@@ -72,8 +72,8 @@ func (s *spool) Write(b []byte) (int, error) {
 	return s.file.Write(b)
 }
 
-// reuseMemory takes a used buffer at the first write, and no sooner: nothing is
-// reserved for a request that waits, and thousands may.
+// reuseMemory takes a buffer from an earlier response, at the first write and no sooner. Thousands of
+// requests may be waiting for their results, and no memory is reserved for their buffers.
 func (s *spool) reuseMemory() {
 	if s.memory.Cap() == 0 {
 		if b, ok := s.node.buffers.Get().(*bytes.Buffer); ok {
@@ -82,7 +82,8 @@ func (s *spool) reuseMemory() {
 	}
 }
 
-// fits leaves queries the last quarter of the pool. A buffer may have twice the room that it uses.
+// fits reports whether n more bytes may stay in memory. It leaves the last quarter of the pool to
+// queries, and allows for a buffer to have twice the room that it uses.
 func (s *spool) fits(n int) bool {
 	pool := s.node.pool
 	return s.memory.Len()+n <= spoolMemory && pool.Used() < pool.Size()/4*3 && s.account.Reserve(2*int64(n)) == nil

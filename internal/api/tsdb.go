@@ -9,7 +9,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
-// headWindow is about what Prometheus's head holds, which its status is of.
+// headWindow is the default window of status/tsdb. Prometheus reports on its head block, which holds
+// about this much.
 const headWindow = 2 * time.Hour
 
 // tsdbStatus lists the metrics, jobs and labels that have the most series in a window.

@@ -12,7 +12,7 @@ const (
 	retryTicks = 10
 )
 
-// An applier is the machine's side of a replica. The machine works on another
+// An applier is the part of a replica that feeds its state machine. The machine works on another
 // goroutine, one job at a time, so that it never holds up a heartbeat.
 type applier struct {
 	// applied can be ahead of a log that has lost its end.
@@ -24,18 +24,20 @@ type applier struct {
 	working    bool
 	jobs       []func() func() // waiting for their turn
 	machineErr error
-	retryAt    int // ticks, as is the next
+	retryAt    int // in ticks, like the next field
 	saveAt     int
 
 	catchUp
 }
 
-// canReplay reports whether entries can carry the machine on from where it is, so that it needs no snapshot.
+// canReplay reports whether the state machine can be brought up to date by applying entries, and so
+// needs no snapshot.
 func (g *Group) canReplay() bool {
 	return g.log.exists() && !g.log.machineCorrupt && !g.restoring && g.applied > 0
 }
 
-// sound reports whether, moreover, the replica's own log reaches back to the machine.
+// sound reports whether the state machine needs no snapshot, and the replica's own log has the entries
+// that the machine needs next.
 func (g *Group) sound() bool { return g.canReplay() && g.applied >= g.log.base.index }
 
 func (g *Group) work(job func() (then func())) {

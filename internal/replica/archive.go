@@ -142,36 +142,36 @@ func (f *archiveFile) write(disk wal.Disk, priorTerm uint64, slots []slot, read 
 }
 
 // read returns the entries from index on: one, and more while they fit in maxBytes.
-func (f archiveFile) read(disk wal.Disk, index uint64, maxBytes int) (b batch, err error) {
+func (f archiveFile) read(disk wal.Disk, index uint64, maxBytes int) (b entriesReply, err error) {
 	file, size, err := disk.Open(f.name())
 	if err != nil {
-		return batch{}, err
+		return entriesReply{}, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	errDamaged := fmt.Errorf("%s is damaged", f.name())
 	offsets := make([]byte, 4*(f.last-index+2))
 	if n, _ := file.ReadAt(offsets, 4*int64(index-f.first)); n < len(offsets) {
-		return batch{}, errDamaged
+		return entriesReply{}, errDamaged
 	}
 	offset := func(i int) int64 { return int64(binary.LittleEndian.Uint32(offsets[4*i:])) }
 	count := 0
 	for ; count < len(offsets)/4-1 && (count == 0 || offset(count+1)-offset(0) <= int64(maxBytes)); count++ {
 		if offset(count+1) < offset(count)+archiveEntryHeader || offset(count+1) > size {
-			return batch{}, errDamaged
+			return entriesReply{}, errDamaged
 		}
 	}
 	data := make([]byte, offset(count)-offset(0))
 	if n, _ := file.ReadAt(data, offset(0)); n < len(data) {
-		return batch{}, errDamaged
+		return entriesReply{}, errDamaged
 	}
 	for i := range count {
 		entry := data[offset(i)-offset(0) : offset(i+1)-offset(0)]
 		if binary.LittleEndian.Uint32(entry) != crc32.ChecksumIEEE(entry[4:]) {
-			return batch{}, errDamaged
+			return entriesReply{}, errDamaged
 		}
 		e, err := entryIn(entry[archiveEntryHeader:])
 		if err != nil || e.GetIndex() != index+uint64(i) {
-			return batch{}, errDamaged
+			return entriesReply{}, errDamaged
 		}
 		b.entries = append(b.entries, e)
 	}
@@ -179,8 +179,8 @@ func (f archiveFile) read(disk wal.Disk, index uint64, maxBytes int) (b batch, e
 	return b, nil
 }
 
-// readArchive reads on another goroutine. A file that cannot be read is given up, and yields an empty batch.
-func (c *core) readArchive(f archiveFile, index uint64, maxBytes int, done func(batch)) {
+// readArchive reads on another goroutine. A file that cannot be read is given up, and yields no entries.
+func (c *core) readArchive(f archiveFile, index uint64, maxBytes int, done func(entriesReply)) {
 	c.host.run(func() func() {
 		b, err := f.read(c.archive.disk, index, maxBytes)
 		return func() {
@@ -219,8 +219,9 @@ func (c *core) compact() {
 	}
 }
 
-// release reports whether the log can be cut at index, and works towards that.
-// The more segments the log has, the less it waits for.
+// release reports whether the log can be cut at index. If it cannot, release starts what will allow
+// it, such as a checkpoint. A short log waits until every replica has saved its entries. A longer one
+// waits only for peers that Raft is still feeding, and at mostSegments for no peer.
 func (g *Group) release(index uint64, segments int) bool {
 	l := g.log
 	switch {
@@ -255,8 +256,8 @@ func (g *Group) rewriteUncommitted() {
 	}
 }
 
-// need returns the index after which this replica would need entries from
-// elsewhere, if it restarted now. It is 0 while the replica needs a snapshot.
+// need returns the index up to which this replica could recover from its own disk, if it restarted
+// now. Peers keep the entries after it. It is 0 while the replica needs a snapshot.
 func (g *Group) need() uint64 {
 	l, durable := g.log, g.machine.Durable()
 	switch {

@@ -10,9 +10,10 @@ import (
 // backupKey names a shard's offer to a backup. No store has an empty name.
 func backupKey(shard int) offerKey { return offerKey{shard, ""} }
 
-// Export puts a snapshot of g's machine into a folder, and returns its base for Restore. It fails as
-// unavailable until the machine has saved index atLeast, which it asks for. The folder lasts until
-// Unexport or the next Export, or until Exported has not been called for some minutes.
+// Export puts a snapshot of g's machine into a folder, and returns the log's base at that snapshot,
+// which Restore takes. If the machine has not yet saved index atLeast, Export asks for a checkpoint
+// and fails as unavailable. The folder lasts until Unexport or the next Export, or until Exported has
+// not been called for some minutes.
 func (n *Node) Export(g *Group, atLeast uint64) (dir string, base []byte, err error) {
 	o, err := n.newOffer(g, atLeast)
 	if err != nil {
@@ -37,9 +38,9 @@ func (n *Node) Unexport(shard int) { n.offers.withdraw(backupKey(shard)) }
 
 // Restore writes the first log of a store whose machines come from Export. bases are by shard.
 //
-// In a new cluster, each shard's group begins at its base, on the stores that shards names. In the cluster
-// that was exported, the result is just what the store's disk once was. So it is as safe as any old disk, also
-// beside peers that have gone on.
+// In a new cluster, each shard's group begins at its base, on the stores that shards names. In the
+// cluster that was backed up, the result equals an old copy of the store's disk. So it is as safe as
+// any old disk, even if the store's peers have kept running.
 func Restore(dir, name string, shards [][]string, bases [][]byte, newCluster bool) error {
 	return foundAt(logIn(dir), name, shards, func(shard int) (base, error) {
 		d := wire.NewDecoder(bases[shard])

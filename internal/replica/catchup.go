@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A catchUp brings a machine to where Raft can feed it again, when the leader's
-// log or its own no longer reaches back to it.
+// A catchUp brings a state machine up to date when Raft cannot, because the entries that it needs next
+// have been cut from the leader's log or from its own.
 //
 // The replica pulls committed entries from any sound peer, out of that peer's
 // archive and then its log, and applies them without logging them. When it has
@@ -32,11 +32,11 @@ type catchUp struct {
 
 	corruptCopies []string // the source of each snapshot that failed its checksums, since the last that passed
 
-	gauge
+	speedMeter
 }
 
-// A batch is a peer's answer to a request for entries.
-type batch struct {
+// An entriesReply is a peer's answer to a request for entries.
+type entriesReply struct {
 	entries   []*raftpb.Entry // committed and consecutive; none if the peer has none to give
 	priorTerm uint64          // of the entry before them
 	tip       base            // where the peer's own machine is; at index 0 if it cannot help
@@ -45,7 +45,7 @@ type batch struct {
 // catchingUp reports whether Raft alone cannot bring the machine up to date.
 func (g *Group) catchingUp() bool { return !g.sound() || g.outrunAt > g.log.commit }
 
-// goal returns the index that the machine must reach, so that a log continues it.
+// goal returns the index that the machine must reach before Raft can feed it again.
 func (g *Group) goal() uint64 { return max(g.outrunAt, g.log.base.index) }
 
 // steerCatchUp takes the next step, if it is time for one.
@@ -83,7 +83,7 @@ func (g *Group) unapplied(entries []*raftpb.Entry) []*raftpb.Entry {
 func (g *Group) fetch() {
 	if f, ok := g.core.archive.find(g.shard, g.applied+1); ok && g.canReplay() {
 		g.fetching = true // the log went on while a snapshot was on its way
-		g.core.readArchive(f, g.applied+1, applyBytes, func(b batch) { g.fetching, g.fetched = false, b.entries })
+		g.core.readArchive(f, g.applied+1, applyBytes, func(b entriesReply) { g.fetching, g.fetched = false, b.entries })
 		return
 	}
 	sources := g.sources()
@@ -117,13 +117,13 @@ func (g *Group) fetchEntries(from string) {
 		term, _ = g.log.Term(after) // 0 if it has been cut
 	}
 	g.fetching = true
-	g.core.host.fetchEntries(g.shard, from, after, func(b batch, err error) {
+	g.core.host.fetchEntries(g.shard, from, after, func(b entriesReply, err error) {
 		g.fetching = false
 		reached := after+uint64(len(b.entries)) >= b.tip.index && b.tip.index >= g.goal()
 		switch {
 		case err != nil:
 			g.logger.Warn("could not fetch entries from a peer; will try again", "from", from, "err", err)
-			g.source, g.fetchAt, g.fetchErr = "", g.core.ticks+beatTicks, err
+			g.source, g.fetchAt, g.fetchErr = "", g.core.ticks+heartbeatTicks, err
 		case len(b.entries) == 0 && !reached, len(b.entries) > 0 && term != 0 && term != b.priorTerm:
 			// The terms differ only if an operator's recovery has replaced entries that this machine applied.
 			g.lacking = append(g.lacking, from)
@@ -155,7 +155,7 @@ func (g *Group) fetchSnapshot(sources []string) {
 			if !repeated {
 				g.logger.Warn("could not copy a snapshot from a peer; will resume", "from", from, "err", err)
 			}
-			g.source, g.fetchAt = "", g.core.ticks+beatTicks
+			g.source, g.fetchAt = "", g.core.ticks+heartbeatTicks
 		} else {
 			g.logger.Info("copied a snapshot from a peer", "from", from, "index", g.applied)
 			g.core.host.discard(g.shard)
@@ -188,8 +188,9 @@ func (g *Group) replaceMachine(change func() error, done func(error)) {
 	g.work(func() func() {
 		err := change()
 		return func() {
-			// The next state may be older than this one was, and lack a backfill that
-			// this replica has vouched for.
+			// The new state may be older than the one that it replaces, and lack a backfill that this
+			// replica has confirmed. So the replica must not answer until it has applied as much
+			// again.
 			g.answerAfter = later(g.answerAfter, g.stampedAt)
 			g.restoring, g.stampedAt, g.appliedTerm, g.fetched = false, position{}, 0, nil
 			g.log.machineCorrupt, g.log.dirty = true, true
@@ -205,29 +206,29 @@ func (g *Group) restartLogAt(at base) {
 	if at.index > l.base.index && !l.has(at.position) {
 		g.stopRaft()
 		l.cut(at)
-		l.enter(at.term, idOf(g.core.name))
+		l.enterTerm(at.term, idOf(g.core.name))
 	}
 }
 
 // giveEntries answers a peer that has everything up to after.
-func (g *Group) giveEntries(after uint64, maxBytes int, done func(batch)) {
+func (g *Group) giveEntries(after uint64, maxBytes int, done func(entriesReply)) {
 	l := g.log
 	// The peer's log will start again here, so it must be an index that a machine can be saved at.
 	index := max(g.machine.Durable(), g.stampedAt.index)
-	if !g.sound() || index < l.base.index || index > g.vouchedFor() {
-		done(batch{})
+	if !g.sound() || index < l.base.index || index > g.appliedPrefix() {
+		done(entriesReply{})
 		return
 	}
-	b := batch{tip: l.baseAt(index)}
+	b := entriesReply{tip: l.baseAt(index)}
 	switch f, archived := g.core.archive.find(g.shard, after+1); {
 	case after >= index:
 	case after >= l.base.index:
 		b.priorTerm = l.baseAt(after).term
 		if b.entries, _ = l.Entries(after+1, index+1, uint64(maxBytes)); l.damage != nil {
-			b = batch{}
+			b = entriesReply{}
 		}
 	case archived:
-		g.core.readArchive(f, after+1, maxBytes, func(old batch) { done(batch{old.entries, old.priorTerm, b.tip}) })
+		g.core.readArchive(f, after+1, maxBytes, func(old entriesReply) { done(entriesReply{old.entries, old.priorTerm, b.tip}) })
 		return
 	}
 	done(b)
@@ -248,7 +249,7 @@ func (g *Group) export(dir string, atLeast uint64, done func(base, error)) {
 	g.work(func() func() {
 		index, err := snapshotOf(g.machine, dir, atLeast)
 		return func() {
-			if err == nil && (index < max(atLeast, g.log.base.index) || index > g.vouchedFor()) {
+			if err == nil && (index < max(atLeast, g.log.base.index) || index > g.appliedPrefix()) {
 				err = g.unavailable("it has no snapshot to give yet")
 			}
 			if err != nil {
@@ -261,10 +262,10 @@ func (g *Group) export(dir string, atLeast uint64, done func(base, error)) {
 	})
 }
 
-// vouchedFor returns the index up to which the log is the one that the machine
-// has applied. After a restart the machine can be past the saved commit index,
-// and the group may commit nothing more until a peer has its snapshot.
-func (g *Group) vouchedFor() uint64 {
+// appliedPrefix returns the index up to which the log is known to hold the entries that the machine has
+// applied. The commit index alone is not enough: after a restart the machine can be past the saved
+// commit index, and the group may commit nothing more until a peer has been given a snapshot.
+func (g *Group) appliedPrefix() uint64 {
 	if g.joined && g.fetchedUpTo <= g.log.commit {
 		return g.log.last().index
 	}

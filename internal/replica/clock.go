@@ -18,8 +18,8 @@ import (
 //     drift. It does not follow a jump, since it cannot tell a fault from a
 //     correction. An operator can (AdvanceClock).
 //
-// A clock is held as its origin: the Unix time that it showed, or would have, when
-// this process's uptime was 0.
+// A clock is stored as its origin: the Unix time that it showed, or would have shown, when this
+// process's uptime was 0. Its reading is the origin plus the uptime.
 const (
 	// MaxSkew is how far a shard's clock is from the true time, if most of the
 	// wall clocks were right when it was set.
@@ -164,8 +164,8 @@ func (g *Group) wallOrigins() (origins []time.Duration, silent int) {
 	return origins, silent
 }
 
-// wallOffset returns how far the holders' median wall clock is ahead of the shard's
-// clock. A silent holder sides with the shard's clock, and so does a tie.
+// wallOffset returns how far the holders' median wall clock is ahead of the shard's clock. A silent
+// holder counts as agreeing with the shard's clock, and a tie goes to the shard's clock too.
 func (g *Group) wallOffset() time.Duration {
 	own := g.clock.get()
 	origins, silent := g.wallOrigins()
@@ -179,7 +179,8 @@ func (g *Group) wallOffset() time.Duration {
 	return min(max(own, origins[(len(origins)-1)/2]), origins[len(origins)/2]) - own
 }
 
-// stamp returns a proposal with what it says of time and of the other replicas. The replica leads, and its clock is set.
+// stamp returns a proposal with its stamp, its wall clock offset and the index that all replicas have
+// applied. The replica must lead, and its clock must be set.
 func (g *Group) stamp() proposal {
 	g.passTime(g.lastStamp)
 	g.lastStamp = max(g.lastStamp, g.Now())

@@ -22,13 +22,13 @@ type configuration struct {
 	voters []string
 	// incoming is a learner that is catching up to become a holder, if there is one.
 	incoming string
-	// outgoing is the store whose vote this change took, if it took one. A replica
-	// that has not heard of this configuration's commit can still be elected with that vote,
-	// but not once any later configuration is committed.
+	// outgoing is the store that lost its vote by this change, if one did. A replica that has not
+	// heard of this configuration's commit can still be elected with that store's vote. That danger
+	// ends once any later configuration is committed.
 	outgoing string
 	removals []removal
-	// version is that of the newest topology under which the configuration has changed.
-	// An older one may lack a store because it had not been added yet.
+	// version is that of the newest topology under which the configuration has changed. If an older
+	// topology lacks a store, the store may have been added since, and was not necessarily removed.
 	version int
 	fork    fork
 }
@@ -77,7 +77,8 @@ func (r configuration) withoutVoter(name string) configuration {
 	return r
 }
 
-// withoutHolder puts the last holder, who came last, in the place of the one that leaves.
+// withoutHolder drops a holder, and moves the newest holder, which is last in the list, into its
+// place.
 func (r configuration) withoutHolder(name string) configuration {
 	holders, last := slices.Clone(r.holders), len(r.holders)-1
 	holders[slices.Index(holders, name)] = holders[last]

@@ -20,17 +20,17 @@ import (
 )
 
 const (
-	// Elections are timed in ticks, and ticks that a starved or paused process
-	// misses are not made up for: it does not blame its own stall on the leader.
-	tick         = 100 * time.Millisecond
-	beatTicks    = 5   // between heartbeats, and between the entries of an idle leader
-	silenceTicks = 12  // without a word, after which a peer is given up
-	lateTicks    = 30  // for which one late tick is remembered
-	starvedTicks = 150 // the same, for a stall that follows it in that time
-	lossyTicks   = 100 // for which a lost packet is remembered
-	hiddenTicks  = 25  // without a word from a client, after which others make better leaders
+	// Elections are timed in ticks. A starved or paused process does not make up for the ticks that it
+	// missed, so it never takes its own stall for the leader's silence.
+	tick           = 100 * time.Millisecond
+	heartbeatTicks = 5   // between heartbeats, and between the entries of an idle leader
+	silenceTicks   = 12  // without a message, after which a peer counts as gone
+	lateTicks      = 30  // for which the core counts as starved after one late tick
+	starvedTicks   = 150 // for which it counts as starved after a second stall in that time
+	lossyTicks     = 100 // for which a lost packet is remembered
+	unreachedTicks = 25  // without a call from a query node, after which other stores make better leaders
 
-	beat    = beatTicks * tick
+	beat    = heartbeatTicks * tick
 	silence = silenceTicks * tick
 
 	defaultLogBytes = 64 << 20
@@ -52,7 +52,7 @@ type host interface {
 	// run calls job on another goroutine, and then what job returns.
 	run(job func() func())
 	// fetchEntries asks a peer's giveEntries for what follows an index.
-	fetchEntries(shard int, from string, after uint64, done func(batch, error))
+	fetchEntries(shard int, from string, after uint64, done func(entriesReply, error))
 	// fetchSnapshot copies a snapshot from one of the sources, preferably the first,
 	// into a folder. What a failed call has copied is kept for the next, until discard.
 	fetchSnapshot(shard int, sources []string, atLeast uint64, done func(from, dir string, at base, err error))
@@ -64,8 +64,8 @@ type host interface {
 	recoveryAsked(shard int) bool
 }
 
-// A core is all the replicas of one node. After each batch of events, its host
-// calls flush.
+// A core is the event loop of all the replicas on one node. After each batch of events, its host calls
+// flush.
 type core struct {
 	name   string
 	host   host
@@ -76,7 +76,7 @@ type core struct {
 	tickedAt    time.Duration
 	wokeAt      time.Duration // the end of its last stall
 	starvedTill int           // ticks
-	// reached is set by any goroutine that hears from a client. Each tick moves it to reachedAt.
+	// reached is set by any goroutine that hears from a query node. Each tick moves it to reachedAt.
 	reached   atomic.Bool
 	reachedAt int // ticks; 0 until the first
 
@@ -89,9 +89,9 @@ type core struct {
 	file    *wal.Log
 	archive archive
 	written atomic.Int64 // bytes of log, since the start
-	// tombstones are the erased logs of shards that have moved away. Each still knows
-	// where to, for a peer whose configuration is out of date. Otherwise two such peers
-	// could take this store for a third with an empty disk, and revive the past.
+	// tombstones are the erased logs of shards that have moved away. Each keeps the configuration that
+	// replaced this store, to tell a peer whose own is out of date. Otherwise two such peers could
+	// take this store for a third member with an empty disk, and revive the old group.
 	tombstones map[int]*log
 	writeErr   error // while set, no group takes part in Raft
 	writeAfter int   // the tick at which to try the disk again
@@ -181,8 +181,9 @@ func (c *core) replace(t *topology.Topology) {
 	}
 }
 
-// missed reports whether a peer counts on a replica here, or waits for it to acknowledge its
-// removal, and there is no trace of it: the disk was lost while the shard was moving away.
+// missed reports whether this store has no trace of a shard, although a peer counts on its replica or
+// waits for it to acknowledge its removal. That happens if the disk was lost while the shard was
+// moving away.
 func (c *core) missed(shard int) bool {
 	var tombstoneIndex uint64
 	if tombstone := c.tombstones[shard]; tombstone != nil {
@@ -242,7 +243,8 @@ func (c *core) place(t *topology.Topology) (err error) {
 func (c *core) tick() {
 	c.ticks++
 	now := c.host.uptime()
-	// One late tick may be a hiccup, and a longer gap a pause. Another stall soon after is load.
+	// One late tick may be chance, and one long gap may be a pause. A second stall soon after means
+	// that the machine is overloaded.
 	if gap := now - c.tickedAt; gap > 3*tick && c.starved() {
 		c.starvedTill = c.ticks + starvedTicks
 	} else if gap > 3*tick && gap < silence && c.ticks > 1 {
@@ -263,7 +265,7 @@ func (c *core) tick() {
 	for _, g := range c.held() {
 		g.tick()
 	}
-	if c.ticks%beatTicks == 0 && c.missesAny() {
+	if c.ticks%heartbeatTicks == 0 && c.missesAny() {
 		c.replace(c.topology)
 	}
 	c.compact()
@@ -272,9 +274,9 @@ func (c *core) tick() {
 // starved reports whether this process has lately been short of CPU or disk.
 func (c *core) starved() bool { return c.ticks < c.starvedTill }
 
-// hidden reports whether clients have stopped reaching this node. Its peers may
-// still, and so would never depose a leader that nobody can write to.
-func (c *core) hidden() bool { return c.reachedAt > 0 && c.ticks-c.reachedAt > hiddenTicks }
+// unreached reports whether query nodes have stopped reaching this node. Its peers may still reach it, so
+// Raft alone would never depose a leader that nobody can write to.
+func (c *core) unreached() bool { return c.reachedAt > 0 && c.ticks-c.reachedAt > unreachedTicks }
 
 // flush carries out all that the events since the last flush have led to. The
 // entries of every group go to disk in one write, so that proposals which
@@ -297,7 +299,7 @@ type ready struct {
 func (c *core) round() bool {
 	var readies []ready
 	for _, g := range c.held() {
-		if g.steer(); g.inOffice() {
+		if g.steer(); g.leadsThisTerm() {
 			g.reshape()
 		}
 		var rd raft.Ready
@@ -379,7 +381,7 @@ func (c *core) write(records [][]byte) ([]wal.Position, bool) {
 	} else if err == nil && c.writeErr != nil {
 		c.logger.Info("the log can be written again")
 	}
-	c.writeErr, c.writeAfter = err, c.ticks+beatTicks
+	c.writeErr, c.writeAfter = err, c.ticks+heartbeatTicks
 	if err != nil {
 		for _, g := range c.held() {
 			g.stopRaft()

@@ -91,7 +91,8 @@ func (n *Node) copyOf(shard int) (copyState, bool) {
 	return copyState{}, false
 }
 
-// discard keeps the note: if another snapshot is needed, that source has the most files in common with this one.
+// discard deletes a download, but keeps the note that names its source. If another snapshot is needed,
+// that source has the most files in common with this replica.
 func (n *Node) discard(shard int) {
 	n.downloads.mu.Lock()
 	delete(n.downloads.shards, shard)
@@ -164,7 +165,7 @@ func (n *Node) download(g *Group, from string, atLeast uint64) (base, error) {
 	if err != nil {
 		return base{}, err
 	}
-	lengths, err := takeStock(n.downloadDir(g.shard), o, g.machine)
+	lengths, err := prepareDownload(n.downloadDir(g.shard), o, g.machine)
 	if err != nil {
 		return base{}, err
 	}
@@ -190,9 +191,9 @@ func (n *Node) download(g *Group, from string, atLeast uint64) (base, error) {
 	return o.at, nil
 }
 
-// takeStock deletes from dir what is no part of the offer, adds what the machine
-// has already, and returns the length of each file that is then there.
-func takeStock(dir string, o offer, m Machine) (map[string]int64, error) {
+// prepareDownload deletes from dir the files that are not in the offer, links in those that the machine has
+// already, and returns the length of each file that is then there.
+func prepareDownload(dir string, o offer, m Machine) (map[string]int64, error) {
 	present, err := filesIn(dir)
 	if err != nil {
 		return nil, err

@@ -16,25 +16,25 @@ const (
 	// A leader that has stepped down leaves the lead to others for this long, since
 	// links that come and go would win it back.
 	avoidLeadTicks = 4 * steadyTicks
-	// It does not stand at all for this long. Its log is the longest, so it would win.
+	// It does not campaign at all for this long. Its log is the longest, so it would win.
 	restTicks = 2 * silenceTicks
 	// slowTrip is a round trip in which TCP has had to send something twice.
 	slowTrip = 3 * tick
 )
 
-// An election holds a replica's timers. They are kept here and not by Raft,
-// whose timeouts can neither be seeded, nor favour a store, nor allow for load.
+// An election holds a replica's election timers. They are kept here because the library's own timeouts
+// cannot be seeded, cannot favour one store, and do not allow for load.
 type election struct {
-	leader        uint64 // as Raft last said
-	leaderTerm    uint64
-	quiet         int // ticks since a leader was heard
-	standAt       int // the value of quiet at which to stand for election
-	led           int // ticks as leader in this term
-	handOverAt    int // the value of led from which to try a handover
-	avoidLeadTill int // the core's tick until which others make better leaders
-	restsTill     int // the core's tick until which it does not stand
-	commitAtBeat  uint64
-	answeredAt    map[uint64]int // by follower: the value of led at its last answer
+	leader            uint64 // as Raft last said
+	leaderTerm        uint64
+	quiet             int // ticks since a leader was heard
+	campaignAt        int // the value of quiet at which to campaign
+	led               int // ticks as leader in this term
+	handOverAt        int // the value of led from which to try a handover
+	avoidLeadTill     int // the core's tick until which others make better leaders
+	restsTill         int // the core's tick until which it does not campaign
+	commitAtHeartbeat uint64
+	answeredAt        map[uint64]int // by follower: the value of led at its last answer
 }
 
 func (g *Group) leads() bool {
@@ -44,7 +44,7 @@ func (g *Group) leads() bool {
 // fitToLead reports whether this replica should lead. One that is not may still win
 // an election, since its log may be the only complete one; it then hands over.
 func (g *Group) fitToLead() bool {
-	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.hidden() &&
+	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.unreached() &&
 		g.core.ticks >= g.avoidLeadTill && g.clock.set()
 }
 
@@ -58,18 +58,19 @@ func (g *Group) hasGrayFailure() bool {
 	})
 }
 
-// standIn sets the time to stand: after ticks, and after every better candidate.
-func (g *Group) standIn(ticks int) {
+// campaignIn schedules this replica's next campaign: after so many ticks, and after the turn of every
+// better candidate.
+func (g *Group) campaignIn(ticks int) {
 	rank := slices.Index(g.preferredLeaders, g.core.name)
 	if rank < 0 || !g.fitToLead() {
 		rank = len(g.preferredLeaders)
 	}
-	g.standAt = g.quiet + ticks + 1 + rankTicks*rank + g.core.rand.IntN(2)
+	g.campaignAt = g.quiet + ticks + 1 + rankTicks*rank + g.core.rand.IntN(2)
 }
 
 func (g *Group) heardLeader(age int) {
 	g.quiet = min(g.quiet, age)
-	g.standIn(silenceTicks + 1 - g.quiet) // by then the other follower has given up on it too
+	g.campaignIn(silenceTicks + 1 - g.quiet) // by then the other follower has given up on it too
 }
 
 func (g *Group) tickFollower() {
@@ -79,27 +80,27 @@ func (g *Group) tickFollower() {
 	if g.quiet++; g.quiet >= silenceTicks {
 		_ = g.raft.ForgetLeader() // fails only in a mode that we do not use
 	}
-	if g.quiet >= g.standAt && g.core.ticks >= g.restsTill {
+	if g.quiet >= g.campaignAt && g.core.ticks >= g.restsTill {
 		_ = g.raft.Campaign() // a round of pre-votes, which disturbs no live leader
-		g.standIn(2)
+		g.campaignIn(2)
 	}
 }
 
-// noteLeaderGone skips the wait for silence when the leader reports that it no
-// longer leads, and the wait for its turn if it will not stand.
+// noteLeaderGone brings the campaign forward when the leader itself reports that it no longer leads.
+// There is no need to wait for its silence, nor for its turn as a candidate if it is not fit to lead.
 func (g *Group) noteLeaderGone(p *peer, r *report) {
 	if g.raft == nil || g.leader != p.id || r.leading || r.term < g.log.term {
 		return
 	}
 	_ = g.raft.ForgetLeader()
-	g.standIn(0)
+	g.campaignIn(0)
 	if !r.fitToLead && slices.Index(g.preferredLeaders, p.name) < slices.Index(g.preferredLeaders, g.core.name) {
-		g.standAt -= rankTicks
+		g.campaignAt -= rankTicks
 	}
 }
 
-// inOffice reports whether this replica leads, and noteLeader has set its timers for this term.
-func (g *Group) inOffice() bool {
+// leadsThisTerm reports whether this replica leads, and noteLeader has set its timers for this term.
+func (g *Group) leadsThisTerm() bool {
 	return g.leads() && g.leaderTerm == g.raft.BasicStatus().GetTerm() && g.leader == idOf(g.core.name)
 }
 
@@ -110,24 +111,24 @@ func (g *Group) noteLeader() {
 	}
 	if g.leader == s.ID && s.RaftState == raft.StateFollower {
 		g.quiet = 0
-		g.standIn(beatTicks)
+		g.campaignIn(heartbeatTicks)
 	}
 	g.leader, g.leaderTerm = s.Lead, s.GetTerm()
 	if s.Lead == s.ID {
 		g.logger.Info("leading", "term", s.GetTerm())
-		g.quiet, g.led, g.handOverAt, g.commitAtBeat = 0, 0, 0, g.log.commit
+		g.quiet, g.led, g.handOverAt, g.commitAtHeartbeat = 0, 0, 0, g.log.commit
 		g.answeredAt = map[uint64]int{}
 		g.lastStamp = g.log.baseAt(g.log.last().index).stamp
 		g.proposeTick()
-		for range g.core.ticks % beatTicks {
-			g.raft.Tick() // so that all of the node's heartbeats fall on its beat, and share envelopes
+		for range g.core.ticks % heartbeatTicks {
+			g.raft.Tick() // so that all of the node's heartbeats fall on the same tick, and share envelopes
 		}
 	}
 	g.askReadIndexes()
 }
 
 func (g *Group) tickLeader() {
-	// A handover would have to cross the same bad links; falling silent does not.
+	// A leader with bad links just stops, since a handover would have to cross those same links.
 	if g.led++; g.lostQuorum() || g.hasGrayFailure() && g.handingOver() {
 		g.logger.Info("stepping down, for want of a prompt quorum")
 		if !slices.ContainsFunc(g.log.configuration().voters, g.isRejoining) { // or else the links are not to blame
@@ -137,11 +138,11 @@ func (g *Group) tickLeader() {
 		return
 	}
 	g.raft.Tick()
-	if g.core.ticks%beatTicks == 0 {
-		if g.core.ticks-g.proposedAt >= beatTicks/2 {
+	if g.core.ticks%heartbeatTicks == 0 {
+		if g.core.ticks-g.proposedAt >= heartbeatTicks/2 {
 			g.proposeTick()
 		}
-		g.commitAtBeat = g.log.commit
+		g.commitAtHeartbeat = g.log.commit
 	}
 	g.handOver()
 }

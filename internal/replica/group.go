@@ -69,13 +69,13 @@ func (g *Group) tick() {
 	if g.hasGrayFailure() {
 		g.avoidLeadTill = g.core.ticks + avoidLeadTicks
 	}
-	if g.inOffice() {
+	if g.leadsThisTerm() {
 		g.tickLeader()
 	} else if g.raft != nil && !g.leads() {
 		g.tickFollower()
 	}
-	if g.core.ticks%beatTicks == 0 {
-		g.heedOperator()
+	if g.core.ticks%heartbeatTicks == 0 {
+		g.obeyRecover()
 		g.retire()
 	}
 }
@@ -107,7 +107,7 @@ func (g *Group) steer() {
 		g.publish()
 		g.corruption.Store(nil)
 	}
-	g.heedFork()
+	g.obeyFork()
 	if !g.joined {
 		g.join()
 	}
@@ -125,7 +125,7 @@ func (g *Group) startRaft() {
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        idOf(g.core.name),
 		ElectionTick:              math.MaxInt32, // see election
-		HeartbeatTick:             beatTicks,
+		HeartbeatTick:             heartbeatTicks,
 		Storage:                   g.log,
 		Applied:                   g.log.commit, // Raft only hands us changes of membership
 		MaxSizePerMsg:             256 << 10,
@@ -140,13 +140,13 @@ func (g *Group) startRaft() {
 	if err != nil {
 		panic(err)
 	}
-	g.standIn(0)
+	g.campaignIn(0)
 }
 
 func (g *Group) stopRaft() { g.raft, g.leader = nil, raft.None }
 
-// step passes a peer's message to Raft, if that is running. The message shows
-// only that its sender and its link worked age ticks ago.
+// step passes a peer's message to Raft, if Raft is running. The message was sent age ticks ago, so it
+// shows only that the sender was alive then.
 func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 	if m.GetFrom() != from.id && m.GetType() == raftpb.MsgReadIndex {
 		return nil // passed on by a store that no longer leads; the asker will ask again
@@ -168,7 +168,8 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 			g.answeredAt[m.GetFrom()] = max(g.answeredAt[m.GetFrom()], g.led-age)
 		}
 	case raftpb.MsgSnap:
-		// It brings no data. Raft may see it only if it will have no use for any.
+		// A snapshot message carries no data, only where the leader's log starts. Raft may see it only
+		// if this replica has that entry already. Otherwise a catch-up fetches the data.
 		meta := m.GetSnapshot().GetMetadata()
 		if meta.GetIndex() > g.log.commit && !g.log.has(position{meta.GetTerm(), meta.GetIndex()}) {
 			g.outrunAt = meta.GetIndex()
@@ -178,8 +179,8 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 	return g.stepRaft(m)
 }
 
-// queue puts in the outboxes either a leader's messages, which need not wait
-// for its disk, or all the others, which must.
+// queue puts some of the messages in the outboxes. If early is set, it takes those of a leader, which
+// need not wait for the disk. Otherwise it takes the rest, which must.
 func (g *Group) queue(messages []*raftpb.Message, early bool) {
 	for _, m := range messages {
 		if kind := m.GetType(); early != (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) {
@@ -192,8 +193,8 @@ func (g *Group) queue(messages []*raftpb.Message, early bool) {
 	}
 }
 
-// isNews is false for an acknowledgement that repeats the last, as the reply to
-// word of a commit does. That is one message in four, and it can wait for company.
+// isNews is false for an acknowledgement that repeats the last one, as the reply to a new commit index
+// does. One message in four is of that kind, and it can wait until another goes to the same peer.
 func (g *Group) isNews(m *raftpb.Message) bool {
 	if m.GetType() != raftpb.MsgAppResp || m.GetReject() {
 		return true
@@ -225,7 +226,7 @@ func (g *Group) advance(rd raft.Ready) {
 			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 		case raftpb.MsgVote, raftpb.MsgVoteResp:
 			if !m.GetReject() {
-				g.standIn(silenceTicks) // let this election run its course
+				g.campaignIn(silenceTicks) // let this election run its course
 			}
 		}
 	}

@@ -7,25 +7,27 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// A rejoin is a replica's way from a disk that it cannot trust to one that Raft can.
+// A rejoin is the state of a replica's repair of its disk, which it goes through at every start,
+// before it runs Raft.
 //
-// The disk may be empty or an old copy, so the replica may have acknowledged
-// entries and cast votes that it no longer knows of. But each such entry is in
-// the log of another voter too, and whoever it voted for has saved that term. So
-// it polls the other voters, takes the latest of their terms with its vote
-// spent, and copies the best of their logs (repair.go). Only then does it start
-// its Raft node, which needs no special rules. docs/replication.md has the argument.
+// The disk may be empty or an old copy, so the replica may have acknowledged entries and cast votes
+// that it no longer knows of. But each such entry is in the log of another voter too, and whoever it
+// voted for has saved that term. So it polls the other voters, takes the latest of their terms, counts
+// its vote in that term as cast, and copies the best of their logs (repair.go). Only then does it
+// start its Raft node, which needs no special rules. docs/replication.md has the argument.
 type rejoin struct {
 	polled bool // a poll has been conclusive since the start
 	joined bool // the log has reached rejoinAt, so Raft may run
-	// rejoinAt is the end of the best log in a conclusive poll. Any such poll will
-	// do, so it is the earliest of them: a target that rose could never be reached under load.
+	// rejoinAt is the end of the best log in a conclusive poll, one that every voter has answered. Any
+	// such poll is safe, so rejoinAt keeps the earliest end: under load, a target that kept rising
+	// could never be reached.
 	rejoinAt position
-	// knownCommit is the latest entry that any replica reported as committed. It
-	// commits nothing here. If no voter's log reaches it, two disks have lost it.
+	// knownCommit is the latest entry that any replica has reported as committed. It is used only to
+	// detect loss: if no voter's log reaches it, two disks have lost it.
 	knownCommit position
-	knownFork   uint64 // the term of the fork in whose history that is
-	// answerAfter is a log end past which the machine must get before it answers.
+	knownFork   uint64 // the term of the fork to whose history knownCommit belongs
+	// answerAfter is the position beyond which the machine must have applied an entry before the
+	// replica answers queries.
 	answerAfter position
 	heardOf     configuration // see newestConfiguration
 	forced      bool          // an operator has run `fanout recover` here
@@ -34,9 +36,9 @@ type rejoin struct {
 
 // A poll is what the replicas that must be asked have reported in this process's lifetime.
 type poll struct {
-	silent []string // those that have not
+	silent []string // the stores that have not reported
 	lost   int      // logs that are known to lack entries
-	term   uint64   // the latest
+	term   uint64   // the latest term of any
 	best   position // the latest end of a log
 }
 
@@ -88,10 +90,10 @@ func (g *Group) showsLoss(p poll) bool {
 	return p.lost > 1 || len(p.silent) == 0 && p.best.before(g.knownCommit)
 }
 
-// noteCommit takes in a peer's word on how far the log is committed. Replicas pass
-// that word on, so a false one would outlive every restart but for two rules. A
-// leader has all that is committed, so while there is one only its word counts. And
-// `fanout recover` voids all that was said of the history before it.
+// noteCommit takes in a peer's report of how far the log is committed. Replicas pass such reports on
+// to each other, so a false one could outlive every restart. Two rules prevent that. While there is a
+// leader, only its report counts, since it has all that is committed. And `fanout recover` voids all
+// reports about the history before it.
 func (g *Group) noteCommit(from *peer, r *report) {
 	if fork := g.newestConfiguration().fork.term; fork > g.knownFork {
 		g.knownCommit, g.knownFork = position{}, fork
@@ -116,7 +118,7 @@ func (g *Group) join() {
 	if len(p.silent) == 0 && (g.forced || !g.showsLoss(p)) {
 		if !g.polled || p.best.before(g.rejoinAt) {
 			g.polled, g.rejoinAt = true, p.best
-			g.log.enter(p.term, idOf(g.core.name))
+			g.log.enterTerm(p.term, idOf(g.core.name))
 		}
 	}
 	switch {
@@ -130,8 +132,9 @@ func (g *Group) join() {
 	}
 }
 
-// enter raises the term to one in which the replica may have voted, so it spends its vote on itself.
-func (l *log) enter(term, self uint64) {
+// enterTerm raises the log's term. The replica may have voted in that term and forgotten it, so it records
+// a vote for itself, which keeps it from voting again.
+func (l *log) enterTerm(term, self uint64) {
 	if term > l.term || term == l.term && l.vote == 0 {
 		l.term, l.vote, l.dirty = term, self, true
 	}
@@ -147,7 +150,7 @@ func (g *Group) forget() {
 
 func (g *Group) caughtUp() bool {
 	if r := g.log.configuration(); r.incoming == g.core.name && g.applied < r.index {
-		return false // no backfill waited for it until it was in the configuration
+		return false // it may lack backfills, since those did not wait for it until it was in the configuration
 	}
 	return g.joined && g.sound() && g.answerAfter.before(g.stampedAt)
 }

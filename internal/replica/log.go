@@ -143,7 +143,7 @@ func (l *log) cut(b base) {
 	l.first = b.index + 1
 }
 
-// erase drops every entry, and keeps only the latest word on who is in the group.
+// erase drops every entry, and keeps only the configuration r.
 func (l *log) erase(r configuration) {
 	l.cut(base{configuration: r})
 	l.lost, l.damage = true, nil

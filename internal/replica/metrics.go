@@ -42,8 +42,8 @@ func oneIf(b bool) float64 {
 type collector struct{ node *Node }
 
 func (collector) Describe(out chan<- *prometheus.Desc) {
-	for _, gauge := range gauges {
-		out <- gauge.Desc
+	for _, speedMeter := range gauges {
+		out <- speedMeter.Desc
 	}
 	out <- writtenDesc
 	out <- archiveDesc
@@ -57,8 +57,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(fetchedDesc, prometheus.CounterValue, float64(c.node.pacer.fetched.Load()))
 	for _, g := range c.node.Groups() {
 		s := g.Status()
-		for _, gauge := range gauges {
-			out <- prometheus.MustNewConstMetric(gauge.Desc, prometheus.GaugeValue, gauge.value(s), strconv.Itoa(g.shard))
+		for _, speedMeter := range gauges {
+			out <- prometheus.MustNewConstMetric(speedMeter.Desc, prometheus.GaugeValue, speedMeter.value(s), strconv.Itoa(g.shard))
 		}
 		if s.Serving {
 			out <- prometheus.MustNewConstMetric(wallOffsetDesc, prometheus.GaugeValue, float64(c.node.now()-g.Now())/1000, strconv.Itoa(g.shard))

@@ -116,7 +116,7 @@ func (n *Node) loop() {
 const gatherWait = 2 * time.Millisecond
 
 // gatherProposals puts off the flush while only some of the groups that this node leads have a new
-// proposal. A client sends to all of them at about the same time, and one flush for all saves
+// proposal. A query node sends to all of them at about the same time, and one flush for all saves
 // syncs and messages on every replica.
 func (n *Node) gatherProposals() {
 	if !n.core.expectsProposals() {
@@ -152,8 +152,8 @@ func (n *Node) Ready() error {
 // Place takes in a new topology. Replicas then move in the background.
 func (n *Node) Place(t *topology.Topology) { n.enqueue(func() { n.core.replace(t) }) }
 
-// Reached notes a word from a client. A node that has had those, and then has
-// none for a while, passes its leads to peers that do.
+// Reached notes a call from a query node. If such calls stop for a while, this store hands its
+// leaderships to peers that still get them.
 func (n *Node) Reached() { n.core.reached.Store(true) }
 
 // HandOver passes on the lead of every group that has another fit replica, and

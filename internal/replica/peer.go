@@ -13,8 +13,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
-// A report is what a replica tells its peers about itself, outside Raft: on
-// every beat, and at once when its summary changes.
+// A report is what a replica tells its peers about itself, outside Raft. It is sent at the pace of
+// heartbeats, and at once when its summary changes.
 type report struct {
 	summary
 	last          position      // of its log
@@ -91,8 +91,9 @@ func (o outbox) len() int { return len(o.messages) + len(o.requests) + len(o.exc
 
 // An envelope holds all that one node has to say to another at one moment.
 type envelope struct {
-	// An incarnation is a random number that a node draws whenever it may have forgotten
-	// something. An envelope that echoes the receiver's incarnation was written since.
+	// An incarnation is a random number that a node draws whenever it may have forgotten something.
+	// incarnation is the sender's, and echo is the receiver's, as the sender last heard it. If echo is
+	// current, the envelope was written after the receiver drew that number.
 	incarnation, echo uint64
 	hears             bool // the sender has lately heard from the receiver
 	clocks            clockReading
@@ -169,7 +170,7 @@ type peer struct {
 
 	reports     map[int]*report // by shard, all written during this core's incarnation
 	heardAt     time.Duration
-	hearsUs     bool          // by its last word
+	hearsUs     bool          // according to its last envelope
 	inTouchAt   time.Duration // when it last said so
 	steadySince time.Duration // it has not been silent or slow since
 	slowTill    int           // the tick until which a slow round trip is remembered
@@ -178,7 +179,7 @@ type peer struct {
 	outbox     outbox
 	pressing   bool // the outbox should not wait for the next report
 	reportedAt time.Duration
-	owed       bool // it should have our reports at once
+	owed       bool // our reports should be sent to it at once
 }
 
 func (c *core) findPeer(name string) (int, bool) {
@@ -244,9 +245,10 @@ func (c *core) receive(from string, v *envelope) (err error) {
 		return nil
 	}
 	p.clock.compare(v.clocks, now)
-	// A lossy link trickles: never silent for long, but ever further behind.
+	// A lossy link is never silent for long, but falls ever further behind. So it shows in the round
+	// trip.
 	trip := now - v.clocks.echo
-	punctual := now-c.tickedAt < 2*tick && trip < now-c.wokeAt // no stall of ours is in it
+	punctual := now-c.tickedAt < 2*tick && trip < now-c.wokeAt // the round trip includes no stall of this process
 	if !c.lossy(p) || c.starved() && !punctual {
 		trip = 0 // the time went by in a busy process, and another leader would be no less busy
 	}

@@ -70,8 +70,9 @@ type copyState struct {
 	stamp        int64 // of the snapshot's last entry
 }
 
-// A gauge measures a replica's catch-up, and the writes that its peers' catch-ups must outrun.
-type gauge struct {
+// A speedMeter measures how fast a replica catches up, and the rate of writes that any catch-up of
+// this shard must outrun.
+type speedMeter struct {
 	progress Progress
 	readings []reading // of the present stage
 	fetchErr error     // of the last attempt, until more arrives

@@ -95,7 +95,7 @@ func (g *Group) proposeTick() {
 
 // append stamps data and gives it to Raft, with nextID as its id.
 func (g *Group) append(data []byte) bool {
-	if !g.inOffice() || !g.clock.set() {
+	if !g.leadsThisTerm() || !g.clock.set() {
 		return false
 	}
 	g.nextID++
@@ -175,7 +175,7 @@ func (g *Group) expireCallers() {
 	now, leads := g.core.ticks, g.leads()
 	for _, id := range slices.Sorted(maps.Keys(g.proposals)) {
 		switch p := g.proposals[id]; {
-		case p.term < g.appliedTerm || !g.sound() || now-p.ledAt > beatTicks:
+		case p.term < g.appliedTerm || !g.sound() || now-p.ledAt > heartbeatTicks:
 			g.settle(id, 0, nil, g.unavailable("its leader changed during the write"))
 		case leads:
 			p.ledAt = now
@@ -188,7 +188,7 @@ func (g *Group) expireCallers() {
 		}
 		return late || w.ctx.Err() != nil
 	})
-	if now%beatTicks == 0 {
+	if now%heartbeatTicks == 0 {
 		g.askReadIndexes()
 	}
 }

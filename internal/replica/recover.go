@@ -31,8 +31,8 @@ func (g *Group) leaderless() bool {
 	})
 }
 
-// heedOperator acts on `fanout recover`, but only while the shard has no leader.
-func (g *Group) heedOperator() {
+// obeyRecover acts on `fanout recover`, but only while the shard has no leader.
+func (g *Group) obeyRecover() {
 	switch asked := g.core.host.recoveryAsked(g.shard); {
 	case asked && g.leaderless():
 		g.logger.Warn("going on from the replicas in reach, as an operator asked; acknowledged writes may be lost")
@@ -65,8 +65,8 @@ func (g *Group) pollSurvivors() poll {
 	return poll{term: max(g.log.term, r.term), best: later(g.log.last(), r.last)}
 }
 
-// fork commits, on nobody's word but the operator's, a configuration whose voters are
-// this replica and its partner. Any other holder votes again once it is heard.
+// fork commits, without a quorum, a configuration whose voters are this replica and its partner. Only
+// `fanout recover` leads here. Any other holder gets its vote back once it is heard.
 func (g *Group) fork(term uint64) bool {
 	l, r := g.log, g.newestConfiguration()
 	partner, _ := g.partner()
@@ -81,7 +81,7 @@ func (g *Group) fork(term uint64) bool {
 	r.voters, r.outgoing = []string{g.core.name, partner}, ""
 	// The term is drawn so that, should two stores fork at once, one history prevails.
 	r.fork = fork{max(term, l.term) + forkTerms + g.core.rand.Uint64N(forkTerms), l.last()}
-	l.enter(r.fork.term, idOf(g.core.name))
+	l.enterTerm(r.fork.term, idOf(g.core.name))
 	if fromMachine {
 		r.index, r.fork.kept = g.applied, position{index: g.applied}
 		// The base has no stamp, since one from this store's wall clock alone would move the shard's clock.
@@ -93,10 +93,10 @@ func (g *Group) fork(term uint64) bool {
 	return true
 }
 
-// heedFork gives up a replica that has committed entries which a fork has written off.
-// It does so only once a peer's log has entered the new history. Otherwise one false
-// report would erase every replica, as each passed the news to the next.
-func (g *Group) heedFork() {
+// obeyFork discards this replica's log and state if it has committed entries that a fork has dropped.
+// It does so only once a peer's log has entered the new history. Otherwise one false report would
+// erase every replica, as each passed the news to the next.
+func (g *Group) obeyFork() {
 	l, f := g.log, g.newestConfiguration().fork
 	hasEntered := func(p *peer) bool {
 		r := p.reports[g.shard]

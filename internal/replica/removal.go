@@ -5,9 +5,10 @@ import (
 	"time"
 )
 
-// A removal names a holder that was dropped, and may not know it. Cut off from the
-// rest, it would vouch for sealed history for ever. So it stays in the configuration, and
-// holds up backfills, until it shows that it knows or an operator removes it.
+// A removal names a holder that was dropped, and may not know it. If that store were cut off together
+// with a query node, it would go on answering for sealed history, and miss any backfill. So the
+// configuration lists it, and backfills wait, until it acknowledges its removal or an operator removes
+// it from the topology.
 type removal struct {
 	name string
 	held uint64 // the index of the last configuration in which it was a holder
@@ -22,20 +23,21 @@ func (r configuration) withoutRemoval(name string) configuration {
 	return r
 }
 
-// A removalAck is a store's word that it has, on its disk, a configuration in which it is no holder.
+// A removalAck is a store's report that its disk has a configuration in which it is no holder.
 type removalAck struct {
 	configuration uint64
 	heardAt       time.Duration
 }
 
-// noteRemovalAck keeps that word, since the store may stop as soon as it has given it.
+// noteRemovalAck remembers that report, since the store may stop as soon as it has sent it.
 func (g *Group) noteRemovalAck(p *peer, r *report) {
 	if !r.configuration.holds(p.name) && r.configuration.index > g.removalAcks[p.name].configuration {
 		g.removalAcks[p.name] = removalAck{r.configuration.index, p.heardAt}
 	}
 }
 
-// hasLeft reports whether nothing can be answered on a removed store's word any more.
+// hasLeft reports whether no query node can still answer from a removed store, or under a lease from
+// it.
 func (g *Group) hasLeft(l removal) bool {
 	if f := g.removalAcks[l.name]; f.configuration > l.held {
 		return g.core.host.uptime()-f.heardAt >= Lease

@@ -132,7 +132,7 @@ func (g *Group) takeExcerpt(x excerpt) error {
 			return fmt.Errorf("its log differs at the committed entry %d", fresh[0].GetIndex())
 		}
 	}
-	l.enter(x.last.term, idOf(g.core.name))
+	l.enterTerm(x.last.term, idOf(g.core.name))
 	matched := x.previous.index + uint64(len(x.entries))
 	if g.saveEntries(fresh, max(l.commit, min(x.commit, matched))) {
 		g.matched = matched

@@ -7,9 +7,10 @@
 // from those of the other voters, and only then runs Raft, unchanged.
 // docs/replication.md gives the invariants, and why they hold.
 //
-// All decisions are made by core, on one goroutine, with clock, disk and network
-// passed in. Node runs a core in the real world; the tests also run it in a
-// simulated one, from a seed.
+// In this package, "machine" always means the state machine (see Machine), and never a host.
+//
+// All decisions are made by the type core, on one goroutine, with clock, disk and network passed in.
+// Node runs a core in the real world; the tests also run it in a simulated one, from a seed.
 //
 //	node.go               the real world: goroutines and sockets
 //	transfer.go           entries and snapshots on the wire, paced to the link
@@ -20,7 +21,7 @@
 //	join.go, repair.go    whom it must hear, and what it must copy, before it runs Raft
 //	recover.go            `fanout recover`, for when it cannot
 //	check.go              what it refuses from a peer
-//	election.go           when it stands, steps down or hands over
+//	election.go           when it campaigns, steps down or hands over
 //	propose.go            writes, and read indexes for strong reads
 //	apply.go              feeding and saving its machine
 //	catchup.go            fetching what the leader's log no longer has
@@ -49,7 +50,7 @@ const (
 	// ManifestFile is the one file of a snapshot whose name does not identify its bytes.
 	ManifestFile = "manifest"
 
-	// Lease is how long a client may go on trusting a Status that has changed.
+	// Lease is how long a query node may go on trusting a Status that has changed.
 	Lease = 1600 * time.Millisecond
 )
 

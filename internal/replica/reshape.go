@@ -10,10 +10,10 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// demoteAfter is how long a voter may be silent before it becomes a learner. From
-// then on the other two hold every commit, and either can rejoin from the other
-// alone. But until it is heard again, the shard needs both: so this is as late as
-// leaves time to finish within 30 s.
+// demoteAfter is how long a voter may be silent before it becomes a learner. From then on the other
+// two hold every commit, so either can restart and rejoin from the other alone. But until the silent
+// store is heard again, the shard needs both of them to take writes. So the demotion comes as late as
+// it can, while still finishing within the promised 30 s.
 const demoteAfter = 25 * time.Second
 
 // reshape has the leader propose the next configuration, if one is due. Each differs from
@@ -93,8 +93,8 @@ func (g *Group) nextMove(r configuration) (next configuration, due bool) {
 	return r, false
 }
 
-// surplus picks the holder to drop from a configuration with one too many: a silent
-// one, or else the one in the last comer's place, which is to say its zone.
+// surplus picks the holder to drop from a configuration that has one too many. That is a silent holder
+// if there is one, and otherwise the holder in the same zone as the newest.
 func (g *Group) surplus(r configuration) string {
 	unwanted := func(name string) bool { return !slices.Contains(g.wanted, name) }
 	if i := slices.IndexFunc(r.holders, func(name string) bool {
@@ -121,10 +121,10 @@ func (g *Group) couldCommit(r configuration) bool {
 
 func quorumOf(voters int) int { return voters/2 + 1 }
 
-// keepsUp reports whether a member has all that was committed a beat ago.
+// keepsUp reports whether a member has all that was committed one heartbeat ago.
 func (g *Group) keepsUp(name string) (ok bool) {
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		ok = ok || id == idOf(name) && p.Match >= g.commitAtBeat
+		ok = ok || id == idOf(name) && p.Match >= g.commitAtHeartbeat
 	})
 	return ok
 }
@@ -133,8 +133,8 @@ func (g *Group) keepsUp(name string) (ok bool) {
 // whether they have read the same one.
 func placementOf(stores []string) uint64 { return xxhash.Sum64String(strings.Join(stores, "\x00")) }
 
-// disputed reports whether a wanted store has read another topology. Until an
-// edit has reached them all, leaders could move a replica back and forth.
+// disputed reports whether a store that should hold the shard has read a different topology. Moves
+// wait for that to end, or else successive leaders could move a replica back and forth.
 func (g *Group) disputed() bool {
 	return slices.ContainsFunc(g.wanted, func(name string) bool {
 		rep := g.recentReport(name)

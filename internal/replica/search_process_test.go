@@ -246,12 +246,12 @@ func (h *searchHost) beat() {
 	if g := h.group(0); g != nil {
 		g.meetPeers()
 		g.askAt, g.waitTicks, g.fetchAt = 0, 0, 0
-		if g.inOffice() {
-			for range beatTicks {
+		if g.leadsThisTerm() {
+			for range heartbeatTicks {
 				g.raft.Tick()
 			}
 			g.raft.TransferLeader(idOf(h.name)) // calls off the last handover
-			g.commitAtBeat, g.handOverAt = g.log.commit, 0
+			g.commitAtHeartbeat, g.handOverAt = g.log.commit, 0
 			g.handOver()
 		}
 		g.retire()
@@ -288,8 +288,10 @@ func (h *searchHost) fetchSnapshot(_ int, sources []string, _ uint64, done func(
 	h.jobs = append(h.jobs, func() { done(sources[0], "", foundingBase([]string{"a", "b", "c"}), nil) })
 }
 
-func (h *searchHost) fetchEntries(int, string, uint64, func(batch, error)) { panic("no log is cut") }
-func (h *searchHost) post(context.Context, func(func(error))) error        { panic("it has one goroutine") }
+func (h *searchHost) fetchEntries(int, string, uint64, func(entriesReply, error)) {
+	panic("no log is cut")
+}
+func (h *searchHost) post(context.Context, func(func(error))) error { panic("it has one goroutine") }
 
 func (h *searchHost) now() int64                     { return epoch }
 func (h *searchHost) uptime() time.Duration          { return 0 }
@@ -323,7 +325,7 @@ func (m searchMachine) Durable() uint64 {
 var unseen = []string{
 	"core", "host", "rand", "logger", "traceLogger", "machine", "storage", "topology", // the surroundings
 	"file", "archive", "at", "written", "gauge", // where the log's bytes lie, and how many there were; the image has the entries
-	"standAt", "electionElapsed", "randomizedElectionTimeout", // timers that are events here
+	"campaignAt", "electionElapsed", "randomizedElectionTimeout", // timers that are events here
 	"sizeCache", // protobuf's
 }
 

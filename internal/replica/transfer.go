@@ -101,7 +101,7 @@ func (n *Node) fetchPiece(from, method string, request wire.Encoder) ([]byte, er
 	return reply, n.pacer.note(n.ctx, from, len(reply), time.Since(start))
 }
 
-func (b batch) encode() []byte {
+func (b entriesReply) encode() []byte {
 	size := 256
 	for _, entry := range b.entries {
 		size += 24 + len(entry.Data)
@@ -116,9 +116,9 @@ func (b batch) encode() []byte {
 	return e.B
 }
 
-func decodeBatch(reply []byte, after uint64) (batch, error) {
+func decodeEntriesReply(reply []byte, after uint64) (entriesReply, error) {
 	d := wire.NewDecoder(reply)
-	b := batch{priorTerm: d.Uvarint()}
+	b := entriesReply{priorTerm: d.Uvarint()}
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		entry := decodeEntry(d)
 		if after++; entry.GetIndex() != after {
@@ -130,15 +130,15 @@ func decodeBatch(reply []byte, after uint64) (batch, error) {
 	return b, d.Finish()
 }
 
-func (n *Node) fetchEntries(shard int, from string, after uint64, done func(batch, error)) {
+func (n *Node) fetchEntries(shard int, from string, after uint64, done func(entriesReply, error)) {
 	n.run(func() func() {
 		var request wire.Encoder
 		request.Int(shard)
 		request.Uvarint(after)
-		var b batch
+		var b entriesReply
 		reply, err := n.fetchPiece(from, methodEntries, request)
 		if err == nil {
-			b, err = decodeBatch(reply, after)
+			b, err = decodeEntriesReply(reply, after)
 		}
 		return func() { done(b, err) }
 	})
@@ -151,9 +151,9 @@ func (n *Node) serveEntries(ctx context.Context, request []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	var given batch // read only after done, since the core may answer a caller that has left
+	var given entriesReply // read only after done, since the core may answer a caller that has left
 	err = n.post(ctx, func(done func(error)) {
-		g.giveEntries(after, maxBytes, func(b batch) { given = b; done(nil) })
+		g.giveEntries(after, maxBytes, func(b entriesReply) { given = b; done(nil) })
 	})
 	if err != nil {
 		return nil, err
@@ -172,7 +172,8 @@ func (n *Node) groupAskedFor(shard int, request *wire.Decoder) (*Group, error) {
 	return nil, failure.New(failure.Unavailable, "%s does not hold shard %d", n.cfg.Name, shard)
 }
 
-// diskSpace takes a disk whose size cannot be had to be vast. Writes to it fail by themselves.
+// diskSpace reports a disk whose size is unknown as vast. If that disk does fill up, the writes to it
+// fail.
 func (n *Node) diskSpace() (free, total int64) {
 	var s unix.Statfs_t
 	if unix.Statfs(n.cfg.Dir, &s) != nil || s.Blocks == 0 {

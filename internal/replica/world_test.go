@@ -388,13 +388,13 @@ func (p *process) call(shard int, to string, delay time.Duration, ask func(q *pr
 	}
 }
 
-func (p *process) fetchEntries(shard int, from string, after uint64, done func(batch, error)) {
+func (p *process) fetchEntries(shard int, from string, after uint64, done func(entriesReply, error)) {
 	p.call(shard, from, 50*time.Millisecond, func(_ *process, g *Group, reply func(func())) {
-		g.giveEntries(after, simLogBytes/16, func(b batch) {
+		g.giveEntries(after, simLogBytes/16, func(b entriesReply) {
 			encoded := b.encode()
-			reply(func() { done(decodeBatch(encoded, after)) })
+			reply(func() { done(decodeEntriesReply(encoded, after)) })
 		})
-	}, func() { done(batch{}, context.DeadlineExceeded) })
+	}, func() { done(entriesReply{}, context.DeadlineExceeded) })
 }
 
 func (p *process) fetchSnapshot(shard int, sources []string, atLeast uint64, done func(string, string, base, error)) {

@@ -16,9 +16,9 @@ const (
 	activeAtMetric = "ALERTS_FOR_STATE"
 )
 
-// A schedule evaluates a group's rules in batches, with the same results as one by one. The rules
-// of a batch are neighbours of which none reads another's output. They run at once, so they share
-// their messages to the stores, and their passes there.
+// A schedule evaluates a group's rules in batches, with the same results as one by one. A batch is a
+// run of consecutive rules, none of which reads another's output. They run at once, so they share
+// their messages to the stores, and any scans of the same series.
 type schedule struct {
 	batches []prom.ConcurrentRules
 	// dependent has the queries that read what the group writes. They are strong reads.

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// handover is how far back a new owner begins, so that it makes up for the evaluations that a dead one missed.
+	// handover is how far back a group's new owner begins, so that it makes up for the evaluations
+	// that the old owner missed.
 	handover = 3 * deadAfter
 	// resendDelay is how often Alertmanager is told that an alert still fires, as in Prometheus.
 	resendDelay = time.Minute

@@ -30,9 +30,10 @@ type storedAlerts map[uint64]storedAlert
 // resume gives the group the state that it would have just before its evaluation at next, if this node
 // had evaluated it all along.
 //
-// The stored series say which alerts were active, and since when. They do not have annotations, nor the
-// time at which keep_firing_for began to count. So the last evaluations are repeated, with no effect outside.
-// That also tells the library which series it must mark as stale if they vanish.
+// The stored series say which alerts were active, and since when. They lack the annotations, and the
+// time at which keep_firing_for began to count. So the last evaluations are replayed, without writing
+// or notifying. That also tells Prometheus's library which series it must mark as stale if they
+// vanish.
 func (g *group) resume(ctx context.Context, next time.Time) error {
 	select {
 	case g.ruler.resumes <- struct{}{}:
@@ -160,7 +161,8 @@ func (g *group) replay(ctx context.Context, rule *prom.AlertingRule, at, next ti
 	return err
 }
 
-// correct gives the alerts that a replay has found their stored history. One that has none begins at next.
+// correct gives each alert that a replay has found the history that was stored for it. An alert with
+// no stored history becomes active at next.
 func (g *group) correct(rule *prom.AlertingRule, next time.Time) {
 	rule.ForEachActiveAlert(func(a *prom.Alert) {
 		stored, ok := g.stored[rule][a.Labels.Hash()]

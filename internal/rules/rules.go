@@ -201,7 +201,8 @@ func (r *Ruler) assign(ctx context.Context) {
 			g.change(nil)
 			delete(r.groups, id)
 		case spec == nil && time.Since(g.dropped) < deadAfter:
-			// The others are probably about to drop it too, and then this node must end its series.
+			// The other nodes are probably about to drop the group too, and then this node must mark
+			// its series as stale.
 		case owner != r.Name && owner != "":
 			g.stop()
 			delete(r.groups, id)

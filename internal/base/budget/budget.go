@@ -38,8 +38,8 @@ func NewPool(node string, size int64) *Pool {
 func (p *Pool) Size() int64 { return p.size }
 func (p *Pool) Used() int64 { return p.used.Load() }
 
-// room returns how full the pool may get for an account that holds so much. The
-// more an account holds, the more it must leave for smaller ones, up to an eighth.
+// room returns how full the pool may get for an account that holds so many bytes. The more an account
+// holds, the more of the pool it must leave for smaller accounts, up to an eighth.
 func (p *Pool) room(held int64) int64 {
 	if held <= p.size/128 {
 		return p.size

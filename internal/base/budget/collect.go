@@ -5,9 +5,10 @@ import (
 	"runtime/metrics"
 )
 
-// collectFor comes before a large allocation, or after many small ones, and waits for a collection if n more
-// bytes would pass the ceiling. What earlier requests gave back to the pool is still
-// garbage, and the collector's own limit is soft: on a busy machine it falls behind.
+// collectFor waits for a garbage collection if n more bytes would pass the ceiling. It is called
+// before a large allocation, or after many small ones. Memory that earlier requests gave back to the
+// pool may still be uncollected garbage, and the collector's own limit is soft: on a busy machine it
+// falls behind.
 func (p *Pool) collectFor(n int64) {
 	if p.Ceiling > 0 && runtimeBytes()+n > p.Ceiling {
 		debug.FreeOSMemory()

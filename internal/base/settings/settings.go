@@ -24,7 +24,8 @@ import (
 const (
 	// DecidingShard is the shard whose log puts changes in order.
 	DecidingShard = 0
-	// MinLateWindow makes a window final as soon as it is sure to be fresh.
+	// MinLateWindow is the shortest late window. It equals the promised freshness, so a window is then
+	// sealed as soon as it is sure to be complete.
 	MinLateWindow = 30 * time.Second
 )
 

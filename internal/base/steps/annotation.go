@@ -27,7 +27,7 @@ type Site struct {
 // rise. It is the only annotation that says how often it was raised.
 type Repair struct {
 	Count                         int
-	Overcount                     int // what Prometheus counts on top; only the root has any
+	Overcount                     int // how many more Prometheus would count than there are; set only at the root
 	MinT, MaxT                    int64
 	MinBucket, MaxBucket, MaxDiff float64
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// Hashed reports whether a label has a say in its series' shard. Those that
-// PromQL's matching ignores have none, and neither has a bucket's bound, so
-// the two sides of a / b and all buckets of a histogram meet on one shard.
+// Hashed reports whether a label goes into the hash that picks its series' shard. The labels that
+// PromQL's matching ignores do not, and neither does a bucket's bound. So the two sides of a / b, and
+// all buckets of a histogram, meet on one shard.
 func Hashed(name string) bool {
 	switch name {
 	case "__name__", "__type__", "__unit__", "le":
@@ -36,8 +36,8 @@ func (h Hash) Shard(shards int) int {
 	return int(shard)
 }
 
-// ShardOf returns the shard of a series, in [0, shards). It is the plain form,
-// which tests hold the write path to: that one hashes only the labels that change.
+// ShardOf returns the shard of a series, in [0, shards). The write path computes the same faster, by
+// hashing only the labels that differ from the series before, and tests compare it with this.
 func ShardOf(series labels.Labels, shards int) int {
 	var h Hash
 	series.Range(func(l labels.Label) { h.Add(l.Name, l.Value) })

@@ -1,8 +1,8 @@
 // Package topology says which shard a series belongs to, and which nodes
 // should hold that shard.
 //
-// The number of shards and the hash are fixed for a cluster's life. Where the
-// shards are is only a wish: each shard's Raft group has the truth.
+// The number of shards and the hash are fixed for a cluster's life. The topology says only where each
+// shard should be; the configuration of the shard's Raft group says where it is.
 package topology
 
 import (

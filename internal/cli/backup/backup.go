@@ -96,7 +96,8 @@ func (j *Job) survey(ctx context.Context, cluster string) error {
 	return err
 }
 
-// copyShard tries each of a shard's stores. Replicas cut their files differently, so it begins with last time's.
+// copyShard tries each of a shard's stores. Each replica lays out its files differently, so it begins
+// with the store that the last backup used, whose files are mostly copied already.
 func (j *Job) copyShard(ctx context.Context, id int, p api.ShardPoint) (Shard, error) {
 	var last Shard
 	if j.last != nil && id < len(j.last.Shards) {

@@ -98,7 +98,7 @@ type run struct {
 const senders = 8
 
 func (r *run) copyBlock(ctx context.Context, b *tsdb.Block) error {
-	// Other settings send other samples, so they have their own progress.
+	// An import with other options sends other samples, so it has its own progress.
 	key := fmt.Sprintf("%s to %s since %d with %s", b.Meta().ULID, r.Target, max(r.Since, b.MinTime()), labels.FromMap(r.Labels))
 	if r.state.series[key] >= b.Meta().Stats.NumSeries {
 		return nil

@@ -116,7 +116,7 @@ func (n *Node) Signal(sig syscall.Signal) error {
 }
 
 // WaitReady returns once the node says that it is ready. If ctx ends first,
-// the error has the node's last excuse.
+// the error has the last reason that the node gave.
 func (n *Node) WaitReady(ctx context.Context) error { return n.waitFor(ctx, "/-/ready") }
 
 // strongProbe succeeds once every shard has a leader and a replica that answers.

@@ -63,8 +63,8 @@ func checkIdle(dataDir string) error {
 	return lock.Close()
 }
 
-// frontDoor returns the address that the first query node listens on, and the
-// one by which this machine reaches it. spare lends its port in place of 0.
+// frontDoor returns the address that the first query node listens on, and the address by which this
+// machine reaches it. If the flag's port is 0, the port of spare is used.
 func frontDoor(flag, spare string) (listen, dial string) {
 	host, port, _ := net.SplitHostPort(flag)
 	if port == "0" || port == "" {
@@ -102,11 +102,11 @@ func (f *Folder) describe(cfg Config, n topology.Node, listen string) Node {
 // processes those naps are over half of the machine's context switches.
 const crowdedSlack = 2 * time.Millisecond
 
-// storeCPUs shares a machine among stores. Hundreds of runtimes that each took
-// it for their own would spend it on idle spinning and garbage collectors. A
-// query runs on a third of the stores: if those alone outnumber the cores, each
-// gets one thread. Otherwise they should still fill the machine, and have three
-// at least, so that Raft and heartbeats go on beside a scan.
+// storeCPUs returns the threads that each store may run at once. If hundreds of Go runtimes each used
+// every core, they would spend the machine on idle spinning and garbage collection. A query runs on a
+// third of the stores. If that third alone outnumbers the cores, each store gets one thread. Otherwise
+// that third should fill the machine, and each store gets at least three threads, so that Raft and
+// heartbeats go on beside a scan.
 func storeCPUs(cores, stores int) int {
 	if stores > topology.Replicas*cores {
 		return 1

@@ -33,8 +33,8 @@ func (cs Changes) newest(mint, maxt int64) int64 {
 	return math.MinInt64
 }
 
-// A changeLog holds the changes of all shards together. It never forgets one:
-// to stay small it joins neighbours, which only claims more.
+// A changeLog holds the changes of all shards together. It never forgets one. To stay small it merges
+// neighbouring changes into one wider change, which can only make a cache drop more.
 type changeLog struct {
 	cells  map[cell]Change
 	sorted Changes // nil after a change

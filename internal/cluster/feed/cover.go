@@ -20,7 +20,8 @@ const (
 	longestWait = 10 * time.Second
 	// electionWait is how long a query waits for a shard that has a quorum to move its seal.
 	electionWait = 5 * time.Second
-	// showsWithin lies between the cache's grace and the promised 5 s.
+	// showsWithin is how soon a query demands a write that the feed has reported. It is longer than a
+	// cached step may stay stale, and shorter than the 5 s that are promised.
 	showsWithin = 4 * time.Second
 )
 
@@ -60,9 +61,10 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 	}
 }
 
-// raise adds to a demand the late writes that must show by now on a healthy
-// cluster. A replica that lacks them can still vouch for an old window, and is
-// better than none. But as a hedge it would make samples come and go.
+// raise returns a stricter demand, which also asks for the writes into the window that are older than
+// showsWithin. Cover uses it whenever every shard can meet it, since a hedge to a replica without
+// those writes would make samples come and go. Otherwise Cover falls back to the plain demand: a
+// replica that lags is better than none.
 func (v *View) raise(d Demand, mint int64) Demand {
 	if due := v.Heard - showsWithin.Milliseconds(); due < v.Heard { // not before anything is heard
 		d.SafeTime = max(d.SafeTime, min(v.Changes.newest(mint, d.MaxT)+1, due))
@@ -84,10 +86,10 @@ shards:
 	return missing
 }
 
-// awaited reports whether any of the holders is only late with its report, or
-// may have caught up: it was last asked before the query began.
+// awaited reports whether it is worth waiting for the next report of any of the holders. It is if the
+// store still answers pings, and its last report has expired or is older than the query.
 func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
-	for _, h := range holders { // all of them, since asking is what pings
+	for _, h := range holders { // no early exit, since Probe is what sends a ping
 		old := !now.Before(h.leased) || h.leased.Add(-Lease).Before(began)
 		if h.problem == nil && old && w.peers.Get(h.Store).Probe() < transport.Lost {
 			late = true
@@ -96,8 +98,8 @@ func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
 	return late
 }
 
-// electing reports whether a quorum of the holders is alive and fresh. If their seal
-// falls short of the demand, then they are between two leaders, and it will soon move.
+// electing reports whether a quorum of the holders is alive and fresh. If their seal falls short of
+// the demand, then the shard is electing a leader, who will soon move the seal.
 func electing(holders []Holder, d Demand, now time.Time) bool {
 	fresh := 0
 	for _, h := range holders {
@@ -127,5 +129,5 @@ func (h Holder) reason(d Demand, now time.Time) string {
 	case h.Serving && d.fresh(h.Progress):
 		return fmt.Sprintf("%s: %s, and its peers may since have sealed part of the window", h.Store, h.Shortfall())
 	}
-	return fmt.Sprintf("%s: %s", h.Store, cmp.Or(h.excuse, h.Shortfall()))
+	return fmt.Sprintf("%s: %s", h.Store, cmp.Or(h.replicaProblem, h.Shortfall()))
 }

@@ -15,13 +15,16 @@ const (
 	maxLag = 30*time.Second - 2*maxSkew
 )
 
-// A Demand is what a replica must have to answer a query.
+// A Demand is what a replica must have to answer a query. It has two parts, and the replica must meet
+// both.
 type Demand struct {
-	// To be fresh, it has sealed all that is read, which ends at MaxT. Or else it has
-	// this safe time, and trails either the present or the query's End by maxLag at most.
+	// The first part keeps the answer fresh. MaxT is the last sample time that the query reads, and
+	// End is the query's end. A replica whose seal has reached MaxT is fresh. Any other must have
+	// reached SafeTime, and must trail either the present or End by at most maxLag.
 	SafeTime, MaxT, End int64
-	// To be repeatable, it has every write behind any seal that any client has been
-	// told of: it has sealed as far, or has got past the last such write.
+	// The second part keeps the answer repeatable. Seal is the seal bound, or MaxT if that is earlier.
+	// SealedStamp is the stamp of the last write into the window at or before Seal. The replica's own
+	// seal must have reached Seal, or its safe time must have passed SealedStamp.
 	Seal, SealedStamp int64
 }
 

@@ -4,9 +4,9 @@
 // says which replicas are alive and how far they have got, which sample times
 // have changed, and where the seal stands. It also spreads the cluster's settings.
 //
-// A report is a lease. For that long the query node may answer from its cache
-// on the replica's word, and in return the store acknowledges no backfill
-// that the query node has not heard of.
+// Each report is a lease. While it lasts, the query node may answer from its cache without asking the
+// store again. In return, the store acknowledges a backfill only once the query node has heard of it,
+// or the lease has run out.
 //
 // Query nodes also poll each other, so that none answers without the writes
 // behind a seal that another has reported (seal.go).
@@ -54,12 +54,13 @@ type Replica struct {
 	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
 	Problem string
 	Progress
-	// Ceiling is the late window before the present, by the later of the replica's two
-	// clocks. Its peers cannot have moved the seal past that, even if it is cut off from them.
+	// Ceiling is the present minus the late window, where the present is the later of the shard's
+	// clock and the store's wall clock. The replica's peers cannot have moved the seal past it, even
+	// if the replica is cut off from them.
 	Ceiling         int64
 	SettingsVersion uint64 // of the settings that it goes by
-	// Gap is the downtime, in ms, that it leaves out of its samples' age until an
-	// operator confirms it. GapEnd is the stamp at which that ended.
+	// Gap is the downtime, in ms, that the shard leaves out of its samples' age until an operator
+	// confirms it. GapEnd is the stamp at which the downtime ended.
 	Gap, GapEnd int64
 	// Changes has all that was written from the stamp asked for until SafeTime.
 	Changes []Change

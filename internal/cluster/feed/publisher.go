@@ -31,13 +31,13 @@ type Publisher struct {
 	mu sync.Mutex
 	// epoch counts announcements. It starts at random, so that an epoch from
 	// before a restart is not taken for an acknowledgement.
-	epoch   uint64
-	polled  chan struct{} // closed by the next poll
-	lessees map[string]lessee
+	epoch        uint64
+	polled       chan struct{} // closed by the next poll
+	leaseholders map[string]leaseholder
 }
 
-// A lessee is a query node that may hold a lease.
-type lessee struct {
+// A leaseholder is a query node that may hold a lease.
+type leaseholder struct {
 	epoch uint64
 	until time.Time
 }
@@ -47,8 +47,9 @@ func NewPublisher(source Source, now func() time.Time) *Publisher {
 	return &Publisher{
 		source: source, now: now,
 		epoch: rand.Uint64(), polled: make(chan struct{}),
-		// Who held a lease before a restart is not known, so that is waited out.
-		lessees: map[string]lessee{"": {until: time.Now().Add(Lease)}},
+		// The store does not know who held a lease before it started, so it assumes that some query
+		// node did.
+		leaseholders: map[string]leaseholder{"": {until: time.Now().Add(Lease)}},
 	}
 }
 
@@ -62,7 +63,7 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	p.source.LearnSettings(poll.settings)
 
 	p.mu.Lock()
-	p.lessees[from] = lessee{epoch: poll.epoch, until: time.Now().Add(Lease)}
+	p.leaseholders[from] = leaseholder{epoch: poll.epoch, until: time.Now().Add(Lease)}
 	close(p.polled)
 	p.polled = make(chan struct{})
 	epoch := p.epoch
@@ -78,8 +79,8 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 func (p *Publisher) Announce(ctx context.Context) error {
 	p.mu.Lock()
 	p.epoch++
-	maps.DeleteFunc(p.lessees, func(_ string, l lessee) bool { return time.Now().After(l.until) })
-	epoch, owing := p.epoch, maps.Clone(p.lessees)
+	maps.DeleteFunc(p.leaseholders, func(_ string, l leaseholder) bool { return time.Now().After(l.until) })
+	epoch, owing := p.epoch, maps.Clone(p.leaseholders)
 	p.mu.Unlock()
 
 	for name, l := range owing {
@@ -90,13 +91,13 @@ func (p *Publisher) Announce(ctx context.Context) error {
 	return nil
 }
 
-// await returns when a query node has taken in an epoch, or at the end of the
-// last lease that it could have got without doing so.
+// await returns when a query node has acknowledged an epoch, or when the last lease that it was given
+// before that epoch has run out.
 func (p *Publisher) await(ctx context.Context, name string, epoch uint64, until time.Time) error {
 	expired := time.After(time.Until(until))
 	for {
 		p.mu.Lock()
-		told, polled := p.lessees[name].epoch-epoch <= p.epoch-epoch, p.polled
+		told, polled := p.leaseholders[name].epoch-epoch <= p.epoch-epoch, p.polled
 		p.mu.Unlock()
 		if told {
 			return nil

@@ -10,20 +10,20 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
-// Once any query node has reported a seal to a client, no query node may answer
-// without the writes behind that seal. So each one needs a seal bound: a time that
-// no seal reported anywhere has passed. It demands of a replica every write up to there.
+// Once any query node has reported a seal to a client, no query node may answer without the writes
+// behind that seal. So each query node keeps a seal bound: a time that no seal reported by any node
+// has passed. A query demands of a replica every write up to the bound.
 //
-// A query node has learned a seal when it has heard that every shard has reached it,
-// and its bound is never below that. It reports the seal once all other query nodes have
-// learned it too, or else after reportDelay. So knowledge of any one moment gives a
-// bound that holds for that long afterwards, as a lease does. There are three
-// kinds, and the least bound counts:
+// A query node has learned a seal when it has heard that every shard has reached it. Its bound is
+// never below a seal that it has learned. It reports a seal to clients once all other query nodes have
+// learned it too, or else after reportDelay. The delay works as a lease: if no node had learned a seal
+// past S at some moment, then none can report one for reportDelay after that moment. A node can get
+// such an S from three sources, and uses the least:
 //
-//   - A leader's seal, from the moment at which it proposed its last applied entry.
-//     Whatever its shard had committed by then precedes that entry.
-//   - The highest seal that any query node has learned, from the moment at which
-//     all of them were asked. This serves while no shard has a leader.
+//   - A leader's seal, as of the moment at which it proposed its last applied entry.
+//     Every entry that its shard had committed by then precedes that one.
+//   - The highest seal that any query node has learned, as of the moment at which
+//     all of them were asked. This works while no shard has a leader.
 //   - Any replica's ceiling, which follows from its clocks and the late window.
 //     This is all that a query node has when it is cut off with a minority.
 //
@@ -32,8 +32,9 @@ const (
 	// SealMethod is the call by which a query node asks another which seal it has learned.
 	SealMethod = "seal"
 
-	// siblingPollTime adds to the time that a new seal takes to reach clients, and there are few siblings.
-	siblingPollTime = 100 * time.Millisecond
+	// queryPeerPollTime spaces the polls of another query node. It is short, since it adds to the time
+	// that a new seal takes to reach clients, and there are few query nodes.
+	queryPeerPollTime = 100 * time.Millisecond
 	// reportDelay must outlast an idle leader's tick and two polls, or a leader's
 	// bound would expire before the next one came.
 	reportDelay = 2 * time.Second
@@ -50,9 +51,10 @@ type timedSeal struct {
 type sealLedger struct {
 	learned, reported int64
 	waiting           []timedSeal // learned seals, each with the time from which it may be reported; both rise
-	bounds            []timedSeal // each with the time until which it holds; none is outdone by another
+	bounds            []timedSeal // each with the time until which it holds; none is both higher and shorter-lived than another
 
-	// A node forgets what it had learned before it was started. inherited is a bound on that.
+	// A node does not remember the seals that it had learned before it was started. inherited is the
+	// least bound that it has found since, which none of those seals can have passed.
 	started   time.Time
 	inherited int64
 }
@@ -63,18 +65,18 @@ func newSealLedger(now time.Time) sealLedger {
 
 // learn takes note of a seal that every shard has reached, and of one that all other
 // query nodes have learned. It returns the seal to report now.
-func (l *sealLedger) learn(seal, bySiblings int64, now time.Time) int64 {
+func (l *sealLedger) learn(seal, byQueryPeers int64, now time.Time) int64 {
 	if seal > l.learned {
 		l.learned, l.waiting = seal, append(l.waiting, timedSeal{seal, now.Add(reportDelay)})
 	}
 	for len(l.waiting) > 0 && !now.Before(l.waiting[0].at) {
 		l.reported, l.waiting = max(l.reported, l.waiting[0].seal), l.waiting[1:]
 	}
-	l.reported = max(l.reported, min(l.learned, bySiblings))
+	l.reported = max(l.reported, min(l.learned, byQueryPeers))
 	return l.reported
 }
 
-// highest bounds all that this node has learned, before a restart too.
+// highest returns a time that no seal learned by this node has passed, even before a restart.
 func (l *sealLedger) highest() int64 { return max(l.learned, l.inherited) }
 
 // limit takes note that no query node had learned of a seal past bound at the moment asOf.
@@ -107,8 +109,8 @@ func (l *sealLedger) limitBy(r Replica, sent, now time.Time) {
 	}
 }
 
-// A sibling is another query node. Watcher.mu guards it.
-type sibling struct {
+// A queryPeer is another query node. Watcher.mu guards it.
+type queryPeer struct {
 	stop             context.CancelFunc
 	learned, highest int64 // its last answer
 	askedAt          time.Time
@@ -124,8 +126,8 @@ func (w *Watcher) ServeSeal(context.Context, []byte) ([]byte, error) {
 	return e.B, nil
 }
 
-func (w *Watcher) followSibling(ctx context.Context, s *sibling, peer *transport.Peer) {
-	for ok := true; ok; ok = sleep(ctx, siblingPollTime) {
+func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *transport.Peer) {
+	for ok := true; ok; ok = sleep(ctx, queryPeerPollTime) {
 		sent := time.Now()
 		reply, err := peer.Call(ctx, SealMethod, nil)
 		if learned, highest, malformed := decodeSeals(reply); err == nil && malformed == nil {
@@ -149,7 +151,7 @@ func decodeSeals(b []byte) (learned, highest int64, err error) {
 // SealBound of a view that is built now. The caller holds mu.
 func (w *Watcher) seal(common int64, now time.Time) (reported, bound int64) {
 	byAll, byAny, asOf := int64(math.MaxInt64), int64(math.MinInt64), now
-	for _, s := range w.siblings {
+	for _, s := range w.queryPeers {
 		if byAll, byAny = min(byAll, s.learned), max(byAny, s.highest); s.askedAt.Before(asOf) {
 			asOf = s.askedAt
 		}

@@ -75,11 +75,11 @@ func (s *split) cover(w *Watcher, mint, maxt int64) error {
 }
 
 func TestAMinorityAnswersOnlyWhatTheMajorityCannotHaveSealed(t *testing.T) {
-	for name, sibling := range map[string]string{"the other query node is out of reach": "", "it is in reach": "query-1"} {
+	for name, queryPeer := range map[string]string{"the other query node is out of reach": "", "it is in reach": "query-1"} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				s := newSplit(t)
-				minority := s.start("query-0", "query-0", map[string]string{"store-0": "store-0", "query-1": sibling})
+				minority := s.start("query-0", "query-0", map[string]string{"store-0": "store-0", "query-1": queryPeer})
 				s.start("query-1", "query-1", map[string]string{"store-1": "store-1", "store-2": "store-2"})
 				sealed := s.stopped - hour
 				require.NoError(t, s.cover(minority, 0, sealed))
@@ -128,11 +128,11 @@ func TestALeaderBoundsTheSealOnlyWhileItCommits(t *testing.T) {
 func TestNoReportedSealPassesABound(t *testing.T) {
 	type node struct {
 		Watcher
-		answers []sibling
+		answers []queryPeer
 	}
 	random, now := rand.New(rand.NewPCG(1, 2)), time.Unix(0, 0)
 	start := func(n *node) {
-		n.ledger, n.siblings = newSealLedger(now), map[string]*sibling{"other": {learned: math.MinInt64}}
+		n.ledger, n.queryPeers = newSealLedger(now), map[string]*queryPeer{"other": {learned: math.MinInt64}}
 	}
 	var nodes [2]node
 	start(&nodes[0])
@@ -152,10 +152,10 @@ func TestNoReportedSealPassesABound(t *testing.T) {
 			n.ledger.limit(leader.seal, leader.at, now)
 		}
 		if len(other.answers) > 0 && step/100%3 > 0 {
-			*n.siblings["other"] = other.answers[max(0, len(other.answers)-1-random.IntN(8))]
+			*n.queryPeers["other"] = other.answers[max(0, len(other.answers)-1-random.IntN(8))]
 		}
 		reported, bound := n.seal(int64(step-random.IntN(10)), now)
-		n.answers = append(n.answers, sibling{learned: n.ledger.learned, highest: n.ledger.highest(), askedAt: now})
+		n.answers = append(n.answers, queryPeer{learned: n.ledger.learned, highest: n.ledger.highest(), askedAt: now})
 		told = max(told, reported)
 		require.LessOrEqual(t, told, bound)
 		require.Less(t, len(n.ledger.bounds), 30)

@@ -32,10 +32,10 @@ type Holder struct {
 	Fit bool
 	Progress
 
-	rank    uint64
-	leased  time.Time // Progress counts until then
-	problem error     // why the last poll failed
-	excuse  string    // the replica's own Problem
+	rank           uint64
+	leased         time.Time // Progress counts until then
+	problem        error     // why the last poll failed
+	replicaProblem string    // the replica's own Problem
 }
 
 // Demand returns what a replica must have to answer a query that ends at end,

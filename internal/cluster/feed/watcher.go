@@ -20,8 +20,9 @@ const (
 	viewLife = 25 * time.Millisecond
 	// idleViewLife spaces the views that are built without a query, to keep the seal moving.
 	idleViewLife = 100 * time.Millisecond
-	// Backfills come in series, and each waits to be heard of. So after one the polls
-	// follow each other at this gap, which doubles until it is pollTime again.
+	// leastGap is the time to the next poll after one that brought a backfill. Backfills tend to come
+	// one after another, and each is acknowledged only after a poll. The gap doubles until it is
+	// pollTime again.
 	leastGap = 10 * time.Millisecond
 	// retryAfter spaces the polls of a store that refuses them.
 	retryAfter = 100 * time.Millisecond
@@ -40,16 +41,16 @@ type Watcher struct {
 	close context.CancelFunc
 	polls sync.WaitGroup
 
-	mu       sync.Mutex
-	zone     string
-	stores   []*store            // in the topology's order
-	shards   []Progress          // the furthest that any replica has been heard to get
-	seals    []int64             // for each shard, the highest seal that its replicas have had in common
-	siblings map[string]*sibling // by name
-	ledger   sealLedger
-	heard    int64
-	changes  changeLog
-	view     *View // nil after urgent news
+	mu         sync.Mutex
+	zone       string
+	stores     []*store              // in the topology's order
+	shards     []Progress            // the furthest that any replica has been heard to get
+	seals      []int64               // for each shard, the highest seal that its replicas have had in common
+	queryPeers map[string]*queryPeer // by name
+	ledger     sealLedger
+	heard      int64
+	changes    changeLog
+	view       *View // nil if a report has come that the next query must not miss
 
 	settings settings.Settings // the newest that any store has told of
 }
@@ -70,7 +71,7 @@ type store struct {
 
 // Watch starts to poll every store, as the query node of that name.
 func Watch(name string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
-	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64, siblings: map[string]*sibling{}, ledger: newSealLedger(time.Now())}
+	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(time.Now())}
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
@@ -113,18 +114,18 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 	for _, s := range gone {
 		s.stop()
 	}
-	for name, s := range w.siblings {
+	for name, s := range w.queryPeers {
 		if node, _ := t.Node(name); node.Role != topology.Query {
 			s.stop()
-			delete(w.siblings, name)
+			delete(w.queryPeers, name)
 		}
 	}
 	for _, node := range t.WithRole(topology.Query) {
-		if node.Name != w.name && w.siblings[node.Name] == nil {
+		if node.Name != w.name && w.queryPeers[node.Name] == nil {
 			ctx, stop := context.WithCancel(w.ctx)
-			s := &sibling{stop: stop, learned: math.MinInt64}
-			w.siblings[node.Name] = s
-			w.polls.Go(func() { w.followSibling(ctx, s, w.peers.Get(node.Name)) })
+			s := &queryPeer{stop: stop, learned: math.MinInt64}
+			w.queryPeers[node.Name] = s
+			w.polls.Go(func() { w.followQueryPeer(ctx, s, w.peers.Get(node.Name)) })
 		}
 	}
 }
@@ -254,8 +255,8 @@ func (w *Watcher) build(now time.Time) *View {
 			skews = append(skews, s.skew)
 		}
 		rank := w.rank(s.node)
-		add := func(shard int, p Progress, excuse string) {
-			h := Holder{Store: s.node.Name, Progress: p, rank: rank, leased: s.leased, problem: s.problem, excuse: excuse}
+		add := func(shard int, p Progress, replicaProblem string) {
+			h := Holder{Store: s.node.Name, Progress: p, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: replicaProblem}
 			h.Fit = alive && h.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
 			v.Shards[shard] = append(v.Shards[shard], h)
 		}
@@ -284,9 +285,9 @@ func (w *Watcher) build(now time.Time) *View {
 	return v
 }
 
-// rank orders stores of equal merit. It is fixed, so that small fragments share
-// messages. This node's zone comes first, which saves traffic between zones. When
-// that is down, the other two take half of its work each.
+// rank orders stores that are equally good to ask. The order is fixed, so that small fragments go to
+// the same stores and share messages. This node's zone comes first, which saves traffic between zones.
+// When that zone is down, the other two take half of its work each.
 func (w *Watcher) rank(store topology.Node) uint64 {
 	if store.Zone == w.zone {
 		return 0
@@ -294,10 +295,10 @@ func (w *Watcher) rank(store topology.Node) uint64 {
 	return xxhash.Sum64String(store.Name)
 }
 
-// commonSeal returns the seal that the two best live holders have reached, and
-// every fit one; holders are in order of merit. A seal cannot be taken back from
-// a client, and the leader's is always ahead: had that been told, its followers
-// could not answer once it was gone.
+// commonSeal returns the seal that the two best live holders, and all fit holders, have reached.
+// holders are sorted best first. The leader's own seal is always ahead of its followers'. If clients
+// were told that one, then the followers could not answer once the leader was gone, since a reported
+// seal cannot be taken back.
 func commonSeal(holders []Holder, now time.Time) int64 {
 	seal, counted := int64(math.MaxInt64), 0
 	for _, h := range holders {

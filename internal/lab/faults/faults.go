@@ -29,7 +29,7 @@ type Fault struct {
 	ShiftsClocks bool  // it needs a program whose wall clock can be shifted
 	once         bool  // it cannot be repeated on one cluster
 	memory       int64 // each node's limit, if the fault attacks that
-	deal         func(t *trial, hold time.Duration) error
+	run          func(t *trial, hold time.Duration) error
 }
 
 // All lists the faults.
@@ -37,42 +37,42 @@ var All = slices.Concat(Plain, Seams)
 
 // Plain lists the faults that do one thing at a time.
 var Plain = []Fault{
-	{Name: "kill-store", Help: "SIGKILL of a store, or of a zone", deal: (*trial).killStore},
-	{Name: "kill-query", Help: "SIGKILL of a query node", deal: (*trial).killQuery},
-	{Name: "kill-all", Help: "SIGKILL of every node at once", deal: (*trial).killAll},
-	{Name: "rolling-restart", Help: "SIGTERM and restart of each node in turn", once: true, deal: (*trial).rollingRestart},
-	{Name: "pause-zone", Help: "SIGSTOP of a zone", deal: (*trial).pauseZone},
-	{Name: "pause-query", Help: "SIGSTOP of a query node, which wakes with an old cache", deal: (*trial).pauseQuery},
-	{Name: "stragglers", Help: "SIGSTOP of a changing store, for 2 s each", once: true, deal: (*trial).stragglers},
-	{Name: "cut-zone", Help: "a zone loses all packets", needs: filters, deal: (*trial).cutZone},
-	{Name: "lossy-zone", Help: "a zone loses 5% to 50% of its packets", needs: filters, deal: (*trial).lossyZone},
-	{Name: "one-way", Help: "a zone cannot send, receive, dial or be dialled", needs: filters, deal: (*trial).oneWay},
-	{Name: "cut-leader", Help: "a leader loses its followers, and queries still reach it", needs: filters, deal: (*trial).cutLeader},
-	{Name: "hide-leader", Help: "query nodes lose a leader, and its followers still reach it", needs: filters, deal: (*trial).hideLeader},
-	{Name: "cut-link", Help: "one query node loses a leader", needs: filters, deal: (*trial).cutLink},
-	{Name: "minority", Help: "a zone and a query node are cut off together", needs: filters, deal: (*trial).minority},
-	{Name: "empty-disk", Help: "a store or a zone comes back with nothing", deal: (*trial).emptyDisk},
-	{Name: "old-disk", Help: "a store comes back with an old copy of its disk", deal: (*trial).oldDisk},
-	{Name: "old-majority", Help: "an old disk and a lagging replica are the only majority", deal: (*trial).oldMajority},
-	{Name: "restart-in-outage", Help: "with a zone away for 30 s, a leader and a follower restart, with their own, old and empty disks", once: true, deal: (*trial).restartInOutage},
-	{Name: "torn-log", Help: "a store comes back with the end of its log torn", deal: (*trial).tornLog},
-	{Name: "flipped-bit", Help: "a store comes back with one bit of one file flipped", deal: (*trial).flippedBit},
-	{Name: "full-disk", Help: "one, two or three disks of a shard are full", needs: mounts, deal: (*trial).fullDisk},
-	{Name: "store-clock", Help: "a store's clock is minutes ahead or behind", ShiftsClocks: true, deal: (*trial).storeClock},
-	{Name: "query-clock", Help: "a query node's clock is minutes ahead or behind", ShiftsClocks: true, deal: (*trial).queryClock},
-	{Name: "two-down", Help: "two replicas of a shard are killed or paused", deal: (*trial).twoDown},
-	{Name: "three-down", Help: "all replicas of a shard are killed or paused", deal: (*trial).threeDown},
-	{Name: "reshape", Help: "six stores grow to nine, and one is retired", once: true, deal: (*trial).reshape},
-	{Name: "seal-minority", Help: "a zone and a query node are cut off while the others seal what they miss", needs: filters, once: true, deal: (*trial).sealMinority},
-	{Name: "seal-survivor", Help: "a zone sleeps while the others seal what it misses, and wakes alone, to new query nodes", once: true, deal: (*trial).sealSurvivor},
-	{Name: "clocks-ahead", Help: "two zones' clocks jump 10 minutes ahead, then all clocks a year, while leaders change", ShiftsClocks: true, once: true, deal: (*trial).clocksAhead},
-	{Name: "clocks-behind", Help: "the same, backwards", ShiftsClocks: true, once: true, deal: (*trial).clocksBehind},
-	{Name: "wrong-flag", Help: "stores come back with a shorter retention, on full disks and on empty ones", once: true, deal: (*trial).wrongFlag},
-	{Name: "runaway", Help: "three senders in turn flood the cluster with series, while nodes are killed, emptied and paused", once: true, deal: (*trial).runaway},
-	{Name: "series-burst", Help: "new series come as fast as they are taken, a store restarts, and clients list them all", once: true, memory: floodMemory, deal: (*trial).seriesBurst},
-	{Name: "huge-samples", Help: "long labels, wide histograms and a sample every millisecond are written and read", once: true, memory: floodMemory, deal: (*trial).hugeSamples},
-	{Name: "hogged-connections", Help: "clients send huge headers and forms, never finish, and never read", once: true, memory: floodMemory, deal: (*trial).hoggedConnections},
-	{Name: "ha-pairs", Help: "HA pairs write through restarts, and then each sender is cut off in turn while a leader changes", once: true, deal: (*trial).haPairs},
+	{Name: "kill-store", Help: "SIGKILL of a store, or of a zone", run: (*trial).killStore},
+	{Name: "kill-query", Help: "SIGKILL of a query node", run: (*trial).killQuery},
+	{Name: "kill-all", Help: "SIGKILL of every node at once", run: (*trial).killAll},
+	{Name: "rolling-restart", Help: "SIGTERM and restart of each node in turn", once: true, run: (*trial).rollingRestart},
+	{Name: "pause-zone", Help: "SIGSTOP of a zone", run: (*trial).pauseZone},
+	{Name: "pause-query", Help: "SIGSTOP of a query node, which wakes with an old cache", run: (*trial).pauseQuery},
+	{Name: "stragglers", Help: "SIGSTOP of a changing store, for 2 s each", once: true, run: (*trial).stragglers},
+	{Name: "cut-zone", Help: "a zone loses all packets", needs: filters, run: (*trial).cutZone},
+	{Name: "lossy-zone", Help: "a zone loses 5% to 50% of its packets", needs: filters, run: (*trial).lossyZone},
+	{Name: "one-way", Help: "a zone cannot send, receive, dial or be dialled", needs: filters, run: (*trial).oneWay},
+	{Name: "cut-leader", Help: "a leader loses its followers, and queries still reach it", needs: filters, run: (*trial).cutLeader},
+	{Name: "hide-leader", Help: "query nodes lose a leader, and its followers still reach it", needs: filters, run: (*trial).hideLeader},
+	{Name: "cut-link", Help: "one query node loses a leader", needs: filters, run: (*trial).cutLink},
+	{Name: "minority", Help: "a zone and a query node are cut off together", needs: filters, run: (*trial).minority},
+	{Name: "empty-disk", Help: "a store or a zone comes back with nothing", run: (*trial).emptyDisk},
+	{Name: "old-disk", Help: "a store comes back with an old copy of its disk", run: (*trial).oldDisk},
+	{Name: "old-majority", Help: "an old disk and a lagging replica are the only majority", run: (*trial).oldMajority},
+	{Name: "restart-in-outage", Help: "with a zone away for 30 s, a leader and a follower restart, with their own, old and empty disks", once: true, run: (*trial).restartInOutage},
+	{Name: "torn-log", Help: "a store comes back with the end of its log torn", run: (*trial).tornLog},
+	{Name: "flipped-bit", Help: "a store comes back with one bit of one file flipped", run: (*trial).flippedBit},
+	{Name: "full-disk", Help: "one, two or three disks of a shard are full", needs: mounts, run: (*trial).fullDisk},
+	{Name: "store-clock", Help: "a store's clock is minutes ahead or behind", ShiftsClocks: true, run: (*trial).storeClock},
+	{Name: "query-clock", Help: "a query node's clock is minutes ahead or behind", ShiftsClocks: true, run: (*trial).queryClock},
+	{Name: "two-down", Help: "two replicas of a shard are killed or paused", run: (*trial).twoDown},
+	{Name: "three-down", Help: "all replicas of a shard are killed or paused", run: (*trial).threeDown},
+	{Name: "reshape", Help: "six stores grow to nine, and one is retired", once: true, run: (*trial).reshape},
+	{Name: "seal-minority", Help: "a zone and a query node are cut off while the others seal what they miss", needs: filters, once: true, run: (*trial).sealMinority},
+	{Name: "seal-survivor", Help: "a zone sleeps while the others seal what it misses, and wakes alone, to new query nodes", once: true, run: (*trial).sealSurvivor},
+	{Name: "clocks-ahead", Help: "two zones' clocks jump 10 minutes ahead, then all clocks a year, while leaders change", ShiftsClocks: true, once: true, run: (*trial).clocksAhead},
+	{Name: "clocks-behind", Help: "the same, backwards", ShiftsClocks: true, once: true, run: (*trial).clocksBehind},
+	{Name: "wrong-flag", Help: "stores come back with a shorter retention, on full disks and on empty ones", once: true, run: (*trial).wrongFlag},
+	{Name: "runaway", Help: "three senders in turn flood the cluster with series, while nodes are killed, emptied and paused", once: true, run: (*trial).runaway},
+	{Name: "series-burst", Help: "new series come as fast as they are taken, a store restarts, and clients list them all", once: true, memory: floodMemory, run: (*trial).seriesBurst},
+	{Name: "huge-samples", Help: "long labels, wide histograms and a sample every millisecond are written and read", once: true, memory: floodMemory, run: (*trial).hugeSamples},
+	{Name: "hogged-connections", Help: "clients send huge headers and forms, never finish, and never read", once: true, memory: floodMemory, run: (*trial).hoggedConnections},
+	{Name: "ha-pairs", Help: "HA pairs write through restarts, and then each sender is cut off in turn while a leader changes", once: true, run: (*trial).haPairs},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }
@@ -112,11 +112,11 @@ func (t *trial) leader() ([]string, error) {
 	return []string{t.oneOf(leaders)}, nil
 }
 
-// A blow hurts the cluster, and returns how to lift that.
-type blow func() (lift func() error, err error)
+// An injection starts a fault, and returns how to lift it.
+type injection func() (lift func() error, err error)
 
 // kill stops nodes, and does something to their disks before they start again.
-func (t *trial) kill(names []string, meanwhile ...func(dir string) error) blow {
+func (t *trial) kill(names []string, meanwhile ...func(dir string) error) injection {
 	return func() (func() error, error) {
 		err := t.stop(names, 0)
 		for _, harm := range meanwhile {
@@ -128,7 +128,7 @@ func (t *trial) kill(names []string, meanwhile ...func(dir string) error) blow {
 	}
 }
 
-func (t *trial) pause(names []string) blow {
+func (t *trial) pause(names []string) injection {
 	return func() (func() error, error) {
 		t.signal(names, syscall.SIGSTOP)
 		return func() error { t.signal(names, syscall.SIGCONT); return nil }, nil
@@ -144,7 +144,7 @@ func (t *trial) killOrPause(w witness.Wound, names []string, hold time.Duration)
 	return t.wound(w, hold, t.pause(names))
 }
 
-func (t *trial) cut(matches []string) blow {
+func (t *trial) cut(matches []string) injection {
 	return func() (func() error, error) { return t.drop(matches, 100) }
 }
 
@@ -256,7 +256,8 @@ func (t *trial) minority(hold time.Duration) error {
 	return t.wound(witness.Wound{Name: fmt.Sprintf("cut %v off", side), Out: query}, hold, t.cut(t.between(side, without(t.everyone(), side...))))
 }
 
-// Damage shows once a store is back, so these faults spend little of their time with it away.
+// Damage to a disk shows only once its store is back, so these faults keep the store away for a short
+// part of their time.
 const briefly = 4
 
 func (t *trial) emptyDisk(hold time.Duration) error {
@@ -370,7 +371,7 @@ func (t *trial) rebalance(then func() error, flags ...string) error {
 	return t.wound(named("rebalance %v", flags), 0, func() (func() error, error) { return then, t.edit(flags...) })
 }
 
-// remove strikes out a store that holds nothing, and stops it.
+// remove takes a store that holds nothing out of the topology, and stops it.
 func (t *trial) remove(name string) error {
 	return t.rebalance(func() error { return t.stop([]string{name}, healing) }, "--remove", name)
 }

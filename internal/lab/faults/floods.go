@@ -80,7 +80,7 @@ func (t *trial) flood(meanwhile func() error, attacks ...attack) error {
 	return errors.Join(err, unfair)
 }
 
-// floodFor is a wound that excuses nothing: the witness is owed its answers throughout.
+// floodFor runs attacks that excuse no failure: the witness must get its answers throughout.
 func (t *trial) floodFor(name string, hold time.Duration, attacks ...attack) error {
 	return t.during(named("%s", name), func() error {
 		return t.flood(func() error { t.sleep(hold); return nil }, attacks...)

@@ -83,8 +83,8 @@ func (t *trial) restartInOutage(time.Duration) error {
 	return t.wound(named("bring back %v", zone), 0, lifting(bringBack))
 }
 
-// lifting is a blow that has already been dealt.
-func lifting(lift func() error) blow { return func() (func() error, error) { return lift, nil } }
+// lifting returns an injection for a fault that is already in place.
+func lifting(lift func() error) injection { return func() (func() error, error) { return lift, nil } }
 
 func (t *trial) leaderAmong(names []string) (string, error) {
 	status, err := statusOf(t.ctx, t.WithRole(topology.Query)[0])

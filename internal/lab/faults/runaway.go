@@ -69,9 +69,9 @@ func (t *trial) runaway(hold time.Duration) error {
 	if err != nil {
 		return err
 	}
-	blows := [][]func(time.Duration) error{{t.killStore, t.killQuery}, {t.emptyDisk, t.pauseZone}, {t.killAll}}
+	injections := [][]func(time.Duration) error{{t.killStore, t.killQuery}, {t.emptyDisk, t.pauseZone}, {t.killAll}}
 	for i := range runaways {
-		if err := f.phase(i, blows[i], hold/3); err != nil {
+		if err := f.phase(i, injections[i], hold/3); err != nil {
 			return err
 		}
 	}
@@ -82,8 +82,8 @@ func (t *trial) runaway(hold time.Duration) error {
 	return f.innocently(f.sender("successor"), nextStep(), []source{{"successor", "requests_total"}}, 0, f.limit*len(t.Shards)/3)
 }
 
-// phase runs one runaway and the innocents, until the one before has gone idle and all blows are dealt.
-func (f *flood) phase(i int, blows []func(time.Duration) error, hold time.Duration) error {
+// phase runs one runaway and the innocents, until the one before has gone idle and all faults have been injected.
+func (f *flood) phase(i int, injections []func(time.Duration) error, hold time.Duration) error {
 	over, end := context.WithCancel(f.ctx)
 	defer end()
 	var senders errgroup.Group
@@ -97,9 +97,9 @@ func (f *flood) phase(i int, blows []func(time.Duration) error, hold time.Durati
 	})
 	began := time.Now()
 	var err error
-	for _, deal := range blows {
+	for _, run := range injections {
 		if f.sleep(4*time.Second + f.upTo(2*time.Second)); err == nil {
-			err = deal(hold)
+			err = run(hold)
 		}
 	}
 	f.sleep(max(time.Until(began.Add(2*idleAfter)), 3*time.Second))

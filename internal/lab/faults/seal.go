@@ -41,7 +41,8 @@ func (t *trial) sealSurvivor(hold time.Duration) error {
 	})
 }
 
-// restartInMinority starts the query nodes of w again after kill has stopped them, and holds them to w until lift.
+// restartInMinority starts the query nodes in w.Out again after kill has stopped them. Until lift,
+// their answers are judged as those of a minority.
 func (t *trial) restartInMinority(w witness.Wound, hold time.Duration, lift, kill func() error) error {
 	restart := w
 	restart.Name, restart.Restarts, restart.MinoritySince = fmt.Sprint("restart ", w.Out), true, 0

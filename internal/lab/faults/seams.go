@@ -12,24 +12,25 @@ import (
 	"github.com/fanoutdb/fanout/internal/lab/witness"
 )
 
-// Seams lists the faults that strike while the cluster is coping with another, or with a move.
+// Seams lists the compound faults: those that strike while the cluster is coping with another fault,
+// or with a move.
 var Seams = []Fault{
-	{Name: "medley", Help: "twenty kinds of fault, briefly and in any order", needs: filters, ShiftsClocks: true, once: true, deal: (*trial).medley},
-	{Name: "flicker", Help: "a store stutters, and is killed while it is hedged", once: true, deal: (*trial).flicker},
-	{Name: "laggard", Help: "a zone loses the other stores again and again, and queries still reach it", needs: filters, once: true, deal: (*trial).laggard},
-	{Name: "zone-after-zone", Help: "SIGSTOP of each zone for 30 s, a second after the last one wakes", once: true, deal: (*trial).zoneAfterZone},
-	{Name: "snapshot-crash", Help: "an emptied store, or its peer, is killed while it is refilled", once: true, deal: (*trial).snapshotCrash},
-	{Name: "move-crash", Help: "stores are killed while replicas move", once: true, deal: (*trial).moveCrash},
-	{Name: "retire-silent", Help: "a paused, a cut-off and a dead store are retired, and come back", needs: filters, once: true, deal: (*trial).retireSilent},
-	{Name: "retire-dead", Help: "a dead store is retired and removed", once: true, deal: (*trial).retireDead},
-	{Name: "retire-minority", Help: "a zone is replaced while it is cut off with a query node, and neither is told", needs: filters, once: true, deal: (*trial).retireMinority},
-	{Name: "settings-race", Help: "two operators change settings at once, beside a paused zone and a dying query node", once: true, deal: (*trial).settingsRace},
+	{Name: "medley", Help: "twenty kinds of fault, briefly and in any order", needs: filters, ShiftsClocks: true, once: true, run: (*trial).medley},
+	{Name: "flicker", Help: "a store stutters, and is killed while it is hedged", once: true, run: (*trial).flicker},
+	{Name: "laggard", Help: "a zone loses the other stores again and again, and queries still reach it", needs: filters, once: true, run: (*trial).laggard},
+	{Name: "zone-after-zone", Help: "SIGSTOP of each zone for 30 s, a second after the last one wakes", once: true, run: (*trial).zoneAfterZone},
+	{Name: "snapshot-crash", Help: "an emptied store, or its peer, is killed while it is refilled", once: true, run: (*trial).snapshotCrash},
+	{Name: "move-crash", Help: "stores are killed while replicas move", once: true, run: (*trial).moveCrash},
+	{Name: "retire-silent", Help: "a paused, a cut-off and a dead store are retired, and come back", needs: filters, once: true, run: (*trial).retireSilent},
+	{Name: "retire-dead", Help: "a dead store is retired and removed", once: true, run: (*trial).retireDead},
+	{Name: "retire-minority", Help: "a zone is replaced while it is cut off with a query node, and neither is told", needs: filters, once: true, run: (*trial).retireMinority},
+	{Name: "settings-race", Help: "two operators change settings at once, beside a paused zone and a dying query node", once: true, run: (*trial).settingsRace},
 }
 
-// repeat deals blows for twice the hold, with rests of up to so long.
-func (t *trial) repeat(hold, rest time.Duration, deal func() error) error {
+// repeat injects faults for twice the hold, with rests of up to so long.
+func (t *trial) repeat(hold, rest time.Duration, run func() error) error {
 	for end := time.Now().Add(2 * hold); time.Now().Before(end) && t.ctx.Err() == nil; t.sleep(t.upTo(rest)) {
-		if err := deal(); err != nil {
+		if err := run(); err != nil {
 			return err
 		}
 	}
@@ -54,12 +55,12 @@ func (t *trial) crashSome(among []string) (err error) {
 }
 
 func (t *trial) medley(hold time.Duration) error {
-	deals := []func(time.Duration) error{
+	runs := []func(time.Duration) error{
 		t.killStore, t.killQuery, t.killAll, t.pauseZone, t.pauseQuery, t.stragglers, t.cutZone, t.oneWay, t.cutLeader, t.hideLeader,
 		t.cutLink, t.minority, t.emptyDisk, t.oldDisk, t.oldMajority, t.tornLog, t.storeClock, t.queryClock, t.twoDown, t.threeDown,
 	}
 	return t.repeat(hold, 7*time.Second, func() error {
-		return deals[t.random.IntN(len(deals))](3*time.Second + t.upTo(3*time.Second))
+		return runs[t.random.IntN(len(runs))](3*time.Second + t.upTo(3*time.Second))
 	})
 }
 
@@ -131,7 +132,7 @@ func (t *trial) moveCrash(time.Duration) error {
 func (t *trial) retireSilent(hold time.Duration) error {
 	for zone, how := range t.random.Perm(topology.Replicas) {
 		names := []string{t.oneOf(t.zone(zone))}
-		silence := []blow{t.pause(names), t.cut(t.between(names, without(t.names(topology.Store), names...))), t.kill(names)}[how]
+		silence := []injection{t.pause(names), t.cut(t.between(names, without(t.names(topology.Store), names...))), t.kill(names)}[how]
 		w := named("retire %v, which is %s", names, []string{"paused", "cut off from its peers", "dead"}[how])
 		err := t.wound(w, hold/2+t.upTo(hold), func() (func() error, error) {
 			lift, err := silence()

@@ -1,7 +1,8 @@
 // Package faults hurts a cluster while a witness writes to it and reads from it.
 //
-// A seed picks the victims, the order and the lengths. Each fault says what it
-// excuses before it is dealt, and it excuses nothing that the promises do not.
+// A seed picks the victims, the order and the lengths. Before a fault is injected, it records a
+// witness.Wound, which says what failures the fault excuses. It excuses nothing that the promises do
+// not.
 package faults
 
 import (
@@ -23,7 +24,7 @@ type Config struct {
 	witness.Config // less its URLs
 	Program        string
 	Dir            string        // empty, for the nodes' data and logs
-	Hold           time.Duration // how long the first wound stands
+	Hold           time.Duration // how long the fault lasts the first time
 	Memory         int64         // each node's --memory-limit; 0 leaves it to the fault
 	Progress       io.Writer
 }
@@ -31,7 +32,7 @@ type Config struct {
 // calm is how long the cluster is left healthy before and after: enough for the 5 s rule to apply.
 const calm = 10 * time.Second
 
-// Unavailable says why the fault cannot be dealt here, if it cannot. dir is for trying.
+// Unavailable says why the fault cannot be injected here, if it cannot. dir is for trying.
 func (f Fault) Unavailable(dir, program string) error {
 	if f.ShiftsClocks && !canShiftClock(program) {
 		return fmt.Errorf("%s needs a program whose clock can be shifted: run `make tiny`, and give --program bin/fanout-shifted", f.Name)
@@ -62,9 +63,9 @@ type trial struct {
 	latent  bool           // a store may have damage that it has not found yet
 }
 
-// Run starts a cluster, and deals the fault to it under load: once for long, and
-// twice briefly. The record is nil if the cluster never took traffic. With a
-// record, an error means that the cluster crashed or did not heal.
+// Run starts a cluster, and injects the fault under load: once for long, and twice briefly. The record
+// is nil if the cluster never took traffic. With a record, an error means that the cluster crashed or
+// did not heal.
 func (f Fault) Run(ctx context.Context, config Config) (_ *witness.Record, err error) {
 	c, err := newCluster(config, f)
 	if err != nil {
@@ -116,7 +117,7 @@ func begin(ctx context.Context, t *topology.Topology, config witness.Config) (*w
 
 func (t *trial) run(f Fault) error {
 	t.sleep(calm + t.upTo(2*time.Second))
-	if err := f.deal(t, t.Hold); err != nil {
+	if err := f.run(t, t.Hold); err != nil {
 		return err
 	}
 	settled := time.Now()
@@ -125,7 +126,7 @@ func (t *trial) run(f Fault) error {
 	}
 	for i := 0; i < 2 && !f.once; i++ {
 		t.sleep(t.upTo(3 * time.Second))
-		if err := f.deal(t, t.upTo(min(t.Hold, 5*time.Second))); err != nil {
+		if err := f.run(t, t.upTo(min(t.Hold, 5*time.Second))); err != nil {
 			return err
 		}
 		settled = time.Now()
@@ -159,16 +160,18 @@ func (t *trial) audit() error {
 	return nil
 }
 
-// wound deals a blow, lifts it after a while, and waits for the cluster to heal.
-func (t *trial) wound(w witness.Wound, hold time.Duration, b blow) error {
+// wound injects a fault, lifts it after a while, and waits for the cluster to heal. w says what that
+// excuses.
+func (t *trial) wound(w witness.Wound, hold time.Duration, b injection) error {
 	if err := t.strike(w, hold, b); err != nil {
 		return err
 	}
 	return t.heal()
 }
 
-// strike leaves its wound open until the next one, or until heal.
-func (t *trial) strike(w witness.Wound, hold time.Duration, b blow) error {
+// strike injects a fault and lifts it, but does not wait for the cluster to heal. w goes on excusing
+// failures until the next wound begins, or until heal.
+func (t *trial) strike(w witness.Wound, hold time.Duration, b injection) error {
 	t.say("%s, for %s", w.Name, hold.Round(time.Millisecond))
 	w.Began = witness.Now()
 	lift, err := b()
@@ -182,8 +185,8 @@ func (t *trial) strike(w witness.Wound, hold time.Duration, b blow) error {
 	return err
 }
 
-// leave is strike for a blow that is to stand through the next wound. It returns how to lift it.
-func (t *trial) leave(w witness.Wound, hold time.Duration, b blow) (lift func() error, err error) {
+// leave injects a fault that is to last through the next one, and returns how to lift it.
+func (t *trial) leave(w witness.Wound, hold time.Duration, b injection) (lift func() error, err error) {
 	err = t.strike(w, hold, func() (_ func() error, err error) {
 		lift, err = b()
 		return func() error { return nil }, err

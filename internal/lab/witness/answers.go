@@ -79,7 +79,7 @@ func (j *judge) checkAnswer(r *Read) {
 	}
 	var marks map[Cell]uint8
 	if r.Form != computed {
-		marks = j.spell(r)
+		marks = j.decodeSums(r)
 	}
 	if r.Kind == native && r.Form != computed {
 		j.checkBuckets(r, marks)
@@ -119,8 +119,8 @@ func (j *judge) checkAnswer(r *Read) {
 	}
 }
 
-// spell reads samples' marks out of an answer's digits.
-func (j *judge) spell(r *Read) map[Cell]uint8 {
+// decodeSums reads, from the digits of an answer's sums, the marks of the samples that were counted.
+func (j *judge) decodeSums(r *Read) map[Cell]uint8 {
 	marks := map[Cell]uint8{}
 	for _, s := range j.decode(r) {
 		if r.Kind == native && s.Metric.Get(client.Part) != "sum" {
@@ -145,7 +145,8 @@ func (j *judge) spell(r *Read) map[Cell]uint8 {
 	return marks
 }
 
-// checkBuckets holds all parts of an answer's histograms to the samples that their sums spell.
+// checkBuckets checks all parts of an answer's histograms against the samples that their sums decode
+// to.
 func (j *judge) checkBuckets(r *Read, marks map[Cell]uint8) {
 	var seen []*fact
 	for c, mark := range marks {
@@ -237,7 +238,8 @@ func (s stored) Type() chunkenc.ValueType {
 	return chunkenc.ValFloat
 }
 
-// Samples are only ever added, so two reads of a window that are due as many are due the same.
+// A twinKey groups the reads that must have the same bytes. Samples are only ever added, so two reads
+// of one query to which equally many samples are due are due the same ones.
 type twinKey struct {
 	query   client.Query
 	samples int

@@ -12,14 +12,15 @@ import (
 	"github.com/fanoutdb/fanout/internal/lab/client"
 )
 
-// The herd is traffic for what stores and query nodes keep between refreshes of a dashboard:
-// many series that arrive in order, but not together. A store forgets what it kept whenever a
-// sample is inserted before a later one. So beside a herd, senders insert only in bursts.
+// The herd is extra traffic that tests what is reused between refreshes of a dashboard. It is many
+// series whose samples each arrive in order, but with different lags. An out-of-order sample
+// invalidates cached steps, which would hide mistakes in their reuse. So beside a herd, the other
+// senders write out of order only in bursts.
 const (
 	burstCycle, burstLength = 15 * second, 2 * second
 
 	herdHistory = 3 * minute
-	// farBehind is where a cache takes a late sender for a steady one, and widens its gaps.
+	// farBehind is the lag of the slowest series.
 	farBehind = 90 * second
 	// One sample in holeOdds is left out until the next burst.
 	holeOdds = 400
@@ -56,8 +57,8 @@ func (w *Witness) reached(group int32, t int64) (_ int64, born bool) {
 	return floor(t, second), true
 }
 
-// graze returns a group's samples in (from, to]: one a second.
-func graze(group int32, from, to int64) (samples []Sample) {
+// herdSamples returns a group's samples in (from, to]: one a second.
+func herdSamples(group int32, from, to int64) (samples []Sample) {
 	for t := from + second; t <= to; t += second {
 		for digit := range uint8(digits) {
 			samples = append(samples, Cell{t, group, herd, digit}.sample())
@@ -76,10 +77,10 @@ func (w *Witness) backfillHerd(ctx context.Context) error {
 	began := w.record.Began
 	for group := range w.groups(herd) {
 		if to, born := w.reached(group, began); born {
-			past = append(past, graze(group, floor(began, second)-herdHistory, to)...)
+			past = append(past, herdSamples(group, floor(began, second)-herdHistory, to)...)
 		}
 		for digit := range digits {
-			// The sample in the future settles the series.
+			// With a sample in the future, the series needs no further writes.
 			batch.Add([]labels.Label{
 				{Name: "__name__", Value: "teams"}, {Name: "digit", Value: strconv.Itoa(digit)},
 				{Name: "group", Value: strconv.Itoa(int(group))}, {Name: "team", Value: fmt.Sprint("t", (int(group)*7+digit)%23)},
@@ -98,7 +99,8 @@ func (w *Witness) backfillHerd(ctx context.Context) error {
 	return reply.Err()
 }
 
-// herdDue is due for the herd. Every other burst closes its holes by backfill.
+// herdDue returns what the herd has to send at t. Every other burst fills the herd's holes by
+// backfill.
 func (s *sender) herdDue(ctx context.Context, t int64) (samples []Sample) {
 	for group := range s.groups(herd) {
 		to, born := s.reached(group, t)
@@ -111,7 +113,7 @@ func (s *sender) herdDue(ctx context.Context, t int64) (samples []Sample) {
 				from = to - 22*second
 			}
 		}
-		for _, sample := range graze(group, from, to) {
+		for _, sample := range herdSamples(group, from, to) {
 			if s.random.IntN(holeOdds) == 0 {
 				s.holes = append(s.holes, sample)
 			} else {
@@ -130,8 +132,8 @@ func (s *sender) herdDue(ctx context.Context, t int64) (samples []Sample) {
 }
 
 var (
-	// In the joins the side is constant; changes in the rows that late series match; and changes
-	// in the rows that settled ones match.
+	// The first join has a constant build side. In the second, the build side changes where it matches
+	// late series, and in the third where it matches series that get no writes.
 	herdTexts = []string{
 		`sum by (group) (sum_over_time(X[W]))`,
 		`sum by (group) (2 * (max_over_time(X[W]) / on (digit, group) group_left (team) last_over_time(teams[1h]))) / 2`,
@@ -140,7 +142,7 @@ var (
 	}
 	// These have too many rows for a long range.
 	herdShortTexts = map[form][]string{
-		spelled: append([]string{
+		decodable: append([]string{
 			`sum by (group, team) (sum_over_time(X[W]) * on (group, digit) group_left (team) last_over_time(teams[1h]))`,
 			`max by (group, digit, life, kind) (min_over_time(X[W]) > 0)`,
 		}, herdTexts...),
@@ -155,15 +157,15 @@ var (
 
 // panel draws a range up to now. Those of every length share one step, and so one place in a cache.
 func panel(random *rand.Rand) Question {
-	q := Question{Kind: herd, Group: allGroups, Form: spelled, Reach: slot}
+	q := Question{Kind: herd, Group: allGroups, Form: decodable, Reach: slot}
 	q.Step, q.End = second, floor(Now(), second)
 	q.Start = q.End - []int64{10, 45, 100, 150}[random.IntN(4)]*second
 	return q.saying(herdTexts[random.IntN(len(herdTexts))])
 }
 
-// glance draws a few steps whose samples are still arriving.
-func (w *Witness) glance(random *rand.Rand) Question {
-	q := Question{Kind: herd, Group: allGroups, Form: spelled, Reach: slot}
+// shortQuestion draws a query of a few steps whose samples are still arriving.
+func (w *Witness) shortQuestion(random *rand.Rand) Question {
+	q := Question{Kind: herd, Group: allGroups, Form: decodable, Reach: slot}
 	if random.IntN(6) == 0 {
 		q.Form, q.Reach = computed, 4*second
 	}
@@ -175,8 +177,9 @@ func (w *Witness) glance(random *rand.Rand) Question {
 	return q.saying(texts[random.IntN(len(texts))])
 }
 
-// stare keeps to a few glances, each for many seconds, so that stores get the same fragments again.
-func (w *Witness) stare(ctx context.Context, random *rand.Rand, rate float64) {
+// repeatShortQuestions asks a few short questions again and again, each for many seconds, so that
+// stores get the same fragments again.
+func (w *Witness) repeatShortQuestions(ctx context.Context, random *rand.Rand, rate float64) {
 	var kept [6]struct {
 		Question
 		until int64
@@ -184,7 +187,7 @@ func (w *Witness) stare(ctx context.Context, random *rand.Rand, rate float64) {
 	for sleep(ctx, int64(float64(second)/rate)) {
 		k := &kept[random.IntN(len(kept))]
 		if Now() > k.until {
-			k.Question, k.until = w.glance(random), Now()+freshHealthy+random.Int64N(burstCycle)
+			k.Question, k.until = w.shortQuestion(random), Now()+freshHealthy+random.Int64N(burstCycle)
 		}
 		q, node := k.Question, w.nodes[random.IntN(len(w.nodes))]
 		q.NoStore, q.Strong, q.Stats = random.IntN(8) == 0, random.IntN(3) == 0, true

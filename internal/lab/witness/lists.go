@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// checkList judges metadata: a list has what every due sample in its window
-// adds to it, and nothing but what a sample there that had been sent could add.
+// checkList judges a list of series, label names or label values. It must have an item for every
+// sample in its window that is due, and none that no sample sent into that window explains.
 func (j *judge) checkList(r *Read) {
 	items, err := r.items()
 	if err != nil {

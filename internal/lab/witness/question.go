@@ -23,15 +23,15 @@ type Question struct {
 type form uint8
 
 const (
-	raw      form = iota // the samples themselves
-	spelled              // each step sees one slot, so a value's digits are samples
-	computed             // against Prometheus's engine, at steps whose samples are not in doubt
-	listed               // series, or their labels' names or values
+	raw       form = iota // the samples themselves
+	decodable             // each step sees one sample of each series, so a sum can be decoded into its samples
+	computed              // against Prometheus's engine, at steps whose samples are not in doubt
+	listed                // series, or their labels' names or values
 )
 
 // In these, X stands for a selector and W for a window.
 var (
-	spelledTexts = []string{
+	decodableTexts = []string{
 		`sum by (group) (sum_over_time(X[W]))`,
 		`sum by (group) (last_over_time(X[W]))`,
 		`sum without (digit, life) (max_over_time(X[W]) * 2) / 2`,
@@ -48,8 +48,8 @@ var (
 		`sum by (digit) (X)`,
 	}
 	nativeTexts = map[form][]string{
-		raw:     {`X[W]`},
-		spelled: {spelledTexts[0], spelledTexts[1], `sum by (group) (avg_over_time(X[W]) * 2) / 2`, `last_over_time(X[W])`},
+		raw:       {`X[W]`},
+		decodable: {decodableTexts[0], decodableTexts[1], `sum by (group) (avg_over_time(X[W]) * 2) / 2`, `last_over_time(X[W])`},
 		computed: {
 			`sum by (digit) (rate(X[W]))`,
 			`avg by (digit) (increase(X[W]))`,
@@ -63,7 +63,7 @@ var (
 
 const (
 	lookback = 5 * minute
-	// longSteps is a range that query nodes borrow from each other.
+	// longSteps is the length from which query nodes fill their caches from each other.
 	longSteps = 64
 )
 
@@ -119,9 +119,9 @@ func (w *Witness) question(random *rand.Rand) Question {
 	case raw:
 		q.Reach, q.Start, q.Step = steps*q.Step, q.End, 0
 		return q.saying("X[W]")
-	case spelled:
+	case decodable:
 		q.Reach = slot
-		return q.saying(spelledTexts[random.IntN(len(spelledTexts))])
+		return q.saying(decodableTexts[random.IntN(len(decodableTexts))])
 	}
 	if q.Reach = window; steps == 1 {
 		q.Step = 0
@@ -153,11 +153,11 @@ func (w *Witness) rareQuestion(random *rand.Rand) Question {
 		}
 		return q.saying(texts[random.IntN(len(texts))])
 	}
-	q = Question{Kind: Kind(random.IntN(int(herd))), Form: spelled, Reach: slot}
+	q = Question{Kind: Kind(random.IntN(int(herd))), Form: decodable, Reach: slot}
 	q.Group, q.Step = random.Int32N(w.groups(q.Kind)), slot<<random.IntN(2)
 	q.End = floor(Now(), q.Step)
 	q.Start = q.End - (longSteps+random.Int64N(longSteps))*q.Step
-	return q.saying(spelledTexts[random.IntN(2)])
+	return q.saying(decodableTexts[random.IntN(2)])
 }
 
 // pastPlace draws a time near the seal, or in the middle of the late window.

@@ -1,9 +1,9 @@
 // Package witness writes to a cluster and reads from it, records every request
 // and reply, and judges the record against Fanout's promises.
 //
-// It knows only what a client can know, and what was done to the cluster. Each
-// series owns one digit of its group's sum, so even an aggregation says exactly
-// which samples it saw, and how often.
+// It knows only what a client can know, and what was done to the cluster. The values are chosen so
+// that an answer can be decoded: a group has ten series, and each series owns five bits (a digit) of
+// the group's sum. So even an aggregation says exactly which samples it counted, and how often.
 package witness
 
 import (
@@ -69,11 +69,12 @@ func (r *Read) String() string {
 	return fmt.Sprintf("%s (no-store %t, strong %t, seal %s), %s", r.Query, r.NoStore, r.Strong, r.Header.Get(sealHeader), &r.Exchange)
 }
 
-// A Wound is a fault, and what it excuses. With only its times set, every shard
-// has two sound replicas, and so no query may fail.
+// A Wound records when a fault was in place, and which failures it excuses. With only its times set,
+// every shard has two sound replicas, and so no query may fail.
 type Wound struct {
 	Name string
-	// It is dealt between Began and Struck, stands until Lifted, and the cluster is whole at Healed.
+	// The fault is injected between Began and Struck, and lasts until Lifted. The cluster is whole
+	// again at Healed.
 	Began, Struck, Lifted, Healed int64
 
 	Out      []string // query nodes that need not answer, though what they do answer must be right

@@ -57,7 +57,8 @@ type Cell struct {
 	Digit uint8
 }
 
-// A Sample's value is its mark, moved to its series' digit.
+// A Sample has a mark, a small number. Its value is that mark, shifted to the five bits that its
+// series owns.
 type Sample struct {
 	Cell
 	Mark uint8

@@ -69,7 +69,7 @@ type sender struct {
 	kind   Kind
 	node   int
 	random *rand.Rand
-	aside  *rand.Rand // for stalk and lookFor
+	aside  *rand.Rand // for probePeerFill and probeLookup
 
 	held map[int64][]Sample // late samples, by the slot in which they leave
 	used map[Cell]bool
@@ -159,7 +159,7 @@ func (s *sender) send(ctx context.Context, samples []Sample) {
 		s.deliver(ctx, samples)
 		race.Wait()
 	case late, edge, backfilled, native:
-		s.ambush(ctx, samples)
+		s.probeCache(ctx, samples)
 	default:
 		if s.deliver(ctx, samples); s.random.IntN(8) == 0 {
 			s.node++
@@ -168,13 +168,13 @@ func (s *sender) send(ctx context.Context, samples []Sample) {
 	}
 }
 
-// ambush has a cache keep the place where a sample is about to land, and asks again as
-// soon as it is due: at once, to a strong read or after a backfill, and otherwise in 5 s.
-func (s *sender) ambush(ctx context.Context, samples []Sample) {
+// probeCache has a query node cache the steps that a sample is about to land in. It asks again as soon
+// as the sample is due: at once with a strong read or after a backfill, and otherwise in 5 s.
+func (s *sender) probeCache(ctx context.Context, samples []Sample) {
 	c, node := samples[0].Cell, s.nodes[s.random.IntN(len(s.nodes))]
-	q := Question{Query: client.Query{Start: c.T - slot, End: c.T, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: spelled, Reach: slot}
+	q := Question{Query: client.Query{Start: c.T - slot, End: c.T, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: decodable, Reach: slot}
 	// A matcher that excludes nothing gives the question a place of its own in the cache.
-	q = q.saying(spelledTexts[0])
+	q = q.saying(decodableTexts[0])
 	q.Text = strings.Replace(q.Text, "{", fmt.Sprintf(`{life!="x%d",`, s.random.IntN(1000)), 1)
 	written := make(chan struct{})
 	s.running.Go(func() {
@@ -186,20 +186,20 @@ func (s *sender) ambush(ctx context.Context, samples []Sample) {
 			}
 		}
 	})
-	s.stalk(ctx, c, written)
-	s.lookFor(ctx, c, written)
+	s.probePeerFill(ctx, c, written)
+	s.probeLookup(ctx, c, written)
 	sleep(ctx, 20)
 	s.deliver(ctx, samples)
 	close(written)
 }
 
-// stalk is an ambush for ranges so long that query nodes borrow them from each other.
-// Some nodes keep the place, some are asked just after the write, and all once the sample is due.
-func (s *sender) stalk(ctx context.Context, c Cell, written <-chan struct{}) {
+// probePeerFill is probeCache for ranges so long that query nodes fill their caches from each other.
+// Some nodes are asked before the write, some just after it, and all once the sample is due.
+func (s *sender) probePeerFill(ctx context.Context, c Cell, written <-chan struct{}) {
 	steps := longSteps + s.aside.Int64N(longSteps)
-	q := Question{Query: client.Query{End: c.T + s.aside.Int64N(steps)*slot, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: spelled, Reach: slot}
+	q := Question{Query: client.Query{End: c.T + s.aside.Int64N(steps)*slot, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: decodable, Reach: slot}
 	q.Start = q.End - (steps-1)*slot
-	q = q.saying(spelledTexts[0])
+	q = q.saying(decodableTexts[0])
 	q.Text = strings.Replace(q.Text, "{", fmt.Sprintf(`{life!="y%d",`, s.aside.IntN(1000)), 1)
 	n := len(s.nodes)
 	before, early, after := s.aside.Perm(n)[:1+s.aside.IntN(n)], s.aside.Perm(n)[:s.aside.IntN(n)], s.aside.Perm(n)
@@ -221,8 +221,9 @@ func (s *sender) stalk(ctx context.Context, c Cell, written <-chan struct{}) {
 	})
 }
 
-// lookFor is an ambush for metadata: a strong look-up just after the write, and a plain one when it is due.
-func (s *sender) lookFor(ctx context.Context, c Cell, written <-chan struct{}) {
+// probeLookup is probeCache for series and labels: a strong look-up just after the write, and a plain
+// one when it is due.
+func (s *sender) probeLookup(ctx context.Context, c Cell, written <-chan struct{}) {
 	q, node := Question{Kind: c.Kind, Group: allGroups, Form: listed, Reach: 1}, s.nodes[s.aside.IntN(len(s.nodes))]
 	q.Query = client.Query{Lookup: lookups[s.aside.IntN(len(lookups))], Text: q.selector(), Start: c.T, End: c.T}
 	s.running.Go(func() {

@@ -200,8 +200,9 @@ func (j *judge) checkSeals() {
 	}
 }
 
-// stalled returns how long writes have been stalled, in stalls that ended less than a late window
-// before a read, and how far the wall clocks were behind just before it.
+// stalled returns how much further than usual a read's seal may lag. It adds up the write stalls that
+// ended less than a late window before the read, and how far the wall clocks were behind just before
+// it.
 func (j *judge) stalled(r *Read) (total int64) {
 	for _, w := range j.Wounds {
 		if w.Stalls && w.overlaps(r.Sent-j.LateWindow, r.Done) {

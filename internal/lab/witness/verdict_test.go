@@ -62,7 +62,7 @@ func (s *story) ask(at, end int64, f form, text string, sees []Sample) *Read {
 
 const sum = `sum by (group) (sum_over_time(X[W]))`
 
-func (s *story) sum(at, end int64, sees []Sample) *Read { return s.ask(at, end, spelled, sum, sees) }
+func (s *story) sum(at, end int64, sees []Sample) *Read { return s.ask(at, end, decodable, sum, sees) }
 
 func (s *story) answer(at int64, q Question, sees []Sample) *Read {
 	var facts []*fact
@@ -98,7 +98,7 @@ func (s *story) histograms(at int64) *Read {
 	pair := []Sample{Cell{t, 0, native, 1}.sample(), Cell{t, 0, native, 2}.sample()}
 	s.write(t, http.StatusNoContent, "", pair...)
 	s.stored = append(s.stored, pair...)
-	q := Question{Query: client.Query{Start: t, End: t, Step: slot}, Kind: native, Group: allGroups, Form: spelled, Reach: slot}
+	q := Question{Query: client.Query{Start: t, End: t, Step: slot}, Kind: native, Group: allGroups, Form: decodable, Reach: slot}
 	return s.answer(at, q.saying(sum), s.stored)
 }
 
@@ -150,8 +150,8 @@ func TestTheJudgeCatches(t *testing.T) {
 		tell func(s *story)
 	}{
 		{"nothing in right answers", "", func(s *story) {
-			for _, text := range spelledTexts {
-				s.ask(after, past, spelled, text, s.stored)
+			for _, text := range decodableTexts {
+				s.ask(after, past, decodable, text, s.stored)
 			}
 			s.ask(after, past, computed, computedTexts[0], s.stored)
 			s.sum(end+second, end, s.stored)
@@ -175,7 +175,7 @@ func TestTheJudgeCatches(t *testing.T) {
 		}},
 		{"a missing histogram", Repeatable, func(s *story) { s.histograms(after).Raw = s.sum(after, began-minute, nil).Raw }},
 		{"a tripled sum", Exact, func(s *story) {
-			r := s.ask(after, past, spelled, sum+" * 3", s.stored)
+			r := s.ask(after, past, decodable, sum+" * 3", s.stored)
 			r.Question = r.saying(sum)
 		}},
 		{"one sample counted twice, however new", Exact, func(s *story) {

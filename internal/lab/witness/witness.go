@@ -68,7 +68,7 @@ func Start(ctx context.Context, config Config) (*Witness, error) {
 	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 2), config.Rate/4, w.rareQuestion) })
 	if config.Herd > 0 {
 		w.running.Go(func() { w.readAll(ctx, stream(herd, 2), config.Rate/8, panel) })
-		w.running.Go(func() { w.stare(ctx, stream(herd, 3), config.Rate/2) })
+		w.running.Go(func() { w.repeatShortQuestions(ctx, stream(herd, 3), config.Rate/2) })
 	}
 	return w, nil
 }

@@ -32,7 +32,7 @@ func (j *judge) learnFacts() bool {
 	for _, r := range j.Reads {
 		if r.Last && r.Strong && r.ok() {
 			learnt++
-			for c, mark := range j.spell(r) {
+			for c, mark := range j.decodeSums(r) {
 				j.facts[c] = &fact{Sample: Sample{c, mark}, offered: never, acked: never}
 				j.byTime[c.Kind] = append(j.byTime[c.Kind], j.facts[c])
 			}

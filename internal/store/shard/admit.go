@@ -8,17 +8,18 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// An admission stores the records of one entry.
+// An entryWriter stores the records of one log entry.
 //
 // Running it again after an error ends in the same state and the same
 // refusals, as does running it for a resend: what was stored is then a
 // duplicate, and a duplicate is never refused, however old it has become.
 //
-// Two refusals lapse: a sample stops being too new, and a limit on series leaves room.
-// So a batch that may have been sent before such a refusal, and held up since,
-// does not store what it may have been refused. It asks to be sent again, which
-// only a sender that still waits for its answer will do.
-type admission struct {
+// Two kinds of refusal do not last: a sample stops being too new as time passes, and a limit on series
+// gets room again. A delayed copy of a batch could then store a sample for which the client has
+// already been given a 400. So if a batch may be older than such a refusal (see write.Origin.After),
+// its samples are not stored, and the receipt asks for the batch again. Only a query node whose client
+// is still waiting will resend it.
+type entryWriter struct {
 	*Machine
 	header
 	stamp    int64
@@ -38,7 +39,7 @@ type outcome struct {
 	inForce            settings.Settings
 }
 
-func (a *admission) run(encoded []byte) error {
+func (a *entryWriter) run(encoded []byte) error {
 	reader, number, lastT := write.NewRecordReader(encoded), 0, int64(0)
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
 		a.prefetch(records)
@@ -65,10 +66,10 @@ func (a *admission) run(encoded []byte) error {
 	return reader.Err()
 }
 
-func (a *admission) ruleOnClaims() {
+func (a *entryWriter) ruleOnClaims() {
 	a.receipt.Latest = a.stamp + a.maxAhead
 	for _, c := range a.Claims {
-		ruling, deposed := a.elections.rule(c, occasion{a.stamp, a.receipt.Latest, a.header.writable})
+		ruling, deposed := a.elections.rule(c, claimContext{a.stamp, a.receipt.Latest, a.header.writable})
 		if a.receipt.Rulings = append(a.receipt.Rulings, ruling); deposed != "" {
 			a.config.Metrics.takeovers.Inc()
 			a.config.Logger.Info("an HA group has a new elected sender", "group", c.Group, "sender", c.Sender, "silent", deposed)
@@ -76,7 +77,7 @@ func (a *admission) ruleOnClaims() {
 	}
 }
 
-func (a *admission) prefetch(records []write.Record) {
+func (a *entryWriter) prefetch(records []write.Record) {
 	ids := make([]samples.ID, 0, write.RecordsAtOnce)
 	for i := range records {
 		if id := records[i].ID; id != 0 {
@@ -86,7 +87,7 @@ func (a *admission) prefetch(records []write.Record) {
 	a.db.Prefetch(ids)
 }
 
-func (a *admission) admit(r *write.Record) (write.Reason, error) {
+func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 	switch {
 	case r.T > a.stamp+a.maxAhead:
 		return write.TooNew, nil
@@ -103,7 +104,7 @@ func (a *admission) admit(r *write.Record) (write.Reason, error) {
 	return a.store(r)
 }
 
-func (a *admission) store(r *write.Record) (write.Reason, error) {
+func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	// A backfill of history makes no series active, so an import crowds out no sender.
 	live := !a.Backfill || r.T >= a.period.began-a.settings.SeriesIdleAfter.Milliseconds()
 	if isNew := !a.resolve(); isNew || live && a.db.Renew(a.id) {
@@ -140,7 +141,7 @@ func (a *admission) store(r *write.Record) (write.Reason, error) {
 }
 
 // resolve reports whether the current record's series has an id, which it looks up if need be.
-func (a *admission) resolve() bool {
+func (a *entryWriter) resolve() bool {
 	if a.key == nil {
 		return true
 	}
@@ -155,14 +156,14 @@ func (a *admission) resolve() bool {
 
 // addSeries creates the current record's series, activates it, or does both,
 // unless a limit forbids either.
-func (a *admission) addSeries(create, activate bool) (write.Reason, error) {
-	var o owner
+func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
+	var o jobMetric
 	if create {
-		o = ownerOfKey(a.key)
+		o = jobMetricOfKey(a.key)
 	} else {
 		view := a.db.View()
 		defer view.Close()
-		o = ownerOfID(view, a.id)
+		o = jobMetricOfID(view, a.id)
 	}
 	reason := write.Accepted
 	if activate {
@@ -193,7 +194,7 @@ func (a *admission) addSeries(create, activate bool) (write.Reason, error) {
 }
 
 // refuseUnlessStored changes nothing, so a refused sample starts no series.
-func (a *admission) refuseUnlessStored(r *write.Record, reason write.Reason) (write.Reason, error) {
+func (a *entryWriter) refuseUnlessStored(r *write.Record, reason write.Reason) (write.Reason, error) {
 	if !a.resolve() {
 		return reason, nil
 	}
@@ -205,7 +206,7 @@ func (a *admission) refuseUnlessStored(r *write.Record, reason write.Reason) (wr
 	return write.Accepted, nil
 }
 
-func (a *admission) append(r *write.Record) (samples.Outcome, error) {
+func (a *entryWriter) append(r *write.Record) (samples.Outcome, error) {
 	if r.Histogram == nil {
 		return a.db.Append(a.id, r.T, r.F)
 	}
@@ -216,7 +217,7 @@ func (a *admission) append(r *write.Record) (samples.Outcome, error) {
 	return a.db.AppendHistogram(a.id, r.T, h)
 }
 
-func (a *admission) check(r *write.Record) (samples.Outcome, error) {
+func (a *entryWriter) check(r *write.Record) (samples.Outcome, error) {
 	if r.Histogram == nil {
 		return a.db.Check(a.id, r.T, r.F)
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Remote write touches the same few seconds on every entry, and whatever
-	// shares a cell with them cannot be cached, so its cells are narrow.
+	// Changes are merged within cells of sample time. Remote write touches the newest cell on every
+	// entry, and no step that reads that cell can be cached, so its cells are narrow.
 	writeCellMillis    = 15_000
 	backfillCellMillis = 3_600_000
 	// maxChanges is hours of ordinary writing.

@@ -18,11 +18,11 @@ const (
 	// timestamp, and senders' clocks differ. Without a gap, the first value of the new sender
 	// could be older than the last of the old one, which would look like a counter reset.
 	tenureGap = 5_000
-	// takeoverSilence is how long the elected sender may be silent.
+	// takeoverSilence is how long the elected sender may be silent before a standby can take over.
 	takeoverSilence = tenureLead + tenureGap
-	// A standby must also have gone on for challengeSpan of sample time, counted from when the
-	// elected sender had been silent for challengeAfter. Senders that write only once a minute
-	// are thus not deposed between two scrapes.
+	// A standby's challenge begins when the elected sender has been silent for challengeAfter. To win,
+	// the standby must then send samples that span challengeSpan. So a sender that writes only once a
+	// minute is not deposed between two of its scrapes.
 	challengeAfter, challengeSpan = 5_000, 5_000
 	// A standby whose samples are over behindAfter old may have been cut off together with the elected sender.
 	// If some shard has taken no writes for that long, the elected sender may only be pausing between tries.
@@ -49,15 +49,15 @@ type election struct {
 	heldSince  int64 // the stamp from which a standby's wait counts
 }
 
-// An occasion is what an election needs to know of the entry that brings a claim.
-type occasion struct {
+// A claimContext is what an election needs to know of the log entry that brings a claim.
+type claimContext struct {
 	stamp    int64
-	latest   int64 // later samples are too new
-	writable int64 // as in header
+	latest   int64 // samples after this time are refused as too new
+	writable int64 // every shard took writes through this time; 0 if unknown
 }
 
 // rule takes in a claim. It also returns the sender that the claim has deposed, if any.
-func (es elections) rule(c write.Claim, at occasion) (r write.Ruling, deposed string) {
+func (es elections) rule(c write.Claim, at claimContext) (r write.Ruling, deposed string) {
 	e := es[c.Group]
 	switch {
 	case c.Newest > at.latest: // a tenure that reached so far would keep every other sender out
@@ -89,8 +89,9 @@ func (es elections) rule(c write.Claim, at occasion) (r write.Ruling, deposed st
 func (e *election) last() *write.Tenure { return &e.tenures[len(e.tenures)-1] }
 
 // challenge takes in the claim of a sender that is not elected.
-func (e *election) challenge(c write.Claim, at occasion) (wins, waits bool) {
-	// A sender that has not been seen before, such as the same one under a new name, has no rhythm to prove.
+func (e *election) challenge(c write.Claim, at claimContext) (wins, waits bool) {
+	// A sender that has not been seen before, such as the elected one under a new name, need not wait
+	// out challengeSpan.
 	newcomer, silence := c.Sender != e.standby, at.stamp-e.heard
 	if e.standby = c.Sender; e.challenged == 0 && silence >= challengeAfter {
 		e.challenged = c.Newest
@@ -109,7 +110,7 @@ func (e *election) challenge(c write.Claim, at occasion) (wins, waits bool) {
 	return proven && c.Newest > e.last().Through+tenureGap, false
 }
 
-// forget drops the groups that have long been silent, and of which remote write can change nothing.
+// forget drops the groups whose last claim and last tenure both lie forgetAfter behind the seal.
 func (es elections) forget(seal int64) {
 	maps.DeleteFunc(es, func(_ string, e *election) bool { return max(e.heard, e.last().Through)+forgetAfter < seal })
 }

@@ -32,7 +32,7 @@ func play(seconds int64, scrapers ...scraper) (runs []string) {
 			}
 			for ; s.next <= now; s.next += s.interval {
 				t, stamp := epoch+s.next*second, epoch+now*second
-				ruling, _ := es.rule(write.Claim{Sender: s.name, Newest: t}, occasion{stamp: stamp, latest: stamp + minute})
+				ruling, _ := es.rule(write.Claim{Sender: s.name, Newest: t}, claimContext{stamp: stamp, latest: stamp + minute})
 				if ruling.Verdict == write.Undecided {
 					break
 				}

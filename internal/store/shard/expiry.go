@@ -37,8 +37,8 @@ type expiry struct {
 	gap       Gap
 
 	deleted int64 // samples before this time are deleted; it never moves back
-	// pending is what is hidden and not yet deleted. Both fields rise along it.
-	pending []hiding
+	// pending lists the samples that are hidden and not yet deleted, in rising order of both fields.
+	pending []hiddenRange
 }
 
 // A Gap is the time that a shard leaves out of its samples' age, until an operator confirms it.
@@ -47,9 +47,10 @@ type Gap struct {
 	End    int64 // the stamp of the first entry after the last of them
 }
 
-// byWallClocks returns the gap that an operator is asked to confirm, when the wall
-// clocks are offset ahead of the shard's time now. A jump forward that the shard's
-// clock has not followed adds to the gap. A gap that the clocks have taken back was never real.
+// byWallClocks returns the gap that an operator is asked to confirm. now is the shard's time, and
+// offset is how far the wall clocks are ahead of it. If the wall clocks have jumped forward and the
+// shard's clock has not followed, the jump adds to the gap. If they have been set back again, the gap
+// was never real.
 func (g Gap) byWallClocks(now, offset int64) Gap {
 	switch drift := replica.MaxDrift.Milliseconds(); {
 	case offset > drift:
@@ -60,8 +61,9 @@ func (g Gap) byWallClocks(now, offset int64) Gap {
 	return g
 }
 
-// A hiding says that the samples before a time have been hidden since an uptime.
-type hiding struct{ before, since int64 }
+// A hiddenRange says that the samples before a time have been hidden since the shard's uptime had some
+// value.
+type hiddenRange struct{ before, since int64 }
 
 func newExpiry() expiry { return expiry{deleted: math.MinInt64} }
 
@@ -101,11 +103,11 @@ func (x *expiry) hidden() int64 {
 
 // hide moves that time, either way. Samples that stay hidden keep their place in the queue.
 func (x *expiry) hide(before int64) {
-	switch i := slices.IndexFunc(x.pending, func(h hiding) bool { return h.before >= before }); {
+	switch i := slices.IndexFunc(x.pending, func(h hiddenRange) bool { return h.before >= before }); {
 	case before <= x.deleted:
 		x.pending = nil
 	case i < 0:
-		x.pending = append(x.pending, hiding{before, x.uptime})
+		x.pending = append(x.pending, hiddenRange{before, x.uptime})
 	default:
 		x.pending[i].before, x.pending = before, x.pending[:i+1]
 	}
@@ -127,7 +129,7 @@ func (x *expiry) encode(e *wire.Encoder) {
 func decodeExpiry(d *wire.Decoder) expiry {
 	x := expiry{lastStamp: d.Varint(), uptime: d.Varint(), gap: Gap{d.Varint(), d.Varint()}, deleted: d.Varint()}
 	for range d.Count() {
-		x.pending = append(x.pending, hiding{d.Varint(), d.Varint()})
+		x.pending = append(x.pending, hiddenRange{d.Varint(), d.Varint()})
 	}
 	return x
 }

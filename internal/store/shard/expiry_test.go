@@ -99,7 +99,7 @@ func TestGapExpiresNothingUntilConfirmed(t *testing.T) {
 func TestExpiryDeletesWhatWasHiddenForAWholeDay(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
 	x, s, stamp := newExpiry(), testLimits, epoch
-	var past []hiding
+	var past []hiddenRange
 	deleted := int64(math.MinInt64)
 	for range 5000 {
 		if stamp += random.Int64N(hour); random.IntN(30) == 0 {
@@ -107,7 +107,7 @@ func TestExpiryDeletesWhatWasHiddenForAWholeDay(t *testing.T) {
 		}
 		x.advance(stamp, s)
 		hidden := max(deleted, (stamp-s.Retention.Milliseconds())/hour*hour)
-		past = append(past, hiding{hidden, stamp})
+		past = append(past, hiddenRange{hidden, stamp})
 		for i, least := len(past)-1, hidden; i >= 0; i-- {
 			if least = min(least, past[i].before); stamp-past[i].since >= day {
 				deleted = max(deleted, least)

@@ -64,8 +64,8 @@ type Config struct {
 	// its first entry, and afterwards only those with a higher version than its own.
 	Settings   func() settings.Settings
 	OnSettings func(settings.Settings) // the shard has adopted or loaded these
-	HeadBytes  func() int64            // as in samples.Options
-	Memory     *budget.Share           // the same
+	HeadBytes  func() int64            // see samples.Options
+	Memory     *budget.Share           // see samples.Options
 	Logger     *slog.Logger
 	Metrics    *Metrics
 	OnCorrupt  func(error) // a read met a bad checksum
@@ -84,8 +84,8 @@ type Machine struct {
 	period    period
 	limiter   limiter
 	limitedAt int64  // the stamp of the last entry that met a limit on series
-	lapsed    int64  // limitedAt, as of the last entry that may have made room
-	recovery  uint64 // the highest of any entry
+	lapsed    int64  // the value of limitedAt when room was last made; a batch that is no newer may have been refused
+	recovery  uint64 // the highest replica.Entry.Recovery so far
 	changes   changeLog
 	elections elections
 
@@ -128,8 +128,8 @@ func isCorrupt(err error) bool {
 	return corrupt
 }
 
-// blame marks the errors that a copy from a peer would cure.
-func blame(err error) error {
+// markCorrupt wraps in replica.ErrCorrupt the errors that a copy from a peer would cure.
+func markCorrupt(err error) error {
 	if isCorrupt(err) {
 		return fmt.Errorf("%w: %w", replica.ErrCorrupt, err)
 	}
@@ -152,7 +152,7 @@ func (m *Machine) tickOffering(s settings.Settings) []byte {
 // Apply stores an entry's samples. After an error it may be called again with the same entry.
 func (m *Machine) Apply(e replica.Entry) (any, error) {
 	d := wire.NewDecoder(e.Data)
-	a := admission{Machine: m, header: decodeHeader(d), stamp: e.Stamp}
+	a := entryWriter{Machine: m, header: decodeHeader(d), stamp: e.Stamp}
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
@@ -175,7 +175,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	err := a.run(d.B)
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
-		return nil, blame(fmt.Errorf("log entry %d: %w", e.Index, err))
+		return nil, markCorrupt(fmt.Errorf("log entry %d: %w", e.Index, err))
 	}
 	a.ruleOnClaims() // last, since it must not be repeated
 	m.applied = e.Index
@@ -194,10 +194,10 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 
 // present returns the earliest and the latest time that it may be at an entry.
 //
-// Where the shard's clock and the wall clocks disagree, either may be right. A
-// refusal cannot be undone, so a sample is too old only by the earlier, and too
-// new only by the later. An unconfirmed gap longer than retention is more likely
-// a wrong clock than an outage, and sealing it would refuse all writes for that long.
+// Where the shard's clock and the wall clocks disagree, either may be right. A refusal cannot be
+// undone, so a sample is refused as too old only by the earlier clock, and as too new only by the
+// later one. An unconfirmed gap that is longer than retention is more likely a wrong clock than an
+// outage. It is left out, since moving the seal over it would refuse all writes for that long.
 func (m *Machine) present(e replica.Entry) (earliest, latest int64) {
 	stamp := e.Stamp
 	if gap := m.expiry.gap.Millis; gap > m.settings.Retention.Milliseconds() {
@@ -215,7 +215,8 @@ func (m *Machine) adopt(offered settings.Settings) {
 	}
 }
 
-// makeRoom follows whatever may have shrunk a population of series, or raised its limits.
+// makeRoom has the limiter count afresh. It is called after anything that may have shrunk a population
+// of series, or raised its limits.
 func (m *Machine) makeRoom(in ...samples.Population) {
 	m.lapsed = m.limitedAt
 	for _, p := range in {
@@ -293,7 +294,7 @@ func (m *Machine) startCheckpoint() {
 
 func (m *Machine) Snapshot(dir string) (uint64, error) {
 	checkpoint, err := m.db.Snapshot(dir)
-	return checkpoint.Applied, blame(err)
+	return checkpoint.Applied, markCorrupt(err)
 }
 
 // Reuse also looks among the files that were set aside, since most of them are sound.
@@ -304,10 +305,11 @@ func (m *Machine) Reuse(name, dir string) bool {
 func (m *Machine) Clear() error { return m.replace(m.db.Clear) }
 
 func (m *Machine) Restore(dir string) error {
-	return blame(m.replace(func() error { return m.db.Restore(dir) }))
+	return markCorrupt(m.replace(func() error { return m.db.Restore(dir) }))
 }
 
-// replace has change put other contents in the DB, and starts again from those.
+// replace calls change, which puts other contents in the DB, and then loads the machine's state from
+// those.
 func (m *Machine) replace(change func() error) error {
 	m.flusher.Wait()
 	if err := change(); err != nil {

@@ -12,8 +12,8 @@ const (
 	// moment at which every shard was known to take writes. It covers the tick
 	// and the polling by which a leader hears of that moment.
 	writableGraceMillis = 3000
-	// stallMillis is the longest stride of the seal's clock that is not taken
-	// for the end of a stall.
+	// stallMillis is the most that the seal's clock normally moves between two entries. A longer
+	// stride means that a stall has just ended.
 	stallMillis = 3000
 )
 
@@ -24,17 +24,16 @@ const (
 // so its samples for every other shard are late too. When that clock jumps, the
 // seal does not jump with it, but gains on it gradually while senders catch up.
 //
-// It never comes within the late window of the shard's clock, nor of the wall
-// clocks, whichever is earlier. A replica that is cut off relies on that to tell
-// which windows its peers cannot have sealed. So a shorter late window counts only
-// once every replica has applied it.
+// The seal always trails both the shard's clock and the wall clocks by the late window or more. A
+// replica that is cut off relies on that to tell which windows its peers cannot have sealed. So a
+// shorter late window takes effect only once every replica has applied it.
 type seal struct {
 	through int64 // math.MinInt64 until the shard's first entry; never moves back
 
 	// These go by stamps, even while the wall clocks are behind them.
 	paced    int64 // where the seal would stand by stamps alone
 	clock    int64
-	inStepBy int64 // the reading of clock by which the last stall is made up for
+	inStepBy int64 // the reading of clock by which the seal must have caught up after the last stall
 
 	window    int64  // the late window that counts, in ms; never less than setting
 	setting   int64  // the late window in the shard's settings
@@ -43,8 +42,9 @@ type seal struct {
 
 func newSeal() seal { return seal{through: math.MinInt64, paced: math.MinInt64} }
 
-// advance moves the seal for an entry whose leader knew that every shard took
-// writes through the stamp writable (0 if it has not heard). The present may be as early as earliest.
+// advance moves the seal for one entry. The entry's leader knew that every shard took writes through
+// the stamp writable, which is 0 if it had not heard. earliest is the earliest that the true time may
+// be; see Machine.present.
 func (s *seal) advance(e replica.Entry, earliest, writable, lateWindow int64) {
 	if lateWindow != s.setting {
 		s.setting, s.settingAt = lateWindow, e.Index
@@ -76,7 +76,8 @@ func (s *seal) pace(stamp, writable int64) {
 		return // the late window has been widened
 	}
 	if stride > stallMillis {
-		// The stall was over a little before this entry could say so, so aim short of a whole window.
+		// The stall ended a little before this entry was made. So aim for three quarters of a late
+		// window, to be sure of catching up within a whole one.
 		s.inStepBy = clock + s.window*3/4
 		s.paced += min(lag, stallMillis)
 		return

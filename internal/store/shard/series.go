@@ -19,13 +19,14 @@ func limitsOn(p samples.Population, s settings.Settings) limits {
 	return limits{Shard: s.MaxSeries, Job: s.MaxSeriesPerJob, Metric: s.MaxSeriesPerMetric}
 }
 
-// allow returns how many series a scope may have, while the shard has so many others.
+// allow returns how many series a scope (a job, a metric, both, or the shard) may have, while the
+// shard has so many series outside that scope.
 //
-// Unless it is set, a limit is a share of the room that the others leave, as with
-// the dynamic thresholds of a switch's buffers. So a runaway stops short of filling
-// the shard, however full that was, and whatever is much smaller than it can still
-// grow. One metric of one job gets less than the job or the metric, so that it
-// blocks neither the job's other metrics, nor that metric in other jobs.
+// Unless an operator has set it, a limit is a share of the room that the other series leave, like the
+// dynamic thresholds of a network switch's buffers. So a job whose series explode is stopped before it
+// fills the shard, however full the shard was, and much smaller jobs can still grow. One metric of one
+// job gets a smaller share than a whole job or a whole metric. So it blocks neither the job's other
+// metrics, nor that metric in other jobs.
 func (l limits) allow(scope write.Scope, others int64) int64 {
 	room := max(l.Shard-others, 0)
 	switch {
@@ -45,18 +46,18 @@ func (l limits) allow(scope write.Scope, others int64) int64 {
 	return (2*room + 2) / 3
 }
 
-// distant reports whether no scope can have used two thirds of its limit, in a
-// shard with that many series. Such a shard need not know whose series they are.
+// distant reports whether a shard with that many series is so far from its limits that no scope can
+// have used two thirds of one. Such a shard need not count series by job and metric.
 func (l limits) distant(total int64) bool {
 	return total < min(l.allow(write.JobMetricScope, 0), l.allow(write.JobScope, 0), l.allow(write.ShardScope, 0))/3*2
 }
 
-// longestStrideMillis is the most that the time between two entries adds to a
-// period. Nobody could write during a longer one, so no series goes idle for it.
+// longestStrideMillis is the most that the time between two entries adds to a period. A longer pause
+// means that the shard took no writes, and that must not make its series idle.
 const longestStrideMillis = 3000
 
-// A period is the stretch of the log in which a series must be written to stay
-// active during the next. Each lasts --series-idle-after.
+// A period is a stretch of the log that lasts --series-idle-after. A series is active if it was
+// written in the current period or in the one before.
 type period struct {
 	began, last int64 // the stamps of its first entry and of its latest
 	elapsed     int64
@@ -99,14 +100,15 @@ func (l *limiter) tally(p samples.Population) *tally {
 		defer view.Close()
 		l.tallies[p] = new(tally)
 		for id := range l.db.Members(p) {
-			l.tallies[p].add(ownerOfID(view, id))
+			l.tallies[p].add(jobMetricOfID(view, id))
 		}
 	}
 	return l.tallies[p]
 }
 
-// check returns why a population has no room for another series of that owner, or accepted.
-func (l *limiter) check(p samples.Population, o owner) write.Reason {
+// check returns why a population has no room for another series of that job and metric, or
+// write.Accepted.
+func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 	t, limits, total := l.tally(p), l.limits[p], l.db.Count(p)
 	if t == nil {
 		return write.Accepted
@@ -117,8 +119,8 @@ func (l *limiter) check(p samples.Population, o owner) write.Reason {
 	for scope := range write.ShardScope {
 		own := min(t.count(scope, o), total)
 		if scope == write.JobScope && limits.Job == 0 || scope == write.MetricScope && limits.Metric == 0 {
-			// A job that has run away with one metric is stopped already. As the shard
-			// fills up, those series must close neither that job nor that metric.
+			// Leave out the job's largest metric, or the metric's largest job. That pair has a limit
+			// of its own, and its series must not block the rest of the job or of the metric.
 			own -= min(t.largestGroup(scope, o), own)
 		}
 		if own >= limits.allow(scope, total-own) {
@@ -129,7 +131,7 @@ func (l *limiter) check(p samples.Population, o owner) write.Reason {
 }
 
 // added notes that a series has joined a population.
-func (l *limiter) added(p samples.Population, o owner) {
+func (l *limiter) added(p samples.Population, o jobMetric) {
 	if l.changed = true; l.tallies[p] != nil {
 		l.tallies[p].add(o)
 	}
@@ -143,8 +145,8 @@ type Usage struct {
 	Series, Limit int64
 }
 
-// publish shows other goroutines the usage of the shard's limits, and of the
-// narrower ones unless those are distant.
+// publish makes the usage of the limits visible to other goroutines. It leaves out the limits on jobs
+// and metrics while those are distant.
 func (l *limiter) publish() {
 	if !l.changed {
 		return

@@ -11,24 +11,25 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// An owner is the job and the metric of a series. Its strings are borrowed.
-type owner struct {
+// A jobMetric is the job and the metric of a series. Its strings point into memory that it does not
+// own.
+type jobMetric struct {
 	job, metric string
 	hashes      [write.ShardScope]uint64
 }
 
-func newOwner(job, metric string) owner {
+func newOwner(job, metric string) jobMetric {
 	j, m := xxhash.Sum64String(job), xxhash.Sum64String(metric)
-	return owner{job, metric, [...]uint64{write.JobMetricScope: combine(j, m), write.JobScope: j, write.MetricScope: m}}
+	return jobMetric{job, metric, [...]uint64{write.JobMetricScope: combine(j, m), write.JobScope: j, write.MetricScope: m}}
 }
 
 func combine(a, hash uint64) uint64 { return a*0x9e3779b97f4a7c15 + hash }
 
-func ownerOfKey(key []byte) owner {
+func jobMetricOfKey(key []byte) jobMetric {
 	return newOwner(samples.KeyValue(key, model.JobLabel), samples.KeyValue(key, model.MetricNameLabel))
 }
 
-func ownerOfID(view *samples.View, id samples.ID) owner {
+func jobMetricOfID(view *samples.View, id samples.ID) jobMetric {
 	return newOwner(view.Value(id, model.JobLabel), view.Value(id, model.MetricNameLabel))
 }
 
@@ -40,17 +41,17 @@ type tally struct {
 	largest  [write.ShardScope]Usage // for people; no decision reads it
 }
 
-func (t *tally) count(scope write.Scope, o owner) int64 {
+func (t *tally) count(scope write.Scope, o jobMetric) int64 {
 	return t.sketches[scope].count(o.hashes[scope])
 }
 
-// groups is how many groups a job's metrics, or a metric's jobs, are hashed into.
-// The largest group stands in for the largest of them, which a sketch cannot find.
+// groups is how many groups a job's metrics, or a metric's jobs, are hashed into. A sketch cannot find
+// a job's largest metric, so the largest group stands in for it.
 const groups = 16
 
 // largestGroup returns the most series that o's job has in one group of metrics,
 // or that o's metric has in one group of jobs.
-func (t *tally) largestGroup(scope write.Scope, o owner) (most int64) {
+func (t *tally) largestGroup(scope write.Scope, o jobMetric) (most int64) {
 	for group := range uint64(groups) {
 		most = max(most, t.byGroup(scope).count(combine(group, o.hashes[scope])))
 	}
@@ -59,7 +60,7 @@ func (t *tally) largestGroup(scope write.Scope, o owner) (most int64) {
 
 func (t *tally) byGroup(scope write.Scope) *sketch { return &t.grouped[scope-write.JobScope] }
 
-func (t *tally) add(o owner) {
+func (t *tally) add(o jobMetric) {
 	job, metric := o.hashes[write.JobScope], o.hashes[write.MetricScope]
 	t.byGroup(write.JobScope).add(combine(metric%groups, job))
 	t.byGroup(write.MetricScope).add(combine(job%groups, metric))
