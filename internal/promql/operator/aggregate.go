@@ -177,7 +177,7 @@ func (s *stage) withinUnits(in operator, param []float64) (operator, error) {
 	}
 	b := labels.NewBuilder(labels.EmptyLabels())
 	var members []steps.Row
-	return whole{s, in, func(rows []row) ([]row, error) {
+	return batchwise{s, in, func(rows []row) ([]row, error) {
 		for unit := range units(rows, nil) {
 			members = members[:0]
 			for i := range unit {
@@ -202,7 +202,7 @@ func (s *stage) withinUnits(in operator, param []float64) (operator, error) {
 
 // firstK is limitk over rows that have an order, and so one step.
 func (s *stage) firstK(in operator, k []float64) operator {
-	return whole{s, in, func(rows []row) ([]row, error) {
+	return batchwise{s, in, func(rows []row) ([]row, error) {
 		var groups grouping[labels.Labels]
 		b := labels.NewBuilder(labels.EmptyLabels())
 		for i := range rows {

@@ -27,7 +27,7 @@ type Pipeline struct {
 
 	out     *partial.Partial
 	handles memo[partial.Handle]
-	whole   bool // the partial needs a row's labels beside its group's
+	ranks   bool // the partial needs a row's labels beside its group's
 	record  []byte
 }
 
@@ -83,7 +83,7 @@ func (p *Pipeline) chooseGroups() {
 	case plan.SendRows:
 		p.handles.compute = p.out.Group
 	case plan.SendState:
-		p.whole = f.Root.Ranks()
+		p.ranks = f.Root.Ranks()
 		b := labels.NewBuilder(labels.EmptyLabels())
 		p.handles.compute = func(series labels.Labels) (partial.Handle, error) { return p.out.Group(f.Root.Group(series, b)) }
 	}
@@ -177,7 +177,7 @@ func (p *Pipeline) add(r *row) error {
 	switch {
 	case err != nil:
 		return err
-	case p.whole || r.Histograms != nil:
+	case p.ranks || r.Histograms != nil:
 		return p.out.Add(*group, r.whole())
 	}
 	return p.out.AddFloats(*group, r.from, r.span())

@@ -274,14 +274,14 @@ func (s *stage) unary(e *parser.UnaryExpr) (operator, error) {
 	}), err
 }
 
-// whole is an operator that takes all of a batch's rows at once.
-type whole struct {
+// A batchwise operator takes all of a batch's rows at once.
+type batchwise struct {
 	*stage
 	in    operator
 	apply func(rows []row) ([]row, error)
 }
 
-func (w whole) eval(b *Batch) ([]row, error) {
+func (w batchwise) eval(b *Batch) ([]row, error) {
 	rows, err := w.in.eval(b)
 	if err != nil {
 		return nil, err
@@ -293,7 +293,7 @@ func (w whole) eval(b *Batch) ([]row, error) {
 // absent runs only on the root.
 func (s *stage) absent(e *parser.Call) (operator, error) {
 	in, err := s.vectorOf(e.Args[0])
-	return whole{s, in, func(rows []row) ([]row, error) {
+	return batchwise{s, in, func(rows []row) ([]row, error) {
 		out, err := s.blank(absentLabels(e.Args[0].(*parser.VectorSelector).LabelMatchers), 0, noClass)
 		if err != nil {
 			return nil, err

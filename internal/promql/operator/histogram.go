@@ -92,7 +92,7 @@ func (h *histograms) over(e *parser.Call, err error) (operator, error) {
 		return bucket{b.Del(labels.BucketLabel).Labels(), bound}, h.evidence.Rewrite(h.node.ID, series, rewrites, "")
 	}
 	in, err := h.vectorOf(e.Args[h.operand-1])
-	return whole{h.stage, in, func(rows []row) ([]row, error) {
+	return batchwise{h.stage, in, func(rows []row) ([]row, error) {
 		for unit := range units(rows, nil) {
 			if err := h.unit(unit); err != nil {
 				return nil, err

@@ -56,7 +56,7 @@ func (s *stage) info(call *parser.Call) (operator, error) {
 		e.names = append(e.names, labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".+_info"))
 	}
 	in, err := s.vectorOf(call.Args[0])
-	return whole{s, in, e.enrich}, err
+	return batchwise{s, in, e.enrich}, err
 }
 
 // isInfo reports whether a series is itself an info series, and so stays as it is.

@@ -92,7 +92,7 @@ func (s *stage) setLabel(e *parser.Call, name string, valueOf func(labels.Labels
 		return b.Set(name, value).Labels(), nil
 	}}
 	in, err := s.vectorOf(e.Args[0])
-	return whole{s, in, func(rows []row) ([]row, error) { return s.rename(rows, names) }}, err
+	return batchwise{s, in, func(rows []row) ([]row, error) { return s.rename(rows, names) }}, err
 }
 
 // absentLabels returns the labels for which a selector has one matcher, of equality. As in
@@ -115,7 +115,7 @@ func (s *stage) sortByValue(e *parser.Call) (operator, error) {
 		sign = -1
 	}
 	in, err := s.vectorOf(e.Args[0])
-	return whole{s, in, func(rows []row) ([]row, error) {
+	return batchwise{s, in, func(rows []row) ([]row, error) {
 		for _, r := range rows {
 			r.Histograms = nil
 			s.emit(&r)
@@ -148,7 +148,7 @@ func (s *stage) sortByLabel(e *parser.Call) (operator, error) {
 		return sign * labels.Compare(a.Labels, b.Labels)
 	}
 	in, err := s.vectorOf(e.Args[0])
-	return whole{s, in, func(rows []row) ([]row, error) {
+	return batchwise{s, in, func(rows []row) ([]row, error) {
 		if s.grid.Len == 1 {
 			slices.SortFunc(rows, compare)
 		}

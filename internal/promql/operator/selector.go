@@ -210,7 +210,7 @@ func (none) eval(*Batch) ([]row, error) { return nil, nil }
 
 // repeated gives every step the value that an operator has at its only step.
 func (s *stage) repeated(in operator) operator {
-	return whole{s, in, func(rows []row) (_ []row, err error) {
+	return batchwise{s, in, func(rows []row) (_ []row, err error) {
 		for i := range rows {
 			r, v, h := &rows[i], rows[i].Floats[0], rows[i].histogram(0)
 			if *r, err = s.derive(r); err != nil {
