@@ -37,6 +37,7 @@ var bugs = map[string][]edit{
 		{"promql/plan/plan.go", "	whole := Span{", "	QueryStart = start\n	whole := Span{"},
 		{"promql/plan/plan.go", "// New plans a query.", "var QueryStart int64\n\n// New plans a query."},
 		{"promql/operator/selector.go", "	leaf.reader.ReserveFrom(", "	if s.grid.Start > plan.QueryStart { leaf.kernel, leaf.mint = nil, max(leaf.mint, s.grid.Start-s.grid.Step) }\n	leaf.reader.ReserveFrom("},
+		{"promql/operator/native.go", "s.view.Series(id, mint, maxt)", "s.view.Series(id, max(mint, s.mint), maxt)"},
 		{"promql/operator/selector.go", "import (\n", "import (\n	\"github.com/fanoutdb/fanout/internal/promql/plan\"\n"},
 	},
 	"a mean is a last bit short": {{"promql/partial/total.go", "float64(t.counts[cell]))", "float64(t.counts[cell])) * (1 - 0x1p-53)"}},

@@ -192,6 +192,10 @@ func (g generator) vector(depth int) string {
 		return g.call(pick(g, "label_replace", "label_replace", "label_join", "histogram_quantile", "histogram_quantile", "histogram_count",
 			"absent", "absent_over_time", "timestamp", "sort", "vector", "abs"), depth-1)
 	case 16:
+		if !g.narrow && g.oneIn(2) { // a label that only the function reads, and that the stores must still know
+			relabel := pick(g, `label_replace(%s, "made", "$1", %q, "(.*)")`, `label_join(%s, "made", "-", "job", %q)`)
+			return fmt.Sprintf("count by (made) ("+relabel+")", g.vector(depth-1), pick(g, "instance", "code", "le", "team"))
+		}
 		return g.vector(0)
 	case 17: // what fails or warns at only a few steps
 		return fmt.Sprintf("%s((%s) and on () vector(time()) %% 240 == %d)", pick(g, "abs", "max", ""),
