@@ -113,11 +113,11 @@ func truncate[S ~[]E, E any](items S, limit int) (kept S, truncated bool) {
 
 // An Explanation is the data of /api/v1/explain.
 type Explanation struct {
-	Query  string      `json:"query"`
-	Steps  int         `json:"steps"`
-	Shards int         `json:"shards"`
-	Plan   *plan.Stage `json:"plan"`
-	Text   string      `json:"text"` // Plan, as an indented tree
+	Query  string            `json:"query"`
+	Steps  int               `json:"steps"`
+	Shards int               `json:"shards"`
+	Plan   *plan.ExplainNode `json:"plan"`
+	Text   string            `json:"text"` // Plan, as an indented tree
 	// Cost is left out if the stores cannot be asked in costPatience.
 	Cost *root.Estimate `json:"cost,omitempty"`
 }

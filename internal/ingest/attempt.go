@@ -16,17 +16,17 @@ const (
 	// whether it still leads. A paused one never says that it does not.
 	patience      = 300 * time.Millisecond
 	probeInterval = 100 * time.Millisecond
-	// hearsayAfter is the silence of a store from which its followers are believed
-	// that it leads. By then those of a dead one have given up on it.
-	hearsayAfter = 1500 * time.Millisecond
-	// shortestAttempt keeps an overloaded lane, whose oldest part is always
+	// trustFollowersAfter is how long a store must be silent before its followers' word is taken that it
+	// still leads. By then, the followers of a dead leader have given up on it.
+	trustFollowersAfter = 1500 * time.Millisecond
+	// shortestAttempt keeps an overloaded queue, whose oldest part is always
 	// about to expire, from giving up on every batch.
 	shortestAttempt = time.Second
 )
 
 // send makes one attempt to commit parts, which takes a second call if some series are new.
 // It gives up on a leader as soon as there is another.
-func (l *lane) send(parts []*part, size int) (receipt write.Receipt, err error) {
+func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err error) {
 	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(parts[0].request.deadline), shortestAttempt))
 	defer cancel()
 	if l.leader == "" {
@@ -62,7 +62,7 @@ func (l *lane) send(parts []*part, size int) (receipt write.Receipt, err error) 
 }
 
 // encode returns a batch of parts.
-func (l *lane) encode(parts []*part, claims []write.Claim) []byte {
+func (l *shardQueue) encode(parts []*part, claims []write.Claim) []byte {
 	size := 0
 	for _, p := range parts {
 		size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
@@ -77,7 +77,7 @@ func (l *lane) encode(parts []*part, claims []write.Claim) []byte {
 // hedge sends a batch to the leader and, once that link is stuck, by way of each
 // follower too: after a few lost packets TCP waits for seconds. A leader that is
 // only busy still answers pings, and so gets no copies to add to its work.
-func (l *lane) hedge(ctx context.Context, batch []byte) (write.Receipt, error) {
+func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, error) {
 	type outcome struct {
 		receipt write.Receipt
 		err     error
@@ -119,7 +119,7 @@ func (l *lane) hedge(ctx context.Context, batch []byte) (write.Receipt, error) {
 }
 
 // seekLeader asks the shard's replicas until they know of a leader other than except.
-func (l *lane) seekLeader(ctx context.Context, except string) (string, error) {
+func (l *shardQueue) seekLeader(ctx context.Context, except string) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	peers, holders := l.router.peers, l.router.holders(l.shard)
@@ -128,13 +128,13 @@ func (l *lane) seekLeader(ctx context.Context, except string) (string, error) {
 	excuse.Store("no answer")
 	ask := func(holder string) {
 		for ctx.Err() == nil {
-			// Hearsay may be stale, so it counts only for a store that cannot speak for
-			// itself: one that is silent, or is handing the shard over to its successor.
+			// What a follower says of the leader may be out of date. So it counts only if that store
+			// cannot answer for itself: it is silent, or is handing the shard over to its successor.
 			switch name, err := write.Leader(ctx, peers.Get(holder), l.shard); {
 			case err != nil && ctx.Err() == nil:
 				excuse.Store(err.Error())
 			case name == "" || name == except:
-			case name == holder || !slices.Contains(holders, name) || peers.Get(name).Silence() >= hearsayAfter:
+			case name == holder || !slices.Contains(holders, name) || peers.Get(name).Silence() >= trustFollowersAfter:
 				found <- name
 				return
 			}

@@ -84,7 +84,7 @@ func (r *Router) elect(samples *request) error {
 		if len(samples.parts) == 0 {
 			break
 		}
-		if err := r.commit(samples, r.writeLanes, writeTimeout); err != nil {
+		if err := r.commit(samples, r.writeQueues, writeTimeout); err != nil {
 			return err
 		}
 		for _, p := range samples.parts {

@@ -81,7 +81,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	}
 	account := r.pool.Open()
 	defer account.Close()
-	samples := newRequest(len(r.writeLanes), account)
+	samples := newRequest(len(r.writeQueues), account)
 	defer samples.release()
 
 	// Not every ResponseWriter has deadlines, and one without needs none.
@@ -136,8 +136,8 @@ func refuseBody(err error) (int, error) {
 	}
 }
 
-// report counts what became of the samples, in metrics and in the headers of version 2.0.
-// The headers include a standby's samples, since a sender takes fewer for a failure.
+// report counts what became of the samples, in metrics and in the headers of version 2.0. The headers
+// count a standby's samples as written, since a sender treats a lower count as a failure.
 func (r *Router) report(header http.Header, samples *request) {
 	var floats, histograms int
 	for i := range samples.parts {

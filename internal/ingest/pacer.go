@@ -10,9 +10,9 @@ import (
 // batchesPerSecond is for all shards together.
 const batchesPerSecond = 500
 
-// A pacer spaces out batches. Each costs an entry, three syncs and half a dozen
-// messages whatever its size, so under load a lane waits its turn, and its batch
-// grows meanwhile. A request to an idle node waits for nothing.
+// A pacer spaces out batches. A batch of any size costs a log entry, three syncs and half a dozen
+// messages. So under load each shard's queue waits its turn, and its batch grows meanwhile. A request
+// to an idle node waits for nothing.
 type pacer struct {
 	mu      sync.Mutex
 	limiter *rate.Limiter
@@ -23,7 +23,7 @@ func newPacer(shards int) *pacer {
 	return &pacer{limiter: rate.NewLimiter(batchesPerSecond, shards), turns: map[string]time.Time{}}
 }
 
-// wait returns how long a lane must hold its batch. Lanes with the same leader
+// wait returns how long a shardQueue must hold its batch. Queues with the same leader
 // go together, so that they share those messages and syncs.
 func (p *pacer) wait(leader string) time.Duration {
 	p.mu.Lock()

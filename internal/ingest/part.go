@@ -14,8 +14,8 @@ const (
 	recordBytes = 12
 )
 
-// A part is some of a request's samples that are all for one shard. Each becomes one record of a batch.
-// A part with a claimant has no samples, and carries that sender's claim.
+// A part is some of a request's samples that are all for one shard. Each sample becomes one record of
+// a batch. A part with a claimant has no samples, and carries that sender's claim.
 type part struct {
 	request             *request
 	shard               int
@@ -24,7 +24,7 @@ type part struct {
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int
 
-	// Set by the lane. The receipt's refusals count from this part's first record, and its rulings are this part's alone.
+	// Set by the queue. The receipt's refusals count from this part's first record, and its rulings are this part's alone.
 	receipt write.Receipt
 	err     error
 }
@@ -100,7 +100,7 @@ func markUnknown(parts []*part, records []int) (news bool) {
 	return news
 }
 
-// finish hands the part back to its request, after which the lane must not touch it.
+// finish hands the part back to its request, after which the queue must not touch it.
 func (p *part) finish(receipt write.Receipt, err error) {
 	p.receipt, p.err = receipt, err
 	p.request.pending.Done()

@@ -15,7 +15,7 @@ func (r *Router) Record(message []byte) error {
 	}
 	account := r.pool.Open()
 	defer account.Close()
-	samples := newRequest(len(r.writeLanes), account)
+	samples := newRequest(len(r.writeQueues), account)
 	defer samples.release()
 	if err := (&decoder{out: samples}).version1(message); err != nil {
 		return err

@@ -19,7 +19,7 @@ const (
 )
 
 // A request is one HTTP request's samples. Its handler owns it, except that
-// each part, with its samples and their series, is a lane's from submit until it is done.
+// each part, with its samples and their series, is a shardQueue's from submit until it is done.
 type request struct {
 	account        *budget.Account
 	used, reserved int64 // of account

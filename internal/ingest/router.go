@@ -62,10 +62,10 @@ type Router struct {
 	metadata *metadata.Table
 	tenures  *lru.Cache[string, write.Tenures] // by HA group
 
-	writeLanes, backfillLanes []lane // by shard
-	pacer                     *pacer
-	complain                  rate.Sometimes
-	waiting                   atomic.Int64 // bytes held by the requests that wait for shards
+	writeQueues, backfillQueues []shardQueue // by shard
+	pacer                       *pacer
+	complain                    rate.Sometimes
+	waiting                     atomic.Int64 // bytes held by the requests that wait for shards
 
 	ctx  context.Context // ends at Close
 	stop context.CancelFunc
@@ -75,23 +75,23 @@ type Router struct {
 func New(config Config) *Router {
 	shards := config.Shards
 	r := &Router{
-		holders:       config.Holders,
-		peers:         config.Peers,
-		pool:          config.Pool,
-		logger:        config.Logger,
-		metrics:       newMetrics(config.Registerer),
-		ha:            config.HA,
-		metadata:      config.Metadata,
-		tenures:       lru.New[string, write.Tenures](tenureCacheBytes),
-		writeLanes:    make([]lane, shards),
-		backfillLanes: make([]lane, shards),
-		pacer:         newPacer(shards),
-		complain:      rate.Sometimes{Interval: 10 * time.Second},
+		holders:        config.Holders,
+		peers:          config.Peers,
+		pool:           config.Pool,
+		logger:         config.Logger,
+		metrics:        newMetrics(config.Registerer),
+		ha:             config.HA,
+		metadata:       config.Metadata,
+		tenures:        lru.New[string, write.Tenures](tenureCacheBytes),
+		writeQueues:    make([]shardQueue, shards),
+		backfillQueues: make([]shardQueue, shards),
+		pacer:          newPacer(shards),
+		complain:       rate.Sometimes{Interval: 10 * time.Second},
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	for id := range shards {
-		r.writeLanes[id] = lane{router: r, shard: id}
-		r.backfillLanes[id] = lane{router: r, shard: id, backfill: true}
+		r.writeQueues[id] = shardQueue{router: r, shard: id}
+		r.backfillQueues[id] = shardQueue{router: r, shard: id, backfill: true}
 	}
 	return r
 }
@@ -99,24 +99,24 @@ func New(config Config) *Router {
 // Close fails the requests under way, and all later ones.
 func (r *Router) Close() { r.stop() }
 
-// Samples that wait must not take the memory that queries need. Once they hold
-// a quarter of the pool, batches are no longer held back. At a half, as when a
-// shard is down, senders keep their samples.
+// Samples that wait for their shards must not take the memory that queries need. Once they hold a
+// quarter of the pool, the router is crowded, and the pacer no longer holds batches back. At a half,
+// as when a shard is down, it is full, and new requests get 503.
 func (r *Router) crowded() bool { return r.waiting.Load() > r.pool.Size()/4 }
 func (r *Router) full() bool    { return r.waiting.Load() > r.pool.Size()/2 }
 
 func (r *Router) write(samples *request) error {
-	return r.commit(samples, r.writeLanes, writeTimeout)
+	return r.commit(samples, r.writeQueues, writeTimeout)
 }
 
-// commit hands each part to its shard's lane, and waits for all of them.
-func (r *Router) commit(samples *request, lanes []lane, timeout time.Duration) error {
+// commit hands each part to its shard's queue, and waits for all of them.
+func (r *Router) commit(samples *request, queues []shardQueue, timeout time.Duration) error {
 	r.waiting.Add(samples.reserved)
 	defer r.waiting.Add(-samples.reserved)
 	samples.deadline = time.Now().Add(timeout)
 	samples.pending.Add(len(samples.parts))
 	for i := range samples.parts {
-		lanes[samples.parts[i].shard].submit(&samples.parts[i])
+		queues[samples.parts[i].shard].submit(&samples.parts[i])
 	}
 	samples.pending.Wait()
 
@@ -136,8 +136,8 @@ func (r *Router) commit(samples *request, lanes []lane, timeout time.Duration) e
 	return err
 }
 
-// backfill changes sealed history, which any one replica may vouch for. So it
-// starts only if all replicas are there, and ends only when all have the samples.
+// backfill changes sealed history, for which any single replica may answer. So it starts only if all
+// replicas are reachable, and ends only when all have the samples.
 func (r *Router) backfill(samples *request) error {
 	newest := map[int]uint64{} // by shard, the index of the last entry
 	for i := range samples.parts {
@@ -153,7 +153,7 @@ func (r *Router) backfill(samples *request) error {
 	if err != nil {
 		return err
 	}
-	if err := r.commit(samples, r.backfillLanes, backfillTimeout); err != nil {
+	if err := r.commit(samples, r.backfillQueues, backfillTimeout); err != nil {
 		return err
 	}
 	for i := range samples.parts {

@@ -56,7 +56,7 @@ func TestRefusedSamplesAreNamedAndTheOthersKept(t *testing.T) {
 }
 
 // Each time that such a batch is sent again, a few more of its samples have stopped being too new.
-func TestSamplesAroundTheLimitDoNotHoldUpALane(t *testing.T) {
+func TestSamplesAroundTheLimitDoNotHoldUpAQueue(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		requireStatus(t, http.StatusNoContent, c.write(point("ahead", time.Now().UnixMilli(), 0)))

@@ -25,8 +25,8 @@ var tooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in 
 
 // series gathers the labels of each series of a request in turn, and checks them.
 //
-// Neighbours come from one scrape and differ in few labels. So a label stays in
-// its place until another takes it, and only a new one is checked and hashed.
+// Consecutive series mostly come from one scrape, and differ in few labels. So the labels of the
+// series before are kept, and only a label that differs is checked and hashed.
 type series struct {
 	ha     HALabels
 	labels []label // the first count are this series'

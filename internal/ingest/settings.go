@@ -34,7 +34,8 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values set
 		} else if next != current {
 			next.Version++
 		}
-		// Proposing what seems to be current already finds out whether it is.
+		// Even settings that seem to be current already are proposed, since only the deciding shard's
+		// log can confirm that.
 		decided, err := r.proposeSettings(ctx, next)
 		switch {
 		case err != nil:
@@ -60,7 +61,7 @@ func lastGapEnd(stores []feed.StoreStatus) (end int64) {
 
 // proposeSettings tries until a leader of the deciding shard has committed the proposal.
 func (r *Router) proposeSettings(ctx context.Context, s settings.Settings) (decided settings.Settings, err error) {
-	deciding := &lane{router: r, shard: settings.DecidingShard}
+	deciding := &shardQueue{router: r, shard: settings.DecidingShard}
 	for {
 		var leader string
 		if leader, err = deciding.seekLeader(ctx, ""); err == nil {

@@ -85,7 +85,8 @@ func (n *Node) ownFault(ctx context.Context) error {
 	return s.blame()
 }
 
-// horizon puts the oldest possible read to the test that every read must pass.
+// horizon returns this node's horizon. It first checks that even the least demanding read would be
+// answered.
 func (n *Node) horizon(ctx context.Context) (int64, error) {
 	view, _, err := n.Cover(ctx, math.MinInt64, math.MinInt64, math.MinInt64)
 	if err != nil {

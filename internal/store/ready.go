@@ -32,8 +32,8 @@ func (n *Node) Ready() error {
 	return errors.Join(all...)
 }
 
-// problem says why a replica could not stand in for one of its peers, or is empty.
-// Both /-/ready and `fanout status` go by it.
+// problem says why a replica could not take over the work of one of its peers, or is empty. Both
+// /-/ready and `fanout status` go by it.
 func (n *Node) problem(s shard.Status, diskProblem string) string {
 	s.Problem = cmp.Or(s.Problem, diskProblem)
 	if problem := s.Explain(); problem != "" {

@@ -12,7 +12,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
-// A replica that has left must be waited out for as long as a query node trusts its last report.
+// This fails to compile unless a shard waits for a removed replica at least as long as a query node
+// trusts that replica's last report.
 const _ = uint64(replica.Lease - feed.Lease)
 
 // serveWrites answers the calls of package write.

@@ -8,9 +8,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
-// A store is hedged for its silence, not for the time that it takes: a working
-// store answers pings, so the heaviest query is not run twice. A store that is
-// [transport.Late] is hedged while the credit lasts, and one that is Silent in any case.
+// To hedge a store is to ask another replica for its shards as well. A store is hedged for its
+// silence, and not for the time that it takes: a working store answers pings, so even the heaviest
+// query is not run twice. A store that is [transport.Late] is hedged while the credit lasts, and one
+// that is Silent is always hedged.
 const (
 	// Most small jobs end before the first check, and so cost no pings.
 	firstCheck, checkEvery = 25 * time.Millisecond, 10 * time.Millisecond
@@ -18,8 +19,8 @@ const (
 	// job gets older, until they take this share of its time to notice silence.
 	checkShare, rarestCheck = 8, 100 * time.Millisecond
 
-	// A store that speaks is slow once it has taken slowFactor times as long
-	// as half of the shards did, and slowSlack more.
+	// A store that answers pings is slow once it has taken slowFactor times as long as half of the
+	// shards did, and slowSlack more.
 	slowFactor = 4
 	slowSlack  = 100 * time.Millisecond
 
@@ -27,8 +28,9 @@ const (
 	// this many, so that they cannot feed an overload.
 	hedgeShare = 0.04
 	hedgeBurst = 2000
-	// To hedge a store that speaks is to do its work twice, so there a shard counts once more for
-	// each shardPrice that it costs. The hedge of a late store is soon recalled, if it is at work.
+	// Hedging a slow store does its work twice. So such a hedge is charged one more shard for each
+	// shardPrice that it costs. The hedge of a late store needs no such charge: it is soon cancelled
+	// if the store is in fact at work.
 	shardPrice = time.Millisecond
 )
 
@@ -98,8 +100,8 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 // priceInShards returns the price of the shards that are done, as the credit counts it.
 func (g *gather) priceInShards() int { return int(min(g.result.Price.CPU/shardPrice.Seconds(), 1<<30)) }
 
-// recall ends the hedges of a store that speaks again. They began later and
-// would end later, so a false alarm costs no more work than the silence lasted.
+// recall cancels the hedges of a store that answers again. They began later and would end later, so a
+// false alarm wastes work only for as long as the silence lasted.
 func (g *gather) recall(a *attempt) {
 	a.hedged = ""
 	for _, t := range a.shards {

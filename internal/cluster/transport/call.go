@@ -94,7 +94,7 @@ func (c Call) sendLater(ctx context.Context, room <-chan struct{}, f frame) {
 	}
 }
 
-// expect returns a call without a link if it has failed already.
+// expect registers a new call. The call has no link if it has failed already.
 func (p *Peer) expect(request []byte, done Done) Call {
 	if err := checkSize(request); err != nil {
 		done(nil, err)

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A few peers that wake from a pause must not pass for a slow cluster, so
-	// one ping has little weight, and a bounded say.
+	// A few peers that wake from a pause must not make the whole cluster look slow. So one ping has
+	// little weight in the average, and a very slow one is clamped.
 	delayWeight = 1.0 / 32
 	delayCap    = 400 * time.Millisecond
 	// delayMemory is the time in which the average fades when nobody pings.

@@ -7,9 +7,9 @@
 // The receiver of a large body reserves the memory first. If there is none, only that call fails.
 //
 //	call.go       calls, alone or in a [Batch]
-//	health.go     the one account of whether a peer answers
+//	health.go     the one place that judges whether a peer answers
 //	handshake.go  who may open a link, and which version of the protocol it speaks
-//	link.go       the dialling end of a link; guest.go is the other end
+//	link.go       the dialling end of a link; serverlink.go is the other end
 //	outbox.go     writes frames; frame.go reads them
 package transport
 
@@ -26,7 +26,8 @@ import (
 const (
 	// MaxBody is the largest request or reply, in bytes.
 	MaxBody = 256 << 20
-	// largeBody is more than any batch of writes, which so never waits for queries' memory.
+	// largeBody is the size from which a body is reserved. It is above that of any batch of writes, so
+	// writes never wait for memory that queries hold.
 	largeBody = 2 << 20
 	// readBytes has room for a batch of a hundred small calls.
 	readBytes = 32 << 10

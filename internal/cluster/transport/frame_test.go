@@ -39,7 +39,7 @@ func FuzzFrames(f *testing.F) {
 			reader := frameReader{conn: conn, pool: pool, heard: func() {}, handle: handle}
 			require.Error(t, reader.run())
 		}
-		g := newGuest(server, certs.Subject{})
+		g := newServerLink(server, certs.Subject{})
 		go g.outbox.drain(t.Context(), io.Discard)
 		receive(g.handle)
 		g.cancelAll()

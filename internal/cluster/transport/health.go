@@ -13,7 +13,7 @@ import (
 type Health int32
 
 const (
-	// Prompt peers owe nothing, or not for long.
+	// Prompt peers have answered every ping, or were pinged only just now.
 	Prompt Health = iota
 	// Late ones are asked last, and are worth a hedge if that is cheap. A
 	// store on a crowded machine can be this late and still be working.
@@ -39,8 +39,9 @@ const (
 	keepAlive = 2500 * time.Millisecond
 	// checkEvery spaces the checks of a peer that owes an answer.
 	checkEvery = 10 * time.Millisecond
-	// The second half of the time until a peer is Lost is also counted in checks. When this node is
-	// starved or paused they come slowly, and so do its pings and their answers.
+	// To be Lost, a peer must also stay silent through a number of checks, worth half of that time.
+	// When this node is starved or paused, its checks come slowly, as do its pings, and so it does not
+	// blame the peer.
 	lostChecks = 50
 	// shunFor is how long a slow peer is asked last.
 	shunFor = 3 * time.Second

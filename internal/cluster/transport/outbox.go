@@ -38,11 +38,11 @@ func (o *outbox) flush() {
 	}
 }
 
-// offer queues f, and reports whether it is the first to wait: whoever queues that one must see
-// to a flush. If the outbox is full, offer returns instead a channel that is
-// closed once there is room. Frames without a body always fit: there is at
-// most one for each call, and they are what tells a peer to stop. A pong does
-// not fit: the full outbox will be as good a sign of life.
+// offer queues f, and reports whether it is the first frame in the outbox, in which case the caller
+// must see to a flush. If the outbox is full, offer instead returns a channel that is closed once
+// there is room. Frames without a body always fit: there is at most one for each call, and they are
+// what tells a peer to stop. A pong is the exception, since the frames that fill the outbox will show
+// just as well that this node is alive.
 func (o *outbox) offer(f frame) (first bool, room <-chan struct{}) {
 	o.mu.Lock()
 	defer o.mu.Unlock()

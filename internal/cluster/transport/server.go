@@ -114,6 +114,6 @@ func (s *Server) Close() {
 func (s *Server) serveLink(raw net.Conn) {
 	_ = raw.SetDeadline(time.Now().Add(giveUpAfter)) // if that fails, so does the handshake
 	if conn, from, err := s.id.welcome(raw); err == nil {
-		newGuest(s, from).serve(conn, func() { _ = raw.Close() })
+		newServerLink(s, from).serve(conn, func() { _ = raw.Close() })
 	}
 }

@@ -7,7 +7,7 @@ import (
 const (
 	// MaxNameBytes limits the name of an HA group, and of each of its senders.
 	MaxNameBytes = 200
-	// MaxTenures is how many tenures of a group are remembered. Earlier samples are nobody's.
+	// MaxTenures is how many tenures of a group are remembered. Samples from before the oldest are not stored.
 	MaxTenures = 8
 	// MaxGroups is how many HA groups one shard elects senders for.
 	MaxGroups = 4096
@@ -22,8 +22,8 @@ type Claim struct {
 	Newest        int64 // the latest time among the sender's samples
 }
 
-// A Tenure is a stretch of sample time in which one sender's samples are kept, and no other's.
-// It is never taken back, so whoever has heard of it may go by it for good.
+// A Tenure is a stretch of sample time in which one sender's samples are kept, and no other's. It
+// never shrinks, so a query node that has heard of it can rely on it for good.
 type Tenure struct {
 	Sender        string
 	From, Through int64

@@ -42,7 +42,7 @@ const StoredPerActive = 5
 // without a job label count as one job, and those without a name as one metric.
 type Scope uint8
 
-// Scopes are in the order of blame: from the narrowest to the widest.
+// Scopes are checked in this order, from the narrowest to the widest, and a refusal names the first.
 const (
 	JobMetricScope Scope = iota // one metric within one job
 	JobScope

@@ -33,8 +33,8 @@ type Origin struct {
 	// After is the Stamp of any receipt of this shard that the sender had before
 	// it sent the batch, or 0. It shows that the batch is no older than that.
 	After int64
-	// Again says that all these records were in the batch that got that receipt.
-	// What was too new then is refused, so that the second try is the last.
+	// Again says that this is a resend, of records that were all in the batch whose receipt had the
+	// stamp After. A sample that was too new then is now refused, so there is no third try.
 	Again bool
 	// Claims are for the HA groups whose elections the shard holds. They have no bearing on the batch's records.
 	Claims []Claim

@@ -30,8 +30,8 @@ import (
 // ErrUnsafe says that the shards cannot evaluate an operator by themselves, on this data.
 var ErrUnsafe = errors.New("the shards cannot evaluate this alone")
 
-// A loss says that an operator overwrote or ignored some hashed labels of a series. Two series of
-// different units can meet only if they have the same key, and lost different labels.
+// A loss records that an operator overwrote or ignored some hashed labels of a series. Two series of
+// different units can then collide or match only if they have the same key, and lost different labels.
 type loss struct {
 	operator int
 	key      uint64 // a hash of what decides the labels that the series has afterwards

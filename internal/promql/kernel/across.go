@@ -5,9 +5,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
-// An Across is a Func turned on its side: it evaluates one window of many series, from their
-// ends. Where a query has few steps, most of a Func's time would go to getting started on
-// each series. An Across gives the same bits as its Func.
+// An Across evaluates one window of many series, where a Func evaluates many windows of one series. It
+// reads only each window's first and last samples. Where a query has few steps, most of a Func's time
+// would go to setting up for each series. An Across gives the same bits as its Func.
 type Across struct {
 	Need chunk.Need
 	// Fill sets an item of out for each series of e, whose window is (end-width, end].
@@ -53,7 +53,8 @@ func latestTime(_, last *chunk.Samples, out []float64) {
 	}
 }
 
-// extrapolatedAcross takes the series for so many windows that all have the same end.
+// extrapolatedAcross reuses the code for many windows of one series, by treating each series as a
+// window with the same end.
 func extrapolatedAcross(kind int64) func(*chunk.Ends, int64, int64, []float64) {
 	return func(e *chunk.Ends, end, width int64, out []float64) {
 		x := newExtrapolation(kind, &e.First, &e.Last, steps.Grid{Start: end}, width)

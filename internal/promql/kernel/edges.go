@@ -30,8 +30,8 @@ func Timestamp(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
 
 func seconds(milliseconds int64) float64 { return float64(milliseconds) / 1000 }
 
-// ofEdges makes a Func of a function of each window's first and last samples, which need not mind
-// the windows that have none.
+// ofEdges makes a Func from a function of each window's first and last samples. That function may give
+// anything for an empty window.
 func ofEdges(fill func(first, last *chunk.Samples, out []float64)) Func {
 	return func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
 		w.seeker.Windows(s, at.Grid, at.Width, false)

@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/prometheus/util/kahansum"
 )
 
-// The functions in this file read one whole window, and round where Prometheus rounds, so they give
-// its bits even where its arithmetic is ill-conditioned. They decide wherever a sliding result is
-// in doubt.
+// The functions in this file fold: they read one whole window, and round where Prometheus rounds. So
+// they give its bits even where its arithmetic is ill-conditioned. They are the fallback wherever
+// slide.go cannot bound its error.
 
 func foldSum(vs []float64) float64 {
 	var sum, lost float64

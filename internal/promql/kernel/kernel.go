@@ -3,8 +3,9 @@
 //
 // A step's result depends only on its window: never on the other steps, on how the samples lie in
 // chunks, or on which vector instructions the processor has. It has the same bits as Prometheus's
-// engine gives (any NaN standing for any other), except for sums, means, variances and regressions
-// of over 100 samples. Those slide, wherever that is sure to be within 1e-10 of the engine.
+// engine gives (any NaN standing for any other), except for sums, means, variances and regressions of
+// over 100 samples. Those share work between windows (slide.go), wherever the result is sure to be
+// within 1e-10 of the engine's.
 //
 // Native histograms have kernels of their own, which leave rare windows to the engine.
 package kernel

@@ -90,8 +90,8 @@ func (x *extrapolation) at(i int, change float64, s *timing) float64 {
 	if before != s.before || after != s.after || gaps != s.gaps {
 		x.measure(s, before, after, gaps)
 	}
-	// A counter is not stretched back past where it would have been zero. The division that finds
-	// that point is spared when it is clearly further back than the window goes.
+	// A counter is not extrapolated back past the time at which it would have been zero. The division
+	// that finds that time is skipped when it is clearly before the window.
 	if first := x.first.V[i]; x.kind&counter != 0 && !(first*s.sampled > change*(2*s.toStart)) && change > 0 && first >= 0 {
 		if toZero := float64(s.sampled * (first / change)); toZero < s.toStart {
 			return change * x.factor(s.sampled, toZero, s.toEnd)
@@ -104,7 +104,8 @@ func (x *extrapolation) measure(s *timing, before, after, gaps int64) {
 	s.before, s.after, s.gaps = before, after, gaps
 	s.sampled = float64(x.width-before-after) / 1000
 	s.toStart, s.toEnd = float64(before)/1000, float64(after)/1000
-	// An edge that is further off than a sample would be is where the series starts or ends.
+	// If the nearest sample is much further from the window's edge than the scrape interval, the
+	// series starts or ends there.
 	gap := s.sampled / float64(gaps)
 	if s.toStart >= gap*1.1 {
 		s.toStart = gap / 2

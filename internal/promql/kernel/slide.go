@@ -6,18 +6,20 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
-// The functions in this file slide, after van Herk and Gil-Werman. Every window holds exactly one
-// multiple of its width, and its pivot is its last sample up to that time, or else its first.
-// Neighbouring windows share a pivot, so one pass backward from it summarises the earlier half of
-// them all, and one pass forward the later half.
+// The functions in this file share work between overlapping windows, by the method of van Herk and
+// Gil-Werman. Every window contains exactly one time that is a multiple of its width. The window's
+// pivot is its last sample up to that time, or else its first sample. Neighbouring windows share a
+// pivot. So one pass backward from the pivot summarises the earlier part of each of them, and one pass
+// forward the later part.
 //
-// Nothing is ever subtracted from a summary, so a NaN or a huge value leaves no trace once it has
-// left the window. And as the clock alone places the pivots, a window is added up in the same
-// order whatever grid it is part of.
+// Nothing is ever subtracted from a summary, so a NaN or a huge value leaves no trace once it has left
+// the window. Pivots depend only on time, so a window is added up in the same order whatever grid it
+// is part of.
 
 const (
-	// fewSamples is the most for which a window is always folded. It then has Prometheus's bits,
-	// which matter where a query subtracts or compares two results that should be equal.
+	// fewSamples is the most samples for which a window is always folded (fold.go). It then has
+	// Prometheus's bits, which matter where a query subtracts or compares two results that should be
+	// equal.
 	fewSamples = 100
 	// tolerance bounds the relative difference from Prometheus of a result that slid.
 	tolerance = 1e-10
@@ -33,7 +35,7 @@ type moments struct{ x, y, xx, xy, size float64 }
 type slider struct {
 	// extend adds samples to m, from j in direction dir (1 or -1), up to but not including end.
 	extend func(b *batch, m *moments, pivot, j, end, dir int)
-	// finish returns the result of window i, or steps.Absent if it cannot vouch for one.
+	// finish returns the result of window i, or steps.Absent if its error may be over the tolerance.
 	finish func(b *batch, i, pivot int, earlier, later *moments) float64
 	// fold fills out with the results of the windows from the given one on.
 	fold func(b *batch, from int, out []float64)

@@ -152,7 +152,7 @@ func StateOf(n *plan.Node, g steps.Grid) partial.Spec {
 }
 
 // aggregation returns the operator for an aggregation that is not merged.
-func (s *stage) aggregation(e *parser.AggregateExpr) (operator, error) {
+func (s *base) aggregation(e *parser.AggregateExpr) (operator, error) {
 	in, err := s.vectorOf(e.Expr)
 	var param []float64
 	if err == nil && e.Param != nil {
@@ -170,7 +170,7 @@ func (s *stage) aggregation(e *parser.AggregateExpr) (operator, error) {
 }
 
 // withinUnits is an aggregation on a store, none of whose groups spans two units.
-func (s *stage) withinUnits(in operator, param []float64) (operator, error) {
+func (s *base) withinUnits(in operator, param []float64) (operator, error) {
 	spec, annos, err := SpecOf(s.node, s.grid, param)
 	if err != nil {
 		return nil, err
@@ -201,7 +201,7 @@ func (s *stage) withinUnits(in operator, param []float64) (operator, error) {
 }
 
 // firstK is limitk over rows that have an order, and so one step.
-func (s *stage) firstK(in operator, k []float64) operator {
+func (s *base) firstK(in operator, k []float64) operator {
 	return batchwise{s, in, func(rows []row) ([]row, error) {
 		var groups grouping[labels.Labels]
 		b := labels.NewBuilder(labels.EmptyLabels())
@@ -234,7 +234,7 @@ func lighter(a, b *row) bool {
 }
 
 // limitRatio keeps the series whose labels hash into a share of all hashes.
-func (s *stage) limitRatio(in operator, ratios []float64) (operator, error) {
+func (s *base) limitRatio(in operator, ratios []float64) (operator, error) {
 	least, most, nan := extremes(ratios)
 	if nan {
 		return nil, upstream.Errorf("Ratio value is NaN")
@@ -250,7 +250,7 @@ func (s *stage) limitRatio(in operator, ratios []float64) (operator, error) {
 	raiseAll(&annos, s.node, raised, 0, 1)
 
 	var sampler promql.HashRatioSampler
-	return &mapping{stage: s, in: in, fill: func(out, in *row) error {
+	return &mapping{base: s, in: in, fill: func(out, in *row) error {
 		offset := sampler.SampleOffset(&in.Labels)
 		for step := in.from; step < in.to; step++ {
 			if out.Floats[step] = steps.Absent; sampler.AddRatioSampleWithOffset(max(-1, min(1, ratios[step])), offset) {

@@ -25,7 +25,7 @@ func annotationOf(n *plan.Node, annotation error) steps.Annotation {
 	return anno
 }
 
-func (s *stage) raiseAll(step int, raised annotations.Annotations) error {
+func (s *base) raiseAll(step int, raised annotations.Annotations) error {
 	if len(raised) == 0 {
 		return nil
 	}
@@ -38,7 +38,7 @@ func (s *stage) raiseAll(step int, raised annotations.Annotations) error {
 }
 
 // noteAll records annotations that have their steps.
-func (s *stage) noteAll(annos steps.Annotations) error {
+func (s *base) noteAll(annos steps.Annotations) error {
 	for _, anno := range annos {
 		recorded, err := s.note(anno, slices.Index(anno.Steps, true))
 		if err != nil {
@@ -52,7 +52,7 @@ func (s *stage) noteAll(annos steps.Annotations) error {
 }
 
 // noteAtFloats records an annotation at each step at which r has a float.
-func (s *stage) noteAtFloats(anno steps.Annotation, r *row) error {
+func (s *base) noteAtFloats(anno steps.Annotation, r *row) error {
 	first := slices.IndexFunc(r.span(), func(v float64) bool { return !steps.IsAbsent(v) })
 	if first < 0 {
 		return nil

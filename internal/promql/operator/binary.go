@@ -13,11 +13,11 @@ import (
 )
 
 // binary returns the operator for a binary expression.
-func (s *stage) binary(e *parser.BinaryExpr) (operator, error) {
+func (s *base) binary(e *parser.BinaryExpr) (operator, error) {
 	if e.Op.IsSetOperator() {
 		return s.setOperator(e)
 	}
-	a := &arithmetic{stage: s, op: e.Op, asBool: e.ReturnBool}
+	a := &arithmetic{base: s, op: e.Op, asBool: e.ReturnBool}
 	a.floats, a.takesFloats = kernel.LookupOperator(e.Op, e.ReturnBool)
 	a.dropsName = e.ReturnBool || a.takesFloats && !e.Op.IsComparisonOperator()
 	if e.LHS.Type() == parser.ValueTypeVector && e.RHS.Type() == parser.ValueTypeVector {
@@ -28,7 +28,7 @@ func (s *stage) binary(e *parser.BinaryExpr) (operator, error) {
 
 // arithmetic applies an operator that is not a set operator to pairs of rows.
 type arithmetic struct {
-	*stage
+	*base
 	op                parser.ItemType
 	asBool, dropsName bool
 	floats            kernel.Operator

@@ -108,7 +108,7 @@ func (p *Pipeline) compileTree(n *plan.Node, g steps.Grid) (_ operator, err erro
 	p.rewrites = p.rewrites || len(n.Rewrites()) > 0 || n.MatchesOnSome()
 	o, err := p.compile(n, n.Steps(g), inputs)
 	if n.Steps(g).Len < g.Len {
-		o = (&stage{program: p.program, node: n, grid: g}).repeated(o)
+		o = (&base{program: p.program, node: n, grid: g}).repeated(o)
 	}
 	return o, err
 }
@@ -155,7 +155,8 @@ func (p *Pipeline) Run(b *Batch) error {
 	return err
 }
 
-// inFull returns the error that a batch gives when its series have all their labels, which the message may quote.
+// inFull runs a failed batch again with all the labels of its series, and returns the error, whose
+// message may quote them.
 func (p *Pipeline) inFull(b *Batch, err error) error {
 	full := *b
 	full.Selected = slices.Clone(b.Selected)
@@ -184,8 +185,9 @@ func (p *Pipeline) add(r *row) error {
 }
 
 // Finish hands over the partial. It takes the error with which the scan has stopped, if any, and
-// returns the one to report. After a rewrite, an error of PromQL's may come from seeing only a part
-// of a series, so that too is left for the root to decide.
+// returns the one to report. If an operator overwrote a hashed label, this store may have only some of
+// the samples of a resulting series. An error of PromQL's may then be false, so it is left for the
+// root to decide.
 func (p *Pipeline) Finish(err error) (*partial.Partial, error) {
 	if p.rewrites && upstream.IsPromQLError(err) || errors.Is(err, evidence.ErrUnsafe) {
 		err = p.evidence.Doubt()

@@ -13,7 +13,7 @@ import (
 )
 
 // call returns the operator for a function.
-func (s *stage) call(e *parser.Call) (operator, error) {
+func (s *base) call(e *parser.Call) (operator, error) {
 	switch name := e.Func.Name; {
 	case s.node.Kind == plan.Scan:
 		return s.selector()
@@ -76,30 +76,30 @@ var histogramFunctions = map[string]func(*histogram.FloatHistogram) float64{
 	"histogram_stddev": func(h *histogram.FloatHistogram) float64 { return math.Sqrt(kernel.HistogramVariance(h)) },
 }
 
-var otherFunctions = map[string]func(*stage, *parser.Call) (operator, error){
-	"clamp": (*stage).clamp, "clamp_min": (*stage).clamp, "clamp_max": (*stage).clamp,
-	"round":     (*stage).round,
-	"timestamp": (*stage).timestamp, "start_timestamp": (*stage).timestamp,
-	"min_of": (*stage).extremeOf, "max_of": (*stage).extremeOf,
-	"info":          (*stage).info,
-	"absent":        (*stage).absent,
-	"label_replace": (*stage).labelReplace, "label_join": (*stage).labelJoin,
-	"sort": (*stage).sortByValue, "sort_desc": (*stage).sortByValue,
-	"sort_by_label": (*stage).sortByLabel, "sort_by_label_desc": (*stage).sortByLabel,
-	"histogram_quantile": (*stage).quantile, "histogram_quantiles": (*stage).quantiles, "histogram_fraction": (*stage).fraction,
+var otherFunctions = map[string]func(*base, *parser.Call) (operator, error){
+	"clamp": (*base).clamp, "clamp_min": (*base).clamp, "clamp_max": (*base).clamp,
+	"round":     (*base).round,
+	"timestamp": (*base).timestamp, "start_timestamp": (*base).timestamp,
+	"min_of": (*base).extremeOf, "max_of": (*base).extremeOf,
+	"info":          (*base).info,
+	"absent":        (*base).absent,
+	"label_replace": (*base).labelReplace, "label_join": (*base).labelJoin,
+	"sort": (*base).sortByValue, "sort_desc": (*base).sortByValue,
+	"sort_by_label": (*base).sortByLabel, "sort_by_label_desc": (*base).sortByLabel,
+	"histogram_quantile": (*base).quantile, "histogram_quantiles": (*base).quantiles, "histogram_fraction": (*base).fraction,
 
-	"vector": func(s *stage, e *parser.Call) (operator, error) { return s.vectorOf(e.Args[0]) },
-	"pi": func(s *stage, _ *parser.Call) (operator, error) {
+	"vector": func(s *base, e *parser.Call) (operator, error) { return s.vectorOf(e.Args[0]) },
+	"pi": func(s *base, _ *parser.Call) (operator, error) {
 		return s.vectorOf(&parser.NumberLiteral{Val: math.Pi})
 	},
-	"time": func(s *stage, _ *parser.Call) (operator, error) {
+	"time": func(s *base, _ *parser.Call) (operator, error) {
 		times, err := s.times()
 		return &unlabelled{values: times}, err
 	},
 }
 
 // times returns each step's time in seconds.
-func (s *stage) times() ([]float64, error) {
+func (s *base) times() ([]float64, error) {
 	times, err := s.filled(0)
 	for step := range times {
 		times[step] = float64(s.grid.At(step)) / 1000
@@ -109,7 +109,7 @@ func (s *stage) times() ([]float64, error) {
 
 // A mapping makes a row of each of its input's rows.
 type mapping struct {
-	*stage
+	*base
 	in    operator
 	fill  func(out, in *row) error // gives out a value or none at every step of its span, or empties that
 	names *renaming
@@ -117,8 +117,8 @@ type mapping struct {
 }
 
 // mapped returns a mapping that drops names, as most functions do.
-func (s *stage) mapped(in operator, fill func(out, in *row) error) *mapping {
-	return &mapping{stage: s, in: in, fill: fill, names: dropNames()}
+func (s *base) mapped(in operator, fill func(out, in *row) error) *mapping {
+	return &mapping{base: s, in: in, fill: fill, names: dropNames()}
 }
 
 func (m *mapping) eval(b *Batch) ([]row, error) {
@@ -139,7 +139,7 @@ func (m *mapping) eval(b *Batch) ([]row, error) {
 	return m.rename(m.out, m.names)
 }
 
-func (s *stage) ofFloats(in operator, f func(float64) float64) operator {
+func (s *base) ofFloats(in operator, f func(float64) float64) operator {
 	return s.mapped(in, func(out, in *row) error {
 		values := out.span()
 		for i, v := range in.span() {
@@ -152,7 +152,7 @@ func (s *stage) ofFloats(in operator, f func(float64) float64) operator {
 	})
 }
 
-func (s *stage) ofHistograms(in operator, f func(*histogram.FloatHistogram) float64) operator {
+func (s *base) ofHistograms(in operator, f func(*histogram.FloatHistogram) float64) operator {
 	return s.mapped(in, func(out, in *row) error {
 		for step := in.from; step < in.to; step++ {
 			if out.Floats[step] = steps.Absent; in.histogram(step) != nil {
@@ -164,7 +164,7 @@ func (s *stage) ofHistograms(in operator, f func(*histogram.FloatHistogram) floa
 }
 
 // vectorAndScalars returns the operands of a function whose first is its only vector.
-func (s *stage) vectorAndScalars(e *parser.Call) (operator, [][]float64, error) {
+func (s *base) vectorAndScalars(e *parser.Call) (operator, [][]float64, error) {
 	in, err := s.vectorOf(e.Args[0])
 	if err != nil {
 		return nil, nil, err
@@ -173,7 +173,7 @@ func (s *stage) vectorAndScalars(e *parser.Call) (operator, [][]float64, error) 
 	return in, scalars, err
 }
 
-func (s *stage) clamp(e *parser.Call) (operator, error) {
+func (s *base) clamp(e *parser.Call) (operator, error) {
 	bounded := *e
 	switch e.Func.Name {
 	case "clamp_min":
@@ -204,7 +204,7 @@ func (s *stage) clamp(e *parser.Call) (operator, error) {
 	}), err
 }
 
-func (s *stage) round(e *parser.Call) (operator, error) {
+func (s *base) round(e *parser.Call) (operator, error) {
 	if len(e.Args) == 1 {
 		e = &parser.Call{Args: parser.Expressions{e.Args[0], &parser.NumberLiteral{Val: 1}}}
 	}
@@ -229,7 +229,7 @@ func (s *stage) round(e *parser.Call) (operator, error) {
 }
 
 // timestamp is of an operand that is not a selector, whose samples have their steps' times. No sample has a start time.
-func (s *stage) timestamp(e *parser.Call) (operator, error) {
+func (s *base) timestamp(e *parser.Call) (operator, error) {
 	in, err := s.vectorOf(e.Args[0])
 	return s.mapped(in, func(out, in *row) error {
 		for step := in.from; step < in.to; step++ {
@@ -241,7 +241,7 @@ func (s *stage) timestamp(e *parser.Call) (operator, error) {
 	}), err
 }
 
-func (s *stage) extremeOf(e *parser.Call) (operator, error) {
+func (s *base) extremeOf(e *parser.Call) (operator, error) {
 	extreme := math.Max
 	if e.Func.Name == "min_of" {
 		extreme = math.Min
@@ -255,7 +255,7 @@ func (s *stage) extremeOf(e *parser.Call) (operator, error) {
 	}), err
 }
 
-func (s *stage) unary(e *parser.UnaryExpr) (operator, error) {
+func (s *base) unary(e *parser.UnaryExpr) (operator, error) {
 	in, err := s.vectorOf(e.Expr)
 	if e.Op != parser.SUB {
 		return in, err
@@ -276,7 +276,7 @@ func (s *stage) unary(e *parser.UnaryExpr) (operator, error) {
 
 // A batchwise operator takes all of a batch's rows at once.
 type batchwise struct {
-	*stage
+	*base
 	in    operator
 	apply func(rows []row) ([]row, error)
 }
@@ -291,7 +291,7 @@ func (w batchwise) eval(b *Batch) ([]row, error) {
 }
 
 // absent runs only on the root.
-func (s *stage) absent(e *parser.Call) (operator, error) {
+func (s *base) absent(e *parser.Call) (operator, error) {
 	in, err := s.vectorOf(e.Args[0])
 	return batchwise{s, in, func(rows []row) ([]row, error) {
 		out, err := s.blank(absentLabels(e.Args[0].(*parser.VectorSelector).LabelMatchers), 0, noClass)

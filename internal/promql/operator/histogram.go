@@ -17,7 +17,7 @@ import (
 
 // histograms is a function of whole histograms, native or classic: histogram_quantile and its kin.
 type histograms struct {
-	*stage
+	*base
 	operand    int // which argument has the histograms, as annotations count them
 	statistics []statistic
 	label      string // that histogram_quantiles sets
@@ -46,13 +46,13 @@ type bucketRow struct {
 	bound float64
 }
 
-func (s *stage) quantile(e *parser.Call) (operator, error) {
-	h := &histograms{stage: s, operand: 2}
+func (s *base) quantile(e *parser.Call) (operator, error) {
+	h := &histograms{base: s, operand: 2}
 	return h.over(e, h.addQuantile(e, 0))
 }
 
-func (s *stage) quantiles(e *parser.Call) (operator, error) {
-	h := &histograms{stage: s, operand: 1, label: stringsOf(e.Args[1:2])[0]}
+func (s *base) quantiles(e *parser.Call) (operator, error) {
+	h := &histograms{base: s, operand: 1, label: stringsOf(e.Args[1:2])[0]}
 	var err error
 	for i := 2; i < len(e.Args) && err == nil; i++ {
 		err = h.addQuantile(e, i)
@@ -60,9 +60,9 @@ func (s *stage) quantiles(e *parser.Call) (operator, error) {
 	return h.over(e, err)
 }
 
-func (s *stage) fraction(e *parser.Call) (operator, error) {
+func (s *base) fraction(e *parser.Call) (operator, error) {
 	bounds, err := s.scalarsOf(e.Args[:2])
-	h := &histograms{stage: s, operand: 3, statistics: []statistic{{lower: bounds[0], upper: bounds[1]}}}
+	h := &histograms{base: s, operand: 3, statistics: []statistic{{lower: bounds[0], upper: bounds[1]}}}
 	return h.over(e, err)
 }
 
@@ -92,7 +92,7 @@ func (h *histograms) over(e *parser.Call, err error) (operator, error) {
 		return bucket{b.Del(labels.BucketLabel).Labels(), bound}, h.evidence.Rewrite(h.node.ID, series, rewrites, "")
 	}
 	in, err := h.vectorOf(e.Args[h.operand-1])
-	return batchwise{h.stage, in, func(rows []row) ([]row, error) {
+	return batchwise{h.base, in, func(rows []row) ([]row, error) {
 		for unit := range units(rows, nil) {
 			if err := h.unit(unit); err != nil {
 				return nil, err

@@ -21,7 +21,7 @@ import (
 // An enricher is the function info, which gives rows the labels of their targets' info series. It runs
 // only on the root, since it selects those series by the targets that its rows have.
 type enricher struct {
-	*stage
+	*base
 	names, data []*labels.Matcher // of the info series: for the metric's name, and for other labels
 	metrics     map[target][]*infoMetric
 	builder     *labels.Builder
@@ -39,8 +39,8 @@ type infoMetric struct {
 	times  []int64         // of their samples
 }
 
-func (s *stage) info(call *parser.Call) (operator, error) {
-	e := &enricher{stage: s, metrics: map[target][]*infoMetric{}, builder: labels.NewBuilder(labels.EmptyLabels())}
+func (s *base) info(call *parser.Call) (operator, error) {
+	e := &enricher{base: s, metrics: map[target][]*infoMetric{}, builder: labels.NewBuilder(labels.EmptyLabels())}
 	if len(call.Args) > 1 {
 		for _, m := range call.Args[1].(*parser.VectorSelector).LabelMatchers {
 			if m.Name == model.MetricNameLabel {

@@ -25,7 +25,7 @@ func stringsOf(args []parser.Expr) (texts []string) {
 	return texts
 }
 
-func (s *stage) labelReplace(e *parser.Call) (operator, error) {
+func (s *base) labelReplace(e *parser.Call) (operator, error) {
 	args := stringsOf(e.Args[1:])
 	name, replacement, source := args[0], args[1], args[2]
 	pattern, err := regexp.Compile("^(?s:" + args[3] + ")$")
@@ -52,7 +52,7 @@ func (s *stage) labelReplace(e *parser.Call) (operator, error) {
 	})
 }
 
-func (s *stage) labelJoin(e *parser.Call) (operator, error) {
+func (s *base) labelJoin(e *parser.Call) (operator, error) {
 	args := stringsOf(e.Args[1:])
 	name, separator, sources := args[0], args[1], args[2:]
 	for _, source := range sources {
@@ -75,7 +75,7 @@ func (s *stage) labelJoin(e *parser.Call) (operator, error) {
 }
 
 // setLabel returns the operator that gives each series a value for one label.
-func (s *stage) setLabel(e *parser.Call, name string, valueOf func(labels.Labels) (string, error)) (operator, error) {
+func (s *base) setLabel(e *parser.Call, name string, valueOf func(labels.Labels) (string, error)) (operator, error) {
 	if !model.UTF8Validation.IsValidLabelName(name) {
 		return nil, upstream.Errorf("invalid destination label name in %s(): %s", e.Func.Name, name)
 	}
@@ -109,7 +109,7 @@ func absentLabels(matchers []*labels.Matcher) labels.Labels {
 }
 
 // sortByValue drops histograms, and puts NaN last. Rows have an order only if there is one step.
-func (s *stage) sortByValue(e *parser.Call) (operator, error) {
+func (s *base) sortByValue(e *parser.Call) (operator, error) {
 	sign := 1
 	if e.Func.Name == "sort_desc" {
 		sign = -1
@@ -132,7 +132,7 @@ func (s *stage) sortByValue(e *parser.Call) (operator, error) {
 	}}, err
 }
 
-func (s *stage) sortByLabel(e *parser.Call) (operator, error) {
+func (s *base) sortByLabel(e *parser.Call) (operator, error) {
 	names, sign := stringsOf(e.Args[1:]), 1
 	if e.Func.Name == "sort_by_label_desc" {
 		sign = -1

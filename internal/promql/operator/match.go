@@ -50,11 +50,12 @@ type partner struct {
 	broadcast.Row
 	result labels.Labels
 	class  int32
-	// It is 1 at just the steps from up to to, as an info metric is. For any other row they are equal.
+	// If the partner's value is 1 at just the steps in [from, to), as an info metric's is, these give
+	// that range. For any other row they are equal.
 	from, to int
 }
 
-// A claim is what only one pair of rows may have at a step.
+// A claim is a signature and a result that only one pair of rows may have at any step.
 type claim struct {
 	signature string
 	result    labels.Labels // empty if the matching is one-to-one
@@ -201,7 +202,7 @@ func (m *matcher) lookUp(many []row) error {
 }
 
 // expand makes r the dense form of a build side's row. It reuses r's floats, if r has any.
-func (s *stage) expand(r *row, runs broadcast.Row) (err error) {
+func (s *base) expand(r *row, runs broadcast.Row) (err error) {
 	if r.Floats == nil {
 		if r.Floats, err = s.filled(steps.Absent); err != nil {
 			return err

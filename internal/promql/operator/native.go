@@ -66,14 +66,14 @@ func (w *window) recycleNative() {
 	w.native = nil
 }
 
-// A spare is a histogram that a stage uses again in each batch.
+// A spare is a histogram that an operator uses again in each batch.
 type spare struct {
 	histogram *histogram.FloatHistogram
 	size      int // that is reserved for it
 }
 
 // spareLike returns a histogram to overwrite with one no larger than h. It is valid for this batch.
-func (s *stage) spareLike(h *histogram.FloatHistogram) (*histogram.FloatHistogram, error) {
+func (s *base) spareLike(h *histogram.FloatHistogram) (*histogram.FloatHistogram, error) {
 	if s.usedSpares == len(s.spares) {
 		s.spares = append(s.spares, spare{histogram: new(histogram.FloatHistogram)})
 	}

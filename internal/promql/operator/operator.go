@@ -69,8 +69,8 @@ func (ev *Evaluator) Release(inputs ...Input) {
 	}
 }
 
-// OnGrid returns n's table on g, and reserves it. It calls compute for the steps at
-// which n is really evaluated, which is only the first if n is the same at all.
+// OnGrid returns n's table on g, and reserves it. It calls compute for the steps at which n is really
+// evaluated, which is only the first if n has the same value at every step.
 func (ev *Evaluator) OnGrid(n *plan.Node, g steps.Grid, compute func(steps.Grid) (*steps.Table, error)) (*steps.Table, error) {
 	if g.Len == 0 {
 		return &steps.Table{Grid: g}, nil

@@ -64,7 +64,7 @@ func (p *program) close() {
 
 // compile returns the operator for n on g, which has at least one step.
 func (p *program) compile(n *plan.Node, g steps.Grid, inputs []operand) (operator, error) {
-	s := &stage{program: p, node: n, grid: g, inputs: inputs}
+	s := &base{program: p, node: n, grid: g, inputs: inputs}
 	switch e := n.Expr.(type) {
 	case *parser.NumberLiteral:
 		return s.vectorOf(e)
@@ -84,8 +84,8 @@ func (p *program) compile(n *plan.Node, g steps.Grid, inputs []operand) (operato
 
 func errNoOperator(n *plan.Node) error { return fmt.Errorf("no operator evaluates %s", n.Expr) }
 
-// A stage is the part that all operators have.
-type stage struct {
+// A base is the part that all operators have in common.
+type base struct {
 	*program
 	node   *plan.Node
 	grid   steps.Grid
@@ -102,7 +102,7 @@ type stage struct {
 var errOperand = errors.New("an operator's operand is not one of its inputs")
 
 // input returns the input for which an argument stands.
-func (s *stage) input(arg parser.Expr) operand {
+func (s *base) input(arg parser.Expr) operand {
 	if call, ok := arg.(*parser.Call); ok && call.Func.Name == "scalar" {
 		arg = call.Args[0]
 	}
@@ -115,7 +115,7 @@ func (s *stage) input(arg parser.Expr) operand {
 }
 
 // scalarOf returns an argument's value at each step.
-func (s *stage) scalarOf(arg parser.Expr) ([]float64, error) {
+func (s *base) scalarOf(arg parser.Expr) ([]float64, error) {
 	if v, ok := plan.Number(arg); ok {
 		return s.filled(v)
 	}
@@ -125,7 +125,7 @@ func (s *stage) scalarOf(arg parser.Expr) ([]float64, error) {
 	return nil, errOperand
 }
 
-func (s *stage) scalarsOf(args []parser.Expr) (scalars [][]float64, err error) {
+func (s *base) scalarsOf(args []parser.Expr) (scalars [][]float64, err error) {
 	scalars = make([][]float64, len(args))
 	for i := 0; i < len(args) && err == nil; i++ {
 		scalars[i], err = s.scalarOf(args[i])
@@ -134,7 +134,7 @@ func (s *stage) scalarsOf(args []parser.Expr) (scalars [][]float64, err error) {
 }
 
 // filled returns v for each step.
-func (s *stage) filled(v float64) ([]float64, error) {
+func (s *base) filled(v float64) ([]float64, error) {
 	if err := s.keep(8 * s.grid.Len); err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func (s *stage) filled(v float64) ([]float64, error) {
 }
 
 // vectorOf returns the operator that gives an argument's rows. A scalar is one row without labels.
-func (s *stage) vectorOf(arg parser.Expr) (operator, error) {
+func (s *base) vectorOf(arg parser.Expr) (operator, error) {
 	if arg.Type() == parser.ValueTypeScalar {
 		values, err := s.scalarOf(arg)
 		return &unlabelled{values: values}, err
@@ -156,10 +156,10 @@ func (s *stage) vectorOf(arg parser.Expr) (operator, error) {
 }
 
 // begin starts a batch: the rows of the last one are no longer needed.
-func (s *stage) begin() { s.out, s.used, s.usedSpares = s.out[:0], 0, 0 }
+func (s *base) begin() { s.out, s.used, s.usedSpares = s.out[:0], 0, 0 }
 
 // buffer returns room for one row's floats, with anything in it.
-func (s *stage) buffer() ([]float64, error) {
+func (s *base) buffer() ([]float64, error) {
 	if s.used == len(s.buffers) {
 		if err := s.keep(rowBytes + 8*s.grid.Len); err != nil {
 			return nil, err
@@ -171,7 +171,7 @@ func (s *stage) buffer() ([]float64, error) {
 }
 
 // derive returns a row with the labels and the span of r, and room for other floats.
-func (s *stage) derive(r *row) (out row, err error) {
+func (s *base) derive(r *row) (out row, err error) {
 	out = *r
 	out.Histograms = nil
 	out.Floats, err = s.buffer()
@@ -179,20 +179,20 @@ func (s *stage) derive(r *row) (out row, err error) {
 }
 
 // emit adds r to the batch's result, unless it is empty.
-func (s *stage) emit(r *row) {
+func (s *base) emit(r *row) {
 	if r.trim() {
 		s.out = append(s.out, *r)
 	}
 }
 
 // raise records one of Prometheus's annotations at a step. Its position says which operand it is about.
-func (s *stage) raise(step int, annotation error) error {
+func (s *base) raise(step int, annotation error) error {
 	_, err := s.note(annotationOf(s.node, annotation), step)
 	return err
 }
 
-// note records an annotation at a step. The result is valid until the stage records another.
-func (s *stage) note(anno steps.Annotation, step int) (*steps.Annotation, error) {
+// note records an annotation at a step. The result is valid until the operator records another.
+func (s *base) note(anno steps.Annotation, step int) (*steps.Annotation, error) {
 	annos := s.raised[s.node]
 	if annos == nil {
 		if s.raised == nil {

@@ -10,10 +10,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
-// In Prometheus a binary operator keeps one annotation a step: that of the last
-// pair of samples that raised one. Which pair is last would depend on how series are
-// spread over shards. So an operator raises every annotation that could
-// be the last (the rivals), and the root keeps the one whose text sorts first.
+// In Prometheus a binary operator keeps one annotation a step: that of the last pair of samples that
+// raised one. Which pair is last would depend on how series are spread over shards. So here an
+// operator raises every annotation that could be the last, which we call rivals, and the root keeps
+// the one whose text sorts first.
 
 // hasRivals reports whether n can raise several. With a scalar, only a trim from the left can fail in two ways.
 func hasRivals(n *plan.Node) bool {

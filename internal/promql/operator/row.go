@@ -16,15 +16,16 @@ import (
 // A row is a series on its way from one operator to the next.
 type row struct {
 	steps.Row
-	// It has samples only at the steps from up to, but not including, to. Outside that span Floats
-	// may hold anything, so that a series that lived for an hour costs little in a week. Rows can
-	// share their floats, so an operator that leaves samples out of the span must copy the others.
+	// The row has samples only at the steps in [from, to), its span. Outside the span Floats may hold
+	// anything, so that a series that lived for an hour costs little in a query of a week. Rows can
+	// share their floats, so an operator that narrows the span to drop samples must copy the ones that
+	// it keeps.
 	from, to int
 
 	// Only rows of one unit are ever matched or compared.
 	unit int32
-	// One operator's rows of one class have equal labels, in every batch, so work on labels is done
-	// once for a class. A row of noClass may have any.
+	// Rows of one class from one operator have equal labels, in every batch. So work on labels is done
+	// once for each class. A row of noClass may have any labels.
 	class int32
 }
 
@@ -74,14 +75,14 @@ func (r *row) whole() steps.Row {
 }
 
 // blank returns a row that is absent at every step.
-func (s *stage) blank(l labels.Labels, unit, class int32) (row, error) {
+func (s *base) blank(l labels.Labels, unit, class int32) (row, error) {
 	floats, err := s.buffer()
 	steps.Clear(floats)
 	return row{Row: steps.Row{Labels: l, Floats: floats}, to: s.grid.Len, unit: unit, class: class}, err
 }
 
-// setHistogram puts h at a step of one of the stage's own rows.
-func (s *stage) setHistogram(r *row, step int, h *histogram.FloatHistogram) error {
+// setHistogram puts h at a step of one of the operator's own rows.
+func (s *base) setHistogram(r *row, step int, h *histogram.FloatHistogram) error {
 	size := h.Size()
 	if r.Histograms == nil {
 		size += 8 * len(r.Floats)
@@ -95,7 +96,7 @@ func (s *stage) setHistogram(r *row, step int, h *histogram.FloatHistogram) erro
 }
 
 // copySample copies the sample that from has at a step.
-func (s *stage) copySample(to, from *row, step int) error {
+func (s *base) copySample(to, from *row, step int) error {
 	if h := from.histogram(step); h != nil {
 		return s.setHistogram(to, step, h)
 	}
@@ -189,7 +190,7 @@ func errSameLabels() error {
 }
 
 // distinct makes one row of those of a unit that have equal labels. It is an error if they share a step.
-func (s *stage) distinct(rows []row) ([]row, error) {
+func (s *base) distinct(rows []row) ([]row, error) {
 	crowded := false
 	for i := 1; i < len(rows) && !crowded; i++ {
 		crowded = rows[i].unit == rows[i-1].unit
@@ -213,7 +214,7 @@ func (s *stage) distinct(rows []row) ([]row, error) {
 }
 
 // unite replaces a by a row that has the samples of both a and b.
-func (s *stage) unite(a, b *row) error {
+func (s *base) unite(a, b *row) error {
 	both, err := s.blank(a.Labels, a.unit, a.class)
 	for _, r := range [...]*row{a, b} {
 		for step := r.from; step < r.to && err == nil; step++ {
@@ -277,7 +278,7 @@ func dropNames() *renaming {
 func withoutName(l labels.Labels) labels.Labels { return l.DropReserved(schema.IsMetadataLabel) }
 
 // rename applies a renaming, which may be nil.
-func (s *stage) rename(rows []row, names *renaming) ([]row, error) {
+func (s *base) rename(rows []row, names *renaming) ([]row, error) {
 	if names == nil {
 		return rows, nil
 	}

@@ -54,7 +54,7 @@ type selector struct {
 // fewSteps is the most steps for which it is quicker to go across a batch of series, a step at a time, than along each series.
 const fewSteps = 4
 
-func (s *stage) selector() (operator, error) {
+func (s *base) selector() (operator, error) {
 	w, err := s.window()
 	if err != nil {
 		return nil, err
@@ -209,7 +209,7 @@ type none struct{}
 func (none) eval(*Batch) ([]row, error) { return nil, nil }
 
 // repeated gives every step the value that an operator has at its only step.
-func (s *stage) repeated(in operator) operator {
+func (s *base) repeated(in operator) operator {
 	return batchwise{s, in, func(rows []row) (_ []row, err error) {
 		for i := range rows {
 			r, v, h := &rows[i], rows[i].Floats[0], rows[i].histogram(0)

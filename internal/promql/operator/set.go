@@ -14,7 +14,7 @@ import (
 // A set is "and", "or" or "unless". Each filters the rows of one side by whether the other side has
 // their signature: the left side, except that "or" keeps that whole and filters the right.
 type set struct {
-	*stage
+	*base
 	op          parser.ItemType
 	left, right operator
 	side        *broadcast.BuildSide // in place of right
@@ -30,8 +30,8 @@ type set struct {
 // nowhere is a row without samples.
 var nowhere row
 
-func (s *stage) setOperator(e *parser.BinaryExpr) (operator, error) {
-	o := &set{stage: s, op: e.Op, left: s.inputs[0].vector, right: s.inputs[1].vector, side: s.inputs[1].side}
+func (s *base) setOperator(e *parser.BinaryExpr) (operator, error) {
+	o := &set{base: s, op: e.Op, left: s.inputs[0].vector, right: s.inputs[1].vector, side: s.inputs[1].side}
 	var classes int32
 	for i := range 2 {
 		o.signatures[i].compute = signatures(e.VectorMatching)

@@ -27,7 +27,7 @@ import (
 // A kernel evaluates the floats. What it cannot do is done sample by sample (slide.go), for that
 // series and for those steps alone.
 type window struct {
-	*stage
+	*base
 	*scratch
 	call     *parser.Call           // nil for a plain selector
 	selector *parser.VectorSelector // nil for a subquery
@@ -70,8 +70,8 @@ func (w *window) recycle() {
 }
 
 // window returns the part that a Scan and a function of a subquery have in common.
-func (s *stage) window() (*window, error) {
-	w := &window{stage: s, scratch: scratches.Get().(*scratch), selector: s.node.Selector, kernel: kernel.Select}
+func (s *base) window() (*window, error) {
+	w := &window{base: s, scratch: scratches.Get().(*scratch), selector: s.node.Selector, kernel: kernel.Select}
 	s.windows = append(s.windows, w)
 	w.at.Grid, w.at.Width = s.grid, max(s.lookback.Milliseconds(), 1)
 	if s.node.DropsName() {
@@ -234,7 +234,7 @@ type subquery struct {
 	floats chunk.Series
 }
 
-func (s *stage) subquery() (operator, error) {
+func (s *base) subquery() (operator, error) {
 	w, err := s.window()
 	if err != nil {
 		return nil, err

@@ -60,10 +60,11 @@ var widest = bracket{hi: math.MaxUint64}
 // ErrMissed says that a quantile lies outside the brackets that it was given.
 var ErrMissed = errors.New("the quantile is outside its brackets")
 
-// Brackets takes p, a Quantile of a random sample of some series, and returns an
-// encoded partial without samples. A partial that merges that before it is given
-// all those series keeps only the values near the quantile: within width
-// standard errors of the sample's. Its result is exact, or ErrMissed.
+// Brackets takes p, which is a Quantile over a random sample of some series. For each group and step
+// it picks a bracket: the values within width standard errors of the sample's quantile. It returns an
+// encoded partial that has those brackets and no samples. A partial that merges this one first, and is
+// then given all the series, keeps only the values inside the brackets. Its result is exact, or else
+// ErrMissed.
 func (p *Partial) Brackets(width float64) []byte {
 	q, empty := p.state.(*quantile), New(p.spec, nil)
 	for g, group := range p.groups {

@@ -13,8 +13,8 @@ import (
 // A sortedSet is the answer to a look-up: distinct strings, or distinct series. It travels in
 // order, so that the stores share the sorting and a merge needs no hash table.
 //
-// It is a stack of runs, each less than half as long as the one before. So a reply that
-// repeats the others is merged at once, and one that adds to them a logarithmic number of times.
+// It is a stack of sorted runs, each less than half as long as the one before. So a reply that repeats
+// the others is merged at once, and an item of any other is merged a logarithmic number of times.
 type sortedSet struct {
 	runs [][]byte // of ascending items, each behind its length
 	open []byte   // a run that is not on the stack yet

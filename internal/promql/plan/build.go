@@ -173,9 +173,9 @@ func (b *builder) subquery(e *parser.SubqueryExpr) parser.Expr {
 	q := *e
 	q.Expr = b.input(b.plan.build(e.Expr, b.span.inside(e)))
 
-	// The engine also runs the inner steps that lie between two windows, and
-	// they can raise errors; no outer step owns those. Nor does one outer step
-	// own a count from an inner step that several windows share.
+	// The engine also runs the inner steps that lie between two outer windows, and those can raise
+	// errors that belong to no outer step. Nor does a count of repairs belong to one outer step, if
+	// several windows share the inner step. In both cases the range cannot be cut.
 	gaps := b.span.Grid().Len > 1 && b.span.Step > e.Range.Milliseconds()
 	b.Divisible = b.Divisible && !pinned(e) && !gaps && !b.counts
 	if b.counts {
@@ -323,7 +323,7 @@ func (b *builder) binary(e *parser.BinaryExpr) {
 		many, one := b.Sides()
 		b.Kind, b.Place, b.Ordered = Join, b.Inputs[many].Place, b.Inputs[many].Ordered
 
-		// Only the hashed labels of a placed row are sure to be its stored series'.
+		// Only a row that is Placed is sure to have the same hashed labels as its stored series.
 		stored := b.Place == Placed && m.On && !slices.ContainsFunc(m.MatchingLabels, unhashed) && !contains(b.Inputs[many].source, makesVector)
 		b.Narrows = stored && e.Op != parser.LUNLESS && filtersMore(b.Inputs[many].source, b.Inputs[one].source)
 	}

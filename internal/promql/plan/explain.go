@@ -9,31 +9,31 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
-// A Stage is one operator or exchange of an explained plan.
-type Stage struct {
-	Op     string   `json:"op"`
-	Where  string   `json:"where"` // "root" or "shards"
-	Detail string   `json:"detail"`
-	Notes  []string `json:"notes,omitempty"`
-	Inputs []*Stage `json:"inputs,omitempty"`
+// An ExplainNode is one operator or exchange of an explained plan.
+type ExplainNode struct {
+	Op     string         `json:"op"`
+	Where  string         `json:"where"` // "root" or "shards"
+	Detail string         `json:"detail"`
+	Notes  []string       `json:"notes,omitempty"`
+	Inputs []*ExplainNode `json:"inputs,omitempty"`
 
-	// A stage that brings data from the shards names its fragments, as a
+	// A node that brings data from the shards names its fragments, as a
 	// query's statistics do, and has the steps that they would cover.
 	Fragment string `json:"fragment,omitempty"`
 	Steps    int    `json:"steps,omitempty"`
 }
 
-// Explain says what runs where, and what moves between nodes. Only the stages
+// Explain says what runs where, and what moves between nodes. Only the nodes
 // merge, gather and broadcast move anything.
-func (p *Plan) Explain() *Stage { return explainAtRoot(p.Root, p.Grid) }
+func (p *Plan) Explain() *ExplainNode { return explainAtRoot(p.Root, p.Grid) }
 
-func explainAtRoot(n *Node, g steps.Grid) *Stage {
-	var s *Stage
+func explainAtRoot(n *Node, g steps.Grid) *ExplainNode {
+	var s *ExplainNode
 	switch {
 	case n.Kind == Raw:
-		s = &Stage{Op: "evaluate", Where: "root", Detail: n.Expr.String(), Notes: notesOf(n)}
+		s = &ExplainNode{Op: "evaluate", Where: "root", Detail: n.Expr.String(), Notes: notesOf(n)}
 		if contains(n.Expr, func(node parser.Node) bool { _, ok := node.(*parser.VectorSelector); return ok }) {
-			s.Inputs = []*Stage{{Op: "gather", Where: "root", Detail: "raw samples"}}
+			s.Inputs = []*ExplainNode{{Op: "gather", Where: "root", Detail: "raw samples"}}
 		}
 	case n.Merges():
 		s = exchange("merge", "partial states", n, g)
@@ -48,8 +48,8 @@ func explainAtRoot(n *Node, g steps.Grid) *Stage {
 	return s
 }
 
-func exchange(op, what string, n *Node, g steps.Grid) *Stage {
-	s := &Stage{Op: op, Where: "root", Detail: what, Inputs: []*Stage{explainOperator(n, g, "shards")}}
+func exchange(op, what string, n *Node, g steps.Grid) *ExplainNode {
+	s := &ExplainNode{Op: op, Where: "root", Detail: what, Inputs: []*ExplainNode{explainOperator(n, g, "shards")}}
 	s.Fragment, s.Steps = n.name(), n.Steps(g).Len
 	if ranges := len(n.TimeRanges(n.Steps(g))); ranges > 1 {
 		s.Notes = append(s.Notes, fmt.Sprintf("%d time ranges", ranges))
@@ -57,9 +57,9 @@ func exchange(op, what string, n *Node, g steps.Grid) *Stage {
 	return s
 }
 
-func explainOperator(n *Node, g steps.Grid, where string) *Stage {
+func explainOperator(n *Node, g steps.Grid, where string) *ExplainNode {
 	op := map[Kind]string{Scan: "scan", Apply: "evaluate", Aggregate: "aggregate", Join: "join"}[n.Kind]
-	s := &Stage{Op: op, Where: where, Detail: n.Expr.String(), Notes: notesOf(n)}
+	s := &ExplainNode{Op: op, Where: where, Detail: n.Expr.String(), Notes: notesOf(n)}
 	if names := n.Rewrites(); where == "shards" && len(names) > 0 {
 		s.Notes = append(s.Notes, "reports overwritten "+strings.Join(names, ", "))
 	}
@@ -70,17 +70,17 @@ func explainOperator(n *Node, g steps.Grid, where string) *Stage {
 		s.Inputs = append(s.Inputs, explainInput(n, i, n.InputGrid(i, g), where))
 	}
 	if call, ok := n.Expr.(*parser.Call); ok && classes[call.Func.Name] == enriches {
-		s.Inputs = append(s.Inputs, &Stage{Op: "gather", Where: "root", Detail: "the info series"})
+		s.Inputs = append(s.Inputs, &ExplainNode{Op: "gather", Where: "root", Detail: "the info series"})
 	}
 	return s
 }
 
-func explainInput(n *Node, i int, g steps.Grid, where string) *Stage {
+func explainInput(n *Node, i int, g steps.Grid, where string) *ExplainNode {
 	in := n.Inputs[i]
 	if where == "shards" && !n.Receives(i) {
 		return explainOperator(in, g, where)
 	}
-	s, what := (*Stage)(nil), "scalar"
+	s, what := (*ExplainNode)(nil), "scalar"
 	if n.IsBuildSide(i) {
 		what = "runs"
 	}
@@ -91,7 +91,7 @@ func explainInput(n *Node, i int, g steps.Grid, where string) *Stage {
 		s = explainAtRoot(in, g)
 	}
 	if where == "shards" {
-		s = &Stage{Op: "broadcast", Where: "root", Detail: what, Inputs: []*Stage{s}}
+		s = &ExplainNode{Op: "broadcast", Where: "root", Detail: what, Inputs: []*ExplainNode{s}}
 		if n.IsBuildSide(i) && n.Narrows {
 			s.Notes = []string{"if large, only the rows that can match"}
 		}
@@ -119,15 +119,15 @@ func (p *Plan) LeftToEngine() (texts []string) {
 	return texts
 }
 
-// String prints a stage a line, with its inputs beneath it. The first of them is
-// _0 in the stage's own text, the second _1.
-func (s *Stage) String() string {
+// String prints a node a line, with its inputs beneath it. The first of them is
+// _0 in the node's own text, the second _1.
+func (s *ExplainNode) String() string {
 	var b strings.Builder
 	s.print(&b, 0)
 	return b.String()
 }
 
-func (s *Stage) print(b *strings.Builder, depth int) {
+func (s *ExplainNode) print(b *strings.Builder, depth int) {
 	fmt.Fprintf(b, "%-6s %s%s %s", s.Where, strings.Repeat("  ", depth), s.Op, s.Detail)
 	if len(s.Notes) > 0 {
 		fmt.Fprintf(b, "  # %s", strings.Join(s.Notes, "; "))

@@ -38,7 +38,7 @@ type Program struct {
 	Output   Output
 	Root     *Node // nil for an output that reads a Lookup
 	Lookback time.Duration
-	Matching *parser.VectorMatching // the join's, for SendSide and SendSignatures
+	Matching *parser.VectorMatching // the join's, for SendBuildSide and SendSignatures
 
 	// These are set when it is decoded.
 	inputs, scans int // how many Broadcast and Scan nodes it has

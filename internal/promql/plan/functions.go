@@ -2,24 +2,24 @@ package plan
 
 import "strings"
 
-// A class says which series a function must see together.
-type class uint8
+// A functionClass says which series a function must see together.
+type functionClass uint8
 
 const (
-	unknown      class = iota // left to Prometheus's engine, over raw samples
-	noSeries                  // makes a value from scalars, or from nothing
-	perSeries                 // each series by itself
-	perSample                 // each series by itself, and reads a selector's own timestamps
-	perHistogram              // the buckets of one histogram, which differ only in le
-	rewrites                  // as perHistogram, and overwrites the label that its second argument names
-	sorts                     // all series, to order them
-	absence                   // whether there is any series
-	single                    // whether there is exactly one float
-	enriches                  // all series, to select others by their labels
+	unknown      functionClass = iota // left to Prometheus's engine, over raw samples
+	noSeries                          // makes a value from scalars, or from nothing
+	perSeries                         // each series by itself
+	perSample                         // each series by itself, and reads a selector's own timestamps
+	perHistogram                      // the buckets of one histogram, which differ only in le
+	rewrites                          // as perHistogram, and overwrites the label that its second argument names
+	sorts                             // all series, to order them
+	absence                           // whether there is any series
+	single                            // whether there is exactly one float
+	enriches                          // all series, to select others by their labels
 )
 
 // classes must have every function that the parser has; a test sees to that.
-var classes = classify(map[class]string{
+var classes = classify(map[functionClass]string{
 	noSeries: `time pi vector min_of max_of start end step range`,
 	perSeries: `
 		rate irate increase delta idelta deriv predict_linear changes resets integral double_exponential_smoothing
@@ -39,8 +39,8 @@ var classes = classify(map[class]string{
 	enriches:     `info`,
 })
 
-func classify(lists map[class]string) map[string]class {
-	byName := map[string]class{}
+func classify(lists map[functionClass]string) map[string]functionClass {
+	byName := map[string]functionClass{}
 	for c, names := range lists {
 		for name := range strings.FieldsSeq(names) {
 			byName[name] = c

@@ -33,10 +33,10 @@ type Place uint8
 const (
 	// Root is the query node.
 	Root Place = iota
-	// Together is the shards, such that rows whose hashed labels are equal
-	// are on one shard. Only the data can show that this holds: see Rewrites.
+	// Together is the shards, where rows with equal hashed labels are on one shard, though not on the
+	// one that they hash to. That can fail for some data, so it is checked: see Rewrites.
 	Together
-	// Placed is the shards, with each row on the shard that its labels hash to.
+	// Placed is the shards, where each row is on the shard that its labels hash to.
 	Placed
 )
 

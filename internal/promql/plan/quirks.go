@@ -25,7 +25,7 @@ func quirky(expr parser.Expr, s Span) bool {
 	case *parser.Call:
 		switch e.Func.Name {
 		case "info":
-			// It selects at the time at which its operand does.
+			// info selects its series at the time at which its operand does.
 			return contains(e.Args[0], func(node parser.Node) bool { return pinned(node) || shifted(node) })
 		case "absent_over_time":
 			// It refuses these modifiers by its own name.
@@ -49,8 +49,8 @@ func keepsStaleOffsets(q *parser.SubqueryExpr, s Span) bool {
 	return (pinned(q) || shifted(q)) && s.inside(q).Start == s.Start && contains(q.Expr, pinned)
 }
 
-// unprepared reports whether an aggregation's parameter is changed by the engine
-// not preparing it, so that @ is not pinned and brackets are not stripped.
+// unprepared reports whether an aggregation's parameter has an @ or brackets that matter. The engine
+// does not preprocess that parameter, so it neither pins the one nor strips the other.
 func unprepared(param parser.Expr) bool {
 	return contains(param, func(node parser.Node) bool {
 		switch e := node.(type) {

@@ -9,9 +9,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
-// A store evaluates a program unit by unit. A unit is the series whose hashed labels are equal: the
-// smallest shard there could be, so whatever is right on a shard is right on a unit. The functions
-// in this file say how little a store needs to know of its series to do that.
+// A store evaluates a program unit by unit. A unit is the series whose hashed labels are equal. They
+// are on one shard however many shards there are, so an operator that is right on a shard is right on
+// a unit. The functions in this file work out which labels of its series a store needs to read for
+// that.
 
 // Unhashed are the labels in which the series of a unit differ.
 var Unhashed = Grouping{Names: everyLabel.Names}

@@ -5,7 +5,7 @@
 //
 // This is the last step on a query node: package scatter then chooses the replicas.
 // Fragments do not queue here for the stores, which order their own work. Only a stage that is known
-// to be large waits, for this node's memory (room.go).
+// to be large waits, for this node's memory (memory.go).
 package dispatch
 
 import (
@@ -23,15 +23,15 @@ type Config struct {
 
 // A Dispatcher is what all of a query node's reads share.
 type Dispatcher struct {
-	config Config
-	room   *room // nil if memory has no limit
+	config      Config
+	memoryQueue *memoryQueue // nil if memory has no limit
 }
 
 // New returns a Dispatcher.
 func New(config Config) *Dispatcher {
 	d := &Dispatcher{config: config}
 	if config.Pool != nil {
-		d.room = newRoom(config.Pool.Size() / 2)
+		d.memoryQueue = newMemoryQueue(config.Pool.Size() / 2)
 	}
 	return d
 }

@@ -13,7 +13,7 @@ import (
 
 func TestClientsTakeTurnsForMemory(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		r := newRoom(100)
+		r := newMemoryQueue(100)
 		open, err := r.await(t.Context(), "", 1000, false)
 		require.NoError(t, err)
 		ran := make(chan string, 2*mostWaiting)

@@ -7,10 +7,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
-// An exact quantile needs every value, but not in one place. A sample of the
-// series shows roughly where it lies; the stores then send the values near there,
-// and count the rest. The answer comes from that second scan alone, so the sample
-// can make it slow, but never wrong.
+// An exact quantile depends on every value, but few of them need to move. A first scan of a sample of
+// the series gives brackets: a range in which the quantile very likely lies. In a second scan the
+// stores send the values inside the brackets, and only count the rest. The answer comes from the
+// second scan alone, so a bad sample can make it slow, but never wrong.
 
 func (r *root) brackets(ctx context.Context, f *plan.Fragment) ([]byte, error) {
 	some := *f

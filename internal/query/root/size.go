@@ -29,8 +29,8 @@ func sizeOf(f *plan.Fragment, result dispatch.Result, limits budget.Limits) size
 	return s
 }
 
-// toCut returns the bytes to divide among a stage's tasks. Replies weigh less than
-// a state does, since each is dropped once it is merged.
+// toCut returns the bytes to divide among a stage's tasks. Replies count for less than the merged
+// state, since each is dropped once it is merged.
 func (s size) toCut() int64 {
 	if s.sample > 0 {
 		return s.Transfer

@@ -6,10 +6,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
-// edges are the starts, or the ends, of all windows: evenly spaced times, each of which needs the
-// last sample at or before it, or the first one after it. Edges are settled in order, as the runs
-// go by: locate finds the slots of all those in a run, fetch their values, and mend looks again at
-// the few that locate was in doubt about.
+// edges are the starts, or the ends, of all windows. They are evenly spaced times, each of which needs
+// the last sample at or before it, or the first one after it. They are resolved in order, run by run,
+// in three steps. locate computes the slots of all edges in the run, fetch reads their values, and
+// mend looks again at the few whose slot locate could only guess.
 type edges struct {
 	*Samples
 	steps.Grid      // their times

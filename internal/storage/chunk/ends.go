@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// Ends holds the first and the last sample of one window, for each of a batch of series. It is
-// what a Seeker finds for one series and many windows, turned on its side: where there are only a
-// few steps, the batch shares the cost of getting started.
+// Ends holds the first and the last sample of one window, for each of a batch of series. A Seeker
+// finds the same for many windows of one series. Ends is quicker where a query has only a few steps,
+// since the batch shares the cost of setting up.
 //
 // A series' samples are added in pieces, in any order, of which no two have the same time.
 type Ends struct {

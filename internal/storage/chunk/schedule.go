@@ -18,7 +18,8 @@ const (
 	maxIrregular = 256
 )
 
-// A schedule is the encoder's account of one run's timestamps.
+// A schedule is the encoder's model of one run's timestamps: an interval, and the slots that are
+// missing or late.
 type schedule struct {
 	interval int64
 	missing  []int   // slots with no sample

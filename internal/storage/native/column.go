@@ -55,9 +55,10 @@ func place(used *uint, width uint) uint {
 
 func (l *line) width() byte { return byte(bits.Len64(l.mask)) }
 
-// A column is one number of each histogram in a run. Its keys are the items of one line. The items
-// between two keys are on a line that is parallel to the one through those. A counter strays from
-// so short a line hardly more than its differences do from their mean.
+// A column is one number of each histogram in a run. Every eighth item is a key, and the keys are
+// stored as one line. Each other item is stored as its height above the straight line between the two
+// keys around it. A counter stays close to so short a line, so those heights take about as few bits as
+// its differences would.
 type column struct {
 	keys    line
 	between line // without a slope, and with its anchor counted from the earlier key

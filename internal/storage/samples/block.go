@@ -124,8 +124,8 @@ func (b *block) bytes(i int) ([]byte, error) {
 	return data, b.Check(data)
 }
 
-// A blockWriter takes one series after another and deals their samples
-// out to one new block for each day.
+// A blockWriter takes one series after another and writes their samples
+// to one new block for each day.
 type blockWriter struct {
 	dir     string
 	days    map[int64]*dayWriter

@@ -49,7 +49,8 @@ func (db *DB) scrub(part uint) {
 // waits for it, and so no write does.
 func (db *DB) compact(ctx context.Context) error {
 	for ctx.Err() == nil {
-		// A merge can take minutes, and a view would keep flushed heads in memory for that long.
+		// This does not use a View: a merge can take minutes, and a View would keep flushed heads in
+		// memory for that long.
 		v := db.View()
 		// Only what a checkpoint has forgotten may lose its labels: the log is replayed from there.
 		live := v.spanFile.spans()
@@ -142,10 +143,10 @@ func replaced[T comparable](list, inputs []T, outputs ...T) (_ []T, found bool) 
 
 // pickMerge returns blocks to merge, the newest days first, or nil.
 //
-// A day that was last written to by flush number quiet becomes one block.
-// Within another, a block is merged with all that came after it once those
-// are nearly as large. So a day has a logarithmic number of blocks, the
-// shortest at its end, and a sample is rewritten a logarithmic number of times.
+// A day that has had no write since flush number quiet is merged into one block. In any other day, a
+// block is merged with all that came after it once those are nearly as large. So a day has a
+// logarithmic number of blocks, the shortest at its end, and a sample is rewritten a logarithmic
+// number of times.
 func pickMerge(blocks []*block, quiet int) []*block {
 	for len(blocks) > 0 {
 		newest := blocks[len(blocks)-1]

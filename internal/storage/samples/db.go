@@ -117,8 +117,8 @@ func open(dir string, o Options) (*DB, error) {
 	if err := sweep(dir, m); err != nil {
 		return nil, err
 	}
-	// Every shard's day ends at once, and all forget series on the same hour. They should
-	// not all rewrite that day, or empty their caches, at once.
+	// These are random because every shard's day ends at the same time, and all forget series on the
+	// same hour. They should not all rewrite that day, or empty their caches, at once.
 	db := &DB{dir: dir, options: o, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
 	db.layout.Store(new(sharedLayout))
 	db.durable.Store(m)

@@ -83,8 +83,9 @@ func newHead(next ID) *head {
 	return h
 }
 
-// successor reserves slots for h's series in the order of a block, whatever the
-// order of their samples, so that the scan of a metric walks through memory in order.
+// successor returns the head that follows h. It reserves slots for h's series in the order of a block,
+// whatever the order in which their samples arrive, so that the scan of a metric walks through memory
+// in order.
 func (h *head) successor(next ID, segments []*index.Segment) *head {
 	s := newHead(next)
 	if h.slotsFilled() {
@@ -309,7 +310,8 @@ func (h *head) read(id ID, r *Reader) error {
 	}
 	spilled := s.spilled()
 	if spilled {
-		// Or the slots might fill up after they were read, and to read on in the spill would leave a hole.
+		// Lock before reading the slots. Otherwise they might fill up after they were read, and
+		// reading on in the spill would skip those samples.
 		h.mu.RLock()
 		defer h.mu.RUnlock()
 	}

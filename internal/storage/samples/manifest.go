@@ -29,7 +29,7 @@ const (
 var suffixes = []string{blockSuffix, indexSuffix, spansSuffix, manifestSuffix}
 
 // A manifest names the files of a checkpoint. Replacing it is the only way in
-// which a folder's contents change meaning; files that it does not name are litter.
+// which a folder's contents change meaning; files that it does not name are deleted.
 type manifest struct {
 	Checkpoint
 	floor int64    // earlier samples are deleted
@@ -99,7 +99,7 @@ func readManifestOrNone(dir string) (*manifest, error) {
 }
 
 // checkUnused tells a new folder from one that has lost its manifest, whose
-// files would otherwise be swept away as litter. They may be the last copy.
+// files would otherwise be deleted as leftovers. They may be the last copy.
 func checkUnused(dir string) error {
 	entries, err := os.ReadDir(dir)
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return slices.Contains(suffixes, filepath.Ext(e.Name())) }) {

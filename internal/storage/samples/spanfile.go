@@ -72,9 +72,9 @@ func (f *spanFile) spans() *spans {
 	return s
 }
 
-// settle points each page that has not changed since it was frozen to f, which it
-// was written to. That frees its times, or takes it off the file before. The writer
-// may be at work meanwhile.
+// settle points a page at its copy in f, if the page has not changed since it was frozen and written
+// there. That frees the page's times on the heap, or ends its use of the previous file. The writer may
+// be at work meanwhile.
 func (s *spans) settle(frozen *spans, before, f *spanFile) {
 	before.next = f
 	for i, h := range f.headers {

@@ -109,10 +109,10 @@ func (v *View) Close() {
 // SameSamples reports whether reading a series now gives the same samples through both views.
 func (v *View) SameSamples(other *View) bool { return v.sharedLayout == other.sharedLayout }
 
-// A Generation tells whether a selection made in another view still holds.
-// It does while Epoch is the same, and lacks only the series from that view's
-// Next on. It may have series that have since been forgotten, which have no
-// samples and no labels. Epochs are unique in the process.
+// A Generation tells whether a selection that was made in another view is still valid. It is while
+// Epoch is the same, except that it lacks the series from that view's Next on. It may also have series
+// that have since been forgotten, which have no samples and no labels. Epochs are unique in the
+// process.
 type Generation struct {
 	Epoch uint64
 	Next  ID
@@ -157,9 +157,9 @@ func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
 // Within appends those of some ascending ids whose series may have a sample in [mint, maxt].
 // It costs by the series that do, however many have ended. dst may be ids[:0].
 //
-// Of a few ids it leaves out just those that began after the window or ended before it. Of many
-// it leaves out those that the window's blocks and heads lack, which takes no cache miss for each.
-// So replicas may differ on a series that has no sample in the window.
+// Given a few ids, it leaves out exactly the series that began after the window or ended before it.
+// Given many, it leaves out those that the window's blocks and heads lack, which avoids a cache miss
+// for each. So replicas may differ on a series that has no sample in the window.
 func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
 	const few, setBytesPerMiss = 1024, 32
 	mint = max(mint, v.floor)

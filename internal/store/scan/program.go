@@ -95,9 +95,10 @@ func (s *Scan) selectAll() error {
 	return nil
 }
 
-// guessIsBad is for a fragment that matches series on some of their hashed labels, in the hope that
-// they agree on the others. It tells, before any sample is read, whether the root had better do that:
-// because a shard has series of two selectors and no unit has both, or the evidence would be too large.
+// guessIsBad is for a fragment that matches series on only some of their hashed labels, on the guess
+// that they agree on the others too. It reports, before any sample is read, whether the root should do
+// the matching instead. That is so if a shard has series of both selectors but no unit has both, or if
+// the evidence would be too large.
 func (s *Scan) guessIsBad() bool {
 	var series int64
 	for _, p := range s.parts {

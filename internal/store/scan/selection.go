@@ -119,8 +119,9 @@ func (c *Selections) find(v *samples.View, r reading, account *budget.Account) (
 	return s, account.Reserve(s.size)
 }
 
-// mostlyEnded is kept in place of a selection, and is the number of its series, of which a window had
-// very few. That is what a flood of series leaves behind. Such a selector is looked up anew for each window.
+// mostlyEnded is kept in place of a selection of which very few series were alive in a query's window,
+// as after a flood of short-lived series. Its value is the size of that selection. Such a selector is
+// looked up anew for each window.
 type mostlyEnded int
 
 const (

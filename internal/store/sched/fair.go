@@ -49,9 +49,9 @@ func (k flowKey) weight() float64 {
 	return weight
 }
 
-// charge has a flow pay for a slice. A price that is somewhat too low stands: otherwise a read
-// would fall behind its equals as it ran, they would take turns, and all would end late.
-// A price that is far too low buys no more than three times its worth.
+// charge adds a slice to a flow's virtual time. A slice that took somewhat longer than its price is
+// charged only the price. Otherwise a read would fall behind its equals as it ran, they would take
+// turns, and all would end late. But a slice is charged at least a third of the time that it took.
 func (f *flow[S]) charge(price, took time.Duration) {
 	f.served += float64(min(took, max(price, took/3))) / f.weight()
 }
@@ -150,9 +150,10 @@ func (q *Queue[S]) head(f *flow[S]) *task[S] {
 	return nil
 }
 
-// The senior is the flow of the dear task that has waited longest, floods aside. It gets at least
-// half of the time for dear work. Otherwise the dearest read would wait for as long as cheaper ones
-// kept coming, and when caches are cold, that is the read which most people are waiting for.
+// The senior is the flow of the dear task that has waited longest, not counting clients that flood the
+// store. It gets at least half of the time for dear work. Otherwise the most expensive read would wait
+// for as long as cheaper ones kept coming, and when caches are cold, that is the read which most
+// people are waiting for.
 type senior[S Scan] struct {
 	flow *flow[S]
 	owed time.Duration // how much less it has had than the other dear flows together

@@ -28,8 +28,9 @@ func (q *Queue[S]) leavePass(t *task[S]) {
 	}
 }
 
-// gatherPass appends the leader, whose turn it is, and the tasks that follow it through its next
-// units. A task that has not begun joins a pass wherever that has got to, and wraps round.
+// gatherPass appends the leader, which is the task whose turn it is, and its followers, which are the
+// tasks that can share its next units. A task that has not begun joins a pass wherever the pass has
+// got to, and wraps round to the first unit later.
 func (q *Queue[S]) gatherPass(pass []*task[S], leader *task[S]) []*task[S] {
 	pass = append(pass, leader)
 	if leader.Pass == nil {

@@ -357,7 +357,8 @@ func (w *worker[S]) runSlice(leader *task[S]) {
 
 // run is the part of a slice that needs no mutex.
 func (q *Queue[S]) run(prepare func() (Work[S], error), from, to int, scans ...S) (_ Work[S], err error) {
-	// A read that fails is sent to the next store, so one bad query would end them all.
+	// Recover from a panic. A failed read is retried on the next store, so one bad query could
+	// otherwise crash them all.
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%s panicked in a read: %v\n%s", q.config.Name, cause, debug.Stack())

@@ -7,8 +7,8 @@ import (
 	"sort"
 )
 
-// A Collector gathers the label names, or values, of some series. One series is enough
-// to prove a string, so it asks about few.
+// A Collector gathers the label names, or values, of some series. A string belongs in the result as
+// soon as one series that has it counts, so the collector asks about few series.
 type Collector struct {
 	// Accept takes a string that a series has, and reports whether that series counts. It may be
 	// called again for a string that it has taken, but at most once for each part.

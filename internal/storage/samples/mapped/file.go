@@ -1,9 +1,8 @@
 // Package mapped writes immutable files and reads them back through mmap.
 //
-// No byte is believed before its checksum is. A file is a list of sections,
-// checksummed page by page, so that opening one costs the same whatever its
-// size and a reader pays, once, only for the pages that it touches.
-// docs/formats.md draws the bytes.
+// No byte is used before its checksum has been verified. A file is a list of sections, checksummed
+// page by page. So opening one costs the same whatever its size, and a reader verifies only the pages
+// that it touches, once. docs/formats.md draws the bytes.
 package mapped
 
 import (

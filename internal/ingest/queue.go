@@ -16,9 +16,9 @@ const (
 	retryPause    = 25 * time.Millisecond
 )
 
-// A lane carries the parts of many requests to one shard, in order, with one
+// A shardQueue carries the parts of many requests to one shard, in order, with one
 // batch in flight. Its queue is bounded by the memory that those requests hold.
-type lane struct {
+type shardQueue struct {
 	router   *Router
 	shard    int
 	backfill bool
@@ -36,7 +36,7 @@ type lane struct {
 }
 
 // submit takes over p, and finishes it soon after its request's deadline at the latest.
-func (l *lane) submit(p *part) {
+func (l *shardQueue) submit(p *part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, p)
@@ -47,7 +47,7 @@ func (l *lane) submit(p *part) {
 	}
 }
 
-func (l *lane) run() {
+func (l *shardQueue) run() {
 	for l.awaitTurn() {
 		parts, size := l.peek()
 		if len(parts) == 0 {
@@ -72,7 +72,7 @@ func (l *lane) run() {
 
 // awaitTurn returns false, and ends the run, if the queue is empty. A queue that
 // fills a batch has nothing to gain by waiting.
-func (l *lane) awaitTurn() bool {
+func (l *shardQueue) awaitTurn() bool {
 	l.mu.Lock()
 	running, full := len(l.queue) > 0, l.bytes >= maxBatchBytes/2
 	l.running = running
@@ -85,7 +85,7 @@ func (l *lane) awaitTurn() bool {
 
 // peek fails the parts whose time is up, and returns the next batch's worth.
 // They stay in the queue until they are acknowledged.
-func (l *lane) peek() (parts []*part, size int) {
+func (l *shardQueue) peek() (parts []*part, size int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, closed := time.Now(), l.router.ctx.Err()
@@ -107,7 +107,7 @@ func (l *lane) peek() (parts []*part, size int) {
 var errBehind = errors.New("samples arrive faster than the shard stores them")
 
 // remove takes the first n parts from the queue. The caller holds mu.
-func (l *lane) remove(n int, finish func(*part)) {
+func (l *shardQueue) remove(n int, finish func(*part)) {
 	for _, p := range l.queue[:n] {
 		l.bytes -= p.bytes
 		finish(p)
@@ -116,7 +116,7 @@ func (l *lane) remove(n int, finish func(*part)) {
 }
 
 // acknowledge gives each of the first n parts its share of their batch's receipt.
-func (l *lane) acknowledge(n int, receipt write.Receipt) {
+func (l *shardQueue) acknowledge(n int, receipt write.Receipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	first, rest, rulings := 0, receipt.Refusals, receipt.Rulings

@@ -12,10 +12,10 @@ import (
 // mostWaiting is how many of one client's stages and tasks may wait for memory before new stages are shed.
 const mostWaiting = 64
 
-// A room is the part of a node's memory that large stages may expect to use. Without it they would
-// all begin, and all run out of memory. Clients take turns: each has a line of
+// A memoryQueue is admission control for the part of a node's memory that large stages may use.
+// Without it they would all begin, and all run out of memory. Clients take turns: each has a line of
 // its own, and only the first of each line waits for the bytes.
-type room struct {
+type memoryQueue struct {
 	size int64
 	free *semaphore.Weighted
 
@@ -28,20 +28,20 @@ type line struct {
 	waiting int
 }
 
-func newRoom(size int64) *room {
-	return &room{size: size, free: semaphore.NewWeighted(size), lines: map[string]*line{}}
+func newMemoryQueue(size int64) *memoryQueue {
+	return &memoryQueue{size: size, free: semaphore.NewWeighted(size), lines: map[string]*line{}}
 }
 
 // AwaitMemory waits until a large stage, or one of its tasks, can expect to find so many
 // bytes. A stage that has begun is not shed, since its work would be lost. The caller must call leave.
 func (r *Read) AwaitMemory(ctx context.Context, bytes int64, begun bool) (leave func(), err error) {
-	if r.room == nil {
+	if r.memoryQueue == nil {
 		return func() {}, nil
 	}
-	return r.room.await(ctx, r.Sender.Client, bytes, begun || r.Sender.Rule)
+	return r.memoryQueue.await(ctx, r.Sender.Client, bytes, begun || r.Sender.Rule)
 }
 
-func (r *room) await(ctx context.Context, client string, bytes int64, patient bool) (leave func(), err error) {
+func (r *memoryQueue) await(ctx context.Context, client string, bytes int64, patient bool) (leave func(), err error) {
 	l, waiting := r.count(client, +1)
 	defer r.count(client, -1)
 	if waiting > mostWaiting && !patient {
@@ -60,7 +60,7 @@ func (r *room) await(ctx context.Context, client string, bytes int64, patient bo
 }
 
 // count changes the length of a client's line, which lasts only while it has any.
-func (r *room) count(client string, by int) (_ *line, waiting int) {
+func (r *memoryQueue) count(client string, by int) (_ *line, waiting int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l := r.lines[client]

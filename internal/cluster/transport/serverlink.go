@@ -1,0 +1,262 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/certs"
+)
+
+const (
+	// maxCalls bounds the calls that one peer may have running on a server.
+	maxCalls = 8192
+	// replyWait is the longest that a reply waits for the others whose calls came with its own.
+	replyWait = 4 * time.Millisecond
+	// deafAfter is how long a server keeps a link on which not even pings arrive.
+	deafAfter = 3 * giveUpAfter
+)
+
+// A serverLink is the server's end of one link.
+type serverLink struct {
+	server   *Server
+	name     string
+	role     topology.Role
+	outbox   *outbox
+	running  sync.WaitGroup
+	resident chan *arrival // to a goroutine that lasts as long as the link
+
+	mu      sync.Mutex
+	calls   map[uint64]context.CancelFunc
+	holding bool        // replies wait in the outbox,
+	timer   *time.Timer // until this flushes it
+}
+
+func newServerLink(s *Server, from certs.Subject) *serverLink {
+	g := &serverLink{server: s, name: from.Node, role: from.Role, outbox: newOutbox(), resident: make(chan *arrival), calls: map[uint64]context.CancelFunc{}}
+	g.timer = time.AfterFunc(replyWait, g.flush)
+	return g
+}
+
+// serve returns once the connection has failed and the peer's calls have ended.
+func (sl *serverLink) serve(conn net.Conn, abort func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	sl.running.Go(func() {
+		_ = sl.outbox.drain(ctx, conn) // the peer learns of it when the connection closes
+		abort()
+		sl.cancelAll() // the reader may be waiting for room in the outbox
+	})
+	sl.running.Go(func() {
+		for a := range sl.resident {
+			sl.work(a)
+		}
+	})
+	var extended time.Time
+	heard := func() {
+		if time.Since(extended) > time.Second {
+			extended = time.Now()
+			_ = conn.SetDeadline(extended.Add(deafAfter)) // if that fails, so does the next read
+		}
+	}
+	heard()
+	reader := frameReader{conn: conn, pool: sl.server.Memory, trusted: sl.role == sl.server.id.Role, heard: heard, handle: sl.handle}
+	_ = reader.run()
+	close(sl.resident)
+	cancel()
+	abort()
+	sl.cancelAll()
+	sl.running.Wait()
+}
+
+// An arrival is the calls of one message.
+type arrival struct {
+	calls      []call
+	taken      atomic.Int32 // of those, by a goroutine
+	unanswered atomic.Int32 // of those, and of the message's pings
+}
+
+type call struct {
+	frame
+	ctx context.Context
+}
+
+func (sl *serverLink) handle(frames []frame) {
+	var a *arrival
+	for i, f := range frames {
+		if a == nil && (f.kind == kindCall || f.kind == kindPing) {
+			a = &arrival{calls: make([]call, 0, len(frames)-i)}
+			a.unanswered.Store(1) // nothing leaves before this loop ends
+		}
+		switch f.kind {
+		case kindPing:
+			sl.outbox.offer(frame{kind: kindPong})
+		case kindMessage:
+			if r := sl.server.receivers[f.method]; r != nil && sl.mayUse(f.method) && f.refused == nil {
+				r(sl.name, f.body)
+			}
+		case kindCancel:
+			sl.end(f.id)
+		case kindCall:
+			a.unanswered.Add(1)
+			if c, crowded := sl.register(f); crowded {
+				sl.answer(c, a) // here, so that a peer that floods this node is not read meanwhile
+			} else {
+				a.calls = append(a.calls, c)
+			}
+			continue // the call holds its body until it ends
+		}
+		f.account.Close()
+	}
+	if a != nil {
+		if sl.answered(a, false); len(a.calls) > 0 {
+			sl.start(a)
+		}
+	}
+}
+
+// start prefers the link's resident goroutine. A new one would spend as long as a small call takes in growing its stack.
+func (sl *serverLink) start(a *arrival) {
+	select {
+	case sl.resident <- a:
+	default:
+		sl.running.Go(func() { sl.work(a) })
+	}
+}
+
+// work answers the calls of an arrival until none is left. It first starts another goroutine to do the
+// same, which takes over if a call blocks or if there is a core to spare. Otherwise small calls run
+// one after another, on a stack that is in the processor's cache.
+func (sl *serverLink) work(a *arrival) {
+	for first := true; ; first = false {
+		taken := int(a.taken.Add(1))
+		if taken > len(a.calls) {
+			return
+		}
+		if first && taken < len(a.calls) {
+			sl.running.Go(func() { sl.work(a) })
+		}
+		c := a.calls[taken-1]
+		a.calls[taken-1] = call{} // a slow call must not keep the bodies of the others
+		sl.answer(c, a)
+	}
+}
+
+// answered sees to it that a reply leaves: with the last one of its arrival, or else after replyWait.
+func (sl *serverLink) answered(a *arrival, large bool) {
+	if a.unanswered.Add(-1) == 0 || large {
+		sl.flush()
+		return
+	}
+	sl.mu.Lock()
+	defer sl.mu.Unlock()
+	if !sl.holding {
+		sl.holding = true
+		sl.timer.Reset(replyWait)
+	}
+}
+
+func (sl *serverLink) flush() {
+	sl.mu.Lock()
+	defer sl.mu.Unlock()
+	if sl.holding {
+		sl.holding = false
+		sl.timer.Stop()
+	}
+	sl.outbox.flush()
+}
+
+func (sl *serverLink) mayUse(method string) bool {
+	return sl.role == sl.server.id.Role || sl.server.shared[method]
+}
+
+// register makes a call one that can be cancelled, and refuses it if the peer has too many.
+func (sl *serverLink) register(f frame) (_ call, crowded bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	sl.mu.Lock()
+	defer sl.mu.Unlock()
+	if earlier := sl.calls[f.id]; earlier != nil {
+		earlier() // or calls that share an id would count as one
+	}
+	if sl.calls == nil {
+		cancel() // the link has failed
+	} else {
+		sl.calls[f.id] = cancel
+	}
+	if crowded = len(sl.calls) > maxCalls; crowded {
+		f.refused = failure.New(failure.Busy, "%s already runs %d calls for %s", sl.server.id.Node, maxCalls, sl.name)
+	}
+	return call{f, ctx}, crowded
+}
+
+func (sl *serverLink) answer(c call, a *arrival) {
+	defer sl.end(c.id)
+	defer c.account.Close()
+	reply := frame{kind: kindReply, id: c.id}
+	var err error
+	if reply.body, err = sl.run(c); err != nil {
+		reply = errorFrame(c.id, err)
+	}
+	if len(reply.body) > largeBody {
+		reply.sent = make(chan struct{})
+	}
+	queued := c.ctx.Err() == nil && sl.outbox.put(c.ctx, nil, reply)
+	sl.answered(a, len(reply.body) >= copyBytes)
+	// A handler's memory may stay reserved until its context ends. So end the context only once the
+	// reply has left, however slow the link is.
+	if queued && reply.sent != nil {
+		select {
+		case <-reply.sent:
+		case <-c.ctx.Done():
+		}
+	}
+}
+
+func (sl *serverLink) run(c call) (reply []byte, err error) {
+	// Recover from a panic. A failed call is retried on the next node, so one bad query could
+	// otherwise crash them all.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s panicked in a call of %q: %v\n%s", sl.server.id.Node, c.method, cause, debug.Stack())
+		}
+	}()
+	h := sl.server.handlers[c.method]
+	switch {
+	case c.refused != nil:
+		return nil, c.refused
+	case h == nil:
+		return nil, failure.New(failure.Unavailable, "%s has no method %q; it has %s", sl.server.id.Node, c.method, strings.Join(sl.server.methods(), ", "))
+	case !sl.mayUse(c.method):
+		return nil, fmt.Errorf("%s takes calls of %q only from %s nodes", sl.server.id.Node, c.method, sl.server.id.Role)
+	}
+	reply, err = h(c.ctx, sl.name, c.body)
+	return reply, cmp.Or(err, checkSize(reply))
+}
+
+func (sl *serverLink) end(id uint64) {
+	sl.mu.Lock()
+	cancel := sl.calls[id]
+	delete(sl.calls, id)
+	sl.mu.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
+
+// cancelAll ends the calls that run, and any that begin later.
+func (sl *serverLink) cancelAll() {
+	sl.mu.Lock()
+	calls := sl.calls
+	sl.calls = nil
+	sl.mu.Unlock()
+	for _, cancel := range calls {
+		cancel()
+	}
+}
