@@ -124,15 +124,15 @@ func (l *shardQueue) seekLeader(ctx context.Context, except string) (string, err
 	defer cancel()
 	peers, holders := l.router.peers, l.router.holders(l.shard)
 	found := make(chan string, len(holders))
-	var excuse atomic.Value
-	excuse.Store("no answer")
+	var problem atomic.Value
+	problem.Store("no answer")
 	ask := func(holder string) {
 		for ctx.Err() == nil {
 			// What a follower says of the leader may be out of date. So it counts only if that store
 			// cannot answer for itself: it is silent, or is handing the shard over to its successor.
 			switch name, err := write.Leader(ctx, peers.Get(holder), l.shard); {
 			case err != nil && ctx.Err() == nil:
-				excuse.Store(err.Error())
+				problem.Store(err.Error())
 			case name == "" || name == except:
 			case name == holder || !slices.Contains(holders, name) || peers.Get(name).Silence() >= trustFollowersAfter:
 				found <- name
@@ -150,6 +150,6 @@ func (l *shardQueue) seekLeader(ctx context.Context, except string) (string, err
 	case name := <-found:
 		return name, nil
 	case <-ctx.Done():
-		return "", fmt.Errorf("shard %d needs two of %v, and has no leader in reach (%s)", l.shard, holders, excuse.Load())
+		return "", fmt.Errorf("shard %d needs two of %v, and has no leader in reach (%s)", l.shard, holders, problem.Load())
 	}
 }

@@ -63,8 +63,8 @@ func get(path string, params ...string) step {
 
 var serial atomic.Int64
 
-// borrowed asks both query nodes for a long range that neither has cached, so one borrows it.
-func borrowed(query string) step {
+// peerFilled asks both query nodes for a long range that neither has cached, so one fills its cache from the other.
+func peerFilled(query string) step {
 	return func(c *Cluster) (r harness.Response) {
 		text := fmt.Sprintf("%s * %d", query, serial.Add(1))
 		for _, node := range []string{"query-0", "query-1", "query-0"} {
@@ -95,8 +95,8 @@ var workload = []step{
 	ranged("count(sum by (i) (last_over_time(wide[1d])))", 400), // too large for one task
 	instant(`{pod="1"}[3m]`),
 	instant("sort(x)"),
-	borrowed("sum(rate(x[5m]))"),
-	borrowed("sum(h)"),
+	peerFilled("sum(rate(x[5m]))"),
+	peerFilled("sum(h)"),
 	get("series", "match[]", "x", "match[]", `{zone=~"0|2"}`),
 	get("labels"),
 	get("label/pod/values", "limit", "2"),

@@ -123,18 +123,18 @@ func (n *Node) WaitReady(ctx context.Context) error { return n.waitFor(ctx, "/-/
 const strongProbe = "/api/v1/query?query=count(fanout_launch_probe)&timeout=4s"
 
 func (n *Node) waitFor(ctx context.Context, path string) error {
-	var excuse error
+	var problem error
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
 		err := n.probe(ctx, path)
 		if err == nil {
 			return nil
 		}
-		if excuse == nil || ctx.Err() == nil {
-			excuse = err
+		if problem == nil || ctx.Err() == nil {
+			problem = err
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%s is not ready: %w", n.Name, excuse)
+			return fmt.Errorf("%s is not ready: %w", n.Name, problem)
 		case <-time.After(pause):
 		}
 	}

@@ -65,7 +65,7 @@ func (j *judge) checkAnswer(r *Read) {
 	j.Seen[seenAnswers]++
 	stats := r.Reply.Stats()
 	if stats != nil && slices.ContainsFunc(stats.Stages, func(s client.Stage) bool { return strings.HasPrefix(s.Fragment, "the result, from ") }) {
-		if j.Seen[seenBorrowed]++; r.NoStore {
+		if j.Seen[seenPeerFilled]++; r.NoStore {
 			j.Violate(Repeatable, "another node's cache answered %s", r)
 		}
 	}

@@ -28,24 +28,24 @@ const (
 
 // What a run has to have seen, to be worth anything.
 const (
-	seenAcked    = "samples acknowledged"
-	seenSealed   = "samples refused as too old"
-	seenTooNew   = "samples refused as too new"
-	seenConflict = "samples refused as conflicts"
-	seenResend   = "resends acknowledged"
-	seenAnswers  = "answers"
-	seenCached   = "answers from a cache"
-	seenWounded  = "replies under a fault"
-	seenSteps    = "points compared with Prometheus"
-	seenParts    = "parts of histograms compared with Prometheus"
-	seenListed   = "series and labels that were due in a list"
-	seenBorrowed = "answers borrowed from another query node"
-	seenTwins    = "cached answers compared with uncached"
-	seenHerd     = "answers about the herd from a cache"
-	seenLost     = "refusals for a lost shard"
-	seenAlone    = "answers from a last replica"
-	seenMinority = "answers that a minority owed"
-	seenMissed   = "questions to a minority about sealed samples that it missed"
+	seenAcked      = "samples acknowledged"
+	seenSealed     = "samples refused as too old"
+	seenTooNew     = "samples refused as too new"
+	seenConflict   = "samples refused as conflicts"
+	seenResend     = "resends acknowledged"
+	seenAnswers    = "answers"
+	seenCached     = "answers from a cache"
+	seenWounded    = "replies under a fault"
+	seenSteps      = "points compared with Prometheus"
+	seenParts      = "parts of histograms compared with Prometheus"
+	seenListed     = "series and labels that were due in a list"
+	seenPeerFilled = "answers from another query node's cache"
+	seenTwins      = "cached answers compared with uncached"
+	seenHerd       = "answers about the herd from a cache"
+	seenLost       = "refusals for a lost shard"
+	seenAlone      = "answers from a last replica"
+	seenMinority   = "answers that a minority owed"
+	seenMissed     = "questions to a minority about sealed samples that it missed"
 )
 
 func seenDue(r Rule) string { return "samples due by the rule " + string(r) }
@@ -129,7 +129,7 @@ func (j *judge) checkExercise() {
 	}
 	least[seenParts], least[seenListed] = 1000, 100
 	if slices.ContainsFunc(j.Reads, func(r *Read) bool { return r.Node != j.Reads[0].Node }) {
-		least[seenBorrowed] = 10
+		least[seenPeerFilled] = 10
 	}
 	if len(j.byTime[herd]) > 0 {
 		least[seenHerd] = 100
