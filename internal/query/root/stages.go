@@ -48,6 +48,13 @@ func (s *stages) fitsOneTask(z size) bool { return z.memory <= s.bytes() && z.Tr
 
 func (s *stages) perShard(total int64) int64 { return max(total/int64(s.Shards()), 1) }
 
+// firstBytes returns a shard's cap on bytes, for a fragment of unknown size. Among hundreds of shards, an equal
+// share of one stage would not hold a week of thirty groups, though merged they take no more than on one store.
+func (s *stages) firstBytes() int64 {
+	const leastShare = 24 // of a task's bytes
+	return max(s.perShard(s.bytes()), min(s.limits.TaskBytes/leastShare, s.perShard(s.account.Spare()/3)))
+}
+
 // tooLarge says that a node's value does not fit in one place. The nearest operator
 // above it that can runs it as tasks (shuffle.go).
 type tooLarge struct{ node *plan.Node }
@@ -57,7 +64,7 @@ func (tooLarge) Error() string { return "a stage is too large for one task" }
 // run runs f on every shard, or fails with tooLarge. hasRoom says that the caller has
 // waited for memory already. If it waited again, it could be waiting for itself.
 func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispatch.Result, error) {
-	f.Cap = plan.Cap{Series: s.perShard(s.limits.Series), CPU: s.limits.CPU.Seconds() / float64(s.Shards()), Bytes: s.perShard(s.bytes())}
+	f.Cap = plan.Cap{Series: s.perShard(s.limits.Series), CPU: s.limits.CPU.Seconds() / float64(s.Shards()), Bytes: s.firstBytes()}
 	result, err := s.Scatter(ctx, f)
 	if err != nil {
 		return result, err
@@ -82,7 +89,7 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 		return dispatch.Result{}, err
 	}
 	if !hasRoom {
-		leave, err := s.AwaitMemory(ctx, max(size.memory+size.Transfer, s.bytes()), false)
+		leave, err := s.AwaitMemory(ctx, max(size.memory+size.Transfer/2, s.limits.TaskBytes), false)
 		if err != nil {
 			return dispatch.Result{}, err
 		}
