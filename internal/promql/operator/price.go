@@ -30,7 +30,7 @@ const (
 	sweepByte  = 0.35 // to pass over a byte of a chunk
 	seekWindow = 8    // to find a window's edges, and a value from them
 	passPoint  = 1.5  // for an operator to make a value
-	keepPoint  = 50   // to keep a group's value in the partial of each worker, merge those and encode it
+	keepPoint  = 90   // to keep a group's value in the partial of each worker, merge those and encode it
 	sendPoint  = 45   // to keep a value in a row of its own, and encode it
 	slidePoint = 25   // to move a long window on
 
