@@ -6,7 +6,10 @@ import "time"
 // and a store's cheap read waits behind the other stores' dear ones. No queue of one process
 // can see that. But each can see how long its threads wait for a core, and rest between dear slices
 // when they do. Together the stores then keep the kernel's queue short, as LEDBAT's
-// senders do a router's. With a machine to itself a store never rests.
+// senders do a router's.
+//
+// Only a store with one core rests. Any other keeps a core free for cheap reads, and would
+// give up its share of the machine to neighbours that never rest.
 const (
 	// restEvery is how much dear work a worker does between rests.
 	restEvery = 2 * sliceTime
@@ -25,7 +28,7 @@ func (w *worker[S]) rest(worked time.Duration) time.Duration {
 		return 0
 	}
 	worked, w.unrested = min(w.unrested, 2*restEvery), 0 // any more was spent waiting for a core
-	if w.config.Delay == nil || time.Since(w.lastCheap) > cheapMemory {
+	if w.config.Cores > 1 || w.config.Delay == nil || time.Since(w.lastCheap) > cheapMemory {
 		return 0
 	}
 	return w.unlocked(func() {

@@ -333,6 +333,7 @@ func TestDearWorkRestsOnlyOnACrowdedMachineWithCheapWork(t *testing.T) {
 		times float64
 	}{{0.02, true, 1}, {0.5, true, 5}, {3, true, 1 + longestRest}, {3, false, 1}} {
 		onStore(t, 1, func(t *testing.T, s store) {
+			s.config.Cores = 1 // which has one worker for dear reads too
 			s.config.Delay = func() float64 { return c.delay }
 			dear := s.send(from("a", 100*ms))
 			for range 10 {
