@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
@@ -155,12 +156,18 @@ func (r *root) operands(n *plan.Node, g steps.Grid, inputs []operator.Input) ope
 }
 
 // inputs evaluates n's inputs side by side. If several fail, it returns the
-// error that Prometheus would have met first.
+// error that Prometheus would have met first. If one is shed, the others stop at once.
 func (r *root) inputs(ctx context.Context, n *plan.Node, g steps.Grid) ([]operator.Input, error) {
 	inputs, errs := make([]operator.Input, len(n.Inputs)), make([]error, len(n.Inputs))
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	var wait sync.WaitGroup
 	for i, in := range n.Inputs {
-		evaluate := func() { inputs[i], errs[i] = r.input(ctx, n, i, g) }
+		evaluate := func() {
+			if inputs[i], errs[i] = r.input(ctx, n, i, g); failure.KindOf(errs[i]) == failure.Shed {
+				stop(errs[i])
+			}
+		}
 		if i+1 < len(n.Inputs) && in.Reads() && n.Inputs[i+1].Reads() && r.fork() {
 			wait.Go(func() {
 				evaluate()
@@ -174,6 +181,9 @@ func (r *root) inputs(ctx context.Context, n *plan.Node, g steps.Grid) ([]operat
 	for _, err := range errs {
 		if err != nil {
 			r.Release(inputs...)
+			if cause := context.Cause(ctx); failure.KindOf(cause) == failure.Shed {
+				err = cause
+			}
 			return nil, err
 		}
 	}

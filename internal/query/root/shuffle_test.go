@@ -1,6 +1,7 @@
 package root_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
@@ -130,4 +134,30 @@ func TestEstimatePlan(t *testing.T) {
 	require.Positive(t, cost.CPU)
 	require.InDelta(t, 100, cost.Rows, 10)
 	require.Contains(t, cost.Refusal, "--max-query-cpu")
+}
+
+// shedding is stores that shed the fragments of one metric, and keep all others waiting.
+type shedding struct {
+	root.Stores
+	metric string
+}
+
+func (s shedding) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {
+	if strings.Contains(f.String(), s.metric) {
+		return dispatch.Result{}, failure.New(failure.Shed, "too busy")
+	}
+	<-ctx.Done()
+	return dispatch.Result{}, ctx.Err()
+}
+
+func TestAQueryEndsAsSoonAsOneStageIsShed(t *testing.T) {
+	stores := loaded(t, 1, nil).Stores()
+	p, err := plan.New("sum(errors) / (sum(hits) + sum(misses))", 0, 0, 0, plan.Options{})
+	require.NoError(t, err)
+	bubble.Test(t, func(t *testing.T) { // which fails if all goroutines wait
+		for _, metric := range []string{"errors", "hits", "misses"} {
+			_, err := root.Query(t.Context(), p, root.Sources{Stores: shedding{stores, metric}}, nil)
+			require.Equal(t, failure.Shed, failure.KindOf(err), metric)
+		}
+	})
 }
