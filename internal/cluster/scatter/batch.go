@@ -1,9 +1,7 @@
 package scatter
 
 import (
-	"context"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,49 +24,29 @@ type batcher struct {
 	rate   float64 // calls a second, each fading over rateMemory
 	rateAt time.Time
 	left   time.Time // when the last batch did
-	next   *batch    // nil if no job waits
-}
 
-type batch struct {
-	jobs  []*func(*transport.Batch)
+	// The next batch: its jobs, when it leaves, and the timer for that.
+	jobs  []func(*transport.Batch)
 	due   time.Time
 	timer *time.Timer
 	gone  chan struct{} // closed once all its jobs have begun
 }
 
-// join has begin called for the next batch, perhaps on another goroutine, and returns after that. The
-// job makes so many calls, and would as soon wait for linger. If ctx ends first, begin is never called.
-func (r *batcher) join(ctx context.Context, calls int, linger time.Duration, begin func(*transport.Batch)) error {
+// join has begin called for the next batch, perhaps on another goroutine, and returns after
+// that. The job makes so many calls, and would as soon wait for linger.
+func (r *batcher) join(calls int, linger time.Duration, begin func(*transport.Batch)) {
 	r.mu.Lock()
 	now := time.Now()
-	due := now.Add(max(r.wait(calls, now), linger))
-	b := r.next
-	if b == nil {
-		b = &batch{due: due, gone: make(chan struct{})}
-		r.next = b
+	wait := max(r.wait(calls, now), linger)
+	if r.jobs = append(r.jobs, begin); len(r.jobs) == 1 {
+		r.due, r.timer, r.gone = now.Add(wait), time.AfterFunc(wait, r.send), make(chan struct{})
+	} else if now.Add(wait).Before(r.due) {
+		r.due = now.Add(wait)
+		r.timer.Reset(wait)
 	}
-	b.jobs = append(b.jobs, &begin)
-	if !due.After(now) {
-		r.mu.Unlock()
-		r.send(b)
-		return nil
-	}
-	if b.timer == nil {
-		b.timer = time.AfterFunc(due.Sub(now), func() { r.send(b) })
-	} else if due.Before(b.due) {
-		b.due = due
-		b.timer.Reset(due.Sub(now))
-	}
+	gone := r.gone
 	r.mu.Unlock()
-	select {
-	case <-b.gone:
-	case <-ctx.Done():
-		if r.withdraw(b, &begin) {
-			return ctx.Err()
-		}
-		<-b.gone
-	}
-	return nil
+	<-gone
 }
 
 // wait counts a job's calls, and returns how long it is until the next batch may leave.
@@ -82,33 +60,18 @@ func (r *batcher) wait(calls int, now time.Time) time.Duration {
 	return r.left.Add(gap).Sub(now)
 }
 
-// withdraw reports false if the batch is leaving already.
-func (r *batcher) withdraw(b *batch, job *func(*transport.Batch)) bool {
+func (r *batcher) send() {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.next != b {
-		return false
-	}
-	b.jobs = slices.DeleteFunc(b.jobs, func(other *func(*transport.Batch)) bool { return other == job })
-	return true
-}
-
-// send returns once b has left, whoever sent it.
-func (r *batcher) send(b *batch) {
-	r.mu.Lock()
-	mine := r.next == b
-	if mine {
-		r.next, r.left = nil, time.Now()
-	}
+	jobs, gone := r.jobs, r.gone
+	r.jobs, r.left = nil, time.Now()
 	r.mu.Unlock()
-	if !mine {
-		<-b.gone
+	if len(jobs) == 0 { // a timer was reset as it fired
 		return
 	}
 	var calls transport.Batch
-	for _, begin := range b.jobs {
-		(*begin)(&calls)
+	for _, begin := range jobs {
+		begin(&calls)
 	}
 	calls.Send()
-	close(b.gone)
+	close(gone)
 }

@@ -62,7 +62,7 @@ type target struct {
 	merge bool
 }
 
-// newGather returns a gather that has not begun. It ends with run, or else with end.
+// newGather returns a gather that has not begun.
 func (s *Scatterer) newGather(ctx context.Context, job Job, routes []route, account *budget.Account) *gather {
 	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
 	g.ctx, g.cancel = context.WithCancel(ctx)

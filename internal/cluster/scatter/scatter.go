@@ -50,7 +50,7 @@ type Job struct {
 
 	// These are not sent.
 	SizeOnly bool          // it reads only indexes, so the metrics leave it out
-	Linger   time.Duration // how long it may wait for other jobs, to share their messages
+	Linger   time.Duration // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
 }
 
 // A Sender is who a read is for, as far as the stores' queues must know.
@@ -110,9 +110,8 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 	}
 	if len(job.Fragment) > smallMessage { // it would hold up a batch
 		g.beginAlone()
-	} else if err := s.batcher.join(ctx, len(g.shards)/topology.Replicas, job.Linger, g.begin); err != nil {
-		g.end()
-		return Result{}, err
+	} else {
+		s.batcher.join(len(g.shards)/topology.Replicas, job.Linger, g.begin)
 	}
 	err := g.run(transport.Lost, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
 	if err == nil {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
@@ -388,7 +387,7 @@ func TestBatchesFormOnlyUnderLoad(t *testing.T) {
 			for range fragments {
 				all.Go(func() {
 					joined := time.Now()
-					assert.NoError(t, r.join(t.Context(), calls, 0, func(*transport.Batch) {}))
+					r.join(calls, 0, func(*transport.Batch) {})
 					mu.Lock()
 					defer mu.Unlock()
 					left[time.Now()], longest = true, max(longest, time.Since(joined))
@@ -415,24 +414,18 @@ func TestAJobThatLingersLeavesWithTheNextOrAfterItsTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var r batcher
 		began := time.Now()
-		join := func(ctx context.Context, linger time.Duration) <-chan time.Duration {
+		join := func(linger time.Duration) <-chan time.Duration {
 			left := make(chan time.Duration, 1)
-			go func() {
-				defer close(left)
-				_ = r.join(ctx, 1, linger, func(*transport.Batch) { left <- time.Since(began) })
-			}()
+			go r.join(1, linger, func(*transport.Batch) { left <- time.Since(began) })
 			time.Sleep(time.Second)
 			return left
 		}
-		ctx, giveUp := context.WithCancel(t.Context())
-		patient, withdrawn := join(t.Context(), time.Hour), join(ctx, time.Hour)
-		giveUp()
-		require.Zero(t, <-withdrawn)
-		require.Equal(t, 7*time.Second, <-join(t.Context(), 5*time.Second))
+		patient := join(time.Hour)
+		require.Equal(t, 7*time.Second, <-join(6*time.Second))
 		require.Equal(t, 7*time.Second, <-patient)
 
-		patient = join(t.Context(), time.Hour)
-		require.Equal(t, 8*time.Second, <-join(t.Context(), 0))
+		patient = join(time.Hour)
+		require.Equal(t, 8*time.Second, <-join(0))
 		require.Equal(t, 8*time.Second, <-patient)
 	})
 }
