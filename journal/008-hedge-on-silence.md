@@ -1,5 +1,7 @@
 # Hedge on silence, and take the hedge back
 
+Since [078](078-one-account-of-a-peers-health.md), these bounds are kept in `transport`, for all reads.
+
 ## Problem
 
 A query needs every shard. With 100 stores asked and one in a hundred paused, most queries meet a paused one. But a store that

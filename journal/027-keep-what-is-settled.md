@@ -4,6 +4,7 @@ Settled partials have since been deleted: see [055](055-run-every-operator-over-
 
 This adds to the memo of [011](011-fused-kernels-and-a-memo.md) and the cache of [016](016-cache-steps-until-a-write-touches-them.md).
 [030](030-let-a-late-gap-repeat.md) takes it to short steps and changing sides.
+[076](076-batch-jobs-and-run-tiny-ones-at-once.md) removes the cache of fragments.
 
 ## Problem, and how we knew
 

@@ -81,6 +81,10 @@ there is no 019: that number was skipped.
 | [035](035-let-short-scans-take-turns.md) | Let the short scans of a rollover take turns |
 | [034](034-try-a-long-range-as-a-light-one.md) | Try a long range as a light fragment first, and spread the work that fell on one machine |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
+| [076](076-batch-jobs-and-run-tiny-ones-at-once.md) | Batch small jobs in one place, and run tiny fragments where they arrive |
+| [077](077-frames-on-plain-tcp.md) | Keep our own frames, and put them on plain TCP |
+| [078](078-one-account-of-a-peers-health.md) | Keep one account of a peer's health |
+| [079](079-let-an-idle-store-sleep.md) | Answer polls at once, and give crowded stores timer slack |
 
 | | Around the engine |
 | --- | --- |
