@@ -324,7 +324,7 @@ func (m searchMachine) Durable() uint64 {
 // down into Raft's own, so a new one cannot make two states pass for the same.
 var unseen = []string{
 	"core", "host", "rand", "logger", "traceLogger", "machine", "storage", "topology", // the surroundings
-	"file", "archive", "at", "written", "gauge", // where the log's bytes lie, and how many there were; the image has the entries
+	"file", "archive", "at", "written", "speedMeter", // where the log's bytes lie, and how many there were; the image has the entries
 	"campaignAt", "electionElapsed", "randomizedElectionTimeout", // timers that are events here
 	"sizeCache", // protobuf's
 }
