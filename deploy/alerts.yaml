@@ -51,7 +51,7 @@ groups:
         expr: min_over_time(fanout_queue_backlog_seconds[5m]) > 1
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} always has {{ $value | humanizeDuration }} of reads waiting, or more. Dear queries are slow or shed."}
+        annotations: {summary: "{{ $labels.instance }} always has {{ $value | humanizeDuration }} of reads waiting, or more. Expensive queries are slow or shed."}
 
       - alert: FanoutSamplesRefused
         expr: sum by (job, reason) (rate(fanout_ingest_samples_refused_total[5m])) > 0
@@ -130,7 +130,7 @@ groups:
         expr: sum by (job) (rate(fanout_rule_evaluations_missed_total[10m])) > 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "Some groups take longer than their interval. The query page lists the dearest."}
+        annotations: {summary: "Some groups take longer than their interval. The query page lists the costliest."}
 
       - alert: FanoutRuleFilesRefused
         expr: fanout_rule_files_refused == 1

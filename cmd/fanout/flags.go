@@ -52,7 +52,7 @@ type storeFlags struct {
 
 func (f *storeFlags) add(cmd flagger) {
 	cmd.Flag("catch-up-rate", "The most bytes a second that a store fetches from its peers to catch up.").Default("128MiB").SetValue(amount{&f.catchUpRate})
-	cmd.Flag("queue-patience", "How much waiting work one client may have on a store before its dearest reads get 429.").Default("10s").SetValue(duration{&f.patience, time.Millisecond})
+	cmd.Flag("queue-patience", "How much waiting work one client may have on a store before its costliest reads get 429.").Default("10s").SetValue(duration{&f.patience, time.Millisecond})
 }
 
 // queryFlags are the settings of a query node that `fanout up` takes too.

@@ -48,14 +48,14 @@ func (t costTable) add(costs ...Cost) {
 		}
 		t[sum.Name] = Cost{sum.Name, sum.Requests + c.Requests, sum.CPUSeconds + c.CPUSeconds}
 		if len(t) > costEntries {
-			for _, cheap := range t.dearest(len(t))[costEntries/2:] {
+			for _, cheap := range t.costliest(len(t))[costEntries/2:] {
 				delete(t, cheap.Name)
 			}
 		}
 	}
 }
 
-func (t costTable) dearest(n int) []Cost {
+func (t costTable) costliest(n int) []Cost {
 	all := slices.AppendSeq([]Cost{}, maps.Values(t))
 	slices.SortFunc(all, func(a, b Cost) int { return cmp.Compare(b.CPUSeconds, a.CPUSeconds) })
 	return all[:min(len(all), n)]
@@ -91,11 +91,11 @@ func (l *costLedger) lastHour(now time.Time) Costs {
 	queries, clients := costTable{}, costTable{}
 	for _, p := range l.periods {
 		if now.Sub(p.began) < costPeriods*costPeriod {
-			queries.add(p.queries.dearest(costEntries)...)
-			clients.add(p.clients.dearest(costEntries)...)
+			queries.add(p.queries.costliest(costEntries)...)
+			clients.add(p.clients.costliest(costEntries)...)
 		}
 	}
-	return Costs{queries.dearest(4 * costsShown), clients.dearest(4 * costsShown)}
+	return Costs{queries.costliest(4 * costsShown), clients.costliest(4 * costsShown)}
 }
 
 func (s *server) serveCosts(context.Context, []byte) ([]byte, error) {
@@ -133,5 +133,5 @@ func (s *server) costStatus(c *call) error {
 		queries.add(ledger.Queries...)
 		clients.add(ledger.Clients...)
 	}
-	return c.reply(func(e *encoder) { e.marshal(Costs{queries.dearest(costsShown), clients.dearest(costsShown)}) }, warnings, nil)
+	return c.reply(func(e *encoder) { e.marshal(Costs{queries.costliest(costsShown), clients.costliest(costsShown)}) }, warnings, nil)
 }

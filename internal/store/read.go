@@ -48,7 +48,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	for _, id := range ids {
 		r, safeTime, err := n.vouch(id, job)
 		if err = cmp.Or(noQuorum[id], err); err != nil {
-			result.Excuse = err.Error()
+			result.Problem = err.Error()
 			continue
 		}
 		shards = append(shards, scan.Shard{ID: id, Samples: r.Samples(), Selections: n.selections})

@@ -36,7 +36,7 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	}
 	harness.Eventually(t, func() error { return c.Write(series...).Err() })
 	// Each takes a store about a tenth of a second. No two read the same selection, so none shares a pass.
-	dear := func(i int) string { return fmt.Sprintf(`sum(max_over_time(x{other!="%d"}[1h:100ms]))`, i) }
+	expensive := func(i int) string { return fmt.Sprintf(`sum(max_over_time(x{other!="%d"}[1h:100ms]))`, i) }
 	right := func(r harness.Response) bool { return r.Code == 200 && r.Vector()[0].Value == count }
 	nodes := []harness.Client{c.Uncached(), c.Via("query-1").Uncached()}
 	for _, node := range nodes {
@@ -47,7 +47,7 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	greedy, shed := make(chan harness.Response, flood), make(chan struct{}, flood)
 	for i := range flood {
 		go func() {
-			r := nodes[i%2].With("X-Team", "greedy").Query(dear(i), now)
+			r := nodes[i%2].With("X-Team", "greedy").Query(expensive(i), now)
 			if r.Code == 429 {
 				shed <- struct{}{}
 			} else {
@@ -66,8 +66,8 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	for i, node := range nodes {
 		require.True(t, right(node.Query("count(x)", now)), "a rule")
 		require.True(t, right(node.With("X-Team", "greedy").Query("sum(x)", now)), "the greedy client's own cheap query")
-		r := node.With("X-Team", "modest").Query(dear(flood+i), now)
-		require.True(t, right(r), "another client's dear query: %s", r.Body)
+		r := node.With("X-Team", "modest").Query(expensive(flood+i), now)
+		require.True(t, right(r), "another client's expensive query: %s", r.Body)
 	}
 	meanwhile := answered.Load() - before
 

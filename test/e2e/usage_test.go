@@ -33,7 +33,7 @@ func withCulprit(t *testing.T) *harness.Cluster {
 	return c
 }
 
-func TestTheLargestAndTheDearest(t *testing.T) {
+func TestTheLargestAndTheCostliest(t *testing.T) {
 	t.Parallel()
 	c := withCulprit(t)
 	client, err := api.NewClient(api.Config{Address: c.URL})

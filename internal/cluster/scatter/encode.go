@@ -70,7 +70,7 @@ type reply struct {
 	asOf        int64
 	readIndexes ReadIndexes
 	cost        Cost
-	excuse      string
+	problem     string
 	shards      topology.ShardSet
 	price       cardinality.Price
 	count       *cardinality.Count
@@ -88,7 +88,7 @@ func encodeReply(s Scan, cost Cost) []byte {
 	e.Varint(cost.Fragments)
 	e.Varint(cost.Hedges)
 	e.Varint(cost.NetworkBytes)
-	e.String(s.Excuse)
+	e.String(s.Problem)
 	s.Shards().Encode(&e)
 	s.Price.Encode(&e)
 	if e.Bool(s.Count != nil); s.Count != nil {
@@ -102,7 +102,7 @@ func encodeReply(s Scan, cost Cost) []byte {
 
 func decodeReply(b []byte) (reply, error) {
 	d := wire.NewDecoder(b)
-	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, excuse: d.String(), shards: topology.DecodeShardSet(d)}
+	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
 	if r.price = cardinality.DecodePrice(d); d.Bool() {
 		r.count = cardinality.DecodeCount(d)
 	}

@@ -285,8 +285,8 @@ func (g *gather) settle(o outcome) error {
 
 func (g *gather) merge(a *attempt, r reply) (err error) {
 	g.result.Cost.Add(r.cost)
-	if r.excuse != "" {
-		a.err = failure.New(failure.Unavailable, "%s", r.excuse)
+	if r.problem != "" {
+		a.err = failure.New(failure.Unavailable, "%s", r.problem)
 	}
 	if r.shards.Len() == 0 {
 		return nil
@@ -360,7 +360,7 @@ func (g *gather) shortfall() error {
 			continue
 		}
 		if lost.Add(t.shard); reasons == nil {
-			reasons = t.excuses()
+			reasons = t.problems()
 		}
 	}
 	switch {
@@ -374,7 +374,7 @@ func (g *gather) shortfall() error {
 	return nil
 }
 
-func (t *shardJob) excuses() []string {
+func (t *shardJob) problems() []string {
 	var all []string
 	for _, a := range t.attempts {
 		switch {

@@ -162,7 +162,7 @@ func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
 	}
 	partly := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
 		scan, err := working(ctx, job, shards[:len(shards)/2], a)
-		scan.Excuse = "behind"
+		scan.Problem = "behind"
 		return scan, err
 	}
 	twoZones := func(store int) bool { return store%3 != 2 }

@@ -21,7 +21,7 @@ type Scan struct {
 	cardinality.Answer             // of the shards that it can vouch for
 	AsOf               int64       // their least safe time, before they were read
 	ReadIndexes        ReadIndexes // theirs, for GetReadIndexes
-	Excuse             string      // why the other shards were left out
+	Problem            string      // why the other shards were left out
 }
 
 // A Scanner runs a job on some shards of one store.

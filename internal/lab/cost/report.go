@@ -252,9 +252,9 @@ func (r *Report) writeSummary(out io.Writer) {
 			continue
 		}
 		slices.SortFunc(rows, func(a, b Row) int { return cmp.Compare(v.cpuRatio(a), v.cpuRatio(b)) })
-		dearer, _ := slices.BinarySearchFunc(rows, 1.0, func(row Row, ratio float64) int { return cmp.Compare(v.cpuRatio(row), ratio) })
+		costlier, _ := slices.BinarySearchFunc(rows, 1.0, func(row Row, ratio float64) int { return cmp.Compare(v.cpuRatio(row), ratio) })
 		fmt.Fprintf(out, "\nover %d shapes, %s takes %.2f times the CPU and %.2f times the wall time of %s, and less CPU in %d\n",
-			len(rows), v.name, geometricMean(rows, v.cpuRatio), geometricMean(rows, v.wallRatio), first, dearer)
+			len(rows), v.name, geometricMean(rows, v.cpuRatio), geometricMean(rows, v.wallRatio), first, costlier)
 		worst, best := rows[0], rows[len(rows)-1]
 		fmt.Fprintf(out, "  worst %.2f: %s\n  best %.2f: %s\n", v.cpuRatio(worst), worst.Name, v.cpuRatio(best), best.Name)
 	}

@@ -55,7 +55,7 @@ func (r *Report) Text() string {
 		line("all query nodes were killed, and ready after %s: %s", c.Ready, c)
 	}
 	if r.BesideGreed != nil {
-		line("beside a client that asks %g dear queries a second, the dashboards' p99 went from %s to %s, and %d rules failed",
+		line("beside a client that asks %g expensive queries a second, the dashboards' p99 went from %s to %s, and %d rules failed",
 			s.GreedyRate, r.BeforeGreed[0].P99, r.BesideGreed[0].P99, r.BesideGreed[1].Failed)
 	}
 	failed := 0

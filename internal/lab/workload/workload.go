@@ -37,7 +37,7 @@ const (
 	Incident               // with new filters, on the job that is in trouble
 	Rule
 	Lookup // of a label's values
-	Greedy // dear, and from one client that asks more than the cluster can answer
+	Greedy // expensive, and from one client that asks more than the cluster can answer
 	// Probe is a rule evaluated a little in the past. It is extra load, there
 	// because a rule at now has many right answers and this has one.
 	Probe

@@ -65,7 +65,7 @@ func (c *Cache) Persist(ctx context.Context, dir, origin string, log *slog.Logge
 	}
 }
 
-// load reads the files by name, which puts the dearest first. It deletes, and counts, those that it cannot use.
+// load reads the files by name, which puts the costliest first. It deletes, and counts, those that it cannot use.
 func (f *folder) load() (dropped int) {
 	found, _ := os.ReadDir(f.dir) // a folder that cannot be listed is as good as empty
 	for _, item := range found {
@@ -85,7 +85,7 @@ func (f *folder) adopt(key entryKey, t *entry) bool {
 	return f.bytes()+sizeOf(key, t) <= f.limit && f.swap(key, nil, t)
 }
 
-// save deletes the files of evicted entries, and writes the dearest of those that are due.
+// save deletes the files of evicted entries, and writes the costliest of those that are due.
 func (f *folder) save() error {
 	due, evicted := f.survey()
 	for _, key := range evicted {

@@ -97,7 +97,7 @@ func TestStepsFromAClockThatRanAheadAreDropped(t *testing.T) {
 	})
 }
 
-func TestTheFolderIsBoundedAndASmallerCacheLoadsTheDearest(t *testing.T) {
+func TestTheFolderIsBoundedAndASmallerCacheLoadsTheCostliest(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
 		w.limit = 128 << 10

@@ -13,7 +13,7 @@ import (
 const (
 	// boost multiplies a flow's weight if it is cheap, and again if it is of rules.
 	boost = 32
-	// burst is the reads of a large dashboard. A client may have so many waiting however dear they are,
+	// burst is the reads of a large dashboard. A client may have so many waiting however expensive they are,
 	burst = 40
 	// unless the store is so many times its patience behind that they would time out anyway.
 	hopeless = 12
@@ -34,13 +34,13 @@ type flow[S Scan] struct {
 }
 
 type flowKey struct {
-	client              string
-	dear, rule, instant bool
+	client                   string
+	expensive, rule, instant bool
 }
 
 func (k flowKey) weight() float64 {
 	weight := 1.0
-	if !k.dear {
+	if !k.expensive {
 		weight *= boost
 	}
 	if k.rule || k.instant {
@@ -65,8 +65,8 @@ func byCost[S Scan](a, b *task[S]) int {
 // place gives a task its work, and puts it where the price of that belongs.
 func (q *Queue[S]) place(t *task[S], work Work[S]) {
 	work.Cost = min(work.Cost, unbounded>>20) // hours, and safe to add up
-	dear := work.Cost > dearCost
-	f := q.flowOf(flowKey{client: t.sender.Client, dear: dear, rule: t.sender.Rule, instant: t.sender.Instant && !dear})
+	expensive := work.Cost > expensiveCost
+	f := q.flowOf(flowKey{client: t.sender.Client, expensive: expensive, rule: t.sender.Rule, instant: t.sender.Instant && !expensive})
 	if t.flow == f {
 		f.remove(t)
 	} else if t.flow != nil {
@@ -74,7 +74,7 @@ func (q *Queue[S]) place(t *task[S], work Work[S]) {
 	}
 	t.Work, t.flow, t.next, t.left = work, f, 0, work.Units
 	f.add(t)
-	if !dear && t.prepare == nil {
+	if !expensive && t.prepare == nil {
 		q.lastCheap = time.Now()
 	}
 	q.joinPass(t)
@@ -123,7 +123,7 @@ func (q *Queue[S]) leave(t *task[S]) {
 }
 
 // next returns the task that would end first if each flow had its share of the cores, or nil.
-// Among dear tasks, the senior flow's may go instead.
+// Among expensive tasks, the senior flow's may go instead.
 func (q *Queue[S]) next() (first *task[S]) {
 	soonest := math.Inf(1)
 	for _, f := range q.flows {
@@ -133,7 +133,7 @@ func (q *Queue[S]) next() (first *task[S]) {
 			}
 		}
 	}
-	if first != nil && first.flow.dear && q.senior.owed > 0 {
+	if first != nil && first.flow.expensive && q.senior.owed > 0 {
 		return cmp.Or(q.head(q.senior.flow), first)
 	}
 	return first
@@ -141,7 +141,7 @@ func (q *Queue[S]) next() (first *task[S]) {
 
 // head returns the first task of a flow that a worker could begin a slice of now, or nil.
 func (q *Queue[S]) head(f *flow[S]) *task[S] {
-	if f.dear && q.dearBusy == q.dearWorkers {
+	if f.expensive && q.expensiveBusy == q.expensiveWorkers {
 		return nil
 	}
 	if i := slices.IndexFunc(f.tasks, func(t *task[S]) bool { return t.ready() && !q.awaitsFollower(t) }); i >= 0 {
@@ -150,29 +150,29 @@ func (q *Queue[S]) head(f *flow[S]) *task[S] {
 	return nil
 }
 
-// The senior is the flow of the dear task that has waited longest, not counting clients that flood the
-// store. It gets at least half of the time for dear work. Otherwise the most expensive read would wait
+// The senior is the flow of the expensive task that has waited longest, not counting clients that flood the
+// store. It gets at least half of the time for expensive work. Otherwise the most expensive read would wait
 // for as long as cheaper ones kept coming, and when caches are cold, that is the read which most
 // people are waiting for.
 type senior[S Scan] struct {
 	flow *flow[S]
-	owed time.Duration // how much less it has had than the other dear flows together
+	owed time.Duration // how much less it has had than the other expensive flows together
 }
 
-// repay notes that a dear flow has had a slice.
+// repay notes that an expensive flow has had a slice.
 func (q *Queue[S]) repay(served *flow[S], took time.Duration) {
 	var oldest *flow[S]
-	dearFlows := 0
+	expensiveFlows := 0
 	for _, f := range q.flows {
-		if !f.dear {
+		if !f.expensive {
 			continue
 		}
-		if dearFlows++; len(f.tasks) < burst && (oldest == nil || f.tasks[0].number < oldest.tasks[0].number) {
+		if expensiveFlows++; len(f.tasks) < burst && (oldest == nil || f.tasks[0].number < oldest.tasks[0].number) {
 			oldest = f
 		}
 	}
 	switch {
-	case oldest != q.senior.flow || oldest == nil || dearFlows == 1:
+	case oldest != q.senior.flow || oldest == nil || expensiveFlows == 1:
 		q.senior = senior[S]{flow: oldest}
 	case oldest == served:
 		q.senior.owed -= took
@@ -181,15 +181,15 @@ func (q *Queue[S]) repay(served *flow[S], took time.Duration) {
 	}
 }
 
-// shed refuses the dearest task of a flow that has just grown, if its client has too much
+// shed refuses the costliest task of a flow that has just grown, if its client has too much
 // waiting. That task has not begun here, and seldom has on another store, so little work is lost.
 func (q *Queue[S]) shed(f *flow[S]) {
 	t := f.tasks[len(f.tasks)-1]
 	if f.rule || t.started() {
 		return
 	}
-	wait := f.backlog / time.Duration(q.dearWorkers) // cheap reads hardly wait for other clients', and do not rest
-	if f.dear {
+	wait := f.backlog / time.Duration(q.expensiveWorkers) // cheap reads hardly wait for other clients', and do not rest
+	if f.expensive {
 		wait = q.timeFor(q.backlogUpTo(f.backlog) - t.Cost)
 	}
 	greedy := len(f.tasks) > burst && (wait > q.config.Patience || f.bytes > q.config.ClientBytes)
@@ -211,10 +211,10 @@ func (q *Queue[S]) backlogUpTo(each time.Duration) (all time.Duration) {
 
 // timeFor returns how long work of that price takes this store, as it has lately been doing.
 func (q *Queue[S]) timeFor(price time.Duration) time.Duration {
-	return time.Duration(min(float64(price)*q.speed.secondsForOne()/float64(q.dearWorkers), float64(unbounded/2)))
+	return time.Duration(min(float64(price)*q.speed.secondsForOne()/float64(q.expensiveWorkers), float64(unbounded/2)))
 }
 
-// speed compares the price of recent dear slices with the time that they took. So the
+// speed compares the price of recent expensive slices with the time that they took. So the
 // wait that a client is refused for allows for slow cores, shared passes and a crowded machine.
 type speed struct{ priced, took float64 }
 

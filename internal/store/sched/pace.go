@@ -3,15 +3,15 @@ package sched
 import "time"
 
 // Where stores outnumber their machine's cores, the kernel runs all that have work in turn,
-// and a store's cheap read waits behind the other stores' dear ones. No queue of one process
-// can see that. But each can see how long its threads wait for a core, and rest between dear slices
+// and a store's cheap read waits behind the other stores' expensive ones. No queue of one process
+// can see that. But each can see how long its threads wait for a core, and rest between expensive slices
 // when they do. Together the stores then keep the kernel's queue short, as LEDBAT's
 // senders do a router's.
 //
 // Only a store with one core rests. Any other keeps a core free for cheap reads, and would
 // give up its share of the machine to neighbours that never rest.
 const (
-	// restEvery is how much dear work a worker does between rests.
+	// restEvery is how much expensive work a worker does between rests.
 	restEvery = 2 * sliceTime
 	// A rest is restGain times the square of the delay, as a multiple of the work before it,
 	// and no more than longestRest times that work.
@@ -21,8 +21,8 @@ const (
 	cheapMemory = time.Second
 )
 
-// rest is called after a dear slice, and returns how long it has rested. The worker
-// still counts as busy with dear work meanwhile.
+// rest is called after an expensive slice, and returns how long it has rested. The worker
+// still counts as busy with expensive work meanwhile.
 func (w *worker[S]) rest(worked time.Duration) time.Duration {
 	if w.unrested += worked; w.unrested < restEvery {
 		return 0

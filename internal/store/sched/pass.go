@@ -59,7 +59,7 @@ func (q *Queue[S]) awaitsFollower(leader *task[S]) bool {
 }
 
 // mayFollow reports whether t may run out of turn, in the leader's pass. Followers
-// delay the leader, so they may not be much dearer than it, and another client's may
+// delay the leader, so they may not be much costlier than it, and another client's may
 // get ahead by no more than half of its price.
 func (t *task[S]) mayFollow(leader *task[S]) bool {
 	ahead := (t.flow.served - leader.flow.served) * t.flow.weight()

@@ -2,14 +2,14 @@
 // which core, and which is refused.
 //
 // A read waits for about as much of another client's work as it costs itself, at most. So cheap work
-// passes dear work, and a client that asks too much delays only itself. Every store
+// passes expensive work, and a client that asks too much delays only itself. Every store
 // sees the same reads at about the same prices, so all order them alike without
 // talking to each other, however many query nodes send them.
 //
 //	sched.go    a read's way through the queue, and the workers that run its slices
 //	fair.go     which read is next (weighted fair queueing), and which is shed
 //	pass.go     which other reads share that slice
-//	pace.go     how dear work gives way to other processes on a crowded machine
+//	pace.go     how expensive work gives way to other processes on a crowded machine
 //	overrun.go  what happens when a slice takes far longer than its price
 package sched
 
@@ -31,9 +31,9 @@ import (
 const (
 	// sliceTime is how long a worker runs one read before it chooses again.
 	sliceTime = time.Millisecond
-	// dearCost is the price above which a read is dear. Dear reads never take the last
+	// expensiveCost is the price above which a read is expensive. Expensive reads never take the last
 	// worker, and they give way on a crowded machine.
-	dearCost = 5 * time.Millisecond
+	expensiveCost = 5 * time.Millisecond
 	// tinyCost is the price up to which a read runs where it arrives, unless cheap reads are waiting.
 	// To hand it to a worker and back would add half again to its cost.
 	tinyCost = 200 * time.Microsecond
@@ -86,25 +86,25 @@ type Config[S Scan] struct {
 
 // A Queue runs reads on a store's cores. It is safe for concurrent use.
 type Queue[S Scan] struct {
-	config      Config[S]
-	dearWorkers int // the most that run dear slices at once
-	goroutines  sync.WaitGroup
+	config           Config[S]
+	expensiveWorkers int // the most that run expensive slices at once
+	goroutines       sync.WaitGroup
 
 	priced, spent, shared, refused prometheus.Counter
 
-	mu             sync.Mutex
-	wake           sync.Cond // of idle workers
-	arrived        uint64    // so far
-	closed         bool
-	flows          []*flow[S]
-	passes         map[any][]*task[S] // in order of arrival
-	workers        []*worker[S]
-	idle, dearBusy int  // of those workers
-	overruns       int  // workers that were replaced, and have not ended
-	watching       bool // replaceOverruns is due
-	senior         senior[S]
-	speed          speed
-	lastCheap      time.Time // when a read last turned out to be cheap
+	mu                  sync.Mutex
+	wake                sync.Cond // of idle workers
+	arrived             uint64    // so far
+	closed              bool
+	flows               []*flow[S]
+	passes              map[any][]*task[S] // in order of arrival
+	workers             []*worker[S]
+	idle, expensiveBusy int  // of those workers
+	overruns            int  // workers that were replaced, and have not ended
+	watching            bool // replaceOverruns is due
+	senior              senior[S]
+	speed               speed
+	lastCheap           time.Time // when a read last turned out to be cheap
 }
 
 // A task is one call of Do. Its queue's mutex guards it.
@@ -139,7 +139,7 @@ func (t *task[S]) costOf(units int) time.Duration {
 
 // New starts a queue, which the caller closes.
 func New[S Scan](config Config[S]) *Queue[S] {
-	q := &Queue[S]{config: config, dearWorkers: max(config.Cores-1, 1), passes: map[any][]*task[S]{}}
+	q := &Queue[S]{config: config, expensiveWorkers: max(config.Cores-1, 1), passes: map[any][]*task[S]{}}
 	q.wake.L = &q.mu
 	metrics := promauto.With(config.Registerer)
 	counter := func(name, help string) prometheus.Counter {
@@ -156,7 +156,7 @@ func New[S Scan](config Config[S]) *Queue[S] {
 		defer q.mu.Unlock()
 		return q.timeFor(q.backlogUpTo(unbounded)).Seconds()
 	})
-	for range q.dearWorkers + 1 {
+	for range q.expensiveWorkers + 1 {
 		q.workers = append(q.workers, q.startWorker())
 	}
 	return q
@@ -218,7 +218,7 @@ func (q *Queue[S]) Do(ctx context.Context, sender Sender, setup time.Duration, p
 func (q *Queue[S]) admitsTiny() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return !q.closed && !slices.ContainsFunc(q.flows, func(f *flow[S]) bool { return !f.dear })
+	return !q.closed && !slices.ContainsFunc(q.flows, func(f *flow[S]) bool { return !f.expensive })
 }
 
 // tryInline prepares a read on the calling goroutine, and runs it there too if it turns out tiny.
@@ -315,9 +315,9 @@ func (w *worker[S]) unlocked(f func()) time.Duration {
 // runSlice runs some units of the task whose turn it is, and of those that follow it.
 func (w *worker[S]) runSlice(leader *task[S]) {
 	served := leader.flow
-	dear := served.dear
-	if dear {
-		w.dearBusy++
+	expensive := served.expensive
+	if expensive {
+		w.expensiveBusy++
 	} else {
 		w.cheapSince = time.Now()
 	}
@@ -348,10 +348,10 @@ func (w *worker[S]) runSlice(leader *task[S]) {
 	clear(w.pass)
 	clear(w.scans)
 	w.pass, w.scans = w.pass[:0], w.scans[:0]
-	if w.unyielded += took; dear {
+	if w.unyielded += took; expensive {
 		w.repay(served, took)
 		w.speed.observe(priced, took+w.rest(took))
-		w.dearBusy--
+		w.expensiveBusy--
 	}
 }
 

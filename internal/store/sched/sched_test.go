@@ -51,9 +51,9 @@ func (r *read) Failed() bool {
 
 func (r *read) Parallel() bool { return !r.serial }
 
-// runTogether takes the time of the dearest read, and a tenth of each other's.
+// runTogether takes the time of the costliest read, and a tenth of each other's.
 func runTogether(from, to int, reads ...*read) {
-	var dearest, all time.Duration
+	var costliest, all time.Duration
 	for _, r := range reads {
 		r.mu.Lock()
 		r.slices++
@@ -62,9 +62,9 @@ func runTogether(from, to int, reads ...*read) {
 		}
 		r.mu.Unlock()
 		took := cmp.Or(r.really, r.cost) * time.Duration(to-from) / time.Duration(len(r.runs))
-		dearest, all = max(dearest, took), all+took
+		costliest, all = max(costliest, took), all+took
 	}
-	time.Sleep(dearest + (all-dearest)/10)
+	time.Sleep(costliest + (all-costliest)/10)
 }
 
 type store struct {
@@ -72,10 +72,10 @@ type store struct {
 	t *testing.T
 }
 
-// onStore runs a test beside a queue that has so many workers for dear reads.
-func onStore(t *testing.T, dearWorkers int, test func(*testing.T, store)) {
+// onStore runs a test beside a queue that has so many workers for expensive reads.
+func onStore(t *testing.T, expensiveWorkers int, test func(*testing.T, store)) {
 	bubble.Test(t, func(t *testing.T) {
-		q := New(Config[*read]{Name: "store", Cores: dearWorkers + 1, Run: runTogether, Patience: 10 * time.Second, ClientBytes: 1000})
+		q := New(Config[*read]{Name: "store", Cores: expensiveWorkers + 1, Run: runTogether, Patience: 10 * time.Second, ClientBytes: 1000})
 		t.Cleanup(q.Close)
 		test(t, store{q, t})
 	})
@@ -143,27 +143,27 @@ func TestOneReadUsesEveryCoreButOne(t *testing.T) {
 	})
 }
 
-func TestCheapWorkPassesDearWork(t *testing.T) {
+func TestCheapWorkPassesExpensiveWork(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
-		dear := s.sendMany(10, func(int) *read { return from("a", time.Second) })
+		expensive := s.sendMany(10, func(int) *read { return from("a", time.Second) })
 		for _, client := range []string{"a", "b"} {
 			time.Sleep(1300 * ms)
 			require.LessOrEqual(t, s.succeeded(s.send(from(client, 2*ms))), 2*ms)
 			require.Less(t, s.succeeded(s.send(from(client, 50*ms))), 105*ms)
 		}
-		s.succeeded(dear...)
+		s.succeeded(expensive...)
 	})
 }
 
-func TestADearSelectionLeavesAWorkerForCheapReads(t *testing.T) {
+func TestAnExpensiveSelectionLeavesAWorkerForCheapReads(t *testing.T) {
 	onStore(t, 3, func(t *testing.T, s store) {
-		dear := s.sendMany(10, func(int) *read { return &read{setup: time.Second, cost: ms} })
+		expensive := s.sendMany(10, func(int) *read { return &read{setup: time.Second, cost: ms} })
 		require.Equal(t, ms, s.succeeded(s.send(from("", ms))))
-		s.succeeded(dear...)
+		s.succeeded(expensive...)
 	})
 }
 
-func TestTheDearestReadDoesNotStarve(t *testing.T) {
+func TestTheCostliestReadDoesNotStarve(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		flagship := s.send(from("a", 500*ms))
 		others := s.sendMany(300, func(i int) *read {
@@ -229,7 +229,7 @@ func TestRulesPassAFloodOfCheapReads(t *testing.T) {
 	}
 }
 
-func TestOutsideRulesAreNotShedForDearWork(t *testing.T) {
+func TestOutsideRulesAreNotShedForExpensiveWork(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		s.sendMany(100, func(i int) *read {
 			return &read{Sender: Sender{Client: fmt.Sprint(i)}, cost: 100 * ms, really: 10 * time.Second}
@@ -239,15 +239,15 @@ func TestOutsideRulesAreNotShedForDearWork(t *testing.T) {
 	})
 }
 
-func TestADearInstantQueryIsNotARule(t *testing.T) {
+func TestAnExpensiveInstantQueryIsNotARule(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
-		dear := s.sendMany(2*burst, func(int) *read { return &read{Sender: Sender{Instant: true}, cost: time.Second} })
+		expensive := s.sendMany(2*burst, func(int) *read { return &read{Sender: Sender{Instant: true}, cost: time.Second} })
 		require.Less(t, s.succeeded(s.send(from("other", 100*ms))), 103*ms)
-		require.NotEmpty(t, s.wereShed(dear...))
+		require.NotEmpty(t, s.wereShed(expensive...))
 	})
 }
 
-func TestTheDearestWorkOfTheGreediestClientIsShed(t *testing.T) {
+func TestTheCostliestWorkOfTheGreediestClientIsShed(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		greedy := s.sendMany(100, func(int) *read { return from("greedy", time.Second) })
 		dashboard := s.sendMany(20, func(int) *read { return from("other", time.Second) })
@@ -305,9 +305,9 @@ func TestReadsOfTheSameSeriesShareAPass(t *testing.T) {
 func TestATinyReadNeedsNoWorkerButDoesNotJumpTheQueue(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		tiny := func() *read { return &read{cost: tinyCost} }
-		dear := s.send(&read{cost: time.Second})
+		expensive := s.send(&read{cost: time.Second})
 		require.Equal(t, tinyCost, s.succeeded(s.sendMany(10, func(int) *read { return tiny() })...))
-		s.succeeded(dear)
+		s.succeeded(expensive)
 
 		cheap := s.sendMany(2, func(int) *read { return &read{cost: sliceTime} })
 		require.Greater(t, s.succeeded(s.send(tiny())), tinyCost)
@@ -326,23 +326,23 @@ func TestFollowersDelayAReadByLittle(t *testing.T) {
 	}
 }
 
-func TestDearWorkRestsOnlyOnACrowdedMachineWithCheapWork(t *testing.T) {
+func TestExpensiveWorkRestsOnlyOnACrowdedMachineWithCheapWork(t *testing.T) {
 	for _, c := range []struct {
 		delay float64
 		cheap bool
 		times float64
 	}{{0.02, true, 1}, {0.5, true, 5}, {3, true, 1 + longestRest}, {3, false, 1}} {
 		onStore(t, 1, func(t *testing.T, s store) {
-			s.config.Cores = 1 // which has one worker for dear reads too
+			s.config.Cores = 1 // which has one worker for expensive reads too
 			s.config.Delay = func() float64 { return c.delay }
-			dear := s.send(from("a", 100*ms))
+			expensive := s.send(from("a", 100*ms))
 			for range 10 {
 				if c.cheap {
 					require.Equal(t, ms, s.succeeded(s.send(from("a", ms))))
 				}
 				time.Sleep(100 * ms)
 			}
-			require.InEpsilon(t, c.times*float64(100*ms), float64(s.succeeded(dear)), 0.05, c)
+			require.InEpsilon(t, c.times*float64(100*ms), float64(s.succeeded(expensive)), 0.05, c)
 		})
 	}
 }

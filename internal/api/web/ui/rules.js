@@ -1,4 +1,4 @@
-// The alerts that are active, and the dearest groups of rules. The card shows only on a cluster that has rules.
+// The alerts that are active, and the costliest groups of rules. The card shows only on a cluster that has rules.
 import { api } from "./api.js";
 import { $, el, queryLink, table } from "./dom.js";
 import { count, duration, plural } from "./format.js";

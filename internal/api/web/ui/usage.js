@@ -1,4 +1,4 @@
-// Who uses the cluster: the largest metrics, jobs and labels, and the dearest queries and clients.
+// Who uses the cluster: the largest metrics, jobs and labels, and the costliest queries and clients.
 // Counting series reads every store's index, so it happens only when asked for.
 import { api } from "./api.js";
 import { $, el, queryLink, table } from "./dom.js";
