@@ -35,6 +35,8 @@ type cluster struct {
 	processes map[string]*launch.Process
 	grouped   []string       // the nodes that have a Unix group, in its order
 	undo      []func() error // mounts and packet filters
+
+	queryFlags []string // for every later start of a query node
 }
 
 func newCluster(config Config, f Fault) (*cluster, error) {
@@ -127,7 +129,7 @@ func (c *cluster) start(names []string, flags ...string) error {
 		if n.Role == topology.Store {
 			argv = append(argv, fmt.Sprintf("--late-window=%dms", c.LateWindow.Milliseconds()))
 		} else {
-			argv = append(argv, "--enable-backfill")
+			argv = append(append(argv, "--enable-backfill"), c.queryFlags...)
 		}
 		var group uint32
 		if c.needs == filters {
