@@ -18,7 +18,8 @@ varies by a tenth. So only the first and the last rows can be told apart with co
 | | CPU for each rule, ms | Cores in all |
 | --- | --- | --- |
 | `da280d1` | 18.4, 16.1, 18.2 | 11.5, 10.9, 11.7 |
-| With the new evaluator (`b09fb7b`) | 17.8 | 11.4 |
+| Just before this work (`b09fb7b`) | 17.8 | 11.4 |
+| With the new evaluator, as in all rows below | 17.2, 20.7 | 11.4, 12.8 |
 | Plain TCP, one batcher, timer slack ([077](077-frames-on-plain-tcp.md), [079](079-let-an-idle-store-sleep.md)) | 13.5, 15.9 | 7.9, 8.8 |
 | And programs decoded once, but through the stores' new queue | 14.3 | 8.3 |
 | **And tiny reads run at once; a store without series compiles nothing** | **11.0, 12.6, 12.1, 12.6** | **6.7, 7.2, 7.1, 7.6** |

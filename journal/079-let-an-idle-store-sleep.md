@@ -11,7 +11,7 @@ The command is that of [076](076-batch-jobs-and-run-tiny-ones-at-once.md).
 
 | | Stores, cores | Their switches a second | Query nodes, cores |
 | --- | --- | --- | --- |
-| `da280d1`, 8 runs | 2.8 to 3.7 | 62,000 to 68,000 | 0.47 to 0.64 |
+| `da280d1`, 7 runs | 2.8 to 3.7 | 62,000 to 68,000 | 0.47 to 0.64 |
 | 2 ms of timer slack for all nodes, one run | 2.2 | 27,000 | 0.41 |
 | **Slack for stores; polls answered at once, every 400 ms; plain TCP**, 5 runs | **1.75 to 2.1** | **24,000 to 28,000** | **0.20 to 0.25** |
 | Sleep through Raft's ticks while all is calm | not built; 0.5 less, an estimate | | |

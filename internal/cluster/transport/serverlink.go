@@ -80,7 +80,7 @@ func (sl *serverLink) serve(conn net.Conn, abort func()) {
 type arrival struct {
 	calls      []call
 	taken      atomic.Int32 // of those, by a goroutine
-	unanswered atomic.Int32 // of those, and of the message's pings
+	unanswered atomic.Int32 // of those, and one more while the message is being read
 }
 
 type call struct {
