@@ -52,6 +52,7 @@ type Cache struct {
 	entries map[entryKey]*entry
 	stepsOf map[string][]int64 // for each expression, the steps of its aligned entries
 	calls   map[entryKey]*call
+	changed map[entryKey]bool // the aligned entries whose files may have to be written or deleted
 }
 
 // An entryKey holds one entry. Grids that are not on multiples of their step rarely
@@ -76,7 +77,7 @@ type call struct {
 
 // New returns a cache that holds up to limit bytes.
 func New(limit int64, registerer prometheus.Registerer) *Cache {
-	c := &Cache{limit: limit, entries: map[entryKey]*entry{}, stepsOf: map[string][]int64{}, calls: map[entryKey]*call{}}
+	c := &Cache{limit: limit, entries: map[entryKey]*entry{}, stepsOf: map[string][]int64{}, calls: map[entryKey]*call{}, changed: map[entryKey]bool{}}
 	c.asked = lru.New[string, sighting](askedBytes)
 	metrics := promauto.With(registerer)
 	c.steps = metrics.NewCounterVec(prometheus.CounterOpts{

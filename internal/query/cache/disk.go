@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -86,47 +85,50 @@ func (f *folder) adopt(key entryKey, t *entry) bool {
 }
 
 // save deletes the files of evicted entries, and writes the costliest of those that are due.
-func (f *folder) save() error {
+func (f *folder) save() (err error) {
 	due, evicted := f.survey()
 	for _, key := range evicted {
 		f.forget(key)
 	}
-	for budget := int64(saveBytes); budget > 0 && len(due) > 0; due = due[1:] {
-		f.mu.Lock()
-		t := f.entries[due[0]]
-		if t != nil {
-			t.unsaved = 0
+	budget := int64(saveBytes)
+	for _, key := range due {
+		if t := f.take(key, budget > 0 && err == nil); t != nil {
+			budget, err = budget-t.size, f.write(key, t)
 		}
-		f.mu.Unlock()
-		if t == nil {
-			continue
-		}
-		if err := f.write(due[0], t); err != nil {
-			f.forget(due[0]) // which makes it due again, and gives a full disk its room back
-			return err
-		}
-		budget -= t.size
 	}
-	return nil
+	return err
 }
 
+// survey sorts out the entries that have changed since it last ran.
 func (f *folder) survey() (due, evicted []entryKey) {
-	now, costs := time.Now(), map[entryKey]time.Duration{}
+	costs := map[entryKey]time.Duration{}
 	f.mu.Lock()
-	for key, t := range f.entries {
+	for key := range f.changed {
 		old, saved := f.files[key]
-		if key.aligned && (!saved || t.unsaved*resaveShare >= t.table.Grid.Len || t.unsaved > 0 && now.Sub(old.written) > resaveAfter) {
+		switch t := f.entries[key]; {
+		case t == nil:
+			evicted = append(evicted, key)
+		case !saved || t.unsaved*resaveShare >= t.table.Grid.Len || t.unsaved > 0 && time.Since(old.written) > resaveAfter:
 			due, costs[key] = append(due, key), t.cost
 		}
 	}
-	for key := range f.files {
-		if f.entries[key] == nil {
-			evicted = append(evicted, key)
-		}
-	}
+	clear(f.changed)
 	f.mu.Unlock()
 	slices.SortFunc(due, func(a, b entryKey) int { return cmp.Compare(costs[b], costs[a]) })
 	return due, evicted
+}
+
+// take returns an entry that is to be written now, if it is still there. Otherwise it leaves it to the next survey.
+func (f *folder) take(key entryKey, now bool) *entry {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t := f.entries[key]
+	if t == nil || !now {
+		f.changed[key] = true
+		return nil
+	}
+	t.unsaved, t.onDisk = 0, true
+	return t
 }
 
 func (f *folder) forget(key entryKey) {
@@ -151,16 +153,14 @@ func (f *folder) write(key entryKey, t *entry) error {
 	content := binary.LittleEndian.AppendUint64(e.B, xxhash.Sum64(e.B))
 
 	name := fmt.Sprintf("%016x-%016x-%d", math.MaxInt64-t.cost.Nanoseconds(), xxhash.Sum64String(key.text), key.step)
-	draft := filepath.Join(f.dir, "draft")
-	if err := cmp.Or(os.MkdirAll(f.dir, 0o750), os.WriteFile(draft, content, 0o640)); err != nil {
-		return errors.Join(err, os.RemoveAll(draft))
-	}
-	f.forget(key) // first, since some file systems flush a file that is renamed over another
-	if err := os.Rename(draft, filepath.Join(f.dir, name)); err != nil {
-		return err
-	}
+	f.forget(key)
 	f.files[key] = file{name, time.Now()}
-	return nil
+	err := cmp.Or(os.MkdirAll(f.dir, 0o750), os.WriteFile(filepath.Join(f.dir, name), content, 0o640))
+	if err != nil {
+		f.forget(key) // which gives a full disk its room back
+		f.take(key, false)
+	}
+	return err
 }
 
 func (f *folder) read(item os.DirEntry) (entryKey, *entry, error) {
@@ -176,7 +176,7 @@ func (f *folder) read(item os.DirEntry) (entryKey, *entry, error) {
 	if d.Byte() != fileFormat || d.String() != f.origin {
 		return entryKey{}, nil, wire.ErrMalformed
 	}
-	text, t := d.String(), &entry{cost: time.Duration(d.Varint()), table: steps.DecodeTable(d)}
+	text, t := d.String(), &entry{onDisk: true, cost: time.Duration(d.Varint()), table: steps.DecodeTable(d)}
 	// A timestamp from a clock that ran ahead would outrank the changes that a restored cluster reports.
 	latest := time.Now().Add(time.Second).UnixMilli()
 	for range d.Count() {

@@ -33,6 +33,7 @@ type entry struct {
 	uses int
 	// unsaved counts the steps that were computed since it was last written to disk.
 	unsaved int
+	onDisk  bool
 }
 
 func (t *entry) overlaps(g steps.Grid) bool { return t != nil && t.table.Grid.Within(g).Len > 0 }

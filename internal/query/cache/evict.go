@@ -41,7 +41,7 @@ func (c *Cache) swap(s entryKey, old, t *entry) bool {
 		return false
 	}
 	if old != nil {
-		t.uses, t.unsaved = old.uses, t.unsaved+old.unsaved
+		t.uses, t.unsaved, t.onDisk = old.uses, t.unsaved+old.unsaved, old.onDisk
 		c.remove(s)
 	}
 	for c.size+t.size > c.limit {
@@ -50,16 +50,20 @@ func (c *Cache) swap(s entryKey, old, t *entry) bool {
 	c.entries[s] = t
 	c.size += t.size
 	if s.aligned {
-		c.stepsOf[s.text] = append(c.stepsOf[s.text], s.step)
+		c.stepsOf[s.text], c.changed[s] = append(c.stepsOf[s.text], s.step), true
 	}
 	return true
 }
 
 func (c *Cache) remove(s entryKey) {
-	c.size -= c.entries[s].size
+	t := c.entries[s]
+	c.size -= t.size
 	delete(c.entries, s)
 	if !s.aligned {
 		return
+	}
+	if delete(c.changed, s); t.onDisk {
+		c.changed[s] = true
 	}
 	rest := slices.DeleteFunc(c.stepsOf[s.text], func(step int64) bool { return step == s.step })
 	if c.stepsOf[s.text] = rest; len(rest) == 0 {
