@@ -33,17 +33,21 @@ func Text(row steps.Row) string { return row.Labels.Get(textLabel) }
 
 // LookUp returns the series that l selects, their labels' names or their values of l.Name, as output says.
 func LookUp(ctx context.Context, output plan.Output, l plan.Lookup, from Sources, account *budget.Account) (found Found, err error) {
-	search := func(ctx context.Context, mint, maxt int64) (cache.Value, error) {
-		over := l
-		over.MinT, over.MaxT = mint, maxt
-		return search(ctx, plan.NewLookup(output, over), from.Stores, account)
+	searched := false
+	over := func(ctx context.Context, mint, maxt int64) (cache.Value, error) {
+		l := l
+		l.MinT, l.MaxT, searched = mint, maxt, true
+		return search(ctx, plan.NewLookup(output, l), from.Stores, account)
 	}
 	var value cache.Value
 	if from.Cache == nil || l.MinT > l.MaxT {
-		value, err = search(ctx, l.MinT, l.MaxT)
+		value, err = over(ctx, l.MinT, l.MaxT)
 	} else {
 		text := fmt.Sprintf("%d %d %q %q", output, l.Limit, l.Name, l.Matchers)
-		value.Table, err = from.Cache.LookUp(ctx, from.Reader, text, l.MinT, l.MaxT, search)
+		value.Table, err = from.Cache.LookUp(ctx, from.Reader, text, l.MinT, l.MaxT, over)
+	}
+	if err == nil && !searched { // the cache may let go of it before the response is written
+		err = account.Reserve(value.Size())
 	}
 	if err != nil {
 		return Found{}, err

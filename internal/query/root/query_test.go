@@ -11,9 +11,11 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/lab/workload"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/querytest"
 	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/store/scan"
@@ -133,9 +135,13 @@ func TestLookups(t *testing.T) {
 		require.NoError(t, err)
 		return plan.Lookup{Name: "i", Matchers: matchers, MinT: from * 60_000, MaxT: to * 60_000, Limit: limit}
 	}
+	cached := root.Sources{Stores: c.Stores(), Cache: cache.New(1<<20, nil), Reader: cache.Reader{View: new(feed.View)}}
 	say := func(output plan.Output, l plan.Lookup) string {
 		found, err := root.LookUp(t.Context(), output, l, root.Sources{Stores: c.Stores()}, nil)
 		require.NoError(t, err)
+		viaCache, err := root.LookUp(t.Context(), output, l, cached, nil)
+		require.NoError(t, err)
+		require.Equal(t, found, viaCache)
 		var items []any
 		for _, row := range found.Rows {
 			if output == plan.SendSeries {
@@ -156,6 +162,9 @@ func TestLookups(t *testing.T) {
 	require.Equal(t, `[1 2 3 4] false`, say(plan.SendLabelValues, lookup(4, 0, 9)))
 	require.Equal(t, `[1 2] true`, say(plan.SendLabelValues, lookup(2, 0, 9, "b", "a")))
 	require.Equal(t, `[3 4] false`, say(plan.SendLabelValues, lookup(0, 3, 9)))
+
+	require.Equal(t, `[2 4] false`, say(plan.SendLabelValues, lookup(2, 0, 9, "b")), "only the selectors tell it from an earlier one")
+	require.Equal(t, `[2] true`, say(plan.SendLabelValues, lookup(1, 0, 9, "b")), "only the limit does")
 
 	raw, err := root.Samples(ctx, lookup(0, 1, 2, `a{i="1"}`, `{i="1"}`), c.Stores(), nil)
 	require.NoError(t, err)
