@@ -15,7 +15,7 @@ const (
 	restEvery = 2 * sliceTime
 	// A rest is restGain times the square of the delay, as a multiple of the work before it,
 	// and no more than longestRest times that work.
-	restGain, longestRest = 16, 4
+	restGain, longestRest = 4, 4
 	// cheapMemory is how long after a cheap read the store expects another. Without any, there
 	// is nobody to give way to.
 	cheapMemory = time.Second

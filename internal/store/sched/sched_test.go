@@ -331,7 +331,7 @@ func TestExpensiveWorkRestsOnlyOnACrowdedMachineWithCheapWork(t *testing.T) {
 		delay float64
 		cheap bool
 		times float64
-	}{{0.02, true, 1}, {0.5, true, 5}, {3, true, 1 + longestRest}, {3, false, 1}} {
+	}{{0.02, true, 1}, {0.5, true, 2}, {3, true, 1 + longestRest}, {3, false, 1}} {
 		onStore(t, 1, func(t *testing.T, s store) {
 			s.config.Cores = 1 // which has one worker for expensive reads too
 			s.config.Delay = func() float64 { return c.delay }
