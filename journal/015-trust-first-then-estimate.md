@@ -1,5 +1,7 @@
 # Send every fragment on trust, and estimate only those that turn out large
 
+This has since been replaced by [071](071-price-a-fragment-on-the-store.md).
+
 [034](034-try-a-long-range-as-a-light-one.md) puts a smaller allowance before this one.
 
 ## Problem, and how we knew

@@ -1,5 +1,7 @@
 # Queue heavy scans in one place, the most awaited first
 
+This has since been replaced by [072](072-one-fair-queue-on-each-store.md).
+
 This replaces the lanes of [020](020-bottlenecks-in-order.md), rows 1 and 6, and lowers the trust of [015](015-trust-first-then-estimate.md).
 
 ## Problem, and how we knew

@@ -1,5 +1,7 @@
 # Try a long range as a light fragment first, and spread the work that fell on one machine
 
+This has since been replaced by [071](071-price-a-fragment-on-the-store.md), as far as the light try goes.
+
 This adds a step to the trust of [015](015-trust-first-then-estimate.md), and goes on from [030](030-let-a-late-gap-repeat.md).
 
 ## Problem, and how we knew

@@ -1,5 +1,7 @@
 # Let the short scans of a rollover take turns
 
+This has since been replaced by [072](072-one-fair-queue-on-each-store.md).
+
 ## Problem, and how we knew
 
 When a step rolls over, every cached query needs a new point at once, and that is the worst moment of a warm run ([020](020-bottlenecks-in-order.md)).
