@@ -22,10 +22,10 @@ one shape's time varied by up to a factor of three from one row to the next.
 
 | What the price counts | Geometric mean | Range | Off by over a factor of 3 |
 | --- | --- | --- | --- |
-| Series, steps, and samples for the functions that read them all | not kept | 0.2 to 513 | not kept; about half |
-| And chunks' bytes, native histograms, short and long windows, dear operators | 1.25 | 0.07 to 6.5 | 11 |
+| Series, steps, and samples for the functions that read them all | 3.88 | 0.21 to 513 | 127 |
+| And chunks' bytes, native histograms, short and long windows, expensive operators | 1.25 | 0.07 to 6.5 | 11 |
 | And the partial's groups (`6b34b05`) | 1.04 | 0.33 to 3.8 | 4 |
-| **With dearer groups (`e928f70`)** | **1.07** | **0.35 to 5.2** | **6** |
+| **With more expensive groups (`e928f70`)** | **1.07** | **0.35 to 5.2** | **6** |
 
 Three shapes were off in both of the last two runs, by 3.0 to 3.8: two with hundreds of groups, and `start_timestamp`, which reads nothing. The others were off in one run only.
 

@@ -1,4 +1,4 @@
-# Let dear work rest when the kernel keeps threads waiting
+# Let expensive work rest when the kernel keeps threads waiting
 
 This replaces the waves of [020](020-bottlenecks-in-order.md), row 3.
 
@@ -14,13 +14,13 @@ runnable, and the kernel runs them in turn. A rule is first in every store's que
 (`fanout-lab load --rate 0 --rule-rate 150`), beside three clients that ask for `sum(avg_over_time(http_requests_total[7d]))` in a loop. One build of `731c83a`, with the gain read from the
 environment, in turn. The machine's load average was 30 to 60 from other work.
 
-| | p50 of rules, ms | p99 of rules, ms | The stores' cores | A dear query, s |
+| | p50 of rules, ms | p99 of rules, ms | The stores' cores | An expensive query, s |
 | --- | --- | --- | --- | --- |
-| No dear queries | 5 | 16 | 0.9 | |
+| No expensive queries | 5 | 16 | 0.9 | |
 | Nothing done | 37, 42, 40 | 88, 140, 106 | 3.7 | 9 to 10 |
 | **Rest 4 × delay² times the work** | **13, 22, 22** | **35, 72, 62** | 3.2 to 3.3 | 10 to 13 |
 | Rest 16 × delay² | 17, 26, 22 | 51, 80, 64 | 3.0 to 3.3 | 12 to 14 |
-| Dear slices on threads of low priority | not built again: in [020](020-bottlenecks-in-order.md) stores fell silent for 300 ms | | | |
+| Expensive slices on threads of low priority | not built again: in [020](020-bottlenecks-in-order.md) stores fell silent for 300 ms | | | |
 | Count the runnable threads in `/proc/loadavg`, as `make -l` does | not built: it is blind to `taskset` and cpusets | | | |
 
 The *delay* is how long a worker's thread has waited for a core, for each second that it has run, from the kernel's `schedstat`. The wall clock
@@ -28,10 +28,10 @@ would say the same of a slow disk. No rule failed in any run.
 
 ## Choice
 
-After each 2 ms of dear work, a worker sleeps in proportion to the square of the delay, and at most four times as long as it worked. The stores do not talk, yet settle where the kernel's queue is short,
+After each 2 ms of expensive work, a worker sleeps in proportion to the square of the delay, and at most four times as long as it worked. The stores do not talk, yet settle where the kernel's queue is short,
 because each rest shortens everybody's delay. A sleeping worker holds no lock and no part of Go's scheduler, as a thread of low priority would when the kernel takes its core away.
 
-Only stores with one core do this, and only while cheap reads keep coming. **It costs** dear queries up to a third more time. Rules are still two to four times slower than on an idle cluster.
+Only stores with one core do this, and only while cheap reads keep coming. **It costs** expensive queries up to a third more time. Rules are still two to four times slower than on an idle cluster.
 It has not been run on `standin`.
 
 ## What failed

@@ -82,7 +82,7 @@ there is no 019: that number was skipped.
 | [034](034-try-a-long-range-as-a-light-one.md) | Try a long range as a light fragment first, and spread the work that fell on one machine |
 | [071](071-price-a-fragment-on-the-store.md) | Price a fragment on the store, in CPU time, and send it once |
 | [072](072-one-fair-queue-on-each-store.md) | Keep one fair queue, on each store |
-| [073](073-rest-when-the-kernel-keeps-threads-waiting.md) | Let dear work rest when the kernel keeps threads waiting |
+| [073](073-rest-when-the-kernel-keeps-threads-waiting.md) | Let expensive work rest when the kernel keeps threads waiting |
 | [074](074-share-a-pass-only-for-equal-rows.md) | Share a pass only among scans that make the same rows |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
 | [076](076-batch-jobs-and-run-tiny-ones-at-once.md) | Batch small jobs in one place, and run tiny fragments where they arrive |
