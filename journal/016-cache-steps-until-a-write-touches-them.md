@@ -1,5 +1,7 @@
 # Cache steps until a write touches them
 
+Later, [085](085-keep-the-cache-on-disk-with-its-timestamps.md) put the cache on disk, and [086](086-ask-the-owner-for-gaps.md) changed how query nodes share it.
+
 ## Problem
 
 The `week` mix asks for about 3,000 distinct week-long queries, 600 times a second. Computing each once is some 35 flagships,

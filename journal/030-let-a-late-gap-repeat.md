@@ -2,6 +2,8 @@
 
 This changes the cache of [016](016-cache-steps-until-a-write-touches-them.md) and the settled partials of [027](027-keep-what-is-settled.md).
 
+[086](086-ask-the-owner-for-gaps.md) removed the rounding of gaps again.
+
 ## Problem, and how we knew
 
 The `day` mix failed on `standin` even at 100 queries a second, a sixth of the rate at which `week` used half of the machine. We logged

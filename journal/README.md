@@ -72,6 +72,9 @@ there is no 019: that number was skipped.
 | [014](014-shuffle-in-stateless-pieces.md) | Shuffle in stateless pieces, on the query nodes |
 | [015](015-trust-first-then-estimate.md) | Send every fragment on trust, and estimate only those that turn out large |
 | [016](016-cache-steps-until-a-write-touches-them.md) | Cache steps until a write touches them |
+| [085](085-keep-the-cache-on-disk-with-its-timestamps.md) | Keep the cache on disk with its timestamps, and let the feed judge it |
+| [086](086-ask-the-owner-for-gaps.md) | Ask a query's owner for the missing steps only, and stop widening gaps |
+| [087](087-bound-a-sliding-look-up.md) | Answer a sliding look-up from two rounded windows that agree |
 | [018](018-huffman-only-responses.md) | Write JSON from dense rows, and compress it with Huffman codes alone |
 | [026](026-one-queue-for-heavy-scans.md) | Queue heavy scans in one place, the most awaited first |
 | [027](027-keep-what-is-settled.md) | Keep the partial of the series that are not late, and send a large fragment once |

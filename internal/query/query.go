@@ -10,7 +10,7 @@
 //	cache      has some steps of a subexpression; root computes the others
 //	dispatch   sends a fragment to the stores, which price and queue it
 //
-// Query nodes also work for each other. They fill each other's caches (peerfill.go),
+// Query nodes also work for each other. They compute the steps that another's cache lacks (peerfill.go),
 // and run the tasks of a stage that is too large for one node (help.go, and package
 // shuffle). If one falls silent, the node that asked does the work itself.
 package query
