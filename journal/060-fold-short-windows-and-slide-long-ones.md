@@ -1,5 +1,7 @@
 # Fold short windows eight at once, and slide long ones from a pivot
 
+Amended by [063](063-slide-only-where-nothing-magnifies.md): a long window now slides only where the query cannot magnify its error.
+
 ## Problem, and how we knew
 
 Ten range functions had a kernel, and those that need more than a window's edges read every window whole. Against
@@ -54,7 +56,8 @@ Quantiles keep the window in order. Up to 384 samples, a key is replaced in one 
 
 It costs this:
 
-- A query that subtracts two long-window results that are nearly equal magnifies their error of up to 1e-10, and can break promise 1.
+- A query that subtracts two long-window results that are nearly equal magnifies their error of up to 1e-10, and can break promise 1. It did, for ordinary queries, and
+  [063](063-slide-only-where-nothing-magnifies.md) mends that.
 - An ill-conditioned window, such as the `deriv` of a large counter that hardly moves, or one that holds a NaN or an infinity, costs by its length.
 - `double_exponential_smoothing` and `integral` do not slide, and a long quantile still moves part of its window for each sample.
 - The folds have no AVX2 twin. There, `deriv` of 5 minutes took 195 ns a point.

@@ -59,6 +59,7 @@ there is no 019: that number was skipped.
 | [065](065-leave-rare-histogram-windows-to-prometheus.md) | Give native histograms kernels for the windows that raise nothing, and leave the rest to Prometheus's functions |
 | [066](066-add-a-span-as-a-row.md) | Keep the buckets of a sum side by side, and add a span as a row of floats |
 | [060](060-fold-short-windows-and-slide-long-ones.md) | Fold short windows eight at once, and slide long ones from a pivot |
+| [063](063-slide-only-where-nothing-magnifies.md) | Slide a long window only where no operator above it can magnify the error |
 | [061](061-locate-then-fetch.md) | Locate all edges of a run, then fetch their values or decode between them |
 | [062](062-give-an-odd-value-its-own-run.md) | Give an odd value a run of its own, and leave untidy times as they are |
 | [067](067-read-few-steps-across-series.md) | Read a few steps across series, and not along each |

@@ -101,7 +101,8 @@ func BenchmarkWeek(b *testing.B) {
 	}
 }
 
-// BenchmarkKinds runs kernels on each kind of data, as function_window_step.
+// BenchmarkKinds runs kernels on each kind of data, as function_window_step. A fourth word allows
+// an approximate result.
 func BenchmarkKinds(b *testing.B) {
 	for _, kind := range []struct{ name, metric, job string }{
 		{"regular", "http_requests_total", "regular"},
@@ -118,11 +119,13 @@ func BenchmarkKinds(b *testing.B) {
 				"rate 2m 15s", "rate 5m 1m", "rate 5m 10m", "rate 24h 10m", "select 5m 15s", "select 5m 1m", "select 5m 10m",
 				"irate 1m 15s", "changes 1h 1m", "avg_over_time 5m 1m", "avg_over_time 24h 10m", "max_over_time 1m 15s", "max_over_time 24h 10m",
 				"stddev_over_time 5m 15s", "deriv 5m 1m", "predict_linear 6h 10m", "quantile_over_time 5m 1m", "quantile_over_time 6h 10m",
+				"sum_over_time 6h 1m", "avg_over_time 1h 1m", "stddev_over_time 1h 1m", "avg_over_time 1h 1m approximate",
+				"avg_over_time 24h 10m approximate", "stddev_over_time 1h 1m approximate", "predict_linear 6h 10m approximate",
 			} {
 				words := strings.Fields(c)
 				width, _ := time.ParseDuration(words[1])
 				step, _ := time.ParseDuration(words[2])
-				at := Windows{Width: width.Milliseconds(), Params: [2][]float64{{0.9}}}
+				at := Windows{Width: width.Milliseconds(), Params: [2][]float64{{0.9}}, Approximate: len(words) > 3}
 				at.Grid = steps.Range(now-min(3*day, 720*step.Milliseconds()), now, step.Milliseconds())
 				kernel := Lookup(words[0])
 				if kernel == nil {

@@ -8,8 +8,8 @@ import (
 )
 
 // The functions in this file fold: they read one whole window, and round where Prometheus rounds. So
-// they give its bits even where its arithmetic is ill-conditioned. They are the fallback wherever
-// slide.go cannot bound its error.
+// they give its bits even where its arithmetic is ill-conditioned. They serve short windows, queries
+// that would magnify an error, and windows for which slide.go cannot bound its own.
 
 func foldSum(vs []float64) float64 {
 	var sum, lost float64

@@ -3,9 +3,9 @@
 //
 // A step's result depends only on its window: never on the other steps, on how the samples lie in
 // chunks, or on which vector instructions the processor has. It has the same bits as Prometheus's
-// engine gives (any NaN standing for any other), except for sums, means, variances and regressions of
-// over 100 samples. Those share work between windows (slide.go), wherever the result is sure to be
-// within 1e-10 of the engine's.
+// engine gives (any NaN standing for any other), unless the caller allows an approximate result. Then
+// means, variances and regressions of over 100 samples share work between windows (slide.go), wherever
+// the result is sure to be within 1e-10 of the engine's.
 //
 // Native histograms have kernels of their own, which leave rare windows to the engine.
 package kernel
@@ -26,6 +26,8 @@ type Windows struct {
 	Offset int64        // from a window's end to the time at which the query evaluates it
 	Params [2][]float64 // the function's scalar arguments, in order: one value, or one for each step
 	Extension
+	// Approximate allows a result that is within the tolerance of Prometheus's, in place of its bits.
+	Approximate bool
 }
 
 // Slice returns the windows from up to, but not including, to.
@@ -78,8 +80,8 @@ var funcs = map[string]Func{
 	"irate":               decoded(lastChange(counter | perSecond)),
 	"idelta":              decoded(lastChange(0)),
 	"changes":             decoded(changes),
-	"sum_over_time":       decoded(total(false)),
-	"avg_over_time":       decoded(total(true)),
+	"sum_over_time":       decoded(totals),
+	"avg_over_time":       decoded(means),
 	"min_over_time":       decoded(extreme(-1, false)),
 	"max_over_time":       decoded(extreme(+1, false)),
 	"ts_of_min_over_time": decoded(extreme(-1, true)),

@@ -131,6 +131,11 @@ func FuzzFuncs(f *testing.F) {
 			for _, name := range slices.Sorted(maps.Keys(funcs)) {
 				query := drawCall(rng, name, &at)
 				check(Lookup(name), query, tolerances[name])
+				if slices.Contains(approximated, name) {
+					at.Approximate = true
+					check(Lookup(name), query, tolerance)
+					at.Approximate = false
+				}
 			}
 			// The engine's lookback is the width here.
 			for _, name := range slices.Sorted(maps.Keys(extendedFuncs)) {
@@ -153,11 +158,11 @@ func requireRepeats(t *testing.T, query string, f Func, w *Scratch, s *chunk.Ser
 	}
 }
 
-// tolerances are relative. The order of the two zeros in Prometheus's sort is chance.
-var tolerances = map[string]float64{
-	"sum_over_time": tolerance, "avg_over_time": tolerance, "stdvar_over_time": tolerance, "stddev_over_time": tolerance,
-	"deriv": tolerance, "predict_linear": tolerance, "quantile_over_time": math.SmallestNonzeroFloat64,
-}
+// The order of the two zeros in Prometheus's sort is chance. All else must have its bits.
+var tolerances = map[string]float64{"quantile_over_time": math.SmallestNonzeroFloat64}
+
+// approximated are the functions that heed Windows.Approximate.
+var approximated = []string{"avg_over_time", "stdvar_over_time", "stddev_over_time", "deriv", "predict_linear"}
 
 // drawCall sets the parameters of a function, and returns the same call in PromQL.
 func drawCall(rng *rand.Rand, name string, at *Windows) string {
@@ -201,7 +206,7 @@ func TestConstantsComeOutExactly(t *testing.T) {
 		for i := range s.V {
 			s.T = append(s.T, int64(i*15_001))
 		}
-		at := Windows{Grid: steps.Range(60_000, 15_000_000, 70_000), Width: 3_600_000, Params: [2][]float64{{600}}}
+		at := Windows{Grid: steps.Range(60_000, 15_000_000, 70_000), Width: 3_600_000, Params: [2][]float64{{600}}, Approximate: true}
 		for name, want := range map[string]float64{"avg_over_time": v, "predict_linear": v, "deriv": 0, "stddev_over_time": 0} {
 			row := make([]float64, at.Len)
 			Lookup(name)(new(Scratch), &s, &at, row)

@@ -17,9 +17,7 @@ import (
 // is part of.
 
 const (
-	// fewSamples is the most samples for which a window is always folded (fold.go). It then has
-	// Prometheus's bits, which matter where a query subtracts or compares two results that should be
-	// equal.
+	// fewSamples is the most samples for which a window is always folded (fold.go).
 	fewSamples = 100
 	// tolerance bounds the relative difference from Prometheus of a result that slid.
 	tolerance = 1e-10
@@ -39,6 +37,15 @@ type slider struct {
 	finish func(b *batch, i, pivot int, earlier, later *moments) float64
 	// fold fills out with the results of the windows from the given one on.
 	fold func(b *batch, from int, out []float64)
+}
+
+// runIfAllowed is run for a slider whose results may differ from its fold's.
+func (s slider) runIfAllowed(b *batch, out []float64) {
+	if b.Approximate {
+		s.run(b, out)
+	} else {
+		s.fold(b, 0, out)
+	}
 }
 
 func (s slider) run(b *batch, out []float64) {
@@ -109,32 +116,64 @@ func twoSum(a, b float64) (sum, lost float64) {
 	return sum, (a - (sum - fromB)) + (b - fromB)
 }
 
-// total is the sum or the mean. It keeps twice a float's bits, as Prometheus does, in x and y. So
-// the two differ only in the last bit of a mean, and not at all for whole numbers or a constant.
-func total(mean bool) func(*batch, []float64) {
-	s := slider{extend: extendSum, fold: func(b *batch, from int, out []float64) { b.foldTotals(mean, from, out) }}
-	s.finish = func(b *batch, i, _ int, earlier, later *moments) float64 {
-		sum, rest := twoSum(earlier.x, later.x)
-		sum, rest = twoSum(sum, rest+(earlier.y+later.y))
-		n, size := float64(b.hi[i]-b.lo[i]), earlier.size+later.size
-		switch {
-		case size != 0 && !(size > tiny && size < huge && n*n*size*(2*epsilon*epsilon/tolerance) <= math.Abs(sum)):
-			return steps.Absent
-		case mean && rest != 0:
-			quotient := sum / n
-			return quotient + (math.FMA(-quotient, n, sum)+rest)/n
-		case mean:
-			return sum / n
-		}
-		return sum
+// totals is the sum, always with Prometheus's bits. Both keep what their roundings lose in a second
+// float. All that is lost is a multiple of the last bit of the least value, so unless the values differ
+// vastly in size, that float is exact, and both round the true sum once.
+func totals(b *batch, out []float64) {
+	if b.wholeTotals(false, out) {
+		return
 	}
-	return func(b *batch, out []float64) {
-		if !b.wholeTotals(mean, out) {
-			s.run(b, out)
+	least := math.Inf(1)
+	for _, v := range b.vs {
+		if v = math.Abs(v); v < least && v != 0 {
+			least = v
 		}
 	}
+	slider{
+		extend: extendSum,
+		finish: func(b *batch, i, _ int, earlier, later *moments) float64 {
+			n, size := float64(b.hi[i]-b.lo[i]), earlier.size+later.size
+			if !(size < huge && n*size*(4*epsilon) < least) {
+				return steps.Absent
+			}
+			sum, _ := addHalves(earlier, later)
+			return sum
+		},
+		fold: func(b *batch, from int, out []float64) { b.foldTotals(false, from, out) },
+	}.run(b, out)
 }
 
+// means is the mean. Prometheus divides its two floats one by one, so its last bit depends on the
+// order of adding, unless nothing was lost.
+func means(b *batch, out []float64) {
+	if b.wholeTotals(true, out) {
+		return
+	}
+	slider{
+		extend: extendSum,
+		finish: func(b *batch, i, _ int, earlier, later *moments) float64 {
+			sum, rest := addHalves(earlier, later)
+			n, size := float64(b.hi[i]-b.lo[i]), earlier.size+later.size
+			switch {
+			case size != 0 && !(size > tiny && size < huge && n*n*size*(2*epsilon*epsilon/tolerance) <= math.Abs(sum)):
+				return steps.Absent
+			case rest != 0:
+				quotient := sum / n
+				return quotient + (math.FMA(-quotient, n, sum)+rest)/n
+			}
+			return sum / n
+		},
+		fold: func(b *batch, from int, out []float64) { b.foldTotals(true, from, out) },
+	}.runIfAllowed(b, out)
+}
+
+// addHalves returns a window's sum rounded, and what the rounding lost.
+func addHalves(earlier, later *moments) (sum, rest float64) {
+	sum, rest = twoSum(earlier.x, later.x)
+	return twoSum(sum, rest+(earlier.y+later.y))
+}
+
+// extendSum keeps the sum in x, and what its roundings have lost in y.
 func extendSum(b *batch, m *moments, _, j, end, dir int) {
 	vs, sum, lost, size := b.vs, m.x, m.y, m.size
 	for ; j != end; j += dir {
@@ -197,7 +236,7 @@ func spread(root bool) func(*batch, []float64) {
 		}
 		return variance
 	}
-	return s.run
+	return s.runIfAllowed
 }
 
 func extendSquares(b *batch, m *moments, pivot, j, end, dir int) {
@@ -217,7 +256,7 @@ func regression(predict bool) func(*batch, []float64) {
 		m := moments{earlier.x + later.x, earlier.y + later.y, earlier.xx + later.xx, earlier.xy + later.xy, earlier.size + later.size}
 		return b.fitLine(i, pivot, &m, predict)
 	}
-	return s.run
+	return s.runIfAllowed
 }
 
 func extendProducts(b *batch, m *moments, pivot, j, end, dir int) {

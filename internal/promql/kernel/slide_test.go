@@ -45,12 +45,15 @@ func FuzzSliding(f *testing.F) {
 				return slope*at.Params[0][0] + intercept
 			},
 		} {
-			row := make([]float64, at.Len)
+			exact, row := make([]float64, at.Len), make([]float64, at.Len)
+			at.Approximate = false
+			Lookup(name)(new(Scratch), &s, &at, exact)
+			at.Approximate = true
 			Lookup(name)(new(Scratch), &s, &at, row)
 			for i, got := range row {
 				if ts, vs := s.Decode(at.At(i)-at.Width+1, at.At(i), nil, nil); len(ts) >= 2 {
-					if want := fold(ts, vs, at.At(i)); !near(got, want, tolerance) {
-						t.Fatalf("%s, step %d: got %v, want %v", name, i, got, want)
+					if want := fold(ts, vs, at.At(i)); !near(got, want, tolerance) || !near(exact[i], want, 0) {
+						t.Fatalf("%s, step %d: got %v, and %v if exact; want %v", name, i, got, exact[i], want)
 					}
 				}
 			}

@@ -58,6 +58,13 @@ var sampleCosts = map[string]sampleCost{
 	"double_exponential_smoothing": {1.5, 0}, "integral": {15, 0},
 }
 
+// foldCosts are for each sample of each long window, where a function may not slide. A mean of whole
+// numbers takes far less, but the index does not say which series have those.
+var foldCosts = map[string]float64{"avg_over_time": 0.35, "stdvar_over_time": 1.5, "stddev_over_time": 1.5, "deriv": 1.3, "predict_linear": 1.3}
+
+// foldLanes is how many windows are folded in the time of one.
+const foldLanes = 8
+
 // pointCosts are those of the operators that take much longer than passPoint.
 var pointCosts = func() map[string]float64 {
 	costs := map[string]float64{
@@ -140,6 +147,9 @@ func priceWindows(n *plan.Node, g steps.Grid, load Load, span float64) float64 {
 	window := load.Samples / load.Series * max(span-float64(g.End()-g.Start), 0) / span // samples
 	if window <= shortWindow || cost.slide == 0 {
 		return points * (seekWindow + window*cost.read)
+	}
+	if fold, ok := foldCosts[name]; ok && !n.Approximate {
+		return points*seekWindow + load.Samples*cost.read + load.Series*float64(max(g.Len, foldLanes))*window*fold
 	}
 	if name == "quantile_over_time" || name == "mad_over_time" {
 		cost.slide *= math.Sqrt(window)

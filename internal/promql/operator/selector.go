@@ -93,7 +93,7 @@ func (s *selector) function() string {
 func (s *selector) equal(t *selector) bool {
 	a, b := &s.at, &t.at
 	return s.kernel != nil && t.kernel != nil && s.function() == t.function() && s.pinned == t.pinned &&
-		a.Grid == b.Grid && a.Width == b.Width && a.Offset == b.Offset && a.Extension == b.Extension &&
+		a.Grid == b.Grid && a.Width == b.Width && a.Offset == b.Offset && a.Extension == b.Extension && a.Approximate == b.Approximate &&
 		slices.Equal(a.Params[0], b.Params[0]) && slices.Equal(a.Params[1], b.Params[1])
 }
 

@@ -73,7 +73,7 @@ func (w *window) recycle() {
 func (s *base) window() (*window, error) {
 	w := &window{base: s, scratch: scratches.Get().(*scratch), selector: s.node.Selector, kernel: kernel.Select}
 	s.windows = append(s.windows, w)
-	w.at.Grid, w.at.Width = s.grid, max(s.lookback.Milliseconds(), 1)
+	w.at.Grid, w.at.Width, w.at.Approximate = s.grid, max(s.lookback.Milliseconds(), 1), s.node.Approximate
 	if s.node.DropsName() {
 		w.names = dropNames()
 	}

@@ -103,6 +103,9 @@ func (p *Plan) keep(n *Node) {
 		if m.Kind == Scan && m.Selector.SkipHistogramBuckets {
 			settings += fmt.Sprintf(" no-buckets=%d", m.ID-n.First)
 		}
+		if m.Approximate { // So does this.
+			settings += fmt.Sprintf(" approximate=%d", m.ID-n.First)
+		}
 	}
 	if settings != "" {
 		settings = " #" + settings
@@ -191,7 +194,7 @@ func (b *builder) call(e *parser.Call) {
 		return
 	}
 	call := &parser.Call{Func: e.Func, Args: make(parser.Expressions, len(e.Args))}
-	b.Expr = call
+	b.Expr, b.Approximate = call, slices.Contains(b.plan.approximable, parser.Expr(e))
 	if i := slices.IndexFunc(e.Args, func(arg parser.Expr) bool { return arg == subqueryOf(e) }); i >= 0 {
 		call.Args[i] = b.subquery(subqueryOf(e))
 		b.positions[0] = 0 // the engine forgets where a subquery was, and says 0

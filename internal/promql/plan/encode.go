@@ -124,6 +124,7 @@ func (n *Node) encode(e *wire.Encoder, first int) {
 	e.Int(n.ID - first)
 	e.Bool(n.Once)
 	e.Bool(n.Divisible)
+	e.Bool(n.Approximate)
 	bare := upstream.Clone(n.Expr, func(original, copied *parser.VectorSelector) {
 		if original == n.Selector {
 			copied.Name, copied.LabelMatchers = "_", nil
@@ -152,7 +153,7 @@ func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
 		p.inputs++
 		return n
 	}
-	n.Place, n.ID, n.Once, n.Divisible = Together, d.Int(), d.Bool(), d.Bool()
+	n.Place, n.ID, n.Once, n.Divisible, n.Approximate = Together, d.Int(), d.Bool(), d.Bool(), d.Bool()
 	text := d.String()
 	expr, err := AllFeatures.unmeasured().ParseExpr(text)
 	if err != nil || n.Kind > Broadcast || depth > 2*maxDepth {

@@ -106,6 +106,9 @@ func notesOf(n *Node) (notes []string) {
 	if n.Once {
 		notes = append(notes, "once")
 	}
+	if n.Approximate {
+		notes = append(notes, "last bits may differ")
+	}
 	return notes
 }
 

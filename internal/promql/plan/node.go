@@ -62,6 +62,9 @@ type Node struct {
 	// Ordered says that the rows' order is part of the answer, as for sort().
 	// Such a node has one step.
 	Ordered bool
+	// Approximate says that a range function need not have Prometheus's last bits, because
+	// nothing above it can magnify the difference.
+	Approximate bool
 
 	// Narrows says that a Join's build side may be cut down, before it is sent, to the
 	// signatures of the series that its other input selects.

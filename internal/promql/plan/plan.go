@@ -100,6 +100,8 @@ type Plan struct {
 
 	nodes      []*Node // by ID
 	mint, maxt int64
+
+	approximable []parser.Expr // the calls whose nodes are Approximate
 }
 
 // New plans a query. A step of 0 means an instant query at start. Errors are
@@ -122,6 +124,7 @@ func New(text string, start, end, step int64, o Options) (*Plan, error) {
 	if oddTimes(expr) {
 		p.Root = p.raw(expr, whole)
 	} else {
+		p.approximable = approximableCalls(expr, allowedErrors)
 		p.Root = p.build(expr, whole)
 	}
 	p.keep(p.Root)

@@ -22,7 +22,7 @@ import (
 
 var (
 	firstWorld = flag.Uint64("fuzz.first", 0, "the seed of the first world of data to fuzz")
-	worlds     = flag.Uint64("fuzz.worlds", 12, "how many worlds to fuzz, each with 250 queries")
+	worlds     = flag.Uint64("fuzz.worlds", 13, "how many worlds to fuzz, each with 250 queries")
 )
 
 // TestAgainstPrometheus is the differential fuzzer. Each query must have
@@ -46,6 +46,7 @@ const queriesPerWorld = 250
 func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) (transcript []string) {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 1)), narrow: slices.Contains(onceFailed, seed)}
 	g.natives = seed%4 == 3 && !g.narrow
+	g.delicate = seed%13 == 12 && !g.narrow
 	// Around the epoch, around a midnight at which stores cut blocks, or neither.
 	g.origin = pick[int64](g, -5*60_000, 86_400_000*20_000-600_000, 1_800_000_180_000)
 	ours, twin := querytest.New(t, 2+g.IntN(6), seed), querytest.New(t, 1+g.IntN(12), ^seed)

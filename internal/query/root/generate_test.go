@@ -24,6 +24,8 @@ type generator struct {
 	origin  int64 // when the data begins
 	narrow  bool  // draw only the forms that there were when the worlds in onceFailed did
 	natives bool  // half of the selectors read native histograms, and untidy ones
+	// delicate draws ill-conditioned gauges with long windows, and queries that magnify their last bits.
+	delicate bool
 }
 
 const dataSpan = 20 * 60_000
@@ -32,6 +34,9 @@ func pick[T any](g generator, options ...T) T { return options[g.IntN(len(option
 func (g generator) oneIn(n int) bool          { return g.IntN(n) == 0 }
 
 func (g generator) samples() []promql.Sample {
+	if g.delicate {
+		return g.delicateSamples()
+	}
 	var all []promql.Sample
 	seen := map[string]bool{}
 	add := func(series labels.Labels, times []int64, value func(i int) (float64, *histogram.FloatHistogram)) {
@@ -158,6 +163,8 @@ func (g generator) query() suite.Query {
 		q.End += q.Step*g.Int64N(12) + pick(g, 0, 0, g.Int64N(q.Step))
 	}
 	switch depth := 1 + g.IntN(4); {
+	case g.delicate:
+		q.Text = g.delicateVector(depth - 1)
 	case g.oneIn(20):
 		q.Text = g.scalar(depth)
 	case g.oneIn(20) && q.Step == 0:
