@@ -59,9 +59,15 @@ func upBounded(t *testing.T) *bounded {
 		dir = t.TempDir()
 		harness.MustRun(t, lab("seed", "--dir", dir, "--stores", "6", "--dataset", "small", "--history", "1d")...)
 	}
-	c := &bounded{at: time.Unix(cmp.Or(*boundedAt, time.Now().Unix()-60), 0), pids: map[string]int{}, peaks: map[string]uint64{}}
-	c.Cluster = harness.UpIn(t, dir, "--memory-limit", *storeMemory, "--query-memory-limit", *queryMemory,
-		"--max-result-size", *resultBudget, "--max-query-series", *seriesBudget, "--slow-query", "0")
+	at := time.Unix(cmp.Or(*boundedAt, time.Now().Unix()-60), 0)
+	c := watched(t, harness.UpIn(t, dir, "--memory-limit", *storeMemory, "--query-memory-limit", *queryMemory,
+		"--max-result-size", *resultBudget, "--max-query-series", *seriesBudget, "--slow-query", "0"))
+	c.at = at
+	return c
+}
+
+func watched(t *testing.T, cluster *harness.Cluster) *bounded {
+	c := &bounded{Cluster: cluster, pids: map[string]int{}, peaks: map[string]uint64{}}
 	c.Client = c.Uncached()
 	for _, n := range c.Nodes {
 		c.pids[n.Name] = n.PID
