@@ -66,8 +66,8 @@ func (n *node) newHTTPServer() *http.Server {
 		Handler:        withBodyTimeout(alsoUnder(n.routePrefix, mux)),
 		MaxHeaderBytes: 320 << 10, // the longest query fits, if little of it is escaped
 		// A client's pool may hold connections that it has never used, and Go applies
-		// ReadHeaderTimeout to those, not IdleTimeout. If memory is short, api.LimitConnections closes
-		// idle and slow ones much sooner.
+		// ReadHeaderTimeout to those, not IdleTimeout. If memory or file descriptors are short,
+		// api.LimitConnections closes idle and slow ones much sooner.
 		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	linked "container/list"
 	"crypto/tls"
+	"math"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -29,11 +32,13 @@ const (
 // LimitConnections returns a listener for server whose connections, and the
 // headers that they send, are reserved from memory. A handler cannot do that:
 // it runs only after they have been read. While memory is short, new connections
-// and long headers wait, and the connections that have been idle longest are closed.
+// and long headers wait, and the connections that have been idle longest are closed. The same
+// happens before connections could take all file descriptors. A connection is idle until a whole
+// header has come, so sending one slowly keeps nobody out.
 func LimitConnections(server *http.Server, l net.Listener, memory *budget.Share) net.Listener {
 	// HTTP/2 would let one connection hold hundreds of headers and bodies, out of sight of this.
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){}
-	limited := &listener{Listener: l, memory: memory}
+	limited := &listener{Listener: l, memory: memory, most: mostConnections()}
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		secured, encrypted := c.(*tls.Conn)
 		if encrypted {
@@ -44,9 +49,20 @@ func LimitConnections(server *http.Server, l net.Listener, memory *budget.Share)
 	return limited
 }
 
+// mostConnections leaves a quarter of the process's descriptors for files and for other nodes.
+func mostConnections() int64 {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return math.MaxInt64
+	}
+	return int64(min(files.Cur, math.MaxInt32)) / 4 * 3
+}
+
 type listener struct {
 	net.Listener
 	memory *budget.Share
+	most   int64 // connections
+	open   atomic.Int64
 
 	mu     sync.Mutex
 	idle   linked.List // of the connections that have no request running, oldest first
@@ -71,10 +87,11 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !l.reserve(connectionBytes, &l.closed) {
+	if !l.makeRoom(&l.closed, func() bool { return l.open.Load() < l.most && l.memory.Reserve(connectionBytes) }) {
 		conn.Close()
 		return nil, net.ErrClosed
 	}
+	l.open.Add(1)
 	return &connection{Conn: conn, listener: l}, nil
 }
 
@@ -85,9 +102,9 @@ func (l *listener) Close() error {
 	return l.Listener.Close()
 }
 
-// reserve waits for n bytes, unless *closed is set first.
-func (l *listener) reserve(n int64, closed *bool) bool {
-	for !l.memory.Reserve(n) {
+// makeRoom closes idle connections until take succeeds, unless *closed is set first.
+func (l *listener) makeRoom(closed *bool, take func() bool) bool {
+	for !take() {
 		l.mu.Lock()
 		var oldest *connection
 		if e := l.idle.Front(); e != nil && time.Since(e.Value.(*connection).idleSince) > evictAfter {
@@ -146,7 +163,7 @@ func (c *connection) Read(b []byte) (int, error) {
 	if need <= 0 {
 		return n, err
 	}
-	if !l.reserve(need, &c.closed) {
+	if !l.makeRoom(&c.closed, func() bool { return l.memory.Reserve(need) }) {
 		return 0, net.ErrClosed
 	}
 	l.mu.Lock()
@@ -162,6 +179,7 @@ func (c *connection) Close() error {
 	l.mu.Lock()
 	if c.leaveIdle(); !c.closed {
 		l.memory.Release(connectionBytes + c.reserved)
+		l.open.Add(-1)
 	}
 	c.closed = true
 	l.mu.Unlock()

@@ -57,3 +57,40 @@ func TestConnectionsThatHogMemoryGiveWay(t *testing.T) {
 		require.Zero(t, pool.Used())
 	})
 }
+
+func TestDribbledHeadersLockNobodyOut(t *testing.T) {
+	const room = 10
+	for scarce, limits := range map[string]struct{ memory, descriptors int64 }{"memory": {room, 1000}, "descriptors": {1000, room}} {
+		t.Run(scarce, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				pool, network := budget.NewPool("the node", 2*limits.memory*connectionBytes), new(transporttest.Network)
+				server := &http.Server{Handler: http.NotFoundHandler()}
+				limited := LimitConnections(server, network.Listen("node"), pool.Share(0)).(*listener)
+				limited.most = limits.descriptors
+				go server.Serve(limited)
+				for range 3 * room {
+					conn, err := network.Dial(t.Context(), "node")
+					require.NoError(t, err)
+					go func() {
+						for _, err := io.WriteString(conn, "GET /"); err == nil; _, err = io.WriteString(conn, "x") {
+							time.Sleep(evictAfter / 10)
+						}
+					}()
+				}
+
+				began := time.Now()
+				client, err := network.Dial(t.Context(), "node")
+				require.NoError(t, err)
+				go io.WriteString(client, "GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+				_, err = http.ReadResponse(bufio.NewReader(client), nil)
+				require.NoError(t, err)
+				require.Less(t, time.Since(began), 4*evictAfter)
+				require.LessOrEqual(t, limited.open.Load(), int64(room))
+
+				client.Close()
+				server.Close()
+				time.Sleep(evictAfter)
+			})
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -46,7 +47,7 @@ func (s *server) federate(c *call) error {
 
 // expose writes the newest samples in the exposition format that the client prefers.
 func (c *call) expose(matrix promql.Matrix) error {
-	format := expfmt.NegotiateAccept(c.Header, expfmt.NewFormat(expfmt.TypeProtoDelim), expfmt.NewFormat(expfmt.TypeTextPlain))
+	format := expositionFormat(c.Header.Get("Accept"))
 	c.header.Set("Content-Type", string(format))
 	slices.SortStableFunc(matrix, func(a, b promql.Series) int {
 		return cmp.Compare(a.Metric.Get(model.MetricNameLabel), b.Metric.Get(model.MetricNameLabel))
@@ -57,11 +58,13 @@ func (c *call) expose(matrix promql.Matrix) error {
 		defer func() { held.Close() }()
 		var family *dto.MetricFamily
 		flush := func() error {
-			held.Close()
-			if held = c.account.Scope(); family == nil {
+			if family == nil {
 				return nil
 			}
-			return encoder.Encode(family)
+			err := encoder.Encode(family)
+			held.Close()
+			held = c.account.Scope()
+			return err
 		}
 		for _, s := range matrix {
 			name := s.Metric.Get(model.MetricNameLabel)
@@ -75,14 +78,41 @@ func (c *call) expose(matrix promql.Matrix) error {
 				}
 				family = &dto.MetricFamily{Name: &name, Type: &kind}
 			}
-			const bytesEach = 128 // of a label or a bucket as a message, and then encoded
-			if err := held.Reserve(int64(bytesEach*(2+len(m.Label)+len(m.Histogram.GetBucket())) + 2*int(s.Metric.ByteSize()))); err != nil {
+			if err := held.Reserve(exposedSize(m)); err != nil {
 				return err
 			}
 			family.Metric = append(family.Metric, m)
 		}
 		return flush()
 	})
+}
+
+// expositionFormat chooses one of the two formats that scrapers read. Protobuf's text forms, which
+// are for debugging, would take many times the memory.
+func expositionFormat(accept string) expfmt.Format {
+	const longest = 2048 // Parsing takes about fifty times the length.
+	text := expfmt.NewFormat(expfmt.TypeTextPlain)
+	header := http.Header{"Accept": {accept[:min(len(accept), longest)]}}
+	format := expfmt.NegotiateAccept(header, expfmt.NewFormat(expfmt.TypeProtoDelim), text)
+	if kind := format.FormatType(); kind != expfmt.TypeProtoDelim && kind != expfmt.TypeTextPlain {
+		return text
+	}
+	return format
+}
+
+// exposedSize bounds the memory of a sample as a message, and then encoded.
+func exposedSize(m *dto.Metric) int64 {
+	const (
+		bytesEach  = 128 // of a label, a bucket or a span
+		nameCopies = 10  // Escaping can make a name five times as long, before it is encoded.
+	)
+	h := m.Histogram
+	size := bytesEach*(2+len(m.Label)+len(h.GetBucket())+len(h.GetPositiveSpan())+len(h.GetNegativeSpan())) +
+		8*(len(h.GetPositiveCount())+len(h.GetNegativeCount()))
+	for _, l := range m.Label {
+		size += nameCopies*len(l.GetName()) + 2*len(l.GetValue())
+	}
+	return int64(size)
 }
 
 // newestSample returns nil if the series is stale, or if it needs native histograms and the format has none.

@@ -2,12 +2,13 @@ package api
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math"
 	"strconv"
 
+	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -28,8 +29,9 @@ type encoder struct {
 	b   []byte
 	err error
 
-	account *budget.Account // for its limit on a result
-	written int64
+	account *budget.Account
+	written int64 // for the account's limit on a result
+	piece   int   // the longest that marshal has made, which is reserved
 
 	// The rows of a table share their times, so each is formatted once: the
 	// point at step i begins with heads[ends[i]:ends[i+1]].
@@ -40,22 +42,39 @@ type encoder struct {
 func (e *encoder) raw(s string) { e.b = append(e.b, s...) }
 
 func (e *encoder) flush() {
-	if e.written += int64(len(e.b)); e.err == nil {
-		e.err = e.account.CheckResult(e.written)
-	}
-	if e.err == nil {
-		_, e.err = e.out.Write(e.b)
-	}
+	e.send(e.b)
 	e.b = e.b[:0]
 }
 
-// marshal writes anything that is neither large nor frequent.
-func (e *encoder) marshal(v any) {
-	b, err := json.Marshal(v)
-	if e.err == nil {
-		e.err = err
+func (e *encoder) send(b []byte) {
+	if e.written += int64(len(b)); e.err == nil {
+		e.err = e.account.CheckResult(e.written)
 	}
-	e.b = append(e.b, b...)
+	if e.err == nil {
+		_, e.err = e.out.Write(b)
+	}
+}
+
+// marshal writes what encoding/json would, but in pieces, so that the whole text is never in memory.
+func (e *encoder) marshal(v any) {
+	if e.err == nil {
+		err := json.MarshalWrite(e, v, jsonv1.DefaultOptionsV1())
+		e.err = cmp.Or(e.err, err)
+	}
+}
+
+// Write takes a piece from marshal: a few KiB, or a few times the longest string.
+func (e *encoder) Write(piece []byte) (int, error) {
+	if len(e.b)+len(piece) < flushBytes {
+		e.b = append(e.b, piece...)
+		return len(piece), e.err
+	}
+	if more := len(piece) - e.piece; more > 0 {
+		e.piece, e.err = len(piece), cmp.Or(e.err, e.account.Reserve(2*int64(more))) // as its buffer grows
+	}
+	e.flush()
+	e.send(piece)
+	return len(piece), e.err
 }
 
 // text is marshal for a string, and quick where nothing needs escaping.

@@ -170,7 +170,7 @@ func (c *call) reply(data func(*encoder), warnings, infos []string) error {
 	return c.compress(func(w io.Writer) error {
 		e := encoders.Get().(*encoder)
 		defer encoders.Put(e)
-		e.out, e.err, e.account, e.written = w, nil, c.account, 0
+		e.out, e.err, e.account, e.written, e.piece = w, nil, c.account, 0, 0
 		e.success(data, warnings, infos)
 		e.flush()
 		return e.err
@@ -193,7 +193,7 @@ func (c *call) compress(write func(io.Writer) error) error {
 	return z.Close()
 }
 
-// replyWith is reply for small data that encoding/json can write.
+// replyWith is reply for data that encoding/json can write.
 func (c *call) replyWith(data any) error {
 	return c.reply(func(e *encoder) { e.marshal(data) }, nil, nil)
 }

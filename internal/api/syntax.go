@@ -5,25 +5,88 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 // An object is one in JSON.
 type object = map[string]any
 
+const (
+	// bytesPerToken covers a token's maps in a syntax tree, or its indented lines, and the stack for
+	// one more level of nesting.
+	bytesPerToken = 4 << 10
+	// mostFormatWork is in bytes copied: about a tenth of a second.
+	mostFormatWork = 1 << 28
+)
+
 func (s *server) formatQuery(c *call) error {
-	return s.parse(c, func(e parser.Expr) any { return e.Pretty(0) })
+	expr, err := s.parse(c)
+	if err != nil {
+		return err
+	}
+	if formatWork(expr, 1, 0) > mostFormatWork {
+		return failure.New(failure.Execution, "the query is too long and too deeply nested to format: format its parts one at a time")
+	}
+	return c.replyWith(expr.Pretty(0))
 }
 
 func (s *server) parseQuery(c *call) error {
-	return s.parse(c, func(e parser.Expr) any { return syntaxTree(e) })
+	expr, err := s.parse(c)
+	if err != nil {
+		return err
+	}
+	return c.replyWith(syntaxTree(expr))
 }
 
-func (s *server) parse(c *call, show func(parser.Expr) any) error {
-	expr, err := s.Parser.ParseExpr(c.Form.Get("query"))
+// parse returns the query, and reserves the memory for showing it.
+func (s *server) parse(c *call) (parser.Expr, error) {
+	text := c.Form.Get("query")
+	expr, err := s.Parser.ParseExpr(text)
 	if c.check("query", err); c.err != nil {
-		return c.err
+		return nil, c.err
 	}
-	return c.replyWith(show(expr))
+	var item parser.Item
+	var tokens int64
+	for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR; tokens++ {
+		lexer.NextItem(&item)
+	}
+	return expr, c.account.Reserve(bytesPerToken * tokens)
+}
+
+// formatWork estimates the bytes that Pretty copies, which cannot be interrupted. It prints each node
+// once for each node above it. A part of a duration counts as long as the node around it.
+func formatWork(node parser.Node, depth, around int64) int64 {
+	const perNode = 512 // the fixed cost of printing one
+	var children []parser.Node
+	var durations []*parser.DurationExpr
+	length := around
+	if e, ok := node.(*parser.DurationExpr); ok {
+		children = []parser.Node{e.LHS, e.RHS}
+	} else if node != nil {
+		span := node.PositionRange()
+		children, length = parser.Children(node), int64(span.End-span.Start)
+	}
+	switch e := node.(type) {
+	case *parser.VectorSelector:
+		durations = append(durations, e.OriginalOffsetExpr)
+	case *parser.MatrixSelector:
+		durations = append(durations, e.RangeExpr)
+	case *parser.SubqueryExpr:
+		durations = append(durations, e.RangeExpr, e.StepExpr, e.OriginalOffsetExpr)
+	}
+	for _, duration := range durations {
+		if duration != nil {
+			children = append(children, duration)
+		}
+	}
+	work := depth * (max(length, 0) + perNode)
+	for _, child := range children {
+		if work <= mostFormatWork {
+			work += formatWork(child, depth+1, length)
+		}
+	}
+	return work
 }
 
 // syntaxTree returns an expression in the JSON that the editors of Prometheus and Perses expect.

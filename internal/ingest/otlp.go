@@ -48,7 +48,7 @@ func otlpProtocol(header http.Header) (protocol, error) {
 		if err != nil {
 			return err
 		}
-		return d.translate(request)
+		return d.translate(request, held)
 	}
 	return protocol{read: read, acknowledge: func(w http.ResponseWriter, _ int) {
 		// The reply is an empty message.
@@ -148,7 +148,12 @@ func (shape messageShape) size(message []byte, depth int) (int64, error) {
 }
 
 // translate adds a request's samples. A metric that Prometheus does not take, such as one with deltas, is refused by itself.
-func (d *decoder) translate(request pmetricotlp.ExportRequest) error {
+func (d *decoder) translate(request pmetricotlp.ExportRequest, account *budget.Account) error {
+	p := pruner{refusals: &d.out.refusals}
+	p.prune(request.Metrics())
+	if err := account.Reserve(p.retained); err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
 	defaults := config.DefaultOTLPConfig
@@ -160,9 +165,21 @@ func (d *decoder) translate(request pmetricotlp.ExportRequest) error {
 		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
 	})
 	if err != nil && ctx.Err() == nil {
-		d.out.refuse(invalid, func() string { return fmt.Sprintf("%.*s", maxNamedBytes, err) })
+		d.out.refuse(invalid, func() string { return fmt.Sprintf("%.*s", maxNamedBytes, firstOf(err)) })
 	}
 	return context.Cause(ctx)
+}
+
+// firstOf returns the first of the translator's errors. It nests them one in another, so printing
+// them all would take time by the square of their number.
+func firstOf(err error) error {
+	for {
+		joined, ok := err.(interface{ Unwrap() []error })
+		if !ok {
+			return err
+		}
+		err = joined.Unwrap()[0]
+	}
 }
 
 // translated takes the translator's samples, by way of remote write's encoding.
@@ -170,9 +187,14 @@ type translated struct {
 	*decoder
 	storage.AppenderTransaction // never used
 	stop                        context.CancelCauseFunc
+	spelledBytes                uint64 // of the labels so far, also of series that were refused and so hold no memory
 }
 
 func (t *translated) Append(_ storage.SeriesRef, ls labels.Labels, _, at int64, v float64, h *histogram.Histogram, _ *histogram.FloatHistogram, o storage.AOptions) (storage.SeriesRef, error) {
+	if t.spelledBytes += ls.ByteSize(); t.spelledBytes > maxRecordBytes {
+		t.stop(errTooLarge)
+		return 0, errTooLarge
+	}
 	t.series.reset()
 	ls.Range(func(l labels.Label) { t.series.add(l.Name, l.Value) })
 	s := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: at, Value: v}}}

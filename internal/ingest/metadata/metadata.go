@@ -202,7 +202,7 @@ func (t *Table) merge(text []byte) (version uint64, err error) {
 }
 
 // serve answers a node that knows one version of the table.
-func (t *Table) serve(_ context.Context, request []byte) ([]byte, error) {
+func (t *Table) serve(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)
 	known := d.Uvarint()
 	if err := d.Finish(); err != nil {
@@ -211,7 +211,10 @@ func (t *Table) serve(_ context.Context, request []byte) ([]byte, error) {
 	account := t.config.Pool.Open()
 	defer account.Close()
 	text, _, err := t.encodeUnless(known, account)
-	return text, err
+	if err != nil || text == nil {
+		return nil, err
+	}
+	return text, t.config.Pool.Hold(ctx, int64(cap(text))) // The reply outlives the account.
 }
 
 func (t *Table) run(ctx context.Context) {

@@ -2,6 +2,7 @@ package cardinality
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
@@ -93,8 +94,8 @@ func (c *Counter) Add(series labels.Labels) error {
 	})
 }
 
-// Encode writes a tally of what was counted, with the n largest of each kind.
-func (c *Counter) Encode(e *wire.Encoder, n int) {
+// Encode returns a tally of what was counted, with the n largest of each kind. It stays reserved.
+func (c *Counter) Encode(n int) ([]byte, error) {
 	t, distinct := NewTally(), Counts{}
 	for name, values := range c.values {
 		distinct[name] = int64(len(values))
@@ -109,18 +110,34 @@ func (c *Counter) Encode(e *wire.Encoder, n int) {
 			}
 		}
 	}
-	e.Varint(c.series)
-	for _, counts := range t.lists() {
+	const numberBytes = binary.MaxVarintLen64
+	var tops [][]Ranked
+	size := numberBytes
+	for _, counts := range append(t.lists(), distinct) {
 		top := counts.Top(n)
+		tops, size = append(tops, top), size+numberBytes
+		for _, r := range top {
+			size += len(r.Name) + 2*numberBytes
+		}
+	}
+	tops, sketched := tops[:len(tops)-1], tops[len(tops)-1]
+	for _, label := range sketched {
+		size += binary.MaxVarintLen32 * int(min(label.Value, keptHashes))
+	}
+	if err := c.account.Reserve(int64(size)); err != nil {
+		return nil, err
+	}
+	e := wire.Encoder{B: make([]byte, 0, size)}
+	e.Varint(c.series)
+	for _, top := range tops {
 		e.Count(len(top))
 		for _, r := range top {
 			e.String(r.Name)
 			e.Varint(r.Value)
 		}
 	}
-	top := distinct.Top(n)
-	e.Count(len(top))
-	for _, label := range top {
+	e.Count(len(sketched))
+	for _, label := range sketched {
 		var hashes []uint32
 		for value := range c.values[label.Name] {
 			hashes = append(hashes, uint32(xxhash.Sum64String(value)))
@@ -132,6 +149,7 @@ func (c *Counter) Encode(e *wire.Encoder, n int) {
 			e.Uvarint(uint64(h))
 		}
 	}
+	return e.B, nil
 }
 
 func (t *Tally) lists() []Counts { return []Counts{t.Metrics, t.Jobs, t.Pairs, t.BytesByLabel} }

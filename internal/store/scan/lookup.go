@@ -12,7 +12,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
-	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/kernel"
@@ -74,12 +73,15 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, view *samples.View, out 
 	case plan.SendLabelValues:
 		return search.LabelValues(ctx, f.Lookup.Name, out.AddString)
 	case plan.SendTally:
-		counter, record := cardinality.NewCounter(scope), new(wire.Encoder)
+		counter := cardinality.NewCounter(scope)
 		if err := search.Series(ctx, func(id samples.ID) error { return counter.Add(view.Labels(id)) }); err != nil {
 			return err
 		}
-		counter.Encode(record, f.Lookup.Limit)
-		return out.AddRecord(record.B)
+		record, err := counter.Encode(f.Lookup.Limit)
+		if err != nil {
+			return err
+		}
+		return out.AddRecord(record)
 	case plan.SendSeries:
 		var key []byte
 		return search.Series(ctx, func(id samples.ID) error {
