@@ -5,11 +5,14 @@ import (
 	"math"
 	"strings"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
 )
 
 const (
 	rulePeriod    = time.Minute
 	longRuleShare = 0.05
+	groupSize     = 10 // rules, in a rule file
 	probePeriod   = time.Second
 )
 
@@ -53,6 +56,23 @@ func (d *drawer) rules() {
 		text, _ := d.rule()
 		d.add(due, "", &Question{Class: Probe, Text: text})
 	}
+}
+
+// RuleFile returns the rules of a run without dashboards as one of Prometheus's rule files. Each is a
+// recording rule, so all of its result is written. Only c's Seed, RuleRate and Without count.
+func RuleFile(fleet *dataset.Fleet, c Config) []byte {
+	file, n := []byte("groups:\n"), 0
+	for _, r := range Schedule(fleet, Config{Seed: c.Seed, RuleRate: c.RuleRate, Without: c.Without, Duration: rulePeriod}) {
+		if r.Class != Rule {
+			continue
+		}
+		if n%groupSize == 0 {
+			file = fmt.Appendf(file, "- name: group%d\n  interval: 1m\n  rules:\n", n/groupSize)
+		}
+		file = fmt.Appendf(file, "  - {record: \"lab:rule%d\", expr: %q}\n", n, r.Text)
+		n++
+	}
+	return file
 }
 
 func (d *drawer) rule() (text string, limit float64) {

@@ -1,12 +1,15 @@
 package workload
 
 import (
+	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
@@ -36,6 +39,27 @@ var (
 	longWindow = regexp.MustCompile(`\[(6h|12h|1d|3d)\]`)
 	wildShape  = regexp.MustCompile(`_count\{| and | unless |\) or vector\(0\)\)|label_replace|clamp_min|changes|predict_linear|:5m\]|rpc_|by \(region\) \(avg_over_time`)
 )
+
+func TestTheRuleFileHasTheRulesOfARun(t *testing.T) {
+	var asked, written []string
+	c := Config{Seed: 7, RuleRate: 10, WarmUp: 20 * time.Second, Duration: 40 * time.Second}
+	for _, r := range schedule(t, "small", "week", func(run *Config) { *run = c }) {
+		if r.Class == Rule {
+			asked = append(asked, r.Text)
+		}
+	}
+	fleet, err := dataset.New(dataset.Spec{Size: "small"})
+	require.NoError(t, err)
+	file, problems := rulefmt.Parse(RuleFile(fleet, c), false, model.UTF8Validation, parser.NewParser(parser.Options{}), slog.Default())
+	require.Empty(t, problems)
+	for _, g := range file.Groups {
+		for _, rule := range g.Rules {
+			written = append(written, rule.Expr)
+		}
+	}
+	require.Len(t, file.Groups, 60)
+	require.Equal(t, asked, written)
+}
 
 func TestWeek(t *testing.T) {
 	for _, size := range []string{"small", "standin"} {
