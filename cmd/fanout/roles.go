@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"time"
 
 	"github.com/alecthomas/kingpin/v2"
 
@@ -75,6 +76,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	described := metadata.Open(metadata.Config{
 		Name: n.name, File: filepath.Join(n.data, "metadata.json"), Bytes: min(int64(n.memory)/128, 32<<20),
 		Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Pool: n.pool, Logger: n.log,
+		Now: func() time.Time { earlier, _ := reads.Clocks(); return earlier },
 	})
 	writes := ingest.New(ingest.Config{
 		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,

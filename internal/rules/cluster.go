@@ -27,8 +27,10 @@ const linger = 50 * time.Millisecond
 
 // A cluster is where one group's reads, writes and alerts go.
 type cluster struct {
-	ruler  *Ruler
-	strong map[string]bool // queries that must see the group's own writes
+	ruler     *Ruler
+	retention *retention
+	validFor  time.Duration   // how long Alertmanager keeps an alert firing without hearing of it again
+	strong    map[string]bool // queries that must see the group's own writes
 
 	// These change only between evaluations.
 	silent   bool // alerts go nowhere
@@ -39,11 +41,12 @@ type cluster struct {
 	cpuSeconds float64           // likewise
 }
 
-func (c *cluster) openAccount() *budget.Account {
+// keep holds an account open until release.
+func (c *cluster) keep(account *budget.Account, cpuSeconds float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.accounts = append(c.accounts, c.ruler.Pool.Open())
-	return c.accounts[len(c.accounts)-1]
+	c.accounts = append(c.accounts, account)
+	c.cpuSeconds += cpuSeconds
 }
 
 // release gives back the memory of an evaluation, and returns its price on the stores.
@@ -74,24 +77,39 @@ func (c *cluster) query(ctx context.Context, text string, at time.Time) (vector 
 	ctx, cancel := context.WithTimeout(ctx, c.ruler.Timeout)
 	defer cancel()
 	request := query.Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: query.Options{Rule: true, Strong: c.strong[text], Linger: linger}}
-	err = retry(ctx, func() error {
-		c.ruler.queries <- struct{}{}
-		defer func() { <-c.ruler.queries }()
-		account := c.openAccount()
-		result, err := c.ruler.Query.Query(ctx, request, account)
-		if err != nil {
-			return err
-		}
-		c.mu.Lock()
-		c.cpuSeconds += result.Stats.CPUSeconds
-		c.mu.Unlock()
-		vector, err = vectorOf(result, request.Start, account)
+	err = retry(ctx, func() (err error) {
+		vector, err = c.attempt(ctx, request)
 		return err
 	})
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return nil, promql.ErrQueryCanceled("the group has stopped") // The library does not log this one.
 	}
 	return vector, err
+}
+
+// attempt runs a query once. If it fails, it holds no memory, which others may be waiting for.
+func (c *cluster) attempt(ctx context.Context, request query.Request) (promql.Vector, error) {
+	select {
+	case c.ruler.queries <- struct{}{}:
+		defer func() { <-c.ruler.queries }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	account := c.ruler.Pool.Open()
+	result, err := c.ruler.Query.Query(ctx, request, account)
+	var vector promql.Vector
+	if err == nil {
+		defer c.keep(account, result.Stats.CPUSeconds)
+		vector, err = vectorOf(result, request.Start, account)
+	}
+	if err == nil {
+		err = c.retention.admit(request.Text, vector)
+	}
+	if err != nil {
+		account.Close()
+		return nil, err
+	}
+	return vector, nil
 }
 
 // vectorOf returns a result as a vector that the library may change.
@@ -130,7 +148,8 @@ func (c *cluster) samples(ctx context.Context, from, to time.Time, selector ...*
 	ctx, cancel := context.WithTimeout(ctx, c.ruler.Timeout)
 	defer cancel()
 	l := plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MinT: from.UnixMilli(), MaxT: to.UnixMilli()}
-	account := c.openAccount()
+	account := c.ruler.Pool.Open()
+	c.keep(account, 0)
 	read, err := c.ruler.Query.Begin(ctx, l.MinT, l.MaxT, query.Options{Rule: true, Strong: true}, account)
 	if err != nil {
 		return nil, err
@@ -139,9 +158,15 @@ func (c *cluster) samples(ctx context.Context, from, to time.Time, selector ...*
 }
 
 func (c *cluster) notify(ctx context.Context, expr string, alerts ...*prom.Alert) {
-	if !c.silent && ctx.Err() == nil {
-		prom.SendAlerts(c.ruler.notifier, c.ruler.ExternalURL.String())(ctx, expr, alerts...)
+	if c.silent || len(alerts) == 0 || ctx.Err() != nil {
+		return
 	}
+	// The library counts from the time of the evaluation, which may be long past.
+	_, later := c.ruler.Query.Clocks()
+	for _, alert := range alerts {
+		alert.ValidUntil = later.Add(c.validFor)
+	}
+	prom.SendAlerts(c.ruler.notifier, c.ruler.ExternalURL.String())(ctx, expr, alerts...)
 }
 
 // AppenderV2 begins the write of one rule's result.

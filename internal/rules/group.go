@@ -31,12 +31,24 @@ type group struct {
 
 	ruler *Ruler
 	*instance
-	// evaluated is the last time at which any rule's query succeeded.
-	evaluated time.Time
-	// firing has each rule's firing alerts as of its last good evaluation, by ruleKey.
-	firing map[string][]*prom.Alert
-	// stored has what resume read, for the rules that have not been evaluated since.
-	stored map[*prom.AlertingRule]storedAlerts
+	*retention
+	began     time.Time // when this node took the group over
+	due       time.Time // the time of the next evaluation
+	evaluated time.Time // the last time at which any rule's query succeeded
+}
+
+// A ruleState is what a group knows of one rule, beside what the library keeps.
+type ruleState struct {
+	rule  prom.Rule
+	query string
+	// firing has the rule's firing alerts as of its last good evaluation.
+	firing []*prom.Alert
+	// stored has what resume read, until the rule has been evaluated.
+	stored storedAlerts
+
+	footprint   footprint
+	resultBytes int64 // the estimate for its last result
+	bytes       int64 // all that it keeps
 }
 
 // An instance is a spec with the state of its rules.
@@ -54,7 +66,8 @@ type snapshot struct {
 	cpuSeconds float64
 }
 
-func (r *Ruler) newInstance(s *spec) *instance {
+func (g *group) newInstance(s *spec) *instance {
+	r := g.ruler
 	rules := make([]prom.Rule, len(s.Rules))
 	for i, rule := range s.Rules {
 		expr, err := r.Parser.ParseExpr(rule.Expr)
@@ -69,15 +82,42 @@ func (r *Ruler) newInstance(s *spec) *instance {
 		}
 	}
 	order := newSchedule(rules)
-	c := &cluster{ruler: r, strong: order.dependent}
+	interval := cmp.Or(time.Duration(s.Interval), r.Interval)
+	c := &cluster{ruler: r, retention: g.retention, validFor: 4 * max(interval, resendDelay), strong: order.dependent}
 	return &instance{spec: s, cluster: c, Group: prom.NewGroup(prom.GroupOptions{
 		Name: s.Name, File: s.file, Rules: rules, Limit: s.Limit,
-		Interval: cmp.Or(time.Duration(s.Interval), r.Interval), QueryOffset: cmp.Or((*time.Duration)(s.QueryOffset), &r.QueryOffset),
+		Interval: interval, QueryOffset: cmp.Or((*time.Duration)(s.QueryOffset), &r.QueryOffset),
 		Opts: &prom.ManagerOptions{
 			QueryFunc: c.query, AppendableV2: c, NotifyFunc: c.notify, RuleConcurrencyController: order,
 			ExternalURL: r.ExternalURL, ResendDelay: resendDelay, Logger: r.Logger, Metrics: r.metrics.library,
 		},
 	})}
+}
+
+// install makes next the group's instance. A rule inherits the state of the one that had its name and
+// labels, and rules that share those are matched in order, as the library does it.
+func (g *group) install(next *instance) {
+	key := func(rule prom.Rule) string { return rule.Name() + rule.Labels().String() }
+	old := map[string][]*ruleState{}
+	for _, state := range g.states {
+		old[key(state.rule)] = append(old[key(state.rule)], state)
+	}
+	g.instance, g.states = next, nil
+	for _, rule := range next.Rules() {
+		state := new(ruleState)
+		if same := old[key(rule)]; len(same) > 0 {
+			state, old[key(rule)] = same[0], same[1:]
+		}
+		state.rule, state.query, state.footprint = rule, rule.Query().String(), footprintOf(rule)
+		g.states = append(g.states, state)
+	}
+}
+
+// show lets the API see the group's instance.
+func (g *group) show() {
+	shown := *g.shown.Load()
+	shown.instance = g.instance
+	g.shown.Store(&shown)
 }
 
 // dueAfter returns the first time after t at which the group is due. Groups are spread over their
@@ -89,12 +129,15 @@ func (in *instance) dueAfter(t time.Time) time.Time {
 }
 
 func (r *Ruler) startGroup(ctx context.Context, s *spec) *group {
-	g := &group{ruler: r, wanted: s, changes: make(chan *spec, 1), firing: map[string][]*prom.Alert{}}
+	g := &group{ruler: r, wanted: s, changes: make(chan *spec, 1)}
+	g.retention = &retention{ruler: r, account: r.retained.Scope()}
+	g.shown.Store(new(snapshot))
 	ctx, g.stop = context.WithCancel(ctx)
 	r.running.Go(func() {
 		defer g.stop()
-		g.instance = r.newInstance(s)
-		g.shown.Store(&snapshot{instance: g.instance})
+		defer g.account.Close()
+		g.install(g.newInstance(s))
+		g.show()
 		g.run(ctx)
 	})
 	return g
@@ -114,45 +157,82 @@ func (g *group) change(s *spec) {
 }
 
 func (g *group) run(ctx context.Context) {
-	began := time.Now()
-	due := g.dueAfter(began.Add(-handover))
-	_ = g.resume(ctx, due) // now, so that the API shows the alerts; if it fails, evaluate tries again
+	g.begin(ctx)
 	for {
 		select {
+		case <-time.After(g.step(ctx)):
 		case <-ctx.Done():
-			return
 		case s := <-g.changes:
 			if s == nil {
 				g.end(ctx)
 				return
 			}
-			previous := due.Add(-g.Interval())
+			previous := g.due.Add(-g.Interval())
 			g.replace(s)
-			due = g.dueAfter(previous)
-		case <-time.After(time.Until(due)):
-			if slack := max(2*handover, g.Interval()); time.Since(due) > slack {
-				next := g.dueAfter(time.Now().Add(-slack))
-				g.ruler.metrics.missed.Add(float64(next.Sub(due)/g.Interval()) * float64(len(g.Rules())))
-				due = next
-			}
-			// Alertmanager hears only of the last of the evaluations that are made up for.
-			g.silent = due.Add(g.Interval()).Before(began)
-			g.evaluate(ctx, due)
-			due = due.Add(g.Interval())
+			g.due = g.dueAfter(previous)
+		}
+		if ctx.Err() != nil {
+			return
 		}
 	}
 }
 
+// begin takes the group over at the present time.
+func (g *group) begin(ctx context.Context) {
+	g.began, _ = g.ruler.Query.Clocks()
+	g.due, g.evaluated = g.dueAfter(g.began.Add(-handover)), time.Time{}
+	_ = g.resume(ctx, g.due) // now, so that the API shows the alerts; if it fails, evaluate tries again
+}
+
+// step evaluates the group if it is due, and returns how long to wait for the next step. No wait is
+// longer than the group can make up for, since a clock may be corrected meanwhile.
+func (g *group) step(ctx context.Context) (wait time.Duration) {
+	now, later := g.ruler.Query.Clocks()
+	wentBack := func(clock time.Time) bool { return g.due.Sub(clock) > g.Interval()+clockTolerance }
+	switch {
+	case wentBack(later): // Both clocks say so: the stores have restarted with theirs set back.
+		g.begin(ctx)
+		return 0
+	case wentBack(now):
+		if err := g.ruler.clockProblem(); err != nil {
+			g.silent = false
+			g.conclude(ctx, err)
+		}
+		fallthrough
+	case now.Before(g.due):
+		return min(g.due.Sub(now), g.Interval(), handover)
+	}
+	if slack := max(2*handover, g.Interval()); now.Sub(g.due) > slack {
+		next := g.dueAfter(now.Add(-slack))
+		g.ruler.metrics.missed.Add(float64(next.Sub(g.due)/g.Interval()) * float64(len(g.states)))
+		g.due = next
+	}
+	// Alertmanager hears only of the last of the evaluations that are made up for.
+	g.silent = g.due.Add(g.Interval()).Before(g.began)
+	began := time.Now()
+	err := g.evaluate(ctx)
+	cpuSeconds := g.release()
+	if ctx.Err() != nil {
+		return 0
+	}
+	g.conclude(ctx, err)
+	took := time.Since(began)
+	g.shown.Store(&snapshot{g.instance, now, took, cpuSeconds})
+	g.ruler.metrics.cpu.Add(cpuSeconds)
+	g.ruler.metrics.durations.Observe((now.Sub(g.due) + took).Seconds())
+	g.due = g.due.Add(g.Interval())
+	return 0
+}
+
 // replace carries the state over to a new spec.
 func (g *group) replace(s *spec) {
-	next := g.ruler.newInstance(s)
+	next := g.newInstance(s)
 	next.CopyState(g.Group)
-	if g.instance = next; len(g.stored) > 0 {
+	g.install(next)
+	g.show()
+	if slices.ContainsFunc(g.states, func(r *ruleState) bool { return r.stored != nil }) {
 		g.evaluated = time.Time{} // What was read belongs to the old rules, so read it again.
 	}
-	shown := *g.shown.Load()
-	shown.instance = next
-	g.shown.Store(&shown)
 }
 
 // end marks the group's series as stale.
@@ -160,69 +240,57 @@ func (g *group) end(ctx context.Context) {
 	empty := *g.spec
 	empty.Rules = nil
 	g.replace(&empty)
-	defer g.release()
-	g.Eval(ctx, time.Now())
+	at, _ := g.ruler.Query.Clocks()
+	if afterLast := g.due.Add(time.Millisecond - g.Interval()); at.Before(afterLast) {
+		at = afterLast
+	}
+	g.Eval(ctx, at)
 }
 
-func (g *group) evaluate(ctx context.Context, at time.Time) {
-	began, m := time.Now(), g.ruler.metrics
-	var err error
-	if at.Sub(g.evaluated) > g.Interval() { // Another node may have evaluated what this one did not.
-		err = g.resume(ctx, at)
+// evaluate runs the rules at g.due. Each keeps its own error; the one returned says why none could run.
+func (g *group) evaluate(ctx context.Context) error {
+	defer g.settle()
+	if g.due.Sub(g.evaluated) > g.Interval() { // Another node may have evaluated what this one did not.
+		if err := g.resume(ctx, g.due); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		for rule := range g.stored {
-			// Data that came late may have hidden an alert from the replay.
-			if g.replay(ctx, rule, at, at) == nil {
-				delete(g.stored, rule)
+	for _, state := range g.states {
+		// Data that came late may have hidden an alert from the replay.
+		if state.stored != nil && g.replay(ctx, state, g.due, g.due) == nil {
+			state.stored = nil
+		}
+	}
+	g.Eval(ctx, g.due)
+	return nil
+}
+
+// conclude counts an evaluation, and notes which alerts fire. err, if any, is that of every rule.
+//
+// For a rule that has failed, it tells Alertmanager that the alerts of its last good evaluation still fire,
+// since Alertmanager resolves an alert that is not repeated.
+func (g *group) conclude(ctx context.Context, err error) {
+	g.ruler.metrics.evaluations.Add(float64(len(g.states)))
+	for _, state := range g.states {
+		if err != nil {
+			state.rule.SetHealth(prom.HealthBad)
+			state.rule.SetLastError(err)
+		}
+		if err := state.rule.LastError(); err != nil {
+			g.ruler.metrics.failures.Inc()
+			if _, onlyWriteFailed := errors.AsType[writeError](err); !onlyWriteFailed {
+				g.notify(ctx, state.query, state.firing...)
+				continue
 			}
 		}
-		g.Eval(ctx, at)
-	}
-	cpuSeconds := g.release()
-	if ctx.Err() != nil {
-		return
-	}
-	for _, rule := range g.Rules() {
-		if err != nil {
-			rule.SetHealth(prom.HealthBad)
-			rule.SetLastError(err)
-		}
-		if rule.LastError() != nil {
-			m.failures.Inc()
-		}
-		_, onlyWriteFailed := errors.AsType[writeError](rule.LastError())
-		succeeded := rule.LastError() == nil || onlyWriteFailed
-		if succeeded {
-			g.evaluated = at
-		}
-		if rule, ok := rule.(*prom.AlertingRule); ok {
-			g.keepFiring(ctx, rule, at, succeeded)
+		g.evaluated = g.due
+		if rule, ok := state.rule.(*prom.AlertingRule); ok {
+			state.firing = slices.DeleteFunc(rule.ActiveAlerts(), func(a *prom.Alert) bool { return a.State != prom.StateFiring })
+			if g.silent {
+				markUnsent(rule)
+			}
 		}
 	}
-	g.shown.Store(&snapshot{g.instance, began, time.Since(began), cpuSeconds})
-	m.evaluations.Add(float64(len(g.Rules())))
-	m.cpu.Add(cpuSeconds)
-	m.durations.Observe(time.Since(at).Seconds())
-}
-
-func ruleKey(rule prom.Rule) string { return rule.Name() + rule.Labels().String() }
-
-// keepFiring notes which alerts fire. If the rule has failed, it tells Alertmanager that those
-// of its last good evaluation still do, since Alertmanager resolves an alert that is not repeated.
-func (g *group) keepFiring(ctx context.Context, rule *prom.AlertingRule, at time.Time, succeeded bool) {
-	key := ruleKey(rule)
-	if succeeded {
-		g.firing[key] = slices.DeleteFunc(rule.ActiveAlerts(), func(a *prom.Alert) bool { return a.State != prom.StateFiring })
-		if g.silent {
-			markUnsent(rule)
-		}
-		return
-	}
-	for _, alert := range g.firing[key] {
-		alert.ValidUntil = at.Add(4 * max(g.Interval(), resendDelay))
-	}
-	g.notify(ctx, rule.Query().String(), g.firing[key]...)
 }
 
 func markUnsent(rule *prom.AlertingRule) {

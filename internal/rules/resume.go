@@ -48,34 +48,45 @@ func (g *group) resume(ctx context.Context, next time.Time) error {
 	case err != nil:
 		return err
 	}
+	if err := g.reserve(stored.bytes()); err != nil {
+		return err
+	}
+	defer g.settle()
 	silent := g.silent
-	g.instance, g.stored = g.ruler.newInstance(g.spec), map[*prom.AlertingRule]storedAlerts{}
-	g.silent, g.readOnly = true, true
-	defer func() { g.silent, g.readOnly = silent, false }()
+	fresh := g.newInstance(g.spec)
+	fresh.silent, fresh.readOnly = true, true
+	defer func() { fresh.silent, fresh.readOnly = silent, false }()
+	g.install(fresh)
 
-	for _, rule := range g.AlertingRules() {
+	for _, state := range g.states {
+		state.stored = nil
+		rule, ok := state.rule.(*prom.AlertingRule)
+		if !ok {
+			continue
+		}
 		own := stored.of(rule, next.Sub(last)-g.Interval())
 		if len(own) == 0 {
 			continue
 		}
-		g.stored[rule] = own
-		g.inheritFiring(rule)
+		state.inherit(own, rule.HoldDuration())
 		steps := (rule.KeepFiringFor() + g.Interval() - 1) / g.Interval()
 		for at := last.Add(-steps * g.Interval()); !at.After(last); at = at.Add(g.Interval()) {
-			if err := g.replay(ctx, rule, at, next); err != nil {
-				break // keepFiring holds the alerts until the rule works again.
+			if err := g.replay(ctx, state, at, next); err != nil {
+				break // conclude holds the alerts until the rule works again.
 			}
 			g.release()
 		}
 	}
 	g.Eval(ctx, last)
 	g.release()
-	for _, rule := range g.AlertingRules() {
-		g.correct(rule, next)
-		markUnsent(rule)
+	for _, state := range g.states {
+		if rule, ok := state.rule.(*prom.AlertingRule); ok {
+			state.stored.correct(rule, next)
+			markUnsent(rule)
+		}
 	}
 	g.evaluated = next.Add(-g.Interval())
-	g.shown.Store(&snapshot{instance: g.instance})
+	g.show()
 	return nil
 }
 
@@ -139,33 +150,33 @@ func (all storedAlerts) of(rule *prom.AlertingRule, outage time.Duration) stored
 	return own
 }
 
-// inheritFiring counts the stored alerts as those of the rule's last good evaluation.
-func (g *group) inheritFiring(rule *prom.AlertingRule) {
+// inherit counts the stored alerts as those of the rule's last good evaluation. hold is its `for`.
+func (r *ruleState) inherit(stored storedAlerts, hold time.Duration) {
 	annotations := map[uint64]labels.Labels{}
-	for _, known := range g.firing[ruleKey(rule)] {
+	for _, known := range r.firing {
 		annotations[known.Labels.Hash()] = known.Annotations
 	}
-	var firing []*prom.Alert
-	for hash, alert := range g.stored[rule] {
+	r.stored, r.firing = stored, nil
+	for hash, alert := range stored {
 		if alert.firing {
-			firing = append(firing, &prom.Alert{Labels: alert.labels, Annotations: annotations[hash], FiredAt: alert.activeAt.Add(rule.HoldDuration())})
+			r.firing = append(r.firing, &prom.Alert{Labels: alert.labels, Annotations: annotations[hash], FiredAt: alert.activeAt.Add(hold)})
 		}
 	}
-	g.firing[ruleKey(rule)] = firing
 }
 
-// replay evaluates one rule, and neither writes nor notifies.
-func (g *group) replay(ctx context.Context, rule *prom.AlertingRule, at, next time.Time) error {
+// replay evaluates one alerting rule, and neither writes nor notifies.
+func (g *group) replay(ctx context.Context, state *ruleState, at, next time.Time) error {
+	rule := state.rule.(*prom.AlertingRule)
 	_, err := rule.Eval(ctx, g.QueryOffset(), at, g.query, g.ruler.ExternalURL, g.Limit())
-	g.correct(rule, next)
+	state.stored.correct(rule, next)
 	return err
 }
 
 // correct gives each alert that a replay has found the history that was stored for it. An alert with
 // no stored history becomes active at next.
-func (g *group) correct(rule *prom.AlertingRule, next time.Time) {
+func (all storedAlerts) correct(rule *prom.AlertingRule, next time.Time) {
 	rule.ForEachActiveAlert(func(a *prom.Alert) {
-		stored, ok := g.stored[rule][a.Labels.Hash()]
+		stored, ok := all[a.Labels.Hash()]
 		switch {
 		case a.State == prom.StateInactive:
 		case !ok:

@@ -5,6 +5,10 @@
 // samples, which count once. No node holds state that matters: whoever takes over a group
 // rebuilds its alerts from the series that the last owner wrote. A failed evaluation never resolves an alert.
 //
+// The node's wall clock and the shards' clock may disagree. A rule is evaluated only once the earlier has
+// reached its time, since a result from the future would be stored for good. An alert is valid from the
+// later, so that Alertmanager does not find it expired.
+//
 // Prometheus's libraries parse the files, evaluate each rule, expand templates and send notifications.
 // This package decides where and when:
 //
@@ -14,12 +18,14 @@
 //	batches.go   which of its rules may run at once
 //	resume.go    taking over from another node
 //	cluster.go   the reads and writes of a rule
+//	memory.go    the budget for what groups keep between evaluations
 //	status.go    the state of all groups, from all nodes
 package rules
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/url"
@@ -77,6 +83,8 @@ const (
 	maxQueries = 1024
 	// maxResumes bounds the groups that it takes over at once.
 	maxResumes = 32
+	// clockTolerance is how far apart two clocks may be before that counts as a jump.
+	clockTolerance = 5 * time.Second
 )
 
 // A Ruler evaluates one query node's share of the groups.
@@ -84,7 +92,8 @@ type Ruler struct {
 	Config
 	notifier         *notifier.Manager
 	metrics          metrics
-	queries, resumes chan struct{} // semaphores
+	queries, resumes chan struct{}   // semaphores
+	retained         *budget.Account // what all groups keep between evaluations
 	files            files
 	members          map[string]*member // the other query nodes; only run uses it
 
@@ -130,8 +139,9 @@ func Start(config Config) (r *Ruler, err error) {
 	r = &Ruler{
 		Config: config, metrics: newMetrics(config.Registerer),
 		queries: make(chan struct{}, maxQueries), resumes: make(chan struct{}, maxResumes),
-		files:   files{patterns: config.Files, parser: config.Parser, logger: config.Logger},
-		members: map[string]*member{}, groups: map[uint64]*group{},
+		retained: config.Pool.Open().WithQuota(config.Pool.Size() / retainedShare),
+		files:    files{patterns: config.Files, parser: config.Parser, logger: config.Logger},
+		members:  map[string]*member{}, groups: map[uint64]*group{},
 	}
 	if r.loaded, err = r.files.loadIfChanged(); err != nil {
 		return nil, err
@@ -180,6 +190,15 @@ func (r *Ruler) reload() {
 		r.loaded, r.problem = set, nil
 		r.metrics.filesBad.Set(0)
 	}
+}
+
+// clockProblem returns an error while the wall clock and the shards' clock disagree.
+func (r *Ruler) clockProblem() error {
+	if earlier, later := r.Query.Clocks(); later.Sub(earlier) > clockTolerance {
+		return fmt.Errorf("the wall clock of %s and the shards' clocks are %s apart, and rules go by the earlier: "+
+			"set the wall clock right or, if it is right, restart all stores at once", r.Name, later.Sub(earlier).Round(time.Second))
+	}
+	return nil
 }
 
 // assign starts, changes and stops groups, so that this node runs those that it owns.

@@ -77,8 +77,8 @@ type Alert struct {
 
 // A report is one node's groups.
 type report struct {
-	Groups  []GroupStatus
-	Problem string // with its files
+	Groups   []GroupStatus
+	Warnings []string
 }
 
 // Status returns the groups of the whole cluster, by file and name, and warns of what is missing.
@@ -103,10 +103,8 @@ func (r *Ruler) Status(ctx context.Context, f Filter, account *budget.Account) (
 			return nil, nil, failures[i]
 		case failures[i] != nil:
 			warnings = append(warnings, fmt.Sprintf("the groups of %s are missing, and will move if it stays silent: %v", node, failures[i]))
-		case reports[i].Problem != "":
-			warnings = append(warnings, fmt.Sprintf("%s refused its rule files, and its old rules go on: %s", node, reports[i].Problem))
 		}
-		groups = append(groups, reports[i].Groups...)
+		groups, warnings = append(groups, reports[i].Groups...), append(warnings, reports[i].Warnings...)
 	}
 	// While a group moves, two nodes have it. The later evaluation counts.
 	slices.SortFunc(groups, func(a, b GroupStatus) int {
@@ -156,14 +154,17 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 	r.mu.Lock()
 	groups := slices.Collect(maps.Values(r.groups))
 	if r.problem != nil {
-		own.Problem = r.problem.Error()
+		own.Warnings = append(own.Warnings, fmt.Sprintf("%s refused its rule files, and its old rules go on: %v", r.Name, r.problem))
 	}
 	r.mu.Unlock()
+	if err := r.clockProblem(); err != nil && len(groups) > 0 {
+		own.Warnings = append(own.Warnings, err.Error())
+	}
 
 	among := func(wanted []string, name string) bool { return len(wanted) == 0 || slices.Contains(wanted, name) }
 	for _, g := range groups {
 		s := g.shown.Load()
-		if s == nil || !among(f.Files, s.File()) || !among(f.Groups, s.Name()) {
+		if s.instance == nil || !among(f.Files, s.File()) || !among(f.Groups, s.Name()) {
 			continue
 		}
 		status := GroupStatus{

@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -237,6 +240,140 @@ func TestAnAlertStaysFiringInAlertmanager(t *testing.T) {
 	require.Equal(t, began, activeAt(survivor))
 	survivor.Write(harness.Sample(time.Now(), 0, "full", "disk", "sda")).OK()
 	require.Eventually(t, func() bool { return len(firing()) == 0 }, harness.Patience, 50*time.Millisecond)
+}
+
+// A receiver stands in for Alertmanager.
+type receiver struct {
+	URL string
+
+	mu       sync.Mutex
+	heard    map[string]time.Time // when each alert's name was last sent
+	resolved []string             // the alerts that had ended by the time that they were sent
+}
+
+func newReceiver(t *testing.T) *receiver {
+	r := &receiver{heard: map[string]time.Time{}}
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var alerts []model.Alert
+		_ = json.NewDecoder(request.Body).Decode(&alerts) // A node that is stopping may send half a message.
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, a := range alerts {
+			if r.heard[a.Name()] = time.Now(); a.Resolved() {
+				r.resolved = append(r.resolved, a.String())
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	r.URL = server.URL
+	return r
+}
+
+// awaitFiring waits until an alert is sent again, and requires that none has ever been resolved.
+func (r *receiver) awaitFiring(t *testing.T, name string, since time.Time) {
+	t.Helper()
+	harness.Eventually(t, func() error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.Empty(t, r.resolved)
+		if r.heard[name].Before(since) {
+			return fmt.Errorf("%s was last sent at %v", name, r.heard[name])
+		}
+		return nil
+	})
+}
+
+func TestRulesOutlastJumpsOfWallClocks(t *testing.T) {
+	t.Parallel()
+	manager := newReceiver(t)
+	c := harness.UpShifted(t, "--stores", "3", "--queries", "1", "--alertmanager-url", manager.URL, "--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [
+		{record: seen, expr: 'count(x) or vector(0)'}, {alert: Steady, expr: x}]}]`))
+	// x is within the lookback for the next five minutes, so an evaluation beyond them records 0 and resolves the alert.
+	c.Write(harness.Sample(time.Now(), 1, "x")).OK()
+	manager.awaitFiring(t, "Steady", time.Now())
+	began := time.Now()
+
+	all := []string{"query-0", "store-0", "store-1", "store-2"}
+	for _, jump := range []struct {
+		by    time.Duration
+		nodes []string
+		stops bool // whether the rules fail meanwhile
+	}{
+		{6 * time.Minute, all, false},
+		{8760 * time.Hour, all, false},
+		{-10 * time.Minute, all, true},
+		{6 * time.Minute, all[:1], true},
+	} {
+		c.ShiftClocks(jump.by, jump.nodes...)
+		harness.Eventually(t, func() error {
+			if body := c.Get("/api/v1/rules").Body; !strings.Contains(body, "rules go by the earlier") {
+				return fmt.Errorf("nothing warns of a jump by %v: %s", jump.by, body)
+			}
+			return nil
+		})
+		since := time.Now()
+		if jump.stops {
+			awaitGroup(t, c.Client, func(g rules.GroupStatus) bool { return strings.Contains(g.Rules[1].LastError, "clock") })
+			manager.awaitFiring(t, "Steady", time.Now())
+		} else {
+			awaitGroup(t, c.Client, func(g rules.GroupStatus) bool { return g.LastEvaluation.After(since) && g.Rules[1].Health == "ok" })
+		}
+		c.ShiftClocks(0, jump.nodes...)
+		awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(seen) > %d)", time.Now().Unix()+1), 1)
+	}
+
+	manager.awaitFiring(t, "Steady", began)
+	for _, s := range c.Strong().Query("seen[2h]", time.Now().Add(time.Hour)).OK().Matrix()[0].Values {
+		require.True(t, s.Timestamp.Time().Before(time.Now()), "%v is in the future", s)
+		require.True(t, s.Value == 1 || s.Timestamp.Time().Before(began), "%v is wrong", s)
+	}
+}
+
+// Each flood fits in the node's memory, but all of them do not.
+func TestAlertsBeyondTheBudgetFailTheirRule(t *testing.T) {
+	t.Parallel()
+	const floods, targets = 12, 3000
+	text := "groups:\n- {name: small, interval: 1s, rules: [{alert: Few, expr: count(up == 0)}]}\n"
+	for i := range floods {
+		text += fmt.Sprintf("- {name: flood%d, interval: 5s, rules: [{alert: Down%[1]d, expr: up == 0}]}\n", i)
+	}
+	manager := newReceiver(t)
+	c := harness.Up(t, "--stores", "3", "--queries", "1", "--query-memory-limit", "128MiB", "--rule-files", file(t, "%s", text), "--alertmanager-url", manager.URL)
+	setUp := func(up float64) {
+		series, now := make([]prompb.TimeSeries, targets), time.Now()
+		for i := range series {
+			series[i] = harness.Sample(now, up, "up", "instance", fmt.Sprint(i))
+		}
+		harness.Eventually(t, func() error { return c.Write(series...).Err() })
+	}
+	awaitRules := func(ok func(firing, refused, healthy int) bool) {
+		t.Helper()
+		harness.Eventually(t, func() error {
+			groups, err := ruleGroups(c.Client, "exclude_alerts", "true")
+			var firing, refused, healthy int
+			for _, g := range groups {
+				switch rule := g.Rules[0]; {
+				case strings.Contains(rule.LastError, "alerts and series need"):
+					refused++
+				case rule.Health == "ok" && rule.State == "firing":
+					firing++
+				case rule.Health == "ok":
+					healthy++
+				}
+			}
+			if !ok(firing, refused, healthy) {
+				return fmt.Errorf("%d groups fire, %d are refused and %d are quiet: %v", firing, refused, healthy, err)
+			}
+			return nil
+		})
+	}
+	setUp(0)
+	awaitRules(func(firing, refused, _ int) bool { return firing >= 2 && refused > 0 && firing+refused == floods+1 })
+	awaitValue(t, c.Client, `count(ALERTS{alertname="Few"})`, 1)
+	manager.awaitFiring(t, "Few", time.Time{}.Add(1))
+
+	setUp(1)
+	awaitRules(func(_, _, healthy int) bool { return healthy == floods+1 })
 }
 
 func TestRuleFilesAreFollowed(t *testing.T) {

@@ -22,6 +22,7 @@ type View struct {
 
 	sealHeard int64 // Changes has every remote write at or before this sample time
 	built     time.Time
+	clock     time.Time     // the median of the shards' clocks when it was built, or zero if none is known
 	skew      time.Duration // how far this node's clock is ahead of the stores'
 }
 

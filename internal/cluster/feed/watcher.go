@@ -66,6 +66,8 @@ type store struct {
 	skew     time.Duration
 	problem  error
 
+	clock, clockAt time.Time // the last reading of a shard's clock that it gave, and when that came
+
 	ignoredFlags []string
 }
 
@@ -191,8 +193,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		if !replica.Serving {
 			continue
 		}
+		s.clock, s.clockAt = time.UnixMilli(replica.SafeTime+replica.Lag), s.heardAt
 		// Where a store's two clocks disagree, either may be right.
-		if skew := wall.Sub(time.UnixMilli(replica.SafeTime + replica.Lag)); skew.Abs() < s.skew.Abs() {
+		if skew := wall.Sub(s.clock); skew.Abs() < s.skew.Abs() {
 			s.skew = skew
 		}
 		w.ledger.limitBy(replica, sent, s.heardAt)
@@ -231,6 +234,21 @@ func (w *Watcher) Holders(shard int) []string {
 	return names
 }
 
+// Clocks reads this node's wall clock and the shards' clock, which follows no jump and runs on while the
+// stores are silent. When the two disagree, either may be right, so a decision should go by the one that does
+// no harm if it is wrong. Until a store has told its time, both are the wall clock.
+func (w *Watcher) Clocks() (earlier, later time.Time) {
+	v, wall := w.View(), w.now().Round(0)
+	switch shards := v.clock.Add(time.Since(v.built)); {
+	case v.clock.IsZero():
+		return wall, wall
+	case wall.Before(shards):
+		return wall, shards
+	default:
+		return shards, wall
+	}
+}
+
 // View returns what is known now, give or take viewLife.
 func (w *Watcher) View() *View {
 	w.mu.Lock()
@@ -249,7 +267,11 @@ func (w *Watcher) build(now time.Time) *View {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
 	}
 	var skews []time.Duration
+	clocks := make([]int64, 0, len(w.stores))
 	for _, s := range w.stores {
+		if !s.clock.IsZero() {
+			clocks = append(clocks, s.clock.Add(now.Sub(s.clockAt)).UnixMilli())
+		}
 		alive := now.Before(s.leased)
 		if alive && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Serving }) {
 			skews = append(skews, s.skew)
@@ -281,6 +303,9 @@ func (w *Watcher) build(now time.Time) *View {
 	v.Seal, v.SealBound = w.seal(common, now)
 	if slices.Sort(skews); len(skews) > 0 {
 		v.skew = skews[len(skews)/2]
+	}
+	if slices.Sort(clocks); len(clocks) > 0 {
+		v.clock = time.UnixMilli(clocks[len(clocks)/2])
 	}
 	return v
 }

@@ -62,6 +62,7 @@ type Config struct {
 	Peers      *transport.Peers
 	Server     *transport.Server
 	Pool       *budget.Pool
+	Now        func() time.Time // by which entries age
 	Logger     *slog.Logger
 }
 
@@ -111,12 +112,12 @@ func (t *Table) Close() {
 	t.running.Wait()
 }
 
-func today() int64 { return time.Now().Unix() / day }
+func (t *Table) today() int64 { return t.config.Now().Unix() / day }
 
 // Report notes that a sender has given an entry. It keeps no reference to the entry's strings.
 func (t *Table) Report(e Entry) {
 	if t != nil && e.Name != "" && e.size() <= entryBytes+longest {
-		t.add(e, today())
+		t.add(e, t.today())
 	}
 }
 
@@ -146,9 +147,9 @@ func (t *Table) add(e Entry, day int64) {
 func (t *Table) expire() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	oldest := today() - keptDays
+	oldest := t.today() - keptDays
 	if t.bytes > t.config.Bytes/8*7 {
-		oldest = today() - 1
+		oldest = t.today() - 1
 	}
 	for e, day := range t.days {
 		if day < oldest {
@@ -194,7 +195,7 @@ func (t *Table) merge(text []byte) (version uint64, err error) {
 		return 0, err
 	}
 	for _, e := range s.Entries {
-		if day := min(e.Day, today()); day > 0 { // A wrong clock must not keep it for ever.
+		if day := min(e.Day, t.today()); day > 0 { // A wrong clock must not keep it for ever.
 			t.add(e.Entry, day)
 		}
 	}
