@@ -40,6 +40,10 @@ It costs this:
 
 - `sum(avg_over_time(x[1d]))` of fractions, and any comparison with a threshold other than 0, cost by the window's length. Without AVX-512 they fold one window at a time.
 - The store prices a mean that may not slide as a fold, though one of whole numbers is far cheaper. The index does not say which series are whole.
+  Three such shapes take 0.12 to 0.20 of their price, so they queue later and meet `--max-query-cpu` sooner than they need to.
+- Of the 15 shapes that have these functions over long windows, two are slower: `sum(predict_linear($pushed400[30m], 3600))` went from 31 to 49 ms of CPU, and
+  `sum(avg_over_time(rate($jittered400[5m])[1d:5m]))` from 27 to 46. The others are within 17% either way, and the geometric mean is up by 6%
+  (one run of `fanout-lab cost --dir DIR --beside OTHER_DIR`, with `--only` naming those shapes, on `kinds` with three stores).
 
 Every thirteenth world of the fuzzer now has ill-conditioned gauges, scraped each second. With sliding forced on, 28 of the first such world's 250 queries fail.
 
