@@ -37,7 +37,7 @@ so the replica recovers, drops its Raft state, and starts again from its disk.
 
 A changed Raft message is sometimes still well formed, and is believed. With `-malformed.only '^raft$' -malformed.copies 40`, no store panicked, but in four of six seeds
 (4 to 7, of 3 to 8) a shard stopped and said that two of its disks were gone. The likely cause is a false report of a commit, which [032](032-stop-on-the-evidence-of-a-commit.md) takes as evidence of a loss.
-`fanout recover` did not revive it within 30 s, and stopping all stores at once before the restart did not prevent it. **This is not mended,** and the test fails when it happens.
+`fanout recover` did not revive it within 30 s, and stopping all stores at once before the restart did not prevent it. [037](037-repair-the-disk-then-run-plain-raft.md) has the two causes, which were mended in `31f4cfa`.
 
 ## What it costs
 

@@ -8,6 +8,7 @@ there is no 019: that number was skipped.
 | --- | --- |
 | [001](001-shard-by-labels-without-the-name.md) | Shard by a hash of the labels, without the name |
 | [004](004-the-baseline.md) | Measure everything against a whole, slow first version |
+| [051](051-measure-every-shape-on-the-same-data.md) | Measure every shape of query, with all subjects holding the same untidy data |
 | [052](052-lay-packages-out-by-role.md) | Lay the packages out by role, and return what a cached value rests on |
 | [017](017-stateless-dataset-and-batched-oracle.md) | Generate samples without state, and judge answers by Prometheus's engine in batches |
 
