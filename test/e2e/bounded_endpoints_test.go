@@ -129,6 +129,7 @@ func TestBoundedLongLabels(t *testing.T) {
 		"tsdb of a few": func() harness.Response { return c.Get("/api/v1/status/tsdb", "match[]", few, "limit", "10000") },
 		"tsdb of all":   func() harness.Response { return c.Get("/api/v1/status/tsdb") },
 		"federate":      func() harness.Response { return protoText.Get("/federate", "match[]", `long{batch=~"1?[0-5]"}`) },
+		"raw samples":   func() harness.Response { return c.Get("/federate", "match[]", "long") },
 		"long Accept":   func() harness.Response { return longAccept.Get("/federate") },
 	} {
 		t.Run(name, func(t *testing.T) {

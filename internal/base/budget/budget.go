@@ -9,6 +9,7 @@ package budget
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -28,6 +29,8 @@ type Pool struct {
 	size      int64
 	used      atomic.Int64
 	unchecked atomic.Int64 // bytes reserved since collectFor was last called
+	// collecting is locked while collectFor waits for the collector.
+	collecting sync.RWMutex
 }
 
 // NewPool returns a pool of size bytes. Refusals name the node.
@@ -121,6 +124,8 @@ func (a *Account) Reserve(n int64) error {
 	case a.pool.unchecked.Add(n) >= a.pool.size/64:
 		a.pool.unchecked.Store(0)
 		a.pool.collectFor(n)
+	case held >= a.pool.size/64:
+		a.pool.awaitCollection()
 	}
 	if err != nil {
 		a.used.Add(-n)

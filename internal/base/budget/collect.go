@@ -10,9 +10,22 @@ import (
 // pool may still be uncollected garbage, and the collector's own limit is soft: on a busy machine it
 // falls behind.
 func (p *Pool) collectFor(n int64) {
-	if p.Ceiling > 0 && runtimeBytes()+n > p.Ceiling {
+	over := func() bool { return p.Ceiling > 0 && runtimeBytes()+n > p.Ceiling }
+	if !over() {
+		return
+	}
+	p.collecting.Lock()
+	defer p.collecting.Unlock()
+	if over() {
 		debug.FreeOSMemory()
 	}
+}
+
+// awaitCollection holds a large request back while collectFor waits. Otherwise a dozen of them would
+// go on making garbage, each until its own turn to look at the ceiling.
+func (p *Pool) awaitCollection() {
+	p.collecting.RLock()
+	defer p.collecting.RUnlock()
 }
 
 // runtimeBytes returns the memory that the Go runtime holds, garbage included.

@@ -17,9 +17,16 @@ import (
 
 // AppendSamples appends the record of one series, or nothing if it has no samples. record's capacity is reserved from account.
 func AppendSamples(record []byte, l labels.Labels, it chunkenc.Iterator, account *budget.Account) (_ []byte, err error) {
-	var e wire.Encoder // one sample, and before the first the labels
+	const framing = 64
+	start := len(record)
+	if record, err = budget.Grow(account, record, int(l.ByteSize())+framing); err != nil {
+		return nil, err
+	}
+	head := wire.Encoder{B: record}
+	head.Labels(l)
+	record = head.B
+	var e wire.Encoder // one sample
 	var h *histogram.FloatHistogram
-	e.Labels(l)
 	for kind, last := it.Next(), int64(0); kind != chunkenc.ValNone; kind = it.Next() {
 		e.Varint(it.AtT() - last)
 		last = it.AtT()
@@ -34,6 +41,9 @@ func AppendSamples(record []byte, l labels.Labels, it chunkenc.Iterator, account
 			return nil, err
 		}
 		record, e.B = append(record, e.B...), e.B[:0]
+	}
+	if len(record) == len(head.B) { // It has no samples.
+		record = record[:start]
 	}
 	return record, it.Err()
 }
