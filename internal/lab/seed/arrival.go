@@ -57,7 +57,7 @@ func (s Seeder) flushes(series []dataset.Series) []samples.Flush {
 	var live int64
 	for i, f := range flushes {
 		live += change[i]
-		flushes[i].Samples = live * (f.MaxT - f.MinT + 1) / dataset.Interval
+		flushes[i].Series, flushes[i].Samples = int(live), live*(f.MaxT-f.MinT+1)/dataset.Interval
 	}
 	return flushes
 }

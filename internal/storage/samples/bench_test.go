@@ -26,7 +26,8 @@ type benchShard struct {
 	ids    []ID
 
 	samples, scrapes                   int
-	headBytes                          int64 // summed over the scrapes
+	headBytes, diskBytes               int64 // summed over the scrapes
+	mergedBytes                        int64
 	appending, cutting, flush, merging time.Duration
 }
 
@@ -47,6 +48,7 @@ func newBenchShard(b *testing.B) *benchShard {
 	}
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(s.ids), func(i, j int) { s.ids[i], s.ids[j] = s.ids[j], s.ids[i] })
 	checkpoint(b, s.DB, 0)
+	s.writer.head.fill = cutFill // not drawn at random, so that runs compare
 	return s
 }
 
@@ -82,11 +84,16 @@ func (s *benchShard) run(b *testing.B, millis int64) {
 				}
 			}
 		})
-		s.scrapes, s.headBytes = s.scrapes+1, s.headBytes+s.Stats().HeadBytes
+		stats := s.Stats()
+		s.scrapes, s.headBytes, s.diskBytes = s.scrapes+1, s.headBytes+stats.HeadBytes, s.diskBytes+stats.DiskBytes
 		if s.Due() {
 			timed(&s.cutting, func() { s.Cut(Checkpoint{}) })
 			timed(&s.flush, func() { require.NoError(b, s.Flush()) })
+			flushed := s.layout.Load().blocks
 			timed(&s.merging, func() { require.NoError(b, s.compact(b.Context())) })
+			if blocks := s.layout.Load().blocks; len(blocks) < len(flushed) {
+				s.mergedBytes += blocks[len(blocks)-1].Size()
+			}
 		}
 	}
 }
@@ -102,6 +109,8 @@ func BenchmarkWrite(b *testing.B) {
 	b.ReportMetric(float64(s.merging)/float64(s.samples), "compact-ns/sample")
 	b.ReportMetric(s.cutting.Seconds()*1000/float64(s.flushes.Load()-1), "ms/cut")
 	b.ReportMetric(float64(s.headBytes)/float64(s.scrapes*len(s.ids)), "head-B/series")
+	b.ReportMetric(float64(s.diskBytes)/float64(s.scrapes*len(s.ids)), "mean-disk-B/series")
+	b.ReportMetric(float64(s.mergedBytes)/float64(s.samples), "merged-B/sample")
 	b.ReportMetric(float64(s.Stats().DiskBytes)/float64(s.samples), "disk-B/sample")
 }
 

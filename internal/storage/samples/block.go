@@ -45,6 +45,7 @@ type block struct {
 	data    []byte  // checked as it is read
 	entries []entry // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
 	ids     []ID    // beside entries
+	series  int     // in the directory
 	flush   int     // the count of flushes since Open when its newest sample was written
 }
 
@@ -99,11 +100,13 @@ func openBlock(path string) (*block, error) {
 			return nil, err
 		}
 	}
+	firsts := mapped.Cast[uint32](f.Section(4))
 	return &block{
 		File:        f,
+		series:      len(firsts),
 		data:        f.Section(0),
 		entries:     mapped.Cast[entry](f.Section(1)),
-		directory:   directory{mapped.Cast[ID](f.Section(2)), mapped.Cast[directoryPage](f.Section(3)), mapped.Cast[uint32](f.Section(4))},
+		directory:   directory{mapped.Cast[ID](f.Section(2)), mapped.Cast[directoryPage](f.Section(3)), firsts},
 		blockHeader: mapped.Cast[blockHeader](f.Section(5))[0],
 		ids:         mapped.Cast[ID](f.Section(6)),
 	}, nil

@@ -6,7 +6,8 @@ import "slices"
 // time order, a Builder works out where compaction would have left the files' edges.
 type Flush struct {
 	MinT, MaxT int64 // of its samples
-	Samples    int64 // only the ratios between flushes matter
+	Samples    int64
+	Series     int // that have those samples
 	NewSeries  int
 }
 
@@ -14,7 +15,7 @@ type Flush struct {
 const typicalQuietFlushes = 16
 
 // blockEnds returns the last time of each block that is left after the flushes.
-// It runs compaction's own choices on blocks that have nothing but a header.
+// It runs compaction's own choices on blocks that have nothing but their sizes.
 func blockEnds(flushes []Flush) (ends []int64) {
 	var blocks []*block
 	for n, f := range flushes {
@@ -22,13 +23,13 @@ func blockEnds(flushes []Flush) (ends []int64) {
 			day := floorTo(from, dayMillis)
 			to := min(f.MaxT, day+dayMillis-1)
 			share := max(1, f.Samples*(to-from+1)/(f.MaxT-f.MinT+1))
-			blocks = append(blocks, &block{blockHeader: blockHeader{day, from, to, share}, flush: n})
+			blocks = append(blocks, &block{blockHeader: blockHeader{day, from, to, share}, series: f.Series, flush: n})
 			from = to + 1
 		}
 		for inputs := pickMerge(blocks, n-typicalQuietFlushes); inputs != nil; inputs = pickMerge(blocks, n-typicalQuietFlushes) {
 			merged := inputs[len(inputs)-1]
 			for _, b := range inputs[:len(inputs)-1] {
-				merged.samples += b.samples
+				merged.samples, merged.series = merged.samples+b.samples, max(merged.series, b.series)
 			}
 			first := slices.Index(blocks, inputs[0])
 			blocks = slices.Delete(blocks, first, first+len(inputs)-1)

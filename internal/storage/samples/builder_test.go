@@ -62,6 +62,7 @@ func TestBuilderLeavesTheFilesThatTheWritePathWould(t *testing.T) {
 			}
 		}
 		checkpoint(t, live, 0)
+		f.Series = len(all)
 		plan = append(plan, f)
 	}
 

@@ -144,7 +144,7 @@ func replaced[T comparable](list, inputs []T, outputs ...T) (_ []T, found bool) 
 // pickMerge returns blocks to merge, the newest days first, or nil.
 //
 // A day that has had no write since flush number quiet is merged into one block. In any other day, a
-// block is merged with all that came after it once those are nearly as large. So a day has a
+// block is merged with all that came after it once those are a good part of its size. So a day has a
 // logarithmic number of blocks, the shortest at its end, and a sample is rewritten a logarithmic
 // number of times.
 func pickMerge(blocks []*block, quiet int) []*block {
@@ -153,7 +153,7 @@ func pickMerge(blocks []*block, quiet int) []*block {
 		first := slices.IndexFunc(blocks, func(b *block) bool { return b.day == newest.day })
 		day, from, after := blocks[first:], -1, int64(0)
 		for i, b := range slices.Backward(day) {
-			if after > 0 && (newest.flush <= quiet || 4*b.samples <= 5*after) {
+			if after > 0 && (newest.flush <= quiet || b.worthMerging(after)) {
 				from = i
 			}
 			after += b.samples
@@ -164,6 +164,18 @@ func pickMerge(blocks []*block, quiet int) []*block {
 		blocks = blocks[:first]
 	}
 	return nil
+}
+
+// worthMerging reports whether to rewrite a block along with so many samples that came after it.
+// As a rule they must be nearly as many as its own. But each series takes an entry, a header and a
+// whole frame in a block, however few samples it has, and so two short blocks are about twice the size
+// of one that has both. Those are merged sooner, though not for a trickle of samples.
+func (b *block) worthMerging(after int64) bool {
+	const shortSamples = 128 // for each series: two frames of a chunk
+	if b.samples+after <= shortSamples*int64(b.series) {
+		return b.samples <= 7*after
+	}
+	return 4*b.samples <= 5*after
 }
 
 // mergeBlocks replaces consecutive blocks of one day by one. Their series

@@ -213,6 +213,24 @@ func TestChurnLevelsOff(t *testing.T) {
 	require.Equal(t, Stats{}, db.Stats())
 }
 
+func TestShortBlocksAreMergedSoonerButNotForATrickle(t *testing.T) {
+	const series = 100
+	db := openTest(t, t.TempDir(), Options{})
+	var n int
+	flush := func(written, scrapes int) (blocks int) {
+		for end := n + scrapes; n < end; n++ {
+			scrape(t, db, 0, written, n)
+		}
+		checkpoint(t, db, n)
+		return db.Stats().Blocks
+	}
+	for range 7 {
+		require.Equal(t, 1, flush(series, slotSamples), "after %d scrapes", n)
+	}
+	require.Equal(t, 2, flush(1, 1), "one sample is no reason to rewrite every series")
+	require.Equal(t, 2, flush(series, slotSamples), "the first block is no longer short")
+}
+
 func TestCutsComeBeforeSlotsOverflowAndBlocksStayFew(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
 	const series, scrapes = minCutNewSeries, 20 * cutFill
