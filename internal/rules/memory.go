@@ -26,6 +26,8 @@ var (
 	seriesFootprint = footprint{fixed: 128, labelCopies: 2}
 	// An alert has two such series, and is kept both by the library and among the group's firing alerts.
 	alertFootprint = footprint{fixed: 896, labelCopies: 5}
+	// The library keeps a resolved alert for 15 minutes, to repeat the news.
+	resolvedFootprint = footprint{fixed: 320, labelCopies: 1}
 )
 
 func (f footprint) of(labelBytes uint64) int64 { return f.fixed + f.labelCopies*int64(labelBytes) }
@@ -126,7 +128,11 @@ func (m *retention) settle() {
 func (r *ruleState) alertBytes() (size int64) {
 	if rule, ok := r.rule.(*prom.AlertingRule); ok {
 		rule.ForEachActiveAlert(func(a *prom.Alert) {
-			size += alertFootprint.of(a.Labels.ByteSize()) + int64(a.Annotations.ByteSize())
+			f := alertFootprint
+			if a.State == prom.StateInactive {
+				f = resolvedFootprint
+			}
+			size += f.of(a.Labels.ByteSize()) + int64(a.Annotations.ByteSize())
 		})
 	}
 	return max(size, r.stored.bytes())

@@ -49,6 +49,7 @@ func (g *group) resume(ctx context.Context, next time.Time) error {
 		return err
 	}
 	if err := g.reserve(stored.bytes()); err != nil {
+		g.passOn(ctx, stored)
 		return err
 	}
 	defer g.settle()
@@ -148,6 +149,17 @@ func (all storedAlerts) of(rule *prom.AlertingRule, outage time.Duration) stored
 		}
 	}
 	return own
+}
+
+// passOn tells Alertmanager that the stored alerts still fire, for a group that has no room to take them over.
+func (g *group) passOn(ctx context.Context, stored storedAlerts) {
+	for _, state := range g.states {
+		if rule, ok := state.rule.(*prom.AlertingRule); ok && len(state.firing) == 0 { // conclude repeats the others.
+			var passing ruleState
+			passing.inherit(stored.of(rule, 0), rule.HoldDuration())
+			g.notify(ctx, state.query, passing.firing...)
+		}
+	}
 }
 
 // inherit counts the stored alerts as those of the rule's last good evaluation. hold is its `for`.

@@ -367,13 +367,36 @@ func TestAlertsBeyondTheBudgetFailTheirRule(t *testing.T) {
 			return nil
 		})
 	}
+	began := time.Now()
 	setUp(0)
 	awaitRules(func(firing, refused, _ int) bool { return firing >= 2 && refused > 0 && firing+refused == floods+1 })
 	awaitValue(t, c.Client, `count(ALERTS{alertname="Few"})`, 1)
-	manager.awaitFiring(t, "Few", time.Time{}.Add(1))
+	manager.awaitFiring(t, "Few", began)
 
 	setUp(1)
 	awaitRules(func(_, _, healthy int) bool { return healthy == floods+1 })
+}
+
+// The stored series say that another node left more alerts firing than this one has room for.
+func TestAlertsThatCannotBeTakenOverStayFiring(t *testing.T) {
+	t.Parallel()
+	manager, path := newReceiver(t), filepath.Join(t.TempDir(), "rules.yml")
+	c := harness.Up(t, "--stores", "3", "--queries", "1", "--query-memory-limit", "128MiB", "--rule-files", path, "--alertmanager-url", manager.URL)
+	left := time.Now().Add(-time.Minute).Truncate(time.Second)
+	for batch := range 8 {
+		var series []prompb.TimeSeries
+		for i := range 500 {
+			instance := fmt.Sprintf("%d-%01000d", batch, i)
+			series = append(series, harness.Sample(left, 1, "ALERTS", "alertname", "Down", "alertstate", "firing", "instance", instance),
+				harness.Sample(left, float64(left.Unix()), "ALERTS_FOR_STATE", "alertname", "Down", "instance", instance))
+		}
+		c.Write(series...).OK()
+	}
+	require.NoError(t, os.Rename(file(t, "groups: [{name: g, interval: 1s, rules: [{alert: Down, expr: up == 0}]}]"), path))
+	awaitGroup(t, c.Client, func(g rules.GroupStatus) bool {
+		return strings.Contains(g.Rules[0].LastError, "alerts and series need")
+	})
+	manager.awaitFiring(t, "Down", time.Now())
 }
 
 func TestRuleFilesAreFollowed(t *testing.T) {
