@@ -30,4 +30,4 @@ It costs a second cache miss on each append to a series of real numbers, once it
 ## Wrong guesses
 
 We took the head for all that a live series costs. Its young blocks are in the page cache, and they grew meanwhile, by the directory and by the fixed header of a run: an hour of `medium` took 712 MB before and
-851 MB after. Where the data folder is in memory, and replicas share no files, that takes back about as much as the slots gave.
+851 MB after. Where the data folder is in memory, and replicas share no files, that takes back about as much as the slots gave. [089](089-merge-short-blocks-sooner.md) accounts for those bytes.

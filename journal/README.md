@@ -67,6 +67,7 @@ there is no 019: that number was skipped.
 | [068](068-keep-a-metric-together.md) | Keep a metric's series together, and read ahead exactly |
 | [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
 | [070](070-halve-the-slot.md) | Halve the head's slot |
+| [089](089-merge-short-blocks-sooner.md) | Merge short blocks sooner; where the bytes of `standin` go |
 
 | | Under load |
 | --- | --- |
