@@ -8,14 +8,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
+	"github.com/fanoutdb/fanout/test/suite"
 )
 
 // The fuzzer shows that tasks give right answers. These show that they are used.
@@ -120,6 +124,40 @@ func TestBudgetsRefuseBeforeTheWorkIsDone(t *testing.T) {
 		_, err := c.Query(halfHour("sum by (instance, n) (rate(http_requests_total[5m]))"))
 		require.ErrorContains(t, err, flag)
 		require.LessOrEqual(t, len(c.Sent), 1, flag)
+	}
+}
+
+func TestTheSeriesBudgetIsExact(t *testing.T) {
+	// Each shard has too many series to look at each one's times, and only one has over its share of the budget.
+	const live, ended = 4000, 100
+	var text strings.Builder
+	for i, left := 0, [2]int{live/2 + 500, live/2 - 500}; left != [2]int{}; i++ {
+		series := labels.FromStrings("i", fmt.Sprint(i))
+		if shard := topology.ShardOf(series, 2); left[shard] > 0 {
+			left[shard]--
+			fmt.Fprintf(&text, "x%s _x19 1 1\n", series)
+		}
+	}
+	for i := range ended {
+		fmt.Fprintf(&text, "x{i=\"ended%d\"} 1\n", i)
+	}
+	c := loaded(t, 2, parseSamples(t, text.String(), 60_000))
+	c.Uncached = true
+	for query, series := range map[string]int64{
+		"sum(x)":                  live,
+		"sum(rate(x[5m]) * x)":    live,
+		"sum(x or x offset 18m)":  live + ended,
+		`sum(x * x{i!="absent"})`: 2 * live,
+	} {
+		q := suite.Query{Text: query, Start: 1_200_000, End: 1_200_000}
+		for range 5 { // The shards are on one store or on two, at random.
+			c.Limits.Series = series
+			_, err := c.Query(q)
+			require.NoError(t, err, query)
+			c.Limits.Series = series - 1
+			_, err = c.Query(q)
+			require.ErrorContains(t, err, "selects about "+humanize.Comma(series)+" series", query)
+		}
 	}
 }
 

@@ -77,6 +77,14 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 		return result, nil
 	}
 
+	if f.Root != nil && result.Price.Work().Series > s.limits.Series && result.Count.Shards.Len() < s.Shards() {
+		// A store that has answered may have counted series that are only near the window. A size is exact.
+		exact := *f
+		exact.SizeOnly = true
+		if result, err = s.Scatter(ctx, &exact); err != nil {
+			return result, err
+		}
+	}
 	size, err := s.charge(f, result)
 	switch {
 	case err != nil:

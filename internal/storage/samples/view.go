@@ -174,6 +174,12 @@ func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
 	return v.present(mint, maxt).Keep(dst, ids)
 }
 
+// Overlaps reports whether a series began before the end of [mint, maxt] and ended after its start.
+// Unlike Within, it does not depend on how the samples are laid out, so replicas agree on it.
+func (v *View) Overlaps(id ID, mint, maxt int64) bool {
+	return v.spans.overlaps(id, max(mint, v.floor), maxt)
+}
+
 // present returns the series that the blocks and heads of a window have, and so all that have a sample in it.
 func (v *View) present(mint, maxt int64) *index.Set {
 	return seriesIn(v.blocks, v.heads, mint, maxt, v.next)

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -12,29 +13,41 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// count returns the size and the price of the scan's fragment, from the index alone.
+// count returns the size and the price of the scan's fragment, from the index alone. A query may be refused
+// for that price, so its number of series is exact: those of each selector that overlap one of its windows.
 func (s *Scan) count() (cardinality.Answer, error) {
 	f, c := s.fragment, new(cardinality.Count)
 	loads := map[*plan.Node]operator.Load{}
+	var selected float64
 	for i, shard := range s.shards {
 		c.Shards.Add(shard.ID)
 		view, err := s.parts[i].view, s.ctx.Err()
+		var counted []reading
+		countOnce := func(n *plan.Node, matchers []*labels.Matcher, mint, maxt int64) error {
+			scope := s.account.Scope()
+			defer scope.Close()
+			ids, err := view.SelectWithin(matchers, mint, maxt, scope)
+			if err != nil {
+				return err
+			}
+			ids = slices.DeleteFunc(ids, func(id samples.ID) bool { return !view.Overlaps(id, mint, maxt) })
+			r, load := reading{newSelector(matchers, plan.Grouping{}, plan.Grouping{}), mint, maxt}, loads[n]
+			addLoad(&load, view, ids, mint, maxt)
+			loads[n], selected, counted = load, selected+float64(r.newSeries(view, ids, counted)), append(counted, r)
+			return s.countGroups(c, shard, view, r, ids)
+		}
 		switch {
 		case f.Root != nil:
 			f.Root.Walk(f.Grid, func(n *plan.Node, g steps.Grid) {
 				if n.Kind == plan.Scan && g.Len > 0 && err == nil {
 					mint, maxt := n.Window(g, f.Lookback)
-					load := loads[n]
-					err = s.countSeries(c, &load, shard, view, f.Matchers(n), mint, maxt)
-					loads[n] = load
+					err = countOnce(n, f.Matchers(n), mint, maxt)
 				}
 			})
 		case f.Output == plan.SendSamples: // of labels, the index cannot tell how many there are without listing them
-			load := loads[nil]
 			for _, matchers := range f.Lookup.Matchers {
-				err = cmp.Or(err, s.countSeries(c, &load, shard, view, matchers, f.Lookup.MinT, f.Lookup.MaxT))
+				err = cmp.Or(err, countOnce(nil, matchers, f.Lookup.MinT, f.Lookup.MaxT))
 			}
-			loads[nil] = load
 		}
 		if err != nil {
 			return cardinality.Answer{}, err
@@ -44,23 +57,29 @@ func (s *Scan) count() (cardinality.Answer, error) {
 		c.Series, c.Samples, c.Histograms = c.Series+load.Series, c.Samples+load.Samples, c.Histograms+load.Histograms
 	}
 	_, c.Sent, _ = c.Bytes(f)
-	price := cardinality.Price{Series: c.Series, Samples: c.Samples, CPU: s.price.CPU}
+	price := cardinality.Price{Series: selected, Samples: c.Samples, CPU: s.price.CPU}
 	if f.Root != nil {
 		price.CPU = operator.Price(f, c.Rows(f), func(n *plan.Node) operator.Load { return loads[n] })
 	}
 	return cardinality.Answer{Count: c, Price: price}, nil
 }
 
-// countSeries adds what one selector reads on one shard to load, and the groups and labels of that to c.
-func (s *Scan) countSeries(c *cardinality.Count, load *operator.Load, shard Shard, view *samples.View, matchers []*labels.Matcher, mint, maxt int64) error {
+// newSeries returns how many of a reading's series no earlier reading of the same selector has.
+func (r reading) newSeries(view *samples.View, ids []samples.ID, earlier []reading) (n int) {
+	earlier = slices.DeleteFunc(slices.Clone(earlier), func(e reading) bool { return e.matchKey != r.matchKey })
+	for _, id := range ids {
+		if !slices.ContainsFunc(earlier, func(e reading) bool { return view.Overlaps(id, e.mint, e.maxt) }) {
+			n++
+		}
+	}
+	return n
+}
+
+// countGroups adds the groups and labels of a reading's series in one shard to c.
+func (s *Scan) countGroups(c *cardinality.Count, shard Shard, view *samples.View, r reading, ids []samples.ID) error {
 	f, scope := s.fragment, s.account.Scope()
 	defer scope.Close()
-	ids, err := view.SelectWithin(matchers, mint, maxt, scope)
-	if err != nil {
-		return err
-	}
 	series := float64(len(ids))
-	addLoad(load, view, ids, mint, maxt)
 
 	looked := min(len(ids), 16)
 	b := labels.NewBuilder(labels.EmptyLabels())
@@ -77,7 +96,7 @@ func (s *Scan) countSeries(c *cardinality.Count, load *operator.Load, shard Shar
 		c.Uncounted += series
 		return nil
 	}
-	sel, err := shard.Selections.find(view, reading{newSelector(matchers, plan.Unhashed, f.Root.Grouping()), mint, maxt}, scope)
+	sel, err := shard.Selections.find(view, reading{newSelector(r.matchers, plan.Unhashed, f.Root.Grouping()), r.mint, r.maxt}, scope)
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,13 @@ func (s *Scan) priceProgram() {
 		for _, p := range s.parts {
 			addLoad(&loads[i], p.view, p.all.Selected[l.reading].IDs, mint, maxt)
 		}
-		s.price.Series, s.price.Samples = s.price.Series+loads[i].Series, s.price.Samples+loads[i].Samples
+		s.price.Samples += loads[i].Samples
+	}
+	// A selector's series count once, however many leaves read them. See count for an exact number.
+	for _, p := range s.parts {
+		for _, selected := range p.all.Selected {
+			s.price.Series += float64(len(selected.IDs))
+		}
 	}
 	s.price.CPU = operator.Price(s.fragment, s.groups(), func(n *plan.Node) operator.Load { return loads[s.leafOf(n)] })
 }
