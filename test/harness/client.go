@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,6 +26,7 @@ type Client struct {
 	URL    string
 	HTTP   *http.Client
 	header http.Header
+	params []string
 }
 
 // NewClient returns a client of the node at a base URL.
@@ -36,6 +38,12 @@ func NewClient(t testing.TB, base string) Client {
 func (c Client) With(name, value string) Client {
 	c.header = c.header.Clone()
 	c.header.Set(name, value)
+	return c
+}
+
+// WithParam returns a client that adds a parameter to every Get and Post.
+func (c Client) WithParam(name, value string) Client {
+	c.params = append(slices.Clip(c.params), name, value)
 	return c
 }
 
@@ -74,12 +82,12 @@ func (c Client) Do(method, path string, body []byte) Response {
 
 // Get fetches a path, with parameters given as name, value, name, value.
 func (c Client) Get(path string, params ...string) Response {
-	return c.Do(http.MethodGet, path+"?"+form(params), nil)
+	return c.Do(http.MethodGet, path+"?"+form(slices.Concat(params, c.params)), nil)
 }
 
 // Post is Get with the parameters in the body.
 func (c Client) Post(path string, params ...string) Response {
-	return c.With("Content-Type", "application/x-www-form-urlencoded").Do(http.MethodPost, path, []byte(form(params)))
+	return c.With("Content-Type", "application/x-www-form-urlencoded").Do(http.MethodPost, path, []byte(form(slices.Concat(params, c.params))))
 }
 
 func form(params []string) string {

@@ -32,6 +32,10 @@ import (
 // MemoryLimit is that of each node, in bytes.
 const MemoryLimit = 128 << 20
 
+// queryTimeout ends a query that a false message has left waiting. It does not apply while the workload is
+// recorded: no message is false then, and the largest step needs more than this under the race detector.
+const queryTimeout = 2 * time.Second
+
 // A Message is a request, a one-way message or a reply, and where it was seen.
 type Message struct {
 	From, To, Method string // of the request, for a reply too
@@ -46,12 +50,13 @@ type Cluster struct {
 	// Methods lists what each node serves.
 	Methods map[string][]string
 
-	t        testing.TB
-	layout   *topology.Topology          // with the nodes' own addresses
-	peers    map[string]*transport.Peers // to call as each node, past the proxies
-	edit     atomic.Pointer[func(Message) []byte]
-	panics   chan error    // that a handler has recovered from
-	patience time.Duration // of clients
+	t         testing.TB
+	layout    *topology.Topology          // with the nodes' own addresses
+	peers     map[string]*transport.Peers // to call as each node, past the proxies
+	edit      atomic.Pointer[func(Message) []byte]
+	panics    chan error    // that a handler has recovered from
+	patience  time.Duration // of clients
+	recording bool
 }
 
 // Start has run start each node, given the arguments of `fanout`, and writes some series.
@@ -67,7 +72,7 @@ func Start(t testing.TB, run func(args ...string)) *Cluster {
 	path := filepath.Join(dir, "topology.yaml")
 	require.NoError(t, public.Save(path))
 	for _, n := range layout.Nodes {
-		data, own := filepath.Join(dir, n.Name), []string{"--enable-backfill", "--enable-settings", "--query-timeout", "2s"}
+		data, own := filepath.Join(dir, n.Name), []string{"--enable-backfill", "--enable-settings", "--query-timeout", harness.Patience.String()}
 		if n.Role == topology.Store {
 			require.NoError(t, store.Init(data, layout, n.Name))
 			own = nil
@@ -92,7 +97,9 @@ func (c *Cluster) identity(n topology.Node) transport.Identity {
 func (c *Cluster) Client(name string) harness.Client {
 	n, _ := c.layout.Node(name)
 	client := harness.NewClient(c.t, "http://"+n.HTTP)
-	client.HTTP.Timeout = c.patience
+	if client.HTTP.Timeout = c.patience; !c.recording {
+		return client.WithParam("timeout", queryTimeout.String())
+	}
 	return client
 }
 
@@ -156,6 +163,8 @@ func (c *Cluster) recovered() error {
 // Record runs the workload, and returns the first few requests and replies of each method in each of its steps.
 func (c *Cluster) Record() (seen []Message) {
 	var mu sync.Mutex
+	c.recording = true
+	defer func() { c.recording = false }()
 	defer c.edit.Store(nil)
 	for step, run := range workload {
 		c.edit.Store(new(func(m Message) []byte {
