@@ -44,7 +44,8 @@ func fetchedBy(t *testing.T, c *harness.Cluster, store string) int {
 }
 
 func bytesMetric(t *testing.T, c *harness.Cluster, store, name string) int {
-	_, rest, _ := strings.Cut(c.Via(store).Get("/metrics").Body, "\n"+name+" ")
+	_, rest, found := strings.Cut(c.Via(store).Get("/metrics").Body, "\n"+name+" ")
+	require.True(t, found, "%s has no %s", store, name)
 	bytes, err := strconv.ParseFloat(strings.Fields(rest)[0], 64)
 	require.NoError(t, err)
 	return int(bytes)
@@ -148,9 +149,15 @@ func TestAStoreCutsItsLogWhileOneReplicaWaitsForACopy(t *testing.T) {
 	p, err := node.Start()
 	require.NoError(t, err)
 	t.Cleanup(func() { p.Stop(0) })
-	harness.Eventually(t, func() error { return c.Via(node.Name).Get("/-/healthy").Err() })
+	const written = "fanout_log_written_bytes_total"
+	harness.Eventually(t, func() error { // A store is healthy before it has opened its log.
+		if r := c.Via(node.Name).Get("/metrics"); !strings.Contains(r.Body, "\n"+written+" ") {
+			return fmt.Errorf("the store has no %s: %.200s", written, r.Body)
+		}
+		return nil
+	})
 
-	for bytesMetric(t, c, node.Name, "fanout_log_written_bytes_total") < 160<<20 {
+	for bytesMetric(t, c, node.Name, written) < 160<<20 {
 		var series []prompb.TimeSeries
 		for range 60 {
 			var text strings.Builder // new each time, since only a series' first entry has its labels
