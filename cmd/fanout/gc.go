@@ -8,7 +8,8 @@ import (
 
 // collectAbove lets the heap grow to floor bytes between collections, however
 // little of it is live. A query node has thousands of goroutines, so each
-// collection is expensive, and its memory is there to be used.
+// collection is expensive, and its memory is there to be used. A store keeps its
+// blocks and index outside the heap, and could otherwise collect for every scan.
 func collectAbove(floor int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)

@@ -33,6 +33,7 @@ func storeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 }
 
 func (f *storeFlags) open(n *node, flags settings.Values) (*service, error) {
+	collectAbove(min(int64(n.memory)/16, 256<<20))
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
 		HeadBytes: int64(n.memory) / 4, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -95,7 +96,29 @@ func (s *Scan) priceProgram() {
 			s.price.Series += float64(len(selected.IDs))
 		}
 	}
-	s.price.CPU = operator.Price(s.fragment, s.groups(), func(n *plan.Node) operator.Load { return loads[s.leafOf(n)] })
+	loadOf := func(n *plan.Node) operator.Load { return loads[s.leafOf(n)] }
+	if s.price.CPU = operator.Price(s.fragment, s.groups(), loadOf); s.price.CPU*workersShare >= workerTime.Seconds() {
+		s.groupsCPU = s.price.CPU - operator.Price(s.fragment, 0, loadOf)
+	}
+}
+
+// What one more worker adds to a scan.
+const (
+	workerTime  = 100 * time.Microsecond // to wake it, compile its pipeline and warm its core's caches
+	partialByte = 2 * time.Nanosecond    // to allocate, merge and collect a byte of its partial
+	// groupsShare is the part of the price of a scan's groups that each worker's partial takes.
+	groupsShare = 1.0 / 3
+	// workersShare is the part of a scan's price that all workers beyond the first may add.
+	workersShare = 1.0 / 16
+)
+
+// Workers returns how many workers are worth their partials, by the price of the scan's groups or by
+// the size that the partials have so far, whichever is more. A partial that exists is already paid for, so
+// the number never falls below theirs.
+func (s *Scan) Workers() int {
+	jobs := 1 + s.extraJobs.Load()
+	each := workerTime.Seconds() + max(s.groupsCPU*groupsShare, float64(s.jobBytes()/jobs)*partialByte.Seconds())
+	return max(int(jobs), 1+int(min(s.price.CPU*workersShare/each, math.MaxInt16)))
 }
 
 // groups guesses how many groups the scan's partial has: as many as one shard has classes of series.

@@ -10,7 +10,7 @@
 //
 //	answer.go     the entry point
 //	scan.go       prepare, morsels, finish
-//	price.go      what a scan will cost
+//	price.go      what a scan will cost, and how many workers it is worth
 //	program.go    cuts the units of a program into batches for package operator
 //	selection.go  the series that each selector matches, which a store keeps
 //	pairing.go    which of those are one unit, which it keeps too
@@ -49,17 +49,19 @@ type Scan struct {
 	shards   []Shard
 	account  *budget.Account
 
-	units    int
-	price    cardinality.Price
-	parts    []part          // one for each shard
-	selected *budget.Account // pays for their series
-	newJob   func() (job, error)
+	units     int
+	price     cardinality.Price
+	groupsCPU float64         // the part of that price which is for the partial's groups, unless the scan is short
+	parts     []part          // one for each shard
+	selected  *budget.Account // pays for their series
+	newJob    func() (job, error)
 	program
 
-	failed atomic.Bool
-	mu     sync.Mutex
-	err    error // the first
-	jobs   []job // those that are not running
+	failed    atomic.Bool
+	extraJobs atomic.Int64 // jobs that were made after the first
+	mu        sync.Mutex
+	err       error // the first
+	jobs      []job // those that are not running
 }
 
 // A job runs some of a scan's units on one goroutine at a time, and keeps their partial.
@@ -119,8 +121,11 @@ func (s *Scan) Failed() bool { return s.failed.Load() }
 // and those must not make a scan too large that would fit on one.
 func (s *Scan) Parallel() bool {
 	const share = 16 // of what the account may hold
-	return s.account.Held()-s.selected.Held() < s.account.Spare()/share
+	return s.jobBytes() < s.account.Spare()/share
 }
+
+// jobBytes returns the memory of all the scan's jobs, most of which is in their partials.
+func (s *Scan) jobBytes() int64 { return s.account.Held() - s.selected.Held() }
 
 // Morsel runs the units from up to to of each scan. Several scans must have one Pass: they take
 // turns on a few series at a time, so that those are fetched from memory once, and equal selectors
@@ -167,6 +172,7 @@ func (s *Scan) takeJob() job {
 		return j
 	}
 	s.mu.Unlock()
+	s.extraJobs.Add(1)
 	j, err := s.newJob()
 	s.fail(err)
 	return j

@@ -144,7 +144,7 @@ func (q *Queue[S]) head(f *flow[S]) *task[S] {
 	if f.expensive && q.expensiveBusy == q.expensiveWorkers {
 		return nil
 	}
-	if i := slices.IndexFunc(f.tasks, func(t *task[S]) bool { return t.ready() && !q.awaitsFollower(t) }); i >= 0 {
+	if i := slices.IndexFunc(f.tasks, func(t *task[S]) bool { return t.wantsWorker() && !q.awaitsFollower(t) }); i >= 0 {
 		return f.tasks[i]
 	}
 	return nil

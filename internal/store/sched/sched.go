@@ -45,6 +45,9 @@ type Scan interface {
 	Failed() bool
 	// Parallel reports whether a slice may begin while another is running.
 	Parallel() bool
+	// Workers returns how many workers are worth what each adds to its cost. It gets more only by
+	// following another scan's pass, which saves more than they cost.
+	Workers() int
 }
 
 // Work is a scan with its price.
@@ -130,6 +133,11 @@ func (t *task[S]) started() bool { return t.left < t.Units }
 // that it has ended, so that it has time to find out how much memory each takes.
 func (t *task[S]) ready() bool {
 	return t.left > 0 && (t.running == 0 || t.running <= t.slices && t.Scan.Parallel())
+}
+
+// wantsWorker reports whether a worker should begin a slice for t's own sake.
+func (t *task[S]) wantsWorker() bool {
+	return t.ready() && (t.running == 0 || t.running < t.Scan.Workers())
 }
 
 // costOf returns the price of so many of the task's units.

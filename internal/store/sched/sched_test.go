@@ -31,6 +31,7 @@ type read struct {
 	pass   any
 	bytes  int64
 	serial bool
+	worth  int // the workers that it is worth, if not 0
 	failAt int // the slice after which it has failed, if not 0
 
 	mu     sync.Mutex
@@ -50,6 +51,8 @@ func (r *read) Failed() bool {
 }
 
 func (r *read) Parallel() bool { return !r.serial }
+
+func (r *read) Workers() int { return cmp.Or(r.worth, len(r.runs)) }
 
 // runTogether takes the time of the costliest read, and a tenth of each other's.
 func runTogether(from, to int, reads ...*read) {
@@ -140,6 +143,16 @@ func TestOneReadUsesEveryCoreButOne(t *testing.T) {
 	onStore(t, 7, func(t *testing.T, s store) {
 		require.InEpsilon(t, time.Second, s.succeeded(s.send(from("a", 7*time.Second))), 0.02)
 		require.InEpsilon(t, time.Second, s.succeeded(s.send(&read{cost: time.Second, serial: true})), 0.01)
+	})
+}
+
+func TestAReadGetsOnlyTheWorkersThatItIsWorthUnlessItFollows(t *testing.T) {
+	onStore(t, 7, func(t *testing.T, s store) {
+		require.InEpsilon(t, time.Second, s.succeeded(s.send(&read{cost: 3 * time.Second, worth: 3})), 0.02)
+
+		leader := s.send(&read{cost: 7 * time.Second, pass: "x"})
+		follower := s.send(&read{cost: 7 * time.Second, pass: "x", worth: 1})
+		require.Less(t, s.succeeded(leader, follower), 1200*ms)
 	})
 }
 
