@@ -51,7 +51,7 @@ type Scan struct {
 
 	units     int
 	price     cardinality.Price
-	groupsCPU float64         // the part of that price which is for the partial's groups, unless the scan is short
+	groupsCPU float64         // the part of that price which is for groups; 0 if the scan is too short for a second worker
 	parts     []part          // one for each shard
 	selected  *budget.Account // pays for their series
 	newJob    func() (job, error)
