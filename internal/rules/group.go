@@ -15,7 +15,7 @@ import (
 
 const (
 	// handover is how far back a group's new owner begins, so that it makes up for the evaluations
-	// that the old owner missed.
+	// that the old owner missed. An old owner that is well also goes on for this long.
 	handover = 3 * deadAfter
 	// resendDelay is how often Alertmanager is told that an alert still fires, as in Prometheus.
 	resendDelay = time.Minute
@@ -26,6 +26,7 @@ type group struct {
 	stop    context.CancelFunc
 	wanted  *spec      // the last that change was given; the ruler owns it
 	dropped time.Time  // when it left this node's files; the ruler owns it
+	owned   time.Time  // when this node was last its rightful owner; the ruler owns it
 	changes chan *spec // holds at most the latest
 	shown   atomic.Pointer[snapshot]
 
@@ -129,7 +130,7 @@ func (in *instance) dueAfter(t time.Time) time.Time {
 }
 
 func (r *Ruler) startGroup(ctx context.Context, s *spec) *group {
-	g := &group{ruler: r, wanted: s, changes: make(chan *spec, 1)}
+	g := &group{ruler: r, wanted: s, owned: time.Now(), changes: make(chan *spec, 1)}
 	g.retention = &retention{ruler: r, account: r.retained.Scope()}
 	g.shown.Store(new(snapshot))
 	ctx, g.stop = context.WithCancel(ctx)

@@ -222,10 +222,14 @@ func (r *Ruler) assign(ctx context.Context) {
 		case spec == nil && time.Since(g.dropped) < deadAfter:
 			// The other nodes are probably about to drop the group too, and then this node must mark
 			// its series as stale.
+		case owner != r.Name && owner != "" && ready && spec != nil && time.Since(g.owned) < handover:
+			// The new owner begins in the past, and may fail again before it has caught up.
+			g.change(spec)
 		case owner != r.Name && owner != "":
 			g.stop()
 			delete(r.groups, id)
 		default: // If no node is ready, the group stays, and keeps its alerts firing.
+			g.owned = time.Now()
 			g.change(spec)
 		}
 	}
