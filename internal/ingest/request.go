@@ -118,6 +118,9 @@ func (r *request) reserve(n int64) error {
 	}
 	more := r.used + reserveStep - r.reserved
 	r.reserved += more
+	if r.used > maxPooledBytes {
+		more *= 2 // While a large slice grows, its old array is held too.
+	}
 	return r.account.Reserve(more)
 }
 

@@ -196,7 +196,7 @@ func (r *Ruler) reload() {
 func (r *Ruler) clockProblem() error {
 	if earlier, later := r.Query.Clocks(); later.Sub(earlier) > clockTolerance {
 		return fmt.Errorf("the wall clock of %s and the shards' clocks are %s apart, and rules go by the earlier: "+
-			"set the wall clock right or, if it is right, restart all stores at once", r.Name, later.Sub(earlier).Round(time.Second))
+			"set the wall clock right or, if it is right and ahead, run `fanout settings --confirm-gap`; if it is right and behind, restart all stores at once", r.Name, later.Sub(earlier).Round(time.Second))
 	}
 	return nil
 }

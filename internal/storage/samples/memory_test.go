@@ -37,7 +37,7 @@ func TestOldSeriesTakeNoHeap(t *testing.T) {
 	require.Less(t, allocatedBy(func() { db = openTest(t, dir, Options{}) }), 3*series, "opening")
 	db.Expire(start+dayMillis/2, start+dayMillis/2) // a third are forgotten, so the index is rewritten
 	scrape(t, db, 1, 2, dayMillis/interval+1)
-	require.Less(t, allocatedBy(func() { checkpoint(t, db, 1) }), 6<<20, "rewriting")
+	require.Less(t, allocatedBy(func() { checkpoint(t, db, 1) }), 4<<20, "rewriting")
 	db.quietFlushes = 0
 	require.NoError(t, db.compact(t.Context()))
 

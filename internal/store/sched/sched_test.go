@@ -310,7 +310,7 @@ func TestReadsOfTheSameSeriesShareAPass(t *testing.T) {
 			early := s.sendMany(6, panel)
 			time.Sleep(700 * ms)
 			late := s.sendMany(4, panel)
-			require.Less(t, s.succeeded(slices.Concat(early, late)...), 1900*ms)
+			require.Less(t, s.succeeded(slices.Concat(early, late)...), 1800*ms)
 		})
 	}
 }
