@@ -98,7 +98,7 @@ func (b browser) sees(selector, want string) {
 const colourful = `(c => c ? c.getContext("2d").getImageData(0, 0, c.width, c.height).data
 	.filter((v, i, all) => i % 4 == 0 && all[i+3] > 128 && Math.abs(v - all[i+2]) > 80).length : 0)(document.querySelector("#result canvas"))`
 
-// Whichever query node owns a long range computes it, so the page is asked on both.
+// The node that owns a query computes its long ranges. So the page is asked on both nodes, for ranges that do not overlap.
 func TestPageSaysWhoComputedAQuery(t *testing.T) {
 	t.Parallel()
 	harness.Need(t, "chromium")
@@ -107,9 +107,9 @@ func TestPageSaysWhoComputedAQuery(t *testing.T) {
 	c.Backfill(harness.Series(end.Add(-2*time.Hour), time.Minute, 120, func(i int) float64 { return float64(i) }, "x")).OK()
 	settle(t, c.Via("query-0"), c.Via("query-1"))
 	var plans []string
-	for node, query := range map[string]string{"query-0": "min(x)", "query-1": "max(x)"} {
+	for node, end := range map[string]time.Time{"query-0": end, "query-1": end.Add(-65 * time.Minute)} {
 		b := newBrowser(t, c.Via(node).URL)
-		address := c.Via(node).URL + "/?" + url.Values{"g0.expr": {query}, "g0.end_input": {end.UTC().Format(time.DateTime)}}.Encode()
+		address := c.Via(node).URL + "/?" + url.Values{"g0.expr": {"max(x)"}, "g0.end_input": {end.UTC().Format(time.DateTime)}}.Encode()
 		b.do(chromedp.Navigate(address))
 		b.sees("#plan .exchange", "merge")
 		plan := b.evaluate(`document.querySelector("#plan .exchange").textContent`)
