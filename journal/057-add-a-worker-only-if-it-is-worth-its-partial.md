@@ -61,3 +61,9 @@ The restart is at most the 6% that all fetching ahead takes.
 On a quiet machine of 32 threads, the flagship takes 31 to 33 ns a point, against 29 to 33 at `da280d1`, in 130 ms against 345. So it misses its goal of a third less CPU there.
 Since the time is in the kernels themselves, the likely cause is that threads share cores or memory bandwidth once all of them are busy. **That is not shown**:
 our machine was never quiet, and has no hardware counters. Running both builds there with `--cpus 1` would tell.
+
+## Afterwards
+
+The flagship was timed again on a quiet machine, with fewer cores, at `b1846ac`. [benchmarks.md](../docs/benchmarks.md#the-flagship-and-week-on-medium) has the table. With one thread a store it takes 10 to 20% less CPU than `da280d1`,
+so running in parallel explains only part of the missing gain. It takes 22 to 35 ns a point there, and 13 to 16 on the machine where the kernels were tuned. We take it to be bound by memory there, since it reads nearly all of its family's bytes. If so, only a
+layout that lets it skip more of them would help.
