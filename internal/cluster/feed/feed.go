@@ -13,6 +13,7 @@
 package feed
 
 import (
+	"math"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
@@ -160,3 +161,7 @@ func decodeReport(b []byte) (report, error) {
 	}
 	return r, d.Finish()
 }
+
+// OtherEvaluator stands in for the safe time of a result that a node with another plan.EvaluatorVersion has
+// computed. It is the least of all, so whatever is made from that result has it too. No cache keeps such a value.
+const OtherEvaluator = math.MinInt64

@@ -6,6 +6,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // mostHolders is far more stores than have a shard, even in the middle of a move.
@@ -83,6 +84,7 @@ func encodeReply(s Scan, cost Cost) []byte {
 		size += s.Partial.Size() // which its encoding seldom exceeds
 	}
 	e := wire.Encoder{B: make([]byte, 0, size)}
+	e.Int(plan.EvaluatorVersion)
 	e.Varint(s.AsOf)
 	s.ReadIndexes.Encode(&e)
 	e.Varint(cost.Fragments)
@@ -102,7 +104,11 @@ func encodeReply(s Scan, cost Cost) []byte {
 
 func decodeReply(b []byte) (reply, error) {
 	d := wire.NewDecoder(b)
+	evaluator := d.Int()
 	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
+	if evaluator != plan.EvaluatorVersion {
+		r.asOf = feed.OtherEvaluator
+	}
 	if r.price = cardinality.DecodePrice(d); d.Bool() {
 		r.count = cardinality.DecodeCount(d)
 	}

@@ -63,7 +63,7 @@ type Sender struct {
 // Partial, or else a Count.
 type Result struct {
 	cardinality.Answer
-	// AsOf is the least safe time of the replicas that were read.
+	// AsOf is the least safe time of the replicas that were read, or feed.OtherEvaluator.
 	AsOf        int64
 	ReadIndexes ReadIndexes // of GetReadIndexes
 	Cost

@@ -449,3 +449,15 @@ func TestMergersAreNotAllOnOneMachine(t *testing.T) {
 		require.LessOrEqual(t, slices.Max(merging), 9/machines+2, merging)
 	}
 }
+
+func TestAReplyFromAnotherEvaluatorHasNoSafeTime(t *testing.T) {
+	encoded := encodeReply(Scan{AsOf: 7}, Cost{})
+	r, err := decodeReply(encoded)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, r.asOf)
+
+	encoded[0]-- // the evaluator's version
+	r, err = decodeReply(encoded)
+	require.NoError(t, err)
+	require.EqualValues(t, feed.OtherEvaluator, r.asOf)
+}

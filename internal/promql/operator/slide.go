@@ -27,8 +27,9 @@ type slider struct {
 	back, ahead int64              // a window is (end-back, end+ahead]
 	newest      bool               // only a window's newest sample counts, even if it is a stale marker
 
-	it   chunkenc.Iterator
-	kind chunkenc.ValueType // of the iterator's sample, which is not in the window yet
+	it    chunkenc.Iterator
+	kind  chunkenc.ValueType // of the iterator's sample
+	taken bool               // that sample has entered the window
 
 	promql.Series                              // the window
 	spare          []*histogram.FloatHistogram // that have left it
@@ -65,7 +66,7 @@ func (w *window) slide(series labels.Labels, it chunkenc.Iterator, r *row, from,
 	r.from, r.to = 0, w.grid.Len
 
 	s := w.slider
-	s.Metric, s.it, s.kind = series, it, it.Next()
+	s.Metric, s.it, s.kind, s.taken = series, it, it.Next(), false
 	defer s.dropThrough(1<<63 - 1)
 	for step := from; step < to; step++ {
 		end := w.at.At(step)
@@ -82,15 +83,16 @@ func (w *window) slide(series labels.Labels, it chunkenc.Iterator, r *row, from,
 	return it.Err()
 }
 
-// moveTo skips samples just where Prometheus's engine does. That matters for histograms without
-// buckets, of which one is marked as a reset only if the one before it was read.
+// moveTo moves the iterator just as Prometheus's engine does: it seeks if it is before the window, and stops
+// at the first sample that is not before the window's end. That matters for histograms without buckets,
+// of which one is marked as a reset only if the one before it was read, with no seek in between.
 func (s *slider) moveTo(end int64) error {
 	open := end - s.back
 	s.dropThrough(open)
 	if s.kind != chunkenc.ValNone && s.it.AtT() < open && (s.newest || s.function != nil) {
-		s.kind = s.it.Seek(open)
+		s.kind, s.taken = s.it.Seek(open), false
 	}
-	for ; s.kind != chunkenc.ValNone && s.it.AtT() <= end+s.ahead; s.kind = s.it.Next() {
+	for s.advance(end + s.ahead) {
 		if s.newest {
 			s.dropThrough(end)
 		}
@@ -110,8 +112,17 @@ func (s *slider) moveTo(end int64) error {
 	return nil
 }
 
+// advance moves to a sample that has not been taken, and reports whether there is one up to time last.
+func (s *slider) advance(last int64) bool {
+	if s.taken && s.it.AtT() < last {
+		s.kind, s.taken = s.it.Next(), false
+	}
+	return !s.taken && s.kind != chunkenc.ValNone && s.it.AtT() <= last
+}
+
 // take adds the iterator's sample to the window, unless it is a stale marker.
 func (s *slider) take() {
+	s.taken = true
 	if s.kind == chunkenc.ValFloat {
 		if t, v := s.it.At(); !steps.IsAbsent(v) {
 			s.Floats = append(s.Floats, promql.FPoint{T: t, F: v})

@@ -206,16 +206,16 @@ func slotCount(stretches []stretch) int {
 	return n
 }
 
-// side returns the buckets of one side that are not empty, divided by n.
-func (b *buckets) side(side int64, n float64) (spans []histogram.Span, counts []float64) {
+// side returns the buckets of one side that are not empty, with a count from each one's slot.
+func (b *buckets) side(side int64, countIn func(slot int) float64) (spans []histogram.Span, counts []float64) {
 	slot, next := bucketSlots, side // next is the key that would continue the last span
 	for _, st := range b.stretches {
 		for key := st.key; key < st.end && sideOf(key) == side; key++ {
 			i := slot + int(key-st.key)
-			count := b.sums.hi[i] + b.sums.lo[i]
-			if n != 1 || b.sums.spill != nil || !finite(count) {
-				count = b.sums.quotient(i, n)
+			if b.sums.hi[i] == 0 && b.sums.lo[i] == 0 && b.sums.spill == nil {
+				continue
 			}
+			count := countIn(i)
 			if count == 0 {
 				continue
 			}

@@ -127,23 +127,40 @@ func (s *exactSums) whole(cell int) *big.Float {
 	return sum
 }
 
+// rounded returns the float nearest to a cell's sum, and the float nearest to what that leaves out.
+func (s *exactSums) rounded(cell int) (sum, rest float64) {
+	if !finite(s.hi[cell]) {
+		return s.hi[cell], 0
+	}
+	sum, rest = twoSum(s.hi[cell], s.lo[cell])
+	if finite(rest) && s.spill[cell] == nil {
+		return sum, rest
+	}
+	whole := s.whole(cell)
+	if sum, _ = whole.Float64(); !finite(sum) {
+		return sum, 0
+	}
+	rest, _ = whole.Sub(whole, big.NewFloat(sum)).Float64()
+	return sum, rest
+}
+
+// remainder returns what rounding a cell's sum leaves out.
+func (s *exactSums) remainder(cell int) float64 {
+	_, rest := s.rounded(cell)
+	return rest
+}
+
 // quotient returns a cell's sum divided by n: with n = 1, the float nearest to
 // the sum. Like Prometheus, it divides the rounded sum and the remainder apart.
 func (s *exactSums) quotient(cell int, n float64) float64 {
-	if !finite(s.hi[cell]) {
-		return s.hi[cell]
-	}
-	sum, rest := twoSum(s.hi[cell], s.lo[cell])
-	if !finite(rest) || s.spill[cell] != nil {
-		whole := s.whole(cell)
-		if sum, _ = whole.Float64(); !finite(sum) {
-			mean, _ := whole.Quo(whole, big.NewFloat(n)).Float64()
-			return mean
-		}
-		rest, _ = whole.Sub(whole, big.NewFloat(sum)).Float64()
-	}
-	if n == 1 {
+	sum, rest := s.rounded(cell)
+	switch {
+	case n == 1:
 		return sum + 0
+	case !finite(sum) && finite(s.hi[cell]): // the sum overflows, but the mean may not
+		whole := s.whole(cell)
+		mean, _ := whole.Quo(whole, big.NewFloat(n)).Float64()
+		return mean
 	}
 	return sum/n + rest/n + 0
 }

@@ -237,22 +237,19 @@ func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogra
 	if !mean {
 		count = 1
 	}
-	h := sums[0].histogram(float64(count))
+	h, reconciled, err := combine(sums, float64(count))
+	if err != nil {
+		out.err = errors.Join(out.err, err)
+		return nil
+	}
+	if reconciled {
+		out.raise(step, annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg))
+	}
 	if alone && hints&minusCount != 0 {
 		h.Count = math.Copysign(h.Count, -1)
 	}
 	if alone && hints&minusSum != 0 {
 		h.Sum = math.Copysign(h.Sum, -1)
-	}
-	for _, sum := range sums[1:] {
-		_, _, reconciled, err := h.Add(sum.histogram(float64(count)))
-		if err != nil {
-			out.err = errors.Join(out.err, err)
-			return nil
-		}
-		if reconciled {
-			out.raise(step, annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg))
-		}
 	}
 	const reset, noReset, gauge = 1 << histogram.CounterReset, 1 << histogram.NotCounterReset, 1 << histogram.GaugeType
 	switch hints &^= minusCount | minusSum; {
@@ -266,10 +263,45 @@ func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogra
 	if hints&reset != 0 && hints&noReset != 0 {
 		out.raise(step, annotations.NewHistogramCounterResetCollisionWarning(nowhere, annotations.HistogramAgg))
 	}
-	if len(sums) > 1 {
-		h.Compact(0)
-	}
 	return h
+}
+
+// combine adds the sums of a cell's layouts, and divides by n. It reports whether custom bounds had to be reconciled.
+// Like Prometheus, it compensates for rounding, and divides last unless the total overflows.
+func combine(sums []*layoutSum, n float64) (h *histogram.FloatHistogram, reconciled bool, err error) {
+	if len(sums) == 1 {
+		return sums[0].quotient(n), false, nil
+	}
+	var rounded, remainders []*histogram.FloatHistogram
+	for _, sum := range sums {
+		rounded, remainders = append(rounded, sum.quotient(1)), append(remainders, sum.histogram(sum.sums.remainder))
+	}
+	h, reconciled, err = addAndDivide(append(rounded, remainders...), n)
+	if err != nil || n == 1 || !h.HasOverflow() {
+		return h, reconciled, err
+	}
+	shares := rounded[:0]
+	for _, sum := range sums {
+		shares = append(shares, sum.quotient(n))
+	}
+	return addAndDivide(shares, 1)
+}
+
+// addAndDivide overwrites the first of two or more terms.
+func addAndDivide(terms []*histogram.FloatHistogram, n float64) (h *histogram.FloatHistogram, reconciled bool, err error) {
+	var lost *histogram.FloatHistogram
+	h = terms[0]
+	for _, term := range terms[1:] {
+		var mismatched bool
+		if lost, _, mismatched, err = h.KahanAdd(term, lost); err != nil {
+			return nil, false, err
+		}
+		reconciled = reconciled || mismatched
+	}
+	if _, _, _, err = h.Div(n).Add(lost.Div(n)); err != nil {
+		return nil, false, err
+	}
+	return h.Compact(0), reconciled, nil
 }
 
 // mixedSchemas reports whether sums has both custom and exponential buckets.
@@ -286,14 +318,19 @@ func mixedSchemas(sums []*layoutSum) (name string, mixed bool) {
 	return max(slices.MinFunc(sums[:custom], byName).name, slices.MinFunc(sums[custom:], byName).name), true
 }
 
-// histogram returns the sum divided by n, without empty buckets.
-func (sum *layoutSum) histogram(n float64) *histogram.FloatHistogram {
+// quotient returns the sum divided by n.
+func (sum *layoutSum) quotient(n float64) *histogram.FloatHistogram {
+	return sum.histogram(func(slot int) float64 { return sum.sums.quotient(slot, n) })
+}
+
+// histogram returns one of the sum's layout, with a number from each slot, and without empty buckets.
+func (sum *layoutSum) histogram(numberIn func(slot int) float64) *histogram.FloatHistogram {
 	h := &histogram.FloatHistogram{
 		Schema: sum.schema, ZeroThreshold: sum.zeroThreshold, CustomValues: sum.bounds,
-		Count: sum.sums.quotient(countSlot, n), Sum: sum.sums.quotient(sumSlot, n), ZeroCount: sum.sums.quotient(zeroSlot, n),
+		Count: numberIn(countSlot), Sum: numberIn(sumSlot), ZeroCount: numberIn(zeroSlot),
 	}
-	h.NegativeSpans, h.NegativeBuckets = sum.side(negativeSide, n)
-	h.PositiveSpans, h.PositiveBuckets = sum.side(positiveSide, n)
+	h.NegativeSpans, h.NegativeBuckets = sum.side(negativeSide, numberIn)
+	h.PositiveSpans, h.PositiveBuckets = sum.side(positiveSide, numberIn)
 	return h
 }
 

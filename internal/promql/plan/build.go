@@ -13,7 +13,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
-	"github.com/fanoutdb/fanout/internal/storage/native"
 )
 
 // build plans an expression that is evaluated over s, from the leaves up.
@@ -111,9 +110,6 @@ func (p *Plan) keep(n *Node) {
 		settings = " #" + settings
 	}
 	mint, maxt := window(n.source, Span{}, p.Lookback)
-	if marksResets(n.source) { // A warning then depends on the sample before each window too.
-		mint -= native.HintReach
-	}
 	n.Key = &Key{Text: n.source.String() + settings, Back: -mint, Ahead: maxt}
 }
 
@@ -127,7 +123,14 @@ type builder struct {
 
 func (b *builder) finish() *Node {
 	numberOperands(b.Expr)
-	b.Divisible = b.Divisible && !comparesResets(b.source)
+	if comparesResets(b.source) {
+		b.Divisible = false
+		for _, below := range b.plan.nodes[b.First:] {
+			if marksResets(below.source) { // its marks must be those of one pass over all steps
+				below.Divisible, below.Key = false, nil
+			}
+		}
+	}
 	b.Ordered = b.Ordered && b.span.Start == b.span.End
 	if b.Place != Root && len(b.Rewrites()) > 0 {
 		b.Place = Together

@@ -153,6 +153,7 @@ func prepare(text string, s Span, o Options) (parser.Expr, error) {
 		return nil, err
 	}
 	normalize(expr)
+	orderAbsentMatchers(expr)
 	return expr, nil
 }
 

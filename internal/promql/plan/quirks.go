@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 )
@@ -124,16 +125,49 @@ func comparesResets(expr parser.Expr) bool {
 	return adds && marksResets(expr)
 }
 
+// marksResets reports whether an expression can return such marks.
 func marksResets(node parser.Node) bool {
 	switch e := node.(type) {
 	case *parser.VectorSelector:
 		return e.SkipHistogramBuckets
 	case *parser.Call:
-		if e.Func.Name == "rate" || e.Func.Name == "increase" { // they return gauges
+		switch e.Func.Name {
+		case "rate", "increase": // they return gauges
+			return false
+		case "histogram_count", "histogram_sum", "histogram_avg", "timestamp", "absent": // and these floats
 			return false
 		}
 	}
 	return slices.ContainsFunc(parser.Children(node), marksResets)
+}
+
+// orderAbsentMatchers puts the matchers of absent's selector in the order that Prometheus's index leaves them
+// in. It sorts the query's own list, before absent reads its labels from that, and the last for a label wins.
+func orderAbsentMatchers(expr parser.Expr) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if call, ok := node.(*parser.Call); ok && classes[call.Func.Name] == absence && selectorOf(call) != nil {
+			selector := selectorOf(call)
+			selector.LabelMatchers = subtractingLast(selector.LabelMatchers)
+		}
+		return nil
+	})
+}
+
+// subtractingLast moves to the end the matchers that an index applies by taking series away.
+func subtractingLast(matchers []*labels.Matcher) []*labels.Matcher {
+	required := map[string]bool{}
+	for _, m := range matchers {
+		required[m.Name] = required[m.Name] || !m.Matches("")
+	}
+	var intersecting, subtracting []*labels.Matcher
+	for _, m := range matchers {
+		if negative := m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp; !required[m.Name] || negative && m.Matches("") {
+			subtracting = append(subtracting, m)
+		} else {
+			intersecting = append(intersecting, m)
+		}
+	}
+	return append(intersecting, subtracting...)
 }
 
 // hidden reports whether brackets keep the engine from seeing that an argument is

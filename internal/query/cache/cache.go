@@ -133,6 +133,9 @@ func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Gri
 	}
 	c.steps.WithLabelValues("reused").Add(float64(g.Len - n.computed))
 	c.steps.WithLabelValues("computed").Add(float64(n.computed))
+	if n.asOf == feed.OtherEvaluator {
+		return Value{steps.Join(g, n.parts...).Pick(g), n.Version}, g.Len - n.computed, nil
+	}
 	fresh := c.update(entryKeyOf(key.Text, g), func(t *entry) *entry { return t.with(n, r, key) })
 	return Value{fresh.table.Pick(g), n.Version}, g.Len - n.computed, nil
 }

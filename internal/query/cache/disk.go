@@ -16,10 +16,11 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 const (
-	fileFormat = 1
+	fileFormat = 2
 	// saveBytes is about the most that is written each saveEvery.
 	saveEvery, saveBytes = time.Second, 16 << 20
 	// A file is written again once a quarter of its entry's steps, or after resaveAfter
@@ -45,7 +46,7 @@ type file struct {
 }
 
 // Persist loads the entries in dir, and then keeps dir up to date until ctx ends. origin must name all
-// that gives a key its meaning: the cluster and the program. Files of another origin are deleted.
+// that gives a key its meaning: the cluster and the program. Files of another origin or evaluator are deleted.
 func (c *Cache) Persist(ctx context.Context, dir, origin string, log *slog.Logger) {
 	f, started := &folder{c, dir, origin, map[entryKey]file{}}, time.Now()
 	dropped := f.load()
@@ -141,6 +142,7 @@ func (f *folder) forget(key entryKey) {
 func (f *folder) write(key entryKey, t *entry) error {
 	e := wire.Encoder{B: make([]byte, 0, t.size)}
 	e.Byte(fileFormat)
+	e.Int(plan.EvaluatorVersion)
 	e.String(f.origin)
 	e.String(key.text)
 	e.Varint(int64(t.cost))
@@ -173,7 +175,7 @@ func (f *folder) read(item os.DirEntry) (entryKey, *entry, error) {
 		return entryKey{}, nil, cmp.Or(err, wire.ErrMalformed)
 	}
 	d := wire.NewDecoder(content[:end])
-	if d.Byte() != fileFormat || d.String() != f.origin {
+	if d.Byte() != fileFormat || d.Int() != plan.EvaluatorVersion || d.String() != f.origin {
 		return entryKey{}, nil, wire.ErrMalformed
 	}
 	text, t := d.String(), &entry{onDisk: true, cost: time.Duration(d.Varint()), table: steps.DecodeTable(d)}

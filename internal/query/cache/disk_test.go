@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
@@ -45,6 +47,25 @@ func TestARestartComputesOnlyWhatChangedMeanwhile(t *testing.T) {
 		require.Empty(t, filesIn(t, dir))
 		require.Equal(t, g.Len, w.computes(t, g))
 	})
+}
+
+func TestTheFilesOfAnotherEvaluatorAreDeleted(t *testing.T) {
+	w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
+	f := w.restart(dir, "ours")
+	w.computes(t, g)
+	require.NoError(t, f.save())
+	require.NotEmpty(t, filesIn(t, dir))
+	for _, name := range filesIn(t, dir) {
+		content, err := os.ReadFile(name)
+		require.NoError(t, err)
+		content = content[:len(content)-8]
+		require.EqualValues(t, plan.EvaluatorVersion, content[1])
+		content[1]--
+		require.NoError(t, os.WriteFile(name, binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content)), 0o600))
+	}
+	w.restart(dir, "ours")
+	require.Empty(t, filesIn(t, dir))
+	require.Equal(t, g.Len, w.computes(t, g))
 }
 
 func TestAnyOldCopyOfTheFolderGivesTheTruth(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // While a late sender writes, the steps that it touches are never up to date. They
@@ -39,6 +41,7 @@ func VersionOfRead(safeTime int64, started time.Time) Version {
 
 // Encode is for another query node, on which commit timestamps mean the same.
 func (v Version) Encode(e *wire.Encoder) {
+	e.Int(plan.EvaluatorVersion)
 	e.Varint(v.asOf)
 	e.Varint(int64(time.Since(v.since)))
 	e.Varint(int64(v.staleness))
@@ -46,7 +49,12 @@ func (v Version) Encode(e *wire.Encoder) {
 
 // DecodeVersion reads what Encode wrote at some time after asked.
 func DecodeVersion(d *wire.Decoder, asked time.Time) Version {
-	return Version{asOf: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint())}
+	evaluator := d.Int()
+	v := Version{asOf: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint())}
+	if evaluator != plan.EvaluatorVersion {
+		v.asOf = feed.OtherEvaluator
+	}
+	return v
 }
 
 // constant returns the version of a value that has read nothing.

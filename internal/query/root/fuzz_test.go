@@ -22,7 +22,7 @@ import (
 
 var (
 	firstWorld = flag.Uint64("fuzz.first", 0, "the seed of the first world of data to fuzz")
-	worlds     = flag.Uint64("fuzz.worlds", 13, "how many worlds to fuzz, each with 250 queries")
+	worlds     = flag.Uint64("fuzz.worlds", 17, "how many worlds to fuzz, each with 250 queries")
 )
 
 // TestAgainstPrometheus is the differential fuzzer. Each query must have
@@ -41,16 +41,28 @@ func TestAgainstPrometheus(t *testing.T) {
 
 const queriesPerWorld = 250
 
-// fuzzWorld draws data and queries from a seed, and checks the answers. It returns a line for
-// each query, with its answers and the state of the random numbers.
-func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) (transcript []string) {
+func newGenerator(seed uint64) generator {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 1)), narrow: slices.Contains(onceFailed, seed)}
 	g.natives = seed%4 == 3 && !g.narrow
 	g.delicate = seed%13 == 12 && !g.narrow
+	g.whole = seed%17 >= 13 && !g.narrow && !g.delicate
 	// Around the epoch, around a midnight at which stores cut blocks, or neither.
 	g.origin = pick[int64](g, -5*60_000, 86_400_000*20_000-600_000, 1_800_000_180_000)
+	if g.whole { // Prometheus would end its chunks at the other two
+		g.origin = 1_800_000_180_000
+	}
+	return g
+}
+
+// fuzzWorld draws data and queries from a seed, and checks the answers. It returns a line for
+// each query, with its answers and the state of the random numbers.
+func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) (transcript []string) {
+	g := newGenerator(seed)
 	ours, twin := querytest.New(t, 2+g.IntN(6), seed), querytest.New(t, 1+g.IntN(12), ^seed)
 	lookback := pick(g, 0, 0, 0, time.Minute)
+	if g.whole {
+		lookback = pick(g, 10*time.Second, 10*time.Second, 20*time.Second, 0)
+	}
 	samples, thresholds := g.samples(), lowThresholds(g.Rand)
 	for _, c := range []*querytest.Cluster{ours, twin} {
 		defer c.Close()
@@ -60,7 +72,7 @@ func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) (transcript []s
 	reference := suite.NewPrometheus(t)
 	defer reference.Close()
 	reference.Load(samples)
-	j := judge{samples: reference.Storage(), lookback: lookback}
+	j := judge{samples: reference.Storage(), lookback: lookback, exact: g.whole}
 	queries := g.queries(j)
 
 	bubble.Test(t, func(t *testing.T) {

@@ -26,6 +26,7 @@ type generator struct {
 	natives bool  // half of the selectors read native histograms, and untidy ones
 	// delicate draws ill-conditioned gauges with long windows, and queries that magnify their last bits.
 	delicate bool
+	whole    bool // see whole_test.go
 }
 
 const dataSpan = 20 * 60_000
@@ -36,6 +37,9 @@ func (g generator) oneIn(n int) bool          { return g.IntN(n) == 0 }
 func (g generator) samples() []promql.Sample {
 	if g.delicate {
 		return g.delicateSamples()
+	}
+	if g.whole {
+		return g.wholeSamples()
 	}
 	var all []promql.Sample
 	seen := map[string]bool{}
@@ -156,6 +160,9 @@ func (g generator) native() values {
 }
 
 func (g generator) query() suite.Query {
+	if g.whole {
+		return g.wholeQuery()
+	}
 	q := suite.Query{Start: g.origin + pick(g, 60_000*g.Int64N(22), 60_000*g.Int64N(12), g.Int64N(dataSpan))}
 	q.End = q.Start
 	if !g.oneIn(3) {

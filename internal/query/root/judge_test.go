@@ -35,6 +35,7 @@ import (
 type judge struct {
 	samples  storage.Queryable
 	lookback time.Duration
+	exact    bool // Prometheus rounds no sum of these samples, so no bit is nudged
 }
 
 // newJudge returns a judge that reads the samples from Prometheus's own database.
@@ -133,7 +134,7 @@ func (j judge) check(q suite.Query, answer suite.Answer, err error) (verdict, er
 	wants, shuffled := []outcome{want}, []outcome{want}
 	random := rand.New(rand.NewPCG(xxhash.Sum64String(q.Text), uint64(q.Start)))
 	for trial := range retrials {
-		again, nudge := q, trial%2 == 1
+		again, nudge := q, trial%2 == 1 && !j.exact
 		if nudge {
 			again.Text = nudged(q.Text, random)
 		}

@@ -107,13 +107,14 @@ func (c *Cursor) openBounds(d *decoder) {
 func (c *Cursor) Gauge() bool { return c.flags&gauge != 0 }
 
 // Hint returns the histogram's counter reset hint. As in Prometheus's storage, a reset is never
-// marked, and the absence of one is marked where it is known.
+// marked, and the absence of one is marked where it is known: not after a float or a stale marker,
+// where Prometheus begins a chunk.
 func (c *Cursor) Hint() histogram.CounterResetHint {
 	s, i := c.series, c.index
 	switch {
 	case c.Gauge():
 		return histogram.GaugeType
-	case i == 0 || uint64(s.T[i]-s.T[i-1]) > HintReach || i == c.first && len(s.BreaksIn(i-1, i)) > 0:
+	case i == 0 || uint64(s.T[i]-s.T[i-1]) > HintReach || i == c.first && len(s.BreaksIn(i-1, i)) > 0 || s.followsFloat(i):
 		return histogram.UnknownCounterReset
 	}
 	return histogram.NotCounterReset

@@ -18,6 +18,7 @@ type Series struct {
 	// buckets inside their zero bucket, for instance. No client sends such histograms.
 	Odd bool
 
+	afterFloat     []int // in order, the histograms that have a float between them and the one before
 	runs           []Run
 	starts         []int // the number of each run's first histogram
 	earlier, later Cursor
@@ -33,6 +34,7 @@ type Break struct {
 // Reset reads the times of runs, which must be sorted, and which it keeps.
 func (s *Series) Reset(runs []Run) {
 	s.runs, s.T, s.Breaks, s.starts, s.Odd = runs, s.T[:0], s.Breaks[:0], s.starts[:0], false
+	s.afterFloat = s.afterFloat[:0]
 	var t table
 	for k := range runs {
 		r, start := &runs[k], len(s.T)
@@ -49,6 +51,24 @@ func (s *Series) Reset(runs []Run) {
 			s.compare(&runs[k-1], r, start)
 		}
 	}
+}
+
+// Interleave tells s of the times at which its series has floats or stale markers. They must come in order.
+func (s *Series) Interleave(floats []int64) {
+	for len(floats) > 0 {
+		i, _ := slices.BinarySearch(s.T, floats[0])
+		if i == len(s.T) {
+			return
+		}
+		s.afterFloat = append(s.afterFloat, i)
+		before, _ := slices.BinarySearch(floats, s.T[i]+1)
+		floats = floats[before:]
+	}
+}
+
+func (s *Series) followsFloat(i int) bool {
+	_, found := slices.BinarySearch(s.afterFloat, i)
+	return found
 }
 
 // compare notes whether there is a break between two runs.
@@ -71,5 +91,5 @@ func (s *Series) BreaksIn(first, last int) []Break {
 
 // Size returns roughly the bytes that s holds.
 func (s *Series) Size() int64 {
-	return int64(8*cap(s.T)+8*cap(s.starts)+16*cap(s.Breaks)) + s.earlier.Size() + s.later.Size()
+	return int64(8*cap(s.T)+8*cap(s.starts)+8*cap(s.afterFloat)+16*cap(s.Breaks)) + s.earlier.Size() + s.later.Size()
 }

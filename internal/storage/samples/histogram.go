@@ -43,7 +43,13 @@ func (r *Reader) ReadHistograms(id ID) (*native.Series, error) {
 	if err := r.wider.Read(id); err != nil {
 		return nil, err
 	}
-	return r.wider.histograms(), nil
+	series := r.wider.histograms()
+	for _, c := range r.wider.Chunks {
+		r.decodedT, r.decodedV = chunk.Decode(c.Data, r.wider.MinT, r.MaxT, r.decodedT[:0], r.decodedV[:0])
+		series.Interleave(r.decodedT)
+	}
+	series.Interleave(r.wider.T)
+	return series, nil
 }
 
 // Size returns roughly the bytes that r keeps from one series to the next.
@@ -51,7 +57,7 @@ func (r *Reader) Size() int {
 	if r == nil {
 		return 0
 	}
-	return floatBytes*cap(r.T) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
+	return floatBytes*(cap(r.T)+cap(r.decodedT)) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
 }
 
 // searchRuns returns the place of time t in runs of one histogram each.

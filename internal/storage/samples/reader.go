@@ -30,7 +30,9 @@ type Reader struct {
 	runs     []native.Run  // of histograms: inside the window, and in order
 	series   native.Series // of runs, where it is needed
 	wider    *Reader       // for ReadHistograms
-	unsorted bool          // T is several runs that interleave
+	decodedT []int64       // likewise
+	decodedV []float64
+	unsorted bool // T is several runs that interleave
 
 	// These are scratch space for a batch of series.
 	ahead  mapped.ReadAhead
