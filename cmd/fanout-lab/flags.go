@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
+	"github.com/fanoutdb/fanout/internal/lab/workload"
 )
 
 // fleetFlags name a new dataset.
@@ -33,6 +36,42 @@ func (f *fleetFlags) fleet(end int64) (*dataset.Fleet, error) {
 	}
 	f.spec.End, f.spec.History, f.spec.ShortHistory = end, f.history.Milliseconds(), f.shortHistory.Milliseconds()
 	return dataset.New(f.spec)
+}
+
+func shareFlag(cmd *kingpin.CmdClause, help string) (parse func() (ledger.Share, error)) {
+	text := cmd.Flag("share", help+" 0/3, 1/3 and 2/3 make the whole.").Default("0/1").String()
+	return func() (s ledger.Share, _ error) {
+		if _, err := fmt.Sscanf(*text, "%d/%d", &s.Index, &s.Of); err != nil || s.Index < 0 || s.Index >= s.Of {
+			return s, fmt.Errorf("--share %s: give I/N, with I from 0 to N-1", *text)
+		}
+		return s, nil
+	}
+}
+
+// bursts is a flag that adds a burst of one class to a list.
+type bursts struct {
+	class workload.Class
+	list  *[]workload.Burst
+}
+
+func (bursts) String() string     { return "" }
+func (bursts) IsCumulative() bool { return true }
+
+func (f bursts) Set(text string) error {
+	b := workload.Burst{Class: f.class}
+	var at, length string
+	_, err := fmt.Sscan(strings.ReplaceAll(text, ",", " "), &b.Rate, &at, &length)
+	if err == nil {
+		b.At, err = time.ParseDuration(at)
+	}
+	if err == nil {
+		b.Length, err = time.ParseDuration(length)
+	}
+	if err != nil || b.Rate <= 0 || b.At < 0 || b.Length <= 0 {
+		return fmt.Errorf("--%s %s: give a rate, a start and a length, such as 180,1m,30s", f.class, text)
+	}
+	*f.list = append(*f.list, b)
+	return nil
 }
 
 // A moment is a flag's time in Unix milliseconds, or zero if it was not given.

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"time"
@@ -25,14 +24,14 @@ func writeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("long-only", "Write only the families that have a week's history.").BoolVar(&c.LongOnly)
 	cmd.Flag("late-region", "Run one region's sender 20 minutes late.").BoolVar(&c.LateRegion)
 	cmd.Flag("backfill", "Send by backfill what remote write refuses, such as a gap that has been sealed.").BoolVar(&c.Backfill)
-	share := cmd.Flag("share", "Write this sender's part of the targets: 0/3, 1/3 and 2/3 make the whole.").Default("0/1").String()
+	share := shareFlag(cmd, "Write this sender's part of the targets.")
 	until := momentFlag(cmd, "until", "Stop once this time is written.")
 	listen := cmd.Flag("listen", "Publish how far writing has come at this address, for `load --sender`.").PlaceHolder("HOST:PORT").String()
 	period := cmd.Flag("report-every", "How often to log the rate and the lag.").Default("10s").Duration()
 
 	return func(ctx context.Context) (err error) {
-		if _, err := fmt.Sscanf(*share, "%d/%d", &c.Share.Index, &c.Share.Of); err != nil || c.Share.Index < 0 || c.Share.Index >= c.Share.Of {
-			return fmt.Errorf("--share %s: give I/N, with I from 0 to N-1", *share)
+		if c.Share, err = share(); err != nil {
+			return err
 		}
 		if err := s.find(); err != nil {
 			return err

@@ -52,10 +52,11 @@ type Query struct {
 	// "labels" or "label/NAME/values".
 	Lookup string
 
-	User    string // sent as X-Grafana-User, unless empty
-	NoStore bool   // bypass every cache
-	Strong  bool   // see every acknowledged write
-	Stats   bool   // ask for Fanout's statistics
+	User      string // sent as X-Grafana-User, unless empty
+	Dashboard string // sent as X-Dashboard-Uid, unless empty
+	NoStore   bool   // bypass every cache
+	Strong    bool   // see every acknowledged write
+	Stats     bool   // ask for Fanout's statistics
 }
 
 // Instant returns the query that evaluates text at one time.
@@ -98,6 +99,9 @@ func (c *Client) Query(ctx context.Context, q Query) (*Reply, error) {
 	}
 	if q.User != "" {
 		header.Set("X-Grafana-User", q.User)
+	}
+	if q.Dashboard != "" {
+		header.Set("X-Dashboard-Uid", q.Dashboard)
 	}
 	if q.Stats {
 		form.Set("stats", "all")

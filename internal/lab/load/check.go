@@ -6,19 +6,24 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/oracle"
 	"github.com/fanoutdb/fanout/internal/lab/progress"
 	"github.com/fanoutdb/fanout/internal/lab/workload"
 )
 
 const (
-	// A sample acknowledged this long before a query arrived must be in its
-	// answer. The second is stricter than the promise, which counts from the
+	// A sample acknowledged this long before a query arrived must be in its answer: on a
+	// healthy cluster with room to spare; there, if it was older than timely by then; and
+	// on any cluster. The last is stricter than the promise, which counts from the
 	// query's end if that is earlier: it would leave every last step in doubt.
 	healthyFreshness = 5 * time.Second
+	lateFreshness    = 25 * time.Second
 	woundedFreshness = 30 * time.Second
+	timely           = time.Minute
 
 	// pointsPerCheck is about half a minute of the oracle's CPU time.
 	pointsPerCheck = 25_000_000
@@ -30,7 +35,7 @@ const (
 // checkPercent is each class's part of the answers that are checked. No mix has
 // both new queries and an incident.
 var checkPercent = [workload.Classes]int{
-	workload.Cached: 45, workload.New: 15, workload.Incident: 15, workload.Greedy: 2,
+	workload.Cached: 45, workload.New: 15, workload.Incident: 15,
 	workload.Unaligned: 10, workload.FleetNew: 3, workload.Rule: 12, workload.Probe: 15,
 }
 
@@ -47,12 +52,12 @@ func (r *run) chooseChecks() {
 	tails := 0
 	for _, i := range rand.Perm(len(r.requests)) {
 		switch request := r.requests[i]; {
-		case request.Due < r.WarmUp:
-		case 100*chosen[request.Class] < r.Checks*checkPercent[request.Class]:
-			r.outcomes[i].check = pointsPerCheck
+		case request.Due < r.WarmUp || !r.sends(i):
+		case 100*r.Share.Of*chosen[request.Class] < r.Checks*checkPercent[request.Class]:
+			r.outcomes[i].Check = pointsPerCheck
 			chosen[request.Class]++
-		case tails < r.Checks*tailsPerCheck && request.Class == workload.Cached && !request.FleetWide:
-			r.outcomes[i].check = 1
+		case r.Share.Of*tails < r.Checks*tailsPerCheck && request.Class == workload.Cached && !request.FleetWide:
+			r.outcomes[i].Check = 1
 			tails++
 		}
 	}
@@ -60,10 +65,27 @@ func (r *run) chooseChecks() {
 
 // freshness returns how old a sample may be and still lack from an answer that came at some time.
 func (r *run) freshness(done time.Duration) time.Duration {
-	if r.Fault == "none" || r.injects() && done < r.WarmUp+r.FaultAt {
+	into := done - r.WarmUp
+	healthy := (r.Fault == "none" || r.injects() && into < r.FaultAt) && !(r.Restart && into >= r.Duration)
+	pressed := r.Cold || r.Rate > workload.FullRate || r.Incident == "largest" ||
+		slices.ContainsFunc(r.Bursts, func(b workload.Burst) bool { return into >= b.At })
+	if healthy && !pressed {
 		return healthyFreshness
 	}
 	return woundedFreshness
+}
+
+// seen returns the samples that an answer had to show, and those that it could.
+func (r *run) seen(o outcome) ledger.Progress {
+	freshness := r.freshness(o.Done)
+	by := r.began.Add(o.Sent - freshness)
+	must, late := r.writes.acknowledgedBy(by), r.writes.acknowledgedBy(r.began.Add(o.Sent-max(freshness, lateFreshness)))
+	for lane := range must {
+		if late[lane] < by.Add(-timely).UnixMilli() {
+			must[lane] = late[lane]
+		}
+	}
+	return ledger.Progress{Acknowledged: must, Sent: r.writes.sentBy(r.began.Add(o.Done))}
 }
 
 func (r *run) check(ctx context.Context) error {
@@ -72,20 +94,19 @@ func (r *run) check(ctx context.Context) error {
 	defer bar.Close()
 	checks := &r.report.Checks
 	for i, o := range r.outcomes {
-		if o.reply == nil {
+		if o.Reply == nil {
 			continue
 		}
 		checks.Answers++
-		answer, err := o.reply.Answer()
+		answer, err := o.Reply.Answer()
 		if err != nil {
 			checks.Wrong = append(checks.Wrong, err.Error())
 			continue
 		}
-		seen := r.writes.between(r.began.Add(o.sent-r.freshness(o.done)), r.began.Add(o.done))
-		tally, err := reference.VerifyPart(ctx, r.query(r.requests[i]), answer, seen, o.check)
+		tally, err := reference.VerifyPart(ctx, r.query(r.requests[i]), answer, r.seen(o), o.Check)
 		checks.Steps.Add(tally)
 		if errors.Is(err, oracle.ErrWrong) {
-			checks.Wrong = append(checks.Wrong, fmt.Sprintf("%s, asked at %d: %v", o.reply.Server, r.began.Add(o.sent).UnixMilli(), err))
+			checks.Wrong = append(checks.Wrong, fmt.Sprintf("%s, asked at %d: %v", o.Reply.Server, r.began.Add(o.Sent).UnixMilli(), err))
 		} else if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/inject"
+	"github.com/fanoutdb/fanout/internal/lab/workload"
 )
 
 // Faults lists what can befall the cluster. An external fault is one that
@@ -26,7 +28,13 @@ func (r *run) checkFault() error {
 	switch {
 	case r.Fault != "none" && (r.FaultAt >= r.HealAt || r.HealAt > r.Duration):
 		return errors.New("--fault-at must be less than --heal-at, and that at most --duration")
-	case r.Cold && r.WarmUp > 0:
+	case slices.ContainsFunc(r.Bursts, func(b workload.Burst) bool { return b.At+b.Length > r.Duration }):
+		return errors.New("a burst must end within --duration")
+	case r.Share.Of > 1 && (r.Begin.IsZero() || r.Cluster != nil):
+		return errors.New("generators that share a run need the same --begin, and --topology or --url")
+	case r.Share.Index == 0 && len(r.Peers) != r.Share.Of-1 || r.Share.Index > 0 && r.Listener == nil:
+		return errors.New("the first generator needs a --peer for each other one, and those need --listen")
+	case r.Cold && (r.WarmUp > 0 || r.Prime):
 		return errors.New("a cold run has no warm-up")
 	case r.Cluster == nil && (r.injects() || r.Restart):
 		return errors.New("faults and restarts need a cluster that `fanout up` runs on this machine: use --fault none or --fault external")
@@ -58,7 +66,7 @@ func (r *run) wound(ctx context.Context) error {
 
 // chill makes a cluster on this machine cold. Its nodes then end with this process.
 func (r *run) chill(ctx context.Context) error {
-	if !r.Cold || r.Cluster == nil {
+	if !r.Cold || r.Fresh || r.Cluster == nil {
 		return nil
 	}
 	fmt.Fprintln(r.Progress, "starting every node anew; they will end with this run")

@@ -36,6 +36,7 @@ func (r *run) lighter() (ways []string) {
 	for _, flag := range limitFlag.FindAllString(strings.Join(report.Setup.NodeFlags, " "), -1) {
 		note(true, "the nodes run with %s, in place of the default", flag)
 	}
+	note(r.Prime, "the cache was filled before the warm-up, and not by ordinary traffic")
 	note(r.GivenSeed, "the seed was given, so the servers may have seen these queries before")
 	note(r.Cold && r.Cluster == nil, "the run is called cold, but this report cannot vouch that the servers' caches were empty")
 	note(r.Cold && r.Cluster != nil, "the nodes started cold, but the machine's page cache was left as it was")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -171,6 +172,102 @@ func TestTheVerdict(t *testing.T) {
 	} {
 		require.Equal(t, c.holds, c.Holds(), name)
 	}
+}
+
+// recorded returns a run of two minutes in which fate said what became of each request. Its writes were
+// behind by the time that remained until caughtUpAt.
+func recorded(t *testing.T, c Config, caughtUpAt time.Duration, fate func(workload.Request) (took time.Duration, failure string)) *Report {
+	fleet, err := dataset.New(dataset.Spec{Size: "small"})
+	require.NoError(t, err)
+	c.Mix, c.Seed, c.Rate, c.RuleRate, c.Duration, c.Fleet, c.Fault = "week", 1, 100, 50, 2*time.Minute, fleet, "none"
+	r := &run{Config: c, began: time.Now(), requests: workload.Schedule(fleet, c.Config), writes: &writes{}}
+	for at := time.Duration(0); at < c.Duration; at += snapshotPeriod {
+		r.writes.snapshots = append(r.writes.snapshots, snapshot{at: r.began.Add(at), lag: max(0, caughtUpAt-at)})
+	}
+	for _, request := range r.requests {
+		took, failure := fate(request)
+		r.outcomes = append(r.outcomes, outcome{Sent: request.Due, Done: request.Due + took, Failure: failure})
+	}
+	r.summarize()
+	require.LessOrEqual(t, len(r.report.Brief()), briefLength)
+	return &r.report
+}
+
+func TestASurge(t *testing.T) {
+	const quick = 10 * time.Millisecond
+	var c Config
+	c.Bursts = []workload.Burst{{Class: workload.Surge, Rate: 100, At: 30 * time.Second, Length: 30 * time.Second}}
+	for _, server := range []struct {
+		excess        time.Duration // what four in five of the surge's requests take
+		failure       string
+		rulesSlowTill time.Duration // from the surge's start
+		misses        []string
+	}{
+		{time.Second, refused, 0, nil},
+		{3 * time.Second, refused, 0, []string{"429s in surge 100"}},
+		{time.Second, unavailable, 0, []string{"429s in surge 100"}},
+		{11 * time.Second, "", 0, []string{"429s in surge 100"}},
+		{time.Second, refused, 70 * time.Second, []string{"rules in surge 100"}},
+		{time.Second, refused, 72 * time.Second, []string{"rules in surge 100", "recovery in surge 100"}},
+	} {
+		asked := 0
+		report := recorded(t, c, 0, func(r workload.Request) (time.Duration, string) {
+			if r.Class == workload.Rule && r.Due >= 30*time.Second && r.Due < server.rulesSlowTill {
+				return time.Second, ""
+			}
+			if r.Class == workload.Surge {
+				if asked++; asked%5 != 1 {
+					return server.excess, server.failure
+				}
+			}
+			return quick, ""
+		})
+		require.Equal(t, server.misses, report.Misses(), server)
+		require.Contains(t, report.Brief(), "goodput 20.0/s [20 20 20 20 20 20]")
+		require.Empty(t, report.Failures)
+	}
+}
+
+func TestWhenAColdClusterHolds(t *testing.T) {
+	report := recorded(t, Config{Cold: true}, 25*time.Second, func(r workload.Request) (time.Duration, string) {
+		// The rules relapse.
+		if r.Class == workload.Rule && r.Due/time.Second == 60 || r.Class.Dashboard() && r.Due < 40*time.Second {
+			return 0, refused
+		}
+		return time.Millisecond, ""
+	})
+	require.Contains(t, report.Brief(), "rules hold from 61s, writes 20s, dash 40s")
+	require.Equal(t, []string{"rules from cold", "writes from cold"}, report.Misses())
+}
+
+func TestOnlyAnOldSampleMayTakeLongToShow(t *testing.T) {
+	r := &run{Config: Config{Fault: "none"}, began: time.UnixMilli(1e12), writes: &writes{}}
+	for at := r.began; at.Before(r.began.Add(time.Minute)); at = at.Add(time.Second) {
+		r.writes.snapshots = append(r.writes.snapshots, snapshot{at: at, Progress: ledger.Settled(ledger.At(at.UnixMilli()).Delayed())})
+	}
+	asked := outcome{Sent: 40 * time.Second, Done: 41 * time.Second}
+	must := r.seen(asked).Acknowledged
+	require.EqualValues(t, 1e12+35_000, must[0])
+	require.EqualValues(t, 1e12+15_000, must[ledger.LateRegion]+ledger.Lateness.Milliseconds())
+	r.Bursts = []workload.Burst{{At: 30 * time.Second}}
+	require.EqualValues(t, 1e12+10_000, r.seen(asked).Acknowledged[0])
+}
+
+func TestGeneratorsShareARun(t *testing.T) {
+	var requests atomic.Int64
+	other := make(chan error, 1)
+	report := play(t, func(int64) (int, float64) { requests.Add(1); return http.StatusServiceUnavailable, 1 }, func(c *Config) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		c.Begin = time.Now()
+		second := *c
+		second.Share, second.Listener = ledger.Share{Index: 1, Of: 2}, listener
+		c.Share, c.Peers = ledger.Share{Of: 2}, []string{"http://" + listener.Addr().String()}
+		go func() { _, err := Run(t.Context(), second); other <- err }()
+	})
+	require.NoError(t, <-other)
+	require.Equal(t, report.Dashboards.Count, report.Dashboards.Failed)
+	require.EqualValues(t, requests.Load(), report.Failures[unavailable].Count)
 }
 
 func TestALighterRunSaysSo(t *testing.T) {

@@ -14,13 +14,6 @@ import (
 )
 
 const (
-	// The promise: p99 of dashboard queries and of rules.
-	dashboardLimit = Latency(2 * time.Second)
-	ruleLimit      = Latency(time.Second)
-
-	// failedPerMille is the limit on the share of each that fails.
-	failedPerMille = 1
-
 	// FullHealing is how long before the end the fault heals.
 	FullHealing  = 2 * time.Minute
 	fullStores   = 300
@@ -45,11 +38,14 @@ type Report struct {
 	Wounded []Row `json:"wounded"`
 	Healed  []Row `json:"healed"`
 	// Bystanders has them without the incident's queries.
-	Bystanders []Row `json:"bystanders,omitempty"`
-	// BeforeGreed has them before the greedy client begins, and BesideGreed from then on.
-	BeforeGreed []Row `json:"beforeGreed,omitempty"`
-	BesideGreed []Row `json:"besideGreed,omitempty"`
-	Classes     []Row `json:"classes"`
+	Bystanders []Row   `json:"bystanders,omitempty"`
+	Classes    []Row   `json:"classes"`
+	Bursts     []Burst `json:"bursts,omitempty"`
+	// Answered is the 200s to dashboard queries that came during the measurement, a second.
+	// AnsweredUncached leaves out the class "cached".
+	Answered         float64 `json:"answered"`
+	AnsweredUncached float64 `json:"answeredUncached"`
+	SlowestFleetNew  Latency `json:"slowestFleetWideNew"`
 
 	DistinctQueries int                `json:"distinctQueries"`
 	DistinctCached  int                `json:"distinctCached"`
@@ -69,6 +65,7 @@ type Report struct {
 	Restart  *Recovery             `json:"restart,omitempty"`
 	Checks   Checks                `json:"checks"`
 	Timeline []Moment              `json:"timeline"` // of the whole run
+	Windows  []Period              `json:"windows"`  // likewise, by ten seconds
 }
 
 // Setup is what it takes to repeat a run.
@@ -84,7 +81,7 @@ type Setup struct {
 	FaultAt    Latency      `json:"faultAt"`
 	HealAt     Latency      `json:"healAt"`
 	Incident   string       `json:"incident,omitempty"`
-	GreedyRate float64      `json:"greedyRate,omitempty"`
+	Headers    string       `json:"headers"`
 	Without    []string     `json:"without,omitempty"`
 	Writes     string       `json:"writes"`
 	Dataset    dataset.Spec `json:"dataset"`
@@ -107,7 +104,7 @@ type Row struct {
 	Hedges        int64 `json:"hedges"`
 }
 
-// A Failure counts the requests that failed in one way, warm-up included.
+// A Failure counts the mix's requests that failed in one way, warm-up included.
 type Failure struct {
 	Count   int    `json:"count"`
 	Example string `json:"example"`
@@ -118,10 +115,13 @@ type Failure struct {
 type Recovery struct {
 	At    Latency `json:"at"`
 	Ready Latency `json:"ready"`
-	// From these times on, p99 was under the limit, or under twice that of the
-	// measurement's last minute, in three windows running. They are Failed if it never was.
-	WithinLimit Latency `json:"withinLimit"`
-	AsUsual     Latency `json:"asUsual"`
+	// From these times on, every ten seconds kept their limits, until a fault or a burst began.
+	// They are Failed if that never came.
+	Dashboards Latency `json:"dashboards"`
+	Rules      Latency `json:"rules"`
+	Writes     Latency `json:"writes"`
+	// From this time on, p99 was under twice that of the measurement's last minute in three windows running.
+	AsUsual Latency `json:"asUsual"`
 	// Failed counts the dashboard queries and rules that did so from At on, but not those due before Ready.
 	Failed int `json:"failed"`
 }
@@ -131,23 +131,6 @@ type Moment struct {
 	At         Latency `json:"at"`
 	Dashboards Summary `json:"dashboards"`
 	Rules      Summary `json:"rules"`
-}
-
-// Holds reports whether the run kept the promise, as far as it tested it. An
-// incident on the largest job may be more than the cluster can serve, so then
-// only everyone else is held to the limits.
-func (r *Report) Holds() bool {
-	judged := [][]Row{{r.Dashboards, r.Rules}, r.Wounded}
-	if r.Setup.Incident == "largest" {
-		judged = [][]Row{r.Bystanders}
-	}
-	return len(r.Checks.Wrong) == 0 && !slices.ContainsFunc(judged, func(pair []Row) bool {
-		return pair != nil && !(pair[0].within(dashboardLimit) && pair[1].within(ruleLimit))
-	})
-}
-
-func (row Row) within(limit Latency) bool {
-	return row.Count == 0 || row.P99 < limit && 1000*row.Failed < failedPerMille*row.Count
 }
 
 type filter func(*workload.Question) bool
@@ -180,12 +163,12 @@ func (r *run) row(name string, from, to time.Duration, keep filter) Row {
 		row.WorstP99 = max(row.WorstP99, r.summary(at, min(at+window, to), keep).P99)
 	}
 	r.each(from, to, keep, func(_ workload.Request, o *outcome) {
-		row.MeanBytes += o.bytes
-		if o.stats != nil {
+		row.MeanBytes += o.Bytes
+		if o.Stats != nil {
 			row.Sampled++
-			row.ReachedStores += int(min(o.stats.Fragments, 1))
-			row.Fragments += o.stats.Fragments
-			row.Hedges += o.stats.Hedges
+			row.ReachedStores += int(min(o.Stats.Fragments, 1))
+			row.Fragments += o.Stats.Fragments
+			row.Hedges += o.Stats.Hedges
 		}
 	})
 	row.MeanBytes /= max(1, row.Count-row.Failed)
@@ -207,10 +190,11 @@ func (r *run) summarize() {
 	if report.Setup.Incident != "" {
 		report.Bystanders = pair("but for the incident", start, end, func(q *workload.Question) bool { return dashboards(q) && q.Class != workload.Incident })
 	}
-	if r.GreedyRate > 0 {
-		report.BeforeGreed = pair("before the greedy client", start, r.GreedyFrom(), dashboards)
-		report.BesideGreed = pair("beside the greedy client", r.GreedyFrom(), end, dashboards)
+	for _, b := range r.Bursts {
+		report.Bursts = append(report.Bursts, r.burst(b))
 	}
+	report.SlowestFleetNew = r.summary(start, end, ofClass(workload.FleetNew)).Max
+	report.Writes.MaxLag = r.writeLag(start, end)
 	for class := range workload.Classes {
 		if row := r.row(class.String(), start, end, ofClass(class)); row.Count > 0 && class != workload.Rule {
 			report.Classes = append(report.Classes, row)
@@ -220,9 +204,19 @@ func (r *run) summarize() {
 	for at := time.Duration(0); at < end+r.After; at += plotWindow {
 		report.Timeline = append(report.Timeline, Moment{Latency(at), r.summary(at, at+plotWindow, dashboards), r.summary(at, at+plotWindow, rules)})
 	}
+	for at := time.Duration(0); at < end+r.After; at += window {
+		report.Windows = append(report.Windows, r.period(at, at+window))
+	}
 	if r.Cold {
+		calm := end
+		if r.Fault != "none" && r.FaultAt > 0 {
+			calm = r.FaultAt
+		}
+		for _, b := range r.Bursts {
+			calm = min(calm, b.At)
+		}
 		report.Cold = &Recovery{}
-		r.fillRecovery(report.Cold, end)
+		r.fillRecovery(report.Cold, calm)
 	}
 	if report.Restart != nil {
 		r.fillRecovery(report.Restart, end+r.After)
@@ -233,23 +227,33 @@ func (r *run) summarize() {
 
 // fillRecovery says how things went from c.At to some time.
 func (r *run) fillRecovery(c *Recovery, until time.Duration) {
-	if c.WithinLimit, c.AsUsual = Failed, Failed; c.Ready == Failed {
+	c.Dashboards, c.Rules, c.Writes, c.AsUsual = Failed, Failed, Failed, Failed
+	if c.Ready == Failed {
 		return
 	}
-	from, end := time.Duration(c.At+c.Ready), r.WarmUp+r.Duration
-	settled := func(limit Latency) Latency {
-		for at := from; at+3*window <= until; at += time.Second {
-			if !slices.ContainsFunc([]time.Duration{at, at + window, at + 2*window}, func(from time.Duration) bool {
-				return r.summary(from, from+window, dashboards).P99 >= limit
-			}) {
-				return Latency(at) - c.At
+	ready, end, rules := time.Duration(c.At+c.Ready), r.WarmUp+r.Duration, ofClass(workload.Rule)
+	since := func(holds func(from, to time.Duration) bool) Latency {
+		first := Failed
+		for at := (until - window - time.Duration(c.At)).Truncate(time.Second); at >= 0; at -= time.Second {
+			if from := time.Duration(c.At) + at; !holds(from, from+window) {
+				break
 			}
+			first = Latency(at)
 		}
-		return Failed
+		return first
 	}
-	usual := r.summary(max(r.WarmUp, end-time.Minute), end, dashboards).P99
-	c.WithinLimit, c.AsUsual = settled(dashboardLimit), settled(2*min(usual, dashboardLimit))
-	c.Failed = r.summary(from, until, dashboards).Failed + r.summary(from, until, ofClass(workload.Rule)).Failed
+	c.Dashboards = since(func(from, to time.Duration) bool { return r.summary(from, to, dashboards).within(dashboardLimit) })
+	c.Rules = since(func(from, to time.Duration) bool { return r.summary(from, to, rules).within(ruleLimit) })
+	c.Writes = since(func(from, to time.Duration) bool { return r.writeLag(from, to) <= Latency(caughtUp) })
+	usual := min(r.summary(max(r.WarmUp, end-time.Minute), end, dashboards).P99, dashboardLimit)
+	for at := ready; at+3*window <= until && c.AsUsual == Failed; at += time.Second {
+		if !slices.ContainsFunc([]time.Duration{at, at + window, at + 2*window}, func(from time.Duration) bool {
+			return r.summary(from, from+window, dashboards).P99 >= 2*usual
+		}) {
+			c.AsUsual = Latency(at) - c.At
+		}
+	}
+	c.Failed = r.summary(ready, until, dashboards).Failed + r.summary(ready, until, rules).Failed
 }
 
 func (r *run) count() {
@@ -259,13 +263,19 @@ func (r *run) count() {
 	distinct := map[workload.Question]bool{}
 	for i, o := range r.outcomes {
 		request := r.requests[i]
-		if kind := o.kindOfFailure(request); kind != "" {
-			report.Failures[kind] = Failure{report.Failures[kind].Count + 1, r.examples[kind]}
+		if o.Failure != "" && !request.Class.Burst() {
+			report.Failures[o.Failure] = Failure{report.Failures[o.Failure].Count + 1, r.examples[o.Failure]}
+		}
+		if o.Failure == "" && request.Class.Dashboard() && o.Done >= r.WarmUp && o.Done < r.WarmUp+r.Duration {
+			report.Answered += 1 / r.Duration.Seconds()
+			if request.Class != workload.Cached {
+				report.AnsweredUncached += 1 / r.Duration.Seconds()
+			}
 		}
 		if request.Due < r.WarmUp || request.Due >= r.WarmUp+r.Duration {
 			continue
 		}
-		delays = append(delays, Latency(o.sent-request.Due))
+		delays = append(delays, Latency(o.Sent-request.Due))
 		if request.Class.Dashboard() && !distinct[*request.Question] {
 			distinct[*request.Question] = true
 			if request.Class == workload.Cached {
@@ -280,7 +290,7 @@ func (r *run) setup() Setup {
 	s := Setup{
 		Began: r.began.UTC().Truncate(time.Second), Mix: r.Mix, Seed: r.Seed, Rate: r.Rate, RuleRate: r.RuleRate,
 		WarmUp: Latency(r.WarmUp), Duration: Latency(r.Duration), Fault: r.Fault, FaultAt: Latency(r.FaultAt), HealAt: Latency(r.HealAt),
-		GreedyRate: r.GreedyRate, Without: r.Without,
+		Headers: cmp.Or(r.Headers, workload.Headers[0]), Without: r.Without,
 		Writes: r.Writes, Dataset: r.Fleet.Spec(), Hardware: usage.Hardware(), QueryNodes: len(r.URLs),
 	}
 	if r.Mix == "day" && r.Incident != "none" {

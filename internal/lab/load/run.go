@@ -8,12 +8,16 @@
 package load
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/bits"
 	"math/rand/v2"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,17 +29,29 @@ import (
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
+	"github.com/fanoutdb/fanout/internal/lab/progress"
 	"github.com/fanoutdb/fanout/internal/lab/usage"
 	"github.com/fanoutdb/fanout/internal/lab/workload"
 )
 
 const (
-	// maxInFlight bounds the generator's sockets. A request past it fails.
-	maxInFlight = 15_000
+	// These bound the generator's sockets, and a request past its bound fails. Bursts have
+	// their own, so that they cannot make the mix fail inside the generator.
+	maxInFlight, maxBurstsInFlight = 15_000, 12_000
 	// statsEvery is how many requests there are to one that asks for statistics.
 	// Grafana never asks, and reading them means inflating the reply.
 	statsEvery = 10
+	primers    = 4
 )
+
+// Kinds of failure. Any other status stands for itself.
+const (
+	refused     = "429"
+	unavailable = "503"
+	timedOut    = "503-timeout" // by the server's clock
+)
+
+var errNotSent = errors.New("too many requests are waiting for a reply")
 
 // Config describes a run.
 type Config struct {
@@ -55,6 +71,10 @@ type Config struct {
 	Zone            string
 	// Cold starts every node anew, without what the query nodes kept on disk. WarmUp must be zero.
 	Cold bool
+	// Fresh says that the nodes have just been started so, and need not be again.
+	Fresh bool
+	// Prime asks each of the catalog's queries once before the warm-up, a few at a time.
+	Prime bool
 	// Restart kills all query nodes when the measurement ends, and starts them again under the traffic of After.
 	Restart bool
 	// GivenSeed says that Seed was chosen, and not drawn for this run.
@@ -62,38 +82,46 @@ type Config struct {
 	Timeout   time.Duration
 	Checks    int // answers to check against the oracle
 
+	Begin    time.Time    // zero: once the writes have caught up
+	Share    ledger.Share // of the requests; zero: all
+	Peers    []string     // for the first share: the URLs of the other generators, in order
+	Listener net.Listener // for the others: where the first fetches their outcomes
+
 	Progress io.Writer
 	Logger   *slog.Logger
 }
 
 // An outcome is what became of a request. Times count from the run's start.
 type outcome struct {
-	sent, done time.Duration
-	failure    string // empty for a 200
-	bytes      int
-	stats      *client.Stats
-	check      int64         // how many points of the answer to check, if any
-	reply      *client.Reply // kept for that
+	Sent, Done time.Duration
+	Failure    string // empty for a 200
+	Bytes      int
+	Stats      *client.Stats
+	Check      int64         // how many points of the answer to check, if any
+	Reply      *client.Reply // kept for that
 }
 
 type run struct {
 	Config
-	began    time.Time
-	requests []workload.Request
-	outcomes []outcome // each is written by its request's goroutine alone
-	client   *client.Client
-	writes   *writes
-	inFlight atomic.Int64
+	began                    time.Time
+	requests                 []workload.Request
+	outcomes                 []outcome // each is written by its request's goroutine alone
+	client                   *client.Client
+	writes                   *writes
+	inFlight, burstsInFlight atomic.Int64
 
 	mu       sync.Mutex
 	recent   []Latency         // of dashboard queries, since the last progress line
 	examples map[string]string // a message for each kind of failure
+	answered [workload.Classes]uint
 
 	report Report
 }
 
 // Run plays the workload, and checks a sample of the answers afterwards.
+// Only the first of several generators returns a report.
 func Run(ctx context.Context, c Config) (*Report, error) {
+	c.Share = cmp.Or(c.Share, ledger.Whole)
 	r := &run{Config: c, examples: map[string]string{}}
 	if err := r.checkFault(); err != nil {
 		return nil, err
@@ -106,8 +134,16 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	}
 	r.client = client.New(c.URLs...)
 	defer r.client.Close()
+	if c.Share.Index > 0 {
+		return nil, r.assist(ctx)
+	}
 	if err := r.play(ctx); err != nil {
 		return nil, err
+	}
+	for i, url := range c.Peers {
+		if err := r.gather(ctx, i+1, url); err != nil {
+			return nil, err
+		}
 	}
 	err := r.check(ctx)
 	r.summarize()
@@ -126,8 +162,14 @@ func (r *run) play(ctx context.Context) (err error) {
 	group, playing := errgroup.WithContext(playing)
 	group.Go(func() error { return r.writes.run(playing) })
 	r.awaitWrites(playing)
+	if r.Prime {
+		r.prime(playing)
+	}
 
 	r.began = time.Now()
+	if !r.Begin.IsZero() {
+		r.began = r.began.Add(r.Begin.Sub(r.began)) // on the monotonic clock
+	}
 	group.Go(func() error { return r.wound(playing) })
 	group.Go(func() error { r.narrate(playing); return nil })
 	measured := make(chan struct{})
@@ -137,6 +179,28 @@ func (r *run) play(ctx context.Context) (err error) {
 	<-measured
 	stop()
 	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// prime fills the cache of a server that could not do so under the full rate.
+func (r *run) prime(ctx context.Context) {
+	distinct := map[workload.Question]workload.Request{}
+	for _, request := range r.requests {
+		if request.Class == workload.Cached {
+			distinct[*request.Question] = request
+		}
+	}
+	bar := progress.New(r.Progress, "priming", int64(len(distinct)))
+	defer bar.Close()
+	var group errgroup.Group
+	group.SetLimit(primers)
+	for _, request := range distinct {
+		group.Go(func() error {
+			defer bar.Add(1)
+			_, err := r.ask(ctx, request.At(time.Now()), request.Class)
+			return err
+		})
+	}
+	_ = group.Wait() // The warm-up asks again.
 }
 
 // until sleeps until a time in the run, and reports whether the run still goes on.
@@ -154,6 +218,9 @@ func (r *run) dispatch(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	for i, request := range r.requests {
+		if !r.sends(i) {
+			continue
+		}
 		if !r.until(ctx, request.Due) {
 			return
 		}
@@ -168,23 +235,28 @@ func (r *run) query(request workload.Request) client.Query {
 func (r *run) send(ctx context.Context, request workload.Request, o *outcome) {
 	q := r.query(request)
 	q.Stats = q.Lookup == "" && rand.IntN(statsEvery) == 0
-	o.sent = time.Since(r.began)
-	reply, err := r.ask(ctx, q)
-	o.done = time.Since(r.began)
+	o.Sent = time.Since(r.began)
+	reply, err := r.ask(ctx, q, request.Class)
+	o.Done = time.Since(r.began)
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
-		o.failure = "timeout"
+		o.Failure = "timeout"
+	case errors.Is(err, errNotSent):
+		o.Failure = "not-sent"
 	case err != nil:
-		o.failure = "no reply"
+		o.Failure = "no-reply"
 	case reply.Status != 200:
-		o.failure, err = fmt.Sprint("status ", reply.Status), reply.Err()
-	default:
-		o.bytes = len(reply.Raw)
-		if o.check > 0 {
-			o.reply = reply
+		o.Failure, err = fmt.Sprint(reply.Status), reply.Err()
+		if body, _ := reply.Body(); o.Failure == unavailable && bytes.Contains(body, []byte(`"errorType":"timeout"`)) {
+			o.Failure = timedOut
 		}
+	default:
+		o.Bytes = len(reply.Raw)
 		if q.Stats {
-			o.stats = reply.Stats()
+			o.Stats = reply.Stats()
+		}
+		if o.Stats != nil {
+			o.Stats.Stages = nil // They are long, and not reported.
 		}
 	}
 	r.mu.Lock()
@@ -192,35 +264,46 @@ func (r *run) send(ctx context.Context, request workload.Request, o *outcome) {
 	if request.Class.Dashboard() {
 		r.recent = append(r.recent, o.latency(request))
 	}
-	if kind := o.kindOfFailure(request); kind != "" && r.examples[kind] == "" {
-		r.examples[kind] = fmt.Sprintf("%s: %v", q, err)
+	if o.Failure == "" {
+		r.answered[request.Class]++
+		// Which of a burst's requests will be answered is not known beforehand.
+		if request.Class.Burst() && r.Checks > 0 && bits.OnesCount(r.answered[request.Class]) == 1 {
+			o.Check = pointsPerCheck / 10
+		}
+		if o.Check > 0 {
+			o.Reply = reply
+		}
+	} else if !request.Class.Burst() && r.examples[o.Failure] == "" {
+		r.examples[o.Failure] = fmt.Sprintf("%s: %v", q, err)
 		r.Logger.Warn("a request failed", "query", q, "err", err)
 	}
 }
 
-func (r *run) ask(ctx context.Context, q client.Query) (*client.Reply, error) {
+func (r *run) ask(ctx context.Context, q client.Query, class workload.Class) (*client.Reply, error) {
+	if class.Burst() {
+		defer r.burstsInFlight.Add(-1)
+		if r.burstsInFlight.Add(1) > maxBurstsInFlight {
+			return nil, errNotSent
+		}
+	}
 	defer r.inFlight.Add(-1)
 	if r.inFlight.Add(1) > maxInFlight {
-		return nil, fmt.Errorf("over %d requests are waiting for a reply", maxInFlight)
+		return nil, errNotSent
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	timeout := r.Timeout
+	if class == workload.Leaving {
+		timeout = workload.Patience
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return r.client.Query(ctx, q)
 }
 
-// kindOfFailure keeps the greedy client's failures apart, since they are meant to happen.
-func (o *outcome) kindOfFailure(request workload.Request) string {
-	if o.failure != "" && request.Class == workload.Greedy {
-		return o.failure + " to the greedy client"
-	}
-	return o.failure
-}
-
 func (o *outcome) latency(request workload.Request) Latency {
-	if o.failure != "" {
+	if o.Failure != "" {
 		return Failed
 	}
-	return Latency(o.done - request.Due)
+	return Latency(o.Done - request.Due)
 }
 
 // narrate prints a line about the replies of every window.
@@ -246,12 +329,14 @@ func (r *run) measure(ctx context.Context) {
 	r.until(ctx, r.WarmUp)
 	r.Meter.Reset(ctx)
 	counters, before, stolen := r.counters(ctx), r.writes.status(), usage.Stolen()
-	end := r.WarmUp + r.Duration
+	end, poll := r.WarmUp+r.Duration, 2*time.Second
+	if r.Cluster != nil {
+		poll /= 4 // Reading a local process is cheap, and a peak of memory is brief.
+	}
 	for at := r.WarmUp; at < end && ctx.Err() == nil; {
-		at = min(end, at+2*time.Second)
+		at = min(end, at+poll)
 		r.until(ctx, at)
 		r.report.Usage = r.Meter.Poll(ctx)
-		r.report.Writes.MaxLag = max(r.report.Writes.MaxLag, Latency(r.writes.status().Lag))
 	}
 	r.report.StolenCores = (usage.Stolen() - stolen).Seconds() / r.Duration.Seconds()
 	after := r.writes.status()

@@ -14,7 +14,7 @@ import (
 // hedgeCounter is Fanout's count of the shards asked, by whether it was a hedge.
 const hedgeCounter = "fanout_fragment_shards_total"
 
-// Text renders the report for a terminal.
+// Text renders the report for a terminal. It ends with the Brief.
 func (r *Report) Text() string {
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
@@ -48,19 +48,7 @@ func (r *Report) Text() string {
 		line("%s x %d: %.2f cores; peak memory %s in one, %s together", role, u.Processes, u.CPUSeconds/seconds,
 			humanize.IBytes(uint64(u.PeakBytes)), humanize.IBytes(uint64(u.PeakTotalBytes)))
 	}
-	if c := r.Cold; c != nil {
-		line("from cold: %s", c)
-	}
-	if c := r.Restart; c != nil {
-		line("all query nodes were killed, and ready after %s: %s", c.Ready, c)
-	}
-	if r.BesideGreed != nil {
-		line("beside a client that asks %g expensive queries a second, the dashboards' p99 went from %s to %s, and %d rules failed",
-			s.GreedyRate, r.BeforeGreed[0].P99, r.BesideGreed[0].P99, r.BesideGreed[1].Failed)
-	}
-	failed := 0
 	for _, kind := range slices.Sorted(maps.Keys(r.Failures)) {
-		failed += r.Failures[kind].Count
 		line("%d x %s in the whole run, such as: %s", r.Failures[kind].Count, kind, r.Failures[kind].Example)
 	}
 	steps := r.Checks.Steps
@@ -72,33 +60,19 @@ func (r *Report) Text() string {
 	for _, way := range r.Lighter {
 		line("lighter than the promise: %s", way)
 	}
-	verdict := "DO NOT HOLD"
-	if r.Holds() {
-		verdict = "HOLD"
-	}
-	if s.Incident == "largest" {
-		verdict += " for all but the incident"
-	}
-	line("\nthe limits %s (p99 under %s for dashboards and %s for rules, under 0.1%% failed, no wrong answer); %d requests failed in the measurement, %d in the whole run",
-		verdict, dashboardLimit, ruleLimit, r.Dashboards.Failed+r.Rules.Failed, failed)
-	return b.String()
+	return b.String() + "\n" + r.Brief()
 }
 
 func (s Setup) fault() string {
 	if s.Fault == "none" {
 		return s.Fault
 	}
-	return fmt.Sprintf("%s from %s to %s", s.Fault, time.Duration(s.FaultAt), time.Duration(s.HealAt))
+	return fmt.Sprintf("%s from %s to %s", s.Fault, s.FaultAt.seconds(), s.HealAt.seconds())
 }
 
 func (c *Recovery) String() string {
-	after := func(l Latency) string {
-		if l == Failed {
-			return "never"
-		}
-		return "after " + l.String()
-	}
-	return fmt.Sprintf("p99 was under %s %s, and under twice the usual %s; %d requests failed once the nodes were ready", dashboardLimit, after(c.WithinLimit), after(c.AsUsual), c.Failed)
+	return fmt.Sprintf("rules hold from %s, writes %s, dash %s (as usual %s); %d failed once ready",
+		c.Rules.seconds(), c.Writes.seconds(), c.Dashboards.seconds(), c.AsUsual.seconds(), c.Failed)
 }
 
 func (r *Report) latencyTable(b *strings.Builder) {
@@ -110,7 +84,7 @@ func (r *Report) latencyTable(b *strings.Builder) {
 		}
 		return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(whole))
 	}
-	for _, row := range slices.Concat([]Row{r.Dashboards, r.Rules}, r.Wounded, r.Healed, r.Bystanders[:min(1, len(r.Bystanders))], r.BeforeGreed, r.BesideGreed, r.Classes) {
+	for _, row := range slices.Concat([]Row{r.Dashboards, r.Rules}, r.Wounded, r.Healed, r.Bystanders[:min(1, len(r.Bystanders))], r.Classes) {
 		if row.Count > 0 {
 			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t\n", row.Name, row.Count, row.Failed,
 				row.P50, row.P99, row.P999, row.Max, row.WorstP99, humanize.IBytes(uint64(row.MeanBytes)),

@@ -38,6 +38,7 @@ type writes struct {
 type snapshot struct {
 	at time.Time
 	ledger.Progress
+	lag time.Duration
 }
 
 func newWrites(c Config) (*writes, error) {
@@ -96,17 +97,20 @@ func (w *writes) snapshot() error {
 	s, err := w.ask()
 	if err == nil {
 		w.latest.Store(&s)
-		w.snapshots = append(w.snapshots, snapshot{time.Now(), s.Progress})
+		w.snapshots = append(w.snapshots, snapshot{time.Now(), s.Progress, s.Lag})
 	}
 	return err
 }
 
 // awaitWrites returns when the run can begin.
 func (r *run) awaitWrites(ctx context.Context) {
+	if !r.Begin.IsZero() {
+		return
+	}
 	if r.Writes == "external" {
 		// The first answer that is checked is held to what was acknowledged some time before.
 		select {
-		case <-time.After(r.freshness(0) - r.WarmUp):
+		case <-time.After(max(r.freshness(0), lateFreshness) - r.WarmUp):
 		case <-ctx.Done():
 		}
 		return
@@ -119,14 +123,24 @@ func (r *run) awaitWrites(ctx context.Context) {
 	}
 }
 
-// between returns what was acknowledged by one time, and what was sent by
-// another. Each errs on the side of doubt by at most two snapshots.
-func (w *writes) between(acknowledgedBy, sentBy time.Time) ledger.Progress {
-	firstAfter := func(t time.Time) int {
-		return sort.Search(len(w.snapshots), func(i int) bool { return w.snapshots[i].at.After(t) })
+// firstAfter returns the index of the first snapshot after a time.
+func (w *writes) firstAfter(t time.Time) int {
+	return sort.Search(len(w.snapshots), func(i int) bool { return w.snapshots[i].at.After(t) })
+}
+
+// acknowledgedBy and sentBy each err on the side of doubt, by at most two snapshots.
+func (w *writes) acknowledgedBy(t time.Time) ledger.Frontier {
+	return w.snapshots[w.firstAfter(t)-1].Acknowledged
+}
+
+func (w *writes) sentBy(t time.Time) ledger.Frontier {
+	return w.snapshots[min(w.firstAfter(t)+1, len(w.snapshots)-1)].Sent
+}
+
+// writeLag returns the most that the writes were behind between two times in the run.
+func (r *run) writeLag(from, to time.Duration) (lag Latency) {
+	for _, s := range r.writes.snapshots[r.writes.firstAfter(r.began.Add(from)):r.writes.firstAfter(r.began.Add(max(from, to)))] {
+		lag = max(lag, Latency(s.lag))
 	}
-	return ledger.Progress{
-		Acknowledged: w.snapshots[firstAfter(acknowledgedBy)-1].Acknowledged,
-		Sent:         w.snapshots[min(firstAfter(sentBy)+1, len(w.snapshots)-1)].Sent,
-	}
+	return lag
 }

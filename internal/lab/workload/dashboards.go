@@ -34,6 +34,7 @@ var flagship = slot{panel: Panels[0], weekStep: FlagshipStep}
 
 // A dashboard is a set of panels with their filter.
 type dashboard struct {
+	uid    string
 	filter string
 	slots  []slot
 }
@@ -62,7 +63,8 @@ func (b dashboard) questions(class Class, span time.Duration) (all []*Question) 
 }
 
 func (d *drawer) dashboard(filter string) dashboard {
-	b := dashboard{filter: filter}
+	b := dashboard{uid: uid(d.boards), filter: filter}
+	d.boards++
 	for i, p := range d.rand.Perm(len(Panels))[:minPanels+d.rand.IntN(maxPanels-minPanels+1)] {
 		b.slots = append(b.slots, d.place(Panels[p], i%2 == 1))
 	}
@@ -125,33 +127,37 @@ func (d *drawer) catalog() (fleetWide, filtered []dashboard) {
 func (d *drawer) week() {
 	fleetWide, filtered := d.catalog()
 	for i, boards := range [][]dashboard{fleetWide, filtered} {
-		var loads [][]*Question
+		loads := map[string][]*Question{}
 		for _, b := range boards {
-			loads = append(loads, b.questions(Cached, Week))
+			loads[b.uid] = b.questions(Cached, Week)
 		}
-		d.arrive(d.Rate*[]float64{fleetShare, 1 - fleetShare - newShare - unalignedShare}[i], d.user, zipf(d, loads))
+		open := zipf(d, boards)
+		d.arrive(d.Rate*[]float64{fleetShare, 1 - fleetShare - newShare - unalignedShare}[i], func() (Asker, []*Question) {
+			b := open()
+			return Asker{d.user(), b.uid}, loads[b.uid]
+		})
 	}
-	d.arrive(d.Rate*newShare, d.user, func() []*Question {
-		return []*Question{d.novel(New, d.job(), Panels)}
+	d.arrive(d.Rate*newShare, func() (Asker, []*Question) {
+		return d.visitor(), []*Question{d.novel(New, d.job(), Panels)}
 	})
-	d.arrive(d.Rate*unalignedShare, d.user, func() []*Question {
-		return []*Question{d.slot(Panels).question(Unaligned, d.job(), Week)}
+	d.arrive(d.Rate*unalignedShare, func() (Asker, []*Question) {
+		return d.visitor(), []*Question{d.slot(Panels).question(Unaligned, d.job(), Week)}
 	})
 	for due := d.uniform(fleetNewPeriod); due < d.end; due += fleetNewPeriod {
-		d.add(due, d.user(), d.novel(FleetNew, "", Panels[:requestPanels]))
+		d.add(due, d.visitor(), d.novel(FleetNew, "", Panels[:requestPanels]))
 	}
 }
 
 // uncached has single panels over a week, which bypass every cache.
 func (d *drawer) uncached() {
-	d.arrive(d.Rate, d.user, func() []*Question {
+	d.arrive(d.Rate, func() (Asker, []*Question) {
 		var filter string
 		if d.rand.Float64() >= fleetShare {
 			filter = d.filter()
 		}
 		q := d.slot(Panels).question(New, filter, Week)
 		q.NoStore = true
-		return []*Question{q}
+		return d.visitor(), []*Question{q}
 	})
 }
 
@@ -160,7 +166,7 @@ var novelGroupings = []string{"method", "cluster", "namespace", "method, status"
 // novel draws a week's query that no one has asked: a panel with a new filter,
 // grouping or range.
 func (d *drawer) novel(class Class, filter string, panels []Panel) *Question {
-	for drawn := d.slot(panels); ; {
+	for drawn, tries := d.slot(panels), 0; ; tries++ {
 		s := drawn
 		q := s.question(class, filter, Week)
 		switch change := d.rand.IntN(3); {
@@ -176,8 +182,8 @@ func (d *drawer) novel(class Class, filter string, panels []Panel) *Question {
 			d.asked[q.Text] = true
 			return q
 		}
-		if !drawn.wild { // it may have no new form left
-			drawn.panel = pick(d, panels)
+		if !drawn.wild || tries > 100 { // it may have no new form left
+			drawn.panel, drawn.wild = pick(d, panels), false
 		}
 	}
 }
@@ -221,22 +227,10 @@ func (d *drawer) scripts(fleetWide, filtered []dashboard) {
 	}
 	ofJobOrNamespace := slices.DeleteFunc(slices.Clone(filtered), func(b dashboard) bool { return strings.HasPrefix(b.filter, "region") })
 	if rate := d.Rate*scriptShare - 1/fleetScriptPeriod.Seconds(); rate > 0 {
-		d.arrive(rate, func() string { return "" }, func() []*Question { return []*Question{panel(ofJobOrNamespace)} })
+		d.arrive(rate, func() (Asker, []*Question) { return Asker{}, []*Question{panel(ofJobOrNamespace)} })
 	}
 	for due := d.uniform(fleetScriptPeriod); due < d.end; due += fleetScriptPeriod {
-		d.add(due, "", panel(fleetWide))
-	}
-}
-
-// greedy is one client that asks for a week of the whole fleet's requests, with a new window each time.
-func (d *drawer) greedy() {
-	if d.GreedyRate == 0 {
-		return
-	}
-	for due := d.GreedyFrom(); due < d.WarmUp+d.Duration; due += time.Duration(float64(time.Second) / d.GreedyRate) {
-		q := slot{panel: pick(d, Panels[:requestPanels]), weekStep: FlagshipStep}.question(Greedy, "", Week)
-		q.Text = strings.ReplaceAll(q.Text, "[5m]", fmt.Sprintf("[%dms]", (FlagshipWindow+d.uniform(10*time.Minute)).Milliseconds()))
-		d.add(due, "greedy", q)
+		d.add(due, Asker{}, panel(fleetWide))
 	}
 }
 
@@ -244,14 +238,14 @@ func (d *drawer) greedy() {
 func (d *drawer) viewers(rate float64, from, to time.Duration, class Class, open func() dashboard) {
 	for wanted := int(rate * (to - from).Seconds()); wanted > 0; {
 		var showing []*Question
-		user := d.user()
+		by := Asker{User: d.user()}
 		for due := from + d.uniform(min(refreshPeriod, to-from)); due < to; due += refreshPeriod {
 			if showing == nil || d.rand.IntN(meanRefreshes) == 0 {
 				b, span := open(), d.span()
-				showing = b.questions(class, span)
-				d.add(due, user, variables(b, span)...)
+				showing, by.Dashboard = b.questions(class, span), b.uid
+				d.add(due, by, variables(b, span)...)
 			}
-			d.add(due, user, showing...)
+			d.add(due, by, showing...)
 			wanted -= len(showing)
 		}
 	}

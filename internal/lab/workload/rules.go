@@ -54,7 +54,7 @@ func (d *drawer) rules() {
 	}
 	for due := d.WarmUp; due < d.end && d.RuleRate > 0; due += probePeriod {
 		text, _ := d.rule()
-		d.add(due, "", &Question{Class: Probe, Text: text})
+		d.add(due, Asker{}, &Question{Class: Probe, Text: text})
 	}
 }
 

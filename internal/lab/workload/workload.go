@@ -37,19 +37,27 @@ const (
 	Incident               // with new filters, on the job that is in trouble
 	Rule
 	Lookup // of a label's values
-	Greedy // expensive, and from one client that asks more than the cluster can answer
 	// Probe is a rule evaluated a little in the past. It is extra load, there
 	// because a rule at now has many right answers and this has one.
 	Probe
+
+	// The rest come in bursts.
+	Surge   // a new week of one namespace, from anyone
+	Greedy  // a new week of the whole fleet, from one user's dashboard
+	Wide    // a result with a series for each shipment
+	Leaving // the same, from a client that leaves after Patience
 	Classes
 )
 
 func (c Class) String() string {
-	return [Classes]string{"cached", "new", "unaligned", "fleet-wide new", "incident", "rules", "look-ups", "greedy client", "probes"}[c]
+	return [Classes]string{"cached", "new", "unaligned", "fleet-wide new", "incident", "rules", "look-ups", "probes", "surge", "greedy", "wide", "leaving"}[c]
 }
 
 // Dashboard reports whether the class counts towards the headline figure.
 func (c Class) Dashboard() bool { return c < Rule }
+
+// Burst reports whether the class comes on top of the mix, and may be refused.
+func (c Class) Burst() bool { return c >= Surge }
 
 // A Question is a query whose times slide with the clock.
 type Question struct {
@@ -57,6 +65,7 @@ type Question struct {
 	Text       string        // for a Lookup, the selector
 	Label      string        // for a Lookup
 	Span, Step time.Duration // zero for an instant query
+	End        int64         // if not zero, it stands in for the clock
 	FleetWide  bool
 	NoStore    bool
 }
@@ -67,6 +76,9 @@ const probeAge = 40 * time.Second
 func (q *Question) at(now time.Time) client.Query {
 	if q.Class == Probe {
 		now = now.Add(-probeAge)
+	}
+	if q.End != 0 {
+		now = time.UnixMilli(q.End)
 	}
 	start, end, step := now.Add(-q.Span).UnixMilli(), now.UnixMilli(), q.Step.Milliseconds()
 	if step > 0 && q.Class != Unaligned {
@@ -79,18 +91,20 @@ func (q *Question) at(now time.Time) client.Query {
 	return query
 }
 
+// An Asker is who has a dashboard open, and which. Rules and scripts have none.
+type Asker struct{ User, Dashboard string }
+
 // A Request is a question that is due some time after the run begins.
 type Request struct {
 	Due time.Duration
-	// User is who has the dashboard open. Rules and scripts have none.
-	User string
+	Asker
 	*Question
 }
 
 // At returns the query that is sent at a given time.
 func (r Request) At(now time.Time) client.Query {
 	q := r.Question.at(now)
-	q.User = r.User
+	q.User, q.Dashboard = r.User, r.Dashboard
 	return q
 }
 
@@ -110,6 +124,9 @@ var Parts = []string{WildShapes, LongRules, Scripts}
 // Incidents lists the jobs that the day mix's incident can befall, by their size.
 var Incidents = []string{"median", "largest", "none"}
 
+// Headers lists what requests can tell of their Asker: all of it, only the dashboard, or nothing.
+var Headers = []string{"named", "anonymous", "bare"}
+
 // Config describes a run.
 type Config struct {
 	Mix            string // one of Mixes
@@ -122,21 +139,18 @@ type Config struct {
 
 	Without  []string // some of Parts
 	Incident string   // one of Incidents; empty is the first
-	// GreedyRate is the queries a second of one more client, from half way through the measurement.
-	GreedyRate float64
+	Headers  string   // one of Headers; empty is the first
+	Bursts   []Burst
 }
 
 // Has reports whether the run has one of Parts.
 func (c Config) Has(part string) bool { return !slices.Contains(c.Without, part) }
 
-// GreedyFrom returns when the greedy client begins.
-func (c Config) GreedyFrom() time.Duration { return c.WarmUp + c.Duration/2 }
-
 // Schedule returns a run's requests, in the order that they are due.
 func Schedule(fleet *dataset.Fleet, c Config) []Request {
 	d := &drawer{
 		Config: c, end: c.WarmUp + c.Duration + c.After,
-		rand: rand.New(rand.NewPCG(c.Seed, 0)), jobs: fleet.Jobs(), asked: map[string]bool{},
+		rand: rand.New(rand.NewPCG(c.Seed, 0)), jobs: fleet.Jobs(), seeded: fleet.Spec().End, asked: map[string]bool{},
 	}
 	d.drawn = d.rand.IntN(wildEvery * len(WildPanels))
 	switch {
@@ -149,7 +163,9 @@ func Schedule(fleet *dataset.Fleet, c Config) []Request {
 		d.week()
 	}
 	d.rules()
-	d.greedy() // last, so that the others ask the same with it and without
+	for _, b := range c.Bursts { // last, so that the others ask the same with them and without
+		d.burst(b)
+	}
 	slices.SortStableFunc(d.requests, func(a, b Request) int { return cmp.Compare(a.Due, b.Due) })
 	return d.requests
 }
@@ -159,6 +175,8 @@ type drawer struct {
 	end      time.Duration
 	rand     *rand.Rand
 	jobs     []dataset.Job
+	seeded   int64           // where the history ends
+	boards   int             // how many dashboards there are
 	asked    map[string]bool // texts
 	drawn    int             // panels and rules
 	requests []Request
@@ -173,6 +191,11 @@ func (d *drawer) wild() (p Panel, ok bool) {
 
 func (d *drawer) user() string { return fmt.Sprintf("user-%04d", d.rand.IntN(Users)) }
 
+// visitor is any user, on any dashboard.
+func (d *drawer) visitor() Asker { return Asker{d.user(), uid(d.rand.IntN(max(1, d.boards)))} }
+
+func uid(board int) string { return fmt.Sprintf("board-%04d", board) }
+
 func pick[T any](d *drawer, from []T) T { return from[d.rand.IntN(len(from))] }
 
 func (d *drawer) uniform(below time.Duration) time.Duration {
@@ -180,20 +203,26 @@ func (d *drawer) uniform(below time.Duration) time.Duration {
 }
 
 // add schedules questions that arrive together.
-func (d *drawer) add(due time.Duration, user string, questions ...*Question) {
+func (d *drawer) add(due time.Duration, by Asker, questions ...*Question) {
 	if due < 0 || due >= d.end || 2*due < time.Duration(d.rand.Float64()*float64(d.WarmUp)) {
 		return
 	}
+	switch d.Headers {
+	case "anonymous":
+		by.User = ""
+	case "bare":
+		by = Asker{}
+	}
 	for _, q := range questions {
-		d.requests = append(d.requests, Request{due, user, q})
+		d.requests = append(d.requests, Request{due, by, q})
 	}
 }
 
 // arrive schedules groups of questions at random times, at rate questions a second.
-func (d *drawer) arrive(rate float64, user func() string, draw func() []*Question) {
+func (d *drawer) arrive(rate float64, draw func() (Asker, []*Question)) {
 	for due := time.Duration(0); due < d.end; {
-		questions := draw()
-		d.add(due, user(), questions...)
+		by, questions := draw()
+		d.add(due, by, questions...)
 		due += time.Duration(d.rand.ExpFloat64() * float64(len(questions)) / rate * float64(time.Second))
 	}
 }

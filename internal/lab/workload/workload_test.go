@@ -176,6 +176,33 @@ func TestOneInSevenIsWildAndDashboardsHaveUsers(t *testing.T) {
 	require.False(t, slices.ContainsFunc(plain, func(r Request) bool { return r.Class == Unaligned }))
 }
 
+func TestHeaders(t *testing.T) {
+	for _, headers := range Headers {
+		boards := map[string]bool{}
+		for _, r := range schedule(t, "medium", "week", func(c *Config) { c.Duration, c.Headers = time.Minute, headers }) {
+			q := r.At(time.Now())
+			require.Equal(t, r.Class.Dashboard() && headers == "named", q.User != "")
+			require.Equal(t, r.Class.Dashboard() && headers != "bare", q.Dashboard != "")
+			boards[q.Dashboard] = true
+		}
+		require.Equal(t, headers != "bare", len(boards) > 200)
+	}
+}
+
+func TestASurgeIsNewWeeksOfOneNamespace(t *testing.T) {
+	texts, users := map[string]bool{}, map[string]bool{}
+	for _, r := range schedule(t, "small", "week", func(c *Config) {
+		c.WarmUp, c.Duration, c.Bursts = time.Minute, time.Minute, []Burst{{Surge, 1800, 10 * time.Second, 30 * time.Second}}
+	}) {
+		if r.Class == Surge {
+			require.True(t, r.Span == Week && strings.Contains(r.Text, "namespace=") && r.Due >= 70*time.Second && r.Due < 100*time.Second)
+			texts[r.Text], users[r.User] = true, true
+		}
+	}
+	require.Len(t, texts, 1800*30)
+	require.Len(t, users, Users)
+}
+
 func TestScripts(t *testing.T) {
 	var scripts, fleetWide float64
 	now := time.UnixMilli(1_800_000_123_456)
@@ -206,7 +233,7 @@ func TestAGreedyClientChangesNobodyElsesRequests(t *testing.T) {
 	light := func(c *Config) { c.Rate, c.RuleRate = 20, 5 }
 	var others []Request
 	texts := map[string]bool{}
-	for _, r := range schedule(t, "standin", "week", light, func(c *Config) { c.GreedyRate = 10 }) {
+	for _, r := range schedule(t, "standin", "week", light, func(c *Config) { c.Bursts = []Burst{{Greedy, 10, 5 * time.Minute, 5 * time.Minute}} }) {
 		if r.Class != Greedy {
 			others = append(others, r)
 			continue

@@ -1,0 +1,78 @@
+#!/usr/bin/env bash
+# Does one host's part of a measurement on several machines.
+#
+#   scripts/machines.sh HOSTS INDEX seed END [FLAGS]     every host, with one END a little after the seeding will end
+#   scripts/machines.sh HOSTS INDEX start [FLAGS]        stores, query nodes and senders; it runs until it is stopped
+#   scripts/machines.sh HOSTS INDEX start-cold [FLAGS]   the same, with nothing left of a query node's cache
+#   scripts/machines.sh HOSTS INDEX load BEGIN [FLAGS]   generators, with one BEGIN at least 30 s ahead; the first reports
+#
+# The file HOSTS is the same everywhere, and has a line "ROLE HOST" for each host. INDEX is this host's line,
+# from 0. The roles are store-a, store-b and store-c (by zone), query, sender and generator.
+# Times are Unix seconds. FLAGS go to the program. Faults are injected from outside.
+#
+# DIR      this host's data (/var/tmp/fanout)
+# LOGS     its logs (DIR/logs)
+# BIN      the folder of fanout and fanout-lab (bin)
+# DATASET  and STORES, for seed (standin and 300)
+set -euo pipefail
+
+usage() { sed -n '2,/^set/ s/^# \?//p' "$0" >&2 && exit 2; }
+[ $# -ge 3 ] || usage
+hosts=$1 index=$2 action=$3
+shift 3
+: "${DIR:=/var/tmp/fanout}" "${LOGS:=$DIR/logs}" "${BIN:=$(dirname "$0")/../bin}"
+topology=$DIR/topology.yaml sender_port=9000 generator_port=9001
+mkdir -p "$DIR" "$LOGS"
+
+with() { awk -v role="$1" '$1 == role { print $2 }' "$hosts"; }
+read -r role host < <(sed -n "$((index + 1))p" "$hosts")
+rank=$(head -n "$index" "$hosts" | awk -v role="$role" '$1 == role { n++ } END { print n + 0 }')
+share=$rank/$(with "$role" | wc -l)
+nodes() { awk -v at="$host:" '$2 == "name:" { name = $3 } $1 == "http:" && index($2, at) == 1 { print name }' "$topology"; }
+
+seed() {
+	local end=$1 zones=(a b c) flags=() i in_zone
+	shift
+	for ((i = 0; i < ${STORES:-300}; i++)); do
+		mapfile -t in_zone < <(with "store-${zones[i % 3]}")
+		flags+=("--store=${in_zone[i / 3 % ${#in_zone[@]}]}:$((10000 + i / 3 / ${#in_zone[@]}))")
+	done
+	# The cluster's name is random unless it is set, and every host must have the same.
+	"$BIN/fanout" topology "${flags[@]}" $(with query | sed 's/^/--query=/') | sed "s/^cluster: .*/cluster: lab$end/" >"$topology"
+	[ "$role" = query ] || "$BIN/fanout-lab" seed --dir "$DIR" --dataset "${DATASET:-standin}" --late-region --topology "$topology" --end "$end" \
+		$(nodes | sed 's/^/--store=/') "$@" 2>"$LOGS/seed.log" || { tail -n 3 "$LOGS/seed.log" >&2 && exit 1; }
+}
+
+start() {
+	trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
+	trap 'exit 0' INT TERM HUP
+	if [ "$role" = sender ]; then
+		"$BIN/fanout-lab" write --dir "$DIR" --topology "$topology" --late-region --share "$share" --listen ":$sender_port" "$@" >>"$LOGS/sender.log" 2>&1 &
+	fi
+	# By default a node takes half of the machine, which several stores share.
+	[[ $role != store-* || " $*" == *" --memory-limit"* ]] || set -- --memory-limit 1GiB "$@"
+	for name in $(nodes); do
+		"$BIN/fanout" "${role%-*}" --name "$name" --topology "$topology" --data "$DIR/$name" --insecure "$@" >>"$LOGS/$name.log" 2>&1 &
+	done
+	wait
+}
+
+load() {
+	local flags=(--begin "$1" --share "$share" --writes external $(with sender | sed "s|.*|--sender=http://&:$sender_port|"))
+	shift
+	[[ " $*" =~ " --fault"[\ =] ]] || flags+=(--fault external)
+	if [ "$rank" = 0 ]; then
+		flags+=($(with generator | sed "1d; s|.*|--peer=http://&:$generator_port|"))
+	else
+		flags+=(--listen ":$generator_port")
+	fi
+	exec "$BIN/fanout-lab" load --dir "$DIR" --topology "$topology" "${flags[@]}" "$@"
+}
+
+case $action in
+seed) seed "$@" ;;
+start) start "$@" ;;
+start-cold) rm -rf "$DIR"/query-*/ && start "$@" ;;
+load) load "$@" ;;
+*) usage ;;
+esac

@@ -1,0 +1,61 @@
+#!/usr/bin/env bash
+# Seeds a cluster on this machine, starts it, loads it, checks the answers and cleans up.
+#
+#   scripts/measure.sh two-cores|one-machine [FLAGS OF fanout-lab load]
+#
+# FANOUT       the program to measure (bin/fanout). The fanout-lab beside it seeds, since it knows its formats
+# UP_FLAGS     more flags for `fanout up`
+# CORES        where everything runs (two-cores: 2-7, and at most nine, or stores start more threads; one-machine: all)
+# STORE_CORES  but the stores of two-cores (0-1)
+# KEEP         a folder to seed once and keep. It can be used again until its last write is 100 minutes old
+# REPORT       where the report is saved, as .txt, .json and .svg (reports/SETUP-TIME)
+set -euo pipefail
+
+root=$(cd "$(dirname "$0")/.." && pwd)
+fanout=${FANOUT:-$root/bin/fanout}
+setup=${1:-}
+case $setup in
+two-cores)
+	: "${CORES:=2-7}" "${STORE_CORES:=0-1}"
+	scratch=${TMPDIR:-/tmp} seed=(--dataset medium) up=()
+	defaults=(--rate=300 --rule-rate=56 --fault=none --warm-up=2m --duration=2m --timeout=30s --checks=20)
+	;;
+one-machine)
+	: "${CORES:=0-$(($(nproc --all) - 1))}"
+	STORE_CORES=$CORES
+	scratch=${TMPDIR:-/dev/shm} seed=(--dataset standin --short-history 25m) up=(--memory-limit 144MiB --query-memory-limit 4GiB)
+	defaults=(--writes=long --warm-up=3m --duration=4m --checks=20)
+	;;
+*)
+	sed -n '2,/^set/ s/^# \?//p' "$0" >&2
+	exit 2
+	;;
+esac
+shift
+
+flags=("$@")
+[[ " $* " != *" --cold "* ]] || flags+=(--warm-up=0s --fresh)
+for flag in "${defaults[@]}" "--out=${REPORT:-reports/$setup-$(date -u +%Y%m%d-%H%M%S)}"; do
+	[[ " ${flags[*]}" =~ " ${flag%%=*}"[\ =] ]] || flags+=("$flag")
+done
+
+dir=${KEEP:-$(mktemp -d "$scratch/fanout-XXXXXX")}
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
+trap 'exit 1' INT TERM HUP
+
+[ -e "$dir/dataset.json" ] || taskset -c "$CORES,$STORE_CORES" "$(dirname "$fanout")/fanout-lab" seed --dir "$dir" --late-region "${seed[@]}"
+rm -rf "$dir"/query-*/ "$dir/cluster.json"
+# shellcheck disable=SC2086
+taskset -c "$CORES" "$fanout" up --dir "$dir" --listen 127.0.0.1:0 "${up[@]}" ${UP_FLAGS:-} 2>"$dir/up.log" >&2 &
+until [ -e "$dir/cluster.json" ]; do
+	kill -0 $! 2>/dev/null || { tail "$dir/up.log" >&2; exit 1; }
+	sleep 0.2
+done
+for pid in $(awk '/"role"/ { store = /"store"/ } store && /"pid"/ { print $2 + 0 }' "$dir/cluster.json"); do
+	# Twice, for the threads that began meanwhile.
+	taskset -apc "$STORE_CORES" "$pid" >/dev/null
+	taskset -apc "$STORE_CORES" "$pid" >/dev/null
+done
+
+taskset -c "$CORES" "$root/bin/fanout-lab" load --dir "$dir" "${flags[@]}" &
+wait $!
