@@ -56,7 +56,7 @@ type blockHeader struct {
 
 type entry struct {
 	end        uint64 // in data; it starts where the entry before ends
-	minT, maxT uint32 // after day, in the low timeBits; above those, minT has a size class and maxT has histogramRun
+	minT, maxT uint32 // after day, in the low timeBits; above those, minT has a size class and maxT has an offset in that class, and histogramRun
 }
 
 const (
@@ -73,6 +73,20 @@ const (
 func sizeClass(bytes int) uint32 { return uint32(bits.Len(uint(bytes))) << timeBits }
 
 func (e *entry) decodedBytes() int64 { return 1 << (e.minT >> timeBits) }
+
+// sizeOffset places those bytes in their class, for estimates: 4 bits with a sign, which count
+// sixteenths of a doubling from the middle.
+func sizeOffset(bytes int) uint32 {
+	middle := float64(bits.Len(uint(bytes))) - 0.5
+	offset := min(math.Round(16*(math.Log2(float64(bytes))-middle)), 7)
+	return uint32(int32(offset)&15) << timeBits
+}
+
+// estimatedBytes is within 5% of the decoded size, of which decodedBytes is only a bound.
+func (e *entry) estimatedBytes() float64 {
+	offset := int32(e.maxT<<1) >> (timeBits + 1)
+	return float64(e.decodedBytes()) * math.Exp2(float64(offset)/16-0.5)
+}
 
 func (e *entry) times(day int64) (mint, maxt int64) {
 	return day + int64(e.minT%(1<<timeBits)), day + int64(e.maxT%(1<<timeBits))
@@ -191,7 +205,7 @@ func (w *blockWriter) add(id ID, c chunk.Chunk, samples, decodedBytes int, kind 
 	day := floorTo(c.MinT, dayMillis)
 	d := w.day(blockHeader{day: day, minT: c.MinT, maxT: c.MaxT})
 	d.minT, d.maxT, d.samples = min(d.minT, c.MinT), max(d.maxT, c.MaxT), d.samples+int64(samples)
-	d.add(w.tables, id, entry{minT: uint32(c.MinT-day) | sizeClass(decodedBytes), maxT: uint32(c.MaxT-day) | kind}, c.Data)
+	d.add(w.tables, id, entry{minT: uint32(c.MinT-day) | sizeClass(decodedBytes), maxT: uint32(c.MaxT-day) | sizeOffset(decodedBytes) | kind}, c.Data)
 }
 
 // day returns the writer of a header's day. A new one starts with that header.

@@ -428,7 +428,17 @@ func TestBuiltFolderTakesWrites(t *testing.T) {
 	v := db.View()
 	defer v.Close()
 	require.Len(t, selected(v, 0, labels.MustNewMatcher(labels.MatchRegexp, "i", "[0-4]")), 5)
-	require.InEpsilon(t, 720, v.Volume([]ID{0, 1}, start, start+dayMillis/2).Samples/2, 0.4)
+	require.InEpsilon(t, 720, v.Volume([]ID{0, 1}, start, start+dayMillis/2).Samples/2, 0.1)
+}
+
+func TestAnEntryKnowsItsSize(t *testing.T) {
+	for floats := 1; floats <= chunkFloats; floats++ {
+		bytes := floats * floatBytes
+		e := entry{minT: sizeClass(bytes), maxT: (dayMillis - 1) | sizeOffset(bytes) | uint32(floats%2)*histogramRun}
+		require.InEpsilon(t, bytes, e.estimatedBytes(), 0.05)
+		_, maxt := e.times(0)
+		require.EqualValues(t, dayMillis-1, maxt)
+	}
 }
 
 func selected(v *View, from ID, ms ...*labels.Matcher) []ID {

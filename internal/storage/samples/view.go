@@ -2,7 +2,6 @@ package samples
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -240,8 +239,7 @@ func (b *block) estimate(v *Volume, id ID, mint, maxt int64) {
 			each, v.Histograms = native.RunBytes, 1
 		}
 		first, last := entry.times(b.day)
-		// A size class is one to two times the size.
-		whole := Volume{Samples: float64(entry.decodedBytes()) / (math.Sqrt2 * float64(each)), Bytes: float64(len(b.unchecked(at, at)))}
+		whole := Volume{Samples: entry.estimatedBytes() / float64(each), Bytes: float64(len(b.unchecked(at, at)))}
 		v.Add(whole, share(first, last, mint, maxt))
 	}
 }
