@@ -119,6 +119,9 @@ func (r *root) splitState(ctx context.Context, n *plan.Node, g steps.Grid, large
 		return nil, large
 	case sliceable && n.IsQuantile(): // whose groups are as uneven as their series
 	case c.rows >= 4*count && !n.Ordered: // enough groups to fill partitions evenly
+		if n == r.plan.Root && c.table > r.Account.Limits().Result {
+			return nil, large // stream runs the same tasks, and refuses after the first few
+		}
 		return r.gather(ctx, n, g, large)
 	case !sliceable:
 		return nil, large

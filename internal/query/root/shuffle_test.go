@@ -118,7 +118,7 @@ func TestBudgetsRefuseBeforeTheWorkIsDone(t *testing.T) {
 		"--max-query-series":   {Series: 900},
 		"--max-query-cpu":      {CPU: 100 * time.Microsecond},
 		"--max-query-transfer": {Transfer: 100 << 10, TaskBytes: 16 << 10},
-		"--max-result-size":    {Result: 50 << 10, TaskBytes: 32 << 10},
+		"--max-result-size":    {Result: 50 << 10, TaskBytes: 64 << 10},
 	} {
 		c.Limits = limits
 		_, err := c.Query(halfHour("sum by (instance, n) (rate(http_requests_total[5m]))"))
