@@ -66,10 +66,10 @@ groups:
         annotations: {summary: "Two senders write the same series with no replica label, so rates and counts are wrong. Stores' logs name a series."}
 
       - alert: FanoutHAGroupsFlapping
-        expr: max by (job) (increase(fanout_shard_ha_takeovers_total[10m])) > 2
+        expr: sum by (job) (rate(fanout_shard_ha_takeovers_total[10m])) > 0.02 * sum by (job) (rate(fanout_shard_samples_applied_total{outcome="standby"}[10m]))
         for: 30m
         labels: {severity: warning}
-        annotations: {summary: "HA groups keep changing their elected sender, and each change leaves a gap. Stores' logs name the groups."}
+        annotations: {summary: "Series of HA groups keep changing their elected sender, and each change may leave a gap."}
 
       - alert: FanoutSeriesNearLimit
         expr: max by (job, series, scope, series_job, series_metric) (fanout_shard_series_limit_ratio) > 0.8

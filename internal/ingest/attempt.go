@@ -47,12 +47,12 @@ func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err e
 		cancel()
 	})
 	defer doubt.Stop()
-	for claims := claimsOf(parts); ; {
-		receipt, err = l.hedge(ctx, l.encode(parts, claims))
+	for {
+		receipt, err = l.hedge(ctx, l.encode(parts))
 		switch {
 		case err != nil:
 			return receipt, fmt.Errorf("%s, the leader of shard %d: %w", leader, l.shard, err)
-		case len(receipt.Unknown) == 0 && len(receipt.Rulings) == len(claims):
+		case len(receipt.Unknown) == 0:
 			return receipt, nil
 		case !markUnknown(parts, receipt.Unknown):
 			return receipt, fmt.Errorf("%s, the leader of shard %d, sent a receipt that does not fit the batch", leader, l.shard)
@@ -62,12 +62,12 @@ func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err e
 }
 
 // encode returns a batch of parts.
-func (l *shardQueue) encode(parts []*part, claims []write.Claim) []byte {
+func (l *shardQueue) encode(parts []*part) []byte {
 	size := 0
 	for _, p := range parts {
 		size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
 	}
-	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again > 0, Claims: claims}, size)
+	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again > 0}, size)
 	for _, p := range parts {
 		p.appendTo(batch)
 	}

@@ -90,7 +90,7 @@ func point(instance string, t int64, v float64) prompb.TimeSeries {
 	}
 }
 
-// valuesOf returns what a store shows now, by instance. A histogram stands as its sum.
+// valuesOf returns what a store shows now, by instance and any replica label. A histogram stands as its sum.
 func valuesOf(t *testing.T, s *storetest.Store) map[string][]float64 {
 	values := map[string][]float64{}
 	for _, r := range s.Shards() {
@@ -99,8 +99,7 @@ func valuesOf(t *testing.T, s *storetest.Store) map[string][]float64 {
 		set := querier.Select(t.Context(), false, nil, labels.MustNewMatcher(labels.MatchEqual, "__name__", "up"))
 		for set.Next() {
 			require.Equal(t, r.ID, topology.ShardOf(set.At().Labels(), 3))
-			require.False(t, set.At().Labels().Has("__replica__"))
-			instance, it := set.At().Labels().Get("instance"), set.At().Iterator(nil)
+			instance, it := set.At().Labels().Get("instance")+set.At().Labels().Get("__replica__"), set.At().Iterator(nil)
 			for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 				var v float64
 				if kind == chunkenc.ValFloat {

@@ -52,13 +52,42 @@ func TestQueryNodesKeepTheSameSender(t *testing.T) {
 	})
 }
 
+func TestSeriesWithoutAClusterLabelKeepsItsReplicaLabel(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(slices.Concat(
+			from("", "x", point("i", now, 1)), from("east", "x", point("i", now, 2)), from("", "y", point("i", now, 3)))...))
+		c.requireStored(map[string][]float64{"ix": {1}, "i": {2}, "iy": {3}})
+	})
+}
+
+func TestUnrelatedSendersInOneGroupAreBothStored(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(from("elasticsearch", "eu-0", point("eu", now, 1))...))
+		requireStatus(t, http.StatusNoContent, c.write(from("elasticsearch", "us-0", point("us", now, 2))...))
+		c.requireStored(map[string][]float64{"eu": {1}, "us": {2}})
+	})
+}
+
+func TestBackfillNeverGets202(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", point("i", now, 3))...))
+		requireStatus(t, http.StatusNoContent, c.backfill(from("east", "b", point("i", now-day, 1))...))
+		reply := c.backfill(from("east", "b", point("i", now-day/2, 2), point("i", now+1, 4))...)
+		requireStatus(t, http.StatusBadRequest, reply)
+		require.Regexp(t, `refused 1 .*another sender's samples`, reply.Body.String())
+		c.requireStored(map[string][]float64{"i": {1, 2, 3}})
+	})
+}
+
 func TestOneRequestFromSeveralSenders(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, now := startCluster(t), time.Now().UnixMilli()
 		requireStatus(t, http.StatusAccepted, c.write(slices.Concat(
 			from("east", "a", point("east", now, 1)), from("east", "b", point("east", now+1, 2)),
-			from("west", "b", point("west", now, 3)), from("", "a", point("nameless", now, 4)),
-			from("east", "", point("no replica", now, 5)))...))
+			from("west", "b", point("west", now, 3)), from("east", "", point("no replica", now, 5)))...))
 
 		reply := c.write(slices.Concat(
 			from("east", "a", point("east", now+day, 6), point("east", now+20_000, 7)),
@@ -69,6 +98,6 @@ func TestOneRequestFromSeveralSenders(t *testing.T) {
 		// The sample of tomorrow has not kept the standby out until then.
 		time.Sleep(time.Minute)
 		requireStatus(t, http.StatusNoContent, c.write(from("east", "c", point("east", now+60_000, 9))...))
-		c.requireStored(map[string][]float64{"east": {1, 7, 9}, "west": {3}, "nameless": {4}, "no replica": {5}})
+		c.requireStored(map[string][]float64{"east": {1, 7, 9}, "west": {3}, "no replica": {5}})
 	})
 }

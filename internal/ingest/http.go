@@ -89,9 +89,6 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	if err := p.read(req.Body, &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}); err != nil {
 		return refuseBody(err)
 	}
-	if err := r.elect(samples); err != nil {
-		return http.StatusServiceUnavailable, err
-	}
 	if err := samples.split(); err != nil {
 		return refuseBody(err)
 	}
@@ -99,6 +96,9 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 		return http.StatusServiceUnavailable, err
 	}
 	r.report(w.Header(), samples)
+	if samples.takeoverWaits {
+		return http.StatusServiceUnavailable, errTakeoverWaits
+	}
 	if err := samples.refusals.err(); err != nil {
 		return http.StatusBadRequest, err
 	}

@@ -33,8 +33,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		retries:      counter("fanout_ingest_batch_failures_total", "Attempts to commit a batch that failed, as they do when a leader changes."),
 		labelResends: counter("fanout_ingest_batch_label_resends_total", "Batches that were sent again with the labels of series that their shard did not have."),
 	}
-	for _, reason := range reasonNames[1:] {
-		m.refused.WithLabelValues(reason)
+	for _, reason := range reasonNames {
+		if reason != "" {
+			m.refused.WithLabelValues(reason)
+		}
 	}
 	return m
 }

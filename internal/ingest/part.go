@@ -15,16 +15,15 @@ const (
 )
 
 // A part is some of a request's samples that are all for one shard. Each sample becomes one record of
-// a batch. A part with a claimant has no samples, and carries that sender's claim.
+// a batch.
 type part struct {
 	request             *request
 	shard               int
-	claimant            *sender
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int
 
-	// Set by the queue. The receipt's refusals count from this part's first record, and its rulings are this part's alone.
+	// Set by the queue. The receipt's refusals count from this part's first record.
 	receipt write.Receipt
 	err     error
 }
@@ -61,7 +60,11 @@ func (p *part) appendTo(batch *write.RecordWriter) {
 	r, named := p.request, int32(-1)
 	for _, s := range p.samples() {
 		record := write.Record{T: s.t, F: s.f}
-		switch series := &r.series[s.series]; {
+		series := &r.series[s.series]
+		if series.sender != 0 {
+			record.Sender = r.senders[series.sender-1].id
+		}
+		switch {
 		case s.series == named:
 		case series.unknown:
 			record.Labels = r.at(series.key)
@@ -73,15 +76,6 @@ func (p *part) appendTo(batch *write.RecordWriter) {
 		}
 		batch.Write(&record)
 	}
-}
-
-func claimsOf(parts []*part) (claims []write.Claim) {
-	for _, p := range parts {
-		if p.claimant != nil {
-			claims = append(claims, p.claimant.Claim)
-		}
-	}
-	return claims
 }
 
 // markUnknown notes the series of some records of a batch as unknown to their shard,

@@ -119,7 +119,7 @@ func (l *shardQueue) remove(n int, finish func(*part)) {
 func (l *shardQueue) acknowledge(n int, receipt write.Receipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	first, rest, rulings := 0, receipt.Refusals, receipt.Rulings
+	first, rest := 0, receipt.Refusals
 	l.remove(n, func(p *part) {
 		own := 0
 		for ; own < len(rest) && rest[own].Record < first+p.records; own++ {
@@ -127,10 +127,6 @@ func (l *shardQueue) acknowledge(n int, receipt write.Receipt) {
 		}
 		receipt.Refusals, rest = rest[:own], rest[own:]
 		first += p.records
-		if receipt.Rulings = nil; p.claimant != nil {
-			receipt.Rulings, rulings = rulings[:1], rulings[1:]
-			l.router.learnTenures(p.claimant.Group, receipt.Rulings[0].Tenures)
-		}
 		p.finish(receipt, nil)
 	})
 }

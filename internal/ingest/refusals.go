@@ -21,7 +21,7 @@ const (
 
 // reasonNames are the values of the metric's reason label.
 var reasonNames = func() [invalid + 1]string {
-	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", invalid: "invalid"}
+	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", write.Standby: "other_sender", invalid: "invalid"}
 	for reason := range write.Reasons {
 		if _, _, ok := reason.Limit(); ok {
 			names[reason] = "series_limit"
@@ -69,14 +69,21 @@ func (p *part) tally() (floats, histograms int) {
 		if len(rest) == 0 || rest[0].Record != n {
 			continue
 		}
-		if s.histogram != (span{}) {
-			histograms--
-		} else {
-			floats--
-		}
 		reason := rest[0].Reason
-		r.refuse(reason, func() string { return r.describe(s, p.explain(reason, r.at(r.series[s.series].key))) })
 		rest = rest[1:]
+		kept, standby := &floats, &r.standby.floats
+		if s.histogram != (span{}) {
+			kept, standby = &histograms, &r.standby.histograms
+		}
+		*kept--
+		switch {
+		case reason == write.TakeoverWaits:
+			r.takeoverWaits = true
+		case reason == write.Standby && !r.backfill: // A backfill's success means that all of it is stored.
+			*standby++
+		default:
+			r.refuse(reason, func() string { return r.describe(s, p.explain(reason, r.at(r.series[s.series].key))) })
+		}
 	}
 	return floats, histograms
 }
@@ -95,6 +102,8 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 		return tooNew
 	case write.Conflict:
 		return "is in conflict with a stored sample, which has another value and stays: check for two senders with the same labels, or an HA pair with no replica label"
+	case write.Standby:
+		return "is from an HA group, and the series has another sender's samples at that time, which stay: leave that time out, or pass --skip-refused to `fanout import`"
 	case write.Expired:
 		return "is too old, outside retention: raise --retention to keep such samples"
 	default:

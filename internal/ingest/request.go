@@ -24,6 +24,7 @@ type request struct {
 	account        *budget.Account
 	used, reserved int64 // of account
 	deadline       time.Time
+	backfill       bool
 
 	// These are in the order of the message. They hold no pointers, so the collector skips them.
 	series  []requestSeries
@@ -32,7 +33,8 @@ type request struct {
 
 	senders       []sender                         // of HA groups
 	senderNumbers map[[2]string]int32              // by group and name, 1 + the index in senders
-	standby       struct{ floats, histograms int } // samples that are not their sender's to write
+	standby       struct{ floats, histograms int } // dropped, since their series have another sender
+	takeoverWaits bool                             // some samples must be sent again
 
 	parts   []part
 	open    []int32 // for each shard, 1 + the index of the part being filled
@@ -124,15 +126,12 @@ func (r *request) reserve(n int64) error {
 	return r.account.Reserve(more)
 }
 
-// split deals the samples that are to be stored into parts.
+// split deals the samples into parts.
 func (r *request) split() error {
 	digested := int32(-1)
 	for i := range r.samples {
 		s := &r.samples[i]
 		series := &r.series[s.series]
-		if series.sender != 0 && !r.keeps(s) {
-			continue
-		}
 		if s.series != digested {
 			series.digest, digested = samples.DigestOf(r.at(series.key)), s.series
 		}

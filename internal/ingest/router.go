@@ -5,8 +5,8 @@
 // share. Sending a share twice is harmless, because the shard's log knows a
 // duplicate, so any doubt is settled by sending it again.
 //
-// Of an HA group's samples, only those that lie in a tenure of their sender go
-// on. One shard decides each group's tenures, so every query node keeps the same.
+// The samples of an HA group go on with their sender, whichever that is. Each series'
+// shard decides whose to keep, so query nodes need not agree on anything.
 package ingest
 
 import (
@@ -24,7 +24,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
@@ -60,7 +59,6 @@ type Router struct {
 	metrics  *metrics
 	ha       HALabels
 	metadata *metadata.Table
-	tenures  *lru.Cache[string, write.Tenures] // by HA group
 
 	writeQueues, backfillQueues []shardQueue // by shard
 	pacer                       *pacer
@@ -82,7 +80,6 @@ func New(config Config) *Router {
 		metrics:        newMetrics(config.Registerer),
 		ha:             config.HA,
 		metadata:       config.Metadata,
-		tenures:        lru.New[string, write.Tenures](tenureCacheBytes),
 		writeQueues:    make([]shardQueue, shards),
 		backfillQueues: make([]shardQueue, shards),
 		pacer:          newPacer(shards),
@@ -139,6 +136,7 @@ func (r *Router) commit(samples *request, queues []shardQueue, timeout time.Dura
 // backfill changes sealed history, for which any single replica may answer. So it starts only if all
 // replicas are reachable, and ends only when all have the samples.
 func (r *Router) backfill(samples *request) error {
+	samples.backfill = true
 	newest := map[int]uint64{} // by shard, the index of the last entry
 	for i := range samples.parts {
 		newest[samples.parts[i].shard] = 0

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -123,7 +122,7 @@ func (l *label) set(name, value string, ha *HALabels) {
 	l.hash.Add(name, value)
 }
 
-// finish puts the labels in their one canonical form: sorted, without empty values or the replica label.
+// finish puts the labels in their one canonical form: sorted, without empty values or an HA group's replica label.
 func (s *series) finish() {
 	own := s.labels[:s.count]
 	if !s.ascending() {
@@ -141,15 +140,32 @@ func (s *series) finish() {
 	}
 	s.metric = values[metricRole]
 	s.key, s.hash, s.group, s.sender = key, hash, values[groupRole], values[senderRole]
+	if s.sender != "" && s.group == "" {
+		s.keepReplicaLabel()
+	}
 	switch {
 	case s.flaw != "":
 	case !valid:
 		s.flaw = "a label is not valid UTF-8"
 	case s.metric == "":
 		s.flaw = "it has no metric name"
-	case s.sender != "" && max(len(s.sender), len(s.group)) > write.MaxNameBytes:
-		s.flaw = fmt.Sprintf("the labels %s and %s of an HA group may have at most %d bytes each", s.ha.Replica, s.ha.Cluster, write.MaxNameBytes)
+	case s.sender != "" && max(len(s.sender), len(s.group)) > maxNameBytes:
+		s.flaw = fmt.Sprintf("the labels %s and %s of an HA group may have at most %d bytes each", s.ha.Replica, s.ha.Cluster, maxNameBytes)
 	}
+}
+
+// keepReplicaLabel puts that label back into a series that has turned out to be in no HA group.
+func (s *series) keepReplicaLabel() {
+	s.key = s.key[:0]
+	for i := range s.labels[:s.count] {
+		if l := &s.labels[i]; l.role == senderRole {
+			s.key = samples.AppendLabel(s.key, l.name, l.value)
+			s.hash.Add(l.name, l.value)
+		} else {
+			s.key = append(s.key, l.key...)
+		}
+	}
+	s.sender = ""
 }
 
 func (s *series) ascending() bool {

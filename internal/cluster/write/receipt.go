@@ -9,12 +9,14 @@ import (
 type Reason uint8
 
 const (
-	Accepted   Reason = iota // stored now, or already there
-	Sealed                   // at or before the seal
-	TooNew                   // over MaxAhead past the present
-	Conflict                 // the series has another value at that time
-	Expired                  // older than retention
-	firstLimit               // and those that follow: one series too many; see LimitReason
+	Accepted      Reason = iota // stored now, or already there
+	Sealed                      // at or before the seal
+	TooNew                      // over MaxAhead past the present
+	Conflict                    // the series has another value at that time
+	Expired                     // older than retention
+	Standby                     // another sender of its HA group has the series at that time
+	TakeoverWaits               // it would depose a sender that may be about to return: send it again
+	firstLimit                  // and those that follow: one series too many; see LimitReason
 
 	// Reasons is one more than the last.
 	Reasons = firstLimit + Reason(samples.Populations)*Reason(scopes)
@@ -72,8 +74,6 @@ type Receipt struct {
 	Index    uint64 // of the log entry
 	Stamp    int64  // the same
 	Seal     int64
-	Latest   int64     // later samples were too new
-	Rulings  []Ruling  // one for each claim
 	Refusals []Refusal // by Record
 	// Limits are those on active series, to explain a refusal with.
 	Limits SeriesLimits
@@ -86,8 +86,6 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 	e.Uvarint(r.Index)
 	e.Varint(r.Stamp)
 	e.Varint(r.Seal)
-	e.Varint(r.Latest)
-	encodeRulings(e, r.Rulings)
 	e.Bool(r.Again)
 	e.Varint(r.Limits.Shard)
 	e.Varint(r.Limits.Job)
@@ -105,7 +103,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 
 // decodeReceipt reads what Encode wrote.
 func decodeReceipt(d *wire.Decoder) Receipt {
-	r := Receipt{Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Latest: d.Varint(), Rulings: decodeRulings(d), Again: d.Bool()}
+	r := Receipt{Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
 	r.Limits = SeriesLimits{d.Varint(), d.Varint(), d.Varint()}
 	for range d.Count() {
 		refusal := Refusal{Record: d.Int(), Reason: Reason(d.Byte())}

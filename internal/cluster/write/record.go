@@ -1,6 +1,8 @@
 package write
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -15,9 +17,20 @@ type Record struct {
 	Digest *samples.Digest // only in a batch
 	ID     uint64          // 1 + a samples.ID, or 0; only in the log
 
+	Sender Sender
+
 	T         int64
 	F         float64
 	Histogram []byte // if not nil, F is unused; see ParseHistogram
+}
+
+// A Sender stands for one member of an HA group. It is 0 for a sample that comes from no such group.
+type Sender uint64
+
+// SenderOf returns a hash of the names of a group and of one of its members.
+func SenderOf(group, name string) Sender {
+	sum := sha256.Sum256([]byte(group + "\xff" + name))
+	return Sender(binary.LittleEndian.Uint64(sum[:]) | 1)
 }
 
 // The low bits of a record's tag say how its value is written, and the others
@@ -26,6 +39,7 @@ const (
 	valueFloat = iota
 	valueInteger
 	valueHistogram
+	senderTag // a whole tag, and no record: the sender of the records that follow
 	valueBits = 2
 
 	seriesSame   = 0
@@ -36,10 +50,16 @@ const (
 // A RecordWriter appends records to B.
 type RecordWriter struct {
 	wire.Encoder
-	lastT int64
+	lastT  int64
+	sender Sender
 }
 
 func (w *RecordWriter) Write(r *Record) {
+	if r.Sender != w.sender {
+		w.Uvarint(senderTag)
+		w.Uvarint(uint64(r.Sender))
+		w.sender = r.Sender
+	}
 	value := uint64(valueFloat)
 	switch {
 	case r.Histogram != nil:
@@ -79,6 +99,7 @@ const RecordsAtOnce = 64
 type RecordReader struct {
 	in      wire.Decoder
 	lastT   int64
+	sender  Sender
 	records [RecordsAtOnce]Record
 }
 
@@ -98,8 +119,11 @@ func (r *RecordReader) Next() []Record {
 }
 
 func (r *RecordReader) read(record *Record) bool {
-	*record = Record{}
 	tag := r.in.Uvarint()
+	if tag == senderTag {
+		r.sender, tag = Sender(r.in.Uvarint()), r.in.Uvarint()
+	}
+	*record = Record{Sender: r.sender}
 	switch series := tag >> valueBits; series {
 	case seriesSame:
 	case seriesLabels:

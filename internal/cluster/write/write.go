@@ -36,8 +36,6 @@ type Origin struct {
 	// Again says that this is a resend, of records that were all in the batch whose receipt had the
 	// stamp After. A sample that was too new then is now refused, so there is no third try.
 	Again bool
-	// Claims are for the HA groups whose elections the shard holds. They have no bearing on the batch's records.
-	Claims []Claim
 }
 
 const (
@@ -55,13 +53,12 @@ func (o Origin) Encode(e *wire.Encoder) {
 	}
 	e.Byte(flags)
 	e.Varint(o.After)
-	encodeClaims(e, o.Claims)
 }
 
 // DecodeOrigin reads what Encode wrote.
 func DecodeOrigin(d *wire.Decoder) Origin {
 	flags := d.Byte()
-	return Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, After: d.Varint(), Claims: decodeClaims(d)}
+	return Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, After: d.Varint()}
 }
 
 // NewBatch starts a request to write to one shard, with room for size bytes of records.

@@ -3,6 +3,8 @@ package shard
 import (
 	"errors"
 
+	"github.com/prometheus/prometheus/model/value"
+
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -22,12 +24,17 @@ import (
 type entryWriter struct {
 	*Machine
 	header
+	index    uint64
 	stamp    int64
 	maxAhead int64 // how far past a stamp a sample may be: MaxAhead, if the clocks agree
 
 	// The series of the current record: its labels until it has an id.
 	key []byte
 	id  samples.ID
+
+	// The last sender of an HA group that a record had, and whether its takeovers must wait.
+	sender write.Sender
+	waits  bool
 
 	outcome
 }
@@ -36,6 +43,8 @@ type entryWriter struct {
 type outcome struct {
 	receipt            write.Receipt
 	stored, duplicates int
+	standby, waiting   int // among the receipt's refusals
+	takeovers          int
 	inForce            settings.Settings
 }
 
@@ -60,21 +69,10 @@ func (a *entryWriter) run(encoded []byte) error {
 			number, lastT = number+1, records[i].T
 		}
 	}
-	if a.stored > 0 && a.key == nil && !a.Backfill {
+	if a.stored > 0 && a.key == nil && a.sender == 0 && !a.Backfill {
 		a.probe(a.id, lastT)
 	}
 	return reader.Err()
-}
-
-func (a *entryWriter) ruleOnClaims() {
-	a.receipt.Latest = a.stamp + a.maxAhead
-	for _, c := range a.Claims {
-		ruling, deposed := a.elections.rule(c, claimContext{a.stamp, a.receipt.Latest, a.header.writable})
-		if a.receipt.Rulings = append(a.receipt.Rulings, ruling); deposed != "" {
-			a.config.Metrics.takeovers.Inc()
-			a.config.Logger.Info("an HA group has a new elected sender", "group", c.Group, "sender", c.Sender, "silent", deposed)
-		}
-	}
 }
 
 func (a *entryWriter) prefetch(records []write.Record) {
@@ -100,8 +98,63 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 	case r.T > a.After+a.maxAhead, a.After <= a.lapsed:
 		a.receipt.Again = true
 		return write.Accepted, nil
+	case r.Sender != 0:
+		return a.storeIfElected(r)
 	}
 	return a.store(r)
+}
+
+// storeIfElected is store for a sample from an HA group. Only a sample that is stored gives its sender a tenure.
+func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
+	if r.Sender != a.sender {
+		a.sender = r.Sender
+		a.waits = !a.Backfill && a.elections.comeback.hear(r.Sender, r.T, a.stamp)
+	}
+	if !a.resolve() { // The series is new, so it has no other sender.
+		if reason, err := a.store(r); reason != write.Accepted || err != nil {
+			return reason, err
+		}
+		if e := a.elections.open(a.id, a.index, a.stamp); !isMarker(r) {
+			e.observe(r.Sender, r.T)
+			a.elections.keep(e, r.Sender, r.T)
+		}
+		return write.Accepted, nil
+	}
+	e := a.elections.open(a.id, a.index, a.stamp)
+	if isMarker(r) {
+		if e.dropsMarker(r.Sender, r.T) {
+			a.standby++
+			return write.Standby, nil
+		}
+		return a.store(r)
+	}
+	e.observe(r.Sender, r.T)
+	if e.drops(r.Sender, r.T) {
+		a.standby++
+		return write.Standby, nil
+	}
+	deposes := e.deposes(r.Sender, r.T)
+	if deposes && a.waits {
+		a.waiting++
+		return write.TakeoverWaits, nil
+	}
+	if reason, err := a.store(r); reason != write.Accepted || err != nil {
+		return reason, err
+	}
+	a.elections.keep(e, r.Sender, r.T)
+	if deposes {
+		a.takeovers++
+	}
+	return write.Accepted, nil
+}
+
+// isMarker reports whether a record is a stale marker.
+func isMarker(r *write.Record) bool {
+	if r.Histogram == nil {
+		return value.IsStaleNaN(r.F)
+	}
+	h, _, err := write.ParseHistogram(r.Histogram)
+	return err == nil && value.IsStaleNaN(h.Sum)
 }
 
 func (a *entryWriter) store(r *write.Record) (write.Reason, error) {

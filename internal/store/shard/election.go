@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"maps"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -11,131 +11,206 @@ import (
 
 // All of these are in milliseconds.
 const (
-	// tenureLead is how far a tenure reaches past its sender's newest sample, so that
-	// query nodes rarely have to wait for a ruling.
-	tenureLead = 10_000
-	// tenureGap lies between two tenures. A scrape reads its counters some time after its
+	// tenureGap lies between two senders' samples. A scrape reads its counters some time after its
 	// timestamp, and senders' clocks differ. Without a gap, the first value of the new sender
 	// could be older than the last of the old one, which would look like a counter reset.
 	tenureGap = 5_000
-	// takeoverSilence is how long the elected sender may be silent before a standby can take over.
-	takeoverSilence = tenureLead + tenureGap
-	// A standby's challenge begins when the elected sender has been silent for challengeAfter. To win,
-	// the standby must then send samples that span challengeSpan. So a sender that writes only once a
-	// minute is not deposed between two of its scrapes.
-	challengeAfter, challengeSpan = 5_000, 5_000
-	// A standby whose samples are over behindAfter old may have been cut off together with the elected sender.
-	// If some shard has taken no writes for that long, the elected sender may only be pausing between tries.
-	// In both cases the standby waits for comebackWait, twice Prometheus's longest such pause.
-	behindAfter, comebackWait = 10_000, 10_000
-	// forgetAfter is how far behind the seal a group's last activity must be, for it to be forgotten.
-	forgetAfter = 24 * 3_600_000
+	// A sample stands for its series until the next is overdue by scrapeSlack, which is how long Prometheus
+	// may gather a batch, and for at least leastReach, which outlasts a request that fails and its retry.
+	scrapeSlack, leastReach = 5_000, 15_000
+	// assumedInterval is Prometheus's default. It serves until some sender has sent two samples.
+	assumedInterval = 60_000
 )
 
-// elections decide, for the HA groups whose names hash to this shard, whose samples are kept.
+// An election decides, for one series of an HA group, whose samples are kept.
 //
-// They divide sample time, not the time of arrival. So a sample gets the same ruling
-// however late it comes and however often, and two senders' samples never interleave.
-type elections map[string]*election
-
-// An election is the state of one group. Its elected sender is that of its last tenure.
+// It has one rule: a sample is dropped only if another sender has a stored sample at most one
+// reach before it, or at most tenureGap after it. The reach is a little over the scrape interval. So
+// whatever is dropped has a stored neighbour, and two senders' samples do not interleave. The rule reads
+// only sample times, so it holds however late, and in whatever order, the samples come.
 type election struct {
-	tenures write.Tenures
-	heard   int64  // the stamp of the elected sender's last claim
-	standby string // the last other sender that was heard from
-
-	// These are 0 again whenever the elected sender is heard.
-	challenged int64 // the standby's newest sample when its challenge began
-	heldSince  int64 // the stamp from which a standby's wait counts
+	tenures []tenure // in order; the sender of the last one is the elected one
+	cadence cadence
+	written int64  // the stamp of the last entry that had a sample of the series
+	savedAt uint64 // see elections.undo; no part of the state
 }
 
-// A claimContext is what an election needs to know of the log entry that brings a claim.
-type claimContext struct {
-	stamp    int64
-	latest   int64 // samples after this time are refused as too new
-	writable int64 // every shard took writes through this time; 0 if unknown
+// A tenure is a run of one sender's stored samples with no hole in it. Both of its ends are samples.
+type tenure struct {
+	sender        write.Sender
+	from, through int64
 }
 
-// rule takes in a claim. It also returns the sender that the claim has deposed, if any.
-func (es elections) rule(c write.Claim, at claimContext) (r write.Ruling, deposed string) {
-	e := es[c.Group]
+// around returns the last tenure that starts at or before t, and the one after it. Either may be nil.
+// The second has, or would have, the index i.
+func (e *election) around(t int64) (before, after *tenure, i int) {
+	if i = len(e.tenures); i > 0 && t < e.tenures[i-1].from {
+		i = sort.Search(i, func(i int) bool { return t < e.tenures[i].from })
+		after = &e.tenures[i]
+	}
+	if i > 0 {
+		before = &e.tenures[i-1]
+	}
+	return before, after, i
+}
+
+// drops applies the rule.
+func (e *election) drops(sender write.Sender, t int64) bool {
+	before, after, _ := e.around(t)
+	if before != nil && before.sender != sender && t-before.through <= e.cadence.reach() {
+		return true
+	}
+	gap := int64(tenureGap)
+	if before == nil { // The series' first scrape is a duplicate too, if the other sender's came a little later.
+		gap = max(gap, e.cadence.interval)
+	}
+	return after != nil && after.sender != sender && after.from-t <= gap
+}
+
+// dropsMarker is drops for a stale marker, which ends only its own sender's samples. A marker is
+// in no tenure, so a sender that has lost a target does not keep out one that has not.
+func (e *election) dropsMarker(sender write.Sender, t int64) bool {
+	before, _, _ := e.around(t)
+	return before != nil && before.sender != sender
+}
+
+// deposes reports whether keeping a sample would give the series another elected sender.
+func (e *election) deposes(sender write.Sender, t int64) bool {
+	before, after, _ := e.around(t)
+	return after == nil && before != nil && before.sender != sender
+}
+
+// keep notes a stored sample.
+func (e *election) keep(sender write.Sender, t int64) {
+	before, after, i := e.around(t)
+	unbroken := e.cadence.certainReach()
+	follows := before != nil && before.sender == sender && t-before.through <= unbroken
+	precedes := after != nil && after.sender == sender && after.from-t <= unbroken
 	switch {
-	case c.Newest > at.latest: // a tenure that reached so far would keep every other sender out
-		return write.Ruling{Verdict: write.ClaimTooNew}, ""
-	case e == nil && len(es) >= write.MaxGroups:
-		return write.Ruling{Verdict: write.TooManyGroups}, ""
-	case e == nil:
-		e = &election{tenures: write.Tenures{{Sender: c.Sender, From: math.MinInt64, Through: c.Newest}}}
-		es[c.Group] = e
+	case follows && precedes:
+		before.through = after.through
+		e.tenures = slices.Delete(e.tenures, i, i+1)
+	case follows:
+		before.through = max(before.through, t)
+	case precedes:
+		after.from = t
+	default:
+		e.tenures = slices.Insert(e.tenures, i, tenure{sender, t, t})
 	}
-	if elected := e.last().Sender; c.Sender != elected {
-		switch wins, waits := e.challenge(c, at); {
-		case waits:
-			r.Verdict = write.Undecided
-		case wins:
-			e.tenures = append(e.tenures, write.Tenure{Sender: c.Sender, From: e.last().Through + tenureGap + 1, Through: c.Newest})
-			e.tenures = e.tenures[max(0, len(e.tenures)-write.MaxTenures):]
-			e.standby, deposed = elected, elected
+}
+
+// observe is told of every sample, kept or not, before the rule is applied to it.
+func (e *election) observe(sender write.Sender, t int64) {
+	seen := &e.cadence.seen
+	if seen[0].sender != sender && seen[1].sender != sender { // It takes a place that is not the elected sender's.
+		place := 0
+		if n := len(e.tenures); n > 0 && seen[0].sender == e.tenures[n-1].sender {
+			place = 1
+		}
+		seen[place] = sighting{sender, t}
+	}
+	for i := range seen {
+		if s := &seen[i]; s.sender == sender && s.t != t {
+			e.cadence.observe(t - s.t)
+			s.t = t
 		}
 	}
-	if last := e.last(); c.Sender == last.Sender {
-		last.Through = max(last.Through, c.Newest+tenureLead)
-		e.heard, e.challenged, e.heldSince = at.stamp, 0, 0
-	}
-	r.Tenures = slices.Clone(e.tenures)
-	return r, deposed
 }
 
-func (e *election) last() *write.Tenure { return &e.tenures[len(e.tenures)-1] }
-
-// challenge takes in the claim of a sender that is not elected.
-func (e *election) challenge(c write.Claim, at claimContext) (wins, waits bool) {
-	// A sender that has not been seen before, such as the elected one under a new name, need not wait
-	// out challengeSpan.
-	newcomer, silence := c.Sender != e.standby, at.stamp-e.heard
-	if e.standby = c.Sender; e.challenged == 0 && silence >= challengeAfter {
-		e.challenged = c.Newest
-	}
-	if silence < takeoverSilence {
-		return false, false
-	}
-	behind, outage := c.Newest < at.stamp-behindAfter, at.writable != 0 && at.writable < at.stamp-behindAfter
-	if outage || behind && e.heldSince == 0 {
-		e.heldSince = at.stamp
-	}
-	if at.stamp-e.heldSince < comebackWait {
-		return false, !e.tenures.Cover(c.Newest)
-	}
-	proven := newcomer || e.heldSince != 0 || c.Newest-e.challenged >= challengeSpan
-	return proven && c.Newest > e.last().Through+tenureGap, false
+// A cadence infers a series' scrape interval from the steps between each sender's samples. An interval that is
+// too long would take an outage for a scrape. So it is the shortest step, until a longer one keeps recurring.
+type cadence struct {
+	seen      [2]sighting
+	interval  int64 // 0 until there has been a step
+	longer    int64 // the last step, if it was longer than interval
+	repeats   uint8 // of longer, in a row
+	confirmed bool  // a second step has agreed with the interval
 }
 
-// forget drops the groups whose last claim and last tenure both lie forgetAfter behind the seal.
-func (es elections) forget(seal int64) {
-	maps.DeleteFunc(es, func(_ string, e *election) bool { return max(e.heard, e.last().Through)+forgetAfter < seal })
+// A sighting is the sample that a sender sent last.
+type sighting struct {
+	sender write.Sender
+	t      int64
 }
 
-func (es elections) encode(out *wire.Encoder) {
-	out.Count(len(es))
-	for _, group := range slices.Sorted(maps.Keys(es)) {
-		e := es[group]
-		out.String(group)
-		e.tenures.Encode(out)
-		out.Varint(e.heard)
-		out.String(e.standby)
-		out.Varint(e.challenged)
-		out.Varint(e.heldSince)
+// repeatsToLengthen is more than one outage gives, even if both senders had it.
+const repeatsToLengthen = 4
+
+// observe takes a step, which is negative if the sender has gone back in time.
+func (c *cadence) observe(step int64) {
+	alike := func(a, b int64) bool { return max(a-b, b-a) <= b/10 }
+	length := max(step, -step)
+	switch {
+	case c.interval == 0:
+		c.interval = length
+	case length < c.interval || alike(length, c.interval):
+		c.confirmed = c.confirmed || step > 0 && alike(length, c.interval)
+		c.interval, c.longer, c.repeats = min(c.interval, length), 0, 0
+	case !alike(step, c.longer):
+		c.longer, c.repeats = max(step, 0), 1
+	case c.repeats+1 < repeatsToLengthen:
+		c.repeats++
+	default:
+		c.interval, c.longer, c.repeats, c.confirmed = length, 0, 0, true
 	}
 }
 
-func decodeElections(d *wire.Decoder) elections {
-	es := elections{}
-	for range d.CountUpTo(write.MaxGroups) {
-		group := d.String()
-		e := &election{tenures: write.DecodeTenures(d), heard: d.Varint(), standby: d.String(), challenged: d.Varint(), heldSince: d.Varint()}
-		if es[group] = e; len(e.tenures) == 0 {
-			d.Fail(wire.ErrMalformed)
-		}
+// reach is how long a sample keeps other senders out.
+func (c *cadence) reach() int64 {
+	if c.interval == 0 {
+		return assumedInterval + scrapeSlack
 	}
-	return es
+	return max(c.interval+scrapeSlack, leastReach)
+}
+
+// certainReach is the longest step that is surely no hole. A tenure is never split, so it must not rest on a guess.
+func (c *cadence) certainReach() int64 {
+	if !c.confirmed {
+		return leastReach
+	}
+	return c.reach()
+}
+
+// encode writes times relative to the entry that last wrote the series.
+func (e *election) encode(out *wire.Encoder, sender func(write.Sender)) {
+	out.Varint(e.written)
+	out.Count(len(e.tenures))
+	for _, t := range e.tenures {
+		sender(t.sender)
+		out.Varint(e.written - t.through)
+		out.Varint(t.through - t.from)
+	}
+	c := &e.cadence
+	for _, s := range c.seen {
+		sender(s.sender)
+		out.Varint(e.written - s.t)
+	}
+	out.Varint(c.interval)
+	out.Varint(c.longer)
+	out.Byte(c.repeats)
+	out.Bool(c.confirmed)
+}
+
+func decodeElection(d *wire.Decoder, sender func() write.Sender) *election {
+	e := &election{written: d.Varint()}
+	e.tenures = make([]tenure, d.CountUpTo(mostTenures))
+	for i := range e.tenures {
+		t := &e.tenures[i]
+		t.sender, t.through = sender(), e.written-d.Varint()
+		t.from = t.through - d.Varint()
+	}
+	c := &e.cadence
+	for i := range c.seen {
+		c.seen[i] = sighting{sender(), e.written - d.Varint()}
+	}
+	c.interval, c.longer, c.repeats, c.confirmed = d.Varint(), d.Varint(), d.Byte(), d.Bool()
+	return e
+}
+
+// end returns the time of the last sample that is in a tenure.
+func (e *election) end() int64 {
+	if len(e.tenures) == 0 {
+		return math.MinInt64
+	}
+	return e.tenures[len(e.tenures)-1].through
 }

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -22,8 +23,10 @@ type scraper struct {
 }
 
 // play returns each run of samples that are kept, as sender:first-last.
-func play(seconds int64, scrapers ...scraper) (runs []string) {
-	es, kept := elections{}, make([]string, seconds)
+func play(t *testing.T, seconds int64, scrapers ...scraper) (runs []string) {
+	patient := testLimits
+	patient.LateWindow = time.Hour
+	l, kept := newLeader(t, patient), make([]string, seconds)
 	for now := range seconds {
 		for i := range scrapers {
 			s := &scrapers[i]
@@ -31,16 +34,16 @@ func play(seconds int64, scrapers ...scraper) (runs []string) {
 				continue
 			}
 			for ; s.next <= now; s.next += s.interval {
-				t, stamp := epoch+s.next*second, epoch+now*second
-				ruling, _ := es.rule(write.Claim{Sender: s.name, Newest: t}, claimContext{stamp: stamp, latest: stamp + minute})
-				if ruling.Verdict == write.Undecided {
+				reason := l.send(s.name, "x", epoch+s.next*second)[0]
+				if reason == write.TakeoverWaits {
 					break
 				}
-				if ruling.Tenures.Keeps(s.name, t) {
+				if reason == write.Accepted {
 					kept[s.next] += s.name
 				}
 			}
 		}
+		l.wait(second)
 	}
 	var sender string
 	var first int
@@ -77,50 +80,96 @@ func TestElections(t *testing.T) {
 		"it restarts under a new name":  {[]scraper{away(a, 100, never), every("c", 130, 1)}, []string{"a:0-99", "c:130-299"}},
 		"one target at 15 s":            {[]scraper{away(every("a", 0, 15), 100, never), every("b", 7, 15)}, []string{"a:0-90", "b:112-292"}},
 		"one target at 60 s":            {[]scraper{every("a", 0, 60), every("b", 10, 60)}, []string{"a:0-240"}},
-		"the same, far apart":           {[]scraper{every("a", 0, 60), every("b", 30, 60)}, []string{"a:0-0", "b:30-270"}},
+		"the same, far apart":           {[]scraper{every("a", 0, 60), every("b", 30, 60)}, []string{"a:0-240"}},
 	} {
-		t.Run(name, func(t *testing.T) { require.Equal(t, c.want, play(300, c.scrapers...)) })
+		t.Run(name, func(t *testing.T) { require.Equal(t, c.want, play(t, 300, c.scrapers...)) })
 	}
 }
 
-func (l *leader) claim(group, sender string, newest int64) write.Ruling {
-	entry, _, err := l.prepare(nil, write.Origin{Claims: []write.Claim{{Group: group, Sender: sender, Newest: newest}}})
-	require.NoError(l.t, err)
-	return l.commit(entry).receipt.Rulings[0]
+// send writes samples of one series from a member of an HA group, and returns what became of each.
+func (l *leader) send(sender, name string, times ...int64) []write.Reason {
+	records, reasons := make([]write.Record, len(times)), make([]write.Reason, len(times))
+	for i, t := range times {
+		records[i] = float(name, t, 1)
+		records[i].Sender = write.SenderOf("pair", sender)
+	}
+	for _, refusal := range l.write(records...) {
+		reasons[refusal.Record] = refusal.Reason
+	}
+	return reasons
 }
 
 func TestStandbyWaitsWhileAShardTakesNoWrites(t *testing.T) {
-	l := newLeader(t, testLimits)
+	patient := testLimits
+	patient.LateWindow = time.Hour
+	l := newLeader(t, patient)
 	l.wait(second)
-	l.claim("pair", "a", l.now)
+	l.send("a", "x", l.now-second, l.now)
 	l.now += 15 * second
 	for range 60 {
 		l.now += second
-		require.Equal(t, write.Undecided, l.claim("pair", "b", l.now).Verdict)
+		require.Equal(t, write.TakeoverWaits, l.send("b", "x", l.now)[0])
 	}
 	waiting := l.now
 	l.wait(9 * second)
-	require.Equal(t, write.Undecided, l.claim("pair", "b", waiting).Verdict, "the elected sender gets time to try again")
+	require.Equal(t, write.TakeoverWaits, l.send("b", "x", waiting)[0], "the elected sender gets time to try again")
 	l.wait(second)
-	require.True(t, l.claim("pair", "b", waiting).Tenures.Keeps("b", waiting))
+	require.Equal(t, write.Accepted, l.send("b", "x", waiting)[0])
 }
 
-func TestElectionsAreBounded(t *testing.T) {
+func TestStandbyWhoseTriesAreFarApartWaitsOnce(t *testing.T) {
+	patient := testLimits
+	patient.LateWindow = time.Hour
+	l := newLeader(t, patient)
+	l.send("a", "x", epoch-second, epoch)
+	l.send("b", "x", epoch+1)
+	l.wait(minute)
+	require.Equal(t, write.TakeoverWaits, l.send("b", "x", epoch+20*second)[0])
+	l.wait(minute)
+	require.Equal(t, write.Accepted, l.send("b", "x", epoch+20*second)[0])
+}
+
+func TestRefusedSamplesWinNothing(t *testing.T) {
 	l := newLeader(t, testLimits)
-	require.Equal(t, write.ClaimTooNew, l.claim("0", "a", epoch+hour).Verdict)
-	for i := range 2 * write.MaxTenures {
-		l.wait(16 * second)
-		tenures := l.claim("0", strconv.Itoa(i), l.now).Tenures
-		require.True(t, tenures.Keeps(strconv.Itoa(i), l.now))
-		require.Len(t, tenures, min(i+1, write.MaxTenures))
+	l.send("a", "x", l.now)
+	for i := range 20 {
+		l.wait(2 * second)
+		require.Equal(t, []write.Reason{write.Sealed, write.TooNew}, l.send("a", "x", l.now-3*hour, l.now+hour))
+		require.Equal(t, i >= 7, l.send("b", "x", l.now)[0] == write.Accepted, i)
 	}
-	for i := range write.MaxGroups {
-		require.Equal(t, write.Decided, l.claim(strconv.Itoa(i), "a", l.now).Verdict)
+}
+
+func TestStaleMarkerEndsOnlyItsOwnSendersSamples(t *testing.T) {
+	l := newLeader(t, testLimits)
+	mark := func(sender string) []write.Refusal {
+		marker := float("x", l.now, math.Float64frombits(value.StaleNaN))
+		marker.Sender = write.SenderOf("pair", sender)
+		return l.write(marker)
 	}
-	require.Equal(t, write.TooManyGroups, l.claim("more", "a", l.now).Verdict)
-	l.idle(25)
-	l.wait(2 * minute)
-	require.Equal(t, write.Decided, l.claim("more", "a", l.now).Verdict)
+	l.send("a", "x", l.now)
+	l.wait(minute)
+	l.send("a", "x", l.now)
+	l.wait(minute)
+	require.Empty(t, mark("a"))
+	l.wait(10 * second)
+	require.Equal(t, []write.Refusal{{Reason: write.Standby}}, mark("b"))
+	require.Equal(t, write.Accepted, l.send("b", "x", l.now)[0], "the marker keeps nobody out")
+}
+
+func TestScrapeIntervalMayBeRaised(t *testing.T) {
+	l := newLeader(t, testLimits)
+	for _, interval := range []int64{10 * second, 2 * minute} {
+		var kept int
+		for i := range 8 {
+			for _, sender := range []string{"a", "b"} {
+				l.wait(interval / 2)
+				if l.send(sender, "x", l.now)[0] == write.Accepted && i >= 4 {
+					kept++
+				}
+			}
+		}
+		require.Equal(t, 4, kept)
+	}
 }
 
 func TestTwoSendersWithoutALabelAreNoticed(t *testing.T) {

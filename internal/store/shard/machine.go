@@ -152,7 +152,7 @@ func (m *Machine) tickOffering(s settings.Settings) []byte {
 // Apply stores an entry's samples. After an error it may be called again with the same entry.
 func (m *Machine) Apply(e replica.Entry) (any, error) {
 	d := wire.NewDecoder(e.Data)
-	a := entryWriter{Machine: m, header: decodeHeader(d), stamp: e.Stamp}
+	a := entryWriter{Machine: m, header: decodeHeader(d), index: e.Index, stamp: e.Stamp}
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
@@ -163,6 +163,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 		m.changes.reset(nil, max(e.Stamp, m.changes.forgotten))
 	}
 	m.adopt(a.offered)
+	m.elections.comeback.advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
 	m.expire(e.Stamp)
 	earliest, latest := m.present(e)
 	m.seal.advance(e, earliest, a.header.writable, m.settings.LateWindow.Milliseconds())
@@ -175,9 +176,10 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	err := a.run(d.B)
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
+		m.elections.rollBack()
 		return nil, markCorrupt(fmt.Errorf("log entry %d: %w", e.Index, err))
 	}
-	a.ruleOnClaims() // last, since it must not be repeated
+	m.elections.commit()
 	m.applied = e.Index
 	m.wallOffset.Store(e.Wall - e.Stamp)
 	m.shownSeal.Store(m.seal.through)
@@ -356,7 +358,7 @@ func (m *Machine) load() error {
 	m.settings, m.expiry, m.period, m.recovery = settings.Settings{}, newExpiry(), period{}, 0
 	if len(checkpoint.Meta) == 0 {
 		m.changes.reset(nil, 0)
-		m.elections = elections{}
+		m.elections = newElections()
 	} else {
 		d := wire.NewDecoder(checkpoint.Meta)
 		checkVersion(d)

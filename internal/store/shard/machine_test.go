@@ -361,7 +361,7 @@ func TestReplicasAgree(t *testing.T) {
 		}
 		result := l.commit(l.entry(random.IntN(5) == 0, batch...))
 		outcomes[result.receipt.Index] = result
-		l.claim(fmt.Sprint(round%7), fmt.Sprint(round%3), l.now-int64(round%4)*5*second)
+		l.send(fmt.Sprint(round%3), fmt.Sprint("paired", round%7), l.now-int64(round%4)*5*second)
 
 		follower = l.disturb(follower, random.IntN(20))
 		for _, e := range l.log[follower.applied-replica.FoundingIndex:] {

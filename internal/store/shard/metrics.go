@@ -12,10 +12,10 @@ import (
 
 // Metrics are shared by all the shards of a node.
 type Metrics struct {
-	samples                     *samples.Metrics
-	stored, duplicates, refused prometheus.Counter
-	takeovers, interleaved      prometheus.Counter
-	warnInterleaved             rate.Sometimes
+	samples                         *samples.Metrics
+	stored, duplicates, refused     prometheus.Counter
+	standby, takeovers, interleaved prometheus.Counter
+	warnInterleaved                 rate.Sometimes
 }
 
 // NewMetrics registers the metrics, unless registerer is nil.
@@ -29,9 +29,10 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		stored:     applied.WithLabelValues("stored"),
 		duplicates: applied.WithLabelValues("duplicate"),
 		refused:    applied.WithLabelValues("refused"),
+		standby:    applied.WithLabelValues("standby"),
 		takeovers: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_ha_takeovers_total",
-			Help: "Times that the standby of an HA group took over, in the log entries that this store's replicas have applied.",
+			Help: "Times that a series of an HA group got another elected sender, in the log entries that this store's replicas have applied.",
 		}),
 		interleaved: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_interleaved_series_total",
@@ -44,7 +45,9 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 func (m *Metrics) count(o outcome) {
 	m.stored.Add(float64(o.stored))
 	m.duplicates.Add(float64(o.duplicates))
+	m.takeovers.Add(float64(o.takeovers))
 	if !o.receipt.Again {
-		m.refused.Add(float64(len(o.receipt.Refusals)))
+		m.standby.Add(float64(o.standby))
+		m.refused.Add(float64(len(o.receipt.Refusals) - o.standby - o.waiting))
 	}
 }

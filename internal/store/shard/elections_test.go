@@ -1,0 +1,232 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/replica"
+)
+
+// A delivery is a request of one sender, which is repeated while it gets 503.
+type delivery struct {
+	at      int64
+	sender  string
+	series  int
+	times   []int64
+	repeats bool // its answer was lost, so it comes twice
+}
+
+// A story is some targets, each with an interval of its own, and what two or three senders make of them.
+type story struct {
+	intervals  []int64
+	deliveries []delivery
+}
+
+// drawStory gives each sender its own offsets, times at which it is down or cannot reach a target,
+// and times at which it keeps its samples for later. Each series has a queue, with delays of its own.
+func drawStory(random *rand.Rand, troubled bool) (s story) {
+	const scrapes = 120
+	type stretch struct{ from, to int64 }
+	draw := func(length int64, most int) (all []stretch) {
+		for n := random.IntN(most + 1); troubled && n > 0; n-- {
+			from := epoch + random.Int64N(length)
+			all = append(all, stretch{from, from + random.Int64N(length>>random.IntN(6))})
+		}
+		return all
+	}
+	for range 1 + random.IntN(4) {
+		s.intervals = append(s.intervals, []int64{1, 2, 5, 10, 15, 30, 60, 60, 120, 300}[random.IntN(10)]*second)
+	}
+	length := scrapes * slices.Max(s.intervals)
+	for _, sender := range []string{"a", "b", "c"}[:2+random.IntN(4)/3] {
+		down, away := draw(length, 2), draw(length, 2)
+		for series, interval := range s.intervals {
+			missed, stuck := append(draw(scrapes*interval, 6), down...), append(draw(scrapes*interval, 2), away...)
+			lag, batch, backwards := int64(2*second), 1, false
+			if troubled {
+				lag, batch, backwards = 1+random.Int64N(5*minute>>random.IntN(8)), 1+random.IntN(8), random.IntN(8) == 0
+			}
+			var times []int64
+			for t := epoch + random.Int64N(interval); t < epoch+scrapes*interval; t += interval {
+				if !slices.ContainsFunc(missed, func(m stretch) bool { return m.from <= t && t < m.to }) {
+					times = append(times, t+random.Int64N(50))
+				}
+			}
+			var at int64
+			for times := range slices.Chunk(times, batch) {
+				at = max(at, times[len(times)-1]+random.Int64N(lag))
+				for _, m := range stuck {
+					if m.from <= at && at < m.to {
+						at = m.to
+					}
+				}
+				if backwards {
+					slices.Reverse(times)
+				}
+				s.deliveries = append(s.deliveries, delivery{at, sender, series, times, troubled && random.IntN(10) == 0})
+			}
+		}
+	}
+	slices.SortStableFunc(s.deliveries, func(a, b delivery) int { return cmp.Compare(a.at, b.at) })
+	return s
+}
+
+// A fate is what became of a sample.
+type fate struct {
+	t      int64
+	sender string
+	stored bool
+}
+
+// tell delivers a story, and returns each series' samples in order. A 503 holds up the queue that got it.
+func (s story) tell(l *leader) [][]fate {
+	fates, queue := make([]map[fate]bool, len(s.intervals)), slices.Clone(s.deliveries)
+	for i := range fates {
+		fates[i] = map[fate]bool{}
+	}
+	for len(queue) > 0 {
+		d := queue[0]
+		for l.now < d.at-5*second { // so that it does not look like an outage
+			l.now += 5 * second
+			l.commit(l.Tick())
+		}
+		l.now = max(l.now, d.at)
+		reasons := l.send(d.sender, fmt.Sprint("x", d.series), d.times...)
+		if slices.Contains(reasons, write.TakeoverWaits) {
+			for i := range queue {
+				if q := &queue[i]; q.sender == d.sender && q.series == d.series {
+					q.at = max(q.at, l.now+second)
+				}
+			}
+			slices.SortStableFunc(queue, func(a, b delivery) int { return cmp.Compare(a.at, b.at) })
+			continue
+		}
+		if queue[0].repeats = false; !d.repeats {
+			queue = queue[1:]
+		}
+		for i, t := range d.times {
+			require.Contains(l.t, []write.Reason{write.Accepted, write.Standby}, reasons[i])
+			sample := fate{t: t, sender: d.sender}
+			fates[d.series][sample] = fates[d.series][sample] || reasons[i] == write.Accepted
+		}
+	}
+	all := make([][]fate, len(fates))
+	for i := range fates {
+		for _, f := range slices.SortedFunc(maps.Keys(fates[i]), func(a, b fate) int { return cmp.Compare(a.t, b.t) }) {
+			all[i] = append(all[i], fate{f.t, f.sender, fates[i][f]})
+		}
+	}
+	return all
+}
+
+// requirePromise holds one series to the promise: it has one sender's samples for all the time that any
+// has delivered, but for a takeover, which lasts at most 30 s and two scrapes. It returns the number of takeovers.
+func requirePromise(t *testing.T, fates []fate, interval int64) (takeovers int) {
+	takeover := 30*second + 2*interval
+	var last *fate                // stored
+	var since, lastDelivery int64 // nothing has been stored since, though samples have come without a break
+	for i, f := range fates {
+		if i == 0 || f.t-lastDelivery > interval+second {
+			since = f.t
+		}
+		lastDelivery = f.t
+		require.LessOrEqual(t, f.t-since, takeover, "nothing is stored from %d to %d", since-epoch, f.t-epoch)
+		if !f.stored {
+			require.True(t, slices.ContainsFunc(fates, func(g fate) bool { return g.stored && max(g.t-f.t, f.t-g.t) <= takeover }),
+				"the sample of %s at %d is dropped, and is no duplicate", f.sender, f.t-epoch)
+			continue
+		}
+		if last != nil && last.sender != f.sender {
+			require.Greater(t, f.t-last.t, int64(5*second), "a counter could fall at %d", f.t-epoch)
+			takeovers++
+		}
+		last, since = &fates[i], f.t
+	}
+	return takeovers
+}
+
+func TestEverySeriesKeepsThePromise(t *testing.T) {
+	patient := testLimits
+	patient.LateWindow, patient.SeriesIdleAfter = 40*time.Hour, time.Hour
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			troubled := seed%3 != 0
+			s, l := drawStory(rand.New(rand.NewPCG(seed, 0)), troubled), newLeader(t, patient)
+			stored := 0
+			for series, fates := range s.tell(l) {
+				takeovers := requirePromise(t, fates, s.intervals[series])
+				kept := len(slices.DeleteFunc(fates, func(f fate) bool { return !f.stored }))
+				if !troubled {
+					require.LessOrEqual(t, takeovers, 2, "healthy senders take turns")
+				}
+				require.LessOrEqual(t, kept, 120+takeovers, "a scrape is stored twice")
+				stored += kept
+			}
+			require.Len(t, contents(t, l.Machine), stored)
+		})
+	}
+}
+
+// A replica that restarts from a checkpoint, or has to apply an entry twice, decides as the others do.
+func TestReplicasHoldTheSameElections(t *testing.T) {
+	patient := testLimits
+	patient.LateWindow = 40 * time.Hour
+	for seed := range uint64(10) {
+		l, follower := newLeader(t, patient), found(t, patient)
+		drawStory(rand.New(rand.NewPCG(seed, 1)), true).tell(l)
+		for i, e := range l.log {
+			if i%7 == 0 { // The entry fails after its last record.
+				_, err := follower.Apply(replica.Entry{Index: e.Index, Stamp: e.Stamp, Wall: e.Wall, AppliedByAll: e.AppliedByAll, Data: append(slices.Clone(e.Data), 0)})
+				require.Error(t, err)
+			}
+			_, err := follower.Apply(e)
+			require.NoError(t, err)
+			if i%(len(l.log)/3) == 0 {
+				follower.flusher.Wait()
+				require.NoError(t, follower.Checkpoint())
+				follower.flusher.Wait()
+				require.NoError(t, follower.load())
+			}
+		}
+		require.Equal(t, contents(t, l.Machine), contents(t, follower))
+		require.Equal(t, l.encodeState(), follower.encodeState())
+		require.Equal(t, l.elections.shared, follower.elections.shared)
+	}
+}
+
+func TestElectionsAreBounded(t *testing.T) {
+	patient := testLimits
+	patient.LateWindow = 10 * time.Hour
+	l := newLeader(t, patient)
+	start := l.now - 9*hour
+	for i := range int64(2 * mostTenures) {
+		require.Equal(t, []write.Reason{write.Accepted, write.Accepted}, l.send(fmt.Sprint(i), "x", start+i*20*second, start+i*20*second+second))
+	}
+	require.Len(t, l.elections.bySeries[0].tenures, mostTenures)
+	require.Equal(t, []write.Reason{write.Accepted}, l.send("late", "x", start+500), "a time that is forgotten loses no sample")
+
+	l.elections.shared = sharedTenures // as if other series had them
+	for i := range int64(2 * ownTenures) {
+		l.send(fmt.Sprint(i), "y", start+i*2*minute)
+	}
+	require.Len(t, l.elections.bySeries[1].tenures, ownTenures)
+
+	l.elections.forget(l.now - hour)
+	require.Len(t, l.elections.bySeries[0].tenures, ownTenures)
+	require.Zero(t, l.elections.shared)
+	l.change(func(s *settings.Settings) { s.LateWindow = settings.MinLateWindow })
+	l.idle(25)
+	l.wait(2 * minute)
+	require.Empty(t, l.elections.bySeries)
+	require.Empty(t, l.elections.comeback.senders)
+}
