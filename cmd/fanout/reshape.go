@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/alecthomas/kingpin/v2"
 
@@ -89,18 +91,24 @@ func parseStore(spec string, t *topology.Topology) (topology.Node, error) {
 }
 
 const recoverRisk = "Acknowledged writes that neither of those two stores has are lost for good, even if the third comes back. " +
-	"Nothing is lost if both have their own, latest disks, and the shard was not moving."
+	"Nothing is lost if both have their own, latest disks."
 
 func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	data := cmd.Flag("data", "The data folder of the store that has the most of the shard. The store may be running.").PlaceHolder("DIR").Required().String()
+	data := cmd.Flag("data", "The data folder of the store that has the most of the shard. It and one other store of the shard must be running.").PlaceHolder("DIR").Required().String()
 	shards := cmd.Flag("shard", "A shard that has stopped. Repeat it for each.").PlaceHolder("N").Required().Uint16List()
-	return func(context.Context) error {
-		for _, shard := range *shards {
-			if err := replica.Recover(store.RaftDir(*data), int(shard)); err != nil {
-				return err
-			}
+	return func(ctx context.Context) error {
+		refusals := make([]error, len(*shards))
+		var asking sync.WaitGroup
+		for i, shard := range *shards {
+			asking.Go(func() {
+				if err := replica.Recover(ctx, store.RaftDir(*data), int(shard)); err != nil {
+					refusals[i] = fmt.Errorf("shard %d was not recovered: %w", shard, err)
+				} else {
+					fmt.Printf("Shard %d goes on from the stores in reach.\n", shard)
+				}
+			})
 		}
-		fmt.Println("Once this store and one other of the shard are running, they go on without the third, unless the shard has a leader.\n" + recoverRisk)
-		return nil
+		asking.Wait()
+		return errors.Join(refusals...)
 	}
 }

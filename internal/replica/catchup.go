@@ -147,6 +147,12 @@ func (g *Group) fetchSnapshot(sources []string) {
 		sources, g.corruptCopies = slices.DeleteFunc(sources, func(name string) bool { return name == suspect }), nil
 		g.core.host.discard(g.shard)
 	}
+	if g.log.seed.term != 0 { // the copy is about to replace the backup's files
+		g.log.seed, g.log.dirty = seed{}, true
+		if !g.core.save(nil) {
+			return
+		}
+	}
 	g.fetching, g.resumeAt = true, base{}
 	finish := func(from string, err error) {
 		repeated := g.fetchErr != nil && err != nil && g.fetchErr.Error() == err.Error()

@@ -177,8 +177,7 @@ func (r configuration) encode(e *wire.Encoder) {
 		e.Uvarint(l.held)
 	}
 	e.Varint(int64(r.version))
-	e.Uvarint(r.fork.term)
-	r.fork.kept.encode(e)
+	r.fork.encode(e)
 }
 
 // decodeConfiguration accepts only a configuration that Raft would.
@@ -198,11 +197,9 @@ func decodeConfiguration(d *wire.Decoder) configuration {
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		r.removals = append(r.removals, removal{d.String(), d.Uvarint()})
 	}
-	r.version, r.fork = int(d.Varint()), fork{d.Uvarint(), decodePosition(d)}
+	r.version, r.fork = int(d.Varint()), decodeFork(d)
 	if len(r.holders) != holders || len(r.voters) < 2 || r.holds(r.incoming) {
 		d.Fail(fmt.Errorf("%w: a configuration has the holders %q and the voters %q", wire.ErrMalformed, r.holders, r.voters))
-	} else if !r.fork.possible() {
-		d.Fail(fmt.Errorf("%w: no recovery makes the fork %v", wire.ErrMalformed, r.fork))
 	}
 	return r
 }

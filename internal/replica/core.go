@@ -62,6 +62,7 @@ type host interface {
 	diskSpace() (free, total int64) // in bytes
 	// recoveryAsked reports, once, that an operator has run `fanout recover` for the shard.
 	recoveryAsked(shard int) bool
+	answerRecovery(shard int, refusal error)
 }
 
 // A core is the event loop of all the replicas on one node. After each batch of events, its host calls

@@ -31,6 +31,8 @@ type Group struct {
 	retired          bool
 	removalAcks      map[string]removalAck // the latest, by store
 
+	recovery recovery
+
 	rejoin
 	election
 	applier
@@ -75,7 +77,9 @@ func (g *Group) tick() {
 		g.tickFollower()
 	}
 	if g.core.ticks%heartbeatTicks == 0 {
-		g.obeyRecover()
+		if g.core.host.recoveryAsked(g.shard) {
+			g.beginRecovery()
+		}
 		g.retire()
 	}
 }
@@ -107,14 +111,21 @@ func (g *Group) steer() {
 		g.publish()
 		g.corruption.Store(nil)
 	}
+	if g.log.seed.term != 0 && slices.Contains(g.wanted, g.core.name) {
+		g.rollBack()
+	}
 	g.obeyFork()
-	if !g.joined {
+	g.steerPledge()
+	if g.recovery.term != 0 {
+		g.steerRecovery()
+	}
+	if !g.joined && !g.forced {
 		g.join()
 	}
 	if !g.clock.set() {
 		g.keepTime()
 	}
-	if g.raft == nil && g.joined && g.core.writeErr == nil {
+	if g.raft == nil && g.joined && g.log.backs.term == 0 && g.core.writeErr == nil {
 		g.startRaft()
 	}
 	g.feedMachine()

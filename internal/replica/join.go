@@ -30,7 +30,7 @@ type rejoin struct {
 	// replica answers queries.
 	answerAfter position
 	heardOf     configuration // see newestConfiguration
-	forced      bool          // an operator has run `fanout recover` here
+	forced      bool          // it is copying the best log in reach, for a recovery
 	repair
 }
 
@@ -111,25 +111,28 @@ func (g *Group) noteCommit(from *peer, r *report) {
 
 // join takes whichever step towards joining is due.
 func (g *Group) join() {
-	p := g.poll()
-	if g.forced {
-		p = g.pollSurvivors()
-	}
-	if len(p.silent) == 0 && (g.forced || !g.showsLoss(p)) {
-		if !g.polled || p.best.before(g.rejoinAt) {
-			g.polled, g.rejoinAt = true, p.best
-			g.log.enterTerm(p.term, idOf(g.core.name))
-		}
+	if p := g.poll(); len(p.silent) == 0 && !g.showsLoss(p) && (!g.polled || p.best.before(g.rejoinAt)) {
+		g.polled, g.rejoinAt = true, p.best
+		g.log.enterTerm(p.term, idOf(g.core.name))
 	}
 	switch {
 	case !g.polled:
 	case g.log.last().before(g.rejoinAt):
 		g.askForExcerpt()
-	case g.forced && !g.fork(p.term):
 	case g.log.exists():
-		g.joined, g.answerAfter = true, later(g.answerAfter, g.rejoinAt)
-		g.log.lost, g.log.dirty = false, true
+		g.enter()
 	}
+}
+
+func (g *Group) enter() {
+	g.joined, g.answerAfter = true, later(g.answerAfter, g.rejoinAt)
+	g.log.lost, g.log.dirty = false, true
+}
+
+// pollAgain stops Raft, and starts over as after a restart.
+func (g *Group) pollAgain() {
+	g.stopRaft()
+	g.rejoin = rejoin{heardOf: g.heardOf}
 }
 
 // enterTerm raises the log's term. The replica may have voted in that term and forgotten it, so it records

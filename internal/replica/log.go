@@ -14,9 +14,11 @@ import (
 // every committed entry that the other does.
 type position struct{ term, index uint64 }
 
-func (p position) before(q position) bool {
-	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index)) < 0
+func (p position) compare(q position) int {
+	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index))
 }
+
+func (p position) before(q position) bool { return p.compare(q) < 0 }
 
 func later(p, q position) position {
 	if p.before(q) {
@@ -39,6 +41,8 @@ type state struct {
 	base           base   // at index 0 if the replica has no log
 	lost           bool   // the log is known to lack entries that it once had
 	machineCorrupt bool   // the machine must be replaced
+	backs          pledge
+	seed           seed
 }
 
 // A slot stands for an entry, whose bytes stay on disk.

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -72,7 +70,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, started: time.Now(), inbox: make(chan func(), inboxSize)}
 	n.core = &core{name: cfg.Name, host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	n.core.archive.disk, n.pacer = wal.Dir(filepath.Join(cfg.Dir, "archive")), newPacer(cfg.CatchUpRate)
-	if err := os.RemoveAll(n.transitDir()); err != nil {
+	if err := errors.Join(os.RemoveAll(n.transitDir()), clearRequests(cfg.Dir)); err != nil {
 		return nil, err
 	}
 	if err := n.core.start(logIn(cfg.Dir), int(cmp.Or(cfg.LogBytes, defaultLogBytes)), cfg.Topology); err != nil {
@@ -225,19 +223,4 @@ func (n *Node) post(ctx context.Context, f func(done func(error))) error {
 			return failure.New(failure.Unavailable, "%s is stopping", n.cfg.Name)
 		}
 	}
-}
-
-func recoveryFile(dir string, shard int) string {
-	return filepath.Join(dir, "recover-"+strconv.Itoa(shard))
-}
-
-func (n *Node) recoveryAsked(shard int) bool { return os.Remove(recoveryFile(n.cfg.Dir, shard)) == nil }
-
-// Recover tells the store whose Config.Dir is dir to carry on with a shard that
-// has no leader, from its own log or a better one in reach. See fork.
-func Recover(dir string, shard int) error {
-	if err := os.WriteFile(recoveryFile(dir, shard), nil, 0o666); err != nil {
-		return fmt.Errorf("%w: give the data folder of the store that still has shard %d", err, shard)
-	}
-	return nil
 }

@@ -279,7 +279,7 @@ func TestTwoLostDisksWaitForAnOperator(t *testing.T) {
 			return strings.Contains(c.nodes["c"].Group(0).Status().Problem, "fanout recover --shard 0")
 		})
 		require.Error(t, c.nodes["a"].Ready())
-		require.NoError(t, Recover(c.folder("c"), 0))
+		require.NoError(t, Recover(t.Context(), c.folder("c"), 0))
 		c.requireAllWritten("a", "b", "c")
 	})
 }

@@ -22,6 +22,7 @@ type report struct {
 	applied       uint64        // by a machine that it trusts
 	configuration configuration // the latest in its log that it knows to be committed
 	proposed      configuration // a later one in its log, if any
+	seed          fork          // what it offers, if it was restored
 	placement     uint64
 	need          uint64        // see Group.need
 	writeRate     uint64        // bytes of entries a second, lately
@@ -31,6 +32,8 @@ type report struct {
 type summary struct {
 	term      uint64
 	changes   uint64 // the configuration's index; not sent, since the configuration is
+	recovers  uint64 // the term of its recovery, if it has one
+	backs     uint64 // the term of the recovery that it backs
 	lost      bool   // its log is known to lack entries that it once had
 	gone      bool   // it has moved away, and only answers those who ask
 	polled    bool
@@ -47,6 +50,9 @@ func (r *report) flags() []*bool {
 
 func (r *report) encode(e *wire.Encoder) {
 	e.Uvarint(r.term)
+	e.Uvarint(r.recovers)
+	e.Uvarint(r.backs)
+	r.seed.encode(e)
 	for _, flag := range r.flags() {
 		e.Bool(*flag)
 	}
@@ -62,7 +68,7 @@ func (r *report) encode(e *wire.Encoder) {
 }
 
 func decodeReport(d *wire.Decoder) *report {
-	r := &report{summary: summary{term: decodeNumber(d)}}
+	r := &report{summary: summary{term: decodeNumber(d), recovers: decodeNumber(d), backs: decodeNumber(d)}, seed: decodeFork(d)}
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
@@ -345,7 +351,7 @@ func (g *Group) report() *report {
 	r := &report{
 		summary: g.summary(), last: l.last(), knownCommit: later(g.ownCommit(), g.knownCommit),
 		applied: g.applied, configuration: l.configuration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
-		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(),
+		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork,
 	}
 	if l.machineCorrupt {
 		r.applied = 0
@@ -356,7 +362,10 @@ func (g *Group) report() *report {
 func (g *Group) summary() summary {
 	h := summary{
 		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost, polled: g.polled, joined: g.joined,
-		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(),
+		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.term,
+	}
+	if !g.log.dirty { // a pledge counts once it is saved
+		h.backs = g.log.backs.term
 	}
 	if g.raft != nil {
 		h.term = g.raft.BasicStatus().GetTerm()

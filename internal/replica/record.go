@@ -33,6 +33,19 @@ func decodeNumber(d *wire.Decoder) uint64 {
 	return n
 }
 
+func (f fork) encode(e *wire.Encoder) {
+	e.Uvarint(f.term)
+	f.kept.encode(e)
+}
+
+func decodeFork(d *wire.Decoder) fork {
+	f := fork{decodeNumber(d), decodePosition(d)}
+	if !f.possible() {
+		d.Fail(fmt.Errorf("%w: no operator makes the fork %v", wire.ErrMalformed, f))
+	}
+	return f
+}
+
 func (b base) encode(e *wire.Encoder) {
 	b.position.encode(e)
 	e.Varint(b.stamp)
@@ -53,11 +66,21 @@ func (s state) record(shard int) []byte {
 	s.base.encode(&e)
 	e.Bool(s.lost)
 	e.Bool(s.machineCorrupt)
+	if s.backs.term != 0 || s.seed.term != 0 {
+		e.String(s.backs.store)
+		e.Uvarint(s.backs.term)
+		s.seed.encode(&e)
+		e.Varint(s.seed.stamp)
+	}
 	return e.B
 }
 
 func decodeState(d *wire.Decoder) state {
-	return state{d.Uvarint(), d.Uvarint(), d.Uvarint(), decodeBase(d), d.Bool(), d.Bool()}
+	s := state{term: d.Uvarint(), vote: d.Uvarint(), commit: d.Uvarint(), base: decodeBase(d), lost: d.Bool(), machineCorrupt: d.Bool()}
+	if len(d.B) > 0 {
+		s.backs, s.seed = pledge{d.String(), d.Uvarint()}, seed{decodeFork(d), d.Varint()}
+	}
+	return s
 }
 
 func recordOf(shard int, entry *raftpb.Entry) []byte {
@@ -135,19 +158,20 @@ func foundingBase(stores []string) base {
 
 // found writes the first log of a node in a new cluster.
 func found(disk wal.Disk, name string, shards [][]string) error {
-	return foundAt(disk, name, shards, func(shard int) (base, error) { return foundingBase(shards[shard]), nil })
+	return writeFirstLog(disk, name, shards, func(shard int) (state, error) {
+		b := foundingBase(shards[shard])
+		return state{term: b.term, commit: b.index, base: b}, nil
+	})
 }
 
-// foundAt writes a first log in which each of the node's shards begins at some base.
-func foundAt(disk wal.Disk, name string, shards [][]string, baseOf func(shard int) (base, error)) error {
+func writeFirstLog(disk wal.Disk, name string, shards [][]string, stateOf func(shard int) (state, error)) error {
 	var records [][]byte
 	for shard, stores := range shards {
 		if slices.Contains(stores, name) {
-			b, err := baseOf(shard)
+			s, err := stateOf(shard)
 			if err != nil {
 				return err
 			}
-			s := state{term: b.term, commit: b.index, base: b}
 			records = append(records, s.record(shard))
 		}
 	}

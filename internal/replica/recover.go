@@ -1,77 +1,139 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// forkTerms is the least by which `fanout recover` raises the term, so as to
-// pass that of any replica that is out of reach.
-const forkTerms = 1 << 20
-
-// A fork is where `fanout recover` began a new history. It is the one step that
-// can lose acknowledged writes, and nothing but an operator takes it.
-type fork struct {
-	term uint64   // the first of the new history; 0 if there has been no fork
-	kept position // the end of what it kept of the old
+// A recovery is a replica's attempt, at an operator's word, to fork the shard's history from the logs in reach.
+//
+// It asks every replica in reach to back the fork's term. One that knows of no leader does: it saves that
+// pledge, and runs no Raft until the attempt has ended. Once the rest cannot be a quorum, the old history
+// can commit nothing more, so the best log in reach has all that was committed, if the disks are good.
+// The replica copies that log, and forks.
+type recovery struct {
+	term     uint64 // of the fork to be; 0 while there is no attempt
+	lapsesAt int    // the tick at which the attempt is refused, unless it can go on by then
 }
 
-// possible reports whether f is no fork, or one that a recovery could have made.
-func (f fork) possible() bool {
-	return f == fork{} || f.term >= forkTerms && f.kept.index >= FoundingIndex
+// A pledge is a replica's backing of another's recovery.
+type pledge struct {
+	store string
+	term  uint64 // 0 if there is no pledge
 }
 
-// leaderless reports whether neither this replica nor any in reach knows of a leader.
-func (g *Group) leaderless() bool {
-	return g.leader == 0 && !slices.ContainsFunc(g.core.peers, func(p *peer) bool {
-		r := g.recentReport(p.name)
-		return r != nil && r.leading
-	})
+var errLed = errors.New("the shard has a leader")
+
+// beginRecovery acts on `fanout recover`.
+func (g *Group) beginRecovery() {
+	g.recovery = recovery{g.drawForkTerm(g.log.term), g.core.ticks + steadyTicks}
 }
 
-// obeyRecover acts on `fanout recover`, but only while the shard has no leader.
-func (g *Group) obeyRecover() {
-	switch asked := g.core.host.recoveryAsked(g.shard); {
-	case asked && g.leaderless():
-		g.logger.Warn("going on from the replicas in reach, as an operator asked; acknowledged writes may be lost")
-		g.stopRaft()
-		g.rejoin = rejoin{forced: true, heardOf: g.heardOf}
-	case asked || g.forced && !g.leaderless():
-		g.logger.Warn("ignoring `fanout recover`: the shard has a leader")
+// drawForkTerm is random so that, of two attempts at once, one gives way to the other.
+func (g *Group) drawForkTerm(after uint64) uint64 {
+	return after + forkTerms + g.core.rand.Uint64N(forkTerms)
+}
+
+// endRecovery gives the operator the outcome.
+func (g *Group) endRecovery(refusal error) {
+	if refusal != nil {
+		g.logger.Warn("refusing `fanout recover`", "reason", refusal)
 		if g.forced {
-			g.rejoin = rejoin{heardOf: g.heardOf}
+			g.pollAgain()
 		}
 	}
+	g.recovery = recovery{}
+	g.core.host.answerRecovery(g.shard, refusal)
 }
 
-// partner returns the other store in reach with the best log, if it may hold the shard.
-func (g *Group) partner() (name string, best *report) {
-	for _, other := range slices.Concat(g.newestConfiguration().holders, g.wanted) {
-		if r := g.recentReport(other); r != nil && !r.gone && (best == nil || best.last.before(r.last)) {
-			name, best = other, r
+// steerRecovery takes the attempt's next step, if its guards allow any.
+func (g *Group) steerRecovery() {
+	backers, best, err := g.backers()
+	if errors.Is(err, errLed) || err != nil && g.core.ticks >= g.recovery.lapsesAt {
+		g.endRecovery(err)
+	}
+	if err != nil {
+		return
+	}
+	g.recovery.lapsesAt = g.core.ticks + steadyTicks
+	if !g.forced {
+		g.pollAgain()
+	}
+	g.forced, g.polled, g.rejoinAt = true, true, best
+	if g.log.last().before(best) {
+		g.askForExcerpt()
+	} else if g.fork(backers[0]) {
+		g.logger.Warn("went on from the replicas in reach, as an operator asked; acknowledged writes may be lost")
+		g.endRecovery(nil)
+	}
+}
+
+// backers returns the other replicas in reach, best log first, and the end of the best log of all.
+// Its error says why there can be no fork now.
+func (g *Group) backers() (names []string, best position, err error) {
+	if !g.leaderless() {
+		return nil, best, errLed
+	}
+	var unwilling []string
+	latestTerm, hasData := g.log.term, g.log.exists() || !g.log.machineCorrupt && g.applied > 0
+	for _, p := range g.core.peers {
+		r := g.recentReport(p.name)
+		if r == nil || r.gone || !g.newestConfiguration().has(p.name) && !slices.Contains(g.wanted, p.name) {
+			continue
+		}
+		names, best, latestTerm, hasData = append(names, p.name), later(best, r.last), max(latestTerm, r.term), hasData || r.sound
+		if r.backs != g.recovery.term {
+			unwilling = append(unwilling, p.name)
 		}
 	}
-	return name, best
-}
-
-// pollSurvivors is the poll of a forced replica, for which one other store is enough.
-func (g *Group) pollSurvivors() poll {
-	_, r := g.partner()
-	if r == nil {
-		return poll{silent: g.wanted}
+	if latestTerm > g.recovery.term {
+		g.recovery.term, unwilling = g.drawForkTerm(latestTerm), names
 	}
-	return poll{term: max(g.log.term, r.term), best: later(g.log.last(), r.last)}
+	switch rest := g.quorumWithout(with(names, g.core.name)); {
+	case len(names) == 0:
+		err = errors.New("no other store of the shard is in reach: start one, on an empty folder if need be")
+	case rest != nil:
+		err = fmt.Errorf("%s are out of reach, and may be going on by themselves: start one of them, on an empty folder if need be", strings.Join(rest, " and "))
+	case !hasData:
+		err = errors.New("no store in reach has the shard's data: restore a backup on all of its stores")
+	case len(unwilling) > 0:
+		err = fmt.Errorf("%s did not agree: it has a leader, another recovery to wait for, or a disk that cannot be written", strings.Join(unwilling, " and "))
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return g.reportOf(b).last.compare(g.reportOf(a).last) })
+	return names, later(best, g.log.last()), err
 }
 
-// fork commits, without a quorum, a configuration whose voters are this replica and its partner. Only
-// `fanout recover` leads here. Any other holder gets its vote back once it is heard.
-func (g *Group) fork(term uint64) bool {
+// steerPledge backs a peer's recovery, or takes that back once the peer reports that the attempt has ended.
+func (g *Group) steerPledge() {
+	l := g.log
+	if r := g.reportOf(l.backs.store); r != nil && r.recovers != l.backs.term {
+		l.backs, l.dirty = pledge{}, true
+	}
+	for _, p := range g.core.peers {
+		r := g.recentReport(p.name)
+		if r == nil || r.recovers <= max(l.backs.term, g.recovery.term) || r.recovers < l.term || l.backs.term != 0 && g.recentReport(l.backs.store) != nil || !g.leaderless() {
+			continue
+		}
+		if g.recovery.term != 0 {
+			g.endRecovery(fmt.Errorf("%s is recovering it", p.name))
+		}
+		g.stopRaft()
+		l.backs, l.dirty = pledge{p.name, r.recovers}, true
+		l.enterTerm(r.recovers, idOf(g.core.name)) // so that any later fork has a later term
+		g.core.newIncarnation()                    // so that no report from before the attempt passes for its end
+	}
+}
+
+// fork commits, without a quorum, a configuration whose voters are this replica and its partner. Any other
+// holder gets its vote back once it is heard.
+func (g *Group) fork(partner string) bool {
 	l, r := g.log, g.newestConfiguration()
-	partner, _ := g.partner()
 	fromMachine := !l.machineCorrupt && g.applied > l.last().index
-	if partner == "" || !l.exists() && !fromMachine || g.working || g.fetching {
+	if !l.exists() && !fromMachine || g.working || g.fetching {
 		return false
 	}
 	if r.index == 0 {
@@ -79,8 +141,7 @@ func (g *Group) fork(term uint64) bool {
 	}
 	r = r.withVoter(g.core.name).withVoter(partner)
 	r.voters, r.outgoing = []string{g.core.name, partner}, ""
-	// The term is drawn so that, should two stores fork at once, one history prevails.
-	r.fork = fork{max(term, l.term) + forkTerms + g.core.rand.Uint64N(forkTerms), l.last()}
+	r.fork = fork{g.recovery.term, l.last()}
 	l.enterTerm(r.fork.term, idOf(g.core.name))
 	if fromMachine {
 		r.index, r.fork.kept = g.applied, position{index: g.applied}
@@ -89,55 +150,7 @@ func (g *Group) fork(term uint64) bool {
 	} else if e := r.entry(l.term, l.last().index+1); !g.saveEntries([]*raftpb.Entry{e}, e.GetIndex()) {
 		return false
 	}
-	g.forced, g.rejoinAt = false, l.last()
+	l.backs, g.forced, g.rejoinAt = pledge{}, false, l.last()
+	g.enter()
 	return true
-}
-
-// obeyFork discards this replica's log and state if it has committed entries that a fork has dropped.
-// It does so only once a peer's log has entered the new history. Otherwise one false report would
-// erase every replica, as each passed the news to the next.
-func (g *Group) obeyFork() {
-	l, f := g.log, g.newestConfiguration().fork
-	hasEntered := func(p *peer) bool {
-		r := p.reports[g.shard]
-		return r != nil && r.configuration.fork == f && r.last.term >= f.term
-	}
-	if f.term <= l.configuration().fork.term || !slices.ContainsFunc(g.core.peers, hasEntered) {
-		return
-	}
-	if own := g.ownCommit(); f.kept.before(own) || own.index > f.kept.index {
-		g.logger.Warn("`fanout recover` has written off entries that this replica has; it will be fetched from a peer")
-		g.forget()
-		l.machineCorrupt = true
-	}
-}
-
-// ownCommit returns a position that every complete log has reached, by the
-// evidence of this disk. The machine can be ahead of the log, so it may name no entry.
-func (g *Group) ownCommit() position {
-	at := g.log.baseAt(g.log.commit).position
-	if !g.log.machineCorrupt {
-		at.index = max(at.index, g.applied)
-	}
-	return at
-}
-
-// whyStuck describes a shard that cannot go on without a store that is away, or an operator.
-func (g *Group) whyStuck() string {
-	if g.retired || !g.leaderless() {
-		return ""
-	}
-	if g.showsLoss(g.poll()) {
-		return fmt.Sprintf("two disks of shard %d are gone, and writes that only they held may be lost: "+
-			"put one back, or accept that and run `fanout recover --shard %[1]d` on the store that still has its data", g.shard)
-	}
-	if r := g.log.configuration(); g.joined && len(r.voters) == 2 {
-		for _, name := range r.voters {
-			if name != g.core.name && g.core.unheardFor(name) > steadyFor {
-				return fmt.Sprintf("shard %d takes no writes without %s, one of its only two voters: "+
-					"start that store, even on an empty disk, or see `fanout recover --help`", g.shard, name)
-			}
-		}
-	}
-	return ""
 }

@@ -19,7 +19,9 @@
 //	peer.go, clock.go     what stores tell each other, and what time it is
 //	group.go              one replica; the files below each hold a part of it
 //	join.go, repair.go    whom it must hear, and what it must copy, before it runs Raft
-//	recover.go            `fanout recover`, for when it cannot
+//	fork.go               a new history, which only an operator begins
+//	recover.go, request.go `fanout recover`, for when it cannot join
+//	restore.go, backup.go `fanout restore`, and what it restores
 //	check.go              what it refuses from a peer
 //	election.go           when it campaigns, steps down or hands over
 //	propose.go            writes, and read indexes for strong reads

@@ -27,6 +27,7 @@ type stimulus struct {
 	kind   stimulusKind
 	packet *packet // that arrives
 	stores set     // that time out
+	layout int     // which of the runner's is new
 }
 
 type stimulusKind int
@@ -39,6 +40,14 @@ const (
 	standTimer               // it stands for election
 	clientWrite              // if it leads
 	newTopology
+	recoverCommand
+)
+
+// The search's one backup has the shard's first state.
+var (
+	searchTime = time.UnixMilli(epoch)
+	firstBase  = foundingBase([]string{"a", "b", "c"})
+	firstSeed  = seedOf(firstBase, searchTime)
 )
 
 // A set has a bit for each of the stores a, b, c...
@@ -90,6 +99,7 @@ type processState struct {
 	polled        bool
 	rejoinAt      position
 	joined        bool
+	forced        bool
 	leads         bool
 	term, vote    uint64
 	commit        int // the number of disk.entries that are committed
@@ -111,18 +121,18 @@ type transition struct {
 
 // A runner finds where stimuli lead, for one goroutine.
 type runner struct {
-	moved       *topology.Topology     // what newTopology brings
+	layouts     []*topology.Topology   // what newTopology brings
 	transitions map[uint64]transition  // the latest many, by state and stimulus
 	running     map[uint64]*searchHost // the latest few, by state: these need no replay
 	fields      map[reflect.Type][]int // those that a fingerprint takes in
 }
 
-func newRunner(moved *topology.Topology) *runner {
-	return &runner{moved, map[uint64]transition{}, map[uint64]*searchHost{}, map[reflect.Type][]int{}}
+func newRunner(layouts []*topology.Topology) *runner {
+	return &runner{layouts, map[uint64]transition{}, map[uint64]*searchHost{}, map[reflect.Type][]int{}}
 }
 
 func (r *runner) after(from *processState, s stimulus) transition {
-	step := digest(from.key, uint64(s.kind), uint64(s.stores))
+	step := digest(from.key, uint64(s.kind), uint64(s.stores), uint64(s.layout))
 	if s.packet != nil {
 		step = mix(step, s.packet.key)
 	}
@@ -134,7 +144,7 @@ func (r *runner) after(from *processState, s stimulus) transition {
 		h = r.replay(from)
 	}
 	written := h.written.Load()
-	to := &processState{previous: from, cause: s, store: from.store, disk: from.disk, err: h.take(s, r.moved)}
+	to := &processState{previous: from, cause: s, store: from.store, disk: from.disk, err: h.take(s, r.layouts)}
 	if h.written.Load() != written || h.hasMachine != from.disk.machine {
 		to.disk = r.imageOf(h.disk, h.hasMachine)
 	}
@@ -154,7 +164,7 @@ func (m *processState) observe(g *Group) {
 	if g == nil {
 		return
 	}
-	m.polled, m.rejoinAt = g.polled, g.rejoinAt
+	m.polled, m.forced, m.rejoinAt = g.polled, g.forced, g.rejoinAt
 	m.held, m.joined, m.leads, m.term, m.vote = true, g.joined, g.leads(), g.log.term, g.log.vote
 	m.commit, m.status, m.configuration = max(0, int(g.log.commit)-FoundingIndex), g.Status(), g.log.configuration()
 	if p := g.core.peerByID(g.leader); p != nil {
@@ -165,7 +175,7 @@ func (m *processState) observe(g *Group) {
 func (r *runner) replay(m *processState) *searchHost {
 	if m.previous != nil {
 		h := r.replay(m.previous)
-		_ = h.take(m.cause, r.moved) // it did not fail the first time
+		_ = h.take(m.cause, r.layouts) // it did not fail the first time
 		return h
 	}
 	h := &searchHost{store: m.store, starts: m.incarnation, disk: m.disk.log.Clone(), hasMachine: m.disk.machine}
@@ -205,7 +215,7 @@ type searchHost struct {
 	sent          []*packet
 }
 
-func (h *searchHost) take(s stimulus, moved *topology.Topology) (err error) {
+func (h *searchHost) take(s stimulus, layouts []*topology.Topology) (err error) {
 	h.sent = nil
 	switch g := h.group(0); {
 	case s.kind == arrive:
@@ -214,14 +224,17 @@ func (h *searchHost) take(s stimulus, moved *topology.Topology) (err error) {
 			err = h.receive(storeName(s.packet.from), v)
 		}
 	case s.kind == newTopology:
-		err = h.place(moved)
+		err = h.place(layouts[s.layout])
 	case s.kind == beatTimer:
 		h.beat()
 	case g == nil:
+	case s.kind == recoverCommand:
+		g.beginRecovery()
 	case s.kind == shortTimer:
 		h.timeOut(g, s.stores, silence)
 	case s.kind == longTimer:
 		h.timeOut(g, s.stores, demoteAfter)
+		g.recovery.lapsesAt = 0
 		for name, f := range g.removalAcks {
 			g.removalAcks[name] = removalAck{f.configuration, -Lease}
 		}
@@ -285,7 +298,12 @@ func (h *searchHost) run(job func() func()) { h.jobs = append(h.jobs, func() { j
 
 // fetchSnapshot succeeds at once, since every peer's snapshot is the shard's first state.
 func (h *searchHost) fetchSnapshot(_ int, sources []string, _ uint64, done func(string, string, base, error)) {
-	h.jobs = append(h.jobs, func() { done(sources[0], "", foundingBase([]string{"a", "b", "c"}), nil) })
+	at := firstBase
+	if h.group(0).reportOf(sources[0]).configuration.fork == firstSeed.fork {
+		stores := h.topology.Shards[0]
+		at.term, at.configuration = firstSeed.term, configuration{index: FoundingIndex, holders: stores, voters: stores, fork: firstSeed.fork}
+	}
+	h.jobs = append(h.jobs, func() { done(sources[0], "", at, nil) })
 }
 
 func (h *searchHost) fetchEntries(int, string, uint64, func(entriesReply, error)) {
@@ -297,6 +315,7 @@ func (h *searchHost) now() int64                     { return epoch }
 func (h *searchHost) uptime() time.Duration          { return 0 }
 func (h *searchHost) lossy(string) bool              { return false }
 func (h *searchHost) recoveryAsked(int) bool         { return false }
+func (h *searchHost) answerRecovery(int, error)      {}
 func (h *searchHost) copyOf(int) (copyState, bool)   { return copyState{}, false }
 func (h *searchHost) discard(int)                    {}
 func (h *searchHost) diskSpace() (free, total int64) { return 0, 0 }

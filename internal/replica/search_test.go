@@ -25,6 +25,7 @@ import (
 // a store may restart, with its own disk, an old one or none, or the network may
 // split in two in any way. What was on a link when it was cut arrives once it is mended,
 // and what is sent meanwhile is lost. A restarted store's last messages arrive, or do not.
+// An operator may also run `fanout recover` on any store, or roll the shard back.
 // So the search is exhaustive over faults and their timing, but not over the order of
 // messages within a round.
 
@@ -39,6 +40,8 @@ type bounds struct {
 	// then the shard must heal. With "join", the run ends once the last restarted store has had
 	// its chance to join. That is cheaper, so this store also meets every split of the network.
 	until string
+	// command is what an operator may run once, at any moment: "recover", "rollback" or nothing. It follows a plus sign.
+	command string
 }
 
 // A scenario is the scene in which a search begins. The shard is founded on a, b and c.
@@ -48,18 +51,20 @@ type scenario struct {
 	cutOff  set    // for long enough to lose its vote, before the search begins
 	mended  bool   // the network is whole again as the search begins
 	suspect set    // the leader gives it up as the search begins, just when its link works again
+	movedTo string // where the shard has moved before the search begins
 	moveTo  string // the topology that all stores read as the search begins
 	brief   string // the bounds that apply without -search
 }
 
 var searchScenarios = []scenario{
-	{name: "steady", stores: 3, brief: "1,0,1,heal 0,1,0,heal"},
-	{name: "two-voters", stores: 3, cutOff: 0b100, brief: "1,0,1,heal"},
+	{name: "steady", stores: 3, brief: "1,0,1,heal 0,1,0,heal 0,1,0,heal+recover 1,0,0,heal+rollback"},
+	{name: "two-voters", stores: 3, cutOff: 0b100, brief: "1,0,1,heal 1,0,0,heal+recover"},
 	{name: "promotion", stores: 3, cutOff: 0b100, mended: true, brief: "1,0,1,heal"},
 	{name: "demotion", stores: 3, suspect: 0b100, brief: "1,0,1,heal"},
 	{name: "move", stores: 4, moveTo: "abd", brief: "1,0,1,heal"},
 	{name: "move-the-leader", stores: 4, moveTo: "dbc", brief: "1,0,0,heal"},
 	{name: "replace-a-silent-store", stores: 4, cutOff: 0b100, moveTo: "abd", brief: "1,0,0,heal"},
+	{name: "move-back", stores: 4, cutOff: 0b100, movedTo: "dbc", moveTo: "abc", brief: "1,0,1,join"},
 	{name: "move-two", stores: 5, moveTo: "dec", brief: "1,0,0,heal"},
 }
 
@@ -70,6 +75,8 @@ func TestSearch(t *testing.T) {
 				var b bounds
 				_, err := fmt.Sscanf(text, "%d,%d,%d,%s", &b.restarts, &b.splits, &b.midway, &b.until)
 				require.NoError(t, err)
+				b.until, b.command, _ = strings.Cut(b.until, "+")
+				require.Contains(t, []string{"", "recover", "rollback"}, b.command)
 				require.Contains(t, []string{"join", "heal"}, b.until)
 				s := p.search(t, b)
 				if failure := s.failure.Load(); failure != nil {
@@ -101,6 +108,9 @@ type clusterState struct {
 	owed       [mostStores]int    // how many of them there were when each store started
 	votes      [mostStores]ballot // each store's latest for another
 	lastLeader ballot
+	fork       uint64 // the term of the latest
+	writtenOff uint64 // the term of the latest fork that was allowed to lose entries
+	abandoned  set    // the stores that have not restarted since
 
 	path *link // how it was reached
 }
@@ -123,7 +133,8 @@ func (at *clusterState) note(step string) { at.path = &link{at.path, step} }
 
 func (at *clusterState) key() uint64 {
 	sum := digest(uint64(at.side), uint64(at.timer), uint64(at.laps), uint64(at.left.restarts), uint64(at.left.splits), uint64(at.left.midway),
-		digest(at.committed...), at.lastLeader.term, at.lastLeader.candidate)
+		digest(at.committed...), at.lastLeader.term, at.lastLeader.candidate,
+		uint64(len(at.left.command)), at.fork, uint64(at.writtenOff), uint64(at.abandoned), uint64(at.badDisk))
 	for _, p := range at.inFlight {
 		sum = mix(sum, p.key)
 	}
@@ -132,7 +143,7 @@ func (at *clusterState) key() uint64 {
 			sum = digest(sum, m.key, uint64(at.owed[i]), at.votes[i].term, at.votes[i].candidate)
 		}
 		if at.backups[i] != nil && at.left.restarts > 0 {
-			sum = digest(sum, at.backups[i].key, uint64(at.badDisk))
+			sum = digest(sum, at.backups[i].key)
 		}
 	}
 	return sum
@@ -140,6 +151,15 @@ func (at *clusterState) key() uint64 {
 
 // record adds the state of a process to the past, unless it contradicts it.
 func (at *clusterState) record(m *processState) error {
+	if f := m.configuration.fork; f.term > at.fork {
+		at.fork = f.term
+		if kept := int(f.kept.index) - FoundingIndex; at.badDisk != 0 && !at.quorumHolds(kept) {
+			at.writeOff(f.term, kept)
+		}
+	}
+	if m.configuration.fork.term < at.writtenOff && (at.abandoned.has(m.store) || !m.joined) {
+		return m.err
+	}
 	agreed := 0
 	for agreed < min(len(m.disk.entries), len(at.committed)) && m.disk.entries[agreed] == at.committed[agreed] {
 		agreed++
@@ -152,7 +172,7 @@ func (at *clusterState) record(m *processState) error {
 		return fmt.Errorf("has lost a committed entry: it commits another at index %d", agreed+FoundingIndex+1)
 	case m.joined && agreed < owed:
 		return fmt.Errorf("has lost a committed entry: it joins without index %d", agreed+FoundingIndex+1)
-	case m.polled && !m.joined && owed > 0 && m.rejoinAt.before(position{at.terms[owed-1], uint64(owed + FoundingIndex)}):
+	case m.polled && !m.joined && !m.forced && owed > 0 && m.rejoinAt.before(position{at.terms[owed-1], uint64(owed + FoundingIndex)}):
 		return fmt.Errorf("has lost a committed entry: its poll ends at a log without index %d", owed+FoundingIndex)
 	case m.joined && (m.term < voted.term || m.term == voted.term && m.vote != voted.candidate && m.vote != self):
 		return fmt.Errorf("could vote twice in term %d", voted.term)
@@ -176,14 +196,34 @@ func (at *clusterState) record(m *processState) error {
 	return nil
 }
 
+// quorumHolds reports whether two disks have a committed entry.
+func (at *clusterState) quorumHolds(entry int) bool {
+	disks := 0
+	for _, m := range at.stores {
+		if m != nil && entry < min(len(at.committed), len(m.disk.entries)) && m.disk.entries[entry] == at.committed[entry] {
+			disks++
+		}
+	}
+	return disks >= 2
+}
+
+func (at *clusterState) writeOff(term uint64, kept int) {
+	kept = min(kept, len(at.committed))
+	at.committed, at.terms, at.writtenOff, at.abandoned = at.committed[:kept], at.terms[:kept], term, 1<<mostStores-1
+	for i := range at.owed {
+		at.owed[i] = min(at.owed[i], kept)
+	}
+}
+
 func (at *clusterState) links(from, to int) bool { return at.side.has(from) == at.side.has(to) }
 
 // A search is what its explorers share.
 type search struct {
-	stores   int
-	wanted   []string
-	founding [mostStores]*diskImage
-	empty    *diskImage
+	stores            int
+	wanted            []string
+	founding          [mostStores]*diskImage
+	empty             *diskImage
+	restored, foreign *diskImage // from a backup of the shard's first state, and from one of another history
 
 	seen [256]struct {
 		sync.Mutex
@@ -213,11 +253,21 @@ func (p scenario) search(t *testing.T, b bounds) *search {
 	for i := range s.seen {
 		s.seen[i].keys = map[uint64]bool{}
 	}
+	layouts := []*topology.Topology{
+		{Version: 2, Nodes: first.Nodes, Shards: [][]string{strings.Split(p.movedTo, "")}},
+		{Version: 3, Nodes: first.Nodes, Shards: [][]string{s.wanted}},
+	}
 	for range cap(s.idle) {
-		s.idle <- &explorer{s, newRunner(&topology.Topology{Version: 2, Nodes: first.Nodes, Shards: [][]string{s.wanted}})}
+		s.idle <- &explorer{s, newRunner(layouts)}
 	}
 	e := <-s.idle
 	s.empty = e.imageOf(&waltest.Disk{}, false)
+	restoredFrom := func(backup base) *diskImage {
+		disk := &waltest.Disk{}
+		require.NoError(t, writeFirstLog(disk, "a", first.Shards, func(int) (state, error) { return restoredState(backup, searchTime), nil }))
+		return e.imageOf(disk, true)
+	}
+	s.restored, s.foreign = restoredFrom(firstBase), restoredFrom(base{position: position{100, 100}})
 	var at clusterState
 	for i := range p.stores {
 		disk := &waltest.Disk{}
@@ -231,6 +281,11 @@ func (p scenario) search(t *testing.T, b bounds) *search {
 		at = e.runRoutine(at)
 		require.Len(t, at.stores[0].configuration.voters, 2)
 	}
+	if p.movedTo != "" {
+		e.fireAll(&at, stimulus{kind: newTopology, layout: 0})
+		at = e.runRoutine(e.runRoutine(e.runRoutine(at)))
+		require.False(t, at.stores[0].held)
+	}
 	if p.mended {
 		at.side = 0
 	}
@@ -239,7 +294,7 @@ func (p scenario) search(t *testing.T, b bounds) *search {
 		e.fire(&at, 0, stimulus{kind: longTimer, stores: p.suspect})
 	}
 	if p.moveTo != "" {
-		e.fireAll(&at, newTopology)
+		e.fireAll(&at, stimulus{kind: newTopology, layout: 1})
 	}
 	at.left = b
 	e.explore(at)
@@ -285,11 +340,11 @@ func (e *explorer) fire(at *clusterState, store int, cause stimulus) {
 	}
 }
 
-func (e *explorer) fireAll(at *clusterState, kind stimulusKind) {
+func (e *explorer) fireAll(at *clusterState, s stimulus) {
 	for i := range e.stores {
-		cause := stimulus{kind: kind}
+		cause := s
 		for peer := range e.stores {
-			if (kind == shortTimer || kind == longTimer) && !at.links(i, peer) {
+			if (s.kind == shortTimer || s.kind == longTimer) && !at.links(i, peer) {
 				cause.stores |= 1 << peer
 			}
 		}
@@ -332,7 +387,7 @@ func (e *explorer) advance(at clusterState) (next []clusterState) {
 	}
 	switch {
 	case timer.kind != standTimer:
-		e.fireAll(&at, timer.kind)
+		e.fireAll(&at, stimulus{kind: timer.kind})
 	case routine[at.timer].kind == standTimer: // any one voter stands, or all at once
 		all := at
 		for i := range e.stores {
@@ -377,7 +432,7 @@ func (e *explorer) explore(at clusterState) {
 		return
 	}
 	next, busy := e.deliver(at)
-	spent, over := at.left.restarts+at.left.splits == 0, at.timer == len(routine)
+	spent, over := at.left.restarts+at.left.splits == 0 && at.left.command == "", at.timer == len(routine)
 	switch {
 	case busy:
 		next.note("round")
@@ -417,7 +472,7 @@ func (e *explorer) branch(at clusterState, fault string) {
 	}
 }
 
-var diskKinds = []string{"its own disk", "an empty disk", "its first disk", "its disk of the last fault"}
+var diskKinds = []string{"its own disk", "an empty disk", "its first disk", "its disk of the last fault", "a backup of another history"}
 
 func (e *explorer) dealFaults(at clusterState) {
 	backups := at.backups
@@ -427,7 +482,7 @@ func (e *explorer) dealFaults(at clusterState) {
 	}
 	for i := 0; i < e.stores && at.left.restarts > 0; i++ {
 		own := at.stores[i].disk
-		for kind, disk := range []*diskImage{own, e.empty, e.founding[i], backups[i]} {
+		for kind, disk := range []*diskImage{own, e.empty, e.founding[i], backups[i], e.foreign} {
 			next := at
 			if kind > 0 {
 				if disk == nil || disk.key == own.key || at.badDisk&^(1<<i) != 0 { // one bad disk at a time
@@ -437,16 +492,44 @@ func (e *explorer) dealFaults(at clusterState) {
 			}
 			next.stores[i], next.owed[i] = started(i, at.left.restarts, disk, at.stores[i].layout), len(at.committed)
 			next.left.restarts--
+			next.abandoned &^= 1 << i
 			fault := storeName(i) + " RESTARTS with " + diskKinds[kind]
 			e.afterRestart(next, fault)
 			next.inFlight = slices.DeleteFunc(slices.Clone(at.inFlight), func(p *packet) bool { return p.from == i })
 			e.afterRestart(next, fault+", and its last messages are lost")
 		}
 	}
+	e.dealCommands(at)
 	if at.left.splits--; at.left.splits >= 0 {
 		e.dealSplits(at, "")
 	}
 }
+
+func (e *explorer) dealCommands(at clusterState) {
+	command := at.left.command
+	at.left.command = ""
+	switch command {
+	case "recover":
+		for i := range e.stores {
+			next := at
+			e.fire(&next, i, stimulus{kind: recoverCommand})
+			e.branch(next, "RECOVER on "+storeName(i))
+		}
+	case "rollback":
+		at.fork, at.lastLeader = firstSeed.term, ballot{}
+		at.writeOff(at.fork, 0)
+		for _, name := range e.wanted {
+			i := storeNamed(name)
+			at.stores[i], at.votes[i] = started(i, rolledBack, e.restored, at.stores[i].layout), ballot{}
+			at.abandoned &^= 1 << i
+			at.badDisk |= 1 << i
+		}
+		e.branch(at, "ROLLBACK")
+	}
+}
+
+// rolledBack numbers the incarnations that a rollback starts.
+const rolledBack = 100
 
 func (e *explorer) afterRestart(at clusterState, fault string) {
 	if e.branch(at, fault); at.left.until == "join" && at.left.restarts == 0 {

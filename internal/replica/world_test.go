@@ -192,7 +192,8 @@ type store struct {
 	disk         disk
 	layout       *topology.Topology // its copy
 	skew         time.Duration
-	excuses      []int
+	excuses      []int         // the shards for which an operator has run `fanout recover`
+	answers      []error       // what came of that
 	silentUntil  time.Duration // its links are cut, whatever else mends them
 	process      *process      // nil while it is down
 	tricklesFrom time.Duration // if set, its links have since run at half the speed of what is sent
@@ -364,6 +365,10 @@ func (p *process) recoveryAsked(shard int) bool {
 	n := len(p.store.excuses)
 	p.store.excuses = slices.DeleteFunc(p.store.excuses, func(s int) bool { return s == shard })
 	return len(p.store.excuses) < n
+}
+
+func (p *process) answerRecovery(_ int, refusal error) {
+	p.store.answers = append(p.store.answers, refusal)
 }
 
 // call runs ask on a peer's replica, if that can be reached. Then it runs, within

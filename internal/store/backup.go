@@ -124,9 +124,9 @@ func (n *Node) closeSnapshot(_ context.Context, request []byte) ([]byte, error) 
 }
 
 // Restore makes the data folder of one store from snapshots. fill puts the files of a shard's
-// snapshot into a new folder. bases are those of all shards, and cluster is where they were taken.
+// snapshot into a new folder. bases are those of all shards.
 // If it fails, the folder is as it was.
-func Restore(dir string, t *topology.Topology, name, cluster string, bases [][]byte, fill func(shard int, dir string) error) (err error) {
+func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill func(shard int, dir string) error) (err error) {
 	id, err := identify(t, name)
 	if err != nil {
 		return err
@@ -158,7 +158,7 @@ func Restore(dir string, t *topology.Topology, name, cluster string, bases [][]b
 			return err
 		}
 	}
-	if err := replica.Restore(RaftDir(dir), name, t.Shards, bases, cluster != t.Cluster); err != nil {
+	if err := replica.Restore(RaftDir(dir), name, t.Shards, bases, time.Now()); err != nil {
 		return err
 	}
 	return id.save(dir)

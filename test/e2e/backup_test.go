@@ -142,15 +142,15 @@ func TestStoresAreRestoredInPlace(t *testing.T) {
 	t.Parallel()
 	a, to := newArchived(t), t.TempDir()
 	backedUp := a.history(a.Client)
-	a.backUp(to)
+	good := a.backUp(to)
 	a.add("later", 10)
 	later := a.history(a.Client)
-	restore := func(names ...string) {
+	restore := func(backup string, names ...string) {
 		a.Signal(syscall.SIGKILL, names...)
 		for _, name := range names {
 			data := a.Node(name).Data
 			harness.Eventually(t, func() error { return os.RemoveAll(data) })
-			harness.MustRun(t, fanout("restore", "--from", to, "--dir", data, "--name", name, "--topology", filepath.Join(a.Dir, "topology.yaml"))...)
+			harness.MustRun(t, fanout("restore", "--from", to, "--backup", backup, "--dir", data, "--name", name, "--topology", filepath.Join(a.Dir, "topology.yaml"))...)
 		}
 		a.Restart(names...)
 		for _, name := range names {
@@ -158,17 +158,27 @@ func TestStoresAreRestoredInPlace(t *testing.T) {
 		}
 	}
 
-	// Beside peers that have gone on, a restored store is an old disk, and catches up.
-	restore("store-0")
+	// Beside peers that have gone on, a restored store counts as an empty disk, and catches up.
+	restore(good, "store-0")
 	a.Signal(syscall.SIGSTOP, "store-1", "store-2")
 	require.Equal(t, later, a.history(a.Uncached()))
 	a.Signal(syscall.SIGCONT, "store-1", "store-2")
 
 	// All three go back to the backup, and no cache keeps what was lost.
-	restore("store-0", "store-1", "store-2")
+	abandoned := a.backUp(to)
+	restore(good, "store-0", "store-1", "store-2")
 	harness.Eventually(t, func() error { return a.Strong().Query("1 + x", time.Now()).Err() })
 	settle(t, a.Client)
 	require.Equal(t, backedUp, a.history(a.Client))
+
+	// A backup of the abandoned history has the later term and the longer log, and erases nothing.
+	a.add("since", 10)
+	since := a.history(a.Client)
+	restore(abandoned, "store-1")
+	require.Equal(t, since, a.history(a.Strong().Uncached()))
+	a.Signal(syscall.SIGSTOP, "store-0", "store-2")
+	require.Equal(t, since, a.history(a.Uncached()))
+	a.Signal(syscall.SIGCONT, "store-0", "store-2")
 }
 
 func TestABadBackupIsRefused(t *testing.T) {

@@ -24,6 +24,9 @@ func TestRecoverEmptiesTheCaches(t *testing.T) {
 	for i := range 20 {
 		c.Backfill(harness.Series(start, time.Minute, 30, one, "x", "kept", fmt.Sprint(i))).OK() // which reaches all three replicas
 	}
+	output, err := harness.Run(t, fanout("recover", "--data", c.Node("store-2").Data, "--shard", "0")...)
+	require.Error(t, err)
+	require.Contains(t, output, "shard 0 was not recovered: the shard has a leader")
 	c.Signal(syscall.SIGKILL, "store-2")
 	for i := range 20 {
 		harness.Eventually(t, func() error {

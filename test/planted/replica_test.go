@@ -43,9 +43,32 @@ var flaws = map[string]flaw{
 		{"replica/join.go", "	case g.log.last().before(g.rejoinAt):", "	case false:"},
 	}},
 
+	"a store drops its tombstone": {"move-back", "1,0,1,join", lostEntry, []edit{
+		{"replica/core.go", "	c.tombstones[g.shard] = g.log\n", ""},
+	}},
+
+	// The first of these lost writes on real processes.
+	"a recovery forks beside a leader": {"steady", "0,1,1,heal+recover", lostEntry, []edit{
+		{"replica/recover.go", "if r.backs != g.recovery.term {", "if false {"},
+		{"replica/recover.go", "	if !g.leaderless() {", "	if false {"},
+	}},
+	"a restart forgets a pledge": {"two-voters", "1,1,1,heal+recover", lostEntry, []edit{
+		{"replica/record.go", "if s.backs.term != 0 || s.seed.term != 0 {", "if s.seed.term != 0 {"},
+	}},
+	"a recovery may leave out a quorum": {"move", "0,1,1,heal+recover", lostEntry, []edit{
+		{"replica/recover.go", "case rest != nil:", "case rest != nil && false:"},
+	}},
+	"one restored store rolls its shard back": {"steady", "1,0,0,heal", lostEntry, []edit{
+		{"replica/restore.go", "len(g.notRestored()) > 0 || ", ""},
+	}},
+	"a rollback goes on in the backup's term": {"steady", "1,0,0,heal+rollback", lostEntry, []edit{
+		{"replica/restore.go", "	l.cut(base{", "	r.fork.term = 1\n	l.cut(base{"},
+		{"replica/restore.go", "	l.seed, l.lost,", "	l.base.configuration.fork = fork{}\n	l.seed, l.lost,"},
+	}},
+
 	// These are the two ways to give each disk a member id of its own; see journal 038.
 	"a disk that has a member id is trusted": {"steady", "1,0,0,heal", lostEntry, append([]edit{
-		{"replica/join.go", "	if g.forced {\n", "	if !g.log.lost { p = poll{term: g.log.term, best: g.log.last()} }\n	if g.forced {\n"},
+		{"replica/join.go", "	if p.lost > 0 && !anyJoined {", "	if !g.log.lost { return poll{term: g.log.term, best: g.log.last()} }\n	if p.lost > 0 && !anyJoined {"},
 	}, newMember...)},
 	"an empty disk is a new member": {"two-voters", "1,0,0,heal", stuck, newMember},
 }

@@ -19,7 +19,7 @@ func (c *Catalogue) RestoreStore(ctx context.Context, from Place, dir string, t 
 	if err := c.checkPresent(ctx, from); err != nil {
 		return err
 	}
-	return store.Restore(dir, t, name, c.Cluster, c.bases(), func(shard int, dir string) error { return c.Shards[shard].fetch(ctx, from, dir) })
+	return store.Restore(dir, t, name, c.bases(), func(shard int, dir string) error { return c.Shards[shard].fetch(ctx, from, dir) })
 }
 
 // RestoreCluster makes a new cluster in dir, for `fanout up`. A shard is fetched once, and its replicas are hard links.
@@ -34,7 +34,7 @@ func (c *Catalogue) RestoreCluster(ctx context.Context, from Place, dir string) 
 		fetch[shard] = sync.OnceValue(func() error { return s.fetch(ctx, from, fetchedTo(shard)) })
 	}
 	folder, err := launch.Create(dir, len(c.Shards), func(data string, t *topology.Topology, name string) error {
-		return store.Restore(data, t, name, c.Cluster, c.bases(), func(shard int, dir string) error {
+		return store.Restore(data, t, name, c.bases(), func(shard int, dir string) error {
 			if err := fetch[shard](); err != nil {
 				return err
 			}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+)
+
+// forkTerms is the least by which a fork raises the term, so as to pass that of any replica that is out of reach.
+const forkTerms = 1 << 20
+
+// A fork is where an operator began a new history of a shard, by `fanout recover` (recover.go) or by
+// restoring all of its stores (restore.go). Its term is that history's identity, and the latest prevails.
+// It is the one step that can lose acknowledged writes, so it is refused while the stores that have no
+// part in it could be a quorum.
+type fork struct {
+	term uint64   // the first of the new history; 0 if there has been no fork
+	kept position // the end of what it kept of the old; of term 0 if it kept a machine's state and no log
+}
+
+// possible reports whether f is no fork, or one that an operator could have made.
+func (f fork) possible() bool {
+	return f == fork{} || f.term >= forkTerms && f.kept.index >= FoundingIndex
+}
+
+// leaderless reports whether neither this replica nor any in reach knows of a leader.
+func (g *Group) leaderless() bool {
+	return g.leader == 0 && !slices.ContainsFunc(g.core.peers, func(p *peer) bool {
+		r := g.recentReport(p.name)
+		return r != nil && r.leading
+	})
+}
+
+// quorumWithout returns voters that could commit without any of the named stores, or nil if there are
+// none. It tries each configuration that may be in force, and the topology, in case all of those are old.
+func (g *Group) quorumWithout(names []string) []string {
+	newest := g.newestConfiguration()
+	candidates := [][]string{newest.voters, g.wanted}
+	for _, name := range names {
+		r := g.reportOf(name)
+		if name == g.core.name {
+			r = g.report()
+		}
+		if r != nil && newest.before(r.proposed) {
+			candidates = append(candidates, r.proposed.voters)
+		}
+	}
+	for _, voters := range candidates {
+		rest := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return slices.Contains(names, name) })
+		if len(rest) >= quorumOf(len(voters)) {
+			return rest
+		}
+	}
+	return nil
+}
+
+// obeyFork takes this replica out of a history that a fork has ended, and discards its log and state if
+// it has committed entries that the fork dropped. It does so only once a peer's log has entered the new
+// history. Otherwise one false report would erase every replica, as each passed the news to the next.
+func (g *Group) obeyFork() {
+	l, f := g.log, g.newestConfiguration().fork
+	hasEntered := func(p *peer) bool {
+		r := p.reports[g.shard]
+		return r != nil && r.configuration.fork == f && r.last.term >= f.term
+	}
+	if f.term <= l.configuration().fork.term || !slices.ContainsFunc(g.core.peers, hasEntered) {
+		return
+	}
+	if own := g.ownCommit(); f.kept.before(own) || own.index > f.kept.index {
+		g.logger.Warn("an operator's recovery or restore has written off entries that this replica has; it will be fetched from a peer")
+		g.forget()
+		l.machineCorrupt = true
+	} else if g.polled && g.rejoinAt.term < f.term && !g.forced {
+		g.pollAgain()
+	}
+}
+
+// ownCommit returns a position that every complete log has reached, by the
+// evidence of this disk. The machine can be ahead of the log, so it may name no entry.
+func (g *Group) ownCommit() position {
+	at := g.log.baseAt(g.log.commit).position
+	if !g.log.machineCorrupt {
+		at.index = max(at.index, g.applied)
+	}
+	return at
+}
+
+// whyStuck describes a shard that cannot go on without a store that is away, or an operator.
+func (g *Group) whyStuck() string {
+	if g.retired || !g.leaderless() {
+		return ""
+	}
+	if g.log.seed.term != 0 && !g.polled && slices.Contains(g.wanted, g.core.name) {
+		return g.whyNotRolledBack()
+	}
+	if backs := g.log.backs; backs.term != 0 {
+		return fmt.Sprintf("shard %d waits for %s to finish `fanout recover`: keep that store running, or start it, even on an empty disk", g.shard, backs.store)
+	}
+	if g.showsLoss(g.poll()) {
+		return fmt.Sprintf("two disks of shard %d are gone, and writes that only they held may be lost: "+
+			"put one back, or accept that and run `fanout recover --shard %[1]d` on the store that still has its data", g.shard)
+	}
+	if r := g.log.configuration(); g.joined && len(r.voters) == 2 {
+		for _, name := range r.voters {
+			if name != g.core.name && g.core.unheardFor(name) > steadyFor {
+				return fmt.Sprintf("shard %d takes no writes without %s, one of its only two voters: "+
+					"start that store, even on an empty disk, or see `fanout recover --help`", g.shard, name)
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// These are an operator's commands, given at the wrong moment or with the wrong backup. The world's
+// books notice any acknowledged write that is lost.
+
+var allShards = []int{0, 1, 2}
+
+func (s *store) recoverAll() { s.excuses, s.answers = []int{0, 1, 2}, nil }
+
+func (s *store) requireRefused(reason string) {
+	s.Helper()
+	s.until("the recovery ends", 2*steadyFor, func() bool { return len(s.answers) == len(allShards) })
+	for _, refusal := range s.answers {
+		require.ErrorContains(s, refusal, reason)
+	}
+}
+
+func TestRecoverOnAStoreThatIsOnlyCutOffLosesNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		w, _, _, c := busyWorld(t, seed)
+		w.isolate("c", true, true)
+		w.run(6 * time.Second)
+		c.recoverAll()
+		w.run(time.Second + w.upTo(time.Second))
+		require.True(t, c.status(0).Serving)
+		w.isolate("c", false, false)
+		c.requireRefused("has a leader")
+		w.requireHealthy(15 * time.Second)
+	}
+}
+
+func TestARecoveryLapsesWithoutAPartner(t *testing.T) {
+	w, _, _, c := busyWorld(t, 1)
+	w.isolate("c", true, true)
+	w.run(3 * time.Second)
+	c.recoverAll()
+	c.requireRefused("no other store of the shard is in reach")
+}
+
+func TestRecoverIsRefusedByAFollowerOfALeaderOutOfReach(t *testing.T) {
+	w, _, _, c := busyWorld(t, 1)
+	w.cut[[2]string{"a", "c"}], w.cut[[2]string{"c", "a"}] = true, true
+	w.run(3 * time.Second)
+	c.recoverAll()
+	c.requireRefused("b did not agree")
+	w.untilWritesSucceed()
+}
+
+func TestRecoverIsRefusedIfTheStoresOutOfReachAreAQuorum(t *testing.T) {
+	w, _, _, c := busyWorld(t, 1, "d", "e", "f")
+	for _, near := range []string{"c", "f"} {
+		for _, far := range []string{"a", "b"} {
+			w.cut[[2]string{near, far}], w.cut[[2]string{far, near}] = true, true
+		}
+	}
+	w.shards = [][]string{{"a", "b", "f"}, {"a", "b", "f"}, {"a", "b", "f"}}
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+	w.run(3 * time.Second)
+	c.recoverAll()
+	c.requireRefused("a and b are out of reach")
+	clear(w.cut)
+	w.requireHealthy(30 * time.Second)
+}
+
+// With good disks, a recovery loses nothing, whenever and wherever it is run.
+func TestRecoverAtAnyMomentLosesNothing(t *testing.T) {
+	forks := 0
+	for seed := range uint64(60) {
+		w, _, _, _ := busyWorld(t, seed)
+		for range 12 {
+			switch s := w.stores[w.rand.IntN(3)]; w.rand.IntN(4) {
+			case 0:
+				clear(w.cut)
+				w.isolate(s.name, true, true)
+			case 1:
+				s.restartWith(s.disk)
+			default:
+				s.excuses = []int{0, 1, 2}
+			}
+			w.run(w.upTo(2 * time.Second))
+		}
+		clear(w.cut)
+		w.requireHealthy(30 * time.Second)
+		forks += int(oneIf(w.store("a").process.group(0).log.configuration().fork.term > 0))
+	}
+	require.Greater(t, forks, 20)
+}
+
+// backUp returns a function that makes a disk as `fanout restore` would.
+func (s *store) backUp() func(name string) disk {
+	var bases []base
+	for _, g := range s.process.held() {
+		require.NoError(s, g.machine.Checkpoint())
+		bases = append(bases, g.log.baseAt(g.machine.Durable()))
+	}
+	machines := s.disk.clone().machines
+	return func(name string) disk {
+		d, now := emptyDisk(), time.UnixMilli(epoch).Add(s.time)
+		require.NoError(s, writeFirstLog(d.log, name, s.shards, func(shard int) (state, error) {
+			d.machines[shard] = machines[shard]
+			return restoredState(bases[shard], now), nil
+		}))
+		return d
+	}
+}
+
+func (w *world) rollBack(restore func(name string) disk) {
+	for _, s := range w.stores {
+		s.kill()
+	}
+	w.run(2 * time.Second)
+	for shard, book := range w.books {
+		book.forgetAfter(restore("a").machines[shard].index)
+	}
+	for _, s := range w.stores {
+		s.restartWith(restore(s.name))
+		w.run(w.upTo(time.Second))
+	}
+	w.requireHealthy(10 * time.Second)
+}
+
+func TestADiskOfAnAbandonedHistoryErasesNothing(t *testing.T) {
+	for _, how := range []string{"restored", "put back by hand"} {
+		for seed := range uint64(5) {
+			w, a, b, _ := busyWorld(t, seed)
+			good := a.backUp()
+			for range 2 { // the second time, the abandoned history is itself a rollback to the same backup
+				for range 3 {
+					a.restartWith(a.disk)
+					w.requireHealthy(15 * time.Second)
+				}
+				w.until("b has nothing left to apply, which the books would take for the new history", time.Second, func() bool {
+					return !slices.ContainsFunc(b.process.held(), func(g *Group) bool { return g.machine.Checkpoint() != nil || g.applied < g.log.commit })
+				})
+				abandoned := b.disk.clone()
+				if how == "restored" {
+					abandoned = a.backUp()("b")
+				}
+				w.rollBack(good)
+				b.restartWith(abandoned)
+				w.requireHealthy(15 * time.Second)
+			}
+		}
+	}
+}
+
+func TestRestoringStoresInTurnRollsNothingBack(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	restore := a.backUp()
+	for _, s := range w.stores {
+		w.run(time.Second)
+		s.restartWith(restore(s.name))
+		w.requireHealthy(15 * time.Second)
+	}
+}
+
+func TestTwoRestoredStoresDoNotOverruleTheThird(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	restore := a.backUp()
+	w.run(time.Second)
+	b.restartWith(restore(b.name))
+	c.restartWith(restore(c.name))
+	w.run(tick)
+	w.requireNoWritesFor(10 * time.Second)
+	require.Contains(t, b.status(0).Problem, "was restored here, and waits for a")
+	a.recoverAll()
+	w.requireHealthy(20 * time.Second)
+	require.NoError(t, errors.Join(a.answers...))
+}
+
+func TestStoresWithDifferentBackupsWait(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	older := a.backUp()
+	w.run(time.Second)
+	newer := a.backUp()
+	a.restartWith(older(a.name))
+	b.restartWith(older(b.name))
+	c.restartWith(newer(c.name))
+	w.requireNoWritesFor(10 * time.Second)
+	require.Contains(t, a.status(0).Problem, "was restored here, and waits for c")
+}
+
+func TestABackupFromTheMiddleOfAMoveIsRestored(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
+	w.moveShard0("a", "b", "f")
+	w.until("the move has begun", 5*time.Second, func() bool {
+		return a.process.group(0).log.configurationAt(a.status(0).Applied).incoming == "f"
+	})
+	w.rollBack(a.backUp())
+}

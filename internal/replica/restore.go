@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+// A seed is what `fanout restore` leaves in place of a log. Nothing says that the backup is of the
+// history that the replica's peers have, so to them it is an empty disk, and it is filled as one. Only
+// if every store of the shard has a seed from the same backup do they fork there: that is a rollback,
+// or the start of a new cluster.
+type seed struct {
+	// The fork that it offers. The term's low bits are a digest of the backup. The rest is the time of the
+	// restore in seconds, since no store is left to say which terms the abandoned history reached.
+	fork
+	stamp int64 // of the backup's last entry
+}
+
+func seedOf(b base, now time.Time) seed {
+	var e wire.Encoder
+	b.encode(&e)
+	round := max(uint64(max(now.Unix(), 0)), b.term/forkTerms+1)
+	return seed{fork{round*forkTerms + xxhash.Sum64(e.B)%forkTerms, position{index: b.index}}, b.stamp}
+}
+
+func (s seed) sameBackup(f fork) bool {
+	return f.kept == s.kept && f.term%forkTerms == s.term%forkTerms
+}
+
+// Restore writes the first log of a store whose machines come from Export. bases are by shard.
+func Restore(dir, name string, shards [][]string, bases [][]byte, now time.Time) error {
+	return writeFirstLog(logIn(dir), name, shards, func(shard int) (state, error) {
+		d := wire.NewDecoder(bases[shard])
+		return restoredState(decodeBase(d), now), d.Finish()
+	})
+}
+
+func restoredState(b base, now time.Time) state {
+	return state{lost: true, machineCorrupt: true, seed: seedOf(b, now)}
+}
+
+// rollBack begins the log at the seed, if the shard's other stores have done so or are about to.
+func (g *Group) rollBack() {
+	l := g.log
+	r := configuration{index: l.seed.kept.index, holders: g.wanted, voters: g.wanted, fork: l.seed.fork}
+	for _, name := range without(g.wanted, g.core.name) {
+		if rep := g.reportOf(name); rep != nil && l.seed.sameBackup(rep.seed) {
+			r.fork.term = max(r.fork.term, rep.seed.term)
+		}
+	}
+	if begun := g.newestConfiguration(); l.seed.sameBackup(begun.fork) && begun.index == r.index && g.leaderless() {
+		r = begun
+	} else if len(g.notRestored()) > 0 || g.quorumWithout(g.wanted) != nil {
+		return
+	}
+	g.logger.Warn("every store of the shard has been restored from the same backup; its history goes on from there")
+	g.pollAgain()
+	l.cut(base{position{r.fork.term, r.index}, l.seed.stamp, r})
+	l.enterTerm(r.fork.term, idOf(g.core.name))
+	l.seed, l.lost, l.machineCorrupt = seed{}, false, false
+}
+
+// notRestored returns the shard's other stores that are not known to have the same backup.
+func (g *Group) notRestored() []string {
+	return slices.DeleteFunc(without(g.wanted, g.core.name), func(name string) bool {
+		r := g.reportOf(name)
+		return r != nil && g.log.seed.sameBackup(r.seed)
+	})
+}
+
+func (g *Group) whyNotRolledBack() string {
+	if others := g.notRestored(); len(others) > 0 {
+		return fmt.Sprintf("shard %d was restored here, and waits for %s: to go back to that backup, restore it on every store; "+
+			"to keep later writes, start the stores that have them, or see `fanout recover --help`", g.shard, strings.Join(others, " and "))
+	}
+	return fmt.Sprintf("shard %d was restored here, but has moved to %s: use the current topology", g.shard, strings.Join(g.quorumWithout(g.wanted), " and "))
+}
