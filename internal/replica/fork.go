@@ -32,9 +32,10 @@ func (g *Group) leaderless() bool {
 
 // quorumWithout returns voters that could commit without any of the named stores, or nil if there are
 // none. It tries each configuration that may be in force, and the topology, in case all of those are old.
+// Two of four voters are enough, since they may not know that the fourth has been added.
 func (g *Group) quorumWithout(names []string) []string {
 	newest := g.newestConfiguration()
-	candidates := [][]string{newest.voters, g.wanted}
+	candidates := [][]string{newest.electorate(), g.wanted}
 	for _, name := range names {
 		r := g.reportOf(name)
 		if name == g.core.name {
@@ -46,7 +47,7 @@ func (g *Group) quorumWithout(names []string) []string {
 	}
 	for _, voters := range candidates {
 		rest := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return slices.Contains(names, name) })
-		if len(rest) >= quorumOf(len(voters)) {
+		if len(rest) >= 2 {
 			return rest
 		}
 	}

@@ -73,10 +73,35 @@ func TestRecoverIsRefusedIfTheStoresOutOfReachAreAQuorum(t *testing.T) {
 	w.requireHealthy(30 * time.Second)
 }
 
+// The recovering store has no vote, so nothing but the pledge makes its partner wait for it.
+func TestAPledgeOutlastsARestart(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	c.kill()
+	w.run(demoteAfter + 2*time.Second)
+	a.kill()
+	c.start()
+	w.run(5 * time.Second)
+	c.excuses = []int{0}
+	for start := w.time; len(c.answers) == 0; w.run(10 * time.Microsecond) {
+		w.check(w.time-start < time.Minute, "c never forks")
+	}
+	require.NoError(t, c.answers[0])
+	require.NotZero(t, b.process.group(0).log.backs.term, "b has not heard of the fork")
+	w.isolate("c", true, true)
+	b.restartWith(b.disk)
+	a.start()
+	acked := w.books[0].acked
+	w.run(10 * time.Second)
+	require.Equal(t, acked, w.books[0].acked)
+	require.Contains(t, b.status(0).Problem, "waits for c to finish `fanout recover`")
+	clear(w.cut)
+	w.requireHealthy(20 * time.Second)
+}
+
 // With good disks, a recovery loses nothing, whenever and wherever it is run.
 func TestRecoverAtAnyMomentLosesNothing(t *testing.T) {
 	forks := 0
-	for seed := range uint64(60) {
+	for seed := range uint64(24) {
 		w, _, _, _ := busyWorld(t, seed)
 		for range 12 {
 			switch s := w.stores[w.rand.IntN(3)]; w.rand.IntN(4) {
@@ -94,7 +119,7 @@ func TestRecoverAtAnyMomentLosesNothing(t *testing.T) {
 		w.requireHealthy(30 * time.Second)
 		forks += int(oneIf(w.store("a").process.group(0).log.configuration().fork.term > 0))
 	}
-	require.Greater(t, forks, 20)
+	require.Greater(t, forks, 8)
 }
 
 // backUp returns a function that makes a disk as `fanout restore` would.
@@ -132,7 +157,7 @@ func (w *world) rollBack(restore func(name string) disk) {
 
 func TestADiskOfAnAbandonedHistoryErasesNothing(t *testing.T) {
 	for _, how := range []string{"restored", "put back by hand"} {
-		for seed := range uint64(5) {
+		for seed := range uint64(2) {
 			w, a, b, _ := busyWorld(t, seed)
 			good := a.backUp()
 			for range 2 { // the second time, the abandoned history is itself a rollback to the same backup

@@ -86,7 +86,7 @@ func (g *Group) backers() (names []string, best position, err error) {
 			continue
 		}
 		names, best, latestTerm, hasData = append(names, p.name), later(best, r.last), max(latestTerm, r.term), hasData || r.sound
-		if r.backs != g.recovery.term {
+		if r.backs != g.recovery.term || !p.hearsUs {
 			unwilling = append(unwilling, p.name)
 		}
 	}

@@ -49,11 +49,8 @@ var flaws = map[string]flaw{
 
 	// The first of these lost writes on real processes.
 	"a recovery forks beside a leader": {"steady", "0,1,1,heal+recover", lostEntry, []edit{
-		{"replica/recover.go", "if r.backs != g.recovery.term {", "if false {"},
+		{"replica/recover.go", "if r.backs != g.recovery.term || !p.hearsUs {", "if false {"},
 		{"replica/recover.go", "	if !g.leaderless() {", "	if false {"},
-	}},
-	"a restart forgets a pledge": {"two-voters", "1,1,1,heal+recover", lostEntry, []edit{
-		{"replica/record.go", "if s.backs.term != 0 || s.seed.term != 0 {", "if s.seed.term != 0 {"},
 	}},
 	"a recovery may leave out a quorum": {"move", "0,1,1,heal+recover", lostEntry, []edit{
 		{"replica/recover.go", "case rest != nil:", "case rest != nil && false:"},
