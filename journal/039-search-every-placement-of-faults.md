@@ -60,5 +60,5 @@ The search first passed with three of these flaws planted, and each miss showed 
 - The outgoing voter matters only if a store hears of its own demotion, so a search now begins there.
 - Messages on a cut link always arrived in the end, even from a store that had crashed, and brought word of the commit. Now they may be lost.
 
-One planted flaw is **still not found**: a store that drops its tombstone, at `1,1,0,join` of the leader's move. Nor do the scripted tests of moves notice. We have not shown whether a
+One planted flaw was **not found** until [091](091-fork-only-with-every-quorum.md): a store that drops its tombstone, at `1,1,0,join` of the leader's move. Nor do the scripted tests of moves notice. We have not shown whether a
 larger bound finds it, or whether the rule that asks the topology's new stores now covers the same ground.

@@ -29,4 +29,6 @@ Only the chosen ones were built, so the tables have reasons and no numbers.
 The last of each. A backup first gets a read index from every shard, as a strong read does, so it has every write that was acknowledged before it began.
 Shards are copied at different moments after that, so it may have part of a later request. The catalogue is written last, and is what makes a backup exist.
 
+The third choice was unsafe after a rollback, and [091](091-fork-only-with-every-quorum.md) replaces it.
+
 What would reopen it: a cluster whose daily change does not fit one link. Then the stores should upload.

@@ -30,6 +30,7 @@ there is no 019: that number was skipped.
 | [037](037-repair-the-disk-then-run-plain-raft.md) | Repair the disk first, then run plain Raft; and make a silent voter a learner |
 | [038](038-keep-the-member-id-across-disks.md) | A store keeps its member id, whatever its disk |
 | [039](039-search-every-placement-of-faults.md) | Search every placement of a few faults, over the real core |
+| [091](091-fork-only-with-every-quorum.md) | Begin a new history only with a store of every quorum |
 | [040](040-archive-what-a-replica-lacks.md) | Archive the entries that an absent replica lacks, and let it pull them |
 | [041](041-copy-a-snapshot-file-by-file.md) | Copy a snapshot file by file, and keep the copy's state in its folder |
 | [042](042-report-a-seal-late-and-bound-it.md) | Report a seal only when every query node must respect it |
