@@ -19,11 +19,7 @@ import (
 // queries end, and how they end, so the machine may be as slow as it likes.
 func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	t.Parallel()
-	patience, step := "2s", "100ms"
-	if harness.Race() { // under which a scan takes tens of times as long as its price
-		patience, step = "500ms", "1s"
-	}
-	c := harness.Up(t, "--stores", "3", "--queries", "2", "--queue-patience", patience, "--client-header", "X-Team", "--slow-query", "0")
+	c := harness.Up(t, "--stores", "3", "--queries", "2", "--queue-patience", "2s", "--client-header", "X-Team", "--slow-query", "0")
 	stores := []string{"store-0", "store-1", "store-2"}
 	c.Signal(syscall.SIGKILL, stores...)
 	for _, name := range stores {
@@ -40,7 +36,7 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	}
 	harness.Eventually(t, func() error { return c.Write(series...).Err() })
 	// Each takes a store about a tenth of a second. No two read the same selection, so none shares a pass.
-	expensive := func(i int) string { return fmt.Sprintf(`sum(max_over_time(x{other!="%d"}[1h:%s]))`, i, step) }
+	expensive := func(i int) string { return fmt.Sprintf(`sum(max_over_time(x{other!="%d"}[1h:100ms]))`, i) }
 	right := func(r harness.Response) bool { return r.Code == 200 && r.Vector()[0].Value == count }
 	nodes := []harness.Client{c.Uncached(), c.Via("query-1").Uncached()}
 	for _, node := range nodes {
