@@ -48,6 +48,7 @@ there is no 019: that number was skipped.
 | [007](007-let-prometheus-judge.md) | Let Prometheus judge, and ask it again when it disagrees |
 | [053](053-judge-on-prometheus-storage.md) | Give the fuzzer's judge Prometheus's own storage, and its cluster the real cache |
 | [100](100-fuzz-whole-numbers-and-version-the-evaluator.md) | Fuzz worlds in which nothing is excused, and keep no value from another evaluator |
+| [101](101-put-back-three-weakened-tests.md) | Put back three weakened tests, and mend what they had shown |
 | [021](021-plant-hooks-in-whole-trees.md) | Plant hooks in the trees that the engine gets whole, and raise every rival annotation |
 | [056](056-guess-that-one-to-one-matches-share-a-shard.md) | Guess that series which match one to one share a shard, and check it |
 
