@@ -121,10 +121,10 @@ groups:
         annotations: {summary: "Shards seem to have been down, or clocks to have jumped, for {{ $value | humanizeDuration }}. Check the clocks, then run fanout settings --confirm-gap."}
 
       - alert: FanoutRulesFailing
-        expr: sum by (job) (rate(fanout_rule_evaluation_failures_total[10m])) > 0
+        expr: sum by (job, file, group) (rate(fanout_rule_evaluation_failures_total[10m])) > 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "Some rules fail, so their alerts can neither begin nor end. The query page lists them."}
+        annotations: {summary: "Rules of {{ $labels.group }} in {{ $labels.file }} fail, so their alerts can neither begin nor end. The query page says why."}
 
       - alert: FanoutRulesLate
         expr: sum by (job) (rate(fanout_rule_evaluations_missed_total[10m])) > 0
@@ -133,7 +133,13 @@ groups:
         annotations: {summary: "Some groups take longer than their interval. The query page lists the costliest."}
 
       - alert: FanoutRuleFilesRefused
-        expr: fanout_rule_files_refused == 1
+        expr: fanout_rule_files_refused > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} refused its rule files, and runs older rules. Its log has the line."}
+        annotations: {summary: "{{ $labels.instance }} refused a rule file, whose rules are old or missing. Its log has the line."}
+
+      - alert: FanoutNotificationsFailing
+        expr: rate(prometheus_notifications_dropped_total{job="fanout"}[5m]) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot send its alerts to {{ $labels.alertmanager }}. Its log says why."}

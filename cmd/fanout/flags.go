@@ -112,5 +112,5 @@ func (f *queryFlags) check() (err error) {
 	if f.plan.Features, err = plan.ParseFeatures(f.features); err != nil {
 		return err
 	}
-	return f.rules.Check(f.plan.Features.Parser())
+	return f.rules.Check()
 }

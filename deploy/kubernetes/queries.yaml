@@ -17,7 +17,7 @@ spec:
       containers:
         - name: fanout
           image: fanout
-          args: [query, --name=$(NAME), --topology=/etc/fanout/topology.yaml, --data=/data, "--listen=:9090", "--rpc-listen=:9190", --credentials=/credentials.pem, --memory-limit=3GiB]
+          args: [query, --name=$(NAME), --topology=/etc/fanout/topology.yaml, --data=/data, "--listen=:9090", "--rpc-listen=:9190", --credentials=/credentials.pem, --memory-limit=3GiB, "--rule-files=/rules/*.y*ml"]
           env:
             - name: NAME
               valueFrom:
@@ -38,9 +38,12 @@ spec:
           volumeMounts:
             - {name: spool, mountPath: /data}
             - {name: topology, mountPath: /etc/fanout}
+            - {name: rules, mountPath: /rules}
             # Only its own file, so that it cannot pass for another node.
             - {name: credentials, mountPath: /credentials.pem, subPathExpr: $(NAME).pem, readOnly: true}
       volumes:
         - {name: credentials, secret: {secretName: fanout-credentials, defaultMode: 0440}}
+        # kubectl create configmap fanout-rules --from-file=DIR; and add --alertmanager-url to the args.
+        - {name: rules, configMap: {name: fanout-rules, optional: true}}
         - {name: spool, emptyDir: {}}
         - {name: topology, configMap: {name: fanout-topology}}

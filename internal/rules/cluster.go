@@ -2,114 +2,60 @@ package rules
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/notifier"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
-	"github.com/prometheus/prometheus/storage"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
-// linger is how long a rule waits for the others that are due in the same second, to share messages with them.
-const linger = 50 * time.Millisecond
+// A cluster is all that a ruler sees of the world.
+type cluster interface {
+	// These are the query node's.
+	Clocks() (earlier, later time.Time)
+	Readiness() error
+	View() *feed.View
+	Settings() settings.Settings
 
-// A cluster is where one group's reads, writes and alerts go.
-type cluster struct {
-	ruler     *Ruler
-	retention *retention
-	validFor  time.Duration   // how long Alertmanager keeps an alert firing without hearing of it again
-	strong    map[string]bool // queries that must see the group's own writes
+	// query returns a vector that the caller may change, and the stores' price for it.
+	query(context.Context, query.Request, *budget.Account) (_ promql.Vector, cpuSeconds float64, _ error)
+	// samples returns the raw samples in [from, to] that match a selector.
+	samples(ctx context.Context, from, to time.Time, strong bool, _ *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error)
+	record(promql.Vector) error
+	notify(ctx context.Context, expr string, alerts []*prom.Alert)
 
-	// These change only between evaluations.
-	silent   bool // alerts go nowhere
-	readOnly bool // writes go nowhere
-
-	mu         sync.Mutex
-	accounts   []*budget.Account // of the queries since the last release
-	cpuSeconds float64           // likewise
+	// others names the other query nodes.
+	others() []string
+	call(ctx context.Context, node, method string, request []byte) ([]byte, error)
 }
 
-// keep holds an account open until release.
-func (c *cluster) keep(account *budget.Account, cpuSeconds float64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.accounts = append(c.accounts, account)
-	c.cpuSeconds += cpuSeconds
+// A node is the cluster as a query node reaches it.
+type node struct {
+	*query.Node
+	config        Config
+	alertmanagers *notifier.Manager
 }
 
-// release gives back the memory of an evaluation, and returns its price on the stores.
-func (c *cluster) release() (cpuSeconds float64) {
-	for _, account := range c.accounts {
-		account.Close()
-	}
-	c.accounts, c.cpuSeconds, cpuSeconds = nil, 0, c.cpuSeconds
-	return cpuSeconds
-}
-
-// retry repeats work while the cluster is briefly out of reach, as when a shard elects a leader.
-func retry(ctx context.Context, work func() error) error {
-	for pause := 250 * time.Millisecond; ; pause *= 2 {
-		err := work()
-		if kind := failure.KindOf(err); err == nil || kind != failure.Unavailable && kind != failure.Busy || pause > 2*time.Second {
-			return err
-		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return err
-		}
-	}
-}
-
-func (c *cluster) query(ctx context.Context, text string, at time.Time) (vector promql.Vector, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.ruler.Timeout)
-	defer cancel()
-	request := query.Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: query.Options{Rule: true, Strong: c.strong[text], Linger: linger}}
-	err = retry(ctx, func() (err error) {
-		vector, err = c.attempt(ctx, request)
-		return err
-	})
-	if errors.Is(ctx.Err(), context.Canceled) {
-		return nil, promql.ErrQueryCanceled("the group has stopped") // The library does not log this one.
-	}
-	return vector, err
-}
-
-// attempt runs a query once. If it fails, it holds no memory, which others may be waiting for.
-func (c *cluster) attempt(ctx context.Context, request query.Request) (promql.Vector, error) {
-	select {
-	case c.ruler.queries <- struct{}{}:
-		defer func() { <-c.ruler.queries }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	account := c.ruler.Pool.Open()
-	result, err := c.ruler.Query.Query(ctx, request, account)
-	var vector promql.Vector
-	if err == nil {
-		defer c.keep(account, result.Stats.CPUSeconds)
-		vector, err = vectorOf(result, request.Start, account)
-	}
-	if err == nil {
-		err = c.retention.admit(request.Text, vector)
-	}
+func (n node) query(ctx context.Context, request query.Request, account *budget.Account) (promql.Vector, float64, error) {
+	result, err := n.Query(ctx, request, account)
 	if err != nil {
-		account.Close()
-		return nil, err
+		return nil, 0, err
 	}
-	return vector, nil
+	vector, err := vectorOf(result, request.Start, account)
+	return vector, result.Stats.CPUSeconds, err
 }
 
 // vectorOf returns a result as a vector that the library may change.
@@ -143,69 +89,52 @@ func vectorOf(result *query.Result, at int64, account *budget.Account) (vector p
 	return vector, account.Reserve(size)
 }
 
-// samples returns the raw samples that match a selector, with all that have been acknowledged.
-func (c *cluster) samples(ctx context.Context, from, to time.Time, selector ...*labels.Matcher) (promql.Matrix, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.ruler.Timeout)
+func (n node) samples(ctx context.Context, from, to time.Time, strong bool, account *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.config.Timeout)
 	defer cancel()
 	l := plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MinT: from.UnixMilli(), MaxT: to.UnixMilli()}
-	account := c.ruler.Pool.Open()
-	c.keep(account, 0)
-	read, err := c.ruler.Query.Begin(ctx, l.MinT, l.MaxT, query.Options{Rule: true, Strong: true}, account)
+	read, err := n.Begin(ctx, l.MinT, l.MaxT, query.Options{Rule: true, Strong: strong}, account)
 	if err != nil {
 		return nil, err
 	}
 	return root.Samples(ctx, l, read, account)
 }
 
-func (c *cluster) notify(ctx context.Context, expr string, alerts ...*prom.Alert) {
-	if c.silent || len(alerts) == 0 || ctx.Err() != nil {
-		return
+func (n node) record(samples promql.Vector) error {
+	request := prompb.WriteRequest{Timeseries: make([]prompb.TimeSeries, len(samples))}
+	for i, s := range samples {
+		series := &request.Timeseries[i]
+		series.Labels = prompb.FromLabels(s.Metric, nil)
+		if s.H != nil {
+			series.Histograms = []prompb.Histogram{prompb.FromFloatHistogram(s.T, s.H)}
+		} else {
+			series.Samples = []prompb.Sample{{Timestamp: s.T, Value: s.F}}
+		}
 	}
-	// The library counts from the time of the evaluation, which may be long past.
-	_, later := c.ruler.Query.Clocks()
-	for _, alert := range alerts {
-		alert.ValidUntil = later.Add(c.validFor)
-	}
-	prom.SendAlerts(c.ruler.notifier, c.ruler.ExternalURL.String())(ctx, expr, alerts...)
-}
-
-// AppenderV2 begins the write of one rule's result.
-func (c *cluster) AppenderV2(ctx context.Context) storage.AppenderV2 {
-	return &appender{cluster: c, ctx: ctx}
-}
-
-type appender struct {
-	*cluster
-	ctx     context.Context
-	request prompb.WriteRequest
-}
-
-// A writeError says that a rule was evaluated, but that its result was not all stored.
-type writeError struct{ error }
-
-func (a *appender) Append(_ storage.SeriesRef, ls labels.Labels, _, t int64, v float64, _ *histogram.Histogram, h *histogram.FloatHistogram, _ storage.AOptions) (storage.SeriesRef, error) {
-	s := prompb.TimeSeries{Labels: prompb.FromLabels(ls, nil)}
-	if h != nil {
-		s.Histograms = []prompb.Histogram{prompb.FromFloatHistogram(t, h)}
-	} else {
-		s.Samples = []prompb.Sample{{Timestamp: t, Value: v}}
-	}
-	a.request.Timeseries = append(a.request.Timeseries, s)
-	return 0, nil
-}
-
-func (a *appender) Rollback() error { return nil }
-
-func (a *appender) Commit() error {
-	if a.readOnly || len(a.request.Timeseries) == 0 {
-		return nil
-	}
-	message, err := a.request.Marshal()
-	if err == nil {
-		err = retry(a.ctx, func() error { return a.ruler.Ingest.Record(message) })
-	}
+	message, err := request.Marshal()
 	if err != nil {
-		return writeError{err}
+		return err
 	}
-	return nil
+	return n.config.Ingest.Record(message)
+}
+
+func (n node) notify(ctx context.Context, expr string, alerts []*prom.Alert) {
+	prom.SendAlerts(n.alertmanagers, n.config.ExternalURL.String())(ctx, expr, alerts...)
+}
+
+func (n node) others() (names []string) {
+	for _, other := range n.config.Topology().WithRole(topology.Query) {
+		if other.Name != n.config.Name {
+			names = append(names, other.Name)
+		}
+	}
+	return names
+}
+
+func (n node) call(ctx context.Context, name, method string, request []byte) ([]byte, error) {
+	peer := n.config.Peers.Get(name)
+	if peer == nil {
+		return nil, failure.New(failure.Unavailable, "%s has left the topology", name)
+	}
+	return peer.Call(ctx, method, request)
 }

@@ -8,12 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
+	prom "github.com/prometheus/prometheus/rules"
 )
 
 // A spec is a group as its file gives it. It never changes.
@@ -26,58 +27,88 @@ type spec struct {
 // A ruleSet is the groups of all files.
 type ruleSet struct {
 	specs   map[uint64]*spec
-	ids     []uint64 // ascending
-	version uint64   // a hash of ids
+	ids     []uint64        // ascending
+	version uint64          // a hash of ids
+	rules   map[string]bool // the identities of all rules
+	refused []error         // one for each file that is not loaded as it is on disk
 }
 
-// files follows the rule files.
+// identity is what a rule keeps through a change to the files, as in Prometheus.
+func identity(name string, own labels.Labels) string { return name + own.String() }
+
+// files follows the rule files. Each is loaded by itself, so a bad one holds up no other.
 type files struct {
 	patterns []string
 	parser   parser.Parser
 	logger   *slog.Logger
-	seen     *string // the paths, sizes and times of the files when they were last read
+	byPath   map[string]file // nil before the first load
 }
 
-// loadIfChanged returns neither rules nor an error if the files are as they last were.
-func (f *files) loadIfChanged() (*ruleSet, error) {
-	var paths []string
-	var state strings.Builder
+type file struct {
+	stat    string  // its size and time when it was last read
+	specs   []*spec // as of when it was last good
+	problem error
+}
+
+// loadIfChanged returns nil if the files are as they last were.
+func (f *files) loadIfChanged() *ruleSet {
+	byPath, changed := map[string]file{}, f.byPath == nil
 	for _, pattern := range f.patterns {
-		matches, err := filepath.Glob(pattern)
-		if err != nil {
-			return nil, fmt.Errorf("--rule-files %s: %w", pattern, err)
-		}
-		paths = append(paths, matches...)
-	}
-	slices.Sort(paths)
-	paths = slices.Compact(paths)
-	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil {
-			fmt.Fprintln(&state, path, info.Size(), info.ModTime().UnixNano())
+		paths, _ := filepath.Glob(pattern) // Options.Check has tried it.
+		for _, path := range paths {
+			if _, done := byPath[path]; !done {
+				byPath[path] = f.read(path)
+				changed = changed || byPath[path].stat != f.byPath[path].stat
+			}
 		}
 	}
-	if f.seen != nil && *f.seen == state.String() {
-		return nil, nil
+	if !changed && len(byPath) == len(f.byPath) {
+		return nil
 	}
-	if f.seen = new(state.String()); len(paths) == 0 && len(f.patterns) > 0 {
-		f.logger.Warn("no file matches --rule-files", "patterns", f.patterns)
-	}
-	return f.load(paths)
-}
-
-func (f *files) load(paths []string) (*ruleSet, error) {
-	set := &ruleSet{specs: map[uint64]*spec{}}
-	for _, path := range paths {
-		file, problems := rulefmt.ParseFile(path, false, model.UTF8Validation, f.parser, f.logger)
-		if len(problems) > 0 {
-			return nil, errors.Join(problems...)
-		}
-		for _, g := range file.Groups {
-			id := xxhash.Sum64String(path + "\x00" + g.Name)
-			set.specs[id] = &spec{RuleGroup: g, file: path, id: id}
-		}
+	f.byPath = byPath
+	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]bool{}}
+	for _, path := range slices.Sorted(maps.Keys(byPath)) {
+		set.add(byPath[path])
 	}
 	set.ids = slices.Sorted(maps.Keys(set.specs))
 	set.version = xxhash.Sum64(fmt.Append(nil, set.ids))
-	return set, nil
+	if len(byPath) > 0 {
+		f.logger.Info("loaded the rule files", "groups", len(set.specs), "refused", len(set.refused))
+	} else if len(f.patterns) > 0 {
+		f.logger.Warn("no file matches --rule-files", "patterns", f.patterns)
+	}
+	return set
+}
+
+// read parses a file, if it has changed.
+func (f *files) read(path string) file {
+	old, stat := f.byPath[path], "unknown"
+	if info, err := os.Stat(path); err == nil {
+		stat = fmt.Sprint(info.Size(), info.ModTime().UnixNano())
+	}
+	if stat == old.stat {
+		return old
+	}
+	parsed, problems := rulefmt.ParseFile(path, false, model.UTF8Validation, f.parser, f.logger)
+	if err := errors.Join(problems...); err != nil {
+		f.logger.Error("a rule file is refused", "groupsKept", len(old.specs), "err", err)
+		return file{stat: stat, specs: old.specs, problem: err}
+	}
+	loaded := file{stat: stat}
+	for _, g := range parsed.Groups {
+		loaded.specs = append(loaded.specs, &spec{RuleGroup: g, file: path, id: xxhash.Sum64String(path + "\x00" + g.Name)})
+	}
+	return loaded
+}
+
+func (set *ruleSet) add(f file) {
+	if f.problem != nil {
+		set.refused = append(set.refused, f.problem)
+	}
+	for _, s := range f.specs {
+		set.specs[s.id] = s
+		for _, r := range s.Rules {
+			set.rules[identity(r.Alert+r.Record, prom.FromMaps(s.Labels, r.Labels))] = true
+		}
+	}
 }

@@ -4,296 +4,259 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/prometheus/model/labels"
-	prom "github.com/prometheus/prometheus/rules"
 )
 
 const (
-	// handover is how far back a group's new owner begins, so that it makes up for the evaluations
-	// that the old owner missed. An old owner that is well also goes on for this long.
+	// handover is how far back a group begins if no node has told how far it had got.
 	handover = 3 * deadAfter
+	// slack is how late a group may be before it leaves evaluations out, unless it is catching up.
+	slack = 2 * handover
+	// A group that has waited, or has been taken over, makes up for the evaluations of the last
+	// longestCatchUp. It has catchUpTime to do so, since its alerts are late meanwhile.
+	longestCatchUp, catchUpTime = 2 * time.Hour, 5 * time.Minute
+	// holdPeriod is how often a group that waits looks whether it may go on.
+	holdPeriod = 250 * time.Millisecond
+	// maxRepeats is how often in a row an evaluation is repeated because the cluster was out of reach. After
+	// that the trouble is taken to be one rule's own, which must not hold up the others.
+	maxRepeats = 3
 	// resendDelay is how often Alertmanager is told that an alert still fires, as in Prometheus.
 	resendDelay = time.Minute
 )
 
 // A group is one that this node evaluates. Its goroutine owns all but the first block of fields.
 type group struct {
-	stop    context.CancelFunc
-	wanted  *spec      // the last that change was given; the ruler owns it
-	dropped time.Time  // when it left this node's files; the ruler owns it
-	owned   time.Time  // when this node was last its rightful owner; the ruler owns it
+	ruler   *Ruler
 	changes chan *spec // holds at most the latest
 	shown   atomic.Pointer[snapshot]
 
-	ruler *Ruler
-	*instance
-	*retention
-	began     time.Time // when this node took the group over
+	spec     *spec
+	interval time.Duration
+	offset   time.Duration // how long before its time an evaluation reads and writes
+	rules    []*rule
+	batches  [][]*rule
+	orphans  seriesSet // of rules that are gone, until they are marked as stale
+	memory   memory
+	logger   *slog.Logger
+
 	due       time.Time // the time of the next evaluation
-	evaluated time.Time // the last time at which any rule's query succeeded
+	joined    time.Time // another node may have made the evaluations before this
+	catchUpBy time.Time // until then it may be later than slack
+	repeats   int       // of the evaluation at due
+	heldAt    time.Time // when hold last repeated its alerts
+	last      cost      // of the last evaluation
 }
 
-// A ruleState is what a group knows of one rule, beside what the library keeps.
-type ruleState struct {
-	rule  prom.Rule
-	query string
-	// firing has the rule's firing alerts as of its last good evaluation.
-	firing []*prom.Alert
-	// stored has what resume read, until the rule has been evaluated.
-	stored storedAlerts
-
-	footprint   footprint
-	resultBytes int64 // the estimate for its last result
-	bytes       int64 // all that it keeps
-}
-
-// An instance is a spec with the state of its rules.
-type instance struct {
-	spec *spec
-	*prom.Group
-	*cluster
-}
-
-// A snapshot is what the API shows of a group.
-type snapshot struct {
-	*instance
+// A cost is when an evaluation began, and what it took.
+type cost struct {
 	began      time.Time
 	took       time.Duration
-	cpuSeconds float64
+	cpuSeconds float64 // the stores' price
 }
 
-func (g *group) newInstance(s *spec) *instance {
-	r := g.ruler
-	rules := make([]prom.Rule, len(s.Rules))
-	for i, rule := range s.Rules {
-		expr, err := r.Parser.ParseExpr(rule.Expr)
-		if err != nil {
-			panic(err) // It was parsed when its file was loaded.
-		}
-		if own := prom.FromMaps(s.Labels, rule.Labels); rule.Alert == "" {
-			rules[i] = prom.NewRecordingRule(rule.Record, expr, own)
-		} else {
-			rules[i] = prom.NewAlertingRule(rule.Alert, expr, time.Duration(rule.For), time.Duration(rule.KeepFiringFor), own,
-				labels.FromMap(rule.Annotations), labels.EmptyLabels(), r.ExternalURL.String(), true, r.Logger)
+func newGroup(r *Ruler, s *spec, reached time.Time) *group {
+	g := &group{ruler: r, changes: make(chan *spec, 1), orphans: seriesSet{}, logger: r.config.Logger.With("file", s.file, "group", s.Name)}
+	g.memory.ruler, g.memory.account = r, r.kept.Scope()
+	g.install(s)
+
+	now, _ := r.cluster.Clocks()
+	from := now.Add(-handover)
+	if v := r.cluster.View(); !reached.IsZero() {
+		from = earliest(now, reached.Add(-time.Millisecond))
+	} else {
+		from = earliest(from, timeOf(v.Uptime.Through).Add(-handover))
+		if v.Uptime.Aftermath(v.Uptime.Through) {
+			from = earliest(from, timeOf(v.Uptime.Since).Add(-handover))
 		}
 	}
-	order := newSchedule(rules)
-	interval := cmp.Or(time.Duration(s.Interval), r.Interval)
-	c := &cluster{ruler: r, retention: g.retention, validFor: 4 * max(interval, resendDelay), strong: order.dependent}
-	return &instance{spec: s, cluster: c, Group: prom.NewGroup(prom.GroupOptions{
-		Name: s.Name, File: s.file, Rules: rules, Limit: s.Limit,
-		Interval: interval, QueryOffset: cmp.Or((*time.Duration)(s.QueryOffset), &r.QueryOffset),
-		Opts: &prom.ManagerOptions{
-			QueryFunc: c.query, AppendableV2: c, NotifyFunc: c.notify, RuleConcurrencyController: order,
-			ExternalURL: r.ExternalURL, ResendDelay: resendDelay, Logger: r.Logger, Metrics: r.metrics.library,
-		},
-	})}
+	g.catchUpBy = time.Now().Add(catchUpTime)
+	g.moveTo(g.dueAfter(latest(from, g.oldestUseful(now))), now)
+	g.show()
+	return g
 }
 
-// install makes next the group's instance. A rule inherits the state of the one that had its name and
-// labels, and rules that share those are matched in order, as the library does it.
-func (g *group) install(next *instance) {
-	key := func(rule prom.Rule) string { return rule.Name() + rule.Labels().String() }
-	old := map[string][]*ruleState{}
-	for _, state := range g.states {
-		old[key(state.rule)] = append(old[key(state.rule)], state)
-	}
-	g.instance, g.states = next, nil
-	for _, rule := range next.Rules() {
-		state := new(ruleState)
-		if same := old[key(rule)]; len(same) > 0 {
-			state, old[key(rule)] = same[0], same[1:]
+// install gives the group the rules of a spec. A rule inherits the state of the one that had its identity,
+// and rules that share one are matched in order, as in Prometheus. It returns those that nothing inherits from.
+func (g *group) install(s *spec) (gone []*rule) {
+	config := &g.ruler.config
+	g.spec, g.interval = s, cmp.Or(time.Duration(s.Interval), config.Interval)
+	g.offset = *cmp.Or((*time.Duration)(s.QueryOffset), &config.QueryOffset)
+	gone, g.rules = g.rules, nil
+	for _, text := range s.Rules {
+		r := newRule(config, s, text)
+		if i := slices.IndexFunc(gone, func(old *rule) bool { return old.identity == r.identity }); i >= 0 {
+			r.inherit(gone[i])
+			gone = slices.Delete(gone, i, i+1)
 		}
-		state.rule, state.query, state.footprint = rule, rule.Query().String(), footprintOf(rule)
-		g.states = append(g.states, state)
+		g.rules = append(g.rules, r)
 	}
-}
-
-// show lets the API see the group's instance.
-func (g *group) show() {
-	shown := *g.shown.Load()
-	shown.instance = g.instance
-	g.shown.Store(&shown)
+	g.batches = batchesOf(g.rules)
+	return gone
 }
 
 // dueAfter returns the first time after t at which the group is due. Groups are spread over their
 // interval in whole seconds, so that many are due together and share their messages.
-func (in *instance) dueAfter(t time.Time) time.Time {
-	interval := in.Interval().Milliseconds()
-	phase := int64(in.spec.id%uint64(interval)) / 1000 * 1000
+func (g *group) dueAfter(t time.Time) time.Time {
+	interval := g.interval.Milliseconds()
+	phase := int64(g.spec.id%uint64(interval)) / 1000 * 1000
 	return time.UnixMilli((t.UnixMilli()-phase)/interval*interval + phase + interval).UTC()
 }
 
-func (r *Ruler) startGroup(ctx context.Context, s *spec) *group {
-	g := &group{ruler: r, wanted: s, owned: time.Now(), changes: make(chan *spec, 1)}
-	g.retention = &retention{ruler: r, account: r.retained.Scope()}
-	g.shown.Store(new(snapshot))
-	ctx, g.stop = context.WithCancel(ctx)
-	r.running.Go(func() {
-		defer g.stop()
-		defer g.account.Close()
-		g.install(g.newInstance(s))
-		g.show()
-		g.run(ctx)
-	})
-	return g
-}
-
-// change gives the group a new spec. nil says that the group no longer exists on any node.
-func (g *group) change(s *spec) {
-	if was := g.wanted; s != was {
-		if g.wanted = s; !reflect.DeepEqual(s, was) {
-			select {
-			case <-g.changes:
-			default:
-			}
-			g.changes <- s
-		}
-	}
-}
-
 func (g *group) run(ctx context.Context) {
-	g.begin(ctx)
-	for {
+	defer g.memory.account.Close()
+	defer func() { g.ruler.metrics.failures.DeleteLabelValues(g.spec.file, g.spec.Name) }()
+	for ctx.Err() == nil {
+		wait := g.step(ctx)
+		g.memory.settle(g.rules)
+		g.show()
 		select {
-		case <-time.After(g.step(ctx)):
+		case <-time.After(wait):
 		case <-ctx.Done():
 		case s := <-g.changes:
 			if s == nil {
-				g.end(ctx)
+				g.retirement(g.rules).run(ctx)
 				return
 			}
-			previous := g.due.Add(-g.Interval())
-			g.replace(s)
-			g.due = g.dueAfter(previous)
-		}
-		if ctx.Err() != nil {
-			return
+			g.change(ctx, s)
 		}
 	}
 }
 
-// begin takes the group over at the present time.
-func (g *group) begin(ctx context.Context) {
-	g.began, _ = g.ruler.Query.Clocks()
-	g.due, g.evaluated = g.dueAfter(g.began.Add(-handover)), time.Time{}
-	_ = g.resume(ctx, g.due) // now, so that the API shows the alerts; if it fails, evaluate tries again
+// change carries the state over to a new spec.
+func (g *group) change(ctx context.Context, s *spec) {
+	if reflect.DeepEqual(s, g.spec) {
+		return
+	}
+	previous := g.due.Add(-g.interval)
+	var moved []*rule
+	for _, r := range g.install(s) {
+		if g.ruler.hasRule(r.identity) {
+			moved = append(moved, r)
+		} else {
+			g.orphans.add(r.series)
+		}
+	}
+	if len(moved) > 0 {
+		leaving := g.retirement(moved)
+		g.ruler.running.Go(func() { leaving.run(ctx) })
+	}
+	g.due = g.dueAfter(previous)
 }
 
-// step evaluates the group if it is due, and returns how long to wait for the next step. No wait is
+// step evaluates the group if it is due and may, and returns how long to wait for the next step. No wait is
 // longer than the group can make up for, since a clock may be corrected meanwhile.
 func (g *group) step(ctx context.Context) (wait time.Duration) {
-	now, later := g.ruler.Query.Clocks()
-	wentBack := func(clock time.Time) bool { return g.due.Sub(clock) > g.Interval()+clockTolerance }
+	now, later := g.ruler.cluster.Clocks()
+	wentBack := func(clock time.Time) bool { return g.due.Sub(clock) > g.interval+clockTolerance }
+	if wentBack(later) { // Both clocks say so: the stores have restarted with theirs set back.
+		g.moveTo(g.dueAfter(now.Add(-handover)), now)
+	}
+	if reached := earliest(g.ruler.reachedBy(g.spec.id), g.dueAfter(now)); reached.After(g.due) && now.Sub(g.due) > deadAfter {
+		g.moveTo(reached, now) // Another node has stood in.
+	}
+	horizon, why := g.ruler.horizon()
+	horizon = horizon.Add(g.offset)
 	switch {
-	case wentBack(later): // Both clocks say so: the stores have restarted with theirs set back.
-		g.begin(ctx)
-		return 0
 	case wentBack(now):
-		if err := g.ruler.clockProblem(); err != nil {
-			g.silent = false
-			g.conclude(ctx, err)
-		}
-		fallthrough
+		g.hold(ctx, cmp.Or(g.ruler.clockProblem(), why))
+		return holdPeriod
 	case now.Before(g.due):
-		return min(g.due.Sub(now), g.Interval(), handover)
+		// A group that was taken over shows and repeats its alerts without waiting to be due.
+		if !g.resumed() && g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx, earliest(g.due, horizon)) }) != nil {
+			g.hold(ctx, nil)
+		}
+		now, _ = g.ruler.cluster.Clocks()
+		return min(g.due.Sub(now), g.interval, handover)
+	case g.due.After(horizon) || g.isStale(horizon, why):
+		g.catchUpBy, g.repeats = time.Now().Add(catchUpTime), 0
+		if now.Sub(g.due) > deadAfter { // An election is over sooner.
+			g.joined = now
+			g.hold(ctx, why)
+		}
+		return holdPeriod
 	}
-	if slack := max(2*handover, g.Interval()); now.Sub(g.due) > slack {
-		next := g.dueAfter(now.Add(-slack))
-		g.ruler.metrics.missed.Add(float64(next.Sub(g.due)/g.Interval()) * float64(len(g.states)))
-		g.due = next
-	}
-	// Alertmanager hears only of the last of the evaluations that are made up for.
-	g.silent = g.due.Add(g.Interval()).Before(g.began)
-	began := time.Now()
-	err := g.evaluate(ctx)
-	cpuSeconds := g.release()
-	if ctx.Err() != nil {
+	if oldest := g.oldestUseful(now); g.due.Before(oldest) {
+		next := g.dueAfter(oldest)
+		g.ruler.metrics.missed.Add(float64(next.Sub(g.due)/g.interval) * float64(len(g.rules)))
+		g.moveTo(next, now)
 		return 0
 	}
-	g.conclude(ctx, err)
-	took := time.Since(began)
-	g.shown.Store(&snapshot{g.instance, now, took, cpuSeconds})
-	g.ruler.metrics.cpu.Add(cpuSeconds)
-	g.ruler.metrics.durations.Observe((now.Sub(g.due) + took).Seconds())
-	g.due = g.due.Add(g.Interval())
+	return g.attempt(ctx, now, horizon)
+}
+
+// isStale reports whether a group that has yet to be resumed would then wait at an earlier outage than the
+// last. The alerts of that time may since have ended, so it had better repeat those that were stored last.
+func (g *group) isStale(horizon time.Time, why error) bool {
+	return errors.Is(why, errBacklog) && !g.resumed() && horizon.Add(slack).Before(timeOf(g.ruler.cluster.View().Uptime.Began))
+}
+
+// oldestUseful returns the time before which evaluations are left out.
+func (g *group) oldestUseful(now time.Time) time.Time {
+	oldest := now.Add(-max(slack, g.interval))
+	if time.Now().After(g.catchUpBy) {
+		return oldest
+	}
+	unsealed := timeOf(g.ruler.cluster.View().Seal).Add(g.offset)
+	return earliest(oldest, latest(unsealed, now.Add(-longestCatchUp)))
+}
+
+// moveTo makes the group go on at another time. Others may have evaluated it until then, so it must be resumed.
+func (g *group) moveTo(due, now time.Time) {
+	g.due, g.joined, g.repeats = due, now, 0
+	for _, r := range g.rules {
+		r.phase = unknown
+	}
+}
+
+// attempt makes the evaluation that is due, and moves on unless that must be repeated.
+func (g *group) attempt(ctx context.Context, now, horizon time.Time) (wait time.Duration) {
+	began := time.Now()
+	e := &evaluation{group: g, at: g.due, quiet: !g.isNews(horizon), insist: g.repeats < maxRepeats, hurry: now.Sub(g.due) > max(g.interval, deadAfter)}
+	var err error
+	if e.hurry || !g.resumed() {
+		err = g.ruler.catchingUp.do(ctx, func() error { return e.run(ctx) })
+	} else {
+		err = e.run(ctx)
+	}
+	g.last = cost{now, time.Since(began), e.release()}
+	g.ruler.metrics.cpu.Add(g.last.cpuSeconds)
+	if err != nil && e.insist {
+		g.repeats++
+		g.catchUpBy = latest(g.catchUpBy, time.Now().Add(slack))
+		g.hold(ctx, err)
+		return holdPeriod
+	}
+	if err == nil {
+		g.repeats = 0
+	}
+	g.ruler.metrics.durations.Observe((now.Sub(g.due) + g.last.took).Seconds())
+	g.due, g.heldAt = g.due.Add(g.interval), time.Time{}
 	return 0
 }
 
-// replace carries the state over to a new spec.
-func (g *group) replace(s *spec) {
-	next := g.newInstance(s)
-	next.CopyState(g.Group)
-	g.install(next)
-	g.show()
-	if slices.ContainsFunc(g.states, func(r *ruleState) bool { return r.stored != nil }) {
-		g.evaluated = time.Time{} // What was read belongs to the old rules, so read it again.
-	}
+// isNews reports whether Alertmanager should hear of the evaluation that is due. It should not if another node
+// may have told it of a later one. None can have during an outage.
+func (g *group) isNews(horizon time.Time) bool {
+	u := g.ruler.cluster.View().Uptime
+	return !g.due.Add(g.interval).Before(earliest(g.joined, horizon)) || u.Aftermath(u.Through) && !g.due.Before(timeOf(u.Began))
 }
 
-// end marks the group's series as stale.
-func (g *group) end(ctx context.Context) {
-	empty := *g.spec
-	empty.Rules = nil
-	g.replace(&empty)
-	at, _ := g.ruler.Query.Clocks()
-	if afterLast := g.due.Add(time.Millisecond - g.Interval()); at.Before(afterLast) {
-		at = afterLast
+// hold tells Alertmanager that the group's alerts still fire, since it resolves one that is not repeated.
+// why, if not nil, is shown as every rule's error.
+func (g *group) hold(ctx context.Context, why error) {
+	if ctx.Err() != nil || time.Since(g.heldAt) < min(g.interval, resendDelay) {
+		return
 	}
-	g.Eval(ctx, at)
-}
-
-// evaluate runs the rules at g.due. Each keeps its own error; the one returned says why none could run.
-func (g *group) evaluate(ctx context.Context) error {
-	defer g.settle()
-	if g.due.Sub(g.evaluated) > g.Interval() { // Another node may have evaluated what this one did not.
-		if err := g.resume(ctx, g.due); err != nil {
-			return err
+	g.heldAt = time.Now()
+	g.recall(ctx)
+	for _, r := range g.rules {
+		if why != nil {
+			g.judge(r, why)
 		}
+		g.notify(ctx, r, r.firing)
 	}
-	for _, state := range g.states {
-		// Data that came late may have hidden an alert from the replay.
-		if state.stored != nil && g.replay(ctx, state, g.due, g.due) == nil {
-			state.stored = nil
-		}
-	}
-	g.Eval(ctx, g.due)
-	return nil
-}
-
-// conclude counts an evaluation, and notes which alerts fire. err, if any, is that of every rule.
-//
-// For a rule that has failed, it tells Alertmanager that the alerts of its last good evaluation still fire,
-// since Alertmanager resolves an alert that is not repeated.
-func (g *group) conclude(ctx context.Context, err error) {
-	g.ruler.metrics.evaluations.Add(float64(len(g.states)))
-	for _, state := range g.states {
-		if err != nil {
-			state.rule.SetHealth(prom.HealthBad)
-			state.rule.SetLastError(err)
-		}
-		if err := state.rule.LastError(); err != nil {
-			g.ruler.metrics.failures.Inc()
-			if _, onlyWriteFailed := errors.AsType[writeError](err); !onlyWriteFailed {
-				g.notify(ctx, state.query, state.firing...)
-				continue
-			}
-		}
-		g.evaluated = g.due
-		if rule, ok := state.rule.(*prom.AlertingRule); ok {
-			state.firing = slices.DeleteFunc(rule.ActiveAlerts(), func(a *prom.Alert) bool { return a.State != prom.StateFiring })
-			if g.silent {
-				markUnsent(rule)
-			}
-		}
-	}
-}
-
-func markUnsent(rule *prom.AlertingRule) {
-	rule.ForEachActiveAlert(func(a *prom.Alert) { a.LastSentAt = time.Time{} })
 }

@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -10,12 +11,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
-// Each query node asks the others whether they are ready, and which groups they have. A group's
-// owner is found by rendezvous hashing among the ready nodes that have it. Nodes need not agree:
-// one that cannot hear another evaluates that one's groups too.
+// Each query node asks the others whether they are ready, which groups they have, and how far they have got
+// with those that they evaluate. A group's owner is found by rendezvous hashing among the ready nodes that
+// have it. Nodes need not agree: one that cannot hear another evaluates that one's groups too.
 const (
 	methodHello = "rules/hello"
 	helloPeriod = time.Second
@@ -25,9 +25,17 @@ const (
 
 // A hello is both the request, which has only the version that the caller knows, and the reply.
 type hello struct {
-	Version uint64
-	Ready   bool     `json:",omitempty"`
-	IDs     []uint64 `json:",omitempty"` // left out if the caller knows this version
+	Version  uint64
+	Ready    bool                `json:",omitempty"`
+	IDs      []uint64            `json:",omitempty"` // left out if the caller knows this version
+	Progress map[uint64]progress `json:",omitempty"`
+	Drained  int64               `json:",omitempty"` // see backlog.drained
+}
+
+// progress is how far a node has got with a group.
+type progress struct {
+	Due     int64 // its next evaluation, in Unix milliseconds
+	Resumed bool  // it has the state of the group's alerts
 }
 
 // A member is another query node, as it was last heard.
@@ -36,20 +44,31 @@ type member struct {
 	heard time.Time
 }
 
-func (m *member) alive() bool { return time.Since(m.heard) < deadAfter }
+func (m member) alive() bool { return time.Since(m.heard) < deadAfter }
+
+// An assignment is the ruler's hold on a group that runs on this node.
+type assignment struct {
+	group   *group
+	stop    context.CancelFunc
+	spec    *spec     // the last that the group was given
+	dropped time.Time // when it left this node's files
+}
 
 func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 	var known hello
 	if err := decodeRequest(request, &known); err != nil {
 		return nil, err
 	}
+	reply := hello{Ready: r.cluster.Readiness() == nil, Progress: map[uint64]progress{}, Drained: r.backlog.drained()}
 	r.mu.Lock()
-	set := r.loaded
-	r.mu.Unlock()
-	reply := hello{Version: set.version, Ready: r.Query.Readiness() == nil}
-	if known.Version != set.version {
-		reply.IDs = set.ids
+	reply.Version = r.loaded.version
+	if known.Version != reply.Version {
+		reply.IDs = r.loaded.ids
 	}
+	for id, a := range r.groups {
+		reply.Progress[id] = a.group.shown.Load().progress
+	}
+	r.mu.Unlock()
 	return json.Marshal(reply)
 }
 
@@ -65,36 +84,108 @@ func decodeRequest(request []byte, into any) error {
 func (r *Ruler) greet(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, helloPeriod)
 	defer cancel()
-	members := map[string]*member{}
+	names := r.cluster.others()
+	heard := make([]member, len(names))
 	var calls sync.WaitGroup
-	for _, node := range r.Topology().WithRole(topology.Query) {
-		peer := r.Peers.Get(node.Name)
-		if node.Name == r.Name || peer == nil {
-			continue
-		}
-		m := r.members[node.Name]
-		if m == nil {
-			m = new(member)
-		}
-		members[node.Name] = m
+	for i, name := range names {
+		m := &heard[i]
+		*m = r.members[name] // Only this goroutine changes the map.
 		calls.Go(func() {
 			request, _ := json.Marshal(hello{Version: m.Version}) // Numbers always marshal.
 			var reply hello
-			if b, err := peer.Call(ctx, methodHello, request); err != nil || json.Unmarshal(b, &reply) != nil {
+			if b, err := r.cluster.call(ctx, name, methodHello, request); err != nil || json.Unmarshal(b, &reply) != nil {
 				return
 			}
 			if reply.Version == m.Version {
 				reply.IDs = m.IDs
 			}
-			m.hello, m.heard = reply, time.Now()
+			*m = member{reply, time.Now()}
+			r.backlog.follow(r.cluster.View(), reply.Drained)
 		})
 	}
 	calls.Wait()
-	r.members = members
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.members = map[string]member{}
+	for i, name := range names {
+		r.members[name] = heard[i]
+	}
+}
+
+// live returns the other query nodes that have been heard lately. The caller holds mu.
+func (r *Ruler) live() map[string]member {
+	live := maps.Clone(r.members)
+	maps.DeleteFunc(live, func(_ string, m member) bool { return !m.alive() })
+	return live
+}
+
+// assign starts, changes and stops groups, so that this node runs those that it owns.
+func (r *Ruler) assign(ctx context.Context) {
+	ready := r.cluster.Readiness() == nil
+	now, _ := r.cluster.Clocks()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	live, oldest := r.live(), now
+	r.noteProgress(live)
+	for id, a := range r.groups {
+		s := r.loaded.specs[id]
+		if s != nil {
+			a.dropped = time.Time{}
+			a.give(s)
+		} else if a.dropped.IsZero() {
+			a.dropped = time.Now()
+		}
+		own := a.group.shown.Load().progress
+		oldest = earliest(oldest, timeOf(own.Due))
+		owner := r.owner(id, live, ready && s != nil)
+		// A group stays until its owner has its alerts and has caught up. That may never be.
+		theirs := live[owner].Progress[id]
+		relieved := theirs.Resumed && theirs.Due >= own.Due-deadAfter.Milliseconds()
+		switch {
+		case s == nil && owner == "":
+			a.give(nil)
+			delete(r.groups, id)
+		case s == nil && time.Since(a.dropped) < deadAfter:
+			// The other nodes are probably about to drop the group too, and then this node must mark
+			// its series as stale.
+		case relieved:
+			a.stop()
+			delete(r.groups, id)
+		}
+	}
+	for id, s := range r.loaded.specs {
+		if r.groups[id] == nil && r.owner(id, live, ready) == r.config.Name {
+			r.groups[id] = r.startGroup(ctx, s, r.reached[id])
+		}
+	}
+	r.metrics.groups.Set(float64(len(r.groups)))
+	r.metrics.behind.Set(now.Sub(oldest).Seconds())
+}
+
+// noteProgress brings reached up to date. What a node said outlasts it, for whoever takes its place.
+func (r *Ruler) noteProgress(live map[string]member) {
+	heard := map[uint64]time.Time{}
+	for id, a := range r.groups {
+		heard[id] = timeOf(a.group.shown.Load().progress.Due)
+	}
+	for _, m := range live {
+		for id, p := range m.Progress {
+			heard[id] = latest(heard[id], timeOf(p.Due))
+		}
+	}
+	maps.Copy(r.reached, heard)
+	maps.DeleteFunc(r.reached, func(id uint64, _ time.Time) bool { return r.loaded.specs[id] == nil })
+}
+
+// reachedBy returns a group's next evaluation on the node that has got furthest with it, or zero if that is not known.
+func (r *Ruler) reachedBy(id uint64) time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.reached[id]
 }
 
 // owner returns the node that should evaluate a group, or "" if none can. It counts this node if self is set.
-func (r *Ruler) owner(id uint64, self bool) (owner string) {
+func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner string) {
 	var best uint64
 	consider := func(name string) {
 		var d xxhash.Digest
@@ -105,13 +196,36 @@ func (r *Ruler) owner(id uint64, self bool) (owner string) {
 		}
 	}
 	if self {
-		consider(r.Name)
+		consider(r.config.Name)
 	}
-	for _, name := range r.live {
-		m := r.members[name]
+	for name, m := range live {
 		if _, has := slices.BinarySearch(m.IDs, id); has && m.Ready {
 			consider(name)
 		}
 	}
 	return owner
+}
+
+// startGroup begins to evaluate a group. reached is its next evaluation, or zero if no node has told.
+func (r *Ruler) startGroup(ctx context.Context, s *spec, reached time.Time) *assignment {
+	g := newGroup(r, s, reached)
+	ctx, stop := context.WithCancel(ctx)
+	r.running.Go(func() {
+		defer stop()
+		g.run(ctx)
+	})
+	return &assignment{group: g, stop: stop, spec: s}
+}
+
+// give hands the group a new spec. nil says that the group no longer exists on any node.
+func (a *assignment) give(s *spec) {
+	if s == a.spec {
+		return
+	}
+	a.spec = s
+	select {
+	case <-a.group.changes:
+	default:
+	}
+	a.group.changes <- s
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
-// retainedShare is the part of a node's pool, one in so many, that all its groups may keep between evaluations.
-const retainedShare = 3
+// keptShare is the part of a node's pool, one in so many, that all its groups may keep between evaluations.
+const keptShare = 3
 
 // A footprint estimates what Prometheus's library keeps for one sample of a rule's result.
 type footprint struct {
@@ -43,60 +43,51 @@ func footprintOf(rule prom.Rule) footprint {
 	return f
 }
 
-// A retention is the memory that one group keeps between evaluations. The library cannot undo an
+// ofResult estimates what a rule keeps of a result.
+func (f footprint) ofResult(result promql.Vector) (size int64) {
+	for _, s := range result {
+		size += f.of(s.Metric.ByteSize())
+	}
+	return size
+}
+
+// A memory is what one group keeps between evaluations. The library cannot undo an
 // evaluation, so the memory for a result is reserved before the library sees it, by an estimate. Afterwards
 // settle counts what was really kept. If that is more than can be reserved, the group owes the rest, and
 // takes no result but an empty one until it has paid.
-type retention struct {
+type memory struct {
 	ruler   *Ruler
 	account *budget.Account // a scope of the ruler's
 
-	states []*ruleState // in the order of the rules; it changes only between evaluations
-
-	mu     sync.Mutex // guards needed and the rules' bytes, while rules run at once
+	mu     sync.Mutex // guards needed, while rules run at once
 	needed int64      // the sum of the rules' bytes
 }
 
-// admit reserves what the rules with this query will keep of its result, beyond what they keep already.
-func (m *retention) admit(query string, result promql.Vector) error {
-	var labelBytes int64
-	for _, s := range result {
-		labelBytes += int64(s.Metric.ByteSize())
+// admit reserves what a rule needs to keep so many bytes, beyond what it keeps already.
+func (m *memory) admit(r *rule, size int64) error {
+	if size == 0 {
+		r.admitted = 0
+		return nil
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	estimate := func(r *ruleState) int64 {
-		return int64(len(result))*r.footprint.fixed + labelBytes*r.footprint.labelCopies
-	}
-	var growth int64
-	for _, r := range m.states {
-		if r.query == query {
-			growth += max(0, estimate(r)-r.bytes)
-		}
-	}
-	if len(result) > 0 {
-		if err := m.reserve(m.needed + growth); err != nil {
-			return err
-		}
+	growth := max(0, size-r.bytes)
+	if err := m.reserve(m.needed + growth); err != nil {
+		return err
 	}
 	m.needed += growth
-	for _, r := range m.states {
-		if r.query == query {
-			r.resultBytes = estimate(r)
-			r.bytes = max(r.bytes, r.resultBytes)
-		}
-	}
+	r.bytes, r.admitted = r.bytes+growth, size
 	return nil
 }
 
 // reserve brings the account up to total bytes. Large groups leave the last eighth of the quota to small
 // ones, so that a flood of alerts in one does not stop them all.
-func (m *retention) reserve(total int64) error {
+func (m *memory) reserve(total int64) error {
 	more := total - m.account.Held()
 	if more <= 0 {
 		return nil
 	}
-	all, quota := m.ruler.retained, m.ruler.Pool.Size()/retainedShare
+	all, quota := m.ruler.kept, m.ruler.config.Pool.Size()/keptShare
 	err := budget.ErrOverQuota
 	if total <= quota/128 || all.Spare()-more >= quota/8 {
 		err = m.account.Reserve(more)
@@ -104,38 +95,42 @@ func (m *retention) reserve(total int64) error {
 	if errors.Is(err, budget.ErrOverQuota) {
 		return failure.New(failure.Execution,
 			"the group's alerts and series need %s of memory, but other groups hold %s of the %s that %s allows them all: aggregate in the rule, add query nodes, or raise --memory-limit",
-			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(all.Held()-m.account.Held())), humanize.IBytes(uint64(quota)), m.ruler.Name)
+			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(all.Held()-m.account.Held())), humanize.IBytes(uint64(quota)), m.ruler.config.Name)
 	}
 	return err
 }
 
 // settle makes the account hold what the rules keep. No evaluation may be running.
-func (m *retention) settle() {
+func (m *memory) settle(rules []*rule) {
 	m.needed = 0
-	for _, r := range m.states {
-		kept := max(r.resultBytes, r.alertBytes())
-		if r.rule.LastError() != nil {
-			kept = max(kept, r.bytes) // It still has the series and the alerts of its last good evaluation.
-		}
-		r.bytes = kept
-		m.needed += kept
+	for _, r := range rules {
+		r.bytes = max(r.admitted, r.kept())
+		m.needed += r.bytes
 	}
 	m.account.Release(max(0, m.account.Held()-m.needed))
 	_ = m.reserve(m.needed) // If it fails, admit asks again.
 }
 
-// alertBytes counts the alerts of a rule, among them those that are resolved or only kept firing.
-func (r *ruleState) alertBytes() (size int64) {
-	if rule, ok := r.rule.(*prom.AlertingRule); ok {
-		rule.ForEachActiveAlert(func(a *prom.Alert) {
+// kept counts a rule's series and alerts, among them those that are resolved or only kept firing.
+func (r *rule) kept() int64 {
+	var series, firing, active int64
+	for _, s := range r.series {
+		series += seriesFootprint.of(s.ByteSize())
+	}
+	for _, a := range r.firing {
+		firing += alertFootprint.of(a.Labels.ByteSize())
+	}
+	if r.alerting != nil {
+		r.alerting.ForEachActiveAlert(func(a *prom.Alert) {
 			f := alertFootprint
 			if a.State == prom.StateInactive {
 				f = resolvedFootprint
 			}
-			size += f.of(a.Labels.ByteSize()) + int64(a.Annotations.ByteSize())
+			active += f.of(a.Labels.ByteSize()) + int64(a.Annotations.ByteSize())
 		})
 	}
-	return max(size, r.stored.bytes())
+	// An alert's footprint covers the other three.
+	return max(active, series, firing, r.stored.bytes())
 }
 
 func (all storedAlerts) bytes() (size int64) {

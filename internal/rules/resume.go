@@ -3,12 +3,15 @@ package rules
 import (
 	"context"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -27,122 +30,200 @@ type storedAlert struct {
 // storedAlerts are by the hash of their labels.
 type storedAlerts map[uint64]storedAlert
 
-// resume gives the group the state that it would have just before its evaluation at next, if this node
-// had evaluated it all along.
+func (g *group) resumed() bool {
+	return !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.phase < replayed })
+}
+
+// resume gives each rule the state that it would have just before the evaluation that is due, if this
+// node had evaluated it all along. It reads nothing later than until. A rule that cannot be resumed
+// shows why, keeps its alerts firing, and holds up no other. The error says that the cluster was out of reach.
 //
 // The stored series say which alerts were active, and since when. They lack the annotations, and the
 // time at which keep_firing_for began to count. So the last evaluations are replayed, without writing
-// or notifying. That also tells Prometheus's library which series it must mark as stale if they
-// vanish.
-func (g *group) resume(ctx context.Context, next time.Time) error {
-	select {
-	case g.ruler.resumes <- struct{}{}:
-		defer func() { <-g.ruler.resumes }()
-	case <-ctx.Done():
-		return ctx.Err()
+// or notifying. That also tells which series must be marked as stale if they vanish.
+func (g *group) resume(ctx context.Context, until time.Time) error {
+	if g.resumed() {
+		return nil
 	}
-	stored, last, err := g.readAlerts(ctx, next)
-	switch {
-	case failure.KindOf(err) == failure.Execution: // It would fail again.
-		g.ruler.Logger.Warn("a group's alerts start over, since their state cannot be read", "file", g.File(), "group", g.Name(), "err", err)
-	case err != nil:
-		return err
+	if until.Before(g.due.Add(-g.interval)) {
+		return errStalled
 	}
-	if err := g.reserve(stored.bytes()); err != nil {
-		g.passOn(ctx, stored)
-		return err
+	stored, last, err := g.readAlerts(ctx, g.due.Add(-time.Millisecond), max(outageTolerance, 2*g.interval), true)
+	if failure.KindOf(err) == failure.Execution { // It would fail again.
+		g.logger.Warn("a group's alerts start over, since their state cannot be read", "err", err)
+		err = nil
 	}
-	defer g.settle()
-	silent := g.silent
-	fresh := g.newInstance(g.spec)
-	fresh.silent, fresh.readOnly = true, true
-	defer func() { fresh.silent, fresh.readOnly = silent, false }()
-	g.install(fresh)
-
-	for _, state := range g.states {
-		state.stored = nil
-		rule, ok := state.rule.(*prom.AlertingRule)
-		if !ok {
-			continue
-		}
-		own := stored.of(rule, next.Sub(last)-g.Interval())
-		if len(own) == 0 {
-			continue
-		}
-		state.inherit(own, rule.HoldDuration())
-		steps := (rule.KeepFiringFor() + g.Interval() - 1) / g.Interval()
-		for at := last.Add(-steps * g.Interval()); !at.After(last); at = at.Add(g.Interval()) {
-			if err := g.replay(ctx, state, at, next); err != nil {
-				break // conclude holds the alerts until the rule works again.
-			}
-			g.release()
+	errs := make([]error, len(g.rules))
+	var running sync.WaitGroup
+	for i, r := range g.rules {
+		switch {
+		case r.phase >= replayed:
+		case r.alerting == nil:
+			running.Go(func() { errs[i] = g.resumeRecording(ctx, r) })
+		case err != nil:
+			errs[i] = err
+		default:
+			running.Go(func() { errs[i] = g.resumeAlerting(ctx, r, stored, last) })
 		}
 	}
-	g.Eval(ctx, last)
-	g.release()
-	for _, state := range g.states {
-		if rule, ok := state.rule.(*prom.AlertingRule); ok {
-			state.stored.correct(rule, next)
-			markUnsent(rule)
+	running.Wait()
+	for i, r := range g.rules {
+		if errs[i] != nil && ctx.Err() == nil {
+			g.judge(r, errs[i])
+			g.notify(ctx, r, r.firing)
 		}
 	}
-	g.evaluated = next.Add(-g.Interval())
-	g.show()
+	if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
+		return errs[i]
+	}
 	return nil
 }
 
-// readAlerts returns the alerts that were active at the group's last evaluation before next, and the time of that evaluation.
-func (g *group) readAlerts(ctx context.Context, next time.Time) (_ storedAlerts, last time.Time, _ error) {
+func (g *group) resumeRecording(ctx context.Context, r *rule) error {
+	e := &evaluation{group: g, at: g.due, hurry: true}
+	defer e.release()
+	result, err := e.eval(ctx, r, g.due.Add(-g.interval))
+	if outOfReach(err) {
+		return err
+	}
+	r.series.add(seriesOf(result))
+	r.phase = replayed
+	return nil
+}
+
+// resumeAlerting resumes a rule from what was stored at last, when the group was last evaluated.
+func (g *group) resumeAlerting(ctx context.Context, r *rule, all storedAlerts, last time.Time) error {
+	own := all.of(r.alerting, g.due.Sub(last)-g.interval)
+	if err := g.adopt(ctx, r, own); err != nil {
+		return err
+	}
+	r.alerting = newRule(&g.ruler.config, g.spec, r.text).alerting
+	r.Rule, r.stored = r.alerting, own
+	if len(own) > 0 {
+		e := &evaluation{group: g, at: g.due, hurry: true}
+		// The last is replayed twice: only once the alerts have their history does it give the series that were stored.
+		for steps := (r.alerting.KeepFiringFor() + g.interval - 1) / g.interval; steps >= -1; steps-- {
+			result, err := e.replay(ctx, r, last.Add(-max(steps, 0)*g.interval))
+			if steps < 0 {
+				r.series.add(seriesOf(result))
+			}
+			e.release()
+			if outOfReach(err) {
+				return err
+			}
+			if err != nil {
+				break // The rule holds its alerts until it works again.
+			}
+		}
+		r.SetEvaluationTimestamp(last)
+	}
+	r.phase = replayed
+	return nil
+}
+
+// adopt counts stored alerts as those of a rule's last good evaluation. If there is no room to keep them, it
+// tells Alertmanager that they still fire.
+func (g *group) adopt(ctx context.Context, r *rule, stored storedAlerts) error {
+	annotations := map[uint64]labels.Labels{}
+	for _, known := range r.firing {
+		annotations[known.Labels.Hash()] = known.Annotations
+	}
+	var firing []*prom.Alert
+	for hash, alert := range stored {
+		if alert.firing {
+			firing = append(firing, &prom.Alert{
+				State: prom.StateFiring, Labels: alert.labels, Annotations: annotations[hash],
+				ActiveAt: alert.activeAt, FiredAt: alert.activeAt.Add(r.alerting.HoldDuration()),
+			})
+		}
+	}
+	if err := g.memory.admit(r, stored.bytes()); err != nil {
+		g.notify(ctx, r, firing)
+		return err
+	}
+	r.phase, r.firing = recalled, firing
+	return nil
+}
+
+// recall finds out which alerts fire, for rules that cannot be resumed yet. It needs no quorum: it reads what
+// any one replica of each shard can vouch for. That is the present or, near the seal, only what is sealed.
+func (g *group) recall(ctx context.Context) {
+	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.alerting != nil && r.phase == unknown }) {
+		return
+	}
+	v := g.ruler.cluster.View()
+	heard, sealed := timeOf(v.Heard).Add(g.offset), timeOf(v.Seal).Add(g.offset)
+	reach := 2*g.interval + g.offset + slack
+	if v.Uptime.Aftermath(v.Uptime.Through) {
+		reach += heard.Sub(timeOf(v.Uptime.Since))
+	}
+	stored, _, err := g.readAlerts(ctx, heard, reach, false)
+	if err != nil && heard.Sub(sealed) < 2*reach {
+		stored, _, err = g.readAlerts(ctx, sealed, reach, false)
+	}
+	for _, r := range g.rules {
+		if err == nil && r.alerting != nil && r.phase == unknown {
+			_ = g.adopt(ctx, r, stored.of(r.alerting, 0)) // Without room, it is recalled again.
+		}
+	}
+}
+
+// readAlerts returns the alerts that were active at the group's last evaluation within reach before until,
+// and the time of that evaluation. It reads only those of rules that are not resumed.
+func (g *group) readAlerts(ctx context.Context, until time.Time, reach time.Duration, strong bool) (_ storedAlerts, last time.Time, _ error) {
 	var names []string
-	for _, rule := range g.AlertingRules() {
-		names = append(names, regexp.QuoteMeta(rule.Name()))
+	for _, r := range g.rules {
+		if r.alerting != nil && r.phase < replayed {
+			names = append(names, regexp.QuoteMeta(r.Name()))
+		}
 	}
-	previous := next.Add(-g.Interval())
 	if len(names) == 0 {
-		return nil, previous, nil
+		return nil, last, nil
 	}
-	defer g.release()
-	end := next.Add(-g.QueryOffset())
-	matrix, err := g.samples(ctx, end.Add(-max(outageTolerance, 2*g.Interval())), end.Add(-time.Millisecond),
+	account := g.ruler.config.Pool.Open()
+	defer account.Close()
+	end := until.Add(-g.offset)
+	matrix, err := g.ruler.cluster.samples(ctx, end.Add(-reach), end, strong, account,
 		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, alertsMetric+"|"+activeAtMetric),
 		labels.MustNewMatcher(labels.MatchRegexp, labels.AlertName, strings.Join(names, "|")))
-	alerts := storedAlerts{}
+	// An alert on ALERTS has a label alertstate of its own. ALERTS overwrites it, so only the other series has it.
+	without := func(series labels.Labels, names ...string) labels.Labels {
+		return labels.NewBuilder(series).Del(names...).Labels()
+	}
+	alerts, firing := storedAlerts{}, map[uint64]bool{}
 	for _, s := range matrix {
 		if len(s.Floats) == 0 || value.IsStaleNaN(s.Floats[len(s.Floats)-1].F) {
 			continue
 		}
 		newest := s.Floats[len(s.Floats)-1]
-		at := time.UnixMilli(newest.T).Add(g.QueryOffset()).UTC()
+		at := timeOf(newest.T).Add(g.offset)
 		if !g.dueAfter(at.Add(-time.Millisecond)).Equal(at) {
 			continue // Another group, with an alert of the same name, wrote it.
 		}
-		own := labels.NewBuilder(s.Metric).Del(model.MetricNameLabel, "alertstate").Labels()
-		alert := alerts[own.Hash()]
-		if alert.labels = own; s.Metric.Get(model.MetricNameLabel) == activeAtMetric {
-			alert.activeAt = time.Unix(int64(newest.F), 0).UTC()
-		} else if s.Metric.Get("alertstate") == prom.StateFiring.String() {
-			alert.firing = true
-		}
-		if alerts[own.Hash()] = alert; at.After(last) {
-			last = at
+		last = latest(last, at)
+		if own := without(s.Metric, model.MetricNameLabel); s.Metric.Get(model.MetricNameLabel) == activeAtMetric {
+			alerts[own.Hash()] = storedAlert{labels: own, activeAt: time.Unix(int64(newest.F), 0).UTC()}
+		} else if own.Get(stateLabel) == prom.StateFiring.String() {
+			firing[without(own, stateLabel).Hash()] = true
 		}
 	}
-	if last.IsZero() {
-		last = previous
+	for hash, alert := range alerts {
+		alert.firing = firing[without(alert.labels, stateLabel).Hash()]
+		alerts[hash] = alert
 	}
 	return alerts, last, err
 }
 
-// of returns the alerts of one rule. The outage, in which nobody evaluated it, does not count toward its `for`.
-func (all storedAlerts) of(rule *prom.AlertingRule, outage time.Duration) storedAlerts {
+// of returns the alerts of one rule. The gap, in which nobody evaluated it, does not count toward its `for`.
+func (all storedAlerts) of(rule *prom.AlertingRule, gap time.Duration) storedAlerts {
 	own := storedAlerts{}
 	for hash, alert := range all {
-		ok := alert.labels.Get(labels.AlertName) == rule.Name() && !alert.activeAt.IsZero()
+		ok := alert.labels.Get(labels.AlertName) == rule.Name()
 		rule.Labels().Range(func(l labels.Label) {
 			ok = ok && (strings.Contains(l.Value, "{{") || alert.labels.Get(l.Name) == l.Value)
 		})
 		if !alert.firing {
-			alert.activeAt = alert.activeAt.Add(outage)
+			alert.activeAt = alert.activeAt.Add(gap)
 		}
 		if ok {
 			own[hash] = alert
@@ -151,52 +232,21 @@ func (all storedAlerts) of(rule *prom.AlertingRule, outage time.Duration) stored
 	return own
 }
 
-// passOn tells Alertmanager that the stored alerts still fire, for a group that has no room to take them over.
-func (g *group) passOn(ctx context.Context, stored storedAlerts) {
-	for _, state := range g.states {
-		if rule, ok := state.rule.(*prom.AlertingRule); ok && len(state.firing) == 0 { // conclude repeats the others.
-			var passing ruleState
-			passing.inherit(stored.of(rule, 0), rule.HoldDuration())
-			g.notify(ctx, state.query, passing.firing...)
-		}
-	}
-}
-
-// inherit counts the stored alerts as those of the rule's last good evaluation. hold is its `for`.
-func (r *ruleState) inherit(stored storedAlerts, hold time.Duration) {
-	annotations := map[uint64]labels.Labels{}
-	for _, known := range r.firing {
-		annotations[known.Labels.Hash()] = known.Annotations
-	}
-	r.stored, r.firing = stored, nil
-	for hash, alert := range stored {
-		if alert.firing {
-			r.firing = append(r.firing, &prom.Alert{Labels: alert.labels, Annotations: annotations[hash], FiredAt: alert.activeAt.Add(hold)})
-		}
-	}
-}
-
-// replay evaluates one alerting rule, and neither writes nor notifies.
-func (g *group) replay(ctx context.Context, state *ruleState, at, next time.Time) error {
-	rule := state.rule.(*prom.AlertingRule)
-	_, err := rule.Eval(ctx, g.QueryOffset(), at, g.query, g.ruler.ExternalURL, g.Limit())
-	state.stored.correct(rule, next)
-	return err
-}
-
-// correct gives each alert that a replay has found the history that was stored for it. An alert with
-// no stored history becomes active at next.
-func (all storedAlerts) correct(rule *prom.AlertingRule, next time.Time) {
-	rule.ForEachActiveAlert(func(a *prom.Alert) {
-		stored, ok := all[a.Labels.Hash()]
+// replay evaluates an alerting rule, and then gives each alert the history that was stored for it. An alert
+// with no stored history becomes active with this evaluation.
+func (e *evaluation) replay(ctx context.Context, r *rule, at time.Time) (promql.Vector, error) {
+	result, err := e.eval(ctx, r, at)
+	r.alerting.ForEachActiveAlert(func(a *prom.Alert) {
+		stored, ok := r.stored[a.Labels.Hash()]
 		switch {
 		case a.State == prom.StateInactive:
 		case !ok:
-			a.State, a.ActiveAt, a.FiredAt = prom.StatePending, next, time.Time{}
+			a.State, a.ActiveAt, a.FiredAt = prom.StatePending, e.at, time.Time{}
 		case stored.firing:
-			a.State, a.ActiveAt, a.FiredAt = prom.StateFiring, stored.activeAt, stored.activeAt.Add(rule.HoldDuration())
+			a.State, a.ActiveAt, a.FiredAt = prom.StateFiring, stored.activeAt, stored.activeAt.Add(r.alerting.HoldDuration())
 		default:
 			a.State, a.ActiveAt, a.FiredAt = prom.StatePending, stored.activeAt, time.Time{}
 		}
 	})
+	return result, err
 }

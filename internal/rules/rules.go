@@ -2,8 +2,11 @@
 //
 // Every group is evaluated by at least one live query node that has it. The times at which a group
 // is evaluated depend only on the group, so two nodes that both evaluate it for a while write the same
-// samples, which count once. No node holds state that matters: whoever takes over a group
-// rebuilds its alerts from the series that the last owner wrote. A failed evaluation never resolves an alert.
+// samples, which count once. No node holds state that matters: whoever takes over a group goes on from
+// where it had got to, and rebuilds its alerts from the series that the last owner wrote.
+//
+// An alert ends only when the data says so. While its rule fails, or waits for samples that the cluster
+// could not take, Alertmanager is told that it still fires.
 //
 // The node's wall clock and the shards' clock may disagree. A rule is evaluated only once the earlier has
 // reached its time, since a result from the future would be stored for good. An alert is valid from the
@@ -13,23 +16,24 @@
 // This package decides where and when:
 //
 //	files.go     which groups there are
-//	members.go   which node evaluates each
-//	group.go     one group's evaluations
+//	members.go   which node evaluates each, and how far it has got
+//	backlog.go   how far rules may read, during and after an outage
+//	group.go     when a group is evaluated
+//	evaluate.go  one evaluation
 //	batches.go   which of its rules may run at once
 //	resume.go    taking over from another node
-//	cluster.go   the reads and writes of a rule
+//	retire.go    the end of series whose rule is gone
+//	cluster.go   all that leaves the node: reads, writes, alerts and calls
 //	memory.go    the budget for what groups keep between evaluations
 //	status.go    the state of all groups, from all nodes
 package rules
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/url"
-	"slices"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -37,7 +41,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/notifier"
 	"github.com/prometheus/prometheus/promql/parser"
-	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -55,11 +58,15 @@ type Options struct {
 	ExternalURL   *url.URL      // where an alert's link leads
 }
 
-// Check says what is wrong with the options or the rule files, if anything.
-func (o Options) Check(p parser.Parser) error {
-	_, badFile := (&files{patterns: o.Files, parser: p, logger: slog.New(slog.DiscardHandler)}).loadIfChanged()
-	_, badURL := parseURLs(o.Alertmanagers)
-	return errors.Join(badFile, badURL)
+// Check says what is wrong with the options, if anything. It does not read the files, since a bad one stops nothing.
+func (o Options) Check() error {
+	for _, pattern := range o.Files {
+		if _, err := filepath.Glob(pattern); err != nil {
+			return fmt.Errorf("--rule-files %s: %w", pattern, err)
+		}
+	}
+	_, err := parseURLs(o.Alertmanagers)
+	return err
 }
 
 // Config is what Start needs.
@@ -81,37 +88,38 @@ type Config struct {
 const (
 	// maxQueries bounds the rules that a node evaluates at once.
 	maxQueries = 1024
-	// maxResumes bounds the groups that it takes over at once.
-	maxResumes = 32
+	// maxCatchingUp bounds the groups that it takes over, or evaluates for a time long past, at once.
+	maxCatchingUp = 32
 	// clockTolerance is how far apart two clocks may be before that counts as a jump.
 	clockTolerance = 5 * time.Second
 )
 
 // A Ruler evaluates one query node's share of the groups.
 type Ruler struct {
-	Config
-	notifier         *notifier.Manager
-	metrics          metrics
-	queries, resumes chan struct{}   // semaphores
-	retained         *budget.Account // what all groups keep between evaluations
-	files            files
-	members          map[string]*member // the other query nodes; only run uses it
+	config              Config
+	cluster             cluster
+	notifier            *notifier.Manager
+	metrics             metrics
+	queries, catchingUp semaphore
+	kept                *budget.Account // what all groups keep between evaluations
+	backlog             backlog
+	files               files // only run uses it
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
 	mu      sync.Mutex
 	loaded  *ruleSet
-	problem error // why the files on disk are not the ones loaded
-	live    []string
-	groups  map[uint64]*group // those that this node evaluates, by id
+	members map[string]member // the other query nodes
+	groups  map[uint64]*assignment
+	reached map[uint64]time.Time // by group, its next evaluation as last heard from any node that had it
 }
 
 type metrics struct {
-	evaluations, failures, missed, cpu prometheus.Counter
-	groups, filesBad                   prometheus.Gauge
-	durations                          prometheus.Histogram
-	library                            *prom.Metrics // not exported: it has ten series for each group
+	evaluations, missed, cpu     prometheus.Counter
+	failures                     *prometheus.CounterVec
+	groups, filesRefused, behind prometheus.Gauge
+	durations                    prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -119,42 +127,53 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return m.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return m.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
 	return metrics{
 		evaluations: counter("fanout_rule_evaluations_total", "Evaluations of single rules."),
-		failures:    counter("fanout_rule_evaluation_failures_total", "Evaluations whose query or write failed."),
 		missed:      counter("fanout_rule_evaluations_missed_total", "Evaluations that were left out because their group was late."),
 		cpu:         counter("fanout_rule_cpu_seconds_total", "The stores' price for the rules' queries."),
-		groups:      m.NewGauge(prometheus.GaugeOpts{Name: "fanout_rule_groups", Help: "Groups that this node evaluates."}),
-		filesBad:    m.NewGauge(prometheus.GaugeOpts{Name: "fanout_rule_files_refused", Help: "1 while the rule files on disk are refused, and older rules go on."}),
+		failures: m.NewCounterVec(prometheus.CounterOpts{
+			Name: "fanout_rule_evaluation_failures_total", Help: "Evaluations whose query or write failed. A group is listed from its first failure.",
+		}, []string{"file", "group"}),
+		groups:       gauge("fanout_rule_groups", "Groups that this node evaluates."),
+		filesRefused: gauge("fanout_rule_files_refused", "Rule files that are refused as they are on disk."),
+		behind:       gauge("fanout_rule_behind_seconds", "How long ago the oldest evaluation that this node still owes was due."),
 		durations: m.NewHistogram(prometheus.HistogramOpts{
 			Name: "fanout_rule_group_duration_seconds", Help: "Time from when a group's evaluation was due until it had ended.",
 			Buckets: []float64{.1, .25, .5, 1, 2, 5, 15, 60},
 		}),
-		library: prom.NewGroupMetrics(nil),
 	}
 }
 
-// Start loads the rule files, and follows them from then on. It fails if they are bad.
-func Start(config Config) (r *Ruler, err error) {
-	r = &Ruler{
-		Config: config, metrics: newMetrics(config.Registerer),
-		queries: make(chan struct{}, maxQueries), resumes: make(chan struct{}, maxResumes),
-		retained: config.Pool.Open().WithQuota(config.Pool.Size() / retainedShare),
-		files:    files{patterns: config.Files, parser: config.Parser, logger: config.Logger},
-		members:  map[string]*member{}, groups: map[uint64]*group{},
-	}
-	if r.loaded, err = r.files.loadIfChanged(); err != nil {
+// Start loads the rule files, and follows them from then on.
+func Start(config Config) (*Ruler, error) {
+	alertmanagers, err := startNotifier(config)
+	if err != nil {
 		return nil, err
 	}
-	if r.notifier, err = startNotifier(config); err != nil {
-		return nil, err
-	}
+	r := start(config, node{config.Query, config, alertmanagers})
+	r.notifier = alertmanagers
 	config.Server.Handle(methodHello, r.serveHello)
 	config.Server.Handle(methodStatus, r.serveStatus)
+	return r, nil
+}
+
+func start(config Config, c cluster) *Ruler {
+	r := &Ruler{
+		config: config, cluster: c, metrics: newMetrics(config.Registerer),
+		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp),
+		kept:   config.Pool.Open().WithQuota(config.Pool.Size() / keptShare),
+		files:  files{patterns: config.Files, parser: config.Parser, logger: config.Logger},
+		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{},
+	}
+	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure
+	r.reload()
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(func() { r.run(ctx) })
-	return r, nil
+	return r
 }
 
 // Close stops all groups. The other nodes take them over.
@@ -168,6 +187,7 @@ func (r *Ruler) run(ctx context.Context) {
 	for tick := time.Tick(helloPeriod); ctx.Err() == nil; {
 		r.reload()
 		r.greet(ctx)
+		_, _ = r.horizon() // so that a wait ends on time even if no group is due
 		r.assign(ctx)
 		select {
 		case <-tick:
@@ -177,66 +197,64 @@ func (r *Ruler) run(ctx context.Context) {
 }
 
 func (r *Ruler) reload() {
-	set, err := r.files.loadIfChanged()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch {
-	case err != nil:
-		r.Logger.Error("the rule files are refused, and the old rules go on", "err", err)
-		r.problem = err
-		r.metrics.filesBad.Set(1)
-	case set != nil:
-		r.Logger.Info("loaded the rule files", "groups", len(set.specs))
-		r.loaded, r.problem = set, nil
-		r.metrics.filesBad.Set(0)
+	if set := r.files.loadIfChanged(); set != nil {
+		r.metrics.filesRefused.Set(float64(len(set.refused)))
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.loaded = set
 	}
+}
+
+// horizon returns the latest time at which a rule may read, and why it may not read later.
+func (r *Ruler) horizon() (time.Time, error) {
+	now, _ := r.cluster.Clocks()
+	return r.backlog.horizon(r.cluster.View(), now, r.cluster.Settings().LateWindow)
 }
 
 // clockProblem returns an error while the wall clock and the shards' clock disagree.
 func (r *Ruler) clockProblem() error {
-	if earlier, later := r.Query.Clocks(); later.Sub(earlier) > clockTolerance {
+	if earlier, later := r.cluster.Clocks(); later.Sub(earlier) > clockTolerance {
 		return fmt.Errorf("the wall clock of %s and the shards' clocks are %s apart, and rules go by the earlier: "+
-			"set the wall clock right or, if it is right and ahead, run `fanout settings --confirm-gap`; if it is right and behind, restart all stores at once", r.Name, later.Sub(earlier).Round(time.Second))
+			"set the wall clock right or, if it is right and ahead, run `fanout settings --confirm-gap`; if it is right and behind, restart all stores at once", r.config.Name, later.Sub(earlier).Round(time.Second))
 	}
 	return nil
 }
 
-// assign starts, changes and stops groups, so that this node runs those that it owns.
-func (r *Ruler) assign(ctx context.Context) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.live = slices.Collect(maps.Keys(r.members))
-	r.live = slices.DeleteFunc(r.live, func(name string) bool { return !r.members[name].alive() })
-	ready := r.Query.Readiness() == nil
-	for id, g := range r.groups {
-		spec := r.loaded.specs[id]
-		if spec != nil {
-			g.dropped = time.Time{}
-		} else if g.dropped.IsZero() {
-			g.dropped = time.Now()
-		}
-		switch owner := r.owner(id, ready && spec != nil); {
-		case spec == nil && owner == "":
-			g.change(nil)
-			delete(r.groups, id)
-		case spec == nil && time.Since(g.dropped) < deadAfter:
-			// The other nodes are probably about to drop the group too, and then this node must mark
-			// its series as stale.
-		case owner != r.Name && owner != "" && ready && spec != nil && time.Since(g.owned) < handover:
-			// The new owner begins in the past, and may fail again before it has caught up.
-			g.change(spec)
-		case owner != r.Name && owner != "":
-			g.stop()
-			delete(r.groups, id)
-		default: // If no node is ready, the group stays, and keeps its alerts firing.
-			g.owned = time.Now()
-			g.change(spec)
-		}
+type semaphore chan struct{}
+
+// do runs work once there is room, unless ctx ends first.
+func (s semaphore) do(ctx context.Context, work func() error) error {
+	select {
+	case s <- struct{}{}:
+		defer func() { <-s }()
+		return work()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	for id, spec := range r.loaded.specs {
-		if r.groups[id] == nil && r.owner(id, ready) == r.Name {
-			r.groups[id] = r.startGroup(ctx, spec)
-		}
-	}
-	r.metrics.groups.Set(float64(len(r.groups)))
 }
+
+// sleep reports whether ctx has outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func earliest(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+// timeOf converts a time of the feed's, whose least value says that it is not known.
+func timeOf(millis int64) time.Time { return time.UnixMilli(max(millis, 0)).UTC() }

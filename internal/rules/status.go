@@ -75,6 +75,33 @@ type Alert struct {
 	Value           string        `json:"value"`
 }
 
+// A snapshot is what other goroutines see of a group.
+type snapshot struct {
+	spec     *spec
+	interval time.Duration
+	rules    []shownRule
+	progress progress
+	cost
+}
+
+// A shownRule is the library's rule, which has its own locks.
+type shownRule struct {
+	prom.Rule
+	recalled []*prom.Alert // its firing alerts, until it has been resumed
+}
+
+func (g *group) show() {
+	s := &snapshot{spec: g.spec, interval: g.interval, progress: progress{g.due.UnixMilli(), g.resumed()}, cost: g.last}
+	for _, r := range g.rules {
+		shown := shownRule{Rule: r.Rule}
+		if r.phase == recalled {
+			shown.recalled = r.firing
+		}
+		s.rules = append(s.rules, shown)
+	}
+	g.shown.Store(s)
+}
+
 // A report is one node's groups.
 type report struct {
 	Groups   []GroupStatus
@@ -88,7 +115,7 @@ func (r *Ruler) Status(ctx context.Context, f Filter, account *budget.Account) (
 		return nil, nil, err
 	}
 	r.mu.Lock()
-	nodes := append([]string{r.Name}, r.live...)
+	nodes := slices.AppendSeq([]string{r.config.Name}, maps.Keys(r.live()))
 	r.mu.Unlock()
 	reports, failures := make([]report, len(nodes)), make([]error, len(nodes))
 	reports[0] = own
@@ -116,12 +143,8 @@ func (r *Ruler) Status(ctx context.Context, f Filter, account *budget.Account) (
 func (r *Ruler) askForReport(ctx context.Context, node string, f Filter, account *budget.Account) (reply report, err error) {
 	ctx, cancel := context.WithTimeout(ctx, deadAfter)
 	defer cancel()
-	peer := r.Peers.Get(node)
-	if peer == nil {
-		return reply, nil
-	}
 	request, _ := json.Marshal(f) // Strings always marshal.
-	b, err := peer.Call(ctx, methodStatus, request)
+	b, err := r.cluster.call(ctx, node, methodStatus, request)
 	if err != nil {
 		return reply, err
 	}
@@ -137,7 +160,7 @@ func (r *Ruler) serveStatus(_ context.Context, request []byte) ([]byte, error) {
 	if err := decodeRequest(request, &f); err != nil {
 		return nil, err
 	}
-	account := r.Pool.Open()
+	account := r.config.Pool.Open()
 	defer account.Close()
 	own, err := r.report(f, account)
 	if err != nil {
@@ -147,14 +170,14 @@ func (r *Ruler) serveStatus(_ context.Context, request []byte) ([]byte, error) {
 }
 
 func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error) {
-	selectors, err := r.Parser.ParseMetricSelectors(f.Match)
+	selectors, err := r.config.Parser.ParseMetricSelectors(f.Match)
 	if err != nil {
 		return own, failure.New(failure.BadData, "%w", err)
 	}
 	r.mu.Lock()
 	groups := slices.Collect(maps.Values(r.groups))
-	if r.problem != nil {
-		own.Warnings = append(own.Warnings, fmt.Sprintf("%s refused its rule files, and its old rules go on: %v", r.Name, r.problem))
+	for _, err := range r.loaded.refused {
+		own.Warnings = append(own.Warnings, fmt.Sprintf("%s refused a rule file, and goes on with any rules that it had from it: %v", r.config.Name, err))
 	}
 	r.mu.Unlock()
 	if err := r.clockProblem(); err != nil && len(groups) > 0 {
@@ -162,17 +185,17 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 	}
 
 	among := func(wanted []string, name string) bool { return len(wanted) == 0 || slices.Contains(wanted, name) }
-	for _, g := range groups {
-		s := g.shown.Load()
-		if s.instance == nil || !among(f.Files, s.File()) || !among(f.Groups, s.Name()) {
+	for _, a := range groups {
+		s := a.group.shown.Load()
+		if !among(f.Files, s.spec.file) || !among(f.Groups, s.spec.Name) {
 			continue
 		}
 		status := GroupStatus{
-			Name: s.Name(), File: s.File(), Interval: s.Interval().Seconds(), Limit: s.Limit(),
-			EvaluationTime: s.took.Seconds(), LastEvaluation: s.began, Node: r.Name, CPUSeconds: s.cpuSeconds,
+			Name: s.spec.Name, File: s.spec.file, Interval: s.interval.Seconds(), Limit: s.spec.Limit,
+			EvaluationTime: s.took.Seconds(), LastEvaluation: s.began, Node: r.config.Name, CPUSeconds: s.cpuSeconds,
 		}
-		for _, rule := range s.Rules(selectors...) {
-			if !among(f.Names, rule.Name()) {
+		for _, rule := range s.rules {
+			if !among(f.Names, rule.Name()) || !matches(selectors, rule.Labels()) {
 				continue
 			}
 			one, ok := f.statusOf(rule)
@@ -191,16 +214,26 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 	return own, nil
 }
 
+// matches reports whether any of the selectors matches, or there is none.
+func matches(selectors [][]*labels.Matcher, own labels.Labels) bool {
+	return len(selectors) == 0 || slices.ContainsFunc(selectors, func(s []*labels.Matcher) bool { return labels.Selector(s).Matches(own) })
+}
+
 // statusOf reports false if the filter leaves the rule out.
-func (f Filter) statusOf(rule prom.Rule) (RuleStatus, bool) {
+func (f Filter) statusOf(rule shownRule) (RuleStatus, bool) {
 	s := RuleStatus{Type: "recording"}
-	if rule, ok := rule.(*prom.AlertingRule); ok {
+	recalled := rule.recalled
+	if rule, ok := rule.Rule.(*prom.AlertingRule); ok {
 		s.Type, s.Alerting = "alerting", &Alerting{
 			State: rule.State().String(), Duration: rule.HoldDuration().Seconds(), KeepFiringFor: rule.KeepFiringFor().Seconds(), Annotations: rule.Annotations(),
 		}
+		active := rule.ActiveAlerts()
+		if len(recalled) > 0 {
+			active, s.State = recalled, prom.StateFiring.String()
+		}
 		if !f.WithoutAlerts {
 			s.Alerts = []Alert{}
-			for _, a := range rule.ActiveAlerts() {
+			for _, a := range active {
 				s.Alerts = append(s.Alerts, Alert{a.Labels, a.Annotations, a.State.String(), a.ActiveAt, a.KeepFiringSince, strconv.FormatFloat(a.Value, 'e', -1, 64)})
 			}
 			slices.SortFunc(s.Alerts, func(a, b Alert) int { return labels.Compare(a.Labels, b.Labels) })

@@ -32,7 +32,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 	t.Parallel()
 	prometheus, promtool := harness.Need(t, "prometheus"), harness.Need(t, "promtool")
 	harness.MustRun(t, promtool, "check", "rules", filepath.Join(root, "deploy/alerts.yaml"))
-	c, addr := small(t), harness.FreeAddress(t)
+	c, addr := small(t, "--alertmanager-url", newReceiver(t).URL), harness.FreeAddress(t)
 	c.Write(harness.Sample(time.Now(), 1, "x")).OK()
 	c.QueryRange("sum(x)", time.Now().Add(-time.Hour), time.Now(), time.Minute).OK()
 	for _, n := range c.Nodes {

@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -283,6 +282,45 @@ func (r *receiver) awaitFiring(t *testing.T, name string, since time.Time) {
 	})
 }
 
+// A sender holds its samples back while the cluster is out, and tries again only 5 s after it is back.
+func TestRulesWaitForTheSendersBacklog(t *testing.T) {
+	t.Parallel()
+	for name, out := range map[string][]string{"the query node": {"query-0"}, "a quorum": {"store-1", "store-2"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			manager, path := newReceiver(t), filepath.Join(t.TempDir(), "rules.yml")
+			c := harness.Up(t, "--stores", "3", "--queries", "1", "--rule-files", path, "--alertmanager-url", manager.URL)
+			next := time.Now().Add(-time.Minute).Truncate(time.Second)
+			sendUntil := func(end time.Time) {
+				n := int(end.Sub(next) / time.Second)
+				harness.Eventually(t, func() error {
+					return c.Write(harness.Series(next, time.Second, n, func(int) float64 { return 1 }, "x")).Err()
+				})
+				next = next.Add(time.Duration(n) * time.Second)
+			}
+			sendUntil(time.Now())
+			require.NoError(t, os.Rename(file(t, `groups: [{name: g, interval: 1s, rules: [
+				{record: seen, expr: 'count(last_over_time(x[12s])) or vector(0)'}, {alert: Steady, expr: 'last_over_time(x[12s])'}]}]`), path))
+			manager.awaitFiring(t, "Steady", time.Now())
+			began := time.Now().Truncate(time.Second)
+			sendUntil(time.Now().Add(2 * time.Second))
+
+			c.Signal(syscall.SIGKILL, out...)
+			time.Sleep(18 * time.Second)
+			c.Restart(out...)
+			time.Sleep(5 * time.Second)
+			ended := time.Now().Truncate(time.Second)
+			sendUntil(ended.Add(5 * time.Minute))
+
+			awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(seen) > %d)", ended.Unix()), 1)
+			seconds := int(ended.Sub(began) / time.Second)
+			sum := c.Strong().Query(fmt.Sprintf("sum_over_time(seen[%ds])", seconds), ended).OK().Vector()
+			require.EqualValues(t, seconds, sum[0].Value)
+			manager.awaitFiring(t, "Steady", began)
+		})
+	}
+}
+
 func TestRulesOutlastJumpsOfWallClocks(t *testing.T) {
 	t.Parallel()
 	manager := newReceiver(t)
@@ -408,10 +446,8 @@ func TestRuleFilesAreFollowed(t *testing.T) {
 	}
 	const bad = "groups:\n- name: one\n  rules:\n  - record: x\n    expr: sum(\n"
 	flags := []string{"--rule-files", filepath.Join(dir, "*.yml"), "--rule-interval", "1s", "--rule-files", filepath.Join(dir, "*.yaml")}
-	save(bad)
-	output, err := harness.Run(t, slices.Concat(fanout("up", "--dir", t.TempDir(), "--listen", "127.0.0.1:0"), flags)...)
-	require.Error(t, err)
-	require.Contains(t, output, "a.yml: 5:11")
+	// This file is bad from the start, and holds up neither the nodes nor the other file.
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "b.yaml"), []byte(bad), 0o600))
 
 	var many strings.Builder
 	for i := range 20 {
@@ -421,6 +457,7 @@ func TestRuleFilesAreFollowed(t *testing.T) {
 	save(fmt.Sprintf(one, 1) + many.String())
 	c := harness.Up(t, append(flags, "--stores", "3", "--queries", "2")...)
 	awaitValue(t, c.Client, "x + count(n)", 21)
+	require.Contains(t, c.Get("/api/v1/rules").OK().Body, "b.yaml: 5:11")
 	harness.Eventually(t, func() error {
 		groups, err := ruleGroups(c.Via("query-1"), "type", "record")
 		nodes := map[string]bool{}
@@ -450,7 +487,7 @@ func TestRuleFilesAreFollowed(t *testing.T) {
 	})
 	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(n) > %d)", time.Now().Unix()), 20)
 
-	// A changed rule takes effect, an unchanged alert goes on, and the series of groups that are gone end at once.
+	// A changed rule takes effect, an unchanged alert goes on, and the series of groups that are gone end soon.
 	began := c.Query("ALERTS_FOR_STATE", time.Now()).OK().Vector()[0].Value
 	save(fmt.Sprintf(one, 2))
 	awaitValue(t, c.Client, "x + on () absent(n)", 3)

@@ -63,6 +63,7 @@ type Replica struct {
 	// Gap is the downtime, in ms, that the shard leaves out of its samples' age until an operator
 	// confirms it. GapEnd is the stamp at which the downtime ended.
 	Gap, GapEnd int64
+	Uptime      Uptime
 	// Changes has all that was written from the stamp asked for until SafeTime.
 	Changes []Change
 }
@@ -124,6 +125,7 @@ func (r report) encode() []byte {
 		e.Uvarint(replica.SettingsVersion)
 		e.Varint(replica.Gap)
 		e.Varint(replica.GapEnd)
+		replica.Uptime.encode(&e)
 		e.Count(len(replica.Changes))
 		for _, c := range replica.Changes {
 			e.Varint(c.MinT)
@@ -150,6 +152,7 @@ func decodeReport(b []byte) (report, error) {
 			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound
 		}
 		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
+		replica.Uptime = decodeUptime(d)
 		for range d.Count() {
 			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool()})
 		}

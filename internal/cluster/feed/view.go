@@ -17,6 +17,7 @@ type View struct {
 	Seal, SealBound int64
 	// Present is the earliest of the shards' clocks, as last reported.
 	Present int64
+	Uptime  Uptime
 	// Shards lists the holders of each shard, the best to ask first.
 	Shards [][]Holder
 

@@ -284,6 +284,7 @@ func (w *Watcher) build(now time.Time) *View {
 		}
 		for _, r := range s.replicas {
 			add(r.Shard, r.Progress, r.Problem)
+			v.Uptime = v.Uptime.join(r.Uptime)
 		}
 		for _, shard := range s.placed {
 			if !slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard }) {

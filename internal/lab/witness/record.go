@@ -82,6 +82,7 @@ type Wound struct {
 	Crowded  bool     // the nodes in Out are flooded with requests, so they may say 429
 	Stalls   bool     // some shard has no quorum: writes and strong reads may fail
 	Dark     bool     // some shard may have no replica that can vouch for anything
+	Unsure   bool     // with Stalls: a query node is away too, so nobody knows what seal it reported, and a range across the seal may fail
 	Lost     []int    // shards that no query node reaches: every query must fail
 
 	// MinoritySince, if set, says that the nodes in Out reach one replica of every shard, which has had no write since then.

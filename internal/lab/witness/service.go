@@ -49,6 +49,7 @@ func (j *judge) checkStatus(r *Read) {
 		}
 		alone = alone || w.Stalls
 		mayFail = mayFail || w.Dark || len(w.Lost) > 0 || w.Stalls && (r.Strong || min(r.End, r.Done) > w.Began+vouchesFor)
+		mayFail = mayFail || w.Unsure && j.acrossSeal(r, w.Began)
 		// A strong read needs a leader, as a write does.
 		mayFail = mayFail || r.Strong && r.Sent < w.Struck+resumeWrites
 	}
@@ -60,6 +61,11 @@ func (j *judge) checkStatus(r *Read) {
 	case !r.ok() && !(mayFail && unavailable):
 		j.Violate(Available, "%s", r)
 	}
+}
+
+// acrossSeal reports whether a read covers any time that was not yet sealed at since, but may be by now.
+func (j *judge) acrossSeal(r *Read, since int64) bool {
+	return r.End > j.told.before(since) && r.Start-r.Reach <= r.Done-j.LateWindow+sealSlack
 }
 
 // checkMinority holds a query node that has only one replica of each shard to the
@@ -74,8 +80,7 @@ func (j *judge) checkMinority(r *Read) {
 		if slices.ContainsFunc(j.selected(r), func(f *fact) bool { return !f.backfilled && f.T <= sealed && f.offered > w.MinoritySince }) {
 			j.Seen[seenMissed]++
 		}
-		open := r.Start-r.Reach > r.Done-j.LateWindow+sealSlack && r.End <= w.MinoritySince+vouchesFor
-		if !open && r.End > j.told.before(w.MinoritySince) {
+		if j.acrossSeal(r, w.MinoritySince) || r.End > w.MinoritySince+vouchesFor {
 			continue
 		}
 		if j.Seen[seenMinority]++; !r.ok() {

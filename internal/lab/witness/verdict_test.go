@@ -276,6 +276,20 @@ func TestTheJudgeCatches(t *testing.T) {
 			s.wound(Wound{Stalls: true})
 			s.sum(began+110*second, past, nil).failed("shard 4")
 		}},
+		{"nothing in a refusal across a seal that a dead query node may have reported", "", func(s *story) {
+			s.wound(Wound{Stalls: true, Unsure: true})
+			s.sum(began+minute-second, past, s.stored)
+			s.sum(began+70*second, began+45*second, nil).failed("shard 4")
+		}},
+		{"a refusal of what was sealed before that node died", Available, func(s *story) {
+			s.wound(Wound{Stalls: true, Unsure: true})
+			s.sum(began+minute-second, past, s.stored)
+			s.sum(began+70*second, began+20*second, nil).failed("shard 4")
+		}},
+		{"a refusal of what that node cannot have sealed", Available, func(s *story) {
+			s.wound(Wound{Stalls: true, Unsure: true})
+			s.sum(began+70*second, began+65*second, nil).failed("shard 4")
+		}},
 		{"writes that take 6 s to resume", Writable, func(s *story) {
 			s.wound(Wound{})
 			s.write(during, http.StatusServiceUnavailable, "", s.stored[0])

@@ -20,6 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -94,6 +95,8 @@ type Machine struct {
 	wallOffset  atomic.Int64           // how far the wall clocks were ahead of the last entry's stamp
 	writable    atomic.Int64           // an input to the next entry, and no part of the state
 
+	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
+
 	flushing  atomic.Bool
 	unflushed atomic.Bool // a checkpoint is cut, and not yet on disk
 	flusher   sync.WaitGroup
@@ -166,7 +169,9 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	m.elections.comeback.advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
 	m.expire(e.Stamp)
 	earliest, latest := m.present(e)
+	stood := m.seal.clock
 	m.seal.advance(e, earliest, a.header.writable, m.settings.LateWindow.Milliseconds())
+	m.uptime.Store(new(m.uptime.Load().Advance(stood, m.seal.clock)))
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	if m.period.advance(e.Stamp, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
@@ -374,6 +379,7 @@ func (m *Machine) load() error {
 		}
 	}
 	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
+	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
 	m.shownSeal.Store(m.seal.through)
 	m.showPolicy()
 	for p := range samples.Populations {

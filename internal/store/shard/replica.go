@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -69,6 +70,9 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 // to the safe time of any Status taken before the call. If the replica no longer
 // remembers that far back, one change covers all of time.
 func (r *Replica) ChangesSince(stamp int64) []Change { return r.machine.changes.since(stamp) }
+
+// Uptime says what the replica has seen of the cluster's outages. Only rules go by it, and it is in no checkpoint.
+func (r *Replica) Uptime() feed.Uptime { return *r.machine.uptime.Load() }
 
 // Writable tells the replica that every shard of the cluster took writes through
 // the given time, which lets the seal move on. Followers are told too, since they

@@ -1,0 +1,284 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+)
+
+// watchful reads only the last seconds of a sender, so any evaluation that runs before its samples are in shows.
+const watchful = `groups: [{name: g, rules: [
+	{record: seen, expr: 'count(last_over_time(up[8s])) or vector(0)'},
+	{record: echo, expr: seen},
+	{alert: Up, expr: 'last_over_time(up[8s])', for: 5s},
+	{alert: Absent, expr: 'absent_over_time(up[8s])'}]}]`
+
+// watch starts nodes with watchful's rules and a sender, and lets the alert fire.
+func (w *world) watch(s sender, nodes ...string) (began time.Time) {
+	s.name = "up"
+	w.send(s)
+	w.save("rules", watchful)
+	w.start(nodes...)
+	time.Sleep(time.Minute)
+	return time.Now()
+}
+
+func (w *world) requireUndisturbed(since time.Time) {
+	w.Helper()
+	w.requireWhole("seen", since, 1)
+	w.requireWhole("echo", since, 1)
+	w.requireWhole(`ALERTS{alertname="Up", alertstate="firing"}`, since, 1)
+	w.requireFiring("Up")
+}
+
+func (w *world) loseQuorum(d time.Duration) {
+	w.setQuorum(false)
+	time.Sleep(d)
+	w.setQuorum(true)
+}
+
+func (w *world) loseQueryNodes(d time.Duration) {
+	w.kill("a", "b")
+	time.Sleep(d)
+	w.start("a", "b")
+}
+
+func TestRulesWaitForTheBacklogAndCatchUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		sender     sender
+		lateWindow time.Duration
+		outage     func(*world)
+		within     time.Duration
+	}{
+		"a short outage of a shard": {sender{backoff: 5 * time.Second}, time.Hour, func(w *world) { w.loseQuorum(12 * time.Second) }, 20 * time.Second},
+		"a long one":                {sender{backoff: 50 * time.Second}, time.Hour, func(w *world) { w.loseQuorum(10 * time.Minute) }, 150 * time.Second},
+		"a slow sender":             {sender{rate: 2}, time.Hour, func(w *world) { w.loseQuorum(10 * time.Minute) }, 5 * time.Minute},
+		"a short late window":       {sender{backoff: 4 * time.Second}, 30 * time.Second, func(w *world) { w.loseQuorum(3 * time.Minute) }, 4 * time.Minute},
+		"all query nodes":           {sender{backoff: 5 * time.Second}, time.Hour, func(w *world) { w.loseQueryNodes(2 * time.Minute) }, 90 * time.Second},
+		"all query nodes, twice": {sender{backoff: 9 * time.Second}, time.Hour, func(w *world) {
+			w.loseQueryNodes(time.Minute)
+			time.Sleep(5 * time.Second)
+			w.loseQueryNodes(time.Minute)
+		}, 90 * time.Second},
+		"a shard, and then the query nodes": {sender{backoff: 5 * time.Second}, time.Hour, func(w *world) {
+			w.setQuorum(false)
+			time.Sleep(time.Minute)
+			w.loseQueryNodes(time.Minute)
+			w.loseQuorum(5 * time.Minute)
+		}, 150 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.set(func() { w.lateWindow, w.view.Seal = c.lateWindow, time.Now().Add(-c.lateWindow).UnixMilli() })
+				began := w.watch(c.sender, "a", "b")
+				c.outage(w)
+				time.Sleep(c.within)
+				w.requireUndisturbed(began)
+			})
+		})
+	}
+}
+
+func TestRulesWaitOnlyAfterAnOutage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.send(sender{name: "late", lag: 40 * time.Second})
+		w.send(sender{name: "later", lag: 20 * time.Minute})
+		began := w.watch(sender{}, "a")
+		punctual := func() {
+			for range 60 {
+				time.Sleep(time.Second)
+				require.Less(t, w.behind("seen"), 2*time.Second)
+			}
+		}
+		punctual()
+		w.loseQuorum(4 * time.Second) // an election
+		time.Sleep(2 * time.Second)
+		punctual()
+		w.loseQuorum(time.Minute)
+		time.Sleep(20 * time.Second)
+		require.Contains(t, w.status("a").Groups[0].Rules[0].LastError, "senders held back")
+		time.Sleep(25 * time.Second)
+		punctual()
+		w.requireUndisturbed(began)
+	})
+}
+
+func TestTheWaitForSendersIsBounded(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.send(sender{name: "slow", rate: 1})
+		w.send(sender{name: "up", backoff: time.Hour})
+		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{alert: Absent, expr: 'absent(up)'}]}]`)
+		w.start("a")
+		time.Sleep(2 * time.Minute)
+		w.loseQuorum(30 * time.Minute)
+		time.Sleep(mostWait - time.Minute)
+		w.requireFiring()
+		time.Sleep(2 * time.Minute)
+		w.requireFiring("Absent")
+	})
+}
+
+// steady has so many groups that each node owns some.
+func (w *world) steady() (alerts []string) {
+	var text strings.Builder
+	for i := range 16 {
+		alerts = append(alerts, fmt.Sprint("A", i))
+		fmt.Fprintf(&text, "- {name: g%d, interval: 5s, rules: [{alert: A%[1]d, expr: vector(1)}]}\n", i)
+	}
+	w.save("rules", "groups:\n%s", &text)
+	return alerts
+}
+
+func TestAlertsFireOnWhileTheirNodeChangesWithoutAQuorum(t *testing.T) {
+	for name, change := range map[string]func(*world){
+		"a node returns":     func(w *world) { w.start("b") },
+		"the owner restarts": func(w *world) { w.kill("a"); w.start("a") },
+		"the owner restarts, and only what is sealed can be read": func(w *world) {
+			w.set(func() { w.sealedOnly, w.view.Seal = true, w.view.Heard-30_000 })
+			w.kill("a")
+			w.start("a")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				alerts := w.steady()
+				w.start("a")
+				time.Sleep(time.Minute)
+				w.setQuorum(false)
+				time.Sleep(time.Minute)
+				change(w)
+				time.Sleep(10 * time.Minute)
+				w.requireFiring(alerts...)
+				require.Len(t, w.status("a").Groups, len(alerts), "a group stays until its owner has resumed it")
+				require.Equal(t, "firing", w.status("a").Groups[0].Rules[0].State)
+				w.setQuorum(true)
+				time.Sleep(5 * time.Minute)
+				w.requireFiring(alerts...)
+				if w.ruler("b") != nil {
+					require.Len(t, append(w.status("a").Groups, w.status("b").Groups...), len(alerts))
+				}
+			})
+		})
+	}
+}
+
+// killOwner kills the node that evaluates the one group.
+func (w *world) killOwner() {
+	for _, name := range []string{"a", "b", "c"} {
+		if w.ruler(name) != nil && len(w.status(name).Groups) > 0 {
+			w.kill(name)
+			return
+		}
+	}
+	w.Fatal("no node has the group")
+}
+
+func TestASecondDeathLeavesNoHole(t *testing.T) {
+	inWorld(t, func(w *world) {
+		began := w.watch(sender{}, "a", "b", "c")
+		w.loseQuorum(10 * time.Minute)
+		w.killOwner()
+		for w.behind("seen") > 8*time.Minute { // until its successor is catching up
+			time.Sleep(time.Second)
+		}
+		w.killOwner()
+		time.Sleep(2 * time.Minute)
+		w.requireUndisturbed(began)
+	})
+}
+
+func TestRulesThatMoveKeepTheirSeries(t *testing.T) {
+	const alerts = `{name: alerts, rules: [{alert: Errors, expr: errors, for: 10s}]}`
+	const kept, dropped = `{record: errors, expr: vector(1)}`, `{record: other, expr: vector(1)}`
+	for name, after := range map[string]string{
+		"the group is renamed":     `{name: new, interval: 1m, rules: [` + kept + `]}`,
+		"the rule changes a group": `{name: old, interval: 1m, rules: []}, {name: new, interval: 1m, rules: [` + kept + `]}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.save("rules", `groups: [%s, {name: old, interval: 1m, rules: [%s, %s]}]`, alerts, kept, dropped)
+				w.start("a", "b")
+				time.Sleep(3 * time.Minute)
+				began := time.Now()
+				w.save("rules", `groups: [%s, %s]`, alerts, after)
+				time.Sleep(3 * time.Minute)
+				w.requireFiring("Errors")
+				for _, p := range w.points("errors", began) {
+					require.Equal(t, 1.0, p.F)
+				}
+				require.True(t, w.isStale("other"))
+			})
+		})
+	}
+}
+
+func TestSeriesEndThoughOneOfTheirRuleIsRefused(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.refuses = func(series labels.Labels) bool { return series.Has("bad") }
+		w.save("rules", `groups: [{name: g, rules: [{record: x, expr: 'label_replace(vector(1), "bad", "1", "", "") or vector(time()) %% 60 > 10 < 20'}]}]`)
+		w.start("a")
+		time.Sleep(30 * time.Second)
+		require.True(t, w.isStale("x"))
+		require.Equal(t, "refused", w.status("a").Groups[0].Rules[0].LastError)
+	})
+}
+
+func TestAnAlertOnAlertsIsTakenOver(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, rules: [{alert: First, expr: vector(1)}, {alert: Second, expr: 'ALERTS{alertname="First"}', for: 1m}]}]`)
+		w.start("a", "b")
+		time.Sleep(2 * time.Minute)
+		began := time.Now()
+		w.killOwner()
+		time.Sleep(30 * time.Second)
+		w.requireWhole(`ALERTS{alertname="Second", alertstate="firing"}`, began, 1)
+	})
+}
+
+func TestNoRoomForAlertsStopsNoOtherRule(t *testing.T) {
+	inWorld(t, func(w *world) {
+		began := time.Now()
+		for i := range 500 {
+			for _, name := range []string{alertsMetric, activeAtMetric} {
+				series := labels.NewBuilder(labels.FromStrings("__name__", name, "alertname", "Many", "i", fmt.Sprint(i)))
+				if name == alertsMetric {
+					series.Set(stateLabel, "firing")
+				}
+				w.set(func() {
+					require.NoError(t, w.store(promql.Sample{Metric: series.Labels(), T: began.Add(-20 * time.Second).UnixMilli(), F: 1}))
+				})
+			}
+		}
+		w.memory = 1 << 20
+		w.save("rules", `groups: [{name: g, rules: [{alert: Many, expr: down}, {record: x, expr: vector(1)}, {alert: Few, expr: x}]}]`)
+		w.start("a")
+		time.Sleep(5 * time.Minute)
+		w.requireWhole("x", began, 1)
+		w.requireFiring("Many", "Few")
+		require.Contains(t, w.status("a").Groups[0].Rules[0].LastError, "alerts and series need")
+	})
+}
+
+func TestABadFileHoldsUpNoOther(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const text = `groups: [{name: g, rules: [{record: %s, expr: '%s'}]}]`
+		w.save("bad", text, "never", "vector(1")
+		w.save("spoilt", text, "kept", "vector(1)")
+		w.save("good", text, "changed", "vector(1)")
+		w.start("a")
+		time.Sleep(10 * time.Second)
+		w.save("spoilt", text, "kept", "vector(2")
+		w.save("good", text, "changed", "vector(2)")
+		time.Sleep(2 * time.Second)
+		began := time.Now()
+		time.Sleep(10 * time.Second)
+		w.requireWhole("kept", began, 1)
+		w.requireWhole("changed", began, 2)
+		require.Len(t, w.status("a").Warnings, 2)
+	})
+}

@@ -1,0 +1,378 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	prom "github.com/prometheus/prometheus/rules"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/query"
+)
+
+const (
+	tick      = 500 * time.Millisecond
+	queryTime = 20 * time.Millisecond
+)
+
+var errNoQuorum = failure.New(failure.Unavailable, "shard 0 has no quorum")
+
+// A world is the stores, the senders and an Alertmanager, on a fake clock, around real rulers.
+// Prometheus's engine answers their queries.
+type world struct {
+	*testing.T
+	dir    string
+	engine *promql.Engine
+	memory int64 // of each node's pool
+
+	mu         sync.Mutex
+	rulers     map[string]*Ruler // those that run
+	noQuorum   bool              // writes and strong reads fail
+	sealedOnly bool              // and so do reads past the seal
+	refuses    func(labels.Labels) bool
+	lateWindow time.Duration
+	view       feed.View
+	writable   int64 // as the shards last heard it from a query node
+	series     map[string]*promql.Series
+	senders    []*sender
+	validUntil map[string]time.Time // of the alerts that fire, by name
+	fired      map[string]int       // how often each began to fire
+}
+
+// A sender scrapes one target each second, and delivers the samples in order.
+type sender struct {
+	name    string
+	lag     time.Duration // it is always this late
+	backoff time.Duration // it tries again only so long after an outage
+	rate    int           // the most samples that it delivers in a tick
+
+	next, retryAt time.Time
+}
+
+func inWorld(t *testing.T, test func(w *world)) {
+	dir := t.TempDir()
+	bubble.Test(t, func(t *testing.T) {
+		w := &world{
+			T: t, dir: dir, memory: 1 << 30, lateWindow: 2 * time.Hour,
+			engine: promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute}),
+			rulers: map[string]*Ruler{}, series: map[string]*promql.Series{}, validUntil: map[string]time.Time{}, fired: map[string]int{},
+			writable: time.Now().UnixMilli(),
+		}
+		w.tick()
+		ctx, stop := context.WithCancel(t.Context())
+		var ticking sync.WaitGroup
+		ticking.Go(func() {
+			for sleep(ctx, tick) {
+				w.tick()
+			}
+		})
+		defer ticking.Wait()
+		defer stop()
+		defer func() { w.kill(slices.Collect(maps.Keys(w.rulers))...) }()
+		test(w)
+	})
+}
+
+func (w *world) set(change func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change()
+}
+
+func (w *world) setQuorum(has bool) { w.set(func() { w.noQuorum = !has }) }
+
+func (w *world) tick() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now, v := time.Now(), &w.view
+	if !w.noQuorum {
+		v.Heard = now.UnixMilli()
+		stood, clock := v.Uptime.Through, min(v.Heard, w.writable+3000)
+		v.Uptime = v.Uptime.Advance(stood, clock)
+		inStep := clock - w.lateWindow.Milliseconds()
+		if v.Seal = min(inStep, v.Seal+2*min(clock-stood, tick.Milliseconds())); stood == 0 {
+			v.Seal = inStep
+		}
+	}
+	if len(w.rulers) > 0 {
+		w.writable = v.Heard
+	}
+	for _, s := range w.senders {
+		if w.noQuorum || len(w.rulers) == 0 {
+			s.retryAt = now.Add(s.backoff)
+			continue
+		}
+		if !now.Before(s.retryAt) {
+			w.deliver(s, cmp.Or(s.rate, math.MaxInt))
+		}
+	}
+}
+
+func (w *world) deliver(s *sender, most int) {
+	for ; most > 0 && time.Since(s.next) >= s.lag; most-- {
+		_ = w.store(promql.Sample{Metric: labels.FromStrings("__name__", s.name), T: s.next.UnixMilli(), F: 1}) // A sender drops what is refused.
+		s.next = s.next.Add(time.Second)
+	}
+}
+
+func (w *world) send(s sender) {
+	s.next = time.Now().Add(-s.lag - time.Minute).Truncate(time.Second)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.senders = append(w.senders, &s)
+	w.deliver(&s, math.MaxInt)
+}
+
+// store keeps the first sample of a series at a time. The caller holds mu.
+func (w *world) store(s promql.Sample) error {
+	if s.T <= w.view.Seal || w.refuses != nil && w.refuses(s.Metric) {
+		return errors.New("refused")
+	}
+	series := w.series[s.Metric.String()]
+	if series == nil {
+		series = &promql.Series{Metric: s.Metric}
+		w.series[s.Metric.String()] = series
+	}
+	if i, found := slices.BinarySearchFunc(series.Floats, s.T, byTime); !found {
+		series.Floats = slices.Insert(series.Floats, i, promql.FPoint{T: s.T, F: s.F})
+	}
+	// As in the feed, a change covers a cell of 15 s, and has the stamp of the last write to it.
+	change := feed.Change{MinT: s.T, MaxT: s.T, Stamp: time.Now().UnixMilli()}
+	changes := feed.Changes{change}
+	for _, c := range w.view.Changes.Since(change.Stamp - time.Minute.Milliseconds()) {
+		if c.MinT/15_000 == s.T/15_000 {
+			changes[0].MinT, changes[0].MaxT = min(c.MinT, s.T), max(c.MaxT, s.T)
+		} else {
+			changes = append(changes, c)
+		}
+	}
+	w.view.Changes = changes
+	return nil
+}
+
+func byTime(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) }
+
+// selected returns copies of the series that have samples in [mint, maxt].
+func (w *world) selected(mint, maxt int64, selector labels.Selector) (matrix promql.Matrix) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range w.series {
+		first, _ := slices.BinarySearchFunc(s.Floats, mint, byTime)
+		end, _ := slices.BinarySearchFunc(s.Floats, maxt+1, byTime)
+		if first < end && selector.Matches(s.Metric) {
+			matrix = append(matrix, promql.Series{Metric: s.Metric, Floats: slices.Clone(s.Floats[first:end])})
+		}
+	}
+	return matrix
+}
+
+// save writes a rule file, and gives it a new time even if the real clock has hardly moved.
+func (w *world) save(name, format string, args ...any) {
+	path := filepath.Join(w.dir, name)
+	require.NoError(w, os.WriteFile(path, fmt.Appendf(nil, format, args...), 0o600))
+	require.NoError(w, os.Chtimes(path, time.Now(), time.Now()))
+}
+
+func (w *world) start(names ...string) {
+	for _, name := range names {
+		r := start(Config{
+			Options: Options{Files: []string{filepath.Join(w.dir, "*")}, Interval: time.Second, ExternalURL: new(url.URL)},
+			Name:    name, Parser: parser.NewParser(parser.Options{}), Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
+		}, fakeNode{w, name})
+		w.set(func() { w.rulers[name] = r })
+	}
+}
+
+func (w *world) kill(names ...string) {
+	for _, name := range names {
+		r := w.ruler(name)
+		w.set(func() { delete(w.rulers, name) })
+		r.stop()
+		r.running.Wait()
+	}
+}
+
+func (w *world) ruler(name string) (r *Ruler) {
+	w.set(func() { r = w.rulers[name] })
+	return r
+}
+
+// status returns the groups that a node evaluates itself, and its warnings.
+func (w *world) status(name string) report {
+	r := w.ruler(name)
+	account := r.config.Pool.Open()
+	defer account.Close()
+	own, err := r.report(Filter{}, account)
+	require.NoError(w, err)
+	return own
+}
+
+// points returns the samples of a selector's one series since a time.
+func (w *world) points(selector string, since time.Time) []promql.FPoint {
+	w.Helper()
+	matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(selector)
+	require.NoError(w, err)
+	matrix := w.selected(since.UnixMilli(), time.Now().UnixMilli(), matchers)
+	require.Len(w, matrix, 1, selector)
+	return matrix[0].Floats
+}
+
+// behind returns the age of a series' newest sample.
+func (w *world) behind(selector string) time.Duration {
+	w.Helper()
+	points := w.points(selector, time.Time{})
+	return time.Since(timeOf(points[len(points)-1].T))
+}
+
+func (w *world) isStale(selector string) bool {
+	w.Helper()
+	points := w.points(selector, time.Time{})
+	return value.IsStaleNaN(points[len(points)-1].F)
+}
+
+// requireWhole demands a sample with the same value for each second from since until now.
+func (w *world) requireWhole(selector string, since time.Time, want float64) {
+	w.Helper()
+	at := since.Add(time.Second).Truncate(time.Second)
+	for _, p := range w.points(selector, at) {
+		require.Equal(w, promql.FPoint{T: at.UnixMilli(), F: want}, p, "%s, %v after the start", selector, at.Sub(since))
+		at = at.Add(time.Second)
+	}
+	require.Less(w, time.Since(at), 2*time.Second, "%s has not caught up", selector)
+}
+
+// requireFiring demands that exactly these alerts have ever fired, and that each has done so without a break until now.
+func (w *world) requireFiring(names ...string) {
+	w.Helper()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	want := map[string]int{}
+	for _, name := range names {
+		want[name] = 1
+		require.True(w, w.validUntil[name].After(time.Now()), "%s has ended", name)
+	}
+	require.Equal(w, want, w.fired)
+}
+
+// A fakeNode is the world as one query node sees it.
+type fakeNode struct {
+	*world
+	name string
+}
+
+func (fakeNode) Clocks() (earlier, later time.Time) { return time.Now(), time.Now() }
+func (fakeNode) Readiness() error                   { return nil }
+func (n fakeNode) Settings() settings.Settings      { return settings.Settings{LateWindow: n.lateWindow} }
+
+func (n fakeNode) View() (v *feed.View) {
+	n.set(func() { v = new(n.view) })
+	return v
+}
+
+// vouch fails as a read does that ends at end.
+func (n fakeNode) vouch(end int64, strong bool) error {
+	time.Sleep(queryTime)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.noQuorum && (strong || end > n.view.Heard+24_000 || n.sealedOnly && end > n.view.Seal) {
+		return errNoQuorum
+	}
+	return nil
+}
+
+func (n fakeNode) query(ctx context.Context, r query.Request, _ *budget.Account) (promql.Vector, float64, error) {
+	if err := n.vouch(r.End, r.Strong); err != nil {
+		return nil, 0, err
+	}
+	querier := &storage.MockQuerier{SelectMockFunction: func(_ bool, hints *storage.SelectHints, selector ...*labels.Matcher) storage.SeriesSet {
+		return &matrixSet{rest: n.selected(hints.Start, hints.End, selector)}
+	}}
+	vector, err := prom.EngineQueryFunc(n.engine, &storage.MockQueryable{MockQuerier: querier})(ctx, r.Text, timeOf(r.Start))
+	return vector, 0, err
+}
+
+func (n fakeNode) samples(_ context.Context, from, to time.Time, strong bool, _ *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error) {
+	if err := n.vouch(to.UnixMilli(), strong); err != nil {
+		return nil, err
+	}
+	return n.selected(from.UnixMilli(), to.UnixMilli(), selector), nil
+}
+
+func (n fakeNode) record(samples promql.Vector) (err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.noQuorum {
+		return errNoQuorum
+	}
+	for _, s := range samples {
+		err = cmp.Or(err, n.store(s))
+	}
+	return err
+}
+
+func (n fakeNode) notify(_ context.Context, _ string, alerts []*prom.Alert) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range alerts {
+		name := a.Labels.Get(labels.AlertName)
+		if !a.ResolvedAt.IsZero() {
+			delete(n.validUntil, name)
+			continue
+		}
+		if n.validUntil[name].Before(time.Now()) {
+			n.fired[name]++
+		}
+		n.validUntil[name] = a.ValidUntil
+	}
+}
+
+func (n fakeNode) others() []string {
+	return slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == n.name })
+}
+
+func (n fakeNode) call(ctx context.Context, name, _ string, request []byte) ([]byte, error) {
+	if r := n.ruler(name); r != nil {
+		return r.serveHello(ctx, request)
+	}
+	return nil, errors.New("it is down")
+}
+
+type matrixSet struct {
+	rest    promql.Matrix
+	current promql.Series
+}
+
+func (s *matrixSet) Next() bool {
+	if len(s.rest) == 0 {
+		return false
+	}
+	s.current, s.rest = s.rest[0], s.rest[1:]
+	return true
+}
+
+func (s *matrixSet) At() storage.Series              { return promql.NewStorageSeries(s.current) }
+func (*matrixSet) Err() error                        { return nil }
+func (*matrixSet) Warnings() annotations.Annotations { return nil }
