@@ -2,9 +2,11 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"os"
@@ -34,23 +36,16 @@ var errStarting = errors.New("the node is starting")
 // newHTTPServer serves the paths that every node has, and leaves the rest to the node's service.
 func (n *node) newHTTPServer() *http.Server {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "Fanout is Healthy.") })
-	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
-		if err := n.ready(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "Fanout is Ready.")
-	})
+	n.handleProbes(mux, error.Error)
 	metrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
-	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("GET /metrics", n.users.ForReaders(func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(scrapeTimeout)) // Every connection here has deadlines.
 		metrics.ServeHTTP(w, r)
-	})
+	}))
 	if n.profiling {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		mux.HandleFunc("/debug/pprof/", n.users.ForAdmins(pprof.Index))
+		mux.HandleFunc("/debug/pprof/profile", n.users.ForAdmins(pprof.Profile))
+		mux.HandleFunc("/debug/pprof/trace", n.users.ForAdmins(pprof.Trace))
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		switch s := n.service.Load(); {
@@ -62,7 +57,7 @@ func (n *node) newHTTPServer() *http.Server {
 			s.handler.ServeHTTP(w, r)
 		}
 	})
-	return &http.Server{
+	server := &http.Server{
 		Handler:        withBodyTimeout(alsoUnder(n.routePrefix, mux)),
 		MaxHeaderBytes: 320 << 10, // the longest query fits, if little of it is escaped
 		// A client's pool may hold connections that it has never used, and Go applies
@@ -72,6 +67,43 @@ func (n *node) newHTTPServer() *http.Server {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 	}
+	// The toolkit puts its check of passwords round the handler, and exempts no path. This is the one
+	// hook that runs after it has done so, and before the first connection.
+	server.BaseContext = func(net.Listener) context.Context {
+		server.Handler = n.withOpenProbes(server.Handler)
+		return context.Background()
+	}
+	return server
+}
+
+// handleProbes serves the health probes. reason words why the node is not ready.
+func (n *node) handleProbes(mux *http.ServeMux, reason func(error) string) {
+	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "Fanout is Healthy.") })
+	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
+		if err := n.ready(); err != nil {
+			http.Error(w, reason(err), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "Fanout is Ready.")
+	})
+}
+
+// withOpenProbes answers the health probes that guarded would ask for a password, since load balancers
+// and kubelets have none. They get the status, but not the reason, which names nodes and folders.
+func (n *node) withOpenProbes(guarded http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	n.handleProbes(mux, func(error) string { return "Fanout is not ready. Ask with a password to learn why." })
+	open := withBodyTimeout(alsoUnder(n.routePrefix, mux))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		probe := strings.HasSuffix(r.URL.Path, "/-/healthy") || strings.HasSuffix(r.URL.Path, "/-/ready")
+		if probe && r.Header.Get("Authorization") == "" {
+			if users, err := passwords(n.webConfig); err == nil && len(users) > 0 {
+				open.ServeHTTP(w, r)
+				return
+			}
+		}
+		guarded.ServeHTTP(w, r)
+	})
 }
 
 // withBodyTimeout is the server's ReadTimeout, but counts from the end of the header.
@@ -102,19 +134,27 @@ func alsoUnder(prefix string, h http.Handler) http.Handler {
 	})
 }
 
-// checkUsers refuses permissions for users whose passwords nothing would check.
-func checkUsers(access api.Access, webConfig string) error {
+// passwords returns the hashes in a web config, by user.
+func passwords(webConfig string) (map[string]string, error) {
+	if webConfig == "" {
+		return nil, nil
+	}
 	var config struct {
 		Users map[string]string `yaml:"basic_auth_users"`
 	}
-	if webConfig != "" {
-		text, err := os.ReadFile(webConfig)
-		if err := cmp.Or(err, yaml.Unmarshal(text, &config)); err != nil {
-			return fmt.Errorf("--web.config.file: %w", err)
-		}
+	text, err := os.ReadFile(webConfig)
+	err = cmp.Or(err, yaml.Unmarshal(text, &config))
+	return config.Users, err
+}
+
+// checkUsers refuses permissions for users whose passwords nothing would check.
+func checkUsers(users api.Users, webConfig string) error {
+	known, err := passwords(webConfig)
+	if err != nil {
+		return fmt.Errorf("--web.config.file: %w", err)
 	}
-	for _, user := range slices.Concat(access.Readers, access.Writers, access.Admins) {
-		if _, ok := config.Users[user]; !ok {
+	for _, user := range slices.Concat(users.Readers, users.Writers, users.Admins) {
+		if _, ok := known[user]; !ok {
 			return fmt.Errorf("the user %q has a permission but no password: add it to basic_auth_users in --web.config.file", user)
 		}
 	}

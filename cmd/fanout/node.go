@@ -66,6 +66,7 @@ type nodeFlags struct {
 	credentialFlags
 	listen, rpcListen string
 	webConfig         string
+	users             api.Users
 	memory            size
 	cpus              int
 }
@@ -77,6 +78,9 @@ func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 	cmd.Flag("memory-limit", "The most memory that this node uses, page cache aside. By default, half of the machine's or cgroup's.").PlaceHolder("SIZE").SetValue(&f.memory)
 	cmd.Flag("cpus", "The most threads that run at once. By default, the machine's or cgroup's cores.").PlaceHolder("N").SetValue(count{&f.cpus, 1})
 	cmd.Flag("web.config.file", "TLS and basic auth for HTTP, in Prometheus's format.").PlaceHolder("FILE").StringVar(&f.webConfig)
+	cmd.Flag("readers", "A user of --web.config.file who may query, and scrape /metrics. May be repeated.").PlaceHolder("USER").StringsVar(&f.users.Readers)
+	cmd.Flag("writers", "A user who may write samples.").PlaceHolder("USER").StringsVar(&f.users.Writers)
+	cmd.Flag("admins", "A user who may do everything. If none of these three flags is given, every user may.").PlaceHolder("USER").StringsVar(&f.users.Admins)
 	f.credentialFlags.add(cmd)
 	f.commonFlags.add(cmd)
 }
@@ -117,6 +121,9 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	}
 	if err := toolkit.Validate(f.webConfig); err != nil {
 		return fmt.Errorf("--web.config.file: %w", err)
+	}
+	if err := checkUsers(f.users, f.webConfig); err != nil {
+		return err
 	}
 	rpcAddress := cmp.Or(f.rpcListen, self.RPC)
 	id, err := f.identity(t.Cluster, self, rpcAddress)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -52,11 +51,8 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	f.add(cmd)
 	cmd.Flag("enable-backfill", "Let clients change sealed history, through /api/v1/backfill.").BoolVar(&f.backfill)
 	cmd.Flag("enable-settings", "Let clients change the cluster's settings, retention among them.").BoolVar(&f.changeSettings)
-	cmd.Flag("readers", "A user of --web.config.file who may query. May be repeated.").PlaceHolder("USER").StringsVar(&f.access.Readers)
-	cmd.Flag("writers", "A user who may write samples.").PlaceHolder("USER").StringsVar(&f.access.Writers)
-	cmd.Flag("admins", "A user who may do everything. If none of these three flags is given, every user may.").PlaceHolder("USER").StringsVar(&f.access.Admins)
 	return func(ctx context.Context) error {
-		if err := cmp.Or(f.check(), checkUsers(f.access, base.webConfig)); err != nil {
+		if err := f.check(); err != nil {
 			return err
 		}
 		flags := map[string]string{}
@@ -69,7 +65,7 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 
 func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	collectAbove(min(int64(n.memory)/3, 1<<30))
-	n.pool.Limits = f.limits
+	n.pool.Limits, f.access.Users = f.limits, n.users
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		Plan: f.plan, Now: n.now, Registerer: n.registry,

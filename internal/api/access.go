@@ -17,10 +17,13 @@ const (
 	administering permission = "--admins"
 )
 
-// Access says which requests the API takes. The server in front of it has checked passwords.
+// Users lists users by what they may do. An admin may read and write too. If all three lists are empty,
+// everyone may do everything. The server in front has checked passwords.
+type Users struct{ Readers, Writers, Admins []string }
+
+// Access says which requests the API takes.
 type Access struct {
-	// Users by what they may do. An admin may read and write too. If all three are empty, everyone may do everything.
-	Readers, Writers, Admins []string
+	Users
 	// SingleTenant says that the cluster has one tenant, so a request may name it in any way.
 	SingleTenant bool
 	// Origins matches the web pages that may read from other sites. If it is nil, none may.
@@ -28,11 +31,40 @@ type Access struct {
 }
 
 // Restricted reports whether users have different permissions.
-func (a Access) Restricted() bool { return len(a.Readers)+len(a.Writers)+len(a.Admins) > 0 }
+func (u Users) Restricted() bool { return len(u.Readers)+len(u.Writers)+len(u.Admins) > 0 }
 
-func (a Access) allows(user string, p permission) bool {
-	users := map[permission][]string{reading: a.Readers, writing: a.Writers}[p]
-	return !a.Restricted() || slices.Contains(a.Admins, user) || slices.Contains(users, user)
+func (u Users) allows(user string, p permission) bool {
+	users := map[permission][]string{reading: u.Readers, writing: u.Writers}[p]
+	return !u.Restricted() || slices.Contains(u.Admins, user) || slices.Contains(users, user)
+}
+
+// ForReaders serves h to the users who may read.
+func (u Users) ForReaders(h http.HandlerFunc) http.HandlerFunc { return u.require(reading, h) }
+
+// ForAdmins serves h to admins.
+func (u Users) ForAdmins(h http.HandlerFunc) http.HandlerFunc { return u.require(administering, h) }
+
+// require serves h to the requests that have the permission. A web page has none but reading, whoever's
+// password its browser has kept.
+func (u Users) require(p permission, h http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch user, _, _ := r.BasicAuth(); {
+		case !u.allows(user, p):
+			writeError(w, http.StatusForbidden, "forbidden", fmt.Sprintf("the user %q is not among this node's %s", abridge(user), p))
+		case p != reading && fromWebPage(r):
+			writeError(w, http.StatusForbidden, "forbidden", "a web page may only read, and this request's Origin or Sec-Fetch-Site header says that one sent it")
+		default:
+			h(w, r)
+		}
+	}
+}
+
+// fromWebPage goes by headers that a page cannot remove. Browsers give every request but a GET an
+// Origin. Unlike http.CrossOriginProtection, this does not trust an Origin that matches the Host,
+// since any site can point its own name at this node's address (DNS rebinding).
+func fromWebPage(r *http.Request) bool {
+	site := r.Header.Get("Sec-Fetch-Site")
+	return r.Header.Get("Origin") != "" || site == "cross-site" || site == "same-site"
 }
 
 // tenantHeaders are how the clients of Mimir, Thanos and VictoriaMetrics name a tenant.
@@ -40,14 +72,7 @@ var tenantHeaders = []string{"X-Scope-OrgID", "Thanos-Tenant", "AccountID", "Pro
 
 // guard serves h to the requests that have the permission.
 func (a Access) guard(p permission, h http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if p == reading {
-			a.shareAcrossOrigins(w.Header(), r)
-		}
-		if user, _, _ := r.BasicAuth(); !a.allows(user, p) {
-			writeError(w, http.StatusForbidden, "forbidden", fmt.Sprintf("the user %q is not among this query node's %s", abridge(user), p))
-			return
-		}
+	permitted := a.require(p, func(w http.ResponseWriter, r *http.Request) {
 		for _, name := range tenantHeaders {
 			if !a.SingleTenant && r.Header.Get(name) != "" {
 				writeError(w, http.StatusBadRequest, "bad_data", "the header "+name+" names a tenant, but Fanout keeps all series together, and would "+
@@ -56,6 +81,12 @@ func (a Access) guard(p permission, h http.HandlerFunc) http.HandlerFunc {
 			}
 		}
 		h(w, r)
+	})
+	return func(w http.ResponseWriter, r *http.Request) {
+		if p == reading {
+			a.shareAcrossOrigins(w.Header(), r)
+		}
+		permitted(w, r)
 	}
 }
 

@@ -125,7 +125,6 @@ func (s *server) routes() {
 	s.route("status/flags", s.serve(constant(s.Flags)), get)
 	s.route("status/cluster", s.serve(s.clusterStatus), get)
 	s.route("settings", s.serve(s.showSettings), get)
-	// A web page can send a POST to another site without that site's consent, but not a PATCH.
 	s.handle(administering, "/api/v1/settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
 	s.handle(administering, "/api/v1/backup", s.serve(s.beginBackup), post)
 	s.handle(administering, "/api/v1/backup/snapshot/{call}", s.serve(s.relaySnapshot), post)

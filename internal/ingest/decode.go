@@ -133,6 +133,9 @@ func (d *decoder) version2(message []byte) error {
 }
 
 func (d *decoder) readSymbols(message []byte) error {
+	if d.symbols != nil { // the message is being read again
+		return nil
+	}
 	var count int
 	f := fields{message: message}
 	for f.next() {
@@ -140,7 +143,7 @@ func (d *decoder) readSymbols(message []byte) error {
 			count++
 		}
 	}
-	if err := d.out.account.Reserve(int64(count) * int64(unsafe.Sizeof(""))); err != nil {
+	if err := awaitMemory(d.out.account, int64(count)*int64(unsafe.Sizeof(""))); err != nil {
 		return err
 	}
 	d.symbols = make([]string, 0, count)

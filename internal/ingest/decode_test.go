@@ -8,9 +8,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/common/model"
@@ -21,6 +23,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -200,6 +203,68 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 		require.NoError(t, pool.Open().Reserve(pool.Size()/128))
 	}
 	requireStatus(t, http.StatusServiceUnavailable, post(router.ServeWrite, mediaType, snappy.Encode(nil, good)))
+}
+
+// emptySeries is a small body that stands for n series.
+func emptySeries(n int) []byte { return snappy.Encode(nil, bytes.Repeat([]byte{byte(v1Series), 0}, n)) }
+
+func TestWhatCanNeverFitGets413WhateverElseIsInFlight(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		pool := budget.NewPool("query-0", 64<<20)
+		router := New(Config{Shards: 3, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
+		fits, never := emptySeries(500_000), emptySeries(2_000_000)
+		require.Less(t, allocatedBy(func() { requireStatus(t, 413, post(router.ServeWrite, mediaType, never)) }), 32<<20, "it is counted, not kept")
+
+		others := pool.Open()
+		require.NoError(t, others.Reserve(48<<20))
+		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+		requireStatus(t, 503, post(router.ServeWrite, mediaType, fits))
+
+		require.NoError(t, others.Reserve(8<<20)) // now there is no room even for the message
+		time.AfterFunc(memoryPatience/2, func() { others.Release(8 << 20) })
+		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+		others.Close()
+
+		router.waiting.Store(pool.Size()) // as when a shard is down
+		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+		requireStatus(t, 503, post(router.ServeWrite, mediaType, fits))
+		router.waiting.Store(0)
+		requireStatus(t, 204, post(router.ServeWrite, mediaType, fits))
+		require.Zero(t, pool.Used())
+	})
+}
+
+// allocatedBy returns the bytes of heap that work takes, garbage included.
+func allocatedBy(work func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
+func TestALargeRequestIsCountedAndThenKeptOnce(t *testing.T) {
+	const series = 60_000
+	v1, v2, symbols := new(prompb.WriteRequest), new(writev2.Request), writev2.NewSymbolTable()
+	for i := range series {
+		ls := labels.FromStrings("__name__", "m", "i", fmt.Sprint(i))
+		if i%(series/3) == 0 {
+			ls = labels.FromStrings("no", "name")
+		}
+		v1.Timeseries = append(v1.Timeseries, prompb.TimeSeries{Labels: prompb.FromLabels(ls, nil), Samples: []prompb.Sample{{Timestamp: 1}}})
+		v2.Timeseries = append(v2.Timeseries, writev2.TimeSeries{LabelsRefs: symbols.SymbolizeLabels(ls, nil), Samples: []writev2.Sample{{Timestamp: 1}}})
+	}
+	v2.Symbols = symbols.Symbols()
+	run := func(decode func(*decoder, []byte) error, message []byte) {
+		r, passes := newRequest(testShards, budget.NewPool("query-0", 64<<20).Open()), 0
+		d := &decoder{out: r}
+		require.NoError(t, r.fill(func() error { passes++; return decode(d, message) }))
+		require.Equal(t, 2, passes)
+		require.Equal(t, []int{series, series - 3, 3}, []int{len(r.series), len(r.samples), r.counts[invalid]})
+		require.LessOrEqual(t, r.used, r.account.Held())
+	}
+	run((*decoder).version1, marshal(t, v1))
+	run((*decoder).version2, marshal(t, v2))
 }
 
 // BenchmarkDecode reads requests like a Prometheus's: 2,000 series of a sample each.

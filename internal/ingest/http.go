@@ -53,7 +53,9 @@ type protocol struct {
 func remoteWrite(header http.Header) (protocol, error) {
 	decode, err := chooseDecoder(header)
 	read := func(body io.Reader, d *decoder) error {
-		return readMessage(body, d.out.account, func(message []byte) error { return decode(d, message) })
+		return readMessage(body, d.out.account, func(message []byte) error {
+			return d.out.fill(func() error { return decode(d, message) })
+		})
 	}
 	return protocol{read, http.ResponseWriter.WriteHeader}, err
 }
@@ -76,11 +78,11 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 }
 
 func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, deliver func(*request) error) (status int, err error) {
-	if r.full() {
-		return http.StatusServiceUnavailable, errFull
-	}
 	account := r.pool.Open()
 	defer account.Close()
+	if req.ContentLength > min(maxMessageBytes, account.Spare()) {
+		return refuseBody(errTooLarge)
+	}
 	samples := newRequest(len(r.writeQueues), account)
 	defer samples.release()
 
@@ -88,6 +90,9 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 	if err := p.read(req.Body, &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}); err != nil {
 		return refuseBody(err)
+	}
+	if r.full() { // only now, since 503 asks for a resend, which a bad or oversized body must not get
+		return http.StatusServiceUnavailable, errFull
 	}
 	if err := samples.split(); err != nil {
 		return refuseBody(err)

@@ -77,7 +77,7 @@ func parseOTLP(message []byte, protobuf bool, account *budget.Account) (pmetrico
 		err = errors.New("it is not JSON")
 	}
 	if err == nil {
-		if err := account.Reserve(size); err != nil {
+		if err := awaitMemory(account, size); err != nil {
 			return request, err
 		}
 		err = unmarshal(message)
@@ -151,9 +151,13 @@ func (shape messageShape) size(message []byte, depth int) (int64, error) {
 func (d *decoder) translate(request pmetricotlp.ExportRequest, account *budget.Account) error {
 	p := pruner{refusals: &d.out.refusals}
 	p.prune(request.Metrics())
-	if err := account.Reserve(p.retained); err != nil {
+	if err := awaitMemory(account, p.retained); err != nil {
 		return err
 	}
+	return d.out.fill(func() error { return d.convert(request) })
+}
+
+func (d *decoder) convert(request pmetricotlp.ExportRequest) error {
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
 	defaults := config.DefaultOTLPConfig

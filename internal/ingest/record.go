@@ -17,7 +17,8 @@ func (r *Router) Record(message []byte) error {
 	defer account.Close()
 	samples := newRequest(len(r.writeQueues), account)
 	defer samples.release()
-	if err := (&decoder{out: samples}).version1(message); err != nil {
+	d := &decoder{out: samples}
+	if err := samples.fill(func() error { return d.version1(message) }); err != nil {
 		return err
 	}
 	if err := samples.split(); err != nil {

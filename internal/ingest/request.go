@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -12,10 +13,19 @@ import (
 
 const (
 	reserveStep = 64 << 10
-	// These are what a request holds for each, with the slack of a growing slice.
+	// These are what a request holds for each, with the slack of a growing slice. A sample may come back refused.
 	seriesBytes = int64(unsafe.Sizeof(requestSeries{})) * 5 / 4
-	sampleBytes = int64(unsafe.Sizeof(sample{})) * 5 / 4
+	sampleBytes = int64(unsafe.Sizeof(sample{})*5/4 + unsafe.Sizeof(write.Refusal{}))
 	partBytes   = int64(unsafe.Sizeof(part{})) * 5 / 4
+)
+
+// A phase is what a request does with the samples that are decoded into it. See fill.
+type phase uint8
+
+const (
+	keeping  phase = iota // a want of memory is an error
+	trying                // it keeps them while they are few and there is memory, and then turns to counting
+	counting              // it keeps nothing, and only adds up what they would take
 )
 
 // A request is one HTTP request's samples. Its handler owns it, except that
@@ -25,6 +35,9 @@ type request struct {
 	used, reserved int64 // of account
 	deadline       time.Time
 	backfill       bool
+
+	phase   phase
+	counted struct{ series, samples, bytes int } // the lengths that the lists below need
 
 	// These are in the order of the message. They hold no pointers, so the collector skips them.
 	series  []requestSeries
@@ -71,7 +84,7 @@ func newRequest(shards int, account *budget.Account) *request {
 }
 
 func (r *request) release() {
-	if r.used > maxPooledBytes {
+	if max(r.used, r.reserved) > maxPooledBytes {
 		return
 	}
 	clear(r.parts[:cap(r.parts)])
@@ -79,9 +92,33 @@ func (r *request) release() {
 	requests.Put(r)
 }
 
+// fill calls decode, which adds a message's series and samples to the request.
+//
+// A request that turns out to be large, or finds memory short, is first counted to its end. So
+// whether it is too large never depends on what else is in flight, and one that is has taken next to
+// nothing. If it fits, its lists are made once, at their final size, and decode is called again.
+func (r *request) fill(decode func() error) error {
+	refused := r.refusals
+	r.phase = trying
+	err := decode()
+	counted := r.phase == counting
+	r.phase = keeping
+	if err != nil || !counted {
+		return err
+	}
+	if err := r.reserve(0); err != nil {
+		return err
+	}
+	r.series, r.samples, r.bytes = slices.Grow(r.series[:0], r.counted.series), slices.Grow(r.samples[:0], r.counted.samples), slices.Grow(r.bytes[:0], r.counted.bytes)
+	r.used, r.refusals, r.senders, r.senderNumbers = 0, refused, nil, nil
+	return decode()
+}
+
 // startSeries charges for the labels even if no sample follows, which bounds the work of reading them.
 func (r *request) startSeries(s *series) error {
-	if err := r.reserve(seriesBytes + int64(len(s.key))); err != nil {
+	r.counted.series++
+	r.counted.bytes += len(s.key)
+	if err := r.reserve(seriesBytes + int64(len(s.key))); err != nil || r.phase == counting {
 		return err
 	}
 	sender, err := r.senderOf(s)
@@ -91,7 +128,9 @@ func (r *request) startSeries(s *series) error {
 
 // add appends a sample to the series last started.
 func (r *request) add(record *write.Record) error {
-	if err := r.reserve(sampleBytes + int64(len(record.Histogram))); err != nil {
+	r.counted.samples++
+	r.counted.bytes += len(record.Histogram)
+	if err := r.reserve(sampleBytes + int64(len(record.Histogram))); err != nil || r.phase == counting {
 		return err
 	}
 	s := sample{t: record.T, f: record.F, series: int32(len(r.series) - 1)}
@@ -118,12 +157,22 @@ func (r *request) reserve(n int64) error {
 	if r.used > maxRecordBytes {
 		return errTooLarge
 	}
-	more := r.used + reserveStep - r.reserved
-	r.reserved += more
-	if r.used > maxPooledBytes {
-		more *= 2 // While a large slice grows, its old array is held too.
+	if r.phase == trying && r.used > maxPooledBytes {
+		r.phase = counting
 	}
-	return r.account.Reserve(more)
+	if r.phase == counting {
+		return nil
+	}
+	more := r.used + reserveStep - r.reserved
+	switch err := r.account.Reserve(more); {
+	case err == nil:
+		r.reserved += more
+	case r.phase == trying:
+		r.phase = counting
+	default:
+		return err
+	}
+	return nil
 }
 
 // split deals the samples into parts.

@@ -35,23 +35,36 @@ func TestAUserDoesOnlyWhatItMay(t *testing.T) {
 	web := file(t, "basic_auth_users: {grafana: %[1]q, prometheus: %[1]q, root: %[1]q, nobody: %[1]q}", hash)
 	addr := harness.FreeAddress(t)
 	argv := fanout("query", "--name", "query-0", "--topology", filepath.Join(c.Dir, "topology.yaml"), "--data", t.TempDir(),
-		"--listen", addr, "--rpc-listen", harness.FreeAddress(t), "--enable-backfill", "--enable-settings", "--enable-cancel",
-		"--readers", "grafana", "--writers", "prometheus", "--admins", "root")
+		"--listen", addr, "--rpc-listen", harness.FreeAddress(t), "--enable-backfill", "--enable-settings", "--enable-cancel")
+	roles := []string{"--enable-profiling", "--readers", "grafana", "--writers", "prometheus", "--admins", "root"}
+	argv = append(argv, roles...)
 	output, err := harness.Run(t, argv...)
 	require.Error(t, err)
 	require.Contains(t, output, "has a permission but no password")
 	harness.Start(t, append(argv, "--web.config.file", web)...)
-	as := func(user string) harness.Client {
+	storeAddr := harness.FreeAddress(t) // of a store that has no data and no peers, and so is never ready
+	alone, layout := machines(t)
+	harness.Start(t, append(fanout("store", "--name", alone.Nodes[0].Name, "--topology", layout, "--data", t.TempDir(), "--insecure",
+		"--listen", storeAddr, "--web.config.file", web), roles...)...)
+	at := func(addr, user string) harness.Client {
 		return harness.NewClient(t, "http://"+addr).With("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user+":secret")))
 	}
-	harness.Eventually(t, func() error { return as("nobody").Get("/-/ready").Err() })
+	as := func(user string) harness.Client { return at(addr, user) }
+	harness.Eventually(t, func() error { return harness.NewClient(t, "http://"+addr).Get("/-/ready").Err() })
+	probe := harness.NewClient(t, "http://"+storeAddr)
+	harness.Eventually(t, func() error { return probe.Get("/-/healthy").Err() })
+	terse, full := probe.Get("/-/ready"), at(storeAddr, "nobody").Get("/-/ready")
+	require.Equal(t, []int{503, 503}, []int{terse.Code, full.Code})
+	require.Contains(t, terse.Body, "Ask with a password")
+	require.NotContains(t, full.Body, "Ask with a password")
+	require.Equal(t, http.StatusNotFound, probe.Get("/debug/pprof/-/ready").Code)
 
 	now := time.Now()
 	for user, want := range map[string][]string{
 		"nobody":     nil,
-		"grafana":    {"federate", "query"},
+		"grafana":    {"federate", "metrics", "query", "store metrics"},
 		"prometheus": {"write"},
-		"root":       {"backfill", "cancel", "federate", "query", "settings", "write"},
+		"root":       {"backfill", "cancel", "federate", "metrics", "profile", "query", "settings", "store metrics", "store profile", "write"},
 	} {
 		var allowed []string
 		for name, r := range map[string]harness.Response{
@@ -61,6 +74,11 @@ func TestAUserDoesOnlyWhatItMay(t *testing.T) {
 			"backfill": as(user).Backfill(harness.Sample(now, 1, "y", "by", user)),
 			"settings": as(user).Do(http.MethodPatch, "/api/v1/settings", nil),
 			"cancel":   as(user).Do(http.MethodDelete, "/api/v1/queries/1", nil),
+
+			"metrics":       as(user).Get("/metrics"),
+			"profile":       as(user).Get("/debug/pprof/heap"),
+			"store metrics": at(storeAddr, user).Get("/metrics"),
+			"store profile": at(storeAddr, user).Get("/debug/pprof/heap"),
 		} {
 			if r.Code != http.StatusForbidden {
 				allowed = append(allowed, name)
@@ -106,6 +124,17 @@ func TestOtherOriginsAndAPrefix(t *testing.T) {
 	require.NotContains(t, page.Do(http.MethodOptions, "/api/v1/settings", nil).Header.Get("Access-Control-Allow-Methods"), http.MethodPatch)
 	require.Empty(t, page.Do(http.MethodOptions, "/api/v1/write", nil).Header.Get(allow))
 	require.Empty(t, c.With("Origin", origin+".evil").Query("x", time.Now()).Header.Get(allow))
+
+	// A page that may read can do nothing else. Nor can one that seems to be the node's own, as after DNS rebinding.
+	for _, page := range []harness.Client{page, c.With("Origin", "null"), c.With("Origin", c.URL).With("Sec-Fetch-Site", "same-origin"), c.With("Sec-Fetch-Site", "cross-site")} {
+		page.Post("/api/v1/query", "query", "x").OK()
+		for _, route := range []string{"POST write", "POST otlp/v1/metrics", "POST backfill", "POST backup", "POST backup/snapshot/x", "PATCH settings", "DELETE queries/1"} {
+			method, path, _ := strings.Cut(route, " ")
+			r := page.Do(method, "/api/v1/"+path, nil)
+			require.Equal(t, http.StatusForbidden, r.Code, route)
+			require.Contains(t, r.Body, "a web page may only read", route)
+		}
+	}
 }
 
 func TestParseQuery(t *testing.T) {

@@ -129,13 +129,14 @@ func TestStrangersCanReadAndWriteNothing(t *testing.T) {
 	intrusion := harness.Sample(now, 1, "x", "by", "stranger")
 	refused := func(c harness.Client, codes ...int) {
 		t.Helper()
-		for _, path := range []string{"/", "/metrics", "/-/ready", "/api/v1/query", "/api/v1/labels", "/api/v1/status/cluster"} {
+		for _, path := range []string{"/", "/metrics", "/api/v1/query", "/api/v1/labels", "/api/v1/status/cluster"} {
 			require.Contains(t, codes, c.Get(path, "query", "x").Code, c.URL+path)
 		}
 		require.Contains(t, codes, c.Write(intrusion).Code, c.URL)
 	}
 	for _, n := range members {
 		refused(anonymous(n.HTTP), http.StatusUnauthorized)
+		require.Regexp(t, `^Fanout is (Ready|not ready. Ask with a password to learn why).\n$`, anonymous(n.HTTP).Get("/-/ready").Body)
 		refused(as(anonymous(n.HTTP), "admin:guess"), http.StatusUnauthorized)
 		refused(harness.NewClient(t, "http://"+n.HTTP), 0, http.StatusBadRequest)
 		refused(anonymous(n.RPC), 0)

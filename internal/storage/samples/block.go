@@ -10,6 +10,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
@@ -47,6 +48,8 @@ type block struct {
 	ids     []ID    // beside entries
 	series  int     // in the directory
 	flush   int     // the count of flushes since Open when its newest sample was written
+
+	stretches sync.Map // what stretchesFrom has returned
 }
 
 type blockHeader struct {
@@ -62,6 +65,9 @@ type entry struct {
 const (
 	timeBits     = 27
 	histogramRun = 1 << 31
+
+	// A series has so many entries in a block only if it is very dense, or its histograms keep being reset.
+	manyEntries = 256
 
 	// A chunk ends at so many floats. So it is small when decoded, however densely its series was written.
 	chunkFloats = 1<<15 - 1
@@ -98,6 +104,21 @@ func nextEntry(ids []ID, at int) int {
 		return -1
 	}
 	return at + 1
+}
+
+// stretchesFrom cuts a series' entries, from number at on, into stretches of one kind, which therefore
+// ascend in time. It returns where each ends. They are few, since kinds change only every few MiB.
+func (b *block) stretchesFrom(at int) (ends []int) {
+	if known, ok := b.stretches.Load(at); ok {
+		return known.([]int)
+	}
+	for i := at; i >= 0; i = nextEntry(b.ids, i) {
+		if nextEntry(b.ids, i) < 0 || (b.entries[i].maxT^b.entries[i+1].maxT)&histogramRun != 0 {
+			ends = append(ends, i+1)
+		}
+	}
+	b.stretches.Store(at, ends)
+	return ends
 }
 
 func (h *blockHeader) overlaps(mint, maxt int64) bool { return max(h.minT, mint) <= min(h.maxT, maxt) }

@@ -53,7 +53,7 @@ func (b *Builder) Add(ls labels.Labels, ts []int64, vs []float64) error {
 func (b *Builder) AddHistograms(ls labels.Labels, ts []int64, hs []*histogram.Histogram) error {
 	var float histogram.FloatHistogram
 	return b.add(ls, ts, func(w *blockWriter, id ID, from, to int) {
-		var stale spill
+		var stale leaf[float64]
 		for i := from; i < to; i++ {
 			if promvalue.IsStaleNaN(hs[i].Sum) {
 				stale.ts, stale.vs = append(stale.ts, ts[i]), append(stale.vs, hs[i].Sum)

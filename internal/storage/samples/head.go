@@ -65,12 +65,11 @@ type headPage struct {
 	slots [pageIDs]uint32 // the number + 1 of a series' first slot, or 0
 }
 
-// A spill keeps each of its lists in time order.
+// A spill has what did not fit in a series' slots.
 type spill struct {
-	ts         []int64
-	vs         []float64
-	histograms []native.Run // of one each
-	bytes      int          // in all the lists
+	floats     timeline[float64]
+	histograms timeline[native.Run] // of one each
+	bytes      int                  // in both
 }
 
 // newHead starts with a random fill, so that shards which start together are
@@ -269,7 +268,7 @@ func (h *head) add(id ID, t int64, v value, makeRoom func(bytes int) error) (err
 		size = native.RunBytes + len(run.Data)
 	}
 	if !s.spilled() {
-		size += 128
+		size += 192
 	}
 	if err := makeRoom(size); err != nil {
 		return err
@@ -290,12 +289,10 @@ func (h *head) spill(id ID, t int64, v float64, run native.Run, size int) {
 		h.spills[id] = sp
 	}
 	if run.Len() > 0 {
-		i, _ := searchRuns(sp.histograms, t)
 		run.Data = slices.Clone(run.Data)
-		sp.histograms = slices.Insert(sp.histograms, i, run)
+		sp.histograms.insert(t, run)
 	} else {
-		i, _ := slices.BinarySearch(sp.ts, t)
-		sp.ts, sp.vs = slices.Insert(sp.ts, i, t), slices.Insert(sp.vs, i, v)
+		sp.floats.insert(t, v)
 	}
 	sp.bytes += size
 	h.spillBytes += size
@@ -327,25 +324,21 @@ func (h *head) read(id ID, r *Reader) error {
 }
 
 func (sp *spill) read(r *Reader) error {
-	lo, _ := slices.BinarySearch(sp.ts, r.MinT)
-	hi, found := slices.BinarySearch(sp.ts, r.MaxT)
-	if found {
-		hi++
-	}
-	from, _ := searchRuns(sp.histograms, r.MinT)
-	to, found := searchRuns(sp.histograms, r.MaxT)
-	if found {
-		to++
-	}
-	r.floatBytes += int64(floatBytes * (hi - lo))
-	r.histogramBytes += int64(native.RunBytes * (to - from)) // their data stays where it is
+	floats, histograms := sp.floats.count(r.MinT, r.MaxT), sp.histograms.count(r.MinT, r.MaxT)
+	r.floatBytes += int64(floatBytes * floats)
+	r.histogramBytes += int64(native.RunBytes * histograms) // their data stays where it is
 	if err := r.reserve(); err != nil {
 		return err
 	}
 	start := len(r.T)
-	r.T, r.V = append(r.T, sp.ts[lo:hi]...), append(r.V, sp.vs[lo:hi]...)
+	r.T, r.V, r.runs = slices.Grow(r.T, floats), slices.Grow(r.V, floats), slices.Grow(r.runs, histograms)
+	for ts, vs := range sp.floats.between(r.MinT, r.MaxT) {
+		r.T, r.V = append(r.T, ts...), append(r.V, vs...)
+	}
 	r.noteRun(start)
-	r.runs = append(r.runs, sp.histograms[from:to]...)
+	for _, runs := range sp.histograms.between(r.MinT, r.MaxT) {
+		r.runs = append(r.runs, runs...)
+	}
 	return nil
 }
 

@@ -1,9 +1,7 @@
 package samples
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
@@ -60,17 +58,12 @@ func (r *Reader) Size() int {
 	return floatBytes*(cap(r.T)+cap(r.decodedT)) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
 }
 
-// searchRuns returns the place of time t in runs of one histogram each.
-func searchRuns(runs []native.Run, t int64) (int, bool) {
-	return slices.BinarySearchFunc(runs, t, func(r native.Run, t int64) int { return cmp.Compare(r.MinT, t) })
-}
-
 // encode returns the run in which a head keeps a series' histogram. Only the writer calls it.
 func (h *head) encode(id ID, t int64, sample *histogram.FloatHistogram) native.Run {
 	var before *native.Run
 	if sp := h.spills[id]; sp != nil {
-		if i, _ := searchRuns(sp.histograms, t); i > 0 {
-			before = &sp.histograms[i-1]
+		for _, before = range sp.histograms.backFrom(t) {
+			break
 		}
 	}
 	return h.encoder.Encode(t, sample, before)

@@ -151,22 +151,49 @@ func (r *Reader) clear() {
 }
 
 func (r *Reader) readBlock(c *cursor, id ID) error {
-	for at := c.first(id); at >= 0; at = nextEntry(c.ids, at) {
-		e := &c.entries[at]
-		mint, maxt := e.times(c.day)
-		if maxt < r.MinT || r.MaxT < mint {
-			continue
+	first := c.first(id)
+	for at := first; at >= 0; at = nextEntry(c.ids, at) {
+		if at == first+manyEntries {
+			return r.searchBlock(c.block, at)
 		}
-		data, err := c.bytes(at)
-		if err != nil {
-			return err
+		if mint, maxt := c.entries[at].times(c.day); r.MinT <= maxt && mint <= r.MaxT {
+			if err := r.readEntry(c.block, at, mint, maxt); err != nil {
+				return err
+			}
 		}
-		if e.maxT&histogramRun != 0 {
-			r.addRun(native.NewRun(data, mint, maxt))
-		} else {
-			r.floatBytes += e.decodedBytes()
-			r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
+	}
+	return nil
+}
+
+// searchBlock is readBlock for the rest of a series' entries, if it has many. Each sample that is
+// written into a gap is looked for, and to walk through them all each time would take quadratic time.
+func (r *Reader) searchBlock(b *block, from int) error {
+	for _, end := range b.stretchesFrom(from) {
+		at := from + sort.Search(end-from, func(i int) bool { _, maxt := b.entries[from+i].times(b.day); return maxt >= r.MinT })
+		for ; at < end; at++ {
+			mint, maxt := b.entries[at].times(b.day)
+			if mint > r.MaxT {
+				break
+			}
+			if err := r.readEntry(b, at, mint, maxt); err != nil {
+				return err
+			}
 		}
+		from = end
+	}
+	return nil
+}
+
+func (r *Reader) readEntry(b *block, at int, mint, maxt int64) error {
+	data, err := b.bytes(at)
+	if err != nil {
+		return err
+	}
+	if e := &b.entries[at]; e.maxT&histogramRun != 0 {
+		r.addRun(native.NewRun(data, mint, maxt))
+	} else {
+		r.floatBytes += e.decodedBytes()
+		r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -137,8 +136,12 @@ func (db *DB) RecentTimes(id ID, t int64, n int) []int64 {
 		times, values = s.decode(math.MinInt64, t, times, values)
 	}
 	if sp := h.spills[id]; sp != nil {
-		end := sort.Search(len(sp.ts), func(i int) bool { return sp.ts[i] > t })
-		times = append(times, sp.ts[max(0, end-n):end]...)
+		enough := len(times) + n
+		for at := range sp.floats.backFrom(t) {
+			if times = append(times, at); len(times) >= enough {
+				break
+			}
+		}
 		slices.Sort(times)
 	}
 	return times[max(0, len(times)-n):]

@@ -37,7 +37,10 @@ func (c Change) cell() int64 {
 // A changeLog remembers which stretches of sample time changed lately, so that a
 // cache can drop only what a write touched. It may say too much, never too little.
 type changeLog struct {
-	pending []Change // of the entry being applied; the applying goroutine's own
+	// These are of the entry being applied, and the applying goroutine's own.
+	pending []Change
+	places  map[int64]int // in pending, by cell
+	latest  int           // the place of the last sample's change, which is mostly the next one's too
 
 	mu        sync.RWMutex
 	kept      []Change // by Stamp; one for each cell
@@ -46,26 +49,37 @@ type changeLog struct {
 
 // note records a sample added by the entry being applied.
 func (l *changeLog) note(t int64, backfill bool) {
-	added := Change{MinT: t, MaxT: t, Backfill: backfill}
-	cell := added.cell()
-	for i := len(l.pending) - 1; i >= 0; i-- {
-		if change := &l.pending[i]; change.cell() == cell {
-			change.MinT, change.MaxT = min(change.MinT, t), max(change.MaxT, t)
-			return
+	l.add(Change{MinT: t, MaxT: t, Backfill: backfill})
+}
+
+// add merges a change with the pending one of its cell.
+func (l *changeLog) add(added Change) {
+	if cell := added.cell(); l.latest >= len(l.pending) || l.pending[l.latest].cell() != cell {
+		var known bool
+		if l.latest, known = l.places[cell]; !known {
+			if l.places == nil {
+				l.places = map[int64]int{}
+			}
+			l.latest = len(l.pending)
+			l.places[cell], l.pending = l.latest, append(l.pending, added)
 		}
 	}
-	l.pending = append(l.pending, added)
+	l.pending[l.latest].cover(added)
+}
+
+func (c *Change) cover(other Change) {
+	c.MinT, c.MaxT = min(c.MinT, other.MinT), max(c.MaxT, other.MaxT)
 }
 
 // noteExpired records that the entry being applied has hidden the samples in [mint, maxt].
 func (l *changeLog) noteExpired(mint, maxt int64) {
-	l.pending = append(l.pending, Change{MinT: mint, MaxT: maxt})
+	l.add(Change{MinT: mint, MaxT: maxt})
 }
 
 // noteRevived records that it has brought back the samples in [mint, maxt]. Like a
 // backfill, that adds to sealed history, and caches may not lag behind it.
 func (l *changeLog) noteRevived(mint, maxt int64) {
-	l.pending = append(l.pending, Change{MinT: mint, MaxT: maxt, Backfill: true})
+	l.add(Change{MinT: mint, MaxT: maxt, Backfill: true})
 }
 
 // commit publishes what was noted, as the work of the entry stamped stamp.
@@ -75,16 +89,21 @@ func (l *changeLog) commit(stamp int64) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// The cells that are written again are mostly the last ones, so the search ends early.
+	from := len(l.kept)
+	for unmet := len(l.pending); from > 0 && unmet > 0; {
+		from--
+		if place, again := l.places[l.kept[from].cell()]; again {
+			l.pending[place].cover(l.kept[from])
+			unmet--
+		}
+	}
+	others := slices.DeleteFunc(l.kept[from:], func(old Change) bool { _, again := l.places[old.cell()]; return again })
+	l.kept = l.kept[:from+len(others)]
 	for _, change := range l.pending {
 		change.Stamp = stamp
-		for i, old := range slices.Backward(l.kept) {
-			if old.cell() == change.cell() {
-				change.MinT, change.MaxT = min(change.MinT, old.MinT), max(change.MaxT, old.MaxT)
-				l.kept = slices.Delete(l.kept, i, i+1)
-				break
-			}
-		}
 		l.kept = append(l.kept, change)
+		delete(l.places, change.cell())
 	}
 	l.pending = l.pending[:0]
 	if excess := len(l.kept) - maxChanges; excess > 0 {
@@ -108,7 +127,7 @@ func (l *changeLog) since(stamp int64) []Change {
 func (l *changeLog) reset(changes []Change, forgotten int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pending, l.kept, l.forgotten = nil, changes, forgotten
+	l.pending, l.places, l.kept, l.forgotten = nil, nil, changes, forgotten
 }
 
 // encode is for the applying goroutine, which needs no lock to read.
