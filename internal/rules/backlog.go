@@ -13,8 +13,9 @@ const (
 	newsAge = 3 * time.Second
 
 	// A sender that backs off tries again later after a longer outage: Prometheus within 5 s, and vmagent
-	// within a minute. So rules wait for half as long as the outage lasted, within these bounds.
-	leastRetryWait, mostRetryWait = 10 * time.Second, time.Minute
+	// within a minute. So rules wait for half as long as the outage lasted, within these bounds. The least also
+	// covers an HA standby, whose takeover is put off for 10 s after it is back.
+	leastRetryWait, mostRetryWait = 20 * time.Second, time.Minute
 	// mostWait bounds the wait for senders that are seen to be catching up.
 	mostWait = 10 * time.Minute
 	// drainPeriod is the time over which the senders' lateness is measured.
@@ -24,6 +25,7 @@ const (
 var (
 	errStalled = errors.New("the rule waits, since some shard takes no writes and samples may be missing: `fanout status` names it")
 	errBacklog = errors.New("the rule waits for the samples that senders held back during an outage, and will then catch up")
+	errSources = errors.New("the rule waits for other groups, whose results it reads, to catch up after an outage")
 )
 
 // A backlog is what senders hold back while the cluster cannot take writes. Rules must not read its
@@ -33,7 +35,7 @@ var (
 type backlog struct {
 	mu       sync.Mutex
 	from     int64 // where the backlog that is awaited begins, or 0 if none is
-	deadline int64 // when that wait ends in any case
+	deadline int64 // when that wait ends in any case; afterwards, when it did
 	ended    int64 // the end of the last outage that was seen
 
 	writable time.Time // every shard is taken to have accepted writes until then
@@ -58,10 +60,21 @@ func (b *backlog) horizon(v *feed.View, now time.Time, lateWindow time.Duration)
 	case writable.Before(now) && time.Since(b.movedAt) > newsAge:
 		return time.Time{}, errStalled
 	case from != 0:
-		// The seal waits only so long, and a result must be written before the seal passes it.
-		return earliest(writable, latest(timeOf(from), timeOf(v.Seal).Add(lateWindow/2))), errBacklog
+		return earliest(writable, latest(timeOf(from), urgent(v, lateWindow))), errBacklog
 	}
 	return writable, errStalled
+}
+
+// urgent returns the time until which no evaluation may wait any longer: its result must be written before the seal passes it.
+func urgent(v *feed.View, lateWindow time.Duration) time.Time {
+	return timeOf(v.Seal).Add(lateWindow / 2)
+}
+
+// recovering reports whether groups may still be catching up after an outage.
+func (b *backlog) recovering(v *feed.View) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.ended != 0 && v.Uptime.Through < b.deadline+catchUpTime.Milliseconds()
 }
 
 // awaited returns where the backlog begins, or 0 if it is in. The caller holds mu.
@@ -83,7 +96,7 @@ func (b *backlog) awaited(v *feed.View) int64 {
 	}
 	retryWait := min(max((u.Ended-u.Began)/2, leastRetryWait.Milliseconds()), mostRetryWait.Milliseconds())
 	if b.from != 0 && (now >= b.deadline || now >= u.Ended+retryWait && !draining(v.Changes, b.from, now)) {
-		b.from = 0
+		b.from, b.deadline = 0, min(b.deadline, now)
 	}
 	return b.from
 }
@@ -121,6 +134,6 @@ func (b *backlog) follow(v *feed.View, drained int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.awaited(v) != 0 && drained > v.Uptime.Began {
-		b.from = 0
+		b.from, b.deadline = 0, v.Uptime.Through
 	}
 }

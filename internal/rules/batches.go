@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/model/rulefmt"
 )
 
 // The series in which Prometheus's library records an alert's state, and when it became active.
@@ -19,12 +19,8 @@ const (
 // run of consecutive rules, none of which reads another's output. They run at once, so they share
 // their messages to the stores, and any scans of the same series. It also notes which rules need strong reads.
 func batchesOf(rules []*rule) (batches [][]*rule) {
-	selectors := map[*rule][][]*labels.Matcher{}
-	reads := func(r, of *rule) bool {
-		return slices.ContainsFunc(selectors[r], func(selector []*labels.Matcher) bool { return maySelect(selector, of) })
-	}
+	reads := func(r, of *rule) bool { return slices.ContainsFunc(outputs(of.text), r.mayRead) }
 	for _, r := range rules {
-		selectors[r] = parser.ExtractSelectors(r.Query())
 		r.strong = slices.ContainsFunc(rules, func(other *rule) bool { return reads(r, other) })
 		if len(batches) == 0 || slices.ContainsFunc(batches[len(batches)-1], func(earlier *rule) bool { return reads(r, earlier) || reads(earlier, r) }) {
 			batches = append(batches, nil)
@@ -34,13 +30,28 @@ func batchesOf(rules []*rule) (batches [][]*rule) {
 	return batches
 }
 
-// maySelect reports whether a selector could match a series that a rule writes.
-func maySelect(selector []*labels.Matcher, r *rule) bool {
-	named := func(name string) bool {
-		return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(name) })
+// outputs returns the metrics that a rule writes.
+func outputs(r rulefmt.Rule) []string {
+	if r.Alert != "" {
+		return []string{alertsMetric, activeAtMetric}
 	}
-	if r.alerting != nil {
-		return named(alertsMetric) || named(activeAtMetric)
+	return []string{r.Record}
+}
+
+// mayRead reports whether a rule's query could match a series of a metric.
+func (r *rule) mayRead(metric string) bool {
+	return slices.ContainsFunc(r.selectors, func(selector []*labels.Matcher) bool {
+		return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(metric) })
+	})
+}
+
+// sourcesOf returns the groups whose results some rules may read.
+func (set *ruleSet) sourcesOf(rules []*rule) (ids []uint64) {
+	for metric, writers := range set.writers {
+		if slices.ContainsFunc(rules, func(r *rule) bool { return r.mayRead(metric) }) {
+			ids = append(ids, writers...)
+		}
 	}
-	return named(r.Name())
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }

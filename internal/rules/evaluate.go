@@ -2,7 +2,6 @@ package rules
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -26,10 +26,11 @@ const linger = 50 * time.Millisecond
 // A rule is one of Prometheus's, with what its group knows of it.
 type rule struct {
 	prom.Rule
-	alerting *prom.AlertingRule // the same, or nil if it records
-	text     rulefmt.Rule
-	identity string
-	strong   bool // it reads what its group writes
+	alerting  *prom.AlertingRule // the same, or nil if it records
+	text      rulefmt.Rule
+	identity  string
+	selectors [][]*labels.Matcher
+	strong    bool // it reads what its group writes
 
 	phase  phase
 	series seriesSet     // those of its last result, to be marked as stale if they vanish
@@ -57,7 +58,7 @@ func newRule(config *Config, s *spec, text rulefmt.Rule) *rule {
 		panic(err) // It was parsed when its file was loaded.
 	}
 	own := prom.FromMaps(s.Labels, text.Labels)
-	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, phase: current, series: seriesSet{}}
+	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, selectors: parser.ExtractSelectors(expr), phase: current, series: seriesSet{}}
 	if text.Alert != "" {
 		r.alerting = prom.NewAlertingRule(text.Alert, expr, time.Duration(text.For), time.Duration(text.KeepFiringFor), own,
 			labels.FromMap(text.Annotations), labels.EmptyLabels(), config.ExternalURL.String(), true, config.Logger)
@@ -261,7 +262,7 @@ func (g *group) judge(r *rule, err error) {
 	if err != nil {
 		health = prom.HealthBad
 		g.ruler.metrics.failures.WithLabelValues(g.spec.file, g.spec.Name).Inc()
-		waits := func(err error) bool { return errors.Is(err, errStalled) || errors.Is(err, errBacklog) }
+		waits := func(err error) bool { return slices.Contains([]error{errStalled, errBacklog, errSources}, err) }
 		if !waits(err) && (r.LastError() == nil || waits(r.LastError())) {
 			g.logger.Warn("a rule fails", "rule", r.Name(), "err", err)
 		}

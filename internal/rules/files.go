@@ -27,10 +27,11 @@ type spec struct {
 // A ruleSet is the groups of all files.
 type ruleSet struct {
 	specs   map[uint64]*spec
-	ids     []uint64        // ascending
-	version uint64          // a hash of ids
-	rules   map[string]bool // the identities of all rules
-	refused []error         // one for each file that is not loaded as it is on disk
+	ids     []uint64            // ascending
+	version uint64              // a hash of ids
+	rules   map[string]bool     // the identities of all rules
+	writers map[string][]uint64 // the groups that write each metric
+	refused []error             // one for each file that is not loaded as it is on disk
 }
 
 // identity is what a rule keeps through a change to the files, as in Prometheus.
@@ -66,7 +67,7 @@ func (f *files) loadIfChanged() *ruleSet {
 		return nil
 	}
 	f.byPath = byPath
-	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]bool{}}
+	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]bool{}, writers: map[string][]uint64{}}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
 	}
@@ -109,6 +110,9 @@ func (set *ruleSet) add(f file) {
 		set.specs[s.id] = s
 		for _, r := range s.Rules {
 			set.rules[identity(r.Alert+r.Record, prom.FromMaps(s.Labels, r.Labels))] = true
+			for _, metric := range outputs(r) {
+				set.writers[metric] = append(set.writers[metric], s.id)
+			}
 		}
 	}
 }

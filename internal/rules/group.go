@@ -43,6 +43,9 @@ type group struct {
 	memory   memory
 	logger   *slog.Logger
 
+	sources   []uint64 // the groups that it reads
+	sourcesIn *ruleSet // where they were looked up, if they have been
+
 	due       time.Time // the time of the next evaluation
 	joined    time.Time // another node may have made the evaluations before this
 	catchUpBy time.Time // until then it may be later than slack
@@ -94,7 +97,7 @@ func (g *group) install(s *spec) (gone []*rule) {
 		}
 		g.rules = append(g.rules, r)
 	}
-	g.batches = batchesOf(g.rules)
+	g.batches, g.sourcesIn = batchesOf(g.rules), nil
 	return gone
 }
 
@@ -134,7 +137,7 @@ func (g *group) change(ctx context.Context, s *spec) {
 	previous := g.due.Add(-g.interval)
 	var moved []*rule
 	for _, r := range g.install(s) {
-		if g.ruler.hasRule(r.identity) {
+		if g.ruler.ruleSet().rules[r.identity] {
 			moved = append(moved, r)
 		} else {
 			g.orphans.add(r.series)
@@ -158,8 +161,7 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	if reached := earliest(g.ruler.reachedBy(g.spec.id), g.dueAfter(now)); reached.After(g.due) && now.Sub(g.due) > deadAfter {
 		g.moveTo(reached, now) // Another node has stood in.
 	}
-	horizon, why := g.ruler.horizon()
-	horizon = horizon.Add(g.offset)
+	horizon, why := g.horizon(now)
 	switch {
 	case wentBack(now):
 		g.hold(ctx, cmp.Or(g.ruler.clockProblem(), why))
@@ -171,7 +173,7 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 		}
 		now, _ = g.ruler.cluster.Clocks()
 		return min(g.due.Sub(now), g.interval, handover)
-	case g.due.After(horizon) || g.isStale(horizon, why):
+	case g.due.After(horizon) || !g.resumed() && g.waitsAtAnEarlierOutage():
 		g.catchUpBy, g.repeats = time.Now().Add(catchUpTime), 0
 		if now.Sub(g.due) > deadAfter { // An election is over sooner.
 			g.joined = now
@@ -188,10 +190,33 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	return g.attempt(ctx, now, horizon)
 }
 
-// isStale reports whether a group that has yet to be resumed would then wait at an earlier outage than the
-// last. The alerts of that time may since have ended, so it had better repeat those that were stored last.
-func (g *group) isStale(horizon time.Time, why error) bool {
-	return errors.Is(why, errBacklog) && !g.resumed() && horizon.Add(slack).Before(timeOf(g.ruler.cluster.View().Uptime.Began))
+// horizon returns the latest time for which the group may be evaluated, and why not for a later one.
+//
+// After an outage, what other groups have yet to record is a backlog too. A group may be a little ahead of
+// those that it reads, or else two that read each other would make one evaluation for each hello.
+func (g *group) horizon(now time.Time) (time.Time, error) {
+	horizon, why := g.ruler.horizon()
+	if v := g.ruler.cluster.View(); g.ruler.backlog.recovering(v) {
+		if set := g.ruler.ruleSet(); set != g.sourcesIn {
+			g.sources, g.sourcesIn = set.sourcesOf(g.rules), set
+		}
+		floor := urgent(v, g.ruler.cluster.Settings().LateWindow)
+		for _, id := range g.sources {
+			reached := g.ruler.reachedBy(id)
+			behind := id != g.spec.id && !reached.IsZero() && now.Sub(reached) > deadAfter
+			if limit := latest(reached.Add(deadAfter), floor); behind && limit.Before(horizon) {
+				horizon, why = limit, errSources
+			}
+		}
+	}
+	return horizon.Add(g.offset), why
+}
+
+// waitsAtAnEarlierOutage reports whether the backlog begins before the last outage did. The alerts of that time
+// may since have ended. So a group had better repeat those that were stored last, and be resumed after the wait.
+func (g *group) waitsAtAnEarlierOutage() bool {
+	horizon, why := g.ruler.horizon()
+	return errors.Is(why, errBacklog) && horizon.Add(slack).Before(timeOf(g.ruler.cluster.View().Uptime.Began))
 }
 
 // oldestUseful returns the time before which evaluations are left out.

@@ -71,10 +71,3 @@ func (t retirement) mark(ctx context.Context, now time.Time) error {
 	unsealed := timeOf(t.ruler.cluster.View().Seal).Add(handover)
 	return t.ruler.record(ctx, t.series.staleMarkers(latest(t.at, unsealed)))
 }
-
-// hasRule reports whether any group in the files has a rule of this identity.
-func (r *Ruler) hasRule(identity string) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.loaded.rules[identity]
-}

@@ -20,7 +20,7 @@
 //	backlog.go   how far rules may read, during and after an outage
 //	group.go     when a group is evaluated
 //	evaluate.go  one evaluation
-//	batches.go   which of its rules may run at once
+//	batches.go   which rules read which, and so may run at once
 //	resume.go    taking over from another node
 //	retire.go    the end of series whose rule is gone
 //	cluster.go   all that leaves the node: reads, writes, alerts and calls
@@ -203,6 +203,12 @@ func (r *Ruler) reload() {
 		defer r.mu.Unlock()
 		r.loaded = set
 	}
+}
+
+func (r *Ruler) ruleSet() *ruleSet {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.loaded
 }
 
 // horizon returns the latest time at which a rule may read, and why it may not read later.

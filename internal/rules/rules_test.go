@@ -55,7 +55,7 @@ func TestRulesWaitForTheBacklogAndCatchUp(t *testing.T) {
 		outage     func(*world)
 		within     time.Duration
 	}{
-		"a short outage of a shard": {sender{backoff: 5 * time.Second}, time.Hour, func(w *world) { w.loseQuorum(12 * time.Second) }, 20 * time.Second},
+		"a short outage of a shard": {sender{backoff: 18 * time.Second}, time.Hour, func(w *world) { w.loseQuorum(12 * time.Second) }, 30 * time.Second},
 		"a long one":                {sender{backoff: 50 * time.Second}, time.Hour, func(w *world) { w.loseQuorum(10 * time.Minute) }, 150 * time.Second},
 		"a slow sender":             {sender{rate: 2}, time.Hour, func(w *world) { w.loseQuorum(10 * time.Minute) }, 5 * time.Minute},
 		"a short late window":       {sender{backoff: 4 * time.Second}, 30 * time.Second, func(w *world) { w.loseQuorum(3 * time.Minute) }, 4 * time.Minute},
@@ -82,6 +82,25 @@ func TestRulesWaitForTheBacklogAndCatchUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each group of alerts has a sixtieth of the evaluations to make up for that the group which it reads has.
+func TestAGroupDoesNotOvertakeThoseThatItReads(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("alerts", `groups: [
+			{name: by name, interval: 1m, rules: [{alert: Named, expr: seen}]},
+			{name: by pattern, interval: 1m, rules: [{alert: Matched, expr: '{__name__=~"se+n"}'}]}]`)
+		w.save("mutual", `groups: [
+			{name: ping, rules: [{record: ping, expr: 'vector(1) or pong'}]},
+			{name: pong, rules: [{record: pong, expr: 'vector(1) or ping'}]}]`)
+		w.watch(sender{}, "a", "b")
+		time.Sleep(time.Minute)
+		began := time.Now()
+		w.loseQuorum(8 * time.Minute)
+		time.Sleep(6 * time.Minute)
+		w.requireFiring("Up", "Named", "Matched")
+		w.requireWhole("ping", began, 1)
+	})
 }
 
 func TestRulesWaitOnlyAfterAnOutage(t *testing.T) {
