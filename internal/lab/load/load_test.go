@@ -259,7 +259,7 @@ func TestGeneratorsShareARun(t *testing.T) {
 	report := play(t, func(int64) (int, float64) { requests.Add(1); return http.StatusServiceUnavailable, 1 }, func(c *Config) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		c.Begin = time.Now()
+		c.Begin = time.Now().Round(0)
 		second := *c
 		second.Share, second.Listener = ledger.Share{Index: 1, Of: 2}, listener
 		c.Share, c.Peers = ledger.Share{Of: 2}, []string{"http://" + listener.Addr().String()}

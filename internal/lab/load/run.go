@@ -166,10 +166,7 @@ func (r *run) play(ctx context.Context) (err error) {
 		r.prime(playing)
 	}
 
-	r.began = time.Now()
-	if !r.Begin.IsZero() {
-		r.began = r.began.Add(r.Begin.Sub(r.began)) // on the monotonic clock
-	}
+	r.start()
 	group.Go(func() error { return r.wound(playing) })
 	group.Go(func() error { r.narrate(playing); return nil })
 	measured := make(chan struct{})
@@ -179,6 +176,15 @@ func (r *run) play(ctx context.Context) (err error) {
 	<-measured
 	stop()
 	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// start sets the time that the run counts from. All generators must have the same to the
+// nanosecond, since the first works out what the others asked.
+func (r *run) start() {
+	r.began = time.Now()
+	if !r.Begin.IsZero() {
+		r.began = r.began.Add(r.Begin.Sub(r.began)) // on the monotonic clock
+	}
 }
 
 // prime fills the cache of a server that could not do so under the full rate.

@@ -28,9 +28,9 @@ func (r *run) sends(i int) bool { return i%r.Share.Of == r.Share.Index }
 
 // assist sends this generator's share, and then waits for the first to fetch the outcomes.
 func (r *run) assist(ctx context.Context) error {
-	r.began = time.Now().Add(time.Until(r.Begin))
+	r.start()
 	r.dispatch(ctx)
-	p := part{Seed: r.Seed, Began: r.Begin.UnixMilli(), Index: r.Share.Index, Examples: r.examples}
+	p := part{Seed: r.Seed, Began: r.began.UnixNano(), Index: r.Share.Index, Examples: r.examples}
 	for i := r.Share.Index; i < len(r.outcomes); i += r.Share.Of {
 		p.Outcomes = append(p.Outcomes, r.outcomes[i])
 	}
@@ -68,7 +68,7 @@ func (r *run) gather(ctx context.Context, index int, url string) error {
 		return fmt.Errorf("reading the outcomes of %s: %w", url, err)
 	}
 	wanted := (len(r.outcomes) - index + r.Share.Of - 1) / r.Share.Of
-	if p.Seed != r.Seed || p.Began != r.Begin.UnixMilli() || p.Index != index || len(p.Outcomes) != wanted {
+	if p.Seed != r.Seed || p.Began != r.began.UnixNano() || p.Index != index || len(p.Outcomes) != wanted {
 		return fmt.Errorf("the generator at %s did not send share %d of this run: give all generators the same flags", url, index)
 	}
 	for i, o := range p.Outcomes {

@@ -23,7 +23,7 @@ func (d *drawer) burst(b Burst) {
 		due := d.WarmUp + b.At + time.Duration(float64(i)/b.Rate*float64(time.Second))
 		switch b.Class {
 		case Surge:
-			d.add(due, d.visitor(), d.novel(Surge, d.namespace(), Panels[:requestPanels]))
+			d.add(due, d.visitor(), d.novel(Surge, d.namespace(), Panels))
 		case Greedy:
 			q := slot{panel: pick(d, Panels[:requestPanels]), weekStep: FlagshipStep}.question(Greedy, "", Week)
 			q.Text = strings.ReplaceAll(q.Text, "[5m]", d.novelWindow())
