@@ -71,6 +71,20 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Series of HA groups keep changing their elected sender, and each change may leave a gap."}
 
+      - alert: FanoutHAGroupCrowded
+        expr: |
+          group by (job, group, sender) (fanout_ingest_ha_sender_mixed)
+          and on (job, group) count by (job, group) (group by (job, group, sender) (fanout_ingest_ha_sender_mixed)) > 2
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.sender }} is one of three or more senders in the HA group {{ $labels.group }}. If they are unrelated, series with equal labels keep only one's samples."}
+
+      - alert: FanoutHASenderInTwoGroups
+        expr: max by (job, group, sender) (fanout_ingest_ha_sender_mixed) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.sender }} writes to the HA group {{ $labels.group }} and to another, so some series have their own group label, and may collide with another site's."}
+
       - alert: FanoutSeriesNearLimit
         expr: max by (job, series, scope, series_job, series_metric) (fanout_shard_series_limit_ratio) > 0.8
         labels: {severity: warning}

@@ -61,6 +61,21 @@ func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	})
 }
 
+func haCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		var groups []api.HAGroup
+		notes, err := c.Get(ctx, "status/ha", nil, &groups)
+		if err != nil {
+			return err
+		}
+		for _, note := range notes {
+			fmt.Fprintln(os.Stderr, note)
+		}
+		terminal.PrintHAGroups(os.Stdout, groups)
+		return nil
+	})
+}
+
 // question is a query, as ask and explain take it.
 type question struct {
 	text       string

@@ -32,6 +32,7 @@ var commands = []struct {
 	{"rebalance", "Add or retire stores in a topology, and spread the shards over them.", rebalanceCommand},
 	{"recover", "Make a shard that has stopped go on from this store and one other, without the third. It is refused while the shard has a leader, or may have one out of reach. " + recoverRisk, recoverCommand},
 	{"status", "Show stores, shards and their lag. It fails unless a store can safely be restarted.", statusCommand},
+	{"ha", "List the HA groups, with their elected and standby senders.", haCommand},
 	{"settings", "Show or change the cluster's retention, late window and limits on series.", settingsCommand},
 	{"ask", "Run a query, and show its answer and its cost.", askCommand},
 	{"explain", "Show how a query would run.", explainCommand},

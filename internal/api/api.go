@@ -93,6 +93,7 @@ func New(cfg Config) http.Handler {
 	}, func() float64 { return float64(s.running.count()) })
 	cfg.Registerer.MustRegister(prometheus.CollectorFunc(s.collectHealth))
 	cfg.Server.Handle(methodCosts, s.serveCosts)
+	cfg.Server.Handle(methodSenders, s.serveSenders)
 	s.routes()
 	return s.mux
 }
@@ -122,6 +123,7 @@ func (s *server) routes() {
 	s.route("status/runtimeinfo", s.serve(s.runtimeInfo), get)
 	s.route("status/tsdb", s.serve(s.tsdbStatus), get)
 	s.route("status/costs", s.serve(s.costStatus), get)
+	s.route("status/ha", s.serve(s.haStatus), get)
 	s.route("status/flags", s.serve(constant(s.Flags)), get)
 	s.route("status/cluster", s.serve(s.clusterStatus), get)
 	s.route("settings", s.serve(s.showSettings), get)

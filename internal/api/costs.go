@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 const (
@@ -104,32 +101,13 @@ func (s *server) serveCosts(context.Context, []byte) ([]byte, error) {
 
 // costStatus adds up the ledgers of all query nodes.
 func (s *server) costStatus(c *call) error {
-	const patience, longestReply = 2 * time.Second, 1 << 20
-	nodes := s.Topology().WithRole(topology.Query)
-	if err := c.account.Reserve(int64(len(nodes)) * longestReply); err != nil {
+	const longestReply = 1 << 20
+	ledgers, warnings, err := gather(s, c, methodCosts, "queries", longestReply, s.costs.lastHour(s.Now()))
+	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), patience)
-	defer cancel()
-	ledgers, failures := make([]Costs, len(nodes)), make([]error, len(nodes))
-	var calls sync.WaitGroup
-	for i, node := range nodes {
-		if node.Name == s.Name {
-			ledgers[i] = s.costs.lastHour(s.Now())
-			continue
-		}
-		calls.Go(func() {
-			reply, err := s.Peers.Get(node.Name).Call(ctx, methodCosts, nil)
-			failures[i] = cmp.Or(err, json.Unmarshal(reply[:min(len(reply), longestReply)], &ledgers[i]))
-		})
-	}
-	calls.Wait()
 	queries, clients := costTable{}, costTable{}
-	var warnings []string
-	for i, ledger := range ledgers {
-		if failures[i] != nil {
-			warnings = append(warnings, fmt.Sprintf("the queries of %s are missing: %v", nodes[i].Name, failures[i]))
-		}
+	for _, ledger := range ledgers {
 		queries.add(ledger.Queries...)
 		clients.add(ledger.Clients...)
 	}

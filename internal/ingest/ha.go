@@ -22,10 +22,13 @@ const (
 
 var errTakeoverWaits = errors.New("the elected sender of this HA group is silent, and may have been cut off as this one was: send these samples again")
 
+var errNoMemory = errors.New("a store has no memory for more series of HA groups, so send these samples again: if this lasts, raise its --memory-limit")
+
 // A sender is one member of an HA group, as far as one request tells of it.
 type sender struct {
-	group, name string
-	id          write.Sender
+	group, name     string
+	id              write.Sender
+	stored, dropped int // samples, once the request is tallied
 }
 
 // senderOf returns 1 + the index of a series' sender, or 0 if it is in no HA group.

@@ -52,6 +52,48 @@ func TestQueryNodesKeepTheSameSender(t *testing.T) {
 	})
 }
 
+func TestPairAtAMinuteKeepsEveryTarget(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		for minute := range 3 {
+			for i, pause := range []time.Duration{10, 20, 10, 20} {
+				sender, target := []string{"a", "b"}[i/2], []string{"first", "second"}[i%2]
+				c.write(from("east", sender, point(target, time.Now().UnixMilli(), float64(10*minute+i/2)))...)
+				time.Sleep(pause * time.Second)
+			}
+		}
+		c.requireStored(map[string][]float64{"first": {0, 10, 20}, "second": {0, 10, 20}})
+	})
+}
+
+func TestBacklogFillsTheElectedSendersHole(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		var a, b []prompb.TimeSeries
+		for i := range int64(20) { // The late window is short, so these lie ahead.
+			if b = append(b, point("i", now+i*15_000+7000, 2)); i < 3 || i >= 17 {
+				a = append(a, point("i", now+i*15_000, 1))
+			}
+		}
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", a...)...))
+		requireStatus(t, http.StatusAccepted, c.write(from("east", "b", b...)...))
+		c.requireStored(map[string][]float64{"i": slices.Concat([]float64{1, 1, 1}, slices.Repeat([]float64{2}, 14), []float64{1, 1, 1})})
+	})
+}
+
+func TestSenderWhoseSamplesAreRefusedIsDeposed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", point("i", time.Now().UnixMilli(), 1))...))
+		for range 10 {
+			time.Sleep(2 * time.Second)
+			requireStatus(t, http.StatusBadRequest, c.write(from("east", "a", point("i", time.Now().UnixMilli()-day, 1))...))
+			c.write(from("east", "b", point("i", time.Now().UnixMilli(), 2))...)
+		}
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "b", point("i", time.Now().UnixMilli()+1, 2))...))
+	})
+}
+
 func TestSeriesWithoutAClusterLabelKeepsItsReplicaLabel(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, now := startCluster(t), time.Now().UnixMilli()

@@ -101,8 +101,8 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 		return http.StatusServiceUnavailable, err
 	}
 	r.report(w.Header(), samples)
-	if samples.takeoverWaits {
-		return http.StatusServiceUnavailable, errTakeoverWaits
+	if samples.resend != nil {
+		return http.StatusServiceUnavailable, samples.resend
 	}
 	if err := samples.refusals.err(); err != nil {
 		return http.StatusBadRequest, err
@@ -148,6 +148,9 @@ func (r *Router) report(header http.Header, samples *request) {
 	for i := range samples.parts {
 		f, h := samples.parts[i].tally()
 		floats, histograms = floats+f, histograms+h
+	}
+	if !samples.backfill {
+		r.roster.note(samples.senders)
 	}
 	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(floats+samples.standby.floats))
 	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(histograms+samples.standby.histograms))

@@ -76,9 +76,17 @@ func (p *part) tally() (floats, histograms int) {
 			kept, standby = &histograms, &r.standby.histograms
 		}
 		*kept--
+		if n := r.series[s.series].sender; n != 0 {
+			r.senders[n-1].stored--
+			if reason == write.Standby || reason == write.TakeoverWaits {
+				r.senders[n-1].dropped++
+			}
+		}
 		switch {
 		case reason == write.TakeoverWaits:
-			r.takeoverWaits = true
+			r.resend = errTakeoverWaits
+		case reason == write.NoMemory:
+			r.resend = errNoMemory
 		case reason == write.Standby && !r.backfill: // A backfill's success means that all of it is stored.
 			*standby++
 		default:

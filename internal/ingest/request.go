@@ -47,7 +47,7 @@ type request struct {
 	senders       []sender                         // of HA groups
 	senderNumbers map[[2]string]int32              // by group and name, 1 + the index in senders
 	standby       struct{ floats, histograms int } // dropped, since their series have another sender
-	takeoverWaits bool                             // some samples must be sent again
+	resend        error                            // why some samples must be sent again, if any must
 
 	parts   []part
 	open    []int32 // for each shard, 1 + the index of the part being filled
@@ -181,6 +181,9 @@ func (r *request) split() error {
 	for i := range r.samples {
 		s := &r.samples[i]
 		series := &r.series[s.series]
+		if series.sender != 0 {
+			r.senders[series.sender-1].stored++ // until a receipt says otherwise
+		}
 		if s.series != digested {
 			series.digest, digested = samples.DigestOf(r.at(series.key)), s.series
 		}

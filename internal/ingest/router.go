@@ -59,6 +59,7 @@ type Router struct {
 	metrics  *metrics
 	ha       HALabels
 	metadata *metadata.Table
+	roster   roster
 
 	writeQueues, backfillQueues []shardQueue // by shard
 	pacer                       *pacer
@@ -80,10 +81,14 @@ func New(config Config) *Router {
 		metrics:        newMetrics(config.Registerer),
 		ha:             config.HA,
 		metadata:       config.Metadata,
+		roster:         roster{reports: map[[2]string]SenderReport{}},
 		writeQueues:    make([]shardQueue, shards),
 		backfillQueues: make([]shardQueue, shards),
 		pacer:          newPacer(shards),
 		complain:       rate.Sometimes{Interval: 10 * time.Second},
+	}
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(&r.roster)
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	for id := range shards {

@@ -59,6 +59,7 @@ type Node struct {
 
 	settings   knownSettings
 	selections *scan.Selections
+	elections  *budget.Share // the memory of those of HA series
 }
 
 // Open starts a store. It refuses the folder of another store or cluster.
@@ -70,7 +71,7 @@ func Open(config Config) (*Node, error) {
 	if err := id.claim(config.Dir); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, heads: config.Pool.Share(config.HeadBytes), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
+	n := &Node{config: config, heads: config.Pool.Share(config.HeadBytes), elections: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
 	n.settings.flags, n.settings.logger = config.Flags, config.Logger
 	n.raft, err = replica.Start(replica.Config{
@@ -105,6 +106,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		OnSettings: n.settings.learn,
 		HeadBytes:  n.headShare,
 		Memory:     n.heads,
+		Elections:  n.elections,
 		Logger:     n.config.Logger.With("shard", id),
 		Metrics:    n.metrics,
 		OnCorrupt:  func(err error) { n.reportCorrupt(id, err) },

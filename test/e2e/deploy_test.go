@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
@@ -33,7 +34,11 @@ func TestDashboardAndAlerts(t *testing.T) {
 	prometheus, promtool := harness.Need(t, "prometheus"), harness.Need(t, "promtool")
 	harness.MustRun(t, promtool, "check", "rules", filepath.Join(root, "deploy/alerts.yaml"))
 	c, addr := small(t, "--alertmanager-url", newReceiver(t).URL), harness.FreeAddress(t)
-	c.Write(harness.Sample(time.Now(), 1, "x")).OK()
+	member := func(metric, group, sender string) prompb.TimeSeries {
+		return harness.Sample(time.Now(), 1, metric, "cluster", group, "__replica__", sender)
+	}
+	c.Write(member("x", "pair", "a"), member("y", "pair", "b")).OK()
+	c.Write(member("x", "crowd", "a"), member("y", "crowd", "b"), member("z", "crowd", "c"), member("x", "own", "c")).OK()
 	c.QueryRange("sum(x)", time.Now().Add(-time.Hour), time.Now(), time.Minute).OK()
 	for _, n := range c.Nodes {
 		harness.MustRun(t, "sh", "-c", promtool+" check metrics <"+file(t, "%s", c.Via(n.Name).Get("/metrics").OK().Body))
@@ -72,6 +77,18 @@ func TestDashboardAndAlerts(t *testing.T) {
 			}
 			return nil
 		})
+	}
+
+	for alert, want := range map[string][]string{
+		"FanoutHAGroupCrowded":      {"crowd a", "crowd b", "crowd c"},
+		"FanoutHASenderInTwoGroups": {"crowd c", "own c"},
+	} {
+		awaitValue(t, monitor, "count("+alerts[alert]+")", float64(len(want)))
+		var named []string
+		for _, s := range monitor.Query(alerts[alert], time.Now()).Vector() {
+			named = append(named, string(s.Metric["group"]+" "+s.Metric["sender"]))
+		}
+		require.ElementsMatch(t, want, named)
 	}
 
 	for i, alert := range []string{"FanoutShardShort", "FanoutShardLeaderless", "FanoutShardLost"} {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
@@ -110,6 +111,26 @@ func TestHAPairOfPrometheusServers(t *testing.T) {
 		}
 	}
 	require.NotRegexp(t, `(?m)^prometheus_remote_storage_\w+_(failed|dropped)_total\S* [^0]`, second.Get("/metrics").OK().Body)
+}
+
+func TestHAGroupsAreListed(t *testing.T) {
+	t.Parallel()
+	c, now := harness.Up(t, "--stores", "3", "--queries", "2"), time.Now()
+	member := func(metric, group, sender string) prompb.TimeSeries {
+		return harness.Sample(now, 1, metric, "cluster", group, "__replica__", sender)
+	}
+	require.Equal(t, http.StatusNoContent, c.Write(member("x", "eu", "a"), member("x", "logs", "a")).Code)
+	require.Equal(t, http.StatusAccepted, c.Via("query-1").Write(member("x", "eu", "b")).Code)
+	require.Equal(t, http.StatusAccepted, c.Via("query-1").Write(member("x", "logs", "c")).Code)
+	require.Equal(t, http.StatusNoContent, c.Write(member("y", "logs", "c")).Code)
+	require.Equal(t, http.StatusBadRequest, c.Write(harness.Sample(now.Add(time.Hour), 1, "x", "cluster", "us", "__replica__", "a")).Code)
+	require.Regexp(t, `^GROUP .*
+eu +a +elected, and in another group too +20.*
+eu +b +standby +20.*
+logs +a +elected, and in another group too +20.*
+logs +c +split +20.*
+us +a +refused +20.*
+$`, harness.MustRun(t, fanout("ha", "--url", c.URL)...))
 }
 
 func TestTwoSendersWithoutAReplicaLabelAreReported(t *testing.T) {

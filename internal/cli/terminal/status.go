@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/fanoutdb/fanout/internal/api"
@@ -92,6 +93,26 @@ func PrintQueries(w io.Writer, queries []api.RunningQuery) {
 	fmt.Fprintln(table, "ID\tFOR\tCLIENT\tQUERY")
 	for _, q := range queries {
 		fmt.Fprintf(table, "%d\t%.1fs\t%s\t%s\n", q.ID, q.Seconds, q.Client, oneLine(q.Query))
+	}
+}
+
+// PrintHAGroups writes a line for each sender.
+func PrintHAGroups(w io.Writer, groups []api.HAGroup) {
+	table := columns(w)
+	defer table.Flush()
+	if len(groups) == 0 {
+		fmt.Fprintln(table, "No HA group has written in the last hour.")
+		return
+	}
+	fmt.Fprintln(table, "GROUP\tSENDER\tROLE\tLAST WRITE")
+	for _, group := range groups {
+		for _, s := range group.Senders {
+			role := s.Role
+			if s.Mixed {
+				role += ", and in another group too"
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", oneLine(group.Name), oneLine(s.Name), role, s.LastWrite.Format(time.RFC3339))
+		}
 	}
 }
 

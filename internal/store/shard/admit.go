@@ -110,7 +110,12 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 		a.sender = r.Sender
 		a.waits = !a.Backfill && a.elections.comeback.hear(r.Sender, r.T, a.stamp)
 	}
-	if !a.resolve() { // The series is new, so it has no other sender.
+	isNew := !a.resolve()
+	if a.header.cramped && (isNew || a.elections.bySeries[a.id] == nil) {
+		a.waiting++
+		return write.NoMemory, nil
+	}
+	if isNew { // It has no other sender.
 		if reason, err := a.store(r); reason != write.Accepted || err != nil {
 			return reason, err
 		}
@@ -134,7 +139,7 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 		return write.Standby, nil
 	}
 	deposes := e.deposes(r.Sender, r.T)
-	if deposes && a.waits {
+	if deposes && a.waits && r.T > a.seal.through+comebackWait { // A sample does not wait until it is sealed.
 		a.waiting++
 		return write.TakeoverWaits, nil
 	}

@@ -129,6 +129,14 @@ func TestStandbyWhoseTriesAreFarApartWaitsOnce(t *testing.T) {
 	require.Equal(t, write.Accepted, l.send("b", "x", epoch+20*second)[0])
 }
 
+func TestStandbyDoesNotWaitForTheSeal(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.send("a", "x", epoch-second, epoch)
+	l.send("b", "x", epoch+1)
+	l.wait(45 * second)
+	require.Equal(t, []write.Reason{write.Accepted}, l.send("b", "x", epoch+20*second))
+}
+
 func TestRefusedSamplesWinNothing(t *testing.T) {
 	l := newLeader(t, testLimits)
 	l.send("a", "x", l.now)

@@ -39,6 +39,12 @@ func newElections() elections {
 	return elections{bySeries: map[samples.ID]*election{}, comeback: comeback{senders: map[write.Sender]presence{}}}
 }
 
+// bytes estimates their memory, with their copies in a checkpoint.
+func (es *elections) bytes() int64 {
+	const perSeries, perTenure, perSender = 256, 64, 64
+	return int64(perSeries*len(es.bySeries) + perTenure*es.shared + perSender*len(es.comeback.senders))
+}
+
 // open returns a series' election, for the entry with that index and stamp to change.
 func (es *elections) open(id samples.ID, index uint64, stamp int64) *election {
 	e, existed := es.bySeries[id]

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -229,4 +230,22 @@ func TestElectionsAreBounded(t *testing.T) {
 	l.wait(2 * minute)
 	require.Empty(t, l.elections.bySeries)
 	require.Empty(t, l.elections.comeback.senders)
+}
+
+func TestElectionsStayWithinTheirMemory(t *testing.T) {
+	l, pool := newLeader(t, testLimits), budget.NewPool("store", 100<<10)
+	l.config.Elections = pool.Share(0)
+	series := 0
+	for ; l.send("a", fmt.Sprint("x", series), l.now)[0] == write.Accepted; series++ {
+		require.Less(t, series, 1000)
+	}
+	require.Greater(t, series, 100)
+	require.Equal(t, write.NoMemory, l.send("a", "new", l.now)[0])
+	require.Equal(t, write.Accepted, l.send("a", "x0", l.now+1)[0])
+	require.Empty(t, l.write(float("of no group", l.now, 1)))
+
+	l.idle(25)
+	l.wait(2 * minute)
+	require.Zero(t, pool.Used())
+	require.Equal(t, write.Accepted, l.send("a", "new", l.now)[0])
 }

@@ -67,6 +67,7 @@ type Config struct {
 	OnSettings func(settings.Settings) // the shard has adopted or loaded these
 	HeadBytes  func() int64            // see samples.Options
 	Memory     *budget.Share           // see samples.Options
+	Elections  *budget.Share           // the memory for those of HA series
 	Logger     *slog.Logger
 	Metrics    *Metrics
 	OnCorrupt  func(error) // a read met a bad checksum
@@ -94,6 +95,8 @@ type Machine struct {
 	shownPolicy atomic.Pointer[Policy] // follows settings and expiry in the same way
 	wallOffset  atomic.Int64           // how far the wall clocks were ahead of the last entry's stamp
 	writable    atomic.Int64           // an input to the next entry, and no part of the state
+	cramped     atomic.Bool            // likewise
+	reserved    int64                  // of config.Elections
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 
@@ -140,7 +143,7 @@ func markCorrupt(err error) error {
 }
 
 func (m *Machine) header(origin write.Origin) header {
-	return header{origin, m.config.Settings(), m.writable.Load()}
+	return header{origin, m.config.Settings(), m.writable.Load(), m.cramped.Load()}
 }
 
 // Tick returns an entry with no records, which keeps the seal moving.
@@ -185,6 +188,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 		return nil, markCorrupt(fmt.Errorf("log entry %d: %w", e.Index, err))
 	}
 	m.elections.commit()
+	m.reserveElections()
 	m.applied = e.Index
 	m.wallOffset.Store(e.Wall - e.Stamp)
 	m.shownSeal.Store(m.seal.through)
@@ -197,6 +201,20 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = e.Index, e.Stamp, m.seal.through
 	a.receipt.Limits, a.inForce = write.SeriesLimits(limitsOn(samples.ActiveSeries, m.settings)), m.settings
 	return a.outcome, nil
+}
+
+// reserveElections accounts for the memory that elections take. While it cannot, the entries that this replica
+// proposes start no more of them.
+func (m *Machine) reserveElections() {
+	more := m.elections.bytes() - m.reserved
+	if more < 0 {
+		m.config.Elections.Release(-more)
+	}
+	fits := more <= 0 || m.config.Elections.Reserve(more)
+	if fits {
+		m.reserved += more
+	}
+	m.cramped.Store(!fits)
 }
 
 // present returns the earliest and the latest time that it may be at an entry.
@@ -335,6 +353,8 @@ func (m *Machine) Wipe() error {
 
 func (m *Machine) Close() error {
 	m.flusher.Wait()
+	m.config.Elections.Release(m.reserved)
+	m.reserved = 0
 	return m.db.Close()
 }
 

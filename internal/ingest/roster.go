@@ -1,0 +1,109 @@
+package ingest
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// A sender counts as silent after SenderSilentAfter, and is listed for senderListedFor.
+	SenderSilentAfter, senderListedFor = 5 * time.Minute, time.Hour
+	// mostListed bounds the list, and so the series of its metric. It has no bearing on what is stored.
+	mostListed = 4096
+)
+
+// A SenderReport says when a member of an HA group last did each of several things.
+type SenderReport struct {
+	Group, Name            string
+	Heard, Stored, Dropped time.Time
+	// Mixed is when one request had this sender in another group too. Members of different groups may well have
+	// the same name, but they do not share requests. So that is one sender, with series that have their own group label.
+	Mixed time.Time
+}
+
+// Merge adds what another request, or another node, tells of the same sender.
+func (r *SenderReport) Merge(other SenderReport) {
+	later := func(a, b time.Time) time.Time {
+		if b.After(a) {
+			return b
+		}
+		return a
+	}
+	r.Heard, r.Stored = later(r.Heard, other.Heard), later(r.Stored, other.Stored)
+	r.Dropped, r.Mixed = later(r.Dropped, other.Dropped), later(r.Mixed, other.Mixed)
+}
+
+// A roster lists the senders of HA groups that have written through this node. It decides nothing.
+type roster struct {
+	mu      sync.Mutex
+	reports map[[2]string]SenderReport // by group and name
+	swept   time.Time
+}
+
+// note takes in the senders of a request that has been tallied.
+func (r *roster) note(senders []sender) {
+	if len(senders) == 0 {
+		return
+	}
+	now, groups := time.Now(), map[string]int{}
+	for _, s := range senders {
+		groups[s.name]++
+	}
+	nowIf := func(happened bool) time.Time {
+		if happened {
+			return now
+		}
+		return time.Time{}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sweep(now)
+	for _, s := range senders {
+		key := [2]string{s.group, s.name}
+		if before, known := r.reports[key]; known || len(r.reports) < mostListed {
+			report := SenderReport{s.group, s.name, now, nowIf(s.stored > 0), nowIf(s.dropped > 0), nowIf(groups[s.name] > 1)}
+			report.Merge(before)
+			r.reports[key] = report
+		}
+	}
+}
+
+// sweep forgets the senders that have long been silent. The caller holds mu.
+func (r *roster) sweep(now time.Time) {
+	if now.Sub(r.swept) > time.Minute {
+		maps.DeleteFunc(r.reports, func(_ [2]string, s SenderReport) bool { return now.Sub(s.Heard) > senderListedFor })
+		r.swept = now
+	}
+}
+
+func (r *roster) list() []SenderReport {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sweep(time.Now())
+	return slices.Collect(maps.Values(r.reports))
+}
+
+// Senders returns the members of HA groups that have written through this node in the last hour, in no order.
+func (r *Router) Senders() []SenderReport { return r.roster.list() }
+
+var senderDesc = prometheus.NewDesc("fanout_ingest_ha_sender_mixed",
+	"For each sender of an HA group that wrote in the last 5 minutes: 1 if a request had it in another group too, and otherwise 0.",
+	[]string{"group", "sender"}, nil)
+
+func (r *roster) Describe(descs chan<- *prometheus.Desc) { descs <- senderDesc }
+
+func (r *roster) Collect(metrics chan<- prometheus.Metric) {
+	for _, s := range r.list() {
+		mixed := 0.0
+		if time.Since(s.Mixed) < SenderSilentAfter {
+			mixed = 1
+		}
+		if time.Since(s.Heard) < SenderSilentAfter {
+			metrics <- prometheus.MustNewConstMetric(senderDesc, prometheus.GaugeValue, mixed, s.Group, s.Name)
+		}
+	}
+}
