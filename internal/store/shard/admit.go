@@ -111,7 +111,7 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 		a.waits = !a.Backfill && a.elections.comeback.hear(r.Sender, r.T, a.stamp)
 	}
 	isNew := !a.resolve()
-	if a.header.cramped && (isNew || a.elections.bySeries[a.id] == nil) {
+	if a.header.cramped && (isNew || a.elections.of(a.id) == nil) {
 		a.waiting++
 		return write.NoMemory, nil
 	}

@@ -101,18 +101,23 @@ func (e *election) keep(sender write.Sender, t int64) {
 
 // observe is told of every sample, kept or not, before the rule is applied to it.
 func (e *election) observe(sender write.Sender, t int64) {
-	seen := &e.cadence.seen
-	if seen[0].sender != sender && seen[1].sender != sender { // It takes a place that is not the elected sender's.
-		place := 0
-		if n := len(e.tenures); n > 0 && seen[0].sender == e.tenures[n-1].sender {
-			place = 1
-		}
-		seen[place] = sighting{sender, t}
-	}
-	for i := range seen {
-		if s := &seen[i]; s.sender == sender && s.t != t {
-			e.cadence.observe(t - s.t)
-			s.t = t
+	c := &e.cadence
+	switch sender {
+	case c.seen[0].sender:
+		c.missed = 0
+		c.step(&c.seen[0], t)
+	case c.seen[1].sender:
+		c.step(&c.seen[1], t)
+	default:
+		// Three or more senders must not push each other out before any has made a step. So the first place
+		// changes hands only when its sender seems to be gone.
+		const patience = 4
+		c.missed = min(c.missed+1, patience)
+		elected := len(e.tenures) > 0 && e.tenures[len(e.tenures)-1].sender == c.seen[0].sender
+		if c.seen[0].sender == 0 || c.missed == patience && !elected {
+			c.seen[0], c.missed = sighting{sender, t}, 0
+		} else {
+			c.seen[1] = sighting{sender, t}
 		}
 	}
 }
@@ -124,6 +129,7 @@ type cadence struct {
 	interval  int64 // 0 until there has been a step
 	longer    int64 // the last step, if it was longer than interval
 	repeats   uint8 // of longer, in a row
+	missed    uint8 // senders that were not in seen, since the first there was last seen
 	confirmed bool  // a second step has agreed with the interval
 }
 
@@ -136,11 +142,14 @@ type sighting struct {
 // repeatsToLengthen is more than one outage gives, even if both senders had it.
 const repeatsToLengthen = 4
 
-// observe takes a step, which is negative if the sender has gone back in time.
-func (c *cadence) observe(step int64) {
+// step moves a sighting to its sender's next sample, which may be an earlier one.
+func (c *cadence) step(s *sighting, t int64) {
+	step := t - s.t
+	s.t = t
 	alike := func(a, b int64) bool { return max(a-b, b-a) <= b/10 }
 	length := max(step, -step)
 	switch {
+	case step == 0:
 	case c.interval == 0:
 		c.interval = length
 	case length < c.interval || alike(length, c.interval):
@@ -188,6 +197,7 @@ func (e *election) encode(out *wire.Encoder, sender func(write.Sender)) {
 	out.Varint(c.interval)
 	out.Varint(c.longer)
 	out.Byte(c.repeats)
+	out.Byte(c.missed)
 	out.Bool(c.confirmed)
 }
 
@@ -203,7 +213,7 @@ func decodeElection(d *wire.Decoder, sender func() write.Sender) *election {
 	for i := range c.seen {
 		c.seen[i] = sighting{sender(), e.written - d.Varint()}
 	}
-	c.interval, c.longer, c.repeats, c.confirmed = d.Varint(), d.Varint(), d.Byte(), d.Bool()
+	c.interval, c.longer, c.repeats, c.missed, c.confirmed = d.Varint(), d.Varint(), d.Byte(), d.Byte(), d.Bool()
 	return e
 }
 

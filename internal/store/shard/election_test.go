@@ -164,6 +164,11 @@ func TestStaleMarkerEndsOnlyItsOwnSendersSamples(t *testing.T) {
 	require.Equal(t, write.Accepted, l.send("b", "x", l.now)[0], "the marker keeps nobody out")
 }
 
+func TestThreeSendersAtALongIntervalSettle(t *testing.T) {
+	every := func(name string, first int64) scraper { return scraper{name: name, first: first, interval: 300} }
+	require.Equal(t, []string{"a:0-0", "b:100-100", "c:200-1400"}, play(t, 1500, every("a", 0), every("b", 100), every("c", 200)))
+}
+
 func TestScrapeIntervalMayBeRaised(t *testing.T) {
 	l := newLeader(t, testLimits)
 	for _, interval := range []int64{10 * second, 2 * minute} {

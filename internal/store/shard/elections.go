@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -15,11 +16,14 @@ const (
 	ownTenures, mostTenures, sharedTenures = 4, 512, 1 << 18
 	// forgetAfter is how far behind the seal, in milliseconds, the last trace of a series or a sender is forgotten.
 	forgetAfter = 3 * 3_600_000
+
+	pageSeries = 64
 )
 
 // elections are those of the shard's series that come from HA groups.
 type elections struct {
-	bySeries map[samples.ID]*election
+	pages    []*[pageSeries]*election // by series id; a page with no election is nil
+	count    int
 	shared   int // of sharedTenures, those in use
 	comeback comeback
 
@@ -36,21 +40,64 @@ type savedElection struct {
 }
 
 func newElections() elections {
-	return elections{bySeries: map[samples.ID]*election{}, comeback: comeback{senders: map[write.Sender]presence{}}}
+	return elections{comeback: comeback{senders: map[write.Sender]presence{}}}
+}
+
+// of returns a series' election, or nil.
+func (es *elections) of(id samples.ID) *election {
+	if page := int(id / pageSeries); page < len(es.pages) && es.pages[page] != nil {
+		return es.pages[page][id%pageSeries]
+	}
+	return nil
+}
+
+func (es *elections) add(id samples.ID, e *election) {
+	page := int(id / pageSeries)
+	if page >= len(es.pages) {
+		es.pages = append(es.pages, make([]*[pageSeries]*election, page+1-len(es.pages))...)
+	}
+	if es.pages[page] == nil {
+		es.pages[page] = new([pageSeries]*election)
+	}
+	es.pages[page][id%pageSeries] = e
+	es.count++
+}
+
+func (es *elections) remove(id samples.ID) {
+	page := es.pages[id/pageSeries]
+	page[id%pageSeries] = nil
+	es.count--
+	if *page == [pageSeries]*election{} {
+		es.pages[id/pageSeries] = nil
+	}
+}
+
+// all yields the elections in the order of their series.
+func (es *elections) all() iter.Seq2[samples.ID, *election] {
+	return func(yield func(samples.ID, *election) bool) {
+		for n, page := range es.pages {
+			for i := 0; page != nil && i < pageSeries; i++ {
+				if page[i] != nil && !yield(samples.ID(n*pageSeries+i), page[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // bytes estimates their memory, with their copies in a checkpoint.
 func (es *elections) bytes() int64 {
 	const perSeries, perTenure, perSender = 256, 64, 64
-	return int64(perSeries*len(es.bySeries) + perTenure*es.shared + perSender*len(es.comeback.senders))
+	return int64(perSeries*es.count + perTenure*es.shared + perSender*len(es.comeback.senders))
 }
 
 // open returns a series' election, for the entry with that index and stamp to change.
 func (es *elections) open(id samples.ID, index uint64, stamp int64) *election {
-	e, existed := es.bySeries[id]
+	e := es.of(id)
+	existed := e != nil
 	if !existed {
 		e = new(election)
-		es.bySeries[id] = e
+		es.add(id, e)
 	}
 	if e.savedAt != index {
 		saved, start := savedElection{id, existed, *e}, len(es.undoTenures)
@@ -68,12 +115,12 @@ func (es *elections) commit() { es.undo, es.undoTenures = es.undo[:0], es.undoTe
 // rollBack ends an entry that has failed.
 func (es *elections) rollBack() {
 	for _, saved := range es.undo {
-		e := es.bySeries[saved.id]
+		e := es.of(saved.id)
 		es.shared += saved.borrowed() - e.borrowed()
 		*e = saved.election
 		e.tenures = slices.Clone(e.tenures)
 		if !saved.existed {
-			delete(es.bySeries, saved.id)
+			es.remove(saved.id)
 		}
 	}
 	es.commit()
@@ -94,9 +141,9 @@ func (es *elections) keep(e *election, sender write.Sender, t int64) {
 // forget drops the series and senders that have long been silent, and gives back the shared tenures that are sealed.
 func (es *elections) forget(seal int64) {
 	es.shared = 0
-	for id, e := range es.bySeries {
+	for id, e := range es.all() {
 		if max(e.written, e.end())+forgetAfter < seal {
-			delete(es.bySeries, id)
+			es.remove(id)
 			continue
 		}
 		sealed := 0
@@ -124,11 +171,12 @@ func (es *elections) encode(out *wire.Encoder) {
 			out.Uvarint(uint64(s))
 		}
 	}
-	out.Count(len(es.bySeries))
+	out.B = slices.Grow(out.B, 32*es.count)
+	out.Count(es.count)
 	var last samples.ID
-	for _, id := range slices.Sorted(maps.Keys(es.bySeries)) {
+	for id, e := range es.all() {
 		out.Uvarint(uint64(id - last))
-		es.bySeries[id].encode(out, sender)
+		e.encode(out, sender)
 		last = id
 	}
 	es.comeback.encode(out)
@@ -152,7 +200,7 @@ func decodeElections(d *wire.Decoder) elections {
 	for range d.Count() {
 		id += samples.ID(d.Uvarint())
 		e := decodeElection(d, sender)
-		es.bySeries[id] = e
+		es.add(id, e)
 		es.shared += e.borrowed()
 	}
 	es.comeback.decode(d)

@@ -213,22 +213,22 @@ func TestElectionsAreBounded(t *testing.T) {
 	for i := range int64(2 * mostTenures) {
 		require.Equal(t, []write.Reason{write.Accepted, write.Accepted}, l.send(fmt.Sprint(i), "x", start+i*20*second, start+i*20*second+second))
 	}
-	require.Len(t, l.elections.bySeries[0].tenures, mostTenures)
+	require.Len(t, l.elections.of(0).tenures, mostTenures)
 	require.Equal(t, []write.Reason{write.Accepted}, l.send("late", "x", start+500), "a time that is forgotten loses no sample")
 
 	l.elections.shared = sharedTenures // as if other series had them
 	for i := range int64(2 * ownTenures) {
 		l.send(fmt.Sprint(i), "y", start+i*2*minute)
 	}
-	require.Len(t, l.elections.bySeries[1].tenures, ownTenures)
+	require.Len(t, l.elections.of(1).tenures, ownTenures)
 
 	l.elections.forget(l.now - hour)
-	require.Len(t, l.elections.bySeries[0].tenures, ownTenures)
+	require.Len(t, l.elections.of(0).tenures, ownTenures)
 	require.Zero(t, l.elections.shared)
 	l.change(func(s *settings.Settings) { s.LateWindow = settings.MinLateWindow })
 	l.idle(25)
 	l.wait(2 * minute)
-	require.Empty(t, l.elections.bySeries)
+	require.Zero(t, l.elections.count)
 	require.Empty(t, l.elections.comeback.senders)
 }
 
