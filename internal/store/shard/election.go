@@ -101,6 +101,9 @@ func (e *election) keep(sender write.Sender, t int64) {
 
 // observe is told of every sample, kept or not, before the rule is applied to it.
 func (e *election) observe(sender write.Sender, t int64) {
+	if before, _, _ := e.around(t); before != nil && before.sender == sender && t <= before.through {
+		return // A resend is no evidence: it would confirm whatever step its first copy had.
+	}
 	c := &e.cadence
 	switch sender {
 	case c.seen[0].sender:

@@ -164,6 +164,14 @@ func TestStaleMarkerEndsOnlyItsOwnSendersSamples(t *testing.T) {
 	require.Equal(t, write.Accepted, l.send("b", "x", l.now)[0], "the marker keeps nobody out")
 }
 
+func TestResentOutageIsNotTakenForTheInterval(t *testing.T) {
+	l := newLeader(t, testLimits)
+	for range 3 {
+		l.send("a", "x", epoch, epoch+5*minute)
+	}
+	require.Equal(t, []write.Reason{write.Standby, write.Accepted}, l.send("b", "x", epoch+7*second, epoch+22*second))
+}
+
 func TestThreeSendersAtALongIntervalSettle(t *testing.T) {
 	every := func(name string, first int64) scraper { return scraper{name: name, first: first, interval: 300} }
 	require.Equal(t, []string{"a:0-0", "b:100-100", "c:200-1400"}, play(t, 1500, every("a", 0), every("b", 100), every("c", 200)))
