@@ -1,5 +1,7 @@
 # Divide sample time among an HA group's senders
 
+Replaced by [095](095-elect-a-sender-for-each-series.md).
+
 ## Problem, and how we knew
 
 Most teams scrape every target twice. Fanout stored both senders' samples, so with real Prometheus servers a rate of 32 read 64 if they had a replica label, and up

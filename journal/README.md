@@ -20,6 +20,8 @@ there is no 019: that number was skipped.
 | [013](013-pace-writes-by-batches.md) | Pace writes by batches, and give a triple one leader |
 | [080](080-name-a-series-by-its-digest.md) | Name a series by its digest, and gather a leader's proposals |
 | [081](081-divide-sample-time-among-ha-senders.md) | Divide sample time among an HA group's senders |
+| [095](095-elect-a-sender-for-each-series.md) | Elect an HA sender for each series, in its shard |
+| [096](096-list-ha-senders-on-query-nodes.md) | List HA senders on the query nodes, and know a sender by its requests |
 | [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
 | [023](023-hedge-writes-and-give-way-sooner.md) | Hedge writes, and have a leader on bad links give way sooner |
 | [024](024-ask-the-kernel-who-is-slow.md) | Ask the kernel whether the link or the process is slow |

@@ -69,7 +69,7 @@ func (a *entryWriter) run(encoded []byte) error {
 			number, lastT = number+1, records[i].T
 		}
 	}
-	if a.stored > 0 && a.key == nil && a.sender == 0 && !a.Backfill {
+	if a.stored > 0 && a.key == nil && !a.Backfill {
 		a.probe(a.id, lastT)
 	}
 	return reader.Err()
