@@ -5,11 +5,13 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/replica"
 )
 
 // Build is the data of /api/v1/status/buildinfo.
@@ -73,6 +75,8 @@ type ClusterStatus struct {
 	Shards          int           `json:"shards"`
 	Stores          []StoreStatus `json:"stores"`
 	Settings        Settings      `json:"settings"`
+	// SealAheadSeconds is how far the highest seal of any shard is past that node's clock, if it is.
+	SealAheadSeconds float64 `json:"sealAheadSeconds,omitempty"`
 }
 
 // StoreStatus is what was last heard from a store.
@@ -93,7 +97,14 @@ type ReplicaStatus struct {
 	// LagSeconds is how far its safe time trails the clock, if it has one.
 	LagSeconds *float64 `json:"lagSeconds,omitempty"`
 	Problem    string   `json:"problem,omitempty"` // in the replica's own words
+	// SyncSeconds is how long its store's log has lately taken to sync.
+	SyncSeconds float64 `json:"syncSeconds,omitempty"`
+	// Stalled says that it leads, and that writes take seconds.
+	Stalled bool `json:"stalled,omitempty"`
 }
+
+// stalledLag is how far a leader's last entry may trail its clock. An idle one makes two a second.
+const stalledLag = 3 * time.Second
 
 // Health sorts shards by the worst that is wrong with them.
 type Health struct {
@@ -160,6 +171,11 @@ func (s *server) cluster() ClusterStatus {
 	}
 	for _, heard := range s.Query.Stores() {
 		status.Stores = append(status.Stores, storeStatus(heard, t))
+		for _, r := range heard.Shards {
+			if heard.Reachable && r.Serving {
+				status.SealAheadSeconds = max(status.SealAheadSeconds, float64(r.Seal-s.Now().UnixMilli())/1000)
+			}
+		}
 	}
 	return status
 }
@@ -171,14 +187,15 @@ func storeStatus(heard feed.StoreStatus, t *topology.Topology) StoreStatus {
 		if !heard.Reachable && !slices.Contains(placed, r.Shard) {
 			continue // a retired store that has stopped would hold its shards for ever
 		}
-		replica := ReplicaStatus{Shard: r.Shard, Serving: r.Serving && heard.Reachable, Leader: r.Leader && heard.Reachable}
+		status := ReplicaStatus{Shard: r.Shard, Serving: r.Serving && heard.Reachable, Leader: r.Leader && heard.Reachable}
 		if heard.Reachable {
-			replica.Problem = r.Problem
+			status.Problem, status.SyncSeconds = r.Problem, r.SyncTime.Seconds()
+			status.Stalled = r.Leader && (r.SyncTime >= replica.SlowSync || r.Lag > stalledLag.Milliseconds())
 		}
 		if r.SafeTime > 0 {
-			replica.LagSeconds = new(float64(r.Lag+heard.Age.Milliseconds()) / 1000)
+			status.LagSeconds = new(float64(r.Lag+heard.Age.Milliseconds()) / 1000)
 		}
-		store.Replicas = append(store.Replicas, replica)
+		store.Replicas = append(store.Replicas, status)
 	}
 	for _, shard := range placed {
 		if !slices.ContainsFunc(store.Replicas, func(r ReplicaStatus) bool { return r.Shard == shard }) {

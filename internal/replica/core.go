@@ -89,6 +89,7 @@ type core struct {
 
 	file    *wal.Log
 	archive archive
+	syncs   syncTimes
 	written atomic.Int64 // bytes of log, since the start
 	// tombstones are the erased logs of shards that have moved away. Each keeps the configuration that
 	// replaced this store, to tell a peer whose own is out of date. Otherwise two such peers could
@@ -376,7 +377,9 @@ func (c *core) write(records [][]byte) ([]wal.Position, bool) {
 	if len(records) == 0 {
 		return nil, true
 	}
+	began := c.host.uptime()
 	positions, err := c.file.Append(records)
+	c.syncs.add(c.host.uptime() - began)
 	if err != nil && c.writeErr == nil {
 		c.logger.Error("cannot write the log; this store takes no writes until it can", "err", err)
 	} else if err == nil && c.writeErr != nil {

@@ -68,7 +68,7 @@ func (g *Group) tick() {
 	g.keepTime()
 	g.expireCallers()
 	g.measure()
-	if g.hasGrayFailure() {
+	if g.hasGrayFailure() || g.hasSlowDisk() {
 		g.avoidLeadTill = g.core.ticks + avoidLeadTicks
 	}
 	if g.leadsThisTerm() {
@@ -250,6 +250,7 @@ func (g *Group) advance(rd raft.Ready) {
 func (g *Group) publish() {
 	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Removing: g.removing(), Voters: len(g.log.configuration().voters), CatchUp: g.progress}
 	s.Serving = s.Problem == ""
+	s.SyncTime, s.SlowDisk = g.core.syncs.median, g.hasSlowDisk()
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
 	if p := g.core.peerByID(g.leader); p != nil {
 		s.LeaderName = p.name
@@ -300,6 +301,8 @@ func (g *Group) whyNoWrites() string {
 		return fmt.Sprintf("cannot write the log (%v): free some space or replace the disk", g.core.writeErr)
 	case g.machineErr != nil:
 		return fmt.Sprintf("cannot store samples (%v): free some space or replace the disk", g.machineErr)
+	case g.hasSlowDisk():
+		return "its disk is slow, so writes stall while it leads, or while a peer is down: relieve or replace the disk"
 	}
 	return g.whyStuck()
 }

@@ -27,6 +27,7 @@ type report struct {
 	need          uint64        // see Group.need
 	writeRate     uint64        // bytes of entries a second, lately
 	clock         time.Duration // the origin of its shardClock
+	syncTime      time.Duration // its store's syncTimes.slow
 }
 
 type summary struct {
@@ -65,6 +66,7 @@ func (r *report) encode(e *wire.Encoder) {
 	e.Uvarint(r.need)
 	e.Uvarint(r.writeRate)
 	e.Varint(int64(r.clock))
+	e.Varint(int64(r.syncTime))
 }
 
 func decodeReport(d *wire.Decoder) *report {
@@ -75,6 +77,7 @@ func decodeReport(d *wire.Decoder) *report {
 	r.last, r.knownCommit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
 	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
 	r.need, r.writeRate, r.clock = d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
+	r.syncTime = time.Duration(d.Varint())
 	if r.clock < 0 {
 		d.Fail(fmt.Errorf("%w: a shard's clock is before 1970", wire.ErrMalformed))
 	}
@@ -353,6 +356,7 @@ func (g *Group) report() *report {
 		applied: g.applied, configuration: l.configuration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
 		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork,
 	}
+	r.syncTime = g.core.syncs.slow
 	if l.machineCorrupt {
 		r.applied = 0
 	}

@@ -24,6 +24,7 @@
 //	restore.go, backup.go `fanout restore`, and what it restores
 //	check.go              what it refuses from a peer
 //	election.go           when it campaigns, steps down or hands over
+//	disk.go               whether its disk is too slow to lead
 //	propose.go            writes, and read indexes for strong reads
 //	apply.go              feeding and saving its machine
 //	catchup.go            fetching what the leader's log no longer has
@@ -122,6 +123,10 @@ type Status struct {
 	// Removing names a store that the shard is leaving, or has left without its
 	// knowing. While there is none, only the three holders can answer for the shard.
 	Removing string
+	// SyncTime is how long a write to the store's log has lately taken. SlowDisk says that this is
+	// long, and that a peer with a much quicker disk is to lead.
+	SyncTime time.Duration
+	SlowDisk bool
 	// CatchUp is zero unless the replica is fetching what the leader's log no longer has.
 	CatchUp Progress
 }

@@ -192,11 +192,12 @@ type store struct {
 	disk         disk
 	layout       *topology.Topology // its copy
 	skew         time.Duration
-	excuses      []int         // the shards for which an operator has run `fanout recover`
-	answers      []error       // what came of that
-	silentUntil  time.Duration // its links are cut, whatever else mends them
-	process      *process      // nil while it is down
-	tricklesFrom time.Duration // if set, its links have since run at half the speed of what is sent
+	excuses      []int                // the shards for which an operator has run `fanout recover`
+	answers      []error              // what came of that
+	silentUntil  time.Duration        // its links are cut, whatever else mends them
+	process      *process             // nil while it is down
+	syncTime     func() time.Duration // if set, its log's disk is slow
+	tricklesFrom time.Duration        // if set, its links have since run at half the speed of what is sent
 }
 
 // A process is one run of a store, and its core's host.
@@ -206,6 +207,7 @@ type process struct {
 	started   time.Duration
 	busyUntil time.Duration // syncing, or paused
 	sendsAt   time.Duration // until then, what it sends waits for the CPU
+	syncing   time.Duration // how long a slow disk has held up its present turn
 	inbox     []func()
 	stuckAt   uint64         // if set, its machines can apply nothing from this index on
 	doomed    bool           // the power goes at its next sync
@@ -231,6 +233,10 @@ func (s *store) start() {
 	p.core = &core{name: s.name, host: p, rand: s.rand, logger: logger}
 	p.archive.disk = s.disk.archive
 	s.disk.log.OnSync = func() {
+		if s.syncTime != nil {
+			p.syncing += s.syncTime()
+			p.busyUntil, p.sendsAt = s.time+p.syncing, s.time+p.syncing
+		}
 		if p.busyUntil = max(p.busyUntil, s.time+s.upTo(3*time.Millisecond)); p.doomed {
 			panic(errPowerCut)
 		}
@@ -299,6 +305,7 @@ func (p *process) drain() {
 	}
 	p.inbox = nil
 	p.flush()
+	p.syncing = 0
 	p.audit()
 }
 
@@ -307,7 +314,7 @@ func (p *process) later(limit time.Duration, f func()) {
 }
 
 func (p *process) now() int64            { return epoch + (p.store.time + p.store.skew).Milliseconds() }
-func (p *process) uptime() time.Duration { return p.store.time - p.started }
+func (p *process) uptime() time.Duration { return p.store.time + p.syncing - p.started }
 func (p *process) discard(int)           {}
 
 func (p *process) copyOf(int) (copyState, bool)   { return copyState{}, false }

@@ -150,6 +150,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		report.Uptime = r.Uptime()
+		report.SyncTime, report.Stalls = status.SyncTime, status.Leader && status.SlowDisk
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {

@@ -167,6 +167,47 @@ func TestAQueryNodeWithAWrongClockIsNotReady(t *testing.T) {
 	requireReadyFor(t, c, time.Second, "query-0")
 }
 
+func TestStatusFailsWhileTheSealIsAheadOfTheClock(t *testing.T) {
+	t.Parallel()
+	c, stores := harness.UpShifted(t, "--stores", "3", "--queries", "1", "--late-window", "30s"), []string{"store-0", "store-1", "store-2"}
+	c.Signal(syscall.SIGKILL, stores...)
+	c.ShiftClocks(10*time.Minute, stores[:2]...)
+	for _, name := range stores {
+		harness.Start(t, c.Node(name).Argv...)
+	}
+	harness.Eventually(t, func() error {
+		if r := c.Write(harness.Sample(time.Now(), 1, "x")); r.Code != http.StatusBadRequest {
+			return fmt.Errorf("a current sample gets %d", r.Code)
+		}
+		return nil
+	})
+	c.ShiftClocks(0, stores...)
+	awaitUnsafe(t, c.Client, "The seal is .* ahead of query-0's clock")
+}
+
+// slowDown makes each sync of a store take 450 ms, as on a disk of 10 operations a second.
+func slowDown(t *testing.T, c *harness.Cluster, store string) (mend func()) {
+	p := harness.Start(t, harness.Need(t, "strace"), "-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_exit=450000",
+		"-p", fmt.Sprint(c.Node(store).PID))
+	return func() { p.Stop(20 * time.Second) }
+}
+
+func TestALeaderWithASlowDiskGivesWay(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	awaitUnsafe := func(reason string) { t.Helper(); awaitUnsafe(t, c.Client, reason) }
+	mend := slowDown(t, c, "store-0")
+	awaitUnsafe(`(?s)store-0 +a +degraded[^*\n]*\n.*on store-0: its disk is slow`) // with no star, it leads nothing
+	c.Write(harness.Sample(time.Now(), 1, "x")).OK()
+
+	others := []func(){slowDown(t, c, "store-1"), slowDown(t, c, "store-2")}
+	awaitUnsafe(`Writes to shards .* stall`)
+	for _, mend := range append(others, mend) {
+		mend()
+	}
+	awaitWhole(t, c)
+}
+
 func TestAFullDiskClosesBothGates(t *testing.T) {
 	t.Parallel()
 	disk := t.TempDir()

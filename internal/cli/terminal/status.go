@@ -3,6 +3,7 @@ package terminal
 import (
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"time"
 	"unicode"
@@ -13,7 +14,7 @@ import (
 
 // PrintStatus writes a line for each store and a verdict. It reports whether
 // any one zone may be restarted: every shard has a leader, and three replicas
-// that are caught up and can write.
+// that are caught up and can write, and writes neither stall nor fall behind the seal.
 func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 	table := columns(w)
 	defer table.Flush()
@@ -35,10 +36,15 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 	report(h.Leaderless, "have no leader, so writes wait")
 	report(h.Short, "lack a replica, but take writes and answer queries")
 	report(h.Moving, "are moving between stores")
+	stalled := printStalls(table, c.Stores)
+	if c.SealAheadSeconds > 0 {
+		fmt.Fprintf(table, "The seal is %s ahead of %s's clock, so current samples are refused. Set all clocks right, wait until they pass the seal, and backfill what was refused.\n",
+			time.Duration(math.Ceil(c.SealAheadSeconds))*time.Second, c.Node)
+	}
 	if c.NodeProblem != "" {
 		fmt.Fprintf(table, "%s is not ready, so ask another query node: %s\n", c.Node, oneLine(c.NodeProblem))
 	}
-	if healthy = len(h.Whole) == c.Shards && c.NodeProblem == ""; healthy {
+	if healthy = len(h.Whole) == c.Shards && c.NodeProblem == "" && !stalled && c.SealAheadSeconds == 0; healthy {
 		fmt.Fprintf(table, "All %d shards have a leader and %d replicas.\n", c.Shards, topology.Replicas)
 	}
 	return healthy
@@ -55,6 +61,24 @@ func printProblems(w io.Writer, stores []api.StoreStatus) {
 			}
 		}
 	}
+}
+
+// printStalls names the leaders whose writes take seconds, and reports whether there are any.
+func printStalls(w io.Writer, stores []api.StoreStatus) (found bool) {
+	for _, s := range stores {
+		var shards []int
+		var syncSeconds float64
+		for _, r := range s.Replicas {
+			if r.Stalled {
+				shards, syncSeconds = append(shards, r.Shard), r.SyncSeconds
+			}
+		}
+		if len(shards) > 0 {
+			found = true
+			fmt.Fprintf(w, "Writes to shards %v stall. Their leader is %s, whose disk takes %.0f ms to sync.\n", shards, s.Name, 1000*syncSeconds)
+		}
+	}
+	return found
 }
 
 func storeLine(s api.StoreStatus) string {

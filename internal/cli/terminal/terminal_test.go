@@ -53,6 +53,8 @@ func TestStatusFailsUnlessARestartIsSafe(t *testing.T) {
 	for want, harm := range map[string]func(*api.ClusterStatus){
 		"All 1 shards have a leader":     nil,
 		"Shard 0 on store-1: it is full": func(c *api.ClusterStatus) { c.Stores[1].Replicas[0].Problem = "it is full" },
+		"Writes to shards [0] stall":     func(c *api.ClusterStatus) { c.Stores[0].Replicas[0].Stalled = true },
+		"The seal is 9m30s ahead":        func(c *api.ClusterStatus) { c.SealAheadSeconds = 570 },
 		"query-0 is not ready":           func(c *api.ClusterStatus) { c.NodeProblem = "its clock" },
 		"1 of 1 shards are moving": func(c *api.ClusterStatus) {
 			c.Stores = append(c.Stores, api.StoreStatus{Name: "store-3", Reachable: true, Replicas: []api.ReplicaStatus{{}}})

@@ -54,6 +54,10 @@ type Replica struct {
 	Leader bool
 	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
 	Problem string
+	// SyncTime is how long its store's log has lately taken to sync. Stalls says that it leads on a
+	// slow disk, and has yet to give way.
+	SyncTime time.Duration
+	Stalls   bool
 	Progress
 	// Ceiling is the present minus the late window, where the present is the later of the shard's
 	// clock and the store's wall clock. The replica's peers cannot have moved the seal past it, even
@@ -116,6 +120,8 @@ func (r report) encode() []byte {
 		e.Int(replica.Shard)
 		e.Bool(replica.Leader)
 		e.String(replica.Problem)
+		e.Varint(replica.SyncTime.Milliseconds())
+		e.Bool(replica.Stalls)
 		e.Bool(replica.Serving)
 		e.Varint(replica.SafeTime)
 		e.Varint(replica.Seal)
@@ -146,7 +152,7 @@ func decodeReport(b []byte) (report, error) {
 	d := wire.NewDecoder(b)
 	r := report{epoch: d.Uint64(), clock: d.Varint()}
 	for range d.Count() {
-		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String()}
+		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String(), SyncTime: time.Duration(d.Varint()) * time.Millisecond, Stalls: d.Bool()}
 		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint(), Lag: d.Varint(), Ahead: d.Varint()}
 		if replica.Ceiling = d.Varint(); replica.Lag < 0 || replica.Ahead < 0 {
 			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound

@@ -28,9 +28,19 @@ type fakeStore struct {
 	changes  Changes
 	leader   bool
 	ceiling  int64
+	stalls   bool
+	writable int64
 }
 
-func (s *fakeStore) Writable(int64) {}
+func (s *fakeStore) Writable(through int64) {
+	s.change(func() { s.writable = through })
+}
+
+func (s *fakeStore) change(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+}
 
 func (s *fakeStore) LearnSettings(settings.Settings) {}
 
@@ -40,7 +50,7 @@ func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for shard, stamp := range since {
-		all = append(all, Replica{Shard: shard, Leader: s.leader, Ceiling: s.ceiling, Progress: s.progress, Changes: s.changes.Since(stamp)})
+		all = append(all, Replica{Shard: shard, Leader: s.leader, Stalls: s.stalls, Ceiling: s.ceiling, Progress: s.progress, Changes: s.changes.Since(stamp)})
 	}
 	return all
 }
@@ -160,6 +170,24 @@ func TestFollowersCanVouchForTheSealOnceTheLeaderIsGone(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, follower.Seal, v.Seal)
 		require.True(t, demand.MetBy(follower))
+	})
+}
+
+func TestTheSealWaitsWhileALeaderStallsWrites(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		now := time.Now().UnixMilli()
+		p := Progress{Serving: true, SafeTime: now, Seal: now - 30_000}
+		_, stores := watch(t, time.Now, p, p, p)
+		for _, step := range []struct {
+			stalls         bool
+			safeTime, want int64
+		}{{true, now, now}, {true, now + 5000, now}, {false, now + 5000, now + 5000}} {
+			for i, s := range stores {
+				s.change(func() { s.progress.SafeTime, s.stalls = step.safeTime, step.stalls && i == 0 })
+			}
+			time.Sleep(2 * Lease)
+			stores[1].change(func() { require.Equal(t, step.want, stores[1].writable) })
+		}
 	})
 }
 

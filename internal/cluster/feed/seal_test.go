@@ -91,6 +91,23 @@ func TestAMinorityAnswersOnlyWhatTheMajorityCannotHaveSealed(t *testing.T) {
 	}
 }
 
+// Zones a and c are apart, and b reaches both. store-0 has lost its leader, store-2, and so has the query node.
+func TestTheSealMovesWithAFollowerWhoseLeaderIsOutOfReach(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSplit(t)
+		w := s.start("query-0", "query-0", map[string]string{"store-0": "store-0", "store-1": "store-1"})
+		time.Sleep(2 * reportDelay)
+		middle := s.stores[1]
+		sealed := middle.progress.Seal
+		require.Equal(t, sealed, w.View().Seal)
+		require.NoError(t, s.cover(w, 0, sealed))
+
+		middle.change(func() { middle.leader, middle.progress.Seal = true, sealed+1000 })
+		time.Sleep(2 * reportDelay)
+		require.Equal(t, sealed, w.View().Seal, "a leader's own seal may be on no other replica")
+	})
+}
+
 func TestALastReplicaAnswersOnceAllQueryNodesAgreeThatNothingMoreIsSealed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := newSplit(t)

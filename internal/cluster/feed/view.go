@@ -34,6 +34,7 @@ type Holder struct {
 	Fit bool
 	Progress
 
+	leads          bool
 	rank           uint64
 	leased         time.Time // Progress counts until then
 	problem        error     // why the last poll failed

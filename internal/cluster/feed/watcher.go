@@ -41,16 +41,18 @@ type Watcher struct {
 	close context.CancelFunc
 	polls sync.WaitGroup
 
-	mu         sync.Mutex
-	zone       string
-	stores     []*store              // in the topology's order
-	shards     []Progress            // the furthest that any replica has been heard to get
-	seals      []int64               // for each shard, the highest seal that its replicas have had in common
-	queryPeers map[string]*queryPeer // by name
-	ledger     sealLedger
-	heard      int64
-	changes    changeLog
-	view       *View // nil if a report has come that the next query must not miss
+	mu          sync.Mutex
+	zone        string
+	stores      []*store              // in the topology's order
+	shards      []Progress            // the furthest that any replica has been heard to get
+	seals       []int64               // for each shard, the highest seal that its replicas have had in common
+	queryPeers  map[string]*queryPeer // by name
+	ledger      sealLedger
+	heard       int64
+	writable    int64 // follows heard, but not while a leader stalls writes
+	stalledTill time.Time
+	changes     changeLog
+	view        *View // nil if a report has come that the next query must not miss
 
 	settings settings.Settings // the newest that any store has told of
 }
@@ -73,7 +75,7 @@ type store struct {
 
 // Watch starts to poll every store, as the query node of that name.
 func Watch(name string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
-	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(time.Now())}
+	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(time.Now())}
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
@@ -166,7 +168,7 @@ func (w *Watcher) poll(ctx context.Context, s *store, peer *transport.Peer, epoc
 func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := poll{epoch: epoch, writable: w.heard, settings: w.settings, since: map[int]int64{}}
+	p := poll{epoch: epoch, writable: w.writable, settings: w.settings, since: map[int]int64{}}
 	for _, shard := range s.placed {
 		p.since[shard] = w.shards[shard].SafeTime
 	}
@@ -198,6 +200,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		if skew := wall.Sub(s.clock); skew.Abs() < s.skew.Abs() {
 			s.skew = skew
 		}
+		if replica.Stalls {
+			w.stalledTill = s.heardAt.Add(Lease)
+		}
 		w.ledger.limitBy(replica, sent, s.heardAt)
 		for _, c := range replica.Changes {
 			// The next poll acknowledges a backfill, so no query may miss it.
@@ -212,6 +217,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	w.heard = math.MaxInt64
 	for _, best := range w.shards {
 		w.heard = min(w.heard, best.SafeTime)
+	}
+	if s.heardAt.After(w.stalledTill) {
+		w.writable = w.heard
 	}
 }
 
@@ -277,18 +285,18 @@ func (w *Watcher) build(now time.Time) *View {
 			skews = append(skews, s.skew)
 		}
 		rank := w.rank(s.node)
-		add := func(shard int, p Progress, replicaProblem string) {
-			h := Holder{Store: s.node.Name, Progress: p, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: replicaProblem}
-			h.Fit = alive && h.Serving && p.SafeTime+staleAfter >= w.shards[shard].SafeTime
-			v.Shards[shard] = append(v.Shards[shard], h)
+		add := func(r *Replica) {
+			h := Holder{Store: s.node.Name, Progress: r.Progress, leads: r.Leader, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: r.Problem}
+			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].SafeTime
+			v.Shards[r.Shard] = append(v.Shards[r.Shard], h)
 		}
 		for _, r := range s.replicas {
-			add(r.Shard, r.Progress, r.Problem)
+			add(&r)
 			v.Uptime = v.Uptime.join(r.Uptime)
 		}
 		for _, shard := range s.placed {
 			if !slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard }) {
-				add(shard, Progress{}, "")
+				add(&Replica{Shard: shard})
 			}
 		}
 	}
@@ -321,15 +329,16 @@ func (w *Watcher) rank(store topology.Node) uint64 {
 	return xxhash.Sum64String(store.Name)
 }
 
-// commonSeal returns the seal that the two best live holders, and all fit holders, have reached.
-// holders are sorted best first. The leader's own seal is always ahead of its followers'. If clients
-// were told that one, then the followers could not answer once the leader was gone, since a reported
-// seal cannot be taken back.
+// commonSeal returns the seal that all fit holders have reached, and the two best live ones unless a
+// follower is fit. holders are sorted best first. The leader's own seal is always ahead of its
+// followers'. If clients were told that one, then the followers could not answer once the leader was
+// gone, since a reported seal cannot be taken back. A fit follower's seal is on the leader too, even
+// if this node cannot reach that.
 func commonSeal(holders []Holder, now time.Time) int64 {
-	seal, counted := int64(math.MaxInt64), 0
+	seal, counted, followed := int64(math.MaxInt64), 0, false
 	for _, h := range holders {
-		if h.Fit || counted < 2 && h.Serving && now.Before(h.leased) {
-			seal, counted = min(seal, h.Seal), counted+1
+		if h.Fit || !followed && counted < 2 && h.Serving && now.Before(h.leased) {
+			seal, counted, followed = min(seal, h.Seal), counted+1, followed || h.Fit && !h.leads
 		}
 	}
 	if counted == 0 {
