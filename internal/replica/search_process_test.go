@@ -345,6 +345,7 @@ var unseen = []string{
 	"core", "host", "rand", "logger", "traceLogger", "machine", "storage", "topology", // the surroundings
 	"file", "archive", "at", "written", "speedMeter", // where the log's bytes lie, and how many there were; the image has the entries
 	"campaignAt", "electionElapsed", "randomizedElectionTimeout", // timers that are events here
+	"syncs",     // how long writes took, which is no time here
 	"sizeCache", // protobuf's
 }
 
