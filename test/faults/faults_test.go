@@ -31,9 +31,13 @@ func TestPromisesHold(t *testing.T) {
 				require.Empty(t, os.Getenv("CI"), "CI skips nothing, but %v", err)
 				t.Skip(err)
 			}
+			lateWindow := []string{"30s", "2h"}[i%2]
+			if f.Name == "long-calm" {
+				lateWindow = "2h" // so that samples can be minutes late
+			}
 			argv := []string{
 				harness.Program("fanout-lab"), "faults", "--program", program, "--fault", f.Name,
-				"--late-window", []string{"30s", "2h"}[i%2], "--series=300", "--rate=40",
+				"--late-window", lateWindow, "--series=300", "--rate=40",
 			}
 			if !*all {
 				argv = append(argv, "--hold=3s")

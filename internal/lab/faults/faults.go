@@ -74,6 +74,7 @@ var Plain = []Fault{
 	{Name: "hogged-connections", Help: "clients send huge headers and forms, never finish, and never read", once: true, memory: floodMemory, run: (*trial).hoggedConnections},
 	{Name: "ha-pairs", Help: "HA pairs write through restarts, and then each sender is cut off in turn while a leader changes", once: true, run: (*trial).haPairs},
 	{Name: "rules", Help: "rules record and alert while their query node is killed, paused and cut off, each time together with stores", needs: filters, once: true, run: (*trial).rules},
+	{Name: "long-calm", Help: "no fault and no backfill, so that caches serve steps as long as they dare; then SIGSTOP of a zone", once: true, run: (*trial).longCalm},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }
@@ -188,6 +189,11 @@ func (t *trial) rollingRestart(time.Duration) error {
 func (t *trial) pauseZone(hold time.Duration) error {
 	names := t.anyZone()
 	return t.wound(named("pause %v", names), hold, t.pause(names))
+}
+
+func (t *trial) longCalm(hold time.Duration) error {
+	t.witness.Calm(t.ctx, hold)
+	return t.pauseZone(2 * time.Second)
 }
 
 func (t *trial) pauseQuery(hold time.Duration) error {

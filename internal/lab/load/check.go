@@ -78,11 +78,14 @@ func (r *run) freshness(done time.Duration) time.Duration {
 // seen returns the samples that an answer had to show, and those that it could.
 func (r *run) seen(o outcome) ledger.Progress {
 	freshness := r.freshness(o.Done)
-	by := r.began.Add(o.Sent - freshness)
-	must, late := r.writes.acknowledgedBy(by), r.writes.acknowledgedBy(r.began.Add(o.Sent-max(freshness, lateFreshness)))
-	for lane := range must {
-		if late[lane] < by.Add(-timely).UnixMilli() {
-			must[lane] = late[lane]
+	allBy, timelyBy := r.began.Add(o.Sent-max(freshness, lateFreshness)), r.began.Add(o.Sent-freshness)
+	must := r.writes.acknowledgedBy(allBy)
+	// From there each lane goes on up to the first sample that may have been late.
+	for _, s := range r.writes.snapshots[r.writes.firstAfter(allBy):r.writes.firstAfter(timelyBy)] {
+		for lane := range must {
+			if must[lane] >= s.at.Add(-timely).UnixMilli() {
+				must[lane] = s.Acknowledged[lane]
+			}
 		}
 	}
 	return ledger.Progress{Acknowledged: must, Sent: r.writes.sentBy(r.began.Add(o.Done))}

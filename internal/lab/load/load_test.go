@@ -249,6 +249,12 @@ func TestOnlyAnOldSampleMayTakeLongToShow(t *testing.T) {
 	must := r.seen(asked).Acknowledged
 	require.EqualValues(t, 1e12+35_000, must[0])
 	require.EqualValues(t, 1e12+15_000, must[ledger.LateRegion]+ledger.Lateness.Milliseconds())
+	for i, s := range r.writes.snapshots {
+		r.writes.snapshots[i].Acknowledged[1] = s.at.Add(-58 * time.Second).UnixMilli()
+		r.writes.snapshots[i].Acknowledged[2] = s.at.Add(-61 * time.Second).UnixMilli()
+	}
+	require.EqualValues(t, 1e12+35_000-58_000, r.seen(asked).Acknowledged[1])
+	require.EqualValues(t, 1e12+15_000-61_000, r.seen(asked).Acknowledged[2])
 	r.Bursts = []workload.Burst{{At: 30 * time.Second}}
 	require.EqualValues(t, 1e12+10_000, r.seen(asked).Acknowledged[0])
 }

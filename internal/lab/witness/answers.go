@@ -21,11 +21,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/lab/oracle"
 )
 
-const (
-	freshAlways  = 30 * second
-	freshHealthy = 5 * second
-)
-
 // dueBy returns the rule by which a read must see a stored sample, or none.
 func (j *judge) dueBy(r *Read, seal int64, healthy bool, f *fact) Rule {
 	switch {
@@ -37,7 +32,7 @@ func (j *judge) dueBy(r *Read, seal int64, healthy bool, f *fact) Rule {
 		return Repeatable
 	case r.Strong && f.acked < r.Sent:
 		return Strong
-	case f.acked < min(r.End, r.Sent)-freshAlways, healthy && f.acked < r.Sent-freshHealthy:
+	case f.acked < min(r.End, r.Sent)-freshAlways, healthy && f.acked < r.Sent-showsWithin(f.T, f.acked):
 		return Fresh
 	}
 	return ""
@@ -94,6 +89,9 @@ func (j *judge) checkAnswer(r *Read) {
 		if rule != "" {
 			due = append(due, f)
 			counts[rule]++
+			if rule == Fresh && healthy {
+				j.countJustDue(r, f)
+			}
 		} else if f.offered <= r.Done {
 			doubts = append(doubts, f.T)
 		}

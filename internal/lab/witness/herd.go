@@ -123,7 +123,7 @@ func (s *sender) herdDue(ctx context.Context, t int64) (samples []Sample) {
 		s.sentTo[group] = to
 	}
 	if holes := s.holes; t%burstCycle == 0 && len(holes) > 0 {
-		if s.holes = nil; t/burstCycle%2 == 0 {
+		if s.holes = nil; t/burstCycle%2 == 0 || s.calm.Load() {
 			return append(samples, holes...)
 		}
 		s.running.Go(func() { (&sender{Witness: s.Witness, kind: backfilled}).deliver(ctx, holes) })

@@ -82,6 +82,15 @@ func (q Question) saying(text string) Question {
 	return q
 }
 
+// apart makes a decodable sum of the question. A matcher that excludes nothing gives it a place of its
+// own in the cache.
+func (q Question) apart(place string) Question {
+	q.Form, q.Reach = decodable, slot
+	q = q.saying(decodableTexts[0])
+	q.Text = strings.Replace(q.Text, "{", fmt.Sprintf(`{life!=%q,`, place), 1)
+	return q
+}
+
 // everything asks for all samples of a kind, those in the future too.
 func everything(k Kind, now int64) Question {
 	q := Question{Query: client.Instant("", now+hour), Kind: k, Group: allGroups, Form: raw, Reach: 2 * historyLength}

@@ -22,10 +22,14 @@ import (
 type Record struct {
 	Began, Ended int64
 	LateWindow   int64
+	Calm         Span // see Witness.Calm
 	Writes       []*Write
 	Reads        []*Read
 	Wounds       []Wound
 }
+
+// A Span is a stretch of time.
+type Span struct{ From, To int64 }
 
 // An Exchange is one request's fate.
 type Exchange struct {

@@ -54,7 +54,7 @@ func (r *Record) CheckRecorded(lag time.Duration, recorded promql.Matrix, evalua
 	}
 	for c, since := range acked {
 		// A rule may be evaluated late, so a wound soon after its time counts too.
-		at, within := c.T+lag.Milliseconds(), freshHealthy
+		at, within := c.T+lag.Milliseconds(), showsWithin(c.T, since)
 		if r.wounded(at-freshHealthy, at+freshHealthy, nil) {
 			within = freshAlways
 		}

@@ -38,12 +38,13 @@ const (
 	backfilled             // at any time, by backfill
 	native                 // native histograms, as late as late, and as short-lived as churn
 	herd                   // in order, but some far behind others; see herd.go
+	overdue                // in order, but minutes behind; see fresh.go
 	kinds
 	floatKinds = native
 )
 
 func (k Kind) String() string {
-	return [...]string{"on_time", "crowd", "churn", "late", "once", "rival", "edge", "backfilled", "native", "herd"}[k]
+	return [...]string{"on_time", "crowd", "churn", "late", "once", "rival", "edge", "backfilled", "native", "herd", "overdue"}[k]
 }
 
 // steady reports whether the kind's sender behaves as Prometheus does.

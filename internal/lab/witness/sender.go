@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -99,6 +98,8 @@ func (s *sender) due(ctx context.Context, t int64) (samples []Sample) {
 	switch s.kind {
 	case herd:
 		return s.herdDue(ctx, t)
+	case overdue:
+		return s.row(overdue, t-s.lag(overdue))
 	case late, native:
 		for _, sample := range s.row(s.kind, t) {
 			leaves := t + floor(s.random.Int64N(20*second), slot)
@@ -113,7 +114,8 @@ func (s *sender) due(ctx context.Context, t int64) (samples []Sample) {
 		return samples
 	case edge, backfilled:
 		// A backfill empties caches, and would hide their faults.
-		if s.lull(t) || s.config.Herd == 0 && s.kind == backfilled && (t-s.record.Began)%(12*second) > 3*second {
+		resting := s.calm.Load() || s.config.Herd == 0 && (t-s.record.Began)%(12*second) > 3*second
+		if s.lull(t) || s.kind == backfilled && resting {
 			return nil
 		}
 		for range 16 {
@@ -169,23 +171,25 @@ func (s *sender) send(ctx context.Context, samples []Sample) {
 }
 
 // probeCache has a query node cache the steps that a sample is about to land in. It asks again as soon
-// as the sample is due: at once with a strong read or after a backfill, and otherwise in 5 s.
+// as the sample is due: at once with a strong read or after a backfill, and otherwise in 5 s, and
+// in 25 s too if it has that long.
 func (s *sender) probeCache(ctx context.Context, samples []Sample) {
 	c, node := samples[0].Cell, s.nodes[s.random.IntN(len(s.nodes))]
-	q := Question{Query: client.Query{Start: c.T - slot, End: c.T, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: decodable, Reach: slot}
-	// A matcher that excludes nothing gives the question a place of its own in the cache.
-	q = q.saying(decodableTexts[0])
-	q.Text = strings.Replace(q.Text, "{", fmt.Sprintf(`{life!="x%d",`, s.random.IntN(1000)), 1)
+	about := Question{Query: client.Query{Start: c.T - slot, End: c.T, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group}
+	q := about.apart(fmt.Sprint("x", s.random.IntN(1000)))
 	written := make(chan struct{})
 	s.running.Go(func() {
 		s.read(node, q, false)
 		<-written
-		for i, wait := range []int64{1, 0, 200, freshHealthy} {
+		for i, wait := range c.andWhenDue(1, 0, 200, freshHealthy) {
 			if q.Strong = i == 0; sleep(ctx, wait) {
 				s.read(node, q, false)
 			}
 		}
 	})
+	if c.Kind == backfilled {
+		s.probeSharing(ctx, node, about.apart(fmt.Sprint("z", Now())), written)
+	}
 	s.probePeerFill(ctx, c, written)
 	s.probeLookup(ctx, c, written)
 	sleep(ctx, 20)
@@ -193,14 +197,24 @@ func (s *sender) probeCache(ctx context.Context, samples []Sample) {
 	close(written)
 }
 
+// probeSharing asks just before a backfill, and again just after it, whether or not the first answer
+// has come. If that is still being computed, the second client must not be handed it.
+func (s *sender) probeSharing(ctx context.Context, node string, q Question, written <-chan struct{}) {
+	s.running.Go(func() { s.read(node, q, false) })
+	s.running.Go(func() {
+		if <-written; sleep(ctx, 1) {
+			s.read(node, q, false)
+		}
+	})
+}
+
 // probePeerFill is probeCache for ranges so long that query nodes fill their caches from each other.
 // Some nodes are asked before the write, some just after it, and all once the sample is due.
 func (s *sender) probePeerFill(ctx context.Context, c Cell, written <-chan struct{}) {
 	steps := longSteps + s.aside.Int64N(longSteps)
-	q := Question{Query: client.Query{End: c.T + s.aside.Int64N(steps)*slot, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group, Form: decodable, Reach: slot}
+	q := Question{Query: client.Query{End: c.T + s.aside.Int64N(steps)*slot, Step: slot, Stats: true}, Kind: c.Kind, Group: c.Group}
 	q.Start = q.End - (steps-1)*slot
-	q = q.saying(decodableTexts[0])
-	q.Text = strings.Replace(q.Text, "{", fmt.Sprintf(`{life!="y%d",`, s.aside.IntN(1000)), 1)
+	q = q.apart(fmt.Sprint("y", s.aside.IntN(1000)))
 	n := len(s.nodes)
 	before, early, after := s.aside.Perm(n)[:1+s.aside.IntN(n)], s.aside.Perm(n)[:s.aside.IntN(n)], s.aside.Perm(n)
 	ask := func(nodes []int) {
@@ -215,8 +229,11 @@ func (s *sender) probePeerFill(ctx context.Context, c Cell, written <-chan struc
 	s.running.Go(func() {
 		ask(before)
 		<-written
-		if ask(early); sleep(ctx, wait) {
-			ask(after)
+		ask(early)
+		for _, wait := range c.andWhenDue(wait) {
+			if sleep(ctx, wait) {
+				ask(after)
+			}
 		}
 	})
 }
@@ -228,7 +245,7 @@ func (s *sender) probeLookup(ctx context.Context, c Cell, written <-chan struct{
 	q.Query = client.Query{Lookup: lookups[s.aside.IntN(len(lookups))], Text: q.selector(), Start: c.T, End: c.T}
 	s.running.Go(func() {
 		<-written
-		for i, wait := range []int64{1, freshHealthy} {
+		for i, wait := range c.andWhenDue(1, freshHealthy) {
 			if q.Strong = i == 0; sleep(ctx, wait) {
 				s.read(node, q, false)
 			}

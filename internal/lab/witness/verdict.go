@@ -12,7 +12,7 @@ type Rule string
 
 const (
 	Exact      Rule = "exact"                // each sample counts once, and nothing else counts
-	Fresh      Rule = "fresh"                // in 30 s; in 5 s on a healthy cluster
+	Fresh      Rule = "fresh"                // in 30 s; on a healthy cluster in 5 s, or 25 s if over a minute old
 	Strong     Rule = "strong"               // a strong read sees every acknowledged write
 	Backfill   Rule = "backfill"             // every query after it sees it
 	Repeatable Rule = "repeatable"           // the same samples give the same bytes, and nothing changes behind the seal
@@ -42,6 +42,8 @@ const (
 	seenPeerFilled = "answers from another query node's cache"
 	seenTwins      = "cached answers compared with uncached"
 	seenHerd       = "answers about the herd from a cache"
+	seenJustTimely = "timely samples asked for just as they became due, in a calm"
+	seenJustLate   = "late samples asked for just as they became due, in a calm"
 	seenLost       = "refusals for a lost shard"
 	seenAlone      = "answers from a last replica"
 	seenMinority   = "answers that a minority owed"
@@ -133,6 +135,12 @@ func (j *judge) checkExercise() {
 	}
 	if len(j.byTime[herd]) > 0 {
 		least[seenHerd] = 100
+	}
+	if j.Calm.To-j.Calm.From > freshAlways {
+		least[seenJustTimely] = 100
+		if lagOfOverdue(j.LateWindow) > timely {
+			least[seenJustLate] = 100
+		}
 	}
 	for _, w := range j.Wounds {
 		if w.MinoritySince != 0 {

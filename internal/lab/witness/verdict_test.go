@@ -80,7 +80,7 @@ func (s *story) answer(at int64, q Question, sees []Sample) *Read {
 	body, err := json.Marshal(map[string]any{"data": map[string]any{"resultType": "matrix", "result": result}})
 	require.NoError(s, err)
 	r := &Read{Exchange: Exchange{"query-0", at, at + 5, client.Reply{Status: http.StatusOK, Header: http.Header{}, Raw: body}}, Question: q}
-	s.Reads = append(s.Reads, r.sealed(at-lateWindow-second))
+	s.Reads = append(s.Reads, r.sealed(at-s.LateWindow-second))
 	return r
 }
 
@@ -100,6 +100,15 @@ func (s *story) histograms(at int64) *Read {
 	s.stored = append(s.stored, pair...)
 	q := Question{Query: client.Query{Start: t, End: t, Step: slot}, Kind: native, Group: allGroups, Form: decodable, Reach: slot}
 	return s.answer(at, q.saying(sum), s.stored)
+}
+
+// missOld stores a sample that has some age when it is acknowledged, and adds a read, a while later, that lacks it.
+func (s *story) missOld(age, later int64) {
+	old := Cell{began + minute, 0, onTime, 0}.sample()
+	acked := s.write(old.T+age-10, http.StatusNoContent, "", old).Done
+	s.LateWindow = hour
+	s.sum(acked+later, old.T, s.stored)
+	s.stored = append(s.stored, old)
 }
 
 func (r *Read) sealed(through int64) *Read {
@@ -254,6 +263,9 @@ func TestTheJudgeCatches(t *testing.T) {
 			r.Raw = bytes.Replace(r.Raw, []byte(`{"data"`), []byte(`{"warnings":["new"],"data"`), 1)
 		}},
 		{"6 s of staleness on a healthy cluster", Fresh, func(s *story) { s.sum(end+6*second, end, s.without(at(end))) }},
+		{"6 s of it for a sample that was just a minute old", Fresh, func(s *story) { s.missOld(minute, 6*second) }},
+		{"nothing in 25 s of it for an older one", "", func(s *story) { s.missOld(minute+1, 25*second) }},
+		{"more of it for an older one", Fresh, func(s *story) { s.missOld(minute+1, 25*second+1) }},
 		{"nothing in 10 s of it on a wounded one", "", func(s *story) {
 			s.wound(Wound{})
 			s.sum(during, end, s.without(at(end)))

@@ -36,6 +36,7 @@ type Witness struct {
 	nodes   []string
 	clients map[string]*client.Client
 	seal    atomic.Int64 // about the newest that a reply has told of
+	calm    atomic.Bool  // nobody may backfill
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -66,6 +67,7 @@ func Start(ctx context.Context, config Config) (*Witness, error) {
 	}
 	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 0), config.Rate, w.question) })
 	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 2), config.Rate/4, w.rareQuestion) })
+	w.running.Go(func() { w.refreshDashboards(ctx) })
 	if config.Herd > 0 {
 		w.running.Go(func() { w.readAll(ctx, stream(herd, 2), config.Rate/8, panel) })
 		w.running.Go(func() { w.repeatShortQuestions(ctx, stream(herd, 3), config.Rate/2) })
