@@ -33,7 +33,7 @@ type applier struct {
 // canReplay reports whether the state machine can be brought up to date by applying entries, and so
 // needs no snapshot.
 func (g *Group) canReplay() bool {
-	return g.log.exists() && !g.log.machineCorrupt && !g.restoring && g.applied > 0
+	return g.log.exists() && !g.log.machineCorrupt && g.activity != installing && g.applied > 0
 }
 
 // sound reports whether the state machine needs no snapshot, and the replica's own log has the entries
@@ -120,7 +120,7 @@ func (g *Group) ReportCorrupt(err error) {
 
 func (g *Group) noteCorruption(err error) bool {
 	corrupt := errors.Is(err, ErrCorrupt)
-	if corrupt && !g.log.machineCorrupt && !g.restoring {
+	if corrupt && !g.log.machineCorrupt && g.activity != installing {
 		g.logger.Error("the replica's data is damaged, and will be fetched from a peer", "err", err)
 		g.log.machineCorrupt, g.log.dirty = true, true
 	}

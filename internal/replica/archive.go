@@ -142,45 +142,45 @@ func (f *archiveFile) write(disk wal.Disk, priorTerm uint64, slots []slot, read 
 }
 
 // read returns the entries from index on: one, and more while they fit in maxBytes.
-func (f archiveFile) read(disk wal.Disk, index uint64, maxBytes int) (b entriesReply, err error) {
+func (f archiveFile) read(disk wal.Disk, index uint64, maxBytes int) (b excerpt, err error) {
 	file, size, err := disk.Open(f.name())
 	if err != nil {
-		return entriesReply{}, err
+		return excerpt{}, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	errDamaged := fmt.Errorf("%s is damaged", f.name())
 	offsets := make([]byte, 4*(f.last-index+2))
 	if n, _ := file.ReadAt(offsets, 4*int64(index-f.first)); n < len(offsets) {
-		return entriesReply{}, errDamaged
+		return excerpt{}, errDamaged
 	}
 	offset := func(i int) int64 { return int64(binary.LittleEndian.Uint32(offsets[4*i:])) }
 	count := 0
 	for ; count < len(offsets)/4-1 && (count == 0 || offset(count+1)-offset(0) <= int64(maxBytes)); count++ {
 		if offset(count+1) < offset(count)+archiveEntryHeader || offset(count+1) > size {
-			return entriesReply{}, errDamaged
+			return excerpt{}, errDamaged
 		}
 	}
 	data := make([]byte, offset(count)-offset(0))
 	if n, _ := file.ReadAt(data, offset(0)); n < len(data) {
-		return entriesReply{}, errDamaged
+		return excerpt{}, errDamaged
 	}
 	for i := range count {
 		entry := data[offset(i)-offset(0) : offset(i+1)-offset(0)]
 		if binary.LittleEndian.Uint32(entry) != crc32.ChecksumIEEE(entry[4:]) {
-			return entriesReply{}, errDamaged
+			return excerpt{}, errDamaged
 		}
 		e, err := entryIn(entry[archiveEntryHeader:])
 		if err != nil || e.GetIndex() != index+uint64(i) {
-			return entriesReply{}, errDamaged
+			return excerpt{}, errDamaged
 		}
 		b.entries = append(b.entries, e)
 	}
-	b.priorTerm = binary.LittleEndian.Uint64(data[4:])
+	b.previous = position{binary.LittleEndian.Uint64(data[4:]), index - 1}
 	return b, nil
 }
 
 // readArchive reads on another goroutine. A file that cannot be read is given up, and yields no entries.
-func (c *core) readArchive(f archiveFile, index uint64, maxBytes int, done func(entriesReply)) {
+func (c *core) readArchive(f archiveFile, index uint64, maxBytes int, done func(excerpt)) {
 	c.host.run(func() func() {
 		b, err := f.read(c.archive.disk, index, maxBytes)
 		return func() {

@@ -20,11 +20,10 @@ import (
 type catchUp struct {
 	outrunAt uint64 // where the leader's log starts, when that was beyond ours
 
-	fetching  bool
-	restoring bool
-	fetchAt   int      // ticks
-	source    string   // the peer that gave the last entries
-	lacking   []string // the peers that do not have the next ones
+	activity activity
+	fetchAt  int      // ticks
+	source   string   // the peer that gave the last entries
+	lacking  []string // the peers that do not have the next ones
 
 	fetched     []*raftpb.Entry // those that follow the machine's last
 	fetchedUpTo uint64          // the last that was ever in fetched
@@ -35,12 +34,14 @@ type catchUp struct {
 	speedMeter
 }
 
-// An entriesReply is a peer's answer to a request for entries.
-type entriesReply struct {
-	entries   []*raftpb.Entry // committed and consecutive; none if the peer has none to give
-	priorTerm uint64          // of the entry before them
-	tip       base            // where the peer's own machine is; at index 0 if it cannot help
-}
+// An activity is what a catch-up is waiting for.
+type activity int
+
+const (
+	idle       activity = iota
+	fetching            // entries or a snapshot
+	installing          // another state in the machine
+)
 
 // catchingUp reports whether Raft alone cannot bring the machine up to date.
 func (g *Group) catchingUp() bool { return !g.sound() || g.outrunAt > g.log.commit }
@@ -52,7 +53,7 @@ func (g *Group) goal() uint64 { return max(g.outrunAt, g.log.base.index) }
 func (g *Group) steerCatchUp() {
 	g.fetched = g.unapplied(g.fetched)
 	switch {
-	case g.fetching:
+	case g.activity != idle:
 	case !g.catchingUp():
 		g.resumeAt, g.lacking = base{}, nil
 		if _, copying := g.core.host.copyOf(g.shard); copying && g.caughtUp() {
@@ -65,7 +66,7 @@ func (g *Group) steerCatchUp() {
 		} else {
 			g.checkpoint()
 		}
-	case g.polled && g.core.ticks >= g.fetchAt && g.newestConfiguration().has(g.core.name):
+	case g.phase != polling && g.core.ticks >= g.fetchAt && g.newestConfiguration().has(g.core.name):
 		g.fetch()
 	}
 }
@@ -82,8 +83,8 @@ func (g *Group) unapplied(entries []*raftpb.Entry) []*raftpb.Entry {
 // fetch asks for entries, or failing that for a snapshot.
 func (g *Group) fetch() {
 	if f, ok := g.core.archive.find(g.shard, g.applied+1); ok && g.canReplay() {
-		g.fetching = true // the log went on while a snapshot was on its way
-		g.core.readArchive(f, g.applied+1, applyBytes, func(b entriesReply) { g.fetching, g.fetched = false, b.entries })
+		g.activity = fetching // the log went on while a snapshot was on its way
+		g.core.readArchive(f, g.applied+1, applyBytes, func(x excerpt) { g.activity, g.fetched = idle, x.entries })
 		return
 	}
 	sources := g.sources()
@@ -116,15 +117,16 @@ func (g *Group) fetchEntries(from string) {
 	if term == 0 && after <= g.log.commit {
 		term, _ = g.log.Term(after) // 0 if it has been cut
 	}
-	g.fetching = true
-	g.core.host.fetchEntries(g.shard, from, after, func(b entriesReply, err error) {
-		g.fetching = false
-		reached := after+uint64(len(b.entries)) >= b.tip.index && b.tip.index >= g.goal()
+	g.activity = fetching
+	g.core.host.fetchExcerpt(g.shard, from, after, func(b excerpt, err error) {
+		g.activity = idle
+		b.entries = slices.DeleteFunc(b.entries, func(e *raftpb.Entry) bool { return e.GetIndex() > b.tip.index }) // they may not be committed
+		reached := b.tip.index > 0 && after+uint64(len(b.entries)) >= b.tip.index && b.tip.index >= g.goal()
 		switch {
 		case err != nil:
 			g.logger.Warn("could not fetch entries from a peer; will try again", "from", from, "err", err)
 			g.source, g.fetchAt, g.fetchErr = "", g.core.ticks+heartbeatTicks, err
-		case len(b.entries) == 0 && !reached, len(b.entries) > 0 && term != 0 && term != b.priorTerm:
+		case len(b.entries) == 0 && !reached, len(b.entries) > 0 && term != 0 && term != b.previous.term:
 			// The terms differ only if an operator's recovery has replaced entries that this machine applied.
 			g.lacking = append(g.lacking, from)
 		default:
@@ -153,10 +155,10 @@ func (g *Group) fetchSnapshot(sources []string) {
 			return
 		}
 	}
-	g.fetching, g.resumeAt = true, base{}
+	g.activity, g.resumeAt = fetching, base{}
 	finish := func(from string, err error) {
 		repeated := g.fetchErr != nil && err != nil && g.fetchErr.Error() == err.Error()
-		g.fetching, g.lacking, g.fetchErr = false, nil, err
+		g.activity, g.lacking, g.fetchErr = idle, nil, err
 		if err != nil {
 			if !repeated {
 				g.logger.Warn("could not copy a snapshot from a peer; will resume", "from", from, "err", err)
@@ -189,7 +191,7 @@ func (g *Group) fetchSnapshot(sources []string) {
 // replaceMachine stops serving, and has change put another state in the machine.
 // The machine counts as damaged until done says otherwise.
 func (g *Group) replaceMachine(change func() error, done func(error)) {
-	g.restoring = true
+	g.activity = installing
 	g.publish()
 	g.work(func() func() {
 		err := change()
@@ -198,7 +200,7 @@ func (g *Group) replaceMachine(change func() error, done func(error)) {
 			// replica has confirmed. So the replica must not answer until it has applied as much
 			// again.
 			g.answerAfter = later(g.answerAfter, g.stampedAt)
-			g.restoring, g.stampedAt, g.appliedTerm, g.fetched = false, position{}, 0, nil
+			g.activity, g.stampedAt, g.appliedTerm, g.fetched = fetching, position{}, 0, nil
 			g.log.machineCorrupt, g.log.dirty = true, true
 			done(err)
 		}
@@ -214,30 +216,6 @@ func (g *Group) restartLogAt(at base) {
 		l.cut(at)
 		l.enterTerm(at.term, idOf(g.core.name))
 	}
-}
-
-// giveEntries answers a peer that has everything up to after.
-func (g *Group) giveEntries(after uint64, maxBytes int, done func(entriesReply)) {
-	l := g.log
-	// The peer's log will start again here, so it must be an index that a machine can be saved at.
-	index := max(g.machine.Durable(), g.stampedAt.index)
-	if !g.sound() || index < l.base.index || index > g.appliedPrefix() {
-		done(entriesReply{})
-		return
-	}
-	b := entriesReply{tip: l.baseAt(index)}
-	switch f, archived := g.core.archive.find(g.shard, after+1); {
-	case after >= index:
-	case after >= l.base.index:
-		b.priorTerm = l.baseAt(after).term
-		if b.entries, _ = l.Entries(after+1, index+1, uint64(maxBytes)); l.damage != nil {
-			b = entriesReply{}
-		}
-	case archived:
-		g.core.readArchive(f, after+1, maxBytes, func(old entriesReply) { done(entriesReply{old.entries, old.priorTerm, b.tip}) })
-		return
-	}
-	done(b)
 }
 
 // continues reports whether this replica can give the entries that follow an earlier snapshot of its own.
@@ -272,7 +250,7 @@ func (g *Group) export(dir string, atLeast uint64, done func(base, error)) {
 // applied. The commit index alone is not enough: after a restart the machine can be past the saved
 // commit index, and the group may commit nothing more until a peer has been given a snapshot.
 func (g *Group) appliedPrefix() uint64 {
-	if g.joined && g.fetchedUpTo <= g.log.commit {
+	if g.phase == joined && g.fetchedUpTo <= g.log.commit {
 		return g.log.last().index
 	}
 	return g.log.commit

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"golang.org/x/time/rate"
 )
 
@@ -202,7 +204,7 @@ func TestARefillEndsIfTheLinkCarriesTwiceTheWrites(t *testing.T) {
 		require.Regexp(t, `copied \d+ kB of 2.\d MB from [ab], at [\d.]+ kB/s: NOT CONVERGING`, status().Explain())
 
 		link.limit.SetLimit(2 * writeRate)
-		writeUntil("c has measured the new speed", 2*time.Minute, func() bool { return status().CatchUp.Stage == Replaying && status().CatchUp.Left > 0 })
+		writeUntil("c has measured the new speed", 2*time.Minute, func() bool { return status().CatchUp.Stage == transfer.Replaying && status().CatchUp.Left > 0 })
 		time.Sleep(time.Second)
 		writeUntil("c serves", 5*time.Minute, func() bool {
 			require.False(t, status().CatchUp.Stalled)
@@ -210,6 +212,6 @@ func TestARefillEndsIfTheLinkCarriesTwiceTheWrites(t *testing.T) {
 		})
 		c.requireAllWritten("c")
 		lacked := len(seedData) + 1000*len(c.want)
-		require.Less(t, c.nodes["c"].pacer.fetched.Load(), int64(lacked)*11/10)
+		require.Less(t, c.nodes["c"].pacer.Fetched(), int64(lacked)*11/10)
 	})
 }

@@ -12,7 +12,7 @@ func TestEntriesThatCannotBeAppliedAreRefusedOnArrival(t *testing.T) {
 	arrive := func(index uint64, kind raftpb.EntryType, data string) error {
 		e := &raftpb.Entry{Term: new(uint64(1)), Index: &index, Type: &kind, Data: []byte(data)}
 		m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: e.Term, LogTerm: e.Term, Index: new(uint64(7)), Entries: []*raftpb.Entry{e}}
-		_, err := decodeEnvelope((&envelope{outbox: outbox{messages: []message{{0, m}}}}).encode())
+		_, err := decodeEnvelope((&envelope{messages: []message{{0, m}}}).encode())
 		return err
 	}
 	require.NoError(t, arrive(8, raftpb.EntryNormal, ""))

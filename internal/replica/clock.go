@@ -135,7 +135,7 @@ func (g *Group) firstOrigin() time.Duration {
 			running = running || g.core.hears(p)
 		}
 	}
-	if running || !g.joined {
+	if running || g.phase != joined {
 		return 0
 	}
 	// No single wall clock is believed: it takes two that agree.

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"github.com/fanoutdb/fanout/internal/replica/wal"
 )
 
@@ -51,13 +52,13 @@ type host interface {
 	post(ctx context.Context, f func(done func(error))) error
 	// run calls job on another goroutine, and then what job returns.
 	run(job func() func())
-	// fetchEntries asks a peer's giveEntries for what follows an index.
-	fetchEntries(shard int, from string, after uint64, done func(entriesReply, error))
+	// fetchExcerpt asks a peer's giveExcerpt for what follows an index.
+	fetchExcerpt(shard int, from string, after uint64, done func(excerpt, error))
 	// fetchSnapshot copies a snapshot from one of the sources, preferably the first,
 	// into a folder. What a failed call has copied is kept for the next, until discard.
 	fetchSnapshot(shard int, sources []string, atLeast uint64, done func(from, dir string, at base, err error))
 	// copyOf describes the snapshot that is being copied, if there is one.
-	copyOf(shard int) (copyState, bool)
+	copyOf(shard int) (transfer.Copy, bool)
 	discard(shard int)
 	diskSpace() (free, total int64) // in bytes
 	// recoveryAsked reports, once, that an operator has run `fanout recover` for the shard.
@@ -129,7 +130,7 @@ func (c *core) close() error {
 	err := c.file.Close()
 	for _, g := range c.held() {
 		g.status.Store(&Status{Problem: "the store is stopping"})
-		if !g.retired {
+		if g.phase != retired {
 			err = errors.Join(err, g.machine.Close())
 		}
 	}
@@ -141,7 +142,7 @@ func (c *core) close() error {
 func (c *core) newIncarnation() {
 	c.incarnation = c.rand.Uint64() | 1
 	for _, p := range c.peers {
-		p.reports, p.outbox, p.owed = nil, outbox{}, true
+		p.reports, p.outbox, p.owed = nil, nil, true
 	}
 }
 

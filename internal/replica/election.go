@@ -149,7 +149,7 @@ func (g *Group) tickLeader() {
 
 func (g *Group) isRejoining(name string) bool {
 	r := g.recentReport(name)
-	return r != nil && !r.joined
+	return r != nil && r.phase != joined
 }
 
 // lostQuorum reports whether a leader has waited long enough for a quorum.

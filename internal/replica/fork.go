@@ -70,7 +70,7 @@ func (g *Group) obeyFork() {
 		g.logger.Warn("an operator's recovery or restore has written off entries that this replica has; it will be fetched from a peer")
 		g.forget()
 		l.machineCorrupt = true
-	} else if g.polled && g.rejoinAt.term < f.term && !g.forced {
+	} else if (g.phase == repairing || g.phase == joined) && g.rejoinAt.term < f.term {
 		g.pollAgain()
 	}
 }
@@ -87,10 +87,10 @@ func (g *Group) ownCommit() position {
 
 // whyStuck describes a shard that cannot go on without a store that is away, or an operator.
 func (g *Group) whyStuck() string {
-	if g.retired || !g.leaderless() {
+	if g.phase == retired || !g.leaderless() {
 		return ""
 	}
-	if g.log.seed.term != 0 && !g.polled && slices.Contains(g.wanted, g.core.name) {
+	if g.log.seed.term != 0 && g.phase == polling && slices.Contains(g.wanted, g.core.name) {
 		return g.whyNotRolledBack()
 	}
 	if backs := g.log.backs; backs.term != 0 {
@@ -100,7 +100,7 @@ func (g *Group) whyStuck() string {
 		return fmt.Sprintf("two disks of shard %d are gone, and writes that only they held may be lost: "+
 			"put one back, or accept that and run `fanout recover --shard %[1]d` on the store that still has its data", g.shard)
 	}
-	if r := g.log.configuration(); g.joined && len(r.voters) == 2 {
+	if r := g.log.configuration(); g.phase == joined && len(r.voters) == 2 {
 		for _, name := range r.voters {
 			if name != g.core.name && g.core.unheardFor(name) > steadyFor {
 				return fmt.Sprintf("shard %d takes no writes without %s, one of its only two voters: "+

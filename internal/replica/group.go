@@ -27,8 +27,7 @@ type Group struct {
 	preferredLeaders []string      // the same, by their claim to lead
 	clock            shardClock
 	announced        summary
-	acked            position // the term and index of the last acknowledgement sent
-	retired          bool
+	acked            position              // the term and index of the last acknowledgement sent
 	removalAcks      map[string]removalAck // the latest, by store
 
 	recovery recovery
@@ -61,7 +60,7 @@ func (g *Group) Status() Status {
 }
 
 func (g *Group) tick() {
-	if g.retired {
+	if g.phase == retired {
 		return
 	}
 	g.meetPeers()
@@ -91,7 +90,7 @@ func (g *Group) meetPeers() {
 			p := g.core.peer(name)
 			// The first tries may have found no connection, and word that a leader's disk
 			// has failed may have been overtaken by the entry that it failed on.
-			p.owed = p.owed || !g.polled || g.core.writeErr != nil
+			p.owed = p.owed || g.phase == polling || g.core.writeErr != nil
 		}
 	}
 	for _, l := range g.newestConfiguration().removals {
@@ -103,7 +102,7 @@ func (g *Group) meetPeers() {
 
 // steer starts whatever the group is now ready for.
 func (g *Group) steer() {
-	if g.retired {
+	if g.phase == retired {
 		return
 	}
 	if err := g.corruption.Load(); err != nil {
@@ -119,13 +118,13 @@ func (g *Group) steer() {
 	if g.recovery.term != 0 {
 		g.steerRecovery()
 	}
-	if !g.joined && !g.forced {
+	if g.phase == polling || g.phase == repairing {
 		g.join()
 	}
 	if !g.clock.set() {
 		g.keepTime()
 	}
-	if g.raft == nil && g.joined && g.log.backs.term == 0 && g.core.writeErr == nil {
+	if g.raft == nil && g.phase == joined && g.log.backs.term == 0 && g.core.writeErr == nil {
 		g.startRaft()
 	}
 	g.feedMachine()
@@ -198,7 +197,7 @@ func (g *Group) queue(messages []*raftpb.Message, early bool) {
 			continue
 		}
 		if p := g.core.peerByID(m.GetTo()); p != nil {
-			p.outbox.messages = append(p.outbox.messages, message{g.shard, m})
+			p.outbox = append(p.outbox, message{g.shard, m})
 			p.pressing = g.isNews(m) || p.pressing
 		}
 	}
@@ -277,9 +276,9 @@ func (g *Group) publish() {
 
 func (g *Group) whyNotServing() string {
 	switch {
-	case g.retired:
+	case g.phase == retired:
 		return "the shard has moved to another store"
-	case !g.polled:
+	case g.phase == polling:
 		return g.whyNotPolled()
 	case !g.sound() && g.noSoundCopy():
 		return "its data is damaged or missing, and so is every other replica's: restore a backup"

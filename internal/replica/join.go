@@ -7,6 +7,24 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
+// A phase is how far a replica has come towards running Raft. Each step has its guard in the function named:
+//
+//	polling    -> repairing    join: every voter has answered, and no more than one has lost its log
+//	repairing  -> joined       join: its log ends no earlier than the best of theirs
+//	any        -> recovering   steerRecovery: an operator has asked, and every quorum has a pledge
+//	recovering -> joined       fork: it has the best log in reach
+//	any        -> polling      pollAgain: its log is damaged, a fork has ended its history, or its recovery is refused
+//	any        -> retired      retire: neither the topology nor the group wants it
+type phase uint8
+
+const (
+	polling phase = iota
+	repairing
+	recovering
+	joined // Raft runs, unless the disk fails or the replica has given a pledge
+	retired
+)
+
 // A rejoin is the state of a replica's repair of its disk, which it goes through at every start,
 // before it runs Raft.
 //
@@ -16,8 +34,7 @@ import (
 // its vote in that term as cast, and copies the best of their logs (repair.go). Only then does it
 // start its Raft node, which needs no special rules. docs/replication.md has the argument.
 type rejoin struct {
-	polled bool // a poll has been conclusive since the start
-	joined bool // the log has reached rejoinAt, so Raft may run
+	phase phase
 	// rejoinAt is the end of the best log in a conclusive poll, one that every voter has answered. Any
 	// such poll is safe, so rejoinAt keeps the earliest end: under load, a target that kept rising
 	// could never be reached.
@@ -30,7 +47,6 @@ type rejoin struct {
 	// replica answers queries.
 	answerAfter position
 	heardOf     configuration // see newestConfiguration
-	forced      bool          // it is copying the best log in reach, for a recovery
 	repair
 }
 
@@ -65,7 +81,7 @@ func (g *Group) poll() poll {
 			p.silent = append(p.silent, asked[i])
 			continue
 		}
-		p.term, p.best, anyJoined = max(p.term, r.term), later(p.best, r.last), anyJoined || r.joined
+		p.term, p.best, anyJoined = max(p.term, r.term), later(p.best, r.last), anyJoined || r.phase == joined
 		if r.lost {
 			p.lost++
 		}
@@ -109,14 +125,14 @@ func (g *Group) noteCommit(from *peer, r *report) {
 	}
 }
 
-// join takes whichever step towards joining is due.
+// join takes the steps from polling to joined, as far as their guards allow.
 func (g *Group) join() {
-	if p := g.poll(); len(p.silent) == 0 && !g.showsLoss(p) && (!g.polled || p.best.before(g.rejoinAt)) {
-		g.polled, g.rejoinAt = true, p.best
+	if p := g.poll(); len(p.silent) == 0 && !g.showsLoss(p) && (g.phase == polling || p.best.before(g.rejoinAt)) {
+		g.phase, g.rejoinAt = repairing, p.best
 		g.log.enterTerm(p.term, idOf(g.core.name))
 	}
 	switch {
-	case !g.polled:
+	case g.phase == polling:
 	case g.log.last().before(g.rejoinAt):
 		g.askForExcerpt()
 	case g.log.exists():
@@ -125,7 +141,7 @@ func (g *Group) join() {
 }
 
 func (g *Group) enter() {
-	g.joined, g.answerAfter = true, later(g.answerAfter, g.rejoinAt)
+	g.phase, g.answerAfter = joined, later(g.answerAfter, g.rejoinAt)
 	g.log.lost, g.log.dirty = false, true
 }
 
@@ -155,12 +171,12 @@ func (g *Group) caughtUp() bool {
 	if r := g.log.configuration(); r.incoming == g.core.name && g.applied < r.index {
 		return false // it may lack backfills, since those did not wait for it until it was in the configuration
 	}
-	return g.joined && g.sound() && g.answerAfter.before(g.stampedAt)
+	return g.phase == joined && g.sound() && g.answerAfter.before(g.stampedAt)
 }
 
 func (g *Group) noSoundCopy() bool {
 	isSound := func(p *peer) bool { return p.reports[g.shard] != nil && p.reports[g.shard].sound }
-	return !g.restoring && len(g.poll().silent) == 0 && !slices.ContainsFunc(g.core.peers, isSound)
+	return g.activity != installing && len(g.poll().silent) == 0 && !slices.ContainsFunc(g.core.peers, isSound)
 }
 
 func (g *Group) whyNotPolled() string {

@@ -54,7 +54,7 @@ func (collector) Describe(out chan<- *prometheus.Desc) {
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(writtenDesc, prometheus.CounterValue, float64(c.node.core.written.Load()))
 	out <- prometheus.MustNewConstMetric(archiveDesc, prometheus.GaugeValue, float64(c.node.core.archive.bytes.Load()))
-	out <- prometheus.MustNewConstMetric(fetchedDesc, prometheus.CounterValue, float64(c.node.pacer.fetched.Load()))
+	out <- prometheus.MustNewConstMetric(fetchedDesc, prometheus.CounterValue, float64(c.node.pacer.Fetched()))
 	for _, g := range c.node.Groups() {
 		s := g.Status()
 		for _, speedMeter := range gauges {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"github.com/fanoutdb/fanout/internal/replica/wal"
 )
 
@@ -48,9 +48,9 @@ type Node struct {
 	core    *core
 	started time.Time
 
-	offers    offers
-	downloads downloads
-	pacer     *pacer
+	offers    *transfer.Offers
+	downloads *transfer.Downloads
+	pacer     *transfer.Pacer
 
 	inbox   chan func()
 	ctx     context.Context // ends with Close
@@ -69,8 +69,12 @@ func Found(dir, name string, shards [][]string) error { return found(logIn(dir),
 func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, started: time.Now(), inbox: make(chan func(), inboxSize)}
 	n.core = &core{name: cfg.Name, host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
-	n.core.archive.disk, n.pacer = wal.Dir(filepath.Join(cfg.Dir, "archive")), newPacer(cfg.CatchUpRate)
-	if err := errors.Join(os.RemoveAll(n.transitDir()), clearRequests(cfg.Dir)); err != nil {
+	n.core.archive.disk = wal.Dir(filepath.Join(cfg.Dir, "archive"))
+	n.pacer = transfer.NewPacer(cfg.Peers, cfg.CatchUpRate)
+	n.downloads = transfer.NewDownloads(cfg.Dir, n.pacer)
+	var err error
+	n.offers, err = transfer.NewOffers(cfg.Name, cfg.Dir)
+	if err := errors.Join(err, clearRequests(cfg.Dir)); err != nil {
 		return nil, err
 	}
 	if err := n.core.start(logIn(cfg.Dir), int(cmp.Or(cfg.LogBytes, defaultLogBytes)), cfg.Topology); err != nil {
@@ -81,11 +85,13 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	cfg.Server.Receive(methodRaft, n.receive)
-	n.findDownloads()
-	cfg.Server.Handle(methodEntries, n.serveEntries)
-	cfg.Server.Handle(methodOffer, n.offerSnapshot)
-	cfg.Server.Handle(methodPiece, n.servePiece)
-	cfg.Server.Receive(methodRelease, n.releaseSnapshot)
+	cfg.Server.Handle(methodEntries, n.serveExcerpt)
+	n.offers.Serve(cfg.Server, n.offerToPeer)
+	for _, shard := range n.downloads.Shards() {
+		if n.Group(shard) == nil {
+			n.downloads.Discard(shard)
+		}
+	}
 	n.running.Go(n.loop)
 	return n, nil
 }
@@ -176,7 +182,8 @@ func (n *Node) HandOver(ctx context.Context) {
 func (n *Node) Close() error {
 	n.stop()
 	n.running.Wait()
-	n.offers.stopTimers()
+	n.downloads.Wait()
+	n.offers.Close()
 	return n.core.close()
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 )
@@ -28,7 +29,7 @@ import (
 const patience = 30 * time.Second
 
 // seedData is what the shard holds before its log begins: several pieces of a snapshot.
-var seedData = strings.Repeat("seed", maxPieceBytes/4)
+var seedData = strings.Repeat("seed", snapshot.PieceBytes/4)
 
 // A fileMachine is a list of strings. Its file has its index on the first line.
 type fileMachine struct {
@@ -72,12 +73,12 @@ func (m *fileMachine) Durable() uint64 {
 }
 
 func (m *fileMachine) Snapshot(dir string) (uint64, error) {
-	return m.Durable(), os.Link(m.path, filepath.Join(dir, ManifestFile))
+	return m.Durable(), os.Link(m.path, filepath.Join(dir, snapshot.ManifestFile))
 }
 
 func (m *fileMachine) Restore(dir string) error {
 	defer m.load()
-	return os.Rename(filepath.Join(dir, ManifestFile), m.path)
+	return os.Rename(filepath.Join(dir, snapshot.ManifestFile), m.path)
 }
 
 func (m *fileMachine) Reuse(string, string) bool { return false }

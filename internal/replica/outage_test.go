@@ -80,6 +80,26 @@ func TestARestartBesideASilentStore(t *testing.T) {
 	}
 }
 
+// The shard cannot commit without the emptied store, so that store's log joins before its samples are there.
+func TestTwoVotersDoNotWaitForACopy(t *testing.T) {
+	for _, third := range []string{"stays away", "returns"} {
+		w, a, b, c := busyWorld(t, 1)
+		c.kill()
+		w.run(30 * time.Second)
+		w.slowCopy = map[int]time.Duration{0: time.Minute, 1: time.Minute, 2: time.Minute}
+		a.restartWith(a.disk)
+		b.restartWith(emptyDisk())
+		if third == "returns" {
+			c.start()
+			w.untilBack(8*time.Second, a, c)
+		}
+		w.untilBack(8*time.Second, a)
+		require.False(t, b.status(0).Serving)
+		c.start()
+		w.requireHealthy(2 * time.Minute)
+	}
+}
+
 // A store that has only just started has not been waiting long for anyone, and may already lead.
 func TestADeadStoreDoesNotGetItsVoteBackFromARestart(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)

@@ -37,8 +37,7 @@ type summary struct {
 	backs     uint64 // the term of the recovery that it backs
 	lost      bool   // its log is known to lack entries that it once had
 	gone      bool   // it has moved away, and only answers those who ask
-	polled    bool
-	joined    bool
+	phase     phase
 	leading   bool
 	sound     bool // it can give a snapshot
 	fitToLead bool // it would make a good leader
@@ -46,11 +45,12 @@ type summary struct {
 }
 
 func (r *report) flags() []*bool {
-	return []*bool{&r.lost, &r.gone, &r.polled, &r.joined, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp}
+	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp}
 }
 
 func (r *report) encode(e *wire.Encoder) {
 	e.Uvarint(r.term)
+	e.Byte(byte(r.phase))
 	e.Uvarint(r.recovers)
 	e.Uvarint(r.backs)
 	r.seed.encode(e)
@@ -70,7 +70,7 @@ func (r *report) encode(e *wire.Encoder) {
 }
 
 func decodeReport(d *wire.Decoder) *report {
-	r := &report{summary: summary{term: decodeNumber(d), recovers: decodeNumber(d), backs: decodeNumber(d)}, seed: decodeFork(d)}
+	r := &report{summary: summary{term: decodeNumber(d), phase: phase(d.Byte()), recovers: decodeNumber(d), backs: decodeNumber(d)}, seed: decodeFork(d)}
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
@@ -89,15 +89,6 @@ type message struct {
 	*raftpb.Message
 }
 
-// An outbox is what waits to be sent to a peer.
-type outbox struct {
-	messages []message
-	requests []excerptRequest
-	excerpts []excerpt
-}
-
-func (o outbox) len() int { return len(o.messages) + len(o.requests) + len(o.excerpts) }
-
 // An envelope holds all that one node has to say to another at one moment.
 type envelope struct {
 	// An incarnation is a random number that a node draws whenever it may have forgotten something.
@@ -107,7 +98,7 @@ type envelope struct {
 	hears             bool // the sender has lately heard from the receiver
 	clocks            clockReading
 	reports           map[int]*report // all of them by shard, or none
-	outbox
+	messages          []message
 }
 
 func (v *envelope) encode() []byte {
@@ -131,14 +122,6 @@ func (v *envelope) encode() []byte {
 		e.Count(proto.Size(m.Message))
 		e.B, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(e.B, m.Message) // no field is required or text
 	}
-	e.Count(len(v.requests))
-	for _, request := range v.requests {
-		request.encode(&e)
-	}
-	e.Count(len(v.excerpts))
-	for _, x := range v.excerpts {
-		x.encode(&e)
-	}
 	return e.B
 }
 
@@ -161,12 +144,6 @@ func decodeEnvelope(b []byte) (*envelope, error) {
 		}
 		v.messages = append(v.messages, m)
 	}
-	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
-		v.requests = append(v.requests, decodeExcerptRequest(d))
-	}
-	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
-		v.excerpts = append(v.excerpts, decodeExcerpt(d))
-	}
 	return v, d.Finish()
 }
 
@@ -185,7 +162,7 @@ type peer struct {
 	slowTill    int           // the tick until which a slow round trip is remembered
 	lossyTill   int           // the same, for a lost packet
 
-	outbox     outbox
+	outbox     []message
 	pressing   bool // the outbox should not wait for the next report
 	reportedAt time.Duration
 	owed       bool // our reports should be sent to it at once
@@ -245,7 +222,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	p := c.peer(from)
 	if p.incarnation != v.incarnation {
 		c.flush() // what was meant for the old incarnation must not reach the new
-		p.incarnation, p.clock, p.reports, p.outbox, p.owed = v.incarnation, peerClock{}, nil, outbox{}, true
+		p.incarnation, p.clock, p.reports, p.outbox, p.owed = v.incarnation, peerClock{}, nil, nil, true
 	}
 	now := c.host.uptime()
 	p.clock.hear(v.clocks, now)
@@ -293,16 +270,6 @@ func (g *Group) receive(p *peer, v *envelope, age int) (err error) {
 			err = errors.Join(err, g.step(p, m.Message, age))
 		}
 	}
-	for _, request := range v.requests {
-		if request.shard == g.shard {
-			g.giveExcerpt(p, request)
-		}
-	}
-	for _, x := range v.excerpts {
-		if x.shard == g.shard {
-			err = errors.Join(err, g.takeExcerpt(x))
-		}
-	}
 	if err != nil {
 		return fmt.Errorf("shard %d: %w", g.shard, err)
 	}
@@ -318,14 +285,14 @@ func (c *core) send() {
 		if !p.pressing && !p.owed && age <= beat+tick {
 			continue
 		}
-		v := envelope{incarnation: c.incarnation, echo: p.incarnation, hears: c.hears(p), clocks: p.clock.reading(c.host.now(), now), outbox: p.outbox}
+		v := envelope{incarnation: c.incarnation, echo: p.incarnation, hears: c.hears(p), clocks: p.clock.reading(c.host.now(), now), messages: p.outbox}
 		if p.owed || age >= beat-tick {
 			v.reports, p.reportedAt = c.reportsFor(p), now
 		}
-		if p.owed || len(v.reports)+v.len() > 0 {
+		if p.owed || len(v.reports)+len(v.messages) > 0 {
 			c.host.send(p.name, v.encode())
 		}
-		p.outbox, p.pressing, p.owed = outbox{}, false, false
+		p.outbox, p.pressing, p.owed = nil, false, false
 	}
 }
 
@@ -365,7 +332,7 @@ func (g *Group) report() *report {
 
 func (g *Group) summary() summary {
 	h := summary{
-		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost, polled: g.polled, joined: g.joined,
+		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost, phase: g.phase,
 		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.term,
 	}
 	if !g.log.dirty { // a pledge counts once it is saved

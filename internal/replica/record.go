@@ -56,6 +56,17 @@ func decodeBase(d *wire.Decoder) base {
 	return base{decodePosition(d), d.Varint(), decodeConfiguration(d)}
 }
 
+func (b base) bytes() []byte {
+	var e wire.Encoder
+	b.encode(&e)
+	return e.B
+}
+
+func parseBase(b []byte) (base, error) {
+	d := wire.NewDecoder(b)
+	return decodeBase(d), d.Finish()
+}
+
 func (s state) record(shard int) []byte {
 	e := wire.Encoder{B: make([]byte, 0, 96)}
 	e.Int(shard)

@@ -42,7 +42,7 @@ func (g *Group) drawForkTerm(after uint64) uint64 {
 func (g *Group) endRecovery(refusal error) {
 	if refusal != nil {
 		g.logger.Warn("refusing `fanout recover`", "reason", refusal)
-		if g.forced {
+		if g.phase == recovering {
 			g.pollAgain()
 		}
 	}
@@ -60,10 +60,10 @@ func (g *Group) steerRecovery() {
 		return
 	}
 	g.recovery.lapsesAt = g.core.ticks + steadyTicks
-	if !g.forced {
+	if g.phase != recovering {
 		g.pollAgain()
 	}
-	g.forced, g.polled, g.rejoinAt = true, true, best
+	g.phase, g.rejoinAt = recovering, best
 	if g.log.last().before(best) {
 		g.askForExcerpt()
 	} else if g.fork(backers[0]) {
@@ -133,7 +133,7 @@ func (g *Group) steerPledge() {
 func (g *Group) fork(partner string) bool {
 	l, r := g.log, g.newestConfiguration()
 	fromMachine := !l.machineCorrupt && g.applied > l.last().index
-	if !l.exists() && !fromMachine || g.working || g.fetching {
+	if !l.exists() && !fromMachine || g.working || g.activity != idle {
 		return false
 	}
 	if r.index == 0 {
@@ -150,7 +150,7 @@ func (g *Group) fork(partner string) bool {
 	} else if e := r.entry(l.term, l.last().index+1); !g.saveEntries([]*raftpb.Entry{e}, e.GetIndex()) {
 		return false
 	}
-	l.backs, g.forced, g.rejoinAt = pledge{}, false, l.last()
+	l.backs, g.rejoinAt = pledge{}, l.last()
 	g.enter()
 	return true
 }

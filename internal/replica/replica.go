@@ -12,23 +12,21 @@
 // All decisions are made by the type core, on one goroutine, with clock, disk and network passed in.
 // Node runs a core in the real world; the tests also run it in a simulated one, from a seed.
 //
-//	node.go               the real world: goroutines and sockets
-//	transfer.go           entries and snapshots on the wire, paced to the link
-//	offer.go, download.go the two ends of a snapshot's copy
+//	node.go, copy.go      the real world: goroutines and sockets, and the calls of package transfer
 //	core.go               one turn of all groups, and their one write to disk
 //	peer.go, clock.go     what stores tell each other, and what time it is
 //	group.go              one replica; the files below each hold a part of it
-//	join.go, repair.go    whom it must hear, and what it must copy, before it runs Raft
+//	join.go, repair.go    its phases: whom it must hear, and what it must copy, before it runs Raft
+//	excerpt.go            how entries are copied outside Raft
 //	fork.go               a new history, which only an operator begins
-//	recover.go, request.go `fanout recover`, for when it cannot join
-//	restore.go, backup.go `fanout restore`, and what it restores
+//	recover.go            `fanout recover`; request.go carries the command to the store
+//	restore.go            `fanout restore`
 //	check.go              what it refuses from a peer
 //	election.go           when it campaigns, steps down or hands over
 //	disk.go               whether its disk is too slow to lead
 //	propose.go            writes, and read indexes for strong reads
 //	apply.go              feeding and saving its machine
-//	catchup.go            fetching what the leader's log no longer has
-//	progress.go           how far that has come, and whether it will end
+//	catchup.go            fetching what the leader's log no longer has; measure.go says how fast
 //	archive.go            cutting the log, and keeping what other replicas lack
 //	configuration.go      who is in its group
 //	reshape.go            demoting a silent voter, and moving to another store
@@ -40,6 +38,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/replica/transfer"
 )
 
 const (
@@ -49,9 +49,6 @@ const (
 
 	// MaxEntryBytes is the most that one proposal may hold.
 	MaxEntryBytes = 8 << 20
-
-	// ManifestFile is the one file of a snapshot whose name does not identify its bytes.
-	ManifestFile = "manifest"
 
 	// Lease is how long a query node may go on trusting a Status that has changed.
 	Lease = 1600 * time.Millisecond
@@ -90,7 +87,7 @@ type Machine interface {
 	// be cut. It may finish in the background, and is asked again until it has.
 	Checkpoint() error
 	// Snapshot links or writes the files of a durable state into the empty folder
-	// dir, and returns that state's index. Except for ManifestFile, two files of
+	// dir, and returns that state's index. Except for snapshot.ManifestFile, two files of
 	// the same name have the same bytes, whichever replica they are on.
 	Snapshot(dir string) (index uint64, err error)
 	// Reuse links a file of a peer's snapshot into dir, if the machine has a sound one of that name.
@@ -128,7 +125,7 @@ type Status struct {
 	SyncTime time.Duration
 	SlowDisk bool
 	// CatchUp is zero unless the replica is fetching what the leader's log no longer has.
-	CatchUp Progress
+	CatchUp transfer.Progress
 }
 
 // Explain returns the Problem and the progress of a catch-up, for people.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -61,7 +62,7 @@ func (g *Group) nextConfiguration(r configuration) (next configuration, due bool
 
 // patienceBeforeDemoting is short while an incoming learner waits to hear every voter, as it does when it replaces a dead one.
 func (g *Group) patienceBeforeDemoting(r configuration) time.Duration {
-	if rep := g.recentReport(r.incoming); rep != nil && !rep.polled {
+	if rep := g.recentReport(r.incoming); rep != nil && rep.phase == polling {
 		return steadyFor
 	}
 	return demoteAfter
@@ -112,7 +113,7 @@ func (g *Group) surplus(r configuration) string {
 func (g *Group) couldCommit(r configuration) bool {
 	fit := 0
 	for _, name := range r.voters {
-		if rep := g.recentReport(name); name == g.core.name || rep != nil && rep.joined && g.keepsUp(name) {
+		if rep := g.recentReport(name); name == g.core.name || rep != nil && rep.phase == joined && g.keepsUp(name) {
 			fit++
 		}
 	}
@@ -145,15 +146,18 @@ func (g *Group) disputed() bool {
 // retire deletes a replica that neither the topology nor the group wants, and whose vote no longer counts.
 func (g *Group) retire() {
 	name := g.core.name
-	if slices.Contains(g.wanted, name) || g.working || g.fetching {
+	if slices.Contains(g.wanted, name) || g.working || g.activity != idle {
 		return
 	}
 	if r := g.newestConfiguration(); r.index == 0 || r.has(name) || r.outgoing == name {
 		return
 	}
 	g.logger.Info("the shard has moved away; deleting its replica")
+	if g.recovery.term != 0 {
+		g.endRecovery(errors.New("the shard has moved to another store"))
+	}
 	g.forget()
-	g.retired = true
+	g.phase = retired
 	g.publish()
 	g.work(func() func() {
 		err := g.machine.Wipe()

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 // A seed is what `fanout restore` leaves in place of a log. Nothing says that the backup is of the
@@ -23,21 +21,19 @@ type seed struct {
 }
 
 func seedOf(b base, now time.Time) seed {
-	var e wire.Encoder
-	b.encode(&e)
 	round := max(uint64(max(now.Unix(), 0)), b.term/forkTerms+1)
-	return seed{fork{round*forkTerms + xxhash.Sum64(e.B)%forkTerms, position{index: b.index}}, b.stamp}
+	return seed{fork{round*forkTerms + xxhash.Sum64(b.bytes())%forkTerms, position{index: b.index}}, b.stamp}
 }
 
 func (s seed) sameBackup(f fork) bool {
 	return f.kept == s.kept && f.term%forkTerms == s.term%forkTerms
 }
 
-// Restore writes the first log of a store whose machines come from Export. bases are by shard.
+// Restore writes the first log of a store whose machines come from Offer. bases are by shard.
 func Restore(dir, name string, shards [][]string, bases [][]byte, now time.Time) error {
 	return writeFirstLog(logIn(dir), name, shards, func(shard int) (state, error) {
-		d := wire.NewDecoder(bases[shard])
-		return restoredState(decodeBase(d), now), d.Finish()
+		b, err := parseBase(bases[shard])
+		return restoredState(b, now), err
 	})
 }
 

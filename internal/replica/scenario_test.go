@@ -349,7 +349,7 @@ func TestALearnerWithTheBestLogDoesNotHoldUpAnElection(t *testing.T) {
 	for _, s := range []*store{a, b, c} {
 		s.disk.log.Full = false
 		s.restartWith(s.disk)
-		w.until(s.name+" joins", time.Second, func() bool { return s.process.group(0).joined })
+		w.until(s.name+" joins", time.Second, func() bool { return s.process.group(0).phase == joined })
 		require.Equal(t, g.log.last(), s.process.group(0).rejoinAt)
 	}
 	w.requireHealthy(20 * time.Second)
@@ -371,7 +371,7 @@ func TestAnEmptyDiskDoesNotTakeTheWordOfNewStores(t *testing.T) {
 	w.moveShard0("d", "e", "c")
 	waiting := func(name string) bool {
 		g := w.store(name).process.group(0)
-		return g != nil && g.polled && g.log.configuration().index == 0
+		return g != nil && g.phase != polling && g.log.configuration().index == 0
 	}
 	w.until("the new stores wait for snapshots", 5*time.Second, func() bool { return waiting("d") && waiting("e") })
 	a.kill()
@@ -379,7 +379,7 @@ func TestAnEmptyDiskDoesNotTakeTheWordOfNewStores(t *testing.T) {
 	c.restartWith(emptyDisk())
 	w.run(3 * time.Second)
 	require.True(t, waiting("d") && waiting("e"))
-	require.False(t, c.process.group(0).polled)
+	require.False(t, c.process.group(0).phase != polling)
 	a.start()
 	b.start()
 	w.requireHealthy(40 * time.Second)

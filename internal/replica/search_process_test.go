@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
 
@@ -71,7 +72,15 @@ func storeNamed(name string) int { return int(name[0] - 'a') }
 type packet struct {
 	key      uint64 // its digest
 	from, to int
-	envelope []byte
+	call     // zero if the packet is an envelope
+	isReply  bool
+	body     []byte
+}
+
+// A call asks for an excerpt. Only the process that made it takes the reply.
+type call struct {
+	caller uint64 // its incarnation
+	after  uint64
 }
 
 // A diskImage is the contents of a disk. Two have the same key if a start would find the same on them.
@@ -96,10 +105,9 @@ type processState struct {
 
 	disk          *diskImage
 	held          bool // it has a replica
-	polled        bool
+	repairing     bool
 	rejoinAt      position
 	joined        bool
-	forced        bool
 	leads         bool
 	term, vote    uint64
 	commit        int // the number of disk.entries that are committed
@@ -148,7 +156,7 @@ func (r *runner) after(from *processState, s stimulus) transition {
 	if h.written.Load() != written || h.hasMachine != from.disk.machine {
 		to.disk = r.imageOf(h.disk, h.hasMachine)
 	}
-	to.key, to.layout = r.fingerprint(h.core, h.held(), h.topology.Version, to.disk.key), h.topology
+	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.topology.Version, to.disk.key), h.topology
 	to.observe(h.group(0))
 	if len(r.running) >= 200 {
 		clear(r.running)
@@ -164,8 +172,8 @@ func (m *processState) observe(g *Group) {
 	if g == nil {
 		return
 	}
-	m.polled, m.forced, m.rejoinAt = g.polled, g.forced, g.rejoinAt
-	m.held, m.joined, m.leads, m.term, m.vote = true, g.joined, g.leads(), g.log.term, g.log.vote
+	m.repairing, m.rejoinAt = g.phase == repairing, g.rejoinAt
+	m.held, m.joined, m.leads, m.term, m.vote = true, g.phase == joined, g.leads(), g.log.term, g.log.vote
 	m.commit, m.status, m.configuration = max(0, int(g.log.commit)-FoundingIndex), g.Status(), g.log.configuration()
 	if p := g.core.peerByID(g.leader); p != nil {
 		m.leader = p.name
@@ -213,14 +221,27 @@ type searchHost struct {
 	hasMachine    bool
 	jobs          []func()
 	sent          []*packet
+	asking        call // the latest, until it is answered
+	answer        func(excerpt, error)
 }
 
 func (h *searchHost) take(s stimulus, layouts []*topology.Topology) (err error) {
 	h.sent = nil
 	switch g := h.group(0); {
+	case s.kind == arrive && s.packet.isReply:
+		if s.packet.call == h.asking {
+			var x excerpt
+			x, err = decodeExcerpt(s.packet.body, h.asking.after)
+			h.asking = call{}
+			h.answer(x, err)
+		}
+	case s.kind == arrive && s.packet.call != call{}:
+		if g != nil {
+			g.giveExcerpt(s.packet.after, applyBytes, func(x excerpt) { h.emit(s.packet.from, s.packet.call, true, x.encode()) })
+		}
 	case s.kind == arrive:
 		var v *envelope
-		if v, err = decodeEnvelope(s.packet.envelope); err == nil {
+		if v, err = decodeEnvelope(s.packet.body); err == nil {
 			err = h.receive(storeName(s.packet.from), v)
 		}
 	case s.kind == newTopology:
@@ -258,7 +279,7 @@ func (h *searchHost) beat() {
 	}
 	if g := h.group(0); g != nil {
 		g.meetPeers()
-		g.askAt, g.waitTicks, g.fetchAt = 0, 0, 0
+		g.askAt, g.asked, g.fetchAt, h.asking = 0, "", 0, call{} // a call that is still open has failed
 		if g.leadsThisTerm() {
 			for range heartbeatTicks {
 				g.raft.Tick()
@@ -291,7 +312,12 @@ func (h *searchHost) Uint64() uint64 {
 }
 
 func (h *searchHost) send(to string, envelope []byte) {
-	h.sent = append(h.sent, &packet{digest(uint64(h.store), uint64(storeNamed(to)), xxhash.Sum64(envelope)), h.store, storeNamed(to), envelope})
+	h.emit(storeNamed(to), call{}, false, envelope)
+}
+
+func (h *searchHost) emit(to int, c call, isReply bool, body []byte) {
+	key := digest(uint64(h.store), uint64(to), c.caller, c.after, uint64(oneIf(isReply)), xxhash.Sum64(body))
+	h.sent = append(h.sent, &packet{key, h.store, to, c, isReply, body})
 }
 
 func (h *searchHost) run(job func() func()) { h.jobs = append(h.jobs, func() { job()() }) }
@@ -306,20 +332,22 @@ func (h *searchHost) fetchSnapshot(_ int, sources []string, _ uint64, done func(
 	h.jobs = append(h.jobs, func() { done(sources[0], "", at, nil) })
 }
 
-func (h *searchHost) fetchEntries(int, string, uint64, func(entriesReply, error)) {
-	panic("no log is cut")
+func (h *searchHost) fetchExcerpt(_ int, from string, after uint64, done func(excerpt, error)) {
+	h.asking, h.answer = call{h.incarnation, after}, done
+	h.emit(storeNamed(from), h.asking, false, nil)
 }
+
 func (h *searchHost) post(context.Context, func(func(error))) error { panic("it has one goroutine") }
 
-func (h *searchHost) now() int64                     { return epoch }
-func (h *searchHost) uptime() time.Duration          { return 0 }
-func (h *searchHost) lossy(string) bool              { return false }
-func (h *searchHost) recoveryAsked(int) bool         { return false }
-func (h *searchHost) answerRecovery(int, error)      {}
-func (h *searchHost) copyOf(int) (copyState, bool)   { return copyState{}, false }
-func (h *searchHost) discard(int)                    {}
-func (h *searchHost) diskSpace() (free, total int64) { return 0, 0 }
-func (h *searchHost) open(int) (Machine, error)      { return searchMachine{present: &h.hasMachine}, nil }
+func (h *searchHost) now() int64                       { return epoch }
+func (h *searchHost) uptime() time.Duration            { return 0 }
+func (h *searchHost) lossy(string) bool                { return false }
+func (h *searchHost) recoveryAsked(int) bool           { return false }
+func (h *searchHost) answerRecovery(int, error)        {}
+func (h *searchHost) copyOf(int) (transfer.Copy, bool) { return transfer.Copy{}, false }
+func (h *searchHost) discard(int)                      {}
+func (h *searchHost) diskSpace() (free, total int64)   { return 0, 0 }
+func (h *searchHost) open(int) (Machine, error)        { return searchMachine{present: &h.hasMachine}, nil }
 
 // A searchMachine keeps nothing, since the invariants are about the logs.
 type searchMachine struct {

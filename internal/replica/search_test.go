@@ -172,7 +172,7 @@ func (at *clusterState) record(m *processState) error {
 		return fmt.Errorf("has lost a committed entry: it commits another at index %d", agreed+FoundingIndex+1)
 	case m.joined && agreed < owed:
 		return fmt.Errorf("has lost a committed entry: it joins without index %d", agreed+FoundingIndex+1)
-	case m.polled && !m.joined && !m.forced && owed > 0 && m.rejoinAt.before(position{at.terms[owed-1], uint64(owed + FoundingIndex)}):
+	case m.repairing && owed > 0 && m.rejoinAt.before(position{at.terms[owed-1], uint64(owed + FoundingIndex)}):
 		return fmt.Errorf("has lost a committed entry: its poll ends at a log without index %d", owed+FoundingIndex)
 	case m.joined && (m.term < voted.term || m.term == voted.term && m.vote != voted.candidate && m.vote != self):
 		return fmt.Errorf("could vote twice in term %d", voted.term)

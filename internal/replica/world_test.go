@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
 
@@ -161,7 +162,7 @@ func (w *world) check(ok bool, format string, args ...any) {
 	for _, s := range w.stores {
 		if s.process != nil {
 			for _, g := range s.process.held() {
-				w.Logf("%s/%d: %+v, term %d, last %v, commit %d, joined %t at %v, %v", s.name, g.shard, g.Status(), g.log.term, g.log.last(), g.log.commit, g.joined, g.rejoinAt, g.log.configuration())
+				w.Logf("%s/%d: %+v, term %d, last %v, commit %d, joined %t at %v, %v", s.name, g.shard, g.Status(), g.log.term, g.log.last(), g.log.commit, g.phase == joined, g.rejoinAt, g.log.configuration())
 				w.Logf("    base %v, durable %d, stamped at %v, outrun at %d, resumes at %v, lacking %v", g.log.base.position, g.machine.Durable(), g.stampedAt, g.outrunAt, g.resumeAt.position, g.lacking)
 			}
 		}
@@ -317,8 +318,8 @@ func (p *process) now() int64            { return epoch + (p.store.time + p.stor
 func (p *process) uptime() time.Duration { return p.store.time + p.syncing - p.started }
 func (p *process) discard(int)           {}
 
-func (p *process) copyOf(int) (copyState, bool)   { return copyState{}, false }
-func (p *process) diskSpace() (free, total int64) { return p.store.diskBytes, p.store.diskBytes }
+func (p *process) copyOf(int) (transfer.Copy, bool) { return transfer.Copy{}, false }
+func (p *process) diskSpace() (free, total int64)   { return p.store.diskBytes, p.store.diskBytes }
 
 func (p *process) post(context.Context, func(func(error))) error {
 	panic("the simulation has no other goroutines")
@@ -400,13 +401,21 @@ func (p *process) call(shard int, to string, delay time.Duration, ask func(q *pr
 	}
 }
 
-func (p *process) fetchEntries(shard int, from string, after uint64, done func(entriesReply, error)) {
-	p.call(shard, from, 50*time.Millisecond, func(_ *process, g *Group, reply func(func())) {
-		g.giveEntries(after, simLogBytes/16, func(b entriesReply) {
-			encoded := b.encode()
-			reply(func() { done(decodeEntriesReply(encoded, after)) })
+func (p *process) fetchExcerpt(shard int, from string, after uint64, done func(excerpt, error)) {
+	delay := 50 * time.Millisecond
+	if w := p.store.world; p.group(shard).asked == from { // a repair races with Raft's messages, so it fares as they do
+		delay = time.Millisecond
+		if w.chance(w.noise) {
+			delay = 6 * time.Second // half of these are lost
+		}
+	}
+	p.call(shard, from, delay, func(_ *process, g *Group, reply func(func())) {
+		g.giveExcerpt(after, simLogBytes/16, func(x excerpt) {
+			x, err := decodeExcerpt(x.encode(), after)
+			p.store.check(err == nil, "%s refuses an excerpt from %s: %v", p.name, from, err)
+			reply(func() { done(x, nil) })
 		})
-	}, func() { done(entriesReply{}, context.DeadlineExceeded) })
+	}, func() { done(excerpt{}, context.DeadlineExceeded) })
 }
 
 func (p *process) fetchSnapshot(shard int, sources []string, atLeast uint64, done func(string, string, base, error)) {

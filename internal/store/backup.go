@@ -3,11 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -26,30 +23,21 @@ func (n *Node) serveBackups() {
 	n.config.Server.Share(snapshot.MethodOpen, snapshot.MethodRead, snapshot.MethodClose)
 }
 
-func decodeJSON(request []byte, into any) error {
-	if len(request) > 1024 || json.Unmarshal(request, into) != nil {
-		return failure.New(failure.BadData, "a request for a snapshot is malformed")
-	}
-	return nil
-}
+// backupReader is the reader of a backup's snapshots. No store has an empty name.
+const backupReader = ""
 
 func (n *Node) openSnapshot(ctx context.Context, request []byte) ([]byte, error) {
-	var open snapshot.Open
-	if err := decodeJSON(request, &open); err != nil {
+	open, err := snapshot.Decode[snapshot.Open](request)
+	if err != nil {
 		return nil, err
 	}
 	for {
-		_, err := n.serving(open.Shard)
-		group := n.raft.Group(open.Shard)
-		if err != nil || group == nil {
-			return nil, cmp.Or(err, failure.New(failure.Unavailable, "shard %d has left %s", open.Shard, n.config.Name))
-		}
-		dir, base, err := n.raft.Export(group, open.Index)
-		if err == nil {
-			return listSnapshot(dir, base)
-		}
-		if failure.KindOf(err) != failure.Unavailable {
+		if _, err := n.serving(open.Shard); err != nil {
 			return nil, err
+		}
+		offered, err := n.raft.Offer(backupReader, open)
+		if err == nil || failure.KindOf(err) != failure.Unavailable {
+			return snapshot.Encode(offered), err
 		}
 		select { // The replica has yet to apply the index, or to save it.
 		case <-time.After(200 * time.Millisecond):
@@ -59,66 +47,28 @@ func (n *Node) openSnapshot(ctx context.Context, request []byte) ([]byte, error)
 	}
 }
 
-func listSnapshot(dir string, base []byte) ([]byte, error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
-	}
-	s := snapshot.Snapshot{ID: filepath.Base(dir), Base: base}
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
-			return nil, err
-		}
-		s.Files = append(s.Files, snapshot.File{Name: entry.Name(), Size: info.Size()})
-	}
-	return json.Marshal(s)
-}
-
-// snapshotDir decodes a request, and returns the folder of its snapshot.
-func (n *Node) snapshotDir(request []byte) (dir string, read snapshot.Read, err error) {
-	if err := decodeJSON(request, &read); err != nil {
-		return "", read, err
-	}
-	if dir = n.raft.Exported(read.Shard); dir == "" || filepath.Base(dir) != read.ID {
-		err = failure.New(failure.Unavailable, "%s no longer has that snapshot of shard %d: it has restarted, or another backup has begun", n.config.Name, read.Shard)
-	}
-	return dir, read, err
-}
-
 func (n *Node) readSnapshot(ctx context.Context, request []byte) ([]byte, error) {
-	dir, read, err := n.snapshotDir(request)
+	read, err := snapshot.Decode[snapshot.Read](request)
 	if err != nil {
 		return nil, err
 	}
-	f, err := os.OpenInRoot(dir, read.Name)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	if read.Offset == 0 { // A backup must not keep what this disk has damaged.
-		if err := samples.VerifyFile(f.Name()); err != nil {
-			if _, corrupt := errors.AsType[*samples.CorruptError](err); corrupt {
-				n.reportCorrupt(read.Shard, err)
+	return n.raft.Offers().Read(backupReader, read, func(path string) error {
+		if read.Offset == 0 { // A backup must not keep what this disk has damaged.
+			if err := samples.VerifyFile(path); err != nil {
+				if _, corrupt := errors.AsType[*samples.CorruptError](err); corrupt {
+					n.reportCorrupt(read.Shard, err)
+				}
+				return err
 			}
-			return nil, err
 		}
-	}
-	if err := n.config.Pool.Hold(ctx, snapshot.PieceBytes); err != nil {
-		return nil, err
-	}
-	piece := make([]byte, snapshot.PieceBytes)
-	size, err := f.ReadAt(piece, read.Offset)
-	if errors.Is(err, io.EOF) && size > 0 {
-		err = nil
-	}
-	return piece[:size], err
+		return n.config.Pool.Hold(ctx, snapshot.PieceBytes)
+	})
 }
 
 func (n *Node) closeSnapshot(_ context.Context, request []byte) ([]byte, error) {
-	_, read, err := n.snapshotDir(request)
+	read, err := snapshot.Decode[snapshot.Read](request)
 	if err == nil {
-		n.raft.Unexport(read.Shard)
+		n.raft.Offers().Withdraw(backupReader, read)
 	}
 	return nil, err
 }

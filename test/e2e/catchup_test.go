@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -116,6 +117,31 @@ func TestARefillResumesAfterEveryInterruption(t *testing.T) {
 		return nil
 	})
 	requireRightAlone(t, c, receiver.Name)
+}
+
+// The emptied store is one of only two voters, and all stores have restarted.
+func TestNoQueryOrWriteWaitsForARefill(t *testing.T) {
+	t.Parallel()
+	c, size := seededTriple(t)
+	kill(t, c, "store-2")
+	harness.Eventually(t, func() error {
+		if metrics := c.Via("store-0").Get("/metrics").Body; len(regexp.MustCompile(`(?m)^fanout_replica_voters\S* 2$`).FindAllString(metrics, -1)) < len(c.Shards) {
+			return errors.New("store-2 still votes")
+		}
+		return nil
+	})
+	time.Sleep(time.Second) // for the change after that, which ends the demotion
+	kill(t, c, "store-0", "store-1")
+	emptied := c.Node("store-1")
+	require.NoError(t, os.RemoveAll(emptied.Data))
+	emptied.Argv = append(emptied.Argv, "--catch-up-rate", strconv.Itoa(size/300))
+	for _, n := range c.Role("store") {
+		harness.Start(t, n.Argv...)
+	}
+	harness.Eventually(t, func() error { return c.Write(harness.Sample(time.Now(), 1, "new")).Err() })
+	harness.Eventually(t, func() error { return c.Strong().Query("count(new)", time.Now()).Err() })
+	harness.MustRun(t, lab("check", "--dir", c.Dir, "--uncached", "--range", "1h", "--step", "1m", "--query", flagship)...)
+	require.Error(t, c.Via(emptied.Name).Get("/-/ready").Err(), "the copy is over, so the test shows nothing")
 }
 
 func TestADamagedStoreFetchesOnlyTheFilesThatItLacks(t *testing.T) {

@@ -29,7 +29,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
-	"github.com/fanoutdb/fanout/internal/replica"
 )
 
 // A Job is one run of `fanout backup`.
@@ -129,7 +128,7 @@ func (j *Job) copyReplica(ctx context.Context, from source, open snapshot.Open, 
 	s := Shard{Store: from.store, Base: snap.Base}
 	for _, f := range snap.Files {
 		file := File{Name: f.Name, Size: f.Size, Key: fmt.Sprintf("%s%d/%s", shardsPrefix, open.Shard, f.Name)}
-		if f.Name == replica.ManifestFile {
+		if f.Name == snapshot.ManifestFile {
 			file.Key += "-" + rand.Text()
 		}
 		if i := slices.IndexFunc(last.Files, func(old File) bool { return old.Key == file.Key }); i >= 0 && j.isSound(ctx, last.Files[i]) {

@@ -1,16 +1,26 @@
-// Package snapshot holds the calls by which a backup reads one replica's files.
+// Package snapshot holds the calls by which a backup or a peer reads one replica's files.
 //
 // A snapshot never changes while it is open, whatever the replica writes or compacts meanwhile.
 // The messages are JSON, since a query node passes them between HTTP and the store unread.
 package snapshot
 
-// A store keeps one snapshot of a shard open: the last that was asked for, until it is closed or has been idle for some minutes.
+import (
+	"encoding/json"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+// A store keeps one snapshot of a shard open for each reader: the last that was asked for, until it is closed or has been idle for some minutes.
+// These methods are a backup's.
 const (
 	MethodOpen  = "snapshot/open"  // an Open gets a Snapshot
 	MethodRead  = "snapshot/read"  // a Read gets up to PieceBytes of a file, as they are
 	MethodClose = "snapshot/close" // a Read with no Name gets nothing
 
 	PieceBytes = 2 << 20
+
+	// ManifestFile is the one file of a snapshot whose name does not identify its bytes.
+	ManifestFile = "manifest"
 )
 
 // An Open asks for a snapshot that has all entries of a shard's log up to Index.
@@ -26,7 +36,7 @@ type Snapshot struct {
 	Files []File
 }
 
-// A File is one of a snapshot. Two files of the same name have the same bytes, but for replica.ManifestFile.
+// A File is one of a snapshot. Two files of the same name have the same bytes, but for ManifestFile.
 type File struct {
 	Name string
 	Size int64
@@ -37,4 +47,19 @@ type Read struct {
 	Shard    int
 	ID, Name string
 	Offset   int64
+	MaxBytes uint `json:",omitempty"` // if it is to be less than PieceBytes
+}
+
+// Encode returns the bytes of a message.
+func Encode[M Open | Snapshot | Read](message M) []byte {
+	b, _ := json.Marshal(message) // it has only numbers, strings and bytes
+	return b
+}
+
+// Decode reads a request.
+func Decode[M Open | Read](b []byte) (request M, err error) {
+	if len(b) > 1024 || json.Unmarshal(b, &request) != nil {
+		err = failure.New(failure.BadData, "a request for a snapshot is malformed")
+	}
+	return request, err
 }

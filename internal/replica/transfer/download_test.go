@@ -1,0 +1,28 @@
+package transfer
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestADownloadWaitsOnlyForASourceThatItCanName(t *testing.T) {
+	x := NewDownloads(t.TempDir(), nil)
+	choose := func(note string) (string, error) {
+		anHourAgo := time.Now().Add(-time.Hour)
+		require.NoError(t, os.MkdirAll(x.folder(0), 0o777))
+		require.NoError(t, os.WriteFile(filepath.Join(x.folder(0), "half.block"), []byte("half"), 0o666))
+		require.NoError(t, os.WriteFile(x.sourceNote(0), []byte(note), 0o666))
+		require.NoError(t, os.Chtimes(x.sourceNote(0), anHourAgo, anHourAgo))
+		return x.chooseSource(0, []string{"b"})
+	}
+	_, err := choose("a")
+	require.ErrorContains(t, err, "waiting for a to return")
+
+	source, err := choose("") // as a damaged disk may leave it
+	require.NoError(t, err)
+	require.Equal(t, "b", source)
+}

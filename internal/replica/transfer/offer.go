@@ -1,0 +1,187 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+)
+
+// These are the methods of package snapshot, as only stores may call them.
+const (
+	methodOpen  = "snapshot"
+	methodRead  = "snapshot-piece"
+	methodClose = "snapshot-release"
+)
+
+// offerLifetime is how long an offer outlasts its last read. Its hard links hold
+// on to the files that compaction has replaced since it was made.
+const offerLifetime = 15 * time.Minute
+
+// Offers are the snapshots that may be read now, one for each shard and reader. They do not outlast the process.
+type Offers struct {
+	store, dir string
+
+	mu   sync.Mutex
+	open map[offerKey]*offer
+}
+
+type offerKey struct {
+	shard  int
+	reader string
+}
+
+type offer struct {
+	snapshot.Snapshot             // its ID is the name of its folder
+	expiry            *time.Timer // deletes that folder
+}
+
+// transitIn returns where a store keeps folders that its next start deletes.
+func transitIn(dir string) string { return filepath.Join(dir, "transit") }
+
+func newTransitDir(dir string) (string, error) {
+	if err := os.MkdirAll(transitIn(dir), 0o777); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(transitIn(dir), "")
+}
+
+// NewOffers deletes what an earlier process of the store had on offer under dir.
+func NewOffers(store, dir string) (*Offers, error) {
+	return &Offers{store: store, dir: dir, open: map[offerKey]*offer{}}, os.RemoveAll(transitIn(dir))
+}
+
+// Serve answers the calls of peers' Downloads. open returns the offer that a peer is to read.
+func (x *Offers) Serve(s *transport.Server, open func(ctx context.Context, peer string, request snapshot.Open) (snapshot.Snapshot, error)) {
+	s.HandleNamed(methodOpen, func(ctx context.Context, peer string, b []byte) ([]byte, error) {
+		request, err := snapshot.Decode[snapshot.Open](b)
+		if err != nil {
+			return nil, err
+		}
+		offered, err := open(ctx, peer, request)
+		return snapshot.Encode(offered), err
+	})
+	s.HandleNamed(methodRead, func(_ context.Context, peer string, b []byte) ([]byte, error) {
+		request, err := snapshot.Decode[snapshot.Read](b)
+		if err != nil {
+			return nil, err
+		}
+		return x.Read(peer, request, nil)
+	})
+	s.Receive(methodClose, func(peer string, b []byte) {
+		if request, err := snapshot.Decode[snapshot.Read](b); err == nil {
+			x.Withdraw(peer, request)
+		}
+	})
+}
+
+// Make replaces a reader's offer of a shard. fill puts the files into an empty folder, and returns the snapshot's Base.
+func (x *Offers) Make(reader string, shard int, fill func(dir string) ([]byte, error)) (snapshot.Snapshot, error) {
+	dir, err := newTransitDir(x.dir)
+	if err != nil {
+		return snapshot.Snapshot{}, err
+	}
+	base, fillErr := fill(dir)
+	files, err := filesIn(dir)
+	if err := cmp.Or(fillErr, err); err != nil {
+		return snapshot.Snapshot{}, errors.Join(err, os.RemoveAll(dir))
+	}
+	key, o := offerKey{shard, reader}, &offer{Snapshot: snapshot.Snapshot{ID: filepath.Base(dir), Base: base}}
+	for _, f := range files { // oldest first: those are the likeliest to be in a later offer too
+		o.Files = append(o.Files, snapshot.File{Name: f.Name(), Size: f.Size()})
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if old := x.open[key]; old != nil {
+		old.expiry.Reset(0)
+	}
+	x.open[key] = o
+	o.expiry = time.AfterFunc(offerLifetime, func() {
+		x.mu.Lock()
+		if x.open[key] == o {
+			delete(x.open, key)
+		}
+		x.mu.Unlock()
+		_ = os.RemoveAll(dir) // or else the next start does it
+	})
+	return o.Snapshot, nil
+}
+
+// Find returns a reader's offer of a shard, if it is still open, and prolongs it.
+func (x *Offers) Find(reader string, shard int) (snapshot.Snapshot, bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	o := x.open[offerKey{shard, reader}]
+	if o == nil {
+		return snapshot.Snapshot{}, false
+	}
+	o.expiry.Reset(offerLifetime)
+	return o.Snapshot, true
+}
+
+// Read returns a piece of an offered file. admit, unless it is nil, is first given that file's path, and may refuse.
+func (x *Offers) Read(reader string, r snapshot.Read, admit func(path string) error) ([]byte, error) {
+	if s, ok := x.Find(reader, r.Shard); !ok || s.ID != r.ID {
+		return nil, failure.New(failure.Unavailable, "%s no longer has that snapshot of shard %d: it has restarted, or another copy has begun", x.store, r.Shard)
+	}
+	f, err := os.OpenInRoot(filepath.Join(transitIn(x.dir), r.ID), r.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if admit != nil {
+		if err := admit(f.Name()); err != nil {
+			return nil, err
+		}
+	}
+	piece := make([]byte, min(cmp.Or(r.MaxBytes, snapshot.PieceBytes), snapshot.PieceBytes))
+	size, err := f.ReadAt(piece, r.Offset)
+	if errors.Is(err, io.EOF) && size > 0 {
+		err = nil
+	}
+	return piece[:size], err
+}
+
+// Withdraw deletes the offer that r names.
+func (x *Offers) Withdraw(reader string, r snapshot.Read) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if key := (offerKey{r.Shard, reader}); x.open[key] != nil && x.open[key].ID == r.ID {
+		x.open[key].expiry.Reset(0)
+		delete(x.open, key)
+	}
+}
+
+// Close leaves the folders for the next start to delete.
+func (x *Offers) Close() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, o := range x.open {
+		o.expiry.Stop()
+	}
+}
+
+// filesIn lists a folder, oldest file first.
+func filesIn(dir string) ([]os.FileInfo, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	files := make([]os.FileInfo, len(entries))
+	for i, entry := range entries {
+		if files[i], err = entry.Info(); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(files, func(a, b os.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	return files, nil
+}
