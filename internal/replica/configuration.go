@@ -41,6 +41,9 @@ func (r configuration) votes(name string) bool { return slices.Contains(r.voters
 func (r configuration) holds(name string) bool { return slices.Contains(r.holders, name) }
 func (r configuration) has(name string) bool   { return r.holds(name) || r.incoming == name }
 
+// needs reports whether a store is a member, or its vote may still count.
+func (r configuration) needs(name string) bool { return r.has(name) || r.outgoing == name }
+
 func (r configuration) before(s configuration) bool {
 	return cmp.Or(cmp.Compare(r.fork.term, s.fork.term), cmp.Compare(r.index, s.index)) < 0
 }

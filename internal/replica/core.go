@@ -116,7 +116,8 @@ func (c *core) start(disk wal.Disk, logBytes int, t *topology.Topology) error {
 	c.groups.Store(&[]*Group{})
 	c.newIncarnation()
 	for shard := range t.Shards {
-		if l := logs[shard]; l != nil && l.exists() {
+		// A log that was erased for damage is no tombstone, since its configuration still counts on this store.
+		if l := logs[shard]; l != nil && (l.exists() || l.configuration().needs(c.name)) {
 			err = errors.Join(err, c.add(shard))
 		}
 	}

@@ -193,7 +193,9 @@ func TestRestoringStoresInTurnRollsNothingBack(t *testing.T) {
 func TestTwoRestoredStoresDoNotOverruleTheThird(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
 	restore := a.backUp()
+	w.rollBack(restore) // so that the third's history even began with that backup
 	w.run(time.Second)
+	a.restartWith(a.disk)
 	b.restartWith(restore(b.name))
 	c.restartWith(restore(c.name))
 	w.run(tick)

@@ -149,7 +149,7 @@ func (g *Group) retire() {
 	if slices.Contains(g.wanted, name) || g.working || g.activity != idle {
 		return
 	}
-	if r := g.newestConfiguration(); r.index == 0 || r.has(name) || r.outgoing == name {
+	if r := g.newestConfiguration(); r.index == 0 || r.needs(name) {
 		return
 	}
 	g.logger.Info("the shard has moved away; deleting its replica")

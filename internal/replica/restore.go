@@ -44,16 +44,12 @@ func restoredState(b base, now time.Time) state {
 // rollBack begins the log at the seed, if the shard's other stores have done so or are about to.
 func (g *Group) rollBack() {
 	l := g.log
+	if len(g.notRestored()) > 0 || g.quorumWithout(g.wanted) != nil {
+		return
+	}
 	r := configuration{index: l.seed.kept.index, holders: g.wanted, voters: g.wanted, fork: l.seed.fork}
 	for _, name := range without(g.wanted, g.core.name) {
-		if rep := g.reportOf(name); rep != nil && l.seed.sameBackup(rep.seed) {
-			r.fork.term = max(r.fork.term, rep.seed.term)
-		}
-	}
-	if begun := g.newestConfiguration(); l.seed.sameBackup(begun.fork) && begun.index == r.index && g.leaderless() {
-		r = begun
-	} else if len(g.notRestored()) > 0 || g.quorumWithout(g.wanted) != nil {
-		return
+		r.fork.term = max(r.fork.term, g.offerOf(name).term)
 	}
 	g.logger.Warn("every store of the shard has been restored from the same backup; its history goes on from there")
 	g.pollAgain()
@@ -62,12 +58,21 @@ func (g *Group) rollBack() {
 	l.seed, l.lost, l.machineCorrupt = seed{}, false, false
 }
 
+// offerOf returns the fork that a store's seed offers, or the one that it has made and not yet gone beyond.
+func (g *Group) offerOf(name string) fork {
+	switch r := g.reportOf(name); {
+	case r == nil:
+		return fork{}
+	case r.seed == fork{} && r.last == position{r.configuration.fork.term, r.configuration.fork.kept.index}:
+		return r.configuration.fork
+	default:
+		return r.seed
+	}
+}
+
 // notRestored returns the shard's other stores that are not known to have the same backup.
 func (g *Group) notRestored() []string {
-	return slices.DeleteFunc(without(g.wanted, g.core.name), func(name string) bool {
-		r := g.reportOf(name)
-		return r != nil && g.log.seed.sameBackup(r.seed)
-	})
+	return slices.DeleteFunc(without(g.wanted, g.core.name), func(name string) bool { return g.log.seed.sameBackup(g.offerOf(name)) })
 }
 
 func (g *Group) whyNotRolledBack() string {

@@ -365,6 +365,21 @@ func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
 	}
 }
 
+// The topology has moved the shard away from c, but the group has not, so c's erased log is no tombstone.
+func TestAStoreThatLosesItsLogBeforeAMoveStaysInTheGroup(t *testing.T) {
+	w, a, _, c := busyWorld(t, 1, "d", "e", "f")
+	w.store("f").kill()
+	w.moveShard0("a", "b", "f")
+	w.isolate("c", true, true)
+	c.process.do(c.process.group(0).forget)
+	w.run(tick)
+	c.restartWith(c.disk)
+	w.isolate("c", false, false)
+	a.restartWith(a.disk)
+	w.store("f").start()
+	w.requireHealthy(20 * time.Second)
+}
+
 // An empty disk knows only where the topology wants the shard, and not who has been voting.
 func TestAnEmptyDiskDoesNotTakeTheWordOfNewStores(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1, "d", "e")

@@ -56,7 +56,7 @@ var flaws = map[string]flaw{
 		{"replica/recover.go", "case rest != nil:", "case rest != nil && false:"},
 	}},
 	"one restored store rolls its shard back": {"steady", "1,0,0,heal", lostEntry, []edit{
-		{"replica/restore.go", "len(g.notRestored()) > 0 || ", ""},
+		{"replica/restore.go", "if len(g.notRestored()) > 0 || ", "if "},
 	}},
 	"a rollback goes on in the backup's term": {"steady", "1,0,0,heal+rollback", lostEntry, []edit{
 		{"replica/restore.go", "	l.cut(base{", "	r.fork.term = 1\n	l.cut(base{"},
