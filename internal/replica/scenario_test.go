@@ -367,7 +367,9 @@ func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
 
 // The topology has moved the shard away from c, but the group has not, so c's erased log is no tombstone.
 func TestAStoreThatLosesItsLogBeforeAMoveStaysInTheGroup(t *testing.T) {
-	w, a, _, c := busyWorld(t, 1, "d", "e", "f")
+	w, _, b, c := busyWorld(t, 1, "d", "e", "f")
+	b.kill()
+	w.run(30 * time.Second) // so that the shard cannot do without c
 	w.store("f").kill()
 	w.moveShard0("a", "b", "f")
 	w.isolate("c", true, true)
@@ -375,7 +377,7 @@ func TestAStoreThatLosesItsLogBeforeAMoveStaysInTheGroup(t *testing.T) {
 	w.run(tick)
 	c.restartWith(c.disk)
 	w.isolate("c", false, false)
-	a.restartWith(a.disk)
+	b.start()
 	w.store("f").start()
 	w.requireHealthy(20 * time.Second)
 }
