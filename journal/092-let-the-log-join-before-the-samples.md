@@ -28,7 +28,7 @@ Only the chosen ones were built.
 `phase` is one field, and `join.go` lists its steps with their guards. An *excerpt* serves both repair and catch-up. A peer reads a snapshot by the messages that a backup uses, from the
 same offers, in the new package `replica/transfer`.
 
-Without tests, `internal/replica` had 5,254 lines at `4b2dc28`. It now has 4,887, with what 091 added, and `replica/transfer` has 716. So the package is smaller, and the sum is not.
+Without tests, `internal/replica` had 5,254 lines at `4b2dc28`. It now has 4,946, with what 091 added, and `replica/transfer` has 716. So the package is smaller, and the sum is not.
 
 In `TestNoQueryOrWriteWaitsForARefill`, writes and strong reads succeed during a copy that is slowed to five minutes. At `4b2dc28` no write had succeeded after two.
 
