@@ -29,6 +29,7 @@ Two owners are harmless because a group's times depend only on its name and file
 
 The last of each. A new owner also begins 15 s back, so recorded series have no gap. `TestRulesGiveWhatPrometheusGives` kills and restarts the owner
 of a group with chained rules, and requires every sample that Prometheus's manager writes without a fault, and no other.
+Where a new owner begins has since changed, in [098](098-hand-a-group-over-by-its-progress.md).
 
 Prometheus sends nothing for a rule that fails, so Alertmanager resolves its alerts after four minutes. Here the last good evaluation's alerts are sent
 again. The price: a node that is cut off from the cluster, but not from Alertmanager, keeps its alerts firing after the new owner has resolved them.

@@ -107,4 +107,6 @@ there is no 019: that number was skipped.
 | | Around the engine |
 | --- | --- |
 | [084](084-resume-rules-by-replay.md) | Evaluate rules on the query nodes, and take over a group by replaying it |
+| [097](097-let-rules-wait-for-the-backlog.md) | Let rules wait for the senders' backlog after an outage, and then catch up |
+| [098](098-hand-a-group-over-by-its-progress.md) | Hand a group over by its progress, and run its rules ourselves |
 | [088](088-back-up-files-and-restore-an-old-disk.md) | Back up a replica's own files, and restore them as an old disk |

@@ -430,11 +430,66 @@ func TestAlertsThatCannotBeTakenOverStayFiring(t *testing.T) {
 		}
 		c.Write(series...).OK()
 	}
-	require.NoError(t, os.Rename(file(t, "groups: [{name: g, interval: 1s, rules: [{alert: Down, expr: up == 0}]}]"), path))
+	require.NoError(t, os.Rename(file(t, "groups: [{name: g, interval: 1s, rules: [{alert: Down, expr: up == 0}, {record: other, expr: vector(1)}]}]"), path))
 	awaitGroup(t, c.Client, func(g rules.GroupStatus) bool {
 		return strings.Contains(g.Rules[0].LastError, "alerts and series need")
 	})
 	manager.awaitFiring(t, "Down", time.Now())
+	awaitValue(t, c.Client, "other", 1)
+}
+
+// The node starts again while the shards have no quorum, so it can neither resume its groups nor evaluate them.
+func TestAlertsAreRecalledFromOneReplica(t *testing.T) {
+	t.Parallel()
+	manager := newReceiver(t)
+	c := harness.Up(t, "--stores", "3", "--queries", "1", "--alertmanager-url", manager.URL,
+		"--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: vector(1) unless nothing}]}]`))
+	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(ALERTS) > %d)", time.Now().Unix()+2), 1)
+	c.Signal(syscall.SIGKILL, "store-1", "store-2", "query-0")
+	c.Restart("query-0")
+	manager.awaitFiring(t, "Steady", time.Now())
+	require.Contains(t, c.Get("/api/v1/alerts").OK().Body, `"firing"`)
+}
+
+func TestRulesOutlastARenamingARefusalAndARestart(t *testing.T) {
+	t.Parallel()
+	const text = `groups:
+- {name: %s, interval: 30s, rules: [{record: errors, expr: vector(1)}]}
+- {name: alerts, interval: 1s, rules: [{alert: Errors, expr: errors}]}
+- {name: chained, interval: 1s, rules: [{alert: First, expr: vector(1)}, {alert: Second, expr: 'ALERTS{alertname="First"}', for: 2s}]}
+- {name: refused, interval: 1s, rules: [{record: part, expr: 'label_replace(vector(1), "long", "%s", "", "") or brief > 0'}]}
+`
+	manager, long := newReceiver(t), strings.Repeat("x", 1<<17)
+	path := file(t, text, "old", long)
+	c := harness.Up(t, "--stores", "3", "--queries", "1", "--rule-files", path, "--alertmanager-url", manager.URL)
+
+	t.Run("a series ends though another of its rule is refused", func(t *testing.T) {
+		c.Write(harness.Sample(time.Now(), 1, "brief", "of", "one")).OK()
+		awaitValue(t, c.Client, "count(part)", 1)
+		c.Write(harness.Sample(time.Now(), 0, "brief", "of", "one")).OK()
+		harness.Eventually(t, func() error {
+			if v := c.Query("part", time.Now()).OK().Vector(); len(v) > 0 {
+				return fmt.Errorf("%v has not ended", v)
+			}
+			return nil
+		})
+	})
+	t.Run("an alert outlasts the renaming of the group that it reads", func(t *testing.T) {
+		manager.awaitFiring(t, "Errors", time.Time{}.Add(1))
+		require.NoError(t, os.Rename(file(t, text, "new", long), path))
+		time.Sleep(4 * time.Second)
+		require.Len(t, c.Strong().Query(`ALERTS{alertname="Errors"}`, time.Now()).OK().Vector(), 1)
+		manager.awaitFiring(t, "Errors", time.Time{}.Add(1))
+	})
+	t.Run("an alert on ALERTS outlasts its node", func(t *testing.T) {
+		const activeAt = `ALERTS_FOR_STATE{alertname="Second"}`
+		before := c.Query(activeAt, time.Now()).OK().Vector()[0].Value
+		c.Signal(syscall.SIGKILL, "query-0")
+		c.Restart("query-0")
+		harness.Eventually(t, func() error { return c.Query("1", time.Now()).Err() })
+		awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(%s) > %d)", activeAt, time.Now().Unix()), 1)
+		require.Equal(t, before, c.Query(activeAt, time.Now()).OK().Vector()[0].Value)
+	})
 }
 
 func TestRuleFilesAreFollowed(t *testing.T) {
