@@ -158,8 +158,8 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	if wentBack(later) { // Both clocks say so: the stores have restarted with theirs set back.
 		g.moveTo(g.dueAfter(now.Add(-handover)), now)
 	}
-	if reached := earliest(g.ruler.reachedBy(g.spec.id), g.dueAfter(now)); reached.After(g.due) && now.Sub(g.due) > deadAfter {
-		g.moveTo(reached, now) // Another node has stood in.
+	if reached := earliest(g.ruler.reachedBy(g.spec.id), now); reached.After(g.due) && now.Sub(g.due) > deadAfter {
+		g.moveTo(g.dueAfter(reached.Add(-time.Millisecond)), now) // Another node has stood in.
 	}
 	horizon, why := g.horizon(now)
 	switch {
