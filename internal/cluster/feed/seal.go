@@ -27,7 +27,8 @@ import (
 //   - Any replica's ceiling, which follows from its clocks and the late window.
 //     This is all that a query node has when it is cut off with a minority.
 //
-// The first two need no wall clock, and do not depend on the late window.
+// The first two need no wall clock, and do not depend on the late window. Query nodes pass on what they
+// have found, so one that reaches no leader can go by another that does.
 const (
 	// SealMethod is the call by which a query node asks another which seal it has learned.
 	SealMethod = "seal"
@@ -101,6 +102,28 @@ func (l *sealLedger) bound(t time.Time) int64 {
 	return max(least, l.learned)
 }
 
+// A loan is a bound that one query node passes on to another, with the age of the moment that it is about.
+type loan struct {
+	bound int64
+	age   time.Duration
+}
+
+func (l *sealLedger) lend(now time.Time) (loans []loan) {
+	for _, b := range l.bounds {
+		if now.Before(b.at) {
+			loans = append(loans, loan{b.seal, max(0, reportDelay-b.at.Sub(now))})
+		}
+	}
+	return loans
+}
+
+// borrow counts ages from when it asked, so a bound lasts no longer here than it does at its lender.
+func (l *sealLedger) borrow(loans []loan, asked, now time.Time) {
+	for _, b := range loans {
+		l.limit(b.bound, asked.Add(-b.age), now)
+	}
+}
+
 // limitBy takes the bounds from a serving replica's answer to a poll.
 func (l *sealLedger) limitBy(r Replica, sent, now time.Time) {
 	l.limit(max(r.Seal, r.Ceiling+ceilingMargin.Milliseconds()), sent, now)
@@ -123,6 +146,12 @@ func (w *Watcher) ServeSeal(context.Context, []byte) ([]byte, error) {
 	var e wire.Encoder
 	e.Varint(w.ledger.learned)
 	e.Varint(w.ledger.highest())
+	loans := w.ledger.lend(time.Now())
+	e.Count(len(loans))
+	for _, b := range loans {
+		e.Varint(b.bound)
+		e.Varint(int64(b.age))
+	}
 	return e.B, nil
 }
 
@@ -130,21 +159,29 @@ func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *trans
 	for ok := true; ok; ok = sleep(ctx, queryPeerPollTime) {
 		sent := time.Now()
 		reply, err := peer.Call(ctx, SealMethod, nil)
-		if learned, highest, malformed := decodeSeals(reply); err == nil && malformed == nil {
+		if learned, highest, loans, malformed := decodeSeals(reply); err == nil && malformed == nil {
 			w.mu.Lock()
 			s.learned, s.highest, s.askedAt = learned, highest, sent
+			w.ledger.borrow(loans, sent, time.Now())
 			w.mu.Unlock()
 		}
 	}
 }
 
 // decodeSeals reads what ServeSeal wrote.
-func decodeSeals(b []byte) (learned, highest int64, err error) {
+func decodeSeals(b []byte) (learned, highest int64, loans []loan, err error) {
 	d := wire.NewDecoder(b)
 	if learned, highest = d.Varint(), d.Varint(); highest < learned {
 		d.Fail(wire.ErrMalformed)
 	}
-	return learned, highest, d.Finish()
+	for range d.Count() {
+		b := loan{d.Varint(), time.Duration(d.Varint())}
+		if b.age < 0 { // which would lengthen the lease
+			d.Fail(wire.ErrMalformed)
+		}
+		loans = append(loans, b)
+	}
+	return learned, highest, loans, d.Finish()
 }
 
 // seal takes in a seal that every shard has reached, and returns the Seal and the

@@ -23,7 +23,8 @@ type split struct {
 	layout  *topology.Topology
 	network transporttest.Network
 	stores  []*fakeStore
-	stopped int64 // the safe time of store-0, which has fallen behind
+	servers map[string]*transport.Server // by node, the last that was started
+	stopped int64                        // the safe time of store-0, which has fallen behind
 }
 
 // newSplit has a late window of an hour. store-0 was cut off from its peers 15 s ago.
@@ -31,7 +32,7 @@ func newSplit(t *testing.T) *split {
 	layout, err := topology.New(3, 2)
 	require.NoError(t, err)
 	now := time.Now().UnixMilli()
-	s := &split{T: t, layout: layout, stopped: now - 15_000}
+	s := &split{T: t, layout: layout, servers: map[string]*transport.Server{}, stopped: now - 15_000}
 	for _, node := range layout.WithRole(topology.Store) {
 		store := &fakeStore{progress: Progress{Serving: true, SafeTime: now, Seal: now - hour}, ceiling: now - hour, server: s.serve(node.Name)}
 		store.Publisher = NewPublisher(store, time.Now)
@@ -47,6 +48,7 @@ func newSplit(t *testing.T) *split {
 
 func (s *split) serve(name string) *transport.Server {
 	server := transport.NewServer(transport.Identity{Node: name})
+	s.servers[name] = server
 	s.Cleanup(server.Close)
 	return server
 }
@@ -125,6 +127,8 @@ func TestALastReplicaAnswersOnceAllQueryNodesAgreeThatNothingMoreIsSealed(t *tes
 		time.Sleep(3 * reportDelay)
 		require.NoError(t, s.cover(w, 0, s.stopped))
 
+		s.servers["query-0"].Close() // or it would go on telling query-1 what it has learned
+		time.Sleep(time.Millisecond)
 		restarted := start("query-0", "restarted", "query-1", "query-1")
 		require.ErrorContains(t, s.cover(restarted, 0, s.stopped), "may since have sealed", "it has forgotten what it told")
 	})
@@ -141,11 +145,29 @@ func TestALeaderBoundsTheSealOnlyWhileItCommits(t *testing.T) {
 	})
 }
 
+func TestANodeThatReachesNoLeaderBorrowsABound(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSplit(t)
+		s.layout.Nodes = append(s.layout.Nodes, topology.Node{Name: "query-2", Role: topology.Query}) // which nobody reaches
+		leader := s.stores[2]
+		leader.leader = true
+		w := s.start("query-0", "query-0", map[string]string{"store-1": "store-1", "query-1": "query-1"})
+		s.start("query-1", "query-1", map[string]string{"store-2": "store-2"})
+		time.Sleep(2 * reportDelay)
+		require.NoError(t, s.cover(w, 0, s.stopped))
+
+		leader.change(func() { leader.leader = false })
+		time.Sleep(reportDelay)
+		require.ErrorContains(t, s.cover(w, 0, s.stopped), "may since have sealed", "a borrowed bound lapses with its source")
+	})
+}
+
 // Two nodes learn of a rising seal at their own pace. They hear from each other late, out of order or not at all.
 func TestNoReportedSealPassesABound(t *testing.T) {
 	type node struct {
 		Watcher
 		answers []queryPeer
+		loans   [][]loan // beside answers
 	}
 	random, now := rand.New(rand.NewPCG(1, 2)), time.Unix(0, 0)
 	start := func(n *node) {
@@ -169,10 +191,13 @@ func TestNoReportedSealPassesABound(t *testing.T) {
 			n.ledger.limit(leader.seal, leader.at, now)
 		}
 		if len(other.answers) > 0 && step/100%3 > 0 {
-			*n.queryPeers["other"] = other.answers[max(0, len(other.answers)-1-random.IntN(8))]
+			heard := max(0, len(other.answers)-1-random.IntN(8))
+			*n.queryPeers["other"] = other.answers[heard]
+			n.ledger.borrow(other.loans[heard], other.answers[heard].askedAt, now)
 		}
 		reported, bound := n.seal(int64(step-random.IntN(10)), now)
 		n.answers = append(n.answers, queryPeer{learned: n.ledger.learned, highest: n.ledger.highest(), askedAt: now})
+		n.loans = append(n.loans, n.ledger.lend(now))
 		told = max(told, reported)
 		require.LessOrEqual(t, told, bound)
 		require.Less(t, len(n.ledger.bounds), 30)
@@ -217,9 +242,17 @@ func TestImpossibleBoundsAreRefused(t *testing.T) {
 	_, err = decodeReport(report{replicas: []Replica{{Progress: Progress{Lag: -1}}}}.encode())
 	require.ErrorIs(t, err, wire.ErrMalformed)
 
-	var e wire.Encoder
-	e.Varint(2) // learned
-	e.Varint(1) // highest
-	_, _, err = decodeSeals(e.B)
-	require.ErrorIs(t, err, wire.ErrMalformed)
+	for _, c := range []struct {
+		learned, highest, age int64
+		want                  error
+	}{{1, 2, 0, nil}, {2, 1, 0, wire.ErrMalformed}, {1, 2, -1, wire.ErrMalformed}} {
+		var e wire.Encoder
+		e.Varint(c.learned)
+		e.Varint(c.highest)
+		e.Count(1)
+		e.Varint(3)
+		e.Varint(c.age)
+		_, _, _, err = decodeSeals(e.B)
+		require.ErrorIs(t, err, c.want)
+	}
 }
