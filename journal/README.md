@@ -43,6 +43,8 @@ there is no 019: that number was skipped.
 | [046](046-give-a-runaway-a-share-of-the-room.md) | Limit active series, and give a job or a metric a share of the room that is left |
 | [047](047-reserve-before-allocating.md) | Reserve before allocating, and keep what grows with a shard's series in files |
 | [049](049-require-credentials-and-check-what-peers-send.md) | Require credentials off loopback, and check what peers send |
+| [102](102-bound-what-one-write-can-cost.md) | Keep out-of-order samples in a B-tree, and count a large write before keeping it |
+| [104](104-give-way-to-a-quicker-disk.md) | Hand the lead to a much quicker disk, and lend seal bounds between query nodes |
 
 | | Being right |
 | --- | --- |
@@ -110,3 +112,4 @@ there is no 019: that number was skipped.
 | [097](097-let-rules-wait-for-the-backlog.md) | Let rules wait for the senders' backlog after an outage, and then catch up |
 | [098](098-hand-a-group-over-by-its-progress.md) | Hand a group over by its progress, and run its rules ourselves |
 | [088](088-back-up-files-and-restore-an-old-disk.md) | Back up a replica's own files, and restore them as an old disk |
+| [103](103-refuse-every-origin-and-open-the-probes.md) | Refuse every request with an Origin outside the routes that read, and answer probes without a password |

@@ -10,6 +10,7 @@ import (
 func (s *store) syncsIn(d time.Duration) { s.syncTime = func() time.Duration { return d } }
 
 func TestALeaderWithASlowDiskGivesWayUntilItIsMended(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w, a, b, c := busyWorld(t, seed)
 		a.syncsIn(450 * time.Millisecond)
@@ -31,6 +32,7 @@ func TestALeaderWithASlowDiskGivesWayUntilItIsMended(t *testing.T) {
 }
 
 func TestStoresWithBusyDisksKeepTheirLeader(t *testing.T) {
+	t.Parallel()
 	for name, syncTime := range map[string]func(*world) time.Duration{
 		"all slow":   func(w *world) time.Duration { return 300*time.Millisecond + w.upTo(150*time.Millisecond) },
 		"all uneven": func(w *world) time.Duration { return w.upTo(500 * time.Millisecond) },
