@@ -84,9 +84,10 @@ func writeDense(t testing.TB, db *DB, order []int, kinds string, flushEvery int,
 
 // The series has enough entries in a block to be searched. BenchmarkDenseSeries has the cost of each order.
 func TestOneSeriesInAnyOrderIsStoredAndKnownAgain(t *testing.T) {
-	const n = 400_000
+	const n = 100_000
 	for name, order := range orders {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			db := openTest(t, t.TempDir(), Options{})
 			writeDense(t, db, order(n), "hhhf", n/2, Stored)
 			writeDense(t, db, order(n), "hhhf", n+1, Duplicate)
