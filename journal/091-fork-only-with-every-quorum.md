@@ -47,4 +47,6 @@ The search found two flaws in the first version of this design.
 - Two of four voters are no quorum, so a recovery could leave them out. But they had not heard that the fourth was added, elected a leader as two of three, and committed
   (149,558 states into `0,1,1,heal+recover` of a move). Now at most one store of the electorate may be left out, and that search passes in 330,952 states.
 
-`1,1,0,heal+recover` did not end within four minutes on a crowded machine, so a restart, a split and a recovery together have only seeds and scripts.
+With a restart, a split and a command together, `1,1,0,heal+recover` of three voters passes in 2,315,075 states, and `1,1,0,heal+rollback` of a move in 3,873,914.
+**From two voters, `1,1,0,heal+recover` fails,** after 2,455,727 states: the one voter that knew of the fork loses its disk, and polls the one that did not. Only a poll that waits for a
+silent non-voter would catch that, and then no store could restart beside a dead one ([037](037-repair-the-disk-then-run-plain-raft.md)). We left it, and the docs list it among the limits.
