@@ -47,12 +47,10 @@ func (f *commonFlags) logger() *slog.Logger {
 // storeFlags are the flags of a store that `fanout up` takes too.
 type storeFlags struct {
 	catchUpRate int64
-	patience    time.Duration
 }
 
 func (f *storeFlags) add(cmd flagger) {
 	cmd.Flag("catch-up-rate", "The most bytes a second that a store fetches from its peers to catch up.").Default("128MiB").SetValue(amount{&f.catchUpRate})
-	cmd.Flag("queue-patience", "How much waiting work one client may have on a store before its costliest reads get 429.").Default("10s").SetValue(duration{&f.patience, time.Millisecond})
 }
 
 // queryFlags are the settings of a query node that `fanout up` takes too.
@@ -78,7 +76,7 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("lookback-delta", "How far back a selector looks for a sample.").Default("5m").SetValue(duration{&f.plan.Lookback, time.Millisecond})
 	f.addLimits(cmd)
 	f.addRules(cmd)
-	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, the HTTP user or the address does.").Default("X-Grafana-User").StringVar(&f.clientHeader)
+	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, X-Dashboard-Uid, the HTTP user or the address does.").Default("X-Grafana-User").StringVar(&f.clientHeader)
 	cmd.Flag("ha-replica-label", "The label that tells the senders of an HA group apart. It is dropped, and one sender's samples are kept.").Default("__replica__").StringVar(&f.ha.Replica)
 	cmd.Flag("ha-cluster-label", "The label that names an HA group.").Default("cluster").StringVar(&f.ha.Cluster)
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)

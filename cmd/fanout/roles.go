@@ -36,7 +36,7 @@ func (f *storeFlags) open(n *node, flags settings.Values) (*service, error) {
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
 		HeadBytes: int64(n.memory) / 4, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,
-		CatchUpRate: f.catchUpRate, QueuePatience: f.patience,
+		CatchUpRate: f.catchUpRate,
 	})
 	if err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	n.pool.Limits, f.access.Users = f.limits, n.users
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
-		Plan: f.plan, Now: n.now, Registerer: n.registry,
+		Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
 	})
 	described := metadata.Open(metadata.Config{
 		Name: n.name, File: filepath.Join(n.data, "metadata.json"), Bytes: min(int64(n.memory)/128, 32<<20),

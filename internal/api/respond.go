@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 )
 
 // maxForm bounds the parameters of a request, in bytes.
@@ -62,10 +63,10 @@ func (s *server) serve(e endpoint) http.HandlerFunc {
 // clientOf returns the name under which a request gets its fair share of the stores. Nothing checks
 // the name, so this is no defence against an attacker.
 func (s *server) clientOf(r *http.Request) string {
-	const longest = 64 // it goes to every store
+	const longest = 64 // it goes to other query nodes
 	user, _, _ := r.BasicAuth()
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	name := cmp.Or(r.Header.Get(s.ClientHeader), user, host)
+	name := cmp.Or(r.Header.Get(s.ClientHeader), r.Header.Get("X-Dashboard-Uid"), user, host)
 	return name[:min(len(name), longest)]
 }
 
@@ -127,8 +128,10 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	s.costs.note(s.Now(), cmp.Or(text, c.URL.Path), c.client, stats.CPUSeconds)
 	switch {
 	case err == nil:
-	case errors.Is(context.Cause(ctx), errCancelled):
-		err = errCancelled
+	case errors.Is(context.Cause(ctx), cache.ErrUnwanted):
+		err = cache.ErrUnwanted
+	case failure.KindOf(err) == failure.Timeout && s.Query.Overloaded():
+		err = failure.New(failure.Shed, "the cluster is too busy to answer this query within %s: try again", timeout)
 	case failure.KindOf(err) == failure.Timeout:
 		err = failure.New(failure.Timeout, "query timed out after %s: select less, or raise the timeout parameter or --query-timeout", timeout)
 	}

@@ -9,10 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 )
-
-var errCancelled = failure.New(failure.Canceled, "query was canceled by an operator")
 
 // A RunningQuery is one element of /api/v1/queries.
 type RunningQuery struct {
@@ -74,7 +72,7 @@ func (r *running) cancel(id uint64) bool {
 	defer r.mu.Unlock()
 	q, ok := r.queries[id]
 	if ok {
-		q.cancel(errCancelled)
+		q.cancel(cache.ErrUnwanted)
 	}
 	return ok
 }

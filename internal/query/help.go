@@ -86,7 +86,7 @@ func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: n.View(), Demand: demand, ReadIndexes: readIndexes, Sender: request.sender(), Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: n.View(), Demand: demand, ReadIndexes: readIndexes, Request: request.admission(ctx), Account: account}
 	result, err := root.Help(ctx, p, task, read, account)
 	if err == nil {
 		err = n.config.Pool.Hold(ctx, result.Size())

@@ -26,13 +26,13 @@ const (
 	fillSteps = 64
 )
 
-// owner returns the node that should compute q's steps, or nil if that is this one. Queries that begin with
-// the same cached subexpression, such as several quantiles of one sum, have the same owner.
+// owner returns the node that should compute q's steps, or nil if that is this one. Queries that read the
+// same rows have the same owner, so they wait in one queue, and leave together for that node's zone.
 func (q *prepared) owner() (owner *transport.Peer) {
-	if g := q.plan.Grid; g.Len < fillSteps || g.Start%g.Step != 0 {
+	if g := q.plan.Grid; g.Len < fillSteps || !g.Aligned() {
 		return nil
 	}
-	subject := q.plan.FirstKey().Text
+	subject := q.plan.Subject()
 	rank := func(node string) uint64 { return xxhash.Sum64String(node + subject) }
 	best := rank(q.node.config.Name)
 	for _, other := range q.node.others() {
@@ -55,7 +55,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	asked := time.Now()
 	reply, err := callUntilSilent(ctx, owner, methodFill, e.B)
 	if kind := failure.KindOf(err); kind == failure.Execution || kind == failure.Shed {
-		return root.Part{}, err // the stores would tell this node the same
+		return root.Part{}, err // this node would fare no better
 	}
 	if len(reply) == 0 {
 		return root.Part{}, nil
@@ -101,7 +101,9 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	part, err := root.QueryPart(ctx, p, g, q.sources(), account)
+	from := q.sources()
+	from.Reader.Refreshing = true
+	part, err := root.QueryPart(ctx, p, g, from, account)
 	if err != nil || part.Table == nil {
 		return nil, err
 	}

@@ -8,7 +8,8 @@
 //
 //	root       walks the plan, and evaluates the operators above the shards
 //	cache      has some steps of a subexpression; root computes the others
-//	dispatch   sends a fragment to the stores, which price and queue it
+//	dispatch   sends a fragment to the stores, which price it
+//	admit      says when, or refuses it
 //
 // Query nodes also work for each other. They compute the steps that another's cache lacks (peerfill.go),
 // and run the tasks of a stage that is too large for one node (help.go, and package
@@ -19,17 +20,21 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -44,6 +49,7 @@ type Config struct {
 	Pool       *budget.Pool
 	CacheBytes int64 // beside the pool
 	Plan       plan.Options
+	Timeout    time.Duration // the longest that a computation may run; 0 for no limit
 	Now        func() time.Time
 	Registerer prometheus.Registerer
 }
@@ -53,6 +59,8 @@ type Node struct {
 	*feed.Watcher
 	config     Config
 	dispatcher *dispatch.Dispatcher
+	queue      *admit.Queue
+	asks       *lru.Cache[question, *atomic.Int64]
 	cache      *cache.Cache
 	topology   atomic.Pointer[topology.Topology]
 
@@ -62,13 +70,19 @@ type Node struct {
 
 // New starts to follow the stores.
 func New(config Config) *Node {
+	stageMemory := int64(math.MaxInt64)
+	if config.Pool != nil {
+		stageMemory = config.Pool.Size() / 2
+	}
 	n := &Node{
+		queue:   admit.New(stageMemory, config.Registerer),
+		asks:    lru.New[question, *atomic.Int64](questionsKept),
 		Watcher: feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
 		config:  config,
-		cache:   cache.New(config.CacheBytes, config.Registerer),
+		cache:   cache.New(config.CacheBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
 	}
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Scatterer: scatter.New(config.Peers, config.Registerer), View: n.View, Pool: config.Pool,
+		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View,
 	})
 	n.topology.Store(config.Topology)
 	config.Server.Handle(feed.SealMethod, n.ServeSeal)
@@ -83,15 +97,42 @@ type Options struct {
 	NoStore bool // neither read nor fill any cache
 	Strong  bool // see every write acknowledged before the read began
 
-	Client string // who asks; the stores give each client a fair share
-	Rule   bool   // the cluster's own ruler asks: the read goes first, and is never shed
+	Client string // who asks; each client gets a fair share of the stores
+	Rule   bool   // the cluster's own ruler asks: the read goes first, and is never refused
 
 	// Linger is how long each of its fragments may wait for others. Those that leave together share one
 	// message to each store, so a caller that has many queries and no hurry saves most of their cost.
 	Linger time.Duration
 }
 
-func (o Options) sender() scatter.Sender { return scatter.Sender{Client: o.Client, Rule: o.Rule} }
+func (o Options) admission(ctx context.Context) *admit.Request {
+	deadline, _ := ctx.Deadline()
+	return &admit.Request{Client: o.Client, Rule: o.Rule, Arrived: time.Now(), Deadline: deadline}
+}
+
+// A question is a range query, whatever its range.
+type question struct {
+	text uint64
+	step int64
+}
+
+// questionsKept bounds the questions whose askers are counted. Each takes about 150 bytes.
+const questionsKept = 20_000
+
+// countAsk counts one more request for an aligned range, and returns the counter.
+func (n *Node) countAsk(r Request) *atomic.Int64 {
+	key := question{xxhash.Sum64String(r.Text), r.Step}
+	asks, ok := n.asks.Get(key)
+	if !ok {
+		asks = new(atomic.Int64)
+		n.asks.Put(key, asks, 1)
+	}
+	asks.Add(1)
+	return asks
+}
+
+// Overloaded reports whether work has lately had to wait for the stores, long enough to explain a timeout.
+func (n *Node) Overloaded() bool { return n.queue.PressedWithin(10 * time.Second) }
 
 // MaxSteps is the most steps that a range query may have after its first, as in Prometheus.
 const MaxSteps = 11000
@@ -177,12 +218,16 @@ func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, account *bu
 	if err != nil {
 		return nil, err
 	}
+	read.Steps = p.Grid.Len
+	if read.Cached && p.Grid.Aligned() {
+		read.Request.Asks = n.countAsk(r)
+	}
 	return &prepared{node: n, request: r, plan: p, read: read}, nil
 }
 
 func (q *prepared) sources() root.Sources {
 	from := q.node.Sources(q.read)
-	from.Helpers = q.helpers
+	from.Helpers, from.Reader.Query = q.helpers, q.request.Text
 	return from
 }
 
@@ -191,7 +236,9 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	if !read.Cached {
 		return root.Sources{Stores: read}
 	}
-	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{Arrived: time.Now(), View: read.View, Demand: read.Demand}}
+	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{
+		Arrived: time.Now(), View: read.View, Demand: read.Demand, Account: read.Account, Pressed: n.queue.PressedWithin(2 * time.Second),
+	}}
 }
 
 // PersistCache fills the cache from dir, and then keeps a copy of it there until ctx ends.
@@ -211,7 +258,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, acco
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Sender: o.sender(), Linger: o.Linger, Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
 	if o.Strong {
 		if err := read.GetReadIndexes(ctx); err != nil {
 			return nil, err

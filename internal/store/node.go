@@ -38,8 +38,6 @@ type Config struct {
 	HeadBytes int64 // for the newest samples of all its shards, which borrow from Pool beyond that
 	// CatchUpRate is the most bytes a second that the store fetches from peers; 0 for no limit.
 	CatchUpRate int64
-	// QueuePatience is how much waiting work one client may have; 0 for no limit.
-	QueuePatience time.Duration
 	// Flags are the settings that the store was started with. They count only in a new cluster.
 	Flags      settings.Values
 	Now        func() time.Time

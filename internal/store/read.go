@@ -3,11 +3,11 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"runtime"
 	"sync"
-	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -28,7 +28,6 @@ func (n *Node) serveReads() {
 	n.selections = scan.NewSelections(quarter)
 	n.queue = sched.New(sched.Config[*scan.Scan]{
 		Name: n.config.Name, Cores: runtime.GOMAXPROCS(0), Run: scan.Morsel,
-		Patience: cmp.Or(n.config.QueuePatience, 24*time.Hour), ClientBytes: quarter,
 		Delay: sched.KernelDelay(), Registerer: n.config.Registerer,
 	})
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
@@ -64,10 +63,14 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if err != nil {
 		return result, err
 	}
-	sender := sched.Sender{Client: job.Sender.Client, Rule: job.Sender.Rule, Instant: job.Instant}
-	result.Answer, err = scan.Answer(ctx, fragment, shards, account, func(setup time.Duration, prepare func() (scan.Work, error)) error {
-		return n.queue.Do(ctx, sender, setup, prepare)
+	result.Answer, err = scan.Answer(ctx, fragment, shards, account, func(prepare func() (scan.Work, error)) error {
+		ran, err := n.queue.Do(ctx, job.Ticket, prepare)
+		result.Size, result.Worked = max(result.Size, ran.Size), result.Worked+ran.Worked
+		return err
 	})
+	if errors.Is(err, sched.ErrTooHeavy) {
+		return scatter.Scan{Size: result.Size}, nil
+	}
 	for _, s := range shards {
 		// What was read from a replica that has since been found damaged, or
 		// replaced, is void, and so is any error that it led to.

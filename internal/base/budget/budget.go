@@ -67,6 +67,7 @@ type Account struct {
 	limit  int64
 	used   atomic.Int64
 	spent  spent
+	holds  atomic.Int32 // calls of Retain, less those of Close
 }
 
 // WithQuota returns an account that draws on a, and fails with ErrOverQuota beyond
@@ -177,9 +178,16 @@ func (a *Account) Release(n int64) {
 	}
 }
 
+// Retain keeps an account of a pool open for work that may outlive its request, until that calls Close too.
+func (a *Account) Retain() {
+	if a != nil {
+		a.holds.Add(1)
+	}
+}
+
 // Close gives back everything. Nothing may use the account afterwards.
 func (a *Account) Close() {
-	if a != nil {
+	if a != nil && a.holds.Add(-1) < 0 {
 		a.Release(a.used.Load())
 	}
 }

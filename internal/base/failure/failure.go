@@ -21,7 +21,7 @@ const (
 	Unavailable             // the node or shard cannot vouch for an answer
 	Timeout                 // the request's time ran out
 	Canceled                // nobody is waiting for the answer any more
-	Shed                    // a store has too much of this client's work waiting; no other replica is asked
+	Shed                    // admission control has refused the work; no other node is asked to do it
 	Kinds                   // one more than the last
 )
 

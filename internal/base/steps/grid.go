@@ -56,6 +56,9 @@ func Range(start, end, step int64) Grid {
 	return Grid{Start: start, Step: step, Len: int((end-start)/step) + 1}
 }
 
+// Aligned reports whether g is a range on multiples of its step, as a dashboard's is. Only such steps are often asked for again.
+func (g Grid) Aligned() bool { return g.Step > 0 && g.Start%g.Step == 0 }
+
 // At returns the time of step i.
 func (g Grid) At(i int) int64 { return g.Start + int64(i)*g.Step }
 

@@ -1,6 +1,8 @@
 package scatter
 
 import (
+	"time"
+
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -12,23 +14,15 @@ import (
 // mostHolders is far more stores than have a shard, even in the middle of a move.
 const mostHolders = 32
 
-func (s Sender) Encode(e *wire.Encoder) {
-	e.String(s.Client)
-	e.Bool(s.Rule)
-}
-
-// DecodeSender reads what Encode wrote.
-func DecodeSender(d *wire.Decoder) Sender { return Sender{Client: d.String(), Rule: d.Bool()} }
-
 // encodeRequest returns the call for an attempt.
 func encodeRequest(job Job, a *attempt) (method string, request []byte) {
-	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+len(job.Sender.Client)+64)}
+	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+80)}
 	job.Demand.Encode(&e)
 	job.ReadIndexes.of(a.shards).Encode(&e)
 	e.Bool(job.GetReadIndexes)
 	e.Bytes(job.Fragment)
-	job.Sender.Encode(&e)
-	e.Bool(job.Instant)
+	e.Byte(byte(job.Ticket.Class))
+	e.Varint(job.Ticket.Admitted)
 	e.Count(len(a.shards))
 	for _, t := range a.shards {
 		e.Int(t.shard)
@@ -50,7 +44,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 	d := wire.NewDecoder(b)
 	job := Job{Demand: feed.DecodeDemand(d), ReadIndexes: DecodeReadIndexes(d), GetReadIndexes: d.Bool(), Fragment: d.Bytes()}
-	job.Sender, job.Instant = DecodeSender(d), d.Bool()
+	job.Ticket = Ticket{decodeClass(d), d.Varint()}
 	routes := make([]route, d.CountUpTo(topology.MaxShards))
 	var seen topology.ShardSet
 	for i := range routes {
@@ -67,7 +61,17 @@ func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 	return job, routes, d.Finish()
 }
 
+func decodeClass(d *wire.Decoder) Class {
+	c := Class(d.Byte())
+	if c >= Classes {
+		d.Fail(wire.ErrMalformed)
+	}
+	return c
+}
+
 type reply struct {
+	size        Class
+	worked      time.Duration
 	asOf        int64
 	readIndexes ReadIndexes
 	cost        Cost
@@ -92,6 +96,8 @@ func encodeReply(s Scan, cost Cost) []byte {
 	e.Varint(cost.NetworkBytes)
 	e.String(s.Problem)
 	s.Shards().Encode(&e)
+	e.Byte(byte(s.Size))
+	e.Varint(int64(s.Worked))
 	s.Price.Encode(&e)
 	if e.Bool(s.Count != nil); s.Count != nil {
 		s.Count.Encode(&e)
@@ -109,7 +115,8 @@ func decodeReply(b []byte) (reply, error) {
 	if evaluator != plan.EvaluatorVersion {
 		r.asOf = feed.OtherEvaluator
 	}
-	if r.price = cardinality.DecodePrice(d); d.Bool() {
+	r.size, r.worked, r.price = decodeClass(d), time.Duration(d.Varint()), cardinality.DecodePrice(d)
+	if d.Bool() {
 		r.count = cardinality.DecodeCount(d)
 	}
 	r.partial = d.B

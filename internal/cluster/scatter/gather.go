@@ -47,14 +47,14 @@ type shardJob struct {
 // An attempt is one call to one store. It counts whole or not at all.
 type attempt struct {
 	target
-	shards   []*shardJob
-	room     [topology.Replicas]*shardJob // for shards
-	started  time.Time
-	call     transport.Call
-	hedged   reason // why others were asked in its place, if they were
-	hopeless bool   // it has been silent past all patience
-	over     bool
-	err      error // why it did not cover all its shards
+	shards  []*shardJob
+	room    [topology.Replicas]*shardJob // for shards
+	started time.Time
+	call    transport.Call
+	hedged  reason // why others were asked in its place, if they were
+	givenUp bool   // it has been silent past all patience
+	over    bool
+	err     error // why it did not cover all its shards
 }
 
 type target struct {
@@ -102,9 +102,12 @@ func (g *gather) beginAlone() {
 	calls.Send()
 }
 
-// run returns once every shard is done, or hopeless says so, or with an error that no other
+// tooHeavy reports whether a store has found the job too heavy for its class, which ends it everywhere.
+func (g *gather) tooHeavy() bool { return !g.job.Ticket.Class.Takes(g.result.Size) }
+
+// run returns once every shard is done, or the job is too heavy, or stuck says so, or with an error that no other
 // replica could mend. A store whose health is as bad as giveUp is no longer counted on.
-func (g *gather) run(giveUp transport.Health, hopeless func() bool) error {
+func (g *gather) run(giveUp transport.Health, stuck func() bool) error {
 	defer g.end()
 	checks := time.NewTimer(firstCheck)
 	defer checks.Stop()
@@ -118,12 +121,13 @@ func (g *gather) run(giveUp transport.Health, hopeless func() bool) error {
 			return g.ctx.Err()
 		}
 		for _, o := range g.inbox.take() {
-			if err := g.settle(o); err != nil {
+			if err := g.settle(o); err != nil || g.tooHeavy() {
 				return err
 			}
 		}
 		if due {
-			if checks.Reset(g.check(giveUp)); hopeless() {
+			checks.Reset(g.check(giveUp))
+			if stuck() {
 				return nil
 			}
 		}
@@ -143,7 +147,7 @@ func (g *gather) end() {
 	}
 }
 
-// ask finds a new store for each of shards that has no hopeful attempt.
+// ask finds a new store for each of shards that wants one.
 func (g *gather) ask(shards []*shardJob, why reason) {
 	if slices.ContainsFunc(shards, (*shardJob).wanting) {
 		var calls transport.Batch
@@ -217,12 +221,7 @@ func (t *shardJob) wanting() bool {
 // lost reports whether every store has refused the shard or stays silent. ask
 // leaves no such shard with a store untried.
 func (t *shardJob) lost() bool {
-	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && !a.hopeless })
-}
-
-// unattended reports whether no store that speaks is at work on an open shard.
-func (t *shardJob) unattended() bool {
-	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && a.hedged != silent })
+	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && !a.givenUp })
 }
 
 func (g *gather) start(calls *transport.Batch, a *attempt) {
@@ -237,7 +236,7 @@ func (g *gather) start(calls *transport.Batch, a *attempt) {
 	g.result.Fragments++
 	g.result.NetworkBytes += int64(len(request))
 	a.call = calls.Begin(g.ctx, a.store, method, request, func(reply []byte, err error) {
-		g.inbox.put(outcome{attempt: a, reply: reply, err: err})
+		g.inbox.put(outcome{attempt: a, came: time.Now(), reply: reply, err: err})
 	})
 }
 
@@ -269,15 +268,15 @@ func (g *gather) settle(o outcome) error {
 		r, a.err = decodeReply(o.reply)
 	}
 	if a.err == nil {
+		g.result.Size, g.result.Delay = max(g.result.Size, r.size), max(g.result.Delay, o.came.Sub(a.started)-r.worked)
+		if g.tooHeavy() {
+			return nil
+		}
 		if err := g.merge(a, r); err != nil {
 			return err
 		}
 	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData {
 		return a.err // every replica would say the same
-	} else if kind == failure.Shed && slices.ContainsFunc(a.shards, (*shardJob).unattended) {
-		// To ask another replica would spread the overload, and to wait would let the other
-		// stores finish what is of no use. But a slow store may still answer, if its hedge is shed.
-		return a.err
 	}
 	g.ask(a.shards, refused)
 	return nil

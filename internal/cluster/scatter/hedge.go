@@ -8,10 +8,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
-// To hedge a store is to ask another replica for its shards as well. A store is hedged for its
-// silence, and not for the time that it takes: a working store answers pings, so even the heaviest
-// query is not run twice. A store that is [transport.Late] is hedged while the credit lasts, and one
-// that is Silent is always hedged.
+// To hedge a store is to ask another replica for its shards as well. A store that is [transport.Silent] is
+// always hedged. One that is only Late, or that answers pings but is far slower than the others, is hedged
+// while a credit lasts. An overload makes all stores slow alike, and so causes few hedges.
 const (
 	// Most small jobs end before the first check, and so cost no pings.
 	firstCheck, checkEvery = 25 * time.Millisecond, 10 * time.Millisecond
@@ -34,7 +33,8 @@ const (
 	shardPrice = time.Millisecond
 )
 
-// A credit pays for hedges. It is a token bucket, in shards, that starts full.
+// A credit pays for hedges. It is a token bucket, in shards, that starts full. Its last tokens pay for
+// a hedge of any price, or the heaviest jobs could never get past a store that hangs.
 type credit struct {
 	mu   sync.Mutex
 	owed float64
@@ -49,7 +49,7 @@ func (c *credit) earn(shards int) {
 func (c *credit) spend(shards int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.owed+float64(shards) > hedgeBurst {
+	if c.owed >= hedgeBurst {
 		return false
 	}
 	c.owed += float64(shards)
@@ -66,7 +66,7 @@ const (
 	refused reason = "refused"
 )
 
-// check hedges the attempts that need it, marks those that are hopeless, and
+// check hedges the attempts that need it, marks those that are given up, and
 // says when to check again.
 func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 	now := time.Now()
@@ -76,7 +76,8 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 			continue
 		}
 		health := a.store.Probe()
-		if a.hopeless = health >= giveUp; health >= transport.Silent {
+		a.givenUp = health >= giveUp
+		if health >= transport.Silent {
 			again = checkEvery
 		}
 		switch {

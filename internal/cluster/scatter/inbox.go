@@ -2,6 +2,7 @@ package scatter
 
 import (
 	"sync"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 )
@@ -28,6 +29,7 @@ type inbox struct {
 
 type outcome struct {
 	attempt *attempt
+	came    time.Time
 	reply   []byte
 	err     error
 	dropped error // there was no memory for the request or the reply

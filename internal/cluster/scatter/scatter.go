@@ -7,6 +7,7 @@
 //
 // Start at [Scatterer.Run].
 //
+//	class.go      the kinds of job, which query nodes and stores queue apart
 //	route.go      which replicas to ask, and in what order
 //	batch.go      when small fragments leave, so that they share messages
 //	gather.go     one job's calls, and their merge; inbox.go holds the replies
@@ -45,27 +46,24 @@ type Job struct {
 	Demand         feed.Demand
 	ReadIndexes    ReadIndexes // what a replica must have applied, besides
 	GetReadIndexes bool        // each replica first waits for a read index of its own, and returns it
-	Sender         Sender
-	Instant        bool // it has one step, as a rule's has
+	Ticket         Ticket
 
 	// These are not sent.
 	SizeOnly bool          // it reads only indexes, so the metrics leave it out
 	Linger   time.Duration // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
 }
 
-// A Sender is who a read is for, as far as the stores' queues must know.
-type Sender struct {
-	Client string // clients have equal shares
-	Rule   bool   // the cluster's own ruler wants it: it goes first, and is never shed
-}
-
 // A Result is the merged answer of all shards, and how it came about. It has a
-// Partial, or else a Count.
+// Partial, or else a Count, or else nothing but a Size that the job's class does not take.
 type Result struct {
 	cardinality.Answer
 	// AsOf is the least safe time of the replicas that were read, or feed.OtherEvaluator.
 	AsOf        int64
 	ReadIndexes ReadIndexes // of GetReadIndexes
+	Size        Class       // the largest that any store has found it to be
+	// Delay is the longest that any reply took, beyond the time that its store worked on it. It grows with every
+	// queue on the way: the store's own, its sockets' and its machine's.
+	Delay time.Duration
 	Cost
 }
 
@@ -114,11 +112,11 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 		s.batcher.join(len(g.shards)/topology.Replicas, job.Linger, g.begin)
 	}
 	err := g.run(transport.Lost, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
-	if err == nil {
+	if err == nil && !g.tooHeavy() {
 		err = g.shortfall()
 	}
 	result := g.result
-	if result.Partial != nil && (err != nil || result.Count != nil) {
+	if result.Partial != nil && (err != nil || result.Count != nil || g.tooHeavy()) {
 		result.Partial.Release()
 		result.Partial = nil
 	}

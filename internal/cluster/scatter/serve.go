@@ -3,6 +3,7 @@ package scatter
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -22,6 +23,9 @@ type Scan struct {
 	AsOf               int64       // their least safe time, before they were read
 	ReadIndexes        ReadIndexes // theirs, for GetReadIndexes
 	Problem            string      // why the other shards were left out
+	// Size is the job's, by its price. If its class does not take that, the store has not run it.
+	Size   Class
+	Worked time.Duration // how long the job took, its time in the queue aside
 }
 
 // A Scanner runs a job on some shards of one store.
@@ -63,6 +67,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		err := g.run(transport.Silent, func() bool {
 			return !slices.ContainsFunc(g.shards, func(t *shardJob) bool { return !t.done && !t.lost() })
 		})
-		return Scan{Answer: g.result.Answer, AsOf: g.result.AsOf, ReadIndexes: g.result.ReadIndexes}, g.result.Cost, err
+		r := g.result
+		return Scan{Answer: r.Answer, AsOf: r.AsOf, ReadIndexes: r.ReadIndexes, Size: r.Size, Worked: time.Since(g.started) - r.Delay}, r.Cost, err
 	})
 }

@@ -3,8 +3,11 @@ package plan
 import (
 	"fmt"
 	"math"
+	"math/bits"
+	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -130,6 +133,56 @@ func (n *Node) Selects(g steps.Grid, lookback time.Duration) Lookup {
 
 // Window returns the times of the samples that f can read.
 func (f *Fragment) Window() (mint, maxt int64) { return f.Lookup.MinT, f.Lookup.MaxT }
+
+// Rows is equal for fragments whose Scans make the same rows. It is nil for one that can share them with no other.
+func (f *Fragment) Rows() any {
+	if f.Root == nil || f.SizeOnly || f.Partition.Count > 0 || f.Grid.Step == 0 {
+		return nil
+	}
+	type rows struct {
+		scans string
+		grid  steps.Grid
+	}
+	all := rows{grid: f.Grid}
+	f.Root.Walk(f.Grid, func(n *Node, _ steps.Grid) {
+		if n.Kind == Scan {
+			all.scans += n.name() + ";"
+		}
+	})
+	return all
+}
+
+// Shape is equal for fragments that are likely to cost about the same. It leaves out their times and
+// the matchers that only exclude something, and goes by powers of four for their steps and windows.
+func (f *Fragment) Shape() uint64 {
+	var text []byte
+	magnitude := func(n int64) { text = append(text, byte(bits.Len64(uint64(n))/2)) }
+	selector := func(matchers []*labels.Matcher) {
+		for _, m := range matchers {
+			if m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp {
+				text = append(append(text, m.Name...), m.Value...)
+			}
+		}
+	}
+	text = strconv.AppendBool(append(text, byte(f.Output)), f.SizeOnly)
+	magnitude(f.Lookup.MaxT - f.Lookup.MinT)
+	magnitude(int64(f.Partition.Count))
+	for _, matchers := range f.Lookup.Matchers {
+		selector(matchers)
+	}
+	if f.Root != nil {
+		f.Root.Walk(f.Grid, func(n *Node, g steps.Grid) {
+			if call, ok := n.Expr.(*parser.Call); ok {
+				text = append(text, call.Func.Name...)
+			}
+			if n.Kind == Scan {
+				selector(n.Selector.LabelMatchers)
+				magnitude(int64(g.Len))
+			}
+		})
+	}
+	return xxhash.Sum64(text)
+}
 
 // String says what f asks for, in a line.
 func (f *Fragment) String() string {

@@ -160,14 +160,16 @@ func prepare(text string, s Span, o Options) (parser.Expr, error) {
 // Window returns the times of all the samples that the query can read.
 func (p *Plan) Window() (mint, maxt int64) { return p.mint, p.maxt }
 
-// FirstKey returns the key of the first subexpression that has one, or nil.
-func (p *Plan) FirstKey() *Key {
+// Subject names the rows that the query is likely to spend most of its time on: those of the Scan with
+// the fewest matchers. Queries that have the same one can often share a pass over them.
+func (p *Plan) Subject() string {
+	widest := p.Root
 	for _, n := range p.nodes {
-		if n.Key != nil {
-			return n.Key
+		if n.Kind == Scan && (widest.Kind != Scan || len(n.Selector.LabelMatchers) < len(widest.Selector.LabelMatchers)) {
+			widest = n
 		}
 	}
-	return nil
+	return widest.name()
 }
 
 // Node returns the operator with an ID, or nil.

@@ -5,9 +5,12 @@
 // sample times were written since, and only the steps that read those times
 // are computed again. That holds alike for steps that come from another query node,
 // or from this node's disk (disk.go). Losing the cache costs nothing but time.
+//
+// A computation belongs to the cache, and not to the client that came first (flight.go).
 package cache
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -15,21 +18,25 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
-// maxWaits is how often a reader waits for another's work before it does its own.
-const maxWaits = 2
-
 // A Reader is a query, as far as the cache must know it.
 type Reader struct {
+	Query   string // its text
 	Arrived time.Time
 	View    *feed.View // in which every shard meets Demand
 	Demand  feed.Demand
+	// Account is what its computations draw on. Each keeps it open until it ends.
+	Account *budget.Account
+	// Pressed says that the stores have no room to spare, so steps may be as stale as is ever allowed.
+	Pressed bool
+	// Refreshing says that it reads for another entry, which has no use for steps that are about to be too stale.
+	Refreshing bool
 }
 
 // A Value is an expression's table, with the version of the data that it was computed from.
@@ -43,15 +50,16 @@ type Compute = func(context.Context, steps.Grid) (Value, error)
 
 // A Cache is safe for concurrent use. Its tables are shared, and never modified.
 type Cache struct {
-	limit int64
-	steps *prometheus.CounterVec
-	asked *lru.Cache[string, sighting] // the latest look-ups
+	limit   int64
+	timeout time.Duration
+	steps   *prometheus.CounterVec
+	asked   *lru.Cache[string, sighting] // the latest look-ups
 
 	mu      sync.Mutex
 	size    int64
 	entries map[entryKey]*entry
 	stepsOf map[string][]int64 // for each expression, the steps of its aligned entries
-	calls   map[entryKey]*call
+	flights map[entryKey][]*flight
 	changed map[entryKey]bool // the aligned entries whose files may have to be written or deleted
 }
 
@@ -64,20 +72,12 @@ type entryKey struct {
 }
 
 func entryKeyOf(text string, g steps.Grid) entryKey {
-	return entryKey{text, g.Step, g.Step > 0 && g.Start%g.Step == 0}
+	return entryKey{text, g.Step, g.Aligned()}
 }
 
-// A call is one reader bringing an entry up to date, for which others wait (as in singleflight).
-type call struct {
-	grid steps.Grid
-	done chan struct{}
-	// abandoned says, once it is done, that it was shed or that its client left.
-	abandoned bool
-}
-
-// New returns a cache that holds up to limit bytes.
-func New(limit int64, registerer prometheus.Registerer) *Cache {
-	c := &Cache{limit: limit, entries: map[entryKey]*entry{}, stepsOf: map[string][]int64{}, calls: map[entryKey]*call{}, changed: map[entryKey]bool{}}
+// New returns a cache that holds up to limit bytes, and gives up a computation after timeout.
+func New(limit int64, timeout time.Duration, registerer prometheus.Registerer) *Cache {
+	c := &Cache{limit: limit, timeout: timeout, entries: map[entryKey]*entry{}, stepsOf: map[string][]int64{}, flights: map[entryKey][]*flight{}, changed: map[entryKey]bool{}}
 	c.asked = lru.New[string, sighting](askedBytes)
 	metrics := promauto.With(registerer)
 	c.steps = metrics.NewCounterVec(prometheus.CounterOpts{
@@ -94,91 +94,52 @@ func (c *Cache) bytes() int64 {
 	return c.size
 }
 
-// Reuse returns an expression's value over g, and how many of its steps were
-// not computed for this call. Calls nest: compute may call Reuse for another key.
+// Reuse returns an expression's value over g, and how many of its steps were not computed for this
+// call. compute may outlive the call, and may call Reuse for another key.
 func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (Value, int, error) {
-	s := entryKeyOf(key.Text, g)
-	for waits := 0; ; {
-		old := c.find(s, g)
-		if version, ok := old.answers(r, key, g); ok {
+	var handed *entry // by the last flight that this call waited for
+	for mayJoin := true; ; {
+		n := c.find(r, key, g)
+		n.old = cmp.Or(handed, n.old)
+		if version, ok := n.old.answers(r, key, g); ok {
 			c.steps.WithLabelValues("reused").Add(float64(g.Len))
-			return Value{old.table.Pick(g), version}, g.Len, nil
-		}
-		f, mine := c.joinCall(s, g, waits < maxWaits)
-		if mine {
-			defer c.endCall(s, f)
-			value, reused, err := c.refresh(ctx, r, key, g, old, compute)
-			kind := failure.KindOf(err)
-			f.abandoned = kind == failure.Busy || kind == failure.Shed || kind == failure.Timeout || kind == failure.Canceled
-			return value, reused, err
-		}
-		// A call passes on its result only through the entry. So if it fails, or its
-		// client leaves, the next in line takes over.
-		select {
-		case <-f.done:
-			// Under overload, many that each did their own would do nothing else.
-			if !f.abandoned {
-				waits++
+			if n.popular && g.Aligned() && !r.Refreshing && version.since.Before(r.Arrived) {
+				c.refreshAhead(ctx, n, compute)
 			}
-		case <-ctx.Done():
-			return Value{}, 0, ctx.Err()
+			return Value{n.old.table.Pick(g), version}, g.Len, nil
 		}
+		f, leads := c.board(ctx, n, compute, mayJoin)
+		if f == nil {
+			handed = nil
+			continue
+		}
+		if err := c.await(ctx, f); err != nil {
+			return Value{}, 0, err
+		}
+		if leads || f.failsToo(n) {
+			return f.value, g.Len - f.missing, f.err
+		}
+		// The flight began before this reader came, so it may lack a write that this one must see.
+		handed, mayJoin = f.entry, f.entry != nil
 	}
 }
 
-func (c *Cache) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Grid, old *entry, compute Compute) (Value, int, error) {
-	n, err := old.refresh(ctx, r, key, g, compute)
-	if err != nil {
-		return Value{}, 0, err
-	}
-	c.steps.WithLabelValues("reused").Add(float64(g.Len - n.computed))
-	c.steps.WithLabelValues("computed").Add(float64(n.computed))
-	if n.asOf == feed.OtherEvaluator {
-		return Value{steps.Join(g, n.parts...).Pick(g), n.Version}, g.Len - n.computed, nil
-	}
-	fresh := c.update(entryKeyOf(key.Text, g), func(t *entry) *entry { return t.with(n, r, key) })
-	return Value{fresh.table.Pick(g), n.Version}, g.Len - n.computed, nil
-}
-
-// find returns the key's entry if it has any step of g, or else an entry of
+// find returns what a reader needs of the cache. Its entry is the key's if that has any step of g, or else one of
 // the same expression at a finer step.
-func (c *Cache) find(s entryKey, g steps.Grid) *entry {
+func (c *Cache) find(r Reader, key plan.Key, g steps.Grid) need {
+	n := need{reader: r, key: key, grid: g}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t := c.entries[s]
-	for _, step := range c.stepsOf[s.text] {
+	n.seen = c.entries[n.entryKey()]
+	t := n.seen
+	for _, step := range c.stepsOf[key.Text] {
 		if !t.overlaps(g) {
-			t = c.entries[entryKey{s.text, step, true}]
+			t = c.entries[entryKey{key.Text, step, true}]
 		}
 	}
-	if !t.overlaps(g) {
-		return nil
+	if t.overlaps(g) {
+		n.old, n.popular = t, time.Since(t.used) < refreshAhead
+		t.used, t.uses = time.Now(), t.uses+1
 	}
-	t.used, t.uses = time.Now(), t.uses+1
-	return t
-}
-
-// joinCall returns a call that will compute most of g, if the caller may wait
-// for one. Otherwise the call is the caller's own, and it must end it.
-func (c *Cache) joinCall(s entryKey, g steps.Grid, mayWait bool) (f *call, mine bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	other := c.calls[s]
-	if other != nil && mayWait && 2*other.grid.Within(g).Len > g.Len {
-		return other, false
-	}
-	f = &call{grid: g, done: make(chan struct{})}
-	if other == nil {
-		c.calls[s] = f
-	}
-	return f, true
-}
-
-func (c *Cache) endCall(s entryKey, f *call) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.calls[s] == f {
-		delete(c.calls, s)
-	}
-	close(f.done)
+	return n
 }

@@ -38,7 +38,7 @@ type world struct {
 
 var count = plan.Key{Text: "count", Back: 25, Ahead: 5}
 
-func newWorld() *world { return &world{Cache: New(1<<30, nil), seal: math.MinInt64} }
+func newWorld() *world { return &world{Cache: New(1<<30, time.Hour, nil), seal: math.MinInt64} }
 
 func (w *world) write(t int64, backfill bool) {
 	w.changes = slices.Insert(slices.Clone(w.changes), 0, feed.Change{MinT: t, MaxT: t, Stamp: w.stamp, Backfill: backfill})
@@ -168,7 +168,7 @@ func TestGapsThatAreFilledSideBySideAreBothKept(t *testing.T) {
 func TestNoStepIsStaleForLongerThanAllowed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		for seed := range uint64(100) {
-			random, w, other := rand.New(rand.NewPCG(seed, 1)), newWorld(), New(1<<30, nil)
+			random, w, other := rand.New(rand.NewPCG(seed, 1)), newWorld(), New(1<<30, time.Hour, nil)
 			w.latency = 50 * time.Millisecond
 			var written []time.Time // beside w.changes
 			for range 100 {
@@ -242,7 +242,7 @@ func TestWorkInFlightRunsOnceAndOutlivesAFailure(t *testing.T) {
 func TestOneOffQueriesDoNotPushOutAnExpensiveOne(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, g := newWorld(), steps.Range(0, 1000, 10)
-		w.Cache, w.latency = New(64<<10, nil), time.Second
+		w.Cache, w.latency = New(64<<10, time.Hour, nil), time.Second
 		w.ask(t, g)
 		w.latency = time.Millisecond
 		for i := range 1000 {

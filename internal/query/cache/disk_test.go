@@ -20,7 +20,7 @@ import (
 
 // restart gives the world a new cache, which has only what it finds in dir.
 func (w *world) restart(dir, origin string) *folder {
-	w.Cache = New(w.limit, nil)
+	w.Cache = New(w.limit, time.Hour, nil)
 	f := &folder{w.Cache, dir, origin, map[entryKey]file{}}
 	f.load()
 	return f

@@ -65,94 +65,94 @@ func (t *entry) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
 	return whole, lacks == 0
 }
 
-// refreshed is an extent that is up to date, in parts that are not joined yet.
+// gaps returns the steps to compute for n.
+func (n need) gaps() (gaps []steps.Grid) {
+	missing := slices.Repeat([]bool{true}, n.grid.Len)
+	for _, s := range n.old.servable(n.reader, n.key, n.grid) {
+		clear(missing[n.grid.Index(s.grid.Start):][:s.grid.Len])
+	}
+	for _, gap := range gapsIn(missing) {
+		gaps = append(gaps, n.grid.Slice(gap[0], gap[1]))
+	}
+	return gaps
+}
+
+// refreshed is all the steps of a need, in parts that are not joined yet.
 type refreshed struct {
-	extent
+	Version  // of the oldest
+	extents  []extent
 	parts    []*steps.Table
 	computed int // steps
 	cost     time.Duration
 }
 
-// refresh brings g up to date. It keeps the untouched steps of t, which may be nil.
-func (t *entry) refresh(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (refreshed, error) {
-	started := time.Now()
-	read := NewDependencies()
-	missing := slices.Repeat([]bool{true}, g.Len)
-	for s := range t.within(g) {
-		for part, clean := range s.splitByChanges(r, key) {
-			if clean {
-				clear(missing[g.Index(part.grid.Start):][:part.grid.Len])
-				part.staleness = 0 // the new steps set it
-				read.Add(part.Version)
-			}
-		}
-	}
-
-	gaps := gapsIn(missing)
-	n := refreshed{parts: make([]*steps.Table, len(gaps))}
+// refresh computes the gaps, and takes the other steps from the old entry. Each gap is an extent
+// of its own, so new steps are not as stale as those beside them.
+func (n need) refresh(ctx context.Context, gaps []steps.Grid, compute Compute) (refreshed, error) {
+	started, values := time.Now(), make([]Value, len(gaps))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, gap := range gaps {
-		n.computed += gap[1] - gap[0]
-		group.Go(func() error {
-			value, err := compute(groupCtx, g.Slice(gap[0], gap[1]))
-			n.parts[i] = value.Table
-			read.Add(value.Version)
+		group.Go(func() (err error) {
+			values[i], err = compute(groupCtx, gap)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return refreshed{}, err
 	}
-	kept := 0
-	for _, gap := range append(gaps, [2]int{g.Len, g.Len}) {
-		if kept < gap[0] {
-			n.parts = append(n.parts, t.table.Pick(g.Slice(kept, gap[0])))
+	fresh := refreshed{Version: constant(time.Now()), cost: time.Since(started)}
+	add := func(s extent, table *steps.Table) {
+		fresh.Version, fresh.extents, fresh.parts = fresh.and(s.Version), append(fresh.extents, s), append(fresh.parts, table)
+	}
+	keep := func(from, to int) {
+		for _, s := range n.old.servable(n.reader, n.key, n.grid.Slice(from, to)) {
+			add(s, n.old.table.Pick(s.grid))
+			fresh.cost = max(fresh.cost, n.old.cost)
 		}
-		kept = gap[1]
 	}
-	if n.extent, n.cost = (extent{g, read.Version()}), time.Since(started); t != nil {
-		n.cost = max(n.cost, t.cost)
+	next := 0
+	for i, gap := range gaps {
+		keep(next, n.grid.Index(gap.Start))
+		add(extent{gap, values[i].Version}, values[i].Table)
+		next, fresh.computed = n.grid.Index(gap.Start)+gap.Len, fresh.computed+gap.Len
 	}
-	return n, nil
+	keep(next, n.grid.Len)
+	return fresh, nil
 }
 
-// with returns an entry that has the refreshed steps, and what t, which may be nil, has on either side of it.
-func (t *entry) with(n refreshed, r Reader, key plan.Key) *entry {
+// with returns an entry that has the refreshed steps, and what t, which may be nil, has on either side of them.
+func (t *entry) with(n need, fresh refreshed) *entry {
 	g := n.grid
-	if !t.overlaps(g) || g.Step == 0 {
-		return &entry{table: steps.Join(g, n.parts...), extents: []extent{n.extent}, cost: n.cost, unsaved: n.computed}
+	var before, after []extent
+	if t != nil && g.Step > 0 && (g.Start-t.table.Grid.Start)%g.Step == 0 {
+		// A short query leaves a long entry whole, but sliding does not grow it.
+		have := t.table.Grid
+		margin := max(have.Len-g.Len, spareSteps)
+		ahead := min(max(g.Index(have.End())+1-g.Len, 0), margin)
+		behind := min(max(-g.Index(have.Start), 0), margin-ahead)
+		before, after = t.servable(n.reader, n.key, g.Slice(-behind, 0)), t.servable(n.reader, n.key, g.Slice(g.Len, g.Len+ahead))
 	}
-	// A short query leaves a long entry whole, but sliding does not grow it.
-	have := t.table.Grid
-	margin := max(have.Len-g.Len, spareSteps)
-	ahead := min(max(g.Index(have.End())+1-g.Len, 0), margin)
-	behind := min(max(-g.Index(have.Start), 0), margin-ahead)
-
-	before, after := t.servable(r, key, g.Slice(-behind, 0)), t.servable(r, key, g.Slice(g.Len, g.Len+ahead))
-	parts := slices.Clone(n.parts)
+	next := &entry{extents: slices.Concat(before, fresh.extents, after), cost: fresh.cost, unsaved: fresh.computed}
+	parts := slices.Clone(fresh.parts)
 	for _, s := range slices.Concat(before, after) {
-		parts = append(parts, t.table.Pick(s.grid))
+		parts, next.cost = append(parts, t.table.Pick(s.grid)), max(next.cost, t.cost)
 	}
-	return &entry{
-		table:   steps.Join(g.Slice(-behind, g.Len+ahead), parts...),
-		extents: slices.Concat(before, []extent{n.extent}, after),
-		cost:    max(n.cost, t.cost),
-		unsaved: n.computed,
-	}
+	next.table = steps.Join(steps.Range(next.extents[0].grid.Start, next.extents[len(next.extents)-1].grid.End(), g.Step), parts...)
+	return next
 }
 
-// servable returns the extents of g that may still be served, with clean neighbours joined.
+// servable returns the extents of g that the reader may have, with clean neighbours joined.
 func (t *entry) servable(r Reader, key plan.Key, g steps.Grid) (kept []extent) {
 	var open *extent // the last, if it is clean
 	for s := range t.within(g) {
-		for part, clean := range s.splitByChanges(r, key) {
+		for part, state := range s.split(r, key) {
 			switch {
-			case clean && open != nil && open.grid.At(open.grid.Len) == part.grid.Start:
+			case state == clean && open != nil && open.grid.At(open.grid.Len) == part.grid.Start:
 				open.grid.Len, open.Version = open.grid.Len+part.grid.Len, open.and(part.Version)
-			case clean:
+			case state == clean:
 				kept = append(kept, part)
 				open = &kept[len(kept)-1]
-			case part.withinStaleness(r):
+			case state == stale:
 				kept, open = append(kept, part), nil
 			}
 		}
@@ -161,8 +161,8 @@ func (t *entry) servable(r Reader, key plan.Key, g steps.Grid) (kept []extent) {
 }
 
 // spans yields in order each longest span of equal flags, from up to but not including to, and its flag.
-func spans(flags []bool) iter.Seq2[[2]int, bool] {
-	return func(yield func([2]int, bool) bool) {
+func spans[T comparable](flags []T) iter.Seq2[[2]int, T] {
+	return func(yield func([2]int, T) bool) {
 		for from, to := 0, 1; from < len(flags); to++ {
 			if to == len(flags) || flags[to] != flags[from] {
 				if !yield([2]int{from, to}, flags[from]) {

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -31,41 +30,48 @@ func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 	}
 }
 
+// A freshness is what the changes in a reader's view make of a step.
+type freshness uint8
+
+const (
+	clean   freshness = iota // none touches it
+	stale                    // it may lack some writes, but none that the reader must see yet
+	expired                  // it must be computed again
+)
+
 // serves reports whether the reader may have the extent as it is, and with what version.
 func (s extent) serves(r Reader, key plan.Key) (Version, bool) {
-	b := s.confirmed(r)
+	v := s.confirmed(r)
 	for c := range s.touched(r, key) {
-		// A backfill shows at once, and so does all that any node's seal claims.
-		if !s.withinStaleness(r) || c.Backfill || c.MinT <= r.View.SealBound {
+		if s.without(c, r) == expired {
 			return Version{}, false
 		}
-		b = s.Version
+		v = s.Version
 	}
-	return b, true
-}
-
-func (b Version) withinStaleness(r Reader) bool {
-	return r.Arrived.Sub(b.since) < b.staleness && b.asOf >= r.Demand.SafeTime
+	return v, true
 }
 
 // confirmed is the version of steps that no change in the reader's view touches.
-func (b Version) confirmed(r Reader) Version {
-	return Version{asOf: max(b.asOf, r.View.Heard), since: r.Arrived, staleness: b.staleness}
+func (v Version) confirmed(r Reader) Version {
+	return Version{asOf: max(v.asOf, r.View.Heard), since: r.Arrived, staleness: v.staleness}
 }
 
-// splitByChanges yields all of the extent in order, and for each part whether it is clean of changes.
-func (s extent) splitByChanges(r Reader, key plan.Key) iter.Seq2[extent, bool] {
-	return func(yield func(extent, bool) bool) {
-		untouched := slices.Repeat([]bool{true}, s.grid.Len)
-		for _, span := range s.touched(r, key) {
-			clear(untouched[span[0]:span[1]])
+// split yields all of the extent in order, in parts of one freshness.
+func (s extent) split(r Reader, key plan.Key) iter.Seq2[extent, freshness] {
+	return func(yield func(extent, freshness) bool) {
+		states := make([]freshness, s.grid.Len)
+		for c, span := range s.touched(r, key) {
+			state := s.without(c, r)
+			for i := span[0]; i < span[1]; i++ {
+				states[i] = max(states[i], state)
+			}
 		}
-		for run, clean := range spans(untouched) {
+		for run, state := range spans(states) {
 			part := extent{s.grid.Slice(run[0], run[1]), s.Version}
-			if clean {
+			if state == clean {
 				part.Version = s.confirmed(r)
 			}
-			if !yield(part, clean) {
+			if !yield(part, state) {
 				return
 			}
 		}

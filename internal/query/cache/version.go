@@ -10,13 +10,17 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
-// While a late sender writes, the steps that it touches are never up to date. They
-// are then served for stalenessFactor times what it takes to read them again, and at
-// most for maxStaleness. With the feed's delay, that is inside the 5 s in which any
-// sample must show.
+// While a sender writes, the steps that it touches are never up to date, so they are served stale for a while.
 const (
+	// A timely sample must show within 5 s, the feed's delay included. Steps that lack one are served for
+	// stalenessFactor times what it takes to read them again, and at most for maxStaleness.
 	stalenessFactor = 200
 	maxStaleness    = 3500 * time.Millisecond
+	// A sample that is over a minute old when it is written has 25 s, and any sample has 30 s when the stores
+	// have no room to spare. lateAge leaves a little for clocks that disagree.
+	lateAge, lateStaleness = 65 * time.Second, 20 * time.Second
+	// refreshAhead is how long before the end of lateStaleness a popular step is computed again.
+	refreshAhead = 4 * time.Second
 )
 
 // A Version says which writes have gone into a value. Every read of the stores returns
@@ -29,7 +33,7 @@ type Version struct {
 	asOf int64
 	// since is when the value was last known to be right, by this node's clock.
 	since time.Time
-	// staleness is how long after that it is served in spite of new writes.
+	// staleness is how long after that it is served in spite of timely writes.
 	staleness time.Duration
 }
 
@@ -37,6 +41,25 @@ type Version struct {
 // ended, from replicas with this safe time.
 func VersionOfRead(safeTime int64, started time.Time) Version {
 	return Version{asOf: safeTime, since: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness)}
+}
+
+// without returns how fresh a value is that may lack the writes of a change.
+func (v Version) without(c feed.Change, r Reader) freshness {
+	age, allowed := r.Arrived.Sub(v.since), lateStaleness
+	if r.Refreshing {
+		allowed -= refreshAhead
+	}
+	// All that the value lacks was written at asOf or later.
+	late := v.asOf > math.MinInt64+lateAge.Milliseconds() && c.MaxT < v.asOf-lateAge.Milliseconds()
+	switch {
+	case c.Backfill || c.MinT <= r.View.SealBound: // these show at once
+		return expired
+	case age < v.staleness && v.asOf >= r.Demand.SafeTime:
+		return stale
+	case (late || r.Pressed) && age < allowed && v.asOf > r.View.Present-allowed.Milliseconds():
+		return stale
+	}
+	return expired
 }
 
 // Encode is for another query node, on which commit timestamps mean the same.

@@ -3,35 +3,87 @@
 // A Read fixes what a replica must have to answer the request, and every fragment
 // is held to that, so the seal that the client is told of holds for all of the answer.
 //
-// This is the last step on a query node: package scatter then chooses the replicas.
-// Fragments do not queue here for the stores, which order their own work. Only a stage that is known
-// to be large waits, for this node's memory (memory.go).
+// This is the last step on a query node. A fragment waits here until package admit lets it go, and
+// package scatter then chooses the replicas.
 package dispatch
 
 import (
-	"github.com/fanoutdb/fanout/internal/base/budget"
+	"context"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/admit"
 )
 
 // Config is what New needs.
 type Config struct {
 	Scatterer *scatter.Scatterer
+	Queue     *admit.Queue
 	View      func() *feed.View // the newest
-	Pool      *budget.Pool
 }
 
 // A Dispatcher is what all of a query node's reads share.
 type Dispatcher struct {
-	config      Config
-	memoryQueue *memoryQueue // nil if memory has no limit
+	config Config
+	// sizes has the shapes of fragment that have been heavy. Otherwise each read in a surge of heavy
+	// ones would have all stores select its series, only to be refused.
+	sizes *lru.Cache[uint64, scatter.Class]
 }
+
+const sizesKept = 10_000
 
 // New returns a Dispatcher.
 func New(config Config) *Dispatcher {
-	d := &Dispatcher{config: config}
-	if config.Pool != nil {
-		d.memoryQueue = newMemoryQueue(config.Pool.Size() / 2)
+	return &Dispatcher{config, lru.New[uint64, scatter.Class](sizesKept)}
+}
+
+// classOf returns the class of a fragment that is not heavy.
+func (r *Read) classOf(f *plan.Fragment) scatter.Class {
+	switch {
+	case r.Request.Rule, f.Root != nil && f.Grid.Step == 0:
+		return scatter.Rule
+	case f.Output >= plan.SendSeries, 2*f.Grid.Len <= r.Steps: // the cache has the other steps
+		return scatter.Refresh
 	}
-	return d
+	return scatter.Light
+}
+
+// run sends a job once it is admitted, and returns when that was. Only stores can price a fragment. So it goes
+// in the class that its shape last needed, and waits again in a heavier one if a store says so.
+func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ scatter.Result, sent time.Time, _ error) {
+	shape, rows := f.Shape(), f.Rows()
+	size, wasHeavy := r.sizes.Get(shape)
+	for {
+		class := r.classOf(f)
+		if !class.Takes(size) {
+			class = size
+		}
+		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, class, rows)
+		if err != nil {
+			return scatter.Result{}, time.Time{}, err
+		}
+		job.Ticket, sent = ticket, time.Now()
+		// The newest view has the best routes. What a replica must have stays as it was.
+		result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
+		done(result.Delay)
+		if err != nil {
+			return result, sent, err
+		}
+		size = result.Size
+		if wasHeavy || size >= scatter.Heavy {
+			r.sizes.Put(shape, size, 1)
+		}
+		if ticket.Class.Takes(size) {
+			r.Request.Begun.Store(true)
+			return result, sent, nil
+		}
+	}
+}
+
+// AwaitMemory waits until a large stage, or one of its tasks, can expect to find so many bytes. The caller must call leave.
+func (r *Read) AwaitMemory(ctx context.Context, bytes int64) (leave func(), err error) {
+	return r.config.Queue.AwaitMemory(ctx, r.Request, bytes)
 }

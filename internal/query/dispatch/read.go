@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 )
 
@@ -26,7 +27,8 @@ type Read struct {
 	Demand      feed.Demand
 	ReadIndexes scatter.ReadIndexes // of a strong read
 	Cached      bool                // whether it may use and fill caches
-	Sender      scatter.Sender
+	Request     *admit.Request
+	Steps       int           // of the whole query
 	Linger      time.Duration // see scatter.Job
 	Account     *budget.Account
 
@@ -57,7 +59,7 @@ func (r *Read) Shards() int { return len(r.View.Shards) }
 func (r *Read) GetReadIndexes(ctx context.Context) error {
 	var e wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
-	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, GetReadIndexes: true, Sender: r.Sender}, r.View, r.Account)
+	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, GetReadIndexes: true}, r.View, r.Account)
 	if r.ReadIndexes = result.ReadIndexes; result.Partial != nil {
 		result.Partial.Release()
 	}
@@ -81,12 +83,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{
-		Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes,
-		Sender: r.Sender, Linger: r.Linger, Instant: f.Root != nil && f.Grid.Step == 0, SizeOnly: f.SizeOnly,
-	}
-	// The newest view has the best routes. What a replica must have stays as it was.
-	result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
+	result, sent, err := r.run(ctx, f, scatter.Job{Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, Linger: r.Linger, SizeOnly: f.SizeOnly})
 	switch {
 	case err != nil, result.Count != nil:
 	case f.SizeOnly:
@@ -106,5 +103,5 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU
 	}
 	r.Record(stage)
-	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, started)}, nil
+	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent)}, nil
 }

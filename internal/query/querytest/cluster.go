@@ -70,7 +70,7 @@ type Cluster struct {
 func New(t testing.TB, shards int, seed uint64) *Cluster {
 	c := &Cluster{
 		Options: plan.Options{Features: plan.AllFeatures}, Rand: rand.New(rand.NewPCG(seed, 0)),
-		t: t, dir: t.TempDir(), cache: cache.New(1<<34, nil),
+		t: t, dir: t.TempDir(), cache: cache.New(1<<34, time.Hour, nil),
 	}
 	selections := scan.NewSelections(1 << 30)
 	for id := range shards {
@@ -168,11 +168,12 @@ func (c *Cluster) Ask(q suite.Query) (suite.Answer, error) {
 	if !c.Uncached {
 		from.Cache, from.Reader = c.cache, cache.Reader{
 			Arrived: time.UnixMilli(q.End),
-			View:    &feed.View{Heard: c.stamp, Changes: c.changes, Seal: math.MinInt64},
+			View:    &feed.View{Heard: c.stamp, Changes: c.changes, Seal: math.MinInt64, Present: math.MaxInt64 / 2},
 			Demand:  feed.Demand{SafeTime: c.stamp}, // so that no stale step is served
 		}
 	}
-	result, err := root.Query(context.Background(), p, from, pool.Open())
+	from.Reader.Account = pool.Open()
+	result, err := root.Query(context.Background(), p, from, from.Reader.Account)
 	if pool.Used() < 0 {
 		return suite.Answer{}, errors.New("test: the root released more than it reserved")
 	}
@@ -252,7 +253,7 @@ type stores struct {
 
 func (s *stores) Shards() int { return len(s.Cluster.Shards) }
 
-func (s *stores) AwaitMemory(context.Context, int64, bool) (leave func(), err error) {
+func (s *stores) AwaitMemory(context.Context, int64) (leave func(), err error) {
 	return func() {}, nil
 }
 
@@ -343,7 +344,7 @@ func (s *stores) serve(ctx context.Context, request []byte, shards []scan.Shard,
 
 // inMorsels runs a scan as the queue would if it joined a pass: from any unit on, and round to that unit.
 func inMorsels(r *rand.Rand) scan.Scheduler {
-	return func(_ time.Duration, prepare func() (scan.Work, error)) error {
+	return func(prepare func() (scan.Work, error)) error {
 		work, err := prepare()
 		for from, left := r.IntN(max(work.Units, 1)), work.Units; left > 0; {
 			units := 1 + r.IntN(min(left, work.Units-from))

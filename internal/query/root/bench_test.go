@@ -75,7 +75,7 @@ func BenchmarkRoot(b *testing.B) {
 					p.Root.Key = nil // or the whole answer would be cached
 					return p
 				}
-				from := root.Sources{Cache: cache.New(1<<30, nil), Reader: cache.Reader{View: &feed.View{}}}
+				from := root.Sources{Cache: cache.New(1<<30, time.Hour, nil), Reader: cache.Reader{View: &feed.View{}}}
 				prime(b, from, newPlan().Root, g, tables)
 				b.ReportAllocs()
 				for b.Loop() {

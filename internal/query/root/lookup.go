@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -33,10 +34,11 @@ func Text(row steps.Row) string { return row.Labels.Get(textLabel) }
 
 // LookUp returns the series that l selects, their labels' names or their values of l.Name, as output says.
 func LookUp(ctx context.Context, output plan.Output, l plan.Lookup, from Sources, account *budget.Account) (found Found, err error) {
-	searched := false
+	var searched atomic.Bool // perhaps by a computation that outlives this call
 	over := func(ctx context.Context, mint, maxt int64) (cache.Value, error) {
 		l := l
-		l.MinT, l.MaxT, searched = mint, maxt, true
+		l.MinT, l.MaxT = mint, maxt
+		searched.Store(true)
 		return search(ctx, plan.NewLookup(output, l), from.Stores, account)
 	}
 	var value cache.Value
@@ -46,7 +48,7 @@ func LookUp(ctx context.Context, output plan.Output, l plan.Lookup, from Sources
 		text := fmt.Sprintf("%d %d %q %q", output, l.Limit, l.Name, l.Matchers)
 		value.Table, err = from.Cache.LookUp(ctx, from.Reader, text, l.MinT, l.MaxT, over)
 	}
-	if err == nil && !searched { // the cache may let go of it before the response is written
+	if err == nil && !searched.Load() { // the cache may let go of it before the response is written
 		err = account.Reserve(value.Size())
 	}
 	if err != nil {

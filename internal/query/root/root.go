@@ -79,7 +79,7 @@ func (r *root) cached(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.T
 			}
 		}
 		missing := *r
-		missing.read = cache.NewDependencies()
+		missing.read, missing.from.Reader.Refreshing = cache.NewDependencies(), true
 		t, err := missing.compute(ctx, n, g)
 		return cache.Value{Table: t.Renumber(-n.First), Version: missing.read.Version()}, err
 	})

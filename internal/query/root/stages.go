@@ -16,7 +16,7 @@ import (
 type Stores interface {
 	Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result, error)
 	Shards() int
-	AwaitMemory(ctx context.Context, bytes int64, begun bool) (leave func(), err error)
+	AwaitMemory(ctx context.Context, bytes int64) (leave func(), err error)
 }
 
 // A stage of up to so many tasks' bytes is not cut.
@@ -97,7 +97,7 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 		return dispatch.Result{}, err
 	}
 	if !hasRoom {
-		leave, err := s.AwaitMemory(ctx, max(size.memory+size.Transfer/2, s.limits.TaskBytes), false)
+		leave, err := s.AwaitMemory(ctx, max(size.memory+size.Transfer/2, s.limits.TaskBytes))
 		if err != nil {
 			return dispatch.Result{}, err
 		}

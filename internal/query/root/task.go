@@ -31,7 +31,7 @@ func Help(ctx context.Context, p *plan.Plan, task shuffle.Task, stores Stores, a
 	}
 	wait, cancel := context.WithTimeout(ctx, helperPatience)
 	defer cancel()
-	leave, err := stores.AwaitMemory(wait, task.Memory, true)
+	leave, err := stores.AwaitMemory(wait, task.Memory)
 	if err != nil {
 		return dispatch.Result{}, err
 	}
@@ -48,8 +48,8 @@ func (r *root) spread(ctx context.Context, n *plan.Node, count int, nth func(i i
 	defer shared.release(r)
 	stage := shuffle.Stage{
 		Count: count, Task: nth,
-		Local: func(ctx context.Context, task shuffle.Task, first bool) (dispatch.Result, error) {
-			out, err := r.runHere(ctx, n, task, first, shared)
+		Local: func(ctx context.Context, task shuffle.Task) (dispatch.Result, error) {
+			out, err := r.runHere(ctx, n, task, shared)
 			return dispatch.Result{Partial: out, Version: r.read.Version()}, err
 		},
 		Collect: func(task shuffle.Task, result dispatch.Result) error {
@@ -70,9 +70,9 @@ func (r *root) spread(ctx context.Context, n *plan.Node, count int, nth func(i i
 	return stage.Run(ctx)
 }
 
-func (r *root) runHere(ctx context.Context, n *plan.Node, task shuffle.Task, first bool, shared *shared) (*partial.Partial, error) {
+func (r *root) runHere(ctx context.Context, n *plan.Node, task shuffle.Task, shared *shared) (*partial.Partial, error) {
 	if !r.hasRoom {
-		leave, err := r.stores.AwaitMemory(ctx, task.Memory, !first)
+		leave, err := r.stores.AwaitMemory(ctx, task.Memory)
 		if err != nil {
 			return nil, err
 		}

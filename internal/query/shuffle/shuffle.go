@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -65,7 +64,7 @@ type Stage struct {
 	Count int
 	Task  func(i int) Task
 	// Local runs a task on this node.
-	Local func(ctx context.Context, task Task, first bool) (dispatch.Result, error)
+	Local func(ctx context.Context, task Task) (dispatch.Result, error)
 	// Helpers is called once the first task has ended. If it is nil, the tasks run one at a time.
 	Helpers func() []Helper
 	// Collect takes each task's result and owns it. Calls do not overlap.
@@ -102,18 +101,15 @@ func (s *Stage) Run(ctx context.Context) error {
 }
 
 // run runs task i, on this node if the helper is nil or fails. Whatever went wrong
-// on another node, only this one may decide what the client is told, unless a store shed the task.
+// on another node, only this one may decide what the client is told.
 func (s *Stage) run(ctx context.Context, i int, helper Helper) (helped bool, err error) {
 	var result dispatch.Result
 	task := s.Task(i)
 	if helper != nil {
 		result, err = helper(ctx, task)
 	}
-	if failure.KindOf(err) == failure.Shed {
-		return false, err
-	}
 	if helped = helper != nil && err == nil; !helped {
-		if result, err = s.Local(ctx, task, i == 0); err != nil {
+		if result, err = s.Local(ctx, task); err != nil {
 			return false, err
 		}
 	}

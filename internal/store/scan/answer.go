@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
@@ -14,17 +13,17 @@ import (
 // Work is a prepared scan, as a store's queue sees it.
 type Work = sched.Work[*Scan]
 
-// A Scheduler calls prepare, which should take about setup, and then has Morsel run each unit of
+// A Scheduler calls prepare, and then has Morsel run each unit of
 // that work once. It is a store's queue, but for tests.
-type Scheduler func(setup time.Duration, prepare func() (Work, error)) error
+type Scheduler func(prepare func() (Work, error)) error
 
 // Answer runs f on some of a store's shards. If f is over its cap, it answers with f's size instead.
 func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account, schedule Scheduler) (answer cardinality.Answer, err error) {
-	s := open(ctx, f, shards, account)
+	s := newScan(ctx, f, shards, account)
 	defer s.close()
 	if !f.SizeOnly {
 		// Series and CPU are known to be over the cap before anything runs, and bytes soon after.
-		if err = schedule(s.setupTime(), s.prepare); err == nil {
+		if err = schedule(s.prepare); err == nil {
 			answer.Partial, err = s.finish()
 		}
 		if answer.Price = s.price; !errors.Is(err, budget.ErrOverQuota) {
@@ -32,7 +31,8 @@ func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budg
 		}
 		s.release()
 	}
-	err = schedule(s.countTime(), func() (_ Work, err error) {
+	err = schedule(func() (_ Work, err error) {
+		s.openViews()
 		answer, err = s.count()
 		return Work{}, err
 	})
@@ -40,7 +40,7 @@ func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budg
 }
 
 // Inline is the Scheduler that runs a scan at once, on the calling goroutine.
-func Inline(_ time.Duration, prepare func() (Work, error)) error {
+func Inline(prepare func() (Work, error)) error {
 	work, err := prepare()
 	if err == nil && work.Units > 0 {
 		Morsel(0, work.Units, work.Scan)

@@ -24,7 +24,7 @@ func (s *Scan) AddJobs(n int) error {
 
 // Prepare begins a scan whose morsels the caller runs.
 func Prepare(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) (Work, error) {
-	return open(ctx, f, shards, account).prepare()
+	return newScan(ctx, f, shards, account).prepare()
 }
 
 func (s *Scan) Result() (*partial.Partial, error) {

@@ -14,44 +14,11 @@ import (
 
 // What it takes for each series that the index may match. Package operator prices the rest.
 const (
-	reuseSeries  = 10 * time.Nanosecond  // to take it from a kept selection
-	selectSeries = 100 * time.Nanosecond // to select it
-	listSeries   = 300 * time.Nanosecond // to select it and read its labels
+	reuseSeries = 10 * time.Nanosecond  // to take it from a kept selection
+	listSeries  = 300 * time.Nanosecond // to select it and read its labels
 	// copySample is what a look-up of raw samples takes for each.
 	copySample = 20 * time.Nanosecond
 )
-
-// unreservedBytes is a selection that weighs no more than the scan that holds it.
-const unreservedBytes = 2 << 10
-
-// setupTime prices prepare, by the kept selections and a few binary searches. It leaves in each
-// part those that are up to date, and so small that they need no reservation while the scan waits.
-func (s *Scan) setupTime() (all time.Duration) {
-	room := make([]*selection, len(s.shards)*len(s.readings))
-	for i, shard := range s.shards {
-		p := &s.parts[i]
-		p.selections, room = room[:len(s.readings)], room[len(s.readings):]
-		for j, r := range s.readings {
-			kept, most := shard.Selections.peek(p.view, r.selector)
-			if all += time.Duration(most) * selectSeries; kept == nil {
-				continue
-			}
-			if all += time.Duration(len(kept.ids)) * reuseSeries; kept.size <= unreservedBytes && kept.covers(p.view) {
-				p.selections[j] = kept
-			}
-		}
-	}
-	return all
-}
-
-// countTime prices count.
-func (s *Scan) countTime() time.Duration {
-	selectors := s.fragment.Lookup.Matchers
-	for _, r := range s.readings {
-		selectors = append(selectors, r.matchers)
-	}
-	return time.Duration(s.mostMatches(selectors)) * listSeries
-}
 
 func (s *Scan) mostMatches(selectors [][]*labels.Matcher) (most int) {
 	for _, p := range s.parts {

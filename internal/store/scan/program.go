@@ -50,9 +50,8 @@ type leaf struct {
 // A part is a scan's series in one shard.
 type part struct {
 	view        *samples.View
-	first, size int          // of its units, in the scan's numbering
-	selections  []*selection // for each reading; nil until it is found
-	paired      bool         // a unit may have several series
+	first, size int  // of its units, in the scan's numbering
+	paired      bool // a unit may have several series
 	// all has, for each reading, the series that are alive in its window. Units count from the part's first.
 	all operator.Batch
 }
@@ -127,16 +126,10 @@ func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
 
 // selectPart finds a shard's series, and numbers their units.
 func (s *Scan) selectPart(p *part, shard Shard) (err error) {
-	selections, mixed, series := p.selections, false, 0
-	p.selections = nil
-	if selections == nil {
-		selections = make([]*selection, len(s.readings))
-	}
+	selections, mixed, series := make([]*selection, len(s.readings)), false, 0
 	for i, r := range s.readings {
-		if selections[i] == nil {
-			if selections[i], err = shard.Selections.find(p.view, r, s.selected); err != nil {
-				return err
-			}
+		if selections[i], err = shard.Selections.find(p.view, r, s.selected); err != nil {
+			return err
 		}
 		mixed, p.size, series = mixed || selections[i].mixed, len(selections[i].ids), series+len(selections[i].ids)
 	}

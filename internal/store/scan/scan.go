@@ -73,22 +73,30 @@ type job interface {
 	Close()
 }
 
-// open starts a scan of some of a store's shards, as they are now. Once ctx ends, the scan
-// fails. The caller must close it.
-func open(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) *Scan {
-	s := &Scan{ctx: ctx, fragment: f, shards: shards, account: account, selected: account.Scope(), parts: make([]part, len(shards))}
-	for i, shard := range shards {
-		s.parts[i].view = shard.Samples.View()
-	}
+// newScan returns a scan of some of a store's shards. Once ctx ends, the scan fails. The caller must close it.
+func newScan(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) *Scan {
+	s := &Scan{ctx: ctx, fragment: f, shards: shards, account: account, selected: account.Scope()}
 	if f.Root != nil {
 		s.findLeaves()
 	}
 	return s
 }
 
+// openViews fixes the samples that the scan reads. A view keeps flushed samples in memory, which may
+// hold up writes, so a scan has none until its turn has come.
+func (s *Scan) openViews() {
+	if s.parts == nil {
+		s.parts = make([]part, len(s.shards))
+		for i, shard := range s.shards {
+			s.parts[i].view = shard.Samples.View()
+		}
+	}
+}
+
 // prepare selects the scan's series, and prices it. It fails with budget.ErrOverQuota if that is over the fragment's cap.
 func (s *Scan) prepare() (_ Work, err error) {
 	defer upstream.Recover(&err)
+	s.openViews()
 	if s.fragment.Root == nil {
 		s.newJob, s.units = s.newLookup, len(s.shards)
 		s.priceLookup()
@@ -111,7 +119,7 @@ func (s *Scan) prepare() (_ Work, err error) {
 	}
 	s.jobs = append(s.jobs, first)
 	cost := time.Duration(budget.Bound(s.price.CPU*float64(time.Second))) - operator.FragmentTime // which no worker spends
-	return Work{Scan: s, Cost: max(cost, 0), Units: s.units, Bytes: s.account.Held(), Pass: s.passKey()}, nil
+	return Work{Scan: s, Cost: max(cost, 0), Units: s.units, Pass: s.passKey()}, nil
 }
 
 // Failed reports whether the scan needs no more morsels, because finish will not use them.

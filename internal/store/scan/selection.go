@@ -61,11 +61,6 @@ type selection struct {
 	next atomic.Uint32
 }
 
-// covers reports whether s lacks none of a view's series.
-func (s *selection) covers(v *samples.View) bool {
-	return samples.ID(s.next.Load()) >= v.Generation().Next
-}
-
 // visible returns how many of the series a view has.
 func (s *selection) visible(v *samples.View) int {
 	n, _ := slices.BinarySearch(s.ids, v.Generation().Next)
@@ -91,21 +86,6 @@ type Selections struct {
 // NewSelections returns one that holds up to limit bytes, and no more than selectionBytes.
 func NewSelections(limit int64) *Selections {
 	return &Selections{lru.New[selectionKey, any](min(limit, selectionBytes))}
-}
-
-// peek returns the selection that is kept, if any, and the most series that find would have to add to it.
-func (c *Selections) peek(v *samples.View, sel selector) (_ *selection, most int) {
-	found, _ := c.kept.Get(selectionKey{epoch: v.Generation().Epoch, selector: sel.key})
-	switch kept := found.(type) {
-	case mostlyEnded:
-		return nil, int(kept) / endedShare
-	case *selection:
-		if kept.covers(v) {
-			return kept, 0
-		}
-		return kept, v.MostMatches(sel.matchers, samples.ID(kept.next.Load()))
-	}
-	return nil, v.MostMatches(sel.matchers, 0)
 }
 
 // find returns a selection that has all of a view's series in a reading's window, and perhaps others.

@@ -3,8 +3,8 @@ package sched
 import "time"
 
 // A price can be far too low, as for a histogram of 100,000 buckets, and a slice cannot be
-// interrupted. A few such slices would hold every worker. So a worker whose cheap slice
-// overruns is replaced, and ends with that slice; Go's scheduler shares the cores meanwhile.
+// interrupted. A few such slices would hold every worker. So a worker whose slice
+// overruns, unless that is bulk, is replaced, and ends with that slice; Go's scheduler shares the cores meanwhile.
 const (
 	overrunTime  = 20 * sliceTime
 	mostOverruns = 64
@@ -23,11 +23,12 @@ func (q *Queue[S]) findWorker() {
 func (q *Queue[S]) replaceOverruns() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.watching = false; q.next() == nil {
+	q.watching = false
+	if q.isClosed() || q.next() == nil {
 		return
 	}
 	for i, w := range q.workers {
-		if !w.cheapSince.IsZero() && time.Since(w.cheapSince) >= overrunTime && q.overruns < mostOverruns {
+		if !w.urgentSince.IsZero() && time.Since(w.urgentSince) >= overrunTime && q.overruns < mostOverruns {
 			w.replaced = true
 			q.overruns++
 			q.workers[i] = q.startWorker()

@@ -3,75 +3,94 @@ package sched
 import (
 	"slices"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
 const (
-	// largestPass bounds the scans of one pass, whose partials must all be in memory, and
-	// better in the processor's cache.
-	largestPass = 16
 	// followerShare is about the part of its price that a scan adds to another's pass.
 	followerShare = 0.1
+	notReady      = -1
 )
 
-func (q *Queue[S]) joinPass(t *task[S]) {
+// A pass goes round the units that its tasks have in common. A task joins it wherever it
+// has got to, and leaves after one lap. Most passes have one task.
+type pass[S Scan] struct {
+	passKey
+	tasks []*task[S]
+	next  int // the unit to hand out
+
+	due   int64
+	place int // in its class's heap, or notReady
+}
+
+type passKey struct {
+	class scatter.Class
+	rows  any
+}
+
+// enter puts a task into a pass.
+func (q *Queue[S]) enter(t *task[S]) {
+	key := passKey{t.ticket.Class, t.Pass}
+	p := q.open[key]
+	if p == nil || len(p.tasks) == scatter.LargestPass {
+		p = &pass[S]{passKey: key, place: notReady}
+	}
 	if t.Pass != nil {
-		q.passes[t.Pass] = append(q.passes[t.Pass], t)
+		q.open[key] = p
 	}
+	p.tasks, t.pass, t.left = append(p.tasks, t), p, t.Units
+	q.reorder(p)
 }
 
-func (q *Queue[S]) leavePass(t *task[S]) {
-	if t.Pass == nil {
-		return
+func (q *Queue[S]) leave(t *task[S]) {
+	p := t.pass
+	p.tasks, t.pass = slices.DeleteFunc(p.tasks, func(other *task[S]) bool { return other == t }), nil
+	if len(p.tasks) == 0 && q.open[p.passKey] == p {
+		delete(q.open, p.passKey)
 	}
-	if q.passes[t.Pass] = slices.DeleteFunc(q.passes[t.Pass], func(other *task[S]) bool { return other == t }); len(q.passes[t.Pass]) == 0 {
-		delete(q.passes, t.Pass)
-	}
+	q.reorder(p)
 }
 
-// gatherPass appends the leader, which is the task whose turn it is, and its followers, which are the
-// tasks that can share its next units. A task that has not begun joins a pass wherever the pass has
-// got to, and wraps round to the first unit later.
-func (q *Queue[S]) gatherPass(pass []*task[S], leader *task[S]) []*task[S] {
-	pass = append(pass, leader)
-	if leader.Pass == nil {
-		return pass
-	}
-	others := q.passes[leader.Pass]
-	if !leader.started() {
-		if i := slices.IndexFunc(others, func(t *task[S]) bool { return t.started() && t.mayFollow(leader) }); i >= 0 {
-			leader.next = others[i].next
+// wantsWorker reports whether another slice of p is worth while, and all its tasks can take part. A task gets one more
+// worker for each slice that it has ended, so that it has time to find out how much memory each takes.
+func (p *pass[S]) wantsWorker() (wants bool) {
+	for _, t := range p.tasks {
+		if t.left == 0 {
+			continue
 		}
-	}
-	for _, t := range others {
-		if len(pass) < largestPass && t != leader && t.mayFollow(leader) && (!t.started() || t.next == leader.next) {
-			pass = append(pass, t)
+		if t.running > t.slices || t.running > 0 && !t.Scan.Parallel() {
+			return false
 		}
+		wants = wants || t.running == 0 || t.running < t.Scan.Workers()
 	}
-	return pass
+	return wants
 }
 
-// awaitsFollower reports whether a task has just been joined by another, which cannot use as many
-// workers yet. The pass slows down for a few slices, or it would leave that one behind for good.
-func (q *Queue[S]) awaitsFollower(leader *task[S]) bool {
-	return leader.Pass != nil && slices.ContainsFunc(q.passes[leader.Pass], func(t *task[S]) bool {
-		return t.running > t.slices && t.left > 0 && (t.next == leader.next || !leader.started())
-	})
+// A slice is the units from up to to, of some tasks.
+type slice[S Scan] struct {
+	tasks    []*task[S]
+	from, to int
 }
 
-// mayFollow reports whether t may run out of turn, in the leader's pass. Followers
-// delay the leader, so they may not be much costlier than it, and another client's may
-// get ahead by no more than half of its price.
-func (t *task[S]) mayFollow(leader *task[S]) bool {
-	ahead := (t.flow.served - leader.flow.served) * t.flow.weight()
-	return t.ready() && t.Cost <= 2*leader.Cost && time.Duration(ahead) <= leader.Cost/2
-}
-
-// sliceUnits returns how many units a pass runs in one slice.
-func sliceUnits[S Scan](pass []*task[S]) int {
-	leader := pass[0]
-	most, cost := min(leader.left, leader.Units-leader.next), float64(leader.Cost)
-	for _, t := range pass[1:] {
-		most, cost = min(most, t.left), cost+followerShare*float64(t.Cost)
+// cut hands out the next slice of a pass.
+func (q *Queue[S]) cut(p *pass[S]) slice[S] {
+	tasks := slices.DeleteFunc(slices.Clone(p.tasks), func(t *task[S]) bool { return t.left == 0 })
+	all := tasks[0].Units
+	most, cost := all-p.next, 0.0
+	var costliest time.Duration
+	for _, t := range tasks {
+		most, cost, costliest = min(most, t.left), cost+followerShare*float64(t.Cost), max(costliest, t.Cost)
 	}
-	return int(min(1+float64(leader.Units)*float64(sliceTime)/max(cost, 1), float64(most)))
+	unitCost := max(cost+(1-followerShare)*float64(costliest), 1) / float64(all)
+	units := int(min(1+float64(sliceTime)/unitCost, float64(most)))
+	for _, t := range tasks {
+		t.left -= units
+		t.running++
+	}
+	s := slice[S]{tasks, p.next, p.next + units}
+	p.next = s.to % all
+	q.charge(p.class, time.Duration(unitCost*float64(units)))
+	q.reorder(p)
+	return s
 }

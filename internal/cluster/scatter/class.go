@@ -1,0 +1,55 @@
+package scatter
+
+import "time"
+
+// A Class is a kind of read. Each class has its own queue on a query node, and its own share of a
+// store, so a read waits only behind reads that are about as urgent and as large as itself.
+// Its number is part of the wire format.
+type Class uint8
+
+const (
+	Rule    Class = iota // an instant query, or any read of the cluster's own ruler
+	Refresh              // a few steps of a range that is otherwise cached, or a look-up
+	Light                // any other read
+	Excess               // the same, from a client that has many outstanding
+
+	// These hold the reads that are too heavy for the classes above.
+	Heavy
+	Heavier
+	Heaviest
+
+	Classes
+)
+
+func (c Class) String() string {
+	return [Classes]string{"rule", "refresh", "light", "excess", "heavy", "heavier", "heaviest"}[c]
+}
+
+// lightTime is the longest that a Light read may keep a whole store busy. Each heavy class takes sizeFactor times more.
+const lightTime, sizeFactor = 30 * time.Millisecond, 8
+
+// SizeOf returns Light, or the heavy class for a read that keeps a whole store busy for so long.
+func SizeOf(busy time.Duration) Class {
+	switch {
+	case busy <= lightTime:
+		return Light
+	case busy <= sizeFactor*lightTime:
+		return Heavy
+	case busy <= sizeFactor*sizeFactor*lightTime:
+		return Heavier
+	}
+	return Heaviest
+}
+
+// Takes reports whether a read of some size may run in class c.
+func (c Class) Takes(size Class) bool { return size <= max(c, Light) || c == Refresh && size == Heavy }
+
+// A Ticket is a job's place in the queue of every store.
+type Ticket struct {
+	Class    Class
+	Admitted int64 // when its query node let it go, in Unix nanoseconds
+}
+
+// LargestPass bounds the jobs that share one pass over their rows. Their partials must all be in a
+// store's memory, and better in its processor's cache.
+const LargestPass = 16

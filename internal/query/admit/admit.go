@@ -1,0 +1,226 @@
+// Package admit is a query node's admission control: it decides when work leaves for the stores, and
+// which work is refused.
+//
+// Work waits here, where it is one entry and holds nothing on any store. What is refused is refused before
+// the stores have run it, so they spend their time only on work that ends, however much is asked.
+//
+//	admit.go   a fragment's way through the queue
+//	window.go  how much of a class may be on the stores at once, by their delay
+//	order.go   who goes next, and who is refused
+package admit
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+// manyOutstanding is how many new reads a client may have waiting or running before its next is Excess.
+const manyOutstanding = 2 * dashboardPanels
+
+// A Request is the query that some work is for.
+type Request struct {
+	Client   string
+	Rule     bool // the cluster's own ruler asks: the work goes first, and is never refused
+	Arrived  time.Time
+	Deadline time.Time     // zero for none
+	Asks     *atomic.Int64 // how often its query has been asked; nil if each asking needs work of its own
+	Begun    atomic.Bool   // the stores have worked for it, so it waits for as long as it takes
+}
+
+// A Queue has a lane for each class of read, and one for memory. It is safe for concurrent use.
+type Queue struct {
+	pressed atomic.Int64 // when a queue was last found standing, in Unix nanoseconds
+
+	mu          sync.Mutex
+	lanes       [scatter.Classes + 1]lane
+	outstanding map[string]int // new reads, by client
+	reviewing   bool           // review is due
+}
+
+const memoryLane = scatter.Classes
+
+type lane struct {
+	name string
+	window
+	running  int64 // the weight of the groups that have left and not ended
+	waiting  []*group
+	joinable map[any]*group       // those that wait, by their rows and by their requests
+	served   map[string]time.Time // when each client that waits last had a group leave
+	since    time.Time            // some group has been waiting
+
+	busy, refused prometheus.Counter
+}
+
+// A group is fragments that leave together and count as one: those of one request, which are of no use
+// without each other, and those that read the same rows, which then share a pass.
+type group struct {
+	members []*Request // that have not ended
+	keys    []any      // in joinable
+	weight  int64
+	decided chan struct{}
+	ticket  int64 // once it has left
+	err     error // once it is refused
+	delay   time.Duration
+	rank    time.Time
+}
+
+// New returns a queue that lets large stages have so many bytes of memory at once.
+func New(memory int64, registerer prometheus.Registerer) *Queue {
+	q := &Queue{outstanding: map[string]int{}}
+	for i := range q.lanes {
+		l := &q.lanes[i]
+		l.name, l.window = "memory", window{size: float64(memory)}
+		if c := scatter.Class(i); c != memoryLane {
+			l.name, l.window = c.String(), newWindow(c)
+		}
+		l.joinable, l.served = map[any]*group{}, map[string]time.Time{}
+		metrics := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": l.name}, registerer))
+		l.refused = metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_admission_refused_total", Help: "Reads that were refused with 429."})
+		l.busy = metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_admission_full_seconds_total", Help: "Time during which reads were waiting for room."})
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanout_admission_wait_seconds", Help: "How long the last read that waits is expected to."}, func() float64 {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			return float64(len(l.waiting)) / l.rate(time.Now())
+		})
+	}
+	return q
+}
+
+// PressedWithin reports whether the stores have had no room to spare at some time in the last d.
+func (q *Queue) PressedWithin(d time.Duration) bool {
+	return time.Since(time.Unix(0, q.pressed.Load())) < d
+}
+
+// Admit waits until a fragment may leave, or fails with failure.Shed. rows is equal for fragments that can
+// share a pass, or nil. The caller must call done, with the delay of the stores' replies or else 0.
+func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows any) (_ scatter.Ticket, done func(delay time.Duration), _ error) {
+	if r.Rule && class == scatter.Rule { // the ruler bounds these itself
+		return scatter.Ticket{Class: class, Admitted: time.Now().UnixNano()}, func(time.Duration) {}, nil
+	}
+	isNew := class >= scatter.Light
+	if isNew && q.count(r.Client, +1) > manyOutstanding && class == scatter.Light {
+		class = scatter.Excess
+	}
+	g, err := q.await(ctx, &q.lanes[class], r, 1, rows, r)
+	done = func(delay time.Duration) {
+		q.leave(&q.lanes[class], g, r, delay)
+		if isNew {
+			q.count(r.Client, -1)
+		}
+	}
+	if err != nil {
+		done(0)
+		return scatter.Ticket{}, nil, err
+	}
+	return scatter.Ticket{Class: class, Admitted: g.ticket}, done, nil
+}
+
+// AwaitMemory waits until a large stage, or one of its tasks, can expect to find so many bytes. Without
+// that, they would all begin, and all run out of memory. The caller must call done.
+func (q *Queue) AwaitMemory(ctx context.Context, r *Request, bytes int64) (done func(), _ error) {
+	g, err := q.await(ctx, &q.lanes[memoryLane], r, bytes)
+	done = func() { q.leave(&q.lanes[memoryLane], g, r, 0) }
+	if err != nil {
+		done()
+		return nil, err
+	}
+	return done, nil
+}
+
+func (q *Queue) count(client string, by int) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := q.outstanding[client] + by
+	q.outstanding[client] = n
+	if n == 0 {
+		delete(q.outstanding, client)
+	}
+	return n
+}
+
+// await adds r to a group that waits under one of the keys, or to a new one, and waits until that is decided.
+func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, keys ...any) (*group, error) {
+	q.mu.Lock()
+	var g *group
+	for _, key := range keys {
+		if other := l.joinable[key]; g == nil && other != nil && len(other.members) < scatter.LargestPass {
+			g = other
+		}
+	}
+	if g == nil {
+		g = &group{weight: weight, decided: make(chan struct{})}
+		if len(l.waiting) == 0 {
+			l.since = time.Now()
+		}
+		l.waiting = append(l.waiting, g)
+	}
+	g.members = append(g.members, r)
+	for _, key := range keys {
+		if key != nil {
+			l.joinable[key], g.keys = g, append(g.keys, key)
+		}
+	}
+	l.release()
+	if len(l.waiting) > 0 && !q.reviewing {
+		q.reviewing = true
+		time.AfterFunc(reviewEvery, q.review)
+	}
+	q.mu.Unlock()
+	select {
+	case <-g.decided:
+		return g, g.err
+	case <-ctx.Done():
+		return g, ctx.Err()
+	}
+}
+
+// release lets groups leave while the window has room for them. One may always leave if none is running.
+func (l *lane) release() {
+	for len(l.waiting) > 0 && (l.running == 0 || float64(l.running+l.waiting[0].weight) <= l.size) {
+		g, now := l.waiting[0], time.Now()
+		l.waiting[0], l.waiting = nil, l.waiting[1:]
+		l.tick(now, l.running > 0)
+		l.running, g.ticket = l.running+g.weight, now.UnixNano()
+		if len(l.waiting) > 0 {
+			l.served[g.members[0].Client] = now
+		}
+		l.decide(g, nil)
+	}
+}
+
+func (l *lane) decide(g *group, err error) {
+	for _, key := range g.keys {
+		if l.joinable[key] == g {
+			delete(l.joinable, key)
+		}
+	}
+	g.err = err
+	close(g.decided)
+}
+
+// leave takes one of r's fragments out of its group, which ends with its last.
+func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	i := slices.Index(g.members, r)
+	g.members, g.delay = slices.Delete(g.members, i, i+1), max(g.delay, delay)
+	switch {
+	case len(g.members) > 0 || g.err != nil:
+		return
+	case g.ticket == 0:
+		l.waiting = slices.DeleteFunc(l.waiting, func(other *group) bool { return other == g })
+		l.decide(g, nil)
+	default:
+		l.running -= g.weight
+		l.ended(time.Now(), g.delay, len(l.waiting) > 0)
+	}
+	l.release()
+}

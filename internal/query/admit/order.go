@@ -1,0 +1,122 @@
+package admit
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+const (
+	reviewEvery = 50 * time.Millisecond
+	// A queue is standing once it has not been empty for so long. Until then it may be only a burst.
+	standsAfter = time.Second
+	// A request is refused within decideWithin of its arrival, or else it may wait for giveUpAfter.
+	decideWithin, giveUpAfter = 1500 * time.Millisecond, 25 * time.Second
+	// longestWait is the most that a group may be expected to wait. It is under Grafana's timeout.
+	longestWait = 20 * time.Second
+	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs. Queries
+	// that are asked again, as when caches are cold, run out once each is cached. A surge of new ones does not.
+	oneOffWait, fewOneOffs = 5 * time.Second, 4
+	// dashboardPanels is how many queries of one client may come at once without being taken for a surge.
+	dashboardPanels = 20
+	// Each doubling of a query's askers is worth headStart of waiting, up to mostAsks.
+	headStart, mostAsks = time.Second, 1024
+)
+
+// review orders the lanes and refuses what they cannot take, for as long as anything waits.
+func (q *Queue) review() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	q.reviewing = false
+	for i := range q.lanes {
+		l := &q.lanes[i]
+		if len(l.waiting) == 0 {
+			clear(l.served)
+			continue
+		}
+		q.reviewing = true
+		l.busy.Add(reviewEvery.Seconds())
+		l.order(l.rate(now))
+		if now.Sub(l.since) >= standsAfter {
+			l.refuse(now)
+			if l != &q.lanes[memoryLane] {
+				q.pressed.Store(now.UnixNano())
+			}
+		}
+		l.release()
+	}
+	if q.reviewing {
+		time.AfterFunc(reviewEvery, q.review)
+	}
+}
+
+// asks returns how often the most awaited of the group's queries has been asked.
+func (g *group) asks() (asks int64) {
+	for _, r := range g.members {
+		if r.Asks != nil {
+			asks = max(asks, r.Asks.Load())
+		}
+	}
+	return min(max(asks, 1), mostAsks)
+}
+
+// order sorts the groups by arrival, but the most awaited get a head start, and clients take turns: a group
+// comes one round of all clients after its own client's last, or less if that client shares it with others.
+func (l *lane) order(rate float64) {
+	byRank := func(a, b *group) int { return a.rank.Compare(b.rank) }
+	last := map[string]time.Time{}
+	for _, g := range l.waiting {
+		r := g.members[0]
+		g.rank = r.Arrived.Add(-time.Duration(math.Log2(float64(g.asks())) * float64(headStart)))
+		last[r.Client] = l.served[r.Client]
+	}
+	slices.SortStableFunc(l.waiting, byRank)
+	l.served = maps.Clone(last)
+	round := time.Duration(float64(len(last)) / rate * float64(time.Second))
+	for _, g := range l.waiting {
+		client := g.members[0].Client
+		if turn := last[client].Add(round / time.Duration(g.asks())); turn.After(g.rank) {
+			g.rank = turn
+		}
+		last[client] = g.rank
+		if g.hasRule() {
+			g.rank = time.Time{}
+		}
+	}
+	slices.SortStableFunc(l.waiting, byRank)
+}
+
+func (g *group) hasRule() bool {
+	return slices.ContainsFunc(g.members, func(r *Request) bool { return r.Rule })
+}
+
+// refuse drops the groups that have just come and would wait too long, and those that have.
+func (l *lane) refuse(now time.Time) {
+	rate, kept := l.rate(now), l.waiting[:0]
+	oneOffs, burst := 0, map[string]int{} // of those kept: all that were asked once, and each client's that have just come
+	for _, g := range l.waiting {
+		r, oneOff := g.members[0], g.asks() == 1
+		age, wait := now.Sub(r.Arrived), time.Duration(float64(len(kept))/rate*float64(time.Second))
+		tooLong := wait > longestWait || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline) ||
+			oneOff && float64(oneOffs-min(burst[r.Client], dashboardPanels)) > max(fewOneOffs, rate*oneOffWait.Seconds())
+		if !g.hasRule() && (age < decideWithin && tooLong || age > giveUpAfter && !r.Begun.Load()) {
+			l.refused.Add(float64(len(g.members)))
+			l.decide(g, failure.New(failure.Shed, "the cluster is too busy for this query of client %q: %d others in the %s queue go first, which takes about %s: try again, or ask for less at once",
+				r.Client, len(kept), l.name, wait.Round(100*time.Millisecond)))
+			continue
+		}
+		kept = append(kept, g)
+		if oneOff {
+			oneOffs++
+		}
+		if oneOff && age < decideWithin {
+			burst[r.Client]++
+		}
+	}
+	clear(l.waiting[len(kept):])
+	l.waiting = kept
+}

@@ -1,0 +1,75 @@
+package admit
+
+import (
+	"math"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+// A window is how many groups of one class a query node has on the stores at once. As in delay-based
+// congestion control for TCP, it opens while replies are prompt and closes when they have queued. That fits
+// any size of cluster and of query, and query nodes that see the same delay settle on the same window.
+type window struct {
+	size, least float64
+	target      time.Duration // the delay at which it holds still; 0 if its size is fixed
+
+	// These fade over rateMemory.
+	ends, busySeconds float64
+	at                time.Time
+}
+
+// Where classes share a queue that is not ours, such as a crowded machine's, the one with the
+// shortest target gives way first.
+func newWindow(c scatter.Class) window {
+	w := window{least: 1, target: 150 * time.Millisecond}
+	switch c {
+	case scatter.Rule:
+		w.least, w.target = 128, 500*time.Millisecond
+	case scatter.Refresh:
+		w.least, w.target = 32, 300*time.Millisecond
+	case scatter.Light, scatter.Excess:
+		w.least = 4
+	}
+	w.size = w.least
+	return w
+}
+
+const (
+	// For each group that ends without any delay, a full window opens by so much: by half in a round trip.
+	opening = 0.5
+	// One that is not full closes by so much, or it would let in a later surge all at once.
+	idleClosing = 0.02
+	rateMemory  = 5 * time.Second
+)
+
+// ended notes that a group has ended, after a delay that is 0 if it is not known. full says that others are waiting.
+func (w *window) ended(now time.Time, delay time.Duration, full bool) {
+	w.tick(now, true)
+	w.ends++
+	if w.target == 0 || delay == 0 {
+		return
+	}
+	change := max(opening*(1-delay.Seconds()/w.target.Seconds())+opening/w.size/2, -1)
+	if !full {
+		change = min(change, -idleClosing)
+	}
+	w.size = max(w.size+change, w.least)
+}
+
+// tick brings the averages up to now. busy says whether any group has been running since the last call.
+func (w *window) tick(now time.Time, busy bool) {
+	fade := math.Exp(-now.Sub(w.at).Seconds() / rateMemory.Seconds())
+	w.ends, w.busySeconds, w.at = w.ends*fade, w.busySeconds*fade, now
+	if busy {
+		w.busySeconds += (1 - fade) * rateMemory.Seconds()
+	}
+}
+
+// rate returns how many groups have lately ended in each second in which any was running. It
+// starts from a hopeful guess, since a wait costs less than a needless refusal.
+func (l *lane) rate(now time.Time) float64 {
+	const guessedEnds, guessedSeconds = 2, 0.1
+	l.tick(now, l.running > 0)
+	return (l.ends + guessedEnds) / (l.busySeconds + guessedSeconds)
+}

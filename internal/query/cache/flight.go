@@ -1,0 +1,149 @@
+package cache
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+)
+
+// A need is some steps of an expression that a reader wants, and what the cache has of them.
+type need struct {
+	reader  Reader
+	key     plan.Key
+	grid    steps.Grid
+	old     *entry // may be nil
+	seen    *entry // what the key had when old was found
+	popular bool   // another reader has just used old
+}
+
+func (n need) entryKey() entryKey { return entryKeyOf(n.key.Text, n.grid) }
+
+// A flight computes the steps of one need, for all who want them (as in singleflight). It runs on a
+// goroutine of its own. If its steps are likely to be asked for again, it goes on when its readers leave.
+// Otherwise a cache could not fill while computations take longer than clients wait.
+type flight struct {
+	need
+	gaps    []steps.Grid
+	missing int // steps in those
+	cancel  context.CancelCauseFunc
+	waiters int // Cache.mu guards it
+
+	done  chan struct{} // closed once the rest is set
+	value Value
+	entry *entry // which has the value, though the cache may have found it too large; nil if nobody else may use it
+	err   error
+}
+
+// serves reports whether f computes most of another's gaps, and not so much more that it would hold that one up.
+func (f *flight) serves(other *flight) bool {
+	const mostTimes = 16
+	shared := 0
+	for _, gap := range f.gaps {
+		for _, wanted := range other.gaps {
+			shared += gap.Within(wanted).Len
+		}
+	}
+	return 2*shared > other.missing && f.missing <= mostTimes*other.missing
+}
+
+// failsToo reports whether f has failed as n's own computation would. Unless the cluster was too busy,
+// the error may be due to other steps, or to the rest of another query.
+func (f *flight) failsToo(n need) bool {
+	kind := failure.KindOf(f.err)
+	return kind == failure.Shed || kind == failure.Busy || kind != failure.Internal && f.reader.Query == n.reader.Query && f.grid == n.grid
+}
+
+// board returns a flight for n, which the caller must await, and whether it is n's own.
+// It returns nil if a flight has landed since n was found, or if n lacks nothing.
+func (c *Cache) board(ctx context.Context, n need, compute Compute, mayJoin bool) (_ *flight, leads bool) {
+	n.reader.Refreshing = true
+	f, key := &flight{need: n, gaps: n.gaps(), waiters: 1, done: make(chan struct{})}, n.entryKey()
+	for _, gap := range f.gaps {
+		f.missing += gap.Len
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f.missing == 0 || key.aligned && c.entries[key] != n.seen {
+		return nil, false
+	}
+	for _, other := range c.flights[key] {
+		if mayJoin && other.serves(f) {
+			other.waiters++
+			return other, false
+		}
+	}
+	ctx, f.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	c.flights[key] = append(c.flights[key], f)
+	n.reader.Account.Retain()
+	go c.fly(ctx, f, compute)
+	return f, true
+}
+
+func (c *Cache) fly(ctx context.Context, f *flight, compute Compute) {
+	defer close(f.done)
+	defer f.reader.Account.Close()
+	ctx, stop := context.WithTimeout(ctx, c.timeout)
+	defer stop()
+	fresh, err := f.refresh(ctx, f.gaps, compute)
+	f.err = err
+	switch {
+	case err != nil:
+	case fresh.asOf == feed.OtherEvaluator:
+		f.value = Value{steps.Join(f.grid, fresh.parts...), fresh.Version}
+	default:
+		c.steps.WithLabelValues("reused").Add(float64(f.grid.Len - f.missing))
+		c.steps.WithLabelValues("computed").Add(float64(f.missing))
+		f.entry = c.update(f.entryKey(), func(t *entry) *entry { return t.with(f.need, fresh) })
+		f.value = Value{f.entry.table.Pick(f.grid), fresh.Version}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.land(f, nil)
+}
+
+// land ends a flight, if it has not ended, so that nobody joins it any more.
+func (c *Cache) land(f *flight, cause error) {
+	key := f.entryKey()
+	c.flights[key] = slices.DeleteFunc(c.flights[key], func(other *flight) bool { return other == f })
+	if len(c.flights[key]) == 0 {
+		delete(c.flights, key)
+	}
+	f.cancel(cause)
+}
+
+// ErrUnwanted is a cause for cancelling a reader's context. It ends the computations that no other reader waits for.
+var ErrUnwanted = failure.New(failure.Canceled, "query was canceled by an operator")
+
+func (c *Cache) await(ctx context.Context, f *flight) error {
+	select {
+	case <-f.done:
+		return nil
+	case <-ctx.Done():
+		c.leave(f, context.Cause(ctx))
+		return ctx.Err()
+	}
+}
+
+func (c *Cache) leave(f *flight, cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f.waiters--
+	if f.waiters == 0 && (!f.grid.Aligned() || cause == ErrUnwanted) {
+		c.land(f, cause)
+	}
+}
+
+// refreshAhead computes the steps that will soon be too stale, so that their many readers never wait for them.
+func (c *Cache) refreshAhead(ctx context.Context, n need, compute Compute) {
+	n.reader.Refreshing = true
+	if _, ok := n.old.answers(n.reader, n.key, n.grid); ok {
+		return
+	}
+	if f, _ := c.board(ctx, n, compute, true); f != nil {
+		c.leave(f, nil)
+	}
+}

@@ -1,0 +1,99 @@
+package sched
+
+import (
+	"container/heap"
+	"math/bits"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+// shares has each class's part of the cores while all have work (stride scheduling).
+var shares = [scatter.Classes]float64{
+	scatter.Rule: 32, scatter.Refresh: 16, scatter.Light: 4,
+	scatter.Excess: 1, scatter.Heavy: 1, scatter.Heavier: 1, scatter.Heaviest: 1,
+}
+
+// isBulk reports whether a class never takes a store's last worker, and gives way on a crowded machine.
+func isBulk(c scatter.Class) bool { return c >= scatter.Excess }
+
+// A class is a heap of its passes that could use a worker now.
+type class[S Scan] struct {
+	ready       []*pass[S]
+	virtualTime float64 // the price of what it has run, divided by its share
+}
+
+func (c *class[S]) Len() int           { return len(c.ready) }
+func (c *class[S]) Less(i, j int) bool { return c.ready[i].due < c.ready[j].due }
+
+func (c *class[S]) Swap(i, j int) {
+	c.ready[i], c.ready[j] = c.ready[j], c.ready[i]
+	c.ready[i].place, c.ready[j].place = i, j
+}
+
+func (c *class[S]) Push(p any) {
+	p.(*pass[S]).place = len(c.ready)
+	c.ready = append(c.ready, p.(*pass[S]))
+}
+
+func (c *class[S]) Pop() any {
+	last := len(c.ready) - 1
+	c.ready[last].place, c.ready[last] = notReady, nil
+	c.ready = c.ready[:last]
+	return nil
+}
+
+// due orders the tasks of a class.
+//
+// Bulk tasks go by their tickets. Those that left their query node together have the same one, and are all
+// prepared before any runs, so that they find each other's pass. In the other classes a small task may pass a
+// large one that came a little earlier. Prices count only by powers of four, on which stores mostly agree.
+func (t *task[S]) due() int64 {
+	const patience = 8 // times its price
+	switch {
+	case t.prepare != nil:
+		return t.ticket.Admitted
+	case isBulk(t.ticket.Class):
+		return t.ticket.Admitted + 1
+	}
+	return t.ticket.Admitted + patience<<(bits.Len64(uint64(t.Cost))&^1)
+}
+
+// reorder is called whenever a pass has changed.
+func (q *Queue[S]) reorder(p *pass[S]) {
+	c := &q.classes[p.class]
+	if p.place != notReady {
+		heap.Remove(c, p.place)
+	}
+	if !p.wantsWorker() {
+		return
+	}
+	p.due = p.tasks[0].due()
+	for _, t := range p.tasks[1:] {
+		p.due = min(p.due, t.due())
+	}
+	c.virtualTime = max(c.virtualTime, q.virtualTime) // a class saves up nothing while it is idle
+	heap.Push(c, p)
+}
+
+// next returns the first pass of the class that has had least for its share, or nil.
+func (q *Queue[S]) next() *pass[S] {
+	var least *class[S]
+	for i := range q.classes {
+		c := &q.classes[i]
+		hasWorker := !isBulk(scatter.Class(i)) || q.bulkBusy < q.bulkWorkers
+		if c.Len() > 0 && hasWorker && (least == nil || c.virtualTime < least.virtualTime) {
+			least = c
+		}
+	}
+	if least == nil {
+		return nil
+	}
+	return least.ready[0]
+}
+
+// charge counts a slice against its class.
+func (q *Queue[S]) charge(c scatter.Class, price time.Duration) {
+	q.virtualTime = max(q.virtualTime, q.classes[c].virtualTime)
+	q.classes[c].virtualTime += price.Seconds() / shares[c]
+}
