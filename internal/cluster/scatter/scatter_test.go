@@ -268,7 +268,7 @@ func TestHedgesAreCapped(t *testing.T) {
 	require.False(t, c.spend(1))
 }
 
-func TestAShedJobIsAskedOnceAndStopsEverywhere(t *testing.T) {
+func TestAJobThatIsTooHeavyIsAskedOnceAndStopsEverywhere(t *testing.T) {
 	for _, large := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {
 			const triples = (directShards + 3) / 3
@@ -277,7 +277,7 @@ func TestAShedJobIsAskedOnceAndStopsEverywhere(t *testing.T) {
 				return func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
 					if asked.Add(1); store == 6 {
 						time.Sleep(time.Millisecond)
-						return Scan{}, failure.New(failure.Shed, "no")
+						return Scan{Size: Heavier}, nil
 					}
 					<-ctx.Done()
 					stopped.Add(1)
@@ -285,8 +285,10 @@ func TestAShedJobIsAskedOnceAndStopsEverywhere(t *testing.T) {
 				}
 			})
 			began := time.Now()
-			_, err := c.run(t.Context(), large)
-			require.Equal(t, failure.Shed, failure.KindOf(err))
+			result, err := c.run(t.Context(), large)
+			require.NoError(t, err)
+			require.Equal(t, Heavier, result.Size)
+			require.Nil(t, result.Partial)
 			require.Less(t, time.Since(began), firstCheck)
 			time.Sleep(time.Second)
 			require.EqualValues(t, triples, asked.Load())
@@ -295,12 +297,14 @@ func TestAShedJobIsAskedOnceAndStopsEverywhere(t *testing.T) {
 	}
 }
 
-func TestABusyStoreIsHedgedOnlyIfTheWorkIsCheap(t *testing.T) {
-	for price, hedges := range map[float64]int64{0.01: 1, 10: 0} {
+// However heavy a job is, a store that hangs must not hold it up. But hedges must not double heavy work either.
+func TestHedgesOfSlowStoresAddLittleWorkWhateverItsPrice(t *testing.T) {
+	for price, hedges := range map[float64]int64{0.01: 10, 100: 1} {
 		bubble.Test(t, func(t *testing.T) {
+			var hung atomic.Bool
 			c := start(t, 6, func(store int) Scanner {
 				return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
-					if store == 0 {
+					if store < 3 && !hung.Swap(true) {
 						time.Sleep(time.Minute)
 					}
 					scan, err := working(ctx, job, shards, a)
@@ -308,22 +312,47 @@ func TestABusyStoreIsHedgedOnlyIfTheWorkIsCheap(t *testing.T) {
 					return scan, err
 				}
 			})
-			require.Equal(t, hedges, requireEachShardOnce(t, c, false).Hedges)
-			time.Sleep(time.Minute)
+			var all int64
+			for range 10 {
+				hung.Store(false)
+				all += requireEachShardOnce(t, c, false).Hedges
+				require.Positive(t, all)
+				time.Sleep(time.Minute)
+			}
+			require.Equal(t, hedges, all)
 		})
 	}
 }
 
-func TestAShedHedgeDoesNotFailTheJob(t *testing.T) {
+func TestARefusedHedgeDoesNotFailTheJob(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		slowly := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
 			time.Sleep(time.Second)
 			return working(ctx, job, shards, a)
 		}
 		c := start(t, 6, func(store int) Scanner {
-			return []Scanner{slowly, failing(failure.Shed), failing(failure.Shed), working}[min(store, 3)]
+			return []Scanner{slowly, failing(failure.Shed), failing(failure.Busy), working}[min(store, 3)]
 		})
 		require.Positive(t, requireEachShardOnce(t, c, false).Hedges)
+	})
+}
+
+func TestTheDelayIsTheLongestWaitBeyondAStoresWork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, directShards+3, func(store int) Scanner {
+			return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+				if store == 6 {
+					time.Sleep(70 * time.Millisecond)
+				}
+				time.Sleep(time.Second)
+				scan, err := working(ctx, job, shards, a)
+				scan.Worked = time.Second
+				return scan, err
+			}
+		})
+		for _, large := range []bool{false, true} {
+			require.InDelta(t, 70*time.Millisecond, requireEachShardOnce(t, c, large).Delay, float64(10*time.Millisecond))
+		}
 	})
 }
 

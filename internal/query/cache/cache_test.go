@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -33,6 +32,7 @@ type world struct {
 	stamp    int64
 	seal     int64
 	latency  time.Duration
+	pressed  bool
 	computed atomic.Int64
 }
 
@@ -65,7 +65,7 @@ func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
 }
 
 func (w *world) reader() Reader {
-	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal}}
+	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: w.stamp}, Pressed: w.pressed}
 }
 
 // ask goes through two keys, as a query does that has an aggregation inside.
@@ -131,7 +131,7 @@ func TestAShortRangeKeepsWhatLiesBeyondALateWrite(t *testing.T) {
 			require.Equal(t, 1, w.computes(t, steps.Range(now-100, now, 10)))
 		}
 		require.Equal(t, 22, w.computes(t, steps.Range(200, 1200, 10)), "the steps that read the late writes")
-		require.Len(t, w.find(entryKeyOf("outer", steps.Range(200, 1200, 10)), steps.Range(200, 1200, 10)).extents, 1)
+		require.Len(t, w.entries[entryKey{"outer", 10, true}].servable(w.reader(), count, steps.Range(200, 1200, 10)), 1)
 	})
 }
 
@@ -254,28 +254,6 @@ func TestOneOffQueriesDoNotPushOutAnExpensiveOne(t *testing.T) {
 	})
 }
 
-func TestWaitersOfShedWorkStillRunOneAtATime(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w, g := newWorld(), steps.Range(0, 1000, 10)
-		w.latency = time.Second
-		var tries atomic.Int32
-		var readers sync.WaitGroup
-		for range 20 {
-			readers.Go(func() {
-				_, _, _ = w.Reuse(t.Context(), w.reader(), count, g, func(ctx context.Context, g steps.Grid) (Value, error) {
-					if tries.Add(1) > 5 {
-						return w.compute(ctx, g)
-					}
-					time.Sleep(time.Second)
-					return Value{}, failure.New(failure.Busy, "shed")
-				})
-			})
-		}
-		readers.Wait()
-		require.EqualValues(t, g.Len, w.computed.Load())
-	})
-}
-
 func TestNothingFromAnotherEvaluatorIsKept(t *testing.T) {
 	w, g := newWorld(), steps.Range(0, 1000, 10)
 	w.computes(t, g.Slice(0, 50))
@@ -294,6 +272,61 @@ func TestNothingFromAnotherEvaluatorIsKept(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, -1.0, value.Rows[0].Floats[50], "it is served to the one who asked")
-	require.Nil(t, w.find(entryKeyOf(outer.Text, g), g))
+	require.Nil(t, w.find(w.reader(), outer, g).old)
 	require.Equal(t, g.Len-50, w.computes(t, g))
+}
+
+// An owner is asked only for the steps that another node lacks.
+func TestAnEntryIsKeptWhenOnlyItsNextStepIsComputed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.computes(t, steps.Range(0, 1000, 10))
+		require.Equal(t, 1, w.computes(t, steps.Range(1010, 1010, 10)))
+		require.Zero(t, w.computes(t, steps.Range(10, 1010, 10)))
+	})
+}
+
+func TestOnlyLateSamplesAndPressureAllowLongStaleness(t *testing.T) {
+	g, minute := steps.Range(0, 1000, 10), time.Minute.Milliseconds()
+	cases := map[string]struct {
+		age     int64 // of the sample, when it is written
+		pressed bool
+		shows   time.Duration
+	}{
+		"timely":                {minute, false, maxStaleness},
+		"late":                  {2 * minute, false, lateStaleness},
+		"timely under pressure": {minute, true, lateStaleness},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w, began := newWorld(), time.Now()
+				w.stamp, w.latency, w.pressed = 500+c.age, 100*time.Millisecond, c.pressed
+				before := w.ask(t, g)
+				w.write(500, false)
+				time.Sleep(time.Until(began.Add(c.shows - time.Millisecond)))
+				require.Equal(t, before, w.ask(t, g))
+				time.Sleep(time.Millisecond)
+				require.Equal(t, w.truth(g), w.ask(t, g))
+			})
+		})
+	}
+}
+
+func TestNobodyWaitsForThePopularStepsOfALateSender(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.stamp, w.latency = time.Hour.Milliseconds(), time.Second
+		w.ask(t, g)
+		for second := range 100 {
+			w.write(500, false)
+			asked := time.Now()
+			require.Greater(t, w.ask(t, g).Rows[0].Floats[50], float64(second)-lateStaleness.Seconds())
+			require.Zero(t, time.Since(asked))
+			time.Sleep(time.Second)
+			synctest.Wait()
+		}
+		require.Less(t, w.computed.Load(), int64(g.Len+4*7))
+		time.Sleep(time.Second)
+	})
 }

@@ -135,7 +135,7 @@ func TestLookups(t *testing.T) {
 		require.NoError(t, err)
 		return plan.Lookup{Name: "i", Matchers: matchers, MinT: from * 60_000, MaxT: to * 60_000, Limit: limit}
 	}
-	cached := root.Sources{Stores: c.Stores(), Cache: cache.New(1<<20, nil), Reader: cache.Reader{View: new(feed.View)}}
+	cached := root.Sources{Stores: c.Stores(), Cache: cache.New(1<<20, time.Hour, nil), Reader: cache.Reader{View: new(feed.View)}}
 	say := func(output plan.Output, l plan.Lookup) string {
 		found, err := root.LookUp(t.Context(), output, l, root.Sources{Stores: c.Stores()}, nil)
 		require.NoError(t, err)

@@ -258,6 +258,8 @@ func (q *Queue[S]) release(t *task[S], err error) {
 		close(t.done)
 	case err != nil, t.left == 0 && t.running == 0, t.slices > 0 && t.Scan.Failed():
 		q.end(t, err)
+	case t.pass != nil:
+		q.reorder(t.pass)
 	}
 }
 
@@ -336,7 +338,6 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	for _, t := range s.tasks {
 		w.release(t, err)
 	}
-	w.reorder(p)
 	if bulk {
 		w.rest(took)
 		w.bulkBusy--
