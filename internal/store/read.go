@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"runtime"
@@ -68,9 +67,6 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 		result.Size, result.Worked = max(result.Size, ran.Size), result.Worked+ran.Worked
 		return err
 	})
-	if errors.Is(err, sched.ErrTooHeavy) {
-		return scatter.Scan{Size: result.Size}, nil
-	}
 	for _, s := range shards {
 		// What was read from a replica that has since been found damaged, or
 		// replaced, is void, and so is any error that it led to.

@@ -19,7 +19,7 @@ import (
 // queries end, and how they end, so the machine may be as slow as it likes.
 func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	t.Parallel()
-	c := harness.Up(t, "--stores", "3", "--queries", "2", "--queue-patience", "2s", "--client-header", "X-Team", "--slow-query", "0")
+	c := harness.Up(t, "--stores", "3", "--queries", "2", "--client-header", "X-Team", "--slow-query", "0")
 	stores := []string{"store-0", "store-1", "store-2"}
 	c.Signal(syscall.SIGKILL, stores...)
 	for _, name := range stores {

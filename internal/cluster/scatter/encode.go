@@ -108,8 +108,12 @@ func encodeReply(s Scan, cost Cost) []byte {
 	return s.Partial.Encode(e.B)
 }
 
+// decodeReply reads what encodeReply wrote, or the one byte that has the size of a job that is too heavy.
 func decodeReply(b []byte) (reply, error) {
 	d := wire.NewDecoder(b)
+	if len(b) == 1 {
+		return reply{size: decodeClass(d)}, d.Err()
+	}
 	evaluator := d.Int()
 	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
 	if evaluator != plan.EvaluatorVersion {

@@ -41,7 +41,7 @@ func (b *inbox) put(o outcome) {
 	if b.closed {
 		return
 	}
-	urgent := len(o.reply) == 0 || len(o.reply) > tinyReply
+	urgent := len(o.reply) <= 1 || len(o.reply) > tinyReply
 	if size := int64(len(o.reply)); size > smallMessage {
 		if o.dropped = b.account.Reserve(size); o.dropped == nil {
 			b.held += size

@@ -43,6 +43,9 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			account := pool.Open()
 			defer account.Close()
 			result, cost, err := run(ctx, job, routes, account)
+			if !job.Ticket.Class.Takes(result.Size) {
+				return []byte{byte(result.Size)}, nil
+			}
 			if err == nil && result.Partial != nil && result.Partial.Size() > smallMessage {
 				err = pool.Hold(ctx, result.Partial.Size())
 			}

@@ -32,6 +32,7 @@ type world struct {
 	stamp    int64
 	seal     int64
 	latency  time.Duration
+	present  int64 // by the shards' clock; 0 is so late that no sample may be missing for long
 	pressed  bool
 	computed atomic.Int64
 }
@@ -65,7 +66,7 @@ func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
 }
 
 func (w *world) reader() Reader {
-	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: w.stamp}, Pressed: w.pressed}
+	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2)}, Pressed: w.pressed}
 }
 
 // ask goes through two keys, as a query does that has an aggregation inside.
@@ -302,6 +303,7 @@ func TestOnlyLateSamplesAndPressureAllowLongStaleness(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				w, began := newWorld(), time.Now()
 				w.stamp, w.latency, w.pressed = 500+c.age, 100*time.Millisecond, c.pressed
+				w.present = w.stamp
 				before := w.ask(t, g)
 				w.write(500, false)
 				time.Sleep(time.Until(began.Add(c.shows - time.Millisecond)))
@@ -316,7 +318,7 @@ func TestOnlyLateSamplesAndPressureAllowLongStaleness(t *testing.T) {
 func TestNobodyWaitsForThePopularStepsOfALateSender(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, g := newWorld(), steps.Range(0, 1000, 10)
-		w.stamp, w.latency = time.Hour.Milliseconds(), time.Second
+		w.stamp, w.present, w.latency = time.Hour.Milliseconds(), time.Hour.Milliseconds(), time.Second
 		w.ask(t, g)
 		for second := range 100 {
 			w.write(500, false)

@@ -20,7 +20,7 @@ func isBulk(c scatter.Class) bool { return c >= scatter.Excess }
 // A class is a heap of its passes that could use a worker now.
 type class[S Scan] struct {
 	ready       []*pass[S]
-	virtualTime float64 // the price of what it has run, divided by its share
+	virtualTime float64 // the time that it has run, divided by its share
 }
 
 func (c *class[S]) Len() int           { return len(c.ready) }
@@ -93,7 +93,7 @@ func (q *Queue[S]) next() *pass[S] {
 }
 
 // charge counts a slice against its class.
-func (q *Queue[S]) charge(c scatter.Class, price time.Duration) {
+func (q *Queue[S]) charge(c scatter.Class, took time.Duration) {
 	q.virtualTime = max(q.virtualTime, q.classes[c].virtualTime)
-	q.classes[c].virtualTime += price.Seconds() / shares[c]
+	q.classes[c].virtualTime += took.Seconds() / shares[c]
 }

@@ -90,7 +90,6 @@ func (q *Queue[S]) cut(p *pass[S]) slice[S] {
 	}
 	s := slice[S]{tasks, p.next, p.next + units}
 	p.next = s.to % all
-	q.charge(p.class, time.Duration(unitCost*float64(units)))
 	q.reorder(p)
 	return s
 }

@@ -335,6 +335,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	w.urgentSince = time.Time{}
 	w.spent.Add(took.Seconds())
 	w.unyielded += took
+	w.charge(p.class, took)
 	for _, t := range s.tasks {
 		w.release(t, err)
 	}
