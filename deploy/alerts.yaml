@@ -47,11 +47,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "p99 of queries is {{ $value | humanizeDuration }}. The slow-query log names them."}
 
-      - alert: FanoutStoreOverloaded
-        expr: min_over_time(fanout_queue_backlog_seconds[5m]) > 1
+      - alert: FanoutOverloaded
+        expr: avg by (job, class) (rate(fanout_admission_full_seconds_total[5m])) > 0.9
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} always has {{ $value | humanizeDuration }} of reads waiting, or more. Expensive queries are slow or shed."}
+        annotations: {summary: "Reads of class {{ $labels.class }} nearly always have to wait for room. Some are slow, or get 429."}
 
       - alert: FanoutSamplesRefused
         expr: sum by (job, reason) (rate(fanout_ingest_samples_refused_total[5m])) > 0
