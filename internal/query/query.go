@@ -237,7 +237,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 		return root.Sources{Stores: read}
 	}
 	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{
-		Arrived: time.Now(), View: read.View, Demand: read.Demand, Account: read.Account, Pressed: n.queue.PressedWithin(2 * time.Second),
+		Rule: read.Request.Rule, Arrived: time.Now(), View: read.View, Demand: read.Demand, Account: read.Account, Pressed: n.queue.PressedWithin(2 * time.Second),
 	}}
 }
 

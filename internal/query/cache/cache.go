@@ -25,9 +25,13 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
+// mostFailures is how many flights may fail a reader, with errors that need not be its own, before it computes alone.
+const mostFailures = 2
+
 // A Reader is a query, as far as the cache must know it.
 type Reader struct {
 	Query   string // its text
+	Rule    bool   // it may not be refused, so it waits for no flight that may
 	Arrived time.Time
 	View    *feed.View // in which every shard meets Demand
 	Demand  feed.Demand
@@ -98,7 +102,7 @@ func (c *Cache) bytes() int64 {
 // call. compute may outlive the call, and may call Reuse for another key.
 func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (Value, int, error) {
 	var handed *entry // by the last flight that this call waited for
-	for mayJoin := true; ; {
+	for failures := 0; ; {
 		n := c.find(r, key, g)
 		n.old = cmp.Or(handed, n.old)
 		if version, ok := n.old.answers(r, key, g); ok {
@@ -108,7 +112,7 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 			}
 			return Value{n.old.table.Pick(g), version}, g.Len, nil
 		}
-		f, leads := c.board(ctx, n, compute, mayJoin)
+		f, leads := c.board(ctx, n, compute, failures < mostFailures)
 		if f == nil {
 			handed = nil
 			continue
@@ -120,7 +124,10 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 			return f.value, g.Len - f.missing, f.err
 		}
 		// The flight began before this reader came, so it may lack a write that this one must see.
-		handed, mayJoin = f.entry, f.entry != nil
+		handed = f.entry
+		if handed == nil {
+			failures++
+		}
 	}
 }
 

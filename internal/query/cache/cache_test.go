@@ -62,7 +62,7 @@ func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
 	started, table := time.Now(), w.truth(g)
 	time.Sleep(w.latency)
 	w.computed.Add(int64(g.Len))
-	return Value{table, VersionOfRead(w.stamp, started)}, nil
+	return Value{table, VersionOfRead(w.stamp, started, w.latency)}, nil
 }
 
 func (w *world) reader() Reader {
@@ -330,5 +330,19 @@ func TestNobodyWaitsForThePopularStepsOfALateSender(t *testing.T) {
 		}
 		require.Less(t, w.computed.Load(), int64(g.Len+4*7))
 		time.Sleep(time.Second)
+	})
+}
+
+func TestASurgeDoesNotPushOutCheaperPanels(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.Cache = New(64<<10, time.Hour, nil)
+		w.ask(t, g)
+		w.latency, w.pressed = 10*time.Millisecond, true
+		for i := range 1000 {
+			_, _, err := w.Reuse(t.Context(), w.reader(), plan.Key{Text: fmt.Sprint(i)}, g, w.compute)
+			require.NoError(t, err)
+		}
+		require.Zero(t, w.computes(t, g))
 	})
 }

@@ -25,7 +25,8 @@ type entry struct {
 	table *steps.Table
 	// extents are in order and share no step. The table's other steps are holes.
 	extents []extent
-	cost    time.Duration // the longest that any of it took to compute
+	cost    time.Duration // the most that any of it took to compute
+	inSurge bool          // it was last computed when the stores had no room to spare
 
 	// Cache.mu guards the rest.
 	size int64
@@ -83,13 +84,12 @@ type refreshed struct {
 	extents  []extent
 	parts    []*steps.Table
 	computed int // steps
-	cost     time.Duration
 }
 
 // refresh computes the gaps, and takes the other steps from the old entry. Each gap is an extent
 // of its own, so new steps are not as stale as those beside them.
 func (n need) refresh(ctx context.Context, gaps []steps.Grid, compute Compute) (refreshed, error) {
-	started, values := time.Now(), make([]Value, len(gaps))
+	values := make([]Value, len(gaps))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, gap := range gaps {
 		group.Go(func() (err error) {
@@ -100,7 +100,7 @@ func (n need) refresh(ctx context.Context, gaps []steps.Grid, compute Compute) (
 	if err := group.Wait(); err != nil {
 		return refreshed{}, err
 	}
-	fresh := refreshed{Version: constant(time.Now()), cost: time.Since(started)}
+	fresh := refreshed{Version: constant(time.Now())}
 	add := func(s extent, table *steps.Table) {
 		fresh.Version, fresh.extents, fresh.parts = fresh.and(s.Version), append(fresh.extents, s), append(fresh.parts, table)
 	}
@@ -132,7 +132,7 @@ func (t *entry) with(n need, fresh refreshed) *entry {
 		behind := min(max(-g.Index(have.Start), 0), margin-ahead)
 		before, after = t.servable(n.reader, n.key, g.Slice(-behind, 0)), t.servable(n.reader, n.key, g.Slice(g.Len, g.Len+ahead))
 	}
-	next := &entry{extents: slices.Concat(before, fresh.extents, after), cost: fresh.cost, unsaved: fresh.computed}
+	next := &entry{extents: slices.Concat(before, fresh.extents, after), cost: fresh.cost, inSurge: n.reader.Pressed, unsaved: fresh.computed}
 	parts := slices.Clone(fresh.parts)
 	for _, s := range slices.Concat(before, after) {
 		parts, next.cost = append(parts, t.table.Pick(s.grid)), max(next.cost, t.cost)

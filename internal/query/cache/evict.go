@@ -79,7 +79,10 @@ func (c *Cache) leastWorth() entryKey {
 	now, seen := time.Now(), 0
 	for s, t := range c.entries {
 		idle := now.Sub(t.used).Seconds() + 1
-		worth := t.cost.Seconds() * float64(min(t.uses, 8)+1) / float64(t.size) / idle
+		worth := (t.cost + time.Millisecond).Seconds() * float64(min(t.uses, 8)+1) / float64(t.size) / idle
+		if t.inSurge && t.uses == 0 { // or a surge would push out the panels that people keep open
+			worth /= 1000
+		}
 		if seen == 0 || worth < least {
 			victim, least = s, worth
 		}

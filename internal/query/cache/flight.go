@@ -8,6 +8,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
 // A need is some steps of an expression that a reader wants, and what the cache has of them.
@@ -71,7 +72,7 @@ func (c *Cache) board(ctx context.Context, n need, compute Compute, mayJoin bool
 		return nil, false
 	}
 	for _, other := range c.flights[key] {
-		if mayJoin && other.serves(f) {
+		if mayJoin && other.serves(f) && (other.reader.Rule || !n.reader.Rule) {
 			other.waiters++
 			return other, false
 		}
@@ -86,6 +87,12 @@ func (c *Cache) board(ctx context.Context, n need, compute Compute, mayJoin bool
 func (c *Cache) fly(ctx context.Context, f *flight, compute Compute) {
 	defer close(f.done)
 	defer f.reader.Account.Close()
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.land(f, nil)
+	}()
+	defer upstream.Recover(&f.err)
 	ctx, stop := context.WithTimeout(ctx, c.timeout)
 	defer stop()
 	fresh, err := f.refresh(ctx, f.gaps, compute)
@@ -100,9 +107,6 @@ func (c *Cache) fly(ctx context.Context, f *flight, compute Compute) {
 		f.entry = c.update(f.entryKey(), func(t *entry) *entry { return t.with(f.need, fresh) })
 		f.value = Value{f.entry.table.Pick(f.grid), fresh.Version}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.land(f, nil)
 }
 
 // land ends a flight, if it has not ended, so that nobody joins it any more.

@@ -35,12 +35,14 @@ type Version struct {
 	since time.Time
 	// staleness is how long after that it is served in spite of timely writes.
 	staleness time.Duration
+	// cost is the stores' price for its dearest read, or 0 if it came from another query node, which has it too.
+	cost time.Duration
 }
 
 // VersionOfRead returns the version of a read that began at started and has just
 // ended, from replicas with this safe time.
-func VersionOfRead(safeTime int64, started time.Time) Version {
-	return Version{asOf: safeTime, since: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness)}
+func VersionOfRead(safeTime int64, started time.Time, price time.Duration) Version {
+	return Version{asOf: safeTime, since: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness), cost: price}
 }
 
 // without returns how fresh a value is that may lack the writes of a change.
@@ -87,7 +89,7 @@ func (v Version) and(other Version) Version {
 	if other.since.Before(v.since) {
 		v.since = other.since
 	}
-	v.asOf, v.staleness = min(v.asOf, other.asOf), max(v.staleness, other.staleness)
+	v.asOf, v.staleness, v.cost = min(v.asOf, other.asOf), max(v.staleness, other.staleness), max(v.cost, other.cost)
 	return v
 }
 

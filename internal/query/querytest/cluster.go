@@ -279,7 +279,7 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 		i := r.IntN(len(byStore))
 		byStore[i] = append(byStore[i], shard)
 	}
-	result := dispatch.Result{Version: cache.VersionOfRead(s.stamp, started)}
+	result := dispatch.Result{Version: cache.VersionOfRead(s.stamp, started, 0)}
 	for _, shards := range slices.DeleteFunc(byStore, func(shards []scan.Shard) bool { return shards == nil }) {
 		answer, reply, err := s.serve(ctx, e.B, shards, r)
 		switch result.Price.Add(answer.Price); {

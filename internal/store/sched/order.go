@@ -15,7 +15,7 @@ var shares = [scatter.Classes]float64{
 }
 
 // isBulk reports whether a class never takes a store's last worker, and gives way on a crowded machine.
-func isBulk(c scatter.Class) bool { return c >= scatter.Excess }
+func isBulk(c scatter.Class) bool { return c >= scatter.Heavy }
 
 // A class is a heap of its passes that could use a worker now.
 type class[S Scan] struct {
