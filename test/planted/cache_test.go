@@ -1,0 +1,54 @@
+package planted
+
+import (
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// slowly is no flaw. It lets a computation outlast a backfill, as on so little data it otherwise seldom does.
+var slowly = []edit{
+	{"query/cache/flight.go", "	f.err = err\n", "	f.err = err\n	time.Sleep(time.Second)\n"},
+	{"query/cache/flight.go", "	\"slices\"\n", "	\"slices\"\n	\"time\"\n"},
+}
+
+// Each has a line that the fault checker must print about it.
+var staleCaches = map[string]struct {
+	verdict string
+	edits   []edit
+}{
+	"timely samples may be as stale as late ones": {`VIOLATION fresh: .*kind="(on_time|crowd|churn|late|once|rival|native)"`, []edit{
+		{"query/cache/version.go", "(late || r.Pressed)", "(late || true)"},
+	}},
+	"late samples may be 28 s stale": {`VIOLATION fresh: .*kind="(overdue|edge)"`, []edit{
+		{"query/cache/version.go", "20 * time.Second", "28 * time.Second"},
+	}},
+	"a computation from before a backfill answers a client from after it": {`VIOLATION backfill: `, append([]edit{
+		{"query/cache/cache.go", "if leads || ", "if leads || f.grid == n.grid && f.err == nil || "},
+	}, slowly...)},
+	"slow computations alone break no promise": {`ok: long-calm`, slowly},
+}
+
+func TestTheFaultCheckerCatchesStaleCaches(t *testing.T) {
+	for name, c := range staleCaches {
+		t.Run(name, func(t *testing.T) {
+			planted := overlayOf(t, c.edits)
+			if !*plant {
+				return
+			}
+			t.Parallel()
+			program := filepath.Join(t.TempDir(), "fanout")
+			harness.MustRun(t, "go", "build", "-overlay", planted, "-o", program, "../../cmd/fanout")
+			output, _ := harness.Run(t, harness.Program("fanout-lab"), "faults", "--program", program, "--dir", t.TempDir(),
+				"--fault=long-calm", "--late-window=2h", "--series=300", "--rate=40")
+			require.Regexp(t, "(?m)^"+c.verdict, output)
+			t.Log(regexp.MustCompile(`(?m)^(BROKEN|ok:) .*`).FindAllString(output, -1))
+		})
+	}
+}
