@@ -110,10 +110,10 @@ func (o Options) admission(ctx context.Context) *admit.Request {
 	return &admit.Request{Client: o.Client, Rule: o.Rule, Arrived: time.Now(), Deadline: deadline}
 }
 
-// A question is a range query, whatever its range.
+// A question is a range query, whose range may slide by about its own length.
 type question struct {
-	text uint64
-	step int64
+	text      uint64
+	step, era int64
 }
 
 // questionsKept bounds the questions whose askers are counted. Each takes about 150 bytes.
@@ -121,7 +121,7 @@ const questionsKept = 20_000
 
 // countAsk counts one more request for an aligned range, and returns the counter.
 func (n *Node) countAsk(r Request) *atomic.Int64 {
-	key := question{xxhash.Sum64String(r.Text), r.Step}
+	key := question{xxhash.Sum64String(r.Text), r.Step, r.End / max(r.End-r.Start, r.Step)}
 	asks, ok := n.asks.Get(key)
 	if !ok {
 		asks = new(atomic.Int64)

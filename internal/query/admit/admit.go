@@ -22,7 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
-// manyOutstanding is how many new reads a client may have waiting or running before its next is Excess.
+// manyOutstanding is how many Light reads a client may have waiting or running before its next is Excess.
 const manyOutstanding = 2 * dashboardPanels
 
 // A Request is the query that some work is for.
@@ -41,7 +41,7 @@ type Queue struct {
 
 	mu          sync.Mutex
 	lanes       [scatter.Classes + 1]lane
-	outstanding map[string]int // new reads, by client
+	outstanding map[string]int // Light reads, by client
 	reviewing   bool           // review is due
 }
 
@@ -55,6 +55,7 @@ type lane struct {
 	joinable map[any]*group       // those that wait, by their rows and by their requests
 	served   map[string]time.Time // when each client that waits last had a group leave
 	since    time.Time            // some group has been waiting
+	surging  map[string]time.Time // when each client was last refused, within surgeMemory
 
 	busy, refused prometheus.Counter
 }
@@ -65,6 +66,7 @@ type group struct {
 	members []*Request // that have not ended
 	keys    []any      // in joinable
 	weight  int64
+	entered time.Time
 	decided chan struct{}
 	ticket  int64 // once it has left
 	err     error // once it is refused
@@ -81,7 +83,7 @@ func New(memory int64, registerer prometheus.Registerer) *Queue {
 		if c := scatter.Class(i); c != memoryLane {
 			l.name, l.window = c.String(), newWindow(c)
 		}
-		l.joinable, l.served = map[any]*group{}, map[string]time.Time{}
+		l.joinable, l.served, l.surging = map[any]*group{}, map[string]time.Time{}, map[string]time.Time{}
 		metrics := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": l.name}, registerer))
 		l.refused = metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_admission_refused_total", Help: "Reads that were refused with 429."})
 		l.busy = metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_admission_full_seconds_total", Help: "Time during which reads were waiting for room."})
@@ -105,14 +107,14 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 	if r.Rule && class == scatter.Rule { // the ruler bounds these itself
 		return scatter.Ticket{Class: class, Admitted: time.Now().UnixNano()}, func(time.Duration) {}, nil
 	}
-	isNew := class >= scatter.Light
-	if isNew && q.count(r.Client, +1) > manyOutstanding && class == scatter.Light {
+	if class == scatter.Light && q.count(r.Client, +1) > manyOutstanding {
+		q.count(r.Client, -1)
 		class = scatter.Excess
 	}
 	g, err := q.await(ctx, &q.lanes[class], r, 1, rows, r)
 	done = func(delay time.Duration) {
 		q.leave(&q.lanes[class], g, r, delay)
-		if isNew {
+		if class == scatter.Light {
 			q.count(r.Client, -1)
 		}
 	}
@@ -156,7 +158,7 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 		}
 	}
 	if g == nil {
-		g = &group{weight: weight, decided: make(chan struct{})}
+		g = &group{weight: weight, entered: time.Now(), decided: make(chan struct{})}
 		if len(l.waiting) == 0 {
 			l.since = time.Now()
 		}

@@ -19,9 +19,11 @@ const (
 	longestWait = 20 * time.Second
 	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs. Queries
 	// that are asked again, as when caches are cold, run out once each is cached. A surge of new ones does not.
-	oneOffWait, fewOneOffs = 5 * time.Second, 4
+	oneOffWait, fewOneOffs = 3 * time.Second, 4
 	// dashboardPanels is how many queries of one client may come at once without being taken for a surge.
 	dashboardPanels = 20
+	// After a refusal, a client has no such allowance for surgeMemory, and its lane none for fewOneOffs.
+	surgeMemory = 5 * time.Second
 	// Each doubling of a query's askers is worth headStart of waiting, up to mostAsks.
 	headStart, mostAsks = time.Second, 1024
 )
@@ -98,12 +100,21 @@ func (g *group) hasRule() bool {
 func (l *lane) refuse(now time.Time) {
 	rate, kept := l.rate(now), l.waiting[:0]
 	oneOffs, burst := 0, map[string]int{} // of those kept: all that were asked once, and each client's that have just come
+	maps.DeleteFunc(l.surging, func(_ string, at time.Time) bool { return now.Sub(at) > surgeMemory })
+	most := max(rate*oneOffWait.Seconds()-1, 0) // one is running
+	if len(l.surging) == 0 {
+		most = max(most, fewOneOffs)
+	}
 	for _, g := range l.waiting {
 		r, oneOff := g.members[0], g.asks() == 1
-		age, wait := now.Sub(r.Arrived), time.Duration(float64(len(kept))/rate*float64(time.Second))
-		tooLong := wait > longestWait || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline) ||
-			oneOff && float64(oneOffs-min(burst[r.Client], dashboardPanels)) > max(fewOneOffs, rate*oneOffWait.Seconds())
-		if !g.hasRule() && (age < decideWithin && tooLong || age > giveUpAfter && !r.Begun.Load()) {
+		begun := slices.ContainsFunc(g.members, func(r *Request) bool { return r.Begun.Load() })
+		isNew := now.Sub(r.Arrived) < decideWithin || now.Sub(g.entered) < decideWithin && !begun
+		wait := time.Duration(float64(len(kept)) / rate * float64(time.Second))
+		own := min(burst[r.Client], dashboardPanels)
+		ahead := oneOffs - own - min(own, oneOffs-burst[r.Client]) // less its own panels, and one turn of another's for each
+		tooLong := wait > longestWait || oneOff && (float64(ahead) > most || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline))
+		if !g.hasRule() && (isNew && tooLong || now.Sub(r.Arrived) > giveUpAfter && !begun) {
+			l.surging[r.Client] = now
 			l.refused.Add(float64(len(g.members)))
 			l.decide(g, failure.New(failure.Shed, "the cluster is too busy for this query of client %q: %d others in the %s queue go first, which takes about %s: try again, or ask for less at once",
 				r.Client, len(kept), l.name, wait.Round(100*time.Millisecond)))
@@ -113,7 +124,7 @@ func (l *lane) refuse(now time.Time) {
 		if oneOff {
 			oneOffs++
 		}
-		if oneOff && age < decideWithin {
+		if oneOff && isNew && l.surging[r.Client].IsZero() {
 			burst[r.Client]++
 		}
 	}

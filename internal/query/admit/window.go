@@ -50,7 +50,7 @@ func (w *window) ended(now time.Time, delay time.Duration, full bool) {
 	if w.target == 0 || delay == 0 {
 		return
 	}
-	change := max(opening*(1-delay.Seconds()/w.target.Seconds())+opening/w.size/2, -1)
+	change := max(opening*(1-delay.Seconds()/w.target.Seconds())+opening/w.size/2, -0.25)
 	if !full {
 		change = min(change, -idleClosing)
 	}
@@ -69,7 +69,7 @@ func (w *window) tick(now time.Time, busy bool) {
 // rate returns how many groups have lately ended in each second in which any was running. It
 // starts from a hopeful guess, since a wait costs less than a needless refusal.
 func (l *lane) rate(now time.Time) float64 {
-	const guessedEnds, guessedSeconds = 2, 0.1
+	const guessedEnds, guessedSeconds = 0.5, 0.025
 	l.tick(now, l.running > 0)
 	return (l.ends + guessedEnds) / (l.busySeconds + guessedSeconds)
 }
