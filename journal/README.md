@@ -56,6 +56,7 @@ there is no 019: that number was skipped.
 | [101](101-put-back-three-weakened-tests.md) | Put back three weakened tests, and mend what they had shown |
 | [021](021-plant-hooks-in-whole-trees.md) | Plant hooks in the trees that the engine gets whole, and raise every rival annotation |
 | [056](056-guess-that-one-to-one-matches-share-a-shard.md) | Guess that series which match one to one share a shard, and check it |
+| [106](106-front-code-and-compress-a-build-side.md) | Front-code and compress a build side, and price the join |
 
 | | Scanning |
 | --- | --- |

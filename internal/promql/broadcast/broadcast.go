@@ -1,16 +1,16 @@
 // Package broadcast holds the build side (the small one) of a join, in the form in which it is
 // gathered from the shards and sent back to all of them.
 //
-// A row keeps only what the join reads: its signature, the labels that
-// group_left copies, and runs of equal values. So a row of an info metric takes
-// a few dozen bytes however many steps it has. The bytes are a hash table as
-// they stand: a store looks rows up without decoding or indexing anything.
+// A row keeps only what the join reads: its signature, the labels that group_left copies, and runs of
+// equal values. Every store gets every row, so their bytes count a hundred times over. Nothing is
+// hashed away to save them: a signature matches only itself.
+//
+//	broadcast.go  signatures, and a row as a shard sends it
+//	side.go       all rows, sorted and front-coded, which a store searches in place
+//	packed.go     those bytes compressed, as they travel
 package broadcast
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
 	"iter"
 	"math"
 	"math/bits"
@@ -45,14 +45,14 @@ func Signature(dst []byte, m *parser.VectorMatching, series labels.Labels) []byt
 	return e.B
 }
 
-// Hash is the hash by which a Side files a signature.
+// Hash stands for a signature in Narrow.
 func Hash(signature []byte) uint32 { return uint32(xxhash.Sum64(signature)) }
 
-// A Row is one series of a build side. Its slices point into the build side.
+// A Row is one series of a build side, but for its signature. Its slices point into the build side.
 type Row struct {
-	Signature []byte
-	Included  []byte // the values of the matching's Include; equal bytes mean equal values
-	runs      []byte
+	ID       uint32 // rows of one side that have the same are equal
+	Included []byte // the values of the matching's Include
+	runs     []byte
 }
 
 // AppendRow appends a series to rows that New will take.
@@ -158,167 +158,4 @@ func (r Row) Include(m *parser.VectorMatching, b *labels.Builder) {
 	for _, name := range m.Include {
 		b.Set(name, d.String())
 	}
-}
-
-// each yields every row in b, with its bytes.
-func each(b []byte) iter.Seq2[Row, []byte] {
-	return func(yield func(Row, []byte) bool) {
-		for len(b) > 0 {
-			signature, rest := cut(b)
-			included, rest := cut(rest)
-			runs, rest := cut(rest)
-			if !yield(Row{signature, included, runs}, b[:len(b)-len(rest)]) {
-				return
-			}
-			b = rest
-		}
-	}
-}
-
-// cut is wire.Decoder.Bytes without the cost of a Decoder.
-func cut(b []byte) (field, rest []byte) {
-	length, n := binary.Uvarint(b)
-	if n <= 0 || length > uint64(len(b)-n) {
-		return nil, nil
-	}
-	return b[n:][:length], b[n+int(length):]
-}
-
-// A BuildSide is immutable.
-type BuildSide struct {
-	ends []byte // where each bucket ends in rows: little-endian uint32s
-	rows []byte
-}
-
-// New files the rows that AppendRow wrote, which must be under 4 GiB together.
-// The same rows make the same bytes, in whatever order they come.
-func New(pieces ...[]byte) *BuildSide {
-	type filed struct {
-		hash  uint32
-		bytes []byte
-	}
-	var rows []filed
-	size := 0
-	for _, piece := range pieces {
-		size += len(piece)
-		for row, b := range each(piece) {
-			rows = append(rows, filed{Hash(row.Signature), b})
-		}
-	}
-	slices.SortFunc(rows, func(a, b filed) int {
-		if a.hash != b.hash {
-			return cmp.Compare(a.hash, b.hash)
-		}
-		return bytes.Compare(a.bytes, b.bytes)
-	})
-	const rowsPerBucket = 2
-	buckets := len(rows)/rowsPerBucket + 1
-	s := &BuildSide{ends: make([]byte, 0, 4*buckets), rows: make([]byte, 0, size)}
-	for bucket := range buckets {
-		for ; len(rows) > 0 && bucketOf(rows[0].hash, buckets) == bucket; rows = rows[1:] {
-			s.rows = append(s.rows, rows[0].bytes...)
-		}
-		s.ends = binary.LittleEndian.AppendUint32(s.ends, uint32(len(s.rows)))
-	}
-	return s
-}
-
-func bucketOf(hash uint32, buckets int) int { return int(uint64(hash) * uint64(buckets) >> 32) }
-
-func (s *BuildSide) buckets() int { return len(s.ends) / 4 }
-
-func (s *BuildSide) bucket(i int) []byte {
-	from, to := uint32(0), binary.LittleEndian.Uint32(s.ends[4*i:])
-	if i > 0 {
-		from = binary.LittleEndian.Uint32(s.ends[4*i-4:])
-	}
-	if from > to || int(to) > len(s.rows) {
-		return nil
-	}
-	return s.rows[from:to]
-}
-
-// Match yields the rows that have a signature.
-func (s *BuildSide) Match(signature []byte) iter.Seq[Row] {
-	return func(yield func(Row) bool) {
-		for row := range each(s.bucket(bucketOf(Hash(signature), s.buckets()))) {
-			if bytes.Equal(row.Signature, signature) && !yield(row) {
-				return
-			}
-		}
-	}
-}
-
-// Narrow returns a build side that has at least the rows whose signatures have these
-// hashes, and few others.
-func (s *BuildSide) Narrow(hashes []uint32) *BuildSide {
-	var pieces [][]byte
-	taken := make([]bool, s.buckets())
-	for _, h := range hashes {
-		if i := bucketOf(h, len(taken)); !taken[i] {
-			taken[i], pieces = true, append(pieces, s.bucket(i))
-		}
-	}
-	return New(pieces...)
-}
-
-// Conflicts reports at which of n steps two rows with one signature both have a
-// sample. It returns nil if there is no such step.
-func (s *BuildSide) Conflicts(n int) []bool {
-	var conflicts []bool
-	var rows []Row
-	taken := make([]bool, n)
-	for i := range s.buckets() {
-		rows = rows[:0]
-		for row := range each(s.bucket(i)) {
-			rows = append(rows, row)
-		}
-		slices.SortFunc(rows, func(a, b Row) int { return bytes.Compare(a.Signature, b.Signature) })
-		for rest := rows; len(rest) > 1; {
-			same := 1
-			for same < len(rest) && bytes.Equal(rest[same].Signature, rest[0].Signature) {
-				same++
-			}
-			if same > 1 {
-				conflicts = overlap(rest[:same], taken, conflicts)
-			}
-			rest = rest[same:]
-		}
-	}
-	return conflicts
-}
-
-func overlap(rows []Row, taken, conflicts []bool) []bool {
-	clear(taken)
-	for _, row := range rows {
-		for run := range row.Runs(len(taken)) {
-			for i := run.From; i < run.To; i++ {
-				if taken[i] {
-					if conflicts == nil {
-						conflicts = make([]bool, len(taken))
-					}
-					conflicts[i] = true
-				}
-				taken[i] = true
-			}
-		}
-	}
-	return conflicts
-}
-
-// Size returns the bytes that s holds, in memory and on the wire.
-func (s *BuildSide) Size() int64 { return int64(len(s.ends) + len(s.rows)) }
-
-func (s *BuildSide) Encode(e *wire.Encoder) {
-	e.Bytes(s.ends)
-	e.Bytes(s.rows)
-}
-
-// Decode returns a build side that points into d's input.
-func Decode(d *wire.Decoder) *BuildSide {
-	s := &BuildSide{ends: d.Bytes(), rows: d.Bytes()}
-	if s.buckets() == 0 {
-		d.Fail(wire.ErrMalformed)
-	}
-	return s
 }

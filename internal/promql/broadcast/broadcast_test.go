@@ -1,8 +1,11 @@
 package broadcast
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -38,16 +41,26 @@ func matches(s *BuildSide, pod int) (found []string) {
 	return found
 }
 
+func unpack(b []byte) (*BuildSide, error) {
+	return Decode(wire.NewDecoder(b)).Unpack(func(bytes int) error {
+		if bytes > 1<<20 {
+			return errors.New("too large")
+		}
+		return nil
+	})
+}
+
 func TestASideIsSmallAndFindsEveryRow(t *testing.T) {
 	var rows [][]byte
 	for pod := range 500 {
 		rows = append(rows, owner(pod, "red", 0, 1+pod), owner(pod, "blue", 1+pod, 1000))
 	}
 	var e wire.Encoder
-	New(rows...).Encode(&e)
-	require.Less(t, len(e.B), 25*len(rows))
+	New(rows...).Pack().Encode(&e)
+	require.Less(t, len(e.B), 15*len(rows))
 
-	side := Decode(wire.NewDecoder(e.B))
+	side, err := unpack(e.B)
+	require.NoError(t, err)
 	for pod := range 500 {
 		require.ElementsMatch(t, []string{fmt.Sprintf(`{team="red"} 0 %d 1`, 1+pod), fmt.Sprintf(`{team="blue"} %d 1000 1`, 1+pod)}, matches(side, pod))
 	}
@@ -64,13 +77,80 @@ func TestConflictsAreTheStepsThatTwoRowsShare(t *testing.T) {
 	require.Equal(t, []bool{false, false, true, false, false}, side.Conflicts(5))
 }
 
+// Short words of few letters are often one another's prefixes, and often equal.
+func TestMatchFindsWhatAMapWould(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		word := func() []byte {
+			b := make([]byte, r.IntN(1+int(seed%24)))
+			for i := range b {
+				b[i] = []byte{0, 0, 0, 'a', 0xff}[r.IntN(5)]
+			}
+			return b
+		}
+		var rows [][]byte
+		want := map[string][]string{}
+		for range r.IntN(300) {
+			signature, included := word(), fmt.Sprint(r.IntN(5))
+			var e wire.Encoder
+			e.Bytes(signature)
+			e.String(included)
+			e.Bytes(nil)
+			rows, want[string(signature)] = append(rows, e.B), append(want[string(signature)], included)
+		}
+		side := New(rows...)
+		r.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		require.Equal(t, side, New(rows...))
+
+		signatures := slices.Collect(maps.Keys(want))
+		for range 300 {
+			signatures = append(signatures, string(word()))
+		}
+		for _, signature := range signatures {
+			var got []string
+			for row := range side.Match([]byte(signature)) {
+				got = append(got, string(row.Included))
+			}
+			require.ElementsMatch(t, want[signature], got, "seed %d, signature %q", seed, signature)
+		}
+	}
+}
+
+func TestUnpackReservesOnceAndBeforeItAllocates(t *testing.T) {
+	var rows [][]byte
+	for pod := range 5000 {
+		rows = append(rows, owner(pod, "red", 0, 1))
+	}
+	side, reserved := New(rows...), 0
+	packed := side.Pack()
+	require.Less(t, packed.Size(), int64(len(rows)))
+	for range 2 {
+		_, err := packed.Unpack(func(bytes int) error { reserved += bytes; return nil })
+		require.NoError(t, err)
+	}
+	require.InDelta(t, side.Size(), reserved, 64)
+
+	_, err := side.Pack().Unpack(func(int) error { return errors.New("no room") })
+	require.EqualError(t, err, "no room")
+
+	understated := side.Pack()
+	understated.plain /= 2
+	_, err = understated.Unpack(func(int) error { return nil })
+	require.Error(t, err)
+}
+
 func FuzzMatchNeverPanics(f *testing.F) {
-	var e wire.Encoder
-	New(owner(1, "red", 0, 3)).Encode(&e)
-	f.Add(e.B)
+	for _, pods := range []int{1, 40, 2000} {
+		var rows [][]byte
+		for pod := range pods {
+			rows = append(rows, owner(pod, "red", 0, 3))
+		}
+		var e wire.Encoder
+		New(rows...).Pack().Encode(&e)
+		f.Add(e.B)
+	}
 	f.Fuzz(func(_ *testing.T, b []byte) {
-		d := wire.NewDecoder(b)
-		if side := Decode(d); d.Err() == nil {
+		if side, err := unpack(b); err == nil {
 			matches(side, 1)
 		}
 	})

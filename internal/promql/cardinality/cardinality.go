@@ -71,6 +71,7 @@ func DecodePrice(d *wire.Decoder) Price {
 // A Count is the size of what a fragment selects, on one store or on several.
 type Count struct {
 	Shards          topology.ShardSet
+	Stores          float64 // that have counted, each of which would be sent the fragment
 	Series, Samples float64
 	Histograms      float64 // those of the series that have native histograms
 	LabelBytes      float64 // of the row that each series goes into
@@ -79,8 +80,8 @@ type Count struct {
 	Groups          Sketch
 }
 
-func (c *Count) counts() [6]*float64 {
-	return [...]*float64{&c.Series, &c.Samples, &c.Histograms, &c.LabelBytes, &c.Sent, &c.Uncounted}
+func (c *Count) counts() [7]*float64 {
+	return [...]*float64{&c.Stores, &c.Series, &c.Samples, &c.Histograms, &c.LabelBytes, &c.Sent, &c.Uncounted}
 }
 
 // Add takes in another store's count.

@@ -44,6 +44,9 @@ func NewPipeline(ctx context.Context, f *plan.Fragment, selectorOf func(*plan.No
 		p.Close()
 		return nil, err
 	}
+	if m, ok := p.source.(*matcher); ok {
+		m.grouping = f.GroupsJoinBy()
+	}
 	for _, s := range p.selectors {
 		s.index = selectorOf(s.node)
 		s.summed = p.source == operator(s) && (p.out.Spec().Op == partial.Sum || p.out.Spec().Op == partial.Avg)
@@ -99,9 +102,12 @@ func (p *Pipeline) compileTree(n *plan.Node, g steps.Grid) (_ operator, err erro
 	}
 	inputs := make([]operand, len(n.Inputs))
 	for i, in := range n.Inputs {
-		if sent := p.fragment.Inputs; in.Kind == plan.Broadcast {
-			inputs[i] = operand{scalar: sent[in.InputIndex].Scalar, side: sent[in.InputIndex].BuildSide}
-		} else if inputs[i].vector, err = p.compileTree(in, n.InputGrid(i, g)); err != nil {
+		if in.Kind == plan.Broadcast {
+			inputs[i], err = p.received(p.fragment.Inputs[in.InputIndex])
+		} else {
+			inputs[i].vector, err = p.compileTree(in, n.InputGrid(i, g))
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -109,6 +115,15 @@ func (p *Pipeline) compileTree(n *plan.Node, g steps.Grid) (_ operator, err erro
 	o, err := p.compile(n, n.Steps(g), inputs)
 	if n.Steps(g).Len < g.Len {
 		o = (&base{program: p.program, node: n, grid: g}).repeated(o)
+	}
+	return o, err
+}
+
+// received returns an input that the root has sent. A scan's pipelines share one unpacked
+// build side, for which the first pays: they are all closed together.
+func (p *Pipeline) received(in plan.Input) (o operand, err error) {
+	if o.scalar = in.Scalar; in.BuildSide != nil {
+		o.side, err = in.BuildSide.Unpack(p.keep)
 	}
 	return o, err
 }

@@ -8,8 +8,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
@@ -28,6 +30,12 @@ type matcher struct {
 	oneSignatures memo[string]
 	classes       int32 // that partners have been given
 
+	// If an aggregation takes the results, they need only the labels in grouping. Series that agree on those, and
+	// whose rows in the build side are equal, then share a partner: one for each team, say, not each instance.
+	grouping *plan.Grouping
+	shared   map[string]*partner
+	key      []byte
+
 	// These are of the unit at hand.
 	ones       grouping[string]
 	groupOf    []int // of each row of the many side
@@ -41,8 +49,8 @@ type matcher struct {
 // manyLabels is what follows from the labels of a row on the many side.
 type manyLabels struct {
 	signature string
-	result    labels.Labels // before any are copied from the one side
-	partners  []partner     // in the build side
+	result    labels.Labels // before any are copied from the one side, unless that is a build side
+	partners  []*partner    // in the build side
 }
 
 // A partner is a row of a build side, with the labels of its result for one class.
@@ -102,27 +110,61 @@ func (m *matcher) withEvidence(signature func(labels.Labels) (string, error)) fu
 }
 
 func (m *matcher) labelsOfMany(series labels.Labels) (l manyLabels, err error) {
-	l.result = m.resultOf(series)
-	if l.signature, err = m.oneSignatures.compute(series); err != nil || m.side == nil {
+	if l.signature, err = m.oneSignatures.compute(series); err != nil {
 		return l, err
 	}
+	if m.side == nil {
+		l.result = m.resultOf(series)
+		return l, nil
+	}
 	for match := range m.side.Match([]byte(l.signature)) {
-		if err := m.hold(rowBytes + int(l.result.ByteSize()) + len(match.Included)); err != nil {
+		p, err := m.partnerOf(series, match)
+		if err != nil {
 			return l, err
 		}
-		m.builder.Reset(l.result)
-		match.Include(m.VectorMatching, m.builder)
-		p, runs := partner{Row: match, result: m.builder.Labels(), class: m.classes}, 0
-		for run := range match.Runs(m.grid.Len) {
-			if runs++; runs > 1 || run.Float != 1 {
-				p.from, p.to = 0, 0
-				break
-			}
-			p.from, p.to = run.From, run.To
-		}
-		l.partners, m.classes = append(l.partners, p), m.classes+1
+		l.partners = append(l.partners, p)
 	}
 	return l, m.evidence.Rewrite(m.node.ID, series, m.rewrites, l.signature)
+}
+
+func (m *matcher) partnerOf(series labels.Labels, match broadcast.Row) (*partner, error) {
+	size := rowBytes + int(series.ByteSize()) + len(match.Included)
+	if m.grouping == nil {
+		return m.newPartner(series, match), m.hold(size)
+	}
+	key := wire.Encoder{B: m.key[:0]}
+	key.Uvarint(uint64(match.ID))
+	series.Range(func(l labels.Label) {
+		if m.grouping.Has(l.Name) {
+			key.String(l.Name)
+			key.String(l.Value)
+		}
+	})
+	m.key = key.B
+	if p := m.shared[string(key.B)]; p != nil {
+		return p, m.hold(8)
+	}
+	if m.shared == nil {
+		m.shared = map[string]*partner{}
+	}
+	p := m.newPartner(series.MatchLabels(true, m.grouping.Names...), match)
+	m.shared[string(key.B)] = p
+	return p, m.keep(size + len(key.B))
+}
+
+func (m *matcher) newPartner(series labels.Labels, match broadcast.Row) *partner {
+	m.builder.Reset(m.resultOf(series))
+	match.Include(m.VectorMatching, m.builder)
+	p, runs := &partner{Row: match, result: m.builder.Labels(), class: m.classes}, 0
+	m.classes++
+	for run := range match.Runs(m.grid.Len) {
+		if runs++; runs > 1 || run.Float != 1 {
+			p.from, p.to = 0, 0
+			break
+		}
+		p.from, p.to = run.From, run.To
+	}
+	return p
 }
 
 // resultOf returns the labels of a result, before any are copied from the one side.
@@ -182,7 +224,7 @@ func (m *matcher) lookUp(many []row) error {
 		r := &many[i]
 		l, err := m.manyLabels.of(m.program, r)
 		for j := 0; err == nil && j < len(l.partners); j++ {
-			p := &l.partners[j]
+			p := l.partners[j]
 			out := row{Row: steps.Row{Labels: p.result}, unit: r.unit, class: p.class}
 			if r.class == noClass {
 				out.class = noClass

@@ -16,7 +16,8 @@ import (
 
 // A Load is what a Scan node reads.
 type Load struct {
-	Series float64
+	Series  float64
+	Classes float64 // of series that agree on all the labels that are read
 	samples.Volume
 }
 
@@ -33,6 +34,11 @@ const (
 	keepPoint  = 90   // to keep a group's value in the partial of each worker, merge those and encode it
 	sendPoint  = 45   // to keep a value in a row of its own, and encode it
 	slidePoint = 25   // to move a long window on
+
+	receiveByte = 1.5  // of a build side, to take it from the network
+	inflateByte = 1.7  // to decompress a byte of it
+	joinClass   = 1000 // to look a class up in it, and remember what was found
+	joinRow     = 50   // beside passRow
 
 	seekHistogram  = 250 // beside seekWindow
 	passHistogram  = 350 // beside passPoint
@@ -92,11 +98,26 @@ func Price(f *plan.Fragment, groups float64, loadOf func(*plan.Node) Load) float
 	} else {
 		out.nanos += (min(groups, out.rows)*keepPoint + min(groups, out.histograms)*keepHistogram) * float64(f.Grid.Len)
 	}
-	return FragmentTime.Seconds() + out.nanos/1e9
+	seconds := FragmentTime.Seconds() + out.nanos/1e9
+	for _, in := range f.Inputs {
+		switch side := in.BuildSide; {
+		case side == nil:
+		case out.rows == 0: // it stays packed
+			seconds += SidePrice(float64(side.Size()), 0)
+		default:
+			seconds += SidePrice(float64(side.Size()), float64(side.Inflated()))
+		}
+	}
+	return seconds
 }
 
-// A priced node has at most so many rows, some of them of histograms, and takes so long with all beneath it.
-type priced struct{ rows, histograms, nanos float64 }
+// SidePrice is the part of Price that is for receiving a build side of so many bytes, and inflating it to so many.
+func SidePrice(packed, inflated float64) float64 {
+	return (packed*receiveByte + inflated*inflateByte) / 1e9
+}
+
+// A priced node has at most so many rows in so many classes, some of them of histograms, and takes so long with all beneath it.
+type priced struct{ rows, classes, histograms, nanos float64 }
 
 func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan.Node) Load) (out priced) {
 	if g.Len == 0 || n.Kind == plan.Broadcast || n.Calls("start_timestamp") { // none is stored
@@ -104,7 +125,7 @@ func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan
 	}
 	for i, in := range n.Inputs {
 		p := price(in, n.InputGrid(i, g), lookback, loadOf)
-		out = priced{max(out.rows, p.rows), max(out.histograms, p.histograms), out.nanos + p.nanos}
+		out = priced{max(out.rows, p.rows), max(out.classes, p.classes), max(out.histograms, p.histograms), out.nanos + p.nanos}
 	}
 	g = n.Steps(g)
 	switch {
@@ -112,10 +133,13 @@ func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan
 		return priceScan(n, g, lookback, loadOf(n))
 	case n.Subquery() != nil:
 		inner := n.InputGrid(0, g)
-		load := Load{out.rows, samples.Volume{Samples: out.rows * float64(inner.Len)}}
+		load := Load{Series: out.rows, Volume: samples.Volume{Samples: out.rows * float64(inner.Len)}}
 		out.nanos += priceWindows(n, g, load, float64(inner.Len)*float64(inner.Step)+1)
 	default:
 		out.nanos += out.rows * (passRow + max(passPoint, pointCosts[nameOf(n)])*float64(g.Len))
+	}
+	if n.Kind == plan.Join {
+		out.nanos += out.classes*joinClass + out.rows*joinRow
 	}
 	out.nanos += out.histograms * passHistogram * float64(g.Len)
 	return out
@@ -123,7 +147,7 @@ func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan
 
 func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) priced {
 	mint, maxt := n.Window(g, lookback)
-	out := priced{rows: load.Series, nanos: load.Series*findSeries + priceWindows(n, g, load, float64(maxt)-float64(mint)+1)}
+	out := priced{rows: load.Series, classes: load.Classes, nanos: load.Series*findSeries + priceWindows(n, g, load, float64(maxt)-float64(mint)+1)}
 	out.nanos += load.Histograms * seekHistogram * float64(g.Len)
 	sweep := load.Bytes * sweepByte
 	if load.Histograms > 0 && !n.Selector.SkipHistogramBuckets {

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"math"
+	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -17,7 +19,7 @@ type set struct {
 	*base
 	op          parser.ItemType
 	left, right operator
-	side        *broadcast.BuildSide // in place of right
+	matches     *memo[[]broadcast.Row] // of the left rows, if a build side stands in for right
 
 	signatures [2]memo[string]
 	classes    [2]memo[int32] // "or" needs new ones, since each side has its own
@@ -31,7 +33,7 @@ type set struct {
 var nowhere row
 
 func (s *base) setOperator(e *parser.BinaryExpr) (operator, error) {
-	o := &set{base: s, op: e.Op, left: s.inputs[0].vector, right: s.inputs[1].vector, side: s.inputs[1].side}
+	o := &set{base: s, op: e.Op, left: s.inputs[0].vector, right: s.inputs[1].vector}
 	var classes int32
 	for i := range 2 {
 		o.signatures[i].compute = signatures(e.VectorMatching)
@@ -39,6 +41,14 @@ func (s *base) setOperator(e *parser.BinaryExpr) (operator, error) {
 			classes++
 			return classes - 1, nil
 		}
+	}
+	if side := s.inputs[1].side; side != nil {
+		var signature []byte
+		o.matches = &memo[[]broadcast.Row]{compute: func(series labels.Labels) ([]broadcast.Row, error) {
+			signature = broadcast.Signature(signature[:0], e.VectorMatching, series)
+			matches := slices.Collect(side.Match(signature))
+			return matches, s.hold(cap(matches) * int(unsafe.Sizeof(broadcast.Row{})))
+		}}
 	}
 	return o, nil
 }
@@ -50,9 +60,12 @@ func (s *set) eval(b *Batch) ([]row, error) {
 	}
 	s.begin()
 	for left, right := range units(left, right) {
-		if s.op == parser.LOR {
+		switch {
+		case s.op == parser.LOR:
 			err = s.either(left, right)
-		} else {
+		case s.matches != nil:
+			err = s.lookUp(left)
+		default:
 			err = s.filterAll(left, right, 0)
 		}
 		if err != nil {
@@ -105,12 +118,6 @@ func (s *set) filterAll(rows, others []row, side int) error {
 		if err != nil {
 			return err
 		}
-		if s.side != nil && s.covers(*signature, &rows[i]) {
-			if s.op == parser.LAND {
-				s.emit(&rows[i])
-			}
-			continue
-		}
 		present, err := s.presenceOf(*signature)
 		if err == nil {
 			err = s.filter(&rows[i], present)
@@ -124,9 +131,6 @@ func (s *set) filterAll(rows, others []row, side int) error {
 
 // presenceOf returns a row that has a float wherever the other side has a sample of a signature.
 func (s *set) presenceOf(signature string) (_ *row, err error) {
-	if s.side != nil {
-		return s.presenceInSide(signature)
-	}
 	g := s.others.find(signature)
 	if g < 0 {
 		return &nowhere, nil
@@ -151,9 +155,34 @@ func (s *set) presenceOf(signature string) (_ *row, err error) {
 	return s.presence[g], nil
 }
 
-// covers reports whether the build side has a signature throughout r's span, as an info metric mostly does.
-func (s *set) covers(signature string, r *row) bool {
-	for match := range s.side.Match([]byte(signature)) {
+// lookUp filters rows by the build side.
+func (s *set) lookUp(rows []row) error {
+	for i := range rows {
+		r := &rows[i]
+		matches, err := s.matches.of(s.program, r)
+		if err != nil {
+			return err
+		}
+		if s.covers(*matches, r) {
+			if s.op == parser.LAND {
+				s.emit(r)
+			}
+			continue
+		}
+		present, err := s.presenceIn(*matches)
+		if err == nil {
+			err = s.filter(r, present)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// covers reports whether a build side's rows have a sample throughout r's span, as an info metric mostly does.
+func (s *set) covers(matches []broadcast.Row, r *row) bool {
+	for _, match := range matches {
 		for run := range match.Runs(s.grid.Len) {
 			if run.To > r.from {
 				return run.From <= r.from && r.to <= run.To
@@ -163,7 +192,7 @@ func (s *set) covers(signature string, r *row) bool {
 	return false
 }
 
-func (s *set) presenceInSide(signature string) (_ *row, err error) {
+func (s *set) presenceIn(matches []broadcast.Row) (_ *row, err error) {
 	present := &s.scratch
 	if present.Floats == nil {
 		if present.Floats, err = s.filled(steps.Absent); err != nil {
@@ -172,7 +201,7 @@ func (s *set) presenceInSide(signature string) (_ *row, err error) {
 	}
 	steps.Clear(present.span())
 	present.from, present.to = s.grid.Len, 0
-	for match := range s.side.Match([]byte(signature)) {
+	for _, match := range matches {
 		for run := range match.Runs(s.grid.Len) {
 			steps.Fill(present.Floats[run.From:run.To], 1)
 			present.from, present.to = min(present.from, run.From), max(present.to, run.To)

@@ -67,7 +67,7 @@ type Lookup struct {
 // An Input is what the root has computed for a Broadcast node.
 type Input struct {
 	Scalar    []float64 // one a step
-	BuildSide *broadcast.BuildSide
+	BuildSide *broadcast.Packed
 }
 
 // A Cap is the most that a fragment may take on each shard. A store that finds it
@@ -186,13 +186,14 @@ func (f *Fragment) Shape() uint64 {
 
 // String says what f asks for, in a line.
 func (f *Fragment) String() string {
+	var size string
 	if f.SizeOnly {
-		return "size of " + f.Root.name()
+		size = "size of "
 	}
 	if f.Root == nil {
-		return fmt.Sprintf("%s of %v", [...]string{"samples", "signatures", "tally", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)
+		return fmt.Sprintf("%s%s of %v", size, [...]string{"samples", "signatures", "tally", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)
 	}
-	return f.Root.name()
+	return size + f.Root.name()
 }
 
 func (n *Node) name() string {

@@ -74,6 +74,24 @@ func (p *Program) neededLabels() (needed Grouping, ok bool) {
 	return needed, true
 }
 
+// GroupsJoinBy returns the labels by which f aggregates the rows of a Join, if the Join may leave
+// out all other hashed labels. It may if they reach nothing, and are the same in all rows of a unit, so
+// that they keep no two apart. Otherwise it returns nil.
+func (f *Fragment) GroupsJoinBy() *Grouping {
+	join := f.Source()
+	if _, projects := f.NeededLabels(); !projects || f.Output != SendState || join.Kind != Join || f.Root.Grouping().Without {
+		return nil
+	}
+	alike := true
+	join.Walk(steps.Grid{}, func(n *Node, _ steps.Grid) {
+		alike = alike && (n == join || n.Kind != Aggregate && len(n.Rewrites()) == 0)
+	})
+	if !alike {
+		return nil
+	}
+	return new(f.Root.Grouping().or(Unhashed))
+}
+
 func matched(m *parser.VectorMatching) Grouping {
 	return Grouping{m.MatchingLabels, !m.On}.or(Grouping{Names: m.Include})
 }

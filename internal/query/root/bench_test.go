@@ -9,13 +9,10 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
-	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
-	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -87,42 +84,4 @@ func BenchmarkRoot(b *testing.B) {
 			})
 		}
 	}
-}
-
-// BenchmarkSide measures a week of an info metric of 45,000 series, of which some
-// begin or end within the week, at the root and on a store.
-func BenchmarkSide(b *testing.B) {
-	m := &parser.VectorMatching{Card: parser.CardManyToOne, On: true, MatchingLabels: []string{"instance"}, Include: []string{"team"}}
-	var rows, signature []byte
-	var series []labels.Labels
-	for i := range 45_000 {
-		row := steps.Row{Floats: steps.Blank(week.Len), Labels: labels.FromStrings(
-			"__name__", "kube_pod_info", "instance", fmt.Sprintf("10.%d.%d.%d:8080", i>>16, i>>8&255, i&255), "team", fmt.Sprint("team-", i%30))}
-		from := rand.IntN(2) * rand.IntN(week.Len)
-		for step := range row.Floats[from : week.Len-rand.IntN(2)*rand.IntN(week.Len-from)] {
-			if rand.IntN(1000) > 0 { // a scrape fails now and then
-				row.Floats[from+step] = 1
-			}
-		}
-		rows, series = broadcast.AppendRow(rows, m, row), append(series, row.Labels)
-	}
-	var sent wire.Encoder
-	broadcast.New(rows).Encode(&sent)
-
-	b.Run("root files and checks it", func(b *testing.B) {
-		for b.Loop() {
-			require.Nil(b, broadcast.New(rows).Conflicts(week.Len))
-		}
-		b.ReportMetric(float64(len(sent.B)), "bytes")
-	})
-	b.Run("store looks a series up", func(b *testing.B) {
-		side, found := broadcast.Decode(wire.NewDecoder(sent.B)), 0
-		for i := 0; b.Loop(); i++ {
-			signature = broadcast.Signature(signature[:0], m, series[i%len(series)])
-			for range side.Match(signature) {
-				found++
-			}
-		}
-		require.Equal(b, b.N, found)
-	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -49,7 +50,7 @@ func (r *root) gatherBuildSide(ctx context.Context, join *plan.Node, g steps.Gri
 		if err == nil {
 			defer merged.Release()
 			annos.Add(merged.Annotations.Renumber(one.First)...)
-			return r.newBuildSide(g, annos, merged.Records()...)
+			return r.newBuildSide(g, annos, len(merged.Records()), merged.Records()...)
 		}
 		if !errors.Is(err, evidence.ErrUnsafe) {
 			return operator.Input{}, err
@@ -64,10 +65,10 @@ func (r *root) gatherBuildSide(ctx context.Context, join *plan.Node, g steps.Gri
 	for _, row := range t.Rows {
 		rows = broadcast.AppendRow(rows, join.Matching(), row)
 	}
-	return r.newBuildSide(g, t.Annotations, rows)
+	return r.newBuildSide(g, t.Annotations, len(t.Rows), rows)
 }
 
-func (r *root) newBuildSide(g steps.Grid, annos steps.Annotations, rows ...[]byte) (operator.Input, error) {
+func (r *root) newBuildSide(g steps.Grid, annos steps.Annotations, count int, rows ...[]byte) (operator.Input, error) {
 	size := 0
 	for _, b := range rows {
 		size += len(b)
@@ -75,11 +76,27 @@ func (r *root) newBuildSide(g steps.Grid, annos steps.Annotations, rows ...[]byt
 	if size > largestSide {
 		return operator.Input{}, failure.New(failure.Execution, `the "one" side of a join has over 1 GiB: select fewer series or steps`)
 	}
+	scratch := int64(count) * broadcast.ScratchBytes
+	if err := r.Account.Reserve(scratch); err != nil {
+		return operator.Input{}, err
+	}
 	side := broadcast.New(rows...)
+	r.Account.Release(scratch)
 	if err := r.Account.Reserve(side.Size()); err != nil {
 		return operator.Input{}, err
 	}
 	return operator.Input{Table: &steps.Table{Grid: g, Annotations: annos}, BuildSide: side}, nil
+}
+
+// pack returns a build side as it is sent, and reserves that.
+func pack(side *broadcast.BuildSide, account *budget.Account) (*broadcast.Packed, error) {
+	most := 2 * side.Size() // a plain copy, and a compressed one
+	if err := account.Reserve(most); err != nil {
+		return nil, err
+	}
+	packed := side.Pack()
+	account.Release(max(most-packed.Size(), 0))
+	return packed, nil
 }
 
 // manyToMany is for steps at which a join's build side has a signature twice.

@@ -59,9 +59,14 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 	if err != nil {
 		return nil, nil, err
 	}
-	sent := make([]plan.Input, len(inputs))
+	sent, packed := make([]plan.Input, len(inputs)), r.Account.Scope()
+	defer packed.Close()
 	for i, in := range inputs {
-		if sent[i].BuildSide = in.BuildSide; in.BuildSide == nil && len(in.Rows) > 0 {
+		if in.BuildSide != nil {
+			if sent[i].BuildSide, err = pack(in.BuildSide, packed); err != nil {
+				return nil, nil, err
+			}
+		} else if len(in.Rows) > 0 {
 			sent[i].Scalar = in.Rows[0].Floats
 		}
 	}

@@ -13,6 +13,7 @@
 //	stages.go   holds each such stage to the query's budgets
 //	join.go     gathers the build side of a join, to broadcast it
 //	lookup.go   series, label names, label values and raw samples
+//	estimate.go what a query would cost, for explain
 //
 // The rest is for a stage that is too large for one place:
 //

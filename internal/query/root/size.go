@@ -1,7 +1,6 @@
 package root
 
 import (
-	"context"
 	"math"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -19,7 +18,7 @@ type size struct {
 	sample        int   // for a quantile in brackets, as Task.Sample; Transfer counts on it
 }
 
-// sizeOf leaves out the bytes of the stores that did answer. Those are within the cap.
+// sizeOf takes a result whose count covers every shard.
 func sizeOf(f *plan.Fragment, result dispatch.Result, limits budget.Limits) size {
 	c := result.Count
 	memory, _, table := c.Bytes(f)
@@ -60,35 +59,4 @@ func planBrackets(f *plan.Fragment, series, groups, width float64) (sample int, 
 		return int(series / m), share
 	}
 	return 0, 1
-}
-
-// An Estimate is what a query would cost without the cache, by the index alone.
-type Estimate struct {
-	budget.Work
-	Rows        int64  `json:"rows"`              // the most that any stage has
-	MemoryBytes int64  `json:"memoryBytes"`       // of the largest stage, if in one task
-	Tasks       int64  `json:"tasks"`             // into which that stage is cut, if it can be
-	Refusal     string `json:"refusal,omitempty"` // by a budget
-}
-
-// EstimatePlan estimates a whole plan, and reads no samples.
-func EstimatePlan(ctx context.Context, p *plan.Plan, stores Stores, account *budget.Account) (Estimate, error) {
-	e, s := Estimate{Tasks: 1}, newStages(stores, account)
-	for _, x := range p.Root.Exchanges(p.Grid, plan.Partition{}) {
-		f := sizeOnly(p, x, s.perShard(s.limits.Series))
-		result, err := s.Scatter(ctx, f)
-		if err != nil {
-			return e, err
-		}
-		stage := sizeOf(f, result, s.limits)
-		e.Work = e.Work.Plus(stage.Work)
-		e.Rows, e.MemoryBytes = max(e.Rows, stage.rows), max(e.MemoryBytes, stage.memory)
-		if !s.fitsOneTask(stage) {
-			e.Tasks = max(e.Tasks, stage.toCut()/s.limits.TaskBytes+1)
-		}
-	}
-	if err := account.Spend(e.Work); err != nil {
-		e.Refusal = err.Error()
-	}
-	return e, nil
 }

@@ -77,10 +77,10 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 		return result, nil
 	}
 
-	if f.Root != nil && result.Price.Work().Series > s.limits.Series && result.Count.Shards.Len() < s.Shards() {
-		// A store that has answered may have counted series that are only near the window. A size is exact.
+	if (f.Root != nil || f.Output == plan.SendSamples) && result.Count.Shards.Len() < s.Shards() {
+		// The stores that have answered are not in the count, and their price may have series that are only near the window.
 		exact := *f
-		exact.SizeOnly = true
+		exact.SizeOnly, exact.Inputs = true, nil
 		if result, err = s.Scatter(ctx, &exact); err != nil {
 			return result, err
 		}

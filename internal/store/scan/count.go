@@ -16,7 +16,7 @@ import (
 // count returns the size and the price of the scan's fragment, from the index alone. A query may be refused
 // for that price, so its number of series is exact: those of each selector that overlap one of its windows.
 func (s *Scan) count() (cardinality.Answer, error) {
-	f, c := s.fragment, new(cardinality.Count)
+	f, c := s.fragment, &cardinality.Count{Stores: 1}
 	loads := map[*plan.Node]operator.Load{}
 	var selected float64
 	for i, shard := range s.shards {
@@ -32,7 +32,7 @@ func (s *Scan) count() (cardinality.Answer, error) {
 			}
 			ids = slices.DeleteFunc(ids, func(id samples.ID) bool { return !view.Overlaps(id, mint, maxt) })
 			r, load := reading{newSelector(matchers, plan.Grouping{}, plan.Grouping{}), mint, maxt}, loads[n]
-			addLoad(&load, view, ids, mint, maxt)
+			addLoad(&load, view, ids, len(ids), mint, maxt) // as if no two series were alike
 			loads[n], selected, counted = load, selected+float64(r.newSeries(view, ids, counted)), append(counted, r)
 			return s.countGroups(c, shard, view, r, ids)
 		}

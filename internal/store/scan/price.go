@@ -53,7 +53,12 @@ func (s *Scan) priceProgram() {
 	for i, l := range s.leaves {
 		mint, maxt := l.Window(l.grid, s.fragment.Lookback)
 		for _, p := range s.parts {
-			addLoad(&loads[i], p.view, p.all.Selected[l.reading].IDs, mint, maxt)
+			selected := &p.all.Selected[l.reading]
+			classes := len(selected.IDs)
+			if s.projects {
+				classes = min(classes, len(selected.Labels))
+			}
+			addLoad(&loads[i], p.view, selected.IDs, classes, mint, maxt)
 		}
 		s.price.Samples += loads[i].Samples
 	}
@@ -102,7 +107,8 @@ func (s *Scan) groups() (most float64) {
 	return most
 }
 
-func addLoad(load *operator.Load, view *samples.View, ids []samples.ID, mint, maxt int64) {
+func addLoad(load *operator.Load, view *samples.View, ids []samples.ID, classes int, mint, maxt int64) {
 	load.Series += float64(len(ids))
+	load.Classes += float64(classes)
 	load.Add(view.Volume(ids, mint, maxt), 1)
 }
