@@ -1,5 +1,5 @@
-// Package planted shows that the tests of PromQL, the search of the replication protocol and the fault
-// checker can fail. It lays one bug at a time over the source, which stays as it is on disk.
+// Package planted shows that the tests of PromQL, the search of the replication protocol, the simulation of
+// overload and the fault checker can fail. It lays one bug at a time over the source, which stays as it is on disk.
 package planted
 
 import (

@@ -159,3 +159,38 @@ func TestAFewStepsDoNotWaitForALongRange(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestARuleIsNotRefusedWithAnotherReadersFlight(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld()
+		go w.Reuse(t.Context(), w.reader(), count, week, func(context.Context, steps.Grid) (Value, error) {
+			time.Sleep(time.Second)
+			return Value{}, failure.New(failure.Shed, "no")
+		})
+		synctest.Wait()
+		rule := w.reader()
+		rule.Rule = true
+		_, _, err := w.Reuse(t.Context(), rule, count, week, w.slowly(new(atomic.Int32)))
+		require.NoError(t, err)
+	})
+}
+
+func TestThoseWhoWaitedForAFailedFlightShareTheNext(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, runs := newWorld(), new(atomic.Int32)
+		go w.Reuse(t.Context(), w.reader(), count, week, func(context.Context, steps.Grid) (Value, error) {
+			time.Sleep(time.Second)
+			return Value{}, failure.New(failure.Internal, "no")
+		})
+		synctest.Wait()
+		var readers sync.WaitGroup
+		for range 20 {
+			readers.Go(func() {
+				_, _, err := w.Reuse(t.Context(), w.reader(), count, week, w.slowly(runs))
+				require.NoError(t, err)
+			})
+		}
+		readers.Wait()
+		require.EqualValues(t, 1, runs.Load())
+	})
+}

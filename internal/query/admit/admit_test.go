@@ -1,0 +1,400 @@
+package admit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+const ms = time.Millisecond
+
+// A read is one fragment of a request. Its class is Heavy, unless it has another or asks for memory.
+type read struct {
+	*Request
+	class  *scatter.Class
+	rows   any
+	memory int64
+	cost   time.Duration // of the stores, which are one core
+
+	cancel context.CancelFunc
+	done   chan struct{}
+	ticket scatter.Ticket
+	waited time.Duration // until it left, or was refused
+	err    error
+}
+
+func from(client string, cost time.Duration) *read {
+	return &read{Request: &Request{Client: client}, cost: cost}
+}
+
+func (r *read) in(class scatter.Class) *read {
+	r.class = &class
+	return r
+}
+
+func (r *read) asked(times int64) *read {
+	r.Asks = new(atomic.Int64)
+	r.Asks.Store(times)
+	return r
+}
+
+// A node is a queue before stores that run one read at a time, in the order in which they come.
+type node struct {
+	*Queue
+	t     *testing.T
+	core  chan struct{}
+	reads sync.WaitGroup
+	// Unless the stores report their delay, each window keeps its least size, and heavy reads leave one by one.
+	reportsDelay bool
+
+	mu   sync.Mutex
+	left []*read // in that order
+}
+
+const stageMemory = 100
+
+// onNode also checks that the queue keeps nothing once all reads have ended.
+func onNode(t *testing.T, test func(*testing.T, *node)) {
+	bubble.Test(t, func(t *testing.T) {
+		n := &node{Queue: New(stageMemory, nil), t: t, core: make(chan struct{}, 1)}
+		test(t, n)
+		n.reads.Wait()
+		time.Sleep(2 * reviewEvery)
+		n.Queue.mu.Lock()
+		defer n.Queue.mu.Unlock()
+		require.Empty(t, n.outstanding)
+		require.False(t, n.reviewing)
+		for _, l := range n.lanes {
+			require.Zero(t, len(l.waiting)+len(l.joinable)+int(l.running), l.name)
+		}
+	})
+}
+
+// send returns once r has left or waits, a moment after the read before.
+func (n *node) send(r *read) *read {
+	time.Sleep(time.Microsecond)
+	ctx, cancel := context.WithCancel(context.Background())
+	r.cancel, r.done = cancel, make(chan struct{})
+	if r.Arrived.IsZero() {
+		r.Arrived = time.Now()
+	}
+	n.reads.Go(func() {
+		defer close(r.done)
+		defer cancel()
+		n.run(ctx, r)
+	})
+	synctest.Wait()
+	return r
+}
+
+func (n *node) run(ctx context.Context, r *read) {
+	sent := time.Now()
+	var done func(time.Duration)
+	if r.memory > 0 {
+		var free func()
+		free, r.err = n.AwaitMemory(ctx, r.Request, r.memory)
+		done = func(time.Duration) { free() }
+	} else {
+		r.ticket, done, r.err = n.Admit(ctx, r.Request, *cmp.Or(r.class, new(scatter.Heavy)), r.rows)
+	}
+	if r.waited = time.Since(sent); r.err != nil {
+		return
+	}
+	n.mu.Lock()
+	n.left = append(n.left, r)
+	n.mu.Unlock()
+	delay := work(n.core, r.cost)
+	if !n.reportsDelay {
+		delay = 0
+	}
+	done(delay)
+}
+
+// work holds a core for some time, and returns the delay that the reply would have.
+func work(cores chan struct{}, cost time.Duration) time.Duration {
+	sent := time.Now()
+	cores <- struct{}{}
+	delay := time.Since(sent) + ms/10
+	time.Sleep(cost)
+	<-cores
+	return delay
+}
+
+func (n *node) sendMany(count int, each func(i int) *read) []*read {
+	reads := make([]*read, count)
+	for i := range reads {
+		reads[i] = n.send(each(i))
+	}
+	return reads
+}
+
+// flood sends the reads of each, one every so often, and returns after some time.
+func (n *node) flood(every, lasts time.Duration, each func(i int) *read) []*read {
+	return n.sendMany(int(lasts/every), func(i int) *read {
+		time.Sleep(every)
+		return each(i)
+	})
+}
+
+// refused waits for the reads, and returns those that did not leave.
+func (n *node) refused(reads ...*read) (refused []*read) {
+	n.t.Helper()
+	for _, r := range reads {
+		if <-r.done; r.err != nil {
+			require.Equal(n.t, failure.Shed, failure.KindOf(r.err))
+			refused = append(refused, r)
+		}
+	}
+	return refused
+}
+
+// places waits for all reads, and returns how many had left before each of these.
+func (n *node) places(reads ...*read) (places []int) {
+	n.reads.Wait()
+	for _, r := range reads {
+		places = append(places, slices.Index(n.left, r))
+	}
+	return places
+}
+
+func TestReadsLeaveInTheOrderInWhichTheirRequestsArrived(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		secondStage := from("early", 200*ms)
+		secondStage.Arrived = time.Now()
+		reads := n.sendMany(4, func(i int) *read { return from(fmt.Sprint(i), 200*ms) })
+		require.Zero(t, reads[0].waited)
+		require.Equal(t, []int{0, 2, 3, 4, 1}, n.places(append(reads, n.send(secondStage))...))
+		require.True(t, slices.IsSortedFunc(n.left, func(a, b *read) int { return cmp.Compare(a.ticket.Admitted, b.ticket.Admitted) }))
+	})
+}
+
+func TestTheMostAwaitedGoesFirstAndARuleBeforeThat(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		reads := n.sendMany(5, func(i int) *read {
+			r := from(fmt.Sprint(i), 200*ms).asked([]int64{1, 1, 5, 2, 1}[i])
+			r.Rule = i == 4
+			return r
+		})
+		reads[3].Asks.Add(100) // while it waits
+		require.Equal(t, []int{0, 4, 3, 2, 1}, n.places(reads...))
+	})
+}
+
+func TestPopularQueriesDoNotStarveAnother(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		popular := func(i int) *read { return from(fmt.Sprint(i), 200*ms).asked(1 << 40) }
+		n.flood(190*ms, 2*time.Second, popular)
+		rare := n.send(from("rare", 200*ms))
+		n.flood(190*ms, 30*time.Second, popular)
+		require.Empty(t, n.refused(rare))
+	})
+}
+
+// However many reads another client has, and whatever each costs, a read waits for those on the stores and for one turn.
+func TestClientsTakeTurns(t *testing.T) {
+	for _, cost := range []time.Duration{100 * ms, 250 * ms, time.Second} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.sendMany(400, func(int) *read { return from("greedy", cost) })
+			for range 5 {
+				n.flood(cost/4, 2*cost, func(int) *read { return from("greedy", cost) })
+				other := n.send(from("other", cost))
+				require.Empty(t, n.refused(other))
+				require.LessOrEqual(t, other.waited, 2*cost+reviewEvery)
+			}
+		})
+	}
+}
+
+func TestOnlyTheGreedyClientIsRefused(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		greedy := n.sendMany(200, func(int) *read { return from("greedy", 200*ms) })
+		dashboard := n.sendMany(dashboardPanels, func(int) *read { return from("other", 200*ms) })
+		cheaper := n.send(from("greedy", ms).in(scatter.Light))
+
+		require.Empty(t, n.refused(append(dashboard, cheaper)...))
+		refused := n.refused(greedy...)
+		require.Greater(t, len(refused), 100)
+		require.Equal(t, greedy[len(greedy)-len(refused):], refused, "the newest go")
+		for _, r := range refused {
+			require.Less(t, r.waited, 2*time.Second)
+			require.ErrorContains(t, r.err, `client "greedy"`)
+		}
+	})
+}
+
+func TestAClientWithManyLightReadsWaitsBehindItself(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		greedy := n.sendMany(2*manyOutstanding, func(int) *read { return from("greedy", 10*ms).in(scatter.Light) })
+		other := n.send(from("other", 10*ms).in(scatter.Light))
+		require.Empty(t, n.refused(append(greedy, other)...))
+		require.Equal(t, scatter.Light, greedy[manyOutstanding-1].ticket.Class)
+		require.Equal(t, scatter.Excess, greedy[manyOutstanding].ticket.Class)
+		require.Equal(t, scatter.Light, other.ticket.Class)
+	})
+}
+
+func TestRulesAreNeverRefused(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		rules := n.sendMany(100, func(i int) *read {
+			r := &read{Request: &Request{Rule: true}, cost: time.Second}
+			return r.in([]scatter.Class{scatter.Heavy, scatter.Rule}[i%2])
+		})
+		require.Empty(t, n.refused(rules...))
+		require.Zero(t, rules[99].waited)
+	})
+}
+
+func TestAFullLaneHoldsUpNoOther(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.flood(100*ms, time.Minute, func(i int) *read { return from(fmt.Sprint(i), 10*time.Second) })
+		for _, class := range []scatter.Class{scatter.Rule, scatter.Refresh, scatter.Light, scatter.Heavier} {
+			r := n.send(from("0", ms).in(class))
+			require.Empty(t, n.refused(r))
+			require.Zero(t, r.waited)
+		}
+	})
+}
+
+func TestADashboardOfHeavyPanelsIsNotRefusedOnAnIdleCluster(t *testing.T) {
+	for _, cost := range []time.Duration{50 * ms, 300 * ms, 800 * ms} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.reportsDelay = true
+			for range 3 {
+				require.Empty(t, n.refused(n.sendMany(dashboardPanels, func(int) *read { return from("a", cost) })...), cost)
+				time.Sleep(10 * time.Second)
+			}
+		})
+	}
+}
+
+func TestAFewClientsMayAskForAnythingAtOnce(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		require.Empty(t, n.refused(n.sendMany(4, func(i int) *read { return from(fmt.Sprint(i), 5*time.Second) })...))
+		require.Empty(t, n.refused(n.send(from("alone", time.Hour))))
+	})
+}
+
+// No price is involved, so a false one cannot lengthen the queue.
+func TestReadsAreRefusedByTheTimeThatOthersReallyTake(t *testing.T) {
+	for cost, refused := range map[time.Duration]int{50 * ms: 0, 100 * ms: 0, 200 * ms: 300, 400 * ms: 450} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.reportsDelay = true
+			reads := n.flood(100*ms, time.Minute, func(i int) *read { return from(fmt.Sprint(i%50), cost) })
+			require.InEpsilon(t, refused+1, len(n.refused(reads...))+1, 0.1, cost)
+			require.Equal(t, refused > 0, n.PressedWithin(10*time.Second))
+			for _, r := range reads {
+				require.Less(t, r.waited, map[bool]time.Duration{true: 10 * time.Second, false: 2 * time.Second}[r.err == nil])
+			}
+			time.Sleep(10 * time.Second)
+			require.False(t, n.PressedWithin(10*time.Second))
+		})
+	}
+}
+
+func TestAQueryThatIsAskedAgainMayWaitLongerThanAOneOff(t *testing.T) {
+	for asks, refuses := range map[int64]bool{1: true, 50: false} {
+		onNode(t, func(t *testing.T, n *node) {
+			reads := n.sendMany(70, func(i int) *read { return from(fmt.Sprint(i), 200*ms).asked(asks) })
+			require.Equal(t, refuses, len(n.refused(reads...)) > 0)
+		})
+	}
+}
+
+func TestAReadThatCouldNotLeaveByItsDeadlineIsSoonRefused(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		patient := n.sendMany(15, func(i int) *read { return from(fmt.Sprint(i), 500*ms).asked(50) })
+		hurried := from("hurried", 500*ms)
+		hurried.Deadline = time.Now().Add(3 * time.Second)
+		require.Equal(t, []*read{hurried}, n.refused(append(patient, n.send(hurried))...))
+		require.Less(t, hurried.waited, 2*time.Second)
+	})
+}
+
+func TestOnlyARequestThatHasBegunWaitsWithoutEnd(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		reads := n.sendMany(3, func(i int) *read { return from(fmt.Sprint(i), time.Minute) })
+		reads[2].Begun.Store(true)
+		require.Equal(t, reads[1:2], n.refused(reads...))
+		require.Less(t, reads[1].waited, 30*time.Second)
+	})
+}
+
+func TestReadsOfTheSameRowsOrOfOneRequestLeaveTogether(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.send(from("first", 200*ms))
+		var panels, others []*read
+		for i := range scatter.LargestPass + 1 {
+			r := from(fmt.Sprint(i), 20*ms)
+			r.rows = "x"
+			panels, others = append(panels, n.send(r)), append(others, n.send(from("other", 20*ms)))
+		}
+		sibling := n.send(&read{Request: others[3].Request, rows: "y"})
+		require.Empty(t, n.refused(slices.Concat(panels, others, []*read{sibling})...))
+
+		for i, r := range panels {
+			require.Equal(t, i < scatter.LargestPass, r.ticket == panels[0].ticket, i)
+		}
+		require.Equal(t, others[3].ticket, sibling.ticket)
+		require.Less(t, panels[0].ticket.Admitted, others[1].ticket.Admitted)
+	})
+}
+
+func TestAReadThatIsCancelledGivesUpItsPlace(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		reads := n.sendMany(4, func(i int) *read {
+			r := from(fmt.Sprint(i), 200*ms)
+			r.rows = []any{nil, nil, "x", "x"}[i]
+			return r
+		})
+		reads[1].cancel()
+		reads[2].cancel()
+		require.Equal(t, []int{0, -1, -1, 1}, n.places(reads...))
+		require.ErrorIs(t, reads[1].err, context.Canceled)
+		require.LessOrEqual(t, reads[3].waited, 200*ms)
+	})
+}
+
+func needs(client string, bytes int64) *read {
+	r := from(client, 100*ms)
+	r.memory = bytes
+	return r
+}
+
+func TestStagesShareMemoryIfTheyFit(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		stages := n.sendMany(5, func(i int) *read { return needs(fmt.Sprint(i), []int64{40, 40, 40, 10 * stageMemory, 1}[i]) })
+		require.Empty(t, n.refused(stages...))
+		for i, waited := range []time.Duration{0, 0, 100 * ms, 300 * ms, 400 * ms} {
+			require.InDelta(t, waited, stages[i].waited, float64(ms), i)
+		}
+	})
+}
+
+func TestClientsTakeTurnsForMemory(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.send(needs("", 10*stageMemory))
+		underWay := needs("greedy", 60)
+		underWay.Arrived = time.Now().Add(-time.Minute)
+		underWay.Begun.Store(true)
+		greedy := n.sendMany(200, func(int) *read { return needs("greedy", 60) })
+		n.send(underWay)
+		other := n.send(needs("other", 60))
+
+		require.Empty(t, n.refused(underWay, other))
+		require.NotEmpty(t, n.refused(greedy...))
+		require.LessOrEqual(t, n.places(other)[0], 2, "after the one that had the memory, and one of the greedy client's")
+		require.False(t, n.PressedWithin(time.Hour), "the stores had room")
+	})
+}

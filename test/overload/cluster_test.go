@@ -1,0 +1,172 @@
+// Package overload holds the read path to promise 8, on a fake clock.
+//
+// The query nodes are the real ones, with their caches and their admission control. So are the calls
+// between nodes, and each store's queue. Only the scans are a model: one holds a core and sleeps for the
+// price that its selector names. So the capacity is known exactly, and minutes of overload take a second.
+package overload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/store/sched"
+)
+
+const (
+	stores = 6
+	cores  = 4 // of each store
+
+	roundTrip = 300 * time.Microsecond
+	// To select a scan's series takes selectTime, and its units take about unitTime each.
+	selectTime, unitTime = 100 * time.Microsecond, 10 * time.Millisecond
+	// followerShare is the part of its price that a scan adds to another's pass.
+	followerShare = 0.1
+)
+
+// simulate runs a test beside a cluster with empty caches. All query nodes are in one zone, so that they compete for its stores.
+func simulate(t *testing.T, queryNodes int, test func(*testing.T, *load)) {
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // for computations that have outlived their clients
+		layout, err := topology.New(stores, queryNodes)
+		require.NoError(t, err)
+		for i := range layout.Nodes {
+			n := &layout.Nodes[i]
+			if n.RPC = n.Name; n.Role == topology.Query {
+				n.Zone = layout.Nodes[0].Zone
+			}
+		}
+		var network transporttest.Network
+		var nodes []*query.Node
+		for _, n := range layout.Nodes {
+			id := transport.Identity{Node: n.Name}
+			server, peers := transport.NewServer(id), transport.NewPeers(id, layout)
+			peers.Dial = network.Dial
+			t.Cleanup(peers.Close)
+			t.Cleanup(server.Close)
+			if n.Role == topology.Store {
+				startStore(t, server, peers)
+			} else {
+				node := query.New(query.Config{Name: n.Name, Topology: layout, Peers: peers, Server: server, CacheBytes: 1 << 30, Timeout: 2 * time.Minute, Now: time.Now})
+				t.Cleanup(node.Close)
+				nodes = append(nodes, node)
+			}
+			go server.Serve(network.Listen(n.RPC))
+		}
+		for _, node := range nodes {
+			require.Eventually(t, node.Ready, time.Minute, time.Second)
+		}
+		test(t, &load{t: t, nodes: nodes, began: time.Now()})
+	})
+}
+
+type store struct {
+	queue *sched.Queue[*scan]
+	busy  chan struct{} // has a token for each core that is in use
+}
+
+func startStore(t *testing.T, server *transport.Server, peers *transport.Peers) {
+	s := &store{busy: make(chan struct{}, cores)}
+	s.queue = sched.New(sched.Config[*scan]{Cores: cores, Run: s.run})
+	t.Cleanup(s.queue.Close)
+	server.HandleNamed(feed.Method, feed.NewPublisher(s, time.Now).Serve)
+	scatter.New(peers, nil).Serve(server, nil, s.answer)
+}
+
+// Report tells of senders that never stop, and whose samples are up to five seconds old.
+func (*store) Report(since map[int]int64) (replicas []feed.Replica) {
+	now := time.Now().UnixMilli()
+	seal := now - (2 * time.Hour).Milliseconds()
+	for shard := range since {
+		replicas = append(replicas, feed.Replica{
+			Shard: shard, Ceiling: seal, Progress: feed.Progress{Serving: true, SafeTime: now, Seal: seal},
+			Changes: []feed.Change{{MinT: now - 5000, MaxT: now, Stamp: now - 1}},
+		})
+	}
+	return replicas
+}
+
+func (*store) Writable(int64)                          {}
+func (*store) LearnSettings(settings.Settings)         {}
+func (*store) Settings() (settings.Settings, []string) { return settings.Settings{}, nil }
+
+type scan struct{ unitPrice time.Duration }
+
+func (*scan) Failed() bool   { return false }
+func (*scan) Parallel() bool { return true }
+func (*scan) Workers() int   { return cores }
+
+func (s *store) compute(d time.Duration) {
+	s.busy <- struct{}{}
+	time.Sleep(d)
+	<-s.busy
+}
+
+func (s *store) run(from, to int, scans ...*scan) {
+	s.compute(time.Duration(float64(scans[0].unitPrice) * float64(to-from) * (1 + followerShare*float64(len(scans)-1))))
+}
+
+// answer gives each shard one series, which is 1 at every step.
+func (s *store) answer(ctx context.Context, job scatter.Job, shards []int, _ *budget.Account) (result scatter.Scan, _ error) {
+	time.Sleep(roundTrip)
+	f, err := plan.DecodeFragment(job.Fragment)
+	if err != nil {
+		return result, err
+	}
+	work, err := workOf(f)
+	if err != nil {
+		return result, err
+	}
+	result.AsOf = time.Now().UnixMilli()
+	ran, err := s.queue.Do(ctx, job.Ticket, func() (sched.Work[*scan], error) {
+		s.compute(selectTime)
+		return work, nil
+	})
+	if result.Size, result.Worked = ran.Size, ran.Worked; err != nil {
+		return result, err
+	}
+	result.Partial, result.Price.CPU = partial.New(partial.Spec{Op: partial.Sum, Grid: f.Grid}, nil), work.Cost.Seconds()
+	for _, shard := range shards {
+		result.Partial.Shards.Add(shard)
+	}
+	group, err := result.Partial.Group(labels.EmptyLabels())
+	if err != nil {
+		return result, err
+	}
+	return result, result.Partial.AddFloats(group, 0, slices.Repeat([]float64{float64(len(shards))}, f.Grid.Len))
+}
+
+// workOf prices a fragment by its selector's label "price", which is for one store and a whole panel, or for an instant.
+func workOf(f *plan.Fragment) (work sched.Work[*scan], err error) {
+	var matchers []*labels.Matcher
+	f.Root.Walk(f.Grid, func(n *plan.Node, _ steps.Grid) {
+		if n.Kind == plan.Scan {
+			matchers = f.Matchers(n)
+		}
+	})
+	price := matchers[slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == "price" })]
+	work.Cost, err = time.ParseDuration(price.Value)
+	if f.Grid.Step > 0 {
+		work.Cost, work.Pass = work.Cost*time.Duration(f.Grid.Len)/panelSteps, fmt.Sprint(matchers, f.Grid)
+	}
+	work.Units = 1 + int(work.Cost/unitTime)
+	work.Scan = &scan{work.Cost / time.Duration(work.Units)}
+	return work, err
+}
