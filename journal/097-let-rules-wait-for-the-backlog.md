@@ -1,5 +1,7 @@
 # Let rules wait for the senders' backlog after an outage, and then catch up
 
+[107](107-remember-where-a-tenures-samples-are.md) mends several faults of this.
+
 ## Problem, and how we knew
 
 While the cluster takes no writes, senders hold their samples back. The seal waits for them ([003](003-seal-waits-for-every-shard.md)), but rules did not.

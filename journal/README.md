@@ -113,5 +113,6 @@ there is no 019: that number was skipped.
 | [084](084-resume-rules-by-replay.md) | Evaluate rules on the query nodes, and take over a group by replaying it |
 | [097](097-let-rules-wait-for-the-backlog.md) | Let rules wait for the senders' backlog after an outage, and then catch up |
 | [098](098-hand-a-group-over-by-its-progress.md) | Hand a group over by its progress, and run its rules ourselves |
+| [107](107-remember-where-a-tenures-samples-are.md) | Remember where a tenure's samples are, and other mends from a second attack on HA pairs and rules |
 | [088](088-back-up-files-and-restore-an-old-disk.md) | Back up a replica's own files, and restore them as an old disk |
 | [103](103-refuse-every-origin-and-open-the-probes.md) | Refuse every request with an Origin outside the routes that read, and answer probes without a password |

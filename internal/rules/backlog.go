@@ -2,6 +2,8 @@ package rules
 
 import (
 	"errors"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +22,8 @@ const (
 	mostWait = 10 * time.Minute
 	// drainPeriod is the time over which the senders' lateness is measured.
 	drainPeriod = 10 * time.Second
+	// drainSpread is how much the lateness of one steady sender's changes varies, since a change covers 15 s of samples.
+	drainSpread = 25 * time.Second
 )
 
 var (
@@ -94,7 +98,8 @@ func (b *backlog) awaited(v *feed.View) int64 {
 		}
 		b.ended = u.Ended
 	}
-	retryWait := min(max((u.Ended-u.Began)/2, leastRetryWait.Milliseconds()), mostRetryWait.Milliseconds())
+	// Senders may not have noticed a respite between two outages.
+	retryWait := min(max((u.Ended-b.from)/2, leastRetryWait.Milliseconds()), mostRetryWait.Milliseconds())
 	if b.from != 0 && (now >= b.deadline || now >= u.Ended+retryWait && !draining(v.Changes, b.from, now)) {
 		b.from, b.deadline = 0, min(b.deadline, now)
 	}
@@ -103,19 +108,35 @@ func (b *backlog) awaited(v *feed.View) int64 {
 
 // draining reports whether some sender is catching up on the times after from: its samples are late, and
 // it has just come back or is gaining on the clock. One that is always late does neither.
+//
+// The changes name no senders, so those are told apart by their lateness. One that overtakes another is
+// hidden for a while, in which its earlier changes must speak for it.
 func draining(changes feed.Changes, from, now int64) bool {
-	period := drainPeriod.Milliseconds()
-	var recent, before int64 // the greatest lateness in the last period, and in the one before
-	for _, c := range changes.Since(now - 2*period) {
+	period, spread := drainPeriod.Milliseconds(), drainSpread.Milliseconds()
+	var recent, earlier []int64 // the lateness of the last period's changes, and of those in the two before
+	for _, c := range changes.Since(now - 3*period) {
 		switch {
 		case c.Backfill || c.MaxT < from:
 		case c.Stamp > now-period:
-			recent = max(recent, c.Stamp-c.MaxT)
+			recent = append(recent, c.Stamp-c.MaxT)
 		default:
-			before = max(before, c.Stamp-c.MaxT)
+			earlier = append(earlier, c.Stamp-c.MaxT)
 		}
 	}
-	return recent > period && max(recent-before, before-recent) > period/2
+	slices.Sort(recent)
+	slices.Sort(earlier)
+	greatest := func(sorted []int64, below int64) int64 {
+		if i, _ := slices.BinarySearch(sorted, below); i > 0 {
+			return sorted[i-1]
+		}
+		return 0
+	}
+	for is := greatest(recent, math.MaxInt64); is > period; is = greatest(recent, is-spread) {
+		if was := greatest(earlier, is+spread); max(is-was, was-is) > period/2 {
+			return true
+		}
+	}
+	return false
 }
 
 // drained returns the end of the last outage, if its backlog is in, and otherwise 0.

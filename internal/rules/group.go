@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	prom "github.com/prometheus/prometheus/rules"
 )
 
 const (
@@ -30,9 +32,10 @@ const (
 
 // A group is one that this node evaluates. Its goroutine owns all but the first block of fields.
 type group struct {
-	ruler   *Ruler
-	changes chan *spec // holds at most the latest
-	shown   atomic.Pointer[snapshot]
+	ruler     *Ruler
+	changes   chan *spec // holds at most the latest
+	shown     atomic.Pointer[snapshot]
+	relieving atomic.Bool // this node owns it, but the last owner still evaluates it too
 
 	spec     *spec
 	interval time.Duration
@@ -49,6 +52,8 @@ type group struct {
 	due       time.Time // the time of the next evaluation
 	joined    time.Time // another node may have made the evaluations before this
 	catchUpBy time.Time // until then it may be later than slack
+	informed  bool      // it waited for a backlog, or went on from another node, so it knows that it repeats nothing of an outage
+	retracing bool      // it is far behind what may have been stored and told, so its own alerts are out of date
 	repeats   int       // of the evaluation at due
 	heldAt    time.Time // when hold last repeated its alerts
 	last      cost      // of the last evaluation
@@ -69,7 +74,7 @@ func newGroup(r *Ruler, s *spec, reached time.Time) *group {
 	now, _ := r.cluster.Clocks()
 	from := now.Add(-handover)
 	if v := r.cluster.View(); !reached.IsZero() {
-		from = earliest(now, reached.Add(-time.Millisecond))
+		from, g.informed = earliest(now, reached.Add(-time.Millisecond)), true
 	} else {
 		from = earliest(from, timeOf(v.Uptime.Through).Add(-handover))
 		if v.Uptime.Aftermath(v.Uptime.Through) {
@@ -175,6 +180,7 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 		return min(g.due.Sub(now), g.interval, handover)
 	case g.due.After(horizon) || !g.resumed() && g.waitsAtAnEarlierOutage():
 		g.catchUpBy, g.repeats = time.Now().Add(catchUpTime), 0
+		g.informed = g.informed || errors.Is(why, errBacklog)
 		if now.Sub(g.due) > deadAfter { // An election is over sooner.
 			g.joined = now
 			g.hold(ctx, why)
@@ -202,8 +208,8 @@ func (g *group) horizon(now time.Time) (time.Time, error) {
 		}
 		floor := urgent(v, g.ruler.cluster.Settings().LateWindow)
 		for _, id := range g.sources {
-			reached := g.ruler.reachedBy(id)
-			behind := id != g.spec.id && !reached.IsZero() && now.Sub(reached) > deadAfter
+			reached := g.ruler.reachedBy(id) // Zero, for one that has only just started, is behind.
+			behind := id != g.spec.id && now.Sub(reached) > deadAfter
 			if limit := latest(reached.Add(deadAfter), floor); behind && limit.Before(horizon) {
 				horizon, why = limit, errSources
 			}
@@ -241,6 +247,10 @@ func (g *group) moveTo(due, now time.Time) {
 func (g *group) attempt(ctx context.Context, now, horizon time.Time) (wait time.Duration) {
 	began := time.Now()
 	e := &evaluation{group: g, at: g.due, quiet: !g.isNews(horizon), insist: g.repeats < maxRepeats, hurry: now.Sub(g.due) > max(g.interval, deadAfter)}
+	// Two nodes that catch up side by side are minutes apart, and would undo each other's notifications.
+	beside := e.hurry && g.relieving.Load()
+	g.retracing = e.quiet && !beside && now.Sub(g.due) > resendDelay
+	e.quiet = e.quiet || beside
 	var err error
 	if e.hurry || !g.resumed() {
 		err = g.ruler.catchingUp.do(ctx, func() error { return e.run(ctx) })
@@ -259,29 +269,44 @@ func (g *group) attempt(ctx context.Context, now, horizon time.Time) (wait time.
 		g.repeats = 0
 	}
 	g.ruler.metrics.durations.Observe((now.Sub(g.due) + g.last.took).Seconds())
-	g.due, g.heldAt = g.due.Add(g.interval), time.Time{}
+	g.due = g.due.Add(g.interval)
+	if g.retracing {
+		g.hold(ctx, nil)
+	} else {
+		g.heldAt = time.Time{}
+	}
 	return 0
 }
 
 // isNews reports whether Alertmanager should hear of the evaluation that is due. It should not if another node
-// may have told it of a later one. None can have during an outage.
+// may have told it of a later one. None can have during an outage, but one may have since, and died.
 func (g *group) isNews(horizon time.Time) bool {
 	u := g.ruler.cluster.View().Uptime
-	return !g.due.Add(g.interval).Before(earliest(g.joined, horizon)) || u.Aftermath(u.Through) && !g.due.Before(timeOf(u.Began))
+	return !g.due.Add(g.interval).Before(earliest(g.joined, horizon)) || g.informed && u.Aftermath(u.Through) && !g.due.Before(timeOf(u.Began))
 }
 
 // hold tells Alertmanager that the group's alerts still fire, since it resolves one that is not repeated.
 // why, if not nil, is shown as every rule's error.
 func (g *group) hold(ctx context.Context, why error) {
-	if ctx.Err() != nil || time.Since(g.heldAt) < min(g.interval, resendDelay) {
+	period := min(g.interval, resendDelay)
+	if g.retracing {
+		period = resendDelay
+	}
+	if ctx.Err() != nil || time.Since(g.heldAt) < period {
 		return
 	}
 	g.heldAt = time.Now()
 	g.recall(ctx)
+	firing := func(r *rule) []*prom.Alert { return r.firing }
+	if g.retracing {
+		if stored, err := g.lastStored(ctx, g.alertNames(current)); err == nil {
+			firing = stored.firingOf
+		}
+	}
 	for _, r := range g.rules {
 		if why != nil {
 			g.judge(r, why)
 		}
-		g.notify(ctx, r, r.firing)
+		g.notify(ctx, r, firing(r))
 	}
 }

@@ -138,6 +138,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		own := a.group.shown.Load().progress
 		oldest = earliest(oldest, timeOf(own.Due))
 		owner := r.owner(id, live, ready && s != nil)
+		a.group.relieving.Store(owner == r.config.Name && resumedBy(live, id))
 		// A group stays until its owner has its alerts and has caught up. That may never be.
 		theirs := live[owner].Progress[id]
 		relieved := theirs.Resumed && theirs.Due >= own.Due-deadAfter.Milliseconds()
@@ -155,11 +156,21 @@ func (r *Ruler) assign(ctx context.Context) {
 	}
 	for id, s := range r.loaded.specs {
 		if r.groups[id] == nil && r.owner(id, live, ready) == r.config.Name {
-			r.groups[id] = r.startGroup(ctx, s, r.reached[id])
+			r.groups[id] = r.startGroup(ctx, s, r.reached[id], resumedBy(live, id))
 		}
 	}
 	r.metrics.groups.Set(float64(len(r.groups)))
 	r.metrics.behind.Set(now.Sub(oldest).Seconds())
+}
+
+// resumedBy reports whether any of some nodes evaluates a group, and has its alerts.
+func resumedBy(nodes map[string]member, id uint64) bool {
+	for _, m := range nodes {
+		if m.Progress[id].Resumed {
+			return true
+		}
+	}
+	return false
 }
 
 // noteProgress brings reached up to date. What a node said outlasts it, for whoever takes its place.
@@ -207,8 +218,9 @@ func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner strin
 }
 
 // startGroup begins to evaluate a group. reached is its next evaluation, or zero if no node has told.
-func (r *Ruler) startGroup(ctx context.Context, s *spec, reached time.Time) *assignment {
+func (r *Ruler) startGroup(ctx context.Context, s *spec, reached time.Time, relieving bool) *assignment {
 	g := newGroup(r, s, reached)
+	g.relieving.Store(relieving)
 	ctx, stop := context.WithCancel(ctx)
 	r.running.Go(func() {
 		defer stop()

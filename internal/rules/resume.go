@@ -48,7 +48,7 @@ func (g *group) resume(ctx context.Context, until time.Time) error {
 	if until.Before(g.due.Add(-g.interval)) {
 		return errStalled
 	}
-	stored, last, err := g.readAlerts(ctx, g.due.Add(-time.Millisecond), max(outageTolerance, 2*g.interval), true)
+	stored, last, err := g.readAlerts(ctx, g.alertNames(recalled), g.due.Add(-time.Millisecond), max(outageTolerance, 2*g.interval), true)
 	if failure.KindOf(err) == failure.Execution { // It would fail again.
 		g.logger.Warn("a group's alerts start over, since their state cannot be read", "err", err)
 		err = nil
@@ -124,19 +124,7 @@ func (g *group) resumeAlerting(ctx context.Context, r *rule, all storedAlerts, l
 // adopt counts stored alerts as those of a rule's last good evaluation. If there is no room to keep them, it
 // tells Alertmanager that they still fire.
 func (g *group) adopt(ctx context.Context, r *rule, stored storedAlerts) error {
-	annotations := map[uint64]labels.Labels{}
-	for _, known := range r.firing {
-		annotations[known.Labels.Hash()] = known.Annotations
-	}
-	var firing []*prom.Alert
-	for hash, alert := range stored {
-		if alert.firing {
-			firing = append(firing, &prom.Alert{
-				State: prom.StateFiring, Labels: alert.labels, Annotations: annotations[hash],
-				ActiveAt: alert.activeAt, FiredAt: alert.activeAt.Add(r.alerting.HoldDuration()),
-			})
-		}
-	}
+	firing := stored.firingOf(r)
 	if err := g.memory.admit(r, stored.bytes()); err != nil {
 		g.notify(ctx, r, firing)
 		return err
@@ -145,22 +133,29 @@ func (g *group) adopt(ctx context.Context, r *rule, stored storedAlerts) error {
 	return nil
 }
 
-// recall finds out which alerts fire, for rules that cannot be resumed yet. It needs no quorum: it reads what
-// any one replica of each shard can vouch for. That is the present or, near the seal, only what is sealed.
+// firingOf returns those of a rule's alerts that fire, with the annotations that the rule knows for them.
+func (all storedAlerts) firingOf(r *rule) (firing []*prom.Alert) {
+	if r.alerting == nil {
+		return nil
+	}
+	annotations := map[uint64]labels.Labels{}
+	for _, known := range r.firing {
+		annotations[known.Labels.Hash()] = known.Annotations
+	}
+	for hash, alert := range all.of(r.alerting, 0) {
+		if alert.firing {
+			firing = append(firing, &prom.Alert{
+				State: prom.StateFiring, Labels: alert.labels, Annotations: annotations[hash],
+				ActiveAt: alert.activeAt, FiredAt: alert.activeAt.Add(r.alerting.HoldDuration()),
+			})
+		}
+	}
+	return firing
+}
+
+// recall finds out which alerts fire, for rules that cannot be resumed yet.
 func (g *group) recall(ctx context.Context) {
-	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.alerting != nil && r.phase == unknown }) {
-		return
-	}
-	v := g.ruler.cluster.View()
-	heard, sealed := timeOf(v.Heard).Add(g.offset), timeOf(v.Seal).Add(g.offset)
-	reach := 2*g.interval + g.offset + slack
-	if v.Uptime.Aftermath(v.Uptime.Through) {
-		reach += heard.Sub(timeOf(v.Uptime.Since))
-	}
-	stored, _, err := g.readAlerts(ctx, heard, reach, false)
-	if err != nil && heard.Sub(sealed) < 2*reach {
-		stored, _, err = g.readAlerts(ctx, sealed, reach, false)
-	}
+	stored, err := g.lastStored(ctx, g.alertNames(unknown))
 	for _, r := range g.rules {
 		if err == nil && r.alerting != nil && r.phase == unknown {
 			_ = g.adopt(ctx, r, stored.of(r.alerting, 0)) // Without room, it is recalled again.
@@ -168,15 +163,35 @@ func (g *group) recall(ctx context.Context) {
 	}
 }
 
-// readAlerts returns the alerts that were active at the group's last evaluation within reach before until,
-// and the time of that evaluation. It reads only those of rules that are not resumed.
-func (g *group) readAlerts(ctx context.Context, until time.Time, reach time.Duration, strong bool) (_ storedAlerts, last time.Time, _ error) {
-	var names []string
+// lastStored returns the alerts with some names as they were stored last. It needs no quorum: it reads what
+// any one replica of each shard can vouch for. That is the present or, near the seal, only what is sealed.
+func (g *group) lastStored(ctx context.Context, names []string) (storedAlerts, error) {
+	v := g.ruler.cluster.View()
+	heard, sealed := timeOf(v.Heard).Add(g.offset), timeOf(v.Seal).Add(g.offset)
+	reach := 2*g.interval + g.offset + slack
+	if v.Uptime.Aftermath(v.Uptime.Through) {
+		reach += heard.Sub(timeOf(v.Uptime.Since))
+	}
+	stored, _, err := g.readAlerts(ctx, names, heard, reach, false)
+	if err != nil && heard.Sub(sealed) < 2*reach {
+		stored, _, err = g.readAlerts(ctx, names, sealed, reach, false)
+	}
+	return stored, err
+}
+
+// alertNames returns a pattern for the name of each alerting rule that has got no further than a phase.
+func (g *group) alertNames(furthest phase) (names []string) {
 	for _, r := range g.rules {
-		if r.alerting != nil && r.phase < replayed {
+		if r.alerting != nil && r.phase <= furthest {
 			names = append(names, regexp.QuoteMeta(r.Name()))
 		}
 	}
+	return names
+}
+
+// readAlerts returns the alerts with some names that were active at the group's last evaluation within
+// reach before until, and the time of that evaluation.
+func (g *group) readAlerts(ctx context.Context, names []string, until time.Time, reach time.Duration, strong bool) (_ storedAlerts, last time.Time, _ error) {
 	if len(names) == 0 {
 		return nil, last, nil
 	}

@@ -301,3 +301,136 @@ func TestABadFileHoldsUpNoOther(t *testing.T) {
 		require.Len(t, w.status("a").Warnings, 2)
 	})
 }
+
+func TestAnAlwaysLateSenderDoesNotHideOneThatIsCatchingUp(t *testing.T) {
+	for _, lag := range []time.Duration{40 * time.Second, 2 * time.Minute, 5 * time.Minute, 9 * time.Minute} {
+		t.Run(lag.String(), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.send(sender{name: "late", lag: lag})
+				began := w.watch(sender{rate: 2}, "a", "b")
+				w.loseQuorum(10 * time.Minute)
+				time.Sleep(6 * time.Minute)
+				w.requireUndisturbed(began)
+			})
+		})
+	}
+}
+
+func TestManyAlwaysLateSendersDoNotProlongTheWait(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, seconds := range []time.Duration{12, 33, 64, 95, 151, 217, 308, 419} {
+			w.send(sender{name: fmt.Sprint("late", int(seconds)), lag: seconds * time.Second})
+		}
+		began := w.watch(sender{}, "a")
+		w.loseQuorum(10 * time.Minute)
+		time.Sleep(2 * time.Minute)
+		w.requireUndisturbed(began)
+	})
+}
+
+// The sender has backed off far during the long outage, and does not notice the respite before the short one.
+func TestARelapseDoesNotShortenTheWait(t *testing.T) {
+	inWorld(t, func(w *world) {
+		began := w.watch(sender{backoff: 45 * time.Second}, "a")
+		w.loseQuorum(5 * time.Minute)
+		time.Sleep(3 * time.Second)
+		w.loseQuorum(10 * time.Second)
+		time.Sleep(3 * time.Minute)
+		w.requireUndisturbed(began)
+	})
+}
+
+// Again was true, false and true again during the outage. It has been told so once the rules have caught up.
+func TestWhatHappenedInAnOutageIsToldOnce(t *testing.T) {
+	for name, later := range map[string]func(w *world, text string){
+		"the only node restarts": func(w *world, _ string) { w.kill("a"); w.start("a") },
+		"the group is renamed":   func(w *world, text string) { w.save("rules", text, "new") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				text := fmt.Sprintf(`groups: [{name: %%s, interval: 5s, rules: [{alert: Again, expr: 'vector(time() - %d) > 120 unless vector(time() - %[1]d) > 240 < 360'}]}]`, time.Now().Unix())
+				w.save("rules", text, "old")
+				w.start("a")
+				time.Sleep(time.Minute)
+				w.loseQuorum(10 * time.Minute)
+				time.Sleep(3 * time.Minute)
+				w.set(func() { w.fired["Again"]-- })
+				w.requireFiring("Again")
+				later(w, text)
+				time.Sleep(6 * time.Minute)
+				w.requireFiring("Again")
+			})
+		})
+	}
+}
+
+// The group has so much to make up for that Alertmanager would end an alert that it did not hear of meanwhile.
+func TestAlertsFireOnWhileAnOutageIsEvaluatedAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, rules: [{record: x, expr: vector(1)}, {record: y, expr: x}, {record: z, expr: y}, {alert: Steady, expr: z}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.loseQuorum(50 * time.Minute)
+		time.Sleep(7 * time.Minute)
+		w.kill("a")
+		time.Sleep(20 * time.Second)
+		w.start("a")
+		time.Sleep(7 * time.Minute)
+		w.requireFiring("Steady")
+	})
+}
+
+func TestANewGroupRecordsNothingForAnOutageLongPast(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.loseQuorum(time.Hour)
+		time.Sleep(20 * time.Minute)
+		w.save("rules", `groups: [{name: g, rules: [{record: x, expr: vector(1)}]}]`)
+		time.Sleep(5 * time.Second)
+		require.Less(t, w.behind("x"), 2*time.Second)
+	})
+}
+
+// The node that returns catches up beside the old owner, and a little behind it.
+func TestTwoNodesThatCatchUpTellOneStory(t *testing.T) {
+	for after := 58 * time.Second; after < 64*time.Second; after += 700 * time.Millisecond {
+		t.Run(after.String(), func(t *testing.T) {
+			t.Parallel()
+			inWorld(t, func(w *world) {
+				var text strings.Builder
+				want := map[string]int{}
+				for i := range 24 {
+					want[fmt.Sprint("A", i)] = 1
+					fmt.Fprintf(&text, "- {name: g%d, interval: 5s, rules: [{alert: A%[1]d, expr: 'vector(time()) < %d'}]}\n", i, time.Now().Unix()+int64(100+10*i))
+				}
+				w.save("rules", "groups:\n%s", &text)
+				w.start("a")
+				time.Sleep(time.Minute)
+				w.loseQuorum(5 * time.Minute)
+				time.Sleep(after)
+				w.start("b")
+				time.Sleep(30 * time.Second)
+				w.set(func() {
+					require.Equal(t, want, w.fired)
+					require.Empty(t, w.validUntil)
+				})
+			})
+		})
+	}
+}
+
+// The wait after the first outage ends as the second begins, so the node that starts may evaluate that time at once.
+func TestAGroupWaitsForSourcesThatItHasNotHeardOf(t *testing.T) {
+	for respite := 17 * time.Second; respite <= 21*time.Second; respite += time.Second {
+		inWorld(t, func(w *world) {
+			w.save("alerts", `groups: [{name: reader, interval: 10s, rules: [{alert: Reader, expr: 'last_over_time(echo[12s])'}]}]`)
+			w.watch(sender{}, "a", "b")
+			w.loseQuorum(40 * time.Second)
+			time.Sleep(respite)
+			w.loseQueryNodes(time.Minute - tick/5)
+			time.Sleep(2 * time.Minute)
+			w.requireFiring("Up", "Reader")
+		})
+	}
+}

@@ -10,8 +10,9 @@ const (
 	// leastOutage is the longest that the seal's clock may stand still without that being an outage.
 	// An election stops it for less.
 	leastOutage = 5 * time.Second
-	// leastAftermath is how long the shortest outage is remembered.
-	leastAftermath = time.Minute
+	// leastAftermath is how long the shortest outage is remembered, and mostAftermath outlasts the longest
+	// that rules wait and catch up.
+	leastAftermath, mostAftermath = time.Minute, 16 * time.Minute
 )
 
 // An Uptime says until when the whole cluster has taken writes, and when it last could not. It follows the
@@ -39,7 +40,7 @@ func (u Uptime) Advance(from, to int64) Uptime {
 
 // Aftermath reports whether senders and rules may still be catching up at t. That takes longer after a longer outage.
 func (u Uptime) Aftermath(t int64) bool {
-	return u.Ended != 0 && t-u.Ended < u.Ended-u.Since+leastAftermath.Milliseconds()
+	return u.Ended != 0 && t-u.Ended < min(u.Ended-u.Since+leastAftermath.Milliseconds(), mostAftermath.Milliseconds())
 }
 
 // join puts together what two replicas know. One that has restarted may not know of the outages before that.

@@ -119,13 +119,15 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 		if reason, err := a.store(r); reason != write.Accepted || err != nil {
 			return reason, err
 		}
-		if e := a.elections.open(a.id, a.index, a.stamp); !isMarker(r) {
-			e.observe(r.Sender, r.T)
+		e := a.elections.open(a.id, a.index, a.stamp)
+		e.observe(r.Sender, r.T)
+		if !isMarker(r) {
 			a.elections.keep(e, r.Sender, r.T)
 		}
 		return write.Accepted, nil
 	}
 	e := a.elections.open(a.id, a.index, a.stamp)
+	step := e.observe(r.Sender, r.T)
 	if isMarker(r) {
 		if e.dropsMarker(r.Sender, r.T) {
 			a.standby++
@@ -133,8 +135,7 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 		}
 		return a.store(r)
 	}
-	e.observe(r.Sender, r.T)
-	if e.drops(r.Sender, r.T) {
+	if e.drops(r.Sender, r.T, step) {
 		a.standby++
 		return write.Standby, nil
 	}

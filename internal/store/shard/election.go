@@ -35,105 +35,131 @@ type election struct {
 	savedAt uint64 // see elections.undo; no part of the state
 }
 
-// A tenure is a run of one sender's stored samples with no hole in it. Both of its ends are samples.
-type tenure struct {
-	sender        write.Sender
-	from, through int64
+// place returns the index of the first tenure that starts after t.
+func (e *election) place(t int64) int {
+	n := len(e.tenures)
+	if n == 0 || t >= e.tenures[n-1].from {
+		return n
+	}
+	return sort.Search(n, func(i int) bool { return t < e.tenures[i].from })
 }
 
-// around returns the last tenure that starts at or before t, and the one after it. Either may be nil.
-// The second has, or would have, the index i.
-func (e *election) around(t int64) (before, after *tenure, i int) {
-	if i = len(e.tenures); i > 0 && t < e.tenures[i-1].from {
-		i = sort.Search(i, func(i int) bool { return t < e.tenures[i].from })
-		after = &e.tenures[i]
+// around returns the last tenure that starts at or before t, and the one after it, as they would be
+// if they were cut at t. Where there is none, its sender is 0.
+func (e *election) around(t int64) (before, after tenure) {
+	i := e.place(t)
+	if i < len(e.tenures) {
+		after = e.tenures[i]
 	}
 	if i > 0 {
-		before = &e.tenures[i-1]
+		before = e.tenures[i-1]
 	}
-	return before, after, i
+	if before.canCut(t) {
+		return before.cut(t)
+	}
+	return before, after
 }
 
-// drops applies the rule.
-func (e *election) drops(sender write.Sender, t int64) bool {
-	before, after, _ := e.around(t)
-	if before != nil && before.sender != sender && t-before.through <= e.cadence.reach() {
+// rivals reports whether there is a tenure, and it is another sender's.
+func (u tenure) rivals(sender write.Sender) bool { return u.sender != 0 && u.sender != sender }
+
+// drops applies the rule to a sample that lies one step after its sender's last.
+func (e *election) drops(sender write.Sender, t, step int64) bool {
+	before, after := e.around(t)
+	reach := e.cadence.reach()
+	if i := e.place(t); i > 0 {
+		// Where both senders make the same steps, that was the interval then, whatever it is now.
+		if u := e.tenures[i-1]; u.canCut(t) && u.steps >= repeatsToLengthen && alike(step, u.step()) {
+			reach = max(reach, u.step()+scrapeSlack)
+		}
+	}
+	if before.rivals(sender) && t-before.through <= reach {
 		return true
 	}
 	gap := int64(tenureGap)
-	if before == nil { // The series' first scrape is a duplicate too, if the other sender's came a little later.
+	if before.sender == 0 { // The series' first scrape is a duplicate too, if the other sender's came a little later.
 		gap = max(gap, e.cadence.interval)
 	}
-	return after != nil && after.sender != sender && after.from-t <= gap
+	return after.rivals(sender) && after.from-t <= gap
 }
 
 // dropsMarker is drops for a stale marker, which ends only its own sender's samples. A marker is
 // in no tenure, so a sender that has lost a target does not keep out one that has not.
 func (e *election) dropsMarker(sender write.Sender, t int64) bool {
-	before, _, _ := e.around(t)
-	return before != nil && before.sender != sender
+	before, _ := e.around(t)
+	return before.rivals(sender)
 }
 
 // deposes reports whether keeping a sample would give the series another elected sender.
 func (e *election) deposes(sender write.Sender, t int64) bool {
-	before, after, _ := e.around(t)
-	return after == nil && before != nil && before.sender != sender
+	before, after := e.around(t)
+	return after.sender == 0 && before.rivals(sender)
 }
 
 // keep notes a stored sample.
 func (e *election) keep(sender write.Sender, t int64) {
-	before, after, i := e.around(t)
-	unbroken := e.cadence.certainReach()
-	follows := before != nil && before.sender == sender && t-before.through <= unbroken
-	precedes := after != nil && after.sender == sender && after.from-t <= unbroken
-	switch {
-	case follows && precedes:
-		before.through = after.through
-		e.tenures = slices.Delete(e.tenures, i, i+1)
-	case follows:
-		before.through = max(before.through, t)
-	case precedes:
-		after.from = t
-	default:
-		e.tenures = slices.Insert(e.tenures, i, tenure{sender, t, t})
-	}
-}
-
-// observe is told of every sample, kept or not, before the rule is applied to it.
-func (e *election) observe(sender write.Sender, t int64) {
-	if before, _, _ := e.around(t); before != nil && before.sender == sender && t <= before.through {
-		return // A resend is no evidence: it would confirm whatever step its first copy had.
-	}
-	c := &e.cadence
-	switch sender {
-	case c.seen[0].sender:
-		c.missed = 0
-		c.step(&c.seen[0], t)
-	case c.seen[1].sender:
-		c.step(&c.seen[1], t)
-	default:
-		// Three or more senders must not push each other out before any has made a step. So the first place
-		// changes hands only when its sender seems to be gone.
-		const patience = 4
-		c.missed = min(c.missed+1, patience)
-		elected := len(e.tenures) > 0 && e.tenures[len(e.tenures)-1].sender == c.seen[0].sender
-		if c.seen[0].sender == 0 || c.missed == patience && !elected {
-			c.seen[0], c.missed = sighting{sender, t}, 0
-		} else {
-			c.seen[1] = sighting{sender, t}
+	i, added := e.place(t), tenure{sender, t, t, 0}
+	if i > 0 {
+		last := &e.tenures[i-1]
+		if last.sender == sender && last.has(t) {
+			return
+		}
+		if last.canCut(t) {
+			before, after := last.cut(t)
+			*last = before
+			e.tenures = slices.Insert(e.tenures, i, after)
 		}
 	}
+	from, to := i, i // the tenures that added replaces
+	if i > 0 {
+		if joined, ok := e.tenures[i-1].join(added); ok {
+			added, from = joined, i-1
+		}
+	}
+	if i < len(e.tenures) {
+		if joined, ok := added.join(e.tenures[i]); ok {
+			added, to = joined, i+1
+		}
+	}
+	e.tenures = slices.Replace(e.tenures, from, to, added)
+}
+
+// observe is told of every sample and stale marker, kept or not, before the rule is applied to it. A marker stands
+// where the next scrape would have, so it shows the interval of a series that never lasts for two.
+// observe returns the step since the sender's last, or 0 if that is not known.
+func (e *election) observe(sender write.Sender, t int64) (step int64) {
+	c := &e.cadence
+	for i := range c.seen {
+		if s := &c.seen[i]; s.sender == sender {
+			if i == 0 {
+				c.missed = 0
+			}
+			step, s.t = t-s.t, t
+			c.learn(step)
+			return step
+		}
+	}
+	// More senders than places must not push each other out before any has made a step. So the first place
+	// changes hands only when its sender seems to be gone.
+	const patience = 4
+	c.missed = min(c.missed+1, patience)
+	elected := len(e.tenures) > 0 && e.tenures[len(e.tenures)-1].sender == c.seen[0].sender
+	if c.seen[0].sender == 0 || c.missed == patience && !elected {
+		c.seen[0], c.missed = sighting{sender, t}, 0
+	} else {
+		c.seen[1], c.seen[2] = sighting{sender, t}, c.seen[1]
+	}
+	return 0
 }
 
 // A cadence infers a series' scrape interval from the steps between each sender's samples. An interval that is
 // too long would take an outage for a scrape. So it is the shortest step, until a longer one keeps recurring.
 type cadence struct {
-	seen      [2]sighting
-	interval  int64 // 0 until there has been a step
-	longer    int64 // the last step, if it was longer than interval
-	repeats   uint8 // of longer, in a row
-	missed    uint8 // senders that were not in seen, since the first there was last seen
-	confirmed bool  // a second step has agreed with the interval
+	seen     [3]sighting
+	interval int64 // 0 until there has been a step
+	longer   int64 // the last step, if it was longer than interval
+	repeats  uint8 // of longer, in a row
+	missed   uint8 // senders that were not in seen, since the first there was last seen
 }
 
 // A sighting is the sample that a sender sent last.
@@ -145,25 +171,23 @@ type sighting struct {
 // repeatsToLengthen is more than one outage gives, even if both senders had it.
 const repeatsToLengthen = 4
 
-// step moves a sighting to its sender's next sample, which may be an earlier one.
-func (c *cadence) step(s *sighting, t int64) {
-	step := t - s.t
-	s.t = t
-	alike := func(a, b int64) bool { return max(a-b, b-a) <= b/10 }
+func alike(step, other int64) bool { return max(step-other, other-step) <= other/10 }
+
+// learn takes in the step to a sender's next sample, which may be an earlier one.
+func (c *cadence) learn(step int64) {
 	length := max(step, -step)
 	switch {
 	case step == 0:
 	case c.interval == 0:
 		c.interval = length
 	case length < c.interval || alike(length, c.interval):
-		c.confirmed = c.confirmed || step > 0 && alike(length, c.interval)
 		c.interval, c.longer, c.repeats = min(c.interval, length), 0, 0
 	case !alike(step, c.longer):
 		c.longer, c.repeats = max(step, 0), 1
 	case c.repeats+1 < repeatsToLengthen:
 		c.repeats++
 	default:
-		c.interval, c.longer, c.repeats, c.confirmed = length, 0, 0, true
+		c.interval, c.longer, c.repeats = length, 0, 0
 	}
 }
 
@@ -175,14 +199,6 @@ func (c *cadence) reach() int64 {
 	return max(c.interval+scrapeSlack, leastReach)
 }
 
-// certainReach is the longest step that is surely no hole. A tenure is never split, so it must not rest on a guess.
-func (c *cadence) certainReach() int64 {
-	if !c.confirmed {
-		return leastReach
-	}
-	return c.reach()
-}
-
 // encode writes times relative to the entry that last wrote the series.
 func (e *election) encode(out *wire.Encoder, sender func(write.Sender)) {
 	out.Varint(e.written)
@@ -191,6 +207,7 @@ func (e *election) encode(out *wire.Encoder, sender func(write.Sender)) {
 		sender(t.sender)
 		out.Varint(e.written - t.through)
 		out.Varint(t.through - t.from)
+		out.Varint(t.steps)
 	}
 	c := &e.cadence
 	for _, s := range c.seen {
@@ -201,7 +218,6 @@ func (e *election) encode(out *wire.Encoder, sender func(write.Sender)) {
 	out.Varint(c.longer)
 	out.Byte(c.repeats)
 	out.Byte(c.missed)
-	out.Bool(c.confirmed)
 }
 
 func decodeElection(d *wire.Decoder, sender func() write.Sender) *election {
@@ -210,13 +226,13 @@ func decodeElection(d *wire.Decoder, sender func() write.Sender) *election {
 	for i := range e.tenures {
 		t := &e.tenures[i]
 		t.sender, t.through = sender(), e.written-d.Varint()
-		t.from = t.through - d.Varint()
+		t.from, t.steps = t.through-d.Varint(), d.Varint()
 	}
 	c := &e.cadence
 	for i := range c.seen {
 		c.seen[i] = sighting{sender(), e.written - d.Varint()}
 	}
-	c.interval, c.longer, c.repeats, c.missed, c.confirmed = d.Varint(), d.Varint(), d.Byte(), d.Byte(), d.Bool()
+	c.interval, c.longer, c.repeats, c.missed = d.Varint(), d.Varint(), d.Byte(), d.Byte()
 	return e
 }
 

@@ -99,10 +99,15 @@ func (l *leader) send(sender, name string, times ...int64) []write.Reason {
 	return reasons
 }
 
+// mark writes a stale marker from a member of an HA group.
+func (l *leader) mark(sender, name string) []write.Refusal {
+	marker := float(name, l.now, math.Float64frombits(value.StaleNaN))
+	marker.Sender = write.SenderOf("pair", sender)
+	return l.write(marker)
+}
+
 func TestStandbyWaitsWhileAShardTakesNoWrites(t *testing.T) {
-	patient := testLimits
-	patient.LateWindow = time.Hour
-	l := newLeader(t, patient)
+	l := newLeader(t, testLimits)
 	l.wait(second)
 	l.send("a", "x", l.now-second, l.now)
 	l.now += 15 * second
@@ -149,18 +154,13 @@ func TestRefusedSamplesWinNothing(t *testing.T) {
 
 func TestStaleMarkerEndsOnlyItsOwnSendersSamples(t *testing.T) {
 	l := newLeader(t, testLimits)
-	mark := func(sender string) []write.Refusal {
-		marker := float("x", l.now, math.Float64frombits(value.StaleNaN))
-		marker.Sender = write.SenderOf("pair", sender)
-		return l.write(marker)
-	}
 	l.send("a", "x", l.now)
 	l.wait(minute)
 	l.send("a", "x", l.now)
 	l.wait(minute)
-	require.Empty(t, mark("a"))
+	require.Empty(t, l.mark("a", "x"))
 	l.wait(10 * second)
-	require.Equal(t, []write.Refusal{{Reason: write.Standby}}, mark("b"))
+	require.Equal(t, []write.Refusal{{Reason: write.Standby}}, l.mark("b", "x"))
 	require.Equal(t, write.Accepted, l.send("b", "x", l.now)[0], "the marker keeps nobody out")
 }
 

@@ -132,7 +132,7 @@ func (e *election) borrowed() int { return max(len(e.tenures)-ownTenures, 0) }
 func (es *elections) keep(e *election, sender write.Sender, t int64) {
 	es.shared -= e.borrowed()
 	e.keep(sender, t)
-	if len(e.tenures) > mostTenures || es.shared+e.borrowed() > sharedTenures {
+	for len(e.tenures) > mostTenures || e.borrowed() > max(sharedTenures-es.shared, 0) {
 		e.tenures = slices.Delete(e.tenures, 0, 1)
 	}
 	es.shared += e.borrowed()

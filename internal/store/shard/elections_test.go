@@ -222,6 +222,11 @@ func TestElectionsAreBounded(t *testing.T) {
 	}
 	require.Len(t, l.elections.of(1).tenures, ownTenures)
 
+	for i := range maxSenders {
+		l.elections.comeback.hear(write.SenderOf("crowd", fmt.Sprint(i)), l.now, l.now)
+	}
+	require.Len(t, l.elections.comeback.senders, maxSenders)
+
 	l.elections.forget(l.now - hour)
 	require.Len(t, l.elections.of(0).tenures, ownTenures)
 	require.Zero(t, l.elections.shared)
@@ -248,4 +253,81 @@ func TestElectionsStayWithinTheirMemory(t *testing.T) {
 	l.wait(2 * minute)
 	require.Zero(t, pool.Used())
 	require.Equal(t, write.Accepted, l.send("a", "new", l.now)[0])
+}
+
+// The elected sender reaches its target so seldom, and so regularly, that this looks like a long interval.
+func TestBacklogFillsRegularOutages(t *testing.T) {
+	patient := testLimits
+	patient.LateWindow = 10 * time.Hour
+	const interval = 15 * second
+	every := func(from, step, to int64) (times []int64) {
+		for t := from; t <= to; t += step {
+			times = append(times, epoch+t)
+		}
+		return times
+	}
+	for name, elected := range map[string][]int64{
+		"from the start":      every(0, 10*minute, hour),
+		"after a steady time": append(every(0, interval, 10*minute), every(15*minute, 5*minute, hour)...),
+	} {
+		for offset := second; offset < interval; offset += 3 * second {
+			backlog := every(offset, interval, hour)
+			s := story{[]int64{interval}, []delivery{{at: epoch + hour, sender: "a", times: elected}, {at: epoch + hour + minute, sender: "b", times: backlog}}}
+			t.Run(fmt.Sprint(name, ", offset ", offset), func(t *testing.T) { requirePromise(t, s.tell(newLeader(t, patient))[0], interval) })
+		}
+	}
+}
+
+// The elected sender's only step was an outage. The others take turns, and must still show the true interval.
+func TestTwoStandbysTakeOverFromASenderThatWasSeenTwice(t *testing.T) {
+	s := story{intervals: []int64{15 * second}}
+	deliver := func(sender string, t int64) {
+		s.deliveries = append(s.deliveries, delivery{at: epoch + t, sender: sender, times: []int64{epoch + t}})
+	}
+	deliver("a", 0)
+	deliver("a", 10*minute)
+	for t := 10 * minute; t < 15*minute; t += 15 * second {
+		deliver("b", t+4*second)
+		deliver("c", t+9*second)
+	}
+	requirePromise(t, s.tell(newLeader(t, testLimits))[0], 15*second)
+}
+
+// A series that lasts for one scrape at a time makes no step of one interval, but to its stale marker.
+func TestASparseSeriesLosesNoAppearance(t *testing.T) {
+	l := newLeader(t, testLimits)
+	for _, sender := range []string{"a", "a", "b", "a", "b"} {
+		require.Equal(t, write.Accepted, l.send(sender, "x", l.now)[0])
+		l.wait(15 * second)
+		require.Empty(t, l.mark(sender, "x"))
+		l.wait(5 * minute)
+	}
+}
+
+// The standby's backlog is from before the interval was lowered, and the elected sender's new samples come in between.
+func TestALoweredIntervalOpensNoOldTenure(t *testing.T) {
+	patient := testLimits
+	patient.LateWindow = 10 * time.Hour
+	l, stored := newLeader(t, patient), 0
+	for i := range int64(60) {
+		l.send("a", "x", epoch-2*hour+i*minute)
+	}
+	for i := range int64(60) {
+		l.send("a", "x", epoch-hour+i*15*second)
+		if l.send("b", "x", epoch-2*hour+i*minute+30*second)[0] == write.Accepted {
+			stored++
+		}
+	}
+	require.LessOrEqual(t, stored, repeatsToLengthen)
+}
+
+func TestASteadySeriesNeedsOneTenure(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for interval := second; interval <= 5*minute; interval += 500 {
+		var e election
+		for i := range int64(200) {
+			e.keep(1, i*interval+random.Int64N(400))
+		}
+		require.Len(t, e.tenures, 1, interval)
+	}
 }
