@@ -91,7 +91,10 @@ func parseStore(spec string, t *topology.Topology) (topology.Node, error) {
 }
 
 const recoverRisk = "Acknowledged writes that neither of those two stores has are lost for good, even if the third comes back. " +
-	"Nothing is lost if both have their own, latest disks."
+	"Nothing is lost if both have their own, latest disks. " + recoverAftercare
+
+const recoverAftercare = "If a store of the shard was out of reach, empty its data folder before it returns: " +
+	"should a peer lose its disk meanwhile, the two could revive the old history, and lose what they then acknowledge."
 
 func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	data := cmd.Flag("data", "The data folder of the store that has the most of the shard. It and one other store of the shard must be running.").PlaceHolder("DIR").Required().String()
@@ -109,6 +112,9 @@ func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			})
 		}
 		asking.Wait()
+		if slices.Contains(refusals, nil) {
+			fmt.Println(recoverAftercare)
+		}
 		return errors.Join(refusals...)
 	}
 }

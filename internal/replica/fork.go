@@ -3,10 +3,19 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
-// forkTerms is the least by which a fork raises the term, so as to pass that of any replica that is out of reach.
+// Terms are counted in eras of forkTerms each, and every fork begins in a later era than the history that it ends.
 const forkTerms = 1 << 20
+
+func eraOf(term uint64) uint64 { return term / forkTerms }
+
+// forkTerm returns a term whose era is the time in seconds, or least if that is later. The stores that fork may
+// have lost all trace of an earlier fork, and then only the time can put theirs after it.
+func forkTerm(now time.Time, least, salt uint64) uint64 {
+	return max(uint64(max(now.Unix(), 0)), least)*forkTerms + salt%forkTerms
+}
 
 // A fork is where an operator began a new history of a shard, by `fanout recover` (recover.go) or by
 // restoring all of its stores (restore.go). Its term is that history's identity, and the latest prevails.
@@ -32,10 +41,11 @@ func (g *Group) leaderless() bool {
 
 // quorumWithout returns voters that could commit without any of the named stores, or nil if there are
 // none. It tries each configuration that may be in force, and the topology, in case all of those are old.
-// Two of four voters are enough, since they may not know that the fourth has been added.
+// Two of four voters are enough, since they may not know that the fourth has been added. A holder counts
+// as a voter, since it may have got its vote back after an old disk's time.
 func (g *Group) quorumWithout(names []string) []string {
 	newest := g.newestConfiguration()
-	candidates := [][]string{newest.electorate(), g.wanted}
+	candidates := [][]string{with(newest.holders, newest.outgoing), g.wanted}
 	for _, name := range names {
 		r := g.reportOf(name)
 		if name == g.core.name {
@@ -66,8 +76,14 @@ func (g *Group) obeyFork() {
 	if f.term <= l.configuration().fork.term || !slices.ContainsFunc(g.core.peers, hasEntered) {
 		return
 	}
-	if own := g.ownCommit(); f.kept.before(own) || own.index > f.kept.index {
-		g.logger.Warn("an operator's recovery or restore has written off entries that this replica has; it will be fetched from a peer")
+	// If f kept a later era than this replica has seen, an earlier fork may have dropped its entries. It acts on
+	// that suspicion only if a peer has a sound copy, and only once: what it copies next may be as old.
+	own, missedAFork := g.ownCommit(), false
+	if g.vetted < f.term && slices.ContainsFunc(g.core.peers, func(p *peer) bool { return hasEntered(p) && p.reports[g.shard].sound }) {
+		g.vetted, missedAFork = f.term, own.index > 0 && eraOf(own.term) < eraOf(f.kept.term)
+	}
+	if f.kept.before(own) || own.index > f.kept.index || missedAFork {
+		g.logger.Warn("an operator's recovery or restore may have written off entries that this replica has; it will be fetched from a peer")
 		g.forget()
 		l.machineCorrupt = true
 	} else if (g.phase == repairing || g.phase == joined) && g.rejoinAt.term < f.term {

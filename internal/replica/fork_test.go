@@ -165,9 +165,7 @@ func TestADiskOfAnAbandonedHistoryErasesNothing(t *testing.T) {
 					a.restartWith(a.disk)
 					w.requireHealthy(15 * time.Second)
 				}
-				w.until("b has nothing left to apply, which the books would take for the new history", time.Second, func() bool {
-					return !slices.ContainsFunc(b.process.held(), func(g *Group) bool { return g.machine.Checkpoint() != nil || g.applied < g.log.commit })
-				})
+				b.saveAll()
 				abandoned := b.disk.clone()
 				if how == "restored" {
 					abandoned = a.backUp()("b")
@@ -225,4 +223,154 @@ func TestABackupFromTheMiddleOfAMoveIsRestored(t *testing.T) {
 		return a.process.group(0).log.configurationAt(a.status(0).Applied).incoming == "f"
 	})
 	w.rollBack(a.backUp())
+}
+
+func TestRestoringTheStoresThatAShardMovesToRollsNothingBack(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
+	restore := a.backUp()
+	w.run(time.Second)
+	w.shards = [][]string{{"d", "e", "f"}, w.shards[1], w.shards[2]}
+	for _, s := range w.stores[3:] {
+		for _, old := range w.stores[:3] {
+			w.cut[[2]string{old.name, s.name}] = true
+		}
+		s.readTopology()
+		s.restartWith(restore(s.name))
+	}
+	w.run(5 * time.Second)
+	require.Contains(t, w.store("d").status(0).Problem, "waits to hear that it is not on a or b or c")
+	clear(w.cut)
+	w.run(5 * time.Second)
+	require.False(t, w.store("d").status(0).Serving)
+	w.moveShard0("d", "e", "f")
+	w.requireHealthy(time.Minute)
+}
+
+func TestRestoringAStoreAgainDoesNotEndItsPeersRollback(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	restore := a.backUp()
+	for _, s := range w.stores {
+		s.kill()
+	}
+	w.run(2 * time.Second)
+	for _, s := range w.stores {
+		s.restartWith(restore(s.name))
+	}
+	forkOf := func(s *store) uint64 { return s.process.group(0).log.configuration().fork.term }
+	for start := w.time; forkOf(a) == 0 || forkOf(b) == 0; w.run(10 * time.Microsecond) {
+		w.check(w.time-start < time.Minute, "a and b never fork")
+	}
+	first := forkOf(a)
+	c.kill()
+	w.cut[[2]string{"a", "b"}], w.cut[[2]string{"b", "a"}] = true, true
+	w.run(2 * time.Second)
+	c.restartWith(restore(c.name))
+	for start := w.time; forkOf(c) == 0; w.run(10 * time.Microsecond) {
+		w.check(w.time-start < time.Minute, "c never forks")
+	}
+	require.Equal(t, first, forkOf(c))
+}
+
+// recoverWithEmpty has s go on with a partner that has lost its disk, while the third store is down.
+func (s *store) recoverWithEmpty(partner *store) {
+	s.start()
+	partner.restartWith(emptyDisk())
+	s.run(3 * time.Second)
+	for shard, book := range s.books {
+		book.forgetAfter(s.process.group(shard).log.last().index)
+		s.process.owes[shard], partner.process.owes[shard] = 0, 0
+	}
+	s.recoverAll()
+	s.requireRecovered()
+}
+
+func (s *store) requireRecovered() {
+	s.until("the recovery ends", 2*steadyFor, func() bool { return len(s.answers) == len(allShards) })
+	require.NoError(s, errors.Join(s.answers...))
+	s.run(3 * time.Second)
+	s.untilWritesSucceed()
+}
+
+// saveAll is for a store whose entries a fork is about to write off.
+func (s *store) saveAll() {
+	s.until("it has nothing left to apply, which the books would take for the new history", time.Second, func() bool {
+		return !slices.ContainsFunc(s.process.held(), func(g *Group) bool { return g.machine.Checkpoint() != nil || g.applied < g.log.commit })
+	})
+}
+
+func TestARecoveryPrevailsOverAnEarlierOneThatItDoesNotKnowOf(t *testing.T) {
+	for seed := range uint64(4) {
+		w, a, b, c := busyWorld(t, seed)
+		c.kill()
+		b.restartWith(b.disk)
+		w.run(3 * time.Second)
+		a.recoverAll()
+		a.requireRecovered()
+		a.saveAll()
+		a.kill()
+		c.recoverWithEmpty(b)
+		a.start()
+		w.requireHealthy(20 * time.Second)
+	}
+}
+
+func TestAStoreThatMissesTwoForksDropsWhatTheFirstWroteOff(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	c.kill()
+	w.run(time.Second)
+	a.saveAll()
+	a.kill()
+	c.recoverWithEmpty(b)
+	b.kill()
+	w.run(3 * time.Second)
+	c.recoverAll()
+	w.run(time.Second)
+	b.start()
+	c.requireRecovered()
+	a.start()
+	w.requireHealthy(20 * time.Second)
+}
+
+// The shard is idle, so its snapshot is from before both forks.
+func TestAnEmptyDiskCopiesAShardThatForkedTwiceOnce(t *testing.T) {
+	w := newWorld(t, 1)
+	w.requireHealthy(time.Second)
+	a, b, c := w.store("a"), w.store("b"), w.store("c")
+	a.kill()
+	for range 2 {
+		b.kill()
+		w.run(2 * time.Second)
+		c.recoverAll()
+		w.run(time.Second)
+		b.start()
+		c.requireRecovered()
+	}
+	before := w.snapshots
+	a.restartWith(emptyDisk())
+	w.requireHealthy(20 * time.Second)
+	require.Equal(t, len(allShards), w.snapshots-before)
+}
+
+func TestRecoverOnAnOldDiskCountsAStoreThatThenHadNoVote(t *testing.T) {
+	w, _, b, c := busyWorld(t, 1, "d", "e")
+	b.kill()
+	w.run(demoteAfter + 2*time.Second)
+	old := c.disk.clone()
+	b.start()
+	w.requireHealthy(20 * time.Second)
+	for _, near := range []string{"c", "e"} {
+		for _, far := range []string{"a", "b"} {
+			w.cut[[2]string{near, far}], w.cut[[2]string{far, near}] = true, true
+		}
+	}
+	w.shards = [][]string{{"a", "e", "c"}, {"a", "e", "c"}, {"a", "e", "c"}}
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+	c.restartWith(old)
+	w.run(3 * time.Second)
+	c.recoverAll()
+	c.requireRefused("a and b are out of reach")
+	clear(w.cut)
+	w.requireHealthy(time.Minute)
 }

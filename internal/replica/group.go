@@ -31,6 +31,7 @@ type Group struct {
 	removalAcks      map[string]removalAck // the latest, by store
 
 	recovery recovery
+	vetted   uint64 // the term of the latest fork for which obeyFork has asked whether another came before it
 
 	rejoin
 	election
@@ -97,6 +98,9 @@ func (g *Group) meetPeers() {
 		if l.name != g.core.name {
 			g.core.peer(l.name) // so that it is sent reports
 		}
+	}
+	for _, name := range g.witnesses() {
+		g.core.peer(name)
 	}
 }
 

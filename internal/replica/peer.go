@@ -36,7 +36,7 @@ type summary struct {
 	recovers  uint64 // the term of its recovery, if it has one
 	backs     uint64 // the term of the recovery that it backs
 	lost      bool   // its log is known to lack entries that it once had
-	gone      bool   // it has moved away, and only answers those who ask
+	gone      bool   // it has moved away or never was there, and only answers those who ask
 	phase     phase
 	leading   bool
 	sound     bool // it can give a snapshot
@@ -299,13 +299,18 @@ func (c *core) send() {
 func (c *core) reportsFor(p *peer) map[int]*report {
 	reports := map[int]*report{}
 	for _, g := range c.held() {
-		if r := g.newestConfiguration(); r.has(p.name) || r.isRemoving(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) {
+		if r := g.newestConfiguration(); r.has(p.name) || r.isRemoving(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.log.seed.term != 0 {
 			reports[g.shard] = g.report()
 		}
 	}
 	for shard, l := range c.tombstones {
 		if c.asked(p, shard) {
 			reports[shard] = &report{summary: summary{term: l.term, lost: true, gone: true}, configuration: l.configuration()}
+		}
+	}
+	for shard, r := range p.reports {
+		if reports[shard] == nil && r.seed.term != 0 && c.asked(p, shard) { // see witnesses
+			reports[shard] = &report{summary: summary{lost: true, gone: true}}
 		}
 	}
 	return reports

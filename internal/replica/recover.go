@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -33,9 +34,14 @@ func (g *Group) beginRecovery() {
 	g.recovery = recovery{g.drawForkTerm(g.log.term), g.core.ticks + steadyTicks}
 }
 
-// drawForkTerm is random so that, of two attempts at once, one gives way to the other.
+// drawForkTerm is random so that, of two attempts at once, one gives way to the other. It skips an era, so
+// as to pass the term of any replica that is out of reach.
 func (g *Group) drawForkTerm(after uint64) uint64 {
-	return after + forkTerms + g.core.rand.Uint64N(forkTerms)
+	now := g.core.host.now()
+	if g.clock.set() { // which no one wall clock can have moved
+		now = g.Now()
+	}
+	return forkTerm(time.UnixMilli(now), eraOf(after)+2, g.core.rand.Uint64())
 }
 
 // endRecovery gives the operator the outcome.

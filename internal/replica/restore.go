@@ -7,22 +7,21 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // A seed is what `fanout restore` leaves in place of a log. Nothing says that the backup is of the
 // history that the replica's peers have, so to them it is an empty disk, and it is filled as one. Only
-// if every store of the shard has a seed from the same backup do they fork there: that is a rollback,
-// or the start of a new cluster.
+// if every store of the shard has a seed from the same backup, and no other two stores of the cluster
+// hold the shard, do they fork there: that is a rollback, or the start of a new cluster.
 type seed struct {
-	// The fork that it offers. The term's low bits are a digest of the backup. The rest is the time of the
-	// restore in seconds, since no store is left to say which terms the abandoned history reached.
-	fork
+	fork        // that it offers; the term's low bits are a digest of the backup
 	stamp int64 // of the backup's last entry
 }
 
 func seedOf(b base, now time.Time) seed {
-	round := max(uint64(max(now.Unix(), 0)), b.term/forkTerms+1)
-	return seed{fork{round*forkTerms + xxhash.Sum64(b.bytes())%forkTerms, position{index: b.index}}, b.stamp}
+	return seed{fork{forkTerm(now, eraOf(b.term)+1, xxhash.Sum64(b.bytes())), position{index: b.index}}, b.stamp}
 }
 
 func (s seed) sameBackup(f fork) bool {
@@ -44,11 +43,15 @@ func restoredState(b base, now time.Time) state {
 // rollBack begins the log at the seed, if the shard's other stores have done so or are about to.
 func (g *Group) rollBack() {
 	l := g.log
-	if len(g.notRestored()) > 0 || g.quorumWithout(g.wanted) != nil {
+	if len(g.notRestored()) > 0 || len(g.unheardWitnesses()) > 0 || g.quorumWithout(g.wanted) != nil {
 		return
 	}
 	r := configuration{index: l.seed.kept.index, holders: g.wanted, voters: g.wanted, fork: l.seed.fork}
-	for _, name := range without(g.wanted, g.core.name) {
+	others := without(g.wanted, g.core.name)
+	if !slices.ContainsFunc(others, func(name string) bool { return g.reportOf(name).seed.term != 0 }) {
+		r.fork.term = 0 // both have forked, and may go on at any moment: a later fork would end their history
+	}
+	for _, name := range others {
 		r.fork.term = max(r.fork.term, g.offerOf(name).term)
 	}
 	g.logger.Warn("every store of the shard has been restored from the same backup; its history goes on from there")
@@ -75,10 +78,33 @@ func (g *Group) notRestored() []string {
 	return slices.DeleteFunc(without(g.wanted, g.core.name), func(name string) bool { return g.log.seed.sameBackup(g.offerOf(name)) })
 }
 
+// witnesses returns the stores that a replica asks before it rolls back: all of the cluster's. The topology
+// says only where the shard should be, and it may still be running on any of the rest.
+func (g *Group) witnesses() (names []string) {
+	if g.log.seed.term == 0 || len(g.notRestored()) > 0 {
+		return nil
+	}
+	for _, n := range g.core.topology.WithRole(topology.Store) {
+		if n.Name != g.core.name {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+func (g *Group) unheardWitnesses() []string {
+	return slices.DeleteFunc(g.witnesses(), func(name string) bool { return g.reportOf(name) != nil })
+}
+
 func (g *Group) whyNotRolledBack() string {
 	if others := g.notRestored(); len(others) > 0 {
 		return fmt.Sprintf("shard %d was restored here, and waits for %s: to go back to that backup, restore it on every store; "+
 			"to keep later writes, start the stores that have them, or see `fanout recover --help`", g.shard, strings.Join(others, " and "))
 	}
-	return fmt.Sprintf("shard %d was restored here, but has moved to %s: use the current topology", g.shard, strings.Join(g.quorumWithout(g.wanted), " and "))
+	if rest := g.quorumWithout(g.wanted); rest != nil {
+		return fmt.Sprintf("shard %d was restored here, but %s hold it: give every store the current topology; "+
+			"to go back to that backup, restore those too", g.shard, strings.Join(rest, " and "))
+	}
+	return fmt.Sprintf("shard %d was restored here, and waits to hear that it is not on %s: start every store, or take those that are gone out of the topology",
+		g.shard, strings.Join(g.unheardWitnesses(), " or "))
 }

@@ -153,7 +153,7 @@ func (at *clusterState) key() uint64 {
 func (at *clusterState) record(m *processState) error {
 	if f := m.configuration.fork; f.term > at.fork {
 		at.fork = f.term
-		if kept := int(f.kept.index) - FoundingIndex; at.badDisk != 0 && !at.quorumHolds(kept) {
+		if kept := int(f.kept.index) - FoundingIndex; at.badDisk != 0 && kept < len(at.committed) && !at.quorumHolds(kept) {
 			at.writeOff(f.term, kept)
 		}
 	}
@@ -200,7 +200,7 @@ func (at *clusterState) record(m *processState) error {
 func (at *clusterState) quorumHolds(entry int) bool {
 	disks := 0
 	for _, m := range at.stores {
-		if m != nil && entry < min(len(at.committed), len(m.disk.entries)) && m.disk.entries[entry] == at.committed[entry] {
+		if m != nil && entry < len(m.disk.entries) && m.disk.entries[entry] == at.committed[entry] {
 			disks++
 		}
 	}
@@ -208,7 +208,6 @@ func (at *clusterState) quorumHolds(entry int) bool {
 }
 
 func (at *clusterState) writeOff(term uint64, kept int) {
-	kept = min(kept, len(at.committed))
 	at.committed, at.terms, at.writtenOff, at.abandoned = at.committed[:kept], at.terms[:kept], term, 1<<mostStores-1
 	for i := range at.owed {
 		at.owed[i] = min(at.owed[i], kept)
@@ -244,7 +243,7 @@ type explorer struct {
 func (p scenario) search(t *testing.T, b bounds) *search {
 	first := &topology.Topology{Version: 1, Shards: [][]string{{"a", "b", "c"}}}
 	for i := range p.stores {
-		first.Nodes = append(first.Nodes, topology.Node{Name: storeName(i)})
+		first.Nodes = append(first.Nodes, topology.Node{Name: storeName(i), Role: topology.Store})
 	}
 	s := &search{stores: p.stores, wanted: first.Shards[0], idle: make(chan *explorer, runtime.GOMAXPROCS(0))}
 	if p.moveTo != "" {

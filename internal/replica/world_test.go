@@ -108,7 +108,7 @@ func (w *world) latest() *topology.Topology {
 	t := &topology.Topology{Version: w.issued.Version, Shards: w.shards}
 	for _, s := range w.stores {
 		if !slices.Contains(w.removed, s.name) {
-			t.Nodes = append(t.Nodes, topology.Node{Name: s.name})
+			t.Nodes = append(t.Nodes, topology.Node{Name: s.name, Role: topology.Store})
 		}
 	}
 	if !reflect.DeepEqual(t, w.issued) {

@@ -57,6 +57,10 @@ func Init(dir string, t *topology.Topology, name string) error {
 	if err != nil {
 		return err
 	}
+	if t.Version > 1 {
+		return fmt.Errorf("the topology is at version %d, so its cluster may be running, and new shards would displace its data: "+
+			"start %s on an empty folder, without init; or, if no store of the cluster has ever run, set the version to 1", t.Version, name)
+	}
 	if err := checkNotFounded(dir); err != nil {
 		return err
 	}

@@ -42,6 +42,13 @@ func openAlone(t *testing.T, dir string, layout *topology.Topology, name string)
 	return n, err
 }
 
+// Three new stores would found a second group, whose empty shard can displace the one that is moving to them.
+func TestInitRefusesATopologyThatHasChanged(t *testing.T) {
+	layout := layOut(t, 3)
+	layout.Version++
+	require.ErrorContains(t, Init(t.TempDir(), layout, "store-0"), "without init")
+}
+
 func TestFolderOfAnotherStoreIsRefused(t *testing.T) {
 	dir, layout := t.TempDir(), layOut(t, 3)
 	require.NoError(t, Init(dir, layout, "store-0"))

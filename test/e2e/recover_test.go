@@ -76,7 +76,9 @@ func TestRecoverEmptiesTheCaches(t *testing.T) {
 		}
 		return nil
 	})
-	harness.MustRun(t, fanout("recover", "--data", c.Node("store-2").Data, "--shard", "0", "--shard", "1", "--shard", "2")...)
+	output, err = harness.Run(t, fanout("recover", "--data", c.Node("store-2").Data, "--shard", "0", "--shard", "1", "--shard", "2")...)
+	require.NoError(t, err, output)
+	require.Contains(t, output, "empty its data folder before it returns")
 	c.Restart("query-1")
 
 	for _, n := range c.Role("query") {
