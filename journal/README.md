@@ -34,6 +34,7 @@ there is no 019: that number was skipped.
 | [039](039-search-every-placement-of-faults.md) | Search every placement of a few faults, over the real core |
 | [091](091-fork-only-with-every-quorum.md) | Begin a new history only with a store of every quorum |
 | [092](092-let-the-log-join-before-the-samples.md) | Copy entries one way and files one way, and let one of two voters join before its samples arrive |
+| [093](093-ask-every-store-before-a-rollback.md) | Ask every store before a rollback, and order forks by time |
 | [040](040-archive-what-a-replica-lacks.md) | Archive the entries that an absent replica lacks, and let it pull them |
 | [041](041-copy-a-snapshot-file-by-file.md) | Copy a snapshot file by file, and keep the copy's state in its folder |
 | [042](042-report-a-seal-late-and-bound-it.md) | Report a seal only when every query node must respect it |

@@ -351,6 +351,27 @@ func TestAnEmptyDiskCopiesAShardThatForkedTwiceOnce(t *testing.T) {
 	require.Equal(t, len(allShards), w.snapshots-before)
 }
 
+// b has a log without the samples before it, and c's samples end earlier. A fork would have nothing
+// to serve, and could make a discard the one good copy.
+func TestRecoverIsRefusedIfNoSamplesReachTheBestLog(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	c.kill()
+	w.run(2 * time.Minute)
+	w.slowCopy = map[int]time.Duration{0: time.Minute, 1: time.Minute, 2: time.Minute}
+	b.restartWith(emptyDisk())
+	w.run(3 * time.Second)
+	a.kill()
+	c.start()
+	w.run(3 * time.Second)
+	for _, s := range []*store{b, c} {
+		s.recoverAll()
+		s.requireRefused("no store in reach has the shard's data")
+	}
+	w.slowCopy = nil
+	a.start()
+	w.requireHealthy(2 * time.Minute)
+}
+
 func TestRecoverOnAnOldDiskCountsAStoreThatThenHadNoVote(t *testing.T) {
 	w, _, b, c := busyWorld(t, 1, "d", "e")
 	b.kill()

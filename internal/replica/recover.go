@@ -85,13 +85,13 @@ func (g *Group) backers() (names []string, best position, err error) {
 		return nil, best, errLed
 	}
 	var unwilling []string
-	latestTerm, hasData := g.log.term, g.log.exists() || !g.log.machineCorrupt && g.applied > 0
+	latestTerm := g.log.term
 	for _, p := range g.core.peers {
 		r := g.recentReport(p.name)
 		if r == nil || r.gone || !g.newestConfiguration().has(p.name) && !slices.Contains(g.wanted, p.name) {
 			continue
 		}
-		names, best, latestTerm, hasData = append(names, p.name), later(best, r.last), max(latestTerm, r.term), hasData || r.sound
+		names, best, latestTerm = append(names, p.name), later(best, r.last), max(latestTerm, r.term)
 		if r.backs != g.recovery.term || !p.hearsUs {
 			unwilling = append(unwilling, p.name)
 		}
@@ -104,13 +104,25 @@ func (g *Group) backers() (names []string, best position, err error) {
 		err = errors.New("no other store of the shard is in reach: start one, on an empty folder if need be")
 	case rest != nil:
 		err = fmt.Errorf("%s are out of reach, and may be going on by themselves: start one of them, on an empty folder if need be", strings.Join(rest, " and "))
-	case !hasData:
-		err = errors.New("no store in reach has the shard's data: restore a backup on all of its stores")
+	case !g.hasDataFor(best, names):
+		err = errors.New("no store in reach has the shard's data up to where the best log starts: start the store that has; " +
+			"or empty the folder of the one that is still fetching its data, and ask again; or restore a backup on all of its stores")
 	case len(unwilling) > 0:
 		err = fmt.Errorf("%s did not agree: it has a leader, another recovery to wait for, or a disk that cannot be written", strings.Join(unwilling, " and "))
 	}
 	slices.SortStableFunc(names, func(a, b string) int { return g.reportOf(b).last.compare(g.reportOf(a).last) })
 	return names, later(best, g.log.last()), err
+}
+
+// hasDataFor reports whether a machine, here or on one of the named stores, can go on with the log that ends at best.
+// A log alone is not enough: the fork could not answer, and might make a store out of reach discard the only good copy.
+func (g *Group) hasDataFor(best position, names []string) bool {
+	goal := max(g.log.base.index, FoundingIndex)
+	if g.log.last().before(best) && g.outrunAt > g.log.commit {
+		goal = g.outrunAt
+	}
+	return !g.log.machineCorrupt && g.applied >= goal ||
+		slices.ContainsFunc(names, func(name string) bool { return g.reportOf(name).sound && g.reportOf(name).applied >= goal })
 }
 
 // steerPledge backs a peer's recovery, or takes that back once the peer reports that the attempt has ended.

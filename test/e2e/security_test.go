@@ -138,6 +138,7 @@ func TestStrangersCanReadAndWriteNothing(t *testing.T) {
 		refused(anonymous(n.HTTP), http.StatusUnauthorized)
 		require.Regexp(t, `^Fanout is (Ready|not ready. Ask with a password to learn why).\n$`, anonymous(n.HTTP).Get("/-/ready").Body)
 		refused(as(anonymous(n.HTTP), "admin:guess"), http.StatusUnauthorized)
+		require.Equal(t, http.StatusUnauthorized, as(anonymous(n.HTTP), "admin:guess").Get("/-/ready").Code)
 		refused(harness.NewClient(t, "http://"+n.HTTP), 0, http.StatusBadRequest)
 		refused(anonymous(n.RPC), 0)
 	}

@@ -1,0 +1,38 @@
+# Ask every store before a rollback, and order forks by time
+
+## Problem, and how we knew
+
+Somebody who had not written [091](091-fork-only-with-every-quorum.md) attacked it on real processes, with six writers whose acknowledgements were recorded. One run each:
+
+| Case | Before | After |
+| --- | --- | --- |
+| A shard is to move to three new stores, which are restored first | they rolled back, and the old three erased themselves: 637 of 1,589 lost | 0 of 1,788 |
+| The same with `fanout init` | 1,319 of 1,457 lost | refused |
+| A second recovery, on the store that the first left out, beside an empty disk; then the third store returns | the first fork had the greater random term in some shard: 112 of 1,127 lost | 0 of 1,034 |
+| A recovery on an old disk, from when a peer had no vote, beside a new store and cut off from the leader | 584 of 4,982 lost | refused; 0 of 5,156 |
+| A store misses two forks | it kept entries that the first had dropped, and never joined again | it copies a peer |
+
+The search had missed these because it deals one command a run, and rolls back only what it then writes off.
+
+## Options
+
+Only the chosen ones were built.
+
+| To keep a rollback from a running shard | Why not, or why |
+| --- | --- |
+| A replica that has a leader ignores a fork | It would obey during its next election |
+| Ask the holders that the backup names | The shard may have moved since |
+| **Ask every store of the topology** | A rollback waits for the last store to start. Queries need every shard anyway |
+
+## Choice
+
+That, and five small rules. A recovery's term comes from the time, as a rollback's did. A holder without a vote counts towards the quorum that a fork may not leave out. A replica whose
+last commit is from an earlier era than what a fork kept is copied afresh. A recovery needs samples that reach the best log, since a store that joined before its copy ended ([092](092-let-the-log-join-before-the-samples.md))
+has only the log; in the simulation such a recovery was neither refused nor done after 10 s. `init` takes only a topology's first version.
+
+The case that 091 left stays. It takes one lost disk and one cut link, which is within our assumptions, but the two stores see just what they would after a restart beside a dead store. The command now warns of it.
+
+## What failed
+
+The rule on eras at first applied at every step. A fresh snapshot can be older than both forks, so the replica threw away each copy that it made. The simulated shards under load soon save a later one, and
+only real processes showed it. The rule now applies once for each fork.
