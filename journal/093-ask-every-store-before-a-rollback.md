@@ -36,3 +36,6 @@ The case that 091 left stays. It takes one lost disk and one cut link, which is 
 
 The rule on eras at first applied at every step. A fresh snapshot can be older than both forks, so the replica threw away each copy that it made. The simulated shards under load soon save a later one, and
 only real processes showed it. The rule now applies once for each fork.
+
+A recovery's term at first came from one wall clock. With that clock an hour behind, the third case above still lost 227 of 1,218. A rollback took the latest of three, so one clock that was a
+day ahead let its disks erase the next rollback. Now a recovery needs two clocks that agree, and a rollback takes the median.

@@ -138,8 +138,12 @@ func (g *Group) firstOrigin() time.Duration {
 	if running || g.phase != joined {
 		return 0
 	}
-	// No single wall clock is believed: it takes two that agree.
 	walls, _ := g.wallOrigins()
+	return agreedOrigin(walls)
+}
+
+// agreedOrigin believes no single wall clock: it takes two that agree, or else returns 0.
+func agreedOrigin(walls []time.Duration) time.Duration {
 	slices.Sort(walls)
 	for i := 1; i < len(walls); i++ {
 		if walls[i]-walls[i-1] <= clockTolerance {

@@ -55,17 +55,22 @@ func TestRecoverIsRefusedByAFollowerOfALeaderOutOfReach(t *testing.T) {
 	w.untilWritesSucceed()
 }
 
-func TestRecoverIsRefusedIfTheStoresOutOfReachAreAQuorum(t *testing.T) {
-	w, _, _, c := busyWorld(t, 1, "d", "e", "f")
-	for _, near := range []string{"c", "f"} {
+// cutOffWithC parts c and a spare store from a and b, and has the topology move every shard.
+func (w *world) cutOffWithC(spare string, to ...string) {
+	for _, near := range []string{"c", spare} {
 		for _, far := range []string{"a", "b"} {
 			w.cut[[2]string{near, far}], w.cut[[2]string{far, near}] = true, true
 		}
 	}
-	w.shards = [][]string{{"a", "b", "f"}, {"a", "b", "f"}, {"a", "b", "f"}}
+	w.shards = [][]string{to, to, to}
 	for _, s := range w.stores {
 		s.readTopology()
 	}
+}
+
+func TestRecoverIsRefusedIfTheStoresOutOfReachAreAQuorum(t *testing.T) {
+	w, _, _, c := busyWorld(t, 1, "d", "e", "f")
+	w.cutOffWithC("f", "a", "b", "f")
 	w.run(3 * time.Second)
 	c.recoverAll()
 	c.requireRefused("a and b are out of reach")
@@ -131,7 +136,7 @@ func (s *store) backUp() func(name string) disk {
 	}
 	machines := s.disk.clone().machines
 	return func(name string) disk {
-		d, now := emptyDisk(), time.UnixMilli(epoch).Add(s.time)
+		d, now := emptyDisk(), time.UnixMilli(epoch).Add(s.time+s.store(name).skew)
 		require.NoError(s, writeFirstLog(d.log, name, s.shards, func(shard int) (state, error) {
 			d.machines[shard] = machines[shard]
 			return restoredState(bases[shard], now), nil
@@ -176,6 +181,34 @@ func TestADiskOfAnAbandonedHistoryErasesNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOneFastClockDoesNotRankARollbackAboveTheNext(t *testing.T) {
+	w, a, b, _ := busyWorld(t, 1)
+	restore := a.backUp()
+	a.skew = 24 * time.Hour
+	w.rollBack(restore)
+	a.skew = 0
+	b.saveAll()
+	abandoned := b.disk.clone()
+	w.rollBack(restore)
+	b.restartWith(abandoned)
+	w.requireHealthy(15 * time.Second)
+}
+
+func TestRecoverIsRefusedOnTheWordOfOneClock(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	a.kill()
+	b.kill()
+	c.skew = -time.Hour
+	c.restartWith(c.disk)
+	b.start()
+	c.recoverAll()
+	c.requireRefused("no two clocks")
+	c.recoverAll()
+	w.run(time.Second)
+	c.skew = 0
+	c.requireRecovered()
 }
 
 func TestRestoringStoresInTurnRollsNothingBack(t *testing.T) {
@@ -309,6 +342,7 @@ func TestARecoveryPrevailsOverAnEarlierOneThatItDoesNotKnowOf(t *testing.T) {
 		a.saveAll()
 		a.kill()
 		c.recoverWithEmpty(b)
+		w.run(10 * time.Second) // the books see a return to the first history only if this one is longer
 		a.start()
 		w.requireHealthy(20 * time.Second)
 	}
@@ -379,15 +413,7 @@ func TestRecoverOnAnOldDiskCountsAStoreThatThenHadNoVote(t *testing.T) {
 	old := c.disk.clone()
 	b.start()
 	w.requireHealthy(20 * time.Second)
-	for _, near := range []string{"c", "e"} {
-		for _, far := range []string{"a", "b"} {
-			w.cut[[2]string{near, far}], w.cut[[2]string{far, near}] = true, true
-		}
-	}
-	w.shards = [][]string{{"a", "e", "c"}, {"a", "e", "c"}, {"a", "e", "c"}}
-	for _, s := range w.stores {
-		s.readTopology()
-	}
+	w.cutOffWithC("e", "a", "e", "c")
 	c.restartWith(old)
 	w.run(3 * time.Second)
 	c.recoverAll()

@@ -18,6 +18,7 @@ import (
 // The replica copies that log, and forks.
 type recovery struct {
 	term     uint64 // of the fork to be; 0 while there is no attempt
+	dated    bool   // the term comes from a time that can be trusted
 	lapsesAt int    // the tick at which the attempt is refused, unless it can go on by then
 }
 
@@ -31,17 +32,33 @@ var errLed = errors.New("the shard has a leader")
 
 // beginRecovery acts on `fanout recover`.
 func (g *Group) beginRecovery() {
-	g.recovery = recovery{g.drawForkTerm(g.log.term), g.core.ticks + steadyTicks}
+	g.recovery.lapsesAt = g.core.ticks + steadyTicks
+	g.drawForkTerm(g.log.term)
 }
 
 // drawForkTerm is random so that, of two attempts at once, one gives way to the other. It skips an era, so
 // as to pass the term of any replica that is out of reach.
-func (g *Group) drawForkTerm(after uint64) uint64 {
-	now := g.core.host.now()
-	if g.clock.set() { // which no one wall clock can have moved
-		now = g.Now()
+func (g *Group) drawForkTerm(after uint64) {
+	now := g.trustedTime()
+	g.recovery.term, g.recovery.dated = forkTerm(time.UnixMilli(now), eraOf(after)+2, g.core.rand.Uint64()), now != 0
+}
+
+// trustedTime returns the shard's time, or else that of two wall clocks in reach that agree, or else 0.
+func (g *Group) trustedTime() int64 {
+	if g.clock.set() {
+		return g.Now()
 	}
-	return forkTerm(time.UnixMilli(now), eraOf(after)+2, g.core.rand.Uint64())
+	uptime := g.core.host.uptime()
+	walls := []time.Duration{originOf(g.core.host.now(), uptime)}
+	for _, p := range g.core.peers { // not only holders, since the partner may be a new store
+		if g.recentReport(p.name) != nil && p.clock.known {
+			walls = append(walls, p.clock.wall)
+		}
+	}
+	if origin := agreedOrigin(walls); origin != 0 {
+		return (origin + uptime).Milliseconds()
+	}
+	return 0
 }
 
 // endRecovery gives the operator the outcome.
@@ -96,8 +113,9 @@ func (g *Group) backers() (names []string, best position, err error) {
 			unwilling = append(unwilling, p.name)
 		}
 	}
-	if latestTerm > g.recovery.term {
-		g.recovery.term, unwilling = g.drawForkTerm(latestTerm), names
+	if latestTerm > g.recovery.term || !g.recovery.dated && g.trustedTime() != 0 {
+		g.drawForkTerm(max(latestTerm, g.recovery.term))
+		unwilling = names
 	}
 	switch rest := g.quorumWithout(with(names, g.core.name)); {
 	case len(names) == 0:
@@ -107,6 +125,8 @@ func (g *Group) backers() (names []string, best position, err error) {
 	case !g.hasDataFor(best, names):
 		err = errors.New("no store in reach has the shard's data up to where the best log starts: start the store that has; " +
 			"or empty the folder of the one that is still fetching its data, and ask again; or restore a backup on all of its stores")
+	case !g.recovery.dated:
+		err = fmt.Errorf("no two clocks of the stores in reach are within %s: set them right, and ask again", clockTolerance)
 	case len(unwilling) > 0:
 		err = fmt.Errorf("%s did not agree: it has a leader, another recovery to wait for, or a disk that cannot be written", strings.Join(unwilling, " and "))
 	}

@@ -47,13 +47,13 @@ func (g *Group) rollBack() {
 		return
 	}
 	r := configuration{index: l.seed.kept.index, holders: g.wanted, voters: g.wanted, fork: l.seed.fork}
-	others := without(g.wanted, g.core.name)
-	if !slices.ContainsFunc(others, func(name string) bool { return g.reportOf(name).seed.term != 0 }) {
-		r.fork.term = 0 // both have forked, and may go on at any moment: a later fork would end their history
+	// The median is beyond any one wrong clock, and is the term of both others if they have forked already.
+	terms := []uint64{l.seed.term}
+	for _, name := range without(g.wanted, g.core.name) {
+		terms = append(terms, g.offerOf(name).term)
 	}
-	for _, name := range others {
-		r.fork.term = max(r.fork.term, g.offerOf(name).term)
-	}
+	slices.Sort(terms)
+	r.fork.term = terms[len(terms)/2]
 	g.logger.Warn("every store of the shard has been restored from the same backup; its history goes on from there")
 	g.pollAgain()
 	l.cut(base{position{r.fork.term, r.index}, l.seed.stamp, r})
