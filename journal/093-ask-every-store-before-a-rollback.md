@@ -12,6 +12,9 @@ Somebody who had not written [091](091-fork-only-with-every-quorum.md) attacked 
 | A recovery on an old disk, from when a peer had no vote, beside a new store and cut off from the leader | 584 of 4,982 lost | refused; 0 of 5,156 |
 | A store misses two forks | it kept entries that the first had dropped, and never joined again | it copies a peer |
 
+Random cuts, pauses, restarts, moves and commands on six stores then left one replica behind for good. The simulation gave the same picture when a replica had given a pledge to a store that
+left the shard: nobody asked that store any more how its attempt had ended. Now the replica does.
+
 The search had missed these because it deals one command a run, and rolls back only what it then writes off.
 
 ## Options

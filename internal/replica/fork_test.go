@@ -103,6 +103,36 @@ func TestAPledgeOutlastsARestart(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 }
 
+// The shard goes on without c, and moves away from b, before c hears how b's attempt has ended.
+func TestAPledgeEndsAfterItsStoreHasLeftTheShard(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		w, _, b, c := busyWorld(t, 1, "d", "e")
+		link := func(s, peer string, cut bool) { w.cut[[2]string{s, peer}], w.cut[[2]string{peer, s}] = cut, cut }
+		link("a", "b", true)
+		link("a", "c", true)
+		b.restartWith(b.disk) // so that it cannot elect a leader with c
+		w.run(3 * time.Second)
+		w.cut[[2]string{"c", "b"}] = true
+		b.excuses = []int{0}
+		w.until("c backs b", 2*time.Second, func() bool { return c.process.group(0).log.backs.term != 0 })
+		w.isolate("c", true, true)
+		link("a", "b", false)
+		w.run(10 * time.Second)
+		c.kill()
+		clear(w.cut)
+		link("b", "c", true)
+		w.moveShard0("a", "e", "c")
+		w.until("b has left", time.Minute, func() bool { return b.process.group(0) == nil })
+		if emptied {
+			b.restartWith(emptyDisk())
+		}
+		c.start()
+		w.run(5 * time.Second)
+		clear(w.cut)
+		w.requireHealthy(30 * time.Second)
+	}
+}
+
 // With good disks, a recovery loses nothing, whenever and wherever it is run.
 func TestRecoverAtAnyMomentLosesNothing(t *testing.T) {
 	forks := 0

@@ -99,7 +99,7 @@ func (g *Group) meetPeers() {
 			g.core.peer(l.name) // so that it is sent reports
 		}
 	}
-	for _, name := range g.witnesses() {
+	for _, name := range with(g.witnesses(), g.log.backs.store) {
 		g.core.peer(name)
 	}
 }

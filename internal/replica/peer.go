@@ -299,7 +299,7 @@ func (c *core) send() {
 func (c *core) reportsFor(p *peer) map[int]*report {
 	reports := map[int]*report{}
 	for _, g := range c.held() {
-		if r := g.newestConfiguration(); r.has(p.name) || r.isRemoving(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.log.seed.term != 0 {
+		if r := g.newestConfiguration(); r.has(p.name) || r.isRemoving(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.awaitsWordOf(p.name) {
 			reports[g.shard] = g.report()
 		}
 	}
@@ -309,11 +309,17 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 		}
 	}
 	for shard, r := range p.reports {
-		if reports[shard] == nil && r.seed.term != 0 && c.asked(p, shard) { // see witnesses
+		if reports[shard] == nil && (r.seed.term != 0 || r.backs != 0) && c.asked(p, shard) { // see awaitsWordOf
 			reports[shard] = &report{summary: summary{lost: true, gone: true}}
 		}
 	}
 	return reports
+}
+
+// awaitsWordOf reports whether the replica must hear from a store even if that has no part in the shard:
+// before a rollback, or to end a pledge.
+func (g *Group) awaitsWordOf(name string) bool {
+	return g.log.seed.term != 0 || g.log.backs.store == name
 }
 
 func (c *core) asked(p *peer, shard int) bool {
