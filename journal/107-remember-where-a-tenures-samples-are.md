@@ -38,7 +38,31 @@ A run of equal outages looks just like a raised interval. Stale markers count as
 Rules tell senders apart by their lateness, count their wait from the first of several outages, and forget an outage after 16 minutes. A group tells Alertmanager of an outage's past only if it waited for that backlog or went on
 from another node, and not while the last owner still does. While it is far behind and silent, it repeats the alerts that were stored last.
 
-Not mended: a resolve is sent before it is stored. If the quorum goes in between and the node then dies, the next owner fires that alert again until the outage is over.
+### After a third attack
+
+Another outsider took up what that had left open, and told 200 random stories to alerts that each begin or end once.
+
+| Case | Before | Now | By which rule |
+| --- | --- | --- | --- |
+| The elected sender fails every other scrape (real processes, 10 series at 10 s) | 5 were stale half the time | none | once a stale marker is stored, the reach is one interval, with no grace |
+| It dies just as the target goes (the same run) | all 10 lingered | 5 | a marker is dropped only where a sample would be |
+| The quorum goes as alerts end, and the query nodes restart (the same run) | 4 of 40 fired again | none | store first, then notify |
+| The periodic stories above | 179 series broke | 9 | only two senders together raise the interval |
+| 198,000 series on stores of 256 MiB | 503, which holds up a sender for hours | 400 | a 503 only while others hold the memory |
+| Alerts that had ended fired again (fake clock) | 6 stories of 200 | none, in one run | Alertmanager hears of an evaluation unless a later one is stored |
+| The fault `rules` at a late window of 2 hours | rules still waited after 30 s | current after about 22 s | see below |
+
+Storing first made the stored alerts a record of what has been told. So a look at them replaces the guess that a group which had waited for a backlog could repeat nothing.
+That guess was wrong, since a node that starts may wait longer than one that saw the outages apart. Where several nodes catch up side by side, only the one
+that ranks lowest notifies. The others look at what is stored when it has gone.
+
+The fault had two causes. A sender that is always 20 s late delivered its own backlog at once, and for 30 s that spoke for a hidden sender. Now it speaks only for as long as the steady
+sender is late. And groups that shared a metric's name, though not its labels, were taken to read each other, which let them gain only 5 s a second.
+
+Not mended, since samples alone cannot show it: a first step that is an outage looks like a long interval. A reach of at most 30 s would keep the promise by construction, but would store
+both senders at any interval over a minute. To end the 5 series that linger, a shard would have to keep a dropped marker and store it later. A sender that catches up at just twice the clock's pace
+still hides behind one that is always 40 s late or more. And a node that is still waiting can repeat an alert that the old owner has just resolved: 1 run in 25 of one story did.
+Keeping it silent would let alerts expire if the old owner did not have them.
 
 ## What failed
 

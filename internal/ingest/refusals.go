@@ -21,7 +21,7 @@ const (
 
 // reasonNames are the values of the metric's reason label.
 var reasonNames = func() [invalid + 1]string {
-	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", write.Standby: "other_sender", invalid: "invalid"}
+	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", write.Standby: "other_sender", write.HALimit: "series_limit", invalid: "invalid"}
 	for reason := range write.Reasons {
 		if _, _, ok := reason.Limit(); ok {
 			names[reason] = "series_limit"
@@ -112,6 +112,8 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 		return "is in conflict with a stored sample, which has another value and stays: check for two senders with the same labels, or an HA pair with no replica label"
 	case write.Standby:
 		return "is from an HA group, and the series has another sender's samples at that time, which stay: leave that time out, or pass --skip-refused to `fanout import`"
+	case write.HALimit:
+		return fmt.Sprintf("would add a series to shard %d, whose leader is at its limit for the series of HA groups: drop a label that has many values, raise the stores' --memory-limit, or add stores", p.shard)
 	case write.Expired:
 		return "is too old, outside retention: raise --retention to keep such samples"
 	default:

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -109,32 +108,37 @@ func (b *backlog) awaited(v *feed.View) int64 {
 // draining reports whether some sender is catching up on the times after from: its samples are late, and
 // it has just come back or is gaining on the clock. One that is always late does neither.
 //
-// The changes name no senders, so those are told apart by their lateness. One that overtakes another is
-// hidden for a while, in which its earlier changes must speak for it.
+// The changes name no senders, so those are told apart by their lateness. One that overtakes another is hidden
+// for a while, in which its earlier changes must speak for it. At twice the clock's pace it is in
+// after as long as the other is late.
 func draining(changes feed.Changes, from, now int64) bool {
 	period, spread := drainPeriod.Milliseconds(), drainSpread.Milliseconds()
-	var recent, earlier []int64 // the lateness of the last period's changes, and of those in the two before
+	var recent []int64       // the lateness of the last period's changes
+	var earlier feed.Changes // of the two periods before
 	for _, c := range changes.Since(now - 3*period) {
 		switch {
-		case c.Backfill || c.MaxT < from:
-		case c.Stamp > now-period:
+		case c.Backfill:
+		case c.Stamp <= now-period:
+			earlier = append(earlier, c)
+		case c.MaxT >= from:
 			recent = append(recent, c.Stamp-c.MaxT)
-		default:
-			earlier = append(earlier, c.Stamp-c.MaxT)
 		}
 	}
 	slices.Sort(recent)
-	slices.Sort(earlier)
-	greatest := func(sorted []int64, below int64) int64 {
-		if i, _ := slices.BinarySearch(sorted, below); i > 0 {
-			return sorted[i-1]
+	for len(recent) > 0 && recent[len(recent)-1] > period {
+		is, steady := recent[len(recent)-1], false
+		for _, c := range earlier {
+			gain := c.Stamp - c.MaxT - is
+			if period/2 < gain && gain < spread && now-c.Stamp < is {
+				return true
+			}
+			steady = steady || max(gain, -gain) <= period/2
 		}
-		return 0
-	}
-	for is := greatest(recent, math.MaxInt64); is > period; is = greatest(recent, is-spread) {
-		if was := greatest(earlier, is+spread); max(is-was, was-is) > period/2 {
+		if !steady {
 			return true
 		}
+		others, _ := slices.BinarySearch(recent, is-spread)
+		recent = recent[:others]
 	}
 	return false
 }

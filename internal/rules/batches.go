@@ -19,7 +19,9 @@ const (
 // run of consecutive rules, none of which reads another's output. They run at once, so they share
 // their messages to the stores, and any scans of the same series. It also notes which rules need strong reads.
 func batchesOf(rules []*rule) (batches [][]*rule) {
-	reads := func(r, of *rule) bool { return slices.ContainsFunc(outputs(of.text), r.mayRead) }
+	reads := func(r, of *rule) bool {
+		return slices.ContainsFunc(outputs(of.text), func(metric string) bool { return r.mayRead(metric, labels.EmptyLabels()) })
+	}
 	for _, r := range rules {
 		r.strong = slices.ContainsFunc(rules, func(other *rule) bool { return reads(r, other) })
 		if len(batches) == 0 || slices.ContainsFunc(batches[len(batches)-1], func(earlier *rule) bool { return reads(r, earlier) || reads(earlier, r) }) {
@@ -38,18 +40,25 @@ func outputs(r rulefmt.Rule) []string {
 	return []string{r.Record}
 }
 
-// mayRead reports whether a rule's query could match a series of a metric.
-func (r *rule) mayRead(metric string) bool {
-	return slices.ContainsFunc(r.selectors, func(selector []*labels.Matcher) bool {
-		return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(metric) })
-	})
+// mayRead reports whether a rule's query could match a series of a metric that has some labels, and maybe others.
+func (r *rule) mayRead(metric string, known labels.Labels) bool {
+	excludes := func(m *labels.Matcher) bool {
+		value := known.Get(m.Name)
+		if m.Name == model.MetricNameLabel {
+			value = metric
+		}
+		return value != "" && !m.Matches(value)
+	}
+	return slices.ContainsFunc(r.selectors, func(selector []*labels.Matcher) bool { return !slices.ContainsFunc(selector, excludes) })
 }
 
 // sourcesOf returns the groups whose results some rules may read.
 func (set *ruleSet) sourcesOf(rules []*rule) (ids []uint64) {
 	for metric, writers := range set.writers {
-		if slices.ContainsFunc(rules, func(r *rule) bool { return r.mayRead(metric) }) {
-			ids = append(ids, writers...)
+		for _, w := range writers {
+			if slices.ContainsFunc(rules, func(r *rule) bool { return r.mayRead(metric, w.labels) }) {
+				ids = append(ids, w.group)
+			}
 		}
 	}
 	slices.Sort(ids)

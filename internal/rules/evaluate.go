@@ -150,7 +150,8 @@ func (e *evaluation) run(ctx context.Context) error {
 	return unreachable
 }
 
-// evaluate runs one rule, tells Alertmanager, and stores the result.
+// evaluate runs one rule, stores the result, and then tells Alertmanager. Whoever takes the group over
+// goes on from what is stored, and would undo a notification that was ahead of that.
 func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	g, began := e.group, time.Now()
 	defer func() {
@@ -174,12 +175,6 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 		return err
 	}
 	r.phase, r.stored = current, nil
-	if r.alerting != nil {
-		r.firing = slices.DeleteFunc(r.alerting.ActiveAlerts(), func(a *prom.Alert) bool { return a.State != prom.StateFiring })
-		if !e.quiet {
-			g.notify(ctx, r, unsent(r.alerting, e.at))
-		}
-	}
 	vanished := r.series
 	r.series = seriesOf(result)
 	vanished.remove(r.series)
@@ -187,6 +182,12 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	// If only some samples were refused, the others are stored. After any other error, some may be.
 	if outOfReach(err) || failure.KindOf(err) == failure.Execution {
 		r.series.add(vanished)
+	}
+	if repeated := e.insist && outOfReach(err); r.alerting != nil && !repeated {
+		r.firing = slices.DeleteFunc(r.alerting.ActiveAlerts(), func(a *prom.Alert) bool { return a.State != prom.StateFiring })
+		if !e.quiet {
+			g.notify(ctx, r, unsent(r.alerting, e.at))
+		}
 	}
 	return err
 }

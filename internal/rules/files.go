@@ -30,8 +30,14 @@ type ruleSet struct {
 	ids     []uint64            // ascending
 	version uint64              // a hash of ids
 	rules   map[string]bool     // the identities of all rules
-	writers map[string][]uint64 // the groups that write each metric
+	writers map[string][]writer // of each metric
 	refused []error             // one for each file that is not loaded as it is on disk
+}
+
+// A writer is a rule's group, and the labels that all of the rule's series have.
+type writer struct {
+	group  uint64
+	labels labels.Labels
 }
 
 // identity is what a rule keeps through a change to the files, as in Prometheus.
@@ -67,7 +73,7 @@ func (f *files) loadIfChanged() *ruleSet {
 		return nil
 	}
 	f.byPath = byPath
-	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]bool{}, writers: map[string][]uint64{}}
+	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]bool{}, writers: map[string][]writer{}}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
 	}
@@ -109,9 +115,13 @@ func (set *ruleSet) add(f file) {
 	for _, s := range f.specs {
 		set.specs[s.id] = s
 		for _, r := range s.Rules {
-			set.rules[identity(r.Alert+r.Record, prom.FromMaps(s.Labels, r.Labels))] = true
+			own := prom.FromMaps(s.Labels, r.Labels)
+			set.rules[identity(r.Alert+r.Record, own)] = true
+			if r.Alert != "" { // Its other labels may be templates.
+				own = labels.FromStrings(labels.AlertName, r.Alert)
+			}
 			for _, metric := range outputs(r) {
-				set.writers[metric] = append(set.writers[metric], s.id)
+				set.writers[metric] = append(set.writers[metric], writer{s.id, own})
 			}
 		}
 	}

@@ -35,7 +35,7 @@ type group struct {
 	ruler     *Ruler
 	changes   chan *spec // holds at most the latest
 	shown     atomic.Pointer[snapshot]
-	relieving atomic.Bool // this node owns it, but the last owner still evaluates it too
+	relieving atomic.Bool // an earlier owner still evaluates it too
 
 	spec     *spec
 	interval time.Duration
@@ -50,11 +50,11 @@ type group struct {
 	sourcesIn *ruleSet // where they were looked up, if they have been
 
 	due       time.Time // the time of the next evaluation
-	joined    time.Time // another node may have made the evaluations before this
+	told      time.Time // Alertmanager may have heard of an evaluation this late; zero if that must be looked up
 	catchUpBy time.Time // until then it may be later than slack
-	informed  bool      // it waited for a backlog, or went on from another node, so it knows that it repeats nothing of an outage
-	retracing bool      // it is far behind what may have been stored and told, so its own alerts are out of date
+	retracing bool      // it is behind what has been stored and told, so its own alerts are out of date
 	repeats   int       // of the evaluation at due
+	hurriedAt time.Time // when it last made an evaluation that was late
 	heldAt    time.Time // when hold last repeated its alerts
 	last      cost      // of the last evaluation
 }
@@ -74,7 +74,7 @@ func newGroup(r *Ruler, s *spec, reached time.Time) *group {
 	now, _ := r.cluster.Clocks()
 	from := now.Add(-handover)
 	if v := r.cluster.View(); !reached.IsZero() {
-		from, g.informed = earliest(now, reached.Add(-time.Millisecond)), true
+		from = earliest(now, reached.Add(-time.Millisecond))
 	} else {
 		from = earliest(from, timeOf(v.Uptime.Through).Add(-handover))
 		if v.Uptime.Aftermath(v.Uptime.Through) {
@@ -82,7 +82,7 @@ func newGroup(r *Ruler, s *spec, reached time.Time) *group {
 		}
 	}
 	g.catchUpBy = time.Now().Add(catchUpTime)
-	g.moveTo(g.dueAfter(latest(from, g.oldestUseful(now))), now)
+	g.moveTo(g.dueAfter(latest(from, g.oldestUseful(now))))
 	g.show()
 	return g
 }
@@ -161,10 +161,10 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	now, later := g.ruler.cluster.Clocks()
 	wentBack := func(clock time.Time) bool { return g.due.Sub(clock) > g.interval+clockTolerance }
 	if wentBack(later) { // Both clocks say so: the stores have restarted with theirs set back.
-		g.moveTo(g.dueAfter(now.Add(-handover)), now)
+		g.moveTo(g.dueAfter(now.Add(-handover)))
 	}
 	if reached := earliest(g.ruler.reachedBy(g.spec.id), now); reached.After(g.due) && now.Sub(g.due) > deadAfter {
-		g.moveTo(g.dueAfter(reached.Add(-time.Millisecond)), now) // Another node has stood in.
+		g.moveTo(g.dueAfter(reached.Add(-time.Millisecond))) // Another node has stood in.
 	}
 	horizon, why := g.horizon(now)
 	switch {
@@ -180,9 +180,8 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 		return min(g.due.Sub(now), g.interval, handover)
 	case g.due.After(horizon) || !g.resumed() && g.waitsAtAnEarlierOutage():
 		g.catchUpBy, g.repeats = time.Now().Add(catchUpTime), 0
-		g.informed = g.informed || errors.Is(why, errBacklog)
 		if now.Sub(g.due) > deadAfter { // An election is over sooner.
-			g.joined = now
+			g.told = time.Time{}
 			g.hold(ctx, why)
 		}
 		return holdPeriod
@@ -190,10 +189,10 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	if oldest := g.oldestUseful(now); g.due.Before(oldest) {
 		next := g.dueAfter(oldest)
 		g.ruler.metrics.missed.Add(float64(next.Sub(g.due)/g.interval) * float64(len(g.rules)))
-		g.moveTo(next, now)
+		g.moveTo(next)
 		return 0
 	}
-	return g.attempt(ctx, now, horizon)
+	return g.attempt(ctx, now)
 }
 
 // horizon returns the latest time for which the group may be evaluated, and why not for a later one.
@@ -236,21 +235,31 @@ func (g *group) oldestUseful(now time.Time) time.Time {
 }
 
 // moveTo makes the group go on at another time. Others may have evaluated it until then, so it must be resumed.
-func (g *group) moveTo(due, now time.Time) {
-	g.due, g.joined, g.repeats = due, now, 0
+func (g *group) moveTo(due time.Time) {
+	g.due, g.told, g.repeats = due, time.Time{}, 0
 	for _, r := range g.rules {
 		r.phase = unknown
 	}
 }
 
 // attempt makes the evaluation that is due, and moves on unless that must be repeated.
-func (g *group) attempt(ctx context.Context, now, horizon time.Time) (wait time.Duration) {
+func (g *group) attempt(ctx context.Context, now time.Time) (wait time.Duration) {
 	began := time.Now()
-	e := &evaluation{group: g, at: g.due, quiet: !g.isNews(horizon), insist: g.repeats < maxRepeats, hurry: now.Sub(g.due) > max(g.interval, deadAfter)}
+	e := &evaluation{group: g, at: g.due, insist: g.repeats < maxRepeats, hurry: now.Sub(g.due) > max(g.interval, deadAfter)}
+	if e.hurry {
+		g.hurriedAt = began
+	}
 	// Two nodes that catch up side by side are minutes apart, and would undo each other's notifications.
-	beside := e.hurry && g.relieving.Load()
-	g.retracing = e.quiet && !beside && now.Sub(g.due) > resendDelay
-	e.quiet = e.quiet || beside
+	// The earlier owner goes on until it has heard that this one is done.
+	beside := g.relieving.Load() && began.Sub(g.hurriedAt) < deadAfter
+	switch {
+	case beside:
+		g.told = time.Time{}
+	case g.told.IsZero():
+		g.told = g.lastTold(ctx, now)
+	}
+	g.retracing = g.due.Before(g.told)
+	e.quiet = beside || g.retracing
 	var err error
 	if e.hurry || !g.resumed() {
 		err = g.ruler.catchingUp.do(ctx, func() error { return e.run(ctx) })
@@ -270,19 +279,12 @@ func (g *group) attempt(ctx context.Context, now, horizon time.Time) (wait time.
 	}
 	g.ruler.metrics.durations.Observe((now.Sub(g.due) + g.last.took).Seconds())
 	g.due = g.due.Add(g.interval)
-	if g.retracing {
+	if g.retracing && now.Sub(g.due) > resendDelay {
 		g.hold(ctx, nil)
 	} else {
 		g.heldAt = time.Time{}
 	}
 	return 0
-}
-
-// isNews reports whether Alertmanager should hear of the evaluation that is due. It should not if another node
-// may have told it of a later one. None can have during an outage, but one may have since, and died.
-func (g *group) isNews(horizon time.Time) bool {
-	u := g.ruler.cluster.View().Uptime
-	return !g.due.Add(g.interval).Before(earliest(g.joined, horizon)) || g.informed && u.Aftermath(u.Through) && !g.due.Before(timeOf(u.Began))
 }
 
 // hold tells Alertmanager that the group's alerts still fire, since it resolves one that is not repeated.

@@ -138,7 +138,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		own := a.group.shown.Load().progress
 		oldest = earliest(oldest, timeOf(own.Due))
 		owner := r.owner(id, live, ready && s != nil)
-		a.group.relieving.Store(owner == r.config.Name && resumedBy(live, id))
+		a.group.relieving.Store(r.relieves(id, live))
 		// A group stays until its owner has its alerts and has caught up. That may never be.
 		theirs := live[owner].Progress[id]
 		relieved := theirs.Resumed && theirs.Due >= own.Due-deadAfter.Milliseconds()
@@ -156,21 +156,29 @@ func (r *Ruler) assign(ctx context.Context) {
 	}
 	for id, s := range r.loaded.specs {
 		if r.groups[id] == nil && r.owner(id, live, ready) == r.config.Name {
-			r.groups[id] = r.startGroup(ctx, s, r.reached[id], resumedBy(live, id))
+			r.groups[id] = r.startGroup(ctx, s, r.reached[id], r.relieves(id, live))
 		}
 	}
 	r.metrics.groups.Set(float64(len(r.groups)))
 	r.metrics.behind.Set(now.Sub(oldest).Seconds())
 }
 
-// resumedBy reports whether any of some nodes evaluates a group, and has its alerts.
-func resumedBy(nodes map[string]member, id uint64) bool {
-	for _, m := range nodes {
-		if m.Progress[id].Resumed {
+// relieves reports whether a node that ranks below this one evaluates a group, and so will give it up.
+func (r *Ruler) relieves(id uint64, live map[string]member) bool {
+	for name, m := range live {
+		if _, has := m.Progress[id]; has && rank(id, name) < rank(id, r.config.Name) {
 			return true
 		}
 	}
 	return false
+}
+
+// rank orders the nodes for a group.
+func rank(id uint64, name string) uint64 {
+	var d xxhash.Digest
+	d.ResetWithSeed(id)
+	_, _ = d.WriteString(name) // It never fails.
+	return d.Sum64()
 }
 
 // noteProgress brings reached up to date. What a node said outlasts it, for whoever takes its place.
@@ -197,13 +205,9 @@ func (r *Ruler) reachedBy(id uint64) time.Time {
 
 // owner returns the node that should evaluate a group, or "" if none can. It counts this node if self is set.
 func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner string) {
-	var best uint64
 	consider := func(name string) {
-		var d xxhash.Digest
-		d.ResetWithSeed(id)
-		_, _ = d.WriteString(name) // It never fails.
-		if rank := d.Sum64(); owner == "" || rank > best {
-			owner, best = name, rank
+		if owner == "" || rank(id, name) > rank(id, owner) {
+			owner = name
 		}
 	}
 	if self {

@@ -179,6 +179,39 @@ func (g *group) lastStored(ctx context.Context, names []string) (storedAlerts, e
 	return stored, err
 }
 
+// lastTold returns the time of the last evaluation, from the one that is due on, of which Alertmanager may have
+// heard. It hears only of those that are stored, and one that begins or ends an alert stores a sample or a stale marker.
+func (g *group) lastTold(ctx context.Context, now time.Time) time.Time {
+	names, told := g.alertNames(current), g.due
+	if len(names) == 0 || now.Sub(told) < g.interval {
+		return told
+	}
+	account := g.ruler.config.Pool.Open()
+	defer account.Close()
+	var matrix promql.Matrix
+	err := g.ruler.catchingUp.do(ctx, func() (err error) {
+		matrix, err = g.ruler.cluster.samples(ctx, told.Add(-g.offset), now.Add(-g.offset), true, account, alertSeries(activeAtMetric, names)...)
+		return err
+	})
+	if err != nil {
+		return now
+	}
+	for _, s := range matrix {
+		if n := len(s.Floats); n > 0 {
+			told = latest(told, timeOf(s.Floats[n-1].T).Add(g.offset))
+		}
+	}
+	return told
+}
+
+// alertSeries selects the series of some alerts, by patterns.
+func alertSeries(metric string, names []string) []*labels.Matcher {
+	return []*labels.Matcher{
+		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, metric),
+		labels.MustNewMatcher(labels.MatchRegexp, labels.AlertName, strings.Join(names, "|")),
+	}
+}
+
 // alertNames returns a pattern for the name of each alerting rule that has got no further than a phase.
 func (g *group) alertNames(furthest phase) (names []string) {
 	for _, r := range g.rules {
@@ -198,9 +231,7 @@ func (g *group) readAlerts(ctx context.Context, names []string, until time.Time,
 	account := g.ruler.config.Pool.Open()
 	defer account.Close()
 	end := until.Add(-g.offset)
-	matrix, err := g.ruler.cluster.samples(ctx, end.Add(-reach), end, strong, account,
-		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, alertsMetric+"|"+activeAtMetric),
-		labels.MustNewMatcher(labels.MatchRegexp, labels.AlertName, strings.Join(names, "|")))
+	matrix, err := g.ruler.cluster.samples(ctx, end.Add(-reach), end, strong, account, alertSeries(alertsMetric+"|"+activeAtMetric, names)...)
 	// An alert on ALERTS has a label alertstate of its own. ALERTS overwrites it, so only the other series has it.
 	without := func(series labels.Labels, names ...string) labels.Labels {
 		return labels.NewBuilder(series).Del(names...).Labels()

@@ -392,19 +392,25 @@ func TestANewGroupRecordsNothingForAnOutageLongPast(t *testing.T) {
 	})
 }
 
+// ending has groups of one alert each, which end first seconds from now, and then one every step seconds. Each should fire once.
+func (w *world) ending(groups int64, interval string, first, step int64) (fired map[string]int) {
+	var text strings.Builder
+	fired = map[string]int{}
+	for i := range groups {
+		fired[fmt.Sprint("A", i)] = 1
+		fmt.Fprintf(&text, "- {name: g%d, interval: %s, rules: [{alert: A%[1]d, expr: 'vector(time()) < %[3]d'}]}\n", i, interval, time.Now().Unix()+first+step*i)
+	}
+	w.save("rules", "groups:\n%s", &text)
+	return fired
+}
+
 // The node that returns catches up beside the old owner, and a little behind it.
 func TestTwoNodesThatCatchUpTellOneStory(t *testing.T) {
 	for after := 58 * time.Second; after < 64*time.Second; after += 700 * time.Millisecond {
 		t.Run(after.String(), func(t *testing.T) {
 			t.Parallel()
 			inWorld(t, func(w *world) {
-				var text strings.Builder
-				want := map[string]int{}
-				for i := range 24 {
-					want[fmt.Sprint("A", i)] = 1
-					fmt.Fprintf(&text, "- {name: g%d, interval: 5s, rules: [{alert: A%[1]d, expr: 'vector(time()) < %d'}]}\n", i, time.Now().Unix()+int64(100+10*i))
-				}
-				w.save("rules", "groups:\n%s", &text)
+				want := w.ending(24, "5s", 100, 10)
 				w.start("a")
 				time.Sleep(time.Minute)
 				w.loseQuorum(5 * time.Minute)
@@ -431,6 +437,87 @@ func TestAGroupWaitsForSourcesThatItHasNotHeardOf(t *testing.T) {
 			w.loseQueryNodes(time.Minute - tick/5)
 			time.Sleep(2 * time.Minute)
 			w.requireFiring("Up", "Reader")
+		})
+	}
+}
+
+// The quorum goes while the evaluation that ends the alert is under way, and then its node dies.
+func TestAResolveThatIsNotStoredIsNotSent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		ends := time.Now().Add(time.Minute).Truncate(time.Second)
+		w.save("rules", `groups: [{name: g, rules: [{alert: Ending, expr: 'vector(time()) < %d'}]}]`, ends.Unix())
+		w.start("a", "b")
+		time.Sleep(time.Until(ends) + queryTime/2)
+		w.setQuorum(false)
+		time.Sleep(20 * time.Second)
+		w.killOwner()
+		time.Sleep(2 * time.Minute)
+		w.requireFiring("Ending")
+		w.setQuorum(true)
+		time.Sleep(2 * time.Minute)
+		w.set(func() {
+			require.Equal(t, map[string]int{"Ending": 1}, w.fired)
+			require.Empty(t, w.validUntil)
+		})
+	})
+}
+
+// The late sender delivers its own backlog at once, which is no sign of another that is still catching up.
+func TestASlightlyLateSenderDoesNotProlongTheLeastWait(t *testing.T) {
+	for lag := 11 * time.Second; lag <= 21*time.Second; lag += 2 * time.Second {
+		inWorld(t, func(w *world) {
+			w.send(sender{name: "late", lag: lag})
+			began := w.watch(sender{}, "a")
+			w.loseQuorum(12 * time.Second)
+			time.Sleep(leastRetryWait + 5*time.Second)
+			w.requireUndisturbed(began)
+		})
+	}
+}
+
+// Groups that did read each other could gain only a few seconds with each hello.
+func TestGroupsThatShareOnlyAMetricsNameCatchUpApart(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const group = `{name: %s, interval: 10s, labels: {site: %[1]s}, rules: [{record: x, expr: vector(1)}, {record: y, expr: 'x{site="%[1]s"}'}]}`
+		w.save("rules", `groups: [%s, %s]`, fmt.Sprintf(group, "east"), fmt.Sprintf(group, "west"))
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.loseQuorum(30 * time.Minute)
+		time.Sleep(mostRetryWait + 20*time.Second)
+		require.Less(t, w.behind(`y{site="east"}`), 11*time.Second)
+	})
+}
+
+// Each story is a list of pauses and events.
+func TestAnAlertThatHasEndedStaysEnded(t *testing.T) {
+	for name, story := range map[string]string{
+		"a new node waits longer than the last did": "kill:a 27s start:a 47s kill:a 25s start:a 38s kill:a 2s start:a",
+		"the only node restarts after the wait":     "kill:a 9s start:a 22s kill:a 1s start:a",
+		"a node joins one that has yet to resume":   "start:b 5s stall 78s heal 20s stall 5s kill:b kill:a start:a 8800ms start:b 5s heal",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inWorld(t, func(w *world) {
+				want := w.ending(16, "15s", 54, 11)
+				w.start("a")
+				time.Sleep(time.Minute + tick/2)
+				for event := range strings.FieldsSeq(story) {
+					switch verb, node, _ := strings.Cut(event, ":"); verb {
+					case "kill":
+						w.kill(node)
+					case "start":
+						w.start(node)
+					case "stall", "heal":
+						w.setQuorum(verb == "heal")
+					default:
+						pause, err := time.ParseDuration(verb)
+						require.NoError(t, err)
+						time.Sleep(pause)
+					}
+				}
+				time.Sleep(3 * time.Minute)
+				w.set(func() { require.Equal(t, want, w.fired) })
+			})
 		})
 	}
 }

@@ -8,6 +8,7 @@ import "sync"
 // concurrent use, and a nil share has no limit.
 type Share struct {
 	own  int64
+	most int64
 	loan *Account
 
 	mu   sync.Mutex
@@ -19,7 +20,7 @@ func (p *Pool) Share(own int64) *Share {
 	if p == nil {
 		return nil
 	}
-	return &Share{own: own, loan: p.Open().WithQuota(p.size / 2)}
+	return &Share{own: own, most: own + p.size/2, loan: p.Open().WithQuota(p.size / 2)}
 }
 
 // Reserve takes n more bytes if there is room for them, and reports whether there was.
@@ -34,6 +35,16 @@ func (s *Share) Reserve(n int64) bool {
 	}
 	s.held += n
 	return true
+}
+
+// Allows reports whether n more bytes would fit if nothing else held any of the pool.
+func (s *Share) Allows(n int64) bool {
+	if s == nil {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held+n <= s.most
 }
 
 // Overdraw takes n more bytes though there is no room. It is for a caller that

@@ -16,7 +16,8 @@ const (
 	Expired                     // older than retention
 	Standby                     // another sender of its HA group has the series at that time
 	TakeoverWaits               // it would depose a sender that may be about to return: send it again
-	NoMemory                    // the leader has none for another series of an HA group: send it again
+	NoMemory                    // the leader has none for another series of an HA group just now: send it again
+	HALimit                     // the series of HA groups have all the memory that the leader gives them
 	firstLimit                  // and those that follow: one series too many; see LimitReason
 
 	// Reasons is one more than the last.

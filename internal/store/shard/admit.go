@@ -111,9 +111,15 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 		a.waits = !a.Backfill && a.elections.comeback.hear(r.Sender, r.T, a.stamp)
 	}
 	isNew := !a.resolve()
-	if a.header.cramped && (isNew || a.elections.of(a.id) == nil) {
-		a.waiting++
-		return write.NoMemory, nil
+	if isNew || a.elections.of(a.id) == nil {
+		switch a.header.room {
+		case full:
+			a.limitedAt = a.stamp
+			return a.refuseUnlessStored(r, write.HALimit)
+		case cramped:
+			a.waiting++
+			return write.NoMemory, nil
+		}
 	}
 	if isNew { // It has no other sender.
 		if reason, err := a.store(r); reason != write.Accepted || err != nil {
@@ -127,15 +133,8 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 		return write.Accepted, nil
 	}
 	e := a.elections.open(a.id, a.index, a.stamp)
-	step := e.observe(r.Sender, r.T)
-	if isMarker(r) {
-		if e.dropsMarker(r.Sender, r.T) {
-			a.standby++
-			return write.Standby, nil
-		}
-		return a.store(r)
-	}
-	if e.drops(r.Sender, r.T, step) {
+	step, marker := e.observe(r.Sender, r.T), isMarker(r)
+	if e.drops(r.Sender, r.T, step, marker) {
 		a.standby++
 		return write.Standby, nil
 	}
@@ -147,8 +146,13 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 	if reason, err := a.store(r); reason != write.Accepted || err != nil {
 		return reason, err
 	}
+	if marker {
+		e.failed = true
+		return write.Accepted, nil
+	}
 	a.elections.keep(e, r.Sender, r.T)
 	if deposes {
+		e.failed = false
 		a.takeovers++
 	}
 	return write.Accepted, nil

@@ -31,6 +31,7 @@ const (
 type election struct {
 	tenures []tenure // in order; the sender of the last one is the elected one
 	cadence cadence
+	failed  bool   // a stale marker has been stored since the last takeover
 	written int64  // the stamp of the last entry that had a sample of the series
 	savedAt uint64 // see elections.undo; no part of the state
 }
@@ -63,10 +64,15 @@ func (e *election) around(t int64) (before, after tenure) {
 // rivals reports whether there is a tenure, and it is another sender's.
 func (u tenure) rivals(sender write.Sender) bool { return u.sender != 0 && u.sender != sender }
 
-// drops applies the rule to a sample that lies one step after its sender's last.
-func (e *election) drops(sender write.Sender, t, step int64) bool {
+// drops applies the rule to a sample or a stale marker that lies one step after its sender's last. A marker is
+// in no tenure, so a sender that has lost a target does not keep out one that has not.
+func (e *election) drops(sender write.Sender, t, step int64, marker bool) bool {
 	before, after := e.around(t)
 	reach := e.cadence.reach()
+	if e.failed && !marker && e.cadence.interval > 0 {
+		// A sender that has failed a scrape is not waited for. If it failed every other, it would never be overdue.
+		reach = max(e.cadence.interval-1, tenureGap)
+	}
 	if i := e.place(t); i > 0 {
 		// Where both senders make the same steps, that was the interval then, whatever it is now.
 		if u := e.tenures[i-1]; u.canCut(t) && u.steps >= repeatsToLengthen && alike(step, u.step()) {
@@ -81,13 +87,6 @@ func (e *election) drops(sender write.Sender, t, step int64) bool {
 		gap = max(gap, e.cadence.interval)
 	}
 	return after.rivals(sender) && after.from-t <= gap
-}
-
-// dropsMarker is drops for a stale marker, which ends only its own sender's samples. A marker is
-// in no tenure, so a sender that has lost a target does not keep out one that has not.
-func (e *election) dropsMarker(sender write.Sender, t int64) bool {
-	before, _ := e.around(t)
-	return before.rivals(sender)
 }
 
 // deposes reports whether keeping a sample would give the series another elected sender.
@@ -135,7 +134,7 @@ func (e *election) observe(sender write.Sender, t int64) (step int64) {
 				c.missed = 0
 			}
 			step, s.t = t-s.t, t
-			c.learn(step)
+			c.learn(step, i)
 			return step
 		}
 	}
@@ -153,12 +152,13 @@ func (e *election) observe(sender write.Sender, t int64) (step int64) {
 }
 
 // A cadence infers a series' scrape interval from the steps between each sender's samples. An interval that is
-// too long would take an outage for a scrape. So it is the shortest step, until a longer one keeps recurring.
+// too long would take an outage for a scrape. So it is the shortest step, until two senders keep making a longer one.
 type cadence struct {
 	seen     [3]sighting
 	interval int64 // 0 until there has been a step
 	longer   int64 // the last step, if it was longer than interval
 	repeats  uint8 // of longer, in a row
+	makers   uint8 // of those repeats: a bit for each place in seen
 	missed   uint8 // senders that were not in seen, since the first there was last seen
 }
 
@@ -173,8 +173,8 @@ const repeatsToLengthen = 4
 
 func alike(step, other int64) bool { return max(step-other, other-step) <= other/10 }
 
-// learn takes in the step to a sender's next sample, which may be an earlier one.
-func (c *cadence) learn(step int64) {
+// learn takes in the step to the next sample, which may be an earlier one, of the sender at a place in seen.
+func (c *cadence) learn(step int64, place int) {
 	length := max(step, -step)
 	switch {
 	case step == 0:
@@ -183,9 +183,9 @@ func (c *cadence) learn(step int64) {
 	case length < c.interval || alike(length, c.interval):
 		c.interval, c.longer, c.repeats = min(c.interval, length), 0, 0
 	case !alike(step, c.longer):
-		c.longer, c.repeats = max(step, 0), 1
-	case c.repeats+1 < repeatsToLengthen:
-		c.repeats++
+		c.longer, c.repeats, c.makers = max(step, 0), 1, 1<<place
+	case c.repeats+1 < repeatsToLengthen || c.makers == 1<<place:
+		c.repeats, c.makers = min(c.repeats+1, repeatsToLengthen), c.makers|1<<place
 	default:
 		c.interval, c.longer, c.repeats = length, 0, 0
 	}
@@ -217,7 +217,9 @@ func (e *election) encode(out *wire.Encoder, sender func(write.Sender)) {
 	out.Varint(c.interval)
 	out.Varint(c.longer)
 	out.Byte(c.repeats)
+	out.Byte(c.makers)
 	out.Byte(c.missed)
+	out.Bool(e.failed)
 }
 
 func decodeElection(d *wire.Decoder, sender func() write.Sender) *election {
@@ -232,7 +234,8 @@ func decodeElection(d *wire.Decoder, sender func() write.Sender) *election {
 	for i := range c.seen {
 		c.seen[i] = sighting{sender(), e.written - d.Varint()}
 	}
-	c.interval, c.longer, c.repeats, c.missed = d.Varint(), d.Varint(), d.Byte(), d.Byte()
+	c.interval, c.longer, c.repeats, c.makers, c.missed = d.Varint(), d.Varint(), d.Byte(), d.Byte(), d.Byte()
+	e.failed = d.Bool()
 	return e
 }
 

@@ -159,8 +159,9 @@ func TestStaleMarkerEndsOnlyItsOwnSendersSamples(t *testing.T) {
 	l.send("a", "x", l.now)
 	l.wait(minute)
 	require.Empty(t, l.mark("a", "x"))
-	l.wait(10 * second)
+	l.wait(5 * second)
 	require.Equal(t, []write.Refusal{{Reason: write.Standby}}, l.mark("b", "x"))
+	l.wait(5 * second)
 	require.Equal(t, write.Accepted, l.send("b", "x", l.now)[0], "the marker keeps nobody out")
 }
 
@@ -217,4 +218,48 @@ func TestTwoSendersWithoutALabelAreNoticed(t *testing.T) {
 			require.Equal(t, c.noticed, testutil.ToFloat64(l.config.Metrics.interleaved) > 0, name)
 		}
 	}
+}
+
+func TestStandbyEndsASeriesWhoseElectedSenderIsOverdue(t *testing.T) {
+	l := newLeader(t, testLimits)
+	for range 2 {
+		l.send("a", "x", l.now)
+		l.wait(7 * second)
+		require.Equal(t, write.Standby, l.send("b", "x", l.now)[0])
+		l.wait(8 * second)
+	}
+	l.wait(7 * second)
+	require.Empty(t, l.mark("b", "x"))
+}
+
+func TestASenderThatFailsEveryOtherScrapeIsDeposed(t *testing.T) {
+	for _, interval := range []int64{5 * second, 15 * second, minute} {
+		for _, offset := range []int64{100, 3 * second} {
+			l := newLeader(t, testLimits)
+			for i := range 12 {
+				if i%2 == 0 {
+					l.send("a", "x", l.now)
+				} else {
+					l.mark("a", "x")
+				}
+				l.wait(offset)
+				if reason := l.send("b", "x", l.now)[0]; i >= 2 {
+					require.Equal(t, write.Accepted, reason, "scrape %d, at an interval of %d ms and an offset of %d", i, interval, offset)
+				}
+				l.wait(interval - offset)
+			}
+		}
+	}
+}
+
+func TestOneSendersEqualOutagesDoNotRaiseTheInterval(t *testing.T) {
+	patient := testLimits
+	patient.LateWindow = 10 * time.Hour
+	l, at := newLeader(t, patient), epoch-2*hour
+	l.send("b", "x", at, at+15*second)
+	for range 2 * repeatsToLengthen {
+		at += 10 * minute
+		require.Equal(t, write.Accepted, l.send("a", "x", at)[0])
+	}
+	require.Equal(t, write.Accepted, l.send("b", "x", at+5*minute)[0])
 }

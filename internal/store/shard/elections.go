@@ -26,12 +26,22 @@ type elections struct {
 	count    int
 	shared   int // of sharedTenures, those in use
 	comeback comeback
+	room     room // the leader's, as of the last entry
 
 	// undo has the elections that the current entry has opened, as they were before it. An entry that fails is
 	// applied again, and must then decide as it does on a replica where it did not fail.
 	undo        []savedElection
 	undoTenures []tenure
 }
+
+// A room says whether a replica has memory for more elections.
+type room byte
+
+const (
+	ample   room = iota
+	cramped      // others hold it for now
+	full         // elections have all that they may
+)
 
 type savedElection struct {
 	id      samples.ID
@@ -179,6 +189,7 @@ func (es *elections) encode(out *wire.Encoder) {
 		e.encode(out, sender)
 		last = id
 	}
+	out.Byte(byte(es.room))
 	es.comeback.encode(out)
 }
 
@@ -203,6 +214,7 @@ func decodeElections(d *wire.Decoder) elections {
 		es.add(id, e)
 		es.shared += e.borrowed()
 	}
+	es.room = room(d.Byte())
 	es.comeback.decode(d)
 	return es
 }

@@ -245,7 +245,8 @@ func TestElectionsStayWithinTheirMemory(t *testing.T) {
 		require.Less(t, series, 1000)
 	}
 	require.Greater(t, series, 100)
-	require.Equal(t, write.NoMemory, l.send("a", "new", l.now)[0])
+	require.Equal(t, write.HALimit, l.send("a", "new", l.now)[0], "a 503 would hold up the sender for hours")
+	refusedAt := l.now
 	require.Equal(t, write.Accepted, l.send("a", "x0", l.now+1)[0])
 	require.Empty(t, l.write(float("of no group", l.now, 1)))
 
@@ -253,6 +254,23 @@ func TestElectionsStayWithinTheirMemory(t *testing.T) {
 	l.wait(2 * minute)
 	require.Zero(t, pool.Used())
 	require.Equal(t, write.Accepted, l.send("a", "new", l.now)[0])
+	require.Equal(t, refusedAt, l.lapsed, "a delayed copy of the refused batch must not be stored")
+}
+
+func TestQueriesThatHoldTheMemoryCostNoSeries(t *testing.T) {
+	l, pool := newLeader(t, testLimits), budget.NewPool("store", 100<<10)
+	l.config.Elections = pool.Share(0)
+	var queries []*budget.Account
+	for query := pool.Open(); query.Reserve(100) == nil; query = pool.Open() {
+		queries = append(queries, query)
+	}
+	l.send("a", "first", l.now)
+	require.Equal(t, write.NoMemory, l.send("a", "second", l.now)[0])
+	for _, query := range queries {
+		query.Close()
+	}
+	l.wait(second)
+	require.Equal(t, write.Accepted, l.send("a", "second", l.now)[0])
 }
 
 // The elected sender reaches its target so seldom, and so regularly, that this looks like a long interval.

@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion leads every log entry and every checkpoint's state.
-const formatVersion = 8
+const formatVersion = 9
 
 // A header is all that applying an entry needs to know of its sender and its
 // leader. The entry's records follow it; a tick has none.
@@ -17,20 +17,20 @@ type header struct {
 	write.Origin
 	offered  settings.Settings // the newest that the leader knew of
 	writable int64             // every shard took writes through this time; 0 if unknown
-	cramped  bool              // the leader has no memory for more elections
+	room     room              // the leader's, for more elections
 }
 
 func (h header) encode(e *wire.Encoder) {
 	e.Byte(formatVersion)
 	h.Origin.Encode(e)
 	e.Varint(h.writable)
-	e.Bool(h.cramped)
+	e.Byte(byte(h.room))
 	h.offered.Encode(e)
 }
 
 func decodeHeader(d *wire.Decoder) header {
 	checkVersion(d)
-	return header{Origin: write.DecodeOrigin(d), writable: d.Varint(), cramped: d.Bool(), offered: settings.Decode(d)}
+	return header{Origin: write.DecodeOrigin(d), writable: d.Varint(), room: room(d.Byte()), offered: settings.Decode(d)}
 }
 
 func checkVersion(d *wire.Decoder) {

@@ -95,7 +95,7 @@ type Machine struct {
 	shownPolicy atomic.Pointer[Policy] // follows settings and expiry in the same way
 	wallOffset  atomic.Int64           // how far the wall clocks were ahead of the last entry's stamp
 	writable    atomic.Int64           // an input to the next entry, and no part of the state
-	cramped     atomic.Bool            // likewise
+	room        atomic.Uint32          // likewise
 	reserved    int64                  // of config.Elections
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
@@ -143,7 +143,7 @@ func markCorrupt(err error) error {
 }
 
 func (m *Machine) header(origin write.Origin) header {
-	return header{origin, m.config.Settings(), m.writable.Load(), m.cramped.Load()}
+	return header{origin, m.config.Settings(), m.writable.Load(), room(m.room.Load())}
 }
 
 // Tick returns an entry with no records, which keeps the seal moving.
@@ -151,7 +151,7 @@ func (m *Machine) Tick() []byte { return m.tickOffering(m.config.Settings()) }
 
 func (m *Machine) tickOffering(s settings.Settings) []byte {
 	var e wire.Encoder
-	header{offered: s, writable: m.writable.Load()}.encode(&e)
+	header{offered: s, writable: m.writable.Load(), room: room(m.room.Load())}.encode(&e)
 	return e.B
 }
 
@@ -181,6 +181,10 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 		m.elections.forget(m.seal.through)
 		m.makeRoom(samples.ActiveSeries)
 	}
+	if m.elections.room == full && a.header.room != full {
+		m.lapsed = m.limitedAt
+	}
+	m.elections.room = a.header.room
 	err := a.run(d.B)
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
@@ -210,11 +214,16 @@ func (m *Machine) reserveElections() {
 	if more < 0 {
 		m.config.Elections.Release(-more)
 	}
-	fits := more <= 0 || m.config.Elections.Reserve(more)
-	if fits {
+	left := ample
+	switch {
+	case more <= 0 || m.config.Elections.Reserve(more):
 		m.reserved += more
+	case m.config.Elections.Allows(more):
+		left = cramped
+	default:
+		left = full
 	}
-	m.cramped.Store(!fits)
+	m.room.Store(uint32(left))
 }
 
 // present returns the earliest and the latest time that it may be at an entry.
