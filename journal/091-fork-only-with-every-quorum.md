@@ -49,4 +49,4 @@ The search found two flaws in the first version of this design.
 
 With a restart, a split and a command together, `1,1,0,heal+recover` of three voters passes in 2,315,075 states, and `1,1,0,heal+rollback` of a move in 3,873,914.
 **From two voters, `1,1,0,heal+recover` fails,** after 2,455,727 states: the one voter that knew of the fork loses its disk, and polls the one that did not. Only a poll that waits for a
-silent non-voter would catch that, and then no store could restart beside a dead one ([037](037-repair-the-disk-then-run-plain-raft.md)). We left it, and the docs list it among the limits.
+silent non-voter would catch that, and then no store could restart beside a dead one ([037](037-repair-the-disk-then-run-plain-raft.md)). We left it; [093](093-ask-every-store-before-a-rollback.md) refuses such a recovery.

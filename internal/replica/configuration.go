@@ -217,7 +217,7 @@ func (g *Group) newestConfiguration() configuration {
 		g.heardOf = r
 	}
 	for _, p := range g.core.peers {
-		if r := p.reports[g.shard]; r != nil && g.heardOf.before(r.configuration) {
+		if r := p.reports[g.shard]; r != nil && g.heardOf.before(r.configuration) && !g.isVoid(r.configuration.fork) {
 			g.heardOf = r.configuration
 		}
 	}

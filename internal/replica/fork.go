@@ -46,14 +46,8 @@ func (g *Group) leaderless() bool {
 func (g *Group) quorumWithout(names []string) []string {
 	newest := g.newestConfiguration()
 	candidates := [][]string{with(newest.holders, newest.outgoing), g.wanted}
-	for _, name := range names {
-		r := g.reportOf(name)
-		if name == g.core.name {
-			r = g.report()
-		}
-		if r != nil && newest.before(r.proposed) {
-			candidates = append(candidates, r.proposed.voters)
-		}
+	for _, r := range g.proposedOn(names) {
+		candidates = append(candidates, r.voters)
 	}
 	for _, voters := range candidates {
 		rest := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return slices.Contains(names, name) })
@@ -62,6 +56,53 @@ func (g *Group) quorumWithout(names []string) []string {
 		}
 	}
 	return nil
+}
+
+// proposedOn returns the configurations in the named stores' logs that may have followed the newest.
+func (g *Group) proposedOn(names []string) (proposed []configuration) {
+	for _, name := range names {
+		r := g.reportOf(name)
+		if name == g.core.name {
+			r = g.report()
+		}
+		if r != nil && g.newestConfiguration().before(r.proposed) {
+			proposed = append(proposed, r.proposed)
+		}
+	}
+	return proposed
+}
+
+// isVoid reports whether the old history has gone on past a fork, and the new one has not. That happens if the
+// store that forked was lost before its partner had the entry. Nothing was acknowledged under such a fork.
+func (g *Group) isVoid(f fork) (void bool) {
+	l := g.log
+	if void = l.last().term > f.term; void && l.configurationAt(l.last().index).fork.term >= f.term {
+		return false
+	}
+	for _, p := range g.core.peers {
+		if r := p.reports[g.shard]; r != nil && r.last.term > f.term {
+			if max(r.configuration.fork.term, r.proposed.fork.term) >= f.term {
+				return false
+			}
+			void = true
+		}
+	}
+	return void
+}
+
+// dropVoidFork goes back to the old history.
+func (g *Group) dropVoidFork() {
+	f := g.newestConfiguration().fork
+	if !g.isVoid(f) {
+		return
+	}
+	if g.log.configuration().fork == f {
+		g.logger.Warn("the shard went on without the recovery that this replica has; it will be fetched from a peer")
+		g.forget()
+		g.log.erase(configuration{})
+		g.log.machineCorrupt = true
+	}
+	g.heardOf, g.knownCommit, g.knownFork = configuration{}, position{}, 0
 }
 
 // obeyFork takes this replica out of a history that a fork has ended, and discards its log and state if

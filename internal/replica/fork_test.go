@@ -24,6 +24,12 @@ func (s *store) requireRefused(reason string) {
 	}
 }
 
+// strikeOff gives s a topology that lists all stores but those.
+func (s *store) strikeOff(names ...string) {
+	s.removed = names
+	s.readTopology()
+}
+
 func TestRecoverOnAStoreThatIsOnlyCutOffLosesNothing(t *testing.T) {
 	for seed := range uint64(20) {
 		w, _, _, c := busyWorld(t, seed)
@@ -86,6 +92,7 @@ func TestAPledgeOutlastsARestart(t *testing.T) {
 	a.kill()
 	c.start()
 	w.run(5 * time.Second)
+	c.strikeOff("a") // from its own topology alone, so that b still answers a
 	c.excuses = []int{0}
 	for start := w.time; len(c.answers) == 0; w.run(10 * time.Microsecond) {
 		w.check(w.time-start < time.Minute, "c never forks")
@@ -99,6 +106,7 @@ func TestAPledgeOutlastsARestart(t *testing.T) {
 	w.run(10 * time.Second)
 	require.Equal(t, acked, w.books[0].acked)
 	require.Contains(t, b.status(0).Problem, "waits for c to finish `fanout recover`")
+	c.strikeOff()
 	clear(w.cut)
 	w.requireHealthy(20 * time.Second)
 }
@@ -334,14 +342,16 @@ func TestRestoringAStoreAgainDoesNotEndItsPeersRollback(t *testing.T) {
 	require.Equal(t, first, forkOf(c))
 }
 
-// recoverWithEmpty has s go on with a partner that has lost its disk, while the third store is down.
+// recoverWithEmpty has s go on with a partner that has lost its disk, while a is down and out of the topology.
 func (s *store) recoverWithEmpty(partner *store) {
+	s.strikeOff("a")
+	defer s.strikeOff()
 	s.start()
 	partner.restartWith(emptyDisk())
 	s.run(3 * time.Second)
 	for shard, book := range s.books {
 		book.forgetAfter(s.process.group(shard).log.last().index)
-		s.process.owes[shard], partner.process.owes[shard] = 0, 0
+		s.process.owes[shard], partner.process.owes[shard] = book.lastAcked(), book.lastAcked()
 	}
 	s.recoverAll()
 	s.requireRecovered()
@@ -428,8 +438,10 @@ func TestRecoverIsRefusedIfNoSamplesReachTheBestLog(t *testing.T) {
 	c.start()
 	w.run(3 * time.Second)
 	for _, s := range []*store{b, c} {
+		s.strikeOff("a")
 		s.recoverAll()
 		s.requireRefused("no store in reach has the shard's data")
+		s.strikeOff()
 	}
 	w.slowCopy = nil
 	a.start()
@@ -450,4 +462,96 @@ func TestRecoverOnAnOldDiskCountsAStoreThatThenHadNoVote(t *testing.T) {
 	c.requireRefused("a and b are out of reach")
 	clear(w.cut)
 	w.requireHealthy(time.Minute)
+}
+
+// recoverUnheard has s fork shard 0, and kills it before word of that can leave it.
+func (s *store) recoverUnheard() {
+	s.excuses, s.answers = []int{0}, nil
+	s.disk.log.OnSync = func() {
+		if g := s.process.group(0); g.log.term == g.recovery.term { // it is saving the fork
+			s.isolate(s.name, true, true)
+		}
+	}
+	s.until("the recovery ends", 2*steadyFor, func() bool { return len(s.answers) > 0 })
+	require.NoError(s, s.answers[0])
+	s.kill()
+	clear(s.cut)
+}
+
+// c's empty disk ends b's pledge, and the old history goes on. Then c's own disk is put back.
+func TestAForkThatNobodyHeardOfErasesNothing(t *testing.T) {
+	for seed := range uint64(4) {
+		w, a, b, c := busyWorld(t, seed)
+		a.kill()
+		b.restartWith(b.disk)
+		w.run(3 * time.Second)
+		c.recoverUnheard()
+		forked := c.disk
+		c.restartWith(emptyDisk())
+		a.start()
+		w.requireHealthy(20 * time.Second)
+		require.Zero(t, b.process.group(0).log.configuration().fork)
+		c.restartWith(forked)
+		w.requireHealthy(20 * time.Second)
+	}
+}
+
+// c hears of each peer's seed, and not that the peer has been filled since.
+func TestSeedsThatAreGoneRollNothingBack(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	restore := a.backUp()
+	c.kill()
+	w.run(demoteAfter + 2*time.Second)
+	w.isolate("c", true, true)
+	c.restartWith(restore("c"))
+	for _, pair := range [][2]*store{{b, a}, {a, b}} {
+		s, other := pair[0], pair[1]
+		w.isolate(other.name, true, true)
+		w.cut[[2]string{"c", s.name}], w.cut[[2]string{s.name, "c"}] = false, false
+		s.restartWith(restore(s.name))
+		w.run(time.Second)
+		w.isolate("c", true, true)
+		w.run(2 * silence) // or else c would get its vote back
+		w.isolate(other.name, false, false)
+		w.isolate("c", true, true)
+		w.untilBack(15*time.Second, a, b)
+	}
+	clear(w.cut)
+	w.requireHealthy(20 * time.Second)
+}
+
+// b's disk would be all that tells a of the fork, and b is about to lose it.
+func TestOneOfTwoVotersThatIsLeftOutRevivesNothing(t *testing.T) {
+	for _, how := range []string{"known to be one", "forgotten by an empty disk", "out of the topology"} {
+		t.Run(how, func(t *testing.T) {
+			w, a, b, c := busyWorld(t, 1)
+			c.kill()
+			w.run(demoteAfter + 2*time.Second)
+			a.kill()
+			c.start()
+			recovering := b
+			switch how {
+			case "forgotten by an empty disk":
+				b.restartWith(emptyDisk())
+				recovering = c
+			case "out of the topology":
+				b.strikeOff("a")
+			}
+			w.run(3 * time.Second)
+			recovering.recoverAll()
+			w.run(3 * steadyFor)
+			w.isolate("c", true, true)
+			b.restartWith(emptyDisk())
+			a.start()
+			w.run(10 * time.Second)
+			clear(w.cut)
+			if how == "out of the topology" {
+				w.untilBack(10*time.Second, b, c)
+				b.strikeOff()
+			} else {
+				recovering.requireRefused("a may be one of only two voters")
+			}
+			w.requireHealthy(20 * time.Second)
+		})
+	}
 }

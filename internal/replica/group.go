@@ -31,7 +31,8 @@ type Group struct {
 	removalAcks      map[string]removalAck // the latest, by store
 
 	recovery recovery
-	vetted   uint64 // the term of the latest fork for which obeyFork has asked whether another came before it
+	offers   []uint64 // the terms of the seeds, when rollBack last asked for new reports
+	vetted   uint64   // the term of the latest fork for which obeyFork has asked whether another came before it
 
 	rejoin
 	election
@@ -117,6 +118,7 @@ func (g *Group) steer() {
 	if g.log.seed.term != 0 && slices.Contains(g.wanted, g.core.name) {
 		g.rollBack()
 	}
+	g.dropVoidFork()
 	g.obeyFork()
 	g.steerPledge()
 	if g.recovery.term != 0 {

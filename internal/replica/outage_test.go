@@ -173,8 +173,12 @@ func TestAnOperatorGoesOnWithoutOneOfTwoVoters(t *testing.T) {
 	w.run(tick)
 	w.requireNoWritesFor(10 * time.Second)
 	require.Contains(t, b.status(0).Problem, "no writes without a")
+	b.strikeOff("a")
+	c.strikeOff("a")
 	b.excuses = []int{0, 1, 2}
 	w.untilBack(10*time.Second, b, c) // the books are not adjusted: b had every write
+	b.strikeOff()
+	c.strikeOff()
 	a.start()
 	w.requireHealthy(20 * time.Second)
 }

@@ -117,7 +117,8 @@ func (g *Group) backers() (names []string, best position, err error) {
 		g.drawForkTerm(max(latestTerm, g.recovery.term))
 		unwilling = names
 	}
-	switch rest := g.quorumWithout(with(names, g.core.name)); {
+	inReach := with(names, g.core.name)
+	switch rest, absent := g.quorumWithout(inReach), g.oneOfTwoVotersWithout(inReach); {
 	case len(names) == 0:
 		err = errors.New("no other store of the shard is in reach: start one, on an empty folder if need be")
 	case rest != nil:
@@ -125,6 +126,9 @@ func (g *Group) backers() (names []string, best position, err error) {
 	case !g.hasDataFor(best, names):
 		err = errors.New("no store in reach has the shard's data up to where the best log starts: start the store that has; " +
 			"or empty the folder of the one that is still fetching its data, and ask again; or restore a backup on all of its stores")
+	case absent != "":
+		err = fmt.Errorf("%s may be one of only two voters, and could then revive the old history with a peer that loses its disk: start it, on an empty folder if need be; "+
+			"or, if it has stopped for good, take it out of every store's topology with `fanout rebalance --retire` and `--remove`, and ask again", absent)
 	case !g.recovery.dated:
 		err = fmt.Errorf("no two clocks of the stores in reach are within %s: set them right, and ask again", clockTolerance)
 	case len(unwilling) > 0:
@@ -132,6 +136,32 @@ func (g *Group) backers() (names []string, best position, err error) {
 	}
 	slices.SortStableFunc(names, func(a, b string) int { return g.reportOf(b).last.compare(g.reportOf(a).last) })
 	return names, later(best, g.log.last()), err
+}
+
+// oneOfTwoVotersWithout returns a store that is not named, and may be one of only two voters. That one would restart
+// the shard on its partner's word alone, so only one disk could tell it of the fork. Any holder may be, if
+// another has lost the log that said so. But a store that the topology lacks hears from nobody.
+func (g *Group) oneOfTwoVotersWithout(names []string) string {
+	newest, suspects := g.newestConfiguration(), []string{}
+	for _, r := range append(g.proposedOn(names), newest) {
+		if len(r.electorate()) == 2 {
+			suspects = append(suspects, r.voters...)
+		}
+	}
+	if newest.index == 0 {
+		newest.holders = g.wanted
+	}
+	for _, name := range newest.holders {
+		if r := g.reportOf(name); r != nil && r.lost || name == g.core.name && g.log.lost {
+			suspects = append(suspects, newest.holders...)
+		}
+	}
+	for _, name := range suspects {
+		if _, listed := g.core.topology.Node(name); listed && !slices.Contains(names, name) {
+			return name
+		}
+	}
+	return ""
 }
 
 // hasDataFor reports whether a machine, here or on one of the named stores, can go on with the log that ends at best.

@@ -52,6 +52,13 @@ func (g *Group) rollBack() {
 	for _, name := range without(g.wanted, g.core.name) {
 		terms = append(terms, g.offerOf(name).term)
 	}
+	if !slices.Equal(terms, g.offers) {
+		// One report may be so old that its store has been filled since. Only offers that are the same before and
+		// after some moment show that no store had the shard at that moment.
+		g.offers = slices.Clone(terms)
+		g.core.newIncarnation()
+		return
+	}
 	slices.Sort(terms)
 	r.fork.term = terms[len(terms)/2]
 	g.logger.Warn("every store of the shard has been restored from the same backup; its history goes on from there")

@@ -327,7 +327,8 @@ func (p *process) post(context.Context, func(func(error))) error {
 
 func (p *process) send(to string, b []byte) {
 	w := p.store.world
-	if w.sent++; w.isCut(p.name, to) || w.chance(w.noise) {
+	_, listed := p.topology.Node(to) // or else it has no address
+	if w.sent++; !listed || w.isCut(p.name, to) || w.chance(w.noise) {
 		return
 	}
 	delay := w.upTo(time.Millisecond)

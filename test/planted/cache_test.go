@@ -3,6 +3,7 @@ package planted
 import (
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,9 +46,10 @@ func TestTheFaultCheckerCatchesStaleCaches(t *testing.T) {
 			t.Parallel()
 			program := filepath.Join(t.TempDir(), "fanout")
 			harness.MustRun(t, "go", "build", "-overlay", planted, "-o", program, "../../cmd/fanout")
-			output, _ := harness.Run(t, harness.Program("fanout-lab"), "faults", "--program", program, "--dir", t.TempDir(),
+			output, err := harness.Run(t, harness.Program("fanout-lab"), "faults", "--program", program, "--dir", t.TempDir(),
 				"--fault=long-calm", "--late-window=2h", "--series=300", "--rate=40")
 			require.Regexp(t, "(?m)^"+c.verdict, output)
+			require.Equal(t, strings.HasPrefix(c.verdict, "VIOLATION"), err != nil, "a violation, and nothing else, fails the command: %v", err)
 			t.Log(regexp.MustCompile(`(?m)^(BROKEN|ok:) .*`).FindAllString(output, -1))
 		})
 	}

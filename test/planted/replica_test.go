@@ -55,6 +55,9 @@ var flaws = map[string]flaw{
 	"a recovery may leave out a quorum": {"move", "0,1,1,heal+recover", lostEntry, []edit{
 		{"replica/recover.go", "case rest != nil:", "case rest != nil && false:"},
 	}},
+	"a recovery may leave out one of only two voters": {"two-voters", "1,1,0,heal+recover", lostEntry, []edit{
+		{"replica/recover.go", `case absent != "":`, `case absent != "" && false:`},
+	}},
 	"one restored store rolls its shard back": {"steady", "1,0,0,heal", lostEntry, []edit{
 		{"replica/restore.go", "if len(g.notRestored()) > 0 || ", "if "},
 		{"replica/restore.go", "terms[len(terms)/2]", "slices.Max(terms)"}, // since the others offer none
