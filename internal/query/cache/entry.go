@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
 const (
@@ -93,6 +94,7 @@ func (n need) refresh(ctx context.Context, gaps []steps.Grid, compute Compute) (
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, gap := range gaps {
 		group.Go(func() (err error) {
+			defer upstream.Recover(&err)
 			values[i], err = compute(groupCtx, gap)
 			return err
 		})
