@@ -42,6 +42,13 @@ func (s *server) query(c *call, limit int, r query.Request) error {
 		if err != nil {
 			return query.Stats{}, blameQuery(err)
 		}
+		if r.Step > 0 { // an instant query may be a rule's
+			done, err := s.Query.AwaitCore(ctx, c.client)
+			if err != nil {
+				return result.Stats, err
+			}
+			defer done()
+		}
 		c.setSealed(result.SealedThrough)
 		return result.Stats, c.replyResult(result, limit, time.Since(began))
 	})

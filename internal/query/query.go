@@ -131,6 +131,11 @@ func (n *Node) countAsk(r Request) *atomic.Int64 {
 	return asks
 }
 
+// AwaitCore waits until this node has a core to spare for a client's reply. The caller must call done.
+func (n *Node) AwaitCore(ctx context.Context, client string) (done func(), _ error) {
+	return n.queue.AwaitCore(ctx, client)
+}
+
 // Overloaded reports whether work has lately had to wait for the stores, long enough to explain a timeout.
 func (n *Node) Overloaded() bool { return n.queue.PressedWithin(10 * time.Second) }
 

@@ -55,7 +55,10 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 			}
 			return nil, Demand{}, Lost(topology.SetOf(missing...), reasons)
 		}
-		if !sleep(ctx, viewLife) {
+		// Thousands that each looked at every view would keep the node from taking in the reports that they wait for.
+		woken := sleep(ctx, min(viewLife*time.Duration(1+w.covering.Add(1)/100), time.Second))
+		w.covering.Add(-1)
+		if !woken {
 			return nil, Demand{}, ctx.Err()
 		}
 	}

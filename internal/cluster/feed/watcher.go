@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -40,6 +41,8 @@ type Watcher struct {
 	ctx   context.Context
 	close context.CancelFunc
 	polls sync.WaitGroup
+
+	covering atomic.Int64 // calls of Cover that are waiting
 
 	mu          sync.Mutex
 	zone        string

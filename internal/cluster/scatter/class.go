@@ -13,7 +13,7 @@ const (
 	Light                // any other read
 	Excess               // the same, from a client that has many outstanding
 
-	// These hold the reads that are too heavy for the classes above.
+	// These hold the reads that are too heavy for the classes above, by size.
 	Heavy
 	Heavier
 	Heaviest
@@ -26,7 +26,7 @@ func (c Class) String() string {
 }
 
 // lightTime is the longest that a Light read may keep a whole store busy. Each heavy class takes sizeFactor times more.
-const lightTime, sizeFactor = 30 * time.Millisecond, 8
+const lightTime, sizeFactor = 5 * time.Millisecond, 10
 
 // SizeOf returns Light, or the heavy class for a read that keeps a whole store busy for so long.
 func SizeOf(busy time.Duration) Class {
@@ -42,7 +42,9 @@ func SizeOf(busy time.Duration) Class {
 }
 
 // Takes reports whether a read of some size may run in class c.
-func (c Class) Takes(size Class) bool { return size <= max(c, Light) || c == Refresh && size == Heavy }
+func (c Class) Takes(size Class) bool {
+	return size <= [Classes]Class{Heavy, Heavier, Light, Light, Heavy, Heavier, Heaviest}[c]
+}
 
 // A Ticket is a job's place in the queue of every store.
 type Ticket struct {

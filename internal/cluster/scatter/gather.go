@@ -201,7 +201,11 @@ func (g *gather) choose(t *shardJob) target {
 		return target{store: t.merger, merge: true}
 	}
 	var last target
-	for _, store := range t.stores {
+	for i, store := range t.stores {
+		// Heavy jobs spread over the zones, but those with one ticket meet, to share a pass.
+		if ticket := g.job.Ticket; ticket.Class >= Heavy && i < t.fit {
+			store = t.stores[(uint64(ticket.Admitted)/1000+uint64(i))%uint64(t.fit)]
+		}
 		switch to := (target{store: store}); {
 		case slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target == to }):
 		case !store.Doubtful():

@@ -10,6 +10,7 @@ import (
 type route struct {
 	shard  int
 	stores []*transport.Peer
+	fit    int // the first so many are equally good
 }
 
 // A routing is the routes of one view.
@@ -18,8 +19,7 @@ type routing struct {
 	routes []route
 }
 
-// routes orders each shard's holders. All fragments take the view's first choice, so that
-// they share messages on the way, and passes over the same series once they are there.
+// routes orders each shard's holders. Most fragments take the view's first choice, so that they share messages.
 func (s *Scatterer) routes(view *feed.View) []route {
 	if last := s.routing.Load(); last != nil && last.view == view {
 		return last.routes
@@ -27,11 +27,14 @@ func (s *Scatterer) routes(view *feed.View) []route {
 	all := make([]route, len(view.Shards))
 	stores := make([]*transport.Peer, 0, topology.Replicas*len(all))
 	for shard, holders := range view.Shards {
-		from := len(stores)
+		from, fit := len(stores), 0
 		for _, holder := range holders {
 			stores = append(stores, s.peers.Get(holder.Store))
+			if holder.Fit {
+				fit++
+			}
 		}
-		all[shard] = route{shard, stores[from:]}
+		all[shard] = route{shard, stores[from:], fit}
 	}
 	s.routing.Store(&routing{view, all})
 	return all

@@ -11,6 +11,7 @@ package admit
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,20 +36,21 @@ type Request struct {
 	Begun    atomic.Bool   // the stores have worked for it, so it waits for as long as it takes
 }
 
-// A Queue has a lane for each class of read, and one for memory. It is safe for concurrent use.
+// A Queue has a lane for each class of read, one for this node's memory, and one for its cores. It is safe for concurrent use.
 type Queue struct {
 	pressed atomic.Int64 // when a queue was last found standing, in Unix nanoseconds
 
 	mu          sync.Mutex
-	lanes       [scatter.Classes + 1]lane
+	lanes       [replyLane + 1]lane
 	outstanding map[string]int // Light reads, by client
 	reviewing   bool           // review is due
 }
 
-const memoryLane = scatter.Classes
+const memoryLane, replyLane = scatter.Classes, scatter.Classes + 1
 
 type lane struct {
-	name string
+	name     string
+	patience time.Duration // for what was asked only once
 	window
 	running  int64 // the weight of the groups that have left and not ended
 	waiting  []*group
@@ -79,9 +81,13 @@ func New(memory int64, registerer prometheus.Registerer) *Queue {
 	q := &Queue{outstanding: map[string]int{}}
 	for i := range q.lanes {
 		l := &q.lanes[i]
-		l.name, l.window = "memory", window{size: float64(memory)}
-		if c := scatter.Class(i); c != memoryLane {
-			l.name, l.window = c.String(), newWindow(c)
+		switch c := scatter.Class(i); c {
+		case memoryLane:
+			l.name, l.size, l.patience = "memory", float64(memory), oneOffWait
+		case replyLane:
+			l.name, l.size, l.patience = "reply", float64(runtime.GOMAXPROCS(0)/2), replyWait
+		default:
+			l.name, l.window, l.size, l.patience = c.String(), windows[c], windows[c].least, oneOffWait
 		}
 		l.joinable, l.served, l.surging = map[any]*group{}, map[string]time.Time{}, map[string]time.Time{}
 		metrics := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": l.name}, registerer))
@@ -128,8 +134,28 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 // AwaitMemory waits until a large stage, or one of its tasks, can expect to find so many bytes. Without
 // that, they would all begin, and all run out of memory. The caller must call done.
 func (q *Queue) AwaitMemory(ctx context.Context, r *Request, bytes int64) (done func(), _ error) {
-	g, err := q.await(ctx, &q.lanes[memoryLane], r, bytes)
-	done = func() { q.leave(&q.lanes[memoryLane], g, r, 0) }
+	return q.hold(ctx, &q.lanes[memoryLane], r, bytes)
+}
+
+// AwaitCore waits until a client's reply may be encoded, which is nearly all the cost of a cached panel. Replies
+// get half of the cores, so that the node keeps up with writes, rules and the feed. The caller must call done.
+func (q *Queue) AwaitCore(ctx context.Context, client string) (done func(), _ error) {
+	const longest = 50 * time.Millisecond // after which a large reply no longer holds up the others
+	leave, err := q.hold(ctx, &q.lanes[replyLane], &Request{Client: client, Arrived: time.Now()}, 1)
+	if err != nil {
+		return nil, err
+	}
+	timer := time.AfterFunc(longest, leave)
+	return func() {
+		if timer.Stop() {
+			leave()
+		}
+	}, nil
+}
+
+func (q *Queue) hold(ctx context.Context, l *lane, r *Request, weight int64) (done func(), _ error) {
+	g, err := q.await(ctx, l, r, weight)
+	done = func() { q.leave(l, g, r, 0) }
 	if err != nil {
 		done()
 		return nil, err

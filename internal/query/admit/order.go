@@ -20,6 +20,8 @@ const (
 	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs. Queries
 	// that are asked again, as when caches are cold, run out once each is cached. A surge of new ones does not.
 	oneOffWait, fewOneOffs = 3 * time.Second, 4
+	// replyWait takes the place of oneOffWait for replies, each of which holds its result meanwhile.
+	replyWait = 500 * time.Millisecond
 	// dashboardPanels is how many queries of one client may come at once without being taken for a surge.
 	dashboardPanels = 20
 	// After a refusal, a client has no such allowance for surgeMemory, and its lane none for fewOneOffs.
@@ -101,7 +103,7 @@ func (l *lane) refuse(now time.Time) {
 	rate, kept := l.rate(now), l.waiting[:0]
 	oneOffs, burst := 0, map[string]int{} // of those kept: all that were asked once, and each client's that have just come
 	maps.DeleteFunc(l.surging, func(_ string, at time.Time) bool { return now.Sub(at) > surgeMemory })
-	most := max(rate*oneOffWait.Seconds()-1, 0) // one is running
+	most := max(rate*l.patience.Seconds()-1, 0) // one is running
 	if len(l.surging) == 0 {
 		most = max(most, fewOneOffs)
 	}

@@ -19,20 +19,16 @@ type window struct {
 	at                time.Time
 }
 
-// Where classes share a queue that is not ours, such as a crowded machine's, the one with the
-// shortest target gives way first.
-func newWindow(c scatter.Class) window {
-	w := window{least: 1, target: 150 * time.Millisecond}
-	switch c {
-	case scatter.Rule:
-		w.least, w.target = 128, 500*time.Millisecond
-	case scatter.Refresh:
-		w.least, w.target = 32, 300*time.Millisecond
-	case scatter.Light, scatter.Excess:
-		w.least = 4
-	}
-	w.size = w.least
-	return w
+// windows has each class's least size and its target. Where the first four share a queue that is not
+// ours, such as a crowded machine's, the one with the shortest target gives way first.
+var windows = [scatter.Classes]window{
+	scatter.Rule:     {least: 128, target: 800 * time.Millisecond},
+	scatter.Refresh:  {least: 32, target: 500 * time.Millisecond},
+	scatter.Light:    {least: 4, target: 300 * time.Millisecond},
+	scatter.Excess:   {least: 1, target: 150 * time.Millisecond},
+	scatter.Heavy:    {least: 1, target: 500 * time.Millisecond},
+	scatter.Heavier:  {least: 1, target: time.Second},
+	scatter.Heaviest: {least: 1, target: time.Second},
 }
 
 const (
