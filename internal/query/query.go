@@ -28,6 +28,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -75,12 +76,12 @@ func New(config Config) *Node {
 		stageMemory = config.Pool.Size() / 2
 	}
 	n := &Node{
-		queue:   admit.New(stageMemory, config.Registerer),
 		asks:    lru.New[question, *atomic.Int64](questionsKept),
 		Watcher: feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
 		config:  config,
 		cache:   cache.New(config.CacheBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
 	}
+	n.queue = admit.New(stageMemory, n.cache.Crowd, config.Registerer)
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View,
 	})
@@ -195,15 +196,43 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (*
 	if err != nil {
 		return nil, err
 	}
+	if q.read.Request.Asks != nil && !r.Rule {
+		var stop func()
+		ctx, stop = n.withPatience(ctx)
+		defer stop()
+	}
 	from := q.sources()
 	from.Owner = q.askOwner
 	result, err := root.Query(ctx, p, from, account)
+	if cause := context.Cause(ctx); err != nil && failure.KindOf(cause) == failure.Shed {
+		err = cause
+	}
 	if err != nil {
 		return nil, err
 	}
 	stats := q.read.Stats()
 	stats.CachedSteps, stats.Engine = result.CachedSteps, p.LeftToEngine()
 	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
+}
+
+// withPatience ends a request that has waited too long in an overload, however many computations on however many
+// nodes it has waited for. It is for those whose computations go on without them.
+func (n *Node) withPatience(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	began := time.Now()
+	var check func()
+	check = func() {
+		if waited := time.Since(began); waited >= n.queue.Patience() && n.Overloaded() {
+			cancel(failure.New(failure.Shed, "the cluster is too busy to answer this query within %s, but its computation goes on: try again", waited.Round(time.Second)))
+		} else if ctx.Err() == nil {
+			time.AfterFunc(time.Second, check)
+		}
+	}
+	timer := time.AfterFunc(time.Second, check)
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 // A prepared query has its plan, and knows what a replica must have to answer it.

@@ -25,7 +25,7 @@ var overloadFlaws = map[string]struct {
 		{"query/admit/order.go", "turn.After(g.rank) {", "turn.After(g.rank) && false {"},
 	}},
 	"a heavy instant query passes for a rule": {"Greedy/heavy,_instant", "rules do not hold", []edit{
-		{"cluster/scatter/class.go", "Takes(size Class) bool { return ", "Takes(size Class) bool { return c == Rule || "},
+		{"cluster/scatter/class.go", "return size <= [", "return c == Rule || size <= ["},
 	}},
 	"a computation ends with its clients": {"LongerThanItsClientWaits", "slow panels do not hold", []edit{
 		{"query/cache/flight.go", "if f.waiters == 0 && (", "if f.waiters == 0 && (true || "},

@@ -38,6 +38,7 @@ type Request struct {
 
 // A Queue has a lane for each class of read, one for this node's memory, and one for its cores. It is safe for concurrent use.
 type Queue struct {
+	crowd   func() int
 	pressed atomic.Int64 // when a queue was last found standing, in Unix nanoseconds
 
 	mu          sync.Mutex
@@ -57,6 +58,8 @@ type lane struct {
 	joinable map[any]*group       // those that wait, by their rows and by their requests
 	served   map[string]time.Time // when each client that waits last had a group leave
 	since    time.Time            // some group has been waiting
+	left     time.Time            // when the last group did
+	yielding bool                 // to the refreshes of cached panels
 	surging  map[string]time.Time // when each client was last refused, within surgeMemory
 
 	busy, refused prometheus.Counter
@@ -76,9 +79,10 @@ type group struct {
 	rank    time.Time
 }
 
-// New returns a queue that lets large stages have so many bytes of memory at once.
-func New(memory int64, registerer prometheus.Registerer) *Queue {
-	q := &Queue{outstanding: map[string]int{}}
+// New returns a queue that lets large stages have so many bytes of memory at once. crowd says
+// how many requests wait for panels that others have asked for too, which tells a cold cache from a surge.
+func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queue {
+	q := &Queue{crowd: crowd, outstanding: map[string]int{}}
 	for i := range q.lanes {
 		l := &q.lanes[i]
 		switch c := scatter.Class(i); c {
@@ -105,6 +109,14 @@ func New(memory int64, registerer prometheus.Registerer) *Queue {
 // PressedWithin reports whether the stores have had no room to spare at some time in the last d.
 func (q *Queue) PressedWithin(d time.Duration) bool {
 	return time.Since(time.Unix(0, q.pressed.Load())) < d
+}
+
+// Patience returns how long a request may wait for a cluster that has no room, before it is refused after all.
+func (q *Queue) Patience() time.Duration {
+	if q.crowd() >= coldCrowd {
+		return coldGiveUpAfter
+	}
+	return giveUpAfter
 }
 
 // Admit waits until a fragment may leave, or fails with failure.Shed. rows is equal for fragments that can
@@ -214,9 +226,12 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 func (l *lane) release() {
 	for len(l.waiting) > 0 && (l.running == 0 || float64(l.running+l.waiting[0].weight) <= l.size) {
 		g, now := l.waiting[0], time.Now()
+		if l.yielding && now.Sub(l.left) < trickle {
+			return
+		}
 		l.waiting[0], l.waiting = nil, l.waiting[1:]
 		l.tick(now, l.running > 0)
-		l.running, g.ticket = l.running+g.weight, now.UnixNano()
+		l.running, l.left, g.ticket = l.running+g.weight, now, now.UnixNano()
 		if len(l.waiting) > 0 {
 			l.served[g.members[0].Client] = now
 		}

@@ -68,7 +68,7 @@ const stageMemory = 100
 // onNode also checks that the queue keeps nothing once all reads have ended.
 func onNode(t *testing.T, test func(*testing.T, *node)) {
 	bubble.Test(t, func(t *testing.T) {
-		n := &node{Queue: New(stageMemory, nil), t: t, core: make(chan struct{}, 1)}
+		n := &node{Queue: New(stageMemory, func() int { return 0 }, nil), t: t, core: make(chan struct{}, 1)}
 		test(t, n)
 		n.reads.Wait()
 		time.Sleep(2 * reviewEvery)

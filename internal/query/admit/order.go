@@ -7,18 +7,21 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
 const (
 	reviewEvery = 50 * time.Millisecond
 	// A queue is standing once it has not been empty for so long. Until then it may be only a burst.
 	standsAfter = time.Second
-	// A request is refused within decideWithin of its arrival, or else it may wait for giveUpAfter.
-	decideWithin, giveUpAfter = 1500 * time.Millisecond, 25 * time.Second
-	// longestWait is the most that a group may be expected to wait. It is under Grafana's timeout.
-	longestWait = 20 * time.Second
-	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs. Queries
-	// that are asked again, as when caches are cold, run out once each is cached. A surge of new ones does not.
+	// A request is refused within decideWithin of its arrival, or else it is expected to begin well before giveUpAfter, which
+	// is under Grafana's timeout. With a crowd of coldCrowd, the cache is cold, and a request may wait for coldGiveUpAfter.
+	decideWithin, giveUpAfter  = 1500 * time.Millisecond, 25 * time.Second
+	coldCrowd, coldGiveUpAfter = 64, 55 * time.Second
+	// trickle spaces the new work of a class while refreshes queue.
+	trickle = time.Second
+	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs, and two more for
+	// each request in the crowd. Queries that are asked again run out once each is cached. A surge of new ones does not.
 	oneOffWait, fewOneOffs = 3 * time.Second, 4
 	// replyWait takes the place of oneOffWait for replies, each of which holds its result meanwhile.
 	replyWait = 500 * time.Millisecond
@@ -37,7 +40,10 @@ func (q *Queue) review() {
 	now := time.Now()
 	q.reviewing = false
 	for i := range q.lanes {
-		l := &q.lanes[i]
+		l, crowd := &q.lanes[i], 0
+		if c := scatter.Class(i); c >= scatter.Light && c < scatter.Classes {
+			l.yielding, crowd = q.lanes[scatter.Refresh].stands(now), q.crowd()
+		}
 		if len(l.waiting) == 0 {
 			clear(l.served)
 			continue
@@ -45,8 +51,8 @@ func (q *Queue) review() {
 		q.reviewing = true
 		l.busy.Add(reviewEvery.Seconds())
 		l.order(l.rate(now))
-		if now.Sub(l.since) >= standsAfter {
-			l.refuse(now)
+		if l.stands(now) {
+			l.refuse(now, crowd, q.Patience())
 			if l != &q.lanes[memoryLane] {
 				q.pressed.Store(now.UnixNano())
 			}
@@ -56,6 +62,10 @@ func (q *Queue) review() {
 	if q.reviewing {
 		time.AfterFunc(reviewEvery, q.review)
 	}
+}
+
+func (l *lane) stands(now time.Time) bool {
+	return len(l.waiting) > 0 && now.Sub(l.since) >= standsAfter
 }
 
 // asks returns how often the most awaited of the group's queries has been asked.
@@ -99,7 +109,7 @@ func (g *group) hasRule() bool {
 }
 
 // refuse drops the groups that have just come and would wait too long, and those that have.
-func (l *lane) refuse(now time.Time) {
+func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 	rate, kept := l.rate(now), l.waiting[:0]
 	oneOffs, burst := 0, map[string]int{} // of those kept: all that were asked once, and each client's that have just come
 	maps.DeleteFunc(l.surging, func(_ string, at time.Time) bool { return now.Sub(at) > surgeMemory })
@@ -114,8 +124,8 @@ func (l *lane) refuse(now time.Time) {
 		wait := time.Duration(float64(len(kept)) / rate * float64(time.Second))
 		own := min(burst[r.Client], dashboardPanels)
 		ahead := oneOffs - own - min(own, oneOffs-burst[r.Client]) // less its own panels, and one turn of another's for each
-		tooLong := wait > longestWait || oneOff && (float64(ahead) > most || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline))
-		if !g.hasRule() && (isNew && tooLong || now.Sub(r.Arrived) > giveUpAfter && !begun) {
+		tooLong := wait > patience*4/5 || oneOff && (float64(ahead-2*crowd) > most || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline))
+		if !g.hasRule() && (isNew && tooLong || now.Sub(r.Arrived) > patience && !begun) {
 			l.surging[r.Client] = now
 			l.refused.Add(float64(len(g.members)))
 			l.decide(g, failure.New(failure.Shed, "the cluster is too busy for this query of client %q: %d others in the %s queue go first, which takes about %s: try again, or ask for less at once",

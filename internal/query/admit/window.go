@@ -26,9 +26,9 @@ var windows = [scatter.Classes]window{
 	scatter.Refresh:  {least: 32, target: 500 * time.Millisecond},
 	scatter.Light:    {least: 4, target: 300 * time.Millisecond},
 	scatter.Excess:   {least: 1, target: 150 * time.Millisecond},
-	scatter.Heavy:    {least: 1, target: 500 * time.Millisecond},
-	scatter.Heavier:  {least: 1, target: time.Second},
-	scatter.Heaviest: {least: 1, target: time.Second},
+	scatter.Heavy:    {least: 1, target: 250 * time.Millisecond},
+	scatter.Heavier:  {least: 1, target: 250 * time.Millisecond},
+	scatter.Heaviest: {least: 1, target: 250 * time.Millisecond},
 }
 
 const (
@@ -46,7 +46,7 @@ func (w *window) ended(now time.Time, delay time.Duration, full bool) {
 	if w.target == 0 || delay == 0 {
 		return
 	}
-	change := max(opening*(1-delay.Seconds()/w.target.Seconds())+opening/w.size/2, -0.25)
+	change := max(opening*(1-delay.Seconds()/w.target.Seconds())+opening/w.size, -0.25)
 	if !full {
 		change = min(change, -idleClosing)
 	}
@@ -62,10 +62,10 @@ func (w *window) tick(now time.Time, busy bool) {
 	}
 }
 
-// rate returns how many groups have lately ended in each second in which any was running. It
+// rate returns how many groups have lately ended in each second in which the lane had any. It
 // starts from a hopeful guess, since a wait costs less than a needless refusal.
 func (l *lane) rate(now time.Time) float64 {
 	const guessedEnds, guessedSeconds = 0.5, 0.025
-	l.tick(now, l.running > 0)
+	l.tick(now, l.running > 0 || len(l.waiting) > 0)
 	return (l.ends + guessedEnds) / (l.busySeconds + guessedSeconds)
 }

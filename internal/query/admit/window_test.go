@@ -24,7 +24,7 @@ type sender struct {
 
 // startSender's reads take cost, give or take a quarter.
 func startSender(t *testing.T, cores chan struct{}, cost time.Duration) *sender {
-	s := &sender{Queue: New(0, nil)}
+	s := &sender{Queue: New(0, func() int { return 0 }, nil)}
 	var clients sync.WaitGroup
 	t.Cleanup(clients.Wait)
 	for client := range uint64(100) {

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,6 +58,7 @@ type Cache struct {
 	limit   int64
 	timeout time.Duration
 	steps   *prometheus.CounterVec
+	crowd   atomic.Int64                 // see Crowd
 	asked   *lru.Cache[string, sighting] // the latest look-ups
 
 	mu      sync.Mutex
@@ -117,7 +119,11 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 			handed = nil
 			continue
 		}
-		if err := c.await(ctx, f); err != nil {
+		wait := c.follow
+		if leads {
+			wait = c.await
+		}
+		if err := wait(ctx, f); err != nil {
 			return Value{}, 0, err
 		}
 		if leads || f.failsToo(n) {

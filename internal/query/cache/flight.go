@@ -58,6 +58,24 @@ func (f *flight) failsToo(n need) bool {
 	return kind == failure.Shed || kind == failure.Busy || kind != failure.Internal && f.reader.Query == n.reader.Query && f.grid == n.grid
 }
 
+// Crowd returns how many readers are waiting for panels that others have asked for too, and that the cache
+// lacks altogether. It is large while the cache is cold. Unlike a surge of new queries, such a backlog ends by itself.
+func (c *Cache) Crowd() int { return int(c.crowd.Load()) }
+
+// follow waits for another reader's flight. Those who wait for a panel's first computation may be many and
+// wait long, so they get only a part of the node's memory.
+func (c *Cache) follow(ctx context.Context, f *flight) error {
+	const bytesEach, leastCrowd = 64 << 10, 256
+	if f.old == nil && f.grid.Aligned() && f.grid.Len > spareSteps {
+		defer c.crowd.Add(-1)
+		if c.crowd.Add(1) > max(c.limit/bytesEach, leastCrowd) && !f.reader.Rule {
+			c.leave(f, nil)
+			return failure.New(failure.Busy, "too many requests are waiting for results that are not cached yet: try again")
+		}
+	}
+	return c.await(ctx, f)
+}
+
 // board returns a flight for n, which the caller must await, and whether it is n's own.
 // It returns nil if a flight has landed since n was found, or if n lacks nothing.
 func (c *Cache) board(ctx context.Context, n need, compute Compute, mayJoin bool) (_ *flight, leads bool) {

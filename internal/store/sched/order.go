@@ -14,13 +14,15 @@ var shares = [scatter.Classes]float64{
 	scatter.Excess: 1, scatter.Heavy: 1, scatter.Heavier: 1, scatter.Heaviest: 1,
 }
 
-// isBulk reports whether a class never takes a store's last worker, and gives way on a crowded machine.
+// isBulk reports whether a class never takes a store's last worker.
 func isBulk(c scatter.Class) bool { return c >= scatter.Heavy }
 
 // A class is a heap of its passes that could use a worker now.
 type class[S Scan] struct {
 	ready       []*pass[S]
-	virtualTime float64 // the time that it has run, divided by its share
+	virtualTime float64       // the time that it has run, divided by its share
+	unrested    time.Duration // see pace
+	resting     bool
 }
 
 func (c *class[S]) Len() int           { return len(c.ready) }
@@ -82,7 +84,7 @@ func (q *Queue[S]) next() *pass[S] {
 	for i := range q.classes {
 		c := &q.classes[i]
 		hasWorker := !isBulk(scatter.Class(i)) || q.bulkBusy < q.bulkWorkers
-		if c.Len() > 0 && hasWorker && (least == nil || c.virtualTime < least.virtualTime) {
+		if c.Len() > 0 && !c.resting && hasWorker && (least == nil || c.virtualTime < least.virtualTime) {
 			least = c
 		}
 	}

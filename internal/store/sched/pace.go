@@ -1,40 +1,48 @@
 package sched
 
-import "time"
+import (
+	"time"
 
-// Where stores outnumber their machine's cores, the kernel runs all that have work in turn,
-// and a store's urgent read waits behind the other stores' bulk ones. No queue of one process
-// can see that. But each can see how long its threads wait for a core, and rest between bulk slices
-// when they do. Together the stores then keep the kernel's queue short, as LEDBAT's
-// senders do a router's.
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+// Where stores outnumber their machine's cores, the kernel runs all that have work in turn, and a store's
+// urgent read waits behind the other stores' new ones. No queue of one process can see that. But each can see how
+// long its threads wait for a core, and let its classes of new work rest when they do. Together the stores then
+// keep the kernel's queue short, as LEDBAT's senders do a router's.
 //
 // Only a store with one core rests. Any other keeps a core free for urgent reads, and would
 // give up its share of the machine to neighbours that never rest.
 const (
-	// restEvery is how much bulk work a worker does between rests.
+	// restEvery is how much a class works between rests.
 	restEvery = 2 * sliceTime
-	// A rest is restGain times the square of the delay, as a multiple of the work before it,
-	// and no more than longestRest times that work.
-	restGain, longestRest = 4, 4
+	// A rest is restGain times the square of the delay, as a multiple of the work before it, and no
+	// more than longestRest times that work. It is divided by the class's share.
+	restGain, longestRest = 4, 32
 	// urgentMemory is how long after an urgent read the store expects another. Without any, there
 	// is nobody to give way to.
 	urgentMemory = time.Second
 )
 
-// rest is called after a bulk slice. The worker still counts as busy with bulk work meanwhile.
-func (w *worker[S]) rest(worked time.Duration) {
-	w.unrested += worked
-	if w.unrested < restEvery {
+// pace is called after each slice.
+func (w *worker[S]) pace(of scatter.Class, worked time.Duration) {
+	c := &w.classes[of]
+	c.unrested += worked
+	if c.unrested < restEvery || of < scatter.Light || w.config.Cores > 1 || w.config.Delay == nil {
 		return
 	}
-	worked, w.unrested = min(w.unrested, 2*restEvery), 0 // any more was spent waiting for a core
-	if w.config.Cores > 1 || w.config.Delay == nil || time.Since(time.Unix(0, w.lastUrgent.Load())) > urgentMemory {
-		return
+	worked, c.unrested = min(c.unrested, 2*restEvery), 0 // any more was spent waiting for a core
+	var delay float64
+	if time.Since(time.Unix(0, w.lastUrgent.Load())) < urgentMemory {
+		w.unlocked(func() { delay = w.config.Delay() })
 	}
-	w.unlocked(func() {
-		delay := w.config.Delay()
-		if rest := time.Duration(min(restGain*delay*delay, longestRest) * float64(worked)); rest >= sliceTime/2 {
-			time.Sleep(rest)
-		}
-	})
+	if rest := time.Duration(min(restGain*delay*delay, longestRest) / shares[of] * float64(worked)); rest >= sliceTime/2 {
+		c.resting = true
+		time.AfterFunc(rest, func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			c.resting = false
+			w.findWorker()
+		})
+	}
 }

@@ -7,7 +7,7 @@
 //	sched.go    a read's way through the queue, and the workers that run its slices
 //	order.go    which pass is next
 //	pass.go     how reads of the same rows share one pass over them
-//	pace.go     how bulk work gives way to other processes on a crowded machine
+//	pace.go     how new work gives way to other processes on a crowded machine
 //	overrun.go  what happens when a slice takes far longer than its price
 package sched
 
@@ -86,7 +86,7 @@ type Queue[S Scan] struct {
 	closed      chan struct{}
 	inline      chan struct{} // has a token for each read that is being prepared where it arrived
 
-	lastUrgent atomic.Int64 // when a read that is not bulk last ran, in Unix nanoseconds
+	lastUrgent atomic.Int64 // when a read last came that others should give way to, in Unix nanoseconds
 
 	priced, spent, shared prometheus.Counter
 
@@ -162,6 +162,9 @@ func (q *Queue[S]) isClosed() bool {
 // ends, or with ErrTooHeavy. When it returns, no worker uses the scan any more.
 func (q *Queue[S]) Do(ctx context.Context, ticket scatter.Ticket, prepare func() (Work[S], error)) (Outcome, error) {
 	t := &task[S]{Work: Work[S]{Cost: tinyCost, Units: 1}, ticket: ticket, prepare: prepare}
+	if ticket.Class <= scatter.Light {
+		q.lastUrgent.Store(time.Now().UnixNano())
+	}
 	if !isBulk(ticket.Class) && q.tryInline(t) {
 		return t.Outcome, t.err
 	}
@@ -207,7 +210,6 @@ func (q *Queue[S]) tryInline(t *task[S]) (ended bool) {
 	}
 	t.Worked = time.Since(began)
 	q.spent.Add(t.Worked.Seconds())
-	q.lastUrgent.Store(began.UnixNano())
 	return ended
 }
 
@@ -263,14 +265,12 @@ func (q *Queue[S]) release(t *task[S], err error) {
 	}
 }
 
-// A worker is one goroutine of a queue. It holds the mutex unless it runs a slice or rests.
+// A worker is one goroutine of a queue. It holds the mutex unless it runs a slice.
 type worker[S Scan] struct {
 	*Queue[S]
-	// unyielded and unrested are the time that it has run since it last gave way
-	// to other goroutines, and to other processes.
-	unyielded, unrested time.Duration
-	urgentSince         time.Time // when its slice began, unless that is bulk
-	replaced            bool
+	unyielded   time.Duration // since it last gave way to other goroutines
+	urgentSince time.Time     // when its slice began, unless that is bulk
+	replaced    bool
 }
 
 func (q *Queue[S]) startWorker() *worker[S] {
@@ -319,7 +319,6 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 		w.bulkBusy++
 	} else {
 		w.urgentSince = time.Now()
-		w.lastUrgent.Store(w.urgentSince.UnixNano())
 	}
 	s := w.cut(p)
 	if w.next() != nil {
@@ -340,9 +339,9 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 		w.release(t, err)
 	}
 	if bulk {
-		w.rest(took)
 		w.bulkBusy--
 	}
+	w.pace(p.class, took)
 }
 
 // prepare has a task select its series, and queues it again with its work.

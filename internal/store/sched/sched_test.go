@@ -126,16 +126,16 @@ func costing(cost time.Duration) *read { return &read{class: scatter.SizeOf(cost
 func TestOneReadUsesEveryCoreButOne(t *testing.T) {
 	onStore(t, 7, func(t *testing.T, s store) {
 		require.InEpsilon(t, time.Second, s.succeeded(s.send(costing(7*time.Second))), 0.02)
-		require.InEpsilon(t, time.Second, s.succeeded(s.send(&read{class: scatter.Heavier, cost: time.Second, serial: true})), 0.01)
+		require.InEpsilon(t, time.Second, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: time.Second, serial: true})), 0.01)
 	})
 }
 
 func TestAReadGetsOnlyTheWorkersThatItIsWorthUnlessItFollows(t *testing.T) {
 	onStore(t, 7, func(t *testing.T, s store) {
-		require.InEpsilon(t, time.Second, s.succeeded(s.send(&read{class: scatter.Heavier, cost: 3 * time.Second, worth: 3})), 0.02)
+		require.InEpsilon(t, time.Second, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: 3 * time.Second, worth: 3})), 0.02)
 
-		leader := s.send(&read{class: scatter.Heavier, cost: 7 * time.Second, pass: "x"})
-		follower := s.send(&read{class: scatter.Heavier, cost: 7 * time.Second, pass: "x", worth: 1})
+		leader := s.send(&read{class: scatter.Heaviest, cost: 7 * time.Second, pass: "x"})
+		follower := s.send(&read{class: scatter.Heaviest, cost: 7 * time.Second, pass: "x", worth: 1})
 		require.Less(t, s.succeeded(leader, follower), 1200*ms)
 	})
 }
@@ -187,7 +187,7 @@ func TestHeavyReadsRunOneAfterAnotherInTheOrderOfTheirTickets(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		tickets := []int64{3, 1, 4, 2}
 		reads := s.sendMany(4, func(i int) *read {
-			return &read{class: scatter.Heavy, ticket: 10 * tickets[i], cost: time.Duration(40+50*i) * ms, really: 200 * ms}
+			return &read{class: scatter.Heavier, ticket: 10 * tickets[i], cost: time.Duration(40+50*i) * ms, really: 200 * ms}
 		})
 		for i, r := range reads {
 			require.InDelta(t, time.Duration(tickets[i])*200*ms, s.succeeded(r), float64(10*ms))
@@ -211,7 +211,7 @@ func TestAHeavyReadIsNotPreparedBeforeItsTurn(t *testing.T) {
 
 func TestAFalsePriceBuysLittle(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
-		s.sendMany(20, func(int) *read { return &read{class: scatter.Excess, cost: 10 * ms, really: 500 * ms} })
+		s.sendMany(20, func(int) *read { return &read{class: scatter.Excess, cost: 4 * ms, really: 500 * ms} })
 		require.Less(t, s.succeeded(s.send(costing(200*ms))), 900*ms)
 	})
 }
@@ -241,7 +241,7 @@ func TestAReadThatIsTooHeavyForItsClassIsNotRun(t *testing.T) {
 			r := s.send(&read{class: class, cost: time.Second})
 			<-r.done
 			require.Equal(t, ErrTooHeavy, r.err)
-			require.Equal(t, scatter.Heavier, r.ran.Size)
+			require.Equal(t, scatter.Heaviest, r.ran.Size)
 			require.Zero(t, r.slices)
 		}
 	})
@@ -251,7 +251,7 @@ func TestReadsOfTheSameSeriesShareAPass(t *testing.T) {
 	for _, workers := range []int{1, 4} {
 		onStore(t, workers, func(t *testing.T, s store) {
 			panel := func(int) *read {
-				return &read{class: scatter.Heavier, ticket: 1, cost: time.Duration(workers) * time.Second, pass: "x"}
+				return &read{class: scatter.Heaviest, ticket: 1, cost: time.Duration(workers) * time.Second, pass: "x"}
 			}
 			early := s.sendMany(6, panel)
 			time.Sleep(700 * ms)
@@ -271,9 +271,9 @@ func TestATinyReadNeedsNoWorker(t *testing.T) {
 
 func TestAReadWaitsForNoPassOfAHeavierClass(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
-		heavier := s.sendMany(40, func(int) *read { return &read{class: scatter.Heavier, cost: time.Second, pass: "x"} })
+		heavier := s.sendMany(40, func(int) *read { return &read{class: scatter.Heaviest, cost: time.Second, pass: "x"} })
 		time.Sleep(10 * ms)
-		require.Less(t, s.succeeded(s.send(&read{class: scatter.Heavy, cost: 100 * ms, pass: "x"})), 205*ms)
+		require.Less(t, s.succeeded(s.send(&read{class: scatter.Heavier, cost: 100 * ms, pass: "x"})), 205*ms)
 		s.succeeded(heavier...)
 	})
 }
@@ -288,7 +288,7 @@ func TestExpensiveWorkRestsOnlyOnACrowdedMachineWithCheapWork(t *testing.T) {
 			s.config.Cores = 1 // which has one worker for expensive reads too
 			s.config.Delay = func() float64 { return c.delay }
 			expensive := s.send(costing(100 * ms))
-			for range 10 {
+			for range 40 {
 				if c.cheap {
 					require.Equal(t, ms, s.succeeded(s.send(costing(ms))))
 				}
@@ -301,7 +301,7 @@ func TestExpensiveWorkRestsOnlyOnACrowdedMachineWithCheapWork(t *testing.T) {
 
 func TestAReadEndsWithItsFailure(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
-		failed := s.send(&read{class: scatter.Heavier, cost: time.Second, failAt: 3})
+		failed := s.send(&read{class: scatter.Heaviest, cost: time.Second, failAt: 3})
 		<-failed.done
 		require.Equal(t, 3, failed.slices)
 
@@ -324,7 +324,7 @@ func TestEachUnitRunsOnceWhateverOthersDo(t *testing.T) {
 			for range 100 {
 				time.Sleep(time.Duration(random.IntN(3000)) * time.Microsecond)
 				r := s.send(&read{
-					class: []scatter.Class{scatter.Refresh, scatter.Heavy, scatter.Heavier}[random.IntN(3)],
+					class: []scatter.Class{scatter.Refresh, scatter.Heavier, scatter.Heaviest}[random.IntN(3)],
 					setup: time.Duration(random.IntN(3)) * 3 * ms, cost: ms / 4 << random.IntN(9), serial: random.IntN(4) == 0, pass: []any{nil, "x", "y"}[random.IntN(3)],
 				})
 				if random.IntN(4) > 0 {
