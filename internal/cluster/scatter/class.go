@@ -52,6 +52,12 @@ type Ticket struct {
 	Admitted int64 // when its query node let it go, in Unix nanoseconds
 }
 
+// NextAdmitted returns the Admitted that follows last. It is now, to a few nanoseconds, but its remainder
+// by any small number is one more than last's. So heavy jobs go to the zones in turn, and none idles by chance.
+func NextAdmitted(last int64, now time.Time) int64 {
+	return last + 1 + max(now.UnixNano()-last, 0)/12*12
+}
+
 // LargestPass bounds the jobs that share one pass over their rows. Their partials must all be in a
 // store's memory, and better in its processor's cache.
 const LargestPass = 16

@@ -204,7 +204,7 @@ func (g *gather) choose(t *shardJob) target {
 	for i, store := range t.stores {
 		// Heavy jobs spread over the zones, but those with one ticket meet, to share a pass.
 		if ticket := g.job.Ticket; ticket.Class >= Heavy && i < t.fit {
-			store = t.stores[(uint64(ticket.Admitted)/1000+uint64(i))%uint64(t.fit)]
+			store = t.stores[(uint64(ticket.Admitted)+uint64(i))%uint64(t.fit)]
 		}
 		switch to := (target{store: store}); {
 		case slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target == to }):

@@ -58,7 +58,7 @@ type lane struct {
 	joinable map[any]*group       // those that wait, by their rows and by their requests
 	served   map[string]time.Time // when each client that waits last had a group leave
 	since    time.Time            // some group has been waiting
-	left     time.Time            // when the last group did
+	ticket   int64                // of the last group that left
 	yielding bool                 // to the refreshes of cached panels
 	surging  map[string]time.Time // when each client was last refused, within surgeMemory
 
@@ -226,12 +226,13 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 func (l *lane) release() {
 	for len(l.waiting) > 0 && (l.running == 0 || float64(l.running+l.waiting[0].weight) <= l.size) {
 		g, now := l.waiting[0], time.Now()
-		if l.yielding && now.Sub(l.left) < trickle {
+		if l.yielding && now.Sub(time.Unix(0, l.ticket)) < trickle && !g.hasRule() {
 			return
 		}
 		l.waiting[0], l.waiting = nil, l.waiting[1:]
 		l.tick(now, l.running > 0)
-		l.running, l.left, g.ticket = l.running+g.weight, now, now.UnixNano()
+		l.ticket = scatter.NextAdmitted(l.ticket, now)
+		l.running, g.ticket = l.running+g.weight, l.ticket
 		if len(l.waiting) > 0 {
 			l.served[g.members[0].Client] = now
 		}
