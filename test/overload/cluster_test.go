@@ -42,7 +42,12 @@ const (
 )
 
 // simulate runs a test beside a cluster with empty caches. All query nodes are in one zone, so that they compete for its stores.
+// The other zones lag, so they are asked only as a hedge.
 func simulate(t *testing.T, queryNodes int, test func(*testing.T, *load)) {
+	simulateWithLag(t, queryNodes, 2*time.Second, test)
+}
+
+func simulateWithLag(t *testing.T, queryNodes int, lag time.Duration, test func(*testing.T, *load)) {
 	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // for computations that have outlived their clients
 		layout, err := topology.New(stores, queryNodes)
@@ -61,9 +66,12 @@ func simulate(t *testing.T, queryNodes int, test func(*testing.T, *load)) {
 			peers.Dial = network.Dial
 			t.Cleanup(peers.Close)
 			t.Cleanup(server.Close)
-			if n.Role == topology.Store {
-				startStore(t, server, peers)
-			} else {
+			switch {
+			case n.Role == topology.Store && n.Zone == layout.Nodes[0].Zone:
+				startStore(t, server, peers, 0)
+			case n.Role == topology.Store:
+				startStore(t, server, peers, lag)
+			default:
 				node := query.New(query.Config{Name: n.Name, Topology: layout, Peers: peers, Server: server, CacheBytes: 1 << 30, Timeout: 2 * time.Minute, Now: time.Now})
 				t.Cleanup(node.Close)
 				nodes = append(nodes, node)
@@ -80,10 +88,11 @@ func simulate(t *testing.T, queryNodes int, test func(*testing.T, *load)) {
 type store struct {
 	queue *sched.Queue[*scan]
 	busy  chan struct{} // has a token for each core that is in use
+	lag   time.Duration
 }
 
-func startStore(t *testing.T, server *transport.Server, peers *transport.Peers) {
-	s := &store{busy: make(chan struct{}, cores)}
+func startStore(t *testing.T, server *transport.Server, peers *transport.Peers, lag time.Duration) {
+	s := &store{busy: make(chan struct{}, cores), lag: lag}
 	s.queue = sched.New(sched.Config[*scan]{Cores: cores, Run: s.run})
 	t.Cleanup(s.queue.Close)
 	server.HandleNamed(feed.Method, feed.NewPublisher(s, time.Now).Serve)
@@ -91,12 +100,12 @@ func startStore(t *testing.T, server *transport.Server, peers *transport.Peers) 
 }
 
 // Report tells of senders that never stop, and whose samples are up to five seconds old.
-func (*store) Report(since map[int]int64) (replicas []feed.Replica) {
-	now := time.Now().UnixMilli()
+func (s *store) Report(since map[int]int64) (replicas []feed.Replica) {
+	now := time.Now().Add(-s.lag).UnixMilli()
 	seal := now - (2 * time.Hour).Milliseconds()
 	for shard := range since {
 		replicas = append(replicas, feed.Replica{
-			Shard: shard, Ceiling: seal, Progress: feed.Progress{Serving: true, SafeTime: now, Seal: seal},
+			Shard: shard, Ceiling: seal, Progress: feed.Progress{Serving: true, SafeTime: now, Lag: s.lag.Milliseconds(), Seal: seal},
 			Changes: []feed.Change{{MinT: now - 5000, MaxT: now, Stamp: now - 1}},
 		})
 	}
@@ -134,7 +143,7 @@ func (s *store) answer(ctx context.Context, job scatter.Job, shards []int, _ *bu
 	if err != nil {
 		return result, err
 	}
-	result.AsOf = time.Now().UnixMilli()
+	result.AsOf = time.Now().Add(-s.lag).UnixMilli()
 	ran, err := s.queue.Do(ctx, job.Ticket, func() (sched.Work[*scan], error) {
 		s.compute(selectTime)
 		return work, nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/query"
 )
 
@@ -30,8 +31,10 @@ type kind struct {
 	queryNodes int
 }
 
+// There is one for each class.
 var (
-	light   = kind{"light", 85 * time.Millisecond, cores, "job=", 5 * second, 15 * second, 2}
+	light   = kind{"light", 14 * time.Millisecond, cores, "job=", 5 * second, 15 * second, 2}
+	medium  = kind{"medium", 85 * time.Millisecond, cores - 1, "job=", 5 * second, 15 * second, 2}
 	heavy   = kind{"heavy", 600 * time.Millisecond, cores - 1, "job=", 10 * second, 40 * second, 3}
 	heavier = kind{"heavier", 3 * second, cores - 1, "job!=", 30 * second, 70 * second, 3}
 )
@@ -62,14 +65,17 @@ const warm = 5 * second
 // dashboards starts clients that ask for the same few panels again and again.
 func (l *load) dashboards(who clients, to time.Duration) *stream {
 	return l.send("cached panels", 0, to, 20, func(i int, random *rand.Rand) query.Request {
-		return panel(who.any(random), sumOf([]kind{light, light, light, heavy}[i%4].price, "panel=", i%12))
+		return panel(who.any(random), sumOf([]kind{medium, medium, medium, heavy}[i%4].price, "panel=", i%12))
 	})
 }
 
 func TestASurgeLeavesGoodputAtTheCapacity(t *testing.T) {
-	for _, k := range []kind{light, heavy, heavier} {
+	for _, k := range []kind{light, medium, heavy, heavier} {
 		for _, who := range []clients{named, bare} {
 			for _, times := range []float64{1, 4, 40} {
+				if k == light {
+					times = min(times, 10) // 40 would be 170,000 requests, which take half a minute to simulate
+				}
 				t.Run(fmt.Sprintf("%s,%s,%vx", k.name, who.name, times), func(t *testing.T) {
 					simulate(t, k.queryNodes, func(t *testing.T, l *load) {
 						over := warm + k.surge
@@ -89,6 +95,20 @@ func TestASurgeLeavesGoodputAtTheCapacity(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestHeavyQueriesUseEveryZone(t *testing.T) {
+	simulateWithLag(t, heavy.queryNodes, 0, func(t *testing.T, l *load) {
+		over, capacity := warm+heavy.surge, topology.Replicas*heavy.capacity()
+		rules, panels := l.rules(over), l.dashboards(named, over)
+		surge := l.send("the surge", warm, over, 4*capacity, heavy.from(named, 0))
+		l.wait()
+
+		l.usesCapacity(surge.goodput(warm+heavy.settled, over) / capacity)
+		l.refuses(surge, refusedWithin)
+		l.holds(rules, 0, second)
+		l.holds(panels, warm, 2*second)
+	})
 }
 
 // A heavy query of a new shape first waits among the light ones, until a store has priced it. So it may
@@ -155,6 +175,7 @@ func TestAGreedyClientLeavesTheOthersTheirShare(t *testing.T) {
 		limit time.Duration
 	}{
 		"light":           {light, light.from(greedy, 0), second},
+		"medium":          {medium, medium.from(greedy, 0), second},
 		"heavy":           {heavy, heavy.from(greedy, 0), 3 * second},
 		"heavy, instant":  {heavy, instant, 3 * second},
 		"light, one text": {light, walksBack(light), second},
@@ -189,7 +210,7 @@ func TestAColdCacheFillsUnderTheFullLoad(t *testing.T) {
 		case id%5 == 0:
 			return sumOf(heavy.price, "panel=", id)
 		}
-		return sumOf(light.price, "panel=", id)
+		return sumOf(medium.price, "panel=", id)
 	}
 	for _, who := range []clients{named, bare} {
 		t.Run(who.name, func(t *testing.T) {

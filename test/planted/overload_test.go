@@ -12,7 +12,7 @@ var overloadFlaws = map[string]struct {
 	cases, symptom string
 	edits          []edit
 }{
-	"everything is admitted at once": {"AtTheCapacity/light,named,4x", "goodput has fallen", []edit{
+	"everything is admitted at once": {"AtTheCapacity/medium,named,4x", "goodput has fallen", []edit{
 		{"query/admit/admit.go", "(l.running == 0 || ", "(true || "},
 	}},
 	"nothing is refused until its time is up": {"AtTheCapacity/heavy,bare,4x", "refusals are late", []edit{
@@ -26,6 +26,9 @@ var overloadFlaws = map[string]struct {
 	}},
 	"a heavy instant query passes for a rule": {"Greedy/heavy,_instant", "rules do not hold", []edit{
 		{"cluster/scatter/class.go", "return size <= [", "return c == Rule || size <= ["},
+	}},
+	"heavy jobs stay in one zone": {"EveryZone", "goodput has fallen", []edit{
+		{"cluster/scatter/gather.go", "&& i < t.fit {", "&& i < t.fit && false {"},
 	}},
 	"a computation ends with its clients": {"LongerThanItsClientWaits", "slow panels do not hold", []edit{
 		{"query/cache/flight.go", "if f.waiters == 0 && (", "if f.waiters == 0 && (true || "},

@@ -146,6 +146,25 @@ func TestAShardIsNotLostOnAReportFromBeforeTheQuery(t *testing.T) {
 	})
 }
 
+func TestQueriesThatWaitForReportsLookLessOftenIfTheyAreMany(t *testing.T) {
+	for others, every := range map[int64]time.Duration{0: viewLife, 1000: 11 * viewLife, 1e6: time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			w, stores := watch(t, time.Now, Progress{Serving: true, SafeTime: math.MaxInt64 / 2})
+			stores[0].change(func() { stores[0].progress.Serving = false })
+			time.Sleep(2*pollTime + pollTime/7)
+			stores[0].change(func() { stores[0].progress.Serving = true })
+			w.covering.Store(others)
+			began := time.Now()
+			_, _, err := w.Cover(t.Context(), 0, 0, 0)
+			require.NoError(t, err)
+			require.Positive(t, time.Since(began))
+			require.Zero(t, time.Since(began)%every)
+			require.Less(t, time.Since(began), pollTime+viewLife+every)
+			require.Equal(t, others, w.covering.Load())
+		})
+	}
+}
+
 func TestAReplicaThatMissedAWriteBehindTheSealCannotVouch(t *testing.T) {
 	v := View{SealBound: 500, sealHeard: 500, Present: 1000, Changes: Changes{{MinT: 450, MaxT: 460, Stamp: 990}}}
 	missed := Progress{Serving: true, SafeTime: 980, Seal: 440}

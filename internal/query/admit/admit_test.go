@@ -20,12 +20,13 @@ import (
 
 const ms = time.Millisecond
 
-// A read is one fragment of a request. Its class is Heavy, unless it has another or asks for memory.
+// A read is one fragment of a request. Its class is Heavy, unless it has another, asks for memory, or is a reply.
 type read struct {
 	*Request
 	class  *scatter.Class
 	rows   any
 	memory int64
+	reply  bool
 	cost   time.Duration // of the stores, which are one core
 
 	cancel context.CancelFunc
@@ -58,6 +59,7 @@ type node struct {
 	reads sync.WaitGroup
 	// Unless the stores report their delay, each window keeps its least size, and heavy reads leave one by one.
 	reportsDelay bool
+	crowd        atomic.Int64
 
 	mu   sync.Mutex
 	left []*read // in that order
@@ -68,7 +70,8 @@ const stageMemory = 100
 // onNode also checks that the queue keeps nothing once all reads have ended.
 func onNode(t *testing.T, test func(*testing.T, *node)) {
 	bubble.Test(t, func(t *testing.T) {
-		n := &node{Queue: New(stageMemory, func() int { return 0 }, nil), t: t, core: make(chan struct{}, 1)}
+		n := &node{t: t, core: make(chan struct{}, 1)}
+		n.Queue = New(stageMemory, func() int { return int(n.crowd.Load()) }, nil)
 		test(t, n)
 		n.reads.Wait()
 		time.Sleep(2 * reviewEvery)
@@ -101,12 +104,14 @@ func (n *node) send(r *read) *read {
 
 func (n *node) run(ctx context.Context, r *read) {
 	sent := time.Now()
-	var done func(time.Duration)
-	if r.memory > 0 {
-		var free func()
+	var free func()
+	done := func(time.Duration) { free() }
+	switch {
+	case r.memory > 0:
 		free, r.err = n.AwaitMemory(ctx, r.Request, r.memory)
-		done = func(time.Duration) { free() }
-	} else {
+	case r.reply:
+		free, r.err = n.AwaitCore(ctx, r.Client)
+	default:
 		r.ticket, done, r.err = n.Admit(ctx, r.Request, *cmp.Or(r.class, new(scatter.Heavy)), r.rows)
 	}
 	if r.waited = time.Since(sent); r.err != nil {
@@ -396,5 +401,78 @@ func TestClientsTakeTurnsForMemory(t *testing.T) {
 		require.NotEmpty(t, n.refused(greedy...))
 		require.LessOrEqual(t, n.places(other)[0], 2, "after the one that had the memory, and one of the greedy client's")
 		require.False(t, n.PressedWithin(time.Hour), "the stores had room")
+	})
+}
+
+// On a fake clock a node has one core, so replies take it one by one.
+func reply(client string, cost time.Duration) *read {
+	r := from(client, cost)
+	r.reply = true
+	return r
+}
+
+func TestRepliesWaitForACoreButNotLongBehindALargeOne(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		replies := n.sendMany(4, func(i int) *read { return reply("a", []time.Duration{10 * ms, 10 * ms, time.Second, ms}[i]) })
+		require.Empty(t, n.refused(replies...))
+		for i, waited := range []time.Duration{0, 10 * ms, 20 * ms, 70 * ms} {
+			require.InDelta(t, waited, replies[i].waited, float64(ms), i)
+		}
+	})
+}
+
+func TestOnlyTheRepliesThatTheCoresCannotEncodeAreRefused(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		replies := n.flood(5*ms, 20*time.Second, func(i int) *read { return reply(map[bool]string{true: "modest", false: "greedy"}[i%10 == 0], 10*ms) })
+		refused := n.refused(replies...)
+		require.InEpsilon(t, len(replies)/2, len(refused), 0.1)
+		require.False(t, slices.ContainsFunc(refused, func(r *read) bool { return r.Client == "modest" }))
+		for _, r := range replies {
+			require.Less(t, r.waited, 2*time.Second)
+		}
+	})
+}
+
+func TestWhileTheCacheIsColdMoreMayWaitAndForLonger(t *testing.T) {
+	for crowd, cold := range map[int64]bool{0: false, coldCrowd: true} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.crowd.Store(crowd)
+			oneOffs := n.sendMany(70, func(i int) *read { return from(fmt.Sprint(i), 200*ms) })
+			require.Equal(t, cold, len(n.refused(oneOffs...)) == 0)
+
+			time.Sleep(time.Minute)
+			slow := n.sendMany(3, func(i int) *read { return from(fmt.Sprint(i), 40*time.Second) })
+			require.Equal(t, cold, len(n.refused(slow[1])) == 0)
+			require.NotEmpty(t, n.refused(slow[2]))
+		})
+	}
+}
+
+func TestNewWorkButNoRuleYieldsWhileRefreshesQueue(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		refreshes := make([]func(time.Duration), int(windows[scatter.Refresh].least))
+		for i := range refreshes {
+			_, refreshes[i], _ = n.Admit(t.Context(), &Request{}, scatter.Refresh, nil)
+		}
+		n.send(from("panel", ms).in(scatter.Refresh))
+		lastWait := func(class scatter.Class, rule bool) time.Duration {
+			reads := n.sendMany(3, func(int) *read { return (&read{Request: &Request{Rule: rule}, cost: ms}).in(class) })
+			require.Empty(t, n.refused(reads...))
+			return reads[2].waited
+		}
+		require.Less(t, lastWait(scatter.Heavy, false), 5*ms, "it may be only a burst")
+
+		time.Sleep(standsAfter + reviewEvery)
+		for _, class := range []scatter.Class{scatter.Light, scatter.Heavy} {
+			require.InDelta(t, 2*trickle, lastWait(class, false), float64(2*reviewEvery), class)
+		}
+		require.Less(t, lastWait(scatter.Rule, false), 5*ms)
+		require.Less(t, lastWait(scatter.Heavier, true), 5*ms)
+
+		for _, done := range refreshes {
+			done(0)
+		}
+		time.Sleep(2 * reviewEvery)
+		require.Less(t, lastWait(scatter.Heavy, false), 5*ms)
 	})
 }

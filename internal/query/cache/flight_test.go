@@ -194,3 +194,35 @@ func TestThoseWhoWaitedForAFailedFlightShareTheNext(t *testing.T) {
 		require.EqualValues(t, 1, runs.Load())
 	})
 }
+
+func TestTheCrowdIsThoseWhoFollowAFirstComputationAndIsBounded(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, runs := newWorld(), new(atomic.Int32)
+		w.Cache = New(1<<20, time.Hour, nil)
+		ask := func(readers int, g steps.Grid) (crowd, refused int) {
+			var all sync.WaitGroup
+			var busy atomic.Int32
+			for range readers {
+				all.Go(func() {
+					if _, _, err := w.Reuse(t.Context(), w.reader(), count, g, w.slowly(runs)); err != nil {
+						require.Equal(t, failure.Busy, failure.KindOf(err))
+						busy.Add(1)
+					}
+				})
+			}
+			synctest.Wait()
+			crowd = w.Crowd()
+			all.Wait()
+			require.Zero(t, w.Crowd())
+			return crowd, int(busy.Load())
+		}
+		crowd, refused := ask(300, week)
+		require.Equal(t, 256, crowd)
+		require.Equal(t, 300-1-crowd, refused)
+
+		for name, g := range map[string]steps.Grid{"a refresh": steps.Range(100, 1100, 10), "unaligned": steps.Range(1, 1001, 10), "an instant": steps.Range(5, 5, 0)} {
+			crowd, refused = ask(300, g)
+			require.Zero(t, crowd+refused, name)
+		}
+	})
+}

@@ -299,6 +299,27 @@ func TestExpensiveWorkRestsOnlyOnACrowdedMachineWithCheapWork(t *testing.T) {
 	}
 }
 
+func TestEachClassOfNewWorkRestsApartAndByItsShare(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		s.config.Cores = 1
+		s.config.Delay = func() float64 { return 1 }
+		for class, times := range map[scatter.Class]float64{
+			scatter.Rule: 1, scatter.Refresh: 1, scatter.Light: 1 + restGain/shares[scatter.Light], scatter.Heavy: 1 + restGain,
+		} {
+			s.succeeded(s.send(&read{class: scatter.Rule, cost: ms}))
+			began := time.Now()
+			for range 20 {
+				s.succeeded(s.send(&read{class: class, cost: 4 * ms, serial: true}))
+			}
+			require.InEpsilon(t, times*float64(80*ms), float64(time.Since(began)), 0.1, class)
+		}
+
+		s.succeeded(s.send(&read{class: scatter.Heavier, cost: restEvery}))
+		require.Equal(t, ms, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: ms})), "another class uses the worker meanwhile")
+		require.Equal(t, restGain*restEvery, s.succeeded(s.send(&read{class: scatter.Heavier, cost: ms})))
+	})
+}
+
 func TestAReadEndsWithItsFailure(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		failed := s.send(&read{class: scatter.Heaviest, cost: time.Second, failAt: 3})
