@@ -364,6 +364,8 @@ func TestEachUnitRunsOnceWhateverOthersDo(t *testing.T) {
 			for r, slices := range ran {
 				require.Equal(t, slices, r.slices)
 			}
+			s.mu.Lock()
+			defer s.mu.Unlock()
 			require.Nil(t, s.next())
 			require.Empty(t, s.open)
 		})
