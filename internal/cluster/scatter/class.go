@@ -25,17 +25,18 @@ func (c Class) String() string {
 	return [Classes]string{"rule", "refresh", "light", "excess", "heavy", "heavier", "heaviest"}[c]
 }
 
-// lightTime is the longest that a Light read may keep a whole store busy. Each heavy class takes sizeFactor times more.
-const lightTime, sizeFactor = 5 * time.Millisecond, 10
+// lightTime is the longest that a Light read may keep a whole store busy. The heavy classes take multiples of it. Heavy
+// also bounds an instant query that passes for a rule.
+const lightTime = 5 * time.Millisecond
 
 // SizeOf returns Light, or the heavy class for a read that keeps a whole store busy for so long.
 func SizeOf(busy time.Duration) Class {
 	switch {
 	case busy <= lightTime:
 		return Light
-	case busy <= sizeFactor*lightTime:
+	case busy <= 6*lightTime:
 		return Heavy
-	case busy <= sizeFactor*sizeFactor*lightTime:
+	case busy <= 100*lightTime:
 		return Heavier
 	}
 	return Heaviest
