@@ -65,4 +65,6 @@ So a fork that the old history has overtaken is void, and a rollback asks for it
 
 A founded store could ask every other, as a rollback does. Then no new cluster could start a shard while any store is down, and all pairs of stores would connect. We left that, and list the case among the limits.
 
+The first rule on void forks was not enough. If the old history went on without the partner, then the partner and the disk that was put back revived the fork, in the simulation. So a log that ends at a fork waits for every holder.
+
 Counting only recent reports of seeds was our first idea. It would have made an invariant depend on a clock.

@@ -555,3 +555,23 @@ func TestOneOfTwoVotersThatIsLeftOutRevivesNothing(t *testing.T) {
 		})
 	}
 }
+
+// The old history goes on without b, so only a can tell that the fork is void.
+func TestAForkThatNobodyHeardOfWaitsForEveryHolder(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	a.kill()
+	b.restartWith(b.disk)
+	w.run(3 * time.Second)
+	c.recoverUnheard()
+	forked := c.disk
+	b.disk.log.Full = true
+	c.restartWith(emptyDisk())
+	a.start()
+	w.untilBack(10*time.Second, a, c)
+	w.isolate("a", true, true)
+	c.restartWith(forked)
+	b.disk.log.Full = false
+	w.run(10 * time.Second)
+	clear(w.cut)
+	w.requireHealthy(20 * time.Second)
+}
