@@ -1,5 +1,7 @@
 # Cache steps until a write touches them
 
+[109](109-let-a-computation-outlive-its-clients.md) has changed this.
+
 Later, [085](085-keep-the-cache-on-disk-with-its-timestamps.md) put the cache on disk, and [086](086-ask-the-owner-for-gaps.md) changed how query nodes share it.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Keep one fair queue, on each store
 
+[108](108-admit-work-on-the-query-node.md) and [110](110-keep-a-stores-queue-short-and-dull.md) have replaced this.
+
 This replaces [026](026-one-queue-for-heavy-scans.md), [035](035-let-short-scans-take-turns.md) and the lanes of [020](020-bottlenecks-in-order.md).
 
 ## Problem, and how we knew

@@ -1,5 +1,7 @@
 # Let expensive work rest when the kernel keeps threads waiting
 
+[110](110-keep-a-stores-queue-short-and-dull.md) has changed this.
+
 This replaces the waves of [020](020-bottlenecks-in-order.md), row 3.
 
 ## Problem, and how we knew

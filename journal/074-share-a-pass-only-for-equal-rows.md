@@ -1,5 +1,7 @@
 # Share a pass only among scans that make the same rows
 
+[110](110-keep-a-stores-queue-short-and-dull.md) has changed this.
+
 ## Problem, and how we knew
 
 A dashboard asks for `rate(http_requests_total[5m])` by region, by status, by route and by team. Those were four scans of the same chunks, and from

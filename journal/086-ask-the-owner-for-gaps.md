@@ -1,5 +1,7 @@
 # Ask a query's owner for the missing steps only, and stop widening gaps
 
+[109](109-let-a-computation-outlive-its-clients.md) has changed this.
+
 This changes the peer fill of [016](016-cache-steps-until-a-write-touches-them.md), and removes the tiles of [030](030-let-a-late-gap-repeat.md).
 
 ## Problem, and how we knew

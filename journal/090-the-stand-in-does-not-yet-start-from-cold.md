@@ -1,5 +1,7 @@
 # Leave the rests as they are until the stand-in starts from cold
 
+[108](108-admit-work-on-the-query-node.md) and [109](109-let-a-computation-outlive-its-clients.md) have mended this.
+
 This follows [072](072-one-fair-queue-on-each-store.md) and [073](073-rest-when-the-kernel-keeps-threads-waiting.md). It records an open problem.
 
 ## Problem, and how we knew

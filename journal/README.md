@@ -101,6 +101,9 @@ there is no 019: that number was skipped.
 | [073](073-rest-when-the-kernel-keeps-threads-waiting.md) | Let expensive work rest when the kernel keeps threads waiting |
 | [074](074-share-a-pass-only-for-equal-rows.md) | Share a pass only among scans that make the same rows |
 | [090](090-the-stand-in-does-not-yet-start-from-cold.md) | Leave the rests as they are until the stand-in starts from cold |
+| [108](108-admit-work-on-the-query-node.md) | Admit work on the query node, by a window that the stores' delay opens and closes |
+| [109](109-let-a-computation-outlive-its-clients.md) | Let a computation outlive its clients, and a late sample take 20 s to show |
+| [110](110-keep-a-stores-queue-short-and-dull.md) | Give each class of read a fixed share of a store, and keep the rests |
 | [105](105-measure-overload-as-bursts.md) | Measure overload as bursts on top of the mix, and compare builds only in turn |
 | [057](057-add-a-worker-only-if-it-is-worth-its-partial.md) | Add a worker only if it is worth its partial, and let a store's heap grow between collections |
 | [020](020-bottlenecks-in-order.md) | The main benchmark's bottlenecks, in the order met |
