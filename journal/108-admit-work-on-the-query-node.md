@@ -35,7 +35,7 @@ fragments run where they arrive, so for them there is no other.
 
 **A cold cache and a surge look alike for their first seconds, and want opposite things.** In a surge a long queue ruins goodput, since all in it are late. In a cold start a
 short one refuses work that would have been done in 20 s. What tells them apart is that in a cold start many requests wait for the *same* missing panels. So the queue of queries that
-were asked only once is 3 s long, plus two places for each request in that crowd.
+were asked only once is 3 s long, plus six places for each such panel but the first.
 
 **Sizes must not share a queue.** With one class for all up to 30 ms of a store, a job's panel (0.6 ms) waited behind a region's (30 ms). On 115 machines, 7.0% of the first 50 s of a cold start failed.
 With classes at 5, 50 and 500 ms, and heavy jobs spread over the zones, 3.7% of the first 40 s did. We did not try one change without the other.
@@ -44,7 +44,7 @@ With classes at 5, 50 and 500 ms, and heavy jobs spread over the zones, 3.7% of 
 and they answered 503 to everything, while writes fell 53 s behind. Now replies queue for half of the cores, and waiters poll less as they grow. The same load then gave 5,660 answers a second,
 one timeout, no 503, and rules at p99 743 ms.
 
-**It costs** about 650 more lines in the five packages than `4b2dc28` had, where we had aimed for none. Fairness is by turns, not by price, so it holds only within a factor of ten. A heavy query of a new shape
+**It costs** about 650 more lines in the five packages than `4b2dc28` had, where we had aimed for none. Fairness is by turns, not by price, so it holds only within a class. A heavy query of a new shape
 waits in the light queue before it is found out, and may then be refused later than 2 s.
 
 ## What failed
@@ -55,6 +55,9 @@ waits in the light queue before it is found out, and may then be refused later t
   and twelve more failing cases, before any run did.
 - **A window that could close by one for each reply** closed to nothing in a round trip, and left stores 47 to 62% busy. It now closes by a quarter at most.
 - **Counting how often a text was asked** let one client that walks a query back through time pass for a crowd. The count is now by range too.
+- **Counting the requests in the crowd, and not its panels,** let one slow and popular panel pass for a cold cache. Beside it, a simulated surge's goodput was 3%.
+- **Letting any instant query of up to 30 ms pass for a rule** gave real rules a simulated p99 of 5.3 s beside one greedy client. Those over 5 ms now have a class of their own.
+- **A class for the excess of a greedy client** either halved the goodput of a bare surge on two cores or did nothing that turns do not. `a5d23f8` has it.
 - **Targets of a second for heavy classes** let a greedy client's reads stand on the stores, and modest clients' p99 passed 3 s in the simulation.
 
 ## Wrong guesses

@@ -166,8 +166,10 @@ func TestAGreedyClientLeavesTheOthersTheirShare(t *testing.T) {
 		}
 	}
 	// It must not pass for a rule.
-	instant := func(i int, _ *rand.Rand) query.Request {
-		return query.Request{Text: sumOf(heavy.price, heavy.matcher, i), Start: time.Now().UnixMilli(), Options: query.Options{Client: greedy.name}}
+	instant := func(k kind) func(int, *rand.Rand) query.Request {
+		return func(i int, _ *rand.Rand) query.Request {
+			return query.Request{Text: sumOf(k.price, k.matcher, i), Start: time.Now().UnixMilli(), Options: query.Options{Client: greedy.name}}
+		}
 	}
 	for name, c := range map[string]struct {
 		kind
@@ -177,7 +179,8 @@ func TestAGreedyClientLeavesTheOthersTheirShare(t *testing.T) {
 		"light":           {light, light.from(greedy, 0), second},
 		"medium":          {medium, medium.from(greedy, 0), second},
 		"heavy":           {heavy, heavy.from(greedy, 0), 3 * second},
-		"heavy, instant":  {heavy, instant, 3 * second},
+		"heavy, instant":  {heavy, instant(heavy), 3 * second},
+		"medium, instant": {medium, instant(medium), second},
 		"light, one text": {light, walksBack(light), second},
 		"heavy, one text": {heavy, walksBack(heavy), 3 * second},
 	} {

@@ -8,10 +8,10 @@ import "time"
 type Class uint8
 
 const (
-	Rule    Class = iota // an instant query, or any read of the cluster's own ruler
-	Refresh              // a few steps of a range that is otherwise cached, or a look-up
-	Light                // any other read
-	Excess               // the same, from a client that has many outstanding
+	Rule      Class = iota // an instant query, a look-up, or any read of the cluster's own ruler
+	LargeRule              // the same, if it is not light. Far fewer of those may be on the stores at once
+	Refresh                // a few steps of a range that is otherwise cached
+	Light                  // any other read
 
 	// These hold the reads that are too heavy for the classes above, by size.
 	Heavy
@@ -22,11 +22,10 @@ const (
 )
 
 func (c Class) String() string {
-	return [Classes]string{"rule", "refresh", "light", "excess", "heavy", "heavier", "heaviest"}[c]
+	return [Classes]string{"rule", "large-rule", "refresh", "light", "heavy", "heavier", "heaviest"}[c]
 }
 
-// lightTime is the longest that a Light read may keep a whole store busy. The heavy classes take multiples of it. Heavy
-// also bounds an instant query that passes for a rule.
+// lightTime is the longest that a Light read may keep a whole store busy. The heavy classes take multiples of it.
 const lightTime = 5 * time.Millisecond
 
 // SizeOf returns Light, or the heavy class for a read that keeps a whole store busy for so long.
@@ -44,7 +43,7 @@ func SizeOf(busy time.Duration) Class {
 
 // Takes reports whether a read of some size may run in class c.
 func (c Class) Takes(size Class) bool {
-	return size <= [Classes]Class{Heavy, Heavier, Light, Light, Heavy, Heavier, Heaviest}[c]
+	return size <= [Classes]Class{Light, Heavy, Heavier, Light, Heavy, Heavier, Heaviest}[c]
 }
 
 // A Ticket is a job's place in the queue of every store.

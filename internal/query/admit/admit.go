@@ -23,9 +23,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
-// manyOutstanding is how many Light reads a client may have waiting or running before its next is Excess.
-const manyOutstanding = 2 * dashboardPanels
-
 // A Request is the query that some work is for.
 type Request struct {
 	Client   string
@@ -41,10 +38,9 @@ type Queue struct {
 	crowd   func() int
 	pressed atomic.Int64 // when a queue was last found standing, in Unix nanoseconds
 
-	mu          sync.Mutex
-	lanes       [replyLane + 1]lane
-	outstanding map[string]int // Light reads, by client
-	reviewing   bool           // review is due
+	mu        sync.Mutex
+	lanes     [replyLane + 1]lane
+	reviewing bool // review is due
 }
 
 const memoryLane, replyLane = scatter.Classes, scatter.Classes + 1
@@ -80,9 +76,9 @@ type group struct {
 }
 
 // New returns a queue that lets large stages have so many bytes of memory at once. crowd says
-// how many requests wait for panels that others have asked for too, which tells a cold cache from a surge.
+// for how many missing panels several requests are waiting, which tells a cold cache from a surge.
 func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queue {
-	q := &Queue{crowd: crowd, outstanding: map[string]int{}}
+	q := &Queue{crowd: crowd}
 	for i := range q.lanes {
 		l := &q.lanes[i]
 		switch c := scatter.Class(i); c {
@@ -125,17 +121,8 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 	if r.Rule && class == scatter.Rule { // the ruler bounds these itself
 		return scatter.Ticket{Class: class, Admitted: time.Now().UnixNano()}, func(time.Duration) {}, nil
 	}
-	if class == scatter.Light && q.count(r.Client, +1) > manyOutstanding {
-		q.count(r.Client, -1)
-		class = scatter.Excess
-	}
 	g, err := q.await(ctx, &q.lanes[class], r, 1, rows, r)
-	done = func(delay time.Duration) {
-		q.leave(&q.lanes[class], g, r, delay)
-		if class == scatter.Light {
-			q.count(r.Client, -1)
-		}
-	}
+	done = func(delay time.Duration) { q.leave(&q.lanes[class], g, r, delay) }
 	if err != nil {
 		done(0)
 		return scatter.Ticket{}, nil, err
@@ -173,17 +160,6 @@ func (q *Queue) hold(ctx context.Context, l *lane, r *Request, weight int64) (do
 		return nil, err
 	}
 	return done, nil
-}
-
-func (q *Queue) count(client string, by int) int {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	n := q.outstanding[client] + by
-	q.outstanding[client] = n
-	if n == 0 {
-		delete(q.outstanding, client)
-	}
-	return n
 }
 
 // await adds r to a group that waits under one of the keys, or to a new one, and waits until that is decided.

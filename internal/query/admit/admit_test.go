@@ -77,7 +77,6 @@ func onNode(t *testing.T, test func(*testing.T, *node)) {
 		time.Sleep(2 * reviewEvery)
 		n.Queue.mu.Lock()
 		defer n.Queue.mu.Unlock()
-		require.Empty(t, n.outstanding)
 		require.False(t, n.reviewing)
 		for _, l := range n.lanes {
 			require.Zero(t, len(l.waiting)+len(l.joinable)+int(l.running), l.name)
@@ -236,17 +235,6 @@ func TestOnlyTheGreedyClientIsRefused(t *testing.T) {
 			require.Less(t, r.waited, 2*time.Second)
 			require.ErrorContains(t, r.err, `client "greedy"`)
 		}
-	})
-}
-
-func TestAClientWithManyLightReadsWaitsBehindItself(t *testing.T) {
-	onNode(t, func(t *testing.T, n *node) {
-		greedy := n.sendMany(2*manyOutstanding, func(int) *read { return from("greedy", 10*ms).in(scatter.Light) })
-		other := n.send(from("other", 10*ms).in(scatter.Light))
-		require.Empty(t, n.refused(append(greedy, other)...))
-		require.Equal(t, scatter.Light, greedy[manyOutstanding-1].ticket.Class)
-		require.Equal(t, scatter.Excess, greedy[manyOutstanding].ticket.Class)
-		require.Equal(t, scatter.Light, other.ticket.Class)
 	})
 }
 

@@ -17,12 +17,12 @@ const (
 	// A request is refused within decideWithin of its arrival, or else it is expected to begin well before giveUpAfter, which
 	// is under Grafana's timeout. With a crowd of coldCrowd, the cache is cold, and a request may wait for coldGiveUpAfter.
 	decideWithin, giveUpAfter  = 1500 * time.Millisecond, 25 * time.Second
-	coldCrowd, coldGiveUpAfter = 64, 55 * time.Second
+	coldCrowd, coldGiveUpAfter = 12, 55 * time.Second
 	// trickle spaces the new work of a class while refreshes queue.
 	trickle = time.Second
-	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs, and two more for
-	// each request in the crowd. Queries that are asked again run out once each is cached. A surge of new ones does not.
-	oneOffWait, fewOneOffs = 3 * time.Second, 4
+	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs, and crowdPlaces more for
+	// each panel of the crowd but the first. Queries that are asked again run out once each is cached. A surge of new ones does not.
+	oneOffWait, fewOneOffs, crowdPlaces = 3 * time.Second, 4, 6
 	// replyWait takes the place of oneOffWait for replies, each of which holds its result meanwhile.
 	replyWait = 500 * time.Millisecond
 	// dashboardPanels is how many queries of one client may come at once without being taken for a surge.
@@ -117,6 +117,7 @@ func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 	if len(l.surging) == 0 {
 		most = max(most, fewOneOffs)
 	}
+	most += float64(crowdPlaces * max(crowd-1, 0))
 	for _, g := range l.waiting {
 		r, oneOff := g.members[0], g.asks() == 1
 		begun := slices.ContainsFunc(g.members, func(r *Request) bool { return r.Begun.Load() })
@@ -124,7 +125,7 @@ func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 		wait := time.Duration(float64(len(kept)) / rate * float64(time.Second))
 		own := min(burst[r.Client], dashboardPanels)
 		ahead := oneOffs - own - min(own, oneOffs-burst[r.Client]) // less its own panels, and one turn of another's for each
-		tooLong := wait > patience*4/5 || oneOff && (float64(ahead-2*crowd) > most || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline))
+		tooLong := wait > patience*4/5 || oneOff && (float64(ahead) > most || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline))
 		if !g.hasRule() && (isNew && tooLong || now.Sub(r.Arrived) > patience && !begun) {
 			l.surging[r.Client] = now
 			l.refused.Add(float64(len(g.members)))

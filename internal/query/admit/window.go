@@ -19,16 +19,16 @@ type window struct {
 	at                time.Time
 }
 
-// windows has each class's least size and its target. Where the first four share a queue that is not
+// windows has each class's least size and its target. Where classes share a queue that is not
 // ours, such as a crowded machine's, the one with the shortest target gives way first.
 var windows = [scatter.Classes]window{
-	scatter.Rule:     {least: 128, target: 800 * time.Millisecond},
-	scatter.Refresh:  {least: 32, target: 500 * time.Millisecond},
-	scatter.Light:    {least: 4, target: 300 * time.Millisecond},
-	scatter.Excess:   {least: 1, target: 150 * time.Millisecond},
-	scatter.Heavy:    {least: 1, target: 250 * time.Millisecond},
-	scatter.Heavier:  {least: 1, target: 250 * time.Millisecond},
-	scatter.Heaviest: {least: 1, target: 250 * time.Millisecond},
+	scatter.Rule:      {least: 128, target: 800 * time.Millisecond},
+	scatter.LargeRule: {least: 2, target: 250 * time.Millisecond},
+	scatter.Refresh:   {least: 32, target: 500 * time.Millisecond},
+	scatter.Light:     {least: 4, target: 300 * time.Millisecond},
+	scatter.Heavy:     {least: 1, target: 250 * time.Millisecond},
+	scatter.Heavier:   {least: 1, target: 250 * time.Millisecond},
+	scatter.Heaviest:  {least: 1, target: 250 * time.Millisecond},
 }
 
 const (

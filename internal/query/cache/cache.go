@@ -55,11 +55,12 @@ type Compute = func(context.Context, steps.Grid) (Value, error)
 
 // A Cache is safe for concurrent use. Its tables are shared, and never modified.
 type Cache struct {
-	limit   int64
-	timeout time.Duration
-	steps   *prometheus.CounterVec
-	crowd   atomic.Int64                 // see Crowd
-	asked   *lru.Cache[string, sighting] // the latest look-ups
+	limit     int64
+	timeout   time.Duration
+	steps     *prometheus.CounterVec
+	followers atomic.Int64                 // of all flights
+	crowd     atomic.Int64                 // see Crowd
+	asked     *lru.Cache[string, sighting] // the latest look-ups
 
 	mu      sync.Mutex
 	size    int64

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
@@ -28,10 +29,11 @@ func (n need) entryKey() entryKey { return entryKeyOf(n.key.Text, n.grid) }
 // Otherwise a cache could not fill while computations take longer than clients wait.
 type flight struct {
 	need
-	gaps    []steps.Grid
-	missing int // steps in those
-	cancel  context.CancelCauseFunc
-	waiters int // Cache.mu guards it
+	gaps      []steps.Grid
+	missing   int // steps in those
+	cancel    context.CancelCauseFunc
+	followers atomic.Int64 // see follow
+	waiters   int          // Cache.mu guards it
 
 	done  chan struct{} // closed once the rest is set
 	value Value
@@ -58,17 +60,25 @@ func (f *flight) failsToo(n need) bool {
 	return kind == failure.Shed || kind == failure.Busy || kind != failure.Internal && f.reader.Query == n.reader.Query && f.grid == n.grid
 }
 
-// Crowd returns how many readers are waiting for panels that others have asked for too, and that the cache
-// lacks altogether. It is large while the cache is cold. Unlike a surge of new queries, such a backlog ends by itself.
+// Crowd returns for how many panels that the cache lacks altogether several readers are
+// waiting. It is large while the cache is cold. Unlike a surge of new queries, such a backlog ends by itself.
 func (c *Cache) Crowd() int { return int(c.crowd.Load()) }
 
 // follow waits for another reader's flight. Those who wait for a panel's first computation may be many and
 // wait long, so they get only a part of the node's memory.
 func (c *Cache) follow(ctx context.Context, f *flight) error {
-	const bytesEach, leastCrowd = 64 << 10, 256
+	const bytesEach, leastRoom = 64 << 10, 256
 	if f.old == nil && f.grid.Aligned() && f.grid.Len > spareSteps {
-		defer c.crowd.Add(-1)
-		if c.crowd.Add(1) > max(c.limit/bytesEach, leastCrowd) && !f.reader.Rule {
+		if f.followers.Add(1) == 1 {
+			c.crowd.Add(1)
+		}
+		defer func() {
+			c.followers.Add(-1)
+			if f.followers.Add(-1) == 0 {
+				c.crowd.Add(-1)
+			}
+		}()
+		if c.followers.Add(1) > max(c.limit/bytesEach, leastRoom) && !f.reader.Rule {
 			c.leave(f, nil)
 			return failure.New(failure.Busy, "too many requests are waiting for results that are not cached yet: try again")
 		}

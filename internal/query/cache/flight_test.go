@@ -211,7 +211,8 @@ func TestTheCrowdIsThoseWhoFollowAFirstComputationAndIsBounded(t *testing.T) {
 				})
 			}
 			synctest.Wait()
-			crowd = w.Crowd()
+			crowd = int(w.followers.Load())
+			require.Equal(t, min(crowd, 1), w.Crowd(), "one panel counts once")
 			all.Wait()
 			require.Zero(t, w.Crowd())
 			return crowd, int(busy.Load())

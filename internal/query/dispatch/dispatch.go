@@ -40,15 +40,21 @@ func New(config Config) *Dispatcher {
 	return &Dispatcher{config, lru.New[uint64, scatter.Class](sizesKept)}
 }
 
-// classOf returns the class of a fragment that is not heavy.
-func (r *Read) classOf(f *plan.Fragment) scatter.Class {
+// classOf returns the most urgent class for a fragment of some size.
+func (r *Read) classOf(f *plan.Fragment, size scatter.Class) scatter.Class {
+	var classes []scatter.Class
 	switch {
-	case r.Request.Rule, f.Root != nil && f.Grid.Step == 0:
-		return scatter.Rule
-	case f.Output >= plan.SendSeries, 2*f.Grid.Len <= r.Steps: // the cache has the other steps
-		return scatter.Refresh
+	case r.Request.Rule, f.Root != nil && f.Grid.Step == 0, f.Output >= plan.SendSeries:
+		classes = []scatter.Class{scatter.Rule, scatter.LargeRule}
+	case 2*f.Grid.Len <= r.Steps: // the cache has the other steps
+		classes = []scatter.Class{scatter.Refresh}
 	}
-	return scatter.Light
+	for _, c := range classes {
+		if c.Takes(size) {
+			return c
+		}
+	}
+	return max(size, scatter.Light)
 }
 
 // run sends a job once it is admitted, and returns when that was. Only stores can price a fragment. So it goes
@@ -57,11 +63,7 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 	shape, rows := f.Shape(), f.Rows()
 	size, wasHeavy := r.sizes.Get(shape)
 	for {
-		class := r.classOf(f)
-		if !class.Takes(size) {
-			class = size
-		}
-		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, class, rows)
+		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, r.classOf(f, size), rows)
 		if err != nil {
 			return scatter.Result{}, time.Time{}, err
 		}

@@ -10,8 +10,8 @@ import (
 
 // shares has each class's part of the cores while all have work (stride scheduling).
 var shares = [scatter.Classes]float64{
-	scatter.Rule: 32, scatter.Refresh: 16, scatter.Light: 4,
-	scatter.Excess: 1, scatter.Heavy: 1, scatter.Heavier: 1, scatter.Heaviest: 1,
+	scatter.Rule: 32, scatter.LargeRule: 1, scatter.Refresh: 16, scatter.Light: 4,
+	scatter.Heavy: 1, scatter.Heavier: 1, scatter.Heaviest: 1,
 }
 
 // isBulk reports whether a class never takes a store's last worker.

@@ -211,7 +211,7 @@ func TestAHeavyReadIsNotPreparedBeforeItsTurn(t *testing.T) {
 
 func TestAFalsePriceBuysLittle(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
-		s.sendMany(20, func(int) *read { return &read{class: scatter.Excess, cost: 4 * ms, really: 500 * ms} })
+		s.sendMany(20, func(int) *read { return &read{class: scatter.Heavy, cost: 10 * ms, really: 500 * ms} })
 		require.Less(t, s.succeeded(s.send(costing(200*ms))), 900*ms)
 	})
 }
@@ -237,7 +237,7 @@ func TestRulesPassAFloodOfCheapReads(t *testing.T) {
 
 func TestAReadThatIsTooHeavyForItsClassIsNotRun(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
-		for _, class := range []scatter.Class{scatter.Rule, scatter.Refresh, scatter.Light, scatter.Excess, scatter.Heavy} {
+		for _, class := range []scatter.Class{scatter.Rule, scatter.Refresh, scatter.Light, scatter.LargeRule, scatter.Heavy} {
 			r := s.send(&read{class: class, cost: time.Second})
 			<-r.done
 			require.Equal(t, ErrTooHeavy, r.err)
