@@ -63,6 +63,8 @@ So a fork that the old history has overtaken is void, and a rollback asks for it
 | Query nodes remember the fork | They restart and are cut off too |
 | **Refuse to leave out a store that may be one of two voters, while the topology lists it** | It costs nothing until an operator is needed anyway, who must then start that store on an empty folder, or remove it. An old disk at the recovery still hides that it is such a voter |
 
+From two voters, the search `1,1,0,heal+recover` now passes in 3,570,139 states. Without the refusal it fails after 2,179,998.
+
 A founded store could ask every other, as a rollback does. Then no new cluster could start a shard while any store is down, and all pairs of stores would connect. We left that, and list the case among the limits.
 
 The first rule on void forks was not enough. If the old history went on without the partner, then the partner and the disk that was put back revived the fork, in the simulation. So a log that ends at a fork waits for every holder.
