@@ -63,12 +63,12 @@ func (r *run) chooseChecks() {
 	}
 }
 
-// freshness returns how old a sample may be and still lack from an answer that came at some time.
-func (r *run) freshness(done time.Duration) time.Duration {
+// freshness returns how old a sample may be and still lack from the answer to a request that was open between two times.
+func (r *run) freshness(sent, done time.Duration) time.Duration {
 	into := done - r.WarmUp
 	healthy := (r.Fault == "none" || r.injects() && into < r.FaultAt) && !(r.Restart && into >= r.Duration)
-	pressed := r.Cold || r.Rate > workload.FullRate || r.Incident == "largest" ||
-		slices.ContainsFunc(r.Bursts, func(b workload.Burst) bool { return into >= b.At })
+	pressed := r.Cold || r.Rate > workload.FullRate || r.Incident == "largest" && into >= r.IncidentAt() ||
+		slices.ContainsFunc(r.Bursts, func(b workload.Burst) bool { return into >= b.At && sent-r.WarmUp < b.At+b.Length+recovery })
 	if healthy && !pressed {
 		return healthyFreshness
 	}
@@ -77,7 +77,7 @@ func (r *run) freshness(done time.Duration) time.Duration {
 
 // seen returns the samples that an answer had to show, and those that it could.
 func (r *run) seen(o outcome) ledger.Progress {
-	freshness := r.freshness(o.Done)
+	freshness := r.freshness(o.Sent, o.Done)
 	allBy, timelyBy := r.began.Add(o.Sent-max(freshness, lateFreshness)), r.began.Add(o.Sent-freshness)
 	must := r.writes.acknowledgedBy(allBy)
 	// From there each lane goes on up to the first sample that may have been late.

@@ -255,7 +255,13 @@ func TestOnlyAnOldSampleMayTakeLongToShow(t *testing.T) {
 	}
 	require.EqualValues(t, 1e12+35_000-58_000, r.seen(asked).Acknowledged[1])
 	require.EqualValues(t, 1e12+15_000-61_000, r.seen(asked).Acknowledged[2])
-	r.Bursts = []workload.Burst{{At: 30 * time.Second}}
+	r.Bursts = []workload.Burst{{At: 30 * time.Second, Length: time.Second}}
+	require.EqualValues(t, 1e12+10_000, r.seen(asked).Acknowledged[0])
+	r.Bursts[0].At -= time.Second
+	require.EqualValues(t, 1e12+35_000, r.seen(asked).Acknowledged[0], "the cluster has had its time to recover")
+	r.Incident, r.Duration = "largest", 10*time.Minute
+	require.EqualValues(t, 1e12+35_000, r.seen(asked).Acknowledged[0], "the incident has not begun")
+	r.Duration = 3 * time.Minute
 	require.EqualValues(t, 1e12+10_000, r.seen(asked).Acknowledged[0])
 }
 

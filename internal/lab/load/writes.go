@@ -110,7 +110,7 @@ func (r *run) awaitWrites(ctx context.Context) {
 	if r.Writes == "external" {
 		// The first answer that is checked is held to what was acknowledged some time before.
 		select {
-		case <-time.After(max(r.freshness(0), lateFreshness) - r.WarmUp):
+		case <-time.After(woundedFreshness - r.WarmUp):
 		case <-ctx.Done():
 		}
 		return

@@ -206,6 +206,9 @@ func (d *drawer) day() {
 	d.incident()
 }
 
+// IncidentAt returns how long after the warm-up the incident begins.
+func (c Config) IncidentAt() time.Duration { return max(0, c.Duration-incidentLength) / 2 }
+
 // incident brings twice as many viewers again to one job, half way through the measurement.
 func (d *drawer) incident() {
 	job := d.jobs[len(d.jobs)/2]
@@ -215,7 +218,7 @@ func (d *drawer) incident() {
 	case "largest":
 		job = d.jobs[0]
 	}
-	from := d.WarmUp + max(0, d.Duration-incidentLength)/2
+	from := d.WarmUp + d.IncidentAt()
 	d.viewers(2*d.Rate, from, from+incidentLength, Incident, func() dashboard { return d.dashboard(and(equals("job", job.Name), d.novelFilter())) })
 }
 
