@@ -86,16 +86,16 @@ func TestOnlyPartialsMove(t *testing.T) {
 }
 
 func TestALargeSideIsNarrowedToWhatShardsCanMatch(t *testing.T) {
-	samples := fleet(t, 1000, 1)
+	samples := fleet(t, 2500, 1)
 	c, j := loaded(t, 4, samples), newJudge(t, samples)
-	c.Uncached, c.Limits.NarrowBytes = true, 1<<10
+	c.Uncached = true
 	sideOf := func(filter string) int64 {
 		ask(t, c, j, halfHour(`sum by (team) (http_requests_total{`+filter+`} * on (instance) group_left (team) kube_pod_info)`))
 		side, err := c.Sent[len(c.Sent)-1].Inputs[0].BuildSide.Unpack(func(int) error { return nil })
 		require.NoError(t, err)
 		return side.Size()
 	}
-	require.Less(t, sideOf(`job="7"`), sideOf("")/20)
+	require.Less(t, sideOf(`job="7"`), sideOf("")/50)
 }
 
 func TestManyStepsAreCutIntoFragments(t *testing.T) {

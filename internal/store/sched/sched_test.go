@@ -211,7 +211,7 @@ func TestAHeavyReadIsNotPreparedBeforeItsTurn(t *testing.T) {
 
 func TestAFalsePriceBuysLittle(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
-		s.sendMany(20, func(int) *read { return &read{class: scatter.Heavy, cost: 10 * ms, really: 500 * ms} })
+		s.sendMany(20, func(int) *read { return &read{class: scatter.Heavy, cost: 4 * ms, really: 500 * ms} })
 		require.Less(t, s.succeeded(s.send(costing(200*ms))), 900*ms)
 	})
 }
