@@ -157,6 +157,8 @@ func (l *load) refuses(s *stream, limit time.Duration) {
 	l.t.Helper()
 	failed := s.outcomes.where(outcome.failed)
 	told := failed.where(func(o outcome) bool { return o.refused() && o.took <= limit })
-	l.t.Logf("%s: %d of %d got no answer, and %d were refused in time", s.name, len(failed), len(s.outcomes), len(told))
+	if len(failed) > 0 {
+		l.t.Logf("%s: %d of %d got no answer, p99 %s, and %d were refused in time", s.name, len(failed), len(s.outcomes), failed.p99(), len(told))
+	}
 	assert.GreaterOrEqual(l.t, float64(len(told)), 0.95*float64(len(failed)), "refusals are late")
 }

@@ -111,8 +111,7 @@ func TestHeavyQueriesUseEveryZone(t *testing.T) {
 	})
 }
 
-// A heavy query of a new shape first waits among the light ones, until a store has priced it. So it may
-// be refused later than the promise says.
+// A heavy query of a new shape first waits among the light ones, until a store has priced it. That wait counts towards its refusal.
 func TestASurgeOfMixedSizes(t *testing.T) {
 	for _, who := range []clients{named, bare} {
 		t.Run(who.name, func(t *testing.T) {
@@ -125,7 +124,7 @@ func TestASurgeOfMixedSizes(t *testing.T) {
 
 				l.usesCapacity((small.goodput(from, over)*light.price.Seconds() + large.goodput(from, over)*heavy.price.Seconds()) / cores)
 				l.refuses(small, refusedWithin)
-				l.refuses(large, goodWithin)
+				l.refuses(large, refusedWithin)
 				l.holds(rules, 0, second)
 				l.holds(panels, warm, 2*second)
 			})
@@ -171,6 +170,8 @@ func TestAGreedyClientLeavesTheOthersTheirShare(t *testing.T) {
 			return query.Request{Text: sumOf(k.price, k.matcher, i), Start: time.Now().UnixMilli(), Options: query.Options{Client: greedy.name}}
 		}
 	}
+	largeRule := medium
+	largeRule.cores = cores // a store keeps none from that class
 	for name, c := range map[string]struct {
 		kind
 		asks  func(int, *rand.Rand) query.Request
@@ -180,7 +181,7 @@ func TestAGreedyClientLeavesTheOthersTheirShare(t *testing.T) {
 		"medium":          {medium, medium.from(greedy, 0), second},
 		"heavy":           {heavy, heavy.from(greedy, 0), 3 * second},
 		"heavy, instant":  {heavy, instant(heavy), 3 * second},
-		"medium, instant": {medium, instant(medium), second},
+		"medium, instant": {largeRule, instant(largeRule), second},
 		"light, one text": {light, walksBack(light), second},
 		"heavy, one text": {heavy, walksBack(heavy), 3 * second},
 	} {
@@ -225,6 +226,7 @@ func TestAColdCacheFillsUnderTheFullLoad(t *testing.T) {
 				})
 				l.wait()
 
+				t.Logf("answered from 10 to 40 s: %.0f%%; %d of all %d failed", 100*all.goodput(10*second, 40*second)/rate, len(all.outcomes.where(outcome.failed)), len(all.outcomes))
 				assert.Greater(t, all.goodput(10*second, 40*second), 0.9*rate, "the popular panels do not come first")
 				l.holds(rules, 0, second)
 				l.holds(all, filled, 2*second)

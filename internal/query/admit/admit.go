@@ -49,14 +49,15 @@ type lane struct {
 	name     string
 	patience time.Duration // for what was asked only once
 	window
-	running  int64 // the weight of the groups that have left and not ended
-	waiting  []*group
-	joinable map[any]*group       // those that wait, by their rows and by their requests
-	served   map[string]time.Time // when each client that waits last had a group leave
-	since    time.Time            // some group has been waiting
-	ticket   int64                // of the last group that left
-	yielding bool                 // to the refreshes of cached panels
-	surging  map[string]time.Time // when each client was last refused, within surgeMemory
+	running   int64 // the weight of the groups that have left and not ended
+	waiting   []*group
+	joinable  map[any]*group       // those that wait, by their rows and by their requests
+	served    map[string]time.Time // when each client that waits last had a group leave
+	since     time.Time            // some group has been waiting
+	ticket    int64                // of the last group that left
+	yielding  bool                 // to the refreshes of cached panels
+	surging   map[string]time.Time // when each client was last refused, within surgeMemory
+	refusedAt time.Time            // the latest of those
 
 	busy, refused prometheus.Counter
 }

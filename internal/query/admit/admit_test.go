@@ -238,6 +238,26 @@ func TestOnlyTheGreedyClientIsRefused(t *testing.T) {
 	})
 }
 
+// So few of these end in oneOffWait that the lane has no place for them but fewOneOffs.
+func TestAGreedyClientsSlowReadsCostNoOtherItsPlace(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		greedy := n.sendMany(100, func(int) *read { return from("greedy", 4*time.Second) })
+		time.Sleep(1900 * ms)
+		n.sendMany(10, func(int) *read { return from("greedy", 4*time.Second) })
+		require.Empty(t, n.refused(n.send(from("other", 4*time.Second))))
+		require.NotEmpty(t, n.refused(greedy...))
+	})
+}
+
+func TestAClientWithManyLightReadsWaitsBehindItself(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		greedy := n.sendMany(80, func(int) *read { return from("greedy", 10*ms).in(scatter.Light) })
+		other := n.send(from("other", 10*ms).in(scatter.Light))
+		require.Empty(t, n.refused(append(greedy, other)...))
+		require.Less(t, other.waited, 2*reviewEvery)
+	})
+}
+
 func TestRulesAreNeverRefused(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		rules := n.sendMany(100, func(i int) *read {

@@ -23,11 +23,13 @@ const (
 	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs, and crowdPlaces more for
 	// each panel of the crowd but the first. Queries that are asked again run out once each is cached. A surge of new ones does not.
 	oneOffWait, fewOneOffs, crowdPlaces = 3 * time.Second, 4, 6
+	// unpricedWait takes the place of oneOffWait in the light queue: see lightPatience.
+	unpricedWait = 750 * time.Millisecond
 	// replyWait takes the place of oneOffWait for replies, each of which holds its result meanwhile.
 	replyWait = 500 * time.Millisecond
 	// dashboardPanels is how many queries of one client may come at once without being taken for a surge.
 	dashboardPanels = 20
-	// After a refusal, a client has no such allowance for surgeMemory, and its lane none for fewOneOffs.
+	// After a refusal, a client has no such allowance for surgeMemory, nor that of fewOneOffs. Once two clients are refused, nobody has the latter.
 	surgeMemory = 5 * time.Second
 	// Each doubling of a query's askers is worth headStart of waiting, up to mostAsks.
 	headStart, mostAsks = time.Second, 1024
@@ -43,6 +45,9 @@ func (q *Queue) review() {
 		l, crowd := &q.lanes[i], 0
 		if c := scatter.Class(i); c >= scatter.Light && c < scatter.Classes {
 			l.yielding, crowd = q.lanes[scatter.Refresh].stands(now), q.crowd()
+		}
+		if scatter.Class(i) == scatter.Light {
+			l.patience = q.lightPatience(now)
 		}
 		if len(l.waiting) == 0 {
 			clear(l.served)
@@ -62,6 +67,17 @@ func (q *Queue) review() {
 	if q.reviewing {
 		time.AfterFunc(reviewEvery, q.review)
 	}
+}
+
+// lightPatience is short while the queue of a heavy class stands or refuses. A fragment of a new shape waits in the light
+// queue until a store has priced it, and its refusal is due no later for that.
+func (q *Queue) lightPatience(now time.Time) time.Duration {
+	for c := scatter.Heavy; c < scatter.Classes; c++ {
+		if l := &q.lanes[c]; l.stands(now) || now.Sub(l.refusedAt) < surgeMemory {
+			return unpricedWait
+		}
+	}
+	return oneOffWait
 }
 
 func (l *lane) stands(now time.Time) bool {
@@ -113,11 +129,7 @@ func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 	rate, kept := l.rate(now), l.waiting[:0]
 	oneOffs, burst := 0, map[string]int{} // of those kept: all that were asked once, and each client's that have just come
 	maps.DeleteFunc(l.surging, func(_ string, at time.Time) bool { return now.Sub(at) > surgeMemory })
-	most := max(rate*l.patience.Seconds()-1, 0) // one is running
-	if len(l.surging) == 0 {
-		most = max(most, fewOneOffs)
-	}
-	most += float64(crowdPlaces * max(crowd-1, 0))
+	surging := slices.Collect(maps.Keys(l.surging)) // before this review
 	for _, g := range l.waiting {
 		r, oneOff := g.members[0], g.asks() == 1
 		begun := slices.ContainsFunc(g.members, func(r *Request) bool { return r.Begun.Load() })
@@ -125,9 +137,14 @@ func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 		wait := time.Duration(float64(len(kept)) / rate * float64(time.Second))
 		own := min(burst[r.Client], dashboardPanels)
 		ahead := oneOffs - own - min(own, oneOffs-burst[r.Client]) // less its own panels, and one turn of another's for each
+		most := max(rate*l.patience.Seconds()-1, 0)                // one is running
+		if len(surging) == 0 || len(surging) == 1 && surging[0] != r.Client {
+			most = max(most, fewOneOffs)
+		}
+		most += float64(crowdPlaces * max(crowd-1, 0))
 		tooLong := wait > patience*4/5 || oneOff && (float64(ahead) > most || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline))
 		if !g.hasRule() && (isNew && tooLong || now.Sub(r.Arrived) > patience && !begun) {
-			l.surging[r.Client] = now
+			l.surging[r.Client], l.refusedAt = now, now
 			l.refused.Add(float64(len(g.members)))
 			l.decide(g, failure.New(failure.Shed, "the cluster is too busy for this query of client %q: %d others in the %s queue go first, which takes about %s: try again, or ask for less at once",
 				r.Client, len(kept), l.name, wait.Round(100*time.Millisecond)))
