@@ -65,7 +65,6 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	result.Answer, err = scan.Answer(ctx, fragment, shards, account, func(prepare func() (scan.Work, error)) error {
 		ran, err := n.queue.Do(ctx, job.Ticket, prepare)
 		result.Size, result.Worked = max(result.Size, ran.Size), result.Worked+ran.Worked
-		result.Threshold, result.Shed = ran.Threshold, err == sched.ErrRefused
 		return err
 	})
 	for _, s := range shards {

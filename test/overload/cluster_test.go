@@ -148,7 +148,6 @@ func (s *store) answer(ctx context.Context, job scatter.Job, shards []int, _ *bu
 		s.compute(selectTime)
 		return work, nil
 	})
-	result.Threshold, result.Shed = ran.Threshold, err == sched.ErrRefused
 	if result.Size, result.Worked = ran.Size, ran.Worked; err != nil {
 		return result, err
 	}

@@ -50,8 +50,6 @@ func (c Class) Takes(size Class) bool {
 type Ticket struct {
 	Class    Class
 	Admitted int64 // when its query node let it go, in Unix nanoseconds
-	Priority Priority
-	Refused  string // the priorities that its query node has refused since its last job, two bytes each
 }
 
 // NextAdmitted returns the Admitted that follows last. It is now, to a few nanoseconds, but its remainder

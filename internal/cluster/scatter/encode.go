@@ -23,8 +23,6 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 	e.Bytes(job.Fragment)
 	e.Byte(byte(job.Ticket.Class))
 	e.Varint(job.Ticket.Admitted)
-	e.Int(int(job.Ticket.Priority))
-	e.String(job.Ticket.Refused)
 	e.Count(len(a.shards))
 	for _, t := range a.shards {
 		e.Int(t.shard)
@@ -46,7 +44,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 	d := wire.NewDecoder(b)
 	job := Job{Demand: feed.DecodeDemand(d), ReadIndexes: DecodeReadIndexes(d), GetReadIndexes: d.Bool(), Fragment: d.Bytes()}
-	job.Ticket = Ticket{decodeClass(d), d.Varint(), Priority(d.Int()), d.String()}
+	job.Ticket = Ticket{decodeClass(d), d.Varint()}
 	routes := make([]route, d.CountUpTo(topology.MaxShards))
 	var seen topology.ShardSet
 	for i := range routes {
@@ -72,8 +70,6 @@ func decodeClass(d *wire.Decoder) Class {
 }
 
 type reply struct {
-	threshold   Threshold
-	shed        bool
 	size        Class
 	worked      time.Duration
 	asOf        int64
@@ -100,7 +96,6 @@ func encodeReply(s Scan, cost Cost) []byte {
 	e.Varint(cost.NetworkBytes)
 	e.String(s.Problem)
 	s.Shards().Encode(&e)
-	e.Int(int(s.Threshold))
 	e.Byte(byte(s.Size))
 	e.Varint(int64(s.Worked))
 	s.Price.Encode(&e)
@@ -119,15 +114,11 @@ func decodeReply(b []byte) (reply, error) {
 	if len(b) == 1 {
 		return reply{size: decodeClass(d)}, d.Err()
 	}
-	if len(b) == 2 {
-		return reply{shed: true, threshold: Threshold(b[0]) | Threshold(b[1])<<8}, nil
-	}
 	evaluator := d.Int()
 	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
 	if evaluator != plan.EvaluatorVersion {
 		r.asOf = feed.OtherEvaluator
 	}
-	r.threshold = Threshold(d.Int())
 	r.size, r.worked, r.price = decodeClass(d), time.Duration(d.Varint()), cardinality.DecodePrice(d)
 	if d.Bool() {
 		r.count = cardinality.DecodeCount(d)

@@ -102,8 +102,8 @@ func (g *gather) beginAlone() {
 	calls.Send()
 }
 
-// tooHeavy reports whether a store has found the job too heavy for its class or has refused it, which ends it everywhere.
-func (g *gather) tooHeavy() bool { return g.result.Shed || !g.job.Ticket.Class.Takes(g.result.Size) }
+// tooHeavy reports whether a store has found the job too heavy for its class, which ends it everywhere.
+func (g *gather) tooHeavy() bool { return !g.job.Ticket.Class.Takes(g.result.Size) }
 
 // run returns once every shard is done, or the job is too heavy, or stuck says so, or with an error that no other
 // replica could mend. A store whose health is as bad as giveUp is no longer counted on.
@@ -273,7 +273,6 @@ func (g *gather) settle(o outcome) error {
 	}
 	if a.err == nil {
 		g.result.Size, g.result.Delay = max(g.result.Size, r.size), max(g.result.Delay, o.came.Sub(a.started)-r.worked)
-		g.result.Threshold, g.result.Shed = max(g.result.Threshold, r.threshold), r.shed
 		if g.tooHeavy() {
 			return nil
 		}

@@ -63,9 +63,7 @@ type Result struct {
 	Size        Class       // the largest that any store has found it to be
 	// Delay is the longest that any reply took, beyond the time that its store worked on it. It grows with every
 	// queue on the way: the store's own, its sockets' and its machine's.
-	Delay     time.Duration
-	Threshold Threshold // the highest of any store
-	Shed      bool      // a store has refused the job, so there is no answer
+	Delay time.Duration
 	Cost
 }
 

@@ -24,10 +24,8 @@ type Scan struct {
 	ReadIndexes        ReadIndexes // theirs, for GetReadIndexes
 	Problem            string      // why the other shards were left out
 	// Size is the job's, by its price. If its class does not take that, the store has not run it.
-	Size      Class
-	Worked    time.Duration // how long the job took, its time in the queue aside
-	Threshold Threshold
-	Shed      bool // the job was below it, and has not run
+	Size   Class
+	Worked time.Duration // how long the job took, its time in the queue aside
 }
 
 // A Scanner runs a job on some shards of one store.
@@ -45,9 +43,6 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			account := pool.Open()
 			defer account.Close()
 			result, cost, err := run(ctx, job, routes, account)
-			if result.Shed {
-				return []byte{byte(result.Threshold), byte(result.Threshold >> 8)}, nil
-			}
 			if !job.Ticket.Class.Takes(result.Size) {
 				return []byte{byte(result.Size)}, nil
 			}
@@ -76,6 +71,6 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			return !slices.ContainsFunc(g.shards, func(t *shardJob) bool { return !t.done && !t.lost() })
 		})
 		r := g.result
-		return Scan{Answer: r.Answer, AsOf: r.AsOf, ReadIndexes: r.ReadIndexes, Size: r.Size, Threshold: r.Threshold, Shed: r.Shed, Worked: time.Since(g.started) - r.Delay}, r.Cost, err
+		return Scan{Answer: r.Answer, AsOf: r.AsOf, ReadIndexes: r.ReadIndexes, Size: r.Size, Worked: time.Since(g.started) - r.Delay}, r.Cost, err
 	})
 }

@@ -41,7 +41,6 @@ type Queue struct {
 	mu        sync.Mutex
 	lanes     [replyLane + 1]lane
 	reviewing bool // review is due
-	told      told
 }
 
 const memoryLane, replyLane = scatter.Classes, scatter.Classes + 1

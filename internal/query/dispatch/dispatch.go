@@ -60,21 +60,19 @@ func (r *Read) classOf(f *plan.Fragment, size scatter.Class) scatter.Class {
 // run sends a job once it is admitted, and returns when that was. Only stores can price a fragment. So it goes
 // in the class that its shape last needed, and waits again in a heavier one if a store says so.
 func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ scatter.Result, sent time.Time, _ error) {
-	shape := f.Shape()
+	shape, rows := f.Shape(), f.Rows()
 	size, wasHeavy := r.sizes.Get(shape)
 	for {
-		ticket, err := r.config.Queue.Ticket(r.Request, r.classOf(f, size))
+		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, r.classOf(f, size), rows)
 		if err != nil {
 			return scatter.Result{}, time.Time{}, err
 		}
 		job.Ticket, sent = ticket, time.Now()
 		// The newest view has the best routes. What a replica must have stays as it was.
 		result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
+		done(result.Delay)
 		if err != nil {
 			return result, sent, err
-		}
-		if r.config.Queue.Learn(result.Threshold); result.Shed {
-			return result, sent, r.config.Queue.Refuse(r.Request, ticket.Class)
 		}
 		size = result.Size
 		if wasHeavy || size >= scatter.Heavy {

@@ -1,6 +1,6 @@
 // Package sched is the one queue of a store's reads: it decides which runs next, and on which core.
 //
-// It refuses the reads below one threshold of priority (gate.go), which keeps it short. Each class
+// It refuses nothing for being busy, since query nodes let in only as much as keeps it short. Each class
 // of read has a fixed share of the cores, and within a class reads run in the order of their tickets. So all
 // stores keep one order without talking to each other, and no choice walks the queue.
 //
@@ -62,9 +62,8 @@ type Work[S Scan] struct {
 
 // An Outcome is what a store tells the query node of a read.
 type Outcome struct {
-	Size      scatter.Class
-	Worked    time.Duration // to prepare it, and from its first slice to its last
-	Threshold scatter.Threshold
+	Size   scatter.Class
+	Worked time.Duration // to prepare it, and from its first slice to its last
 }
 
 // Config is what New needs.
@@ -81,7 +80,6 @@ type Config[S Scan] struct {
 
 // A Queue runs reads on a store's cores. It is safe for concurrent use.
 type Queue[S Scan] struct {
-	gate        gate
 	config      Config[S]
 	bulkWorkers int // the most that run bulk slices at once
 	goroutines  sync.WaitGroup
@@ -126,7 +124,6 @@ func New[S Scan](config Config[S]) *Queue[S] {
 		config: config, bulkWorkers: max(config.Cores-1, 1), open: map[passKey]*pass[S]{},
 		closed: make(chan struct{}), inline: make(chan struct{}, config.Cores),
 	}
-	q.gate.cost = firstCosts
 	q.wake.L = &q.mu
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "fanout_queue_" + name, Help: help})
@@ -163,18 +160,8 @@ func (q *Queue[S]) isClosed() bool {
 
 // Do calls prepare, and then runs each unit of that work once. It fails if prepare does, if ctx
 // ends, or with ErrTooHeavy. When it returns, no worker uses the scan any more.
-func (q *Queue[S]) Do(ctx context.Context, ticket scatter.Ticket, prepare func() (Work[S], error)) (ran Outcome, _ error) {
-	if threshold, admitted := q.gate.enter(ticket, q.config.Cores); !admitted {
-		return Outcome{Threshold: threshold}, ErrRefused
-	}
+func (q *Queue[S]) Do(ctx context.Context, ticket scatter.Ticket, prepare func() (Work[S], error)) (Outcome, error) {
 	t := &task[S]{Work: Work[S]{Cost: tinyCost, Units: 1}, ticket: ticket, prepare: prepare}
-	defer func() {
-		cost := t.Cost
-		if t.err == ErrTooHeavy {
-			cost = tinyCost
-		}
-		ran.Threshold = q.gate.leave(ticket.Class, cost)
-	}()
 	if ticket.Class <= scatter.Light {
 		q.lastUrgent.Store(time.Now().UnixNano())
 	}
