@@ -19,6 +19,23 @@ These machines differ twofold in speed, so only figures from one of them compare
 | Each store, a client with over 40 reads waiting (`4b2dc28`) | 36, 11, 0.5 | all failed | 1,800 users never have 40 each |
 | The query node, beyond four scatters at once | 40, 39, 38 (at 40, 150 and 1,500; a reviewer's run) | 152 ms | a fixed limit fits one cluster, and it refused 3% of the cached panels |
 | **The query node, by a window for each class** (first version) | **45, 56, 66** | 299 ms | |
+| Each store, by one threshold on a priority, as in DAGOR (`8028442`, which the next commit removes) | only simulated: 98 to 100% of the capacity | only simulated | it refuses far sooner, but refuses half of a heavy dashboard on a cluster with room to spare |
+
+The last two met in `test/overload`, one run each, at `8028442` and its parent. The threshold follows the work that a store has queued. A priority is a class, then a band, then a hash of the
+request. The bands put a query that is asked again first, and a client that asks most of a class last. With the hash alone, a greedy client cost the modest ones 90% of their queries.
+
+| Simulated | Window | Threshold |
+| --- | --- | --- |
+| Goodput in surges of 4 to 40 times the capacity | 95 to 100% | **99 to 100%** |
+| p99 of the time to a refusal | up to 1.2 s | **up to 33 ms** |
+| Refusals after 2 s, of heavy queries among light ones | 0.3 to 0.9% | **none** |
+| Heavy queries answered among light ones, of 1,100 | **110** | 5 to 7 |
+| Modest clients' p99 beside a greedy one: light, medium, heavy | **0.49, 0.58**, 2.1 s | 0.71, 0.83, 2.1 s |
+| Refused of a dashboard's 12 panels of a second each, at half the capacity | **none** | 5 to 7 |
+| Cold start: answered from 10 to 40 s; failed of 10,800 | 98%; **51 to 54** | 98%; 113 to 118 |
+
+**The threshold wins on refusals and on the worst goodput, and is the simpler.** It loses because it must decide on arrival, when a dashboard and a surge look alike. With a target delay of 12 s in place of 5 s it still
+refused 3 or 4 of those panels, and a surge of such queries had no goodput at all. It also starves the lower class. We tried three sets of targets, and never ran it on real processes.
 
 | How the query node learns a fragment's size | |
 | --- | --- |
@@ -45,7 +62,7 @@ and they answered 503 to everything, while writes fell 53 s behind. Now replies 
 one timeout, no 503, and rules at p99 743 ms.
 
 **It costs** about 650 more lines in the five packages than `4b2dc28` had, where we had aimed for none. Fairness is by turns, not by price, so it holds only within a class. A heavy query of a new shape
-waits in the light queue before it is found out, and may then be refused later than 2 s.
+waits in the light queue before it is found out. That made 16 to 29% of their refusals late in the simulation, so that queue is now only 0.75 s long while a heavy class is overloaded.
 
 ## What failed
 
