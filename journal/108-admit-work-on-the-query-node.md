@@ -26,7 +26,7 @@ request. The bands put a query that is asked again first, and a client that asks
 
 | Simulated | Window | Threshold |
 | --- | --- | --- |
-| Goodput in surges of 4 to 40 times the capacity | 95 to 100% | **99 to 100%** |
+| Goodput in surges of 4 to 40 times the capacity | 95 to 100% (90% in another run) | **99 to 100%** |
 | p99 of the time to a refusal | up to 1.2 s | **up to 33 ms** |
 | Refusals after 2 s, of heavy queries among light ones | 0.3 to 0.9% | **none** |
 | Heavy queries answered among light ones, of 1,100 | **110** | 5 to 7 |
