@@ -53,7 +53,7 @@ Somebody else then attacked these mends in the same way. One run each:
 | Stores are restored in turn. One is cut off, and hears of each peer's seed but not of its filling | it rolled back alone, and the shard answered nothing more | 0 of 5,126 |
 | The case of 091 | 205 of 4,988 lost | refused; 0 of 4,706. With the absent store out of the topology, 0 of 4,790 |
 | The same, with the other voter's disk empty at the recovery, and lost again | 216 of 1,230 lost | refused; 0 of 898 |
-| `init` on new stores, with a topology that was edited by hand and still says version 1 | 1,286 of 1,564 lost | **not mended** |
+| `init` on new stores, with a topology that was edited by hand and still says version 1 | 1,286 of 1,564 lost | see the third attack |
 
 So a fork that the old history has overtaken is void, and a rollback asks for its peers' seeds twice.
 
@@ -65,8 +65,31 @@ So a fork that the old history has overtaken is void, and a rollback asks for it
 
 From two voters, the search `1,1,0,heal+recover` now passes in 3,570,139 states. Without the refusal it fails after 2,179,998.
 
-A founded store could ask every other, as a rollback does. Then no new cluster could start a shard while any store is down, and all pairs of stores would connect. We left that, and list the case among the limits.
+A founded store could ask every other, as a rollback does. Then no new cluster could start a shard while any store is down, and all pairs of stores would connect. We left that.
 
 The first rule on void forks was not enough. If the old history went on without the partner, then the partner and the disk that was put back revived the fork, in the simulation. So a log that ends at a fork waits for every holder.
 
 Counting only recent reports of seeds was our first idea. It would have made an invariant depend on a clock.
+
+## A third attack
+
+A third person mended `init`, and attacked the second mends. One run each:
+
+| Case | Before | After |
+| --- | --- | --- |
+| `init` with a topology that still says version 1 | 1,286 of 1,564 lost | refused; 0 of 1,823 |
+| The same, where `init` reaches no node | a query answered with 40 of 273 samples; emptying the new stores left the shard without data | both histories stop; 0 of 2,399 once the new stores are emptied |
+| The same, and for 8 s the query nodes reach only the new stores | not run | **1,107 of 3,531 lost** |
+| The absent voter is out of the recovering store's topology, but not yet its partner's | 217 of 4,883 lost | refused |
+| The store that forked restarts at once, beside a dead one | it waited for that one. A second recovery reported success, and then the partner waited | the second recovery ends the wait |
+| A fork that nobody heard of comes back after a later one | that replica never joined | it copies a peer |
+| An old disk at the recovery hides that the absent store is one of two voters | 234 of 1,216 lost | **not mended:** 226 of 1,234 |
+
+| Against a second founding | Why not, or why |
+| --- | --- |
+| Refuse another placement under the same version | The new stores have seen no other, and the old ones are given version 2 |
+| **`init` asks every node's health probe for a digest of its placement** | It needs no credentials, and prevents all harm. But a node that is down, or serves HTTPS, does not say |
+| **A configuration names its founders** | It keeps the first history whatever `init` saw. But it acts only when the two meet |
+
+Four tests had taken the absent store out of one topology alone, which is the fourth case. They now take it out of both, and each still fails without the rule that it is for.
+The search takes no store out of the topology, so only the simulation and real processes check a recovery that does.

@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kingpin/v2"
+	"github.com/cespare/xxhash/v2"
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/store"
@@ -67,10 +71,13 @@ func setAddresses(n *topology.Node, addr string) error {
 func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var id identityFlags
 	id.add(cmd)
-	return func(context.Context) error {
+	return func(ctx context.Context) error {
 		t, _, err := id.load(topology.Store)
 		if err != nil {
 			return err
+		}
+		if err := checkNotRunningOtherwise(ctx, t); err != nil {
+			return fmt.Errorf("%w, and new shards would be a second history of its data: raise the topology's version, and start %s on an empty folder, without init", err, id.name)
 		}
 		lock, err := id.lockData()
 		if err != nil {
@@ -83,4 +90,44 @@ func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		fmt.Printf("%s is ready for %s of cluster %s. Never run init for it again: a replaced disk starts empty, and fills from its peers.\n", id.data, id.name, t.Cluster)
 		return nil
 	}
+}
+
+// placementHeader is where a node's health probe gives the placementOf its topology.
+const placementHeader = "Fanout-Placement"
+
+// placementOf digests a topology's shards. The probe is open to anyone, so it names no store.
+func placementOf(t *topology.Topology) string {
+	return fmt.Sprintf("%016x", xxhash.Sum64(fmt.Appendf(nil, "%q", t.Shards)))
+}
+
+// checkNotRunningOtherwise fails if a node of t runs with its shards in other places. A node that does not
+// answer is no obstacle, since none of a new cluster's would.
+func checkNotRunningOtherwise(ctx context.Context, t *topology.Topology) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	client, own := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, placementOf(t)
+	probes, ctx := errgroup.WithContext(ctx)
+	for _, n := range t.Nodes {
+		probes.Go(func() error {
+			if theirs := askPlacement(ctx, &client, n); theirs != "" && theirs != own {
+				return fmt.Errorf("%s is running with the shards on other stores", n.Name)
+			}
+			return nil
+		})
+	}
+	return probes.Wait()
+}
+
+// askPlacement returns nothing if the node does not say.
+func askPlacement(ctx context.Context, client *http.Client, n topology.Node) string {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+"/-/healthy", nil)
+	if err != nil {
+		return ""
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	return response.Header.Get(placementHeader)
 }

@@ -78,7 +78,10 @@ func (n *node) newHTTPServer() *http.Server {
 
 // handleProbes serves the health probes. reason words why the node is not ready.
 func (n *node) handleProbes(mux *http.ServeMux, reason func(error) string) {
-	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "Fanout is Healthy.") })
+	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(placementHeader, placementOf(n.current.Load()))
+		fmt.Fprintln(w, "Fanout is Healthy.")
+	})
 	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
 		if err := n.ready(); err != nil {
 			http.Error(w, reason(err), http.StatusServiceUnavailable)

@@ -27,6 +27,8 @@ type configuration struct {
 	// ends once any later configuration is committed.
 	outgoing string
 	removals []removal
+	// founders digests the stores on which `fanout init` began the history. It is 0 if they are not known, as after a rollback.
+	founders uint64
 	// version is that of the newest topology under which the configuration has changed. If an older
 	// topology lacks a store, the store may have been added since, and was not necessarily removed.
 	version int
@@ -179,7 +181,12 @@ func (r configuration) encode(e *wire.Encoder) {
 		e.String(l.name)
 		e.Uvarint(l.held)
 	}
-	e.Varint(int64(r.version))
+	if r.founders == 0 {
+		e.Varint(int64(r.version))
+	} else {
+		e.Varint(int64(^r.version)) // negative, to say that the founders follow
+		e.Uint64(r.founders)
+	}
 	r.fork.encode(e)
 }
 
@@ -200,7 +207,10 @@ func decodeConfiguration(d *wire.Decoder) configuration {
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		r.removals = append(r.removals, removal{d.String(), d.Uvarint()})
 	}
-	r.version, r.fork = int(d.Varint()), decodeFork(d)
+	if r.version = int(d.Varint()); r.version < 0 {
+		r.version, r.founders = ^r.version, d.Uint64()
+	}
+	r.fork = decodeFork(d)
 	if len(r.holders) != holders || len(r.voters) < 2 || r.holds(r.incoming) {
 		d.Fail(fmt.Errorf("%w: a configuration has the holders %q and the voters %q", wire.ErrMalformed, r.holders, r.voters))
 	}

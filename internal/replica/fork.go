@@ -31,6 +31,12 @@ func (f fork) possible() bool {
 	return f == fork{} || f.term >= forkTerms && f.kept.index >= FoundingIndex
 }
 
+// endsAtFork reports whether the log has a fork, and nothing that was written under it.
+func (l *log) endsAtFork() bool {
+	f := l.configuration().fork
+	return f.term != 0 && l.last().term == f.term
+}
+
 // leaderless reports whether neither this replica nor any in reach knows of a leader.
 func (g *Group) leaderless() bool {
 	return g.leader == 0 && !slices.ContainsFunc(g.core.peers, func(p *peer) bool {

@@ -84,15 +84,23 @@ func TestRecoverIsRefusedIfTheStoresOutOfReachAreAQuorum(t *testing.T) {
 	w.requireHealthy(30 * time.Second)
 }
 
-// The recovering store has no vote, so nothing but the pledge makes its partner wait for it.
-func TestAPledgeOutlastsARestart(t *testing.T) {
-	w, a, b, c := busyWorld(t, 1)
+// withOneOfTwoVotersDead has c come back without a vote, just after a has died.
+func withOneOfTwoVotersDead(t *testing.T) (w *world, a, b, c *store) {
+	w, a, b, c = busyWorld(t, 1)
 	c.kill()
 	w.run(demoteAfter + 2*time.Second)
 	a.kill()
 	c.start()
+	return w, a, b, c
+}
+
+// The recovering store has no vote, so nothing but the pledge makes its partner wait for it.
+func TestAPledgeOutlastsARestart(t *testing.T) {
+	w, a, b, c := withOneOfTwoVotersDead(t)
 	w.run(5 * time.Second)
-	c.strikeOff("a") // from its own topology alone, so that b still answers a
+	b.strikeOff("a")
+	c.strikeOff("a")
+	w.run(time.Second)
 	c.excuses = []int{0}
 	for start := w.time; len(c.answers) == 0; w.run(10 * time.Microsecond) {
 		w.check(w.time-start < time.Minute, "c never forks")
@@ -100,7 +108,9 @@ func TestAPledgeOutlastsARestart(t *testing.T) {
 	require.NoError(t, c.answers[0])
 	require.NotZero(t, b.process.group(0).log.backs.term, "b has not heard of the fork")
 	w.isolate("c", true, true)
-	b.restartWith(b.disk)
+	b.kill()
+	b.strikeOff() // so that it answers a
+	b.start()
 	a.start()
 	acked := w.books[0].acked
 	w.run(10 * time.Second)
@@ -344,8 +354,10 @@ func TestRestoringAStoreAgainDoesNotEndItsPeersRollback(t *testing.T) {
 
 // recoverWithEmpty has s go on with a partner that has lost its disk, while a is down and out of the topology.
 func (s *store) recoverWithEmpty(partner *store) {
-	s.strikeOff("a")
-	defer s.strikeOff()
+	for _, s := range []*store{s, partner} {
+		s.strikeOff("a")
+		defer s.strikeOff()
+	}
 	s.start()
 	partner.restartWith(emptyDisk())
 	s.run(3 * time.Second)
@@ -438,11 +450,13 @@ func TestRecoverIsRefusedIfNoSamplesReachTheBestLog(t *testing.T) {
 	c.start()
 	w.run(3 * time.Second)
 	for _, s := range []*store{b, c} {
-		s.strikeOff("a")
+		b.strikeOff("a")
+		c.strikeOff("a")
 		s.recoverAll()
 		s.requireRefused("no store in reach has the shard's data")
-		s.strikeOff()
 	}
+	b.strikeOff()
+	c.strikeOff()
 	w.slowCopy = nil
 	a.start()
 	w.requireHealthy(2 * time.Minute)
@@ -536,6 +550,7 @@ func TestOneOfTwoVotersThatIsLeftOutRevivesNothing(t *testing.T) {
 				recovering = c
 			case "out of the topology":
 				b.strikeOff("a")
+				c.strikeOff("a")
 			}
 			w.run(3 * time.Second)
 			recovering.recoverAll()
@@ -548,6 +563,7 @@ func TestOneOfTwoVotersThatIsLeftOutRevivesNothing(t *testing.T) {
 			if how == "out of the topology" {
 				w.untilBack(10*time.Second, b, c)
 				b.strikeOff()
+				c.strikeOff()
 			} else {
 				recovering.requireRefused("a may be one of only two voters")
 			}
@@ -574,4 +590,108 @@ func TestAForkThatNobodyHeardOfWaitsForEveryHolder(t *testing.T) {
 	w.run(10 * time.Second)
 	clear(w.cut)
 	w.requireHealthy(20 * time.Second)
+}
+
+// foundAgain starts the stores on disks that `fanout init` has made, under a topology that only they have.
+func (w *world) foundAgain(shard0 ...string) {
+	w.shards = [][]string{shard0, w.shards[1], w.shards[2]}
+	for _, name := range shard0 {
+		if s := w.store(name); s.process.group(0) == nil {
+			d := emptyDisk()
+			require.NoError(w, found(d.log, name, w.shards))
+			d.machines[0] = simState{index: FoundingIndex, hash: 42}
+			s.readTopology()
+			s.restartWith(d)
+		}
+	}
+}
+
+func TestAShardThatIsFoundedTwiceStopsAndLosesNothing(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
+	w.run(5 * time.Second)
+	w.foundAgain("d", "e", "f")
+	for _, name := range w.shards[0] {
+		w.store(name).process.stuckAt = 1 // the books can follow only one history
+	}
+	w.run(5 * time.Second)
+	w.moveShard0("d", "e", "f")
+	w.run(2 * time.Second)
+	acked := w.books[0].acked
+	w.run(30 * time.Second)
+	require.Equal(t, acked, w.books[0].acked)
+	for _, s := range w.stores {
+		require.False(t, s.status(0).Serving)
+		require.Contains(t, s.process.group(0).whyNotServing(), "has a second history")
+	}
+	require.True(t, a.status(1).Serving)
+	for _, name := range w.shards[0] {
+		w.store(name).restartWith(emptyDisk())
+	}
+	w.requireHealthy(time.Minute)
+}
+
+func TestOneStoreThatIsFoundedAgainDoesNotStopItsShard(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1, "d")
+	w.foundAgain("d", "b", "c")
+	w.moveShard0("d", "b", "c")
+	w.run(10 * time.Second)
+	w.untilWritesSucceed()
+	require.True(t, a.status(0).Serving)
+	d := w.store("d")
+	require.Contains(t, d.status(0).Problem, "has a second history")
+	d.restartWith(emptyDisk())
+	w.requireHealthy(time.Minute)
+}
+
+// c restarts with a log that ends at its fork, and so waits for a, which is dead. b has copied that log.
+func TestASecondRecoveryEndsTheWaitAfterAnUnheardFork(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	a.kill()
+	b.restartWith(b.disk)
+	w.run(3 * time.Second)
+	c.recoverUnheard()
+	c.start()
+	w.run(5 * time.Second)
+	require.Contains(t, c.status(0).Problem, "waiting to compare logs with a")
+	c.recoverAll()
+	w.untilBack(10*time.Second, b, c)
+	a.start()
+	w.requireHealthy(20 * time.Second)
+}
+
+// The second fork hides that the first is void. There is no load, so that the peers' logs still reach back to it.
+func TestAnUnheardForkIsDroppedAfterALaterOne(t *testing.T) {
+	w := newWorld(t, 1)
+	a, b, c := w.store("a"), w.store("b"), w.store("c")
+	serving := func(s *store) func() bool { return func() bool { return s.status(0).Serving } }
+	w.until("the cluster is healthy", time.Second, w.healthy)
+	a.kill()
+	b.restartWith(b.disk)
+	w.run(3 * time.Second)
+	c.recoverUnheard()
+	forked := c.disk
+	c.restartWith(emptyDisk())
+	a.start()
+	w.until("the old history goes on", 10*time.Second, w.healthy)
+	c.kill()
+	b.restartWith(b.disk)
+	w.run(3 * time.Second)
+	a.recoverAll()
+	w.until("b has the second fork", 5*time.Second, serving(b))
+	c.restartWith(forked)
+	w.until("c has it too", 5*time.Second, serving(c))
+	w.load()
+	w.requireHealthy(20 * time.Second)
+}
+
+// b would still answer a, and the two could revive the old history.
+func TestRecoverIsRefusedUntilThePartnerHasTheSameTopology(t *testing.T) {
+	w, _, b, c := withOneOfTwoVotersDead(t)
+	c.strikeOff("a")
+	w.run(3 * time.Second)
+	c.recoverAll()
+	c.requireRefused("a may be one of only two voters")
+	b.strikeOff("a")
+	c.recoverAll()
+	w.untilBack(10*time.Second, b, c)
 }

@@ -130,7 +130,9 @@ func (g *Group) steer() {
 	if !g.clock.set() {
 		g.keepTime()
 	}
-	if g.raft == nil && g.phase == joined && g.log.backs.term == 0 && g.core.writeErr == nil {
+	if g.rival() != "" {
+		g.stopRaft()
+	} else if g.raft == nil && g.phase == joined && g.log.backs.term == 0 && g.core.writeErr == nil {
 		g.startRaft()
 	}
 	g.feedMachine()
@@ -284,6 +286,9 @@ func (g *Group) whyNotServing() string {
 	switch {
 	case g.phase == retired:
 		return "the shard has moved to another store"
+	case g.rival() != "":
+		return fmt.Sprintf("shard %d has a second history on %s, since `fanout init` was run for a cluster that had the shard already: "+
+			"stop all the stores on which it was run last, and then start them on empty folders", g.shard, g.rival())
 	case g.phase == polling:
 		return g.whyNotPolled()
 	case !g.sound() && g.noSoundCopy():

@@ -73,7 +73,7 @@ func (g *Group) poll() poll {
 			}
 		}
 	}
-	if f := own.configuration.fork; f.term != 0 && own.last.term == f.term {
+	if g.log.endsAtFork() && own.configuration.fork == newest.fork {
 		ask(newest.holders) // the fork may be void, and known to be so only by the store that it left out
 	}
 	for i := 0; i < len(asked); i++ {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,7 @@ type report struct {
 	proposed      configuration // a later one in its log, if any
 	seed          fork          // what it offers, if it was restored
 	placement     uint64
+	topology      int           // its store's version
 	need          uint64        // see Group.need
 	writeRate     uint64        // bytes of entries a second, lately
 	clock         time.Duration // the origin of its shardClock
@@ -63,6 +65,7 @@ func (r *report) encode(e *wire.Encoder) {
 	r.configuration.encode(e)
 	r.proposed.encode(e)
 	e.Uint64(r.placement)
+	e.Varint(int64(r.topology))
 	e.Uvarint(r.need)
 	e.Uvarint(r.writeRate)
 	e.Varint(int64(r.clock))
@@ -76,7 +79,7 @@ func decodeReport(d *wire.Decoder) *report {
 	}
 	r.last, r.knownCommit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
 	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
-	r.need, r.writeRate, r.clock = d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
+	r.topology, r.need, r.writeRate, r.clock = int(d.Varint()), d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
 	r.syncTime = time.Duration(d.Varint())
 	if r.clock < 0 {
 		d.Fail(fmt.Errorf("%w: a shard's clock is before 1970", wire.ErrMalformed))
@@ -155,6 +158,7 @@ type peer struct {
 	clock       peerClock
 
 	reports     map[int]*report // by shard, all written during this core's incarnation
+	foreign     map[int]*report // those that are kept out of reports; see setAsideForeign
 	heardAt     time.Duration
 	hearsUs     bool          // according to its last envelope
 	inTouchAt   time.Duration // when it last said so
@@ -251,6 +255,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	}
 	if v.reports != nil {
 		p.reports = v.reports
+		c.setAsideForeign(p)
 	}
 	for _, g := range c.held() {
 		err = errors.Join(err, g.receive(p, v, age))
@@ -260,6 +265,9 @@ func (c *core) receive(from string, v *envelope) (err error) {
 
 // receive takes this shard's part of an envelope that was sent age ticks ago.
 func (g *Group) receive(p *peer, v *envelope, age int) (err error) {
+	if p.foreign[g.shard] != nil {
+		return nil
+	}
 	if r := v.reports[g.shard]; r != nil {
 		g.noteCommit(p, r)
 		g.noteLeaderGone(p, r)
@@ -323,7 +331,7 @@ func (g *Group) awaitsWordOf(name string) bool {
 }
 
 func (c *core) asked(p *peer, shard int) bool {
-	r := p.reports[shard]
+	r := cmp.Or(p.reports[shard], p.foreign[shard])
 	return r != nil && !r.gone && c.hears(p)
 }
 
@@ -334,7 +342,7 @@ func (g *Group) report() *report {
 		applied: g.applied, configuration: l.configuration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
 		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork,
 	}
-	r.syncTime = g.core.syncs.slow
+	r.syncTime, r.topology = g.core.syncs.slow, g.core.topology.Version
 	if l.machineCorrupt {
 		r.applied = 0
 	}

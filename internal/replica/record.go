@@ -164,7 +164,8 @@ func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
 }
 
 func foundingBase(stores []string) base {
-	return base{position: position{1, FoundingIndex}, configuration: configuration{index: FoundingIndex, holders: stores, voters: stores}}
+	r := configuration{index: FoundingIndex, holders: stores, voters: stores, founders: placementOf(slices.Sorted(slices.Values(stores)))}
+	return base{position: position{1, FoundingIndex}, configuration: r}
 }
 
 // found writes the first log of a node in a new cluster.

@@ -140,7 +140,7 @@ func (g *Group) backers() (names []string, best position, err error) {
 
 // oneOfTwoVotersWithout returns a store that is not named, and may be one of only two voters. That one would restart
 // the shard on its partner's word alone, so only one disk could tell it of the fork. Any holder may be, if
-// another has lost the log that said so. But a store that the topology lacks hears from nobody.
+// another has lost the log that said so. But a store hears from none of the named ones if their common topology lacks it.
 func (g *Group) oneOfTwoVotersWithout(names []string) string {
 	newest, suspects := g.newestConfiguration(), []string{}
 	for _, r := range append(g.proposedOn(names), newest) {
@@ -156,8 +156,12 @@ func (g *Group) oneOfTwoVotersWithout(names []string) string {
 			suspects = append(suspects, newest.holders...)
 		}
 	}
+	differs := slices.ContainsFunc(names, func(name string) bool {
+		r := g.reportOf(name)
+		return r != nil && r.topology != g.core.topology.Version
+	})
 	for _, name := range suspects {
-		if _, listed := g.core.topology.Node(name); listed && !slices.Contains(names, name) {
+		if _, listed := g.core.topology.Node(name); (listed || differs) && !slices.Contains(names, name) {
 			return name
 		}
 	}

@@ -77,6 +77,11 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 	case x.start.index > after:
 		g.outrunAt = x.start.index
 		return nil
+	case !l.has(x.previous) && after == l.commit && l.endsAtFork() && x.tip.index > 0:
+		g.logger.Warn("a later recovery did without the one that this replica has; it will be fetched from a peer")
+		g.forget()
+		l.machineCorrupt = true
+		return nil
 	case !l.has(x.previous) && after == l.commit:
 		return fmt.Errorf("it lacks the committed entry %d", after)
 	case !l.has(x.previous):

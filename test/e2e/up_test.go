@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
@@ -174,6 +175,27 @@ func TestFoldersOfOtherClustersAreRefused(t *testing.T) {
 	require.Regexp(t, "fanout store: .*cluster", out)
 	require.Equal(t, before, contents(t, data))
 	require.NoFileExists(t, filepath.Join(ours.Dir, "cluster.json"))
+}
+
+func TestInitIsRefusedBesideAClusterThatRunsOnOtherStores(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	layout, err := topology.Load(filepath.Join(c.Dir, "topology.yaml"))
+	require.NoError(t, err)
+	layout.Version = 1
+	initStore := func(name string) (string, error) {
+		dir := t.TempDir()
+		require.NoError(t, layout.Save(filepath.Join(dir, "topology.yaml")))
+		return harness.Run(t, fanout("init", "--name", name, "--topology", filepath.Join(dir, "topology.yaml"), "--data", filepath.Join(dir, "data"))...)
+	}
+	out, err := initStore("store-0")
+	require.NoError(t, err, "a founder may be late: %s", out)
+
+	layout.Nodes = append(layout.Nodes, topology.Node{Name: "new", Role: topology.Store, Zone: layout.Nodes[0].Zone})
+	layout.Shards[0][0] = "new"
+	out, err = initStore("new")
+	require.Error(t, err)
+	require.Contains(t, out, "is running with the shards on other stores")
 }
 
 // contents describes every file under dir.
