@@ -84,7 +84,7 @@ func (q *Queue[S]) next() *pass[S] {
 	for i := range q.classes {
 		c := &q.classes[i]
 		hasWorker := !isBulk(scatter.Class(i)) || q.bulkBusy < q.bulkWorkers
-		if c.Len() > 0 && !c.resting && hasWorker && (least == nil || c.virtualTime < least.virtualTime) {
+		if c.Len() > 0 && !q.pacer(scatter.Class(i)).resting && hasWorker && (least == nil || c.virtualTime < least.virtualTime) {
 			least = c
 		}
 	}

@@ -16,17 +16,20 @@ import (
 const (
 	// restEvery is how much a class works between rests.
 	restEvery = 2 * sliceTime
-	// A rest is restGain times the square of the delay, as a multiple of the work before it, and no
-	// more than longestRest times that work. It is divided by the class's share.
-	restGain, longestRest = 4, 32
+	// A rest is restGain times the square of the delay, divided by the class's share, as a multiple of
+	// the work before it. It is no more than longestRest times that work.
+	restGain, longestRest = 4, 8
 	// urgentMemory is how long after an urgent read the store expects another. Without any, there
 	// is nobody to give way to.
 	urgentMemory = time.Second
 )
 
+// pacer returns the class whose rests c takes. The heavy ones rest together, or they would fill each other's rests.
+func (q *Queue[S]) pacer(c scatter.Class) *class[S] { return &q.classes[min(c, scatter.Heavy)] }
+
 // pace is called after each slice.
 func (w *worker[S]) pace(of scatter.Class, worked time.Duration) {
-	c := &w.classes[of]
+	c := w.pacer(of)
 	c.unrested += worked
 	if c.unrested < restEvery || of < scatter.Light || w.config.Cores > 1 || w.config.Delay == nil {
 		return
@@ -36,7 +39,7 @@ func (w *worker[S]) pace(of scatter.Class, worked time.Duration) {
 	if time.Since(time.Unix(0, w.lastUrgent.Load())) < urgentMemory {
 		w.unlocked(func() { delay = w.config.Delay() })
 	}
-	if rest := time.Duration(min(restGain*delay*delay, longestRest) / shares[of] * float64(worked)); rest >= sliceTime/2 {
+	if rest := time.Duration(min(restGain*delay*delay/shares[of], longestRest) * float64(worked)); rest >= sliceTime/2 {
 		c.resting = true
 		time.AfterFunc(rest, func() {
 			w.mu.Lock()

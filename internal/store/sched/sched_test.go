@@ -299,7 +299,7 @@ func TestExpensiveWorkRestsOnlyOnACrowdedMachineWithCheapWork(t *testing.T) {
 	}
 }
 
-func TestEachClassOfNewWorkRestsApartAndByItsShare(t *testing.T) {
+func TestLightAndHeavyWorkRestApartAndByTheirShares(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		s.config.Cores = 1
 		s.config.Delay = func() float64 { return 1 }
@@ -314,9 +314,10 @@ func TestEachClassOfNewWorkRestsApartAndByItsShare(t *testing.T) {
 			require.InEpsilon(t, times*float64(80*ms), float64(time.Since(began)), 0.1, class)
 		}
 
+		time.Sleep(100 * ms)
 		s.succeeded(s.send(&read{class: scatter.Heavier, cost: restEvery}))
-		require.Equal(t, ms, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: ms})), "another class uses the worker meanwhile")
-		require.Equal(t, restGain*restEvery, s.succeeded(s.send(&read{class: scatter.Heavier, cost: ms})))
+		require.Equal(t, ms, s.succeeded(s.send(&read{class: scatter.Light, cost: ms})), "a light read uses the worker meanwhile")
+		require.InDelta(t, restGain*restEvery, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: ms})), float64(ms))
 	})
 }
 
