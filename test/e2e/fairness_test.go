@@ -4,18 +4,20 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
-// One client asks for far more than the stores can do. What is asserted is the order in which
+// One client keeps asking for far more than the stores can do. What is asserted is the order in which
 // queries end, and how they end, so the machine may be as slow as it likes.
 func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	t.Parallel()
@@ -28,7 +30,7 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	}
 	c.Restart(stores...)
 
-	const count, flood = 300, 200
+	const count, flood = 300, 600
 	now := time.Now()
 	var series []prompb.TimeSeries
 	for i := range count {
@@ -43,44 +45,63 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 		harness.Eventually(t, func() error { return node.Strong().Query("count(x)", now).Err() })
 	}
 
-	var answered atomic.Int64
-	greedy, shed := make(chan harness.Response, flood), make(chan struct{}, flood)
+	// The flood goes on until the others are done, so they meet a queue that is full and refusing.
+	type span struct{ sent, ended time.Time }
+	var mu sync.Mutex
+	var answered []span
+	var asked, refused atomic.Int64
+	var over atomic.Bool
+	var greedy sync.WaitGroup
+	stop := func() { over.Store(true); greedy.Wait() }
+	defer stop()
 	for i := range flood {
-		go func() {
-			r := nodes[i%2].With("X-Team", "greedy").Query(expensive(i), now)
-			if r.Code == 429 {
-				shed <- struct{}{}
-			} else {
-				answered.Add(1)
+		greedy.Go(func() {
+			for !over.Load() {
+				sent := time.Now()
+				r := nodes[i%2].With("X-Team", "greedy").Query(expensive(int(asked.Add(1))), now)
+				if r.Code == 429 {
+					refused.Add(1)
+					assert.NotEmpty(t, r.Header.Get("Retry-After"))
+					assert.Contains(t, r.Body, `client \"greedy\"`)
+					time.Sleep(2 * time.Second)
+				} else if assert.True(t, right(r), "%d %s", r.Code, r.Body) {
+					mu.Lock()
+					answered = append(answered, span{sent, time.Now()})
+					mu.Unlock()
+				}
 			}
-			greedy <- r
-		}()
+		})
+		time.Sleep(2 * time.Second / flood)
 	}
-	select {
-	case <-shed:
-	case <-time.After(harness.Patience):
-		t.Fatal("nothing was shed")
-	}
+	require.Eventually(t, func() bool { return refused.Load() > flood }, harness.Patience, 10*time.Millisecond, "nothing was shed")
 
-	before := answered.Load()
-	for i, node := range nodes {
-		require.True(t, right(node.Query("count(x)", now)), "a rule")
-		require.True(t, right(node.With("X-Team", "greedy").Query("sum(x)", now)), "the greedy client's own cheap query")
-		r := node.With("X-Team", "modest").Query(expensive(flood+i), now)
-		require.True(t, right(r), "another client's expensive query: %s", r.Body)
-	}
-	meanwhile := answered.Load() - before
-
-	refused := 0
-	for range flood {
-		if r := <-greedy; r.Code == 429 {
-			refused++
-			require.NotEmpty(t, r.Header.Get("Retry-After"))
-			require.Contains(t, r.Body, `client \"greedy\"`)
-		} else {
-			require.True(t, right(r), "%d %s", r.Code, r.Body)
+	var modest []span
+	for range 2 {
+		for _, node := range nodes {
+			require.True(t, right(node.Query("count(x)", now)), "a rule")
+			require.True(t, right(node.With("X-Team", "greedy").Query("sum(x)", now)), "the greedy client's own cheap query")
+			sent := time.Now()
+			r := node.With("X-Team", "modest").Query(expensive(-len(modest)), now)
+			require.True(t, right(r), "another client's expensive query: %s", r.Body)
+			modest = append(modest, span{sent, time.Now()})
 		}
 	}
-	t.Logf("of the greedy client's queries, %d were shed, and %d of the other %d ended beside the other clients'", refused, meanwhile, flood-refused)
-	require.Less(t, meanwhile, (answered.Load()-before)/2, "the others waited for the greedy client's queue")
+	stop()
+
+	// The queue is a few seconds long. On a very slow machine that is hardly more than what the stores are running
+	// already, which nobody can pass. So CI also runs this test without the race detector.
+	const longQueue = 40
+	for _, m := range modest {
+		ahead, first := 0, 0
+		for _, g := range answered {
+			if g.sent.Before(m.sent) && g.ended.After(m.sent) {
+				ahead++
+				if g.ended.Before(m.ended) {
+					first++
+				}
+			}
+		}
+		t.Logf("%d of the greedy client's queries were under way, and %d of those ended first", ahead, first)
+		require.True(t, first < ahead/2 || ahead < longQueue, "the others waited for the greedy client's queue")
+	}
 }

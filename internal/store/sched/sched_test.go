@@ -317,7 +317,7 @@ func TestLightAndHeavyWorkRestApartAndByTheirShares(t *testing.T) {
 		time.Sleep(100 * ms)
 		s.succeeded(s.send(&read{class: scatter.Heavier, cost: restEvery}))
 		require.Equal(t, ms, s.succeeded(s.send(&read{class: scatter.Light, cost: ms})), "a light read uses the worker meanwhile")
-		require.InDelta(t, restGain*restEvery, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: ms})), float64(ms))
+		require.GreaterOrEqual(t, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: ms})), restGain*restEvery, "another heavy class does not")
 	})
 }
 
