@@ -36,7 +36,7 @@ type Request struct {
 // A Queue has a lane for each class of read, one for this node's memory, and one for its cores. It is safe for concurrent use.
 type Queue struct {
 	crowd   func() int
-	pressed atomic.Int64 // when a queue was last found standing, in Unix nanoseconds
+	pressed atomic.Int64 // when a standing queue was last found long, in Unix nanoseconds
 
 	mu        sync.Mutex
 	lanes     [replyLane + 1]lane

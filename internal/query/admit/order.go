@@ -57,8 +57,10 @@ func (q *Queue) review() {
 		l.busy.Add(reviewEvery.Seconds())
 		l.order(l.rate(now))
 		if l.stands(now) {
+			// Freshness gives way once a queue is half as long as it may get.
+			long := float64(len(l.waiting)) >= l.rate(now)*l.patience.Seconds()/2
 			l.refuse(now, crowd, q.Patience())
-			if l != &q.lanes[memoryLane] {
+			if l != &q.lanes[memoryLane] && (long || l.refusedAt.Equal(now)) {
 				q.pressed.Store(now.UnixNano())
 			}
 		}

@@ -25,7 +25,7 @@ var windows = [scatter.Classes]window{
 	scatter.Rule:      {least: 128, target: 800 * time.Millisecond},
 	scatter.LargeRule: {least: 2, target: 250 * time.Millisecond},
 	scatter.Refresh:   {least: 32, target: 500 * time.Millisecond},
-	scatter.Light:     {least: 4, target: 300 * time.Millisecond},
+	scatter.Light:     {least: 16, target: 300 * time.Millisecond},
 	scatter.Heavy:     {least: 1, target: 250 * time.Millisecond},
 	scatter.Heavier:   {least: 1, target: 250 * time.Millisecond},
 	scatter.Heaviest:  {least: 1, target: 250 * time.Millisecond},
@@ -37,6 +37,7 @@ const (
 	// One that is not full closes by so much, or it would let in a later surge all at once.
 	idleClosing = 0.02
 	rateMemory  = 5 * time.Second
+	longestTick = 4 * reviewEvery
 )
 
 // ended notes that a group has ended, after a delay that is 0 if it is not known. full says that others are waiting.
@@ -58,7 +59,8 @@ func (w *window) tick(now time.Time, busy bool) {
 	fade := math.Exp(-now.Sub(w.at).Seconds() / rateMemory.Seconds())
 	w.ends, w.busySeconds, w.at = w.ends*fade, w.busySeconds*fade, now
 	if busy {
-		w.busySeconds += (1 - fade) * rateMemory.Seconds()
+		// While any group waits, this is called at each review. A long gap may be a pause of this node, which says nothing of the stores.
+		w.busySeconds += min((1-fade)*rateMemory.Seconds(), longestTick.Seconds())
 	}
 }
 
