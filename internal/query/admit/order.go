@@ -23,13 +23,16 @@ const (
 	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs, and crowdPlaces more for
 	// each panel of the crowd but the first. Queries that are asked again run out once each is cached. A surge of new ones does not.
 	oneOffWait, fewOneOffs, crowdPlaces = 3 * time.Second, 4, 6
+	// Until a queue has had to refuse, what fills it may be a burst that ends by itself, such as the requests
+	// that have piled up during a pause of this node. It may then be burstWait long, up to largestBurst.
+	burstWait, largestBurst = 8 * time.Second, 1000
 	// unpricedWait takes the place of oneOffWait in the light queue: see lightPatience.
 	unpricedWait = 750 * time.Millisecond
 	// replyWait takes the place of oneOffWait for replies, each of which holds its result meanwhile.
 	replyWait = 500 * time.Millisecond
 	// dashboardPanels is how many queries of one client may come at once without being taken for a surge.
 	dashboardPanels = 20
-	// After a refusal, a client has no such allowance for surgeMemory, nor that of fewOneOffs. Once two clients are refused, nobody has the latter.
+	// After a refusal, a client has no such allowance for surgeMemory, nor that of a burst or of fewOneOffs. Once two clients are refused, nobody has the latter.
 	surgeMemory = 5 * time.Second
 	// Each doubling of a query's askers is worth headStart of waiting, up to mostAsks.
 	headStart, mostAsks = time.Second, 1024
@@ -57,8 +60,7 @@ func (q *Queue) review() {
 		l.busy.Add(reviewEvery.Seconds())
 		l.order(l.rate(now))
 		if l.stands(now) {
-			// Freshness gives way once a queue is half as long as it may get.
-			long := float64(len(l.waiting)) >= l.rate(now)*l.patience.Seconds()/2
+			long := float64(len(l.waiting)) >= l.rate(now)*oneOffWait.Seconds() // so freshness gives way first
 			l.refuse(now, crowd, q.Patience())
 			if l != &q.lanes[memoryLane] && (long || l.refusedAt.Equal(now)) {
 				q.pressed.Store(now.UnixNano())
@@ -132,6 +134,10 @@ func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 	oneOffs, burst := 0, map[string]int{} // of those kept: all that were asked once, and each client's that have just come
 	maps.DeleteFunc(l.surging, func(_ string, at time.Time) bool { return now.Sub(at) > surgeMemory })
 	surging := slices.Collect(maps.Keys(l.surging)) // before this review
+	burstPlaces := float64(fewOneOffs)
+	if l.patience != unpricedWait {
+		burstPlaces = max(burstPlaces, min(rate*burstWait.Seconds(), largestBurst))
+	}
 	for _, g := range l.waiting {
 		r, oneOff := g.members[0], g.asks() == 1
 		begun := slices.ContainsFunc(g.members, func(r *Request) bool { return r.Begun.Load() })
@@ -141,7 +147,7 @@ func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 		ahead := oneOffs - own - min(own, oneOffs-burst[r.Client]) // less its own panels, and one turn of another's for each
 		most := max(rate*l.patience.Seconds()-1, 0)                // one is running
 		if len(surging) == 0 || len(surging) == 1 && surging[0] != r.Client {
-			most = max(most, fewOneOffs)
+			most = max(most, burstPlaces)
 		}
 		most += float64(crowdPlaces * max(crowd-1, 0))
 		tooLong := wait > patience*4/5 || oneOff && (float64(ahead) > most || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline))
