@@ -431,13 +431,24 @@ func TestRepliesWaitForACoreButNotLongBehindALargeOne(t *testing.T) {
 
 func TestOnlyTheRepliesThatTheCoresCannotEncodeAreRefused(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
-		replies := n.flood(5*ms, 20*time.Second, func(i int) *read { return reply(map[bool]string{true: "modest", false: "greedy"}[i%10 == 0], 10*ms) })
+		replies := n.flood(5*ms, 100*time.Second, func(i int) *read { return reply(map[bool]string{true: "modest", false: "greedy"}[i%10 == 0], 10*ms) })
 		refused := n.refused(replies...)
 		require.InEpsilon(t, len(replies)/2, len(refused), 0.1)
 		require.False(t, slices.ContainsFunc(refused, func(r *read) bool { return r.Client == "modest" }))
-		for _, r := range replies {
+		// The first 20 s are for the flood to be told from a burst, and for that to drain.
+		for _, r := range slices.Concat(refused, replies[len(replies)/5:]) {
 			require.Less(t, r.waited, 2*time.Second)
 		}
+		for _, r := range replies {
+			require.Less(t, r.waited, 10*time.Second)
+		}
+	})
+}
+
+func TestABurstThatEndsByItselfIsNotRefused(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		require.Empty(t, n.refused(n.sendMany(700, func(int) *read { return reply("a", 10*ms) })...))
+		require.Empty(t, n.refused(n.sendMany(70, func(int) *read { return from("a", 100*ms) })...))
 	})
 }
 
