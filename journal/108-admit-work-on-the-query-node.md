@@ -55,7 +55,7 @@ short one refuses work that would have been done in 20 s. What tells them apart 
 were asked only once is 3 s long, plus six places for each such panel but the first.
 
 **Sizes must not share a queue.** With one class for all up to 30 ms of a store, a job's panel (0.6 ms) waited behind a region's (30 ms). On 115 machines, 7.0% of the first 50 s of a cold start failed.
-With classes at 5, 50 and 500 ms, and heavy jobs spread over the zones, 3.7% of the first 40 s did. We did not try one change without the other.
+With classes at 5, 50 and 500 ms, and heavy jobs spread over the zones, 3.7% of the first 40 s did. We did not try one change without the other. The middle bound is now 30 ms.
 
 **The query node is a resource too.** At 9,600 cached panels a second, two of six query nodes spent all their time encoding replies. They missed the feed, each waiting request then polled for it every 25 ms,
 and they answered 503 to everything, while writes fell 53 s behind. Now replies queue for half of the cores, and waiters poll less as they grow. The same load then gave 5,660 answers a second,
@@ -75,6 +75,8 @@ waits in the light queue before it is found out. That made 16 to 29% of their re
 - **Counting the requests in the crowd, and not its panels,** let one slow and popular panel pass for a cold cache. Beside it, a simulated surge's goodput was 3%.
 - **Letting any instant query of up to 30 ms pass for a rule** gave real rules a simulated p99 of 5.3 s beside one greedy client. Those over 5 ms now have a class of their own.
 - **A class for the excess of a greedy client** either halved the goodput of a bare surge on two cores or did nothing that turns do not. `a5d23f8` has it.
+- **A query node that woke from a pause refused what had queued in its sockets,** though it could answer it all in a moment. Two fault tests failed, `pause-query` and `rules`.
+  A queue that has been idle now takes a burst of 8 s, a node's own pause does not count as slow stores, and the light window closes no further than 16.
 - **Targets of a second for heavy classes** let a greedy client's reads stand on the stores, and modest clients' p99 passed 3 s in the simulation.
 
 ## Wrong guesses

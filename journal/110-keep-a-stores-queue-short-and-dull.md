@@ -26,11 +26,20 @@ We meant to delete the rests, by which a store of one core gives way on a crowde
 | None | 1,607 ms | 2,091 ms | 22% |
 | Heavy work, at most 4 times as long as it has worked | 846 ms | 1,003 ms | 21% |
 
-TRIALS
+Then we tried longer rests on one warm cluster, for about a minute each, in this order. The cache was still filling and the host was noisy, so the later rows had it easier: read them as a hint.
+
+| Rests | Dashboards' p99 | Rules' p99 | The slowest new fleet-wide panel |
+| --- | --- | --- | --- |
+| Each class by itself, at most 32 times as long | 806 ms | 594 ms | 18.4 s |
+| The same, with the stores at a lower priority than the query nodes | 472 ms | 674 ms | 18.8 s |
+| None | 572 ms | 598 ms | **5.5 s** |
+| At most 64 times, and quicker to begin | **206 ms** | **446 ms** | 24.1 s |
+
+So on a warm cluster long rests buy little, and make a new fleet-wide panel three or four times slower. From cold, short ones halve the rules' p99.
 
 ## Choice
 
-The rests stay. Each class of new work now rests by itself, for up to 32 times as long as it has worked, divided by its share. The worker stays free for rules meanwhile.
+The rests stay, and are short: at most 8 times as long as the work. The heavy classes rest together and light queries by themselves, so that neither waits out the other's rest. The worker stays free for rules meanwhile.
 
 A hedge of any price may use the last of the credit. Before, a store that hung but answered pings was never hedged for a scan of over 2 s.
 
