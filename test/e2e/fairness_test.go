@@ -78,9 +78,9 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	var modest []span
 	for range 2 {
 		for _, node := range nodes {
+			sent := time.Now()
 			require.True(t, right(node.Query("count(x)", now)), "a rule")
 			require.True(t, right(node.With("X-Team", "greedy").Query("sum(x)", now)), "the greedy client's own cheap query")
-			sent := time.Now()
 			r := node.With("X-Team", "modest").Query(expensive(-len(modest)), now)
 			require.True(t, right(r), "another client's expensive query: %s", r.Body)
 			modest = append(modest, span{sent, time.Now()})
@@ -91,6 +91,7 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	// The queue is a few seconds long. On a very slow machine that is hardly more than what the stores are running
 	// already, which nobody can pass. So CI also runs this test without the race detector.
 	const longQueue = 40
+	judged := 0
 	for _, m := range modest {
 		ahead, first := 0, 0
 		for _, g := range answered {
@@ -102,6 +103,12 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 			}
 		}
 		t.Logf("%d of the greedy client's queries were under way, and %d of those ended first", ahead, first)
-		require.True(t, first < ahead/2 || ahead < longQueue, "the others waited for the greedy client's queue")
+		if ahead >= longQueue {
+			judged++
+			require.Less(t, first, ahead/2, "the others waited for the greedy client's queue")
+		}
+	}
+	if judged == 0 {
+		t.Skip("every answer was right, but the queue was too short to judge their order")
 	}
 }

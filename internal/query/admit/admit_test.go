@@ -433,14 +433,14 @@ func TestOnlyTheRepliesThatTheCoresCannotEncodeAreRefused(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		replies := n.flood(5*ms, 100*time.Second, func(i int) *read { return reply(map[bool]string{true: "modest", false: "greedy"}[i%10 == 0], 10*ms) })
 		refused := n.refused(replies...)
-		require.InEpsilon(t, len(replies)/2, len(refused), 0.1)
+		require.InDelta(t, len(replies)/2, len(refused), 200)
 		require.False(t, slices.ContainsFunc(refused, func(r *read) bool { return r.Client == "modest" }))
-		// The first 20 s are for the flood to be told from a burst, and for that to drain.
-		for _, r := range slices.Concat(refused, replies[len(replies)/5:]) {
+		// For its first 7 s the flood passes for a burst.
+		for _, r := range slices.Concat(refused, replies[7*time.Second/(5*ms):]) {
 			require.Less(t, r.waited, 2*time.Second)
 		}
 		for _, r := range replies {
-			require.Less(t, r.waited, 10*time.Second)
+			require.Less(t, r.waited, 9*time.Second)
 		}
 	})
 }

@@ -317,7 +317,7 @@ func TestLightAndHeavyWorkRestApartAndByTheirShares(t *testing.T) {
 		time.Sleep(100 * ms)
 		s.succeeded(s.send(&read{class: scatter.Heavier, cost: restEvery}))
 		require.Equal(t, ms, s.succeeded(s.send(&read{class: scatter.Light, cost: ms})), "a light read uses the worker meanwhile")
-		require.GreaterOrEqual(t, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: ms})), restGain*restEvery, "another heavy class does not")
+		require.InEpsilon(t, 12*ms, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: ms})), 0.01, "another heavy class does not")
 	})
 }
 
