@@ -79,6 +79,18 @@ waits in the light queue before it is found out. That made 16 to 29% of their re
   A queue that has been idle now takes a burst of 8 s, a node's own pause does not count as slow stores, and the light window closes no further than 16.
 - **Targets of a second for heavy classes** let a greedy client's reads stand on the stores, and modest clients' p99 passed 3 s in the simulation.
 
+## What is still wrong
+
+[The final runs](../docs/benchmarks.md#overload) show no collapse, and several misses. An audit added more.
+
+| Miss | Likely cause, not confirmed | What to try |
+| --- | --- | --- |
+| One machine takes 4 minutes or more from cold, and its warm p99 is 260 ms or more | Stores use 24 of 32 cores. A quarter of that selects series again, since 45% of selections miss their cache | Less work, before any more rules |
+| Rules are refused, and 429s come late, on stores short of memory | Memory is a second admission that the windows do not hear | Let such a refusal close the window and queue again, and keep room for rules |
+| 429s after 55 s | Queries asked three times each pass for a cold cache | Tell a cold cache by the node's own share of hits |
+| Recovery in 12 to 26 s | Computations keep their places with nobody waiting | Drop those that no store has begun |
+| 45% refused at 9,600 a second, with query nodes half idle | Replies get half of the cores | Cache encoded replies, or give them a window |
+
 ## Wrong guesses
 
 We expected the stores to be the only bottleneck, and `week` at 9,600 to need no more of them than at 4,800. The query nodes gave out first.
