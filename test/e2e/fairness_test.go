@@ -108,7 +108,7 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 			require.Less(t, first, ahead/2, "the others waited for the greedy client's queue")
 		}
 	}
-	if judged == 0 {
+	if judged < len(modest) {
 		t.Skip("every answer was right, but the queue was too short to judge their order")
 	}
 }

@@ -440,7 +440,7 @@ func TestOnlyTheRepliesThatTheCoresCannotEncodeAreRefused(t *testing.T) {
 			require.Less(t, r.waited, 2*time.Second)
 		}
 		for _, r := range replies {
-			require.Less(t, r.waited, 9*time.Second)
+			require.Less(t, r.waited, map[string]time.Duration{"modest": 2 * time.Second, "greedy": 9 * time.Second}[r.Client])
 		}
 	})
 }

@@ -317,6 +317,7 @@ func TestLightAndHeavyWorkRestApartAndByTheirShares(t *testing.T) {
 		time.Sleep(100 * ms)
 		s.succeeded(s.send(&read{class: scatter.Heavier, cost: restEvery}))
 		require.Equal(t, ms, s.succeeded(s.send(&read{class: scatter.Light, cost: ms})), "a light read uses the worker meanwhile")
+		// The rest is for 3 ms of work, of which one is left over from the loop above.
 		require.InEpsilon(t, 12*ms, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: ms})), 0.01, "another heavy class does not")
 	})
 }
