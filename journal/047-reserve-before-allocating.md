@@ -52,4 +52,4 @@ The first time that these faults ran, on four busy cores, every node stayed with
 The page cache now does the work that the heap did. In a cgroup of 1.25 times the limit, a store took some 80,000 major page faults during a 40 s burst, so a container needs twice the limit.
 A merge needs free disk of twice the shard's index.
 
-The bound is by accounting, and the kernel does not enforce it. An allocation that nobody reserves can still pass it, which is why every fault now samples each node's memory.
+The bound is by accounting, and the kernel does not enforce it. An allocation that nobody reserves can still pass it, which is why every fault now samples each node's memory. [117](117-hold-the-memory-limit-on-a-busy-machine.md) found more of them.

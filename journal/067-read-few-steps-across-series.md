@@ -1,5 +1,7 @@
 # Read a few steps across series, and not along each
 
+[122](122-read-a-run-of-steps-in-one-pass.md) extends this to more steps, and to counters that reset.
+
 ## Problem, and how we knew
 
 Every rule, and every cached panel that needs its newest step, evaluates one window of each series. That cost 400 to 900 ns

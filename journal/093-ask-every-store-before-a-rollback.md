@@ -93,3 +93,5 @@ A third person mended `init`, and attacked the second mends. One run each:
 
 Four tests had taken the absent store out of one topology alone, which is the fourth case. They now take it out of both, and each still fails without the rule that it is for.
 The search takes no store out of the topology, so only the simulation and real processes check a recovery that does.
+
+[111](111-ask-every-store-and-name-the-founding.md) mends the two cases that were left, and replaces the rule on two voters. [112](112-keep-two-histories-apart.md) replaces the founders, and no longer lets the time alone decide.

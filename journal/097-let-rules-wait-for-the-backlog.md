@@ -1,6 +1,6 @@
 # Let rules wait for the senders' backlog after an outage, and then catch up
 
-[107](107-remember-where-a-tenures-samples-are.md) mends several faults of this.
+[107](107-remember-where-a-tenures-samples-are.md) mends several faults of this. [114](114-compare-each-sender-with-itself.md) replaces how a sender is seen to gain.
 
 ## Problem, and how we knew
 

@@ -1,6 +1,6 @@
 # Hand a group over by its progress, and run its rules ourselves
 
-This changes the handover of [084](084-resume-rules-by-replay.md). Hashing and replay stay.
+This changes the handover of [084](084-resume-rules-by-replay.md). Hashing and replay stay. [114](114-compare-each-sender-with-itself.md) says which of two nodes speaks.
 
 ## Problem, and how we knew
 

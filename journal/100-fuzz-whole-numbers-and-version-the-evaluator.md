@@ -44,3 +44,5 @@ can pass a mark to a sum is now evaluated in one piece. After that no answer dif
 ## Wrong guesses
 
 We had taken it that a cache key which reached 5 minutes further back made marks safe to cache. They depend on what the engine read, not only on the samples.
+
+[115](115-end-hints-at-blocks-and-refuse-what-never-fits.md) replaces that reach of 5 minutes.

@@ -31,7 +31,7 @@ A series' spill is a B-tree of two levels, with leaves of 512 samples. A block i
 A request is decoded as before until it holds 4 MiB or finds the pool full. From there it is only counted. Its size is then compared with the node's limit before the pool's state, reserved in one piece,
 and decoded again into lists of their final length. An ordinary request is still decoded once. A node that is full of waiting samples now reads a body before it answers 503.
 
-Two cases of 503 for an oversized request remain. Counting needs the decompressed message, so a node that has no room for that within 2 s cannot tell. And the names of HA senders are charged only when they are kept.
+Two cases of 503 for an oversized request remain. Counting needs the decompressed message, so a node that has no room for that within 2 s cannot tell. And the names of HA senders are charged only when they are kept. [115](115-end-hints-at-blocks-and-refuse-what-never-fits.md) takes these up.
 
 ## What failed
 

@@ -1,6 +1,6 @@
 # Remember where a tenure's samples are, and other mends from a second attack
 
-This changes details of [095](095-elect-a-sender-for-each-series.md), [097](097-let-rules-wait-for-the-backlog.md) and [098](098-hand-a-group-over-by-its-progress.md).
+This changes details of [095](095-elect-a-sender-for-each-series.md), [097](097-let-rules-wait-for-the-backlog.md) and [098](098-hand-a-group-over-by-its-progress.md). [113](113-trust-an-interval-only-between-senders-that-keep-to-it.md) mends two cases that it left open.
 
 ## Problem, and how we knew
 

@@ -37,8 +37,8 @@ seed() {
 		mapfile -t in_zone < <(with "store-${zones[i % 3]}")
 		flags+=("--store=${in_zone[i / 3 % ${#in_zone[@]}]}:$((10000 + i / 3 / ${#in_zone[@]}))")
 	done
-	# The cluster's name is random unless it is set, and every host must have the same.
-	"$BIN/fanout" topology "${flags[@]}" $(with query | sed 's/^/--query=/') | sed "s/^cluster: .*/cluster: lab$end/" >"$topology"
+	# The first part of the cluster's name is random, and every host must have the same.
+	"$BIN/fanout" topology "${flags[@]}" $(with query | sed 's/^/--query=/') | sed "s/^cluster: .*-/cluster: lab$end-/" >"$topology"
 	[ "$role" = query ] || "$BIN/fanout-lab" seed --dir "$DIR" --dataset "${DATASET:-standin}" --late-region --topology "$topology" --end "$end" \
 		$(nodes | sed 's/^/--store=/') "$@" 2>"$LOGS/seed.log" || { tail -n 3 "$LOGS/seed.log" >&2 && exit 1; }
 }

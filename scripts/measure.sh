@@ -4,6 +4,7 @@
 #   scripts/measure.sh two-cores|one-machine [FLAGS OF fanout-lab load]
 #
 # FANOUT       the program to measure (bin/fanout). The fanout-lab beside it seeds, since it knows its formats
+# BUILT_IN     rules a second that the cluster evaluates itself, in place of those that are asked through HTTP
 # UP_FLAGS     more flags for `fanout up`
 # CORES        where everything runs (two-cores: 2-7, and at most nine, or stores start more threads; one-machine: all)
 # STORE_CORES  but the stores of two-cores (0-1)
@@ -34,6 +35,7 @@ esac
 shift
 
 flags=("$@")
+[ -z "${BUILT_IN:-}" ] || flags+=(--rule-rate=0)
 [[ " $* " != *" --cold "* ]] || flags+=(--warm-up=0s --fresh)
 for flag in "${defaults[@]}" "--out=${REPORT:-reports/$setup-$(date -u +%Y%m%d-%H%M%S)}"; do
 	[[ " ${flags[*]}" =~ " ${flag%%=*}"[\ =] ]] || flags+=("$flag")
@@ -45,6 +47,10 @@ trap 'exit 1' INT TERM HUP
 
 [ -e "$dir/dataset.json" ] || taskset -c "$CORES,$STORE_CORES" "$(dirname "$fanout")/fanout-lab" seed --dir "$dir" --late-region "${seed[@]}"
 rm -rf "$dir"/query-*/ "$dir/cluster.json"
+if [ -n "${BUILT_IN:-}" ]; then
+	"$root/bin/fanout-lab" rules --dir "$dir" --rule-rate "$BUILT_IN" >/dev/null
+	up+=(--rule-files "$dir/rules.yml")
+fi
 # shellcheck disable=SC2086
 taskset -c "$CORES" "$fanout" up --dir "$dir" --listen 127.0.0.1:0 "${up[@]}" ${UP_FLAGS:-} 2>"$dir/up.log" >&2 &
 until [ -e "$dir/cluster.json" ]; do

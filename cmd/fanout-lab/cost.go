@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -27,7 +28,7 @@ type costFlags struct {
 	fleet            *fleetFlags
 	stores           int
 	peers            bool
-	keep             string
+	keep, vectors    string
 	only             *regexp.Regexp
 }
 
@@ -39,6 +40,7 @@ func costCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("beside", "The folder of another running cluster, seeded with the same --dataset, --seed and --end. May be repeated.").PlaceHolder("DIR").StringsVar(&f.beside)
 	cmd.Flag("fanout", "A build to start and fill. May be repeated; all else is compared with the first. Without --dir, by default the one beside this program.").PlaceHolder("PROGRAM").ExistingFilesVar(&f.programs)
 	cmd.Flag("stores", "How many stores those builds run.").Default("6").IntVar(&f.stores)
+	cmd.Flag("vectors", "The vector instructions that those builds may use: all, avx2 or none, which is plain Go.").Default("all").EnumVar(&f.vectors, slices.Sorted(maps.Keys(cost.Vectors))...)
 	f.fleet = newFleetFlags(cmd, dataset.Kinds)
 	cmd.Flag("peers", "Also measure Debian's VictoriaMetrics, or Prometheus's engine where that cannot answer.").BoolVar(&f.peers)
 	cmd.Flag("every-peer", "Measure Prometheus's engine on every query.").BoolVar(&f.EveryPeer)
@@ -121,6 +123,9 @@ func (f *costFlags) chooseFleet() (end int64, err error) {
 		f.Holds = ledger.Settled(ledger.At(end))
 		return end, err
 	}
+	if f.vectors != "all" {
+		return 0, fmt.Errorf("--vectors cannot change a cluster that is running: start it with GODEBUG=%s", cost.Vectors[f.vectors])
+	}
 	held, err := f.running.open()
 	if err != nil {
 		return 0, err
@@ -146,9 +151,12 @@ func (f *costFlags) chooseFleet() (end int64, err error) {
 func (f *costFlags) start(ctx context.Context, end int64, cases []cost.Case) error {
 	starter := cost.Starter{Fleet: f.Fleet, Through: end, Dir: f.keep, Progress: os.Stderr}
 	for _, program := range f.programs {
-		build, err := starter.Fanout(ctx, program, f.stores)
+		build, err := starter.Fanout(ctx, program, f.stores, f.vectors)
 		if err != nil {
 			return err
+		}
+		if f.vectors != "all" {
+			build.Name += " (vectors: " + f.vectors + ")"
 		}
 		f.Builds = append(f.Builds, build)
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
-	"github.com/cespare/xxhash/v2"
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +46,7 @@ func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if shards > 0 {
 			t.Shards = t.Shards[:shards]
 		}
+		t.Cluster = t.FoundingName()
 		return yaml.NewEncoder(os.Stdout).Encode(t)
 	}
 }
@@ -77,7 +77,7 @@ func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			return err
 		}
 		if err := checkNotRunningOtherwise(ctx, t); err != nil {
-			return fmt.Errorf("%w, and new shards would be a second history of its data: raise the topology's version, and start %s on an empty folder, without init", err, id.name)
+			return fmt.Errorf("%w, and new shards would be a second history of its data: give %s the current topology, and start it on an empty folder, without init", err, id.name)
 		}
 		lock, err := id.lockData()
 		if err != nil {
@@ -92,20 +92,15 @@ func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	}
 }
 
-// placementHeader is where a node's health probe gives the placementOf its topology.
+// placementHeader is where a node's health probe gives its topology's Placement. The probe is open to anyone, and that names no store.
 const placementHeader = "Fanout-Placement"
 
-// placementOf digests a topology's shards. The probe is open to anyone, so it names no store.
-func placementOf(t *topology.Topology) string {
-	return fmt.Sprintf("%016x", xxhash.Sum64(fmt.Appendf(nil, "%q", t.Shards)))
-}
-
-// checkNotRunningOtherwise fails if a node of t runs with its shards in other places. A node that does not
+// checkNotRunningOtherwise fails if a node of t runs with its shards in other places, so that t is out of date. A node that does not
 // answer is no obstacle, since none of a new cluster's would.
 func checkNotRunningOtherwise(ctx context.Context, t *topology.Topology) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	client, own := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, placementOf(t)
+	client, own := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, t.Placement()
 	probes, ctx := errgroup.WithContext(ctx)
 	for _, n := range t.Nodes {
 		probes.Go(func() error {

@@ -79,7 +79,7 @@ func (n *node) newHTTPServer() *http.Server {
 // handleProbes serves the health probes. reason words why the node is not ready.
 func (n *node) handleProbes(mux *http.ServeMux, reason func(error) string) {
 	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(placementHeader, placementOf(n.current.Load()))
+		w.Header().Set(placementHeader, n.current.Load().Placement())
 		fmt.Fprintln(w, "Fanout is Healthy.")
 	})
 	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {

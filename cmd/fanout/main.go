@@ -30,7 +30,7 @@ var commands = []struct {
 	{"store", "Run a store, which holds replicas of shards.", storeCommand},
 	{"query", "Run a query node, which serves the HTTP API.", queryCommand},
 	{"rebalance", "Add or retire stores in a topology, and spread the shards over them.", rebalanceCommand},
-	{"recover", "Make a shard that has stopped go on from this store and one other, without the third. It is refused while the shard has a leader, or may have one out of reach, and while the third may be one of only two voters and still in the topology. " + recoverRisk, recoverCommand},
+	{"recover", "Make a shard that has stopped go on from the data that its running stores have. It is refused while the shard has a leader, and while any store of the topology does not answer. " + recoverRisk, recoverCommand},
 	{"status", "Show stores, shards and their lag. It fails unless a store can safely be restarted.", statusCommand},
 	{"ha", "List the HA groups, with their elected and standby senders.", haCommand},
 	{"settings", "Show or change the cluster's retention, late window and limits on series.", settingsCommand},

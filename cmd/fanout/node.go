@@ -161,11 +161,18 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	return n.serve(ctx, web, rpc, open)
 }
 
+// portPatience covers a predecessor that was just killed. It keeps its ports until its memory has been freed.
+const portPatience = 5 * time.Second
+
 func listen(flag, addr string) (net.Listener, error) {
 	if addr == "" { // net.Listen would take it for every interface.
 		return nil, fmt.Errorf("the topology has no address for this node: add one, or give %s", flag)
 	}
 	l, err := net.Listen("tcp", addr)
+	for deadline := time.Now().Add(portPatience); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
+		l, err = net.Listen("tcp", addr)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: stop what holds the port, or choose another address with %s", err, flag)
 	}
@@ -194,7 +201,7 @@ func (n *node) limitResources(role topology.Role) error {
 	n.connections = n.pool.Share(connections)
 	n.peers.Memory, n.rpc.Memory = n.pool, n.pool
 	const staticData = 8 << 20 // the program's own, which the collector does not count
-	n.pool.Ceiling = int64(n.memory)/16*15 - staticData
+	n.pool.Overshoot = int64(n.memory) / 16
 	debug.SetMemoryLimit(max(int64(n.memory)/8*7-staticData, requests))
 	return nil
 }

@@ -90,14 +90,14 @@ func parseStore(spec string, t *topology.Topology) (topology.Node, error) {
 	return n, err
 }
 
-const recoverRisk = "Acknowledged writes that neither of those two stores has are lost for good, even if the third comes back. " +
-	"Nothing is lost if both have their own, latest disks. " + recoverAftercare
+const recoverRisk = "Acknowledged writes that none of the running stores has are lost for good, even if another comes back. " +
+	"Nothing is lost if two of the shard's stores have their own, latest disks. " + recoverAftercare
 
-const recoverAftercare = "If a store of the shard was out of reach, empty its data folder before it returns: " +
-	"should a peer lose its disk meanwhile, the two could revive the old history, and lose what they then acknowledge."
+const recoverAftercare = "If a store was taken out of the topology for this, empty its data folder before it returns there: " +
+	"should a peer lose its disk meanwhile, the two could revive the old history, and the shard would then have two."
 
 func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	data := cmd.Flag("data", "The data folder of the store that has the most of the shard. It and one other store of the shard must be running.").PlaceHolder("DIR").Required().String()
+	data := cmd.Flag("data", "The data folder of the store that has the most of the shard. Every store of the topology must be running.").PlaceHolder("DIR").Required().String()
 	shards := cmd.Flag("shard", "A shard that has stopped. Repeat it for each.").PlaceHolder("N").Required().Uint16List()
 	return func(ctx context.Context) error {
 		refusals := make([]error, len(*shards))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -196,8 +197,14 @@ func (e *encoder) runs(runs *shuffle.Runs, instant bool, limit int) {
 	e.raw("]")
 }
 
+// formatTimes prepares for rows of g. It reserves the heads, and the text of one row, which is not flushed in parts.
 func (e *encoder) formatTimes(g steps.Grid) {
-	e.heads, e.ends = e.heads[:0], append(e.ends[:0], 0)
+	const headBytes, endBytes, valueBytes = 20, 4, 24
+	if e.err = cmp.Or(e.err, e.account.Reserve(int64(g.Len)*(2*headBytes+endBytes+valueBytes))); e.err != nil {
+		return
+	}
+	e.b = slices.Grow(e.b, g.Len*(headBytes+valueBytes))
+	e.heads, e.ends = slices.Grow(e.heads[:0], g.Len*headBytes), append(slices.Grow(e.ends[:0], g.Len+1), 0)
 	for i := range g.Len {
 		e.heads = append(appendTime(append(e.heads, `"],[`...), g.At(i)), `,"`...)
 		e.ends = append(e.ends, int32(len(e.heads)))

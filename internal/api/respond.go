@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync"
@@ -91,10 +93,29 @@ func (c *call) run(e endpoint) error {
 	for _, selector := range c.Form["match[]"] {
 		text += len(selector)
 	}
-	if err := c.account.Reserve(plan.BytesPerChar * int64(min(text, plan.LongestText))); err != nil {
+	depth := plan.Depth(c.Form.Get("query"))
+	if err := c.account.Reserve(plan.TextBytes(text, depth)); err != nil {
 		return err
 	}
+	if depth > plan.Shallow {
+		return c.runOnOwnStack(e)
+	}
 	return e(c)
+}
+
+// runOnOwnStack is for a call that recurses deeply. A stack is freed when its goroutine ends, but otherwise
+// only halved by each garbage collection. So the connection's would keep megabytes that nothing reserves.
+func (c *call) runOnOwnStack(e endpoint) error {
+	done := make(chan error)
+	go func() {
+		defer func() {
+			if cause := recover(); cause != nil { // as net/http does for its own goroutines
+				done <- fmt.Errorf("the request panicked: %v\n%s", cause, debug.Stack())
+			}
+		}()
+		done <- e(c)
+	}()
+	return <-done
 }
 
 // A reservedBody reserves memory for bytes as they arrive, and not for the Content-Length. So a client

@@ -14,7 +14,7 @@ type object = map[string]any
 
 const (
 	// bytesPerToken covers a token's maps in a syntax tree, or its indented lines, and the stack for
-	// one more level of nesting.
+	// writing one more level of nesting.
 	bytesPerToken = 4 << 10
 	// mostFormatWork is in bytes copied: about a tenth of a second.
 	mostFormatWork = 1 << 28

@@ -29,7 +29,7 @@ const (
 func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err error) {
 	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(parts[0].request.deadline), shortestAttempt))
 	defer cancel()
-	if l.leader == "" {
+	if l.leader == "" || l.router.histories.Doubts(l.shard, l.leader) {
 		if l.leader, err = l.seekLeader(ctx, ""); err != nil {
 			return receipt, err
 		}
@@ -52,6 +52,8 @@ func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err e
 		switch {
 		case err != nil:
 			return receipt, fmt.Errorf("%s, the leader of shard %d: %w", leader, l.shard, err)
+		case l.router.histories.Contradicted(l.shard, receipt.History): // a fork takes writes before the feed reports it
+			return receipt, fmt.Errorf("%s leads another history of shard %d: see `fanout status`", leader, l.shard)
 		case len(receipt.Unknown) == 0:
 			return receipt, nil
 		case !markUnknown(parts, receipt.Unknown):
@@ -133,7 +135,7 @@ func (l *shardQueue) seekLeader(ctx context.Context, except string) (string, err
 			switch name, err := write.Leader(ctx, peers.Get(holder), l.shard); {
 			case err != nil && ctx.Err() == nil:
 				problem.Store(err.Error())
-			case name == "" || name == except:
+			case name == "" || name == except || l.router.histories.Doubts(l.shard, holder):
 			case name == holder || !slices.Contains(holders, name) || peers.Get(name).Silence() >= trustFollowersAfter:
 				found <- name
 				return

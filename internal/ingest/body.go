@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"bufio"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -22,9 +24,12 @@ const memoryPatience = 2 * time.Second
 
 var errSnappy = errors.New("the body is not compressed in snappy's block format")
 
-type buffers struct{ body, message []byte }
+type buffers struct {
+	in            *bufio.Reader // only to look at a body's first bytes
+	body, message []byte
+}
 
-var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+var bufferPool = sync.Pool{New: func() any { return &buffers{in: bufio.NewReaderSize(nil, 16)} }}
 
 // awaitMemory reserves n bytes, and waits a while if other requests hold them.
 func awaitMemory(account *budget.Account, n int64) error {
@@ -44,13 +49,21 @@ func readMessage(body io.Reader, account *budget.Account, use func(message []byt
 			bufferPool.Put(b)
 		}
 	}()
-	reserved, err := b.read(body, account)
-	if err != nil {
-		return err
+	b.in.Reset(body)
+	defer b.in.Reset(nil)
+	header, err := b.in.Peek(binary.MaxVarintLen32)
+	if err != nil && err != io.EOF {
+		return notWhole(err)
 	}
-	size, err := snappy.DecodedLen(b.body)
+	size, err := snappy.DecodedLen(header)
+	if err != nil {
+		return errSnappy
+	}
+	reserved, err := b.read(b.in, account, account.Spare(), size)
 	switch {
-	case err != nil || size > maxExpansion*len(b.body):
+	case err != nil:
+		return err
+	case size > maxExpansion*len(b.body):
 		return errSnappy
 	case size > maxMessageBytes:
 		return errTooLarge
@@ -65,15 +78,23 @@ func readMessage(body io.Reader, account *budget.Account, use func(message []byt
 	return use(b.message)
 }
 
-// read reserves memory as the body arrives, not as its header promises.
-func (b *buffers) read(body io.Reader, account *budget.Account) (reserved int, err error) {
+// read reserves memory as the body arrives, not as its header promises. If other requests hold that memory,
+// it still finds out whether the body, and a message of so many bytes beside it, could ever fit in limit.
+func (b *buffers) read(body io.Reader, account *budget.Account, limit int64, message int) (reserved int, err error) {
 	for b.body = b.body[:0]; ; {
 		if len(b.body) > maxMessageBytes {
 			return 0, errTooLarge
 		}
 		if len(b.body) == reserved {
-			more := max(reserved/2, reserveStep)
-			if err := awaitMemory(account, int64(reserved+more)); err != nil { // the old array is held too
+			more := growth(reserved)
+			err := awaitMemory(account, int64(reserved+more)) // the old array is held too
+			if failure.KindOf(err) == failure.Busy {
+				rest, _ := io.CopyN(io.Discard, body, maxMessageBytes+1) // what did arrive may be too much already
+				if !readable(len(b.body)+int(rest), message, limit) {
+					return 0, errTooLarge
+				}
+			}
+			if err != nil {
 				return 0, err
 			}
 			b.body = slices.Grow(b.body, more)
@@ -86,7 +107,23 @@ func (b *buffers) read(body io.Reader, account *budget.Account) (reserved int, e
 			return reserved, nil
 		}
 		if err != nil {
-			return 0, failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %w", err)
+			return 0, notWhole(err)
 		}
 	}
+}
+
+// growth is how much a body's array grows when it is full.
+func growth(size int) int { return max(size/2, reserveStep) }
+
+// readable reports whether a body and its message can be read with limit bytes.
+func readable(body, message int, limit int64) bool {
+	old, array := 0, 0
+	for array < body {
+		old, array = array, array+growth(array)
+	}
+	return max(body, message) <= maxMessageBytes && int64(array+max(old, message)) <= limit
+}
+
+func notWhole(err error) error {
+	return failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %w", err)
 }

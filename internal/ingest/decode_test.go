@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"slices"
 	"strings"
@@ -43,7 +45,7 @@ func decoded(t *testing.T, decode func(*decoder, []byte) error, message []byte) 
 	if err := decode(&decoder{out: r}, message); err != nil {
 		return nil, err
 	}
-	require.NoError(t, r.split())
+	r.split()
 	var lines []string
 	for _, p := range r.parts {
 		for _, s := range p.samples() {
@@ -199,9 +201,7 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 		})
 	}
 
-	for pool.Used() < pool.Size() { // No one account may hold all of it.
-		require.NoError(t, pool.Open().Reserve(pool.Size()/128))
-	}
+	takeAll(t, pool)
 	requireStatus(t, http.StatusServiceUnavailable, post(router.ServeWrite, mediaType, snappy.Encode(nil, good)))
 }
 
@@ -231,6 +231,113 @@ func TestWhatCanNeverFitGets413WhateverElseIsInFlight(t *testing.T) {
 		router.waiting.Store(0)
 		requireStatus(t, 204, post(router.ServeWrite, mediaType, fits))
 		require.Zero(t, pool.Used())
+	})
+}
+
+// takeAll leaves nothing of a pool, until the result is called.
+func takeAll(t *testing.T, pool *budget.Pool) (giveBack func()) {
+	var accounts []*budget.Account
+	for pool.Used() < pool.Size() { // No one account may hold all of it.
+		accounts = append(accounts, pool.Open())
+		require.NoError(t, accounts[len(accounts)-1].Reserve(pool.Size()/128))
+	}
+	return func() {
+		for _, a := range accounts {
+			a.Close()
+		}
+	}
+}
+
+// The node has no memory at all, so it can go only by the lengths of the body and the message.
+func TestAMessageThatCanNeverBeReadGets413FromAFullNode(t *testing.T) {
+	noise := make([]byte, 20<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	bubble.Test(t, func(t *testing.T) {
+		pool := budget.NewPool("query-0", 16<<20)
+		router := New(Config{Shards: 3, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
+		send := func(handler http.HandlerFunc, body []byte) int {
+			reply := httptest.NewRecorder()
+			req := httptest.NewRequest(http.MethodPost, "/", io.MultiReader(bytes.NewReader(body))) // of no stated length
+			req.Header.Set("Content-Type", mediaType)
+			handler(reply, req)
+			return reply.Code
+		}
+		refused := 0
+		for size := 1 << 20; size < len(noise); size += size / 8 {
+			for _, c := range []struct {
+				handler http.HandlerFunc
+				body    []byte
+			}{
+				{router.ServeWrite, snappy.Encode(nil, make([]byte, size))},
+				{router.ServeWrite, snappy.Encode(nil, append([]byte{7}, noise[:size]...))},
+				{router.ServeWrite, snappy.Encode(nil, append(make([]byte, size), noise[:size/2]...))},
+				{router.ServeOTLP, append([]byte{7}, noise[:size]...)},
+			} {
+				want := http.StatusServiceUnavailable // An idle node that can read it finds that it is no protobuf.
+				if send(c.handler, c.body) == http.StatusRequestEntityTooLarge {
+					want, refused = http.StatusRequestEntityTooLarge, refused+1
+				}
+				giveBack := takeAll(t, pool)
+				require.Equal(t, want, send(c.handler, c.body), "%d bytes in a body of %d", size, len(c.body))
+				giveBack()
+			}
+		}
+		require.InDelta(t, 52, refused, 40)
+	})
+}
+
+func TestHASendersCountTowardsARequestsSize(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		pool := budget.NewPool("query-0", 64<<20)
+		router := New(Config{Shards: 3, Pool: pool, HA: HALabels{Replica: "r", Cluster: "c"}, Logger: slog.New(slog.DiscardHandler)})
+		inTurn := func(senders int) []byte {
+			all := make([]prompb.TimeSeries, 100_000)
+			for i := range all {
+				all[i].Labels = []prompb.Label{{Name: "__name__", Value: "m"}, {Name: "c", Value: "x"}, {Name: "r", Value: fmt.Sprint(i % senders)}}
+			}
+			return compress(&prompb.WriteRequest{Timeseries: all})
+		}
+		fits, never := inTurn(20), inTurn(100_000)
+		requireStatus(t, 204, post(router.ServeWrite, mediaType, fits))
+		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+		require.NoError(t, pool.Open().Reserve(48<<20))
+		requireStatus(t, 503, post(router.ServeWrite, mediaType, fits))
+		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+	})
+}
+
+// Rules may keep a third of the pool for good, so waiting for that memory would be waiting for ever.
+func TestAnIdleNodeWithRulesTakesARequestOrRefusesItForGood(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		pool := budget.NewPool("query-0", 64<<20)
+		router := New(Config{Shards: 3, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, pool.Lasting().Reserve(pool.Size()/3))
+		statuses := map[int]bool{}
+		for series := 400_000; series < 1_500_000; series += 100_000 {
+			statuses[post(router.ServeWrite, mediaType, emptySeries(series)).Code] = true
+		}
+		require.Equal(t, map[int]bool{204: true, 413: true}, statuses)
+	})
+}
+
+// Version 2.0 spells labels once, so nearly all that such a request holds, it still holds while it is sent.
+func TestTheLargestRequestLeavesRoomForItsBatches(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.router.pool = budget.NewPool("query-0", 16<<20)
+		message := &writev2.Request{Symbols: []string{"", "__name__", strings.Repeat("x", 60_000)}}
+		for i := range int64(280) {
+			message.Timeseries = append(message.Timeseries, writev2.TimeSeries{LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: time.Now().UnixMilli() - i}}})
+		}
+		for refused := false; ; refused = true {
+			reply := post(c.router.ServeWrite, mediaType+";proto="+message2, compress(message))
+			if reply.Code != http.StatusRequestEntityTooLarge {
+				requireStatus(t, http.StatusNoContent, reply)
+				require.True(t, refused)
+				return
+			}
+			message.Timeseries = message.Timeseries[1:]
+		}
 	})
 }
 
@@ -285,7 +392,7 @@ func BenchmarkDecode(b *testing.B) {
 			for b.Loop() {
 				r := newRequest(300, nil)
 				require.NoError(b, readMessage(bytes.NewReader(body), nil, func(message []byte) error { return decode(&decoder{out: r}, message) }))
-				require.NoError(b, r.split())
+				r.split()
 				r.release()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/sample")

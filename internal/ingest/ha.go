@@ -2,7 +2,11 @@ package ingest
 
 import (
 	"errors"
+	"math/bits"
+	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
@@ -31,16 +35,30 @@ type sender struct {
 	stored, dropped int // samples, once the request is tallied
 }
 
-// senderOf returns 1 + the index of a series' sender, or 0 if it is in no HA group.
-func (r *request) senderOf(s *series) (int32, error) {
+// chargeSender returns the bytes to reserve for a series' sender. A request that only counts has no memory
+// for names, so senders are told apart by a small table of hashes. One that has lost its place is charged again.
+func (c *count) chargeSender(s *series) int64 {
 	if s.sender == "" || s.flaw != "" {
-		return 0, nil
+		return 0
+	}
+	hash := xxhash.Sum64String(s.group) ^ bits.RotateLeft64(xxhash.Sum64String(s.sender), 1)
+	const ways = 8
+	set := c.senders[hash%uint64(len(c.senders)/ways)*ways:][:ways]
+	if slices.Contains(set, hash) {
+		return 0
+	}
+	copy(set[1:], set)
+	set[0] = hash
+	return senderBytes
+}
+
+// senderOf returns 1 + the index of a series' sender, or 0 if it is in no HA group.
+func (r *request) senderOf(s *series) int32 {
+	if s.sender == "" || s.flaw != "" {
+		return 0
 	}
 	if n, ok := r.senderNumbers[[2]string{s.group, s.sender}]; ok {
-		return n, nil
-	}
-	if err := r.reserve(senderBytes); err != nil {
-		return 0, err
+		return n
 	}
 	if r.senderNumbers == nil {
 		r.senderNumbers = map[[2]string]int32{}
@@ -48,5 +66,5 @@ func (r *request) senderOf(s *series) (int32, error) {
 	group, name := strings.Clone(s.group), strings.Clone(s.sender)
 	r.senders = append(r.senders, sender{group: group, name: name, id: write.SenderOf(group, name)})
 	r.senderNumbers[[2]string{group, name}] = int32(len(r.senders))
-	return int32(len(r.senders)), nil
+	return int32(len(r.senders))
 }

@@ -31,12 +31,12 @@ var errFull = errors.New("too many samples are waiting for their shards, so send
 
 // ServeWrite serves Prometheus's remote write, 1.0 and 2.0.
 func (r *Router) ServeWrite(w http.ResponseWriter, req *http.Request) {
-	r.serve(w, req, remoteWrite, r.write)
+	r.serve(w, req, remoteWrite, r.deliver)
 }
 
 // ServeOTLP serves OTLP over HTTP, under the same rules.
 func (r *Router) ServeOTLP(w http.ResponseWriter, req *http.Request) {
-	r.serve(w, req, otlpProtocol, r.write)
+	r.serve(w, req, otlpProtocol, r.deliver)
 }
 
 // ServeBackfill serves remote write, for samples of any age inside retention.
@@ -78,7 +78,7 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 }
 
 func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, deliver func(*request) error) (status int, err error) {
-	account := r.pool.Open()
+	account := r.pool.OpenBesideLasting()
 	defer account.Close()
 	if req.ContentLength > min(maxMessageBytes, account.Spare()) {
 		return refuseBody(errTooLarge)
@@ -94,9 +94,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	if r.full() { // only now, since 503 asks for a resend, which a bad or oversized body must not get
 		return http.StatusServiceUnavailable, errFull
 	}
-	if err := samples.split(); err != nil {
-		return refuseBody(err)
-	}
+	samples.split()
 	if err := deliver(samples); err != nil {
 		return http.StatusServiceUnavailable, err
 	}

@@ -41,7 +41,7 @@ func otlpProtocol(header http.Header) (protocol, error) {
 		held := d.out.account.Scope()
 		defer held.Close()
 		var b buffers
-		if _, err := b.read(body, held); err != nil {
+		if _, err := b.read(body, held, d.out.account.Spare(), 0); err != nil {
 			return cmp.Or(corruptGzip(err), err)
 		}
 		request, err := parseOTLP(b.body, media == mediaType, held)

@@ -21,9 +21,7 @@ func (r *Router) Record(message []byte) error {
 	if err := samples.fill(func() error { return d.version1(message) }); err != nil {
 		return err
 	}
-	if err := samples.split(); err != nil {
-		return err
-	}
+	samples.split()
 	if err := r.write(samples); err != nil {
 		return failure.New(failure.Unavailable, "%w", err)
 	}

@@ -17,6 +17,8 @@ const (
 	seriesBytes = int64(unsafe.Sizeof(requestSeries{})) * 5 / 4
 	sampleBytes = int64(unsafe.Sizeof(sample{})*5/4 + unsafe.Sizeof(write.Refusal{}))
 	partBytes   = int64(unsafe.Sizeof(part{})) * 5 / 4
+	// sendingBytes is the most that a shardQueue reserves for a batch.
+	sendingBytes = 2 * (maxBatchBytes + maxPartBytes + maxHistogramBytes + maxLabelBytes)
 )
 
 // A phase is what a request does with the samples that are decoded into it. See fill.
@@ -33,11 +35,12 @@ const (
 type request struct {
 	account        *budget.Account
 	used, reserved int64 // of account
+	limit          int64 // on used
 	deadline       time.Time
 	backfill       bool
 
 	phase   phase
-	counted struct{ series, samples, bytes int } // the lengths that the lists below need
+	counted count
 
 	// These are in the order of the message. They hold no pointers, so the collector skips them.
 	series  []requestSeries
@@ -53,6 +56,13 @@ type request struct {
 	open    []int32 // for each shard, 1 + the index of the part being filled
 	pending sync.WaitGroup
 	refusals
+}
+
+// A count is what one pass over a message has met. All that a request is charged follows from it,
+// so the charge is the same in every phase.
+type count struct {
+	series, samples, bytes int         // the lengths that the request's lists need
+	senders                [256]uint64 // see chargeSender
 }
 
 // A span is a stretch of request.bytes.
@@ -78,7 +88,8 @@ var requests = sync.Pool{New: func() any { return new(request) }}
 
 func newRequest(shards int, account *budget.Account) *request {
 	r := requests.Get().(*request)
-	r.account = account
+	// The rest of the account's limit is left for a batch of these samples, without which they could never leave.
+	r.account, r.limit = account, min(max(account.Spare()-sendingBytes, account.Spare()/4), maxRecordBytes)
 	r.open = append(r.open, make([]int32, shards)...)
 	return r
 }
@@ -110,7 +121,7 @@ func (r *request) fill(decode func() error) error {
 		return err
 	}
 	r.series, r.samples, r.bytes = slices.Grow(r.series[:0], r.counted.series), slices.Grow(r.samples[:0], r.counted.samples), slices.Grow(r.bytes[:0], r.counted.bytes)
-	r.used, r.refusals, r.senders, r.senderNumbers = 0, refused, nil, nil
+	r.used, r.counted, r.refusals, r.senders, r.senderNumbers = 0, count{}, refused, nil, nil
 	return decode()
 }
 
@@ -118,12 +129,15 @@ func (r *request) fill(decode func() error) error {
 func (r *request) startSeries(s *series) error {
 	r.counted.series++
 	r.counted.bytes += len(s.key)
-	if err := r.reserve(seriesBytes + int64(len(s.key))); err != nil || r.phase == counting {
+	size := seriesBytes + int64(len(s.key)) + r.counted.chargeSender(s)
+	if r.counted.series <= len(r.open) { // a shard's first part; its others take under a thousandth of their samples
+		size += partBytes
+	}
+	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
-	sender, err := r.senderOf(s)
-	r.series = append(r.series, requestSeries{key: r.keep(s.key), shard: int32(s.hash.Shard(len(r.open))), sender: sender})
-	return err
+	r.series = append(r.series, requestSeries{key: r.keep(s.key), shard: int32(s.hash.Shard(len(r.open))), sender: r.senderOf(s)})
+	return nil
 }
 
 // add appends a sample to the series last started.
@@ -154,7 +168,7 @@ func (r *request) reserve(n int64) error {
 	if r.used += n; r.used <= r.reserved {
 		return nil
 	}
-	if r.used > maxRecordBytes {
+	if r.used > r.limit {
 		return errTooLarge
 	}
 	if r.phase == trying && r.used > maxPooledBytes {
@@ -176,7 +190,7 @@ func (r *request) reserve(n int64) error {
 }
 
 // split deals the samples into parts.
-func (r *request) split() error {
+func (r *request) split() {
 	digested := int32(-1)
 	for i := range r.samples {
 		s := &r.samples[i]
@@ -187,23 +201,15 @@ func (r *request) split() error {
 		if s.series != digested {
 			series.digest, digested = samples.DigestOf(r.at(series.key)), s.series
 		}
-		p, err := r.openPart(int(series.shard))
-		if err != nil {
-			return err
-		}
-		p.link(int32(i))
+		r.openPart(int(series.shard)).link(int32(i))
 	}
-	return nil
 }
 
 // openPart returns a part for a shard that has room for more.
-func (r *request) openPart(shard int) (*part, error) {
+func (r *request) openPart(shard int) *part {
 	if open := r.open[shard]; open == 0 || r.parts[open-1].bytes >= maxPartBytes {
-		if err := r.reserve(partBytes); err != nil {
-			return nil, err
-		}
 		r.parts = append(r.parts, part{request: r, shard: shard})
 		r.open[shard] = int32(len(r.parts))
 	}
-	return &r.parts[r.open[shard]-1], nil
+	return &r.parts[r.open[shard]-1]
 }

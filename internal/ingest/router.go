@@ -24,6 +24,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
@@ -42,6 +43,7 @@ type Config struct {
 	Shards int
 	// Holders names the stores that have a shard or should. While it moves, there are over three.
 	Holders    func(shard int) []string
+	Histories  Histories // may be nil
 	Peers      *transport.Peers
 	Pool       *budget.Pool // not nil
 	HA         HALabels
@@ -50,16 +52,34 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
+// Histories tells which stores have another history of a shard than the one that takes its writes.
+type Histories interface {
+	// Outvoted names such a store, which Holders leaves out, or returns "".
+	Outvoted(shard int) string
+	// Doubts reports whether a store is one, or it is too early to tell.
+	Doubts(shard int, store string) bool
+	// Contradicted reports whether a history is such another one.
+	Contradicted(shard int, history uint64) bool
+}
+
+type oneHistory struct{}
+
+func (oneHistory) Outvoted(int) string           { return "" }
+func (oneHistory) Doubts(int, string) bool       { return false }
+func (oneHistory) Contradicted(int, uint64) bool { return false }
+
 // A Router serves remote write and backfill.
 type Router struct {
-	holders  func(shard int) []string
-	peers    *transport.Peers
-	pool     *budget.Pool
-	logger   *slog.Logger
-	metrics  *metrics
-	ha       HALabels
-	metadata *metadata.Table
-	roster   roster
+	holders   func(shard int) []string
+	histories Histories
+	peers     *transport.Peers
+	pool      *budget.Pool
+	logger    *slog.Logger
+	metrics   *metrics
+	ha        HALabels
+	metadata  *metadata.Table
+	roster    roster
+	watcher   atomic.Pointer[func(Delivery)]
 
 	writeQueues, backfillQueues []shardQueue // by shard
 	pacer                       *pacer
@@ -75,6 +95,7 @@ func New(config Config) *Router {
 	shards := config.Shards
 	r := &Router{
 		holders:        config.Holders,
+		histories:      cmp.Or[Histories](config.Histories, oneHistory{}),
 		peers:          config.Peers,
 		pool:           config.Pool,
 		logger:         config.Logger,
@@ -169,6 +190,11 @@ func (r *Router) backfill(samples *request) error {
 }
 
 func (r *Router) everyReplica(shards []int, timeout time.Duration, call func(context.Context, *transport.Peer, int) error) error {
+	for _, id := range shards {
+		if name := r.histories.Outvoted(id); name != "" { // it can confirm nothing, and another query node may still read it
+			return failure.New(failure.Unavailable, "backfill needs all three replicas of shard %d, and %s has another history of it: see `fanout status`", id, name)
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	calls, ctx := errgroup.WithContext(ctx)

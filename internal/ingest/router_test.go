@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -235,6 +237,51 @@ func TestBackfillNeedsEveryReplica(t *testing.T) {
 		require.Contains(t, reply.Body.String(), "store-2")
 		c.Stores[2].Deaf.Store(false)
 		c.requireStored(want)
+	})
+}
+
+type forkedOn []string
+
+func (f forkedOn) Outvoted(int) string             { return f[0] }
+func (f forkedOn) Doubts(_ int, store string) bool { return slices.Contains(f, store) }
+func (forkedOn) Contradicted(int, uint64) bool     { return false }
+
+// unreportedFork stands for a feed that has yet to bring the history that a store has just begun.
+type unreportedFork struct {
+	oneHistory
+	history uint64
+}
+
+func (f unreportedFork) Contradicted(_ int, history uint64) bool { return history == f.history }
+
+func TestAReceiptFromAnotherHistoryAcknowledgesNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, sample := startCluster(t), point("a", time.Now().UnixMilli(), 1)
+		requireStatus(t, http.StatusNoContent, c.write(sample))
+		shard := topology.ShardOf(labels.FromStrings("__name__", "up", "instance", "a"), 3)
+		c.router.histories = unreportedFork{history: c.leaderOf(shard).Shard(shard).Status().History}
+		requireStatus(t, http.StatusServiceUnavailable, c.write(sample))
+	})
+}
+
+func TestNoWriteGoesToALeaderOfAnotherHistory(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(point("a", now, 1))) // so that the router knows the leader
+		c.router.histories = forkedOn{"store-0", "store-1", "store-2"}
+		requireStatus(t, http.StatusServiceUnavailable, c.write(point("a", now+1, 2)))
+		c.requireStored(map[string][]float64{"a": {1}})
+	})
+}
+
+func TestBackfillDoesNotPassOverAReplicaOfAnotherHistory(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.router.holders = func(int) []string { return []string{"store-0", "store-1"} }
+		c.router.histories = forkedOn{"store-2"}
+		reply := c.backfill(point("old", time.Now().UnixMilli()-day, 1))
+		requireStatus(t, http.StatusServiceUnavailable, reply)
+		require.Contains(t, reply.Body.String(), "store-2 has another history")
 	})
 }
 

@@ -22,8 +22,8 @@ import (
 // two nodes wait for each other.
 const (
 	methodFill = "fill"
-	// fillSteps is the shortest range that has an owner. A shorter one is too cheap to depend on a second node for.
-	fillSteps = 64
+	// fillSteps is the shortest range that has an owner. It is a quarter of an hour at the usual scrape interval.
+	fillSteps = 61
 )
 
 // owner returns the node that should compute q's steps, or nil if that is this one. Queries that read the
@@ -94,7 +94,7 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.Root.Key == nil || g.Len == 0 || p.Grid.Within(g) != g {
+	if p.Root.Key == nil || g.Len == 0 || p.Grid.Slice(0, p.Grid.Len+1).Within(g) != g { // a cache may compute one step ahead
 		return nil, wire.ErrMalformed
 	}
 	q, err := n.prepare(ctx, request, p, account)

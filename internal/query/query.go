@@ -63,6 +63,7 @@ type Node struct {
 	queue      *admit.Queue
 	asks       *lru.Cache[question, *atomic.Int64]
 	cache      *cache.Cache
+	fuser      *root.Fuser
 	topology   atomic.Pointer[topology.Topology]
 
 	readiness  atomic.Pointer[error]
@@ -79,6 +80,7 @@ func New(config Config) *Node {
 		asks:    lru.New[question, *atomic.Int64](questionsKept),
 		Watcher: feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
 		config:  config,
+		fuser:   root.NewFuser(config.Pool, config.Registerer),
 		cache:   cache.New(config.CacheBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
 	}
 	n.queue = admit.New(stageMemory, n.cache.Crowd, config.Registerer)
@@ -103,6 +105,7 @@ type Options struct {
 
 	// Linger is how long each of its fragments may wait for others. Those that leave together share one
 	// message to each store, so a caller that has many queries and no hurry saves most of their cost.
+	// An instant query that lingers is also fused with others like it, and then has no annotations to rely on.
 	Linger time.Duration
 }
 
@@ -170,7 +173,7 @@ func (n *Node) Plan(r Request) (*plan.Plan, error) {
 
 // planForPeer is Plan for another node's request, whose text nothing has reserved for yet.
 func (n *Node) planForPeer(r Request, account *budget.Account) (*plan.Plan, error) {
-	if err := account.Reserve(plan.BytesPerChar * int64(len(r.Text))); err != nil {
+	if err := account.Reserve(plan.TextBytes(len(r.Text), plan.Depth(r.Text))); err != nil {
 		return nil, err
 	}
 	return n.Plan(r)
@@ -203,9 +206,15 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (*
 	}
 	from := q.sources()
 	from.Owner = q.askOwner
+	if r.Linger > 0 && q.read.Cached { // A strong read needs read indexes of its own.
+		from.Fuser = n.fuser
+	}
 	result, err := root.Query(ctx, p, from, account)
 	if cause := context.Cause(ctx); err != nil && failure.KindOf(cause) == failure.Shed {
 		err = cause
+	}
+	if kind := failure.KindOf(err); kind == failure.Shed || kind == failure.Busy || kind == failure.Timeout {
+		err = cmp.Or(q.lostShards(), err)
 	}
 	if err != nil {
 		return nil, err
@@ -259,9 +268,21 @@ func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, account *bu
 	return &prepared{node: n, request: r, plan: p, read: read}, nil
 }
 
+// lostShards returns the error for the shards that have been lost since q began, if any.
+func (q *prepared) lostShards() error {
+	const nextReport = 500 * time.Millisecond // which is waited for only if some shard is in doubt
+	ctx, cancel := context.WithTimeout(context.Background(), nextReport)
+	defer cancel()
+	mint, maxt := q.plan.Window()
+	if _, _, err := q.node.Cover(ctx, mint, maxt, q.request.End); failure.KindOf(err) == failure.Unavailable {
+		return err
+	}
+	return nil
+}
+
 func (q *prepared) sources() root.Sources {
 	from := q.node.Sources(q.read)
-	from.Helpers, from.Reader.Query = q.helpers, q.request.Text
+	from.Helpers, from.Reader.Query, from.Reader.Range = q.helpers, q.request.Text, q.request.End-q.request.Start
 	return from
 }
 

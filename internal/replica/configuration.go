@@ -27,8 +27,8 @@ type configuration struct {
 	// ends once any later configuration is committed.
 	outgoing string
 	removals []removal
-	// founders digests the stores on which `fanout init` began the history. It is 0 if they are not known, as after a rollback.
-	founders uint64
+	// identity is a random number that the first leader draws after `fanout init` or a rollback, or 0 until then.
+	identity uint64
 	// version is that of the newest topology under which the configuration has changed. If an older
 	// topology lacks a store, the store may have been added since, and was not necessarily removed.
 	version int
@@ -181,11 +181,11 @@ func (r configuration) encode(e *wire.Encoder) {
 		e.String(l.name)
 		e.Uvarint(l.held)
 	}
-	if r.founders == 0 {
+	if r.identity == 0 {
 		e.Varint(int64(r.version))
 	} else {
-		e.Varint(int64(^r.version)) // negative, to say that the founders follow
-		e.Uint64(r.founders)
+		e.Varint(int64(^r.version)) // negative, to say that the identity follows
+		e.Uint64(r.identity)
 	}
 	r.fork.encode(e)
 }
@@ -208,7 +208,7 @@ func decodeConfiguration(d *wire.Decoder) configuration {
 		r.removals = append(r.removals, removal{d.String(), d.Uvarint()})
 	}
 	if r.version = int(d.Varint()); r.version < 0 {
-		r.version, r.founders = ^r.version, d.Uint64()
+		r.version, r.identity = ^r.version, d.Uint64()
 	}
 	r.fork = decodeFork(d)
 	if len(r.holders) != holders || len(r.voters) < 2 || r.holds(r.incoming) {

@@ -87,6 +87,7 @@ type core struct {
 	groups      atomic.Pointer[[]*Group] // by shard; replaced, not changed
 
 	topology *topology.Topology
+	listing  int64 // of the topology
 
 	file    *wal.Log
 	archive archive
@@ -231,7 +232,7 @@ func preferredLeadersOf(shards [][]string) [][]string {
 
 // place takes in where the topology wants each shard.
 func (c *core) place(t *topology.Topology) (err error) {
-	c.topology = t
+	c.topology, c.listing = t, listingOf(t)
 	preferredLeaders := preferredLeadersOf(t.Shards)
 	for shard, stores := range t.Shards {
 		if c.group(shard) == nil && slices.Contains(stores, c.name) || c.missed(shard) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // Terms are counted in eras of forkTerms each, and every fork begins in a later era than the history that it ends.
@@ -18,9 +20,9 @@ func forkTerm(now time.Time, least, salt uint64) uint64 {
 }
 
 // A fork is where an operator began a new history of a shard, by `fanout recover` (recover.go) or by
-// restoring all of its stores (restore.go). Its term is that history's identity, and the latest prevails.
-// It is the one step that can lose acknowledged writes, so it is refused while the stores that have no
-// part in it could be a quorum.
+// restoring all of its stores (restore.go). It prevails over a history of an earlier term, if that is known to have ended (history.go).
+// It is the one step that can lose acknowledged writes, so it is refused until every store of the
+// topology has been heard, and while those that are not listed there could be a quorum.
 type fork struct {
 	term uint64   // the first of the new history; 0 if there has been no fork
 	kept position // the end of what it kept of the old; of term 0 if it kept a machine's state and no log
@@ -31,10 +33,36 @@ func (f fork) possible() bool {
 	return f == fork{} || f.term >= forkTerms && f.kept.index >= FoundingIndex
 }
 
+// drops reports whether a log that has reached p has entries which f did not keep.
+func (f fork) drops(p position) bool { return f.kept.before(p) || p.index > f.kept.index }
+
+// skips reports whether f kept a later era than that of p. An earlier fork may then have dropped p, and left no trace.
+func (f fork) skips(p position) bool { return eraOf(p.term) < eraOf(f.kept.term) }
+
 // endsAtFork reports whether the log has a fork, and nothing that was written under it.
 func (l *log) endsAtFork() bool {
 	f := l.configuration().fork
 	return f.term != 0 && l.last().term == f.term
+}
+
+// mayLackFork reports whether the replica has saved a fork's term, as a pledge does, and does not know what came of it.
+func (g *Group) mayLackFork() bool {
+	l := g.log
+	return l.exists() && eraOf(l.term) > eraOf(max(l.last().term, g.newestConfiguration().fork.term))
+}
+
+// witnesses returns the stores that a replica asks if it is about to fork: all of the cluster's. The topology
+// says only where the shard should be, and it may still be running on any of the rest.
+func (g *Group) witnesses() (names []string) {
+	if g.recovery.term == 0 && (g.log.seed.term == 0 || len(g.notRestored()) > 0) {
+		return nil
+	}
+	for _, n := range g.core.topology.WithRole(topology.Store) {
+		if n.Name != g.core.name {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 // leaderless reports whether neither this replica nor any in reach knows of a leader.
@@ -123,13 +151,12 @@ func (g *Group) obeyFork() {
 	if f.term <= l.configuration().fork.term || !slices.ContainsFunc(g.core.peers, hasEntered) {
 		return
 	}
-	// If f kept a later era than this replica has seen, an earlier fork may have dropped its entries. It acts on
-	// that suspicion only if a peer has a sound copy, and only once: what it copies next may be as old.
+	// It acts on the suspicion of an earlier fork only if a peer has a sound copy, and only once: what it copies next may be as old.
 	own, missedAFork := g.ownCommit(), false
 	if g.vetted < f.term && slices.ContainsFunc(g.core.peers, func(p *peer) bool { return hasEntered(p) && p.reports[g.shard].sound }) {
-		g.vetted, missedAFork = f.term, own.index > 0 && eraOf(own.term) < eraOf(f.kept.term)
+		g.vetted, missedAFork = f.term, own.index > 0 && f.skips(own)
 	}
-	if f.kept.before(own) || own.index > f.kept.index || missedAFork {
+	if f.drops(own) || missedAFork {
 		g.logger.Warn("an operator's recovery or restore may have written off entries that this replica has; it will be fetched from a peer")
 		g.forget()
 		l.machineCorrupt = true

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -28,6 +30,13 @@ func (s *store) requireRefused(reason string) {
 func (s *store) strikeOff(names ...string) {
 	s.removed = names
 	s.readTopology()
+}
+
+// listAllBut gives every store such a topology.
+func (w *world) listAllBut(names ...string) {
+	for _, s := range w.stores {
+		s.strikeOff(names...)
+	}
 }
 
 func TestRecoverOnAStoreThatIsOnlyCutOffLosesNothing(t *testing.T) {
@@ -57,7 +66,15 @@ func TestRecoverIsRefusedByAFollowerOfALeaderOutOfReach(t *testing.T) {
 	w.cut[[2]string{"a", "c"}], w.cut[[2]string{"c", "a"}] = true, true
 	w.run(3 * time.Second)
 	c.recoverAll()
-	c.requireRefused("b did not agree")
+	c.requireRefused("no answer from a")
+	w.untilWritesSucceed()
+	w.store("b").strikeOff("a") // b still hears a, which does not know
+	c.strikeOff("a")
+	c.recoverAll()
+	w.run(2 * beat)
+	require.Zero(t, w.store("b").process.group(0).log.backs, "b still follows a")
+	w.listAllBut()
+	c.requireRefused("no answer from a")
 	w.untilWritesSucceed()
 }
 
@@ -129,11 +146,17 @@ func TestAPledgeEndsAfterItsStoreHasLeftTheShard(t *testing.T) {
 		link("a", "b", true)
 		link("a", "c", true)
 		b.restartWith(b.disk) // so that it cannot elect a leader with c
+		w.listAllBut("a")
 		w.run(3 * time.Second)
-		w.cut[[2]string{"c", "b"}] = true
 		b.excuses = []int{0}
+		c.disk.log.OnSync = func() {
+			if c.process.group(0).log.backs.term != 0 {
+				w.isolate("c", true, true)
+			}
+		}
 		w.until("c backs b", 2*time.Second, func() bool { return c.process.group(0).log.backs.term != 0 })
-		w.isolate("c", true, true)
+		w.until("b gives up", 2*steadyFor, func() bool { return len(b.answers) > 0 })
+		w.listAllBut()
 		link("a", "b", false)
 		w.run(10 * time.Second)
 		c.kill()
@@ -244,9 +267,191 @@ func TestOneFastClockDoesNotRankARollbackAboveTheNext(t *testing.T) {
 	w.requireHealthy(15 * time.Second)
 }
 
+func (w *world) skewClocks(by time.Duration) {
+	for _, s := range w.stores {
+		s.skew = by
+	}
+}
+
+// requireKeptApart starts b on a disk of another history. The shard must go on without b, which must keep that disk as it is.
+func (w *world) requireKeptApart(other disk) {
+	w.Helper()
+	a, b, c := w.store("a"), w.store("b"), w.store("c")
+	machines := maps.Clone(other.machines)
+	b.restartWith(other)
+	w.run(demoteAfter + 5*time.Second)
+	w.untilBack(10*time.Second, a, c)
+	require.Contains(w, b.status(0).Problem, "has a second history")
+	c.restartWith(c.disk) // b still has a vote, so c must wait
+	w.run(5 * time.Second)
+	require.Contains(w, c.status(0).Problem, "has a second history on b")
+	require.Equal(w, machines, b.disk.machines)
+	b.restartWith(emptyDisk())
+	w.requireHealthy(time.Minute)
+}
+
+// The clocks are wrong only while `fanout restore` runs.
+func TestWrongClocksAtARollbackEraseNothing(t *testing.T) {
+	for name, second := range map[string]time.Duration{"the second is ranked first": time.Hour, "both have one term": 2 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, _ := busyWorld(t, 1)
+			restore := a.backUp()
+			showing := func(clock time.Duration) func(string) disk {
+				return func(name string) disk {
+					defer w.skewClocks(0)
+					w.skewClocks(clock - w.time)
+					return restore(name)
+				}
+			}
+			w.rollBack(showing(2 * time.Hour))
+			w.run(3 * time.Second)
+			b.saveAll()
+			abandoned := b.disk.clone()
+			w.rollBack(showing(second))
+			w.requireKeptApart(abandoned)
+		})
+	}
+}
+
+// b and c know nothing of the first recovery, whose clocks were ahead.
+func TestWrongClocksAtARecoveryEraseNothing(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	a.kill()
+	w.listAllBut("a")
+	before := c.disk.clone()
+	b.restartWith(b.disk)
+	w.run(3 * time.Second)
+	b.process.group(0).log.term = forkTerm(time.UnixMilli(epoch).Add(time.Hour), 0, 0) // which the fork must pass
+	b.recoverAll()
+	b.requireRecovered()
+	b.saveAll()
+	abandoned := b.disk.clone()
+	b.kill()
+	c.kill()
+	c.disk = before
+	w.listAllBut("b")
+	a.start()
+	c.start()
+	for shard, book := range w.books {
+		book.forgetAfter(later(a.process.group(shard).log.last(), c.process.group(shard).log.last()).index)
+	}
+	clear(a.process.owes)
+	clear(c.process.owes)
+	w.run(3 * time.Second)
+	a.recoverAll()
+	a.requireRecovered()
+	w.listAllBut()
+	b.restartWith(abandoned)
+	w.run(10 * time.Second)
+	w.untilBack(10*time.Second, a, c)
+	require.Contains(t, b.status(0).Problem, "has a second history")
+	b.restartWith(emptyDisk())
+	w.requireHealthy(time.Minute)
+}
+
+// All three stores are founded again, and then one of the first disks turns up.
+func TestADiskFromBeforeASecondFoundingIsKept(t *testing.T) {
+	w, _, b, _ := busyWorld(t, 1)
+	w.run(3 * time.Second)
+	b.saveAll()
+	first := b.disk.clone()
+	w.rollBack(w.foundedDisk)
+	w.requireKeptApart(first)
+}
+
+// Stores that a shard has left can fork it, if their topology is too old to list its new stores. Here the fork is
+// made in a twin of the world, and one of its disks then meets a quorum that has gone on.
+func TestOneDiskWithAForkErasesNoQuorum(t *testing.T) {
+	recovered := func(w *world, b *store) {
+		w.store("a").kill()
+		w.listAllBut("a")
+		b.restartWith(b.disk)
+		w.run(3 * time.Second)
+		b.recoverAll()
+		b.requireRecovered()
+		b.saveAll()
+	}
+	recoveredTwice := func(w *world, b *store) {
+		recovered(w, b)
+		w.listAllBut()
+		w.store("a").restartWith(emptyDisk())
+		w.requireHealthy(time.Minute)
+		w.run(time.Minute) // so that its log is the longer
+		recovered(w, b)
+	}
+	electedFirst := func(w *world, b *store) {
+		for _, s := range w.stores {
+			s.restartWith(s.disk)
+		}
+		w.requireHealthy(15 * time.Second)
+		recovered(w, b)
+	}
+	rolledBack := func(w *world, b *store) {
+		restore := b.backUp()
+		for _, s := range w.stores {
+			s.restartWith(restore(s.name))
+			for _, g := range s.process.held() {
+				g.restsTill = math.MaxInt // so that there is no leader
+			}
+		}
+		w.run(5 * time.Second)
+		require.NotZero(w, b.process.group(0).log.configuration().fork)
+		require.Zero(w, b.process.group(0).log.configuration().identity)
+	}
+	for name, c := range map[string]struct {
+		fork      func(*world, *store)
+		laterTerm bool
+	}{
+		"a recovery":                          {fork: recovered},
+		"two recoveries":                      {fork: recoveredTwice},
+		"an election, and then a recovery":    {fork: electedFirst},
+		"a rollback that has no identity yet": {fork: rolledBack},
+		"a recovery, and then a refused one":  {fork: recovered, laterTerm: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			twin, _, b, _ := busyWorld(t, 1)
+			c.fork(twin, b)
+			w, a, _, _ := busyWorld(t, 1)
+			w.run(30 * time.Second)
+			if c.laterTerm {
+				a.restartWith(a.disk)
+				a.process.group(0).log.term = forkTerm(time.UnixMilli(epoch).Add(w.time), 0, 0) // as a pledge leaves it
+				w.requireHealthy(20 * time.Second)
+			}
+			w.requireKeptApart(b.disk.clone())
+		})
+	}
+}
+
+// a and c have backed a recovery that was refused, and have had no leader since. Then a disk of an earlier fork is put back.
+func TestAPledgeToOneRecoveryIsNoConsentToAnother(t *testing.T) {
+	twin, dead, forked, _ := busyWorld(t, 1)
+	dead.kill()
+	twin.listAllBut("a")
+	forked.restartWith(forked.disk)
+	twin.run(3 * time.Second)
+	forked.recoverAll()
+	forked.requireRecovered()
+	forked.saveAll()
+
+	w, a, b, c := busyWorld(t, 1)
+	w.run(30 * time.Second)
+	b.restartWith(forked.disk.clone())
+	for _, s := range []*store{a, c} {
+		s.restartWith(s.disk)
+		s.process.group(0).log.term = forkTerm(time.UnixMilli(epoch).Add(w.time), 0, 0) // as a pledge leaves it
+	}
+	w.run(5 * time.Second)
+	require.Contains(t, a.status(0).Problem, "has a second history on b")
+	require.Contains(t, c.status(0).Problem, "has a second history on b")
+	b.restartWith(emptyDisk())
+	w.requireHealthy(time.Minute)
+}
+
 func TestRecoverIsRefusedOnTheWordOfOneClock(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
+	w.listAllBut("a")
 	b.kill()
 	c.skew = -time.Hour
 	c.restartWith(c.disk)
@@ -354,10 +559,7 @@ func TestRestoringAStoreAgainDoesNotEndItsPeersRollback(t *testing.T) {
 
 // recoverWithEmpty has s go on with a partner that has lost its disk, while a is down and out of the topology.
 func (s *store) recoverWithEmpty(partner *store) {
-	for _, s := range []*store{s, partner} {
-		s.strikeOff("a")
-		defer s.strikeOff()
-	}
+	s.listAllBut("a")
 	s.start()
 	partner.restartWith(emptyDisk())
 	s.run(3 * time.Second)
@@ -387,6 +589,7 @@ func TestARecoveryPrevailsOverAnEarlierOneThatItDoesNotKnowOf(t *testing.T) {
 	for seed := range uint64(4) {
 		w, a, b, c := busyWorld(t, seed)
 		c.kill()
+		w.listAllBut("c")
 		b.restartWith(b.disk)
 		w.run(3 * time.Second)
 		a.recoverAll()
@@ -395,6 +598,7 @@ func TestARecoveryPrevailsOverAnEarlierOneThatItDoesNotKnowOf(t *testing.T) {
 		a.kill()
 		c.recoverWithEmpty(b)
 		w.run(10 * time.Second) // the books see a return to the first history only if this one is longer
+		w.listAllBut()
 		a.start()
 		w.requireHealthy(20 * time.Second)
 	}
@@ -413,6 +617,7 @@ func TestAStoreThatMissesTwoForksDropsWhatTheFirstWroteOff(t *testing.T) {
 	w.run(time.Second)
 	b.start()
 	c.requireRecovered()
+	w.listAllBut()
 	a.start()
 	w.requireHealthy(20 * time.Second)
 }
@@ -423,6 +628,7 @@ func TestAnEmptyDiskCopiesAShardThatForkedTwiceOnce(t *testing.T) {
 	w.requireHealthy(time.Second)
 	a, b, c := w.store("a"), w.store("b"), w.store("c")
 	a.kill()
+	w.listAllBut("a")
 	for range 2 {
 		b.kill()
 		w.run(2 * time.Second)
@@ -431,6 +637,7 @@ func TestAnEmptyDiskCopiesAShardThatForkedTwiceOnce(t *testing.T) {
 		b.start()
 		c.requireRecovered()
 	}
+	w.listAllBut()
 	before := w.snapshots
 	a.restartWith(emptyDisk())
 	w.requireHealthy(20 * time.Second)
@@ -478,17 +685,24 @@ func TestRecoverOnAnOldDiskCountsAStoreThatThenHadNoVote(t *testing.T) {
 	w.requireHealthy(time.Minute)
 }
 
-// recoverUnheard has s fork shard 0, and kills it before word of that can leave it.
-func (s *store) recoverUnheard() {
+// recoverCuttingOff has s fork shard 0, and isolates a store just before word of that can leave s.
+func (s *store) recoverCuttingOff(other *store) {
 	s.excuses, s.answers = []int{0}, nil
 	s.disk.log.OnSync = func() {
 		if g := s.process.group(0); g.log.term == g.recovery.term { // it is saving the fork
-			s.isolate(s.name, true, true)
+			s.isolate(other.name, true, true)
 		}
 	}
 	s.until("the recovery ends", 2*steadyFor, func() bool { return len(s.answers) > 0 })
 	require.NoError(s, s.answers[0])
+}
+
+// recoverUnheard has s fork shard 0 without a, and kills it before word of that can leave it. Then a is listed again.
+func (s *store) recoverUnheard() {
+	s.listAllBut("a")
+	s.recoverCuttingOff(s)
 	s.kill()
+	s.listAllBut()
 	clear(s.cut)
 }
 
@@ -536,9 +750,10 @@ func TestSeedsThatAreGoneRollNothingBack(t *testing.T) {
 
 // b's disk would be all that tells a of the fork, and b is about to lose it.
 func TestOneOfTwoVotersThatIsLeftOutRevivesNothing(t *testing.T) {
-	for _, how := range []string{"known to be one", "forgotten by an empty disk", "out of the topology"} {
+	for _, how := range []string{"known to be one", "forgotten by an empty disk", "hidden by an old disk", "out of the topology"} {
 		t.Run(how, func(t *testing.T) {
 			w, a, b, c := busyWorld(t, 1)
+			old := b.disk.clone()
 			c.kill()
 			w.run(demoteAfter + 2*time.Second)
 			a.kill()
@@ -547,6 +762,9 @@ func TestOneOfTwoVotersThatIsLeftOutRevivesNothing(t *testing.T) {
 			switch how {
 			case "forgotten by an empty disk":
 				b.restartWith(emptyDisk())
+				recovering = c
+			case "hidden by an old disk":
+				b.restartWith(old)
 				recovering = c
 			case "out of the topology":
 				b.strikeOff("a")
@@ -565,11 +783,39 @@ func TestOneOfTwoVotersThatIsLeftOutRevivesNothing(t *testing.T) {
 				b.strikeOff()
 				c.strikeOff()
 			} else {
-				recovering.requireRefused("a may be one of only two voters")
+				recovering.requireRefused("no answer from a")
 			}
 			w.requireHealthy(20 * time.Second)
 		})
 	}
+}
+
+// The two voters are b and c. b backs c's recovery, and is cut off before it hears the outcome. The fork goes
+// on with a. Then c loses its disk, and meets b, while a is out of reach.
+func TestABackerThatMissedTheForkRevivesNothing(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	a.kill()
+	w.run(demoteAfter + 2*time.Second)
+	w.cut[[2]string{"b", "c"}], w.cut[[2]string{"c", "b"}] = true, true
+	b.restartWith(b.disk)
+	c.restartWith(c.disk)
+	a.start()
+	w.run(20 * time.Second) // a's log is now as good as b's, but it has no vote
+	b.process.group(0).knownCommit = falseCommit
+	w.run(time.Second)
+	clear(w.cut)
+	c.recoverCuttingOff(b)
+	require.Equal(t, []string{"a", "c"}, slices.Sorted(slices.Values(c.process.group(0).log.configuration().voters)))
+	acked := w.books[0].acked
+	w.until("the fork takes writes", 10*time.Second, func() bool { return w.books[0].acked > acked+10 })
+	clear(w.cut)
+	w.isolate("a", true, true)
+	b.restartWith(b.disk)
+	c.restartWith(emptyDisk())
+	w.run(10 * time.Second)
+	require.Equal(t, "waiting to compare logs with a", b.status(0).Problem)
+	clear(w.cut)
+	w.requireHealthy(30 * time.Second)
 }
 
 // The old history goes on without b, so only a can tell that the fork is void.
@@ -592,17 +838,60 @@ func TestAForkThatNobodyHeardOfWaitsForEveryHolder(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 }
 
-// foundAgain starts the stores on disks that `fanout init` has made, under a topology that only they have.
+// foundedDisk makes a disk as `fanout init` would.
+func (w *world) foundedDisk(name string) disk {
+	d := emptyDisk()
+	require.NoError(w, found(d.log, name, w.shards))
+	for shard, stores := range w.shards {
+		if slices.Contains(stores, name) {
+			d.machines[shard] = simState{index: FoundingIndex, hash: 42}
+		}
+	}
+	return d
+}
+
+// foundAgain starts the stores on such disks, under a topology that only they have.
 func (w *world) foundAgain(shard0 ...string) {
 	w.shards = [][]string{shard0, w.shards[1], w.shards[2]}
 	for _, name := range shard0 {
 		if s := w.store(name); s.process.group(0) == nil {
-			d := emptyDisk()
-			require.NoError(w, found(d.log, name, w.shards))
-			d.machines[0] = simState{index: FoundingIndex, hash: 42}
 			s.readTopology()
-			s.restartWith(d)
+			s.restartWith(w.foundedDisk(name))
 		}
+	}
+}
+
+// c lags. a and b come up without their volumes, and one or both get `fanout init`.
+func TestAStoreThatIsFoundedAgainCountsAsALostDisk(t *testing.T) {
+	for name, how := range map[string]struct{ both, recovers bool }{
+		"beside an empty one": {}, "two": {both: true}, "two, and the volumes are gone": {both: true, recovers: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, c := busyWorld(t, 1)
+			if !how.recovers {
+				c.kill()
+				w.run(5 * time.Second)
+			}
+			a.kill()
+			b.kill()
+			ownA, ownB, scratch := a.disk, b.disk, emptyDisk()
+			if how.both {
+				scratch = w.foundedDisk("b")
+			}
+			a.restartWith(w.foundedDisk("a"))
+			b.restartWith(scratch)
+			c.restartWith(c.disk)
+			w.run(10 * time.Second)
+			require.Contains(t, c.status(0).Problem, "two disks of shard 0 are gone")
+			if how.recovers {
+				c.recoverAll()
+				c.requireRecovered()
+			} else {
+				a.restartWith(ownA)
+				b.restartWith(ownB)
+			}
+			w.requireHealthy(time.Minute)
+		})
 	}
 }
 
@@ -630,17 +919,36 @@ func TestAShardThatIsFoundedTwiceStopsAndLosesNothing(t *testing.T) {
 	w.requireHealthy(time.Minute)
 }
 
+// Once emptied, the stores with the second history have no part in the shard, and so nothing to report.
+func TestAShardGoesOnOnceItsRivalsAreEmptied(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
+	w.foundAgain("d", "e", "f")
+	rivals := w.shards[0]
+	for _, name := range rivals {
+		w.store(name).process.stuckAt = 1 // the books can follow only one history
+	}
+	w.run(5 * time.Second)
+	w.moveShard0("a", "b", "c")
+	w.run(5 * time.Second)
+	require.Contains(t, a.status(0).Problem, "has a second history")
+	for _, name := range rivals {
+		w.store(name).kill()
+	}
+	w.run(5 * time.Second)
+	for _, name := range rivals {
+		w.store(name).restartWith(emptyDisk())
+	}
+	w.requireHealthy(time.Minute)
+}
+
 func TestOneStoreThatIsFoundedAgainDoesNotStopItsShard(t *testing.T) {
-	w, a, _, _ := busyWorld(t, 1, "d")
+	w, _, b, _ := busyWorld(t, 1, "d")
 	w.foundAgain("d", "b", "c")
 	w.moveShard0("d", "b", "c")
 	w.run(10 * time.Second)
 	w.untilWritesSucceed()
-	require.True(t, a.status(0).Serving)
-	d := w.store("d")
-	require.Contains(t, d.status(0).Problem, "has a second history")
-	d.restartWith(emptyDisk())
-	w.requireHealthy(time.Minute)
+	require.True(t, b.status(0).Serving)
+	w.requireHealthy(time.Minute) // d never had a leader of its own, so it is only an old disk
 }
 
 // c restarts with a log that ends at its fork, and so waits for a, which is dead. b has copied that log.
@@ -653,8 +961,10 @@ func TestASecondRecoveryEndsTheWaitAfterAnUnheardFork(t *testing.T) {
 	c.start()
 	w.run(5 * time.Second)
 	require.Contains(t, c.status(0).Problem, "waiting to compare logs with a")
+	w.listAllBut("a")
 	c.recoverAll()
 	w.untilBack(10*time.Second, b, c)
+	w.listAllBut()
 	a.start()
 	w.requireHealthy(20 * time.Second)
 }
@@ -674,10 +984,12 @@ func TestAnUnheardForkIsDroppedAfterALaterOne(t *testing.T) {
 	a.start()
 	w.until("the old history goes on", 10*time.Second, w.healthy)
 	c.kill()
+	w.listAllBut("c")
 	b.restartWith(b.disk)
 	w.run(3 * time.Second)
 	a.recoverAll()
 	w.until("b has the second fork", 5*time.Second, serving(b))
+	w.listAllBut()
 	c.restartWith(forked)
 	w.until("c has it too", 5*time.Second, serving(c))
 	w.load()
@@ -690,8 +1002,25 @@ func TestRecoverIsRefusedUntilThePartnerHasTheSameTopology(t *testing.T) {
 	c.strikeOff("a")
 	w.run(3 * time.Second)
 	c.recoverAll()
-	c.requireRefused("a may be one of only two voters")
+	c.requireRefused("lists other stores on b")
 	b.strikeOff("a")
 	c.recoverAll()
 	w.untilBack(10*time.Second, b, c)
+}
+
+// The disks in reach could be from before the shard moved to d.
+func TestRecoverWaitsForAStoreThatSeemsToHaveNoPart(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1, "d")
+	d := w.store("d")
+	a.kill()
+	d.kill()
+	w.listAllBut("a")
+	b.restartWith(b.disk)
+	w.run(3 * time.Second)
+	c.recoverAll()
+	c.requireRefused("no answer from d")
+	require.Zero(t, eraOf(b.process.group(0).log.term), "b gave no pledge")
+	d.start()
+	c.recoverAll()
+	c.requireRecovered()
 }

@@ -256,7 +256,7 @@ func (g *Group) advance(rd raft.Ready) {
 
 func (g *Group) publish() {
 	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Removing: g.removing(), Voters: len(g.log.configuration().voters), CatchUp: g.progress}
-	s.Serving = s.Problem == ""
+	s.Serving, s.History = s.Problem == "", g.log.configuration().history()
 	s.SyncTime, s.SlowDisk = g.core.syncs.median, g.hasSlowDisk()
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
 	if p := g.core.peerByID(g.leader); p != nil {
@@ -287,8 +287,8 @@ func (g *Group) whyNotServing() string {
 	case g.phase == retired:
 		return "the shard has moved to another store"
 	case g.rival() != "":
-		return fmt.Sprintf("shard %d has a second history on %s, since `fanout init` was run for a cluster that had the shard already: "+
-			"stop all the stores on which it was run last, and then start them on empty folders", g.shard, g.rival())
+		return fmt.Sprintf("shard %d has a second history on %s, and both are kept: find the stores whose folders are from before a `fanout recover` or `restore`, "+
+			"or from a second `fanout init`; stop them all, move those folders aside, and only then start them", g.shard, g.rival())
 	case g.phase == polling:
 		return g.whyNotPolled()
 	case !g.sound() && g.noSoundCopy():

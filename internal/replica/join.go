@@ -11,7 +11,7 @@ import (
 //
 //	polling    -> repairing    join: every voter has answered, and no more than one has lost its log
 //	repairing  -> joined       join: its log ends no earlier than the best of theirs
-//	any        -> recovering   steerRecovery: an operator has asked, and every quorum has a pledge
+//	any        -> recovering   steerRecovery: an operator has asked, and every replica has given a pledge
 //	recovering -> joined       fork: it has the best log in reach
 //	any        -> polling      pollAgain: its log is damaged, a fork has ended its history, or its recovery is refused
 //	any        -> retired      retire: neither the topology nor the group wants it
@@ -65,7 +65,7 @@ func (g *Group) poll() poll {
 	if newest.index == 0 {
 		asked = slices.Clone(g.wanted) // only to learn that none of them has a log
 	}
-	p, anyJoined := poll{term: own.term, best: own.last}, false
+	p, anyJoined, unused := poll{term: own.term, best: own.last}, false, 0
 	ask := func(names []string) {
 		for _, name := range names {
 			if !slices.Contains(asked, name) {
@@ -73,8 +73,12 @@ func (g *Group) poll() poll {
 			}
 		}
 	}
-	if g.log.endsAtFork() && own.configuration.fork == newest.fork {
-		ask(newest.holders) // the fork may be void, and known to be so only by the store that it left out
+	if g.mayLackFork() || g.log.endsAtFork() && own.configuration.fork == newest.fork {
+		// Only one store may know whether the fork or the old history went on, and it need not be a voter of either.
+		ask(slices.DeleteFunc(slices.Concat(newest.members(), g.wanted), func(name string) bool {
+			_, listed := g.core.topology.Node(name)
+			return !listed
+		}))
 	}
 	for i := 0; i < len(asked); i++ {
 		r := g.reportOf(asked[i])
@@ -87,10 +91,16 @@ func (g *Group) poll() poll {
 		p.term, p.best, anyJoined = max(p.term, r.term), later(p.best, r.last), anyJoined || r.phase == joined
 		if r.lost {
 			p.lost++
+		} else if r.term == foundingTerm {
+			unused++
 		}
 		if newest.before(r.proposed) { // it may be committed, unknown to all who have reported
 			ask(r.proposed.voters)
 		}
+	}
+	if p.best.term > foundingTerm {
+		// A log that knows of no election may come from a second `fanout init`, on a disk that had been lost.
+		p.lost += unused
 	}
 	if p.lost > 0 && !anyJoined {
 		// The configuration may come from an old disk, and the empty store may have left the group

@@ -138,7 +138,7 @@ func (c *cluster) listen(name string) (l net.Listener, address string) {
 func (c *cluster) start(name string) {
 	l, address := c.listen(name)
 	others := slices.DeleteFunc(slices.Clone(c.topology.Nodes), func(n topology.Node) bool { return n.Name == name })
-	c.topology = &topology.Topology{Shards: c.topology.Shards, Nodes: append(others, topology.Node{Name: name, RPC: address})}
+	c.topology = &topology.Topology{Shards: c.topology.Shards, Nodes: append(others, topology.Node{Name: name, Role: topology.Store, RPC: address})}
 	for _, n := range c.nodes {
 		n.cfg.Peers.SetTopology(c.topology)
 	}

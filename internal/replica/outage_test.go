@@ -191,8 +191,10 @@ func TestAnOperatorGoesOnWithoutAVoterThatDiedTooLately(t *testing.T) {
 	b.restartWith(b.disk)
 	w.requireNoWritesFor(time.Minute)
 	require.Equal(t, "waiting to compare logs with c", b.status(0).Problem)
+	w.listAllBut("c")
 	b.excuses = []int{0, 1, 2}
 	w.untilBack(5*time.Second, a, b)
+	w.listAllBut()
 	c.start()
 	w.requireHealthy(20 * time.Second)
 }
@@ -206,6 +208,7 @@ func TestAStoreGivesUpWhatARecoveryWroteOff(t *testing.T) {
 		require.NoError(t, g.machine.Checkpoint())
 	}
 	a.kill()
+	w.listAllBut("a")
 	b.restartWith(old)
 	c.restartWith(c.disk)
 	w.isolate("c", false, false)
@@ -217,6 +220,7 @@ func TestAStoreGivesUpWhatARecoveryWroteOff(t *testing.T) {
 	clear(b.process.owes)
 	clear(c.process.owes)
 	w.untilBack(5*time.Second, b, c)
+	w.listAllBut()
 	a.start()
 	w.requireHealthy(20 * time.Second)
 }

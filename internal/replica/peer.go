@@ -25,7 +25,7 @@ type report struct {
 	proposed      configuration // a later one in its log, if any
 	seed          fork          // what it offers, if it was restored
 	placement     uint64
-	topology      int           // its store's version
+	listing       int64         // see listingOf
 	need          uint64        // see Group.need
 	writeRate     uint64        // bytes of entries a second, lately
 	clock         time.Duration // the origin of its shardClock
@@ -35,7 +35,7 @@ type report struct {
 type summary struct {
 	term      uint64
 	changes   uint64 // the configuration's index; not sent, since the configuration is
-	recovers  uint64 // the term of its recovery, if it has one
+	recovers  uint64 // the term of its recovery, if it has one, or onlyAsking
 	backs     uint64 // the term of the recovery that it backs
 	lost      bool   // its log is known to lack entries that it once had
 	gone      bool   // it has moved away or never was there, and only answers those who ask
@@ -65,7 +65,7 @@ func (r *report) encode(e *wire.Encoder) {
 	r.configuration.encode(e)
 	r.proposed.encode(e)
 	e.Uint64(r.placement)
-	e.Varint(int64(r.topology))
+	e.Varint(r.listing)
 	e.Uvarint(r.need)
 	e.Uvarint(r.writeRate)
 	e.Varint(int64(r.clock))
@@ -79,7 +79,7 @@ func decodeReport(d *wire.Decoder) *report {
 	}
 	r.last, r.knownCommit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
 	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
-	r.topology, r.need, r.writeRate, r.clock = int(d.Varint()), d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
+	r.listing, r.need, r.writeRate, r.clock = d.Varint(), d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
 	r.syncTime = time.Duration(d.Varint())
 	if r.clock < 0 {
 		d.Fail(fmt.Errorf("%w: a shard's clock is before 1970", wire.ErrMalformed))
@@ -226,7 +226,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	p := c.peer(from)
 	if p.incarnation != v.incarnation {
 		c.flush() // what was meant for the old incarnation must not reach the new
-		p.incarnation, p.clock, p.reports, p.outbox, p.owed = v.incarnation, peerClock{}, nil, nil, true
+		p.incarnation, p.clock, p.reports, p.foreign, p.outbox, p.owed = v.incarnation, peerClock{}, nil, nil, nil, true
 	}
 	now := c.host.uptime()
 	p.clock.hear(v.clocks, now)
@@ -307,7 +307,7 @@ func (c *core) send() {
 func (c *core) reportsFor(p *peer) map[int]*report {
 	reports := map[int]*report{}
 	for _, g := range c.held() {
-		if r := g.newestConfiguration(); r.has(p.name) || r.isRemoving(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.awaitsWordOf(p.name) {
+		if r := g.newestConfiguration(); r.has(p.name) || r.isRemoving(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.awaitsWordOf(p) {
 			reports[g.shard] = g.report()
 		}
 	}
@@ -317,7 +317,7 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 		}
 	}
 	for shard, r := range p.reports {
-		if reports[shard] == nil && (r.seed.term != 0 || r.backs != 0) && c.asked(p, shard) { // see awaitsWordOf
+		if reports[shard] == nil && (r.seed.term != 0 || r.recovers != 0 || r.backs != 0) && c.asked(p, shard) { // see awaitsWordOf
 			reports[shard] = &report{summary: summary{lost: true, gone: true}}
 		}
 	}
@@ -325,9 +325,9 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 }
 
 // awaitsWordOf reports whether the replica must hear from a store even if that has no part in the shard:
-// before a rollback, or to end a pledge.
-func (g *Group) awaitsWordOf(name string) bool {
-	return g.log.seed.term != 0 || g.log.backs.store == name
+// before a fork, to end a pledge, or to learn that a second history is gone.
+func (g *Group) awaitsWordOf(p *peer) bool {
+	return g.log.seed.term != 0 || g.recovery.term != 0 || g.log.backs.store == p.name || p.foreign[g.shard] != nil
 }
 
 func (c *core) asked(p *peer, shard int) bool {
@@ -342,7 +342,7 @@ func (g *Group) report() *report {
 		applied: g.applied, configuration: l.configuration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
 		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork,
 	}
-	r.syncTime, r.topology = g.core.syncs.slow, g.core.topology.Version
+	r.syncTime, r.listing = g.core.syncs.slow, g.core.listing
 	if l.machineCorrupt {
 		r.applied = 0
 	}
@@ -352,7 +352,7 @@ func (g *Group) report() *report {
 func (g *Group) summary() summary {
 	h := summary{
 		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost, phase: g.phase,
-		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.term,
+		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
 	}
 	if !g.log.dirty { // a pledge counts once it is saved
 		h.backs = g.log.backs.term

@@ -163,9 +163,12 @@ func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
 	return file, logs, nil
 }
 
+// foundingTerm is that of a new shard, before its first election.
+const foundingTerm = 1
+
 func foundingBase(stores []string) base {
-	r := configuration{index: FoundingIndex, holders: stores, voters: stores, founders: placementOf(slices.Sorted(slices.Values(stores)))}
-	return base{position: position{1, FoundingIndex}, configuration: r}
+	r := configuration{index: FoundingIndex, holders: stores, voters: stores}
+	return base{position: position{foundingTerm, FoundingIndex}, configuration: r}
 }
 
 // found writes the first log of a node in a new cluster.

@@ -8,18 +8,34 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // A recovery is a replica's attempt, at an operator's word, to fork the shard's history from the logs in reach.
 //
-// It asks every replica in reach to back the fork's term. One that knows of no leader does: it saves that
-// pledge, and runs no Raft until the attempt has ended. Once the rest cannot be a quorum, the old history
-// can commit nothing more, so the best log in reach has all that was committed, if the disks are good.
-// The replica copies that log, and forks.
+// It first hears from every store of the topology, since any may be a voter that the disks in reach have
+// forgotten. Then it asks every replica to back the fork's term. One that knows of no leader does: it saves that
+// pledge, and runs no Raft until the attempt has ended. The old history can then commit nothing more, so
+// the best log in reach has all that was committed, if the disks are good. The replica copies that log, and forks.
+//
+// So each store that could revive the old history has saved the fork's term, or is out of the topology, and no
+// store sends to one that it does not list.
 type recovery struct {
 	term     uint64 // of the fork to be; 0 while there is no attempt
 	dated    bool   // the term comes from a time that can be trusted
+	pledging bool   // only pledges are lacking. Until then it asks for none, so that a refusal changes nothing
 	lapsesAt int    // the tick at which the attempt is refused, unless it can go on by then
+}
+
+// onlyAsking is what a recovery reports in place of its term while it wants reports, and no pledges.
+const onlyAsking = 1
+
+func (r recovery) reported() uint64 {
+	if r.pledging {
+		return r.term
+	}
+	return min(r.term, onlyAsking)
 }
 
 // A pledge is a replica's backing of another's recovery.
@@ -75,7 +91,10 @@ func (g *Group) endRecovery(refusal error) {
 
 // steerRecovery takes the attempt's next step, if its guards allow any.
 func (g *Group) steerRecovery() {
-	backers, best, err := g.backers()
+	partners, best, err := g.partners()
+	if err == nil {
+		g.recovery.pledging, err = true, g.awaitPledges()
+	}
 	if errors.Is(err, errLed) || err != nil && g.core.ticks >= g.recovery.lapsesAt {
 		g.endRecovery(err)
 	}
@@ -89,83 +108,78 @@ func (g *Group) steerRecovery() {
 	g.phase, g.rejoinAt = recovering, best
 	if g.log.last().before(best) {
 		g.askForExcerpt()
-	} else if g.fork(backers[0]) {
+	} else if g.fork(partners[0]) {
 		g.logger.Warn("went on from the replicas in reach, as an operator asked; acknowledged writes may be lost")
 		g.endRecovery(nil)
 	}
 }
 
-// backers returns the other replicas in reach, best log first, and the end of the best log of all.
-// Its error says why there can be no fork now.
-func (g *Group) backers() (names []string, best position, err error) {
+// partners returns the shard's other replicas, best log first, and the end of the best log of all.
+// Its error says why there can be no fork now, whatever they pledge.
+func (g *Group) partners() (names []string, best position, err error) {
 	if !g.leaderless() {
 		return nil, best, errLed
 	}
-	var unwilling []string
+	var silent, differing []string
 	latestTerm := g.log.term
-	for _, p := range g.core.peers {
-		r := g.recentReport(p.name)
-		if r == nil || r.gone || !g.newestConfiguration().has(p.name) && !slices.Contains(g.wanted, p.name) {
+	for _, name := range g.witnesses() {
+		r := g.recentReport(name)
+		if r == nil {
+			silent = append(silent, name)
+		}
+		if r == nil || r.gone {
 			continue
 		}
-		names, best, latestTerm = append(names, p.name), later(best, r.last), max(latestTerm, r.term)
-		if r.backs != g.recovery.term || !p.hearsUs {
-			unwilling = append(unwilling, p.name)
+		if latestTerm = max(latestTerm, r.term); r.listing != g.core.listing {
+			differing = append(differing, name)
+		}
+		if g.newestConfiguration().has(name) || slices.Contains(g.wanted, name) {
+			names, best = append(names, name), later(best, r.last)
 		}
 	}
 	if latestTerm > g.recovery.term || !g.recovery.dated && g.trustedTime() != 0 {
 		g.drawForkTerm(max(latestTerm, g.recovery.term))
-		unwilling = names
 	}
-	inReach := with(names, g.core.name)
-	switch rest, absent := g.quorumWithout(inReach), g.oneOfTwoVotersWithout(inReach); {
+	switch rest := g.quorumWithout(with(names, g.core.name)); {
 	case len(names) == 0:
 		err = errors.New("no other store of the shard is in reach: start one, on an empty folder if need be")
 	case rest != nil:
 		err = fmt.Errorf("%s are out of reach, and may be going on by themselves: start one of them, on an empty folder if need be", strings.Join(rest, " and "))
+	case len(silent) > 0:
+		err = fmt.Errorf("there is no answer from %s, and a store that knows nothing of a recovery could revive the old history: start every store, on an empty folder if need be; "+
+			"or take those that have stopped for good out of every store's topology with `fanout rebalance --retire` and `--remove`, and ask again", strings.Join(silent, " or "))
+	case len(differing) > 0:
+		err = fmt.Errorf("the topology lists other stores on %s: give all the same topology, and ask again", strings.Join(differing, " and "))
 	case !g.hasDataFor(best, names):
 		err = errors.New("no store in reach has the shard's data up to where the best log starts: start the store that has; " +
 			"or empty the folder of the one that is still fetching its data, and ask again; or restore a backup on all of its stores")
-	case absent != "":
-		err = fmt.Errorf("%s may be one of only two voters, and could then revive the old history with a peer that loses its disk: start it, on an empty folder if need be; "+
-			"or, if it has stopped for good, take it out of every store's topology with `fanout rebalance --retire` and `--remove`, and ask again", absent)
 	case !g.recovery.dated:
 		err = fmt.Errorf("no two clocks of the stores in reach are within %s: set them right, and ask again", clockTolerance)
-	case len(unwilling) > 0:
-		err = fmt.Errorf("%s did not agree: it has a leader, another recovery to wait for, or a disk that cannot be written", strings.Join(unwilling, " and "))
 	}
 	slices.SortStableFunc(names, func(a, b string) int { return g.reportOf(b).last.compare(g.reportOf(a).last) })
 	return names, later(best, g.log.last()), err
 }
 
-// oneOfTwoVotersWithout returns a store that is not named, and may be one of only two voters. That one would restart
-// the shard on its partner's word alone, so only one disk could tell it of the fork. Any holder may be, if
-// another has lost the log that said so. But a store hears from none of the named ones if their common topology lacks it.
-func (g *Group) oneOfTwoVotersWithout(names []string) string {
-	newest, suspects := g.newestConfiguration(), []string{}
-	for _, r := range append(g.proposedOn(names), newest) {
-		if len(r.electorate()) == 2 {
-			suspects = append(suspects, r.voters...)
-		}
-	}
-	if newest.index == 0 {
-		newest.holders = g.wanted
-	}
-	for _, name := range newest.holders {
-		if r := g.reportOf(name); r != nil && r.lost || name == g.core.name && g.log.lost {
-			suspects = append(suspects, newest.holders...)
-		}
-	}
-	differs := slices.ContainsFunc(names, func(name string) bool {
+// awaitPledges fails until every replica backs the recovery. All witnesses must have reported.
+func (g *Group) awaitPledges() error {
+	unwilling := slices.DeleteFunc(g.witnesses(), func(name string) bool {
 		r := g.reportOf(name)
-		return r != nil && r.topology != g.core.topology.Version
+		return r.gone || r.backs == g.recovery.term && g.core.peer(name).hearsUs
 	})
-	for _, name := range suspects {
-		if _, listed := g.core.topology.Node(name); (listed || differs) && !slices.Contains(names, name) {
-			return name
-		}
+	if len(unwilling) > 0 {
+		return fmt.Errorf("%s did not agree: it has a leader, another recovery to wait for, or a disk that cannot be written", strings.Join(unwilling, " and "))
 	}
-	return ""
+	return nil
+}
+
+// listingOf digests the stores that a topology lists, so that stores can tell whether they send to the same ones.
+func listingOf(t *topology.Topology) int64 {
+	var names []string
+	for _, n := range t.WithRole(topology.Store) {
+		names = append(names, n.Name)
+	}
+	slices.Sort(names)
+	return int64(placementOf(names))
 }
 
 // hasDataFor reports whether a machine, here or on one of the named stores, can go on with the log that ends at best.
@@ -184,10 +198,14 @@ func (g *Group) steerPledge() {
 	l := g.log
 	if r := g.reportOf(l.backs.store); r != nil && r.recovers != l.backs.term {
 		l.backs, l.dirty = pledge{}, true
+		if g.mayLackFork() { // the peer may have forked, and lost its disk since
+			g.pollAgain()
+			g.core.newIncarnation()
+		}
 	}
 	for _, p := range g.core.peers {
 		r := g.recentReport(p.name)
-		if r == nil || r.recovers <= max(l.backs.term, g.recovery.term) || r.recovers < l.term || l.backs.term != 0 && g.recentReport(l.backs.store) != nil || !g.leaderless() {
+		if r == nil || r.recovers <= max(l.backs.term, g.recovery.term, onlyAsking) || r.recovers < l.term || l.backs.term != 0 && g.recentReport(l.backs.store) != nil || !g.leaderless() {
 			continue
 		}
 		if g.recovery.term != 0 {

@@ -19,6 +19,7 @@
 //	join.go, repair.go    its phases: whom it must hear, and what it must copy, before it runs Raft
 //	excerpt.go            how entries are copied outside Raft
 //	fork.go               a new history, which only an operator begins
+//	history.go            which of two histories gives way, if either does
 //	recover.go            `fanout recover`; request.go carries the command to the store
 //	restore.go            `fanout restore`
 //	check.go              what it refuses from a peer
@@ -117,6 +118,8 @@ type Status struct {
 	Problem  string // for people: why it does not serve, or the shard takes no writes
 	// Voters is 2 while a silent replica has lost its vote, and the shard needs both others.
 	Voters int
+	// History is the same on replicas that have the same history of the shard (history.go), or 0 if it has none yet.
+	History uint64
 	// Removing names a store that the shard is leaving, or has left without its
 	// knowing. While there is none, only the three holders can answer for the shard.
 	Removing string

@@ -17,8 +17,16 @@ import (
 // empty or has the reason for a refusal. A store that starts deletes them all, so no request outlives its moment.
 func requestsIn(dir string) string { return filepath.Join(dir, "recover") }
 
+// clearRequests leaves the folder itself, which a request that arrives meanwhile would keep from being removed.
 func clearRequests(dir string) error {
-	return errors.Join(os.RemoveAll(requestsIn(dir)), os.MkdirAll(requestsIn(dir), 0o755))
+	if err := os.MkdirAll(requestsIn(dir), 0o755); err != nil {
+		return err
+	}
+	files, err := os.ReadDir(requestsIn(dir))
+	for _, file := range files {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(requestsIn(dir), file.Name())))
+	}
+	return err
 }
 
 func requestFile(dir string, shard int, stage string) string {

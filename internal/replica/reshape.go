@@ -53,6 +53,9 @@ func (g *Group) nextConfiguration(r configuration) (next configuration, due bool
 			return next, true
 		}
 	}
+	if r.identity == 0 {
+		r.identity, unsettled = g.core.rand.Uint64()|1, true
+	}
 	if unsettled {
 		return r, true
 	}

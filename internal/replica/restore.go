@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // A seed is what `fanout restore` leaves in place of a log. Nothing says that the backup is of the
@@ -83,20 +81,6 @@ func (g *Group) offerOf(name string) fork {
 // notRestored returns the shard's other stores that are not known to have the same backup.
 func (g *Group) notRestored() []string {
 	return slices.DeleteFunc(without(g.wanted, g.core.name), func(name string) bool { return g.log.seed.sameBackup(g.offerOf(name)) })
-}
-
-// witnesses returns the stores that a replica asks before it rolls back: all of the cluster's. The topology
-// says only where the shard should be, and it may still be running on any of the rest.
-func (g *Group) witnesses() (names []string) {
-	if g.log.seed.term == 0 || len(g.notRestored()) > 0 {
-		return nil
-	}
-	for _, n := range g.core.topology.WithRole(topology.Store) {
-		if n.Name != g.core.name {
-			names = append(names, n.Name)
-		}
-	}
-	return names
 }
 
 func (g *Group) unheardWitnesses() []string {

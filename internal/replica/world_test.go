@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
@@ -86,14 +84,7 @@ func newWorld(t *testing.T, seed uint64, spares ...string) *world {
 		w.books = append(w.books, &book{states: map[uint64]simState{}})
 	}
 	for _, name := range append([]string{"a", "b", "c"}, spares...) {
-		s := &store{world: w, name: name, disk: emptyDisk()}
-		require.NoError(t, found(s.disk.log, name, w.shards))
-		for shard, stores := range w.shards {
-			if slices.Contains(stores, name) {
-				s.disk.machines[shard] = simState{index: FoundingIndex, hash: 42}
-			}
-		}
-		w.stores = append(w.stores, s)
+		w.stores = append(w.stores, &store{world: w, name: name, disk: w.foundedDisk(name)})
 	}
 	w.issued = &topology.Topology{}
 	for _, s := range w.stores {

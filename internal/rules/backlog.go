@@ -2,27 +2,23 @@ package rules
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/ingest"
 )
 
 const (
 	// newsAge is how old the news that every shard takes writes may be while all is well.
 	newsAge = 3 * time.Second
 
-	// A sender that backs off tries again later after a longer outage: Prometheus within 5 s, and vmagent
-	// within a minute. So rules wait for half as long as the outage lasted, within these bounds. The least also
-	// covers an HA standby, whose takeover is put off for 10 s after it is back.
-	leastRetryWait, mostRetryWait = 20 * time.Second, time.Minute
+	// A sender doubles its pause after each failure: Prometheus up to 5 s, and vmagent up to a minute. So its next try may be
+	// as far off as its first. retrySlack covers its first pause, its jitter, and the seconds that it takes to notice an outage.
+	retrySlack                    = 10 * time.Second
+	leastRetryWait, mostRetryWait = 20 * time.Second, time.Minute + retrySlack
 	// mostWait bounds the wait for senders that are seen to be catching up.
 	mostWait = 10 * time.Minute
-	// drainPeriod is the time over which the senders' lateness is measured.
-	drainPeriod = 10 * time.Second
-	// drainSpread is how much the lateness of one steady sender's changes varies, since a change covers 15 s of samples.
-	drainSpread = 25 * time.Second
 )
 
 var (
@@ -39,7 +35,10 @@ type backlog struct {
 	mu       sync.Mutex
 	from     int64 // where the backlog that is awaited begins, or 0 if none is
 	deadline int64 // when that wait ends in any case; afterwards, when it did
-	ended    int64 // the end of the last outage that was seen
+	// began and ended are those of the last outage that was seen.
+	began, ended int64
+	senders      senders // as this node has seen them since then; nil unless a backlog is awaited
+	expected     int64   // until then, some node expects more of it
 
 	writable time.Time // every shard is taken to have accepted writes until then
 	movedAt  time.Time // when that last changed
@@ -84,7 +83,7 @@ func (b *backlog) recovering(v *feed.View) bool {
 func (b *backlog) awaited(v *feed.View) int64 {
 	u, now := v.Uptime, v.Uptime.Through
 	if b.ended > now+clockTolerance.Milliseconds() { // The stores have restarted with their clocks set back.
-		b.from, b.ended = 0, 0
+		b.from, b.ended, b.expected = 0, 0, 0
 	}
 	if u.Ended != 0 && u.Began >= b.ended {
 		switch {
@@ -95,70 +94,63 @@ func (b *backlog) awaited(v *feed.View) int64 {
 		default:
 			b.from, b.deadline = u.Since, u.Ended+mostWait.Milliseconds()
 		}
-		b.ended = u.Ended
+		// A node that has just started must watch the senders for a while, unless another tells it the outcome.
+		b.began, b.ended, b.senders, b.expected = u.Began, u.Ended, senders{}, max(b.expected, now+patience.Milliseconds())
 	}
-	// Senders may not have noticed a respite between two outages.
-	retryWait := min(max((u.Ended-b.from)/2, leastRetryWait.Milliseconds()), mostRetryWait.Milliseconds())
-	if b.from != 0 && (now >= b.deadline || now >= u.Ended+retryWait && !draining(v.Changes, b.from, now)) {
-		b.from, b.deadline = 0, min(b.deadline, now)
+	if b.from != 0 && now >= min(b.deadline, max(u.Ended+b.retryWait(b.ended), b.expected)) {
+		b.end(now)
 	}
 	return b.from
 }
 
-// draining reports whether some sender is catching up on the times after from: its samples are late, and
-// it has just come back or is gaining on the clock. One that is always late does neither.
-//
-// The changes name no senders, so those are told apart by their lateness. One that overtakes another is hidden
-// for a while, in which its earlier changes must speak for it. At twice the clock's pace it is in
-// after as long as the other is late.
-func draining(changes feed.Changes, from, now int64) bool {
-	period, spread := drainPeriod.Milliseconds(), drainSpread.Milliseconds()
-	var recent []int64       // the lateness of the last period's changes
-	var earlier feed.Changes // of the two periods before
-	for _, c := range changes.Since(now - 3*period) {
-		switch {
-		case c.Backfill:
-		case c.Stamp <= now-period:
-			earlier = append(earlier, c)
-		case c.MaxT >= from:
-			recent = append(recent, c.Stamp-c.MaxT)
-		}
-	}
-	slices.Sort(recent)
-	for len(recent) > 0 && recent[len(recent)-1] > period {
-		is, steady := recent[len(recent)-1], false
-		for _, c := range earlier {
-			gain := c.Stamp - c.MaxT - is
-			if period/2 < gain && gain < spread && now-c.Stamp < is {
-				return true
-			}
-			steady = steady || max(gain, -gain) <= period/2
-		}
-		if !steady {
-			return true
-		}
-		others, _ := slices.BinarySearch(recent, is-spread)
-		recent = recent[:others]
-	}
-	return false
+// retryWait is how long a sender may pause whose tries have failed until then. It may not have noticed a respite between two outages.
+func (b *backlog) retryWait(until int64) int64 {
+	return min(max(until-b.from+retrySlack.Milliseconds(), leastRetryWait.Milliseconds()), mostRetryWait.Milliseconds())
 }
 
-// drained returns the end of the last outage, if its backlog is in, and otherwise 0.
-func (b *backlog) drained() int64 {
+func (b *backlog) end(now int64) { b.from, b.deadline, b.senders = 0, min(b.deadline, now), nil }
+
+// note prolongs the wait if a delivery shows a sender that is catching up, or that must try again.
+func (b *backlog) note(d ingest.Delivery, now int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.from != 0 && d.PutOff {
+		b.expected = max(b.expected, now+b.retryWait(now))
+		return
+	}
+	if b.from == 0 || d.Newest < b.from-patience.Milliseconds() || d.Newest >= now-jitter.Milliseconds() {
+		return
+	}
+	nextBy, first := b.senders.note(d, now)
+	// One that has just come back, with the start of its backlog, has yet to show its pace. A large
+	// sender always has queues that are seen for the first time, so no other first sight counts.
+	if wait := b.retryWait(b.ended); first && now < b.ended+wait && d.Oldest <= b.began+min((b.ended-b.began)/2, wait) {
+		nextBy = now + wait*3/4
+	}
+	b.expected = max(b.expected, nextBy)
+}
+
+// backlogNews is what one node tells another of the backlog.
+type backlogNews struct {
+	Expected int64 `json:",omitempty"` // while it waits: see backlog.expected
+	Drained  int64 `json:",omitempty"` // afterwards: the end of the outage
+}
+
+func (b *backlog) news() backlogNews {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.from != 0 {
-		return 0
+		return backlogNews{Expected: b.expected}
 	}
-	return b.ended
+	return backlogNews{Drained: b.ended}
 }
 
-// follow takes another node's word that the backlog of an outage is in. From then on that node's rules
-// write late samples, which would look like a sender's.
-func (b *backlog) follow(v *feed.View, drained int64) {
+// follow takes in another node's news, since each sees only the senders that write through it.
+func (b *backlog) follow(v *feed.View, news backlogNews) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.awaited(v) != 0 && drained > v.Uptime.Began {
-		b.from, b.deadline = 0, v.Uptime.Through
+	b.expected = max(b.expected, min(news.Expected, v.Uptime.Through+(mostRetryWait+2*patience).Milliseconds()))
+	if b.awaited(v) != 0 && news.Drained > v.Uptime.Began {
+		b.end(v.Uptime.Through)
 	}
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/query"
 )
 
-// linger is how long a rule waits for the others that are due in the same second, to share messages with them.
+// linger is how long a rule waits for the others that are due in the same tick, to share messages with them.
 const linger = 50 * time.Millisecond
 
 // A rule is one of Prometheus's, with what its group knows of it.
@@ -115,6 +115,7 @@ type evaluation struct {
 	quiet  bool // Alertmanager hears nothing of it
 	insist bool // if the cluster is out of reach it stops, to be repeated, so that no rule reads a result that is missing
 	hurry  bool // it is late, so its queries do not linger
+	terse  bool // Alertmanager hears only of the alerts that begin or end with it
 
 	mu         sync.Mutex
 	accounts   []*budget.Account
@@ -183,20 +184,39 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	if outOfReach(err) || failure.KindOf(err) == failure.Execution {
 		r.series.add(vanished)
 	}
-	if repeated := e.insist && outOfReach(err); r.alerting != nil && !repeated {
-		r.firing = slices.DeleteFunc(r.alerting.ActiveAlerts(), func(a *prom.Alert) bool { return a.State != prom.StateFiring })
-		if !e.quiet {
-			g.notify(ctx, r, unsent(r.alerting, e.at))
-		}
+	if r.alerting == nil || e.insist && outOfReach(err) {
+		return err
+	}
+	told := r.firing
+	r.firing = slices.DeleteFunc(r.alerting.ActiveAlerts(), func(a *prom.Alert) bool { return a.State != prom.StateFiring })
+	if outOfReach(err) { // A new alert cannot wait for the cluster. One that has ended fires on until its end is stored.
+		r.firing = union(r.firing, told)
+	}
+	switch {
+	case e.quiet:
+	case outOfReach(err):
+		g.notify(ctx, r, r.firing)
+	default:
+		g.notify(ctx, r, e.unsent(r.alerting))
 	}
 	return err
 }
 
+// union adds to some alerts those of others that have other labels.
+func union(alerts, others []*prom.Alert) []*prom.Alert {
+	have := map[uint64]bool{}
+	for _, a := range alerts {
+		have[a.Labels.Hash()] = true
+	}
+	return append(alerts, slices.DeleteFunc(slices.Clone(others), func(a *prom.Alert) bool { return have[a.Labels.Hash()] })...)
+}
+
 // unsent returns the alerts that Alertmanager is due to hear of, and counts them as sent.
-func unsent(rule *prom.AlertingRule, at time.Time) (alerts []*prom.Alert) {
+func (e *evaluation) unsent(rule *prom.AlertingRule) (alerts []*prom.Alert) {
 	rule.ForEachActiveAlert(func(a *prom.Alert) {
-		if a.State != prom.StatePending && (a.ResolvedAt.After(a.LastSentAt) || a.LastSentAt.Add(resendDelay).Before(at)) {
-			a.LastSentAt = at
+		due := a.LastSentAt.Add(resendDelay).Before(e.at) && (!e.terse || a.FiredAt.Equal(e.at))
+		if a.State != prom.StatePending && (due || a.ResolvedAt.After(a.LastSentAt)) {
+			a.LastSentAt = e.at
 			alerts = append(alerts, new(*a))
 		}
 	})

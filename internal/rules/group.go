@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	prom "github.com/prometheus/prometheus/rules"
 )
 
 const (
@@ -26,6 +24,9 @@ const (
 	// maxRepeats is how often in a row an evaluation is repeated because the cluster was out of reach. After
 	// that the trouble is taken to be one rule's own, which must not hold up the others.
 	maxRepeats = 3
+	// An interval has leastTicks times at which groups are due, if it has as many seconds. With
+	// longer ticks more rules are fused, but they keep the stores busy for longer at a time.
+	leastTicks, longestTick = 15, 4 * time.Second
 	// resendDelay is how often Alertmanager is told that an alert still fires, as in Prometheus.
 	resendDelay = time.Minute
 )
@@ -36,6 +37,7 @@ type group struct {
 	changes   chan *spec // holds at most the latest
 	shown     atomic.Pointer[snapshot]
 	relieving atomic.Bool // an earlier owner still evaluates it too
+	standby   atomic.Bool // another node has its alerts, and repeats them while both wait
 
 	spec     *spec
 	interval time.Duration
@@ -52,8 +54,10 @@ type group struct {
 	due       time.Time // the time of the next evaluation
 	told      time.Time // Alertmanager may have heard of an evaluation this late; zero if that must be looked up
 	catchUpBy time.Time // until then it may be later than slack
-	retracing bool      // it is behind what has been stored and told, so its own alerts are out of date
+	retracing bool      // it is behind what has been stored and told
+	outdated  bool      // another evaluation than its own last may be the last that was told
 	repeats   int       // of the evaluation at due
+	startedAt time.Time // on this node
 	hurriedAt time.Time // when it last made an evaluation that was late
 	heldAt    time.Time // when hold last repeated its alerts
 	last      cost      // of the last evaluation
@@ -81,7 +85,7 @@ func newGroup(r *Ruler, s *spec, reached time.Time) *group {
 			from = earliest(from, timeOf(v.Uptime.Since).Add(-handover))
 		}
 	}
-	g.catchUpBy = time.Now().Add(catchUpTime)
+	g.startedAt, g.catchUpBy = time.Now(), time.Now().Add(catchUpTime)
 	g.moveTo(g.dueAfter(latest(from, g.oldestUseful(now))))
 	g.show()
 	return g
@@ -107,10 +111,11 @@ func (g *group) install(s *spec) (gone []*rule) {
 }
 
 // dueAfter returns the first time after t at which the group is due. Groups are spread over their
-// interval in whole seconds, so that many are due together and share their messages.
+// interval in ticks of whole seconds, so that many are due together, share their messages, and are fused.
 func (g *group) dueAfter(t time.Time) time.Time {
 	interval := g.interval.Milliseconds()
-	phase := int64(g.spec.id%uint64(interval)) / 1000 * 1000
+	tick := min(max((g.interval/leastTicks).Truncate(time.Second), time.Second), longestTick).Milliseconds()
+	phase := int64(g.spec.id%uint64(interval)) / tick * tick
 	return time.UnixMilli((t.UnixMilli()-phase)/interval*interval + phase + interval).UTC()
 }
 
@@ -166,6 +171,7 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	if reached := earliest(g.ruler.reachedBy(g.spec.id), now); reached.After(g.due) && now.Sub(g.due) > deadAfter {
 		g.moveTo(g.dueAfter(reached.Add(-time.Millisecond))) // Another node has stood in.
 	}
+	g.outdated = g.outdated || g.standby.Load()
 	horizon, why := g.horizon(now)
 	switch {
 	case wentBack(now):
@@ -236,7 +242,7 @@ func (g *group) oldestUseful(now time.Time) time.Time {
 
 // moveTo makes the group go on at another time. Others may have evaluated it until then, so it must be resumed.
 func (g *group) moveTo(due time.Time) {
-	g.due, g.told, g.repeats = due, time.Time{}, 0
+	g.due, g.told, g.repeats, g.outdated = due, time.Time{}, 0, true
 	for _, r := range g.rules {
 		r.phase = unknown
 	}
@@ -260,6 +266,9 @@ func (g *group) attempt(ctx context.Context, now time.Time) (wait time.Duration)
 	}
 	g.retracing = g.due.Before(g.told)
 	e.quiet = beside || g.retracing
+	g.outdated = g.outdated || e.quiet
+	// Another node may have taken the group over in the same moment, and be an evaluation ahead.
+	e.terse = began.Sub(g.startedAt) < deadAfter && now.Sub(g.due) >= g.interval
 	var err error
 	if e.hurry || !g.resumed() {
 		err = g.ruler.catchingUp.do(ctx, func() error { return e.run(ctx) })
@@ -275,7 +284,7 @@ func (g *group) attempt(ctx context.Context, now time.Time) (wait time.Duration)
 		return holdPeriod
 	}
 	if err == nil {
-		g.repeats = 0
+		g.repeats, g.outdated = 0, e.quiet
 	}
 	g.ruler.metrics.durations.Observe((now.Sub(g.due) + g.last.took).Seconds())
 	g.due = g.due.Add(g.interval)
@@ -299,16 +308,12 @@ func (g *group) hold(ctx context.Context, why error) {
 	}
 	g.heldAt = time.Now()
 	g.recall(ctx)
-	firing := func(r *rule) []*prom.Alert { return r.firing }
-	if g.retracing {
-		if stored, err := g.lastStored(ctx, g.alertNames(current)); err == nil {
-			firing = stored.firingOf
-		}
-	}
 	for _, r := range g.rules {
 		if why != nil {
 			g.judge(r, why)
 		}
-		g.notify(ctx, r, firing(r))
+		if !g.standby.Load() {
+			g.notify(ctx, r, r.firing)
+		}
 	}
 }

@@ -29,7 +29,7 @@ type hello struct {
 	Ready    bool                `json:",omitempty"`
 	IDs      []uint64            `json:",omitempty"` // left out if the caller knows this version
 	Progress map[uint64]progress `json:",omitempty"`
-	Drained  int64               `json:",omitempty"` // see backlog.drained
+	backlogNews
 }
 
 // progress is how far a node has got with a group.
@@ -59,7 +59,7 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 	if err := decodeRequest(request, &known); err != nil {
 		return nil, err
 	}
-	reply := hello{Ready: r.cluster.Readiness() == nil, Progress: map[uint64]progress{}, Drained: r.backlog.drained()}
+	reply := hello{Ready: r.cluster.Readiness() == nil, Progress: map[uint64]progress{}, backlogNews: r.backlog.news()}
 	r.mu.Lock()
 	reply.Version = r.loaded.version
 	if known.Version != reply.Version {
@@ -100,7 +100,7 @@ func (r *Ruler) greet(ctx context.Context) {
 				reply.IDs = m.IDs
 			}
 			*m = member{reply, time.Now()}
-			r.backlog.follow(r.cluster.View(), reply.Drained)
+			r.backlog.follow(r.cluster.View(), reply.backlogNews)
 		})
 	}
 	calls.Wait()
@@ -138,7 +138,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		own := a.group.shown.Load().progress
 		oldest = earliest(oldest, timeOf(own.Due))
 		owner := r.owner(id, live, ready && s != nil)
-		a.group.relieving.Store(r.relieves(id, live))
+		r.compare(a.group, id, live)
 		// A group stays until its owner has its alerts and has caught up. That may never be.
 		theirs := live[owner].Progress[id]
 		relieved := theirs.Resumed && theirs.Due >= own.Due-deadAfter.Milliseconds()
@@ -156,21 +156,27 @@ func (r *Ruler) assign(ctx context.Context) {
 	}
 	for id, s := range r.loaded.specs {
 		if r.groups[id] == nil && r.owner(id, live, ready) == r.config.Name {
-			r.groups[id] = r.startGroup(ctx, s, r.reached[id], r.relieves(id, live))
+			r.groups[id] = r.startGroup(ctx, s, live)
 		}
 	}
 	r.metrics.groups.Set(float64(len(r.groups)))
 	r.metrics.behind.Set(now.Sub(oldest).Seconds())
 }
 
-// relieves reports whether a node that ranks below this one evaluates a group, and so will give it up.
-func (r *Ruler) relieves(id uint64, live map[string]member) bool {
+// compare tells a group how it stands to the other nodes that evaluate it. One that ranks below this node will
+// give the group up, and speaks for it until then. But one that has the alerts goes before one that has not.
+func (r *Ruler) compare(g *group, id uint64, live map[string]member) {
+	resumed := g.shown.Load().progress.Resumed
+	var relieving, standby bool
 	for name, m := range live {
-		if _, has := m.Progress[id]; has && rank(id, name) < rank(id, r.config.Name) {
-			return true
+		if theirs, has := m.Progress[id]; has {
+			below := rank(id, name) < rank(id, r.config.Name)
+			relieving = relieving || below
+			standby = standby || theirs.Resumed && (below || !resumed)
 		}
 	}
-	return false
+	g.relieving.Store(relieving)
+	g.standby.Store(standby)
 }
 
 // rank orders the nodes for a group.
@@ -221,10 +227,10 @@ func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner strin
 	return owner
 }
 
-// startGroup begins to evaluate a group. reached is its next evaluation, or zero if no node has told.
-func (r *Ruler) startGroup(ctx context.Context, s *spec, reached time.Time, relieving bool) *assignment {
-	g := newGroup(r, s, reached)
-	g.relieving.Store(relieving)
+// startGroup begins to evaluate a group. The caller holds mu.
+func (r *Ruler) startGroup(ctx context.Context, s *spec, live map[string]member) *assignment {
+	g := newGroup(r, s, r.reached[s.id])
+	r.compare(g, s.id, live)
 	ctx, stop := context.WithCancel(ctx)
 	r.running.Go(func() {
 		defer stop()

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -70,8 +71,10 @@ func (g *group) resume(ctx context.Context, until time.Time) error {
 	for i, r := range g.rules {
 		if errs[i] != nil && ctx.Err() == nil {
 			g.judge(r, errs[i])
-			g.notify(ctx, r, r.firing)
 		}
+	}
+	if errors.Join(errs...) != nil {
+		g.hold(ctx, nil)
 	}
 	if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
 		return errs[i]
@@ -153,30 +156,49 @@ func (all storedAlerts) firingOf(r *rule) (firing []*prom.Alert) {
 	return firing
 }
 
-// recall finds out which alerts fire, for rules that cannot be resumed yet.
+// recall finds out which alerts fire, for rules that cannot be resumed yet or whose alerts another node may have
+// ended. Only what is stored is told, so that is the record of what Alertmanager has heard.
 func (g *group) recall(ctx context.Context) {
-	stored, err := g.lastStored(ctx, g.alertNames(unknown))
+	furthest := unknown
+	if g.outdated {
+		furthest = current
+	}
+	v := g.ruler.cluster.View()
+	// Another node may have evaluated as far as its horizon, which is ahead of the news.
+	stored, err := g.lastStored(ctx, furthest, timeOf(v.Heard).Add(newsAge+clockTolerance))
+	// Near the seal, a replica may vouch only for what is sealed. That must not replace what a rule knows of later times.
+	if err != nil && timeOf(v.Heard).Sub(timeOf(v.Seal)) < 2*g.reach() {
+		if !g.retracing {
+			furthest = unknown
+		}
+		stored, err = g.lastStored(ctx, furthest, timeOf(v.Seal))
+	}
 	for _, r := range g.rules {
-		if err == nil && r.alerting != nil && r.phase == unknown {
+		switch {
+		case err != nil || r.alerting == nil || r.phase > furthest:
+		case r.phase < replayed:
 			_ = g.adopt(ctx, r, stored.of(r.alerting, 0)) // Without room, it is recalled again.
+		default:
+			r.firing = stored.firingOf(r)
 		}
 	}
 }
 
-// lastStored returns the alerts with some names as they were stored last. It needs no quorum: it reads what
-// any one replica of each shard can vouch for. That is the present or, near the seal, only what is sealed.
-func (g *group) lastStored(ctx context.Context, names []string) (storedAlerts, error) {
-	v := g.ruler.cluster.View()
-	heard, sealed := timeOf(v.Heard).Add(g.offset), timeOf(v.Seal).Add(g.offset)
-	reach := 2*g.interval + g.offset + slack
-	if v.Uptime.Aftermath(v.Uptime.Through) {
-		reach += heard.Sub(timeOf(v.Uptime.Since))
-	}
-	stored, _, err := g.readAlerts(ctx, names, heard, reach, false)
-	if err != nil && heard.Sub(sealed) < 2*reach {
-		stored, _, err = g.readAlerts(ctx, names, sealed, reach, false)
-	}
+// lastStored returns the alerts of the rules that have got no further than a phase, as they were stored last
+// up to a sample time. It needs no quorum: it reads what any one replica of each shard can vouch for.
+func (g *group) lastStored(ctx context.Context, furthest phase, until time.Time) (storedAlerts, error) {
+	stored, _, err := g.readAlerts(ctx, g.alertNames(furthest), until.Add(g.offset), g.reach()+newsAge+clockTolerance, false)
 	return stored, err
+}
+
+// reach returns how long before the feed's news the group's last stored evaluation may be.
+func (g *group) reach() time.Duration {
+	v := g.ruler.cluster.View()
+	since := earliest(timeOf(v.Heard), g.due)
+	if v.Uptime.Aftermath(v.Uptime.Through) {
+		since = earliest(since, timeOf(v.Uptime.Since))
+	}
+	return timeOf(v.Heard).Sub(since) + 2*g.interval + g.offset + slack
 }
 
 // lastTold returns the time of the last evaluation, from the one that is due on, of which Alertmanager may have

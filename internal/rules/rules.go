@@ -18,6 +18,7 @@
 //	files.go     which groups there are
 //	members.go   which node evaluates each, and how far it has got
 //	backlog.go   how far rules may read, during and after an outage
+//	senders.go   which senders are catching up
 //	group.go     when a group is evaluated
 //	evaluate.go  one evaluation
 //	batches.go   which rules read which, and so may run at once
@@ -155,6 +156,7 @@ func Start(config Config) (*Ruler, error) {
 	}
 	r := start(config, node{config.Query, config, alertmanagers})
 	r.notifier = alertmanagers
+	config.Ingest.Watch(r.delivered)
 	config.Server.Handle(methodHello, r.serveHello)
 	config.Server.Handle(methodStatus, r.serveStatus)
 	return r, nil
@@ -164,7 +166,7 @@ func start(config Config, c cluster) *Ruler {
 	r := &Ruler{
 		config: config, cluster: c, metrics: newMetrics(config.Registerer),
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp),
-		kept:   config.Pool.Open().WithQuota(config.Pool.Size() / keptShare),
+		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		files:  files{patterns: config.Files, parser: config.Parser, logger: config.Logger},
 		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{},
 	}
@@ -215,6 +217,12 @@ func (r *Ruler) ruleSet() *ruleSet {
 func (r *Ruler) horizon() (time.Time, error) {
 	now, _ := r.cluster.Clocks()
 	return r.backlog.horizon(r.cluster.View(), now, r.cluster.Settings().LateWindow)
+}
+
+// delivered takes note of a request that a sender has made to this node.
+func (r *Ruler) delivered(d ingest.Delivery) {
+	now, _ := r.cluster.Clocks()
+	r.backlog.note(d, now.UnixMilli())
 }
 
 // clockProblem returns an error while the wall clock and the shards' clock disagree.

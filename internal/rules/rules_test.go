@@ -84,6 +84,45 @@ func TestRulesWaitForTheBacklogAndCatchUp(t *testing.T) {
 	}
 }
 
+// The outages end just after a try has failed, so the next is as far off as it can be.
+func TestRulesWaitForASenderThatDoublesItsPauses(t *testing.T) {
+	for name, outage := range map[string]func(*world, time.Duration){"a shard": (*world).loseQuorum, "all query nodes": (*world).loseQueryNodes} {
+		for _, seconds := range []time.Duration{15, 31, 63, 123} {
+			for _, putOff := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, " for ", seconds*time.Second, ", putOff=", putOff), func(t *testing.T) {
+					t.Parallel()
+					inWorld(t, func(w *world) {
+						began := w.watch(sender{doubles: true, putOff: putOff}, "a", "b")
+						outage(w, seconds*time.Second)
+						time.Sleep(200 * time.Second)
+						w.requireUndisturbed(began)
+					})
+				})
+			}
+		}
+	}
+}
+
+// Its requests have the same series again only after 40 s, as when targets are scraped once a minute. No gain shows before that.
+func TestRulesWaitForASenderWhoseQueuesSeldomRecur(t *testing.T) {
+	inWorld(t, func(w *world) {
+		began := w.watch(sender{rate: 1.5 * tick.Seconds(), queues: 60}, "a", "b")
+		w.loseQuorum(40 * time.Second)
+		time.Sleep(150 * time.Second)
+		w.requireUndisturbed(began)
+	})
+}
+
+// It is back only 3 s before the wait would end, which is too soon to show a gain.
+func TestRulesWaitForASlowSenderThatReturnsLast(t *testing.T) {
+	inWorld(t, func(w *world) {
+		began := w.watch(sender{rate: 1.5 * tick.Seconds(), backoff: 27 * time.Second}, "a", "b")
+		w.loseQuorum(20 * time.Second)
+		time.Sleep(170 * time.Second)
+		w.requireUndisturbed(began)
+	})
+}
+
 // Each group of alerts has a sixtieth of the evaluations to make up for that the group which it reads has.
 func TestAGroupDoesNotOvertakeThoseThatItReads(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -119,7 +158,7 @@ func TestRulesWaitOnlyAfterAnOutage(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		punctual()
 		w.loseQuorum(time.Minute)
-		time.Sleep(20 * time.Second)
+		time.Sleep(time.Minute)
 		require.Contains(t, w.status("a").Groups[0].Rules[0].LastError, "senders held back")
 		time.Sleep(25 * time.Second)
 		punctual()
@@ -518,6 +557,77 @@ func TestAnAlertThatHasEndedStaysEnded(t *testing.T) {
 				time.Sleep(3 * time.Minute)
 				w.set(func() { require.Equal(t, want, w.fired) })
 			})
+		})
+	}
+}
+
+// The alert ends at a time that the feed has yet to reach when the quorum goes.
+func TestAResolveJustBeforeAnOutageStands(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.set(func() { w.newsLag = time.Second })
+		want := w.ending(1, "1s", 60, 0)
+		w.start("a", "b")
+		time.Sleep(time.Minute + tick/2)
+		w.setQuorum(false)
+		w.killOwner()
+		time.Sleep(time.Minute)
+		w.set(func() {
+			require.Equal(t, want, w.fired)
+			require.Empty(t, w.validUntil)
+		})
+	})
+}
+
+func TestAnAlertEndsOnlyOnceABusyClusterHasStoredThat(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, rules: [{alert: Ends, expr: 'vector(time()) < %d'}, {alert: Begins, expr: 'vector(time()) > %[1]d'}]}]`, time.Now().Unix()+62)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.set(func() { w.busy = true })
+		time.Sleep(6 * time.Minute)
+		w.requireFiring("Ends", "Begins")
+		w.set(func() { w.busy = false })
+		time.Sleep(5 * time.Minute)
+		w.set(func() {
+			require.Equal(t, map[string]int{"Ends": 1, "Begins": 1}, w.fired)
+			require.False(t, w.validUntil["Ends"].After(time.Now()))
+		})
+	})
+}
+
+// The node that joins takes the two outages for one, so it waits on until it hears that the old owner is catching up.
+func TestANodeThatWaitsRepeatsNoAlertThatAnotherHasEnded(t *testing.T) {
+	for joins := time.Duration(0); joins < 8*time.Second; joins += 1130 * time.Millisecond {
+		inWorld(t, func(w *world) {
+			want := w.ending(8, "700ms", 130, 0)
+			w.start("a")
+			time.Sleep(20 * time.Second)
+			w.loseQuorum(40 * time.Second)
+			time.Sleep(65 * time.Second)
+			w.loseQuorum(20 * time.Second)
+			time.Sleep(joins)
+			w.start("b")
+			time.Sleep(47 * time.Second)
+			w.set(func() {
+				require.Equal(t, want, w.fired)
+				require.Empty(t, w.validUntil)
+			})
+		})
+	}
+}
+
+// The owner restarts just as another node has taken it for dead.
+func TestTwoNodesThatTakeOverAtOnceRepeatNoAlertThatHasEnded(t *testing.T) {
+	for away := 4 * time.Second; away < 4300*time.Millisecond; away += 30 * time.Millisecond {
+		inWorld(t, func(w *world) {
+			want := w.ending(8, "2s", 23, 0)
+			w.start("a", "b")
+			time.Sleep(20 * time.Second)
+			w.kill("b")
+			time.Sleep(away)
+			w.start("b")
+			time.Sleep(10 * time.Second)
+			w.set(func() { require.Equal(t, want, w.fired) })
 		})
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -30,6 +31,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
 )
 
@@ -50,8 +52,10 @@ type world struct {
 
 	mu         sync.Mutex
 	rulers     map[string]*Ruler // those that run
+	newsLag    time.Duration     // how far the shards' safe time trails the clock
 	noQuorum   bool              // writes and strong reads fail
 	sealedOnly bool              // and so do reads past the seal
+	busy       bool              // the results of rules are not taken, though all else is well
 	refuses    func(labels.Labels) bool
 	lateWindow time.Duration
 	view       feed.View
@@ -62,14 +66,20 @@ type world struct {
 	fired      map[string]int       // how often each began to fire
 }
 
-// A sender scrapes one target each second, and delivers the samples in order.
+// A sender scrapes each second, and delivers the samples in order, through any query node.
 type sender struct {
 	name    string
 	lag     time.Duration // it is always this late
 	backoff time.Duration // it tries again only so long after an outage
-	rate    int           // the most samples that it delivers in a tick
+	doubles bool          // instead it pauses as vmagent does: for 2 s, and twice as long after each failure, up to a minute
+	putOff  bool          // its first request after an outage gets 503, as that of an HA standby which would take over
+	rate    float64       // the most samples that it delivers in a tick
+	queues  int           // how many its requests come from in turn, as if it had so many targets and scraped them less often
 
 	next, retryAt time.Time
+	pause         time.Duration // its last, while it fails
+	allowance     float64       // what is left of its rate
+	requests      int
 }
 
 func inWorld(t *testing.T, test func(w *world)) {
@@ -91,7 +101,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 		})
 		defer ticking.Wait()
 		defer stop()
-		defer func() { w.kill(slices.Collect(maps.Keys(w.rulers))...) }()
+		defer w.killAll()
 		test(w)
 	})
 }
@@ -109,7 +119,7 @@ func (w *world) tick() {
 	defer w.mu.Unlock()
 	now, v := time.Now(), &w.view
 	if !w.noQuorum {
-		v.Heard = now.UnixMilli()
+		v.Heard = now.Add(-w.newsLag).UnixMilli()
 		stood, clock := v.Uptime.Through, min(v.Heard, w.writable+3000)
 		v.Uptime = v.Uptime.Advance(stood, clock)
 		inStep := clock - w.lateWindow.Milliseconds()
@@ -121,20 +131,47 @@ func (w *world) tick() {
 		w.writable = v.Heard
 	}
 	for _, s := range w.senders {
-		if w.noQuorum || len(w.rulers) == 0 {
+		switch out := w.noQuorum || len(w.rulers) == 0; {
+		case out && !s.doubles:
 			s.retryAt = now.Add(s.backoff)
-			continue
-		}
-		if !now.Before(s.retryAt) {
-			w.deliver(s, cmp.Or(s.rate, math.MaxInt))
+		case now.Before(s.retryAt):
+		case out:
+			s.backOff()
+		case s.putOff && s.pause > 0:
+			w.report(s, ingest.Delivery{Oldest: s.next.UnixMilli(), Newest: s.next.UnixMilli(), PutOff: true})
+			s.putOff = false
+			s.backOff()
+		default:
+			s.pause = 0
+			whole, part := math.Modf(s.allowance + cmp.Or(s.rate, math.MaxInt32))
+			s.allowance = part
+			w.deliver(s, int(whole))
 		}
 	}
 }
 
+func (s *sender) backOff() {
+	s.pause = min(max(2*s.pause, 2*time.Second), time.Minute)
+	s.retryAt = time.Now().Add(s.pause)
+}
+
 func (w *world) deliver(s *sender, most int) {
+	oldest := s.next
 	for ; most > 0 && time.Since(s.next) >= s.lag; most-- {
 		_ = w.store(promql.Sample{Metric: labels.FromStrings("__name__", s.name), T: s.next.UnixMilli(), F: 1}) // A sender drops what is refused.
 		s.next = s.next.Add(time.Second)
+	}
+	if s.next.After(oldest) {
+		w.report(s, ingest.Delivery{Oldest: oldest.UnixMilli(), Newest: s.next.Add(-time.Second).UnixMilli()})
+	}
+}
+
+// report tells a node of a request, from the sender's next queue.
+func (w *world) report(s *sender, d ingest.Delivery) {
+	if nodes := slices.Sorted(maps.Keys(w.rulers)); len(nodes) > 0 {
+		s.requests++
+		d.Queue = xxhash.Sum64String(fmt.Sprint(s.name, "/", s.requests%max(s.queues, 1)))
+		w.rulers[nodes[d.Queue%uint64(len(nodes))]].delivered(d)
 	}
 }
 
@@ -159,17 +196,6 @@ func (w *world) store(s promql.Sample) error {
 	if i, found := slices.BinarySearchFunc(series.Floats, s.T, byTime); !found {
 		series.Floats = slices.Insert(series.Floats, i, promql.FPoint{T: s.T, F: s.F})
 	}
-	// As in the feed, a change covers a cell of 15 s, and has the stamp of the last write to it.
-	change := feed.Change{MinT: s.T, MaxT: s.T, Stamp: time.Now().UnixMilli()}
-	changes := feed.Changes{change}
-	for _, c := range w.view.Changes.Since(change.Stamp - time.Minute.Milliseconds()) {
-		if c.MinT/15_000 == s.T/15_000 {
-			changes[0].MinT, changes[0].MaxT = min(c.MinT, s.T), max(c.MaxT, s.T)
-		} else {
-			changes = append(changes, c)
-		}
-	}
-	w.view.Changes = changes
 	return nil
 }
 
@@ -214,6 +240,8 @@ func (w *world) kill(names ...string) {
 		r.running.Wait()
 	}
 }
+
+func (w *world) killAll() { w.kill(slices.Collect(maps.Keys(w.rulers))...) }
 
 func (w *world) ruler(name string) (r *Ruler) {
 	w.set(func() { r = w.rulers[name] })
@@ -324,7 +352,7 @@ func (n fakeNode) samples(_ context.Context, from, to time.Time, strong bool, _ 
 func (n fakeNode) record(samples promql.Vector) (err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.noQuorum {
+	if n.noQuorum || n.busy {
 		return errNoQuorum
 	}
 	for _, s := range samples {

@@ -61,6 +61,11 @@ func Init(dir string, t *topology.Topology, name string) error {
 		return fmt.Errorf("the topology is at version %d, so its cluster may be running, and new shards would displace its data: "+
 			"start %s on an empty folder, without init; or, if no store of the cluster has ever run, set the version to 1", t.Version, name)
 	}
+	if own := t.FoundingName(); own != t.Cluster {
+		return fmt.Errorf("the name %s is not that of a cluster that begins with its shards on these stores, so they may have begun elsewhere: "+
+			"to add %s to a cluster, raise the topology's version, and start it on an empty folder, without init; "+
+			"to begin another cluster, which shares no data or credentials with any that runs, write `cluster: %s`", t.Cluster, name, own)
+	}
 	if err := checkNotFounded(dir); err != nil {
 		return err
 	}

@@ -49,6 +49,19 @@ func TestInitRefusesATopologyThatHasChanged(t *testing.T) {
 	require.ErrorContains(t, Init(t.TempDir(), layout, "store-0"), "without init")
 }
 
+func TestInitRefusesShardsThatWereMovedByHand(t *testing.T) {
+	layout := layOut(t, 6)
+	layout.Shards[0] = layout.Shards[3]
+	for _, name := range []string{layout.Cluster, "made-up"} {
+		layout.Cluster = name
+		dir := t.TempDir()
+		require.ErrorContains(t, Init(dir, layout, "store-3"), "without init")
+		layout.Cluster = layout.FoundingName()
+		require.NotEqual(t, name, layout.Cluster)
+		require.NoError(t, Init(dir, layout, "store-3"))
+	}
+}
+
 func TestFolderOfAnotherStoreIsRefused(t *testing.T) {
 	dir, layout := t.TempDir(), layOut(t, 3)
 	require.NoError(t, Init(dir, layout, "store-0"))

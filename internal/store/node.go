@@ -170,14 +170,14 @@ func (n *Node) Shard(id int) *shard.Replica {
 	return nil
 }
 
-// serving returns the replica of a shard if it has caught up.
-func (n *Node) serving(id int) (*shard.Replica, error) {
-	r := n.Shard(id)
-	if r == nil {
-		return nil, failure.New(failure.Unavailable, "%s holds no replica of shard %d", n.config.Name, id)
+// serving returns the replica of a shard if it has caught up. It returns a value, since every read asks twice for each shard.
+func (n *Node) serving(id int) (shard.Replica, error) {
+	group := n.raft.Group(id)
+	if group == nil {
+		return shard.Replica{}, failure.New(failure.Unavailable, "%s holds no replica of shard %d", n.config.Name, id)
 	}
-	if status := r.RaftStatus(); !status.Serving {
-		return nil, failure.New(failure.Unavailable, "%s is not serving shard %d: %s", n.config.Name, id, status.Problem)
+	if status := group.Status(); !status.Serving {
+		return shard.Replica{}, failure.New(failure.Unavailable, "%s is not serving shard %d: %s", n.config.Name, id, status.Problem)
 	}
-	return r, nil
+	return *shard.Of(group), nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/scan"
 	"github.com/fanoutdb/fanout/internal/store/sched"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -44,12 +45,12 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	}
 	shards := make([]scan.Shard, 0, len(ids))
 	for _, id := range ids {
-		r, safeTime, err := n.vouch(id, job)
+		db, safeTime, err := n.vouch(id, job)
 		if err = cmp.Or(noQuorum[id], err); err != nil {
 			result.Problem = err.Error()
 			continue
 		}
-		shards = append(shards, scan.Shard{ID: id, Samples: r.Samples(), Selections: n.selections})
+		shards = append(shards, scan.Shard{ID: id, Samples: db, Selections: n.selections})
 		result.AsOf = min(result.AsOf, safeTime)
 	}
 	if len(shards) == 0 {
@@ -101,8 +102,8 @@ func (n *Node) readIndexes(ctx context.Context, ids []int) (scatter.ReadIndexes,
 	return indexes, failed
 }
 
-// vouch returns a shard's replica, and its safe time, if it has what the job demands.
-func (n *Node) vouch(id int, job scatter.Job) (*shard.Replica, int64, error) {
+// vouch returns the samples of a shard's replica, and its safe time, if it has what the job demands.
+func (n *Node) vouch(id int, job scatter.Job) (*samples.DB, int64, error) {
 	r, err := n.serving(id)
 	if err != nil {
 		return nil, 0, err
@@ -111,7 +112,7 @@ func (n *Node) vouch(id int, job scatter.Job) (*shard.Replica, int64, error) {
 	if p := n.progress(status); !job.Demand.MetBy(p) || status.Applied < job.ReadIndexes[id] {
 		return nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
 	}
-	return r, status.SafeTime, nil
+	return r.Samples(), status.SafeTime, nil
 }
 
 func (n *Node) progress(s shard.Status) feed.Progress {
@@ -145,7 +146,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	diskProblem := f.node.diskProblem()
 	for _, r := range f.node.Shards() {
 		status := r.Status() // first, so that the changes reach its safe time
-		report := feed.Replica{Shard: r.ID, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
+		report := feed.Replica{Shard: r.ID, History: status.History, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
 		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		report.Uptime = r.Uptime()

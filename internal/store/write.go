@@ -40,6 +40,7 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
+	receipt.History = r.Status().History
 	var e wire.Encoder
 	receipt.Encode(&e)
 	return e.B, nil
@@ -88,7 +89,7 @@ func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error
 	if err := r.WaitApplied(ctx, index); err != nil {
 		return nil, err
 	}
-	if err := awaitRemoval(ctx, r); err != nil {
+	if err := awaitRemoval(ctx, &r); err != nil {
 		return nil, err
 	}
 	return nil, n.feed.Announce(ctx)

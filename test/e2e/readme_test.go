@@ -55,7 +55,7 @@ func TestReadme(t *testing.T) {
 }
 
 // variable matches what differs from run to run, and the padding that depends on it.
-var variable = regexp.MustCompile(`demo/\w+|Cluster \w+|(e\+)?[\d.,]+( ?[KM]i| )?|[▁-█* ]+`)
+var variable = regexp.MustCompile(`demo/\w+|Cluster [\w-]+|(e\+)?[\d.,]+( ?[KM]i| )?|[▁-█* ]+`)
 
 func resembles(output, example string) error {
 	shape := variable.ReplaceAllString(output, "")

@@ -71,6 +71,8 @@ groups:
   - {alert: Busy, expr: 'pod:busy', for: 4s, labels: {pod_was: "{{ $labels.pod }}"}}
   - {alert: Sticky, expr: load > 8, for: 1s, keep_firing_for: 6s}
   - {alert: Busy, expr: load > 9, labels: {severity: page}}
+  - {record: "first:load", expr: 'sum(load{pod="1"})'}
+  - {record: "second:load", expr: 'sum(load{pod="2"}) > 5'}
   - {record: "alerts:count", expr: 'count by (alertname, alertstate) (ALERTS)'}
 `
 
@@ -119,6 +121,8 @@ func TestRulesGiveWhatPrometheusGives(t *testing.T) {
 		return nil
 	})
 
+	require.Contains(t, survivor.Get("/metrics").Body, `fanout_rule_fusions_total{outcome="fused"}`)
+
 	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute})
 	manager := prom.NewManager(&prom.ManagerOptions{
 		QueryFunc: prom.EngineQueryFunc(engine, reference), AppendableV2: reference, Queryable: reference,
@@ -137,7 +141,7 @@ func TestRulesGiveWhatPrometheusGives(t *testing.T) {
 
 	// A gap would hide behind the lookback, so the times of the samples are compared too.
 	selectors := []string{`{team="shop"}`}
-	for _, name := range []string{"earlier:total", "pod:doubled", "total", "pod:busy", "alerts:count", "ALERTS", "ALERTS_FOR_STATE"} {
+	for _, name := range []string{"earlier:total", "pod:doubled", "total", "pod:busy", "first:load", "second:load", "alerts:count", "ALERTS", "ALERTS_FOR_STATE"} {
 		selectors = append(selectors, "timestamp("+name+")")
 	}
 	for _, text := range selectors {

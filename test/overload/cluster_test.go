@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -60,6 +62,7 @@ func simulateWithLag(t *testing.T, queryNodes int, lag time.Duration, test func(
 		}
 		var network transporttest.Network
 		var nodes []*query.Node
+		faults := new(faults)
 		for _, n := range layout.Nodes {
 			id := transport.Identity{Node: n.Name}
 			server, peers := transport.NewServer(id), transport.NewPeers(id, layout)
@@ -68,9 +71,9 @@ func simulateWithLag(t *testing.T, queryNodes int, lag time.Duration, test func(
 			t.Cleanup(server.Close)
 			switch {
 			case n.Role == topology.Store && n.Zone == layout.Nodes[0].Zone:
-				startStore(t, server, peers, 0)
+				startStore(t, server, peers, 0, faults)
 			case n.Role == topology.Store:
-				startStore(t, server, peers, lag)
+				startStore(t, server, peers, lag, faults)
 			default:
 				node := query.New(query.Config{Name: n.Name, Topology: layout, Peers: peers, Server: server, CacheBytes: 1 << 30, Timeout: 2 * time.Minute, Now: time.Now})
 				t.Cleanup(node.Close)
@@ -81,18 +84,27 @@ func simulateWithLag(t *testing.T, queryNodes int, lag time.Duration, test func(
 		for _, node := range nodes {
 			require.Eventually(t, node.Ready, time.Minute, time.Second)
 		}
-		test(t, &load{t: t, nodes: nodes, began: time.Now()})
+		test(t, &load{t: t, nodes: nodes, faults: faults, began: time.Now()})
 	})
 }
 
+// faults befall all stores.
+type faults struct {
+	lost atomic.Bool // none of their replicas serves
+	// mostScans is how many scans a store has memory for, unless it is 0.
+	mostScans atomic.Int64
+}
+
 type store struct {
+	*faults
+	scans atomic.Int64
 	queue *sched.Queue[*scan]
 	busy  chan struct{} // has a token for each core that is in use
 	lag   time.Duration
 }
 
-func startStore(t *testing.T, server *transport.Server, peers *transport.Peers, lag time.Duration) {
-	s := &store{busy: make(chan struct{}, cores), lag: lag}
+func startStore(t *testing.T, server *transport.Server, peers *transport.Peers, lag time.Duration, faults *faults) {
+	s := &store{faults: faults, busy: make(chan struct{}, cores), lag: lag}
 	s.queue = sched.New(sched.Config[*scan]{Cores: cores, Run: s.run})
 	t.Cleanup(s.queue.Close)
 	server.HandleNamed(feed.Method, feed.NewPublisher(s, time.Now).Serve)
@@ -105,7 +117,7 @@ func (s *store) Report(since map[int]int64) (replicas []feed.Replica) {
 	seal := now - (2 * time.Hour).Milliseconds()
 	for shard := range since {
 		replicas = append(replicas, feed.Replica{
-			Shard: shard, Ceiling: seal, Progress: feed.Progress{Serving: true, SafeTime: now, Lag: s.lag.Milliseconds(), Seal: seal},
+			Shard: shard, Ceiling: seal, Progress: feed.Progress{Serving: !s.lost.Load(), SafeTime: now, Lag: s.lag.Milliseconds(), Seal: seal},
 			Changes: []feed.Change{{MinT: now - 5000, MaxT: now, Stamp: now - 1}},
 		})
 	}
@@ -142,6 +154,12 @@ func (s *store) answer(ctx context.Context, job scatter.Job, shards []int, _ *bu
 	work, err := workOf(f)
 	if err != nil {
 		return result, err
+	}
+	if job.Ticket.Class >= scatter.Heavy {
+		defer s.scans.Add(-1)
+		if most := s.mostScans.Load(); s.scans.Add(1) > most && most > 0 {
+			return result, failure.New(failure.Busy, "no memory")
+		}
 	}
 	result.AsOf = time.Now().Add(-s.lag).UnixMilli()
 	ran, err := s.queue.Do(ctx, job.Ticket, func() (sched.Work[*scan], error) {

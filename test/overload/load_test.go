@@ -40,6 +40,7 @@ func sumOf(price time.Duration, matcher string, id int) string {
 type load struct {
 	t       *testing.T
 	nodes   []*query.Node
+	faults  *faults
 	began   time.Time
 	clients sync.WaitGroup
 }
@@ -85,6 +86,7 @@ func (l *load) ask(node *query.Node, request query.Request) outcome {
 	sent := time.Now()
 	result, err := node.Query(ctx, request, nil)
 	switch kind := failure.KindOf(err); {
+	case kind == failure.Busy && l.faults.mostScans.Load() > 0:
 	case err != nil && kind != failure.Shed && ctx.Err() == nil:
 		l.t.Errorf("%s: %v", request.Text, err)
 	case err == nil && request.Step > 0 && !slices.Equal(result.Table.Rows[0].Floats, rightAnswer):

@@ -5,6 +5,7 @@
 package overload
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/query"
 )
@@ -245,5 +247,49 @@ func TestAPanelThatTakesLongerThanItsClientWaitsIsCachedAllTheSame(t *testing.T)
 
 		assert.Error(t, slow.outcomes[0].err)
 		l.holds(slow, 2*every, goodWithin)
+	})
+}
+
+// Such a surge has a crowd, as a cold cache does.
+func TestASurgeOfQueriesThatAreEachAskedThriceEndsWithItsCause(t *testing.T) {
+	simulate(t, 2, func(t *testing.T, l *load) {
+		const from, over, calm, end = 30 * second, 60 * second, 70 * second, 75 * second
+		rules, panels := l.rules(end), l.dashboards(named, end)
+		surge := l.send("the surge", from, over, 3*4*medium.capacity(), func(i int, random *rand.Rand) query.Request {
+			return medium.from(named, 0)(i/3, random)
+		})
+		later := l.send("new queries after the surge", calm, end, medium.capacity()/2, medium.from(named, 1e6))
+		l.wait()
+
+		assert.Zero(t, len(surge.outcomes.where(func(o outcome) bool { return o.sent+o.took > calm })), "the surge outlasts its cause")
+		l.refuses(surge, refusedWithin)
+		l.holds(rules, 0, second)
+		l.holds(panels, warm, 2*second)
+		l.holds(later, 0, 2*second)
+	})
+}
+
+// The stores' delay would open the window wider than their memory allows.
+func TestAdmissionKeepsWithinTheStoresMemory(t *testing.T) {
+	simulateWithLag(t, 1, 0, func(t *testing.T, l *load) {
+		l.faults.mostScans.Store(2)
+		const over = 30 * second
+		surge := l.send("the surge", 0, over, 4*topology.Replicas*medium.capacity(), medium.from(named, 0))
+		l.wait()
+
+		l.usesCapacity(surge.goodput(10*second, over) / (topology.Replicas * medium.capacity()))
+		l.refuses(surge, refusedWithin)
+		noMemory := surge.outcomes.where(func(o outcome) bool { return failure.KindOf(o.err) == failure.Busy })
+		assert.Less(t, len(noMemory), len(surge.outcomes)/100, "the stores refuse what admission should")
+	})
+}
+
+func TestARequestThatWaitedWhileAShardWasLostIsToldOfThat(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, l *load) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*second)
+		defer cancel()
+		time.AfterFunc(second, func() { l.faults.lost.Store(true) })
+		_, err := l.nodes[0].Query(ctx, panel("", sumOf(time.Minute, "panel=", 0)), nil)
+		assert.Equal(t, failure.Unavailable, failure.KindOf(err), err)
 	})
 }

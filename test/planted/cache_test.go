@@ -16,8 +16,13 @@ func TestMain(m *testing.M) { harness.Main(m) }
 // slowly is no flaw. It lets a computation outlast a backfill, as on so little data it otherwise seldom does.
 var slowly = []edit{
 	{"query/cache/flight.go", "	f.err = err\n", "	f.err = err\n	time.Sleep(time.Second)\n"},
-	{"query/cache/flight.go", "	\"slices\"\n", "	\"slices\"\n	\"time\"\n"},
 }
+
+// apart is no flaw either. It has a late sender's series read apart from the others, though they are few.
+var apart = edit{"query/cache/ontime.go", "leastSeries = 250", "leastSeries = 0"}
+
+// ahead, likewise, has the next step of any popular panel computed early.
+var ahead = edit{"query/cache/version.go", "stepAhead = 5 * time.Minute", "stepAhead = time.Second"}
 
 // Each has a line that the fault checker must print about it.
 var staleCaches = map[string]struct {
@@ -33,7 +38,13 @@ var staleCaches = map[string]struct {
 	"a computation from before a backfill answers a client from after it": {`VIOLATION backfill: `, append([]edit{
 		{"query/cache/cache.go", "if leads || ", "if leads || f.grid == n.grid && f.err == nil || "},
 	}, slowly...)},
-	"slow computations alone break no promise": {`ok: long-calm`, slowly},
+	"the late series are among those on time too": {`VIOLATION exact: .*kind="straggler"`, []edit{
+		apart, {"query/root/late.go", "some.read, some.only = cache.NewDependencies(), onTime.Matcher(is)\n", "if some.read = cache.NewDependencies(); is == labels.MatchEqual {\n some.only = onTime.Matcher(is)\n}\n"},
+	}},
+	"a late change names the labels of its first series": {`VIOLATION fresh: .*kind="(overdue|straggler|edge)"`, []edit{
+		apart, {"cluster/feed/changes.go", "if differ == nil {", "if differ == nil || !b.IsEmpty() {"},
+	}},
+	"slow computations, late series read apart and early steps break no promise": {` *\d+ answers that read the straggling series apart(?s:.*)^ok: long-calm`, append([]edit{apart, ahead}, slowly...)},
 }
 
 func TestTheFaultCheckerCatchesStaleCaches(t *testing.T) {

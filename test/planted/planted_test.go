@@ -22,8 +22,8 @@ type edit struct{ file, old, new string }
 const covered = "	for _, shard := range s.shards {\n		out.Shards.Add("
 
 var bugs = map[string][]edit{
-	"a replica counts twice": {{"store/scan/scan.go", "	s := &Scan{", `	if len(shards) > 0 && shards[0].ID == 1 { shards = append(shards[:1:1], shards...) }
-	s := &Scan{`}},
+	"a replica counts twice": {{"store/scan/scan.go", "	*s = Scan{", `	if len(shards) > 0 && shards[0].ID == 1 { shards = append(shards[:1:1], shards...) }
+	*s = Scan{`}},
 	"averages are averaged": {{"store/scan/scan.go", covered, `	if out.Spec().Op == partial.Avg {
 		means, _ := out.Finish()
 		again := partial.New(out.Spec(), s.account)

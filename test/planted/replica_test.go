@@ -49,20 +49,23 @@ var flaws = map[string]flaw{
 
 	// The first of these lost writes on real processes.
 	"a recovery forks beside a leader": {"steady", "0,1,1,heal+recover", lostEntry, []edit{
-		{"replica/recover.go", "if r.backs != g.recovery.term || !p.hearsUs {", "if false {"},
+		{"replica/recover.go", "if len(unwilling) > 0 {", "if false {"},
+		unheardStoresIgnored,
 		{"replica/recover.go", "	if !g.leaderless() {", "	if false {"},
+		{"replica/history.go", " && !s.fork.drops(older.last) && !s.fork.skips(older.last):", ":"}, // or else the shard only stops, with both histories
 	}},
 	"a recovery may leave out a quorum": {"move", "0,1,1,heal+recover", lostEntry, []edit{
 		{"replica/recover.go", "case rest != nil:", "case rest != nil && false:"},
+		unheardStoresIgnored,
 	}},
 	"a recovery may leave out one of only two voters": {"two-voters", "1,1,0,heal+recover", lostEntry, []edit{
-		{"replica/recover.go", `case absent != "":`, `case absent != "" && false:`},
+		unheardStoresIgnored,
 	}},
 	"one restored store rolls its shard back": {"steady", "1,0,0,heal", lostEntry, []edit{
 		{"replica/restore.go", "if len(g.notRestored()) > 0 || ", "if "},
 		{"replica/restore.go", "terms[len(terms)/2]", "slices.Max(terms)"}, // since the others offer none
 	}},
-	"a rollback goes on in the backup's term": {"steady", "1,0,0,heal+rollback", lostEntry, []edit{
+	"a rollback goes on in the backup's term": {"steady", "1,0,0,heal+rollback", stuck, []edit{
 		{"replica/restore.go", "	l.cut(base{", "	r.fork.term = 1\n	l.cut(base{"},
 		{"replica/restore.go", "	l.seed, l.lost,", "	l.base.configuration.fork = fork{}\n	l.seed, l.lost,"},
 	}},
@@ -102,3 +105,6 @@ func TestTheSearchRefutesFlawedProtocols(t *testing.T) {
 		})
 	}
 }
+
+// unheardStoresIgnored has a recovery ask only the stores in reach.
+var unheardStoresIgnored = edit{"replica/fork.go", "if n.Name != g.core.name {", "if n.Name != g.core.name && (g.recovery.term == 0 || g.recentReport(n.Name) != nil) {"}

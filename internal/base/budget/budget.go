@@ -22,20 +22,24 @@ import (
 type Pool struct {
 	// Limits hold for each account. Set them before opening any.
 	Limits Limits
-	// Ceiling, if it is set, is the most memory that the Go runtime should hold. See collectFor.
-	Ceiling int64
+	// Overshoot, if it is set, is how far the Go runtime may pass its own memory limit. See collectFor.
+	Overshoot int64
 
 	node      string
 	size      int64
+	lasting   *Account
 	used      atomic.Int64
 	unchecked atomic.Int64 // bytes reserved since collectFor was last called
-	// collecting is locked while collectFor waits for the collector.
+	// collecting is locked by collectFor, also while it waits for the collector.
 	collecting sync.RWMutex
+	promised   int64 // bytes of large reservations since collectFor last collected
 }
 
 // NewPool returns a pool of size bytes. Refusals name the node.
 func NewPool(node string, size int64) *Pool {
-	return &Pool{node: node, size: size}
+	p := &Pool{node: node, size: size}
+	p.lasting = p.Open()
+	return p
 }
 
 func (p *Pool) Size() int64 { return p.size }
@@ -57,6 +61,15 @@ func (p *Pool) Open() *Account {
 		return nil
 	}
 	return &Account{pool: p, limit: p.room(p.size)}
+}
+
+// Lasting returns the account of what the node keeps from one request to the next. It is never closed.
+func (p *Pool) Lasting() *Account { return p.lasting }
+
+// OpenBesideLasting is Open for a request that is sent again until it is taken or refused for good. It may hold
+// only what the Lasting account leaves, so it is never told to wait for memory that will not come free.
+func (p *Pool) OpenBesideLasting() *Account {
+	return &Account{pool: p, limit: p.room(p.size) - p.lasting.Held()}
 }
 
 // An Account is one request's share of a pool. It is safe for concurrent use,
@@ -125,7 +138,7 @@ func (a *Account) Reserve(n int64) error {
 	case a.pool.unchecked.Add(n) >= a.pool.size/64:
 		a.pool.unchecked.Store(0)
 		a.pool.collectFor(n)
-	case held >= a.pool.size/64:
+	case held >= a.pool.size/512:
 		a.pool.awaitCollection()
 	}
 	if err != nil {

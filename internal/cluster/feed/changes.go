@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // maxChanges bounds a changeLog. With writes on time, that is two hours at
@@ -40,22 +42,38 @@ type changeLog struct {
 	sorted Changes // nil after a change
 }
 
-// A cell gathers the changes that begin and end at about the same sample times.
+// A cell gathers the changes that begin and end at about the same sample times. Its bounds are those of the shards' cells.
 type cell struct {
 	first, last int64
 	backfill    bool
+	lateness    uint8
 }
 
 func (c Change) cell() cell {
 	const width = 15_000
-	return cell{c.MinT / width, c.MaxT / width, c.Backfill}
+	return cell{(c.MinT - 1) / width, (c.MaxT - 1) / width, c.Backfill, c.Lateness}
 }
 
 func (c Change) join(other Change) Change {
 	return Change{
 		MinT: min(c.MinT, other.MinT), MaxT: max(c.MaxT, other.MaxT),
 		Stamp: max(c.Stamp, other.Stamp), Backfill: c.Backfill || other.Backfill,
+		Lateness: min(c.Lateness, other.Lateness), Shared: Common(c.Shared, other.Shared),
 	}
+}
+
+// Common returns the labels that a and b both have, with the same value.
+func Common(a, b labels.Labels) labels.Labels {
+	var differ []string
+	a.Range(func(l labels.Label) {
+		if b.Get(l.Name) != l.Value {
+			differ = append(differ, l.Name)
+		}
+	})
+	if differ == nil {
+		return a
+	}
+	return labels.NewBuilder(a).Del(differ...).Labels()
 }
 
 func (l *changeLog) add(c Change) {

@@ -14,7 +14,10 @@ package feed
 
 import (
 	"math"
+	"math/bits"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -29,6 +32,8 @@ const (
 	pollTime = 400 * time.Millisecond
 	// Lease is how long a report counts, from the moment its poll was sent.
 	Lease = 1600 * time.Millisecond
+	// Timely is the age up to which a sample is on time when it is written.
+	Timely = time.Minute
 )
 
 // Progress is how far one replica has got. Times are Unix milliseconds.
@@ -46,12 +51,24 @@ type Change struct {
 	MinT, MaxT int64
 	Stamp      int64
 	Backfill   bool
+	// Lateness is LatenessOf a remote write. Unless it is 0, Shared has labels that all the
+	// series have, such as a sender's external labels.
+	Lateness uint8
+	Shared   labels.Labels
+}
+
+// LatenessOf is 0 for a sample that is on time at a stamp, and one more for each doubling of its age. Changes
+// that differ in it are kept apart, so a late sender's labels are not lost among the earlier writes to the same times.
+func LatenessOf(t, stamp int64) uint8 {
+	return uint8(bits.Len64(uint64(max(stamp-t, 0) / Timely.Milliseconds())))
 }
 
 // A Replica is one shard on one store, as the store reports it.
 type Replica struct {
 	Shard  int
 	Leader bool
+	// History differs between replicas that have different histories of the shard. It is 0 on an empty one.
+	History uint64
 	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
 	Problem string
 	// SyncTime is how long its store's log has lately taken to sync. Stalls says that it leads on a
@@ -70,6 +87,9 @@ type Replica struct {
 	Uptime      Uptime
 	// Changes has all that was written from the stamp asked for until SafeTime.
 	Changes []Change
+
+	outvoted bool // set by the query node, which then uses nothing of it; see Watcher.outvoted
+	unproven bool // likewise; see Watcher.tooEarlyFor
 }
 
 type poll struct {
@@ -131,6 +151,7 @@ func (r report) encode() []byte {
 		e.Uvarint(replica.SettingsVersion)
 		e.Varint(replica.Gap)
 		e.Varint(replica.GapEnd)
+		e.Uvarint(replica.History)
 		replica.Uptime.encode(&e)
 		e.Count(len(replica.Changes))
 		for _, c := range replica.Changes {
@@ -138,6 +159,8 @@ func (r report) encode() []byte {
 			e.Varint(c.MaxT)
 			e.Varint(c.Stamp)
 			e.Bool(c.Backfill)
+			e.Byte(c.Lateness)
+			e.Labels(c.Shared)
 		}
 	}
 	r.settings.Encode(&e)
@@ -158,9 +181,9 @@ func decodeReport(b []byte) (report, error) {
 			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound
 		}
 		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
-		replica.Uptime = decodeUptime(d)
+		replica.History, replica.Uptime = d.Uvarint(), decodeUptime(d)
 		for range d.Count() {
-			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool()})
+			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool(), Lateness: d.Byte(), Shared: d.Labels()})
 		}
 		r.replicas = append(r.replicas, replica)
 	}

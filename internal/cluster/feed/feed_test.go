@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
@@ -30,6 +32,7 @@ type fakeStore struct {
 	ceiling  int64
 	stalls   bool
 	writable int64
+	history  uint64
 }
 
 func (s *fakeStore) Writable(through int64) {
@@ -50,7 +53,7 @@ func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for shard, stamp := range since {
-		all = append(all, Replica{Shard: shard, Leader: s.leader, Stalls: s.stalls, Ceiling: s.ceiling, Progress: s.progress, Changes: s.changes.Since(stamp)})
+		all = append(all, Replica{Shard: shard, History: s.history, Leader: s.leader, Stalls: s.stalls, Ceiling: s.ceiling, Progress: s.progress, Changes: s.changes.Since(stamp)})
 	}
 	return all
 }
@@ -120,6 +123,66 @@ func TestOneReplicaCoversOnlyWhatItCanVouchFor(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, current.Seal, v.Seal, "the seal never moves back")
 	})
+}
+
+func TestAReplicaOfAnotherHistoryIsNeitherReadNorWritten(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		current := Progress{Serving: true, SafeTime: math.MaxInt64 / 2}
+		w, stores := watch(t, time.Now, current, current, current)
+		tell := func(histories ...uint64) {
+			for i, s := range stores {
+				s.change(func() { s.history = histories[i] })
+			}
+			time.Sleep(4 * pollTime)
+		}
+		tell(2, 1, 0) // One store's word decides nothing.
+		require.Len(t, w.Holders(0), 3)
+
+		tell(2, 1, 1)
+		require.ElementsMatch(t, []string{"store-1", "store-2"}, w.Holders(0))
+		require.Equal(t, "store-0", w.Outvoted(0))
+		require.True(t, w.Doubts(0, "store-0"))
+		require.False(t, w.Doubts(0, "store-1"))
+		require.True(t, w.Contradicted(0, 3), "no store has reported it yet")
+		require.False(t, w.Contradicted(0, 1))
+		for _, s := range stores[1:] { // They stop once they meet the other history.
+			s.change(func() { s.progress.Serving = false })
+		}
+		time.Sleep(4 * pollTime)
+		_, _, err := w.Cover(t.Context(), 0, 0, 0)
+		require.ErrorContains(t, err, "another history")
+
+		tell(2, 2, 1) // a recovery
+		_, _, err = w.Cover(t.Context(), 0, 0, 0)
+		require.NoError(t, err)
+	})
+}
+
+func TestTheFirstStoreToAnswerANewNodeMayHaveAnotherHistory(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers func(hear func(store int, history uint64, err error))
+		used  bool
+	}{
+		"its peers contradict it": {func(hear func(int, uint64, error)) { hear(1, 1, nil); hear(2, 1, nil) }, false},
+		"a peer agrees":           {func(hear func(int, uint64, error)) { hear(1, 2, nil) }, true},
+		"its peers are down":      {func(hear func(int, uint64, error)) { hear(1, 0, io.EOF); hear(2, 0, io.EOF) }, true},
+		"its peers are silent":    {func(func(int, uint64, error)) { time.Sleep(2 * Lease) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				now, stores := time.Now(), []*store{{}, {}, {}}
+				w := &Watcher{now: time.Now, began: now, placed: map[int][]*store{0: stores}, shards: []Progress{{SafeTime: math.MinInt64}}, ledger: newSealLedger(now)}
+				hear := func(i int, history uint64, err error) {
+					w.take(stores[i], report{replicas: []Replica{{History: history, Progress: Progress{Serving: true, SafeTime: 1000}}}}, time.Now(), err)
+				}
+				hear(0, 2, nil)
+				require.False(t, stores[0].replicas[0].Serving)
+				c.peers(hear)
+				hear(0, 2, nil)
+				require.Equal(t, c.used, stores[0].replicas[0].Serving)
+			})
+		})
+	}
 }
 
 func TestAShardIsNotLostOnAReportFromBeforeTheQuery(t *testing.T) {
@@ -233,6 +296,15 @@ func TestTheLogNeverForgetsAChange(t *testing.T) {
 		require.GreaterOrEqual(t, log.list().newest(c.MinT, c.MinT), c.Stamp)
 		require.GreaterOrEqual(t, log.list().newest(c.MaxT, c.MaxT), c.Stamp)
 	}
+}
+
+func TestTheLogKeepsTheLabelsThatAllShardsShare(t *testing.T) {
+	var log changeLog
+	log.add(Change{MinT: 1, MaxT: 1, Stamp: 1})
+	for stamp, host := range []string{"a", "b"} {
+		log.add(Change{MinT: 2, MaxT: 2, Stamp: int64(2 + stamp), Lateness: 1, Shared: labels.FromStrings("host", host, "region", "far")})
+	}
+	require.Equal(t, Changes{{MinT: 2, MaxT: 2, Stamp: 3, Lateness: 1, Shared: labels.FromStrings("region", "far")}, {MinT: 1, MaxT: 1, Stamp: 1}}, log.list())
 }
 
 // Otherwise a cached week that was not asked for an hour would be computed again.

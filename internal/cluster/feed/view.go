@@ -35,6 +35,8 @@ type Holder struct {
 	Progress
 
 	leads          bool
+	outvoted       bool
+	doubted        bool // see Watcher.Doubts
 	rank           uint64
 	leased         time.Time // Progress counts until then
 	problem        error     // why the last poll failed

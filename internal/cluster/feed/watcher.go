@@ -37,6 +37,7 @@ type Watcher struct {
 	name  string
 	peers *transport.Peers
 	now   func() time.Time
+	began time.Time
 
 	ctx   context.Context
 	close context.CancelFunc
@@ -47,6 +48,7 @@ type Watcher struct {
 	mu          sync.Mutex
 	zone        string
 	stores      []*store              // in the topology's order
+	placed      map[int][]*store      // by shard, those that the topology gives it to
 	shards      []Progress            // the furthest that any replica has been heard to get
 	seals       []int64               // for each shard, the highest seal that its replicas have had in common
 	queryPeers  map[string]*queryPeer // by name
@@ -78,7 +80,7 @@ type store struct {
 
 // Watch starts to poll every store, as the query node of that name.
 func Watch(name string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
-	w := &Watcher{name: name, peers: peers, now: now, heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(time.Now())}
+	w := &Watcher{name: name, peers: peers, now: now, began: time.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(time.Now())}
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
@@ -106,7 +108,7 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 	for _, s := range w.stores {
 		gone[s.node.Name] = s
 	}
-	w.stores = nil
+	w.stores, w.placed = nil, map[int][]*store{}
 	for _, node := range t.WithRole(topology.Store) {
 		s := gone[node.Name]
 		delete(gone, node.Name)
@@ -117,6 +119,9 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 		}
 		s.node, s.placed = node, t.ShardsOn(node.Name)
 		w.stores = append(w.stores, s)
+		for _, shard := range s.placed {
+			w.placed[shard] = append(w.placed[shard], s)
+		}
 	}
 	for _, s := range gone {
 		s.stop()
@@ -194,8 +199,13 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		w.settings = r.settings
 	}
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
-	for _, replica := range s.replicas {
-		if !replica.Serving {
+	for i, replica := range s.replicas {
+		if w.outvoted(replica.Shard, replica.History) {
+			s.replicas[i] = Replica{Shard: replica.Shard, History: replica.History, Problem: cmp.Or(replica.Problem, otherHistory), outvoted: true}
+		} else if w.tooEarlyFor(replica) {
+			s.replicas[i] = Replica{Shard: replica.Shard, History: replica.History, Problem: "this node has yet to hear the shard's other stores", unproven: true}
+		}
+		if !s.replicas[i].Serving {
 			continue
 		}
 		s.clock, s.clockAt = time.UnixMilli(replica.SafeTime+replica.Lag), s.heardAt
@@ -226,6 +236,46 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	}
 }
 
+const otherHistory = "it has another history of the shard than the stores that this node's topology names: give every node the current topology"
+
+// outvoted reports whether two of the stores that should have a shard agree on another history than this. Stores
+// that a shard has left can fork it under an old topology, and then look as fit as those that have its writes.
+func (w *Watcher) outvoted(shard int, history uint64) bool {
+	others := make([]uint64, 0, topology.Replicas)
+	for _, s := range w.placed[shard] {
+		for i := range s.replicas {
+			if o := &s.replicas[i]; o.Shard == shard && o.History != 0 && o.History != history {
+				if slices.Contains(others, o.History) {
+					return history != 0
+				}
+				others = append(others, o.History)
+			}
+		}
+	}
+	return false
+}
+
+// tooEarlyFor reports whether r may yet be outvoted, because this node has just started and r's store answered first.
+func (w *Watcher) tooEarlyFor(r Replica) bool {
+	if r.History == 0 || w.shards[r.Shard].SafeTime != math.MinInt64 {
+		return false
+	}
+	unheard, agreeing := 0, 0
+	for _, s := range w.placed[r.Shard] {
+		if w.awaits(s) {
+			unheard++
+		} else if slices.ContainsFunc(s.replicas, func(o Replica) bool { return o.Shard == r.Shard && o.History == r.History }) {
+			agreeing++
+		}
+	}
+	return unheard > 0 && agreeing < 2
+}
+
+// awaits reports whether a store's first report may be on its way. That lasts only as long as it takes to notice a loss.
+func (w *Watcher) awaits(s *store) bool {
+	return s.heardAt.IsZero() && s.problem == nil && time.Since(w.began) < Lease
+}
+
 // Ready reports whether every shard has been heard from, and there is a seal to report.
 func (w *Watcher) Ready() bool { return w.View().Seal > math.MinInt64 }
 
@@ -240,9 +290,33 @@ func (w *Watcher) Settings() settings.Settings {
 func (w *Watcher) Holders(shard int) []string {
 	var names []string
 	for _, h := range w.View().Shards[shard] {
-		names = append(names, h.Store)
+		if !h.outvoted {
+			names = append(names, h.Store)
+		}
 	}
 	return names
+}
+
+// Outvoted names a store that was last heard to have another history of a shard, or returns "".
+func (w *Watcher) Outvoted(shard int) string {
+	for _, h := range w.View().Shards[shard] {
+		if h.outvoted {
+			return h.Store
+		}
+	}
+	return ""
+}
+
+// Doubts reports whether a store has another history of a shard, or it is too early to tell.
+func (w *Watcher) Doubts(shard int, store string) bool {
+	return slices.ContainsFunc(w.View().Shards[shard], func(h Holder) bool { return h.doubted && h.Store == store })
+}
+
+// Contradicted reports whether two of a shard's stores were last heard to agree on another history than this.
+func (w *Watcher) Contradicted(shard int, history uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.outvoted(shard, history)
 }
 
 // Clocks reads this node's wall clock and the shards' clock, which follows no jump and runs on while the
@@ -289,7 +363,8 @@ func (w *Watcher) build(now time.Time) *View {
 		}
 		rank := w.rank(s.node)
 		add := func(r *Replica) {
-			h := Holder{Store: s.node.Name, Progress: r.Progress, leads: r.Leader, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: r.Problem}
+			h := Holder{Store: s.node.Name, Progress: r.Progress, leads: r.Leader, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: r.Problem, outvoted: r.outvoted}
+			h.doubted = r.outvoted || r.unproven || w.awaits(s)
 			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].SafeTime
 			v.Shards[r.Shard] = append(v.Shards[r.Shard], h)
 		}

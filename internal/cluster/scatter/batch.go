@@ -10,8 +10,9 @@ import (
 
 // Waking a store costs several times what a small fragment does, so on a busy node jobs leave in
 // batches: one message to each store, and one back. The gap between batches grows with the calls
-// that this node has lately made: 1.5 ms at a thousand a second, which is not worth a wait, and 15 ms
-// at ten thousand. Where many query nodes share the load, each waits that much less.
+// that this node has lately made in that class: 1.5 ms at a thousand a second, which is not worth a wait, and 15 ms
+// at ten thousand. Where many query nodes share the load, each waits that much less. Each class has its
+// own batches, so that the few jobs that a person waits for do not wait as long as the many rules.
 const (
 	gapAtThousand         = 1500 * time.Microsecond
 	leastGap, greatestGap = 2 * time.Millisecond, 40 * time.Millisecond

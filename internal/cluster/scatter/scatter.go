@@ -82,11 +82,11 @@ func (c *Cost) Add(other Cost) {
 
 // A Scatterer is one node's way to the stores. It remembers how much it has hedged.
 type Scatterer struct {
-	peers   *transport.Peers
-	credit  credit
-	batcher batcher
-	routing atomic.Pointer[routing] // of the last view
-	asked   *prometheus.CounterVec
+	peers    *transport.Peers
+	credit   credit
+	batchers [Classes]batcher
+	routing  atomic.Pointer[routing] // of the last view
+	asked    *prometheus.CounterVec
 }
 
 // New returns a Scatterer. A node needs one, whichever its role.
@@ -109,7 +109,7 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 	if len(job.Fragment) > smallMessage { // it would hold up a batch
 		g.beginAlone()
 	} else {
-		s.batcher.join(len(g.shards)/topology.Replicas, job.Linger, g.begin)
+		s.batchers[job.Ticket.Class].join(len(g.shards)/topology.Replicas, job.Linger, g.begin)
 	}
 	err := g.run(transport.Lost, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
 	if err == nil && !g.tooHeavy() {

@@ -69,10 +69,11 @@ type Refusal struct {
 // A Receipt says that a batch is committed, and which of its records were not stored.
 type Receipt struct {
 	// Unknown lists the records whose digests the shard does not have, in ascending order.
-	// If there are any, nothing was committed, and the rest of the receipt is empty.
+	// If there are any, nothing was committed, and the rest of the receipt but for History is empty.
 	// The sender must send the batch again, with labels in place of those digests.
 	Unknown []int
 
+	History  uint64 // of the shard, as the feed names it
 	Index    uint64 // of the log entry
 	Stamp    int64  // the same
 	Seal     int64
@@ -85,6 +86,7 @@ type Receipt struct {
 }
 
 func (r *Receipt) Encode(e *wire.Encoder) {
+	e.Uvarint(r.History)
 	e.Uvarint(r.Index)
 	e.Varint(r.Stamp)
 	e.Varint(r.Seal)
@@ -105,7 +107,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 
 // decodeReceipt reads what Encode wrote.
 func decodeReceipt(d *wire.Decoder) Receipt {
-	r := Receipt{Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
+	r := Receipt{History: d.Uvarint(), Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
 	r.Limits = SeriesLimits{d.Varint(), d.Varint(), d.Varint()}
 	for range d.Count() {
 		refusal := Refusal{Record: d.Int(), Reason: Reason(d.Byte())}

@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +30,7 @@ func Cases(fleet *dataset.Fleet, end int64) ([]Case, error) {
 	return panels(end), nil
 }
 
-// panels returns the flagship, its variants and one panel of each other kind, fleet-wide.
+// panels returns the flagship, its variants and one panel of each other kind and the wild ones, fleet-wide.
 func panels(end int64) []Case {
 	const step, window = workload.FlagshipStep, workload.FlagshipWindow
 	end -= end % step.Milliseconds()
@@ -46,7 +47,7 @@ func panels(end int64) []Case {
 		week("flagship, odd step", flagship, window, 613*time.Second, 0),
 		week("flagship, rate interval", flagship, workload.RateInterval(step), step, 0),
 	}
-	for _, p := range workload.Panels[1:workload.Kinds] {
+	for _, p := range slices.Concat(workload.Panels[1:workload.Kinds], workload.WildPanels) {
 		cases = append(cases, week(p.Name, p, window, step, 0))
 	}
 	return cases

@@ -52,15 +52,20 @@ type recipe struct {
 
 const stopGrace = 30 * time.Second
 
-// Fanout runs `program up`, and fills it by backfill.
-func (s Starter) Fanout(ctx context.Context, program string, stores int) (Subject, error) {
+// Vectors has the GODEBUG that keeps a build to some vector instructions. With none, it runs the Go
+// code that other processors run.
+var Vectors = map[string]string{"all": "", "avx2": "cpu.avx512f=off", "none": "cpu.avx512f=off,cpu.avx2=off"}
+
+// Fanout runs `program up` with a key of Vectors, and fills it by backfill.
+func (s Starter) Fanout(ctx context.Context, program string, stores int, vectors string) (Subject, error) {
 	start := func(ctx context.Context, dir string) (*server, error) {
 		dir = filepath.Join(dir, "cluster")
 		if err := os.Remove(filepath.Join(dir, "cluster.json")); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return nil, err
 		}
-		process, err := launch.Start(dir+".log", program, "up", "--dir", dir, "--stores", strconv.Itoa(stores), "--queries", "1",
-			"--listen", "127.0.0.1:0", "--enable-feature", "promql-experimental-functions,promql-binop-fill-modifiers")
+		process, err := launch.Start(dir+".log", "env", "GODEBUG="+Vectors[vectors], program, "up", "--dir", dir,
+			"--stores", strconv.Itoa(stores), "--queries", "1", "--listen", "127.0.0.1:0",
+			"--enable-feature", "promql-experimental-functions,promql-binop-fill-modifiers")
 		if err != nil {
 			return nil, err
 		}

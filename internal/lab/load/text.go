@@ -11,8 +11,12 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// hedgeCounter is Fanout's count of the shards asked, by whether it was a hedge.
-const hedgeCounter = "fanout_fragment_shards_total"
+const (
+	// hedgeCounter is Fanout's count of the shards asked, by whether it was a hedge.
+	hedgeCounter = "fanout_fragment_shards_total"
+	// ruleCounters begins the names of those of its built-in rules.
+	ruleCounters = "fanout_rule_"
+)
 
 // Text renders the report for a terminal. It ends with the Brief.
 func (r *Report) Text() string {
@@ -39,7 +43,7 @@ func (r *Report) Text() string {
 	line("requests left late by p99 %s, at most %s", r.SendDelay.P99, r.SendDelay.Max)
 	line("writes (%s): %.0f samples a second, at most %s behind, %d retries", s.Writes, r.Writes.Rate, r.Writes.MaxLag, r.Writes.Retries)
 	for _, name := range slices.Sorted(maps.Keys(r.Counters)) {
-		if strings.HasPrefix(name, hedgeCounter) {
+		if strings.HasPrefix(name, hedgeCounter) || strings.HasPrefix(name, ruleCounters) && r.Counters[ruleCounters+"evaluations_total"] > 0 {
 			line("%s %.0f", name, r.Counters[name])
 		}
 	}

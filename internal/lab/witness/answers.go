@@ -64,6 +64,9 @@ func (j *judge) checkAnswer(r *Read) {
 			j.Violate(Repeatable, "another node's cache answered %s", r)
 		}
 	}
+	if stats != nil && r.Kind == straggler && slices.ContainsFunc(stats.Stages, func(s client.Stage) bool { return strings.Contains(s.Fragment, " where ") }) {
+		j.Seen[seenApart]++
+	}
 	if stats != nil && stats.CachedSteps > 0 {
 		if r.Kind == herd {
 			j.Seen[seenHerd]++

@@ -3,6 +3,7 @@ package witness
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/lab/client"
@@ -38,10 +39,22 @@ func lagOfOverdue(lateWindow int64) int64 { return floor(min(5*minute, lateWindo
 
 // lag returns how far behind the clock a kind's sender is.
 func (w *Witness) lag(k Kind) int64 {
-	if k == overdue {
+	switch k {
+	case overdue:
 		return lagOfOverdue(w.record.LateWindow)
+	case straggler:
+		return floor(lagOfOverdue(w.record.LateWindow)/2, second)
 	}
 	return 0
+}
+
+// straggles reports whether a sample of the kind straggler is sent late. All those of one digit are, so a sum
+// can be made of that digit's series and a cached partial of the others. Now and then another's is, which spoils that partial.
+func straggles(s Sample) bool { return s.Digit == 0 || s.Digit == 5 && s.T%(45*second) == 0 }
+
+func (w *Witness) stragglersDue(t int64) []Sample {
+	behind := slices.DeleteFunc(w.row(straggler, t-w.lag(straggler)), func(s Sample) bool { return !straggles(s) })
+	return append(behind, slices.DeleteFunc(w.row(straggler, t), straggles)...)
 }
 
 // refreshDashboards asks every query node, every second, for the same aligned panels about timely and
@@ -51,7 +64,7 @@ func (w *Witness) refreshDashboards(ctx context.Context) {
 	for sleep(ctx, second) {
 		now := Now()
 		fixed := now - (now-w.record.Began)%fixedFor
-		for _, k := range []Kind{onTime, overdue} {
+		for _, k := range []Kind{onTime, overdue, straggler} {
 			lag := w.lag(k)
 			// Two panels stand still while the sender passes through them, so that they never lack a step.
 			// One is long enough for query nodes to share it, and one is not. The third slides with the clock.

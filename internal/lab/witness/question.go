@@ -63,7 +63,7 @@ var (
 
 const (
 	lookback = 5 * minute
-	// longSteps is the length from which query nodes fill their caches from each other.
+	// longSteps is a length at which query nodes fill their caches from each other.
 	longSteps = 64
 )
 

@@ -39,12 +39,13 @@ const (
 	native                 // native histograms, as late as late, and as short-lived as churn
 	herd                   // in order, but some far behind others; see herd.go
 	overdue                // in order, but minutes behind; see fresh.go
+	straggler              // on time, but for one digit that is minutes behind; see fresh.go
 	kinds
 	floatKinds = native
 )
 
 func (k Kind) String() string {
-	return [...]string{"on_time", "crowd", "churn", "late", "once", "rival", "edge", "backfilled", "native", "herd", "overdue"}[k]
+	return [...]string{"on_time", "crowd", "churn", "late", "once", "rival", "edge", "backfilled", "native", "herd", "overdue", "straggler"}[k]
 }
 
 // steady reports whether the kind's sender behaves as Prometheus does.

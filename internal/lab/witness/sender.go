@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,6 +60,9 @@ func (w *Witness) backfillHistory(ctx context.Context) error {
 			samples = append(samples, w.row(k, t)...)
 		}
 	}
+	for t := floor(w.record.Began-w.lag(straggler), slot); t <= w.record.Began; t += slot {
+		samples = append(samples, slices.DeleteFunc(w.row(straggler, t), straggles)...)
+	}
 	return w.backfill(ctx, samples)
 }
 
@@ -100,6 +104,8 @@ func (s *sender) due(ctx context.Context, t int64) (samples []Sample) {
 		return s.herdDue(ctx, t)
 	case overdue:
 		return s.row(overdue, t-s.lag(overdue))
+	case straggler:
+		return s.stragglersDue(t)
 	case late, native:
 		for _, sample := range s.row(s.kind, t) {
 			leaves := t + floor(s.random.Int64N(20*second), slot)

@@ -39,6 +39,7 @@ const (
 	seenSteps      = "points compared with Prometheus"
 	seenParts      = "parts of histograms compared with Prometheus"
 	seenListed     = "series and labels that were due in a list"
+	seenApart      = "answers that read the straggling series apart"
 	seenPeerFilled = "answers from another query node's cache"
 	seenTwins      = "cached answers compared with uncached"
 	seenHerd       = "answers about the herd from a cache"
@@ -55,17 +56,31 @@ func seenDue(r Rule) string { return "samples due by the rule " + string(r) }
 // A Verdict is what a record shows.
 type Verdict struct {
 	Violations map[Rule]int
-	Examples   []string // the first few of each rule
+	Examples   []string // the first few of each rule, and its first about each kind of series
 	Seen       map[string]int
 	// In milliseconds, where no wound excuses them.
 	SlowestAnswer, SlowestWrite, SlowestRefusal int64
+
+	shown map[topic]bool // in Examples
+}
+
+type topic struct {
+	rule Rule
+	kind Kind
 }
 
 const examplesPerRule = 3
 
-// Violate adds a violation.
+// Violate adds a violation. It is about the kind of series that a read among args has asked for.
 func (v *Verdict) Violate(rule Rule, format string, args ...any) {
-	if v.Violations[rule]++; v.Violations[rule] <= examplesPerRule {
+	v.Violations[rule]++
+	show := v.Violations[rule] <= examplesPerRule
+	for _, arg := range args {
+		if r, ok := arg.(*Read); ok && !v.shown[topic{rule, r.Kind}] {
+			v.shown[topic{rule, r.Kind}], show = true, true
+		}
+	}
+	if show {
 		v.Examples = append(v.Examples, fmt.Sprintf("%s: %s", rule, fmt.Sprintf(format, args...)))
 	}
 }
@@ -103,7 +118,7 @@ type judge struct {
 // Judge checks a record against every promise.
 func Judge(r *Record) *Verdict {
 	j := &judge{
-		Record: r, Verdict: Verdict{Violations: map[Rule]int{}, Seen: map[string]int{}},
+		Record: r, Verdict: Verdict{Violations: map[Rule]int{}, Seen: map[string]int{}, shown: map[topic]bool{}},
 		facts: map[Cell]*fact{}, twins: map[twinKey]twin{}, told: sealsOf(r.Reads, func(*Read) bool { return true }),
 	}
 	if j.learnFacts() {

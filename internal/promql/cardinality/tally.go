@@ -64,9 +64,10 @@ const entryBytes = 96
 
 // A Counter counts the labels of one shard's series.
 type Counter struct {
-	series  int64
-	values  map[string]map[string]*int64 // by name, then value
-	account *budget.Account
+	series    int64
+	values    map[string]map[string]*int64 // by name, then value
+	pairBytes int64                        // of values, which Encode copies
+	account   *budget.Account
 }
 
 // NewCounter returns a counter that reserves its memory from account.
@@ -83,7 +84,8 @@ func (c *Counter) Add(series labels.Labels) error {
 			*n++
 			return nil
 		}
-		size := 2 * (entryBytes + len(l.Name) + len(l.Value)) // here, and in Encode
+		size := entryBytes + len(l.Name) + len(l.Value)
+		c.pairBytes += int64(size)
 		if values == nil {
 			size += 4 * entryBytes
 			values = map[string]*int64{}
@@ -96,6 +98,9 @@ func (c *Counter) Add(series labels.Labels) error {
 
 // Encode returns a tally of what was counted, with the n largest of each kind. It stays reserved.
 func (c *Counter) Encode(n int) ([]byte, error) {
+	if err := c.account.Reserve(c.pairBytes); err != nil {
+		return nil, err
+	}
 	t, distinct := NewTally(), Counts{}
 	for name, values := range c.values {
 		distinct[name] = int64(len(values))

@@ -1,11 +1,11 @@
 package kernel
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/chunk/chunktest"
 )
@@ -32,26 +32,30 @@ func FuzzAcross(f *testing.F) {
 		var e chunk.Ends
 		for range 10 {
 			g, width := chunktest.Windows(rng, ts, interval)
-			end := g.At(rng.IntN(g.Len))
+			from := rng.IntN(g.Len)
+			g = g.Slice(from, min(g.Len, from+chunktest.Pick(rng, 1, 2, 9)))
 			for name, a := range across {
-				e.Reset(len(all), a.Need)
+				e.Reset(len(all), g, width, math.MinInt64, a.Need)
 				for i, s := range all {
 					for _, c := range s.Chunks {
-						e.AddChunk(i, c.Data, end-width+1, end)
+						e.AddChunk(i, c.Data)
 					}
-					e.AddSamples(i, slices.Clone(s.T), slices.Clone(s.V), end-width+1, end)
+					e.AddSamples(i, slices.Clone(s.T), slices.Clone(s.V))
 				}
 				along := map[string]Func{"": Select, "timestamp": Timestamp}[name]
 				if along == nil {
 					along = Lookup(name)
 				}
 				eachVersion(func() {
-					got, want := make([]float64, len(all)), make([]float64, 1)
-					a.Fill(&e, end, width, got)
+					got, want, e := make([]float64, len(all)*g.Len), make([]float64, g.Len), e
+					e.First.T, e.Last.T = slices.Clone(e.First.T), slices.Clone(e.Last.T)
+					a.Fill(&e, got)
 					for i, s := range all {
-						along(&w, s, &Windows{Grid: steps.Grid{Start: end, Len: 1}, Width: width}, want)
-						if !e.Skipped[i] && !near(got[i], want[0], 0) {
-							t.Fatalf("%q of series %d in (%d, %d]: %v across, but %v along", name, i, end-width, end, got[i], want[0])
+						along(&w, s, &Windows{Grid: g, Width: width}, want)
+						for step, v := range got[i*g.Len:][:g.Len] {
+							if !e.Skipped[i] && !near(v, want[step], 0) {
+								t.Fatalf("%q of series %d in the %d ms up to %d: %v across, but %v along", name, i, width, g.At(step), v, want[step])
+							}
 						}
 					}
 				})

@@ -28,10 +28,11 @@ type batch struct {
 	halves   []moments
 	integers []int64
 	floats   []float64
+	xs       []float64
 }
 
 func (b *batch) size() int64 {
-	return int64(16*cap(b.ts) + 40*cap(b.halves) + 8*(2*cap(b.lo)+cap(b.pivots)+cap(b.drops)+cap(b.integers)+cap(b.floats)))
+	return int64(16*cap(b.ts) + 40*cap(b.halves) + 8*(2*cap(b.lo)+cap(b.pivots)+cap(b.drops)+cap(b.integers)+cap(b.floats)+cap(b.xs)))
 }
 
 func (b *batch) values(window int) []float64 { return b.vs[b.lo[window]:b.hi[window]] }
@@ -121,18 +122,31 @@ func lastChange(kind int64) func(*batch, []float64) {
 
 func changes(b *batch, out []float64) {
 	b.integers = resize(b.integers, len(b.vs))
-	soFar, n, before := b.integers[:len(b.vs)], int64(0), int64(0)
-	for j, v := range b.vs {
-		key := keyOf(v + 0) // the two zeros are equal, and so are all NaNs
-		if key != before {
-			n++
-		}
-		soFar[j], before = n, key
-	}
+	soFar := b.integers
+	countChanges(b.vs, soFar)
 	for i, lo := range b.lo {
 		out[i] = steps.Absent
 		if hi := b.hi[i]; lo < hi {
 			out[i] = float64(soFar[hi-1] - soFar[lo])
 		}
+	}
+}
+
+// differ reports whether a change lies between two values. The two zeros are equal, and so are all NaNs.
+func differ(a, b float64) bool { return a != b && (a == a || b == b) }
+
+// countChanges sets soFar[j] to the changes up to vs[j], plus a constant.
+//
+//go:noinline // inlined, its loop spills registers
+func countChanges(vs []float64, soFar []int64) {
+	soFar = soFar[:len(vs)]
+	var n int64
+	var before float64
+	for j, v := range vs {
+		n += int64(oneIf(v != before)) // with no branch to guess
+		if v != v && before != before {
+			n--
+		}
+		soFar[j], before = n, v
 	}
 }

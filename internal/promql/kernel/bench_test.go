@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -101,6 +102,52 @@ func BenchmarkWeek(b *testing.B) {
 	}
 }
 
+// BenchmarkCells reads each kind of counter from its tables of cells, and from its chunks.
+func BenchmarkCells(b *testing.B) {
+	for _, kind := range [][2]string{
+		{"regular", "http_requests_total"}, {"jittered", "http_requests_total"}, {"churned", "http_requests_total"}, {"pushed", "http_requests_total"},
+		{"floats", "container_cpu_usage_seconds_total"}, {"floats", "http_request_duration_seconds_sum"},
+	} {
+		b.Run(kind[0]+"_"+kind[1], func(b *testing.B) {
+			f := load(b, dataset.Kinds, 7, labels.MustNewMatcher(labels.MatchEqual, "__name__", kind[1]), labels.MustNewMatcher(labels.MatchEqual, "job", kind[0]))
+			tabled := f.tabled()
+			for _, width := range []int64{5 * minute, 10*minute + 15_000} {
+				at := Windows{Grid: steps.Range(now-7*day, now, 10*minute), Width: width}
+				x := LookupCells("rate", at.Grid, width)
+				var tables []chunk.Cells
+				fromTables := func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
+					tables = tables[:0]
+					for _, c := range s.Chunks {
+						tables = chunk.Tables{Data: c.Data}.Open(tables, c.MinT)
+					}
+					x.Fill(w, tables, new(chunk.Series), at, out)
+				}
+				b.Run(fmt.Sprint(width/1000, "s/chunks"), func(b *testing.B) { f.run(b, Lookup("rate"), at) })
+				b.Run(fmt.Sprint(width/1000, "s/cells"), func(b *testing.B) { tabled.run(b, fromTables, at) })
+			}
+		})
+	}
+}
+
+// tabled returns f with its chunks' tables in place of their data.
+func (f family) tabled() family {
+	tabled, all := family{samples: f.samples}, make([]byte, 0, f.bytes+chunk.Slack)
+	for _, s := range f.series {
+		s.Chunks = slices.Clone(s.Chunks)
+		for i, c := range s.Chunks {
+			ts, vs := chunk.Decode(c.Data, c.MinT, c.MaxT, nil, nil)
+			var tables chunk.Tables
+			tables.Encode(ts, vs)
+			all = append(all, tables.Data...)
+			s.Chunks[i].Data, tabled.bytes = all[tabled.bytes:], len(all)
+		}
+		if !slices.ContainsFunc(s.Chunks, func(c chunk.Chunk) bool { return len(c.Data) == 0 }) {
+			tabled.series = append(tabled.series, s)
+		}
+	}
+	return tabled
+}
+
 // BenchmarkKinds runs kernels on each kind of data, as function_window_step. A fourth word allows
 // an approximate result.
 func BenchmarkKinds(b *testing.B) {
@@ -117,7 +164,7 @@ func BenchmarkKinds(b *testing.B) {
 			f := load(b, dataset.Kinds, 3, labels.MustNewMatcher(labels.MatchEqual, "__name__", kind.metric), labels.MustNewMatcher(labels.MatchEqual, "job", kind.job))
 			for _, c := range []string{
 				"rate 2m 15s", "rate 5m 1m", "rate 5m 10m", "rate 24h 10m", "select 5m 15s", "select 5m 1m", "select 5m 10m",
-				"irate 1m 15s", "changes 1h 1m", "avg_over_time 5m 1m", "avg_over_time 24h 10m", "max_over_time 1m 15s", "max_over_time 24h 10m",
+				"irate 1m 15s", "changes 1h 1m", "max_over_time 5m 1m", "max_over_time 10m 10m", "max_over_time 15m 15s", "ts_of_max_over_time 10m 10m", "ts_of_max_over_time 1h 1m", "avg_over_time 5m 1m", "avg_over_time 24h 10m", "max_over_time 1m 15s", "max_over_time 24h 10m",
 				"stddev_over_time 5m 15s", "deriv 5m 1m", "predict_linear 6h 10m", "quantile_over_time 5m 1m", "quantile_over_time 6h 10m",
 				"sum_over_time 6h 1m", "avg_over_time 1h 1m", "stddev_over_time 1h 1m", "avg_over_time 1h 1m approximate",
 				"avg_over_time 24h 10m approximate", "stddev_over_time 1h 1m approximate", "predict_linear 6h 10m approximate",

@@ -61,7 +61,7 @@ func foldVariance(vs []float64) float64 {
 
 // foldLine returns the least-squares line's slope per second, and its value at the time origin.
 func foldLine(ts []int64, vs []float64, origin int64) (slope, intercept float64) {
-	if finite(vs[0]) && !slices.ContainsFunc(vs, func(v float64) bool { return v != vs[0] }) {
+	if constant(vs) {
 		return 0, vs[0]
 	}
 	var xs, ys, xxs, xys compensated
@@ -69,26 +69,17 @@ func foldLine(ts []int64, vs []float64, origin int64) (slope, intercept float64)
 		x := seconds(ts[i] - origin)
 		xs, ys, xxs, xys = xs.plus(x), ys.plus(y), xxs.plus(x*x), xys.plus(x*y)
 	}
-	n, x, y := float64(len(vs)), xs.value(), ys.value()
-	slope = (xys.value() - x*y/n) / (xxs.value() - x*x/n)
+	return solveLine(float64(len(vs)), xs.value(), ys.value(), xxs.value(), xys.value())
+}
+
+func constant(vs []float64) bool {
+	return finite(vs[0]) && !slices.ContainsFunc(vs[1:], func(v float64) bool { return v != vs[0] })
+}
+
+// solveLine takes the sums of n points' coordinates and of their products.
+func solveLine(n, x, y, xx, xy float64) (slope, intercept float64) {
+	slope = (xy - x*y/n) / (xx - x*x/n)
 	return slope, y/n - slope*x/n
-}
-
-// foldExtreme returns the place of the value that is greatest when multiplied by sign: the first
-// of equals, or the last. It is a NaN only if all are.
-func foldExtreme(vs []float64, sign float64, last bool) (best int) {
-	most := math.NaN()
-	for j, v := range vs {
-		if replaces(sign*v, most, last) {
-			best, most = j, sign*v
-		}
-	}
-	return best
-}
-
-// replaces reports whether a later value becomes the greatest.
-func replaces(later, most float64, ifEqual bool) bool {
-	return later > most || math.IsNaN(most) || ifEqual && later == most
 }
 
 // foldSmoothing is Holt's linear method, over two values or more.

@@ -37,6 +37,17 @@ func smoothingAVX512(l *lanes)
 //go:noescape
 func maximumAVX512(l *lanes)
 
+// lineSums returns the compensated sums of x, y, x*x and x*y, if the processor can make all four at once.
+func lineSums(ts []int64, vs []float64, origin int64) (sums [4]float64, ok bool) {
+	if hasAVX2 {
+		lineSumsAVX2(&sums, &ts[0], &vs[:len(ts)][0], len(ts), origin)
+	}
+	return sums, hasAVX2
+}
+
+//go:noescape
+func lineSumsAVX2(sums *[4]float64, ts *int64, vs *float64, n int, origin int64)
+
 // replacesQuickly reports whether passing over all of o, eight keys at once, beats searching it.
 func (o ordered) replacesQuickly() bool { return hasAVX512 && len(o) <= 384 }
 

@@ -295,6 +295,8 @@ sample:
 	END(Z5, Z5, group)
 
 // func maximumAVX512(l *lanes)
+//
+// Its twin is not in fold.go, but extremes.
 TEXT ·maximumAVX512(SB), $640-8
 	BEGIN
 

@@ -150,8 +150,21 @@ func (op bucketOp) of(count, other, x float64) float64 {
 // combine applies op to every number in h, and returns h. The other histogram has the same buckets.
 func combine(op bucketOp, h, other *histogram.FloatHistogram, x float64) *histogram.FloatHistogram {
 	side := func(counts, others []float64) {
-		for i := combineInLanes(op, counts, others, x); i < len(counts); i++ {
-			counts[i] = op.of(counts[i], others[i], x)
+		done := combineInLanes(op, counts, others, x)
+		counts, others = counts[done:], others[done:len(counts)]
+		switch op {
+		case addBuckets:
+			for i, other := range others {
+				counts[i] = addBuckets.of(counts[i], other, x)
+			}
+		case multiplyBuckets:
+			for i := range counts {
+				counts[i] *= x
+			}
+		default:
+			for i := range counts {
+				counts[i] /= x
+			}
 		}
 	}
 	h.Count, h.Sum, h.ZeroCount = op.of(h.Count, other.Count, x), op.of(h.Sum, other.Sum, x), op.of(h.ZeroCount, other.ZeroCount, x)

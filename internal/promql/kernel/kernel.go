@@ -58,10 +58,14 @@ func (at *Windows) param(p, step int) float64 { return at.Params[p][min(step, le
 type Scratch struct {
 	seeker chunk.Seeker
 	batch  batch
+	levels []chunk.Level
+	folds  []compensated
 }
 
 // Size returns roughly the bytes that w holds. It grows with the steps and the widest window.
-func (w *Scratch) Size() int64 { return w.batch.size() + w.seeker.Size() }
+func (w *Scratch) Size() int64 {
+	return w.batch.size() + w.seeker.Size() + int64(16*(cap(w.levels)+cap(w.folds)))
+}
 
 var funcs = map[string]Func{
 	// These need only the samples at a window's edges.
@@ -79,13 +83,13 @@ var funcs = map[string]Func{
 	// Over long windows, these read each sample once or twice, however many windows it is in.
 	"irate":               decoded(lastChange(counter | perSecond)),
 	"idelta":              decoded(lastChange(0)),
-	"changes":             decoded(changes),
-	"sum_over_time":       decoded(totals),
-	"avg_over_time":       decoded(means),
-	"min_over_time":       decoded(extreme(-1, false)),
-	"max_over_time":       decoded(extreme(+1, false)),
-	"ts_of_min_over_time": decoded(extreme(-1, true)),
-	"ts_of_max_over_time": decoded(extreme(+1, true)),
+	"changes":             byLevels(levelChanges, decoded(changes)),
+	"sum_over_time":       byLevels(levelTotals(false), decoded(totals)),
+	"avg_over_time":       byLevels(levelTotals(true), decoded(means)),
+	"min_over_time":       decoded(extremes(-1)),
+	"max_over_time":       decoded(extremes(+1)),
+	"ts_of_min_over_time": decoded(extremeTimes(-1)),
+	"ts_of_max_over_time": decoded(extremeTimes(+1)),
 	"stdvar_over_time":    decoded(spread(false)),
 	"stddev_over_time":    decoded(spread(true)),
 	"deriv":               decoded(regression(false)),

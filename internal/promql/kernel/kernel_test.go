@@ -148,6 +148,35 @@ func FuzzFuncs(f *testing.F) {
 	})
 }
 
+// FuzzLevels has the series and the steps for which kernels work on levels, and FuzzFuncs has few of.
+func FuzzLevels(f *testing.F) {
+	for seed := range uint64(300) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		const interval = 5 * minute
+		rng := rand.New(rand.NewPCG(seed, 0))
+		ts, vs := chunktest.Samples(rng, 1+rng.IntN(3000), interval)
+		chunktest.Hold(rng, vs)
+		series, hidden := chunktest.Series(rng, ts, vs), 0
+		if encoded := len(ts) - len(series.T); rng.IntN(4) == 0 && encoded > 0 {
+			hidden = rng.IntN(encoded)
+			series.Floor = ts[hidden]
+		}
+		data := fixture{}.add("x", ts[hidden:], vs[hidden:])
+		var w Scratch
+		for range 3 {
+			var at Windows
+			at.Grid, at.Width = chunktest.Windows(rng, ts, interval)
+			for _, name := range []string{"changes", "sum_over_time", "avg_over_time"} {
+				row := make([]float64, at.Len)
+				Lookup(name)(&w, series, &at, row)
+				data.requireSame(t, fmt.Sprintf("%s(x[%dms])", name, at.Width), at.Grid, at.Width, row)
+			}
+		}
+	})
+}
+
 func requireRepeats(t *testing.T, query string, f Func, w *Scratch, s *chunk.Series, at *Windows, want []float64) {
 	got := make([]float64, at.Len)
 	f(w, s, at, got)

@@ -30,12 +30,16 @@ func newExtrapolation(kind int64, first, last *chunk.Samples, g steps.Grid, widt
 
 func extrapolated(kind int64) Func {
 	return func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
-		k, g, width := &w.seeker, at.Grid, at.Width
-		k.Windows(s, g, width, kind&counter != 0)
-		x := newExtrapolation(kind, &k.First, &k.Last, g, width)
-		x.all(out)
-		x.redoResets(k.Drops, out)
+		extrapolate(kind, &w.seeker, s, at.Grid, at.Width, out)
 	}
+}
+
+// extrapolate leaves the windows' ends and drops in k.
+func extrapolate(kind int64, k *chunk.Seeker, s *chunk.Series, g steps.Grid, width int64, out []float64) {
+	k.Windows(s, g, width, kind&counter != 0)
+	x := newExtrapolation(kind, &k.First, &k.Last, g, width)
+	x.all(out)
+	x.redoResets(k.Drops, out)
 }
 
 // rangeSeconds rounds as time.Duration does.
@@ -86,18 +90,26 @@ func (x *extrapolation) at(i int, change float64, s *timing) float64 {
 		return steps.Absent
 	}
 	end := x.start + int64(i)*x.step
-	before, after := x.first.T[i]-(end-x.width), end-x.last.T[i]
+	return x.stretch(s, x.first.T[i]-(end-x.width), end-x.last.T[i], gaps, x.first.V[i], change)
+}
+
+// stretch extrapolates a change from a first value, over at least one gap.
+func (x *extrapolation) stretch(s *timing, before, after, gaps int64, first, change float64) float64 {
 	if before != s.before || after != s.after || gaps != s.gaps {
 		x.measure(s, before, after, gaps)
 	}
-	// A counter is not extrapolated back past the time at which it would have been zero. The division
-	// that finds that time is skipped when it is clearly before the window.
-	if first := x.first.V[i]; x.kind&counter != 0 && !(first*s.sampled > change*(2*s.toStart)) && change > 0 && first >= 0 {
+	// A counter is not extrapolated back past the time at which it would have been zero.
+	if x.kind&counter != 0 && !s.farFromZero(first, change) && change > 0 && first >= 0 {
 		if toZero := float64(s.sampled * (first / change)); toZero < s.toStart {
 			return change * x.factor(s.sampled, toZero, s.toEnd)
 		}
 	}
 	return change * s.factor
+}
+
+// farFromZero reports, without a division, that a counter would have been zero clearly before the window.
+func (s *timing) farFromZero(first, change float64) bool {
+	return first*s.sampled > change*(2*s.toStart)
 }
 
 func (x *extrapolation) measure(s *timing, before, after, gaps int64) {

@@ -6,6 +6,8 @@ func (x *extrapolation) all(out []float64) { x.allPortable(out) }
 
 func foldLanes(*lanes, foldKind) bool { return false }
 
+func lineSums([]int64, []float64, int64) (_ [4]float64, ok bool) { return [4]float64{}, false }
+
 func (ordered) replacesQuickly() bool            { return false }
 func (ordered) replaceInLanes(_, _ []int64) bool { return false }
 

@@ -204,6 +204,8 @@ func (b *batch) wholeTotals(mean bool, out []float64) bool {
 
 // prefixSums sets before[j] to the sum of vs[:j], which may wrap, if all are whole. No value's
 // magnitude is over size + 1.
+//
+//go:noinline // inlined, its loop spills registers
 func prefixSums(vs []float64, before []int64) (size int64, ok bool) {
 	var sum int64
 	before[0], before = 0, before[1:][:len(vs)]
@@ -298,46 +300,4 @@ func (b *batch) fitLine(i, pivot int, m *moments, predict bool) float64 {
 		return result
 	}
 	return steps.Absent
-}
-
-// extreme is the value that is greatest when multiplied by sign, or the time of its last occurrence.
-// Of equal values, which may be zeros of either sign, it is the first. x is the greatest product,
-// y its place, and size is 0 until there has been a value other than NaN.
-func extreme(sign float64, wantTime bool) func(*batch, []float64) {
-	return slider{
-		extend: func(b *batch, m *moments, _, j, end, dir int) {
-			if m.size == 0 {
-				m.x = math.Inf(-1)
-			}
-			if best, most := greatest(b.vs, j, end, dir, sign, m.x, wantTime == (dir > 0)); best >= 0 {
-				m.x, m.y, m.size = most, float64(best), 1
-			}
-		},
-		finish: func(b *batch, _, _ int, earlier, later *moments) float64 {
-			if later.size == 0 || earlier.size != 0 && !replaces(later.x, earlier.x, wantTime) {
-				later = earlier
-			}
-			switch {
-			case later.size == 0 || math.IsInf(later.x, -1):
-				return steps.Absent
-			case wantTime:
-				return seconds(b.ts[int(later.y)])
-			}
-			return sign * later.x
-		},
-		fold: func(b *batch, from int, out []float64) { b.foldExtremes(sign, wantTime, from, out) },
-	}.run
-}
-
-// greatest returns the place, or -1, of the value that times sign is furthest above most, and that
-// product. With ties, a value that equals it takes its place.
-//
-//go:noinline // inlined, its loop spills registers
-func greatest(vs []float64, j, end, dir int, sign, most float64, ties bool) (best int, _ float64) {
-	for best = -1; j != end; j += dir {
-		if v := sign * vs[j]; v >= most && (ties || v > most) {
-			best, most = j, v
-		}
-	}
-	return best, most
 }

@@ -29,6 +29,7 @@ type Pipeline struct {
 	handles memo[partial.Handle]
 	ranks   bool // the partial needs a row's labels beside its group's
 	record  []byte
+	direct  *direct // nil unless the source is a selector, whose floats are all that the partial needs
 }
 
 // NewPipeline compiles f. The operators take their memory from account, and the partial from room.
@@ -46,6 +47,9 @@ func NewPipeline(ctx context.Context, f *plan.Fragment, selectorOf func(*plan.No
 	}
 	if m, ok := p.source.(*matcher); ok {
 		m.grouping = f.GroupsJoinBy()
+	}
+	if s, ok := p.source.(*selector); ok && f.Output == plan.SendState && !p.ranks {
+		p.direct = &direct{Pipeline: p, leaf: s}
 	}
 	for _, s := range p.selectors {
 		s.index = selectorOf(s.node)
@@ -151,8 +155,11 @@ func Share(pipelines ...*Pipeline) {
 func (p *Pipeline) Prefetch(view *samples.View, selected int, ids []samples.ID) {
 	for _, s := range p.selectors {
 		if s.index == selected && s.twin == nil && s.across == nil {
-			s.aim(view)
-			s.reader.Prefetch(ids)
+			if s.aim(view); s.cells != nil {
+				s.reader.PrefetchCells(ids, s.cells.Lead)
+			} else {
+				s.reader.Prefetch(ids)
+			}
 		}
 	}
 }
@@ -160,7 +167,13 @@ func (p *Pipeline) Prefetch(view *samples.View, selected int, ids []samples.ID) 
 // Run adds a batch to the partial. After an error the pipeline runs no more, and the error goes to Finish.
 func (p *Pipeline) Run(b *Batch) error {
 	p.held = 0
-	rows, err := p.source.eval(b)
+	var rows []row
+	var err error
+	if p.direct != nil && p.direct.suits(b) {
+		rows, err = p.direct.eval(b)
+	} else {
+		rows, err = p.source.eval(b)
+	}
 	if upstream.IsPromQLError(err) {
 		return p.inFull(b, err)
 	}

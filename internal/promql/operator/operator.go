@@ -8,6 +8,7 @@
 //
 //	program.go, row.go    what all operators share: rows, memory, and work on labels once for a class
 //	selector.go           reads stored series
+//	direct.go             adds them straight to an aggregation
 //	window.go, slide.go   selectors, and functions over ranges and subqueries
 //	function.go           functions of one value
 //	label.go              functions of labels, and sorting

@@ -2,11 +2,13 @@ package operator
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/kernel"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -25,11 +27,14 @@ type Load struct {
 const FragmentTime = 500 * time.Microsecond
 
 const (
-	findSeries = 400  // to find a series' samples
+	findSeries = 300  // to find a series' samples
+	findEnds   = 150  // the same, across a batch
+	seekEnds   = 10   // beside seekWindow, across a batch
 	readLabels = 1500 // to read and group all its labels
 	passRow    = 20   // for an operator to take a row
 	sweepByte  = 0.35 // to pass over a byte of a chunk
 	seekWindow = 8    // to find a window's edges, and a value from them
+	cellsShare = 0.25 // of sweepByte and seekWindow together, where tables of cells are read
 	passPoint  = 1.5  // for an operator to make a value
 	keepPoint  = 90   // to keep a group's value in the partial of each worker, merge those and encode it
 	sendPoint  = 45   // to keep a value in a row of its own, and encode it
@@ -57,8 +62,8 @@ const shortWindow = 100
 
 var sampleCosts = map[string]sampleCost{
 	"irate": {0.7, 1}, "idelta": {0.7, 1}, "changes": {1, 10}, "resets": {0.3, 1},
-	"sum_over_time": {1.5, 8}, "avg_over_time": {1.5, 8}, "min_over_time": {1.5, 15}, "max_over_time": {1.5, 15},
-	"ts_of_min_over_time": {4, 15}, "ts_of_max_over_time": {4, 15},
+	"sum_over_time": {1.5, 8}, "avg_over_time": {1.5, 8}, "min_over_time": {1.5, 5}, "max_over_time": {1.5, 5},
+	"ts_of_min_over_time": {4, 10}, "ts_of_max_over_time": {4, 10},
 	"stdvar_over_time": {2, 10}, "stddev_over_time": {2, 10}, "deriv": {2.5, 20}, "predict_linear": {2.5, 20},
 	"quantile_over_time": {6, 4}, "mad_over_time": {6, 5}, // which slide by the root of the window
 	"double_exponential_smoothing": {1.5, 0}, "integral": {15, 0},
@@ -67,6 +72,18 @@ var sampleCosts = map[string]sampleCost{
 // foldCosts are for each sample of each long window, where a function may not slide. A mean of whole
 // numbers takes far less, but the index does not say which series have those.
 var foldCosts = map[string]float64{"avg_over_time": 0.35, "stdvar_over_time": 1.5, "stddev_over_time": 1.5, "deriv": 1.3, "predict_linear": 1.3}
+
+// levelled functions read no samples of a series that seldom changes, as one of so few bytes a sample
+// does, if a step has enough of them. But a mean of fractions that change must be folded. The index does
+// not say which series have those, so a share of that is charged, and neither price is far off.
+var levelled = []string{"changes", "sum_over_time", "avg_over_time"}
+
+const (
+	levelledBytes = 0.3
+	levelledStep  = 16
+	levelPoint    = 20
+	fractionShare = 1.0 / 16
+)
 
 // foldLanes is how many windows are folded in the time of one.
 const foldLanes = 8
@@ -147,13 +164,23 @@ func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan
 
 func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) priced {
 	mint, maxt := n.Window(g, lookback)
-	out := priced{rows: load.Series, classes: load.Classes, nanos: load.Series*findSeries + priceWindows(n, g, load, float64(maxt)-float64(mint)+1)}
+	out := priced{rows: load.Series, classes: load.Classes, nanos: priceWindows(n, g, load, float64(maxt)-float64(mint)+1)}
+	if fewSteps(g) && kernel.LookupAcross(nameOf(n)) != nil {
+		out.nanos += (load.Series - load.Histograms) * (findEnds - findSeries + seekEnds*float64(g.Len))
+	}
 	out.nanos += load.Histograms * seekHistogram * float64(g.Len)
 	sweep := load.Bytes * sweepByte
 	if load.Histograms > 0 && !n.Selector.SkipHistogramBuckets {
 		out.histograms, sweep = load.Histograms, sweep*sweepHistogram
 	}
 	out.nanos += sweep
+	if load.Tabled > 0 && !fewSteps(g) {
+		g.Start = maxt - (g.End() - g.Start) // for an offset
+		if kernel.LookupCells(nameOf(n), g, g.Start-mint+1) != nil {
+			out.nanos *= 1 - (1-cellsShare)*load.Tabled/load.Samples
+		}
+	}
+	out.nanos += load.Series * findSeries
 	return out
 }
 
@@ -169,6 +196,12 @@ func priceWindows(n *plan.Node, g steps.Grid, load Load, span float64) float64 {
 		return points * seekWindow
 	}
 	window := load.Samples / load.Series * max(span-float64(g.End()-g.Start), 0) / span // samples
+	if slices.Contains(levelled, name) && load.Bytes > 0 && load.Bytes < levelledBytes*load.Samples && load.Samples > levelledStep*points {
+		if fold := foldCosts[name]; !n.Approximate {
+			return points * (levelPoint + window*fold*fractionShare)
+		}
+		return points * levelPoint
+	}
 	if window <= shortWindow || cost.slide == 0 {
 		return points * (seekWindow + window*cost.read)
 	}

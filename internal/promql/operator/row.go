@@ -54,6 +54,17 @@ func (r *row) histogram(step int) *histogram.FloatHistogram {
 
 // trim narrows the span to the samples, and reports whether there are any.
 func (r *row) trim() bool {
+	if r.Histograms == nil {
+		floats, from, to := r.Floats, r.from, r.to
+		for from < to && steps.IsAbsent(floats[from]) {
+			from++
+		}
+		for from < to && steps.IsAbsent(floats[to-1]) {
+			to--
+		}
+		r.from, r.to = from, to
+		return from < to
+	}
 	for r.from < r.to && !r.Has(r.from) {
 		r.from++
 	}
@@ -234,6 +245,7 @@ func (s *base) unite(a, b *row) error {
 type memo[T any] struct {
 	compute func(labels.Labels) (T, error)
 	values  []*T // by class
+	room    []T  // where the next of those go
 	latest  T    // for a row without a class
 }
 
@@ -262,9 +274,17 @@ func (m *memo[T]) learn(p *program, r *row) (_ *T, err error) {
 	if p.kept, p.held = p.kept+p.held-held, held; err != nil { // what it took stays in the memo
 		return nil, err
 	}
+	const few = 8
+	if m.values == nil {
+		m.values = make([]*T, 0, few)
+	}
+	if len(m.room) == 0 {
+		m.room = make([]T, min(1+len(m.values), few))
+	}
 	m.values = append(m.values, make([]*T, more)...)
-	m.values[r.class] = &value
-	return &value, nil
+	m.room[0] = value
+	m.values[r.class], m.room = &m.room[0], m.room[1:]
+	return m.values[r.class], nil
 }
 
 // A renaming changes the labels of rows, and keeps their classes.

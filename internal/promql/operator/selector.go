@@ -25,10 +25,9 @@ type Selected struct {
 	Units   []int32
 	Classes []int32
 
-	// Labels has the fragment's NeededLabels for each class of the shard. If it is nil, all labels
-	// are read from the view. FirstClass keeps the classes of several shards apart.
-	Labels     []labels.Labels
-	FirstClass int32
+	// Labels has the fragment's NeededLabels for each class. If it is nil, all labels are read from
+	// the view. A class has the same labels in every batch of the selector.
+	Labels []labels.Labels
 }
 
 // A selector is a window over stored series: the leaf of a fragment.
@@ -38,8 +37,9 @@ type selector struct {
 	mint, maxt int64
 	view       *samples.View // at which the reader is aimed
 	iterator   chunkenc.Iterator
-	across     *kernel.Across // nil unless the steps are few
-	summed     bool           // its rows go straight into a sum or a mean, which drops empty buckets
+	across     *kernel.Across   // nil unless the steps are few
+	cells      *kernel.CellRate // nil unless it suits the function and the windows
+	summed     bool             // its rows go straight into a sum or a mean, which drops empty buckets
 
 	// These are the latest batch's series, and a row for each, without labels. They are reusable
 	// if they came from the kernel alone, so that nothing was raised.
@@ -47,12 +47,14 @@ type selector struct {
 	rows     []row
 	reusable bool
 	mostRows int // of any batch
+	keptRows int // whose memory is reserved
 	// twin is an equal selector that runs before this one on the same goroutine, if there is any.
 	twin *selector
 }
 
-// fewSteps is the most steps for which it is quicker to go across a batch of series, a step at a time, than along each series.
-const fewSteps = 4
+// fewSteps reports whether it is quicker to go across a batch of series than along each series. Steps that
+// are close together share the decoding of a few samples, so there may be more of those.
+func fewSteps(g steps.Grid) bool { return g.Len <= 10 || g.Len <= 32 && g.Step <= 2*60_000 }
 
 func (s *base) selector() (operator, error) {
 	w, err := s.window()
@@ -60,13 +62,13 @@ func (s *base) selector() (operator, error) {
 		return nil, err
 	}
 	leaf := &selector{window: w, rows: w.spareRows}
-	if s.out = w.spareOut; s.grid.Len == 1 {
-		s.buffers = w.singles
-	}
+	s.out = w.spareOut
 	leaf.mint, leaf.maxt = s.node.Window(s.grid, s.lookback)
 	leaf.reader.ReserveFrom(s.account)
-	if w.kernel != nil && !w.pinned && w.at.Lookback == 0 && s.grid.Len <= fewSteps {
+	if w.kernel != nil && !w.pinned && w.at.Lookback == 0 && fewSteps(s.grid) {
 		leaf.across = kernel.LookupAcross(leaf.function())
+	} else if w.kernel != nil && !w.pinned && w.at.Lookback == 0 {
+		leaf.cells = kernel.LookupCells(leaf.function(), w.at.Grid, w.at.Width)
 	}
 	s.selectors = append(s.selectors, leaf)
 	return leaf, nil
@@ -76,9 +78,7 @@ func (s *base) selector() (operator, error) {
 func (s *selector) leaveRows() {
 	clear(s.rows[:min(s.mostRows, cap(s.rows))]) // or they would keep labels and histograms alive
 	clear(s.out[:s.mostRows])
-	if s.spareRows, s.spareOut = s.rows[:0], s.out[:0]; s.grid.Len == 1 {
-		s.singles = s.buffers
-	}
+	s.spareRows, s.spareOut = s.rows[:0], s.out[:0]
 }
 
 // function returns the name of the selector's function, or "" if it has none.
@@ -98,36 +98,49 @@ func (s *selector) equal(t *selector) bool {
 }
 
 func (s *selector) eval(b *Batch) ([]row, error) {
-	selected := &b.Selected[s.index]
-	if s.node.Calls("start_timestamp") { // none is stored
-		return nil, nil
+	rows, err := s.rowsOf(b)
+	if err != nil {
+		return nil, err
 	}
-	s.begin()
-	s.reusable = false
-	source := s.twin
-	if source == nil || !source.reusable || !s.readsNativeAs(source) || !slices.Equal(source.ids, selected.IDs) || !source.view.SameSamples(b.View) {
-		source = s
-		if err := s.read(b.View, selected.IDs); err != nil {
-			return nil, err
-		}
-	}
-	s.out, s.mostRows = slices.Grow(s.out, len(source.rows)), max(s.mostRows, len(source.rows))
-	for i := range source.rows {
-		if source.rows[i].from == source.rows[i].to {
-			continue
-		}
-		s.out = append(s.out, source.rows[i])
-		r := &s.out[len(s.out)-1]
-		if r.unit = selected.Units[i]; selected.Labels != nil {
-			r.Labels, r.class = selected.Labels[selected.Classes[i]], selected.FirstClass+selected.Classes[i]
-			continue
-		}
-		r.Labels, r.class = b.View.Labels(selected.IDs[i]), noClass
-		if err := s.hold(int(r.Labels.ByteSize())); err != nil {
+	for i := range rows {
+		if err := s.label(b, i, &rows[i]); err != nil {
 			return nil, err
 		}
 	}
 	return s.finish(s.out)
+}
+
+// rowsOf begins a batch, and returns a row for each of its series. They have no labels, may be empty, and may be a twin's.
+func (s *selector) rowsOf(b *Batch) ([]row, error) {
+	ids := b.Selected[s.index].IDs
+	if s.node.Calls("start_timestamp") { // none is stored
+		return nil, nil
+	}
+	s.begin()
+	s.reusable, s.mostRows = false, max(s.mostRows, len(ids))
+	s.out = slices.Grow(s.out, len(ids))
+	if t := s.twin; t != nil && t.reusable && s.readsNativeAs(t) && slices.Equal(t.ids, ids) && t.view.SameSamples(b.View) {
+		return t.rows, nil
+	}
+	err := s.read(b.View, ids)
+	return s.rows, err
+}
+
+// label adds the row of a batch's series number i to s.out, with its labels, unless it is empty.
+func (s *selector) label(b *Batch, i int, unlabelled *row) error {
+	if unlabelled.from == unlabelled.to {
+		return nil
+	}
+	selected := &b.Selected[s.index]
+	s.out = s.out[:len(s.out)+1]
+	r := &s.out[len(s.out)-1]
+	r.Floats, r.Histograms, r.from, r.to, r.unit = unlabelled.Floats, unlabelled.Histograms, unlabelled.from, unlabelled.to, selected.Units[i]
+	if selected.Labels != nil {
+		r.Labels, r.class = selected.Labels[selected.Classes[i]], selected.Classes[i]
+		return nil
+	}
+	r.Labels, r.class = b.View.Labels(selected.IDs[i]), noClass
+	return s.hold(int(r.Labels.ByteSize()))
 }
 
 func (s *selector) aim(view *samples.View) {
@@ -144,12 +157,8 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 	if s.native != nil {
 		s.native.Recycle()
 	}
-	for i := range s.rows {
-		r := &s.rows[i]
-		r.Histograms, r.from, r.to = nil, 0, 0
-		if r.Floats, err = s.buffer(); err != nil {
-			return err
-		}
+	if err := s.blankRows(); err != nil {
+		return err
 	}
 	if s.across != nil {
 		if err := s.readAcross(ids); err != nil {
@@ -159,14 +168,16 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 	byKernels := s.kernel != nil
 	for i, id := range ids {
 		r := &s.rows[i]
-		if r.to > 0 { // readAcross has filled it
-			r.trim()
+		if s.across != nil && !s.ends.Skipped[i] {
+			if r.to = len(r.Floats); steps.IsAbsent(r.Floats[0]) || steps.IsAbsent(r.Floats[r.to-1]) {
+				r.trim()
+			}
 			continue
 		}
 		if s.kernel == nil {
 			err = s.slideOver(id, r, 0, s.grid.Len)
-		} else if err = s.reader.Read(id); err == nil {
-			err = s.runKernel(r, &s.reader.Series, 0)
+		} else {
+			err = s.readFloats(id, r)
 		}
 		if err == nil && s.kernel != nil && s.reader.Histograms {
 			var done bool
@@ -182,24 +193,68 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 	return nil
 }
 
-// readAcross fills the rows of the series whose windows' ends tell enough, and leaves the others with no span.
-func (s *selector) readAcross(ids []samples.ID) error {
-	s.column = slices.Grow(s.column[:0], len(ids))[:len(ids)]
-	for step := range s.grid.Len {
-		end := s.at.At(step)
-		s.ends.Reset(len(ids), s.across.Need)
-		if err := s.reader.Ends(ids, end-s.at.Width+1, end, &s.ends); err != nil {
+// readFloats sets a row's span and floats, and leaves the series in the reader.
+func (s *selector) readFloats(id samples.ID, r *row) (err error) {
+	if s.cells != nil {
+		err = s.reader.ReadCells(id, s.cells.Lead)
+	} else {
+		err = s.reader.Read(id)
+	}
+	if err != nil {
+		return err
+	}
+	tables, rest := s.reader.Tables, &s.reader.Series
+	if len(tables) == 0 {
+		return s.runKernel(r, rest, 0)
+	}
+	_, last, ok := rest.Bounds()
+	if !ok {
+		last = max(tables[len(tables)-1].MaxT, rest.Floor)
+	}
+	r.from, r.to = s.at.Before(max(tables[0].MinT, rest.Floor)), s.at.Before(last+s.at.Width)
+	visible := r.from // the first window that has no hidden sample
+	if tables[0].MinT < rest.Floor {
+		visible = min(s.at.Before(rest.Floor+s.at.Width), r.to)
+	}
+	s.part = s.at.Slice(visible, r.to)
+	s.cells.Fill(&s.kernels, tables, rest, &s.part, r.Floats[visible:r.to])
+	if r.from < visible {
+		s.part = s.at.Slice(r.from, visible)
+		if err := s.reader.ReadThrough(id, s.part.End()); err != nil {
 			return err
 		}
-		s.across.Fill(&s.ends, end, s.at.Width, s.column)
-		for i, v := range s.column {
-			if r := &s.rows[i]; r.to == step && !s.ends.Skipped[i] {
-				r.Floats[step], r.to = v, step+1
-			} else {
-				r.to = 0
-			}
-		}
+		s.kernel(&s.kernels, rest, &s.part, r.Floats[r.from:visible])
 	}
+	return s.reserveScratch(s.size())
+}
+
+// blankRows gives each row an empty span, and its floats from one list.
+func (s *selector) blankRows() error {
+	n := s.grid.Len
+	if more := len(s.rows) - s.keptRows; more > 0 {
+		if err := s.keep(more * (rowBytes + 8*n)); err != nil {
+			return err
+		}
+		s.keptRows += more
+	}
+	if len(s.rows)*n > cap(s.floats) {
+		s.floats = make([]float64, len(s.rows)*n)
+	}
+	s.floats = s.floats[:len(s.rows)*n]
+	for i := range s.rows {
+		r := &s.rows[i]
+		r.Floats, r.Histograms, r.from, r.to = s.floats[i*n:][:n:n], nil, 0, 0
+	}
+	return nil
+}
+
+// readAcross fills the floats of the series that s.ends does not skip.
+func (s *selector) readAcross(ids []samples.ID) error {
+	s.ends.Reset(len(ids), s.at.Grid, s.at.Width, s.reader.MinT, s.across.Need)
+	if err := s.reader.Ends(ids, &s.ends); err != nil {
+		return err
+	}
+	s.across.Fill(&s.ends, s.floats)
 	return s.reserveScratch(s.size())
 }
 

@@ -48,20 +48,22 @@ type scratch struct {
 	reader  samples.Reader
 	kernels kernel.Scratch
 	ends    chunk.Ends
-	column  []float64 // one step of a batch
-	// A selector's lists of rows, and the floats of rows that have one step.
+	// A selector's lists of rows, and the floats of those rows.
 	spareRows, spareOut []row
-	singles             [][]float64
+	floats              []float64
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (s *scratch) size() int {
-	return int(s.kernels.Size()) + s.reader.Size() + 64*cap(s.column) + rowBytes*cap(s.spareRows)
+	return int(s.kernels.Size()) + s.reader.Size() + s.ends.Size() + rowBytes*cap(s.spareRows)
 }
 
 func (w *window) recycle() {
 	const largestPooled = 512 << 10
+	if 8*cap(w.floats) > largestPooled/2 {
+		w.floats = nil
+	}
 	if w.size() <= largestPooled {
 		scratches.Put(w.scratch)
 	}

@@ -70,15 +70,13 @@ func (s *exactSums) addRow(first int, values []float64) {
 func addPairsPlain(hi, lo, values []float64) int {
 	hi, lo = hi[:len(values)], lo[:len(values)]
 	for i, v := range values {
-		if steps.IsAbsent(v) {
-			continue
-		}
 		h, carry := twoSum(hi[i], v+0) // v+0 is never -0
-		l, lost := twoSum(lo[i], carry)
-		if lost != 0 {
+		// Taking the larger term from a sum is exact, so that gives back the other only if nothing was lost.
+		if l := lo[i] + carry; l-lo[i] == carry && l-carry == lo[i] {
+			hi[i], lo[i] = h, l
+		} else if !steps.IsAbsent(v) {
 			return i
 		}
-		hi[i], lo[i] = h, l
 	}
 	return len(values)
 }

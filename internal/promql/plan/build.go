@@ -93,7 +93,15 @@ func (p *Plan) keep(n *Node) {
 	if n.Key != nil || !n.Divisible || !n.reads || n.Ordered || n.source.Type() == parser.ValueTypeMatrix {
 		return
 	}
-	var settings string
+	mint, maxt := window(n.source, Span{}, p.Lookback)
+	n.Key = &Key{Text: n.source.String() + p.settings(n), Back: -mint, Ahead: maxt}
+	if !slices.ContainsFunc(p.nodes[n.First:n.ID+1], func(m *Node) bool { return m.Calls("info") }) { // which selects series by itself
+		n.Key.Selectors = parser.ExtractSelectors(n.source)
+	}
+}
+
+// settings returns a comment with all that n's value depends on beside its text, if anything.
+func (p *Plan) settings(n *Node) (settings string) {
 	if p.Lookback != defaultLookback {
 		settings = fmt.Sprintf(" lookback=%s", p.Lookback)
 	}
@@ -109,8 +117,7 @@ func (p *Plan) keep(n *Node) {
 	if settings != "" {
 		settings = " #" + settings
 	}
-	mint, maxt := window(n.source, Span{}, p.Lookback)
-	n.Key = &Key{Text: n.source.String() + settings, Back: -mint, Ahead: maxt}
+	return settings
 }
 
 // A builder makes one node. Each operand that is a vector passes on its place

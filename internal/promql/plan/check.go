@@ -15,7 +15,7 @@ import (
 var errShape = errors.New("its operators and inputs do not fit together")
 
 func (f *Fragment) check() error {
-	if f.Output > SendSamples && f.SizeOnly || f.Root != nil && !f.SizeOnly && !f.hasInputsOf(f.Root, f.Grid) {
+	if f.Output > SendSamples && f.SizeOnly || f.inputs > 0 && !f.SizeOnly && !f.hasInputsOf(f.Root, f.Grid) {
 		return errShape
 	}
 	return nil

@@ -205,8 +205,13 @@ func encodeMatchers(e *wire.Encoder, matchers []*labels.Matcher) {
 
 func decodeMatchers(d *wire.Decoder) []*labels.Matcher {
 	matchers := make([]*labels.Matcher, d.Count())
+	plain := make([]labels.Matcher, len(matchers))
 	for i := range matchers {
-		m, err := newMatcher(labels.MatchType(d.Byte()), d.String(), d.String())
+		m := &plain[i]
+		var err error
+		if m.Type, m.Name, m.Value = labels.MatchType(d.Byte()), d.String(), d.String(); m.Type != labels.MatchEqual && m.Type != labels.MatchNotEqual {
+			m, err = newPattern(m.Type, m.Name, m.Value)
+		}
 		if err != nil || m.Type > labels.MatchNotRegexp || d.Err() != nil {
 			d.Fail(wire.ErrMalformed)
 			return nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 	"time"
 
@@ -85,7 +86,8 @@ type Fragment struct {
 	Inputs []Input // by InputIndex: in the order of the program's inputs, depth first
 	Lookup Lookup  // a program has only its times
 
-	Partition Partition // the series that a program's selectors see
+	Partition Partition       // the series that a program's selectors see
+	Only      *labels.Matcher // if not nil, each of those selectors has it too
 	Cap       Cap
 	// Brackets is an encoded partial that each store's partial starts from.
 	Brackets []byte
@@ -98,10 +100,13 @@ type Fragment struct {
 // Matchers returns those of one of f's Scans. The nodes of a decoded program do not have
 // them, since many fragments share it.
 func (f *Fragment) Matchers(n *Node) []*labels.Matcher {
-	if f.selectors == nil {
-		return n.Selector.LabelMatchers
+	switch {
+	case f.selectors != nil:
+		return f.selectors[n.scanIndex]
+	case f.Only != nil:
+		return append(slices.Clip(n.Selector.LabelMatchers), f.Only)
 	}
-	return f.selectors[n.scanIndex]
+	return n.Selector.LabelMatchers
 }
 
 // NewFragment returns the fragment that runs a program on g.
@@ -144,6 +149,9 @@ func (f *Fragment) Rows() any {
 		grid  steps.Grid
 	}
 	all := rows{grid: f.Grid}
+	if f.Only != nil {
+		all.scans = f.Only.String()
+	}
 	f.Root.Walk(f.Grid, func(n *Node, _ steps.Grid) {
 		if n.Kind == Scan {
 			all.scans += n.name() + ";"
@@ -176,7 +184,7 @@ func (f *Fragment) Shape() uint64 {
 				text = append(text, call.Func.Name...)
 			}
 			if n.Kind == Scan {
-				selector(n.Selector.LabelMatchers)
+				selector(f.Matchers(n))
 				magnitude(int64(g.Len))
 			}
 		})
@@ -192,6 +200,9 @@ func (f *Fragment) String() string {
 	}
 	if f.Root == nil {
 		return fmt.Sprintf("%s%s of %v", size, [...]string{"samples", "signatures", "tally", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)
+	}
+	if f.Only != nil {
+		return fmt.Sprintf("%s%s where %s", size, f.Root.name(), f.Only)
 	}
 	return size + f.Root.name()
 }

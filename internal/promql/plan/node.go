@@ -92,6 +92,27 @@ type Node struct {
 type Key struct {
 	Text        string // PromQL; a closing comment gives any setting that is not the default
 	Back, Ahead int64
+	Selectors   [][]*labels.Matcher // of all series that it reads; nil if it may read any
+}
+
+// Ignores reports whether the subexpression reads no series that has all of these labels.
+func (k Key) Ignores(shared labels.Labels) bool {
+	rejects := func(m *labels.Matcher) bool { return shared.Has(m.Name) && !m.Matches(shared.Get(m.Name)) }
+	for _, matchers := range k.Selectors {
+		if !slices.ContainsFunc(matchers, rejects) {
+			return false
+		}
+	}
+	return k.Selectors != nil
+}
+
+// Narrow returns k with one more matcher in each of its selectors.
+func (k Key) Narrow(m *labels.Matcher) Key {
+	k.Selectors = slices.Clone(k.Selectors)
+	for i, matchers := range k.Selectors {
+		k.Selectors[i] = append(slices.Clip(matchers), m)
+	}
+	return k
 }
 
 // Reads reports whether evaluating n reads any samples.

@@ -18,8 +18,8 @@ var (
 // longestKept is in bytes of text.
 const longestKept = 1024
 
-// expands finds the repeats and classes that can make a short expression large.
-var expands = regexp.MustCompile(`[0-9,]\}|\\[pP]`)
+// expands finds the repeats and classes that can make a short expression large. The ${1} of a label_replace is none.
+var expands = regexp.MustCompile(`(^|[^$])\{[0-9]\}|[0-9,][0-9]\}|,\}|\\[pP]`)
 
 func small(text string) bool { return len(text) <= longestKept && !expands.MatchString(text) }
 
@@ -35,10 +35,7 @@ func programOf(encoded []byte) (*Program, error) {
 	return p, err
 }
 
-func newMatcher(t labels.MatchType, name, value string) (*labels.Matcher, error) {
-	if t == labels.MatchEqual || t == labels.MatchNotEqual {
-		return labels.NewMatcher(t, name, value)
-	}
+func newPattern(t labels.MatchType, name, value string) (*labels.Matcher, error) {
 	key := labels.Matcher{Type: t, Name: name, Value: value}
 	if m, ok := patterns.Get(key); ok {
 		return m, nil

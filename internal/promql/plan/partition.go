@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
@@ -190,6 +191,20 @@ func (n *Node) Pushes(p Partition) bool {
 		}
 	}
 	return n.Keeps(p.Key)
+}
+
+// Separates reports whether n's partial is the merge of two, each from narrower selectors: that of the series
+// that have some value of a label, and that of all others.
+func (n *Node) Separates(label string) bool {
+	key, ok := Grouping{Names: []string{label}}, n.Merges() && topology.Hashed(label)
+	n.Walk(steps.Grid{}, func(m *Node, _ steps.Grid) {
+		// Both parts would have the row of vector(), and the annotations in a subquery are chosen among all series.
+		ok = ok && (m == n || m.Keeps(key)) && !m.Calls("vector") && m.Subquery() == nil
+		for i := range m.Inputs {
+			ok = ok && m.Splits(i, key) && !m.Receives(i)
+		}
+	})
+	return ok
 }
 
 // PartitionFor returns the finest way to partition n that also partitions each

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/promql/promqltest"
 	"github.com/stretchr/testify/require"
@@ -63,7 +64,7 @@ func TestKeys(t *testing.T) {
 	key := func(text string, step int64, o Options) Key {
 		p, err := New(text, 0, 10*step, step, o)
 		require.NoError(t, err)
-		return *p.Root.Key
+		return Key{Text: p.Root.Key.Text, Back: p.Root.Key.Back, Ahead: p.Root.Key.Ahead}
 	}
 	want := Key{Text: `sum by (a, b) (rate(x{i="1",j="2"}[10m15s] offset 1m))`, Back: 11*minute + 14_999, Ahead: -minute}
 	require.Equal(t, want, key(`(SUM(rate((x{j='2',i="1"}[615s] offset 60))) by (b,a))`, minute, Options{}))
@@ -71,6 +72,26 @@ func TestKeys(t *testing.T) {
 
 	require.Equal(t, Key{Text: "x smoothed # lookback=1m0s", Back: minute - 1, Ahead: minute}, key("x smoothed", minute, Options{Lookback: time.Minute}))
 	require.Equal(t, "max_over_time(x[1h:1m])", key("max_over_time(x[1h:])", 10*minute, Options{}).Text)
+}
+
+func TestWhatALateSendersLabelSetsApart(t *testing.T) {
+	for text, want := range map[string]struct{ ignores, separates bool }{
+		`sum(rate(x[5m]))`:                                    {false, true},
+		`sum(x{region="near"} / y{region!="far"})`:            {true, true},
+		`sum(x{region="near"} / y)`:                           {false, true},
+		`sum(x{host="a"})`:                                    {false, true},
+		`sum(x or vector(0))`:                                 {false, false},
+		`sum(x * on (host) group_left y)`:                     {false, false},
+		`sum(x / on (host) y)`:                                {false, false},
+		`sum(x > scalar(y))`:                                  {false, false},
+		`sum(label_replace(x, "region", "far", "host", "a"))`: {false, false},
+		`sum(info(x{region="near"}))`:                         {false, false},
+	} {
+		p, err := New(text, 0, minute, minute, Options{Features: AllFeatures})
+		require.NoError(t, err)
+		require.Equal(t, want.ignores, p.Root.Key != nil && p.Root.Key.Ignores(labels.FromStrings("region", "far")), text)
+		require.Equal(t, want.separates, p.Root.Separates("region"), text)
+	}
 }
 
 func TestBadQueries(t *testing.T) {

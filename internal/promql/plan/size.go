@@ -12,9 +12,14 @@ import (
 
 // The parser recurses and compiles regular expressions before anything can look
 // at its tree. So text is measured first, and what passes takes no more than
-// BytesPerChar of memory for each of its bytes, on any node, and a little over.
+// TextBytes of memory, on any node, and a little over.
 const (
 	BytesPerChar = 256
+	// bytesPerLevel is for a level of nesting, which may take as little as one character. It covers the
+	// parser's own stack and the goroutine's, with the smaller ones that they have outgrown.
+	bytesPerLevel = 5 << 10
+	// Shallow is the depth that fits in the stacks that a request starts with.
+	Shallow = 16
 
 	LongestText = 256 << 10 // a dashboard's variable with several thousand values
 	mostTokens  = 10_000
@@ -22,6 +27,46 @@ const (
 	// to a text's regular expressions. A short one could otherwise take 128 MiB.
 	mostExpansion = 4096
 )
+
+// TextBytes bounds the memory for parsing a text of so many bytes, and of that Depth.
+func TextBytes(length, depth int) int64 {
+	return BytesPerChar*int64(min(length, LongestText)) + bytesPerLevel*int64(max(depth-Shallow, 0))
+}
+
+// Depth bounds the levels of nesting in a query, without parsing it. It is 0 for one that is too large to parse.
+func Depth(text string) int {
+	if len(text) > LongestText {
+		return 0
+	}
+	// At worst, all the operators of a group lie above the deepest group in it.
+	type group struct{ operators, deepest int }
+	open := make([]group, 1, 16)
+	leave := func() {
+		inner := open[len(open)-1]
+		open = open[:len(open)-1]
+		outer := &open[len(open)-1]
+		outer.deepest = max(outer.deepest, 1+inner.operators+inner.deepest)
+	}
+	var item parser.Item
+	for lexer, tokens := parser.Lex(text), 0; item.Typ != parser.EOF && item.Typ != parser.ERROR; tokens++ {
+		if tokens > mostTokens {
+			return 0
+		}
+		lexer.NextItem(&item)
+		switch {
+		case item.Typ.IsOperator(), item.Typ == parser.LEFT_BRACKET:
+			open[len(open)-1].operators++
+		case item.Typ == parser.LEFT_PAREN:
+			open = append(open, group{})
+		case item.Typ == parser.RIGHT_PAREN && len(open) > 1:
+			leave()
+		}
+	}
+	for len(open) > 1 {
+		leave()
+	}
+	return open[0].operators + open[0].deepest
+}
 
 // A measuredParser refuses text that would be too costly to parse.
 type measuredParser struct{ parser.Parser }

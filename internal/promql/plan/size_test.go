@@ -7,6 +7,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestDepth(t *testing.T) {
+	for text, depth := range map[string]int{
+		`up`:                            0,
+		`x{a="(((---"} # (((`:           0,
+		`sum by (job) (rate(x[5m]))`:    3,
+		`a or b and c`:                  2,
+		`(a+b+c) * (a+b+c)`:             4,
+		`((a)) + b + c`:                 4,
+		`a[1m:][1m:][1m:]`:              3,
+		`(((-`:                          4,
+		`a))`:                           0,
+		strings.Repeat("-", mostTokens): mostTokens,
+	} {
+		require.Equal(t, depth, Depth(text), "%.40s", text)
+	}
+}
+
 func TestTextIsMeasuredBeforeItIsParsed(t *testing.T) {
 	matching := func(pattern string) string { return "x{a=~`" + pattern + "`}" }
 	for text, refusal := range map[string]string{

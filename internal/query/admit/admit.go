@@ -51,7 +51,7 @@ type lane struct {
 	window
 	running   int64 // the weight of the groups that have left and not ended
 	waiting   []*group
-	joinable  map[any]*group       // those that wait, by their rows and by their requests
+	joinable  map[any]*group       // the groups that have not ended, by their rows and by their requests
 	served    map[string]time.Time // when each client that waits last had a group leave
 	since     time.Time            // some group has been waiting
 	ticket    int64                // of the last group that left
@@ -74,6 +74,13 @@ type group struct {
 	err     error // once it is refused
 	delay   time.Duration
 	rank    time.Time
+}
+
+// takesMore reports whether another fragment may join g. One that comes just after g has left follows
+// it at once. Otherwise an idle node would send the first of two such fragments alone.
+func (g *group) takesMore() bool {
+	const followWithin = 20 * time.Millisecond
+	return g.err == nil && len(g.members) < scatter.LargestPass && (g.ticket == 0 || time.Since(time.Unix(0, g.ticket)) < followWithin)
 }
 
 // New returns a queue that lets large stages have so many bytes of memory at once. crowd says
@@ -122,13 +129,23 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 	if r.Rule && class == scatter.Rule { // the ruler bounds these itself
 		return scatter.Ticket{Class: class, Admitted: time.Now().UnixNano()}, func(time.Duration) {}, nil
 	}
-	g, err := q.await(ctx, &q.lanes[class], r, 1, rows, r)
-	done = func(delay time.Duration) { q.leave(&q.lanes[class], g, r, delay) }
+	l := &q.lanes[class]
+	g, err := q.await(ctx, l, r, 1, rows, r)
 	if err != nil {
-		done(0)
 		return scatter.Ticket{}, nil, err
 	}
-	return scatter.Ticket{Class: class, Admitted: g.ticket}, done, nil
+	return scatter.Ticket{Class: class, Admitted: g.ticket}, func(delay time.Duration) { q.leave(l, g, r, delay) }, nil
+}
+
+// ShortOfMemory says that a fragment has found no memory, on a store or here. The windows halve, as TCP's does on a loss.
+func (q *Queue) ShortOfMemory() {
+	q.pressed.Store(time.Now().UnixNano())
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for c := range scatter.Classes {
+		w := &q.lanes[c].window
+		w.size = max(w.size/2, w.least)
+	}
 }
 
 // AwaitMemory waits until a large stage, or one of its tasks, can expect to find so many bytes. Without
@@ -155,20 +172,19 @@ func (q *Queue) AwaitCore(ctx context.Context, client string) (done func(), _ er
 
 func (q *Queue) hold(ctx context.Context, l *lane, r *Request, weight int64) (done func(), _ error) {
 	g, err := q.await(ctx, l, r, weight)
-	done = func() { q.leave(l, g, r, 0) }
 	if err != nil {
-		done()
 		return nil, err
 	}
-	return done, nil
+	return func() { q.leave(l, g, r, 0) }, nil
 }
 
-// await adds r to a group that waits under one of the keys, or to a new one, and waits until that is decided.
-func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, keys ...any) (*group, error) {
+// await adds r to a group that has one of the keys, or to a new one, and waits until that is decided.
+// Unless it fails, the caller must leave the group.
+func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, keys ...any) (_ *group, err error) {
 	q.mu.Lock()
 	var g *group
 	for _, key := range keys {
-		if other := l.joinable[key]; g == nil && other != nil && len(other.members) < scatter.LargestPass {
+		if other := l.joinable[key]; g == nil && other != nil && other.takesMore() {
 			g = other
 		}
 	}
@@ -193,10 +209,14 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 	q.mu.Unlock()
 	select {
 	case <-g.decided:
-		return g, g.err
+		err = g.err
 	case <-ctx.Done():
-		return g, ctx.Err()
+		err = ctx.Err()
 	}
+	if err != nil {
+		q.leave(l, g, r, 0)
+	}
+	return g, err
 }
 
 // release lets groups leave while the window has room for them. One may always leave if none is running.
@@ -213,16 +233,11 @@ func (l *lane) release() {
 		if len(l.waiting) > 0 {
 			l.served[g.members[0].Client] = now
 		}
-		l.decide(g, nil)
+		g.decide(nil)
 	}
 }
 
-func (l *lane) decide(g *group, err error) {
-	for _, key := range g.keys {
-		if l.joinable[key] == g {
-			delete(l.joinable, key)
-		}
-	}
+func (g *group) decide(err error) {
 	g.err = err
 	close(g.decided)
 }
@@ -233,12 +248,18 @@ func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
 	defer q.mu.Unlock()
 	i := slices.Index(g.members, r)
 	g.members, g.delay = slices.Delete(g.members, i, i+1), max(g.delay, delay)
-	switch {
-	case len(g.members) > 0 || g.err != nil:
+	if len(g.members) > 0 {
 		return
+	}
+	for _, key := range g.keys {
+		if l.joinable[key] == g {
+			delete(l.joinable, key)
+		}
+	}
+	switch {
+	case g.err != nil:
 	case g.ticket == 0:
 		l.waiting = slices.DeleteFunc(l.waiting, func(other *group) bool { return other == g })
-		l.decide(g, nil)
 	default:
 		l.running -= g.weight
 		l.ended(time.Now(), g.delay, len(l.waiting) > 0)

@@ -364,6 +364,19 @@ func TestReadsOfTheSameRowsOrOfOneRequestLeaveTogether(t *testing.T) {
 	})
 }
 
+func TestAReadFollowsOneOfTheSameRowsThatHasJustLeft(t *testing.T) {
+	for after, follows := range map[time.Duration]bool{ms: true, 100 * ms: false} {
+		onNode(t, func(t *testing.T, n *node) {
+			first, second := from("a", time.Second), from("b", time.Second)
+			first.rows, second.rows = "x", "x"
+			n.send(first)
+			time.Sleep(after)
+			require.Empty(t, n.refused(first, n.send(second)))
+			require.Equal(t, follows, first.ticket == second.ticket)
+		})
+	}
+}
+
 func TestAReadThatIsCancelledGivesUpItsPlace(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		reads := n.sendMany(4, func(i int) *read {

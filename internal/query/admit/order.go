@@ -21,7 +21,7 @@ const (
 	// trickle spaces the new work of a class while refreshes queue.
 	trickle = time.Second
 	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs, and crowdPlaces more for
-	// each panel of the crowd but the first. Queries that are asked again run out once each is cached. A surge of new ones does not.
+	// each panel of the crowd but the first. One with four times the askers may wait twice as long, behind any others.
 	oneOffWait, fewOneOffs, crowdPlaces = 3 * time.Second, 4, 6
 	// Until a queue has had to refuse, what fills it may be a burst that ends by itself, such as the requests
 	// that have piled up during a pause of this node. It may then be burstWait long, up to largestBurst.
@@ -145,16 +145,19 @@ func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 		wait := time.Duration(float64(len(kept)) / rate * float64(time.Second))
 		own := min(burst[r.Client], dashboardPanels)
 		ahead := oneOffs - own - min(own, oneOffs-burst[r.Client]) // less its own panels, and one turn of another's for each
-		most := max(rate*l.patience.Seconds()-1, 0)                // one is running
+		if !oneOff {
+			ahead = len(kept) - fewOneOffs
+		}
+		most := max(rate*l.patience.Seconds()*math.Sqrt(float64(g.asks()))-1, 0) // one is running
 		if len(surging) == 0 || len(surging) == 1 && surging[0] != r.Client {
 			most = max(most, burstPlaces)
 		}
 		most += float64(crowdPlaces * max(crowd-1, 0))
-		tooLong := wait > patience*4/5 || oneOff && (float64(ahead) > most || !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline))
+		tooLong := wait > patience*4/5 || float64(ahead) > most || oneOff && !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline)
 		if !g.hasRule() && (isNew && tooLong || now.Sub(r.Arrived) > patience && !begun) {
 			l.surging[r.Client], l.refusedAt = now, now
 			l.refused.Add(float64(len(g.members)))
-			l.decide(g, failure.New(failure.Shed, "the cluster is too busy for this query of client %q: %d others in the %s queue go first, which takes about %s: try again, or ask for less at once",
+			g.decide(failure.New(failure.Shed, "the cluster is too busy for this query of client %q: %d others in the %s queue go first, which takes about %s: try again, or ask for less at once",
 				r.Client, len(kept), l.name, wait.Round(100*time.Millisecond)))
 			continue
 		}

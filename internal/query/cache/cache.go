@@ -6,6 +6,8 @@
 // are computed again. That holds alike for steps that come from another query node,
 // or from this node's disk (disk.go). Losing the cache costs nothing but time.
 //
+// While one sender is late, an aggregation need not read the other series again (ontime.go).
+//
 // A computation belongs to the cache, and not to the client that came first (flight.go).
 package cache
 
@@ -32,6 +34,7 @@ const mostFailures = 2
 // A Reader is a query, as far as the cache must know it.
 type Reader struct {
 	Query   string // its text
+	Range   int64  // from its start to its end. It may ask an entry for only some of those steps
 	Rule    bool   // it may not be refused, so it waits for no flight that may
 	Arrived time.Time
 	View    *feed.View // in which every shard meets Demand
@@ -58,9 +61,11 @@ type Cache struct {
 	limit     int64
 	timeout   time.Duration
 	steps     *prometheus.CounterVec
-	followers atomic.Int64                 // of all flights
-	crowd     atomic.Int64                 // see Crowd
-	asked     *lru.Cache[string, sighting] // the latest look-ups
+	followers atomic.Int64                    // of all flights
+	crowd     atomic.Int64                    // see Crowd
+	warmth    atomic.Int64                    // see warm
+	loading   atomic.Pointer[context.Context] // ends once the entries on disk are loaded, or no longer worth a wait
+	asked     *lru.Cache[string, sighting]    // the latest look-ups
 
 	mu      sync.Mutex
 	size    int64
@@ -107,11 +112,14 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	var handed *entry // by the last flight that this call waited for
 	for failures := 0; ; {
 		n := c.find(r, key, g)
+		if n.old == nil && n.isPanel() && !r.Rule && c.awaitFiles(ctx) {
+			continue
+		}
 		n.old = cmp.Or(handed, n.old)
 		if version, ok := n.old.answers(r, key, g); ok {
 			c.steps.WithLabelValues("reused").Add(float64(g.Len))
-			if n.popular && g.Aligned() && !r.Refreshing && version.since.Before(r.Arrived) {
-				c.refreshAhead(ctx, n, compute)
+			if n.popular && g.Aligned() && !r.Refreshing {
+				c.refreshAhead(ctx, n, version, compute)
 			}
 			return Value{n.old.table.Pick(g), version}, g.Len, nil
 		}
@@ -155,5 +163,6 @@ func (c *Cache) find(r Reader, key plan.Key, g steps.Grid) need {
 		n.old, n.popular = t, time.Since(t.used) < refreshAhead
 		t.used, t.uses = time.Now(), t.uses+1
 	}
+	c.noteWarmth(n)
 	return n
 }

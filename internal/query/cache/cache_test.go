@@ -34,6 +34,7 @@ type world struct {
 	latency  time.Duration
 	present  int64 // by the shards' clock; 0 is so late that no sample may be missing for long
 	pressed  bool
+	span     int64 // Reader.Range
 	computed atomic.Int64
 }
 
@@ -59,14 +60,14 @@ func (w *world) truth(g steps.Grid) *steps.Table {
 }
 
 func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
-	started, table := time.Now(), w.truth(g)
+	started, stamp, table := time.Now(), w.stamp, w.truth(g)
 	time.Sleep(w.latency)
 	w.computed.Add(int64(g.Len))
-	return Value{table, VersionOfRead(w.stamp, started, w.latency)}, nil
+	return Value{table, VersionOfRead(stamp, started, w.latency, 0)}, nil
 }
 
 func (w *world) reader() Reader {
-	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2)}, Pressed: w.pressed}
+	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2)}, Pressed: w.pressed, Range: w.span}
 }
 
 // ask goes through two keys, as a query does that has an aggregation inside.
@@ -174,6 +175,7 @@ func TestNoStepIsStaleForLongerThanAllowed(t *testing.T) {
 			var written []time.Time // beside w.changes
 			for range 100 {
 				time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+				synctest.Wait() // for steps that are computed ahead
 				w.write(random.Int64N(1000), false)
 				written = slices.Insert(written, 0, time.Now())
 				start := random.Int64N(40) * 20
@@ -287,6 +289,30 @@ func TestAnEntryIsKeptWhenOnlyItsNextStepIsComputed(t *testing.T) {
 	})
 }
 
+func TestAnEntryIsKeptWhenOnlyTheStepsBeforeItAreComputed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.computes(t, steps.Range(2000, 3000, 10))
+		w.span = 3000 // as when another node has the rest of the range
+		require.Equal(t, 200, w.computes(t, steps.Range(0, 1990, 10)))
+		require.Zero(t, w.computes(t, steps.Range(0, 3000, 10)))
+	})
+}
+
+func TestStepsThatOneSenderTouchesExpireTogether(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.stamp, w.present = time.Hour.Milliseconds(), time.Hour.Milliseconds()
+		w.ask(t, g.Slice(0, 51))
+		w.write(500, false)
+		time.Sleep(lateStaleness / 2)
+		w.ask(t, g)
+		w.write(500, false)
+		time.Sleep(lateStaleness / 2)
+		require.Equal(t, 3, w.computes(t, g), "one has expired, and two are stale")
+	})
+}
+
 func TestOnlyLateSamplesAndPressureAllowLongStaleness(t *testing.T) {
 	g, minute := steps.Range(0, 1000, 10), time.Minute.Milliseconds()
 	cases := map[string]struct {
@@ -330,6 +356,32 @@ func TestNobodyWaitsForThePopularStepsOfALateSender(t *testing.T) {
 		}
 		require.Less(t, w.computed.Load(), int64(g.Len+4*7))
 		time.Sleep(time.Second)
+	})
+}
+
+func TestNobodyWaitsWhenAPopularPanelRollsOver(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, step := newWorld(), 10*time.Minute
+		w.latency = 100 * time.Millisecond
+		panel := func() steps.Grid {
+			end := time.Now().Truncate(step)
+			return steps.Range(end.Add(-100*step).UnixMilli(), end.UnixMilli(), step.Milliseconds())
+		}
+		next := time.Now().Truncate(step).Add(2 * step)
+		time.Sleep(time.Until(next.Add(-10 * time.Second)))
+		w.ask(t, panel())
+		for range 80 {
+			if w.stamp = time.Now().UnixMilli(); time.Since(next).Abs() < 2*time.Second {
+				w.write(next.UnixMilli(), false)
+			}
+			asked := time.Now()
+			w.ask(t, panel())
+			require.Zero(t, time.Since(asked), "%s after it rolled over", asked.Sub(next))
+			time.Sleep(250 * time.Millisecond)
+			synctest.Wait()
+		}
+		require.Equal(t, w.truth(panel()), w.ask(t, panel()))
+		require.Equal(t, int64(101+3), w.computed.Load())
 	})
 }
 

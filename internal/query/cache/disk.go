@@ -26,10 +26,12 @@ const (
 	// A file is written again once a quarter of its entry's steps, or after resaveAfter
 	// any of them, have been computed anew.
 	resaveShare, resaveAfter = 4, 10 * time.Minute
+	// For so long after the start, a panel that is missing waits for the files, which are far cheaper than the stores.
+	loadPatience = 4 * time.Second
 )
 
 // A folder mirrors the cache's aligned entries on disk, one in each file, so that they outlive
-// the process. No query waits for it, and nothing in it is synced.
+// the process. No query waits for a write, and nothing is synced.
 //
 // A file needs no check but its checksum. Its extents keep their commit timestamps, and a node
 // that starts asks the shards for all the changes that they remember. So whatever happened
@@ -49,7 +51,9 @@ type file struct {
 // that gives a key its meaning: the cluster and the program. Files of another origin or evaluator are deleted.
 func (c *Cache) Persist(ctx context.Context, dir, origin string, log *slog.Logger) {
 	f, started := &folder{c, dir, origin, map[entryKey]file{}}, time.Now()
+	loaded := c.beginLoading()
 	dropped := f.load()
+	loaded()
 	log.Info("loaded the cache", "entries", len(f.files), "dropped", dropped, "seconds", time.Since(started).Seconds())
 	for failing := false; ; {
 		select {
@@ -62,6 +66,26 @@ func (c *Cache) Persist(ctx context.Context, dir, origin string, log *slog.Logge
 			log.Warn("cannot write the cache to disk, so a restart will compute it again", "err", err)
 		}
 		failing = err != nil
+	}
+}
+
+func (c *Cache) beginLoading() (loaded func()) {
+	loading, loaded := context.WithTimeout(context.Background(), loadPatience)
+	c.loading.Store(&loading)
+	return loaded
+}
+
+// awaitFiles reports whether it had to wait for the entries on disk.
+func (c *Cache) awaitFiles(ctx context.Context) bool {
+	loading := c.loading.Load()
+	if loading == nil || (*loading).Err() != nil {
+		return false
+	}
+	select {
+	case <-(*loading).Done():
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 

@@ -49,6 +49,22 @@ func TestARestartComputesOnlyWhatChangedMeanwhile(t *testing.T) {
 	})
 }
 
+func TestAMissingPanelWaitsForTheFilesButNotForLong(t *testing.T) {
+	for loadsAfter, computed := range map[time.Duration]int{time.Second: 0, time.Minute: week.Len} {
+		bubble.Test(t, func(t *testing.T) {
+			w, dir := newWorld(), t.TempDir()
+			f := w.restart(dir, "ours")
+			w.computes(t, week)
+			require.NoError(t, f.save())
+
+			w.Cache = New(w.limit, time.Hour, nil)
+			f, loaded := &folder{w.Cache, dir, "ours", map[entryKey]file{}}, w.beginLoading()
+			defer time.AfterFunc(loadsAfter, func() { f.load(); loaded() }).Stop()
+			require.Equal(t, computed, w.computes(t, week))
+		})
+	}
+}
+
 func TestTheFilesOfAnotherEvaluatorAreDeleted(t *testing.T) {
 	w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
 	f := w.restart(dir, "ours")

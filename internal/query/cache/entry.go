@@ -28,6 +28,7 @@ type entry struct {
 	extents []extent
 	cost    time.Duration // the most that any of it took to compute
 	inSurge bool          // it was last computed when the stores had no room to spare
+	onTime  OnTime        // in place of the table's rows: see ontime.go
 
 	// Cache.mu guards the rest.
 	size int64
@@ -67,11 +68,23 @@ func (t *entry) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
 	return whole, lacks == 0
 }
 
-// gaps returns the steps to compute for n.
+// gaps returns the steps to compute for n. Expired steps take the stale ones beside them along. Otherwise
+// the steps that one sender touches would expire a few at a time, and each few would cost a read.
 func (n need) gaps() (gaps []steps.Grid) {
 	missing := slices.Repeat([]bool{true}, n.grid.Len)
-	for _, s := range n.old.servable(n.reader, n.key, n.grid) {
-		clear(missing[n.grid.Index(s.grid.Start):][:s.grid.Len])
+	touched, spoilt := make([]bool, n.grid.Len), make([]bool, n.grid.Len)
+	for s := range n.old.within(n.grid) {
+		for part, state := range s.split(n.reader, n.key) {
+			first := n.grid.Index(part.grid.Start)
+			for i := first; i < first+part.grid.Len; i++ {
+				missing[i], touched[i], spoilt[i] = false, state != clean, state == expired
+			}
+		}
+	}
+	for run := range spans(touched) {
+		if from, to := run[0], run[1]; slices.Contains(spoilt[from:to], true) {
+			copy(missing[from:to], touched[from:to])
+		}
 	}
 	for _, gap := range gapsIn(missing) {
 		gaps = append(gaps, n.grid.Slice(gap[0], gap[1]))
@@ -127,9 +140,9 @@ func (t *entry) with(n need, fresh refreshed) *entry {
 	g := n.grid
 	var before, after []extent
 	if t != nil && g.Step > 0 && (g.Start-t.table.Grid.Start)%g.Step == 0 {
-		// A short query leaves a long entry whole, but sliding does not grow it.
+		// A short query leaves a long entry whole, and a long one's gap adds to it, but sliding does not grow it.
 		have := t.table.Grid
-		margin := max(have.Len-g.Len, spareSteps)
+		margin := max(have.Len-g.Len, int(n.reader.Range/g.Step)+1-g.Len, spareSteps)
 		ahead := min(max(g.Index(have.End())+1-g.Len, 0), margin)
 		behind := min(max(-g.Index(have.Start), 0), margin-ahead)
 		before, after = t.servable(n.reader, n.key, g.Slice(-behind, 0)), t.servable(n.reader, n.key, g.Slice(g.Len, g.Len+ahead))

@@ -27,7 +27,9 @@ func (c *Cache) update(s entryKey, next func(*entry) *entry) *entry {
 	}
 }
 
-func sizeOf(s entryKey, t *entry) int64 { return t.table.Size() + int64(len(s.text)) + entryOverhead }
+func sizeOf(s entryKey, t *entry) int64 {
+	return t.table.Size() + int64(len(t.onTime.Partial)+len(s.text)) + entryOverhead
+}
 
 // swap makes t the key's entry, if it is small enough. It fails if old no longer is.
 func (c *Cache) swap(s entryKey, old, t *entry) bool {

@@ -15,7 +15,7 @@ type extent struct {
 }
 
 // touched yields each change that the extent may lack, with its steps, from
-// up to but not including to, that read the change's sample times.
+// up to but not including to, that can read the change's samples.
 func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 	return func(yield func(feed.Change, [2]int) bool) {
 		g := s.grid
@@ -23,7 +23,7 @@ func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 			// Clamped first, since a change may span all of time.
 			first := min(max(c.MinT, g.Start-key.Back-1), g.End()+key.Ahead+1) - key.Ahead
 			last := min(max(c.MaxT, g.Start-key.Back-1), g.End()+key.Ahead+1) + key.Back
-			if from, to := g.Between(first, last); from < to && !yield(c, [2]int{from, to}) {
+			if from, to := g.Between(first, last); from < to && !key.Ignores(c.Shared) && !yield(c, [2]int{from, to}) {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
@@ -23,6 +24,8 @@ type need struct {
 }
 
 func (n need) entryKey() entryKey { return entryKeyOf(n.key.Text, n.grid) }
+
+func (n need) isPanel() bool { return n.grid.Aligned() && n.grid.Len > spareSteps }
 
 // A flight computes the steps of one need, for all who want them (as in singleflight). It runs on a
 // goroutine of its own. If its steps are likely to be asked for again, it goes on when its readers leave.
@@ -61,14 +64,33 @@ func (f *flight) failsToo(n need) bool {
 }
 
 // Crowd returns for how many panels that the cache lacks altogether several readers are
-// waiting. It is large while the cache is cold. Unlike a surge of new queries, such a backlog ends by itself.
-func (c *Cache) Crowd() int { return int(c.crowd.Load()) }
+// waiting, until the cache has once been warm. Unlike a surge of new queries, such a backlog ends by itself.
+func (c *Cache) Crowd() int {
+	if c.warmth.Load() >= warm {
+		return 0
+	}
+	return int(c.crowd.Load())
+}
+
+// Each panel that the cache has adds one to its warmth, and each that it lacks altogether takes off missCost. So
+// it gets warm once it has over nine in ten. It never cools again.
+const warm, missCost = 100, 9
+
+func (c *Cache) noteWarmth(n need) {
+	switch warmth := c.warmth.Load(); {
+	case warmth >= warm || !n.isPanel() || n.reader.Refreshing:
+	case n.old != nil:
+		c.warmth.Add(1)
+	default:
+		c.warmth.Store(max(warmth-missCost, 0))
+	}
+}
 
 // follow waits for another reader's flight. Those who wait for a panel's first computation may be many and
 // wait long, so they get only a part of the node's memory.
 func (c *Cache) follow(ctx context.Context, f *flight) error {
 	const bytesEach, leastRoom = 64 << 10, 256
-	if f.old == nil && f.grid.Aligned() && f.grid.Len > spareSteps {
+	if f.old == nil && f.isPanel() {
 		if f.followers.Add(1) == 1 {
 			c.crowd.Add(1)
 		}
@@ -169,8 +191,15 @@ func (c *Cache) leave(f *flight, cause error) {
 	}
 }
 
-// refreshAhead computes the steps that will soon be too stale, so that their many readers never wait for them.
-func (c *Cache) refreshAhead(ctx context.Context, n need, compute Compute) {
+// refreshAhead computes the steps that will soon be too stale, and the next one if it is about to be asked for, so
+// that their many readers never wait for them. The reader has just had n's steps, with the version served.
+func (c *Cache) refreshAhead(ctx context.Context, n need, served Version, compute Compute) {
+	g := n.grid
+	if due := time.UnixMilli(g.At(g.Len)).Sub(n.reader.Arrived); g.Step >= longStep.Milliseconds() && due > 0 && due <= stepAhead {
+		n.grid = g.Slice(1, g.Len+1)
+	} else if !served.since.Before(n.reader.Arrived) { // no change touches them
+		return
+	}
 	n.reader.Refreshing = true
 	if _, ok := n.old.answers(n.reader, n.key, n.grid); ok {
 		return

@@ -29,7 +29,7 @@ func (w *world) search(_ context.Context, mint, maxt int64) (Value, error) {
 		t.Rows = append(t.Rows, steps.Row{Labels: labels.FromStrings("name", name), Floats: []float64{1}})
 	}
 	w.computed.Add(1)
-	return Value{t, VersionOfRead(w.stamp, time.Now(), 0)}, nil
+	return Value{t, VersionOfRead(w.stamp, time.Now(), 0, 0)}, nil
 }
 
 // searches checks a look-up's answer, and returns how many reads it cost.

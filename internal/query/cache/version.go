@@ -19,8 +19,11 @@ const (
 	// A sample that is over a minute old when it is written has 25 s, and any sample has 30 s when the stores
 	// have no room to spare. lateAge leaves a little for clocks that disagree.
 	lateAge, lateStaleness = 65 * time.Second, 20 * time.Second
-	// refreshAhead is how long before the end of lateStaleness a popular step is computed again.
+	// refreshAhead is how long before the end of lateStaleness a popular step is computed again. For
+	// timely samples that is the last third of its staleness.
 	refreshAhead = 4 * time.Second
+	// Panels with steps of longStep or more all roll over together, so a popular one's next step is computed stepAhead early.
+	longStep, stepAhead = 5 * time.Minute, time.Second
 )
 
 // A Version says which writes have gone into a value. Every read of the stores returns
@@ -37,26 +40,28 @@ type Version struct {
 	staleness time.Duration
 	// cost is the stores' price for its dearest read, or 0 if it came from another query node, which has it too.
 	cost time.Duration
+	// series is the most that one of its reads selected, or 0 likewise.
+	series int64
 }
 
 // VersionOfRead returns the version of a read that began at started and has just
 // ended, from replicas with this safe time.
-func VersionOfRead(safeTime int64, started time.Time, price time.Duration) Version {
-	return Version{asOf: safeTime, since: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness), cost: price}
+func VersionOfRead(safeTime int64, started time.Time, price time.Duration, series int64) Version {
+	return Version{asOf: safeTime, since: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness), cost: price, series: series}
 }
 
 // without returns how fresh a value is that may lack the writes of a change.
 func (v Version) without(c feed.Change, r Reader) freshness {
-	age, allowed := r.Arrived.Sub(v.since), lateStaleness
+	age, timely, allowed := r.Arrived.Sub(v.since), v.staleness, lateStaleness
 	if r.Refreshing {
-		allowed -= refreshAhead
+		timely, allowed = timely-timely/3, allowed-refreshAhead
 	}
 	// All that the value lacks was written at asOf or later.
 	late := v.asOf > math.MinInt64+lateAge.Milliseconds() && c.MaxT < v.asOf-lateAge.Milliseconds()
 	switch {
 	case c.Backfill || c.MinT <= r.View.SealBound: // these show at once
 		return expired
-	case age < v.staleness && v.asOf >= r.Demand.SafeTime:
+	case age < timely && v.asOf >= r.Demand.SafeTime:
 		return stale
 	case (late || r.Pressed) && age < allowed && v.asOf > r.View.Present-allowed.Milliseconds():
 		return stale
@@ -89,7 +94,8 @@ func (v Version) and(other Version) Version {
 	if other.since.Before(v.since) {
 		v.since = other.since
 	}
-	v.asOf, v.staleness, v.cost = min(v.asOf, other.asOf), max(v.staleness, other.staleness), max(v.cost, other.cost)
+	v.asOf, v.staleness = min(v.asOf, other.asOf), max(v.staleness, other.staleness)
+	v.cost, v.series = max(v.cost, other.cost), max(v.series, other.series)
 	return v
 }
 

@@ -11,6 +11,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -58,11 +59,12 @@ func (r *Read) classOf(f *plan.Fragment, size scatter.Class) scatter.Class {
 }
 
 // run sends a job once it is admitted, and returns when that was. Only stores can price a fragment. So it goes
-// in the class that its shape last needed, and waits again in a heavier one if a store says so.
+// in the class that its shape last needed, and waits again in a heavier one if a store says so. It also waits once more
+// if it finds no memory, since fewer fragments are then let in.
 func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ scatter.Result, sent time.Time, _ error) {
 	shape, rows := f.Shape(), f.Rows()
 	size, wasHeavy := r.sizes.Get(shape)
-	for {
+	for retried := false; ; {
 		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, r.classOf(f, size), rows)
 		if err != nil {
 			return scatter.Result{}, time.Time{}, err
@@ -70,7 +72,15 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 		job.Ticket, sent = ticket, time.Now()
 		// The newest view has the best routes. What a replica must have stays as it was.
 		result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
+		busy := failure.KindOf(err) == failure.Busy
+		if busy {
+			r.config.Queue.ShortOfMemory()
+		}
 		done(result.Delay)
+		if busy && !retried {
+			retried = true
+			continue
+		}
 		if err != nil {
 			return result, sent, err
 		}
@@ -79,7 +89,9 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 			r.sizes.Put(shape, size, 1)
 		}
 		if ticket.Class.Takes(size) {
-			r.Request.Begun.Store(true)
+			if result.Count == nil { // which is only a size
+				r.Request.Begun.Store(true)
+			}
 			return result, sent, nil
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
@@ -41,7 +42,7 @@ import (
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
-// A Cluster runs one query at a time.
+// A Cluster runs one query at a time, but for AskTogether.
 type Cluster struct {
 	Shards  []scan.Shard
 	Options plan.Options
@@ -59,6 +60,8 @@ type Cluster struct {
 	Bytes   int
 	Largest int64
 
+	mu      sync.Mutex     // for Sent, Bytes, Largest and onTime, and each request's count of scatters
+	onTime  map[apart]bool // those whose other series have been read
 	t       testing.TB
 	dir     string
 	cache   *cache.Cache
@@ -70,7 +73,8 @@ type Cluster struct {
 func New(t testing.TB, shards int, seed uint64) *Cluster {
 	c := &Cluster{
 		Options: plan.Options{Features: plan.AllFeatures}, Rand: rand.New(rand.NewPCG(seed, 0)),
-		t: t, dir: t.TempDir(), cache: cache.New(1<<34, time.Hour, nil),
+		t: t, dir: t.TempDir(), cache: cache.New(1<<34, time.Hour, nil), onTime: map[apart]bool{},
+		stamp: 1 << 50, // long after every sample
 	}
 	selections := scan.NewSelections(1 << 30)
 	for id := range shards {
@@ -90,9 +94,12 @@ func (c *Cluster) Close() {
 	require.NoError(c.t, os.RemoveAll(c.dir))
 }
 
-// Load stores samples, and tells the cache of their times as the feed would.
+// Load stores samples, and tells the cache of their times and labels as the feed would.
 func (c *Cluster) Load(batch []promql.Sample) {
-	mint, maxt := int64(math.MaxInt64), int64(math.MinInt64)
+	if len(batch) == 0 {
+		return
+	}
+	change := feed.Change{MinT: batch[0].T, MaxT: batch[0].T, Lateness: 1, Shared: batch[0].Metric}
 	for _, s := range batch {
 		db := c.Shards[topology.ShardOf(s.Metric, len(c.Shards))].Samples
 		id, err := db.Create(samples.AppendKey(nil, s.Metric))
@@ -104,15 +111,15 @@ func (c *Cluster) Load(batch []promql.Sample) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		mint, maxt = min(mint, s.T), max(maxt, s.T)
+		change.MinT, change.MaxT, change.Shared = min(change.MinT, s.T), max(change.MaxT, s.T), feed.Common(change.Shared, s.Metric)
 	}
-	if len(batch) > 0 {
-		c.changed(mint, maxt)
-	}
+	c.changed(change)
 }
 
-func (c *Cluster) changed(mint, maxt int64) {
-	c.changes = slices.Insert(slices.Clip(c.changes), 0, feed.Change{MinT: mint, MaxT: maxt, Stamp: c.stamp})
+func (c *Cluster) changed(change feed.Change) {
+	c.stamp += feed.Timely.Milliseconds() // so that the changes before are not recent
+	change.Stamp = c.stamp
+	c.changes = slices.Insert(slices.Clip(c.changes), 0, change)
 	c.stamp++
 }
 
@@ -147,7 +154,7 @@ func (c *Cluster) Query(q suite.Query) (suite.Answer, error) {
 			_, _ = c.Ask(part)
 		}
 		if t := q.Start + c.Rand.Int64N(n*q.Step); c.Rand.IntN(4) == 0 {
-			c.changed(t, t)
+			c.changed(feed.Change{MinT: t, MaxT: t})
 		}
 	}
 	return c.Ask(q)
@@ -156,6 +163,23 @@ func (c *Cluster) Query(q suite.Query) (suite.Answer, error) {
 // Ask answers q from the cache as it is.
 func (c *Cluster) Ask(q suite.Query) (suite.Answer, error) {
 	c.Sent, c.Bytes, c.Largest = nil, 0, 0
+	return c.ask(q, c.Rand.Uint64, nil)
+}
+
+// AskTogether answers queries at once, and fuses those that can be.
+func (c *Cluster) AskTogether(queries []suite.Query, fuser *root.Fuser) ([]suite.Answer, []error) {
+	c.Sent, c.Bytes, c.Largest = nil, 0, 0
+	answers, errs := make([]suite.Answer, len(queries)), make([]error, len(queries))
+	var asking sync.WaitGroup
+	for i, q := range queries {
+		random := rand.New(rand.NewPCG(c.Rand.Uint64(), 0))
+		asking.Go(func() { answers[i], errs[i] = c.ask(q, random.Uint64, fuser) })
+	}
+	asking.Wait()
+	return answers, errs
+}
+
+func (c *Cluster) ask(q suite.Query, seed func() uint64, fuser *root.Fuser) (suite.Answer, error) {
 	p, err := plan.New(q.Text, q.Start, q.End, q.Step, c.Options)
 	if err == nil {
 		err = checkKeys(p.Root, p.Grid, p.Lookback)
@@ -163,13 +187,14 @@ func (c *Cluster) Ask(q suite.Query) (suite.Answer, error) {
 	if err != nil {
 		return suite.Answer{}, err
 	}
-	stores, pool := &stores{Cluster: c, plan: p, seed: c.Rand.Uint64()}, c.Pool()
-	from := root.Sources{Stores: stores, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
+	stores, pool := &stores{Cluster: c, plan: p, seed: seed()}, c.Pool()
+	from := root.Sources{Stores: stores, Fuser: fuser, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
 	if !c.Uncached {
+		_, maxt := p.Window()
 		from.Cache, from.Reader = c.cache, cache.Reader{
-			Arrived: time.UnixMilli(q.End),
+			Arrived: time.UnixMilli(p.Grid.End()), // so that no step is computed ahead
 			View:    &feed.View{Heard: c.stamp, Changes: c.changes, Seal: math.MinInt64, Present: math.MaxInt64 / 2},
-			Demand:  feed.Demand{SafeTime: c.stamp}, // so that no stale step is served
+			Demand:  feed.Demand{SafeTime: c.stamp, MaxT: maxt}, // so that no stale step is served
 		}
 	}
 	from.Reader.Account = pool.Open()
@@ -247,8 +272,7 @@ type stores struct {
 	plan *plan.Plan
 	seed uint64
 
-	mu       sync.Mutex // also for Sent, Bytes and Largest
-	scatters int        // failed ones too
+	scatters int // failed ones too
 }
 
 func (s *stores) Shards() int { return len(s.Cluster.Shards) }
@@ -279,7 +303,7 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 		i := r.IntN(len(byStore))
 		byStore[i] = append(byStore[i], shard)
 	}
-	result := dispatch.Result{Version: cache.VersionOfRead(s.stamp, started, 0)}
+	result := dispatch.Result{Version: cache.VersionOfRead(s.stamp, started, 0, 0)}
 	for _, shards := range slices.DeleteFunc(byStore, func(shards []scan.Shard) bool { return shards == nil }) {
 		answer, reply, err := s.serve(ctx, e.B, shards, r)
 		switch result.Price.Add(answer.Price); {
@@ -309,6 +333,13 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 	return result, nil
 }
 
+// An apart is an aggregation that is read in two halves: the series that have a late sender's label, and the others.
+type apart struct {
+	text string
+	late labels.Label
+	grid steps.Grid
+}
+
 func (s *stores) check(f *plan.Fragment) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -317,6 +348,15 @@ func (s *stores) check(f *plan.Fragment) error {
 	}
 	if s.plan == nil || f.Root == nil {
 		return nil
+	}
+	if f.Only != nil {
+		// Late series are read on the grid of the others' partial, which may be from a query with another window.
+		half := apart{f.Root.Expr.String(), labels.Label{Name: f.Only.Name, Value: f.Only.Value}, f.Grid}
+		if f.Only.Type == labels.MatchNotEqual {
+			s.onTime[half] = true
+		} else if s.onTime[half] {
+			return nil
+		}
 	}
 	mint, maxt := s.plan.Window()
 	return within(f.Root, f.Grid, f.Lookback, mint, maxt)

@@ -71,7 +71,7 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 		}
 	}
 	f := plan.NewFragment(program, g, sent)
-	f.Partition = r.partition
+	f.Partition, f.Only = r.partition, r.only
 	if r.sample > 0 {
 		if f.Brackets, err = r.brackets(ctx, f); err != nil {
 			return nil, nil, err

@@ -12,6 +12,8 @@
 //	push.go     sends a subtree to the shards, and finishes what comes back
 //	stages.go   holds each such stage to the query's budgets
 //	join.go     gathers the build side of a join, to broadcast it
+//	late.go     reads only the series of a late sender again
+//	fuse.go     computes the aggregations of many rules as one
 //	lookup.go   series, label names, label values and raw samples
 //	estimate.go what a query would cost, for explain
 //
@@ -48,6 +50,9 @@ type Sources struct {
 	Reader cache.Reader
 	// Owner, if not nil, is offered the steps of the whole query that the cache lacks.
 	Owner Owner
+
+	// Fuser, if not nil, computes the aggregations of an instant query together with those of others.
+	Fuser *Fuser
 
 	// Helpers, if not nil, returns the other nodes that may run tasks of a large stage.
 	Helpers func() []shuffle.Helper

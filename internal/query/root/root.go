@@ -38,6 +38,8 @@ type root struct {
 
 	// read has the version of all that this root has taken from the stores or the cache.
 	read *cache.Dependencies
+	// only, if not nil, narrows its selectors: see computeApart.
+	only *labels.Matcher
 
 	// A root that runs a task evaluates only what has been estimated for it, on
 	// the task's partition. It leaves all else to the root whose stage it is.
@@ -71,7 +73,11 @@ func (r *root) eval(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Tab
 
 // cached takes what it can of n's value from the cache, and computes the other steps.
 func (r *root) cached(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
-	value, reused, err := r.from.Cache.Reuse(ctx, r.from.Reader, *n.Key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
+	key := *n.Key
+	if r.fuses(g) { // Its value may lack annotations, so only others that fuse may have it.
+		key.Text = "#fused " + key.Text
+	}
+	value, reused, err := r.from.Cache.Reuse(ctx, r.from.Reader, key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
 		if n == r.plan.Root && r.from.Owner != nil {
 			if part, err := r.from.Owner(ctx, g); part.Table != nil || err != nil {
 				r.cachedSteps.Add(part.CachedSteps)
@@ -80,7 +86,7 @@ func (r *root) cached(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.T
 		}
 		missing := *r
 		missing.read, missing.from.Reader.Refreshing = cache.NewDependencies(), true
-		t, err := missing.compute(ctx, n, g)
+		t, err := missing.computeMissing(ctx, n, g)
 		return cache.Value{Table: t.Renumber(-n.First), Version: missing.read.Version()}, err
 	})
 	if err != nil {
@@ -102,6 +108,9 @@ func (r *root) received(result dispatch.Result, err error) (*partial.Partial, er
 
 func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *steps.Table, err error) {
 	defer upstream.Recover(&err)
+	if t, err := r.fused(ctx, n, g); t != nil || err != nil {
+		return t, err
+	}
 	t, err := r.computeAtOnce(ctx, n, g)
 	if large, ok := errors.AsType[tooLarge](err); ok && r.whole == nil && n.Kind == plan.Aggregate && large.node != n {
 		return r.aggregateByPartition(ctx, n, g, large)

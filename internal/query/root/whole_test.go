@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
-	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
@@ -46,7 +45,7 @@ func (g generator) wholeSeries(series labels.Labels, gauge bool) (all []promql.S
 		case 2:
 			s.F = 1
 		case 3:
-			t += g.Int64N(native.HintReach/4/interval) * interval
+			t += g.Int64N(75_000/interval) * interval
 			continue
 		default:
 			if h = h.Copy(); gauge || g.oneIn(8) {

@@ -2,8 +2,10 @@ package chunk
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -57,66 +59,106 @@ func sumBefore(planes []byte, j int) (sum int64) {
 	return sum
 }
 
-// read fills out with the items from i on.
-func (c *column) read(i int, out []int64) {
+// read fills out with the items from i on, times scale. With a scale of 0 they are the floats' bits.
+func (c *column) read(i int, scale float64, out []float64) {
+	var m bitMatrix
 	for len(out) > 0 {
 		anchor, planes, bias := c.frame(i >> frameShift)
 		j := i & (frameLen - 1)
-		items := out[:min(len(out), frameLen-j)]
-		x := anchor + sumBefore(planes, j) - bias*int64(j)
-		if len(planes) <= 64 {
-			readNarrow(items, planes, j, x, bias)
-		} else {
-			readWide(items, planes, j, x, bias)
+		items, x := out[:min(len(out), frameLen-j)], anchor
+		if j > 0 {
+			x += sumBefore(planes, j) - bias*int64(j)
+		}
+		switch m.transpose(planes) {
+		case 8:
+			addUp[uint8](items, &m, j, x, bias, scale)
+		case 16:
+			addUp[uint16](items, &m, j, x, bias, scale)
+		case 32:
+			addUp[uint32](items, &m, j, x, bias, scale)
+		default:
+			addUp[uint64](items, &m, j, x, bias, scale)
 		}
 		i, out = i+len(items), out[len(items):]
 	}
 }
 
-// readNarrow fills out with items from j on, the first of which is x, in a frame of up to 8 planes.
-func readNarrow(out []int64, planes []byte, j int, x, bias int64) {
-	var differences [frameLen]byte
-	unslice(&differences, planes, j, len(out))
-	for k, d := range differences[:len(out)] {
-		out[k] = x
-		x += int64(d) - bias
-	}
-}
+// A bitMatrix holds a frame's differences in fields of 8, 16, 32 or 64 bits. If that width is w,
+// difference j is field j/w of word j%w.
+type bitMatrix [frameLen]uint64
 
-// readWide is readNarrow for any frame. It puts the differences together a byte at a time.
-func readWide(out []int64, planes []byte, j int, x, bias int64) {
-	clear(out)
-	var bytes [frameLen]byte
-	for p := (len(planes) - 1) &^ 63; p >= 0; p -= 64 {
-		unslice(&bytes, planes[p:min(p+64, len(planes))], j, len(out))
-		for k, b := range bytes[:len(out)] {
-			out[k] = out[k]<<8 | int64(b)
-		}
-	}
-	for k, d := range out {
-		out[k] = x
-		x += d - bias
-	}
-}
-
-// spreadBits[b] has bit i of b in its byte i.
-var spreadBits = func() (words [256]uint64) {
-	for b := range words {
-		for i := range 8 {
-			words[b] |= uint64(b>>i&1) << (8 * i)
-		}
-	}
-	return words
-}()
-
-// unslice turns up to 8 planes back into bytes: n of them, from bit j on.
-func unslice(dst *[frameLen]byte, planes []byte, j, n int) {
+// transpose fills m from a frame's planes, and returns the width of its fields. It swaps blocks of
+// bits between words (Hacker's Delight, 7-3), so that one operation moves 32 bits.
+func (m *bitMatrix) transpose(planes []byte) (width int) {
+	width = max(8, 1<<bits.Len(uint(max(len(planes)/8, 1)-1)))
+	n := copy((*[8 * frameLen]byte)(unsafe.Pointer(m))[:], planes) / 8 // words are little-endian
+	clear(m[n:width])
 	for k := 0; k < n; k += 8 {
-		var word uint64
-		for p := len(planes); p >= 8; p -= 8 {
-			word += word + spreadBits[byte(binary.LittleEndian.Uint64(planes[p-8:p])>>((j+k)&63))]
+		transposeBytes((*[8]uint64)(m[k:]))
+	}
+	if width > 8 {
+		m.swapBlocks(width, 8, 0x00ff00ff00ff00ff)
+	}
+	if width > 16 {
+		m.swapBlocks(width, 16, 0x0000ffff0000ffff)
+	}
+	if width > 32 {
+		m.swapBlocks(width, 32, 0x00000000ffffffff)
+	}
+	return width
+}
+
+func (m *bitMatrix) swapBlocks(words int, size uint, low uint64) {
+	for k := uint(0); k < uint(words); k = (k + size + 1) &^ size {
+		m[k&63], m[(k+size)&63] = swap(m[k&63], m[(k+size)&63], size, low)
+	}
+}
+
+// swap exchanges the high blocks of a, which have so many bits, with the low blocks of b.
+func swap(a, b uint64, size uint, low uint64) (uint64, uint64) {
+	t := (a>>size ^ b) & low
+	return a ^ t<<size, b ^ t
+}
+
+// transposeBytes transposes each of the eight 8 by 8 matrices that lie side by side in m.
+func transposeBytes(m *[8]uint64) {
+	const ones, twos, fours = 0x5555555555555555, 0x3333333333333333, 0x0f0f0f0f0f0f0f0f
+	a, b := swap(m[0], m[1], 1, ones)
+	c, d := swap(m[2], m[3], 1, ones)
+	a, c = swap(a, c, 2, twos)
+	b, d = swap(b, d, 2, twos)
+	e, f := swap(m[4], m[5], 1, ones)
+	g, h := swap(m[6], m[7], 1, ones)
+	e, g = swap(e, g, 2, twos)
+	f, h = swap(f, h, 2, twos)
+	m[0], m[4] = swap(a, e, 4, fours)
+	m[1], m[5] = swap(b, f, 4, fours)
+	m[2], m[6] = swap(c, g, 4, fours)
+	m[3], m[7] = swap(d, h, 4, fours)
+}
+
+// addUp fills out with a frame's items from j on, the first of which is x.
+func addUp[Field uint8 | uint16 | uint32 | uint64](out []float64, m *bitMatrix, j int, x, bias int64, scale float64) {
+	fields, width := (*[frameLen]Field)(unsafe.Pointer(m)), 8*uint(unsafe.Sizeof(Field(0)))
+	perWord := frameLen / width
+	if len(out) < frameLen || scale == 0 {
+		for k := range out {
+			if out[k] = math.Float64frombits(uint64(x)); scale != 0 {
+				out[k] = float64(x) * scale
+			}
+			at := uint(j + k)
+			x += int64(fields[(at%width*perWord+at/width)&63]) - bias
 		}
-		binary.LittleEndian.PutUint64(dst[k&56:], word)
+		return
+	}
+	all := (*[frameLen]float64)(out)
+	for k := uint(0); k <= frameLen-4; k += 4 {
+		at := k%width*perWord + k/width
+		x1 := x + (int64(fields[at&63]) - bias)
+		x2 := x1 + (int64(fields[(at+perWord)&63]) - bias)
+		x3 := x2 + (int64(fields[(at+2*perWord)&63]) - bias)
+		all[k], all[k+1], all[k+2], all[k+3] = float64(x)*scale, float64(x1)*scale, float64(x2)*scale, float64(x3)*scale
+		x = x3 + (int64(fields[(at+3*perWord)&63]) - bias)
 	}
 }
 

@@ -205,3 +205,35 @@ func (r *run) fetchPortable(slots []int64, vs []float64) {
 		}
 	}
 }
+
+// fetchByDecoding gives the located edges their values, and says so, if it is quicker to decode all
+// that lies between them. Fetching one value takes as long as decoding so many slots, plus one for
+// each byte that a slot takes.
+func (k *Seeker) fetchByDecoding(r *run, slotsPerValue int) bool {
+	from, last, wanted := maxSlots, 0, 0
+	for _, slots := range [...][]int64{k.first.sweep.slots, k.last.sweep.slots} {
+		if len(slots) > 0 {
+			from, last, wanted = min(from, int(slots[0])), max(last, int(slots[len(slots)-1])), wanted+len(slots)
+		}
+	}
+	if wanted < frameLen/2 || last-from >= wanted*(slotsPerValue+len(r.values.planes)/r.slots) {
+		return false
+	}
+	k.vs = resize(k.vs, last+1-from)
+	r.readValuesPortable(from, k.vs)
+	for _, s := range [...]*edges{&k.first, &k.last} {
+		vs, decoded := s.values(), k.vs
+		for i, slot := range s.sweep.slots[:len(vs)] {
+			vs[i] = decoded[int(slot)-from]
+		}
+	}
+	return true
+}
+
+// fetchPlain gives the located edges their values, without vector instructions.
+func (k *Seeker) fetchPlain(r *run) {
+	if !k.fetchByDecoding(r, 3) {
+		r.fetchPortable(k.first.sweep.slots, k.first.values())
+		r.fetchPortable(k.last.sweep.slots, k.last.values())
+	}
+}

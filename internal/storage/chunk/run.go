@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"unsafe"
 )
 
 // A run is up to maxSlots consecutive scrapes. Slot i has the time origin + i*interval + late(i),
@@ -172,13 +171,19 @@ func (r *run) decode(mint, maxt int64, markers bool, ts []int64, vs []float64) (
 // readTimesPortable fills out with the times of slots, as if none of a few late ones were.
 func (r *run) readTimesPortable(from int, out []int64) {
 	t, interval := r.due(from), r.interval
+	if r.flags&allLate != 0 {
+		late, bit, mask := r.late, uint(from)*r.late.width, lowBits[uint8(r.late.width)]
+		for i := range out {
+			out[i] = t + int64(load(late.bytes[bit>>3:])>>(bit&7)&mask)
+			t, bit = t+interval, bit+late.width
+		}
+		return
+	}
+	for ; len(out) > 4; out, t = out[4:], t+4*interval {
+		out[0], out[1], out[2], out[3] = t, t+interval, t+2*interval, t+3*interval
+	}
 	for i := range out {
 		out[i], t = t, t+interval
-	}
-	if r.flags&allLate != 0 {
-		for i := range out {
-			out[i] += int64(r.late.at(from + i))
-		}
 	}
 }
 
@@ -195,17 +200,15 @@ func (r *run) delaySome(from int, out []int64) {
 }
 
 func (r *run) readValuesPortable(from int, out []float64) {
-	xs := unsafe.Slice((*int64)(unsafe.Pointer(&out[0])), len(out)) // converted in place
-	r.values.read(from, xs)
-	switch divisor := r.divisor; divisor {
-	case 0:
-	case 1:
-		for i, x := range xs {
-			out[i] = float64(x)
-		}
+	switch divisor := r.divisor; {
+	case divisor == 0:
+		r.values.read(from, 0, out)
+	case math.Float64bits(divisor)<<12 == 0: // a power of two, whose inverse is exact
+		r.values.read(from, 1/divisor, out)
 	default:
-		for i, x := range xs {
-			out[i] = float64(x) / divisor
+		r.values.read(from, 1, out)
+		for i := range out {
+			out[i] /= divisor
 		}
 	}
 }

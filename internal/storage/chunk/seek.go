@@ -34,13 +34,14 @@ type Seeker struct {
 	nextRank    int64  // of the next piece's first sample
 	run         run
 	frames      frames
+	cellEdges   []Edge
 	ts          []int64
 	vs          []float64
 }
 
 // Size returns roughly the bytes that k holds.
 func (k *Seeker) Size() int64 {
-	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + 8*(cap(k.ts)+cap(k.vs)))
+	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + edgeSize*cap(k.cellEdges) + 8*(cap(k.ts)+cap(k.vs)))
 }
 
 // A sample is one item of Samples.

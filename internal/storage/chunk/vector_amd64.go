@@ -54,13 +54,19 @@ const (
 // fetch gives the located edges their values. If they are close together, it decodes all that lies
 // between them, and picks from that.
 func (k *Seeker) fetch(r *run) {
-	sides := [...]*edges{&k.first, &k.last}
-	if !r.useAVX512() {
-		for _, s := range sides {
-			r.fetchAVX2(s.sweep.slots, s.values())
-		}
-		return
+	switch {
+	case r.useAVX512():
+		k.fetchAVX512(r)
+	case !r.useAVX2():
+		k.fetchPlain(r)
+	case !k.fetchByDecoding(r, 1):
+		r.fetchAVX2(k.first.sweep.slots, k.first.values())
+		r.fetchAVX2(k.last.sweep.slots, k.last.values())
 	}
+}
+
+func (k *Seeker) fetchAVX512(r *run) {
+	sides := [...]*edges{&k.first, &k.last}
 	from, last, wanted := maxSlots, 0, 0
 	for _, s := range sides {
 		if slots := s.sweep.slots; len(slots) > 0 {
@@ -91,7 +97,7 @@ func (k *Seeker) fetch(r *run) {
 }
 
 func (r *run) fetchAVX2(slots []int64, vs []float64) {
-	if n := len(slots) &^ 3; n > 0 && r.useAVX2() {
+	if n := len(slots) &^ 3; n > 0 {
 		fetchAVX2(r, &slots[0], &vs[:n][0], n)
 		slots, vs = slots[n:], vs[n:]
 	}

@@ -6,9 +6,6 @@ func (r *run) locate(w *sweep)                    { r.locatePortable(w) }
 func (r *run) readTimes(from int, out []int64)    { r.readTimesPortable(from, out) }
 func (r *run) readValues(from int, out []float64) { r.readValuesPortable(from, out) }
 
-func (k *Seeker) fetch(r *run) {
-	r.fetchPortable(k.first.sweep.slots, k.first.values())
-	r.fetchPortable(k.last.sweep.slots, k.last.values())
-}
+func (k *Seeker) fetch(r *run) { k.fetchPlain(r) }
 
 func prefetch([]byte) {}

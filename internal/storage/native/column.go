@@ -30,6 +30,18 @@ func (l *line) at(row unsafe.Pointer, i int) int64 {
 	return l.under(i) + int64(*(*uint64)(unsafe.Add(row, l.offset))>>(l.shift&63)&l.mask)
 }
 
+// read fills out with the items from i on, given the row of the first and the distance to the next.
+func (l line) read(row unsafe.Pointer, stride, i int, out []int64) {
+	offset, rise := int(l.offset), l.slope*int64(i)
+	for j := range out {
+		x := l.anchor + rise>>keyShift
+		if l.mask != 0 { // or the row need not be fetched
+			x += int64(*(*uint64)(unsafe.Add(row, offset)) >> (l.shift & 63) & l.mask)
+		}
+		out[j], offset, rise = x, offset+stride, rise+l.slope
+	}
+}
+
 // put adds the height of item i, which is x, to a row that is zero where that goes.
 func (l *line) put(row []byte, i int, x int64) {
 	word := row[l.offset:]
@@ -219,11 +231,7 @@ func (t *rows) read(c *column, i int, out []int64) {
 			continue
 		}
 		l, items := c.segment(t.keyRow(k), t.keyRow(k+1), k), out[:min(len(out), keySpacing-first)]
-		for j := range items {
-			if items[j] = l.under(first + j); l.mask != 0 { // or the row need not be fetched
-				items[j] = l.at(t.row(i+j), first+j)
-			}
-		}
+		l.read(t.row(i), t.stride, first, items)
 		out, i = out[len(items):], i+len(items)
 	}
 }

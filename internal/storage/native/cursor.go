@@ -62,8 +62,7 @@ func (c *Cursor) seekRun(i int) {
 	r := &s.runs[c.run]
 	c.first, c.end, c.rowOfFirst = s.starts[c.run], s.starts[c.run]+r.Len(), int(r.from)
 	if c.open(r); c.run+1 < len(s.runs) {
-		next := s.runs[c.run+1].Data
-		chunk.Prefetch(next[:min(len(next), 8<<10)])
+		s.runs[c.run+1].prefetch()
 	}
 }
 
@@ -107,14 +106,14 @@ func (c *Cursor) openBounds(d *decoder) {
 func (c *Cursor) Gauge() bool { return c.flags&gauge != 0 }
 
 // Hint returns the histogram's counter reset hint. As in Prometheus's storage, a reset is never
-// marked, and the absence of one is marked where it is known: not after a float or a stale marker,
-// where Prometheus begins a chunk.
+// marked, and the absence of one is marked where it is known: not after a break, a float or a stale
+// marker, nor at the start of a HintPeriod. There Prometheus always begins a chunk.
 func (c *Cursor) Hint() histogram.CounterResetHint {
 	s, i := c.series, c.index
 	switch {
 	case c.Gauge():
 		return histogram.GaugeType
-	case i == 0 || uint64(s.T[i]-s.T[i-1]) > HintReach || i == c.first && len(s.BreaksIn(i-1, i)) > 0 || s.followsFloat(i):
+	case i == 0 || HintPeriod(s.T[i]) != HintPeriod(s.T[i-1]) || i == c.first && len(s.BreaksIn(i-1, i)) > 0 || s.followsFloat(i):
 		return histogram.UnknownCounterReset
 	}
 	return histogram.NotCounterReset

@@ -25,6 +25,19 @@ func (l list) at(i int) int64 {
 	return *(*int64)(unsafe.Add(l.items, i*l.size)) << unused >> unused
 }
 
+// read fills out with the items from i on.
+func (l list) read(i int, out []int64) {
+	if l.size == 0 {
+		clear(out)
+		return
+	}
+	offset, unused := i*l.size, uint(64-8*l.size)&63
+	for k := range out {
+		out[k] = *(*int64)(unsafe.Add(l.items, offset)) << unused >> unused
+		offset += l.size
+	}
+}
+
 func appendList(b []byte, n int, at func(int) int64) []byte {
 	size := 0
 	for i := range n {
@@ -72,8 +85,17 @@ type group struct {
 // heights say where in a row those of a group are.
 type heights struct{ masks, bits [lanes]uint64 }
 
-func (h *heights) place(lane int, used *uint, width uint) {
-	h.masks[lane], h.bits[lane] = 1<<width-1, uint64(place(used, width))
+// place lays out n heights, whose widths are listed from first on, and returns the widest.
+func (h *heights) place(widths list, first, n int, used *uint) (widest uint) {
+	var each [lanes]int64
+	widths.read(first, each[:n])
+	bit := *used
+	for lane := range min(n, lanes) {
+		width := uint(each[lane])
+		h.masks[lane], h.bits[lane], widest = 1<<width-1, uint64(place(&bit, width)), max(widest, width)
+	}
+	*used = bit
+	return widest
 }
 
 func (h *heights) at(row unsafe.Pointer, lane int) int64 {
@@ -86,13 +108,12 @@ func (l *bucketLists) appendGroups(groups []group, first, n int, used *rowBits) 
 	start := len(groups)
 	groups = slices.Grow(groups, groupCount(n))[:start+groupCount(n)]
 	var widest uint
-	for i := range n {
-		g, lane := &groups[start+i/lanes], i%lanes
-		g.anchors[lane], g.slopes[lane], g.depths[lane] = l.anchors.at(first+i), l.slopes.at(first+i), l.depths.at(first+i)
-		keyWidth, width := uint(l.keyWidths.at(first+i)), uint(l.widths.at(first+i))
-		g.keys.place(lane, &used.key, keyWidth)
-		g.between.place(lane, &used.between, width)
-		widest = max(widest, keyWidth, width)
+	for i := 0; i < n; i += lanes {
+		g, some := &groups[start+i/lanes], min(n-i, lanes)
+		l.anchors.read(first+i, g.anchors[:some])
+		l.slopes.read(first+i, g.slopes[:some])
+		l.depths.read(first+i, g.depths[:some])
+		widest = max(widest, g.keys.place(l.keyWidths, first+i, some, &used.key), g.between.place(l.widths, first+i, some, &used.between))
 	}
 	return groups, widest <= widestUnaligned
 }

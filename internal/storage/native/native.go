@@ -13,13 +13,14 @@ package native
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
 // Version names this encoding in the files that hold it.
@@ -48,6 +49,8 @@ func NewRun(data []byte, mint, maxt int64) Run {
 // Len returns the number of histograms.
 func (r *Run) Len() int { return int(r.to - r.from) }
 
+func (r *Run) prefetch() { chunk.Prefetch(r.Data[:min(len(r.Data), 8<<10)]) }
+
 // RunBytes is the memory that a Run takes in a list that grows, and in a Series.
 const RunBytes = 2*int(unsafe.Sizeof(Run{})) + 32
 
@@ -61,9 +64,13 @@ func (r *Run) HistogramBytes() int {
 // ReadBytes bounds the memory that it takes to Sort runs, to make a Series of them, and to read
 // that with a few cursors into a few histograms.
 func ReadBytes(runs []Run) int64 {
-	const copies = 24 // a cursor is as large as four histograms
+	const copies = 24    // a cursor is as large as four histograms
+	const headsAhead = 8 // each run starts in a cache line of its own
 	rows, widest := 0, 0
 	for i := range runs {
+		if i+headsAhead < len(runs) {
+			chunk.Prefetch(runs[i+headsAhead].Data[:1])
+		}
 		rows, widest = rows+runs[i].Len(), max(widest, runs[i].HistogramBytes())
 	}
 	pieces := len(runs)
@@ -165,8 +172,12 @@ func (d *decoder) byte() byte {
 }
 
 func (d *decoder) uvarint() uint64 {
-	x, n := binary.Uvarint(*d)
-	*d = (*d)[n:]
+	b := *d
+	x, n := uint64(b[0]&0x7f), 1
+	for ; b[n-1] >= 0x80; n++ {
+		x |= uint64(b[n]&0x7f) << (7 * n & 63)
+	}
+	*d = b[n:]
 	return x
 }
 

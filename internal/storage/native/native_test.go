@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
@@ -87,7 +88,7 @@ func FuzzRuns(f *testing.F) {
 		c.Reset(&s)
 		for _, i := range slices.Concat(r.Perm(len(ts)), slices.Sorted(slices.Values(r.Perm(len(ts))))) {
 			want := *hs[i]
-			if i > 0 && !isGauge(&want) && sameShape(&want, hs[i-1]) && !want.DetectReset(hs[i-1]) && ts[i]-ts[i-1] <= HintReach {
+			if i > 0 && !isGauge(&want) && sameShape(&want, hs[i-1]) && !want.DetectReset(hs[i-1]) && time.UnixMilli(ts[i]).Truncate(2*time.Hour).Equal(time.UnixMilli(ts[i-1]).Truncate(2*time.Hour)) {
 				want.CounterResetHint = histogram.NotCounterReset
 			}
 			c.Seek(i)

@@ -5,9 +5,17 @@ import (
 	"sort"
 )
 
-// HintReach is how far apart two histograms may be, in milliseconds, for the later one to be marked
-// as no counter reset. Having a reach makes the mark the same whatever window a query reads.
-const HintReach = 5 * 60_000
+// HintPeriod numbers the periods of two hours in which Prometheus cuts its blocks. It begins a chunk in each,
+// so a histogram's counter reset hint depends on no sample of an earlier one.
+func HintPeriod(t int64) int64 {
+	if t < 0 {
+		return (t+1)/HintPeriodMillis - 1
+	}
+	return t / HintPeriodMillis
+}
+
+// HintPeriodMillis is the length of such a period.
+const HintPeriodMillis = 2 * 60 * 60_000
 
 // A Series is histograms in time order, numbered from 0. The zero value is ready for Reset.
 type Series struct {
@@ -39,6 +47,9 @@ func (s *Series) Reset(runs []Run) {
 	for k := range runs {
 		r, start := &runs[k], len(s.T)
 		t.open(r.Data)
+		if t.time.between.mask != 0 && k+1 < len(runs) { // the next one's times will be spread over its rows too
+			runs[k+1].prefetch()
+		}
 		s.starts, s.Odd = append(s.starts, start), s.Odd || t.flags&odd != 0
 		s.T = slices.Grow(s.T, r.Len())[:start+r.Len()]
 		t.read(&t.time, int(r.from), s.T[start:])

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -214,8 +215,8 @@ func BenchmarkNewest(b *testing.B) {
 				r.Reset(v, mint, maxt)
 				within = v.Within(within[:0], all, mint, maxt)
 				for ids := range slices.Chunk(within, 128) {
-					ends.Reset(len(ids), chunk.NeedRising)
-					require.NoError(b, r.Ends(ids, mint, maxt, &ends))
+					ends.Reset(len(ids), steps.Grid{Start: maxt, Len: 1}, width.Milliseconds(), mint, chunk.NeedRising)
+					require.NoError(b, r.Ends(ids, &ends))
 				}
 				took = append(took, time.Since(began))
 			}

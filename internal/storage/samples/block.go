@@ -19,7 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-var blockFormat = fmt.Sprintf("fanout block 4, chunk %d, histograms %d", chunk.Version, native.Version)
+var blockFormat = fmt.Sprintf("fanout block 6, chunk %d, histograms %d", chunk.Version, native.Version)
 
 const (
 	hourMillis = 60 * 60 * 1000
@@ -43,11 +43,13 @@ type block struct {
 	*mapped.File
 	blockHeader
 	directory
-	data    []byte  // checked as it is read
-	entries []entry // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
-	ids     []ID    // beside entries
-	series  int     // in the directory
-	flush   int     // the count of flushes since Open when its newest sample was written
+	data        []byte      // checked as it is read
+	entries     []entry     // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
+	ids         []ID        // beside entries
+	cells       []byte      // the tables of cells of each entry, end to end; checked as they are read
+	cellEntries []cellEntry // beside entries; empty if no entry has tables
+	series      int         // in the directory
+	flush       int         // the count of flushes since Open when its newest sample was written
 
 	stretches sync.Map // what stretchesFrom has returned
 }
@@ -124,12 +126,12 @@ func (b *block) stretchesFrom(at int) (ends []int) {
 func (h *blockHeader) overlaps(mint, maxt int64) bool { return max(h.minT, mint) <= min(h.maxT, maxt) }
 
 func openBlock(path string) (*block, error) {
-	const sections = 7
+	const sections = 9
 	f, err := mapped.Open(path, blockFormat, sections)
 	if err != nil {
 		return nil, err
 	}
-	for i := 1; i < sections; i++ {
+	for i := 1; i < sections-1; i++ { // the first and the last are data
 		if err := f.Check(f.Section(i)); err != nil {
 			f.Release()
 			return nil, err
@@ -144,6 +146,8 @@ func openBlock(path string) (*block, error) {
 		directory:   directory{mapped.Cast[ID](f.Section(2)), mapped.Cast[directoryPage](f.Section(3)), firsts},
 		blockHeader: mapped.Cast[blockHeader](f.Section(5))[0],
 		ids:         mapped.Cast[ID](f.Section(6)),
+		cellEntries: mapped.Cast[cellEntry](f.Section(7)),
+		cells:       f.Section(8),
 	}, nil
 }
 
@@ -169,6 +173,7 @@ type blockWriter struct {
 	days    map[int64]*dayWriter
 	tables  *mapped.Scratch // holds each day's ids, entries and directory
 	encoded []byte
+	cells   chunk.Tables
 
 	encoder      native.Encoder
 	histogramDay int64 // of the run that encoder has under way
@@ -179,8 +184,10 @@ type blockWriter struct {
 type dayWriter struct {
 	*mapped.Writer
 	blockHeader
-	ids     []ID
-	entries []entry
+	ids         []ID
+	entries     []entry
+	cellEntries []cellEntry
+	cells       mapped.Spool
 }
 
 func newBlockWriter(dir string, tables *mapped.Scratch) *blockWriter {
@@ -208,7 +215,10 @@ func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
 	for len(ts) > 0 {
 		n := sameDay(min(len(ts), chunkFloats), func(i int) int64 { return ts[i] })
 		w.encoded = chunk.Encode(w.encoded[:0], ts[:n], vs[:n])
-		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.encoded}, n, n*floatBytes, 0)
+		if w.cells.Reset(); needsCells(ts[0], ts[n-1]) {
+			w.cells.Encode(ts[:n], vs[:n])
+		}
+		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.encoded}, w.cells, n, n*floatBytes, 0)
 		ts, vs = ts[n:], vs[n:]
 	}
 }
@@ -222,27 +232,33 @@ func sameDay(n int, at func(int) int64) int {
 	return sort.Search(n, func(i int) bool { return floorTo(at(i), dayMillis) > day })
 }
 
-func (w *blockWriter) add(id ID, c chunk.Chunk, samples, decodedBytes int, kind uint32) {
+func (w *blockWriter) add(id ID, c chunk.Chunk, cells chunk.Tables, samples, decodedBytes int, kind uint32) {
 	day := floorTo(c.MinT, dayMillis)
 	d := w.day(blockHeader{day: day, minT: c.MinT, maxT: c.MaxT})
 	d.minT, d.maxT, d.samples = min(d.minT, c.MinT), max(d.maxT, c.MaxT), d.samples+int64(samples)
-	d.add(w.tables, id, entry{minT: uint32(c.MinT-day) | sizeClass(decodedBytes), maxT: uint32(c.MaxT-day) | sizeOffset(decodedBytes) | kind}, c.Data)
+	d.add(w.tables, id, entry{minT: uint32(c.MinT-day) | sizeClass(decodedBytes), maxT: uint32(c.MaxT-day) | sizeOffset(decodedBytes) | kind}, c.Data, cells)
 }
 
 // day returns the writer of a header's day. A new one starts with that header.
 func (w *blockWriter) day(h blockHeader) *dayWriter {
 	d := w.days[h.day]
 	if d == nil {
-		d = &dayWriter{Writer: mapped.Create(newPath(w.dir, blockSuffix), blockFormat), blockHeader: h}
+		d = &dayWriter{Writer: mapped.Create(newPath(w.dir, blockSuffix), blockFormat), blockHeader: h, cells: mapped.Spool{Dir: w.dir}}
 		w.days[h.day] = d
 	}
 	return d
 }
 
-func (d *dayWriter) add(tables *mapped.Scratch, id ID, e entry, data []byte) {
+func (d *dayWriter) add(tables *mapped.Scratch, id ID, e entry, data []byte, cells chunk.Tables) {
 	d.ids = mapped.Append(tables, d.ids, id)
 	e.end = uint64(d.Append(data))
 	d.entries = mapped.Append(tables, d.entries, e)
+	if end := d.cells.Append(cells.Data); end > 0 {
+		for len(d.cellEntries) < len(d.entries)-1 { // those before the first that has tables
+			d.cellEntries = mapped.Append(tables, d.cellEntries, 0)
+		}
+		d.cellEntries = mapped.Append(tables, d.cellEntries, newCellEntry(end, cells.Reach))
+	}
 }
 
 // finish completes the blocks and hands them to files, which on an error must be discarded.
@@ -259,6 +275,9 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 		d.EndSection(mapped.Cast[byte](directory.firsts))
 		d.EndSection(mapped.Cast[byte]([]blockHeader{d.blockHeader}))
 		d.EndSection(mapped.Cast[byte](d.ids))
+		d.EndSection(mapped.Cast[byte](d.cellEntries))
+		d.cells.MoveTo(d.Writer)
+		d.EndSection(make([]byte, chunk.Slack))
 		if err := d.Finish(); err != nil {
 			return nil, err
 		}
@@ -277,6 +296,7 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 func (w *blockWriter) abort() {
 	for _, d := range w.days {
 		d.Abort()
+		d.cells.Close()
 	}
 	clear(w.days)
 }

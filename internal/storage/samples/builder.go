@@ -163,7 +163,7 @@ func (b *Builder) finishByMetric(w *blockWriter, segments []*index.Segment, file
 		c, to := cursor{block: from}, w.day(from.blockHeader)
 		for id := range index.ByMetric(segments, seriesIn([]*block{from}, nil, math.MinInt64, math.MaxInt64, b.next)) {
 			for at := c.first(id); at >= 0; at = nextEntry(c.ids, at) {
-				to.add(nil, id, c.entries[at], c.unchecked(at, at))
+				to.add(nil, id, c.entries[at], c.unchecked(at, at), c.uncheckedCells(at))
 			}
 		}
 	}

@@ -30,6 +30,24 @@ const tickShift = 11
 
 // find returns a series' first entry, or -1. page is where the last search ended.
 func (d *directory) find(id ID, page *int) int {
+	if rank := d.rank(id, page); rank >= 0 {
+		return int(d.firsts[rank])
+	}
+	return -1
+}
+
+// findAll sets firsts to what find returns for each of some series.
+func (d *directory) findAll(ids []ID, firsts []int32, page *int) {
+	for i, id := range ids {
+		firsts[i] = d.rank(id, page)
+	}
+	for i, rank := range firsts {
+		firsts[i] = int32(d.firsts[max(rank, 0)]) | rank>>31
+	}
+}
+
+// rank counts the series before one, or returns -1 if the block lacks it.
+func (d *directory) rank(id ID, page *int) int32 {
 	base := id &^ (pageIDs - 1)
 	at := int((base - d.bases[0]) / pageIDs) // which is right unless pages are missing
 	if at >= len(d.bases) || d.bases[at] != base {
@@ -40,10 +58,8 @@ func (d *directory) find(id ID, page *int) int {
 		}
 	}
 	p := &d.pages[at]
-	if p.word&bit(id) == 0 {
-		return -1
-	}
-	return int(d.firsts[int(p.rank)+bits.OnesCount64(p.word&(bit(id)-1))])
+	absent := int32(p.word>>(id%pageIDs)&1) - 1 // not a branch, which would wait for the page
+	return int32(int(p.rank)+bits.OnesCount64(p.word&(bit(id)-1))) | absent
 }
 
 // search leaves page at the last one that begins by base, and returns it if it begins there, or else -1.

@@ -10,21 +10,86 @@ import (
 // Prefetch changes nothing, but makes the coming Reads of a batch of series cheaper. It has
 // the disk fetch their chunks all at once, and overlaps their misses in the processor's cache.
 func (r *Reader) Prefetch(ids []ID) {
+	r.prefetch(ids, func(b *block, places []place) {
+		r.want(b, places)
+		b.prefetch(places, r.MinT, r.MaxT)
+	})
+}
+
+// prefetch does the heads, calls fetch with the entries that each block has in the window, and waits for the disk.
+func (r *Reader) prefetch(ids []ID, fetch func(*block, []place)) {
+	r.locate(ids, func(mint, maxt int64) bool { return mint <= r.MaxT && r.MinT <= maxt })
+	if len(r.blocks) == len(r.cursors) {
+		r.prefetched, r.prefetchedRead = append(r.prefetched, ids...), 0
+	}
+	for _, s := range r.slots {
+		s.prefetch()
+	}
+	for i, b := range r.blocks {
+		fetch(b, r.placesIn(b, r.firsts[i*len(ids):][:len(ids)], r.MinT, r.MaxT))
+	}
+	_ = r.ahead.Wait() // a Read will meet the same error
+}
+
+// locate finds a batch of series in the blocks and the heads whose times are wanted.
+//
+// A series is several misses of the processor's cache away, each of which needs the one before. So each
+// stage is a loop over the batch, with no branch that waits for a miss, and the misses of a stage overlap.
+func (r *Reader) locate(ids []ID, wanted func(mint, maxt int64) bool) {
+	r.blocks, r.firsts, r.slotHeads, r.slots = r.blocks[:0], r.firsts[:0], r.slotHeads[:0], r.slots[:0]
+	r.prefetched = r.prefetched[:0]
 	evictions := mapped.Evictions()
 	for i := range r.cursors {
-		c := &r.cursors[i]
-		for _, p := range r.locate(c, ids, r.MinT, r.MaxT, evictions) {
-			chunk.PrefetchEnds(c.at(p))
+		if c := &r.cursors[i]; wanted(c.minT, c.maxT) {
+			c.Doubt(evictions)
+			r.blocks, r.firsts = append(r.blocks, c.block), slices.Grow(r.firsts, len(ids))[:len(r.firsts)+len(ids)]
+			firsts := r.firsts[len(r.firsts)-len(ids):]
+			followed := r.follow(c.ids, ids, firsts, func(id ID) int { return c.find(id, &c.page) })
+			c.findAll(ids[followed:], firsts[followed:], &c.page)
 		}
 	}
 	for _, h := range r.heads {
-		if h.overlaps(r.MinT, r.MaxT) {
-			for _, s := range r.locateSlots(h, ids) {
-				s.prefetch()
-			}
+		if wanted(h.minT.Load(), h.maxT.Load()) {
+			r.numbers = slices.Grow(r.numbers[:0], len(ids))[:len(ids)]
+			followed := r.follow(h.order, ids, r.numbers, h.placeInOrder)
+			r.slotHeads, r.slots = append(r.slotHeads, h), h.appendSlots(r.slots, ids, r.numbers[:followed])
 		}
 	}
-	_ = r.ahead.Wait() // a Read will meet the same error
+	r.located += len(ids)
+}
+
+// follow finds the first place of each series in order, which lists the series of a block or a head metric by metric,
+// for as long as most are close behind the one before. It fills that much of places, and says how much that is.
+// Where it does not meet a series it asks find, which returns its place or -1.
+//
+// So the scan of a whole metric reads one list from left to right, and no table by id.
+func (r *Reader) follow(order, ids []ID, places []int32, find func(ID) int) int {
+	const (
+		fewest = 128 // a smaller scan would lose more by trying than it could gain
+		nearby = 12
+	)
+	if r.located < fewest || r.scattered {
+		return 0
+	}
+	at, jumps, absent := len(order), 0, 0
+	for i, id := range ids {
+		next, end := at, min(at+nearby, len(order))
+		for next < end && order[next] < id {
+			next++
+		}
+		if next == end || order[next] != id {
+			if r.scattered = jumps > 1+i/16; r.scattered || absent > 4+i/6 {
+				return i
+			}
+			if next = find(id); next < 0 {
+				places[i], absent = -1, absent+1
+				continue
+			}
+			jumps++
+		}
+		at, places[i] = next, int32(next)
+	}
+	return len(ids)
 }
 
 // A place is an entry of a block that one series of a batch has.
@@ -33,106 +98,115 @@ type place struct{ series, entry int32 }
 // at returns the data at a place, which must not be believed yet.
 func (b *block) at(p place) []byte { return b.unchecked(int(p.entry), int(p.entry)) }
 
-// locate finds the entries of a batch that overlap [mint, maxt], and has their pages read ahead.
-// Each stage is a loop of its own, so that its cache misses overlap. The list is valid until the next call.
-func (r *Reader) locate(c *cursor, ids []ID, mint, maxt, evictions int64) []place {
-	c.Doubt(evictions)
-	firsts := slices.Grow(r.firsts[:0], len(ids))[:len(ids)]
-	for i, id := range ids {
-		firsts[i] = int32(c.first(id))
+// prefetch asks for what reading [mint, maxt] needs of a few places.
+func (b *block) prefetch(places []place, mint, maxt int64) {
+	if len(places) == 0 {
+		return
 	}
+	if first, last := int(places[0].entry), int(places[len(places)-1].entry); first <= last && last-first < 2*len(places) {
+		if data := b.unchecked(first, last); len(data) <= len(places)*chunk.PrefetchedWhole {
+			chunk.Prefetch(data)
+			return
+		}
+	}
+	for _, p := range places {
+		var c chunk.Chunk
+		c.MinT, c.MaxT = b.entries[p.entry].times(b.day)
+		c.Data = b.at(p)
+		c.Prefetch(mint, maxt)
+	}
+}
+
+// placesIn takes the first entry of each series, and returns the entries that overlap [mint, maxt].
+// The list is valid until the next call.
+func (r *Reader) placesIn(b *block, firsts []int32, mint, maxt int64) []place {
 	places := r.places[:0]
 	for i, first := range firsts {
-		for at := int(first); at >= 0; at = nextEntry(c.ids, at) {
-			if from, to := c.entries[at].times(c.day); from <= maxt && mint <= to {
+		for at := int(first); at >= 0; at = nextEntry(b.ids, at) {
+			if from, to := b.entries[at].times(b.day); from <= maxt && mint <= to {
 				places = append(places, place{int32(i), int32(at)})
 			}
 		}
 	}
+	r.places = places
+	return places
+}
+
+// want has the pages of some places read ahead.
+func (r *Reader) want(b *block, places []place) {
 	for rest := places; len(rest) > 0; {
 		n := 1 // entries in a row; a metric's are all one row
 		for n < len(rest) && rest[n].entry == rest[n-1].entry+1 {
 			n++
 		}
-		r.ahead.Want(c.File, c.unchecked(int(rest[0].entry), int(rest[n-1].entry)))
+		r.ahead.Want(b.File, b.unchecked(int(rest[0].entry), int(rest[n-1].entry)))
 		rest = rest[n:]
 	}
-	r.firsts, r.places = firsts, places
-	return places
 }
 
-// locateSlots is locate for a head. It returns each series' first slot, or nil.
-func (r *Reader) locateSlots(h *head, ids []ID) []*slot {
-	slots := slices.Grow(r.slots[:0], len(ids))[:len(ids)]
-	for i, id := range ids {
-		slots[i] = h.slot(id)
-	}
-	r.slots = slots
-	return slots
-}
-
-// Ends finds the ends of [mint, maxt], which is inside the reader's window, for a batch of series.
+// Ends finds the ends of e's windows, which are inside the reader's, for a batch of series.
 // The caller has reset e for as many. It needs no Prefetch, and its errors are those of Read.
 //
 // It goes through the batch once for each block and head, and not through those once for each
 // series. So it reads memory in order, and no series waits for the one before it.
-func (r *Reader) Ends(ids []ID, mint, maxt int64, e *chunk.Ends) error {
-	mint = max(mint, r.MinT)
-	evictions := mapped.Evictions()
-	for i := range r.cursors {
-		if c := &r.cursors[i]; c.overlaps(mint, maxt) {
-			places := r.locate(c, ids, mint, maxt, evictions)
-			if err := r.ahead.Wait(); err != nil {
-				r.view.db.report(err)
-				return err
-			}
-			c.addEnds(places, mint, maxt, e)
-		}
+func (r *Reader) Ends(ids []ID, e *chunk.Ends) error {
+	mint, maxt := e.Bounds()
+	r.locate(ids, e.Overlaps)
+	for _, s := range r.slots[:min(len(r.slots), lookAhead)] {
+		s.prefetch()
 	}
-	for _, h := range r.heads {
-		if h.overlaps(mint, maxt) {
-			if err := r.addHeadEnds(h, ids, mint, maxt, e); err != nil {
-				return err
-			}
+	for i, b := range r.blocks {
+		places := r.placesIn(b, r.firsts[i*len(ids):][:len(ids)], mint, maxt)
+		r.want(b, places)
+		if err := r.ahead.Wait(); err != nil {
+			r.view.db.report(err)
+			return err
+		}
+		b.addEnds(places, e)
+	}
+	for i, h := range r.slotHeads {
+		if err := r.addHeadEnds(h, ids, r.slots[i*len(ids):], e); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // lookAhead is how many series are on their way into the processor's cache while one is read.
-const lookAhead = 8
+const lookAhead = 16
 
 // addEnds takes places whose data has been checked.
-func (b *block) addEnds(places []place, mint, maxt int64, e *chunk.Ends) {
-	for i := -lookAhead; i < len(places); i++ {
-		if i+lookAhead < len(places) {
-			chunk.PrefetchEnds(b.at(places[i+lookAhead]))
+func (b *block) addEnds(places []place, e *chunk.Ends) {
+	mint, maxt := e.Bounds()
+	const atOnce = lookAhead / 4
+	b.prefetch(places[:min(len(places), lookAhead)], mint, maxt)
+	for i, p := range places {
+		if next := i + lookAhead; i%atOnce == 0 && next < len(places) {
+			b.prefetch(places[next:min(next+atOnce, len(places))], mint, maxt)
 		}
-		switch {
-		case i < 0:
-		case b.entries[places[i].entry].maxT&histogramRun != 0:
-			e.Skip(int(places[i].series))
-		default:
-			e.AddChunk(int(places[i].series), b.at(places[i]), mint, maxt)
+		if b.entries[p.entry].maxT&histogramRun != 0 {
+			e.Skip(int(p.series))
+		} else {
+			e.AddChunk(int(p.series), b.at(p))
 		}
 	}
 }
 
-func (r *Reader) addHeadEnds(h *head, ids []ID, mint, maxt int64, e *chunk.Ends) error {
-	slots := r.locateSlots(h, ids)
-	for i := -lookAhead; i < len(slots); i++ {
+// addHeadEnds takes a slot for each series, and then those of later heads. The first few are on their way.
+func (r *Reader) addHeadEnds(h *head, ids []ID, slots []*slot, e *chunk.Ends) error {
+	for i, first := range slots[:len(ids)] {
 		if i+lookAhead < len(slots) {
 			slots[i+lookAhead].prefetch()
 		}
 		switch {
-		case i < 0 || slots[i] == nil:
-		case slots[i].spilled():
-			if err := r.addSpilledEnds(h, ids[i], i, mint, maxt, e); err != nil {
+		case first == nil:
+		case first.spilled():
+			if err := r.addSpilledEnds(h, ids[i], i, e); err != nil {
 				return err
 			}
 		default:
-			for s := range h.chain(slots[i]) {
-				s.addEnds(i, mint, maxt, e)
+			for s := range h.chain(first) {
+				s.addEnds(i, e)
 			}
 		}
 	}
@@ -140,7 +214,7 @@ func (r *Reader) addHeadEnds(h *head, ids []ID, mint, maxt int64, e *chunk.Ends)
 }
 
 // addSpilledEnds copies and sorts what a head has of a series, which is number i of its batch.
-func (r *Reader) addSpilledEnds(h *head, id ID, i int, mint, maxt int64, e *chunk.Ends) error {
+func (r *Reader) addSpilledEnds(h *head, id ID, i int, e *chunk.Ends) error {
 	r.clear()
 	if err := h.read(id, r); err != nil {
 		return err
@@ -150,6 +224,6 @@ func (r *Reader) addSpilledEnds(h *head, id ID, i int, mint, maxt int64, e *chun
 		return nil
 	}
 	r.sortFloats()
-	e.AddSamples(i, r.T, r.V, mint, maxt)
+	e.AddSamples(i, r.T, r.V)
 	return nil
 }

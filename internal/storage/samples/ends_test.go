@@ -1,15 +1,18 @@
 package samples
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	promvalue "github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/chunk/chunktest"
 )
@@ -64,18 +67,29 @@ func FuzzEnds(f *testing.F) {
 			ts := pick(rng, times...)
 			maxt, need := pick(rng, ts...)+rng.Int64N(3)-1, chunk.Need(rng.IntN(3))
 			mint := min(maxt, pick(rng, maxt, maxt-300_000, pick(rng, ts...)+rng.Int64N(2)))
-			e.Reset(series, need)
-			require.NoError(t, r.Ends(ids, mint, maxt, &e))
+			g := steps.Grid{Step: pick[int64](rng, 1, 15_000, 60_000, 1+rng.Int64N(1_000_000)), Len: pick(rng, 1, 2, 3, 8)}
+			g.Start = maxt - rng.Int64N(int64(g.Len))*g.Step
+			width, floor := maxt-mint+1, pick(rng, math.MinInt64, math.MinInt64, pick(rng, ts...))
+			r.scattered = rng.IntN(4) == 0
+			e.Reset(series, g, width, floor, need)
+			require.NoError(t, r.Ends(ids, &e))
 			for i := range ids {
-				requireEnds(t, &e, i, need, &chunk.Series{T: times[i], V: values[i]}, mint, maxt)
+				for step := range g.Len {
+					requireEnds(t, &e, i, step, need, &chunk.Series{T: times[i], V: values[i]}, max(floor, g.At(step)-width+1), g.At(step))
+				}
 			}
 		}
 	})
 }
 
-func requireEnds(t *testing.T, e *chunk.Ends, i int, need chunk.Need, s *chunk.Series, mint, maxt int64) {
+func requireEnds(t *testing.T, e *chunk.Ends, i, step int, need chunk.Need, s *chunk.Series, mint, maxt int64) {
 	if e.Skipped[i] {
 		require.Equal(t, chunk.NeedRising, need, "floats are skipped only because they may drop")
+		return
+	}
+	i = i*e.Grid.Len + step
+	if mint > maxt {
+		require.Negative(t, e.Last.Rank[i])
 		return
 	}
 	ts, vs := s.Decode(mint, maxt, nil, nil)
@@ -86,16 +100,25 @@ func requireEnds(t *testing.T, e *chunk.Ends, i int, need chunk.Need, s *chunk.S
 	}
 	n := len(ts) - 1
 	if n < 0 {
-		require.Less(t, e.Last.T[i], mint)
+		require.Negative(t, e.Last.Rank[i])
 		return
 	}
-	require.Equal(t, sample{ts[n], floatText(vs[n])}, sample{e.Last.T[i], floatText(e.Last.V[i])})
+	require.Equal(t, sample{ts[n], floatText(vs[n])}, sample{maxt + e.Last.T[i], floatText(e.Last.V[i])})
 	if need != chunk.NeedLatest {
-		require.Equal(t, sample{ts[0], floatText(vs[0])}, sample{e.First.T[i], floatText(e.First.V[i])})
+		require.Equal(t, sample{ts[0], floatText(vs[0])}, sample{maxt + e.First.T[i], floatText(e.First.V[i])})
 	}
+	var drops, resets []string
 	for j := 1; j <= n && need == chunk.NeedRising; j++ {
-		require.False(t, vs[j] < vs[j-1], "a drop was missed")
+		if vs[j] < vs[j-1] {
+			drops = append(drops, floatText(vs[j-1]))
+		}
 	}
+	for _, r := range e.Resets {
+		if r.Window == i {
+			resets = append(resets, floatText(r.From))
+		}
+	}
+	require.Equal(t, drops, resets)
 }
 
 // Skipping is always right, so the fuzzer cannot tell whether ordinary counters take the short way.
@@ -115,8 +138,9 @@ func TestEndsSkipsOnlyDropsAndHistograms(t *testing.T) {
 		{"out of order in the head", []point{{0, 1}}, []point{{3, 5}, {1, 2}, {2, 2}}, false},
 		{"the head is older than the block", []point{{2, 2}, {3, 5}}, []point{{0, 1}, {1, 2}}, false},
 		{"stale markers", []point{{0, 1}, {1, stale}, {2, 2}}, []point{{3, stale}, {4, 3}}, false},
-		{"a drop in the block", []point{{0, 9}, {1, 2}}, []point{{2, 3}}, true},
-		{"a drop at the cut", []point{{0, 1}, {1, 9}}, []point{{2, 3}}, true},
+		{"a drop in the block", []point{{0, 9}, {1, 2}}, []point{{2, 3}}, false},
+		{"drops all through the block", []point{{0, 9}, {1, 2}, {2, 1}}, nil, true},
+		{"a drop at the cut", []point{{0, 1}, {1, 9}}, []point{{2, 3}}, false},
 		{"a drop in the head", nil, []point{{2, 3}, {3, 1}}, true},
 		{"a histogram in the block", []point{{0, -1}}, []point{{2, 3}}, true},
 		{"a histogram in the head", []point{{0, 1}}, []point{{2, -1}}, true},
@@ -148,9 +172,61 @@ func TestEndsSkipsOnlyDropsAndHistograms(t *testing.T) {
 	var r Reader
 	var e chunk.Ends
 	r.Reset(v, start, start+hourMillis)
-	e.Reset(len(ids), chunk.NeedRising)
-	require.NoError(t, r.Ends(ids, start, start+hourMillis, &e))
+	e.Reset(len(ids), steps.Grid{Start: start + hourMillis, Len: 1}, hourMillis+1, start, chunk.NeedRising)
+	require.NoError(t, r.Ends(ids, &e))
 	for i, c := range cases {
 		require.Equal(t, c.skipped, e.Skipped[i], c.name)
+	}
+}
+
+// A batch may be a whole metric, some of it, or several, in any order. Series come and go between cuts.
+func TestABatchIsLocatedWhereEachSeriesIs(t *testing.T) {
+	rng, db := rand.New(rand.NewPCG(1, 0)), openTest(t, t.TempDir(), Options{})
+	var all []ID
+	metrics := make([][]ID, 3)
+	for round := range int64(4) {
+		if round > 0 {
+			checkpoint(t, db, int(round))
+		}
+		for range 2 * slabSlots {
+			m := rng.IntN(len(metrics))
+			id, err := db.Create(AppendKey(nil, labels.FromStrings("__name__", fmt.Sprint("m", m), "n", fmt.Sprint(len(all)))))
+			require.NoError(t, err)
+			all, metrics[m] = append(all, id), append(metrics[m], id)
+		}
+		silent := metrics[0] // in the last head, a whole slab is reserved but never mapped
+		for _, id := range all {
+			if _, is := slices.BinarySearch(silent, id); rng.IntN(20) == 0 || round == 3 && is {
+				continue
+			}
+			_, err := db.Append(id, start+round*interval, 1)
+			require.NoError(t, err)
+			if id%7 == 0 { // a second entry
+				_, err = db.AppendHistogram(id, start+round*interval+1, tsdbutil.GenerateTestFloatHistogram(1))
+				require.NoError(t, err)
+			}
+		}
+	}
+	v := db.View()
+	defer v.Close()
+	var r Reader
+	r.Reset(v, math.MinInt64, math.MaxInt64)
+	for range 500 {
+		from, oneIn := pick(rng, all, metrics[0], metrics[1], metrics[2], slices.Concat(metrics...)), pick(rng, 1, 1, 3, 30)
+		ids := slices.DeleteFunc(slices.Clone(from[rng.IntN(len(from)):]), func(ID) bool { return rng.IntN(oneIn) > 0 })
+		if ids = ids[:min(len(ids), 128)]; rng.IntN(5) == 0 {
+			slices.Reverse(ids[len(ids)/2:])
+		}
+		r.located, r.scattered = math.MaxInt32, false
+		r.locate(ids, func(_, _ int64) bool { return true })
+		require.Len(t, r.firsts, len(v.blocks)*len(ids))
+		for i, id := range ids {
+			for j, b := range v.blocks {
+				first := r.firsts[j*len(ids)+i]
+				require.True(t, int(first) == b.find(id, new(int)), "series %d in block %d", id, j)
+			}
+			got, want := r.slots[i], v.heads[0].slot(id)
+			require.True(t, got == want || want == nil && got.load() == 0, "series %d in the head", id)
+		}
 	}
 }

@@ -39,6 +39,7 @@ const (
 type head struct {
 	recent     *index.Recent
 	table      table[headPage]
+	order      []ID // the series that had slots reserved before the first write, by the slots' numbers
 	slabs      atomic.Pointer[[][]byte]
 	bytes      atomic.Int64 // of slots in use and spills
 	minT, maxT atomic.Int64 // of its samples; they move before a sample is added
@@ -90,7 +91,9 @@ func (h *head) successor(next ID, segments []*index.Segment) *head {
 	if h.slotsFilled() {
 		s.fill = cutFill
 	}
+	s.order = make([]ID, 0, h.used)
 	for id := range h.byMetric(segments) {
+		s.order = append(s.order, id)
 		page := s.table.page(id)
 		if page == nil {
 			page = new(headPage)
@@ -144,6 +147,33 @@ func (h *head) slot(id ID) *slot {
 	return h.numbered(p.slots[id%pageIDs])
 }
 
+// placeInOrder returns where in h.order a series is that has been written to, or -1.
+func (h *head) placeInOrder(id ID) int {
+	if p := h.table.page(id); p != nil && p.used.Load()&bit(id) != 0 && int(p.slots[id%pageIDs]) <= len(h.order) {
+		return int(p.slots[id%pageIDs]) - 1
+	}
+	return -1
+}
+
+// appendSlots appends the first slot of each of some series. If one has not been written to, that is nil or
+// an empty slot. places has, for the first few, where each is in h.order, or -1.
+func (h *head) appendSlots(dst []*slot, ids []ID, places []int32) []*slot {
+	slabs := *h.slabs.Load()
+	for i, n := range places {
+		var s *slot
+		if n < 0 {
+			s = h.slot(ids[i])
+		} else if slab := int(n) / slabSlots; slab < len(slabs) && slabs[slab] != nil {
+			s = (*slot)(unsafe.Pointer(&slabs[slab][int(n)%slabSlots*slotSize]))
+		}
+		dst = append(dst, s)
+	}
+	for _, id := range ids[len(places):] {
+		dst = append(dst, h.slot(id))
+	}
+	return dst
+}
+
 // numbered takes a slot's number + 1, and returns nil for 0.
 func (h *head) numbered(n uint32) *slot {
 	if n == 0 {
@@ -170,8 +200,8 @@ func (h *head) chain(s *slot) iter.Seq[*slot] {
 func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 	p := h.table.page(id)
 	if p == nil || p.used.Load() == 0 {
-		// The first write to a page since the cut copies its spans too.
-		if err := makeRoom(int(unsafe.Sizeof(*p) + unsafe.Sizeof(pageTimes{}))); err != nil {
+		// The first write to a page since the cut copies its spans too. It also pays for its part of h.order.
+		if err := makeRoom(int(unsafe.Sizeof(*p) + pageIDs*unsafe.Sizeof(id) + unsafe.Sizeof(pageTimes{}))); err != nil {
 			return nil, err
 		}
 	}

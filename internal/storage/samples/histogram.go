@@ -1,8 +1,6 @@
 package samples
 
 import (
-	"math"
-
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -37,8 +35,19 @@ func (r *Reader) ReadHistograms(id ID) (*native.Series, error) {
 	if r.wider == nil {
 		r.wider = &Reader{account: r.account}
 	}
-	r.wider.Reset(r.view, max(r.MinT, math.MinInt64+native.HintReach)-native.HintReach, r.MaxT)
-	if err := r.wider.Read(id); err != nil {
+	// The first hint depends on the sample before it in its period, which is nearly always recent.
+	const recent = 5 * 60_000
+	period := floorTo(r.MinT, native.HintPeriodMillis)
+	from := max(r.MinT, period+recent) - recent
+	read := func(mint int64) error {
+		r.wider.Reset(r.view, mint, r.MaxT)
+		return r.wider.Read(id)
+	}
+	err := read(from)
+	if runs := r.wider.runs; err == nil && from > period && len(runs) > 0 && runs[0].MinT >= r.MinT && native.HintPeriod(runs[0].MinT) == native.HintPeriod(r.MinT) {
+		err = read(period)
+	}
+	if err != nil {
 		return nil, err
 	}
 	series := r.wider.histograms()
@@ -55,7 +64,7 @@ func (r *Reader) Size() int {
 	if r == nil {
 		return 0
 	}
-	return floatBytes*(cap(r.T)+cap(r.decodedT)) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
+	return floatBytes*(cap(r.T)+cap(r.decodedT)) + tableBytes*cap(r.Tables) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
 }
 
 // encode returns the run in which a head keeps a series' histogram. Only the writer calls it.
@@ -102,5 +111,5 @@ func (w *blockWriter) endHistograms(id ID) {
 }
 
 func (w *blockWriter) addRun(id ID, run native.Run) {
-	w.add(id, chunk.Chunk{MinT: run.MinT, MaxT: run.MaxT, Data: run.Data}, run.Len(), run.Len()*native.RunBytes, histogramRun)
+	w.add(id, chunk.Chunk{MinT: run.MinT, MaxT: run.MaxT, Data: run.Data}, chunk.Tables{}, run.Len(), run.Len()*native.RunBytes, histogramRun)
 }

@@ -23,6 +23,8 @@ type Reader struct {
 	Histograms bool
 	// MinT and MaxT are the window, less what has expired.
 	MinT, MaxT int64
+	// Tables are only set by ReadCells. They stand for the floats before those of Series.
+	Tables []chunk.Cells
 
 	view     *View // nil in a flush or a compaction, which read only some sources
 	cursors  []cursor
@@ -33,12 +35,22 @@ type Reader struct {
 	decodedT []int64       // likewise
 	decodedV []float64
 	unsorted bool // T is several runs that interleave
+	tabling  tabling
 
 	// These are scratch space for a batch of series.
-	ahead  mapped.ReadAhead
-	firsts []int32
-	places []place
-	slots  []*slot
+	ahead     mapped.ReadAhead
+	blocks    []*block
+	firsts    []int32 // each series' first entry in one of blocks, then in the next
+	places    []place
+	slotHeads []*head
+	slots     []*slot // likewise
+	numbers   []int32 // of one head's slots
+	located   int     // series, in this view
+	scattered bool    // they are too far apart to follow
+
+	prefetched     []ID   // the batch whose first entries firsts has, for each cursor
+	prefetchedRead int    // how many of it have been read since
+	untabled       []bool // beside it: the series has met a chunk with no tables that suit
 
 	account                    *budget.Account
 	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked
@@ -97,11 +109,12 @@ func (c *cursor) first(id ID) int {
 // Reset aims the reader at [mint, maxt] of a view.
 func (r *Reader) Reset(v *View, mint, maxt int64) {
 	r.reset(v.blocks, v.heads, max(mint, v.floor), maxt)
-	r.view, r.Floor = v, v.floor
+	r.view, r.Floor, r.located, r.scattered = v, v.floor, 0, false
 }
 
 func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
 	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
+	r.prefetched = r.prefetched[:0]
 	for _, b := range blocks {
 		if b.overlaps(mint, maxt) {
 			r.cursors = append(r.cursors, cursor{block: b})
@@ -112,12 +125,25 @@ func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
 // Read finds a series. It is fastest when ids ascend from call to call. Its
 // errors are a *CorruptError, or the refusal of its account.
 func (r *Reader) Read(id ID) error {
+	r.tabling.open = false
+	return r.read(id)
+}
+
+func (r *Reader) read(id ID) error {
 	r.clear()
-	if r.view != nil && !r.view.spans.overlaps(id, r.MinT, r.MaxT) {
-		return nil
+	nth := r.prefetchedRead
+	prefetched := nth < len(r.prefetched) && r.prefetched[nth] == id
+	if prefetched {
+		r.prefetchedRead++
 	}
 	for i := range r.cursors {
-		if err := r.readBlock(&r.cursors[i], id); err != nil {
+		var first int
+		if prefetched {
+			first = int(r.firsts[i*len(r.prefetched)+nth])
+		} else {
+			first = r.cursors[i].first(id)
+		}
+		if err := r.readBlock(r.cursors[i].block, first); err != nil {
 			if r.view != nil {
 				r.view.db.report(err)
 			}
@@ -146,18 +172,18 @@ func (r *Reader) Read(id ID) error {
 
 // clear forgets the last series.
 func (r *Reader) clear() {
-	r.Chunks, r.T, r.V, r.runs = r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0]
+	r.Tables, r.Chunks, r.T, r.V, r.runs = r.Tables[:0], r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0]
 	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes = false, false, 0, 0
 }
 
-func (r *Reader) readBlock(c *cursor, id ID) error {
-	first := c.first(id)
-	for at := first; at >= 0; at = nextEntry(c.ids, at) {
+// readBlock takes a series' first entry, or -1.
+func (r *Reader) readBlock(b *block, first int) error {
+	for at := first; at >= 0; at = nextEntry(b.ids, at) {
 		if at == first+manyEntries {
-			return r.searchBlock(c.block, at)
+			return r.searchBlock(b, at)
 		}
-		if mint, maxt := c.entries[at].times(c.day); r.MinT <= maxt && mint <= r.MaxT {
-			if err := r.readEntry(c.block, at, mint, maxt); err != nil {
+		if mint, maxt := b.entries[at].times(b.day); r.MinT <= maxt && mint <= r.MaxT {
+			if err := r.readEntry(b, at, mint, maxt); err != nil {
 				return err
 			}
 		}
@@ -185,6 +211,11 @@ func (r *Reader) searchBlock(b *block, from int) error {
 }
 
 func (r *Reader) readEntry(b *block, at int, mint, maxt int64) error {
+	if r.tabling.open {
+		if taken, err := r.readTables(b, at, mint, maxt); taken || err != nil {
+			return err
+		}
+	}
 	data, err := b.bytes(at)
 	if err != nil {
 		return err

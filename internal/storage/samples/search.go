@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
@@ -186,8 +187,8 @@ func (s *Search) hasSample(ctx context.Context, id ID) bool {
 	if r.inside(first) || r.inside(last) || r.endsInside(id) {
 		return true
 	}
-	s.ends.Reset(1, chunk.NeedLatest)
-	if s.err = r.Ends([]ID{id}, r.MinT, r.MaxT, &s.ends); s.err != nil || !s.ends.Skipped[0] {
+	s.ends.Reset(1, steps.Grid{Start: r.MaxT, Len: 1}, r.MaxT-r.MinT+1, r.MinT, chunk.NeedLatest) // the width may wrap, and then wraps back
+	if s.err = r.Ends([]ID{id}, &s.ends); s.err != nil || !s.ends.Skipped[0] {
 		return s.err == nil && s.ends.Last.Rank[0] >= 0
 	}
 	if s.err = r.Read(id); s.err != nil {

@@ -131,7 +131,7 @@ func (s *slot) clip(st slotState, mint, maxt int64) (lo, hi int, first, last int
 		return 0, -1, 0, 0
 	}
 	hi, first, last = st.len()-1, s.firstT, s.firstT+st.span()
-	if first > maxt || last < mint {
+	if max(first, mint) > min(last, maxt) {
 		return 0, -1, 0, 0
 	}
 	for ; last > maxt; hi-- {
@@ -150,23 +150,46 @@ func (s *slot) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64, []fl
 	if lo > hi {
 		return ts, vs
 	}
-	ts, vs = append(slices.Grow(ts, hi-lo+1), t), append(slices.Grow(vs, hi-lo+1), s.value(st, lo))
-	for i := lo; i < hi; i++ {
-		t += s.gap(st, i)
-		ts, vs = append(ts, t), append(vs, s.value(st, i+1))
+	n := hi - lo + 1
+	ts, vs = slices.Grow(ts, n)[:len(ts)+n], slices.Grow(vs, n)[:len(vs)+n]
+	newTs, newVs := ts[len(ts)-n:], vs[len(vs)-n:]
+	newTs[0], newVs[0] = t, s.value(st, lo)
+	newTs, newVs = newTs[1:n], newVs[1:n]
+	if st&isWide != 0 {
+		for i, gap := range s.wide().gaps[lo:hi] {
+			t += int64(gap)
+			newTs[i] = t
+		}
+		copy(newVs, s.wide().values[lo:hi])
+		return ts, vs
+	}
+	first, gaps, changes := s.firstV, s.narrow().gaps[lo:hi], s.narrow().changes[lo:hi]
+	for i, gap := range gaps {
+		t += int64(gap)
+		newTs[i], newVs[i] = t, first+float64(changes[i])
 	}
 	return ts, vs
 }
 
-// addEnds adds the samples in [mint, maxt] to series i of e.
-func (s *slot) addEnds(i int, mint, maxt int64, e *chunk.Ends) {
+// addEnds adds the samples to series i of e.
+func (s *slot) addEnds(i int, e *chunk.Ends) {
 	st := s.load()
-	if st&hasMarker != 0 {
+	if st.len() == 0 || !e.Overlaps(s.firstT, s.firstT+st.span()) {
+		return
+	}
+	const fewSteps = 2 // beyond which it is quicker to add up the gaps once
+	if st&hasMarker != 0 || e.Grid.Len > fewSteps {
 		var ts [slotSamples]int64
 		var vs [slotSamples]float64
+		mint, maxt := e.Bounds()
 		times, values := s.decode(mint, maxt, ts[:0], vs[:0])
-		e.AddSamples(i, times, values, mint, maxt)
-	} else if lo, hi, first, last := s.clip(st, mint, maxt); lo <= hi {
-		e.Add(i, hi-lo+1, first, last, s.value(st, lo), s.value(st, hi), st&hasDrop == 0)
+		e.AddSamples(i, times, values)
+		return
+	}
+	for step := range e.Grid.Len {
+		mint, maxt := e.Window(step)
+		if lo, hi, first, last := s.clip(st, mint, maxt); lo <= hi {
+			e.Add(i, step, hi-lo+1, first, last, s.value(st, lo), s.value(st, hi), st&hasDrop == 0)
+		}
 	}
 }

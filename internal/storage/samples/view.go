@@ -163,6 +163,7 @@ func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
 	const few, setBytesPerMiss = 1024, 32
 	mint = max(mint, v.floor)
 	if len(ids) <= few || int64(len(ids))*setBytesPerMiss < index.SetBytes(v.next) {
+		v.spans.prefetch(ids[:min(len(ids), few)])
 		for _, id := range ids {
 			if v.spans.overlaps(id, mint, maxt) {
 				dst = append(dst, id)
@@ -204,13 +205,20 @@ type Volume struct {
 	Samples    float64
 	Bytes      float64 // of their chunks
 	Histograms float64 // the series that have native histograms
+	Tabled     float64 // the samples for which there are tables of cells
+}
+
+// Looks returns how many of some series are worth a look, to estimate their volume in a window: one
+// for each day of all their windows together. For a rule, a look at each would cost as much as the scan.
+func Looks(series float64, mint, maxt int64) int {
+	const most = 16
+	return 1 + int(min(series*max(float64(maxt)-float64(mint), 0)/dayMillis, most-1))
 }
 
 // Volume estimates that from the entries of a few of the series, and reads no chunk.
 func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
-	const mostLookedAt = 16
 	mint = max(mint, v.floor)
-	looked := min(len(ids), mostLookedAt)
+	looked := min(len(ids), Looks(float64(len(ids)), mint, maxt))
 	for i := range looked {
 		id := ids[(2*i+1)*len(ids)/(2*looked)]
 		var one Volume
@@ -229,7 +237,7 @@ func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
 
 // Add takes in another volume so many times.
 func (v *Volume) Add(other Volume, times float64) {
-	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms}
+	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled}
 }
 
 func (b *block) estimate(v *Volume, id ID, mint, maxt int64) {
@@ -240,6 +248,9 @@ func (b *block) estimate(v *Volume, id ID, mint, maxt int64) {
 		}
 		first, last := entry.times(b.day)
 		whole := Volume{Samples: entry.estimatedBytes() / float64(each), Bytes: float64(len(b.unchecked(at, at)))}
+		if b.uncheckedCells(at).Suit(0) {
+			whole.Tabled = whole.Samples
+		}
 		v.Add(whole, share(first, last, mint, maxt))
 	}
 }

@@ -27,7 +27,7 @@ const (
 
 // liveCluster has shards with as many series as those of the lab's `standin`, numbered in the order of their arrival,
 // and together too many for the processor's caches: an hour in one block, five flushes after it, and a head. One
-// region is late. The metrics that no query reads have just one sample in each flush, which saves minutes.
+// region is 20 minutes late. The metrics that no query reads have just one sample in each flush, which saves minutes.
 func liveCluster(b *testing.B) cluster {
 	const shards = 15
 	fleet, err := dataset.New(dataset.Spec{Size: "medium", Seed: 1, End: benchStart, History: 60 * minute})
@@ -50,11 +50,11 @@ func liveCluster(b *testing.B) cluster {
 	for from, to := int64(0), int64(benchStart); ; from, to = to+1, min(benchNow, to+270_000) {
 		for i, s := range all {
 			since, until := from, to
-			if !read[i] {
-				since = max(from, to-dataset.Interval)
-			}
 			if late[i] {
-				until = min(to, benchEnd-2*minute)
+				since, until = max(from-20*minute, 0), to-20*minute
+			}
+			if !read[i] {
+				since = max(since, until-dataset.Interval)
 			}
 			ts, vs = s.Append(ts[:0], vs[:0], since, until)
 			for j, t := range ts {

@@ -31,8 +31,9 @@ func (s *Scan) count() (cardinality.Answer, error) {
 				return err
 			}
 			ids = slices.DeleteFunc(ids, func(id samples.ID) bool { return !view.Overlaps(id, mint, maxt) })
-			r, load := reading{newSelector(matchers, plan.Grouping{}, plan.Grouping{}), mint, maxt}, loads[n]
-			addLoad(&load, view, ids, len(ids), mint, maxt) // as if no two series were alike
+			r, load := reading{selector: newSelector(&s.space.text, matchers, plan.Grouping{}, plan.Grouping{}), mint: mint, maxt: maxt}, loads[n]
+			load.Series, load.Classes = load.Series+float64(len(ids)), load.Classes+float64(len(ids)) // as if no two were alike
+			load.Add(view.Volume(ids, mint, maxt), 1)
 			loads[n], selected, counted = load, selected+float64(r.newSeries(view, ids, counted)), append(counted, r)
 			return s.countGroups(c, shard, view, r, ids)
 		}
@@ -85,6 +86,11 @@ func (s *Scan) countGroups(c *cardinality.Count, shard Shard, view *samples.View
 	b := labels.NewBuilder(labels.EmptyLabels())
 	for i := range looked {
 		l := view.Labels(ids[i*len(ids)/looked])
+		// Long labels, in every shard, add up to megabytes of garbage.
+		if err := scope.Reserve(int64(l.ByteSize())); err != nil {
+			return err
+		}
+		scope.Release(int64(l.ByteSize()))
 		if f.Output == plan.SendState && !f.Root.Ranks() {
 			l = f.Root.Group(l, b)
 		}
@@ -96,7 +102,7 @@ func (s *Scan) countGroups(c *cardinality.Count, shard Shard, view *samples.View
 		c.Uncounted += series
 		return nil
 	}
-	sel, err := shard.Selections.find(view, reading{newSelector(r.matchers, plan.Unhashed, f.Root.Grouping()), r.mint, r.maxt}, scope)
+	sel, err := shard.Selections.find(view, &reading{selector: newSelector(&s.space.text, r.matchers, plan.Unhashed, f.Root.Grouping()), mint: r.mint, maxt: r.maxt}, scope)
 	if err != nil {
 		return err
 	}

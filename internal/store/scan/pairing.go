@@ -9,23 +9,32 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A pairing says which series of some selections are one unit: the two sides of a / b, or the
 // buckets of a histogram. With it, a fragment matches series without looking at their labels.
+//
+// Its lists lie in its record. The zero value has no series.
 type pairing struct {
-	units      int
-	unitOf     [][]int32      // for each selection, beside its ids
-	ids        [][]samples.ID // the selections', which are never modified
-	identities []identity     // by unit
-	size       int64
+	record
+	identities []identity // by unit
+	selections record     // two lists for each: see of
 }
 
-// An identity stands for a series' hashed labels. Two different sets of those get one identity
-// less often than memory fails, and no sender can know which do.
-type identity [2]uint64
+func (r record) pairing() pairing {
+	rest := r
+	identities := cutList[identity](&rest)
+	return pairing{r, identities, rest}
+}
 
-var identitySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+// of returns the series of one of the selections, and their units.
+func (p *pairing) of(selection int) (ids []samples.ID, unitOf []int32) {
+	for rest := p.selections; selection >= 0 && len(rest) > 0; selection-- {
+		ids, unitOf = cutList[samples.ID](&rest), cutList[int32](&rest)
+	}
+	return ids, unitOf
+}
 
 // unlabelledUnit is that of the series without hashed labels. Every pairing has it.
 const unlabelledUnit = 0
@@ -41,61 +50,64 @@ func identityOf(series labels.Labels) (id identity) {
 	return id
 }
 
-// pair returns the pairing of some selections, and reserves its size.
-func (c *Selections) pair(v *samples.View, readings []reading, selections []*selection, account *budget.Account) (*pairing, error) {
-	key := selectionKey{epoch: v.Generation().Epoch, paired: true}
-	series := 0
-	for i, r := range readings {
-		key.selector, series = key.selector+r.key, series+len(selections[i].ids)
+// pair returns the pairing of those series of some selections that a view has, and reserves its size.
+func (c *Selections) pair(v *samples.View, readings []reading, selections []selection, account *budget.Account) (p pairing, _ error) {
+	keys := make([]identity, 0, 4)
+	for i := range readings {
+		keys = append(keys, readings[i].key)
 	}
-	found, _ := c.kept.Get(key)
-	old, _ := found.(*pairing)
-	if old != nil && slices.EqualFunc(old.ids, selections, sameSeries) {
-		return old, account.Reserve(old.size)
+	key := identify(mapped.Cast[byte](keys)).in(v)
+	if kept := c.get(key); kept != nil {
+		p = kept.pairing()
 	}
-
-	const seriesBytes, workingBytes = 24, 64
-	p := &pairing{size: int64(320 + len(key.selector) + seriesBytes*series)}
-	if err := account.Reserve(p.size + int64(workingBytes*series)); err != nil {
-		return nil, err
+	current, series := p.record != nil, 0
+	for i := range selections {
+		ids, _ := p.of(i)
+		visible := selections[i].visible(v)
+		current, series = current && slices.Equal(ids, visible), series+len(visible)
 	}
-	defer account.Release(int64(workingBytes * series))
-	if p.fill(v, selections, old) && p.size <= selectionBytes/2 {
-		c.kept.Put(key, p, p.size)
+	if !current {
+		const workingBytes = 112 // for each series, with its place in the record
+		scope := account.Scope()
+		if err := scope.Reserve(workingBytes * int64(series)); err != nil {
+			return p, err
+		}
+		p = p.renewed(v, selections)
+		c.put(key, p.record)
+		scope.Close()
 	}
-	return p, nil
+	return p, account.Reserve(p.size())
 }
 
-func sameSeries(ids []samples.ID, s *selection) bool {
-	return len(ids) == len(s.ids) && (len(ids) == 0 || &ids[0] == &s.ids[0])
-}
-
-// fill numbers units in the order of their first series. It reads only the labels of series that
-// old, which may be nil, does not have. It reports whether the view had them all.
-func (p *pairing) fill(v *samples.View, selections []*selection, old *pairing) (complete bool) {
-	numbers := map[identity]int32{{}: unlabelledUnit}
-	p.identities, complete = []identity{{}}, true
-	for i, sel := range selections {
-		unitOf, known := make([]int32, sel.visible(v)), 0
-		for place, id := range sel.ids[:len(unitOf)] {
-			for old != nil && known < len(old.ids[i]) && old.ids[i][known] < id {
-				known++
+// renewed numbers units in the order of their first series. It reads only the labels of series that p does not have.
+func (p *pairing) renewed(v *samples.View, selections []selection) pairing {
+	numbers, identities := map[identity]int32{{}: unlabelledUnit}, []identity{{}}
+	unitOf, series := make([][]int32, len(selections)), 0
+	for i := range selections {
+		ids := selections[i].visible(v)
+		knownIDs, knownUnits := p.of(i)
+		unitOf[i], series = make([]int32, len(ids)), series+len(ids)
+		for place, id := range ids {
+			for len(knownIDs) > 0 && knownIDs[0] < id {
+				knownIDs, knownUnits = knownIDs[1:], knownUnits[1:]
 			}
 			var own identity
-			if old != nil && known < len(old.ids[i]) && old.ids[i][known] == id {
-				own = old.identities[old.unitOf[i][known]]
+			if len(knownIDs) > 0 && knownIDs[0] == id {
+				own = p.identities[knownUnits[0]]
 			} else {
 				own = identityOf(v.Labels(id))
 			}
 			unit, ok := numbers[own]
 			if !ok {
-				unit = int32(len(p.identities))
-				numbers[own], p.identities = unit, append(p.identities, own)
+				unit = int32(len(identities))
+				numbers[own], identities = unit, append(identities, own)
 			}
-			unitOf[place] = unit
+			unitOf[i][place] = unit
 		}
-		p.unitOf, p.ids, complete = append(p.unitOf, unitOf), append(p.ids, sel.ids), complete && len(unitOf) == len(sel.ids)
 	}
-	p.units = len(p.identities)
-	return complete
+	r := appendList(newRecord(1+2*len(selections), 4*len(identities)+2*series), identities)
+	for i := range selections {
+		r = appendList(appendList(r, selections[i].visible(v)), unitOf[i])
+	}
+	return r.pairing()
 }

@@ -49,17 +49,9 @@ func (s *Scan) priceLookup() {
 
 // priceProgram prices a program whose series have been selected.
 func (s *Scan) priceProgram() {
-	loads := make([]operator.Load, len(s.leaves))
+	loads := make([]operator.Load, 0, 2)
 	for i, l := range s.leaves {
-		mint, maxt := l.Window(l.grid, s.fragment.Lookback)
-		for _, p := range s.parts {
-			selected := &p.all.Selected[l.reading]
-			classes := len(selected.IDs)
-			if s.projects {
-				classes = min(classes, len(selected.Labels))
-			}
-			addLoad(&loads[i], p.view, selected.IDs, classes, mint, maxt)
-		}
+		loads = append(loads, s.load(l))
 		s.price.Samples += loads[i].Samples
 	}
 	// A selector's series count once, however many leaves read them. See count for an exact number.
@@ -95,20 +87,33 @@ func (s *Scan) Workers() int {
 
 // groups guesses how many groups the scan's partial has: as many as one shard has classes of series.
 // With a join, classes are by its labels too, and say nothing.
-func (s *Scan) groups() (most float64) {
+func (s *Scan) groups() float64 {
 	if slices.ContainsFunc(s.fragment.Inputs, func(in plan.Input) bool { return in.BuildSide != nil }) {
 		return 0
 	}
-	for _, p := range s.parts {
-		for _, selected := range p.all.Selected {
-			most = max(most, float64(len(selected.Labels)))
-		}
-	}
-	return most
+	return float64(s.mostClasses)
 }
 
-func addLoad(load *operator.Load, view *samples.View, ids []samples.ID, classes int, mint, maxt int64) {
-	load.Series += float64(len(ids))
-	load.Classes += float64(classes)
-	load.Add(view.Volume(ids, mint, maxt), 1)
+// load returns what a leaf reads. Series go to shards by their hashes, so the shard with the most is a
+// fair sample of all. The others are looked at only if there may be much to read.
+func (s *Scan) load(l leaf) (load operator.Load) {
+	mint, maxt := l.Window(l.grid, s.fragment.Lookback)
+	ids := func(part int) []samples.ID { return s.parts[part].all.Selected[l.reading].IDs }
+	largest := 0
+	for i := range s.parts {
+		if load.Series += float64(len(ids(i))); len(ids(i)) > len(ids(largest)) {
+			largest = i
+		}
+	}
+	if load.Classes = load.Series; s.projects {
+		load.Classes = float64(len(s.readings[l.reading].classes))
+	}
+	if load.Series > 0 && samples.Looks(load.Series, mint, maxt) == 1 {
+		load.Add(s.parts[largest].view.Volume(ids(largest), mint, maxt), load.Series/float64(len(ids(largest))))
+		return load
+	}
+	for i := range s.parts {
+		load.Add(s.parts[i].view.Volume(ids(i), mint, maxt), 1)
+	}
+	return load
 }

@@ -4,17 +4,18 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
-	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 const (
@@ -32,12 +33,14 @@ type program struct {
 	batchSeries int
 	projects    bool // series that agree on the needed labels are one class
 	guesses     bool // see guessIsBad
+	mostClasses int  // of any selection, if it projects
 }
 
 // A reading is one selector, and the times of the samples that all its leaves read.
 type reading struct {
 	selector
 	mint, maxt int64
+	classes    []labels.Labels // of its series that are alive, in all shards
 }
 
 // A leaf is a Scan node. Leaves with equal matchers have one reading.
@@ -60,9 +63,10 @@ func (s *Scan) findLeaves() {
 	f := s.fragment
 	needed, projects := f.NeededLabels()
 	widest := 1
+	s.readings, s.leaves = s.space.readings.take(2)[:0], s.space.leaves.take(2)[:0]
 	f.Source().Walk(f.Grid, func(n *plan.Node, g steps.Grid) {
 		if widest = max(widest, g.Len); n.Kind == plan.Scan && g.Len > 0 {
-			s.addLeaf(n, g, newSelector(f.Matchers(n), needed, f.Partition.Key))
+			s.addLeaf(n, g, newSelector(&s.space.text, f.Matchers(n), needed, f.Partition.Key))
 		}
 		s.unlabelled, s.guesses = s.unlabelled || n.Calls("vector"), s.guesses || n.MatchesOnSome()
 	})
@@ -72,19 +76,11 @@ func (s *Scan) findLeaves() {
 
 // selectAll finds the series of every shard.
 func (s *Scan) selectAll() error {
-	classes := make([]int32, len(s.readings)) // of the shards so far
 	for i, shard := range s.shards {
 		p := &s.parts[i]
 		p.first = s.units
 		if err := s.selectPart(p, shard); err != nil {
 			return err
-		}
-		for i := range p.all.Selected {
-			selected := &p.all.Selected[i]
-			selected.FirstClass, classes[i] = classes[i], classes[i]+int32(len(selected.Labels))
-			if !s.projects {
-				selected.Labels = nil
-			}
 		}
 		s.units += p.size
 	}
@@ -116,7 +112,7 @@ func (s *Scan) guessIsBad() bool {
 func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
 	i := slices.IndexFunc(s.readings, func(r reading) bool { return r.key == sel.key })
 	if i < 0 {
-		i, s.readings = len(s.readings), append(s.readings, reading{sel, math.MaxInt64, math.MinInt64})
+		i, s.readings = len(s.readings), append(s.readings, reading{sel, math.MaxInt64, math.MinInt64, s.space.labels.take(fewClasses)[:0]})
 	}
 	r := &s.readings[i]
 	mint, maxt := n.Window(g, s.fragment.Lookback)
@@ -126,33 +122,32 @@ func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
 
 // selectPart finds a shard's series, and numbers their units.
 func (s *Scan) selectPart(p *part, shard Shard) (err error) {
-	selections, mixed, series := make([]*selection, len(s.readings)), false, 0
-	for i, r := range s.readings {
-		if selections[i], err = shard.Selections.find(p.view, r, s.selected); err != nil {
+	selections, mixed, series := make([]selection, 0, 2), false, 0
+	for i := range s.readings {
+		found, err := shard.Selections.find(p.view, &s.readings[i], s.selected)
+		if err != nil {
 			return err
 		}
-		mixed, p.size, series = mixed || selections[i].mixed, len(selections[i].ids), series+len(selections[i].ids)
+		selections = append(selections, found)
+		mixed, p.size, series = mixed || found.mixed, len(found.ids), series+len(found.ids)
 	}
-	p.all = operator.Batch{View: p.view, Selected: make([]operator.Selected, len(selections)), Unlabelled: -1}
+	p.all = operator.Batch{View: p.view, Selected: s.space.selected.take(len(selections)), Unlabelled: -1}
 	if series == 0 && shard.ID != 0 {
 		return nil
 	}
-	var pairs *pairing
+	var pairs pairing
 	if p.paired = len(selections) != 1 || s.fragment.Source().Combines(mixed); p.paired {
 		if pairs, err = shard.Selections.pair(p.view, s.readings, selections, s.selected); err != nil {
 			return err
 		}
 		// Series without hashed labels are in the first shard and the first partition, however many there are.
-		if p.size = pairs.units; s.unlabelled && shard.ID == 0 && s.fragment.Partition.Holds(0) {
+		if p.size = len(pairs.identities); s.unlabelled && shard.ID == 0 && s.fragment.Partition.Holds(0) {
 			p.all.Unlabelled = unlabelledUnit
 		}
 	}
 	for i := 0; i < len(selections) && err == nil; i++ {
-		var unitOf []int32
-		if p.paired {
-			unitOf = pairs.unitOf[i]
-		}
-		p.all.Selected[i], err = s.alive(p.view, &s.readings[i], selections[i], unitOf)
+		_, unitOf := pairs.of(i)
+		p.all.Selected[i], err = s.alive(p.view, &s.readings[i], &selections[i], unitOf)
 	}
 	return err
 }
@@ -160,7 +155,7 @@ func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 // alive returns those of a selection's series that are in the fragment's partition and may have
 // samples in the reading's window. Without unitOf, a series' unit is its place in the selection.
 func (s *Scan) alive(view *samples.View, r *reading, sel *selection, unitOf []int32) (out operator.Selected, err error) {
-	visible, partition := sel.ids[:sel.visible(view)], &s.fragment.Partition
+	visible, partition := sel.visible(view), &s.fragment.Partition
 	ids := visible
 	if partition.Count > 0 {
 		ids = nil
@@ -180,12 +175,14 @@ func (s *Scan) alive(view *samples.View, r *reading, sel *selection, unitOf []in
 	if err := s.selected.Reserve(4 * int64(len(ids))); err != nil {
 		return out, err
 	}
-	ids = view.Within(make([]samples.ID, 0, len(ids)), ids, r.mint, r.maxt)
+	if ids = view.Within(mapped.Cast[samples.ID](s.space.numbers.take(len(ids)))[:0], ids, r.mint, r.maxt); len(ids) == 0 {
+		return out, nil
+	}
 	if err := s.selected.Reserve(16 * int64(len(ids))); err != nil { // with room to sort them
 		return out, err
 	}
-	numbers := make([]int32, 2*len(ids))
-	out = operator.Selected{IDs: ids, Units: numbers[:len(ids)], Classes: numbers[len(ids):], Labels: sel.classes}
+	numbers := s.space.numbers.take(2 * len(ids))
+	out = operator.Selected{IDs: ids, Units: numbers[:len(ids)], Classes: numbers[len(ids):]}
 	place := 0
 	for i, id := range ids {
 		if visible[place] != id {
@@ -194,18 +191,51 @@ func (s *Scan) alive(view *samples.View, r *reading, sel *selection, unitOf []in
 		out.Units[i], out.Classes[i] = int32(place), sel.classOf[place]
 		place++
 	}
-	if unitOf == nil {
-		return out, nil
+	if unitOf != nil {
+		order := make([]uint64, len(ids))
+		for i, place := range out.Units {
+			order[i] = uint64(unitOf[place])<<32 | uint64(place)
+		}
+		slices.Sort(order)
+		for i, o := range order {
+			out.IDs[i], out.Units[i], out.Classes[i] = visible[uint32(o)], int32(o>>32), sel.classOf[uint32(o)]
+		}
 	}
-	order := make([]uint64, len(ids))
-	for i, place := range out.Units {
-		order[i] = uint64(unitOf[place])<<32 | uint64(place)
+	if s.projects {
+		err = s.renumber(out.Classes, sel, r)
+		out.Labels, s.mostClasses = r.classes, max(s.mostClasses, len(sel.ends))
 	}
-	slices.Sort(order)
-	for i, o := range order {
-		out.IDs[i], out.Units[i], out.Classes[i] = visible[uint32(o)], int32(o>>32), sel.classOf[uint32(o)]
+	return out, err
+}
+
+// fewClasses is the most that a shard shares with the scan's other shards. A few, such as regions, are much
+// the same in all, and operators then work on their labels once. Many, such as instances, mostly differ.
+const fewClasses = 32
+
+// renumber replaces some of a selection's classes by their places among the reading's, which it adds to.
+func (s *Scan) renumber(some []int32, sel *selection, r *reading) error {
+	most := min(len(sel.ends), len(some))
+	if err := s.selected.Reserve(int64(4*len(sel.ends) + 16*(len(r.classes)+most))); err != nil {
+		return err
 	}
-	return out, nil
+	var shared []labels.Labels
+	if len(sel.ends) <= fewClasses {
+		shared = r.classes[:min(len(r.classes), fewClasses)]
+	}
+	r.classes = slices.Grow(r.classes, most)
+	places := s.space.numbers.take(len(sel.ends)) // counted from 1
+	for i, class := range some {
+		if places[class] == 0 {
+			l := sel.class(int(class))
+			place := slices.Index(shared, l)
+			if place < 0 {
+				place, r.classes = len(r.classes), append(r.classes, l)
+			}
+			places[class] = int32(1 + place)
+		}
+		some[i] = places[class] - 1
+	}
+	return nil
 }
 
 func (s *Scan) leafOf(n *plan.Node) int {
@@ -219,9 +249,12 @@ func (s *Scan) passKey() any {
 	if s.units == 0 || len(s.readings) == 0 || s.fragment.Partition.Count > 0 {
 		return nil
 	}
-	var e wire.Encoder
+	e := &s.space.text
+	e.B = e.B[:0]
+	e.Count(len(s.readings))
 	for _, r := range s.readings {
-		e.String(r.matchKey)
+		e.Uint64(r.matchKey[0])
+		e.Uint64(r.matchKey[1])
 	}
 	for _, l := range s.leaves {
 		if call, ok := l.Expr.(*parser.Call); ok {
@@ -237,7 +270,7 @@ func (s *Scan) passKey() any {
 		e.Int(p.size)
 		e.Bool(p.paired)
 	}
-	return string(e.B)
+	return identify(e.B)
 }
 
 // A worker is the job of a program: it feeds batches to a pipeline.

@@ -12,8 +12,10 @@
 //	scan.go       prepare, morsels, finish
 //	price.go      what a scan will cost, and how many workers it is worth
 //	program.go    cuts the units of a program into batches for package operator
-//	selection.go  the series that each selector matches, which a store keeps
-//	pairing.go    which of those are one unit, which it keeps too
+//	selection.go  the series that each selector matches
+//	pairing.go    which of those are one unit
+//	kept.go       how a store keeps both
+//	arena.go      memory that one scan leaves to the next
 //	lookup.go     look-ups of series, labels and raw samples
 //	count.go      the size of a fragment that is over its cap
 package scan
@@ -48,6 +50,7 @@ type Scan struct {
 	fragment *plan.Fragment
 	shards   []Shard
 	account  *budget.Account
+	space    *arenas
 
 	units     int
 	price     cardinality.Price
@@ -75,7 +78,9 @@ type job interface {
 
 // newScan returns a scan of some of a store's shards. Once ctx ends, the scan fails. The caller must close it.
 func newScan(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) *Scan {
-	s := &Scan{ctx: ctx, fragment: f, shards: shards, account: account, selected: account.Scope()}
+	space := spareArenas.Get().(*arenas)
+	s := &space.scan
+	*s = Scan{ctx: ctx, fragment: f, shards: shards, account: account, selected: account.Scope(), space: space}
 	if f.Root != nil {
 		s.findLeaves()
 	}
@@ -86,7 +91,7 @@ func newScan(ctx context.Context, f *plan.Fragment, shards []Shard, account *bud
 // hold up writes, so a scan has none until its turn has come.
 func (s *Scan) openViews() {
 	if s.parts == nil {
-		s.parts = make([]part, len(s.shards))
+		s.parts = s.space.parts.take(len(s.shards))
 		for i, shard := range s.shards {
 			s.parts[i].view = shard.Samples.View()
 		}
@@ -249,6 +254,7 @@ func (s *Scan) close() {
 	for _, p := range s.parts {
 		p.view.Close()
 	}
+	s.space.recycle()
 }
 
 // room returns the account for one job's partial.

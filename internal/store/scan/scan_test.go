@@ -2,6 +2,7 @@ package scan_test
 
 import (
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -198,7 +199,10 @@ func FuzzScans(f *testing.F) {
 					q.End = q.Start + q.Step*rng.Int64N(60)
 				}
 				got, err := c.Query(q)
-				if fragments = append(fragments, c.programsSent(t)...); exact.MatchString(text) {
+				if fragments = append(fragments, c.programsSent(t)...); selectorSum.MatchString(text) {
+					require.NoError(t, err, q)
+					c.requireExactSum(t, q, got)
+				} else if exact.MatchString(text) {
 					want, errWant := c.reference.Query(q)
 					require.Equal(t, errWant != nil, err != nil, "%+v: %v, %v", q, err, errWant)
 					require.Equal(t, linesOf(want), linesOf(got), q)
@@ -209,8 +213,53 @@ func FuzzScans(f *testing.F) {
 	})
 }
 
-// exact matches the queries whose every digit is Prometheus's, whatever the order of series.
-var exact = regexp.MustCompile(`^(max without|count|scalar|-|\(|\w+\(\w+[[{])`)
+var (
+	selectorSum = regexp.MustCompile(`^sum\(([\w{][^()]*)\)$`)
+	// exact matches the other queries whose every digit is Prometheus's, whatever the order of series.
+	exact = regexp.MustCompile(`^(max without|count|scalar|-|\(|\w+\(\w+[[{])`)
+)
+
+// requireExactSum compares the sum of a selector with that of the samples that Prometheus selects, rounded once.
+// Prometheus's own sum rounds and overflows on the way, and so depends on the order of series.
+func (c cluster) requireExactSum(t *testing.T, q suite.Query, got suite.Answer) {
+	operand := q
+	operand.Text = selectorSum.FindStringSubmatch(q.Text)[1]
+	selected, err := c.reference.Query(operand)
+	require.NoError(t, err, operand)
+	terms, sums := floatsByTime(selected), floatsByTime(got)
+	require.Len(t, sums, len(terms), q)
+	for at, values := range terms {
+		finite, want := new(big.Rat), 0.0
+		for _, v := range values {
+			if exactly := new(big.Rat).SetFloat64(v); exactly != nil {
+				finite.Add(finite, exactly)
+			} else {
+				want += v
+			}
+		}
+		if want == 0 {
+			want, _ = finite.Float64()
+		}
+		require.Equal(t, fmt.Sprint([]float64{want}), fmt.Sprint(sums[at]), "%+v at %d", q, at)
+	}
+}
+
+func floatsByTime(a suite.Answer) map[int64][]float64 {
+	floats := map[int64][]float64{}
+	switch v := a.Value.(type) {
+	case promql.Vector:
+		for _, s := range v {
+			floats[s.T] = append(floats[s.T], s.F)
+		}
+	case promql.Matrix:
+		for _, s := range v {
+			for _, p := range s.Floats {
+				floats[p.T] = append(floats[p.T], p.F)
+			}
+		}
+	}
+	return floats
+}
 
 func linesOf(a suite.Answer) []string {
 	if a.Value == nil {

@@ -3,12 +3,12 @@ package scan
 import (
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -20,12 +20,13 @@ type selector struct {
 	needed   plan.Grouping // it has the unhashed labels
 	hashBy   plan.Grouping // if it is not empty, each series has a hash
 
-	key      string
-	matchKey string // the part of key that says which series
+	key      identity
+	matchKey identity // of the matchers alone
 }
 
-func newSelector(matchers []*labels.Matcher, needed, hashBy plan.Grouping) selector {
-	e := wire.Encoder{B: make([]byte, 0, 128)}
+// newSelector overwrites e.
+func newSelector(e *wire.Encoder, matchers []*labels.Matcher, needed, hashBy plan.Grouping) selector {
+	e.B = e.B[:0]
 	e.Count(len(matchers))
 	for _, m := range matchers {
 		e.Byte(byte(m.Type))
@@ -40,69 +41,81 @@ func newSelector(matchers []*labels.Matcher, needed, hashBy plan.Grouping) selec
 			e.String(name)
 		}
 	}
-	key := string(e.B)
-	return selector{matchers, needed, hashBy, key, key[:matching]}
+	return selector{matchers, needed, hashBy, identify(e.B), identify(e.B[:matching])}
 }
 
 // A selection is what a selector finds in one shard, at any time. Series that
 // agree on the needed labels are one class, so that a fragment works out
 // labels once for each class, and not for each series.
+//
+// Its lists lie in its record. The zero value has no series.
 type selection struct {
+	record
+	*selectionHead
 	ids     []samples.ID
 	classOf []int32  // beside ids
-	hashes  []uint32 // beside ids, or nil; a shuffle asks for hundreds of partitions in a row
-	classes []labels.Labels
-	size    int64
+	hashes  []uint32 // beside ids, or empty; a shuffle asks for hundreds of partitions in a row
+	ends    []uint32 // by class: where its labels end in text
+	text    []byte
+}
 
-	metadata schema.Metadata // of the first series
-	mixed    bool            // another has other metadata
-
+type selectionHead struct {
 	// next is the first id that has not been looked at. It alone may change.
-	next atomic.Uint32
+	next  atomic.Uint32
+	mixed bool // its series differ in their metadata
+	// flood is not zero in a record that stands in for a selection of that many series.
+	flood mostlyEnded
 }
 
-// visible returns how many of the series a view has.
-func (s *selection) visible(v *samples.View) int {
+const headWords = int(unsafe.Sizeof(selectionHead{}) / 4)
+
+func (r record) selection() selection {
+	rest := r
+	return selection{
+		r, &cutList[selectionHead](&rest)[0], cutList[samples.ID](&rest), cutList[int32](&rest), cutList[uint32](&rest),
+		cutList[uint32](&rest), cutList[byte](&rest),
+	}
+}
+
+// visible returns the series that a view has.
+func (s *selection) visible(v *samples.View) []samples.ID {
 	n, _ := slices.BinarySearch(s.ids, v.Generation().Next)
-	return n
+	return s.ids[:n]
 }
 
-// selectionBytes bounds the selections that a store keeps. A series takes 8 or 12 bytes.
-const selectionBytes = 24 << 20
-
-type selectionKey struct {
-	epoch    uint64
-	selector string // or the keys of several, for their pairing
-	paired   bool
+// class returns the labels of a class. They share the record's memory.
+func (s *selection) class(i int) labels.Labels {
+	var start uint32
+	if i > 0 {
+		start = s.ends[i-1]
+	}
+	text := unsafe.String(unsafe.SliceData(s.text[start:]), s.ends[i]-start)
+	return *(*labels.Labels)(unsafe.Pointer(&text))
 }
 
-// Selections remembers which series each selector finds, and which of them are one unit. It holds
-// nothing of their samples, so even a query that may use no cache uses it. It is safe for
-// concurrent use, and may serve any number of shards.
-type Selections struct {
-	kept *lru.Cache[selectionKey, any] // a *selection, a *pairing or a mostlyEnded
-}
-
-// NewSelections returns one that holds up to limit bytes, and no more than selectionBytes.
-func NewSelections(limit int64) *Selections {
-	return &Selections{lru.New[selectionKey, any](min(limit, selectionBytes))}
-}
+// Labels are one string, which their method Bytes copies. This does not compile under Prometheus's other build tags.
+var _ [unsafe.Sizeof("")]byte = [unsafe.Sizeof(labels.Labels{})]byte{}
 
 // find returns a selection that has all of a view's series in a reading's window, and perhaps others.
 // It reserves the selection's size, since the cache may drop it while it is in use.
-func (c *Selections) find(v *samples.View, r reading, account *budget.Account) (*selection, error) {
-	scope := account.Scope()
-	s, err := c.update(v, r, scope)
-	if scope.Close(); err != nil {
-		return nil, err
+func (c *Selections) find(v *samples.View, r *reading, account *budget.Account) (s selection, err error) {
+	if kept := c.get(r.key.in(v)); kept != nil {
+		s = kept.selection()
 	}
-	return s, account.Reserve(s.size)
+	if s.record == nil || samples.ID(s.next.Load()) < v.Generation().Next {
+		scope := account.Scope()
+		s, err = c.update(v, r, s, scope)
+		if scope.Close(); err != nil {
+			return s, err
+		}
+	}
+	return s, account.Reserve(s.size())
 }
 
 // mostlyEnded is kept in place of a selection of which very few series were alive in a query's window,
 // as after a flood of short-lived series. Its value is the size of that selection. Such a selector is
 // looked up anew for each window.
-type mostlyEnded int
+type mostlyEnded uint32
 
 const (
 	floodSeries = 1 << 15 // the fewest for which that is worth while
@@ -114,94 +127,119 @@ func (all mostlyEnded) beside(inWindow int) bool {
 	return all >= floodSeries && inWindow < int(all)/endedShare
 }
 
-func (c *Selections) update(v *samples.View, r reading, account *budget.Account) (*selection, error) {
-	generation, sel := v.Generation(), r.selector
-	key := selectionKey{epoch: generation.Epoch, selector: sel.key}
-	found, _ := c.kept.Get(key)
-	s, kept := found.(*selection)
-	if !kept {
-		s = &selection{size: 320 + int64(len(sel.key))}
+// update brings what is kept of a selector, if anything, up to a view.
+func (c *Selections) update(v *samples.View, r *reading, s selection, account *budget.Account) (selection, error) {
+	if s.record != nil && s.flood > 0 {
+		ids, err := v.SelectWithin(r.matchers, r.mint, r.maxt, account)
+		if err != nil {
+			return s, err
+		}
+		if s.flood.beside(len(ids)) {
+			return s.with(v, &r.selector, ids, account)
+		}
+		s = selection{}
 	}
-	from := samples.ID(s.next.Load())
-	if from >= generation.Next {
+	var from samples.ID
+	if s.record != nil {
+		from = samples.ID(s.next.Load())
+	}
+	added, err := v.Select(r.matchers, from, account)
+	if err != nil {
+		return s, err
+	}
+	next := uint32(max(from, v.Generation().Next))
+	if s.record != nil && len(added) == 0 {
+		s.next.Store(next)
 		return s, nil
 	}
-
-	if all, ok := found.(mostlyEnded); ok {
-		ids, err := v.SelectWithin(sel.matchers, r.mint, r.maxt, account)
-		if err != nil {
-			return nil, err
-		}
-		if all.beside(len(ids)) {
-			return s.with(v, sel, ids, account)
-		}
-	}
-	added, err := v.Select(sel.matchers, from, account)
-	if err != nil {
-		return nil, err
-	}
-	if all := mostlyEnded(len(added)); !kept && all.beside(0) {
+	if all := mostlyEnded(len(added)); s.record == nil && all.beside(0) {
 		if err := account.Reserve(4 * int64(len(added))); err != nil {
-			return nil, err
+			return s, err
 		}
 		if ids := v.Within(make([]samples.ID, 0, len(added)), added, r.mint, r.maxt); all.beside(len(ids)) {
-			c.kept.Put(key, all, s.size)
-			return s.with(v, sel, ids, account)
+			standIn := s.extended(nil, nil, nil, nil)
+			standIn.flood = all
+			c.put(r.key.in(v), standIn.record)
+			return s.with(v, &r.selector, ids, account)
 		}
 	}
-	if len(added) > 0 {
-		if s, err = s.with(v, sel, added, account); err != nil {
-			return nil, err
-		}
-		kept = false
+	if s, err = s.with(v, &r.selector, added, account); err == nil {
+		s.next.Store(next)
+		c.put(r.key.in(v), s.record)
 	}
-	s.next.Store(uint32(generation.Next))
-	if !kept && s.size <= selectionBytes/2 {
-		c.kept.Put(key, s, s.size)
-	}
-	return s, nil
+	return s, err
 }
 
 // with returns a copy of s that has some newer series too. What it reserves, the caller gives back.
-func (s *selection) with(v *samples.View, sel selector, added []samples.ID, account *budget.Account) (*selection, error) {
-	reserved := s.size + 8*int64(len(added))
+func (s *selection) with(v *samples.View, sel *selector, added []samples.ID, account *budget.Account) (selection, error) {
+	const classBytes = 96 // beside its text: its end, and its entries in known and classes
+	seriesBytes := 12     // in the record, and on its way there
 	if !sel.hashBy.Empty() {
-		reserved += 4 * int64(len(added))
+		seriesBytes += 8
 	}
-	if err := account.Reserve(reserved); err != nil {
-		return nil, err
-	}
-	t := &selection{
-		ids: slices.Concat(s.ids, added), classOf: append(make([]int32, 0, len(s.ids)+len(added)), s.classOf...),
-		classes: slices.Clip(s.classes), size: reserved, metadata: s.metadata, mixed: s.mixed,
+	if err := account.Reserve(s.size() + int64(classBytes*len(s.ends)+seriesBytes*len(added))); err != nil {
+		return selection{}, err
 	}
 
+	var hashes []uint32
 	if !sel.hashBy.Empty() {
 		hash := func(id samples.ID) uint32 { return sel.hashBy.Hash(v.Labels(id)) }
-		t.hashes = tabulate(append(make([]uint32, 0, len(t.ids)), s.hashes...), v, added, sel.hashBy, hash)
+		hashes = tabulate(make([]uint32, 0, len(added)), v, added, sel.hashBy, hash)
 	}
 
-	known := make(map[labels.Labels]int32, len(s.classes))
-	for class, l := range s.classes {
-		known[l] = int32(class)
+	known := make(map[labels.Labels]int32, len(s.ends))
+	for class := range s.ends {
+		known[s.class(class)] = int32(class)
 	}
+	var classes []labels.Labels
 	var b labels.ScratchBuilder
 	var projected labels.Labels
 	var err error
-	t.classOf = tabulate(t.classOf, v, added, sel.needed, func(id samples.ID) int32 {
+	classOf := tabulate(make([]int32, 0, len(added)), v, added, sel.needed, func(id samples.ID) int32 {
 		project(&b, v, id, sel.needed)
 		b.Overwrite(&projected)
 		class, ok := known[projected]
 		if ok || err != nil {
 			return class
 		}
-		if err = account.Reserve(int64(80 + projected.ByteSize())); err == nil { // with its entry in known
-			class = t.addClass(projected.Copy())
-			known[t.classes[class]] = class
+		if err = account.Reserve(classBytes + 2*int64(projected.ByteSize())); err == nil {
+			class, classes = int32(len(known)), append(classes, projected.Copy())
+			known[classes[len(classes)-1]] = class
 		}
 		return class
 	})
-	return t, err
+	if err != nil {
+		return selection{}, err
+	}
+	return s.extended(added, classOf, hashes, classes), nil
+}
+
+// extended returns a new record of s with more series and classes.
+func (s *selection) extended(ids []samples.ID, classOf []int32, hashes []uint32, classes []labels.Labels) selection {
+	var start int
+	if len(s.ends) > 0 {
+		start = int(s.ends[len(s.ends)-1])
+	}
+	ends, end := make([]uint32, len(classes)), start
+	for i, l := range classes {
+		end += int(l.ByteSize())
+		ends[i] = uint32(end)
+	}
+	textWords := (end + 3) / 4
+	r := newRecord(6, headWords+2*(len(s.ids)+len(ids))+len(s.hashes)+len(hashes)+len(s.ends)+len(ends)+textWords)
+	r = r.withBlank(headWords)
+	r = appendList(r, s.ids, ids)
+	r = appendList(r, s.classOf, classOf)
+	r = appendList(r, s.hashes, hashes)
+	r = appendList(r, s.ends, ends)
+	t := r.withBlank(textWords).selection()
+	at := copy(t.text, s.text[:start])
+	t.mixed = s.record != nil && s.mixed
+	for _, l := range classes {
+		at += len(l.Bytes(t.text[at:]))
+		t.mixed = t.mixed || schema.NewMetadataFromLabels(l) != schema.NewMetadataFromLabels(t.class(0))
+	}
+	return t
 }
 
 // tabulate appends f of each id, for an f that depends only on some labels.
@@ -230,14 +268,4 @@ func project(b *labels.ScratchBuilder, v *samples.View, id samples.ID, onto plan
 			b.Add(name, value)
 		}
 	}
-}
-
-func (s *selection) addClass(l labels.Labels) int32 {
-	if metadata := schema.NewMetadataFromLabels(l); len(s.classes) == 0 {
-		s.metadata = metadata
-	} else if metadata != s.metadata {
-		s.mixed = true
-	}
-	s.classes, s.size = append(s.classes, l), s.size+int64(32+l.ByteSize())
-	return int32(len(s.classes) - 1)
 }

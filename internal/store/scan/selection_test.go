@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -24,7 +25,7 @@ func newSelectionShard(t *testing.T) selectionShard {
 	db, err := samples.Open(t.TempDir(), samples.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { db.Close() })
-	return selectionShard{t, db, NewSelections(selectionBytes)}
+	return selectionShard{t, db, NewSelections(1 << 30)}
 }
 
 // write gives a sample to the series with numbers from one up to another.
@@ -45,11 +46,11 @@ func (s selectionShard) flush() {
 	require.NoError(s, s.db.Flush())
 }
 
-func (s selectionShard) find(at int64) *selection {
+func (s selectionShard) find(at int64) selection {
 	v := s.db.View()
 	defer v.Close()
 	metric := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}
-	found, err := s.selections.find(v, reading{newSelector(metric, plan.Unhashed, plan.Grouping{}), at, at}, nil)
+	found, err := s.selections.find(v, &reading{selector: newSelector(new(wire.Encoder), metric, plan.Unhashed, plan.Grouping{}), mint: at, maxt: at}, nil)
 	require.NoError(s, err)
 	return found
 }
@@ -63,7 +64,7 @@ func TestSelectionsOutlastExpiry(t *testing.T) {
 	kept := s.find(hours * hour)
 	for h := range int64(24) {
 		s.db.Expire((h+25)*hour, (h+1)*hour)
-		require.Same(t, kept, s.find(hours*hour), "hour %d", h)
+		require.Same(t, kept.selectionHead, s.find(hours*hour).selectionHead, "hour %d", h)
 	}
 	s.db.Expire(0, hours/2*hour)
 	require.Len(t, s.find(hours*hour).ids, hours/2*each, "once many series are forgotten, the selection is made anew")
@@ -80,5 +81,51 @@ func TestAFloodThatHasEndedIsNotSelected(t *testing.T) {
 
 	all := s.find(0)
 	require.Len(t, all.ids, floodSeries)
-	require.Same(t, all, s.find(0), "a selection that is of use is kept")
+	require.Same(t, all.selectionHead, s.find(0).selectionHead, "a selection that is of use is kept")
+}
+
+func TestAScansShardsShareTheirFewClasses(t *testing.T) {
+	for each, classes := range map[int]int{3: 5, 100: 300} {
+		var shards []Shard
+		for id := range 3 {
+			s := newSelectionShard(t)
+			s.write(id, id+each, hour)
+			s.write(1000, 1010, 0) // these have ended
+			shards = append(shards, Shard{id, s.db, s.selections})
+		}
+		s := prepared(t, `sum by (i) (m)`, shards)
+		require.Len(t, s.readings[0].classes, classes)
+		for _, p := range s.parts {
+			selected := p.all.Selected[0]
+			require.Len(t, selected.IDs, each)
+			for i, id := range selected.IDs {
+				require.Equal(t, p.view.Labels(id), selected.Labels[selected.Classes[i]])
+			}
+		}
+	}
+}
+
+// prepared returns the scan of an instant query at the end of the first hour.
+func prepared(t *testing.T, text string, shards []Shard) *Scan {
+	p, err := plan.New(text, hour, hour, 0, plan.Options{})
+	require.NoError(t, err)
+	s := newScan(t.Context(), plan.NewFragment(p.Root.Program(p.Lookback), p.Grid, nil), shards, nil)
+	t.Cleanup(s.close)
+	_, err = s.prepare()
+	require.NoError(t, err)
+	return s
+}
+
+func TestARuleIsPricedForAllItsShards(t *testing.T) {
+	var shards []Shard
+	for id, series := range []int{0, 5, 2} {
+		s := newSelectionShard(t)
+		for at := int64(hour); at > hour-60_000; at -= 100 {
+			s.write(0, series, at)
+		}
+		shards = append(shards, Shard{id, s.db, s.selections})
+	}
+	price := prepared(t, `sum(sum_over_time(m[1m]))`, shards).price
+	require.Equal(t, 7.0, price.Series)
+	require.InEpsilon(t, 7*600, price.Samples, 0.01)
 }

@@ -3,9 +3,11 @@ package shard
 import (
 	"errors"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -31,6 +33,10 @@ type entryWriter struct {
 	// The series of the current record: its labels until it has an id.
 	key []byte
 	id  samples.ID
+
+	// The last series that had a late sample. A sender that catches up has many in a row.
+	labelsOf samples.ID
+	labels   labels.Labels
 
 	// The last sender of an HA group that a record had, and whether its takeovers must wait.
 	sender write.Sender
@@ -126,16 +132,20 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 			return reason, err
 		}
 		e := a.elections.open(a.id, a.index, a.stamp)
-		e.observe(r.Sender, r.T)
+		e.cadence.observe(r.Sender, r.T)
 		if !isMarker(r) {
 			a.elections.keep(e, r.Sender, r.T)
 		}
 		return write.Accepted, nil
 	}
 	e := a.elections.open(a.id, a.index, a.stamp)
-	step, marker := e.observe(r.Sender, r.T), isMarker(r)
-	if e.drops(r.Sender, r.T, step, marker) {
+	e.cadence.observe(r.Sender, r.T)
+	marker := isMarker(r)
+	if e.drops(r.Sender, r.T, marker) {
 		a.standby++
+		if marker && !a.Backfill {
+			return write.Standby, a.hold(e, r.T)
+		}
 		return write.Standby, nil
 	}
 	deposes := e.deposes(r.Sender, r.T)
@@ -147,7 +157,7 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 		return reason, err
 	}
 	if marker {
-		e.failed = true
+		e.failed, e.marked = true, max(e.marked, r.T)
 		return write.Accepted, nil
 	}
 	a.elections.keep(e, r.Sender, r.T)
@@ -187,7 +197,11 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	switch result {
 	case samples.Stored:
 		a.stored++
-		a.changes.note(r.T, a.Backfill)
+		if lateness := feed.LatenessOf(r.T, a.stamp); lateness > 0 && !a.Backfill {
+			a.changes.noteLate(r.T, lateness, a.seriesLabels())
+		} else {
+			a.changes.note(r.T, a.Backfill)
+		}
 	case samples.Duplicate:
 		a.duplicates++
 		if a.Backfill { // it must show at once, even if a remote write has only just brought it
@@ -201,6 +215,16 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 		a.receipt.Again = true
 	}
 	return write.Accepted, nil
+}
+
+// seriesLabels returns those of the current record's series, which has an id.
+func (a *entryWriter) seriesLabels() labels.Labels {
+	if a.labels.IsEmpty() || a.labelsOf != a.id {
+		view := a.db.View()
+		defer view.Close()
+		a.labels, a.labelsOf = view.Labels(a.id), a.id
+	}
+	return a.labels
 }
 
 // resolve reports whether the current record's series has an id, which it looks up if need be.

@@ -6,7 +6,10 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 )
 
 const (
@@ -16,22 +19,21 @@ const (
 	backfillCellMillis = 3_600_000
 	// maxChanges is hours of ordinary writing.
 	maxChanges = 2048
+	// maxSharedBytes bounds the labels that one change keeps.
+	maxSharedBytes = 2048
 )
 
 // A Change says that samples in [MinT, MaxT] were added, hidden or shown again by
 // entries of which the newest was stamped Stamp.
-type Change struct {
-	MinT, MaxT int64
-	Stamp      int64
-	Backfill   bool
-}
+type Change feed.Change
 
-// cell names the stretch of sample time that a change may grow to fill.
+// cell names the stretch of sample time that a change may grow to fill. Like a query's window, it
+// is open at its start, so a step at its start is not touched by all that it gathers.
 func (c Change) cell() int64 {
 	if c.Backfill {
-		return c.MinT/backfillCellMillis<<1 | 1
+		return c.MinT/backfillCellMillis<<8 | 1
 	}
-	return c.MinT / writeCellMillis << 1
+	return (c.MinT-1)/writeCellMillis<<8 | int64(c.Lateness)<<1
 }
 
 // A changeLog remembers which stretches of sample time changed lately, so that a
@@ -52,6 +54,14 @@ func (l *changeLog) note(t int64, backfill bool) {
 	l.add(Change{MinT: t, MaxT: t, Backfill: backfill})
 }
 
+// noteLate is note for a remote write that is not on time, and the labels of its series.
+func (l *changeLog) noteLate(t int64, lateness uint8, series labels.Labels) {
+	if series.ByteSize() > maxSharedBytes {
+		series = labels.EmptyLabels()
+	}
+	l.add(Change{MinT: t, MaxT: t, Lateness: lateness, Shared: series})
+}
+
 // add merges a change with the pending one of its cell.
 func (l *changeLog) add(added Change) {
 	if cell := added.cell(); l.latest >= len(l.pending) || l.pending[l.latest].cell() != cell {
@@ -69,6 +79,9 @@ func (l *changeLog) add(added Change) {
 
 func (c *Change) cover(other Change) {
 	c.MinT, c.MaxT = min(c.MinT, other.MinT), max(c.MaxT, other.MaxT)
+	if c.Lateness > 0 {
+		c.Shared = feed.Common(c.Shared, other.Shared)
+	}
 }
 
 // noteExpired records that the entry being applied has hidden the samples in [mint, maxt].
@@ -138,6 +151,8 @@ func (l *changeLog) encode(e *wire.Encoder) {
 		e.Varint(change.MaxT - change.MinT)
 		e.Varint(change.Stamp - change.MinT)
 		e.Bool(change.Backfill)
+		e.Byte(change.Lateness)
+		e.Labels(change.Shared)
 	}
 	e.Varint(l.forgotten)
 }
@@ -146,7 +161,7 @@ func (l *changeLog) decode(d *wire.Decoder) {
 	changes := make([]Change, d.Count())
 	for i := range changes {
 		minT := d.Varint()
-		changes[i] = Change{MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool()}
+		changes[i] = Change{MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool(), Lateness: d.Byte(), Shared: d.Labels()}
 	}
 	l.reset(changes, d.Varint())
 }

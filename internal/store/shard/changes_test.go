@@ -4,10 +4,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 func TestChangeLogCoversEveryWrite(t *testing.T) {
@@ -59,4 +63,37 @@ func TestLateSenderLeavesTheTimeBetweenAlone(t *testing.T) {
 		covered += change.MaxT - change.MinT
 	}
 	require.LessOrEqual(t, covered, int64(4*writeCellMillis))
+}
+
+func TestALateChangeHasTheLabelsThatItsSeriesShare(t *testing.T) {
+	limits := testLimits
+	limits.LateWindow = 2 * time.Hour
+	l := newLeader(t, limits)
+	at := l.now/writeCellMillis*writeCellMillis + 1
+	send := func(region, host string) labels.Labels {
+		l.now++
+		series := labels.FromStrings("__name__", "up", "host", host, "region", region)
+		require.Empty(t, l.write(write.Record{Labels: samples.AppendKey(nil, series), T: at}))
+		changes := slices.DeleteFunc(l.changes.since(l.now), func(c Change) bool { return c.MinT != at })
+		require.Len(t, changes, 1)
+		return changes[0].Shared
+	}
+	require.Empty(t, send("near", "a").Map(), "it is on time")
+	l.wait(2*minute + 20*second)
+	send("far", "a")
+	require.Equal(t, `{__name__="up", region="far"}`, send("far", "b").String())
+	l.wait(2 * minute)
+	send("farther", "a")
+	require.Equal(t, `{__name__="up", region="farther"}`, send("farther", "b").String(), "it is twice as late")
+	require.Equal(t, `{__name__="up"}`, send("far", "c").String())
+}
+
+func TestWritesAfterAStepDoNotTouchIt(t *testing.T) {
+	var log changeLog
+	step := epoch / minute * minute
+	log.note(step, false)
+	log.commit(step)
+	log.note(step+1, false)
+	log.commit(step + 1)
+	require.Equal(t, []Change{{MinT: step + 1, MaxT: step + 1, Stamp: step + 1}}, log.since(step+1))
 }

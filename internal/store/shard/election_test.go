@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -88,9 +89,17 @@ func TestElections(t *testing.T) {
 
 // send writes samples of one series from a member of an HA group, and returns what became of each.
 func (l *leader) send(sender, name string, times ...int64) []write.Reason {
+	return l.deliver(sender, name, times, nil)
+}
+
+// deliver is send, with stale markers at some of the times.
+func (l *leader) deliver(sender, name string, times, markers []int64) []write.Reason {
 	records, reasons := make([]write.Record, len(times)), make([]write.Reason, len(times))
 	for i, t := range times {
 		records[i] = float(name, t, 1)
+		if slices.Contains(markers, t) {
+			records[i].F = math.Float64frombits(value.StaleNaN)
+		}
 		records[i].Sender = write.SenderOf("pair", sender)
 	}
 	for _, refusal := range l.write(records...) {
@@ -232,6 +241,57 @@ func TestStandbyEndsASeriesWhoseElectedSenderIsOverdue(t *testing.T) {
 	require.Empty(t, l.mark("b", "x"))
 }
 
+// The elected sender has scraped at 0 and 15 s, and the standby at 2 and 17 s. The standby's scrape at 32 s fails.
+func TestAStandbysMarkerIsHeld(t *testing.T) {
+	sample := func(l *leader) { l.send("a", "x", epoch+30*second) }
+	for name, c := range map[string]struct {
+		lateWindow time.Duration
+		then       func(*leader)
+		want       []string // after the first two samples
+	}{
+		"the elected sender has died":     {time.Hour, func(*leader) {}, []string{"x@32000=NaN"}},
+		"and the marker's time is sealed": {settings.MinLateWindow, func(*leader) {}, []string{"x@42001=NaN"}},
+		"and the store restarts": {time.Hour, func(l *leader) {
+			require.NoError(t, l.Checkpoint())
+			l.flusher.Wait()
+			require.NoError(t, l.load())
+		}, []string{"x@32000=NaN"}},
+		"it goes on, but late": {time.Hour, func(l *leader) {
+			l.wait(35 * second)
+			sample(l)
+			l.send("a", "x", epoch+45*second)
+		}, []string{"x@30000=1", "x@45000=1"}},
+		"it goes on after an outage": {time.Hour, func(l *leader) {
+			l.now += 5 * minute
+			l.wait(8 * second)
+			l.send("a", "x", epoch+30*second, epoch+45*second)
+		}, []string{"x@30000=1", "x@45000=1"}},
+		"it ends the series itself": {time.Hour, func(l *leader) {
+			sample(l)
+			l.wait(13 * second)
+			l.mark("a", "x")
+		}, []string{"x@30000=1", "x@45000=NaN"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			limits := testLimits
+			limits.LateWindow = c.lateWindow
+			l := newLeader(t, limits)
+			for range 2 {
+				l.send("a", "x", l.now)
+				l.wait(2 * second)
+				l.send("b", "x", l.now)
+				l.wait(13 * second)
+			}
+			l.wait(2 * second)
+			require.Equal(t, []write.Refusal{{Reason: write.Standby}}, l.mark("b", "x"))
+			c.then(l)
+			l.wait(minute)
+			require.Equal(t, c.want, contents(t, l.Machine)[2:])
+			require.Empty(t, l.elections.watched)
+		})
+	}
+}
+
 func TestASenderThatFailsEveryOtherScrapeIsDeposed(t *testing.T) {
 	for _, interval := range []int64{5 * second, 15 * second, minute} {
 		for _, offset := range []int64{100, 3 * second} {
@@ -257,7 +317,7 @@ func TestOneSendersEqualOutagesDoNotRaiseTheInterval(t *testing.T) {
 	patient.LateWindow = 10 * time.Hour
 	l, at := newLeader(t, patient), epoch-2*hour
 	l.send("b", "x", at, at+15*second)
-	for range 2 * repeatsToLengthen {
+	for range 8 {
 		at += 10 * minute
 		require.Equal(t, write.Accepted, l.send("a", "x", at)[0])
 	}

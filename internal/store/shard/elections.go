@@ -28,6 +28,10 @@ type elections struct {
 	comeback comeback
 	room     room // the leader's, as of the last entry
 
+	// watched has every series with an ending, and none of those is due before nextDue. They are no part of the state.
+	watched map[samples.ID]struct{}
+	nextDue int64
+
 	// undo has the elections that the current entry has opened, as they were before it. An entry that fails is
 	// applied again, and must then decide as it does on a replica where it did not fail.
 	undo        []savedElection
@@ -50,7 +54,7 @@ type savedElection struct {
 }
 
 func newElections() elections {
-	return elections{comeback: comeback{senders: map[write.Sender]presence{}}}
+	return elections{comeback: comeback{senders: map[write.Sender]presence{}}, watched: map[samples.ID]struct{}{}}
 }
 
 // of returns a series' election, or nil.
@@ -97,8 +101,8 @@ func (es *elections) all() iter.Seq2[samples.ID, *election] {
 
 // bytes estimates their memory, with their copies in a checkpoint.
 func (es *elections) bytes() int64 {
-	const perSeries, perTenure, perSender = 256, 64, 64
-	return int64(perSeries*es.count + perTenure*es.shared + perSender*len(es.comeback.senders))
+	const perSeries, perTenure, perSender, perEnding = 288, 64, 64, 96
+	return int64(perSeries*es.count + perTenure*es.shared + perSender*len(es.comeback.senders) + perEnding*len(es.watched))
 }
 
 // open returns a series' election, for the entry with that index and stamp to change.
@@ -213,6 +217,9 @@ func decodeElections(d *wire.Decoder) elections {
 		e := decodeElection(d, sender)
 		es.add(id, e)
 		es.shared += e.borrowed()
+		if e.ending != nil {
+			es.watch(id, e.ending.due)
+		}
 	}
 	es.room = room(d.Byte())
 	es.comeback.decode(d)

@@ -23,7 +23,8 @@ type delivery struct {
 	sender  string
 	series  int
 	times   []int64
-	repeats bool // its answer was lost, so it comes twice
+	markers []int64 // those of times that are stale markers
+	repeats bool    // its answer was lost, so it comes twice
 }
 
 // A story is some targets, each with an interval of its own, and what two or three senders make of them.
@@ -73,7 +74,7 @@ func drawStory(random *rand.Rand, troubled bool) (s story) {
 				if backwards {
 					slices.Reverse(times)
 				}
-				s.deliveries = append(s.deliveries, delivery{at, sender, series, times, troubled && random.IntN(10) == 0})
+				s.deliveries = append(s.deliveries, delivery{at, sender, series, times, nil, troubled && random.IntN(10) == 0})
 			}
 		}
 	}
@@ -101,7 +102,7 @@ func (s story) tell(l *leader) [][]fate {
 			l.commit(l.Tick())
 		}
 		l.now = max(l.now, d.at)
-		reasons := l.send(d.sender, fmt.Sprint("x", d.series), d.times...)
+		reasons := l.deliver(d.sender, fmt.Sprint("x", d.series), d.times, d.markers)
 		if slices.Contains(reasons, write.TakeoverWaits) {
 			for i := range queue {
 				if q := &queue[i]; q.sender == d.sender && q.series == d.series {
@@ -116,8 +117,9 @@ func (s story) tell(l *leader) [][]fate {
 		}
 		for i, t := range d.times {
 			require.Contains(l.t, []write.Reason{write.Accepted, write.Standby}, reasons[i])
-			sample := fate{t: t, sender: d.sender}
-			fates[d.series][sample] = fates[d.series][sample] || reasons[i] == write.Accepted
+			if sample := (fate{t: t, sender: d.sender}); !slices.Contains(d.markers, t) {
+				fates[d.series][sample] = fates[d.series][sample] || reasons[i] == write.Accepted
+			}
 		}
 	}
 	all := make([][]fate, len(fates))
@@ -129,28 +131,19 @@ func (s story) tell(l *leader) [][]fate {
 	return all
 }
 
-// requirePromise holds one series to the promise: it has one sender's samples for all the time that any
-// has delivered, but for a takeover, which lasts at most 30 s and two scrapes. It returns the number of takeovers.
+// requirePromise holds one series to the promise, and returns the number of its takeovers.
 func requirePromise(t *testing.T, fates []fate, interval int64) (takeovers int) {
-	takeover := 30*second + 2*interval
-	var last *fate                // stored
-	var since, lastDelivery int64 // nothing has been stored since, though samples have come without a break
+	require.NoError(t, breach(fates, interval, nil))
+	var last *fate // stored
 	for i, f := range fates {
-		if i == 0 || f.t-lastDelivery > interval+second {
-			since = f.t
-		}
-		lastDelivery = f.t
-		require.LessOrEqual(t, f.t-since, takeover, "nothing is stored from %d to %d", since-epoch, f.t-epoch)
 		if !f.stored {
-			require.True(t, slices.ContainsFunc(fates, func(g fate) bool { return g.stored && max(g.t-f.t, f.t-g.t) <= takeover }),
-				"the sample of %s at %d is dropped, and is no duplicate", f.sender, f.t-epoch)
 			continue
 		}
 		if last != nil && last.sender != f.sender {
 			require.Greater(t, f.t-last.t, int64(5*second), "a counter could fall at %d", f.t-epoch)
 			takeovers++
 		}
-		last, since = &fates[i], f.t
+		last = &fates[i]
 	}
 	return takeovers
 }
@@ -182,9 +175,13 @@ func TestEverySeriesKeepsThePromise(t *testing.T) {
 func TestReplicasHoldTheSameElections(t *testing.T) {
 	patient := testLimits
 	patient.LateWindow = 40 * time.Hour
+	var stories []story
 	for seed := range uint64(10) {
+		stories = append(stories, drawStory(rand.New(rand.NewPCG(seed, 1)), true), drawThinStory(seed, thinnings["each sender has few scrapes"], true))
+	}
+	for _, s := range stories {
 		l, follower := newLeader(t, patient), found(t, patient)
-		drawStory(rand.New(rand.NewPCG(seed, 1)), true).tell(l)
+		s.tell(l)
 		for i, e := range l.log {
 			if i%7 == 0 { // The entry fails after its last record.
 				_, err := follower.Apply(replica.Entry{Index: e.Index, Stamp: e.Stamp, Wall: e.Wall, AppliedByAll: e.AppliedByAll, Data: append(slices.Clone(e.Data), 0)})
@@ -336,7 +333,7 @@ func TestALoweredIntervalOpensNoOldTenure(t *testing.T) {
 			stored++
 		}
 	}
-	require.LessOrEqual(t, stored, repeatsToLengthen)
+	require.LessOrEqual(t, stored, steadyRun)
 }
 
 func TestASteadySeriesNeedsOneTenure(t *testing.T) {

@@ -185,7 +185,10 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 		m.lapsed = m.limitedAt
 	}
 	m.elections.room = a.header.room
-	err := a.run(d.B)
+	err := m.settleEndings(e.Stamp)
+	if err == nil {
+		err = a.run(d.B)
+	}
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
 		m.elections.rollBack()

@@ -39,9 +39,6 @@ func (r *Replica) Status() Status {
 	return s
 }
 
-// RaftStatus is the part of Status that needs no clock.
-func (r *Replica) RaftStatus() replica.Status { return r.group.Status() }
-
 // AdvanceClock moves the shard's clock forward to the time that an operator has confirmed, if it is behind that.
 func (r *Replica) AdvanceClock() { r.group.AdvanceClock(r.machine.shownPolicy.Load().confirmed) }
 

@@ -77,6 +77,20 @@ func values(rng *rand.Rand) func() float64 {
 	}
 }
 
+// Hold makes most values repeat the one before, as those of `up` do. Stale markers stay.
+func Hold(rng *rand.Rand, vs []float64) {
+	held, changes := Pick(rng, 0, 1, 0.25, 0.1), Pick(rng, 0, 0.001, 0.01, 0.03)
+	for i, v := range vs {
+		if steps.IsAbsent(v) {
+			continue
+		}
+		if rng.Float64() < changes {
+			held = Pick(rng, 0, 1, v)
+		}
+		vs[i] = held
+	}
+}
+
 // Series cuts samples into chunks at random, and may leave the newest as they are.
 func Series(rng *rand.Rand, ts []int64, vs []float64) *chunk.Series {
 	n := len(ts) - rng.IntN(1+min(len(ts), Pick(rng, 0, 20, 1000)))
@@ -103,4 +117,55 @@ func Windows(rng *rand.Rand, ts []int64, interval int64) (g steps.Grid, width in
 		g.Step = 0
 	}
 	return g, multiple()
+}
+
+// Counter returns a counter's samples over some cells from about start on, with the faults that real
+// ones have. Scrapes often fall on a cell's boundary, or close to one.
+func Counter(rng *rand.Rand, start int64, cells int) (ts []int64, vs []float64) {
+	interval := Pick[int64](rng, 5000, 10_000, 15_000, 15_000, 15_000, 30_000, 45_000, 60_000, 70_000)
+	late, jitter, drift := Pick(rng, 0, 0, 0.04, 1), Pick(rng, 2, 50, 1000, interval), Pick[int64](rng, 0, 0, 0, 80)
+	often := Pick(rng, 0, 0.001, 0.03)
+	seldom := Pick(rng, 0.0, 1, 2) * float64(interval) / float64(cells*chunk.CellMillis) // so often in all
+	unit, divisor := Pick(rng, 1, 1, 1, 1, 4096, 1.0/3), Pick(rng, 1, 1, 1, 1, 1e9)
+	spread, busy := Pick[int64](rng, 2, 10, 1000, 1<<17, 1<<22, 1<<44), Pick(rng, 0, 0.002, 0.1, 1, 1)
+	level := Pick[int64](rng, 0, 0, 5, 1<<40)
+	due := start - start%interval + Pick(rng, 0, 1, -1, -30, rng.Int64N(interval), rng.Int64N(interval))
+	for end := due + int64(cells)*chunk.CellMillis; due < end; due += interval + rng.Int64N(drift+1) {
+		t := due
+		if rng.Float64() < late {
+			t += rng.Int64N(jitter)
+		}
+		if rng.Float64() < busy {
+			level += rng.Int64N(spread)
+		}
+		if rng.Float64() < seldom {
+			level = Pick(rng, 0, rng.Int64N(spread), level/2)
+		}
+		v := float64(level) * unit / divisor
+		switch {
+		case rng.Float64() < often:
+			v = steps.Absent
+		case rng.Float64() < often:
+			due += interval
+		case rng.Float64() < seldom:
+			due += interval * Pick[int64](rng, 2, 4, 20, 100)
+		case rng.Float64() < seldom:
+			due -= interval * 2 / 3 // a scrape too many
+		case rng.Float64() < seldom/8:
+			v = Pick(rng, oddities...)
+		}
+		if len(ts) == 0 || t > ts[len(ts)-1] {
+			ts, vs = append(ts, t), append(vs, v)
+		}
+	}
+	return ts, vs
+}
+
+// CellWindows returns a grid and a width that are made of cells, and cover most of [mint, maxt].
+func CellWindows(rng *rand.Rand, mint, maxt int64) (g steps.Grid, width int64) {
+	const cell = chunk.CellMillis
+	start := mint - mint%cell + cell*Pick(rng, -3, rng.Int64N(9))
+	end := max(start, maxt+cell*Pick(rng, 5, -rng.Int64N(9)))
+	lead := Pick[int64](rng, 0, 0, 0, 1, 10_000, 15_000, 15_000, 15_000, 30_000, 60_000, chunk.MaxLead)
+	return steps.Range(start, end, cell*Pick[int64](rng, 1, 1, 2, 2, 3, 4, 12)), cell*Pick[int64](rng, 1, 1, 2, 3, 4, 12, 100) + lead
 }

@@ -41,12 +41,12 @@ func (d *Digest) hash() uint64 { return binary.LittleEndian.Uint64(d[:]) }
 // KeyLabels returns a copy of the labels in a valid key.
 func KeyLabels(key []byte) labels.Labels {
 	b := labels.NewScratchBuilder(16)
-	for rest := string(key); rest != ""; {
+	for rest := alias(key); rest != ""; {
 		var name, value string
 		name, value, rest = cutPair(rest)
 		b.Add(name, value)
 	}
-	return b.Labels()
+	return b.Labels() // which copies the strings
 }
 
 // ValidKey reports whether key is the one key of some label set, with no empty value.

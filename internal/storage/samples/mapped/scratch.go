@@ -1,6 +1,7 @@
 package mapped
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -74,15 +75,24 @@ func Append[T any](s *Scratch, list []T, v T) []T {
 	return append(list, v)
 }
 
-func mapTemporary(dir string, size int) ([]byte, error) {
+// createNameless returns a file that is gone once it is closed.
+func createNameless(dir string) (*os.File, error) {
 	f, err := os.CreateTemp(dir, "scratch")
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
 	if err := os.Remove(f.Name()); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func mapTemporary(dir string, size int) ([]byte, error) {
+	f, err := createNameless(dir)
+	if err != nil {
 		return nil, err
 	}
+	defer f.Close()
 	if err := f.Truncate(int64(size)); err != nil {
 		return nil, err
 	}

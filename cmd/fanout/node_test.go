@@ -1,0 +1,18 @@
+package main
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestListenWaitsForAProcessThatIsGoingAway(t *testing.T) {
+	old, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	time.AfterFunc(200*time.Millisecond, func() { old.Close() })
+	l, err := listen("--listen", old.Addr().String())
+	require.NoError(t, err)
+	require.NoError(t, l.Close())
+}

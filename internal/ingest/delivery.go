@@ -1,0 +1,50 @@
+package ingest
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
+
+// A Delivery tells how far a sender's queue had got with one request that the shards have taken.
+type Delivery struct {
+	// Queue stands in for the sender, which a request does not name. It is the least hash of the request's series.
+	// So it comes up again in later requests of that sender, however they are cut, and in no other sender's.
+	Queue uint64
+	// Oldest and Newest are sample times.
+	Oldest, Newest int64
+	// PutOff says that its sender, an HA standby that would take over, must send it again.
+	PutOff bool
+}
+
+// Watch has each later delivery reported to a function, which must not block. Backfill and the results of rules are none.
+func (r *Router) Watch(delivered func(Delivery)) { r.watcher.Store(&delivered) }
+
+// deliver writes a sender's samples.
+func (r *Router) deliver(samples *request) error {
+	err := r.write(samples)
+	if watcher := r.watcher.Load(); watcher != nil && err == nil && len(samples.samples) > 0 {
+		(*watcher)(samples.delivery())
+	}
+	return err
+}
+
+// delivery describes a request that its shards have answered.
+func (r *request) delivery() Delivery {
+	d := Delivery{Queue: math.MaxUint64, Oldest: math.MaxInt64, Newest: math.MinInt64}
+	for i := range r.samples {
+		s := &r.samples[i]
+		series := &r.series[s.series]
+		hash := binary.LittleEndian.Uint64(series.digest[:])
+		if series.sender != 0 { // The members of an HA group have the same series.
+			hash ^= uint64(r.senders[series.sender-1].id)
+		}
+		d.Queue, d.Oldest, d.Newest = min(d.Queue, hash), min(d.Oldest, s.t), max(d.Newest, s.t)
+	}
+	for i := range r.parts {
+		d.PutOff = d.PutOff || slices.ContainsFunc(r.parts[i].receipt.Refusals, func(f write.Refusal) bool { return f.Reason == write.TakeoverWaits })
+	}
+	return d
+}

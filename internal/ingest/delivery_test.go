@@ -1,0 +1,46 @@
+package ingest
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+)
+
+func TestDeliveriesTellSendersApart(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		var seen []Delivery
+		c.router.Watch(func(d Delivery) { seen = append(seen, d) })
+		now := time.Now().UnixMilli()
+		c.write(point("a", now-3, 1), point("b", now-5, 1), point("c", now-4, 1))
+		c.write(point("c", now, 1), point("b", now, 1), point("a", now, 1))
+		c.write(point("d", now, 1))
+		c.write(from("east", "one", point("e", now, 1))...)
+		c.write(from("east", "two", point("e", now, 1))...)
+		requireStatus(t, http.StatusNoContent, c.backfill(point("f", now-time.Hour.Milliseconds(), 1)))
+		c.write()
+
+		require.Len(t, seen, 5)
+		require.Equal(t, Delivery{Queue: seen[1].Queue, Oldest: now - 5, Newest: now - 3}, seen[0])
+		require.NotEqual(t, seen[1].Queue, seen[2].Queue)
+		require.NotEqual(t, seen[3].Queue, seen[4].Queue)
+	})
+}
+
+func TestADeliverySaysThatATakeoverWasPutOff(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		var putOff []bool
+		c.router.Watch(func(d Delivery) { putOff = append(putOff, d.PutOff) })
+		began := time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", point("i", began, 1))...))
+		requireStatus(t, http.StatusAccepted, c.write(from("east", "b", point("i", began+1, 2))...))
+		time.Sleep(20 * time.Second)
+		requireStatus(t, http.StatusServiceUnavailable, c.write(from("east", "b", point("i", began+5000, 2), point("i", began+20_000, 2))...))
+		require.Equal(t, []bool{false, false, true}, putOff)
+	})
+}

@@ -1,0 +1,47 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// func lineSumsAVX2(sums *[4]float64, ts *int64, vs *float64, n int, origin int64)
+//
+// This is sumTimes and sumValues together, with one of their four sums in each lane.
+TEXT ·lineSumsAVX2(SB), NOSPLIT, $0-40
+	MOVQ   ts+8(FP), SI
+	MOVQ   vs+16(FP), DI
+	MOVQ   n+24(FP), CX
+	MOVQ   origin+32(FP), BX
+	MOVQ   $0x408f400000000000, AX
+	VMOVQ  AX, X7                  // 1000
+	VXORPD Y4, Y4, Y4              // the sums
+	VXORPD Y5, Y5, Y5              // what they lost
+	XORQ   DX, DX
+
+sample:
+	MOVQ        (SI)(DX*8), AX
+	SUBQ        BX, AX
+	VCVTSI2SDQ  AX, X7, X0
+	VDIVSD      X7, X0, X0
+	VMOVDDUP    X0, X1
+	VMOVHPD     (DI)(DX*8), X0, X0
+	VMULPD      X0, X1, X1
+	VINSERTF128 $1, X1, Y0, Y0
+
+	// This is plusFinite.
+	VADDPD  Y0, Y4, Y2
+	VSUBPD  Y4, Y2, Y3
+	VSUBPD  Y3, Y0, Y0
+	VSUBPD  Y3, Y2, Y3
+	VSUBPD  Y3, Y4, Y3
+	VADDPD  Y3, Y0, Y0
+	VADDPD  Y0, Y5, Y5
+	VMOVAPD Y2, Y4
+
+	INCQ DX
+	CMPQ DX, CX
+	JLT  sample
+
+	MOVQ    sums+0(FP), AX
+	VADDPD  Y5, Y4, Y4
+	VMOVUPD Y4, (AX)
+	VZEROUPPER
+	RET

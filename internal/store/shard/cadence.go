@@ -1,0 +1,134 @@
+package shard
+
+import "github.com/fanoutdb/fanout/internal/cluster/write"
+
+const (
+	// A sample stands for its series until the next is overdue by scrapeSlack, which is how long Prometheus
+	// may gather a batch, and for at least leastReach, which outlasts a request that fails and its retry.
+	scrapeSlack, leastReach = 5_000, 15_000
+	// safeReach is what a takeover may last even at ten scrapes a second, so a wrong guess at the interval loses nothing
+	// within it. It is over half of Prometheus's default interval, so one sender of such a pair always keeps the other out.
+	safeReach = 30_200
+	// steadyRun is how many equal steps in a row outweigh a shorter one.
+	steadyRun = 3
+)
+
+// A cadence infers a series' scrape interval from the steps between each sender's samples, in milliseconds.
+//
+// A step may be an outage, and an interval that is too long would take an outage for a scrape. So it is the
+// shortest step, until two senders keep making a longer one, and it counts in full only between senders that keep to it.
+type cadence struct {
+	seen     [4]sighting
+	interval int64 // 0 until there has been a step
+}
+
+// A sighting is the sample that a sender sent last.
+type sighting struct {
+	sender write.Sender
+	t      int64
+	step   int32 // to t, or 0 if that was backwards or over 24 days
+	run    uint8 // of steps like it, up to steadyRun; 0 until it has made one
+	onBeat bool  // it has made a step of one interval, and since then only whole numbers of them
+}
+
+// tolerance is how far a step may be from an interval, or from a multiple of it.
+func tolerance(interval int64) int64 { return min(max(interval/50, stepJitter), scrapeSlack/2) }
+
+func alike(step, interval int64) bool {
+	return max(step-interval, interval-step) <= tolerance(interval)
+}
+
+// steadyAt reports whether the sender keeps making that step.
+func (s *sighting) steadyAt(step int64) bool {
+	return s.run == steadyRun && alike(int64(s.step), step)
+}
+
+// of returns a sender's sighting, which is empty if it has none.
+func (c *cadence) of(sender write.Sender) *sighting {
+	for i := range c.seen {
+		if c.seen[i].sender == sender {
+			return &c.seen[i]
+		}
+	}
+	return &unseen
+}
+
+var unseen sighting // never written
+
+// observe is told of every sample and stale marker, kept or not, before the rule is applied to it. A marker stands
+// where the next scrape would have, so it shows the interval of a series that never lasts for two.
+func (c *cadence) observe(sender write.Sender, t int64) {
+	oldest := &c.seen[0]
+	for i := range c.seen {
+		s := &c.seen[i]
+		if s.sender == sender {
+			c.learn(s, t)
+			return
+		}
+		if oldest.sender != 0 && (s.sender == 0 || s.t < oldest.t) {
+			oldest = s
+		}
+	}
+	*oldest = sighting{sender: sender, t: t}
+}
+
+// learn takes in a sender's next sample, which may be an earlier one.
+func (c *cadence) learn(s *sighting, t int64) {
+	step := t - s.t
+	switch {
+	case step == 0:
+		return
+	case step < 0 || step != int64(int32(step)):
+		s.step, s.run = 0, 1
+	case alike(step, int64(s.step)):
+		s.step, s.run = int32(step), min(s.run+1, steadyRun)
+	default:
+		s.step, s.run = int32(step), 1
+	}
+	s.t = t
+
+	switch length := max(step, -step); {
+	case c.interval > 0 && alike(length, c.interval):
+		c.interval, s.onBeat = min(c.interval, length), true
+	case c.interval == 0 || length < c.interval || s.run == steadyRun && c.steadyAt(length) > 1:
+		c.interval = length
+		for i := range c.seen {
+			c.seen[i].onBeat = c.seen[i].steadyAt(length)
+		}
+		s.onBeat = true
+	case min(length%c.interval, c.interval-length%c.interval) > tolerance(c.interval):
+		s.onBeat = false
+	}
+}
+
+// steadyAt counts the senders that keep making that step.
+func (c *cadence) steadyAt(step int64) (senders int) {
+	for i := range c.seen {
+		if c.seen[i].steadyAt(step) {
+			senders++
+		}
+	}
+	return senders
+}
+
+// overdueAfter is how long after a sample the next should have come, if the interval is right.
+func (c *cadence) overdueAfter() int64 {
+	if c.interval == 0 {
+		return safeReach
+	}
+	return max(c.interval+scrapeSlack, leastReach)
+}
+
+// reach is how long a sample of the rival keeps a sender out. Three senders may have taken two turns before any
+// has made a step. So that they do not take a third, a rival that has made none yet is then taken to be on the beat.
+func (c *cadence) reach(sender, rival write.Sender) int64 {
+	reach := c.overdueAfter()
+	if reach <= safeReach {
+		return reach
+	}
+	r, three := c.of(rival), c.seen[2].sender != 0
+	if c.of(sender).onBeat && (r.onBeat || three && r.run == 0) {
+		return reach
+	}
+	return safeReach
+}

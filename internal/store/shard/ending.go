@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// An ending is a standby's stale marker that may yet turn out to be no duplicate.
+//
+// A standby that takes over says again at each scrape that a series is there, but only once that it has gone. Storing
+// that at once would let a standby's failed scrape cut a hole into the elected sender's samples. So the marker is held
+// for as long as a takeover may last, and stored if no sample and no other marker has followed it.
+// An ending is never changed, so a saved copy of an election may share it.
+type ending struct {
+	t   int64
+	due int64 // a stamp, in whole seconds so that endings are looked through at most once a second
+}
+
+// needs reports whether nothing that is stored comes soon after a marker at t. An earlier marker
+// does not make it a duplicate, since a late sample may yet be stored between the two.
+func (e *election) needs(t int64) bool {
+	before, after := e.around(t)
+	soon := t + e.cadence.overdueAfter()
+	goesOn := before.through >= t || after.sender != 0 && after.from <= soon
+	ends := t <= e.marked && e.marked <= soon
+	return !goesOn && !ends
+}
+
+// hold takes a marker that the rule has dropped. A series holds one, so of two with samples between them the earlier is settled now.
+func (a *entryWriter) hold(e *election, t int64) error {
+	if !e.needs(t) || e.ending != nil && e.ending.t == t {
+		return nil
+	}
+	earlier, later := e.ending, &ending{t, (a.stamp + 2*e.cadence.overdueAfter()) / 1000 * 1000}
+	if earlier != nil && earlier.t > t {
+		earlier, later = later, earlier
+	}
+	e.ending = later
+	a.elections.watch(a.id, later.due)
+	if last, _ := e.around(later.t); earlier != nil && last.through > earlier.t {
+		return a.settle(a.id, e, earlier.t)
+	}
+	return nil
+}
+
+// settle stores a marker that was held, if the series needs it. If its time is sealed, it stands just after the seal.
+func (m *Machine) settle(id samples.ID, e *election, t int64) error {
+	at := max(t, m.seal.through+1)
+	if _, after := e.around(t); !e.needs(t) || after.sender != 0 && after.from <= at {
+		return nil
+	}
+	result, err := m.db.Append(id, at, math.Float64frombits(value.StaleNaN))
+	if err != nil {
+		return err
+	}
+	if result == samples.Stored {
+		m.changes.note(at, false)
+	}
+	e.marked = max(e.marked, at)
+	return nil
+}
+
+// watch has settleEndings look at a series, from that stamp on.
+func (es *elections) watch(id samples.ID, due int64) {
+	es.watched[id] = struct{}{}
+	es.nextDue = min(es.nextDue, due)
+}
+
+// settleEndings settles those that are due. After an outage the elected senders first get time to return.
+// It comes before an entry's records, and is not undone with them: a second try goes on where the first stopped.
+func (m *Machine) settleEndings(stamp int64) error {
+	es := &m.elections
+	if stamp < es.nextDue || stamp < es.comeback.outageAt+comebackWait {
+		return nil
+	}
+	due, next := map[samples.ID]*election{}, int64(math.MaxInt64)
+	for id := range es.watched {
+		switch e := es.of(id); {
+		case e == nil || e.ending == nil:
+			delete(es.watched, id)
+		case e.ending.due <= stamp:
+			due[id] = e
+		default:
+			next = min(next, e.ending.due)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(due)) {
+		e := due[id]
+		if err := m.settle(id, e, e.ending.t); err != nil {
+			return err
+		}
+		e.ending = nil
+		delete(es.watched, id)
+	}
+	es.nextDue = next
+	if len(es.watched) == 0 {
+		es.watched = map[samples.ID]struct{}{} // A map keeps the memory of its largest size.
+	}
+	return nil
+}
