@@ -4,6 +4,9 @@
 // allocated. A request that is too large by itself fails for good; one that
 // only finds the pool taken by others may be sent again. Large requests never
 // get all of the pool, so small ones always find room.
+//
+// An account can carry the context of its work, so whatever reserves memory
+// also stops when that work is no longer wanted.
 package budget
 
 import (
@@ -60,7 +63,7 @@ func (p *Pool) Open() *Account {
 	if p == nil {
 		return nil
 	}
-	return &Account{pool: p, limit: p.room(p.size)}
+	return &Account{ledger: &ledger{pool: p, limit: p.room(p.size)}}
 }
 
 // Lasting returns the account of what the node keeps from one request to the next. It is never closed.
@@ -69,12 +72,18 @@ func (p *Pool) Lasting() *Account { return p.lasting }
 // OpenBesideLasting is Open for a request that is sent again until it is taken or refused for good. It may hold
 // only what the Lasting account leaves, so it is never told to wait for memory that will not come free.
 func (p *Pool) OpenBesideLasting() *Account {
-	return &Account{pool: p, limit: p.room(p.size) - p.lasting.Held()}
+	return &Account{ledger: &ledger{pool: p, limit: p.room(p.size) - p.lasting.Held()}}
 }
 
 // An Account is one request's share of a pool. It is safe for concurrent use,
 // and a nil account has no limit.
 type Account struct {
+	*ledger
+	ctx context.Context // nil if the work has no end: see Until
+}
+
+// A ledger is what an account holds.
+type ledger struct {
 	pool   *Pool
 	parent *Account // of a quota or a scope
 	limit  int64
@@ -86,7 +95,28 @@ type Account struct {
 // WithQuota returns an account that draws on a, and fails with ErrOverQuota beyond
 // limit bytes. It need not be closed.
 func (a *Account) WithQuota(limit int64) *Account {
-	return &Account{parent: a, limit: limit}
+	quota := &Account{ledger: &ledger{parent: a, limit: limit}}
+	if a != nil {
+		quota.ctx = a.ctx
+	}
+	return quota
+}
+
+// Until returns the same account, for work that ends with ctx. From then on it and its scopes reserve nothing,
+// and their Err says why. Other work may go on with a itself, or with another context.
+func (a *Account) Until(ctx context.Context) *Account {
+	if a == nil {
+		a = a.Scope()
+	}
+	return &Account{a.ledger, ctx}
+}
+
+// Err returns the error of the account's context. A loop that reserves nothing must ask for it.
+func (a *Account) Err() error {
+	if a == nil || a.ctx == nil {
+		return nil
+	}
+	return a.ctx.Err()
 }
 
 // Scope returns an account that draws on a, for one step of its work. Closing it
@@ -122,6 +152,9 @@ var ErrOverQuota = errors.New("the work is larger than its quota")
 func (a *Account) Reserve(n int64) error {
 	if a == nil {
 		return nil
+	}
+	if err := a.Err(); err != nil {
+		return err
 	}
 	held := a.used.Add(n)
 	var err error

@@ -45,7 +45,7 @@ type Thresholds struct {
 // Limits returns the account's limits, none of them zero.
 func (a *Account) Limits() Limits {
 	l := Limits{TaskBytes: 16 << 20}
-	if a != nil {
+	if a != nil && a.pool != nil {
 		l = a.pool.Limits
 		l.TaskBytes = cmp.Or(l.TaskBytes, min(a.pool.size/32, 16<<20)+1)
 	}
