@@ -17,6 +17,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
@@ -58,6 +59,7 @@ type server struct {
 	Config
 	started time.Time
 	spooler *spooler
+	forms   *upload.Set
 	running running
 	costs   costLedger
 
@@ -73,6 +75,7 @@ func New(cfg Config) http.Handler {
 		Config:  cfg,
 		started: cfg.Now(),
 		spooler: &spooler{pool: cfg.Pool, dir: cfg.SpoolDir, diskLimit: cfg.SpoolLimit},
+		forms:   upload.NewSet(cfg.Pool.Size() / 16),
 		mux:     http.NewServeMux(),
 		requests: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_http_requests_total",
@@ -100,7 +103,7 @@ func New(cfg Config) http.Handler {
 
 func (s *server) routes() {
 	const get, post = http.MethodGet, http.MethodPost
-	s.route("query", s.serve(s.instantQuery), get, post)
+	s.route("query", s.serveAs(budget.Instant, s.instantQuery), get, post)
 	s.route("query_range", s.serve(s.rangeQuery), get, post)
 	s.route("series", s.serve(s.series), get, post)
 	s.route("labels", s.serve(s.labelNames), get, post)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
@@ -34,7 +35,9 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, query string, err 
 	// A message may quote a whole parameter, and is held until the client has read it.
 	const copies = 8 // in the error, and escaped for JSON
 	message := err.Error()
-	if len(message) > shortText && s.Pool.Hold(r.Context(), copies*int64(len(message))) != nil {
+	reply := s.spooler.open(budget.Bulk)
+	defer reply.close()
+	if len(message) > shortText && !reply.hold(copies*len(message)) {
 		message = abridge(message)
 	}
 	writeError(w, statuses[kind].code, statuses[kind].errorType, message)

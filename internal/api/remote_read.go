@@ -25,6 +25,9 @@ const maxRead = 64 << 10
 // remoteRead serves Prometheus's remote read, so that raw samples can leave again.
 func (s *server) remoteRead(c *call) error {
 	request, err := decodeRead(c.Body)
+	if failure.KindOf(err) == failure.Busy {
+		return err
+	}
 	if err != nil {
 		return failure.New(failure.BadData, "the body is not a remote read request: %w", err)
 	}

@@ -43,15 +43,18 @@ type call struct {
 // An endpoint writes a call's whole body, or returns an error.
 type endpoint func(*call) error
 
-func (s *server) serve(e endpoint) http.HandlerFunc {
+func (s *server) serve(e endpoint) http.HandlerFunc { return s.serveAs(budget.Bulk, e) }
+
+func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
-		c := &call{Request: r, header: http.Header{}, client: s.clientOf(r), account: s.Pool.Open(), body: s.spooler.open()}
+		c := &call{Request: r, header: http.Header{}, client: s.clientOf(r), account: s.Pool.OpenAs(class), body: s.spooler.open(class)}
 		defer c.body.close()
+		r.Body = http.MaxBytesReader(w, s.forms.Body(w, r, c.account), maxForm)
 		err := c.run(e)
 		text := abridge(r.Form.Get("query"))
 		r.Form, r.PostForm, r.MultipartForm = nil, nil, nil // They are no longer reserved, and the client may be slow.
 		if err != nil {
+			c.body.freeMemory()
 			s.fail(w, r, text, err)
 			return
 		}

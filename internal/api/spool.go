@@ -20,6 +20,8 @@ import (
 const (
 	// spoolMemory is the most that one response holds in memory.
 	spoolMemory = 4 << 20
+	// smallResponse is the size up to which a response has a share of memory that larger ones cannot take.
+	smallResponse = 32 << 10
 	// reusedMemory is the largest buffer that is kept for another response.
 	reusedMemory = 256 << 10
 	// A client must take each sendBytes within sendTimeout, or it is cut off.
@@ -29,11 +31,12 @@ const (
 
 // A spooler makes the spools of one node, and bounds them together.
 type spooler struct {
-	pool      *budget.Pool
-	dir       string
-	diskLimit int64
-	diskUsed  atomic.Int64
-	buffers   sync.Pool // of *bytes.Buffer
+	pool       *budget.Pool
+	dir        string
+	diskLimit  int64
+	diskUsed   atomic.Int64
+	memoryUsed atomic.Int64
+	buffers    sync.Pool // of *bytes.Buffer
 }
 
 // A spool holds a whole response body, since a 200 cannot be taken back. It
@@ -47,8 +50,28 @@ type spool struct {
 	onDisk  int64         // counted in node.diskUsed
 }
 
-func (s *spooler) open() *spool {
-	return &spool{node: s, account: s.pool.Open(), memory: new(bytes.Buffer)}
+func (s *spooler) open(class budget.Class) *spool {
+	return &spool{node: s, account: s.pool.OpenAs(class), memory: new(bytes.Buffer)}
+}
+
+// hold makes sure that the spool has n bytes of memory, if it may. Responses together get a sixteenth
+// of the pool, and none of its last quarter. Small ones get a little more, so that they need no disk.
+func (s *spool) hold(n int) bool {
+	pool, more := s.node.pool, int64(n)-s.account.Held()
+	if more <= 0 {
+		return true
+	}
+	share := pool.Size() / 16
+	if n <= 2*smallResponse {
+		share += pool.Size() / 64
+	} else if pool.Used() >= pool.Size()/4*3 {
+		return false
+	}
+	if s.node.memoryUsed.Add(more) > share || s.account.Reserve(more) != nil {
+		s.node.memoryUsed.Add(-more)
+		return false
+	}
+	return true
 }
 
 func (s *spool) Write(b []byte) (int, error) {
@@ -72,21 +95,19 @@ func (s *spool) Write(b []byte) (int, error) {
 	return s.file.Write(b)
 }
 
-// reuseMemory takes a buffer from an earlier response, at the first write and no sooner. Thousands of
-// requests may be waiting for their results, and no memory is reserved for their buffers.
+// reuseMemory takes a buffer from an earlier response, at the first write and no sooner: thousands of
+// requests may be waiting for their results.
 func (s *spool) reuseMemory() {
 	if s.memory.Cap() == 0 {
-		if b, ok := s.node.buffers.Get().(*bytes.Buffer); ok {
+		if b, ok := s.node.buffers.Get().(*bytes.Buffer); ok && s.hold(b.Cap()) {
 			s.memory = b
 		}
 	}
 }
 
-// fits reports whether n more bytes may stay in memory. It leaves the last quarter of the pool to
-// queries, and allows for a buffer to have twice the room that it uses.
+// fits reports whether n more bytes may stay in memory. It allows for a buffer to have twice the room that it uses.
 func (s *spool) fits(n int) bool {
-	pool := s.node.pool
-	return s.memory.Len()+n <= spoolMemory && pool.Used() < pool.Size()/4*3 && s.account.Reserve(2*int64(n)) == nil
+	return s.memory.Len()+n <= spoolMemory && s.hold(2*(s.memory.Len()+n))
 }
 
 func (s *spool) spill() error {
@@ -105,6 +126,7 @@ func (s *spool) spill() error {
 
 func (s *spool) freeMemory() {
 	if s.memory != nil {
+		s.node.memoryUsed.Add(-s.account.Held())
 		s.account.Close()
 		if s.memory.Reset(); 0 < s.memory.Cap() && s.memory.Cap() <= reusedMemory {
 			s.node.buffers.Put(s.memory)

@@ -20,14 +20,14 @@ func TestSpoolSendsWhatWasWritten(t *testing.T) {
 		onDisk     bool
 	}{
 		{size: 10, pool: 64 << 20},
-		{size: spoolMemory, pool: 64 << 20},
-		{size: spoolMemory + 1, pool: 64 << 20, onDisk: true},
+		{size: spoolMemory, pool: 128 << 20},
+		{size: spoolMemory + 1, pool: 256 << 20, onDisk: true},
 		{size: 1 << 20, pool: 1 << 20, onDisk: true},
 	} {
 		node := &spooler{pool: budget.NewPool("test", c.pool), dir: t.TempDir(), diskLimit: 1 << 30}
 		body := make([]byte, c.size)
 		rand.Read(body)
-		s := node.open()
+		s := node.open(budget.Bulk)
 		for part := range slices.Chunk(body, 100_000) {
 			_, err := s.Write(part)
 			require.NoError(t, err)
@@ -50,7 +50,7 @@ func TestSpoolSendsWhatWasWritten(t *testing.T) {
 
 func TestSpoolsShareTheDisk(t *testing.T) {
 	node := &spooler{pool: budget.NewPool("test", 1), dir: t.TempDir(), diskLimit: 1000}
-	first, second := node.open(), node.open()
+	first, second := node.open(budget.Bulk), node.open(budget.Bulk)
 	_, err := first.Write(make([]byte, 600))
 	require.NoError(t, err)
 	_, err = second.Write(make([]byte, 600))
@@ -61,4 +61,21 @@ func TestSpoolsShareTheDisk(t *testing.T) {
 	require.ErrorContains(t, err, "--spool-limit")
 	first.close()
 	require.Zero(t, node.diskUsed.Load())
+}
+
+func TestUnreadRepliesLeaveThePoolToQueries(t *testing.T) {
+	node := &spooler{pool: budget.NewPool("test", 16<<20), dir: t.TempDir(), diskLimit: 1 << 30}
+	for range 100 {
+		s := node.open(budget.Bulk)
+		defer s.close()
+		_, err := s.Write(make([]byte, 128<<10))
+		require.NoError(t, err)
+	}
+	require.LessOrEqual(t, node.pool.Used(), node.pool.Size()/16)
+
+	node.diskLimit = 0
+	small := node.open(budget.Instant)
+	defer small.close()
+	_, err := small.Write(make([]byte, smallResponse))
+	require.NoError(t, err, "a small reply needs no disk")
 }

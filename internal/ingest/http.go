@@ -88,7 +88,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 
 	// Not every ResponseWriter has deadlines, and one without needs none.
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-	if err := p.read(req.Body, &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}); err != nil {
+	if err := p.read(r.bodies.Body(w, req, account), &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}); err != nil {
 		return refuseBody(err)
 	}
 	if r.full() { // only now, since 503 asks for a resend, which a bad or oversized body must not get

@@ -25,6 +25,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
@@ -74,6 +75,7 @@ type Router struct {
 	histories Histories
 	peers     *transport.Peers
 	pool      *budget.Pool
+	bodies    *upload.Set
 	logger    *slog.Logger
 	metrics   *metrics
 	ha        HALabels
@@ -98,6 +100,7 @@ func New(config Config) *Router {
 		histories:      cmp.Or[Histories](config.Histories, oneHistory{}),
 		peers:          config.Peers,
 		pool:           config.Pool,
+		bodies:         upload.NewSet(config.Pool.Size() / 8),
 		logger:         config.Logger,
 		metrics:        newMetrics(config.Registerer),
 		ha:             config.HA,

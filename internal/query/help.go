@@ -80,7 +80,7 @@ func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	if !n.Ready() {
 		return nil, failure.New(failure.Unavailable, "%s has not heard from every shard yet", n.config.Name)
 	}
-	account := n.config.Pool.Open()
+	account := n.config.Pool.OpenAs(request.class())
 	defer account.Close()
 	p, err := n.planForPeer(request, account)
 	if err != nil {

@@ -88,7 +88,7 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	account := n.config.Pool.Open()
+	account := n.config.Pool.OpenAs(request.class())
 	defer account.Close()
 	p, err := n.planForPeer(request, account)
 	if err != nil {

@@ -114,6 +114,14 @@ func (o Options) admission(ctx context.Context) *admit.Request {
 	return &admit.Request{Client: o.Client, Rule: o.Rule, Arrived: time.Now(), Deadline: deadline}
 }
 
+// class is that of the memory for a part of a read, which another node has asked for.
+func (o Options) class() budget.Class {
+	if o.Rule {
+		return budget.Vital
+	}
+	return budget.Bulk
+}
+
 // A question is a range query, whose range may slide by about its own length.
 type question struct {
 	text      uint64

@@ -214,6 +214,7 @@ func TestBounded(t *testing.T) {
 	})
 
 	t.Run("hostile", func(t *testing.T) { c.hostile(t); c.requireUnharmed(t) })
+	t.Run("unfinished forms", func(t *testing.T) { c.unfinishedForms(t); c.requireUnharmed(t) })
 	t.Run("crowd", func(t *testing.T) { c.crowd(t, answers); c.requireUnharmed(t) })
 
 	t.Run("raised budget", func(t *testing.T) {
@@ -283,6 +284,33 @@ func (c *bounded) hostile(t *testing.T) {
 	for range 20 {
 		c.Query("count(up)", c.at).OK()
 		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// unfinishedForms is the end of hostile, but the forms go on to send more than the pool could hold.
+func (c *bounded) unfinishedForms(t *testing.T) {
+	large := url.Values{"query": {`vector(1) or label_replace(vector(2), "a", "b", "", "")`}, "start": {"0"}, "end": {"10999"}, "step": {"1"}}
+	send := func(request string) net.Conn {
+		conn, err := net.Dial("tcp", c.Node("query-0").HTTP)
+		require.NoError(t, err)
+		_, err = conn.Write([]byte(request))
+		require.NoError(t, err)
+		return conn
+	}
+	var forms []net.Conn
+	for range 100 {
+		form := send("POST /api/v1/query HTTP/1.1\r\nHost: h\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: 1000000\r\n\r\n")
+		defer form.Close()
+		forms = append(forms, form)
+		defer send(strings.Repeat("GET /api/v1/query_range?"+large.Encode()+" HTTP/1.1\r\nHost: h\r\n\r\n", 20)).Close()
+	}
+	for range 6 {
+		for i, form := range forms {
+			if i%5 == 0 {
+				c.Query("count(up)", c.at).OK()
+			}
+			_, _ = form.Write([]byte(strings.Repeat("a", 16_000))) // It may have been cut off.
+		}
 	}
 }
 

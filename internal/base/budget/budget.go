@@ -3,7 +3,8 @@
 // Whatever grows with the data or the query is reserved before it is
 // allocated. A request that is too large by itself fails for good; one that
 // only finds the pool taken by others may be sent again. Large requests never
-// get all of the pool, so small ones always find room.
+// get all of the pool, and neither do clients' reads, however small and many.
+// So writes and rules always find room.
 //
 // An account can carry the context of its work, so whatever reserves memory
 // also stops when that work is no longer wanted.
@@ -48,22 +49,35 @@ func NewPool(node string, size int64) *Pool {
 func (p *Pool) Size() int64 { return p.size }
 func (p *Pool) Used() int64 { return p.used.Load() }
 
+// A Class is how much of the pool's last eighth an account must leave free however little it holds, in eighths of that.
+type Class int64
+
+const (
+	Vital   Class = 0 // writes, rules and the node's own work
+	Instant Class = 1 // a client's instant query, which may be an alert's
+	Bulk    Class = 4 // any other read of a client
+)
+
 // room returns how full the pool may get for an account that holds so many bytes. The more an account
-// holds, the more of the pool it must leave for smaller accounts, up to an eighth.
-func (p *Pool) room(held int64) int64 {
-	if held <= p.size/128 {
-		return p.size
+// holds, the more of the last eighth it must leave for smaller accounts, up to all of it.
+func (p *Pool) room(class Class, held int64) int64 {
+	var leave int64
+	if held > p.size/128 {
+		leave = min(p.size/32+held, p.size/8)
 	}
-	return p.size - min(p.size/32+held, p.size/8)
+	return p.size - leave - (p.size/8-leave)/8*int64(class)
 }
 
-// Open starts an account, which may hold all of the pool but what is kept for
+// Open starts a Vital account.
+func (p *Pool) Open() *Account { return p.OpenAs(Vital) }
+
+// OpenAs starts an account, which may hold all of the pool but what is kept for
 // small ones. A nil pool gives a nil account.
-func (p *Pool) Open() *Account {
+func (p *Pool) OpenAs(class Class) *Account {
 	if p == nil {
 		return nil
 	}
-	return &Account{ledger: &ledger{pool: p, limit: p.room(p.size)}}
+	return &Account{ledger: &ledger{pool: p, class: class, limit: p.room(class, p.size)}}
 }
 
 // Lasting returns the account of what the node keeps from one request to the next. It is never closed.
@@ -72,7 +86,7 @@ func (p *Pool) Lasting() *Account { return p.lasting }
 // OpenBesideLasting is Open for a request that is sent again until it is taken or refused for good. It may hold
 // only what the Lasting account leaves, so it is never told to wait for memory that will not come free.
 func (p *Pool) OpenBesideLasting() *Account {
-	return &Account{ledger: &ledger{pool: p, limit: p.room(p.size) - p.lasting.Held()}}
+	return &Account{ledger: &ledger{pool: p, limit: p.room(Vital, p.size) - p.lasting.Held()}}
 }
 
 // An Account is one request's share of a pool. It is safe for concurrent use,
@@ -86,6 +100,7 @@ type Account struct {
 type ledger struct {
 	pool   *Pool
 	parent *Account // of a quota or a scope
+	class  Class
 	limit  int64
 	used   atomic.Int64
 	spent  spent
@@ -156,17 +171,18 @@ func (a *Account) Reserve(n int64) error {
 	if err := a.Err(); err != nil {
 		return err
 	}
-	held := a.used.Add(n)
+	held, ok := addWithin(&a.used, n, a.limit)
+	switch {
+	case !ok && a.pool == nil:
+		return ErrOverQuota
+	case !ok:
+		return a.tooLarge(held)
+	}
 	var err error
 	switch {
-	case held > a.limit && a.pool == nil:
-		err = ErrOverQuota
 	case a.pool == nil:
 		err = a.parent.Reserve(n)
-	case held > a.limit:
-		err = a.tooLarge(held)
-	case a.pool.used.Add(n) > a.pool.room(held):
-		a.pool.used.Add(-n)
+	case !a.pool.take(n, a.pool.room(a.class, held)):
 		err = failure.New(failure.Busy, "other requests hold the memory of %s: try again, or raise --memory-limit", a.pool.node)
 	case a.pool.unchecked.Add(n) >= a.pool.size/64:
 		a.pool.unchecked.Store(0)
@@ -178,6 +194,24 @@ func (a *Account) Reserve(n int64) error {
 		a.used.Add(-n)
 	}
 	return err
+}
+
+func (p *Pool) take(n, room int64) bool {
+	_, ok := addWithin(&p.used, n, room)
+	return ok
+}
+
+// addWithin adds n unless the sum would pass limit. Others never see a sum that was refused, and so cannot fail of it.
+func addWithin(used *atomic.Int64, n, limit int64) (sum int64, ok bool) {
+	for {
+		old := used.Load()
+		if n > limit-old {
+			return old + n, false
+		}
+		if used.CompareAndSwap(old, old+n) {
+			return old + n, true
+		}
+	}
 }
 
 // Fits refuses n bytes that the account could not hold even if it were empty.

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -52,5 +53,35 @@ func TestRefusalsNameBudgetNeedAndFlag(t *testing.T) {
 	} {
 		require.Regexp(t, want, err.Error())
 		require.Equal(t, failure.Execution, failure.KindOf(err))
+	}
+}
+
+func TestSmallReadsLeaveRoomForHigherClasses(t *testing.T) {
+	pool := NewPool("node", 64<<10)
+	for _, class := range []Class{Bulk, Instant, Vital} {
+		taken := 0
+		for pool.OpenAs(class).Reserve(64) == nil {
+			taken += 64
+		}
+		require.GreaterOrEqual(t, taken, 1<<10, "class %d", class)
+	}
+	require.Equal(t, pool.Size(), pool.Used())
+}
+
+func TestARefusalFailsNobodyElse(t *testing.T) {
+	pool := NewPool("node", 1024)
+	require.NoError(t, pool.Open().Reserve(512))
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() {
+		for large, i := pool.Open(), 0; i < 50_000; i++ {
+			_ = large.Reserve(800)
+		}
+	})
+	for small, i := pool.Open(), 0; i < 500_000; i++ {
+		if err := small.Reserve(1); err != nil {
+			t.Fatal(err)
+		}
+		small.Release(1)
 	}
 }

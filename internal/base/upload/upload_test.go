@@ -1,0 +1,70 @@
+package upload
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+)
+
+type connection struct {
+	http.ResponseWriter
+	net.Conn
+}
+
+func (c connection) Write(b []byte) (int, error) { return c.ResponseWriter.Write(b) }
+
+// begin starts a request that holds so many bytes until its body ends.
+func begin(t *testing.T, s *Set, pool *budget.Pool, held int64) (client net.Conn, ended chan error) {
+	client, server := net.Pipe()
+	t.Cleanup(func() { client.Close() })
+	account := pool.Open()
+	require.NoError(t, account.Reserve(held))
+	ended = make(chan error, 1)
+	go func() {
+		defer server.Close()
+		_, err := io.Copy(io.Discard, s.Body(connection{httptest.NewRecorder(), server}, &http.Request{Body: server}, account))
+		account.Close()
+		ended <- err
+	}()
+	return client, ended
+}
+
+func TestSlowBodiesGiveWayOldestFirst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, pool := NewSet(1000), budget.NewPool("node", 1<<20)
+		defer time.Sleep(time.Second) // for the last review
+		dribbler, oldest := begin(t, s, pool, 100)
+		go func() {
+			for err := error(nil); err == nil; time.Sleep(10 * time.Millisecond) {
+				_, err = dribbler.Write([]byte("a"))
+			}
+		}()
+		large, largeEnded := begin(t, s, pool, 50_000)
+		time.Sleep(10 * time.Second)
+		require.Empty(t, oldest, "there is room for it")
+
+		for range 100 {
+			begin(t, s, pool, 100)
+		}
+		time.Sleep(leastPatience + 2*reviewEvery)
+		require.ErrorIs(t, <-oldest, errSlow)
+		require.EqualValues(t, 50_000+2000, pool.Used())
+
+		brisk, briskEnded := begin(t, s, pool, 100)
+		time.Sleep(patience / 2)
+		brisk.Close()
+		require.NoError(t, <-briskEnded)
+		time.Sleep(patience)
+		require.EqualValues(t, 50_000+1000, pool.Used())
+		large.Close()
+		require.NoError(t, <-largeEnded)
+	})
+}
