@@ -37,7 +37,7 @@ func (s *server) settings() Settings {
 		if slices.ContainsFunc(store.Shards, func(r feed.Replica) bool { return r.SettingsVersion < known.Version }) {
 			shown.Behind = append(shown.Behind, store.Name)
 		}
-		for _, r := range store.Shards {
+		for _, r := range store.Gaps() {
 			if r.GapEnd > known.ConfirmedThrough {
 				shown.UnconfirmedGapSeconds = max(shown.UnconfirmedGapSeconds, r.Gap/1000)
 			}

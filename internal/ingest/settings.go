@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
@@ -18,16 +20,19 @@ import (
 // in first, this one is made again on top of it, so neither is lost.
 func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values settings.Values, confirmGaps bool) (settings.Settings, error) {
 	var confirmed int64
+	current := w.Settings()
 	if confirmGaps {
 		confirmed = lastGapEnd(w.Stores())
+		if ahead := time.UnixMilli(confirmed).Sub(w.Wall()); ahead > gapLeeway {
+			return current, failure.New(failure.Unavailable, "the gap ends %s ahead of this node's clock, so nothing was changed: set the clocks right first", ahead.Round(time.Second))
+		}
 	}
-	current := w.Settings()
 	if current.Version == 0 {
 		return current, failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
 	}
 	for {
 		next := current.With(values)
-		next.ConfirmedThrough = max(next.ConfirmedThrough, confirmed)
+		next.ConfirmedThrough = cmp.Or(confirmed, next.ConfirmedThrough)
 		invalid := next.Validate()
 		if invalid != nil {
 			next = current
@@ -50,9 +55,12 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values set
 	}
 }
 
+// gapLeeway is how far past this node's wall clock a gap may end, since clocks differ a little.
+const gapLeeway = 5 * time.Second
+
 func lastGapEnd(stores []feed.StoreStatus) (end int64) {
 	for _, s := range stores {
-		for _, r := range s.Shards {
+		for _, r := range s.Gaps() {
 			end = max(end, r.GapEnd)
 		}
 	}

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
@@ -12,11 +14,13 @@ import (
 // clock on its monotonic one, so no jump of a wall clock can move it.
 //
 //   - A replica that starts takes the shard's time from a peer. Only if none has it,
-//     as after a restart of all three, is it set from the holders' wall clocks.
+//     as after a restart of all three, is it set from wall clocks, and then never past
+//     the copy that a query node has kept running.
+//   - A process whose monotonic clock leaps takes the time afresh in the same way.
 //   - Followers track the leader's time, so that it carries over to the next leader.
 //   - The leader slews it towards the holders' median wall clock, which corrects
 //     drift. It does not follow a jump, since it cannot tell a fault from a
-//     correction. An operator can (AdvanceClock).
+//     correction. An operator can, as far as the wall clocks (AdvanceClock).
 //
 // A clock is stored as its origin: the Unix time that it showed, or would have shown, when this
 // process's uptime was 0. Its reading is the origin plus the uptime.
@@ -30,6 +34,8 @@ const (
 	slewPerTick     = tick / 100
 	clockTolerance  = 2 * time.Second // between the wall clocks from which a shard's is set
 	slowestExchange = 2 * time.Second // a longer round trip says too little about a clock
+	// witnessTicks is how long a clock that is to be set from wall clocks waits for word of all of them.
+	witnessTicks = int(2 * time.Second / tick)
 )
 
 // A clockReading lets its receiver place the sender's clocks within one round trip, as NTP does.
@@ -77,10 +83,73 @@ func originOf(shows int64, uptime time.Duration) time.Duration {
 	return time.Duration(shows)*time.Millisecond - uptime
 }
 
+// queryClocks has what each query node last said of the time. Any goroutine may use it.
+type queryClocks struct {
+	mu     sync.Mutex
+	byNode map[string]queryClock
+}
+
+// A queryClock has the origins of a query node's wall clock, and of its running copy of the shards'
+// clock. The second is 0 if it has none. Both are too early by the delay of its call.
+type queryClock struct{ wall, shards time.Duration }
+
+// hearClocks notes a query node's clocks, in Unix ms. It may be called from any goroutine.
+func (c *core) hearClocks(from string, wall, shards int64) {
+	uptime := c.host.uptime()
+	heard := queryClock{wall: originOf(wall, uptime)}
+	if shards != 0 {
+		heard.shards = originOf(shards, uptime)
+	}
+	c.queryClocks.mu.Lock()
+	defer c.queryClocks.mu.Unlock()
+	if c.queryClocks.byNode == nil {
+		c.queryClocks.byNode = map[string]queryClock{}
+	}
+	c.queryClocks.byNode[from] = heard
+}
+
+// of returns the clocks of a topology's query nodes, and how many of those have not called.
+func (q *queryClocks) of(t *topology.Topology) (heard []queryClock, silent int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, node := range t.WithRole(topology.Query) {
+		if c, ok := q.byNode[node.Name]; ok {
+			heard = append(heard, c)
+		} else {
+			silent++
+		}
+	}
+	return heard, silent
+}
+
+// noticeLeap forgets all clocks if the uptime has made a stride that the wall clock has not, as after
+// a faulty move of a virtual machine. A stamp cannot be taken back, and followers would track it.
+func (c *core) noticeLeap() {
+	uptime, wall := c.host.uptime(), c.host.now()
+	stride := uptime - c.looked.uptime
+	leapt := c.looked.wall != 0 && stride > MaxDrift && stride-time.Duration(wall-c.looked.wall)*time.Millisecond > MaxDrift
+	if c.looked = (clockReading{wall: wall, uptime: uptime}); !leapt {
+		return
+	}
+	c.logger.Warn("the monotonic clock has leapt, so the shards' time is taken afresh", "by", stride)
+	for _, p := range c.peers {
+		p.clock, p.owed = peerClock{}, true
+	}
+	for _, g := range c.held() {
+		g.clock.origin.Store(0)
+		g.clock.waitingSince = 0
+	}
+	c.queryClocks.mu.Lock()
+	defer c.queryClocks.mu.Unlock()
+	clear(c.queryClocks.byNode)
+}
+
 // A shardClock is one replica's copy of its shard's clock.
 type shardClock struct {
 	origin    atomic.Int64 // 0 until it is set; only the core's goroutine changes it
 	confirmed atomic.Int64 // a time that has passed, on an operator's word
+
+	waitingSince int // the tick from which it could have been set from wall clocks, or 0
 }
 
 func (c *shardClock) set() bool          { return c.get() != 0 }
@@ -90,6 +159,7 @@ func (c *shardClock) get() time.Duration { return time.Duration(c.origin.Load())
 func (g *Group) Now() int64 { return (g.clock.get() + g.core.host.uptime()).Milliseconds() }
 
 // AdvanceClock moves the shard's clock forward to a time that is known to have passed, unless it is there already.
+// The caller has checked that time against the wall clocks.
 func (g *Group) AdvanceClock(to int64) {
 	if to > g.clock.confirmed.Load() {
 		g.clock.confirmed.Store(to)
@@ -138,8 +208,35 @@ func (g *Group) firstOrigin() time.Duration {
 	if running || g.phase != joined {
 		return 0
 	}
-	walls, _ := g.wallOrigins()
-	return agreedOrigin(walls)
+	if g.clock.waitingSince == 0 {
+		g.clock.waitingSince = g.core.ticks
+	}
+	walls, silentStores := g.wallOrigins()
+	queries, silentQueries := g.core.queryClocks.of(g.core.topology)
+	byStores := agreedOrigin(walls)
+	origin := heldBack(byStores, walls, queries)
+	// A call that was held up makes a clock seem slow, so an objection too waits for the next.
+	if (silentStores+silentQueries > 0 || origin != byStores) && g.core.ticks < g.clock.waitingSince+witnessTicks {
+		return 0
+	}
+	return origin
+}
+
+// heldBack returns origin, unless query nodes bear witness to an earlier time: by seconding a store's
+// wall clock, or by their running copies. A clock that is set too early only delays the seal and expiry,
+// until an operator confirms the gap. One that is set too late refuses current samples for good.
+func heldBack(origin time.Duration, walls []time.Duration, queries []queryClock) time.Duration {
+	for _, q := range queries {
+		for _, wall := range walls {
+			if (wall-q.wall).Abs() <= clockTolerance && wall < origin-MaxDrift {
+				origin = wall
+			}
+		}
+		if q.shards != 0 && q.shards < origin-MaxDrift {
+			origin = q.shards
+		}
+	}
+	return origin
 }
 
 // agreedOrigin believes no single wall clock: it takes two that agree, or else returns 0.

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
@@ -105,6 +107,61 @@ func TestAfterARestartOfAllTheTimeComesFromTwoClocksThatAgree(t *testing.T) {
 				w.requireTrueTime()
 			})
 		}
+	}
+}
+
+func TestAQueryNodeBearsWitnessAgainstWrongClocks(t *testing.T) {
+	const ahead = 10 * time.Minute
+	for name, c := range map[string]struct {
+		wrongStores     int
+		querySkew       time.Duration
+		keptRunning     bool
+		firstCallHeldUp time.Duration
+	}{
+		"it seconds the third store":           {wrongStores: 2},
+		"its copy outlasts all wall clocks":    {wrongStores: 3, querySkew: ahead, keptRunning: true},
+		"its wall clock alone decides nothing": {querySkew: -ahead},
+		"nor does a call that was held up":     {keptRunning: true, firstCallHeldUp: time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, _, _ := busyWorld(t, 1)
+			for _, s := range w.stores {
+				s.kill()
+			}
+			for i, s := range w.stores {
+				if i < c.wrongStores {
+					s.skew = ahead
+				}
+				s.start()
+				listed := *s.process.topology
+				listed.Nodes = append(slices.Clip(listed.Nodes), topology.Node{Name: "q", Role: topology.Query})
+				s.process.topology = &listed
+			}
+			for delay := c.firstCallHeldUp; !w.stores[0].status(0).Serving; delay = 0 {
+				w.run(400 * time.Millisecond)
+				var running int64
+				if c.keptRunning {
+					running = epoch + (w.time - delay).Milliseconds()
+				}
+				for _, s := range w.stores {
+					s.process.hearClocks("q", epoch+(w.time-delay+c.querySkew).Milliseconds(), running)
+				}
+			}
+			w.untilWritesSucceed()
+			w.requireTrueTime()
+		})
+	}
+}
+
+func TestALeapOfOneMonotonicClockMovesNoShardsClock(t *testing.T) {
+	for seed := range uint64(9) {
+		w, _, _, _ := busyWorld(t, seed)
+		w.run(w.upTo(time.Second))
+		w.stores[seed%3].process.started -= 12 * time.Hour
+		w.run(3 * time.Second)
+		w.untilWritesSucceed()
+		w.requireHealthy(40 * time.Second)
+		w.requireTrueTime()
 	}
 }
 

@@ -82,6 +82,9 @@ type core struct {
 	reached   atomic.Bool
 	reachedAt int // ticks; 0 until the first
 
+	looked      clockReading // this process's clocks, when noticeLeap last read them
+	queryClocks queryClocks
+
 	incarnation uint64
 	peers       []*peer                  // by name
 	groups      atomic.Pointer[[]*Group] // by shard; replaced, not changed
@@ -247,6 +250,7 @@ func (c *core) place(t *topology.Topology) (err error) {
 
 func (c *core) tick() {
 	c.ticks++
+	c.noticeLeap()
 	now := c.host.uptime()
 	// One late tick may be chance, and one long gap may be a pause. A second stall soon after means
 	// that the machine is overloaded.
@@ -287,6 +291,7 @@ func (c *core) unreached() bool { return c.reachedAt > 0 && c.ticks-c.reachedAt 
 // entries of every group go to disk in one write, so that proposals which
 // arrive during one sync share the next.
 func (c *core) flush() {
+	c.noticeLeap()
 	for c.round() {
 	}
 	for _, g := range c.held() {

@@ -160,6 +160,10 @@ func (n *Node) Place(t *topology.Topology) { n.enqueue(func() { n.core.replace(t
 // leaderships to peers that still get them.
 func (n *Node) Reached() { n.core.reached.Store(true) }
 
+// HearClocks notes a query node's wall clock, and its running copy of the shards' clock, which is 0 if it has none.
+// Both are in Unix ms.
+func (n *Node) HearClocks(from string, wall, shards int64) { n.core.hearClocks(from, wall, shards) }
+
 // HandOver passes on the lead of every group that has another fit replica, and
 // keeps this store from taking it back.
 func (n *Node) HandOver(ctx context.Context) {

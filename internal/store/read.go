@@ -134,6 +134,10 @@ func (f feedSource) Writable(through int64) {
 	}
 }
 
+func (f feedSource) HearClocks(from string, c feed.Clocks) {
+	f.node.raft.HearClocks(from, c.Wall, c.Shards)
+}
+
 func (f feedSource) LearnSettings(s settings.Settings) { f.node.settings.learn(s) }
 
 func (f feedSource) Settings() (settings.Settings, []string) {

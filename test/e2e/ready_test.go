@@ -169,19 +169,11 @@ func TestAQueryNodeWithAWrongClockIsNotReady(t *testing.T) {
 
 func TestStatusFailsWhileTheSealIsAheadOfTheClock(t *testing.T) {
 	t.Parallel()
-	c, stores := harness.UpShifted(t, "--stores", "3", "--queries", "1", "--late-window", "30s"), []string{"store-0", "store-1", "store-2"}
-	c.Signal(syscall.SIGKILL, stores...)
-	c.ShiftClocks(10*time.Minute, stores[:2]...)
-	for _, name := range stores {
-		harness.Start(t, c.Node(name).Argv...)
-	}
-	harness.Eventually(t, func() error {
-		if r := c.Write(harness.Sample(time.Now(), 1, "x")); r.Code != http.StatusBadRequest {
-			return fmt.Errorf("a current sample gets %d", r.Code)
-		}
-		return nil
-	})
-	c.ShiftClocks(0, stores...)
+	c := smallShifted(t, "--late-window", "30s")
+	leap(t, c, 10*time.Minute) // No node is left that knows better.
+	awaitSeal(t, c.Client, time.Now().Add(5*time.Minute))
+	require.Equal(t, http.StatusBadRequest, c.Write(harness.Sample(time.Now(), 1, "x")).Code)
+	c.ShiftClocks(0, smallCluster...)
 	awaitUnsafe(t, c.Client, "The seal is .* ahead of query-0's clock")
 }
 

@@ -124,6 +124,7 @@ func (s *store) Report(since map[int]int64) (replicas []feed.Replica) {
 	return replicas
 }
 
+func (*store) HearClocks(string, feed.Clocks)          {}
 func (*store) Writable(int64)                          {}
 func (*store) LearnSettings(settings.Settings)         {}
 func (*store) Settings() (settings.Settings, []string) { return settings.Settings{}, nil }

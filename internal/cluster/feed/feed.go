@@ -92,9 +92,13 @@ type Replica struct {
 	unproven bool // likewise; see Watcher.tooEarlyFor
 }
 
+// Clocks are a query node's, in Unix ms. Shards is its running copy of the shards' clock, or 0 if it has none.
+type Clocks struct{ Wall, Shards int64 }
+
 type poll struct {
-	epoch    uint64            // of the last report that the query node has taken in
-	writable int64             // every shard was taking writes at this time
+	epoch    uint64 // of the last report that the query node has taken in
+	writable int64  // every shard was taking writes at this time
+	clocks   Clocks
 	settings settings.Settings // the newest that the query node knows of
 	since    map[int]int64     // for each shard, the stamp from which changes are wanted
 }
@@ -103,6 +107,8 @@ func (p poll) encode() []byte {
 	var e wire.Encoder
 	e.Uint64(p.epoch)
 	e.Varint(p.writable)
+	e.Varint(p.clocks.Wall)
+	e.Varint(p.clocks.Shards)
 	p.settings.Encode(&e)
 	e.Count(len(p.since))
 	for shard, stamp := range p.since {
@@ -114,7 +120,7 @@ func (p poll) encode() []byte {
 
 func decodePoll(b []byte) (poll, error) {
 	d := wire.NewDecoder(b)
-	p := poll{epoch: d.Uint64(), writable: d.Varint(), settings: settings.Decode(d), since: map[int]int64{}}
+	p := poll{epoch: d.Uint64(), writable: d.Varint(), clocks: Clocks{d.Varint(), d.Varint()}, settings: settings.Decode(d), since: map[int]int64{}}
 	for range d.Count() {
 		shard := d.Int()
 		p.since[shard] = d.Varint()

@@ -32,8 +32,11 @@ type fakeStore struct {
 	ceiling  int64
 	stalls   bool
 	writable int64
+	clocks   Clocks
 	history  uint64
 }
+
+func (s *fakeStore) HearClocks(_ string, c Clocks) { s.change(func() { s.clocks = c }) }
 
 func (s *fakeStore) Writable(through int64) {
 	s.change(func() { s.writable = through })

@@ -14,6 +14,8 @@ import (
 type Source interface {
 	// Writable passes on that every shard was taking writes at this time.
 	Writable(through int64)
+	// HearClocks passes on a query node's clocks, which bear witness when a shard's is set.
+	HearClocks(from string, c Clocks)
 	// Report describes each replica. One whose shard is missing from since is
 	// reported as not serving; the next poll will ask for it.
 	Report(since map[int]int64) []Replica
@@ -60,6 +62,7 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 		return nil, err
 	}
 	p.source.Writable(poll.writable)
+	p.source.HearClocks(from, poll.clocks)
 	p.source.LearnSettings(poll.settings)
 
 	p.mu.Lock()

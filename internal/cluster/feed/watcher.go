@@ -56,6 +56,8 @@ type Watcher struct {
 	heard       int64
 	writable    int64 // follows heard, but not while a leader stalls writes
 	stalledTill time.Time
+	clock       time.Time // View.clock, as of clockAt
+	clockAt     time.Time
 	changes     changeLog
 	view        *View // nil if a report has come that the next query must not miss
 
@@ -177,6 +179,10 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p := poll{epoch: epoch, writable: w.writable, settings: w.settings, since: map[int]int64{}}
+	p.clocks.Wall = w.now().UnixMilli()
+	if !w.clock.IsZero() {
+		p.clocks.Shards = w.clock.Add(time.Since(w.clockAt)).UnixMilli()
+	}
 	for _, shard := range s.placed {
 		p.since[shard] = w.shards[shard].SafeTime
 	}
@@ -208,9 +214,12 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		if !s.replicas[i].Serving {
 			continue
 		}
-		s.clock, s.clockAt = time.UnixMilli(replica.SafeTime+replica.Lag), s.heardAt
+		clock := time.UnixMilli(replica.SafeTime + replica.Lag)
+		if s.heardAt.Before(s.leased) { // A report that was held up would make the clock seem slow.
+			s.clock, s.clockAt = clock, s.heardAt
+		}
 		// Where a store's two clocks disagree, either may be right.
-		if skew := wall.Sub(s.clock); skew.Abs() < s.skew.Abs() {
+		if skew := wall.Sub(clock); skew.Abs() < s.skew.Abs() {
 			s.skew = skew
 		}
 		if replica.Stalls {
@@ -319,11 +328,14 @@ func (w *Watcher) Contradicted(shard int, history uint64) bool {
 	return w.outvoted(shard, history)
 }
 
+// Wall reads this node's wall clock.
+func (w *Watcher) Wall() time.Time { return w.now().Round(0) }
+
 // Clocks reads this node's wall clock and the shards' clock, which follows no jump and runs on while the
 // stores are silent. When the two disagree, either may be right, so a decision should go by the one that does
 // no harm if it is wrong. Until a store has told its time, both are the wall clock.
 func (w *Watcher) Clocks() (earlier, later time.Time) {
-	v, wall := w.View(), w.now().Round(0)
+	v, wall := w.View(), w.Wall()
 	switch shards := v.clock.Add(time.Since(v.built)); {
 	case v.clock.IsZero():
 		return wall, wall
@@ -393,6 +405,7 @@ func (w *Watcher) build(now time.Time) *View {
 	}
 	if slices.Sort(clocks); len(clocks) > 0 {
 		v.clock = time.UnixMilli(clocks[len(clocks)/2])
+		w.clock, w.clockAt = v.clock, now
 	}
 	return v
 }
@@ -454,6 +467,12 @@ type StoreStatus struct {
 	Shards     []Replica
 	// IgnoredFlags describes those of its flags that disagree with the cluster's settings.
 	IgnoredFlags []string
+}
+
+// Gaps returns the replicas that report a gap. A store that cannot be reached has none, since
+// the clocks may have been set right after its last report.
+func (s StoreStatus) Gaps() []Replica {
+	return slices.DeleteFunc(slices.Clone(s.Shards), func(r Replica) bool { return !s.Reachable || r.Gap == 0 })
 }
 
 // Stores describes every store, in the topology's order.

@@ -22,7 +22,7 @@ import (
 // still speaks its predecessor's version can run beside it.
 const (
 	// A version covers the frames and every body that they carry.
-	oldestVersion, newestVersion = 14, 14
+	oldestVersion, newestVersion = 15, 15
 
 	// greeting opens both messages, so that another protocol is told apart at once.
 	greeting = "fanout"

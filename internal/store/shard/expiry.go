@@ -31,10 +31,18 @@ const (
 // stamps means that it was down, and that only the wall clocks can say for how
 // long. They may all be wrong. Such a gap does not count towards any sample's
 // age until an operator has confirmed it, and never counts towards that day.
+//
+// No one clock decides. Age goes by the earlier of the shard's clock and the wall
+// clocks, and the day passes only as fast as the slower of them.
 type expiry struct {
 	lastStamp int64 // 0 before the shard's first entry
-	uptime    int64 // the time since the first entry, less all long gaps
+	behind    int64 // how far the wall clocks were behind lastStamp; 0 unless that is more than drift
+	uptime    int64 // the time since the first entry, less all long gaps and jumps
 	gap       Gap
+
+	// claimed is the settings' ConfirmedThrough. confirmed is the same, but no later than any
+	// clock showed when it came, since nobody can vouch for the future.
+	claimed, confirmed int64
 
 	deleted int64 // samples before this time are deleted; it never moves back
 	// pending lists the samples that are hidden and not yet deleted, in rising order of both fields.
@@ -67,17 +75,24 @@ type hiddenRange struct{ before, since int64 }
 
 func newExpiry() expiry { return expiry{deleted: math.MinInt64} }
 
-// advance moves to an entry's stamp. Repeating it changes nothing.
-func (x *expiry) advance(stamp int64, s settings.Settings) {
+// advance moves to an entry's stamp and wall time. Repeating it changes nothing.
+func (x *expiry) advance(stamp, wall int64, s settings.Settings) {
+	if s.ConfirmedThrough != x.claimed {
+		x.claimed, x.confirmed = s.ConfirmedThrough, min(s.ConfirmedThrough, max(stamp, wall))
+	}
+	var behind int64
+	if stamp-wall > replica.MaxDrift.Milliseconds() {
+		behind = stamp - wall
+	}
 	switch stride := stamp - x.lastStamp; {
 	case x.lastStamp == 0 || stride <= 0:
 	case stride <= longestTrustedGapMillis:
-		x.uptime += stride
-	case stamp-s.ConfirmedThrough > longestTrustedGapMillis:
+		x.uptime += min(stride, max(0, stride-(behind-x.behind)))
+	case stamp-x.confirmed > longestTrustedGapMillis:
 		x.gap = Gap{Millis: x.gap.Millis + stride, End: stamp}
 	}
-	x.lastStamp = max(x.lastStamp, stamp)
-	if x.gap.End <= s.ConfirmedThrough {
+	x.lastStamp, x.behind = max(x.lastStamp, stamp), behind
+	if x.gap.End <= x.confirmed {
 		x.gap = Gap{}
 	}
 
@@ -90,7 +105,7 @@ func (x *expiry) advance(stamp int64, s settings.Settings) {
 
 // oldest returns the earliest sample time that is inside retention.
 func (x *expiry) oldest(s settings.Settings) int64 {
-	return x.lastStamp - x.gap.Millis - s.Retention.Milliseconds()
+	return x.lastStamp - max(x.gap.Millis, x.behind) - s.Retention.Milliseconds()
 }
 
 // hidden returns the time before which samples are hidden.
@@ -119,6 +134,9 @@ func (x *expiry) encode(e *wire.Encoder) {
 	e.Varint(x.gap.Millis)
 	e.Varint(x.gap.End)
 	e.Varint(x.deleted)
+	e.Varint(x.behind)
+	e.Varint(x.claimed)
+	e.Varint(x.confirmed)
 	e.Count(len(x.pending))
 	for _, h := range x.pending {
 		e.Varint(h.before)
@@ -128,6 +146,7 @@ func (x *expiry) encode(e *wire.Encoder) {
 
 func decodeExpiry(d *wire.Decoder) expiry {
 	x := expiry{lastStamp: d.Varint(), uptime: d.Varint(), gap: Gap{d.Varint(), d.Varint()}, deleted: d.Varint()}
+	x.behind, x.claimed, x.confirmed = d.Varint(), d.Varint(), d.Varint()
 	for range d.Count() {
 		x.pending = append(x.pending, hiddenRange{d.Varint(), d.Varint()})
 	}

@@ -95,6 +95,36 @@ func TestGapExpiresNothingUntilConfirmed(t *testing.T) {
 	require.Equal(t, history, contents(t, l.Machine), "a confirmation too can be undone for a day")
 }
 
+func TestAShardsClockThatIsAheadExpiresNothing(t *testing.T) {
+	l, history := withHistory(t)
+	l.now += 12 * hour // as after a restart with wrong clocks
+	l.commit(l.Tick())
+	l.wallOffset = -12 * hour
+	l.idle(1)
+	require.Equal(t, history, contents(t, l.Machine))
+}
+
+func TestJumpsOfTheShardsClockDoNotShortenTheDayOfGrace(t *testing.T) {
+	l, history := withHistory(t)
+	l.retain(time.Hour)
+	for range 3 {
+		l.now, l.wallOffset = l.now+23*hour, l.wallOffset-23*hour
+		l.commit(l.Tick())
+	}
+	checkpoint(t, l.Machine)
+	l.retain(200 * time.Hour)
+	require.Equal(t, history, contents(t, l.Machine))
+}
+
+func TestNobodyCanConfirmTheFuture(t *testing.T) {
+	l, history := withHistory(t)
+	l.change(func(s *settings.Settings) { s.ConfirmedThrough = l.now + 1000*day })
+	require.Equal(t, l.now, l.shownPolicy.Load().confirmed, "the shard's clock is moved to this")
+	l.now += 365 * day
+	l.commit(l.Tick())
+	require.Equal(t, history, contents(t, l.Machine))
+}
+
 // The twin remembers what was hidden at every entry.
 func TestExpiryDeletesWhatWasHiddenForAWholeDay(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
@@ -105,7 +135,7 @@ func TestExpiryDeletesWhatWasHiddenForAWholeDay(t *testing.T) {
 		if stamp += random.Int64N(hour); random.IntN(30) == 0 {
 			s.Retention = time.Duration(1+random.IntN(100)) * time.Hour
 		}
-		x.advance(stamp, s)
+		x.advance(stamp, stamp, s)
 		hidden := max(deleted, (stamp-s.Retention.Milliseconds())/hour*hour)
 		past = append(past, hiddenRange{hidden, stamp})
 		for i, least := len(past)-1, hidden; i >= 0; i-- {

@@ -170,7 +170,7 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	}
 	m.adopt(a.offered)
 	m.elections.comeback.advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
-	m.expire(e.Stamp)
+	m.expire(e)
 	earliest, latest := m.present(e)
 	stood := m.seal.clock
 	m.seal.advance(e, earliest, a.header.writable, m.settings.LateWindow.Milliseconds())
@@ -261,10 +261,10 @@ func (m *Machine) makeRoom(in ...samples.Population) {
 	}
 }
 
-// expire hides, shows again and deletes samples, as of an entry's stamp.
-func (m *Machine) expire(stamp int64) {
+// expire hides, shows again and deletes samples, as of an entry.
+func (m *Machine) expire(e replica.Entry) {
 	old, stored := m.expiry.hidden(), m.db.Count(samples.StoredSeries)
-	m.expiry.advance(stamp, m.settings)
+	m.expiry.advance(e.Stamp, e.Wall, m.settings)
 	hidden := m.expiry.hidden()
 	m.db.Expire(hidden, m.expiry.deleted)
 	if m.db.Count(samples.StoredSeries) < stored {
@@ -285,11 +285,11 @@ type Policy struct {
 	LateWindow      time.Duration // the seal stays this far behind, until this replica has applied another
 	HiddenBefore    int64         // earlier samples have expired
 	Gap             Gap
-	confirmed       int64 // as settings.Settings.ConfirmedThrough
+	confirmed       int64 // see expiry
 }
 
 func (m *Machine) showPolicy() {
-	now := Policy{m.settings.Version, m.settings.LateWindow, m.expiry.hidden(), m.expiry.gap, m.settings.ConfirmedThrough}
+	now := Policy{m.settings.Version, m.settings.LateWindow, m.expiry.hidden(), m.expiry.gap, m.expiry.confirmed}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
 		return
