@@ -1,24 +1,20 @@
 package main
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/pprof"
-	"os"
 	"path"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/api/gate"
 )
 
 // A scrape of /metrics takes about a megabyte, mostly to compress.
@@ -28,7 +24,6 @@ const (
 
 	// idleTimeout is longer than clients', so that they close first: a request that crosses a close is lost.
 	idleTimeout = 10 * time.Minute
-	bodyTimeout = time.Minute
 )
 
 var errStarting = errors.New("the node is starting")
@@ -58,7 +53,7 @@ func (n *node) newHTTPServer() *http.Server {
 		}
 	})
 	server := &http.Server{
-		Handler:        withBodyTimeout(alsoUnder(n.routePrefix, mux)),
+		Handler:        alsoUnder(n.routePrefix, mux),
 		MaxHeaderBytes: 320 << 10, // the longest query fits, if little of it is escaped
 		// A client's pool may hold connections that it has never used, and Go applies
 		// ReadHeaderTimeout to those, not IdleTimeout. If memory or file descriptors are short,
@@ -67,12 +62,10 @@ func (n *node) newHTTPServer() *http.Server {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 	}
-	// The toolkit puts its check of passwords round the handler, and exempts no path. This is the one
-	// hook that runs after it has done so, and before the first connection.
-	server.BaseContext = func(net.Listener) context.Context {
-		server.Handler = n.withOpenProbes(server.Handler)
-		return context.Background()
-	}
+	// Strangers get a probe's status, but not its reason, which names nodes and folders.
+	probes := http.NewServeMux()
+	n.handleProbes(probes, func(error) string { return "Fanout is not ready. Ask with a password to learn why." })
+	n.gate.Guard(server, alsoUnder(n.routePrefix, probes))
 	return server
 }
 
@@ -88,34 +81,6 @@ func (n *node) handleProbes(mux *http.ServeMux, reason func(error) string) {
 			return
 		}
 		fmt.Fprintln(w, "Fanout is Ready.")
-	})
-}
-
-// withOpenProbes answers the health probes that guarded would ask for a password, since load balancers
-// and kubelets have none. They get the status, but not the reason, which names nodes and folders.
-func (n *node) withOpenProbes(guarded http.Handler) http.Handler {
-	mux := http.NewServeMux()
-	n.handleProbes(mux, func(error) string { return "Fanout is not ready. Ask with a password to learn why." })
-	open := withBodyTimeout(alsoUnder(n.routePrefix, mux))
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		probe := strings.HasSuffix(r.URL.Path, "/-/healthy") || strings.HasSuffix(r.URL.Path, "/-/ready")
-		if probe && r.Header.Get("Authorization") == "" {
-			if users, err := passwords(n.webConfig); err == nil && len(users) > 0 {
-				open.ServeHTTP(w, r)
-				return
-			}
-		}
-		guarded.ServeHTTP(w, r)
-	})
-}
-
-// withBodyTimeout is the server's ReadTimeout, but counts from the end of the header.
-func withBodyTimeout(h http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Body != http.NoBody { // the server lifts the deadline at the body's end
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-		}
-		h.ServeHTTP(w, r)
 	})
 }
 
@@ -137,27 +102,10 @@ func alsoUnder(prefix string, h http.Handler) http.Handler {
 	})
 }
 
-// passwords returns the hashes in a web config, by user.
-func passwords(webConfig string) (map[string]string, error) {
-	if webConfig == "" {
-		return nil, nil
-	}
-	var config struct {
-		Users map[string]string `yaml:"basic_auth_users"`
-	}
-	text, err := os.ReadFile(webConfig)
-	err = cmp.Or(err, yaml.Unmarshal(text, &config))
-	return config.Users, err
-}
-
 // checkUsers refuses permissions for users whose passwords nothing would check.
-func checkUsers(users api.Users, webConfig string) error {
-	known, err := passwords(webConfig)
-	if err != nil {
-		return fmt.Errorf("--web.config.file: %w", err)
-	}
+func checkUsers(users api.Users, g *gate.Gate) error {
 	for _, user := range slices.Concat(users.Readers, users.Writers, users.Admins) {
-		if _, ok := known[user]; !ok {
+		if !g.Knows(user) {
 			return fmt.Errorf("the user %q has a permission but no password: add it to basic_auth_users in --web.config.file", user)
 		}
 	}

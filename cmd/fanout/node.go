@@ -20,9 +20,9 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/alecthomas/kingpin/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	toolkit "github.com/prometheus/exporter-toolkit/web"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/api/gate"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
@@ -93,6 +93,7 @@ type node struct {
 	registry    *prometheus.Registry
 	pool        *budget.Pool
 	connections *budget.Share // the memory of HTTP connections
+	gate        *gate.Gate
 	peers       *transport.Peers
 	rpc         *transport.Server
 	// service is nil while the node starts.
@@ -119,10 +120,12 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	if err != nil {
 		return err
 	}
-	if err := toolkit.Validate(f.webConfig); err != nil {
+	log := f.logger().With("node", f.name)
+	webGate, err := gate.Open(f.webConfig, log)
+	if err != nil {
 		return fmt.Errorf("--web.config.file: %w", err)
 	}
-	if err := checkUsers(f.users, f.webConfig); err != nil {
+	if err := checkUsers(f.users, webGate); err != nil {
 		return err
 	}
 	rpcAddress := cmp.Or(f.rpcListen, self.RPC)
@@ -146,15 +149,16 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	}
 	defer lock.Close()
 
-	n := &node{nodeFlags: f, log: f.logger().With("node", f.name), peers: transport.NewPeers(id, t), rpc: transport.NewServer(id)}
+	n := &node{nodeFlags: f, log: log, gate: webGate, peers: transport.NewPeers(id, t), rpc: transport.NewServer(id)}
 	defer n.rpc.Close()
 	defer n.peers.Close()
 	n.current.Store(t)
+	n.rpc.Topology = n.current.Load
 	if err := n.limitResources(role); err != nil {
 		return err
 	}
 	n.registry = n.newRegistry()
-	n.log.Info("starting", "role", role, "cluster", t.Cluster, "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", runtime.GOMAXPROCS(0))
+	n.log.Info("starting", "role", role, "cluster", t.Cluster, "http", web.Addr(), "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", runtime.GOMAXPROCS(0))
 	if f.insecure {
 		n.log.Warn("--insecure: whoever reaches the RPC port can read, change and destroy all data")
 	}
@@ -214,10 +218,8 @@ func (n *node) serve(ctx context.Context, web, rpc net.Listener, open func(*node
 	broken := make(chan error, 2)
 	server := n.newHTTPServer()
 	defer server.Close()
-	web = api.LimitConnections(server, web, n.connections)
-	go func() {
-		broken <- toolkit.Serve(web, server, &toolkit.FlagConfig{WebConfigFile: &n.webConfig}, n.log)
-	}()
+	web = n.gate.Listen(api.LimitConnections(server, web, n.connections))
+	go func() { broken <- server.Serve(web) }()
 	s, err := open(n)
 	if err != nil {
 		return err

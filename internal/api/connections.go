@@ -3,7 +3,9 @@ package api
 import (
 	"bytes"
 	linked "container/list"
+	"context"
 	"crypto/tls"
+	"io"
 	"math"
 	"net"
 	"net/http"
@@ -34,19 +36,57 @@ const (
 // it runs only after they have been read. While memory is short, new connections
 // and long headers wait, and the connections that have been idle longest are closed. The same
 // happens before connections could take all file descriptors. A connection is idle until a whole
-// header has come, so sending one slowly keeps nobody out.
+// request has come, so sending one slowly keeps nobody out. Nor does reading slowly: every write has a deadline.
 func LimitConnections(server *http.Server, l net.Listener, memory *budget.Share) net.Listener {
 	// HTTP/2 would let one connection hold hundreds of headers and bodies, out of sight of this.
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){}
 	limited := &listener{Listener: l, memory: memory, most: mostConnections()}
+	handler, onState := server.Handler, server.ConnState
 	server.ConnState = func(c net.Conn, state http.ConnState) {
-		secured, encrypted := c.(*tls.Conn)
-		if encrypted {
-			c = secured.NetConn()
+		if onState != nil {
+			onState(c, state)
 		}
-		c.(*connection).enter(state, encrypted)
+		own, encrypted := connectionOf(c)
+		own.enter(state, encrypted)
 	}
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		own, _ := connectionOf(c)
+		return context.WithValue(ctx, connectionKey{}, own)
+	}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := r.Context().Value(connectionKey{}).(*connection); r.Body == http.NoBody {
+			c.arrived()
+		} else {
+			r = r.WithContext(r.Context()) // a copy, since the server looks at its own request's body
+			r.Body = watchedBody{r.Body, c}
+		}
+		handler.ServeHTTP(w, r)
+	})
 	return limited
+}
+
+type connectionKey struct{}
+
+func connectionOf(c net.Conn) (_ *connection, encrypted bool) {
+	secured, encrypted := c.(*tls.Conn)
+	if encrypted {
+		c = secured.NetConn()
+	}
+	return c.(*connection), encrypted
+}
+
+// A watchedBody tells its connection when it has ended.
+type watchedBody struct {
+	io.ReadCloser
+	connection *connection
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err == io.EOF {
+		b.connection.arrived()
+	}
+	return n, err
 }
 
 // mostConnections leaves a quarter of the process's descriptors for files and for other nodes.
@@ -65,19 +105,21 @@ type listener struct {
 	open   atomic.Int64
 
 	mu     sync.Mutex
-	idle   linked.List // of the connections that have no request running, oldest first
+	idle   linked.List // of the connections that have no whole request running, oldest first
 	closed bool
 }
 
 type connection struct {
 	net.Conn
-	listener *listener
+	listener    *listener
+	hasDeadline atomic.Bool // for writes
 
 	// The listener's mu guards these.
 	place     *linked.Element // in idle, or nil
 	idleSince time.Time
 	header    int64 // the memory for what has been read since then
 	reserved  int64 // of that
+	inHeader  bool
 	encrypted bool
 	closed    bool
 }
@@ -133,11 +175,22 @@ func (c *connection) enter(state http.ConnState, encrypted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.leaveIdle()
-	c.encrypted = encrypted
-	if (state == http.StateNew || state == http.StateIdle) && !c.closed {
-		l.memory.Release(c.reserved)
-		c.place, c.idleSince, c.header, c.reserved = l.idle.PushBack(c), time.Now(), 0, 0
+	c.encrypted, c.inHeader = encrypted, state == http.StateNew || state == http.StateIdle
+	if c.closed {
+		return
 	}
+	c.place, c.idleSince = l.idle.PushBack(c), time.Now()
+	if c.inHeader {
+		l.memory.Release(c.reserved)
+		c.header, c.reserved = 0, 0
+	}
+}
+
+// arrived says that the request is whole.
+func (c *connection) arrived() {
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	c.leaveIdle()
 }
 
 func (c *connection) leaveIdle() {
@@ -151,7 +204,7 @@ func (c *connection) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	l, need := c.listener, int64(0)
 	l.mu.Lock()
-	if c.place != nil {
+	if c.inHeader {
 		lines := bytes.Count(b[:n], []byte{'\n'})
 		if c.encrypted && c.header > unusualHeader {
 			lines = n / len("name:\n") // They cannot be counted, so assume the worst.
@@ -172,6 +225,18 @@ func (c *connection) Read(b []byte) (int, error) {
 		l.memory.Release(need)
 	}
 	return n, err
+}
+
+func (c *connection) Write(b []byte) (int, error) {
+	if !c.hasDeadline.Load() {
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(sendTimeout)) // If that fails, so does the write.
+	}
+	return c.Conn.Write(b)
+}
+
+func (c *connection) SetWriteDeadline(t time.Time) error {
+	c.hasDeadline.Store(!t.IsZero())
+	return c.Conn.SetWriteDeadline(t)
 }
 
 func (c *connection) Close() error {

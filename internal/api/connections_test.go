@@ -94,3 +94,31 @@ func TestDribbledHeadersLockNobodyOut(t *testing.T) {
 		})
 	}
 }
+
+func TestHalfARequestOrAnUnreadReplyKeepsNobodyOut(t *testing.T) {
+	for request, patience := range map[string]time.Duration{
+		"POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 9\r\n\r\n": 2 * evictAfter,
+		"GET / HTTP/1.1\r\nHost: h\r\n\r\n":                       sendTimeout + evictAfter,
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			network := new(transporttest.Network)
+			server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 100_000)) })}
+			limited := LimitConnections(server, network.Listen("node"), nil).(*listener)
+			limited.most = 1
+			go server.Serve(limited)
+			defer server.Close()
+			hog, err := network.Dial(t.Context(), "node")
+			require.NoError(t, err)
+			_, err = io.WriteString(hog, request)
+			require.NoError(t, err)
+
+			client, err := network.Dial(t.Context(), "node")
+			require.NoError(t, err)
+			require.NoError(t, client.SetDeadline(time.Now().Add(patience)))
+			_, err = io.WriteString(client, "GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+			require.NoError(t, err)
+			_, err = http.ReadResponse(bufio.NewReader(client), nil)
+			require.NoError(t, err)
+		})
+	}
+}

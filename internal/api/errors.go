@@ -3,7 +3,6 @@ package api
 import (
 	"encoding/json"
 	"net/http"
-	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -51,7 +50,6 @@ func writeError(w http.ResponseWriter, code int, errorType, message string) {
 	}{"error", errorType, message})
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(code)
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
 	_, _ = w.Write(b)
 }
 

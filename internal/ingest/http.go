@@ -21,8 +21,6 @@ const (
 	maxMessageBytes = 64 << 20  // before or after decompression
 	maxRecordBytes  = 256 << 20 // with every series' labels spelled out
 	maxPooledBytes  = 4 << 20
-	// bodyTimeout keeps a sender that stalls from holding memory for long.
-	bodyTimeout = time.Minute
 )
 
 var errTooLarge = failure.New(failure.Execution, "the request is too large: send fewer samples at a time (max_samples_per_send in Prometheus)")
@@ -86,8 +84,6 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	samples := newRequest(len(r.writeQueues), account)
 	defer samples.release()
 
-	// Not every ResponseWriter has deadlines, and one without needs none.
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 	if err := p.read(r.bodies.Body(w, req, account), &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}); err != nil {
 		return refuseBody(err)
 	}

@@ -83,7 +83,7 @@ func (id Identity) introduce(conn net.Conn, to topology.Node) (net.Conn, error) 
 }
 
 // welcome is the other half. It also returns who has dialled.
-func (id Identity) welcome(conn net.Conn) (_ net.Conn, from certs.Subject, err error) {
+func (id Identity) welcome(conn net.Conn, listed func(certs.Subject) bool) (_ net.Conn, from certs.Subject, err error) {
 	if id.Credentials != "" {
 		conn = tls.Server(conn, id.Credentials.ServerConfig())
 	}
@@ -100,6 +100,9 @@ func (id Identity) welcome(conn net.Conn) (_ net.Conn, from certs.Subject, err e
 		certified = certs.SubjectOf(secure.ConnectionState().PeerCertificates[0])
 	}
 	version, refused := id.admit(h, certified)
+	if refused == nil && !listed(certified) {
+		refused = fmt.Errorf("the topology of %s does not list %s: give it the new one", id.Node, certified)
+	}
 	if refused != nil {
 		refusal = refused.Error()
 	}

@@ -2,8 +2,11 @@ package transport
 
 import (
 	"encoding/pem"
+	"fmt"
 	"os"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,5 +107,47 @@ func TestTheAuthorityIsReplacedWithoutARestart(t *testing.T) {
 		install("store-1", next, next)
 		install("store-0", old, next)
 		require.ErrorContains(t, call(), "is not valid", "nor does the client trust the server")
+	})
+}
+
+func TestOnlyListedNodesAreAdmitted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := secure(t)
+		for want, listed := range map[string][]topology.Node{
+			"<nil>":                 {{Name: "query-0", Role: topology.Query}},
+			"does not list query-0": {{Name: "query-1", Role: topology.Query}},
+			"does not list":         {{Name: "query-0", Role: topology.Store}},
+		} {
+			n, s := new(transporttest.Network), NewServer(c.identity("store-0"))
+			s.Topology = func() *topology.Topology { return &topology.Topology{Nodes: listed} }
+			go s.Serve(n.Listen("store"))
+			defer s.Close()
+			conn, err := n.Dial(t.Context(), "store")
+			require.NoError(t, err)
+			_, err = c.identity("query-0").introduce(conn, topology.Node{Name: "store-0", Role: topology.Store})
+			require.Contains(t, fmt.Sprint(err), want)
+		}
+	})
+}
+
+func TestUnfinishedHandshakesGiveWay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := new(transporttest.Network)
+		serve(t, n, echo)
+		room := newLobby(nil).room
+		var open atomic.Int64
+		for range 3 * room {
+			conn, err := n.Dial(t.Context(), "callee")
+			require.NoError(t, err)
+			open.Add(1)
+			go func() {
+				_, _ = conn.Read(make([]byte, 1))
+				open.Add(-1)
+			}()
+		}
+		_, err := peerAt(t, "c", n).Call(t.Context(), "m", nil)
+		require.NoError(t, err)
+		time.Sleep(handshakeGrace)
+		require.LessOrEqual(t, open.Load(), int64(room))
 	})
 }

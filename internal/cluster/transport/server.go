@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/certs"
 )
 
 // acceptPause is how long a server that is out of file descriptors waits for one.
@@ -32,6 +34,8 @@ type Receiver func(from string, message []byte)
 type Server struct {
 	// Memory holds large requests while they run. It is set before Serve; nil is no limit.
 	Memory *budget.Pool
+	// Topology, if it is set before Serve, lists the nodes whose certificates are taken.
+	Topology func() *topology.Topology
 
 	id        Identity
 	handlers  map[string]NamedHandler
@@ -73,11 +77,13 @@ func (s *Server) methods() []string {
 func (s *Server) Serve(l net.Listener) error {
 	defer l.Close()
 	s.track(func() { <-s.closed.Done() }, l)
+	strangers := newLobby(s.Memory)
 	for {
 		conn, err := l.Accept()
 		switch {
 		case err == nil:
-			s.track(func() { s.serveLink(conn) }, conn)
+			leave := strangers.enter(conn)
+			s.track(func() { s.serveLink(conn, leave) }, conn)
 		case s.closed.Err() != nil:
 			return nil
 		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
@@ -111,9 +117,19 @@ func (s *Server) Close() {
 	s.links.Wait()
 }
 
-func (s *Server) serveLink(raw net.Conn) {
+func (s *Server) serveLink(raw net.Conn, greeted func()) {
 	_ = raw.SetDeadline(time.Now().Add(giveUpAfter)) // if that fails, so does the handshake
-	if conn, from, err := s.id.welcome(raw); err == nil {
+	conn, from, err := s.id.welcome(raw, s.lists)
+	greeted()
+	if err == nil {
 		newServerLink(s, from).serve(conn, func() { _ = raw.Close() })
 	}
+}
+
+func (s *Server) lists(peer certs.Subject) bool {
+	if s.Topology == nil || s.id.Credentials == "" {
+		return true
+	}
+	node, ok := s.Topology().Node(peer.Node)
+	return ok && node.Role == peer.Role
 }

@@ -1,0 +1,110 @@
+package gate
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	toolkit "github.com/prometheus/exporter-toolkit/web"
+	"go.yaml.in/yaml/v3"
+)
+
+const hashLength = 60
+
+// A configFile keeps the last good version of a file, which may be caught at any stage of being rewritten.
+type configFile struct {
+	path string
+	log  *slog.Logger
+
+	mu      sync.Mutex
+	text    []byte
+	config  *toolkit.Config // of text; never changed
+	refused bool            // the file was, when it was last read
+}
+
+// current reads the file, so that a change counts at once.
+func (f *configFile) current() *toolkit.Config {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	err := f.load()
+	if err != nil && !f.refused {
+		f.log.Error("keeping the web config in use", "err", err)
+	}
+	f.refused = err != nil
+	return f.config
+}
+
+func (f *configFile) load() error {
+	if f.path == "" {
+		return nil
+	}
+	text, err := os.ReadFile(f.path)
+	if err != nil || f.text != nil && bytes.Equal(text, f.text) {
+		return err
+	}
+	next, err := parse(text)
+	if err != nil {
+		return err
+	}
+	if err := toolkit.Validate(f.path); err != nil {
+		return err
+	}
+	if lost := lostProtection(f.config, next); lost != "" {
+		return errors.New("the file no longer has " + lost + ": if that is meant, restart the node")
+	}
+	next.TLSConfig.SetDirectory(filepath.Dir(f.path))
+	f.text, f.config = text, next
+	return nil
+}
+
+func parse(text []byte) (*toolkit.Config, error) {
+	config := new(toolkit.Config)
+	var sections map[string]any
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := errors.Join(decoder.Decode(config), yaml.Unmarshal(text, &sections)); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	_, hasUsers := sections["basic_auth_users"]
+	_, hasTLS := sections["tls_server_config"]
+	switch {
+	case len(sections) == 0:
+		return nil, errors.New("the file is empty")
+	case hasUsers && len(config.Users) == 0:
+		return nil, errors.New("basic_auth_users is empty: add a user, or remove that line")
+	case hasTLS && !config.TLSConfig.IsEnabled():
+		return nil, errors.New("tls_server_config has no certificate: add one, or remove that section")
+	}
+	for user, hash := range config.Users {
+		if len(hash) < hashLength {
+			return nil, fmt.Errorf("the password of %q is not a whole hash of bcrypt", user)
+		}
+	}
+	config.TLSConfig.MinVersion = cmp.Or(config.TLSConfig.MinVersion, tls.VersionTLS12)
+	return config, nil
+}
+
+// lostProtection names what old asks of clients and next does not, or returns "".
+func lostProtection(old, next *toolkit.Config) string {
+	was, is := old.TLSConfig, next.TLSConfig
+	switch {
+	case len(old.Users) > 0 && len(next.Users) == 0:
+		return "basic_auth_users"
+	case was.IsEnabled() && !is.IsEnabled():
+		return "tls_server_config"
+	case was.ClientAuth != is.ClientAuth && is.ClientAuth != "RequireAndVerifyClientCert" && was.ClientAuth != "" && was.ClientAuth != "NoClientCert":
+		return "client_auth_type " + was.ClientAuth
+	case was.ClientCAs+was.ClientCAsText != "" && is.ClientCAs+is.ClientCAsText == "":
+		return "an authority for clients"
+	case was.ClientAllowedSans != nil && is.ClientAllowedSans == nil:
+		return "client_allowed_sans"
+	}
+	return ""
+}

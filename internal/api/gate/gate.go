@@ -1,0 +1,124 @@
+// Package gate is the outermost layer of a node's HTTP server. It holds requests to a web config in
+// Prometheus's format: TLS, passwords, headers and a limit on their rate.
+//
+// A request is a stranger's until its password has passed. A stranger gets one short reply, under short
+// deadlines, and its connection is closed. No change to the file takes a protection from a running node.
+package gate
+
+import (
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	toolkit "github.com/prometheus/exporter-toolkit/web"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// strangerRead is for the rest of a body. Closing a connection with that unread could destroy the reply.
+	strangerRead  = time.Second
+	strangerWrite = 5 * time.Second
+	// bodyTimeout is the server's ReadTimeout, but counts from the end of the header.
+	bodyTimeout = time.Minute
+	// longestProbe bounds a probe's URL, and with that a redirect, which repeats it.
+	longestProbe = 1 << 10
+)
+
+// A Gate follows one web config. It is safe for concurrent use.
+type Gate struct {
+	file      configFile
+	passwords *passwords
+	limiter   *rate.Limiter
+}
+
+// Open reads a web config, which must protect something. With no path, everybody passes.
+func Open(path string, log *slog.Logger) (*Gate, error) {
+	g := &Gate{file: configFile{path: path, log: log, config: new(toolkit.Config)}, passwords: newPasswords(), limiter: rate.NewLimiter(rate.Inf, 0)}
+	if err := g.file.load(); err != nil {
+		return nil, err
+	}
+	if limit := g.file.config.RateLimiterConfig; limit.Interval != 0 {
+		g.limiter = rate.NewLimiter(rate.Every(limit.Interval), limit.Burst)
+	}
+	return g, nil
+}
+
+// Knows reports whether a user has a password.
+func (g *Gate) Knows(user string) bool {
+	_, ok := g.file.current().Users[user]
+	return ok
+}
+
+// Guard puts the gate round the server's handler. probes answers the health probes that come without a
+// password, since load balancers and kubelets have none.
+func (g *Gate) Guard(server *http.Server, probes http.Handler) {
+	inner := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.serve(w, r, inner, probes) })
+	// The server answers some requests without its handler, and waits for their bodies too.
+	server.DisableGeneralOptionsHandler = true
+	server.ConnState = func(c net.Conn, state http.ConnState) {
+		if state == http.StateActive { // An error means that the connection is closed.
+			_ = c.SetReadDeadline(time.Now().Add(strangerRead))
+			_ = c.SetWriteDeadline(time.Now().Add(strangerWrite))
+		}
+	}
+}
+
+// Listen returns l, with TLS if the file asks for that. Certificates are read for each connection.
+func (g *Gate) Listen(l net.Listener) net.Listener {
+	if !g.file.current().TLSConfig.IsEnabled() {
+		return l
+	}
+	return tls.NewListener(l, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		config, err := toolkit.ConfigToTLSConfig(&g.file.current().TLSConfig)
+		if err == nil {
+			config.NextProtos = []string{"http/1.1"}
+		}
+		return config, err
+	}})
+}
+
+func (g *Gate) serve(w http.ResponseWriter, r *http.Request, inner, probes http.Handler) {
+	config := g.file.current()
+	for name, value := range config.HTTPConfig.Header {
+		w.Header().Set(name, value)
+	}
+	var err error
+	if len(config.Users) > 0 {
+		err = g.passwords.check(r, config.Users)
+	}
+	probe := len(r.RequestURI) <= longestProbe && (strings.HasSuffix(r.URL.Path, "/-/healthy") || strings.HasSuffix(r.URL.Path, "/-/ready"))
+	if err == nil && !probe && !g.limiter.Allow() { // only now, so that strangers cannot use it up
+		err = errors.New("requests are over the rate_limit of the web config: try again")
+	}
+	if err == nil {
+		setDeadlines(w, r, bodyTimeout, time.Time{})
+		inner.ServeHTTP(w, r)
+		return
+	}
+	setDeadlines(w, r, strangerRead, time.Now().Add(strangerWrite))
+	w.Header().Set("Connection", "close")
+	switch {
+	case probe && r.Header.Get("Authorization") == "":
+		probes.ServeHTTP(w, r)
+	case errors.Is(err, errStranger):
+		w.Header().Set("WWW-Authenticate", "Basic")
+		http.Error(w, http.StatusText(http.StatusUnauthorized), http.StatusUnauthorized)
+	default: // On 401 or 429 Prometheus would drop its samples.
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// setDeadlines ignores errors, which mean that the connection is closed.
+func setDeadlines(w http.ResponseWriter, r *http.Request, body time.Duration, reply time.Time) {
+	c := http.NewResponseController(w)
+	if r.ContentLength != 0 { // the server lifts the deadline at the body's end
+		_ = c.SetReadDeadline(time.Now().Add(body))
+	}
+	_ = c.SetWriteDeadline(reply)
+}

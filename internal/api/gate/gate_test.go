@@ -1,0 +1,202 @@
+package gate
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	toolkit "github.com/prometheus/exporter-toolkit/web"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/bcrypt"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+)
+
+var hashOfSecret = sync.OnceValue(func() []byte {
+	hash, _ := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
+	return hash
+})
+
+func withUser(name string) string {
+	return fmt.Sprintf("basic_auth_users:\n  %s: %s\n", name, hashOfSecret())
+}
+
+type site struct {
+	*Gate
+	server *http.Server
+}
+
+func open(t *testing.T, config string) (site, error) {
+	path := filepath.Join(t.TempDir(), "web.yml")
+	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
+	g, err := Open(path, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return site{}, err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
+	s := site{g, &http.Server{Handler: mux}}
+	g.Guard(s.server, http.NewServeMux())
+	return s, nil
+}
+
+func mustOpen(t *testing.T, config string) site {
+	s, err := open(t, config)
+	require.NoError(t, err)
+	return s
+}
+
+func (s site) rewrite(t *testing.T, config string) {
+	require.NoError(t, os.WriteFile(s.file.path, []byte(config), 0o600))
+}
+
+func (s site) ask(host, user, password string) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil)
+	r.RemoteAddr = host + ":1"
+	r.SetBasicAuth(user, password)
+	s.server.Handler.ServeHTTP(w, r)
+	return w
+}
+
+func TestAFileThatIsBeingRewrittenOpensNothing(t *testing.T) {
+	whole := "http_server_config:\n  headers: {X-Frame-Options: deny}\n" + withUser("admin")
+	s := mustOpen(t, whole)
+	for end := range len(whole) {
+		s.rewrite(t, whole[:end])
+		require.Equal(t, http.StatusUnauthorized, s.ask("a", "admin", "guess").Code, whole[:end])
+		require.Equal(t, http.StatusOK, s.ask("a", "admin", "secret").Code, whole[:end])
+	}
+	require.NoError(t, os.Remove(s.file.path))
+	require.Equal(t, http.StatusUnauthorized, s.ask("a", "admin", "guess").Code)
+	require.Equal(t, "deny", s.ask("a", "admin", "secret").Header().Get("X-Frame-Options"))
+
+	s.rewrite(t, withUser("successor"))
+	require.Equal(t, http.StatusUnauthorized, s.ask("a", "admin", "secret").Code)
+	require.Equal(t, http.StatusOK, s.ask("a", "successor", "secret").Code)
+
+	for _, config := range []string{"", "# Passwords\n", "basic_au", "basic_auth_users:\n", "tls_server_config:\n"} {
+		_, err := open(t, config)
+		require.Error(t, err, config)
+	}
+}
+
+func TestClientCertificatesStayRequired(t *testing.T) {
+	const whole = "tls_server_config:\n  cert_file: a\n  key_file: b\n  client_auth_type: RequireAndVerifyClientCert\n  client_ca_file: c\n  client_allowed_sans: [d]\n"
+	read := func(text string) *toolkit.Config {
+		config, err := parse([]byte(text))
+		require.NoError(t, err)
+		return config
+	}
+	for _, line := range strings.SplitAfter(whole, "\n")[3:6] {
+		less := read(strings.Replace(whole, line, "", 1))
+		require.NotEmpty(t, lostProtection(read(whole), less), line)
+		require.Empty(t, lostProtection(less, read(whole)), line)
+	}
+}
+
+func TestAStrangerKeepsNoConnection(t *testing.T) {
+	const promise = " HTTP/1.1\r\nHost: h\r\nContent-Length: 9\r\n"
+	for name, request := range map[string]string{
+		"a body":             "POST /" + promise + "\r\n",
+		"a probe's body":     "GET /-/ready" + promise + "\r\n",
+		"options":            "OPTIONS *" + promise + "\r\n",
+		"an odd expectation": "POST /" + promise + "Expect: more\r\n\r\n",
+		"a redirect":         "GET //-/ready HTTP/1.1\r\nHost: h\r\n\r\n",
+	} {
+		for _, reads := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", reading: ", reads), func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
+					s := mustOpen(t, withUser("admin"))
+					var closed atomic.Bool
+					hook := s.server.ConnState
+					s.server.ConnState = func(c net.Conn, state http.ConnState) {
+						hook(c, state)
+						closed.Store(state == http.StateClosed)
+					}
+					conn := s.dial(t, request)
+					if reads {
+						go io.Copy(io.Discard, conn)
+					}
+					time.Sleep(strangerRead + strangerWrite + time.Second)
+					require.True(t, closed.Load())
+				})
+			})
+		}
+	}
+}
+
+func (s site) dial(t *testing.T, request string) net.Conn {
+	network := new(transporttest.Network)
+	go s.server.Serve(s.Listen(network.Listen("node")))
+	t.Cleanup(func() { s.server.Close() })
+	conn, err := network.Dial(t.Context(), "node")
+	require.NoError(t, err)
+	_, err = io.WriteString(conn, request)
+	require.NoError(t, err)
+	return conn
+}
+
+func TestAUserMayTakeItsTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		login := base64.StdEncoding.EncodeToString([]byte("admin:secret"))
+		conn := mustOpen(t, withUser("admin")).dial(t, "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\nAuthorization: Basic "+login+"\r\n\r\n")
+		time.Sleep(bodyTimeout / 2)
+		_, err := io.WriteString(conn, "x")
+		require.NoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.False(t, response.Close)
+	})
+}
+
+func TestGuessesLockNobodyOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const check = 60 * time.Millisecond
+		s := mustOpen(t, withUser("old")+fmt.Sprintf("  new: %s\nrate_limit: {interval: 1h, burst: 3}\n", hashOfSecret()))
+		s.passwords.compare = func(_, password []byte) error {
+			time.Sleep(check)
+			if !bytes.Equal(password, []byte("secret")) {
+				return bcrypt.ErrMismatchedHashAndPassword
+			}
+			return nil
+		}
+		elsewhere := "b"
+		for s.passwords.laneOf(elsewhere) == s.passwords.laneOf("a") {
+			elsewhere += "b"
+		}
+		require.Equal(t, http.StatusOK, s.ask("a", "old", "secret").Code)
+		require.Equal(t, http.StatusUnauthorized, s.ask("a", "nobody", "secret").Code)
+		var guesses sync.WaitGroup
+		for i := range 500 {
+			time.Sleep(check / 3)
+			guesses.Go(func() {
+				began := time.Now()
+				assert.Contains(t, []int{http.StatusUnauthorized, http.StatusServiceUnavailable}, s.ask("a", "old", fmt.Sprint(i)).Code)
+				assert.LessOrEqual(t, time.Since(began), checkPatience+check)
+			})
+		}
+		began := time.Now()
+		require.Equal(t, http.StatusOK, s.ask("a", "old", "secret").Code)
+		require.Zero(t, time.Since(began))
+		require.Equal(t, http.StatusOK, s.ask(elsewhere, "new", "secret").Code)
+		require.LessOrEqual(t, time.Since(began), 2*check)
+		guesses.Wait()
+		require.Equal(t, http.StatusServiceUnavailable, s.ask("a", "old", "secret").Code, "over the rate_limit")
+	})
+}
