@@ -24,12 +24,8 @@ const memoryPatience = 2 * time.Second
 
 var errSnappy = errors.New("the body is not compressed in snappy's block format")
 
-type buffers struct {
-	in            *bufio.Reader // only to look at a body's first bytes
-	body, message []byte
-}
-
-var bufferPool = sync.Pool{New: func() any { return &buffers{in: bufio.NewReaderSize(nil, 16)} }}
+// Arrays are reused, but a request that may yet wait for its client takes none that is larger than it reserves.
+var bodies, messages = sync.Pool{New: func() any { return new([reserveStep]byte) }}, sync.Pool{New: func() any { return new([]byte) }}
 
 // awaitMemory reserves n bytes, and waits a while if other requests hold them.
 func awaitMemory(account *budget.Account, n int64) error {
@@ -43,27 +39,22 @@ func awaitMemory(account *budget.Account, n int64) error {
 
 // readMessage reads and decompresses a body, and lends the result to use.
 func readMessage(body io.Reader, account *budget.Account, use func(message []byte) error) error {
-	b := bufferPool.Get().(*buffers)
-	defer func() {
-		if cap(b.body)+cap(b.message) <= maxPooledBytes {
-			bufferPool.Put(b)
-		}
-	}()
-	b.in.Reset(body)
-	defer b.in.Reset(nil)
-	header, err := b.in.Peek(binary.MaxVarintLen32)
+	in := bufio.NewReaderSize(body, 16) // only to look at the first bytes
+	header, err := in.Peek(binary.MaxVarintLen32)
 	if err != nil && err != io.EOF {
-		return notWhole(err)
+		return err
 	}
 	size, err := snappy.DecodedLen(header)
 	if err != nil {
 		return errSnappy
 	}
-	reserved, err := b.read(b.in, account, account.Spare(), size)
+	first := bodies.Get().(*[reserveStep]byte)
+	defer bodies.Put(first)
+	compressed, reserved, err := readBody(in, first[:0], account, account.Spare(), size)
 	switch {
 	case err != nil:
 		return err
-	case size > maxExpansion*len(b.body):
+	case size > maxExpansion*len(compressed):
 		return errSnappy
 	case size > maxMessageBytes:
 		return errTooLarge
@@ -72,42 +63,46 @@ func readMessage(body io.Reader, account *budget.Account, use func(message []byt
 		return err
 	}
 	defer account.Release(int64(reserved + size))
-	if b.message, err = snappy.Decode(slices.Grow(b.message[:0], size)[:size], b.body); err != nil {
+	message := messages.Get().(*[]byte)
+	if size <= maxPooledBytes {
+		defer messages.Put(message)
+	}
+	if *message, err = snappy.Decode(slices.Grow((*message)[:0], size)[:size], compressed); err != nil {
 		return errSnappy
 	}
-	return use(b.message)
+	return use(*message)
 }
 
-// read reserves memory as the body arrives, not as its header promises. If other requests hold that memory,
-// it still finds out whether the body, and a message of so many bytes beside it, could ever fit in limit.
-func (b *buffers) read(body io.Reader, account *budget.Account, limit int64, message int) (reserved int, err error) {
-	for b.body = b.body[:0]; ; {
-		if len(b.body) > maxMessageBytes {
-			return 0, errTooLarge
+// readBody appends to an empty b, and reserves memory as the body arrives, not as its header promises. If other requests
+// hold that memory, it still finds out whether the body, and a message of so many bytes beside it, could ever fit in limit.
+func readBody(body io.Reader, b []byte, account *budget.Account, limit int64, message int) (_ []byte, reserved int, err error) {
+	for {
+		if len(b) > maxMessageBytes {
+			return nil, 0, errTooLarge
 		}
-		if len(b.body) == reserved {
+		if len(b) == reserved {
 			more := growth(reserved)
 			err := awaitMemory(account, int64(reserved+more)) // the old array is held too
 			if failure.KindOf(err) == failure.Busy {
 				rest, _ := io.CopyN(io.Discard, body, maxMessageBytes+1) // what did arrive may be too much already
-				if !readable(len(b.body)+int(rest), message, limit) {
-					return 0, errTooLarge
+				if !readable(len(b)+int(rest), message, limit) {
+					return nil, 0, errTooLarge
 				}
 			}
 			if err != nil {
-				return 0, err
+				return nil, 0, err
 			}
-			b.body = slices.Grow(b.body, more)
+			b = slices.Grow(b, more)
 			account.Release(int64(reserved))
 			reserved += more
 		}
-		n, err := body.Read(b.body[len(b.body):reserved])
-		b.body = b.body[:len(b.body)+n]
+		n, err := body.Read(b[len(b):reserved])
+		b = b[:len(b)+n]
 		if err == io.EOF {
-			return reserved, nil
+			return b, reserved, nil
 		}
 		if err != nil {
-			return 0, notWhole(err)
+			return nil, 0, err
 		}
 	}
 }
@@ -124,6 +119,13 @@ func readable(body, message int, limit int64) bool {
 	return max(body, message) <= maxMessageBytes && int64(array+max(old, message)) <= limit
 }
 
-func notWhole(err error) error {
-	return failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %w", err)
+// An arriving body marks the errors of its connection, after which a request should be sent again.
+type arriving struct{ io.Reader }
+
+func (a arriving) Read(b []byte) (int, error) {
+	n, err := a.Reader.Read(b)
+	if err != nil && err != io.EOF {
+		err = failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %v", err)
+	}
+	return n, err
 }

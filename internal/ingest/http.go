@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
@@ -43,15 +44,17 @@ func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) {
 }
 
 // A protocol reads a request's body, and answers one that has succeeded with some status.
+// It calls begin once the body has arrived, since a request's reused lists are not reserved.
 type protocol struct {
-	read        func(body io.Reader, into *decoder) error
+	read        func(body io.Reader, account *budget.Account, begin func() *decoder) error
 	acknowledge func(w http.ResponseWriter, status int)
 }
 
 func remoteWrite(header http.Header) (protocol, error) {
 	decode, err := chooseDecoder(header)
-	read := func(body io.Reader, d *decoder) error {
-		return readMessage(body, d.out.account, func(message []byte) error {
+	read := func(body io.Reader, account *budget.Account, begin func() *decoder) error {
+		return readMessage(body, account, func(message []byte) error {
+			d := begin()
 			return d.out.fill(func() error { return decode(d, message) })
 		})
 	}
@@ -81,10 +84,15 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	if req.ContentLength > min(maxMessageBytes, account.Spare()) {
 		return refuseBody(errTooLarge)
 	}
-	samples := newRequest(len(r.writeQueues), account)
-	defer samples.release()
-
-	if err := p.read(r.bodies.Body(w, req, account), &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}); err != nil {
+	var samples *request
+	err = p.read(arriving{r.bodies.Body(w, req, account)}, account, func() *decoder {
+		samples = newRequest(len(r.writeQueues), account)
+		return &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}
+	})
+	if samples != nil {
+		defer samples.release()
+	}
+	if err != nil {
 		return refuseBody(err)
 	}
 	if r.full() { // only now, since 503 asks for a resend, which a bad or oversized body must not get

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"mime"
 	"net/http"
 
-	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -22,6 +20,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 )
 
@@ -32,23 +31,23 @@ func otlpProtocol(header http.Header) (protocol, error) {
 	if media != mediaType && media != "application/json" || encoding != "" && encoding != "gzip" {
 		return protocol{}, fmt.Errorf("OTLP is %s or application/json, with gzip or no compression", mediaType)
 	}
-	read := func(body io.Reader, d *decoder) (err error) {
+	read := func(body io.Reader, account *budget.Account, begin func() *decoder) (err error) {
 		if encoding == "gzip" {
 			if body, err = gzip.NewReader(body); err != nil {
-				return err
+				return blameGzip(err)
 			}
 		}
-		held := d.out.account.Scope()
+		held := account.Scope()
 		defer held.Close()
-		var b buffers
-		if _, err := b.read(body, held, d.out.account.Spare(), 0); err != nil {
-			return cmp.Or(corruptGzip(err), err)
+		message, _, err := readBody(body, nil, held, account.Spare(), 0)
+		if err != nil {
+			return blameGzip(err)
 		}
-		request, err := parseOTLP(b.body, media == mediaType, held)
+		request, err := parseOTLP(message, media == mediaType, held)
 		if err != nil {
 			return err
 		}
-		return d.translate(request, held)
+		return begin().translate(request, held)
 	}
 	return protocol{read: read, acknowledge: func(w http.ResponseWriter, _ int) {
 		// The reply is an empty message.
@@ -58,24 +57,22 @@ func otlpProtocol(header http.Header) (protocol, error) {
 	}}, nil
 }
 
-// corruptGzip tells a body that will never be good from one that did not arrive.
-func corruptGzip(err error) error {
-	if _, corrupt := errors.AsType[flate.CorruptInputError](err); corrupt || errors.Is(err, gzip.ErrChecksum) || errors.Is(err, gzip.ErrHeader) {
-		return errors.New("the body is not compressed with gzip")
+// blameGzip words the error of a body that has arrived, and will never be good.
+func blameGzip(err error) error {
+	if failure.KindOf(err) == failure.Internal {
+		return fmt.Errorf("the body is not compressed with gzip: %v", err)
 	}
-	return nil
+	return err
 }
 
 // parseOTLP reserves what the library will allocate, which can be a hundred times the message.
 func parseOTLP(message []byte, protobuf bool, account *budget.Account) (pmetricotlp.ExportRequest, error) {
 	request := pmetricotlp.NewExportRequest()
-	size, err, unmarshal := jsonSize(message), error(nil), request.UnmarshalJSON
+	measure, unmarshal := jsonSize, request.UnmarshalJSON
 	if protobuf {
-		size, err = exportRequest.size(message, 0)
-		unmarshal = request.UnmarshalProto
-	} else if !json.Valid(message) { // which bounds its depth
-		err = errors.New("it is not JSON")
+		measure, unmarshal = protobufSize, request.UnmarshalProto
 	}
+	size, err := measure(message)
 	if err == nil {
 		if err := awaitMemory(account, size); err != nil {
 			return request, err
@@ -88,9 +85,52 @@ func parseOTLP(message []byte, protobuf bool, account *budget.Account) (pmetrico
 	return request, nil
 }
 
-func jsonSize(message []byte) int64 {
-	return int64(2*len(message) + largestStruct*bytes.Count(message, []byte("{")) + fieldBytes*bytes.Count(message, []byte(",")))
+// jsonSize bounds the memory of a decoded message. The library makes a struct for each element of a list, be
+// it null or a number, and after an error reads on, even inside strings. So only the commas that would end
+// such a list are cheap: those before a name or a quoted number.
+func jsonSize(message []byte) (int64, error) {
+	if !json.Valid(message) {
+		return 0, errors.New("it is not JSON")
+	}
+	size, depth, quoted := int64(2*len(message)), 0, false
+	for i, escaped := 0, false; i < len(message); i++ {
+		c := message[i]
+		if c == '{' || c == '[' {
+			size += largestStruct
+		}
+		if c == ',' || c == '[' {
+			size += elementBytes(bytes.TrimLeft(message[i+1:], " \t\r\n"))
+		}
+		switch {
+		case quoted:
+			quoted, escaped = c != '"' || escaped, c == '\\' && !escaped
+		case c == '"':
+			quoted = true
+		case c == '}' || c == ']':
+			depth--
+		case c == '{' || c == '[':
+			if depth++; depth > 2*deepest {
+				return 0, errNested
+			}
+		}
+	}
+	return size, nil
 }
+
+func elementBytes(text []byte) int64 {
+	if len(text) >= 2 && (text[0] == '{' || text[0] == '"' && isAlphanumeric(rune(text[1]))) {
+		return fieldBytes
+	}
+	return largestStruct
+}
+
+func isAlphanumeric(c rune) bool {
+	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+}
+
+func protobufSize(message []byte) (int64, error) { return exportRequest.size(message, 0) }
+
+var errNested = errors.New("its values are nested too deeply")
 
 const (
 	largestStruct = 256 // bytes that a decoded message takes, with the pointer to it
@@ -123,7 +163,7 @@ func (shape messageShape) size(message []byte, depth int) (int64, error) {
 		return largestStruct + fieldBytes*int64(len(message)), nil
 	}
 	if depth > deepest {
-		return 0, errors.New("its values are nested too deeply")
+		return 0, errNested
 	}
 	size, f := int64(largestStruct), fields{message: message}
 	for f.next() {
@@ -154,24 +194,35 @@ func (d *decoder) translate(request pmetricotlp.ExportRequest, account *budget.A
 	if err := awaitMemory(account, p.retained); err != nil {
 		return err
 	}
-	return d.out.fill(func() error { return d.convert(request) })
+	return d.out.fill(func() error { return d.convert(request, p.targets) })
 }
 
-func (d *decoder) convert(request pmetricotlp.ExportRequest) error {
+func (d *decoder) convert(request pmetricotlp.ExportRequest, targets []target) error {
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
-	defaults := config.DefaultOTLPConfig
-	_, err := translator.NewPrometheusConverter(&translated{decoder: d, stop: stop}).FromMetrics(ctx, request.Metrics(), translator.Settings{
-		AddMetricSuffixes:                    defaults.TranslationStrategy.ShouldAddSuffixes(),
-		AllowUTF8:                            !defaults.TranslationStrategy.ShouldEscape(),
-		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(defaults),
-		LabelNameUnderscoreSanitization:      defaults.LabelNameUnderscoreSanitization,
-		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
-	})
-	if err != nil && ctx.Err() == nil {
-		d.out.refuse(invalid, func() string { return fmt.Sprintf("%.*s", maxNamedBytes, firstOf(err)) })
+	note := func(err error) {
+		if err != nil && ctx.Err() == nil {
+			d.out.refuse(invalid, func() string { return fmt.Sprintf("%.*s", maxNamedBytes, firstOf(err)) })
+		}
+	}
+	out, withoutTargets := &translated{decoder: d, stop: stop}, otlpSettings
+	withoutTargets.DisableTargetInfo = true
+	_, err := translator.NewPrometheusConverter(out).FromMetrics(ctx, request.Metrics(), withoutTargets)
+	note(err)
+	for _, t := range targets {
+		if ctx.Err() == nil {
+			note(targetAppender{out, t}.translate(ctx, otlpSettings))
+		}
 	}
 	return context.Cause(ctx)
+}
+
+var otlpSettings = translator.Settings{
+	AddMetricSuffixes:                    config.DefaultOTLPConfig.TranslationStrategy.ShouldAddSuffixes(),
+	AllowUTF8:                            !config.DefaultOTLPConfig.TranslationStrategy.ShouldEscape(),
+	PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(config.DefaultOTLPConfig),
+	LabelNameUnderscoreSanitization:      config.DefaultOTLPConfig.LabelNameUnderscoreSanitization,
+	LabelNamePreserveMultipleUnderscores: config.DefaultOTLPConfig.LabelNamePreserveMultipleUnderscores,
 }
 
 // firstOf returns the first of the translator's errors. It nests them one in another, so printing
@@ -186,6 +237,9 @@ func firstOf(err error) error {
 	}
 }
 
+// labelCopies is how often the translator copies a sample's labels, at most.
+const labelCopies = 4
+
 // translated takes the translator's samples, by way of remote write's encoding.
 type translated struct {
 	*decoder
@@ -199,6 +253,7 @@ func (t *translated) Append(_ storage.SeriesRef, ls labels.Labels, _, at int64, 
 		t.stop(errTooLarge)
 		return 0, errTooLarge
 	}
+	t.out.account.Litter(labelCopies * int64(ls.ByteSize()))
 	t.series.reset()
 	ls.Range(func(l labels.Label) { t.series.add(l.Name, l.Value) })
 	s := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: at, Value: v}}}

@@ -1,8 +1,13 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 
+	"github.com/prometheus/otlptranslator"
+	"github.com/prometheus/prometheus/model/histogram"
+	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 )
@@ -11,78 +16,125 @@ import (
 // a multiple of its length. It caches sanitized names, quotes them in errors, and escapes lists as JSON.
 const textCopies = 8
 
-// A pruner refuses the parts of an OTLP request that could never be a series, before the translator
-// sees them. The translator takes many times the length of a string, and panics on one of 16 MiB.
+// A pruner refuses the parts of an OTLP request that could never be a sample, before the translator sees them.
+// That gives a metric up at its first bad point, takes many times the length of a string, and panics on one of 16 MiB.
 type pruner struct {
 	refusals *refusals
 	retained int64 // the bytes that translating the rest may hold
+	targets  []target
+	times    []int64 // of the current resource's points
 }
 
-func (p *pruner) refuse(what, name string) {
-	p.refusals.refuse(invalid, func() string { return fmt.Sprintf("%s %.100q: %s", what, name, tooLarge) })
+func (p *pruner) refuse(what, name, flaw string) {
+	p.refusals.refuse(invalid, func() string { return fmt.Sprintf("%s %.100q: %s", what, name, flaw) })
 }
 
 func (p *pruner) prune(all pmetric.Metrics) {
-	all.ResourceMetrics().RemoveIf(func(r pmetric.ResourceMetrics) bool {
-		if attributes := r.Resource().Attributes(); !p.admit(attributes) {
+	for _, r := range all.ResourceMetrics().All() {
+		attributes := r.Resource().Attributes()
+		flaw := p.admit(attributes)
+		if flaw != "" {
 			// Only target_info has all of them. The other series need just their job and instance.
-			p.refuse("the resource attributes of", "target_info")
+			p.refuse("the resource attributes of", targetInfo, flaw)
 			attributes.RemoveIf(func(key string, _ pcommon.Value) bool {
 				return key != "service.namespace" && key != "service.name" && key != "service.instance.id"
 			})
-			if !p.admit(attributes) {
-				p.refuse("all metrics of a resource, for its", "job and instance")
-				return true
+			if flaw = p.admit(attributes); flaw != "" {
+				attributes.Clear()
 			}
 		}
+		p.times = nil
 		for _, scope := range r.ScopeMetrics().All() {
-			scope.Metrics().RemoveIf(p.pruneMetric)
+			scope.Metrics().RemoveIf(func(m pmetric.Metric) bool { return p.pruneMetric(m, flaw) })
+		}
+		if len(p.times) > 0 && attributes.Len() > 0 {
+			p.targets = append(p.targets, target{r.Resource(), p.times})
+		}
+	}
+}
+
+// pruneMetric reports whether all of m is refused, as it is if its resource has a flaw.
+func (p *pruner) pruneMetric(m pmetric.Metric, flaw string) bool {
+	flaw = cmp.Or(flaw, p.admitName(m))
+	cumulative := func(t pmetric.AggregationTemporality) {
+		if t != pmetric.AggregationTemporalityCumulative {
+			flaw = cmp.Or(flaw, "its temporality is not cumulative")
+		}
+	}
+	switch m.Type() {
+	case pmetric.MetricTypeGauge:
+		prunePoints(p, m, flaw, m.Gauge().DataPoints().RemoveIf)
+	case pmetric.MetricTypeSum:
+		cumulative(m.Sum().AggregationTemporality())
+		prunePoints(p, m, flaw, m.Sum().DataPoints().RemoveIf)
+	case pmetric.MetricTypeHistogram:
+		cumulative(m.Histogram().AggregationTemporality())
+		prunePoints(p, m, flaw, m.Histogram().DataPoints().RemoveIf)
+	case pmetric.MetricTypeExponentialHistogram:
+		cumulative(m.ExponentialHistogram().AggregationTemporality())
+		prunePoints(p, m, flaw, m.ExponentialHistogram().DataPoints().RemoveIf)
+	case pmetric.MetricTypeSummary:
+		prunePoints(p, m, flaw, m.Summary().DataPoints().RemoveIf)
+	default:
+		p.refuse("metric", m.Name(), "it has no type")
+		return true
+	}
+	return flaw != ""
+}
+
+// admitName returns why a metric's name and unit could not name a series, or counts them.
+func (p *pruner) admitName(m pmetric.Metric) (flaw string) {
+	length := len(m.Name()) + len(m.Unit())
+	if length > maxLabelBytes {
+		return tooLarge
+	}
+	namer := otlptranslator.MetricNamer{WithMetricSuffixes: otlpSettings.AddMetricSuffixes, UTF8Allowed: otlpSettings.AllowUTF8}
+	if _, err := namer.Build(translator.TranslatorMetricFromOtelMetric(m)); err != nil {
+		return "its name has no letter or digit"
+	}
+	p.retained += textCopies * int64(length)
+	return ""
+}
+
+type dataPoint interface {
+	Attributes() pcommon.Map
+	Timestamp() pcommon.Timestamp
+}
+
+// prunePoints also drops exemplars, which are not stored.
+func prunePoints[P dataPoint](p *pruner, m pmetric.Metric, metricFlaw string, removeIf func(func(P) bool)) {
+	removeIf(func(point P) bool {
+		if with, ok := any(point).(interface{ Exemplars() pmetric.ExemplarSlice }); ok {
+			with.Exemplars().RemoveIf(func(pmetric.Exemplar) bool { return true })
+		}
+		if flaw := cmp.Or(metricFlaw, p.admitPoint(point)); flaw != "" {
+			p.refuse("a point of metric", m.Name(), flaw)
+			return true
+		}
+		if at := int64(point.Timestamp()) / 1e6; len(p.times) == 0 || at != p.times[len(p.times)-1] {
+			p.times = append(p.times, at)
 		}
 		return false
 	})
 }
 
-// pruneMetric reports whether all of m is refused.
-func (p *pruner) pruneMetric(m pmetric.Metric) bool {
-	length := len(m.Name()) + len(m.Unit())
-	if length > maxLabelBytes {
-		p.refuse("metric", m.Name())
-		return true
+func (p *pruner) admitPoint(point dataPoint) (flaw string) {
+	if point.Timestamp() == 0 {
+		return "it has no time"
 	}
-	p.retained += textCopies * int64(length)
-	switch m.Type() {
-	case pmetric.MetricTypeGauge:
-		prunePoints(p, m, m.Gauge().DataPoints().RemoveIf)
-	case pmetric.MetricTypeSum:
-		prunePoints(p, m, m.Sum().DataPoints().RemoveIf)
-	case pmetric.MetricTypeHistogram:
-		prunePoints(p, m, m.Histogram().DataPoints().RemoveIf)
-	case pmetric.MetricTypeExponentialHistogram:
-		prunePoints(p, m, m.ExponentialHistogram().DataPoints().RemoveIf)
-	case pmetric.MetricTypeSummary:
-		prunePoints(p, m, m.Summary().DataPoints().RemoveIf)
+	if h, ok := point.(pmetric.ExponentialHistogramDataPoint); ok && h.Scale() < histogram.ExponentialSchemaMin {
+		return fmt.Sprintf("its scale is under %d", histogram.ExponentialSchemaMin)
 	}
-	return false
+	return p.admit(point.Attributes())
 }
 
-// prunePoints also drops exemplars, which are not stored.
-func prunePoints[P interface{ Attributes() pcommon.Map }](p *pruner, m pmetric.Metric, removeIf func(func(P) bool)) {
-	removeIf(func(point P) bool {
-		if with, ok := any(point).(interface{ Exemplars() pmetric.ExemplarSlice }); ok {
-			with.Exemplars().RemoveIf(func(pmetric.Exemplar) bool { return true })
-		}
-		fits := p.admit(point.Attributes())
-		if !fits {
-			p.refuse("a point of metric", m.Name())
-		}
-		return !fits
-	})
-}
-
-// admit reports whether attributes could be the labels of a series, and counts them if so.
-func (p *pruner) admit(attributes pcommon.Map) bool {
+// admit returns why attributes could not be the labels of a series, or counts them.
+func (p *pruner) admit(attributes pcommon.Map) (flaw string) {
 	plain, other := 0, 0
 	for key, value := range attributes.All() {
+		if !strings.ContainsFunc(key, isAlphanumeric) {
+			return "an attribute's name has no letter or digit"
+		}
 		if other += len(key); value.Type() == pcommon.ValueTypeStr {
 			plain += len(value.Str())
 		} else {
@@ -90,10 +142,10 @@ func (p *pruner) admit(attributes pcommon.Map) bool {
 		}
 	}
 	if attributes.Len() > maxLabels || plain+other > maxLabelBytes {
-		return false
+		return tooLarge
 	}
 	p.retained += int64(plain + textCopies*other)
-	return true
+	return ""
 }
 
 // leastLength is about the length of a value as text, if nothing in it needs escaping.

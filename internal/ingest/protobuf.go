@@ -58,7 +58,7 @@ func (f *fields) next() bool {
 	default:
 		f.fail()
 	}
-	if f.tag>>3 == 0 {
+	if number := f.tag >> 3; number == 0 || number > uint64(protowire.MaxValidNumber) { // other decoders would wrap it round
 		f.fail()
 	}
 	return !f.broken

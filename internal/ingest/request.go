@@ -89,7 +89,8 @@ var requests = sync.Pool{New: func() any { return new(request) }}
 func newRequest(shards int, account *budget.Account) *request {
 	r := requests.Get().(*request)
 	// The rest of the account's limit is left for a batch of these samples, without which they could never leave.
-	r.account, r.limit = account, min(max(account.Spare()-sendingBytes, account.Spare()/4), maxRecordBytes)
+	all := account.Spare() + account.Held()
+	r.account, r.limit = account, min(max(all-sendingBytes, all/4), maxRecordBytes)
 	r.open = append(r.open, make([]int32, shards)...)
 	return r
 }

@@ -27,6 +27,14 @@ func (p *Pool) collectFor(n int64) {
 	}
 }
 
+// Litter counts n bytes that are garbage as soon as they are allocated, and so are not reserved.
+func (a *Account) Litter(n int64) {
+	if a != nil && a.pool != nil && a.pool.unchecked.Add(n) >= a.pool.size/64 {
+		a.pool.unchecked.Store(0)
+		a.pool.collectFor(0)
+	}
+}
+
 // awaitCollection holds back all but the smallest requests while collectFor waits. Otherwise a dozen of them
 // would go on making garbage, often several times what they reserve, each until its own turn to call it.
 func (p *Pool) awaitCollection() {

@@ -1,0 +1,151 @@
+package ingest
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+func otlpJSON(metrics string) []byte {
+	const resource = `{"attributes": [{"key": "service.name", "value": {"stringValue": "shop"}}, {"key": "os", "value": {"stringValue": "plan9"}}]}`
+	return fmt.Appendf(nil, `{"resourceMetrics": [{"resource": %s, "scopeMetrics": [{"metrics": [%s]}]}]}`, resource, metrics)
+}
+
+func otlpPoint(at time.Time, key, value string) string {
+	return fmt.Sprintf(`{"timeUnixNano": "%d", "asDouble": 1, "attributes": [{"key": %q, "value": {"stringValue": %q}}]}`, at.UnixNano(), key, value)
+}
+
+func liveHeap() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The first leaves what pools hold.
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+func TestOTLPIsMeasuredAsTheLibraryReadsIt(t *testing.T) {
+	const n = 20_000
+	check := func(message []byte, protobuf bool) {
+		account := budget.NewPool("query-0", 1<<30).Open()
+		before := liveHeap()
+		request, _ := parseOTLP(message, protobuf, account)
+		require.LessOrEqual(t, liveHeap()-before, account.Held()+256<<10, "%.300q", message)
+		runtime.KeepAlive(request)
+	}
+	for _, list := range []string{`%s`, `{"exponentialHistogram": {"dataPoints": [%s]}}`, `{"histogram": {"dataPoints": [{"exemplars": [%s]}]}}`} {
+		for _, element := range []string{`{}`, `null`, `1`, `"1"`, `[]`} {
+			check(otlpJSON(fmt.Sprintf(list, strings.Repeat(element+",", n)+element)), false)
+		}
+		check(otlpJSON(fmt.Sprintf(list, `"`+strings.Repeat(",1", n)+`"`)), false)
+	}
+	scope := protowire.AppendBytes([]byte{2<<3 | 2}, bytes.Repeat([]byte{2<<3 | 2, 0}, n))
+	for _, number := range []uint64{1, 1<<32 + 1} {
+		check(protowire.AppendBytes(protowire.AppendVarint(nil, number<<3|asBytes), scope), true)
+	}
+	_, err := jsonSize([]byte(strings.Repeat("[", 100) + strings.Repeat("]", 100)))
+	require.ErrorIs(t, err, errNested)
+}
+
+func TestABadOTLPPointIsRefusedByItself(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, want := startCluster(t), map[string][]float64{}
+		gauge := `{"name": "up", "gauge": {"dataPoints": [%s, %%s]}}`
+		for says, metrics := range map[string]string{
+			"1 of .* no time":     fmt.Sprintf(gauge, `{"asDouble": 1}`),
+			"2 of .* too old":     fmt.Sprintf(gauge, otlpPoint(time.Unix(1, 0), "a", "b")), // and its target_info
+			"2 of .* future":      fmt.Sprintf(gauge, otlpPoint(time.Now().AddDate(200, 0, 0), "a", "b")),
+			"1 of .* attribute's": fmt.Sprintf(gauge, otlpPoint(time.Now(), "", "b")),
+			"1 of .* no letter":   fmt.Sprintf(gauge, otlpPoint(time.Now(), "_日本.", "b")),
+			"2 of .* temporality": `{"name": "d", "sum": {"aggregationTemporality": 1, "dataPoints": [{}, {}]}}, {"name": "up", "gauge": {"dataPoints": [%s]}}`,
+			"2 of .* its name":    `{"name": "", "gauge": {"dataPoints": [{}, {}]}}, {"name": "up", "gauge": {"dataPoints": [%s]}}`,
+			"1 of .* scale":       `{"name": "up", "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [{"timeUnixNano": "1", "scale": -5}, %s]}}`,
+		} {
+			good := otlpPoint(time.Now(), "instance", says)
+			if want[says] = []float64{1}; strings.Contains(metrics, "scale") {
+				good = strings.Replace(good, "asDouble", `count": 1, "zeroCount": 1, "sum`, 1)
+			}
+			reply := post(c.router.ServeOTLP, "application/json", otlpJSON(fmt.Sprintf(metrics, good)))
+			requireStatus(t, http.StatusBadRequest, reply)
+			require.Regexp(t, "^refused "+says, reply.Body.String())
+		}
+		c.requireStored(want)
+	})
+}
+
+func TestTargetInfoHasPrometheussSamples(t *testing.T) {
+	for _, seconds := range [][]int64{{7}, {7, 7}, {157, 7}, {7, 3000, 158, 6000}} {
+		var points []string
+		for _, s := range seconds {
+			points = append(points, otlpPoint(time.Unix(s, 1234567), "a", "b"))
+		}
+		export := pmetricotlp.NewExportRequest()
+		require.NoError(t, export.UnmarshalJSON(otlpJSON(`{"name": "m", "gauge": {"dataPoints": [`+strings.Join(points, ",")+`]}}`)))
+		lines := func(r *request) (all []string) {
+			for _, s := range r.samples {
+				all = append(all, line(0, samples.KeyLabels(r.at(r.series[s.series].key)), s.t, s.f))
+			}
+			return slices.Sorted(slices.Values(all))
+		}
+		theirs, ours := &decoder{out: newRequest(1, nil)}, &decoder{out: newRequest(1, nil)}
+		_, err := prometheusremotewrite.NewPrometheusConverter(&translated{decoder: theirs}).FromMetrics(t.Context(), export.Metrics(), otlpSettings)
+		require.NoError(t, err)
+		require.NoError(t, ours.translate(export, nil))
+		require.Greater(t, len(ours.out.samples), len(points))
+		require.Equal(t, lines(theirs.out), lines(ours.out))
+	}
+}
+
+func TestBrokenGzipIsRefusedForGood(t *testing.T) {
+	router := New(Config{Shards: 3, Pool: budget.NewPool("query-0", 8<<20), Logger: slog.New(slog.DiscardHandler)})
+	var zipped bytes.Buffer
+	z := gzip.NewWriter(&zipped)
+	_, _ = z.Write(otlpJSON(""))
+	require.NoError(t, z.Close())
+	for end := range zipped.Len() {
+		for status, rest := range map[int]error{http.StatusBadRequest: io.EOF, http.StatusServiceUnavailable: io.ErrUnexpectedEOF} {
+			reply, req := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", io.MultiReader(bytes.NewReader(zipped.Bytes()[:end]), iotest.ErrReader(rest)))
+			req.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {"gzip"}}
+			router.ServeOTLP(reply, req)
+			requireStatus(t, status, reply)
+		}
+	}
+}
+
+func TestAStalledWriteHoldsNoReusedArrays(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that what one request puts back, the next takes
+	router := New(Config{Shards: 3, Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler)})
+	large := snappy.Encode(nil, make([]byte, 3<<20))
+	before := liveHeap()
+	var stalled sync.WaitGroup
+	defer stalled.Wait()
+	for range 10 {
+		post(router.ServeWrite, mediaType, large)
+		body, client := io.Pipe()
+		defer client.Close()
+		stalled.Go(func() { router.ServeWrite(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", body)) })
+		_, err := client.Write(large[:10])
+		require.NoError(t, err)
+	}
+	require.Less(t, liveHeap()-before, int64(4<<20))
+}
