@@ -150,6 +150,7 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	defer lock.Close()
 
 	n := &node{nodeFlags: f, log: log, gate: webGate, peers: transport.NewPeers(id, t), rpc: transport.NewServer(id)}
+	slog.SetDefault(n.log) // which gets the stack of a query that panics
 	defer n.rpc.Close()
 	defer n.peers.Close()
 	n.current.Store(t)

@@ -16,6 +16,7 @@ var statuses = map[failure.Kind]struct {
 	failure.Internal:    {http.StatusInternalServerError, "internal"},
 	failure.BadData:     {http.StatusBadRequest, "bad_data"},
 	failure.Execution:   {http.StatusUnprocessableEntity, "execution"},
+	failure.Panicked:    {http.StatusUnprocessableEntity, "execution"},
 	failure.Shed:        {http.StatusTooManyRequests, "unavailable"},
 	failure.Busy:        {http.StatusTooManyRequests, "unavailable"},
 	failure.Unavailable: {http.StatusServiceUnavailable, "unavailable"},

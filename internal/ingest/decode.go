@@ -5,6 +5,8 @@ import (
 	"math"
 	"unsafe"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 )
@@ -30,6 +32,9 @@ const (
 
 // maxHistogramBytes holds tens of thousands of buckets.
 const maxHistogramBytes = 256 << 10
+
+// farthestBucket is about four times the index of the least float's bucket, in the finest schema.
+const farthestBucket = 1 << 20
 
 // A decoder reads a remote write message into a request. It returns an error
 // only if the whole message is unusable: a bad series is refused by itself.
@@ -245,6 +250,23 @@ func checkHistogram(encoded []byte) (t int64, err error) {
 	if len(encoded) > maxHistogramBytes {
 		return 0, fmt.Errorf("it takes %d bytes, and the limit is %d: lower its resolution", len(encoded), maxHistogramBytes)
 	}
-	_, t, err = write.ParseHistogram(encoded)
-	return t, err
+	h, t, err := write.ParseHistogram(encoded)
+	if err != nil {
+		return t, err
+	}
+	// Prometheus takes what follows, and then hangs or overflows when it evaluates it. These checks
+	// are not ParseHistogram's, which stores also run on entries that have been acknowledged.
+	if !(h.ZeroThreshold >= 0) {
+		return t, fmt.Errorf("its zero threshold is %v, and must be 0 or more", h.ZeroThreshold)
+	}
+	for _, spans := range [...][]histogram.Span{h.NegativeSpans, h.PositiveSpans} {
+		var end int64
+		for _, span := range spans {
+			first := end + int64(span.Offset)
+			if end = first + int64(span.Length); first < -farthestBucket || end > farthestBucket {
+				return t, fmt.Errorf("the index of a bucket is beyond ±%d, and so beyond the range of a float", farthestBucket)
+			}
+		}
+	}
+	return t, nil
 }

@@ -35,6 +35,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
@@ -198,7 +199,8 @@ func (n *Node) Estimate(ctx context.Context, p *plan.Plan, client string, accoun
 }
 
 // Query answers a request. The result's memory stays reserved in account.
-func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (*Result, error) {
+func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_ *Result, err error) {
+	defer upstream.Recover(&err) // A rule has nothing above it that would.
 	p, err := n.Plan(r)
 	if err != nil {
 		return nil, err

@@ -22,6 +22,7 @@ const (
 	Timeout                 // the request's time ran out
 	Canceled                // nobody is waiting for the answer any more
 	Shed                    // admission control has refused the work; no other node is asked to do it
+	Panicked                // evaluation panicked; another replica may do better, or else the query is to blame
 	Kinds                   // one more than the last
 )
 

@@ -14,11 +14,19 @@ import (
 )
 
 // Absent fills the steps at which a row has no float. It is Prometheus's stale
-// marker, a signalling NaN that neither a selector nor arithmetic ever yields.
+// marker, a signalling NaN that neither a selector nor arithmetic yields. But see Present.
 var Absent = math.Float64frombits(value.StaleNaN)
 
 // IsAbsent tells Absent from every value, other NaNs included.
 func IsAbsent(v float64) bool { return math.Float64bits(v) == value.StaleNaN }
+
+// Present returns v as a value that is there. A change of sign can give another NaN the bits of Absent.
+func Present(v float64) float64 {
+	if IsAbsent(v) {
+		return math.NaN()
+	}
+	return v
+}
 
 // Blank returns n absent values.
 func Blank(n int) []float64 {

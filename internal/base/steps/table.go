@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 // A Row is one series at every step of a grid. A step has a float, a
@@ -13,6 +15,9 @@ type Row struct {
 	Labels     labels.Labels
 	Floats     []float64                   // one a step; Absent where there is no float
 	Histograms []*histogram.FloatHistogram // nil, or one a step
+	// Tier says which rows Prometheus's engine meets first, where a query fixes that: those of the least
+	// tier. It counts only below an operator that asks for it, and is neither cached nor encoded.
+	Tier int64
 }
 
 // Has reports whether the row has a sample at step i.
@@ -48,6 +53,19 @@ func CopyHistogram(to, h *histogram.FloatHistogram) *histogram.FloatHistogram {
 	h.CopyTo(to)
 	to.ZeroCount = h.ZeroCount
 	return to
+}
+
+// CheckSpans refuses the result of arithmetic on buckets whose indexes are too far apart for 32 bits. Writes
+// refuse such buckets, but earlier releases stored them.
+func CheckSpans(h *histogram.FloatHistogram) error {
+	for _, spans := range [...][]histogram.Span{h.NegativeSpans, h.PositiveSpans} {
+		for i := 1; i < len(spans); i++ {
+			if spans[i].Offset < 0 {
+				return failure.New(failure.Execution, "the buckets of some histograms are too far apart to be added: leave their series out")
+			}
+		}
+	}
+	return nil
 }
 
 // A Table is an instant vector at every step of a grid.

@@ -353,13 +353,17 @@ func (g *gather) drop(a *attempt) {
 func (g *gather) shortfall() error {
 	var all, lost topology.ShardSet
 	var reasons []string
-	var busy error
+	var busy, panicked error
 	for _, t := range g.shards {
 		if all.Add(t.shard); !t.lost() {
 			continue
 		}
 		if i := slices.IndexFunc(t.attempts, func(a *attempt) bool { return !a.merge && failure.KindOf(a.err) == failure.Busy }); i >= 0 {
 			busy = t.attempts[i].err
+			continue
+		}
+		if err := t.panicked(); err != nil {
+			panicked = err
 			continue
 		}
 		if lost.Add(t.shard); reasons == nil {
@@ -369,10 +373,26 @@ func (g *gather) shortfall() error {
 	switch {
 	case lost.Len() > 0:
 		return feed.Lost(lost, reasons)
+	case panicked != nil:
+		return panicked
 	case busy != nil:
 		return busy
 	case !g.result.Shards().Equal(all):
 		return errors.New("the merged partial does not cover every shard once")
+	}
+	return nil
+}
+
+// panicked returns the error with which two replicas have panicked, if they have. One alone may be damaged.
+func (t *shardJob) panicked() (err error) {
+	for _, a := range t.attempts {
+		if a.merge || failure.KindOf(a.err) != failure.Panicked {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		err = a.err
 	}
 	return nil
 }

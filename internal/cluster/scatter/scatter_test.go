@@ -227,7 +227,7 @@ func TestAnEarlierSilenceIsNotHeldAgainstAStore(t *testing.T) {
 
 func TestARefusedQueryIsNotALostReplica(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		for _, kind := range []failure.Kind{failure.Execution, failure.Busy} {
+		for _, kind := range []failure.Kind{failure.Execution, failure.Busy, failure.Panicked} {
 			c := start(t, 3, func(int) Scanner { return failing(kind) })
 			_, err := c.run(t.Context(), false)
 			require.Equal(t, kind, failure.KindOf(err))

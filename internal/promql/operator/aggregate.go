@@ -67,6 +67,9 @@ func Finish(n *plan.Node, state *partial.Partial) (*steps.Table, error) {
 	if n.Calls("scalar") && len(t.Rows) == 0 {
 		t.Rows = []steps.Row{{Floats: slices.Repeat([]float64{math.NaN()}, t.Grid.Len)}}
 	}
+	if n.Tiered && n.Ranks() {
+		t.Rows = rankInOrder(n, state.Spec().Param[0], t.Rows)
+	}
 	if n.Ordered {
 		return t, nil
 	}
@@ -76,7 +79,7 @@ func Finish(n *plan.Node, state *partial.Partial) (*steps.Table, error) {
 // SpecOf says what an Aggregate node's partial computes, and what its parameter
 // alone raises. param is nil if the parameter is a number, or there is none.
 func SpecOf(n *plan.Node, g steps.Grid, param []float64) (partial.Spec, steps.Annotations, error) {
-	spec := partial.Spec{Op: partial.Scalar, Grid: g, Param: param, Operator: n.ID}
+	spec := partial.Spec{Op: partial.Scalar, Grid: g, Param: param, Operator: n.ID, Tiered: n.Tiered}
 	e, ok := n.Expr.(*parser.AggregateExpr)
 	if !ok {
 		return spec, nil, nil
@@ -163,8 +166,6 @@ func (s *base) aggregation(e *parser.AggregateExpr) (operator, error) {
 		return nil, err
 	case e.Op == parser.LIMIT_RATIO:
 		return s.limitRatio(in, param)
-	case s.node.Kind != plan.Aggregate:
-		return s.firstK(in, param), checkK(param)
 	}
 	return s.withinUnits(in, param)
 }
@@ -185,7 +186,7 @@ func (s *base) withinUnits(in operator, param []float64) (operator, error) {
 			}
 			state := partial.New(spec, s.account)
 			err := state.AddRows(members, func(series labels.Labels) labels.Labels { return s.node.Group(series, b) })
-			t, errFinish := state.Finish()
+			t, errFinish := Finish(s.node, state)
 			if state.Release(); err != nil || errFinish != nil {
 				return nil, cmp.Or(err, errFinish)
 			}
@@ -198,39 +199,6 @@ func (s *base) withinUnits(in operator, param []float64) (operator, error) {
 		}
 		return s.out, nil
 	}}, s.noteAll(annos)
-}
-
-// firstK is limitk over rows that have an order, and so one step.
-func (s *base) firstK(in operator, k []float64) operator {
-	return batchwise{s, in, func(rows []row) ([]row, error) {
-		var groups grouping[labels.Labels]
-		b := labels.NewBuilder(labels.EmptyLabels())
-		for i := range rows {
-			groups.add(s.node.Group(rows[i].Labels, b), &rows[i])
-		}
-		for _, members := range groups.members {
-			heap := members[:int(max(0, min(k[0], float64(len(members)))))] // whose order Prometheus's answer has
-			for i := range heap {
-				for ; i > 0 && lighter(heap[i], heap[(i-1)/2]); i = (i - 1) / 2 {
-					heap[i], heap[(i-1)/2] = heap[(i-1)/2], heap[i]
-				}
-			}
-			for _, r := range heap {
-				s.emit(r)
-			}
-		}
-		return s.out, nil
-	}}
-}
-
-func lighter(a, b *row) bool {
-	weight := func(r *row) float64 {
-		if r.histogram(0) != nil {
-			return 0
-		}
-		return r.Floats[0]
-	}
-	return math.IsNaN(weight(a)) || weight(a) < weight(b)
 }
 
 // limitRatio keeps the series whose labels hash into a share of all hashes.

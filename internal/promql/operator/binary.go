@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/kernel"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
 // binary returns the operator for a binary expression.
@@ -22,6 +23,9 @@ func (s *base) binary(e *parser.BinaryExpr) (operator, error) {
 	a.dropsName = e.ReturnBool || a.takesFloats && !e.Op.IsComparisonOperator()
 	if e.LHS.Type() == parser.ValueTypeVector && e.RHS.Type() == parser.ValueTypeVector {
 		return a.matching(e)
+	}
+	if e.Type() == parser.ValueTypeScalar && !a.takesFloats {
+		return nil, upstream.Errorf("operator %q not allowed for Scalar operations", e.Op)
 	}
 	return a.withScalar(e)
 }

@@ -30,6 +30,9 @@ func (ev *Evaluator) byEngine(ctx context.Context, n *plan.Node, g steps.Grid, f
 		return nil, err
 	}
 	t := &steps.Table{Grid: g, Rows: upstream.Rows(value, g)}
+	for i := 0; n.Tiered && i < len(t.Rows); i++ {
+		t.Rows[i].Tier = int64(i)
+	}
 	raiseAll(&t.Annotations, n, raised, g.Len-1, g.Len)
 	return t, nil
 }

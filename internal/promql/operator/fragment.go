@@ -26,6 +26,7 @@ type Pipeline struct {
 	rewrites bool // some operator overwrites or ignores a hashed label
 
 	out     *partial.Partial
+	groupOf func(series labels.Labels) labels.Labels
 	handles memo[partial.Handle]
 	ranks   bool // the partial needs a row's labels beside its group's
 	record  []byte
@@ -64,7 +65,7 @@ func NewPartial(f *plan.Fragment, room *budget.Account) (*partial.Partial, error
 	case plan.SendBuildSide:
 		return partial.New(partial.Spec{Op: partial.Records, Grid: f.Grid}, room), nil
 	case plan.SendRows:
-		return partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid}, room), nil
+		return partial.New(partial.Spec{Op: partial.Rows, Grid: f.Grid, Tiered: f.Root.Tiered}, room), nil
 	}
 	var param []float64
 	if len(f.Root.Inputs) > 1 {
@@ -88,12 +89,13 @@ func NewPartial(f *plan.Fragment, room *budget.Account) (*partial.Partial, error
 func (p *Pipeline) chooseGroups() {
 	switch f := p.fragment; f.Output {
 	case plan.SendRows:
-		p.handles.compute = p.out.Group
+		p.groupOf = func(series labels.Labels) labels.Labels { return series }
 	case plan.SendState:
 		p.ranks = f.Root.Ranks()
 		b := labels.NewBuilder(labels.EmptyLabels())
-		p.handles.compute = func(series labels.Labels) (partial.Handle, error) { return p.out.Group(f.Root.Group(series, b)) }
+		p.groupOf = func(series labels.Labels) labels.Labels { return f.Root.Group(series, b) }
 	}
+	p.handles.compute = func(series labels.Labels) (partial.Handle, error) { return p.out.Group(p.groupOf(series)) }
 }
 
 // compileTree returns the operator for n and all beneath it.
@@ -201,6 +203,9 @@ func (p *Pipeline) add(r *row) error {
 	if p.fragment.Output == plan.SendBuildSide {
 		p.record = broadcast.AppendRow(p.record[:0], p.fragment.Matching, r.whole())
 		return p.out.AddRecord(p.record)
+	}
+	if p.fragment.Root.Tiered {
+		return p.out.AddRows([]steps.Row{r.whole()}, p.groupOf)
 	}
 	group, err := p.handles.of(p.program, r)
 	switch {

@@ -144,7 +144,7 @@ func (s *base) ofFloats(in operator, f func(float64) float64) operator {
 		values := out.span()
 		for i, v := range in.span() {
 			if !steps.IsAbsent(v) {
-				v = f(v)
+				v = steps.Present(f(v))
 			}
 			values[i] = v
 		}
@@ -156,7 +156,7 @@ func (s *base) ofHistograms(in operator, f func(*histogram.FloatHistogram) float
 	return s.mapped(in, func(out, in *row) error {
 		for step := in.from; step < in.to; step++ {
 			if out.Floats[step] = steps.Absent; in.histogram(step) != nil {
-				out.Floats[step] = f(in.Histograms[step])
+				out.Floats[step] = steps.Present(f(in.Histograms[step]))
 			}
 		}
 		return nil
@@ -263,7 +263,7 @@ func (s *base) unary(e *parser.UnaryExpr) (operator, error) {
 	return s.mapped(in, func(out, in *row) error {
 		for step := in.from; step < in.to; step++ {
 			if out.Floats[step] = in.Floats[step]; !steps.IsAbsent(in.Floats[step]) {
-				out.Floats[step] = -in.Floats[step]
+				out.Floats[step] = steps.Present(-in.Floats[step])
 			} else if h := in.histogram(step); h != nil {
 				if err := s.setHistogram(out, step, h.Copy().Mul(-1)); err != nil {
 					return err

@@ -120,6 +120,9 @@ func (s *base) sortByValue(e *parser.Call) (operator, error) {
 			r.Histograms = nil
 			s.emit(&r)
 		}
+		if s.node.Tiered {
+			return sortInOrder(s.out, float64(sign)), nil
+		}
 		if s.grid.Len == 1 {
 			slices.SortStableFunc(s.out, func(a, b row) int {
 				if x, y := a.Floats[0], b.Floats[0]; math.IsNaN(x) || math.IsNaN(y) {
@@ -150,7 +153,11 @@ func (s *base) sortByLabel(e *parser.Call) (operator, error) {
 	in, err := s.vectorOf(e.Args[0])
 	return batchwise{s, in, func(rows []row) ([]row, error) {
 		if s.grid.Len == 1 {
+			slices.SortStableFunc(rows, byTier) // Where a label is missing, compare is no order, and the input's counts.
 			slices.SortFunc(rows, compare)
+		}
+		for i := 0; s.node.Tiered && i < len(rows); i++ {
+			rows[i].Tier = int64(i)
 		}
 		return rows, nil
 	}}, err

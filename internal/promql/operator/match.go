@@ -99,10 +99,9 @@ func signatures(m *parser.VectorMatching) func(labels.Labels) (string, error) {
 // withEvidence also reports the labels that a signature leaves out. Unless those are the same for all
 // series of a signature, they may be in several units.
 func (m *matcher) withEvidence(signature func(labels.Labels) (string, error)) func(labels.Labels) (string, error) {
-	matched := func(name string) bool { return slices.Contains(m.MatchingLabels, name) == m.On }
-	ignored := func(name string) bool { return !matched(name) }
+	ignored := func(name string) bool { return !m.matchesOn(name) }
 	return func(series labels.Labels) (string, error) {
-		if err := m.evidence.Record(m.node.ID, series, ignored, evidence.Hash(series, matched)); err != nil {
+		if err := m.evidence.Record(m.node.ID, series, ignored, evidence.Hash(series, m.matchesOn)); err != nil {
 			return "", err
 		}
 		return signature(series)
@@ -124,8 +123,15 @@ func (m *matcher) labelsOfMany(series labels.Labels) (l manyLabels, err error) {
 		}
 		l.partners = append(l.partners, p)
 	}
-	return l, m.evidence.Rewrite(m.node.ID, series, m.rewrites, l.signature)
+	if m.evidence == nil || len(m.rewrites) == 0 {
+		return l, nil
+	}
+	// Signatures that differ only in le, or in the name, can still bring their series to one unit.
+	return l, m.evidence.Record(m.node.ID, series, m.overwrites, evidence.Hash(series, m.matchesOn))
 }
+
+func (m *matcher) matchesOn(name string) bool  { return slices.Contains(m.MatchingLabels, name) == m.On }
+func (m *matcher) overwrites(name string) bool { return slices.Contains(m.rewrites, name) }
 
 func (m *matcher) partnerOf(series labels.Labels, match broadcast.Row) (*partner, error) {
 	size := rowBytes + int(series.ByteSize()) + len(match.Included)
@@ -225,7 +231,7 @@ func (m *matcher) lookUp(many []row) error {
 		l, err := m.manyLabels.of(m.program, r)
 		for j := 0; err == nil && j < len(l.partners); j++ {
 			p := l.partners[j]
-			out := row{Row: steps.Row{Labels: p.result}, unit: r.unit, class: p.class}
+			out := row{Row: steps.Row{Labels: p.result, Tier: r.Tier}, unit: r.unit, class: p.class}
 			if r.class == noClass {
 				out.class = noClass
 			}
@@ -391,7 +397,7 @@ func (m *matcher) fillFor(one *row) error {
 	if !fill.trim() {
 		return nil
 	}
-	fill.Labels = m.resultOf(m.matchedLabels(one.Labels))
+	fill.Labels, fill.Tier = m.resultOf(m.matchedLabels(one.Labels)), one.Tier+m.node.LaterTier
 	out, err := m.resultRow(fill, one.Labels)
 	return cmp.Or(err, m.pair(&out, fill, one, *signature, false))
 }
@@ -411,7 +417,7 @@ func (m *matcher) fillRow(fill []float64, like *row) (_ *row, err error) {
 
 // resultRow returns a row without values that has r's labels, and those that are copied from one.
 func (m *matcher) resultRow(r *row, one labels.Labels) (row, error) {
-	out := row{Row: steps.Row{Labels: r.Labels}, unit: r.unit, class: r.class}
+	out := row{Row: steps.Row{Labels: r.Labels, Tier: r.Tier}, unit: r.unit, class: r.class}
 	if len(m.Include) == 0 {
 		return out, nil
 	}

@@ -17,6 +17,7 @@
 //	info.go               the function info
 //	set.go                and, or, unless
 //	aggregate.go          aggregations
+//	tiers.go              rankings and sorts of rows that have an order
 //	engine.go             the few expressions that are left to Prometheus's engine
 package operator
 

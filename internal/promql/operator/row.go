@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"unsafe"
@@ -98,7 +99,7 @@ func (s *base) setHistogram(r *row, step int, h *histogram.FloatHistogram) error
 	if r.Histograms == nil {
 		size += 8 * len(r.Floats)
 	}
-	if err := s.hold(size); err != nil {
+	if err := cmp.Or(steps.CheckSpans(h), s.hold(size)); err != nil {
 		return err
 	}
 	r.Floats[step] = steps.Absent

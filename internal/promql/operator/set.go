@@ -86,7 +86,7 @@ func (s *set) either(left, right []row) error {
 	}
 	for side, rows := range [...][]row{s.out[first:][:len(left)], s.out[first+len(left):]} {
 		for i := range rows {
-			if rows[i].class == noClass {
+			if rows[i].Tier += int64(side) * s.node.LaterTier; rows[i].class == noClass {
 				continue
 			}
 			class, err := s.classes[side].of(s.program, &rows[i])

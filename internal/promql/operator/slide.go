@@ -195,7 +195,7 @@ func (s *slider) apply(r *row, step int) error {
 	case len(result) == 0:
 		r.Floats[step] = steps.Absent
 	case result[0].H == nil:
-		r.Floats[step] = result[0].F
+		r.Floats[step] = steps.Present(result[0].F)
 	default:
 		return cmp.Or(s.setHistogram(r, step, result[0].H), s.raiseAll(step, raised))
 	}

@@ -19,7 +19,7 @@ import (
 // Encode appends p to b:
 //
 //	spec, shards, series, notes, records, a run of sorted items
-//	count, then for each group: labels, cells as its state writes them
+//	count, then for each group: labels, its tier if the spec has tiers, cells as its state writes them
 //	count, then for each piece of evidence: whether it is there, a partial
 func (p *Partial) Encode(b []byte) []byte {
 	if p.spec.Op != Count && p.spec.Op != Group { // whose runs are short
@@ -38,7 +38,9 @@ func (p *Partial) Encode(b []byte) []byte {
 
 	e.Count(len(p.groups))
 	for g, l := range p.groups {
-		e.Labels(l)
+		if e.Labels(l); p.spec.Tiered {
+			e.Varint(p.tiers[g])
+		}
 		p.state.encode(e, p.cell(Handle(g), 0), p.cell(Handle(g+1), 0))
 	}
 
@@ -122,6 +124,9 @@ func (p *Partial) merge(d *decoder, depth int) error {
 		if p.meter.err != nil {
 			break
 		}
+		if p.spec.Tiered {
+			p.meetTier(g, d.Varint())
+		}
 		p.state.merge(d, p.cell(g, 0), p.cell(g+1, 0))
 	}
 	if p.meter.err != nil {
@@ -161,10 +166,11 @@ func (s *Spec) encode(e *wire.Encoder) {
 	e.String(s.ValueLabel)
 	e.Int(s.Limit)
 	e.Int(s.Operator)
+	e.Bool(s.Tiered)
 }
 
 func decodeSpec(d *wire.Decoder) Spec {
-	s := Spec{Op: Op(d.Byte()), Grid: steps.DecodeGrid(d), Param: d.Floats(), ValueLabel: d.String(), Limit: d.Int(), Operator: d.Int()}
+	s := Spec{Op: Op(d.Byte()), Grid: steps.DecodeGrid(d), Param: d.Floats(), ValueLabel: d.String(), Limit: d.Int(), Operator: d.Int(), Tiered: d.Bool()}
 	if int(s.Op) >= len(aggregators) || aggregators[s.Op].param && len(s.Param) != 1 && len(s.Param) != s.Grid.Len {
 		d.Fail(wire.ErrMalformed)
 		return Spec{}
@@ -174,7 +180,7 @@ func decodeSpec(d *wire.Decoder) Spec {
 
 func (s *Spec) equal(t Spec) bool {
 	sameBits := func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
-	return s.Op == t.Op && s.Grid == t.Grid && s.ValueLabel == t.ValueLabel && s.Limit == t.Limit && s.Operator == t.Operator &&
+	return s.Op == t.Op && s.Grid == t.Grid && s.ValueLabel == t.ValueLabel && s.Limit == t.Limit && s.Operator == t.Operator && s.Tiered == t.Tiered &&
 		slices.EqualFunc(s.Param, t.Param, sameBits)
 }
 

@@ -23,7 +23,11 @@ func (p *Partial) Finish() (*steps.Table, error) {
 		if out.err != nil {
 			break
 		}
+		first := len(out.rows)
 		p.state.finish(out, p.groups[g], p.cell(g, 0), p.cell(g+1, 0))
+		for i := first; p.spec.Tiered && i < len(out.rows); i++ {
+			out.rows[i].Tier = p.tiers[g]
+		}
 		if last := len(out.rows) - 1; last >= 0 && out.rows[last].Empty() {
 			out.spare, out.rows = out.rows[last].Floats, out.rows[:last]
 		}
@@ -77,6 +81,9 @@ func (r *result) fill(l labels.Labels, at func(step int) float64) {
 
 func (r *result) setHistogram(row *steps.Row, step int, h *histogram.FloatHistogram) {
 	if h == nil || !r.take(int64(h.Size())) {
+		return
+	}
+	if r.err = steps.CheckSpans(h); r.err != nil {
 		return
 	}
 	if row.Histograms == nil {

@@ -12,7 +12,9 @@
 package partial
 
 import (
+	"math"
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -30,6 +32,8 @@ type Spec struct {
 	ValueLabel string    // of CountValues
 	Limit      int       // of Strings and LabelSets: keep the least so many; 0 keeps all
 	Operator   int       // for the Site of the annotations that Finish raises
+	// Tiered says that each group keeps the least tier of its rows. A ranking then ranks each tier apart.
+	Tiered bool
 }
 
 func (s *Spec) param(step int) float64 {
@@ -58,6 +62,7 @@ type Partial struct {
 	spec    Spec
 	state   state
 	groups  []labels.Labels // by handle
+	tiers   []int64         // by handle, if the spec is Tiered
 	handles map[labels.Labels]Handle
 	ignored *steps.Annotation // made when a histogram is first left out
 	records [][]byte
@@ -96,7 +101,7 @@ func (p *Partial) Release() {
 	}
 }
 
-// groupSize is an entry each in groups and handles, with their slack.
+// groupSize is an entry each in groups, tiers and handles, with their slack.
 const groupSize = 80
 
 // Group finds or makes the group with these labels.
@@ -113,6 +118,9 @@ func (p *Partial) Group(l labels.Labels) (Handle, error) {
 	g := Handle(len(p.groups))
 	p.groups = append(p.groups, l)
 	p.handles[l] = g
+	if p.spec.Tiered {
+		p.tiers = append(p.tiers, math.MaxInt64)
+	}
 	return g, nil
 }
 
@@ -121,6 +129,7 @@ func (p *Partial) Add(g Handle, row steps.Row) error {
 	if p.meter.err != nil {
 		return p.meter.err
 	}
+	p.meetTier(g, row.Tier)
 	first := p.cell(g, 0)
 	p.state.add(first, row.Floats, row.Labels)
 	for step, h := range row.Histograms {
@@ -131,10 +140,23 @@ func (p *Partial) Add(g Handle, row steps.Row) error {
 	return p.meter.err
 }
 
+func (p *Partial) meetTier(g Handle, tier int64) {
+	if p.spec.Tiered {
+		p.tiers[g] = min(p.tiers[g], tier)
+	}
+}
+
+// tierLabel sets the tiers of a ranking's group apart. No series has it, as it is not UTF-8.
+const tierLabel = "\xfftier"
+
 // AddRows adds each row to the group that groupOf gives for its labels.
 func (p *Partial) AddRows(rows []steps.Row, groupOf func(labels.Labels) labels.Labels) error {
 	for _, row := range rows {
-		g, err := p.Group(groupOf(row.Labels))
+		group := groupOf(row.Labels)
+		if _, ranks := p.state.(*ranking); ranks && p.spec.Tiered {
+			group = labels.NewBuilder(group).Set(tierLabel, strconv.FormatInt(row.Tier, 10)).Labels()
+		}
+		g, err := p.Group(group)
 		if err == nil {
 			err = p.Add(g, row)
 		}

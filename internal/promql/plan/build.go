@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -65,7 +66,7 @@ func (p *Plan) operator(expr parser.Expr, s Span) *Node {
 func (p *Plan) raw(expr parser.Expr, s Span) *Node {
 	return p.add(&Node{
 		Kind: Raw, Expr: expr, Span: s, First: len(p.nodes), Ordered: s.Start == s.End && contains(expr, orders),
-		source: expr, reads: true,
+		source: expr, reads: true, instant: s.Start == s.End,
 	})
 }
 
@@ -113,6 +114,10 @@ func (p *Plan) settings(n *Node) (settings string) {
 		if m.Approximate { // So does this.
 			settings += fmt.Sprintf(" approximate=%d", m.ID-n.First)
 		}
+		// The text has fills of 0 and -0 as one.
+		if v := m.Matching(); v != nil && v.FillValues.RHS != nil && math.Signbit(*v.FillValues.RHS) {
+			settings += fmt.Sprintf(" negative-fill=%d", m.ID-n.First)
+		}
 	}
 	if settings != "" {
 		settings = " #" + settings
@@ -138,7 +143,8 @@ func (b *builder) finish() *Node {
 			}
 		}
 	}
-	b.Ordered = b.Ordered && b.span.Start == b.span.End
+	b.instant = b.span.Start == b.span.End
+	b.Ordered = b.Ordered && b.instant
 	if b.Place != Root && len(b.Rewrites()) > 0 {
 		b.Place = Together
 	}
@@ -228,6 +234,7 @@ func (b *builder) call(e *parser.Call) {
 		b.Kind, b.Place, b.Ordered = Aggregate, Root, false
 	case sorts:
 		b.Place, b.Ordered = Root, true
+		b.wantsTiers()
 		if b.span.Start < b.span.End {
 			b.plan.Annotations = append(b.plan.Annotations, steps.Annotation{
 				Text: annotations.SortInRangeQueryWarning.Error(), Warning: true,
@@ -283,14 +290,16 @@ func (b *builder) aggregate(e *parser.AggregateExpr) {
 
 	switch {
 	case e.Op == parser.LIMIT_RATIO: // a filter on each series' hash
-	case e.Op == parser.LIMITK && b.Ordered: // the first k, now that there is a first
-		b.Divisible = false
 	case ranks(e.Op):
 		b.Kind, b.Place, b.Ordered = Aggregate, Root, true
+		b.wantsTiers()
 	default:
-		b.Kind, b.Ordered = Aggregate, false
+		if e.Op == parser.LIMITK {
+			b.wantsTiers()
+		}
+		b.Kind, b.Ordered = Aggregate, b.Ordered && e.Op == parser.LIMITK
 		local := e.Without && !slices.ContainsFunc(e.Grouping, topology.Hashed)
-		if !local || e.Op == parser.COUNT_VALUES {
+		if !local || e.Op == parser.COUNT_VALUES || b.Tiered {
 			b.Place = Root
 		}
 	}

@@ -82,7 +82,7 @@ func (n *Node) fitsKind() bool {
 		if e.Param != nil && !isNumber && !isString && (len(n.Inputs) != 2 || e.Op == parser.COUNT_VALUES) {
 			return false
 		}
-		return (n.Kind == Apply || n.Kind == Aggregate && e.Op != parser.LIMIT_RATIO) && isInput(e.Expr, len(n.Inputs)-1)
+		return (n.Kind == Apply && e.Op == parser.LIMIT_RATIO || n.Kind == Aggregate && e.Op != parser.LIMIT_RATIO) && isInput(e.Expr, len(n.Inputs)-1)
 	case *parser.Call:
 		switch n.Kind {
 		case Aggregate:

@@ -125,13 +125,28 @@ func (n *Node) encode(e *wire.Encoder, first int) {
 	e.Bool(n.Once)
 	e.Bool(n.Divisible)
 	e.Bool(n.Approximate)
+	e.Bool(n.Tiered)
+	e.Varint(n.LaterTier)
 	bare := upstream.Clone(n.Expr, func(original, copied *parser.VectorSelector) {
 		if original == n.Selector {
 			copied.Name, copied.LabelMatchers = "_", nil
 		}
 	})
+	lists, fills := modifiers(bare)
+	var apart wire.Encoder
+	for _, list := range lists {
+		encodeStrings(&apart, *list)
+		*list = nil
+	}
+	for _, fill := range fills {
+		if apart.Bool(*fill != nil); *fill != nil {
+			apart.Float(**fill)
+		}
+		*fill = nil
+	}
 	// The printer leaves this one character as it is, and the parser refuses it.
 	e.String(strings.ReplaceAll(bare.String(), "\ufffd", `\ufffd`))
+	e.B = append(e.B, apart.B...)
 	if n.Kind == Scan {
 		e.Bool(n.Selector.SkipHistogramBuckets)
 	}
@@ -145,6 +160,20 @@ func (n *Node) encode(e *wire.Encoder, first int) {
 	}
 }
 
+// modifiers returns the parts of an operator that travel apart from its text. The printer does not quote
+// a label such as "inf", which the parser then refuses, and it prints the fills 0 and -0 as one.
+func modifiers(op parser.Expr) (lists []*[]string, fills []**float64) {
+	switch e := op.(type) {
+	case *parser.AggregateExpr:
+		return []*[]string{&e.Grouping}, nil
+	case *parser.BinaryExpr:
+		if m := e.VectorMatching; m != nil {
+			return []*[]string{&m.MatchingLabels, &m.Include}, []**float64{&m.FillValues.LHS, &m.FillValues.RHS}
+		}
+	}
+	return nil, nil
+}
+
 // decodeNode calls every operator Together: a store need not know more.
 func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
 	n := &Node{Kind: Kind(d.Byte())}
@@ -154,11 +183,21 @@ func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
 		return n
 	}
 	n.Place, n.ID, n.Once, n.Divisible, n.Approximate = Together, d.Int(), d.Bool(), d.Bool(), d.Bool()
+	n.Tiered, n.LaterTier = d.Bool(), d.Varint()
 	text := d.String()
 	expr, err := AllFeatures.unmeasured().ParseExpr(text)
 	if err != nil || n.Kind > Broadcast || depth > 2*maxDepth {
 		d.Fail(fmt.Errorf("%w: operator %q", wire.ErrMalformed, text))
 		return n
+	}
+	lists, fills := modifiers(expr)
+	for _, list := range lists {
+		*list = decodeStrings(d)
+	}
+	for _, fill := range fills {
+		if d.Bool() {
+			*fill = new(d.Float())
+		}
 	}
 	numberOperands(expr)
 	if n.Expr = expr; n.Kind == Scan {
@@ -179,7 +218,7 @@ func (l Lookup) encode(e *wire.Encoder) {
 	e.String(l.Name)
 	e.Varint(l.MinT)
 	e.Varint(l.MaxT)
-	e.Int(min(l.Limit, math.MaxInt32))
+	e.Int(min(l.Limit, math.MaxInt32-1)) // A store looks for one more.
 	e.Count(len(l.Matchers))
 	for _, matchers := range l.Matchers {
 		encodeMatchers(e, matchers)

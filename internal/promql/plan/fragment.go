@@ -115,8 +115,15 @@ func NewFragment(p *Program, g steps.Grid, inputs []Input) *Fragment {
 	return &Fragment{Program: p, Grid: g, Inputs: inputs, Lookup: Lookup{MinT: l.MinT, MaxT: l.MaxT}}
 }
 
-// NewLookup returns the fragment that reads what l selects.
+// NewLookup returns the fragment that reads what l selects. As in Prometheus, a list without matchers selects
+// nothing, though to an index it means every series.
 func NewLookup(output Output, l Lookup) *Fragment {
+	l.Matchers = slices.Clone(l.Matchers)
+	for i, matchers := range l.Matchers {
+		if len(matchers) == 0 {
+			l.Matchers[i] = []*labels.Matcher{{Type: labels.MatchEqual, Value: "no label is without a name"}}
+		}
+	}
 	return &Fragment{Program: &Program{Output: output}, Grid: steps.Grid{Len: 1}, Lookup: l}
 }
 

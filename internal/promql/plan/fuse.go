@@ -27,7 +27,7 @@ type Variant struct {
 // Variants returns each way in which n, a node of an instant query, can be fused with others.
 func (p *Plan) Variants(n *Node) (variants []Variant) {
 	e, ok := n.source.(*parser.AggregateExpr)
-	if !ok || !n.Merges() || e.Param != nil {
+	if !ok || !n.Merges() || e.Param != nil || n.Tiered {
 		return nil
 	}
 	nodes := p.nodes[n.First:n.ID]

@@ -62,6 +62,10 @@ type Node struct {
 	// Ordered says that the rows' order is part of the answer, as for sort().
 	// Such a node has one step.
 	Ordered bool
+	// Tiered says that the node reads or sets the tiers of rows: see tiers.go. Such a node has one step.
+	Tiered bool
+	// LaterTier is added to the tiers of the rows that a binary operator takes from its second side alone.
+	LaterTier int64
 	// Approximate says that a range function need not have Prometheus's last bits, because
 	// nothing above it can magnify the difference.
 	Approximate bool
@@ -80,6 +84,7 @@ type Node struct {
 	source    parser.Expr    // the whole subexpression
 	positions []posrange.Pos // in the query's text, by operand
 	reads     bool           // the subtree reads samples
+	instant   bool           // the engine evaluates it at one time
 	counts    bool           // something in the subtree Counts
 
 	// These are a decoded Scan's.

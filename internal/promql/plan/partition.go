@@ -117,6 +117,9 @@ func (n *Node) kept(key Grouping) Grouping {
 	if n.Kind == Raw || n.Expr.Type() != parser.ValueTypeVector {
 		return Grouping{}
 	}
+	if n.Tiered && n.Ranks() { // its tiers are places among all series
+		return Grouping{}
+	}
 	if n.counts && n.Subquery() != nil { // it settles a count, which needs all series
 		return Grouping{}
 	}

@@ -106,7 +106,8 @@ type Plan struct {
 
 // New plans a query. A step of 0 means an instant query at start. Errors are
 // failure.BadData, and carry Prometheus's own message where it has one.
-func New(text string, start, end, step int64, o Options) (*Plan, error) {
+func New(text string, start, end, step int64, o Options) (_ *Plan, err error) {
+	defer upstream.Recover(&err)
 	if step == 0 {
 		end = start
 	}

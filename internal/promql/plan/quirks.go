@@ -29,9 +29,9 @@ func quirky(expr parser.Expr, s Span) bool {
 			// info selects its series at the time at which its operand does.
 			return contains(e.Args[0], func(node parser.Node) bool { return pinned(node) || shifted(node) })
 		case "absent_over_time":
-			// It refuses these modifiers by its own name.
+			// It refuses these modifiers by its own name. Nor can it be planned over a last_over_time that is quirky.
 			selector := selectorOf(e)
-			return selector != nil && (selector.Anchored || selector.Smoothed)
+			return selector != nil && (selector.Anchored || selector.Smoothed) || subqueryOf(e) != nil && contains(e, restoresMetadata)
 		case "histogram_quantile", "histogram_quantiles":
 			// A count of repairs from inside one is added to its own.
 			return slices.ContainsFunc(e.Args, func(arg parser.Expr) bool { return contains(arg, countsRepairs) })

@@ -3,7 +3,7 @@ package upstream
 import (
 	"context"
 	"errors"
-	"fmt"
+	"log/slog"
 	"runtime"
 	"runtime/debug"
 
@@ -32,7 +32,8 @@ func Recover(err *error) {
 	switch cause := recover().(type) {
 	case nil:
 	case runtime.Error:
-		*err = fmt.Errorf("evaluation panicked: %w\n%s", cause, debug.Stack())
+		slog.Error("a query panicked", "err", cause, "stack", string(debug.Stack()))
+		*err = failure.New(failure.Panicked, "unexpected error: %w", cause)
 	default:
 		*err = Errorf("%v", cause)
 	}

@@ -124,10 +124,12 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 			return s.call(e, args, body)
 		}
 	case *parser.AggregateExpr:
+		ordered := instant && hasFixedOrder(e.Expr)
 		e.Param, e.Expr = s.rewrite(e.Param, instant), s.rewrite(e.Expr, instant)
 		switch {
 		case e.Op == parser.COUNT, e.Op == parser.GROUP, e.Op == parser.LIMIT_RATIO:
 		case e.Op == parser.LIMITK && instant: // the first k, as there is a first
+		case ordered && FixesOrder(e): // That order decides its ties.
 		case e.Op == parser.COUNT_VALUES:
 			return s.filter(e, inOrder)
 		default:
@@ -247,4 +249,22 @@ func (s *rewriter) aggregation(e *parser.AggregateExpr) parser.Expr {
 		}
 		return v
 	})
+}
+
+// FixesOrder reports whether an operator puts some series before others, at an instant.
+func FixesOrder(node parser.Node) bool {
+	switch e := node.(type) {
+	case *parser.Call:
+		return strings.HasPrefix(e.Func.Name, "sort")
+	case *parser.AggregateExpr:
+		return e.Op == parser.TOPK || e.Op == parser.BOTTOMK
+	case *parser.BinaryExpr:
+		m := e.VectorMatching
+		return e.Op == parser.LOR || m != nil && (m.FillValues.LHS != nil || m.FillValues.RHS != nil)
+	}
+	return false
+}
+
+func hasFixedOrder(node parser.Node) bool {
+	return FixesOrder(node) || slices.ContainsFunc(parser.Children(node), hasFixedOrder)
 }

@@ -17,10 +17,10 @@ func Rows(value parser.Value, g steps.Grid) []steps.Row {
 	var rows []steps.Row
 	switch v := value.(type) {
 	case promql.Scalar:
-		rows = append(rows, steps.Row{Floats: []float64{v.V}})
+		rows = append(rows, steps.Row{Floats: []float64{steps.Present(v.V)}})
 	case promql.Vector:
 		for _, s := range v {
-			row := steps.Row{Labels: s.Metric, Floats: []float64{s.F}}
+			row := steps.Row{Labels: s.Metric, Floats: []float64{steps.Present(s.F)}}
 			if s.H != nil {
 				row.Floats[0], row.Histograms = steps.Absent, []*histogram.FloatHistogram{s.H}
 			}
@@ -30,7 +30,7 @@ func Rows(value parser.Value, g steps.Grid) []steps.Row {
 		for _, s := range v {
 			row := steps.Row{Labels: s.Metric, Floats: steps.Blank(g.Len)}
 			for _, p := range s.Floats {
-				row.Floats[g.Index(p.T)] = p.F
+				row.Floats[g.Index(p.T)] = steps.Present(p.F)
 			}
 			for _, p := range s.Histograms {
 				row.SetHistogram(g.Index(p.T), p.H)

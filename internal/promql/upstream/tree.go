@@ -35,6 +35,9 @@ func Clone(expr parser.Expr, selector func(original, copied *parser.VectorSelect
 	case *parser.BinaryExpr:
 		c := *e
 		c.LHS, c.RHS = Clone(e.LHS, selector), Clone(e.RHS, selector)
+		if e.VectorMatching != nil {
+			c.VectorMatching = new(*e.VectorMatching)
+		}
 		return &c
 	case *parser.UnaryExpr:
 		return &parser.UnaryExpr{Op: e.Op, Expr: Clone(e.Expr, selector), StartPos: e.StartPos}

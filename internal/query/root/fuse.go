@@ -153,6 +153,7 @@ func (f *Fuser) run(values []string, batch []*member) {
 			close(m.done)
 		}
 	}()
+	defer upstream.Recover(new(error)) // Each is then computed alone.
 	if len(values) == 1 {
 		return
 	}

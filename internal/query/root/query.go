@@ -79,7 +79,8 @@ type Result struct {
 
 // Query evaluates a plan. PromQL's own errors are failure.Execution. What the
 // result holds stays reserved until the account is closed.
-func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Account) (*Result, error) {
+func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Account) (_ *Result, err error) {
+	defer upstream.Recover(&err)
 	r := newRoot(p, from, account)
 	for {
 		result, annos, err := r.query(ctx)

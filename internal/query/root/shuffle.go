@@ -173,7 +173,7 @@ func (r *root) stream(ctx context.Context, large tooLarge) (*shuffle.Runs, error
 
 // runs calls check after each task, with the number of them all.
 func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge, check func(*shuffle.Runs, int) error) (*shuffle.Runs, error) {
-	if n.Ordered || g.Len == 0 {
+	if n.Ordered || n.Tiered || g.Len == 0 {
 		return nil, large
 	}
 	runs := &shuffle.Runs{Grid: g}

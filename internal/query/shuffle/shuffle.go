@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
@@ -103,6 +104,7 @@ func (s *Stage) Run(ctx context.Context) error {
 // run runs task i, on this node if the helper is nil or fails. Whatever went wrong
 // on another node, only this one may decide what the client is told.
 func (s *Stage) run(ctx context.Context, i int, helper Helper) (helped bool, err error) {
+	defer upstream.Recover(&err) // It may be on a goroutine of its own.
 	var result dispatch.Result
 	task := s.Task(i)
 	if helper != nil {

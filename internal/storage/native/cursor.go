@@ -76,6 +76,9 @@ func (c *Cursor) decodeRow(r *Run, i int32) *histogram.FloatHistogram {
 func (c *Cursor) open(r *Run) {
 	d := c.table.open(r.Data)
 	c.schema, c.threshold = int32(d.varint()), d.bound()
+	if !(c.threshold >= 0) { // Writes refuse these now. Prometheus's code never ends its search for a NaN.
+		c.threshold = 0
+	}
 	c.openBounds(&d)
 	c.whole.decode(&d)
 	c.negatives, c.positives = countBuckets(c.whole.negative), countBuckets(c.whole.positive)

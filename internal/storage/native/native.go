@@ -1,7 +1,8 @@
 // Package native stores the native histograms of one series so that a reader pays for the
 // histograms that it asks for, and not for those in between.
 //
-// Every timestamp, every span and every bit of every number comes back as it went in. Of the counter
+// Every timestamp, every span and every bit of every number comes back as it went in, but for a zero
+// threshold that is negative or NaN, which comes back as 0. Of the counter
 // reset hint, only whether a histogram is a gauge is kept: the other hints speak of the sample
 // before, which a late write can change. The package checks nothing: whoever stores a run keeps its
 // checksum.
