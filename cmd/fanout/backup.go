@@ -19,9 +19,8 @@ const placeHelp = "A folder, or s3://BUCKET/PREFIX with ?endpoint=URL unless it 
 
 func backupCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	job := backup.Job{Logger: slog.Default()}
-	var keep int
 	to := cmd.Flag("to", placeHelp).PlaceHolder("DIR|BUCKET_URL").Required().String()
-	cmd.Flag("keep", "Then delete all but this many backups. By default all are kept.").PlaceHolder("N").SetValue(count{&keep, 1})
+	cmd.Flag("keep", "Then delete all but this many backups. By default all are kept.").PlaceHolder("N").SetValue(count{&job.Keep, 1})
 	cmd.Flag("verify", "Read back the files that this backup shares with the last, and copy again any that is damaged.").BoolVar(&job.Verify)
 	cmd.Flag("parallel", "How many shards are copied at once.").Default("8").SetValue(count{&job.Parallel, 1})
 	return withClient(cmd, func(ctx context.Context, c *client.Client) (err error) {
@@ -29,19 +28,14 @@ func backupCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if job.To, err = backup.OpenPlace(*to); err != nil {
 			return err
 		}
-		made, copied, err := job.Run(ctx)
-		if err != nil {
-			return err
+		done, err := job.Run(ctx)
+		if done.Made != nil {
+			fmt.Printf("%s Of its %s, this run copied %s.\n", describe(done.Made), humanize.Bytes(uint64(done.Made.Size())), humanize.Bytes(uint64(done.Copied)))
 		}
-		fmt.Printf("%s Of its %s, this run copied %s.\n", describe(made), humanize.Bytes(uint64(made.Size())), humanize.Bytes(uint64(copied)))
-		if keep > 0 {
-			deleted, err := backup.Prune(ctx, job.To, keep)
-			if err != nil {
-				return fmt.Errorf("the backup is good, but older ones were not all deleted: %w", err)
-			}
-			fmt.Printf("Older backups deleted: %d.\n", deleted)
+		if err == nil && job.Keep > 0 {
+			fmt.Printf("Older backups deleted: %d.\n", done.Deleted)
 		}
-		return nil
+		return err
 	})
 }
 

@@ -170,30 +170,39 @@ func importCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	paths := cmd.Arg("dir", "A TSDB block, or a folder of them, such as a snapshot.").Required().Strings()
 	cmd.Flag("since", "Leave out samples before this time, in RFC 3339.").PlaceHolder("TIME").SetValue(instant{&since})
 	cmd.Flag("label", "A label for series that lack it. Repeat the server's external labels here: blocks do not have them.").PlaceHolder("NAME=VALUE").StringMapVar(&cfg.Labels)
-	cmd.Flag("skip-refused", "Go on when samples are refused, for being outside retention or in conflict.").BoolVar(&cfg.SkipRefused)
+	cmd.Flag("skip-refused", "Go on when samples are refused, for being outside retention, in conflict or invalid.").BoolVar(&cfg.SkipRefused)
 	cmd.Flag("state", "Where progress is recorded, so that the same command can go on after an interruption.").Default("fanout-import.json").StringVar(&cfg.State)
 
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
-		var status api.ClusterStatus
-		if _, err := c.Get(ctx, "status/cluster", nil, &status); err != nil {
+		target, err := importer.Target(ctx, c)
+		if err != nil {
 			return err
 		}
 		if !since.IsZero() {
 			cfg.Since = since.UnixMilli()
 		}
 		var bar *progressbar.ProgressBar
-		cfg.Send, cfg.Target = c.Backfill, status.Cluster
+		cfg.Send, cfg.Target = c.Backfill, target
 		cfg.Progress = func(done, total uint64) {
 			if bar == nil {
 				bar = progressbar.Default(int64(total), "series")
 			}
 			_ = bar.Set64(int64(done)) // The import matters more than its picture.
 		}
-		samples, err := importer.Run(ctx, cfg, *paths)
+		tally, err := importer.Run(ctx, cfg, *paths)
 		if err != nil {
 			return err
 		}
-		fmt.Printf("Every block is imported; this run sent %s samples.\n", humanize.Comma(samples))
+		switch now, err := importer.Target(ctx, c); {
+		case err != nil:
+			return err
+		case now != target:
+			return errors.New("a shard was restored or recovered during the import, and may lack its samples: run the same command again")
+		case tally.Skipped > 0:
+			fmt.Printf("This run sent %s samples, of which %s were refused and are not stored.\n", humanize.Comma(tally.Sent), humanize.Comma(tally.Skipped))
+		default:
+			fmt.Printf("Every block is imported; this run sent %s samples.\n", humanize.Comma(tally.Sent))
+		}
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -94,6 +95,8 @@ type ReplicaStatus struct {
 	Shard   int  `json:"shard"`
 	Serving bool `json:"serving"` // false while it catches up, and while its store is unreachable
 	Leader  bool `json:"leader"`
+	// History changes with each `restore` or `recover`. It is set while the replica serves.
+	History string `json:"history,omitempty"`
 	// LagSeconds is how far its safe time trails the clock, if it has one.
 	LagSeconds *float64 `json:"lagSeconds,omitempty"`
 	Problem    string   `json:"problem,omitempty"` // in the replica's own words
@@ -191,6 +194,9 @@ func storeStatus(heard feed.StoreStatus, t *topology.Topology) StoreStatus {
 		if heard.Reachable {
 			status.Problem, status.SyncSeconds = r.Problem, r.SyncTime.Seconds()
 			status.Stalled = r.Leader && (r.SyncTime >= replica.SlowSync || r.Lag > stalledLag.Milliseconds())
+		}
+		if status.Serving {
+			status.History = fmt.Sprintf("%x", r.History)
 		}
 		if r.SafeTime > 0 {
 			status.LagSeconds = new(float64(r.Lag+heard.Age.Milliseconds()) / 1000)

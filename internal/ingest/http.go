@@ -24,6 +24,9 @@ const (
 	maxPooledBytes  = 4 << 20
 )
 
+// RefusedHeader lists why samples were refused, and how many, as in "conflict=3". The reasons are the metric's.
+const RefusedHeader = "Fanout-Refused"
+
 var errTooLarge = failure.New(failure.Execution, "the request is too large: send fewer samples at a time (max_samples_per_send in Prometheus)")
 
 var errFull = errors.New("too many samples are waiting for their shards, so send these again: if no shard is down, raise --memory-limit")
@@ -161,6 +164,7 @@ func (r *Router) report(header http.Header, samples *request) {
 	r.metrics.standby.Add(float64(samples.standby.floats + samples.standby.histograms))
 	for reason, count := range samples.counts {
 		if count > 0 {
+			header.Add(RefusedHeader, fmt.Sprintf("%s=%d", reasonNames[reason], count))
 			r.metrics.refused.WithLabelValues(reasonNames[reason]).Add(float64(count))
 		}
 	}

@@ -266,3 +266,11 @@ func TestBackupToABucket(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Equal(t, a.history(a.Client), a.history(harness.UpIn(t, dir, "--queries", "1").Client))
 }
+
+func TestTheManualRestoresIntoTheStoresOwnFolder(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/operating.md")
+	require.NoError(t, err)
+	data := regexp.MustCompile(`fanout store --name store-0 .*--data (\S+)`).FindSubmatch(manual)
+	dir := regexp.MustCompile(`fanout restore .*--name store-0 .*--dir (\S+)`).FindSubmatch(manual)
+	require.Equal(t, string(data[1]), string(dir[1]))
+}

@@ -4,7 +4,8 @@
 // checksum. Files are shared between backups and never change, so an attempt that fails harms no earlier one.
 //
 //	backups/TIME.json       a catalogue
-//	shards/N/NAME           a file of shard N
+//	shards/N/RANDOM-NAME    a file of shard N
+//	running/TIME-RANDOM     a run that is under way (prune.go)
 package backup
 
 import (
@@ -37,23 +38,55 @@ type Job struct {
 	To       Place
 	Parallel int  // shards at once
 	Verify   bool // read back the files that earlier backups left, and copy again any that is damaged
+	Keep     int  // then delete all but this many backups; 0 keeps all
 	Logger   *slog.Logger
 
+	marker  string           // the key that announces this run
 	last    *Catalogue       // nil if there is no earlier backup
 	present map[string]int64 // the sizes of the place's files, by key
 	copied  atomic.Int64
 }
 
-// Run makes a backup. It returns its catalogue, and how many bytes it had to copy.
-func (j *Job) Run(ctx context.Context) (*Catalogue, int64, error) {
+// An Outcome is what a Job has done.
+type Outcome struct {
+	Made    *Catalogue // nil if no backup was made
+	Copied  int64      // bytes
+	Deleted int        // older backups
+}
+
+// Run makes a backup, and then deletes older ones. After an error the backup is good if the outcome has it.
+func (j *Job) Run(ctx context.Context) (o Outcome, err error) {
 	var point api.BackupPoint
 	if err := j.Client.Post(ctx, "backup", &point); err != nil {
-		return nil, 0, err
+		return o, err
 	}
-	if err := j.survey(ctx, point.Cluster); err != nil {
-		return nil, 0, err
+	if err := j.announce(ctx); err != nil {
+		return o, err
 	}
-	c := &Catalogue{Format: format, Cluster: point.Cluster, Complete: point.Time, Shards: make([]Shard, len(point.Shards))}
+	defer j.withdraw(ctx)
+	if o.Made, err = j.copyCluster(ctx, point); err != nil {
+		return o, fmt.Errorf("no backup was made, and earlier ones are unharmed: %w", err)
+	}
+	o.Copied = j.copied.Load()
+	if j.Keep > 0 {
+		if o.Deleted, err = j.prune(ctx); errors.Is(err, errOtherRun) {
+			j.Logger.Warn("older backups are left for a later run to delete", "reason", err)
+		} else if err != nil {
+			return o, fmt.Errorf("the backup is good, but older ones were not all deleted: %w", err)
+		}
+	}
+	return o, nil
+}
+
+func (j *Job) copyCluster(ctx context.Context, point api.BackupPoint) (*Catalogue, error) {
+	names, err := List(ctx, j.To)
+	if err == nil {
+		err = j.survey(ctx, point.Cluster, names)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c := &Catalogue{Format: format, Cluster: point.Cluster, Complete: point.Time, Shards: make([]Shard, len(point.Shards)), name: nameAfter(names, point.Time)}
 	shards, inner := errgroup.WithContext(ctx)
 	shards.SetLimit(j.Parallel)
 	for id, p := range point.Shards {
@@ -62,25 +95,24 @@ func (j *Job) Run(ctx context.Context) (*Catalogue, int64, error) {
 			return err
 		})
 	}
-	err := shards.Wait()
+	err = shards.Wait()
 	if err == nil {
-		err = c.checkPresent(ctx, j.To) // Another run may have pruned meanwhile.
+		err = c.checkPresent(ctx, j.To)
+	}
+	if err == nil {
+		_, err = j.otherRuns(ctx)
 	}
 	if err == nil {
 		err = c.save(ctx, j.To)
 	}
 	if err != nil {
-		return nil, 0, fmt.Errorf("no backup was made, and earlier ones are unharmed: %w", err)
+		return nil, err
 	}
-	return c, j.copied.Load(), nil
+	return c, nil
 }
 
 // survey finds what earlier backups have left.
-func (j *Job) survey(ctx context.Context, cluster string) error {
-	names, err := List(ctx, j.To)
-	if err != nil {
-		return err
-	}
+func (j *Job) survey(ctx context.Context, cluster string, names []string) (err error) {
 	for i := len(names) - 1; i >= 0 && j.last == nil; i-- {
 		if j.last, err = Load(ctx, j.To, names[i]); errors.Is(err, errDamaged) {
 			j.Logger.Warn("passing over an earlier backup", "err", err)
@@ -127,11 +159,18 @@ func (j *Job) copyReplica(ctx context.Context, from source, open snapshot.Open, 
 	}
 	s := Shard{Store: from.store, Base: snap.Base}
 	for _, f := range snap.Files {
-		file := File{Name: f.Name, Size: f.Size, Key: fmt.Sprintf("%s%d/%s", shardsPrefix, open.Shard, f.Name)}
-		if f.Name == snapshot.ManifestFile {
-			file.Key += "-" + rand.Text()
+		if !plainName.MatchString(f.Name) || f.Size < 0 {
+			return Shard{}, fmt.Errorf("it offers a file that no store has: %q, of %d bytes", f.Name, f.Size)
 		}
-		if i := slices.IndexFunc(last.Files, func(old File) bool { return old.Key == file.Key }); i >= 0 && j.isSound(ctx, last.Files[i]) {
+		// No key is used twice, so nothing that another run has set out to delete can become part of this backup.
+		file := File{Name: f.Name, Size: f.Size, Key: fmt.Sprintf("%s%d/%s-%s", shardsPrefix, open.Shard, rand.Text(), f.Name)}
+		i := slices.IndexFunc(last.Files, func(old File) bool {
+			return old.Name == f.Name && old.Size == f.Size && f.Name != snapshot.ManifestFile
+		})
+		if i >= 0 {
+			file.Key = last.Files[i].Key // If it is damaged, the earlier backups are mended too.
+		}
+		if i >= 0 && j.isSound(ctx, last.Files[i]) {
 			file = last.Files[i]
 		} else {
 			hash := sha256.New()

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,15 @@ const (
 	shardsPrefix                      = "shards/"
 )
 
+// timeLayout is that of names, which so sort by time.
+const timeLayout = "20060102T150405.000Z"
+
+// plainName and plainKey match what cannot lead out of a folder.
+var (
+	plainName = regexp.MustCompile(`^\w[\w.-]*$`)
+	plainKey  = regexp.MustCompile(`^` + shardsPrefix + `\d+/\w[\w.-]*$`)
+)
+
 var errDamaged = errors.New("the backup is damaged")
 
 // A Catalogue describes one backup.
@@ -30,6 +40,8 @@ type Catalogue struct {
 	Cluster  string
 	Complete time.Time // it has every write that was acknowledged before then
 	Shards   []Shard
+
+	name string
 }
 
 // A Shard is a snapshot of one replica.
@@ -54,8 +66,18 @@ type checkedCatalogue struct {
 
 func checksum(b []byte) string { return fmt.Sprintf("%x", sha256.Sum256(b)) }
 
-// Name names the backup. Names sort by time.
-func (c *Catalogue) Name() string { return c.Complete.UTC().Format("20060102T150405.000Z") }
+// Name names the backup. Names sort in the order in which the backups were begun.
+func (c *Catalogue) Name() string { return c.name }
+
+// nameAfter names a backup by its time, unless a wrong clock would then put it before an earlier one.
+func nameAfter(earlier []string, t time.Time) string {
+	for _, name := range earlier {
+		if last, _ := time.Parse(timeLayout, name); t.Before(last.Add(time.Millisecond)) {
+			t = last.Add(time.Millisecond)
+		}
+	}
+	return t.UTC().Format(timeLayout)
+}
 
 // Size is the bytes of all its files.
 func (c *Catalogue) Size() (size int64) {
@@ -87,7 +109,8 @@ func (c *Catalogue) save(ctx context.Context, to Place) error {
 func List(ctx context.Context, in Place) (names []string, err error) {
 	keys, err := in.list(ctx, cataloguesPrefix)
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
-		if name, ok := strings.CutSuffix(strings.TrimPrefix(key, cataloguesPrefix), catalogueSuffix); ok {
+		name, ok := strings.CutSuffix(strings.TrimPrefix(key, cataloguesPrefix), catalogueSuffix)
+		if _, err := time.Parse(timeLayout, name); ok && err == nil {
 			names = append(names, name)
 		}
 	}
@@ -110,12 +133,14 @@ func Load(ctx context.Context, from Place, name string) (*Catalogue, error) {
 	if err := from.get(ctx, cataloguesPrefix+name+catalogueSuffix, &text); err != nil {
 		return nil, err
 	}
-	file, c := checkedCatalogue{}, new(Catalogue)
+	file, c := checkedCatalogue{}, &Catalogue{name: name}
 	switch {
 	case json.Unmarshal(text.Bytes(), &file) != nil || checksum(file.Catalogue) != file.SHA256 || json.Unmarshal(file.Catalogue, c) != nil:
 		return nil, fmt.Errorf("%w: the catalogue of %s fails its checksum", errDamaged, name)
 	case c.Format != format:
 		return nil, fmt.Errorf("backup %s has format %d, and this build knows only %d: use the build that made it", name, c.Format, format)
+	case slices.ContainsFunc(c.files(), func(f File) bool { return !plainName.MatchString(f.Name) || !plainKey.MatchString(f.Key) }):
+		return nil, fmt.Errorf("%w: the catalogue of %s names a file outside its folder", errDamaged, name)
 	}
 	return c, nil
 }
@@ -144,36 +169,4 @@ func (f File) copyTo(ctx context.Context, w io.Writer, from Place) error {
 		return fmt.Errorf("%w: %s fails its checksum", errDamaged, f.Key)
 	}
 	return nil
-}
-
-// Prune deletes all but the newest backups, and the files that none of those has. It returns how many backups it deleted.
-func Prune(ctx context.Context, in Place, keep int) (int, error) {
-	names, err := List(ctx, in)
-	if err != nil {
-		return 0, err
-	}
-	unused, err := in.list(ctx, shardsPrefix)
-	if err != nil {
-		return 0, err
-	}
-	old := max(0, len(names)-keep)
-	for _, name := range names[old:] {
-		c, err := Load(ctx, in, name)
-		if err != nil {
-			return 0, err
-		}
-		for _, f := range c.files() {
-			delete(unused, f.Key)
-		}
-	}
-	var doomed []string // catalogues first, so that none outlives its files
-	for _, name := range names[:old] {
-		doomed = append(doomed, cataloguesPrefix+name+catalogueSuffix)
-	}
-	for _, key := range slices.AppendSeq(doomed, maps.Keys(unused)) {
-		if err := in.remove(ctx, key); err != nil {
-			return 0, err
-		}
-	}
-	return old, nil
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -59,9 +58,6 @@ func (s Shard) fetch(ctx context.Context, from Place, dir string) error {
 		return err
 	}
 	for _, f := range s.Files {
-		if !filepath.IsLocal(f.Name) {
-			return fmt.Errorf("%w: it has a file named %q", errDamaged, f.Name)
-		}
 		out, err := os.Create(filepath.Join(dir, f.Name))
 		if err != nil {
 			return err

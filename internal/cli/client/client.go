@@ -1,7 +1,8 @@
 // Package client calls a query node's HTTP API for the command line.
 //
 // Every failure comes back as one line that a person can act on, with the
-// server's own words where there are any.
+// server's own words where there are any. Only the reply that a query node gives
+// counts as success, and not whatever a proxy or a login page puts in its place.
 package client
 
 import (
@@ -26,6 +27,7 @@ type Client struct {
 type StatusError struct {
 	Code    int
 	Message string
+	Header  http.Header
 }
 
 func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.Code) }
@@ -49,55 +51,84 @@ func (c *Client) Post(ctx context.Context, path string, data any) error {
 
 // Fetch is Post for a reply of plain bytes.
 func (c *Client) Fetch(ctx context.Context, path string, params url.Values) ([]byte, error) {
-	return c.do(ctx, http.MethodPost, path, params, nil)
+	resp, b, err := c.do(ctx, http.MethodPost, path, params, nil)
+	if err == nil && resp.Header.Get("Content-Type") != "application/octet-stream" {
+		return nil, c.notAQueryNode(fmt.Errorf("its reply is of type %q", resp.Header.Get("Content-Type")))
+	}
+	return b, err
 }
 
 func (c *Client) call(ctx context.Context, method, path string, params url.Values, data any) (notes []string, err error) {
-	b, err := c.do(ctx, method, path, params, nil)
+	_, b, err := c.do(ctx, method, path, params, nil)
 	if err != nil {
 		return nil, err
 	}
 	reply := struct {
+		Status          string
 		Data            any
 		Warnings, Infos []string
 	}{Data: data}
 	if err := json.Unmarshal(b, &reply); err != nil {
-		return nil, fmt.Errorf("%s does not answer as a query node does (%w): check --url", c.URL.Redacted(), err)
+		return nil, c.notAQueryNode(err)
+	}
+	if reply.Status != "success" {
+		return nil, c.notAQueryNode(fmt.Errorf("its reply has the status %q", reply.Status))
 	}
 	return append(reply.Warnings, reply.Infos...), nil
 }
 
+// ErrNotAQueryNode is a reply that cannot have come from one. Asking again does not help.
+var ErrNotAQueryNode = errors.New("does not answer as a query node does")
+
+func (c *Client) notAQueryNode(why error) error {
+	return fmt.Errorf("%s %w (%w): check --url", c.URL.Redacted(), ErrNotAQueryNode, why)
+}
+
 // Delete deletes /api/v1/path.
 func (c *Client) Delete(ctx context.Context, path string) error {
-	_, err := c.do(ctx, http.MethodDelete, path, nil, nil)
-	return err
+	return c.act(ctx, http.MethodDelete, path, nil)
 }
 
 // Backfill sends a compressed remote write 1.0 request.
 func (c *Client) Backfill(ctx context.Context, body []byte) error {
-	_, err := c.do(ctx, http.MethodPost, "backfill", nil, body)
+	return c.act(ctx, http.MethodPost, "backfill", body)
+}
+
+// act makes a request whose success is a 204.
+func (c *Client) act(ctx context.Context, method, path string, body []byte) error {
+	resp, _, err := c.do(ctx, method, path, nil, body)
+	if err == nil && resp.StatusCode != http.StatusNoContent {
+		return c.notAQueryNode(fmt.Errorf("it says %s, and not 204", resp.Status))
+	}
 	return err
 }
 
-func (c *Client) do(ctx context.Context, method, path string, params url.Values, body []byte) ([]byte, error) {
+func (c *Client) do(ctx context.Context, method, path string, params url.Values, body []byte) (*http.Response, []byte, error) {
 	u := c.URL.JoinPath("api/v1", path)
 	u.RawQuery = params.Encode()
 	req, err := http.NewRequestWithContext(ctx, method, u.String(), bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if body != nil {
 		req.Header.Set("Content-Type", "application/x-protobuf")
 		req.Header.Set("Content-Encoding", "snappy")
 	}
-	resp, err := c.HTTP.Do(req)
+	sender := *c.HTTP
+	if method != http.MethodGet { // Most redirects turn a request into a GET, which changes nothing and succeeds.
+		sender.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	}
+	resp, err := sender.Do(req)
 	if err != nil {
-		return nil, fmt.Errorf("no answer from %s (%w): check --url", c.URL.Redacted(), errors.Unwrap(err))
+		return nil, nil, fmt.Errorf("no answer from %s (%w): check --url", c.URL.Redacted(), errors.Unwrap(err))
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode/100 == 3 {
+		return nil, nil, c.notAQueryNode(fmt.Errorf("it redirects to %q", resp.Header.Get("Location")))
+	}
 	b, err := io.ReadAll(resp.Body)
 	if err != nil || resp.StatusCode/100 == 2 {
-		return b, err
+		return resp, b, err
 	}
 	var reply struct{ Error string }
 	if json.Unmarshal(b, &reply) != nil || reply.Error == "" {
@@ -106,5 +137,5 @@ func (c *Client) do(ctx context.Context, method, path string, params url.Values,
 	if resp.StatusCode == http.StatusUnauthorized {
 		reply.Error += ": give credentials with --http.config.file"
 	}
-	return nil, &StatusError{Code: resp.StatusCode, Message: reply.Error}
+	return nil, nil, &StatusError{Code: resp.StatusCode, Message: reply.Error, Header: resp.Header}
 }

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/cli/client"
+	"github.com/fanoutdb/fanout/internal/ingest"
 )
 
 // Enough for three rounds of requests, which end in the middle of a series.
@@ -32,6 +35,7 @@ type cluster struct {
 	mu       sync.Mutex
 	requests int
 	refuse   func(request int) int // a status, or 0
+	reasons  []string
 	has      map[string][]bool
 }
 
@@ -48,7 +52,7 @@ func (c *cluster) send(_ context.Context, body []byte) error {
 	defer c.mu.Unlock()
 	c.requests++
 	if code := c.refuse(c.requests); code != 0 {
-		return &client.StatusError{Code: code, Message: "no"}
+		return &client.StatusError{Code: code, Message: "no", Header: http.Header{ingest.RefusedHeader: c.reasons}}
 	}
 	for _, s := range request.Timeseries {
 		name := s.ToLabels(new(labels.ScratchBuilder), nil).String()
@@ -72,7 +76,7 @@ func TestImportResumesAndSkipsNothing(t *testing.T) {
 	_, err := tsdb.CreateBlock(series, dir, 0, quiet)
 	require.NoError(t, err)
 
-	c := &cluster{has: map[string][]bool{}}
+	c := &cluster{has: map[string][]bool{}, reasons: []string{"conflict=1"}}
 	cfg := Config{
 		Send: c.send, Target: "a", State: filepath.Join(t.TempDir(), "state"), Since: math.MinInt64,
 		Labels: map[string]string{"i": "overruled", "site": "eu"}, Progress: func(_, _ uint64) {}, Logger: quiet,
@@ -85,7 +89,7 @@ func TestImportResumesAndSkipsNothing(t *testing.T) {
 
 	sent, err := Run(t.Context(), cfg, []string{dir})
 	require.NoError(t, err)
-	require.Less(t, sent, int64(testSeries*testSamples*2/3), "the first round is not repeated")
+	require.Less(t, sent.Sent, int64(testSeries*testSamples*2/3), "the first round is not repeated")
 	require.Len(t, c.has, testSeries)
 	for i := range testSeries {
 		has := c.has[fmt.Sprintf(`{__name__="x", i="%d", site="eu"}`, i)]
@@ -95,13 +99,53 @@ func TestImportResumesAndSkipsNothing(t *testing.T) {
 
 	sent, err = Run(t.Context(), cfg, []string{dir})
 	require.NoError(t, err)
-	require.Zero(t, sent)
+	require.Zero(t, sent.Sent)
 
 	cfg.Target, cfg.Since = "b", testSamples-10
 	sent, err = Run(t.Context(), cfg, []string{dir})
 	require.NoError(t, err)
-	require.EqualValues(t, 10*testSeries, sent, "another cluster starts afresh")
+	require.EqualValues(t, 10*testSeries, sent.Sent, "another cluster starts afresh")
 
 	_, err = Run(t.Context(), cfg, []string{t.TempDir()})
 	require.ErrorContains(t, err, "holds no TSDB block")
+}
+
+func TestWhatWasRefusedIsNoProgress(t *testing.T) {
+	dir := t.TempDir()
+	_, err := tsdb.CreateBlock([]storage.Series{storage.NewListSeries(labels.FromStrings("__name__", "x"), chunks.GenerateSamples(0, 10))}, dir, 0, quiet)
+	require.NoError(t, err)
+	c := &cluster{has: map[string][]bool{}, refuse: func(int) int { return http.StatusBadRequest }}
+	cfg := Config{Send: c.send, State: filepath.Join(t.TempDir(), "state"), SkipRefused: true, Progress: func(_, _ uint64) {}, Logger: quiet}
+	for _, c.reasons = range [][]string{nil, {"series_limit=10"}, {"conflict=1", "series_limit=9"}, {"expired=1, too_new=9"}} {
+		_, err = Run(t.Context(), cfg, []string{dir})
+		require.Error(t, err, c.reasons)
+	}
+
+	c.reasons = []string{"conflict=1", "expired=2"}
+	tally, err := Run(t.Context(), cfg, []string{dir})
+	require.NoError(t, err)
+	require.Equal(t, Tally{Sent: 10, Skipped: 3}, tally)
+
+	c.refuse = func(int) int { return 0 }
+	tally, err = Run(t.Context(), cfg, []string{dir})
+	require.NoError(t, err)
+	require.Equal(t, Tally{Sent: 10}, tally)
+}
+
+func TestAnotherHistoryIsAnotherTarget(t *testing.T) {
+	target := func(second string) (string, error) {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"status": "success", "data": {"cluster": "c", "shards": 2, "stores": [{"replicas": [{"shard": 0, "serving": true, "history": "a"}, %s]}]}}`, second)
+		}))
+		defer node.Close()
+		u, _ := url.Parse(node.URL)
+		return Target(t.Context(), &client.Client{URL: u, HTTP: node.Client()})
+	}
+	before, err := target(`{"shard": 1, "serving": true, "history": "b"}`)
+	require.NoError(t, err)
+	after, err := target(`{"shard": 1, "serving": true, "history": "c"}`)
+	require.NoError(t, err)
+	require.NotEqual(t, before, after)
+	_, err = target(`{"shard": 1}`)
+	require.ErrorContains(t, err, "shard 1")
 }

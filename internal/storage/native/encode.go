@@ -240,7 +240,12 @@ func (s *Singles) Encode(t int64, h *histogram.FloatHistogram, before *Run) Run 
 	return NewRun(s.data, t, t)
 }
 
-// StartsWith reports whether the run's first histogram is what h would come back as.
+// StartsWith reports whether the run's first histogram is what h would come back as, but for empty
+// buckets. A chunk of Prometheus's adds those of a histogram's neighbours, and remote write does not.
 func (r *Run) StartsWith(h *histogram.FloatHistogram) bool {
-	return bytes.Equal(appendOne(nil, 0, 0, h), appendOne(nil, 0, 0, new(Cursor).decodeRow(r, r.from)))
+	same := func(a, b *histogram.FloatHistogram) bool {
+		return bytes.Equal(appendOne(nil, 0, 0, a), appendOne(nil, 0, 0, b))
+	}
+	first := new(Cursor).decodeRow(r, r.from)
+	return same(h, first) || same(h.Copy().Compact(0), first.Copy().Compact(0))
 }

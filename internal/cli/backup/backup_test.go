@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/cli/client"
+	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
+)
+
+var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+
+// job backs up a cluster of one shard, whose clock shows now, and whose files each hold one byte. It keeps one backup.
+func job(t *testing.T, to Place, now time.Time, files ...string) *Job {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/octet-stream")
+		switch path.Base(r.URL.Path) {
+		case "backup":
+			json.NewEncoder(w).Encode(map[string]any{"status": "success", "data": api.BackupPoint{Time: now, Shards: []api.ShardPoint{{Stores: []string{"store-0"}}}}})
+		case path.Base(snapshot.MethodOpen):
+			var offered []map[string]any
+			for _, name := range append(files, snapshot.ManifestFile) {
+				offered = append(offered, map[string]any{"Name": name, "Size": 1})
+			}
+			json.NewEncoder(w).Encode(map[string]any{"Files": offered})
+		default:
+			io.WriteString(w, "x")
+		}
+	}))
+	t.Cleanup(node.Close)
+	u, _ := url.Parse(node.URL)
+	return &Job{Client: &client.Client{URL: u, HTTP: node.Client()}, To: to, Parallel: 1, Keep: 1, Logger: slog.New(slog.DiscardHandler)}
+}
+
+// requireRestorable checks that there is a backup, and that each has all of its files. It returns their names.
+func requireRestorable(t *testing.T, in Place) []string {
+	t.Helper()
+	names, err := List(t.Context(), in)
+	require.NoError(t, err)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		c, err := Load(t.Context(), in, name)
+		require.NoError(t, err)
+		require.NoError(t, c.checkPresent(t.Context(), in), name)
+	}
+	return names
+}
+
+func TestABackupComesAfterTheLastWhateverTheClockSays(t *testing.T) {
+	to := folder(t.TempDir())
+	for _, now := range []time.Time{noon.AddDate(1, 0, 0), noon, noon.Add(-time.Hour)} {
+		done, err := job(t, to, now, "a").Run(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []string{done.Made.Name()}, requireRestorable(t, to))
+		newest, err := Load(t.Context(), to, "")
+		require.NoError(t, err)
+		require.Equal(t, now, newest.Complete)
+	}
+}
+
+// A pausing place stops its run before one of its calls.
+type pausing struct {
+	Place
+	mu           sync.Mutex
+	calls        int // before the pause
+	paused, next chan struct{}
+}
+
+func (p *pausing) step() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.calls--; p.calls == -1 {
+		close(p.paused)
+		<-p.next
+	}
+}
+
+func (p *pausing) put(ctx context.Context, key string, r io.Reader, size int64) error {
+	p.step()
+	return p.Place.put(ctx, key, r, size)
+}
+
+func (p *pausing) list(ctx context.Context, prefix string) (map[string]int64, error) {
+	p.step()
+	return p.Place.list(ctx, prefix)
+}
+
+func (p *pausing) remove(ctx context.Context, key string) error {
+	p.step()
+	return p.Place.remove(ctx, key)
+}
+
+// startUntil runs a job up to its call of that number, and returns what finishes it.
+func startUntil(t *testing.T, j *Job, call int) (finish func()) {
+	p, ended := &pausing{Place: j.To, calls: call, paused: make(chan struct{}), next: make(chan struct{})}, make(chan struct{})
+	j.To = p
+	go func() {
+		defer close(ended)
+		if done, err := j.Run(t.Context()); done.Made == nil {
+			t.Error(err)
+		}
+	}()
+	select {
+	case <-p.paused:
+	case <-ended:
+	}
+	return func() { close(p.next); <-ended }
+}
+
+// An unsynced folder spares a test the disk's time.
+type unsynced struct{ folder }
+
+func (u unsynced) put(_ context.Context, key string, r io.Reader, _ int64) error {
+	b, _ := io.ReadAll(r)
+	_ = os.MkdirAll(filepath.Dir(u.path(key)), 0o755)
+	return os.WriteFile(u.path(key), b, 0o600)
+}
+
+func TestOverlappingRunsLeaveOnlyWholeBackups(t *testing.T) {
+	const calls = 18 // more than a run makes
+	for pair := range calls * calls {
+		t.Run(fmt.Sprint(pair/calls, pair%calls), func(t *testing.T) {
+			to := unsynced{folder(t.TempDir())}
+			_, err := job(t, to, noon, "a", "b").Run(t.Context())
+			require.NoError(t, err)
+			finishFirst := startUntil(t, job(t, to, noon.Add(time.Second), "a", "c"), pair/calls)
+			finishSecond := startUntil(t, job(t, to, noon.Add(2*time.Second), "b", "d"), pair%calls)
+			finishFirst()
+			finishSecond()
+			requireRestorable(t, to)
+		})
+	}
+}
+
+func TestAKilledRunHoldsUpDeletingForADay(t *testing.T) {
+	to := folder(t.TempDir())
+	killedAgo := func(d time.Duration) string {
+		key := markersPrefix + time.Now().Add(-d).UTC().Format(timeLayout) + "-X"
+		require.NoError(t, to.put(t.Context(), key, strings.NewReader("\n"), 1))
+		return key
+	}
+	recent := killedAgo(time.Hour)
+	for range 2 {
+		_, err := job(t, to, noon, "a").Run(t.Context())
+		require.NoError(t, err)
+	}
+	require.Len(t, requireRestorable(t, to), 2)
+
+	require.NoError(t, to.remove(t.Context(), recent))
+	killedAgo(markerLife)
+	_, err := job(t, to, noon, "b").Run(t.Context())
+	require.NoError(t, err)
+	require.Len(t, requireRestorable(t, to), 1)
+}
+
+func TestANodeCannotNameAFileOutsideTheBackup(t *testing.T) {
+	for _, name := range []string{"x/../../../../authorized_keys", "../../../authorized_keys", "..", "/etc/x", ""} {
+		home := t.TempDir()
+		_, err := job(t, folder(filepath.Join(home, "backups")), noon, name).Run(t.Context())
+		require.ErrorContains(t, err, "a file that no store has")
+		require.NoFileExists(t, filepath.Join(home, "authorized_keys"))
+	}
+}
