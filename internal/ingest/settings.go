@@ -50,7 +50,7 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values set
 		case invalid != nil:
 			return decided, failure.New(failure.BadData, "%w", invalid)
 		default:
-			return decided, awaitAdoption(ctx, w, decided.Version)
+			return decided, awaitAdoption(ctx, w, decided.Version, decided != current)
 		}
 	}
 }
@@ -87,12 +87,12 @@ func (r *Router) proposeSettings(ctx context.Context, s settings.Settings) (deci
 }
 
 // awaitAdoption returns once every shard has a fit replica, all fit replicas have
-// adopted a version, and no query node can answer from its cache without knowing that.
-func awaitAdoption(ctx context.Context, w *feed.Watcher, version uint64) error {
-	for waited := false; ; waited = true {
+// adopted a version, and no query node can answer without knowing that.
+func awaitAdoption(ctx context.Context, w *feed.Watcher, version uint64, changed bool) error {
+	for lately := changed; ; lately = true {
 		behind := shardsBehind(w, version)
 		if len(behind) == 0 {
-			if waited {
+			if lately {
 				sleep(ctx, feed.Lease)
 			}
 			return nil

@@ -43,6 +43,12 @@ func (q *prepared) owner() (owner *transport.Peer) {
 	return owner
 }
 
+// oldestShown returns the first time in q's window that is inside retention.
+func (q *prepared) oldestShown() int64 {
+	mint, _ := q.plan.Window()
+	return max(mint, q.read.Demand.HiddenBefore)
+}
+
 // askOwner is a root.Owner.
 func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error) {
 	owner := q.owner()
@@ -52,6 +58,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	var e wire.Encoder
 	q.request.encode(&e)
 	g.Encode(&e)
+	e.Varint(q.oldestShown())
 	asked := time.Now()
 	reply, err := callUntilSilent(ctx, owner, methodFill, e.B)
 	if kind := failure.KindOf(err); kind == failure.Execution || kind == failure.Shed {
@@ -84,7 +91,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 // serveFill is the other end of askOwner. An empty reply leaves the steps to the node that asked.
 func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
-	request, g := decodeRequest(d), steps.DecodeGrid(d)
+	request, g, oldestShown := decodeRequest(d), steps.DecodeGrid(d), d.Varint()
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -100,6 +107,9 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	q, err := n.prepare(ctx, request, p, account)
 	if err != nil {
 		return nil, err
+	}
+	if q.oldestShown() != oldestShown { // one of the two has yet to hear that retention has moved
+		return nil, nil
 	}
 	from := q.sources()
 	from.Reader.Refreshing = true

@@ -16,17 +16,23 @@ import (
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
-// beginStrong starts a cluster, and returns a strong read that has got its read indexes.
-func beginStrong(t *testing.T) (*storetest.Cluster, *Node, *dispatch.Read) {
+// start returns a cluster, and its query node once that is ready.
+func start(t *testing.T) (*storetest.Cluster, *Node) {
 	c := storetest.Start(t)
 	peers := c.Peers("query-0")
-	n := New(Config{Name: "query-0", Topology: c.Layout, Peers: peers, Server: transport.NewServer(c.Identity("query-0")), Now: time.Now})
+	n := New(Config{Name: "query-0", Topology: c.Layout, Peers: peers, Server: transport.NewServer(c.Identity("query-0")), CacheBytes: 1 << 24, Now: time.Now})
 	t.Cleanup(func() {
 		c.Heal()
 		n.Close()
 		peers.Close()
 	})
 	require.Eventually(t, n.Ready, time.Minute, 10*time.Millisecond)
+	return c, n
+}
+
+// beginStrong starts a cluster, and returns a strong read that has got its read indexes.
+func beginStrong(t *testing.T) (*storetest.Cluster, *Node, *dispatch.Read) {
+	c, n := start(t)
 	read, err := n.Begin(t.Context(), 0, time.Now().UnixMilli(), Options{Strong: true}, nil)
 	require.NoError(t, err)
 	return c, n, read

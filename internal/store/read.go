@@ -50,7 +50,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 			result.Problem = err.Error()
 			continue
 		}
-		shards = append(shards, scan.Shard{ID: id, Samples: db, Selections: n.selections})
+		shards = append(shards, scan.Shard{ID: id, Samples: db, Selections: n.selections, HiddenBefore: &job.Demand.HiddenBefore})
 		result.AsOf = min(result.AsOf, safeTime)
 	}
 	if len(shards) == 0 {
@@ -112,13 +112,16 @@ func (n *Node) vouch(id int, job scatter.Job) (*samples.DB, int64, error) {
 	if p := n.progress(status); !job.Demand.MetBy(p) || status.Applied < job.ReadIndexes[id] {
 		return nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
 	}
+	if status.DeletedBefore > job.Demand.HiddenBefore {
+		return nil, 0, fmt.Errorf("%s has deleted samples that the query node takes to be inside retention", n.config.Name)
+	}
 	return r.Samples(), status.SafeTime, nil
 }
 
 func (n *Node) progress(s shard.Status) feed.Progress {
 	return feed.Progress{
 		Serving:  s.Serving && s.Seal != math.MinInt64, // a new shard has no seal to vouch for until its first entry
-		SafeTime: s.SafeTime, Seal: s.Seal,
+		SafeTime: s.SafeTime, Seal: s.Seal, HiddenBefore: s.HiddenBefore,
 		Lag: max(0, s.Now-s.SafeTime), Ahead: max(0, s.Now-n.config.Now().UnixMilli()),
 	}
 }

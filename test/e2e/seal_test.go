@@ -133,9 +133,10 @@ func TestAStaleReplicaIsNotFreshAfterTheClocksWereSetBack(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	kill(t, c, "store-1", "store-2")
 	cutOff := time.Now()
-	time.Sleep(30 * time.Second)
 	countAt(c.Client, cutOff.Add(-time.Hour)).OK()
+	time.Sleep(time.Until(cutOff.Add(26 * time.Second))) // after 30 s it would refuse all that is not sealed
 	require.Equal(t, http.StatusServiceUnavailable, countAt(c.Client, time.Now().Add(-time.Hour)).Code)
+	countAt(c.Client, cutOff.Add(-4*time.Hour)).OK()
 }
 
 func TestAClusterThatWasStoppedForAWeekServesAtOnce(t *testing.T) {

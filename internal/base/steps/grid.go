@@ -118,7 +118,7 @@ func (g Grid) Between(first, last int64) (from, to int) {
 // takes every step of g, or every n-th.
 func (g Grid) Within(other Grid) Grid {
 	aligned := g.Step == 0 && other.Step == 0 || g.Step > 0 && other.Step%g.Step == 0 && (other.Start-g.Start)%g.Step == 0
-	if from, to := other.Between(g.Start, g.End()); aligned && from < to {
+	if from, to := other.Between(g.Start, g.End()); aligned && from < to && g.Len > 0 && other.Len > 0 {
 		return other.Slice(from, to)
 	}
 	return Grid{}

@@ -34,11 +34,9 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 		if v.ClockIsOff() {
 			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
 		}
-		demand := v.Demand(mint, maxt, end)
+		plain := v.Demand(mint, maxt, end)
+		demand := v.raise(plain, mint)
 		started := v.Seal > math.MinInt64 // otherwise it has no seal to report yet
-		if raised := v.raise(demand, mint); started && len(v.uncovered(raised, now)) == 0 {
-			return v, raised, nil
-		}
 		missing := v.uncovered(demand, now)
 		if started && len(missing) == 0 {
 			return v, demand, nil
@@ -46,7 +44,7 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 		waited := now.Sub(began)
 		missing = slices.DeleteFunc(missing, func(shard int) bool {
 			holders := v.Shards[shard]
-			return waited < longestWait && w.awaited(holders, began, now) || waited < electionWait && electing(holders, demand, now)
+			return waited < longestWait && w.awaited(holders, began, now) || waited < electionWait && electing(holders, plain, now)
 		})
 		if len(missing) > 0 {
 			var reasons []string
@@ -65,9 +63,7 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 }
 
 // raise returns a stricter demand, which also asks for the writes into the window that are older than
-// showsWithin. Cover uses it whenever every shard can meet it, since a hedge to a replica without
-// those writes would make samples come and go. Otherwise Cover falls back to the plain demand: a
-// replica that lags is better than none.
+// showsWithin. Clients may have seen those, so a replica that lacks them is worse than none.
 func (v *View) raise(d Demand, mint int64) Demand {
 	if due := v.Heard - showsWithin.Milliseconds(); due < v.Heard { // not before anything is heard
 		d.SafeTime = max(d.SafeTime, min(v.Changes.newest(mint, d.MaxT)+1, due))
@@ -101,8 +97,8 @@ func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
 	return late
 }
 
-// electing reports whether a quorum of the holders is alive and fresh. If their seal falls short of
-// the demand, then the shard is electing a leader, who will soon move the seal.
+// electing reports whether a quorum of the holders is alive and fresh. If they still fall short of
+// the demand, then the shard is electing a leader, who will soon move their seal and safe time.
 func electing(holders []Holder, d Demand, now time.Time) bool {
 	fresh := 0
 	for _, h := range holders {

@@ -43,6 +43,8 @@ type Progress struct {
 	Seal     int64 // it has every remote write at or before this sample time, for good
 	Lag      int64 // how far the shard's clock is past SafeTime
 	Ahead    int64 // how far the shard's clock is past the store's wall clock, if at all
+
+	HiddenBefore int64 // earlier samples had expired by SafeTime
 }
 
 // A Change says that samples in [MinT, MaxT] were written, last by a log entry
@@ -153,6 +155,7 @@ func (r report) encode() []byte {
 		e.Varint(replica.Seal)
 		e.Varint(replica.Lag)
 		e.Varint(replica.Ahead)
+		e.Varint(replica.HiddenBefore)
 		e.Varint(replica.Ceiling)
 		e.Uvarint(replica.SettingsVersion)
 		e.Varint(replica.Gap)
@@ -182,7 +185,7 @@ func decodeReport(b []byte) (report, error) {
 	r := report{epoch: d.Uint64(), clock: d.Varint()}
 	for range d.Count() {
 		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String(), SyncTime: time.Duration(d.Varint()) * time.Millisecond, Stalls: d.Bool()}
-		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint(), Lag: d.Varint(), Ahead: d.Varint()}
+		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint(), Lag: d.Varint(), Ahead: d.Varint(), HiddenBefore: d.Varint()}
 		if replica.Ceiling = d.Varint(); replica.Lag < 0 || replica.Ahead < 0 {
 			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound
 		}

@@ -324,7 +324,7 @@ func TestTheLogKeepsExpiryApartFromTheLastDaysWrites(t *testing.T) {
 	require.EqualValues(t, now-1, log.list().newest(now-168*hour, now-1))
 }
 
-func TestAStaleReplicaIsNoHedgeWhileACurrentOneLives(t *testing.T) {
+func TestAReplicaThatLacksAWriteThatWasHeardOfCannotVouch(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		now := time.Now().UnixMilli()
 		current := Progress{Serving: true, SafeTime: now, Seal: now - 3_600_000}
@@ -335,16 +335,17 @@ func TestAStaleReplicaIsNoHedgeWhileACurrentOneLives(t *testing.T) {
 		w.changes.add(late)
 		w.view = nil
 		w.mu.Unlock()
-		metByBehind := func() bool {
-			_, demand, err := w.Cover(t.Context(), late.MinT, late.MaxT, late.MaxT)
-			require.NoError(t, err)
-			return demand.MetBy(behind)
-		}
-		require.False(t, metByBehind())
+		_, demand, err := w.Cover(t.Context(), late.MinT, late.MaxT, late.MaxT)
+		require.NoError(t, err)
+		require.False(t, demand.MetBy(behind))
 
 		stores[1].server.Close()
 		stores[2].server.Close()
-		require.Eventually(t, metByBehind, 20*time.Second, time.Millisecond)
+		time.Sleep(2 * Lease)
+		_, _, err = w.Cover(t.Context(), late.MinT, late.MaxT, late.MaxT)
+		require.Equal(t, failure.Unavailable, failure.KindOf(err))
+		_, _, err = w.Cover(t.Context(), late.MaxT+1, late.MaxT+1, late.MaxT+1)
+		require.NoError(t, err, "it has all that was written into this window")
 	})
 }
 
@@ -359,4 +360,28 @@ func TestTheOtherZonesShareTheWorkOfTheHomeZone(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 50, toB, 10)
+}
+
+func TestAReplicaThatIsFarBehindVouchesOnlyForWhatItHasSealed(t *testing.T) {
+	const now, sealed, open = 10_000_000, 1_000_000, 5_000_000
+	v := View{SealBound: sealed, sealHeard: sealed, Present: now}
+	for lag, vouches := range map[int64]bool{0: true, 30_000: true, 30_001: false} {
+		alone := Progress{Serving: true, SafeTime: now - lag, Lag: lag, Seal: sealed}
+		require.Equal(t, vouches, v.Demand(0, open, open).MetBy(alone), "%d ms behind", lag)
+		require.True(t, v.Demand(0, sealed, sealed).MetBy(alone))
+	}
+}
+
+func TestAQueryGoesByTheRetentionOfTheReplicasThatHaveGotFurthest(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		now := time.Now().UnixMilli()
+		raised := Progress{Serving: true, SafeTime: now, HiddenBefore: -30}
+		w, stores := watch(t, time.Now, Progress{Serving: true, SafeTime: now - 5000, HiddenBefore: -5}, raised, raised)
+		stores[1].server.Close()
+		stores[2].server.Close()
+		time.Sleep(2 * Lease)
+		_, demand, err := w.Cover(t.Context(), -10, -10, -10)
+		require.NoError(t, err)
+		require.Equal(t, raised.HiddenBefore, demand.HiddenBefore)
+	})
 }

@@ -210,12 +210,12 @@ func TestNoReportedSealPassesABound(t *testing.T) {
 
 func TestFreshnessHoldsByWhicheverClockIsRight(t *testing.T) {
 	const stopped = 100 * hour
-	v := View{Present: stopped + 60_000, SealBound: math.MinInt64}
-	stale := Progress{Serving: true, SafeTime: stopped, Lag: 60_000}
+	v := View{Present: stopped + 28_000, SealBound: math.MinInt64}
+	stale := Progress{Serving: true, SafeTime: stopped, Lag: 28_000}
 	require.True(t, v.Demand(1, stopped, stopped).MetBy(stale))
 
 	stale.Ahead = hour // so by the wall clocks it stopped an hour earlier
-	require.False(t, v.Demand(1, stopped-hour+60_000, stopped-hour+60_000).MetBy(stale))
+	require.False(t, v.Demand(1, stopped-hour+28_000, stopped-hour+28_000).MetBy(stale))
 	require.True(t, v.Demand(1, stopped-hour, stopped-hour).MetBy(stale))
 
 	current := Progress{Serving: true, SafeTime: v.Present - 500, Lag: 500}

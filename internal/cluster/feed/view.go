@@ -17,7 +17,9 @@ type View struct {
 	Seal, SealBound int64
 	// Present is the earliest of the shards' clocks, as last reported.
 	Present int64
-	Uptime  Uptime
+	// HiddenBefore is the latest time before which any shard has expired samples.
+	HiddenBefore int64
+	Uptime       Uptime
 	// Shards lists the holders of each shard, the best to ask first.
 	Shards [][]Holder
 
@@ -53,6 +55,8 @@ func (v *View) Demand(mint, maxt, end int64) Demand {
 		End:         end,
 		Seal:        sealed,
 		SealedStamp: v.Changes.newest(mint, sealed),
+
+		HiddenBefore: v.HiddenBefore,
 	}
 	if mint <= sealed && v.sealHeard < sealed {
 		d.SealedStamp = math.MaxInt64 // there may be such writes that this node has not heard of

@@ -233,6 +233,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 			}
 		}
 		best := &w.shards[replica.Shard]
+		if replica.SafeTime >= best.SafeTime {
+			best.HiddenBefore = replica.HiddenBefore
+		}
 		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
 	}
 	w.changes.trim()
@@ -358,7 +361,7 @@ func (w *Watcher) View() *View {
 
 func (w *Watcher) build(now time.Time) *View {
 	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now}
-	v.sealHeard, v.Present = math.MaxInt64, math.MaxInt64
+	v.sealHeard, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MinInt64
 	room := make([]Holder, len(w.shards)*topology.Replicas)
 	for shard := range w.shards {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
@@ -398,6 +401,7 @@ func (w *Watcher) build(now time.Time) *View {
 		w.seals[shard] = max(w.seals[shard], commonSeal(holders, now))
 		common, v.sealHeard = min(common, w.seals[shard]), min(v.sealHeard, w.shards[shard].Seal)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard]))
+		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].HiddenBefore)
 	}
 	v.Seal, v.SealBound = w.seal(common, now)
 	if slices.Sort(skews); len(skews) > 0 {

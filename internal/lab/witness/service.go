@@ -17,6 +17,9 @@ const (
 	// vouchesFor is how far past the loss of its peers a replica must answer:
 	// the promised 30 s, less an allowance for skew and for its own lag.
 	vouchesFor = 20 * second
+	// answersUnsealedFor is how long after the loss of its peers it must answer for a window that it has not sealed:
+	// the promised 30 s after its last commit, which may have come a little before the loss.
+	answersUnsealedFor = 28 * second
 	// sealSlack is how far the seal may lag with a quorum of every shard alive:
 	// an election, and the news of it.
 	sealSlack = resumeWrites + 3*second
@@ -49,6 +52,7 @@ func (j *judge) checkStatus(r *Read) {
 		}
 		alone = alone || w.Stalls
 		mayFail = mayFail || w.Dark || len(w.Lost) > 0 || w.Stalls && (r.Strong || min(r.End, r.Done) > w.Began+vouchesFor)
+		mayFail = mayFail || w.Stalls && j.unsealedForLong(r, w.Began)
 		mayFail = mayFail || w.Unsure && j.acrossSeal(r, w.Began)
 		// A strong read needs a leader, as a write does.
 		mayFail = mayFail || r.Strong && r.Sent < w.Struck+resumeWrites
@@ -68,6 +72,11 @@ func (j *judge) acrossSeal(r *Read, since int64) bool {
 	return r.End > j.told.before(since) && r.Start-r.Reach <= r.Done-j.LateWindow+sealSlack
 }
 
+// unsealedForLong reports whether a read reaches past the seal that a replica had when it was left alone, too long after that.
+func (j *judge) unsealedForLong(r *Read, since int64) bool {
+	return r.Done > since+answersUnsealedFor && r.End > j.told.before(since)
+}
+
 // checkMinority holds a query node that has only one replica of each shard to the
 // windows that need no word from the majority: those that were sealed before
 // the replica was cut off, and those that nobody can have sealed yet.
@@ -80,7 +89,7 @@ func (j *judge) checkMinority(r *Read) {
 		if slices.ContainsFunc(j.selected(r), func(f *fact) bool { return !f.backfilled && f.T <= sealed && f.offered > w.MinoritySince }) {
 			j.Seen[seenMissed]++
 		}
-		if j.acrossSeal(r, w.MinoritySince) || r.End > w.MinoritySince+vouchesFor {
+		if j.acrossSeal(r, w.MinoritySince) || r.End > w.MinoritySince+vouchesFor || j.unsealedForLong(r, w.MinoritySince) {
 			continue
 		}
 		if j.Seen[seenMinority]++; !r.ok() {

@@ -284,9 +284,20 @@ func TestTheJudgeCatches(t *testing.T) {
 			s.wound(Wound{})
 			s.sum(began+minute+1, past, nil).failed("shard 4")
 		}},
-		{"a past window that the last replica refuses", Available, func(s *story) {
+		{"a sealed window that the last replica refuses", Available, func(s *story) {
+			s.sum(began+minute-second, past, s.stored)
 			s.wound(Wound{Stalls: true})
 			s.sum(began+110*second, past, nil).failed("shard 4")
+		}},
+		{"an unsealed window that it refuses within 28 s", Available, func(s *story) {
+			s.sum(began+minute-second, past, s.stored)
+			s.wound(Wound{Stalls: true})
+			s.sum(began+87*second, end, nil).failed("shard 4")
+		}},
+		{"nothing in its refusal after that", "", func(s *story) {
+			s.sum(began+minute-second, past, s.stored)
+			s.wound(Wound{Stalls: true})
+			s.sum(began+89*second, end, nil).failed("shard 4")
 		}},
 		{"nothing in a refusal across a seal that a dead query node may have reported", "", func(s *story) {
 			s.wound(Wound{Stalls: true, Unsure: true})

@@ -36,11 +36,15 @@ type world struct {
 	pressed  bool
 	span     int64 // Reader.Range
 	computed atomic.Int64
+
+	hiddenBefore int64
 }
 
 var count = plan.Key{Text: "count", Back: 25, Ahead: 5}
 
-func newWorld() *world { return &world{Cache: New(1<<30, time.Hour, nil), seal: math.MinInt64} }
+func newWorld() *world {
+	return &world{Cache: New(1<<30, time.Hour, nil), seal: math.MinInt64, hiddenBefore: math.MinInt64}
+}
 
 func (w *world) write(t int64, backfill bool) {
 	w.changes = slices.Insert(slices.Clone(w.changes), 0, feed.Change{MinT: t, MaxT: t, Stamp: w.stamp, Backfill: backfill})
@@ -51,7 +55,7 @@ func (w *world) truth(g steps.Grid) *steps.Table {
 	row := steps.Row{Labels: labels.EmptyLabels(), Floats: make([]float64, g.Len)}
 	for i := range row.Floats {
 		for _, c := range w.changes {
-			if g.At(i)-count.Back <= c.MinT && c.MinT <= g.At(i)+count.Ahead {
+			if max(g.At(i)-count.Back, w.hiddenBefore) <= c.MinT && c.MinT <= g.At(i)+count.Ahead {
 				row.Floats[i]++
 			}
 		}
@@ -67,7 +71,8 @@ func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
 }
 
 func (w *world) reader() Reader {
-	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2)}, Pressed: w.pressed, Range: w.span}
+	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2)}, Pressed: w.pressed, Range: w.span,
+		Demand: feed.Demand{HiddenBefore: w.hiddenBefore}}
 }
 
 // ask goes through two keys, as a query does that has an aggregation inside.
@@ -396,5 +401,23 @@ func TestASurgeDoesNotPushOutCheaperPanels(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.Zero(t, w.computes(t, g))
+	})
+}
+
+func TestOnlyStepsThatBothBoundsOfRetentionShowAreReused(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
+		f := w.restart(dir, "")
+		for at := range int64(100) {
+			w.write(10*at, false)
+		}
+		w.computes(t, g)
+		w.hiddenBefore = 200
+		require.Equal(t, 23, w.computes(t, g))
+		require.Zero(t, w.computes(t, g))
+		require.NoError(t, f.save())
+		w.restart(dir, "")
+		w.hiddenBefore = 100
+		require.Equal(t, 23, w.computes(t, g))
 	})
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	fileFormat = 2
+	fileFormat = 3
 	// saveBytes is about the most that is written each saveEvery.
 	saveEvery, saveBytes = time.Second, 16 << 20
 	// A file is written again once a quarter of its entry's steps, or after resaveAfter
@@ -170,6 +170,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 	e.String(f.origin)
 	e.String(key.text)
 	e.Varint(int64(t.cost))
+	e.Varint(t.basis.hiddenBefore)
 	t.table.Encode(&e)
 	e.Count(len(t.extents))
 	for _, s := range t.extents {
@@ -202,7 +203,7 @@ func (f *folder) read(item os.DirEntry) (entryKey, *entry, error) {
 	if d.Byte() != fileFormat || d.Int() != plan.EvaluatorVersion || d.String() != f.origin {
 		return entryKey{}, nil, wire.ErrMalformed
 	}
-	text, t := d.String(), &entry{onDisk: true, cost: time.Duration(d.Varint()), table: steps.DecodeTable(d)}
+	text, t := d.String(), &entry{onDisk: true, cost: time.Duration(d.Varint()), basis: basis{hiddenBefore: d.Varint()}, table: steps.DecodeTable(d)}
 	// A timestamp from a clock that ran ahead would outrank the changes that a restored cluster reports.
 	latest := time.Now().Add(time.Second).UnixMilli()
 	for range d.Count() {

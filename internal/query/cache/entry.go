@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,7 @@ type entry struct {
 	cost    time.Duration // the most that any of it took to compute
 	inSurge bool          // it was last computed when the stores had no room to spare
 	onTime  OnTime        // in place of the table's rows: see ontime.go
+	basis   basis         // of all its steps
 
 	// Cache.mu guards the rest.
 	size int64
@@ -41,11 +43,23 @@ type entry struct {
 
 func (t *entry) overlaps(g steps.Grid) bool { return t != nil && t.table.Grid.Within(g).Len > 0 }
 
-// within yields what the entry, which may be nil, has of g.
-func (t *entry) within(g steps.Grid) iter.Seq[extent] {
+// A basis is what a value depends on besides the writes. The feed reports no change when it moves.
+type basis struct {
+	hiddenBefore int64 // as in feed.Demand
+}
+
+func (r Reader) basis() basis { return basis{r.Demand.HiddenBefore} }
+
+// within yields what the entry, which may be nil, has of g, but for the steps that the reader's basis could change.
+func (t *entry) within(r Reader, key plan.Key, g steps.Grid) iter.Seq[extent] {
 	return func(yield func(extent) bool) {
 		if t == nil {
 			return
+		}
+		g := g
+		if theirs := r.basis(); theirs != t.basis {
+			shown := max(theirs.hiddenBefore, t.basis.hiddenBefore)
+			g = g.Slice(sort.Search(g.Len, func(i int) bool { return g.At(i)-key.Back >= shown }), g.Len)
 		}
 		for _, s := range t.extents {
 			if s.grid = s.grid.Within(g); s.grid.Len > 0 && !yield(s) {
@@ -58,7 +72,7 @@ func (t *entry) within(g steps.Grid) iter.Seq[extent] {
 // answers reports whether the entry can stand for all of g as it is, and with what version.
 func (t *entry) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
 	whole, lacks := constant(r.Arrived), g.Len
-	for s := range t.within(g) {
+	for s := range t.within(r, key, g) {
 		b, ok := s.serves(r, key)
 		if !ok {
 			return Version{}, false
@@ -73,7 +87,7 @@ func (t *entry) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
 func (n need) gaps() (gaps []steps.Grid) {
 	missing := slices.Repeat([]bool{true}, n.grid.Len)
 	touched, spoilt := make([]bool, n.grid.Len), make([]bool, n.grid.Len)
-	for s := range n.old.within(n.grid) {
+	for s := range n.old.within(n.reader, n.key, n.grid) {
 		for part, state := range s.split(n.reader, n.key) {
 			first := n.grid.Index(part.grid.Start)
 			for i := first; i < first+part.grid.Len; i++ {
@@ -147,7 +161,7 @@ func (t *entry) with(n need, fresh refreshed) *entry {
 		behind := min(max(-g.Index(have.Start), 0), margin-ahead)
 		before, after = t.servable(n.reader, n.key, g.Slice(-behind, 0)), t.servable(n.reader, n.key, g.Slice(g.Len, g.Len+ahead))
 	}
-	next := &entry{extents: slices.Concat(before, fresh.extents, after), cost: fresh.cost, inSurge: n.reader.Pressed, unsaved: fresh.computed}
+	next := &entry{extents: slices.Concat(before, fresh.extents, after), cost: fresh.cost, basis: n.reader.basis(), inSurge: n.reader.Pressed, unsaved: fresh.computed}
 	parts := slices.Clone(fresh.parts)
 	for _, s := range slices.Concat(before, after) {
 		parts, next.cost = append(parts, t.table.Pick(s.grid)), max(next.cost, t.cost)
@@ -159,7 +173,7 @@ func (t *entry) with(n need, fresh refreshed) *entry {
 // servable returns the extents of g that the reader may have, with clean neighbours joined.
 func (t *entry) servable(r Reader, key plan.Key, g steps.Grid) (kept []extent) {
 	var open *extent // the last, if it is clean
-	for s := range t.within(g) {
+	for s := range t.within(r, key, g) {
 		for part, state := range s.split(r, key) {
 			switch {
 			case state == clean && open != nil && open.grid.At(open.grid.Len) == part.grid.Start:

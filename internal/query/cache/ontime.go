@@ -72,9 +72,9 @@ func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(
 }
 
 // KeepOnTime keeps what FindOnTime has returned, once it is computed. It replaces the one before.
-func (c *Cache) KeepOnTime(key plan.Key, o OnTime) {
+func (c *Cache) KeepOnTime(r Reader, key plan.Key, o OnTime) {
 	c.update(onTimeKey(key, o.Grid), func(*entry) *entry {
-		return &entry{table: &steps.Table{Grid: o.Grid}, extents: []extent{{o.Grid, o.Version}}, cost: o.Version.cost, onTime: o}
+		return &entry{table: &steps.Table{Grid: o.Grid}, extents: []extent{{o.Grid, o.Version}}, cost: o.Version.cost, onTime: o, basis: r.basis()}
 	})
 }
 

@@ -185,6 +185,9 @@ func (f *Fuser) run(values []string, batch []*member) {
 		rows[value] = append(rows[value], row)
 	}
 	for _, m := range batch {
+		if m.from.Reader.Demand.HiddenBefore != last.from.Reader.Demand.HiddenBefore {
+			continue // its other parts go by another bound of retention
+		}
 		v := m.variants[0]
 		own := &steps.Table{Grid: whole.Grid, Rows: slices.Clone(rows[v.Value])}
 		for i, row := range own.Rows {

@@ -59,7 +59,7 @@ func (r *root) computeApart(ctx context.Context, n *plan.Node, onTime cache.OnTi
 		others.Shards = topology.ShardSet{} // the late series are on the same ones
 		others.Evidence = nil               // which has been judged
 		onTime.Partial, onTime.Version = others.Encode(nil), version
-		r.from.Cache.KeepOnTime(*n.Key, onTime)
+		r.from.Cache.KeepOnTime(r.from.Reader, *n.Key, onTime)
 	}
 	merged, version, err := part(labels.MatchEqual)
 	if err != nil {

@@ -81,8 +81,9 @@ func (db *DB) publish(change func(*layout)) {
 // pins memory and files until it is closed.
 type View struct {
 	*sharedLayout
-	db   *DB
-	next ID // later series may be in heads that this view lacks
+	db    *DB
+	next  ID    // later series may be in heads that this view lacks
+	floor int64 // earlier samples are hidden; it stands in for the layout's
 }
 
 // View returns a view, which the caller closes.
@@ -92,10 +93,14 @@ func (db *DB) View() *View {
 		next := ID(l.spans.next.Load())
 		// While l is current, every id before next is in it.
 		if n := l.refs.Load(); n > 0 && db.layout.Load() == l && l.refs.CompareAndSwap(n, n+1) {
-			return &View{l, db, next}
+			return &View{l, db, next, l.floor}
 		}
 	}
 }
+
+// HideBefore has a view that has yet to be read go by this time, and not by the one that Expire was last given.
+// It must be no earlier than what has been deleted.
+func (v *View) HideBefore(t int64) { v.floor = t }
 
 // Close may be called more than once.
 func (v *View) Close() {
@@ -106,7 +111,9 @@ func (v *View) Close() {
 }
 
 // SameSamples reports whether reading a series now gives the same samples through both views.
-func (v *View) SameSamples(other *View) bool { return v.sharedLayout == other.sharedLayout }
+func (v *View) SameSamples(other *View) bool {
+	return v.sharedLayout == other.sharedLayout && v.floor == other.floor
+}
 
 // A Generation tells whether a selection that was made in another view is still valid. It is while
 // Epoch is the same, except that it lacks the series from that view's Next on. It may also have series

@@ -42,6 +42,8 @@ type Shard struct {
 	ID         int
 	Samples    *samples.DB
 	Selections *Selections
+	// HiddenBefore, if not nil, replaces the replica's own bound of retention.
+	HiddenBefore *int64
 }
 
 // A Scan is one fragment on one store.
@@ -94,6 +96,9 @@ func (s *Scan) openViews() {
 		s.parts = s.space.parts.take(len(s.shards))
 		for i, shard := range s.shards {
 			s.parts[i].view = shard.Samples.View()
+			if shard.HiddenBefore != nil {
+				s.parts[i].view.HideBefore(*shard.HiddenBefore)
+			}
 		}
 	}
 }

@@ -91,7 +91,7 @@ func TestAScansShardsShareTheirFewClasses(t *testing.T) {
 			s := newSelectionShard(t)
 			s.write(id, id+each, hour)
 			s.write(1000, 1010, 0) // these have ended
-			shards = append(shards, Shard{id, s.db, s.selections})
+			shards = append(shards, Shard{ID: id, Samples: s.db, Selections: s.selections})
 		}
 		s := prepared(t, `sum by (i) (m)`, shards)
 		require.Len(t, s.readings[0].classes, classes)
@@ -123,7 +123,7 @@ func TestARuleIsPricedForAllItsShards(t *testing.T) {
 		for at := int64(hour); at > hour-60_000; at -= 100 {
 			s.write(0, series, at)
 		}
-		shards = append(shards, Shard{id, s.db, s.selections})
+		shards = append(shards, Shard{ID: id, Samples: s.db, Selections: s.selections})
 	}
 	price := prepared(t, `sum(sum_over_time(m[1m]))`, shards).price
 	require.Equal(t, 7.0, price.Series)

@@ -23,7 +23,7 @@ const (
 	maxSharedBytes = 2048
 )
 
-// A Change says that samples in [MinT, MaxT] were added, hidden or shown again by
+// A Change says that samples in [MinT, MaxT] were added by
 // entries of which the newest was stamped Stamp.
 type Change feed.Change
 
@@ -82,17 +82,6 @@ func (c *Change) cover(other Change) {
 	if c.Lateness > 0 {
 		c.Shared = feed.Common(c.Shared, other.Shared)
 	}
-}
-
-// noteExpired records that the entry being applied has hidden the samples in [mint, maxt].
-func (l *changeLog) noteExpired(mint, maxt int64) {
-	l.add(Change{MinT: mint, MaxT: maxt})
-}
-
-// noteRevived records that it has brought back the samples in [mint, maxt]. Like a
-// backfill, that adds to sealed history, and caches may not lag behind it.
-func (l *changeLog) noteRevived(mint, maxt int64) {
-	l.add(Change{MinT: mint, MaxT: maxt, Backfill: true})
 }
 
 // commit publishes what was noted, as the work of the entry stamped stamp.

@@ -39,7 +39,7 @@ func TestRaisingRetentionWithinADayBringsSamplesBack(t *testing.T) {
 	l.wait(second)
 	l.retain(time.Hour)
 	require.Equal(t, []string{"running@0=3"}, contents(t, l.Machine))
-	requireWritten(t, l.Machine, l.now, epoch-40*hour)
+	require.Greater(t, l.shownPolicy.Load().HiddenBefore, epoch-40*hour)
 	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Expired}}, l.backfill(float("ended", epoch-40*hour, 9)))
 
 	l.idle(23)
@@ -57,7 +57,7 @@ func TestRaisingRetentionWithinADayBringsSamplesBack(t *testing.T) {
 	require.NoError(t, err)
 	for _, m := range []*Machine{l.Machine, refilled} {
 		require.Equal(t, history, contents(t, m))
-		requireWritten(t, m, l.now, epoch-40*hour)
+		require.Less(t, m.shownPolicy.Load().HiddenBefore, epoch-40*hour)
 	}
 	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Conflict}}, l.backfill(float("ended", epoch-40*hour, 9)))
 }

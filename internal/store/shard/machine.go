@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -261,21 +260,14 @@ func (m *Machine) makeRoom(in ...samples.Population) {
 	}
 }
 
-// expire hides, shows again and deletes samples, as of an entry.
+// expire hides, shows again and deletes samples, as of an entry. That is no change for the
+// feed to report, since reads and caches go by a bound of their own (feed.Demand).
 func (m *Machine) expire(e replica.Entry) {
-	old, stored := m.expiry.hidden(), m.db.Count(samples.StoredSeries)
+	stored := m.db.Count(samples.StoredSeries)
 	m.expiry.advance(e.Stamp, e.Wall, m.settings)
-	hidden := m.expiry.hidden()
-	m.db.Expire(hidden, m.expiry.deleted)
+	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
 	if m.db.Count(samples.StoredSeries) < stored {
 		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
-	}
-	switch {
-	case old == math.MinInt64: // nothing is served before the first entry, so no cache has what that one hides
-	case hidden > old:
-		m.changes.noteExpired(old, hidden-1)
-	case hidden < old:
-		m.changes.noteRevived(hidden, old-1)
 	}
 }
 
@@ -284,12 +276,13 @@ type Policy struct {
 	SettingsVersion uint64
 	LateWindow      time.Duration // the seal stays this far behind, until this replica has applied another
 	HiddenBefore    int64         // earlier samples have expired
+	DeletedBefore   int64         // and these cannot be brought back
 	Gap             Gap
 	confirmed       int64 // see expiry
 }
 
 func (m *Machine) showPolicy() {
-	now := Policy{m.settings.Version, m.settings.LateWindow, m.expiry.hidden(), m.expiry.gap, m.expiry.confirmed}
+	now := Policy{m.settings.Version, m.settings.LateWindow, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
 		return

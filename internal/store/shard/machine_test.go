@@ -424,7 +424,7 @@ func TestCachesHearOfWhatExpires(t *testing.T) {
 	l.now += hour
 	l.commit(l.Tick())
 	require.Empty(t, contents(t, l.Machine))
-	requireWritten(t, l.Machine, l.now, oldest)
+	require.Greater(t, l.shownPolicy.Load().HiddenBefore, oldest)
 }
 
 func TestCachesHearThatARecoveryMayHaveChangedAnything(t *testing.T) {

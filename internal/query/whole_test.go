@@ -1,0 +1,98 @@
+package query
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard"
+	"github.com/fanoutdb/fanout/internal/store/storetest"
+)
+
+func leaderOf(t *testing.T, c *storetest.Cluster, id int) (leader *shard.Replica) {
+	require.Eventually(t, func() bool {
+		for _, s := range c.Stores {
+			if leader = s.Shard(id); leader.Status().Leader {
+				return true
+			}
+		}
+		return false
+	}, time.Minute, 10*time.Millisecond)
+	return leader
+}
+
+// writeOne gives the series m{n} the value 1 at a time.
+func writeOne(t *testing.T, c *storetest.Cluster, n int, at time.Time, origin write.Origin) {
+	series := labels.FromStrings("__name__", "m", "n", fmt.Sprint(n))
+	origin.After = time.Now().UnixMilli()
+	var batch write.RecordWriter
+	batch.Write(&write.Record{Labels: samples.AppendKey(nil, series), T: at.UnixMilli(), F: 1})
+	receipt, err := leaderOf(t, c, topology.ShardOf(series, len(c.Layout.Shards))).Write(t.Context(), batch.B, origin)
+	require.NoError(t, err)
+	require.Empty(t, receipt.Refusals)
+	require.False(t, receipt.Again)
+}
+
+// valueAt returns the one value of an instant query, or 0 if it has none.
+func valueAt(t *testing.T, n *Node, text string, at time.Time, o Options) float64 {
+	result, err := n.Query(t.Context(), Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: o}, nil)
+	require.NoError(t, err)
+	for _, s := range result.Value.(promql.Vector) {
+		return s.F
+	}
+	return 0
+}
+
+func TestAllShardsOfAnAnswerGoByOneBoundOfRetention(t *testing.T) {
+	const series = 30
+	retain := func(t *testing.T, c *storetest.Cluster, n *Node, d time.Duration) {
+		s := n.Settings()
+		s.Version, s.Retention = s.Version+1, d
+		_, err := leaderOf(t, c, 0).ProposeSettings(t.Context(), s)
+		require.NoError(t, err)
+	}
+	// counts returns the answers of the next seconds, each that differs from the one before.
+	counts := func(t *testing.T, n *Node, at time.Time, o Options) (seen []float64) {
+		for range 200 {
+			if count := valueAt(t, n, "count(m)", at, o); len(seen) == 0 || count != seen[len(seen)-1] {
+				seen = append(seen, count)
+			}
+			time.Sleep(25 * time.Millisecond)
+		}
+		return seen
+	}
+	for name, o := range map[string]Options{"cached": {}, "uncached": {NoStore: true}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, n := start(t)
+				at := time.Now().Add(-10*time.Hour - time.Minute)
+				for i := range series {
+					writeOne(t, c, i, at, write.Origin{Backfill: true})
+				}
+				require.Equal(t, float64(series), last(counts(t, n, at, o)))
+
+				retain(t, c, n, 5*time.Hour)
+				lowered := counts(t, n, at, o)
+				require.Subset(t, []float64{0, series}, lowered)
+				require.Zero(t, last(lowered))
+
+				retain(t, c, n, 20*time.Hour)
+				require.Equal(t, []float64{0, series}, counts(t, n, at, o))
+
+				// Each shard takes the hourly step of expiry with an entry of its own. This brings it on in 3 s.
+				retain(t, c, n, time.Since(at.Truncate(time.Hour).Add(time.Hour)).Truncate(time.Second)+3*time.Second)
+				require.Equal(t, []float64{series, 0}, counts(t, n, at, o))
+			})
+		})
+	}
+}
+
+func last(values []float64) float64 { return values[len(values)-1] }
