@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 func leaderOf(t *testing.T, c *storetest.Cluster, id int) (leader *shard.Replica) {
@@ -96,3 +97,48 @@ func TestAllShardsOfAnAnswerGoByOneBoundOfRetention(t *testing.T) {
 }
 
 func last(values []float64) float64 { return values[len(values)-1] }
+
+func TestThePartsOfAnAnswerAreOfOneAge(t *testing.T) {
+	// The feed has yet to report the write; it has; the sender has gone quiet.
+	for _, after := range []time.Duration{10 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			c, n := start(t)
+			at := time.Now().Add(-10 * time.Minute)
+			writeOne(t, c, 1, at, write.Origin{})
+			time.Sleep(5 * time.Second)
+			require.Equal(t, 1.0, valueAt(t, n, "count(m)", at, Options{}))
+			writeOne(t, c, 2, at, write.Origin{})
+			time.Sleep(after)
+			require.Equal(t, 1.0, valueAt(t, n, "sum(m) / count(m)", at, Options{}), "after %s", after)
+		})
+	}
+}
+
+func TestALateSampleShowsOnceItsSenderIsQuiet(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		at := time.Now().Add(-10 * time.Minute)
+		writeOne(t, c, 1, at, write.Origin{})
+		time.Sleep(5 * time.Second)
+		require.Equal(t, 1.0, valueAt(t, n, "count(m)", at, Options{}))
+		writeOne(t, c, 2, at, write.Origin{})
+		time.Sleep(2 * time.Second)
+		require.Equal(t, 2.0, valueAt(t, n, "count(m)", at, Options{}))
+	})
+}
+
+// Only a wait in every write or in every read could prevent this.
+func TestKnownACachedAnswerLacksASampleThatAnotherHad(t *testing.T) {
+	var uncached, cached float64
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		at := time.Now().Add(-10 * time.Minute)
+		writeOne(t, c, 1, at, write.Origin{})
+		time.Sleep(5 * time.Second)
+		valueAt(t, n, "count(m)", at, Options{})
+		writeOne(t, c, 2, at, write.Origin{})
+		uncached, cached = valueAt(t, n, "count(m)", at, Options{Strong: true}), valueAt(t, n, "count(m)", at, Options{})
+	})
+	require.Equal(t, 2.0, uncached)
+	known.Bug(t, "Q9", func(t known.T) { require.Equal(t, uncached, cached) })
+}

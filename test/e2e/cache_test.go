@@ -78,7 +78,7 @@ func TestTheCacheOnDiskIsExactWhateverHappenedMeanwhile(t *testing.T) {
 		hourly(end, 1, "newest").OK()
 	}))
 	require.Less(t, restart(saved, retain("30h", 30)), 30)
-	require.Less(t, restart(saved, retain("30d", steps)), 30)
+	require.Equal(t, steps-3, restart(saved, retain("30d", steps)), "the file was written under this retention")
 	require.Zero(t, restart(saved[:len(saved)/2], func() {}))
 }
 

@@ -34,6 +34,7 @@ var staleCaches = map[string]struct {
 	}},
 	"late samples may be 28 s stale": {`VIOLATION fresh: .*kind="(overdue|edge)"`, []edit{
 		{"query/cache/version.go", "20 * time.Second", "28 * time.Second"},
+		{"query/cache/extent.go", "!s.inFlux(c, r)", "c.Lateness == 0 && !s.inFlux(c, r)"}, // no sender here stays in one step for that long
 	}},
 	"a computation from before a backfill answers a client from after it": {`VIOLATION backfill: `, append([]edit{
 		{"query/cache/cache.go", "if leads || ", "if leads || f.grid == n.grid && f.err == nil || "},

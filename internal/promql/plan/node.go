@@ -100,6 +100,29 @@ type Key struct {
 	Selectors   [][]*labels.Matcher // of all series that it reads; nil if it may read any
 }
 
+// A Role says what else goes into a step of the answer together with a step of some subexpression.
+type Role uint8
+
+const (
+	Alone      Role = iota // no other samples
+	InSubquery             // other steps of the same subexpression, and perhaps more
+	Beside                 // what another subexpression reads
+)
+
+// RoleOf returns the role of one of p's nodes.
+func (p *Plan) RoleOf(n *Node) (role Role) {
+	holds := func(in *Node) bool { return in.First <= n.ID && n.ID <= in.ID }
+	for above := p.Root; above.ID != n.ID; above = above.Inputs[slices.IndexFunc(above.Inputs, holds)] {
+		if above.Subquery() != nil {
+			return InSubquery
+		}
+		if above.Calls("info") || slices.ContainsFunc(above.Inputs, func(in *Node) bool { return in.reads && !holds(in) }) {
+			role = Beside
+		}
+	}
+	return role
+}
+
 // Ignores reports whether the subexpression reads no series that has all of these labels.
 func (k Key) Ignores(shared labels.Labels) bool {
 	rejects := func(m *labels.Matcher) bool { return shared.Has(m.Name) && !m.Matches(shared.Get(m.Name)) }

@@ -14,6 +14,7 @@ package cache
 import (
 	"cmp"
 	"context"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,18 @@ type Reader struct {
 	Pressed bool
 	// Refreshing says that it reads for another entry, which has no use for steps that are about to be too stale.
 	Refreshing bool
+	// Role is that of the expression in its query. What goes into one step of an answer must be of one age. So only an
+	// expression that stands alone may be stale. Beside another, its unsealed steps must have been read since the
+	// query arrived: the other's read may find a write that the feed has yet to report.
+	Role plan.Role
+}
+
+// usable returns the steps of g that the reader may have from a read that began at some time.
+func (r Reader) usable(key plan.Key, g steps.Grid, began time.Time) steps.Grid {
+	if r.Role != plan.Beside || !began.Before(r.Arrived) {
+		return g
+	}
+	return g.Slice(0, sort.Search(g.Len, func(i int) bool { return g.At(i)+key.Ahead > r.View.Seal }))
 }
 
 // A Value is an expression's table, with the version of the data that it was computed from.

@@ -176,8 +176,8 @@ func TestNoStepIsStaleForLongerThanAllowed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		for seed := range uint64(100) {
 			random, w, other := rand.New(rand.NewPCG(seed, 1)), newWorld(), New(1<<30, time.Hour, nil)
-			w.latency = 50 * time.Millisecond
-			var written []time.Time // beside w.changes
+			w.latency, w.present = 50*time.Millisecond, 1 // every write is recent
+			var written []time.Time                       // beside w.changes
 			for range 100 {
 				time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
 				synctest.Wait() // for steps that are computed ahead
@@ -206,6 +206,7 @@ func TestStalenessCoversOnlyLateWritesAheadOfTheSeal(t *testing.T) {
 	}{
 		"a late write":                  {func(w *world) { w.write(500, false) }, true},
 		"the allowed staleness is over": {func(w *world) { w.write(500, false); time.Sleep(maxStaleness) }, false},
+		"its sender has gone quiet":     {func(w *world) { w.write(500, false); time.Sleep(quietAfter); w.present += quietAfter.Milliseconds() }, false},
 		"the seal has passed it":        {func(w *world) { w.write(500, false); w.seal = 500 }, false},
 		"a backfill":                    {func(w *world) { w.write(500, true) }, false},
 	}
@@ -213,7 +214,7 @@ func TestStalenessCoversOnlyLateWritesAheadOfTheSeal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				w := newWorld()
-				w.latency = time.Second
+				w.latency, w.present = time.Second, 1
 				before := w.ask(t, g)
 				c.then(w)
 				if c.stale {
@@ -307,11 +308,11 @@ func TestAnEntryIsKeptWhenOnlyTheStepsBeforeItAreComputed(t *testing.T) {
 func TestStepsThatOneSenderTouchesExpireTogether(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, g := newWorld(), steps.Range(0, 1000, 10)
-		w.stamp, w.present = time.Hour.Milliseconds(), time.Hour.Milliseconds()
+		w.stamp, w.present, w.span = time.Hour.Milliseconds(), time.Hour.Milliseconds(), 1000
 		w.ask(t, g.Slice(0, 51))
 		w.write(500, false)
 		time.Sleep(lateStaleness / 2)
-		w.ask(t, g)
+		w.ask(t, g.Slice(51, g.Len))
 		w.write(500, false)
 		time.Sleep(lateStaleness / 2)
 		require.Equal(t, 3, w.computes(t, g), "one has expired, and two are stale")
@@ -376,7 +377,8 @@ func TestNobodyWaitsWhenAPopularPanelRollsOver(t *testing.T) {
 		time.Sleep(time.Until(next.Add(-10 * time.Second)))
 		w.ask(t, panel())
 		for range 80 {
-			if w.stamp = time.Now().UnixMilli(); time.Since(next).Abs() < 2*time.Second {
+			w.stamp, w.present = time.Now().UnixMilli(), time.Now().UnixMilli()
+			if time.Since(next).Abs() < 2*time.Second {
 				w.write(next.UnixMilli(), false)
 			}
 			asked := time.Now()
@@ -419,5 +421,50 @@ func TestOnlyStepsThatBothBoundsOfRetentionShowAreReused(t *testing.T) {
 		w.restart(dir, "")
 		w.hiddenBefore = 100
 		require.Equal(t, 23, w.computes(t, g))
+	})
+}
+
+func TestANewStepTakesTheStaleOnesBesideItAlong(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.latency, w.present = time.Second, 1
+		w.ask(t, steps.Range(0, 1000, 10))
+		w.write(1000, false)
+		require.Equal(t, 2, w.computes(t, steps.Range(10, 1010, 10)), "both read the sample")
+	})
+}
+
+func TestWhatAStepMayBeDependsOnItsRole(t *testing.T) {
+	for role, computed := range map[plan.Role]int{plan.Alone: 0, plan.InSubquery: 3, plan.Beside: 21} {
+		bubble.Test(t, func(t *testing.T) {
+			w, g := newWorld(), steps.Range(0, 1000, 10)
+			w.latency, w.present, w.seal = time.Second, 1, 800
+			w.ask(t, g)
+			w.write(901, false)
+			r := w.reader()
+			r.Role, r.View.Seal = role, w.seal
+			_, reused, err := w.Reuse(t.Context(), r, count, g, w.compute)
+			require.NoError(t, err)
+			require.Equal(t, computed, g.Len-reused)
+
+			_, reused, err = w.Reuse(t.Context(), r, count, g, w.compute)
+			require.NoError(t, err)
+			require.Equal(t, g.Len, reused, "a query that has the expression twice reads it once")
+		})
+	}
+}
+
+func TestAPartOfARatioLeavesThePanelOfThatPartWhole(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.latency = time.Second
+		w.ask(t, g)
+		r := w.reader()
+		r.Role, r.View.Seal = plan.Beside, w.seal
+		_, _, err := w.Reuse(t.Context(), r, count, g.Slice(100, 101), w.compute)
+		require.NoError(t, err)
+		_, reused, err := w.Reuse(t.Context(), w.reader(), count, g, w.compute)
+		require.NoError(t, err)
+		require.Equal(t, g.Len, reused)
 	})
 }

@@ -50,7 +50,7 @@ type basis struct {
 
 func (r Reader) basis() basis { return basis{r.Demand.HiddenBefore} }
 
-// within yields what the entry, which may be nil, has of g, but for the steps that the reader's basis could change.
+// within yields what the entry, which may be nil, has of g, but for the steps that the reader's basis or role rules out.
 func (t *entry) within(r Reader, key plan.Key, g steps.Grid) iter.Seq[extent] {
 	return func(yield func(extent) bool) {
 		if t == nil {
@@ -62,7 +62,7 @@ func (t *entry) within(r Reader, key plan.Key, g steps.Grid) iter.Seq[extent] {
 			g = g.Slice(sort.Search(g.Len, func(i int) bool { return g.At(i)-key.Back >= shown }), g.Len)
 		}
 		for _, s := range t.extents {
-			if s.grid = s.grid.Within(g); s.grid.Len > 0 && !yield(s) {
+			if s.grid = r.usable(key, s.grid.Within(g), s.began); s.grid.Len > 0 && !yield(s) {
 				return
 			}
 		}
@@ -82,22 +82,22 @@ func (t *entry) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
 	return whole, lacks == 0
 }
 
-// gaps returns the steps to compute for n. Expired steps take the stale ones beside them along. Otherwise
-// the steps that one sender touches would expire a few at a time, and each few would cost a read.
+// gaps returns the steps to compute for n. They take the stale ones beside them along. Otherwise a sample would
+// show in some steps of an answer before the others, and the steps that one sender touches would expire a few at a time.
 func (n need) gaps() (gaps []steps.Grid) {
 	missing := slices.Repeat([]bool{true}, n.grid.Len)
-	touched, spoilt := make([]bool, n.grid.Len), make([]bool, n.grid.Len)
+	unclean := slices.Clone(missing)
 	for s := range n.old.within(n.reader, n.key, n.grid) {
 		for part, state := range s.split(n.reader, n.key) {
 			first := n.grid.Index(part.grid.Start)
 			for i := first; i < first+part.grid.Len; i++ {
-				missing[i], touched[i], spoilt[i] = false, state != clean, state == expired
+				missing[i], unclean[i] = state == expired, state != clean
 			}
 		}
 	}
-	for run := range spans(touched) {
-		if from, to := run[0], run[1]; slices.Contains(spoilt[from:to], true) {
-			copy(missing[from:to], touched[from:to])
+	for run := range spans(unclean) {
+		if from, to := run[0], run[1]; slices.Contains(missing[from:to], true) {
+			copy(missing[from:to], unclean[from:to])
 		}
 	}
 	for _, gap := range gapsIn(missing) {
@@ -159,7 +159,9 @@ func (t *entry) with(n need, fresh refreshed) *entry {
 		margin := max(have.Len-g.Len, int(n.reader.Range/g.Step)+1-g.Len, spareSteps)
 		ahead := min(max(g.Index(have.End())+1-g.Len, 0), margin)
 		behind := min(max(-g.Index(have.Start), 0), margin-ahead)
-		before, after = t.servable(n.reader, n.key, g.Slice(-behind, 0)), t.servable(n.reader, n.key, g.Slice(g.Len, g.Len+ahead))
+		next := n.reader
+		next.Role = plan.Alone // whoever comes next may have more use for them
+		before, after = t.servable(next, n.key, g.Slice(-behind, 0)), t.servable(next, n.key, g.Slice(g.Len, g.Len+ahead))
 	}
 	next := &entry{extents: slices.Concat(before, fresh.extents, after), cost: fresh.cost, basis: n.reader.basis(), inSurge: n.reader.Pressed, unsaved: fresh.computed}
 	parts := slices.Clone(fresh.parts)

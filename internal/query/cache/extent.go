@@ -35,20 +35,21 @@ type freshness uint8
 
 const (
 	clean   freshness = iota // none touches it
-	stale                    // it may lack some writes, but none that the reader must see yet
+	stale                    // it is still being written into, and lacks no write that the reader must see yet
 	expired                  // it must be computed again
 )
 
 // serves reports whether the reader may have the extent as it is, and with what version.
 func (s extent) serves(r Reader, key plan.Key) (Version, bool) {
-	v := s.confirmed(r)
-	for c := range s.touched(r, key) {
-		if s.without(c, r) == expired {
-			return Version{}, false
+	for range s.touched(r, key) {
+		for _, state := range s.split(r, key) {
+			if state == expired {
+				return Version{}, false
+			}
 		}
-		v = s.Version
+		return s.Version, true
 	}
-	return v, true
+	return s.confirmed(r), true
 }
 
 // confirmed is the version of steps that no change in the reader's view touches.
@@ -64,6 +65,9 @@ func (s extent) split(r Reader, key plan.Key) iter.Seq2[extent, freshness] {
 		for c, span := range s.touched(r, key) {
 			state := s.without(c, r)
 			for i := span[0]; i < span[1]; i++ {
+				if states[i] == clean && !s.inFlux(c, r) { // the newest change to a step comes first
+					states[i] = expired
+				}
 				states[i] = max(states[i], state)
 			}
 		}

@@ -34,6 +34,7 @@ type flight struct {
 	need
 	gaps      []steps.Grid
 	missing   int // steps in those
+	began     time.Time
 	cancel    context.CancelCauseFunc
 	followers atomic.Int64 // see follow
 	waiters   int          // Cache.mu guards it
@@ -50,7 +51,7 @@ func (f *flight) serves(other *flight) bool {
 	shared := 0
 	for _, gap := range f.gaps {
 		for _, wanted := range other.gaps {
-			shared += gap.Within(wanted).Len
+			shared += other.reader.usable(other.key, gap.Within(wanted), f.began).Len
 		}
 	}
 	return 2*shared > other.missing && f.missing <= mostTimes*other.missing
@@ -112,7 +113,7 @@ func (c *Cache) follow(ctx context.Context, f *flight) error {
 // It returns nil if a flight has landed since n was found, or if n lacks nothing.
 func (c *Cache) board(ctx context.Context, n need, compute Compute, mayJoin bool) (_ *flight, leads bool) {
 	n.reader.Refreshing = true
-	f, key := &flight{need: n, gaps: n.gaps(), waiters: 1, done: make(chan struct{})}, n.entryKey()
+	f, key := &flight{need: n, gaps: n.gaps(), began: time.Now(), waiters: 1, done: make(chan struct{})}, n.entryKey()
 	for _, gap := range f.gaps {
 		f.missing += gap.Len
 	}

@@ -19,6 +19,9 @@ const (
 	// A sample that is over a minute old when it is written has 25 s, and any sample has 30 s when the stores
 	// have no room to spare. lateAge leaves a little for clocks that disagree.
 	lateAge, lateStaleness = 65 * time.Second, 20 * time.Second
+	// A step that no write has touched for quietAfter is no longer served stale. A popular one is computed again
+	// after nearlyQuiet, which is still longer than the pauses of a sender that writes every second.
+	nearlyQuiet, quietAfter = 1200 * time.Millisecond, 1500 * time.Millisecond
 	// refreshAhead is how long before the end of lateStaleness a popular step is computed again. For
 	// timely samples that is the last third of its staleness.
 	refreshAhead = 4 * time.Second
@@ -36,6 +39,8 @@ type Version struct {
 	asOf int64
 	// since is when the value was last known to be right, by this node's clock.
 	since time.Time
+	// began is when its first read did, or zero if that was not on this node.
+	began time.Time
 	// staleness is how long after that it is served in spite of timely writes.
 	staleness time.Duration
 	// cost is the stores' price for its dearest read, or 0 if it came from another query node, which has it too.
@@ -47,7 +52,7 @@ type Version struct {
 // VersionOfRead returns the version of a read that began at started and has just
 // ended, from replicas with this safe time.
 func VersionOfRead(safeTime int64, started time.Time, price time.Duration, series int64) Version {
-	return Version{asOf: safeTime, since: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness), cost: price, series: series}
+	return Version{asOf: safeTime, since: started, began: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness), cost: price, series: series}
 }
 
 // without returns how fresh a value is that may lack the writes of a change.
@@ -61,12 +66,24 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 	switch {
 	case c.Backfill || c.MinT <= r.View.SealBound: // these show at once
 		return expired
+	case r.Role != plan.Alone:
+		return expired
 	case age < timely && v.asOf >= r.Demand.SafeTime:
 		return stale
 	case (late || r.Pressed) && age < allowed && v.asOf > r.View.Present-allowed.Milliseconds():
 		return stale
 	}
 	return expired
+}
+
+// inFlux reports whether a sender may still be writing into a step, given the newest change to it. A value that has
+// only just been read counts as such too, or a replica that lags would have it read again for every query.
+func (v Version) inFlux(newest feed.Change, r Reader) bool {
+	quiet := quietAfter
+	if r.Refreshing {
+		quiet = nearlyQuiet
+	}
+	return newest.Stamp > r.View.Present-quiet.Milliseconds() || r.Arrived.Sub(v.began) < quiet
 }
 
 // Encode is for another query node, on which commit timestamps mean the same.
@@ -88,11 +105,14 @@ func DecodeVersion(d *wire.Decoder, asked time.Time) Version {
 }
 
 // constant returns the version of a value that has read nothing.
-func constant(now time.Time) Version { return Version{asOf: math.MaxInt64, since: now} }
+func constant(now time.Time) Version { return Version{asOf: math.MaxInt64, since: now, began: now} }
 
 func (v Version) and(other Version) Version {
 	if other.since.Before(v.since) {
 		v.since = other.since
+	}
+	if other.began.Before(v.began) {
+		v.began = other.began
 	}
 	v.asOf, v.staleness = min(v.asOf, other.asOf), max(v.staleness, other.staleness)
 	v.cost, v.series = max(v.cost, other.cost), max(v.series, other.series)

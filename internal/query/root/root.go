@@ -77,7 +77,9 @@ func (r *root) cached(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.T
 	if r.fuses(g) { // Its value may lack annotations, so only others that fuse may have it.
 		key.Text = "#fused " + key.Text
 	}
-	value, reused, err := r.from.Cache.Reuse(ctx, r.from.Reader, key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
+	reader := r.from.Reader
+	reader.Role = r.plan.RoleOf(n)
+	value, reused, err := r.from.Cache.Reuse(ctx, reader, key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
 		if n == r.plan.Root && r.from.Owner != nil {
 			if part, err := r.from.Owner(ctx, g); part.Table != nil || err != nil {
 				r.cachedSteps.Add(part.CachedSteps)
@@ -85,7 +87,8 @@ func (r *root) cached(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.T
 			}
 		}
 		missing := *r
-		missing.read, missing.from.Reader.Refreshing = cache.NewDependencies(), true
+		missing.read, missing.from.Reader = cache.NewDependencies(), reader
+		missing.from.Reader.Refreshing = true
 		t, err := missing.computeMissing(ctx, n, g)
 		return cache.Value{Table: t.Renumber(-n.First), Version: missing.read.Version()}, err
 	})
