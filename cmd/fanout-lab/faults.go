@@ -23,6 +23,7 @@ func trafficFlags(cmd *kingpin.CmdClause, c *witness.Config) {
 	cmd.Flag("series", "How many series make the load, at two samples a second each.").Default("2000").IntVar(&c.Series)
 	cmd.Flag("herd", "How many more series lag, stall and start late, and are asked for as dashboards do. Other senders are then late only in bursts.").Default("0").IntVar(&c.Herd)
 	cmd.Flag("rate", "Queries a second.").Default("100").Float64Var(&c.Rate)
+	cmd.Flag("strict", "What one reply had, each later reply must have. Otherwise those that do not are only counted.").BoolVar(&c.Strict)
 }
 
 func checkTraffic(c witness.Config, length time.Duration) error {

@@ -2,10 +2,18 @@ package overlay
 
 // ShiftedClock lets a test move one running node's wall clock, and leaves its monotonic
 // clock alone, as `date -s` would. For the data folder DIR, the file DIR.clock holds the shift, such as -10m.
+// DIR.leap does the same to the monotonic clock, as a faulty migration of a virtual machine may. Timers do not follow it.
 var ShiftedClock = []Edit{
-	{"cmd/fanout/node.go", `"This node's data folder."`, `"This node's data folder. DIR.clock shifts its wall clock."`},
+	{"cmd/fanout/node.go", `"This node's data folder."`, `"This node's data folder. DIR.clock shifts its wall clock, and DIR.leap its monotonic one."`},
+	{"cmd/fanout/node.go", `"sync/atomic"`, `"sync/atomic"; _ "unsafe"`},
 	{"cmd/fanout/node.go", "func (n *node) now() time.Time { return time.Now() }", `
-var shift, shiftReadAt atomic.Int64
+var shift, leap, shiftReadAt atomic.Int64
+
+//go:linkname startNano time.startNano
+var startNano int64
+
+//go:norace
+func leapTo(d int64) { startNano -= d - leap.Swap(d) }
 
 func (n *node) now() time.Time {
 	now := time.Now()
@@ -13,6 +21,10 @@ func (n *node) now() time.Time {
 		text, _ := os.ReadFile(n.data + ".clock")
 		if d, err := time.ParseDuration(string(text)); err == nil { // not while it is half written
 			shift.Store(int64(d))
+		}
+		text, _ = os.ReadFile(n.data + ".leap")
+		if d, err := time.ParseDuration(string(text)); err == nil && int64(d) != leap.Load() {
+			leapTo(int64(d))
 		}
 		shiftReadAt.Store(now.UnixMilli())
 	}

@@ -60,7 +60,7 @@ func Build(out, root string, edits []Edit, flags ...string) error {
 	if err != nil {
 		return err
 	}
-	args := slices.Concat([]string{"build", "-overlay", path, "-o", out}, flags, []string{"github.com/fanoutdb/fanout/cmd/fanout"})
+	args := slices.Concat([]string{"build", "-overlay", path, "-ldflags=-checklinkname=0", "-o", out}, flags, []string{"github.com/fanoutdb/fanout/cmd/fanout"})
 	if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w\n%s", out, err, output)
 	}

@@ -126,6 +126,11 @@ func (c *Client) Post(ctx context.Context, path string, form url.Values) (*Reply
 	return c.do(ctx, http.MethodPost, path, http.Header{"Content-Type": {"application/x-www-form-urlencoded"}, "Accept-Encoding": {"gzip"}}, []byte(form.Encode()))
 }
 
+// Send posts any body to the next server.
+func (c *Client) Send(ctx context.Context, path string, header http.Header, body []byte) (*Reply, error) {
+	return c.do(ctx, http.MethodPost, path, header, body)
+}
+
 func (c *Client) do(ctx context.Context, method, path string, header http.Header, body []byte) (*Reply, error) {
 	base := c.urls[c.next.Add(1)%uint64(len(c.urls))]
 	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))

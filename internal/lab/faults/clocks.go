@@ -81,3 +81,30 @@ func (t *trial) jump(stores, queries []string, by time.Duration, meanwhile func(
 		return func() error { return errors.Join(meanwhile(), inTurn(queries, stores, 0)) }, inTurn(stores, queries, by)
 	})
 }
+
+// clocksAtStart leaves no replica running that could lend its time. The cluster may wait for the clocks
+// to be corrected, but it may not seal the future.
+func (t *trial) clocksAtStart(hold time.Duration) error {
+	all := t.names(topology.Store)
+	wrong, by := without(all, t.anyZone()...), t.LateWindow+time.Hour
+	w := witness.Wound{Name: fmt.Sprintf("restart all stores, with the clocks of %v %s ahead", wrong, by), Stalls: true, Dark: true, ClockShift: by.Milliseconds()}
+	return t.wound(w, hold/2, func() (func() error, error) {
+		return func() error { return t.shift(wrong, 0) }, errors.Join(t.stop(all, 0), t.shift(wrong, by), t.start(all))
+	})
+}
+
+// clockLeap moves one monotonic clock in each shard, and no wall clock.
+func (t *trial) clockLeap(hold time.Duration) error {
+	names, err := t.leaders()
+	if err != nil {
+		return err
+	}
+	leap := func(dir string) error { return os.WriteFile(dir+".leap", []byte("1000h"), 0o644) }
+	forget := func(dir string) error { return os.Remove(dir + ".leap") }
+	return t.wound(named("the monotonic clocks of %v leap, and they restart later", names), hold/2, func() (func() error, error) {
+		return func() error {
+			start, err := t.kill(names, forget)()
+			return errors.Join(err, start())
+		}, errors.Join(leap(t.data(names[0])), leap(t.data(names[1])))
+	})
+}

@@ -20,6 +20,7 @@ const (
 	nothing need = iota
 	filters
 	mounts
+	traces
 )
 
 // A Fault is one way to hurt a cluster.
@@ -33,7 +34,7 @@ type Fault struct {
 }
 
 // All lists the faults.
-var All = slices.Concat(Plain, Seams)
+var All = slices.Concat(Plain, Seams, Subtle)
 
 // Plain lists the faults that do one thing at a time.
 var Plain = []Fault{

@@ -45,9 +45,11 @@ func (f Fault) Unavailable(dir, program string) error {
 		err = canFilter()
 	case f.needs == mounts:
 		err = canMount(dir)
+	case f.needs == traces:
+		err = run("strace", "-qq", "-o", os.DevNull, "true")
 	}
 	if err != nil {
-		return fmt.Errorf("%s needs root, and %s: %w", f.Name, [...]string{filters: "nftables", mounts: "the right to mount"}[f.needs], err)
+		return fmt.Errorf("%s needs root, and %s: %w", f.Name, [...]string{filters: "nftables", mounts: "the right to mount", traces: "strace"}[f.needs], err)
 	}
 	return nil
 }

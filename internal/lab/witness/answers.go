@@ -77,7 +77,7 @@ func (j *judge) checkAnswer(r *Read) {
 	}
 	var marks map[Cell]uint8
 	if r.Form != computed {
-		marks = j.decodeSums(r)
+		marks, j.gaps[r] = j.decodeSums(r), nil
 	}
 	if r.Kind == native && r.Form != computed {
 		j.checkBuckets(r, marks)
@@ -100,6 +100,9 @@ func (j *judge) checkAnswer(r *Read) {
 		}
 		if marks[f.Cell] == f.Mark && f.offered <= r.Done {
 			delete(marks, f.Cell)
+			f.noteShown(r)
+		} else if r.Form != computed && rule == "" && f.offered <= r.Done {
+			j.gaps[r] = append(j.gaps[r], f)
 		} else if r.Form != computed && rule != "" && marks[f.Cell] == 0 && !blamed {
 			j.Violate(rule, "%s, sent at %s and acknowledged at %s, is missing from %s", f.Cell, clock(f.offered), clock(f.acked), r)
 			blamed = true
@@ -246,6 +249,10 @@ type twinKey struct {
 	samples int
 }
 
+func (r *Read) twinKey(samples int) twinKey {
+	return twinKey{client.Query{Text: r.Text, Start: r.Start, End: r.End, Step: r.Step}, samples}
+}
+
 type twin struct {
 	*Read
 	sum uint64
@@ -262,7 +269,7 @@ func (j *judge) compareBytes(r *Read, samples int) {
 	if samples == 0 || json.Unmarshal(body, &envelope) != nil {
 		return // judged already
 	}
-	key := twinKey{client.Query{Text: r.Text, Start: r.Start, End: r.End, Step: r.Step}, samples}
+	key := r.twinKey(samples)
 	sum := crc64.Checksum(slices.Concat(envelope.Data.Result, envelope.Warnings, envelope.Infos), crcTable)
 	if other, ok := j.twins[key]; ok && other.sum != sum {
 		j.Violate(Repeatable, "the bytes differ between %s and %s", other.Read, r)

@@ -23,6 +23,8 @@ type Record struct {
 	Began, Ended int64
 	LateWindow   int64
 	Calm         Span // see Witness.Calm
+	Strict       bool // see Config
+	Copies       []Copy
 	Writes       []*Write
 	Reads        []*Read
 	Wounds       []Wound
@@ -94,6 +96,8 @@ type Wound struct {
 	// ClockShift is how far the wall clocks of two or all of the zones are ahead. While they
 	// are behind the seal may wait, and while they are ahead a sample may be that much newer.
 	ClockShift int64
+	// Undoes, if set, is the time whose writes `fanout restore` or `recover` may have given up.
+	Undoes Span
 }
 
 func (w *Wound) overlaps(from, to int64) bool { return w.Began <= to && from <= w.Healed }

@@ -24,6 +24,10 @@ const (
 	Durable    Rule = "durable"              // every replica ends with every acknowledged sample
 	Heals      Rule = "heals"                // no node dies by itself, and the cluster needs no operator
 	Exercised  Rule = "exercised too little" // the run proves nothing
+
+	Restorable      Rule = "restorable"       // a backup has every write that was acknowledged before it began
+	Unseen          Rule = "unseen"           // what one reply had, each later reply to that question has
+	UnseenElsewhere Rule = "unseen elsewhere" // and each later reply to any other question that selects it
 )
 
 // What a run has to have seen, to be worth anything.
@@ -47,6 +51,7 @@ const (
 	seenJustLate   = "late samples asked for just as they became due, in a calm"
 	seenLost       = "refusals for a lost shard"
 	seenAlone      = "answers from a last replica"
+	seenRestored   = "samples restored from a backup"
 	seenMinority   = "answers that a minority owed"
 	seenMissed     = "questions to a minority about sealed samples that it missed"
 )
@@ -112,14 +117,16 @@ type judge struct {
 	facts  map[Cell]*fact
 	byTime [kinds][]*fact // those that were stored
 	twins  map[twinKey]twin
-	told   sealHistory // by all nodes
+	gaps   map[*Read]gap // of every answer that can be decoded
+	told   sealHistory   // by all nodes
 }
 
 // Judge checks a record against every promise.
 func Judge(r *Record) *Verdict {
+	r = r.lessRollbacks()
 	j := &judge{
 		Record: r, Verdict: Verdict{Violations: map[Rule]int{}, Seen: map[string]int{}, shown: map[topic]bool{}},
-		facts: map[Cell]*fact{}, twins: map[twinKey]twin{}, told: sealsOf(r.Reads, func(*Read) bool { return true }),
+		facts: map[Cell]*fact{}, twins: map[twinKey]twin{}, gaps: map[*Read]gap{}, told: sealsOf(r.Reads, func(*Read) bool { return true }),
 	}
 	if j.learnFacts() {
 		j.checkWrites()
@@ -127,6 +134,10 @@ func Judge(r *Record) *Verdict {
 			if read.ok() {
 				j.checkAnswer(read)
 			}
+		}
+		j.checkUnseen()
+		for _, c := range r.Copies {
+			j.checkCopy(c)
 		}
 	}
 	j.checkSeals()

@@ -111,6 +111,18 @@ func (s *story) missOld(age, later int64) {
 	s.stored = append(s.stored, old)
 }
 
+// rollBack gives up the writes of one second.
+func (s *story) rollBack(from int64) {
+	s.Wounds = append(s.Wounds, Wound{Began: from, Healed: from + second, Undoes: Span{from, from + second}})
+}
+
+// backUp adds the copy of a backup that began at a time.
+func (s *story) backUp(at int64, has []Sample) {
+	r := s.answer(at, everything(onTime, at), has)
+	s.Reads = s.Reads[:len(s.Reads)-1]
+	s.Copies = append(s.Copies, Copy{at, []*Read{r}})
+}
+
 func (r *Read) sealed(through int64) *Read {
 	r.Header.Set(sealHeader, strconv.FormatInt(through, 10))
 	return r
@@ -337,6 +349,41 @@ func TestTheJudgeCatches(t *testing.T) {
 		{"a seal that runs ahead with the clocks", Seal, func(s *story) {
 			s.wound(Wound{ClockShift: minute})
 			s.sum(during, past, s.stored).sealed(during - lateWindow + second)
+		}},
+		{"nothing in a sample that comes and goes before it is due", "", func(s *story) {
+			s.sum(end+second, end, s.stored)
+			s.sum(end+2*second, end, s.without(at(end)))
+		}},
+		{"that, when it is strict", Unseen, func(s *story) {
+			s.Strict = true
+			s.sum(end+second, end, s.stored)
+			s.sum(end+2*second, end, s.without(at(end)))
+		}},
+		{"that from one question to another", UnseenElsewhere, func(s *story) {
+			s.Strict = true
+			s.sum(end+second, end+slot, s.stored)
+			s.sum(end+2*second, end, s.without(at(end)))
+		}},
+		{"nothing, though it is strict, in replies that overlap", "", func(s *story) {
+			s.Strict = true
+			s.sum(end+second, end, s.stored)
+			s.sum(end+second+1, end, s.without(at(end)))
+		}},
+		{"a backup that lacks a write from before it", Restorable, func(s *story) { s.backUp(after, s.without(at(end))) }},
+		{"nothing in one that lacks a later write", "", func(s *story) { s.backUp(end, s.without(at(end))) }},
+		{"nothing in a write that a rollback has undone", "", func(s *story) {
+			s.rollBack(end)
+			s.sum(end+slot, end, s.stored)
+			s.stored = s.without(at(end))
+		}},
+		{"an answer that still has it afterwards", Exact, func(s *story) {
+			s.rollBack(end)
+			s.sum(end+2*second, end, s.stored)
+			s.stored = s.without(at(end))
+		}},
+		{"an earlier write that is lost with it", Durable, func(s *story) {
+			s.rollBack(end)
+			s.stored = s.without(at(end - slot))
 		}},
 		{"a missing seal", Seal, func(s *story) { s.sum(after, past, s.stored).Header.Del(sealHeader) }},
 	} {

@@ -28,6 +28,7 @@ type Config struct {
 	Series     int     // in the crowd, each with two samples a second
 	Herd       int     // series in the herd, if there is to be one
 	Rate       float64 // queries a second
+	Strict     bool    // a sample may not come and go between replies, even before it is due
 }
 
 // A Witness makes the traffic of one run, on a cluster that has seen no other's.
@@ -51,7 +52,7 @@ func Start(ctx context.Context, config Config) (*Witness, error) {
 	for name, url := range config.URLs {
 		w.clients[name] = client.New(url)
 	}
-	w.record = Record{Began: Now(), LateWindow: config.LateWindow.Milliseconds()}
+	w.record = Record{Began: Now(), LateWindow: config.LateWindow.Milliseconds(), Strict: config.Strict}
 	w.seal.Store(w.record.Began - w.record.LateWindow)
 	if err := w.backfillHistory(ctx); err != nil {
 		return nil, err

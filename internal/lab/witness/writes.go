@@ -22,6 +22,7 @@ type fact struct {
 	Sample
 	offered, acked int64 // the first time that it was, or never
 	backfilled     bool
+	shown          *Read // the first answer that had it
 }
 
 func byTime(a, b *fact) int { return cmp.Compare(a.T, b.T) }

@@ -1,0 +1,150 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/lab/witness"
+)
+
+const (
+	pods, podBuckets = 12, 4
+	// In milliseconds. The second sender scrapes half an interval after the first.
+	podScrape, podLife = 2000, 14_000
+)
+
+// A podScraper is one sender of an HA pair whose targets are replaced all the time. As Prometheus does, it
+// ends a series with a stale marker, and sends one scrape in several requests that race.
+type podScraper struct {
+	index int
+	away  atomic.Bool // it scrapes nothing
+}
+
+// podAt names the pod that has a place at a time.
+func podAt(place int, t int64) string {
+	return fmt.Sprint(place, "-", (t+int64(place)*podLife/pods)/podLife)
+}
+
+// add puts a pod's series into the batches. Every value, and a native histogram's sum, names the sender.
+func (s *podScraper) add(batches *[podBuckets]client.Batch, pod string, t int64, ended bool) {
+	v := float64(s.index)
+	if ended {
+		v = math.Float64frombits(value.StaleNaN)
+	}
+	series := func(metric, le string) []labels.Label {
+		pairs := []labels.Label{
+			{Name: "__name__", Value: metric}, {Name: "__replica__", Value: strconv.Itoa(s.index)},
+			{Name: "cluster", Value: "churn"}, {Name: "le", Value: le}, {Name: "pod", Value: pod},
+		}
+		return slices.DeleteFunc(pairs, func(l labels.Label) bool { return l.Value == "" })
+	}
+	for i := range batches {
+		batches[i].Add(series("pod_bucket", strconv.Itoa(i)), []int64{t}, []float64{v})
+	}
+	batches[0].AddHistogram(series("pod_native", ""), t, &histogram.Histogram{Sum: v})
+}
+
+func (s *podScraper) run(ctx, over context.Context, c *client.Client, random *rand.Rand) error {
+	var last [pods]string
+	for t := witness.Now()/podScrape*podScrape + podScrape + int64(s.index)*podScrape/2; ; t += podScrape {
+		if sleep(over, time.Until(time.UnixMilli(t))); over.Err() != nil {
+			return nil
+		}
+		if s.away.Load() {
+			last = [pods]string{}
+			continue
+		}
+		var batches [podBuckets]client.Batch
+		for place, old := range last {
+			if last[place] = podAt(place, t); old != "" && old != last[place] {
+				s.add(&batches, old, t, true)
+			}
+			s.add(&batches, last[place], t, false)
+		}
+		var requests errgroup.Group
+		for i := range batches {
+			body, delay := batches[i].Take(), time.Duration(random.Int64N(podScrape*3/4))*time.Millisecond
+			requests.Go(func() error {
+				sleep(ctx, delay)
+				return await(ctx, func(ctx context.Context) error {
+					reply, err := c.Write(ctx, body)
+					if err != nil {
+						return err
+					}
+					return reply.Err()
+				})
+			})
+		}
+		if err := requests.Wait(); err != nil {
+			return fmt.Errorf("sender %d: %w", s.index, err)
+		}
+	}
+}
+
+// haChurn judges a pair by what queries make of it. Whenever no sender has come or gone for a takeover's
+// time, each pod must count once, and all series of a pod must be one sender's.
+func (t *trial) haChurn(hold time.Duration) error {
+	c := client.New(t.urls()...)
+	t.undo = append(t.undo, func() error { c.Close(); return nil })
+	over, end := context.WithCancel(t.ctx)
+	defer end()
+	var running errgroup.Group
+	senders := []*podScraper{{index: 0}, {index: 1}}
+	for _, s := range senders {
+		random := rand.New(rand.NewPCG(t.Seed, uint64(s.index)))
+		running.Go(func() error { return s.run(t.ctx, over, c, random) })
+	}
+	var err error
+	leaver := senders[t.random.IntN(len(senders))]
+	for _, away := range []bool{false, true, false} {
+		t.say("sender %d is away: %t", leaver.index, away)
+		leaver.away.Store(away)
+		t.sleep(takeoverLimit + 2*podScrape*time.Millisecond)
+		from := witness.Now()
+		err = errors.Join(err, t.killStore(hold/8))
+		t.sleep(hold / 8)
+		settled := client.Query{Start: from, End: witness.Now() - podScrape, Step: podScrape / 8, NoStore: true}
+		t.audits = append(t.audits, func() error { return auditPods(t.ctx, c, settled) })
+	}
+	end()
+	return errors.Join(err, running.Wait())
+}
+
+func auditPods(ctx context.Context, c *client.Client, q client.Query) (failed error) {
+	const senderOf = `(pod_bucket or histogram_sum(pod_native))`
+	for text, want := range map[string]float64{
+		`count(pod_bucket)`: pods * podBuckets,
+		`count(pod_native)`: pods,
+		`sum(max by (pod) ` + senderOf + ` - min by (pod) ` + senderOf + `)`: 0,
+	} {
+		q.Text = text
+		answer, err := c.Answer(ctx, q)
+		if err != nil {
+			return err
+		}
+		if len(answer.Series) != 1 || len(answer.Series[0].Floats) != q.Steps() {
+			failed = errors.Join(failed, fmt.Errorf("steps are missing from %s", q))
+			continue
+		}
+		for _, p := range answer.Series[0].Floats {
+			if p.F != want {
+				failed = errors.Join(failed, fmt.Errorf("%s is %v at %d, not %v", q, p.F, p.T, want))
+				break
+			}
+		}
+	}
+	return failed
+}
