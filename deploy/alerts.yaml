@@ -106,7 +106,9 @@ groups:
       - alert: FanoutDiskTrouble
         expr: |
           sum by (job, instance) (increase(fanout_samples_corruptions_total[1h])) > 0
+            or sum by (job, instance) (increase(fanout_log_corruptions_total[1h])) > 0
             or sum by (job, instance) (increase(fanout_samples_maintenance_failures_total[1h])) > 0
+            or sum by (job, instance) ((fanout_samples_corruptions_total + fanout_log_corruptions_total) and time() - process_start_time_seconds < 3600) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found corrupt files or could not write. Check its disk."}
 

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -33,7 +30,7 @@ type applier struct {
 // canReplay reports whether the state machine can be brought up to date by applying entries, and so
 // needs no snapshot.
 func (g *Group) canReplay() bool {
-	return g.log.exists() && !g.log.machineCorrupt && g.activity != installing && g.applied > 0
+	return g.log.exists() && !g.log.machineUnfit() && g.activity != installing && g.applied > 0
 }
 
 // sound reports whether the state machine needs no snapshot, and the replica's own log has the entries
@@ -109,22 +106,6 @@ func (g *Group) noteApplied(entries []*raftpb.Entry, results []any, err error) {
 			g.settle(p.id, e.GetIndex(), results[i], nil)
 		}
 	}
-}
-
-// ReportCorrupt says that a read of the machine met a bad checksum. The replica
-// stops serving until a peer's snapshot has replaced the machine. Its log is
-// still good, so it goes on voting and acknowledging.
-func (g *Group) ReportCorrupt(err error) {
-	g.corruption.Store(new(fmt.Errorf("%w: %w", ErrCorrupt, err)))
-}
-
-func (g *Group) noteCorruption(err error) bool {
-	corrupt := errors.Is(err, ErrCorrupt)
-	if corrupt && !g.log.machineCorrupt && g.activity != installing {
-		g.logger.Error("the replica's data is damaged, and will be fetched from a peer", "err", err)
-		g.log.machineCorrupt, g.log.dirty = true, true
-	}
-	return corrupt
 }
 
 func (g *Group) checkpoint() {

@@ -232,6 +232,8 @@ func (g *Group) release(index uint64, segments int) bool {
 			g.rewriteUncommitted()
 		}
 		return false
+	case g.dependsOnOwnFiles() && g.machine.Durable() < index:
+		return false // a reload will need the entries
 	case g.sound() && g.machine.Durable() < index:
 		if g.applied >= index && segments > keptSegments {
 			g.checkpoint()

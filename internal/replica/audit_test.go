@@ -89,6 +89,14 @@ func (m *simMachine) Snapshot(dir string) (uint64, error) {
 	return m.Durable(), nil
 }
 
+func (m *simMachine) Reload() error {
+	if s := m.process.store; s.spoilt || m.Durable() == 0 {
+		return ErrCorrupt
+	}
+	m.simState = m.process.store.disk.machines[m.shard]
+	return nil
+}
+
 func (m *simMachine) Wipe() error {
 	delete(m.process.store.disk.machines, m.shard)
 	return nil

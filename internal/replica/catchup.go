@@ -29,6 +29,9 @@ type catchUp struct {
 	fetchedUpTo uint64          // the last that was ever in fetched
 	resumeAt    base            // where the log starts again, once the machine is saved that far
 
+	reloadAt  int   // ticks
+	reloadErr error // of the last try
+
 	corruptCopies []string // the source of each snapshot that failed its checksums, since the last that passed
 
 	speedMeter
@@ -66,6 +69,8 @@ func (g *Group) steerCatchUp() {
 		} else {
 			g.checkpoint()
 		}
+	case g.phase != polling && g.core.ticks >= g.reloadAt && g.dependsOnOwnFiles():
+		g.reload()
 	case g.phase != polling && g.core.ticks >= g.fetchAt && g.newestConfiguration().has(g.core.name):
 		g.fetch()
 	}
@@ -179,7 +184,7 @@ func (g *Group) fetchSnapshot(sources []string) {
 			if errors.Is(err, ErrCorrupt) {
 				g.corruptCopies = append(g.corruptCopies, from)
 			} else if err == nil {
-				g.log.machineCorrupt = false
+				g.log.machineCorrupt, g.log.machineDamaged = false, false
 				g.applied, g.appliedTerm, g.safeTime, g.machineErr = at.index, at.term, at.stamp, nil
 				g.restartLogAt(at)
 			}
@@ -201,7 +206,7 @@ func (g *Group) replaceMachine(change func() error, done func(error)) {
 			// again.
 			g.answerAfter = later(g.answerAfter, g.stampedAt)
 			g.activity, g.stampedAt, g.appliedTerm, g.fetched = fetching, position{}, 0, nil
-			g.log.machineCorrupt, g.log.dirty = true, true
+			g.log.machineDamaged, g.log.dirty = true, true
 			done(err)
 		}
 	})

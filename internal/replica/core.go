@@ -96,6 +96,7 @@ type core struct {
 	archive archive
 	syncs   syncTimes
 	written atomic.Int64 // bytes of log, since the start
+	damages atomic.Int64 // times that entries were given up
 	// tombstones are the erased logs of shards that have moved away. Each keeps the configuration that
 	// replaced this store, to tell a peer whose own is out of date. Otherwise two such peers could
 	// take this store for a third member with an empty disk, and revive the old group.
@@ -112,6 +113,7 @@ func (c *core) start(disk wal.Disk, logBytes int, t *topology.Topology) error {
 	}
 	if err := file.Damage(); err != nil {
 		c.logger.Error("the log is damaged; what followed the damage will be fetched from peers", "err", err)
+		c.damages.Add(1)
 	}
 	if err := c.archive.load(logs); err != nil {
 		return errors.Join(err, file.Close())
@@ -317,9 +319,10 @@ func (c *core) round() bool {
 			rd = g.raft.Ready()
 			readies = append(readies, ready{g, rd})
 		}
-		if g.log.damage != nil {
-			g.logger.Error("the log is damaged; the replica will be fetched from a peer", "err", g.log.damage)
-			g.forget()
+		if g.log.damage != nil && g.raft != nil {
+			g.logger.Error("cannot read the log; the replica takes no writes until it can, or its peers have replaced it", "err", g.log.damage.err)
+			g.stopRaft()
+			g.avoidLeading()
 			readies = slices.DeleteFunc(readies, func(r ready) bool { return r.Group == g })
 		} else {
 			g.queue(rd.Messages, true)

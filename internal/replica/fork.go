@@ -169,7 +169,7 @@ func (g *Group) obeyFork() {
 // evidence of this disk. The machine can be ahead of the log, so it may name no entry.
 func (g *Group) ownCommit() position {
 	at := g.log.baseAt(g.log.commit).position
-	if !g.log.machineCorrupt {
+	if !g.log.machineUnfit() {
 		at.index = max(at.index, g.applied)
 	}
 	return at

@@ -66,6 +66,7 @@ func (g *Group) tick() {
 		return
 	}
 	g.meetPeers()
+	g.retryRead()
 	g.keepTime()
 	g.expireCallers()
 	g.measure()
@@ -118,6 +119,7 @@ func (g *Group) steer() {
 	if g.log.seed.term != 0 && slices.Contains(g.wanted, g.core.name) {
 		g.rollBack()
 	}
+	g.distrustOwnFiles()
 	g.dropVoidFork()
 	g.obeyFork()
 	g.steerPledge()
@@ -132,7 +134,7 @@ func (g *Group) steer() {
 	}
 	if g.rival() != "" {
 		g.stopRaft()
-	} else if g.raft == nil && g.phase == joined && g.log.backs.term == 0 && g.core.writeErr == nil {
+	} else if g.raft == nil && g.phase == joined && g.log.backs.term == 0 && g.core.writeErr == nil && g.log.damage == nil {
 		g.startRaft()
 	}
 	g.feedMachine()
@@ -292,7 +294,7 @@ func (g *Group) whyNotServing() string {
 	case g.phase == polling:
 		return g.whyNotPolled()
 	case !g.sound() && g.noSoundCopy():
-		return "its data is damaged or missing, and so is every other replica's: restore a backup"
+		return g.whyNoSoundCopy()
 	case !g.sound():
 		return "fetching its data from a peer"
 	case !g.clock.set():
@@ -309,6 +311,8 @@ func (g *Group) whyNoWrites() string {
 	switch {
 	case g.core.writeErr != nil:
 		return fmt.Sprintf("cannot write the log (%v): free some space or replace the disk", g.core.writeErr)
+	case g.log.damage != nil:
+		return fmt.Sprintf("cannot read the log (%v): it is kept until it can be read, or until all other replicas can read theirs", g.log.damage.err)
 	case g.machineErr != nil:
 		return fmt.Sprintf("cannot store samples (%v): free some space or replace the disk", g.machineErr)
 	case g.hasSlowDisk():

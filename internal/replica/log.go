@@ -40,7 +40,8 @@ type state struct {
 	commit         uint64 // saved only along with something else, or for a new configuration
 	base           base   // at index 0 if the replica has no log
 	lost           bool   // the log is known to lack entries that it once had
-	machineCorrupt bool   // the machine must be replaced
+	machineCorrupt bool   // the machine is not of the log's history, and must be replaced
+	machineDamaged bool   // a read of the machine has failed; it must be replaced, or reloaded
 	backs          pledge
 	seed           seed
 }
@@ -63,7 +64,7 @@ type log struct {
 	first          uint64 // index of slots[0]; base.index+1, once replay is over
 	slots          []slot
 	configurations []configuration // those that the slots bring in
-	damage         error           // an entry could not be read back
+	damage         *misread        // while it is set, Raft must not run
 }
 
 func (l *log) exists() bool { return l.base.index > 0 }
@@ -192,7 +193,7 @@ func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 		}
 		e, err := l.read(s.at)
 		if err != nil {
-			l.damage, e = err, &raftpb.Entry{Term: new(s.term), Index: new(lo + uint64(i))}
+			l.damage, e = cmp.Or(l.damage, &misread{err: err, at: s.at}), &raftpb.Entry{Term: new(s.term), Index: new(lo + uint64(i))}
 		}
 		entries = append(entries, e)
 	}

@@ -27,6 +27,7 @@ var (
 	wallOffsetDesc = shardGauge("wall_clock_offset_seconds", "How far this store's wall clock is ahead of the clock of a shard that it serves.")
 
 	writtenDesc = prometheus.NewDesc("fanout_log_written_bytes_total", "Bytes appended to the store's log.", nil, nil)
+	damagesDesc = prometheus.NewDesc("fanout_log_corruptions_total", "Times that the store has given up a damaged part of its log.", nil, nil)
 	archiveDesc = prometheus.NewDesc("fanout_log_archive_bytes", "Bytes of old log entries that are kept for replicas that lack them.", nil, nil)
 	fetchedDesc = prometheus.NewDesc("fanout_catch_up_fetched_bytes_total", "Bytes of entries and snapshots that the store has fetched to catch up.", nil, nil)
 )
@@ -46,6 +47,7 @@ func (collector) Describe(out chan<- *prometheus.Desc) {
 		out <- speedMeter.Desc
 	}
 	out <- writtenDesc
+	out <- damagesDesc
 	out <- archiveDesc
 	out <- fetchedDesc
 	out <- wallOffsetDesc
@@ -53,6 +55,7 @@ func (collector) Describe(out chan<- *prometheus.Desc) {
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(writtenDesc, prometheus.CounterValue, float64(c.node.core.written.Load()))
+	out <- prometheus.MustNewConstMetric(damagesDesc, prometheus.CounterValue, float64(c.node.core.damages.Load()))
 	out <- prometheus.MustNewConstMetric(archiveDesc, prometheus.GaugeValue, float64(c.node.core.archive.bytes.Load()))
 	out <- prometheus.MustNewConstMetric(fetchedDesc, prometheus.CounterValue, float64(c.node.pacer.Fetched()))
 	for _, g := range c.node.Groups() {

@@ -81,6 +81,7 @@ func (m *fileMachine) Restore(dir string) error {
 	return os.Rename(filepath.Join(dir, snapshot.ManifestFile), m.path)
 }
 
+func (m *fileMachine) Reload() error             { return ErrCorrupt }
 func (m *fileMachine) Reuse(string, string) bool { return false }
 func (m *fileMachine) Clear() error              { return m.Wipe() }
 func (m *fileMachine) Tick() []byte              { return nil }

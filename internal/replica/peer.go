@@ -37,7 +37,7 @@ type summary struct {
 	changes   uint64 // the configuration's index; not sent, since the configuration is
 	recovers  uint64 // the term of its recovery, if it has one, or onlyAsking
 	backs     uint64 // the term of the recovery that it backs
-	lost      bool   // its log is known to lack entries that it once had
+	lost      bool   // its log is known to lack entries that it once had, or cannot be read
 	gone      bool   // it has moved away or never was there, and only answers those who ask
 	phase     phase
 	leading   bool
@@ -343,7 +343,7 @@ func (g *Group) report() *report {
 		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork,
 	}
 	r.syncTime, r.listing = g.core.syncs.slow, g.core.listing
-	if l.machineCorrupt {
+	if l.machineUnfit() {
 		r.applied = 0
 	}
 	return r
@@ -351,7 +351,7 @@ func (g *Group) report() *report {
 
 func (g *Group) summary() summary {
 	h := summary{
-		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost, phase: g.phase,
+		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost || g.log.damage != nil, phase: g.phase,
 		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
 	}
 	if !g.log.dirty { // a pledge counts once it is saved

@@ -67,6 +67,12 @@ func parseBase(b []byte) (base, error) {
 	return decodeBase(d), d.Finish()
 }
 
+// Why a machine is unfit, in a state's record.
+const (
+	corruptBit = 1 << iota
+	damagedBit
+)
+
 func (s state) record(shard int) []byte {
 	e := wire.Encoder{B: make([]byte, 0, 96)}
 	e.Int(shard)
@@ -76,7 +82,14 @@ func (s state) record(shard int) []byte {
 	e.Uvarint(s.commit)
 	s.base.encode(&e)
 	e.Bool(s.lost)
-	e.Bool(s.machineCorrupt)
+	var unfit byte
+	if s.machineCorrupt {
+		unfit |= corruptBit
+	}
+	if s.machineDamaged {
+		unfit |= damagedBit
+	}
+	e.Byte(unfit)
 	if s.backs.term != 0 || s.seed.term != 0 {
 		e.String(s.backs.store)
 		e.Uvarint(s.backs.term)
@@ -87,7 +100,9 @@ func (s state) record(shard int) []byte {
 }
 
 func decodeState(d *wire.Decoder) state {
-	s := state{term: d.Uvarint(), vote: d.Uvarint(), commit: d.Uvarint(), base: decodeBase(d), lost: d.Bool(), machineCorrupt: d.Bool()}
+	s := state{term: d.Uvarint(), vote: d.Uvarint(), commit: d.Uvarint(), base: decodeBase(d), lost: d.Bool()}
+	unfit := d.Byte()
+	s.machineCorrupt, s.machineDamaged = unfit&corruptBit != 0, unfit&damagedBit != 0
 	if len(d.B) > 0 {
 		s.backs, s.seed = pledge{d.String(), d.Uvarint()}, seed{decodeFork(d), d.Varint()}
 	}

@@ -189,7 +189,7 @@ func (g *Group) hasDataFor(best position, names []string) bool {
 	if g.log.last().before(best) && g.outrunAt > g.log.commit {
 		goal = g.outrunAt
 	}
-	return !g.log.machineCorrupt && g.applied >= goal ||
+	return !g.log.machineUnfit() && g.applied >= goal ||
 		slices.ContainsFunc(names, func(name string) bool { return g.reportOf(name).sound && g.reportOf(name).applied >= goal })
 }
 
@@ -222,7 +222,7 @@ func (g *Group) steerPledge() {
 // holder gets its vote back once it is heard.
 func (g *Group) fork(partner string) bool {
 	l, r := g.log, g.newestConfiguration()
-	fromMachine := !l.machineCorrupt && g.applied > l.last().index
+	fromMachine := !l.machineUnfit() && g.applied > l.last().index
 	if !l.exists() && !fromMachine || g.working || g.activity != idle {
 		return false
 	}

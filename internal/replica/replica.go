@@ -24,6 +24,7 @@
 //	restore.go            `fanout restore`
 //	check.go              what it refuses from a peer
 //	election.go           when it campaigns, steps down or hands over
+//	damage.go             what it does when its log or its machine cannot be read
 //	disk.go               whether its disk is too slow to lead
 //	propose.go            writes, and read indexes for strong reads
 //	apply.go              feeding and saving its machine
@@ -82,7 +83,7 @@ type Machine interface {
 	// error the entry is tried again, and must end as if it had been applied once.
 	Apply(e Entry) (result any, err error)
 	// Durable returns the index of the state that a restart would load, or 0 if
-	// there is none: then only Reuse, Clear, Restore, Wipe or Close will follow.
+	// there is none: then only Reuse, Clear, Restore, Reload, Wipe or Close will follow.
 	Durable() uint64
 	// Checkpoint asks that Durable reach what is applied now, so that the log can
 	// be cut. It may finish in the background, and is asked again until it has.
@@ -99,6 +100,9 @@ type Machine interface {
 	// must leave the old state, the new one, or none. If a file in dir is corrupt,
 	// Restore deletes it and returns ErrCorrupt.
 	Restore(dir string) error
+	// Reload goes back to the durable state, or to one that Open found damaged, if every byte of it
+	// passes its checks now. Otherwise it changes nothing.
+	Reload() error
 	// Tick returns the data of the entry that an idle leader proposes.
 	Tick() []byte
 	// Wipe closes the machine and deletes its files: the shard has moved away.

@@ -184,6 +184,7 @@ type store struct {
 	disk         disk
 	layout       *topology.Topology // its copy
 	skew         time.Duration
+	spoilt       bool                 // its machines' files fail their checksums when they are reloaded
 	excuses      []int                // the shards for which an operator has run `fanout recover`
 	answers      []error              // what came of that
 	silentUntil  time.Duration        // its links are cut, whatever else mends them

@@ -56,7 +56,9 @@ func (n *Node) readSnapshot(ctx context.Context, request []byte) ([]byte, error)
 		if read.Offset == 0 { // A backup must not keep what this disk has damaged.
 			if err := samples.VerifyFile(path); err != nil {
 				if _, corrupt := errors.AsType[*samples.CorruptError](err); corrupt {
+					n.metrics.CountCorruption()
 					n.reportCorrupt(read.Shard, err)
+					n.raft.Offers().Withdraw(backupReader, read) // it would keep the file after the replica has healed
 				}
 				return err
 			}

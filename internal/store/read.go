@@ -44,13 +44,15 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 		result.ReadIndexes, noQuorum = n.readIndexes(ctx, ids)
 	}
 	shards := make([]scan.Shard, 0, len(ids))
+	vouched := make([]*samples.Contents, 0, len(ids)) // beside shards
 	for _, id := range ids {
-		db, safeTime, err := n.vouch(id, job)
+		db, contents, safeTime, err := n.vouch(id, job)
 		if err = cmp.Or(noQuorum[id], err); err != nil {
 			result.Problem = err.Error()
 			continue
 		}
 		shards = append(shards, scan.Shard{ID: id, Samples: db, Selections: n.selections, HiddenBefore: &job.Demand.HiddenBefore})
+		vouched = append(vouched, contents)
 		result.AsOf = min(result.AsOf, safeTime)
 	}
 	if len(shards) == 0 {
@@ -68,10 +70,10 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 		result.Size, result.Worked = max(result.Size, ran.Size), result.Worked+ran.Worked
 		return err
 	})
-	for _, s := range shards {
+	for i, s := range shards {
 		// What was read from a replica that has since been found damaged, or
 		// replaced, is void, and so is any error that it led to.
-		if r, lost := n.serving(s.ID); lost != nil || r.Samples() != s.Samples {
+		if r, lost := n.serving(s.ID); lost != nil || r.Samples().Contents() != vouched[i] {
 			return result, failure.New(failure.Unavailable, "%s stopped serving shard %d during the query", n.config.Name, s.ID)
 		}
 	}
@@ -103,19 +105,21 @@ func (n *Node) readIndexes(ctx context.Context, ids []int) (scatter.ReadIndexes,
 }
 
 // vouch returns the samples of a shard's replica, and its safe time, if it has what the job demands.
-func (n *Node) vouch(id int, job scatter.Job) (*samples.DB, int64, error) {
+// That holds for as long as they have those contents: a repair installs older ones, and then replays the log.
+func (n *Node) vouch(id int, job scatter.Job) (*samples.DB, *samples.Contents, int64, error) {
 	r, err := n.serving(id)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, 0, err
 	}
+	contents := r.Samples().Contents() // first: a replica stops serving before they are replaced
 	status := r.Status()
 	if p := n.progress(status); !job.Demand.MetBy(p) || status.Applied < job.ReadIndexes[id] {
-		return nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
+		return nil, nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
 	}
 	if status.DeletedBefore > job.Demand.HiddenBefore {
-		return nil, 0, fmt.Errorf("%s has deleted samples that the query node takes to be inside retention", n.config.Name)
+		return nil, nil, 0, fmt.Errorf("%s has deleted samples that the query node takes to be inside retention", n.config.Name)
 	}
-	return r.Samples(), status.SafeTime, nil
+	return r.Samples(), contents, status.SafeTime, nil
 }
 
 func (n *Node) progress(s shard.Status) feed.Progress {
@@ -152,6 +156,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	var all []feed.Replica
 	diskProblem := f.node.diskProblem()
 	for _, r := range f.node.Shards() {
+		contents := r.Samples().Contents()
 		status := r.Status() // first, so that the changes reach its safe time
 		report := feed.Replica{Shard: r.ID, History: status.History, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
 		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
@@ -162,6 +167,9 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {
 				report.Changes = append(report.Changes, feed.Change(c))
+			}
+			if r.Samples().Contents() != contents { // the changes may be those of a snapshot, which end before that safe time
+				report.Serving, report.Changes = false, nil
 			}
 		}
 		all = append(all, report)

@@ -42,7 +42,8 @@ type offerKey struct {
 
 type offer struct {
 	snapshot.Snapshot             // its ID is the name of its folder
-	expiry            *time.Timer // deletes that folder
+	expiry            *time.Timer // ends it
+	users             int         // its reads, and itself until it ends; the last deletes that folder
 }
 
 // transitIn returns where a store keeps folders that its next start deletes.
@@ -95,7 +96,7 @@ func (x *Offers) Make(reader string, shard int, fill func(dir string) ([]byte, e
 	if err := cmp.Or(fillErr, err); err != nil {
 		return snapshot.Snapshot{}, errors.Join(err, os.RemoveAll(dir))
 	}
-	key, o := offerKey{shard, reader}, &offer{Snapshot: snapshot.Snapshot{ID: filepath.Base(dir), Base: base}}
+	key, o := offerKey{shard, reader}, &offer{Snapshot: snapshot.Snapshot{ID: filepath.Base(dir), Base: base}, users: 1}
 	for _, f := range files { // oldest first: those are the likeliest to be in a later offer too
 		o.Files = append(o.Files, snapshot.File{Name: f.Name(), Size: f.Size()})
 	}
@@ -105,15 +106,39 @@ func (x *Offers) Make(reader string, shard int, fill func(dir string) ([]byte, e
 		old.expiry.Reset(0)
 	}
 	x.open[key] = o
+	end := sync.OnceFunc(func() { x.release(o) }) // a timer that is reset while it fires will fire again
 	o.expiry = time.AfterFunc(offerLifetime, func() {
 		x.mu.Lock()
 		if x.open[key] == o {
 			delete(x.open, key)
 		}
 		x.mu.Unlock()
-		_ = os.RemoveAll(dir) // or else the next start does it
+		end()
 	})
 	return o.Snapshot, nil
+}
+
+// use keeps the files of an open offer until release, and prolongs it. A reader would take a file that has gone for damage.
+func (x *Offers) use(reader string, r snapshot.Read) *offer {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	o := x.open[offerKey{r.Shard, reader}]
+	if o == nil || o.ID != r.ID {
+		return nil
+	}
+	o.expiry.Reset(offerLifetime)
+	o.users++
+	return o
+}
+
+func (x *Offers) release(o *offer) {
+	x.mu.Lock()
+	o.users--
+	last := o.users == 0
+	x.mu.Unlock()
+	if last {
+		_ = os.RemoveAll(filepath.Join(transitIn(x.dir), o.ID)) // or else the next start does it
+	}
 }
 
 // Find returns a reader's offer of a shard, if it is still open, and prolongs it.
@@ -130,8 +155,13 @@ func (x *Offers) Find(reader string, shard int) (snapshot.Snapshot, bool) {
 
 // Read returns a piece of an offered file. admit, unless it is nil, is first given that file's path, and may refuse.
 func (x *Offers) Read(reader string, r snapshot.Read, admit func(path string) error) ([]byte, error) {
-	if s, ok := x.Find(reader, r.Shard); !ok || s.ID != r.ID {
+	o := x.use(reader, r)
+	if o == nil {
 		return nil, failure.New(failure.Unavailable, "%s no longer has that snapshot of shard %d: it has restarted, or another copy has begun", x.store, r.Shard)
+	}
+	defer x.release(o)
+	if !slices.ContainsFunc(o.Files, func(f snapshot.File) bool { return f.Name == r.Name }) {
+		return nil, failure.New(failure.BadData, "the snapshot of shard %d has no file %q", r.Shard, r.Name)
 	}
 	f, err := os.OpenInRoot(filepath.Join(transitIn(x.dir), r.ID), r.Name)
 	if err != nil {

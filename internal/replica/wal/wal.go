@@ -16,7 +16,7 @@ import (
 
 const (
 	magic   = "fanout wal"
-	version = 2
+	version = 3
 	pattern = "%010d.wal"
 
 	// segmentRecords ends a segment of small records early, since the log's user

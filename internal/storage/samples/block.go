@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"math/bits"
+	"runtime/debug"
 	"slices"
 	"sort"
 	"sync"
@@ -19,7 +20,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-var blockFormat = fmt.Sprintf("fanout block 6, chunk %d, histograms %d", chunk.Version, native.Version)
+var blockFormat = fmt.Sprintf("fanout block 7, chunk %d, histograms %d", chunk.Version, native.Version)
+
+const blockSections = 9
 
 const (
 	hourMillis = 60 * 60 * 1000
@@ -42,16 +45,33 @@ func floorTo(t, unit int64) int64 {
 type block struct {
 	*mapped.File
 	blockHeader
-	directory
-	data        []byte      // checked as it is read
-	entries     []entry     // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
-	ids         []ID        // beside entries
-	cells       []byte      // the tables of cells of each entry, end to end; checked as they are read
-	cellEntries []cellEntry // beside entries; empty if no entry has tables
-	series      int         // in the directory
-	flush       int         // the count of flushes since Open when its newest sample was written
+	data   []byte // unverified
+	cells  []byte // likewise: the tables of cells of each entry, end to end
+	series int    // in the directory
+	flush  int    // the count of flushes since Open when its newest sample was written
 
 	stretches sync.Map // what stretchesFrom has returned
+}
+
+// An auditedBlock is a block as one read sees it. Its tables panic on damage: see mapped.Catch.
+type auditedBlock struct {
+	*block
+	use *mapped.Use
+	directory
+	entries     mapped.Array[entry]     // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
+	ids         mapped.Array[ID]        // beside entries
+	cellEntries mapped.Array[cellEntry] // beside entries; empty if no entry has tables
+}
+
+func (b *block) read(audit *mapped.Audit) *auditedBlock {
+	u := audit.Use(b.File)
+	return &auditedBlock{
+		block: b, use: u,
+		entries:     mapped.ArrayOf[entry](u, 1),
+		directory:   directory{mapped.ArrayOf[ID](u, 2), mapped.ArrayOf[directoryPage](u, 3), mapped.ArrayOf[uint32](u, 4)},
+		ids:         mapped.ArrayOf[ID](u, 6),
+		cellEntries: mapped.ArrayOf[cellEntry](u, 7),
+	}
 }
 
 type blockHeader struct {
@@ -80,7 +100,7 @@ const (
 // beside the times, so that a reader knows the cost before it touches the data.
 func sizeClass(bytes int) uint32 { return uint32(bits.Len(uint(bytes))) << timeBits }
 
-func (e *entry) decodedBytes() int64 { return 1 << (e.minT >> timeBits) }
+func (e entry) decodedBytes() int64 { return 1 << (e.minT >> timeBits) }
 
 // sizeOffset places those bytes in their class, for estimates: 4 bits with a sign, which count
 // sixteenths of a doubling from the middle.
@@ -91,18 +111,21 @@ func sizeOffset(bytes int) uint32 {
 }
 
 // estimatedBytes is within 5% of the decoded size, of which decodedBytes is only a bound.
-func (e *entry) estimatedBytes() float64 {
+func (e entry) estimatedBytes() float64 {
 	offset := int32(e.maxT<<1) >> (timeBits + 1)
 	return float64(e.decodedBytes()) * math.Exp2(float64(offset)/16-0.5)
 }
 
-func (e *entry) times(day int64) (mint, maxt int64) {
+func (e entry) times(day int64) (mint, maxt int64) {
 	return day + int64(e.minT%(1<<timeBits)), day + int64(e.maxT%(1<<timeBits))
 }
 
-// nextEntry takes the ids of some entries, and returns the next entry of the same series as number at, or -1.
-func nextEntry(ids []ID, at int) int {
-	if at+1 == len(ids) || ids[at+1] != ids[at] {
+// nextEntry returns the next entry of the same series as number at, or -1.
+func (b *auditedBlock) nextEntry(at int) int {
+	if at+1 == b.ids.Len() {
+		return -1
+	}
+	if ids := b.ids.Slice(at, at+2); ids[0] != ids[1] {
 		return -1
 	}
 	return at + 1
@@ -110,12 +133,12 @@ func nextEntry(ids []ID, at int) int {
 
 // stretchesFrom cuts a series' entries, from number at on, into stretches of one kind, which therefore
 // ascend in time. It returns where each ends. They are few, since kinds change only every few MiB.
-func (b *block) stretchesFrom(at int) (ends []int) {
+func (b *auditedBlock) stretchesFrom(at int) (ends []int) {
 	if known, ok := b.stretches.Load(at); ok {
 		return known.([]int)
 	}
-	for i := at; i >= 0; i = nextEntry(b.ids, i) {
-		if nextEntry(b.ids, i) < 0 || (b.entries[i].maxT^b.entries[i+1].maxT)&histogramRun != 0 {
+	for i := at; i >= 0; i = b.nextEntry(i) {
+		if b.nextEntry(i) < 0 || (b.entries.At(i).maxT^b.entries.At(i+1).maxT)&histogramRun != 0 {
 			ends = append(ends, i+1)
 		}
 	}
@@ -125,45 +148,45 @@ func (b *block) stretchesFrom(at int) (ends []int) {
 
 func (h *blockHeader) overlaps(mint, maxt int64) bool { return max(h.minT, mint) <= min(h.maxT, maxt) }
 
-func openBlock(path string) (*block, error) {
-	const sections = 9
-	f, err := mapped.Open(path, blockFormat, sections)
+// openBlock verifies the tables, so that damage to them is found before they are needed.
+func openBlock(path string) (_ *block, err error) {
+	f, err := mapped.Open(path, blockFormat, blockSections)
 	if err != nil {
 		return nil, err
 	}
-	for i := 1; i < sections-1; i++ { // the first and the last are data
-		if err := f.Check(f.Section(i)); err != nil {
+	defer func() {
+		if err != nil {
 			f.Release()
+		}
+	}()
+	for i := 1; i < blockSections-1; i++ { // the first and the last are data
+		if err := f.VerifySection(i); err != nil {
 			return nil, err
 		}
 	}
-	firsts := mapped.Cast[uint32](f.Section(4))
+	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	return &block{
 		File:        f,
-		series:      len(firsts),
+		series:      len(mapped.Cast[uint32](f.Section(4))),
 		data:        f.Section(0),
-		entries:     mapped.Cast[entry](f.Section(1)),
-		directory:   directory{mapped.Cast[ID](f.Section(2)), mapped.Cast[directoryPage](f.Section(3)), firsts},
-		blockHeader: mapped.Cast[blockHeader](f.Section(5))[0],
-		ids:         mapped.Cast[ID](f.Section(6)),
-		cellEntries: mapped.Cast[cellEntry](f.Section(7)),
+		blockHeader: mapped.Load(f, &mapped.Cast[blockHeader](f.Section(5))[0]),
 		cells:       f.Section(8),
 	}, nil
 }
 
 // unchecked returns the data of the entries from first to last, which must not be believed yet.
-func (b *block) unchecked(first, last int) []byte {
+func (b *auditedBlock) unchecked(first, last int) []byte {
 	var start uint64
 	if first > 0 {
-		start = b.entries[first-1].end
+		start = b.entries.At(first - 1).end
 	}
-	return b.data[start:b.entries[last].end]
+	return b.data[start:b.entries.At(last).end]
 }
 
 // bytes returns the data of an entry, verified.
-func (b *block) bytes(i int) ([]byte, error) {
+func (b *auditedBlock) bytes(i int) ([]byte, error) {
 	data := b.unchecked(i, i)
-	return data, b.Check(data)
+	return data, b.use.Check(data)
 }
 
 // A blockWriter takes one series after another and writes their samples
@@ -194,15 +217,25 @@ func newBlockWriter(dir string, tables *mapped.Scratch) *blockWriter {
 	return &blockWriter{dir: dir, days: map[int64]*dayWriter{}, tables: tables}
 }
 
-// writeBlocks copies to new blocks what r holds of some series, in their order.
-func writeBlocks(ctx context.Context, dir string, r *Reader, ids iter.Seq[ID], files *draft) (blocks []*block, err error) {
+// writeBlocks copies to new blocks what r holds of some series, in their order. r reads under audit.
+func writeBlocks(ctx context.Context, dir string, r *Reader, audit *mapped.Audit, ids iter.Seq[ID], files *draft) (blocks []*block, err error) {
 	err = mapped.WithScratch(dir, func(scratch *mapped.Scratch) error {
 		w := newBlockWriter(dir, scratch)
 		defer w.abort()
+		// A misread would get a fresh checksum. The audit is settled often, so that a page has no time to come and go.
+		const seriesToSettle = 64
+		n := 0
 		for id := range ids {
-			if err := cmp.Or(ctx.Err(), r.copyTo(w, id)); err != nil {
+			err := cmp.Or(ctx.Err(), r.copyTo(w, id))
+			if n++; err == nil && n%seriesToSettle == 0 {
+				err = audit.Settle()
+			}
+			if err != nil {
 				return err
 			}
+		}
+		if err := audit.Settle(); err != nil {
+			return err
 		}
 		blocks, err = w.finish(files)
 		return err
@@ -269,10 +302,10 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 		d := w.days[day]
 		d.EndSection(nil)
 		d.EndSection(mapped.Cast[byte](d.entries))
-		directory := newDirectory(w.tables, d.ids, d.entries)
-		d.EndSection(mapped.Cast[byte](directory.bases))
-		d.EndSection(mapped.Cast[byte](directory.pages))
-		d.EndSection(mapped.Cast[byte](directory.firsts))
+		bases, pages, firsts := newDirectory(w.tables, d.ids, d.entries)
+		d.EndSection(mapped.Cast[byte](bases))
+		d.EndSection(mapped.Cast[byte](pages))
+		d.EndSection(mapped.Cast[byte](firsts))
 		d.EndSection(mapped.Cast[byte]([]blockHeader{d.blockHeader}))
 		d.EndSection(mapped.Cast[byte](d.ids))
 		d.EndSection(mapped.Cast[byte](d.cellEntries))

@@ -1,9 +1,11 @@
 package samples
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"os"
+	"runtime/debug"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -11,6 +13,7 @@ import (
 	promvalue "github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A Builder writes a DB's folder directly, with the files that flushes and
@@ -149,7 +152,8 @@ func (b *Builder) Finish(c Checkpoint) error {
 
 // finishByMetric completes the blocks of w, whose series are in the order of their ids, and
 // replaces them by copies in the order that a flush gives.
-func (b *Builder) finishByMetric(w *blockWriter, segments []*index.Segment, files *draft) ([]*block, error) {
+func (b *Builder) finishByMetric(w *blockWriter, segments []*index.SegmentFile, files *draft) (_ []*block, err error) {
+	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	discarded := new(draft)
 	defer discarded.close()
 	byID, err := w.finish(discarded)
@@ -157,14 +161,18 @@ func (b *Builder) finishByMetric(w *blockWriter, segments []*index.Segment, file
 		return nil, err
 	}
 	for _, from := range byID {
-		if err := from.Verify(); err != nil {
+		var audit mapped.Audit
+		c, to := cursor{auditedBlock: from.read(&audit)}, w.day(from.blockHeader)
+		if err := cmp.Or(c.use.Check(from.data), c.use.Check(from.cells)); err != nil {
 			return nil, err
 		}
-		c, to := cursor{block: from}, w.day(from.blockHeader)
-		for id := range index.ByMetric(segments, seriesIn([]*block{from}, nil, math.MinInt64, math.MaxInt64, b.next)) {
-			for at := c.first(id); at >= 0; at = nextEntry(c.ids, at) {
-				to.add(nil, id, c.entries[at], c.unchecked(at, at), c.uncheckedCells(at))
+		for id := range index.ByMetric(readSegments(segments, &audit), seriesIn([]*auditedBlock{c.auditedBlock}, nil, math.MinInt64, math.MaxInt64, b.next)) {
+			for at := c.first(id); at >= 0; at = c.nextEntry(at) {
+				to.add(nil, id, c.entries.At(at), c.unchecked(at, at), c.uncheckedCells(at))
 			}
+		}
+		if err := audit.Settle(); err != nil {
+			return nil, err
 		}
 	}
 	return w.finish(files)

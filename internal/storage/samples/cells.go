@@ -27,15 +27,15 @@ type cellEntry uint64
 func newCellEntry(end int, reach uint16) cellEntry { return cellEntry(end)<<16 | cellEntry(reach) }
 
 // uncheckedCells returns the tables of an entry, which must not be believed yet.
-func (b *block) uncheckedCells(at int) (t chunk.Tables) {
-	if len(b.cellEntries) == 0 {
+func (b *auditedBlock) uncheckedCells(at int) (t chunk.Tables) {
+	if b.cellEntries.Len() == 0 {
 		return t
 	}
 	var before cellEntry
 	if at > 0 {
-		before = b.cellEntries[at-1]
+		before = b.cellEntries.At(at - 1)
 	}
-	return chunk.Tables{Data: b.cells[before>>16 : b.cellEntries[at]>>16], Reach: uint16(b.cellEntries[at])}
+	return chunk.Tables{Data: b.cells[before>>16 : b.cellEntries.At(at)>>16], Reach: uint16(b.cellEntries.At(at))}
 }
 
 // A tabling says which of a series' next entries are read as tables.
@@ -74,12 +74,12 @@ func (r *Reader) ReadThrough(id ID, maxt int64) error {
 }
 
 // readTables takes an entry's tables in place of its data, or else closes the tabling.
-func (r *Reader) readTables(b *block, at int, mint, maxt int64) (taken bool, err error) {
+func (r *Reader) readTables(b *auditedBlock, at int, mint, maxt int64) (taken bool, err error) {
 	t, tables := &r.tabling, b.uncheckedCells(at)
 	if t.open = tables.Suit(t.lead) && t.after < mint && maxt < t.until; !t.open {
 		return false, nil
 	}
-	if err := b.Check(tables.Data); err != nil {
+	if err := b.use.Check(tables.Data); err != nil {
 		return false, err
 	}
 	t.after, r.Tables = maxt, tables.Open(r.Tables, mint)
@@ -90,7 +90,7 @@ func (r *Reader) readTables(b *block, at int, mint, maxt int64) (taken bool, err
 func (r *Reader) PrefetchCells(ids []ID, lead int64) {
 	r.untabled = slices.Grow(r.untabled[:0], len(ids))[:len(ids)]
 	clear(r.untabled)
-	r.prefetch(ids, func(b *block, places []place) {
+	r.prefetch(ids, func(b *auditedBlock, places []place) {
 		hides := r.MinT == r.Floor && b.minT < r.Floor // and so the first windows are read from the chunks
 		var row []byte                                 // tables that lie end to end, as a metric's do
 		for i, p := range places {
@@ -112,7 +112,7 @@ func (r *Reader) PrefetchCells(ids []ID, lead int64) {
 	})
 }
 
-func (r *Reader) wantTables(b *block, data []byte) {
+func (r *Reader) wantTables(b *auditedBlock, data []byte) {
 	if len(data) > 0 {
 		r.ahead.Want(b.File, data)
 		chunk.Prefetch(data)

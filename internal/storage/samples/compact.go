@@ -3,45 +3,36 @@ package samples
 import (
 	"context"
 	"errors"
-	"iter"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-// scrubParts is how many flushes it takes to verify every file again: about a day's worth.
-const scrubParts = 256
-
-// maintain scrubs and compacts after each flush, until ctx ends. What fails is
-// tried again after the next one.
+// maintain scrubs and compacts after each flush, and patrols in between, until ctx ends. What fails is
+// tried again after the next flush.
 func (db *DB) maintain(ctx context.Context) {
-	for part := rand.UintN(scrubParts); ; part = (part + 1) % scrubParts {
+	ticker := time.NewTicker(patrolInterval)
+	defer ticker.Stop()
+	var p patrol
+	for part := rand.UintN(scrubParts); ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-ticker.C:
+			db.patrol(&p)
 		case <-db.wake:
+			db.scrub(part)
+			part = (part + 1) % scrubParts
+			if err := db.compact(ctx); err != nil && ctx.Err() == nil {
+				db.options.Logger.Warn("cannot compact the index or the blocks", "dir", db.dir, "err", err)
+			}
 		}
-		db.scrub(part)
-		if err := db.compact(ctx); err != nil && ctx.Err() == nil {
-			db.report(err)
-			db.options.Logger.Warn("cannot compact the index or the blocks", "dir", db.dir, "err", err)
-		}
-	}
-}
-
-// scrub finds damage to what nobody reads, or to what was checked before it
-// was damaged, while the other replicas still have good copies.
-func (db *DB) scrub(part uint) {
-	v := db.View()
-	defer v.Close()
-	if f := v.spanFile.File; f != nil {
-		db.report(f.VerifyPart(part, scrubParts))
-	}
-	for _, f := range v.files() {
-		db.report(f.VerifyPart(part, scrubParts))
 	}
 }
 
@@ -53,20 +44,22 @@ func (db *DB) compact(ctx context.Context) error {
 		// memory for that long.
 		v := db.View()
 		// Only what a checkpoint has forgotten may lose its labels: the log is replayed from there.
-		live := v.spanFile.spans()
-		inputs := layout{segments: pickSegments(v.segments, live), blocks: pickMerge(v.blocks, int(db.flushes.Load())-db.quietFlushes)}
-		if len(inputs.segments)+len(inputs.blocks) == 0 {
+		live := v.spanFile.living()
+		segments, err := pickSegments(v, live)
+		inputs := layout{segments: segments, blocks: pickMerge(v.blocks, int(db.flushes.Load())-db.quietFlushes)}
+		if err != nil || len(inputs.segments)+len(inputs.blocks) == 0 {
 			v.Close()
-			return nil
+			return err
 		}
-		held, next := layout{segments: v.segments, blocks: inputs.blocks}, v.next
+		held, next := layout{contents: v.contents, segments: v.segments, blocks: inputs.blocks}, v.next
 		held.each(resource.Retain)
 		v.Close()
 		start := time.Now()
-		err := errors.Join(db.mergeSegments(inputs.segments, live), db.mergeBlocks(ctx, inputs.blocks, held.segments, next))
+		err = errors.Join(db.mergeSegments(inputs.segments, live), db.mergeBlocks(ctx, inputs.blocks, held.segments, next))
 		held.each(resource.Release)
 		db.options.Metrics.observe("compaction", start, err)
 		if err != nil {
+			db.report(held.contents, err)
 			return err
 		}
 	}
@@ -76,38 +69,32 @@ func (db *DB) compact(ctx context.Context) error {
 // pickSegments returns segments to merge, so that there are few of them and few
 // forgotten series in them: all from the first that is small beside what follows
 // it, or that is a quarter forgotten.
-func pickSegments(segments []*index.Segment, live *spans) []*index.Segment {
-	from, after := len(segments), 0
-	for i, s := range slices.Backward(segments) {
+func pickSegments(v *View, live *spans) (_ []*index.SegmentFile, err error) {
+	defer v.Catch(debug.SetPanicOnFault(true), &err)
+	from, after := len(v.segments), 0
+	for i, s := range slices.Backward(readSegments(v.segments, &v.audit)) {
 		alive := 0
 		for _, id := range s.IDs() {
 			if live.alive(id) {
 				alive++
 			}
 		}
-		if alive <= 4*after || 4*alive <= 3*len(s.IDs()) {
+		if alive <= 4*after || 4*alive <= 3*s.Len() {
 			from = i
 		}
 		after += alive
 	}
-	return segments[from:]
+	return v.segments[from:], nil
 }
 
 // mergeSegments replaces consecutive segments by one, or by none. The caller keeps them mapped.
-func (db *DB) mergeSegments(inputs []*index.Segment, live *spans) error {
+func (db *DB) mergeSegments(inputs []*index.SegmentFile, live *spans) error {
 	if len(inputs) == 0 {
 		return nil
 	}
-	var parts index.Index
-	for _, s := range inputs {
-		if err := s.Verify(); err != nil { // or damage would get a fresh checksum
-			return err
-		}
-		parts = append(parts, s)
-	}
 	files := new(draft)
 	defer files.close()
-	merged, err := writeSegment(db.dir, parts, live, files)
+	merged, err := writeSegment(db.dir, inputs, nil, live, files)
 	if err != nil {
 		return err
 	}
@@ -180,14 +167,13 @@ func (b *block) worthMerging(after int64) bool {
 
 // mergeBlocks replaces consecutive blocks of one day by one. Their series
 // are below next, and have their names in segments. The caller keeps all these mapped.
-func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*index.Segment, next ID) error {
+func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*index.SegmentFile, next ID) error {
 	if len(inputs) == 0 {
 		return nil
 	}
 	files := new(draft)
 	defer files.close()
-	order := index.ByMetric(segments, seriesIn(inputs, nil, math.MinInt64, math.MaxInt64, next))
-	merged, err := writeMerged(ctx, db.dir, inputs, order, files)
+	merged, err := writeMerged(ctx, db.dir, inputs, segments, next, files)
 	if err != nil {
 		return err
 	}
@@ -198,15 +184,28 @@ func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*inde
 	})
 }
 
-func writeMerged(ctx context.Context, dir string, inputs []*block, order iter.Seq[ID], files *draft) (*block, error) {
+func writeMerged(ctx context.Context, dir string, inputs []*block, segments []*index.SegmentFile, next ID, files *draft) (_ *block, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // such as a byte that changed after its check; nothing but the new file has changed
+			err = fmt.Errorf("a merge of blocks panicked: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
+	var audit mapped.Audit
+	var audited []*auditedBlock
 	for _, b := range inputs {
-		if err := b.Verify(); err != nil { // or damage would get a fresh checksum
+		if err := b.Verify(); err != nil { // which also reads it ahead
 			return nil, err
 		}
+		audited = append(audited, b.read(&audit))
+	}
+	present := seriesIn(audited, nil, math.MinInt64, math.MaxInt64, next)
+	if err := audit.Settle(); err != nil {
+		return nil, err
 	}
 	var r Reader
-	r.reset(inputs, nil, math.MinInt64, math.MaxInt64)
-	blocks, err := writeBlocks(ctx, dir, &r, order, files)
+	r.reset(audited, nil, math.MinInt64, math.MaxInt64)
+	blocks, err := writeBlocks(ctx, dir, &r, &audit, index.ByMetric(readSegments(segments, &audit), present), files)
 	if err != nil {
 		return nil, err
 	}

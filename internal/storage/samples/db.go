@@ -10,8 +10,11 @@
 // Checkpoint that Open finds.
 //
 // One goroutine at a time, the writer, calls Create, Append, Check, Prefetch, RecentTimes,
-// Expire, Due, Cut, Clear and Restore. Everything else is safe from any goroutine, and
+// Expire, Due, Cut, Clear, Reload and Restore. Everything else is safe from any goroutine, and
 // readers never wait for the disk's writes.
+//
+// Bytes of files are verified by each read that uses them (damage.go). The writer's methods may panic on
+// damage, so it calls them under Catch.
 package samples
 
 import (
@@ -61,8 +64,7 @@ type DB struct {
 	layout     atomic.Pointer[sharedLayout]
 	publishing sync.Mutex
 	pending    atomic.Pointer[cut] // awaits Flush
-	corrupt    atomic.Bool
-	heads      atomic.Int32 // that still hold memory
+	heads      atomic.Int32        // that still hold memory
 
 	writer writer
 
@@ -129,13 +131,12 @@ func open(dir string, o Options) (*DB, error) {
 
 // install makes a loaded checkpoint the whole of the DB.
 func (db *DB) install(loaded *layout) {
-	db.writer = writer{spans: loaded.spans, spanFile: loaded.spanFile, floor: loaded.floor, deleted: loaded.floor}
+	db.writer = writer{spans: loaded.spans, floor: loaded.floor, deleted: loaded.floor}
 	db.startHead(newHead(ID(loaded.spans.next.Load())))
 	db.pending.Store(nil)
-	db.corrupt.Store(false)
 	db.publish(func(l *layout) {
 		*l = *loaded
-		l.epoch, l.heads = epochs.Add(1), []*head{db.writer.head}
+		l.contents, l.epoch, l.heads = new(Contents), epochs.Add(1), []*head{db.writer.head}
 	})
 }
 
@@ -148,7 +149,7 @@ func (db *DB) Close() error {
 	db.closed = true
 	db.options.Metrics.forget(db)
 	db.publish(func(l *layout) {
-		*l = layout{epoch: epochs.Add(1), floor: math.MinInt64, spans: new(spans), spanFile: new(spanFile)}
+		*l = layout{contents: new(Contents), epoch: epochs.Add(1), floor: math.MinInt64, spans: new(spans), spanFile: new(spanFile)}
 	})
 	return nil
 }
@@ -160,18 +161,6 @@ func (db *DB) lockFolder() (unlock func()) {
 	return func() {
 		db.committing.Unlock()
 		db.flushing.Unlock()
-	}
-}
-
-// report tells the owner of the first corruption, and ignores other errors.
-func (db *DB) report(err error) {
-	if _, ok := errors.AsType[*CorruptError](err); !ok || db.corrupt.Swap(true) {
-		return
-	}
-	db.options.Logger.Error("stored samples are corrupt", "err", err)
-	db.options.Metrics.corruptions.Inc()
-	if db.options.OnCorrupt != nil {
-		go db.options.OnCorrupt(err)
 	}
 }
 

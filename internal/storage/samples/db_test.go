@@ -173,7 +173,7 @@ func TestFlushesEndDuringAMergeOfSegments(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
 	scrape(t, db, 0, 5, 0)
 	checkpoint(t, db, 0)
-	live := db.layout.Load().spanFile.spans()
+	live := db.layout.Load().spanFile.living()
 	unmapped := new(atomic.Bool)
 	runtime.AddCleanup(db.layout.Load().spanFile.File, unmapped.Store, true)
 	for n := 1; n <= 2; n++ {
@@ -381,7 +381,7 @@ func TestOpenSweepsUpAfterACrash(t *testing.T) {
 	checkpoint(t, db, 1)
 	scrape(t, db, 0, 3, 1)
 	var files draft
-	_, err := writeHead(dir, db.writer.head, 0, db.writer.head.byMetric(nil), &files)
+	_, err := writeHead(dir, db.writer.head, 0, nil, &files)
 	require.NoError(t, err)
 	defer files.close()
 	require.NoError(t, db.Close())
@@ -509,7 +509,7 @@ func TestScrubFindsDamageToWhatWasAlreadyRead(t *testing.T) {
 	for part := range uint(scrubParts) {
 		db.scrub(part)
 	}
-	require.True(t, db.corrupt.Load())
+	require.Error(t, db.Contents().Err())
 	_, err = count(db)
 	require.ErrorAs(t, err, new(*CorruptError))
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
@@ -14,9 +15,9 @@ import (
 // takes no longer in a larger block. It also says which series the block has at
 // which times, and so the directories together are the shard's index of time.
 type directory struct {
-	bases  []ID            // the first id of each page that has a series, ascending
-	pages  []directoryPage // beside bases
-	firsts []uint32        // each series' first entry, in the order of their ids
+	bases  mapped.Array[ID]            // the first id of each page that has a series, ascending
+	pages  mapped.Array[directoryPage] // beside bases
+	firsts mapped.Array[uint32]        // each series' first entry, in the order of their ids
 }
 
 type directoryPage struct {
@@ -31,7 +32,7 @@ const tickShift = 11
 // find returns a series' first entry, or -1. page is where the last search ended.
 func (d *directory) find(id ID, page *int) int {
 	if rank := d.rank(id, page); rank >= 0 {
-		return int(d.firsts[rank])
+		return int(d.firsts.At(int(rank)))
 	}
 	return -1
 }
@@ -42,42 +43,43 @@ func (d *directory) findAll(ids []ID, firsts []int32, page *int) {
 		firsts[i] = d.rank(id, page)
 	}
 	for i, rank := range firsts {
-		firsts[i] = int32(d.firsts[max(rank, 0)]) | rank>>31
+		firsts[i] = int32(d.firsts.At(int(max(rank, 0)))) | rank>>31
 	}
 }
 
 // rank counts the series before one, or returns -1 if the block lacks it.
 func (d *directory) rank(id ID, page *int) int32 {
 	base := id &^ (pageIDs - 1)
-	at := int((base - d.bases[0]) / pageIDs) // which is right unless pages are missing
-	if at >= len(d.bases) || d.bases[at] != base {
-		if at = *page; d.bases[at] != base {
+	at := int((base - d.bases.At(0)) / pageIDs) // which is right unless pages are missing
+	if at >= d.bases.Len() || d.bases.At(at) != base {
+		if at = *page; d.bases.At(at) != base {
 			if at = d.search(base, page); at < 0 {
 				return -1
 			}
 		}
 	}
-	p := &d.pages[at]
+	p := d.pages.At(at)
 	absent := int32(p.word>>(id%pageIDs)&1) - 1 // not a branch, which would wait for the page
 	return int32(int(p.rank)+bits.OnesCount64(p.word&(bit(id)-1))) | absent
 }
 
 // search leaves page at the last one that begins by base, and returns it if it begins there, or else -1.
 func (d *directory) search(base ID, page *int) int {
-	if d.bases[*page] > base {
+	if d.bases.At(*page) > base {
 		*page = 0
 	}
-	if *page += index.Gallop(d.bases[*page+1:], base+1); d.bases[*page] != base {
+	if *page += sort.Search(d.bases.Len()-*page-1, func(i int) bool { return d.bases.At(*page+1+i) > base }); d.bases.At(*page) != base {
 		return -1
 	}
 	return *page
 }
 
 // words yields the pages that may have a sample in [mint, maxt], which must overlap the block.
-func (b *block) words(mint, maxt int64, yield func(ID, uint64) bool) bool {
+func (b *auditedBlock) words(mint, maxt int64, yield func(ID, uint64) bool) bool {
 	from, to := uint16((max(mint, b.minT)-b.day)>>tickShift), uint16((min(maxt, b.maxT)-b.day)>>tickShift)
-	for i := range b.pages {
-		if p := &b.pages[i]; p.minT <= to && from <= p.maxT && !yield(b.bases[i], p.word) {
+	bases := b.bases.Slice(0, b.bases.Len())
+	for i, p := range b.pages.Slice(0, len(bases)) {
+		if p.minT <= to && from <= p.maxT && !yield(bases[i], p.word) {
 			return false
 		}
 	}
@@ -86,7 +88,7 @@ func (b *block) words(mint, maxt int64, yield func(ID, uint64) bool) bool {
 
 // seriesIn returns the series that may have a sample in [mint, maxt] in any of
 // some blocks and heads. It leaves out those from end on.
-func seriesIn(blocks []*block, heads []*head, mint, maxt int64, end ID) *index.Set {
+func seriesIn(blocks []*auditedBlock, heads []*head, mint, maxt int64, end ID) *index.Set {
 	return index.NewSet(end, func(yield func(ID, uint64) bool) {
 		for _, b := range blocks {
 			if b.overlaps(mint, maxt) && !b.words(mint, maxt, yield) {
@@ -102,7 +104,7 @@ func seriesIn(blocks []*block, heads []*head, mint, maxt int64, end ID) *index.S
 }
 
 // newDirectory takes a block's entries, and their ids.
-func newDirectory(scratch *mapped.Scratch, ids []ID, entries []entry) (d directory) {
+func newDirectory(scratch *mapped.Scratch, ids []ID, entries []entry) (bases []ID, pages []directoryPage, firsts []uint32) {
 	series := mapped.Make[uint64](scratch, len(ids))[:0] // each one's id above its first entry
 	for at, id := range ids {
 		if at == 0 || id != ids[at-1] {
@@ -110,19 +112,19 @@ func newDirectory(scratch *mapped.Scratch, ids []ID, entries []entry) (d directo
 		}
 	}
 	slices.Sort(series)
-	d.firsts = mapped.Make[uint32](scratch, len(series))
+	firsts = mapped.Make[uint32](scratch, len(series))
 	for rank, s := range series {
 		id, first := ID(s>>32), uint32(s)
-		if base := id &^ (pageIDs - 1); rank == 0 || base != d.bases[len(d.bases)-1] {
-			d.bases = mapped.Append(scratch, d.bases, base)
-			d.pages = mapped.Append(scratch, d.pages, directoryPage{rank: uint32(rank), minT: math.MaxUint16})
+		if base := id &^ (pageIDs - 1); rank == 0 || base != bases[len(bases)-1] {
+			bases = mapped.Append(scratch, bases, base)
+			pages = mapped.Append(scratch, pages, directoryPage{rank: uint32(rank), minT: math.MaxUint16})
 		}
-		p := &d.pages[len(d.pages)-1]
-		p.word, d.firsts[rank] = p.word|bit(id), first
-		for at := int(first); at >= 0; at = nextEntry(ids, at) {
+		p := &pages[len(pages)-1]
+		p.word, firsts[rank] = p.word|bit(id), first
+		for at := int(first); at < len(ids) && ids[at] == id; at++ {
 			mint, maxt := entries[at].times(0)
 			p.minT, p.maxT = min(p.minT, uint16(mint>>tickShift)), max(p.maxT, uint16(maxt>>tickShift))
 		}
 	}
-	return d
+	return bases, pages, firsts
 }

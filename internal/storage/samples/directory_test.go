@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // churned holds waves of series, of which each has samples in one hour only. Some of every wave live on.
@@ -68,7 +70,7 @@ func TestAMetricsSeriesLieSideBySide(t *testing.T) {
 		}))
 	}
 	for _, b := range l.blocks {
-		requireByMetric(func(id ID) int { return b.find(id, new(int)) })
+		requireByMetric(func(id ID) int { return b.read(new(mapped.Audit)).find(id, new(int)) })
 	}
 	requireByMetric(func(id ID) int {
 		if p := c.writer.head.table.page(id); p != nil {

@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"runtime/debug"
 	"slices"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -10,14 +11,15 @@ import (
 // Prefetch changes nothing, but makes the coming Reads of a batch of series cheaper. It has
 // the disk fetch their chunks all at once, and overlaps their misses in the processor's cache.
 func (r *Reader) Prefetch(ids []ID) {
-	r.prefetch(ids, func(b *block, places []place) {
+	r.prefetch(ids, func(b *auditedBlock, places []place) {
 		r.want(b, places)
 		b.prefetch(places, r.MinT, r.MaxT)
 	})
 }
 
 // prefetch does the heads, calls fetch with the entries that each block has in the window, and waits for the disk.
-func (r *Reader) prefetch(ids []ID, fetch func(*block, []place)) {
+func (r *Reader) prefetch(ids []ID, fetch func(*auditedBlock, []place)) {
+	defer r.view.Catch(debug.SetPanicOnFault(true), new(error)) // the view remembers it
 	r.locate(ids, func(mint, maxt int64) bool { return mint <= r.MaxT && r.MinT <= maxt })
 	if len(r.blocks) == len(r.cursors) {
 		r.prefetched, r.prefetchedRead = append(r.prefetched, ids...), 0
@@ -28,7 +30,7 @@ func (r *Reader) prefetch(ids []ID, fetch func(*block, []place)) {
 	for i, b := range r.blocks {
 		fetch(b, r.placesIn(b, r.firsts[i*len(ids):][:len(ids)], r.MinT, r.MaxT))
 	}
-	_ = r.ahead.Wait() // a Read will meet the same error
+	r.ahead.Wait()
 }
 
 // locate finds a batch of series in the blocks and the heads whose times are wanted.
@@ -42,16 +44,16 @@ func (r *Reader) locate(ids []ID, wanted func(mint, maxt int64) bool) {
 	for i := range r.cursors {
 		if c := &r.cursors[i]; wanted(c.minT, c.maxT) {
 			c.Doubt(evictions)
-			r.blocks, r.firsts = append(r.blocks, c.block), slices.Grow(r.firsts, len(ids))[:len(r.firsts)+len(ids)]
+			r.blocks, r.firsts = append(r.blocks, c.auditedBlock), slices.Grow(r.firsts, len(ids))[:len(r.firsts)+len(ids)]
 			firsts := r.firsts[len(r.firsts)-len(ids):]
-			followed := r.follow(c.ids, ids, firsts, func(id ID) int { return c.find(id, &c.page) })
+			followed := r.follow(c.ids.Len(), c.ids.Slice, ids, firsts, func(id ID) int { return c.find(id, &c.page) })
 			c.findAll(ids[followed:], firsts[followed:], &c.page)
 		}
 	}
 	for _, h := range r.heads {
 		if wanted(h.minT.Load(), h.maxT.Load()) {
 			r.numbers = slices.Grow(r.numbers[:0], len(ids))[:len(ids)]
-			followed := r.follow(h.order, ids, r.numbers, h.placeInOrder)
+			followed := r.follow(len(h.order), func(from, to int) []ID { return h.order[from:to] }, ids, r.numbers, h.placeInOrder)
 			r.slotHeads, r.slots = append(r.slotHeads, h), h.appendSlots(r.slots, ids, r.numbers[:followed])
 		}
 	}
@@ -63,7 +65,7 @@ func (r *Reader) locate(ids []ID, wanted func(mint, maxt int64) bool) {
 // Where it does not meet a series it asks find, which returns its place or -1.
 //
 // So the scan of a whole metric reads one list from left to right, and no table by id.
-func (r *Reader) follow(order, ids []ID, places []int32, find func(ID) int) int {
+func (r *Reader) follow(size int, order func(from, to int) []ID, ids []ID, places []int32, find func(ID) int) int {
 	const (
 		fewest = 128 // a smaller scan would lose more by trying than it could gain
 		nearby = 12
@@ -71,13 +73,13 @@ func (r *Reader) follow(order, ids []ID, places []int32, find func(ID) int) int 
 	if r.located < fewest || r.scattered {
 		return 0
 	}
-	at, jumps, absent := len(order), 0, 0
+	at, jumps, absent := size, 0, 0
 	for i, id := range ids {
-		next, end := at, min(at+nearby, len(order))
-		for next < end && order[next] < id {
-			next++
+		next, near := at, order(at, min(at+nearby, size))
+		for len(near) > 0 && near[0] < id {
+			next, near = next+1, near[1:]
 		}
-		if next == end || order[next] != id {
+		if len(near) == 0 || near[0] != id {
 			if r.scattered = jumps > 1+i/16; r.scattered || absent > 4+i/6 {
 				return i
 			}
@@ -96,10 +98,10 @@ func (r *Reader) follow(order, ids []ID, places []int32, find func(ID) int) int 
 type place struct{ series, entry int32 }
 
 // at returns the data at a place, which must not be believed yet.
-func (b *block) at(p place) []byte { return b.unchecked(int(p.entry), int(p.entry)) }
+func (b *auditedBlock) at(p place) []byte { return b.unchecked(int(p.entry), int(p.entry)) }
 
 // prefetch asks for what reading [mint, maxt] needs of a few places.
-func (b *block) prefetch(places []place, mint, maxt int64) {
+func (b *auditedBlock) prefetch(places []place, mint, maxt int64) {
 	if len(places) == 0 {
 		return
 	}
@@ -111,7 +113,7 @@ func (b *block) prefetch(places []place, mint, maxt int64) {
 	}
 	for _, p := range places {
 		var c chunk.Chunk
-		c.MinT, c.MaxT = b.entries[p.entry].times(b.day)
+		c.MinT, c.MaxT = b.entries.At(int(p.entry)).times(b.day)
 		c.Data = b.at(p)
 		c.Prefetch(mint, maxt)
 	}
@@ -119,11 +121,11 @@ func (b *block) prefetch(places []place, mint, maxt int64) {
 
 // placesIn takes the first entry of each series, and returns the entries that overlap [mint, maxt].
 // The list is valid until the next call.
-func (r *Reader) placesIn(b *block, firsts []int32, mint, maxt int64) []place {
+func (r *Reader) placesIn(b *auditedBlock, firsts []int32, mint, maxt int64) []place {
 	places := r.places[:0]
 	for i, first := range firsts {
-		for at := int(first); at >= 0; at = nextEntry(b.ids, at) {
-			if from, to := b.entries[at].times(b.day); from <= maxt && mint <= to {
+		for at := int(first); at >= 0; at = b.nextEntry(at) {
+			if from, to := b.entries.At(at).times(b.day); from <= maxt && mint <= to {
 				places = append(places, place{int32(i), int32(at)})
 			}
 		}
@@ -133,7 +135,7 @@ func (r *Reader) placesIn(b *block, firsts []int32, mint, maxt int64) []place {
 }
 
 // want has the pages of some places read ahead.
-func (r *Reader) want(b *block, places []place) {
+func (r *Reader) want(b *auditedBlock, places []place) {
 	for rest := places; len(rest) > 0; {
 		n := 1 // entries in a row; a metric's are all one row
 		for n < len(rest) && rest[n].entry == rest[n-1].entry+1 {
@@ -149,7 +151,8 @@ func (r *Reader) want(b *block, places []place) {
 //
 // It goes through the batch once for each block and head, and not through those once for each
 // series. So it reads memory in order, and no series waits for the one before it.
-func (r *Reader) Ends(ids []ID, e *chunk.Ends) error {
+func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
+	defer r.view.Catch(debug.SetPanicOnFault(true), &err)
 	mint, maxt := e.Bounds()
 	r.locate(ids, e.Overlaps)
 	for _, s := range r.slots[:min(len(r.slots), lookAhead)] {
@@ -158,11 +161,10 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) error {
 	for i, b := range r.blocks {
 		places := r.placesIn(b, r.firsts[i*len(ids):][:len(ids)], mint, maxt)
 		r.want(b, places)
-		if err := r.ahead.Wait(); err != nil {
-			r.view.db.report(err)
+		r.ahead.Wait()
+		if err := b.addEnds(places, e); err != nil {
 			return err
 		}
-		b.addEnds(places, e)
 	}
 	for i, h := range r.slotHeads {
 		if err := r.addHeadEnds(h, ids, r.slots[i*len(ids):], e); err != nil {
@@ -175,8 +177,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) error {
 // lookAhead is how many series are on their way into the processor's cache while one is read.
 const lookAhead = 16
 
-// addEnds takes places whose data has been checked.
-func (b *block) addEnds(places []place, e *chunk.Ends) {
+func (b *auditedBlock) addEnds(places []place, e *chunk.Ends) error {
 	mint, maxt := e.Bounds()
 	const atOnce = lookAhead / 4
 	b.prefetch(places[:min(len(places), lookAhead)], mint, maxt)
@@ -184,12 +185,17 @@ func (b *block) addEnds(places []place, e *chunk.Ends) {
 		if next := i + lookAhead; i%atOnce == 0 && next < len(places) {
 			b.prefetch(places[next:min(next+atOnce, len(places))], mint, maxt)
 		}
-		if b.entries[p.entry].maxT&histogramRun != 0 {
+		if b.entries.At(int(p.entry)).maxT&histogramRun != 0 {
 			e.Skip(int(p.series))
-		} else {
-			e.AddChunk(int(p.series), b.at(p))
+			continue
 		}
+		data, err := b.bytes(int(p.entry))
+		if err != nil {
+			return err
+		}
+		e.AddChunk(int(p.series), data)
 	}
+	return nil
 }
 
 // addHeadEnds takes a slot for each series, and then those of later heads. The first few are on their way.

@@ -221,9 +221,9 @@ func TestABatchIsLocatedWhereEachSeriesIs(t *testing.T) {
 		r.locate(ids, func(_, _ int64) bool { return true })
 		require.Len(t, r.firsts, len(v.blocks)*len(ids))
 		for i, id := range ids {
-			for j, b := range v.blocks {
+			for j := range v.blocks {
 				first := r.firsts[j*len(ids)+i]
-				require.True(t, int(first) == b.find(id, new(int)), "series %d in block %d", id, j)
+				require.True(t, int(first) == v.block(j).find(id, new(int)), "series %d in block %d", id, j)
 			}
 			got, want := r.slots[i], v.heads[0].slot(id)
 			require.True(t, got == want || want == nil && got.load() == 0, "series %d in the head", id)

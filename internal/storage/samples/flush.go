@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"math"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A Checkpoint is the place in the caller's log that a DB's files reflect.
@@ -21,10 +22,9 @@ type Checkpoint struct {
 // A cut is the state of a DB at a checkpoint, on its way to disk.
 type cut struct {
 	Checkpoint
-	floor    int64 // earlier samples are deleted
-	spans    *spans
-	spanFile *spanFile // keeps them mapped
-	head     *head     // the last one before the checkpoint
+	floor int64 // earlier samples are deleted
+	spans *spans
+	head  *head // the last one before the checkpoint
 }
 
 // Checkpoint returns the last one that was flushed. Its Meta is read only.
@@ -53,11 +53,10 @@ func (db *DB) Due() bool {
 func (db *DB) Cut(c Checkpoint) {
 	w := &db.writer
 	c.Meta = slices.Clone(c.Meta)
-	w.spanFile = db.layout.Load().spanFile
-	pending := &cut{c, w.deleted, w.spans.freeze(), w.spanFile, w.head}
+	pending := &cut{c, w.deleted, w.spans.freeze(), w.head}
 	v := db.View()
-	db.startHead(w.head.successor(v.next, v.segments))
-	v.Close()
+	defer v.Close()
+	db.startHead(w.head.successor(v.next, readSegments(v.segments, &v.audit)))
 	w.expired = false
 	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })
 	db.pending.Store(pending)
@@ -80,7 +79,7 @@ func (db *DB) Flush() error {
 	err := db.flush(v, c)
 	db.options.Metrics.observe("flush", start, err)
 	if err != nil {
-		db.report(err)
+		v.Report(err)
 		return fmt.Errorf("flush samples to %s: %w", db.dir, err)
 	}
 	db.pending.CompareAndSwap(c, nil)
@@ -91,29 +90,26 @@ func (db *DB) Flush() error {
 	return nil
 }
 
-func (db *DB) flush(v *View, c *cut) error {
+func (db *DB) flush(v *View, c *cut) (err error) {
+	defer v.Catch(debug.SetPanicOnFault(true), &err)
 	files := new(draft)
 	defer files.close()
 	heads := v.heads[:slices.Index(v.heads, c.head)+1]
 
-	var recent index.Index
-	for _, h := range heads {
-		recent = append(recent, h.recent)
-	}
-	segments, err := writeSegment(db.dir, recent, c.spans, files)
+	segments, err := writeSegment(db.dir, nil, v.recent[:len(heads)], c.spans, files)
 	if err != nil {
 		return err
 	}
 	var blocks []*block
 	for _, h := range heads {
-		written, err := writeHead(db.dir, h, c.floor, h.byMetric(slices.Concat(v.segments, segments)), files)
+		written, err := writeHead(db.dir, h, c.floor, slices.Concat(v.segments, segments), files)
 		if err != nil {
 			return err
 		}
 		blocks = append(blocks, written...)
 	}
 	spansPath := files.newPath(db.dir, spansSuffix)
-	if err := cmp.Or(v.spanFile.verify(), c.spans.write(spansPath)); err != nil { // or damage would get a fresh checksum
+	if err := c.spans.write(spansPath); err != nil {
 		return err
 	}
 	written, err := openSpanFile(spansPath)
@@ -123,6 +119,9 @@ func (db *DB) flush(v *View, c *cut) error {
 
 	db.committing.Lock()
 	defer db.committing.Unlock()
+	if err := cmp.Or(v.contents.Err(), db.checkNames()); err != nil { // the last checkpoint is from before any damage was used
+		return err
+	}
 	for _, b := range blocks {
 		b.flush = int(db.flushes.Load()) + 1
 	}
@@ -133,25 +132,26 @@ func (db *DB) flush(v *View, c *cut) error {
 	m := newManifest(c.Checkpoint, c.floor, spansPath, &layout{segments: segments, blocks: blocks})
 	return db.commit(m, files, func() {
 		db.flushes.Add(1)
-		v.spans.settle(c.spans, v.spanFile, written)
+		v.spans.settle(c.spans, written)
 		db.publish(func(l *layout) {
 			l.spanFile, l.segments, l.blocks, l.heads = written, segments, blocks, l.heads[len(heads):]
 		})
 	})
 }
 
-func writeHead(dir string, h *head, floor int64, order iter.Seq[ID], files *draft) ([]*block, error) {
+func writeHead(dir string, h *head, floor int64, segments []*index.SegmentFile, files *draft) ([]*block, error) {
+	var audit mapped.Audit
 	var r Reader
 	r.reset(nil, []*head{h}, floor, math.MaxInt64)
-	return writeBlocks(context.Background(), dir, &r, order, files)
+	return writeBlocks(context.Background(), dir, &r, &audit, h.byMetric(readSegments(segments, &audit)), files)
 }
 
-// writeSegment returns one segment of the series of parts that are alive, or none if none is.
-func writeSegment(dir string, parts index.Index, live *spans, files *draft) ([]*index.Segment, error) {
+// writeSegment returns one segment of the series of some parts that are alive, or none if none is.
+func writeSegment(dir string, segments []*index.SegmentFile, recent []*index.Recent, live *spans, files *draft) ([]*index.SegmentFile, error) {
 	path := files.newPath(dir, indexSuffix)
-	if written, err := parts.Merge(path, live.alive); err != nil || !written {
+	if written, err := index.Merge(path, segments, recent, live.alive); err != nil || !written {
 		return nil, err
 	}
 	s, err := files.openSegment(path)
-	return []*index.Segment{s}, err
+	return []*index.SegmentFile{s}, err
 }

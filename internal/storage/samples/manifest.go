@@ -18,7 +18,7 @@ import (
 
 const (
 	manifestName   = "manifest"
-	manifestFormat = "fanout manifest 1"
+	manifestFormat = "fanout manifest 2"
 
 	blockSuffix    = ".block"
 	indexSuffix    = ".index"
@@ -150,7 +150,7 @@ func (l *layout) load(path string) (err error) {
 			l.spans = l.spanFile.spans()
 		}
 	case indexSuffix:
-		var s *index.Segment
+		var s *index.SegmentFile
 		if s, err = index.OpenSegment(path); err == nil {
 			l.segments = append(l.segments, s)
 		}
@@ -190,7 +190,7 @@ func (d *draft) newPath(dir, suffix string) string {
 	return d.paths[len(d.paths)-1]
 }
 
-func (d *draft) openSegment(path string) (*index.Segment, error) {
+func (d *draft) openSegment(path string) (*index.SegmentFile, error) {
 	s, err := index.OpenSegment(path)
 	if err == nil {
 		d.open = append(d.open, s.File)

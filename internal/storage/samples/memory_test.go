@@ -44,7 +44,7 @@ func TestOldSeriesTakeNoHeap(t *testing.T) {
 	v := db.View()
 	defer v.Close()
 	require.Len(t, v.blocks, 1)
-	require.Len(t, v.segments[0].IDs(), series/3*2)
+	require.Equal(t, series/3*2, v.segments[0].Len())
 	for _, i := range []int{1, 2, series - 2} {
 		id, ok := v.Lookup(new(DigestOf(AppendKey(nil, numbered(i)))))
 		require.True(t, ok)

@@ -58,3 +58,6 @@ func (m *Metrics) observe(kind string, start time.Time, err error) {
 		m.failures.WithLabelValues(kind).Inc()
 	}
 }
+
+// CountCorruption counts one finding of damage. An open DB counts its own.
+func (m *Metrics) CountCorruption() { m.corruptions.Inc() }

@@ -3,6 +3,7 @@ package samples
 import (
 	"cmp"
 	"math"
+	"runtime/debug"
 	"slices"
 	"sort"
 
@@ -39,7 +40,7 @@ type Reader struct {
 
 	// These are scratch space for a batch of series.
 	ahead     mapped.ReadAhead
-	blocks    []*block
+	blocks    []*auditedBlock
 	firsts    []int32 // each series' first entry in one of blocks, then in the next
 	places    []place
 	slotHeads []*head
@@ -85,7 +86,7 @@ func (r *Reader) reserve() error {
 
 // A cursor remembers where in a block the last series was.
 type cursor struct {
-	*block
+	*auditedBlock
 	page, entry int
 }
 
@@ -93,11 +94,11 @@ type cursor struct {
 // after the last series', and is found without a look at the directory.
 func (c *cursor) first(id ID) int {
 	const nearby = 8
-	at, end := c.entry+1, min(c.entry+nearby, len(c.ids))
-	for at < end && c.ids[at] < id {
+	at, end := c.entry+1, min(c.entry+nearby, c.ids.Len())
+	for at < end && c.ids.At(at) < id {
 		at++
 	}
-	if at >= end || c.ids[at] != id || c.ids[at-1] == id {
+	if at >= end || c.ids.At(at) != id || c.ids.At(at-1) == id {
 		if at = c.find(id, &c.page); at < 0 {
 			return -1
 		}
@@ -108,16 +109,20 @@ func (c *cursor) first(id ID) int {
 
 // Reset aims the reader at [mint, maxt] of a view.
 func (r *Reader) Reset(v *View, mint, maxt int64) {
-	r.reset(v.blocks, v.heads, max(mint, v.floor), maxt)
+	mint = max(mint, v.floor)
+	r.reset(nil, v.heads, mint, maxt)
+	for b := range v.blocksIn(mint, maxt) {
+		r.cursors = append(r.cursors, cursor{auditedBlock: b})
+	}
 	r.view, r.Floor, r.located, r.scattered = v, v.floor, 0, false
 }
 
-func (r *Reader) reset(blocks []*block, heads []*head, mint, maxt int64) {
+func (r *Reader) reset(blocks []*auditedBlock, heads []*head, mint, maxt int64) {
 	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
 	r.prefetched = r.prefetched[:0]
 	for _, b := range blocks {
 		if b.overlaps(mint, maxt) {
-			r.cursors = append(r.cursors, cursor{block: b})
+			r.cursors = append(r.cursors, cursor{auditedBlock: b})
 		}
 	}
 }
@@ -129,7 +134,8 @@ func (r *Reader) Read(id ID) error {
 	return r.read(id)
 }
 
-func (r *Reader) read(id ID) error {
+func (r *Reader) read(id ID) (err error) {
+	defer r.view.Catch(debug.SetPanicOnFault(true), &err)
 	r.clear()
 	nth := r.prefetchedRead
 	prefetched := nth < len(r.prefetched) && r.prefetched[nth] == id
@@ -143,10 +149,7 @@ func (r *Reader) read(id ID) error {
 		} else {
 			first = r.cursors[i].first(id)
 		}
-		if err := r.readBlock(r.cursors[i].block, first); err != nil {
-			if r.view != nil {
-				r.view.db.report(err)
-			}
+		if err := r.readBlock(r.cursors[i].auditedBlock, first); err != nil {
 			return err
 		}
 	}
@@ -177,12 +180,12 @@ func (r *Reader) clear() {
 }
 
 // readBlock takes a series' first entry, or -1.
-func (r *Reader) readBlock(b *block, first int) error {
-	for at := first; at >= 0; at = nextEntry(b.ids, at) {
+func (r *Reader) readBlock(b *auditedBlock, first int) error {
+	for at := first; at >= 0; at = b.nextEntry(at) {
 		if at == first+manyEntries {
 			return r.searchBlock(b, at)
 		}
-		if mint, maxt := b.entries[at].times(b.day); r.MinT <= maxt && mint <= r.MaxT {
+		if mint, maxt := b.entries.At(at).times(b.day); r.MinT <= maxt && mint <= r.MaxT {
 			if err := r.readEntry(b, at, mint, maxt); err != nil {
 				return err
 			}
@@ -193,11 +196,11 @@ func (r *Reader) readBlock(b *block, first int) error {
 
 // searchBlock is readBlock for the rest of a series' entries, if it has many. Each sample that is
 // written into a gap is looked for, and to walk through them all each time would take quadratic time.
-func (r *Reader) searchBlock(b *block, from int) error {
+func (r *Reader) searchBlock(b *auditedBlock, from int) error {
 	for _, end := range b.stretchesFrom(from) {
-		at := from + sort.Search(end-from, func(i int) bool { _, maxt := b.entries[from+i].times(b.day); return maxt >= r.MinT })
+		at := from + sort.Search(end-from, func(i int) bool { _, maxt := b.entries.At(from + i).times(b.day); return maxt >= r.MinT })
 		for ; at < end; at++ {
-			mint, maxt := b.entries[at].times(b.day)
+			mint, maxt := b.entries.At(at).times(b.day)
 			if mint > r.MaxT {
 				break
 			}
@@ -210,7 +213,7 @@ func (r *Reader) searchBlock(b *block, from int) error {
 	return nil
 }
 
-func (r *Reader) readEntry(b *block, at int, mint, maxt int64) error {
+func (r *Reader) readEntry(b *auditedBlock, at int, mint, maxt int64) error {
 	if r.tabling.open {
 		if taken, err := r.readTables(b, at, mint, maxt); taken || err != nil {
 			return err
@@ -220,7 +223,7 @@ func (r *Reader) readEntry(b *block, at int, mint, maxt int64) error {
 	if err != nil {
 		return err
 	}
-	if e := &b.entries[at]; e.maxT&histogramRun != 0 {
+	if e := b.entries.At(at); e.maxT&histogramRun != 0 {
 		r.addRun(native.NewRun(data, mint, maxt))
 	} else {
 		r.floatBytes += e.decodedBytes()
@@ -233,8 +236,8 @@ func (r *Reader) readEntry(b *block, at int, mint, maxt int64) error {
 func (r *Reader) endsInside(id ID) bool {
 	for i := range r.cursors {
 		c := &r.cursors[i]
-		for at := c.first(id); at >= 0; at = nextEntry(c.ids, at) {
-			if first, last := c.entries[at].times(c.day); r.inside(first) || r.inside(last) {
+		for at := c.first(id); at >= 0; at = c.nextEntry(at) {
+			if first, last := c.entries.At(at).times(c.day); r.inside(first) || r.inside(last) {
 				return true
 			}
 		}
@@ -322,8 +325,8 @@ func (r *Reader) sliceEnd(id ID) int64 {
 	for i := range r.cursors {
 		c := &r.cursors[i]
 		var bytes [2]int64 // of floats and of histograms: each kind ascends in time
-		for at := c.first(id); at >= 0; at = nextEntry(c.ids, at) {
-			e := &c.entries[at]
+		for at := c.first(id); at >= 0; at = c.nextEntry(at) {
+			e := c.entries.At(at)
 			if _, maxt := e.times(c.day); maxt >= r.MinT {
 				kind := e.maxT / histogramRun
 				if bytes[kind] += e.decodedBytes(); bytes[kind] > ordinaryBytes/int64(len(r.cursors)) {

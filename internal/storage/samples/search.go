@@ -3,6 +3,7 @@ package samples
 import (
 	"cmp"
 	"context"
+	"runtime/debug"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -43,6 +44,7 @@ func (v *View) Search(selectors [][]*labels.Matcher, mint, maxt int64, account *
 // Candidates returns, in order, the matching series that may have a sample in
 // the window, as View.Within judges that. It reads no samples.
 func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
+	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
 	selectors := s.selectors
 	if len(selectors) == 0 {
 		selectors = [][]*labels.Matcher{nil}
@@ -71,7 +73,7 @@ func (s *Search) count(ctx context.Context, series int) error {
 func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 	scope := s.account.Scope()
 	defer scope.Close()
-	ids, err := s.view.index.Select(ms, index.Bounds{To: s.view.next, Wanted: s.present}, scope)
+	ids, err := s.view.index().Select(ms, index.Bounds{To: s.view.next, Wanted: s.present}, scope)
 	if err = cmp.Or(err, s.err); err != nil {
 		return nil, err
 	}
@@ -93,10 +95,11 @@ func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 }
 
 // Series visits each series once. Long stretches of them come in the order of their labels.
-func (s *Search) Series(ctx context.Context, visit func(ID) error) error {
+func (s *Search) Series(ctx context.Context, visit func(ID) error) (err error) {
+	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
 	ids, err := s.Candidates(ctx)
 	ids = slices.DeleteFunc(ids, func(id ID) bool { return !s.hasSample(ctx, id) })
-	s.view.index.SortByLabels(ids)
+	s.view.index().SortByLabels(ids)
 	err = cmp.Or(err, s.err)
 	for i := 0; i < len(ids) && err == nil; i++ {
 		err = cmp.Or(visit(ids[i]), s.count(ctx, 1))
@@ -117,23 +120,25 @@ func (s *Search) present() *index.Set {
 }
 
 // LabelNames visits each name at least once, in no order. Names are valid while the view is.
-func (s *Search) LabelNames(ctx context.Context, visit func(string) error) error {
+func (s *Search) LabelNames(ctx context.Context, visit func(string) error) (err error) {
+	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
 	c := s.collector(ctx, visit)
 	if len(s.selectors) == 0 {
-		s.view.index.Names(s.present(), c)
+		s.view.index().Names(s.present(), c)
 	} else {
-		s.inBatches(ctx, func(ids []ID) { s.view.index.NamesOf(ids, c) })
+		s.inBatches(ctx, func(ids []ID) { s.view.index().NamesOf(ids, c) })
 	}
 	return s.err
 }
 
 // LabelValues is LabelNames for the values of one label.
-func (s *Search) LabelValues(ctx context.Context, name string, visit func(string) error) error {
+func (s *Search) LabelValues(ctx context.Context, name string, visit func(string) error) (err error) {
+	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
 	c := s.collector(ctx, visit)
 	if len(s.selectors) == 0 {
-		s.view.index.Values(name, s.present(), c)
+		s.view.index().Values(name, s.present(), c)
 	} else {
-		s.inBatches(ctx, func(ids []ID) { s.view.index.ValuesOf(name, ids, c) })
+		s.inBatches(ctx, func(ids []ID) { s.view.index().ValuesOf(name, ids, c) })
 	}
 	return s.err
 }
@@ -172,15 +177,14 @@ func (s *Search) inBatches(ctx context.Context, visit func([]ID)) {
 
 func (s *Search) hasSample(ctx context.Context, id ID) bool {
 	r := &s.reader
-	span := s.view.spans.get(id)
+	first, last, alive := s.view.spans.get(id)
 	if s.err == nil {
 		s.err = s.count(ctx, 1)
 	}
-	if span == nil || s.err != nil {
+	if !alive || s.err != nil {
 		return false
 	}
 	// The first and last time of a series, or of a chunk, are samples' times: most windows need no decoding.
-	first, last := span.first.Load(), span.last.Load()
 	if max(first, r.MinT) > min(last, r.MaxT) {
 		return false
 	}

@@ -1,8 +1,10 @@
 package samples
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -24,7 +26,7 @@ func (db *DB) Snapshot(dir string) (Checkpoint, error) {
 	m := db.durable.Load()
 	for _, name := range m.files {
 		if err := os.Link(filepath.Join(db.dir, name), filepath.Join(dir, name)); err != nil {
-			return Checkpoint{}, err
+			return Checkpoint{}, cmp.Or(db.checkNames(), err)
 		}
 	}
 	_, err := m.write(dir)
@@ -44,8 +46,27 @@ func (db *DB) Restore(dir string) error {
 		return fmt.Errorf("restore a snapshot: %w", err)
 	}
 	defer db.lockFolder()()
+	return db.adopt(m, dir)
+}
+
+// Reload replaces the whole DB by the checkpoint in dir, which is its own folder or one that was, if every
+// byte of it passes its checksum now. It deletes nothing from there.
+func (db *DB) Reload(dir string) error {
+	defer db.lockFolder()()
+	m, err := verifySnapshot(dir)
+	if err != nil {
+		return err
+	}
+	return db.adopt(m, dir)
+}
+
+// adopt puts a verified checkpoint in force. The caller has locked the folder.
+func (db *DB) adopt(m *manifest, dir string) error {
 	if db.closed {
 		return ErrClosed
+	}
+	if err := db.makeFolder(); err != nil {
+		return err
 	}
 	// A name that the DB already has is the same file, so replacing it changes nothing, or heals it.
 	for _, name := range m.files {
@@ -65,6 +86,14 @@ func (db *DB) Restore(dir string) error {
 	return db.commit(m, new(draft), func() { db.install(l) })
 }
 
+// makeFolder makes the DB's folder again, if somebody has deleted it.
+func (db *DB) makeFolder() error {
+	if _, err := os.Stat(db.dir); db.closed || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(os.MkdirAll(db.dir, 0o755), fsync.Path(filepath.Dir(db.dir)))
+}
+
 // linkOver is os.Link, but replaces what is at the new path.
 func linkOver(from, to string) error {
 	temporary := newPath(filepath.Dir(to), filepath.Ext(to))
@@ -78,6 +107,9 @@ func linkOver(from, to string) error {
 // Clear makes the DB an empty one, and deletes its files.
 func (db *DB) Clear() error {
 	defer db.lockFolder()()
+	if err := db.makeFolder(); err != nil {
+		return err
+	}
 	m := &manifest{floor: math.MinInt64}
 	return db.commit(m, new(draft), func() { db.install(&layout{floor: m.floor, spans: new(spans), spanFile: new(spanFile)}) })
 }

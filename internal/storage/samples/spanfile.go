@@ -1,35 +1,78 @@
 package samples
 
 import (
+	"fmt"
+	"math/bits"
 	"runtime"
+	"runtime/debug"
 	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-const spansFormat = "fanout spans 3"
+const (
+	spansFormat   = "fanout spans 4"
+	spansSections = 3
+)
 
 // A spanFile is the spans of a checkpoint, read in place. It stays mapped for as
-// long as anything points to it. A reader may meet pages of the file that was
-// current when its view began or of any later one, so each points to the next.
-// The zero value comes before a DB's first checkpoint.
+// long as anything points to it. The zero value comes before a DB's first checkpoint.
+//
+// Spans are read one at a time, and decide what the writer stores. So each has a check of its own,
+// which is made on the very values that are then used.
 type spanFile struct {
 	*mapped.File
-	times   []pageTimes
-	headers []pageHeader // beside times
-	nextID  uint32
-	next    *spanFile
+	pages  []savedPage
+	nextID uint32
 }
+
+type savedPage struct {
+	file *spanFile
+	*savedSpans
+	pageHeader
+}
+
+type savedSpans struct {
+	times  savedTimes
+	checks [pageIDs]uint32
+}
+
+type savedTimes [pageIDs]struct{ first, last int64 }
 
 type pageHeader struct {
 	base, alive uint64
 	marks       marks
 }
 
-func (s *spans) write(path string) error {
+// spanCheck changes with any one bit of its arguments.
+func spanCheck(id ID, first, last int64) uint32 {
+	return uint32((uint64(first)*0x9e3779b97f4a7c15 + bits.RotateLeft64(uint64(last), 32)*0xc2b2ae3d27d4eb4f + (uint64(id)+1)*0xd6e8feb86659fd93) >> 32)
+}
+
+func (p *savedPage) span(id ID) (first, last int64) {
+	s := p.times[id%pageIDs]
+	if p.checks[id%pageIDs] != spanCheck(id, s.first, s.last) {
+		panic(&CorruptError{Path: p.file.Path(), Reason: fmt.Sprintf("the span of series %d fails its check", id)})
+	}
+	runtime.KeepAlive(p.file)
+	return s.first, s.last
+}
+
+func (s *spans) write(path string) (err error) {
 	w := mapped.Create(path, spansFormat)
-	for _, p := range s.table.pages() {
-		w.Append(mapped.Cast[byte](unsafe.Slice(p.times.Load(), 1)))
+	defer func() {
+		if err != nil {
+			w.Abort()
+		}
+	}()
+	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
+	saved := make([]savedSpans, 1)
+	for base, p := range s.table.pages() {
+		p.copyTo((*pageTimes)(unsafe.Pointer(&saved[0].times)), base)
+		for i, times := range &saved[0].times {
+			saved[0].checks[i] = spanCheck(base+ID(i), times.first, times.last)
+		}
+		w.Append(mapped.Cast[byte](saved))
 	}
 	w.EndSection(nil)
 	for base, p := range s.table.pages() {
@@ -40,53 +83,62 @@ func (s *spans) write(path string) error {
 	return w.Finish()
 }
 
-func openSpanFile(path string) (*spanFile, error) {
-	file, err := mapped.Open(path, spansFormat, 3)
+func openSpanFile(path string) (_ *spanFile, err error) {
+	file, err := mapped.Open(path, spansFormat, spansSections)
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err != nil {
+			file.Release()
+		}
+	}()
 	if err := file.Verify(); err != nil {
-		file.Release()
 		return nil, err
 	}
-	f := &spanFile{File: file, times: mapped.Cast[pageTimes](file.Section(0)), headers: mapped.Cast[pageHeader](file.Section(1))}
-	f.nextID = mapped.Cast[uint32](file.Section(2))[0]
+	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
+	saved := mapped.Cast[savedSpans](file.Section(0))
+	headers := make([]pageHeader, len(saved))
+	mapped.Copy(headers, file, mapped.Cast[pageHeader](file.Section(1)))
+	f := &spanFile{File: file, pages: make([]savedPage, len(saved)), nextID: mapped.Load(file, &mapped.Cast[uint32](file.Section(2))[0])}
+	for i, h := range headers {
+		f.pages[i] = savedPage{f, &saved[i], h}
+	}
 	runtime.AddCleanup(f, (*mapped.File).Release, file)
 	return f, nil
-}
-
-func (f *spanFile) verify() error {
-	if f.File == nil {
-		return nil
-	}
-	return f.Verify()
 }
 
 // spans returns spans whose times all lie in the file.
 func (f *spanFile) spans() *spans {
 	s := new(spans)
 	s.next.Store(f.nextID)
-	for i, h := range f.headers {
-		s.setMarks(s.addPage(ID(h.base), h.alive, &f.times[i]), h.marks)
+	for i := range f.pages {
+		saved := &f.pages[i]
+		p := s.addPage(ID(saved.base), saved.alive, nil)
+		p.saved.Store(saved)
+		s.setMarks(p, saved.marks)
 	}
 	return s
 }
 
-// settle points a page at its copy in f, if the page has not changed since it was frozen and written
-// there. That frees the page's times on the heap, or ends its use of the previous file. The writer may
-// be at work meanwhile.
-func (s *spans) settle(frozen *spans, before, f *spanFile) {
-	before.next = f
-	for i, h := range f.headers {
-		if p := s.table.page(ID(h.base)); p != nil {
-			if times := p.times.Load(); times == frozen.table.page(ID(h.base)).times.Load() || before.holds(times) {
-				p.times.CompareAndSwap(times, &f.times[i])
-			}
-		}
+// living returns spans that say only which series are alive, and so do not keep the file.
+func (f *spanFile) living() *spans {
+	s := new(spans)
+	for _, saved := range f.pages {
+		s.addPage(ID(saved.base), saved.alive, nil)
 	}
+	return s
 }
 
-func (f *spanFile) holds(times *pageTimes) bool {
-	offset := uintptr(unsafe.Pointer(times)) - uintptr(unsafe.Pointer(unsafe.SliceData(f.times)))
-	return offset < uintptr(len(f.times))*unsafe.Sizeof(*times)
+// settle points each page at its copy in f, which ends its use of the previous file. If the page has not
+// changed since it was frozen and written there, that frees its times on the heap. The writer may be at
+// work meanwhile.
+func (s *spans) settle(frozen *spans, f *spanFile) {
+	for i := range f.pages {
+		saved := &f.pages[i]
+		if p := s.table.page(ID(saved.base)); p != nil {
+			p.saved.Store(saved)
+			p.times.CompareAndSwap(frozen.table.page(ID(saved.base)).times.Load(), nil)
+		}
+	}
 }

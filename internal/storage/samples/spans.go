@@ -22,39 +22,59 @@ type spans struct {
 
 type spanPage struct {
 	alive atomic.Uint64
-	marks marks // the writer's own
-	owned bool  // times is on the heap, and no checkpoint shares it; only the writer uses this
-	times atomic.Pointer[pageTimes]
+	marks marks                     // the writer's own
+	owned bool                      // times is on the heap, and no checkpoint shares it; only the writer uses this
+	times atomic.Pointer[pageTimes] // nil while they are only in saved
+	saved atomic.Pointer[savedPage] // their place in the last checkpoint's file, if they have one
 }
 
 // pageTimes is valid for the series that are alive.
 type pageTimes [pageIDs]span
 
-func (p *spanPage) span(id ID) *span { return &p.times.Load()[id%pageIDs] }
+// span returns the times of a series' first and last sample. It panics on damage: see mapped.Catch.
+func (p *spanPage) span(id ID) (first, last int64) {
+	if times := p.times.Load(); times != nil {
+		return times[id%pageIDs].first.Load(), times[id%pageIDs].last.Load()
+	}
+	return p.saved.Load().span(id)
+}
+
+// copyTo copies the times of the page at base to where nobody reads yet.
+func (p *spanPage) copyTo(dst *pageTimes, base ID) {
+	if times := p.times.Load(); times != nil {
+		copy(unsafe.Slice(dst, 1), unsafe.Slice(times, 1)) // far cheaper than 128 atomic stores
+		return
+	}
+	saved, plain := p.saved.Load(), (*savedTimes)(unsafe.Pointer(dst))
+	for i := range plain {
+		plain[i].first, plain[i].last = saved.span(base + ID(i))
+	}
+}
 
 // writable returns a span that the writer may change.
 func (p *spanPage) writable(id ID) *span {
 	if !p.owned {
 		own := new(pageTimes)
-		copy(unsafe.Slice(own, 1), unsafe.Slice(p.times.Load(), 1)) // far cheaper than 128 atomic stores
+		p.copyTo(own, id&^(pageIDs-1))
 		p.times.Store(own)
 		p.owned = true
 	}
-	return p.span(id)
+	return &p.times.Load()[id%pageIDs]
 }
 
 // A span with no samples has first > last.
 type span struct{ first, last atomic.Int64 }
 
-// get returns the span of a series that is alive, or nil.
-func (s *spans) get(id ID) *span {
+// get returns the span of a series that is alive.
+func (s *spans) get(id ID) (first, last int64, alive bool) {
 	if p := s.table.page(id); p != nil && p.alive.Load()&bit(id) != 0 {
-		return p.span(id)
+		first, last = p.span(id)
+		return first, last, true
 	}
-	return nil
+	return 0, 0, false
 }
 
-// alive touches no times, so it may be called after their file has been unmapped.
+// alive reads no file.
 func (s *spans) alive(id ID) bool {
 	p := s.table.page(id)
 	return p != nil && p.alive.Load()&bit(id) != 0
@@ -62,8 +82,8 @@ func (s *spans) alive(id ID) bool {
 
 // overlaps reports whether a series may have samples in [mint, maxt].
 func (s *spans) overlaps(id ID, mint, maxt int64) bool {
-	sp := s.get(id)
-	return sp != nil && max(sp.first.Load(), mint) <= min(sp.last.Load(), maxt)
+	first, last, alive := s.get(id)
+	return alive && max(first, mint) <= min(last, maxt)
 }
 
 // prefetch brings these series' spans into the processor's cache.
@@ -71,7 +91,9 @@ func (s *spans) prefetch(ids []ID) {
 	for _, id := range ids {
 		if p := s.table.page(id); p != nil {
 			p.alive.Load()
-			p.span(id).last.Load()
+			if times := p.times.Load(); times != nil {
+				times[id%pageIDs].last.Load()
+			}
 		}
 	}
 }
@@ -114,7 +136,7 @@ func (s *spans) include(id ID, t int64) {
 func (s *spans) forget(floor int64) (forgotten int) {
 	for base, p := range s.table.pages() {
 		for id := range members(base, p.alive.Load()) {
-			if p.span(id).last.Load() < floor {
+			if _, last := p.span(id); last < floor {
 				p.alive.And(^bit(id))
 				forgotten++
 			}
@@ -133,7 +155,9 @@ func (s *spans) freeze() *spans {
 	frozen := new(spans)
 	frozen.next.Store(s.next.Load())
 	for base, p := range s.table.pages() {
-		frozen.addPage(base, p.alive.Load(), p.times.Load()).marks = p.marks
+		copied := frozen.addPage(base, p.alive.Load(), p.times.Load())
+		copied.saved.Store(p.saved.Load()) // after times, since settle stores it before
+		copied.marks = p.marks
 		p.owned = false
 	}
 	return frozen

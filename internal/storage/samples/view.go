@@ -2,7 +2,10 @@ package samples
 
 import (
 	"context"
+	"iter"
+	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -10,20 +13,22 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A layout is where a DB's samples are at one moment. Each sample is in exactly
 // one of its heads and blocks; a flush or a compaction swaps in a whole new
 // layout, and the old one keeps its memory and files until its last reader is done.
 type layout struct {
+	contents *Contents
 	epoch    uint64
 	floor    int64 // earlier samples are hidden
 	spans    *spans
-	spanFile *spanFile        // keeps them mapped
-	segments []*index.Segment // in the order of their ids
-	blocks   []*block         // by day, then from oldest written to newest
-	heads    []*head          // those awaiting a flush, then the one being written
-	index    index.Index      // segments, then each head's new series
+	spanFile *spanFile            // of the last checkpoint
+	segments []*index.SegmentFile // in the order of their ids
+	blocks   []*block             // by day, then from oldest written to newest
+	heads    []*head              // those awaiting a flush, then the one being written
+	recent   []*index.Recent      // beside heads
 }
 
 type sharedLayout struct {
@@ -62,13 +67,10 @@ func (db *DB) publish(change func(*layout)) {
 	defer db.publishing.Unlock()
 	old := db.layout.Load()
 	l := &sharedLayout{layout: old.layout}
-	l.segments, l.blocks, l.heads, l.index = slices.Clone(l.segments), slices.Clone(l.blocks), slices.Clone(l.heads), nil
+	l.segments, l.blocks, l.heads, l.recent = slices.Clone(l.segments), slices.Clone(l.blocks), slices.Clone(l.heads), nil
 	change(&l.layout)
-	for _, s := range l.segments {
-		l.index = append(l.index, s)
-	}
 	for _, h := range l.heads {
-		l.index = append(l.index, h.recent)
+		l.recent = append(l.recent, h.recent)
 	}
 	l.each(resource.Retain)
 	l.refs.Store(1)
@@ -79,11 +81,20 @@ func (db *DB) publish(change func(*layout)) {
 // A View reads a DB. It sees everything appended before it was taken, and
 // perhaps some of what is appended later. It is safe for concurrent use, and
 // pins memory and files until it is closed.
+//
+// What it gives may be believed once Verify has passed. Those of its methods that return no error
+// panic on damage, so they must be called under Catch.
 type View struct {
 	*sharedLayout
 	db    *DB
 	next  ID    // later series may be in heads that this view lacks
 	floor int64 // earlier samples are hidden; it stands in for the layout's
+
+	audit        mapped.Audit
+	indexOnce    sync.Once
+	auditedIndex index.Index // see index
+	blocksOnce   sync.Once
+	audited      []atomic.Pointer[auditedBlock] // beside blocks; made on demand
 }
 
 // View returns a view, which the caller closes.
@@ -93,7 +104,7 @@ func (db *DB) View() *View {
 		next := ID(l.spans.next.Load())
 		// While l is current, every id before next is in it.
 		if n := l.refs.Load(); n > 0 && db.layout.Load() == l && l.refs.CompareAndSwap(n, n+1) {
-			return &View{l, db, next, l.floor}
+			return &View{sharedLayout: l, db: db, next: next, floor: l.floor}
 		}
 	}
 }
@@ -102,9 +113,50 @@ func (db *DB) View() *View {
 // It must be no earlier than what has been deleted.
 func (v *View) HideBefore(t int64) { v.floor = t }
 
-// Close may be called more than once.
+// index returns the segments, and then each head's new series.
+func (v *View) index() index.Index {
+	v.indexOnce.Do(func() {
+		v.auditedIndex = make(index.Index, 0, len(v.segments)+len(v.recent))
+		for _, f := range v.segments {
+			v.auditedIndex = append(v.auditedIndex, f.Read(&v.audit))
+		}
+		for _, r := range v.recent {
+			v.auditedIndex = append(v.auditedIndex, r)
+		}
+	})
+	return v.auditedIndex
+}
+
+func readSegments(files []*index.SegmentFile, audit *mapped.Audit) (segments []*index.Segment) {
+	for _, f := range files {
+		segments = append(segments, f.Read(audit))
+	}
+	return segments
+}
+
+// blocksIn yields the blocks that overlap [mint, maxt].
+func (v *View) blocksIn(mint, maxt int64) iter.Seq[*auditedBlock] {
+	return func(yield func(*auditedBlock) bool) {
+		for i, b := range v.blocks {
+			if b.overlaps(mint, maxt) && !yield(v.block(i)) {
+				return
+			}
+		}
+	}
+}
+
+func (v *View) block(i int) *auditedBlock {
+	v.blocksOnce.Do(func() { v.audited = make([]atomic.Pointer[auditedBlock], len(v.blocks)) })
+	if v.audited[i].Load() == nil {
+		v.audited[i].CompareAndSwap(nil, v.blocks[i].read(&v.audit))
+	}
+	return v.audited[i].Load()
+}
+
+// Close verifies what has been read since Verify, so that damage is reported in any case. It may be called more than once.
 func (v *View) Close() {
 	if v.sharedLayout != nil {
+		v.Report(v.audit.Settle())
 		v.release()
 		v.sharedLayout = nil
 	}
@@ -127,7 +179,9 @@ type Generation struct {
 func (v *View) Generation() Generation { return Generation{v.epoch, v.next} }
 
 // Lookup finds a series by the digest of its key.
-func (v *View) Lookup(d *Digest) (ID, bool) { return v.index.Lookup(d, v.spans.alive) }
+func (v *View) Lookup(d *Digest) (ID, bool) {
+	return index.Lookup(v.segments, v.recent, d, v.spans.alive)
+}
 
 // Prefetch changes nothing, but makes the coming Lookups of a few dozen series cheaper.
 func (v *View) Prefetch(digests []*Digest) {
@@ -139,8 +193,9 @@ func (v *View) Prefetch(digests []*Digest) {
 // Select returns, in order, the series from the given id on that satisfy every
 // matcher. It ignores time, so that its result can be kept. The list stays
 // reserved in account.
-func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) ([]ID, error) {
-	ids, err := v.index.Select(ms, index.Bounds{From: from, To: v.next}, account)
+func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) (ids []ID, err error) {
+	defer v.Catch(debug.SetPanicOnFault(true), &err)
+	ids, err = v.index().Select(ms, index.Bounds{From: from, To: v.next}, account)
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 
@@ -152,8 +207,8 @@ func (v *View) SelectWithin(ms []*labels.Matcher, mint, maxt int64, account *bud
 // MostMatches bounds the series on disk that Select would look at, so that a caller
 // can price a selection before it makes it.
 func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
-	for _, s := range v.segments {
-		if ids := s.IDs(); ids[len(ids)-1] >= from {
+	for _, p := range v.index() {
+		if s, ok := p.(*index.Segment); ok && s.Last() >= from {
 			most += s.MostMatches(ms)
 		}
 	}
@@ -189,22 +244,22 @@ func (v *View) Overlaps(id ID, mint, maxt int64) bool {
 
 // present returns the series that the blocks and heads of a window have, and so all that have a sample in it.
 func (v *View) present(mint, maxt int64) *index.Set {
-	return seriesIn(v.blocks, v.heads, mint, maxt, v.next)
+	return seriesIn(slices.Collect(v.blocksIn(mint, maxt)), v.heads, mint, maxt, v.next)
 }
 
 // Labels returns a copy of a series' labels.
-func (v *View) Labels(id ID) labels.Labels { return v.index.Labels(id) }
+func (v *View) Labels(id ID) labels.Labels { return v.index().Labels(id) }
 
 // AppendKey appends a series' key.
-func (v *View) AppendKey(dst []byte, id ID) []byte { return v.index.AppendKey(dst, id) }
+func (v *View) AppendKey(dst []byte, id ID) []byte { return v.index().AppendKey(dst, id) }
 
 // Value returns one label of a series, or "". It is valid until Close.
-func (v *View) Value(id ID, name string) string { return v.index.Value(id, name) }
+func (v *View) Value(id ID, name string) string { return v.index().Value(id, name) }
 
 // Tabulate appends f of each id, for an f that depends only on the labels with
 // these names. It calls f about once for each combination of their values.
 func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) []T {
-	return index.Tabulate(dst, v.index, ids, names, f)
+	return index.Tabulate(dst, v.index(), ids, names, f)
 }
 
 // A Volume is how much some series have in a window.
@@ -229,10 +284,8 @@ func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
 	for i := range looked {
 		id := ids[(2*i+1)*len(ids)/(2*looked)]
 		var one Volume
-		for _, b := range v.blocks {
-			if b.overlaps(mint, maxt) {
-				b.estimate(&one, id, mint, maxt)
-			}
+		for b := range v.blocksIn(mint, maxt) {
+			b.estimate(&one, id, mint, maxt)
 		}
 		for _, h := range v.heads {
 			h.estimate(&one, id, mint, maxt)
@@ -247,9 +300,9 @@ func (v *Volume) Add(other Volume, times float64) {
 	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled}
 }
 
-func (b *block) estimate(v *Volume, id ID, mint, maxt int64) {
-	for at := b.find(id, new(int)); at >= 0; at = nextEntry(b.ids, at) {
-		entry, each := &b.entries[at], floatBytes
+func (b *auditedBlock) estimate(v *Volume, id ID, mint, maxt int64) {
+	for at := b.find(id, new(int)); at >= 0; at = b.nextEntry(at) {
+		entry, each := b.entries.At(at), floatBytes
 		if entry.maxT&histogramRun != 0 {
 			each, v.Histograms = native.RunBytes, 1
 		}

@@ -3,6 +3,7 @@ package samples
 import (
 	"errors"
 	"math"
+	"runtime/debug"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -56,7 +57,6 @@ const (
 // writer is what only the writer touches.
 type writer struct {
 	spans     *spans
-	spanFile  *spanFile // keeps them mapped
 	head      *head
 	overdrawn bool  // the head has taken memory that was not there
 	floor     int64 // earlier samples are hidden
@@ -81,18 +81,26 @@ func histogramValue(h *histogram.FloatHistogram) value {
 	return value{histogram: h}
 }
 
+// Lookup finds a series by the digest of its key.
+func (db *DB) Lookup(d *Digest) (id ID, known bool, err error) {
+	v := db.View()
+	defer v.Close()
+	defer v.Catch(debug.SetPanicOnFault(true), &err)
+	id, known = v.Lookup(d)
+	return id, known, nil
+}
+
 // Create returns the id of the series with that key, making it if need be. Like
 // Append it may wait for memory that views hold, so its caller holds none.
 func (db *DB) Create(key []byte) (ID, error) {
-	v := db.View()
-	id, known := v.Lookup(new(DigestOf(key)))
-	if v.Close(); known {
-		return id, nil
+	id, known, err := db.Lookup(new(DigestOf(key)))
+	if known || err != nil {
+		return id, err
 	}
 	if !index.ValidKey(key) {
 		return 0, ErrBadKey
 	}
-	if v.next == math.MaxUint32 {
+	if db.writer.spans.next.Load() == math.MaxUint32 {
 		return 0, ErrOutOfIDs
 	}
 	w, size := &db.writer, index.RecentBytes(key)
@@ -149,17 +157,16 @@ func (db *DB) RecentTimes(id ID, t int64, n int) []int64 {
 
 // Check returns what Append would, and stores nothing.
 func (db *DB) Check(id ID, t int64, v float64) (Outcome, error) {
-	return db.check(db.writer.spans.get(id), id, t, value{float: v})
+	return db.check(id, t, value{float: v})
 }
 
 // CheckHistogram returns what AppendHistogram would, and stores nothing.
 func (db *DB) CheckHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outcome, error) {
-	return db.check(db.writer.spans.get(id), id, t, histogramValue(h))
+	return db.check(id, t, histogramValue(h))
 }
 
 func (db *DB) append(id ID, t int64, v value) (Outcome, error) {
-	span := db.writer.spans.get(id)
-	if outcome, err := db.check(span, id, t, v); outcome != Stored || err != nil {
+	if outcome, err := db.check(id, t, v); outcome != Stored || err != nil {
 		return outcome, err
 	}
 	if err := db.writer.head.add(id, t, v, db.makeRoom); err != nil {
@@ -169,13 +176,14 @@ func (db *DB) append(id ID, t int64, v value) (Outcome, error) {
 	return Stored, nil
 }
 
-func (db *DB) check(span *span, id ID, t int64, v value) (Outcome, error) {
+func (db *DB) check(id ID, t int64, v value) (Outcome, error) {
+	first, last, alive := db.writer.spans.get(id)
 	switch {
 	case t < db.writer.floor:
 		return Expired, nil
-	case span == nil:
+	case !alive:
 		return Unknown, nil
-	case t > span.last.Load() || t < span.first.Load():
+	case t > last || t < first:
 		return Stored, nil
 	}
 	return db.compare(id, t, v)

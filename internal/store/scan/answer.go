@@ -3,10 +3,12 @@ package scan
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/store/sched"
 )
 
@@ -21,6 +23,14 @@ type Scheduler func(prepare func() (Work, error)) error
 func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account, schedule Scheduler) (answer cardinality.Answer, err error) {
 	s := newScan(ctx, f, shards, account)
 	defer s.close()
+	defer func() { // Damage voids the answer, and any error that it may have led to.
+		if damage := s.verify(); damage != nil {
+			if answer.Partial != nil {
+				answer.Partial.Release()
+			}
+			answer, err = cardinality.Answer{}, damage
+		}
+	}()
 	if !f.SizeOnly {
 		// Series and CPU are known to be over the cap before anything runs, and bytes soon after.
 		if err = schedule(s.prepare); err == nil {
@@ -32,6 +42,8 @@ func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budg
 		s.release()
 	}
 	err = schedule(func() (_ Work, err error) {
+		defer upstream.Recover(&err)
+		defer s.catch(debug.SetPanicOnFault(true), &err)
 		s.openViews()
 		answer, err = s.count()
 		return Work{}, err

@@ -82,6 +82,13 @@ func (c *Selections) get(key identity) record {
 	return c.records[key]
 }
 
+// keep is put for a record that was made from a view. Other scans will believe it without reading the index.
+func (c *Selections) keep(v *samples.View, key identity, r record) {
+	if v.Verify() == nil { // or else the scan will fail
+		c.put(key, r)
+	}
+}
+
 // put keeps a record in place of any other, unless it is too large.
 //
 // It evicts at random. Rules come round in a cycle, so if theirs do not all fit, evicting the

@@ -73,7 +73,7 @@ func (c *Selections) pair(v *samples.View, readings []reading, selections []sele
 			return p, err
 		}
 		p = p.renewed(v, selections)
-		c.put(key, p.record)
+		c.keep(v, key, p.record)
 		scope.Close()
 	}
 	return p, account.Reserve(p.size())

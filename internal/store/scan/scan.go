@@ -23,18 +23,21 @@ package scan
 import (
 	"cmp"
 	"context"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A Shard is a store's replica of one shard.
@@ -103,9 +106,31 @@ func (s *Scan) openViews() {
 	}
 }
 
+// catch is deferred wherever the scan reads its views, inside upstream.Recover. It turns damage into an error.
+func (s *Scan) catch(wasPanicking bool, err *error) {
+	debug.SetPanicOnFault(wasPanicking)
+	if cause := recover(); cause != nil {
+		*err = mapped.Damage(cause)
+		for _, p := range s.parts {
+			p.view.Report(*err)
+		}
+	}
+}
+
+// verify returns an error if anything that the scan has read was damaged. No morsel may be running.
+func (s *Scan) verify() error {
+	for i, p := range s.parts {
+		if err := p.view.Verify(); err != nil {
+			return failure.New(failure.Unavailable, "shard %d: %w", s.shards[i].ID, err)
+		}
+	}
+	return nil
+}
+
 // prepare selects the scan's series, and prices it. It fails with budget.ErrOverQuota if that is over the fragment's cap.
 func (s *Scan) prepare() (_ Work, err error) {
 	defer upstream.Recover(&err)
+	defer s.catch(debug.SetPanicOnFault(true), &err)
 	s.openViews()
 	if s.fragment.Root == nil {
 		s.newJob, s.units = s.newLookup, len(s.shards)
@@ -166,14 +191,15 @@ func Morsel(from, to int, scans ...*Scan) {
 	for turn = max(turn, 1); from < to; from += turn {
 		for i, s := range scans {
 			if !s.Failed() {
-				s.fail(runJob(jobs[i], from, min(from+turn, to), to))
+				s.fail(s.runJob(jobs[i], from, min(from+turn, to), to))
 			}
 		}
 	}
 }
 
-func runJob(j job, from, to, end int) (err error) {
+func (s *Scan) runJob(j job, from, to, end int) (err error) {
 	defer upstream.Recover(&err)
+	defer s.catch(debug.SetPanicOnFault(true), &err)
 	return j.run(from, to, end)
 }
 
@@ -215,6 +241,7 @@ func (s *Scan) fail(err error) {
 // finish returns one partial for all the scan's shards. No morsel may be running.
 func (s *Scan) finish() (out *partial.Partial, err error) {
 	defer upstream.Recover(&err)
+	defer s.catch(debug.SetPanicOnFault(true), &err)
 	slices.Reverse(s.jobs) // the last to run has the largest partial, if any is large
 	if out, err = s.jobs[0].Finish(s.err); err != nil {
 		return nil, err

@@ -149,8 +149,10 @@ func (c *Selections) update(v *samples.View, r *reading, s selection, account *b
 	}
 	next := uint32(max(from, v.Generation().Next))
 	if s.record != nil && len(added) == 0 {
-		s.next.Store(next)
-		return s, nil
+		if err = v.Verify(); err == nil {
+			s.next.Store(next)
+		}
+		return s, err
 	}
 	if all := mostlyEnded(len(added)); s.record == nil && all.beside(0) {
 		if err := account.Reserve(4 * int64(len(added))); err != nil {
@@ -159,13 +161,13 @@ func (c *Selections) update(v *samples.View, r *reading, s selection, account *b
 		if ids := v.Within(make([]samples.ID, 0, len(added)), added, r.mint, r.maxt); all.beside(len(ids)) {
 			standIn := s.extended(nil, nil, nil, nil)
 			standIn.flood = all
-			c.put(r.key.in(v), standIn.record)
+			c.keep(v, r.key.in(v), standIn.record)
 			return s.with(v, &r.selector, ids, account)
 		}
 	}
 	if s, err = s.with(v, &r.selector, added, account); err == nil {
 		s.next.Store(next)
-		c.put(r.key.in(v), s.record)
+		c.keep(v, r.key.in(v), s.record)
 	}
 	return s, err
 }

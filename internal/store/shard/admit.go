@@ -270,6 +270,7 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 		if err != nil {
 			return write.Accepted, err
 		}
+		a.lineage.created(id, a.key)
 		a.key, a.id = nil, id
 		a.limiter.added(samples.StoredSeries, o)
 	}

@@ -18,6 +18,7 @@ type header struct {
 	offered  settings.Settings // the newest that the leader knew of
 	writable int64             // every shard took writes through this time; 0 if unknown
 	room     room              // the leader's, for more elections
+	ids      numbering         // that the entry's ids are in
 }
 
 func (h header) encode(e *wire.Encoder) {
@@ -26,11 +27,12 @@ func (h header) encode(e *wire.Encoder) {
 	e.Varint(h.writable)
 	e.Byte(byte(h.room))
 	h.offered.Encode(e)
+	h.ids.encode(e)
 }
 
 func decodeHeader(d *wire.Decoder) header {
 	checkVersion(d)
-	return header{Origin: write.DecodeOrigin(d), writable: d.Varint(), room: room(d.Byte()), offered: settings.Decode(d)}
+	return header{Origin: write.DecodeOrigin(d), writable: d.Varint(), room: room(d.Byte()), offered: settings.Decode(d), ids: decodeNumbering(d)}
 }
 
 func checkVersion(d *wire.Decoder) {

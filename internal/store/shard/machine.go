@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,18 +90,21 @@ type Machine struct {
 	recovery  uint64 // the highest replica.Entry.Recovery so far
 	changes   changeLog
 	elections elections
+	lineage   lineage
 
-	shownSeal   atomic.Int64           // follows seal once the entry's samples are visible
-	shownPolicy atomic.Pointer[Policy] // follows settings and expiry in the same way
-	wallOffset  atomic.Int64           // how far the wall clocks were ahead of the last entry's stamp
-	writable    atomic.Int64           // an input to the next entry, and no part of the state
-	room        atomic.Uint32          // likewise
-	reserved    int64                  // of config.Elections
+	shownSeal   atomic.Int64              // follows seal once the entry's samples are visible
+	shownPolicy atomic.Pointer[Policy]    // follows settings and expiry in the same way
+	shownIDs    atomic.Pointer[numbering] // and this follows lineage
+	wallOffset  atomic.Int64              // how far the wall clocks were ahead of the last entry's stamp
+	writable    atomic.Int64              // an input to the next entry, and no part of the state
+	room        atomic.Uint32             // likewise
+	reserved    int64                     // of config.Elections
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 
 	flushing  atomic.Bool
-	unflushed atomic.Bool // a checkpoint is cut, and not yet on disk
+	unflushed atomic.Bool           // a checkpoint is cut, and not yet on disk
+	flushErr  atomic.Pointer[error] // why it is not, if that has been tried
 	flusher   sync.WaitGroup
 }
 
@@ -111,6 +115,7 @@ func Open(config Config) (*Machine, error) {
 	db, err := samples.Open(config.Dir, options)
 	if isCorrupt(err) {
 		config.Logger.Error("samples are damaged, and will be copied from another replica", "err", err, "keptIn", damagedDir(config.Dir))
+		config.Metrics.samples.CountCorruption()
 		if err = errors.Join(os.RemoveAll(damagedDir(config.Dir)), os.Rename(config.Dir, damagedDir(config.Dir))); err == nil {
 			db, err = samples.Open(config.Dir, options)
 		}
@@ -142,7 +147,7 @@ func markCorrupt(err error) error {
 }
 
 func (m *Machine) header(origin write.Origin) header {
-	return header{origin, m.config.Settings(), m.writable.Load(), room(m.room.Load())}
+	return header{origin, m.config.Settings(), m.writable.Load(), room(m.room.Load()), *m.shownIDs.Load()}
 }
 
 // Tick returns an entry with no records, which keeps the seal moving.
@@ -155,10 +160,29 @@ func (m *Machine) tickOffering(s settings.Settings) []byte {
 }
 
 // Apply stores an entry's samples. After an error it may be called again with the same entry.
-func (m *Machine) Apply(e replica.Entry) (any, error) {
+func (m *Machine) Apply(e replica.Entry) (result any, err error) {
+	err = m.guard(func() (err error) {
+		result, err = m.apply(e)
+		return err
+	})
+	return result, err
+}
+
+// guard runs work that uses the DB's writer. It fails if any damage has been found by the end of that.
+func (m *Machine) guard(work func() error) (err error) {
+	defer func() { err = markCorrupt(err) }()
+	defer m.db.Catch(debug.SetPanicOnFault(true), &err)
+	return work()
+}
+
+func (m *Machine) apply(e replica.Entry) (any, error) {
 	d := wire.NewDecoder(e.Data)
 	a := entryWriter{Machine: m, header: decodeHeader(d), index: e.Index, stamp: e.Stamp}
 	if err := d.Err(); err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
+	if err := m.lineage.check(a.ids); err != nil {
+		m.config.Metrics.samples.CountCorruption()
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
 	// Caches may hold samples, of times that no replica knows, from before the shard was recovered, founded
@@ -191,9 +215,11 @@ func (m *Machine) Apply(e replica.Entry) (any, error) {
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
 		m.elections.rollBack()
-		return nil, markCorrupt(fmt.Errorf("log entry %d: %w", e.Index, err))
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
 	m.elections.commit()
+	m.lineage.commit()
+	m.showIDs()
 	m.reserveElections()
 	m.applied = e.Index
 	m.wallOffset.Store(e.Wall - e.Stamp)
@@ -294,27 +320,38 @@ func (m *Machine) showPolicy() {
 	}
 }
 
+func (m *Machine) showIDs() {
+	if old := m.shownIDs.Load(); old == nil || *old != m.lineage.last() {
+		m.shownIDs.Store(new(m.lineage.last()))
+	}
+}
+
 func (m *Machine) Durable() uint64 { return m.db.Checkpoint().Applied }
 
 // Checkpoint starts to write what is applied to disk, unless that is under way.
 func (m *Machine) Checkpoint() error {
-	if m.applied > m.Durable() {
-		m.startCheckpoint()
-	}
-	return nil
+	return m.guard(func() error {
+		if m.applied > m.Durable() {
+			m.startCheckpoint()
+		}
+		return nil
+	})
 }
 
 func (m *Machine) startCheckpoint() {
-	if m.flushing.Swap(true) {
+	if m.flushing.Load() {
 		return
 	}
-	if !m.unflushed.Swap(true) {
+	if !m.unflushed.Load() {
 		m.db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
 	}
+	m.flushing.Store(true)
+	m.unflushed.Store(true)
 	m.flusher.Go(func() {
 		defer m.flushing.Store(false)
 		err := m.db.Flush()
 		m.unflushed.Store(err != nil)
+		m.flushErr.Store(&err)
 		if err != nil {
 			m.config.Logger.Error("cannot write a checkpoint; the log keeps the samples meanwhile", "err", err)
 			time.Sleep(flushRetry)
@@ -338,6 +375,15 @@ func (m *Machine) Restore(dir string) error {
 	return markCorrupt(m.replace(func() error { return m.db.Restore(dir) }))
 }
 
+// Reload takes the files that Open set aside, if the machine has had no others since.
+func (m *Machine) Reload() error {
+	dir := m.config.Dir
+	if _, err := os.Stat(damagedDir(dir)); err == nil && m.Durable() == 0 {
+		dir = damagedDir(dir)
+	}
+	return markCorrupt(m.replace(func() error { return m.db.Reload(dir) }))
+}
+
 // replace calls change, which puts other contents in the DB, and then loads the machine's state from
 // those.
 func (m *Machine) replace(change func() error) error {
@@ -346,6 +392,7 @@ func (m *Machine) replace(change func() error) error {
 		return err
 	}
 	m.unflushed.Store(false)
+	m.flushErr.Store(nil)
 	if err := m.load(); err != nil {
 		return err
 	}
@@ -378,17 +425,22 @@ func (m *Machine) encodeState() []byte {
 	m.expiry.encode(&e)
 	m.changes.encode(&e)
 	m.elections.encode(&e)
+	m.lineage.encode(&e)
 	return e.B
 }
 
 // load takes the state from the durable checkpoint. A founding one has none.
-func (m *Machine) load() error {
+func (m *Machine) load() (err error) {
+	defer m.db.Catch(debug.SetPanicOnFault(true), &err)
 	checkpoint := m.db.Checkpoint()
 	m.applied, m.seal, m.limitedAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
 	m.settings, m.expiry, m.period, m.recovery = settings.Settings{}, newExpiry(), period{}, 0
 	if len(checkpoint.Meta) == 0 {
 		m.changes.reset(nil, 0)
 		m.elections = newElections()
+		view := m.db.View()
+		m.lineage = newLineage(view.Generation().Next)
+		view.Close()
 	} else {
 		d := wire.NewDecoder(checkpoint.Meta)
 		checkVersion(d)
@@ -399,6 +451,7 @@ func (m *Machine) load() error {
 		m.settings, m.expiry = settings.Decode(d), decodeExpiry(d)
 		m.changes.decode(d)
 		m.elections = decodeElections(d)
+		m.lineage = decodeLineage(d)
 		if err := d.Finish(); err != nil {
 			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
 		}
@@ -407,6 +460,7 @@ func (m *Machine) load() error {
 	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
 	m.shownSeal.Store(m.seal.through)
 	m.showPolicy()
+	m.showIDs()
 	for p := range samples.Populations {
 		m.limiter.reset(p, m.settings)
 	}

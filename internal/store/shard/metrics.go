@@ -51,3 +51,6 @@ func (m *Metrics) count(o outcome) {
 		m.refused.Add(float64(len(o.receipt.Refusals) - o.standby - o.waiting))
 	}
 }
+
+// CountCorruption counts damage that was found in a snapshot.
+func (m *Metrics) CountCorruption() { m.samples.CountCorruption() }

@@ -3,6 +3,8 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime/debug"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
@@ -36,6 +38,9 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := Status{Status: r.group.Status(), Seal: r.machine.shownSeal.Load(), Now: r.group.Now(), Policy: *r.machine.shownPolicy.Load()}
 	s.Gap = s.Gap.byWallClocks(s.Now, r.machine.wallOffset.Load())
+	if err := r.machine.flushErr.Load(); err != nil && *err != nil && s.Problem == "" {
+		s.Problem = fmt.Sprintf("cannot write a checkpoint, so the store's log keeps growing (%v): free some space or replace the disk", *err)
+	}
 	return s
 }
 
@@ -86,6 +91,9 @@ func (r *Replica) Writable(through int64) {
 // After an error, some or all of them may still be stored.
 func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) (write.Receipt, error) {
 	entry, unknown, err := r.machine.prepare(batch, origin)
+	if isCorrupt(err) {
+		return write.Receipt{}, failure.New(failure.Unavailable, "shard %d: %w", r.ID, err)
+	}
 	if err != nil {
 		return write.Receipt{}, failure.New(failure.BadData, "batch for shard %d: %w", r.ID, err)
 	}
@@ -114,11 +122,13 @@ func (r *Replica) ProposeSettings(ctx context.Context, s settings.Settings) (set
 //
 // If the shard lacks some of the batch's digests, prepare returns the numbers of those records, and no entry.
 func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unknown []int, err error) {
+	h := m.header(origin)
 	view := m.db.View()
 	defer view.Close()
+	defer view.Catch(debug.SetPanicOnFault(true), &err)
 	var out write.RecordWriter
 	out.B = make([]byte, 0, 64+len(batch)/3)
-	m.header(origin).encode(&out.Encoder)
+	h.encode(&out.Encoder)
 	reader, number := write.NewRecordReader(batch), 0
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
 		prefetchDigests(view, records)
@@ -128,7 +138,7 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 				return nil, nil, err
 			}
 			if r.Digest != nil {
-				if id, known := view.Lookup(r.Digest); known {
+				if id, known := view.Lookup(r.Digest); known && id < h.ids.next { // or the entry would not vouch for it
 					r.Labels, r.ID = nil, uint64(id)+1
 				} else if r.Labels == nil {
 					unknown = append(unknown, number)

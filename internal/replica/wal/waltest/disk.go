@@ -17,6 +17,7 @@ import (
 type Disk struct {
 	Full     bool // writes stop half way, with ENOSPC
 	FailSync bool
+	FailRead bool
 	OnSync   func() // called before each sync; it may panic, to crash the caller there
 
 	files, durable map[string]*file
@@ -85,6 +86,9 @@ func (d *Disk) PowerCut(r *rand.Rand) {
 }
 
 func (f *file) ReadAt(b []byte, offset int64) (int, error) {
+	if f.disk.FailRead {
+		return 0, syscall.EIO
+	}
 	n := copy(b, f.data[min(int(offset), len(f.data)):])
 	if n < len(b) {
 		return n, io.EOF

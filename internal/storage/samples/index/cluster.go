@@ -15,7 +15,7 @@ func ByMetric(segments []*Segment, set *Set) iter.Seq[ID] {
 		rest := Set{slices.Clone(set.words), set.before}
 		for s, rows := range metrics(segments) {
 			for _, row := range rows {
-				if id := s.ids[row]; rest.Has(id) {
+				if id := s.ids.At(int(row)); rest.Has(id) {
 					if rest.words[id/WordIDs] &^= 1 << (id % WordIDs); !yield(id) {
 						return
 					}

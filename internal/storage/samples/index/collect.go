@@ -66,9 +66,9 @@ func (x Index) Names(among *Set, c *Collector) {
 			p.namesOf(among.between(p.first(), x.last(i)), c)
 			continue
 		}
-		for n, e := range s.nameRanges {
-			if name := s.pairName(s.byName[n]); !c.has(name) {
-				s.proveName(name, column{s.byName[n], s.byName[n+1]}, e, among, c)
+		for n, e := range s.nameRanges.Slice(0, s.nameRanges.Len()) {
+			if name := s.pairName(s.byName.At(n)); !c.has(name) {
+				s.proveName(name, s.nthColumn(n), e, among, c)
 			}
 		}
 	}
@@ -86,7 +86,7 @@ func (x Index) Values(name string, among *Set, c *Collector) {
 		if !ok {
 			continue
 		}
-		lo, hi, e := s.byName[n], s.byName[n+1], s.nameRanges[n]
+		lo, hi, e := s.byName.At(n), s.byName.At(n+1), s.nameRanges.At(n)
 		if int(hi-lo) > among.atMost(e.first, e.last) {
 			s.valuesOf(name, among.between(e.first, e.last), c)
 			continue
@@ -126,7 +126,7 @@ func (x Index) split(ids []ID) iter.Seq2[Part, []ID] {
 
 func (s *Segment) proveName(name string, col column, e idRange, among *Set, c *Collector) {
 	const postingsPerRow = 4 // that take as long to test
-	if len(s.postings.between(col.lo, col.hi)) <= postingsPerRow*among.atMost(e.first, e.last) {
+	if s.postings.size(col.lo, col.hi) <= postingsPerRow*among.atMost(e.first, e.last) {
 		for pair := col.lo; pair < col.hi; pair++ {
 			if s.prove(name, s.postings.at(pair), among, c) {
 				c.remember(name)
@@ -146,7 +146,7 @@ func (s *Segment) proveName(name string, col column, e idRange, among *Set, c *C
 // Where the set has a gap, it skips ahead.
 func (s *Segment) prove(text string, rows []uint32, among *Set, c *Collector) bool {
 	for len(rows) > 0 {
-		id := s.ids[rows[0]]
+		id := s.ids.At(int(rows[0]))
 		if among.Has(id) && c.Accept(text, id) {
 			return true
 		}
@@ -172,8 +172,8 @@ func (s *Segment) namesOf(ids iter.Seq[ID], c *Collector) {
 		for place, pair := range s.rows.at(row) {
 			known := &found[place%len(found)]
 			if (pair < known.lo || pair >= known.hi) && c.offer(s.pairName(pair), id) {
-				n := sort.Search(len(s.byName), func(n int) bool { return s.byName[n] > pair })
-				*known = column{s.byName[n-1], s.byName[n]}
+				n := sort.Search(s.byName.Len(), func(n int) bool { return s.byName.At(n) > pair })
+				*known = s.nthColumn(n - 1)
 			}
 		}
 	}

@@ -24,9 +24,7 @@ type ID uint32
 
 // A Part is a *Segment or a *Recent.
 type Part interface {
-	sorted() []*tables // as a merge reads them
 	first() ID
-	lookup(d *Digest) (ID, bool)
 	match(dst []ID, ms []*labels.Matcher, in Bounds, account *budget.Account) ([]ID, error)
 	appendKey(dst []byte, id ID) []byte
 	value(id ID, name string) string
@@ -39,9 +37,22 @@ type Index []Part
 
 // Lookup finds a series by its digest. A forgotten series that comes back gets a
 // new id, so a digest may occur in several parts, and alive tells which one counts.
-func (x Index) Lookup(d *Digest, alive func(ID) bool) (ID, bool) {
-	for _, p := range x {
-		if id, ok := p.lookup(d); ok && alive(id) {
+//
+// A wrong id, or a wrong miss, would spread to other replicas. So it believes no byte that could change after
+// its check, and needs no audit. It panics on damage: see mapped.Catch.
+func Lookup(files []*SegmentFile, recent []*Recent, d *Digest, alive func(ID) bool) (ID, bool) {
+	for _, f := range files {
+		if id, ok := f.hit(d); ok && alive(id) {
+			return id, true
+		}
+	}
+	for _, r := range recent {
+		if id, ok := r.lookup(d); ok && alive(id) {
+			return id, true
+		}
+	}
+	for _, f := range files {
+		if id, ok := f.lookup(d); ok && alive(id) {
 			return id, true
 		}
 	}
@@ -79,7 +90,7 @@ func (x Index) SortByLabels(ids []ID) {
 			}
 			slices.SortFunc(ids, func(a, b ID) int { return slices.Compare(s.rows.at(uint32(a)), s.rows.at(uint32(b))) })
 			for i, row := range ids {
-				ids[i] = s.ids[row]
+				ids[i] = s.ids.At(int(row))
 			}
 		}
 	}

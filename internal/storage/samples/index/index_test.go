@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A segment's postings and search must select what reading every key does.
@@ -33,13 +35,14 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "index")
 	require.NoError(t, b.Write(path))
-	s, err := OpenSegment(path)
+	f, err := OpenSegment(path)
 	require.NoError(t, err)
-	defer s.Release()
+	defer f.Release()
+	s := f.Read(new(mapped.Audit))
 
 	for id := ID(first); id < first+n; id++ {
 		key := recent.appendKey(nil, id)
-		found, ok := Index{s}.Lookup(new(DigestOf(key)), func(ID) bool { return true })
+		found, ok := Lookup([]*SegmentFile{f}, nil, new(DigestOf(key)), func(ID) bool { return true })
 		require.Equal(t, !dropped[id], ok)
 		if ok {
 			require.Equal(t, id, found)

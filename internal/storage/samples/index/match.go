@@ -44,7 +44,7 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 	}
 	var wanted *Set
 	var within idRange
-	if in.Wanted != nil && min(fewest, len(s.ids)) > manyRows {
+	if in.Wanted != nil && min(fewest, s.ids.Len()) > manyRows {
 		wanted, within = in.Wanted(), s.rangeOf(terms)
 		fewest = min(fewest, wanted.atMost(within.first, within.last))
 	}
@@ -96,7 +96,7 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 		}
 	}
 	for i, row := range rows {
-		dst[start+i] = s.ids[row]
+		dst[start+i] = s.ids.At(int(row))
 	}
 	return dst[:start+len(rows)], nil
 }
@@ -104,7 +104,7 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 // MostMatches bounds the rows that a selection would look at, by the matchers that
 // spell out their values. It costs a few binary searches.
 func (s *Segment) MostMatches(ms []*labels.Matcher) int {
-	most := len(s.ids)
+	most := s.ids.Len()
 	var space [16]uint32
 	for _, m := range ms {
 		if pairs, ok := s.literals(space[:0], m, s.column(m.Name)); ok {
@@ -116,14 +116,14 @@ func (s *Segment) MostMatches(ms []*labels.Matcher) int {
 
 // rangeOf bounds the series that satisfy some terms.
 func (s *Segment) rangeOf(terms []term) idRange {
-	first, last := uint32(0), uint32(len(s.ids)-1)
+	first, last := uint32(0), uint32(s.ids.Len()-1)
 	for _, t := range terms {
 		if len(t.pairs) == 1 {
 			rows := s.postings.at(t.pairs[0])
 			first, last = max(first, rows[0]), min(last, rows[len(rows)-1])
 		}
 	}
-	return idRange{s.ids[first], s.ids[last]}
+	return idRange{s.ids.At(int(first)), s.ids.At(int(last))}
 }
 
 // literals appends the pairs of a matcher that spells out its values, none of them empty.
@@ -168,7 +168,7 @@ func (s *Segment) matching(m *labels.Matcher, c column, account *budget.Account)
 func (s *Segment) listed(t term, pairs []uint32) term {
 	t.listed, t.pairs, t.rows = true, pairs, 0
 	for _, pair := range pairs {
-		t.rows += len(s.postings.at(pair))
+		t.rows += s.postings.size(pair, pair+1)
 	}
 	return t
 }
@@ -178,7 +178,7 @@ func (s *Segment) appendPostings(dst []ID, pairs []uint32, lo, hi uint32) []ID {
 	start := len(dst)
 	for _, pair := range pairs {
 		rows := s.postings.at(pair)
-		if int(hi) < len(s.ids) {
+		if int(hi) < s.ids.Len() {
 			rows = rows[:Gallop(rows, hi)]
 		}
 		dst = append(dst, mapped.Cast[ID](rows[Gallop(rows, lo):])...)

@@ -3,21 +3,34 @@ package index
 import (
 	"container/heap"
 	"errors"
+	"fmt"
 	"math"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-// Merge writes one segment of those series of x that keep accepts, unless there
+// Merge writes one segment of those series of some files, and then of some recent parts, that keep accepts, unless there
 // are none, and reports whether it did. It reads segments in place, and builds
 // the new one in scratch files, so the heap does not grow with the series.
-func (x Index) Merge(path string, keep func(ID) bool) (written bool, err error) {
+func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bool) (written bool, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // such as an offset that was misread; nothing but the new file has changed
+			written, err = false, fmt.Errorf("a merge of the index panicked: %v\n%s", cause, debug.Stack())
+		}
+	}()
 	err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
 		var inputs []*tables
-		for _, p := range x {
-			inputs = append(inputs, p.sorted()...)
+		for _, f := range files {
+			if err := f.Verify(); err != nil {
+				return err
+			}
+			inputs = append(inputs, &f.unverified)
+		}
+		for _, r := range recent {
+			inputs = append(inputs, r.sorted()...)
 		}
 		written, err = merge(path, inputs, keep, scratch)
 		return err
@@ -25,7 +38,8 @@ func (x Index) Merge(path string, keep func(ID) bool) (written bool, err error) 
 	return written, err
 }
 
-// A source is an input of a merge. Only its ids, pairs and rows are read.
+// A source is an input of a merge. Only its ids, pairs, rows and digests are read.
+// If it is a file they are read unverified, and each series is then proven by its digest.
 type source struct {
 	*tables
 	// renumber is first 1 for each pair that a kept series has, and then that
@@ -37,6 +51,7 @@ type source struct {
 func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Scratch) (written bool, err error) {
 	var sources []*source
 	var series, items, pairs, pairBytes int
+	var key []byte
 	for _, in := range inputs {
 		s := &source{tables: in, renumber: mapped.Make[uint32](scratch, in.pairs.len())}
 		for row, id := range in.ids {
@@ -47,6 +62,8 @@ func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Sc
 						s.renumber[pair], pairs, pairBytes = 1, pairs+1, pairBytes+len(in.pairs.at(pair))
 					}
 				}
+			} else if key = in.appendRow(key[:0], uint32(row)); !in.proves(row, id, DigestOf(key)) {
+				return false, errMisread
 			}
 		}
 		sources = append(sources, s)
@@ -65,7 +82,9 @@ func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Sc
 		byKey:   mapped.Make[uint64](scratch, series*3/2+1),
 	}
 	t.mergePairs(sources, scratch)
-	t.mergeRows(sources, keep)
+	if !t.mergeRows(sources, keep) || len(t.ids) != series {
+		return false, errMisread
+	}
 	t.invert(scratch)
 	t.findNameRanges(scratch)
 	return true, t.write(path)
@@ -124,8 +143,8 @@ func (h *byNextPair) Pop() any {
 	return last
 }
 
-// mergeRows fills in ids, rows, digests and byKey.
-func (t *tables) mergeRows(sources []*source, keep func(ID) bool) {
+// mergeRows fills in ids, rows, digests and byKey. It reports whether each series has come through unchanged.
+func (t *tables) mergeRows(sources []*source, keep func(ID) bool) bool {
 	var key []byte
 	var pairs []uint32
 	for _, s := range sources {
@@ -140,9 +159,12 @@ func (t *tables) mergeRows(sources []*source, keep func(ID) bool) {
 			t.rows.add(pairs)
 			t.ids = append(t.ids, id)
 
-			key = s.appendRow(key[:0], uint32(row))
+			key = t.appendRow(key[:0], uint32(len(t.ids)-1))
 			digest := DigestOf(key)
-			t.digests = append(t.digests, digest)
+			if !s.proves(row, id, digest) {
+				return false
+			}
+			t.digests = append(t.digests, digest.boundTo(id))
 			hash := digest.hash()
 			i := t.home(hash)
 			for t.byKey[i] != 0 {
@@ -151,6 +173,14 @@ func (t *tables) mergeRows(sources []*source, keep func(ID) bool) {
 			t.byKey[i] = hash<<32 | uint64(len(t.ids))
 		}
 	}
+	return true
+}
+
+var errMisread = errors.New("the disk gave wrong bytes during a merge of the index")
+
+// proves reports whether a row has that id and digest. Tables on the heap have no digests, and need no proof.
+func (t *tables) proves(row int, id ID, d Digest) bool {
+	return t.digests == nil || t.digests[row] == d.boundTo(id)
 }
 
 // invert makes postings from rows, by a counting sort.

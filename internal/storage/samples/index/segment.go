@@ -1,23 +1,40 @@
 package index
 
 import (
+	"cmp"
+	"encoding/binary"
 	"runtime"
-	"slices"
+	"runtime/debug"
 	"sort"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-const segmentFormat = "fanout index 3"
+// These are what mapped.Open takes for a segment.
+const (
+	SegmentFormat   = "fanout index 4"
+	SegmentSections = 11
+)
 
-// A Segment is an immutable part, read in place from its file.
+// A SegmentFile is an immutable part on disk. It looks series up by itself; all else takes a Segment.
 //
 // Inside it, a series goes by its row: its position in ids. A pair is a
 // distinct name and value, and goes by its position in their sorted order, so
 // the pairs of one name are consecutive.
-type Segment struct {
+type SegmentFile struct {
 	*mapped.File
-	tables
+	unverified tables
+	span       idRange
+}
+
+// A Segment is a SegmentFile as one read sees it, in place. Its methods panic on damage: see mapped.Catch.
+type Segment struct {
+	*SegmentFile
+	ids            mapped.Array[ID]
+	pairs          storedLists[byte]
+	postings, rows storedLists[uint32]
+	byName         mapped.Array[uint32]
+	nameRanges     mapped.Array[idRange]
 }
 
 type tables struct {
@@ -28,7 +45,7 @@ type tables struct {
 	byName     []uint32      // the first pair of each name, then the number of pairs
 	byKey      []uint64      // open addressing; the low half of a digest's hash above its row + 1
 	nameRanges []idRange     // beside byName
-	digests    []Digest      // by row
+	digests    []Digest      // by row, each bound to its id
 }
 
 // An idRange is the first and the last of some series, such as those that have one label name.
@@ -52,33 +69,66 @@ func (l *lists[T]) add(list []T) {
 // between returns lists lo to hi-1 as one.
 func (l lists[T]) between(lo, hi uint32) []T { return l.items[l.starts[lo]:l.starts[hi]] }
 
-// OpenSegment maps a segment and verifies all of it: it is small beside the
-// samples, and its readers are then free of error paths.
-func OpenSegment(path string) (*Segment, error) {
-	f, err := mapped.Open(path, segmentFormat, 11)
+// storedLists is lists in a file.
+type storedLists[T any] struct {
+	starts mapped.Array[uint32]
+	items  mapped.Array[T]
+}
+
+func (l *storedLists[T]) at(i uint32) []T {
+	bounds := l.starts.Slice(int(i), int(i)+2)
+	return l.items.Slice(int(bounds[0]), int(bounds[1]))
+}
+
+// size returns the items in lists lo to hi-1, and reads none of them.
+func (l *storedLists[T]) size(lo, hi uint32) int {
+	return int(l.starts.At(int(hi)) - l.starts.At(int(lo)))
+}
+
+// OpenSegment maps a segment. It verifies all of it, so that damage is found before it is needed.
+func OpenSegment(path string) (_ *SegmentFile, err error) {
+	f, err := mapped.Open(path, SegmentFormat, SegmentSections)
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err != nil {
+			f.Release()
+		}
+	}()
 	if err := f.Verify(); err != nil {
-		f.Release()
 		return nil, err
 	}
+	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	words := func(i int) []uint32 { return mapped.Cast[uint32](f.Section(i)) }
-	return &Segment{f, tables{
-		ids:        mapped.Cast[ID](f.Section(0)),
-		pairs:      lists[byte]{words(1), f.Section(2)},
-		postings:   lists[uint32]{words(3), words(4)},
-		rows:       lists[uint32]{words(5), words(6)},
-		byName:     words(7),
-		byKey:      mapped.Cast[uint64](f.Section(8)),
-		nameRanges: mapped.Cast[idRange](f.Section(9)),
-		digests:    mapped.Cast[Digest](f.Section(10)),
-	}}, nil
+	t := tables{
+		ids:     mapped.Cast[ID](f.Section(0)),
+		pairs:   lists[byte]{words(1), f.Section(2)},
+		rows:    lists[uint32]{words(5), words(6)},
+		byKey:   mapped.Cast[uint64](f.Section(8)),
+		digests: mapped.Cast[Digest](f.Section(10)),
+	}
+	return &SegmentFile{f, t, idRange{mapped.Load(f, &t.ids[0]), mapped.Load(f, &t.ids[len(t.ids)-1])}}, nil
+}
+
+// Read returns the segment for a read that audit vouches for.
+func (f *SegmentFile) Read(audit *mapped.Audit) *Segment {
+	u := audit.Use(f.File)
+	words := func(i int) mapped.Array[uint32] { return mapped.ArrayOf[uint32](u, i) }
+	return &Segment{
+		SegmentFile: f,
+		ids:         mapped.ArrayOf[ID](u, 0),
+		pairs:       storedLists[byte]{words(1), mapped.ArrayOf[byte](u, 2)},
+		postings:    storedLists[uint32]{words(3), words(4)},
+		rows:        storedLists[uint32]{words(5), words(6)},
+		byName:      words(7),
+		nameRanges:  mapped.ArrayOf[idRange](u, 9),
+	}
 }
 
 func (t *tables) write(path string) error {
 	bytes := mapped.Cast[byte, uint32]
-	return mapped.Write(path, segmentFormat,
+	return mapped.Write(path, SegmentFormat,
 		mapped.Cast[byte](t.ids),
 		bytes(t.pairs.starts), t.pairs.items,
 		bytes(t.postings.starts), bytes(t.postings.items),
@@ -89,60 +139,94 @@ func (t *tables) write(path string) error {
 		mapped.Cast[byte](t.digests))
 }
 
-// IDs returns the segment's series, in order. There is at least one.
-func (s *Segment) IDs() []ID { return s.ids }
+// Len returns how many series the segment has. There is at least one.
+func (f *SegmentFile) Len() int { return len(f.unverified.ids) }
 
-func (s *Segment) sorted() []*tables { return []*tables{&s.tables} }
+// Last returns the greatest of their ids.
+func (f *SegmentFile) Last() ID { return f.span.last }
 
-func (s *Segment) first() ID { return s.ids[0] }
+func (f *SegmentFile) first() ID { return f.span.first }
+
+// IDs returns the segment's series, in order.
+func (s *Segment) IDs() []ID { return s.ids.Slice(0, s.Len()) }
 
 // row returns the row of id, or else of the next id after it.
 func (s *Segment) row(id ID) (uint32, bool) {
 	// Ids ascend by at least one a row, which pins the row down where few are missing.
-	n := len(s.ids)
-	hi := min(max(int(id)-int(s.ids[0])+1, 0), n)
-	lo := min(max(n-1-int(s.ids[n-1])+int(id), 0), hi)
-	i, ok := slices.BinarySearch(s.ids[lo:hi], id)
-	return uint32(lo + i), ok
+	n := s.Len()
+	hi := min(max(int(id)-int(s.span.first)+1, 0), n)
+	lo := min(max(n-1-int(s.span.last)+int(id), 0), hi)
+	row, ok := sort.Find(hi-lo, func(i int) int { return cmp.Compare(id, s.ids.At(lo+i)) })
+	return uint32(lo + row), ok
 }
 
 // home is where the search for a hash starts in byKey.
 func (t *tables) home(hash uint64) int { return int(hash >> 32 * uint64(len(t.byKey)) >> 32) }
 
-func (s *Segment) lookup(d *Digest) (ID, bool) {
-	hash := d.hash()
-	for i := s.probe(s.home(hash), hash); s.byKey[i] != 0; i = s.probe(i+1, hash) {
-		if row := uint32(s.byKey[i]) - 1; s.digests[row] == *d {
-			return s.ids[row], true
+// boundTo is what a segment stores of a digest. Whoever finds it beside that id has thereby verified both.
+func (d Digest) boundTo(id ID) Digest {
+	const odd = 0x9e3779b97f4a7c15 // so that no two flipped bits cancel
+	binary.LittleEndian.PutUint64(d[12:], binary.LittleEndian.Uint64(d[12:])^(uint64(id)+1)*odd)
+	return d
+}
+
+// hit reads unverified bytes. What it finds proves itself, but damage may make it miss.
+func (f *SegmentFile) hit(d *Digest) (ID, bool) {
+	t, hash := &f.unverified, d.hash()
+	for i, left := t.home(hash), len(t.byKey); left > 0; i, left = i+1, left-1 {
+		if i == len(t.byKey) {
+			i = 0
+		}
+		e := t.byKey[i]
+		if e == 0 {
+			break
+		}
+		if row := uint32(e) - 1; uint32(e>>32) == uint32(hash) && int(row) < len(t.ids) {
+			if id := t.ids[row]; t.digests[row] == d.boundTo(id) {
+				return id, true
+			}
 		}
 	}
 	return 0, false
 }
 
-// probe returns the first place in byKey, from i on, that has the hash or is empty.
-func (s *Segment) probe(i int, hash uint64) int {
-	for ; ; i++ {
-		if i == len(s.byKey) {
-			i = 0
+// lookup is hit on verified copies, so that a miss can be believed too.
+func (f *SegmentFile) lookup(d *Digest) (ID, bool) {
+	t, hash := &f.unverified, d.hash()
+	var some [16]uint64
+	for i := t.home(hash); ; {
+		n := mapped.Copy(some[:], f.File, t.byKey[i:])
+		for _, e := range some[:n] {
+			if e == 0 {
+				return 0, false
+			}
+			if row := uint32(e) - 1; uint32(e>>32) == uint32(hash) {
+				if id := mapped.Load(f.File, &t.ids[row]); mapped.Load(f.File, &t.digests[row]) == d.boundTo(id) {
+					return id, true
+				}
+			}
 		}
-		if e := s.byKey[i]; e == 0 || uint32(e>>32) == uint32(hash) {
-			return i
-		}
+		i = (i + n) % len(t.byKey)
 	}
 }
 
 // Prefetch makes the coming lookups of these digests cheaper. One lookup is a
 // chain of two loads, both of which miss the cache. This takes the first step
 // for all the digests before the second, so that their misses overlap.
-func (s *Segment) Prefetch(digests []*Digest) {
+func (f *SegmentFile) Prefetch(digests []*Digest) {
+	t := &f.unverified
 	var sum uint32
 	for _, d := range digests {
-		sum += uint32(s.byKey[s.home(d.hash())])
+		sum += uint32(t.byKey[t.home(d.hash())])
 	}
 	for _, d := range digests {
-		if i := s.probe(s.home(d.hash()), d.hash()); s.byKey[i] != 0 {
-			row := uint32(s.byKey[i]) - 1
-			sum += uint32(s.ids[row]) + uint32(s.digests[row][0])
+		for _, e := range t.byKey[t.home(d.hash()):] {
+			if row := uint32(e) - 1; int(row) >= len(t.ids) { // as that of an empty place is
+				break
+			} else if uint32(e>>32) == uint32(d.hash()) {
+				sum += uint32(t.ids[row]) + uint32(t.digests[row][0])
+				break
+			}
 		}
 	}
 	runtime.KeepAlive(sum) // or the loads would be optimised away
@@ -150,7 +234,9 @@ func (s *Segment) Prefetch(digests []*Digest) {
 
 func (s *Segment) appendKey(dst []byte, id ID) []byte {
 	if row, ok := s.row(id); ok {
-		return s.appendRow(dst, row)
+		for _, pair := range s.rows.at(row) {
+			dst = append(dst, s.pairs.at(pair)...)
+		}
 	}
 	return dst
 }
@@ -167,8 +253,13 @@ func (t *tables) pairName(pair uint32) string {
 	return name
 }
 
-func (t *tables) pairValue(pair uint32) string {
-	_, value, _ := cutPair(alias(t.pairs.at(pair)))
+func (s *Segment) pairName(pair uint32) string {
+	name, _ := cutString(alias(s.pairs.at(pair)))
+	return name
+}
+
+func (s *Segment) pairValue(pair uint32) string {
+	_, value, _ := cutPair(alias(s.pairs.at(pair)))
 	return value
 }
 
@@ -177,15 +268,17 @@ type column struct{ lo, hi uint32 }
 
 func (s *Segment) column(name string) column {
 	if n, ok := s.nameNumber(name); ok {
-		return column{s.byName[n], s.byName[n+1]}
+		return s.nthColumn(n)
 	}
 	return column{}
 }
 
+func (s *Segment) nthColumn(n int) column { return column{s.byName.At(n), s.byName.At(n + 1)} }
+
 // nameNumber returns the place of a name in byName.
 func (s *Segment) nameNumber(name string) (n int, ok bool) {
-	n = sort.Search(len(s.nameRanges), func(n int) bool { return s.pairName(s.byName[n]) >= name })
-	return n, n < len(s.nameRanges) && s.pairName(s.byName[n]) == name
+	n = sort.Search(s.nameRanges.Len(), func(n int) bool { return s.pairName(s.byName.At(n)) >= name })
+	return n, n < s.nameRanges.Len() && s.pairName(s.byName.At(n)) == name
 }
 
 // pairIn returns the pair that a row has in a column, or c.hi if it has none.

@@ -1,8 +1,8 @@
 // Package mapped writes immutable files and reads them back through mmap.
 //
-// No byte is used before its checksum has been verified. A file is a list of sections, checksummed
-// page by page. So opening one costs the same whatever its size, and a reader verifies only the pages
-// that it touches, once. docs/formats.md draws the bytes.
+// No byte is believed unless its checksum is verified by the read that uses it (audit.go). A file is a list
+// of sections, checksummed sector by sector, so a reader verifies only what it touches.
+// docs/formats.md draws the bytes.
 package mapped
 
 import (
@@ -11,9 +11,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"iter"
 	"math"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -24,9 +26,10 @@ import (
 )
 
 const (
-	pageSize   = 16 << 10
-	slack      = 64 // zero bytes after the last section, so that decoders may load past their data
-	footerSize = 12 // the body's length and the trailer's checksum
+	pageSize   = 16 << 10 // is fetched from the disk as one
+	sectorSize = 4 << 10  // has one checksum
+	slack      = 64       // zero bytes after the last section, so that decoders may load past their data
+	footerSize = 12       // the body's length and the trailer's checksum
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -44,9 +47,8 @@ type File struct {
 	all       []byte
 	body      []byte
 	sections  [][]byte
-	sums      []byte // four bytes for each page of the body
-	checked   pageBits
-	ready     pageBits     // checked, and believed to be in memory
+	sums      []byte       // four bytes for each sector of the body
+	ready     pageBits     // believed to be in memory
 	evictions atomic.Int64 // as of the last Doubt
 	refs      atomic.Int32
 }
@@ -60,6 +62,7 @@ func Open(path, format string, sections int) (*File, error) {
 	}
 	f := &File{path: path, all: all}
 	f.Retain()
+	open.Store(f, nil)
 	if err := f.readTrailer(format, sections); err != nil {
 		f.Release()
 		return nil, err
@@ -93,17 +96,23 @@ func mapFile(path string) ([]byte, error) {
 }
 
 func (f *File) readTrailer(format string, sections int) (err error) {
-	defer f.catchFault(debug.SetPanicOnFault(true), &err)
+	defer Catch(debug.SetPanicOnFault(true), &err)
 	footer := len(f.all) - footerSize
 	size := binary.LittleEndian.Uint64(f.all[footer:])
 	if size <= uint64(footer) {
 		f.request(uint(size/pageSize), uint(footer/pageSize)+1)
 	}
-	if size > uint64(footer) || checksum(f.all[size:footer+8]) != binary.LittleEndian.Uint32(f.all[footer+8:]) {
+	// The list of sections is parsed from a copy, which cannot change after its check.
+	const mostListBytes = 512
+	var list []byte
+	if size <= uint64(footer) {
+		list = slices.Clone(f.all[size:min(int(size)+mostListBytes, footer)])
+	}
+	if list == nil || crc32.Update(trailerChecksum(list), castagnoli, f.all[int(size)+len(list):footer+8]) != binary.LittleEndian.Uint32(f.all[footer+8:]) {
 		return &CorruptError{f.path, "its trailer fails its checksum"}
 	}
 	f.body = f.all[:size]
-	d := wire.NewDecoder(f.all[size:footer])
+	d := wire.NewDecoder(list)
 	if got := d.String(); got != format {
 		return fmt.Errorf("%s has format %q, but this program reads %q: run the version that wrote it, or empty this node's data folder so that it copies from its peers",
 			f.path, got, format)
@@ -114,16 +123,17 @@ func (f *File) readTrailer(format string, sections int) (err error) {
 		body.Take(padding(len(section)))
 		f.sections = append(f.sections, section)
 	}
-	pages := (len(f.body) + pageSize - 1) / pageSize
-	f.sums = d.Take(4 * pages)
-	f.checked, f.ready = make(pageBits, pages/64+1), make(pageBits, pages/64+1)
-	if d.Finish() != nil || body.Err() != nil || len(f.sections) != sections {
+	f.sums, f.ready = f.all[int(size)+len(list)-len(d.B):footer], make(pageBits, len(f.body)/pageSize/64+1)
+	if d.Err() != nil || len(f.sums) != 4*int(f.sectors()) || body.Err() != nil || len(f.sections) != sections {
 		return &CorruptError{f.path, "its trailer is malformed"}
 	}
 	return nil
 }
 
-func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+func trailerChecksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// sectorChecksum is of the kind that Go computes with vector instructions.
+func sectorChecksum(b []byte) uint32 { return crc32.ChecksumIEEE(b) }
 
 // padding keeps every section aligned for Cast.
 func padding(size int) int { return -size & 7 }
@@ -131,95 +141,87 @@ func padding(size int) int { return -size & 7 }
 func (f *File) Path() string { return f.path }
 func (f *File) Size() int64  { return int64(len(f.all)) }
 
-// Section returns bytes that must pass Check before they are believed.
+// Section returns bytes that are not to be believed: see Audit and Copy.
 func (f *File) Section(i int) []byte { return f.sections[i] }
-
-// Check verifies b, a part of a section, unless that has been done before.
-func (f *File) Check(b []byte) error {
-	from, to := f.pagesOf(b)
-	for page := from; page < to; page++ {
-		if !f.ready.has(page) {
-			return f.fetch(page, to, f.makeReady)
-		}
-	}
-	return nil
-}
 
 // pagesOf returns the pages that a part of a section lies in, from one up to another.
 func (f *File) pagesOf(b []byte) (from, to uint) {
 	if len(b) == 0 {
 		return 0, 0
 	}
-	start := uint(uintptr(unsafe.Pointer(unsafe.SliceData(b))) - uintptr(unsafe.Pointer(unsafe.SliceData(f.body))))
+	start := uint(addressOf(b) - addressOf(f.body))
 	return start / pageSize, (start+uint(len(b))-1)/pageSize + 1
 }
 
 // aheadPages is how far fetch keeps the disk ahead, at least.
 const aheadPages = 64
 
-// fetch calls visit with each of some pages, which it reads ahead.
-func (f *File) fetch(from, to uint, visit func(page uint) error) error {
-	for page, requested := from, from; page < to; page++ {
-		if requested < min(page+aheadPages, to) {
-			f.request(requested, min(page+2*aheadPages, to))
-			requested = page + 2*aheadPages
+// fetch yields some sectors. It reads them ahead, from the first that is not believed to be in memory, or
+// from the very first if they are cold.
+func (f *File) fetch(from, to uint, cold bool) iter.Seq[uint] {
+	const sectors = pageSize / sectorSize
+	return func(yield func(uint) bool) {
+		end, requested := (to+sectors-1)/sectors, uint(0)
+		for sector := from; sector < to; sector++ {
+			page := sector / sectors
+			if !f.ready.has(page) {
+				cold = true
+				f.ready.set(page)
+			}
+			if cold && requested < min(page+aheadPages, end) {
+				f.request(max(requested, page), min(page+2*aheadPages, end))
+				requested = page + 2*aheadPages
+			}
+			if !yield(sector) {
+				return
+			}
 		}
-		if err := visit(page); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// makeReady is told that a page is in memory or on its way, and checks it unless it has passed before.
-func (f *File) makeReady(page uint) error {
-	if !f.checked.has(page) {
-		return f.checkPage(page)
-	}
-	f.ready.set(page)
-	return nil
-}
-
-func (f *File) checkPage(page uint) (err error) {
-	defer f.catchFault(debug.SetPanicOnFault(true), &err)
-	b := f.body[page*pageSize:]
-	if checksum(b[:min(len(b), pageSize)]) != binary.LittleEndian.Uint32(f.sums[4*page:]) {
-		f.checked.unset(page)
-		f.ready.unset(page)
-		return &CorruptError{f.path, fmt.Sprintf("the page at byte %d fails its checksum", page*pageSize)}
-	}
-	f.checked.set(page)
-	f.ready.set(page)
-	return nil
-}
-
-// catchFault, when deferred, turns the SIGBUS of a page that the disk cannot read
-// into an error. It guards only checks. A page that fails after its check kills
-// the process, and the next one finds it here.
-func (f *File) catchFault(wasPanicking bool, err *error) {
-	debug.SetPanicOnFault(wasPanicking)
-	switch cause := recover().(type) {
-	case nil:
-	case interface{ Addr() uintptr }:
-		*err = &CorruptError{f.path, "the disk cannot read it"}
-	default:
-		panic(cause)
 	}
 }
 
-// Verify checks every page, including those that passed before.
+func (f *File) sectors() uint { return uint(len(f.body)+sectorSize-1) / sectorSize }
+
+func (f *File) sector(i uint) []byte {
+	return f.body[i*sectorSize : min((i+1)*sectorSize, uint(len(f.body)))]
+}
+
+// verifySector panics on damage, for Catch.
+func (f *File) verifySector(i uint) { f.verifyAs(i, f.sector(i)) }
+
+func (f *File) verifyAs(sector uint, b []byte) {
+	if sectorChecksum(b) != binary.LittleEndian.Uint32(f.sums[4*sector:]) {
+		panic(&CorruptError{f.path, fmt.Sprintf("the sector at byte %d fails its checksum", sector*sectorSize)})
+	}
+}
+
+// Verify checks every sector.
 func (f *File) Verify() error { return f.VerifyPart(0, 1) }
 
 // VerifyPart is Verify for the ith of n equal parts of the file.
-func (f *File) VerifyPart(i, n uint) error {
-	pages := uint(len(f.sums) / 4)
-	return f.fetch(pages*i/n, pages*(i+1)/n, f.checkPage)
+func (f *File) VerifyPart(i, n uint) error { return f.verify(f.sectors()*i/n, f.sectors()*(i+1)/n) }
+
+// VerifySection is Verify for one section.
+func (f *File) VerifySection(i int) error {
+	if len(f.sections[i]) == 0 {
+		return nil
+	}
+	at := uint(addressOf(f.sections[i]) - addressOf(f.body))
+	return f.verify(at/sectorSize, (at+uint(len(f.sections[i]))-1)/sectorSize+1)
+}
+
+func (f *File) verify(from, to uint) (err error) {
+	defer Catch(debug.SetPanicOnFault(true), &err)
+	for sector := range f.fetch(from, to, true) {
+		f.verifySector(sector)
+	}
+	return nil
 }
 
 func (f *File) Retain() { f.refs.Add(1) }
 
 func (f *File) Release() {
 	if f.refs.Add(-1) == 0 {
+		open.Delete(f)
 		unmap(f.all)
 	}
 }

@@ -18,7 +18,7 @@ func TestSectionsComeBack(t *testing.T) {
 	require.NoError(t, err)
 	defer f.Release()
 	for i, want := range sections {
-		require.NoError(t, f.Check(f.Section(i)))
+		require.NoError(t, new(Audit).Use(f).Check(f.Section(i)))
 		require.Equal(t, want, f.Section(i))
 	}
 }
@@ -47,7 +47,7 @@ func TestAnUnreadablePageIsCorruption(t *testing.T) {
 	require.NoError(t, err)
 	defer f.Release()
 	require.NoError(t, os.Truncate(path, 0))
-	require.ErrorAs(t, f.Check(f.Section(0)), new(*CorruptError))
+	require.ErrorAs(t, new(Audit).Use(f).Check(f.Section(0)), new(*CorruptError))
 	require.ErrorAs(t, f.readTrailer("test 1", 1), new(*CorruptError))
 }
 
@@ -58,7 +58,7 @@ func TestCheckIsLazyAndVerifyIsNot(t *testing.T) {
 	require.NoError(t, err)
 	defer f.Release()
 	data := f.Section(0)
-	require.NoError(t, f.Check(data[:pageSize]))
+	require.NoError(t, new(Audit).Use(f).Check(data[:pageSize]))
 
 	fd, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(t, err)
@@ -67,10 +67,10 @@ func TestCheckIsLazyAndVerifyIsNot(t *testing.T) {
 		_, err = fd.WriteAt([]byte{1}, at)
 		require.NoError(t, err)
 	}
-	require.NoError(t, f.Check(data[:2*pageSize]))
-	require.Error(t, f.Check(data[2*pageSize-1:][:2]))
+	require.NoError(t, new(Audit).Use(f).Check(data[pageSize:2*pageSize]))
+	require.Error(t, new(Audit).Use(f).Check(data[2*pageSize-1:][:2]))
 	require.ErrorContains(t, f.Verify(), "byte 0")
-	require.Error(t, f.Check(data[:1]), "a page that has failed is no longer trusted")
+	require.Error(t, new(Audit).Use(f).Check(data[:1]), "no check outlasts its read")
 }
 
 func TestAnotherVersionIsNotCorruption(t *testing.T) {

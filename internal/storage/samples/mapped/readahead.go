@@ -37,8 +37,8 @@ func (r *ReadAhead) Want(f *File, b []byte) {
 	}
 }
 
-// Wait returns once all that is wanted is in memory. Unless it fails, all that has passed Check.
-func (r *ReadAhead) Wait() (err error) {
+// Wait returns once all that is wanted is in memory. It verifies nothing.
+func (r *ReadAhead) Wait() {
 	for i, e := range r.wanted {
 		if r.wanted[i].cold = !resident(e.file.pageBytes(e.from, e.to)); r.wanted[i].cold {
 			e.file.request(e.from, e.to)
@@ -48,13 +48,12 @@ func (r *ReadAhead) Wait() (err error) {
 		if e.cold {
 			populate(e.file.pageBytes(e.from, e.to))
 		}
-		for page := e.from; page < e.to && err == nil; page++ {
-			err = e.file.makeReady(page)
+		for page := e.from; page < e.to; page++ {
+			e.file.ready.set(page)
 		}
 	}
 	clear(r.wanted)
 	r.wanted = r.wanted[:0]
-	return err
 }
 
 // requestPages is the most to ask for in one call: the kernel ignores what is beyond the disk's read-ahead.
@@ -109,4 +108,3 @@ type pageBits []atomic.Uint64
 
 func (b pageBits) has(page uint) bool { return b[page/64].Load()>>(page%64)&1 != 0 }
 func (b pageBits) set(page uint)      { b[page/64].Or(1 << (page % 64)) }
-func (b pageBits) unset(page uint)    { b[page/64].And(^(1 << (page % 64))) }

@@ -44,13 +44,13 @@ func TestOnlyWhatIsWantedIsRead(t *testing.T) {
 		f.Doubt(evictions)
 		r.Want(f, f.Section(0)[5*wanted:][:wanted/2])
 		r.Want(f, f.Section(0)[9*wanted:][:wanted/2])
-		require.NoError(t, r.Wait())
+		r.Wait()
 		return inMemory(t, f)
 	}
 
 	evict(t, f)
 	require.InDelta(t, wanted, readAhead(0), leeway)
-	require.NoError(t, f.Check(f.Section(0)[12*wanted:][:wanted]))
+	require.NoError(t, new(Audit).Use(f).Check(f.Section(0)[12*wanted:][:wanted]))
 	require.InDelta(t, 2*wanted, inMemory(t, f), leeway)
 
 	evict(t, f)

@@ -26,7 +26,7 @@ type Scratch struct {
 // room for, at whichever line first touches it.
 type scratchError struct{ error }
 
-// WithScratch lends work a Scratch in dir, and frees it afterwards.
+// WithScratch lends work a Scratch in dir, and frees it afterwards. It does what Catch does, too.
 func WithScratch(dir string, work func(*Scratch) error) (err error) {
 	s := &Scratch{dir: dir}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -39,9 +39,11 @@ func WithScratch(dir string, work func(*Scratch) error) (err error) {
 		case scratchError:
 			err = fmt.Errorf("make a working file: %w", cause.error)
 		case interface{ Addr() uintptr }:
-			err = fmt.Errorf("the disk of %s is full or failing", dir)
+			if err = fmt.Errorf("the disk of %s is full or failing", dir); fileAt(cause.Addr()) != nil {
+				err = Damage(cause)
+			}
 		default:
-			panic(cause)
+			err = Damage(cause)
 		}
 	}()
 	return work(s)

@@ -1,6 +1,8 @@
 package mapped
 
 import (
+	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 )
@@ -13,6 +15,7 @@ type Spool struct {
 	file   *os.File
 	buffer []byte
 	size   int
+	sum    uint32 // of what is in file
 	err    error
 }
 
@@ -27,6 +30,7 @@ func (s *Spool) Append(b []byte) int {
 	}
 	if s.err == nil {
 		_, s.err = s.file.Write(s.buffer)
+		s.sum = crc32.Update(s.sum, crc32.IEEETable, s.buffer)
 	}
 	s.buffer = s.buffer[:0]
 	return s.size
@@ -36,7 +40,11 @@ func (s *Spool) Append(b []byte) int {
 func (s *Spool) MoveTo(w *Writer) {
 	defer s.Close()
 	if s.file != nil && s.err == nil {
-		_, s.err = io.Copy(appender{w}, io.NewSectionReader(s.file, 0, int64(s.size-len(s.buffer))))
+		read := crc32.NewIEEE()
+		_, s.err = io.Copy(io.MultiWriter(appender{w}, read), io.NewSectionReader(s.file, 0, int64(s.size-len(s.buffer))))
+		if s.err == nil && read.Sum32() != s.sum {
+			s.err = fmt.Errorf("the disk of %s gave back other bytes than it was given", s.Dir)
+		}
 	}
 	if w.Append(s.buffer); w.err == nil {
 		w.err = s.err

@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"runtime/debug"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
-// bufferSize is a multiple of pageSize, so that a full buffer holds whole pages.
+// bufferSize is a multiple of sectorSize, so that a full buffer holds whole sectors.
 const bufferSize = 8 * pageSize
 
 // A Writer streams one file. Its first error sticks, and Finish returns it.
@@ -56,8 +57,8 @@ func (w *Writer) EndSection(b []byte) {
 }
 
 func (w *Writer) flush() {
-	for b := w.buffer; len(b) > 0; b = b[min(len(b), pageSize):] {
-		w.sums = binary.LittleEndian.AppendUint32(w.sums, checksum(b[:min(len(b), pageSize)]))
+	for b := w.buffer; len(b) > 0; b = b[min(len(b), sectorSize):] {
+		w.sums = binary.LittleEndian.AppendUint32(w.sums, sectorChecksum(b[:min(len(b), sectorSize)]))
 	}
 	w.write(w.buffer)
 	w.flushed += len(w.buffer)
@@ -82,7 +83,7 @@ func (w *Writer) Finish() error {
 	}
 	e.B = append(e.B, w.sums...)
 	e.Uint64(uint64(w.flushed))
-	w.write(binary.LittleEndian.AppendUint32(e.B, checksum(e.B)))
+	w.write(binary.LittleEndian.AppendUint32(e.B, trailerChecksum(e.B)))
 	if w.err == nil {
 		w.err = errors.Join(w.fd.Sync(), w.fd.Close())
 	}
@@ -109,7 +110,7 @@ func Write(path, format string, sections ...[]byte) error {
 }
 
 // Read returns a verified copy of a small file that has one section.
-func Read(path, format string) ([]byte, error) {
+func Read(path, format string) (b []byte, err error) {
 	f, err := Open(path, format, 1)
 	if err != nil {
 		return nil, err
@@ -118,5 +119,8 @@ func Read(path, format string) ([]byte, error) {
 	if err := f.Verify(); err != nil {
 		return nil, err
 	}
-	return append([]byte(nil), f.Section(0)...), nil
+	defer Catch(debug.SetPanicOnFault(true), &err)
+	b = make([]byte, len(f.Section(0)))
+	Copy(b, f, f.Section(0))
+	return b, nil
 }

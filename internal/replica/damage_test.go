@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (w *world) requireEveryLogKept() {
+	w.Helper()
+	for _, s := range w.stores {
+		for _, g := range s.process.held() {
+			w.check(g.log.exists() && !g.log.lost, "%s/%d has given up its log", s.name, g.shard)
+		}
+	}
+}
+
+func TestReadsThatFailEverywhereEraseNoLog(t *testing.T) {
+	for seed := range uint64(5) {
+		w, _, _, _ := busyWorld(t, seed)
+		for _, s := range w.stores {
+			w.after(w.upTo(time.Second), func() { s.disk.log.FailRead = true })
+		}
+		w.run(time.Minute)
+		w.requireEveryLogKept()
+		for _, s := range w.stores {
+			s.disk.log.FailRead = false
+		}
+		w.requireHealthy(15 * time.Second)
+	}
+}
+
+func TestABriefFailureOfReadsErasesNoLog(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	a.disk.log.FailRead = true
+	w.run(time.Second)
+	require.Contains(t, a.status(0).Problem, "cannot read the log")
+	a.disk.log.FailRead = false
+	w.requireHealthy(15 * time.Second)
+	require.Zero(t, a.process.damages.Load())
+}
+
+func TestAnUnreadableLogIsGivenUpOnlyWhenAllPeersHaveTheirs(t *testing.T) {
+	w, a, _, c := busyWorld(t, 1)
+	c.kill()
+	a.disk.log.FailRead = true
+	w.run(2 * giveUpTicks * tick)
+	require.True(t, a.process.group(0).log.exists())
+	c.start()
+	w.until("it gives up its log", 10*time.Second, func() bool { return a.process.damages.Load() > 0 })
+	a.disk.log.FailRead = false
+	w.requireHealthy(20 * time.Second)
+}
+
+func TestReplicasThatAreAllDamagedGoOnOnceTheirFilesAreSound(t *testing.T) {
+	for name, restart := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			w, a, _, _ := busyWorld(t, 1)
+			w.diskBytes = 0 // so that no archive has the entries
+			w.run(time.Second)
+			for _, s := range w.stores {
+				s.spoilt = true
+				s.process.group(0).ReportCorrupt(errors.New("bad checksum"))
+			}
+			w.run(20 * time.Second) // in which the other shards write many segments
+			require.Contains(t, a.status(0).Problem, "put back a good copy")
+			for _, s := range w.stores {
+				if restart {
+					s.restartWith(s.disk)
+				}
+			}
+			a.spoilt = false
+			w.requireHealthy(30 * time.Second)
+		})
+	}
+}
+
+func TestAMachineOfAnotherHistoryIsNotReloaded(t *testing.T) {
+	w, _, _, _ := busyWorld(t, 1)
+	for _, s := range w.stores {
+		g := s.process.group(0)
+		g.log.machineCorrupt = true
+		g.ReportCorrupt(errors.New("bad checksum"))
+	}
+	w.run(20 * time.Second)
+	for _, s := range w.stores {
+		require.False(t, s.process.group(0).sound())
+	}
+}

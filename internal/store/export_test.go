@@ -1,0 +1,29 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+// The tests that need a whole cluster are outside the package, since storetest imports it.
+
+func (n *Node) Dir() string { return n.config.Dir }
+
+func (n *Node) Scan(ctx context.Context, job scatter.Job, shards ...int) (scatter.Scan, error) {
+	return n.scan(ctx, job, shards, n.config.Pool.Open())
+}
+
+func (n *Node) Report(since map[int]int64) []feed.Replica { return feedSource{n}.Report(since) }
+
+// AfterNextStatus calls f once, just after a scan or a report has next taken a replica's status.
+func (n *Node) AfterNextStatus(f func()) {
+	now := n.config.Now
+	n.config.Now = func() time.Time {
+		n.config.Now = now
+		f()
+		return now()
+	}
+}

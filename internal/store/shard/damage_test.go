@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/replica"
+)
+
+// spoil flips the first bit of the shard's one file of a kind, in place. A second call mends it.
+func spoil(t *testing.T, dir, pattern string) {
+	paths, err := filepath.Glob(filepath.Join(dir, pattern))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	fd, err := os.OpenFile(paths[0], os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer fd.Close()
+	var b [1]byte
+	_, err = fd.ReadAt(b[:], 0)
+	require.NoError(t, err)
+	_, err = fd.WriteAt([]byte{b[0] ^ 1}, 0)
+	require.NoError(t, err)
+}
+
+func TestALeaderLogsNoDamagedID(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1), float("b", epoch, 2))
+	checkpoint(t, l.Machine)
+	spoil(t, l.config.Dir, "*.index") // a's id is now b's
+	var batch write.RecordWriter
+	batch.Write(new(float("a", epoch+1, 1)))
+	_, _, err := l.prepare(batch.B, write.Origin{After: l.now})
+	require.True(t, isCorrupt(err), "%v", err)
+
+	spoil(t, l.config.Dir, "*.index")
+	_, err = l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Data: l.Tick()})
+	require.ErrorIs(t, err, replica.ErrCorrupt, "even if the report was missed")
+}
+
+func TestAReplicaWhoseIDsDifferStoresNothingByThem(t *testing.T) {
+	for name, own := range map[string][]write.Record{
+		"in another order": {float("b", epoch, 2), float("a", epoch, 1)},
+		"one more":         {float("c", epoch, 3), float("a", epoch, 1), float("b", epoch, 2)},
+		"one fewer":        {float("b", epoch, 2)},
+	} {
+		l, other := newLeader(t, testLimits), newLeader(t, testLimits)
+		l.write(float("a", epoch, 1), float("b", epoch, 2))
+		other.write(own...)
+		checkpoint(t, other.Machine)
+		require.NoError(t, other.Reload()) // so that the check goes by what a checkpoint has
+		before := contents(t, other.Machine)
+		l.write(float("a", epoch+1, 1))
+		_, err := other.Apply(l.log[len(l.log)-1])
+		require.ErrorIs(t, err, replica.ErrCorrupt, name)
+		require.Equal(t, before, contents(t, other.Machine), name)
+	}
+}
+
+func TestAnEntryMayBeOlderThanAnyNumberingThatIsKept(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	delayed := l.entry(false, float("a", epoch+1, 1))
+	for i := range keptNumberings + 1 {
+		l.write(float(string(rune('b'+i)), epoch, 1))
+	}
+	require.Len(t, l.lineage.recent, keptNumberings)
+	require.Equal(t, 1, l.commit(delayed).stored)
+}
+
+func TestFilesThatWereSetAsideAreCountedAndTakenBackOnceSound(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.Close())
+	spoil(t, l.config.Dir, "*.index")
+
+	registry := prometheus.NewRegistry()
+	l.config.Metrics = NewMetrics(registry)
+	m, err := Open(l.config)
+	require.NoError(t, err)
+	defer m.Close()
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	var counted float64
+	for _, f := range families {
+		if f.GetName() == "fanout_samples_corruptions_total" {
+			counted = f.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	require.EqualValues(t, 1, counted)
+	require.ErrorIs(t, m.Reload(), replica.ErrCorrupt)
+	require.Zero(t, m.Durable())
+
+	spoil(t, damagedDir(l.config.Dir), "*.index")
+	require.NoError(t, m.Reload())
+	require.Equal(t, []string{"a@0=1"}, contents(t, m))
+	require.NoDirExists(t, damagedDir(l.config.Dir))
+}
