@@ -307,6 +307,13 @@ func (e *encoder) labels(set labels.Labels) {
 func (e *encoder) label(s string) {
 	b := append(e.b, '"')
 	for i := range len(s) {
+		if len(b) >= flushBytes { // PromQL can make a label of any length
+			e.b = b
+			if e.flush(); e.err != nil {
+				return
+			}
+			b = e.b
+		}
 		switch c := s[i]; {
 		case c == '"' || c == '\\':
 			b = append(b, '\\', c)

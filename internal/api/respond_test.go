@@ -73,3 +73,12 @@ func TestTheTextOfALongRowIsReserved(t *testing.T) {
 	require.NoError(t, e.err)
 	require.InEpsilon(t, cap(e.b)+cap(e.heads)+4*cap(e.ends), e.account.Held(), 0.2)
 }
+
+func TestALongLabelIsEncodedInPieces(t *testing.T) {
+	var out strings.Builder
+	e := &encoder{out: &out}
+	e.label(strings.Repeat("\x01a", 1<<18))
+	require.Less(t, cap(e.b), 2*flushBytes)
+	e.flush()
+	require.True(t, out.String() == `"`+strings.Repeat(`\u0001a`, 1<<18)+`"`)
+}

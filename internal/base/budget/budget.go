@@ -33,6 +33,7 @@ type Pool struct {
 	size      int64
 	lasting   *Account
 	used      atomic.Int64
+	peak      atomic.Int64 // of used
 	unchecked atomic.Int64 // bytes reserved since collectFor was last called
 	// collecting is locked by collectFor, also while it waits for the collector.
 	collecting sync.RWMutex
@@ -48,6 +49,7 @@ func NewPool(node string, size int64) *Pool {
 
 func (p *Pool) Size() int64 { return p.size }
 func (p *Pool) Used() int64 { return p.used.Load() }
+func (p *Pool) Peak() int64 { return p.peak.Load() }
 
 // A Class is how much of the pool's last eighth an account must leave free however little it holds, in eighths of that.
 type Class int64
@@ -197,7 +199,10 @@ func (a *Account) Reserve(n int64) error {
 }
 
 func (p *Pool) take(n, room int64) bool {
-	_, ok := addWithin(&p.used, n, room)
+	used, ok := addWithin(&p.used, n, room)
+	for peak := p.peak.Load(); ok && used > peak && !p.peak.CompareAndSwap(peak, used); {
+		peak = p.peak.Load()
+	}
 	return ok
 }
 

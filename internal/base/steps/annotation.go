@@ -3,6 +3,7 @@ package steps
 import (
 	"slices"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
@@ -53,9 +54,12 @@ func (r *Repair) Add(other Repair) {
 type Annotations []Annotation
 
 // Add takes in annotations on the same grid. It keeps none of their slices.
-func (ns *Annotations) Add(more ...Annotation) {
+func (ns *Annotations) Add(account *budget.Account, more ...Annotation) error {
 	for _, n := range more {
-		sum := ns.find(n, len(n.Steps))
+		sum, err := ns.place(account, n, len(n.Steps))
+		if err != nil {
+			return err
+		}
 		for i, raised := range n.Steps {
 			sum.Steps[i] = sum.Steps[i] || raised
 		}
@@ -63,10 +67,22 @@ func (ns *Annotations) Add(more ...Annotation) {
 			sum.Repairs[i].Add(r)
 		}
 	}
+	return nil
+}
+
+// Bytes returns the memory of annotations like these on a grid of so many steps. Their texts are shared.
+func (ns Annotations) Bytes(steps int) int64 {
+	perStep := len(ns)
+	for _, n := range ns {
+		if n.Repairs != nil {
+			perStep += repairSize
+		}
+	}
+	return budget.Bound(float64(perStep) * float64(steps))
 }
 
 // Raise records that one of a grid's steps raised n, whose own Steps are
-// ignored. The result is valid until ns next changes.
+// ignored. The caller reserves for that. The result is valid until ns next changes.
 func (ns *Annotations) Raise(n Annotation, step, steps int) *Annotation {
 	sum := ns.find(n, steps)
 	sum.Steps[step] = true
@@ -75,7 +91,10 @@ func (ns *Annotations) Raise(n Annotation, step, steps int) *Annotation {
 
 // Repeat spreads the annotations of one step over so many. A count of repairs
 // is kept once, since there was one evaluation.
-func (ns Annotations) Repeat(steps int) Annotations {
+func (ns Annotations) Repeat(account *budget.Account, steps int) (Annotations, error) {
+	if err := account.Reserve(ns.Bytes(steps)); err != nil {
+		return nil, err
+	}
 	repeated := slices.Clone(ns)
 	for i, anno := range repeated {
 		repeated[i].Steps = slices.Repeat(anno.Steps, steps)
@@ -84,7 +103,7 @@ func (ns Annotations) Repeat(steps int) Annotations {
 			copy(repeated[i].Repairs[max(steps-1, 0):], anno.Repairs)
 		}
 	}
-	return repeated
+	return repeated, nil
 }
 
 // Renumber returns a copy with shift added to each operator. Fragments and cached
@@ -97,9 +116,24 @@ func (ns Annotations) Renumber(shift int) Annotations {
 	return shifted
 }
 
+// place is find, but reserves what that would make.
+func (ns *Annotations) place(account *budget.Account, n Annotation, steps int) (*Annotation, error) {
+	if i := ns.index(n); i >= 0 && (n.Repairs == nil || (*ns)[i].Repairs != nil) {
+		return &(*ns)[i], nil
+	}
+	if err := account.Reserve(Annotations{n}.Bytes(steps)); err != nil {
+		return nil, err
+	}
+	return ns.find(n, steps), nil
+}
+
+func (ns Annotations) index(n Annotation) int {
+	return slices.IndexFunc(ns, func(m Annotation) bool { return m.Site == n.Site && m.Text == n.Text })
+}
+
 // find finds the annotation like n, or makes one that no step has raised.
 func (ns *Annotations) find(n Annotation, steps int) *Annotation {
-	i := slices.IndexFunc(*ns, func(m Annotation) bool { return m.Site == n.Site && m.Text == n.Text })
+	i := ns.index(n)
 	if i < 0 {
 		i = len(*ns)
 		*ns = append(*ns, Annotation{Text: n.Text, Warning: n.Warning, Site: n.Site, Steps: make([]bool, steps)})

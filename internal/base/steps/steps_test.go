@@ -141,7 +141,9 @@ func TestJoinGivesWhatEvaluatingWouldAndLeavesItsParts(t *testing.T) {
 		for _, part := range grids {
 			parts = append(parts, tableOn(part, 10*seed))
 		}
-		require.Equal(t, describe(tableOn(g, 10*seed)), describe(Join(g, parts...)))
+		joined, err := Join(nil, g, parts...)
+		require.NoError(t, err)
+		require.Equal(t, describe(tableOn(g, 10*seed)), describe(joined))
 		for _, part := range parts {
 			require.Equal(t, describe(tableOn(part.Grid, 10*seed)), describe(part))
 		}
@@ -150,7 +152,8 @@ func TestJoinGivesWhatEvaluatingWouldAndLeavesItsParts(t *testing.T) {
 
 func TestJoinSpreadsACoarserPart(t *testing.T) {
 	coarse := tableOn(Grid{Start: 2, Step: 4, Len: 5}, 0)
-	joined := Join(Grid{Start: 0, Step: 2, Len: 12}, coarse)
+	joined, err := Join(nil, Grid{Start: 0, Step: 2, Len: 12}, coarse)
+	require.NoError(t, err)
 	require.Equal(t, describe(coarse), describe(joined.Pick(coarse.Grid)))
 	between := joined.Pick(Grid{Start: 0, Step: 4, Len: 6})
 	require.Empty(t, between.Rows)

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
@@ -84,16 +85,49 @@ func (t *Table) Sorted() *Table {
 	return &Table{Grid: t.Grid, Annotations: t.Annotations, Rows: slices.SortedFunc(slices.Values(t.Rows), byLabels)}
 }
 
+// Whatever here makes more than a part of what it is given takes an account, and reserves what it
+// allocates first. That stays reserved, so a caller that reserves the result by its Size passes a scope.
+
 // Repeat gives every step of g the value of t's only step.
-func (t *Table) Repeat(g Grid) *Table {
-	whole := &Table{Grid: g, Rows: make([]Row, len(t.Rows)), Annotations: t.Annotations.Repeat(g.Len)}
+func (t *Table) Repeat(account *budget.Account, g Grid) (*Table, error) {
+	if err := reserveRows(account, t.Rows, g); err != nil {
+		return nil, err
+	}
+	annos, err := t.Annotations.Repeat(account, g.Len)
+	if err != nil {
+		return nil, err
+	}
+	whole := &Table{Grid: g, Rows: make([]Row, len(t.Rows)), Annotations: annos}
 	for i, row := range t.Rows {
 		whole.Rows[i] = Row{Labels: row.Labels, Floats: slices.Repeat(row.Floats, g.Len)}
 		if row.Histograms != nil {
 			whole.Rows[i].Histograms = slices.Repeat(row.Histograms, g.Len)
 		}
 	}
-	return whole
+	return whole, nil
+}
+
+// reserveRows reserves rows like these on g. Their labels and histograms are shared.
+func reserveRows(account *budget.Account, rows []Row, g Grid) error {
+	arrays := len(rows)
+	for _, r := range rows {
+		if r.Histograms != nil {
+			arrays++
+		}
+	}
+	return account.Reserve(budget.Bound(rowOverhead*float64(len(rows)) + 8*float64(arrays)*float64(g.Len)))
+}
+
+// Clone returns a copy that keeps no longer table alive, as a part of one does.
+func (t *Table) Clone(account *budget.Account) (*Table, error) {
+	if err := reserveRows(account, t.Rows, t.Grid); err != nil {
+		return nil, err
+	}
+	own := &Table{Grid: t.Grid, Rows: slices.Clone(t.Rows)}
+	for i, r := range t.Rows {
+		own.Rows[i].Floats, own.Rows[i].Histograms = slices.Clone(r.Floats), slices.Clone(r.Histograms)
+	}
+	return own, own.Annotations.Add(account, t.Annotations...)
 }
 
 // Renumber returns t, which may be nil, with shift added to the operator of each annotation.
@@ -145,49 +179,61 @@ func pick[T any](src []T, from, to Grid) []T {
 
 // Join lays parts, which share no step, on g. Every step of a part must be a
 // step of g; a part may be coarser than g.
-func Join(g Grid, parts ...*Table) *Table {
+func Join(account *budget.Account, g Grid, parts ...*Table) (*Table, error) {
 	if len(parts) == 1 && parts[0].Grid == g {
-		return parts[0]
+		return parts[0], nil
 	}
 	whole := &Table{Grid: g}
 	for _, part := range parts {
-		whole.addRows(part)
-		whole.addAnnotations(part)
+		whole.Rows = unite(whole.Rows, part.Rows)
 	}
-	return whole
+	if err := reserveRows(account, whole.Rows, g); err != nil {
+		return nil, err
+	}
+	for i, r := range whole.Rows {
+		if whole.Rows[i].Floats = Blank(g.Len); r.Histograms != nil {
+			whole.Rows[i].Histograms = make([]*histogram.FloatHistogram, g.Len)
+		}
+	}
+	for _, part := range parts {
+		rest := whole.Rows
+		for _, r := range part.Rows {
+			for !labels.Equal(rest[0].Labels, r.Labels) {
+				rest = rest[1:]
+			}
+			spread(rest[0].Floats, g, r.Floats, part.Grid)
+			spread(rest[0].Histograms, g, r.Histograms, part.Grid)
+			rest = rest[1:]
+		}
+		for _, n := range part.Annotations {
+			sum, err := whole.Annotations.place(account, n, g.Len)
+			if err != nil {
+				return nil, err
+			}
+			spread(sum.Steps, g, n.Steps, part.Grid)
+			spread(sum.Repairs, g, n.Repairs, part.Grid)
+		}
+	}
+	return whole, nil
 }
 
-func (t *Table) addRows(part *Table) {
-	merged := make([]Row, 0, max(len(t.Rows), len(part.Rows)))
-	old := t.Rows
-	for _, r := range part.Rows {
+// unite merges the labels of two sorted lists. A row of the result has no steps, but its Histograms are not nil if it needs any.
+func unite(old, more []Row) []Row {
+	merged := make([]Row, 0, max(len(old), len(more)))
+	for _, r := range more {
 		for len(old) > 0 && labels.Compare(old[0].Labels, r.Labels) < 0 {
 			merged, old = append(merged, old[0]), old[1:]
 		}
-		var row Row
+		row := Row{Labels: r.Labels}
 		if len(old) > 0 && labels.Equal(old[0].Labels, r.Labels) {
 			row, old = old[0], old[1:]
-		} else {
-			row = Row{Labels: r.Labels, Floats: Blank(t.Grid.Len)}
 		}
-		spread(row.Floats, t.Grid, r.Floats, part.Grid)
 		if r.Histograms != nil {
-			if row.Histograms == nil {
-				row.Histograms = make([]*histogram.FloatHistogram, t.Grid.Len)
-			}
-			spread(row.Histograms, t.Grid, r.Histograms, part.Grid)
+			row.Histograms = r.Histograms[:0]
 		}
 		merged = append(merged, row)
 	}
-	t.Rows = append(merged, old...)
-}
-
-func (t *Table) addAnnotations(part *Table) {
-	for _, n := range part.Annotations {
-		whole := t.Annotations.find(n, t.Grid.Len)
-		spread(whole.Steps, t.Grid, n.Steps, part.Grid)
-		spread(whole.Repairs, t.Grid, n.Repairs, part.Grid)
-	}
+	return append(merged, old...)
 }
 
 // spread copies src, which lies on the grid from, to its steps in dst.
@@ -201,9 +247,10 @@ func spread[T any](dst []T, to Grid, src []T, from Grid) {
 	}
 }
 
+const rowOverhead = 64
+
 // Size estimates the bytes of memory that t holds.
 func (t *Table) Size() int64 {
-	const rowOverhead = 64
 	var n int64
 	for _, r := range t.Rows {
 		n += rowOverhead + int64(r.Labels.ByteSize()) + 8*int64(len(r.Floats)+len(r.Histograms))

@@ -30,10 +30,20 @@ func (ev *Evaluator) aggregate(n *plan.Node, g steps.Grid, param []float64, rows
 // State returns the partial of an Aggregate over some of its series, for the caller to merge and release.
 func (ev *Evaluator) State(n *plan.Node, g steps.Grid, inputs []Input) (*partial.Partial, error) {
 	state, err := ev.stateOf(n, g, paramOf(inputs), inputs[len(inputs)-1].Rows)
-	if err == nil {
-		state.Annotations.Add(inheritAnnotations(n, g, inputs)...)
+	if err != nil {
+		return nil, err
 	}
-	return state, err
+	var annos steps.Annotations
+	made := ev.Account.Scope()
+	defer made.Close()
+	if err = inheritAnnotations(made, &annos, n, g, inputs); err == nil {
+		err = state.Annotate(annos)
+	}
+	if err != nil {
+		state.Release()
+		return nil, err
+	}
+	return state, nil
 }
 
 func (ev *Evaluator) stateOf(n *plan.Node, g steps.Grid, param []float64, rows []steps.Row) (*partial.Partial, error) {
@@ -143,9 +153,7 @@ func checkQuantile(n *plan.Node, g steps.Grid, q []float64) steps.Annotations {
 	if least < 0 {
 		raised.Add(annotations.NewInvalidQuantileWarning(least, at))
 	}
-	var annos steps.Annotations
-	raiseAll(&annos, n, raised, 0, 1)
-	return annos.Repeat(g.Len)
+	return atEveryStep(n, g, raised)
 }
 
 // StateOf is SpecOf for a caller that lacks the aggregation's parameter. Unless that is a number, it is taken as 1.
@@ -214,8 +222,6 @@ func (s *base) limitRatio(in operator, ratios []float64) (operator, error) {
 	if least < -1 {
 		raised.Add(annotations.NewInvalidRatioWarning(least, -1, operandAt(2)))
 	}
-	var annos steps.Annotations
-	raiseAll(&annos, s.node, raised, 0, 1)
 
 	var sampler promql.HashRatioSampler
 	return &mapping{base: s, in: in, fill: func(out, in *row) error {
@@ -228,5 +234,5 @@ func (s *base) limitRatio(in operator, ratios []float64) (operator, error) {
 			}
 		}
 		return nil
-	}}, s.noteAll(annos.Repeat(s.grid.Len))
+	}}, s.noteAll(atEveryStep(s.node, s.grid, raised))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
@@ -80,21 +81,33 @@ func raiseAll(annos *steps.Annotations, n *plan.Node, raised annotations.Annotat
 	}
 }
 
-// inheritAnnotations returns the annotations of n's inputs, on g.
-func inheritAnnotations(n *plan.Node, g steps.Grid, inputs []Input) steps.Annotations {
-	var annos steps.Annotations
-	for i, in := range inputs {
-		annos.Add(LiftAnnotations(n, i, g, in.Annotations)...)
-	}
+// atEveryStep returns the few annotations that n's parameter has raised, at all steps of g.
+func atEveryStep(n *plan.Node, g steps.Grid, raised annotations.Annotations) (annos steps.Annotations) {
+	raiseAll(&annos, n, raised, 0, 1)
+	annos, _ = annos.Repeat(nil, g.Len) // They are less than one row.
 	return annos
 }
 
-// LiftAnnotations moves the annotations of n's input i to g. Only a subquery changes the
-// grid: an outer step takes the annotations of the inner steps in its window.
-func LiftAnnotations(n *plan.Node, i int, g steps.Grid, annos steps.Annotations) steps.Annotations {
-	if len(annos) == 0 || i > 0 || n.Subquery() == nil {
-		return annos
+// inheritAnnotations adds the annotations of n's inputs to annos, which lie on g.
+func inheritAnnotations(account *budget.Account, annos *steps.Annotations, n *plan.Node, g steps.Grid, inputs []Input) error {
+	for i, in := range inputs {
+		if err := LiftAnnotations(account, annos, n, i, g, in.Annotations); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// LiftAnnotations adds the annotations of n's input i to those on g. Only a subquery changes the
+// grid: an outer step takes the annotations of the inner steps in its window.
+func LiftAnnotations(account *budget.Account, to *steps.Annotations, n *plan.Node, i int, g steps.Grid, annos steps.Annotations) error {
+	if len(annos) == 0 || i > 0 || n.Subquery() == nil {
+		return to.Add(account, annos...)
+	}
+	if err := account.Reserve(annos.Bytes(g.Len)); err != nil {
+		return err
+	}
+	defer account.Release(annos.Bytes(g.Len))
 	var lifted steps.Annotations
 	inner := n.InputGrid(i, g)
 	for _, anno := range oneRival(n.Inputs[i], annos) {
@@ -111,7 +124,7 @@ func LiftAnnotations(n *plan.Node, i int, g steps.Grid, annos steps.Annotations)
 			}
 		}
 	}
-	return lifted
+	return to.Add(account, lifted...)
 }
 
 // Texts returns a query's warnings and infos, as the API gives them. As in Prometheus, a text is

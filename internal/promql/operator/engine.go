@@ -21,12 +21,13 @@ func (ev *Evaluator) byEngine(ctx context.Context, n *plan.Node, g steps.Grid, f
 		return nil, err
 	}
 	defer ev.Account.Release(working)
-	value, raised, err := ev.run(ctx, n, fetch)
+	value, raised, err := ev.run(ctx, n, g, fetch)
 	if err != nil {
 		return nil, err
 	}
 	// Every step can raise an annotation of its own, and each takes a byte a step, in a few copies.
-	if err := ev.Afford(len(raised)/2, g); err != nil {
+	matrix, _ := value.(promql.Matrix)
+	if err := ev.Afford(len(matrix)+len(raised)/2, g); err != nil {
 		return nil, err
 	}
 	t := &steps.Table{Grid: g, Rows: upstream.Rows(value, g)}
@@ -38,17 +39,17 @@ func (ev *Evaluator) byEngine(ctx context.Context, n *plan.Node, g steps.Grid, f
 }
 
 // run has Prometheus's engine evaluate n over raw samples.
-func (ev *Evaluator) run(ctx context.Context, n *plan.Node, fetch upstream.Fetch) (parser.Value, annotations.Annotations, error) {
+func (ev *Evaluator) run(ctx context.Context, n *plan.Node, g steps.Grid, fetch upstream.Fetch) (parser.Value, annotations.Annotations, error) {
 	q := upstream.Query{Start: n.Span.Start, End: n.Span.End, Step: n.Span.Step, Lookback: ev.Lookback, Storage: fetch}
 	q.Expr = upstream.Clone(n.Expr, func(_, _ *parser.VectorSelector) {}) // the engine writes to the tree that it runs
 	return q.RunRepeatably(ctx, func(e *parser.AggregateExpr, g steps.Grid, param []float64, rows []steps.Row) (*steps.Table, error) {
 		return ev.aggregate(&plan.Node{Kind: plan.Aggregate, Expr: e, Ordered: true}, g, param, rows)
-	}, ev.Account)
+	}, ev.Account, n.Widest(g.Len))
 }
 
 // workingBytes bounds what the engine takes to evaluate n on g, beside what it fetches.
 func workingBytes(n *plan.Node, g steps.Grid) int64 {
-	return budget.Bound(upstream.SeriesBytes(n.Widest(g.Len)) + upstream.LabelBytes(n.Expr, 1, 0))
+	return budget.Bound(upstream.MadeSeries(n.Expr)*upstream.SeriesBytes(n.Widest(g.Len)) + upstream.LabelBytes(n.Expr, 1, 0))
 }
 
 // RawBytes bounds what the engine makes of the samples that it fetches to evaluate n on g.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -230,25 +231,38 @@ func (p *Pipeline) Finish(err error) (*partial.Partial, error) {
 	if err != nil {
 		return nil, err
 	}
-	out := p.out
-	if p.out = nil; len(p.raised) > 0 {
-		out.Annotations.Add(p.annotationsOfTree(p.fragment.Source(), p.fragment.Grid)...)
+	if len(p.raised) > 0 {
+		made := p.account.Scope()
+		defer made.Close()
+		annos, err := p.annotationsOfTree(made, p.fragment.Source(), p.fragment.Grid)
+		if err := cmp.Or(err, p.out.Annotate(annos)); err != nil {
+			return nil, err
+		}
 	}
+	out := p.out
+	p.out = nil
 	return out, nil
 }
 
-func (p *Pipeline) annotationsOfTree(n *plan.Node, g steps.Grid) steps.Annotations {
+func (p *Pipeline) annotationsOfTree(account *budget.Account, n *plan.Node, g steps.Grid) (steps.Annotations, error) {
 	if g.Len == 0 {
-		return nil
+		return nil, nil
 	}
 	annos := p.annotations(n)
 	for i, in := range n.Inputs {
-		annos.Add(LiftAnnotations(n, i, n.Steps(g), p.annotationsOfTree(in, n.InputGrid(i, g)))...)
+		below := account.Scope()
+		raised, err := p.annotationsOfTree(below, in, n.InputGrid(i, g))
+		if err == nil {
+			err = LiftAnnotations(account, &annos, n, i, n.Steps(g), raised)
+		}
+		if below.Close(); err != nil {
+			return nil, err
+		}
 	}
 	if n.Once {
-		return annos.Repeat(g.Len)
+		return annos.Repeat(account, g.Len)
 	}
-	return annos
+	return annos, nil
 }
 
 // Close gives back the pipeline's memory, and its partial's unless Finish has handed that over.

@@ -48,14 +48,14 @@ type Input struct {
 }
 
 // Size returns the bytes that are reserved for the input.
-func (in Input) Size() int64 {
-	switch {
-	case in.BuildSide != nil:
-		return in.BuildSide.Size()
-	case in.Table != nil:
-		return in.Table.Size()
+func (in Input) Size() (size int64) {
+	if in.BuildSide != nil {
+		size = in.BuildSide.Size()
 	}
-	return 0
+	if in.Table != nil {
+		size += in.Table.Size()
+	}
+	return size
 }
 
 // Operands are all that an operator reads. It modifies none of them.
@@ -83,9 +83,9 @@ func (ev *Evaluator) OnGrid(n *plan.Node, g steps.Grid, compute func(steps.Grid)
 	}
 	t, err := compute(n.Steps(g))
 	if err == nil && t.Grid.Len < g.Len {
-		if err = ev.Afford(len(t.Rows), g); err == nil {
-			t = t.Repeat(g)
-		}
+		made := ev.Account.Scope()
+		t, err = t.Repeat(made, g)
+		made.Close()
 	}
 	if err == nil {
 		err = ev.Account.Reserve(t.Size())
@@ -119,7 +119,11 @@ func (ev *Evaluator) Apply(ctx context.Context, n *plan.Node, g steps.Grid, o Op
 	if err != nil {
 		return nil, err
 	}
-	t.Annotations.Add(inheritAnnotations(n, g, o.Inputs)...)
+	made := ev.Account.Scope()
+	defer made.Close()
+	if err := inheritAnnotations(made, &t.Annotations, n, g, o.Inputs); err != nil {
+		return nil, err
+	}
 	return t, nil
 }
 
@@ -160,12 +164,12 @@ func (ev *Evaluator) ApplyToRows(ctx context.Context, n *plan.Node, g steps.Grid
 
 // Value evaluates a node whose value is a string or a range vector, and so has no table.
 func (ev *Evaluator) Value(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (parser.Value, steps.Annotations, error) {
+	var annos steps.Annotations
 	if n.Kind == plan.Raw {
-		var annos steps.Annotations
 		if err := ev.Account.Reserve(workingBytes(n, g)); err != nil {
 			return nil, nil, err
 		}
-		value, raised, err := ev.run(ctx, n, o.Fetch)
+		value, raised, err := ev.run(ctx, n, g, o.Fetch)
 		raiseAll(&annos, n, raised, 0, g.Len)
 		return value, annos, err
 	}
@@ -173,5 +177,6 @@ func (ev *Evaluator) Value(ctx context.Context, n *plan.Node, g steps.Grid, o Op
 	if err := ev.Account.Reserve(2 * subquery.Size()); err != nil { // a point has its time too
 		return nil, nil, err
 	}
-	return upstream.Matrix(subquery.Sorted()), inheritAnnotations(n, g, o.Inputs), nil
+	err := inheritAnnotations(ev.Account, &annos, n, g, o.Inputs)
+	return upstream.Matrix(subquery.Sorted()), annos, err
 }

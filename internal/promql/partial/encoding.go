@@ -105,7 +105,9 @@ func (p *Partial) merge(d *decoder, depth int) error {
 	shards.Union(p.Shards) // p's set may be shared
 	p.Shards = shards
 	p.Series += d.Varint()
-	p.Annotations.Add(steps.DecodeAnnotations(&d.Decoder, p.spec.Grid.Len)...)
+	if err := p.Annotate(steps.DecodeAnnotations(&d.Decoder, p.spec.Grid.Len)); err != nil {
+		return err
+	}
 	for range d.Count() {
 		if err := p.AddRecord(d.Bytes()); err != nil {
 			return err

@@ -38,7 +38,11 @@ func (p *Partial) Finish() (*steps.Table, error) {
 	if r, ok := p.state.(*ranking); ok && (p.spec.Grid.Len > 1 || r.sign == 0) {
 		slices.SortFunc(out.rows, func(a, b steps.Row) int { return labels.Compare(a.Labels, b.Labels) })
 	}
-	out.annos.Add(p.Annotations...)
+	made := p.meter.account.Scope()
+	defer made.Close()
+	if err := out.annos.Add(made, p.Annotations...); err != nil {
+		return nil, err
+	}
 	slices.SortFunc(out.annos, func(a, b steps.Annotation) int {
 		return cmp.Or(a.Site.Operator-b.Site.Operator, a.Site.Operand-b.Site.Operand, cmp.Compare(a.Text, b.Text))
 	})

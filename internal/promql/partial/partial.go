@@ -12,6 +12,7 @@
 package partial
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -195,6 +196,19 @@ func (p *Partial) Records() [][]byte { return p.records }
 // cell numbers a group's steps consecutively. States are arrays of cells.
 func (p *Partial) cell(g Handle, step int) int { return int(g)*p.spec.Grid.Len + step }
 func (p *Partial) step(cell int) int           { return cell % p.spec.Grid.Len }
+
+// Annotate takes in annotations on the partial's grid.
+func (p *Partial) Annotate(annos steps.Annotations) error {
+	if len(annos) == 0 {
+		return p.meter.err
+	}
+	made := p.meter.account.Scope()
+	p.meter.err = cmp.Or(p.meter.err, p.Annotations.Add(made, annos...))
+	size := made.Held()
+	made.Close()
+	p.meter.take(size)
+	return p.meter.err
+}
 
 // ignore notes that the aggregator left out a histogram.
 func (p *Partial) ignore(cell int) {

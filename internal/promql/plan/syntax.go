@@ -56,8 +56,10 @@ func normalize(expr parser.Expr) {
 			slices.Sort(e.Grouping)
 		case *parser.BinaryExpr:
 			e.LHS = guardSign(e.LHS, e.Op)
-			if e.VectorMatching != nil {
-				slices.Sort(e.VectorMatching.MatchingLabels)
+			if m := e.VectorMatching; m != nil { // A join copies a label's value each time that it is named.
+				slices.Sort(m.MatchingLabels)
+				slices.Sort(m.Include)
+				m.MatchingLabels, m.Include = slices.Compact(m.MatchingLabels), slices.Compact(m.Include)
 			}
 		}
 		return nil

@@ -1,9 +1,17 @@
 package upstream
 
 import (
+	"math"
+	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
 )
 
 // Prometheus's engine allocates without asking. This file bounds what it can
@@ -11,6 +19,71 @@ import (
 
 // SeriesBytes bounds what the engine keeps for one series of so many points, apart from its labels.
 func SeriesBytes(points float64) float64 { return 400 + 16*points }
+
+// MadeSeries bounds the series that the engine holds at once for expr, of those that come from no selector. Each
+// operand is held until its operator has made a result beside it.
+func MadeSeries(expr parser.Expr) float64 {
+	made := 0.0
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		call, _ := node.(*parser.Call)
+		if _, number := node.(*parser.NumberLiteral); number ||
+			call != nil && (len(call.Args) == 0 || call.Func.Name == "scalar" || strings.HasPrefix(call.Func.Name, "absent")) {
+			made++
+		}
+		return nil
+	})
+	return max(2*made, 1)
+}
+
+// A tally reserves for an operator that can make more series than it is given, so that no bound
+// is of use. It is told of each one before the engine makes room for all of its steps.
+type tally struct {
+	*rewriter
+	seen map[[2]uint64]bool
+}
+
+func (s *rewriter) tally() tally { return tally{s, map[[2]uint64]bool{}} }
+
+func (t tally) add(key [2]uint64, labelBytes uint64) {
+	if t.seen[key] {
+		return
+	}
+	size := budget.Bound(2*SeriesBytes(t.points) + 3*float64(labelBytes))
+	if err := t.account.Reserve(size); err != nil {
+		panic(ownError{err})
+	}
+	t.seen[key], t.held = true, t.held+size
+}
+
+// results counts the series that body returns.
+func (t tally) results(body hook) hook {
+	return func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		out, raised := body(in, args, h)
+		for _, sample := range out {
+			t.add([2]uint64{sample.Metric.Hash()}, sample.Metric.ByteSize())
+		}
+		return out, raised
+	}
+}
+
+// values counts the series that count_values will make of each step of its operand.
+func (t tally) values(e *parser.AggregateExpr) func(int64, promql.Vector) promql.Vector {
+	names, hash, b := slices.Sorted(slices.Values(e.Grouping)), labels.Labels.HashForLabels, []byte(nil)
+	if e.Without {
+		hash = labels.Labels.HashWithoutLabels
+	}
+	return func(_ int64, v promql.Vector) promql.Vector {
+		for _, sample := range v {
+			key, size := [2]uint64{1: math.Float64bits(sample.F)}, sample.Metric.ByteSize()
+			if key[0], b = hash(sample.Metric, b, names...); sample.H != nil {
+				text := sample.H.String()
+				key[1], size = xxhash.Sum64String(text), size+uint64(len(text))
+			}
+			t.add(key, size)
+		}
+		return v
+	}
+}
 
 // LabelBytes bounds the labels that the engine makes when it evaluates expr over so
 // many series, whose own labels have so many bytes.

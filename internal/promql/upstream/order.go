@@ -27,8 +27,9 @@ type Aggregator func(e *parser.AggregateExpr, g steps.Grid, param []float64, row
 // annotations would differ from run to run. To prevent that, calls of hook functions
 // are inserted into the tree, which sort each step and replace aggregations' results.
 // A call changes no time and adds no selector, so the engine's quirks are kept.
-func (q Query) RunRepeatably(ctx context.Context, aggregate Aggregator, account *budget.Account) (parser.Value, annotations.Annotations, error) {
-	s := rewriter{ctx: ctx, lookback: q.Lookback, aggregate: aggregate, account: account}
+// points is the most steps at which any part of the expression is evaluated.
+func (q Query) RunRepeatably(ctx context.Context, aggregate Aggregator, account *budget.Account, points float64) (parser.Value, annotations.Annotations, error) {
+	s := rewriter{ctx: ctx, lookback: q.Lookback, aggregate: aggregate, account: account, points: points}
 	defer s.close()
 	q.Expr = s.rewrite(q.Expr, q.Start == q.End)
 	return q.Run(ctx)
@@ -56,8 +57,9 @@ type rewriter struct {
 	aggregate Aggregator
 	account   *budget.Account
 	ctx       context.Context // of the run, as the engine gives a hook none
+	points    float64
 	keys      []parser.Expr
-	held      int64 // reserved for results that no hook has taken yet
+	held      int64 // reserved by tallies, and for results that no hook has taken yet
 }
 
 func (s *rewriter) close() {
@@ -121,6 +123,9 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 		e.LHS, e.RHS = s.rewrite(e.LHS, instant), s.rewrite(e.RHS, instant)
 		if !instant && e.Type() == parser.ValueTypeVector && !e.Op.IsSetOperator() { // it raises only its last annotation
 			args, body := s.stepwise(e, &e.LHS, &e.RHS)
+			if m := e.VectorMatching; m != nil && len(m.Include) > 0 { // whose values may change at every step
+				body = s.tally().results(body)
+			}
 			return s.call(e, args, body)
 		}
 	case *parser.AggregateExpr:
@@ -131,6 +136,7 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 		case e.Op == parser.LIMITK && instant: // the first k, as there is a first
 		case ordered && FixesOrder(e): // That order decides its ties.
 		case e.Op == parser.COUNT_VALUES:
+			e.Expr = s.filter(e.Expr, s.tally().values(e))
 			return s.filter(e, inOrder)
 		default:
 			return s.aggregation(e)
@@ -142,13 +148,13 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 		switch name := e.Func.Name; {
 		case strings.HasPrefix(name, "histogram_quantile") || name == "histogram_fraction":
 			// Buckets with equal bounds are added, so the order going in counts too.
-			return s.call(e, e.Args, func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+			return s.call(e, e.Args, s.tally().results(func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 				for _, v := range in {
 					inOrder(h.Ts, v)
 				}
 				out, raised := promql.FunctionCalls[name](in, nil, args, h)
 				return inOrder(h.Ts, out), raised
-			})
+			}))
 		// Of series that these make one, the engine keeps the first one's DropName.
 		case !instant && (name == "label_replace" || name == "label_join"):
 			args, body := s.stepwise(e, &e.Args[0])

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
@@ -116,14 +117,16 @@ type refreshed struct {
 
 // refresh computes the gaps, and takes the other steps from the old entry. Each gap is an extent
 // of its own, so new steps are not as stale as those beside them.
-func (n need) refresh(ctx context.Context, gaps []steps.Grid, compute Compute) (refreshed, error) {
+func (n need) refresh(ctx context.Context, account *budget.Account, gaps []steps.Grid, compute Compute) (refreshed, error) {
 	values := make([]Value, len(gaps))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, gap := range gaps {
 		group.Go(func() (err error) {
 			defer upstream.Recover(&err)
-			values[i], err = compute(groupCtx, gap)
-			return err
+			if values[i], err = compute(groupCtx, gap); err != nil {
+				return err
+			}
+			return account.Reserve(values[i].Size())
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -150,7 +153,7 @@ func (n need) refresh(ctx context.Context, gaps []steps.Grid, compute Compute) (
 }
 
 // with returns an entry that has the refreshed steps, and what t, which may be nil, has on either side of them.
-func (t *entry) with(n need, fresh refreshed) *entry {
+func (t *entry) with(n need, account *budget.Account, fresh refreshed) (_ *entry, err error) {
 	g := n.grid
 	var before, after []extent
 	if t != nil && g.Step > 0 && (g.Start-t.table.Grid.Start)%g.Step == 0 {
@@ -168,8 +171,8 @@ func (t *entry) with(n need, fresh refreshed) *entry {
 	for _, s := range slices.Concat(before, after) {
 		parts, next.cost = append(parts, t.table.Pick(s.grid)), max(next.cost, t.cost)
 	}
-	next.table = steps.Join(steps.Range(next.extents[0].grid.Start, next.extents[len(next.extents)-1].grid.End(), g.Step), parts...)
-	return next
+	next.table, err = steps.Join(account, steps.Range(next.extents[0].grid.Start, next.extents[len(next.extents)-1].grid.End(), g.Step), parts...)
+	return next, err
 }
 
 // servable returns the extents of g that the reader may have, with clean neighbours joined.

@@ -13,7 +13,7 @@ const (
 	entryOverhead  = 400 // bytes
 )
 
-// update replaces a key's entry, or its lack of one, with what next makes of it.
+// update replaces a key's entry, or its lack of one, with what next makes of it, unless that is nil.
 // Other steps of the entry may be refreshed meanwhile, and then next runs again.
 func (c *Cache) update(s entryKey, next func(*entry) *entry) *entry {
 	const tries = 3 // after which only this work goes uncached
@@ -21,7 +21,7 @@ func (c *Cache) update(s entryKey, next func(*entry) *entry) *entry {
 		c.mu.Lock()
 		old := c.entries[s]
 		c.mu.Unlock()
-		if t := next(old); c.swap(s, old, t) || try == tries {
+		if t := next(old); t == nil || c.swap(s, old, t) || try == tries {
 			return t
 		}
 	}

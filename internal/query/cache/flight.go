@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -146,18 +147,54 @@ func (c *Cache) fly(ctx context.Context, f *flight, compute Compute) {
 	defer upstream.Recover(&f.err)
 	ctx, stop := context.WithTimeout(ctx, c.timeout)
 	defer stop()
-	fresh, err := f.refresh(ctx, f.gaps, compute)
+	made := f.reader.Account.Scope()
+	defer made.Close()
+	fresh, err := f.refresh(ctx, made, f.gaps, compute)
+	if err == nil {
+		err = c.deliver(f, made, fresh)
+	}
 	f.err = err
-	switch {
-	case err != nil:
-	case fresh.asOf == feed.OtherEvaluator:
-		f.value = Value{steps.Join(f.grid, fresh.parts...), fresh.Version}
-	default:
+}
+
+// ErrTooLarge says that all steps of a value would not fit in memory as one table.
+var ErrTooLarge = failure.New(failure.Execution, "the result is too large for the cache")
+
+// deliver sets a flight's value and entry, and keeps that if it can.
+func (c *Cache) deliver(f *flight, account *budget.Account, fresh refreshed) error {
+	var t *entry
+	shared := fresh.asOf != feed.OtherEvaluator
+	if shared {
 		c.steps.WithLabelValues("reused").Add(float64(f.grid.Len - f.missing))
 		c.steps.WithLabelValues("computed").Add(float64(f.missing))
-		f.entry = c.update(f.entryKey(), func(t *entry) *entry { return t.with(f.need, fresh) })
-		f.value = Value{f.entry.table.Pick(f.grid), fresh.Version}
+		t = c.update(f.entryKey(), func(old *entry) *entry { return c.toKeep(old, f.need, account, fresh) })
 	}
+	if t == nil {
+		var err error
+		if t, err = t.with(f.need, account, fresh); failure.KindOf(err) == failure.Execution {
+			return ErrTooLarge
+		} else if err != nil {
+			return err
+		}
+	}
+	if shared {
+		f.entry = t
+	}
+	f.value = Value{t.table.Pick(f.grid), fresh.Version}
+	return nil
+}
+
+// toKeep returns old with the refreshed steps, or nil if that is too large to keep or memory is short.
+func (c *Cache) toKeep(old *entry, n need, account *budget.Account, fresh refreshed) *entry {
+	quota := account.WithQuota(c.limit / largestShare)
+	defer quota.Close()
+	t, err := old.with(n, quota, fresh)
+	if err == nil && t.table == fresh.parts[0] { // whose rows may be slices of any longer table
+		t.table, err = t.table.Clone(quota)
+	}
+	if err != nil {
+		return nil
+	}
+	return t
 }
 
 // land ends a flight, if it has not ended, so that nobody joins it any more.

@@ -47,6 +47,8 @@ type Cluster struct {
 	Shards  []scan.Shard
 	Options plan.Options
 	Limits  budget.Limits
+	// NewPool, if it is set, makes the memory of each node that has a part in a query.
+	NewPool func() *budget.Pool
 	Rand    *rand.Rand
 	// Uncached leaves the cache out, so that time is cut only as the plan says.
 	Uncached bool
@@ -205,19 +207,19 @@ func (c *Cluster) ask(q suite.Query, seed func() uint64, fuser *root.Fuser) (sui
 	if err != nil {
 		return suite.Answer{}, err
 	}
-	value, err := valueOf(result)
+	value, err := valueOf(result, from.Reader.Account)
 	return suite.Answer{Value: value, Warnings: result.Warnings, Infos: result.Infos}, err
 }
 
 // valueOf returns an answer in the form in which Prometheus's engine does.
-func valueOf(r *root.Result) (parser.Value, error) {
+func valueOf(r *root.Result, account *budget.Account) (parser.Value, error) {
 	switch {
 	case r.Table != nil:
 		return upstream.Matrix(r.Table), nil
 	case r.Runs == nil:
 		return r.Value, nil
 	}
-	t, err := r.Runs.Table(nil)
+	t, err := r.Runs.Table(account)
 	if err != nil {
 		return nil, err
 	}
@@ -259,6 +261,9 @@ func within(n *plan.Node, g steps.Grid, lookback time.Duration, mint, maxt int64
 // Pool returns a new node's memory, with the cluster's limits.
 func (c *Cluster) Pool() *budget.Pool {
 	pool := budget.NewPool("a node", 1<<30)
+	if c.NewPool != nil {
+		pool = c.NewPool()
+	}
 	pool.Limits = c.Limits
 	return pool
 }

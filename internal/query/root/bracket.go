@@ -34,7 +34,10 @@ func (r *root) stepByStep(ctx context.Context, n *plan.Node, g steps.Grid) (*ste
 		}
 		parts = append(parts, t)
 	}
-	t := steps.Join(g, parts...)
+	t, err := r.join(g, parts)
+	if err != nil {
+		return nil, err
+	}
 	if err := r.Account.Reserve(t.Size()); err != nil {
 		return nil, err
 	}

@@ -49,7 +49,9 @@ func (r *root) gatherBuildSide(ctx context.Context, join *plan.Node, g steps.Gri
 		merged, annos, err := r.scatter(ctx, program, g)
 		if err == nil {
 			defer merged.Release()
-			annos.Add(merged.Annotations.Renumber(one.First)...)
+			if err := r.annotate(&annos, merged.Annotations.Renumber(one.First)); err != nil {
+				return operator.Input{}, err
+			}
 			return r.newBuildSide(g, annos, len(merged.Records()), merged.Records()...)
 		}
 		if !errors.Is(err, evidence.ErrUnsafe) {
@@ -82,10 +84,11 @@ func (r *root) newBuildSide(g steps.Grid, annos steps.Annotations, count int, ro
 	}
 	side := broadcast.New(rows...)
 	r.Account.Release(scratch)
-	if err := r.Account.Reserve(side.Size()); err != nil {
+	in := operator.Input{Table: &steps.Table{Grid: g, Annotations: annos}, BuildSide: side}
+	if err := r.Account.Reserve(in.Size()); err != nil {
 		return operator.Input{}, err
 	}
-	return operator.Input{Table: &steps.Table{Grid: g, Annotations: annos}, BuildSide: side}, nil
+	return in, nil
 }
 
 // pack returns a build side as it is sent, and reserves that.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
@@ -46,8 +47,7 @@ func (r *root) pushSteps(ctx context.Context, n *plan.Node, g steps.Grid) (*step
 		return nil, err
 	}
 	t = t.Renumber(n.First)
-	t.Annotations.Add(annos...)
-	return t, nil
+	return t, r.annotate(&t.Annotations, annos)
 }
 
 // scatter runs a program on every shard. It returns the merged partial, and the
@@ -55,12 +55,13 @@ func (r *root) pushSteps(ctx context.Context, n *plan.Node, g steps.Grid) (*step
 func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid) (*partial.Partial, steps.Annotations, error) {
 	var inputs []operator.Input
 	defer func() { r.Release(inputs...) }()
-	annos, err := r.prepare(ctx, program.Root, g, &inputs)
+	packed := r.Account.Scope()
+	defer packed.Close()
+	annos, err := r.prepare(ctx, program.Root, g, &inputs, packed)
 	if err != nil {
 		return nil, nil, err
 	}
-	sent, packed := make([]plan.Input, len(inputs)), r.Account.Scope()
-	defer packed.Close()
+	sent := make([]plan.Input, len(inputs))
 	for i, in := range inputs {
 		if in.BuildSide != nil {
 			if sent[i].BuildSide, err = pack(in.BuildSide, packed); err != nil {
@@ -99,8 +100,8 @@ func (r *root) send(ctx context.Context, f *plan.Fragment) (dispatch.Result, err
 }
 
 // prepare evaluates all that the shards must be sent for n, appends it to
-// inputs, and returns its annotations on g.
-func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *[]operator.Input) (steps.Annotations, error) {
+// inputs, and returns its annotations on g, which it reserves from made.
+func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *[]operator.Input, made *budget.Account) (steps.Annotations, error) {
 	var annos steps.Annotations
 	for i, child := range n.Inputs {
 		var raised steps.Annotations
@@ -114,15 +115,17 @@ func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *
 				raised, err = in.Annotations, r.checkBroadcast(child, in)
 			}
 		} else {
-			raised, err = r.prepare(ctx, child, n.InputGrid(i, g), inputs)
+			raised, err = r.prepare(ctx, child, n.InputGrid(i, g), inputs, made)
+		}
+		if err == nil {
+			err = operator.LiftAnnotations(made, &annos, n, i, n.Steps(g), raised)
 		}
 		if err != nil {
 			return nil, err
 		}
-		annos.Add(operator.LiftAnnotations(n, i, n.Steps(g), raised)...)
 	}
 	if n.Once {
-		return annos.Repeat(g.Len), nil
+		return annos.Repeat(made, g.Len)
 	}
 	return annos, nil
 }

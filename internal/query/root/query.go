@@ -125,7 +125,8 @@ func (r *root) query(ctx context.Context) (*Result, steps.Annotations, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		return &Result{Runs: runs}, runs.Annotations(), nil
+		annos, err := runs.Annotations(r.Account)
+		return &Result{Runs: runs}, annos, err
 	}
 	switch {
 	case err != nil:

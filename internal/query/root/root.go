@@ -92,6 +92,9 @@ func (r *root) cached(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.T
 		t, err := missing.computeMissing(ctx, n, g)
 		return cache.Value{Table: t.Renumber(-n.First), Version: missing.read.Version()}, err
 	})
+	if errors.Is(err, cache.ErrTooLarge) { // Without the cache, the rows need not all be in memory at once.
+		return r.compute(ctx, n, g)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -251,7 +254,21 @@ func (r *root) joinSteps(g steps.Grid, parts []steps.Grid, compute func(steps.Gr
 		}
 		tables = append(tables, t)
 	}
-	return steps.Join(g, tables...), nil
+	return r.join(g, tables)
+}
+
+// join is steps.Join for a result that the caller reserves.
+func (r *root) join(g steps.Grid, parts []*steps.Table) (*steps.Table, error) {
+	made := r.Account.Scope()
+	defer made.Close()
+	return steps.Join(made, g, parts...)
+}
+
+// annotate adds annotations to others that the caller reserves.
+func (r *root) annotate(to *steps.Annotations, more steps.Annotations) error {
+	made := r.Account.Scope()
+	defer made.Close()
+	return to.Add(made, more...)
 }
 
 func (r *root) releaseTables(tables ...*steps.Table) {

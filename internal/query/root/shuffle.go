@@ -49,19 +49,24 @@ func (r *root) byPartition(ctx context.Context, n, source *plan.Node, task shuff
 		task.Node, task.Partition.Count, task.Memory = n.ID, int(count), taskCopies*size/count
 
 		var annos steps.Annotations
-		begun := false
+		made, begun := r.Account.Scope(), false
 		err := r.spread(ctx, n, int(count), func(i int) shuffle.Task {
 			nth := task
 			nth.Partition.Index = i
 			return nth
 		}, func(p shuffle.Task, out *partial.Partial) error {
 			begun = true
-			if annos.Add(out.Annotations...); operator.RivalsInSubquery(n, false, annos, 0) {
+			err := annos.Add(made, out.Annotations...)
+			if err == nil && operator.RivalsInSubquery(n, false, annos, 0) {
+				err = large
+			}
+			if err != nil {
 				out.Release()
-				return large
+				return err
 			}
 			return collect(p, out)
 		})
+		made.Close()
 		// A build side that was left whole may be too large as well.
 		other, ok := errors.AsType[tooLarge](err)
 		if !ok || begun || slices.Contains(culprits, other.node) {
@@ -147,7 +152,7 @@ func (r *root) splitState(ctx context.Context, n *plan.Node, g steps.Grid, large
 	if err != nil {
 		return nil, err
 	}
-	return steps.Join(g, parts...), nil
+	return r.join(g, parts)
 }
 
 // gather evaluates n by partition, and puts its rows together.

@@ -53,8 +53,8 @@ func NewRun(t *steps.Table, account *budget.Account) (*partial.Partial, error) {
 	header.Varint(int64(json))
 
 	out := partial.New(partial.Spec{Op: partial.Records, Grid: t.Grid}, account)
-	out.Annotations = t.Annotations
-	_ = out.AddRecord(header.B) // a refusal sticks
+	_ = out.Annotate(t.Annotations) // a refusal sticks
+	_ = out.AddRecord(header.B)
 	if err := out.AddRecord(e.B); err != nil {
 		out.Release()
 		return nil, err
@@ -84,11 +84,13 @@ func (r *Runs) LeastJSON(of int) int64 {
 }
 
 // Annotations returns the annotations of all runs.
-func (r *Runs) Annotations() (annos steps.Annotations) {
+func (r *Runs) Annotations(account *budget.Account) (annos steps.Annotations, _ error) {
 	for _, part := range r.parts {
-		annos.Add(part.Annotations...)
+		if err := annos.Add(account, part.Annotations...); err != nil {
+			return nil, err
+		}
 	}
-	return annos
+	return annos, nil
 }
 
 // Release gives back the runs' memory.
@@ -101,20 +103,24 @@ func (r *Runs) Release() {
 // Table decodes and reserves all rows, and releases the runs.
 func (r *Runs) Table(account *budget.Account) (*steps.Table, error) {
 	defer r.Release()
-	t := &steps.Table{Grid: r.Grid, Annotations: r.Annotations()}
-	held := int64(0)
+	made := account.Scope()
+	defer made.Close()
+	annos, err := r.Annotations(made)
+	if err != nil {
+		return nil, err
+	}
+	t := &steps.Table{Grid: r.Grid, Annotations: annos}
 	for row, err := range r.All() {
 		size := (&steps.Table{Rows: []steps.Row{row}}).Size()
 		if err == nil {
-			err = account.Reserve(size)
+			err = made.Reserve(size)
 		}
 		if err != nil {
-			account.Release(held)
 			return nil, err
 		}
-		t.Rows, held = append(t.Rows, row), held+size
+		t.Rows = append(t.Rows, row)
 	}
-	account.Release(held)
+	made.Close()
 	return t, account.Reserve(t.Size())
 }
 
