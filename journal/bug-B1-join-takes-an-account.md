@@ -6,6 +6,6 @@
 
 **Fix.** `Join` takes an account. It unites the labels first, and reserves all rows before it makes one.
 
-**Test.** `TestAQueryHoldsLittleMoreThanItReserves`, which weighs the live heap against the pools' peaks.
+**Test.** `TestAJoinIsReservedBeforeItIsMade`, and `TestAQueryHoldsLittleMoreThanItReserves`, which weighs the live heap against the pools' peaks.
 
 **Cost.** Such a query gets 422 if its rows do not fit.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
@@ -174,4 +175,18 @@ func TestATableSurvivesTheWireAndNoPrefixPassesForOne(t *testing.T) {
 			require.Error(t, d.Finish())
 		}
 	}
+}
+
+func TestAJoinIsReservedBeforeItIsMade(t *testing.T) {
+	g := Grid{Step: 1, Len: 1000}
+	var parts []*Table
+	for i := range g.Len {
+		parts = append(parts, &Table{Grid: g.Slice(i, i+1), Rows: []Row{{Labels: labels.FromStrings("pod", fmt.Sprint(i)), Floats: []float64{1}}}})
+	}
+	_, err := Join(budget.NewPool("node", 4<<20).Open(), g, parts...)
+	require.ErrorContains(t, err, "raise --memory-limit")
+	account := budget.NewPool("node", 16<<20).Open()
+	whole, err := Join(account, g, parts...)
+	require.NoError(t, err)
+	require.InEpsilon(t, whole.Size(), account.Held(), 0.01)
 }

@@ -107,7 +107,7 @@ func TestAQueryHoldsLittleMoreThanItReserves(t *testing.T) {
 	long, names := `label_replace(up, "a", "`+strings.Repeat("z", 50_000)+`", "", "")`, strings.Repeat("a,", 2000)
 	for name, q := range map[string]suite.Query{
 		"churn":                     over(10_000, minute, "sum by (id) (pod)"),
-		"churn in a subquery":       instant("max_over_time(sum by (id) (pod)[7d:1m])"),
+		"churn in a subquery":       instant(`max_over_time(sum by (id) (pod{id=~".*[05]0|.*[37]5"})[7d:2s])`),
 		"annotations":               instant("max_over_time(sum(" + rates + ")[500000s:1s])"),
 		"annotations on a store":    instant("max_over_time(sum(" + rates + " * time())[100000s:1s] @ 600000)"),
 		"annotations of a side":     instant("max_over_time((up * on () group_left sum(" + rates + "))[500000s:1s])"),
