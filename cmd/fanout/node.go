@@ -184,6 +184,9 @@ func listen(flag, addr string) (net.Listener, error) {
 	return l, nil
 }
 
+// leastMemory leaves room for the program's fixed costs.
+const leastMemory = 64 << 20
+
 func (n *node) limitResources(role topology.Role) error {
 	if n.cpus > 0 {
 		runtime.GOMAXPROCS(n.cpus)
@@ -194,6 +197,9 @@ func (n *node) limitResources(role topology.Role) error {
 			return fmt.Errorf("cannot tell how much memory there is (%w): give --memory-limit", err)
 		}
 		n.memory = size(all / 2 >> 20 << 20)
+	}
+	if n.memory < leastMemory {
+		return fmt.Errorf("a node cannot stay within %s of memory: give --memory-limit 64MiB or more", &n.memory)
 	}
 	// On a query node, requests may hold half of the memory limit, the cache a quarter and connections
 	// a sixteenth. A store needs a quarter for the newest samples and about 3/16 for its caches. The

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 func TestListenWaitsForAProcessThatIsGoingAway(t *testing.T) {
@@ -15,4 +17,9 @@ func TestListenWaitsForAProcessThatIsGoingAway(t *testing.T) {
 	l, err := listen("--listen", old.Addr().String())
 	require.NoError(t, err)
 	require.NoError(t, l.Close())
+}
+
+func TestALimitThatCannotHoldIsRefused(t *testing.T) {
+	n := &node{nodeFlags: &nodeFlags{memory: 32 << 20}}
+	require.ErrorContains(t, n.limitResources(topology.Query), "--memory-limit 64MiB or more")
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 const testShards = 7
@@ -408,5 +409,17 @@ func BenchmarkDecode(b *testing.B) {
 			topology.ShardOf(ts.ToLabels(&builder, nil), 300)
 		}
 		return err
+	})
+}
+
+func TestKnownAFullNodeCannotTellThatAMessageStandsForTooMuch(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		pool := budget.NewPool("query-0", 64<<20)
+		router := New(Config{Shards: 3, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
+		never := emptySeries(2_000_000)
+		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+		takeAll(t, pool)
+		status := post(router.ServeWrite, mediaType, never).Code
+		known.Bug(t, "BX1", func(t known.T) { require.Equal(t, 413, status) })
 	})
 }

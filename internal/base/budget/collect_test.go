@@ -49,3 +49,17 @@ func runtimeBytes() int64 {
 	runtime.ReadMemStats(&m)
 	return int64(m.Sys - m.HeapReleased)
 }
+
+func TestLitterIsCollectedToo(t *testing.T) {
+	const piece, room, far = 1 << 20, 16 << 20, 1 << 40
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(far))
+	debug.FreeOSMemory()
+	pool, most := NewPool("node", room), runtimeBytes()+room
+	pool.Overshoot = most - far
+	for account, i := pool.Open(), 0; i < 100; i++ {
+		account.Litter(piece)
+		runtime.KeepAlive(make([]byte, piece))
+		require.Less(t, runtimeBytes(), most+room)
+	}
+}
