@@ -38,6 +38,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 	q.read.Demand.Encode(&e)
 	q.read.ReadIndexes.Encode(&e)
 	task.Encode(&e)
+	e.Uint64(q.read.View.Histories)
 
 	started := time.Now()
 	reply, err := callUntilSilent(ctx, peer, methodTask, e.B)
@@ -74,11 +75,15 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
 	request, demand, readIndexes, task := decodeRequest(d), feed.DecodeDemand(d), scatter.DecodeReadIndexes(d), shuffle.DecodeTask(d)
+	histories, view := d.Uint64(), n.View()
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
 	if !n.Ready() {
 		return nil, failure.New(failure.Unavailable, "%s has not heard from every shard yet", n.config.Name)
+	}
+	if view.Histories != histories {
+		return nil, failure.New(failure.Unavailable, "%s goes by another history of some shard", n.config.Name)
 	}
 	account := n.config.Pool.OpenAs(request.class())
 	defer account.Close()
@@ -86,7 +91,7 @@ func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: n.View(), Demand: demand, ReadIndexes: readIndexes, Request: request.admission(ctx), Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, ReadIndexes: readIndexes, Request: request.admission(ctx), Account: account}
 	result, err := root.Help(ctx, p, task, read, account)
 	if err == nil {
 		err = n.config.Pool.Hold(ctx, result.Size())

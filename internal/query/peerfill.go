@@ -59,6 +59,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	q.request.encode(&e)
 	g.Encode(&e)
 	e.Varint(q.oldestShown())
+	e.Uint64(q.read.View.Histories)
 	asked := time.Now()
 	reply, err := callUntilSilent(ctx, owner, methodFill, e.B)
 	if kind := failure.KindOf(err); kind == failure.Execution || kind == failure.Shed {
@@ -91,7 +92,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 // serveFill is the other end of askOwner. An empty reply leaves the steps to the node that asked.
 func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
-	request, g, oldestShown := decodeRequest(d), steps.DecodeGrid(d), d.Varint()
+	request, g, oldestShown, histories := decodeRequest(d), steps.DecodeGrid(d), d.Varint(), d.Uint64()
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -108,7 +109,7 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if q.oldestShown() != oldestShown { // one of the two has yet to hear that retention has moved
+	if q.oldestShown() != oldestShown || q.read.View.Histories != histories { // one of the two nodes has yet to hear of a change
 		return nil, nil
 	}
 	from := q.sources()

@@ -309,7 +309,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 // PersistCache fills the cache from dir, and then keeps a copy of it there until ctx ends.
 // Only the same program, as build names it, uses that copy: another might compute other bytes.
 func (n *Node) PersistCache(ctx context.Context, dir, build string, log *slog.Logger) {
-	n.cache.Persist(ctx, dir, n.config.Topology.Cluster+" "+build, log)
+	n.cache.Persist(ctx, dir, n.config.Topology.Cluster+" "+build, n.View, log)
 }
 
 // Begin starts a read of the samples in [mint, maxt] that is not a query: a

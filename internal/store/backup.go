@@ -106,7 +106,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		if err := fill(held, target); err != nil {
 			return err
 		}
-		if err := shard.NoteRestored(target, time.Now()); err != nil {
+		if err := shard.NoteRestored(target); err != nil {
 			return err
 		}
 	}

@@ -87,11 +87,14 @@ type Replica struct {
 	// confirms it. GapEnd is the stamp at which the downtime ended.
 	Gap, GapEnd int64
 	Uptime      Uptime
+	// Timeline is that of its log, up to SafeTime or a little further.
+	Timeline Timeline
 	// Changes has all that was written from the stamp asked for until SafeTime.
 	Changes []Change
 
 	outvoted bool // set by the query node, which then uses nothing of it; see Watcher.outvoted
 	unproven bool // likewise; see Watcher.tooEarlyFor
+	strays   bool // likewise; see Watcher.trace
 }
 
 // Clocks are a query node's, in Unix ms. Shards is its running copy of the shards' clock, or 0 if it has none.
@@ -162,6 +165,7 @@ func (r report) encode() []byte {
 		e.Varint(replica.GapEnd)
 		e.Uvarint(replica.History)
 		replica.Uptime.encode(&e)
+		replica.Timeline.Encode(&e)
 		e.Count(len(replica.Changes))
 		for _, c := range replica.Changes {
 			e.Varint(c.MinT)
@@ -190,7 +194,7 @@ func decodeReport(b []byte) (report, error) {
 			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound
 		}
 		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
-		replica.History, replica.Uptime = d.Uvarint(), decodeUptime(d)
+		replica.History, replica.Uptime, replica.Timeline = d.Uvarint(), decodeUptime(d), DecodeTimeline(d)
 		for range d.Count() {
 			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool(), Lateness: d.Byte(), Shared: d.Labels()})
 		}

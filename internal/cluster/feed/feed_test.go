@@ -34,6 +34,7 @@ type fakeStore struct {
 	writable int64
 	clocks   Clocks
 	history  uint64
+	timeline Timeline
 }
 
 func (s *fakeStore) HearClocks(_ string, c Clocks) { s.change(func() { s.clocks = c }) }
@@ -56,7 +57,7 @@ func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for shard, stamp := range since {
-		all = append(all, Replica{Shard: shard, History: s.history, Leader: s.leader, Stalls: s.stalls, Ceiling: s.ceiling, Progress: s.progress, Changes: s.changes.Since(stamp)})
+		all = append(all, Replica{Shard: shard, History: s.history, Timeline: s.timeline, Leader: s.leader, Stalls: s.stalls, Ceiling: s.ceiling, Progress: s.progress, Changes: s.changes.Since(stamp)})
 	}
 	return all
 }
@@ -174,7 +175,7 @@ func TestTheFirstStoreToAnswerANewNodeMayHaveAnotherHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				now, stores := time.Now(), []*store{{}, {}, {}}
-				w := &Watcher{now: time.Now, began: now, placed: map[int][]*store{0: stores}, shards: []Progress{{SafeTime: math.MinInt64}}, ledger: newSealLedger(now)}
+				w := &Watcher{now: time.Now, began: now, placed: map[int][]*store{0: stores}, shards: []Progress{{SafeTime: math.MinInt64}}, timelines: []Timeline{nil}, histories: []uint64{0}, ledger: newSealLedger(now)}
 				hear := func(i int, history uint64, err error) {
 					w.take(stores[i], report{replicas: []Replica{{History: history, Progress: Progress{Serving: true, SafeTime: 1000}}}}, time.Now(), err)
 				}

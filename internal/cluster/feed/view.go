@@ -20,6 +20,12 @@ type View struct {
 	// HiddenBefore is the latest time before which any shard has expired samples.
 	HiddenBefore int64
 	Uptime       Uptime
+	// Timelines says which log of each shard all of this is about, and how far that was heard. Generation rises when
+	// one of them is replaced by a log that does not continue it. Nothing from an earlier generation may be used.
+	Timelines  []Timeline
+	Generation uint64
+	// Histories is the same on query nodes that go by the same history of every shard.
+	Histories uint64
 	// Shards lists the holders of each shard, the best to ask first.
 	Shards [][]Holder
 
@@ -34,6 +40,8 @@ type Holder struct {
 	Store string
 	// Fit means alive and as fresh as any. Fit holders are equally good.
 	Fit bool
+	// Foreign means that it was last heard to have another log than the one that this node goes by. It must not be read.
+	Foreign bool
 	Progress
 
 	leads          bool

@@ -47,10 +47,14 @@ type Watcher struct {
 
 	mu          sync.Mutex
 	zone        string
-	stores      []*store              // in the topology's order
-	placed      map[int][]*store      // by shard, those that the topology gives it to
-	shards      []Progress            // the furthest that any replica has been heard to get
-	seals       []int64               // for each shard, the highest seal that its replicas have had in common
+	stores      []*store         // in the topology's order
+	placed      map[int][]*store // by shard, those that the topology gives it to
+	shards      []Progress       // the furthest that any replica has been heard to get
+	seals       []int64          // for each shard, the highest seal that its replicas have had in common
+	timelines   []Timeline       // for each shard, of the log that all of this is about
+	histories   []uint64         // and its Replica.History
+	generation  uint64           // how often it has had to forget all that
+	forgotAt    time.Time
 	queryPeers  map[string]*queryPeer // by name
 	ledger      sealLedger
 	heard       int64
@@ -86,6 +90,7 @@ func Watch(name string, t *topology.Topology, peers *transport.Peers, now func()
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
+	w.timelines, w.histories = make([]Timeline, len(t.Shards)), make([]uint64, len(t.Shards))
 	w.SetTopology(t)
 	w.polls.Go(func() {
 		for sleep(w.ctx, idleViewLife) {
@@ -211,7 +216,13 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		} else if w.tooEarlyFor(replica) {
 			s.replicas[i] = Replica{Shard: replica.Shard, History: replica.History, Problem: "this node has yet to hear the shard's other stores", unproven: true}
 		}
-		if !s.replicas[i].Serving {
+	}
+	if w.trace(s, s.heardAt); !sent.After(w.forgotAt) { // the poll asked only for the latest changes
+		w.void(s)
+		return
+	}
+	for _, replica := range s.replicas {
+		if !replica.Serving {
 			continue
 		}
 		clock := time.UnixMilli(replica.SafeTime + replica.Lag)
@@ -361,6 +372,7 @@ func (w *Watcher) View() *View {
 
 func (w *Watcher) build(now time.Time) *View {
 	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now}
+	v.Timelines, v.Histories, v.Generation = slices.Clone(w.timelines), digestOf(w.histories), w.generation
 	v.sealHeard, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MinInt64
 	room := make([]Holder, len(w.shards)*topology.Replicas)
 	for shard := range w.shards {
@@ -379,6 +391,7 @@ func (w *Watcher) build(now time.Time) *View {
 		rank := w.rank(s.node)
 		add := func(r *Replica) {
 			h := Holder{Store: s.node.Name, Progress: r.Progress, leads: r.Leader, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: r.Problem, outvoted: r.outvoted}
+			h.Foreign = r.outvoted || r.strays
 			h.doubted = r.outvoted || r.unproven || w.awaits(s)
 			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].SafeTime
 			v.Shards[r.Shard] = append(v.Shards[r.Shard], h)

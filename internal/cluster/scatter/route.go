@@ -29,6 +29,9 @@ func (s *Scatterer) routes(view *feed.View) []route {
 	for shard, holders := range view.Shards {
 		from, fit := len(stores), 0
 		for _, holder := range holders {
+			if holder.Foreign {
+				continue
+			}
 			stores = append(stores, s.peers.Get(holder.Store))
 			if holder.Fit {
 				fit++

@@ -490,3 +490,12 @@ func TestAReplyFromAnotherEvaluatorHasNoSafeTime(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, feed.OtherEvaluator, r.asOf)
 }
+
+func TestNoRouteLeadsToAReplicaOfAnotherLog(t *testing.T) {
+	layout, err := topology.New(3, 1)
+	require.NoError(t, err)
+	peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
+	defer peers.Close()
+	view := &feed.View{Shards: [][]feed.Holder{{{Store: "store-0"}, {Store: "store-1", Foreign: true}}}}
+	require.Equal(t, []*transport.Peer{peers.Get("store-0")}, New(peers, nil).routes(view)[0].stores)
+}

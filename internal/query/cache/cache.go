@@ -80,12 +80,13 @@ type Cache struct {
 	loading   atomic.Pointer[context.Context] // ends once the entries on disk are loaded, or no longer worth a wait
 	asked     *lru.Cache[string, sighting]    // the latest look-ups
 
-	mu      sync.Mutex
-	size    int64
-	entries map[entryKey]*entry
-	stepsOf map[string][]int64 // for each expression, the steps of its aligned entries
-	flights map[entryKey][]*flight
-	changed map[entryKey]bool // the aligned entries whose files may have to be written or deleted
+	mu         sync.Mutex
+	generation uint64 // the latest feed.View.Generation; no entry is of an earlier one
+	size       int64
+	entries    map[entryKey]*entry
+	stepsOf    map[string][]int64 // for each expression, the steps of its aligned entries
+	flights    map[entryKey][]*flight
+	changed    map[entryKey]bool // the aligned entries whose files may have to be written or deleted
 }
 
 // An entryKey holds one entry. Grids that are not on multiples of their step rarely
@@ -165,6 +166,7 @@ func (c *Cache) find(r Reader, key plan.Key, g steps.Grid) need {
 	n := need{reader: r, key: key, grid: g}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.enter(r.View.Generation)
 	n.seen = c.entries[n.entryKey()]
 	t := n.seen
 	for _, step := range c.stepsOf[key.Text] {

@@ -38,6 +38,8 @@ type world struct {
 	computed atomic.Int64
 
 	hiddenBefore int64
+	timeline     feed.Timeline
+	generation   uint64
 }
 
 var count = plan.Key{Text: "count", Back: 25, Ahead: 5}
@@ -70,9 +72,15 @@ func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
 	return Value{table, VersionOfRead(stamp, started, w.latency, 0)}, nil
 }
 
+func (w *world) view() *feed.View {
+	return &feed.View{
+		Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
+		Timelines: []feed.Timeline{w.timeline}, Generation: w.generation,
+	}
+}
+
 func (w *world) reader() Reader {
-	return Reader{Arrived: time.Now(), View: &feed.View{Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2)}, Pressed: w.pressed, Range: w.span,
-		Demand: feed.Demand{HiddenBefore: w.hiddenBefore}}
+	return Reader{Arrived: time.Now(), View: w.view(), Pressed: w.pressed, Range: w.span, Demand: feed.Demand{HiddenBefore: w.hiddenBefore}}
 }
 
 // ask goes through two keys, as a query does that has an aggregation inside.

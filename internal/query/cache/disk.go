@@ -16,6 +16,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
@@ -26,19 +27,22 @@ const (
 	// A file is written again once a quarter of its entry's steps, or after resaveAfter
 	// any of them, have been computed anew.
 	resaveShare, resaveAfter = 4, 10 * time.Minute
-	// For so long after the start, a panel that is missing waits for the files, which are far cheaper than the stores.
+	// For so long after all shards have been heard, a panel that is missing waits for the files, which are far cheaper than the stores.
 	loadPatience = 4 * time.Second
+	// For so long, a file that is ahead of what has been heard of a shard waits for a replica that does not lag.
+	laggardPatience = 2 * time.Second
 )
 
 // A folder mirrors the cache's aligned entries on disk, one in each file, so that they outlive
 // the process. No query waits for a write, and nothing is synced.
 //
-// A file needs no check but its checksum. Its extents keep their commit timestamps, and a node
-// that starts asks the shards for all the changes that they remember. So whatever happened
-// meanwhile spoils the same steps as if the node had been running.
+// A file says how far each shard's log had got, and is used only if the logs continue from there. Its extents
+// keep their commit timestamps, and a node that starts asks the shards for all the changes that they
+// remember. So whatever happened meanwhile spoils the same steps as if the node had been running.
 type folder struct {
 	*Cache
 	dir, origin string
+	view        func() *feed.View // the newest
 	files       map[entryKey]file
 }
 
@@ -49,10 +53,19 @@ type file struct {
 
 // Persist loads the entries in dir, and then keeps dir up to date until ctx ends. origin must name all
 // that gives a key its meaning: the cluster and the program. Files of another origin or evaluator are deleted.
-func (c *Cache) Persist(ctx context.Context, dir, origin string, log *slog.Logger) {
-	f, started := &folder{c, dir, origin, map[entryKey]file{}}, time.Now()
-	loaded := c.beginLoading()
-	dropped := f.load()
+func (c *Cache) Persist(ctx context.Context, dir, origin string, view func() *feed.View, log *slog.Logger) {
+	f := &folder{c, dir, origin, view, map[entryKey]file{}}
+	heard, loaded := c.beginLoading()
+	defer loaded()
+	for view().Heard == math.MinInt64 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	heard()
+	started, dropped := time.Now(), f.load()
 	loaded()
 	log.Info("loaded the cache", "entries", len(f.files), "dropped", dropped, "seconds", time.Since(started).Seconds())
 	for failing := false; ; {
@@ -69,10 +82,11 @@ func (c *Cache) Persist(ctx context.Context, dir, origin string, log *slog.Logge
 	}
 }
 
-func (c *Cache) beginLoading() (loaded func()) {
-	loading, loaded := context.WithTimeout(context.Background(), loadPatience)
+// beginLoading has panels wait until loaded is called, or until loadPatience after heard is.
+func (c *Cache) beginLoading() (heard, loaded func()) {
+	loading, loaded := context.WithCancel(context.Background())
 	c.loading.Store(&loading)
-	return loaded
+	return func() { time.AfterFunc(loadPatience, loaded) }, loaded
 }
 
 // awaitFiles reports whether it had to wait for the entries on disk.
@@ -92,9 +106,10 @@ func (c *Cache) awaitFiles(ctx context.Context) bool {
 // load reads the files by name, which puts the costliest first. It deletes, and counts, those that it cannot use.
 func (f *folder) load() (dropped int) {
 	found, _ := os.ReadDir(f.dir) // a folder that cannot be listed is as good as empty
+	deadline := time.Now().Add(laggardPatience)
 	for _, item := range found {
-		key, t, err := f.read(item)
-		if err == nil && f.adopt(key, t) {
+		key, t, ends, err := f.read(item)
+		if err == nil && f.confirm(t, ends, deadline) && f.adopt(key, t) {
 			f.files[key] = file{item.Name(), time.Now()}
 			continue
 		}
@@ -104,6 +119,21 @@ func (f *folder) load() (dropped int) {
 	return dropped
 }
 
+// confirm reports whether the shards' logs reach the ends that a file has, and if so puts its entry into their generation.
+func (f *folder) confirm(t *entry, ends []feed.Era, deadline time.Time) bool {
+	for {
+		v := f.view()
+		if slices.EqualFunc(v.Timelines, ends, feed.Timeline.Reaches) {
+			t.basis.generation = v.Generation
+			return true
+		}
+		if !time.Now().Before(deadline) {
+			return false
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 // adopt keeps an entry from disk, if there is room and no query has made one since the start.
 func (f *folder) adopt(key entryKey, t *entry) bool {
 	return f.bytes()+sizeOf(key, t) <= f.limit && f.swap(key, nil, t)
@@ -111,7 +141,7 @@ func (f *folder) adopt(key entryKey, t *entry) bool {
 
 // save deletes the files of evicted entries, and writes the costliest of those that are due.
 func (f *folder) save() (err error) {
-	due, evicted := f.survey()
+	due, evicted := f.survey(f.view().Generation)
 	for _, key := range evicted {
 		f.forget(key)
 	}
@@ -125,9 +155,10 @@ func (f *folder) save() (err error) {
 }
 
 // survey sorts out the entries that have changed since it last ran.
-func (f *folder) survey() (due, evicted []entryKey) {
+func (f *folder) survey(generation uint64) (due, evicted []entryKey) {
 	costs := map[entryKey]time.Duration{}
 	f.mu.Lock()
+	f.enter(generation)
 	for key := range f.changed {
 		old, saved := f.files[key]
 		switch t := f.entries[key]; {
@@ -164,10 +195,18 @@ func (f *folder) forget(key entryKey) {
 }
 
 func (f *folder) write(key entryKey, t *entry) error {
+	v := f.view() // which has heard no less than the entry's readers had
+	if v.Generation != t.basis.generation {
+		return nil
+	}
 	e := wire.Encoder{B: make([]byte, 0, t.size)}
 	e.Byte(fileFormat)
 	e.Int(plan.EvaluatorVersion)
 	e.String(f.origin)
+	e.Count(len(v.Timelines))
+	for _, l := range v.Timelines {
+		l.End().Encode(&e)
+	}
 	e.String(key.text)
 	e.Varint(int64(t.cost))
 	e.Varint(t.basis.hiddenBefore)
@@ -190,27 +229,25 @@ func (f *folder) write(key entryKey, t *entry) error {
 	return err
 }
 
-func (f *folder) read(item os.DirEntry) (entryKey, *entry, error) {
+func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends []feed.Era, _ error) {
 	if info, err := item.Info(); err != nil || !info.Mode().IsRegular() || info.Size() > f.limit/largestShare {
-		return entryKey{}, nil, cmp.Or(err, wire.ErrMalformed)
+		return entryKey{}, nil, nil, cmp.Or(err, wire.ErrMalformed)
 	}
 	content, err := os.ReadFile(filepath.Join(f.dir, item.Name()))
 	end := len(content) - 8
 	if err != nil || end < 0 || xxhash.Sum64(content[:end]) != binary.LittleEndian.Uint64(content[end:]) {
-		return entryKey{}, nil, cmp.Or(err, wire.ErrMalformed)
+		return entryKey{}, nil, nil, cmp.Or(err, wire.ErrMalformed)
 	}
 	d := wire.NewDecoder(content[:end])
 	if d.Byte() != fileFormat || d.Int() != plan.EvaluatorVersion || d.String() != f.origin {
-		return entryKey{}, nil, wire.ErrMalformed
+		return entryKey{}, nil, nil, wire.ErrMalformed
+	}
+	for range d.Count() {
+		ends = append(ends, feed.DecodeEra(d))
 	}
 	text, t := d.String(), &entry{onDisk: true, cost: time.Duration(d.Varint()), basis: basis{hiddenBefore: d.Varint()}, table: steps.DecodeTable(d)}
-	// A timestamp from a clock that ran ahead would outrank the changes that a restored cluster reports.
-	latest := time.Now().Add(time.Second).UnixMilli()
 	for range d.Count() {
-		s := extent{steps.DecodeGrid(d), Version{asOf: d.Varint()}}
-		if t.extents = append(t.extents, s); s.asOf > latest {
-			d.Fail(wire.ErrMalformed)
-		}
+		t.extents = append(t.extents, extent{steps.DecodeGrid(d), Version{asOf: d.Varint()}})
 	}
-	return entryKeyOf(text, t.table.Grid), t, d.Finish()
+	return entryKeyOf(text, t.table.Grid), t, ends, d.Finish()
 }

@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,13 +17,14 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // restart gives the world a new cache, which has only what it finds in dir.
 func (w *world) restart(dir, origin string) *folder {
 	w.Cache = New(w.limit, time.Hour, nil)
-	f := &folder{w.Cache, dir, origin, map[entryKey]file{}}
+	f := &folder{w.Cache, dir, origin, w.view, map[entryKey]file{}}
 	f.load()
 	return f
 }
@@ -58,7 +61,9 @@ func TestAMissingPanelWaitsForTheFilesButNotForLong(t *testing.T) {
 			require.NoError(t, f.save())
 
 			w.Cache = New(w.limit, time.Hour, nil)
-			f, loaded := &folder{w.Cache, dir, "ours", map[entryKey]file{}}, w.beginLoading()
+			f = &folder{w.Cache, dir, "ours", w.view, map[entryKey]file{}}
+			heard, loaded := w.beginLoading()
+			heard()
 			defer time.AfterFunc(loadsAfter, func() { f.load(); loaded() }).Stop()
 			require.Equal(t, computed, w.computes(t, week))
 		})
@@ -122,15 +127,63 @@ func TestEveryTornOrDamagedFileIsDropped(t *testing.T) {
 	})
 }
 
-func TestStepsFromAClockThatRanAheadAreDropped(t *testing.T) {
+func TestAFileIsUsedOnlyIfTheLogsContinueIt(t *testing.T) {
+	saved := feed.Timeline{{ID: 1, Entries: 9}, {ID: 2, Entries: 5}}
+	for name, c := range map[string]struct {
+		first, then feed.Timeline
+		used        bool
+	}{
+		"a restart of everything":       {then: append(slices.Clone(saved), feed.Era{ID: 3, Entries: 1}), used: true},
+		"a laggard is heard first":      {first: saved[:1], then: saved, used: true},
+		"old copies of all disks":       {then: feed.Timeline{{ID: 1, Entries: 9}, {ID: 2, Entries: 4}, {ID: 3, Entries: 7}}},
+		"older ones":                    {then: feed.Timeline{{ID: 1, Entries: 3}, {ID: 3, Entries: 70}}},
+		"a recovery, by a slower clock": {then: feed.Timeline{{ID: 3, Entries: 1}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w, dir := newWorld(), t.TempDir()
+				w.timeline, w.stamp = saved, time.Now().Add(time.Hour).UnixMilli()
+				f := w.restart(dir, "")
+				w.computes(t, week)
+				require.NoError(t, f.save())
+
+				began := time.Now()
+				w.Cache, w.generation = New(w.limit, time.Hour, nil), 3
+				f = &folder{w.Cache, dir, "", func() *feed.View {
+					if w.timeline = c.then; c.first != nil && time.Since(began) < time.Second {
+						w.timeline = c.first
+					}
+					return w.view()
+				}, map[entryKey]file{}}
+				f.load()
+				require.Equal(t, c.used, len(filesIn(t, dir)) > 0)
+				require.Equal(t, c.used, w.computes(t, week) == 0)
+			})
+		})
+	}
+}
+
+func TestANewGenerationHasNoEntryFileOrFlightOfTheOld(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, dir := newWorld(), t.TempDir()
 		f := w.restart(dir, "")
-		w.stamp = time.Now().Add(time.Hour).UnixMilli()
-		w.ask(t, steps.Range(0, 1000, 10))
+		w.write(500, false)
+		w.computes(t, week)
 		require.NoError(t, f.save())
-		require.NotEmpty(t, filesIn(t, dir))
-		require.Empty(t, w.restart(dir, "").entries)
+		go w.Reuse(t.Context(), w.reader(), count, week.Slice(0, 300), w.slowly(new(atomic.Int32)))
+		synctest.Wait()
+
+		w.changes, w.generation = nil, 1 // the sample is lost, and no change says so
+		require.NoError(t, f.save())
+		require.Empty(t, filesIn(t, dir))
+		began := time.Now()
+		require.Equal(t, 300, w.computes(t, week.Slice(0, 300)))
+		require.Zero(t, time.Since(began))
+
+		time.Sleep(time.Minute) // The old flight lands.
+		_, reused, err := w.Reuse(t.Context(), w.reader(), count, week, w.compute)
+		require.NoError(t, err)
+		require.Equal(t, week.Len, reused)
 	})
 }
 

@@ -46,15 +46,16 @@ func (t *entry) overlaps(g steps.Grid) bool { return t != nil && t.table.Grid.Wi
 
 // A basis is what a value depends on besides the writes. The feed reports no change when it moves.
 type basis struct {
-	hiddenBefore int64 // as in feed.Demand
+	generation   uint64 // as in feed.View
+	hiddenBefore int64  // as in feed.Demand
 }
 
-func (r Reader) basis() basis { return basis{r.Demand.HiddenBefore} }
+func (r Reader) basis() basis { return basis{r.View.Generation, r.Demand.HiddenBefore} }
 
 // within yields what the entry, which may be nil, has of g, but for the steps that the reader's basis or role rules out.
 func (t *entry) within(r Reader, key plan.Key, g steps.Grid) iter.Seq[extent] {
 	return func(yield func(extent) bool) {
-		if t == nil {
+		if t == nil || t.basis.generation != r.View.Generation {
 			return
 		}
 		g := g

@@ -42,7 +42,10 @@ func (c *Cache) swap(s entryKey, old, t *entry) bool {
 	if c.entries[s] != old {
 		return false
 	}
-	if old != nil {
+	if c.enter(t.basis.generation); t.basis.generation < c.generation {
+		return true
+	}
+	if old = c.entries[s]; old != nil {
 		t.uses, t.unsaved, t.onDisk = old.uses, t.unsaved+old.unsaved, old.onDisk
 		c.remove(s)
 	}
@@ -55,6 +58,16 @@ func (c *Cache) swap(s entryKey, old, t *entry) bool {
 		c.stepsOf[s.text], c.changed[s] = append(c.stepsOf[s.text], s.step), true
 	}
 	return true
+}
+
+// enter empties the cache if a generation is new to it. The caller holds mu.
+func (c *Cache) enter(generation uint64) {
+	if generation > c.generation {
+		c.generation = generation
+		for s := range c.entries {
+			c.remove(s)
+		}
+	}
 }
 
 func (c *Cache) remove(s entryKey) {

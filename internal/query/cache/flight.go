@@ -124,7 +124,7 @@ func (c *Cache) board(ctx context.Context, n need, compute Compute, mayJoin bool
 		return nil, false
 	}
 	for _, other := range c.flights[key] {
-		if mayJoin && other.serves(f) && (other.reader.Rule || !n.reader.Rule) {
+		if mayJoin && other.reader.View.Generation == n.reader.View.Generation && other.serves(f) && (other.reader.Rule || !n.reader.Rule) {
 			other.waiters++
 			return other, false
 		}

@@ -84,6 +84,12 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 		if err != nil {
 			return result, sent, err
 		}
+		if r.config.View().Generation != r.View.Generation {
+			if result.Partial != nil {
+				result.Partial.Release()
+			}
+			return scatter.Result{}, sent, failure.New(failure.Unavailable, "a shard was recovered or restored during the query: try again")
+		}
 		size = result.Size
 		if wasHeavy || size >= scatter.Heavy {
 			r.sizes.Put(shape, size, 1)

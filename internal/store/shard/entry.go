@@ -17,6 +17,7 @@ type header struct {
 	write.Origin
 	offered  settings.Settings // the newest that the leader knew of
 	writable int64             // every shard took writes through this time; 0 if unknown
+	proposer uint64            // see timeline
 	room     room              // the leader's, for more elections
 	ids      numbering         // that the entry's ids are in
 }
@@ -26,13 +27,14 @@ func (h header) encode(e *wire.Encoder) {
 	h.Origin.Encode(e)
 	e.Varint(h.writable)
 	e.Byte(byte(h.room))
+	e.Uint64(h.proposer)
 	h.offered.Encode(e)
 	h.ids.encode(e)
 }
 
 func decodeHeader(d *wire.Decoder) header {
 	checkVersion(d)
-	return header{Origin: write.DecodeOrigin(d), writable: d.Varint(), room: room(d.Byte()), offered: settings.Decode(d), ids: decodeNumbering(d)}
+	return header{Origin: write.DecodeOrigin(d), writable: d.Varint(), room: room(d.Byte()), proposer: d.Uint64(), offered: settings.Decode(d), ids: decodeNumbering(d)}
 }
 
 func checkVersion(d *wire.Decoder) {

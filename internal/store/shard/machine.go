@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -42,16 +43,16 @@ func Found(dir string) error {
 	return errors.Join(db.Flush(), db.Close())
 }
 
-// NoteRestored checks the files that a backup has put in dir. It has the shard report all
-// samples as changed until now, since caches may hold what came after the backup.
-func NoteRestored(dir string, now time.Time) error {
+// NoteRestored checks the files that a backup has put in dir. It drops the shard's
+// timeline, since caches may hold what came after the backup.
+func NoteRestored(dir string) error {
 	db, err := samples.Open(dir, samples.Options{})
 	if err != nil {
 		return err
 	}
 	m := &Machine{config: Config{OnSettings: func(settings.Settings) {}, Logger: slog.New(slog.DiscardHandler)}, db: db, limiter: limiter{db: db}}
 	if err = m.load(); err == nil {
-		m.changes.reset(nil, now.UnixMilli())
+		m.timeline.reset(0, nil)
 		db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
 		err = db.Flush()
 	}
@@ -87,7 +88,8 @@ type Machine struct {
 	limiter   limiter
 	limitedAt int64  // the stamp of the last entry that met a limit on series
 	lapsed    int64  // the value of limitedAt when room was last made; a batch that is no newer may have been refused
-	recovery  uint64 // the highest replica.Entry.Recovery so far
+	recovery  uint64 // that of the last replica.Entry
+	timeline  timeline
 	changes   changeLog
 	elections elections
 	lineage   lineage
@@ -98,6 +100,7 @@ type Machine struct {
 	wallOffset  atomic.Int64              // how far the wall clocks were ahead of the last entry's stamp
 	writable    atomic.Int64              // an input to the next entry, and no part of the state
 	room        atomic.Uint32             // likewise
+	proposer    atomic.Uint64             // likewise; see timeline
 	reserved    int64                     // of config.Elections
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
@@ -147,7 +150,7 @@ func markCorrupt(err error) error {
 }
 
 func (m *Machine) header(origin write.Origin) header {
-	return header{origin, m.config.Settings(), m.writable.Load(), room(m.room.Load()), *m.shownIDs.Load()}
+	return header{origin, m.config.Settings(), m.writable.Load(), m.proposer.Load(), room(m.room.Load()), *m.shownIDs.Load()}
 }
 
 // Tick returns an entry with no records, which keeps the seal moving.
@@ -155,7 +158,7 @@ func (m *Machine) Tick() []byte { return m.tickOffering(m.config.Settings()) }
 
 func (m *Machine) tickOffering(s settings.Settings) []byte {
 	var e wire.Encoder
-	header{offered: s, writable: m.writable.Load(), room: room(m.room.Load())}.encode(&e)
+	header{offered: s, writable: m.writable.Load(), proposer: m.proposer.Load(), room: room(m.room.Load())}.encode(&e)
 	return e.B
 }
 
@@ -184,12 +187,6 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if err := m.lineage.check(a.ids); err != nil {
 		m.config.Metrics.samples.CountCorruption()
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
-	}
-	// Caches may hold samples, of times that no replica knows, from before the shard was recovered, founded
-	// or restored. The cluster that was backed up may have gone on running until this entry.
-	if restored := m.changes.forgotten > m.expiry.lastStamp; e.Recovery > m.recovery || m.expiry.lastStamp == 0 || restored {
-		m.recovery = max(m.recovery, e.Recovery)
-		m.changes.reset(nil, max(e.Stamp, m.changes.forgotten))
 	}
 	m.adopt(a.offered)
 	m.elections.comeback.advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
@@ -221,7 +218,9 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.lineage.commit()
 	m.showIDs()
 	m.reserveElections()
-	m.applied = e.Index
+	// A query node may have read what a recovery has lost, without having heard of it yet.
+	m.timeline.advance(a.header.proposer, e.Recovery != m.recovery)
+	m.applied, m.recovery = e.Index, e.Recovery
 	m.wallOffset.Store(e.Wall - e.Stamp)
 	m.shownSeal.Store(m.seal.through)
 	m.showPolicy()
@@ -421,6 +420,7 @@ func (m *Machine) encodeState() []byte {
 	e.Varint(m.period.last)
 	e.Varint(m.period.elapsed)
 	e.Uvarint(m.recovery)
+	m.timeline.encode(&e)
 	m.settings.Encode(&e)
 	m.expiry.encode(&e)
 	m.changes.encode(&e)
@@ -432,10 +432,12 @@ func (m *Machine) encodeState() []byte {
 // load takes the state from the durable checkpoint. A founding one has none.
 func (m *Machine) load() (err error) {
 	defer m.db.Catch(debug.SetPanicOnFault(true), &err)
+	m.proposer.Store(rand.Uint64())
 	checkpoint := m.db.Checkpoint()
 	m.applied, m.seal, m.limitedAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
 	m.settings, m.expiry, m.period, m.recovery = settings.Settings{}, newExpiry(), period{}, 0
 	if len(checkpoint.Meta) == 0 {
+		m.timeline.reset(0, nil)
 		m.changes.reset(nil, 0)
 		m.elections = newElections()
 		view := m.db.View()
@@ -448,6 +450,7 @@ func (m *Machine) load() (err error) {
 		m.limitedAt, m.lapsed = d.Varint(), d.Varint()
 		m.period = period{began: d.Varint(), last: d.Varint(), elapsed: d.Varint()}
 		m.recovery = d.Uvarint()
+		m.timeline.decode(d)
 		m.settings, m.expiry = settings.Decode(d), decodeExpiry(d)
 		m.changes.decode(d)
 		m.elections = decodeElections(d)

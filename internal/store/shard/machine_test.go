@@ -242,20 +242,6 @@ func TestBackfillReachesBackToRetention(t *testing.T) {
 	require.Equal(t, []Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.changes.kept)
 }
 
-func TestTheFirstEntryOfANewOrRestoredShardChangesAllOfTime(t *testing.T) {
-	l := newLeader(t, testLimits)
-	l.write(float("a", epoch, 1))
-	l.wait(second)
-	require.Contains(t, l.changes.since(epoch-hour), Change{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: epoch, Backfill: true})
-	require.Empty(t, l.changes.since(epoch+1))
-
-	l.changes.reset(nil, epoch+minute) // as NoteRestored does
-	l.now = epoch + hour
-	l.wait(3 * second)
-	require.NotEmpty(t, l.changes.since(epoch+hour), "what was cached between the restore and the start")
-	require.Empty(t, l.changes.since(epoch+hour+2*second))
-}
-
 func TestSeriesLimitSparesStoredSeries(t *testing.T) {
 	limits := testLimits
 	limits.MaxSeries = 2
@@ -425,22 +411,6 @@ func TestCachesHearOfWhatExpires(t *testing.T) {
 	l.commit(l.Tick())
 	require.Empty(t, contents(t, l.Machine))
 	require.Greater(t, l.shownPolicy.Load().HiddenBefore, oldest)
-}
-
-func TestCachesHearThatARecoveryMayHaveChangedAnything(t *testing.T) {
-	l := newLeader(t, testLimits)
-	tick := func() {
-		l.now += second
-		_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Recovery: 7, Data: l.Tick()})
-		require.NoError(t, err)
-	}
-	tick()
-	recovered := l.now
-	checkpoint(t, l.Machine)
-	require.NoError(t, l.load()) // as after a restart
-	tick()
-	require.Equal(t, []Change{{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: recovered, Backfill: true}}, l.changes.since(epoch))
-	require.Empty(t, l.changes.since(recovered+1), "caches fill again")
 }
 
 // A cache has a few seconds of grace for a remote write, and none for a backfill.

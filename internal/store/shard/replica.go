@@ -73,6 +73,9 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 // remembers that far back, one change covers all of time.
 func (r *Replica) ChangesSince(stamp int64) []Change { return r.machine.changes.since(stamp) }
 
+// Timeline covers the entries up to the safe time of any Status taken before the call.
+func (r *Replica) Timeline() feed.Timeline { return r.machine.timeline.get() }
+
 // Uptime says what the replica has seen of the cluster's outages. Only rules go by it, and it is in no checkpoint.
 func (r *Replica) Uptime() feed.Uptime { return *r.machine.uptime.Load() }
 

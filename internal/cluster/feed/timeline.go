@@ -1,0 +1,126 @@
+package feed
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+// Safe times, seals and changes mean something only along one log. A shard that is recovered, restored or put back from
+// old copies goes on from an earlier point, and its stamps alone do not show that. Its timeline does.
+const (
+	// MostEras is how many eras a timeline keeps. Who knows only of earlier ones takes it for another log.
+	MostEras = 32
+	// liveLag is how far a replica may be behind its shard's clock, if the shard is still committing.
+	liveLag = 2 * staleAfter * time.Millisecond
+
+	otherTimeline = "its log does not continue what this node has heard of the shard"
+)
+
+// An Era is a run of a shard's entries that one process has proposed, or the first so many of them. Its ID is random.
+type Era struct{ ID, Entries uint64 }
+
+func (era Era) Encode(e *wire.Encoder) {
+	e.Uint64(era.ID)
+	e.Uvarint(era.Entries)
+}
+
+// DecodeEra reads what Encode wrote.
+func DecodeEra(d *wire.Decoder) Era { return Era{d.Uint64(), d.Uvarint()} }
+
+// A Timeline is the last eras of a shard's log, oldest first.
+type Timeline []Era
+
+// End returns how far the log has got, or the zero Era if it has no entry.
+func (l Timeline) End() Era {
+	if len(l) == 0 {
+		return Era{}
+	}
+	return l[len(l)-1]
+}
+
+// Reaches reports whether the log has all entries up to some end.
+func (l Timeline) Reaches(end Era) bool {
+	return end == Era{} || slices.ContainsFunc(l, func(e Era) bool { return e.ID == end.ID && e.Entries >= end.Entries })
+}
+
+func (l Timeline) Encode(e *wire.Encoder) {
+	e.Count(len(l))
+	for _, era := range l {
+		era.Encode(e)
+	}
+}
+
+// DecodeTimeline reads what Encode wrote.
+func DecodeTimeline(d *wire.Decoder) (l Timeline) {
+	for range d.CountUpTo(MostEras) {
+		l = append(l, DecodeEra(d))
+	}
+	return l
+}
+
+// trace compares the logs of a store's serving replicas with those that this node goes by. A replica may be ahead of what it
+// has heard, or behind. It changes to another log only if that one is committing, and its own is not, and then forgets all that it knew.
+func (w *Watcher) trace(s *store, now time.Time) {
+	changed := false
+	for i, r := range s.replicas {
+		switch known := w.timelines[r.Shard]; {
+		case !r.Serving, r.Timeline.End() != known.End() && known.Reaches(r.Timeline.End()):
+			continue
+		case r.Timeline.Reaches(known.End()):
+		case r.Lag > liveLag.Milliseconds() || w.commits(r.Shard, now):
+			s.replicas[i] = Replica{Shard: r.Shard, History: r.History, Problem: otherTimeline, strays: true}
+			continue
+		default:
+			changed = true
+		}
+		w.timelines[r.Shard], w.histories[r.Shard] = r.Timeline, r.History
+	}
+	if changed {
+		w.forget(now)
+	}
+}
+
+// commits reports whether some replica has lately had a new entry of the log that this node goes by.
+func (w *Watcher) commits(shard int, now time.Time) bool {
+	return slices.ContainsFunc(w.stores, func(s *store) bool {
+		return now.Before(s.leased) && slices.ContainsFunc(s.replicas, func(r Replica) bool {
+			current := r.Lag <= liveLag.Milliseconds() && r.SafeTime+staleAfter >= w.shards[shard].SafeTime
+			return r.Shard == shard && r.Serving && current && w.timelines[shard].Reaches(r.Timeline.End())
+		})
+	})
+}
+
+// forget leaves the node as if it had just started, but for the timelines. The changes of
+// all shards are in one log, so all must be heard again.
+func (w *Watcher) forget(now time.Time) {
+	w.generation, w.forgotAt, w.view = w.generation+1, now, nil
+	w.heard, w.writable, w.changes, w.ledger = math.MinInt64, math.MinInt64, changeLog{}, newSealLedger(now)
+	for shard := range w.shards {
+		w.shards[shard], w.seals[shard] = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64}, math.MinInt64
+	}
+	for _, s := range w.stores {
+		w.void(s)
+	}
+	for _, s := range w.queryPeers {
+		s.learned, s.askedAt = math.MinInt64, time.Time{}
+	}
+}
+
+// void takes nothing from a store's last report but which replicas it has. Queries then wait for its next.
+func (w *Watcher) void(s *store) {
+	s.leased, s.replicas = time.Time{}, slices.Clone(s.replicas)
+	for i, r := range s.replicas {
+		s.replicas[i].Progress, s.replicas[i].strays = Progress{}, r.strays || r.Serving && !w.timelines[r.Shard].Reaches(r.Timeline.End())
+	}
+}
+
+// digestOf sums up the histories of all shards.
+func digestOf(histories []uint64) (digest uint64) {
+	for _, h := range histories {
+		digest = digest*0x9e3779b97f4a7c15 + h
+	}
+	return digest
+}

@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+)
+
+// A timeline names the shard's log, so that a query node can tell whether it continues what that node has heard.
+//
+// A machine draws a random number whenever it loads its state, and puts that in the entries that it proposes.
+// An era begins where that number changes. So two logs that part after some entry never share an era beyond it.
+type timeline struct {
+	proposer uint64 // of the last entry
+
+	mu   sync.Mutex
+	eras feed.Timeline
+}
+
+// advance counts an entry. One that breaks with the past also drops the earlier eras.
+func (l *timeline) advance(proposer uint64, breaks bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if proposer != l.proposer || breaks || len(l.eras) == 0 {
+		var e wire.Encoder
+		e.Uint64(proposer)
+		l.eras.Encode(&e) // since one process may have several eras
+		if breaks {
+			l.eras = nil
+		}
+		l.eras = append(l.eras[max(len(l.eras)+1-feed.MostEras, 0):], feed.Era{ID: xxhash.Sum64(e.B)})
+		l.proposer = proposer
+	}
+	l.eras[len(l.eras)-1].Entries++
+}
+
+func (l *timeline) get() feed.Timeline {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.eras)
+}
+
+func (l *timeline) reset(proposer uint64, eras feed.Timeline) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.proposer, l.eras = proposer, eras
+}
+
+func (l *timeline) encode(e *wire.Encoder) {
+	e.Uint64(l.proposer)
+	l.get().Encode(e)
+}
+
+func (l *timeline) decode(d *wire.Decoder) { l.reset(d.Uint64(), feed.DecodeTimeline(d)) }

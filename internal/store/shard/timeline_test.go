@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/replica"
+)
+
+func TestATimelineContinuesOverRestartsAndOnAllReplicas(t *testing.T) {
+	l, follower := newLeader(t, testLimits), found(t, testLimits)
+	for range 2 * feed.MostEras {
+		heard := l.timeline.get()
+		checkpoint(t, l.Machine)
+		require.NoError(t, l.load()) // as after a restart
+		l.wait(2 * second)
+		require.True(t, l.timeline.get().Reaches(heard.End()))
+		require.False(t, heard.Reaches(l.timeline.get().End()))
+	}
+	for _, e := range l.log {
+		_, err := follower.Apply(e)
+		require.NoError(t, err)
+	}
+	require.Equal(t, l.timeline.get(), follower.timeline.get())
+	require.Len(t, l.timeline.get(), feed.MostEras)
+}
+
+func TestAnOldCopyNeverReachesWhatItHasLost(t *testing.T) {
+	l := newLeader(t, testLimits)
+	checkpoint(t, l.Machine)
+	l.write(float("lost", epoch, 1))
+	heard := l.timeline.get()
+	require.NoError(t, l.replace(func() error { return nil })) // which loads the checkpoint, and not the log after it
+	l.wait(minute)
+	require.False(t, l.timeline.get().Reaches(heard.End()))
+}
+
+// A query node may have read more than it has heard of.
+func TestARecoveryBreaksWithAllThatWasHeard(t *testing.T) {
+	l := newLeader(t, testLimits)
+	tick := func() feed.Timeline {
+		l.now += second
+		_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Recovery: 7, Data: l.Tick()})
+		require.NoError(t, err)
+		return l.timeline.get()
+	}
+	before, recovered := l.timeline.get(), tick()
+	require.False(t, recovered.Reaches(before.End()))
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.load()) // as after a restart
+	require.True(t, tick().Reaches(recovered.End()), "caches fill again")
+}
+
+func TestSoDoesARestoreAndItReadsNoClock(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.wait(second)
+	checkpoint(t, l.Machine)
+	heard, dir := l.timeline.get(), filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, os.Mkdir(dir, 0o755))
+	_, err := l.Snapshot(dir)
+	require.NoError(t, err)
+	require.NoError(t, NoteRestored(dir))
+
+	restored := &leader{Machine: open(t, dir, testLimits), t: t, now: l.now}
+	defer restored.Close()
+	restored.wait(second)
+	require.False(t, restored.timeline.get().Reaches(heard.End()))
+	require.Empty(t, restored.changes.since(l.now), "or no cache could be used until that stamp")
+}
