@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 )
 
@@ -54,7 +55,7 @@ func (c *call) limit() int {
 	return n
 }
 
-func (c *call) time(name string) int64 {
+func (c *call) time(name string) time.Time {
 	t, err := parseTime(c.Form.Get(name))
 	c.check(name, err)
 	return t
@@ -69,13 +70,13 @@ func (c *call) timeOr(name string, fallback int64) int64 {
 	if err != nil {
 		c.check(name, fmt.Errorf("invalid time value for '%s': %w", name, err))
 	}
-	return t
+	return t.UnixMilli()
 }
 
 // grid returns start, end and step.
-func (c *call) grid() (start, end, step int64) {
-	start, end = c.time("start"), c.time("end")
-	if end < start {
+func (c *call) grid() (start, end, step int64, finer plan.Finer) {
+	first, last := c.time("start"), c.time("end")
+	if start, end = first.UnixMilli(), last.UnixMilli(); last.Before(first) {
 		c.check("end", errors.New("end timestamp must not be before start time"))
 	}
 	d, err := parseDuration(c.Form.Get("step"))
@@ -88,7 +89,7 @@ func (c *call) grid() (start, end, step int64) {
 	case step == 0:
 		c.check("step", errors.New("timestamps are in milliseconds, so a step must be 1ms or more"))
 	}
-	return start, end, step
+	return start, end, step, plan.Finer{Start: first.Sub(time.UnixMilli(start)), End: last.Sub(time.UnixMilli(end)), Step: d % time.Millisecond}
 }
 
 // timeout is math.MaxInt64 when there is none.
@@ -134,23 +135,23 @@ func (c *call) options() query.Options {
 	return o
 }
 
-// parseTime takes Unix seconds or RFC 3339, and returns milliseconds.
-func parseTime(text string) (int64, error) {
+// parseTime takes Unix seconds or RFC 3339.
+func parseTime(text string) (time.Time, error) {
 	if v, err := strconv.ParseFloat(text, 64); err == nil && !math.IsNaN(v) {
 		seconds, fraction := math.Modf(max(float64(minTime/1000), min(v, float64(maxTime/1000))))
 		// By way of nanoseconds, so as to round exactly as Prometheus does.
-		return time.Unix(int64(seconds), int64(math.Round(fraction*1000)/1000*1e9)).UnixMilli(), nil
+		return time.Unix(int64(seconds), int64(math.Round(fraction*1000)/1000*1e9)), nil
 	}
 	if t, err := time.Parse(time.RFC3339Nano, text); err == nil {
-		return t.UnixMilli(), nil
+		return t, nil
 	}
 	switch text {
 	case beginningOfTime:
-		return minTime, nil
+		return time.UnixMilli(minTime), nil
 	case endOfTime:
-		return maxTime, nil
+		return time.UnixMilli(maxTime), nil
 	}
-	return 0, fmt.Errorf("cannot parse %q to a valid timestamp", text)
+	return time.Time{}, fmt.Errorf("cannot parse %q to a valid timestamp", text)
 }
 
 // parseDuration takes seconds, or a duration as PromQL writes it.

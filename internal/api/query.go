@@ -31,8 +31,8 @@ func (s *server) instantRequest(c *call) query.Request {
 }
 
 func rangeRequest(c *call) query.Request {
-	start, end, step := c.grid()
-	return query.Request{Text: c.Form.Get("query"), Start: start, End: end, Step: step, Lookback: c.lookback(), Options: c.options()}
+	start, end, step, finer := c.grid()
+	return query.Request{Text: c.Form.Get("query"), Start: start, End: end, Step: step, Finer: finer, Lookback: c.lookback(), Options: c.options()}
 }
 
 func (s *server) query(c *call, limit int, r query.Request) error {

@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // encode has, of the Options, only who asks: what another node may reuse depends on the call.
 func (r Request) encode(e *wire.Encoder) {
 	e.String(r.Text)
-	for _, v := range [...]int64{r.Start, r.End, r.Step, int64(r.Lookback)} {
+	for _, v := range [...]int64{r.Start, r.End, r.Step, int64(r.Lookback), int64(r.Finer.Start), int64(r.Finer.End), int64(r.Finer.Step)} {
 		e.Varint(v)
 	}
 	e.String(r.Client)
@@ -18,6 +19,7 @@ func (r Request) encode(e *wire.Encoder) {
 
 func decodeRequest(d *wire.Decoder) Request {
 	r := Request{Text: d.String(), Start: d.Varint(), End: d.Varint(), Step: d.Varint(), Lookback: time.Duration(d.Varint())}
+	r.Finer = plan.Finer{Start: time.Duration(d.Varint()), End: time.Duration(d.Varint()), Step: time.Duration(d.Varint())}
 	r.Client, r.Rule = d.String(), d.Bool()
 	if span := r.End - r.Start; r.Step < 0 || r.Step > 0 && (r.End < r.Start || span < 0 || span/r.Step > MaxSteps) {
 		d.Fail(wire.ErrMalformed)

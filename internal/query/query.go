@@ -159,6 +159,7 @@ const MaxSteps = 11000
 type Request struct {
 	Text             string
 	Start, End, Step int64         // ms; Step 0 is an instant query at Start
+	Finer            plan.Finer    // what those three had beyond that
 	Lookback         time.Duration // 0: the node's
 	Options
 }
@@ -176,7 +177,7 @@ type Stats = dispatch.Stats
 // Plan parses and plans a request, and runs nothing.
 func (n *Node) Plan(r Request) (*plan.Plan, error) {
 	options := n.config.Plan
-	options.Lookback = cmp.Or(r.Lookback, options.Lookback)
+	options.Lookback, options.Finer = cmp.Or(r.Lookback, options.Lookback), r.Finer
 	return plan.New(r.Text, r.Start, r.End, r.Step, options)
 }
 

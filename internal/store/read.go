@@ -36,6 +36,8 @@ func (n *Node) serveReads() {
 	scatter.New(n.config.Peers, n.config.Registerer).Serve(n.config.Server, n.config.Pool, n.scan)
 }
 
+var errHoldsUpWrites = failure.New(failure.Busy, "the query took so long that it kept memory from new samples: try again, select less, or raise the stores' --memory-limit")
+
 // scan runs a fragment on those of the shards that this store can vouch for.
 func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *budget.Account) (scatter.Scan, error) {
 	result := scatter.Scan{AsOf: math.MaxInt64}
@@ -43,6 +45,9 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	if job.GetReadIndexes {
 		result.ReadIndexes, noQuorum = n.readIndexes(ctx, ids)
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	yield := func() { stop(errHoldsUpWrites) }
 	shards := make([]scan.Shard, 0, len(ids))
 	vouched := make([]*samples.Contents, 0, len(ids)) // beside shards
 	for _, id := range ids {
@@ -51,7 +56,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 			result.Problem = err.Error()
 			continue
 		}
-		shards = append(shards, scan.Shard{ID: id, Samples: db, Selections: n.selections, HiddenBefore: &job.Demand.HiddenBefore})
+		shards = append(shards, scan.Shard{ID: id, Samples: db, Selections: n.selections, HiddenBefore: &job.Demand.HiddenBefore, Yield: yield})
 		vouched = append(vouched, contents)
 		result.AsOf = min(result.AsOf, safeTime)
 	}
@@ -70,6 +75,9 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 		result.Size, result.Worked = max(result.Size, ran.Size), result.Worked+ran.Worked
 		return err
 	})
+	if err != nil && context.Cause(ctx) == errHoldsUpWrites {
+		err = errHoldsUpWrites
+	}
 	for i, s := range shards {
 		// What was read from a replica that has since been found damaged, or
 		// replaced, is void, and so is any error that it led to.

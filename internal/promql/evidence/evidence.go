@@ -14,6 +14,7 @@
 package evidence
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -132,6 +133,24 @@ func (c *Collector) Flush() error {
 
 // Doubt records that only the root can tell what the answer is.
 func (c *Collector) Doubt() error { return c.add(nil) } // an empty record makes Unsafe true
+
+// Fail records an error of PromQL's. It travels with the partial, so that the root can tell it from a refusal.
+func (c *Collector) Fail(err error) error {
+	records := func() *partial.Partial { return partial.New(partial.Spec{Op: partial.Records}, c.Account) }
+	if c.Partial.Evidence == nil {
+		c.Partial.Evidence = append(c.Partial.Evidence, records())
+	}
+	c.Partial.Evidence = append(c.Partial.Evidence, records())
+	return c.Partial.Evidence[1].AddRecord([]byte(err.Error()))
+}
+
+// Failure returns the least text of those errors, if any shard has failed.
+func Failure(merged *partial.Partial) (text string, failed bool) {
+	if len(merged.Evidence) < 2 || merged.Evidence[1] == nil || len(merged.Evidence[1].Records()) == 0 {
+		return "", false
+	}
+	return string(slices.MinFunc(merged.Evidence[1].Records(), bytes.Compare)), true
+}
 
 func (c *Collector) add(record []byte) error {
 	if c.Partial.Evidence == nil {

@@ -104,3 +104,13 @@ var funcs = map[string]Func{
 
 // Lookup returns the kernel of a PromQL function over a range, or nil if it has none.
 func Lookup(name string) Func { return funcs[name] }
+
+// ReadsEachWindow reports whether a function's exact kernel may take time by its windows times their samples.
+func ReadsEachWindow(name string) bool {
+	switch name {
+	case "double_exponential_smoothing", "integral", "quantile_over_time", "mad_over_time",
+		"avg_over_time", "stddev_over_time", "stdvar_over_time", "deriv", "predict_linear":
+		return true
+	}
+	return false
+}

@@ -26,6 +26,9 @@ func flip(bits int64) int64 { return bits ^ (bits >> 63 & math.MaxInt64) }
 // vacant is above the key of every value.
 const vacant = math.MaxInt64
 
+// mostMoves is how many keys may enter or leave a window before it is sorted anew. Each moves a third of the others.
+const mostMoves = 1024
+
 // An ordered window holds the keys of some values, ascending, and may be filled up with vacant ones.
 type ordered []int64
 
@@ -44,7 +47,7 @@ func (b *batch) sorted(out []float64, f func(step int, keys ordered) float64) {
 	lo, hi := 0, 0
 	for i := range out {
 		nextLo, nextHi := b.lo[i], b.hi[i]
-		if i == 0 || nextHi-hi > 2*(hi-nextLo) { // too few stay to be worth keeping
+		if i == 0 || nextHi-hi > 2*(hi-nextLo) || max(nextHi-hi, nextLo-lo) > mostMoves { // too few stay to be worth keeping
 			lo, hi = nextLo, nextHi
 			window.refill(keys[lo:hi], vacancies)
 		}

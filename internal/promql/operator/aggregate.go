@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -28,8 +29,8 @@ func (ev *Evaluator) aggregate(n *plan.Node, g steps.Grid, param []float64, rows
 }
 
 // State returns the partial of an Aggregate over some of its series, for the caller to merge and release.
-func (ev *Evaluator) State(n *plan.Node, g steps.Grid, inputs []Input) (*partial.Partial, error) {
-	state, err := ev.stateOf(n, g, paramOf(inputs), inputs[len(inputs)-1].Rows)
+func (ev *Evaluator) State(ctx context.Context, n *plan.Node, g steps.Grid, inputs []Input) (*partial.Partial, error) {
+	state, err := ev.until(ctx).stateOf(n, g, paramOf(inputs), inputs[len(inputs)-1].Rows)
 	if err != nil {
 		return nil, err
 	}

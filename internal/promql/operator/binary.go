@@ -70,10 +70,16 @@ func (a *arithmetic) withScalar(e *parser.BinaryExpr) (operator, error) {
 
 // apply fills out's span, which both operands' spans cover.
 func (a *arithmetic) apply(out, left, right *row) error {
-	if a.takesFloats {
-		a.floats.Apply(out.span(), left.Floats[out.from:], right.Floats[out.from:])
-	} else {
-		steps.Clear(out.span())
+	err := a.inStretches(out.from, out.to, func(from, to int) error {
+		if a.takesFloats {
+			a.floats.Apply(out.Floats[from:to], left.Floats[from:], right.Floats[from:])
+		} else {
+			steps.Clear(out.Floats[from:to])
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return a.applyToOthers(out, left, right)
 }

@@ -225,6 +225,8 @@ func (p *Pipeline) add(r *row) error {
 func (p *Pipeline) Finish(err error) (*partial.Partial, error) {
 	if p.rewrites && upstream.IsPromQLError(err) || errors.Is(err, evidence.ErrUnsafe) {
 		err = p.evidence.Doubt()
+	} else if upstream.IsPromQLError(err) && len(p.fragment.Source().Inputs) > 0 { // Another shard may fail further in.
+		err = p.evidence.Fail(err)
 	} else if err == nil {
 		err = p.evidence.Flush()
 	}

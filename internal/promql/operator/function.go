@@ -111,7 +111,7 @@ func (s *base) times() ([]float64, error) {
 type mapping struct {
 	*base
 	in    operator
-	fill  func(out, in *row) error // gives out a value or none at every step of its span, or empties that
+	fill  func(out, in *row) error // gives out a value or none at every step of its span
 	names *renaming
 	next  row
 }
@@ -129,7 +129,7 @@ func (m *mapping) eval(b *Batch) ([]row, error) {
 	m.begin()
 	for i := range rows {
 		if m.next, err = m.derive(&rows[i]); err == nil {
-			err = m.fill(&m.next, &rows[i])
+			err = m.fillAll(&m.next, &rows[i])
 		}
 		if err != nil {
 			return nil, err
@@ -137,6 +137,17 @@ func (m *mapping) eval(b *Batch) ([]row, error) {
 		m.emit(&m.next)
 	}
 	return m.rename(m.out, m.names)
+}
+
+// fillAll narrows both spans to one stretch at a time.
+func (m *mapping) fillAll(out, in *row) error {
+	first, end := in.from, in.to
+	err := m.inStretches(first, end, func(from, to int) error {
+		out.from, out.to, in.from, in.to = from, to, from, to
+		return m.fill(out, in)
+	})
+	out.from, out.to, in.from, in.to = first, end, first, end
+	return err
 }
 
 func (s *base) ofFloats(in operator, f func(float64) float64) operator {
@@ -248,8 +259,8 @@ func (s *base) extremeOf(e *parser.Call) (operator, error) {
 	}
 	in, other, err := s.vectorAndScalars(e)
 	return s.mapped(in, func(out, in *row) error {
-		for step, v := range in.Floats {
-			out.Floats[step] = extreme(v, other[0][step])
+		for step := in.from; step < in.to; step++ {
+			out.Floats[step] = extreme(in.Floats[step], other[0][step])
 		}
 		return nil
 	}), err

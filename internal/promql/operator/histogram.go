@@ -186,6 +186,9 @@ func (h *histograms) native(r *row, yields bool) error {
 		if native == nil || yields && h.gather(step) {
 			continue
 		}
+		if err := h.account.Err(); err != nil {
+			return err
+		}
 		for i, s := range h.statistics {
 			var raised annotations.Annotations
 			if s.quantiles != nil {
@@ -204,8 +207,8 @@ func (h *histograms) native(r *row, yields bool) error {
 func (h *histograms) classic(series labels.Labels, native *row) error {
 	err := h.beginResults(series, h.members[0].unit)
 	for step := 0; step < h.grid.Len && err == nil; step++ {
-		switch {
-		case !h.gather(step):
+		switch err = h.account.Err(); {
+		case err != nil, !h.gather(step):
 		case native != nil && native.histogram(step) != nil:
 			err = h.raise(step, annotations.NewMixedClassicNativeHistogramsWarning("", operandAt(h.operand)))
 		default:

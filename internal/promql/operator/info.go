@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
@@ -23,6 +24,7 @@ import (
 type enricher struct {
 	*base
 	names, data []*labels.Matcher // of the info series: for the metric's name, and for other labels
+	stoppable   []pattern.Matcher // names
 	metrics     map[target][]*infoMetric
 	builder     *labels.Builder
 }
@@ -55,17 +57,31 @@ func (s *base) info(call *parser.Call) (operator, error) {
 	} else if !slices.ContainsFunc(e.names, func(m *labels.Matcher) bool { return m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp }) {
 		e.names = append(e.names, labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".+_info"))
 	}
+	for _, m := range e.names {
+		e.stoppable = append(e.stoppable, pattern.Matcher{Matcher: m})
+	}
 	in, err := s.vectorOf(call.Args[0])
 	return batchwise{s, in, e.enrich}, err
 }
 
 // isInfo reports whether a series is itself an info series, and so stays as it is.
-func (e *enricher) isInfo(series labels.Labels) bool {
-	return !slices.ContainsFunc(e.names, func(m *labels.Matcher) bool { return !m.Matches(series.Get(m.Name)) })
+func (e *enricher) isInfo(series labels.Labels) (bool, error) {
+	for i := range e.stoppable {
+		if matches, err := e.stoppable[i].Match(e.account, series.Get(model.MetricNameLabel)); !matches || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
-func (e *enricher) enrich(rows []row) ([]row, error) {
-	for _, matchers := range e.selectors(rows) {
+func (e *enricher) enrich(rows []row) (_ []row, err error) {
+	isInfo := make([]bool, len(rows))
+	for i := range rows {
+		if isInfo[i], err = e.isInfo(rows[i].Labels); err != nil {
+			return nil, err
+		}
+	}
+	for _, matchers := range e.selectors(rows, isInfo) {
 		found, err := e.fetch(e.ctx, slices.Concat(matchers, e.data, e.names), e.grid.Start-e.lookback.Milliseconds()+1, e.grid.End())
 		for i := 0; i < len(found) && err == nil; i++ {
 			err = e.addSeries(found[i], rows)
@@ -75,7 +91,7 @@ func (e *enricher) enrich(rows []row) ([]row, error) {
 		}
 	}
 	for i := range rows {
-		if e.isInfo(rows[i].Labels) {
+		if isInfo[i] {
 			e.emit(&rows[i])
 		} else if err := e.enrichRow(&rows[i]); err != nil {
 			return nil, err
@@ -86,10 +102,10 @@ func (e *enricher) enrich(rows []row) ([]row, error) {
 
 // selectors returns matchers for the targets that have only a job, for those with only an instance,
 // and for those with both.
-func (e *enricher) selectors(rows []row) (lists [][]*labels.Matcher) {
+func (e *enricher) selectors(rows []row, isInfo []bool) (lists [][]*labels.Matcher) {
 	var instances, jobs [4][]string // by which of the two a target has
-	for _, r := range rows {
-		if t := targetOf(r.Labels); !e.isInfo(r.Labels) {
+	for i, r := range rows {
+		if t := targetOf(r.Labels); !isInfo[i] {
 			kind := 2*min(len(t.instance), 1) + min(len(t.job), 1)
 			instances[kind], jobs[kind] = append(instances[kind], t.instance), append(jobs[kind], t.job)
 		}
@@ -121,6 +137,9 @@ func (e *enricher) addSeries(s promql.Series, rows []row) error {
 	}
 	m, floats, histograms := e.metrics[t][i], 0, 0 // the samples up to a step
 	for step := range e.grid.Len {
+		if err := e.account.Err(); err != nil {
+			return err
+		}
 		now := e.grid.At(step)
 		for floats < len(s.Floats) && s.Floats[floats].T <= now {
 			floats++
@@ -155,6 +174,9 @@ func (e *enricher) enrichRow(r *row) error {
 	for step := r.from; step < r.to; step++ {
 		if !r.Has(step) {
 			continue
+		}
+		if err := e.account.Err(); err != nil {
+			return err
 		}
 		if last < 0 || slices.ContainsFunc(metrics, func(m *infoMetric) bool { return m.series[step] != m.series[last] }) {
 			series, ok, err := e.labelsAt(r.Labels, metrics, step)

@@ -3,16 +3,15 @@ package operator
 import (
 	"cmp"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/facette/natsort"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
@@ -28,9 +27,12 @@ func stringsOf(args []parser.Expr) (texts []string) {
 func (s *base) labelReplace(e *parser.Call) (operator, error) {
 	args := stringsOf(e.Args[1:])
 	name, replacement, source := args[0], args[1], args[2]
-	pattern, err := regexp.Compile("^(?s:" + args[3] + ")$")
+	replacer, err := pattern.NewReplacer(args[3])
 	if err != nil {
 		return nil, upstream.Errorf("invalid regular expression in label_replace(): %s", args[3])
+	}
+	if err := s.keep(replacer.Bytes()); err != nil {
+		return nil, err
 	}
 	var lastText, lastValue string // series that follow each other often have one source
 	var lastMatch []int
@@ -40,9 +42,13 @@ func (s *base) labelReplace(e *parser.Call) (operator, error) {
 			if err := s.hold(2 * (len(replacement) + strings.Count(replacement, "$")*len(text))); err != nil {
 				return "", err
 			}
-			known, lastText, lastMatch = true, text, pattern.FindStringSubmatchIndex(text)
+			match, err := replacer.Find(s.account, text)
+			if err != nil {
+				return "", err
+			}
+			known, lastText, lastMatch = true, text, match
 			if lastMatch != nil {
-				lastValue = string(pattern.ExpandString(nil, replacement, text, lastMatch))
+				lastValue = string(replacer.ExpandString(nil, replacement, text, lastMatch))
 			}
 		}
 		if lastMatch == nil {
@@ -136,29 +142,16 @@ func (s *base) sortByValue(e *parser.Call) (operator, error) {
 }
 
 func (s *base) sortByLabel(e *parser.Call) (operator, error) {
-	names, sign := stringsOf(e.Args[1:]), 1
-	if e.Func.Name == "sort_by_label_desc" {
-		sign = -1
-	}
-	compare := func(a, b row) int {
-		for _, name := range names {
-			if x, y := a.Labels.Get(name), b.Labels.Get(name); x != y && natsort.Compare(x, y) {
-				return -sign
-			} else if x != y {
-				return sign
-			}
-		}
-		return sign * labels.Compare(a.Labels, b.Labels)
-	}
+	compare := upstream.ByLabels(e.Func.Name, stringsOf(e.Args[1:]), s.account)
 	in, err := s.vectorOf(e.Args[0])
 	return batchwise{s, in, func(rows []row) ([]row, error) {
 		if s.grid.Len == 1 {
 			slices.SortStableFunc(rows, byTier) // Where a label is missing, compare is no order, and the input's counts.
-			slices.SortFunc(rows, compare)
+			slices.SortFunc(rows, func(a, b row) int { return compare(a.Labels, b.Labels) })
 		}
 		for i := 0; s.node.Tiered && i < len(rows); i++ {
 			rows[i].Tier = int64(i)
 		}
-		return rows, nil
+		return rows, s.account.Err()
 	}}, err
 }

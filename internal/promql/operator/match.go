@@ -325,6 +325,9 @@ func (m *matcher) group(many, one []row) error {
 func (m *matcher) checkOneSide(many, one []row) (err error) {
 	first := make([]*row, len(m.ones.keys)) // of each group, at a step
 	for step := range m.grid.Len {
+		if err := m.account.Err(); err != nil {
+			return err
+		}
 		clear(first)
 		matters := m.fillMany != nil || m.fillOne != nil || slices.ContainsFunc(many, func(r row) bool { return r.has(step) })
 		for i, g := range m.groupOfOne {

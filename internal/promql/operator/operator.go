@@ -108,6 +108,7 @@ func (ev *Evaluator) Afford(rows int, g steps.Grid) error {
 
 // Apply evaluates n on g. Rows come in no set order, unless g has one step. They may share memory with the inputs.
 func (ev *Evaluator) Apply(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (t *steps.Table, err error) {
+	ev = ev.until(ctx)
 	switch n.Kind {
 	case plan.Aggregate:
 		t, err = ev.aggregate(n, g, paramOf(o.Inputs), o.Inputs[len(o.Inputs)-1].Rows)
@@ -125,6 +126,11 @@ func (ev *Evaluator) Apply(ctx context.Context, n *plan.Node, g steps.Grid, o Op
 		return nil, err
 	}
 	return t, nil
+}
+
+// until returns an evaluator whose work ends with ctx.
+func (ev *Evaluator) until(ctx context.Context) *Evaluator {
+	return &Evaluator{Lookback: ev.Lookback, Account: ev.Account.Until(ctx)}
 }
 
 // ApplyToRows runs n's operator on one batch, which has all rows. It leaves out the inputs'
@@ -165,7 +171,7 @@ func (ev *Evaluator) ApplyToRows(ctx context.Context, n *plan.Node, g steps.Grid
 // Value evaluates a node whose value is a string or a range vector, and so has no table.
 func (ev *Evaluator) Value(ctx context.Context, n *plan.Node, g steps.Grid, o Operands) (parser.Value, steps.Annotations, error) {
 	var annos steps.Annotations
-	if n.Kind == plan.Raw {
+	if ev = ev.until(ctx); n.Kind == plan.Raw {
 		if err := ev.Account.Reserve(workingBytes(n, g)); err != nil {
 			return nil, nil, err
 		}

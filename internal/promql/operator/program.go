@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ type program struct {
 }
 
 func newProgram(ctx context.Context, lookback time.Duration, account *budget.Account) *program {
-	return &program{memory: memory{account: account.Scope()}, ctx: ctx, lookback: lookback, thresholds: account.Limits().Thresholds}
+	return &program{memory: memory{account: account.Until(ctx).Scope()}, ctx: ctx, lookback: lookback, thresholds: account.Limits().Thresholds}
 }
 
 // close gives back the program's memory. Rows that it has returned stay as they are.
@@ -167,7 +168,20 @@ func (s *base) buffer() ([]float64, error) {
 		s.buffers = append(s.buffers, make([]float64, s.grid.Len))
 	}
 	s.used++
-	return s.buffers[s.used-1], nil
+	return s.buffers[s.used-1], s.account.Err()
+}
+
+// stepsAtOnce is how many steps of a row are evaluated between two looks at the context. A subquery can have millions.
+const stepsAtOnce = 4096
+
+// inStretches calls do for one stretch of a span after another.
+func (s *base) inStretches(from, to int, do func(from, to int) error) error {
+	for ; from < to; from += stepsAtOnce {
+		if err := cmp.Or(do(from, min(from+stepsAtOnce, to)), s.account.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // derive returns a row with the labels and the span of r, and room for other floats.
@@ -234,11 +248,12 @@ func (m *memory) hold(bytes int) error {
 	return m.cover()
 }
 
+// cover also fails once the work's context has ended.
 func (m *memory) cover() error {
 	const ahead = 16 << 10
 	short := m.kept + m.held - m.reserved
 	if short <= 0 {
-		return nil
+		return m.account.Err()
 	}
 	err := m.account.Reserve(short + ahead)
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/kernel"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -205,7 +206,7 @@ func (s *selector) readFloats(id samples.ID, r *row) (err error) {
 	}
 	tables, rest := s.reader.Tables, &s.reader.Series
 	if len(tables) == 0 {
-		return s.runKernel(r, rest, 0)
+		return s.runKernel(r, rest, s.samplesPerWindow(rest))
 	}
 	_, last, ok := rest.Bounds()
 	if !ok {
@@ -226,6 +227,15 @@ func (s *selector) readFloats(id samples.ID, r *row) (err error) {
 		s.kernel(&s.kernels, rest, &s.part, r.Floats[r.from:visible])
 	}
 	return s.reserveScratch(s.size())
+}
+
+// samplesPerWindow bounds the samples that the kernel reads anew for each window of a series. Most kernels
+// share their work between windows, and would be slower if they were given a few at a time.
+func (s *selector) samplesPerWindow(floats *chunk.Series) int {
+	if s.at.Approximate || !kernel.ReadsEachWindow(s.function()) {
+		return 0
+	}
+	return floats.MostWithin(s.at.Width)
 }
 
 // blankRows gives each row an empty span, and its floats from one list.

@@ -77,7 +77,7 @@ func (r *result) row(l labels.Labels) *steps.Row {
 // fill adds a row of floats.
 func (r *result) fill(l labels.Labels, at func(step int) float64) {
 	if row := r.row(l); row != nil {
-		for step := range row.Floats {
+		for step := 0; step < len(row.Floats) && r.goesOnAt(step); step++ {
 			row.Floats[step] = at(step)
 		}
 	}

@@ -28,6 +28,17 @@ func (m *meter) take(n int64) bool {
 	return m.err == nil
 }
 
+// goesOn reports whether the meter has refused nothing, and its account's context has not ended.
+func (m *meter) goesOn() bool {
+	if m.err == nil {
+		m.err = m.account.Err()
+	}
+	return m.err == nil
+}
+
+// goesOnAt is goesOn for a loop over cheap steps.
+func (m *meter) goesOnAt(step int) bool { return step%256 != 0 || m.goesOn() }
+
 func (m *meter) release() {
 	m.account.Release(m.reserved)
 	m.used, m.reserved = 0, 0

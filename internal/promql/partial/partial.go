@@ -13,6 +13,7 @@ package partial
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"strconv"
@@ -78,6 +79,17 @@ func New(spec Spec, account *budget.Account) *Partial {
 	return p
 }
 
+// Until has the work on p, and on its evidence, end with ctx from now on. It returns p.
+func (p *Partial) Until(ctx context.Context) *Partial {
+	p.meter.account = p.meter.account.Until(ctx)
+	for _, e := range p.Evidence {
+		if e != nil {
+			e.Until(ctx)
+		}
+	}
+	return p
+}
+
 // Spec returns what p computes.
 func (p *Partial) Spec() Spec { return p.spec }
 
@@ -127,14 +139,14 @@ func (p *Partial) Group(l labels.Labels) (Handle, error) {
 
 // Add adds one series to a group. It keeps none of the row's slices or histograms.
 func (p *Partial) Add(g Handle, row steps.Row) error {
-	if p.meter.err != nil {
+	if !p.meter.goesOn() {
 		return p.meter.err
 	}
 	p.meetTier(g, row.Tier)
 	first := p.cell(g, 0)
 	p.state.add(first, row.Floats, row.Labels)
 	for step, h := range row.Histograms {
-		if h != nil && p.meter.err == nil {
+		if h != nil && p.meter.goesOn() {
 			p.state.addHistogram(first+step, h, row.Labels)
 		}
 	}

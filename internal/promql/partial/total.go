@@ -61,7 +61,7 @@ func (t *total) merge(d *decoder, from, to int) {
 
 func (t *total) finish(out *result, group labels.Labels, from, to int) {
 	row := out.row(group)
-	for cell := from; cell < to && row != nil; cell++ {
+	for cell := from; cell < to && row != nil && out.goesOnAt(cell-from); cell++ {
 		step := cell - from
 		hasFloats, hasHistograms := t.floats.has(cell), t.histograms.has(cell)
 		switch {

@@ -138,7 +138,7 @@ func (b *builder) finish() *Node {
 	if comparesResets(b.source) {
 		b.Divisible = false
 		for _, below := range b.plan.nodes[b.First:] {
-			if marksResets(below.source) { // its marks must be those of one pass over all steps
+			if (below.Divisible || below.Key != nil) && marksResets(below.source) { // its marks must be those of one pass over all steps
 				below.Divisible, below.Key = false, nil
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/schema"
 
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
@@ -123,9 +124,13 @@ func (p *Plan) RoleOf(n *Node) (role Role) {
 	return role
 }
 
-// Ignores reports whether the subexpression reads no series that has all of these labels.
+// Ignores reports whether the subexpression surely reads no series that has all of these labels.
 func (k Key) Ignores(shared labels.Labels) bool {
-	rejects := func(m *labels.Matcher) bool { return shared.Has(m.Name) && !m.Matches(shared.Get(m.Name)) }
+	rejects := func(m *labels.Matcher) bool {
+		const fewSteps = 1 << 20 // Nothing could stop a slow match here.
+		value, matcher := shared.Get(m.Name), pattern.Matcher{Matcher: m}
+		return shared.Has(m.Name) && matcher.Within(fewSteps, value) && !m.Matches(value)
+	}
 	for _, matchers := range k.Selectors {
 		if !slices.ContainsFunc(matchers, rejects) {
 			return false

@@ -27,14 +27,36 @@ func (k Grouping) Has(name string) bool { return slices.Contains(k.Names, name) 
 // and returns the names that are in both.
 func (k Grouping) and(other Grouping) Grouping {
 	both := Grouping{Without: k.Without && other.Without}
-	for _, name := range slices.Concat(k.Names, other.Names) {
-		if (k.Has(name) && other.Has(name)) != both.Without {
+	ours, theirs := inOrder(k.Names), inOrder(other.Names)
+	for len(ours)+len(theirs) > 0 {
+		next := ours
+		if len(ours) == 0 || len(theirs) > 0 && theirs[0] < ours[0] {
+			next = theirs
+		}
+		name := next[0]
+		var inOurs, inTheirs bool
+		ours, inOurs = cutName(ours, name)
+		theirs, inTheirs = cutName(theirs, name)
+		if (inOurs != k.Without && inTheirs != other.Without) != both.Without {
 			both.Names = append(both.Names, name)
 		}
 	}
-	slices.Sort(both.Names)
-	both.Names = slices.Compact(both.Names)
 	return both
+}
+
+func inOrder(names []string) []string {
+	if slices.IsSorted(names) {
+		return names
+	}
+	return slices.Sorted(slices.Values(names))
+}
+
+// cutName takes a name off the front of a list, however often it is there.
+func cutName(names []string, name string) (rest []string, found bool) {
+	for len(names) > 0 && names[0] == name {
+		names, found = names[1:], true
+	}
+	return names, found
 }
 
 // or returns the names that are in either.

@@ -37,7 +37,11 @@ const (
 type Options struct {
 	Lookback time.Duration
 	Features Features
+	Finer    Finer
 }
+
+// Finer is what a request's times have beyond whole milliseconds. Only step() and range() see that.
+type Finer struct{ Start, End, Step time.Duration }
 
 // Features are those of Prometheus's --enable-feature switches that add syntax.
 type Features uint8
@@ -146,10 +150,13 @@ func prepare(text string, s Span, o Options) (parser.Expr, error) {
 	if deeper(expr, maxDepth) {
 		return nil, fmt.Errorf("expression is nested more than %d deep: split it into several queries", maxDepth)
 	}
+	if err := checkCost(expr); err != nil {
+		return nil, err
+	}
 	if t := expr.Type(); s.Step != 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return nil, fmt.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(t))
 	}
-	expr, err = upstream.Prepare(expr, s.Start, s.End, s.Step)
+	expr, err = upstream.Prepare(expr, time.UnixMilli(s.Start).Add(o.Finer.Start), time.UnixMilli(s.End).Add(o.Finer.End), time.Duration(s.Step)*time.Millisecond+o.Finer.Step)
 	if err != nil {
 		return nil, err
 	}

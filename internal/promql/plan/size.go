@@ -1,20 +1,25 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
+	"regexp"
 	"regexp/syntax"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
+
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 )
 
 // The parser recurses and compiles regular expressions before anything can look
 // at its tree. So text is measured first, and what passes takes no more than
 // TextBytes of memory, on any node, and a little over.
 const (
-	BytesPerChar = 256
+	BytesPerChar = pattern.BytesPerChar
 	// bytesPerLevel is for a level of nesting, which may take as little as one character. It covers the
 	// parser's own stack and the goroutine's, with the smaller ones that they have outgrown.
 	bytesPerLevel = 5 << 10
@@ -23,9 +28,11 @@ const (
 
 	LongestText = 256 << 10 // a dashboard's variable with several thousand values
 	mostTokens  = 10_000
-	// mostExpansion is the instructions that repeats and Unicode classes may add
-	// to a text's regular expressions. A short one could otherwise take 128 MiB.
-	mostExpansion = 4096
+	// mostWalked is the runes that compiling a text's classes may look at one by one. It takes about a second.
+	mostWalked = 400 * foldable
+	foldable   = 0x1e943 // the last rune that has another case
+	// mostCopied is the bytes that listing the values of its expressions, or printing its parts, may copy.
+	mostCopied = 1 << 29
 )
 
 // TextBytes bounds the memory for parsing a text of so many bytes, and of that Depth.
@@ -94,7 +101,7 @@ func measure(texts ...string) error {
 		}
 		var item parser.Item
 		for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR; tokens++ {
-			if lexer.NextItem(&item); item.Typ == parser.STRING && strings.ContainsAny(item.Val, `{\`) {
+			if lexer.NextItem(&item); item.Typ == parser.STRING && strings.ContainsAny(item.Val, `{\[(`) {
 				s, _ := strutil.Unquote(item.Val) // the parser will report what is wrong
 				quoted = append(quoted, s)
 			}
@@ -109,34 +116,153 @@ func measure(texts ...string) error {
 // CheckPatterns refuses regular expressions that are too costly to compile.
 func CheckPatterns(patterns []string) error {
 	const classSize = 128 // a Unicode class has hundreds of ranges
+	var cost compiling
 	length, added := 0, 0
-	for _, pattern := range patterns {
-		length += len(pattern)
-		added += classSize * (strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`))
-		if length <= LongestText && added <= mostExpansion && strings.Contains(pattern, "{") {
-			if re, err := syntax.Parse(pattern, syntax.Perl); err == nil {
-				added += max(instructions(re)-2*len(pattern), 0)
+	over := func() bool {
+		return length > LongestText || added > pattern.MostExpansion || cost.walked > mostWalked || cost.copied > 4*mostCopied
+	}
+	for _, text := range patterns {
+		length += len(text)
+		added += classSize * (strings.Count(text, `\p`) + strings.Count(text, `\P`))
+		cost.walked += foldedRunes(text)
+		if !over() && strings.ContainsAny(text, `{\[(`) {
+			if re, err := syntax.Parse(text, syntax.Perl|syntax.DotNL); err == nil {
+				added += max(cost.add(re)-2*len(text), 0)
 			}
 		}
-		if length > LongestText || added > mostExpansion {
-			return fmt.Errorf("the regular expression %.40q is too large: use fewer or shorter repeats and Unicode classes", pattern)
+		if over() {
+			return fmt.Errorf("the regular expression %.40q is too large: use fewer or shorter repeats, groups and classes", text)
 		}
 	}
 	return nil
 }
 
-// instructions estimates the size of a compiled expression. The syntax allows
+// foldedRunes bounds the runes that are walked to parse the ranges of an expression that ignores case.
+// It has to be known before that is parsed, so it takes every hyphen between brackets for a range.
+func foldedRunes(text string) (runes int) {
+	const parses = 2
+	from, to := strings.IndexByte(text, '['), strings.LastIndexByte(text, ']')
+	if from < 0 || to < from || !ignoresCase.MatchString(text) {
+		return 0
+	}
+	for rest, found := text[from:to], true; found; {
+		if _, rest, found = strings.Cut(rest, "-"); strings.HasPrefix(rest, `\x{`) {
+			runes += foldable
+		} else if last, _ := utf8.DecodeRuneInString(rest); rest != "" {
+			runes += min(int(last), foldable)
+		}
+	}
+	return parses * runes
+}
+
+var ignoresCase = regexp.MustCompile(`\(\?[msU]*i`)
+
+// compiling is what Prometheus does to make a matcher, beyond compiling its expression.
+type compiling struct {
+	walked int // It prints the expression, and so walks a class such as [^/] to see whether that ignores case.
+	copied int // It lists up to 256 values that match, and so copies each of them for each part of a sequence.
+}
+
+// add counts an expression, and returns about how many instructions it has. The syntax allows
 // no more than 1,000 repeats, however they nest.
-func instructions(re *syntax.Regexp) int {
-	n := 1
-	if re.Op == syntax.OpLiteral {
-		n = len(re.Rune)
-	}
+func (c *compiling) add(re *syntax.Regexp) (instructions int) {
+	instructions = 1
+	listed := 0
 	for _, sub := range re.Sub {
-		n += instructions(sub)
+		instructions += c.add(sub)
+		if sub.Op == syntax.OpLiteral || sub.Op == syntax.OpCharClass || sub.Op == syntax.OpCapture || sub.Op == syntax.OpAlternate {
+			listed++
+		}
 	}
-	if re.Op == syntax.OpRepeat {
-		n *= max(re.Min, re.Max, 1)
+	switch re.Op {
+	case syntax.OpLiteral:
+		return len(re.Rune)
+	case syntax.OpRepeat:
+		return instructions * max(re.Min, re.Max, 1)
+	case syntax.OpCharClass:
+		for i := 0; i < len(re.Rune); i += 2 {
+			c.walked += max(min(int(re.Rune[i+1]), foldable)-int(re.Rune[i]), 0)
+		}
+	case syntax.OpConcat:
+		const few, values = 16, 256
+		if listed > few {
+			c.copied += values * listed * instructions
+		}
 	}
-	return n
+	return instructions
+}
+
+// mostWeight bounds the pattern.Weight of a label_replace. It then takes 32 MiB to run.
+const mostWeight = 1 << 20
+
+// checkCost refuses a parsed query that would take too long to plan, or too much memory to match a label.
+// Neither can be stopped once it has begun.
+func checkCost(expr parser.Expr) error {
+	var cost planning
+	if whole := cost.add(expr); cost.copied+whole.copied > mostCopied {
+		return errors.New("expression is nested too deeply for its length: split it into several queries")
+	}
+	for _, text := range cost.replacers {
+		if pattern.Weight(text) > mostWeight {
+			return fmt.Errorf("the regular expression %.40q has too many groups for its length: write (?:...) for those that the replacement does not use", text)
+		}
+	}
+	return nil
+}
+
+// planning is the cost of a query's keys and names. Whatever the shards evaluate apart is printed apart,
+// and Prometheus's printer copies the text of an operand once for each level above it.
+type planning struct {
+	copied    int
+	replacers []string // the expressions of label_replace, but for short ones
+}
+
+// A printed is what it takes to print an expression.
+type printed struct {
+	length, copied int
+	onShards       bool // it may be placed there
+}
+
+func (c *planning) add(node parser.Node) (p printed) {
+	const quoting = 16 // takes as long as so many copies
+	switch e := node.(type) {
+	case *parser.VectorSelector, *parser.StringLiteral, *parser.NumberLiteral:
+		_, p.onShards = e.(*parser.VectorSelector)
+		p.length = len(e.String())
+	case interface{ ShortString() string }:
+		p.length = len(e.ShortString()) + 2
+	}
+	p.copied = quoting * p.length
+	var apart parser.Node // an operand that leaves the shards, if it is placed there
+	switch e := node.(type) {
+	case *parser.AggregateExpr:
+		apart = e.Expr
+	case *parser.BinaryExpr:
+		if m := e.VectorMatching; m != nil && m.Card == parser.CardOneToMany {
+			apart = e.LHS
+		} else if m != nil {
+			apart = e.RHS
+		}
+	case *parser.Call:
+		if class := classes[e.Func.Name]; class == single || class == absence {
+			apart = e.Args[0]
+		} else if e.Func.Name == "label_replace" {
+			if text, _ := unwrap(e.Args[4]); len(stringOf(text)) > 256 {
+				c.replacers = append(c.replacers, stringOf(text))
+			}
+		}
+	}
+	for child := range parser.ChildrenIter(node) {
+		operand := c.add(child)
+		p.length, p.copied = p.length+operand.length, p.copied+operand.copied
+		if child == apart && operand.onShards {
+			c.copied += operand.copied
+		}
+		e, aggregates := node.(*parser.AggregateExpr)
+		if child != apart || aggregates && (e.Without || e.Op == parser.LIMIT_RATIO) {
+			p.onShards = p.onShards || operand.onShards
+		}
+	}
+	p.copied += p.length
+	return p
 }

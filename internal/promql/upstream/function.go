@@ -20,7 +20,7 @@ type Function struct {
 
 // NewFunction returns the function that call calls. Its windows end offset before their steps.
 func NewFunction(call *parser.Call, offset, lookback time.Duration) *Function {
-	f := &Function{call: promql.FunctionCalls[call.Func.Name], window: make(promql.Matrix, 1)}
+	f := &Function{call: overRanges[call.Func.Name], window: make(promql.Matrix, 1)}
 	f.helper.LookbackDelta = lookback
 	for _, arg := range call.Args {
 		switch e := arg.(type) {

@@ -29,7 +29,7 @@ type Aggregator func(e *parser.AggregateExpr, g steps.Grid, param []float64, row
 // A call changes no time and adds no selector, so the engine's quirks are kept.
 // points is the most steps at which any part of the expression is evaluated.
 func (q Query) RunRepeatably(ctx context.Context, aggregate Aggregator, account *budget.Account, points float64) (parser.Value, annotations.Annotations, error) {
-	s := rewriter{ctx: ctx, lookback: q.Lookback, aggregate: aggregate, account: account, points: points}
+	s := rewriter{ctx: ctx, lookback: q.Lookback, aggregate: aggregate, account: account.Until(ctx), points: points}
 	defer s.close()
 	q.Expr = s.rewrite(q.Expr, q.Start == q.End)
 	return q.Run(ctx)
@@ -59,12 +59,16 @@ type rewriter struct {
 	ctx       context.Context // of the run, as the engine gives a hook none
 	points    float64
 	keys      []parser.Expr
-	held      int64 // reserved by tallies, and for results that no hook has taken yet
+	calls     []*parser.Expr // the keys of watched
+	held      int64          // reserved by tallies, and for results that no hook has taken yet
 }
 
 func (s *rewriter) close() {
 	for _, key := range s.keys {
 		hooks.Delete(key)
+	}
+	for _, call := range s.calls {
+		watched.Delete(call)
 	}
 	s.account.Release(s.held)
 }
@@ -145,6 +149,9 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 		for i, arg := range e.Args {
 			e.Args[i] = s.rewrite(arg, instant)
 		}
+		if hook := s.stoppable(e, instant); hook != nil {
+			return hook
+		}
 		switch name := e.Func.Name; {
 		case strings.HasPrefix(name, "histogram_quantile") || name == "histogram_fraction":
 			// Buckets with equal bounds are added, so the order going in counts too.
@@ -163,6 +170,7 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 			s.sortSubquery(e)
 			fallthrough
 		case name == "info" || slices.Contains(e.Func.ArgTypes, parser.ValueTypeMatrix):
+			s.watch(e)
 			return s.filter(e, inOrder)
 		}
 	}

@@ -7,7 +7,7 @@
 //   - a function over a range can be called for one window, without the engine (function.go);
 //   - annotations keep their details in unexported fields of known names, and
 //     one of them is counted wrongly in a known way (annotations.go);
-//   - functions are found by name in a global table (order.go);
+//   - functions are found by name in a global table (order.go, stop.go);
 //   - how much the engine allocates for a series and a point (memory.go).
 //
 // Other packages use only Prometheus's parser and its types for values. The
@@ -46,8 +46,8 @@ type Query struct {
 
 // Prepare resolves all in expr that depends on the query's whole range, such as
 // end() and step(), and marks the parts that are the same at every step.
-func Prepare(expr parser.Expr, start, end, step int64) (parser.Expr, error) {
-	return promql.PreprocessExpr(expr, time.UnixMilli(start), time.UnixMilli(end), time.Duration(step)*time.Millisecond)
+func Prepare(expr parser.Expr, start, end time.Time, step time.Duration) (parser.Expr, error) {
+	return promql.PreprocessExpr(expr, start, end, step)
 }
 
 // Window returns the times of the samples that q can read.

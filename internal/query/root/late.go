@@ -71,6 +71,6 @@ func (r *root) computeApart(ctx context.Context, n *plan.Node, onTime cache.OnTi
 	}
 	r.read.Add(onTime.Version)
 	r.read.Add(version)
-	t, err := operator.Finish(n, merged)
+	t, err := operator.Finish(n, merged.Until(ctx))
 	return t.Renumber(n.First), err
 }

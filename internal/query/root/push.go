@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
@@ -42,7 +45,7 @@ func (r *root) pushSteps(ctx context.Context, n *plan.Node, g steps.Grid) (*step
 		return nil, err
 	}
 	defer merged.Release()
-	t, err := operator.Finish(n, merged)
+	t, err := operator.Finish(n, merged.Until(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +91,38 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 		})
 		return nil, nil, evidence.ErrUnsafe
 	}
-	return merged, annos, err
+	if err != nil {
+		return nil, nil, err
+	}
+	if text, failed := evidence.Failure(merged); failed {
+		merged.Release()
+		source := program.Source()
+		return nil, nil, r.firstError(ctx, source, len(source.Inputs), g, upstream.Errorf("%s", text))
+	}
+	return merged, annos, nil
+}
+
+// firstError returns the error that Prometheus would meet before err, in n's first few inputs, or else err.
+// A shard stops at the first error that it meets, in any operator, and other shards may not have that one.
+// So each input is run again by itself, and only whether it has samples is sent.
+func (r *root) firstError(ctx context.Context, n *plan.Node, inputs int, g steps.Grid, err error) error {
+	if !upstream.IsPromQLError(err) || r.whole != nil || r.only != nil {
+		return err
+	}
+	for i, in := range n.Inputs[:inputs] {
+		if _, bare := in.Expr.(*parser.VectorSelector); bare || n.Receives(i) { // which cannot fail, or has not
+			continue
+		}
+		present, earlier := r.eval(ctx, in.Presence(), n.InputGrid(i, g))
+		if upstream.IsPromQLError(earlier) {
+			return earlier
+		}
+		if earlier != nil {
+			break
+		}
+		r.releaseTables(present)
+	}
+	return err
 }
 
 // send runs a fragment of this root. A task's was charged with its whole stage.
@@ -121,7 +155,7 @@ func (r *root) prepare(ctx context.Context, n *plan.Node, g steps.Grid, inputs *
 			err = operator.LiftAnnotations(made, &annos, n, i, n.Steps(g), raised)
 		}
 		if err != nil {
-			return nil, err
+			return nil, r.firstError(ctx, n, i, g, err)
 		}
 	}
 	if n.Once {

@@ -114,6 +114,9 @@ func (r *root) received(result dispatch.Result, err error) (*partial.Partial, er
 
 func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *steps.Table, err error) {
 	defer upstream.Recover(&err)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	if t, err := r.fused(ctx, n, g); t != nil || err != nil {
 		return t, err
 	}

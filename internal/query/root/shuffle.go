@@ -98,7 +98,7 @@ func (r *root) aggregateSteps(ctx context.Context, n *plan.Node, g steps.Grid, l
 	mayPass := !n.PartitionFor([]*plan.Node{large.node}).Key.Empty() && !n.Ordered
 	err := r.byPartition(ctx, n, n.Operand(), shuffle.Task{Grid: g, State: true}, large, func(_ shuffle.Task, out *partial.Partial) error {
 		if merged == nil {
-			merged = out
+			merged = out.Until(ctx) // and not its task's
 			return nil
 		}
 		defer out.Release()
@@ -110,7 +110,7 @@ func (r *root) aggregateSteps(ctx context.Context, n *plan.Node, g steps.Grid, l
 	if err != nil {
 		return nil, err
 	}
-	return operator.Finish(n, merged)
+	return operator.Finish(n, merged.Until(ctx))
 }
 
 // splitState evaluates a merged aggregation whose result is small, though its states

@@ -125,5 +125,5 @@ func (r *root) state(ctx context.Context, n *plan.Node, g steps.Grid) (*partial.
 		return nil, err
 	}
 	defer r.Release(inputs...)
-	return r.State(n, g, inputs)
+	return r.State(ctx, n, g, inputs)
 }

@@ -77,6 +77,22 @@ func (s *Series) Bounds() (mint, maxt int64, ok bool) {
 	return 0, 0, false
 }
 
+// MostWithin bounds the samples that lie in any window of this width. It decodes none.
+func (s *Series) MostWithin(width int64) (most int) {
+	var newest, oldest run
+	ahead, behind, within := cursor{chunks: s.Chunks}, cursor{chunks: s.Chunks}, 0
+	behind.next(&oldest, math.MinInt64, math.MaxInt64)
+	for ahead.next(&newest, math.MinInt64, math.MaxInt64) {
+		for oldest.maxT <= newest.minT-width {
+			within -= oldest.slots
+			behind.next(&oldest, math.MinInt64, math.MaxInt64)
+		}
+		within += newest.slots
+		most = max(most, within)
+	}
+	return most + len(s.T)
+}
+
 // A cursor visits the runs of a series in order.
 type cursor struct {
 	chunks []Chunk

@@ -58,6 +58,8 @@ type Options struct {
 
 // A DB is one shard's samples in one folder.
 type DB struct {
+	yielding yielding
+
 	dir     string
 	options Options
 

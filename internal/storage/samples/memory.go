@@ -2,6 +2,8 @@ package samples
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -14,7 +16,7 @@ import (
 const (
 	// reserveAhead keeps most writes from touching the node's share.
 	reserveAhead = 64 << 10
-	// The writer waits so long for queries to let go of flushed heads.
+	// The writer waits so long for queries to let go of flushed heads. Half way, it stops them.
 	memoryPatience = 2 * time.Second
 )
 
@@ -49,10 +51,47 @@ func (db *DB) reserve(n int64) error {
 			memory.Overdraw(n)
 			w.overdrawn = true
 			return nil
-		case time.Since(began) > memoryPatience:
-			return errNoMemory
 		default:
+			waited := time.Since(began)
+			if waited > memoryPatience/2 {
+				db.yielding.stopOlderThan(db.layout.Load())
+			}
+			if waited > memoryPatience {
+				return errNoMemory
+			}
 			time.Sleep(memoryPatience / 200)
+		}
+	}
+}
+
+// yielding has the open views whose readers can be stopped.
+type yielding struct {
+	mu    sync.Mutex
+	views map[*View]struct{}
+}
+
+func (y *yielding) add(v *View) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	if y.views == nil {
+		y.views = map[*View]struct{}{}
+	}
+	y.views[v] = struct{}{}
+}
+
+func (y *yielding) remove(v *View) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	delete(y.views, v)
+}
+
+// stopOlderThan stops the readers that pin a head which l no longer has.
+func (y *yielding) stopOlderThan(l *sharedLayout) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	for v := range y.views {
+		if !slices.Contains(l.heads, v.heads[0]) {
+			v.yield()
 		}
 	}
 }

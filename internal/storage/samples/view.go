@@ -87,8 +87,9 @@ func (db *DB) publish(change func(*layout)) {
 type View struct {
 	*sharedLayout
 	db    *DB
-	next  ID    // later series may be in heads that this view lacks
-	floor int64 // earlier samples are hidden; it stands in for the layout's
+	next  ID     // later series may be in heads that this view lacks
+	floor int64  // earlier samples are hidden; it stands in for the layout's
+	yield func() // see YieldingView
 
 	audit        mapped.Audit
 	indexOnce    sync.Once
@@ -112,6 +113,16 @@ func (db *DB) View() *View {
 // HideBefore has a view that has yet to be read go by this time, and not by the one that Expire was last given.
 // It must be no earlier than what has been deleted.
 func (v *View) HideBefore(t int64) { v.floor = t }
+
+// YieldingView is View for a reader that can be stopped. If yield is not nil, the writer calls it, perhaps
+// more than once, when it has waited too long for memory that the view pins. It must not block.
+func (db *DB) YieldingView(yield func()) *View {
+	v := db.View()
+	if v.yield = yield; yield != nil {
+		db.yielding.add(v)
+	}
+	return v
+}
 
 // index returns the segments, and then each head's new series.
 func (v *View) index() index.Index {
@@ -157,6 +168,9 @@ func (v *View) block(i int) *auditedBlock {
 func (v *View) Close() {
 	if v.sharedLayout != nil {
 		v.Report(v.audit.Settle())
+		if v.yield != nil {
+			v.db.yielding.remove(v)
+		}
 		v.release()
 		v.sharedLayout = nil
 	}

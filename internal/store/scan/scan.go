@@ -45,6 +45,8 @@ type Shard struct {
 	ID         int
 	Samples    *samples.DB
 	Selections *Selections
+	// Yield, if it is set, is called when the scan holds up the replica's writes. It should end the scan's context.
+	Yield func()
 	// HiddenBefore, if not nil, replaces the replica's own bound of retention.
 	HiddenBefore *int64
 }
@@ -85,6 +87,7 @@ type job interface {
 func newScan(ctx context.Context, f *plan.Fragment, shards []Shard, account *budget.Account) *Scan {
 	space := spareArenas.Get().(*arenas)
 	s := &space.scan
+	account = account.Until(ctx)
 	*s = Scan{ctx: ctx, fragment: f, shards: shards, account: account, selected: account.Scope(), space: space}
 	if f.Root != nil {
 		s.findLeaves()
@@ -98,7 +101,7 @@ func (s *Scan) openViews() {
 	if s.parts == nil {
 		s.parts = s.space.parts.take(len(s.shards))
 		for i, shard := range s.shards {
-			s.parts[i].view = shard.Samples.View()
+			s.parts[i].view = shard.Samples.YieldingView(shard.Yield)
 			if shard.HiddenBefore != nil {
 				s.parts[i].view.HideBefore(*shard.HiddenBefore)
 			}

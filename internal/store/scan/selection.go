@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"unsafe"
@@ -185,7 +186,12 @@ func (s *selection) with(v *samples.View, sel *selector, added []samples.ID, acc
 
 	var hashes []uint32
 	if !sel.hashBy.Empty() {
-		hash := func(id samples.ID) uint32 { return sel.hashBy.Hash(v.Labels(id)) }
+		hash := func(id samples.ID) uint32 {
+			if account.Err() != nil { // Then the selection fails below.
+				return 0
+			}
+			return sel.hashBy.Hash(v.Labels(id))
+		}
 		hashes = tabulate(make([]uint32, 0, len(added)), v, added, sel.hashBy, hash)
 	}
 
@@ -198,10 +204,13 @@ func (s *selection) with(v *samples.View, sel *selector, added []samples.ID, acc
 	var projected labels.Labels
 	var err error
 	classOf := tabulate(make([]int32, 0, len(added)), v, added, sel.needed, func(id samples.ID) int32 {
+		if err = cmp.Or(err, account.Err()); err != nil {
+			return 0
+		}
 		project(&b, v, id, sel.needed)
 		b.Overwrite(&projected)
 		class, ok := known[projected]
-		if ok || err != nil {
+		if ok {
 			return class
 		}
 		if err = account.Reserve(classBytes + 2*int64(projected.ByteSize())); err == nil {

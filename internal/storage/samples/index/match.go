@@ -8,12 +8,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A term is a matcher, resolved against one segment as far as is cheap.
 type term struct {
-	*labels.Matcher
+	pattern.Matcher
 	column
 	listed bool     // a row matches if and only if it has one of pairs
 	pairs  []uint32 // distinct
@@ -33,7 +34,7 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 	)
 	terms, pairs, fewest := termSpace[:0], pairSpace[:0], math.MaxInt
 	for _, m := range ms {
-		t := term{Matcher: m, column: s.column(m.Name), rows: math.MaxInt}
+		t := term{Matcher: pattern.Matcher{Matcher: m}, column: s.column(m.Name), rows: math.MaxInt}
 		if more, ok := s.literals(pairs, m, t.column); ok {
 			t, pairs = s.listed(t, more[len(pairs):]), more
 		}
@@ -53,7 +54,7 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 	for i, t := range terms {
 		// Testing every value of a label is worth it only if there are fewer values than rows to test.
 		if !t.listed && int(t.hi-t.lo) < fewest && !t.Matches("") {
-			matching, err := s.matching(t.Matcher, t.column, scope)
+			matching, err := s.matching(&terms[i].Matcher, t.column, scope)
 			if err != nil {
 				return nil, err
 			}
@@ -91,8 +92,11 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 		}
 	}
 	for i := range terms {
-		if len(terms[i].pairs) != 1 {
-			rows = s.filter(rows, &terms[i])
+		if len(terms[i].pairs) == 1 {
+			continue
+		}
+		if rows, err = s.filter(rows, &terms[i], scope); err != nil {
+			return nil, err
 		}
 	}
 	for i, row := range rows {
@@ -153,9 +157,13 @@ func (s *Segment) seek(c column, value string) uint32 {
 	return c.lo + uint32(sort.Search(int(c.hi-c.lo), func(i int) bool { return s.pairValue(c.lo+uint32(i)) >= value }))
 }
 
-func (s *Segment) matching(m *labels.Matcher, c column, account *budget.Account) (pairs []uint32, err error) {
+func (s *Segment) matching(m *pattern.Matcher, c column, account *budget.Account) (pairs []uint32, err error) {
 	for pair := c.lo; pair < c.hi; pair++ {
-		if m.Matches(s.pairValue(pair)) {
+		matches, err := m.Match(account, s.pairValue(pair))
+		if err != nil {
+			return nil, err
+		}
+		if matches {
 			if pairs, err = budget.Grow(account, pairs, 1); err != nil {
 				return nil, err
 			}
@@ -190,19 +198,22 @@ func (s *Segment) appendPostings(dst []ID, pairs []uint32, lo, hi uint32) []ID {
 }
 
 // filter keeps, in place, the rows that satisfy t.
-func (s *Segment) filter(rows []uint32, t *term) []uint32 {
+func (s *Segment) filter(rows []uint32, t *term, account *budget.Account) (_ []uint32, err error) {
 	kept := rows[:0]
 	// Neighbours mostly share a value, so the last verdict is worth keeping.
 	last, ok := t.hi, t.Matches("")
 	for _, row := range rows {
 		if pair := s.pairIn(t.column, row); pair != last {
-			last, ok = pair, s.accepts(t, pair)
+			if ok, err = s.accepts(t, pair, account); err != nil {
+				return nil, err
+			}
+			last = pair
 		}
 		if ok {
 			kept = append(kept, row)
 		}
 	}
-	return kept
+	return kept, account.Err()
 }
 
 // intersect keeps, in place, the rows that are also in others. Each list skips
@@ -222,15 +233,15 @@ func intersect(rows, others []uint32) []uint32 {
 	return kept
 }
 
-func (s *Segment) accepts(t *term, pair uint32) bool {
+func (s *Segment) accepts(t *term, pair uint32, account *budget.Account) (bool, error) {
 	switch {
 	case t.listed:
 		_, ok := slices.BinarySearch(t.pairs, pair)
-		return ok
+		return ok, nil
 	case pair == t.hi:
-		return t.Matches("")
+		return t.Match(account, "")
 	default:
-		return t.Matches(s.pairValue(pair))
+		return t.Match(account, s.pairValue(pair))
 	}
 }
 

@@ -1,12 +1,12 @@
 package index
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 )
 
 // Recent holds new series until they are written to a segment. It has no
@@ -69,10 +69,20 @@ func (r *Recent) lookup(d *Digest) (ID, bool) {
 }
 
 func (r *Recent) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budget.Account) (_ []ID, err error) {
-	keys := r.snapshot()
+	var space [8]pattern.Matcher
+	keys, matchers, scope := r.snapshot(), space[:0], account.Scope()
+	defer scope.Close()
+	for _, m := range ms {
+		matchers = append(matchers, pattern.Matcher{Matcher: m})
+	}
 	for id := max(in.From, r.base); id < min(in.To, r.base+ID(len(keys))); id++ {
-		fails := func(m *labels.Matcher) bool { return !m.Matches(keyValue(keys[id-r.base], m.Name)) }
-		if !slices.ContainsFunc(ms, fails) {
+		matches := true
+		for i := 0; i < len(matchers) && matches; i++ {
+			if matches, err = matchers[i].Match(scope, keyValue(keys[id-r.base], matchers[i].Name)); err != nil {
+				return nil, err
+			}
+		}
+		if matches {
 			if dst, err = budget.Grow(account, dst, 1); err != nil {
 				return nil, err
 			}

@@ -1,0 +1,11 @@
+# E16: the error of an operand comes first
+
+**Showed:** Of two run-time errors, the outer was reported in 4 of 16 queries. Prometheus always reports the inner.
+
+**Cause:** The first shard to fail won.
+
+**Fix:** A shard sends an error of PromQL's with its partial. The root then has the shards run each operand by itself, in Prometheus's order, and send only whether it has samples. So no rows are gathered, and a failing query meets no budget that a good one would not.
+
+**Test:** `query/root`: `testdata/odd`.
+
+**Cost:** A query that fails is scanned once more for each level of its failing operator. A query that is cut, into ranges of time or into partitions, reports the first error of the first piece that fails.
