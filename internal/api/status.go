@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -76,6 +77,8 @@ type ClusterStatus struct {
 	Shards          int           `json:"shards"`
 	Stores          []StoreStatus `json:"stores"`
 	Settings        Settings      `json:"settings"`
+	// SilentQueryNodes names the topology's query nodes that this one does not hear.
+	SilentQueryNodes []string `json:"silentQueryNodes,omitempty"`
 	// SealAheadSeconds is how far the highest seal of any shard is past that node's clock, if it is.
 	SealAheadSeconds float64 `json:"sealAheadSeconds,omitempty"`
 }
@@ -169,6 +172,7 @@ func (s *server) clusterStatus(c *call) error { return c.replyWith(s.cluster()) 
 func (s *server) cluster() ClusterStatus {
 	t := s.Topology()
 	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: len(t.Shards), Settings: s.settings()}
+	status.SilentQueryNodes = s.Query.SilentQueryNodes()
 	if err := s.Query.Readiness(); err != nil {
 		status.NodeProblem = err.Error()
 	}
@@ -192,7 +196,7 @@ func storeStatus(heard feed.StoreStatus, t *topology.Topology) StoreStatus {
 		}
 		status := ReplicaStatus{Shard: r.Shard, Serving: r.Serving && heard.Reachable, Leader: r.Leader && heard.Reachable}
 		if heard.Reachable {
-			status.Problem, status.SyncSeconds = r.Problem, r.SyncTime.Seconds()
+			status.Problem, status.SyncSeconds = cmp.Or(r.Problem, r.Risk), r.SyncTime.Seconds()
 			status.Stalled = r.Leader && (r.SyncTime >= replica.SlowSync || r.Lag > stalledLag.Milliseconds())
 		}
 		if status.Serving {

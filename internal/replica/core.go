@@ -78,6 +78,8 @@ type core struct {
 	tickedAt    time.Duration
 	wokeAt      time.Duration // the end of its last stall
 	starvedTill int           // ticks
+	holdUps     holdUps
+	publishedAt atomic.Int64 // the uptime at which the groups last published their status
 	// reached is set by any goroutine that hears from a query node. Each tick moves it to reachedAt.
 	reached   atomic.Bool
 	reachedAt int // ticks; 0 until the first
@@ -264,6 +266,9 @@ func (c *core) tick() {
 	if now-c.tickedAt >= 2*tick {
 		c.wokeAt = now
 	}
+	if c.ticks > 1 {
+		c.holdUps.note(now-c.tickedAt, now)
+	}
 	c.tickedAt = now
 	if c.reached.Swap(false) {
 		c.reachedAt = c.ticks
@@ -300,6 +305,7 @@ func (c *core) flush() {
 		g.unflushed = false
 		g.publish()
 	}
+	c.publishedAt.Store(int64(c.host.uptime()))
 	c.send()
 }
 

@@ -33,8 +33,5 @@ func (s *syncTimes) add(d time.Duration) {
 // hasSlowDisk reports whether this store's disk would stall writes, while a voter with a much quicker one could lead.
 func (g *Group) hasSlowDisk() bool {
 	own := g.core.syncs.median
-	return own >= SlowSync && slices.ContainsFunc(g.log.configuration().voters, func(name string) bool {
-		r := g.reportOf(name) // this store's own stalls would make a recent one come and go
-		return r != nil && g.core.unheardFor(name) < steadyFor && r.fitToLead && r.caughtUp && r.syncTime < own/slowFactor
-	})
+	return own >= SlowSync && g.couldLead(func(r *report) bool { return r.syncTime < own/slowFactor })
 }

@@ -45,7 +45,7 @@ func (g *Group) leads() bool {
 // an election, since its log may be the only complete one; it then hands over.
 func (g *Group) fitToLead() bool {
 	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.unreached() &&
-		g.core.ticks >= g.avoidLeadTill && g.clock.set()
+		g.core.ticks >= g.avoidLeadTill && g.clock.set() && g.cutFrom(steadyFor) == ""
 }
 
 func (g *Group) avoidLeading() { g.avoidLeadTill = max(g.avoidLeadTill, g.core.ticks+steadyTicks) }
@@ -128,8 +128,8 @@ func (g *Group) noteLeader() {
 }
 
 func (g *Group) tickLeader() {
-	// A leader with bad links just stops, since a handover would have to cross those same links.
-	if g.led++; g.lostQuorum() || g.hasGrayFailure() && g.handingOver() {
+	// A leader with bad links just stops, since a handover would have to cross those same links. So does one that limps.
+	if g.led++; g.lostQuorum() || g.hasGrayFailure() && g.handingOver() || g.limps() {
 		g.logger.Info("stepping down, for want of a prompt quorum")
 		if !slices.ContainsFunc(g.log.configuration().voters, g.isRejoining) { // or else the links are not to blame
 			g.avoidLeadTill, g.restsTill = g.core.ticks+avoidLeadTicks, g.core.ticks+restTicks

@@ -62,8 +62,9 @@ func TestARecoveryLapsesWithoutAPartner(t *testing.T) {
 }
 
 func TestRecoverIsRefusedByAFollowerOfALeaderOutOfReach(t *testing.T) {
-	w, _, _, c := busyWorld(t, 1)
-	w.cut[[2]string{"a", "c"}], w.cut[[2]string{"c", "a"}] = true, true
+	w, a, b, c := busyWorld(t, 1)
+	b.process.reachedAt = 1 // No query node reaches b, or else the lead would pass to it.
+	w.cutBetween(a, c)
 	w.run(3 * time.Second)
 	c.recoverAll()
 	c.requireRefused("no answer from a")

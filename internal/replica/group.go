@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math"
@@ -58,7 +59,12 @@ func (g *Group) Status() Status {
 	if err := g.corruption.Load(); err != nil {
 		return Status{Problem: (*err).Error()}
 	}
-	return *g.status.Load()
+	s := *g.status.Load()
+	if g.core.stuck() {
+		s.Leader, s.LeaderName = false, ""
+		s.Problem = cmp.Or(s.Problem, "its log does not advance, so its disk may hang")
+	}
+	return s
 }
 
 func (g *Group) tick() {
@@ -70,7 +76,7 @@ func (g *Group) tick() {
 	g.keepTime()
 	g.expireCallers()
 	g.measure()
-	if g.hasGrayFailure() || g.hasSlowDisk() {
+	if g.hasGrayFailure() || g.hasSlowDisk() || g.limps() {
 		g.avoidLeadTill = g.core.ticks + avoidLeadTicks
 	}
 	if g.leadsThisTerm() {
@@ -259,6 +265,7 @@ func (g *Group) advance(rd raft.Ready) {
 func (g *Group) publish() {
 	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Removing: g.removing(), Voters: len(g.log.configuration().voters), CatchUp: g.progress}
 	s.Serving, s.History = s.Problem == "", g.log.configuration().history()
+	s.Risk = g.whyAtRisk()
 	s.SyncTime, s.SlowDisk = g.core.syncs.median, g.hasSlowDisk()
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
 	if p := g.core.peerByID(g.leader); p != nil {

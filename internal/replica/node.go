@@ -165,14 +165,14 @@ func (n *Node) Reached() { n.core.reached.Store(true) }
 func (n *Node) HearClocks(from string, wall, shards int64) { n.core.hearClocks(from, wall, shards) }
 
 // HandOver passes on the lead of every group that has another fit replica, and
-// keeps this store from taking it back.
+// keeps this store from taking it back. It also has a voter that is silent lose its vote.
 func (n *Node) HandOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*silence)
 	defer cancel()
 	errLeading := errors.New("still leading")
 	for errors.Is(n.post(ctx, func(done func(error)) {
 		n.core.leave()
-		if slices.ContainsFunc(n.Groups(), (*Group).handingOver) {
+		if slices.ContainsFunc(n.Groups(), (*Group).handingOver) || slices.ContainsFunc(n.Groups(), (*Group).awaitsDemotion) {
 			done(errLeading)
 		} else {
 			done(nil)

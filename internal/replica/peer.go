@@ -44,10 +44,13 @@ type summary struct {
 	sound     bool // it can give a snapshot
 	fitToLead bool // it would make a good leader
 	caughtUp  bool
+	hearsAll  bool // its links to and from every other holder work
+	prompt    bool // its event loop has not been held up for a long while
+	leaving   bool // its store is about to stop
 }
 
 func (r *report) flags() []*bool {
-	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp}
+	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp, &r.hearsAll, &r.prompt, &r.leaving}
 }
 
 func (r *report) encode(e *wire.Encoder) {
@@ -353,6 +356,7 @@ func (g *Group) summary() summary {
 	h := summary{
 		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost || g.log.damage != nil, phase: g.phase,
 		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
+		hearsAll: g.hearsAll(), prompt: g.core.prompt(), leaving: g.core.leaving,
 	}
 	if !g.log.dirty { // a pledge counts once it is saved
 		h.backs = g.log.backs.term

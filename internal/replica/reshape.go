@@ -44,7 +44,7 @@ func (g *Group) nextConfiguration(r configuration) (next configuration, due bool
 			continue
 		case !r.votes(name) && g.core.inTouch(name):
 			next = r.withVoter(name) // it need not have caught up: a voter that lags is no worse than none
-		case r.votes(name) && g.core.unheardFor(name) >= g.patienceBeforeDemoting(r):
+		case r.votes(name) && g.core.unheardFor(name) >= g.patienceBeforeDemoting(r) && !g.heardByPeer(name):
 			next = r.withoutVoter(name)
 		default:
 			continue
@@ -64,7 +64,14 @@ func (g *Group) nextConfiguration(r configuration) (next configuration, due bool
 }
 
 // patienceBeforeDemoting is short while an incoming learner waits to hear every voter, as it does when it replaces a dead one.
+// It is shorter still while a voter is about to stop, which could not rejoin without hearing every other.
 func (g *Group) patienceBeforeDemoting(r configuration) time.Duration {
+	if g.core.leaving || slices.ContainsFunc(r.voters, func(name string) bool {
+		rep := g.recentReport(name)
+		return rep != nil && rep.leaving
+	}) {
+		return parting
+	}
 	if rep := g.recentReport(r.incoming); rep != nil && rep.phase == polling {
 		return steadyFor
 	}

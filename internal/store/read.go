@@ -169,7 +169,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report := feed.Replica{Shard: r.ID, History: status.History, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
 		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
-		report.Uptime, report.Timeline = r.Uptime(), r.Timeline()
+		report.Uptime, report.Timeline, report.Risk = r.Uptime(), r.Timeline(), status.Risk
 		report.SyncTime, report.Stalls = status.SyncTime, status.Leader && status.SlowDisk
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {

@@ -11,10 +11,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -198,6 +200,33 @@ func TestALeaderWithASlowDiskGivesWay(t *testing.T) {
 		mend()
 	}
 	awaitWhole(t, c)
+}
+
+func TestALeaderWhoseDiskHangsFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	awaitWhole(t, c)
+	harness.Start(t, harness.Need(t, "strace"), "-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=600s",
+		"-p", fmt.Sprint(c.Node("store-0").PID))
+	defer c.Signal(syscall.SIGKILL, "store-0")
+	var reads sync.WaitGroup
+	for range 20 { // Some come before the query node can know.
+		reads.Go(func() {
+			assert.NoError(t, c.Strong().Uncached().WithParam("timeout", "30s").Query("x", time.Now()).Err())
+		})
+		time.Sleep(100 * time.Millisecond)
+	}
+	reads.Wait()
+	awaitUnsafe(t, c.Client, "on store-0: its log does not advance")
+	c.Write(onEveryShard(time.Now())...).OK()
+	changeSettings(t, c.Client, "--retention", "60d")
+}
+
+func TestStatusFailsWhileAQueryNodeIsDown(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3", "--queries", "2")
+	c.Signal(syscall.SIGKILL, "query-1")
+	awaitUnsafe(t, c.Client, "do not answer.*query-1")
 }
 
 func TestAFullDiskClosesBothGates(t *testing.T) {

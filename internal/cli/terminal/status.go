@@ -44,7 +44,10 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 	if c.NodeProblem != "" {
 		fmt.Fprintf(table, "%s is not ready, so ask another query node: %s\n", c.Node, oneLine(c.NodeProblem))
 	}
-	if healthy = len(h.Whole) == c.Shards && c.NodeProblem == "" && !stalled && c.SealAheadSeconds == 0; healthy {
+	if len(c.SilentQueryNodes) > 0 {
+		fmt.Fprintf(table, "These query nodes do not answer, so the others cannot be spared: %s\n", oneLine(strings.Join(c.SilentQueryNodes, ", ")))
+	}
+	if healthy = len(h.Whole) == c.Shards && len(c.SilentQueryNodes) == 0 && c.NodeProblem == "" && !stalled && c.SealAheadSeconds == 0; healthy {
 		fmt.Fprintf(table, "All %d shards have a leader and %d replicas.\n", c.Shards, topology.Replicas)
 	}
 	return healthy

@@ -73,6 +73,8 @@ type Replica struct {
 	History uint64
 	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
 	Problem string
+	// Risk says why the shard could not spare a store, although this replica is well.
+	Risk string
 	// SyncTime is how long its store's log has lately taken to sync. Stalls says that it leads on a
 	// slow disk, and has yet to give way.
 	SyncTime time.Duration
@@ -151,6 +153,7 @@ func (r report) encode() []byte {
 		e.Int(replica.Shard)
 		e.Bool(replica.Leader)
 		e.String(replica.Problem)
+		e.String(replica.Risk)
 		e.Varint(replica.SyncTime.Milliseconds())
 		e.Bool(replica.Stalls)
 		e.Bool(replica.Serving)
@@ -188,7 +191,7 @@ func decodeReport(b []byte) (report, error) {
 	d := wire.NewDecoder(b)
 	r := report{epoch: d.Uint64(), clock: d.Varint()}
 	for range d.Count() {
-		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String(), SyncTime: time.Duration(d.Varint()) * time.Millisecond, Stalls: d.Bool()}
+		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String(), Risk: d.String(), SyncTime: time.Duration(d.Varint()) * time.Millisecond, Stalls: d.Bool()}
 		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint(), Lag: d.Varint(), Ahead: d.Varint(), HiddenBefore: d.Varint()}
 		if replica.Ceiling = d.Varint(); replica.Lag < 0 || replica.Ahead < 0 {
 			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound

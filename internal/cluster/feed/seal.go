@@ -139,6 +139,19 @@ type queryPeer struct {
 	askedAt          time.Time
 }
 
+// SilentQueryNodes names those that have not answered for a Lease.
+func (w *Watcher) SilentQueryNodes() (names []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for name, s := range w.queryPeers {
+		if time.Since(s.askedAt) > Lease {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // ServeSeal answers another query node. The caller registers it under SealMethod.
 func (w *Watcher) ServeSeal(context.Context, []byte) ([]byte, error) {
 	w.mu.Lock()

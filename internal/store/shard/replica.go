@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
@@ -60,8 +61,16 @@ func (r *Replica) SeriesUsage() []Usage {
 // ReadIndex returns once this replica has every write acknowledged before the call.
 // So has any other that has applied the index.
 func (r *Replica) ReadIndex(ctx context.Context) (index uint64, err error) {
-	return r.group.ReadIndex(ctx)
+	bounded, cancel := context.WithTimeout(ctx, readIndexWait)
+	defer cancel()
+	if index, err = r.group.ReadIndex(bounded); err != nil && bounded.Err() != nil && ctx.Err() == nil {
+		err = failure.New(failure.Unavailable, "shard %d: no quorum has confirmed a strong read in %s", r.ID, readIndexWait)
+	}
+	return index, err
 }
+
+// readIndexWait is a little longer than a group waits. A group counts ticks, which stop while its disk hangs.
+const readIndexWait = 3500 * time.Millisecond
 
 // WaitApplied returns once the entry of a Receipt is on this replica's disk, and visible.
 func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A store that is only partly there is judged against its peers, and not by its own word. It leaves
+// the lead to one that hears more holders than it does, or whose event loop turns while its own is held up.
+const (
+	// stuckAfter is how long the event loop may stand still, as on a disk that hangs, before what it
+	// last published is out of date. By then the peers have chosen another leader.
+	stuckAfter = 2 * time.Second
+	// A store limps if, within limpWindow, its loop is held up twice for longHoldUp. A write needs
+	// several turns of the loop, and so takes seconds.
+	longHoldUp, limpWindow = 600 * time.Millisecond, 3 * time.Second
+	// A store is prompt if no tick has been late for promptFor. Load holds up all stores, each now and then.
+	promptFor = 20 * time.Second
+	// parting is how long a voter may be silent beside a store that is about to stop.
+	parting = 3 * time.Second
+)
+
+// holdUps notes when the event loop was held up. Times are core.uptime's, and 0 for never.
+type holdUps struct {
+	lastAt time.Duration    // the end of the last
+	longAt [2]time.Duration // the ends of the last two long ones, the later first
+}
+
+func (h *holdUps) note(gap, now time.Duration) {
+	if gap > SlowSync {
+		h.lastAt = now
+	}
+	if gap >= longHoldUp {
+		h.longAt = [2]time.Duration{now, h.longAt[0]}
+	}
+}
+
+func (c *core) prompt() bool {
+	return c.holdUps.lastAt == 0 || c.tickedAt-c.holdUps.lastAt >= promptFor
+}
+
+// limps reports whether this store keeps being held up, while a voter that never is could lead.
+func (g *Group) limps() bool {
+	earlier := g.core.holdUps.longAt[1]
+	return earlier != 0 && g.core.tickedAt-earlier < limpWindow && g.couldLead(func(r *report) bool { return r.prompt })
+}
+
+// couldLead reports whether some other voter is fit to lead, and better at it.
+func (g *Group) couldLead(better func(*report) bool) bool {
+	return slices.ContainsFunc(g.log.configuration().voters, func(name string) bool {
+		r := g.reportOf(name) // this store's own stalls would make a recent one come and go
+		return r != nil && g.core.unheardFor(name) < steadyFor && r.fitToLead && r.caughtUp && better(r)
+	})
+}
+
+// stuck reports whether the event loop stands still. It may be called from any goroutine.
+func (c *core) stuck() bool { return c.host.uptime()-time.Duration(c.publishedAt.Load()) > stuckAfter }
+
+func (g *Group) hearsAll() bool {
+	holders := g.log.configuration().holders
+	return len(holders) > 0 && !slices.ContainsFunc(holders, func(name string) bool { return name != g.core.name && !g.core.inTouch(name) })
+}
+
+// heardByPeer reports whether a third holder is in touch with a store.
+func (g *Group) heardByPeer(name string) bool {
+	return slices.ContainsFunc(g.log.configuration().holders, func(third string) bool {
+		r := g.recentReport(third)
+		return third != name && r != nil && r.hearsAll
+	})
+}
+
+// cutFrom names a holder that this store has been out of touch with for so long, although the
+// third is in touch with both. So it is the link that has failed, and not that holder.
+func (g *Group) cutFrom(atLeast time.Duration) string {
+	for _, name := range g.log.configuration().holders {
+		if name != g.core.name && !g.core.inTouch(name) && g.core.unheardFor(name) >= atLeast && g.heardByPeer(name) {
+			return name
+		}
+	}
+	return ""
+}
+
+// whyAtRisk says why the shard could not spare one of its stores, although this replica is well.
+func (g *Group) whyAtRisk() string {
+	if name := g.cutFrom(0); name != "" {
+		return fmt.Sprintf("its link to %s is down, so the shard cannot spare its third store", name)
+	}
+	return ""
+}
+
+// awaitsDemotion reports whether a store that is about to stop should wait for a silent voter to lose its
+// vote. Otherwise it could not rejoin without that voter.
+func (g *Group) awaitsDemotion() bool {
+	others := slices.DeleteFunc(slices.Clone(g.log.configuration().voters), func(name string) bool { return name == g.core.name })
+	return g.raft != nil && slices.ContainsFunc(others, g.core.inTouch) &&
+		slices.ContainsFunc(others, func(name string) bool { return g.core.unheardFor(name) >= parting && !g.heardByPeer(name) })
+}

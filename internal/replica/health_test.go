@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
+)
+
+func (w *world) cutBetween(a, b *store) {
+	w.cut[[2]string{a.name, b.name}], w.cut[[2]string{b.name, a.name}] = true, true
+}
+
+func TestALeaderThatLosesOneLinkDoesNotTakeItsShardAlong(t *testing.T) {
+	for seed := range uint64(4) {
+		w, a, b, c := busyWorld(t, seed)
+		w.cutBetween(a, c)
+		if seed%2 == 1 { // The lead cannot pass, and c must keep its vote all the same.
+			b.process.reachedAt = 1
+		}
+		w.run(35 * time.Second)
+		require.Equal(t, 3, b.status(0).Voters)
+		require.Equal(t, seed%2 == 0, b.status(0).Leader)
+		a.kill()
+		require.Less(t, w.untilWritesSucceed(), 5*time.Second)
+	}
+}
+
+func TestACutBetweenFollowersIsARisk(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	w.cutBetween(b, c)
+	w.run(2 * time.Second)
+	require.Contains(t, b.status(0).Risk, "its link to c is down")
+	require.Empty(t, b.status(0).Problem)
+	require.Empty(t, a.status(0).Risk)
+	clear(w.cut)
+	w.run(time.Second)
+	require.Empty(t, b.status(0).Risk)
+}
+
+func TestAStoreWhoseLoopHangsDoesNotSayThatItLeads(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	a.process.busyUntil = w.time + time.Minute
+	w.run(stuckAfter + tick)
+	s := a.status(0)
+	require.False(t, s.Leader)
+	require.Empty(t, s.LeaderName)
+	require.NotEmpty(t, s.Problem)
+}
+
+func TestALeaderThatLimpsGivesWayForGood(t *testing.T) {
+	for name, limp := range map[string]func(*world, *store){
+		"it stutters": func(w *world, s *store) {
+			var pause func()
+			pause = func() {
+				s.process.busyUntil = w.time + 1100*time.Millisecond
+				w.after(1100*time.Millisecond+tick, pause)
+			}
+			pause()
+		},
+		"its syncs turn slow": func(_ *world, s *store) { s.syncsIn(900 * time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(3) {
+				w, a, b, c := busyWorld(t, seed)
+				limp(w, a)
+				w.until("another leads", 4*time.Second, func() bool { return b.status(0).Leader || c.status(0).Leader })
+				term := b.process.group(0).log.term
+				w.run(time.Minute)
+				require.Equal(t, term, b.process.group(0).log.term)
+			}
+		})
+	}
+}
+
+func TestAStoreRestartsCleanlyBesideADeadOne(t *testing.T) {
+	for stopping := range 2 { // the leader, and a follower
+		w, _, _, c := busyWorld(t, 1)
+		c.kill()
+		w.run(5 * time.Second)
+		s := w.stores[stopping]
+		s.process.leave()
+		w.until("it may stop", 2*silence, func() bool {
+			held := s.process.held()
+			return !slices.ContainsFunc(held, (*Group).awaitsDemotion) && !slices.ContainsFunc(held, (*Group).handingOver)
+		})
+		s.restartWith(s.disk)
+		require.Less(t, w.untilWritesSucceed(), 5*time.Second)
+	}
+}
+
+// In each story the survivors cannot tell that no write was committed without them.
+func TestKnownTwoFaultsCloseTogetherStopWrites(t *testing.T) {
+	killedBesideADeadOne := func(w *world, a, _, c *store) {
+		c.kill()
+		w.run(5 * time.Second)
+		a.restartWith(a.disk)
+	}
+	for id, story := range map[string]func(w *world, a, b, c *store){
+		"A4":  killedBesideADeadOne,
+		"H22": killedBesideADeadOne,
+		"A5": func(_ *world, a, b, c *store) {
+			c.kill()
+			a.restartWith(a.disk)
+			b.restartWith(b.disk)
+		},
+		"A6": func(w *world, a, _, c *store) {
+			c.kill()
+			w.run(35 * time.Second)
+			a.kill()
+			c.start()
+		},
+	} {
+		t.Run(id, func(t *testing.T) {
+			w, a, b, c := busyWorld(t, 1)
+			story(w, a, b, c)
+			w.run(time.Second)
+			before := w.acked()
+			w.run(time.Minute)
+			known.Bug(t, id, func(t known.T) { require.NotEqual(t, before, w.acked()) })
+		})
+	}
+}
