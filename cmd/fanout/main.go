@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 )
 
 // A command adds its flags to cmd, and returns what to run once they are parsed.
@@ -44,6 +45,7 @@ var commands = []struct {
 }
 
 func main() {
+	monotonic.Follow(monotonic.Kernel())
 	app := kingpin.New("fanout", "PromQL over hundreds of replicated stores, quickly and exactly.")
 	build := api.ThisBuild()
 	app.Version(fmt.Sprintf("fanout %s (PromQL of Prometheus %s, %s)", build.FanoutVersion, build.Version, build.GoVersion))

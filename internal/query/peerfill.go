@@ -2,11 +2,11 @@ package query
 
 import (
 	"context"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -60,7 +60,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	g.Encode(&e)
 	e.Varint(q.oldestShown())
 	e.Uint64(q.read.View.Histories)
-	asked := time.Now()
+	asked := monotonic.Now()
 	reply, err := callUntilSilent(ctx, owner, methodFill, e.B)
 	if kind := failure.KindOf(err); kind == failure.Execution || kind == failure.Shed {
 		return root.Part{}, err // this node would fare no better
@@ -83,7 +83,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	}
 	q.read.RecordFrom(owner.Name(), theirs)
 	q.read.Record(dispatch.Stage{
-		Fragment: "the result, from " + owner.Name(), Steps: g.Len, Seconds: time.Since(asked).Seconds(),
+		Fragment: "the result, from " + owner.Name(), Steps: g.Len, Seconds: monotonic.Since(asked).Seconds(),
 		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
 	})
 	return root.Part{Value: value, CachedSteps: theirs.CachedSteps}, nil

@@ -30,6 +30,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/lru"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -303,7 +304,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 		return root.Sources{Stores: read}
 	}
 	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{
-		Rule: read.Request.Rule, Arrived: time.Now(), View: read.View, Demand: read.Demand, Account: read.Account, Pressed: n.queue.PressedWithin(2 * time.Second),
+		Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account, Pressed: n.queue.PressedWithin(2 * time.Second),
 	}}
 }
 

@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 const year = 365 * 24 * time.Hour
@@ -239,4 +241,29 @@ func TestImpossibleClocksAndClaimsAreRefused(t *testing.T) {
 	}
 	require.NoError(t, claim(8))
 	require.Error(t, claim(9))
+}
+
+func TestAStoresUptimeRunsThroughASuspend(t *testing.T) {
+	n := &Node{started: monotonic.Now()}
+	monotonic.Follow(func() time.Duration { return time.Hour })
+	defer monotonic.Follow(func() time.Duration { return 0 })
+	require.GreaterOrEqual(t, n.uptime(), time.Hour)
+}
+
+// It looks the same as an outage of that length.
+func TestKnownEveryNodeRestartsWithTheSameWrongClock(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	for _, s := range w.stores {
+		s.kill()
+	}
+	truth := func() int64 { return epoch + w.time.Milliseconds() }
+	w.timeMoved = 10 * time.Minute // for the audit
+	w.skewAll(w.timeMoved)
+	for _, s := range w.stores {
+		s.start()
+	}
+	w.untilWritesSucceed()
+	known.Bug(t, "H9", func(t known.T) {
+		require.InDelta(t, truth(), a.process.group(0).Now(), float64(MaxSkew.Milliseconds()))
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/replica/transfer"
@@ -67,7 +68,7 @@ func Found(dir, name string, shards [][]string) error { return found(logIn(dir),
 
 // Start opens the store's replicas and has them join their groups.
 func Start(cfg Config) (*Node, error) {
-	n := &Node{cfg: cfg, started: time.Now(), inbox: make(chan func(), inboxSize)}
+	n := &Node{cfg: cfg, started: monotonic.Now(), inbox: make(chan func(), inboxSize)}
 	n.core = &core{name: cfg.Name, host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	n.core.archive.disk = wal.Dir(filepath.Join(cfg.Dir, "archive"))
 	n.pacer = transfer.NewPacer(cfg.Peers, cfg.CatchUpRate)
@@ -215,7 +216,7 @@ func (n *Node) enqueue(f func()) {
 }
 
 func (n *Node) now() int64                      { return n.cfg.Now().UnixMilli() }
-func (n *Node) uptime() time.Duration           { return time.Since(n.started) }
+func (n *Node) uptime() time.Duration           { return monotonic.Since(n.started) }
 func (n *Node) send(to string, b []byte)        { n.cfg.Peers.Get(to).Send(methodRaft, b) }
 func (n *Node) lossy(to string) bool            { return n.cfg.Peers.Get(to).Lossy() }
 func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }

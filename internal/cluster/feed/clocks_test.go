@@ -1,12 +1,14 @@
 package feed
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 )
 
 func TestPollsCarryTheShardsTimeThroughAnOutage(t *testing.T) {
@@ -26,4 +28,16 @@ func TestAStoreThatIsOutOfReachReportsNoGap(t *testing.T) {
 	require.Len(t, s.Gaps(), 1)
 	s.Reachable = false
 	require.Empty(t, s.Gaps())
+}
+
+func TestNoLeaseOutlastsASuspend(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var missed atomic.Int64
+		monotonic.Follow(func() time.Duration { return time.Duration(missed.Load()) })
+		defer missed.Store(0)
+		w, _ := watch(t, time.Now, Progress{Serving: true, SafeTime: time.Now().UnixMilli()})
+		require.True(t, w.View().Shards[0][0].Fit)
+		missed.Store(int64(40 * time.Second))
+		require.False(t, w.View().Shards[0][0].Fit)
+	})
 }

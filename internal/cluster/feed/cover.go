@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
@@ -29,8 +30,8 @@ const (
 // for a query ending at end and reading [mint, maxt], and the demand that
 // those replicas meet. Otherwise it names the shards that have none.
 func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Demand, error) {
-	for began := time.Now(); ; {
-		v, now := w.View(), time.Now()
+	for began := monotonic.Now(); ; {
+		v, now := w.View(), monotonic.Now()
 		if v.ClockIsOff() {
 			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
 		}

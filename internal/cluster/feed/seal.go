@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
@@ -144,7 +145,7 @@ func (w *Watcher) SilentQueryNodes() (names []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for name, s := range w.queryPeers {
-		if time.Since(s.askedAt) > Lease {
+		if monotonic.Since(s.askedAt) > Lease {
 			names = append(names, name)
 		}
 	}
@@ -159,7 +160,7 @@ func (w *Watcher) ServeSeal(context.Context, []byte) ([]byte, error) {
 	var e wire.Encoder
 	e.Varint(w.ledger.learned)
 	e.Varint(w.ledger.highest())
-	loans := w.ledger.lend(time.Now())
+	loans := w.ledger.lend(monotonic.Now())
 	e.Count(len(loans))
 	for _, b := range loans {
 		e.Varint(b.bound)
@@ -170,12 +171,12 @@ func (w *Watcher) ServeSeal(context.Context, []byte) ([]byte, error) {
 
 func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *transport.Peer) {
 	for ok := true; ok; ok = sleep(ctx, queryPeerPollTime) {
-		sent := time.Now()
+		sent := monotonic.Now()
 		reply, err := peer.Call(ctx, SealMethod, nil)
 		if learned, highest, loans, malformed := decodeSeals(reply); err == nil && malformed == nil {
 			w.mu.Lock()
 			s.learned, s.highest, s.askedAt = learned, highest, sent
-			w.ledger.borrow(loans, sent, time.Now())
+			w.ledger.borrow(loans, sent, monotonic.Now())
 			w.mu.Unlock()
 		}
 	}

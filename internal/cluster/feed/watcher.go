@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -86,7 +87,7 @@ type store struct {
 
 // Watch starts to poll every store, as the query node of that name.
 func Watch(name string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
-	w := &Watcher{name: name, peers: peers, now: now, began: time.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(time.Now())}
+	w := &Watcher{name: name, peers: peers, now: now, began: monotonic.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(monotonic.Now())}
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
@@ -152,10 +153,10 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 	var epoch uint64
 	for gap := pollTime; ctx.Err() == nil; {
-		sent := time.Now()
+		sent := monotonic.Now()
 		r, err := w.poll(ctx, s, peer, epoch)
 		if err != nil { // that may have been an old link, which failed while this node was held up
-			sent = time.Now()
+			sent = monotonic.Now()
 			r, err = w.poll(ctx, s, peer, epoch)
 		}
 		switch w.take(s, r, sent, err); {
@@ -167,7 +168,7 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 			sleep(ctx, gap)
 			gap *= 2
 		default:
-			sleep(ctx, pollTime-time.Duration(sent.UnixNano())%pollTime-time.Since(sent))
+			sleep(ctx, pollTime-time.Duration(sent.UnixNano())%pollTime-monotonic.Since(sent))
 		}
 	}
 }
@@ -186,7 +187,7 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	p := poll{epoch: epoch, writable: w.writable, settings: w.settings, since: map[int]int64{}}
 	p.clocks.Wall = w.now().UnixMilli()
 	if !w.clock.IsZero() {
-		p.clocks.Shards = w.clock.Add(time.Since(w.clockAt)).UnixMilli()
+		p.clocks.Shards = w.clock.Add(monotonic.Since(w.clockAt)).UnixMilli()
 	}
 	for _, shard := range s.placed {
 		p.since[shard] = w.shards[shard].SafeTime
@@ -205,7 +206,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		return
 	}
 	wall := w.now()
-	s.heardAt, s.leased, s.skew = time.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
+	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
 	if s.ignoredFlags = r.ignoredFlags; r.settings.Version > w.settings.Version {
 		w.settings = r.settings
 	}
@@ -296,7 +297,7 @@ func (w *Watcher) tooEarlyFor(r Replica) bool {
 
 // awaits reports whether a store's first report may be on its way. That lasts only as long as it takes to notice a loss.
 func (w *Watcher) awaits(s *store) bool {
-	return s.heardAt.IsZero() && s.problem == nil && time.Since(w.began) < Lease
+	return s.heardAt.IsZero() && s.problem == nil && monotonic.Since(w.began) < Lease
 }
 
 // Ready reports whether every shard has been heard from, and there is a seal to report.
@@ -350,7 +351,7 @@ func (w *Watcher) Wall() time.Time { return w.now().Round(0) }
 // no harm if it is wrong. Until a store has told its time, both are the wall clock.
 func (w *Watcher) Clocks() (earlier, later time.Time) {
 	v, wall := w.View(), w.Wall()
-	switch shards := v.clock.Add(time.Since(v.built)); {
+	switch shards := v.clock.Add(monotonic.Since(v.built)); {
 	case v.clock.IsZero():
 		return wall, wall
 	case wall.Before(shards):
@@ -364,8 +365,8 @@ func (w *Watcher) Clocks() (earlier, later time.Time) {
 func (w *Watcher) View() *View {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.view == nil || time.Since(w.view.built) > viewLife {
-		w.view = w.build(time.Now())
+	if w.view == nil || monotonic.Since(w.view.built) > viewLife {
+		w.view = w.build(monotonic.Now())
 	}
 	return w.view
 }
@@ -499,8 +500,8 @@ func (w *Watcher) Stores() []StoreStatus {
 	all := make([]StoreStatus, len(w.stores))
 	for i, s := range w.stores {
 		// A query finds a link broken before the next poll does.
-		reachable := time.Now().Before(s.leased) && w.peers.Get(s.node.Name).Linked()
-		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: reachable, Age: time.Since(s.heardAt), Shards: s.replicas, IgnoredFlags: s.ignoredFlags}
+		reachable := monotonic.Now().Before(s.leased) && w.peers.Get(s.node.Name).Linked()
+		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: reachable, Age: monotonic.Since(s.heardAt), Shards: s.replicas, IgnoredFlags: s.ignoredFlags}
 	}
 	return all
 }

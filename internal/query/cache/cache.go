@@ -24,6 +24,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/lru"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -175,8 +176,8 @@ func (c *Cache) find(r Reader, key plan.Key, g steps.Grid) need {
 		}
 	}
 	if t.overlaps(g) {
-		n.old, n.popular = t, time.Since(t.used) < refreshAhead
-		t.used, t.uses = time.Now(), t.uses+1
+		n.old, n.popular = t, monotonic.Since(t.used) < refreshAhead
+		t.used, t.uses = monotonic.Now(), t.uses+1
 	}
 	c.noteWarmth(n)
 	return n

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
@@ -133,7 +134,7 @@ func (n need) refresh(ctx context.Context, account *budget.Account, gaps []steps
 	if err := group.Wait(); err != nil {
 		return refreshed{}, err
 	}
-	fresh := refreshed{Version: constant(time.Now())}
+	fresh := refreshed{Version: constant(monotonic.Now())}
 	add := func(s extent, table *steps.Table) {
 		fresh.Version, fresh.extents, fresh.parts = fresh.and(s.Version), append(fresh.extents, s), append(fresh.parts, table)
 	}

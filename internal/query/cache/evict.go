@@ -3,6 +3,8 @@ package cache
 import (
 	"slices"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 )
 
 const (
@@ -33,7 +35,7 @@ func sizeOf(s entryKey, t *entry) int64 {
 
 // swap makes t the key's entry, if it is small enough. It fails if old no longer is.
 func (c *Cache) swap(s entryKey, old, t *entry) bool {
-	t.size, t.used = sizeOf(s, t), time.Now()
+	t.size, t.used = sizeOf(s, t), monotonic.Now()
 	if t.size > c.limit/largestShare {
 		return true
 	}
@@ -91,7 +93,7 @@ func (c *Cache) remove(s entryKey) {
 func (c *Cache) leastWorth() entryKey {
 	var victim entryKey
 	var least float64
-	now, seen := time.Now(), 0
+	now, seen := monotonic.Now(), 0
 	for s, t := range c.entries {
 		idle := now.Sub(t.used).Seconds() + 1
 		worth := (t.cost + time.Millisecond).Seconds() * float64(min(t.uses, 8)+1) / float64(t.size) / idle

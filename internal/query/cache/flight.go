@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -114,7 +115,7 @@ func (c *Cache) follow(ctx context.Context, f *flight) error {
 // It returns nil if a flight has landed since n was found, or if n lacks nothing.
 func (c *Cache) board(ctx context.Context, n need, compute Compute, mayJoin bool) (_ *flight, leads bool) {
 	n.reader.Refreshing = true
-	f, key := &flight{need: n, gaps: n.gaps(), began: time.Now(), waiters: 1, done: make(chan struct{})}, n.entryKey()
+	f, key := &flight{need: n, gaps: n.gaps(), began: monotonic.Now(), waiters: 1, done: make(chan struct{})}, n.entryKey()
 	for _, gap := range f.gaps {
 		f.missing += gap.Len
 	}

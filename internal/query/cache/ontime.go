@@ -2,10 +2,10 @@ package cache
 
 import (
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -46,7 +46,7 @@ func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(
 	c.mu.Lock()
 	whole, kept := c.entries[entryKeyOf(key.Text, g)], c.entries[onTimeKey(key, g)]
 	if kept != nil {
-		kept.used, kept.uses = time.Now(), kept.uses+1
+		kept.used, kept.uses = monotonic.Now(), kept.uses+1
 	}
 	c.mu.Unlock()
 	if kept != nil {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -52,7 +53,7 @@ type Version struct {
 // VersionOfRead returns the version of a read that began at started and has just
 // ended, from replicas with this safe time.
 func VersionOfRead(safeTime int64, started time.Time, price time.Duration, series int64) Version {
-	return Version{asOf: safeTime, since: started, began: started, staleness: min(stalenessFactor*time.Since(started), maxStaleness), cost: price, series: series}
+	return Version{asOf: safeTime, since: started, began: started, staleness: min(stalenessFactor*monotonic.Since(started), maxStaleness), cost: price, series: series}
 }
 
 // without returns how fresh a value is that may lack the writes of a change.
@@ -90,7 +91,7 @@ func (v Version) inFlux(newest feed.Change, r Reader) bool {
 func (v Version) Encode(e *wire.Encoder) {
 	e.Int(plan.EvaluatorVersion)
 	e.Varint(v.asOf)
-	e.Varint(int64(time.Since(v.since)))
+	e.Varint(int64(monotonic.Since(v.since)))
 	e.Varint(int64(v.staleness))
 }
 
@@ -127,7 +128,7 @@ type Dependencies struct {
 }
 
 // NewDependencies begins a computation.
-func NewDependencies() *Dependencies { return &Dependencies{oldest: constant(time.Now())} }
+func NewDependencies() *Dependencies { return &Dependencies{oldest: constant(monotonic.Now())} }
 
 // Add records that the computation has read a value of this version.
 func (d *Dependencies) Add(v Version) {

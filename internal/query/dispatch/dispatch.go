@@ -13,6 +13,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/lru"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -69,7 +70,7 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 		if err != nil {
 			return scatter.Result{}, time.Time{}, err
 		}
-		job.Ticket, sent = ticket, time.Now()
+		job.Ticket, sent = ticket, monotonic.Now()
 		// The newest view has the best routes. What a replica must have stays as it was.
 		result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
 		busy := failure.KindOf(err) == failure.Busy
