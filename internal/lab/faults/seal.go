@@ -50,5 +50,6 @@ func (t *trial) restartInMinority(w witness.Wound, hold time.Duration, lift, kil
 		return err
 	}
 	w.Name = fmt.Sprintf("leave %v with one zone", w.Out)
+	defer t.witness.AskSealed(t.ctx)()
 	return t.wound(w, hold, func() (func() error, error) { return lift, nil })
 }

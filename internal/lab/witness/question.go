@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -167,6 +168,21 @@ func (w *Witness) rareQuestion(random *rand.Rand) Question {
 	q.End = floor(Now(), q.Step)
 	q.Start = q.End - (longSteps+random.Int64N(longSteps))*q.Step
 	return q.saying(decodableTexts[random.IntN(2)])
+}
+
+// AskSealed adds questions about history that was sealed before the run began, until stop is called. A replica
+// that has long been alone owes no other answers, and the usual questions seldom keep to that.
+func (w *Witness) AskSealed(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	w.running.Go(func() {
+		w.readAll(ctx, rand.New(rand.NewPCG(w.config.Seed, 4<<8)), w.config.Rate/4, func(random *rand.Rand) Question {
+			q := Question{Kind: onTime, Group: allGroups, Form: decodable, Reach: slot}
+			q.End, q.Step = floor(w.record.Began-w.record.LateWindow-hour-random.Int64N(historyLength/2), historyStep), historyStep
+			q.Start = q.End - random.Int64N(40)*q.Step
+			return q.saying(decodableTexts[random.IntN(len(decodableTexts))])
+		})
+	})
+	return stop
 }
 
 // pastPlace draws a time near the seal, or in the middle of the late window.
