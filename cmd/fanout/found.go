@@ -46,7 +46,6 @@ func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if shards > 0 {
 			t.Shards = t.Shards[:shards]
 		}
-		t.Cluster = t.FoundingName()
 		return yaml.NewEncoder(os.Stdout).Encode(t)
 	}
 }

@@ -1,5 +1,5 @@
-# A node's name is its pod's. Give the cluster a name that no other has, but keep its last part, which digests the first shards.
-cluster: change-me-9162c0e0
+# A node's name is its pod's. Give the cluster a name that no other has.
+cluster: change-me
 version: 1
 nodes:
   - {name: store-0, role: store, zone: a, http: "store-0.fanout-nodes:9090", rpc: "store-0.fanout-nodes:9190"}

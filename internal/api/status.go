@@ -91,6 +91,8 @@ type StoreStatus struct {
 	Replicas  []ReplicaStatus `json:"replicas"`
 	// IgnoredFlags describes those of its flags that disagree with the cluster's settings.
 	IgnoredFlags []string `json:"ignoredFlags,omitempty"`
+	// SetAside has the paths of the copies that it keeps until an operator deletes them.
+	SetAside []string `json:"setAside,omitempty"`
 }
 
 // ReplicaStatus describes a replica that a store has, or that the topology says it should have.
@@ -188,7 +190,7 @@ func (s *server) cluster() ClusterStatus {
 }
 
 func storeStatus(heard feed.StoreStatus, t *topology.Topology) StoreStatus {
-	store := StoreStatus{Name: heard.Name, Zone: heard.Zone, Reachable: heard.Reachable, Replicas: []ReplicaStatus{}, IgnoredFlags: heard.IgnoredFlags}
+	store := StoreStatus{Name: heard.Name, Zone: heard.Zone, Reachable: heard.Reachable, Replicas: []ReplicaStatus{}, IgnoredFlags: heard.IgnoredFlags, SetAside: heard.SetAside}
 	placed := t.ShardsOn(heard.Name)
 	for _, r := range heard.Shards {
 		if !heard.Reachable && !slices.Contains(placed, r.Shard) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
 )
 
 // A book is the truth about one shard, as clients and machines have seen it.
@@ -17,7 +19,8 @@ type book struct {
 	states map[uint64]simState // by index
 	acks   []ack               // each for a later index than the one before
 	acked  int
-	filled uint64 // the last index at which a backfill could have been acknowledged
+	writes []string // the data of all that were acknowledged, in any history
+	filled uint64   // the last index at which a backfill could have been acknowledged
 }
 
 type ack struct {
@@ -47,6 +50,38 @@ type simState struct {
 	stamp       int64
 }
 
+// A step is the entry that led to a simState.
+type step struct {
+	after uint64 // the hash of the state before
+	data  string
+}
+
+// writesOn returns the data of every write that a disk has of a shard, in its machine or in its log.
+func (w *world) writesOn(d disk, shard int) map[string]bool {
+	writes := w.writesIn(d.machines[shard])
+	_, logs, err := openLogs(d.log.Clone(), simLogBytes)
+	require.NoError(w, err)
+	if l := logs[shard]; l != nil && len(l.slots) > 0 {
+		entries, _ := l.Entries(l.first, l.last().index+1, math.MaxUint64)
+		for _, e := range entries {
+			if p, ok := proposalIn(e); ok && len(p.data) > 0 {
+				writes[string(p.data)] = true
+			}
+		}
+	}
+	return writes
+}
+
+func (w *world) writesIn(state simState) map[string]bool {
+	writes := map[string]bool{}
+	for s, ok := w.steps[state.hash]; ok; s, ok = w.steps[s.after] {
+		if s.data != "" {
+			writes[s.data] = true
+		}
+	}
+	return writes
+}
+
 // A simMachine checks that all replicas go through the same states.
 type simMachine struct {
 	simState
@@ -61,13 +96,19 @@ func (m *simMachine) Apply(e Entry) (any, error) {
 	}
 	s.check(m.index > 0 && e.Index > m.index, "%s/%d applies %d after %d", s.name, m.shard, e.Index, m.index)
 	s.check(e.Stamp >= m.stamp, "%s/%d: stamps go back at %d", s.name, m.shard, e.Index)
+	next := simState{e.Index, xxhash.Sum64(fmt.Append(nil, m.hash, e.Stamp, string(e.Data))), e.Stamp}
+	s.steps[next.hash] = step{m.hash, string(e.Data)}
+	if s.manyHistories {
+		m.simState = next
+		return string(e.Data), nil
+	}
 	s.check(e.Stamp <= epoch+(s.time+s.timeMoved+MaxSkew).Milliseconds(), "%s/%d: entry %d is stamped in the future", s.name, m.shard, e.Index)
 	b := s.books[m.shard]
 	for i := m.index + 1; i < e.Index; i++ {
 		_, applied := b.states[i]
 		s.check(!applied, "%s/%d has lost entry %d", s.name, m.shard, i)
 	}
-	m.simState = simState{e.Index, xxhash.Sum64(fmt.Append(nil, m.hash, e.Stamp, string(e.Data))), e.Stamp}
+	m.simState = next
 	if want, ok := b.states[e.Index]; ok {
 		s.check(m.simState == want, "%s/%d differs from its peers at %d", s.name, m.shard, e.Index)
 	}
@@ -115,7 +156,7 @@ func (p *process) audit() {
 	w := p.store
 	for _, g := range p.held() {
 		s := g.Status()
-		if !s.Serving {
+		if !s.Serving || w.manyHistories {
 			continue
 		}
 		has := g.machine.(*simMachine).index
@@ -160,6 +201,7 @@ func (w *world) write(shard int) {
 			}
 			w.check(result == data, "a write got another's result")
 			b := w.books[shard]
+			b.writes = append(b.writes, data)
 			if b.acked++; index > b.lastAcked() {
 				b.acks = append(b.acks, ack{index, w.time})
 			}
@@ -174,7 +216,7 @@ func (w *world) read(shard int) {
 	w.eachReplica(shard, func(p *process, g *Group) {
 		waiter := &waiter{ctx: w.Context()}
 		waiter.done = func(err error) {
-			if err == nil {
+			if err == nil && !w.manyHistories {
 				w.check(waiter.index >= want, "a read index on %s/%d stands at %d, before %d", p.name, shard, waiter.index, want)
 				w.check(g.machine.(*simMachine).index >= want, "a strong read on %s/%d misses %d", p.name, shard, want)
 				p.owes[shard] = max(p.owes[shard], want)

@@ -131,8 +131,9 @@ func (g *Group) fetchEntries(from string) {
 		case err != nil:
 			g.logger.Warn("could not fetch entries from a peer; will try again", "from", from, "err", err)
 			g.source, g.fetchAt, g.fetchErr = "", g.core.ticks+heartbeatTicks, err
-		case len(b.entries) == 0 && !reached, len(b.entries) > 0 && term != 0 && term != b.previous.term:
-			// The terms differ only if an operator's recovery has replaced entries that this machine applied.
+		case len(b.entries) > 0 && term != 0 && term != b.previous.term:
+			g.fetchErr, g.fetchAt = g.contradicted(after), g.core.ticks+heartbeatTicks
+		case len(b.entries) == 0 && !reached:
 			g.lacking = append(g.lacking, from)
 		default:
 			if !g.caughtUp() {
@@ -176,6 +177,9 @@ func (g *Group) fetchSnapshot(sources []string) {
 		}
 	}
 	g.core.host.fetchSnapshot(g.shard, sources, g.goal(), func(from, dir string, at base, err error) {
+		if g.yields() {
+			err = errors.New(g.whyYielding())
+		}
 		if err != nil {
 			finish(from, err)
 			return
@@ -218,6 +222,9 @@ func (g *Group) restartLogAt(at base) {
 	g.outrunAt, g.resumeAt = 0, base{}
 	if at.index > l.base.index && !l.has(at.position) {
 		g.stopRaft()
+		if r := g.newestConfiguration(); r.fork.term > at.configuration.fork.term {
+			l.boundFor = r
+		}
 		l.cut(at)
 		l.enterTerm(at.term, idOf(g.core.name))
 	}

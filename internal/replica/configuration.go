@@ -27,8 +27,11 @@ type configuration struct {
 	// ends once any later configuration is committed.
 	outgoing string
 	removals []removal
-	// identity is a random number that the first leader draws after `fanout init` or a rollback, or 0 until then.
-	identity uint64
+	// identity names the history (history.go). It is a random number that a recovery draws, or else the first leader
+	// after `fanout init` or a rollback. Until that is committed it is 0, and the shard takes no writes.
+	identity  uint64
+	ancestors []uint64 // the identities of the histories from which this one has forked, its parent last
+	founders  []uint64 // the marks (state.founder) of the folders on which the history began, if `fanout init` began it
 	// version is that of the newest topology under which the configuration has changed. If an older
 	// topology lacks a store, the store may have been added since, and was not necessarily removed.
 	version int
@@ -46,6 +49,7 @@ func (r configuration) has(name string) bool   { return r.holds(name) || r.incom
 // needs reports whether a store is a member, or its vote may still count.
 func (r configuration) needs(name string) bool { return r.has(name) || r.outgoing == name }
 
+// before orders the configurations of one history and its ancestors.
 func (r configuration) before(s configuration) bool {
 	return cmp.Or(cmp.Compare(r.fork.term, s.fork.term), cmp.Compare(r.index, s.index)) < 0
 }
@@ -181,12 +185,10 @@ func (r configuration) encode(e *wire.Encoder) {
 		e.String(l.name)
 		e.Uvarint(l.held)
 	}
-	if r.identity == 0 {
-		e.Varint(int64(r.version))
-	} else {
-		e.Varint(int64(^r.version)) // negative, to say that the identity follows
-		e.Uint64(r.identity)
-	}
+	e.Varint(int64(r.version))
+	e.Uint64(r.identity)
+	encodeIdentities(e, r.ancestors)
+	encodeIdentities(e, r.founders)
 	r.fork.encode(e)
 }
 
@@ -207,14 +209,28 @@ func decodeConfiguration(d *wire.Decoder) configuration {
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		r.removals = append(r.removals, removal{d.String(), d.Uvarint()})
 	}
-	if r.version = int(d.Varint()); r.version < 0 {
-		r.version, r.identity = ^r.version, d.Uint64()
-	}
-	r.fork = decodeFork(d)
+	r.version, r.identity, r.ancestors, r.founders, r.fork = int(d.Varint()), d.Uint64(), decodeIdentities(d), decodeIdentities(d), decodeFork(d)
 	if len(r.holders) != holders || len(r.voters) < 2 || r.holds(r.incoming) {
 		d.Fail(fmt.Errorf("%w: a configuration has the holders %q and the voters %q", wire.ErrMalformed, r.holders, r.voters))
 	}
 	return r
+}
+
+func encodeIdentities(e *wire.Encoder, identities []uint64) {
+	e.Count(len(identities))
+	for _, identity := range identities {
+		e.Uvarint(identity)
+	}
+}
+
+func decodeIdentities(d *wire.Decoder) (identities []uint64) {
+	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
+		identities = append(identities, d.Uvarint())
+	}
+	if slices.Contains(identities, 0) {
+		d.Fail(wire.ErrMalformed)
+	}
+	return identities
 }
 
 // mostHolders is far above what moves and recoveries lead to.
@@ -223,11 +239,11 @@ const mostHolders = 16
 // newestConfiguration returns the latest committed configuration that this replica has or has heard of.
 // Raft never sees one that was only heard of.
 func (g *Group) newestConfiguration() configuration {
-	if r := g.log.configuration(); g.heardOf.before(r) {
+	if r := g.log.knownConfiguration(); g.heardOf.before(r) {
 		g.heardOf = r
 	}
 	for _, p := range g.core.peers {
-		if r := p.reports[g.shard]; r != nil && g.heardOf.before(r.configuration) && !g.isVoid(r.configuration.fork) {
+		if r := p.reports[g.shard]; r != nil && g.heardOf.before(r.configuration) && !g.isVoid(r.configuration) {
 			g.heardOf = r.configuration
 		}
 	}

@@ -63,7 +63,11 @@ type host interface {
 	diskSpace() (free, total int64) // in bytes
 	// recoveryAsked reports, once, that an operator has run `fanout recover` for the shard.
 	recoveryAsked(shard int) bool
+	// recoveryAwaited reports whether that command still waits for its answer.
+	recoveryAwaited(shard int) bool
 	answerRecovery(shard int, refusal error)
+	// setAside has fill write a copy of a replica to a new place, and names that. If it fails, there is no copy.
+	setAside(shard int, fill func(log wal.Disk, machineDir string) error) (path string, err error)
 }
 
 // A core is the event loop of all the replicas on one node. After each batch of events, its host calls
@@ -151,8 +155,13 @@ func (c *core) close() error {
 func (c *core) newIncarnation() {
 	c.incarnation = c.rand.Uint64() | 1
 	for _, p := range c.peers {
-		p.reports, p.outbox, p.owed = nil, nil, true
+		p.reports, p.foreign, p.outbox, p.owed = nil, nil, nil, true
 	}
+}
+
+func (c *core) lists(store string) bool {
+	_, listed := c.topology.Node(store)
+	return listed
 }
 
 func (c *core) held() []*Group { return *c.groups.Load() }

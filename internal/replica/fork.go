@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
@@ -13,15 +12,13 @@ const forkTerms = 1 << 20
 
 func eraOf(term uint64) uint64 { return term / forkTerms }
 
-// forkTerm returns a term whose era is the time in seconds, or least if that is later. The stores that fork may
-// have lost all trace of an earlier fork, and then only the time can put theirs after it.
-func forkTerm(now time.Time, least, salt uint64) uint64 {
-	return max(uint64(max(now.Unix(), 0)), least)*forkTerms + salt%forkTerms
-}
+// forkTerm returns the first term of a history that goes on from one that has reached a term. It skips an era, so as to
+// pass the term of any replica that is out of reach, and more by salt, so that no two forks share an era.
+func forkTerm(after, salt uint64) uint64 { return (eraOf(after) + 2 + salt%forkTerms) * forkTerms }
 
 // A fork is where an operator began a new history of a shard, by `fanout recover` (recover.go) or by
-// restoring all of its stores (restore.go). It prevails over a history of an earlier term, if that is known to have ended (history.go).
-// It is the one step that can lose acknowledged writes, so it is refused until every store of the
+// restoring all of its stores (restore.go).
+// It is the one step that can leave acknowledged writes behind, so it is refused until every store of the
 // topology has been heard, and while those that are not listed there could be a quorum.
 type fork struct {
 	term uint64   // the first of the new history; 0 if there has been no fork
@@ -36,9 +33,6 @@ func (f fork) possible() bool {
 // drops reports whether a log that has reached p has entries which f did not keep.
 func (f fork) drops(p position) bool { return f.kept.before(p) || p.index > f.kept.index }
 
-// skips reports whether f kept a later era than that of p. An earlier fork may then have dropped p, and left no trace.
-func (f fork) skips(p position) bool { return eraOf(p.term) < eraOf(f.kept.term) }
-
 // endsAtFork reports whether the log has a fork, and nothing that was written under it.
 func (l *log) endsAtFork() bool {
 	f := l.configuration().fork
@@ -51,10 +45,10 @@ func (g *Group) mayLackFork() bool {
 	return l.exists() && eraOf(l.term) > eraOf(max(l.last().term, g.newestConfiguration().fork.term))
 }
 
-// witnesses returns the stores that a replica asks if it is about to fork: all of the cluster's. The topology
+// witnesses returns the stores that a replica asks if it is about to found or fork its shard: all of the cluster's. The topology
 // says only where the shard should be, and it may still be running on any of the rest.
 func (g *Group) witnesses() (names []string) {
-	if g.recovery.term == 0 && (g.log.seed.term == 0 || len(g.notRestored()) > 0) {
+	if g.recovery.term == 0 && !g.founds() && (g.log.seed.term == 0 || len(g.notRestored()) > 0) {
 		return nil
 	}
 	for _, n := range g.core.topology.WithRole(topology.Store) {
@@ -65,10 +59,10 @@ func (g *Group) witnesses() (names []string) {
 	return names
 }
 
-// leaderless reports whether neither this replica nor any in reach knows of a leader.
+// leaderless reports whether neither this replica nor any in reach, of whatever history, knows of a leader.
 func (g *Group) leaderless() bool {
 	return g.leader == 0 && !slices.ContainsFunc(g.core.peers, func(p *peer) bool {
-		r := g.recentReport(p.name)
+		r := g.recentWord(p.name)
 		return r != nil && r.leading
 	})
 }
@@ -108,16 +102,17 @@ func (g *Group) proposedOn(names []string) (proposed []configuration) {
 
 // isVoid reports whether the old history has gone on past a fork, and the new one has not. That happens if the
 // store that forked was lost before its partner had the entry. Nothing was acknowledged under such a fork.
-func (g *Group) isVoid(f fork) (void bool) {
-	l := g.log
-	if void = l.last().term > f.term; void && l.configurationAt(l.last().index).fork.term >= f.term {
+func (g *Group) isVoid(forked configuration) (void bool) {
+	l, f := g.log, forked.fork
+	if f.term == 0 || forked.identity == 0 || l.last().term > f.term {
 		return false
 	}
 	for _, p := range g.core.peers {
-		if r := p.reports[g.shard]; r != nil && r.last.term > f.term {
-			if max(r.configuration.fork.term, r.proposed.fork.term) >= f.term {
-				return false
-			}
+		switch r := p.anyReport(g.shard); {
+		case r == nil || r.last.term <= f.term:
+		case r.configuration.sameHistory(forked) || r.proposed.identity == forked.identity:
+			return false
+		case forked.descendsFrom(r.configuration):
 			void = true
 		}
 	}
@@ -126,22 +121,19 @@ func (g *Group) isVoid(f fork) (void bool) {
 
 // dropVoidFork goes back to the old history.
 func (g *Group) dropVoidFork() {
-	f := g.newestConfiguration().fork
-	if !g.isVoid(f) {
+	r := g.newestConfiguration()
+	if !g.isVoid(r) {
 		return
 	}
-	if g.log.configuration().fork == f {
-		g.logger.Warn("the shard went on without the recovery that this replica has; it will be fetched from a peer")
-		g.forget()
-		g.log.erase(configuration{})
-		g.log.machineCorrupt = true
+	if g.log.knownConfiguration().fork == r.fork {
+		g.giveWay("the shard went on without the recovery that this replica has", configuration{})
 	}
 	g.heardOf, g.knownCommit, g.knownFork = configuration{}, position{}, 0
 }
 
-// obeyFork takes this replica out of a history that a fork has ended, and discards its log and state if
+// obeyFork takes this replica out of a history that a fork has ended, and gives way if
 // it has committed entries that the fork dropped. It does so only once a peer's log has entered the new
-// history. Otherwise one false report would erase every replica, as each passed the news to the next.
+// history. Otherwise one false report would stop every replica, as each passed the news to the next.
 func (g *Group) obeyFork() {
 	l, f := g.log, g.newestConfiguration().fork
 	hasEntered := func(p *peer) bool {
@@ -151,15 +143,8 @@ func (g *Group) obeyFork() {
 	if f.term <= l.configuration().fork.term || !slices.ContainsFunc(g.core.peers, hasEntered) {
 		return
 	}
-	// It acts on the suspicion of an earlier fork only if a peer has a sound copy, and only once: what it copies next may be as old.
-	own, missedAFork := g.ownCommit(), false
-	if g.vetted < f.term && slices.ContainsFunc(g.core.peers, func(p *peer) bool { return hasEntered(p) && p.reports[g.shard].sound }) {
-		g.vetted, missedAFork = f.term, own.index > 0 && f.skips(own)
-	}
-	if f.drops(own) || missedAFork {
-		g.logger.Warn("an operator's recovery or restore may have written off entries that this replica has; it will be fetched from a peer")
-		g.forget()
-		l.machineCorrupt = true
+	if f.drops(g.ownCommit()) {
+		g.giveWay("`fanout recover` or `fanout restore` has written off entries that this replica has", g.newestConfiguration())
 	} else if (g.phase == repairing || g.phase == joined) && g.rejoinAt.term < f.term {
 		g.pollAgain()
 	}

@@ -208,10 +208,10 @@ func (s *store) backUp() func(name string) disk {
 	}
 	machines := s.disk.clone().machines
 	return func(name string) disk {
-		d, now := emptyDisk(), time.UnixMilli(epoch).Add(s.time+s.store(name).skew)
+		d := emptyDisk()
 		require.NoError(s, writeFirstLog(d.log, name, s.shards, func(shard int) (state, error) {
 			d.machines[shard] = machines[shard]
-			return restoredState(bases[shard], now), nil
+			return restoredState(bases[shard]), nil
 		}))
 		return d
 	}
@@ -291,6 +291,21 @@ func (w *world) requireKeptApart(other disk) {
 	w.requireHealthy(time.Minute)
 }
 
+// requireSetAside starts b on a disk of an abandoned history. b must heal by itself, and keep all that the disk had.
+func (w *world) requireSetAside(abandoned disk) {
+	w.Helper()
+	b, before := w.store("b"), abandoned.clone()
+	b.restartWith(abandoned)
+	w.requireHealthy(15 * time.Second)
+	for shard := range w.shards {
+		require.Len(w, b.aside[shard], 1)
+		require.NotEmpty(w, w.writesOn(before, shard))
+		require.Equal(w, w.writesOn(before, shard), w.writesOn(b.aside[shard][0], shard))
+		require.Empty(w, w.store("a").aside[shard])
+		require.Empty(w, w.store("c").aside[shard])
+	}
+}
+
 // The clocks are wrong only while `fanout restore` runs.
 func TestWrongClocksAtARollbackEraseNothing(t *testing.T) {
 	for name, second := range map[string]time.Duration{"the second is ranked first": time.Hour, "both have one term": 2 * time.Hour} {
@@ -309,12 +324,12 @@ func TestWrongClocksAtARollbackEraseNothing(t *testing.T) {
 			b.saveAll()
 			abandoned := b.disk.clone()
 			w.rollBack(showing(second))
-			w.requireKeptApart(abandoned)
+			w.requireSetAside(abandoned)
 		})
 	}
 }
 
-// b and c know nothing of the first recovery, whose clocks were ahead.
+// b and c know nothing of the first recovery, whose term is far later than theirs.
 func TestWrongClocksAtARecoveryEraseNothing(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
@@ -322,7 +337,7 @@ func TestWrongClocksAtARecoveryEraseNothing(t *testing.T) {
 	before := c.disk.clone()
 	b.restartWith(b.disk)
 	w.run(3 * time.Second)
-	b.process.group(0).log.term = forkTerm(time.UnixMilli(epoch).Add(time.Hour), 0, 0) // which the fork must pass
+	b.process.group(0).log.term = forkTerm(0, forkTerms-1) // which the fork must pass
 	b.recoverAll()
 	b.requireRecovered()
 	b.saveAll()
@@ -342,12 +357,7 @@ func TestWrongClocksAtARecoveryEraseNothing(t *testing.T) {
 	a.recoverAll()
 	a.requireRecovered()
 	w.listAllBut()
-	b.restartWith(abandoned)
-	w.run(10 * time.Second)
-	w.untilBack(10*time.Second, a, c)
-	require.Contains(t, b.status(0).Problem, "has a second history")
-	b.restartWith(emptyDisk())
-	w.requireHealthy(time.Minute)
+	w.requireSetAside(abandoned)
 }
 
 // All three stores are founded again, and then one of the first disks turns up.
@@ -416,7 +426,7 @@ func TestOneDiskWithAForkErasesNoQuorum(t *testing.T) {
 			w.run(30 * time.Second)
 			if c.laterTerm {
 				a.restartWith(a.disk)
-				a.process.group(0).log.term = forkTerm(time.UnixMilli(epoch).Add(w.time), 0, 0) // as a pledge leaves it
+				a.process.group(0).log.term = forkTerm(0, forkTerms-1) // as a pledge leaves it
 				w.requireHealthy(20 * time.Second)
 			}
 			w.requireKeptApart(b.disk.clone())
@@ -440,7 +450,7 @@ func TestAPledgeToOneRecoveryIsNoConsentToAnother(t *testing.T) {
 	b.restartWith(forked.disk.clone())
 	for _, s := range []*store{a, c} {
 		s.restartWith(s.disk)
-		s.process.group(0).log.term = forkTerm(time.UnixMilli(epoch).Add(w.time), 0, 0) // as a pledge leaves it
+		s.process.group(0).log.term = forkTerm(0, forkTerms-1) // as a pledge leaves it
 	}
 	w.run(5 * time.Second)
 	require.Contains(t, a.status(0).Problem, "has a second history on b")
@@ -449,7 +459,8 @@ func TestAPledgeToOneRecoveryIsNoConsentToAnother(t *testing.T) {
 	w.requireHealthy(time.Minute)
 }
 
-func TestRecoverIsRefusedOnTheWordOfOneClock(t *testing.T) {
+// No clock has a part in a fork. The shard's own clock still needs two that agree.
+func TestARecoveryTakesNoTimeFromOneClock(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
 	w.listAllBut("a")
@@ -458,9 +469,8 @@ func TestRecoverIsRefusedOnTheWordOfOneClock(t *testing.T) {
 	c.restartWith(c.disk)
 	b.start()
 	c.recoverAll()
-	c.requireRefused("no two clocks")
-	c.recoverAll()
-	w.run(time.Second)
+	w.requireNoWritesFor(2 * steadyFor)
+	require.Contains(t, c.status(0).Problem, "waiting for the shard's time")
 	c.skew = 0
 	c.requireRecovered()
 }
@@ -842,7 +852,8 @@ func TestAForkThatNobodyHeardOfWaitsForEveryHolder(t *testing.T) {
 // foundedDisk makes a disk as `fanout init` would.
 func (w *world) foundedDisk(name string) disk {
 	d := emptyDisk()
-	require.NoError(w, found(d.log, name, w.shards))
+	w.inits++
+	require.NoError(w, found(d.log, name, w.shards, w.inits))
 	for shard, stores := range w.shards {
 		if slices.Contains(stores, name) {
 			d.machines[shard] = simState{index: FoundingIndex, hash: 42}
@@ -851,9 +862,13 @@ func (w *world) foundedDisk(name string) disk {
 	return d
 }
 
-// foundAgain starts the stores on such disks, under a topology that only they have.
+// foundAgain starts the stores on such disks, under a topology that only they have. If they are three, it lists no others.
 func (w *world) foundAgain(shard0 ...string) {
 	w.shards = [][]string{shard0, w.shards[1], w.shards[2]}
+	if !slices.ContainsFunc(shard0, func(name string) bool { return w.store(name).process.group(0) != nil }) {
+		w.removed = []string{"a", "b", "c"}
+		defer func() { w.removed = nil }()
+	}
 	for _, name := range shard0 {
 		if s := w.store(name); s.process.group(0) == nil {
 			s.readTopology()

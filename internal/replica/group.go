@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -32,8 +33,9 @@ type Group struct {
 	removalAcks      map[string]removalAck // the latest, by store
 
 	recovery recovery
-	offers   []uint64 // the terms of the seeds, when rollBack last asked for new reports
-	vetted   uint64   // the term of the latest fork for which obeyFork has asked whether another came before it
+	yielding yielding
+	// askedAgain says that rollBack has asked for new reports, after all had offered its seed.
+	askedAgain bool
 
 	rejoin
 	election
@@ -87,6 +89,8 @@ func (g *Group) tick() {
 	if g.core.ticks%heartbeatTicks == 0 {
 		if g.core.host.recoveryAsked(g.shard) {
 			g.beginRecovery()
+		} else if g.recovery.term != 0 && !g.core.host.recoveryAwaited(g.shard) {
+			g.endRecovery(errors.New("the command was interrupted"))
 		}
 		g.retire()
 	}
@@ -122,12 +126,11 @@ func (g *Group) steer() {
 		g.publish()
 		g.corruption.Store(nil)
 	}
-	if g.log.seed.term != 0 && slices.Contains(g.wanted, g.core.name) {
-		g.rollBack()
+	if g.steerHistory(); g.yields() {
+		g.steerYielding()
+		return
 	}
 	g.distrustOwnFiles()
-	g.dropVoidFork()
-	g.obeyFork()
 	g.steerPledge()
 	if g.recovery.term != 0 {
 		g.steerRecovery()
@@ -144,6 +147,22 @@ func (g *Group) steer() {
 		g.startRaft()
 	}
 	g.feedMachine()
+}
+
+// steerHistory decides what history the replica is in. It may give way.
+func (g *Group) steerHistory() {
+	if g.yields() {
+		return
+	}
+	if g.log.seed.term != 0 && slices.Contains(g.wanted, g.core.name) {
+		g.rollBack()
+	}
+	g.sortReports()
+	if reason, next := g.whyGiveWay(); reason != "" {
+		g.giveWay(reason, next)
+	} else if g.dropVoidFork(); !g.yields() {
+		g.obeyFork()
+	}
 }
 
 func (g *Group) startRaft() {
@@ -233,10 +252,13 @@ func (g *Group) isNews(m *raftpb.Message) bool {
 // advance follows up a Ready that is now on disk.
 func (g *Group) advance(rd raft.Ready) {
 	g.queue(rd.Messages, false)
+	named := false // the history has just got its identity, and so can have entries
 	for _, e := range rd.CommittedEntries {
 		if next, ok := configurationIn(e); ok {
+			previous := g.log.configurationAt(e.GetIndex() - 1)
+			named = named || previous.identity != next.identity
 			g.log.dirty = true // peers count on its knowing the configuration
-			change, ok := g.log.configurationAt(e.GetIndex() - 1).changeTo(next)
+			change, ok := previous.changeTo(next)
 			if !ok { // as after `fanout recover`: Raft starts again, with the configuration that the log has
 				g.stopRaft()
 				return
@@ -245,6 +267,9 @@ func (g *Group) advance(rd raft.Ready) {
 		}
 	}
 	g.raft.Advance(rd)
+	if named {
+		g.proposeTick()
+	}
 	for _, m := range rd.Messages {
 		switch m.GetType() {
 		case raftpb.MsgSnap:
@@ -264,7 +289,7 @@ func (g *Group) advance(rd raft.Ready) {
 
 func (g *Group) publish() {
 	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Removing: g.removing(), Voters: len(g.log.configuration().voters), CatchUp: g.progress}
-	s.Serving, s.History = s.Problem == "", g.log.configuration().history()
+	s.Serving, s.History = s.Problem == "", g.log.history(g.heardOf).identity
 	s.Risk = g.whyAtRisk()
 	s.SyncTime, s.SlowDisk = g.core.syncs.median, g.hasSlowDisk()
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
@@ -273,7 +298,7 @@ func (g *Group) publish() {
 	} else if s.Leader {
 		s.LeaderName = g.core.name
 	}
-	if problem := g.whyNoWrites(); problem != "" {
+	if problem := g.whyNoWrites(); problem != "" && !g.yields() {
 		s.Problem = problem
 	}
 	if old := *g.status.Load(); old != s {
@@ -293,11 +318,12 @@ func (g *Group) publish() {
 
 func (g *Group) whyNotServing() string {
 	switch {
+	case g.yields():
+		return g.whyYielding()
 	case g.phase == retired:
 		return "the shard has moved to another store"
 	case g.rival() != "":
-		return fmt.Sprintf("shard %d has a second history on %s, and both are kept: find the stores whose folders are from before a `fanout recover` or `restore`, "+
-			"or from a second `fanout init`; stop them all, move those folders aside, and only then start them", g.shard, g.rival())
+		return g.whyRivalStops()
 	case g.phase == polling:
 		return g.whyNotPolled()
 	case !g.sound() && g.noSoundCopy():

@@ -2,95 +2,175 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
 // A shard can come to have two histories: a disk from before a fork is put back, or `fanout init` is run a second time.
-// Their indexes cannot be compared, and their terms may say only what some wall clocks showed. So a replica gives up
-// its history only on evidence that needs no clock. Without that, the two are kept apart until an operator chooses.
+// A history has an identity and ancestors, but no rank. Terms and indexes are compared only within one history, or across
+// the fork by which a replica follows into the next. Any other two replicas are apart: they ignore each other until
+// one gives way (whyGiveWay), and that one keeps its files (aside.go).
 
-// history names the history that r belongs to.
-func (r configuration) history() uint64 { return cmp.Or(r.fork.term, r.identity) }
+// lineage returns the ancestors of a history that forks from r's.
+func (r configuration) lineage() []uint64 {
+	if r.identity == 0 {
+		return r.ancestors
+	}
+	return append(slices.Clip(r.ancestors), r.identity)
+}
 
-// setAsideForeign takes out of a peer's new reports those of a history that is kept apart from this store's.
-// A replica therefore never copies, counts or erases itself for such a peer, and it ignores that peer's messages.
-func (c *core) setAsideForeign(p *peer) {
-	p.foreign = nil
-	for shard, l := range c.logs {
-		r := p.reports[shard]
-		if r == nil {
-			continue
+// root returns the identity of the history that `fanout init` began, or 0 if that has none yet.
+func (r configuration) root() uint64 {
+	if len(r.ancestors) > 0 {
+		return r.ancestors[0]
+	}
+	return r.identity
+}
+
+// isFounding reports whether r is as `fanout init` wrote it.
+func (r configuration) isFounding() bool { return r.index > 0 && r.identity == 0 && r.fork.term == 0 }
+
+// founds reports whether the replica is about to begin its shard, for all that it has heard.
+func (g *Group) founds() bool {
+	return g.phase == polling && g.log.exists() && g.log.history(g.heardOf).isFounding()
+}
+
+func (r configuration) descendsFrom(s configuration) bool {
+	return slices.Contains(r.ancestors, s.identity)
+}
+
+// sameHistory goes by the fork while a history has no identity. It has then taken no write, so a mistake loses none.
+func (r configuration) sameHistory(s configuration) bool {
+	if r.identity == 0 || s.identity == 0 {
+		return r.fork == s.fork
+	}
+	return r.identity == s.identity
+}
+
+// follows reports whether a replica belongs to the history of another that has forked, and has only to catch up with it.
+func follows(r, forked *report) bool {
+	child := forked.configuration
+	switch f := child.fork; {
+	case r.proposed.identity != 0 && r.proposed.identity == child.identity:
+		return true
+	case !child.descendsFrom(r.configuration):
+		return false
+	case r.last.index == 0:
+		return true
+	case r.last.term > f.term: // the old history has gone on
+		return false
+	case r.term >= f.term && eraOf(r.term) == eraOf(f.term): // it gave a pledge: no other recovery has this era
+		return true
+	default: // the fork has kept all of its log
+		return child.ancestors[len(child.ancestors)-1] == r.configuration.identity && !f.drops(r.last)
+	}
+}
+
+// sortReport files a peer's report as foreign if the peer is apart from the replica whose log is l, and which has heard
+// of a configuration. Nothing but the functions of this file, and a recovery, looks at a foreign report.
+func (p *peer) sortReport(shard int, l *log, heardOf configuration) {
+	r := p.anyReport(shard)
+	if r == nil {
+		return
+	}
+	apart := false
+	if own := l.history(heardOf); own.index > 0 && r.configuration.index > 0 && !own.sameHistory(r.configuration) {
+		self := &report{summary: summary{term: l.term}, last: l.last(), configuration: own, proposed: l.proposedConfiguration()}
+		switch {
+		case r.last.index == 0 && !r.configuration.descendsFrom(own): // the peer is an empty disk, whatever it remembers
+			r.configuration, r.knownCommit, r.term = configuration{}, position{}, 0
+		default:
+			apart = !follows(self, r) && !follows(r, self)
 		}
-		own := report{summary: summary{term: l.term}, last: l.last(), configuration: l.configuration(), proposed: l.proposedConfiguration()}
-		if !c.areApart(shard, &own, r) {
-			continue
-		}
+	}
+	switch {
+	case apart == (p.foreign[shard] != nil):
+	case apart:
 		if p.foreign == nil {
 			p.foreign = map[int]*report{}
 		}
 		p.foreign[shard] = r
 		delete(p.reports, shard)
+	default:
+		p.reports[shard] = r
+		delete(p.foreign, shard)
 	}
 }
 
-// areApart reports whether two replicas have different histories, of which neither is known to have ended.
-func (c *core) areApart(shard int, own, other *report) bool {
-	older, newer := own, other
-	if newer.configuration.fork.term < older.configuration.fork.term {
-		older, newer = newer, older
+// anyReport returns what the peer last said about a shard, of whatever history.
+func (p *peer) anyReport(shard int) *report { return cmp.Or(p.reports[shard], p.foreign[shard]) }
+
+// history returns a configuration of the log's history. A replica that has no log, or one that has yet to get an
+// identity, belongs to the first history that it hears of, so that it never copies from two.
+func (l *log) history(heardOf configuration) configuration {
+	r := l.knownConfiguration()
+	if r.before(heardOf) && (!l.exists() || r.identity == 0 && r.fork == heardOf.fork) {
+		return heardOf
 	}
-	r, s := older.configuration, newer.configuration
-	related := r.identity == s.identity || r.identity == 0 || s.identity == 0
-	switch {
-	case r.fork.term == s.fork.term:
-		return !related
-	case older.last.index == 0: // it has nothing to lose
-		return false
-	case related && r.fork.term == 0 && !s.fork.drops(older.last) && !s.fork.skips(older.last): // the fork has kept all of its log
-		return false
-	case related && hasReached(older, s.fork) && !bothWentOn(older, newer): // it gave a pledge, or the fork is void
-		return false
+	return r
+}
+
+// sortReports is called whenever the reports or the replica's own history may have changed.
+func (g *Group) sortReports() {
+	for _, p := range g.core.peers {
+		p.sortReport(g.shard, g.log, g.heardOf)
 	}
-	// A history has ended once two of its holders have left it. One alone may have the disk that is out of date.
-	left := 0
-	for _, name := range r.holders {
-		if name == c.name && own == newer || c.forkOn(name, shard).term > r.fork.term {
-			left++
+}
+
+// whyGiveWay returns the reason, if there is one, for this replica to leave its history, and the configuration of the
+// one that it joins. One store's word is never enough to end a history that has taken writes, since that store may have the bad disk.
+func (g *Group) whyGiveWay() (reason string, next configuration) {
+	l := g.log
+	own := l.history(g.heardOf)
+	for _, p := range g.core.peers {
+		r := p.foreign[g.shard]
+		if r == nil {
+			continue
+		}
+		other := r.configuration
+		descends := func(r *report) bool { return r.configuration.descendsFrom(own) }
+		runs := func(r *report) bool { return r.phase == joined && r.configuration.identity == other.identity }
+		akin := !l.exists() || own.root() == other.root() && !own.descendsFrom(other)
+		switch {
+		case l.backs.term != 0 && l.backs.term == other.fork.term:
+			return "`fanout recover` on " + l.backs.store + " has chosen another history", other
+		case own.isFounding():
+			return "the shard had begun before this store's `fanout init`", other
+		case descends(r) && g.foreignHolders(own, descends) >= 2:
+			return "`fanout recover` or `fanout restore` has ended its history", other
+		case akin && other.identity != 0 && g.phase != joined && g.foreignHolders(own, runs) >= 2:
+			return "two of the shard's stores run another history", other
 		}
 	}
-	return left < 2
+	return "", configuration{}
 }
 
-// hasReached reports whether a replica has backed f, or has a log that reaches f's term. A term of a later era is no
-// evidence by itself: it comes from a pledge to another recovery, which may have been refused.
-func hasReached(r *report, f fork) bool {
-	return r.term >= f.term && eraOf(r.term) == eraOf(f.term) || r.last.term >= f.term
-}
-
-// bothWentOn reports whether there has been a leader since newer's fork both in its history, and in one without it.
-func bothWentOn(older, newer *report) bool {
-	term := newer.configuration.fork.term
-	return min(older.last.term, newer.last.term) > term && older.proposed.fork.term < term
-}
-
-// forkOn returns the fork that a peer last reported, set aside or not.
-func (c *core) forkOn(name string, shard int) fork {
-	if i, ok := c.findPeer(name); ok {
-		if r := cmp.Or(c.peers[i].reports[shard], c.peers[i].foreign[shard]); r != nil {
-			return r.configuration.fork
+// foreignHolders counts the holders in own that are apart from this replica, and whose report is of some kind.
+func (g *Group) foreignHolders(own configuration, is func(*report) bool) (n int) {
+	for _, p := range g.core.peers {
+		if r := p.foreign[g.shard]; r != nil && own.holds(p.name) && is(r) {
+			n++
 		}
 	}
-	return fork{}
+	return n
 }
 
-// rival returns a store whose history is kept apart, and stops this replica. It does if it has joined that history,
-// since either then lacks what the other acknowledges. A replica that has yet to join may also be waiting for it.
+// rival returns a store that is apart from this replica, and stops it. It does if it has joined its history, since
+// either then lacks what the other acknowledges. A replica that has yet to join may also be waiting for it.
 func (g *Group) rival() string {
 	for _, p := range g.core.peers {
 		r := p.foreign[g.shard]
-		if r != nil && (r.phase == joined || g.phase == polling && slices.Contains(g.poll().silent, p.name)) {
+		if r == nil || !g.core.lists(p.name) {
+			continue
+		}
+		if r.phase == joined || g.phase == polling && slices.Contains(g.poll().silent, p.name) {
 			return p.name
 		}
 	}
 	return ""
+}
+
+func (g *Group) whyRivalStops() string {
+	return fmt.Sprintf("shard %d has a second history on %s, and both are kept: some folders are from before a `fanout recover` or `restore`, or from a second `fanout init`; "+
+		"run `fanout recover --shard %[1]d` on a store that has the history that you want, or stop the stores that have the other, and move their folders aside", g.shard, g.rival())
 }

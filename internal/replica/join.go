@@ -65,7 +65,7 @@ func (g *Group) poll() poll {
 	if newest.index == 0 {
 		asked = slices.Clone(g.wanted) // only to learn that none of them has a log
 	}
-	p, anyJoined, unused := poll{term: own.term, best: own.last}, false, 0
+	p, anyJoined := poll{term: own.term, best: own.last}, false
 	ask := func(names []string) {
 		for _, name := range names {
 			if !slices.Contains(asked, name) {
@@ -75,10 +75,7 @@ func (g *Group) poll() poll {
 	}
 	if g.mayLackFork() || g.log.endsAtFork() && own.configuration.fork == newest.fork {
 		// Only one store may know whether the fork or the old history went on, and it need not be a voter of either.
-		ask(slices.DeleteFunc(slices.Concat(newest.members(), g.wanted), func(name string) bool {
-			_, listed := g.core.topology.Node(name)
-			return !listed
-		}))
+		ask(slices.DeleteFunc(slices.Concat(newest.members(), g.wanted), func(name string) bool { return !g.core.lists(name) }))
 	}
 	for i := 0; i < len(asked); i++ {
 		r := g.reportOf(asked[i])
@@ -89,18 +86,21 @@ func (g *Group) poll() poll {
 			continue
 		}
 		p.term, p.best, anyJoined = max(p.term, r.term), later(p.best, r.last), anyJoined || r.phase == joined
-		if r.lost {
+		// A folder from `fanout init` on which the shard did not begin has taken the place of one that is lost.
+		if r.lost || r.founder != 0 && newest.identity != 0 && !slices.Contains(newest.founders, r.founder) {
 			p.lost++
-		} else if r.term == foundingTerm {
-			unused++
 		}
 		if newest.before(r.proposed) { // it may be committed, unknown to all who have reported
 			ask(r.proposed.voters)
 		}
 	}
-	if p.best.term > foundingTerm {
-		// A log that knows of no election may come from a second `fanout init`, on a disk that had been lost.
-		p.lost += unused
+	if g.founds() {
+		for _, name := range g.witnesses() {
+			r := g.reportOf(name)
+			if r == nil || r.configuration.isFounding() && !slices.Equal(r.configuration.holders, newest.holders) {
+				p.silent = with(p.silent, name)
+			}
+		}
 	}
 	if p.lost > 0 && !anyJoined {
 		// The configuration may come from an old disk, and the empty store may have left the group
@@ -156,6 +156,9 @@ func (g *Group) join() {
 func (g *Group) enter() {
 	g.phase, g.answerAfter = joined, later(g.answerAfter, g.rejoinAt)
 	g.log.lost, g.log.dirty = false, true
+	if g.newestConfiguration().identity != 0 {
+		g.log.founder = 0
+	}
 }
 
 // pollAgain stops Raft, and starts over as after a restart.

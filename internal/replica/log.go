@@ -44,6 +44,11 @@ type state struct {
 	machineDamaged bool   // a read of the machine has failed; it must be replaced, or reloaded
 	backs          pledge
 	seed           seed
+	// founder is a random mark that `fanout init` leaves, until the replica joins a history that has an identity.
+	founder uint64
+	// boundFor is set if the log was started from a peer's snapshot or log that is older than the peer's last fork. It is a
+	// configuration of the peer's history, to which the replica belongs although its log has yet to get there.
+	boundFor configuration
 }
 
 // A slot stands for an entry, whose bytes stay on disk.
@@ -98,6 +103,14 @@ func (l *log) configurationAt(index uint64) configuration {
 // configuration returns who is in the group, as far as this replica knows for sure.
 func (l *log) configuration() configuration { return l.configurationAt(l.commit) }
 
+// knownConfiguration is configuration, unless the log is bound for a later history.
+func (l *log) knownConfiguration() configuration {
+	if r := l.configuration(); r.fork.term >= l.boundFor.fork.term {
+		return r
+	}
+	return l.boundFor
+}
+
 // proposedConfiguration returns the last configuration in the log if that is not known to be committed, or else the zero configuration.
 func (l *log) proposedConfiguration() configuration {
 	if r := l.configurationAt(l.last().index); r.index > l.commit && l.exists() {
@@ -151,7 +164,7 @@ func (l *log) cut(b base) {
 // erase drops every entry, and keeps only the configuration r.
 func (l *log) erase(r configuration) {
 	l.cut(base{configuration: r})
-	l.lost, l.damage = true, nil
+	l.lost, l.damage, l.boundFor = true, nil, configuration{}
 }
 
 // lastIn returns the last index that is stored in segment or before it.

@@ -33,7 +33,10 @@ type Config struct {
 	Topology *topology.Topology
 	// Open loads a shard's machine, at the start or when the shard moves here. An
 	// empty or corrupt folder is no error: its machine has a Durable of 0.
-	Open        func(shard int) (Machine, error)
+	Open func(shard int) (Machine, error)
+	// SetAside makes a new folder for a copy of a shard, has fill put a Dir and a machine's files there, and returns
+	// its path. If it fails, there is no such folder.
+	SetAside    func(shard int, fill func(dir, machineDir string) error) (path string, err error)
 	Peers       *transport.Peers
 	Server      *transport.Server // not yet serving
 	Now         func() time.Time
@@ -64,7 +67,9 @@ func logIn(dir string) wal.Dir { return wal.Dir(filepath.Join(dir, "log")) }
 // Found writes the first log of a store in a new cluster. It is the only way in
 // which a group begins. The caller saves each of the store's machines at
 // FoundingIndex, with the same contents on all three stores.
-func Found(dir, name string, shards [][]string) error { return found(logIn(dir), name, shards) }
+func Found(dir, name string, shards [][]string) error {
+	return found(logIn(dir), name, shards, 1+rand.Uint64N(1<<21-1)) // three bytes, since each sync repeats it
+}
 
 // Start opens the store's replicas and has them join their groups.
 func Start(cfg Config) (*Node, error) {
@@ -221,6 +226,10 @@ func (n *Node) send(to string, b []byte)        { n.cfg.Peers.Get(to).Send(metho
 func (n *Node) lossy(to string) bool            { return n.cfg.Peers.Get(to).Lossy() }
 func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }
 func (n *Node) run(job func() func())           { n.running.Go(func() { n.enqueue(job()) }) }
+
+func (n *Node) setAside(shard int, fill func(wal.Disk, string) error) (string, error) {
+	return n.cfg.SetAside(shard, func(dir, machineDir string) error { return fill(logIn(dir), machineDir) })
+}
 
 func (n *Node) post(ctx context.Context, f func(done func(error))) error {
 	answer := make(chan error, 1)

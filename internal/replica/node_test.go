@@ -154,6 +154,9 @@ func (c *cluster) start(name string) {
 	n, err := Start(Config{
 		Name: name, Dir: c.folder(name), Topology: c.topology, Peers: peers, Server: server, Now: time.Now, LogBytes: c.logBytes,
 		Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+		SetAside: func(_ int, fill func(dir, machineDir string) error) (string, error) {
+			return "", fill(c.TempDir(), c.TempDir())
+		},
 		Open: func(int) (Machine, error) {
 			m := &fileMachine{path: c.folder(name) + "/machine"}
 			m.load()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +23,7 @@ type report struct {
 	configuration configuration // the latest in its log that it knows to be committed
 	proposed      configuration // a later one in its log, if any
 	seed          fork          // what it offers, if it was restored
+	founder       uint64        // see state
 	placement     uint64
 	listing       int64         // see listingOf
 	need          uint64        // see Group.need
@@ -59,6 +59,7 @@ func (r *report) encode(e *wire.Encoder) {
 	e.Uvarint(r.recovers)
 	e.Uvarint(r.backs)
 	r.seed.encode(e)
+	e.Uvarint(r.founder)
 	for _, flag := range r.flags() {
 		e.Bool(*flag)
 	}
@@ -76,7 +77,7 @@ func (r *report) encode(e *wire.Encoder) {
 }
 
 func decodeReport(d *wire.Decoder) *report {
-	r := &report{summary: summary{term: decodeNumber(d), phase: phase(d.Byte()), recovers: decodeNumber(d), backs: decodeNumber(d)}, seed: decodeFork(d)}
+	r := &report{summary: summary{term: decodeNumber(d), phase: phase(d.Byte()), recovers: decodeNumber(d), backs: decodeNumber(d)}, seed: decodeFork(d), founder: d.Uvarint()}
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
@@ -161,7 +162,7 @@ type peer struct {
 	clock       peerClock
 
 	reports     map[int]*report // by shard, all written during this core's incarnation
-	foreign     map[int]*report // those that are kept out of reports; see setAsideForeign
+	foreign     map[int]*report // those that are kept out of reports; see sortReport
 	heardAt     time.Duration
 	hearsUs     bool          // according to its last envelope
 	inTouchAt   time.Duration // when it last said so
@@ -221,6 +222,21 @@ func (g *Group) recentReport(name string) *report {
 	return nil
 }
 
+// lastWord and recentWord are reportOf and recentReport for a store that may have another history.
+func (g *Group) lastWord(name string) *report {
+	if i, ok := g.core.findPeer(name); ok {
+		return g.core.peers[i].anyReport(g.shard)
+	}
+	return nil
+}
+
+func (g *Group) recentWord(name string) *report {
+	if r := g.lastWord(name); r != nil && g.core.hears(g.core.peer(name)) {
+		return r
+	}
+	return nil
+}
+
 // receive returns an error for whatever in the envelope no sound peer would have sent, and ignores that part.
 func (c *core) receive(from string, v *envelope) (err error) {
 	if from == c.name {
@@ -257,8 +273,10 @@ func (c *core) receive(from string, v *envelope) (err error) {
 		p.inTouchAt = now
 	}
 	if v.reports != nil {
-		p.reports = v.reports
-		c.setAsideForeign(p)
+		p.reports, p.foreign = v.reports, nil
+		for shard, l := range c.tombstones {
+			p.sortReport(shard, l, configuration{})
+		}
 	}
 	for _, g := range c.held() {
 		err = errors.Join(err, g.receive(p, v, age))
@@ -268,8 +286,8 @@ func (c *core) receive(from string, v *envelope) (err error) {
 
 // receive takes this shard's part of an envelope that was sent age ticks ago.
 func (g *Group) receive(p *peer, v *envelope, age int) (err error) {
-	if p.foreign[g.shard] != nil {
-		return nil
+	if p.sortReport(g.shard, g.log, g.heardOf); p.reports == nil || p.foreign[g.shard] != nil {
+		return nil // it has not said what history it is of, or is of another
 	}
 	if r := v.reports[g.shard]; r != nil {
 		g.noteCommit(p, r)
@@ -320,7 +338,7 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 		}
 	}
 	for shard, r := range p.reports {
-		if reports[shard] == nil && (r.seed.term != 0 || r.recovers != 0 || r.backs != 0) && c.asked(p, shard) { // see awaitsWordOf
+		if reports[shard] == nil && (r.seed.term != 0 || r.configuration.isFounding() || r.recovers != 0 || r.backs != 0) && c.asked(p, shard) { // see awaitsWordOf
 			reports[shard] = &report{summary: summary{lost: true, gone: true}}
 		}
 	}
@@ -328,13 +346,13 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 }
 
 // awaitsWordOf reports whether the replica must hear from a store even if that has no part in the shard:
-// before a fork, to end a pledge, or to learn that a second history is gone.
+// before it founds or forks the shard, to end a pledge, or to learn that a second history is gone.
 func (g *Group) awaitsWordOf(p *peer) bool {
-	return g.log.seed.term != 0 || g.recovery.term != 0 || g.log.backs.store == p.name || p.foreign[g.shard] != nil
+	return g.founds() || g.log.seed.term != 0 || g.recovery.term != 0 || g.log.backs.store == p.name || p.foreign[g.shard] != nil
 }
 
 func (c *core) asked(p *peer, shard int) bool {
-	r := cmp.Or(p.reports[shard], p.foreign[shard])
+	r := p.anyReport(shard)
 	return r != nil && !r.gone && c.hears(p)
 }
 
@@ -342,8 +360,8 @@ func (g *Group) report() *report {
 	l := g.log
 	r := &report{
 		summary: g.summary(), last: l.last(), knownCommit: later(g.ownCommit(), g.knownCommit),
-		applied: g.applied, configuration: l.configuration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
-		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork,
+		applied: g.applied, configuration: l.knownConfiguration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
+		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork, founder: l.founder,
 	}
 	r.syncTime, r.listing = g.core.syncs.slow, g.core.listing
 	if l.machineUnfit() {

@@ -96,7 +96,7 @@ func (g *Group) proposeTick() {
 // append stamps data and gives it to Raft, with nextID as its id.
 func (g *Group) append(data []byte) bool {
 	g.core.noticeLeap()
-	if !g.leadsThisTerm() || !g.clock.set() {
+	if !g.leadsThisTerm() || !g.clock.set() || g.log.configuration().identity == 0 {
 		return false
 	}
 	g.nextID++

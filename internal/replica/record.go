@@ -90,11 +90,14 @@ func (s state) record(shard int) []byte {
 		unfit |= damagedBit
 	}
 	e.Byte(unfit)
+	e.Uvarint(s.founder)
+	s.boundFor.encode(&e)
 	if s.backs.term != 0 || s.seed.term != 0 {
 		e.String(s.backs.store)
 		e.Uvarint(s.backs.term)
 		s.seed.encode(&e)
 		e.Varint(s.seed.stamp)
+		encodeIdentities(&e, s.seed.ancestors)
 	}
 	return e.B
 }
@@ -103,8 +106,9 @@ func decodeState(d *wire.Decoder) state {
 	s := state{term: d.Uvarint(), vote: d.Uvarint(), commit: d.Uvarint(), base: decodeBase(d), lost: d.Bool()}
 	unfit := d.Byte()
 	s.machineCorrupt, s.machineDamaged = unfit&corruptBit != 0, unfit&damagedBit != 0
+	s.founder, s.boundFor = d.Uvarint(), decodeConfiguration(d)
 	if len(d.B) > 0 {
-		s.backs, s.seed = pledge{d.String(), d.Uvarint()}, seed{decodeFork(d), d.Varint()}
+		s.backs, s.seed = pledge{d.String(), d.Uvarint()}, seed{decodeFork(d), d.Varint(), decodeIdentities(d)}
 	}
 	return s
 }
@@ -187,10 +191,10 @@ func foundingBase(stores []string) base {
 }
 
 // found writes the first log of a node in a new cluster.
-func found(disk wal.Disk, name string, shards [][]string) error {
+func found(disk wal.Disk, name string, shards [][]string, mark uint64) error {
 	return writeFirstLog(disk, name, shards, func(shard int) (state, error) {
 		b := foundingBase(shards[shard])
-		return state{term: b.term, commit: b.index, base: b}, nil
+		return state{term: b.term, commit: b.index, base: b, founder: mark}, nil
 	})
 }
 

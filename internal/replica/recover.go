@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,14 +18,22 @@ import (
 // pledge, and runs no Raft until the attempt has ended. The old history can then commit nothing more, so
 // the best log in reach has all that was committed, if the disks are good. The replica copies that log, and forks.
 //
+// A replica of another history pledges too. Nothing of its log counts, and it gives way once it hears of the fork.
+// That is how an operator chooses between two histories.
+//
 // So each store that could revive the old history has saved the fork's term, or is out of the topology, and no
 // store sends to one that it does not list.
 type recovery struct {
 	term     uint64 // of the fork to be; 0 while there is no attempt
-	dated    bool   // the term comes from a time that can be trusted
 	pledging bool   // only pledges are lacking. Until then it asks for none, so that a refusal changes nothing
 	lapsesAt int    // the tick at which the attempt is refused, unless it can go on by then
+
+	fetched  [3]uint64 // how far it has copied the best log, the entries before it, and a snapshot
+	stallsAt int       // the tick at which the attempt is refused, unless one of those has moved
 }
+
+// stallTicks is ample for the largest entry to cross the slowest link that is supported.
+const stallTicks = 4 * steadyTicks
 
 // onlyAsking is what a recovery reports in place of its term while it wants reports, and no pledges.
 const onlyAsking = 1
@@ -48,34 +55,16 @@ var errLed = errors.New("the shard has a leader")
 
 // beginRecovery acts on `fanout recover`.
 func (g *Group) beginRecovery() {
-	g.recovery.lapsesAt = g.core.ticks + steadyTicks
+	if g.yields() {
+		g.core.host.answerRecovery(g.shard, errors.New(g.whyYielding()))
+		return
+	}
+	g.recovery.lapsesAt, g.recovery.stallsAt = g.core.ticks+steadyTicks, g.core.ticks+steadyTicks+stallTicks
 	g.drawForkTerm(g.log.term)
 }
 
-// drawForkTerm is random so that, of two attempts at once, one gives way to the other. It skips an era, so
-// as to pass the term of any replica that is out of reach.
-func (g *Group) drawForkTerm(after uint64) {
-	now := g.trustedTime()
-	g.recovery.term, g.recovery.dated = forkTerm(time.UnixMilli(now), eraOf(after)+2, g.core.rand.Uint64()), now != 0
-}
-
-// trustedTime returns the shard's time, or else that of two wall clocks in reach that agree, or else 0.
-func (g *Group) trustedTime() int64 {
-	if g.clock.set() {
-		return g.Now()
-	}
-	uptime := g.core.host.uptime()
-	walls := []time.Duration{originOf(g.core.host.now(), uptime)}
-	for _, p := range g.core.peers { // not only holders, since the partner may be a new store
-		if g.recentReport(p.name) != nil && p.clock.known {
-			walls = append(walls, p.clock.wall)
-		}
-	}
-	if origin := agreedOrigin(walls); origin != 0 {
-		return (origin + uptime).Milliseconds()
-	}
-	return 0
-}
+// drawForkTerm is random so that, of two attempts at once, one gives way to the other.
+func (g *Group) drawForkTerm(after uint64) { g.recovery.term = forkTerm(after, g.core.rand.Uint64()) }
 
 // endRecovery gives the operator the outcome.
 func (g *Group) endRecovery(refusal error) {
@@ -102,8 +91,14 @@ func (g *Group) steerRecovery() {
 		return
 	}
 	g.recovery.lapsesAt = g.core.ticks + steadyTicks
+	if g.stalled() {
+		g.endRecovery(fmt.Errorf("this store cannot copy the best log: run the command on %s", partners[0]))
+		return
+	}
 	if g.phase != recovering {
 		g.pollAgain()
+		// The fork commits all of the log without a quorum, so no write that waits here may be acknowledged.
+		g.abandon(g.unavailable("it is being recovered"))
 	}
 	g.phase, g.rejoinAt = recovering, best
 	if g.log.last().before(best) {
@@ -114,6 +109,23 @@ func (g *Group) steerRecovery() {
 	}
 }
 
+// stalled reports whether the attempt has for long come no nearer to the best log. Its peers stand still meanwhile.
+func (g *Group) stalled() bool {
+	snapshot, _ := g.core.host.copyOf(g.shard)
+	if now := [...]uint64{g.log.last().index, g.applied, uint64(snapshot.Copied)}; now != g.recovery.fetched || g.activity == installing {
+		g.recovery.fetched, g.recovery.stallsAt = now, g.core.ticks+stallTicks
+	}
+	return g.core.ticks >= g.recovery.stallsAt
+}
+
+// endOf returns the end of a store's log, as far as it is of this replica's history.
+func (g *Group) endOf(name string) position {
+	if r := g.reportOf(name); r != nil {
+		return r.last
+	}
+	return position{}
+}
+
 // partners returns the shard's other replicas, best log first, and the end of the best log of all.
 // Its error says why there can be no fork now, whatever they pledge.
 func (g *Group) partners() (names []string, best position, err error) {
@@ -121,23 +133,28 @@ func (g *Group) partners() (names []string, best position, err error) {
 		return nil, best, errLed
 	}
 	var silent, differing []string
-	latestTerm := g.log.term
+	latestTerm, newest, rivalled := g.log.term, g.newestConfiguration(), false
 	for _, name := range g.witnesses() {
-		r := g.recentReport(name)
+		r := g.recentWord(name)
 		if r == nil {
 			silent = append(silent, name)
 		}
 		if r == nil || r.gone {
 			continue
 		}
-		if latestTerm = max(latestTerm, r.term); r.listing != g.core.listing {
+		if g.reportOf(name) == nil {
+			rivalled = true
+		} else {
+			latestTerm = max(latestTerm, r.term)
+		}
+		if r.listing != g.core.listing {
 			differing = append(differing, name)
 		}
-		if g.newestConfiguration().has(name) || slices.Contains(g.wanted, name) {
-			names, best = append(names, name), later(best, r.last)
+		if newest.has(name) || slices.Contains(g.wanted, name) {
+			names, best = append(names, name), later(best, g.endOf(name))
 		}
 	}
-	if latestTerm > g.recovery.term || !g.recovery.dated && g.trustedTime() != 0 {
+	if latestTerm > g.recovery.term {
 		g.drawForkTerm(max(latestTerm, g.recovery.term))
 	}
 	switch rest := g.quorumWithout(with(names, g.core.name)); {
@@ -150,20 +167,22 @@ func (g *Group) partners() (names []string, best position, err error) {
 			"or take those that have stopped for good out of every store's topology with `fanout rebalance --retire` and `--remove`, and ask again", strings.Join(silent, " or "))
 	case len(differing) > 0:
 		err = fmt.Errorf("the topology lists other stores on %s: give all the same topology, and ask again", strings.Join(differing, " and "))
+	case !g.log.exists() && rivalled:
+		err = errors.New("the shard has two histories, and this store has neither: run the command on a store that has the one that you want")
+	case newest.index > 0 && !newest.has(g.core.name):
+		err = fmt.Errorf("the shard has yet to move to this store: run the command on one of %s", strings.Join(newest.holders, ", "))
 	case !g.hasDataFor(best, names):
 		err = errors.New("no store in reach has the shard's data up to where the best log starts: start the store that has; " +
 			"or empty the folder of the one that is still fetching its data, and ask again; or restore a backup on all of its stores")
-	case !g.recovery.dated:
-		err = fmt.Errorf("no two clocks of the stores in reach are within %s: set them right, and ask again", clockTolerance)
 	}
-	slices.SortStableFunc(names, func(a, b string) int { return g.reportOf(b).last.compare(g.reportOf(a).last) })
+	slices.SortStableFunc(names, func(a, b string) int { return g.endOf(b).compare(g.endOf(a)) })
 	return names, later(best, g.log.last()), err
 }
 
 // awaitPledges fails until every replica backs the recovery. All witnesses must have reported.
 func (g *Group) awaitPledges() error {
 	unwilling := slices.DeleteFunc(g.witnesses(), func(name string) bool {
-		r := g.reportOf(name)
+		r := g.lastWord(name)
 		return r.gone || r.backs == g.recovery.term && g.core.peer(name).hearsUs
 	})
 	if len(unwilling) > 0 {
@@ -190,13 +209,16 @@ func (g *Group) hasDataFor(best position, names []string) bool {
 		goal = g.outrunAt
 	}
 	return !g.log.machineUnfit() && g.applied >= goal ||
-		slices.ContainsFunc(names, func(name string) bool { return g.reportOf(name).sound && g.reportOf(name).applied >= goal })
+		slices.ContainsFunc(names, func(name string) bool {
+			r := g.reportOf(name)
+			return r != nil && r.sound && r.applied >= goal
+		})
 }
 
 // steerPledge backs a peer's recovery, or takes that back once the peer reports that the attempt has ended.
 func (g *Group) steerPledge() {
 	l := g.log
-	if r := g.reportOf(l.backs.store); r != nil && r.recovers != l.backs.term {
+	if r := g.lastWord(l.backs.store); r != nil && r.recovers != l.backs.term {
 		l.backs, l.dirty = pledge{}, true
 		if g.mayLackFork() { // the peer may have forked, and lost its disk since
 			g.pollAgain()
@@ -204,8 +226,9 @@ func (g *Group) steerPledge() {
 		}
 	}
 	for _, p := range g.core.peers {
-		r := g.recentReport(p.name)
-		if r == nil || r.recovers <= max(l.backs.term, g.recovery.term, onlyAsking) || r.recovers < l.term || l.backs.term != 0 && g.recentReport(l.backs.store) != nil || !g.leaderless() {
+		r, akin := g.recentWord(p.name), g.reportOf(p.name) != nil
+		if r == nil || r.recovers <= max(l.backs.term, g.recovery.term, onlyAsking) || akin && r.recovers < l.term ||
+			l.backs.term != 0 && g.recentWord(l.backs.store) != nil || !g.leaderless() {
 			continue
 		}
 		if g.recovery.term != 0 {
@@ -213,8 +236,10 @@ func (g *Group) steerPledge() {
 		}
 		g.stopRaft()
 		l.backs, l.dirty = pledge{p.name, r.recovers}, true
-		l.enterTerm(r.recovers, idOf(g.core.name)) // so that any later fork has a later term
-		g.core.newIncarnation()                    // so that no report from before the attempt passes for its end
+		if akin {
+			l.enterTerm(r.recovers, idOf(g.core.name)) // so that any later fork has a later term
+		}
+		g.core.newIncarnation() // so that no report from before the attempt passes for its end
 	}
 }
 
@@ -231,7 +256,11 @@ func (g *Group) fork(partner string) bool {
 	}
 	r = r.withVoter(g.core.name).withVoter(partner)
 	r.voters, r.outgoing = []string{g.core.name, partner}, ""
-	r.fork = fork{g.recovery.term, l.last()}
+	parent := r
+	if proposed := l.proposedConfiguration(); parent.before(proposed) {
+		parent = proposed
+	}
+	r.identity, r.ancestors, r.fork = g.core.rand.Uint64()|1, parent.lineage(), fork{g.recovery.term, l.last()}
 	l.enterTerm(r.fork.term, idOf(g.core.name))
 	if fromMachine {
 		r.index, r.fork.kept = g.applied, position{index: g.applied}

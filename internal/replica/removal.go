@@ -42,8 +42,7 @@ func (g *Group) hasLeft(l removal) bool {
 	if f := g.removalAcks[l.name]; f.configuration > l.held {
 		return g.core.host.uptime()-f.heardAt >= Lease
 	}
-	_, listed := g.core.topology.Node(l.name)
-	return !listed && g.core.topology.Version >= g.log.configuration().version
+	return !g.core.lists(l.name) && g.core.topology.Version >= g.log.configuration().version
 }
 
 // removing is Status.Removing.

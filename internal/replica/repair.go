@@ -77,20 +77,15 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 	case x.start.index > after:
 		g.outrunAt = x.start.index
 		return nil
-	case !l.has(x.previous) && after == l.commit && l.endsAtFork() && x.tip.index > 0:
-		g.logger.Warn("a later recovery did without the one that this replica has; it will be fetched from a peer")
-		g.forget()
-		l.machineCorrupt = true
-		return nil
 	case !l.has(x.previous) && after == l.commit:
-		return fmt.Errorf("it lacks the committed entry %d", after)
+		return g.contradicted(after)
 	case !l.has(x.previous):
 		return nil // the logs part somewhere after the commit index, so the copy starts again from there
 	}
 	var fresh []*raftpb.Entry
 	if i := slices.IndexFunc(x.entries, func(e *raftpb.Entry) bool { return !l.has(position{e.GetTerm(), e.GetIndex()}) }); i >= 0 {
 		if fresh = x.entries[i:]; fresh[0].GetIndex() <= l.commit {
-			return fmt.Errorf("it differs at the committed entry %d", fresh[0].GetIndex())
+			return g.contradicted(fresh[0].GetIndex())
 		}
 	}
 	l.enterTerm(x.last.term, idOf(g.core.name))
@@ -100,6 +95,16 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 	}
 	g.matched = matched
 	return nil
+}
+
+// contradicted handles a better log of the same history that lacks a committed entry. The shard has then gone on
+// from two disks that were out of date.
+func (g *Group) contradicted(index uint64) error {
+	err := fmt.Errorf("the shard has gone on without entry %d, which this replica knows to be committed", index)
+	if g.phase != recovering {
+		g.giveWay(err.Error(), configuration{})
+	}
+	return err
 }
 
 // saveEntries writes to the log of a replica whose Raft node is not running.

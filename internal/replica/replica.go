@@ -20,6 +20,7 @@
 //	excerpt.go            how entries are copied outside Raft
 //	fork.go               a new history, which only an operator begins
 //	history.go            which of two histories gives way, if either does
+//	aside.go              the copy that it then keeps
 //	recover.go            `fanout recover`; request.go carries the command to the store
 //	restore.go            `fanout restore`
 //	check.go              what it refuses from a peer

@@ -14,7 +14,8 @@ import (
 
 // `fanout recover` talks to a running store through files, so it takes the right to that store's folder.
 // The command writes N.asked, the store renames it to N.taken, and in the end writes N.answer, which is
-// empty or has the reason for a refusal. A store that starts deletes them all, so no request outlives its moment.
+// empty or has the reason for a refusal. An interrupted command deletes N.taken, which ends the attempt.
+// A store that starts deletes them all, so no request outlives its moment.
 func requestsIn(dir string) string { return filepath.Join(dir, "recover") }
 
 // clearRequests leaves the folder itself, which a request that arrives meanwhile would keep from being removed.
@@ -37,12 +38,17 @@ func (n *Node) recoveryAsked(shard int) bool {
 	return os.Rename(requestFile(n.cfg.Dir, shard, "asked"), requestFile(n.cfg.Dir, shard, "taken")) == nil
 }
 
+func (n *Node) recoveryAwaited(shard int) bool {
+	_, err := os.Stat(requestFile(n.cfg.Dir, shard, "taken"))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func (n *Node) answerRecovery(shard int, refusal error) {
 	var answer []byte
 	if refusal != nil {
 		answer = []byte(refusal.Error())
 	}
-	if err := errors.Join(renameio.WriteFile(requestFile(n.cfg.Dir, shard, "answer"), answer, 0o666), os.Remove(requestFile(n.cfg.Dir, shard, "taken"))); err != nil {
+	if err := errors.Join(renameio.WriteFile(requestFile(n.cfg.Dir, shard, "answer"), answer, 0o666), os.RemoveAll(requestFile(n.cfg.Dir, shard, "taken"))); err != nil {
 		n.cfg.Logger.Warn("cannot answer `fanout recover`", "shard", shard, "err", err)
 	}
 }
@@ -62,7 +68,9 @@ func Recover(ctx context.Context, dir string, shard int) error {
 	}
 	for began := time.Now(); exists(asked) || exists(taken); time.Sleep(tick) {
 		if ctx.Err() != nil {
-			return fmt.Errorf("%w: the store's log will say how it ends", ctx.Err())
+			_ = os.Remove(asked) // first, since the store renames it
+			_ = os.Remove(taken)
+			return fmt.Errorf("%w: the store gives up the attempt, unless it has just finished; its log says which", ctx.Err())
 		}
 		if time.Since(began) > 2*steadyFor && os.Remove(asked) == nil {
 			return errors.New("the store is not running, or does not hold the shard")

@@ -36,6 +36,10 @@ func (g *Group) reshape() {
 }
 
 func (g *Group) nextConfiguration(r configuration) (next configuration, due bool) {
+	if r.identity == 0 {
+		r.identity, r.founders = g.core.rand.Uint64()|1, g.founders(r)
+		return r, true
+	}
 	unsettled := r.outgoing != ""
 	r.outgoing = ""
 	for _, name := range r.holders {
@@ -53,14 +57,21 @@ func (g *Group) nextConfiguration(r configuration) (next configuration, due bool
 			return next, true
 		}
 	}
-	if r.identity == 0 {
-		r.identity, unsettled = g.core.rand.Uint64()|1, true
-	}
 	if unsettled {
 		return r, true
 	}
 	next, due = g.nextMove(r)
 	return next, due && !g.disputed() && g.couldCommit(next)
+}
+
+// founders returns the marks that `fanout init` has left on the holders' folders. The leader has polled them all.
+func (g *Group) founders(r configuration) (marks []uint64) {
+	for _, name := range r.holders {
+		if rep := g.reportOf(name); rep != nil {
+			marks = append(marks, rep.founder)
+		}
+	}
+	return slices.DeleteFunc(append(marks, g.log.founder), func(mark uint64) bool { return mark == 0 })
 }
 
 // patienceBeforeDemoting is short while an incoming learner waits to hear every voter, as it does when it replaces a dead one.
@@ -156,7 +167,7 @@ func (g *Group) disputed() bool {
 // retire deletes a replica that neither the topology nor the group wants, and whose vote no longer counts.
 func (g *Group) retire() {
 	name := g.core.name
-	if slices.Contains(g.wanted, name) || g.working || g.activity != idle {
+	if slices.Contains(g.wanted, name) || g.working || g.activity != idle || g.yields() {
 		return
 	}
 	if r := g.newestConfiguration(); r.index == 0 || r.needs(name) {

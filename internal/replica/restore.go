@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -14,28 +13,25 @@ import (
 // if every store of the shard has a seed from the same backup, and no other two stores of the cluster
 // hold the shard, do they fork there: that is a rollback, or the start of a new cluster.
 type seed struct {
-	fork        // that it offers; the term's low bits are a digest of the backup
-	stamp int64 // of the backup's last entry
+	fork               // that it offers; the term is salted with a digest of the backup
+	stamp     int64    // of the backup's last entry
+	ancestors []uint64 // of the history that would begin
 }
 
-func seedOf(b base, now time.Time) seed {
-	return seed{fork{forkTerm(now, eraOf(b.term)+1, xxhash.Sum64(b.bytes())), position{index: b.index}}, b.stamp}
-}
-
-func (s seed) sameBackup(f fork) bool {
-	return f.kept == s.kept && f.term%forkTerms == s.term%forkTerms
+func seedOf(b base) seed {
+	return seed{fork{forkTerm(b.term, xxhash.Sum64(b.bytes())), position{index: b.index}}, b.stamp, b.configuration.lineage()}
 }
 
 // Restore writes the first log of a store whose machines come from Offer. bases are by shard.
-func Restore(dir, name string, shards [][]string, bases [][]byte, now time.Time) error {
+func Restore(dir, name string, shards [][]string, bases [][]byte) error {
 	return writeFirstLog(logIn(dir), name, shards, func(shard int) (state, error) {
 		b, err := parseBase(bases[shard])
-		return restoredState(b, now), err
+		return restoredState(b), err
 	})
 }
 
-func restoredState(b base, now time.Time) state {
-	return state{lost: true, machineCorrupt: true, seed: seedOf(b, now)}
+func restoredState(b base) state {
+	return state{lost: true, machineCorrupt: true, seed: seedOf(b)}
 }
 
 // rollBack begins the log at the seed, if the shard's other stores have done so or are about to.
@@ -44,23 +40,16 @@ func (g *Group) rollBack() {
 	if len(g.notRestored()) > 0 || len(g.unheardWitnesses()) > 0 || g.quorumWithout(g.wanted) != nil {
 		return
 	}
-	r := configuration{index: l.seed.kept.index, holders: g.wanted, voters: g.wanted, fork: l.seed.fork}
-	// The median is beyond any one wrong clock, and is the term of both others if they have forked already.
-	terms := []uint64{l.seed.term}
-	for _, name := range without(g.wanted, g.core.name) {
-		terms = append(terms, g.offerOf(name).term)
-	}
-	if !slices.Equal(terms, g.offers) {
+	if !g.askedAgain {
 		// One report may be so old that its store has been filled since. Only offers that are the same before and
 		// after some moment show that no store had the shard at that moment.
-		g.offers = slices.Clone(terms)
+		g.askedAgain = true
 		g.core.newIncarnation()
 		return
 	}
-	slices.Sort(terms)
-	r.fork.term = terms[len(terms)/2]
+	r := configuration{index: l.seed.kept.index, holders: g.wanted, voters: g.wanted, ancestors: l.seed.ancestors, fork: l.seed.fork}
 	g.logger.Warn("every store of the shard has been restored from the same backup; its history goes on from there")
-	g.pollAgain()
+	g.rejoin = rejoin{} // what it has heard was of another history
 	l.cut(base{position{r.fork.term, r.index}, l.seed.stamp, r})
 	l.enterTerm(r.fork.term, idOf(g.core.name))
 	l.seed, l.lost, l.machineCorrupt = seed{}, false, false
@@ -68,7 +57,7 @@ func (g *Group) rollBack() {
 
 // offerOf returns the fork that a store's seed offers, or the one that it has made and not yet gone beyond.
 func (g *Group) offerOf(name string) fork {
-	switch r := g.reportOf(name); {
+	switch r := g.lastWord(name); {
 	case r == nil:
 		return fork{}
 	case r.seed == fork{} && r.last == position{r.configuration.fork.term, r.configuration.fork.kept.index}:
@@ -80,11 +69,11 @@ func (g *Group) offerOf(name string) fork {
 
 // notRestored returns the shard's other stores that are not known to have the same backup.
 func (g *Group) notRestored() []string {
-	return slices.DeleteFunc(without(g.wanted, g.core.name), func(name string) bool { return g.log.seed.sameBackup(g.offerOf(name)) })
+	return slices.DeleteFunc(without(g.wanted, g.core.name), func(name string) bool { return g.offerOf(name) == g.log.seed.fork })
 }
 
 func (g *Group) unheardWitnesses() []string {
-	return slices.DeleteFunc(g.witnesses(), func(name string) bool { return g.reportOf(name) != nil })
+	return slices.DeleteFunc(g.witnesses(), func(name string) bool { return g.lastWord(name) != nil })
 }
 
 func (g *Group) whyNotRolledBack() string {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/replica/transfer"
+	"github.com/fanoutdb/fanout/internal/replica/wal"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
 
@@ -44,12 +46,8 @@ const (
 	recoverCommand
 )
 
-// The search's one backup has the shard's first state.
-var (
-	searchTime = time.UnixMilli(epoch)
-	firstBase  = foundingBase([]string{"a", "b", "c"})
-	firstSeed  = seedOf(firstBase, searchTime)
-)
+// firstBase is the shard's first state, which every snapshot has, and the search's one backup.
+var firstBase = foundingBase([]string{"a", "b", "c"})
 
 // A set has a bit for each of the stores a, b, c...
 type set uint8
@@ -158,6 +156,9 @@ func (r *runner) after(from *processState, s stimulus) transition {
 	}
 	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.topology.Version, to.disk.key), h.topology
 	to.observe(h.group(0))
+	if to.err == nil && to.held {
+		to.err = r.checkKept(from, to, h.aside)
+	}
 	if len(r.running) >= 200 {
 		clear(r.running)
 	}
@@ -166,6 +167,22 @@ func (r *runner) after(from *processState, s stimulus) transition {
 	}
 	r.running[to.key], r.transitions[step] = h, transition{to, h.sent}
 	return transition{to, h.sent}
+}
+
+// checkKept fails if a replica has dropped an entry that it knew to be committed, and has not set it aside.
+// Until a history has an identity, it has no client's entry.
+func (r *runner) checkKept(from, to *processState, aside *waltest.Disk) error {
+	if from.configuration.identity == 0 || !to.configuration.needs(storeName(from.store)) && to.configuration.index > 0 { // or it has moved away
+		return nil
+	}
+	kept := to.disk
+	if aside != nil {
+		kept = r.imageOf(aside, false)
+	}
+	if committed := from.disk.entries[:from.commit]; len(kept.entries) < len(committed) || !slices.Equal(committed, kept.entries[:len(committed)]) {
+		return errors.New("it erases committed entries")
+	}
+	return nil
 }
 
 func (m *processState) observe(g *Group) {
@@ -218,6 +235,7 @@ type searchHost struct {
 	*core
 	store, starts int
 	disk          *waltest.Disk
+	aside         *waltest.Disk // the copy that the last stimulus has set aside, if any
 	hasMachine    bool
 	jobs          []func()
 	sent          []*packet
@@ -226,7 +244,7 @@ type searchHost struct {
 }
 
 func (h *searchHost) take(s stimulus, layouts []*topology.Topology) (err error) {
-	h.sent = nil
+	h.sent, h.aside = nil, nil
 	switch g := h.group(0); {
 	case s.kind == arrive && s.packet.isReply:
 		if s.packet.call == h.asking {
@@ -325,9 +343,9 @@ func (h *searchHost) run(job func() func()) { h.jobs = append(h.jobs, func() { j
 // fetchSnapshot succeeds at once, since every peer's snapshot is the shard's first state.
 func (h *searchHost) fetchSnapshot(_ int, sources []string, _ uint64, done func(string, string, base, error)) {
 	at := firstBase
-	if h.group(0).reportOf(sources[0]).configuration.fork == firstSeed.fork {
+	if r := h.group(0).reportOf(sources[0]).configuration; r.fork.kept == (position{index: FoundingIndex}) { // a rollback
 		stores := h.topology.Shards[0]
-		at.term, at.configuration = firstSeed.term, configuration{index: FoundingIndex, holders: stores, voters: stores, fork: firstSeed.fork}
+		at.term, at.configuration = r.fork.term, configuration{index: FoundingIndex, holders: stores, voters: stores, ancestors: r.ancestors, fork: r.fork}
 	}
 	h.jobs = append(h.jobs, func() { done(sources[0], "", at, nil) })
 }
@@ -343,11 +361,17 @@ func (h *searchHost) now() int64                       { return epoch }
 func (h *searchHost) uptime() time.Duration            { return 0 }
 func (h *searchHost) lossy(string) bool                { return false }
 func (h *searchHost) recoveryAsked(int) bool           { return false }
+func (h *searchHost) recoveryAwaited(int) bool         { return true }
 func (h *searchHost) answerRecovery(int, error)        {}
 func (h *searchHost) copyOf(int) (transfer.Copy, bool) { return transfer.Copy{}, false }
 func (h *searchHost) discard(int)                      {}
 func (h *searchHost) diskSpace() (free, total int64)   { return 0, 0 }
 func (h *searchHost) open(int) (Machine, error)        { return searchMachine{present: &h.hasMachine}, nil }
+
+func (h *searchHost) setAside(_ int, fill func(wal.Disk, string) error) (string, error) {
+	h.aside = &waltest.Disk{}
+	return "", fill(h.aside, "")
+}
 
 // A searchMachine keeps nothing, since the invariants are about the logs.
 type searchMachine struct {
@@ -355,10 +379,12 @@ type searchMachine struct {
 	present *bool
 }
 
-func (searchMachine) Apply(Entry) (any, error) { return nil, nil }
-func (searchMachine) Tick() []byte             { return nil }
-func (m searchMachine) Restore(string) error   { *m.present = true; return nil }
-func (m searchMachine) Wipe() error            { *m.present = false; return nil }
+func (searchMachine) Apply(Entry) (any, error)          { return nil, nil }
+func (searchMachine) Tick() []byte                      { return nil }
+func (m searchMachine) Restore(string) error            { *m.present = true; return nil }
+func (m searchMachine) Snapshot(string) (uint64, error) { return m.Durable(), nil }
+func (m searchMachine) Clear() error                    { return m.Wipe() }
+func (m searchMachine) Wipe() error                     { *m.present = false; return nil }
 
 func (m searchMachine) Durable() uint64 {
 	if *m.present {

@@ -167,7 +167,7 @@ func (at *clusterState) record(m *processState) error {
 	self, owed, voted := idOf(storeName(m.store)), at.owed[m.store], at.votes[m.store]
 	switch {
 	case m.err != nil:
-		return fmt.Errorf("refuses a message: %w", m.err)
+		return fmt.Errorf("fails: %w", m.err)
 	case agreed < min(m.commit, len(at.committed)):
 		return fmt.Errorf("has lost a committed entry: it commits another at index %d", agreed+FoundingIndex+1)
 	case m.joined && agreed < owed:
@@ -222,6 +222,7 @@ type search struct {
 	wanted            []string
 	founding          [mostStores]*diskImage
 	empty             *diskImage
+	rollback          uint64     // the term of its fork
 	restored, foreign *diskImage // from a backup of the shard's first state, and from one of another history
 
 	seen [256]struct {
@@ -263,14 +264,13 @@ func (p scenario) search(t *testing.T, b bounds) *search {
 	s.empty = e.imageOf(&waltest.Disk{}, false)
 	restoredFrom := func(backup base) *diskImage {
 		disk := &waltest.Disk{}
-		require.NoError(t, writeFirstLog(disk, "a", first.Shards, func(int) (state, error) { return restoredState(backup, searchTime), nil }))
+		require.NoError(t, writeFirstLog(disk, "a", first.Shards, func(int) (state, error) { return restoredState(backup), nil }))
 		return e.imageOf(disk, true)
 	}
-	s.restored, s.foreign = restoredFrom(firstBase), restoredFrom(base{position: position{100, 100}})
 	var at clusterState
 	for i := range p.stores {
 		disk := &waltest.Disk{}
-		require.NoError(t, found(disk, storeName(i), first.Shards))
+		require.NoError(t, found(disk, storeName(i), first.Shards, uint64(i+1)))
 		s.founding[i] = e.imageOf(disk, i < 3)
 		at.stores[i] = started(i, 0, s.founding[i], first)
 	}
@@ -280,6 +280,9 @@ func (p scenario) search(t *testing.T, b bounds) *search {
 		at = e.runRoutine(at)
 		require.Len(t, at.stores[0].configuration.voters, 2)
 	}
+	backup := firstBase
+	backup.configuration.identity = at.stores[0].configuration.identity
+	s.rollback, s.restored, s.foreign = seedOf(backup).term, restoredFrom(backup), restoredFrom(base{position: position{100, 100}})
 	if p.movedTo != "" {
 		e.fireAll(&at, stimulus{kind: newTopology, layout: 0})
 		at = e.runRoutine(e.runRoutine(e.runRoutine(at)))
@@ -515,7 +518,7 @@ func (e *explorer) dealCommands(at clusterState) {
 			e.branch(next, "RECOVER on "+storeName(i))
 		}
 	case "rollback":
-		at.fork, at.lastLeader = firstSeed.term, ballot{}
+		at.fork, at.lastLeader = e.rollback, ballot{}
 		at.writeOff(at.fork, 0)
 		for _, name := range e.wanted {
 			i := storeNamed(name)

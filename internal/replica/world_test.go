@@ -11,11 +11,13 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/replica/transfer"
+	"github.com/fanoutdb/fanout/internal/replica/wal"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
 
@@ -50,6 +52,11 @@ type world struct {
 	slowCopy   map[int]time.Duration
 	slowCopies int
 
+	inits uint64          // how often `fanout init` has run
+	steps map[uint64]step // by the hash of the state that each led to
+	// manyHistories turns off the checks of the books, which follow one history of each shard.
+	manyHistories bool
+
 	timeMoved time.Duration // how far a test has rightly moved the shards' clocks
 }
 
@@ -77,7 +84,7 @@ func (h *events) Pop() any {
 
 // newWorld founds three shards on a, b and c. The spare stores start empty.
 func newWorld(t *testing.T, seed uint64, spares ...string) *world {
-	w := &world{T: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}, diskBytes: 1 << 30}
+	w := &world{T: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}, steps: map[uint64]step{}, diskBytes: 1 << 30}
 	w.trace.SetSeed(traceSeed)
 	for range 3 {
 		w.shards = append(w.shards, []string{"a", "b", "c"})
@@ -185,7 +192,9 @@ type store struct {
 	layout       *topology.Topology // its copy
 	skew         time.Duration
 	spoilt       bool                 // its machines' files fail their checksums when they are reloaded
+	aside        map[int][]disk       // by shard, the copies that it has set aside on any of its disks
 	excuses      []int                // the shards for which an operator has run `fanout recover`
+	interrupted  bool                 // and has not waited for it
 	answers      []error              // what came of that
 	silentUntil  time.Duration        // its links are cut, whatever else mends them
 	process      *process             // nil while it is down
@@ -366,6 +375,25 @@ func (p *process) recoveryAsked(shard int) bool {
 	n := len(p.store.excuses)
 	p.store.excuses = slices.DeleteFunc(p.store.excuses, func(s int) bool { return s == shard })
 	return len(p.store.excuses) < n
+}
+
+func (p *process) recoveryAwaited(int) bool { return !p.store.interrupted }
+
+func (p *process) setAside(shard int, fill func(wal.Disk, string) error) (string, error) {
+	s, kept := p.store, emptyDisk()
+	if s.disk.log.Full {
+		return "", syscall.ENOSPC
+	}
+	delete(p.transit, "aside")
+	if err := fill(kept.log, "aside"); err != nil {
+		return "", err
+	}
+	kept.machines[shard] = p.transit["aside"]
+	if s.aside == nil {
+		s.aside = map[int][]disk{}
+	}
+	s.aside[shard] = append(s.aside[shard], kept)
+	return "aside", nil
 }
 
 func (p *process) answerRecovery(_ int, refusal error) {

@@ -110,7 +110,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 			return err
 		}
 	}
-	if err := replica.Restore(RaftDir(dir), name, t.Shards, bases, time.Now()); err != nil {
+	if err := replica.Restore(RaftDir(dir), name, t.Shards, bases); err != nil {
 		return err
 	}
 	return id.save(dir)

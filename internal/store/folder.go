@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
@@ -19,6 +20,7 @@ import (
 
 const (
 	identityFile  = "identity.json"
+	samplesPrefix = "shard-"
 	folderVersion = 1
 )
 
@@ -48,7 +50,7 @@ func identify(t *topology.Topology, name string) (identity, error) {
 func RaftDir(dir string) string { return filepath.Join(dir, "raft") }
 
 // SamplesDir is the folder of one shard's samples.
-func SamplesDir(dir string, id int) string { return filepath.Join(dir, fmt.Sprintf("shard-%d", id)) }
+func SamplesDir(dir string, id int) string { return filepath.Join(dir, fmt.Sprint(samplesPrefix, id)) }
 
 // Init founds the data folder of one store of a new cluster. It is the only way
 // to start a shard: a store that finds its folder empty waits for its peers.
@@ -61,12 +63,10 @@ func Init(dir string, t *topology.Topology, name string) error {
 		return fmt.Errorf("the topology is at version %d, so its cluster may be running, and new shards would displace its data: "+
 			"start %s on an empty folder, without init; or, if no store of the cluster has ever run, set the version to 1", t.Version, name)
 	}
-	if own := t.FoundingName(); own != t.Cluster {
-		return fmt.Errorf("the name %s is not that of a cluster that begins with its shards on these stores, so they may have begun elsewhere: "+
-			"to add %s to a cluster, raise the topology's version, and start it on an empty folder, without init; "+
-			"to begin another cluster, which shares no data or credentials with any that runs, write `cluster: %s`", t.Cluster, name, own)
-	}
 	if err := checkNotFounded(dir); err != nil {
+		return err
+	}
+	if err := checkNoSamples(dir); err != nil {
 		return err
 	}
 	if err := id.save(dir); err != nil {
@@ -84,6 +84,20 @@ func checkNotFounded(dir string) error {
 	for _, path := range []string{filepath.Join(dir, identityFile), RaftDir(dir)} {
 		if _, err := os.Stat(path); err == nil {
 			return fmt.Errorf("%s is already a store's data folder: start that store, or choose an empty folder", dir)
+		}
+	}
+	return nil
+}
+
+// checkNoSamples refuses a folder in which a shard would begin with other contents than on its peers.
+func checkNoSamples(dir string) error {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), samplesPrefix) {
+			return fmt.Errorf("%s holds %s, as from a `fanout restore` that did not finish: run that again, or choose an empty folder", dir, file.Name())
 		}
 	}
 	return nil

@@ -49,17 +49,13 @@ func TestInitRefusesATopologyThatHasChanged(t *testing.T) {
 	require.ErrorContains(t, Init(t.TempDir(), layout, "store-0"), "without init")
 }
 
-func TestInitRefusesShardsThatWereMovedByHand(t *testing.T) {
-	layout := layOut(t, 6)
-	layout.Shards[0] = layout.Shards[3]
-	for _, name := range []string{layout.Cluster, "made-up"} {
-		layout.Cluster = name
-		dir := t.TempDir()
-		require.ErrorContains(t, Init(dir, layout, "store-3"), "without init")
-		layout.Cluster = layout.FoundingName()
-		require.NotEqual(t, name, layout.Cluster)
-		require.NoError(t, Init(dir, layout, "store-3"))
-	}
+// Each replica of a shard must begin with the same contents, or they give series different ids.
+func TestInitRefusesWhatARestoreHasLeft(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, shard.Found(SamplesDir(dir, 1)))
+	require.ErrorContains(t, Init(dir, layOut(t, 3), "store-0"), "holds shard-1")
+	require.NoFileExists(t, filepath.Join(dir, identityFile))
+	require.ErrorContains(t, shard.Found(SamplesDir(dir, 1)), "already holds a shard")
 }
 
 func TestFolderOfAnotherStoreIsRefused(t *testing.T) {

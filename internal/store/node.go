@@ -6,9 +6,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,10 +75,15 @@ func Open(config Config) (*Node, error) {
 	defer close(n.started)
 	n.settings.flags, n.settings.logger = config.Flags, config.Logger
 	n.raft, err = replica.Start(replica.Config{
-		Name:       config.Name,
-		Dir:        RaftDir(config.Dir),
-		Topology:   config.Topology,
-		Open:       n.openMachine,
+		Name:     config.Name,
+		Dir:      RaftDir(config.Dir),
+		Topology: config.Topology,
+		Open:     n.openMachine,
+		SetAside: func(shard int, fill func(dir, machineDir string) error) (string, error) {
+			return setAside(config.Dir, filepath.Base(SamplesDir("", shard)), config.Now(), func(folder string) error {
+				return cmp.Or(id.save(folder), fill(RaftDir(folder), SamplesDir(folder, shard)))
+			})
+		},
 		Peers:      config.Peers,
 		Server:     config.Server,
 		Now:        config.Now,

@@ -108,7 +108,6 @@ func TestEveryCommandAndFlagIsDocumented(t *testing.T) {
 	for _, command := range regexp.MustCompile(`(?m)^([a-z]+)( [-\[<].*)?$`).FindAllStringSubmatch(help, -1) {
 		require.True(t, command[1] == "help" || strings.Contains(manual, "fanout "+command[1]), "docs/operating.md lacks fanout %s", command[1])
 	}
-	layout, err := topology.Load(filepath.Join(root, "deploy/kubernetes/topology.yaml"))
+	_, err := topology.Load(filepath.Join(root, "deploy/kubernetes/topology.yaml"))
 	require.NoError(t, err)
-	require.Equal(t, layout.FoundingName(), layout.Cluster)
 }

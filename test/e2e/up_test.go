@@ -6,9 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -193,23 +191,8 @@ func TestInitIsRefusedBesideAClusterThatRunsOnOtherStores(t *testing.T) {
 	out, err := initStore("store-0")
 	require.NoError(t, err, "a founder may be late: %s", out)
 
-	// The file is edited by hand, and no node answers at its addresses.
-	running := slices.Clone(layout.Nodes)
-	for i := range layout.Nodes {
-		layout.Nodes[i].HTTP = harness.FreeAddress(t)
-	}
 	added := topology.Node{Name: "new", Role: topology.Store, Zone: layout.Nodes[0].Zone}
 	layout.Nodes, layout.Shards[0][0] = append(layout.Nodes, added), "new"
-	out, err = initStore("new")
-	require.Error(t, err)
-	require.Contains(t, out, "is not that of a cluster that begins with its shards on these stores")
-	name := regexp.MustCompile("`cluster: (.*)`").FindStringSubmatch(out)[1]
-	require.NotEqual(t, layout.Cluster, name)
-	layout.Cluster = name
-	out, err = initStore("new")
-	require.NoError(t, err, "it is another cluster now: %s", out)
-
-	layout.Nodes = append(running, added)
 	out, err = initStore("new")
 	require.Error(t, err)
 	require.Contains(t, out, "is running with the shards on other stores")

@@ -23,7 +23,7 @@ const (
 var flaws = map[string]flaw{
 	// These two lost writes in an earlier protocol, each in one seed of the simulation in thousands.
 	"an empty disk takes the word of stores that have no log": {"move-two", "1,0,0,join", lostEntry, []edit{
-		{"replica/join.go", "		if r.lost {\n", "		if r.lost && newest.index > 0 {\n"},
+		{"replica/join.go", "		if r.lost || ", "		if r.lost && newest.index > 0 || "},
 	}},
 	"one of four voters hears only two others": {"move", "1,1,1,join", lostEntry, []edit{
 		{"replica/join.go", "	if p.lost > 0 && !anyJoined {", `	if len(newest.voters) == 4 && len(p.silent) == 1 { p.silent = nil }
@@ -52,7 +52,7 @@ var flaws = map[string]flaw{
 		{"replica/recover.go", "if len(unwilling) > 0 {", "if false {"},
 		unheardStoresIgnored,
 		{"replica/recover.go", "	if !g.leaderless() {", "	if false {"},
-		{"replica/history.go", " && !s.fork.drops(older.last) && !s.fork.skips(older.last):", ":"}, // or else the shard only stops, with both histories
+		{"replica/history.go", " && !f.drops(r.last)", ""}, // or else the shard only stops, with both histories
 	}},
 	"a recovery may leave out a quorum": {"move", "0,1,1,heal+recover", lostEntry, []edit{
 		{"replica/recover.go", "case rest != nil:", "case rest != nil && false:"},
@@ -63,7 +63,6 @@ var flaws = map[string]flaw{
 	}},
 	"one restored store rolls its shard back": {"steady", "1,0,0,heal", lostEntry, []edit{
 		{"replica/restore.go", "if len(g.notRestored()) > 0 || ", "if "},
-		{"replica/restore.go", "terms[len(terms)/2]", "slices.Max(terms)"}, // since the others offer none
 	}},
 	"a rollback goes on in the backup's term": {"steady", "1,0,0,heal+rollback", stuck, []edit{
 		{"replica/restore.go", "	l.cut(base{", "	r.fork.term = 1\n	l.cut(base{"},

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -78,20 +77,10 @@ func New(stores, queries int) (*Topology, error) {
 		}
 		t.Shards = append(t.Shards, holders)
 	}
-	t.Cluster = t.FoundingName()
 	return t, nil
 }
 
-// FoundingName returns the name that a cluster must have to be founded with t's shards: t's own, but ending
-// in their Placement. So one name can be founded on only one set of stores, however the file is edited.
-func (t *Topology) FoundingName() string {
-	stem := placementSuffix.ReplaceAllString(t.Cluster, "")
-	return stem + "-" + t.Placement()
-}
-
-var placementSuffix = regexp.MustCompile(`-[0-9a-f]{8}$`)
-
-// Placement digests which stores should hold each shard. Clusters' names have it, so it can never change.
+// Placement digests which stores should hold each shard.
 func (t *Topology) Placement() string {
 	return fmt.Sprintf("%08x", uint32(xxhash.Sum64(fmt.Appendf(nil, "%q", t.Shards))))
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	format = 1
+	format = 2
 
 	cataloguesPrefix, catalogueSuffix = "backups/", ".json"
 	shardsPrefix                      = "shards/"

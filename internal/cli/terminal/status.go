@@ -58,6 +58,9 @@ func printProblems(w io.Writer, stores []api.StoreStatus) {
 		for _, message := range s.IgnoredFlags {
 			fmt.Fprintf(w, "On %s, %s.\n", s.Name, oneLine(message))
 		}
+		for _, path := range s.SetAside {
+			fmt.Fprintf(w, "%s has set aside %s, which may hold writes that the cluster lacks: use it or delete it, as \"Copies that were set aside\" in the manual says.\n", s.Name, oneLine(path))
+		}
 		for _, r := range s.Replicas {
 			if r.Problem != "" {
 				fmt.Fprintf(w, "Shard %d on %s: %s\n", r.Shard, s.Name, oneLine(r.Problem))

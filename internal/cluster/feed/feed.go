@@ -142,6 +142,7 @@ type report struct {
 
 	settings     settings.Settings // the newest that the store knows of
 	ignoredFlags []string
+	setAside     []string
 }
 
 func (r report) encode() []byte {
@@ -180,9 +181,11 @@ func (r report) encode() []byte {
 		}
 	}
 	r.settings.Encode(&e)
-	e.Count(len(r.ignoredFlags))
-	for _, message := range r.ignoredFlags {
-		e.String(message)
+	for _, texts := range [][]string{r.ignoredFlags, r.setAside} {
+		e.Count(len(texts))
+		for _, text := range texts {
+			e.String(text)
+		}
 	}
 	return e.B
 }
@@ -204,8 +207,10 @@ func decodeReport(b []byte) (report, error) {
 		r.replicas = append(r.replicas, replica)
 	}
 	r.settings = settings.Decode(d)
-	for range d.Count() {
-		r.ignoredFlags = append(r.ignoredFlags, d.String())
+	for _, texts := range []*[]string{&r.ignoredFlags, &r.setAside} {
+		for range d.Count() {
+			*texts = append(*texts, d.String())
+		}
 	}
 	return r, d.Finish()
 }

@@ -27,6 +27,9 @@ type Source interface {
 
 // A Publisher is a store's end of the feed.
 type Publisher struct {
+	// SetAside returns the paths of the copies that the store keeps for an operator. Set it before the first poll.
+	SetAside func() []string
+
 	source Source
 	now    func() time.Time
 
@@ -47,7 +50,7 @@ type leaseholder struct {
 // NewPublisher reports on source. The caller registers Serve under Method.
 func NewPublisher(source Source, now func() time.Time) *Publisher {
 	return &Publisher{
-		source: source, now: now,
+		source: source, now: now, SetAside: func() []string { return nil },
 		epoch: rand.Uint64(), polled: make(chan struct{}),
 		// The store does not know who held a lease before it started, so it assumes that some query
 		// node did.
@@ -72,7 +75,7 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	epoch := p.epoch
 	p.mu.Unlock()
 
-	r := report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since)}
+	r := report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since), setAside: p.SetAside()}
 	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones
 	return r.encode(), nil
 }

@@ -82,7 +82,7 @@ type store struct {
 
 	clock, clockAt time.Time // the last reading of a shard's clock that it gave, and when that came
 
-	ignoredFlags []string
+	ignoredFlags, setAside []string
 }
 
 // Watch starts to poll every store, as the query node of that name.
@@ -207,7 +207,8 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	}
 	wall := w.now()
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
-	if s.ignoredFlags = r.ignoredFlags; r.settings.Version > w.settings.Version {
+	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
+	if r.settings.Version > w.settings.Version {
 		w.settings = r.settings
 	}
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
@@ -485,6 +486,7 @@ type StoreStatus struct {
 	Shards     []Replica
 	// IgnoredFlags describes those of its flags that disagree with the cluster's settings.
 	IgnoredFlags []string
+	SetAside     []string // see Publisher
 }
 
 // Gaps returns the replicas that report a gap. A store that cannot be reached has none, since
@@ -501,7 +503,7 @@ func (w *Watcher) Stores() []StoreStatus {
 	for i, s := range w.stores {
 		// A query finds a link broken before the next poll does.
 		reachable := monotonic.Now().Before(s.leased) && w.peers.Get(s.node.Name).Linked()
-		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: reachable, Age: monotonic.Since(s.heardAt), Shards: s.replicas, IgnoredFlags: s.ignoredFlags}
+		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: reachable, Age: monotonic.Since(s.heardAt), Shards: s.replicas, IgnoredFlags: s.ignoredFlags, SetAside: s.setAside}
 	}
 	return all
 }

@@ -39,6 +39,9 @@ func Found(dir string) error {
 	if err != nil {
 		return err
 	}
+	if db.Checkpoint().Applied != 0 {
+		return errors.Join(fmt.Errorf("%s already holds a shard: choose an empty folder", dir), db.Close())
+	}
 	db.Cut(Founding)
 	return errors.Join(db.Flush(), db.Close())
 }

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/replica/wal"
+)
+
+// A replica that gives way never erases what it has. It first sets aside a copy of its log and its machine, which
+// only an operator deletes, and then starts again as an empty disk would.
+
+// A yielding is a replica's decision to give way. It stands until the copy has been made.
+type yielding struct {
+	reason  string        // empty if there is none
+	next    configuration // of the history to join, if that is known
+	copied  bool
+	copyErr error
+	copyAt  int // the tick from which to try again
+}
+
+// giveWay stops the replica. It does nothing more until steerYielding has replaced it.
+func (g *Group) giveWay(reason string, next configuration) {
+	if g.recovery.term != 0 {
+		g.endRecovery(errors.New(reason))
+	}
+	g.pollAgain()
+	g.yielding = yielding{reason: reason, next: next}
+	g.abandon(g.unavailable(reason))
+	g.publish()
+}
+
+func (g *Group) yields() bool { return g.yielding.reason != "" }
+
+func (g *Group) whyYielding() string {
+	if err := g.yielding.copyErr; err != nil {
+		return g.yielding.reason + ", but it cannot set its data aside (" + err.Error() + "): free some space or replace the disk"
+	}
+	return g.yielding.reason + ", so it is setting its data aside"
+}
+
+// steerYielding makes the copy once the machine is idle, and puts a new Group in this one's place, so that
+// nothing that was learnt in one history is used in the next.
+func (g *Group) steerYielding() {
+	c, l, y := g.core, g.log, &g.yielding
+	if g.working || g.activity != idle || c.ticks < y.copyAt {
+		return
+	}
+	// The machine goes before the log, since only the log says what history it is of.
+	if y.copyErr = g.setAside(); y.copyErr == nil {
+		y.copyErr = g.machine.Clear()
+	}
+	if y.copyErr != nil {
+		y.copyAt = c.ticks + retryTicks
+		return
+	}
+	l.erase(y.next)
+	l.state = state{base: l.base, lost: true, machineCorrupt: true}
+	c.archive.remove(len(c.archive.files), func(f archiveFile) bool { return f.shard == g.shard })
+	c.host.discard(g.shard)
+
+	successor := newGroup(c, g.shard, l, g.machine)
+	successor.wanted, successor.preferredLeaders = g.wanted, g.preferredLeaders
+	groups := slices.Clone(c.held())
+	groups[slices.Index(groups, g)] = successor
+	c.groups.Store(&groups)
+	g.phase = retired
+	c.newIncarnation()
+}
+
+// setAside makes the copy, unless the replica has nothing that a client wrote, or the copy has been made already.
+func (g *Group) setAside() error {
+	own := g.log.configurationAt(g.log.last().index)
+	unused := g.log.exists() && own.isFounding() && g.machine.Durable() <= FoundingIndex
+	if g.yielding.copied || unused || !g.log.exists() && g.machine.Durable() == 0 {
+		return nil
+	}
+	path, err := g.core.host.setAside(g.shard, func(disk wal.Disk, machineDir string) (err error) {
+		var saved uint64
+		if g.machine.Durable() > 0 {
+			if saved, err = g.machine.Snapshot(machineDir); err != nil {
+				return err
+			}
+		}
+		return g.copyLog(disk, saved)
+	})
+	if err == nil {
+		g.yielding.copied = true
+		g.logger.Error("the replica may have writes that the shard now lacks, so its data has been set aside; see \"Copies that were set aside\" in the manual",
+			"reason", g.yielding.reason, "keptIn", path, "lastIndex", max(g.log.last().index, g.applied))
+	}
+	return err
+}
+
+// copyBytes is how much of a log is copied with one sync.
+const copyBytes = 16 << 20
+
+// copyLog writes a log that goes on from a machine saved at an index.
+//
+// It ends by beginning a history that has no kin. So if an operator puts the copy back, it does not give way again,
+// and nothing gives way to it, until `fanout recover` chooses.
+func (g *Group) copyLog(disk wal.Disk, saved uint64) (err error) {
+	file, _, err := openLogs(disk, defaultLogBytes)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	l := g.log
+	start, last := l.base, l.base.position
+	for last.index < l.last().index {
+		var records [][]byte
+		entries, _ := l.Entries(last.index+1, l.last().index+1, copyBytes)
+		if l.damage != nil {
+			return l.damage.err
+		}
+		for _, e := range entries {
+			records, last = append(records, recordOf(g.shard, e)), position{e.GetTerm(), e.GetIndex()}
+		}
+		if _, err := file.Append(records); err != nil {
+			return err
+		}
+	}
+	r := l.configurationAt(last.index)
+	if r.index == 0 {
+		r.holders = g.wanted
+	}
+	r = configuration{holders: r.holders, voters: r.holders, version: r.version, identity: g.core.rand.Uint64() | 1, fork: r.fork}
+	s := state{term: max(l.term, last.term, foundingTerm) + 1, base: start}
+	var records [][]byte
+	if saved > last.index {
+		r.index = saved
+		s.base = base{position{s.term, saved}, 0, r}
+	} else {
+		r.index = last.index + 1
+		records = append(records, recordOf(g.shard, r.entry(s.term, r.index)))
+	}
+	s.commit = r.index
+	_, err = file.Append(append(records, s.record(g.shard)))
+	return err
+}

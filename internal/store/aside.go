@@ -1,0 +1,51 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/fsync"
+)
+
+// A store that gives up data which its peers may lack keeps it in a folder under set-aside, laid out as a data folder
+// is. It never reads or deletes such a copy: `fanout status` names it until an operator has.
+const (
+	asideFolder = "set-aside"
+	// unfinishedFolder holds a copy while it is being made. The data is then still in its place as well.
+	unfinishedFolder = "set-aside.unfinished"
+)
+
+// setAside has fill link or write a copy into an empty folder, makes that durable, and returns its path, which ends in
+// label. If it fails there is no copy, so the caller removes the original only afterwards.
+func setAside(dir, label string, now time.Time, fill func(folder string) error) (string, error) {
+	unfinished, all := filepath.Join(dir, unfinishedFolder), filepath.Join(dir, asideFolder)
+	defer os.RemoveAll(unfinished)
+	if err := cmp.Or(os.RemoveAll(unfinished), os.Mkdir(unfinished, 0o755), os.MkdirAll(all, 0o755)); err != nil {
+		return "", err
+	}
+	if err := fill(unfinished); err != nil {
+		return "", err
+	}
+	if err := filepath.WalkDir(unfinished, func(path string, _ fs.DirEntry, err error) error { return cmp.Or(err, fsync.Path(path)) }); err != nil {
+		return "", err
+	}
+	for ; ; now = now.Add(time.Second) {
+		path := filepath.Join(all, now.UTC().Format("20060102T150405Z")+"-"+label)
+		if err := os.Rename(unfinished, path); !errors.Is(err, fs.ErrExist) {
+			return path, cmp.Or(err, fsync.Path(all), fsync.Path(dir))
+		}
+	}
+}
+
+// copiesSetAside returns their paths, oldest first.
+func copiesSetAside(dir string) (paths []string) {
+	files, _ := os.ReadDir(filepath.Join(dir, asideFolder)) // it is missing until the first
+	for _, file := range files {
+		paths = append(paths, filepath.Join(dir, asideFolder, file.Name()))
+	}
+	return paths
+}
