@@ -32,6 +32,7 @@ var errNoMemory = errors.New("a store has no memory for more series of HA groups
 type sender struct {
 	group, name     string
 	id              write.Sender
+	groupID         uint64
 	stored, dropped int // samples, once the request is tallied
 }
 
@@ -64,7 +65,7 @@ func (r *request) senderOf(s *series) int32 {
 		r.senderNumbers = map[[2]string]int32{}
 	}
 	group, name := strings.Clone(s.group), strings.Clone(s.sender)
-	r.senders = append(r.senders, sender{group: group, name: name, id: write.SenderOf(group, name)})
+	r.senders = append(r.senders, sender{group: group, name: name, id: write.SenderOf(group, name), groupID: xxhash.Sum64String(group)})
 	r.senderNumbers[[2]string{group, name}] = int32(len(r.senders))
 	return int32(len(r.senders))
 }

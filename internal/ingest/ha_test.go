@@ -77,7 +77,7 @@ func TestBacklogFillsTheElectedSendersHole(t *testing.T) {
 		}
 		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", a...)...))
 		requireStatus(t, http.StatusAccepted, c.write(from("east", "b", b...)...))
-		c.requireStored(map[string][]float64{"i": slices.Concat([]float64{1, 1, 1}, slices.Repeat([]float64{2}, 14), []float64{1, 1, 1})})
+		c.requireStored(map[string][]float64{"i": slices.Concat([]float64{1, 1, 1}, slices.Repeat([]float64{2}, 13), []float64{1, 1, 1})})
 	})
 }
 
@@ -141,5 +141,26 @@ func TestOneRequestFromSeveralSenders(t *testing.T) {
 		time.Sleep(time.Minute)
 		requireStatus(t, http.StatusNoContent, c.write(from("east", "c", point("east", now+60_000, 9))...))
 		c.requireStored(map[string][]float64{"east": {1, 7, 9}, "west": {3}, "no replica": {5}})
+	})
+}
+
+// Most of the new series are the first of their target on their shard, and other groups have the same targets.
+func TestAStandbyStartsNoSeriesOnAnyShard(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(from("west", "b", spread(now, 1, nil)...)...))
+		requireStatus(t, http.StatusAccepted, c.write(from("west", "c", spread(now+1, 1, nil)...)...))
+		for _, group := range []string{"north", "east", "south", "centre"} {
+			requireStatus(t, http.StatusNoContent, c.write(from(group, "a", spread(now+500, 1, nil)...)...))
+		}
+		fresh := func() []prompb.TimeSeries {
+			series := spread(now+1000, 1, nil)
+			for i := range series {
+				series[i].Labels = append(series[i].Labels, prompb.Label{Name: "version", Value: "2"})
+			}
+			return series
+		}
+		requireStatus(t, http.StatusAccepted, c.write(from("west", "c", fresh()...)...))
+		requireStatus(t, http.StatusNoContent, c.write(from("west", "b", fresh()...)...))
 	})
 }

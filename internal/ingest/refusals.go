@@ -113,7 +113,7 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 	case write.Standby:
 		return "is from an HA group, and the series has another sender's samples at that time, which stay: leave that time out, or pass --skip-refused to `fanout import`"
 	case write.HALimit:
-		return fmt.Sprintf("would add a series to shard %d, whose leader is at its limit for the series of HA groups: drop a label that has many values, raise the stores' --memory-limit, or add stores", p.shard)
+		return fmt.Sprintf("would add a series to shard %d, where its job or its metric is at its limit for the series of HA groups: drop a label that has many values, raise the stores' --memory-limit, or add stores", p.shard)
 	case write.Expired:
 		return "is too old, outside retention: raise --retention to keep such samples"
 	default:

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -80,10 +81,22 @@ func TestHAPairOfPrometheusServers(t *testing.T) {
 	awaitSamplesAfter(killed.Add(time.Second))
 	first.Process = harness.Start(t, first.argv...)
 	awaitValue(t, first.Client, fmt.Sprintf("count(timestamp(work_total) > %s)", harness.Seconds(time.Now())), 12)
+	harness.Eventually(t, func() error {
+		now := time.Now()
+		scraped := first.Query(`work_total{worker="0"}[1h]`, now).Matrix()[0].Values
+		for _, series := range c.Strong().Query("timestamp(work_total)", now).Vector() {
+			if !slices.ContainsFunc(scraped, func(p model.SamplePair) bool {
+				return p.Timestamp == model.Time(math.Round(float64(series.Value)*1000))
+			}) {
+				return fmt.Errorf("the first server has not taken %s back", series.Metric)
+			}
+		}
+		return nil
+	})
 	end := time.Now().Add(3 * time.Second)
 	awaitSamplesAfter(end)
 
-	// Each series is the first server's up to its death, and the second's from the takeover on, though the first is back.
+	// Each series is the first server's up to its death, the second's from the takeover on, and the first's again once it is back.
 	const raw = "work_total[1h]"
 	twin, kept := suite.NewPrometheus(t), c.Strong().Query(raw, end).Matrix()
 	defer twin.Close()
@@ -95,7 +108,13 @@ func TestHAPairOfPrometheusServers(t *testing.T) {
 		values, firsts, seconds := series.Values, of(first), of(second)
 		cut := slices.IndexFunc(values, func(p model.SamplePair) bool { return p.Timestamp.Time().After(killed.Add(time.Second)) })
 		require.Equal(t, firsts[:cut], values[:cut])
-		require.Equal(t, seconds[len(seconds)-len(values[cut:]):], values[cut:])
+		back := cut + slices.IndexFunc(values[cut:], func(p model.SamplePair) bool { return slices.Contains(firsts, p) })
+		require.Greater(t, back, cut)
+		from := slices.Index(seconds, values[cut])
+		require.GreaterOrEqual(t, from, 0)
+		require.Equal(t, seconds[from:from+back-cut], values[cut:back])
+		require.Equal(t, firsts[len(firsts)-len(values[back:]):], values[back:])
+		require.LessOrEqual(t, values[back].Timestamp.Sub(values[back-1].Timestamp), 31*time.Second)
 		require.LessOrEqual(t, values[cut].Timestamp.Sub(values[cut-1].Timestamp), 31*time.Second)
 		require.NotContains(t, series.Metric, model.LabelName("__replica__"))
 		for _, p := range values {

@@ -1,6 +1,9 @@
 package budget
 
-import "sync"
+import (
+	"math"
+	"sync"
+)
 
 // A Share is memory for what outlives requests, such as a store's newest samples
 // or a node's connections. It has some bytes of its own beside the pool, and
@@ -37,14 +40,14 @@ func (s *Share) Reserve(n int64) bool {
 	return true
 }
 
-// Allows reports whether n more bytes would fit if nothing else held any of the pool.
-func (s *Share) Allows(n int64) bool {
+// Left returns how many more bytes would fit if nothing else held any of the pool.
+func (s *Share) Left() int64 {
 	if s == nil {
-		return true
+		return math.MaxInt64 / 2
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.held+n <= s.most
+	return s.most - s.held
 }
 
 // Overdraw takes n more bytes though there is no room. It is for a caller that

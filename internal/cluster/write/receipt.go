@@ -17,7 +17,7 @@ const (
 	Standby                     // another sender of its HA group has the series at that time
 	TakeoverWaits               // it would depose a sender that may be about to return: send it again
 	NoMemory                    // the leader has none for another series of an HA group just now: send it again
-	HALimit                     // the series of HA groups have all the memory that the leader gives them
+	HALimit                     // its job or its metric has its share of the leader's memory for the series of HA groups
 	firstLimit                  // and those that follow: one series too many; see LimitReason
 
 	// Reasons is one more than the last.

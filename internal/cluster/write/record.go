@@ -17,6 +17,7 @@ type Record struct {
 	Digest *samples.Digest // only in a batch
 	ID     uint64          // 1 + a samples.ID, or 0; only in the log
 
+	Group  uint64 // a hash of the name of the sender's HA group
 	Sender Sender
 
 	T         int64
@@ -27,11 +28,21 @@ type Record struct {
 // A Sender stands for one member of an HA group. It is 0 for a sample that comes from no such group.
 type Sender uint64
 
-// SenderOf returns a hash of the names of a group and of one of its members.
+// SenderOf returns the rank of a member's name, above a hash of that name and its group's.
+//
+// Any fixed order would do. This one fits in a few bits, and is alphabetical for names that differ in
+// their first byte, or in only one: it goes by the first byte, and then by the sum of all.
 func SenderOf(group, name string) Sender {
-	sum := sha256.Sum256([]byte(group + "\xff" + name))
-	return Sender(binary.LittleEndian.Uint64(sum[:]) | 1)
+	var first, sum uint64
+	for i := range len(name) {
+		first, sum = uint64(name[0]), min(sum+uint64(name[i]), math.MaxUint16)
+	}
+	hash := sha256.Sum256([]byte(group + "\xff" + name))
+	return Sender(first<<56 | sum<<40 | binary.LittleEndian.Uint64(hash[:])>>24 | 1)
 }
+
+// Outranks reports whether every shard prefers s to another member of its group.
+func (s Sender) Outranks(other Sender) bool { return s < other }
 
 // The low bits of a record's tag say how its value is written, and the others
 // how its series is.
@@ -39,7 +50,7 @@ const (
 	valueFloat = iota
 	valueInteger
 	valueHistogram
-	senderTag // a whole tag, and no record: the sender of the records that follow
+	senderTag // a whole tag, and no record: the sender of the records that follow, and its group
 	valueBits = 2
 
 	seriesSame   = 0
@@ -52,13 +63,15 @@ type RecordWriter struct {
 	wire.Encoder
 	lastT  int64
 	sender Sender
+	group  uint64
 }
 
 func (w *RecordWriter) Write(r *Record) {
-	if r.Sender != w.sender {
+	if r.Sender != w.sender || r.Group != w.group {
 		w.Uvarint(senderTag)
 		w.Uvarint(uint64(r.Sender))
-		w.sender = r.Sender
+		w.Uvarint(r.Group)
+		w.sender, w.group = r.Sender, r.Group
 	}
 	value := uint64(valueFloat)
 	switch {
@@ -100,6 +113,7 @@ type RecordReader struct {
 	in      wire.Decoder
 	lastT   int64
 	sender  Sender
+	group   uint64
 	records [RecordsAtOnce]Record
 }
 
@@ -121,9 +135,9 @@ func (r *RecordReader) Next() []Record {
 func (r *RecordReader) read(record *Record) bool {
 	tag := r.in.Uvarint()
 	if tag == senderTag {
-		r.sender, tag = Sender(r.in.Uvarint()), r.in.Uvarint()
+		r.sender, r.group, tag = Sender(r.in.Uvarint()), r.in.Uvarint(), r.in.Uvarint()
 	}
-	*record = Record{Sender: r.sender}
+	*record = Record{Group: r.group, Sender: r.sender}
 	switch series := tag >> valueBits; series {
 	case seriesSame:
 	case seriesLabels:

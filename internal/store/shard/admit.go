@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
@@ -111,61 +112,88 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 }
 
 // storeIfElected is store for a sample from an HA group. Only a sample that is stored gives its sender a tenure.
+//
+// What it does to the elections depends only on them, and never on which samples or series there are:
+// a second try finds the elections as the first did, but also finds what the first has stored.
 func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
+	es := &a.elections
 	if r.Sender != a.sender {
 		a.sender = r.Sender
-		a.waits = !a.Backfill && a.elections.comeback.hear(r.Sender, r.T, a.stamp)
+		a.waits = !a.Backfill && es.comeback.hear(r.Sender, r.T, a.stamp)
 	}
-	isNew := !a.resolve()
-	if isNew || a.elections.of(a.id) == nil {
-		switch a.header.room {
-		case full:
-			a.limitedAt = a.stamp
-			return a.refuseUnlessStored(r, write.HALimit)
-		case cramped:
-			a.waiting++
-			return write.NoMemory, nil
-		}
+	o := offer{sender: r.Sender, t: r.T, marker: isMarker(r), zero: r.Histogram == nil && r.F == 0, backfill: a.Backfill}
+	if !a.resolve() || es.of(a.id) == nil {
+		return a.startElection(r, o)
 	}
-	if isNew { // It has no other sender.
-		if reason, err := a.store(r); reason != write.Accepted || err != nil {
-			return reason, err
+	e := es.open(a.id, a.index, a.stamp)
+	g := es.openGround(e.home, a.index, a.stamp)
+	e.hear(g, o)
+	if e.drops(g.target, o) || e.defers(g, o) {
+		if o.marker && !a.Backfill {
+			if err := a.hold(e, r.T); err != nil {
+				return write.Accepted, err
+			}
 		}
-		e := a.elections.open(a.id, a.index, a.stamp)
-		e.cadence.observe(r.Sender, r.T)
-		if !isMarker(r) {
-			a.elections.keep(e, r.Sender, r.T)
-		}
-		return write.Accepted, nil
+		return a.standBy(r, o.marker || e.borders(o))
 	}
-	e := a.elections.open(a.id, a.index, a.stamp)
-	e.cadence.observe(r.Sender, r.T)
-	marker := isMarker(r)
-	if e.drops(r.Sender, r.T, marker) {
-		a.standby++
-		if marker && !a.Backfill {
-			return write.Standby, a.hold(e, r.T)
-		}
-		return write.Standby, nil
-	}
-	deposes := e.deposes(r.Sender, r.T)
-	if deposes && a.waits && r.T > a.seal.through+comebackWait { // A sample does not wait until it is sealed.
+	holder := e.deposes(o)
+	if holder != 0 && a.waits && holder.Outranks(o.sender) && r.T > a.seal.through+comebackWait { // A sample does not wait until it is sealed.
 		a.waiting++
 		return write.TakeoverWaits, nil
 	}
 	if reason, err := a.store(r); reason != write.Accepted || err != nil {
 		return reason, err
 	}
-	if marker {
-		e.failed, e.marked = true, max(e.marked, r.T)
-		return write.Accepted, nil
-	}
-	a.elections.keep(e, r.Sender, r.T)
-	if deposes {
-		e.failed = false
+	es.keep(e, g, o)
+	if holder != 0 && !o.marker {
 		a.takeovers++
 	}
 	return write.Accepted, nil
+}
+
+// startElection is storeIfElected for a series that has no election. It gets one with its first stored sample.
+func (a *entryWriter) startElection(r *write.Record, o offer) (write.Reason, error) {
+	es, key := &a.elections, a.key
+	if key == nil {
+		switch result, err := a.check(r); {
+		case err != nil:
+			return write.Accepted, err
+		case result == samples.Unknown || result == samples.Expired: // It may have no labels any more, and nothing is stored.
+			return a.store(r)
+		}
+		key = a.seriesKey()
+	}
+	home, hash := homeOf(r.Group, key), xxhash.Sum64(key)
+	if es.defers(home, hash, o, a.stamp) {
+		return a.standBy(r, true)
+	}
+	switch fits := es.fits(home); {
+	case !fits && es.lean:
+		a.limitedAt = a.stamp
+		return a.refuseUnlessStored(r, write.HALimit)
+	case !fits || a.header.cramped:
+		a.waiting++
+		return write.NoMemory, nil
+	}
+	if reason, err := a.store(r); reason != write.Accepted || err != nil {
+		return reason, err
+	}
+	e, g := es.start(a.id, home, hash, a.index, a.stamp), es.openGround(home, a.index, a.stamp)
+	e.hear(g, o)
+	es.keep(e, g, o)
+	return write.Accepted, nil
+}
+
+// standBy drops a sample. The rule may have changed its mind about one that comes again, so it looks if it may be stored.
+func (a *entryWriter) standBy(r *write.Record, mayBeStored bool) (reason write.Reason, err error) {
+	reason = write.Standby
+	if mayBeStored {
+		reason, err = a.refuseUnlessStored(r, reason)
+	}
+	if reason == write.Standby {
+		a.standby++
+	}
+	return reason, err
 }
 
 // isMarker reports whether a record is a stale marker.
@@ -225,6 +253,13 @@ func (a *entryWriter) seriesLabels() labels.Labels {
 		a.labels, a.labelsOf = view.Labels(a.id), a.id
 	}
 	return a.labels
+}
+
+// seriesKey is seriesLabels, as samples.AppendKey writes them.
+func (a *entryWriter) seriesKey() []byte {
+	view := a.db.View()
+	defer view.Close()
+	return view.AppendKey(nil, a.id)
 }
 
 // resolve reports whether the current record's series has an id, which it looks up if need be.

@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/fanoutdb/fanout/internal/cluster/write"
+import (
+	"math"
+
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
 
 const (
 	// A sample stands for its series until the next is overdue by scrapeSlack, which is how long Prometheus
@@ -9,7 +13,7 @@ const (
 	// safeReach is what a takeover may last even at ten scrapes a second, so a wrong guess at the interval loses nothing
 	// within it. It is over half of Prometheus's default interval, so one sender of such a pair always keeps the other out.
 	safeReach = 30_200
-	// steadyRun is how many equal steps in a row outweigh a shorter one.
+	// steadyRun is how many equal steps in a row outweigh a shorter one, and how many prompt samples in a row claim a series.
 	steadyRun = 3
 )
 
@@ -20,6 +24,7 @@ const (
 type cadence struct {
 	seen     [4]sighting
 	interval int64 // 0 until there has been a step
+	proven   bool  // two senders have kept making that step
 }
 
 // A sighting is the sample that a sender sent last.
@@ -29,6 +34,8 @@ type sighting struct {
 	step   int32 // to t, or 0 if that was backwards or over 24 days
 	run    uint8 // of steps like it, up to steadyRun; 0 until it has made one
 	onBeat bool  // it has made a step of one interval, and since then only whole numbers of them
+	age    uint8 // how many samples it has sent since its last stale marker or missed scrape
+	prompt uint8 // how many of them in a row, up to steadyRun, came before any other sender could have taken over
 }
 
 // tolerance is how far a step may be from an interval, or from a multiple of it.
@@ -57,27 +64,48 @@ var unseen sighting // never written
 
 // observe is told of every sample and stale marker, kept or not, before the rule is applied to it. A marker stands
 // where the next scrape would have, so it shows the interval of a series that never lasts for two.
-func (c *cadence) observe(sender write.Sender, t int64) {
+func (c *cadence) observe(o offer, healthy bool) {
+	s := c.place(o.sender)
+	switch step := o.t - s.t; {
+	case s.sender != o.sender: // It has not let this series down, so one prompt sample is enough.
+		*s = sighting{sender: o.sender, t: o.t, prompt: steadyRun - 1}
+	case step == 0:
+		return
+	default:
+		c.learn(s, step)
+		if max(step, -step) > c.overdueAfter() {
+			s.age, s.prompt = 0, 0
+		}
+	}
+	s.age, s.prompt = min(s.age, math.MaxUint8-1)+1, min(s.prompt+1, steadyRun)
+	if o.marker {
+		s.age = 0
+	}
+	for i := range c.seen {
+		if other := &c.seen[i]; !healthy || other.sender != 0 && other.t > o.t+c.slack() {
+			s.prompt = 0
+		}
+	}
+}
+
+// place returns a sender's sighting, or else the one to give up for it.
+func (c *cadence) place(sender write.Sender) *sighting {
 	oldest := &c.seen[0]
 	for i := range c.seen {
 		s := &c.seen[i]
 		if s.sender == sender {
-			c.learn(s, t)
-			return
+			return s
 		}
 		if oldest.sender != 0 && (s.sender == 0 || s.t < oldest.t) {
 			oldest = s
 		}
 	}
-	*oldest = sighting{sender: sender, t: t}
+	return oldest
 }
 
-// learn takes in a sender's next sample, which may be an earlier one.
-func (c *cadence) learn(s *sighting, t int64) {
-	step := t - s.t
+// learn takes in the step to a sender's next sample, which may be an earlier one.
+func (c *cadence) learn(s *sighting, step int64) {
 	switch {
-	case step == 0:
-		return
 	case step < 0 || step != int64(int32(step)):
 		s.step, s.run = 0, 1
 	case alike(step, int64(s.step)):
@@ -85,13 +113,13 @@ func (c *cadence) learn(s *sighting, t int64) {
 	default:
 		s.step, s.run = int32(step), 1
 	}
-	s.t = t
+	s.t += step
 
 	switch length := max(step, -step); {
 	case c.interval > 0 && alike(length, c.interval):
 		c.interval, s.onBeat = min(c.interval, length), true
 	case c.interval == 0 || length < c.interval || s.run == steadyRun && c.steadyAt(length) > 1:
-		c.interval = length
+		c.interval, c.proven = length, false
 		for i := range c.seen {
 			c.seen[i].onBeat = c.seen[i].steadyAt(length)
 		}
@@ -99,6 +127,7 @@ func (c *cadence) learn(s *sighting, t int64) {
 	case min(length%c.interval, c.interval-length%c.interval) > tolerance(c.interval):
 		s.onBeat = false
 	}
+	c.proven = c.proven || c.steadyAt(c.interval) > 1
 }
 
 // steadyAt counts the senders that keep making that step.
@@ -112,23 +141,48 @@ func (c *cadence) steadyAt(step int64) (senders int) {
 }
 
 // overdueAfter is how long after a sample the next should have come, if the interval is right.
-func (c *cadence) overdueAfter() int64 {
-	if c.interval == 0 {
+func overdueAfter(interval int64) int64 {
+	if interval == 0 {
 		return safeReach
 	}
-	return max(c.interval+scrapeSlack, leastReach)
+	return max(interval+scrapeSlack, leastReach)
 }
 
-// reach is how long a sample of the rival keeps a sender out. Three senders may have taken two turns before any
+func (c *cadence) overdueAfter() int64 { return overdueAfter(c.interval) }
+
+// slack is how far another sender may get ahead of a sample that has yet to arrive, without taking the series over.
+func (c *cadence) slack() int64 {
+	if c.interval == 0 {
+		return scrapeSlack
+	}
+	return c.overdueAfter() - c.interval
+}
+
+// gap is what lies at least between two senders' samples: as long as a scrape may take, if the interval allows.
+func (c *cadence) gap() int64 {
+	if c.interval == 0 {
+		return scrapeTimeout
+	}
+	return min(max(c.interval-1, tenureGap), scrapeTimeout)
+}
+
+// takeover is how long a series may go without samples, if the interval is right.
+func (c *cadence) takeover() int64 { return 30_000 + 2*c.interval }
+
+// trusted reports whether two senders have both shown the interval. Three may have taken two turns before any
 // has made a step. So that they do not take a third, a rival that has made none yet is then taken to be on the beat.
-func (c *cadence) reach(sender, rival write.Sender) int64 {
-	reach := c.overdueAfter()
-	if reach <= safeReach {
-		return reach
-	}
+func (c *cadence) trusted(sender, rival write.Sender) bool {
 	r, three := c.of(rival), c.seen[2].sender != 0
-	if c.of(sender).onBeat && (r.onBeat || three && r.run == 0) {
-		return reach
+	return c.of(sender).onBeat && (r.onBeat || three && r.run == 0)
+}
+
+// claimant returns the best sender that outranks a series' holder, and has lately been prompt. It is 0 if there is none.
+func (c *cadence) claimant(last tenure) (best write.Sender) {
+	for i := range c.seen {
+		s := &c.seen[i]
+		if s.prompt == steadyRun && s.sender.Outranks(last.sender) && last.through <= s.t+c.slack() && (best == 0 || s.sender.Outranks(best)) {
+			best = s.sender
+		}
 	}
-	return safeReach
+	return best
 }

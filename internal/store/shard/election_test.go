@@ -74,8 +74,11 @@ func TestElections(t *testing.T) {
 		"both are well":                 {[]scraper{a, b}, []string{"a:0-299"}},
 		"the elected dies":              {[]scraper{away(a, 100, never), b}, []string{"a:0-99", "b:115-299"}},
 		"it is briefly away":            {[]scraper{away(a, 100, 114), b}, []string{"a:0-299"}},
-		"it comes back with its buffer": {[]scraper{away(a, 100, 200), b}, []string{"a:0-109", "b:115-299"}},
-		"both die in turn":              {[]scraper{away(a, 100, 150), away(b, 200, never)}, []string{"a:0-109", "b:115-199", "a:215-299"}},
+		"it comes back with its buffer": {[]scraper{away(a, 100, 200), b}, []string{"a:0-109", "b:115-199", "a:205-299"}},
+		"both die in turn":              {[]scraper{away(a, 100, 150), away(b, 200, never)}, []string{"a:0-109", "b:115-149", "a:155-299"}},
+		"the better one starts later":   {[]scraper{every("a", 100, 1), b}, []string{"b:1-99", "a:105-299"}},
+		"and dies at once":              {[]scraper{away(every("a", 100, 1), 102, never), b}, []string{"b:1-299"}},
+		"the worse one comes back":      {[]scraper{away(a, 200, never), away(b, 50, 100)}, []string{"a:0-199", "b:215-299"}},
 		"both are cut off":              {[]scraper{away(a, 100, 209), away(b, 102, 200)}, []string{"a:0-299"}},
 		"only the standby comes back":   {[]scraper{away(a, 100, never), away(b, 102, 200)}, []string{"a:0-99", "b:115-299"}},
 		"it restarts under a new name":  {[]scraper{away(a, 100, never), every("c", 130, 1)}, []string{"a:0-99", "c:130-299"}},
@@ -184,7 +187,7 @@ func TestResentOutageIsNotTakenForTheInterval(t *testing.T) {
 
 func TestThreeSendersAtALongIntervalSettle(t *testing.T) {
 	every := func(name string, first int64) scraper { return scraper{name: name, first: first, interval: 300} }
-	require.Equal(t, []string{"a:0-0", "b:100-100", "c:200-1400"}, play(t, 1500, every("a", 0), every("b", 100), every("c", 200)))
+	require.Equal(t, []string{"a:0-0", "b:100-100", "c:200-200", "a:300-1200"}, play(t, 1500, every("a", 0), every("b", 100), every("c", 200)))
 }
 
 func TestScrapeIntervalMayBeRaised(t *testing.T) {

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// A series may always have ownTenures, and up to mostTenures while the shard has sharedTenures to spare. Beyond
-	// that it forgets its oldest, where a late sample is then stored, whoever sent it. So no limit loses a sample.
+	// A series may always have ownTenures, and up to mostTenures while the shard has memory and sharedTenures to spare.
 	ownTenures, mostTenures, sharedTenures = 4, 512, 1 << 18
+	// maxWaits is how many new series a shard's standbys can wait to start. Beyond that they start them at once.
+	maxWaits = 1 << 16
 	// forgetAfter is how far behind the seal, in milliseconds, the last trace of a series or a sender is forgotten.
 	forgetAfter = 3 * 3_600_000
 
@@ -25,36 +26,49 @@ type elections struct {
 	pages    []*[pageSeries]*election // by series id; a page with no election is nil
 	count    int
 	shared   int // of sharedTenures, those in use
+	targets  map[uint64]*target
+	waits    map[uint64]datedWait // for series that have no election, by the hash of their labels
 	comeback comeback
-	room     room // the leader's, as of the last entry
+
+	room       int64 // in bytes; see resize
+	idleBefore int64 // a series is idle if no entry has had it since this stamp
+	lean       bool  // idle series have lost their elections in this period
+	// sizes counts the elections of each job, each metric and each pair of them. It follows from the rest.
+	sizes [write.ShardScope]map[uint64]int32
 
 	// watched has every series with an ending, and none of those is due before nextDue. They are no part of the state.
 	watched map[samples.ID]struct{}
 	nextDue int64
 
-	// undo has the elections that the current entry has opened, as they were before it. An entry that fails is
+	// undo has what the current entry has changed, as it was before it. An entry that fails is
 	// applied again, and must then decide as it does on a replica where it did not fail.
-	undo        []savedElection
+	undo        []saved[samples.ID, election]
 	undoTenures []tenure
+	undoTargets []saved[uint64, target]
+	undoWaits   []saved[uint64, datedWait]
 }
 
-// A room says whether a replica has memory for more elections.
-type room byte
-
-const (
-	ample   room = iota
-	cramped      // others hold it for now
-	full         // elections have all that they may
-)
-
-type savedElection struct {
-	id      samples.ID
+type saved[K, V any] struct {
+	key     K
 	existed bool
-	election
+	value   V
+}
+
+// A datedWait has the stamp of the last entry that changed it.
+type datedWait struct {
+	wait
+	written int64
 }
 
 func newElections() elections {
-	return elections{comeback: comeback{senders: map[write.Sender]presence{}}, watched: map[samples.ID]struct{}{}}
+	es := elections{
+		targets: map[uint64]*target{}, waits: map[uint64]datedWait{},
+		comeback: comeback{senders: map[write.Sender]presence{}}, watched: map[samples.ID]struct{}{},
+	}
+	for scope := range es.sizes {
+		es.sizes[scope] = map[uint64]int32{}
+	}
+	return es
 }
 
 // of returns a series' election, or nil.
@@ -74,15 +88,26 @@ func (es *elections) add(id samples.ID, e *election) {
 		es.pages[page] = new([pageSeries]*election)
 	}
 	es.pages[page][id%pageSeries] = e
-	es.count++
+	es.tally(e, 1)
 }
 
 func (es *elections) remove(id samples.ID) {
 	page := es.pages[id/pageSeries]
+	es.tally(page[id%pageSeries], -1)
 	page[id%pageSeries] = nil
-	es.count--
 	if *page == [pageSeries]*election{} {
 		es.pages[id/pageSeries] = nil
+	}
+}
+
+// tally counts an election in or out.
+func (es *elections) tally(e *election, sign int) {
+	es.count += sign
+	es.shared += sign * e.borrowed()
+	for scope, hash := range e.home.scopes() {
+		if es.sizes[scope][hash] += int32(sign); es.sizes[scope][hash] == 0 {
+			delete(es.sizes[scope], hash)
+		}
 	}
 }
 
@@ -99,42 +124,95 @@ func (es *elections) all() iter.Seq2[samples.ID, *election] {
 	}
 }
 
-// bytes estimates their memory, with their copies in a checkpoint.
-func (es *elections) bytes() int64 {
-	const perSeries, perTenure, perSender, perEnding = 288, 64, 64, 96
-	return int64(perSeries*es.count + perTenure*es.shared + perSender*len(es.comeback.senders) + perEnding*len(es.watched))
+// start gives a series its election, which the entry with that index and stamp may change.
+func (es *elections) start(id samples.ID, h home, hash, index uint64, stamp int64) *election {
+	e := &election{home: h, written: stamp, savedAt: index}
+	es.add(id, e)
+	es.undo = append(es.undo, saved[samples.ID, election]{key: id})
+	if w, ok := es.waits[hash]; ok {
+		es.undoWaits = append(es.undoWaits, saved[uint64, datedWait]{hash, true, w})
+		delete(es.waits, hash)
+		e.wait = w.wait
+	}
+	return e
 }
 
 // open returns a series' election, for the entry with that index and stamp to change.
 func (es *elections) open(id samples.ID, index uint64, stamp int64) *election {
 	e := es.of(id)
-	existed := e != nil
-	if !existed {
-		e = new(election)
-		es.add(id, e)
-	}
 	if e.savedAt != index {
-		saved, start := savedElection{id, existed, *e}, len(es.undoTenures)
+		old, start := *e, len(es.undoTenures)
 		es.undoTenures = append(es.undoTenures, e.tenures...)
-		saved.tenures = es.undoTenures[start:]
-		es.undo = append(es.undo, saved)
+		old.tenures = es.undoTenures[start:]
+		es.undo = append(es.undo, saved[samples.ID, election]{id, true, old})
 		e.savedAt, e.written = index, stamp
 	}
 	return e
 }
 
+// openGround is open for a series' target and pool, which need not exist.
+func (es *elections) openGround(h home, index uint64, stamp int64) ground {
+	g := ground{target: es.openTarget(h.target, index, stamp)}
+	if h.pool != 0 {
+		g.pool = es.openTarget(h.pool, index, stamp)
+	}
+	return g
+}
+
+func (es *elections) openTarget(key, index uint64, stamp int64) *target {
+	tg, existed := es.targets[key]
+	if !existed {
+		tg = new(target)
+		es.targets[key] = tg
+	}
+	if tg.savedAt != index {
+		es.undoTargets = append(es.undoTargets, saved[uint64, target]{key, existed, *tg})
+		tg.savedAt, tg.written = index, stamp
+	}
+	return tg
+}
+
+// defers is election.defers for a series that has no election, and whose labels have that hash.
+func (es *elections) defers(h home, hash uint64, o offer, stamp int64) bool {
+	patience := ground{es.targets[h.target], es.targets[h.pool]}.patience(o)
+	if patience == 0 {
+		return false
+	}
+	old, existed := es.waits[hash]
+	if !existed && len(es.waits) >= es.spare(perWait, maxWaits) {
+		return false
+	}
+	w := old.wait
+	lasts := w.extend(o, patience)
+	if w != old.wait {
+		es.undoWaits = append(es.undoWaits, saved[uint64, datedWait]{hash, existed, old})
+		es.waits[hash] = datedWait{w, stamp}
+	}
+	return lasts
+}
+
 // commit ends an entry.
-func (es *elections) commit() { es.undo, es.undoTenures = es.undo[:0], es.undoTenures[:0] }
+func (es *elections) commit() {
+	es.undo, es.undoTenures = es.undo[:0], es.undoTenures[:0]
+	es.undoTargets, es.undoWaits = es.undoTargets[:0], es.undoWaits[:0]
+}
 
 // rollBack ends an entry that has failed.
 func (es *elections) rollBack() {
-	for _, saved := range es.undo {
-		e := es.of(saved.id)
-		es.shared += saved.borrowed() - e.borrowed()
-		*e = saved.election
-		e.tenures = slices.Clone(e.tenures)
-		if !saved.existed {
-			es.remove(saved.id)
+	for _, old := range es.undo {
+		if es.remove(old.key); old.existed {
+			old.value.tenures = slices.Clone(old.value.tenures)
+			es.add(old.key, &old.value)
+		}
+	}
+	for _, old := range es.undoTargets {
+		if delete(es.targets, old.key); old.existed {
+			es.targets[old.key] = &old.value
+		}
+	}
+	for _, old := range slices.Backward(es.undoWaits) {
+		if delete(es.waits, old.key); old.existed {
+			es.waits[old.key] = old.value
 		}
 	}
 	es.commit()
@@ -142,19 +220,29 @@ func (es *elections) rollBack() {
 
 func (e *election) borrowed() int { return max(len(e.tenures)-ownTenures, 0) }
 
-// keep notes a stored sample, within the limits on tenures.
-func (es *elections) keep(e *election, sender write.Sender, t int64) {
+// keep notes an offer that is stored, within the limits on tenures.
+func (es *elections) keep(e *election, g ground, o offer) {
 	es.shared -= e.borrowed()
-	e.keep(sender, t)
-	for len(e.tenures) > mostTenures || e.borrowed() > max(sharedTenures-es.shared, 0) {
-		e.tenures = slices.Delete(e.tenures, 0, 1)
-	}
+	e.keep(g, o)
 	es.shared += e.borrowed()
+	es.trim(e)
 }
 
-// forget drops the series and senders that have long been silent, and gives back the shared tenures that are sealed.
-func (es *elections) forget(seal int64) {
-	es.shared = 0
+// trim takes from an election the tenures that the shard cannot spare.
+func (es *elections) trim(e *election) {
+	for e.borrowed() > 0 && (len(e.tenures) > mostTenures || es.shared > es.spare(perTenure, sharedTenures)) {
+		e.shrink()
+		es.shared--
+	}
+	if cap(e.tenures) > 2*max(len(e.tenures), ownTenures) {
+		e.tenures = slices.Clone(e.tenures)
+	}
+}
+
+// endPeriod ends the period that began at a stamp. It forgets the series and senders that have long been
+// silent, and gives back the shared tenures that are sealed.
+func (es *elections) endPeriod(began, seal int64) {
+	es.idleBefore, es.lean = began, false
 	for id, e := range es.all() {
 		if max(e.written, e.end())+forgetAfter < seal {
 			es.remove(id)
@@ -166,62 +254,96 @@ func (es *elections) forget(seal int64) {
 		}
 		if sealed > 0 {
 			e.tenures = slices.Clone(e.tenures[sealed:])
+			es.shared -= sealed
 		}
-		es.shared += e.borrowed()
 	}
 	maps.DeleteFunc(es.comeback.senders, func(_ write.Sender, p presence) bool { return p.heard+forgetAfter < seal })
+	es.forget(func(written int64) bool { return written+forgetAfter < seal })
+	if len(es.waits) > maxWaits/2 {
+		maps.DeleteFunc(es.waits, func(_ uint64, w datedWait) bool { return w.written < began })
+	}
+}
+
+// forget drops the targets and waits that were last written too long ago. It copies the maps, since a map keeps the memory of its largest size.
+func (es *elections) forget(old func(written int64) bool) {
+	maps.DeleteFunc(es.targets, func(_ uint64, tg *target) bool { return old(tg.written) })
+	maps.DeleteFunc(es.waits, func(_ uint64, w datedWait) bool { return old(w.written) })
+	es.targets, es.waits = maps.Collect(maps.All(es.targets)), maps.Collect(maps.All(es.waits))
+	for scope := range es.sizes {
+		es.sizes[scope] = maps.Collect(maps.All(es.sizes[scope]))
+	}
 }
 
 func (es *elections) encode(out *wire.Encoder) {
-	// A sender is spelled out after its number's first use.
-	numbers := map[write.Sender]int{}
-	sender := func(s write.Sender) {
-		n, known := numbers[s]
+	// A hash is spelled out after its number's first use.
+	numbers := map[uint64]int{}
+	hash := func(h uint64) {
+		n, known := numbers[h]
 		if !known {
 			n = len(numbers)
-			numbers[s] = n
+			numbers[h] = n
 		}
 		if out.Int(n); !known {
-			out.Uvarint(uint64(s))
+			out.Uvarint(h)
 		}
 	}
-	out.B = slices.Grow(out.B, 32*es.count)
+	out.B = slices.Grow(out.B, 56*es.count)
 	out.Count(es.count)
 	var last samples.ID
 	for id, e := range es.all() {
 		out.Uvarint(uint64(id - last))
-		e.encode(out, sender)
+		e.encode(out, hash)
 		last = id
 	}
-	out.Byte(byte(es.room))
+	out.Count(len(es.targets))
+	for _, key := range slices.Sorted(maps.Keys(es.targets)) {
+		hash(key)
+		es.targets[key].encode(out, hash)
+	}
+	out.Count(len(es.waits))
+	for _, key := range slices.Sorted(maps.Keys(es.waits)) {
+		out.Uvarint(key)
+		es.waits[key].encode(out)
+		out.Varint(es.waits[key].written)
+	}
+	out.Varint(es.room)
+	out.Varint(es.idleBefore)
+	out.Bool(es.lean)
 	es.comeback.encode(out)
 }
 
 func decodeElections(d *wire.Decoder) elections {
 	es := newElections()
-	var senders []write.Sender
-	sender := func() write.Sender {
+	var hashes []uint64
+	hash := func() uint64 {
 		n := d.Int()
-		if n == len(senders) {
-			senders = append(senders, write.Sender(d.Uvarint()))
+		if n == len(hashes) {
+			hashes = append(hashes, d.Uvarint())
 		}
-		if n < 0 || n >= len(senders) {
+		if n < 0 || n >= len(hashes) {
 			d.Fail(wire.ErrMalformed)
 			return 0
 		}
-		return senders[n]
+		return hashes[n]
 	}
 	var id samples.ID
 	for range d.Count() {
 		id += samples.ID(d.Uvarint())
-		e := decodeElection(d, sender)
+		e := decodeElection(d, hash)
 		es.add(id, e)
-		es.shared += e.borrowed()
 		if e.ending != nil {
 			es.watch(id, e.ending.due)
 		}
 	}
-	es.room = room(d.Byte())
+	for range d.Count() {
+		key := hash()
+		es.targets[key] = decodeTarget(d, hash)
+	}
+	for range d.CountUpTo(maxWaits) {
+		key := d.Uvarint()
+		es.waits[key] = datedWait{decodeWait(d), d.Varint()}
+	}
+	es.room, es.idleBefore, es.lean = d.Varint(), d.Varint(), d.Bool()
 	es.comeback.decode(d)
 	return es
 }

@@ -148,6 +148,18 @@ func requirePromise(t *testing.T, fates []fate, interval int64) (takeovers int) 
 	return takeovers
 }
 
+// requireSettled demands that a healthy series changes hands at most twice before it is with the best sender for good.
+func requireSettled(t *testing.T, fates []fate) {
+	var turns []string
+	for _, f := range fates {
+		if f.stored {
+			turns = slices.Compact(append(turns, f.sender))
+		}
+	}
+	require.Equal(t, "a", turns[len(turns)-1])
+	require.LessOrEqual(t, len(turns), 4, "healthy senders take turns: %v", turns)
+}
+
 func TestEverySeriesKeepsThePromise(t *testing.T) {
 	patient := testLimits
 	patient.LateWindow, patient.SeriesIdleAfter = 40*time.Hour, time.Hour
@@ -159,9 +171,9 @@ func TestEverySeriesKeepsThePromise(t *testing.T) {
 			stored := 0
 			for series, fates := range s.tell(l) {
 				takeovers := requirePromise(t, fates, s.intervals[series])
-				kept := len(slices.DeleteFunc(fates, func(f fate) bool { return !f.stored }))
+				kept := len(slices.DeleteFunc(slices.Clone(fates), func(f fate) bool { return !f.stored }))
 				if !troubled {
-					require.LessOrEqual(t, takeovers, 2, "healthy senders take turns")
+					requireSettled(t, fates)
 				}
 				require.LessOrEqual(t, kept, 120+takeovers, "a scrape is stored twice")
 				stored += kept
@@ -202,6 +214,30 @@ func TestReplicasHoldTheSameElections(t *testing.T) {
 	}
 }
 
+// A series begins with a stale marker, in an entry that one replica has to apply again. The second try finds the series there.
+func TestAnEntryThatStartsASeriesMayBeAppliedTwice(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.wait(second)
+	l.mark("a", "x")
+	for range 2 {
+		l.wait(15 * second)
+		l.send("a", "x", l.now)
+	}
+	l.wait(16 * second)
+	l.send("b", "x", l.now)
+	follower := found(t, testLimits)
+	for _, e := range l.log {
+		broken := e
+		broken.Data = append(slices.Clone(e.Data), 0)
+		_, err := follower.Apply(broken)
+		require.Error(t, err)
+		_, err = follower.Apply(e)
+		require.NoError(t, err)
+	}
+	require.Equal(t, contents(t, l.Machine), contents(t, follower))
+	require.Equal(t, l.encodeState(), follower.encodeState())
+}
+
 func TestElectionsAreBounded(t *testing.T) {
 	patient := testLimits
 	patient.LateWindow = 10 * time.Hour
@@ -213,18 +249,20 @@ func TestElectionsAreBounded(t *testing.T) {
 	require.Len(t, l.elections.of(0).tenures, mostTenures)
 	require.Equal(t, []write.Reason{write.Accepted}, l.send("late", "x", start+500), "a time that is forgotten loses no sample")
 
-	l.elections.shared = sharedTenures // as if other series had them
+	l.elections.shared += sharedTenures // as if other series had them
 	for i := range int64(2 * ownTenures) {
 		l.send(fmt.Sprint(i), "y", start+i*2*minute)
 	}
 	require.Len(t, l.elections.of(1).tenures, ownTenures)
+
+	l.elections.shared -= sharedTenures
 
 	for i := range maxSenders {
 		l.elections.comeback.hear(write.SenderOf("crowd", fmt.Sprint(i)), l.now, l.now)
 	}
 	require.Len(t, l.elections.comeback.senders, maxSenders)
 
-	l.elections.forget(l.now - hour)
+	l.elections.endPeriod(0, l.now-hour)
 	require.Len(t, l.elections.of(0).tenures, ownTenures)
 	require.Zero(t, l.elections.shared)
 	l.change(func(s *settings.Settings) { s.LateWindow = settings.MinLateWindow })
@@ -235,7 +273,7 @@ func TestElectionsAreBounded(t *testing.T) {
 }
 
 func TestElectionsStayWithinTheirMemory(t *testing.T) {
-	l, pool := newLeader(t, testLimits), budget.NewPool("store", 100<<10)
+	l, pool := newLeader(t, testLimits), budget.NewPool("store", 256<<10)
 	l.config.Elections = pool.Share(0)
 	series := 0
 	for ; l.send("a", fmt.Sprint("x", series), l.now)[0] == write.Accepted; series++ {
@@ -341,7 +379,7 @@ func TestASteadySeriesNeedsOneTenure(t *testing.T) {
 	for interval := second; interval <= 5*minute; interval += 500 {
 		var e election
 		for i := range int64(200) {
-			e.keep(1, i*interval+random.Int64N(400))
+			e.extend(1, i*interval+random.Int64N(400))
 		}
 		require.Len(t, e.tenures, 1, interval)
 	}

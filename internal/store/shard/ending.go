@@ -61,7 +61,7 @@ func (m *Machine) settle(id samples.ID, e *election, t int64) error {
 	if result == samples.Stored {
 		m.changes.note(at, false)
 	}
-	e.marked = max(e.marked, at)
+	e.mark(0, at)
 	return nil
 }
 

@@ -18,7 +18,7 @@ type header struct {
 	offered  settings.Settings // the newest that the leader knew of
 	writable int64             // every shard took writes through this time; 0 if unknown
 	proposer uint64            // see timeline
-	room     room              // the leader's, for more elections
+	room                       // the leader's, for elections
 	ids      numbering         // that the entry's ids are in
 }
 
@@ -26,7 +26,8 @@ func (h header) encode(e *wire.Encoder) {
 	e.Byte(formatVersion)
 	h.Origin.Encode(e)
 	e.Varint(h.writable)
-	e.Byte(byte(h.room))
+	e.Varint(h.room.bytes)
+	e.Bool(h.cramped)
 	e.Uint64(h.proposer)
 	h.offered.Encode(e)
 	h.ids.encode(e)
@@ -34,7 +35,7 @@ func (h header) encode(e *wire.Encoder) {
 
 func decodeHeader(d *wire.Decoder) header {
 	checkVersion(d)
-	return header{Origin: write.DecodeOrigin(d), writable: d.Varint(), room: room(d.Byte()), proposer: d.Uint64(), offered: settings.Decode(d), ids: decodeNumbering(d)}
+	return header{Origin: write.DecodeOrigin(d), writable: d.Varint(), room: room{d.Varint(), d.Bool()}, proposer: d.Uint64(), offered: settings.Decode(d), ids: decodeNumbering(d)}
 }
 
 func checkVersion(d *wire.Decoder) {

@@ -102,7 +102,7 @@ type Machine struct {
 	shownIDs    atomic.Pointer[numbering] // and this follows lineage
 	wallOffset  atomic.Int64              // how far the wall clocks were ahead of the last entry's stamp
 	writable    atomic.Int64              // an input to the next entry, and no part of the state
-	room        atomic.Uint32             // likewise
+	room        atomic.Pointer[room]      // likewise
 	proposer    atomic.Uint64             // likewise; see timeline
 	reserved    int64                     // of config.Elections
 
@@ -153,7 +153,7 @@ func markCorrupt(err error) error {
 }
 
 func (m *Machine) header(origin write.Origin) header {
-	return header{origin, m.config.Settings(), m.writable.Load(), m.proposer.Load(), room(m.room.Load()), *m.shownIDs.Load()}
+	return header{origin, m.config.Settings(), m.writable.Load(), m.proposer.Load(), *m.room.Load(), *m.shownIDs.Load()}
 }
 
 // Tick returns an entry with no records, which keeps the seal moving.
@@ -161,7 +161,7 @@ func (m *Machine) Tick() []byte { return m.tickOffering(m.config.Settings()) }
 
 func (m *Machine) tickOffering(s settings.Settings) []byte {
 	var e wire.Encoder
-	header{offered: s, writable: m.writable.Load(), proposer: m.proposer.Load(), room: room(m.room.Load())}.encode(&e)
+	header{offered: s, writable: m.writable.Load(), proposer: m.proposer.Load(), room: *m.room.Load()}.encode(&e)
 	return e.B
 }
 
@@ -199,15 +199,15 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.seal.advance(e, earliest, a.header.writable, m.settings.LateWindow.Milliseconds())
 	m.uptime.Store(new(m.uptime.Load().Advance(stood, m.seal.clock)))
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
-	if m.period.advance(e.Stamp, m.settings.SeriesIdleAfter.Milliseconds()) {
+	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
+	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
-		m.elections.forget(m.seal.through)
+		m.elections.endPeriod(began, m.seal.through)
 		m.makeRoom(samples.ActiveSeries)
 	}
-	if m.elections.room == full && a.header.room != full {
+	if m.elections.resize(a.header.room.bytes) {
 		m.lapsed = m.limitedAt
 	}
-	m.elections.room = a.header.room
 	err := m.settleEndings(e.Stamp)
 	if err == nil {
 		err = a.run(d.B)
@@ -235,25 +235,6 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = e.Index, e.Stamp, m.seal.through
 	a.receipt.Limits, a.inForce = write.SeriesLimits(limitsOn(samples.ActiveSeries, m.settings)), m.settings
 	return a.outcome, nil
-}
-
-// reserveElections accounts for the memory that elections take. While it cannot, the entries that this replica
-// proposes start no more of them.
-func (m *Machine) reserveElections() {
-	more := m.elections.bytes() - m.reserved
-	if more < 0 {
-		m.config.Elections.Release(-more)
-	}
-	left := ample
-	switch {
-	case more <= 0 || m.config.Elections.Reserve(more):
-		m.reserved += more
-	case m.config.Elections.Allows(more):
-		left = cramped
-	default:
-		left = full
-	}
-	m.room.Store(uint32(left))
 }
 
 // present returns the earliest and the latest time that it may be at an entry.
@@ -470,6 +451,7 @@ func (m *Machine) load() (err error) {
 	for p := range samples.Populations {
 		m.limiter.reset(p, m.settings)
 	}
+	m.reserveElections()
 	m.config.OnSettings(m.settings)
 	return nil
 }

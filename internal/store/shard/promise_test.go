@@ -163,18 +163,16 @@ func breach(fates []fate, interval int64, longer map[fate]int64) error {
 // elect gives reports to the rule alone, and returns the samples' fates, with the index of the last report of each.
 func elect(reports []report) (fates []fate, places map[fate]int) {
 	var e election
+	g := ground{target: new(target)}
 	stored, places := map[fate]bool{}, map[fate]int{}
 	for i, r := range reports {
-		sender, sample := write.Sender(r.sender[0]), fate{t: r.t, sender: r.sender}
-		e.cadence.observe(sender, r.t)
-		kept := !e.drops(sender, r.t, r.marker)
+		o, sample := offer{sender: write.Sender(r.sender[0]), t: r.t, marker: r.marker}, fate{t: r.t, sender: r.sender}
+		e.hear(g, o)
+		kept := !e.drops(g.target, o) && !e.defers(g, o)
 		if kept {
-			e.failed = r.marker || e.failed && !e.deposes(sender, r.t)
+			e.keep(g, o)
 		}
 		if !r.marker {
-			if kept {
-				e.keep(sender, r.t)
-			}
 			stored[sample], places[sample] = stored[sample] || kept, i
 		}
 	}

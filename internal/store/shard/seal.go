@@ -15,6 +15,8 @@ const (
 	// stallMillis is the most that the seal's clock normally moves between two entries. A longer
 	// stride means that a stall has just ended.
 	stallMillis = 3000
+	// longestHoldMillis is a little over the longest pause that a sender makes between two tries, which is vmagent's minute.
+	longestHoldMillis = 75_000
 )
 
 // seal is the time at or before which remote write changes nothing.
@@ -22,7 +24,7 @@ const (
 // It trails a clock of its own, which stands still while any shard of the
 // cluster cannot take writes: a sender's queue is blocked by one stuck shard,
 // so its samples for every other shard are late too. When that clock jumps, the
-// seal does not jump with it, but gains on it gradually while senders catch up.
+// seal does not jump with it, but lets senders try again, and then gains on it gradually while they catch up.
 //
 // The seal always trails both the shard's clock and the wall clocks by the late window or more. A
 // replica that is cut off relies on that to tell which windows its peers cannot have sealed. So a
@@ -82,7 +84,12 @@ func (s *seal) pace(stamp, writable int64) {
 		s.paced += min(lag, stallMillis)
 		return
 	}
-	s.paced += catchUp(lag, stride, s.inStepBy-clock)
+	remaining := s.inStepBy - clock
+	if sinceStall := s.window*3/4 - remaining; sinceStall < min(s.window*5/8, longestHoldMillis) {
+		s.paced += min(lag, stride)
+		return
+	}
+	s.paced += catchUp(lag, stride, remaining)
 }
 
 // catchUp returns how much of lag to make up during one stride: twice the

@@ -92,6 +92,9 @@ func TestSealCatchesUpAtTwiceTheClock(t *testing.T) {
 	s.run(10*minute, false)
 	s.run(tick, true)
 	before := s.through
+	s.run(longestHoldMillis-tick, true)
+	require.Equal(t, longestHoldMillis-tick, s.through-before, "senders get time to try again")
+	before = s.through
 	s.run(minute, true)
 	require.Equal(t, 2*minute, s.through-before)
 
@@ -99,6 +102,20 @@ func TestSealCatchesUpAtTwiceTheClock(t *testing.T) {
 	before = s.through
 	s.run(minute, false)
 	require.Equal(t, before, s.through, "a second stall stops the catching up too")
+}
+
+// vmagent's tries are a minute apart by the end of a long outage.
+func TestSealWaitsForASendersNextTry(t *testing.T) {
+	for _, late := range []time.Duration{2 * time.Minute, 5 * time.Minute} {
+		for _, stall := range []int64{3 * minute, hour} {
+			s := newTicking(t, late)
+			s.run(minute, true)
+			firstRefused := s.now
+			s.run(stall, false)
+			s.run(70*second, true)
+			require.Less(t, s.through, firstRefused, "late %s, stall %d ms", late, stall)
+		}
+	}
 }
 
 func TestSealFollowsAChangedWindow(t *testing.T) {

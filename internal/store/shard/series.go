@@ -59,11 +59,11 @@ const longestStrideMillis = 3000
 // A period is a stretch of the log that lasts --series-idle-after. A series is active if it was
 // written in the current period or in the one before.
 type period struct {
-	began, last int64 // the stamps of its first entry and of its latest
+	began, last int64 // the seal's clock at its first entry and at its latest
 	elapsed     int64
 }
 
-// advance moves to an entry's stamp, and reports whether that starts a new period.
+// advance moves to the seal's clock at an entry, and reports whether that starts a new period.
 // Repeating it changes nothing.
 func (p *period) advance(stamp, length int64) bool {
 	p.elapsed += min(max(stamp-p.last, 0), longestStrideMillis)

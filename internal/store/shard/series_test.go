@@ -126,6 +126,20 @@ func TestResendToAnIdleSeriesIsNeverRefused(t *testing.T) {
 	require.Empty(t, l.write(ahead...))
 }
 
+// The shard ticks on, but no query node is there to write through, or to say that all shards take writes.
+func TestNoSeriesGoesIdleWhileNobodyCanWrite(t *testing.T) {
+	l := limitedTo(t, 20)
+	l.wait(second)
+	require.Empty(t, l.write(many("j", "m", 0, 10, l.now)...))
+	for range 5 * 60 {
+		l.now += second
+		l.commit(l.Tick())
+	}
+	l.wait(10 * second)
+	require.Len(t, l.write(many("j", "m", 10, 10, l.now)...), 10)
+	require.Empty(t, l.write(many("j", "m", 0, 10, l.now)...))
+}
+
 func TestNoSeriesGoesIdleDuringAnOutage(t *testing.T) {
 	l := limitedTo(t, 20)
 	require.Empty(t, l.write(many("j", "m", 0, 10, epoch)...))

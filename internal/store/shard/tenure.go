@@ -14,10 +14,12 @@ const (
 //
 // It is dense, with no step over denseStep, or its steps are even. Even steps may be scrapes or outages, which
 // only another sender can show. So the tenure remembers where its samples are, and can be cut between any two.
+// When memory is short, tenures are merged into a loose one, which remembers only its longest step.
 type tenure struct {
 	sender        write.Sender
 	from, through int64
 	steps         int64 // how many even steps it has; 0 if it is dense, or one sample
+	widest        int64 // the longest step of a loose one; otherwise 0
 }
 
 func (u tenure) dense() bool { return u.steps == 0 && u.from < u.through }
@@ -32,8 +34,8 @@ func (u tenure) canCut(t int64) bool { return u.steps > 0 && u.from <= t && t < 
 func (u tenure) cut(t int64) (before, after tenure) {
 	length := u.through - u.from
 	n := (t - u.from) * u.steps / length
-	return tenure{u.sender, u.from, u.from + n*length/u.steps, n},
-		tenure{u.sender, u.from + (n+1)*length/u.steps, u.through, u.steps - n - 1}
+	return tenure{u.sender, u.from, u.from + n*length/u.steps, n, 0},
+		tenure{u.sender, u.from + (n+1)*length/u.steps, u.through, u.steps - n - 1, 0}
 }
 
 // has reports whether the tenure already stands for a sample of its own sender.
@@ -48,7 +50,7 @@ func (u tenure) has(t int64) bool {
 // join returns one tenure for u and the next, if there can be one.
 func (u tenure) join(next tenure) (_ tenure, ok bool) {
 	gap := next.from - u.through
-	joined := tenure{u.sender, u.from, next.through, 0}
+	joined := tenure{u.sender, u.from, next.through, 0, max(u.widest, next.widest)}
 	switch even := u.steps + next.steps; {
 	case u.sender != next.sender:
 		return joined, false
@@ -59,4 +61,15 @@ func (u tenure) join(next tenure) (_ tenure, ok bool) {
 	}
 	fits := func(part tenure) bool { return part.steps == 0 || max(gap-part.step(), part.step()-gap) <= stepJitter }
 	return joined, fits(u) && fits(next)
+}
+
+// merge returns a loose tenure for u and the next, which has the same sender.
+func (u tenure) merge(next tenure) tenure {
+	widest := max(next.from-u.through, u.widest, next.widest)
+	for _, part := range []tenure{u, next} {
+		if part.steps > 0 {
+			widest = max(widest, part.step()+stepJitter)
+		}
+	}
+	return tenure{u.sender, u.from, next.through, 0, widest}
 }

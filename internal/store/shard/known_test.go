@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/test/known"
+)
+
+// These are also the first four samples of a healthy pair that scrapes every ten minutes.
+func TestKnownLoneSamplesOfBothSendersAreKept(t *testing.T) {
+	s := newScene(t)
+	for i, sender := range []string{"a", "b", "a"} {
+		require.True(t, s.tell(sender, "i", "x", int64(i)*300))
+	}
+	known.Bug(t, "IX1", func(t known.T) {
+		require.True(t, s.tell("b", "i", "x", 900), "its nearest neighbour is 5 minutes away")
+	})
+}
+
+// One of the elected sender's queues is stuck. Dropping the standby's sample would lose it, if that queue never came back.
+func TestKnownATargetsSeriesChangeHandsTogether(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("stuck", 0, 60)
+	s.scrapes("other", 0, 60)
+	require.True(t, s.tell("a", "i", "other", 60))
+	known.Bug(t, "I15", func(t known.T) { require.Equal(t, s.tell("b", "i", "other", 67), s.tell("b", "i", "stuck", 67)) })
+}
+
+func TestKnownACounterSurvivesClocksThatDiffer(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at < 180; at += 15 {
+		if at < 60 {
+			s.write(reading{series: "x", instance: "i", sender: "a", t: at*second - hour, readAt: at + 30}.record()) // Its clock is 30 s slow.
+		}
+		s.write(reading{series: "x", instance: "i", sender: "b", t: (at+7)*second - hour, readAt: at + 7}.record())
+	}
+	var values []float64
+	for _, p := range histories(t, []*leader{s.leader})["x@i"] {
+		values = append(values, p.f)
+	}
+	require.Greater(t, len(values), 8)
+	known.Bug(t, "I15", func(t known.T) { require.IsNonDecreasing(t, values) })
+}
+
+func TestKnownAFloodOfJobsAndNamesLeavesRoom(t *testing.T) {
+	l := limitedTo(t, 100)
+	for i := range 200 {
+		l.write(many(fmt.Sprint("job", i), fmt.Sprint("metric", i), 0, 1, l.now)...)
+	}
+	known.Bug(t, "I15", func(t known.T) { require.Empty(t, l.write(many("web", "up", 0, 1, l.now)...)) })
+}
+
+func TestKnownSealWaitsForAPauseLongerThanItsWindow(t *testing.T) {
+	s := newTicking(t, settings.MinLateWindow)
+	s.run(minute, true)
+	firstRefused := s.now
+	s.run(3*minute, false)
+	s.run(minute, true)
+	known.Bug(t, "I10", func(t known.T) { require.Less(t, s.through, firstRefused) })
+}

@@ -1,0 +1,147 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
+
+// A scene is one shard, and samples of one job that are given in seconds after an hour ago.
+type scene struct{ *leader }
+
+func newScene(t *testing.T) scene {
+	patient := testLimits
+	patient.LateWindow = 10 * time.Hour
+	return scene{newLeader(t, patient)}
+}
+
+// tell sends a sample, or a stale marker if the time is negative, and reports whether it is stored.
+func (s scene) tell(sender, instance, series string, at int64) bool {
+	r := reading{series: series, instance: instance, sender: sender, t: max(at, -at)*second - hour, readAt: 1, marker: at < 0}
+	return len(s.write(r.record())) == 0
+}
+
+// scrapes has both senders scrape a series every 15 s, b 7 s after a.
+func (s scene) scrapes(series string, from, to int64) {
+	for at := from; at < to; at += 15 {
+		s.tell("a", "i", series, at)
+		s.tell("b", "i", series, at+7)
+	}
+}
+
+func TestRanksFollowNames(t *testing.T) {
+	for _, names := range [][2]string{{"a", "b"}, {"0", "1"}, {"first", "second"}, {"prometheus-k8s-0", "prometheus-k8s-1"}, {"eu-west-1a/0", "eu-west-1b/0"}} {
+		for _, group := range []string{"eu", "us", "asia"} {
+			require.True(t, write.SenderOf(group, names[0]).Outranks(write.SenderOf(group, names[1])), names)
+		}
+	}
+}
+
+func TestAStandbyStartsNoSeriesForOneReach(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 300)
+	require.False(t, s.tell("b", "i", "new", 112))
+	require.False(t, s.tell("b", "i", "new", 127))
+	require.True(t, s.tell("b", "i", "new", 142), "the better sender does not have it")
+
+	require.False(t, s.tell("b", "i", "seldom", 112))
+	require.False(t, s.tell("b", "i", "seldom", -127))
+	for at := int64(157); at < 280; at += 45 {
+		require.True(t, s.tell("b", "i", "seldom", at), "it waits only once")
+		require.True(t, s.tell("b", "i", "seldom", -at-15))
+	}
+
+	require.False(t, s.tell("b", "other", "new", 112), "the better sender has the job, and may be about to scrape this target")
+	require.True(t, s.tell("b", "other", "new", 142))
+	require.True(t, s.tell("b", "other", "newer", 157), "the better sender does not have that target")
+	require.True(t, s.tell("b", "i", "later", 322), "the better sender is overdue")
+	require.True(t, s.tell("c", "i", "unrelated", 112), "it has no series in common with the others")
+
+	s.tell("d", "i", "unrelated", 113)
+	require.True(t, s.tell("c", "i", "of another pair", 127))
+
+	foreign := reading{series: "foreign", instance: "i", sender: "b", t: 112*second - hour}.record()
+	foreign.Group++
+	require.Empty(t, s.write(foreign), "another group has a target of that name")
+	require.Empty(t, s.backfill(reading{series: "imported", instance: "i", sender: "b", t: 112*second - hour}.record()))
+}
+
+func TestASenderThatCannotReachItsTargetHoldsNobodyUp(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at < 300; at += 15 {
+		require.Empty(t, s.write(reading{series: "up", instance: "i", sender: "a", t: at*second - hour}.record()))
+		s.tell("b", "i", "up", at+7)
+	}
+	s.scrapes("scrape_duration_seconds", 0, 300)
+	require.True(t, s.tell("b", "i", "new", 112))
+}
+
+func TestStepsAreOutagesIfTheTargetIsScrapedMoreOften(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 90)
+	for i, sender := range []string{"a", "b", "a", "b", "a", "b"} {
+		require.True(t, s.tell(sender, "i", "lone", 600+int64(i)*300), i)
+	}
+}
+
+func TestANewSeriesHasItsTargetsInterval(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at < 300; at += 60 {
+		s.tell("a", "i", "up", at)
+		s.tell("b", "i", "up", at+40)
+	}
+	require.True(t, s.tell("a", "i", "new", 300))
+	require.False(t, s.tell("b", "i", "new", 340))
+	require.True(t, s.tell("a", "new", "up", 300))
+	require.False(t, s.tell("b", "new", "up", 340), "and a new target its job's")
+}
+
+// The scrape at 60 s takes long, and so reads its counters after the standby's.
+func TestASlowScrapeFillsNoHole(t *testing.T) {
+	for interval, offset := range map[int64]int64{15: 6, 30: 20, 60: 45} {
+		s := newScene(t)
+		for at := int64(0); at < 5*interval; at += interval {
+			s.tell("a", "i", "x", at)
+			s.tell("b", "i", "x", at+offset)
+		}
+		require.True(t, s.tell("b", "i", "x", 5*interval+offset))
+		require.False(t, s.tell("a", "i", "x", 5*interval), interval)
+	}
+}
+
+func TestAStoredSampleIsNeverReportedAsDropped(t *testing.T) {
+	s := newScene(t)
+	require.True(t, s.tell("b", "i", "x", 25))
+	require.True(t, s.tell("c", "i", "x", 12))
+	s.tell("c", "i", "x", 72) // It shows the interval, by which its first sample is a duplicate.
+	require.True(t, s.tell("c", "i", "x", 12))
+}
+
+func TestOneFailedScrapeCostsNoGraceForGood(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at < 600; at += 15 {
+		if at == 60 {
+			s.tell("b", "i", "x", at+2)
+			s.tell("a", "i", "x", -at)
+			continue
+		}
+		s.tell("a", "i", "x", at)
+		require.False(t, s.tell("b", "i", "x", at+2))
+	}
+	require.False(t, s.tell("b", "i", "x", 602), "it has only overtaken the elected sender's")
+}
+
+// The standby's scrape fails just before the series ends, and a third sender's marker comes long after.
+func TestAHeldMarkerYieldsToTheFirstThatIsStored(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("x", 0, 60)
+	s.tell("a", "i", "x", 60)
+	require.False(t, s.tell("b", "i", "x", -61))
+	require.True(t, s.tell("a", "i", "x", -75))
+	require.True(t, s.tell("c", "i", "x", -85))
+	s.wait(minute)
+	require.Len(t, contents(t, s.Machine), 7)
+}
