@@ -40,7 +40,7 @@ var bugs = map[string][]edit{
 		{"promql/operator/native.go", "s.view.Series(id, mint, maxt)", "s.view.Series(id, max(mint, s.mint), maxt)"},
 		{"promql/operator/selector.go", "import (\n", "import (\n	\"github.com/fanoutdb/fanout/internal/promql/plan\"\n"},
 	},
-	"a mean is a last bit short": {{"promql/partial/total.go", "float64(t.counts[cell]))", "float64(t.counts[cell])) * (1 - 0x1p-53)"}},
+	"a mean is a last bit short": {{"promql/partial/total.go", "= t.meanOf(cell)", "= t.meanOf(cell) * (1 - 0x1p-53)"}},
 	"a variance is slightly off": {{"promql/partial/total.go", "return deviations/n + 0", "return deviations/n*(1+1e-8) + 0"}},
 	"a tie loses both series": {{"promql/partial/rank.go", "		for _, s := range sorted {\n", `		for j, s := range sorted {
 			if r.sign != 0 && j > 0 && sorted[j-1].value == s.value { continue }

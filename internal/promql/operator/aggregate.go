@@ -90,7 +90,7 @@ func Finish(n *plan.Node, state *partial.Partial) (*steps.Table, error) {
 // SpecOf says what an Aggregate node's partial computes, and what its parameter
 // alone raises. param is nil if the parameter is a number, or there is none.
 func SpecOf(n *plan.Node, g steps.Grid, param []float64) (partial.Spec, steps.Annotations, error) {
-	spec := partial.Spec{Op: partial.Scalar, Grid: g, Param: param, Operator: n.ID, Tiered: n.Tiered}
+	spec := partial.Spec{Op: partial.Scalar, Grid: g, Param: param, Operator: n.ID, Tiered: n.Tiered, Replays: n.Replays}
 	e, ok := n.Expr.(*parser.AggregateExpr)
 	if !ok {
 		return spec, nil, nil

@@ -43,7 +43,7 @@ func (ev *Evaluator) run(ctx context.Context, n *plan.Node, g steps.Grid, fetch 
 	q := upstream.Query{Start: n.Span.Start, End: n.Span.End, Step: n.Span.Step, Lookback: ev.Lookback, Storage: fetch}
 	q.Expr = upstream.Clone(n.Expr, func(_, _ *parser.VectorSelector) {}) // the engine writes to the tree that it runs
 	return q.RunRepeatably(ctx, func(e *parser.AggregateExpr, g steps.Grid, param []float64, rows []steps.Row) (*steps.Table, error) {
-		return ev.aggregate(&plan.Node{Kind: plan.Aggregate, Expr: e, Ordered: true}, g, param, rows)
+		return ev.aggregate(&plan.Node{Kind: plan.Aggregate, Expr: e, Ordered: true, Replays: plan.Rounds(e)}, g, param, rows)
 	}, ev.Account, n.Widest(g.Len))
 }
 

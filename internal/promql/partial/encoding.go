@@ -169,10 +169,11 @@ func (s *Spec) encode(e *wire.Encoder) {
 	e.Int(s.Limit)
 	e.Int(s.Operator)
 	e.Bool(s.Tiered)
+	e.Bool(s.Replays)
 }
 
 func decodeSpec(d *wire.Decoder) Spec {
-	s := Spec{Op: Op(d.Byte()), Grid: steps.DecodeGrid(d), Param: d.Floats(), ValueLabel: d.String(), Limit: d.Int(), Operator: d.Int(), Tiered: d.Bool()}
+	s := Spec{Op: Op(d.Byte()), Grid: steps.DecodeGrid(d), Param: d.Floats(), ValueLabel: d.String(), Limit: d.Int(), Operator: d.Int(), Tiered: d.Bool(), Replays: d.Bool()}
 	if int(s.Op) >= len(aggregators) || aggregators[s.Op].param && len(s.Param) != 1 && len(s.Param) != s.Grid.Len {
 		d.Fail(wire.ErrMalformed)
 		return Spec{}
@@ -182,7 +183,7 @@ func decodeSpec(d *wire.Decoder) Spec {
 
 func (s *Spec) equal(t Spec) bool {
 	sameBits := func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
-	return s.Op == t.Op && s.Grid == t.Grid && s.ValueLabel == t.ValueLabel && s.Limit == t.Limit && s.Operator == t.Operator && s.Tiered == t.Tiered &&
+	return s.Op == t.Op && s.Grid == t.Grid && s.ValueLabel == t.ValueLabel && s.Limit == t.Limit && s.Operator == t.Operator && s.Tiered == t.Tiered && s.Replays == t.Replays &&
 		slices.EqualFunc(s.Param, t.Param, sameBits)
 }
 

@@ -10,6 +10,9 @@ type Shape struct {
 // the wire, and the bytes of its finished table.
 func (s Spec) Estimate(in Shape) (memory, wire, table float64) {
 	rows, perStep := in.Groups, in.Groups*float64(aggregators[s.Op].cellBytes)
+	if s.Replays {
+		perStep += in.Groups * fewBytes
+	}
 	switch s.Op {
 	case Quantile:
 		perStep += 8 * in.Series

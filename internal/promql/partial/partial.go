@@ -36,6 +36,8 @@ type Spec struct {
 	Operator   int       // for the Site of the annotations that Finish raises
 	// Tiered says that each group keeps the least tier of its rows. A ranking then ranks each tier apart.
 	Tiered bool
+	// Replays says that a mean or a variance of a few values has the last bit that Prometheus gives: see few.go.
+	Replays bool
 }
 
 func (s *Spec) param(step int) float64 {

@@ -18,6 +18,7 @@ type total struct {
 	mean       bool
 	floats     exactSums
 	counts     counts // of floats, for the mean only
+	few        fewValues
 	histograms histogramSums
 }
 
@@ -29,6 +30,7 @@ func (t *total) grow(cells int) {
 	t.floats.grow(cells)
 	if t.mean {
 		t.counts = extend(&t.p.meter, t.counts, cells, 0)
+		t.few.grow(t.p, cells)
 	}
 }
 
@@ -36,6 +38,7 @@ func (t *total) add(first int, values []float64, _ labels.Labels) {
 	t.floats.addRow(first, values)
 	if t.mean {
 		t.counts.add(first, values)
+		t.few.add(first, values)
 	}
 }
 
@@ -47,6 +50,7 @@ func (t *total) encode(e *wire.Encoder, from, to int) {
 	t.floats.encode(e, from, to)
 	if t.mean {
 		t.counts.encode(e, from, to)
+		t.few.encode(e, from, to)
 	}
 	t.histograms.encode(e, from, to)
 }
@@ -55,6 +59,7 @@ func (t *total) merge(d *decoder, from, to int) {
 	t.floats.merge(d, from, to)
 	if t.mean {
 		t.counts.merge(d, from, to)
+		t.few.merge(d, from, to)
 	}
 	t.histograms.merge(d, from, to)
 }
@@ -70,11 +75,18 @@ func (t *total) finish(out *result, group labels.Labels, from, to int) {
 		case hasHistograms:
 			out.setHistogram(row, step, t.histograms.finish(out, cell, step, t.mean))
 		case hasFloats && t.mean:
-			row.Floats[step] = t.floats.quotient(cell, float64(t.counts[cell]))
+			row.Floats[step] = t.meanOf(cell)
 		case hasFloats:
 			row.Floats[step] = t.floats.quotient(cell, 1)
 		}
 	}
+}
+
+func (t *total) meanOf(cell int) float64 {
+	if mean, ok := t.few.replay(cell, (*few).mean); ok {
+		return mean
+	}
+	return t.floats.quotient(cell, float64(t.counts[cell]))
 }
 
 // spread is stddev and stdvar. It keeps the sums of the values and of their
@@ -83,6 +95,7 @@ type spread struct {
 	p      *Partial
 	root   bool
 	counts counts
+	few    fewValues
 	values exactSums
 	// A square is two floats: the rounded product, and what the rounding lost.
 	// They are summed apart, since together they would always spill.
@@ -98,6 +111,7 @@ func (s *spread) sums() [3]*exactSums { return [...]*exactSums{&s.values, &s.squ
 
 func (s *spread) grow(cells int) {
 	s.counts = extend(&s.p.meter, s.counts, cells, 0)
+	s.few.grow(s.p, cells)
 	for _, sums := range s.sums() {
 		sums.grow(cells)
 	}
@@ -105,6 +119,7 @@ func (s *spread) grow(cells int) {
 
 func (s *spread) add(first int, values []float64, _ labels.Labels) {
 	s.counts.add(first, values)
+	s.few.add(first, values)
 	s.values.addRow(first, values)
 	var squares, lost [64]float64
 	for len(values) > 0 {
@@ -134,6 +149,7 @@ func (s *spread) addHistogram(cell int, _ *histogram.FloatHistogram, _ labels.La
 
 func (s *spread) encode(e *wire.Encoder, from, to int) {
 	s.counts.encode(e, from, to)
+	s.few.encode(e, from, to)
 	for _, sums := range s.sums() {
 		sums.encode(e, from, to)
 	}
@@ -141,6 +157,7 @@ func (s *spread) encode(e *wire.Encoder, from, to int) {
 
 func (s *spread) merge(d *decoder, from, to int) {
 	s.counts.merge(d, from, to)
+	s.few.merge(d, from, to)
 	for _, sums := range s.sums() {
 		sums.merge(d, from, to)
 	}
@@ -160,6 +177,9 @@ func (s *spread) finish(out *result, group labels.Labels, from, _ int) {
 }
 
 func (s *spread) variance(cell int) float64 {
+	if variance, ok := s.few.replay(cell, (*few).variance); ok {
+		return variance
+	}
 	for _, sums := range s.sums() {
 		if !finite(sums.hi[cell]) {
 			return math.NaN()

@@ -24,12 +24,12 @@ var (
 // allowedErrors is how many times 1e-10 the errors in an answer may add up to.
 const allowedErrors = 8
 
-// approximableCalls returns the calls that may be approximate, if expr may be off by so many times 1e-10.
+// approximableCalls returns the calls, and the aggregations that round, that may be approximate, if expr may be off by so many times 1e-10.
 func approximableCalls(expr parser.Expr, allowed int) []parser.Expr {
 	if allowed == 0 {
 		return nil
 	}
-	var operands []parser.Expr
+	var operands, calls []parser.Expr
 	switch e := expr.(type) {
 	case *parser.ParenExpr:
 		operands = append(operands, e.Expr)
@@ -47,6 +47,9 @@ func approximableCalls(expr parser.Expr, allowed int) []parser.Expr {
 			operands = e.Args
 		}
 	case *parser.AggregateExpr:
+		if Rounds(e) {
+			calls = append(calls, e)
+		}
 		// Terms of both signs can cancel, and no shard knows the signs of another's.
 		adds := (e.Op == parser.SUM || e.Op == parser.AVG) && callsOneOf(e.Expr, neverNegative)
 		if adds || e.Op == parser.MIN || e.Op == parser.MAX || e.Op == parser.COUNT || e.Op == parser.GROUP {
@@ -62,11 +65,15 @@ func approximableCalls(expr parser.Expr, allowed int) []parser.Expr {
 			operands = append(operands, e.LHS)
 		}
 	}
-	var calls []parser.Expr
 	for _, operand := range operands {
 		calls = append(calls, approximableCalls(operand, allowed)...)
 	}
 	return calls
+}
+
+// Rounds reports whether Prometheus's last bit of an aggregation often differs from the exact one.
+func Rounds(e *parser.AggregateExpr) bool {
+	return e.Op == parser.AVG || e.Op == parser.STDDEV || e.Op == parser.STDVAR
 }
 
 func callsOneOf(expr parser.Expr, names []string) bool {

@@ -114,6 +114,9 @@ func (p *Plan) settings(n *Node) (settings string) {
 		if m.Approximate { // So does this.
 			settings += fmt.Sprintf(" approximate=%d", m.ID-n.First)
 		}
+		if m.Replays {
+			settings += fmt.Sprintf(" replays=%d", m.ID-n.First)
+		}
 		// The text has fills of 0 and -0 as one.
 		if v := m.Matching(); v != nil && v.FillValues.RHS != nil && math.Signbit(*v.FillValues.RHS) {
 			settings += fmt.Sprintf(" negative-fill=%d", m.ID-n.First)
@@ -274,7 +277,7 @@ func (b *builder) absent(e *parser.Call) {
 
 func (b *builder) aggregate(e *parser.AggregateExpr) {
 	op := &parser.AggregateExpr{Op: e.Op, Grouping: e.Grouping, Without: e.Without}
-	b.Expr = op
+	b.Expr, b.Replays = op, Rounds(e) && !slices.Contains(b.plan.approximable, parser.Expr(e))
 	b.positions = append(b.positions, e.Expr.PositionRange().Start)
 	if e.Param != nil {
 		b.positions = append(b.positions, e.Param.PositionRange().Start)

@@ -125,6 +125,7 @@ func (n *Node) encode(e *wire.Encoder, first int) {
 	e.Bool(n.Once)
 	e.Bool(n.Divisible)
 	e.Bool(n.Approximate)
+	e.Bool(n.Replays)
 	e.Bool(n.Tiered)
 	e.Varint(n.LaterTier)
 	bare := upstream.Clone(n.Expr, func(original, copied *parser.VectorSelector) {
@@ -183,7 +184,7 @@ func (p *Program) decodeNode(d *wire.Decoder, depth int) *Node {
 		return n
 	}
 	n.Place, n.ID, n.Once, n.Divisible, n.Approximate = Together, d.Int(), d.Bool(), d.Bool(), d.Bool()
-	n.Tiered, n.LaterTier = d.Bool(), d.Varint()
+	n.Replays, n.Tiered, n.LaterTier = d.Bool(), d.Bool(), d.Varint()
 	text := d.String()
 	expr, err := AllFeatures.unmeasured().ParseExpr(text)
 	if err != nil || n.Kind > Broadcast || depth > 2*maxDepth {

@@ -84,6 +84,9 @@ func (f *fuser) aggregation() parser.Expr {
 	} else {
 		e.Grouping = f.withLabel(e.Grouping)
 	}
+	if !f.node.Replays {
+		f.approximable = append(f.approximable, &e)
+	}
 	return &e
 }
 

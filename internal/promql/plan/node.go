@@ -70,6 +70,8 @@ type Node struct {
 	// Approximate says that a range function need not have Prometheus's last bits, because
 	// nothing above it can magnify the difference.
 	Approximate bool
+	// Replays is the opposite, for an aggregation that Rounds: it must have those bits where it can.
+	Replays bool
 
 	// Narrows says that a Join's build side may be cut down, before it is sent, to the
 	// signatures of the series that its other input selects.
