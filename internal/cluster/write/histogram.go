@@ -6,6 +6,8 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/fanoutdb/fanout/internal/storage/native"
 )
 
 // ParseHistogram decodes and checks a native histogram in remote write's own
@@ -19,7 +21,13 @@ func ParseHistogram(encoded []byte) (*histogram.FloatHistogram, int64, error) {
 	if value.IsStaleNaN(message.Sum) {
 		return &histogram.FloatHistogram{Sum: math.Float64frombits(value.StaleNaN)}, message.Timestamp, nil
 	}
+	if message.ResetHint < 0 || message.ResetHint > prompb.Histogram_GAUGE {
+		message.ResetHint = prompb.Histogram_UNKNOWN
+	}
 	h, err := validHistogram(&message)
+	if err == nil && message.IsFloatHistogram() && message.ResetHint != prompb.Histogram_GAUGE {
+		h.CounterResetHint |= native.FloatCounts
+	}
 	return h, message.Timestamp, err
 }
 

@@ -110,7 +110,7 @@ func (c *Cursor) Gauge() bool { return c.flags&gauge != 0 }
 
 // Hint returns the histogram's counter reset hint. As in Prometheus's storage, a reset is never
 // marked, and the absence of one is marked where it is known: not after a break, a float or a stale
-// marker, nor at the start of a HintPeriod. There Prometheus always begins a chunk.
+// marker, nor where the sender has declared a reset or changed its kind of counts, nor at the start of a HintPeriod. There Prometheus always begins a chunk.
 func (c *Cursor) Hint() histogram.CounterResetHint {
 	s, i := c.series, c.index
 	switch {
@@ -118,8 +118,24 @@ func (c *Cursor) Hint() histogram.CounterResetHint {
 		return histogram.GaugeType
 	case i == 0 || HintPeriod(s.T[i]) != HintPeriod(s.T[i-1]) || i == c.first && len(s.BreaksIn(i-1, i)) > 0 || s.followsFloat(i):
 		return histogram.UnknownCounterReset
+	case i == c.first && (c.isDeclared() || (c.flags^s.runs[c.run-1].Data[1])&floatKind != 0):
+		return histogram.UnknownCounterReset
 	}
 	return histogram.NotCounterReset
+}
+
+func (c *Cursor) isDeclared() bool {
+	return c.flags&declared != 0 && c.index == c.first && c.rowOfFirst == 0
+}
+
+// ReadToCopy is Read for an Encoder: the hint is the one that the histogram was stored with.
+func (c *Cursor) ReadToCopy(h *histogram.FloatHistogram) {
+	if c.readExact(c.rowOfFirst+c.index-c.first, h); c.isDeclared() {
+		h.CounterResetHint = histogram.CounterReset
+	}
+	if c.flags&floatKind != 0 {
+		h.CounterResetHint |= FloatCounts
+	}
 }
 
 // Width returns how many buckets, spans and custom bounds the histogram's run has together.

@@ -33,6 +33,7 @@ type Encoder struct {
 	lastT     int64
 	gap       int64 // see table
 	odd       bool
+	sender    byte // the senderFlags of the first row
 	rows      int
 	numbers   []float64 // of each row in turn: sum, count, zero count, and its own buckets
 	times     []int64
@@ -56,14 +57,14 @@ type stretch struct {
 func (e *Encoder) Add(t int64, h *histogram.FloatHistogram) (ended Run, ok bool) {
 	if e.rows > 0 {
 		follows := continues(h, &e.last)
-		if !follows || e.rows == maxRows || !e.widen(h) {
+		if !follows || senderFlags(h) != e.sender&^declared || e.rows == maxRows || !e.widen(h) {
 			if ended, ok = e.End(); follows {
 				e.gap = t - e.lastT
 			}
 		}
 	}
 	if e.rows == 0 {
-		e.odd = isOdd(h)
+		e.odd, e.sender = isOdd(h), senderFlags(h)
 		e.whole.set(layoutOf(h))
 	}
 	if l, n := layoutOf(h), len(e.stretches); n == 0 || !l.equal(&e.stretches[n-1].layout) {
@@ -159,7 +160,7 @@ func (e *Encoder) tabulate() byte {
 			take(bucketColumns+negatives+place, count)
 		}
 	}
-	return flagIf(gauge, isGauge(&e.last)) | flagIf(odd, e.odd) |
+	return flagIf(gauge, isGauge(&e.last)) | flagIf(odd, e.odd) | e.sender |
 		flagIf(rawSum, !toIntegers(e.cells[sumColumn*n:countColumn*n])) | flagIf(rawCounts, !toIntegers(e.cells[countColumn*n:]))
 }
 
@@ -198,7 +199,7 @@ func appendShape(b []byte, h *histogram.FloatHistogram, l *layout) []byte {
 // appendOne appends a run of h alone, which has only the anchors of its columns.
 func appendOne(b []byte, t, gap int64, h *histogram.FloatHistogram) []byte {
 	counts := [...][]float64{{h.Count, h.ZeroCount}, h.NegativeBuckets, h.PositiveBuckets}
-	flags, l := flagIf(gauge, isGauge(h))|flagIf(odd, isOdd(h))|flagIf(rawSum, isFraction(h.Sum)), layoutOf(h)
+	flags, l := flagIf(gauge, isGauge(h))|flagIf(odd, isOdd(h))|senderFlags(h)|flagIf(rawSum, isFraction(h.Sum)), layoutOf(h)
 	for _, vs := range counts {
 		flags |= flagIf(rawCounts, slices.ContainsFunc(vs, isFraction))
 	}
@@ -213,6 +214,11 @@ func appendOne(b []byte, t, gap int64, h *histogram.FloatHistogram) []byte {
 		return toInteger(h.PositiveBuckets[i-len(h.NegativeBuckets)], raw)
 	})
 	return append(b, make([]byte, 1+padding)...) // no stretches, and no heights
+}
+
+// senderFlags returns what the sender of a counter has said of it, beside its numbers.
+func senderFlags(h *histogram.FloatHistogram) byte {
+	return flagIf(declared, h.CounterResetHint&^FloatCounts == histogram.CounterReset) | flagIf(floatKind, h.CounterResetHint&FloatCounts != 0)
 }
 
 func flagIf(flag byte, holds bool) byte {
@@ -240,11 +246,13 @@ func (s *Singles) Encode(t int64, h *histogram.FloatHistogram, before *Run) Run 
 	return NewRun(s.data, t, t)
 }
 
-// StartsWith reports whether the run's first histogram is what h would come back as, but for empty
+// StartsWith reports whether the run's first histogram is what h would come back as, but for senderFlags and empty
 // buckets. A chunk of Prometheus's adds those of a histogram's neighbours, and remote write does not.
 func (r *Run) StartsWith(h *histogram.FloatHistogram) bool {
 	same := func(a, b *histogram.FloatHistogram) bool {
-		return bytes.Equal(appendOne(nil, 0, 0, a), appendOne(nil, 0, 0, b))
+		x, y := appendOne(nil, 0, 0, a), appendOne(nil, 0, 0, b)
+		x[1], y[1] = x[1]&^(declared|floatKind), y[1]&^(declared|floatKind)
+		return bytes.Equal(x, y)
 	}
 	first := new(Cursor).decodeRow(r, r.from)
 	return same(h, first) || same(h.Copy().Compact(0), first.Copy().Compact(0))

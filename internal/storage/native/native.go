@@ -3,7 +3,7 @@
 //
 // Every timestamp, every span and every bit of every number comes back as it went in, but for a zero
 // threshold that is negative or NaN, which comes back as 0. Of the counter
-// reset hint, only whether a histogram is a gauge is kept: the other hints speak of the sample
+// reset hint, only "no reset" is not kept: it speaks of the sample
 // before, which a late write can change. The package checks nothing: whoever stores a run keeps its
 // checksum.
 //
@@ -33,7 +33,13 @@ const (
 	rawCounts // the integers of the count, the zero count and the buckets are their IEEE 754 bits
 	rawSum    // and so are those of the sum
 	odd       // see Series.Odd
+	declared  // the sender has marked the first row as a reset
+	floatKind // see FloatCounts
 )
+
+// FloatCounts is added to the hint of a counter that is to be stored, if its sender gave the counts as floats
+// and not as integers. Prometheus begins a chunk where that changes, and so gives no hint.
+const FloatCounts histogram.CounterResetHint = 1 << 4
 
 // A Run is some consecutive rows of what an Encoder emitted.
 type Run struct {

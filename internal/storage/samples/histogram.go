@@ -87,7 +87,7 @@ func (w *blockWriter) copyHistograms(id ID, r *Reader) {
 	w.cursor.Reset(series)
 	for i, t := range series.T {
 		w.cursor.Seek(i)
-		w.cursor.Read(&w.histogram)
+		w.cursor.ReadToCopy(&w.histogram)
 		w.addHistogram(id, t, &w.histogram)
 	}
 	w.endHistograms(id)
