@@ -37,7 +37,7 @@ func TestWorkStopsWithItsContext(t *testing.T) {
 	for i := range 200 {
 		samples = append(samples, promql.Sample{Metric: labels.FromStrings("__name__", "x", "i", fmt.Sprint(i))})
 	}
-	for at := range int64(100_000) {
+	for at := range int64(200_000) {
 		samples = append(samples, promql.Sample{Metric: labels.FromStrings("__name__", "dense"), T: at, F: float64(at % 7)})
 	}
 	c := loaded(t, 1, samples)
@@ -50,7 +50,7 @@ func TestWorkStopsWithItsContext(t *testing.T) {
 		"one operator of two vectors":    {Text: "max_over_time((vector(time() * 1e298) % vector(3e-300))[30d:1s])"},
 		"one operator on a store":        {Text: `max_over_time(((x{i="1"} @ 0 + time() * 1e298) % 3e-300)[30d:1s])`},
 		"windows of the engine":          {Text: "quantile_over_time(0.5, sin(vector(time()))[1d:1s] offset 0.0005)", End: 10_000_000, Step: 1000},
-		"windows of one stored series":   {Text: "max_over_time(double_exponential_smoothing(dense[1h], 0.5, 0.5)[30m:1ms])", Start: 1_900_000},
+		"windows of one stored series":   {Text: "max_over_time(double_exponential_smoothing(dense[1h], 0.5, 0.5)[50m:1ms])", Start: 3_200_000},
 		"label_replace":                  {Text: fmt.Sprintf(slowReplace, withLongLabel("vector(1)", "a"))},
 		"label_replace on a store":       {Text: fmt.Sprintf(slowReplace, withLongLabel(`x{i="1"}`, "a"))},
 		"label_replace in the engine":    {Text: fmt.Sprintf(slowReplace, withLongLabel(`x{i="1"} offset 0.0005`, "a")), Start: 1000},
