@@ -9,23 +9,24 @@ import (
 
 // Record stores the result of a rule, given as a remote write 1.0 message that is not compressed.
 // A conflict is no error: another node evaluated the rule for the same time, and its samples stay.
-func (r *Router) Record(message []byte) error {
+func (r *Router) Record(message []byte) (conflict bool, _ error) {
 	if r.full() {
-		return failure.New(failure.Unavailable, "%w", errFull)
+		return false, failure.New(failure.Unavailable, "%w", errFull)
 	}
 	account := r.pool.Open()
 	defer account.Close()
 	samples := newRequest(len(r.writeQueues), account)
 	defer samples.release()
 	d := &decoder{out: samples}
+	d.series.ruler = true
 	if err := samples.fill(func() error { return d.version1(message) }); err != nil {
-		return err
+		return false, err
 	}
 	samples.split()
 	if err := r.write(samples); err != nil {
-		return failure.New(failure.Unavailable, "%w", err)
+		return false, failure.New(failure.Unavailable, "%w", err)
 	}
+	conflict, samples.counts[write.Conflict] = samples.counts[write.Conflict] > 0, 0
 	r.report(http.Header{}, samples)
-	samples.counts[write.Conflict] = 0
-	return samples.refusals.err()
+	return conflict, samples.refusals.err()
 }

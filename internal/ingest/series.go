@@ -28,6 +28,7 @@ var tooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in 
 // series before are kept, and only a label that differs is checked and hashed.
 type series struct {
 	ha     HALabels
+	ruler  bool    // the request is this node's ruler's
 	labels []label // the first count are this series'
 	count  int
 	sorted int // so many labels are known to have ascending names
@@ -149,6 +150,8 @@ func (s *series) finish() {
 		s.flaw = "a label is not valid UTF-8"
 	case s.metric == "":
 		s.flaw = "it has no metric name"
+	case s.metric == samples.RuleState && !s.ruler:
+		s.flaw = "its metric name is reserved for the state of the cluster's rules"
 	case s.sender != "" && max(len(s.sender), len(s.group)) > maxNameBytes:
 		s.flaw = fmt.Sprintf("the labels %s and %s of an HA group may have at most %d bytes each", s.ha.Replica, s.ha.Cluster, maxNameBytes)
 	}

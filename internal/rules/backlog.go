@@ -39,6 +39,7 @@ type backlog struct {
 	began, ended int64
 	senders      senders // as this node has seen them since then; nil unless a backlog is awaited
 	expected     int64   // until then, some node expects more of it
+	catchingUp   int64   // when some node's group was last seen to be catching up
 
 	writable time.Time // every shard is taken to have accepted writes until then
 	movedAt  time.Time // when that last changed
@@ -76,7 +77,14 @@ func urgent(v *feed.View, lateWindow time.Duration) time.Time {
 func (b *backlog) recovering(v *feed.View) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.ended != 0 && v.Uptime.Through < b.deadline+catchUpTime.Milliseconds()
+	return b.ended != 0 && v.Uptime.Through < max(b.deadline+catchUpTime.Milliseconds(), b.catchingUp+slack.Milliseconds())
+}
+
+// prolong notes that a group is still catching up, so that those which read it go on waiting for it.
+func (b *backlog) prolong(v *feed.View) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.catchingUp = v.Uptime.Through
 }
 
 // awaited returns where the backlog begins, or 0 if it is in. The caller holds mu.
@@ -132,8 +140,9 @@ func (b *backlog) note(d ingest.Delivery, now int64) {
 
 // backlogNews is what one node tells another of the backlog.
 type backlogNews struct {
-	Expected int64 `json:",omitempty"` // while it waits: see backlog.expected
-	Drained  int64 `json:",omitempty"` // afterwards: the end of the outage
+	Expected   int64 `json:",omitempty"` // while it waits: see backlog.expected
+	Drained    int64 `json:",omitempty"` // afterwards: the end of the outage
+	CatchingUp int64 `json:",omitempty"` // likewise: see backlog.catchingUp
 }
 
 func (b *backlog) news() backlogNews {
@@ -142,7 +151,7 @@ func (b *backlog) news() backlogNews {
 	if b.from != 0 {
 		return backlogNews{Expected: b.expected}
 	}
-	return backlogNews{Drained: b.ended}
+	return backlogNews{Drained: b.ended, CatchingUp: b.catchingUp}
 }
 
 // follow takes in another node's news, since each sees only the senders that write through it.
@@ -150,6 +159,7 @@ func (b *backlog) follow(v *feed.View, news backlogNews) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.expected = max(b.expected, min(news.Expected, v.Uptime.Through+(mostRetryWait+2*patience).Milliseconds()))
+	b.catchingUp = min(max(b.catchingUp, news.CatchingUp), v.Uptime.Through)
 	if b.awaited(v) != 0 && news.Drained > v.Uptime.Began {
 		b.end(v.Uptime.Through)
 	}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
+	"github.com/prometheus/prometheus/util/strutil"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -34,7 +36,8 @@ type cluster interface {
 	query(context.Context, query.Request, *budget.Account) (_ promql.Vector, cpuSeconds float64, _ error)
 	// samples returns the raw samples in [from, to] that match a selector.
 	samples(ctx context.Context, from, to time.Time, strong bool, _ *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error)
-	record(promql.Vector) error
+	// record reports whether some series had another value at that time, which stays.
+	record(promql.Vector) (conflict bool, _ error)
 	notify(ctx context.Context, expr string, alerts []*prom.Alert)
 
 	// others names the other query nodes.
@@ -92,7 +95,7 @@ func vectorOf(result *query.Result, at int64, account *budget.Account) (vector p
 func (n node) samples(ctx context.Context, from, to time.Time, strong bool, account *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.config.Timeout)
 	defer cancel()
-	l := plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MinT: from.UnixMilli(), MaxT: to.UnixMilli()}
+	l := plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MinT: from.UnixMilli(), MaxT: to.UnixMilli(), RuleState: true}
 	read, err := n.Begin(ctx, l.MinT, l.MaxT, query.Options{Rule: true, Strong: strong}, account)
 	if err != nil {
 		return nil, err
@@ -100,7 +103,7 @@ func (n node) samples(ctx context.Context, from, to time.Time, strong bool, acco
 	return root.Samples(ctx, l, read, account)
 }
 
-func (n node) record(samples promql.Vector) error {
+func (n node) record(samples promql.Vector) (conflict bool, _ error) {
 	request := prompb.WriteRequest{Timeseries: make([]prompb.TimeSeries, len(samples))}
 	for i, s := range samples {
 		series := &request.Timeseries[i]
@@ -113,13 +116,17 @@ func (n node) record(samples promql.Vector) error {
 	}
 	message, err := request.Marshal()
 	if err != nil {
-		return err
+		return false, err
 	}
 	return n.config.Ingest.Record(message)
 }
 
-func (n node) notify(ctx context.Context, expr string, alerts []*prom.Alert) {
-	prom.SendAlerts(n.alertmanagers, n.config.ExternalURL.String())(ctx, expr, alerts...)
+func (n node) notify(_ context.Context, expr string, alerts []*prom.Alert) {
+	link, batch := n.config.ExternalURL.String()+strutil.TableLinkForExpression(expr), make([]*notifier.Alert, len(alerts))
+	for i, a := range alerts {
+		batch[i] = &notifier.Alert{Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt, EndsAt: cmp.Or(a.ResolvedAt, a.ValidUntil), GeneratorURL: link}
+	}
+	n.alertmanagers.Send(batch...)
 }
 
 func (n node) others() (names []string) {

@@ -1,13 +1,17 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
+	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/model/value"
@@ -26,31 +30,29 @@ const linger = 50 * time.Millisecond
 // A rule is one of Prometheus's, with what its group knows of it.
 type rule struct {
 	prom.Rule
-	alerting  *prom.AlertingRule // the same, or nil if it records
+	alerting  *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
 	text      rulefmt.Rule
 	identity  string
-	selectors [][]*labels.Matcher
-	strong    bool // it reads what its group writes
+	key       string // names it in the stored state
+	selectors selectors
+	strong    bool     // it reads what its group writes
+	listing   bool     // its stored state has members
+	listingIn *ruleSet // by which that was decided
 
-	phase  phase
-	series seriesSet     // those of its last result, to be marked as stale if they vanish
-	firing []*prom.Alert // as of its last good evaluation
-	stored storedAlerts  // what the last owner left, until the rule is current
+	labelTemplates, annotationTemplates []template
+
+	resumed bool                   // its state is from a strong read, or its own evaluations
+	at      time.Time              // the evaluation that its state is of
+	stored  time.Time              // its last mark that is known
+	shown   atomic.Pointer[alerts] // each evaluation makes new ones
+	series  seriesSet              // to be marked as stale if they vanish
+	marked  labels.Labels          // the series of its last mark
+	bequest bequest
 
 	footprint footprint
 	admitted  int64 // the estimate for its last result
 	bytes     int64 // all that it keeps
 }
-
-// A phase is how much a rule knows of its own past.
-type phase int
-
-const (
-	unknown  phase = iota // another node may have evaluated it since this one did
-	recalled              // firing has what was stored last, which is enough to keep alerts firing
-	replayed              // it has been resumed, but samples that came late may have hidden an alert from that
-	current               // it made the last evaluation itself
-)
 
 func newRule(config *Config, s *spec, text rulefmt.Rule) *rule {
 	expr, err := config.Parser.ParseExpr(text.Expr)
@@ -58,41 +60,59 @@ func newRule(config *Config, s *spec, text rulefmt.Rule) *rule {
 		panic(err) // It was parsed when its file was loaded.
 	}
 	own := prom.FromMaps(s.Labels, text.Labels)
-	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, selectors: parser.ExtractSelectors(expr), phase: current, series: seriesSet{}}
+	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, selectors: parser.ExtractSelectors(expr), series: seriesSet{}}
 	if text.Alert != "" {
 		r.alerting = prom.NewAlertingRule(text.Alert, expr, time.Duration(text.For), time.Duration(text.KeepFiringFor), own,
 			labels.FromMap(text.Annotations), labels.EmptyLabels(), config.ExternalURL.String(), true, config.Logger)
-		r.Rule = r.alerting
+		r.Rule, r.listing, r.labelTemplates, r.annotationTemplates = r.alerting, true, templatesOf(own), templatesOf(r.alerting.Annotations())
 	}
-	r.identity, r.footprint = identity(r.Name(), own), footprintOf(r.Rule)
+	r.shown.Store(&alerts{})
+	r.identity, r.footprint = identity(text, own), footprintOf(r.Rule)
 	return r
+}
+
+func (r *rule) alerts() alerts { return *r.shown.Load() }
+
+// common returns the rule's labels, and its metric if it records.
+func (r *rule) common() labels.Labels {
+	return labels.NewBuilder(r.Labels()).Set(model.MetricNameLabel, r.text.Record).Labels()
 }
 
 // inherit takes the state of the rule that r replaces.
 func (r *rule) inherit(old *rule) {
-	r.phase, r.series, r.firing, r.stored, r.bytes = old.phase, old.series, old.firing, old.stored, old.bytes
-	// The library lets nothing but a group copy a rule's alerts.
-	alone := func(r *rule) *prom.Group { return prom.NewGroup(prom.GroupOptions{Rules: []prom.Rule{r.Rule}}) }
-	if r.alerting != nil && old.alerting != nil {
-		alone(r).CopyState(alone(old))
-	}
+	r.resumed, r.at, r.stored, r.series, r.marked, r.bequest, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.bequest, old.bytes
+	r.shown.Store(old.shown.Load())
+	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())
+}
+
+// A series is one that a rule has written.
+type series struct {
+	labels labels.Labels
+	last   int64 // the time of its latest sample
 }
 
 // A seriesSet holds series by their encoded labels.
-type seriesSet map[string]labels.Labels
+type seriesSet map[string]series
 
-func seriesOf(vector promql.Vector) seriesSet {
-	set := make(seriesSet, len(vector))
-	for _, s := range vector {
-		set[string(s.Metric.Bytes(nil))] = s.Metric
-	}
-	return set
+func (set seriesSet) note(own labels.Labels, last time.Time) {
+	key := string(own.Bytes(nil))
+	set[key] = series{own, max(set[key].last, last.UnixMilli())}
 }
 
-func (set seriesSet) add(other seriesSet) { maps.Copy(set, other) }
+func (set seriesSet) noteAll(vector promql.Vector) {
+	for _, s := range vector {
+		set.note(s.Metric, timeOf(s.T))
+	}
+}
+
+func (set seriesSet) add(other seriesSet) {
+	for key, s := range other {
+		set[key] = series{s.labels, max(set[key].last, s.last)}
+	}
+}
 
 func (set seriesSet) remove(other seriesSet) {
-	maps.DeleteFunc(set, func(key string, _ labels.Labels) bool { return other.has(key) })
+	maps.DeleteFunc(set, func(key string, _ series) bool { return other.has(key) })
 }
 
 func (set seriesSet) has(key string) bool {
@@ -100,10 +120,22 @@ func (set seriesSet) has(key string) bool {
 	return ok
 }
 
-// staleMarkers returns a sample that ends each series at a time.
+// before returns the series that have no sample from a time on. Only those can end then. The others were written
+// by a node that was ahead, or with a smaller query offset.
+func (set seriesSet) before(at time.Time) seriesSet {
+	earlier := seriesSet{}
+	for key, s := range set {
+		if s.last < at.UnixMilli() {
+			earlier[key] = s
+		}
+	}
+	return earlier
+}
+
+// staleMarkers returns a sample that ends each series at a time, or after its last sample if that is later.
 func (set seriesSet) staleMarkers(at time.Time) (markers promql.Vector) {
-	for _, series := range set {
-		markers = append(markers, promql.Sample{Metric: series, T: at.UnixMilli(), F: math.Float64frombits(value.StaleNaN)})
+	for _, s := range set {
+		markers = append(markers, promql.Sample{Metric: s.labels, T: max(at.UnixMilli(), s.last+1), F: math.Float64frombits(value.StaleNaN)})
 	}
 	return markers
 }
@@ -112,49 +144,56 @@ func (set seriesSet) staleMarkers(at time.Time) (markers promql.Vector) {
 type evaluation struct {
 	group  *group
 	at     time.Time
-	quiet  bool // Alertmanager hears nothing of it
-	insist bool // if the cluster is out of reach it stops, to be repeated, so that no rule reads a result that is missing
-	hurry  bool // it is late, so its queries do not linger
-	terse  bool // Alertmanager hears only of the alerts that begin or end with it
+	insist bool        // if the cluster is out of reach it stops, to be repeated, so that no rule reads a result that is missing
+	hurry  bool        // it is late, so its queries do not linger
+	second atomic.Bool // another node has made it first, so that one tells Alertmanager and its state counts
 
 	mu         sync.Mutex
 	accounts   []*budget.Account
+	marks      promql.Vector // of recording rules, which wait for the group's
 	cpuSeconds float64
 }
 
 // run evaluates the rules. Each keeps its own error. The one returned says that the cluster was out of reach.
-func (e *evaluation) run(ctx context.Context) error {
+func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	g := e.group
-	unreachable := g.resume(ctx, e.at)
 	for _, batch := range g.batches {
-		if unreachable != nil && e.insist {
-			return unreachable
-		}
-		errs := make([]error, len(batch))
-		var running sync.WaitGroup
-		for i, r := range batch {
-			if r.phase >= replayed { // Otherwise resume has said why not.
-				running.Go(func() { errs[i] = e.evaluate(ctx, r) })
+		errs := g.each(batch, func(r *rule) error {
+			if !r.resumed || !r.at.Before(e.at) { // Resume has said why not, or the rule has made this evaluation.
+				return nil
 			}
+			return e.evaluate(ctx, r)
+		})
+		if ctx.Err() != nil { // Whatever the rules' errors say, the next owner must make this evaluation.
+			return ctx.Err()
 		}
-		running.Wait()
 		if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
-			unreachable = errs[i]
+			if unreachable = errs[i]; e.insist {
+				break
+			}
 		}
 	}
 	for _, r := range g.rules {
 		g.orphans.remove(r.series)
 	}
-	if unreachable == nil && !outOfReach(g.ruler.record(ctx, g.orphans.staleMarkers(e.at.Add(-g.offset)))) {
-		g.orphans = seriesSet{}
+	last := e.marks
+	whole := unreachable == nil || !e.insist
+	if whole {
+		last = append(append(last, g.groupMark(e.at)), g.orphans.staleMarkers(e.at.Add(-g.offset))...)
 	}
+	conflict, err := g.ruler.record(ctx, last)
+	if whole && !outOfReach(err) {
+		if g.orphans = (seriesSet{}); !conflict && !e.second.Load() {
+			g.stored = e.at
+		}
+	}
+	g.outdated = g.outdated || conflict || e.second.Load()
 	return unreachable
 }
 
-// evaluate runs one rule, stores the result, and then tells Alertmanager. Whoever takes the group over
-// goes on from what is stored, and would undo a notification that was ahead of that.
+// evaluate runs one rule, stores the result and the rule's state, and then tells Alertmanager.
 func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
-	g, began := e.group, time.Now()
+	g, began, sampleTime := e.group, time.Now(), e.at.Add(-e.group.offset)
 	defer func() {
 		if ctx.Err() == nil {
 			g.judge(r, err)
@@ -162,109 +201,149 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 			r.SetEvaluationDuration(time.Since(began))
 		}
 	}()
-	if len(r.stored) > 0 {
-		_, err = e.replay(ctx, r, e.at)
+	result, next, failed := e.compute(ctx, r)
+	if failed != nil && (r.alerting == nil || e.insist && outOfReach(failed)) || ctx.Err() != nil {
+		return cmp.Or(failed, ctx.Err())
 	}
-	var result promql.Vector
-	if err == nil {
-		result, err = e.eval(ctx, r, e.at)
-	}
-	if err != nil {
-		if !e.quiet {
-			g.notify(ctx, r, r.firing)
+	var vanished seriesSet
+	if failed == nil {
+		r.series.noteAll(result)
+		vanished = r.series.before(sampleTime)
+		for _, s := range result {
+			delete(vanished, string(s.Metric.Bytes(nil)))
 		}
-		return err
+	} else {
+		next = r.alerts() // They are stored again, so that they outlast any run of failures.
 	}
-	r.phase, r.stored = current, nil
-	vanished := r.series
-	r.series = seriesOf(result)
-	vanished.remove(r.series)
-	err = g.ruler.record(ctx, append(result, vanished.staleMarkers(e.at.Add(-g.offset))...))
+	samples := append(result, vanished.staleMarkers(sampleTime)...)
+	if r.alerting != nil {
+		err = store(ctx, g.ruler, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, e.at) })
+	} else {
+		if set := g.ruler.ruleSet(); set != r.listingIn {
+			r.listing, r.listingIn = len(set.namesakes(g.spec.id, r)) > 0, set
+		}
+		var members promql.Vector
+		if r.listing {
+			members = result
+		}
+		err = store(ctx, g.ruler, samples, members, func(s promql.Sample) promql.Sample {
+			return promql.Sample{Metric: g.stateSeries(r.key, memberPart, seriesLabel, encodeLabels(s.Metric.Map())), T: e.at.UnixMilli(), F: 1}
+		})
+	}
 	// If only some samples were refused, the others are stored. After any other error, some may be.
-	if outOfReach(err) || failure.KindOf(err) == failure.Execution {
-		r.series.add(vanished)
+	if !outOfReach(err) && failure.KindOf(err) != failure.Execution {
+		r.series.remove(vanished)
 	}
-	if r.alerting == nil || e.insist && outOfReach(err) {
+	if !outOfReach(err) && r.alerting == nil {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		m := g.markOf(r, e.at, len(result))
+		r.at, r.marked, e.marks = e.at, m.Metric, append(e.marks, m)
+	}
+	if r.alerting == nil {
 		return err
 	}
-	told := r.firing
-	r.firing = slices.DeleteFunc(r.alerting.ActiveAlerts(), func(a *prom.Alert) bool { return a.State != prom.StateFiring })
-	if outOfReach(err) { // A new alert cannot wait for the cluster. One that has ended fires on until its end is stored.
-		r.firing = union(r.firing, told)
+	var second bool
+	if !outOfReach(err) {
+		m := g.markOf(r, e.at, len(next))
+		var marking error
+		if second, marking = g.ruler.record(ctx, promql.Vector{m}); err == nil || outOfReach(marking) {
+			err = marking
+		}
+		r.marked = m.Metric
 	}
 	switch {
-	case e.quiet:
-	case outOfReach(err):
-		g.notify(ctx, r, r.firing)
-	default:
-		g.notify(ctx, r, e.unsent(r.alerting))
+	case second:
+		e.second.Store(true)
+		return cmp.Or(failed, err)
+	case !outOfReach(err):
+		r.stored = e.at
+	case e.insist:
+		return err
+	} // Otherwise a new alert cannot wait for the cluster.
+	r.at = e.at
+	r.shown.Store(&next)
+	if failed != nil || outOfReach(err) {
+		g.tell(ctx, r, r.isDueOrFiring)
+	} else {
+		g.tell(ctx, r, r.isDue)
 	}
-	return err
+	return cmp.Or(failed, err)
 }
 
-// union adds to some alerts those of others that have other labels.
-func union(alerts, others []*prom.Alert) []*prom.Alert {
-	have := map[uint64]bool{}
-	for _, a := range alerts {
-		have[a.Labels.Hash()] = true
-	}
-	return append(alerts, slices.DeleteFunc(slices.Clone(others), func(a *prom.Alert) bool { return have[a.Labels.Hash()] })...)
-}
-
-// unsent returns the alerts that Alertmanager is due to hear of, and counts them as sent.
-func (e *evaluation) unsent(rule *prom.AlertingRule) (alerts []*prom.Alert) {
-	rule.ForEachActiveAlert(func(a *prom.Alert) {
-		due := a.LastSentAt.Add(resendDelay).Before(e.at) && (!e.terse || a.FiredAt.Equal(e.at))
-		if a.State != prom.StatePending && (due || a.ResolvedAt.After(a.LastSentAt)) {
-			a.LastSentAt = e.at
-			alerts = append(alerts, new(*a))
+// compute returns a rule's samples and its next alerts. It changes nothing, so an error or a panic costs only this evaluation.
+func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector, next alerts, err error) {
+	g := e.group
+	own := func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
+		wait := linger
+		if e.hurry {
+			wait = 0
 		}
-	})
-	return alerts
-}
-
-// eval has the library evaluate a rule, which neither writes nor notifies.
-func (e *evaluation) eval(ctx context.Context, r *rule, at time.Time) (promql.Vector, error) {
-	g, first := e.group, true
-	return r.Eval(ctx, g.offset, at, func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
-		own := first // The others are those of its templates.
-		first = false
-		vector, account, err := e.query(ctx, text, at, own && r.strong)
-		if err == nil && own {
-			err = g.memory.admit(r, r.footprint.ofResult(vector))
-		}
+		vector, account, err := e.query(ctx, text, at, r.strong, wait)
 		if err != nil {
-			account.Close() // Others may be waiting for the memory.
+			return nil, err
 		}
-		return vector, err
-	}, g.ruler.config.ExternalURL, g.spec.Limit)
+		if err := g.memory.admit(r, r.footprint.ofResult(vector)); err != nil {
+			account.Close() // Others may be waiting for the memory.
+			return nil, err
+		}
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.accounts = append(e.accounts, account)
+		return vector, nil
+	}
+	err = g.safely(func() (err error) {
+		if r.alerting == nil {
+			result, err = r.Eval(ctx, g.offset, e.at, own, g.ruler.config.ExternalURL, g.spec.Limit)
+			return err
+		}
+		vector, err := own(ctx, r.Query().String(), e.at.Add(-g.offset))
+		if err == nil {
+			next, err = e.advance(ctx, r, vector)
+		}
+		result = next.samples(r.Labels(), e.at.Add(-g.offset))
+		return err
+	})
+	return result, next, err
+}
+
+// safely turns a panic into an error.
+func (g *group) safely(work func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			g.logger.Error("a rule has panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = failure.New(failure.Internal, "the rule has met a bug, which the log of %s shows: %.1000v", g.ruler.config.Name, cause)
+		}
+	}()
+	return work()
 }
 
 // query returns a result, and the account that holds it.
-func (e *evaluation) query(ctx context.Context, text string, at time.Time, strong bool) (vector promql.Vector, account *budget.Account, err error) {
+func (e *evaluation) query(ctx context.Context, text string, at time.Time, strong bool, wait time.Duration) (vector promql.Vector, held *budget.Account, err error) {
 	r := e.group.ruler
 	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
 	request := query.Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: query.Options{Rule: true, Strong: strong}}
-	if !e.hurry {
-		request.Linger = linger
-	}
+	request.Linger = wait
 	var cpuSeconds float64
-	account = r.config.Pool.Open()
 	err = retry(ctx, func() error {
 		return r.queries.do(ctx, func() (err error) {
-			if vector, cpuSeconds, err = r.cluster.query(ctx, request, account); err != nil {
-				account.Close()
-				account = r.config.Pool.Open()
+			account := r.config.Pool.Open()
+			defer func() {
+				if held == nil {
+					account.Close()
+				}
+			}()
+			if vector, cpuSeconds, err = r.cluster.query(ctx, request, account); err == nil {
+				held = account
 			}
 			return err
 		})
 	})
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.accounts = append(e.accounts, account)
 	e.cpuSeconds += cpuSeconds
-	return vector, account, err
+	return vector, held, err
 }
 
 // release gives back the memory of the results, and returns their price on the stores.
@@ -292,23 +371,15 @@ func (g *group) judge(r *rule, err error) {
 	r.SetLastError(err)
 }
 
-// notify sends a rule's alerts. They are valid from now, since the evaluation may be long past.
-func (g *group) notify(ctx context.Context, r *rule, alerts []*prom.Alert) {
-	if len(alerts) == 0 || ctx.Err() != nil {
-		return
+// record stores samples, and reports whether some series had another value at that time.
+func (r *Ruler) record(ctx context.Context, samples promql.Vector) (conflict bool, err error) {
+	if len(samples) > 0 {
+		err = retry(ctx, func() (err error) {
+			conflict, err = r.cluster.record(samples)
+			return err
+		})
 	}
-	_, later := g.ruler.cluster.Clocks()
-	for _, alert := range alerts {
-		alert.ValidUntil = later.Add(4 * max(g.interval, resendDelay))
-	}
-	g.ruler.cluster.notify(ctx, r.Query().String(), alerts)
-}
-
-func (r *Ruler) record(ctx context.Context, samples promql.Vector) error {
-	if len(samples) == 0 {
-		return nil
-	}
-	return retry(ctx, func() error { return r.cluster.record(samples) })
+	return conflict, err
 }
 
 // outOfReach reports whether an error is the cluster's, and not the rule's.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -15,6 +19,8 @@ import (
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // A spec is a group as its file gives it. It never changes.
@@ -22,6 +28,10 @@ type spec struct {
 	rulefmt.RuleGroup
 	file string
 	id   uint64 // the same on every node that has a group of this name in a file of this path
+}
+
+func (s *spec) offset(config *Config) time.Duration {
+	return *cmp.Or((*time.Duration)(s.QueryOffset), &config.QueryOffset)
 }
 
 // A ruleSet is the groups of all files.
@@ -32,6 +42,12 @@ type ruleSet struct {
 	rules   map[string]bool     // the identities of all rules
 	writers map[string][]writer // of each metric
 	refused []error             // one for each file that is not loaded as it is on disk
+
+	// Which groups read which is found out only after an outage.
+	parser  parser.Parser
+	mu      sync.Mutex
+	reads   map[uint64][]uint64
+	sources map[uint64][]source
 }
 
 // A writer is a rule's group, and the labels that all of the rule's series have.
@@ -41,7 +57,23 @@ type writer struct {
 }
 
 // identity is what a rule keeps through a change to the files, as in Prometheus.
-func identity(name string, own labels.Labels) string { return name + own.String() }
+func identity(r rulefmt.Rule, own labels.Labels) string {
+	return r.Alert + "/" + r.Record + own.String()
+}
+
+// knownLabels returns the labels that all series of a rule have, given its own.
+func knownLabels(r rulefmt.Rule, own labels.Labels) labels.Labels {
+	if r.Alert == "" {
+		return own
+	}
+	b := labels.NewBuilder(own).Del(stateLabel)
+	own.Range(func(l labels.Label) {
+		if strings.Contains(l.Value, "{{") {
+			b.Del(l.Name)
+		}
+	})
+	return b.Set(labels.AlertName, r.Alert).Labels()
+}
 
 // files follows the rule files. Each is loaded by itself, so a bad one holds up no other.
 type files struct {
@@ -52,7 +84,7 @@ type files struct {
 }
 
 type file struct {
-	stat    string  // its size and time when it was last read
+	content string  // a hash of it, or why it could not be read
 	specs   []*spec // as of when it was last good
 	problem error
 }
@@ -65,7 +97,7 @@ func (f *files) loadIfChanged() *ruleSet {
 		for _, path := range paths {
 			if _, done := byPath[path]; !done {
 				byPath[path] = f.read(path)
-				changed = changed || byPath[path].stat != f.byPath[path].stat
+				changed = changed || byPath[path].content != f.byPath[path].content
 			}
 		}
 	}
@@ -74,6 +106,7 @@ func (f *files) loadIfChanged() *ruleSet {
 	}
 	f.byPath = byPath
 	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]bool{}, writers: map[string][]writer{}}
+	set.parser, set.reads, set.sources = f.parser, map[uint64][]uint64{}, map[uint64][]source{}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
 	}
@@ -87,25 +120,49 @@ func (f *files) loadIfChanged() *ruleSet {
 	return set
 }
 
-// read parses a file, if it has changed.
+// read parses a file, if it has changed. Its size and time do not say so.
 func (f *files) read(path string) file {
-	old, stat := f.byPath[path], "unknown"
-	if info, err := os.Stat(path); err == nil {
-		stat = fmt.Sprint(info.Size(), info.ModTime().UnixNano())
-	}
-	if stat == old.stat {
+	text, err := os.ReadFile(path)
+	old, content := f.byPath[path], fmt.Sprint(xxhash.Sum64(text), err)
+	if content == old.content {
 		return old
 	}
-	parsed, problems := rulefmt.ParseFile(path, false, model.UTF8Validation, f.parser, f.logger)
-	if err := errors.Join(problems...); err != nil {
-		f.logger.Error("a rule file is refused", "groupsKept", len(old.specs), "err", err)
-		return file{stat: stat, specs: old.specs, problem: err}
+	var parsed *rulefmt.RuleGroups
+	if err == nil {
+		parsed, err = f.parse(text)
 	}
-	loaded := file{stat: stat}
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+		f.logger.Error("a rule file is refused", "groupsKept", len(old.specs), "err", err)
+		return file{content: content, specs: old.specs, problem: err}
+	}
+	loaded := file{content: content}
 	for _, g := range parsed.Groups {
 		loaded.specs = append(loaded.specs, &spec{RuleGroup: g, file: path, id: xxhash.Sum64String(path + "\x00" + g.Name)})
 	}
 	return loaded
+}
+
+func (f *files) parse(text []byte) (_ *rulefmt.RuleGroups, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("it has met a bug: %.1000v", cause)
+		}
+	}()
+	parsed, problems := rulefmt.Parse(text, false, model.UTF8Validation, f.parser, f.logger)
+	if len(problems) > 0 {
+		return nil, errors.Join(problems...)
+	}
+	for _, g := range parsed.Groups {
+		for _, r := range g.Rules {
+			own := prom.FromMaps(g.Labels, r.Labels)
+			if r.Record == samples.RuleState || own.Has(model.MetricNameLabel) {
+				return nil, fmt.Errorf("group %q: the metric %s and the label %s are reserved", g.Name, samples.RuleState, model.MetricNameLabel)
+			}
+			labels.FromMap(r.Annotations) // It panics if one is too long, and had better do so here.
+		}
+	}
+	return parsed, nil
 }
 
 func (set *ruleSet) add(f file) {
@@ -116,12 +173,9 @@ func (set *ruleSet) add(f file) {
 		set.specs[s.id] = s
 		for _, r := range s.Rules {
 			own := prom.FromMaps(s.Labels, r.Labels)
-			set.rules[identity(r.Alert+r.Record, own)] = true
-			if r.Alert != "" { // Its other labels may be templates.
-				own = labels.FromStrings(labels.AlertName, r.Alert)
-			}
+			set.rules[identity(r, own)] = true
 			for _, metric := range outputs(r) {
-				set.writers[metric] = append(set.writers[metric], writer{s.id, own})
+				set.writers[metric] = append(set.writers[metric], writer{s.id, knownLabels(r, own)})
 			}
 		}
 	}

@@ -4,20 +4,25 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
-	// handover is how far back a group begins if no node has told how far it had got.
+	// handover is how far back a new group begins.
 	handover = 3 * deadAfter
 	// slack is how late a group may be before it leaves evaluations out, unless it is catching up.
 	slack = 2 * handover
 	// A group that has waited, or has been taken over, makes up for the evaluations of the last
-	// longestCatchUp. It has catchUpTime to do so, since its alerts are late meanwhile.
+	// longestCatchUp. Its alerts are late meanwhile, so every catchUpTime it must show that it is gaining.
 	longestCatchUp, catchUpTime = 2 * time.Hour, 5 * time.Minute
 	// holdPeriod is how often a group that waits looks whether it may go on.
 	holdPeriod = 250 * time.Millisecond
@@ -27,17 +32,17 @@ const (
 	// An interval has leastTicks times at which groups are due, if it has as many seconds. With
 	// longer ticks more rules are fused, but they keep the stores busy for longer at a time.
 	leastTicks, longestTick = 15, 4 * time.Second
-	// resendDelay is how often Alertmanager is told that an alert still fires, as in Prometheus.
-	resendDelay = time.Minute
+	// secondLook is how soon a group that has found another node's evaluation looks whether that node has made more.
+	secondLook = 2 * time.Second
 )
 
 // A group is one that this node evaluates. Its goroutine owns all but the first block of fields.
 type group struct {
-	ruler     *Ruler
-	changes   chan *spec // holds at most the latest
-	shown     atomic.Pointer[snapshot]
-	relieving atomic.Bool // an earlier owner still evaluates it too
-	standby   atomic.Bool // another node has its alerts, and repeats them while both wait
+	ruler   *Ruler
+	changes chan *spec // holds at most the latest
+	shown   atomic.Pointer[snapshot]
+	standby atomic.Bool            // another node has its state, and speaks for it
+	heir    atomic.Pointer[string] // the node that would take it over, or ""
 
 	spec     *spec
 	interval time.Duration
@@ -47,18 +52,20 @@ type group struct {
 	orphans  seriesSet // of rules that are gone, until they are marked as stale
 	memory   memory
 	logger   *slog.Logger
+	writer   uint32 // tells its marks from those of other nodes
 
-	sources   []uint64 // the groups that it reads
-	sourcesIn *ruleSet // where they were looked up, if they have been
+	// These are times of evaluations.
+	due         time.Time // the next
+	stored      time.Time // the group's last mark that is known
+	assignedAt  time.Time // when this node was given the group
+	oldestState time.Time // what was stored before then does not count
+	paceFrom    time.Time // due, when catchUpBy was set
 
-	due       time.Time // the time of the next evaluation
-	told      time.Time // Alertmanager may have heard of an evaluation this late; zero if that must be looked up
-	catchUpBy time.Time // until then it may be later than slack
-	retracing bool      // it is behind what has been stored and told
-	outdated  bool      // another evaluation than its own last may be the last that was told
+	outdated  bool      // another node may have evaluated it since this one did, so it must be resumed
 	repeats   int       // of the evaluation at due
-	startedAt time.Time // on this node
-	hurriedAt time.Time // when it last made an evaluation that was late
+	catchUpBy time.Time // until then it may be later than slack
+	placedAt  time.Time // when it was first resumed
+	workedAt  time.Time // when it was last resumed or evaluated
 	heldAt    time.Time // when hold last repeated its alerts
 	last      cost      // of the last evaluation
 }
@@ -71,42 +78,51 @@ type cost struct {
 }
 
 func newGroup(r *Ruler, s *spec, reached time.Time) *group {
-	g := &group{ruler: r, changes: make(chan *spec, 1), orphans: seriesSet{}, logger: r.config.Logger.With("file", s.file, "group", s.Name)}
+	g := &group{
+		ruler: r, changes: make(chan *spec, 1), orphans: seriesSet{}, logger: r.config.Logger.With("file", s.file, "group", s.Name),
+		writer: rand.Uint32N(1 << writerBits), outdated: true,
+	}
 	g.memory.ruler, g.memory.account = r, r.kept.Scope()
 	g.install(s)
 
-	now, _ := r.cluster.Clocks()
-	from := now.Add(-handover)
-	if v := r.cluster.View(); !reached.IsZero() {
-		from = earliest(now, reached.Add(-time.Millisecond))
-	} else {
-		from = earliest(from, timeOf(v.Uptime.Through).Add(-handover))
-		if v.Uptime.Aftermath(v.Uptime.Through) {
-			from = earliest(from, timeOf(v.Uptime.Since).Add(-handover))
-		}
+	// Until the group has been resumed, it is taken to be as far behind as it may be, since others wait for its results.
+	g.assignedAt, _ = r.cluster.Clocks()
+	v := r.cluster.View()
+	from := earliest(g.assignedAt, timeOf(v.Uptime.Through))
+	if v.Uptime.Aftermath(v.Uptime.Through) {
+		from = earliest(from, timeOf(v.Uptime.Since))
 	}
-	g.startedAt, g.catchUpBy = time.Now(), time.Now().Add(catchUpTime)
-	g.moveTo(g.dueAfter(latest(from, g.oldestUseful(now))))
+	if !reached.IsZero() {
+		from = earliest(from, reached)
+	}
+	g.oldestState = from.Add(-max(outageTolerance, 2*g.interval))
+	g.due = g.dueAfter(latest(from, g.assignedAt.Add(-longestCatchUp)).Add(-handover))
+	g.allowCatchUp()
 	g.show()
 	return g
 }
+
+func (g *group) allowCatchUp() { g.catchUpBy, g.paceFrom = time.Now().Add(catchUpTime), g.due }
 
 // install gives the group the rules of a spec. A rule inherits the state of the one that had its identity,
 // and rules that share one are matched in order, as in Prometheus. It returns those that nothing inherits from.
 func (g *group) install(s *spec) (gone []*rule) {
 	config := &g.ruler.config
 	g.spec, g.interval = s, cmp.Or(time.Duration(s.Interval), config.Interval)
-	g.offset = *cmp.Or((*time.Duration)(s.QueryOffset), &config.QueryOffset)
-	gone, g.rules = g.rules, nil
+	g.offset = s.offset(config)
+	gone, g.rules = slices.Clone(g.rules), nil
+	earlier := map[string]int{}
 	for _, text := range s.Rules {
 		r := newRule(config, s, text)
+		r.key, r.resumed = fmt.Sprintf("%x-%d", xxhash.Sum64String(r.identity), earlier[r.identity]), g.placed()
+		earlier[r.identity]++
 		if i := slices.IndexFunc(gone, func(old *rule) bool { return old.identity == r.identity }); i >= 0 {
 			r.inherit(gone[i])
 			gone = slices.Delete(gone, i, i+1)
 		}
 		g.rules = append(g.rules, r)
 	}
-	g.batches, g.sourcesIn = batchesOf(g.rules), nil
+	g.batches = batchesOf(g.rules)
 	return gone
 }
 
@@ -119,23 +135,27 @@ func (g *group) dueAfter(t time.Time) time.Time {
 	return time.UnixMilli((t.UnixMilli()-phase)/interval*interval + phase + interval).UTC()
 }
 
-func (g *group) run(ctx context.Context) {
+// run evaluates the group until ctx ends. It works within owned, which ends sooner if another node takes the group.
+func (g *group) run(ctx, owned context.Context) {
 	defer g.memory.account.Close()
 	defer func() { g.ruler.metrics.failures.DeleteLabelValues(g.spec.file, g.spec.Name) }()
-	for ctx.Err() == nil {
-		wait := g.step(ctx)
+	for owned.Err() == nil {
+		wait := g.step(owned)
 		g.memory.settle(g.rules)
 		g.show()
 		select {
 		case <-time.After(wait):
-		case <-ctx.Done():
+		case <-owned.Done():
 		case s := <-g.changes:
 			if s == nil {
-				g.retirement(g.rules).run(ctx)
+				g.retireAll(owned)
 				return
 			}
 			g.change(ctx, s)
 		}
+	}
+	if ctx.Err() == nil {
+		g.takeBack(ctx)
 	}
 }
 
@@ -145,17 +165,16 @@ func (g *group) change(ctx context.Context, s *spec) {
 		return
 	}
 	previous := g.due.Add(-g.interval)
-	var moved []*rule
 	for _, r := range g.install(s) {
 		if g.ruler.ruleSet().rules[r.identity] {
-			moved = append(moved, r)
+			g.retire(ctx, r.series)
 		} else {
 			g.orphans.add(r.series)
 		}
+		g.orphans.add(r.lastMark())
 	}
-	if len(moved) > 0 {
-		leaving := g.retirement(moved)
-		g.ruler.running.Go(func() { leaving.run(ctx) })
+	for _, r := range g.rules {
+		maps.DeleteFunc(g.orphans, func(_ string, s series) bool { return s.labels.Get(ruleLabel) == r.key })
 	}
 	g.due = g.dueAfter(previous)
 }
@@ -163,59 +182,121 @@ func (g *group) change(ctx context.Context, s *spec) {
 // step evaluates the group if it is due and may, and returns how long to wait for the next step. No wait is
 // longer than the group can make up for, since a clock may be corrected meanwhile.
 func (g *group) step(ctx context.Context) (wait time.Duration) {
+	if !g.ruler.awake() {
+		g.outdated = true
+		return holdPeriod
+	}
 	now, later := g.ruler.cluster.Clocks()
 	wentBack := func(clock time.Time) bool { return g.due.Sub(clock) > g.interval+clockTolerance }
 	if wentBack(later) { // Both clocks say so: the stores have restarted with theirs set back.
-		g.moveTo(g.dueAfter(now.Add(-handover)))
+		g.setBack(now.Add(-handover))
 	}
-	if reached := earliest(g.ruler.reachedBy(g.spec.id), now); reached.After(g.due) && now.Sub(g.due) > deadAfter {
-		g.moveTo(g.dueAfter(reached.Add(-time.Millisecond))) // Another node has stood in.
-	}
-	g.outdated = g.outdated || g.standby.Load()
 	horizon, why := g.horizon(now)
-	switch {
-	case wentBack(now):
+	if wentBack(now) {
 		g.hold(ctx, cmp.Or(g.ruler.clockProblem(), why))
 		return holdPeriod
-	case now.Before(g.due):
-		// A group that was taken over shows and repeats its alerts without waiting to be due.
-		if !g.resumed() && g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx, earliest(g.due, horizon)) }) != nil {
-			g.hold(ctx, nil)
+	}
+	// The earlier owner stops once it hears that this node has the state. If it does not, both go on, and marks say which counts.
+	standby := g.standby.Load()
+	g.outdated = g.outdated || standby
+	if standby && g.resumed() && time.Since(g.placedAt) < 2*deadAfter {
+		return holdPeriod
+	}
+	may := !now.Before(g.due) && !g.due.After(horizon)
+	if idle := min(now.Sub(g.due), time.Since(g.workedAt)); may && (idle > deadAfter/2 || !g.resumed()) {
+		g.outdated = true
+	}
+	stalled := errors.Is(why, errStalled) && horizon.Add(-g.offset).Before(now)
+	if g.outdated && (may || !stalled && (!standby || !g.placed())) {
+		due := g.due
+		err := g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) })
+		if err != nil && (!may || !g.placed() || g.repeats < maxRepeats) {
+			return g.repeat(ctx, err)
+		}
+		g.announce(ctx)
+		if !g.due.Equal(due) {
+			g.allowCatchUp()
+			return 0
 		}
 		now, _ = g.ruler.cluster.Clocks()
+	}
+	switch {
+	case now.Before(g.due):
+		if !g.placed() {
+			g.hold(ctx, nil)
+		}
 		return min(g.due.Sub(now), g.interval, handover)
-	case g.due.After(horizon) || !g.resumed() && g.waitsAtAnEarlierOutage():
-		g.catchUpBy, g.repeats = time.Now().Add(catchUpTime), 0
-		if now.Sub(g.due) > deadAfter { // An election is over sooner.
-			g.told = time.Time{}
+	case g.due.After(horizon):
+		g.allowCatchUp()
+		if g.repeats = 0; now.Sub(g.due) > deadAfter { // An election is over sooner.
 			g.hold(ctx, why)
 		}
 		return holdPeriod
+	case !may:
+		return 0
 	}
 	if oldest := g.oldestUseful(now); g.due.Before(oldest) {
 		next := g.dueAfter(oldest)
 		g.ruler.metrics.missed.Add(float64(next.Sub(g.due)/g.interval) * float64(len(g.rules)))
-		g.moveTo(next)
+		g.due = next
 		return 0
 	}
 	return g.attempt(ctx, now)
 }
 
+// announce tells Alertmanager what the last owner may have stored and not told. It leaves out the
+// other alerts if an evaluation is due, since a second node may be making that, and ending them.
+func (g *group) announce(ctx context.Context) {
+	now, _ := g.ruler.cluster.Clocks()
+	for _, r := range g.rules {
+		switch {
+		case g.standby.Load() || !r.resumed:
+		case now.Before(g.due):
+			g.tell(ctx, r, r.isDue)
+		default:
+			g.tell(ctx, r, r.isNews)
+		}
+	}
+}
+
+// setBack makes the group go on from an earlier time, with the alerts that it has.
+func (g *group) setBack(to time.Time) {
+	by := g.due.Sub(g.dueAfter(to))
+	g.due, g.assignedAt, g.oldestState = g.dueAfter(to), to, earliest(g.oldestState, to.Add(-outageTolerance))
+	g.stored = earliest(g.stored, to)
+	for _, r := range g.rules {
+		r.at, r.stored = earliest(r.at, to), earliest(r.stored, to)
+		moved := alerts{}
+		for hash, a := range r.alerts() {
+			moved[hash] = new(*a)
+			for _, t := range moved[hash].times() {
+				if t.After(to.Add(-r.alerting.HoldDuration())) {
+					*t = earliest(t.Add(-by), to)
+				}
+			}
+		}
+		r.shown.Store(&moved)
+		for key, s := range r.series {
+			r.series[key] = series{s.labels, min(s.last, to.Add(-g.offset).UnixMilli())}
+		}
+	}
+}
+
 // horizon returns the latest time for which the group may be evaluated, and why not for a later one.
 //
 // After an outage, what other groups have yet to record is a backlog too. A group may be a little ahead of
-// those that it reads, or else two that read each other would make one evaluation for each hello.
+// one that reads it in turn, or else the two would make one evaluation for each hello.
 func (g *group) horizon(now time.Time) (time.Time, error) {
 	horizon, why := g.ruler.horizon()
 	if v := g.ruler.cluster.View(); g.ruler.backlog.recovering(v) {
-		if set := g.ruler.ruleSet(); set != g.sourcesIn {
-			g.sources, g.sourcesIn = set.sourcesOf(g.rules), set
-		}
 		floor := urgent(v, g.ruler.cluster.Settings().LateWindow)
-		for _, id := range g.sources {
-			reached := g.ruler.reachedBy(id) // Zero, for one that has only just started, is behind.
-			behind := id != g.spec.id && now.Sub(reached) > deadAfter
-			if limit := latest(reached.Add(deadAfter), floor); behind && limit.Before(horizon) {
+		for _, s := range g.ruler.ruleSet().sourcesOf(g.spec.id) {
+			reached := g.ruler.reachedBy(s.id) // Zero, for one that has only just started, is behind.
+			limit := reached.Add(-s.offset(&g.ruler.config) - time.Millisecond)
+			if s.mutual {
+				limit = limit.Add(deadAfter)
+			}
+			if limit = latest(limit, floor); now.Sub(reached) > deadAfter && limit.Before(horizon) {
 				horizon, why = limit, errSources
 			}
 		}
@@ -223,97 +304,82 @@ func (g *group) horizon(now time.Time) (time.Time, error) {
 	return horizon.Add(g.offset), why
 }
 
-// waitsAtAnEarlierOutage reports whether the backlog begins before the last outage did. The alerts of that time
-// may since have ended. So a group had better repeat those that were stored last, and be resumed after the wait.
-func (g *group) waitsAtAnEarlierOutage() bool {
-	horizon, why := g.ruler.horizon()
-	return errors.Is(why, errBacklog) && horizon.Add(slack).Before(timeOf(g.ruler.cluster.View().Uptime.Began))
-}
-
 // oldestUseful returns the time before which evaluations are left out.
 func (g *group) oldestUseful(now time.Time) time.Time {
 	oldest := now.Add(-max(slack, g.interval))
 	if time.Now().After(g.catchUpBy) {
-		return oldest
+		// A group with alerts must gain a second each second, so that they are late for no longer than the outage lasted.
+		least := time.Since(g.catchUpBy) + catchUpTime
+		if slices.ContainsFunc(g.rules, func(r *rule) bool { return r.alerting != nil }) {
+			least *= 2
+		}
+		if !g.due.Before(oldest) || g.paceFrom.IsZero() || g.due.Sub(g.paceFrom) <= least {
+			g.paceFrom = time.Time{}
+			return oldest
+		}
+		g.allowCatchUp()
 	}
-	unsealed := timeOf(g.ruler.cluster.View().Seal).Add(g.offset)
-	return earliest(oldest, latest(unsealed, now.Add(-longestCatchUp)))
-}
-
-// moveTo makes the group go on at another time. Others may have evaluated it until then, so it must be resumed.
-func (g *group) moveTo(due time.Time) {
-	g.due, g.told, g.repeats, g.outdated = due, time.Time{}, 0, true
-	for _, r := range g.rules {
-		r.phase = unknown
+	v := g.ruler.cluster.View()
+	if g.due.Before(oldest) && g.ruler.backlog.recovering(v) {
+		g.ruler.backlog.prolong(v)
 	}
+	return earliest(oldest, latest(timeOf(v.Seal).Add(g.offset), now.Add(-longestCatchUp)))
 }
 
 // attempt makes the evaluation that is due, and moves on unless that must be repeated.
 func (g *group) attempt(ctx context.Context, now time.Time) (wait time.Duration) {
 	began := time.Now()
 	e := &evaluation{group: g, at: g.due, insist: g.repeats < maxRepeats, hurry: now.Sub(g.due) > max(g.interval, deadAfter)}
-	if e.hurry {
-		g.hurriedAt = began
-	}
-	// Two nodes that catch up side by side are minutes apart, and would undo each other's notifications.
-	// The earlier owner goes on until it has heard that this one is done.
-	beside := g.relieving.Load() && began.Sub(g.hurriedAt) < deadAfter
-	switch {
-	case beside:
-		g.told = time.Time{}
-	case g.told.IsZero():
-		g.told = g.lastTold(ctx, now)
-	}
-	g.retracing = g.due.Before(g.told)
-	e.quiet = beside || g.retracing
-	g.outdated = g.outdated || e.quiet
-	// Another node may have taken the group over in the same moment, and be an evaluation ahead.
-	e.terse = began.Sub(g.startedAt) < deadAfter && now.Sub(g.due) >= g.interval
 	var err error
-	if e.hurry || !g.resumed() {
+	if e.hurry {
 		err = g.ruler.catchingUp.do(ctx, func() error { return e.run(ctx) })
 	} else {
 		err = e.run(ctx)
 	}
-	g.last = cost{now, time.Since(began), e.release()}
+	g.last, g.workedAt = cost{now, time.Since(began), e.release()}, time.Now()
 	g.ruler.metrics.cpu.Add(g.last.cpuSeconds)
 	if err != nil && e.insist {
-		g.repeats++
-		g.catchUpBy = latest(g.catchUpBy, time.Now().Add(slack))
-		g.hold(ctx, err)
-		return holdPeriod
+		return g.repeat(ctx, err)
 	}
-	if err == nil {
-		g.repeats, g.outdated = 0, e.quiet
+	if err == nil && !g.outdated {
+		g.repeats, g.heldAt = 0, time.Time{}
 	}
 	g.ruler.metrics.durations.Observe((now.Sub(g.due) + g.last.took).Seconds())
 	g.due = g.due.Add(g.interval)
-	if g.retracing && now.Sub(g.due) > resendDelay {
+	if !g.resumed() {
 		g.hold(ctx, nil)
-	} else {
-		g.heldAt = time.Time{}
 	}
 	return 0
+}
+
+// repeat has the group try again what it could not do.
+func (g *group) repeat(ctx context.Context, why error) (wait time.Duration) {
+	g.repeats++
+	g.catchUpBy = latest(g.catchUpBy, time.Now().Add(slack))
+	g.hold(ctx, why)
+	return holdPeriod
 }
 
 // hold tells Alertmanager that the group's alerts still fire, since it resolves one that is not repeated.
 // why, if not nil, is shown as every rule's error.
 func (g *group) hold(ctx context.Context, why error) {
 	period := min(g.interval, resendDelay)
-	if g.retracing {
-		period = resendDelay
-	}
-	if ctx.Err() != nil || time.Since(g.heldAt) < period {
+	if ctx.Err() != nil || time.Since(g.heldAt) < period || !g.ruler.awake() {
 		return
 	}
 	g.heldAt = time.Now()
-	g.recall(ctx)
 	for _, r := range g.rules {
 		if why != nil {
 			g.judge(r, why)
 		}
+	}
+	if g.recall(ctx) { // A node that is still evaluating the group speaks for it.
+		g.heldAt = time.Now().Add(secondLook - period)
+		return
+	}
+	for _, r := range g.rules {
 		if !g.standby.Load() {
-			g.notify(ctx, r, r.firing)
+			g.tell(ctx, r, r.isDueOrFiring)
 		}
 	}
 }

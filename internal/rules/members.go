@@ -35,7 +35,7 @@ type hello struct {
 // progress is how far a node has got with a group.
 type progress struct {
 	Due     int64 // its next evaluation, in Unix milliseconds
-	Resumed bool  // it has the state of the group's alerts
+	Resumed bool  // it has the group's state
 }
 
 // A member is another query node, as it was last heard.
@@ -139,9 +139,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		oldest = earliest(oldest, timeOf(own.Due))
 		owner := r.owner(id, live, ready && s != nil)
 		r.compare(a.group, id, live)
-		// A group stays until its owner has its alerts and has caught up. That may never be.
-		theirs := live[owner].Progress[id]
-		relieved := theirs.Resumed && theirs.Due >= own.Due-deadAfter.Milliseconds()
+		relieved := live[owner].Progress[id].Resumed // That may never be.
 		switch {
 		case s == nil && owner == "":
 			a.give(nil)
@@ -167,16 +165,12 @@ func (r *Ruler) assign(ctx context.Context) {
 // give the group up, and speaks for it until then. But one that has the alerts goes before one that has not.
 func (r *Ruler) compare(g *group, id uint64, live map[string]member) {
 	resumed := g.shown.Load().progress.Resumed
-	var relieving, standby bool
+	var standby bool
 	for name, m := range live {
-		if theirs, has := m.Progress[id]; has {
-			below := rank(id, name) < rank(id, r.config.Name)
-			relieving = relieving || below
-			standby = standby || theirs.Resumed && (below || !resumed)
-		}
+		standby = standby || m.Progress[id].Resumed && (rank(id, name) < rank(id, r.config.Name) || !resumed)
 	}
-	g.relieving.Store(relieving)
 	g.standby.Store(standby)
+	g.heir.Store(new(r.owner(id, live, false)))
 }
 
 // rank orders the nodes for a group.
@@ -231,10 +225,10 @@ func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner strin
 func (r *Ruler) startGroup(ctx context.Context, s *spec, live map[string]member) *assignment {
 	g := newGroup(r, s, r.reached[s.id])
 	r.compare(g, s.id, live)
-	ctx, stop := context.WithCancel(ctx)
+	owned, stop := context.WithCancel(ctx)
 	r.running.Go(func() {
 		defer stop()
-		g.run(ctx)
+		g.run(ctx, owned)
 	})
 	return &assignment{group: g, stop: stop, spec: s}
 }

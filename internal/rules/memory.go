@@ -15,7 +15,7 @@ import (
 // keptShare is the part of a node's pool, one in so many, that all its groups may keep between evaluations.
 const keptShare = 3
 
-// A footprint estimates what Prometheus's library keeps for one sample of a rule's result.
+// A footprint estimates what a group keeps for one sample of a rule's result.
 type footprint struct {
 	fixed       int64
 	labelCopies int64
@@ -24,10 +24,10 @@ type footprint struct {
 var (
 	// A recorded series is kept, under its encoded labels, to be marked as stale when it vanishes.
 	seriesFootprint = footprint{fixed: 128, labelCopies: 2}
-	// An alert has two such series, and is kept both by the library and among the group's firing alerts.
+	// An alert has two such series, and the labels of its sample.
 	alertFootprint = footprint{fixed: 896, labelCopies: 5}
-	// The library keeps a resolved alert for 15 minutes, to repeat the news.
-	resolvedFootprint = footprint{fixed: 320, labelCopies: 1}
+	// A resolved alert is kept for 15 minutes, to repeat the news.
+	resolvedFootprint = footprint{fixed: 320, labelCopies: 2}
 )
 
 func (f footprint) of(labelBytes uint64) int64 { return f.fixed + f.labelCopies*int64(labelBytes) }
@@ -51,8 +51,8 @@ func (f footprint) ofResult(result promql.Vector) (size int64) {
 	return size
 }
 
-// A memory is what one group keeps between evaluations. The library cannot undo an
-// evaluation, so the memory for a result is reserved before the library sees it, by an estimate. Afterwards
+// A memory is what one group keeps between evaluations. The memory for a result is
+// reserved before alerts and series are made of it, by an estimate. Afterwards
 // settle counts what was really kept. If that is more than can be reserved, the group owes the rest, and
 // takes no result but an empty one until it has paid.
 type memory struct {
@@ -113,29 +113,23 @@ func (m *memory) settle(rules []*rule) {
 
 // kept counts a rule's series and alerts, among them those that are resolved or only kept firing.
 func (r *rule) kept() int64 {
-	var series, firing, active int64
-	for _, s := range r.series {
-		series += seriesFootprint.of(s.ByteSize())
-	}
-	for _, a := range r.firing {
-		firing += alertFootprint.of(a.Labels.ByteSize())
-	}
-	if r.alerting != nil {
-		r.alerting.ForEachActiveAlert(func(a *prom.Alert) {
-			f := alertFootprint
-			if a.State == prom.StateInactive {
-				f = resolvedFootprint
-			}
-			active += f.of(a.Labels.ByteSize()) + int64(a.Annotations.ByteSize())
-		})
-	}
-	// An alert's footprint covers the other three.
-	return max(active, series, firing, r.stored.bytes())
+	return max(r.alerts().bytes(), r.series.bytes()) // An alert's footprint covers its series.
 }
 
-func (all storedAlerts) bytes() (size int64) {
+func (all alerts) bytes() (size int64) {
 	for _, a := range all {
-		size += alertFootprint.of(a.labels.ByteSize())
+		f := alertFootprint
+		if !a.active() {
+			f = resolvedFootprint
+		}
+		size += f.of(a.Labels.ByteSize()) + int64(a.Annotations.ByteSize())
+	}
+	return size
+}
+
+func (set seriesSet) bytes() (size int64) {
+	for _, s := range set {
+		size += seriesFootprint.of(s.labels.ByteSize())
 	}
 	return size
 }

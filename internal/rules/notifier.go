@@ -40,7 +40,8 @@ func startNotifier(c Config) (*notifier.Manager, error) {
 		key := fmt.Sprint("config-", len(targets)) // as the notifier names it
 		targets[key] = []*targetgroup.Group{{Targets: []model.LabelSet{{model.AddressLabel: model.LabelValue(u.Host)}}}}
 	}
-	const capacity = 10_000 // alerts, as in Prometheus
+	// A queue drops its oldest alerts once it is full, so it has room for all that the groups can keep.
+	capacity := int(max(10_000, c.Pool.Size()/keptShare/resolvedFootprint.of(100)))
 	m := notifier.NewManager(&notifier.Options{QueueCapacity: capacity, DrainOnShutdown: true, Registerer: c.Registerer}, model.UTF8Validation, c.Logger)
 	if err := m.ApplyConfig(&settings); err != nil {
 		return nil, fmt.Errorf("--alertmanager-url: %w", err)

@@ -1,320 +1,257 @@
 package rules
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"regexp"
+	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
-// outageTolerance is how long no node may evaluate a group before its alerts start over, as in Prometheus.
+// outageTolerance is how long no node may evaluate a group, though the cluster is up, before its alerts start over, as in Prometheus.
 const outageTolerance = time.Hour
 
-// A storedAlert is an alert as the last owner of its group left it.
-type storedAlert struct {
-	labels   labels.Labels
-	activeAt time.Time
-	firing   bool
-}
-
-// storedAlerts are by the hash of their labels.
-type storedAlerts map[uint64]storedAlert
-
 func (g *group) resumed() bool {
-	return !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.phase < replayed })
+	return g.placed() && !slices.ContainsFunc(g.rules, func(r *rule) bool { return !r.resumed })
 }
 
-// resume gives each rule the state that it would have just before the evaluation that is due, if this
-// node had evaluated it all along. It reads nothing later than until. A rule that cannot be resumed
-// shows why, keeps its alerts firing, and holds up no other. The error says that the cluster was out of reach.
-//
-// The stored series say which alerts were active, and since when. They lack the annotations, and the
-// time at which keep_firing_for began to count. So the last evaluations are replayed, without writing
-// or notifying. That also tells which series must be marked as stale if they vanish.
-func (g *group) resume(ctx context.Context, until time.Time) error {
-	if g.resumed() {
-		return nil
+// placed reports whether the group has read how far it had got. Until then due is a guess, and nothing is evaluated.
+func (g *group) placed() bool { return !g.placedAt.IsZero() }
+
+// resume brings the group up to what is stored, by strong reads. A rule that cannot be resumed shows why, keeps its
+// alerts firing, and holds up no other. The error says that the group's own mark, or the cluster, was out of reach.
+func (g *group) resume(ctx context.Context) error {
+	now, _ := g.ruler.cluster.Clocks()
+	marks, err := g.lastMarks(ctx, now.Add(clockTolerance), true)
+	if err != nil {
+		return err
 	}
-	if until.Before(g.due.Add(-g.interval)) {
-		return errStalled
-	}
-	stored, last, err := g.readAlerts(ctx, g.alertNames(recalled), g.due.Add(-time.Millisecond), max(outageTolerance, 2*g.interval), true)
-	if failure.KindOf(err) == failure.Execution { // It would fail again.
-		g.logger.Warn("a group's alerts start over, since their state cannot be read", "err", err)
-		err = nil
-	}
-	errs := make([]error, len(g.rules))
-	var running sync.WaitGroup
-	for i, r := range g.rules {
-		switch {
-		case r.phase >= replayed:
-		case r.alerting == nil:
-			running.Go(func() { errs[i] = g.resumeRecording(ctx, r) })
-		case err != nil:
-			errs[i] = err
-		default:
-			running.Go(func() { errs[i] = g.resumeAlerting(ctx, r, stored, last) })
+	if whole := marks[wholeGroup]; whole.at.After(g.stored) {
+		if next := g.dueAfter(whole.at); !g.placed() || next.After(g.due) {
+			g.due = next
 		}
+		g.stored = whole.at
+	} else if !g.placed() { // It is new, and owes nothing for an outage that came before it.
+		g.due = g.dueAfter(g.assignedAt.Add(-handover))
 	}
-	running.Wait()
+	if !g.placed() {
+		g.placedAt = time.Now()
+	}
+	errs := g.each(g.rules, func(r *rule) error { return g.load(ctx, r, marks, now.Add(clockTolerance), true) })
 	for i, r := range g.rules {
 		if errs[i] != nil && ctx.Err() == nil {
 			g.judge(r, errs[i])
 		}
+		delete(marks, r.key)
 	}
-	if errors.Join(errs...) != nil {
-		g.hold(ctx, nil)
+	delete(marks, wholeGroup)
+	for key, m := range marks { // These rules have left the group while this node did not have it.
+		if !m.at.IsZero() && m.writer != g.writer {
+			if s, err := g.readState(ctx, key, m, true); err == nil && s.count <= m.count {
+				g.retire(ctx, s.series)
+			}
+		}
 	}
 	if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
 		return errs[i]
 	}
+	g.outdated, g.workedAt = false, time.Now()
 	return nil
 }
 
-func (g *group) resumeRecording(ctx context.Context, r *rule) error {
-	e := &evaluation{group: g, at: g.due, hurry: true}
+// each runs work for some rules at once. A panic costs only that rule's work.
+func (g *group) each(rules []*rule, work func(*rule) error) []error {
+	errs := make([]error, len(rules))
+	var running sync.WaitGroup
+	for i, r := range rules {
+		running.Go(func() { errs[i] = g.safely(func() error { return work(r) }) })
+	}
+	running.Wait()
+	return errs
+}
+
+// lastMarks returns the last marks up to a time: all that are later than the group's own as it is known, and those of the rules
+// that have yet to be resumed.
+func (g *group) lastMarks(ctx context.Context, until time.Time, strong bool) (map[string]mark, error) {
+	from := g.stored.Add(time.Millisecond)
+	if g.stored.IsZero() {
+		marks, err := g.readMarks(ctx, g.oldestState, until, strong, wholeGroup)
+		if err != nil {
+			return nil, err
+		}
+		from = cmp.Or(marks[wholeGroup].at, earliest(until, g.assignedAt).Add(-g.interval-slack))
+	}
+	marks, err := g.readMarks(ctx, from, until, strong)
+	if err != nil {
+		return nil, err
+	}
+	var missing []string
+	for _, r := range g.rules {
+		if _, has := marks[r.key]; !has && !r.resumed {
+			missing = append(missing, r.key)
+		}
+	}
+	if len(missing) == 0 {
+		return marks, nil
+	}
+	earlier, err := g.readMarks(ctx, from.Add(-max(outageTolerance, 2*g.interval)), earliest(from, until), strong, missing...)
+	maps.Copy(marks, earlier)
+	return marks, err
+}
+
+// load gives a rule its stored state, unless it has that or a later one.
+func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, until time.Time, strong bool) (err error) {
+	m, marked := marks[r.key]
+	var s state
+	switch news := m.at.After(r.stored) && (m.writer != g.writer || m.at.After(r.at)); {
+	case !strong && r.alerting == nil:
+		return nil
+	case news || strong && !r.resumed && !m.at.IsZero():
+		s, err = g.readState(ctx, r.key, m, strong)
+	case !marked && !r.resumed && r.alerting != nil && (strong || r.at.IsZero()):
+		s, err = g.readALERTS(ctx, r, until.Add(-max(outageTolerance, 2*g.interval)), until, strong)
+	default:
+		r.resumed = r.resumed || strong
+		return nil
+	}
+	if strong && failure.KindOf(err) == failure.Execution { // It would fail again.
+		g.logger.Warn("a rule starts over, since its state cannot be read", "rule", r.Name(), "err", err)
+		r.resumed = true
+		return nil
+	}
+	if err == nil && !m.listing && s.count > m.count {
+		err = g.keepOwn(ctx, r, s)
+	}
+	if err == nil {
+		// One replica may have a mark, while another shard's has yet to hear of a member.
+		err = g.adopt(ctx, r, s, s.count >= m.count)
+	}
+	r.resumed = strong && err == nil || !strong && err != nil && r.resumed
+	return err
+}
+
+// keepOwn is for a recording rule whose metric a client writes too, at the very times of its evaluations. Only
+// the series that it gives again are taken for its own.
+func (g *group) keepOwn(ctx context.Context, r *rule, s state) error {
+	e := &evaluation{group: g, at: s.at.Add(g.offset - s.offset), hurry: true}
 	defer e.release()
-	result, err := e.eval(ctx, r, g.due.Add(-g.interval))
+	result, _, err := e.compute(ctx, r)
+	own := seriesSet{}
+	own.noteAll(result)
+	maps.DeleteFunc(s.series, func(key string, _ series) bool { return !own.has(key) })
 	if outOfReach(err) {
 		return err
 	}
-	r.series.add(seriesOf(result))
-	r.phase = replayed
 	return nil
 }
 
-// resumeAlerting resumes a rule from what was stored at last, when the group was last evaluated.
-func (g *group) resumeAlerting(ctx context.Context, r *rule, all storedAlerts, last time.Time) error {
-	own := all.of(r.alerting, g.due.Sub(last)-g.interval)
-	if err := g.adopt(ctx, r, own); err != nil {
-		return err
-	}
-	r.alerting = newRule(&g.ruler.config, g.spec, r.text).alerting
-	r.Rule, r.stored = r.alerting, own
-	if len(own) > 0 {
-		e := &evaluation{group: g, at: g.due, hurry: true}
-		// The last is replayed twice: only once the alerts have their history does it give the series that were stored.
-		for steps := (r.alerting.KeepFiringFor() + g.interval - 1) / g.interval; steps >= -1; steps-- {
-			result, err := e.replay(ctx, r, last.Add(-max(steps, 0)*g.interval))
-			if steps < 0 {
-				r.series.add(seriesOf(result))
-			}
-			e.release()
-			if outOfReach(err) {
-				return err
-			}
-			if err != nil {
-				break // The rule holds its alerts until it works again.
+// adopt replaces a rule's state. If that is whole, an alert that it lacks has ended, which Alertmanager must hear from whoever has been
+// repeating it. If there is no room for the state, Alertmanager is at least told which alerts still fire.
+func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
+	if err := g.memory.admit(r, max(s.alerts.bytes(), s.series.bytes())); err != nil {
+		var firing []*prom.Alert
+		for _, a := range s.alerts {
+			if a.State == prom.StateFiring && !g.standby.Load() {
+				firing = append(firing, &a.Alert)
 			}
 		}
-		r.SetEvaluationTimestamp(last)
-	}
-	r.phase = replayed
-	return nil
-}
-
-// adopt counts stored alerts as those of a rule's last good evaluation. If there is no room to keep them, it
-// tells Alertmanager that they still fire.
-func (g *group) adopt(ctx context.Context, r *rule, stored storedAlerts) error {
-	firing := stored.firingOf(r)
-	if err := g.memory.admit(r, stored.bytes()); err != nil {
 		g.notify(ctx, r, firing)
 		return err
 	}
-	r.phase, r.firing = recalled, firing
+	x := (&evaluation{group: g}).expander(r)
+	defer x.close()
+	forAnnotations, cancel := g.forAnnotations(ctx)
+	defer cancel()
+	known := r.alerts()
+	for hash, a := range s.alerts {
+		old := known[hash]
+		if old != nil && old.State == a.State && old.FiredAt.Equal(a.FiredAt) {
+			a.LastSentAt = old.LastSentAt
+		}
+		if !a.Annotations.IsEmpty() {
+			continue
+		}
+		if old != nil {
+			a.Annotations = old.Annotations
+		}
+		if old == nil || !old.seenAt.Equal(a.seenAt) {
+			x.annotate(forAnnotations, a, promql.Sample{Metric: a.source, F: a.Value})
+		}
+	}
+	for hash, old := range known {
+		switch {
+		case s.alerts[hash] != nil:
+		case !whole || !old.active() || old.ActiveAt.After(s.at):
+			s.alerts[hash] = old
+		case old.State == prom.StateFiring:
+			s.alerts[hash] = old.resolved(s.at)
+		}
+	}
+	r.series.add(s.series)
+	r.at, r.stored = s.at, s.at
+	r.shown.Store(&s.alerts)
+	if r.GetEvaluationTimestamp().IsZero() {
+		r.SetEvaluationTimestamp(s.at)
+	}
 	return nil
 }
 
-// firingOf returns those of a rule's alerts that fire, with the annotations that the rule knows for them.
-func (all storedAlerts) firingOf(r *rule) (firing []*prom.Alert) {
-	if r.alerting == nil {
-		return nil
+// recall finds out without a quorum what has become of the group's alerts: from any one replica of each
+// shard, and from the copies that query nodes hold. It reports whether that was news.
+func (g *group) recall(ctx context.Context) (news bool) {
+	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.alerting != nil }) {
+		return false
 	}
-	annotations := map[uint64]labels.Labels{}
-	for _, known := range r.firing {
-		annotations[known.Labels.Hash()] = known.Annotations
+	before := make([]time.Time, len(g.rules))
+	for i, r := range g.rules {
+		before[i] = r.stored
 	}
-	for hash, alert := range all.of(r.alerting, 0) {
-		if alert.firing {
-			firing = append(firing, &prom.Alert{
-				State: prom.StateFiring, Labels: alert.labels, Annotations: annotations[hash],
-				ActiveAt: alert.activeAt, FiredAt: alert.activeAt.Add(r.alerting.HoldDuration()),
-			})
-		}
+	patience := deadAfter // Its alerts wait meanwhile.
+	if !g.resumed() {
+		g.inherit(ctx)
+		patience = slack
 	}
-	return firing
-}
-
-// recall finds out which alerts fire, for rules that cannot be resumed yet or whose alerts another node may have
-// ended. Only what is stored is told, so that is the record of what Alertmanager has heard.
-func (g *group) recall(ctx context.Context) {
-	furthest := unknown
-	if g.outdated {
-		furthest = current
-	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	v := g.ruler.cluster.View()
 	// Another node may have evaluated as far as its horizon, which is ahead of the news.
-	stored, err := g.lastStored(ctx, furthest, timeOf(v.Heard).Add(newsAge+clockTolerance))
-	// Near the seal, a replica may vouch only for what is sealed. That must not replace what a rule knows of later times.
-	if err != nil && timeOf(v.Heard).Sub(timeOf(v.Seal)) < 2*g.reach() {
-		if !g.retracing {
-			furthest = unknown
-		}
-		stored, err = g.lastStored(ctx, furthest, timeOf(v.Seal))
+	until := timeOf(v.Heard).Add(newsAge + clockTolerance)
+	marks, err := g.lastMarks(ctx, until, false)
+	// Near the seal, a replica may vouch only for what is sealed.
+	if err != nil && !g.resumed() && timeOf(v.Heard).Sub(timeOf(v.Seal)) < 2*(timeOf(v.Heard).Sub(g.due)+2*g.interval+slack) {
+		until = timeOf(v.Seal).Add(-g.interval)
+		marks, err = g.lastMarks(ctx, until, false)
 	}
+	if err == nil {
+		g.each(g.rules, func(r *rule) error { return g.load(ctx, r, marks, until, false) }) // After an error, the rule goes on with what it knows.
+	}
+	for i, r := range g.rules {
+		news = news || r.stored.After(before[i])
+	}
+	g.outdated = g.outdated || news
+	return news
+}
+
+// takeBack is the last that a group does on a node which gives it up. If it has been repeating alerts that it
+// could not evaluate, the other node may have ended them meanwhile.
+func (g *group) takeBack(ctx context.Context) {
+	if g.heldAt.IsZero() {
+		return
+	}
+	g.recall(ctx)
 	for _, r := range g.rules {
-		switch {
-		case err != nil || r.alerting == nil || r.phase > furthest:
-		case r.phase < replayed:
-			_ = g.adopt(ctx, r, stored.of(r.alerting, 0)) // Without room, it is recalled again.
-		default:
-			r.firing = stored.firingOf(r)
+		var ended []*prom.Alert
+		for _, a := range r.alerts() {
+			if !a.active() && !r.untold(a) && a.LastSentAt.IsZero() {
+				ended = append(ended, new(a.Alert))
+			}
 		}
+		g.notify(ctx, r, ended)
 	}
-}
-
-// lastStored returns the alerts of the rules that have got no further than a phase, as they were stored last
-// up to a sample time. It needs no quorum: it reads what any one replica of each shard can vouch for.
-func (g *group) lastStored(ctx context.Context, furthest phase, until time.Time) (storedAlerts, error) {
-	stored, _, err := g.readAlerts(ctx, g.alertNames(furthest), until.Add(g.offset), g.reach()+newsAge+clockTolerance, false)
-	return stored, err
-}
-
-// reach returns how long before the feed's news the group's last stored evaluation may be.
-func (g *group) reach() time.Duration {
-	v := g.ruler.cluster.View()
-	since := earliest(timeOf(v.Heard), g.due)
-	if v.Uptime.Aftermath(v.Uptime.Through) {
-		since = earliest(since, timeOf(v.Uptime.Since))
-	}
-	return timeOf(v.Heard).Sub(since) + 2*g.interval + g.offset + slack
-}
-
-// lastTold returns the time of the last evaluation, from the one that is due on, of which Alertmanager may have
-// heard. It hears only of those that are stored, and one that begins or ends an alert stores a sample or a stale marker.
-func (g *group) lastTold(ctx context.Context, now time.Time) time.Time {
-	names, told := g.alertNames(current), g.due
-	if len(names) == 0 || now.Sub(told) < g.interval {
-		return told
-	}
-	account := g.ruler.config.Pool.Open()
-	defer account.Close()
-	var matrix promql.Matrix
-	err := g.ruler.catchingUp.do(ctx, func() (err error) {
-		matrix, err = g.ruler.cluster.samples(ctx, told.Add(-g.offset), now.Add(-g.offset), true, account, alertSeries(activeAtMetric, names)...)
-		return err
-	})
-	if err != nil {
-		return now
-	}
-	for _, s := range matrix {
-		if n := len(s.Floats); n > 0 {
-			told = latest(told, timeOf(s.Floats[n-1].T).Add(g.offset))
-		}
-	}
-	return told
-}
-
-// alertSeries selects the series of some alerts, by patterns.
-func alertSeries(metric string, names []string) []*labels.Matcher {
-	return []*labels.Matcher{
-		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, metric),
-		labels.MustNewMatcher(labels.MatchRegexp, labels.AlertName, strings.Join(names, "|")),
-	}
-}
-
-// alertNames returns a pattern for the name of each alerting rule that has got no further than a phase.
-func (g *group) alertNames(furthest phase) (names []string) {
-	for _, r := range g.rules {
-		if r.alerting != nil && r.phase <= furthest {
-			names = append(names, regexp.QuoteMeta(r.Name()))
-		}
-	}
-	return names
-}
-
-// readAlerts returns the alerts with some names that were active at the group's last evaluation within
-// reach before until, and the time of that evaluation.
-func (g *group) readAlerts(ctx context.Context, names []string, until time.Time, reach time.Duration, strong bool) (_ storedAlerts, last time.Time, _ error) {
-	if len(names) == 0 {
-		return nil, last, nil
-	}
-	account := g.ruler.config.Pool.Open()
-	defer account.Close()
-	end := until.Add(-g.offset)
-	matrix, err := g.ruler.cluster.samples(ctx, end.Add(-reach), end, strong, account, alertSeries(alertsMetric+"|"+activeAtMetric, names)...)
-	// An alert on ALERTS has a label alertstate of its own. ALERTS overwrites it, so only the other series has it.
-	without := func(series labels.Labels, names ...string) labels.Labels {
-		return labels.NewBuilder(series).Del(names...).Labels()
-	}
-	alerts, firing := storedAlerts{}, map[uint64]bool{}
-	for _, s := range matrix {
-		if len(s.Floats) == 0 || value.IsStaleNaN(s.Floats[len(s.Floats)-1].F) {
-			continue
-		}
-		newest := s.Floats[len(s.Floats)-1]
-		at := timeOf(newest.T).Add(g.offset)
-		if !g.dueAfter(at.Add(-time.Millisecond)).Equal(at) {
-			continue // Another group, with an alert of the same name, wrote it.
-		}
-		last = latest(last, at)
-		if own := without(s.Metric, model.MetricNameLabel); s.Metric.Get(model.MetricNameLabel) == activeAtMetric {
-			alerts[own.Hash()] = storedAlert{labels: own, activeAt: time.Unix(int64(newest.F), 0).UTC()}
-		} else if own.Get(stateLabel) == prom.StateFiring.String() {
-			firing[without(own, stateLabel).Hash()] = true
-		}
-	}
-	for hash, alert := range alerts {
-		alert.firing = firing[without(alert.labels, stateLabel).Hash()]
-		alerts[hash] = alert
-	}
-	return alerts, last, err
-}
-
-// of returns the alerts of one rule. The gap, in which nobody evaluated it, does not count toward its `for`.
-func (all storedAlerts) of(rule *prom.AlertingRule, gap time.Duration) storedAlerts {
-	own := storedAlerts{}
-	for hash, alert := range all {
-		ok := alert.labels.Get(labels.AlertName) == rule.Name()
-		rule.Labels().Range(func(l labels.Label) {
-			ok = ok && (strings.Contains(l.Value, "{{") || alert.labels.Get(l.Name) == l.Value)
-		})
-		if !alert.firing {
-			alert.activeAt = alert.activeAt.Add(gap)
-		}
-		if ok {
-			own[hash] = alert
-		}
-	}
-	return own
-}
-
-// replay evaluates an alerting rule, and then gives each alert the history that was stored for it. An alert
-// with no stored history becomes active with this evaluation.
-func (e *evaluation) replay(ctx context.Context, r *rule, at time.Time) (promql.Vector, error) {
-	result, err := e.eval(ctx, r, at)
-	r.alerting.ForEachActiveAlert(func(a *prom.Alert) {
-		stored, ok := r.stored[a.Labels.Hash()]
-		switch {
-		case a.State == prom.StateInactive:
-		case !ok:
-			a.State, a.ActiveAt, a.FiredAt = prom.StatePending, e.at, time.Time{}
-		case stored.firing:
-			a.State, a.ActiveAt, a.FiredAt = prom.StateFiring, stored.activeAt, stored.activeAt.Add(r.alerting.HoldDuration())
-		default:
-			a.State, a.ActiveAt, a.FiredAt = prom.StatePending, stored.activeAt, time.Time{}
-		}
-	})
-	return result, err
 }

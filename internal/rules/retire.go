@@ -9,6 +9,9 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // A retirement ends the series of a group that is gone, or of rules that have left it for another.
@@ -18,23 +21,44 @@ import (
 type retirement struct {
 	ruler    *Ruler
 	series   seriesSet
-	last     time.Time // the sample time of the group's last evaluation
 	at       time.Time // the sample time at which they end
 	patience time.Duration
 }
 
-func (g *group) retirement(rules []*rule) retirement {
+func (g *group) retirement(series seriesSet) retirement {
 	now, _ := g.ruler.cluster.Clocks()
-	last := g.due.Add(-g.interval - g.offset)
-	t := retirement{
-		ruler: g.ruler, series: seriesSet{}, last: last, at: latest(now.Add(-g.offset), last.Add(time.Millisecond)),
+	return retirement{
+		ruler: g.ruler, series: series, at: now.Add(-g.offset),
 		patience: 2*g.interval + g.offset + deadAfter, // Another node may load the files a little later.
 	}
-	for _, r := range rules {
-		t.series.add(r.series)
+}
+
+// retire ends some series in the background.
+func (g *group) retire(ctx context.Context, series seriesSet) {
+	t := g.retirement(series)
+	g.ruler.running.Go(func() { t.run(ctx) })
+}
+
+// retireAll ends the group's series and its state, so that it starts over if it comes back.
+func (g *group) retireAll(ctx context.Context) {
+	all := g.orphans
+	for _, r := range g.rules {
+		all.add(r.series)
+		all.add(r.lastMark())
 	}
-	t.series.add(g.orphans)
-	return t
+	if last := g.due.Add(-g.interval); g.placed() {
+		all.note(g.groupMark(last).Metric, last)
+	}
+	g.retirement(all).run(ctx)
+}
+
+// lastMark returns the series of the rule's mark, if this node has written one.
+func (r *rule) lastMark() seriesSet {
+	set := seriesSet{}
+	if !r.marked.IsEmpty() {
+		set.note(r.marked, r.at)
+	}
+	return set
 }
 
 func (t retirement) run(ctx context.Context) {
@@ -51,23 +75,26 @@ func (t retirement) run(ctx context.Context) {
 }
 
 func (t retirement) mark(ctx context.Context, now time.Time) error {
-	var names []string
-	for _, series := range t.series {
-		names = append(names, regexp.QuoteMeta(series.Get(model.MetricNameLabel)))
+	names, from := []string(nil), now
+	for _, s := range t.series {
+		if name := s.labels.Get(model.MetricNameLabel); name != samples.RuleState {
+			names, from = append(names, regexp.QuoteMeta(name)), earliest(from, timeOf(s.last))
+		}
 	}
 	slices.Sort(names)
-	account := t.ruler.config.Pool.Open()
-	defer account.Close()
-	written, err := t.ruler.cluster.samples(ctx, t.last.Add(time.Millisecond), now, true, account,
-		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, strings.Join(slices.Compact(names), "|")))
-	if err != nil {
-		return err // Unmarked series end with the lookback.
-	}
-	for _, s := range written {
-		if len(s.Floats)+len(s.Histograms) > 0 {
-			delete(t.series, string(s.Metric.Bytes(nil)))
+	if len(names) > 0 {
+		selector := labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, strings.Join(slices.Compact(names), "|"))
+		err := t.ruler.read(ctx, from, now, true, []*labels.Matcher{selector}, func(s promql.Series) {
+			key := string(s.Metric.Bytes(nil))
+			if f, h := len(s.Floats)-1, len(s.Histograms)-1; f >= 0 && s.Floats[f].T > t.series[key].last || h >= 0 && s.Histograms[h].T > t.series[key].last {
+				delete(t.series, key)
+			}
+		})
+		if err != nil {
+			return err // Unmarked series end with the lookback.
 		}
 	}
 	unsealed := timeOf(t.ruler.cluster.View().Seal).Add(handover)
-	return t.ruler.record(ctx, t.series.staleMarkers(latest(t.at, unsealed)))
+	_, err := t.ruler.record(ctx, t.series.staleMarkers(latest(t.at, unsealed)))
+	return err
 }

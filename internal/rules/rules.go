@@ -2,8 +2,8 @@
 //
 // Every group is evaluated by at least one live query node that has it. The times at which a group
 // is evaluated depend only on the group, so two nodes that both evaluate it for a while write the same
-// samples, which count once. No node holds state that matters: whoever takes over a group goes on from
-// where it had got to, and rebuilds its alerts from the series that the last owner wrote.
+// samples, which count once. No node holds state that matters: each evaluation stores the group's, and
+// whoever takes the group over reads that and goes on from there.
 //
 // An alert ends only when the data says so. While its rule fails, or waits for samples that the cluster
 // could not take, Alertmanager is told that it still fires.
@@ -12,8 +12,7 @@
 // reached its time, since a result from the future would be stored for good. An alert is valid from the
 // later, so that Alertmanager does not find it expired.
 //
-// Prometheus's libraries parse the files, evaluate each rule, expand templates and send notifications.
-// This package decides where and when:
+// Prometheus's libraries parse the files, expand templates and send notifications.
 //
 //	files.go     which groups there are
 //	members.go   which node evaluates each, and how far it has got
@@ -21,8 +20,12 @@
 //	senders.go   which senders are catching up
 //	group.go     when a group is evaluated
 //	evaluate.go  one evaluation
+//	alerts.go    when an alert fires, and what Alertmanager hears
+//	templates.go labels and annotations, within bounds
 //	batches.go   which rules read which, and so may run at once
+//	state.go     how a group's state is stored
 //	resume.go    taking over from another node
+//	heir.go      the copy of firing alerts that the next owner holds
 //	retire.go    the end of series whose rule is gone
 //	cluster.go   all that leaves the node: reads, writes, alerts and calls
 //	memory.go    the budget for what groups keep between evaluations
@@ -36,6 +39,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -104,7 +108,9 @@ type Ruler struct {
 	queries, catchingUp semaphore
 	kept                *budget.Account // what all groups keep between evaluations
 	backlog             backlog
-	files               files // only run uses it
+	copies              copies
+	seenAt, wokeAt      atomic.Pointer[time.Time] // see awake
+	files               files                     // only run uses it
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -157,9 +163,16 @@ func Start(config Config) (*Ruler, error) {
 	r := start(config, node{config.Query, config, alertmanagers})
 	r.notifier = alertmanagers
 	config.Ingest.Watch(r.delivered)
-	config.Server.Handle(methodHello, r.serveHello)
-	config.Server.Handle(methodStatus, r.serveStatus)
+	for method, serve := range r.handlers() {
+		config.Server.Handle(method, serve)
+	}
 	return r, nil
+}
+
+func (r *Ruler) handlers() map[string]func(context.Context, []byte) ([]byte, error) {
+	return map[string]func(context.Context, []byte) ([]byte, error){
+		methodHello: r.serveHello, methodStatus: r.serveStatus, methodKeepCopy: r.copies.serveKeep, methodCopies: r.copies.serve,
+	}
 }
 
 func start(config Config, c cluster) *Ruler {
@@ -167,6 +180,7 @@ func start(config Config, c cluster) *Ruler {
 		config: config, cluster: c, metrics: newMetrics(config.Registerer),
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
+		copies: copies{account: config.Pool.Lasting().WithQuota(config.Pool.Size() / copyShare), byGroup: map[uint64]map[string]heldCopy{}},
 		files:  files{patterns: config.Files, parser: config.Parser, logger: config.Logger},
 		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{},
 	}
@@ -174,6 +188,8 @@ func start(config Config, c cluster) *Ruler {
 	r.reload()
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
+	r.seenAt.Store(new(time.Now()))
+	r.wokeAt.Store(new(time.Time))
 	r.running.Go(func() { r.run(ctx) })
 	return r
 }
@@ -187,15 +203,26 @@ func (r *Ruler) Close() {
 
 func (r *Ruler) run(ctx context.Context) {
 	for tick := time.Tick(helloPeriod); ctx.Err() == nil; {
+		if time.Since(*r.seenAt.Load()) > deadAfter {
+			r.wokeAt.Store(new(time.Now()))
+		}
+		r.seenAt.Store(new(time.Now()))
 		r.reload()
 		r.greet(ctx)
 		_, _ = r.horizon() // so that a wait ends on time even if no group is due
 		r.assign(ctx)
+		r.copies.expire()
 		select {
 		case <-tick:
 		case <-ctx.Done():
 		}
 	}
+}
+
+// awake reports whether the node may speak for its groups. After it has stood still for so long that they have moved, it
+// knows nothing of what has become of their alerts. So it is silent until it can have heard from the stores and the other nodes.
+func (r *Ruler) awake() bool {
+	return time.Since(*r.seenAt.Load()) <= deadAfter && time.Since(*r.wokeAt.Load()) > deadAfter
 }
 
 func (r *Ruler) reload() {

@@ -226,14 +226,16 @@ func TestAlertsFireOnWhileTheirNodeChangesWithoutAQuorum(t *testing.T) {
 }
 
 // killOwner kills the node that evaluates the one group.
-func (w *world) killOwner() {
+func (w *world) killOwner() { w.kill(w.owner()) }
+
+func (w *world) owner() string {
 	for _, name := range []string{"a", "b", "c"} {
 		if w.ruler(name) != nil && len(w.status(name).Groups) > 0 {
-			w.kill(name)
-			return
+			return name
 		}
 	}
 	w.Fatal("no node has the group")
+	return ""
 }
 
 func TestASecondDeathLeavesNoHole(t *testing.T) {

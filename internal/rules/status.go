@@ -79,27 +79,13 @@ type Alert struct {
 type snapshot struct {
 	spec     *spec
 	interval time.Duration
-	rules    []shownRule
+	rules    []*rule // of which only the definition, the health and the alerts may be read
 	progress progress
 	cost
 }
 
-// A shownRule is the library's rule, which has its own locks.
-type shownRule struct {
-	prom.Rule
-	recalled []*prom.Alert // its firing alerts, until it has been resumed
-}
-
 func (g *group) show() {
-	s := &snapshot{spec: g.spec, interval: g.interval, progress: progress{g.due.UnixMilli(), g.resumed()}, cost: g.last}
-	for _, r := range g.rules {
-		shown := shownRule{Rule: r.Rule}
-		if r.phase == recalled {
-			shown.recalled = r.firing
-		}
-		s.rules = append(s.rules, shown)
-	}
-	g.shown.Store(s)
+	g.shown.Store(&snapshot{spec: g.spec, interval: g.interval, rules: g.rules, progress: progress{g.due.UnixMilli(), g.resumed()}, cost: g.last})
 }
 
 // A report is one node's groups.
@@ -220,21 +206,25 @@ func matches(selectors [][]*labels.Matcher, own labels.Labels) bool {
 }
 
 // statusOf reports false if the filter leaves the rule out.
-func (f Filter) statusOf(rule shownRule) (RuleStatus, bool) {
+func (f Filter) statusOf(rule *rule) (RuleStatus, bool) {
 	s := RuleStatus{Type: "recording"}
-	recalled := rule.recalled
-	if rule, ok := rule.Rule.(*prom.AlertingRule); ok {
-		s.Type, s.Alerting = "alerting", &Alerting{
-			State: rule.State().String(), Duration: rule.HoldDuration().Seconds(), KeepFiringFor: rule.KeepFiringFor().Seconds(), Annotations: rule.Annotations(),
+	if text := rule.alerting; text != nil {
+		all, state := rule.alerts(), prom.StateInactive
+		if rule.GetEvaluationTimestamp().IsZero() {
+			state = prom.StateUnknown
 		}
-		active := rule.ActiveAlerts()
-		if len(recalled) > 0 {
-			active, s.State = recalled, prom.StateFiring.String()
+		for _, a := range all {
+			state = max(state, a.State)
+		}
+		s.Type, s.Alerting = "alerting", &Alerting{
+			State: state.String(), Duration: text.HoldDuration().Seconds(), KeepFiringFor: text.KeepFiringFor().Seconds(), Annotations: text.Annotations(),
 		}
 		if !f.WithoutAlerts {
 			s.Alerts = []Alert{}
-			for _, a := range active {
-				s.Alerts = append(s.Alerts, Alert{a.Labels, a.Annotations, a.State.String(), a.ActiveAt, a.KeepFiringSince, strconv.FormatFloat(a.Value, 'e', -1, 64)})
+			for _, a := range all {
+				if a.active() {
+					s.Alerts = append(s.Alerts, Alert{a.Labels, a.Annotations, a.State.String(), a.ActiveAt, a.KeepFiringSince, strconv.FormatFloat(a.Value, 'e', -1, 64)})
+				}
 			}
 			slices.SortFunc(s.Alerts, func(a, b Alert) int { return labels.Compare(a.Labels, b.Labels) })
 		}

@@ -49,6 +49,13 @@ type world struct {
 	dir    string
 	engine *promql.Engine
 	memory int64 // of each node's pool
+	// These make queries cost what they do in a cluster.
+	lingers  time.Duration // 1 or 0
+	rowBytes int64
+
+	linksMu    sync.Mutex
+	pausedTill map[string]time.Time // by node
+	cut        map[string]bool      // nodes that reach only Alertmanager
 
 	mu         sync.Mutex
 	rulers     map[string]*Ruler // those that run
@@ -57,10 +64,15 @@ type world struct {
 	sealedOnly bool              // and so do reads past the seal
 	busy       bool              // the results of rules are not taken, though all else is well
 	refuses    func(labels.Labels) bool
+	before     func(node string, samples promql.Vector) error // is called before each write, and may fail it
+	panics     func(query string) bool
+	lagsAt     int64        // if set, a read without a quorum sees nothing later
+	heard      []prom.Alert // by Alertmanager
 	lateWindow time.Duration
 	view       feed.View
 	writable   int64 // as the shards last heard it from a query node
 	series     map[string]*promql.Series
+	conflicts  int // samples that met another value
 	senders    []*sender
 	validUntil map[string]time.Time // of the alerts that fire, by name
 	fired      map[string]int       // how often each began to fire
@@ -89,6 +101,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 			T: t, dir: dir, memory: 1 << 30, lateWindow: 2 * time.Hour,
 			engine: promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute}),
 			rulers: map[string]*Ruler{}, series: map[string]*promql.Series{}, validUntil: map[string]time.Time{}, fired: map[string]int{},
+			pausedTill: map[string]time.Time{}, cut: map[string]bool{},
 			writable: time.Now().UnixMilli(),
 		}
 		w.tick()
@@ -168,7 +181,7 @@ func (w *world) deliver(s *sender, most int) {
 
 // report tells a node of a request, from the sender's next queue.
 func (w *world) report(s *sender, d ingest.Delivery) {
-	if nodes := slices.Sorted(maps.Keys(w.rulers)); len(nodes) > 0 {
+	if nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(w.rulers)), func(name string) bool { return !w.answers(name) }); len(nodes) > 0 {
 		s.requests++
 		d.Queue = xxhash.Sum64String(fmt.Sprint(s.name, "/", s.requests%max(s.queues, 1)))
 		w.rulers[nodes[d.Queue%uint64(len(nodes))]].delivered(d)
@@ -193,11 +206,21 @@ func (w *world) store(s promql.Sample) error {
 		series = &promql.Series{Metric: s.Metric}
 		w.series[s.Metric.String()] = series
 	}
-	if i, found := slices.BinarySearchFunc(series.Floats, s.T, byTime); !found {
+	i, hasFloat := slices.BinarySearchFunc(series.Floats, s.T, byTime)
+	j, hasHistogram := slices.BinarySearchFunc(series.Histograms, s.T, histogramByTime)
+	switch {
+	case hasFloat && math.Float64bits(series.Floats[i].F) != math.Float64bits(s.F):
+		w.conflicts++
+	case hasFloat || hasHistogram:
+	case s.H != nil:
+		series.Histograms = slices.Insert(series.Histograms, j, promql.HPoint{T: s.T, H: s.H})
+	default:
 		series.Floats = slices.Insert(series.Floats, i, promql.FPoint{T: s.T, F: s.F})
 	}
 	return nil
 }
+
+func histogramByTime(p promql.HPoint, t int64) int { return cmp.Compare(p.T, t) }
 
 func byTime(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) }
 
@@ -206,20 +229,25 @@ func (w *world) selected(mint, maxt int64, selector labels.Selector) (matrix pro
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, s := range w.series {
+		if !selector.Matches(s.Metric) {
+			continue
+		}
 		first, _ := slices.BinarySearchFunc(s.Floats, mint, byTime)
 		end, _ := slices.BinarySearchFunc(s.Floats, maxt+1, byTime)
-		if first < end && selector.Matches(s.Metric) {
-			matrix = append(matrix, promql.Series{Metric: s.Metric, Floats: slices.Clone(s.Floats[first:end])})
+		firstHistogram, _ := slices.BinarySearchFunc(s.Histograms, mint, histogramByTime)
+		endHistogram, _ := slices.BinarySearchFunc(s.Histograms, maxt+1, histogramByTime)
+		if first < end || firstHistogram < endHistogram {
+			matrix = append(matrix, promql.Series{Metric: s.Metric, Floats: slices.Clone(s.Floats[first:end]), Histograms: slices.Clone(s.Histograms[firstHistogram:endHistogram])})
 		}
 	}
 	return matrix
 }
 
-// save writes a rule file, and gives it a new time even if the real clock has hardly moved.
+// save writes a rule file.
 func (w *world) save(name, format string, args ...any) {
 	path := filepath.Join(w.dir, name)
 	require.NoError(w, os.WriteFile(path, fmt.Appendf(nil, format, args...), 0o600))
-	require.NoError(w, os.Chtimes(path, time.Now(), time.Now()))
+	require.NoError(w, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))) // as in a reproducible archive
 }
 
 func (w *world) start(names ...string) {
@@ -239,6 +267,24 @@ func (w *world) kill(names ...string) {
 		r.stop()
 		r.running.Wait()
 	}
+}
+
+func (w *world) pause(name string, d time.Duration) {
+	w.linksMu.Lock()
+	defer w.linksMu.Unlock()
+	w.pausedTill[name] = time.Now().Add(d)
+}
+
+func (w *world) setCut(name string, cut bool) {
+	w.linksMu.Lock()
+	defer w.linksMu.Unlock()
+	w.cut[name] = cut
+}
+
+func (w *world) answers(name string) bool {
+	w.linksMu.Lock()
+	defer w.linksMu.Unlock()
+	return !w.cut[name] && !time.Now().Before(w.pausedTill[name])
 }
 
 func (w *world) killAll() { w.kill(slices.Collect(maps.Keys(w.rulers))...) }
@@ -311,9 +357,24 @@ type fakeNode struct {
 	name string
 }
 
-func (fakeNode) Clocks() (earlier, later time.Time) { return time.Now(), time.Now() }
-func (fakeNode) Readiness() error                   { return nil }
-func (n fakeNode) Settings() settings.Settings      { return settings.Settings{LateWindow: n.lateWindow} }
+// run waits while the node is paused, and reports whether it reaches the cluster.
+func (n fakeNode) run() (reaches bool) {
+	n.linksMu.Lock()
+	until := n.pausedTill[n.name]
+	n.linksMu.Unlock()
+	time.Sleep(time.Until(until))
+	n.linksMu.Lock()
+	defer n.linksMu.Unlock()
+	return !n.cut[n.name]
+}
+
+func (n fakeNode) Clocks() (earlier, later time.Time) {
+	n.run()
+	return time.Now(), time.Now()
+}
+
+func (fakeNode) Readiness() error              { return nil }
+func (n fakeNode) Settings() settings.Settings { return settings.Settings{LateWindow: n.lateWindow} }
 
 func (n fakeNode) View() (v *feed.View) {
 	n.set(func() { v = new(n.view) })
@@ -322,7 +383,9 @@ func (n fakeNode) View() (v *feed.View) {
 
 // vouch fails as a read does that ends at end.
 func (n fakeNode) vouch(end int64, strong bool) error {
-	time.Sleep(queryTime)
+	if time.Sleep(queryTime); !n.run() {
+		return errNoQuorum
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.noQuorum && (strong || end > n.view.Heard+24_000 || n.sealedOnly && end > n.view.Seal) {
@@ -331,41 +394,61 @@ func (n fakeNode) vouch(end int64, strong bool) error {
 	return nil
 }
 
-func (n fakeNode) query(ctx context.Context, r query.Request, _ *budget.Account) (promql.Vector, float64, error) {
+func (n fakeNode) query(ctx context.Context, r query.Request, account *budget.Account) (promql.Vector, float64, error) {
+	time.Sleep(n.lingers * r.Linger)
 	if err := n.vouch(r.End, r.Strong); err != nil {
 		return nil, 0, err
+	}
+	if n.panics != nil && n.panics(r.Text) {
+		panic("planted")
 	}
 	querier := &storage.MockQuerier{SelectMockFunction: func(_ bool, hints *storage.SelectHints, selector ...*labels.Matcher) storage.SeriesSet {
 		return &matrixSet{rest: n.selected(hints.Start, hints.End, selector)}
 	}}
 	vector, err := prom.EngineQueryFunc(n.engine, &storage.MockQueryable{MockQuerier: querier})(ctx, r.Text, timeOf(r.Start))
-	return vector, 0, err
+	return vector, 0, cmp.Or(err, account.Reserve(n.rowBytes*int64(len(vector))))
 }
 
 func (n fakeNode) samples(_ context.Context, from, to time.Time, strong bool, _ *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error) {
 	if err := n.vouch(to.UnixMilli(), strong); err != nil {
 		return nil, err
 	}
-	return n.selected(from.UnixMilli(), to.UnixMilli(), selector), nil
+	end := to.UnixMilli()
+	n.set(func() {
+		if n.noQuorum && n.lagsAt != 0 {
+			end = min(end, n.lagsAt)
+		}
+	})
+	return n.selected(from.UnixMilli(), end, selector), nil
 }
 
-func (n fakeNode) record(samples promql.Vector) (err error) {
+func (n fakeNode) record(samples promql.Vector) (conflict bool, err error) {
+	if !n.run() {
+		return false, errNoQuorum
+	}
+	if n.before != nil {
+		if err := n.before(n.name, samples); err != nil {
+			return false, err
+		}
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.noQuorum || n.busy {
-		return errNoQuorum
+		return false, errNoQuorum
 	}
+	before := n.conflicts
 	for _, s := range samples {
 		err = cmp.Or(err, n.store(s))
 	}
-	return err
+	return n.conflicts > before, err
 }
 
 func (n fakeNode) notify(_ context.Context, _ string, alerts []*prom.Alert) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, a := range alerts {
-		name := a.Labels.Get(labels.AlertName)
+		n.heard = append(n.heard, *a)
+		name := a.Labels.Get(labels.AlertName) + a.Labels.Get("of")
 		if !a.ResolvedAt.IsZero() {
 			delete(n.validUntil, name)
 			continue
@@ -381,9 +464,10 @@ func (n fakeNode) others() []string {
 	return slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == n.name })
 }
 
-func (n fakeNode) call(ctx context.Context, name, _ string, request []byte) ([]byte, error) {
-	if r := n.ruler(name); r != nil {
-		return r.serveHello(ctx, request)
+func (n fakeNode) call(ctx context.Context, name, method string, request []byte) ([]byte, error) {
+	reaches := n.run()
+	if r := n.ruler(name); r != nil && reaches && n.answers(name) {
+		return r.handlers()[method](ctx, request)
 	}
 	return nil, errors.New("it is down")
 }

@@ -220,6 +220,7 @@ func (l Lookup) encode(e *wire.Encoder) {
 	e.Varint(l.MinT)
 	e.Varint(l.MaxT)
 	e.Int(min(l.Limit, math.MaxInt32-1)) // A store looks for one more.
+	e.Bool(l.RuleState)
 	e.Count(len(l.Matchers))
 	for _, matchers := range l.Matchers {
 		encodeMatchers(e, matchers)
@@ -227,7 +228,7 @@ func (l Lookup) encode(e *wire.Encoder) {
 }
 
 func decodeLookup(d *wire.Decoder) Lookup {
-	l := Lookup{Name: d.String(), MinT: d.Varint(), MaxT: d.Varint(), Limit: d.Int()}
+	l := Lookup{Name: d.String(), MinT: d.Varint(), MaxT: d.Varint(), Limit: d.Int(), RuleState: d.Bool()}
 	for range d.Count() {
 		l.Matchers = append(l.Matchers, decodeMatchers(d))
 	}

@@ -62,7 +62,8 @@ type Lookup struct {
 	Name       string              // the label whose values are wanted
 	Matchers   [][]*labels.Matcher // a series must match one list; none means every series
 	MinT, MaxT int64
-	Limit      int // 0: none
+	Limit      int  // 0: none
+	RuleState  bool // it sees the series in which rule groups store their state, as no client may
 }
 
 // An Input is what the root has computed for a Broadcast node.

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -13,6 +14,19 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
+
+// RuleState names the series in which rule groups store their state. They are the cluster's own: no
+// selection, and no list of labels, has them unless it is a Search that says so.
+const RuleState = "__fanout_rule_state__"
+
+var notRuleState = labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, RuleState)
+
+func withoutRuleState(ms []*labels.Matcher) []*labels.Matcher {
+	if slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(RuleState) }) {
+		return ms
+	}
+	return append(slices.Clip(ms), notRuleState)
+}
 
 // A Search finds the series that match any of some selectors, and their labels.
 // It holds four bytes for each series however many selectors there are, and
@@ -22,6 +36,8 @@ import (
 // the window. Prometheus may add others, by the accident of where its chunks and
 // blocks end; here that would let replicas disagree.
 type Search struct {
+	RuleState bool // its selectors may match the series of that name
+
 	view          *View
 	selectors     [][]*labels.Matcher
 	account       *budget.Account
@@ -73,6 +89,9 @@ func (s *Search) count(ctx context.Context, series int) error {
 func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 	scope := s.account.Scope()
 	defer scope.Close()
+	if !s.RuleState {
+		ms = withoutRuleState(ms)
+	}
 	ids, err := s.view.index().Select(ms, index.Bounds{To: s.view.next, Wanted: s.present}, scope)
 	if err = cmp.Or(err, s.err); err != nil {
 		return nil, err
@@ -148,7 +167,7 @@ func (s *Search) collector(ctx context.Context, visit func(string) error) *index
 	const entryBytes, entriesAtOnce = 48, 64 // in a map that has just grown; the string itself stays in the index
 	entries := 0
 	return &index.Collector{Accept: func(text string, id ID) bool {
-		if !s.hasSample(ctx, id) {
+		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && s.view.Value(id, model.MetricNameLabel) == RuleState {
 			return false
 		}
 		if s.err = visit(text); s.err == nil && entries%entriesAtOnce == 0 {

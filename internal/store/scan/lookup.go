@@ -67,6 +67,7 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, view *samples.View, out 
 	scope := account.Scope()
 	defer scope.Close()
 	search := view.Search(f.Lookup.Matchers, f.Lookup.MinT, f.Lookup.MaxT, scope)
+	search.RuleState = f.Lookup.RuleState
 	switch f.Output {
 	case plan.SendLabelNames:
 		return search.LabelNames(ctx, out.AddString)

@@ -1,0 +1,167 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	prom "github.com/prometheus/prometheus/rules"
+)
+
+const (
+	// resendDelay is how often Alertmanager is told of an alert again, as in Prometheus.
+	resendDelay = time.Minute
+	// resolvedRetention is how long it is told that an alert has ended, likewise.
+	resolvedRetention = 15 * time.Minute
+)
+
+// An alert is Prometheus's, with what it takes to expand its annotations again. Once its rule has it, only LastSentAt changes.
+type alert struct {
+	prom.Alert
+	source labels.Labels // of its sample
+	seenAt time.Time     // the last evaluation whose result had that
+}
+
+// alerts are by the hash of their labels.
+type alerts map[uint64]*alert
+
+func (a *alert) active() bool { return a.State != prom.StateInactive }
+
+// resolved returns a copy that has ended, as Alertmanager has yet to hear.
+func (a alert) resolved(at time.Time) *alert {
+	a.State, a.ResolvedAt, a.LastSentAt = prom.StateInactive, at, time.Time{}
+	return &a
+}
+
+// advance returns a rule's alerts after an evaluation with some result, by Prometheus's rules. The library's own
+// can neither be given a state nor undo an evaluation, and forgets all alerts when there are too many.
+func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector) (alerts, error) {
+	x := e.expander(r)
+	defer x.close()
+	forLabels, cancel := context.WithTimeout(ctx, e.group.ruler.config.Timeout)
+	defer cancel()
+	before, next, seen := r.alerts(), alerts{}, make([]*alert, len(result))
+	// Nothing is known of a long gap, so it cannot count toward `for`.
+	unbroken := e.at.Sub(r.at) <= max(outageTolerance, 2*e.group.interval)
+	for i, sample := range result {
+		own, err := x.labelsOf(forLabels, sample, e.at)
+		if err != nil {
+			return nil, err
+		}
+		hash := own.Hash()
+		if next[hash] != nil {
+			return nil, prom.ErrDuplicateAlertLabelSet
+		}
+		a := &alert{Alert: prom.Alert{State: prom.StatePending, Labels: own, ActiveAt: e.at}}
+		if old := before[hash]; old != nil && old.active() && (unbroken || old.State == prom.StateFiring) {
+			*a = *old
+		}
+		a.Value, a.KeepFiringSince, a.source, a.seenAt = sample.F, time.Time{}, sample.Metric, e.at
+		next[hash], seen[i] = a, a
+	}
+	for hash, old := range before {
+		switch {
+		case next[hash] != nil || old.State == prom.StatePending:
+		case old.State == prom.StateFiring:
+			a := *old
+			if a.KeepFiringSince.IsZero() && r.alerting.KeepFiringFor() > 0 {
+				a.KeepFiringSince = e.at
+			}
+			if next[hash] = &a; e.at.Sub(a.KeepFiringSince) >= r.alerting.KeepFiringFor() {
+				next[hash] = a.resolved(e.at)
+			}
+		case e.at.Sub(old.ResolvedAt) <= resolvedRetention || r.untold(old):
+			next[hash] = old
+		}
+	}
+	var active int
+	for _, a := range next {
+		if !a.active() {
+			continue
+		}
+		active++
+		if e.at.Sub(a.ActiveAt) < r.alerting.HoldDuration() { // It may have fired under a shorter `for`.
+			a.State, a.FiredAt, a.LastSentAt, a.KeepFiringSince = prom.StatePending, time.Time{}, time.Time{}, time.Time{}
+		} else if a.State == prom.StatePending {
+			a.State, a.FiredAt = prom.StateFiring, e.at
+		}
+	}
+	if limit := e.group.spec.Limit; limit > 0 && active > limit {
+		return nil, fmt.Errorf("exceeded limit of %d with %d alerts", limit, active)
+	}
+	forAnnotations, cancel := e.group.forAnnotations(ctx)
+	defer cancel()
+	for i, a := range seen {
+		x.annotate(forAnnotations, a, result[i])
+	}
+	return next, nil
+}
+
+// samples returns the series that Prometheus records for some alerts of a rule with some labels. Where a
+// label's template gave nothing, they have the template itself, as there.
+func (all alerts) samples(own labels.Labels, at time.Time) (vector promql.Vector) {
+	b := labels.NewBuilder(own)
+	for _, a := range all {
+		if a.active() {
+			b.Reset(own)
+			a.Labels.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
+			vector = append(vector,
+				promql.Sample{Metric: b.Set(model.MetricNameLabel, activeAtMetric).Labels(), T: at.UnixMilli(), F: float64(a.ActiveAt.Unix())},
+				promql.Sample{Metric: b.Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, a.State.String()).Labels(), T: at.UnixMilli(), F: 1})
+		}
+	}
+	return vector
+}
+
+// untold reports whether an alert's end has yet to be stored. Until then Alertmanager is told that it fires, since
+// whoever takes the group over goes on from what is stored, and would undo a notification that was ahead of that.
+func (r *rule) untold(a *alert) bool { return a.ResolvedAt.After(r.stored) }
+
+// These choose the alerts that Alertmanager hears of.
+func (r *rule) isDue(a *alert) bool { return time.Since(a.LastSentAt) >= resendDelay }
+
+func (r *rule) isDueOrFiring(a *alert) bool { return r.isDue(a) || a.active() || r.untold(a) }
+
+func (r *rule) isNews(a *alert) bool {
+	return r.isDue(a) && (a.FiredAt.Equal(r.at) || a.ResolvedAt.Equal(r.at))
+}
+
+// tell sends some of a rule's alerts, and leaves a copy with the node that would take the group over.
+func (g *group) tell(ctx context.Context, r *rule, chosen func(*alert) bool) {
+	if r.alerting == nil || !g.ruler.awake() {
+		return
+	}
+	g.bequeath(ctx, r)
+	var batch []*prom.Alert
+	for _, a := range r.alerts() {
+		if a.State == prom.StatePending || !chosen(a) {
+			continue
+		}
+		sent := a.Alert
+		if r.untold(a) {
+			sent.State, sent.ResolvedAt = prom.StateFiring, time.Time{}
+		} else {
+			a.LastSentAt = time.Now()
+		}
+		batch = append(batch, &sent)
+	}
+	g.notify(ctx, r, batch)
+}
+
+// notify sends alerts. They are valid from now, since their evaluation may be long past.
+func (g *group) notify(ctx context.Context, r *rule, batch []*prom.Alert) {
+	if len(batch) == 0 || ctx.Err() != nil || !g.ruler.awake() {
+		return
+	}
+	_, later := g.ruler.cluster.Clocks()
+	for _, a := range batch {
+		a.ValidUntil = later.Add(g.validity())
+	}
+	g.ruler.cluster.notify(ctx, r.Query().String(), batch)
+}
+
+// validity is how long Alertmanager takes an alert to fire without hearing of it again.
+func (g *group) validity() time.Duration { return 4 * max(g.interval, resendDelay) }

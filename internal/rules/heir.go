@@ -1,0 +1,170 @@
+package rules
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+// A group's *heir* is the node that would take it over. It holds a copy of the firing alerts, which it gets before
+// Alertmanager hears of a change. So if the group moves while the stores cannot be read, or the only replica in
+// reach is behind, no alert ends and none that has ended fires again. Nothing is evaluated from a copy.
+const (
+	methodKeepCopy, methodCopies = "rules/keep-copy", "rules/copies"
+	// copyTime is how long notifications wait for an heir.
+	copyTime = 500 * time.Millisecond
+	// copyShare is the part of a node's pool, one in so many, that copies may take.
+	copyShare = 16
+)
+
+// An alertsCopy has the alerts of one rule that fire.
+type alertsCopy struct {
+	Group    uint64
+	Rule     string
+	At       time.Time     // the evaluation
+	ValidFor time.Duration // as the alerts are
+	Alerts   json.RawMessage
+}
+
+// A bequest is what a rule last left with an heir.
+type bequest struct {
+	heir   string
+	firing uint64 // the sum of the alerts' hashes
+	at     time.Time
+}
+
+// bequeath gives the heir a copy, if the alerts have changed or its last is getting old.
+func (g *group) bequeath(ctx context.Context, r *rule) {
+	now := bequest{heir: *g.heir.Load(), at: time.Now()}
+	var firing []prom.Alert
+	for hash, a := range r.alerts() {
+		if a.State == prom.StateFiring || r.untold(a) {
+			now.firing += hash
+			firing = append(firing, prom.Alert{State: prom.StateFiring, Labels: a.Labels, Annotations: a.Annotations, ActiveAt: a.ActiveAt, FiredAt: a.FiredAt})
+		}
+	}
+	last := r.bequest
+	if now.heir == "" || len(r.alerts()) == 0 && last.firing == 0 || now.heir == last.heir && now.firing == last.firing && time.Since(last.at) < resendDelay {
+		return
+	}
+	list, _ := json.Marshal(firing) // Without their values, alerts always marshal.
+	request, _ := json.Marshal(alertsCopy{g.spec.id, r.key, r.at, g.validity(), list})
+	ctx, cancel := context.WithTimeout(ctx, copyTime)
+	defer cancel()
+	_, _ = g.ruler.cluster.call(ctx, now.heir, methodKeepCopy, request) // Without it, the heir goes by the stores.
+	r.bequest = now
+}
+
+// inherit gives the rules that have yet to be resumed the latest copy that any node has, if that is news.
+func (g *group) inherit(ctx context.Context) {
+	request, _ := json.Marshal(alertsCopy{Group: g.spec.id})
+	found := g.ruler.copies.of(g.spec.id)
+	g.ruler.mu.Lock()
+	live := g.ruler.live()
+	g.ruler.mu.Unlock()
+	for name := range live {
+		ctx, cancel := context.WithTimeout(ctx, helloPeriod)
+		var theirs []alertsCopy
+		if reply, err := g.ruler.cluster.call(ctx, name, methodCopies, request); err == nil && json.Unmarshal(reply, &theirs) == nil {
+			found = append(found, theirs...)
+		}
+		cancel()
+	}
+	slices.SortFunc(found, func(a, b alertsCopy) int { return b.At.Compare(a.At) })
+	g.each(g.rules, func(r *rule) error {
+		i := slices.IndexFunc(found, func(c alertsCopy) bool { return c.Rule == r.key })
+		var firing []prom.Alert
+		if i < 0 || r.resumed || r.alerting == nil || !found[i].At.After(r.stored) || json.Unmarshal(found[i].Alerts, &firing) != nil {
+			return nil
+		}
+		s := state{mark: mark{at: found[i].At}, alerts: alerts{}}
+		for _, a := range firing {
+			s.alerts[a.Labels.Hash()] = &alert{Alert: a, source: a.Labels, seenAt: s.at}
+		}
+		return g.adopt(ctx, r, s, true)
+	})
+}
+
+// copies are those that this node holds as an heir.
+type copies struct {
+	account *budget.Account
+
+	mu      sync.Mutex
+	byGroup map[uint64]map[string]heldCopy
+}
+
+type heldCopy struct {
+	alertsCopy
+	since time.Time
+}
+
+func (c alertsCopy) size() int64 { return int64(256 + len(c.Rule) + len(c.Alerts)) }
+
+func (c *copies) serveKeep(_ context.Context, request []byte) ([]byte, error) {
+	if err := c.account.Reserve(int64(len(request))); err != nil {
+		return nil, err
+	}
+	var given alertsCopy
+	err := json.Unmarshal(request, &given)
+	c.account.Release(int64(len(request)))
+	if err != nil {
+		return nil, failure.New(failure.BadData, "a copy of alerts is malformed")
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if old, has := c.byGroup[given.Group][given.Rule]; has {
+		if old.At.After(given.At) {
+			return nil, nil
+		}
+		c.account.Release(old.size())
+		delete(c.byGroup[given.Group], given.Rule)
+	}
+	if err := c.account.Reserve(given.size()); err != nil {
+		return nil, err
+	}
+	if c.byGroup[given.Group] == nil {
+		c.byGroup[given.Group] = map[string]heldCopy{}
+	}
+	c.byGroup[given.Group][given.Rule] = heldCopy{given, time.Now()}
+	return nil, nil
+}
+
+func (c *copies) serve(_ context.Context, request []byte) ([]byte, error) {
+	var wanted alertsCopy
+	if err := decodeRequest(request, &wanted); err != nil {
+		return nil, err
+	}
+	return json.Marshal(c.of(wanted.Group))
+}
+
+func (c *copies) of(group uint64) (found []alertsCopy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, held := range c.byGroup[group] {
+		found = append(found, held.alertsCopy)
+	}
+	return found
+}
+
+// expire drops the copies whose alerts Alertmanager has ended too.
+func (c *copies) expire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.byGroup, func(_ uint64, group map[string]heldCopy) bool {
+		for rule, held := range group {
+			if time.Since(held.since) > held.ValidFor {
+				c.account.Release(held.size())
+				delete(group, rule)
+			}
+		}
+		return len(group) == 0
+	})
+}

@@ -1,0 +1,286 @@
+package rules
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// A group's state is stored as series named samples.RuleState, which no client can read or write. Each sample
+// has the time of its evaluation, whatever the query offset.
+//
+// A *mark* says that one rule's evaluation is stored, and is written only once all else of it is. The group has a mark
+// of its own, for the whole evaluation. A mark's value has the number of the rule's members, and names the node that wrote
+// it. A series keeps its first value at a time, so of two nodes that make one evaluation, the second learns that it is.
+//
+// A *member* is an alert or, if another rule may write the same metric, a recorded series. Other recorded series need none: they are
+// those of the rule's metric and labels at the mark's sample time. A rule's state is its last mark, and the members of exactly that time.
+const (
+	groupLabel = "__group__"
+	ruleLabel  = "__rule__"
+	partLabel  = "__part__"
+	// These have label sets, as JSON.
+	seriesLabel = "__series__" // of a mark, what all of its rule's series have; of a member, its own
+	sourceLabel = "__source__" // how an alert's sample differs from the alert
+	offsetLabel = "__offset__" // of a mark, in milliseconds
+
+	wholeGroup                  = "all" // as a rule
+	markPart, memberPart        = "mark", "member"
+	listingPart                 = "listing" // the mark of a rule that has members
+	writerBits, membersInAWrite = 24, 2000
+)
+
+// A mark is the last of one rule.
+type mark struct {
+	at      time.Time
+	offset  time.Duration
+	common  labels.Labels // the rule's labels, and its metric if it records
+	listing bool
+	count   int
+	writer  uint32
+}
+
+func (m mark) alerting() bool { return !m.common.Has(model.MetricNameLabel) }
+
+func encodeLabels(set map[string]string) string {
+	text, _ := json.Marshal(set) // Strings always marshal.
+	return string(text)
+}
+
+func decodeLabels(text string) (set map[string]string) {
+	_ = json.Unmarshal([]byte(text), &set) // Only encodeLabels writes them, and "" is none.
+	return set
+}
+
+func (g *group) stateSeries(rule, part string, others ...string) labels.Labels {
+	return labels.FromStrings(append(others, model.MetricNameLabel, samples.RuleState, groupLabel, strconv.FormatUint(g.spec.id, 16), ruleLabel, rule, partLabel, part)...)
+}
+
+// stateSelector selects some parts of some rules. No rules means all.
+func (g *group) stateSelector(parts string, rules ...string) []*labels.Matcher {
+	selector := []*labels.Matcher{
+		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, samples.RuleState),
+		labels.MustNewMatcher(labels.MatchEqual, groupLabel, strconv.FormatUint(g.spec.id, 16)),
+		labels.MustNewMatcher(labels.MatchRegexp, partLabel, parts),
+	}
+	if len(rules) > 0 {
+		selector = append(selector, labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(rules, "|")))
+	}
+	return selector
+}
+
+func (g *group) groupMark(at time.Time) promql.Sample {
+	return promql.Sample{Metric: g.stateSeries(wholeGroup, markPart), T: at.UnixMilli(), F: float64(g.writer)}
+}
+
+func (g *group) markOf(r *rule, at time.Time, count int) promql.Sample {
+	part := markPart
+	if r.listing {
+		part = listingPart
+	}
+	series := g.stateSeries(r.key, part, seriesLabel, encodeLabels(r.common().Map()), offsetLabel, fmt.Sprint(g.offset.Milliseconds()))
+	return promql.Sample{Metric: series, T: at.UnixMilli(), F: float64(uint64(count)<<writerBits | uint64(g.writer))}
+}
+
+// readMarks returns the last mark in [from, to] of each of some rules, or of all. That of a rule which has been removed is zero.
+func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, rules ...string) (map[string]mark, error) {
+	marks, newest := map[string]mark{}, map[string]int64{}
+	if to.Before(from) {
+		return marks, nil
+	}
+	err := g.ruler.read(ctx, from, to, strong, g.stateSelector(markPart+"|"+listingPart, rules...), func(s promql.Series) {
+		rule := s.Metric.Get(ruleLabel)
+		if len(s.Floats) == 0 || s.Floats[len(s.Floats)-1].T < newest[rule] {
+			return
+		}
+		last := s.Floats[len(s.Floats)-1]
+		if newest[rule], marks[rule] = last.T, (mark{}); !value.IsStaleNaN(last.F) {
+			offset, _ := strconv.ParseInt(s.Metric.Get(offsetLabel), 10, 64) // The group's own has none.
+			marks[rule] = mark{
+				at: timeOf(last.T), offset: time.Duration(offset) * time.Millisecond, common: labels.FromMap(decodeLabels(s.Metric.Get(seriesLabel))),
+				listing: s.Metric.Get(partLabel) == listingPart, count: int(uint64(last.F) >> writerBits), writer: uint32(uint64(last.F) % (1 << writerBits)),
+			}
+		}
+	})
+	return marks, err
+}
+
+// times returns those of an alert's times that are stored.
+func (a *alert) times() []*time.Time {
+	return []*time.Time{&a.ActiveAt, &a.FiredAt, &a.KeepFiringSince, &a.ResolvedAt, &a.seenAt}
+}
+
+// member returns an alert as one sample, so that it is stored whole or not at all: a histogram, with its times for buckets.
+func (g *group) member(r *rule, a *alert, at time.Time) promql.Sample {
+	h := &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType, Sum: a.Value}
+	for _, t := range a.times() {
+		millis := float64(max(t.UnixMilli(), 0))
+		h.PositiveBuckets, h.Count = append(h.PositiveBuckets, millis), h.Count+millis
+	}
+	h.PositiveSpans = []histogram.Span{{Length: uint32(len(h.PositiveBuckets))}}
+	own, differences := a.Labels.Map(), a.source.Map()
+	for name, text := range own {
+		if differences[name] == text {
+			delete(differences, name)
+		} else if !a.source.Has(name) {
+			differences[name] = ""
+		}
+	}
+	return promql.Sample{Metric: g.stateSeries(r.key, memberPart, seriesLabel, encodeLabels(own), sourceLabel, encodeLabels(differences)), T: at.UnixMilli(), H: h}
+}
+
+func alertOf(member labels.Labels, h *histogram.FloatHistogram) *alert {
+	a := &alert{Alert: prom.Alert{State: prom.StatePending, Labels: labels.FromMap(decodeLabels(member.Get(seriesLabel))), Value: h.Sum}}
+	source := labels.NewBuilder(a.Labels)
+	for name, text := range decodeLabels(member.Get(sourceLabel)) {
+		source.Set(name, text)
+	}
+	a.source = source.Labels()
+	times := a.times()
+	for buckets := h.PositiveBucketIterator(); buckets.Next(); {
+		if b := buckets.At(); b.Count > 0 && int(b.Index) < len(times) {
+			*times[b.Index] = timeOf(int64(b.Count))
+		}
+	}
+	switch {
+	case !a.ResolvedAt.IsZero():
+		a.State = prom.StateInactive
+	case !a.FiredAt.IsZero():
+		a.State = prom.StateFiring
+	}
+	return a
+}
+
+// store writes an evaluation's samples and its members, a few at a time. It goes on after a refusal, since the rest can be stored.
+func store[T any](ctx context.Context, r *Ruler, batch promql.Vector, all []T, member func(T) promql.Sample) (refused error) {
+	for first := true; first || len(all) > 0; first, batch = false, nil {
+		n := min(len(all), membersInAWrite)
+		for _, one := range all[:n] {
+			batch = append(batch, member(one))
+		}
+		all = all[n:]
+		if _, err := r.record(ctx, batch); outOfReach(err) {
+			return err
+		} else if refused == nil {
+			refused = err
+		}
+	}
+	return refused
+}
+
+// A state is a rule's, as it was stored.
+type state struct {
+	mark
+	alerts alerts
+	series seriesSet // that have not ended, among them those of a later evaluation which was stored only in part
+}
+
+// readState returns the state that a mark stands for. The series of a rule that has no members may have others among them.
+func (g *group) readState(ctx context.Context, key string, m mark, strong bool) (state, error) {
+	s := state{mark: m, alerts: alerts{}, series: seriesSet{}}
+	from, selector := m.at, g.stateSelector(memberPart, key)
+	if !m.listing {
+		from, selector = m.at.Add(-m.offset), nil
+		m.common.Range(func(l labels.Label) {
+			selector = append(selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+		})
+	}
+	s.count = 0
+	next := g.dueAfter(m.at).Sub(m.at)
+	err := g.ruler.read(ctx, from, from.Add(next), strong, selector, func(stored promql.Series) {
+		for _, after := range []time.Duration{0, next} {
+			t, sampleTime := from.Add(after).UnixMilli(), m.at.Add(after-m.offset)
+			h := slices.IndexFunc(stored.Histograms, func(p promql.HPoint) bool { return p.T == t })
+			if h < 0 && !slices.ContainsFunc(stored.Floats, func(p promql.FPoint) bool { return p.T == t && !value.IsStaleNaN(p.F) }) {
+				continue
+			}
+			switch {
+			case !m.listing:
+				s.series.note(stored.Metric, sampleTime)
+			case !m.alerting():
+				s.series.note(labels.FromMap(decodeLabels(stored.Metric.Get(seriesLabel))), sampleTime)
+			case h >= 0:
+				a := alertOf(stored.Metric, stored.Histograms[h].H)
+				s.series.noteAll(alerts{0: a}.samples(m.common, sampleTime))
+				if after == 0 {
+					s.alerts[a.Labels.Hash()] = a
+				}
+			}
+			if after == 0 {
+				s.count++
+			}
+		}
+	})
+	return s, err
+}
+
+// readALERTS is for an alerting rule that has no stored state: an earlier version has evaluated it, or its file has been
+// renamed. As Prometheus does after a restart, it goes by the public series, but only by those that no other rule may have written.
+func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, strong bool) (state, error) {
+	s := state{alerts: alerts{}, series: seriesSet{}}
+	namesakes, firing := g.ruler.ruleSet().namesakes(g.spec.id, r), map[uint64]bool{}
+	err := g.ruler.read(ctx, from.Add(-g.offset), to.Add(-g.offset), strong, []*labels.Matcher{
+		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, alertsMetric+"|"+activeAtMetric),
+		labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, r.Name()),
+	}, func(stored promql.Series) {
+		fits := func(w writer) bool { return agree(w.labels, stored.Metric, true) }
+		if len(stored.Floats) == 0 || !fits(writer{labels: knownLabels(r.text, r.Labels())}) || slices.ContainsFunc(namesakes, fits) {
+			return
+		}
+		last := stored.Floats[len(stored.Floats)-1]
+		at := timeOf(last.T).Add(g.offset)
+		if value.IsStaleNaN(last.F) || !g.dueAfter(at.Add(-time.Millisecond)).Equal(at) {
+			return
+		}
+		s.at = latest(s.at, at)
+		s.series.note(stored.Metric, timeOf(last.T))
+		b := labels.NewBuilder(stored.Metric).Del(model.MetricNameLabel)
+		for _, t := range r.labelTemplates {
+			if !t.plain && b.Get(t.name) == r.Labels().Get(t.name) {
+				b.Del(t.name)
+			}
+		}
+		// An alert on ALERTS has a label alertstate of its own. ALERTS overwrites it, so only the other series has it.
+		if own := b.Labels(); stored.Metric.Get(model.MetricNameLabel) == activeAtMetric {
+			s.alerts[own.Hash()] = &alert{Alert: prom.Alert{State: prom.StatePending, Labels: own, ActiveAt: time.Unix(int64(last.F), 0).UTC()}, source: own, seenAt: at}
+		} else if own.Get(stateLabel) == prom.StateFiring.String() {
+			firing[b.Del(stateLabel).Labels().Hash()] = true
+		}
+	})
+	for a := range maps.Values(s.alerts) {
+		if firing[labels.NewBuilder(a.Labels).Del(stateLabel).Labels().Hash()] {
+			a.ActiveAt = earliest(a.ActiveAt, a.seenAt.Add(-r.alerting.HoldDuration()))
+			a.State, a.FiredAt = prom.StateFiring, a.ActiveAt.Add(r.alerting.HoldDuration())
+		} else { // The time in which nobody evaluated it does not count toward its `for`.
+			a.ActiveAt = a.ActiveAt.Add(max(g.due.Sub(a.seenAt)-g.interval, 0))
+		}
+	}
+	return s, err
+}
+
+// read visits the series that have samples in [from, to].
+func (r *Ruler) read(ctx context.Context, from, to time.Time, strong bool, selector []*labels.Matcher, visit func(promql.Series)) error {
+	return r.queries.do(ctx, func() error {
+		account := r.config.Pool.Open()
+		defer account.Close()
+		matrix, err := r.cluster.samples(ctx, from, to, strong, account, selector...)
+		for _, s := range matrix {
+			visit(s)
+		}
+		return err
+	})
+}

@@ -1,0 +1,263 @@
+package rules
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"text/template/parse"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	promtemplate "github.com/prometheus/prometheus/template"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+const (
+	// longestText bounds what one template may make, on the way or in the end.
+	longestText = 1 << 20
+	// textShare is the part of a node's pool, one in so many, that the templates of one rule may make in an evaluation.
+	textShare = 16
+	// A rule's annotations may take one interval, within these bounds, since its alerts wait for them.
+	leastTemplateTime, mostTemplateTime = 10 * time.Second, 30 * time.Second
+
+	// prelude has the variables that Prometheus gives each template.
+	prelude = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
+	// meter is the function that is told of all that a template with a loop makes.
+	meter = "__meter"
+)
+
+// A template is a label or an annotation of an alerting rule.
+type template struct {
+	name, text string
+	plain      bool // it has no action, and so is its own result
+	queries    bool
+}
+
+func templatesOf(texts labels.Labels) (all []template) {
+	texts.Range(func(l labels.Label) {
+		t := template{name: l.Name, text: l.Value, plain: !strings.Contains(l.Value, "{{")}
+		if !t.plain {
+			t.compile()
+		}
+		all = append(all, t)
+	})
+	return all
+}
+
+// compile finds out whether a template queries. The library cannot stop one that loops, so such a one is
+// rewritten to pass each text and value through meter, which can. Any other keeps the positions in its errors.
+func (t *template) compile() {
+	t.text = prelude + t.text
+	main, trees := &parse.Tree{Mode: parse.SkipFuncCheck}, map[string]*parse.Tree{}
+	if _, err := main.Parse(t.text, "", "", trees); err != nil {
+		return // The library will say so.
+	}
+	loops := len(trees) > 1
+	var rewrite func(parse.Node)
+	rewrite = func(node parse.Node) {
+		switch n := node.(type) {
+		case *parse.ListNode:
+			if n != nil {
+				n.Nodes = slices.Insert(n.Nodes, 0, parse.Node(&parse.TextNode{})) // so that even an empty loop is metered
+				for _, child := range n.Nodes {
+					rewrite(child)
+				}
+			}
+		case *parse.TextNode:
+			n.Text = fmt.Appendf(nil, "{{%sPrinted %s}}", meter, strconv.Quote(string(n.Text)))
+		case *parse.ActionNode:
+			rewrite(n.Pipe)
+		case *parse.PipeNode:
+			if n != nil {
+				for _, command := range n.Cmds {
+					for _, argument := range command.Args {
+						rewrite(argument)
+					}
+				}
+				n.Cmds = append(n.Cmds, &parse.CommandNode{Args: []parse.Node{parse.NewIdentifier(meter)}})
+			}
+		case *parse.ChainNode:
+			rewrite(n.Node)
+		case *parse.IdentifierNode:
+			t.queries = t.queries || n.Ident == "query"
+		case *parse.TemplateNode:
+			loops = true
+			rewrite(n.Pipe)
+		case *parse.IfNode:
+			rewrite(&n.BranchNode)
+		case *parse.WithNode:
+			rewrite(&n.BranchNode)
+		case *parse.RangeNode:
+			loops = true
+			rewrite(&n.BranchNode)
+		case *parse.BranchNode:
+			rewrite(n.Pipe)
+			rewrite(n.List)
+			rewrite(n.ElseList)
+		}
+		if n, ok := node.(*parse.ActionNode); ok && len(n.Pipe.Decl) == 0 {
+			n.Pipe.Cmds[len(n.Pipe.Cmds)-1].Args[0] = parse.NewIdentifier(meter + "Printed")
+		}
+	}
+	var text strings.Builder
+	for name, tree := range trees {
+		rewrite(tree.Root)
+		if tree == main {
+			text.WriteString(tree.Root.String())
+		} else {
+			fmt.Fprintf(&text, "{{define %q}}%s{{end}}", name, tree.Root)
+		}
+	}
+	if loops {
+		t.text = text.String()
+	}
+}
+
+// An expander expands the templates of one rule, for one evaluation.
+type expander struct {
+	evaluation *evaluation
+	rule       *rule
+	room       int64 // for more text
+	warned     bool
+
+	// Alerts often ask the same, so the last answer is kept. No other is.
+	asked   string
+	askedAt time.Time
+	answer  promql.Vector
+	account *budget.Account
+}
+
+func (e *evaluation) expander(r *rule) *expander {
+	return &expander{evaluation: e, rule: r, room: e.group.ruler.config.Pool.Size() / textShare}
+}
+
+func (x *expander) close() {
+	if x.account != nil {
+		x.account.Close()
+	}
+	x.asked, x.answer, x.account = "", nil, nil
+}
+
+// expand returns a template's text for a sample, or else that of its error, as Prometheus does. cut is set if
+// Prometheus would have had no error: the template has met one of our bounds, or the cluster was out of reach.
+func (x *expander) expand(ctx context.Context, t template, sample promql.Sample, at time.Time) (text string, cut error) {
+	if t.plain {
+		return t.text, nil
+	}
+	config := &x.evaluation.group.ruler.config
+	var printed int
+	check := func(size int) error {
+		switch {
+		case cut != nil:
+		case ctx.Err() != nil:
+			cut = errors.New("the rule's templates take too long: simplify them")
+		case size > longestText:
+			cut = fmt.Errorf("the template makes over %s of text: shorten it", humanize.IBytes(longestText))
+		case int64(size) > x.room:
+			cut = fmt.Errorf("the rule's templates make over %s of text: shorten them, or raise --memory-limit", humanize.IBytes(uint64(config.Pool.Size()/textShare)))
+		}
+		return cut
+	}
+	// What the library makes of a query's result is garbage once the template has ended. Its memory is held until then.
+	var earlier []*budget.Account
+	defer func() {
+		for _, account := range earlier {
+			account.Close()
+		}
+	}()
+	query := func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
+		if x.account != nil && x.asked == text && x.askedAt.Equal(at) {
+			return x.answer, nil
+		}
+		if x.account != nil && len(earlier) < 2 { // enough for one query within the loop over another
+			earlier, x.account = append(earlier, x.account), nil
+		}
+		x.close()
+		answer, account, err := x.evaluation.query(ctx, text, at, x.readsItsGroup(text), 0)
+		if err == nil {
+			x.asked, x.askedAt, x.answer, x.account = text, at, answer, account
+		} else if check(0) == nil && (outOfReach(err) || failure.KindOf(err) == failure.Timeout) {
+			cut = err
+		}
+		return answer, err
+	}
+	err := check(0)
+	if err == nil {
+		data := promtemplate.AlertTemplateData(sample.Metric.Map(), map[string]string{}, config.ExternalURL.String(), sample)
+		library := promtemplate.NewTemplateExpander(ctx, t.text, "__alert_"+x.rule.Name(), data, model.Time(at.UnixMilli()), query, config.ExternalURL, nil)
+		library.Funcs(map[string]any{
+			meter: func(v reflect.Value) (reflect.Value, error) {
+				if v.Kind() == reflect.String {
+					return v, check(v.Len())
+				}
+				return v, check(0)
+			},
+			meter + "Printed": func(v reflect.Value) (reflect.Value, error) {
+				printed += len(fmt.Sprint(v))
+				return v, check(printed)
+			},
+		})
+		if text, err = library.Expand(); err == nil {
+			err = check(len(text))
+		}
+	}
+	if cut != nil {
+		err = cut
+	}
+	if err != nil {
+		if text = fmt.Sprintf("<error expanding template: %.1000s>", err); !x.warned {
+			x.warned = true
+			x.evaluation.group.logger.Warn("a template fails", "rule", x.rule.Name(), "template", t.name, "err", err)
+		}
+	}
+	x.room -= int64(len(text))
+	return text, cut
+}
+
+// readsItsGroup reports whether a template's query could match what the rule's group writes.
+func (x *expander) readsItsGroup(text string) bool {
+	g := x.evaluation.group
+	expr, err := g.ruler.config.Parser.ParseExpr(text)
+	return err == nil && slices.ContainsFunc(g.rules, selectors(parser.ExtractSelectors(expr)).mayReadFrom)
+}
+
+// labelsOf returns the labels of a sample's alert. A label whose template is cut short would name another alert, and so end this one.
+func (x *expander) labelsOf(ctx context.Context, sample promql.Sample, at time.Time) (labels.Labels, error) {
+	b := labels.NewBuilder(sample.Metric).Del(model.MetricNameLabel)
+	for _, t := range x.rule.labelTemplates {
+		text, cut := x.expand(ctx, t, sample, at)
+		if cut != nil {
+			return labels.EmptyLabels(), fmt.Errorf("label %s: %w", t.name, cut)
+		}
+		b.Set(t.name, text)
+	}
+	return b.Set(labels.AlertName, x.rule.Name()).Labels(), nil
+}
+
+// annotate expands an alert's annotations. One whose template is cut short stays as it was, if it was at all.
+func (x *expander) annotate(ctx context.Context, a *alert, sample promql.Sample) {
+	b := labels.NewScratchBuilder(len(x.rule.annotationTemplates))
+	for _, t := range x.rule.annotationTemplates {
+		text, cut := x.expand(ctx, t, sample, a.seenAt)
+		if cut != nil && a.Annotations.Has(t.name) {
+			text = a.Annotations.Get(t.name)
+		}
+		b.Add(t.name, text)
+	}
+	a.Annotations = b.Labels()
+}
+
+// forAnnotations bounds the time that a rule's annotations take.
+func (g *group) forAnnotations(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, min(max(g.interval, leastTemplateTime), mostTemplateTime))
+}

@@ -1,0 +1,158 @@
+package rules
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	prom "github.com/prometheus/prometheus/rules"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+)
+
+// annotated runs one alerting rule with an annotation over some targets that are down, and returns how many alerts have fired.
+func (w *world) annotated(targets int, text string, within time.Duration) (fired int) {
+	for i := range targets {
+		w.put(time.Now().Add(-time.Minute), 0, "up", "of", fmt.Sprint(i))
+	}
+	w.save("rules", `groups: [{name: g, interval: 15s, rules: [{alert: Down, expr: up == 0, annotations: {a: %q}}]}]`, text)
+	w.start("a")
+	time.Sleep(within)
+	w.set(func() { fired = len(w.fired) })
+	return fired
+}
+
+// R1.
+func TestATemplateThatRunsAwayCostsOnlyItsText(t *testing.T) {
+	long := strings.Repeat("x", 2000)
+	for name, text := range map[string]string{
+		"a list":           `{{ range 9000 }}` + long + `{{ end }}`,
+		"a list of values": `{{ range 9000 }}{{ "` + long + `" }}{{ end }}`,
+		"a doubling":       `{{ $x := "x" }}{{ range 25 }}{{ $x = print $x $x }}{{ end }}{{ $x }}`,
+		"no loop":          strings.Repeat(`{{ printf "%999999d" 1 }}`, 17),
+		"a recursion":      `{{ define "t" }}` + long + `{{ template "t" }}{{ end }}{{ template "t" }}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				require.Equal(t, 1, w.annotated(1, text, 2*time.Second))
+				require.Contains(t, w.lastHeard("Down").Annotations.Get("a"), "makes over 1.0 MiB of text")
+			})
+		})
+	}
+}
+
+func TestTheTextOfAllAlertsIsBounded(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.memory = 16 << 20
+		require.Equal(t, 50, w.annotated(50, `{{ printf "%500000d" 1 }}`, 2*time.Second))
+		var size int
+		for _, a := range w.status("a").Groups[0].Rules[0].Alerts {
+			size += len(a.Annotations.Get("a"))
+		}
+		require.Less(t, size, 2<<20)
+	})
+}
+
+// R2.
+func TestTheQueriesOfTemplatesHoldNoMemory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.memory, w.rowBytes = 16<<20, 10_000
+		require.Equal(t, 100, w.annotated(100, `{{ printf "up == 0 * %s" $labels.of | query | len }}`, 3*time.Second))
+		for _, a := range w.status("a").Groups[0].Rules[0].Alerts {
+			require.Equal(t, "100", a.Annotations.Get("a"))
+		}
+	})
+}
+
+// R9.
+func TestAlertsDoNotWaitLongForTheirTemplates(t *testing.T) {
+	const text = `{{ printf "vector(%s)" $labels.of | query | len }}`
+	inWorld(t, func(w *world) {
+		w.lingers = 1
+		require.Equal(t, 100, w.annotated(100, text, 100*queryTime+time.Second))
+	})
+	inWorld(t, func(w *world) { require.Equal(t, 1500, w.annotated(1500, text, 17*time.Second)) })
+}
+
+// R20.
+func TestATemplateSeesTheRulesBeforeIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.lingers = 1
+		w.save("rules", `groups: [{name: g, rules: [{record: now, expr: time()}, {alert: Down, expr: vector(time()), annotations: {a: '{{ eq $value (query "now" | first | value) }}'}}]}]`)
+		w.before = func(string, promql.Vector) error {
+			time.Sleep(10 * queryTime)
+			return nil
+		}
+		w.start("a")
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, "true", w.lastHeard("Down").Annotations.Get("a"))
+	})
+}
+
+func TestATemplateWithALoopGivesWhatPrometheusGives(t *testing.T) {
+	for text, want := range map[string]string{
+		`{ {{- range $k, $v := $labels }}"{{ $k }}": {{ $v | printf "%q" }}, {{ else }}none{{ end -}} }`:                                       `{"__name__": "up", "of": "0", }`,
+		`{{ range $i := 5 }}{{ if eq $i 1 }}{{ continue }}{{ else if eq $i 3 }}{{ break }}{{ end }}{{ $i }}{{/* c */}}{{ end }}`:               "02",
+		`{{ define "t" }}<{{ .arg0 }} {{ .none }}>{{ end }}{{ template "t" (args $value) }}{{ $labels.none }}`:                                 "<0 <no value>>",
+		`{{ range query "up" | sortByLabel "of" }}{{ (.).Labels.of }}={{ .Value | humanize }}{{ end }}{{ with $x := 0 }}a{{ else }}b{{ end }}`: "0=0b",
+		`{{ range 1 }}{{ and 0 (first (query "none")) }} {{ (toTime 0).Year }} {{ toDuration 1 }}{{ end }}`:                                    "0 1970 1s",
+	} {
+		inWorld(t, func(w *world) {
+			w.annotated(1, text, 2*time.Second)
+			require.Equal(t, want, w.lastHeard("Down").Annotations.Get("a"), text)
+		})
+	}
+}
+
+func TestAPanicCostsOneEvaluation(t *testing.T) {
+	for _, where := range []string{"vector(1)", "vector(2)", "vector(3)"} {
+		inWorld(t, func(w *world) {
+			var planted atomic.Bool
+			w.panics = func(query string) bool { return query == where && planted.Swap(false) }
+			w.save("rules", `groups: [{name: g, rules: [{record: x, expr: vector(1)}, {alert: Up, expr: vector(2), annotations: {a: '{{ query "vector(3)" | len }}'}}, {record: y, expr: vector(4)}]}]`)
+			w.rowBytes = 1 << 20
+			w.start("a")
+			time.Sleep(time.Minute + tick)
+			began := time.Now()
+			planted.Store(true)
+			time.Sleep(10 * time.Second)
+			require.False(t, planted.Load())
+			w.requireFiring("Up")
+			w.requireWhole("y", began, 4)
+			w.requireWhole("x", began.Add(time.Second), 1)
+			w.requireWhole("ALERTS", began.Add(time.Second), 1)
+		})
+	}
+}
+
+// R15.
+func TestAllAlertsOfALargeRuleAreSent(t *testing.T) {
+	var heard atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []struct{}
+		_ = json.NewDecoder(r.Body).Decode(&alerts) // A bad message counts for none.
+		heard.Add(int64(len(alerts)))
+	}))
+	defer server.Close()
+	config := Config{Options: Options{Alertmanagers: []string{server.URL}, ExternalURL: new(url.URL)}, Pool: budget.NewPool("a", 1<<28), Logger: slog.New(slog.DiscardHandler)}
+	manager, err := startNotifier(config)
+	require.NoError(t, err)
+	defer manager.Stop()
+	require.Eventually(t, func() bool { return len(manager.Alertmanagers()) == 1 }, time.Minute, time.Millisecond)
+	alerts := make([]*prom.Alert, 12_000)
+	for i := range alerts {
+		alerts[i] = &prom.Alert{Labels: labels.FromStrings("i", fmt.Sprint(i))}
+	}
+	node{config: config, alertmanagers: manager}.notify(t.Context(), "up", alerts)
+	require.Eventually(t, func() bool { return heard.Load() == int64(len(alerts)) }, time.Minute, 10*time.Millisecond)
+}
