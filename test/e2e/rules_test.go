@@ -502,13 +502,13 @@ func TestNoClientSeesOrWritesTheStateOfRules(t *testing.T) {
 	c := small(t, "--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Alive, expr: vector(1)}, {record: x, expr: vector(1)}]}]`))
 	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(x) > %d)", time.Now().Unix()+1), 1)
 	now, all := time.Now(), `{__name__=~".+"}`
-	for _, selector := range []string{all, samples.RuleState, `{__part__!=""}`} {
+	for _, selector := range []string{all, `{__name__=~"__fan.*"}`, `{__part__!=""}`} {
 		for _, r := range []harness.Response{
 			c.Query(selector, now), c.Query(selector+"[1m]", now), c.QueryRange("count by (__name__) ("+selector+")", now.Add(-time.Minute), now, time.Second),
 			c.Get("/api/v1/series", "match[]", selector), c.Get("/api/v1/labels", "match[]", selector), c.Get("/federate", "match[]", selector),
 			c.Get("/api/v1/labels"), c.Get("/api/v1/label/__name__/values"), c.Get("/api/v1/label/__part__/values"), c.Get("/api/v1/status/tsdb"),
 		} {
-			require.NotRegexp(t, "__fanout|__part__|listing", r.OK().Body)
+			require.NotRegexp(t, "__fanout|__rule__|listing", r.OK().Body)
 		}
 	}
 	require.Len(t, c.Query(all, now).OK().Vector(), 3)

@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -19,10 +18,12 @@ import (
 // selection, and no list of labels, has them unless it is a Search that says so.
 const RuleState = "__fanout_rule_state__"
 
-var notRuleState = labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, RuleState)
+const nameLabel = "__name__"
+
+var notRuleState = labels.MustNewMatcher(labels.MatchNotEqual, nameLabel, RuleState)
 
 func withoutRuleState(ms []*labels.Matcher) []*labels.Matcher {
-	if slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(RuleState) }) {
+	if slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return m.Name == nameLabel && !m.Matches(RuleState) }) {
 		return ms
 	}
 	return append(slices.Clip(ms), notRuleState)
@@ -167,7 +168,7 @@ func (s *Search) collector(ctx context.Context, visit func(string) error) *index
 	const entryBytes, entriesAtOnce = 48, 64 // in a map that has just grown; the string itself stays in the index
 	entries := 0
 	return &index.Collector{Accept: func(text string, id ID) bool {
-		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && s.view.Value(id, model.MetricNameLabel) == RuleState {
+		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && s.view.Value(id, nameLabel) == RuleState {
 			return false
 		}
 		if s.err = visit(text); s.err == nil && entries%entriesAtOnce == 0 {
