@@ -108,6 +108,19 @@ func (w *world) recorded(until time.Time) map[string][]string {
 	return all
 }
 
+// requireSame is require.Equal with a short message.
+func (w *world) requireSame(want, got map[string][]string) {
+	w.Helper()
+	require.ElementsMatch(w, slices.Collect(maps.Keys(want)), slices.Collect(maps.Keys(got)))
+	for name, a := range want {
+		b := got[name]
+		for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
+			a, b = a[1:], b[1:]
+		}
+		require.Equal(w, a[:min(len(a), 3)], b[:min(len(b), 3)], name)
+	}
+}
+
 func TestRulesAreThoseOfOnePrometheusThatNeverStopped(t *testing.T) {
 	tell(t, func(w *world, random *rand.Rand) {
 		interval, offset := oneOf(random, 2, 5, 15), oneOf(random, 0, 0, 7)
@@ -162,7 +175,7 @@ func TestRulesAreThoseOfOnePrometheusThatNeverStopped(t *testing.T) {
 			require.EqualValues(w, 1000*interval, beats[i+1].T-beats[i].T, "after %d", beats[i].T)
 		}
 		twin := w.unbroken(waves, beats, time.Duration(offset)*time.Second)
-		require.Equal(w, twin.recorded(until), w.recorded(until))
-		w.set(func() { require.Equal(w, twin.changes(until), w.changes(until)) })
+		w.requireSame(twin.recorded(until), w.recorded(until))
+		w.requireSame(twin.changes(until), w.changes(until))
 	})
 }
