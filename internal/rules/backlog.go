@@ -2,6 +2,8 @@ package rules
 
 import (
 	"errors"
+	"maps"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -37,13 +39,18 @@ type backlog struct {
 	deadline int64 // when that wait ends in any case; afterwards, when it did
 	// began and ended are those of the last outage that was seen.
 	began, ended int64
-	senders      senders // as this node has seen them since then; nil unless a backlog is awaited
-	expected     int64   // until then, some node expects more of it
-	catchingUp   int64   // when some node's group was last seen to be catching up
+	senders      senders          // as this node has seen them since then; nil unless a backlog is awaited
+	expected     int64            // until then, some node expects more of it, whatever it sees meanwhile
+	watches      map[uint64]watch // by a random number for each node's run, what it last made of its senders
+	self         uint64
+	catchingUp   int64 // when some node's group was last seen to be catching up
 
 	writable time.Time // every shard is taken to have accepted writes until then
 	movedAt  time.Time // when that last changed
 }
+
+// A watch says until when a node expects more from the senders that it follows. Its next may say less.
+type watch struct{ At, Until int64 }
 
 // horizon returns the latest time at which a rule may read, and why it may not read later. During an
 // outage that is the zero time, since no result could be stored.
@@ -91,7 +98,7 @@ func (b *backlog) prolong(v *feed.View) {
 func (b *backlog) awaited(v *feed.View) int64 {
 	u, now := v.Uptime, v.Uptime.Through
 	if b.ended > now+clockTolerance.Milliseconds() { // The stores have restarted with their clocks set back.
-		b.from, b.ended, b.expected = 0, 0, 0
+		b.from, b.ended, b.expected, b.watches = 0, 0, 0, nil
 	}
 	if u.Ended != 0 && u.Began >= b.ended {
 		switch {
@@ -102,10 +109,24 @@ func (b *backlog) awaited(v *feed.View) int64 {
 		default:
 			b.from, b.deadline = u.Since, u.Ended+mostWait.Milliseconds()
 		}
+		for _, w := range b.watches {
+			b.expected = max(b.expected, w.Until)
+		}
+		b.self, b.watches = rand.Uint64(), map[uint64]watch{}
 		// A node that has just started must watch the senders for a while, unless another tells it the outcome.
 		b.began, b.ended, b.senders, b.expected = u.Began, u.Ended, senders{}, max(b.expected, now+patience.Milliseconds())
 	}
-	if b.from != 0 && now >= min(b.deadline, max(u.Ended+b.retryWait(b.ended), b.expected)) {
+	if b.from == 0 {
+		return 0
+	}
+	if own := b.watches[b.self]; now != own.At {
+		b.watches[b.self] = watch{now, b.senders.expected()}
+	}
+	expected := max(u.Ended+b.retryWait(b.ended), b.expected)
+	for _, w := range b.watches {
+		expected = max(expected, w.Until)
+	}
+	if now >= min(b.deadline, expected) {
 		b.end(now)
 	}
 	return b.from
@@ -116,7 +137,9 @@ func (b *backlog) retryWait(until int64) int64 {
 	return min(max(until-b.from+retrySlack.Milliseconds(), leastRetryWait.Milliseconds()), mostRetryWait.Milliseconds())
 }
 
-func (b *backlog) end(now int64) { b.from, b.deadline, b.senders = 0, min(b.deadline, now), nil }
+func (b *backlog) end(now int64) {
+	b.from, b.deadline, b.senders, b.watches = 0, min(b.deadline, now), nil, nil
+}
 
 // note prolongs the wait if a delivery shows a sender that is catching up, or that must try again.
 func (b *backlog) note(d ingest.Delivery, now int64) {
@@ -126,30 +149,35 @@ func (b *backlog) note(d ingest.Delivery, now int64) {
 		b.expected = max(b.expected, now+b.retryWait(now))
 		return
 	}
-	if b.from == 0 || d.Newest < b.from-patience.Milliseconds() || d.Newest >= now-jitter.Milliseconds() {
+	if b.from == 0 || d.Newest < b.from-patience.Milliseconds() {
 		return
 	}
-	nextBy, first := b.senders.note(d, now)
+	if d.Newest >= now-jitter.Milliseconds() {
+		b.senders.noteFresh(d)
+		return
+	}
 	// One that has just come back, with the start of its backlog, has yet to show its pace. A large
 	// sender always has queues that are seen for the first time, so no other first sight counts.
-	if wait := b.retryWait(b.ended); first && now < b.ended+wait && d.Oldest <= b.began+min((b.ended-b.began)/2, wait) {
-		nextBy = now + wait*3/4
+	var firstBy int64
+	if wait := b.retryWait(b.ended); now < b.ended+wait && d.Oldest <= b.began+min((b.ended-b.began)/2, wait) {
+		firstBy = now + wait*3/4
 	}
-	b.expected = max(b.expected, nextBy)
+	b.senders.note(d, now, firstBy)
 }
 
 // backlogNews is what one node tells another of the backlog.
 type backlogNews struct {
-	Expected   int64 `json:",omitempty"` // while it waits: see backlog.expected
-	Drained    int64 `json:",omitempty"` // afterwards: the end of the outage
-	CatchingUp int64 `json:",omitempty"` // likewise: see backlog.catchingUp
+	Expected   int64            `json:",omitempty"` // while it waits: see backlog.expected
+	Watches    map[uint64]watch `json:",omitempty"` // likewise
+	Drained    int64            `json:",omitempty"` // afterwards: the end of the outage
+	CatchingUp int64            `json:",omitempty"` // likewise: see backlog.catchingUp
 }
 
 func (b *backlog) news() backlogNews {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.from != 0 {
-		return backlogNews{Expected: b.expected}
+		return backlogNews{Expected: b.expected, Watches: maps.Clone(b.watches)}
 	}
 	return backlogNews{Drained: b.ended, CatchingUp: b.catchingUp}
 }
@@ -158,9 +186,18 @@ func (b *backlog) news() backlogNews {
 func (b *backlog) follow(v *feed.View, news backlogNews) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.expected = max(b.expected, min(news.Expected, v.Uptime.Through+(mostRetryWait+2*patience).Milliseconds()))
+	most := v.Uptime.Through + (mostRetryWait + 2*patience).Milliseconds()
+	b.expected = max(b.expected, min(news.Expected, most))
 	b.catchingUp = min(max(b.catchingUp, news.CatchingUp), v.Uptime.Through)
-	if b.awaited(v) != 0 && news.Drained > v.Uptime.Began {
+	if b.awaited(v) == 0 {
+		return
+	}
+	for id, w := range news.Watches {
+		if id != b.self && w.At > b.watches[id].At {
+			b.watches[id] = watch{w.At, min(w.Until, most)}
+		}
+	}
+	if news.Drained > v.Uptime.Began {
 		b.end(v.Uptime.Through)
 	}
 }

@@ -64,6 +64,7 @@ type group struct {
 	outdated  bool      // another node may have evaluated it since this one did, so it must be resumed
 	repeats   int       // of the evaluation at due
 	catchUpBy time.Time // until then it may be later than slack
+	resumeBy  time.Time // after that, a failure to resume is taken to be some rule's own; zero unless it fails
 	placedAt  time.Time // when it was first resumed
 	workedAt  time.Time // when it was last resumed or evaluated
 	heldAt    time.Time // when hold last repeated its alerts
@@ -210,7 +211,12 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	if g.outdated && (may || !stalled && (!standby || !g.placed())) {
 		due := g.due
 		err := g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) })
-		if err != nil && (!may || !g.placed() || g.repeats < maxRepeats) {
+		if err == nil || !may {
+			g.resumeBy = time.Time{}
+		} else if g.resumeBy.IsZero() {
+			g.resumeBy = time.Now().Add(slack)
+		}
+		if err != nil && (!may || !g.placed() || time.Now().Before(g.resumeBy)) {
 			return g.repeat(ctx, err)
 		}
 		g.announce(ctx)
@@ -228,7 +234,8 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 		return min(g.due.Sub(now), g.interval, handover)
 	case g.due.After(horizon):
 		g.allowCatchUp()
-		if g.repeats = 0; now.Sub(g.due) > deadAfter { // An election is over sooner.
+		g.repeats, g.resumeBy = 0, time.Time{}
+		if now.Sub(g.due) > deadAfter { // An election is over sooner.
 			g.hold(ctx, why)
 		}
 		return holdPeriod
@@ -339,9 +346,10 @@ func (g *group) attempt(ctx context.Context, now time.Time) (wait time.Duration)
 	g.last, g.workedAt = cost{now, time.Since(began), e.release()}, time.Now()
 	g.ruler.metrics.cpu.Add(g.last.cpuSeconds)
 	if err != nil && e.insist {
+		g.repeats++
 		return g.repeat(ctx, err)
 	}
-	if err == nil && !g.outdated {
+	if err == nil {
 		g.repeats, g.heldAt = 0, time.Time{}
 	}
 	g.ruler.metrics.durations.Observe((now.Sub(g.due) + g.last.took).Seconds())
@@ -354,7 +362,6 @@ func (g *group) attempt(ctx context.Context, now time.Time) (wait time.Duration)
 
 // repeat has the group try again what it could not do.
 func (g *group) repeat(ctx context.Context, why error) (wait time.Duration) {
-	g.repeats++
 	g.catchUpBy = latest(g.catchUpBy, time.Now().Add(slack))
 	g.hold(ctx, why)
 	return holdPeriod

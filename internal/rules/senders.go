@@ -24,26 +24,49 @@ type record struct {
 	lateness int64 // the least
 	oldest   int64 // the furthest back that it has gone, should it send its backlog newest first
 	at       int64 // when either was set
+	nextBy   int64 // until then more of its backlog is expected
+	lateAt   int64 // when it last delivered late samples
+	current  bool  // it has delivered fresh ones since
 }
 
-// note takes in a delivery that is late. If that sets a record, it returns by when the next is due.
-func (s senders) note(d ingest.Delivery, now int64) (nextBy int64, first bool) {
+// note takes in a delivery that is late. More is expected of a queue that is seen for the first time until firstBy, and
+// of one that sets a record until its next is due.
+func (s senders) note(d ingest.Delivery, now, firstBy int64) {
 	best, known := s[d.Queue]
-	lateness := now - d.Newest
-	if !known {
+	switch lateness := now - d.Newest; {
+	case !known:
 		for queue := range s {
 			if len(s) < mostQueues {
 				break
 			}
 			delete(s, queue)
 		}
-		s[d.Queue] = record{lateness, d.Newest, now}
-		return 0, true
+		best = record{lateness: lateness, oldest: d.Newest, at: now, nextBy: firstBy}
+	case max(best.lateness-lateness, best.oldest-d.Newest) > jitter.Milliseconds():
+		// The next record should take as long as this one did, unless the sender has caught up by then.
+		nextBy := now + min(now-best.at, lateness, mostRetryWait.Milliseconds()) + patience.Milliseconds()
+		best = record{lateness: min(best.lateness, lateness), oldest: min(best.oldest, d.Newest), at: now, nextBy: max(best.nextBy, nextBy)}
 	}
-	if max(best.lateness-lateness, best.oldest-d.Newest) <= jitter.Milliseconds() {
-		return 0, false
+	best.lateAt, best.current = now, false
+	s[d.Queue] = best
+}
+
+// noteFresh takes in a delivery that is not late.
+func (s senders) noteFresh(d ingest.Delivery) {
+	if best, known := s[d.Queue]; known {
+		best.current = true
+		s[d.Queue] = best
 	}
-	s[d.Queue] = record{min(best.lateness, lateness), min(best.oldest, d.Newest), now}
-	// The next record should take as long as this one did, unless the sender has caught up by then.
-	return now + min(now-best.at, lateness, mostRetryWait.Milliseconds()) + patience.Milliseconds(), false
+}
+
+// expected returns until when more of a backlog is expected. A queue that has reached the present is done, unless
+// it soon turns out to send its backlog beside its fresh samples.
+func (s senders) expected() (until int64) {
+	for _, best := range s {
+		if best.current {
+			best.nextBy = min(best.nextBy, best.lateAt+2*jitter.Milliseconds())
+		}
+		until = max(until, best.nextBy)
+	}
+	return until
 }

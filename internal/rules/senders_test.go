@@ -22,12 +22,11 @@ func TestOnlyASenderThatCatchesUpKeepsSettingRecords(t *testing.T) {
 		"gaining slowly": {func(second int64) int64 { return 500 - second/10 }, true},
 		"newest first":   {func(second int64) int64 { return 10 + 2*second }, true},
 	} {
-		s, expected := senders{}, int64(0)
+		s := senders{}
 		for second := range int64(300) {
-			nextBy, _ := s.note(ingest.Delivery{Newest: (second - c.lateness(second)) * 1000}, second*1000)
-			expected = max(expected, nextBy)
+			s.note(ingest.Delivery{Newest: (second - c.lateness(second)) * 1000}, second*1000, 0)
 			if second > 120 {
-				require.Equal(t, c.catchesUp, expected > second*1000, "%s, after %d s", name, second)
+				require.Equal(t, c.catchesUp, s.expected() > second*1000, "%s, after %d s", name, second)
 			}
 		}
 	}
@@ -36,7 +35,7 @@ func TestOnlyASenderThatCatchesUpKeepsSettingRecords(t *testing.T) {
 func TestTheQueuesThatAreFollowedAreBounded(t *testing.T) {
 	s := senders{}
 	for queue := range uint64(mostQueues + 100) {
-		s.note(ingest.Delivery{Queue: queue}, 0)
+		s.note(ingest.Delivery{Queue: queue}, 0, 0)
 	}
 	require.Len(t, s, mostQueues)
 }

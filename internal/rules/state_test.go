@@ -308,3 +308,13 @@ func TestNoRuleRecordsTheState(t *testing.T) {
 		require.Contains(t, fmt.Sprint(w.status("a").Warnings), "reserved")
 	})
 }
+
+// R4. The sender is back after 50 s with all of its backlog, so the rules need not wait for it to show its pace.
+func TestRulesGoOnOnceASenderHasReachedThePresent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		began := w.watch(sender{backoff: 50 * time.Second, rate: 40}, "a", "b")
+		w.loseQueryNodes(72 * time.Second)
+		time.Sleep(mostRetryWait + 12*time.Second)
+		w.requireUndisturbed(began)
+	})
+}

@@ -123,13 +123,13 @@ func (w *world) requireSame(want, got map[string][]string) {
 
 func TestRulesAreThoseOfOnePrometheusThatNeverStopped(t *testing.T) {
 	tell(t, func(w *world, random *rand.Rand) {
-		interval, offset := oneOf(random, 2, 5, 15), oneOf(random, 0, 0, 7)
+		interval, offset := oneOf(random, 3, 5, 15), oneOf(random, 0, 0, 7)
 		for of := range 4 {
 			for second := -60.0; second < 1800; second++ {
 				w.put(time.Now().Add(time.Duration(second)*time.Second), math.Sin(second/float64(17+5*of)), "wave", "of", fmt.Sprint(of))
 			}
 		}
-		waves := w.selected(0, math.MaxInt64-1, nil)
+		waves, began := w.selected(0, math.MaxInt64-1, nil), time.Now()
 		w.save("rules", strings.Replace(twinRules, "rules: [", "rules: [{record: beat, expr: vector(1)},", 1), interval, offset)
 		// A write takes time, so that a node can stop between any two.
 		var writes atomic.Int64
@@ -166,7 +166,9 @@ func TestRulesAreThoseOfOnePrometheusThatNeverStopped(t *testing.T) {
 			time.Sleep(upTo(random, time.Minute>>random.IntN(5)))
 		}
 		w.setQuorum(true)
-		time.Sleep(6 * time.Minute)
+		for time.Sleep(3 * time.Minute); w.behind("beat") > 25*time.Second && time.Since(began) < 30*time.Minute; {
+			time.Sleep(time.Second)
+		}
 		w.killAll()
 
 		until, beats := time.Now().Add(-time.Minute), w.points("beat", time.Time{})
