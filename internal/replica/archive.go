@@ -69,7 +69,7 @@ func (a *archive) load(logs map[int]*log) error {
 		}
 		file, size, err := a.disk.Open(name)
 		if err != nil {
-			return err
+			continue // which costs a snapshot at worst
 		}
 		f.size = size
 		a.add(f)

@@ -16,19 +16,23 @@ const methodEntries = "entries"
 
 func (n *Node) fetchExcerpt(shard int, from string, after uint64, done func(excerpt, error)) {
 	n.run(func() func() {
-		var x excerpt
-		reply, err := n.pacer.Fetch(n.ctx, from, methodEntries, func(maxBytes int) []byte {
-			var request wire.Encoder
-			request.Int(shard)
-			request.Uvarint(after)
-			request.Int(maxBytes)
-			return request.B
-		})
-		if err == nil {
-			x, err = decodeExcerpt(reply, after)
-		}
+		x, err := n.askExcerpt(n.ctx, shard, from, after)
 		return func() { done(x, err) }
 	})
+}
+
+func (n *Node) askExcerpt(ctx context.Context, shard int, from string, after uint64) (excerpt, error) {
+	reply, err := n.pacer.Fetch(ctx, from, methodEntries, func(maxBytes int) []byte {
+		var request wire.Encoder
+		request.Int(shard)
+		request.Uvarint(after)
+		request.Int(maxBytes)
+		return request.B
+	})
+	if err != nil {
+		return excerpt{}, err
+	}
+	return decodeExcerpt(reply, after)
 }
 
 func (n *Node) serveExcerpt(ctx context.Context, request []byte) ([]byte, error) {

@@ -2,10 +2,15 @@ package replica
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/replica/transfer"
+	"github.com/fanoutdb/fanout/internal/replica/wal"
+	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
 
 func (w *world) requireEveryLogKept() {
@@ -88,4 +93,39 @@ func TestAMachineOfAnotherHistoryIsNotReloaded(t *testing.T) {
 	for _, s := range w.stores {
 		require.False(t, s.process.group(0).sound())
 	}
+}
+
+func TestALogThatCannotBeReadAtAStartIsGivenUpOnlyWhenAllPeersHaveTheirs(t *testing.T) {
+	withCluster(t, func(t *testing.T, c *cluster) {
+		disk := &waltest.Disk{}
+		require.NoError(t, found(disk, "a", c.topology.Shards, 0))
+		start := func(disk wal.Disk) error {
+			cfg := c.nodes["a"].cfg
+			cfg.Topology, cfg.Open = c.topology, func(int) (Machine, error) { return &fileMachine{}, nil }
+			n := &Node{cfg: cfg, pacer: transfer.NewPacer(cfg.Peers, 0)}
+			n.core = &core{name: "a", host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(1, 1))}
+			n.core.archive.disk = &waltest.Disk{}
+			return n.startCore(disk)
+		}
+		disk.FailRead = true
+		require.ErrorIs(t, start(disk), ErrLogReplaceable)
+
+		c.stop["c"]()
+		err := start(disk)
+		require.ErrorContains(t, err, "it is kept, since c")
+		require.NotErrorIs(t, err, ErrLogReplaceable)
+
+		require.NoError(t, start(mending{disk, time.Now().Add(20 * time.Second)}))
+	})
+}
+
+// A mending disk can be read again from some time on.
+type mending struct {
+	*waltest.Disk
+	at time.Time
+}
+
+func (m mending) List() ([]string, error) {
+	m.FailRead = time.Now().Before(m.at)
+	return m.Disk.List()
 }

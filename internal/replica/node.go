@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -83,7 +82,7 @@ func Start(cfg Config) (*Node, error) {
 	if err := errors.Join(err, clearRequests(cfg.Dir)); err != nil {
 		return nil, err
 	}
-	if err := n.core.start(logIn(cfg.Dir), int(cmp.Or(cfg.LogBytes, defaultLogBytes)), cfg.Topology); err != nil {
+	if err := n.startCore(logIn(cfg.Dir)); err != nil {
 		return nil, err
 	}
 	if cfg.Registerer != nil {

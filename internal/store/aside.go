@@ -49,3 +49,22 @@ func copiesSetAside(dir string) (paths []string) {
 	}
 	return paths
 }
+
+// moveAside makes a copy of some of the store's own folders by moving them, in that order. It reads none of their files.
+func (id identity) moveAside(dir, label string, now time.Time, folders ...string) (string, error) {
+	path, err := setAside(dir, label, now, id.save)
+	if err != nil {
+		return "", err
+	}
+	for _, from := range folders {
+		name, err := filepath.Rel(dir, from)
+		if err != nil {
+			return "", err
+		}
+		to := filepath.Join(path, name)
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(to), 0o755), os.Rename(from, to), fsync.Path(filepath.Dir(to)), fsync.Path(path), fsync.Path(filepath.Dir(from))); err != nil {
+			return "", err
+		}
+	}
+	return path, nil
+}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -91,16 +93,25 @@ func checkNotFounded(dir string) error {
 
 // checkNoSamples refuses a folder in which a shard would begin with other contents than on its peers.
 func checkNoSamples(dir string) error {
+	paths, err := samplesDirs(dir)
+	if len(paths) > 0 {
+		return fmt.Errorf("%s holds %s, as from a `fanout restore` that did not finish: run that again, or choose an empty folder", dir, filepath.Base(paths[0]))
+	}
+	return err
+}
+
+// samplesDirs returns the folders of all the shards in a data folder.
+func samplesDirs(dir string) (paths []string, err error) {
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
 	for _, file := range files {
 		if strings.HasPrefix(file.Name(), samplesPrefix) {
-			return fmt.Errorf("%s holds %s, as from a `fanout restore` that did not finish: run that again, or choose an empty folder", dir, file.Name())
+			paths = append(paths, filepath.Join(dir, file.Name()))
 		}
 	}
-	return nil
+	return paths, nil
 }
 
 // Seed gives a shard its history, between Init and the store's first start. It
@@ -127,12 +138,20 @@ func Seed(dir string, id int, built string) error {
 }
 
 // claim checks that dir is this store's, or makes it so if it is nobody's.
-func (id identity) claim(dir string) error {
+func (id identity) claim(dir string, now time.Time, logger *slog.Logger) error {
 	path := filepath.Join(dir, identityFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if _, err := os.Stat(RaftDir(dir)); err == nil {
-			return fmt.Errorf("%s holds a log but no %s: empty the folder, and the store copies its shards from its peers", dir, identityFile)
+		if _, err := os.Stat(RaftDir(dir)); err == nil { // and nothing says whose log it is
+			folders, err := samplesDirs(dir)
+			if err != nil {
+				return err
+			}
+			path, err := id.moveAside(dir, "unidentified", now, append(folders, RaftDir(dir))...) // the log last, so that a crash ends here again
+			if err != nil {
+				return fmt.Errorf("%s holds a log but no %s, and cannot be set aside: %w", dir, identityFile, err)
+			}
+			logger.Error("the data folder has lost its "+identityFile+", so its contents have been set aside; the shards will be copied from their peers", "keptIn", path)
 		}
 		return id.save(dir)
 	}

@@ -127,3 +127,19 @@ func TestSeededShardHasItsHistory(t *testing.T) {
 	require.Equal(t, 0, n.Shard(0).Samples().Stats().Series)
 	require.Equal(t, 1, n.Shard(1).Samples().Stats().Series)
 }
+
+func TestAFolderWithoutItsIdentityIsSetAside(t *testing.T) {
+	dir, layout := t.TempDir(), layOut(t, 3)
+	require.NoError(t, Init(dir, layout, "store-0"))
+	require.NoError(t, os.Remove(filepath.Join(dir, identityFile)))
+	n, err := openAlone(t, dir, layout, "store-0")
+	require.NoError(t, err)
+	require.Zero(t, n.Shard(0).Samples().Checkpoint().Applied, "it may have been another cluster's")
+
+	copies := copiesSetAside(dir)
+	require.Len(t, copies, 1)
+	kept, err := openAlone(t, copies[0], layout, "store-0")
+	require.NoError(t, err)
+	require.Equal(t, shard.Founding.Applied, kept.Shard(0).Samples().Checkpoint().Applied)
+	require.Empty(t, copiesSetAside(copies[0]))
+}

@@ -8,6 +8,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -68,13 +69,13 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := id.claim(config.Dir); err != nil {
+	if err := id.claim(config.Dir, config.Now(), config.Logger); err != nil {
 		return nil, err
 	}
 	n := &Node{config: config, heads: config.Pool.Share(config.HeadBytes), elections: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
 	n.settings.flags, n.settings.logger = config.Flags, config.Logger
-	n.raft, err = replica.Start(replica.Config{
+	raft := replica.Config{
 		Name:     config.Name,
 		Dir:      RaftDir(config.Dir),
 		Topology: config.Topology,
@@ -91,7 +92,16 @@ func Open(config Config) (*Node, error) {
 		Registerer: config.Registerer,
 
 		CatchUpRate: config.CatchUpRate,
-	})
+	}
+	n.raft, err = replica.Start(raft)
+	if unreadable := err; errors.Is(err, replica.ErrLogReplaceable) {
+		n.metrics.CountCorruption()
+		var path string
+		if path, err = id.moveAside(config.Dir, "log", config.Now(), replica.LogDir(raft.Dir)); err == nil {
+			config.Logger.Error("the log is damaged, so it has been set aside; it will be fetched from peers", "err", unreadable, "keptIn", path)
+			n.raft, err = replica.Start(raft)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

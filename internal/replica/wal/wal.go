@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
@@ -23,6 +24,9 @@ const (
 	// keeps a Position in memory for each.
 	segmentRecords = 16 << 10
 )
+
+// ErrUnreadable is wrapped in the error of an Open that could not read a segment. It has changed nothing.
+var ErrUnreadable = errors.New("a segment cannot be read")
 
 // A Position is where a record is, and how to know it when it is read back.
 type Position struct {
@@ -99,12 +103,14 @@ func nameOf(id uint32) string { return fmt.Sprintf(pattern, id) }
 
 func (l *Log) loadSegment(id uint32, last bool, replay func(Position, []byte) error) error {
 	file, size, err := l.disk.Open(nameOf(id))
-	if err != nil {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	} else if err != nil {
 		return err
 	}
 	s, data := &segment{id: id, file: file}, make([]byte, size)
 	if n, err := file.ReadAt(data, 0); n < len(data) {
-		return errors.Join(err, file.Close())
+		return errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), file.Close())
 	}
 	if s.size, err = l.checkPreface(id, data); s.size == 0 {
 		err = errors.Join(err, file.Close())

@@ -45,10 +45,8 @@ func floorTo(t, unit int64) int64 {
 type block struct {
 	*mapped.File
 	blockHeader
-	data   []byte // unverified
-	cells  []byte // likewise: the tables of cells of each entry, end to end
-	series int    // in the directory
-	flush  int    // the count of flushes since Open when its newest sample was written
+	series int // in the directory
+	flush  int // the count of flushes since Open when its newest sample was written
 
 	stretches sync.Map // what stretchesFrom has returned
 }
@@ -56,7 +54,9 @@ type block struct {
 // An auditedBlock is a block as one read sees it. Its tables panic on damage: see mapped.Catch.
 type auditedBlock struct {
 	*block
-	use *mapped.Use
+	use   *mapped.Use
+	data  []byte // unverified
+	cells []byte // likewise: the tables of cells of each entry, end to end
 	directory
 	entries     mapped.Array[entry]     // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
 	ids         mapped.Array[ID]        // beside entries
@@ -66,7 +66,7 @@ type auditedBlock struct {
 func (b *block) read(audit *mapped.Audit) *auditedBlock {
 	u := audit.Use(b.File)
 	return &auditedBlock{
-		block: b, use: u,
+		block: b, use: u, data: b.Section(0), cells: b.Section(8),
 		entries:     mapped.ArrayOf[entry](u, 1),
 		directory:   directory{mapped.ArrayOf[ID](u, 2), mapped.ArrayOf[directoryPage](u, 3), mapped.ArrayOf[uint32](u, 4)},
 		ids:         mapped.ArrayOf[ID](u, 6),
@@ -148,7 +148,7 @@ func (b *auditedBlock) stretchesFrom(at int) (ends []int) {
 
 func (h *blockHeader) overlaps(mint, maxt int64) bool { return max(h.minT, mint) <= min(h.maxT, maxt) }
 
-// openBlock verifies the tables, so that damage to them is found before they are needed.
+// openBlock verifies the tables, so that damage to them is found before they are needed. The block is then idle.
 func openBlock(path string) (_ *block, err error) {
 	f, err := mapped.Open(path, blockFormat, blockSections)
 	if err != nil {
@@ -157,6 +157,8 @@ func openBlock(path string) (_ *block, err error) {
 	defer func() {
 		if err != nil {
 			f.Release()
+		} else {
+			f.Idle()
 		}
 	}()
 	for i := 1; i < blockSections-1; i++ { // the first and the last are data
@@ -168,9 +170,7 @@ func openBlock(path string) (_ *block, err error) {
 	return &block{
 		File:        f,
 		series:      len(mapped.Cast[uint32](f.Section(4))),
-		data:        f.Section(0),
 		blockHeader: mapped.Load(f, &mapped.Cast[blockHeader](f.Section(5))[0]),
-		cells:       f.Section(8),
 	}, nil
 }
 

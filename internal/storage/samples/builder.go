@@ -163,7 +163,7 @@ func (b *Builder) finishByMetric(w *blockWriter, segments []*index.SegmentFile, 
 	for _, from := range byID {
 		var audit mapped.Audit
 		c, to := cursor{auditedBlock: from.read(&audit)}, w.day(from.blockHeader)
-		if err := cmp.Or(c.use.Check(from.data), c.use.Check(from.cells)); err != nil {
+		if err := cmp.Or(c.use.Check(c.data), c.use.Check(c.cells)); err != nil {
 			return nil, err
 		}
 		for id := range index.ByMetric(readSegments(segments, &audit), seriesIn([]*auditedBlock{c.auditedBlock}, nil, math.MinInt64, math.MaxInt64, b.next)) {
@@ -171,7 +171,7 @@ func (b *Builder) finishByMetric(w *blockWriter, segments []*index.SegmentFile, 
 				to.add(nil, id, c.entries.At(at), c.unchecked(at, at), c.uncheckedCells(at))
 			}
 		}
-		if err := audit.Settle(); err != nil {
+		if err := audit.Close(); err != nil {
 			return nil, err
 		}
 	}

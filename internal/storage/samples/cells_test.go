@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // buildCounters makes a folder with three days of counters, whose tables outgrow a spool's memory. The last series is a gauge.
@@ -60,7 +62,7 @@ func TestTablesAndChunksAreCheckedApart(t *testing.T) {
 	for _, inTables := range []bool{true, false} {
 		dir, _, gauge := buildCounters(t)
 		db := openTest(t, dir, Options{})
-		b := db.layout.Load().blocks[0]
+		b := db.layout.Load().blocks[0].read(new(mapped.Audit))
 		at := int64(len(b.data) / 2)
 		if inTables {
 			at = b.Size() - int64(len(b.cells)/2)

@@ -55,7 +55,7 @@ func (db *DB) compact(ctx context.Context) error {
 		held.each(resource.Retain)
 		v.Close()
 		start := time.Now()
-		err = errors.Join(db.mergeSegments(inputs.segments, live), db.mergeBlocks(ctx, inputs.blocks, held.segments, next))
+		err = errors.Join(db.mergeSegments(inputs.segments, live), db.mergeBlocks(ctx, inputs.blocks, held.segments, next, math.MinInt64))
 		held.each(resource.Release)
 		db.options.Metrics.observe("compaction", start, err)
 		if err != nil {
@@ -68,11 +68,17 @@ func (db *DB) compact(ctx context.Context) error {
 
 // pickSegments returns segments to merge, so that there are few of them and few
 // forgotten series in them: all from the first that is small beside what follows
-// it, or that is a quarter forgotten.
+// it, or that is a quarter forgotten. It stops where they would be too large for one segment.
 func pickSegments(v *View, live *spans) (_ []*index.SegmentFile, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
-	from, after := len(v.segments), 0
+	from, to, after, bytes := len(v.segments), len(v.segments), 0, int64(0)
 	for i, s := range slices.Backward(readSegments(v.segments, &v.audit)) {
+		if bytes += s.Size(); bytes > v.db.mergeBytes {
+			if from < to {
+				break
+			}
+			from, to, after, bytes = i+1, i+1, 0, s.Size()
+		}
 		alive := 0
 		for _, id := range s.IDs() {
 			if live.alive(id) {
@@ -84,7 +90,7 @@ func pickSegments(v *View, live *spans) (_ []*index.SegmentFile, err error) {
 		}
 		after += alive
 	}
-	return v.segments[from:], nil
+	return v.segments[from:to], nil
 }
 
 // mergeSegments replaces consecutive segments by one, or by none. The caller keeps them mapped.
@@ -165,15 +171,15 @@ func (b *block) worthMerging(after int64) bool {
 	return 4*b.samples <= 5*after
 }
 
-// mergeBlocks replaces consecutive blocks of one day by one. Their series
+// mergeBlocks replaces consecutive blocks of one day by one, which has their samples from mint on. Their series
 // are below next, and have their names in segments. The caller keeps all these mapped.
-func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*index.SegmentFile, next ID) error {
+func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*index.SegmentFile, next ID, mint int64) error {
 	if len(inputs) == 0 {
 		return nil
 	}
 	files := new(draft)
 	defer files.close()
-	merged, err := writeMerged(ctx, db.dir, inputs, segments, next, files)
+	merged, err := writeMerged(ctx, db.dir, inputs, segments, next, mint, files)
 	if err != nil {
 		return err
 	}
@@ -184,7 +190,7 @@ func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*inde
 	})
 }
 
-func writeMerged(ctx context.Context, dir string, inputs []*block, segments []*index.SegmentFile, next ID, files *draft) (_ *block, err error) {
+func writeMerged(ctx context.Context, dir string, inputs []*block, segments []*index.SegmentFile, next ID, mint int64, files *draft) (_ *block, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // such as a byte that changed after its check; nothing but the new file has changed
 			err = fmt.Errorf("a merge of blocks panicked: %v\n%s", cause, debug.Stack())
@@ -192,6 +198,7 @@ func writeMerged(ctx context.Context, dir string, inputs []*block, segments []*i
 	}()
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	var audit mapped.Audit
+	defer audit.Close() // writeBlocks has settled it
 	var audited []*auditedBlock
 	for _, b := range inputs {
 		if err := b.Verify(); err != nil { // which also reads it ahead
@@ -204,7 +211,7 @@ func writeMerged(ctx context.Context, dir string, inputs []*block, segments []*i
 		return nil, err
 	}
 	var r Reader
-	r.reset(audited, nil, math.MinInt64, math.MaxInt64)
+	r.reset(audited, nil, mint, math.MaxInt64)
 	blocks, err := writeBlocks(ctx, dir, &r, &audit, index.ByMetric(readSegments(segments, &audit), present), files)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -55,8 +56,9 @@ func (v *View) Report(err error) {
 // Verify returns nil if all that the view has given so far is what was written. Nothing may be
 // reading it meanwhile, and what it gave in place must be asked for again afterwards.
 func (v *View) Verify() error {
-	v.Report(v.audit.Settle())
-	return v.contents.Err()
+	err := v.audit.Settle()
+	v.Report(err)
+	return cmp.Or(v.contents.Err(), err)
 }
 
 // Catch is mapped.Catch, and then Report. The view may be nil.

@@ -2,7 +2,7 @@
 // in a head in memory and in immutable blocks on disk.
 //
 // What a DB answers, to readers and to its writer, depends only on the calls to
-// Create, Append and Expire so far, never on when it was cut, compacted or
+// Create, Append, Expire and Reopen so far, never on when it was cut, compacted or
 // restarted. Replicas that apply one log therefore agree, though each lays out
 // its own files.
 //
@@ -10,7 +10,7 @@
 // Checkpoint that Open finds.
 //
 // One goroutine at a time, the writer, calls Create, Append, Check, Prefetch, RecentTimes,
-// Expire, Due, Cut, Clear, Reload and Restore. Everything else is safe from any goroutine, and
+// Expire, Deleted, Reopen, Due, Cut, Clear, Reload and Restore. Everything else is safe from any goroutine, and
 // readers never wait for the disk's writes.
 //
 // Bytes of files are verified by each read that uses them (damage.go). The writer's methods may panic on
@@ -77,6 +77,7 @@ type DB struct {
 	flushes    atomic.Int64
 
 	quietFlushes int   // without a write to a day, after which it becomes one block
+	mergeBytes   int64 // the most of segments to merge, since offsets in one have 32 bits
 	staleShare   int64 // living series for each forgotten one, below which cached selections are made anew
 	wake         chan struct{}
 	stop         context.CancelFunc
@@ -123,7 +124,7 @@ func open(dir string, o Options) (*DB, error) {
 	}
 	// These are random because every shard's day ends at the same time, and all forget series on the
 	// same hour. They should not all rewrite that day, or empty their caches, at once.
-	db := &DB{dir: dir, options: o, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
+	db := &DB{dir: dir, options: o, mergeBytes: math.MaxUint32, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
 	db.layout.Store(new(sharedLayout))
 	db.durable.Store(m)
 	db.install(l)
@@ -138,6 +139,7 @@ func (db *DB) install(loaded *layout) {
 	db.pending.Store(nil)
 	db.publish(func(l *layout) {
 		*l = *loaded
+		l.deleted = l.floor
 		l.contents, l.epoch, l.heads = new(Contents), epochs.Add(1), []*head{db.writer.head}
 	})
 }

@@ -503,7 +503,7 @@ func TestScrubFindsDamageToWhatWasAlreadyRead(t *testing.T) {
 	fd, err := os.OpenFile(b.Path(), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer fd.Close()
-	_, err = fd.WriteAt([]byte{^b.data[100]}, 100)
+	_, err = fd.WriteAt([]byte{^b.Section(0)[100]}, 100)
 	require.NoError(t, err)
 
 	for part := range uint(scrubParts) {

@@ -141,6 +141,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 
 func writeHead(dir string, h *head, floor int64, segments []*index.SegmentFile, files *draft) ([]*block, error) {
 	var audit mapped.Audit
+	defer audit.Close() // writeBlocks has settled it
 	var r Reader
 	r.reset(nil, []*head{h}, floor, math.MaxInt64)
 	return writeBlocks(context.Background(), dir, &r, &audit, h.byMetric(readSegments(segments, &audit)), files)

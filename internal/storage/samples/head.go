@@ -119,8 +119,7 @@ func (h *head) due(series int) bool {
 
 // byMetric yields the series of a head that is no longer written to, in the order of a block.
 func (h *head) byMetric(segments []*index.Segment) iter.Seq[ID] {
-	end := ID(min(len(h.table.slots())*pageIDs, math.MaxUint32))
-	return index.ByMetric(segments, seriesIn(nil, []*head{h}, math.MinInt64, math.MaxInt64, end))
+	return index.ByMetric(segments, seriesIn(nil, []*head{h}, math.MinInt64, math.MaxInt64, h.table.end()))
 }
 
 // overlaps reports whether the head may have a sample in [mint, maxt].

@@ -223,6 +223,11 @@ func (db *DB) commit(m *manifest, files *draft, publish func()) error {
 	if err != nil {
 		return err
 	}
+	for _, b := range db.layout.Load().blocks {
+		if !slices.Contains(m.files, filepath.Base(b.Path())) {
+			_ = b.Keep() // for the views that have it; if this fails, so would they
+		}
+	}
 	old := db.durable.Swap(m)
 	publish()
 	for _, name := range old.files {

@@ -2,6 +2,7 @@ package samples
 
 import (
 	"iter"
+	"math"
 	"math/bits"
 	"sync/atomic"
 
@@ -11,47 +12,72 @@ import (
 // pageIDs is how many consecutive ids share a page of a table: one word of bits.
 const pageIDs = index.WordIDs
 
-// A table maps ids to pages that are made on demand and hold no pointers. It
-// has one writer and any number of readers. The zero value is empty.
+// A table maps ids to pages that are made on demand. It takes memory by its pages, and not by the
+// greatest id. It has one writer and any number of readers. The zero value is empty.
 type table[Page any] struct {
-	top atomic.Pointer[[]atomic.Pointer[Page]]
+	top atomic.Pointer[[]atomic.Pointer[shelf[Page]]]
 }
 
-func (t *table[Page]) slots() []atomic.Pointer[Page] {
+const (
+	shelfPages = 256
+	shelfIDs   = shelfPages * pageIDs
+)
+
+type shelf[Page any] [shelfPages]atomic.Pointer[Page]
+
+func (t *table[Page]) shelves() []atomic.Pointer[shelf[Page]] {
 	if top := t.top.Load(); top != nil {
 		return *top
 	}
 	return nil
 }
 
+// end is beyond every id that has a page.
+func (t *table[Page]) end() ID { return ID(min(len(t.shelves())*shelfIDs, math.MaxUint32)) }
+
 // page returns the page of id, or nil.
 func (t *table[Page]) page(id ID) *Page {
-	if top := t.slots(); int(id/pageIDs) < len(top) {
-		return top[id/pageIDs].Load()
+	if top := t.shelves(); int(id/shelfIDs) < len(top) {
+		if s := top[id/shelfIDs].Load(); s != nil {
+			return s[id%shelfIDs/pageIDs].Load()
+		}
 	}
 	return nil
 }
 
 func (t *table[Page]) set(id ID, p *Page) {
-	top, i := t.slots(), int(id/pageIDs)
+	top, i := t.shelves(), int(id/shelfIDs)
 	if i >= len(top) {
-		grown := make([]atomic.Pointer[Page], i+i/4+8)
+		grown := make([]atomic.Pointer[shelf[Page]], i+i/4+1)
 		for j := range top {
 			grown[j].Store(top[j].Load())
 		}
 		t.top.Store(&grown)
 		top = grown
 	}
-	top[i].Store(p)
+	if top[i].Load() == nil {
+		top[i].Store(new(shelf[Page]))
+	}
+	s := top[i].Load()
+	s[id%shelfIDs/pageIDs].Store(p)
+	for j := 0; p == nil && s[j].Load() == nil; j++ {
+		if j+1 == shelfPages {
+			top[i].Store(nil)
+			return
+		}
+	}
 }
 
 // pages yields each page with its first id, in order.
 func (t *table[Page]) pages() iter.Seq2[ID, *Page] {
 	return func(yield func(ID, *Page) bool) {
-		top := t.slots()
+		top := t.shelves()
 		for i := range top {
-			if p := top[i].Load(); p != nil && !yield(ID(i*pageIDs), p) {
-				return
+			s := top[i].Load()
+			for j := 0; s != nil && j < shelfPages; j++ {
+				if p := s[j].Load(); p != nil && !yield(ID(i*shelfIDs+j*pageIDs), p) {
+					return
+				}
 			}
 		}
 	}

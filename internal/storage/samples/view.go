@@ -23,6 +23,7 @@ type layout struct {
 	contents *Contents
 	epoch    uint64
 	floor    int64 // earlier samples are hidden
+	deleted  int64 // earlier samples stay hidden, whatever a view asks for; at most floor
 	spans    *spans
 	spanFile *spanFile            // of the last checkpoint
 	segments []*index.SegmentFile // in the order of their ids
@@ -111,8 +112,7 @@ func (db *DB) View() *View {
 }
 
 // HideBefore has a view that has yet to be read go by this time, and not by the one that Expire was last given.
-// It must be no earlier than what has been deleted.
-func (v *View) HideBefore(t int64) { v.floor = t }
+func (v *View) HideBefore(t int64) { v.floor = max(t, v.deleted) }
 
 // YieldingView is View for a reader that can be stopped. If yield is not nil, the writer calls it, perhaps
 // more than once, when it has waited too long for memory that the view pins. It must not block.
@@ -167,7 +167,7 @@ func (v *View) block(i int) *auditedBlock {
 // Close verifies what has been read since Verify, so that damage is reported in any case. It may be called more than once.
 func (v *View) Close() {
 	if v.sharedLayout != nil {
-		v.Report(v.audit.Settle())
+		v.Report(v.audit.Close())
 		if v.yield != nil {
 			v.db.yielding.remove(v)
 		}

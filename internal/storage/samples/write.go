@@ -190,9 +190,10 @@ func (db *DB) check(id ID, t int64, v value) (Outcome, error) {
 }
 
 // compare reads what a series has at t. Only resends and gap fillers get here.
-func (db *DB) compare(id ID, t int64, v value) (Outcome, error) {
+func (db *DB) compare(id ID, t int64, v value) (_ Outcome, err error) {
 	view, r := db.View(), &db.writer.reader
 	defer view.Close()
+	defer view.Catch(debug.SetPanicOnFault(true), &err)
 	r.Reset(view, t, t)
 	if err := r.Read(id); err != nil {
 		return Unknown, err
@@ -213,7 +214,7 @@ func (db *DB) compare(id ID, t int64, v value) (Outcome, error) {
 // Hiding is undone by a later call with an earlier time. It is not part of a
 // checkpoint, so the caller repeats it after Open and Restore. Deleting is for
 // good: it forgets the series that have no other samples, and the next flush
-// frees their space. The call is cheap unless one of the times has moved.
+// frees their space. Only Reopen moves that time back. The call is cheap unless one of the times has moved.
 func (db *DB) Expire(hideBefore, deleteBefore int64) {
 	w := &db.writer
 	if deleteBefore > w.deleted {
@@ -233,6 +234,7 @@ func (db *DB) deleteExpired() {
 	forgotten := int64(w.spans.forget(w.deleted))
 	w.forgotten += forgotten
 	db.publish(func(l *layout) {
+		l.deleted = w.deleted
 		if w.forgotten*db.staleShare > w.spans.count.Load() {
 			l.epoch, w.forgotten = epochs.Add(1), 0
 		}

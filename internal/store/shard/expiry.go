@@ -44,7 +44,7 @@ type expiry struct {
 	// clock showed when it came, since nobody can vouch for the future.
 	claimed, confirmed int64
 
-	deleted int64 // samples before this time are deleted; it never moves back
+	deleted int64 // samples before this time are deleted. It moves back with retention, which brings none of them back
 	// pending lists the samples that are hidden and not yet deleted, in rising order of both fields.
 	pending []hiddenRange
 }
@@ -120,7 +120,7 @@ func (x *expiry) hidden() int64 {
 func (x *expiry) hide(before int64) {
 	switch i := slices.IndexFunc(x.pending, func(h hiddenRange) bool { return h.before >= before }); {
 	case before <= x.deleted:
-		x.pending = nil
+		x.deleted, x.pending = before, nil
 	case i < 0:
 		x.pending = append(x.pending, hiddenRange{before, x.uptime})
 	default:

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 const day = 24 * hour
@@ -136,7 +138,8 @@ func TestExpiryDeletesWhatWasHiddenForAWholeDay(t *testing.T) {
 			s.Retention = time.Duration(1+random.IntN(100)) * time.Hour
 		}
 		x.advance(stamp, stamp, s)
-		hidden := max(deleted, (stamp-s.Retention.Milliseconds())/hour*hour)
+		hidden := (stamp - s.Retention.Milliseconds()) / hour * hour
+		deleted = min(deleted, hidden)
 		past = append(past, hiddenRange{hidden, stamp})
 		for i, least := len(past)-1, hidden; i >= 0; i-- {
 			if least = min(least, past[i].before); stamp-past[i].since >= day {
@@ -164,4 +167,49 @@ func TestShorterLateWindowEndsAStallSooner(t *testing.T) {
 	l.wait(minute)
 	require.Equal(t, sealed, l.seal.through)
 	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Sealed}}, l.write(float("a", sealed, 1)), "a longer window opens nothing that was sealed")
+}
+
+func TestRaisedRetentionTakesHistoryAndBringsBackNothingThatWasDeleted(t *testing.T) {
+	l := newLeader(t, testLimits)
+	floor := (epoch-40*hour)/day*day + 12*hour // in the middle of a block
+	require.Empty(t, l.backfill(float("ended", floor-1, 1), float("running", floor-1, 2), float("running", floor+hour, 3)))
+	checkpoint(t, l.Machine)
+	for range 25 { // so that expiry stays at that floor for a day
+		l.now += hour
+		l.retain(time.Duration(l.now-floor) * time.Millisecond)
+	}
+	require.Equal(t, floor, l.db.Deleted())
+	l.retain(365 * 24 * time.Hour)
+	require.Less(t, l.shownPolicy.Load().HiddenBefore, epoch-300*day)
+	hasSeriesAt := func(m *Machine, at int64) (found bool) {
+		view := m.db.View()
+		defer view.Close()
+		view.HideBefore(m.shownPolicy.Load().HiddenBefore)
+		require.NoError(t, view.Search(nil, at, at, nil).Series(t.Context(), func(samples.ID) error { found = true; return nil }))
+		return found
+	}
+	require.False(t, hasSeriesAt(l.Machine, floor-1))
+	require.Empty(t, l.backfill(float("old", epoch-300*day, 4)))
+	require.False(t, hasSeriesAt(l.Machine, floor-1), "its span began there")
+	require.Empty(t, l.backfill(float("running", floor-2, 5)))
+
+	unflushed := found(t, testLimits) // whose deleted samples were still in its head
+	for _, e := range l.log {
+		_, err := unflushed.Apply(e)
+		require.NoError(t, err)
+	}
+	restarted := func() *Machine {
+		require.NoError(t, l.Reload())
+		for _, e := range l.log[l.Durable()-1:] {
+			_, err := l.Apply(e)
+			require.NoError(t, err)
+		}
+		return l.Machine
+	}
+	want := []string{fmt.Sprint("old@", -300*day, "=4"), fmt.Sprint("running@", floor-2-epoch, "=5"), fmt.Sprint("running@", floor+hour-epoch, "=3")}
+	require.Equal(t, want, contents(t, l.Machine))
+	for _, m := range []*Machine{unflushed, restarted()} {
+		require.Equal(t, want, contents(t, m))
+		require.False(t, hasSeriesAt(m, floor-1))
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -194,6 +195,11 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.adopt(a.offered)
 	m.elections.comeback.advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
 	m.expire(e)
+	if a.Backfill && m.db.Deleted() > m.expiry.deleted && hasSampleIn(d.B, m.expiry.hidden(), m.db.Deleted()) {
+		if err := m.reopen(); err != nil {
+			return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+		}
+	}
 	earliest, latest := m.present(e)
 	stood := m.seal.clock
 	m.seal.advance(e, earliest, a.header.writable, m.settings.LateWindow.Milliseconds())
@@ -278,6 +284,38 @@ func (m *Machine) expire(e replica.Entry) {
 	if m.db.Count(samples.StoredSeries) < stored {
 		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
 	}
+}
+
+// reopen has the DB take samples of times that it had deleted, now that retention reaches back to them again. It holds
+// up the shard's writes, so it is left until a backfill needs it.
+func (m *Machine) reopen() error {
+	m.flusher.Wait()
+	if err := m.db.Flush(); err != nil { // of an earlier cut, so that a full disk does not get one for each try
+		return err
+	}
+	m.db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
+	m.unflushed.Store(true)
+	if err := m.db.Flush(); err != nil {
+		return err
+	}
+	m.unflushed.Store(false)
+	m.flushErr.Store(nil)
+	if err := m.db.Reopen(m.expiry.deleted); err != nil {
+		return err
+	}
+	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
+	return nil
+}
+
+// hasSampleIn reports whether any of some records is from one time up to another.
+func hasSampleIn(encoded []byte, from, to int64) bool {
+	reader := write.NewRecordReader(encoded)
+	for records := reader.Next(); len(records) > 0; records = reader.Next() {
+		if slices.ContainsFunc(records, func(r write.Record) bool { return from <= r.T && r.T < to }) {
+			return true
+		}
+	}
+	return false
 }
 
 // A Policy is what a replica goes by in keeping samples.

@@ -52,5 +52,5 @@ func (m *Metrics) count(o outcome) {
 	}
 }
 
-// CountCorruption counts damage that was found in a snapshot.
+// CountCorruption counts damage that was found in a snapshot, or in the log at a start.
 func (m *Metrics) CountCorruption() { m.samples.CountCorruption() }

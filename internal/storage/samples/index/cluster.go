@@ -12,11 +12,11 @@ import (
 // those of one metric by id. Last come those whose name the segments do not have.
 func ByMetric(segments []*Segment, set *Set) iter.Seq[ID] {
 	return func(yield func(ID) bool) {
-		rest := Set{slices.Clone(set.words), set.before}
+		rest := Set{set.groups, slices.Clone(set.words), set.before}
 		for s, rows := range metrics(segments) {
 			for _, row := range rows {
 				if id := s.ids.At(int(row)); rest.Has(id) {
-					if rest.words[id/WordIDs] &^= 1 << (id % WordIDs); !yield(id) {
+					if *rest.word(id) &^= 1 << (id % WordIDs); !yield(id) {
 						return
 					}
 				}

@@ -17,41 +17,52 @@ const (
 // A Set is a bitmap of ids. It steps over a long gap in logarithmic time, so
 // that walking it costs by its members.
 type Set struct {
-	words  []uint64
-	before []uint32 // members before each group of words, and then all of them
+	groups []uint32             // by group of words: its place in words
+	words  [][groupWords]uint64 // the first is that of every group with no member
+	before []uint32             // members before each group, and then all of them
 }
 
-// SetBytes is the size of a Set of ids below end.
-func SetBytes(end ID) int64 { return (int64(end)/groupIDs + 2) * (8*groupWords + 4) }
+// SetBytes bounds the size of a Set of ids below end. One of few members takes a sixteenth of that.
+func SetBytes(end ID) int64 { return (int64(end)/groupIDs + 2) * (8*groupWords + 8) }
 
 // NewSet returns the union of some words, each of which has a bit for the ids from
 // its base on. Bases are multiples of WordIDs, and ids from end on are left out.
+// It goes through them twice.
 func NewSet(end ID, words iter.Seq2[ID, uint64]) *Set {
 	groups := int(end/groupIDs) + 1
-	s := &Set{make([]uint64, groups*groupWords), make([]uint32, groups+1)}
-	for base, word := range words {
-		if base < end {
-			s.words[base/WordIDs] |= word & (1<<min(end-base, WordIDs) - 1)
+	s := &Set{groups: make([]uint32, groups), before: make([]uint32, groups+1)}
+	used := uint32(1)
+	for base := range words {
+		if base < end && s.groups[base/groupIDs] == 0 {
+			s.groups[base/groupIDs], used = used, used+1
 		}
 	}
-	for g := range groups {
+	s.words = make([][groupWords]uint64, used)
+	for base, word := range words {
+		if base < end && s.groups[base/groupIDs] != 0 { // or it has been written to since the first time
+			*s.word(base) |= word & (1<<min(end-base, WordIDs) - 1)
+		}
+	}
+	for g, at := range s.groups {
 		n := 0
-		for _, word := range s.words[g*groupWords:][:groupWords] {
-			n += bits.OnesCount64(word)
+		for i := 0; at != 0 && i < groupWords; i++ {
+			n += bits.OnesCount64(s.words[at][i])
 		}
 		s.before[g+1] = s.before[g] + uint32(n)
 	}
 	return s
 }
 
+func (s *Set) word(id ID) *uint64 { return &s.words[s.groups[id/groupIDs]][id%groupIDs/WordIDs] }
+
 func (s *Set) Has(id ID) bool {
-	return int(id/WordIDs) < len(s.words) && s.words[id/WordIDs]>>(id%WordIDs)&1 != 0
+	return int(id/groupIDs) < len(s.groups) && *s.word(id)>>(id%WordIDs)&1 != 0
 }
 
 // Next returns the least member that is at least id, if there is one.
 func (s *Set) Next(id ID) (ID, bool) {
-	for w, mask := int(id/WordIDs), ^uint64(0)<<(id%WordIDs); w < len(s.words); mask = ^uint64(0) {
-		if word := s.words[w] & mask; word != 0 {
+	for w, mask := int(id/WordIDs), ^uint64(0)<<(id%WordIDs); w < len(s.groups)*groupWords; mask = ^uint64(0) {
+		if word := *s.word(ID(w * WordIDs)) & mask; word != 0 {
 			return ID(w*WordIDs + bits.TrailingZeros64(word)), true
 		}
 		if w++; w%groupWords == 0 {

@@ -33,8 +33,13 @@ const sectorsInBits = 4096
 
 type sectorBits [sectorsInBits / 64]atomic.Uint64
 
-// Use adds a file, which must stay open until Settle has returned.
+// Use adds a file, which must stay open until Close has returned. It panics if the file cannot be mapped, so it must be called under Catch.
 func (a *Audit) Use(f *File) *Use {
+	if err := f.keepForRead(); err != nil {
+		failure := err
+		a.failed.CompareAndSwap(nil, &failure)
+		panic(mapError{err})
+	}
 	u := &Use{a, f, addressOf(f.body), make([]atomic.Pointer[sectorBits], f.sectors()/sectorsInBits+1)}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -56,6 +61,16 @@ func (a *Audit) Settle() error {
 		return *err
 	}
 	return nil
+}
+
+// Close is Settle, and ends the read.
+func (a *Audit) Close() error {
+	err := a.Settle()
+	for _, u := range a.uses {
+		u.file.Idle()
+	}
+	a.uses = nil
+	return err
 }
 
 func (u *Use) settle() (err error) {
@@ -183,9 +198,6 @@ func Load[T any](f *File, src *T) T {
 
 func addressOf[T any](s []T) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(s))) }
 
-// open has every File that is mapped, so that a fault can be put down to its file.
-var open sync.Map
-
 // Catch turns damage into a *CorruptError: that which this package panics with, and the SIGBUS of
 // a page that the disk cannot read. Other panics pass. Whatever reads a File begins with
 //
@@ -197,24 +209,17 @@ func Catch(wasPanicking bool, err *error) {
 	}
 }
 
-// Damage returns the *CorruptError behind a recovered panic. If there is none, it panics again.
+// Damage returns the *CorruptError, or the failure to map a file, that is behind a recovered panic. If there is none, it panics again.
 func Damage(cause any) error {
 	switch cause := cause.(type) {
 	case *CorruptError:
 		return cause
+	case mapError:
+		return cause.error
 	case interface{ Addr() uintptr }:
 		if f := fileAt(cause.Addr()); f != nil {
 			return &CorruptError{f.path, "the disk cannot read it"}
 		}
 	}
 	panic(cause)
-}
-
-func fileAt(address uintptr) *File {
-	for key := range open.Range {
-		if f := key.(*File); address-addressOf(f.all) < uintptr(len(f.all)) {
-			return f
-		}
-	}
-	return nil
 }

@@ -41,32 +41,31 @@ type CorruptError struct{ Path, Reason string }
 func (e *CorruptError) Error() string { return fmt.Sprintf("%s is corrupt: %s", e.Path, e.Reason) }
 
 // A File is an open, immutable file. It stays mapped, even if it is removed,
-// until its last reference is released.
+// until its last reference is released, unless it is made Idle.
 type File struct {
-	path      string
-	all       []byte
-	body      []byte
-	sections  [][]byte
-	sums      []byte       // four bytes for each sector of the body
-	ready     pageBits     // believed to be in memory
-	evictions atomic.Int64 // as of the last Doubt
-	refs      atomic.Int32
+	path, format string
+	size         int64
+	ready        pageBits     // believed to be in memory
+	evictions    atomic.Int64 // as of the last Doubt
+	refs         atomic.Int32
+
+	// The rest changes only under mu, while there are no users.
+	mu       sync.Mutex
+	users    int
+	all      []byte // nil while it is not mapped
+	body     []byte
+	sections [][]byte
+	sums     []byte // four bytes for each sector of the body
 }
 
 // Open maps a file that was written with the given format and that many
 // sections. The caller holds the one reference.
 func Open(path, format string, sections int) (*File, error) {
-	all, err := mapFile(path)
-	if err != nil {
+	f := &File{path: path, format: format, sections: make([][]byte, sections)}
+	if err := f.Keep(); err != nil {
 		return nil, err
 	}
-	f := &File{path: path, all: all}
 	f.Retain()
-	open.Store(f, nil)
-	if err := f.readTrailer(format, sections); err != nil {
-		f.Release()
-		return nil, err
-	}
 	return f, nil
 }
 
@@ -74,6 +73,8 @@ func mapFile(path string) ([]byte, error) {
 	fd, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, &CorruptError{path, "it is missing"}
+	} else if errors.Is(err, unix.EIO) {
+		return nil, &CorruptError{path, "the disk cannot read it"}
 	} else if err != nil {
 		return nil, err
 	}
@@ -95,7 +96,7 @@ func mapFile(path string) ([]byte, error) {
 	return all, nil
 }
 
-func (f *File) readTrailer(format string, sections int) (err error) {
+func (f *File) readTrailer() (err error) {
 	defer Catch(debug.SetPanicOnFault(true), &err)
 	footer := len(f.all) - footerSize
 	size := binary.LittleEndian.Uint64(f.all[footer:])
@@ -113,18 +114,18 @@ func (f *File) readTrailer(format string, sections int) (err error) {
 	}
 	f.body = f.all[:size]
 	d := wire.NewDecoder(list)
-	if got := d.String(); got != format {
+	if got := d.String(); got != f.format {
 		return fmt.Errorf("%s has format %q, but this program reads %q: run the version that wrote it, or empty this node's data folder so that it copies from its peers",
-			f.path, got, format)
+			f.path, got, f.format)
 	}
 	body := wire.NewDecoder(f.body)
-	for range d.Count() {
-		section := body.Take(int(d.Uvarint()))
-		body.Take(padding(len(section)))
-		f.sections = append(f.sections, section)
+	count := d.Count()
+	for i := range min(count, len(f.sections)) {
+		f.sections[i] = body.Take(int(d.Uvarint()))
+		body.Take(padding(len(f.sections[i])))
 	}
-	f.sums, f.ready = f.all[int(size)+len(list)-len(d.B):footer], make(pageBits, len(f.body)/pageSize/64+1)
-	if d.Err() != nil || len(f.sums) != 4*int(f.sectors()) || body.Err() != nil || len(f.sections) != sections {
+	f.sums = f.all[int(size)+len(list)-len(d.B) : footer]
+	if d.Err() != nil || len(f.sums) != 4*int(f.sectors()) || body.Err() != nil || count != len(f.sections) {
 		return &CorruptError{f.path, "its trailer is malformed"}
 	}
 	return nil
@@ -139,7 +140,7 @@ func sectorChecksum(b []byte) uint32 { return crc32.ChecksumIEEE(b) }
 func padding(size int) int { return -size & 7 }
 
 func (f *File) Path() string { return f.path }
-func (f *File) Size() int64  { return int64(len(f.all)) }
+func (f *File) Size() int64  { return f.size }
 
 // Section returns bytes that are not to be believed: see Audit and Copy.
 func (f *File) Section(i int) []byte { return f.sections[i] }
@@ -198,7 +199,13 @@ func (f *File) verifyAs(sector uint, b []byte) {
 func (f *File) Verify() error { return f.VerifyPart(0, 1) }
 
 // VerifyPart is Verify for the ith of n equal parts of the file.
-func (f *File) VerifyPart(i, n uint) error { return f.verify(f.sectors()*i/n, f.sectors()*(i+1)/n) }
+func (f *File) VerifyPart(i, n uint) error {
+	if err := f.Keep(); err != nil {
+		return err
+	}
+	defer f.Idle()
+	return f.verify(f.sectors()*i/n, f.sectors()*(i+1)/n)
+}
 
 // VerifySection is Verify for one section.
 func (f *File) VerifySection(i int) error {
@@ -221,8 +228,9 @@ func (f *File) Retain() { f.refs.Add(1) }
 
 func (f *File) Release() {
 	if f.refs.Add(-1) == 0 {
-		open.Delete(f)
-		unmap(f.all)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.unload()
 	}
 }
 

@@ -48,7 +48,7 @@ func TestAnUnreadablePageIsCorruption(t *testing.T) {
 	defer f.Release()
 	require.NoError(t, os.Truncate(path, 0))
 	require.ErrorAs(t, new(Audit).Use(f).Check(f.Section(0)), new(*CorruptError))
-	require.ErrorAs(t, f.readTrailer("test 1", 1), new(*CorruptError))
+	require.ErrorAs(t, f.readTrailer(), new(*CorruptError))
 }
 
 func TestCheckIsLazyAndVerifyIsNot(t *testing.T) {

@@ -1,0 +1,78 @@
+package samples
+
+import (
+	"context"
+	"errors"
+	"math"
+	"runtime/debug"
+	"slices"
+)
+
+// Deleted returns the time before which samples have been deleted, and none can be stored.
+func (db *DB) Deleted() int64 { return db.writer.deleted }
+
+// Reopen moves that time back. Deleted samples stay deleted: a replica may still have some in its files,
+// so those are written again first. That takes as long as to compact a day.
+//
+// Everything must have been flushed since the last Expire or Append. The caller repeats Expire afterwards.
+// After an error nothing that a reader or the writer can tell has changed.
+func (db *DB) Reopen(from int64) error {
+	w := &db.writer
+	if db.pending.Load() != nil || w.head.samples > 0 || db.durable.Load().floor != w.deleted {
+		return errors.New("the sample store cannot be reopened before it is flushed")
+	}
+	for done := false; !done; {
+		var err error
+		if done, err = db.dropDeleted(); err != nil {
+			return err
+		}
+	}
+	if err := db.trimSpans(); err != nil {
+		return err
+	}
+	w.deleted = from
+	db.publish(func(l *layout) { l.deleted = from })
+	return nil
+}
+
+// dropDeleted writes one block again without its deleted samples, or reports that none has any.
+func (db *DB) dropDeleted() (done bool, err error) {
+	v := db.View()
+	defer v.Close()
+	i := slices.IndexFunc(v.blocks, func(b *block) bool { return b.minT < v.deleted })
+	if i < 0 {
+		return true, nil
+	}
+	err = db.mergeBlocks(context.Background(), v.blocks[i:i+1], v.segments, v.next, v.deleted)
+	v.Report(err)
+	return false, err
+}
+
+// trimSpans has each span begin with a sample that still exists.
+func (db *DB) trimSpans() (err error) {
+	v := db.View()
+	defer v.Close()
+	defer v.Catch(debug.SetPanicOnFault(true), &err)
+	for base, p := range v.spans.table.pages() {
+		for id := range members(base, p.alive.Load()) {
+			if first, _ := p.span(id); first < v.deleted {
+				p.writable(id).first.Store(v.firstInBlocks(id))
+			}
+		}
+	}
+	return v.Verify()
+}
+
+func (v *View) firstInBlocks(id ID) int64 {
+	first := int64(math.MaxInt64)
+	for b := range v.blocksIn(math.MinInt64, math.MaxInt64) {
+		if b.day > first {
+			break
+		}
+		for at := b.find(id, new(int)); at >= 0; at = b.nextEntry(at) {
+			mint, _ := b.entries.At(at).times(b.day)
+			first = min(first, mint)
+		}
+	}
+	return first
+}
