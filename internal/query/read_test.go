@@ -71,8 +71,10 @@ func TestAStrongReadTakesNoReplicaThatIsShortOfItsReadIndex(t *testing.T) {
 		require.Equal(t, applied, read.ReadIndexes)
 
 		read.ReadIndexes[1]++
+		require.NoError(t, lookUp(t, read), "it waits for an idle leader's next tick")
+		require.GreaterOrEqual(t, leaderOf(t, c, 1).Status().Applied, read.ReadIndexes[1])
+
+		read.ReadIndexes[1] += 100
 		require.ErrorContains(t, lookUp(t, read), "shard 1")
-		time.Sleep(time.Second) // an idle leader ticks
-		require.NoError(t, lookUp(t, read))
 	})
 }

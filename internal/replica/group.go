@@ -232,6 +232,11 @@ func (g *Group) queue(messages []*raftpb.Message, early bool) {
 			continue
 		}
 		if p := g.core.peerByID(m.GetTo()); p != nil {
+			// A store that wakes finds many heartbeats waiting. Each answer would have the leader read and
+			// send the same entries again, and the last stands for all.
+			if m.GetType() == raftpb.MsgHeartbeatResp {
+				p.outbox = slices.DeleteFunc(p.outbox, func(o message) bool { return o.shard == g.shard && o.GetType() == raftpb.MsgHeartbeatResp })
+			}
 			p.outbox = append(p.outbox, message{g.shard, m})
 			p.pressing = g.isNews(m) || p.pressing
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fanoutdb/fanout/test/known"
 )
@@ -123,4 +124,17 @@ func TestKnownTwoFaultsCloseTogetherStopWrites(t *testing.T) {
 			known.Bug(t, id, func(t known.T) { require.NotEqual(t, before, w.acked()) })
 		})
 	}
+}
+
+// Each answer lets the leader send a probe, of up to 256 KiB.
+func TestAStoreThatWakesAnswersOneHeartbeatOfMany(t *testing.T) {
+	w, _, _, c := busyWorld(t, 1)
+	g, leader := c.process.group(0), c.process.peer("a")
+	for range 100 {
+		require.NoError(t, g.step(leader, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leader.id, To: new(idOf("c")), Term: new(g.log.term)}, 0))
+	}
+	leader.outbox = nil
+	g.advance(g.raft.Ready())
+	require.Len(t, leader.outbox, 1)
+	w.untilWritesSucceed()
 }

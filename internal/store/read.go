@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/store/scan"
 	"github.com/fanoutdb/fanout/internal/store/sched"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -163,7 +164,7 @@ func (f feedSource) Settings() (settings.Settings, []string) {
 
 func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	var all []feed.Replica
-	diskProblem := f.node.diskProblem()
+	diskProblem, stuck := f.node.diskProblem(), mapped.LongestWait() > stuckAfter
 	for _, r := range f.node.Shards() {
 		contents := r.Samples().Contents()
 		status := r.Status() // first, so that the changes reach its safe time
@@ -171,7 +172,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		report.Uptime, report.Timeline, report.Risk = r.Uptime(), r.Timeline(), status.Risk
-		report.SyncTime, report.Stalls = status.SyncTime, status.Leader && status.SlowDisk
+		report.SyncTime, report.Stalls, report.Stuck = status.SyncTime, status.Leader && status.SlowDisk, stuck
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
@@ -15,6 +16,8 @@ const (
 	// caughtUpWithin is how far a replica's safe time may trail its shard's clock. On a
 	// healthy cluster every write shows within that time.
 	caughtUpWithin = 5 * time.Second
+	// stuckAfter is how long a read may wait for the disk before queries go to other replicas.
+	stuckAfter = time.Second
 	// leastFreeBytes is the room below which a disk counts as full, even while
 	// small writes still fit into blocks that its files already have.
 	leastFreeBytes = 1 << 20
@@ -46,6 +49,9 @@ func (n *Node) problem(s shard.Status, diskProblem string) string {
 }
 
 func (n *Node) diskProblem() string {
+	if wait := mapped.LongestWait(); wait > caughtUpWithin {
+		return fmt.Sprintf("a read from its disk has hung for %s", wait.Round(time.Second))
+	}
 	var disk unix.Statfs_t
 	if err := unix.Statfs(n.config.Dir, &disk); err != nil {
 		return fmt.Sprintf("cannot reach its data folder (%v)", err)

@@ -72,6 +72,9 @@ func (v *View) raise(d Demand, mint int64) Demand {
 	return d
 }
 
+// Covers reports whether every shard has a replica, under lease, that vouches.
+func (v *View) Covers(d Demand) bool { return len(v.uncovered(d, monotonic.Now())) == 0 }
+
 // uncovered returns the shards for which no replica, under lease, vouches.
 func (v *View) uncovered(d Demand, now time.Time) (missing []int) {
 shards:

@@ -79,6 +79,8 @@ type Replica struct {
 	// slow disk, and has yet to give way.
 	SyncTime time.Duration
 	Stalls   bool
+	// Stuck says that a read on its store hangs on the disk.
+	Stuck bool
 	Progress
 	// Ceiling is the present minus the late window, where the present is the later of the shard's
 	// clock and the store's wall clock. The replica's peers cannot have moved the seal past it, even
@@ -157,6 +159,7 @@ func (r report) encode() []byte {
 		e.String(replica.Risk)
 		e.Varint(replica.SyncTime.Milliseconds())
 		e.Bool(replica.Stalls)
+		e.Bool(replica.Stuck)
 		e.Bool(replica.Serving)
 		e.Varint(replica.SafeTime)
 		e.Varint(replica.Seal)
@@ -194,7 +197,7 @@ func decodeReport(b []byte) (report, error) {
 	d := wire.NewDecoder(b)
 	r := report{epoch: d.Uint64(), clock: d.Varint()}
 	for range d.Count() {
-		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String(), Risk: d.String(), SyncTime: time.Duration(d.Varint()) * time.Millisecond, Stalls: d.Bool()}
+		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String(), Risk: d.String(), SyncTime: time.Duration(d.Varint()) * time.Millisecond, Stalls: d.Bool(), Stuck: d.Bool()}
 		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint(), Lag: d.Varint(), Ahead: d.Varint(), HiddenBefore: d.Varint()}
 		if replica.Ceiling = d.Varint(); replica.Lag < 0 || replica.Ahead < 0 {
 			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound

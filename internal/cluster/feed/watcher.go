@@ -159,6 +159,7 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 			sent = monotonic.Now()
 			r, err = w.poll(ctx, s, peer, epoch)
 		}
+		peer.SetStuck(slices.ContainsFunc(r.replicas, func(r Replica) bool { return r.Stuck }))
 		switch w.take(s, r, sent, err); {
 		case err != nil:
 			sleep(ctx, retryAfter)

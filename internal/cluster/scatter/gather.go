@@ -32,6 +32,7 @@ type gather struct {
 	done     int // shards
 	started  time.Time
 	halfway  time.Duration // when half of the shards were done; 0 until then
+	overdue  bool          // an attempt was hedged for that
 	result   Result
 }
 
@@ -47,14 +48,15 @@ type shardJob struct {
 // An attempt is one call to one store. It counts whole or not at all.
 type attempt struct {
 	target
-	shards  []*shardJob
-	room    [topology.Replicas]*shardJob // for shards
-	started time.Time
-	call    transport.Call
-	hedged  reason // why others were asked in its place, if they were
-	givenUp bool   // it has been silent past all patience
-	over    bool
-	err     error // why it did not cover all its shards
+	shards   []*shardJob
+	room     [topology.Replicas]*shardJob // for shards
+	started  time.Time
+	call     transport.Call
+	hedged   reason // why others were asked in its place, if they were
+	recalled bool   // its hedges have been cancelled once
+	givenUp  bool   // it has been silent past all patience
+	over     bool
+	err      error // why it did not cover all its shards
 }
 
 type target struct {
@@ -136,7 +138,7 @@ func (g *gather) run(giveUp transport.Health, stuck func() bool) error {
 }
 
 func (g *gather) end() {
-	g.credit.earn(g.priceInShards())
+	g.settleCredits()
 	defer g.cancel()
 	g.inbox.close()
 	g.requests.Close()

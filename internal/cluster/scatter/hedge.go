@@ -11,6 +11,9 @@ import (
 // To hedge a store is to ask another replica for its shards as well. A store that is [transport.Silent] is
 // always hedged. One that is only Late, or that answers pings but is far slower than the others, is hedged
 // while a credit lasts. An overload makes all stores slow alike, and so causes few hedges.
+//
+// A store that says that it is stuck is hedged by one that does not. One that does not say so, and has no
+// others to be compared with, is hedged once it has taken far longer than the job's class should.
 const (
 	// Most small jobs end before the first check, and so cost no pings.
 	firstCheck, checkEvery = 25 * time.Millisecond, 10 * time.Millisecond
@@ -32,6 +35,17 @@ const (
 	// if the store is in fact at work.
 	shardPrice = time.Millisecond
 )
+
+// overdueAfter returns a time that only a store that hangs, or an overload, makes a job of class c take.
+func (c Class) overdueAfter() time.Duration {
+	switch c {
+	case Heaviest:
+		return 20 * time.Second
+	case Heavier, Refresh:
+		return 5 * time.Second
+	}
+	return 2 * time.Second
+}
 
 // A credit pays for hedges. It is a token bucket, in shards, that starts full. Its last tokens pay for
 // a hedge of any price, or the heaviest jobs could never get past a store that hangs.
@@ -81,7 +95,7 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 			again = checkEvery
 		}
 		switch {
-		case a.hedged == silent && health == transport.Prompt:
+		case a.hedged == silent && health == transport.Prompt && !a.recalled:
 			g.recall(a)
 			continue
 		case a.hedged != "":
@@ -89,6 +103,8 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 		case health >= transport.Silent, health == transport.Late && g.credit.spend(len(a.shards)):
 			a.hedged = silent
 		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(len(a.shards)+g.priceInShards()*len(a.shards)/g.done):
+			a.hedged = slow
+		case a.store.Stuck() && g.hasSoundRival(a), now.Sub(a.started) > g.job.Ticket.Class.overdueAfter() && g.hedgeOverdue(a):
 			a.hedged = slow
 		default:
 			continue
@@ -98,13 +114,43 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 	return again
 }
 
+// hasSoundRival reports whether the next store to ask for any of an attempt's shards is not stuck.
+func (g *gather) hasSoundRival(a *attempt) bool {
+	return slices.ContainsFunc(a.shards, func(t *shardJob) bool {
+		next := g.choose(t).store
+		return next != nil && !next.Stuck()
+	})
+}
+
+// hedgeOverdue pays for hedging a first attempt whose price is not known. If the hedge is as slow, the store is not to blame.
+// The price is charged at the job's end.
+func (g *gather) hedgeOverdue(a *attempt) bool {
+	isFirst := !slices.ContainsFunc(a.shards, func(t *shardJob) bool { return len(t.attempts) > 1 && t.attempts[0] != a && !t.attempts[0].over })
+	paid := g.halfway == 0 && isFirst && g.overdueCredit().spend(len(a.shards))
+	g.overdue = g.overdue || paid
+	return paid
+}
+
+// overdueCredit is the class's own, so that long jobs cannot use up the hedges of short ones.
+func (g *gather) overdueCredit() *credit { return &g.overdueCredits[g.job.Ticket.Class] }
+
+// settleCredits earns by the job's price, and pays that for an overdue hedge.
+func (g *gather) settleCredits() {
+	price := g.priceInShards()
+	g.credit.earn(price)
+	g.overdueCredit().earn(len(g.shards) + price)
+	if g.overdue {
+		g.overdueCredit().spend(price)
+	}
+}
+
 // priceInShards returns the price of the shards that are done, as the credit counts it.
 func (g *gather) priceInShards() int { return int(min(g.result.Price.CPU/shardPrice.Seconds(), 1<<30)) }
 
 // recall cancels the hedges of a store that answers again. They began later and would end later, so a
-// false alarm wastes work only for as long as the silence lasted.
+// false alarm wastes work only for as long as the silence lasted. A second silence is no false alarm.
 func (g *gather) recall(a *attempt) {
-	a.hedged = ""
+	a.hedged, a.recalled = "", true
 	for _, t := range a.shards {
 		for _, rival := range slices.Clone(t.attempts) {
 			if rival.started.After(a.started) {

@@ -82,11 +82,12 @@ func (c *Cost) Add(other Cost) {
 
 // A Scatterer is one node's way to the stores. It remembers how much it has hedged.
 type Scatterer struct {
-	peers    *transport.Peers
-	credit   credit
-	batchers [Classes]batcher
-	routing  atomic.Pointer[routing] // of the last view
-	asked    *prometheus.CounterVec
+	peers          *transport.Peers
+	credit         credit
+	overdueCredits [Classes]credit
+	batchers       [Classes]batcher
+	routing        atomic.Pointer[routing] // of the last view
+	asked          *prometheus.CounterVec
 }
 
 // New returns a Scatterer. A node needs one, whichever its role.

@@ -56,12 +56,18 @@ func (p *Peer) Health() Health { return Health(p.health.Load()) }
 // Shun makes the peer Doubtful for a while: it answers pings, but has been slow with its work.
 func (p *Peer) Shun() { p.shunnedTill.Store(p.uptime() + int64(shunFor)) }
 
+// SetStuck takes the peer's word on whether its work hangs, although it answers pings.
+func (p *Peer) SetStuck(stuck bool) { p.stuck.Store(stuck) }
+
+// Stuck returns that word.
+func (p *Peer) Stuck() bool { return p.stuck.Load() }
+
 // Doubtful reports whether another peer that can do the same work should be asked first.
 func (p *Peer) Doubtful() bool {
 	if till := p.shunnedTill.Load(); till != 0 && p.uptime() >= till {
 		p.shunnedTill.CompareAndSwap(till, 0)
 	}
-	return p.Health() > Prompt || p.shunnedTill.Load() != 0
+	return p.Health() > Prompt || p.Stuck() || p.shunnedTill.Load() != 0
 }
 
 // Probe is Health for a caller that waits for the peer, and asks again and again. It pings

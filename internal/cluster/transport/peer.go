@@ -71,6 +71,8 @@ type Peer struct {
 	peers *Peers
 	name  string
 
+	stuck atomic.Bool
+
 	// Readings of uptime, in nanoseconds.
 	heardAt     atomic.Int64 // the last bytes
 	askedAt     atomic.Int64 // the first ping since then, or 0

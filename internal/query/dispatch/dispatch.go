@@ -8,6 +8,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -71,8 +72,7 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 			return scatter.Result{}, time.Time{}, err
 		}
 		job.Ticket, sent = ticket, monotonic.Now()
-		// The newest view has the best routes. What a replica must have stays as it was.
-		result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
+		result, err := r.scatter(ctx, job)
 		busy := failure.KindOf(err) == failure.Busy
 		if busy {
 			r.config.Queue.ShortOfMemory()
@@ -100,6 +100,40 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 				r.Request.Begun.Store(true)
 			}
 			return result, sent, nil
+		}
+	}
+}
+
+const (
+	// A job that loses a shard after longRound may have been overtaken by a move or a restart. It goes out at most mostRounds times.
+	longRound  = 200 * time.Millisecond
+	mostRounds = 4
+	// electionTime is how long the followers of a leader that has died may lack a strong read's index.
+	electionTime = 4 * time.Second
+)
+
+// scatter runs a job by the newest view, which has the best routes. What a replica must have stays as it was.
+// A job asks each store once, so it goes out again if a shard seems lost that the newest view still covers.
+func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, error) {
+	var failedAt time.Time
+	for rounds := 1; ; {
+		began := time.Now()
+		result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
+		if failure.KindOf(err) != failure.Unavailable || !r.config.View().Covers(job.Demand) {
+			return result, err
+		}
+		failedAt = cmp.Or(failedAt, time.Now())
+		switch {
+		case time.Since(began) >= longRound && rounds < mostRounds:
+			rounds++
+		case job.ReadIndexes != nil && time.Since(failedAt) < electionTime:
+			select {
+			case <-time.After(longRound / 2):
+			case <-ctx.Done():
+				return result, err
+			}
+		default:
+			return result, err
 		}
 	}
 }

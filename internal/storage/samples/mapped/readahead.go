@@ -1,6 +1,7 @@
 package mapped
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,13 +40,21 @@ func (r *ReadAhead) Want(f *File, b []byte) {
 
 // Wait returns once all that is wanted is in memory. It verifies nothing.
 func (r *ReadAhead) Wait() {
+	if len(r.wanted) == 0 {
+		return
+	}
+	var w wait
+	waits.Store(w.renew(), nil)
+	defer waits.Delete(&w)
 	for i, e := range r.wanted {
+		w.renew()
 		if r.wanted[i].cold = !resident(e.file.pageBytes(e.from, e.to)); r.wanted[i].cold {
 			e.file.request(e.from, e.to)
 		}
 	}
 	for _, e := range r.wanted {
 		if e.cold {
+			w.renew()
 			populate(e.file.pageBytes(e.from, e.to))
 		}
 		for page := e.from; page < e.to; page++ {
@@ -54,6 +63,24 @@ func (r *ReadAhead) Wait() {
 	}
 	clear(r.wanted)
 	r.wanted = r.wanted[:0]
+}
+
+// A wait is one reader's, for the disk. It began, or was last answered, so long after began.
+type wait struct{ since atomic.Int64 }
+
+var waits sync.Map // whose keys are *wait
+
+func (w *wait) renew() *wait {
+	w.since.Store(int64(time.Since(began)))
+	return w
+}
+
+// LongestWait returns the longest that any reader has now been waiting for one answer from the disk.
+func LongestWait() (longest time.Duration) {
+	for w := range waits.Range {
+		longest = max(longest, time.Since(began)-time.Duration(w.(*wait).since.Load()))
+	}
+	return longest
 }
 
 // requestPages is the most to ask for in one call: the kernel ignores what is beyond the disk's read-ahead.

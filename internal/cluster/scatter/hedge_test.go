@@ -1,0 +1,99 @@
+package scatter
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+)
+
+// taking returns a store that answers pings, and works for so long. It counts its calls.
+func taking(d time.Duration, calls *atomic.Int32) Scanner {
+	return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+		calls.Add(1)
+		select {
+		case <-time.After(d):
+			return working(ctx, job, shards, a)
+		case <-ctx.Done():
+			return Scan{}, ctx.Err()
+		}
+	}
+}
+
+func (c cluster) timeOf(t *testing.T, class Class) time.Duration {
+	job, began := c.job(false), time.Now()
+	job.Ticket.Class = class
+	_, err := c.root.Run(t.Context(), job, c.view, nil)
+	require.NoError(t, err)
+	return time.Since(began)
+}
+
+func TestAZoneWhoseReadsHangIsHedgedInEveryClass(t *testing.T) {
+	for _, stores := range []int{3, 30} {
+		for class := range Classes {
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, stores, unless(taking(time.Minute, new(atomic.Int32)), func(store int) bool { return store%3 == 0 }))
+				require.Less(t, c.timeOf(t, class), class.overdueAfter()+time.Second)
+			})
+		}
+	}
+}
+
+func TestAStoreThatSaysItIsStuckIsHedgedAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		c := start(t, 3, unless(taking(time.Minute, &calls), func(store int) bool { return store == 0 }))
+		c.root.credit.owed = 2 * hedgeBurst
+		time.AfterFunc(time.Second, func() { c.root.peers.Get("store-0").SetStuck(true) })
+		require.Less(t, c.timeOf(t, Heaviest), 1200*time.Millisecond)
+		time.Sleep(time.Minute)
+		c.timeOf(t, Heaviest)
+		require.EqualValues(t, 1, calls.Load(), "it is asked last")
+	})
+}
+
+func TestStoresThatAreAllStuckAreNotHedgedForThat(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		c := start(t, 3, func(int) Scanner { return taking(10*time.Second, &calls) })
+		for _, h := range c.view.Shards[0] {
+			c.root.peers.Get(h.Store).SetStuck(true)
+		}
+		c.timeOf(t, Heaviest)
+		require.EqualValues(t, 1, calls.Load())
+	})
+}
+
+// A flickering connection lets a store answer only twice a second.
+type flickering struct{ net.Conn }
+
+func (f flickering) Read(b []byte) (int, error) {
+	n, err := f.Conn.Read(b)
+	time.Sleep(500 * time.Millisecond)
+	return n, err
+}
+
+func TestAStoreThatFlickersCannotCancelEveryHedge(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) }) // for the last read
+		var calls atomic.Int32
+		c := start(t, 3, func(store int) Scanner {
+			return taking([]time.Duration{time.Minute, 2 * time.Second, 2 * time.Second}[store], &calls)
+		})
+		dial := c.root.peers.Dial
+		c.root.peers.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := dial(ctx, address)
+			if address == "store-0" {
+				conn = flickering{conn}
+			}
+			return conn, err
+		}
+		require.Less(t, c.timeOf(t, Heaviest), 6*time.Second)
+	})
+}
