@@ -275,9 +275,6 @@ func (c *core) tick() {
 	if now-c.tickedAt >= 2*tick {
 		c.wokeAt = now
 	}
-	if c.ticks > 1 {
-		c.holdUps.note(now-c.tickedAt, now)
-	}
 	c.tickedAt = now
 	if c.reached.Swap(false) {
 		c.reachedAt = c.ticks
@@ -324,8 +321,10 @@ type ready struct {
 }
 
 func (c *core) round() bool {
+	c.holdUps.look(c.host.uptime())
 	var readies []ready
 	for _, g := range c.held() {
+		g.giveWayIfLimping()
 		if g.steer(); g.leadsThisTerm() {
 			g.reshape()
 		}

@@ -128,8 +128,8 @@ func (g *Group) noteLeader() {
 }
 
 func (g *Group) tickLeader() {
-	// A leader with bad links just stops, since a handover would have to cross those same links. So does one that limps.
-	if g.led++; g.lostQuorum() || g.hasGrayFailure() && g.handingOver() || g.limps() {
+	// A leader with bad links just stops, since a handover would have to cross those same links.
+	if g.led++; g.lostQuorum() || g.hasGrayFailure() && g.handingOver() {
 		g.logger.Info("stepping down, for want of a prompt quorum")
 		if !slices.ContainsFunc(g.log.configuration().voters, g.isRejoining) { // or else the links are not to blame
 			g.avoidLeadTill, g.restsTill = g.core.ticks+avoidLeadTicks, g.core.ticks+restTicks

@@ -78,7 +78,7 @@ func (g *Group) tick() {
 	g.keepTime()
 	g.expireCallers()
 	g.measure()
-	if g.hasGrayFailure() || g.hasSlowDisk() || g.limps() {
+	if g.hasGrayFailure() || g.hasSlowDisk() {
 		g.avoidLeadTill = g.core.ticks + avoidLeadTicks
 	}
 	if g.leadsThisTerm() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ const (
 	// A store limps if, within limpWindow, its loop is held up twice for longHoldUp. A write needs
 	// several turns of the loop, and so takes seconds.
 	longHoldUp, limpWindow = 600 * time.Millisecond, 3 * time.Second
-	// A store is prompt if no tick has been late for promptFor. Load holds up all stores, each now and then.
+	// A store is prompt if it has not been held up at all for promptFor. Load holds up all stores, each now and then.
 	promptFor = 20 * time.Second
 	// parting is how long a voter may be silent beside a store that is about to stop.
 	parting = 3 * time.Second
@@ -23,11 +24,15 @@ const (
 
 // holdUps notes when the event loop was held up. Times are core.uptime's, and 0 for never.
 type holdUps struct {
-	lastAt time.Duration    // the end of the last
-	longAt [2]time.Duration // the ends of the last two long ones, the later first
+	lookedAt time.Duration
+	lastAt   time.Duration    // the end of the last
+	longAt   [2]time.Duration // the ends of the last two long ones, the later first
 }
 
-func (h *holdUps) note(gap, now time.Duration) {
+// look is called in each round, of which there is one for each sync, and at least one for each tick.
+func (h *holdUps) look(now time.Duration) {
+	gap := now - cmp.Or(h.lookedAt, now)
+	h.lookedAt = now
 	if gap > SlowSync {
 		h.lastAt = now
 	}
@@ -37,13 +42,22 @@ func (h *holdUps) note(gap, now time.Duration) {
 }
 
 func (c *core) prompt() bool {
-	return c.holdUps.lastAt == 0 || c.tickedAt-c.holdUps.lastAt >= promptFor
+	return c.holdUps.lastAt == 0 || c.holdUps.lookedAt-c.holdUps.lastAt >= promptFor
 }
 
-// limps reports whether this store keeps being held up, while a voter that never is could lead.
-func (g *Group) limps() bool {
-	earlier := g.core.holdUps.longAt[1]
-	return earlier != 0 && g.core.tickedAt-earlier < limpWindow && g.couldLead(func(r *report) bool { return r.prompt })
+// giveWayIfLimping acts if this store keeps being held up, while a voter that never is could lead. It waits
+// for no tick, and makes no handover, since each turn of the loop costs writes a second.
+func (g *Group) giveWayIfLimping() {
+	h := &g.core.holdUps
+	if h.longAt[1] == 0 || h.lookedAt-h.longAt[1] >= limpWindow || !g.couldLead(func(r *report) bool { return r.prompt }) {
+		return
+	}
+	g.avoidLeadTill = g.core.ticks + avoidLeadTicks
+	if g.leads() {
+		g.logger.Info("stepping down, since this store keeps being held up")
+		g.restsTill = g.core.ticks + restTicks
+		g.stopRaft()
+	}
 }
 
 // couldLead reports whether some other voter is fit to lead, and better at it.
