@@ -53,7 +53,8 @@ func (n *Node) readSnapshot(ctx context.Context, request []byte) ([]byte, error)
 		return nil, err
 	}
 	return n.raft.Offers().Read(backupReader, read, func(path string) error {
-		if read.Offset == 0 { // A backup must not keep what this disk has damaged.
+		// A backup must not keep what this disk has damaged, before the file's first piece or since.
+		if info, err := os.Stat(path); err != nil || read.Offset == 0 || read.Offset+snapshot.PieceBytes >= info.Size() {
 			if err := samples.VerifyFile(path); err != nil {
 				if _, corrupt := errors.AsType[*samples.CorruptError](err); corrupt {
 					n.metrics.CountCorruption()

@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -20,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -166,5 +169,32 @@ func TestAStoreWhoseCheckpointsFailIsNotReady(t *testing.T) {
 		require.NoError(t, os.Remove(dir))
 		require.NoError(t, os.Rename(dir+"-away", dir))
 		c.until("it is ready again", func() bool { return s.Ready() == nil })
+	})
+}
+
+func TestABackupGetsNoFileThatWasDamagedWhileItWasRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startLoaded(t)
+		s := c.Stores[0]
+		reply, err := s.OpenSnapshot(t.Context(), snapshot.Open{})
+		require.NoError(t, err)
+		var offer snapshot.Snapshot
+		require.NoError(t, json.Unmarshal(reply, &offer))
+		block := offer.Files[slices.IndexFunc(offer.Files, func(f snapshot.File) bool { return filepath.Ext(f.Name) == ".block" })]
+		read := snapshot.Read{ID: offer.ID, Name: block.Name, MaxBytes: 1}
+		_, err = s.ReadSnapshot(t.Context(), read)
+		require.NoError(t, err)
+
+		fd, err := os.OpenFile(filepath.Join(store.SamplesDir(s.Dir(), 0), block.Name), os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = fd.WriteAt([]byte("damage"), 1)
+		require.NoError(t, errors.Join(err, fd.Close()))
+		read.Offset, read.MaxBytes = 1, 0
+		_, err = s.ReadSnapshot(t.Context(), read)
+		require.ErrorAs(t, err, new(*samples.CorruptError))
+
+		c.until("the store heals", func() bool { return c.read(s, true) == nil })
+		_, err = s.ReadSnapshot(t.Context(), read)
+		require.ErrorContains(t, err, "no longer has that snapshot", "which would mark it again")
 	})
 }

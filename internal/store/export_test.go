@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 )
 
 // The tests that need a whole cluster are outside the package, since storetest imports it.
@@ -26,4 +27,12 @@ func (n *Node) AfterNextStatus(f func()) {
 		f()
 		return now()
 	}
+}
+
+func (n *Node) OpenSnapshot(ctx context.Context, open snapshot.Open) ([]byte, error) {
+	return n.openSnapshot(ctx, snapshot.Encode(open))
+}
+
+func (n *Node) ReadSnapshot(ctx context.Context, read snapshot.Read) ([]byte, error) {
+	return n.readSnapshot(ctx, snapshot.Encode(read))
 }
