@@ -6,4 +6,4 @@
 **Test.** `feed.TestAReplicaThatIsFarBehindVouchesOnlyForWhatItHasSealed`.
 **Cost.** With two replicas of a shard down, the late window cannot be read after 30 s.
 
-**What stays.** In those 30 s the cut-off side can lack a late sample that the other shows. It cannot tell cut-off peers from dead ones, for which P25 demands an answer. See [Q9](bug-Q9-parts-of-one-age.md).
+**What stays.** In those 30 s the cut-off side can lack a late sample that the other shows. It cannot tell cut-off peers from dead ones, for which P25 demands an answer. `feed.TestKnownANodeThatIsCutOffWithAZoneMissesWhatTheOthersDo` shows it.

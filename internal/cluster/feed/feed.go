@@ -13,7 +13,6 @@
 package feed
 
 import (
-	"math"
 	"math/bits"
 	"time"
 
@@ -141,6 +140,7 @@ type report struct {
 	epoch    uint64
 	clock    int64
 	replicas []Replica
+	pollers  []string // the query nodes that hold a lease
 
 	settings     settings.Settings // the newest that the store knows of
 	ignoredFlags []string
@@ -151,6 +151,10 @@ func (r report) encode() []byte {
 	var e wire.Encoder
 	e.Uint64(r.epoch)
 	e.Varint(r.clock)
+	e.Count(len(r.pollers))
+	for _, name := range r.pollers {
+		e.String(name)
+	}
 	e.Count(len(r.replicas))
 	for _, replica := range r.replicas {
 		e.Int(replica.Shard)
@@ -197,6 +201,9 @@ func decodeReport(b []byte) (report, error) {
 	d := wire.NewDecoder(b)
 	r := report{epoch: d.Uint64(), clock: d.Varint()}
 	for range d.Count() {
+		r.pollers = append(r.pollers, d.String())
+	}
+	for range d.Count() {
 		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String(), Risk: d.String(), SyncTime: time.Duration(d.Varint()) * time.Millisecond, Stalls: d.Bool(), Stuck: d.Bool()}
 		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint(), Lag: d.Varint(), Ahead: d.Varint(), HiddenBefore: d.Varint()}
 		if replica.Ceiling = d.Varint(); replica.Lag < 0 || replica.Ahead < 0 {
@@ -217,7 +224,3 @@ func decodeReport(b []byte) (report, error) {
 	}
 	return r, d.Finish()
 }
-
-// OtherEvaluator stands in for the safe time of a result that a node with another plan.EvaluatorVersion has
-// computed. It is the least of all, so whatever is made from that result has it too. No cache keeps such a value.
-const OtherEvaluator = math.MinInt64

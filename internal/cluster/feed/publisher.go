@@ -73,9 +73,15 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	close(p.polled)
 	p.polled = make(chan struct{})
 	epoch := p.epoch
+	var pollers []string
+	for name, l := range p.leaseholders {
+		if name != "" && time.Now().Before(l.until) {
+			pollers = append(pollers, name)
+		}
+	}
 	p.mu.Unlock()
 
-	r := report{epoch: epoch, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since), setAside: p.SetAside()}
+	r := report{epoch: epoch, pollers: pollers, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since), setAside: p.SetAside()}
 	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones
 	return r.encode(), nil
 }

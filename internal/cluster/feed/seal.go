@@ -24,7 +24,8 @@ import (
 //   - A leader's seal, as of the moment at which it proposed its last applied entry.
 //     Every entry that its shard had committed by then precedes that one.
 //   - The highest seal that any query node has learned, as of the moment at which
-//     all of them were asked. This works while no shard has a leader.
+//     all of them were asked. This works while no shard has a leader, unless the stores
+//     tell of a query node that this one does not know, and so cannot ask.
 //   - Any replica's ceiling, which follows from its clocks and the late window.
 //     This is all that a query node has when it is cut off with a minority.
 //
@@ -42,6 +43,9 @@ const (
 	reportDelay = 2 * time.Second
 	// ceilingMargin allows for a replica's clocks to be behind its leader's.
 	ceilingMargin = 2 * maxSkew
+	// strangerStays is how long an unknown query node is reckoned with. If the store that told of it was
+	// then cut off, its replicas have by this time stopped vouching for what they have not sealed.
+	strangerStays = mostBehind + 5*time.Second
 )
 
 type timedSeal struct {
@@ -208,7 +212,9 @@ func (w *Watcher) seal(common int64, now time.Time) (reported, bound int64) {
 		}
 	}
 	reported = w.ledger.learn(common, byAll, now)
-	w.ledger.limit(max(byAny, w.ledger.highest()), asOf, now)
+	if now.Sub(w.strangerAt) > strangerStays {
+		w.ledger.limit(max(byAny, w.ledger.highest()), asOf, now)
+	}
 	return reported, w.ledger.bound(now.Add(viewLife))
 }
 

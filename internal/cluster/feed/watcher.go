@@ -57,6 +57,7 @@ type Watcher struct {
 	generation  uint64           // how often it has had to forget all that
 	forgotAt    time.Time
 	queryPeers  map[string]*queryPeer // by name
+	strangerAt  time.Time             // when a store last told of a query node that the topology lacks
 	ledger      sealLedger
 	heard       int64
 	writable    int64 // follows heard, but not while a leader stalls writes
@@ -211,6 +212,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
 	if r.settings.Version > w.settings.Version {
 		w.settings = r.settings
+	}
+	if slices.ContainsFunc(r.pollers, func(name string) bool { return name != w.name && w.queryPeers[name] == nil }) {
+		w.strangerAt = s.heardAt
 	}
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
 	for i, replica := range s.replicas {

@@ -8,7 +8,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
-	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // mostHolders is far more stores than have a shard, even in the middle of a move.
@@ -88,7 +87,6 @@ func encodeReply(s Scan, cost Cost) []byte {
 		size += s.Partial.Size() // which its encoding seldom exceeds
 	}
 	e := wire.Encoder{B: make([]byte, 0, size)}
-	e.Int(plan.EvaluatorVersion)
 	e.Varint(s.AsOf)
 	s.ReadIndexes.Encode(&e)
 	e.Varint(cost.Fragments)
@@ -114,11 +112,7 @@ func decodeReply(b []byte) (reply, error) {
 	if len(b) == 1 {
 		return reply{size: decodeClass(d)}, d.Err()
 	}
-	evaluator := d.Int()
 	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
-	if evaluator != plan.EvaluatorVersion {
-		r.asOf = feed.OtherEvaluator
-	}
 	r.size, r.worked, r.price = decodeClass(d), time.Duration(d.Varint()), cardinality.DecodePrice(d)
 	if d.Bool() {
 		r.count = cardinality.DecodeCount(d)

@@ -57,7 +57,7 @@ type Job struct {
 // Partial, or else a Count, or else nothing but a Size that the job's class does not take.
 type Result struct {
 	cardinality.Answer
-	// AsOf is the least safe time of the replicas that were read, or feed.OtherEvaluator.
+	// AsOf is the least safe time of the replicas that were read.
 	AsOf        int64
 	ReadIndexes ReadIndexes // of GetReadIndexes
 	Size        Class       // the largest that any store has found it to be

@@ -479,18 +479,6 @@ func TestMergersAreNotAllOnOneMachine(t *testing.T) {
 	}
 }
 
-func TestAReplyFromAnotherEvaluatorHasNoSafeTime(t *testing.T) {
-	encoded := encodeReply(Scan{AsOf: 7}, Cost{})
-	r, err := decodeReply(encoded)
-	require.NoError(t, err)
-	require.EqualValues(t, 7, r.asOf)
-
-	encoded[0]-- // the evaluator's version
-	r, err = decodeReply(encoded)
-	require.NoError(t, err)
-	require.EqualValues(t, feed.OtherEvaluator, r.asOf)
-}
-
 func TestNoRouteLeadsToAReplicaOfAnotherLog(t *testing.T) {
 	layout, err := topology.New(3, 1)
 	require.NoError(t, err)

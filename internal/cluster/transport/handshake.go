@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // A link opens with a hello from the node that dials, and an answer to it. Nodes of different
@@ -22,7 +23,9 @@ import (
 // still speaks its predecessor's version can run beside it.
 const (
 	// A version covers the frames and every body that they carry.
-	oldestVersion, newestVersion = 15, 15
+	// Its thousands are the evaluator's version, so releases that give different answers never work together.
+	oldestVersion, newestVersion = evaluator + 15, evaluator + 15
+	evaluator                    = 1000 * plan.EvaluatorVersion
 
 	// greeting opens both messages, so that another protocol is told apart at once.
 	greeting = "fanout"

@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 const patience = 20 * time.Second
@@ -303,4 +304,11 @@ func TestALargeBodyIsReservedBeforeItIsRead(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Zero(t, s.Memory.Used()+peer.peers.Memory.Used())
 	})
+}
+
+// Otherwise one question could get two answers, or one that is half of each.
+func TestEveryVersionOfTheProtocolHasOneEvaluator(t *testing.T) {
+	for _, version := range []int{oldestVersion, newestVersion} {
+		require.Equal(t, plan.EvaluatorVersion, version/1000)
+	}
 }

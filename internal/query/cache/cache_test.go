@@ -271,28 +271,6 @@ func TestOneOffQueriesDoNotPushOutAnExpensiveOne(t *testing.T) {
 	})
 }
 
-func TestNothingFromAnotherEvaluatorIsKept(t *testing.T) {
-	w, g := newWorld(), steps.Range(0, 1000, 10)
-	w.computes(t, g.Slice(0, 50))
-	fromOlderNode := func(ctx context.Context, g steps.Grid) (Value, error) {
-		value, err := w.compute(ctx, g)
-		var e wire.Encoder
-		value.Version.Encode(&e)
-		e.B[0]-- // the evaluator's version
-		value.Version, value.Rows[0].Floats[0] = DecodeVersion(wire.NewDecoder(e.B), time.Now()), -1
-		return value, err
-	}
-	outer := plan.Key{Text: "above count", Back: count.Back, Ahead: count.Ahead}
-	value, _, err := w.Reuse(t.Context(), w.reader(), outer, g, func(ctx context.Context, g steps.Grid) (Value, error) {
-		value, _, err := w.Reuse(ctx, w.reader(), count, g, fromOlderNode)
-		return value, err
-	})
-	require.NoError(t, err)
-	require.Equal(t, -1.0, value.Rows[0].Floats[50], "it is served to the one who asked")
-	require.Nil(t, w.find(w.reader(), outer, g).old)
-	require.Equal(t, g.Len-50, w.computes(t, g))
-}
-
 // An owner is asked only for the steps that another node lacks.
 func TestAnEntryIsKeptWhenOnlyItsNextStepIsComputed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
-	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
@@ -43,7 +42,7 @@ type flight struct {
 
 	done  chan struct{} // closed once the rest is set
 	value Value
-	entry *entry // which has the value, though the cache may have found it too large; nil if nobody else may use it
+	entry *entry // which has the value, though the cache may have found it too large; nil after an error
 	err   error
 }
 
@@ -162,13 +161,9 @@ var ErrTooLarge = failure.New(failure.Execution, "the result is too large for th
 
 // deliver sets a flight's value and entry, and keeps that if it can.
 func (c *Cache) deliver(f *flight, account *budget.Account, fresh refreshed) error {
-	var t *entry
-	shared := fresh.asOf != feed.OtherEvaluator
-	if shared {
-		c.steps.WithLabelValues("reused").Add(float64(f.grid.Len - f.missing))
-		c.steps.WithLabelValues("computed").Add(float64(f.missing))
-		t = c.update(f.entryKey(), func(old *entry) *entry { return c.toKeep(old, f.need, account, fresh) })
-	}
+	c.steps.WithLabelValues("reused").Add(float64(f.grid.Len - f.missing))
+	c.steps.WithLabelValues("computed").Add(float64(f.missing))
+	t := c.update(f.entryKey(), func(old *entry) *entry { return c.toKeep(old, f.need, account, fresh) })
 	if t == nil {
 		var err error
 		if t, err = t.with(f.need, account, fresh); failure.KindOf(err) == failure.Execution {
@@ -177,10 +172,7 @@ func (c *Cache) deliver(f *flight, account *budget.Account, fresh refreshed) err
 			return err
 		}
 	}
-	if shared {
-		f.entry = t
-	}
-	f.value = Value{t.table.Pick(f.grid), fresh.Version}
+	f.entry, f.value = t, Value{t.table.Pick(f.grid), fresh.Version}
 	return nil
 }
 

@@ -89,7 +89,6 @@ func (v Version) inFlux(newest feed.Change, r Reader) bool {
 
 // Encode is for another query node, on which commit timestamps mean the same.
 func (v Version) Encode(e *wire.Encoder) {
-	e.Int(plan.EvaluatorVersion)
 	e.Varint(v.asOf)
 	e.Varint(int64(monotonic.Since(v.since)))
 	e.Varint(int64(v.staleness))
@@ -97,12 +96,7 @@ func (v Version) Encode(e *wire.Encoder) {
 
 // DecodeVersion reads what Encode wrote at some time after asked.
 func DecodeVersion(d *wire.Decoder, asked time.Time) Version {
-	evaluator := d.Int()
-	v := Version{asOf: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint())}
-	if evaluator != plan.EvaluatorVersion {
-		v.asOf = feed.OtherEvaluator
-	}
-	return v
+	return Version{asOf: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint())}
 }
 
 // constant returns the version of a value that has read nothing.
