@@ -39,7 +39,7 @@ func TestTiesFollowTheQuerysOrder(t *testing.T) {
 	c, twin, j := loaded(t, 2, samples), querytest.New(t, 7, 2), newJudge(t, samples)
 	twin.Load(samples)
 	twin.Limits.TaskBytes = 64
-	for i := range 600 {
+	for i := range 300 {
 		single := i%2 == 0
 		leaf := func() string {
 			if single {

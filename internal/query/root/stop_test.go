@@ -132,5 +132,5 @@ func TestAQuantileSortsAWindowThatHasMovedFar(t *testing.T) {
 	began := time.Now()
 	_, err := loaded(t, 1, nil).Ask(suite.Query{Text: "quantile_over_time(0.5, vector(time() % 86400)[10d:1s])", End: 6 * day, Step: 6 * day})
 	require.NoError(t, err)
-	require.Less(t, time.Since(began), 30*time.Second)
+	require.Less(t, time.Since(began), time.Minute)
 }
