@@ -23,6 +23,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 const manySeries = 1100 // so that each table is a sector or more
@@ -334,4 +335,18 @@ func TestAReloadThatFailsDeletesNothing(t *testing.T) {
 	undo()
 	require.NoError(t, db.Reload(db.dir))
 	requireCount(t, db, 4*manySeries)
+}
+
+func TestKnownABitThatFlipsTwiceWithinOneReadIsNotBelieved(t *testing.T) {
+	db := openTest(t, buildMany(t), Options{})
+	v := db.View()
+	defer v.Close()
+	want, err := readBy(v, "chunks")
+	require.NoError(t, err)
+	undo := flip(t, fileOf(db, blockSuffix).Path(), 0)
+	got, err := readBy(v, "chunks")
+	undo()
+	known.Bug(t, "DX3", func(t known.T) {
+		require.True(t, err != nil || v.Verify() != nil || reflect.DeepEqual(want, got), "the read has a wrong chunk, and passes")
+	})
 }
