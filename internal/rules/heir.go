@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -34,6 +35,11 @@ type alertsCopy struct {
 	Alerts   json.RawMessage
 }
 
+type copiedAlert struct {
+	Labels, Annotations labels.Labels
+	ActiveAt, FiredAt   int64
+}
+
 // A bequest is what a rule last left with an heir.
 type bequest struct {
 	heir   string
@@ -44,23 +50,36 @@ type bequest struct {
 // bequeath gives the heir a copy, if the alerts have changed or its last is getting old.
 func (g *group) bequeath(ctx context.Context, r *rule) {
 	now := bequest{heir: *g.heir.Load(), at: time.Now()}
-	var firing []prom.Alert
+	fires := func(a *alert) bool { return a.State == prom.StateFiring || r.untold(a) }
+	var size int64
 	for hash, a := range r.alerts() {
-		if a.State == prom.StateFiring || r.untold(a) {
-			now.firing += hash
-			firing = append(firing, prom.Alert{State: prom.StateFiring, Labels: a.Labels, Annotations: a.Annotations, ActiveAt: a.ActiveAt, FiredAt: a.FiredAt})
+		if fires(a) {
+			now.firing, size = now.firing+hash, size+int64(128+a.Labels.ByteSize()+a.Annotations.ByteSize())
 		}
 	}
 	last := r.bequest
 	if now.heir == "" || len(r.alerts()) == 0 && last.firing == 0 || now.heir == last.heir && now.firing == last.firing && time.Since(last.at) < resendDelay {
 		return
 	}
-	list, _ := json.Marshal(firing) // Without their values, alerts always marshal.
+	const copies = 6 // as a list, as JSON twice, and on the link
+	account := g.ruler.config.Pool.Open()
+	defer account.Close()
+	if size > g.ruler.config.Pool.Size()/copyShare || account.Reserve(copies*size) != nil {
+		return // The heir goes by the stores.
+	}
+	var firing []copiedAlert
+	for _, a := range r.alerts() {
+		if fires(a) {
+			firing = append(firing, copiedAlert{a.Labels, a.Annotations, a.ActiveAt.UnixMilli(), a.FiredAt.UnixMilli()})
+		}
+	}
+	list, _ := json.Marshal(firing) // Strings and integers always marshal.
 	request, _ := json.Marshal(alertsCopy{g.spec.id, r.key, r.at, g.validity(), list})
 	ctx, cancel := context.WithTimeout(ctx, copyTime)
 	defer cancel()
-	_, _ = g.ruler.cluster.call(ctx, now.heir, methodKeepCopy, request) // Without it, the heir goes by the stores.
-	r.bequest = now
+	if _, err := g.ruler.cluster.call(ctx, now.heir, methodKeepCopy, request); err == nil || failure.KindOf(err) == failure.Execution {
+		r.bequest = now
+	}
 }
 
 // inherit gives the rules that have yet to be resumed the latest copy that any node has, if that is news.
@@ -81,13 +100,16 @@ func (g *group) inherit(ctx context.Context) {
 	slices.SortFunc(found, func(a, b alertsCopy) int { return b.At.Compare(a.At) })
 	g.each(g.rules, func(r *rule) error {
 		i := slices.IndexFunc(found, func(c alertsCopy) bool { return c.Rule == r.key })
-		var firing []prom.Alert
+		var firing []copiedAlert
 		if i < 0 || r.resumed || r.alerting == nil || !found[i].At.After(r.stored) || json.Unmarshal(found[i].Alerts, &firing) != nil {
 			return nil
 		}
 		s := state{mark: mark{at: found[i].At}, alerts: alerts{}}
 		for _, a := range firing {
-			s.alerts[a.Labels.Hash()] = &alert{Alert: a, source: a.Labels, seenAt: s.at}
+			s.alerts[a.Labels.Hash()] = &alert{
+				Alert:  prom.Alert{State: prom.StateFiring, Labels: a.Labels, Annotations: a.Annotations, ActiveAt: timeOf(a.ActiveAt), FiredAt: timeOf(a.FiredAt)},
+				source: a.Labels, seenAt: s.at,
+			}
 		}
 		return g.adopt(ctx, r, s, true)
 	})

@@ -178,9 +178,8 @@ func TestANodeThatWakesFiresNoAlertAgain(t *testing.T) {
 		w.start("a", "b")
 		time.Sleep(time.Minute)
 		w.pause("a", 40*time.Second)
-		time.Sleep(40*time.Second - tick)
-		w.setCut("a", true) // Its links take a moment.
-		time.Sleep(2 * time.Second)
+		w.setCut("a", true)
+		time.Sleep(42 * time.Second) // Its links take a moment.
 		w.setCut("a", false)
 		time.Sleep(time.Minute)
 		w.set(func() {
@@ -243,7 +242,7 @@ func TestANewOwnerRepeatsAResolve(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.ending(1, "1s", 60, 0)
 		w.start("a", "b")
-		time.Sleep(time.Minute + tick/2)
+		time.Sleep(time.Minute + 5*time.Second)
 		w.killOwner()
 		w.set(func() { w.validUntil["A0"] = time.Now().Add(3 * time.Minute) })
 		time.Sleep(10 * time.Second)
@@ -316,5 +315,25 @@ func TestRulesGoOnOnceASenderHasReachedThePresent(t *testing.T) {
 		w.loseQueryNodes(72 * time.Second)
 		time.Sleep(mostRetryWait + 12*time.Second)
 		w.requireUndisturbed(began)
+	})
+}
+
+// Both nodes take the group for theirs.
+func TestTwoOwnersTellOneStory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		want := w.ending(8, "1s", 70, 3)
+		w.before = func(node string, _ promql.Vector) error {
+			if node == "a" {
+				time.Sleep(900 * time.Millisecond)
+			}
+			return nil
+		}
+		w.set(func() { w.split = true })
+		w.start("a", "b")
+		time.Sleep(2 * time.Minute)
+		w.set(func() {
+			require.Equal(t, want, w.fired)
+			require.Empty(t, w.validUntil)
+		})
 	})
 }

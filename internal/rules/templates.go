@@ -1,10 +1,12 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +27,8 @@ import (
 const (
 	// longestText bounds what one template may make, on the way or in the end.
 	longestText = 1 << 20
+	// deepestTemplate bounds how often templates call each other in turn.
+	deepestTemplate = 200
 	// textShare is the part of a node's pool, one in so many, that the templates of one rule may make in an evaluation.
 	textShare = 16
 	// A rule's annotations may take one interval, within these bounds, since its alerts wait for them.
@@ -54,15 +58,15 @@ func templatesOf(texts labels.Labels) (all []template) {
 	return all
 }
 
-// compile finds out whether a template queries. The library cannot stop one that loops, so such a one is
-// rewritten to pass each text and value through meter, which can. Any other keeps the positions in its errors.
+// compile finds out whether a template queries. The library cannot stop one that loops, or builds up a variable. So such
+// a one is rewritten to pass each text and value through meter, which can. Any other keeps the positions in its errors.
 func (t *template) compile() {
 	t.text = prelude + t.text
 	main, trees := &parse.Tree{Mode: parse.SkipFuncCheck}, map[string]*parse.Tree{}
 	if _, err := main.Parse(t.text, "", "", trees); err != nil {
 		return // The library will say so.
 	}
-	loops := len(trees) > 1
+	loops, variables := len(trees) > 1, -strings.Count(prelude, ":=")
 	var rewrite func(parse.Node)
 	rewrite = func(node parse.Node) {
 		switch n := node.(type) {
@@ -76,9 +80,12 @@ func (t *template) compile() {
 		case *parse.TextNode:
 			n.Text = fmt.Appendf(nil, "{{%sPrinted %s}}", meter, strconv.Quote(string(n.Text)))
 		case *parse.ActionNode:
-			rewrite(n.Pipe)
+			if rewrite(n.Pipe); len(n.Pipe.Decl) == 0 {
+				n.Pipe.Cmds[len(n.Pipe.Cmds)-1].Args[0] = parse.NewIdentifier(meter + "Printed")
+			}
 		case *parse.PipeNode:
 			if n != nil {
+				variables += len(n.Decl)
 				for _, command := range n.Cmds {
 					for _, argument := range command.Args {
 						rewrite(argument)
@@ -105,20 +112,17 @@ func (t *template) compile() {
 			rewrite(n.List)
 			rewrite(n.ElseList)
 		}
-		if n, ok := node.(*parse.ActionNode); ok && len(n.Pipe.Decl) == 0 {
-			n.Pipe.Cmds[len(n.Pipe.Cmds)-1].Args[0] = parse.NewIdentifier(meter + "Printed")
-		}
 	}
 	var text strings.Builder
 	for name, tree := range trees {
 		rewrite(tree.Root)
-		if tree == main {
-			text.WriteString(tree.Root.String())
+		if body := fmt.Sprintf("{{%sDepth 1}}%s{{%[1]sDepth -1}}", meter, tree.Root); tree == main {
+			text.WriteString(body)
 		} else {
-			fmt.Fprintf(&text, "{{define %q}}%s{{end}}", name, tree.Root)
+			fmt.Fprintf(&text, "{{define %q}}%s{{end}}", name, body)
 		}
 	}
-	if loops {
+	if loops || variables > 0 {
 		t.text = text.String()
 	}
 }
@@ -155,7 +159,7 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 		return t.text, nil
 	}
 	config := &x.evaluation.group.ruler.config
-	var printed int
+	var printed, depth int
 	check := func(size int) error {
 		switch {
 		case cut != nil:
@@ -206,9 +210,26 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 				printed += len(fmt.Sprint(v))
 				return v, check(printed)
 			},
+			meter + "Depth": func(change int) (string, error) {
+				if depth += change; depth > deepestTemplate {
+					return "", fmt.Errorf("templates call each other over %d deep", deepestTemplate)
+				}
+				return "", nil
+			},
+			"reReplaceAll": func(pattern, replacement, text string) (string, error) { // The library's may square its input.
+				re := regexp.MustCompile(pattern)
+				most := len(re.FindAllStringIndex(text, -1))*len(replacement) + strings.Count(replacement, "$")*len(text)
+				if err := check(most / 8); err != nil { // Few come near the most.
+					return "", err
+				}
+				return re.ReplaceAllString(text, replacement), nil
+			},
 		})
 		if text, err = library.Expand(); err == nil {
 			err = check(len(text))
+		}
+		if err == nil { // The alert will keep it.
+			cut = cmp.Or(cut, x.evaluation.group.memory.admit(x.rule, x.rule.admitted+int64(len(text))))
 		}
 	}
 	if cut != nil {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -39,8 +40,10 @@ func TestATemplateThatRunsAwayCostsOnlyItsText(t *testing.T) {
 		"a list":           `{{ range 9000 }}` + long + `{{ end }}`,
 		"a list of values": `{{ range 9000 }}{{ "` + long + `" }}{{ end }}`,
 		"a doubling":       `{{ $x := "x" }}{{ range 25 }}{{ $x = print $x $x }}{{ end }}{{ $x }}`,
+		"a square":         `{{ printf "%9999d" 1 | reReplaceAll "" (printf "%9999d" 1) | len }}`,
+		"variables":        `{{ $x := "x" }}` + strings.Repeat(`{{ $x = print $x $x }}`, 25) + `{{ len $x }}`,
 		"no loop":          strings.Repeat(`{{ printf "%999999d" 1 }}`, 17),
-		"a recursion":      `{{ define "t" }}` + long + `{{ template "t" }}{{ end }}{{ template "t" }}`,
+		"a recursion":      `{{ define "t" }}` + strings.Repeat(long, 3) + `{{ template "t" }}{{ end }}{{ template "t" }}`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -60,6 +63,23 @@ func TestTheTextOfAllAlertsIsBounded(t *testing.T) {
 			size += len(a.Annotations.Get("a"))
 		}
 		require.Less(t, size, 2<<20)
+	})
+}
+
+func TestTheTextOfAllRulesIsBounded(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.memory = 16 << 20
+		w.save("rules", `groups: [{name: g, interval: 15s, rules: [%s]}]`, strings.Repeat(`{alert: Long, expr: vector(1), annotations: {a: '{{ printf "%900000d" 1 }}'}},`, 20))
+		w.start("a")
+		time.Sleep(time.Second)
+		var size int64
+		w.set(func() {
+			require.Len(t, w.heard, 20)
+			for _, a := range w.heard {
+				size += int64(len(a.Annotations.Get("a")))
+			}
+		})
+		require.Less(t, size, w.memory/keptShare)
 	})
 }
 
@@ -105,11 +125,12 @@ func TestATemplateWithALoopGivesWhatPrometheusGives(t *testing.T) {
 		`{{ range $i := 5 }}{{ if eq $i 1 }}{{ continue }}{{ else if eq $i 3 }}{{ break }}{{ end }}{{ $i }}{{/* c */}}{{ end }}`:               "02",
 		`{{ define "t" }}<{{ .arg0 }} {{ .none }}>{{ end }}{{ template "t" (args $value) }}{{ $labels.none }}`:                                 "<0 <no value>>",
 		`{{ range query "up" | sortByLabel "of" }}{{ (.).Labels.of }}={{ .Value | humanize }}{{ end }}{{ with $x := 0 }}a{{ else }}b{{ end }}`: "0=0b",
+		`{{ define "t" }}{{ template "t" }}{{ end }}{{ template "t" }}`:                                                                        `<error expanding template: error executing template __alert_Down: template: __alert_Down:1:N: executing "t" at <__meterDepth 1>: error calling __meterDepth: templates call each other over 200 deep>`,
 		`{{ range 1 }}{{ and 0 (first (query "none")) }} {{ (toTime 0).Year }} {{ toDuration 1 }}{{ end }}`:                                    "0 1970 1s",
 	} {
 		inWorld(t, func(w *world) {
 			w.annotated(1, text, 2*time.Second)
-			require.Equal(t, want, w.lastHeard("Down").Annotations.Get("a"), text)
+			require.Equal(t, want, regexp.MustCompile(`:1:\d+`).ReplaceAllString(w.lastHeard("Down").Annotations.Get("a"), ":1:N"), text)
 		})
 	}
 }

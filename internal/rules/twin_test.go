@@ -154,6 +154,11 @@ func TestRulesAreThoseOfOnePrometheusThatNeverStopped(t *testing.T) {
 			case w.ruler(node) == nil:
 				w.Log(time.Now().Unix(), "start", node)
 				w.start(node)
+			case event == 3 && quorum:
+				w.Log(time.Now().Unix(), "split")
+				w.set(func() { w.split = true })
+				time.Sleep(upTo(random, time.Minute))
+				w.set(func() { w.split = false })
 			case event < 6:
 				d := upTo(random, 40*time.Second)
 				w.Log(time.Now().Unix(), "pause", node, d)

@@ -54,8 +54,8 @@ type world struct {
 	rowBytes int64
 
 	linksMu    sync.Mutex
-	pausedTill map[string]time.Time // by node
-	cut        map[string]bool      // nodes that reach only Alertmanager
+	pausedTill map[string]time.Time  // by node
+	cut        map[string]*feed.View // nodes that reach only Alertmanager, with their last news
 
 	mu         sync.Mutex
 	rulers     map[string]*Ruler // those that run
@@ -66,6 +66,7 @@ type world struct {
 	refuses    func(labels.Labels) bool
 	before     func(node string, samples promql.Vector) error // is called before each write, and may fail it
 	panics     func(query string) bool
+	split      bool         // query nodes cannot reach each other
 	lagsAt     int64        // if set, a read without a quorum sees nothing later
 	heard      []prom.Alert // by Alertmanager
 	lateWindow time.Duration
@@ -101,7 +102,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 			T: t, dir: dir, memory: 1 << 30, lateWindow: 2 * time.Hour,
 			engine: promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute}),
 			rulers: map[string]*Ruler{}, series: map[string]*promql.Series{}, validUntil: map[string]time.Time{}, fired: map[string]int{},
-			pausedTill: map[string]time.Time{}, cut: map[string]bool{},
+			pausedTill: map[string]time.Time{}, cut: map[string]*feed.View{},
 			writable: time.Now().UnixMilli(),
 		}
 		w.tick()
@@ -276,15 +277,19 @@ func (w *world) pause(name string, d time.Duration) {
 }
 
 func (w *world) setCut(name string, cut bool) {
+	var last *feed.View
+	if cut {
+		w.set(func() { last = new(w.view) })
+	}
 	w.linksMu.Lock()
 	defer w.linksMu.Unlock()
-	w.cut[name] = cut
+	w.cut[name] = last
 }
 
 func (w *world) answers(name string) bool {
 	w.linksMu.Lock()
 	defer w.linksMu.Unlock()
-	return !w.cut[name] && !time.Now().Before(w.pausedTill[name])
+	return w.cut[name] == nil && !time.Now().Before(w.pausedTill[name])
 }
 
 func (w *world) killAll() { w.kill(slices.Collect(maps.Keys(w.rulers))...) }
@@ -365,7 +370,7 @@ func (n fakeNode) run() (reaches bool) {
 	time.Sleep(time.Until(until))
 	n.linksMu.Lock()
 	defer n.linksMu.Unlock()
-	return !n.cut[n.name]
+	return n.cut[n.name] == nil
 }
 
 func (n fakeNode) Clocks() (earlier, later time.Time) {
@@ -378,6 +383,11 @@ func (n fakeNode) Settings() settings.Settings { return settings.Settings{LateWi
 
 func (n fakeNode) View() (v *feed.View) {
 	n.set(func() { v = new(n.view) })
+	n.linksMu.Lock()
+	defer n.linksMu.Unlock()
+	if last := n.cut[n.name]; last != nil {
+		return last
+	}
 	return v
 }
 
@@ -466,6 +476,7 @@ func (n fakeNode) others() []string {
 
 func (n fakeNode) call(ctx context.Context, name, method string, request []byte) ([]byte, error) {
 	reaches := n.run()
+	n.set(func() { reaches = reaches && !n.split })
 	if r := n.ruler(name); r != nil && reaches && n.answers(name) {
 		return r.handlers()[method](ctx, request)
 	}

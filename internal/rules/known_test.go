@@ -1,0 +1,63 @@
+package rules
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
+)
+
+// Until it is back, the sender cannot be told from one that has died, and alerts on those must fire.
+func TestKnownRulesWaitForASenderThatReturnsLate(t *testing.T) {
+	var fired int
+	inWorld(t, func(w *world) {
+		w.watch(sender{backoff: 2 * time.Minute}, "a")
+		w.loseQuorum(time.Minute)
+		time.Sleep(3 * time.Minute)
+		w.set(func() { fired = w.fired["Absent"] })
+	})
+	known.Bug(t, "R16", func(t known.T) { require.Zero(t, fired) })
+}
+
+// Nothing that runs has a record of the alert.
+func TestKnownAlertsOutlastAllQueryNodesAndAShard(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		w.watch(sender{}, "a", "b")
+		w.set(func() { w.noQuorum, w.sealedOnly = true, true })
+		w.loseQueryNodes(time.Second)
+		time.Sleep(5 * time.Minute)
+		fires = w.firing("Up")
+	})
+	known.Bug(t, "R17", func(t known.T) { require.True(t, fires) })
+}
+
+// The node cannot tell this from an outage of all others, in which it must keep its alerts firing.
+func TestKnownANodeThatIsCutOffRepeatsNoResolvedAlert(t *testing.T) {
+	var want, fired map[string]int
+	inWorld(t, func(w *world) {
+		want, fired = w.ending(1, "15s", 80, 0), w.fired
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.setCut("a", true)
+		w.start("b")
+		time.Sleep(2 * time.Minute)
+	})
+	known.Bug(t, "R18", func(t known.T) { require.Equal(t, want, fired) })
+}
+
+func TestKnownRulesMakeUpForAnOutageOfHours(t *testing.T) {
+	var recorded, owed int
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: x, expr: vector(1)}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute)
+		began := time.Now()
+		w.loseQuorum(longestCatchUp + 5*time.Minute)
+		time.Sleep(5 * time.Minute)
+		recorded, owed = len(w.points("x", began)), int(time.Since(began)/time.Minute)-1
+	})
+	known.Bug(t, "R19", func(t known.T) { require.GreaterOrEqual(t, recorded, owed) })
+}
