@@ -42,6 +42,7 @@ type backlog struct {
 	senders      senders          // as this node has seen them since then; nil unless a backlog is awaited
 	expected     int64            // until then, some node expects more of it, whatever it sees meanwhile
 	watches      map[uint64]watch // by a random number for each node's run, what it last made of its senders
+	watchedAt    int64
 	self         uint64
 	catchingUp   int64 // when some node's group was last seen to be catching up
 
@@ -50,7 +51,11 @@ type backlog struct {
 }
 
 // A watch says until when a node expects more from the senders that it follows. Its next may say less.
-type watch struct{ At, Until int64 }
+type watch struct{ Version, Until int64 }
+
+func (b *backlog) setWatch(until int64) {
+	b.watches[b.self] = watch{b.watches[b.self].Version + 1, until}
+}
 
 // horizon returns the latest time at which a rule may read, and why it may not read later. During an
 // outage that is the zero time, since no result could be stored.
@@ -119,8 +124,9 @@ func (b *backlog) awaited(v *feed.View) int64 {
 	if b.from == 0 {
 		return 0
 	}
-	if own := b.watches[b.self]; now != own.At {
-		b.watches[b.self] = watch{now, b.senders.expected()}
+	if now != b.watchedAt { // It looks at every queue.
+		b.watchedAt = now
+		b.setWatch(b.senders.expected())
 	}
 	expected := max(u.Ended+b.retryWait(b.ended), b.expected)
 	for _, w := range b.watches {
@@ -162,7 +168,7 @@ func (b *backlog) note(d ingest.Delivery, now int64) {
 	if wait := b.retryWait(b.ended); now < b.ended+wait && d.Oldest <= b.began+min((b.ended-b.began)/2, wait) {
 		firstBy = now + wait*3/4
 	}
-	b.senders.note(d, now, firstBy)
+	b.setWatch(max(b.watches[b.self].Until, b.senders.note(d, now, firstBy)))
 }
 
 // backlogNews is what one node tells another of the backlog.
@@ -193,8 +199,8 @@ func (b *backlog) follow(v *feed.View, news backlogNews) {
 		return
 	}
 	for id, w := range news.Watches {
-		if id != b.self && w.At > b.watches[id].At {
-			b.watches[id] = watch{w.At, min(w.Until, most)}
+		if id != b.self && w.Version > b.watches[id].Version {
+			b.watches[id] = watch{w.Version, min(w.Until, most)}
 		}
 	}
 	if news.Drained > v.Uptime.Began {

@@ -29,9 +29,9 @@ type record struct {
 	current  bool  // it has delivered fresh ones since
 }
 
-// note takes in a delivery that is late. More is expected of a queue that is seen for the first time until firstBy, and
-// of one that sets a record until its next is due.
-func (s senders) note(d ingest.Delivery, now, firstBy int64) {
+// note takes in a delivery that is late, and returns until when more is expected of its queue: until
+// firstBy if that is seen for the first time, and until its next record is due if it sets one.
+func (s senders) note(d ingest.Delivery, now, firstBy int64) int64 {
 	best, known := s[d.Queue]
 	switch lateness := now - d.Newest; {
 	case !known:
@@ -49,6 +49,7 @@ func (s senders) note(d ingest.Delivery, now, firstBy int64) {
 	}
 	best.lateAt, best.current = now, false
 	s[d.Queue] = best
+	return best.nextBy
 }
 
 // noteFresh takes in a delivery that is not late.

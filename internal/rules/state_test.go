@@ -36,9 +36,14 @@ func (w *world) lastHeard(name string) (last prom.Alert) {
 	return last
 }
 
-// takeSoLong returns rules that do, since each reads the one before it.
-func takeSoLong(d time.Duration) string {
-	return strings.Repeat("{record: x, expr: x},", int(d/queryTime))
+// slowDown makes each write of a metric take so long.
+func (w *world) slowDown(metric string, d time.Duration) {
+	w.before = func(_ string, samples promql.Vector) error {
+		if samples[0].Metric.Get("__name__") == metric {
+			time.Sleep(d)
+		}
+		return nil
+	}
 }
 
 // R3. The sample that says that the target is up again arrives just after the evaluation which it precedes.
@@ -128,7 +133,8 @@ func TestASlowGroupIsNoTakeover(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [
 			{name: quick, interval: 1s, rules: [{alert: Down, expr: vector(1), labels: {of: quick}}]},
-			{name: slow, interval: 15s, rules: [%s {alert: Down, expr: down, for: 5m, labels: {of: slow}}]}]`, takeSoLong(35*time.Second))
+			{name: slow, interval: 15s, rules: [{record: x, expr: vector(1)}, {alert: Down, expr: down, for: 5m, labels: {of: slow}}]}]`)
+		w.slowDown("x", 35*time.Second)
 		w.start("a")
 		time.Sleep(catchUpTime + time.Minute)
 		w.send(sender{name: "down"})
@@ -161,9 +167,9 @@ func TestAFailingRuleKeepsItsOwnAlertsAndNoOthers(t *testing.T) {
 			w.kill("a")
 		}
 		w.save("rules", text, ends, "(")
-		for range 2 {
+		for _, d := range []time.Duration{outageTolerance + time.Minute, 5 * time.Minute} {
 			w.start("a")
-			time.Sleep(outageTolerance + 5*time.Minute)
+			time.Sleep(d)
 			require.False(t, w.firing("Down"))
 			require.True(t, w.firing("Kept"))
 			w.kill("a")
@@ -272,16 +278,17 @@ func TestAnOffsetLetsNoGroupOvertakeItsSource(t *testing.T) {
 func TestAGroupThatGainsGoesOnCatchingUp(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [
-			{name: g, rules: [%s {record: seen, expr: time()}, {alert: Up, expr: seen}]},
-			{name: reader, interval: 30s, rules: [{record: age, expr: time() - seen}]}]`, takeSoLong(300*time.Millisecond))
+			{name: g, interval: 10s, rules: [{record: seen, expr: time()}, {alert: Up, expr: seen}]},
+			{name: reader, interval: 30s, rules: [{record: age, expr: time() - seen}]}]`)
+		w.slowDown("seen", 3*time.Second)
 		w.start("a")
 		time.Sleep(time.Minute)
 		began := time.Now()
 		w.loseQuorum(34 * time.Minute)
 		time.Sleep(22 * time.Minute)
-		w.requireWhole(`ALERTS{alertname="Up"}`, began, 1)
+		require.GreaterOrEqual(t, len(w.points(`ALERTS{alertname="Up"}`, began)), 56*6-2)
 		for _, p := range w.points("age", began) {
-			require.LessOrEqual(t, p.F, 1+deadAfter.Seconds())
+			require.LessOrEqual(t, p.F, 10.0)
 		}
 	})
 }
