@@ -62,3 +62,10 @@ func TestKnownSealWaitsForAPauseLongerThanItsWindow(t *testing.T) {
 	s.run(minute, true)
 	known.Bug(t, "I10", func(t known.T) { require.Less(t, s.through, firstRefused) })
 }
+
+// It may as well be a version of a pod that came and went between two of the elected sender's scrapes, and would count twice.
+func TestKnownASeriesThatOnlyTheStandbySawOnceIsKept(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 60)
+	known.Bug(t, "IX4", func(t known.T) { require.True(t, s.tell("b", "i", "brief", 52)) })
+}
