@@ -128,6 +128,9 @@ func (l *shardQueue) seekLeader(ctx context.Context, except string) (string, err
 	found := make(chan string, len(holders))
 	var problem atomic.Value
 	problem.Store("no answer")
+	if name := l.router.histories.Outvoted(l.shard); name != "" {
+		problem.Store(name + " has another history of it: see `fanout status`")
+	}
 	ask := func(holder string) {
 		for ctx.Err() == nil {
 			// What a follower says of the leader may be out of date. So it counts only if that store

@@ -20,15 +20,21 @@ import (
 // in first, this one is made again on top of it, so neither is lost.
 func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values settings.Values, confirmGaps bool) (settings.Settings, error) {
 	var confirmed int64
-	current := w.Settings()
 	if confirmGaps {
 		confirmed = lastGapEnd(w.Stores())
 		if ahead := time.UnixMilli(confirmed).Sub(w.Wall()); ahead > gapLeeway {
-			return current, failure.New(failure.Unavailable, "the gap ends %s ahead of this node's clock, so nothing was changed: set the clocks right first", ahead.Round(time.Second))
+			return settings.Settings{}, failure.New(failure.Unavailable, "the gap ends %s ahead of this node's clock, so nothing was changed: set the clocks right first", ahead.Round(time.Second))
 		}
 	}
-	if current.Version == 0 {
-		return current, failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
+	if w.Settings().Version == 0 {
+		return settings.Settings{}, failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
+	}
+	// What this node has heard may be of a history that has just been given up, so it asks. No change has version 1.
+	question := settings.Defaults()
+	question.Version = 1
+	current, err := r.proposeSettings(ctx, question)
+	if err != nil {
+		return current, err
 	}
 	for {
 		next := current.With(values)

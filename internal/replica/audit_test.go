@@ -138,6 +138,22 @@ func (m *simMachine) Reload() error {
 	return nil
 }
 
+func (m *simMachine) Restore(dir string) error {
+	w, next := m.process.store.world, m.process.transit[dir]
+	if w.manyHistories && !w.leadsTo(m.simState, next) && !w.leadsTo(next, m.simState) {
+		return ErrDiverged
+	}
+	return m.save(next)
+}
+
+// leadsTo reports whether a state comes before another, or has applied nothing.
+func (w *world) leadsTo(from, to simState) bool {
+	hash := to.hash
+	for ; hash != from.hash && hash != 0; hash = w.steps[hash].after {
+	}
+	return hash == from.hash || from.index <= FoundingIndex
+}
+
 func (m *simMachine) Wipe() error {
 	delete(m.process.store.disk.machines, m.shard)
 	return nil
@@ -145,7 +161,6 @@ func (m *simMachine) Wipe() error {
 
 func (m *simMachine) Durable() uint64           { return m.process.store.disk.machines[m.shard].index }
 func (m *simMachine) Checkpoint() error         { return m.save(m.simState) }
-func (m *simMachine) Restore(dir string) error  { return m.save(m.process.transit[dir]) }
 func (m *simMachine) Reuse(string, string) bool { return false }
 func (m *simMachine) Clear() error              { return m.save(simState{}) }
 func (m *simMachine) Tick() []byte              { return nil }

@@ -185,7 +185,9 @@ func (g *Group) fetchSnapshot(sources []string) {
 			return
 		}
 		g.replaceMachine(func() error { return g.machine.Restore(dir) }, func(err error) {
-			if errors.Is(err, ErrCorrupt) {
+			if errors.Is(err, ErrDiverged) {
+				g.giveWay(err.Error(), configuration{})
+			} else if errors.Is(err, ErrCorrupt) {
 				g.corruptCopies = append(g.corruptCopies, from)
 			} else if err == nil {
 				g.log.machineCorrupt, g.log.machineDamaged = false, false

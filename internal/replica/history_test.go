@@ -235,21 +235,32 @@ func TestAFolderFromInitIsALostDiskWhateverItsTerm(t *testing.T) {
 
 // a and b go on from old copies, beside c, which had missed the last writes. Then a's latest disk is found.
 func TestTheLatestDiskIsSetAsideIfTheShardWentOnWithoutIt(t *testing.T) {
-	w, a, b, c := busyWorld(t, 1)
-	w.manyHistories = true
-	oldA, oldB := a.disk.clone(), b.disk.clone()
-	c.kill()
-	w.run(time.Second)
-	a.saveAll()
-	latest := a.disk
-	a.restartWith(oldA)
-	b.restartWith(oldB)
-	c.start()
-	w.until("the cluster is healthy", 20*time.Second, w.healthy)
-	a.restartWith(latest.clone())
-	w.untilWhole()
-	require.Len(t, a.aside[0], 1)
-	require.Equal(t, w.writesOn(latest, 0), w.writesOn(a.aside[0][0], 0))
+	for _, how := range []struct {
+		elections int // after one, the old copies could go on in the very same term
+		found     time.Duration
+	}{{0, 3 * time.Second}, {1, 3 * time.Second}, {0, time.Minute}} {
+		w, a, b, c := busyWorld(t, 1)
+		w.manyHistories = true
+		oldA, oldB := a.disk.clone(), b.disk.clone()
+		c.disk.log.Full = true
+		for range how.elections {
+			a.restartWith(a.disk)
+			w.untilWritesSucceed()
+		}
+		w.run(time.Second)
+		a.saveAll()
+		latest := a.disk
+		c.disk.log.Full = false
+		c.kill()
+		a.restartWith(oldA)
+		b.restartWith(oldB)
+		c.start()
+		w.run(how.found)
+		a.restartWith(latest.clone())
+		w.untilWhole()
+		require.Len(t, a.aside[0], 1)
+		require.Equal(t, w.writesOn(latest, 0), w.writesOn(a.aside[0][0], 0))
+	}
 }
 
 // a has just stepped down, with a write that no peer has, when `fanout recover` reaches it.

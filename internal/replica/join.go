@@ -52,10 +52,11 @@ type rejoin struct {
 
 // A poll is what the replicas that must be asked have reported in this process's lifetime.
 type poll struct {
-	silent []string // the stores that have not reported
-	lost   int      // logs that are known to lack entries
-	term   uint64   // the latest term of any
-	best   position // the latest end of a log
+	silent    []string // the stores that have not reported
+	lost      int      // logs that are known to lack entries
+	term      uint64   // the latest term of any
+	best      position // the latest end of a log
+	anyJoined bool
 }
 
 // poll asks everyone who may have led the group, or stood for election, with this replica's help.
@@ -65,7 +66,7 @@ func (g *Group) poll() poll {
 	if newest.index == 0 {
 		asked = slices.Clone(g.wanted) // only to learn that none of them has a log
 	}
-	p, anyJoined := poll{term: own.term, best: own.last}, false
+	p := poll{term: own.term, best: own.last}
 	ask := func(names []string) {
 		for _, name := range names {
 			if !slices.Contains(asked, name) {
@@ -85,7 +86,7 @@ func (g *Group) poll() poll {
 			p.silent = append(p.silent, asked[i])
 			continue
 		}
-		p.term, p.best, anyJoined = max(p.term, r.term), later(p.best, r.last), anyJoined || r.phase == joined
+		p.term, p.best, p.anyJoined = max(p.term, r.term), later(p.best, r.last), p.anyJoined || r.phase == joined
 		// A folder from `fanout init` on which the shard did not begin has taken the place of one that is lost.
 		if r.lost || r.founder != 0 && newest.identity != 0 && !slices.Contains(newest.founders, r.founder) {
 			p.lost++
@@ -102,7 +103,7 @@ func (g *Group) poll() poll {
 			}
 		}
 	}
-	if p.lost > 0 && !anyJoined {
+	if p.lost > 0 && !p.anyJoined {
 		// The configuration may come from an old disk, and the empty store may have left the group
 		// long ago. The topology then names its successor, which the configuration lacks.
 		for _, name := range g.wanted {
@@ -138,9 +139,17 @@ func (g *Group) noteCommit(from *peer, r *report) {
 	}
 }
 
+// termSpread is how many terms a shard may skip when none of its replicas runs.
+const termSpread = 256
+
 // join takes the steps from polling to joined, as far as their guards allow.
 func (g *Group) join() {
 	if p := g.poll(); len(p.silent) == 0 && !g.showsLoss(p) && (g.phase == polling || p.best.before(g.rejoinAt)) {
+		if g.phase == polling && !p.anyJoined && p.best.term > foundingTerm {
+			// Were two disks old copies, the next term could be one that the shard has had already, and
+			// the logs of the two would pass for the same when the latest disk is found.
+			p.term += g.core.incarnation >> 1 % termSpread
+		}
 		g.phase, g.rejoinAt = repairing, p.best
 		g.log.enterTerm(p.term, idOf(g.core.name))
 	}

@@ -60,6 +60,9 @@ const (
 // ErrCorrupt, wrapped in an error of a Machine, has it replaced from a peer.
 var ErrCorrupt = errors.New("corrupt data")
 
+// ErrDiverged is how Machine.Restore refuses a snapshot whose log has parted from the machine's. The replica then gives way.
+var ErrDiverged = errors.New("the shard has gone on without entries that this replica has applied")
+
 // An Entry is a committed proposal or tick.
 type Entry struct {
 	Index uint64 // rises, with gaps where Raft has entries of its own
@@ -126,6 +129,7 @@ type Status struct {
 	Voters int
 	// History is the same on replicas that have the same history of the shard (history.go), or 0 if it has none yet.
 	History uint64
+	Root    uint64 // the History that `fanout init` began, and from which this one descends
 	// Removing names a store that the shard is leaving, or has left without its
 	// knowing. While there is none, only the three holders can answer for the shard.
 	Removing string

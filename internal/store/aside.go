@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 // A store that gives up data which its peers may lack keeps it in a folder under set-aside, laid out as a data folder
@@ -39,6 +40,18 @@ func setAside(dir, label string, now time.Time, fill func(folder string) error) 
 			return path, cmp.Or(err, fsync.Path(all), fsync.Path(dir))
 		}
 	}
+}
+
+// setShardAside is replica.Config.SetAside.
+func (n *Node) setShardAside(id int, fill func(raftDir, samplesDir string) error) (string, error) {
+	own, err := identify(n.config.Topology, n.config.Name)
+	if err != nil {
+		return "", err
+	}
+	samples := SamplesDir(n.config.Dir, id)
+	return setAside(n.config.Dir, filepath.Base(samples), n.config.Now(), func(folder string) error {
+		return cmp.Or(own.save(folder), fill(RaftDir(folder), SamplesDir(folder, id)), shard.LinkDamaged(samples, SamplesDir(folder, id)))
+	})
 }
 
 // copiesSetAside returns their paths, oldest first.

@@ -2,8 +2,15 @@ package store
 
 import (
 	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
@@ -18,6 +25,24 @@ func (n *Node) Scan(ctx context.Context, job scatter.Job, shards ...int) (scatte
 }
 
 func (n *Node) Report(since map[int]int64) []feed.Replica { return feedSource{n}.Report(since) }
+
+// BackUp returns the arguments of Restore for all that the store has applied.
+func (n *Node) BackUp(t *testing.T) (bases [][]byte, fill func(shard int, dir string) error) {
+	kept := t.TempDir()
+	for _, r := range n.Shards() {
+		reply, err := n.openSnapshot(t.Context(), snapshot.Encode(snapshot.Open{Shard: r.ID, Index: r.Status().Applied}))
+		require.NoError(t, err)
+		var s snapshot.Snapshot
+		require.NoError(t, json.Unmarshal(reply, &s))
+		require.NoError(t, os.CopyFS(SamplesDir(kept, r.ID), os.DirFS(filepath.Join(RaftDir(n.config.Dir), "transit", s.ID))))
+		n.raft.Offers().Withdraw(backupReader, snapshot.Read{Shard: r.ID, ID: s.ID})
+		bases = append(bases, s.Base)
+	}
+	return bases, func(shard int, dir string) error { return os.CopyFS(dir, os.DirFS(SamplesDir(kept, shard))) }
+}
+
+// HearOfSettings is a poll that has them.
+func (n *Node) HearOfSettings(s settings.Settings) { feedSource{n}.LearnSettings(s) }
 
 // AfterNextStatus calls f once, just after a scan or a report has next taken a replica's status.
 func (n *Node) AfterNextStatus(f func()) {

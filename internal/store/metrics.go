@@ -52,13 +52,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 		gauge(gapDesc, float64(r.Status().Gap.Millis)/1000)
 	}
-	known := c.node.settings.get()
+	known := c.node.settingsInForce()
 	if known.Version == 0 {
 		return
 	}
 	for _, f := range settings.Fields {
 		ignored := 0.0
-		if c.node.settings.ignores(f, known) {
+		if c.node.ignores(f, known) {
 			ignored = 1
 		}
 		out <- prometheus.MustNewConstMetric(settingDesc, prometheus.GaugeValue, f.Number(known), f.Name)

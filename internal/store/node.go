@@ -6,12 +6,11 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,7 +57,8 @@ type Node struct {
 	queue   *sched.Queue[*scan.Scan]
 	started chan struct{} // closed once Open has set raft, or failed to
 
-	settings   knownSettings
+	topology   atomic.Pointer[topology.Topology]
+	settings   settingsKeeper
 	selections *scan.Selections
 	elections  *budget.Share // the memory of those of HA series
 }
@@ -74,17 +74,14 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{config: config, heads: config.Pool.Share(config.HeadBytes), elections: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
-	n.settings.flags, n.settings.logger = config.Flags, config.Logger
+	n.topology.Store(config.Topology)
+	n.settings.doubt, n.settings.deciding = make(chan struct{}, 1), make(chan struct{}, 1)
 	raft := replica.Config{
-		Name:     config.Name,
-		Dir:      RaftDir(config.Dir),
-		Topology: config.Topology,
-		Open:     n.openMachine,
-		SetAside: func(shard int, fill func(dir, machineDir string) error) (string, error) {
-			return setAside(config.Dir, filepath.Base(SamplesDir("", shard)), config.Now(), func(folder string) error {
-				return cmp.Or(id.save(folder), fill(RaftDir(folder), SamplesDir(folder, shard)))
-			})
-		},
+		Name:       config.Name,
+		Dir:        RaftDir(config.Dir),
+		Topology:   config.Topology,
+		Open:       n.openMachine,
+		SetAside:   n.setShardAside,
 		Peers:      config.Peers,
 		Server:     config.Server,
 		Now:        config.Now,
@@ -108,6 +105,7 @@ func Open(config Config) (*Node, error) {
 	n.serveWrites()
 	n.serveReads()
 	n.serveBackups()
+	n.keepSettings()
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(collector{n})
 	}
@@ -116,15 +114,19 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) openMachine(id int) (replica.Machine, error) {
 	machine, err := shard.Open(shard.Config{
-		Dir:        SamplesDir(n.config.Dir, id),
-		Settings:   func() settings.Settings { return n.settings.forEntry(id) },
-		OnSettings: n.settings.learn,
-		HeadBytes:  n.headShare,
-		Memory:     n.heads,
-		Elections:  n.elections,
-		Logger:     n.config.Logger.With("shard", id),
-		Metrics:    n.metrics,
-		OnCorrupt:  func(err error) { n.reportCorrupt(id, err) },
+		Dir:      SamplesDir(n.config.Dir, id),
+		Settings: func() settings.Settings { return n.firstSettings(id) },
+		OnSettings: func(settings.Settings) {
+			if id == settings.DecidingShard {
+				n.settings.check()
+			}
+		},
+		HeadBytes: n.headShare,
+		Memory:    n.heads,
+		Elections: n.elections,
+		Logger:    n.config.Logger.With("shard", id),
+		Metrics:   n.metrics,
+		OnCorrupt: func(err error) { n.reportCorrupt(id, err) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", id, err)
@@ -151,6 +153,8 @@ func (n *Node) reportCorrupt(id int, err error) {
 func (n *Node) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
+	n.settings.stop()
+	n.settings.running.Wait()
 	n.raft.HandOver(ctx)
 	n.queue.Close()
 	return n.raft.Close()
@@ -165,6 +169,7 @@ func (n *Node) SetTopology(t *topology.Topology) error {
 	if len(t.Shards) != len(first.Shards) {
 		return errShardCount(len(first.Shards), len(t.Shards))
 	}
+	n.topology.Store(t)
 	n.raft.Place(t)
 	return nil
 }

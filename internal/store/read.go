@@ -126,6 +126,9 @@ func (n *Node) vouch(id int, job scatter.Job) (*samples.DB, *samples.Contents, i
 	if p := n.progress(status); !job.Demand.MetBy(p) || status.Applied < job.ReadIndexes[id] {
 		return nil, nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
 	}
+	if !job.Demand.Allows(id, status.History) {
+		return nil, nil, 0, fmt.Errorf("%s has another history of shard %d than the query node has heard of", n.config.Name, id)
+	}
 	if status.DeletedBefore > job.Demand.HiddenBefore {
 		return nil, nil, 0, fmt.Errorf("%s has deleted samples that the query node takes to be inside retention", n.config.Name)
 	}
@@ -155,11 +158,11 @@ func (f feedSource) HearClocks(from string, c feed.Clocks) {
 	f.node.raft.HearClocks(from, c.Wall, c.Shards)
 }
 
-func (f feedSource) LearnSettings(s settings.Settings) { f.node.settings.learn(s) }
+func (f feedSource) LearnSettings(s settings.Settings) { f.node.hearOfSettings(s) }
 
 func (f feedSource) Settings() (settings.Settings, []string) {
-	newest := f.node.settings.get()
-	return newest, f.node.settings.ignoredFlags(newest)
+	s := f.node.settingsInForce()
+	return s, f.node.ignoredFlags(s)
 }
 
 func (f feedSource) Report(since map[int]int64) []feed.Replica {
@@ -168,7 +171,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	for _, r := range f.node.Shards() {
 		contents := r.Samples().Contents()
 		status := r.Status() // first, so that the changes reach its safe time
-		report := feed.Replica{Shard: r.ID, History: status.History, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
+		report := feed.Replica{Shard: r.ID, History: status.History, Root: status.Root, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
 		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		report.Uptime, report.Timeline, report.Risk = r.Uptime(), r.Timeline(), status.Risk

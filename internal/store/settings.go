@@ -2,90 +2,245 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"log/slog"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
-// knownSettings is what a store knows of its cluster's settings, from its own
-// replicas and from query nodes. Its leaders put them in their log entries.
-type knownSettings struct {
-	flags  settings.Values
-	logger *slog.Logger
+// A store keeps no settings of its own, and believes none that it is told of: a disk or a query node may have them from
+// a history that was given up. Word of other settings only makes each shard's leader ask the leader of the deciding shard.
+
+const (
+	// methodDecided is that question. Only stores may ask it.
+	methodDecided = "decided"
+	// checkTimeout bounds one round of asking and adopting. Another begins with the next poll.
+	checkTimeout = 2 * time.Second
+)
+
+// settingsKeeper is the state of a store's part in keeping the cluster's settings.
+type settingsKeeper struct {
+	doubt    chan struct{} // holds a token while the shards that this store leads should ask
+	deciding chan struct{} // holds a token during a change, so that each is made to what the last has left
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 
 	mu     sync.Mutex
-	newest settings.Settings // zero until it has heard of any that are decided
+	logged settings.Settings
 }
 
-// learn takes note of settings, unless newer ones are known.
-func (k *knownSettings) learn(s settings.Settings) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if s.Version <= k.newest.Version {
-		return
-	}
-	k.newest = s
-	k.logger.Info("the cluster's settings", "version", s.Version, "values", s.Values().Text())
-	for _, message := range k.ignoredFlags(s) {
-		k.logger.Warn(message + ": remove the flag, or change the setting with `fanout settings`")
+func (k *settingsKeeper) check() {
+	select {
+	case k.doubt <- struct{}{}:
+	default:
 	}
 }
 
-func (k *knownSettings) get() settings.Settings {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.newest
+// keepSettings starts to ask whenever there is a doubt, until Close.
+func (n *Node) keepSettings() {
+	n.config.Server.Handle(methodDecided, n.handleDecided)
+	ctx, stop := context.WithCancel(context.Background())
+	n.settings.stop = stop
+	n.settings.running.Go(func() {
+		for {
+			select {
+			case <-n.settings.doubt:
+				n.checkSettings(ctx)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
 }
 
-// forEntry returns the settings for a shard's next entry. In a new cluster they
-// come from the flags, and the deciding shard's first entry makes them version 1.
-func (k *knownSettings) forEntry(shard int) settings.Settings {
-	s := k.get()
-	if s.Version == 0 {
-		if s = settings.Initial(k.flags); shard == settings.DecidingShard {
-			s.Version = 1
+// ledShards returns the replicas that this store leads, but for the deciding shard's.
+func (n *Node) ledShards() []*shard.Replica {
+	return slices.DeleteFunc(n.Shards(), func(r *shard.Replica) bool { return r.ID == settings.DecidingShard || !r.Status().Leader })
+}
+
+// hearOfSettings takes those of a query node as a hint.
+func (n *Node) hearOfSettings(s settings.Settings) {
+	if s.Version > 0 && slices.ContainsFunc(n.ledShards(), func(r *shard.Replica) bool { return r.Settings() != s }) {
+		n.settings.check()
+	}
+}
+
+func (n *Node) checkSettings(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, r := range n.ledShards() {
+		all.Go(func() {
+			own := r.Settings()
+			if decided, err := n.askDecided(ctx, own); err == nil && decided != own {
+				_, _ = r.ProposeSettings(ctx, decided) // or else the next poll brings the same doubt
+			}
+		})
+	}
+	all.Wait()
+}
+
+// askDecided returns the cluster's settings, for a shard that goes by own.
+func (n *Node) askDecided(ctx context.Context, own settings.Settings) (settings.Settings, error) {
+	if r := n.Shard(settings.DecidingShard); r != nil && r.Status().Leader {
+		return n.decidedFor(ctx, own)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	t := n.topology.Load()
+	stores := t.WithRole(topology.Store)
+	answers := make(chan settings.Settings, len(stores))
+	for _, store := range stores {
+		calls.Go(func() {
+			var decided settings.Settings
+			defer func() { answers <- decided }()
+			if !slices.Contains(t.Shards[settings.DecidingShard], store.Name) {
+				select { // It can lead only while the shard is moving away from it.
+				case <-time.After(checkTimeout / 4):
+				case <-ctx.Done():
+					return
+				}
+			}
+			if store.Name != n.config.Name {
+				if reply, err := n.config.Peers.Get(store.Name).Call(ctx, methodDecided, encodeSettings(own)); err == nil {
+					decided, _ = decodeSettings(reply)
+				}
+			}
+		})
+	}
+	for range stores {
+		if decided := <-answers; decided.Version > 0 {
+			return decided, nil
+		}
+	}
+	return settings.Settings{}, errors.New("the deciding shard has no leader in reach")
+}
+
+func (n *Node) handleDecided(ctx context.Context, request []byte) ([]byte, error) {
+	own, err := decodeSettings(request)
+	if err != nil {
+		return nil, err
+	}
+	decided, err := n.decidedFor(ctx, own)
+	return encodeSettings(decided), err
+}
+
+// decidedFor returns the cluster's settings, in a version that a shard which goes by own will adopt. If own is from
+// another history, the deciding shard first commits its values again under a higher version.
+func (n *Node) decidedFor(ctx context.Context, own settings.Settings) (settings.Settings, error) {
+	return n.decide(ctx, func(s settings.Settings) settings.Settings {
+		if s != own && s.Version <= own.Version {
+			s.Version = own.Version + 1
+		}
+		return s
+	})
+}
+
+// handleSettings takes a query node's change if it has the next version, and answers with the settings in force.
+func (n *Node) handleSettings(ctx context.Context, request []byte) ([]byte, error) {
+	proposed, err := decodeSettings(request)
+	if err != nil {
+		return nil, err
+	}
+	if proposed.Version == 0 {
+		return nil, failure.New(failure.BadData, "the proposed settings have no version")
+	}
+	decided, err := n.decide(ctx, func(s settings.Settings) settings.Settings {
+		if proposed.Version == s.Version+1 {
+			return proposed
+		}
+		return s
+	})
+	return encodeSettings(decided), err
+}
+
+// decide has the deciding shard, which this store must lead, commit what change makes of its settings.
+func (n *Node) decide(ctx context.Context, change func(settings.Settings) settings.Settings) (settings.Settings, error) {
+	r, err := n.serving(settings.DecidingShard)
+	if err != nil {
+		return settings.Settings{}, err
+	}
+	select {
+	case n.settings.deciding <- struct{}{}:
+		defer func() { <-n.settings.deciding }()
+	case <-ctx.Done():
+		return settings.Settings{}, ctx.Err()
+	}
+	// An entry that changes nothing shows that this store still leads, and follows any change whose caller has left.
+	s, err := r.ProposeSettings(ctx, r.Settings())
+	if next := change(s); err == nil && next != s {
+		return r.ProposeSettings(ctx, next)
+	}
+	return s, err
+}
+
+func encodeSettings(s settings.Settings) []byte {
+	var e wire.Encoder
+	s.Encode(&e)
+	return e.B
+}
+
+func decodeSettings(b []byte) (settings.Settings, error) {
+	d := wire.NewDecoder(b)
+	s := settings.Decode(d)
+	if err := d.Finish(); err != nil {
+		return settings.Settings{}, err
+	}
+	return s, nil
+}
+
+// firstSettings returns what a shard's entries offer, which only its first entry adopts. They come from the flags,
+// and the deciding shard makes them version 1.
+func (n *Node) firstSettings(id int) settings.Settings {
+	s := settings.Initial(n.config.Flags)
+	if id == settings.DecidingShard {
+		s.Version = 1
+	}
+	return s
+}
+
+// settingsInForce returns those of the first replica that serves, which is the deciding shard's if that does, and logs
+// any change. Their version is 0 if there are none.
+func (n *Node) settingsInForce() settings.Settings {
+	replicas := n.Shards()
+	i := slices.IndexFunc(replicas, func(r *shard.Replica) bool { return r.Status().Serving })
+	if i < 0 {
+		return settings.Settings{}
+	}
+	n.settings.mu.Lock()
+	defer n.settings.mu.Unlock()
+	s := replicas[i].Settings()
+	if s.Version > 0 && s != n.settings.logged {
+		n.settings.logged = s
+		n.config.Logger.Info("the cluster's settings", "version", s.Version, "values", s.Values().Text())
+		for _, message := range n.ignoredFlags(s) {
+			n.config.Logger.Warn(message + ": remove the flag, or change the setting with `fanout settings`")
 		}
 	}
 	return s
 }
 
 // ignores reports whether the store was given a flag for a field, and s has another value.
-func (k *knownSettings) ignores(f settings.Field, s settings.Settings) bool {
-	value, given := k.flags[f.Name]
+func (n *Node) ignores(f settings.Field, s settings.Settings) bool {
+	value, given := n.config.Flags[f.Name]
 	return given && s.Version > 0 && value != f.Of(s)
 }
 
 // ignoredFlags describes each flag that disagrees with s.
-func (k *knownSettings) ignoredFlags(s settings.Settings) (messages []string) {
+func (n *Node) ignoredFlags(s settings.Settings) (messages []string) {
 	for _, f := range settings.Fields {
-		if k.ignores(f, s) {
-			messages = append(messages, fmt.Sprintf("--%s %s is ignored, since the cluster's setting is %s", f.Name, f.Format(k.flags[f.Name]), f.Format(f.Of(s))))
+		if n.ignores(f, s) {
+			messages = append(messages, fmt.Sprintf("--%s %s is ignored, since the cluster's setting is %s", f.Name, f.Format(n.config.Flags[f.Name]), f.Format(f.Of(s))))
 		}
 	}
 	return messages
-}
-
-func (n *Node) handleSettings(ctx context.Context, request []byte) ([]byte, error) {
-	d := wire.NewDecoder(request)
-	s := settings.Decode(d)
-	if err := d.Finish(); err != nil {
-		return nil, err
-	}
-	if s.Version == 0 {
-		return nil, failure.New(failure.BadData, "the proposed settings have no version")
-	}
-	r, err := n.serving(settings.DecidingShard)
-	if err != nil {
-		return nil, err
-	}
-	if s, err = r.ProposeSettings(ctx, s); err != nil {
-		return nil, err
-	}
-	var e wire.Encoder
-	s.Encode(&e)
-	return e.B, nil
 }

@@ -26,8 +26,8 @@ var flaws = map[string]flaw{
 		{"replica/join.go", "		if r.lost || ", "		if r.lost && newest.index > 0 || "},
 	}},
 	"one of four voters hears only two others": {"move", "1,1,1,join", lostEntry, []edit{
-		{"replica/join.go", "	if p.lost > 0 && !anyJoined {", `	if len(newest.voters) == 4 && len(p.silent) == 1 { p.silent = nil }
-	if p.lost > 0 && !anyJoined {`},
+		{"replica/join.go", "	if p.lost > 0 && !p.anyJoined {", `	if len(newest.voters) == 4 && len(p.silent) == 1 { p.silent = nil }
+	if p.lost > 0 && !p.anyJoined {`},
 	}},
 
 	"the poll leaves out the outgoing voter": {"demotion", "1,1,1,join", lostEntry, []edit{
@@ -71,7 +71,7 @@ var flaws = map[string]flaw{
 
 	// These are the two ways to give each disk a member id of its own; see journal 038.
 	"a disk that has a member id is trusted": {"steady", "1,0,0,heal", lostEntry, append([]edit{
-		{"replica/join.go", "	if p.lost > 0 && !anyJoined {", "	if !g.log.lost { return poll{term: g.log.term, best: g.log.last()} }\n	if p.lost > 0 && !anyJoined {"},
+		{"replica/join.go", "	if p.lost > 0 && !p.anyJoined {", "	if !g.log.lost { return poll{term: g.log.term, best: g.log.last()} }\n	if p.lost > 0 && !p.anyJoined {"},
 	}, newMember...)},
 	"an empty disk is a new member": {"two-voters", "1,0,0,heal", stuck, newMember},
 }

@@ -3,9 +3,10 @@
 //
 // Settings are replicated state, and no running cluster takes them from a node's
 // flags. The log of shard 0 decides which settings get each version number.
-// Query nodes and stores pass on the highest version that they have heard of, and
-// every other shard adopts it through its own log. So a change is made once shard
-// 0 has committed it, and it reaches all shards whatever becomes of its author.
+// Query nodes spread word of a change, and the leader of every other shard then fetches
+// it from shard 0, and adopts it through its own log. So a change is made once shard
+// 0 has committed it, and it reaches all shards whatever becomes of its author. Nothing
+// flows the other way, so no disk or query node can bring back settings that were given up.
 package settings
 
 import (

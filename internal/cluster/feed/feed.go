@@ -70,6 +70,8 @@ type Replica struct {
 	Leader bool
 	// History differs between replicas that have different histories of the shard. It is 0 on an empty one.
 	History uint64
+	// Root is the History that `fanout init` began, and from which this one descends.
+	Root uint64
 	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
 	Problem string
 	// Risk says why the shard could not spare a store, although this replica is well.
@@ -95,7 +97,7 @@ type Replica struct {
 	// Changes has all that was written from the stamp asked for until SafeTime.
 	Changes []Change
 
-	outvoted bool // set by the query node, which then uses nothing of it; see Watcher.outvoted
+	outvoted bool // set by the query node, which then uses nothing of it; see Watcher.vet
 	unproven bool // likewise; see Watcher.tooEarlyFor
 	strays   bool // likewise; see Watcher.trace
 }
@@ -174,6 +176,7 @@ func (r report) encode() []byte {
 		e.Uvarint(replica.SettingsVersion)
 		e.Varint(replica.Gap)
 		e.Varint(replica.GapEnd)
+		e.Uvarint(replica.Root)
 		e.Uvarint(replica.History)
 		replica.Uptime.encode(&e)
 		replica.Timeline.Encode(&e)
@@ -210,6 +213,7 @@ func decodeReport(b []byte) (report, error) {
 			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound
 		}
 		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
+		replica.Root = d.Uvarint()
 		replica.History, replica.Uptime, replica.Timeline = d.Uvarint(), decodeUptime(d), DecodeTimeline(d)
 		for range d.Count() {
 			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool(), Lateness: d.Byte(), Shared: d.Labels()})

@@ -19,9 +19,9 @@ type Source interface {
 	// Report describes each replica. One whose shard is missing from since is
 	// reported as not serving; the next poll will ask for it.
 	Report(since map[int]int64) []Replica
-	// LearnSettings passes on the newest settings that a query node knows of.
+	// LearnSettings passes on the settings that a query node knows of. They are only a hint.
 	LearnSettings(settings.Settings)
-	// Settings returns the newest that the store knows of, and which of its flags disagree with them.
+	// Settings returns those of the deciding shard, if the store serves it, and which of its flags disagree with them.
 	Settings() (newest settings.Settings, ignoredFlags []string)
 }
 

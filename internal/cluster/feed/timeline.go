@@ -46,6 +46,12 @@ func (l Timeline) Reaches(end Era) bool {
 	return end == Era{} || slices.ContainsFunc(l, func(e Era) bool { return e.ID == end.ID && e.Entries >= end.Entries })
 }
 
+// Lacks reports whether a log certainly does not reach another's end, and has not only forgotten that era.
+func (l Timeline) Lacks(other Timeline) bool {
+	overlaps := slices.ContainsFunc(other, func(e Era) bool { return slices.Contains(l, e) })
+	return !l.Reaches(other.End()) && (len(l) < MostEras || overlaps)
+}
+
 func (l Timeline) Encode(e *wire.Encoder) {
 	e.Count(len(l))
 	for _, era := range l {
@@ -63,6 +69,7 @@ func DecodeTimeline(d *wire.Decoder) (l Timeline) {
 
 // trace compares the logs of a store's serving replicas with those that this node goes by. A replica may be ahead of what it
 // has heard, or behind. It changes to another log only if that one is committing, and its own is not, and then forgets all that it knew.
+// It refuses one that has gone back with no operator's command, and so is still of the same history.
 func (w *Watcher) trace(s *store, now time.Time) {
 	changed := false
 	for i, r := range s.replicas {
@@ -73,10 +80,13 @@ func (w *Watcher) trace(s *store, now time.Time) {
 		case r.Lag > liveLag.Milliseconds() || w.commits(r.Shard, now):
 			s.replicas[i] = Replica{Shard: r.Shard, History: r.History, Problem: otherTimeline, strays: true}
 			continue
+		case r.History != 0 && r.History == w.histories[r.Shard] && r.Timeline.Lacks(known):
+			s.replicas[i] = r.refused(wentBack)
+			continue
 		default:
 			changed = true
 		}
-		w.timelines[r.Shard], w.histories[r.Shard] = r.Timeline, r.History
+		w.timelines[r.Shard], w.histories[r.Shard], w.roots[r.Shard] = r.Timeline, r.History, r.Root
 	}
 	if changed {
 		w.forget(now)

@@ -29,10 +29,11 @@ type View struct {
 	// Shards lists the holders of each shard, the best to ask first.
 	Shards [][]Holder
 
-	sealHeard int64 // Changes has every remote write at or before this sample time
-	built     time.Time
-	clock     time.Time     // the median of the shards' clocks when it was built, or zero if none is known
-	skew      time.Duration // how far this node's clock is ahead of the stores'
+	packedHistories string
+	sealHeard       int64 // Changes has every remote write at or before this sample time
+	built           time.Time
+	clock           time.Time     // the median of the shards' clocks when it was built, or zero if none is known
+	skew            time.Duration // how far this node's clock is ahead of the stores'
 }
 
 // A Holder is a store that has a replica, or should have.
@@ -65,6 +66,7 @@ func (v *View) Demand(mint, maxt, end int64) Demand {
 		SealedStamp: v.Changes.newest(mint, sealed),
 
 		HiddenBefore: v.HiddenBefore,
+		Histories:    v.packedHistories,
 	}
 	if mint <= sealed && v.sealHeard < sealed {
 		d.SealedStamp = math.MaxInt64 // there may be such writes that this node has not heard of

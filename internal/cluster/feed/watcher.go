@@ -54,6 +54,7 @@ type Watcher struct {
 	seals       []int64          // for each shard, the highest seal that its replicas have had in common
 	timelines   []Timeline       // for each shard, of the log that all of this is about
 	histories   []uint64         // and its Replica.History
+	roots       []uint64         // and its Replica.Root
 	generation  uint64           // how often it has had to forget all that
 	forgotAt    time.Time
 	queryPeers  map[string]*queryPeer // by name
@@ -67,7 +68,7 @@ type Watcher struct {
 	changes     changeLog
 	view        *View // nil if a report has come that the next query must not miss
 
-	settings settings.Settings // the newest that any store has told of
+	settings heardSettings
 }
 
 // A store is what is known of one store. Watcher.mu guards it.
@@ -93,6 +94,7 @@ func Watch(name string, t *topology.Topology, peers *transport.Peers, now func()
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
 	w.timelines, w.histories = make([]Timeline, len(t.Shards)), make([]uint64, len(t.Shards))
+	w.roots = make([]uint64, len(t.Shards))
 	w.SetTopology(t)
 	w.polls.Go(func() {
 		for sleep(w.ctx, idleViewLife) {
@@ -186,7 +188,7 @@ func (w *Watcher) poll(ctx context.Context, s *store, peer *transport.Peer, epoc
 func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := poll{epoch: epoch, writable: w.writable, settings: w.settings, since: map[int]int64{}}
+	p := poll{epoch: epoch, writable: w.writable, settings: w.settings.Settings, since: map[int]int64{}}
 	p.clocks.Wall = w.now().UnixMilli()
 	if !w.clock.IsZero() {
 		p.clocks.Shards = w.clock.Add(monotonic.Since(w.clockAt)).UnixMilli()
@@ -210,19 +212,12 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	wall := w.now()
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
-	if r.settings.Version > w.settings.Version {
-		w.settings = r.settings
-	}
 	if slices.ContainsFunc(r.pollers, func(name string) bool { return name != w.name && w.queryPeers[name] == nil }) {
 		w.strangerAt = s.heardAt
 	}
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
 	for i, replica := range s.replicas {
-		if w.outvoted(replica.Shard, replica.History) {
-			s.replicas[i] = Replica{Shard: replica.Shard, History: replica.History, Problem: cmp.Or(replica.Problem, otherHistory), outvoted: true}
-		} else if w.tooEarlyFor(replica) {
-			s.replicas[i] = Replica{Shard: replica.Shard, History: replica.History, Problem: "this node has yet to hear the shard's other stores", unproven: true}
-		}
+		s.replicas[i] = w.vet(s, replica)
 	}
 	if w.trace(s, s.heardAt); !sent.After(w.forgotAt) { // the poll asked only for the latest changes
 		w.void(s)
@@ -239,6 +234,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		// Where a store's two clocks disagree, either may be right.
 		if skew := wall.Sub(clock); skew.Abs() < s.skew.Abs() {
 			s.skew = skew
+		}
+		if replica.Shard == settings.DecidingShard && replica.SettingsVersion == r.settings.Version {
+			w.settings.take(r.settings, replica.History)
 		}
 		if replica.Stalls {
 			w.stalledTill = s.heardAt.Add(Lease)
@@ -266,41 +264,6 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	}
 }
 
-const otherHistory = "it has another history of the shard than the stores that this node's topology names: give every node the current topology"
-
-// outvoted reports whether two of the stores that should have a shard agree on another history than this. Stores
-// that a shard has left can fork it under an old topology, and then look as fit as those that have its writes.
-func (w *Watcher) outvoted(shard int, history uint64) bool {
-	others := make([]uint64, 0, topology.Replicas)
-	for _, s := range w.placed[shard] {
-		for i := range s.replicas {
-			if o := &s.replicas[i]; o.Shard == shard && o.History != 0 && o.History != history {
-				if slices.Contains(others, o.History) {
-					return history != 0
-				}
-				others = append(others, o.History)
-			}
-		}
-	}
-	return false
-}
-
-// tooEarlyFor reports whether r may yet be outvoted, because this node has just started and r's store answered first.
-func (w *Watcher) tooEarlyFor(r Replica) bool {
-	if r.History == 0 || w.shards[r.Shard].SafeTime != math.MinInt64 {
-		return false
-	}
-	unheard, agreeing := 0, 0
-	for _, s := range w.placed[r.Shard] {
-		if w.awaits(s) {
-			unheard++
-		} else if slices.ContainsFunc(s.replicas, func(o Replica) bool { return o.Shard == r.Shard && o.History == r.History }) {
-			agreeing++
-		}
-	}
-	return unheard > 0 && agreeing < 2
-}
-
 // awaits reports whether a store's first report may be on its way. That lasts only as long as it takes to notice a loss.
 func (w *Watcher) awaits(s *store) bool {
 	return s.heardAt.IsZero() && s.problem == nil && monotonic.Since(w.began) < Lease
@@ -313,7 +276,7 @@ func (w *Watcher) Ready() bool { return w.View().Seal > math.MinInt64 }
 func (w *Watcher) Settings() settings.Settings {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.settings
+	return w.settings.Settings
 }
 
 // Holders names the stores that were last heard to have a shard, or should have it.
@@ -342,11 +305,12 @@ func (w *Watcher) Doubts(shard int, store string) bool {
 	return slices.ContainsFunc(w.View().Shards[shard], func(h Holder) bool { return h.doubted && h.Store == store })
 }
 
-// Contradicted reports whether two of a shard's stores were last heard to agree on another history than this.
+// Contradicted reports whether two of a shard's stores were last heard to agree on another history than this,
+// or none of them to have it.
 func (w *Watcher) Contradicted(shard int, history uint64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.outvoted(shard, history)
+	return w.outvoted(shard, history) || w.histories[shard] != 0 && w.unvouched(shard, history)
 }
 
 // Wall reads this node's wall clock.
@@ -380,6 +344,7 @@ func (w *Watcher) View() *View {
 func (w *Watcher) build(now time.Time) *View {
 	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now}
 	v.Timelines, v.Histories, v.Generation = slices.Clone(w.timelines), digestOf(w.histories), w.generation
+	v.packedHistories = packHistories(w.histories)
 	v.sealHeard, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MinInt64
 	room := make([]Holder, len(w.shards)*topology.Replicas)
 	for shard := range w.shards {
@@ -399,7 +364,7 @@ func (w *Watcher) build(now time.Time) *View {
 		add := func(r *Replica) {
 			h := Holder{Store: s.node.Name, Progress: r.Progress, leads: r.Leader, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: r.Problem, outvoted: r.outvoted}
 			h.Foreign = r.outvoted || r.strays
-			h.doubted = r.outvoted || r.unproven || w.awaits(s)
+			h.doubted = h.Foreign || r.unproven || w.awaits(s)
 			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].SafeTime
 			v.Shards[r.Shard] = append(v.Shards[r.Shard], h)
 		}

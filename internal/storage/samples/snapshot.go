@@ -33,6 +33,15 @@ func (db *DB) Snapshot(dir string) (Checkpoint, error) {
 	return m.Checkpoint, err
 }
 
+// CheckpointIn returns that of the snapshot in dir.
+func CheckpointIn(dir string) (Checkpoint, error) {
+	m, err := readManifest(dir)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	return m.Checkpoint, nil
+}
+
 // Restore replaces the whole DB by the copy of a snapshot in dir, which is on
 // the same file system. It verifies every byte first. A corrupt file that the
 // manifest names is deleted from dir, and the others stay there. After an error

@@ -107,6 +107,8 @@ type Machine struct {
 	proposer    atomic.Uint64             // likewise; see timeline
 	reserved    int64                     // of config.Elections
 
+	shownSettings atomic.Pointer[settings.Settings] // follows settings
+
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 
 	flushing  atomic.Bool
@@ -139,6 +141,19 @@ func Open(config Config) (*Machine, error) {
 
 // damagedDir keeps damaged files until a peer has replaced them, since they may be the last copy.
 func damagedDir(dir string) string { return dir + ".damaged" }
+
+// LinkDamaged gives a copy of a shard's folder the files that Open found damaged there, if any.
+func LinkDamaged(dir, copied string) error {
+	files, err := os.ReadDir(damagedDir(dir))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	err = errors.Join(err, os.MkdirAll(damagedDir(copied), 0o755))
+	for _, file := range files {
+		err = errors.Join(err, os.Link(filepath.Join(damagedDir(dir), file.Name()), filepath.Join(damagedDir(copied), file.Name())))
+	}
+	return err
+}
 
 func isCorrupt(err error) bool {
 	_, corrupt := errors.AsType[*samples.CorruptError](err)
@@ -329,6 +344,9 @@ type Policy struct {
 }
 
 func (m *Machine) showPolicy() {
+	if old := m.shownSettings.Load(); old == nil || *old != m.settings {
+		m.shownSettings.Store(new(m.settings))
+	}
 	now := Policy{m.settings.Version, m.settings.LateWindow, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
@@ -393,6 +411,9 @@ func (m *Machine) Reuse(name, dir string) bool {
 func (m *Machine) Clear() error { return m.replace(m.db.Clear) }
 
 func (m *Machine) Restore(dir string) error {
+	if m.partsFrom(dir) {
+		return replica.ErrDiverged
+	}
 	return markCorrupt(m.replace(func() error { return m.db.Restore(dir) }))
 }
 
@@ -435,14 +456,14 @@ func (m *Machine) Close() error {
 func (m *Machine) encodeState() []byte {
 	var e wire.Encoder
 	e.Byte(formatVersion)
+	e.Uvarint(m.recovery)
+	m.timeline.encode(&e)
 	m.seal.encode(&e)
 	e.Varint(m.limitedAt)
 	e.Varint(m.lapsed)
 	e.Varint(m.period.began)
 	e.Varint(m.period.last)
 	e.Varint(m.period.elapsed)
-	e.Uvarint(m.recovery)
-	m.timeline.encode(&e)
 	m.settings.Encode(&e)
 	m.expiry.encode(&e)
 	m.changes.encode(&e)
@@ -468,11 +489,11 @@ func (m *Machine) load() (err error) {
 	} else {
 		d := wire.NewDecoder(checkpoint.Meta)
 		checkVersion(d)
+		m.recovery = d.Uvarint()
+		m.timeline.decode(d)
 		m.seal = decodeSeal(d)
 		m.limitedAt, m.lapsed = d.Varint(), d.Varint()
 		m.period = period{began: d.Varint(), last: d.Varint(), elapsed: d.Varint()}
-		m.recovery = d.Uvarint()
-		m.timeline.decode(d)
 		m.settings, m.expiry = settings.Decode(d), decodeExpiry(d)
 		m.changes.decode(d)
 		m.elections = decodeElections(d)

@@ -46,7 +46,15 @@ func (r *Replica) Status() Status {
 }
 
 // AdvanceClock moves the shard's clock forward to the time that an operator has confirmed, if it is behind that.
-func (r *Replica) AdvanceClock() { r.group.AdvanceClock(r.machine.shownPolicy.Load().confirmed) }
+// Until the replica serves, its settings may be of a history that was given up.
+func (r *Replica) AdvanceClock() {
+	if r.group.Status().Serving {
+		r.group.AdvanceClock(r.machine.shownPolicy.Load().confirmed)
+	}
+}
+
+// Settings returns those that the replica goes by. They may be of any history, unless it serves.
+func (r *Replica) Settings() settings.Settings { return *r.machine.shownSettings.Load() }
 
 func (r *Replica) Samples() *samples.DB { return r.machine.db }
 

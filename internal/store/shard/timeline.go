@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // A timeline names the shard's log, so that a query node can tell whether it continues what that node has heard.
@@ -48,6 +49,21 @@ func (l *timeline) reset(proposer uint64, eras feed.Timeline) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.proposer, l.eras = proposer, eras
+}
+
+// partsFrom reports whether the machine and a snapshot of the same history each have entries that the other lacks.
+func (m *Machine) partsFrom(snapshot string) bool {
+	checkpoint, err := samples.CheckpointIn(snapshot)
+	if err != nil || len(checkpoint.Meta) == 0 {
+		return false // Restore reports the damage
+	}
+	d := wire.NewDecoder(checkpoint.Meta)
+	checkVersion(d)
+	recovery := d.Uvarint()
+	var other timeline
+	other.decode(d)
+	own, theirs := m.timeline.get(), other.get()
+	return d.Err() == nil && recovery == m.recovery && own.Lacks(theirs) && theirs.Lacks(own)
 }
 
 func (l *timeline) encode(e *wire.Encoder) {

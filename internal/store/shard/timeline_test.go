@@ -71,3 +71,21 @@ func TestSoDoesARestoreAndItReadsNoClock(t *testing.T) {
 	require.False(t, restored.timeline.get().Reaches(heard.End()))
 	require.Empty(t, restored.changes.since(l.now), "or no cache could be used until that stamp")
 }
+
+func TestASnapshotDoesNotReplaceEntriesThatItLacks(t *testing.T) {
+	snapshotOf := func(l *leader) string {
+		checkpoint(t, l.Machine)
+		dir := t.TempDir()
+		_, err := l.Snapshot(dir)
+		require.NoError(t, err)
+		return dir
+	}
+	l := newLeader(t, testLimits)
+	l.wait(second)
+	old := snapshotOf(l)
+	l.write(float("lost", epoch, 1))
+	latest := snapshotOf(l)
+	require.NoError(t, l.Restore(old), "its log may have the rest")
+	l.wait(second)
+	require.ErrorIs(t, l.Restore(latest), replica.ErrDiverged)
+}

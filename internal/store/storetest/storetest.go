@@ -5,6 +5,7 @@ package storetest
 import (
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,6 +29,8 @@ type Cluster struct {
 type Store struct {
 	*store.Node
 	Deaf atomic.Bool // it reads nothing from those who dial it, and closes nothing
+	// Stop is called at the end of the test, if not before.
+	Stop func()
 }
 
 // Start returns once every store is ready. They stop with the test.
@@ -41,7 +44,7 @@ func Start(t *testing.T) *Cluster {
 		listeners = append(listeners, c.Network.Listen(layout.Nodes[i].RPC))
 	}
 	for i, l := range listeners {
-		c.Stores = append(c.Stores, c.start(t, layout.Nodes[i].Name, l))
+		c.Stores = append(c.Stores, c.start(t, layout.Nodes[i].Name, l, c.Found(t, i)))
 	}
 	t.Cleanup(c.Heal)
 	for _, s := range c.Stores {
@@ -50,20 +53,33 @@ func Start(t *testing.T) *Cluster {
 	return c
 }
 
-func (c *Cluster) start(t *testing.T, name string, l net.Listener) *Store {
-	dir, server, peers := t.TempDir(), transport.NewServer(c.Identity(name)), c.Peers(name)
-	require.NoError(t, store.Init(dir, c.Layout, name))
+// Found returns a new folder for a store, as `fanout init` leaves it.
+func (c *Cluster) Found(t *testing.T, i int) (dir string) {
+	dir = t.TempDir()
+	require.NoError(t, store.Init(dir, c.Layout, c.Layout.Nodes[i].Name))
+	return dir
+}
+
+// Restart stops a store, if it runs, and starts it on a folder.
+func (c *Cluster) Restart(t *testing.T, i int, dir string) {
+	c.Stores[i].Stop()
+	c.Stores[i] = c.start(t, c.Layout.Nodes[i].Name, c.Network.Listen(c.Layout.Nodes[i].RPC), dir)
+}
+
+func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *Store {
+	server, peers := transport.NewServer(c.Identity(name)), c.Peers(name)
 	node, err := store.Open(store.Config{
 		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	s := &Store{Node: node}
 	go func() { _ = server.Serve(deafListener{l, &s.Deaf}) }()
-	t.Cleanup(func() {
+	s.Stop = sync.OnceFunc(func() {
 		require.NoError(t, node.Close())
 		server.Close()
 		peers.Close()
 	})
+	t.Cleanup(s.Stop)
 	return s
 }
 

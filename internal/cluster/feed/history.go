@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+)
+
+// A query node goes by one history of each shard. It changes to another if the shard's own stores have, by `fanout recover`
+// or `fanout restore`. If they have lost writes in any other way, it may be all that remembers, and so it refuses the shard.
+const (
+	otherHistory = "it has another history of the shard than the stores that this node's topology names: give every node the current topology"
+	otherRoot    = "it has a history that does not descend from the one that this query node has used, as after a second `fanout init`: " +
+		"put back the stores' own folders, or accept the loss and restart the query nodes"
+	wentBack = "the shard has gone on without writes that this query node has heard of, as from old copies of two disks: " +
+		"put back a store's latest folder, or accept the loss and restart the query nodes"
+)
+
+// vet returns a replica's report, or what is left of it if the replica must not be used.
+func (w *Watcher) vet(s *store, r Replica) Replica {
+	switch root := w.roots[r.Shard]; {
+	case root != 0 && r.Root != 0 && r.Root != root:
+		return r.refused(otherRoot)
+	case w.outvoted(r.Shard, r.History) || w.unvouched(r.Shard, r.History):
+		return r.refused(cmp.Or(r.Problem, otherHistory))
+	case w.tooEarlyFor(r) || !slices.Contains(w.placed[r.Shard], s) && w.awaitsOwnStores(r.Shard):
+		return Replica{Shard: r.Shard, History: r.History, Problem: "this node has yet to hear the shard's other stores", unproven: true}
+	}
+	return r
+}
+
+// refused returns the report of a replica that is neither read nor written.
+func (r Replica) refused(why string) Replica {
+	return Replica{Shard: r.Shard, History: r.History, Problem: why, outvoted: true}
+}
+
+// unvouched reports whether a history is new to this node, and none of the stores that should have the shard has it.
+func (w *Watcher) unvouched(shard int, history uint64) bool {
+	return history != 0 && history != w.histories[shard] && !slices.ContainsFunc(w.placed[shard], func(s *store) bool {
+		return slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard && r.History == history })
+	})
+}
+
+// outvoted reports whether two of the stores that should have a shard agree on another history than this. Stores
+// that a shard has left can fork it under an old topology, and then look as fit as those that have its writes.
+func (w *Watcher) outvoted(shard int, history uint64) bool {
+	others := make([]uint64, 0, topology.Replicas)
+	for _, s := range w.placed[shard] {
+		for i := range s.replicas {
+			if o := &s.replicas[i]; o.Shard == shard && o.History != 0 && o.History != history {
+				if slices.Contains(others, o.History) {
+					return history != 0
+				}
+				others = append(others, o.History)
+			}
+		}
+	}
+	return false
+}
+
+// tooEarlyFor reports whether r may yet be outvoted, because this node has just started and r's store answered first.
+func (w *Watcher) tooEarlyFor(r Replica) bool {
+	if r.History == 0 || w.shards[r.Shard].SafeTime != math.MinInt64 {
+		return false
+	}
+	unheard, agreeing := 0, 0
+	for _, s := range w.placed[r.Shard] {
+		if w.awaits(s) {
+			unheard++
+		} else if slices.ContainsFunc(s.replicas, func(o Replica) bool { return o.Shard == r.Shard && o.History == r.History }) {
+			agreeing++
+		}
+	}
+	return unheard > 0 && agreeing < 2
+}
+
+// awaitsOwnStores reports whether this node has yet to learn a shard's log, and may soon from a store that should have it. Old
+// disks of stores that the shard has left can go on in the same history, and the first log that it hears of is the one that it goes by.
+func (w *Watcher) awaitsOwnStores(shard int) bool {
+	return w.histories[shard] == 0 && slices.ContainsFunc(w.placed[shard], func(s *store) bool {
+		return w.awaits(s) || s.problem == nil && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard && r.unproven })
+	})
+}
+
+// historyBytes is how much of a history's random identity a Demand carries.
+const historyBytes = 4
+
+// packHistories returns Demand.Histories.
+func packHistories(histories []uint64) string {
+	packed := make([]byte, 0, historyBytes*len(histories))
+	for _, h := range histories {
+		packed = binary.LittleEndian.AppendUint32(packed, uint32(h))
+	}
+	return string(packed)
+}
+
+// Allows reports whether a replica of that history may answer. Its store may have changed to it since its last report.
+func (d Demand) Allows(shard int, history uint64) bool {
+	if len(d.Histories) < historyBytes*(shard+1) {
+		return true
+	}
+	wanted := binary.LittleEndian.Uint32([]byte(d.Histories[historyBytes*shard:][:historyBytes]))
+	return wanted == 0 || wanted == uint32(history)
+}
