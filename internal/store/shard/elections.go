@@ -23,7 +23,7 @@ const (
 
 // elections are those of the shard's series that come from HA groups.
 type elections struct {
-	pages    []*[pageSeries]*election // by series id; a page with no election is nil
+	pages    map[samples.ID]*[pageSeries]*election // by series id over pageSeries; only those with an election
 	count    int
 	shared   int // of sharedTenures, those in use
 	targets  map[uint64]*target
@@ -73,16 +73,16 @@ func newElections() elections {
 
 // of returns a series' election, or nil.
 func (es *elections) of(id samples.ID) *election {
-	if page := int(id / pageSeries); page < len(es.pages) && es.pages[page] != nil {
-		return es.pages[page][id%pageSeries]
+	if page := es.pages[id/pageSeries]; page != nil {
+		return page[id%pageSeries]
 	}
 	return nil
 }
 
 func (es *elections) add(id samples.ID, e *election) {
-	page := int(id / pageSeries)
-	if page >= len(es.pages) {
-		es.pages = append(es.pages, make([]*[pageSeries]*election, page+1-len(es.pages))...)
+	page := id / pageSeries
+	if es.pages == nil {
+		es.pages = map[samples.ID]*[pageSeries]*election{}
 	}
 	if es.pages[page] == nil {
 		es.pages[page] = new([pageSeries]*election)
@@ -96,7 +96,7 @@ func (es *elections) remove(id samples.ID) {
 	es.tally(page[id%pageSeries], -1)
 	page[id%pageSeries] = nil
 	if *page == [pageSeries]*election{} {
-		es.pages[id/pageSeries] = nil
+		delete(es.pages, id/pageSeries)
 	}
 }
 
@@ -114,9 +114,10 @@ func (es *elections) tally(e *election, sign int) {
 // all yields the elections in the order of their series.
 func (es *elections) all() iter.Seq2[samples.ID, *election] {
 	return func(yield func(samples.ID, *election) bool) {
-		for n, page := range es.pages {
+		for _, n := range slices.Sorted(maps.Keys(es.pages)) {
+			page := es.pages[n]
 			for i := 0; page != nil && i < pageSeries; i++ {
-				if page[i] != nil && !yield(samples.ID(n*pageSeries+i), page[i]) {
+				if page[i] != nil && !yield(n*pageSeries+samples.ID(i), page[i]) {
 					return
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -383,4 +384,13 @@ func TestASteadySeriesNeedsOneTenure(t *testing.T) {
 		}
 		require.Len(t, e.tenures, 1, interval)
 	}
+}
+
+func TestElectionsTakeNoMemoryForIDsThatHaveNone(t *testing.T) {
+	var before, after runtime.MemStats
+	es := newElections()
+	runtime.ReadMemStats(&before)
+	es.add(500_000_000, new(election))
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16<<20))
 }
