@@ -11,6 +11,8 @@
 
 **Test.** `query.TestThePartsOfAnAnswerAreOfOneAge` and `TestALateSampleShowsOnceItsSenderIsQuiet`; `cache.TestWhatAStepMayBeDependsOnItsRole` and `TestANewStepTakesTheStaleOnesBesideItAlong`.
 **Cost.** A ratio reads both sides for each unsealed step that it lacks, and does not read a late sender's series apart. If the whole query cannot be cached (`sort(a / b)`, `@`), it does so on every request.
+One pair of runs side by side on a busy machine (`scripts/measure.sh two-cores --rate=150 --rule-rate=20 --writes=long`, `week` on `medium` with the late region, 2 minutes, different seeds): the stores took 0.68 cores before
+and 0.72 after, 21.0% and 22.6% of the panels reached them, and p99 was 215 and 447 ms. None failed while measured; one got 429 in the second run's warm-up.
 
 **What stays** (`query.TestKnownACachedAnswerLacksASampleThatAnotherHad`). A sample can come and go until 2 s after the last write into its step, and so for up to 3.5 or 20 s while a sender goes on.
 Serving no stale step was tried, and broke promise 5 (8.6 s, and 1.4% failed). Even that would leave the feed's 400 ms, which only a wait in every write or every read could close.
