@@ -37,7 +37,15 @@ var Subtle = []Fault{
 	{Name: "clock-leap", Help: "the leaders' monotonic clocks leap past the retention, and they restart", ShiftsClocks: true, once: true, run: (*trial).clockLeap},
 	{Name: "hostile", Help: "queries and bodies that are made to hang, crash or exhaust a node", once: true, memory: hostileMemory, run: (*trial).hostile},
 	{Name: "ha-churn", Help: "HA pairs scrape histograms of pods that come and go, while a sender leaves and returns", once: true, run: (*trial).haChurn},
+	{Name: "subtle-medley", Help: "several of these and of the plain faults, briefly and in any order", needs: traces, ShiftsClocks: true, once: true, run: (*trial).subtleMedley},
 	{Name: "histories", Help: "days of awkward scrapes arrive with holes and late, and are asked for across restarts", once: true, run: (*trial).histories},
+}
+
+func (t *trial) subtleMedley(hold time.Duration) error {
+	runs := []func(time.Duration) error{
+		t.hungSyncs, t.failedReads, t.recoverShards, t.clocksAtStart, t.clockLeap, t.stragglers, t.killQuery, t.emptyDisk, t.oldMajority, t.twoDown,
+	}
+	return t.repeat(hold, 5*time.Second, func() error { return draw(t.random, runs...)(4*time.Second + t.upTo(3*time.Second)) })
 }
 
 func (t *trial) rot(hold time.Duration) error { return t.decay(hold, flipInPlace) }
