@@ -6,4 +6,4 @@
 
 **Fix.** A table has a second level, a set keeps only its groups that have members, and elections are in a map of pages. The same shard now keeps under 4 MiB.
 
-**Test.** `TestMemoryDoesNotGrowWithForgottenIDs`, `TestElectionsTakeNoMemoryForIDsThatHaveNone`.
+**Test.** `TestForgottenIDsTakeNoMemory`, `TestElectionsTakeNoMemoryForIDsThatHaveNone`.

@@ -67,7 +67,7 @@ func TestAStoreMayHaveMoreBlocksThanMappings(t *testing.T) {
 	require.NoError(t, db.Contents().Err())
 }
 
-func TestMemoryDoesNotGrowWithForgottenIDs(t *testing.T) {
+func TestForgottenIDsTakeNoMemory(t *testing.T) {
 	heap := func() int64 {
 		var m runtime.MemStats
 		runtime.GC()
