@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
@@ -174,6 +176,10 @@ func (g *Group) keepTime() {
 		if origin = g.firstOrigin(); origin == 0 {
 			return
 		}
+		g.clock.origin.Store(int64(origin))
+		if g.clock.waitingSince != 0 && g.leader == raft.None {
+			g.campaignIn(0) // in its own turn, now that it is fit
+		}
 	case g.leads():
 		if offset := g.wallOffset(); offset.Abs() <= MaxDrift {
 			origin += min(max(offset, -slewPerTick), slewPerTick)
@@ -216,10 +222,16 @@ func (g *Group) firstOrigin() time.Duration {
 	byStores := agreedOrigin(walls)
 	origin := heldBack(byStores, walls, queries)
 	// A call that was held up makes a clock seem slow, so an objection too waits for the next.
-	if (silentStores+silentQueries > 0 || origin != byStores) && g.core.ticks < g.clock.waitingSince+witnessTicks {
+	if (silentStores+silentQueries > 0 || origin != byStores) && g.awaitsWitnesses() {
 		return 0
 	}
 	return origin
+}
+
+// awaitsWitnesses reports whether the clock is about to be set. Until then no replica is fit to lead, so
+// an election would go to any of them.
+func (g *Group) awaitsWitnesses() bool {
+	return !g.clock.set() && g.clock.waitingSince != 0 && g.core.ticks < g.clock.waitingSince+witnessTicks
 }
 
 // heldBack returns origin, unless query nodes bear witness to an earlier time: by seconding a store's

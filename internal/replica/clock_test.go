@@ -151,6 +151,9 @@ func TestAQueryNodeBearsWitnessAgainstWrongClocks(t *testing.T) {
 			}
 			w.untilWritesSucceed()
 			w.requireTrueTime()
+			for shard := range w.shards {
+				require.True(t, w.stores[0].status(shard).Leader, "the wait does not upset the order of candidates")
+			}
 		})
 	}
 }

@@ -80,7 +80,7 @@ func (g *Group) tickFollower() {
 	if g.quiet++; g.quiet >= silenceTicks {
 		_ = g.raft.ForgetLeader() // fails only in a mode that we do not use
 	}
-	if g.quiet >= g.campaignAt && g.core.ticks >= g.restsTill {
+	if g.quiet >= g.campaignAt && g.core.ticks >= g.restsTill && !g.awaitsWitnesses() {
 		_ = g.raft.Campaign() // a round of pre-votes, which disturbs no live leader
 		g.campaignIn(2)
 	}

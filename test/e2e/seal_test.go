@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -79,6 +80,13 @@ func TestAShorterLateWindowSealsNothingBehindAReplicasBack(t *testing.T) {
 	old, missed := time.Now().Add(-time.Hour), time.Now().Add(-10*time.Minute)
 	requireService(t, c.Client, old)
 	time.Sleep(time.Second) // for every replica to apply it
+	// A paused follower would not be away: what its leader sends waits in its socket.
+	harness.Eventually(t, func() error {
+		if out, _ := harness.Run(t, fanout("status", "--url", c.URL)...); !strings.Contains(out, "0* 1* 2*\nstore-1") {
+			return fmt.Errorf("store-0 does not lead all shards:\n%s", out)
+		}
+		return nil
+	})
 	c.Signal(syscall.SIGSTOP, "store-0")
 	requireService(t, c.Client, missed)
 	changeSettings(t, c.Client, "--late-window", "30s")
