@@ -106,7 +106,7 @@ func (g *Group) whyAtRisk() string {
 // awaitsDemotion reports whether a store that is about to stop should wait for a silent voter to lose its
 // vote. Otherwise it could not rejoin without that voter.
 func (g *Group) awaitsDemotion() bool {
-	others := slices.DeleteFunc(slices.Clone(g.log.configuration().voters), func(name string) bool { return name == g.core.name })
+	others := slices.DeleteFunc(slices.Clone(g.log.configuration().electorate()), func(name string) bool { return name == g.core.name })
 	return g.raft != nil && slices.ContainsFunc(others, g.core.inTouch) &&
 		slices.ContainsFunc(others, func(name string) bool { return g.core.unheardFor(name) >= parting && !g.heardByPeer(name) })
 }

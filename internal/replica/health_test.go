@@ -78,8 +78,9 @@ func TestALeaderThatLimpsGivesWayForGood(t *testing.T) {
 }
 
 func TestAStoreRestartsCleanlyBesideADeadOne(t *testing.T) {
-	for stopping := range 2 { // the leader, and a follower
-		w, _, _, c := busyWorld(t, 1)
+	for seed := range uint64(10) {
+		stopping := seed % 2 // the leader, or a follower
+		w, _, _, c := busyWorld(t, seed)
 		c.kill()
 		w.run(5 * time.Second)
 		s := w.stores[stopping]
