@@ -191,6 +191,7 @@ func start(config Config, c cluster) *Ruler {
 	r.seenAt.Store(new(time.Now()))
 	r.wokeAt.Store(new(time.Time))
 	r.running.Go(func() { r.run(ctx) })
+	r.running.Go(func() { r.keepTime(ctx) })
 	return r
 }
 
@@ -203,19 +204,26 @@ func (r *Ruler) Close() {
 
 func (r *Ruler) run(ctx context.Context) {
 	for tick := time.Tick(helloPeriod); ctx.Err() == nil; {
-		if time.Since(*r.seenAt.Load()) > deadAfter {
-			r.wokeAt.Store(new(time.Now()))
-		}
-		r.seenAt.Store(new(time.Now()))
 		r.reload()
 		r.greet(ctx)
-		_, _ = r.horizon() // so that a wait ends on time even if no group is due
 		r.assign(ctx)
 		r.copies.expire()
 		select {
 		case <-tick:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// keepTime notices when the node has stood still. It waits for no file or peer, since those must not stop the groups.
+func (r *Ruler) keepTime(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, _ = r.horizon() // so that a wait ends on time even if no group is due
+		if time.Since(*r.seenAt.Load()) > deadAfter {
+			r.wokeAt.Store(new(time.Now()))
+		}
+		r.seenAt.Store(new(time.Now()))
+		sleep(ctx, helloPeriod)
 	}
 }
 
