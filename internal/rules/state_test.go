@@ -288,7 +288,7 @@ func TestAGroupThatGainsGoesOnCatchingUp(t *testing.T) {
 		time.Sleep(22 * time.Minute)
 		require.GreaterOrEqual(t, len(w.points(`ALERTS{alertname="Up"}`, began)), 56*6-2)
 		for _, p := range w.points("age", began) {
-			require.LessOrEqual(t, p.F, 10.0)
+			require.LessOrEqual(t, p.F, 10+deadAfter.Seconds()) // Once both are on time, the reader may run while its source writes.
 		}
 	})
 }
