@@ -61,6 +61,8 @@ func follows(r, forked *report) bool {
 		return false
 	case r.term >= f.term && eraOf(r.term) == eraOf(f.term): // it gave a pledge: no other recovery has this era
 		return true
+	case r.backs == f.term: // it gave one as a replica of another history
+		return false
 	default: // the fork has kept all of its log
 		return child.ancestors[len(child.ancestors)-1] == r.configuration.identity && !f.drops(r.last)
 	}
@@ -74,14 +76,17 @@ func (p *peer) sortReport(shard int, l *log, heardOf configuration) {
 		return
 	}
 	apart := false
-	if own := l.history(heardOf); own.index > 0 && r.configuration.index > 0 && !own.sameHistory(r.configuration) {
-		self := &report{summary: summary{term: l.term}, last: l.last(), configuration: own, proposed: l.proposedConfiguration()}
-		switch {
-		case r.last.index == 0 && !r.configuration.descendsFrom(own): // the peer is an empty disk, whatever it remembers
-			r.configuration, r.knownCommit, r.term = configuration{}, position{}, 0
-		default:
-			apart = !follows(self, r) && !follows(r, self)
-		}
+	switch own, other := l.history(heardOf), r.configuration; {
+	case own.index == 0 || other.index == 0:
+	case own.identity == other.identity && own.identity != 0:
+		// Old disks can go on beside the shard's own stores. That shows if one has committed past the other's configuration, without it.
+		apart = own.index < other.index && other.index <= l.commit || other.index < own.index && own.index <= r.commit
+	case own.sameHistory(other):
+	case r.last.index == 0 && !other.descendsFrom(own): // the peer is an empty disk, whatever it remembers
+		r.configuration, r.knownCommit, r.term = configuration{}, position{}, 0
+	default:
+		self := &report{summary: summary{term: l.term, backs: l.backs.term}, last: l.last(), configuration: own, proposed: l.proposedConfiguration()}
+		apart = !follows(self, r) && !follows(r, self)
 	}
 	switch {
 	case apart == (p.foreign[shard] != nil):

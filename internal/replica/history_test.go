@@ -200,7 +200,9 @@ func TestAFounderThatMissedTheFirstElectionIsNoLostDisk(t *testing.T) {
 	w.load()
 	w.untilWritesSucceed()
 	c.restartWith(emptyDisk())
+	b.kill()
 	b.disk.log.Full = false
+	b.start()
 	w.requireHealthy(20 * time.Second)
 }
 

@@ -18,6 +18,7 @@ import (
 type report struct {
 	summary
 	last          position      // of its log
+	commit        uint64        // of its log
 	knownCommit   position      // the latest that it has evidence of, or has been told of
 	applied       uint64        // by a machine that it trusts
 	configuration configuration // the latest in its log that it knows to be committed
@@ -65,6 +66,7 @@ func (r *report) encode(e *wire.Encoder) {
 	}
 	r.last.encode(e)
 	r.knownCommit.encode(e)
+	e.Uvarint(r.commit)
 	e.Uvarint(r.applied)
 	r.configuration.encode(e)
 	r.proposed.encode(e)
@@ -81,7 +83,7 @@ func decodeReport(d *wire.Decoder) *report {
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
-	r.last, r.knownCommit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint()
+	r.last, r.knownCommit, r.commit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint(), d.Uvarint()
 	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
 	r.listing, r.need, r.writeRate, r.clock = d.Varint(), d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
 	r.syncTime = time.Duration(d.Varint())
@@ -359,7 +361,7 @@ func (c *core) asked(p *peer, shard int) bool {
 func (g *Group) report() *report {
 	l := g.log
 	r := &report{
-		summary: g.summary(), last: l.last(), knownCommit: later(g.ownCommit(), g.knownCommit),
+		summary: g.summary(), last: l.last(), commit: l.commit, knownCommit: later(g.ownCommit(), g.knownCommit),
 		applied: g.applied, configuration: l.knownConfiguration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
 		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork, founder: l.founder,
 	}

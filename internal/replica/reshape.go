@@ -164,6 +164,19 @@ func (g *Group) disputed() bool {
 	})
 }
 
+// isRevived reports whether the replica has gone on without the newest configuration: it has committed past that one's
+// index, or is in touch with a leader that it has dropped.
+func (g *Group) isRevived() bool {
+	own, newest := g.log.configuration(), g.newestConfiguration()
+	if !g.log.exists() || !own.before(newest) {
+		return false
+	}
+	return g.log.commit >= newest.index || slices.ContainsFunc(own.voters, func(name string) bool {
+		r := g.recentReport(name)
+		return r != nil && r.phase == joined && r.configuration.before(newest) && !newest.has(name) && (r.leading || g.leads())
+	})
+}
+
 // retire deletes a replica that neither the topology nor the group wants, and whose vote no longer counts.
 func (g *Group) retire() {
 	name := g.core.name
@@ -171,6 +184,10 @@ func (g *Group) retire() {
 		return
 	}
 	if r := g.newestConfiguration(); r.index == 0 || r.needs(name) {
+		return
+	}
+	if g.isRevived() {
+		g.giveWay("the shard had moved away, and has gone on here too, from old disks", g.newestConfiguration())
 		return
 	}
 	g.logger.Info("the shard has moved away; deleting its replica")

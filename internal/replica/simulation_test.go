@@ -63,6 +63,9 @@ func simulate(t *testing.T, seed uint64) uint64 {
 		s.start()
 	}
 	w.requireHealthy(40 * time.Second)
+	for _, s := range w.stores {
+		w.check(len(s.aside) == 0, "%s has set a copy aside, although there was only one history", s.name)
+	}
 	return w.trace.Sum64()
 }
 

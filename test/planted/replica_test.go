@@ -64,7 +64,7 @@ var flaws = map[string]flaw{
 	"one restored store rolls its shard back": {"steady", "1,0,0,heal", lostEntry, []edit{
 		{"replica/restore.go", "if len(g.notRestored()) > 0 || ", "if "},
 	}},
-	"a rollback goes on in the backup's term": {"steady", "1,0,0,heal+rollback", stuck, []edit{
+	"a rollback goes on in the backup's term": {"steady", "1,0,0,heal+rollback", lostEntry, []edit{
 		{"replica/restore.go", "	l.cut(base{", "	r.fork.term = 1\n	l.cut(base{"},
 		{"replica/restore.go", "	l.seed, l.lost,", "	l.base.configuration.fork = fork{}\n	l.seed, l.lost,"},
 	}},

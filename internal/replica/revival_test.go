@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
+)
+
+// In each of these, a shard goes on without acknowledged writes, and no store in reach has a trace of them.
+
+// expectServed checks a known bug: once s serves, it should have all that was acknowledged when the writes were taken.
+func (s *store) expectServed(bug string, writes []string) {
+	s.run(20 * time.Second)
+	served := s.served(0)
+	known.Bug(s.T, bug, func(t known.T) {
+		for _, data := range writes {
+			require.True(t, served[data] || !s.status(0).Serving, "%s serves without an acknowledged write", s.name)
+		}
+	})
+}
+
+func TestKnownTwoOldDisksLoseNothing(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	w.manyHistories = true
+	oldA, oldB := a.disk.clone(), b.disk.clone()
+	c.kill()
+	w.run(time.Second)
+	a.restartWith(oldA)
+	b.restartWith(oldB)
+	c.start()
+	a.expectServed("H19", w.books[0].writes)
+}
+
+func TestKnownASecondInitLosesNothing(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	w.manyHistories = true
+	for _, s := range w.stores {
+		s.restartWith(w.foundedDisk(s.name))
+	}
+	a.expectServed("H3", w.books[0].writes)
+}
+
+func TestKnownAStoreThatIsListedAgainRevivesNothing(t *testing.T) {
+	w, a, b, c := withOneOfTwoVotersDead(t)
+	w.manyHistories = true
+	w.listAllBut("a")
+	w.run(3 * time.Second)
+	b.recoverAll()
+	b.requireRecovered()
+	c.kill()
+	w.listAllBut()
+	b.restartWith(emptyDisk())
+	a.start()
+	a.expectServed("H18", w.books[0].writes)
+}
+
+// revivedWorld has moved shard 0 to d, e and f. Then a, b and c start with the first topology: a with an old disk, b
+// with an empty one, and c as it was when it stopped, before the move.
+func revivedWorld(t *testing.T, seed uint64) (w *world, a *store) {
+	w, a, b, c := busyWorld(t, seed, "d", "e", "f")
+	w.manyHistories = true
+	w.listAllBut("d", "e", "f")
+	first, old := a.layout, a.disk.clone()
+	w.listAllBut()
+	c.kill()
+	w.moveShard0("d", "e", "f")
+	w.until("the shard has left", 2*time.Minute, func() bool { return a.process.group(0) == nil && b.process.group(0) == nil })
+	w.listAllBut("c")
+	w.run(5 * time.Second)
+	for _, s := range w.stores[:3] {
+		s.kill()
+		s.layout = first
+	}
+	a.disk, b.disk = old, emptyDisk()
+	for _, s := range w.stores[:3] {
+		s.start()
+	}
+	return w, a
+}
+
+func TestKnownRetiredStoresReviveNothing(t *testing.T) {
+	w, a := revivedWorld(t, 1)
+	a.expectServed("H21", w.books[0].writes)
+}
+
+func TestWhatARevivedGroupHasTakenIsSetAside(t *testing.T) {
+	for seed := range uint64(4) {
+		w, a := revivedWorld(t, seed)
+		w.run(time.Duration(1+10*seed) * time.Second)
+		require.True(t, a.status(0).Serving)
+		acknowledged := w.books[0].writes
+		w.listAllBut()
+		if w.run(10 * time.Second); !w.store("d").status(0).Serving {
+			require.Contains(t, w.store("d").status(0).Problem, "has a second history")
+			w.store("d").excuses = []int{0}
+		}
+		w.until("the old stores let go", time.Minute, func() bool {
+			return a.process.group(0) == nil && w.store("b").process.group(0) == nil && w.store("c").process.group(0) == nil
+		})
+		w.untilWritesSucceed()
+		kept := w.store("d").served(0)
+		for _, s := range w.stores[:3] {
+			for _, d := range s.aside[0] {
+				maps.Copy(kept, w.writesOn(d, 0))
+			}
+		}
+		for _, data := range acknowledged {
+			w.check(kept[data], "a write is lost")
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# H3: a new shard waits for every store, and query nodes remember its root
+
+**Showed.** `fanout init` founded a shard twice, and 50 of 100 writes were lost. On the same stores, the two histories mixed.
+
+**Cause.** Founded replicas asked only each other, and nothing told one founding from the next.
+
+**Fix.** A founded replica hears every store of the topology first, and is an empty disk if one has the shard. A shard has no entries until its identity is committed, and a folder from `init` copies from one history only.
+A query node refuses a history with another root until it is restarted. A rival that the topology drops stops nobody.
+An earlier mend tied the cluster's name to its first shards. It refused every topology that was written by hand, and is gone.
+
+**Test.** `replica.TestInitOnOtherStoresFoundsNothing`, `TestAFolderFromInitCopiesFromOneHistory`, `TestARivalThatLeavesTheTopologyIsForgotten`, `store.TestAQueryNodeRefusesAShardThatHasLostWrites`.
+
+**Cost.** A new cluster takes no writes until all of its stores have run.
+
+**What stays.** If all three stores get `init` and every query node restarts, no node remembers. That is a cluster's first day, byte for byte. Both histories are kept when they meet.

@@ -1,0 +1,13 @@
+# HX3: a read names the histories that it is meant for
+
+**Showed.** A read could be answered by a replica of another history than its store had last reported, and a query node that had heard fewer than two of a shard's stores could use a fork.
+
+**Cause.** Only reports and receipts named a history.
+
+**Fix.** Each request carries every shard's, and a replica of another refuses. For the second part see [HX1](bug-HX1-a-store-that-was-left-needs-a-witness.md).
+
+**Test.** `store.TestAReadIsRefusedByAnotherHistoryThanItWasMeantFor`.
+
+**Cost.** 4 bytes for each shard in each request to a store.
+
+**What stays.** A new query node that reaches just one of the shard's own stores believes it, as P25 demands. That is wrong only if this store serves a fork, with a quorum of stores that the shard has left.
