@@ -9,4 +9,4 @@ entries, files and flights of the old one are dropped, and running reads get 503
 **Cost.** 8 bytes an entry, up to 400 a replica in each report, and about 10 a shard in each cache file. Formats change. Files are loaded only once all shards have been heard.
 A node, or a file, that misses 32 elections of one shard loses its cache. The seal that a running node reports moves back with the shard's.
 
-**What stays.** The node judges by what it has heard. If copies were taken within the last poll (400 ms) before it lost touch, it may have read a later write and keep it. `recover` and `restore` drop all earlier eras, so they have no such gap.
+**What stays** (`cache.TestKnownOldCopiesLoseAWriteThatWasReadButNotHeardOf`). The node judges by what it has heard. If copies were taken within the last poll (400 ms) before it lost touch, it may have read a later write and keep it. `recover` and `restore` drop all earlier eras, so they have no such gap.

@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // restart gives the world a new cache, which has only what it finds in dir.
@@ -221,4 +222,18 @@ func TestSavingResumesOnceTheDiskWorksAgain(t *testing.T) {
 		w.restart(dir, "")
 		require.Zero(t, w.computes(t, g))
 	})
+}
+
+func TestKnownOldCopiesLoseAWriteThatWasReadButNotHeardOf(t *testing.T) {
+	w, dir := newWorld(), t.TempDir()
+	w.timeline = feed.Timeline{{ID: 1, Entries: 9}} // where the copies end
+	f := w.restart(dir, "")
+	w.write(500, false)
+	w.computes(t, week)
+	require.NoError(t, f.save())
+
+	w.changes, w.timeline = nil, append(w.timeline, feed.Era{ID: 2, Entries: 1})
+	w.restart(dir, "")
+	got := w.ask(t, week)
+	known.Bug(t, "Q5", func(t known.T) { require.True(t, slices.Equal(w.truth(week).Rows[0].Floats, got.Rows[0].Floats)) })
 }
