@@ -270,3 +270,12 @@ func TestKnownEveryNodeRestartsWithTheSameWrongClock(t *testing.T) {
 		require.InDelta(t, truth(), a.process.group(0).Now(), float64(MaxSkew.Milliseconds()))
 	})
 }
+
+func TestALeapJustAfterTheLookIsNotStamped(t *testing.T) {
+	_, a, _, _ := busyWorld(t, 1)
+	g := a.process.group(0)
+	before := g.Now()
+	g.core.noticeLeap()
+	a.process.started -= 12 * time.Hour
+	require.Equal(t, before, g.stamp().stamp)
+}

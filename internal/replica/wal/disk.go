@@ -74,6 +74,12 @@ func (d Dir) create() error {
 	return parent.Sync()
 }
 
-func (d Dir) Remove(name string) error { return os.Remove(filepath.Join(string(d), name)) }
+// Remove succeeds if the file is gone already. Otherwise a lost segment would keep the log from ever being cut.
+func (d Dir) Remove(name string) error {
+	if err := os.Remove(filepath.Join(string(d), name)); !os.IsNotExist(err) {
+		return err
+	}
+	return nil
+}
 
 func (d Dir) Sync() error { return fsync.Path(string(d)) }

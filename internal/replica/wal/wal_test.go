@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -128,4 +129,13 @@ func TestFailedWritesAndPowerCutsLoseNothing(t *testing.T) {
 			want = got
 		}
 	}
+}
+
+func TestASegmentThatHasGoneMissingCanBeDropped(t *testing.T) {
+	dir := wal.Dir(t.TempDir())
+	l, _, _ := fill(t, dir)
+	names, err := dir.List()
+	require.NoError(t, err)
+	require.NoError(t, dir.Remove(slices.Min(names)))
+	require.NoError(t, l.DropOldest())
 }
