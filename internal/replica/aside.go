@@ -78,7 +78,7 @@ func (g *Group) setAside() error {
 	path, err := g.core.host.setAside(g.shard, func(disk wal.Disk, machineDir string) (err error) {
 		var saved uint64
 		if g.machine.Durable() > 0 {
-			if saved, err = g.machine.Snapshot(machineDir); err != nil {
+			if saved, err = g.machine.Snapshot(machineDir); err != nil && !errors.Is(err, ErrCorrupt) { // what is left is all there is to keep
 				return err
 			}
 		}

@@ -123,6 +123,19 @@ var ErrLogReplaceable = errors.New("the store's peers can replace its log")
 // LogDir returns the folder of the log, under that of a Config.
 func LogDir(dir string) string { return string(logIn(dir)) }
 
+func (n *Node) logDisk() wal.Disk {
+	if n.cfg.SetLogAside == nil {
+		return logIn(n.cfg.Dir)
+	}
+	return wal.KeptDir{Dir: logIn(n.cfg.Dir), SetAside: func(fill func(wal.Dir) error) error {
+		path, err := n.cfg.SetLogAside(func(dir string) error { return fill(logIn(dir)) })
+		if err == nil {
+			n.cfg.Logger.Error("the log fails its checksums, so a copy has been set aside before it is cut off", "keptIn", path)
+		}
+		return err
+	}}
+}
+
 const (
 	leastLogTries = 3
 	mostLogTries  = 60

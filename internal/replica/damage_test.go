@@ -3,11 +3,14 @@ package replica
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"github.com/fanoutdb/fanout/internal/replica/wal"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
@@ -128,4 +131,34 @@ type mending struct {
 func (m mending) List() ([]string, error) {
 	m.FailRead = time.Now().Before(m.at)
 	return m.Disk.List()
+}
+
+func TestAStartFinishesTheWipeOfAShardThatHasMovedAway(t *testing.T) {
+	withCluster(t, func(t *testing.T, c *cluster) {
+		cfg := c.nodes["a"].cfg
+		cfg.Dir, cfg.Topology = t.TempDir(), &topology.Topology{Shards: slices.Repeat([][]string{{"b", "c", "d"}}, 3)}
+		cfg.Server = transport.NewServer(transport.Identity{Node: "a"})
+		cfg.Open = func(int) (Machine, error) { return &fileMachine{}, nil }
+		var deleted []int
+		cfg.Delete = func(shard int) error { deleted = append(deleted, shard); return nil }
+
+		file, _, err := openLogs(logIn(cfg.Dir), defaultLogBytes)
+		require.NoError(t, err)
+		var records [][]byte
+		for shard, r := range []configuration{
+			{index: 9, holders: []string{"b", "c", "d"}, voters: []string{"b", "c", "d"}},
+			{index: 9, holders: []string{"a", "b", "c"}, voters: []string{"a", "b", "c"}}, // it is still counted on
+			{}, // nothing is known of it
+		} {
+			erased := state{base: base{configuration: r}, lost: true}
+			records = append(records, erased.record(shard))
+		}
+		_, err = file.Append(records)
+		require.NoError(t, errors.Join(err, file.Close()))
+
+		n, err := Start(cfg)
+		require.NoError(t, err)
+		require.NoError(t, n.Close())
+		require.Equal(t, []int{0}, deleted)
+	})
 }

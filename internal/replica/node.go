@@ -35,7 +35,12 @@ type Config struct {
 	Open func(shard int) (Machine, error)
 	// SetAside makes a new folder for a copy of a shard, has fill put a Dir and a machine's files there, and returns
 	// its path. If it fails, there is no such folder.
-	SetAside    func(shard int, fill func(dir, machineDir string) error) (path string, err error)
+	SetAside func(shard int, fill func(dir, machineDir string) error) (path string, err error)
+	// SetLogAside is the same for a log that is found damaged at the start. If it is nil, no copy is kept.
+	SetLogAside func(fill func(dir string) error) (path string, err error)
+	// Delete removes what is left of a shard that has moved away, as after a kill during a Wipe. It may be nil.
+	Delete func(shard int) error
+
 	Peers       *transport.Peers
 	Server      *transport.Server // not yet serving
 	Now         func() time.Time
@@ -82,9 +87,10 @@ func Start(cfg Config) (*Node, error) {
 	if err := errors.Join(err, clearRequests(cfg.Dir)); err != nil {
 		return nil, err
 	}
-	if err := n.startCore(logIn(cfg.Dir)); err != nil {
+	if err := n.startCore(n.logDisk()); err != nil {
 		return nil, err
 	}
+	n.finishWipes()
 	if cfg.Registerer != nil {
 		cfg.Registerer.MustRegister(collector{n})
 	}
@@ -99,6 +105,20 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.running.Go(n.loop)
 	return n, nil
+}
+
+// finishWipes deletes the files of the shards that retire has given up, unless the log may have lost later news of them.
+func (n *Node) finishWipes() {
+	if n.cfg.Delete == nil || n.core.file.Damage() != nil {
+		return
+	}
+	for shard, l := range n.core.tombstones {
+		if r := l.configuration(); !l.exists() && r.index > 0 && !r.needs(n.cfg.Name) {
+			if err := n.cfg.Delete(shard); err != nil {
+				n.cfg.Logger.Warn("could not delete the replica's files", "shard", shard, "err", err)
+			}
+		}
+	}
 }
 
 func (n *Node) loop() {

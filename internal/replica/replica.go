@@ -94,7 +94,7 @@ type Machine interface {
 	Checkpoint() error
 	// Snapshot links or writes the files of a durable state into the empty folder
 	// dir, and returns that state's index. Except for snapshot.ManifestFile, two files of
-	// the same name have the same bytes, whichever replica they are on.
+	// the same name have the same bytes, whichever replica they are on. With ErrCorrupt, dir has those that are left.
 	Snapshot(dir string) (index uint64, err error)
 	// Reuse links a file of a peer's snapshot into dir, if the machine has a sound one of that name.
 	Reuse(name, dir string) bool

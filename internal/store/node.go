@@ -6,6 +6,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +90,10 @@ func Open(config Config) (*Node, error) {
 		Registerer: config.Registerer,
 
 		CatchUpRate: config.CatchUpRate,
+		Delete:      func(id int) error { return shard.Delete(SamplesDir(config.Dir, id)) },
+		SetLogAside: func(fill func(string) error) (string, error) {
+			return setAside(config.Dir, "log", config.Now(), func(folder string) error { return cmp.Or(id.save(folder), fill(RaftDir(folder))) })
+		},
 	}
 	n.raft, err = replica.Start(raft)
 	if unreadable := err; errors.Is(err, replica.ErrLogReplaceable) {

@@ -47,9 +47,13 @@ func fill(dir string) error {
 	return err
 }
 
-// files lists the files under dir that are not empty, and whose names end in suffix.
+// files lists the files under dir that are not empty, and whose names end in suffix. It leaves out
+// copies that were set aside, since harm to those is no fault of the store's disk that it could meet.
 func files(dir, suffix string) (paths []string, err error) {
 	err = filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if path == filepath.Join(dir, "set-aside") {
+			return filepath.SkipDir
+		}
 		if err == nil && info.Mode().IsRegular() && info.Size() > 0 && strings.HasSuffix(path, suffix) {
 			paths = append(paths, path)
 		}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -17,6 +18,50 @@ type Disk interface {
 	Remove(name string) error
 	// Sync makes creations and removals durable.
 	Sync() error
+}
+
+// A Keeper is a Disk that keeps a copy of a damaged log before Open cuts it off. The damage
+// may be a misread, and what follows it may be on no other disk.
+type Keeper interface {
+	// Keep copies every file. Of those, only the one that it is given will be written to again, after a new Open.
+	Keep(changing string) error
+}
+
+// A KeptDir is a Dir that is a Keeper.
+type KeptDir struct {
+	Dir
+	// SetAside has fill write a copy to a new place. If it fails, there is no copy.
+	SetAside func(fill func(Dir) error) error
+}
+
+// Keep gives the copy the files themselves, by hard links, since it may be reading them that fails.
+func (d KeptDir) Keep(changing string) error {
+	names, err := d.List()
+	if err != nil {
+		return err
+	}
+	path, spare := filepath.Join(string(d.Dir), changing), string(d.Dir)+".spare"
+	defer os.Remove(spare)
+	if changing != "" { // first, so that a full disk does not get a copy at each start
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(os.WriteFile(spare, data, 0o666), fsync.Path(spare)); err != nil {
+			return err
+		}
+	}
+	err = d.SetAside(func(to Dir) error {
+		err := to.create()
+		for _, name := range names {
+			err = cmp.Or(err, os.Link(filepath.Join(string(d.Dir), name), filepath.Join(string(to), name)))
+		}
+		return err
+	})
+	if err != nil || changing == "" {
+		return err
+	}
+	return cmp.Or(os.Rename(spare, path), d.Sync())
 }
 
 // A File is the part of *os.File that a log needs.

@@ -73,6 +73,11 @@ func (l *Log) load(replay func(Position, []byte) error) error {
 			return err
 		}
 	}
+	if keeper, ok := l.disk.(Keeper); ok && l.damage != nil {
+		if err := l.keep(keeper); err != nil {
+			return fmt.Errorf("%w, and nothing is cut off until there is a copy (%w): free some space or replace the disk", l.damage, err)
+		}
+	}
 	// Newest first, so that a crash in between still leaves a prefix.
 	for _, id := range slices.Backward(ids[len(l.segments):]) {
 		if err := l.remove(id); err != nil {
@@ -84,6 +89,22 @@ func (l *Log) load(replay func(Position, []byte) error) error {
 	}
 	// A killed process leaves writes that can be read but are not yet durable.
 	return errors.Join(l.trim(), l.disk.Sync())
+}
+
+func (l *Log) keep(keeper Keeper) error {
+	s := l.newest()
+	if s == nil {
+		return keeper.Keep("")
+	}
+	if err := keeper.Keep(nameOf(s.id)); err != nil {
+		return err
+	}
+	file, _, err := l.disk.Open(nameOf(s.id))
+	if err != nil {
+		return err
+	}
+	s.file, file = file, s.file
+	return file.Close()
 }
 
 func segmentsOn(disk Disk) ([]uint32, error) {

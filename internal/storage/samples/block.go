@@ -211,6 +211,16 @@ type dayWriter struct {
 	entries     []entry
 	cellEntries []cellEntry
 	cells       mapped.Spool
+	sum         tableSum
+}
+
+// A tableSum stands for what was added to a block's ids, entries and cellEntries. A change of any one value changes it.
+type tableSum uint64
+
+func (s *tableSum) add(id ID, e entry, cells cellEntry) {
+	for _, v := range [...]uint64{uint64(id), e.end, uint64(e.minT)<<32 | uint64(e.maxT), uint64(cells)} {
+		*s = tableSum(bits.RotateLeft64(uint64(*s)^v, 29) * 0x9e3779b97f4a7c15)
+	}
 }
 
 func newBlockWriter(dir string, tables *mapped.Scratch) *blockWriter {
@@ -286,12 +296,44 @@ func (d *dayWriter) add(tables *mapped.Scratch, id ID, e entry, data []byte, cel
 	d.ids = mapped.Append(tables, d.ids, id)
 	e.end = uint64(d.Append(data))
 	d.entries = mapped.Append(tables, d.entries, e)
+	var c cellEntry
 	if end := d.cells.Append(cells.Data); end > 0 {
 		for len(d.cellEntries) < len(d.entries)-1 { // those before the first that has tables
 			d.cellEntries = mapped.Append(tables, d.cellEntries, 0)
 		}
-		d.cellEntries = mapped.Append(tables, d.cellEntries, newCellEntry(end, cells.Reach))
+		c = newCellEntry(end, cells.Reach)
+		d.cellEntries = mapped.Append(tables, d.cellEntries, c)
 	}
+	d.sum.add(id, e, c)
+}
+
+// check reports whether the finished block's tables have come through scratch unchanged. The
+// directory is made again from the others, which would not be misread in the same way.
+func (d *dayWriter) check(finished *block, scratch *mapped.Scratch) (err error) {
+	var audit mapped.Audit
+	defer func() { err = cmp.Or(audit.Close(), err) }()
+	b := finished.read(&audit)
+	ids, entries := b.ids.Slice(0, b.ids.Len()), b.entries.Slice(0, b.entries.Len())
+	var sum tableSum
+	for i := range ids {
+		var c cellEntry
+		if b.cellEntries.Len() > 0 {
+			c = b.cellEntries.At(i)
+		}
+		sum.add(ids[i], entries[i], c)
+	}
+	if sum != d.sum {
+		return mapped.ErrMisread
+	}
+	bases, pages, firsts := newDirectory(scratch, ids, entries)
+	if !holds(&b.bases, bases) || !holds(&b.pages, pages) || !holds(&b.firsts, firsts) {
+		return mapped.ErrMisread
+	}
+	return nil
+}
+
+func holds[T comparable](a *mapped.Array[T], items []T) bool {
+	return slices.Equal(a.Slice(0, a.Len()), items)
 }
 
 // finish completes the blocks and hands them to files, which on an error must be discarded.
@@ -320,6 +362,11 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 		}
 		delete(w.days, day)
 		files.adopt(b.File)
+		if w.tables.OnDisk() {
+			if err := d.check(b, w.tables); err != nil {
+				return nil, err
+			}
+		}
 		blocks = append(blocks, b)
 	}
 	return blocks, nil

@@ -190,12 +190,15 @@ func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*inde
 	})
 }
 
+// catchAnyPanic is deferred by what changes nothing but new files. A byte that changes after its check may lead to any panic.
+func catchAnyPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("the writing of blocks panicked: %v\n%s", cause, debug.Stack())
+	}
+}
+
 func writeMerged(ctx context.Context, dir string, inputs []*block, segments []*index.SegmentFile, next ID, mint int64, files *draft) (_ *block, err error) {
-	defer func() {
-		if cause := recover(); cause != nil { // such as a byte that changed after its check; nothing but the new file has changed
-			err = fmt.Errorf("a merge of blocks panicked: %v\n%s", cause, debug.Stack())
-		}
-	}()
+	defer catchAnyPanic(&err)
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	var audit mapped.Audit
 	defer audit.Close() // writeBlocks has settled it

@@ -288,6 +288,36 @@ func TestAMergeOfTheIndexBelievesNoMisread(t *testing.T) {
 	}
 }
 
+func TestAMisreadOfAWorkingFileGetsIntoNoBlock(t *testing.T) {
+	for name, misread := range map[string]func(d *dayWriter){
+		"nothing": nil,
+		"an id":   func(d *dayWriter) { d.ids[7] ^= 1 << 20 },
+		"an end":  func(d *dayWriter) { d.entries[7].end ^= 1 },
+		"a time":  func(d *dayWriter) { d.entries[7].maxT ^= 1 },
+	} {
+		dir, files := t.TempDir(), new(draft)
+		err := mapped.WithScratch(dir, func(scratch *mapped.Scratch) error {
+			mapped.Make[byte](scratch, 2<<20) // all that the heap gives
+			w := newBlockWriter(dir, scratch)
+			for id := range ID(manySeries) {
+				w.addFloats(id, []int64{start}, []float64{1})
+			}
+			require.True(t, scratch.OnDisk())
+			if misread != nil {
+				misread(w.days[start])
+			}
+			_, err := w.finish(files)
+			return err
+		})
+		files.close()
+		if misread == nil {
+			require.NoError(t, err)
+		} else {
+			require.ErrorIs(t, err, mapped.ErrMisread, name)
+		}
+	}
+}
+
 func TestAnIdleFolderIsWatched(t *testing.T) {
 	harms := map[string]func(t *testing.T, db *DB){
 		"a block is deleted":      func(t *testing.T, db *DB) { require.NoError(t, os.Remove(fileOf(db, blockSuffix).Path())) },

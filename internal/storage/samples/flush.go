@@ -139,7 +139,9 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	})
 }
 
-func writeHead(dir string, h *head, floor int64, segments []*index.SegmentFile, files *draft) ([]*block, error) {
+func writeHead(dir string, h *head, floor int64, segments []*index.SegmentFile, files *draft) (_ []*block, err error) {
+	defer catchAnyPanic(&err)
+	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	var audit mapped.Audit
 	defer audit.Close() // writeBlocks has settled it
 	var r Reader

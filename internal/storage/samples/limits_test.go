@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,4 +101,24 @@ func TestSegmentsAreMergedOnlyAsFarAsOneCanHold(t *testing.T) {
 	db.Expire(math.MaxInt64, start+39*interval)
 	checkpoint(t, db, 40)
 	require.Len(t, db.layout.Load().segments, 1, "full ones are still rid of forgotten series")
+}
+
+func TestAFlushMayHaveMoreDaysThanTheProcessMayOpenFiles(t *testing.T) {
+	const files = 64
+	db := openTest(t, t.TempDir(), Options{})
+	id, err := db.Create(AppendKey(nil, numbered(0)))
+	require.NoError(t, err)
+	for day := range int64(files + 1) {
+		_, err := db.Append(id, start+day*dayMillis, 1)
+		require.NoError(t, err)
+	}
+	db.Cut(Checkpoint{Applied: 1})
+
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: limit.Max}))
+	err = db.Flush()
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+	require.NoError(t, err)
+	requireCount(t, db, files+1)
 }

@@ -87,8 +87,14 @@ func (m *manifest) write(dir string) (placed bool, err error) {
 	return true, fsync.Path(dir)
 }
 
+// LacksCheckpoint reports whether a folder has no manifest, not even a damaged one.
+func LacksCheckpoint(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, manifestName))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 func readManifestOrNone(dir string) (*manifest, error) {
-	if _, err := os.Stat(filepath.Join(dir, manifestName)); errors.Is(err, fs.ErrNotExist) {
+	if LacksCheckpoint(dir) {
 		if err := checkUnused(dir); err != nil {
 			return nil, err
 		}

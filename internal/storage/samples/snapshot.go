@@ -13,7 +13,7 @@ import (
 )
 
 // Snapshot makes the new folder dir a copy of the durable checkpoint, by hard
-// links. The caller removes it.
+// links. The caller removes it. If files are missing it links the others, and returns a *CorruptError.
 func (db *DB) Snapshot(dir string) (Checkpoint, error) {
 	db.committing.Lock()
 	defer db.committing.Unlock()
@@ -24,13 +24,18 @@ func (db *DB) Snapshot(dir string) (Checkpoint, error) {
 		return Checkpoint{}, err
 	}
 	m := db.durable.Load()
+	var missing error
 	for _, name := range m.files {
-		if err := os.Link(filepath.Join(db.dir, name), filepath.Join(dir, name)); err != nil {
-			return Checkpoint{}, cmp.Or(db.checkNames(), err)
+		if err := os.Link(filepath.Join(db.dir, name), filepath.Join(dir, name)); errors.Is(err, fs.ErrNotExist) {
+			missing = err
+		} else if err != nil {
+			return Checkpoint{}, err
 		}
 	}
-	_, err := m.write(dir)
-	return m.Checkpoint, err
+	if _, err := m.write(dir); err != nil || missing == nil {
+		return m.Checkpoint, err
+	}
+	return m.Checkpoint, cmp.Or(db.checkNames(), missing)
 }
 
 // CheckpointIn returns that of the snapshot in dir.

@@ -101,3 +101,41 @@ func TestFilesThatWereSetAsideAreCountedAndTakenBackOnceSound(t *testing.T) {
 	require.Equal(t, []string{"a@0=1"}, contents(t, m))
 	require.NoDirExists(t, damagedDir(l.config.Dir))
 }
+
+func TestAReloadThatIsCutShortLosesNoFileThatWasSetAside(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.Close())
+	spoil(t, l.config.Dir, "*.index")
+	m, err := Open(l.config)
+	require.NoError(t, err)
+	require.NoError(t, m.Close())
+	spoil(t, damagedDir(l.config.Dir), "*.index")
+
+	// A Reload links the files back, and then writes the manifest.
+	linked, err := filepath.Glob(filepath.Join(damagedDir(l.config.Dir), "*.spans"))
+	require.NoError(t, err)
+	require.NoError(t, os.Link(linked[0], filepath.Join(l.config.Dir, filepath.Base(linked[0]))))
+
+	m, err = Open(l.config)
+	require.NoError(t, err)
+	defer m.Close()
+	require.NoError(t, m.Reload())
+	require.Equal(t, []string{"a@0=1"}, contents(t, m))
+}
+
+// Whoever met the damage may have been an Apply, which has then numbered series as no other replica does.
+func TestALeaderThatHasMetDamageMakesNoEntry(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	checkpoint(t, l.Machine)
+	spoil(t, l.config.Dir, "*.index")
+	var batch write.RecordWriter
+	batch.Write(new(float("a", epoch+1, 1)))
+	_, _, err := l.prepare(batch.B, write.Origin{After: l.now})
+	require.Error(t, err)
+	spoil(t, l.config.Dir, "*.index")
+	_, _, err = l.prepare(batch.B, write.Origin{After: l.now})
+	require.True(t, isCorrupt(err), "%v", err)
+}

@@ -125,7 +125,7 @@ func Open(config Config) (*Machine, error) {
 	if isCorrupt(err) {
 		config.Logger.Error("samples are damaged, and will be copied from another replica", "err", err, "keptIn", damagedDir(config.Dir))
 		config.Metrics.samples.CountCorruption()
-		if err = errors.Join(os.RemoveAll(damagedDir(config.Dir)), os.Rename(config.Dir, damagedDir(config.Dir))); err == nil {
+		if err = moveDamaged(config.Dir); err == nil {
 			db, err = samples.Open(config.Dir, options)
 		}
 	}
@@ -141,6 +141,15 @@ func Open(config Config) (*Machine, error) {
 
 // damagedDir keeps damaged files until a peer has replaced them, since they may be the last copy.
 func damagedDir(dir string) string { return dir + ".damaged" }
+
+// moveDamaged empties a shard's folder. Files that were set aside before give way only to a checkpoint: a folder
+// without one has just the links that a Reload or a Restore had made when it was cut short.
+func moveDamaged(dir string) error {
+	if _, err := os.Stat(damagedDir(dir)); err == nil && samples.LacksCheckpoint(dir) {
+		return os.RemoveAll(dir)
+	}
+	return errors.Join(os.RemoveAll(damagedDir(dir)), os.Rename(dir, damagedDir(dir)))
+}
 
 // LinkDamaged gives a copy of a shard's folder the files that Open found damaged there, if any.
 func LinkDamaged(dir, copied string) error {
@@ -441,9 +450,10 @@ func (m *Machine) replace(change func() error) error {
 	return os.RemoveAll(damagedDir(m.config.Dir))
 }
 
-func (m *Machine) Wipe() error {
-	return errors.Join(m.Close(), os.RemoveAll(m.config.Dir), os.RemoveAll(damagedDir(m.config.Dir)))
-}
+func (m *Machine) Wipe() error { return errors.Join(m.Close(), Delete(m.config.Dir)) }
+
+// Delete removes all the files of a shard that is not open.
+func Delete(dir string) error { return errors.Join(os.RemoveAll(dir), os.RemoveAll(damagedDir(dir))) }
 
 func (m *Machine) Close() error {
 	m.flusher.Wait()

@@ -172,6 +172,9 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 	if reader.Err() != nil || len(unknown) > 0 {
 		return nil, unknown, reader.Err()
 	}
+	if err := view.Verify(); err != nil { // an Apply that met damage may have numbered series as no other replica does
+		return nil, nil, err
+	}
 	return out.B, nil, nil
 }
 

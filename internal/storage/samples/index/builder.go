@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A Builder sorts the pairs of some series, on the heap. The zero value is ready to use.
@@ -43,8 +45,11 @@ func (b *Builder) Len() int { return len(b.ids) }
 
 // Write writes a segment, which must not be empty, and spends the Builder.
 func (b *Builder) Write(path string) error {
-	_, err := merge(path, []*tables{b.finish()}, func(ID) bool { return true }, nil)
-	return err
+	t, err := merge([]*tables{b.finish()}, func(ID) bool { return true }, nil)
+	if t == nil {
+		return err
+	}
+	return mapped.Write(path, SegmentFormat, t.sections()...)
 }
 
 // finish spends the Builder, and returns the tables that a merge reads: ids, pairs and rows.

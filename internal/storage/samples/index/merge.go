@@ -1,6 +1,8 @@
 package index
 
 import (
+	"bytes"
+	"cmp"
 	"container/heap"
 	"errors"
 	"fmt"
@@ -21,21 +23,52 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 			written, err = false, fmt.Errorf("a merge of the index panicked: %v\n%s", cause, debug.Stack())
 		}
 	}()
+	var inputs []*tables
+	for _, f := range files {
+		if err := f.Verify(); err != nil {
+			return false, err
+		}
+		inputs = append(inputs, &f.unverified)
+	}
+	for _, r := range recent {
+		inputs = append(inputs, r.sorted()...)
+	}
+	var onDisk bool
 	err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
-		var inputs []*tables
-		for _, f := range files {
-			if err := f.Verify(); err != nil {
-				return err
-			}
-			inputs = append(inputs, &f.unverified)
+		t, err := merge(inputs, keep, scratch)
+		if t == nil {
+			return err
 		}
-		for _, r := range recent {
-			inputs = append(inputs, r.sorted()...)
-		}
-		written, err = merge(path, inputs, keep, scratch)
-		return err
+		written, onDisk = true, scratch.OnDisk()
+		return mapped.Write(path, SegmentFormat, t.sections()...)
 	})
+	if err == nil && onDisk { // a second merge, in other scratch files, would not be misread in the same way
+		err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
+			t, err := merge(inputs, keep, scratch)
+			if t == nil {
+				return cmp.Or(err, mapped.ErrMisread)
+			}
+			return t.compareTo(path)
+		})
+	}
 	return written, err
+}
+
+func (t *tables) compareTo(path string) error {
+	f, err := mapped.Open(path, SegmentFormat, SegmentSections)
+	if err != nil {
+		return err
+	}
+	defer f.Release()
+	if err := f.Verify(); err != nil { // which also reads it ahead
+		return err
+	}
+	for i, section := range t.sections() {
+		if !bytes.Equal(section, f.Section(i)) {
+			return mapped.ErrMisread
+		}
+	}
+	return nil
 }
 
 // A source is an input of a merge. Only its ids, pairs, rows and digests are read.
@@ -48,7 +81,8 @@ type source struct {
 	next     uint32 // the first pair that is kept and not merged yet
 }
 
-func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Scratch) (written bool, err error) {
+// merge returns nil if no series is kept.
+func merge(inputs []*tables, keep func(ID) bool, scratch *mapped.Scratch) (*tables, error) {
 	var sources []*source
 	var series, items, pairs, pairBytes int
 	var key []byte
@@ -63,16 +97,16 @@ func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Sc
 					}
 				}
 			} else if key = in.appendRow(key[:0], uint32(row)); !in.proves(row, id, DigestOf(key)) {
-				return false, errMisread
+				return nil, mapped.ErrMisread
 			}
 		}
 		sources = append(sources, s)
 	}
 	if series == 0 {
-		return false, nil
+		return nil, nil
 	}
 	if max(pairBytes, items) > math.MaxUint32 {
-		return false, errors.New("one shard has over 4 GiB of distinct labels: lower the series limit, or use more shards")
+		return nil, errors.New("one shard has over 4 GiB of distinct labels: lower the series limit, or use more shards")
 	}
 	t := tables{
 		ids:     mapped.Make[ID](scratch, series)[:0],
@@ -83,11 +117,11 @@ func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Sc
 	}
 	t.mergePairs(sources, scratch)
 	if !t.mergeRows(sources, keep) || len(t.ids) != series {
-		return false, errMisread
+		return nil, mapped.ErrMisread
 	}
 	t.invert(scratch)
 	t.findNameRanges(scratch)
-	return true, t.write(path)
+	return &t, nil
 }
 
 // makeLists returns no lists, with room for so many that have so many items in all.
@@ -175,8 +209,6 @@ func (t *tables) mergeRows(sources []*source, keep func(ID) bool) bool {
 	}
 	return true
 }
-
-var errMisread = errors.New("the disk gave wrong bytes during a merge of the index")
 
 // proves reports whether a row has that id and digest. Tables on the heap have no digests, and need no proof.
 func (t *tables) proves(row int, id ID, d Digest) bool {

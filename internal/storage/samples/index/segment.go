@@ -126,9 +126,9 @@ func (f *SegmentFile) Read(audit *mapped.Audit) *Segment {
 	}
 }
 
-func (t *tables) write(path string) error {
+func (t *tables) sections() [][]byte {
 	bytes := mapped.Cast[byte, uint32]
-	return mapped.Write(path, SegmentFormat,
+	return [][]byte{
 		mapped.Cast[byte](t.ids),
 		bytes(t.pairs.starts), t.pairs.items,
 		bytes(t.postings.starts), bytes(t.postings.items),
@@ -136,7 +136,8 @@ func (t *tables) write(path string) error {
 		bytes(t.byName),
 		mapped.Cast[byte](t.byKey),
 		mapped.Cast[byte](t.nameRanges),
-		mapped.Cast[byte](t.digests))
+		mapped.Cast[byte](t.digests),
+	}
 }
 
 // Len returns how many series the segment has. There is at least one.

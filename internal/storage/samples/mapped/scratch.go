@@ -16,11 +16,20 @@ const heapScratch = 2 << 20
 // A Scratch is working memory that grows with a shard's series, for writing one
 // file. Beyond its first few bytes it lies in nameless files, so it is page cache,
 // which the kernel can write out and take back. A nil Scratch is the heap.
+//
+// Those files have no checksums, since they change all the time. So if a Scratch is OnDisk, its user
+// must check the finished file against something that has not been through it, or return ErrMisread.
 type Scratch struct {
 	dir      string
 	heap     int
 	mappings [][]byte
 }
+
+// ErrMisread says that a new file was given up, since it was not made from the right bytes. The work can be done again.
+var ErrMisread = errors.New("the disk gave wrong bytes while a file was being made")
+
+// OnDisk reports whether any of s lies in files.
+func (s *Scratch) OnDisk() bool { return s != nil && len(s.mappings) > 0 }
 
 // A scratchError unwinds to WithScratch. So does a page that the disk has no
 // room for, at whichever line first touches it.
@@ -30,10 +39,12 @@ type scratchError struct{ error }
 func WithScratch(dir string, work func(*Scratch) error) (err error) {
 	s := &Scratch{dir: dir}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
+	defer func() { // after the next, or a file that was mapped in their place could be blamed for a fault
 		for _, b := range s.mappings {
 			unmap(b)
 		}
+	}()
+	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case scratchError:

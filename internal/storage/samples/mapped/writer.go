@@ -27,9 +27,8 @@ type Writer struct {
 // Create starts a file. format names its kind and version. The caller ends
 // with Finish or Abort.
 func Create(path, format string) *Writer {
-	w := &Writer{path: path, format: format} // the buffer grows: a flush may write a small file for each of many days
-	w.fd, w.err = os.Create(path)
-	return w
+	// A flush may write a small file for each of many days. So the buffer grows, and the file is opened only once that is full.
+	return &Writer{path: path, format: format}
 }
 
 func (w *Writer) Path() string { return w.path }
@@ -66,6 +65,9 @@ func (w *Writer) flush() {
 }
 
 func (w *Writer) write(b []byte) {
+	if w.fd == nil && w.err == nil {
+		w.fd, w.err = os.Create(w.path)
+	}
 	if w.err == nil {
 		_, w.err = w.fd.Write(b)
 	}

@@ -1,0 +1,75 @@
+package index
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+)
+
+// flipScratch changes the first bit of a working file in dir, and reports whether there are that many.
+func flipScratch(t *testing.T, dir string, nth int) bool {
+	maps, err := os.ReadFile("/proc/self/maps")
+	require.NoError(t, err)
+	for line := range strings.Lines(string(maps)) {
+		if !strings.Contains(line, filepath.Join(dir, "scratch")) {
+			continue
+		}
+		if nth--; nth >= 0 {
+			continue
+		}
+		var address int64
+		_, err := fmt.Sscanf(line, "%x-", &address)
+		require.NoError(t, err)
+		memory, err := os.OpenFile("/proc/self/mem", os.O_RDWR, 0)
+		if err != nil {
+			t.Skip(err)
+		}
+		defer memory.Close()
+		var b [1]byte
+		if _, err = memory.ReadAt(b[:], address); err == nil {
+			_, err = memory.WriteAt([]byte{b[0] ^ 1}, address)
+		}
+		if err != nil {
+			t.Skip(err)
+		}
+		return true
+	}
+	return false
+}
+
+func TestAMisreadOfAWorkingFileGetsIntoNoSegment(t *testing.T) {
+	const series = 4000
+	recent := NewRecent(0)
+	for i := range series {
+		recent.Add(AppendKey(nil, labels.FromStrings("i", fmt.Sprintf("%0520d", i)))) // just too much for the heap
+	}
+	merged := func(nth int) (content []byte, flipped bool) {
+		dir, calls := t.TempDir(), 0
+		_, err := Merge(filepath.Join(dir, "merged"), nil, []*Recent{recent}, func(ID) bool {
+			if calls++; calls == 2*series && nth >= 0 { // as the last row is merged
+				flipped = flipScratch(t, dir, nth)
+			}
+			return true
+		})
+		if err == nil {
+			content, err = os.ReadFile(filepath.Join(dir, "merged"))
+			require.NoError(t, err)
+		}
+		return content, flipped
+	}
+	want, _ := merged(-1)
+	require.NotEmpty(t, want)
+	for nth := 0; ; nth++ {
+		got, flipped := merged(nth)
+		require.True(t, got == nil || string(got) == string(want), "working file %d", nth)
+		if !flipped {
+			require.NotZero(t, nth)
+			return
+		}
+	}
+}
