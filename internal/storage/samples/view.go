@@ -176,9 +176,14 @@ func (v *View) Close() {
 	}
 }
 
-// SameSamples reports whether reading a series now gives the same samples through both views.
-func (v *View) SameSamples(other *View) bool {
-	return v.sharedLayout == other.sharedLayout && v.floor == other.floor
+// Borrow reports whether reading a series now gives the same samples through both views. If so, the caller
+// may use what has been read through the other so far, and Verify vouches for that too.
+func (v *View) Borrow(other *View) bool {
+	same := v.sharedLayout == other.sharedLayout && v.floor == other.floor
+	if same {
+		v.audit.Borrow(&other.audit)
+	}
+	return same
 }
 
 // A Generation tells whether a selection that was made in another view is still valid. It is while

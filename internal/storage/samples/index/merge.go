@@ -33,24 +33,20 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 	for _, r := range recent {
 		inputs = append(inputs, r.sorted()...)
 	}
-	var onDisk bool
 	err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
 		t, err := merge(inputs, keep, scratch)
-		if t == nil {
+		if written = t != nil; !written {
 			return err
 		}
-		written, onDisk = true, scratch.OnDisk()
-		return mapped.Write(path, SegmentFormat, t.sections()...)
+		if err := mapped.Write(path, SegmentFormat, t.sections()...); err != nil || !scratch.OnDisk() {
+			return err
+		}
+		scratch.Free() // A second merge, in other files, would not be misread in the same way.
+		if t, err = merge(inputs, keep, scratch); t == nil {
+			return cmp.Or(err, mapped.ErrMisread)
+		}
+		return t.compareTo(path)
 	})
-	if err == nil && onDisk { // a second merge, in other scratch files, would not be misread in the same way
-		err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
-			t, err := merge(inputs, keep, scratch)
-			if t == nil {
-				return cmp.Or(err, mapped.ErrMisread)
-			}
-			return t.compareTo(path)
-		})
-	}
 	return written, err
 }
 

@@ -1,8 +1,10 @@
 package mapped
 
 import (
+	"cmp"
 	"math/bits"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -16,9 +18,11 @@ import (
 //
 // The zero value is ready. It is safe for concurrent use.
 type Audit struct {
-	mu     sync.Mutex
-	uses   []*Use
-	failed atomic.Pointer[error]
+	mu      sync.Mutex
+	uses    []*Use
+	failed  atomic.Pointer[error]
+	lenders []*Audit    // see Borrow
+	lent    atomic.Bool // since it was last verified for a borrower
 }
 
 // A Use is the part of an Audit that is about one file.
@@ -47,16 +51,56 @@ func (a *Audit) Use(f *File) *Use {
 	return u
 }
 
+// Borrow says that the read has taken results from another, which may end later. Settle then vouches for those too.
+func (a *Audit) Borrow(from *Audit) {
+	if from == a {
+		return
+	}
+	from.lent.Store(true)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !slices.Contains(a.lenders, from) {
+		a.lenders = append(a.lenders, from)
+	}
+}
+
 // Settle returns nil if all that was read so far was sound. The read may then go on, but must
 // ask anew for whatever it reads in place.
 func (a *Audit) Settle() error {
 	a.mu.Lock()
+	err, lenders := a.verify(true), a.lenders
+	a.lenders = nil
+	a.mu.Unlock()
+	for _, lender := range lenders {
+		if failure := lender.verifyForBorrower(); failure != nil {
+			a.failed.CompareAndSwap(nil, &failure)
+			err = cmp.Or(err, failure)
+		}
+	}
+	return err
+}
+
+// verifyForBorrower forgets no sector, since the read may be using it.
+func (a *Audit) verifyForBorrower() error {
+	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.lent.Swap(false) {
+		return a.verify(false)
+	}
+	return a.err()
+}
+
+// verify is called with a.mu held.
+func (a *Audit) verify(forget bool) error {
 	for _, u := range a.uses {
-		if err := u.settle(); err != nil {
+		if err := u.verify(forget); err != nil {
 			a.failed.CompareAndSwap(nil, &err)
 		}
 	}
+	return a.err()
+}
+
+func (a *Audit) err() error {
 	if err := a.failed.Load(); err != nil {
 		return *err
 	}
@@ -66,6 +110,8 @@ func (a *Audit) Settle() error {
 // Close is Settle, and ends the read.
 func (a *Audit) Close() error {
 	err := a.Settle()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for _, u := range a.uses {
 		u.file.Idle()
 	}
@@ -73,15 +119,16 @@ func (a *Audit) Close() error {
 	return err
 }
 
-func (u *Use) settle() (err error) {
+func (u *Use) verify(forget bool) (err error) {
 	defer Catch(debug.SetPanicOnFault(true), &err)
 	for i := range u.used {
 		used := u.used[i].Load()
 		for w := 0; used != nil && w < len(used); w++ {
-			if used[w].Load() == 0 {
-				continue
+			word := used[w].Load()
+			if forget && word != 0 {
+				word = used[w].Swap(0)
 			}
-			for word := used[w].Swap(0); word != 0; word &= word - 1 {
+			for ; word != 0; word &= word - 1 {
 				u.file.verifySector(uint(i*sectorsInBits + w*64 + bits.TrailingZeros64(word)))
 			}
 		}

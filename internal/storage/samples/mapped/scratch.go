@@ -39,11 +39,7 @@ type scratchError struct{ error }
 func WithScratch(dir string, work func(*Scratch) error) (err error) {
 	s := &Scratch{dir: dir}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() { // after the next, or a file that was mapped in their place could be blamed for a fault
-		for _, b := range s.mappings {
-			unmap(b)
-		}
-	}()
+	defer s.Free() // last, or a file that was mapped in its place could be blamed for a fault
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -58,6 +54,14 @@ func WithScratch(dir string, work func(*Scratch) error) (err error) {
 		}
 	}()
 	return work(s)
+}
+
+// Free ends the use of all that has been made in s so far.
+func (s *Scratch) Free() {
+	for _, b := range s.mappings {
+		unmap(b)
+	}
+	s.mappings = nil
 }
 
 // Make returns n zero values, which must hold no pointers.
