@@ -11,7 +11,6 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
@@ -104,7 +103,7 @@ func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		var asking sync.WaitGroup
 		for i, shard := range *shards {
 			asking.Go(func() {
-				if err := replica.Recover(ctx, store.RaftDir(*data), int(shard)); err != nil {
+				if err := store.Recover(ctx, *data, int(shard)); err != nil {
 					refusals[i] = fmt.Errorf("shard %d was not recovered: %w", shard, err)
 				} else {
 					fmt.Printf("Shard %d goes on from the stores in reach.\n", shard)

@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 	"github.com/fanoutdb/fanout/test/known"
@@ -112,6 +113,51 @@ func TestThePartsOfAnAnswerAreOfOneAge(t *testing.T) {
 			require.Equal(t, 1.0, valueAt(t, n, "sum(m) / count(m)", at, Options{}), "after %s", after)
 		})
 	}
+}
+
+func TestSoAreThoseInAndBesideASubquery(t *testing.T) {
+	for _, text := range []string{"last_over_time((sum(m) / count(m))[2m:1m])", "sum(m) / last_over_time(count(m)[2m:1m])"} {
+		bubble.Test(t, func(t *testing.T) {
+			c, n := start(t)
+			at := time.Now().Add(-10 * time.Minute).Truncate(time.Minute)
+			writeOne(t, c, 1, at, write.Origin{})
+			time.Sleep(5 * time.Second)
+			require.Equal(t, 1.0, valueAt(t, n, "max_over_time(count(m)[2m:1m])", at, Options{}))
+			writeOne(t, c, 2, at, write.Origin{})
+			time.Sleep(10 * time.Millisecond)
+			require.Equal(t, 1.0, valueAt(t, n, text, at, Options{}), text)
+		})
+	}
+}
+
+// The store that is left has missed the last 15 s, and so has an earlier seal than was reported.
+func TestNoSealOfTheOldHistoryIsReportedOnceARecoveryHasReturned(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		at := time.Now().Add(-10 * time.Hour).UnixMilli()
+		c.Stores[0].Deaf.Store(true)
+		time.Sleep(15 * time.Second)
+		c.Restart(t, 1, t.TempDir())
+		c.Restart(t, 2, t.TempDir())
+		c.Heal()
+		time.Sleep(5 * time.Second)
+		ask := func() (*Result, error) {
+			return n.Query(t.Context(), Request{Text: "count(m)", Start: at, End: at}, nil)
+		}
+		before, err := ask()
+		require.NoError(t, err)
+		require.Greater(t, before.SealedThrough, c.Stores[0].Shard(0).Status().Seal)
+
+		require.NoError(t, store.Recover(t.Context(), c.Stores[0].Folder, 0))
+		for range 20 {
+			if after, err := ask(); err == nil {
+				require.LessOrEqual(t, after.SealedThrough, c.Stores[0].Shard(0).Status().Seal)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		_, err = ask()
+		require.NoError(t, err)
+	})
 }
 
 func TestALateSampleShowsOnceItsSenderIsQuiet(t *testing.T) {

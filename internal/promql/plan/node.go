@@ -108,8 +108,8 @@ type Role uint8
 
 const (
 	Alone      Role = iota // no other samples
-	InSubquery             // other steps of the same subexpression, and perhaps more
-	Beside                 // what another subexpression reads
+	InSubquery             // other steps of the same subexpression
+	Beside                 // what another subexpression reads, inside a subquery or not
 )
 
 // RoleOf returns the role of one of p's nodes.
@@ -117,7 +117,7 @@ func (p *Plan) RoleOf(n *Node) (role Role) {
 	holds := func(in *Node) bool { return in.First <= n.ID && n.ID <= in.ID }
 	for above := p.Root; above.ID != n.ID; above = above.Inputs[slices.IndexFunc(above.Inputs, holds)] {
 		if above.Subquery() != nil {
-			return InSubquery
+			role = max(role, InSubquery)
 		}
 		if above.Calls("info") || slices.ContainsFunc(above.Inputs, func(in *Node) bool { return in.reads && !holds(in) }) {
 			role = Beside

@@ -28,7 +28,8 @@ type Cluster struct {
 // A Store is a running store.
 type Store struct {
 	*store.Node
-	Deaf atomic.Bool // it reads nothing from those who dial it, and closes nothing
+	Folder string
+	Deaf   atomic.Bool // it reads nothing from those who dial it, and closes nothing
 	// Stop is called at the end of the test, if not before.
 	Stop func()
 }
@@ -72,7 +73,7 @@ func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *
 		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	s := &Store{Node: node}
+	s := &Store{Node: node, Folder: dir}
 	go func() { _ = server.Serve(deafListener{l, &s.Deaf}) }()
 	s.Stop = sync.OnceFunc(func() {
 		require.NoError(t, node.Close())
