@@ -7,6 +7,10 @@ also stops answering for unsealed windows after 30 s, which ends the script's ca
 **Test.** `feed.TestALoneReplicaReckonsWithAQueryNodeThatOnlyItsStoreKnows`.
 **Cost.** Beside such a stranger, a last replica refuses a range across the seal.
 
-**What stays** (`feed.TestKnownAQueryNodeThatStartsBeyondACutCanBeContradicted`). If the new node has never reached the cut-off store, the old one can still contradict it in the first 30 s of the cut, about
-samples that were written within 30 s of being sealed. The new node could hold its seal back until all zones or all query nodes know it. But it cannot tell a first start from a restart on an empty folder,
-so a restart beside a dead zone would break P20. A list of query nodes in the settings would tell; there was no time for it.
+**A new node beyond the cut** has never reached that store. So each poll says which query nodes its sender reckons with, and the seal that it has learned, and stores keep that for 35 s.
+A node that misses any store learns no seal past that of one that did not know it. A mere restart holds nothing back, since the others knew its name.
+**Test.** `feed.TestANewNodeHoldsItsSealBackForOneThatHasNotHeardOfIt`, `TestANodeTellsTheStoresWhomItReckonsWith`.
+**Cost.** The poll and the report change. If a node is added within 35 s of losing a query node, and a store is down, its seal stands still for the rest of that time.
+
+**What stays** (`feed.TestKnownANewNodeCanBeContradictedAfterACutInTwoStages`). The stores must remember the old node for as long as its last replica answers. They do not if it lost them over 5 s before that
+replica did, or if they all restart. Remembering it for ever would stop the seal of every node that is added while a zone is down (P20).

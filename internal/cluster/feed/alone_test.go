@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -54,13 +55,73 @@ func TestALoneReplicaReckonsWithAQueryNodeThatOnlyItsStoreKnows(t *testing.T) {
 	})
 }
 
-func TestKnownAQueryNodeThatStartsBeyondACutCanBeContradicted(t *testing.T) {
-	var err error
+// besideSilentNode has the stores hear one last poll from another query node. So much later, some
+// are lost, and the others' seal moves on. It returns the seal of that poll.
+func besideSilentNode(t *testing.T, knows []string, later time.Duration, lost int) (w *Watcher, seal int64) {
+	p := Progress{Serving: true, SafeTime: 9000, Seal: 5000}
+	w, stores := watch(t, time.Now, p, p, p)
+	for _, s := range stores {
+		_, err := s.Serve(t.Context(), "query-9", poll{knows: knows, learned: p.Seal}.encode())
+		require.NoError(t, err)
+	}
+	time.Sleep(later)
+	for _, s := range stores[:lost] {
+		s.server.Close()
+	}
+	time.Sleep(Lease)
+	for _, s := range stores {
+		s.change(func() { s.progress.Seal++ })
+	}
+	return w, p.Seal
+}
+
+// The silent node may be cut off with the lost store, and take itself for the only query node.
+func TestANewNodeHoldsItsSealBackForOneThatHasNotHeardOfIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		knows []string
+		lost  int
+		holds bool
+	}{
+		"it is new, and a store is lost": {lost: 1, holds: true},
+		"it has only restarted":          {knows: []string{"query-0"}, lost: 1},
+		"every store can tell of it":     {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w, seal := besideSilentNode(t, c.knows, 0, c.lost)
+				time.Sleep(mostBehind)
+				require.Equal(t, c.holds, w.View().Seal == seal)
+				time.Sleep(10 * time.Second)
+				require.Greater(t, w.View().Seal, seal)
+			})
+		})
+	}
+}
+
+func TestANodeTellsTheStoresWhomItReckonsWith(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w, seal := leftAlone(t, nothing, strangerPolls(t, 1))
-		err = coverAcross(t, w, seal)
+		p := Progress{Serving: true, SafeTime: 9000, Seal: 5000}
+		_, stores := watch(t, time.Now, p, p, p)
+		for _, want := range []int64{p.Seal, math.MaxInt64} {
+			time.Sleep(3 * pollTime)
+			reply, err := stores[0].Serve(t.Context(), "query-9", poll{}.encode())
+			require.NoError(t, err)
+			r, err := decodeReport(reply)
+			require.NoError(t, err)
+			require.Equal(t, want, r.mostSeal)
+		}
 	})
-	known.Bug(t, "H14", func(t known.T) { require.Error(t, err) })
+}
+
+// The other node lost these stores long before its own store did, so they no longer remember it.
+func TestKnownANewNodeCanBeContradictedAfterACutInTwoStages(t *testing.T) {
+	var learned, reported int64
+	bubble.Test(t, func(t *testing.T) {
+		w, seal := besideSilentNode(t, nil, time.Minute, 1)
+		time.Sleep(5 * time.Second)
+		learned, reported = seal, w.View().Seal
+	})
+	known.Bug(t, "H14", func(t known.T) { require.Equal(t, learned, reported) })
 }
 
 // The others may be dead, or may have been cut off and have reported a later seal.

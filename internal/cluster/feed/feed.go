@@ -111,6 +111,9 @@ type poll struct {
 	clocks   Clocks
 	settings settings.Settings // the newest that the query node knows of
 	since    map[int]int64     // for each shard, the stamp from which changes are wanted
+
+	knows   []string // the other query nodes that it reckons with
+	learned int64    // the seal that it has learned
 }
 
 func (p poll) encode() []byte {
@@ -125,6 +128,11 @@ func (p poll) encode() []byte {
 		e.Int(shard)
 		e.Varint(stamp)
 	}
+	e.Count(len(p.knows))
+	for _, name := range p.knows {
+		e.String(name)
+	}
+	e.Varint(p.learned)
 	return e.B
 }
 
@@ -135,6 +143,10 @@ func decodePoll(b []byte) (poll, error) {
 		shard := d.Int()
 		p.since[shard] = d.Varint()
 	}
+	for range d.Count() {
+		p.knows = append(p.knows, d.String())
+	}
+	p.learned = d.Varint()
 	return p, d.Finish()
 }
 
@@ -143,6 +155,7 @@ type report struct {
 	clock    int64
 	replicas []Replica
 	pollers  []string // the query nodes that hold a lease
+	mostSeal int64    // the least seal that was learned by one of late that does not know the asker
 
 	settings     settings.Settings // the newest that the store knows of
 	ignoredFlags []string
@@ -153,6 +166,7 @@ func (r report) encode() []byte {
 	var e wire.Encoder
 	e.Uint64(r.epoch)
 	e.Varint(r.clock)
+	e.Varint(r.mostSeal)
 	e.Count(len(r.pollers))
 	for _, name := range r.pollers {
 		e.String(name)
@@ -202,7 +216,7 @@ func (r report) encode() []byte {
 
 func decodeReport(b []byte) (report, error) {
 	d := wire.NewDecoder(b)
-	r := report{epoch: d.Uint64(), clock: d.Varint()}
+	r := report{epoch: d.Uint64(), clock: d.Varint(), mostSeal: d.Varint()}
 	for range d.Count() {
 		r.pollers = append(r.pollers, d.String())
 	}

@@ -3,7 +3,9 @@ package feed
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,9 +43,9 @@ type Publisher struct {
 	leaseholders map[string]leaseholder
 }
 
-// A leaseholder is a query node that may hold a lease.
+// A leaseholder is a query node that may hold a lease, or lately did.
 type leaseholder struct {
-	epoch uint64
+	poll  // its last
 	until time.Time
 }
 
@@ -69,19 +71,22 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	p.source.LearnSettings(poll.settings)
 
 	p.mu.Lock()
-	p.leaseholders[from] = leaseholder{epoch: poll.epoch, until: time.Now().Add(Lease)}
+	p.leaseholders[from] = leaseholder{poll, time.Now().Add(Lease)}
 	close(p.polled)
 	p.polled = make(chan struct{})
-	epoch := p.epoch
-	var pollers []string
+	r := report{epoch: p.epoch, mostSeal: math.MaxInt64}
+	maps.DeleteFunc(p.leaseholders, func(_ string, l leaseholder) bool { return time.Since(l.until) > strangerStays })
 	for name, l := range p.leaseholders {
 		if name != "" && time.Now().Before(l.until) {
-			pollers = append(pollers, name)
+			r.pollers = append(r.pollers, name)
+		}
+		if name != "" && name != from && !slices.Contains(l.knows, from) {
+			r.mostSeal = min(r.mostSeal, l.learned)
 		}
 	}
 	p.mu.Unlock()
 
-	r := report{epoch: epoch, pollers: pollers, clock: p.now().UnixMilli(), replicas: p.source.Report(poll.since), setAside: p.SetAside()}
+	r.clock, r.replicas, r.setAside = p.now().UnixMilli(), p.source.Report(poll.since), p.SetAside()
 	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones
 	return r.encode(), nil
 }
@@ -91,10 +96,10 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 func (p *Publisher) Announce(ctx context.Context) error {
 	p.mu.Lock()
 	p.epoch++
-	maps.DeleteFunc(p.leaseholders, func(_ string, l leaseholder) bool { return time.Now().After(l.until) })
 	epoch, owing := p.epoch, maps.Clone(p.leaseholders)
 	p.mu.Unlock()
 
+	maps.DeleteFunc(owing, func(_ string, l leaseholder) bool { return time.Now().After(l.until) })
 	for name, l := range owing {
 		if err := p.await(ctx, name, epoch, l.until); err != nil {
 			return err

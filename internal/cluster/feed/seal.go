@@ -25,7 +25,8 @@ import (
 //     Every entry that its shard had committed by then precedes that one.
 //   - The highest seal that any query node has learned, as of the moment at which
 //     all of them were asked. This works while no shard has a leader, unless the stores
-//     tell of a query node that this one does not know, and so cannot ask.
+//     tell of a query node that this one does not know, and so cannot ask. One that
+//     they cannot tell of holds its seal back instead (mostSeal).
 //   - Any replica's ceiling, which follows from its clocks and the late window.
 //     This is all that a query node has when it is cut off with a minority.
 //
@@ -200,6 +201,23 @@ func decodeSeals(b []byte) (learned, highest int64, loans []loan, err error) {
 		loans = append(loans, b)
 	}
 	return learned, highest, loans, d.Finish()
+}
+
+// mostSeal returns how far this node may go in learning seals. A store that it cannot reach may be cut off with a
+// query node that has never heard of it, and whose bound may therefore stay at the seal that it had learned itself.
+func (w *Watcher) mostSeal(now time.Time) int64 {
+	most, apart := int64(math.MaxInt64), false
+	for _, s := range w.stores {
+		if now.Before(s.leased) {
+			most = min(most, s.mostSeal)
+		} else {
+			apart = true
+		}
+	}
+	if !apart {
+		return math.MaxInt64
+	}
+	return most
 }
 
 // seal takes in a seal that every shard has reached, and returns the Seal and the

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -81,6 +82,9 @@ type store struct {
 	leased   time.Time
 	skew     time.Duration
 	problem  error
+
+	strangers []string // the query nodes that poll it, and that the topology lacks
+	mostSeal  int64    // as in its report
 
 	clock, clockAt time.Time // the last reading of a shard's clock that it gave, and when that came
 
@@ -189,6 +193,7 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p := poll{epoch: epoch, writable: w.writable, settings: w.settings.Settings, since: map[int]int64{}}
+	p.knows, p.learned = slices.AppendSeq(slices.Clone(s.strangers), maps.Keys(w.queryPeers)), w.ledger.learned
 	p.clocks.Wall = w.now().UnixMilli()
 	if !w.clock.IsZero() {
 		p.clocks.Shards = w.clock.Add(monotonic.Since(w.clockAt)).UnixMilli()
@@ -212,7 +217,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	wall := w.now()
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
-	if slices.ContainsFunc(r.pollers, func(name string) bool { return name != w.name && w.queryPeers[name] == nil }) {
+	s.mostSeal = r.mostSeal
+	s.strangers = slices.DeleteFunc(r.pollers, func(name string) bool { return name == w.name || w.queryPeers[name] != nil })
+	if len(s.strangers) > 0 {
 		w.strangerAt = s.heardAt
 	}
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
@@ -378,12 +385,12 @@ func (w *Watcher) build(now time.Time) *View {
 			}
 		}
 	}
-	common := int64(math.MaxInt64)
+	common, mostSeal := int64(math.MaxInt64), w.mostSeal(now)
 	for shard, holders := range v.Shards {
 		slices.SortStableFunc(holders, func(a, b Holder) int {
 			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
 		})
-		w.seals[shard] = max(w.seals[shard], commonSeal(holders, now))
+		w.seals[shard] = max(w.seals[shard], min(commonSeal(holders, now), mostSeal))
 		common, v.sealHeard = min(common, w.seals[shard]), min(v.sealHeard, w.shards[shard].Seal)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard]))
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].HiddenBefore)
