@@ -65,10 +65,11 @@ var unseen sighting // never written
 // observe is told of every sample and stale marker, kept or not, before the rule is applied to it. A marker stands
 // where the next scrape would have, so it shows the interval of a series that never lasts for two.
 func (c *cadence) observe(o offer, healthy bool) {
-	s := c.place(o.sender)
+	s := c.place(o)
 	switch step := o.t - s.t; {
 	case s.sender != o.sender: // It has not let this series down, so one prompt sample is enough.
-		*s = sighting{sender: o.sender, t: o.t, prompt: steadyRun - 1}
+		// If it takes another's place, it may have been forgotten in turn, and have seen the series all along.
+		*s = sighting{sender: o.sender, t: o.t, prompt: steadyRun - 1, age: uint8(min(s.sender, 1))}
 	case step == 0:
 		return
 	default:
@@ -88,19 +89,26 @@ func (c *cadence) observe(o offer, healthy bool) {
 	}
 }
 
-// place returns a sender's sighting, or else the one to give up for it.
-func (c *cadence) place(sender write.Sender) *sighting {
-	oldest := &c.seen[0]
+// place returns the sighting of an offer's sender, or else the one to give up for it: a silent sender's, or the worst one's.
+// If the oldest always went, five senders that take turns would each be forgotten before its next sample.
+func (c *cadence) place(o offer) *sighting {
+	oldest, worst := &c.seen[0], &c.seen[0]
 	for i := range c.seen {
 		s := &c.seen[i]
-		if s.sender == sender {
+		if s.sender == o.sender || s.sender == 0 {
 			return s
 		}
-		if oldest.sender != 0 && (s.sender == 0 || s.t < oldest.t) {
+		if s.t < oldest.t {
 			oldest = s
 		}
+		if worst.sender.Outranks(s.sender) {
+			worst = s
+		}
 	}
-	return oldest
+	if c.interval > 0 && o.t-oldest.t > c.takeover() {
+		return oldest
+	}
+	return worst
 }
 
 // learn takes in the step to a sender's next sample, which may be an earlier one.

@@ -174,7 +174,12 @@ func (e *election) defers(g ground, o offer) bool {
 	if patience == 0 {
 		return false
 	}
-	if before.sender != 0 && e.wait.from-before.through <= patience { // That wait has cost no sample.
+	// A wait is renewed only if the series has been stored since, and seen by a sender that is no standby.
+	since := e.wait.from - patience
+	leads := func(s sighting) bool {
+		return s.sender != 0 && s.t >= since && g.patience(offer{sender: s.sender, t: o.t}) == 0
+	}
+	if before.sender != 0 && before.through >= since && slices.ContainsFunc(c.seen[:], leads) {
 		e.wait = wait{}
 	}
 	return (e.wait != wait{} || c.of(o.sender).age <= 1) && e.wait.extend(o, patience)

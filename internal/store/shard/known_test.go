@@ -69,3 +69,24 @@ func TestKnownASeriesThatOnlyTheStandbySawOnceIsKept(t *testing.T) {
 	s.scrapes("up", 0, 60)
 	known.Bug(t, "IX4", func(t known.T) { require.True(t, s.tell("b", "i", "brief", 52)) })
 }
+
+// Keeping the idle series' election instead would have the runaway's neighbours refused.
+func TestKnownABacklogForAnIdleSeriesIsNotStoredTwice(t *testing.T) {
+	l := leadersWith(t, 1, 1<<20)[0]
+	start := l.now - 5*minute
+	l.send("a", "x", start, start+15*second, start+30*second)
+	l.wait(3 * minute)
+	l.offer("a", many("runaway", "m", 0, 1500, l.now))
+	l.wait(second)
+	l.send("b", "x", start+3*second, start+18*second, start+33*second)
+	known.Bug(t, "IX10", func(t known.T) { require.Len(t, l.stored("x"), 3) })
+}
+
+// If the standby waited again, a series that only it sees now and then would never be stored.
+func TestKnownAStandbyWaitsForASeriesThatItOnceSawAlone(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 300)
+	require.False(t, s.tell("b", "i", "version", 52))
+	require.False(t, s.tell("b", "i", "version", -67))
+	known.Bug(t, "IX11", func(t known.T) { require.False(t, s.tell("b", "i", "version", 232)) })
+}

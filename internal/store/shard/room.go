@@ -1,9 +1,14 @@
 package shard
 
-import "github.com/fanoutdb/fanout/internal/cluster/write"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
 
 // What each part of the elections takes in bytes, with its copy in a checkpoint.
-const perSeries, perTarget, perScope, perTenure, perWait, perSender, perEnding = 384, 320, 32, 80, 96, 64, 96
+const perSeries, perTarget, perScope, perTenure, perWait, perSender, perEnding = 384, 320, 32, 80, 128, 64, 96
 
 // A room is the memory that a replica has for its shard's elections. The leader's is in each entry, so that all decide alike.
 //
@@ -48,7 +53,8 @@ func (es *elections) fits(h home) bool {
 // resize takes in the room of an entry, and reports whether a series that did not fit may now. That makes batches
 // come again, so a little more room is ignored. Repeating it changes nothing.
 //
-// Once in a period, when half of the room is taken, the elections give up what they can. No series is refused before.
+// When half of the room is taken, idle series give up their elections, but for those that a late backlog would need.
+// If that frees too little, the elections give up all that they can, once in a period. No series is refused before.
 func (es *elections) resize(room int64) (gained bool) {
 	if gained = room > es.room+es.free()/8; gained || room < es.room {
 		es.room = room
@@ -56,18 +62,33 @@ func (es *elections) resize(room int64) (gained bool) {
 	if es.lean || es.bytes()+perSeries < es.room/2 {
 		return gained
 	}
-	es.lean = true
-	for id, e := range es.all() {
-		if e.written < es.idleBefore && e.ending == nil {
-			es.remove(id)
-		}
+	es.giveUp(func(e *election) bool { return !es.awaitsBacklog(e) })
+	if es.bytes()+perSeries < es.room/8*3 {
+		return gained
 	}
+	es.lean = true
+	es.giveUp(func(*election) bool { return true })
 	es.forget(func(written int64) bool { return written < es.idleBefore })
 	for _, e := range es.all() {
 		es.trim(e)
 	}
 	es.room = room
 	return true
+}
+
+// giveUp removes some of the elections of idle series.
+func (es *elections) giveUp(which func(*election) bool) {
+	for id, e := range es.all() {
+		if e.written < es.idleBefore && e.ending == nil && which(e) {
+			es.remove(id)
+		}
+	}
+}
+
+// awaitsBacklog reports whether a sender of a series' job has yet to reach the series' last sample.
+func (es *elections) awaitsBacklog(e *election) bool {
+	tg := es.targets[cmp.Or(e.home.pool, e.home.target)]
+	return tg != nil && slices.ContainsFunc(tg.members[:], func(m member) bool { return m.sender != 0 && m.heard < e.end() })
 }
 
 // reserveElections accounts for the memory that elections take. While it cannot, the entries that this replica

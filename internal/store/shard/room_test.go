@@ -117,3 +117,19 @@ func TestWaitsAreBounded(t *testing.T) {
 	require.Greater(t, l.elections.count, 500, "the others are stored at once")
 	l.requireFollowerAgrees(rand.New(rand.NewPCG(1, 1)))
 }
+
+func TestElectionsThatABacklogNeedsAreGivenUpLast(t *testing.T) {
+	l := leadersWith(t, 1, 1<<20)[0]
+	start := l.now - 5*minute
+	l.send("b", "x", start-12*second)
+	l.send("a", "x", start, start+15*second, start+30*second)
+	for rollout := range 3 {
+		l.wait(2*minute + 5*second)
+		require.Zero(t, l.offer("a", many("web", "m", rollout*700, 700, l.now)))
+	}
+	l.wait(second)
+	require.Less(t, l.elections.count, 1400)
+	l.send("b", "x", start+3*second, start+18*second, start+33*second)
+	require.Len(t, l.stored("x"), 4)
+	l.requireFollowerAgrees(rand.New(rand.NewPCG(1, 1)))
+}

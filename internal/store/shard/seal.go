@@ -84,8 +84,9 @@ func (s *seal) pace(stamp, writable int64) {
 		s.paced += min(lag, stallMillis)
 		return
 	}
+	// A sender's pause grows with the outage, so a short stall gets a short hold. Otherwise frequent ones would leave no time to catch up.
 	remaining := s.inStepBy - clock
-	if sinceStall := s.window*3/4 - remaining; sinceStall < min(s.window*5/8, longestHoldMillis) {
+	if sinceStall := s.window*3/4 - remaining; sinceStall < min(s.window*5/8, longestHoldMillis, 2*lag) {
 		s.paced += min(lag, stride)
 		return
 	}

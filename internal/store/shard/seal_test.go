@@ -118,6 +118,16 @@ func TestSealWaitsForASendersNextTry(t *testing.T) {
 	}
 }
 
+func TestSealCatchesUpBetweenShortStalls(t *testing.T) {
+	s := newTicking(t, settings.Defaults().LateWindow)
+	s.run(minute, true)
+	for range 60 {
+		s.run(15*second, false)
+		s.run(45*second, true)
+	}
+	require.Zero(t, s.lag())
+}
+
 func TestSealFollowsAChangedWindow(t *testing.T) {
 	s := newTicking(t, settings.MinLateWindow)
 	s.run(minute, true)

@@ -67,7 +67,8 @@ type member struct {
 	sender        write.Sender
 	heard         int64 // the time of its latest sample
 	from, through int64 // its latest run of scrapes of which something was stored; 0 if it has none
-	twins         uint8 // a bit for each member that has had one of its series, and so is not unrelated
+	twins         uint8 // a bit for each member that has lately had one of its series, and so is not unrelated
+	fresh         uint8 // those of twins that have in the current term; see target.hear
 }
 
 // place returns the index of a sender's member, or else of the one to give up for it.
@@ -99,12 +100,19 @@ func (tg *target) hear(c *cadence, o offer) {
 		*m = member{sender: o.sender}
 		for i := range tg.members {
 			tg.members[i].twins &^= 1 << own
+			tg.members[i].fresh &^= 1 << own
 		}
+	}
+	// Senders that have shared no series for a whole term are unrelated again: their targets may have been divided between them.
+	term := steadyRun * tg.reach()
+	if o.t/term > m.heard/term {
+		m.twins, m.fresh = m.fresh, 0
 	}
 	m.heard = max(m.heard, o.t)
 	for i := range tg.members {
-		if other := &tg.members[i]; i != own && other.sender != 0 && m.twins&(1<<i) == 0 && c.of(other.sender) != &unseen {
+		if other := &tg.members[i]; i != own && other.sender != 0 && m.fresh&(1<<i) == 0 && c.of(other.sender).t > max(o.t-term, 0) {
 			m.twins, other.twins = m.twins|1<<i, other.twins|1<<own
+			m.fresh, other.fresh = m.fresh|1<<i, other.fresh|1<<own
 		}
 	}
 	switch {
@@ -169,7 +177,7 @@ func (g ground) patience(o offer) int64 {
 
 func (g ground) hear(c *cadence, o offer) {
 	if g.pool != nil {
-		if tg := g.target; tg.interval == 0 && g.pool.reach() > safeReach {
+		if tg := g.target; tg.interval == 0 && g.pool.proven {
 			tg.interval, tg.proven = g.pool.interval, true
 		}
 		g.pool.hear(c, o)
@@ -195,29 +203,40 @@ func (tg *target) encode(out *wire.Encoder, hash func(uint64)) {
 		out.Varint(m.from)
 		out.Varint(m.through)
 		out.Byte(m.twins)
+		out.Byte(m.fresh)
 	}
 }
 
 func decodeTarget(d *wire.Decoder, hash func() uint64) *target {
 	tg := &target{written: d.Varint(), interval: d.Varint(), shownAt: d.Varint(), proven: d.Bool()}
 	for i := range tg.members {
-		tg.members[i] = member{write.Sender(hash()), d.Varint(), d.Varint(), d.Varint(), d.Byte()}
+		tg.members[i] = member{write.Sender(hash()), d.Varint(), d.Varint(), d.Varint(), d.Byte(), d.Byte()}
 	}
 	return tg
 }
 
 // A wait spans the samples with which standbys would have started a series. It is not renewed when they lose
 // sight of the series, so one that only a standby has loses its first reach and no more.
-type wait struct{ from, through int64 }
+type wait struct {
+	from, through int64
+	sender        write.Sender // that began it
+	step          int64        // that sender's first, or 0. The series may be scraped more often than its target or its job.
+}
 
 // extend takes in an offer, and reports whether the wait lasts. A stale marker begins none, and ends none.
 func (w *wait) extend(o offer, reach int64) bool {
 	switch {
 	case o.marker:
 	case *w == wait{}:
-		*w = wait{o.t, o.t}
-	default:
-		*w = wait{min(w.from, o.t), max(w.through, o.t)}
+		*w = wait{from: o.t, through: o.t, sender: o.sender}
+	case o.t < w.from || o.t > w.through:
+		w.from, w.through = min(w.from, o.t), max(w.through, o.t)
+		if w.step == 0 && w.sender == o.sender {
+			w.step = w.through - w.from
+		}
+	}
+	if w.step > 0 {
+		reach = min(reach, overdueAfter(w.step))
 	}
 	return *w != wait{} && w.through-w.from <= reach
 }
@@ -225,9 +244,11 @@ func (w *wait) extend(o offer, reach int64) bool {
 func (w wait) encode(out *wire.Encoder) {
 	out.Varint(w.from)
 	out.Varint(w.through - w.from)
+	out.Uvarint(uint64(w.sender))
+	out.Varint(w.step)
 }
 
 func decodeWait(d *wire.Decoder) wait {
 	from := d.Varint()
-	return wait{from, from + d.Varint()}
+	return wait{from, from + d.Varint(), write.Sender(d.Uvarint()), d.Varint()}
 }

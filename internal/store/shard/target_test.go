@@ -145,3 +145,84 @@ func TestAHeldMarkerYieldsToTheFirstThatIsStored(t *testing.T) {
 	s.wait(minute)
 	require.Len(t, contents(t, s.Machine), 7)
 }
+
+// A target may have an interval of its own, and so may one of its endpoints.
+func TestAWaitLastsNoLongerThanItsOwnStepsAllow(t *testing.T) {
+	for _, instance := range []string{"i", "other"} {
+		s := newScene(t)
+		for at := int64(0); at < 3000; at += 300 {
+			s.tell("a", "i", "up", at)
+			s.tell("b", "i", "up", at+7)
+		}
+		var stored []bool
+		for at := int64(1000); at < 1060; at += 15 {
+			stored = append(stored, s.tell("b", instance, "often", at))
+		}
+		require.Equal(t, []bool{false, false, true, true}, stored, instance)
+	}
+}
+
+func TestASeriesThatTheBetterSenderNoLongerSeesWaitsOnlyOnce(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 1200)
+	require.True(t, s.tell("a", "i", "seldom", 60))
+	require.True(t, s.tell("a", "i", "seldom", -75))
+	for at := int64(157); at < 1000; at += 120 {
+		require.Equal(t, at > 157, s.tell("b", "i", "seldom", at), at)
+		s.tell("b", "i", "seldom", -at-15)
+	}
+	require.True(t, s.tell("a", "i", "seldom", 1080))
+	require.True(t, s.tell("a", "i", "seldom", -1095))
+	require.False(t, s.tell("b", "i", "seldom", 1177), "the better sender has had it again")
+}
+
+// Two servers shared a job's targets, and now each has its own.
+func TestSendersThatNoLongerShareSeriesWaitForNobody(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 60)
+	for at := int64(60); at < 1500; at += 15 {
+		s.tell("a", "i", "up", at)
+		s.tell("b", "other", "up", at+7)
+	}
+	require.True(t, s.tell("b", "new", "up", 1492))
+}
+
+func TestStepsAreOutagesIfTheJobIsScrapedMoreOften(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 90)
+	for i, sender := range []string{"a", "b", "a", "b", "a", "b"} {
+		require.True(t, s.tell(sender, "other", "lone", 600+int64(i)*300), i)
+	}
+}
+
+func TestALargeGroupSettlesOnItsBestSender(t *testing.T) {
+	for _, interval := range []int64{15, 60, 300} {
+		for _, order := range []string{"abcde", "edcba", "hcafbgde"} {
+			s := newScene(t)
+			for n := range int64(12) {
+				for i, sender := range order {
+					stored := s.tell(string(sender), "i", "x", n*interval+int64(i)*interval/int64(len(order)))
+					require.True(t, n < 7 || stored == (sender == 'a'), "%c of %s, in scrape %d at %d s", sender, order, n, interval)
+				}
+			}
+		}
+	}
+}
+
+// The two worst of five senders take each other's place in the cadence, so each seems new to the series at every scrape.
+func TestASenderThatWasForgottenTakesOverWithoutWaiting(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at < 600; at += 60 {
+		for i, sender := range []string{"a", "b", "c", "d", "e"} {
+			if at < 300 || i > 2 {
+				stored := s.tell(sender, "i", "x", at+int64(i)*10)
+				require.True(t, stored || at != 300 || sender != "d")
+			} else if at == 300 {
+				s.tell(sender, "i", "x", -at-int64(i)*10)
+			}
+			if sender == "a" || sender == "d" {
+				s.tell(sender, "i", "up", at+int64(i)*10)
+			}
+		}
+	}
+}

@@ -1,0 +1,10 @@
+# IX11: a series that the standby once saw alone can count twice
+
+**Showed.** In 1 of 640 stories of `TestAGroupReadsAsItsBestSender` (`-ha.pairs 16`), a pod counted twice for 13 s with no fault.
+
+**Cause.** Only the standby had seen that version before, for one scrape, which spent its wait. When the version came back, the standby started it at once.
+
+**Open.** It is the other side of [IX4](bug-IX4-what-only-the-standby-saw.md). Until the elected sender's next scrape, this is also a series that only the standby ever sees.
+To wait each time would drop all of such a series, and a lost sample is worse than a count that is wrong for under a scrape.
+
+**Test.** `shard.TestKnownAStandbyWaitsForASeriesThatItOnceSawAlone`, expected to fail.
