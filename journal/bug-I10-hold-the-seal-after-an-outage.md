@@ -4,7 +4,7 @@
 
 **Cause.** The seal began to catch up at once.
 
-**Fix.** It gains nothing for 75 s, or 5/8 of the window if that is less, and then goes faster. It is back in step as soon as before. IX9 shortens the hold after a short stall.
+**Fix.** It gains nothing for 75 s, or 5/8 of the window if that is less, and then goes faster. It is back in step as soon as before. IX9 shortens the hold after a short stall, and IX12 in a short window.
 
 **Test.** `shard.TestSealWaitsForASendersNextTry`.
 

@@ -17,6 +17,8 @@ const (
 	stallMillis = 3000
 	// longestHoldMillis is a little over the longest pause that a sender makes between two tries, which is vmagent's minute.
 	longestHoldMillis = 75_000
+	// unheldMillis is the part of a late window that no hold may take. With less, a second stall finds nothing of the first made up.
+	unheldMillis = 30_000
 )
 
 // seal is the time at or before which remote write changes nothing.
@@ -86,7 +88,7 @@ func (s *seal) pace(stamp, writable int64) {
 	}
 	// A sender's pause grows with the outage, so a short stall gets a short hold. Otherwise frequent ones would leave no time to catch up.
 	remaining := s.inStepBy - clock
-	if sinceStall := s.window*3/4 - remaining; sinceStall < min(s.window*5/8, longestHoldMillis, 2*lag) {
+	if sinceStall := s.window*3/4 - remaining; sinceStall < min(s.window*5/8, s.window-unheldMillis, longestHoldMillis, 2*lag) {
 		s.paced += min(lag, stride)
 		return
 	}

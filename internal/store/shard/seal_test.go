@@ -128,6 +128,19 @@ func TestSealCatchesUpBetweenShortStalls(t *testing.T) {
 	require.Zero(t, s.lag())
 }
 
+// One window after the first stall, no more than the second may be left.
+func TestSealCatchesUpOnOneStallAfterAnother(t *testing.T) {
+	for _, between := range []int64{second, 18 * second} {
+		s := newTicking(t, settings.MinLateWindow)
+		s.run(minute, true)
+		s.run(19*second, false)
+		s.run(between, true)
+		s.run(10*second, false)
+		s.run(s.late-between-10*second, true)
+		require.LessOrEqual(t, s.lag(), 10*second, between)
+	}
+}
+
 func TestSealFollowsAChangedWindow(t *testing.T) {
 	s := newTicking(t, settings.MinLateWindow)
 	s.run(minute, true)
