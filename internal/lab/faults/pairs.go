@@ -95,7 +95,8 @@ func (s *scraper) run(ctx, over context.Context, c *client.Client) error {
 }
 
 // haPairs has HA pairs write while nodes fail. First both senders of each pair stay alive, and
-// nothing may change hands. Then each is cut off in turn, beside a change of leader, and the other must take over.
+// nothing may change hands. Then each is cut off in turn, beside a change of leader. The second must take over
+// from the first, and the first must take its series back, beside another change of leader.
 func (t *trial) haPairs(hold time.Duration) error {
 	var urls []string
 	for _, n := range t.WithRole(topology.Query) {
@@ -118,18 +119,26 @@ func (t *trial) haPairs(hold time.Duration) error {
 	}
 
 	err := errors.Join(t.killQuery(hold/briefly), t.twoDown(18*time.Second), t.killAll(18*time.Second))
+	changeLeader := func() error {
+		leader, err := t.leader()
+		if err != nil {
+			return err
+		}
+		return t.killOrPause(witness.Wound{}, leader, 5*time.Second)
+	}
 	for index := 0; index < len(cutOff) && err == nil; index++ {
 		t.sleep(5 * time.Second) // for the senders to catch up
 		t.say("sender %d of each pair is cut off", index)
 		cutOff[index].Store(true)
 		back := time.Now().Add(takeoverLimit)
 		t.sleep(10*time.Second + t.upTo(5*time.Second)) // just before the takeover
-		var leader []string
-		if leader, err = t.leader(); err == nil {
-			err = t.killOrPause(witness.Wound{}, leader, 5*time.Second)
-		}
+		err = changeLeader()
 		t.sleep(time.Until(back))
 		cutOff[index].Store(false)
+		if index == 0 && err == nil {
+			t.sleep(t.upTo(4 * time.Second)) // just before the better sender has its series back
+			err = changeLeader()
+		}
 	}
 	t.sleep(5 * time.Second)
 	end()
