@@ -160,12 +160,16 @@ func auditPair(ctx context.Context, c *client.Client, pair [2]*scraper, ended in
 	if len(answer.Series) != pairSeries {
 		return fmt.Errorf("pair %d has %d series, not %d", pair[0].group, len(answer.Series), pairSeries)
 	}
+	stored := map[int64]int{}
 	for _, series := range answer.Series {
-		if err := errors.Join(checkTakeovers(series.Floats, pair), checkReplies(series.Floats, pair)); err != nil {
+		if err := checkTakeovers(series.Floats, pair); err != nil {
 			return fmt.Errorf("%s: %w", series.Metric, err)
 		}
+		for _, p := range series.Floats {
+			stored[p.T]++
+		}
 	}
-	return nil
+	return checkReplies(stored, pair)
 }
 
 // checkTakeovers demands the first sender's samples, then the second's, and then the first's again.
@@ -197,17 +201,14 @@ func (s *scraper) wasSealed(t int64) bool {
 	return slices.ContainsFunc(s.requests, func(r scraperRequest) bool { return r.status == http.StatusBadRequest && slices.Contains(r.times, t) })
 }
 
-// checkReplies demands that a request got 204 if all of it is stored, and 202 if not.
-func checkReplies(kept []promql.FPoint, pair [2]*scraper) error {
-	stored := map[int64]bool{}
-	for _, p := range kept {
-		stored[p.T] = true
-	}
+// checkReplies demands that a request got 204 if all of it is stored, and 202 if not. stored counts the series that have
+// each time. A sender takes its series back shard by shard, so a request may be stored for only some of them.
+func checkReplies(stored map[int64]int, pair [2]*scraper) error {
 	for _, s := range pair {
 		for _, r := range s.requests {
-			whole := !slices.ContainsFunc(r.times, func(t int64) bool { return !stored[t] })
+			whole := !slices.ContainsFunc(r.times, func(t int64) bool { return stored[t] != pairSeries })
 			if r.status != http.StatusBadRequest && whole != (r.status == http.StatusNoContent) {
-				return fmt.Errorf("sender %d got %d for the samples at %v, and all are stored: %t", s.index, r.status, r.times, whole)
+				return fmt.Errorf("sender %d of pair %d got %d for the samples at %v, and all are stored: %t", s.index, s.group, r.status, r.times, whole)
 			}
 		}
 	}
