@@ -9,4 +9,8 @@ entries, files and flights of the old one are dropped, and running reads get 503
 **Cost.** 8 bytes an entry, up to 400 a replica in each report, and about 10 a shard in each cache file. Formats change. Files are loaded only once all shards have been heard.
 A node, or a file, that misses 32 elections of one shard loses its cache. The seal that a running node reports moves back with the shard's.
 
-**What stays** (`cache.TestKnownOldCopiesLoseAWriteThatWasReadButNotHeardOf`). The node judges by what it has heard. If copies were taken within the last poll (400 ms) before it lost touch, it may have read a later write and keep it. `recover` and `restore` drop all earlier eras, so they have no such gap.
+**A write that was read but not heard of.** Reads run up to a poll ahead of the feed. Copies from within that poll continued all that the node had heard, and its cache kept a sample that they lacked.
+So each reply, also from another query node, says how far each log had got after the read. The node keeps those ends until the feed reaches them (`feed.Frontier`), writes them into its files, and forgets if a log goes on without one.
+Spoiling all unsealed steps whenever a shard's stores have all restarted was the other way. It would cost the cache at every power cut, and miss a backfill.
+**Test.** `query.TestOldCopiesTakeAWriteThatWasReadOutOfTheCache`, `feed.TestANodeForgetsWhatItHasReadIfTheLogGoesOnWithoutIt`, `cache.TestAFileIsUsedOnlyIfTheLogsHaveWhatWasReadButNotHeardOf`.
+**Cost.** About 11 bytes a shard in each reply.

@@ -52,6 +52,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 	defer q.read.Account.Release(int64(len(reply)))
 	d := wire.NewDecoder(reply)
 	version, theirs := cache.DecodeVersion(d, started), dispatch.DecodeStats(d)
+	q.read.View.Frontier.Add(feed.DecodeEnds(d))
 	out, err := partial.Decode(d.B, q.read.Account)
 	if err == nil {
 		want := partial.Spec{Op: partial.Records, Grid: task.Grid}
@@ -102,5 +103,6 @@ func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	var e wire.Encoder
 	result.Version.Encode(&e)
 	read.Stats().Encode(&e)
+	view.Frontier.Ends().Encode(&e)
 	return result.Encode(e.B), nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
@@ -74,6 +75,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	defer q.read.Account.Release(int64(2 * len(reply)))
 	d := wire.NewDecoder(reply)
 	theirs := dispatch.DecodeStats(d)
+	q.read.View.Frontier.Add(feed.DecodeEnds(d))
 	value := cache.Value{Version: cache.DecodeVersion(d, asked), Table: steps.DecodeTable(d)}
 	if value.Grid != g {
 		d.Fail(wire.ErrMalformed)
@@ -124,6 +126,7 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	e, stats := wire.Encoder{B: make([]byte, 0, part.Size())}, q.read.Stats()
 	stats.CachedSteps = part.CachedSteps
 	stats.Encode(&e)
+	q.read.View.Frontier.Ends().Encode(&e)
 	part.Version.Encode(&e)
 	part.Table.Encode(&e)
 	return e.B, nil

@@ -2,7 +2,9 @@ package query
 
 import (
 	"fmt"
+	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -157,6 +159,34 @@ func TestNoSealOfTheOldHistoryIsReportedOnceARecoveryHasReturned(t *testing.T) {
 		}
 		_, err = ask()
 		require.NoError(t, err)
+	})
+}
+
+// The copies have all that the node has heard of, so only its read can tell that they lack a write.
+func TestOldCopiesTakeAWriteThatWasReadOutOfTheCache(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		at := time.Now().Add(-10 * time.Minute)
+		writeOne(t, c, 1, at, write.Origin{})
+		time.Sleep(time.Until(time.Now().Truncate(2 * time.Second).Add(6010 * time.Millisecond))) // just after a poll
+		synctest.Wait()
+		var copies []string
+		for i, s := range c.Stores {
+			copies = append(copies, t.TempDir())
+			require.NoError(t, os.CopyFS(copies[i], os.DirFS(s.Folder)))
+		}
+		writeOne(t, c, 2, at, write.Origin{})
+		time.Sleep(200 * time.Millisecond)
+		require.Equal(t, 2.0, valueAt(t, n, "count(m)", at, Options{}))
+		for _, s := range c.Stores {
+			s.Stop()
+		}
+		for i, dir := range copies {
+			c.Restart(t, i, dir)
+		}
+		time.Sleep(20 * time.Second)
+		require.Equal(t, 1.0, valueAt(t, n, "count(m)", at, Options{NoStore: true}))
+		require.Equal(t, 1.0, valueAt(t, n, "count(m)", at, Options{}))
 	})
 }
 

@@ -83,7 +83,11 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 	for i, s := range shards {
 		// What was read from a replica that has since been found damaged, or
 		// replaced, is void, and so is any error that it led to.
-		if r, lost := n.serving(s.ID); lost != nil || r.Samples().Contents() != vouched[i] {
+		r, lost := n.serving(s.ID)
+		if lost == nil {
+			result.Ends = append(result.Ends, feed.End{Shard: s.ID, Era: r.Reached()}) // first: a replacement sets it back
+		}
+		if lost != nil || r.Samples().Contents() != vouched[i] {
 			return result, failure.New(failure.Unavailable, "%s stopped serving shard %d during the query", n.config.Name, s.ID)
 		}
 	}

@@ -70,7 +70,7 @@ func DecodeTimeline(d *wire.Decoder) (l Timeline) {
 // trace compares the logs of a store's serving replicas with those that this node goes by. A replica may be ahead of what it
 // has heard, or behind. It changes to another log only if that one is committing, and its own is not, and then forgets all that it knew.
 // It refuses one that has gone back with no operator's command, and so is still of the same history.
-func (w *Watcher) trace(s *store, now time.Time) {
+func (w *Watcher) trace(s *store, sent, now time.Time) {
 	changed := false
 	for i, r := range s.replicas {
 		switch known := w.timelines[r.Shard]; {
@@ -87,6 +87,9 @@ func (w *Watcher) trace(s *store, now time.Time) {
 			changed = true
 		}
 		w.timelines[r.Shard], w.histories[r.Shard], w.roots[r.Shard] = r.Timeline, r.History, r.Root
+		if w.frontier.hear(r.Shard, r.Timeline, sent.Add(-time.Duration(r.Lag)*time.Millisecond)) {
+			changed = true
+		}
 	}
 	if changed {
 		w.forget(now)
@@ -106,7 +109,7 @@ func (w *Watcher) commits(shard int, now time.Time) bool {
 // forget leaves the node as if it had just started, but for the timelines. The changes of
 // all shards are in one log, so all must be heard again.
 func (w *Watcher) forget(now time.Time) {
-	w.generation, w.forgotAt, w.view = w.generation+1, now, nil
+	w.generation, w.forgotAt, w.frontier, w.view = w.generation+1, now, NewFrontier(w.timelines), nil
 	w.heard, w.writable, w.changes, w.ledger = math.MinInt64, math.MinInt64, changeLog{}, newSealLedger(now)
 	for shard := range w.shards {
 		w.shards[shard], w.seals[shard] = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64}, math.MinInt64

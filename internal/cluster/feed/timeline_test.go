@@ -78,3 +78,36 @@ func TestAReplicaThatWasLeftOnTheOldLogIsNotRead(t *testing.T) {
 		require.Equal(t, generation, w.View().Generation)
 	})
 }
+
+func TestANodeForgetsWhatItHasReadIfTheLogGoesOnWithoutIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		read    Era
+		then    Timeline
+		lag     int64
+		forgets bool
+	}{
+		"the feed catches up":           {read: Era{1, 10}, then: Timeline{{1, 10}, {2, 1}}},
+		"it hears only laggards":        {read: Era{1, 11}, then: Timeline{{1, 10}}},
+		"which are an era behind":       {read: Era{2, 1}, then: Timeline{{1, 10}}, lag: 20_000},
+		"the era has ended sooner":      {read: Era{1, 10}, then: Timeline{{1, 9}, {2, 1}}, lag: 20_000, forgets: true},
+		"another has come in its place": {read: Era{2, 1}, then: Timeline{{1, 9}, {3, 1}}, forgets: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				p := Progress{Serving: true, SafeTime: 9000, Seal: 5000}
+				w, stores := watch(t, time.Now, p, p, p)
+				report := func(l Timeline, lag int64) {
+					for _, s := range stores {
+						s.change(func() { s.timeline, s.progress.Lag = l, lag })
+					}
+				}
+				report(Timeline{{1, 9}}, 0)
+				time.Sleep(Lease)
+				w.View().Frontier.Add(Ends{{1, c.read}})
+				report(c.then, c.lag)
+				time.Sleep(10 * time.Second)
+				require.Equal(t, c.forgets, w.View().Generation == 1)
+			})
+		})
+	}
+}

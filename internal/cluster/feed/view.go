@@ -24,6 +24,8 @@ type View struct {
 	// one of them is replaced by a log that does not continue it. Nothing from an earlier generation may be used.
 	Timelines  []Timeline
 	Generation uint64
+	// Frontier is that of the generation. Unlike the rest, it moves on.
+	Frontier *Frontier
 	// Histories is the same on query nodes that go by the same history of every shard.
 	Histories uint64
 	// Shards lists the holders of each shard, the best to ask first.

@@ -58,6 +58,7 @@ type Watcher struct {
 	roots       []uint64         // and its Replica.Root
 	generation  uint64           // how often it has had to forget all that
 	forgotAt    time.Time
+	frontier    *Frontier
 	queryPeers  map[string]*queryPeer // by name
 	strangerAt  time.Time             // when a store last told of a query node that the topology lacks
 	ledger      sealLedger
@@ -98,7 +99,7 @@ func Watch(name string, t *topology.Topology, peers *transport.Peers, now func()
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
 	w.timelines, w.histories = make([]Timeline, len(t.Shards)), make([]uint64, len(t.Shards))
-	w.roots = make([]uint64, len(t.Shards))
+	w.roots, w.frontier = make([]uint64, len(t.Shards)), NewFrontier(w.timelines)
 	w.SetTopology(t)
 	w.polls.Go(func() {
 		for sleep(w.ctx, idleViewLife) {
@@ -226,7 +227,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	for i, replica := range s.replicas {
 		s.replicas[i] = w.vet(s, replica)
 	}
-	if w.trace(s, s.heardAt); !sent.After(w.forgotAt) { // the poll asked only for the latest changes
+	if w.trace(s, sent, s.heardAt); !sent.After(w.forgotAt) { // the poll asked only for the latest changes
 		w.void(s)
 		return
 	}
@@ -351,7 +352,7 @@ func (w *Watcher) View() *View {
 func (w *Watcher) build(now time.Time) *View {
 	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now}
 	v.Timelines, v.Histories, v.Generation = slices.Clone(w.timelines), digestOf(w.histories), w.generation
-	v.packedHistories = packHistories(w.histories)
+	v.packedHistories, v.Frontier = packHistories(w.histories), w.frontier
 	v.sealHeard, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MinInt64
 	room := make([]Holder, len(w.shards)*topology.Replicas)
 	for shard := range w.shards {

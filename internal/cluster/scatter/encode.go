@@ -72,6 +72,7 @@ type reply struct {
 	size        Class
 	worked      time.Duration
 	asOf        int64
+	ends        feed.Ends
 	readIndexes ReadIndexes
 	cost        Cost
 	problem     string
@@ -88,6 +89,7 @@ func encodeReply(s Scan, cost Cost) []byte {
 	}
 	e := wire.Encoder{B: make([]byte, 0, size)}
 	e.Varint(s.AsOf)
+	s.Ends.Encode(&e)
 	s.ReadIndexes.Encode(&e)
 	e.Varint(cost.Fragments)
 	e.Varint(cost.Hedges)
@@ -112,7 +114,7 @@ func decodeReply(b []byte) (reply, error) {
 	if len(b) == 1 {
 		return reply{size: decodeClass(d)}, d.Err()
 	}
-	r := reply{asOf: d.Varint(), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
+	r := reply{asOf: d.Varint(), ends: feed.DecodeEnds(d), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
 	r.size, r.worked, r.price = decodeClass(d), time.Duration(d.Varint()), cardinality.DecodePrice(d)
 	if d.Bool() {
 		r.count = cardinality.DecodeCount(d)

@@ -311,7 +311,7 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 	} else if r.count != nil {
 		g.result.Count.Add(r.count)
 	}
-	g.result.AsOf = min(g.result.AsOf, r.asOf)
+	g.result.AsOf, g.result.Ends = min(g.result.AsOf, r.asOf), append(g.result.Ends, r.ends...)
 	for shard, index := range r.readIndexes {
 		g.result.ReadIndexes.set(shard, index)
 	}

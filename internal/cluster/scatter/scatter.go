@@ -59,6 +59,7 @@ type Result struct {
 	cardinality.Answer
 	// AsOf is the least safe time of the replicas that were read.
 	AsOf        int64
+	Ends        feed.Ends   // nothing beyond these was read
 	ReadIndexes ReadIndexes // of GetReadIndexes
 	Size        Class       // the largest that any store has found it to be
 	// Delay is the longest that any reply took, beyond the time that its store worked on it. It grows with every

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 )
@@ -21,6 +22,7 @@ const (
 type Scan struct {
 	cardinality.Answer             // of the shards that it can vouch for
 	AsOf               int64       // their least safe time, before they were read
+	Ends               feed.Ends   // how far their logs had got afterwards
 	ReadIndexes        ReadIndexes // theirs, for GetReadIndexes
 	Problem            string      // why the other shards were left out
 	// Size is the job's, by its price. If its class does not take that, the store has not run it.
@@ -71,6 +73,6 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			return !slices.ContainsFunc(g.shards, func(t *shardJob) bool { return !t.done && !t.lost() })
 		})
 		r := g.result
-		return Scan{Answer: r.Answer, AsOf: r.AsOf, ReadIndexes: r.ReadIndexes, Size: r.Size, Worked: time.Since(g.started) - r.Delay}, r.Cost, err
+		return Scan{Answer: r.Answer, AsOf: r.AsOf, Ends: r.Ends, ReadIndexes: r.ReadIndexes, Size: r.Size, Worked: time.Since(g.started) - r.Delay}, r.Cost, err
 	})
 }

@@ -39,6 +39,7 @@ type world struct {
 
 	hiddenBefore int64
 	timeline     feed.Timeline
+	read         feed.Ends
 	generation   uint64
 }
 
@@ -73,8 +74,10 @@ func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
 }
 
 func (w *world) view() *feed.View {
+	frontier := feed.NewFrontier([]feed.Timeline{w.timeline})
+	frontier.Add(w.read)
 	return &feed.View{
-		Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
+		Frontier: frontier, Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
 		Timelines: []feed.Timeline{w.timeline}, Generation: w.generation,
 	}
 }

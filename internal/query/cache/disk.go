@@ -120,10 +120,10 @@ func (f *folder) load() (dropped int) {
 }
 
 // confirm reports whether the shards' logs reach the ends that a file has, and if so puts its entry into their generation.
-func (f *folder) confirm(t *entry, ends []feed.Era, deadline time.Time) bool {
+func (f *folder) confirm(t *entry, ends feed.Ends, deadline time.Time) bool {
 	for {
 		v := f.view()
-		if slices.EqualFunc(v.Timelines, ends, feed.Timeline.Reaches) {
+		if ends.ReachedBy(v.Timelines) {
 			t.basis.generation = v.Generation
 			return true
 		}
@@ -195,7 +195,7 @@ func (f *folder) forget(key entryKey) {
 }
 
 func (f *folder) write(key entryKey, t *entry) error {
-	v := f.view() // which has heard no less than the entry's readers had
+	v := f.view()
 	if v.Generation != t.basis.generation {
 		return nil
 	}
@@ -203,10 +203,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 	e.Byte(fileFormat)
 	e.Int(plan.EvaluatorVersion)
 	e.String(f.origin)
-	e.Count(len(v.Timelines))
-	for _, l := range v.Timelines {
-		l.End().Encode(&e)
-	}
+	v.Frontier.Ends().Encode(&e)
 	e.String(key.text)
 	e.Varint(int64(t.cost))
 	e.Varint(t.basis.hiddenBefore)
@@ -229,7 +226,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 	return err
 }
 
-func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends []feed.Era, _ error) {
+func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends feed.Ends, _ error) {
 	if info, err := item.Info(); err != nil || !info.Mode().IsRegular() || info.Size() > f.limit/largestShare {
 		return entryKey{}, nil, nil, cmp.Or(err, wire.ErrMalformed)
 	}
@@ -242,9 +239,7 @@ func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends []feed.Era, 
 	if d.Byte() != fileFormat || d.Int() != plan.EvaluatorVersion || d.String() != f.origin {
 		return entryKey{}, nil, nil, wire.ErrMalformed
 	}
-	for range d.Count() {
-		ends = append(ends, feed.DecodeEra(d))
-	}
+	ends = feed.DecodeEnds(d)
 	text, t := d.String(), &entry{onDisk: true, cost: time.Duration(d.Varint()), basis: basis{hiddenBefore: d.Varint()}, table: steps.DecodeTable(d)}
 	for range d.Count() {
 		t.extents = append(t.extents, extent{steps.DecodeGrid(d), Version{asOf: d.Varint()}})

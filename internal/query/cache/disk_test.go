@@ -19,7 +19,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // restart gives the world a new cache, which has only what it finds in dir.
@@ -224,16 +223,18 @@ func TestSavingResumesOnceTheDiskWorksAgain(t *testing.T) {
 	})
 }
 
-func TestKnownOldCopiesLoseAWriteThatWasReadButNotHeardOf(t *testing.T) {
-	w, dir := newWorld(), t.TempDir()
-	w.timeline = feed.Timeline{{ID: 1, Entries: 9}} // where the copies end
-	f := w.restart(dir, "")
-	w.write(500, false)
-	w.computes(t, week)
-	require.NoError(t, f.save())
+func TestAFileIsUsedOnlyIfTheLogsHaveWhatWasReadButNotHeardOf(t *testing.T) {
+	for entries, computed := range map[uint64]int{9: week.Len, 10: 0} {
+		bubble.Test(t, func(t *testing.T) {
+			w, dir := newWorld(), t.TempDir()
+			w.timeline, w.read = feed.Timeline{{ID: 1, Entries: 9}}, feed.Ends{{Era: feed.Era{ID: 1, Entries: 10}}}
+			f := w.restart(dir, "")
+			w.computes(t, week)
+			require.NoError(t, f.save())
 
-	w.changes, w.timeline = nil, append(w.timeline, feed.Era{ID: 2, Entries: 1})
-	w.restart(dir, "")
-	got := w.ask(t, week)
-	known.Bug(t, "Q5", func(t known.T) { require.True(t, slices.Equal(w.truth(week).Rows[0].Floats, got.Rows[0].Floats)) })
+			w.timeline, w.read = feed.Timeline{{ID: 1, Entries: entries}, {ID: 2, Entries: 1}}, nil
+			w.restart(dir, "")
+			require.Equal(t, computed, w.computes(t, week))
+		})
+	}
 }

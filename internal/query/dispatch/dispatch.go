@@ -85,6 +85,7 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 		if err != nil {
 			return result, sent, err
 		}
+		r.View.Frontier.Add(result.Ends)
 		if r.config.View().Generation != r.View.Generation {
 			if result.Partial != nil {
 				result.Partial.Release()

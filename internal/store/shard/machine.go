@@ -216,6 +216,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		m.config.Metrics.samples.CountCorruption()
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
+	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
 	m.adopt(a.offered)
 	m.elections.comeback.advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
 	m.expire(e)

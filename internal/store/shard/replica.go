@@ -93,6 +93,9 @@ func (r *Replica) ChangesSince(stamp int64) []Change { return r.machine.changes.
 // Timeline covers the entries up to the safe time of any Status taken before the call.
 func (r *Replica) Timeline() feed.Timeline { return r.machine.timeline.get() }
 
+// Reached covers every entry whose samples were visible before the call.
+func (r *Replica) Reached() feed.Era { return r.machine.timeline.reached() }
+
 // Uptime says what the replica has seen of the cluster's outages. Only rules go by it, and it is in no checkpoint.
 func (r *Replica) Uptime() feed.Uptime { return *r.machine.uptime.Load() }
 

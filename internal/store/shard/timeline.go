@@ -20,23 +20,46 @@ type timeline struct {
 
 	mu   sync.Mutex
 	eras feed.Timeline
+	end  feed.Era // that of eras, or one further while an entry is being applied
+}
+
+// begin is called before an entry's samples can be seen.
+func (l *timeline) begin(proposer uint64, breaks bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.end = l.next(proposer, breaks)
+}
+
+// next returns the end after one more entry. The caller holds mu.
+func (l *timeline) next(proposer uint64, breaks bool) feed.Era {
+	if end := l.eras.End(); proposer == l.proposer && !breaks && len(l.eras) > 0 {
+		return feed.Era{ID: end.ID, Entries: end.Entries + 1}
+	}
+	var e wire.Encoder
+	e.Uint64(proposer)
+	l.eras.Encode(&e) // since one process may have several eras
+	return feed.Era{ID: xxhash.Sum64(e.B), Entries: 1}
 }
 
 // advance counts an entry. One that breaks with the past also drops the earlier eras.
 func (l *timeline) advance(proposer uint64, breaks bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if proposer != l.proposer || breaks || len(l.eras) == 0 {
-		var e wire.Encoder
-		e.Uint64(proposer)
-		l.eras.Encode(&e) // since one process may have several eras
-		if breaks {
-			l.eras = nil
-		}
-		l.eras = append(l.eras[max(len(l.eras)+1-feed.MostEras, 0):], feed.Era{ID: xxhash.Sum64(e.B)})
-		l.proposer = proposer
+	l.end, l.proposer = l.next(proposer, breaks), proposer
+	switch {
+	case breaks:
+		l.eras = feed.Timeline{l.end}
+	case l.end.Entries == 1:
+		l.eras = append(l.eras[max(len(l.eras)+1-feed.MostEras, 0):], l.end)
+	default:
+		l.eras[len(l.eras)-1] = l.end
 	}
-	l.eras[len(l.eras)-1].Entries++
+}
+
+func (l *timeline) reached() feed.Era {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.end
 }
 
 func (l *timeline) get() feed.Timeline {
@@ -48,7 +71,7 @@ func (l *timeline) get() feed.Timeline {
 func (l *timeline) reset(proposer uint64, eras feed.Timeline) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.proposer, l.eras = proposer, eras
+	l.proposer, l.eras, l.end = proposer, eras, eras.End()
 }
 
 // partsFrom reports whether the machine and a snapshot of the same history each have entries that the other lacks.

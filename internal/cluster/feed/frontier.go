@@ -1,0 +1,108 @@
+package feed
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+// An End is how far a shard's log had got.
+type End struct {
+	Shard int
+	Era
+}
+
+// Ends may have a shard more than once.
+type Ends []End
+
+func (ends Ends) Encode(e *wire.Encoder) {
+	e.Count(len(ends))
+	for _, end := range ends {
+		e.Int(end.Shard)
+		end.Era.Encode(e)
+	}
+}
+
+// DecodeEnds reads what Encode wrote.
+func DecodeEnds(d *wire.Decoder) (ends Ends) {
+	for range d.CountUpTo(topology.MaxShards * MostEras) {
+		ends = append(ends, End{d.Int(), DecodeEra(d)})
+	}
+	return ends
+}
+
+// ReachedBy reports whether the shards' logs have all entries up to the ends.
+func (ends Ends) ReachedBy(logs []Timeline) bool {
+	return !slices.ContainsFunc(ends, func(end End) bool {
+		return end.Shard < 0 || end.Shard >= len(logs) || !logs[end.Shard].Reaches(end.Era)
+	})
+}
+
+// A Frontier is how far a query node has seen into each shard's log, in one generation. Its reads run ahead
+// of the feed, so its cache may have writes that it has not heard of. It is safe for concurrent use.
+type Frontier struct {
+	mu    sync.Mutex
+	heard []Timeline
+	ahead [][]readEnd // by shard: one for each era that was read further than it was heard
+}
+
+type readEnd struct {
+	Era
+	at time.Time // it was committed by then
+}
+
+// NewFrontier begins with the timelines that have been heard.
+func NewFrontier(heard []Timeline) *Frontier {
+	return &Frontier{heard: slices.Clone(heard), ahead: make([][]readEnd, len(heard))}
+}
+
+// Add takes note of how far a value has read. Call it before the value can be cached.
+func (f *Frontier) Add(ends Ends) {
+	if len(ends) == 0 {
+		return
+	}
+	now := monotonic.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, end := range ends {
+		if end.Shard < 0 || end.Shard >= len(f.heard) || f.heard[end.Shard].Reaches(end.Era) {
+			continue
+		}
+		ahead := f.ahead[end.Shard]
+		switch i := slices.IndexFunc(ahead, func(r readEnd) bool { return r.ID == end.ID }); {
+		case i < 0:
+			f.ahead[end.Shard] = append(ahead, readEnd{end.Era, now})
+		case end.Entries > ahead[i].Entries:
+			ahead[i] = readEnd{end.Era, now}
+		}
+	}
+}
+
+// Ends returns what the logs must reach, if they have all that has been heard of or read.
+func (f *Frontier) Ends() (ends Ends) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for shard, l := range f.heard {
+		ends = append(ends, End{shard, l.End()})
+		for _, r := range f.ahead[shard] {
+			ends = append(ends, End{shard, r.Era})
+		}
+	}
+	return ends
+}
+
+// hear takes in a shard's timeline, whose last entry was proposed at some time or later. It reports whether the log has
+// gone on without an entry that was read: it has closed that entry's era too soon, or lacks it though it is surely past it.
+func (f *Frontier) hear(shard int, l Timeline, proposed time.Time) (lost bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.heard[shard] = l
+	f.ahead[shard] = slices.DeleteFunc(f.ahead[shard], func(r readEnd) bool { return l.Reaches(r.Era) })
+	return slices.ContainsFunc(f.ahead[shard], func(r readEnd) bool {
+		return r.ID != l.End().ID && (l.Reaches(Era{ID: r.ID}) || proposed.Sub(r.at) > maxSkew)
+	})
+}
