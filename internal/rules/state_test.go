@@ -288,7 +288,11 @@ func TestAGroupThatGainsGoesOnCatchingUp(t *testing.T) {
 		time.Sleep(22 * time.Minute)
 		require.GreaterOrEqual(t, len(w.points(`ALERTS{alertname="Up"}`, began)), 56*6-2)
 		for _, p := range w.points("age", began) {
-			require.LessOrEqual(t, p.F, 10+deadAfter.Seconds()) // Once both are on time, the reader may run while its source writes.
+			most := 10.0
+			if p.T > began.Add(34*time.Minute).UnixMilli() {
+				most += 3 // Once both are on time, the reader may run while its source writes.
+			}
+			require.LessOrEqual(t, p.F, most)
 		}
 	})
 }
