@@ -8,4 +8,6 @@
 
 **Test:** `query/root`: `testdata/odd`.
 
-**Cost:** A query that fails is scanned once more for each level of its failing operator. A query that is cut, into ranges of time or into partitions, reports the first error of the first piece that fails.
+**Cost:** A query that fails is scanned once more for each level of its failing operator.
+
+**Still open:** a query that is cut, into ranges of time or into partitions, reports the first error of the first piece that fails. A mend would run every operand over all pieces after one has failed, and was not tried. See `TestKnownTheErrorOfAnOperandComesFirstOverALongRange`.

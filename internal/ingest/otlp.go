@@ -92,7 +92,16 @@ func jsonSize(message []byte) (int64, error) {
 	if !json.Valid(message) {
 		return 0, errors.New("it is not JSON")
 	}
-	size, depth, quoted := int64(2*len(message)), 0, false
+	// Once it has lost its place, the library can take any list or map for one inside the last, and recurse.
+	// It then reads no name that has an escape.
+	nests := 0
+	for _, name := range []string{"arrayValue", "array_value", "kvlistValue", "kvlist_value"} {
+		nests += bytes.Count(message, []byte(name))
+	}
+	if nests > mostNests {
+		return 0, fmt.Errorf("over %d of its values are lists or maps", mostNests)
+	}
+	size, depth, quoted := int64(2*len(message)+nestBytes*nests), 0, false
 	for i, escaped := 0, false; i < len(message); i++ {
 		c := message[i]
 		if c == '{' || c == '[' {
@@ -133,9 +142,11 @@ func protobufSize(message []byte) (int64, error) { return exportRequest.size(mes
 var errNested = errors.New("its values are nested too deeply")
 
 const (
-	largestStruct = 256 // bytes that a decoded message takes, with the pointer to it
-	fieldBytes    = 32  // the same for an element of a list, as the list grows
-	deepest       = 32  // messages within messages
+	largestStruct = 256     // bytes that a decoded message takes, with the pointer to it
+	fieldBytes    = 32      // the same for an element of a list, as the list grows
+	deepest       = 32      // messages within messages
+	nestBytes     = 1024    // the stack for one more level, with the smaller stacks that it has outgrown
+	mostNests     = 1 << 19 // A stack may have 1 GB.
 )
 
 // A messageShape lists the fields of a protobuf message that are messages themselves, by number.

@@ -67,6 +67,23 @@ func TestOTLPIsMeasuredAsTheLibraryReadsIt(t *testing.T) {
 	require.ErrorIs(t, err, errNested)
 }
 
+// After an error, the library takes these lists, which lie side by side, for each inside the last.
+func TestJSONThatTheLibraryMisreadsHasItsStackReserved(t *testing.T) {
+	message := func(n int) []byte {
+		return []byte(`{"resourceMetrics":[{"resource":{"attributes":[{"key":"a","value":{"arrayValue":{"values":[{"intValue":"x"}],` +
+			strings.Repeat(`"values":[1,"arrayValue"],`, n) + `"z":1}}}]}}]}`)
+	}
+	_, err := jsonSize(message(mostNests))
+	require.ErrorContains(t, err, "lists or maps")
+
+	nesting := message(1000)
+	size, err := jsonSize(nesting)
+	require.NoError(t, err)
+	flat, err := jsonSize(bytes.ReplaceAll(nesting, []byte("arrayValue"), []byte("otherValue")))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, size-flat, int64(1000*3*256), "a level takes some 256 bytes of stack, which is copied as it doubles")
+}
+
 func TestABadOTLPPointIsRefusedByItself(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, want := startCluster(t), map[string][]float64{}

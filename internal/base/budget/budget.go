@@ -15,6 +15,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/dustin/go-humanize"
@@ -33,8 +34,10 @@ type Pool struct {
 	size      int64
 	lasting   *Account
 	used      atomic.Int64
-	peak      atomic.Int64 // of used
-	unchecked atomic.Int64 // bytes reserved since collectFor was last called
+	peak      atomic.Int64              // of used
+	reads     atomic.Int64              // of used, what clients' reads hold
+	refused   atomic.Pointer[time.Time] // when a write last found no room
+	unchecked atomic.Int64              // bytes reserved since collectFor was last called
 	// collecting is locked by collectFor, also while it waits for the collector.
 	collecting sync.RWMutex
 	promised   int64 // bytes of large reservations since collectFor last collected
@@ -88,7 +91,7 @@ func (p *Pool) Lasting() *Account { return p.lasting }
 // OpenBesideLasting is Open for a request that is sent again until it is taken or refused for good. It may hold
 // only what the Lasting account leaves, so it is never told to wait for memory that will not come free.
 func (p *Pool) OpenBesideLasting() *Account {
-	return &Account{ledger: &ledger{pool: p, limit: p.room(Vital, p.size) - p.lasting.Held()}}
+	return &Account{ledger: &ledger{pool: p, write: true, limit: p.room(Vital, p.size) - p.lasting.Held()}}
 }
 
 // An Account is one request's share of a pool. It is safe for concurrent use,
@@ -103,6 +106,7 @@ type ledger struct {
 	pool   *Pool
 	parent *Account // of a quota or a scope
 	class  Class
+	write  bool
 	limit  int64
 	used   atomic.Int64
 	spent  spent
@@ -184,7 +188,7 @@ func (a *Account) Reserve(n int64) error {
 	switch {
 	case a.pool == nil:
 		err = a.parent.Reserve(n)
-	case !a.pool.take(n, a.pool.room(a.class, held)):
+	case !a.take(n, held):
 		err = failure.New(failure.Busy, "other requests hold the memory of %s: try again, or raise --memory-limit", a.pool.node)
 	case a.pool.unchecked.Add(n) >= a.pool.size/64:
 		a.pool.unchecked.Store(0)
@@ -196,6 +200,28 @@ func (a *Account) Reserve(n int64) error {
 		a.used.Add(-n)
 	}
 	return err
+}
+
+// giveWayFor is how long clients' reads keep to half of the pool after a write has found no room. It covers a sender's
+// pause. A write that is not small needs that, since many reads together would otherwise never leave it enough.
+const giveWayFor = 5 * time.Second
+
+// take takes n bytes from the pool, with which the account holds so many.
+func (a *ledger) take(n, held int64) bool {
+	p := a.pool
+	if a.class != Vital && held > p.size/512 && p.reads.Load()+n > p.size/2 {
+		if at := p.refused.Load(); at != nil && time.Since(*at) < giveWayFor {
+			return false
+		}
+	}
+	ok := p.take(n, p.room(a.class, held))
+	switch {
+	case ok && a.class != Vital:
+		p.reads.Add(n)
+	case !ok && a.write:
+		p.refused.Store(new(time.Now()))
+	}
+	return ok
 }
 
 func (p *Pool) take(n, room int64) bool {
@@ -258,8 +284,8 @@ func (a *Account) Release(n int64) {
 	}
 	if a.used.Add(-n); a.pool == nil {
 		a.parent.Release(n)
-	} else {
-		a.pool.used.Add(-n)
+	} else if a.pool.used.Add(-n); a.class != Vital {
+		a.pool.reads.Add(-n)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
@@ -66,6 +67,37 @@ func TestSmallReadsLeaveRoomForHigherClasses(t *testing.T) {
 		require.GreaterOrEqual(t, taken, 1<<10, "class %d", class)
 	}
 	require.Equal(t, pool.Size(), pool.Used())
+}
+
+func TestReadsGiveWayToALargeWrite(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const size = 1 << 20
+		pool := NewPool("node", size)
+		var reads []*Account
+		flood := func() { // Each read ends, and as many take its place as can.
+			for _, read := range reads {
+				read.Close()
+			}
+			for reads = nil; ; {
+				read := pool.OpenAs(Instant)
+				if read.Scope().Reserve(size/200) != nil {
+					return
+				}
+				reads = append(reads, read)
+			}
+		}
+		flood()
+		require.Equal(t, failure.Busy, failure.KindOf(pool.OpenBesideLasting().Reserve(size/4)))
+		flood()
+		write := pool.OpenBesideLasting()
+		require.NoError(t, write.Reserve(size/4))
+		require.NoError(t, pool.OpenAs(Instant).Reserve(size/512), "the smallest reads go on")
+		write.Close()
+
+		time.Sleep(giveWayFor)
+		flood()
+		require.Greater(t, pool.Used(), int64(size/8*7))
+	})
 }
 
 func TestARefusalFailsNobodyElse(t *testing.T) {

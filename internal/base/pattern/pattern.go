@@ -32,23 +32,32 @@ func anchored(expr string) string { return "^(?s:" + expr + ")$" }
 type Matcher struct {
 	*labels.Matcher
 	size      int            // 0 until it is needed
+	looks     bool           // it may have a dot that is no newline
 	stoppable *regexp.Regexp // likewise
 }
 
 // Within reports whether matching a value is sure to take no more than so many steps, beside one look at the expression.
 func (m *Matcher) Within(steps int, value string) bool {
-	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual || (len(m.Value)+MostExpansion)*len(value) <= steps {
+	// Prometheus's own matcher may look through the whole value for a newline, at each place where a part fits.
+	length, withLooks := len(value), len(value)*(1+len(value)/128)
+	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual || (len(m.Value)+MostExpansion)*withLooks <= steps {
 		return true
 	}
 	if m.size == 0 {
+		m.looks = strings.Contains(m.Value, "[") || strings.Contains(m.Value, "(?")
 		switch m.size = len(m.Value); {
 		case strings.Contains(m.Value, "{"):
 			m.size += MostExpansion
 		case !strings.ContainsAny(m.Value, "*+?") && strings.Count(m.Value, "(") <= 1:
-			m.size = 1 // A list of values, as a dashboard sends: no part of it is tried again and again.
+			// A list of values, as a dashboard sends: only what follows it is tried again and again.
+			_, after, _ := strings.Cut(m.Value, ")")
+			m.size, m.looks = 1+len(after), false
 		}
 	}
-	return m.size*len(value) <= steps
+	if m.looks {
+		length = withLooks
+	}
+	return m.size*length <= steps
 }
 
 // Match is Matches, but fails once the account's context has ended.
@@ -60,7 +69,7 @@ func (m *Matcher) Match(account *budget.Account, value string) (bool, error) {
 		return m.Matches(value), nil
 	}
 	if m.stoppable == nil {
-		err := account.Reserve(BytesPerChar * int64(m.size))
+		err := account.Reserve(BytesPerChar * int64(max(m.size, len(m.Value))))
 		if err == nil {
 			m.stoppable, err = regexp.Compile(anchored(m.Value))
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A behaviour is how a store of the test cluster treats its calls.
@@ -486,4 +487,29 @@ func TestNoRouteLeadsToAReplicaOfAnotherLog(t *testing.T) {
 	defer peers.Close()
 	view := &feed.View{Shards: [][]feed.Holder{{{Store: "store-0"}, {Store: "store-1", Foreign: true}}}}
 	require.Equal(t, []*transport.Peer{peers.Get("store-0")}, New(peers, nil).routes(view)[0].stores)
+}
+
+// Each shard's part of the answer is 1. One store of three says 2, in a message without a flaw.
+func TestKnownAStoreThatLiesIsNotBelieved(t *testing.T) {
+	lying := func(ctx context.Context, job Job, shards []int, account *budget.Account) (Scan, error) {
+		scan, err := working(ctx, job, shards, account)
+		for _, shard := range shards {
+			if err == nil {
+				err = scan.Partial.AddFloats(0, shard, []float64{1})
+			}
+		}
+		return scan, err
+	}
+	var answers [][]float64
+	for liar := range 3 {
+		bubble.Test(t, func(t *testing.T) {
+			c := start(t, 3, unless(lying, func(store int) bool { return store == liar }))
+			result, err := c.run(t.Context(), false)
+			require.NoError(t, err)
+			table, err := result.Partial.Finish()
+			require.NoError(t, err)
+			answers = append(answers, table.Rows[0].Floats)
+		})
+	}
+	known.Bug(t, "S20", func(t known.T) { require.Equal(t, slices.Repeat([][]float64{{1, 1, 1}}, 3), answers) })
 }

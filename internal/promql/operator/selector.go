@@ -229,13 +229,20 @@ func (s *selector) readFloats(id samples.ID, r *row) (err error) {
 	return s.reserveScratch(s.size())
 }
 
-// samplesPerWindow bounds the samples that the kernel reads anew for each window of a series. Most kernels
-// share their work between windows, and would be slower if they were given a few at a time.
+// samplesPerWindow weighs the samples that the kernel may read anew for each window of a series. Most kernels
+// share their work between windows, and would be slower if they were given a few at a time. But they fall back
+// on reading each one, or each of its resets, at a few nanoseconds a sample.
 func (s *selector) samplesPerWindow(floats *chunk.Series) int {
-	if s.at.Approximate || !kernel.ReadsEachWindow(s.function()) {
+	const quicker = 64
+	switch {
+	case s.call == nil || s.timestamps():
+		return 0
+	case !s.at.Approximate && kernel.ReadsEachWindow(s.function()):
+		return floats.MostWithin(s.at.Width)
+	case s.at.Width/quicker <= int64(s.thresholds.KernelSamples/max(s.at.Len, 1)): // even with a sample each millisecond
 		return 0
 	}
-	return floats.MostWithin(s.at.Width)
+	return floats.MostWithin(s.at.Width) / quicker
 }
 
 // blankRows gives each row an empty span, and its floats from one list.

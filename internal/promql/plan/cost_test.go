@@ -27,6 +27,16 @@ func joined(form, separator string, count int) string {
 func TestWhatIsTooCostlyToPlanOrToMatchIsRefused(t *testing.T) {
 	matching := func(pattern string) string { return "x{a=~`" + pattern + "`}" }
 	replacing := func(pattern string) string { return "label_replace(x, 'a', '$1', 'b', `" + pattern + "`)" }
+	class := func(first, runes int) (members string) {
+		for i := range runes {
+			members += string(rune(0x20000 + 2*(first+i)))
+		}
+		return "[" + members + "]"
+	}
+	var optional string
+	for i := range 400 {
+		optional += strings.Trim(class(i, 1), "[]") + "?"
+	}
 	hosts := joined(`host-%d\.example`, "|", 4000)
 	for _, c := range []struct{ text, refusal string }{
 		{nested("sum(x * on () group_left %s)", matching(strings.Repeat("x", 100_000)), 200), "too deeply for its length"},
@@ -35,6 +45,15 @@ func TestWhatIsTooCostlyToPlanOrToMatchIsRefused(t *testing.T) {
 		{matching("(?s)(?mi:" + strings.Repeat(`[B-\x{1e942}]`, 250) + ")"), "too large"},
 		{matching(strings.Repeat(`\S`, 500)), "too large"},
 		{matching(strings.Repeat("[ab]", 8) + strings.Repeat("c(d)", 2000)), "too large"},
+		{matching(joined("%dx[a-p][a-p]", "|", 1000)), "too large"},
+		{matching(joined("%dx[a-p][a-p].*", "|", 1000)), "too large"},
+		{matching(class(0, 5000) + "{900}"), "too large"},
+		{replacing(strings.Repeat("()", 20) + strings.Repeat(`\b`, 900) + class(0, 5000)), "too large"},
+		{strings.Repeat(matching(optional)+" + ", 12) + "1", "too large"},
+		{matching(nested("(?:%sb*)", strings.Repeat("a*", 12_000), 900)), "too large"},
+		{matching(nested(`(?:[])]\)%sb*)`, strings.Repeat("a*", 12_000), 900)), "too large"},
+		{matching(nested(`(?:\Q)\E%sb*)`, strings.Repeat("a*", 12_000), 900)), "too large"},
+		{matching("[" + strings.Repeat("[:a", 20_000) + "]"), "too large"},
 		{replacing(strings.Repeat("(a?)", 1000)), "too many groups"},
 		{"x offset 0.0005 + " + replacing(strings.Repeat("(a?)", 1000)), "too many groups"},
 
@@ -45,6 +64,12 @@ func TestWhatIsTooCostlyToPlanOrToMatchIsRefused(t *testing.T) {
 		{matching(`(?i)^(` + hosts + `)-[a-z]+-[^/]+$`), ""},
 		{matching(joined(`pod-%d-[a-z0-9]+-[a-z0-9]+`, "|", 1000)), ""},
 		{matching(joined(`/api/%d/[^/]+`, "|", 10)), ""},
+		{matching(joined(`(node-%d \(old\))`, "|", 4000)), ""},
+		{matching(`[[:alpha:]]{1,63}\pL{1,32}(` + hosts + `)`), ""},
+		{matching(joined(`host-%d-[a-c][0-9]`, "|", 4000)), ""},
+		{matching(joined(`host-%d-\w\w\d`, "|", 4000)), ""},
+		{matching(`[\pL\pN_]{1,63}`), ""},
+		{strings.Repeat(matching("("+joined(`%x`, "|", 200)+").*")+" + ", 100) + "1", ""},
 		{replacing("(" + hosts + "):(.*)"), ""},
 		{joined(`sum(rate(x{job="%d"}[5m]))`, " or ", 400), ""},
 	} {
@@ -71,4 +96,16 @@ func TestPlanningAndDecodingAreQuick(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, time.Since(began), 10*time.Second, "%.20s", text)
 	}
+}
+
+func TestARuleWithManyMatchersIsPrintedOnlyAFewTimes(t *testing.T) {
+	text := "sum(x{" + joined(`l%d="v"`, ",", 500) + "})"
+	p, err := New(text, 0, 0, 0, Options{})
+	require.NoError(t, err)
+	printed := 0
+	for _, v := range p.Variants(p.Root) {
+		printed += len(v.Template)
+	}
+	require.Positive(t, printed)
+	require.Less(t, printed, BytesPerChar/8*len(text))
 }

@@ -35,7 +35,9 @@ func (p *Plan) Variants(n *Node) (variants []Variant) {
 	if first < 0 || slices.ContainsFunc(nodes, func(m *Node) bool { return m.Kind == Raw }) {
 		return nil
 	}
-	for _, m := range nodes[first].Selector.LabelMatchers {
+	const most = 16 // Each prints the whole of n.
+	matchers := nodes[first].Selector.LabelMatchers
+	for _, m := range matchers[:min(len(matchers), most)] {
 		if m.Type != labels.MatchEqual || m.Value == "" || !topology.Hashed(m.Name) {
 			continue
 		}

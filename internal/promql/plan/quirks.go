@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
+
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
 // In a few corners Prometheus's answer follows from how its engine walks a tree,
@@ -18,6 +20,9 @@ import (
 // quirky reports whether the engine must evaluate expr, over s, in one piece.
 func quirky(expr parser.Expr, s Span) bool {
 	if q := subqueryOf(expr); q != nil && keepsStaleOffsets(q, s) {
+		return true
+	}
+	if s.Start == s.End && breaksTies(expr) && contains(expr, heapsAnOrder) {
 		return true
 	}
 	switch e := expr.(type) {
@@ -41,6 +46,18 @@ func quirky(expr parser.Expr, s Span) bool {
 		}
 	}
 	return false
+}
+
+func breaksTies(expr parser.Expr) bool {
+	e, ok := expr.(*parser.AggregateExpr)
+	return orders(expr) || ok && (ranks(e.Op) || e.Op == parser.LIMITK)
+}
+
+// heapsAnOrder reports whether a limit_ratio is given series in a fixed order. It passes them on in the order
+// of a heap of them all, which tiers cannot follow.
+func heapsAnOrder(node parser.Node) bool {
+	e, ok := node.(*parser.AggregateExpr)
+	return ok && e.Op == parser.LIMIT_RATIO && contains(e.Expr, upstream.FixesOrder)
 }
 
 // keepsStaleOffsets reports whether the engine skips moving the @ modifiers

@@ -33,6 +33,11 @@ const (
 	foldable   = 0x1e943 // the last rune that has another case
 	// mostCopied is the bytes that listing the values of its expressions, or printing its parts, may copy.
 	mostCopied = 1 << 29
+	// mostNested bounds the sum of the depths of a text's characters. Parsing that many takes about a second.
+	mostNested = 1 << 24
+	// spareBytes is what a text's expressions may keep of their classes and lists, beyond BytesPerChar.
+	spareBytes = 2 << 20
+	valueBytes = 48 // for a value in a list, beside its text
 )
 
 // TextBytes bounds the memory for parsing a text of so many bytes, and of that Depth.
@@ -101,7 +106,7 @@ func measure(texts ...string) error {
 		}
 		var item parser.Item
 		for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR; tokens++ {
-			if lexer.NextItem(&item); item.Typ == parser.STRING && strings.ContainsAny(item.Val, `{\[(`) {
+			if lexer.NextItem(&item); item.Typ == parser.STRING && mayBeCostly(item.Val) {
 				s, _ := strutil.Unquote(item.Val) // the parser will report what is wrong
 				quoted = append(quoted, s)
 			}
@@ -113,21 +118,33 @@ func measure(texts ...string) error {
 	return CheckPatterns(quoted)
 }
 
+// mayBeCostly reports false for text that is sure to be quick to compile.
+func mayBeCostly(text string) bool {
+	return strings.ContainsAny(text, `{\[(`) || len(text) > 128 && strings.ContainsAny(text, "*?")
+}
+
 // CheckPatterns refuses regular expressions that are too costly to compile.
 func CheckPatterns(patterns []string) error {
 	const classSize = 128 // a Unicode class has hundreds of ranges
 	var cost compiling
-	length, added := 0, 0
+	length, added, nested := 0, 0, 0
 	over := func() bool {
-		return length > LongestText || added > pattern.MostExpansion || cost.walked > mostWalked || cost.copied > 4*mostCopied
+		return length > LongestText || added > pattern.MostExpansion || cost.walked > mostWalked || cost.copied > 4*mostCopied ||
+			nested > mostNested || cost.kept > BytesPerChar*length+spareBytes
 	}
 	for _, text := range patterns {
 		length += len(text)
 		added += classSize * (strings.Count(text, `\p`) + strings.Count(text, `\P`))
 		cost.walked += foldedRunes(text)
-		if !over() && strings.ContainsAny(text, `{\[(`) {
+		nested += nesting(text)
+		if !over() && mayBeCostly(text) {
 			if re, err := syntax.Parse(text, syntax.Perl|syntax.DotNL); err == nil {
-				added += max(cost.add(re)-2*len(text), 0)
+				values, long := cost.addLists(re)
+				cost.kept += values * (valueBytes + long)
+				instructions := cost.add(re)
+				if added += max(instructions-2*len(text), 0); instructions > fewInstructions && !over() {
+					cost.addOnePass(re)
+				}
 			}
 		}
 		if over() {
@@ -135,6 +152,34 @@ func CheckPatterns(patterns []string) error {
 		}
 	}
 	return nil
+}
+
+// nesting bounds the sum of the depths of an expression's characters: the parser goes over a group's parts again
+// at the end of each group round it. After a quote or a named class it cannot tell what ends a group, so nothing does.
+func nesting(text string) (sum int) {
+	depth, inClass, unsure := 0, false, false
+	for i := 0; i < len(text); i++ {
+		switch rest := text[i:]; {
+		case rest[0] == '\\':
+			unsure = unsure || strings.HasPrefix(rest, `\Q`)
+			i++
+		case strings.HasPrefix(rest, "[:"): // The parser looks through all the rest for its end.
+			depth, unsure = depth+1, true
+		case rest[0] == '(' && (unsure || !inClass):
+			depth++
+		case unsure:
+		case inClass:
+			inClass = rest[0] != ']'
+		case rest[0] == '[':
+			if inClass = true; strings.HasPrefix(rest, "[]") || strings.HasPrefix(rest, "[^]") {
+				i += strings.IndexByte(rest, ']') // which is a member
+			}
+		case rest[0] == ')':
+			depth = max(depth-1, 0)
+		}
+		sum += depth
+	}
+	return sum
 }
 
 // foldedRunes bounds the runes that are walked to parse the ranges of an expression that ignores case.
@@ -161,6 +206,72 @@ var ignoresCase = regexp.MustCompile(`\(\?[msU]*i`)
 type compiling struct {
 	walked int // It prints the expression, and so walks a class such as [^/] to see whether that ignores case.
 	copied int // It lists up to 256 values that match, and so copies each of them for each part of a sequence.
+	kept   int // bytes: see addLists and addOnePass
+}
+
+// addLists counts the values that Prometheus keeps for each part that matches only a few. It returns
+// how many re has, or 0 if they are not listed, and how long they may be.
+func (c *compiling) addLists(re *syntax.Regexp) (values, length int) {
+	const mostValues = 256
+	switch re.Op {
+	case syntax.OpLiteral, syntax.OpEmptyMatch, syntax.OpBeginText, syntax.OpEndText:
+		return 1, len(string(re.Rune))
+	case syntax.OpCharClass:
+		for i := 0; i < len(re.Rune); i += 2 {
+			values += int(re.Rune[i+1]-re.Rune[i]) + 1
+		}
+		length = utf8.UTFMax
+	case syntax.OpConcat, syntax.OpCapture:
+		values = 1
+	}
+	listed, apart := true, 0
+	for _, sub := range re.Sub {
+		n, long := c.addLists(sub)
+		if listed = listed && n > 0; re.Op == syntax.OpAlternate {
+			values, length, apart = values+n, max(length, long), apart+n*(valueBytes+long)
+		} else {
+			values, length = min(values*max(n, 1), mostValues+1), length+long
+		}
+	}
+	switch {
+	case listed && values <= mostValues:
+		return values, length // Whatever cannot list them in turn keeps them.
+	case re.Op == syntax.OpConcat && values <= mostValues: // those between two wildcards
+		c.kept += values * (valueBytes + length)
+	default:
+		c.kept += apart
+	}
+	return 0, 0
+}
+
+// fewInstructions can each keep a copy of all the classes of their text, within BytesPerChar.
+const fewInstructions = 16
+
+// addOnePass counts what Go does with a short program. Each instruction keeps the ranges of the runes that
+// may come next, and those that read no rune merge them anew for each one that leads to them.
+func (c *compiling) addOnePass(re *syntax.Regexp) {
+	const short, rangeBytes = 2 * 1000, 12 // Prometheus may shorten it.
+	program, err := syntax.Compile(re.Simplify())
+	if err != nil || len(program.Inst) > short {
+		return
+	}
+	var merging, leading, ranges int
+	classes, distinct := map[*rune]bool{}, map[rune]bool{}
+	for _, inst := range program.Inst {
+		if len(inst.Rune) == 0 {
+			merging++
+			continue
+		}
+		if ranges += (len(inst.Rune) + 1) / 2; len(program.Inst[inst.Out].Rune) == 0 {
+			leading++
+		}
+		for i := 0; i < len(inst.Rune) && !classes[&inst.Rune[0]]; i += 2 {
+			distinct[inst.Rune[i]] = true
+		}
+		classes[&inst.Rune[0]] = true
+	}
+	c.kept += rangeBytes * (ranges + merging*len(distinct))
+	c.copied += rangeBytes / 3 * leading * merging * len(distinct)
 }
 
 // add counts an expression, and returns about how many instructions it has. The syntax allows

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -143,7 +144,7 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 			e.Expr = s.filter(e.Expr, s.tally().values(e))
 			return s.filter(e, inOrder)
 		default:
-			return s.aggregation(e)
+			return s.aggregation(e, ordered)
 		}
 	case *parser.Call:
 		for i, arg := range e.Args {
@@ -201,7 +202,7 @@ func inOrder(_ int64, v promql.Vector) promql.Vector {
 // aggregation leaves e's errors and annotations to the engine, and swaps its samples
 // for those of the Aggregator. The engine evaluates all steps of the parameter,
 // then of the operand, and then of e.
-func (s *rewriter) aggregation(e *parser.AggregateExpr) parser.Expr {
+func (s *rewriter) aggregation(e *parser.AggregateExpr, ordered bool) parser.Expr {
 	op := &parser.AggregateExpr{Op: e.Op, Grouping: e.Grouping, Without: e.Without}
 	params, results := map[int64]float64{}, map[int64]*steps.Table{}
 	nameless := map[uint64]bool{} // the engine's DropName, by the hash of a series
@@ -233,6 +234,9 @@ func (s *rewriter) aggregation(e *parser.AggregateExpr) parser.Expr {
 		if err != nil {
 			panic(ownError{err})
 		}
+		if ordered {
+			firstMetFirst(e, v, result.Rows)
+		}
 		results[t], s.held = result, s.held+result.Size()
 		if e.Op == parser.TOPK || e.Op == parser.BOTTOMK || e.Op == parser.LIMITK {
 			remember(v)
@@ -263,6 +267,22 @@ func (s *rewriter) aggregation(e *parser.AggregateExpr) parser.Expr {
 		}
 		return v
 	})
+}
+
+// firstMetFirst puts an aggregation's groups in the order in which it met them, as the engine has them.
+func firstMetFirst(e *parser.AggregateExpr, given promql.Vector, groups []steps.Row) {
+	places, b := map[uint64]int{}, labels.NewBuilder(labels.EmptyLabels())
+	for i, sample := range slices.Backward(given) {
+		if b.Reset(sample.Metric); e.Without {
+			schema.Metadata{}.SetToLabels(b.Del(e.Grouping...))
+		} else if len(e.Grouping) == 0 {
+			return
+		} else {
+			b.Keep(e.Grouping...)
+		}
+		places[b.Labels().Hash()] = i
+	}
+	slices.SortStableFunc(groups, func(a, b steps.Row) int { return places[a.Labels.Hash()] - places[b.Labels.Hash()] })
 }
 
 // FixesOrder reports whether an operator puts some series before others, at an instant.

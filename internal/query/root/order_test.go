@@ -3,11 +3,13 @@ package root_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/query/querytest"
+	"github.com/fanoutdb/fanout/test/known"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
@@ -61,4 +63,27 @@ func TestTiesFollowTheQuerysOrder(t *testing.T) {
 			require.Equal(t, want.Value.String(), answer.Value.String(), q.Text)
 		}
 	}
+}
+
+func TestKnownASubqueryOfOneStepKeepsItsOrderInTheEngine(t *testing.T) {
+	samples := parseSamples(t, "primary{i=\"2\"} _ 1\nfallback{i=\"1\"} _ 1", minute)
+	q := suite.Query{Text: "topk(1, last_over_time((primary or fallback offset -0.0005)[1m:1m]))", Start: minute, End: minute}
+	want, err := suite.Ask(newJudge(t, samples).samples, q, 0)
+	require.NoError(t, err)
+	answer, err := loaded(t, 2, samples).Ask(q)
+	require.NoError(t, err)
+	known.Bug(t, "EX7", func(t known.T) { require.Equal(t, want.Value.String(), answer.Value.String()) })
+}
+
+// The outer operator fails at the first step, and its operand at the last.
+func TestKnownTheErrorOfAnOperandComesFirstOverALongRange(t *testing.T) {
+	later := strings.Repeat("_ ", 50)
+	samples := parseSamples(t, fmt.Sprintf("p{i=\"2\",le=\"1\"} 1\np{i=\"2\",le=\"2\"} 1\nr{i=\"2\"} 1\np{i=\"1\"} %s1\nq{i=\"1\"} %[1]s1", later), minute)
+	q := suite.Query{Text: `abs({__name__=~"p|q"}) + ignoring (le) r`, End: 50 * minute, Step: 1000}
+	_, want := suite.Ask(newJudge(t, samples).samples, q, 0)
+	require.Error(t, want)
+	c := loaded(t, 2, samples)
+	c.Uncached = true
+	_, err := c.Ask(q)
+	known.Bug(t, "E16", func(t known.T) { require.EqualError(t, err, want.Error()) })
 }

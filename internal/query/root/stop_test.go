@@ -40,6 +40,9 @@ func TestWorkStopsWithItsContext(t *testing.T) {
 	for at := range int64(200_000) {
 		samples = append(samples, promql.Sample{Metric: labels.FromStrings("__name__", "dense"), T: at, F: float64(at % 7)})
 	}
+	for at := range int64(200_000) {
+		samples = append(samples, promql.Sample{Metric: labels.FromStrings("__name__", "wild"), T: at, F: []float64{1e200, 0.1}[at%2]})
+	}
 	c := loaded(t, 1, samples)
 	c.Limits.KernelSamples = 1 << 16
 	slowReplace := `count(label_replace(%s, "b", "x", "a", "` + strings.Repeat("a*", 10_000) + `b"))`
@@ -51,6 +54,9 @@ func TestWorkStopsWithItsContext(t *testing.T) {
 		"one operator on a store":        {Text: `max_over_time(((x{i="1"} @ 0 + time() * 1e298) % 3e-300)[30d:1s])`},
 		"windows of the engine":          {Text: "quantile_over_time(0.5, sin(vector(time()))[1d:1s] offset 0.0005)", End: 10_000_000, Step: 1000},
 		"windows of one stored series":   {Text: "max_over_time(double_exponential_smoothing(dense[1h], 0.5, 0.5)[50m:1ms])", Start: 3_200_000},
+		"windows that cannot slide":      {Text: "max_over_time(stddev_over_time(wild[1h])[50m:1ms])", Start: 3_200_000},
+		"sums that cannot slide":         {Text: "max_over_time(sum_over_time(wild[1h])[50m:1ms])", Start: 3_200_000},
+		"resets in each window":          {Text: "max_over_time(rate(wild[1h])[50m:1ms])", Start: 3_200_000},
 		"label_replace":                  {Text: fmt.Sprintf(slowReplace, withLongLabel("vector(1)", "a"))},
 		"label_replace on a store":       {Text: fmt.Sprintf(slowReplace, withLongLabel(`x{i="1"}`, "a"))},
 		"label_replace in the engine":    {Text: fmt.Sprintf(slowReplace, withLongLabel(`x{i="1"} offset 0.0005`, "a")), Start: 1000},
