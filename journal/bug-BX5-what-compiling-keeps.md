@@ -9,3 +9,5 @@
 **Test.** `plan`: `TestWhatIsTooCostlyToPlanOrToMatchIsRefused`, which also has lists that must pass.
 
 **Cost.** An expression that is not a plain list is compiled once more.
+
+`TestRequestsThatAreScaledTwoWays` in `test/e2e` looks for more of this kind. It failed with this fix taken out, and with EX4's.

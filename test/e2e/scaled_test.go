@@ -77,7 +77,7 @@ func TestRequestsThatAreScaledTwoWays(t *testing.T) {
 		}},
 		{"repeats of a class", func(a, b int) harness.Response {
 			var class strings.Builder
-			for i := range 15_000 {
+			for i := range 60_000 / b {
 				class.WriteRune(rune(0x20000 + 2*i))
 			}
 			return ask(c.Client, `x{%s}`, repeat(fmt.Sprintf(`a=~"[%s]{%d}",`, &class, 240*a), b))
