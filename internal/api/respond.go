@@ -18,6 +18,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/cache"
@@ -33,11 +34,12 @@ const callBytes = 32 << 10
 // A call is one request, and what it holds until its response is spooled.
 type call struct {
 	*http.Request
-	header  http.Header // the response's, if the call succeeds
-	client  string
-	account *budget.Account
-	body    *spool
-	err     error // the first bad parameter
+	header   http.Header // the response's, if the call succeeds
+	client   string
+	account  *budget.Account
+	body     *spool
+	err      error     // the first bad parameter
+	deadline time.Time // once it reads from the stores
 }
 
 // An endpoint writes a call's whole body, or returns an error.
@@ -50,12 +52,13 @@ func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 		c := &call{Request: r, header: http.Header{}, client: s.clientOf(r), account: s.Pool.OpenAs(class), body: s.spooler.open(class)}
 		defer c.body.close()
 		r.Body = http.MaxBytesReader(w, s.forms.Body(w, r, c.account), maxForm)
+		arrived := monotonic.Now()
 		err := c.run(e)
 		text := abridge(r.Form.Get("query"))
 		r.Form, r.PostForm, r.MultipartForm = nil, nil, nil // They are no longer reserved, and the client may be slow.
 		if err != nil {
 			c.body.freeMemory()
-			s.fail(w, r, text, err)
+			s.fail(w, r, text, s.lossOr(c, arrived, err))
 			return
 		}
 		for name, values := range c.header {
@@ -63,6 +66,16 @@ func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 		}
 		c.body.send(w)
 	}
+}
+
+// lossOr puts the 503 for a lost shard before a read's 429. The call holds no memory by now.
+func (s *server) lossOr(c *call, arrived time.Time, err error) error {
+	if kind := failure.KindOf(err); c.deadline.IsZero() || kind != failure.Shed && kind != failure.Busy {
+		return err
+	}
+	ctx, stop := context.WithDeadline(c.Context(), c.deadline)
+	defer stop()
+	return s.Query.Refusal(ctx, arrived, err)
 }
 
 // clientOf returns the name under which a request gets its fair share of the stores. Nothing checks
@@ -145,6 +158,7 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	defer cancel(nil)
 	ctx, stop := context.WithTimeout(ctx, timeout)
 	defer stop()
+	c.deadline, _ = ctx.Deadline()
 
 	began := time.Now()
 	defer s.running.remove(s.running.add(c, text, began, cancel))
@@ -154,7 +168,7 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	case err == nil:
 	case errors.Is(context.Cause(ctx), cache.ErrUnwanted):
 		err = cache.ErrUnwanted
-	case failure.KindOf(err) == failure.Timeout && s.Query.Overloaded():
+	case failure.KindOf(err) == failure.Timeout && s.Query.Overloaded(began):
 		err = failure.New(failure.Shed, "the cluster is too busy to answer this query within %s: try again", timeout)
 	case failure.KindOf(err) == failure.Timeout:
 		err = failure.New(failure.Timeout, "query timed out after %s: select less, or raise the timeout parameter or --query-timeout", timeout)

@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -50,6 +52,19 @@ func (q *prepared) oldestShown() int64 {
 	return max(mint, q.read.Demand.HiddenBefore)
 }
 
+// errLeftToOwner has no kind, so a reader that has joined the flight just then begins another.
+var errLeftToOwner = errors.New("nobody here waited for the steps, so their owner computes them for its own cache")
+
+// whileWanted ends a call to the owner once nobody waits for q. That tells the owner, where the computation goes on.
+func (q *prepared) whileWanted(ctx context.Context) (_ context.Context, stop func()) {
+	return cancelWhen(ctx, 250*time.Millisecond, func() error {
+		if q.read.Request.Unwanted() {
+			return errLeftToOwner
+		}
+		return nil
+	})
+}
+
 // askOwner is a root.Owner.
 func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error) {
 	owner := q.owner()
@@ -61,10 +76,19 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	g.Encode(&e)
 	e.Varint(q.oldestShown())
 	e.Uint64(q.read.View.Histories)
+	e.Varint(int64(max(time.Until(q.read.Request.Deadline), 0)))
 	asked := monotonic.Now()
+	ctx, stop := q.whileWanted(ctx)
+	defer stop()
 	reply, err := callUntilSilent(ctx, owner, methodFill, e.B)
-	if kind := failure.KindOf(err); kind == failure.Execution || kind == failure.Shed {
+	switch kind := failure.KindOf(err); {
+	case kind == failure.Shed:
+		q.node.queue.PeerRefused()
+		return root.Part{}, err
+	case kind == failure.Execution:
 		return root.Part{}, err // this node would fare no better
+	case err != nil && context.Cause(ctx) == errLeftToOwner:
+		return root.Part{}, errLeftToOwner
 	}
 	if len(reply) == 0 {
 		return root.Part{}, nil
@@ -95,6 +119,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
 	request, g, oldestShown, histories := decodeRequest(d), steps.DecodeGrid(d), d.Varint(), d.Uint64()
+	timeLeft := time.Duration(d.Varint()) // of the client that asked first; 0 for no limit
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -114,9 +139,13 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	if q.oldestShown() != oldestShown || q.read.View.Histories != histories { // one of the two nodes has yet to hear of a change
 		return nil, nil
 	}
+	if timeLeft > 0 {
+		q.read.Request.Deadline = time.Now().Add(timeLeft)
+	}
 	from := q.sources()
 	from.Reader.Refreshing = true
 	part, err := root.QueryPart(ctx, p, g, from, account)
+	q.read.Request.Gone.Store(err != nil)
 	if err != nil || part.Table == nil {
 		return nil, err
 	}

@@ -150,8 +150,8 @@ func (n *Node) AwaitCore(ctx context.Context, client string) (done func(), _ err
 	return n.queue.AwaitCore(ctx, client)
 }
 
-// Overloaded reports whether work has lately had to wait for the stores, long enough to explain a timeout.
-func (n *Node) Overloaded() bool { return n.queue.PressedWithin(10 * time.Second) }
+// Overloaded reports whether other work explains the timeout of a request that arrived at some time.
+func (n *Node) Overloaded(arrived time.Time) bool { return n.queue.Overloaded(arrived) }
 
 // MaxSteps is the most steps that a range query may have after its first, as in Prometheus.
 const MaxSteps = 11000
@@ -222,6 +222,7 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 		from.Fuser = n.fuser
 	}
 	result, err := root.Query(ctx, p, from, account)
+	q.read.Request.Gone.Store(err != nil)
 	if cause := context.Cause(ctx); err != nil && failure.KindOf(cause) == failure.Shed {
 		err = cause
 	}
@@ -239,17 +240,27 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 // withPatience ends a request that has waited too long in an overload, however many computations on however many
 // nodes it has waited for. It is for those whose computations go on without them.
 func (n *Node) withPatience(ctx context.Context) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
 	began := time.Now()
+	return cancelWhen(ctx, time.Second, func() error {
+		if waited := time.Since(began); waited >= admit.GiveUpAfter && n.queue.PressedWithin(admit.OverloadMemory) {
+			return failure.New(failure.Shed, "the cluster is too busy to answer this query within %s, but its computation goes on: try again", waited.Round(time.Second))
+		}
+		return nil
+	})
+}
+
+// cancelWhen returns a context that ends with the first error of cause, which it calls every so often.
+func cancelWhen(ctx context.Context, every time.Duration, cause func() error) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
 	var check func()
 	check = func() {
-		if waited := time.Since(began); waited >= n.queue.Patience() && n.Overloaded() {
-			cancel(failure.New(failure.Shed, "the cluster is too busy to answer this query within %s, but its computation goes on: try again", waited.Round(time.Second)))
+		if err := cause(); err != nil {
+			cancel(err)
 		} else if ctx.Err() == nil {
-			time.AfterFunc(time.Second, check)
+			time.AfterFunc(every, check)
 		}
 	}
-	timer := time.AfterFunc(time.Second, check)
+	timer := time.AfterFunc(every, check)
 	return ctx, func() {
 		timer.Stop()
 		cancel(nil)
@@ -280,6 +291,15 @@ func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, account *bu
 	return &prepared{node: n, request: r, plan: p, read: read}, nil
 }
 
+// Refusal returns what to tell the client of a read that was refused as too busy, with err. That is the loss of a shard,
+// if there was one when the read arrived. So it may wait for the stores' next reports, but only while a refusal is timely.
+func (n *Node) Refusal(ctx context.Context, arrived time.Time, err error) error {
+	const timely = 1800 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timely-monotonic.Since(arrived))
+	defer cancel()
+	return cmp.Or(n.LostSince(ctx, arrived), err)
+}
+
 // lostShards returns the error for the shards that have been lost since q began, if any.
 func (q *prepared) lostShards() error {
 	const nextReport = 500 * time.Millisecond // which is waited for only if some shard is in doubt
@@ -304,7 +324,8 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 		return root.Sources{Stores: read}
 	}
 	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{
-		Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account, Pressed: n.queue.PressedWithin(2 * time.Second),
+		Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
+		Follow: read.Request.Follow, Pressed: n.queue.PressedWithin(2 * time.Second),
 	}}
 }
 

@@ -20,13 +20,13 @@ func TestARequestIsGivenUpOnlyInAnOverload(t *testing.T) {
 		endsAfter      time.Duration
 	}{
 		"a surge":                 {0, 0, 25 * time.Second},
-		"a cold cache":            {1000, 0, 55 * time.Second},
+		"a cold cache":            {1000, 0, 25 * time.Second},
 		"room to spare for 100 s": {0, 100 * time.Second, 101 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				n, began := &Node{queue: admit.New(0, func() int { return c.crowd }, nil)}, time.Now()
-				for range 2 { // one fills the window, and the other waits
+				for range 5 { // one fills the window, and the others wait
 					time.AfterFunc(c.overloadedFrom, func() { n.queue.Admit(t.Context(), &admit.Request{Rule: true}, scatter.Heavy, nil) })
 				}
 				ctx, stop := n.withPatience(t.Context())

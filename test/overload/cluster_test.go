@@ -93,6 +93,7 @@ type faults struct {
 	lost atomic.Bool // none of their replicas serves
 	// mostScans is how many scans a store has memory for, unless it is 0.
 	mostScans atomic.Int64
+	noMemory  atomic.Bool // for any heavy scan
 }
 
 type store struct {
@@ -158,7 +159,7 @@ func (s *store) answer(ctx context.Context, job scatter.Job, shards []int, _ *bu
 	}
 	if job.Ticket.Class >= scatter.Heavy {
 		defer s.scans.Add(-1)
-		if most := s.mostScans.Load(); s.scans.Add(1) > most && most > 0 {
+		if most := s.mostScans.Load(); s.scans.Add(1) > most && most > 0 || s.noMemory.Load() {
 			return result, failure.New(failure.Busy, "no memory")
 		}
 	}

@@ -48,19 +48,52 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 			return waited < longestWait && w.awaited(holders, began, now) || waited < electionWait && electing(holders, plain, now)
 		})
 		if len(missing) > 0 {
-			var reasons []string
-			for _, h := range v.Shards[missing[0]] {
-				reasons = append(reasons, h.reason(demand, now))
-			}
-			return nil, Demand{}, Lost(topology.SetOf(missing...), reasons)
+			return nil, Demand{}, v.lost(missing, demand, now)
 		}
-		// Thousands that each looked at every view would keep the node from taking in the reports that they wait for.
-		woken := sleep(ctx, min(viewLife*time.Duration(1+w.covering.Add(1)/100), time.Second))
-		w.covering.Add(-1)
-		if !woken {
+		if !w.awaitView(ctx) {
 			return nil, Demand{}, ctx.Err()
 		}
 	}
+}
+
+// LostSince waits until each shard has a replica that has been asked since some time and was serving. It
+// returns the error for the shards that are lost instead, or nil. If ctx ends first, it is in doubt, and returns nil.
+func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
+	for {
+		v, now := w.View(), monotonic.Now()
+		var lost []int
+		heard := 0
+		for shard, holders := range v.Shards {
+			switch {
+			case slices.ContainsFunc(holders, func(h Holder) bool { return h.Serving && now.Before(h.leased) && !h.leased.Add(-Lease).Before(since) }):
+				heard++
+			case !w.awaited(holders, since, now) && !slices.ContainsFunc(holders, func(h Holder) bool { return h.Serving && now.Before(h.leased) }):
+				lost = append(lost, shard)
+			}
+		}
+		if len(lost) > 0 {
+			return v.lost(lost, Demand{}, now)
+		}
+		if heard == len(v.Shards) || !w.awaitView(ctx) {
+			return nil
+		}
+	}
+}
+
+// awaitView sleeps until the view is worth another look, and reports whether ctx has lasted. Thousands
+// that each looked at every view would keep the node from taking in the reports that they wait for.
+func (w *Watcher) awaitView(ctx context.Context) bool {
+	defer w.covering.Add(-1)
+	return sleep(ctx, min(viewLife*time.Duration(1+w.covering.Add(1)/100), time.Second))
+}
+
+// lost returns the error for some shards, of which no replica meets d.
+func (v *View) lost(shards []int, d Demand, now time.Time) error {
+	var reasons []string
+	for _, h := range v.Shards[shards[0]] {
+		reasons = append(reasons, h.reason(d, now))
+	}
+	return Lost(topology.SetOf(shards...), reasons)
 }
 
 // raise returns a stricter demand, which also asks for the writes into the window that are older than

@@ -351,6 +351,11 @@ func (g *gather) drop(a *attempt) {
 	g.ask(a.shards, refused)
 }
 
+// StoresBusy says that some shard's replicas, and not this node, had no memory for a job.
+type StoresBusy struct{ error }
+
+func (e StoresBusy) Unwrap() error { return e.error }
+
 // shortfall returns nil if the result covers exactly the shards asked for.
 func (g *gather) shortfall() error {
 	var all, lost topology.ShardSet
@@ -378,7 +383,7 @@ func (g *gather) shortfall() error {
 	case panicked != nil:
 		return panicked
 	case busy != nil:
-		return busy
+		return StoresBusy{busy}
 	case !g.result.Shards().Equal(all):
 		return errors.New("the merged partial does not cover every shard once")
 	}

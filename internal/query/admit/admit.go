@@ -4,9 +4,11 @@
 // Work waits here, where it is one entry and holds nothing on any store. What is refused is refused before
 // the stores have run it, so they spend their time only on work that ends, however much is asked.
 //
-//	admit.go   a fragment's way through the queue
-//	window.go  how much of a class may be on the stores at once, by their delay
-//	order.go   who goes next, and who is refused
+//	request.go   what is known of the query that work is for
+//	admit.go     a fragment's way through the queue
+//	window.go    how much of a class may be on the stores at once, by their delay
+//	order.go     who goes next, and who is refused
+//	unwanted.go  work whose clients have gone
 package admit
 
 import (
@@ -23,16 +25,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
-// A Request is the query that some work is for.
-type Request struct {
-	Client   string
-	Rule     bool // the cluster's own ruler asks: the work goes first, and is never refused
-	Arrived  time.Time
-	Deadline time.Time     // zero for none
-	Asks     *atomic.Int64 // how often its query has been asked; nil if each asking needs work of its own
-	Begun    atomic.Bool   // the stores have worked for it, so it waits for as long as it takes
-}
-
 // A Queue has a lane for each class of read, one for this node's memory, and one for its cores. It is safe for concurrent use.
 type Queue struct {
 	crowd   func() int
@@ -41,6 +33,9 @@ type Queue struct {
 	mu        sync.Mutex
 	lanes     [replyLane + 1]lane
 	reviewing bool // review is due
+	// In the latest spell between these, some request was always being held up by others.
+	fullFrom, fullTill time.Time
+	peerRefusedAt      time.Time
 }
 
 const memoryLane, replyLane = scatter.Classes, scatter.Classes + 1
@@ -50,6 +45,7 @@ type lane struct {
 	patience time.Duration // for what was asked only once
 	window
 	running   int64 // the weight of the groups that have left and not ended
+	rules     int   // those of them that left for a rule
 	waiting   []*group
 	joinable  map[any]*group       // the groups that have not ended, by their rows and by their requests
 	served    map[string]time.Time // when each client that waits last had a group leave
@@ -59,8 +55,14 @@ type lane struct {
 	surging   map[string]time.Time // when each client was last refused, within surgeMemory
 	refusedAt time.Time            // the latest of those
 
+	unwanted        []*group // these wait too
+	unwantedRunning *group
+
 	busy, refused prometheus.Counter
 }
+
+// isForStores reports whether l is that of a class, and not of something on this node.
+func (l *lane) isForStores() bool { return l.target > 0 }
 
 // A group is fragments that leave together and count as one: those of one request, which are of no use
 // without each other, and those that read the same rows, which then share a pass.
@@ -71,6 +73,7 @@ type group struct {
 	entered time.Time
 	decided chan struct{}
 	ticket  int64 // once it has left
+	forRule bool  // it had one when it left
 	err     error // once it is refused
 	delay   time.Duration
 	rank    time.Time
@@ -95,7 +98,7 @@ func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queu
 		case replyLane:
 			l.name, l.size, l.patience = "reply", float64(runtime.GOMAXPROCS(0)/2), replyWait
 		default:
-			l.name, l.window, l.size, l.patience = c.String(), windows[c], windows[c].least, oneOffWait
+			l.name, l.window, l.size, l.patience = c.String(), windows[c], max(windows[c].least, windows[c].idle), oneOffWait
 		}
 		l.joinable, l.served, l.surging = map[any]*group{}, map[string]time.Time{}, map[string]time.Time{}
 		metrics := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": l.name}, registerer))
@@ -115,12 +118,19 @@ func (q *Queue) PressedWithin(d time.Duration) bool {
 	return time.Since(time.Unix(0, q.pressed.Load())) < d
 }
 
-// Patience returns how long a request may wait for a cluster that has no room, before it is refused after all.
-func (q *Queue) Patience() time.Duration {
-	if q.crowd() >= coldCrowd {
-		return coldGiveUpAfter
-	}
-	return giveUpAfter
+// PeerRefused says that another query node has refused to compute for this one.
+func (q *Queue) PeerRefused() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.peerRefusedAt = time.Now()
+}
+
+// Overloaded reports whether other work explains why a request that arrived at some time has had no answer.
+func (q *Queue) Overloaded(arrived time.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	full := min(q.fullTill.Sub(q.fullFrom), q.fullTill.Sub(arrived))
+	return q.PressedWithin(OverloadMemory) || time.Since(q.peerRefusedAt) < OverloadMemory || full > time.Since(arrived)/2
 }
 
 // Admit waits until a fragment may leave, or fails with failure.Shed. rows is equal for fragments that can
@@ -134,12 +144,23 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 	if err != nil {
 		return scatter.Ticket{}, nil, err
 	}
-	return scatter.Ticket{Class: class, Admitted: g.ticket}, func(delay time.Duration) { q.leave(l, g, r, delay) }, nil
+	ticket := scatter.Ticket{Class: class, Admitted: g.ticket}
+	switch { // Neither changes its zone.
+	case r.Rule:
+		ticket.Admitted -= int64(ruleHeadStart)
+	case r.Unwanted():
+		ticket.Admitted += int64(unwantedDelay)
+	}
+	r.onStores.Add(1)
+	return ticket, func(delay time.Duration) {
+		q.leave(l, g, r, delay)
+		r.onStores.Add(-1)
+	}, nil
 }
 
 // ShortOfMemory says that a fragment has found no memory, on a store or here. The windows halve, as TCP's does on a loss.
+// That alone does not say that the stores are pressed: the queues will, if they then get long.
 func (q *Queue) ShortOfMemory() {
-	q.pressed.Store(time.Now().UnixNano())
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for c := range scatter.Classes {
@@ -190,19 +211,17 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 	}
 	if g == nil {
 		g = &group{weight: weight, entered: time.Now(), decided: make(chan struct{})}
-		if len(l.waiting) == 0 {
-			l.since = time.Now()
-		}
-		l.waiting = append(l.waiting, g)
+		l.enter(g, r.Unwanted())
 	}
 	g.members = append(g.members, r)
 	for _, key := range keys {
-		if key != nil {
+		// One that follows a group brings no others: they have not waited, and share no pass with it.
+		if key != nil && g.ticket == 0 {
 			l.joinable[key], g.keys = g, append(g.keys, key)
 		}
 	}
 	l.release()
-	if len(l.waiting) > 0 && !q.reviewing {
+	if len(l.waiting)+len(l.unwanted) > 0 && !q.reviewing {
 		q.reviewing = true
 		time.AfterFunc(reviewEvery, q.review)
 	}
@@ -219,22 +238,43 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 	return g, err
 }
 
-// release lets groups leave while the window has room for them. One may always leave if none is running.
+func (l *lane) enter(g *group, unwanted bool) {
+	if unwanted && l.isForStores() {
+		l.unwanted = append(l.unwanted, g)
+		return
+	}
+	if len(l.waiting) == 0 {
+		l.since = g.entered
+	}
+	l.waiting = append(l.waiting, g)
+}
+
+// release lets groups leave while the window has room for them. One may always leave if none is
+// running, and a rule if no other rule is.
 func (l *lane) release() {
-	for len(l.waiting) > 0 && (l.running == 0 || float64(l.running+l.waiting[0].weight) <= l.size) {
+	for len(l.waiting) > 0 && (l.running == 0 || float64(l.running+l.waiting[0].weight) <= l.size || l.isForStores() && l.rules == 0 && l.waiting[0].hasRule()) {
 		g, now := l.waiting[0], time.Now()
 		if l.yielding && now.Sub(time.Unix(0, l.ticket)) < trickle && !g.hasRule() {
 			return
 		}
 		l.waiting[0], l.waiting = nil, l.waiting[1:]
 		l.tick(now, l.running > 0)
-		l.ticket = scatter.NextAdmitted(l.ticket, now)
-		l.running, g.ticket = l.running+g.weight, l.ticket
+		l.running += g.weight
+		if g.forRule = g.hasRule(); g.forRule {
+			l.rules++
+		}
 		if len(l.waiting) > 0 {
 			l.served[g.members[0].Client] = now
 		}
-		g.decide(nil)
+		l.send(g, now)
 	}
+	l.releaseUnwanted()
+}
+
+func (l *lane) send(g *group, now time.Time) {
+	l.ticket = scatter.NextAdmitted(l.ticket, now)
+	g.ticket = l.ticket
+	g.decide(nil)
 }
 
 func (g *group) decide(err error) {
@@ -260,9 +300,18 @@ func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
 	case g.err != nil:
 	case g.ticket == 0:
 		l.waiting = slices.DeleteFunc(l.waiting, func(other *group) bool { return other == g })
+		l.unwanted = slices.DeleteFunc(l.unwanted, func(other *group) bool { return other == g })
+	case g == l.unwantedRunning:
+		l.unwantedRunning = nil
 	default:
 		l.running -= g.weight
+		if g.forRule {
+			l.rules--
+		}
 		l.ended(time.Now(), g.delay, len(l.waiting) > 0)
+		if l.running == 0 && len(l.waiting) == 0 {
+			l.size = max(l.size, l.idle)
+		}
 	}
 	l.release()
 }

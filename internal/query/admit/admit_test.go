@@ -79,7 +79,7 @@ func onNode(t *testing.T, test func(*testing.T, *node)) {
 		defer n.Queue.mu.Unlock()
 		require.False(t, n.reviewing)
 		for _, l := range n.lanes {
-			require.Zero(t, len(l.waiting)+len(l.joinable)+int(l.running), l.name)
+			require.Zero(t, len(l.waiting)+len(l.unwanted)+len(l.joinable)+int(l.running)+l.rules, l.name)
 		}
 	})
 }
@@ -465,8 +465,8 @@ func TestABurstThatEndsByItselfIsNotRefused(t *testing.T) {
 	})
 }
 
-func TestWhileTheCacheIsColdMoreMayWaitAndForLonger(t *testing.T) {
-	for crowd, cold := range map[int64]bool{0: false, coldCrowd: true} {
+func TestWhileTheCacheIsColdMoreMayWaitButNoLonger(t *testing.T) {
+	for crowd, cold := range map[int64]bool{0: false, 12: true} {
 		onNode(t, func(t *testing.T, n *node) {
 			n.crowd.Store(crowd)
 			oneOffs := n.sendMany(70, func(i int) *read { return from(fmt.Sprint(i), 200*ms) })
@@ -474,8 +474,8 @@ func TestWhileTheCacheIsColdMoreMayWaitAndForLonger(t *testing.T) {
 
 			time.Sleep(time.Minute)
 			slow := n.sendMany(3, func(i int) *read { return from(fmt.Sprint(i), 40*time.Second) })
-			require.Equal(t, cold, len(n.refused(slow[1])) == 0)
-			require.NotEmpty(t, n.refused(slow[2]))
+			require.Equal(t, slow[1:], n.refused(slow...))
+			require.Less(t, slow[2].waited, GiveUpAfter+time.Second)
 		})
 	}
 }

@@ -14,10 +14,15 @@ const (
 	reviewEvery = 50 * time.Millisecond
 	// A queue is standing once it has not been empty for so long. Until then it may be only a burst.
 	standsAfter = time.Second
-	// A request is refused within decideWithin of its arrival, or else it is expected to begin well before giveUpAfter, which
-	// is under Grafana's timeout. With a crowd of coldCrowd, the cache is cold, and a request may wait for coldGiveUpAfter.
-	decideWithin, giveUpAfter  = 1500 * time.Millisecond, 25 * time.Second
-	coldCrowd, coldGiveUpAfter = 12, 55 * time.Second
+	// A request is refused within decideWithin of its arrival, or else it is expected to begin well before GiveUpAfter, which
+	// is under Grafana's timeout.
+	decideWithin, GiveUpAfter = 1500 * time.Millisecond, 25 * time.Second
+	// It may be expected to wait for longestWait. In a surge every error in that estimate fills the queue, so then it is surgeWait.
+	longestWait, surgeWait = 20 * time.Second, 12 * time.Second
+	// OverloadMemory is how long after the stores were last pressed that explains a slow request.
+	OverloadMemory = 10 * time.Second
+	// ruleHeadStart lets a rule pass what the stores have begun in its class.
+	ruleHeadStart = time.Hour
 	// trickle spaces the new work of a class while refreshes queue.
 	trickle = time.Second
 	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs, and crowdPlaces more for
@@ -52,16 +57,20 @@ func (q *Queue) review() {
 		if scatter.Class(i) == scatter.Light {
 			l.patience = q.lightPatience(now)
 		}
+		l.sortOut(now)
+		q.reviewing = q.reviewing || len(l.waiting)+len(l.unwanted) > 0
 		if len(l.waiting) == 0 {
 			clear(l.served)
+			l.release()
 			continue
 		}
-		q.reviewing = true
 		l.busy.Add(reviewEvery.Seconds())
 		l.order(l.rate(now))
+		heldUp, since := l.heldUp(now)
+		q.noteFull(since, now)
 		if l.stands(now) {
-			long := float64(len(l.waiting)) >= l.rate(now)*oneOffWait.Seconds() // so freshness gives way first
-			l.refuse(now, crowd, q.Patience())
+			long := float64(heldUp) >= max(l.rate(now)*oneOffWait.Seconds(), fewOneOffs) // so freshness gives way first
+			l.refuse(now, crowd)
 			if l != &q.lanes[memoryLane] && (long || l.refusedAt.Equal(now)) {
 				q.pressed.Store(now.UnixNano())
 			}
@@ -71,6 +80,31 @@ func (q *Queue) review() {
 	if q.reviewing {
 		time.AfterFunc(reviewEvery, q.review)
 	}
+}
+
+// heldUp returns how many groups wait for the work of other requests, and since when the oldest of them has.
+func (l *lane) heldUp(now time.Time) (groups int, since time.Time) {
+	since = now
+	for _, g := range l.waiting {
+		if g.isUnderWay() {
+			continue
+		}
+		if groups++; g.entered.Before(since) {
+			since = g.entered
+		}
+	}
+	return groups, since
+}
+
+// noteFull notes that some request has been held up for so long.
+func (q *Queue) noteFull(since, now time.Time) {
+	if now.Sub(since) < 2*reviewEvery {
+		return
+	}
+	if since.After(q.fullTill) || since.Before(q.fullFrom) {
+		q.fullFrom = since
+	}
+	q.fullTill = now
 }
 
 // lightPatience is short while the queue of a heavy class stands or refuses. A fragment of a new shape waits in the light
@@ -105,7 +139,7 @@ func (l *lane) order(rate float64) {
 	last := map[string]time.Time{}
 	for _, g := range l.waiting {
 		r := g.members[0]
-		g.rank = r.Arrived.Add(-time.Duration(math.Log2(float64(g.asks())) * float64(headStart)))
+		g.rank = r.wantedSince().Add(-time.Duration(math.Log2(float64(g.asks())) * float64(headStart)))
 		last[r.Client] = l.served[r.Client]
 	}
 	slices.SortStableFunc(l.waiting, byRank)
@@ -128,8 +162,13 @@ func (g *group) hasRule() bool {
 	return slices.ContainsFunc(g.members, func(r *Request) bool { return r.Rule })
 }
 
+// isUnderWay reports whether the stores have another fragment of one of g's requests, which would be wasted without g.
+func (g *group) isUnderWay() bool {
+	return slices.ContainsFunc(g.members, func(r *Request) bool { return r.onStores.Load() > 0 })
+}
+
 // refuse drops the groups that have just come and would wait too long, and those that have.
-func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
+func (l *lane) refuse(now time.Time, crowd int) {
 	rate, kept := l.rate(now), l.waiting[:0]
 	oneOffs, burst := 0, map[string]int{} // of those kept: all that were asked once, and each client's that have just come
 	maps.DeleteFunc(l.surging, func(_ string, at time.Time) bool { return now.Sub(at) > surgeMemory })
@@ -138,10 +177,15 @@ func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 	if l.patience != unpricedWait {
 		burstPlaces = max(burstPlaces, min(rate*burstWait.Seconds(), largestBurst))
 	}
+	longest := longestWait
+	if len(surging) > 1 {
+		longest = surgeWait
+	}
 	for _, g := range l.waiting {
 		r, oneOff := g.members[0], g.asks() == 1
+		waited := now.Sub(r.wantedSince())
 		begun := slices.ContainsFunc(g.members, func(r *Request) bool { return r.Begun.Load() })
-		isNew := now.Sub(r.Arrived) < decideWithin || now.Sub(g.entered) < decideWithin && !begun
+		isNew := waited < decideWithin || now.Sub(g.entered) < decideWithin && !begun
 		wait := time.Duration(float64(len(kept)) / rate * float64(time.Second))
 		own := min(burst[r.Client], dashboardPanels)
 		ahead := oneOffs - own - min(own, oneOffs-burst[r.Client]) // less its own panels, and one turn of another's for each
@@ -153,8 +197,8 @@ func (l *lane) refuse(now time.Time, crowd int, patience time.Duration) {
 			most = max(most, burstPlaces)
 		}
 		most += float64(crowdPlaces * max(crowd-1, 0))
-		tooLong := wait > patience*4/5 || float64(ahead) > most || oneOff && !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline)
-		if !g.hasRule() && (isNew && tooLong || now.Sub(r.Arrived) > patience && !begun) {
+		tooLong := wait > longest || float64(ahead) > most || oneOff && !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline)
+		if !g.hasRule() && !g.isUnderWay() && (isNew && tooLong || waited > GiveUpAfter && !begun) {
 			l.surging[r.Client], l.refusedAt = now, now
 			l.refused.Add(float64(len(g.members)))
 			g.decide(failure.New(failure.Shed, "the cluster is too busy for this query of client %q: %d others in the %s queue go first, which takes about %s: try again, or ask for less at once",

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
@@ -12,6 +13,7 @@ import (
 // any size of cluster and of query, and query nodes that see the same delay settle on the same window.
 type window struct {
 	size, least float64
+	idle        float64       // the least size of one that is not in use
 	target      time.Duration // the delay at which it holds still; 0 if its size is fixed
 
 	// These fade over rateMemory.
@@ -20,7 +22,8 @@ type window struct {
 }
 
 // windows has each class's least size and its target. Where classes share a queue that is not
-// ours, such as a crowded machine's, the one with the shortest target gives way first.
+// ours, such as a crowded machine's, the one with the shortest target gives way first. The heaviest reads may take
+// minutes, and a window opens only when one ends, so theirs begins with a place for each zone.
 var windows = [scatter.Classes]window{
 	scatter.Rule:      {least: 128, target: 800 * time.Millisecond},
 	scatter.LargeRule: {least: 2, target: 250 * time.Millisecond},
@@ -28,7 +31,7 @@ var windows = [scatter.Classes]window{
 	scatter.Light:     {least: 16, target: 300 * time.Millisecond},
 	scatter.Heavy:     {least: 1, target: 250 * time.Millisecond},
 	scatter.Heavier:   {least: 1, target: 250 * time.Millisecond},
-	scatter.Heaviest:  {least: 1, target: 250 * time.Millisecond},
+	scatter.Heaviest:  {least: 1, idle: topology.Replicas, target: 250 * time.Millisecond},
 }
 
 const (
@@ -49,7 +52,7 @@ func (w *window) ended(now time.Time, delay time.Duration, full bool) {
 	}
 	change := max(opening*(1-delay.Seconds()/w.target.Seconds())+opening/w.size, -0.25)
 	if !full {
-		change = min(change, -idleClosing)
+		change = min(change, -min(idleClosing, max(w.size-w.idle, 0)))
 	}
 	w.size = max(w.size+change, w.least)
 }

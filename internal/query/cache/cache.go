@@ -43,6 +43,8 @@ type Reader struct {
 	Demand  feed.Demand
 	// Account is what its computations draw on. Each keeps it open until it ends.
 	Account *budget.Account
+	// Follow, unless it is nil, is told of each other reader that waits for one of those, until that calls leave.
+	Follow func() (leave func())
 	// Pressed says that the stores have no room to spare, so steps may be as stale as is ever allowed.
 	Pressed bool
 	// Refreshing says that it reads for another entry, which has no use for steps that are about to be too stale.

@@ -107,6 +107,9 @@ func (c *Cache) follow(ctx context.Context, f *flight) error {
 			return failure.New(failure.Busy, "too many requests are waiting for results that are not cached yet: try again")
 		}
 	}
+	if f.reader.Follow != nil {
+		defer f.reader.Follow()()
+	}
 	return c.await(ctx, f)
 }
 

@@ -10,6 +10,7 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -61,7 +62,7 @@ func (r *Read) classOf(f *plan.Fragment, size scatter.Class) scatter.Class {
 }
 
 // run sends a job once it is admitted, and returns when that was. Only stores can price a fragment. So it goes
-// in the class that its shape last needed, and waits again in a heavier one if a store says so. It also waits once more
+// in the class that its shape last needed, and waits again in a heavier one if a store says so. It also waits again
 // if it finds no memory, since fewer fragments are then let in.
 func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ scatter.Result, sent time.Time, _ error) {
 	shape, rows := f.Shape(), f.Rows()
@@ -73,15 +74,19 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 		}
 		job.Ticket, sent = ticket, monotonic.Now()
 		result, err := r.scatter(ctx, job)
-		busy := failure.KindOf(err) == failure.Busy
-		if busy {
+		if failure.KindOf(err) == failure.Busy {
 			r.config.Queue.ShortOfMemory()
+			_, onStores := errors.AsType[scatter.StoresBusy](err)
+			if !retried || onStores && r.Request.OutwaitsStores() && pause(ctx, memoryPause) {
+				retried = true
+				done(0)
+				continue
+			}
+		}
+		if err == nil && ticket.Class.Takes(result.Size) && result.Count == nil { // which is only a size
+			r.Request.Begun.Store(true)
 		}
 		done(result.Delay)
-		if busy && !retried {
-			retried = true
-			continue
-		}
 		if err != nil {
 			return result, sent, err
 		}
@@ -97,15 +102,24 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 			r.sizes.Put(shape, size, 1)
 		}
 		if ticket.Class.Takes(size) {
-			if result.Count == nil { // which is only a size
-				r.Request.Begun.Store(true)
-			}
 			return result, sent, nil
 		}
 	}
 }
 
+// pause reports whether ctx has lasted for d.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
 const (
+	// memoryPause spaces a job's tries at stores that have no memory. It keeps its place meanwhile, so that no other takes what comes free.
+	memoryPause = 200 * time.Millisecond
 	// A job that loses a shard after longRound may have been overtaken by a move or a restart. It goes out at most mostRounds times.
 	longRound  = 200 * time.Millisecond
 	mostRounds = 4
@@ -128,9 +142,7 @@ func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, er
 		case time.Since(began) >= longRound && rounds < mostRounds:
 			rounds++
 		case job.ReadIndexes != nil && time.Since(failedAt) < electionTime:
-			select {
-			case <-time.After(longRound / 2):
-			case <-ctx.Done():
+			if !pause(ctx, longRound/2) {
 				return result, err
 			}
 		default:

@@ -1,0 +1,48 @@
+package admit
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A Request is the query that some work is for.
+type Request struct {
+	Client   string
+	Rule     bool // the cluster's own ruler asks: the work goes first, and is never refused
+	Arrived  time.Time
+	Deadline time.Time     // zero for none
+	Asks     *atomic.Int64 // how often its query has been asked; nil if each asking needs work of its own
+	Begun    atomic.Bool   // the stores have worked for it, so it waits for as long as it takes
+	Gone     atomic.Bool   // its client has no answer and waits no more, though its computations may go on
+
+	onStores  atomic.Int32 // its fragments that have left and not ended
+	followers atomic.Int32
+	revived   atomic.Pointer[time.Time] // when a follower last found it unwanted
+}
+
+// Follow says that another request waits for one of r's computations, until it calls leave.
+func (r *Request) Follow() (leave func()) {
+	if r.Unwanted() {
+		r.revived.Store(new(time.Now()))
+	}
+	r.followers.Add(1)
+	return func() { r.followers.Add(-1) }
+}
+
+// Unwanted reports whether nobody waits for r's work, which then only fills the cache.
+func (r *Request) Unwanted() bool { return !r.Rule && r.Gone.Load() && r.followers.Load() == 0 }
+
+// wantedSince returns when the wait for r's work began.
+func (r *Request) wantedSince() time.Time {
+	if at := r.revived.Load(); at != nil {
+		return *at
+	}
+	return r.Arrived
+}
+
+// OutwaitsStores reports whether r should go on asking stores that have no memory for it. It is too
+// late for a timely refusal, or r is a rule, and it has not waited for too long.
+func (r *Request) OutwaitsStores() bool {
+	waited := time.Since(r.wantedSince())
+	return waited < GiveUpAfter && (r.Rule || waited >= decideWithin)
+}

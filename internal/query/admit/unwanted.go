@@ -1,0 +1,49 @@
+package admit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+)
+
+// Work that nobody waits for must cost no client its time. So it waits apart, and counts in no estimate. It leaves one
+// group at a time, when no other waits, and takes no place in the window. The stores run it last, for unwantedDelay.
+const (
+	mostUnwanted  = 64 // in a lane; the newest are dropped
+	unwantedDelay = 18 * time.Second
+)
+
+func (g *group) isUnwanted() bool {
+	return !slices.ContainsFunc(g.members, func(r *Request) bool { return !r.Unwanted() })
+}
+
+// sortOut moves the groups whose clients have gone, or have come back.
+func (l *lane) sortOut(now time.Time) {
+	if !l.isForStores() {
+		return
+	}
+	if len(l.waiting) == 0 {
+		l.since = now
+	}
+	var unwanted []*group
+	for _, g := range slices.Concat(l.unwanted, l.waiting) {
+		switch {
+		case !g.isUnwanted():
+		case len(unwanted) < mostUnwanted:
+			unwanted = append(unwanted, g)
+		default:
+			g.decide(failure.New(failure.Shed, "the cluster is too busy for more queries that nobody waits for: try again"))
+		}
+	}
+	l.waiting = slices.DeleteFunc(slices.Concat(l.waiting, l.unwanted), func(g *group) bool { return g.err != nil || slices.Contains(unwanted, g) })
+	l.unwanted = unwanted
+}
+
+func (l *lane) releaseUnwanted() {
+	if len(l.unwanted) > 0 && len(l.waiting) == 0 && l.unwantedRunning == nil && !l.yielding {
+		l.unwantedRunning = l.unwanted[0]
+		l.unwanted = slices.Delete(l.unwanted, 0, 1)
+		l.send(l.unwantedRunning, time.Now())
+	}
+}

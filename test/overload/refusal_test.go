@@ -1,0 +1,148 @@
+//go:build !race
+
+package overload
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/query"
+)
+
+// taking returns a query that keeps a zone's stores busy for so long.
+func taking(d time.Duration, id int) string { return sumOf((cores-1)*d, "job=", id) }
+
+// within asks the first query node, which is told of the timeout.
+func (l *load) within(timeout time.Duration, request query.Request) outcome {
+	ctx, stop := context.WithTimeout(context.Background(), timeout)
+	defer stop()
+	sent := time.Now()
+	_, err := l.nodes[0].Query(ctx, request, nil)
+	return outcome{sent.Sub(l.began), time.Since(sent), err}
+}
+
+// thrice is a surge of new panels that are each asked three times, on a cluster that has never been warm.
+func TestASurgeThatPassesForAColdCacheIsRefusedInTime(t *testing.T) {
+	simulateWithLag(t, 2, 0, func(t *testing.T, l *load) {
+		surge := l.send("the surge", 0, 25*second, 24, func(i int, _ *rand.Rand) query.Request {
+			return panel(fmt.Sprint(i), taking(2*second, i/3))
+		})
+		l.wait()
+		l.refuses(surge, refusedWithin)
+	})
+}
+
+func TestPanelsWhoseClientsHaveGoneHoldUpNobodyAndAreCachedAllTheSame(t *testing.T) {
+	simulate(t, 2, func(t *testing.T, l *load) {
+		const panels = 30
+		for i := range panels {
+			ctx, hangUp := context.WithCancel(t.Context())
+			time.AfterFunc(3*second, hangUp)
+			go l.nodes[i%2].Query(ctx, panel(fmt.Sprint("dashboard", i/15), taking(second, i)), nil)
+		}
+		time.Sleep(13 * second)
+		for i, node := range l.nodes {
+			o := l.ask(node, panel("another", taking(second, panels+i)))
+			require.NoError(t, o.err)
+			require.Less(t, o.took, 1500*time.Millisecond)
+		}
+
+		time.Sleep(30 * second)
+		cached := 0
+		for i := range panels {
+			if o := l.ask(l.nodes[0], panel("", taking(second, i))); o.err == nil && o.took < second/2 {
+				cached++
+			}
+		}
+		require.Greater(t, cached, panels*2/3, "all but those that were refused at once")
+	})
+}
+
+func TestAQueryOfManySlowPartsIsNotRefusedOnAnIdleCluster(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, l *load) {
+		text := taking(15*second, 0)
+		for i := 1; i < 6; i++ { // Some shapes are known, so the parts do not reach the heaviest class together.
+			text += " + " + taking(15*second, i)
+		}
+		require.NoError(t, l.within(2*time.Minute, panel("", text)).err)
+	})
+}
+
+func TestAHeavyRuleKeepsItsTimeBesideSlowQueries(t *testing.T) {
+	simulateWithLag(t, 1, 0, func(t *testing.T, l *load) {
+		for i := range 4 {
+			go l.within(time.Minute, panel(fmt.Sprint(i), taking(time.Minute, i)))
+			time.Sleep(second / 2)
+		}
+		rule := l.within(time.Minute, query.Request{Text: taking(2*second, 9), Start: time.Now().UnixMilli(), Options: query.Options{Rule: true}})
+		require.NoError(t, rule.err)
+		require.Less(t, rule.took, 3*second)
+	})
+}
+
+func TestTwoSlowQueriesAreNoOverload(t *testing.T) {
+	simulateWithLag(t, 1, 0, func(t *testing.T, l *load) {
+		slow := l.send("slow queries", 0, 2*second, 1, func(i int, _ *rand.Rand) query.Request { return panel(fmt.Sprint(i), taking(15*second, i)) })
+		time.Sleep(10 * second)
+		assert.False(t, l.nodes[0].Overloaded(l.began))
+		l.wait()
+		l.holds(slow, 0, 16*second)
+	})
+}
+
+func TestARequestThatHasWaitedOutwaitsStoresWithoutMemory(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, l *load) {
+		l.faults.mostScans.Store(1)
+		l.faults.noMemory.Store(true)
+		time.AfterFunc(5*second, func() { l.faults.noMemory.Store(false) })
+		refused := l.within(time.Minute, panel("", taking(second, 0)))
+		require.Equal(t, failure.Busy, failure.KindOf(refused.err))
+		require.Less(t, refused.took, refusedWithin)
+		require.False(t, l.nodes[0].Overloaded(time.Now()), "one refusal for memory makes no panel stale")
+		rule := query.Request{Text: taking(second, 1), Start: time.Now().UnixMilli(), Options: query.Options{Rule: true}}
+		require.NoError(t, l.within(time.Minute, rule).err)
+
+		// The last of these has its turn while there is no memory.
+		panels := l.send("panels", time.Since(l.began), time.Since(l.began)+second, 8, func(i int, _ *rand.Rand) query.Request { return panel("", taking(second, 2+i)) })
+		time.Sleep(3 * second)
+		l.faults.noMemory.Store(true)
+		time.Sleep(5 * second)
+		l.faults.noMemory.Store(false)
+		l.wait()
+		require.Empty(t, panels.outcomes.where(func(o outcome) bool { return o.failed() && o.took > refusedWithin }))
+	})
+}
+
+// The API turns a timeout into a 429 if the node says that it is overloaded.
+func TestAShortTimeoutInASurgeIsPutDownToTheSurge(t *testing.T) {
+	for _, queryNodes := range []int{1, 2} {
+		simulate(t, queryNodes, func(t *testing.T, l *load) {
+			blamed := make(chan bool, 100)
+			for i := range cap(blamed) {
+				time.Sleep(second / 20)
+				l.clients.Go(func() {
+					arrived := time.Now()
+					o := l.within(second, panel(fmt.Sprint(i), sumOf(heavy.price, "job!=", i)))
+					blamed <- failure.KindOf(o.err) == failure.Timeout && !l.nodes[0].Overloaded(arrived)
+				})
+			}
+			l.wait()
+			close(blamed)
+			wrong := 0
+			for b := range blamed {
+				if b {
+					wrong++
+				}
+			}
+			t.Log(queryNodes, wrong)
+			assert.Zero(t, wrong)
+		})
+	}
+}
