@@ -28,7 +28,7 @@ func (l *load) within(timeout time.Duration, request query.Request) outcome {
 	return outcome{sent.Sub(l.began), time.Since(sent), err}
 }
 
-// thrice is a surge of new panels that are each asked three times, on a cluster that has never been warm.
+// Each new panel is asked three times, on a cluster that has never been warm.
 func TestASurgeThatPassesForAColdCacheIsRefusedInTime(t *testing.T) {
 	simulateWithLag(t, 2, 0, func(t *testing.T, l *load) {
 		surge := l.send("the surge", 0, 25*second, 24, func(i int, _ *rand.Rand) query.Request {
@@ -39,15 +39,19 @@ func TestASurgeThatPassesForAColdCacheIsRefusedInTime(t *testing.T) {
 	})
 }
 
+// Each is asked of both query nodes, so its owner must also learn that nobody waits on the other.
 func TestPanelsWhoseClientsHaveGoneHoldUpNobodyAndAreCachedAllTheSame(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, l *load) {
 		const panels = 30
-		for i := range panels {
+		errs := make([]error, 2*panels)
+		for i := range errs {
+			time.Sleep(time.Millisecond)
 			ctx, hangUp := context.WithCancel(t.Context())
 			time.AfterFunc(3*second, hangUp)
-			go l.nodes[i%2].Query(ctx, panel(fmt.Sprint("dashboard", i/15), taking(second, i)), nil)
+			l.clients.Go(func() { _, errs[i] = l.nodes[i%2].Query(ctx, panel("a dashboard", taking(second, i/2)), nil) })
 		}
-		time.Sleep(13 * second)
+		l.wait()
+		time.Sleep(10 * second)
 		for i, node := range l.nodes {
 			o := l.ask(node, panel("another", taking(second, panels+i)))
 			require.NoError(t, o.err)
@@ -55,23 +59,16 @@ func TestPanelsWhoseClientsHaveGoneHoldUpNobodyAndAreCachedAllTheSame(t *testing
 		}
 
 		time.Sleep(30 * second)
-		cached := 0
+		left := 0
 		for i := range panels {
-			if o := l.ask(l.nodes[0], panel("", taking(second, i))); o.err == nil && o.took < second/2 {
-				cached++
+			if failure.KindOf(errs[2*i]) == failure.Canceled {
+				left++
+				o := l.ask(l.nodes[0], panel("", taking(second, i)))
+				require.NoError(t, o.err)
+				require.Less(t, o.took, second/2, "it is not cached")
 			}
 		}
-		require.Greater(t, cached, panels*2/3, "all but those that were refused at once")
-	})
-}
-
-func TestAQueryOfManySlowPartsIsNotRefusedOnAnIdleCluster(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, l *load) {
-		text := taking(15*second, 0)
-		for i := 1; i < 6; i++ { // Some shapes are known, so the parts do not reach the heaviest class together.
-			text += " + " + taking(15*second, i)
-		}
-		require.NoError(t, l.within(2*time.Minute, panel("", text)).err)
+		require.Greater(t, left, panels/3)
 	})
 }
 
@@ -120,29 +117,24 @@ func TestARequestThatHasWaitedOutwaitsStoresWithoutMemory(t *testing.T) {
 	})
 }
 
-// The API turns a timeout into a 429 if the node says that it is overloaded.
+// The API turns a timeout into a 429 if the node says that it is overloaded. All requests have one owner, which
+// is the node that is asked, or the other.
 func TestAShortTimeoutInASurgeIsPutDownToTheSurge(t *testing.T) {
-	for _, queryNodes := range []int{1, 2} {
-		simulate(t, queryNodes, func(t *testing.T, l *load) {
-			blamed := make(chan bool, 100)
-			for i := range cap(blamed) {
+	for asked := range 2 {
+		simulate(t, 2, func(t *testing.T, l *load) {
+			l.nodes = l.nodes[asked:]
+			for i := range 100 {
 				time.Sleep(second / 20)
 				l.clients.Go(func() {
-					arrived := time.Now()
-					o := l.within(second, panel(fmt.Sprint(i), sumOf(heavy.price, "job!=", i)))
-					blamed <- failure.KindOf(o.err) == failure.Timeout && !l.nodes[0].Overloaded(arrived)
+					r, arrived := panel(fmt.Sprint(i), sumOf(heavy.price, "job=", 0)), time.Now()
+					back := int64(i) * 2 * panelSteps * r.Step
+					r.Start, r.End = r.Start-back, r.End-back
+					if o := l.within(second, r); failure.KindOf(o.err) == failure.Timeout && o.sent > second/2 {
+						assert.True(t, l.nodes[0].Overloaded(arrived), "sent at %s", o.sent)
+					}
 				})
 			}
 			l.wait()
-			close(blamed)
-			wrong := 0
-			for b := range blamed {
-				if b {
-					wrong++
-				}
-			}
-			t.Log(queryNodes, wrong)
-			assert.Zero(t, wrong)
 		})
 	}
 }

@@ -24,16 +24,17 @@ type gather struct {
 	account  *budget.Account
 	requests *budget.Account // a scope of account, for the large ones
 
-	ctx      context.Context
-	cancel   context.CancelFunc
-	inbox    inbox
-	shards   []*shardJob
-	attempts []*attempt
-	done     int // shards
-	started  time.Time
-	halfway  time.Duration // when half of the shards were done; 0 until then
-	overdue  bool          // an attempt was hedged for that
-	result   Result
+	ctx       context.Context
+	cancel    context.CancelFunc
+	inbox     inbox
+	shards    []*shardJob
+	attempts  []*attempt
+	done      int // shards
+	started   time.Time
+	halfway   time.Duration // when half of the shards were done; 0 until then
+	overdueAt time.Time     // when an attempt was first hedged for that
+	overtaken bool          // a slow attempt has lost to its hedge
+	result    Result
 }
 
 // A shardJob is one shard's part of a job.
@@ -344,6 +345,7 @@ func (g *gather) drop(a *attempt) {
 	a.call.Cancel()
 	if a.hedged == slow && !a.merge {
 		a.store.Shun()
+		g.overtaken = true
 	}
 	for _, t := range a.shards {
 		t.attempts = slices.DeleteFunc(t.attempts, func(b *attempt) bool { return b == a })

@@ -70,6 +70,13 @@ func (c *credit) spend(shards int) bool {
 	return true
 }
 
+// charge is for a hedge that has been made, whatever was left.
+func (c *credit) charge(shards int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.owed += float64(shards)
+}
+
 // A reason is why a store is asked.
 type reason string
 
@@ -127,20 +134,27 @@ func (g *gather) hasSoundRival(a *attempt) bool {
 func (g *gather) hedgeOverdue(a *attempt) bool {
 	isFirst := !slices.ContainsFunc(a.shards, func(t *shardJob) bool { return len(t.attempts) > 1 && t.attempts[0] != a && !t.attempts[0].over })
 	paid := g.halfway == 0 && isFirst && g.overdueCredit().spend(len(a.shards))
-	g.overdue = g.overdue || paid
+	if paid && g.overdueAt.IsZero() {
+		g.overdueAt = time.Now()
+	}
 	return paid
 }
 
 // overdueCredit is the class's own, so that long jobs cannot use up the hedges of short ones.
 func (g *gather) overdueCredit() *credit { return &g.overdueCredits[g.job.Ticket.Class] }
 
-// settleCredits earns by the job's price, and pays that for an overdue hedge.
+// settleCredits earns by the job's price, and pays that for an overdue hedge. One that has won in a fraction of
+// the time waited has wasted little, and is free, or a store that hangs would soon use the credit up.
 func (g *gather) settleCredits() {
 	price := g.priceInShards()
 	g.credit.earn(price)
 	g.overdueCredit().earn(len(g.shards) + price)
-	if g.overdue {
-		g.overdueCredit().spend(price)
+	switch took, class := time.Since(g.overdueAt), g.job.Ticket.Class; {
+	case g.overdueAt.IsZero():
+	case g.done < len(g.shards) && class == Heaviest: // It has no price, and its class no bound.
+		g.overdueCredit().charge(max(price, int(took/shardPrice)))
+	case !g.overtaken || took > class.overdueAfter()/slowFactor:
+		g.overdueCredit().charge(price)
 	}
 }
 

@@ -97,3 +97,35 @@ func TestAStoreThatFlickersCannotCancelEveryHedge(t *testing.T) {
 		require.Less(t, c.timeOf(t, Heaviest), 6*time.Second)
 	})
 }
+
+func TestJobsThatTimeOutUseUpTheHedgesOfTheirClass(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		c := start(t, 3, func(int) Scanner { return taking(time.Hour, &calls) })
+		job := c.job(false)
+		job.Ticket.Class = Heaviest
+		for range 5 {
+			ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+			_, err := c.root.Run(ctx, job, c.view, nil)
+			stop()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		require.EqualValues(t, 5+1, calls.Load())
+	})
+}
+
+func TestAStoreThatHangsDoesNotUseUpTheHedges(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, 3, func(store int) Scanner {
+			return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+				scan, err := taking([]time.Duration{time.Minute, 3 * time.Second, 3 * time.Second}[store], new(atomic.Int32))(ctx, job, shards, a)
+				scan.Price.CPU = 3
+				return scan, err
+			}
+		})
+		for range 3 {
+			require.Less(t, c.timeOf(t, Heaviest), 25*time.Second)
+			time.Sleep(10 * time.Second) // until it is no longer shunned
+		}
+	})
+}

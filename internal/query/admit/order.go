@@ -17,8 +17,9 @@ const (
 	// A request is refused within decideWithin of its arrival, or else it is expected to begin well before GiveUpAfter, which
 	// is under Grafana's timeout.
 	decideWithin, GiveUpAfter = 1500 * time.Millisecond, 25 * time.Second
-	// It may be expected to wait for longestWait. In a surge every error in that estimate fills the queue, so then it is surgeWait.
-	longestWait, surgeWait = 20 * time.Second, 12 * time.Second
+	// It may be expected to wait for longestWait. Many clients fill the queue whenever that estimate is
+	// too hopeful, so among them it is crowdWait, and surgeWait once they are being refused.
+	longestWait, crowdWait, surgeWait = 20 * time.Second, 15 * time.Second, 10 * time.Second
 	// OverloadMemory is how long after the stores were last pressed that explains a slow request.
 	OverloadMemory = 10 * time.Second
 	// ruleHeadStart lets a rule pass what the stores have begun in its class.
@@ -178,8 +179,11 @@ func (l *lane) refuse(now time.Time, crowd int) {
 		burstPlaces = max(burstPlaces, min(rate*burstWait.Seconds(), largestBurst))
 	}
 	longest := longestWait
-	if len(surging) > 1 {
+	switch {
+	case len(surging) > 1:
 		longest = surgeWait
+	case len(l.served) > fewOneOffs:
+		longest = crowdWait
 	}
 	for _, g := range l.waiting {
 		r, oneOff := g.members[0], g.asks() == 1

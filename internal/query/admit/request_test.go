@@ -1,0 +1,68 @@
+package admit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+func TestARequestThatWaitsOnlyForItselfIsNeitherRefusedNorAnOverload(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		first := n.send(from("alone", time.Minute))
+		time.Sleep(100 * ms)
+		others := n.sendMany(scatter.LargestPass*fewOneOffs, func(int) *read { return &read{Request: first.Request} })
+		time.Sleep(50 * time.Second)
+		require.False(t, n.Overloaded(first.Arrived))
+		require.Empty(t, n.refused(others...))
+	})
+}
+
+func TestOneReadThatWaitsMakesNoPanelStaleButExplainsItsOwnTimeout(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.send(from("a", 10*time.Second))
+		second := n.send(from("b", time.Minute))
+		time.Sleep(300 * ms)
+		require.True(t, n.Overloaded(second.Arrived))
+		time.Sleep(40 * time.Second)
+		require.False(t, n.PressedWithin(time.Hour))
+		require.False(t, n.Overloaded(second.Arrived), "it has had the stores for most of its time")
+	})
+}
+
+func TestAReadThatFollowsAGroupBringsNoOthersPastTheQueue(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		first, follower := from("a", 200*ms), from("b", 200*ms)
+		first.rows, follower.rows = "x", "x"
+		n.send(first)
+		n.send(follower)
+		sibling := n.send(&read{Request: follower.Request, rows: "y"})
+		require.Empty(t, n.refused(first, follower, sibling))
+		require.Equal(t, first.ticket, follower.ticket)
+		require.Positive(t, sibling.waited)
+	})
+}
+
+func TestUnwantedReadsGoLastUntilSomebodyFollowsThem(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.send(from("first", 40*time.Second))
+		gone := n.sendMany(mostUnwanted+3, func(i int) *read { return from(fmt.Sprint(i), ms) })
+		for _, r := range gone {
+			r.Gone.Store(true)
+		}
+		time.Sleep(2 * reviewEvery)
+		require.Len(t, n.refused(gone[mostUnwanted:]...), 3)
+
+		wanted := n.send(from("wanted", ms))
+		time.Sleep(GiveUpAfter + 5*time.Second)
+		require.Len(t, n.refused(wanted), 1, "behind the first, which has kept the window")
+		defer gone[9].Follow()()
+		require.Empty(t, n.refused(gone[:mostUnwanted]...))
+		require.Equal(t, []int{1, 2, 3}, n.places(gone[0], gone[9], gone[1]), "one had left already")
+		require.Greater(t, gone[1].ticket.Admitted, time.Now().UnixNano(), "the stores run it last")
+		require.Less(t, gone[9].ticket.Admitted, time.Now().UnixNano())
+	})
+}

@@ -1,0 +1,36 @@
+package query
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/test/known"
+)
+
+// Work on a query node's own cores waits in no queue, but for the encoding of a reply. It needs the real clock.
+func TestKnownAQueryNodeThatIsShortOfCoresRefusesInTime(t *testing.T) {
+	_, n := start(t)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var all sync.WaitGroup
+	var timedOut atomic.Int32
+	arrived := time.Now()
+	ctx, stop := context.WithTimeout(t.Context(), 200*time.Millisecond) // a few of them fit in that
+	defer stop()
+	for range 100 {
+		all.Go(func() {
+			_, err := n.Query(ctx, Request{Text: "stddev_over_time(sin(vector(time()))[3d:1s])", Start: arrived.UnixMilli(), Options: Options{NoStore: true}}, nil)
+			if failure.KindOf(err) == failure.Timeout && !n.Overloaded(arrived) {
+				timedOut.Add(1)
+			}
+		})
+	}
+	all.Wait()
+	known.Race(t, "AX2", func(t known.T) { require.Zero(t, timedOut.Load(), "requests that get 503 and not 429") })
+}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
+)
+
+// TCP turns a high loss of packets into spells of silence, each about twice the last. This has
+// only the stores' side of A11, and not the query node's search for the leader.
+func TestKnownALossyStoreHoldsNoWriteForLong(t *testing.T) {
+	var longest time.Duration
+	for seed := range uint64(2) {
+		w, a, b, c := busyWorld(t, seed)
+		for _, other := range []*store{b, c} {
+			var spell func()
+			spell = func() {
+				silence := 200 * time.Millisecond
+				for w.chance(0.5) && silence < 5*time.Second {
+					silence *= 2
+				}
+				w.cutBetween(a, other)
+				w.after(silence, func() {
+					delete(w.cut, [2]string{a.name, other.name})
+					delete(w.cut, [2]string{other.name, a.name})
+					w.after(w.upTo(500*time.Millisecond), spell)
+				})
+			}
+			spell()
+		}
+		acked, at := 0, w.time
+		for range 300 {
+			if w.run(100 * time.Millisecond); w.acked()[0] > acked {
+				acked, at = w.acked()[0], w.time
+			}
+			longest = max(longest, w.time-at)
+		}
+	}
+	t.Logf("the longest time without an acknowledged write was %s", longest)
+	known.Race(t, "A11", func(t known.T) { require.Less(t, longest, 5*time.Second) })
+}

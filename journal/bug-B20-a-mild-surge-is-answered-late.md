@@ -1,0 +1,9 @@
+# B20: a mild surge is answered late (open)
+
+**Showed.** Goodput was 59 to 87% of the best, and up to 11% of the refusals were late. It is far worse in the simulation, with queries of 3 s and six query nodes: 5 to 20% of the capacity went into answers within 10 s, and up to half of the refusals were late.
+
+**Cause.** Each query node lets a few queries wait whatever they cost, so that a burst passes, and knows nothing of the others' queues. The stores stay busy, but answer late.
+
+**Not tried.** Query nodes would have to share their estimates.
+
+**Test.** `overload.TestKnownAMildSurgeLeavesGoodputAtTheCapacity`.
