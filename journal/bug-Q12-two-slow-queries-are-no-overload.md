@@ -4,7 +4,7 @@
 
 **Cause.** The heaviest class began with one place, and one fragment that waited for it passed for a long queue.
 
-**Fix.** An idle window of that class has a place for each zone. A queue is long only if at least four groups wait for other requests.
+**Fix.** An idle window of that class has a place for each zone that is up to date. A queue is long only if at least four groups wait for other requests.
 
 **Test.** `overload.TestTwoSlowQueriesAreNoOverload`, `admit.TestOneReadThatWaitsMakesNoPanelStaleButExplainsItsOwnTimeout`. `query.TestARequestIsGivenUpOnlyInAnOverload` took one waiting read for an overload, and now has four.
 

@@ -98,7 +98,7 @@ func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queu
 		case replyLane:
 			l.name, l.size, l.patience = "reply", float64(runtime.GOMAXPROCS(0)/2), replyWait
 		default:
-			l.name, l.window, l.size, l.patience = c.String(), windows[c], max(windows[c].least, windows[c].idle), oneOffWait
+			l.name, l.window, l.size, l.patience = c.String(), windows[c], windows[c].least, oneOffWait
 		}
 		l.joinable, l.served, l.surging = map[any]*group{}, map[string]time.Time{}, map[string]time.Time{}
 		metrics := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": l.name}, registerer))
@@ -156,6 +156,17 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 		q.leave(l, g, r, delay)
 		r.onStores.Add(-1)
 	}, nil
+}
+
+// Spread says how many zones the next of the heaviest reads may go to. Those can take minutes, and a window
+// opens only when one ends. So if theirs is not in use, it gets a place for each zone.
+func (q *Queue) Spread(zones int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := &q.lanes[scatter.Heaviest]
+	if l.idle = float64(zones); l.running == 0 && len(l.waiting) == 0 {
+		l.size = max(l.size, l.idle)
+	}
 }
 
 // ShortOfMemory says that a fragment has found no memory, on a store or here. The windows halve, as TCP's does on a loss.
@@ -309,9 +320,6 @@ func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
 			l.rules--
 		}
 		l.ended(time.Now(), g.delay, len(l.waiting) > 0)
-		if l.running == 0 && len(l.waiting) == 0 {
-			l.size = max(l.size, l.idle)
-		}
 	}
 	l.release()
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
@@ -13,7 +12,7 @@ import (
 // any size of cluster and of query, and query nodes that see the same delay settle on the same window.
 type window struct {
 	size, least float64
-	idle        float64       // the least size of one that is not in use
+	idle        float64       // the least size of one that has not been in use: see Queue.Spread
 	target      time.Duration // the delay at which it holds still; 0 if its size is fixed
 
 	// These fade over rateMemory.
@@ -22,8 +21,7 @@ type window struct {
 }
 
 // windows has each class's least size and its target. Where classes share a queue that is not
-// ours, such as a crowded machine's, the one with the shortest target gives way first. The heaviest reads may take
-// minutes, and a window opens only when one ends, so theirs begins with a place for each zone.
+// ours, such as a crowded machine's, the one with the shortest target gives way first.
 var windows = [scatter.Classes]window{
 	scatter.Rule:      {least: 128, target: 800 * time.Millisecond},
 	scatter.LargeRule: {least: 2, target: 250 * time.Millisecond},
@@ -31,7 +29,7 @@ var windows = [scatter.Classes]window{
 	scatter.Light:     {least: 16, target: 300 * time.Millisecond},
 	scatter.Heavy:     {least: 1, target: 250 * time.Millisecond},
 	scatter.Heavier:   {least: 1, target: 250 * time.Millisecond},
-	scatter.Heaviest:  {least: 1, idle: topology.Replicas, target: 250 * time.Millisecond},
+	scatter.Heaviest:  {least: 1, target: 250 * time.Millisecond},
 }
 
 const (

@@ -67,8 +67,12 @@ func (r *Read) classOf(f *plan.Fragment, size scatter.Class) scatter.Class {
 func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ scatter.Result, sent time.Time, _ error) {
 	shape, rows := f.Shape(), f.Rows()
 	size, wasHeavy := r.sizes.Get(shape)
-	for retried := false; ; {
-		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, r.classOf(f, size), rows)
+	for tries := 0; ; {
+		class := r.classOf(f, size)
+		if class == scatter.Heaviest {
+			r.config.Queue.Spread(fitZones(r.config.View()))
+		}
+		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, class, rows)
 		if err != nil {
 			return scatter.Result{}, time.Time{}, err
 		}
@@ -77,8 +81,8 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 		if failure.KindOf(err) == failure.Busy {
 			r.config.Queue.ShortOfMemory()
 			_, onStores := errors.AsType[scatter.StoresBusy](err)
-			if !retried || onStores && r.Request.OutwaitsStores() && pause(ctx, memoryPause) {
-				retried = true
+			if tries == 0 || onStores && r.Request.OutwaitsStores() && pause(ctx, memoryPause<<min(tries, 8)) {
+				tries++
 				done(0)
 				continue
 			}
@@ -107,6 +111,20 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 	}
 }
 
+// fitZones returns how many replicas are up to date, of the shard that has the most.
+func fitZones(v *feed.View) (most int) {
+	for _, holders := range v.Shards {
+		fit := 0
+		for _, h := range holders {
+			if h.Fit {
+				fit++
+			}
+		}
+		most = max(most, fit)
+	}
+	return most
+}
+
 // pause reports whether ctx has lasted for d.
 func pause(ctx context.Context, d time.Duration) bool {
 	select {
@@ -118,8 +136,9 @@ func pause(ctx context.Context, d time.Duration) bool {
 }
 
 const (
-	// memoryPause spaces a job's tries at stores that have no memory. It keeps its place meanwhile, so that no other takes what comes free.
-	memoryPause = 200 * time.Millisecond
+	// memoryPause, doubled for each, spaces a job's tries at stores that have no memory. It keeps
+	// its place meanwhile, so that no other takes what comes free.
+	memoryPause = 2 * time.Millisecond
 	// A job that loses a shard after longRound may have been overtaken by a move or a restart. It goes out at most mostRounds times.
 	longRound  = 200 * time.Millisecond
 	mostRounds = 4
