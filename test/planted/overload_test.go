@@ -14,6 +14,7 @@ var overloadFlaws = map[string]struct {
 }{
 	"everything is admitted at once": {"AtTheCapacity/medium,named,4x", "goodput has fallen", []edit{
 		{"query/admit/admit.go", "(l.running == 0 || ", "(true || "},
+		{"cluster/scatter/hedge.go", "paid := g.halfway == 0 &&", "paid := false &&"}, // or the simulation's two idle zones take the excess
 	}},
 	"nothing is refused until its time is up": {"AtTheCapacity/heavy,bare,4x", "refusals are late", []edit{
 		{"query/admit/order.go", "&& tooLong ||", "&& tooLong && false ||"},

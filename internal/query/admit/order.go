@@ -172,7 +172,9 @@ func (g *group) isUnderWay() bool {
 func (l *lane) refuse(now time.Time, crowd int) {
 	rate, kept := l.rate(now), l.waiting[:0]
 	oneOffs, burst := 0, map[string]int{} // of those kept: all that were asked once, and each client's that have just come
-	maps.DeleteFunc(l.surging, func(_ string, at time.Time) bool { return now.Sub(at) > surgeMemory })
+	// A slow lane refuses seldom, so that a chance lull would pass for the end of a surge.
+	memory := min(max(surgeMemory.Seconds(), fewOneOffs/rate), burstWait.Seconds())
+	maps.DeleteFunc(l.surging, func(_ string, at time.Time) bool { return now.Sub(at).Seconds() > memory })
 	surging := slices.Collect(maps.Keys(l.surging)) // before this review
 	burstPlaces := float64(fewOneOffs)
 	if l.patience != unpricedWait {
