@@ -8,4 +8,4 @@
 
 **Test.** `rules.TestAllAlertsOfALargeRuleAreSent`.
 
-**Cost.** An Alertmanager that hangs lets a longer queue fill, which is not reserved.
+**Cost.** An Alertmanager that hung let a longer queue fill: see [RX4](bug-RX4-repeats-do-not-pile-up.md).

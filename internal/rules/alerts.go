@@ -160,7 +160,7 @@ func (g *group) notify(ctx context.Context, r *rule, batch []*prom.Alert) {
 	for _, a := range batch {
 		a.ValidUntil = later.Add(g.validity())
 	}
-	g.ruler.cluster.notify(ctx, r.Query().String(), batch)
+	g.ruler.cluster.notify(r.Query().String(), batch, g.validity())
 }
 
 // validity is how long Alertmanager takes an alert to fire without hearing of it again.

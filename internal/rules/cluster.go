@@ -1,14 +1,12 @@
 package rules
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/notifier"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
@@ -38,7 +36,7 @@ type cluster interface {
 	samples(ctx context.Context, from, to time.Time, strong bool, _ *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error)
 	// record reports whether some series had another value at that time, which stays.
 	record(promql.Vector) (conflict bool, _ error)
-	notify(ctx context.Context, expr string, alerts []*prom.Alert)
+	notify(expr string, alerts []*prom.Alert, validity time.Duration)
 
 	// others names the other query nodes.
 	others() []string
@@ -49,7 +47,7 @@ type cluster interface {
 type node struct {
 	*query.Node
 	config        Config
-	alertmanagers *notifier.Manager
+	alertmanagers notifier
 }
 
 func (n node) query(ctx context.Context, request query.Request, account *budget.Account) (promql.Vector, float64, error) {
@@ -121,12 +119,8 @@ func (n node) record(samples promql.Vector) (conflict bool, _ error) {
 	return n.config.Ingest.Record(message)
 }
 
-func (n node) notify(_ context.Context, expr string, alerts []*prom.Alert) {
-	link, batch := n.config.ExternalURL.String()+strutil.TableLinkForExpression(expr), make([]*notifier.Alert, len(alerts))
-	for i, a := range alerts {
-		batch[i] = &notifier.Alert{Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt, EndsAt: cmp.Or(a.ResolvedAt, a.ValidUntil), GeneratorURL: link}
-	}
-	n.alertmanagers.Send(batch...)
+func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration) {
+	n.alertmanagers.send(alerts, n.config.ExternalURL.String()+strutil.TableLinkForExpression(expr), validity)
 }
 
 func (n node) others() (names []string) {

@@ -189,7 +189,7 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	}
 	now, later := g.ruler.cluster.Clocks()
 	wentBack := func(clock time.Time) bool { return g.due.Sub(clock) > g.interval+clockTolerance }
-	if wentBack(later) { // Both clocks say so: the stores have restarted with theirs set back.
+	if wentBack(later) { // Both clocks say so: the stores have been restored, with theirs set back.
 		g.setBack(now.Add(-handover))
 	}
 	horizon, why := g.horizon(now)

@@ -61,3 +61,17 @@ func TestKnownRulesMakeUpForAnOutageOfHours(t *testing.T) {
 	})
 	known.Bug(t, "R19", func(t known.T) { require.GreaterOrEqual(t, recorded, owed) })
 }
+
+func TestKnownRulesGoOnAfterACorrectionBackwards(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{alert: Down, expr: down}]}]`)
+		w.start("a")
+		time.Sleep(10 * time.Minute)
+		w.back.Store(int64(8 * time.Minute))
+		w.put(w.wall(), 1, "down")
+		time.Sleep(2 * time.Minute)
+		fires = w.firing("Down")
+	})
+	known.Bug(t, "RX5", func(t known.T) { require.True(t, fires) })
+}

@@ -27,8 +27,9 @@ func (g *group) placed() bool { return !g.placedAt.IsZero() }
 // resume brings the group up to what is stored, by strong reads. A rule that cannot be resumed shows why, keeps its
 // alerts firing, and holds up no other. The error says that the group's own mark, or the cluster, was out of reach.
 func (g *group) resume(ctx context.Context) error {
-	now, _ := g.ruler.cluster.Clocks()
-	marks, err := g.lastMarks(ctx, now.Add(clockTolerance), true)
+	// If the wall clock has been set back, the last state is ahead of it. The shards' clock has not gone back.
+	now, later := g.ruler.cluster.Clocks()
+	marks, err := g.lastMarks(ctx, later.Add(clockTolerance), true)
 	if err != nil {
 		return err
 	}

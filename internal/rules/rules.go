@@ -12,7 +12,7 @@
 // reached its time, since a result from the future would be stored for good. An alert is valid from the
 // later, so that Alertmanager does not find it expired.
 //
-// Prometheus's libraries parse the files, expand templates and send notifications.
+// Prometheus's libraries parse the files and expand templates.
 //
 //	files.go     which groups there are
 //	members.go   which node evaluates each, and how far it has got
@@ -21,6 +21,7 @@
 //	group.go     when a group is evaluated
 //	evaluate.go  one evaluation
 //	alerts.go    when an alert fires, and what Alertmanager hears
+//	notifier.go  the queue for each Alertmanager
 //	templates.go labels and annotations, within bounds
 //	batches.go   which rules read which, and so may run at once
 //	state.go     how a group's state is stored
@@ -44,7 +45,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/prometheus/notifier"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -103,7 +103,7 @@ const (
 type Ruler struct {
 	config              Config
 	cluster             cluster
-	notifier            *notifier.Manager
+	notifier            notifier
 	metrics             metrics
 	queries, catchingUp semaphore
 	kept                *budget.Account // what all groups keep between evaluations
@@ -156,7 +156,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 
 // Start loads the rule files, and follows them from then on.
 func Start(config Config) (*Ruler, error) {
-	alertmanagers, err := startNotifier(config)
+	alertmanagers, err := newNotifier(config)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +199,6 @@ func start(config Config, c cluster) *Ruler {
 func (r *Ruler) Close() {
 	r.stop()
 	r.running.Wait()
-	r.notifier.Stop()
 }
 
 func (r *Ruler) run(ctx context.Context) {
@@ -264,7 +263,7 @@ func (r *Ruler) delivered(d ingest.Delivery) {
 func (r *Ruler) clockProblem() error {
 	if earlier, later := r.cluster.Clocks(); later.Sub(earlier) > clockTolerance {
 		return fmt.Errorf("the wall clock of %s and the shards' clocks are %s apart, and rules go by the earlier: "+
-			"set the wall clock right or, if it is right and ahead, run `fanout settings --confirm-gap`; if it is right and behind, restart all stores at once", r.config.Name, later.Sub(earlier).Round(time.Second))
+			"set the wall clock right or, if it is right and ahead, run `fanout settings --confirm-gap`; if it is right and behind, rules go on once it has passed their last evaluation", r.config.Name, later.Sub(earlier).Round(time.Second))
 	}
 	return nil
 }

@@ -166,14 +166,12 @@ func TestAllAlertsOfALargeRuleAreSent(t *testing.T) {
 	}))
 	defer server.Close()
 	config := Config{Options: Options{Alertmanagers: []string{server.URL}, ExternalURL: new(url.URL)}, Pool: budget.NewPool("a", 1<<28), Logger: slog.New(slog.DiscardHandler)}
-	manager, err := startNotifier(config)
+	manager, err := newNotifier(config)
 	require.NoError(t, err)
-	defer manager.Stop()
-	require.Eventually(t, func() bool { return len(manager.Alertmanagers()) == 1 }, time.Minute, time.Millisecond)
 	alerts := make([]*prom.Alert, 12_000)
 	for i := range alerts {
 		alerts[i] = &prom.Alert{Labels: labels.FromStrings("i", fmt.Sprint(i))}
 	}
-	node{config: config, alertmanagers: manager}.notify(t.Context(), "up", alerts)
+	node{config: config, alertmanagers: manager}.notify("up", alerts, time.Hour)
 	require.Eventually(t, func() bool { return heard.Load() == int64(len(alerts)) }, time.Minute, 10*time.Millisecond)
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +53,8 @@ type world struct {
 	// These make queries cost what they do in a cluster.
 	lingers  time.Duration // 1 or 0
 	rowBytes int64
+
+	back atomic.Int64 // how far the wall clocks have been set back
 
 	linksMu    sync.Mutex
 	pausedTill map[string]time.Time  // by node
@@ -125,6 +128,9 @@ func (w *world) set(change func()) {
 	defer w.mu.Unlock()
 	change()
 }
+
+// wall is the wall clock. The shards' clock never goes back with it.
+func (w *world) wall() time.Time { return time.Now().Add(-time.Duration(w.back.Load())) }
 
 func (w *world) setQuorum(has bool) { w.set(func() { w.noQuorum = !has }) }
 
@@ -375,7 +381,7 @@ func (n fakeNode) run() (reaches bool) {
 
 func (n fakeNode) Clocks() (earlier, later time.Time) {
 	n.run()
-	return time.Now(), time.Now()
+	return n.wall(), time.Now()
 }
 
 func (fakeNode) Readiness() error              { return nil }
@@ -453,7 +459,7 @@ func (n fakeNode) record(samples promql.Vector) (conflict bool, err error) {
 	return n.conflicts > before, err
 }
 
-func (n fakeNode) notify(_ context.Context, _ string, alerts []*prom.Alert) {
+func (n fakeNode) notify(_ string, alerts []*prom.Alert, _ time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, a := range alerts {

@@ -106,11 +106,18 @@ func (l *limiter) tally(p samples.Population) *tally {
 	return l.tallies[p]
 }
 
+// ruleStateShare is the part of a shard's limit, one in so many, that the state of rules may have whatever
+// other limit is reached. Alerts must outlast a takeover even while some job has filled the shard.
+const ruleStateShare = 8
+
 // check returns why a population has no room for another series of that job and metric, or
 // write.Accepted.
 func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 	t, limits, total := l.tally(p), l.limits[p], l.db.Count(p)
 	if t == nil {
+		return write.Accepted
+	}
+	if o.metric == samples.RuleState && t.count(write.MetricScope, o) < limits.allow(write.ShardScope, 0)/ruleStateShare {
 		return write.Accepted
 	}
 	if total >= limits.allow(write.ShardScope, 0) { // first, since then every scope is at its limit

@@ -102,6 +102,16 @@ func TestLimitsThatAreSetReplaceTheShares(t *testing.T) {
 	requireAdmits(t, 60, 70, samples.ActiveSeries, write.ShardScope, l.write(many("d", "m*", 0, 70, epoch)...))
 }
 
+// RX3.
+func TestTheStateOfRulesHasRoomOfItsOwn(t *testing.T) {
+	s := testLimits
+	s.MaxSeries, s.MaxSeriesPerJob, s.MaxSeriesPerMetric = 800, 800, 20
+	l := newLeader(t, s)
+	require.Empty(t, l.write(many("", samples.RuleState, 0, 50, epoch)...), "beyond the limit of one metric")
+	require.NotEmpty(t, l.write(many("j*", "m*", 0, 1000, epoch)...))
+	requireAdmits(t, 50, 60, samples.ActiveSeries, write.ShardScope, l.write(many("", samples.RuleState, 50, 60, epoch)...))
+}
+
 func TestIdleSeriesStopCountingUntilTheyComeBack(t *testing.T) {
 	l := limitedTo(t, 20)
 	require.Empty(t, l.write(many("j", "m", 0, 10, epoch)...))

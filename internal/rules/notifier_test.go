@@ -1,0 +1,119 @@
+package rules
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	prom "github.com/prometheus/prometheus/rules"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+)
+
+// A slowManager is an Alertmanager that may hang.
+type slowManager struct {
+	hangs atomic.Bool
+	mu    sync.Mutex
+	heard []string // each alert's name and annotation
+}
+
+func (m *slowManager) RoundTrip(r *http.Request) (*http.Response, error) {
+	if m.hangs.Load() {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	var alerts []struct{ Labels, Annotations map[string]string }
+	err := json.NewDecoder(r.Body).Decode(&alerts)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, a := range alerts {
+		m.heard = append(m.heard, a.Labels["name"]+" "+a.Annotations["text"])
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
+}
+
+func (m *slowManager) all() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.heard
+}
+
+// withManagers runs a test with an Alertmanager that hangs, and one that does not.
+func withManagers(t *testing.T, pool int64, test func(t *testing.T, n notifier, hanging, sound *slowManager)) {
+	bubble.Test(t, func(t *testing.T) {
+		n, err := newNotifier(Config{Options: Options{Alertmanagers: []string{"http://a", "http://b"}}, Pool: budget.NewPool("a", pool), Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		var hanging, sound slowManager
+		hanging.hangs.Store(true)
+		n[0].client.Transport, n[1].client.Transport = &hanging, &sound
+		defer time.Sleep(2 * postTime)
+		defer hanging.hangs.Store(false)
+		test(t, n, &hanging, &sound)
+	})
+}
+
+func named(count int, prefix, text string) (alerts []*prom.Alert) {
+	for i := range count {
+		alerts = append(alerts, &prom.Alert{Labels: labels.FromStrings("name", fmt.Sprint(prefix, i)), Annotations: labels.FromStrings("text", text)})
+	}
+	return alerts
+}
+
+func (o *outbox) waiting() (alerts int, bytes int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.queue), o.bytes
+}
+
+// RX4.
+func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
+	withManagers(t, 1<<30, func(t *testing.T, n notifier, hanging, sound *slowManager) {
+		const count = 2000
+		for minute := range 3 {
+			time.Sleep(time.Minute + time.Second)
+			n.send(named(count, "a", fmt.Sprint(minute)), "", time.Hour)
+			waiting, _ := n[0].waiting()
+			require.LessOrEqual(t, waiting, count)
+		}
+		time.Sleep(time.Second)
+		require.Len(t, sound.all(), 3*count)
+
+		// An end does not replace the beginning, nor overtake it.
+		for i, resolved := range []time.Time{{}, time.Now(), time.Now(), {}} {
+			a := named(1, "flaps", fmt.Sprint(i))
+			a[0].ResolvedAt = resolved
+			n.send(a, "", time.Hour)
+		}
+		hanging.hangs.Store(false)
+		time.Sleep(postTime)
+		heard := hanging.all()
+		require.Equal(t, count+3, len(heard))
+		require.Equal(t, []string{"flaps0 0", "flaps0 2", "flaps0 3"}, heard[len(heard)-3:])
+		for _, one := range heard[:len(heard)-3] {
+			require.True(t, strings.HasSuffix(one, " 2"), one)
+		}
+	})
+}
+
+func TestAlertsThatNobodyRepeatsLeaveTheQueue(t *testing.T) {
+	withManagers(t, keptShare<<20, func(t *testing.T, n notifier, _, _ *slowManager) {
+		for round := range 3 {
+			n[:1].send(named(2000, fmt.Sprint(round), ""), "", 2*postTime)
+			_, bytes := n[0].waiting()
+			require.LessOrEqual(t, bytes, int64(1<<20))
+		}
+		time.Sleep(4 * postTime)
+		waiting, bytes := n[0].waiting()
+		require.Zero(t, waiting)
+		require.Zero(t, bytes)
+	})
+}

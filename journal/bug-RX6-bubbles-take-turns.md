@@ -1,0 +1,9 @@
+# RX6: tests on a fake clock take turns
+
+**Showed.** The rules' stories did not always run the same way.
+
+**Cause.** `bubble.Test` sets the process to one thread and puts that back, and the stories are parallel tests. The first to end put the threads back under the others, where the race detector can crash.
+
+**Fix.** Bubbles take turns. Goroutines that wake at the same fake instant still run in any order, so a seed does not fix every interleaving.
+
+**Test.** `bubble.TestTestsThatRunAtOnceEachHaveOneThread`.
