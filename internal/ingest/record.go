@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
 // Record stores the result of a rule, given as a remote write 1.0 message that is not compressed.
@@ -18,7 +17,7 @@ func (r *Router) Record(message []byte) (conflict bool, _ error) {
 	samples := newRequest(len(r.writeQueues), account)
 	defer samples.release()
 	d := &decoder{out: samples}
-	d.series.ruler = true
+	d.series.ruler, samples.ruler = true, true
 	if err := samples.fill(func() error { return d.version1(message) }); err != nil {
 		return false, err
 	}
@@ -26,7 +25,6 @@ func (r *Router) Record(message []byte) (conflict bool, _ error) {
 	if err := r.write(samples); err != nil {
 		return false, failure.New(failure.Unavailable, "%w", err)
 	}
-	conflict, samples.counts[write.Conflict] = samples.counts[write.Conflict] > 0, 0
 	r.report(http.Header{}, samples)
-	return conflict, samples.refusals.err()
+	return samples.conflict, samples.refusals.err()
 }

@@ -85,6 +85,8 @@ func (p *part) tally() (floats, histograms int) {
 		switch {
 		case reason == write.TakeoverWaits:
 			r.resend = errTakeoverWaits
+		case reason == write.Conflict && r.ruler:
+			r.conflict = true
 		case reason == write.NoMemory:
 			r.resend = errNoMemory
 		case reason == write.Standby && !r.backfill: // A backfill's success means that all of it is stored.

@@ -38,6 +38,7 @@ type request struct {
 	limit          int64 // on used
 	deadline       time.Time
 	backfill       bool
+	ruler          bool // it is the cluster's own, so a conflict is no refusal
 
 	phase   phase
 	counted count
@@ -51,6 +52,7 @@ type request struct {
 	senderNumbers map[[2]string]int32              // by group and name, 1 + the index in senders
 	standby       struct{ floats, histograms int } // dropped, since their series have another sender
 	resend        error                            // why some samples must be sent again, if any must
+	conflict      bool                             // one of the ruler's samples met another value
 
 	parts   []part
 	open    []int32 // for each shard, 1 + the index of the part being filled

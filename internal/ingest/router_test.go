@@ -57,6 +57,29 @@ func TestRefusedSamplesAreNamedAndTheOthersKept(t *testing.T) {
 	})
 }
 
+// RX7.
+func TestARuleLearnsOfAConflictAndDoesNotFailOfIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		record := func(series ...prompb.TimeSeries) (bool, error) {
+			message, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
+			require.NoError(t, err)
+			return c.router.Record(message)
+		}
+		for _, v := range []float64{1, 1, 2} {
+			conflict, err := record(point("mark", now, v))
+			require.NoError(t, err)
+			require.Equal(t, v == 2, conflict)
+		}
+		conflict, err := record(point("mark", now, 2), point("old", now-day, 1))
+		require.True(t, conflict)
+		require.ErrorContains(t, err, "seal")
+		require.NotContains(t, err.Error(), "conflict")
+		require.Zero(t, testutil.ToFloat64(c.router.metrics.refused.WithLabelValues("conflict")))
+		c.requireStored(map[string][]float64{"mark": {1}})
+	})
+}
+
 // Each time that such a batch is sent again, a few more of its samples have stopped being too new.
 func TestSamplesAroundTheLimitDoNotHoldUpAQueue(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
