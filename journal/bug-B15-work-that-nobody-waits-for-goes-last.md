@@ -4,8 +4,8 @@
 
 **Cause.** A computation whose clients had gone kept its place in the queue, and on the stores.
 
-**Fix.** Such work waits apart, at most 64 groups of a class. It leaves one group at a time when nothing else waits, takes no place in the window, and has a ticket that is 18 s late. A new reader makes it wanted again. A node that no longer waits for a query's owner hangs up, so the owner knows.
+**Fix.** Such work waits apart, at most 64 groups of a class. It leaves one group at a time when nothing else waits (nor, in a heavy class, runs), takes no place in the window, and has a ticket that is 18 s late. A new reader makes it wanted again. A node that no longer waits for a query's owner hangs up, so the owner knows.
 
 **Test.** `overload.TestPanelsWhoseClientsHaveGoneHoldUpNobodyAndAreCachedAllTheSame`, `admit.TestUnwantedReadsGoLastUntilSomebodyFollowsThem`.
 
-**Cost.** Such panels are cached later, and in a lasting overload not until somebody asks again. What had left for the stores before its client did runs on as it was.
+**Cost.** Such panels are cached later, and in a lasting overload not until somebody asks again. What had left for the stores before its client did runs on as it was. Where stores share cores, one such group for each query node still slows a new panel.

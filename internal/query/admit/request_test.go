@@ -61,7 +61,7 @@ func TestUnwantedReadsGoLastUntilSomebodyFollowsThem(t *testing.T) {
 		require.Len(t, n.refused(wanted), 1, "behind the first, which has kept the window")
 		defer gone[9].Follow()()
 		require.Empty(t, n.refused(gone[:mostUnwanted]...))
-		require.Equal(t, []int{1, 2, 3}, n.places(gone[0], gone[9], gone[1]), "one had left already")
+		require.Equal(t, []int{1, 2, 3}, n.places(gone[9], gone[0], gone[1]))
 		require.Greater(t, gone[1].ticket.Admitted, time.Now().UnixNano(), "the stores run it last")
 		require.Less(t, gone[9].ticket.Admitted, time.Now().UnixNano())
 	})

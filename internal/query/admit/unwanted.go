@@ -8,7 +8,8 @@ import (
 )
 
 // Work that nobody waits for must cost no client its time. So it waits apart, and counts in no estimate. It leaves one
-// group at a time, when no other waits, and takes no place in the window. The stores run it last, for unwantedDelay.
+// group at a time, when no other waits and even the least window would have room, and takes no place in it.
+// The stores run it last, for unwantedDelay.
 const (
 	mostUnwanted  = 64 // in a lane; the newest are dropped
 	unwantedDelay = 18 * time.Second
@@ -41,7 +42,7 @@ func (l *lane) sortOut(now time.Time) {
 }
 
 func (l *lane) releaseUnwanted() {
-	if len(l.unwanted) > 0 && len(l.waiting) == 0 && l.unwantedRunning == nil && !l.yielding {
+	if len(l.unwanted) > 0 && len(l.waiting) == 0 && float64(l.running) < l.least && l.unwantedRunning == nil && !l.yielding {
 		l.unwantedRunning = l.unwanted[0]
 		l.unwanted = slices.Delete(l.unwanted, 0, 1)
 		l.send(l.unwantedRunning, time.Now())
