@@ -21,7 +21,8 @@ type BackupPoint struct {
 // A ShardPoint is one shard's part of a BackupPoint.
 type ShardPoint struct {
 	Index  uint64   `json:"index"`
-	Stores []string `json:"stores"` // those that answer now
+	Root   uint64   `json:"root,string"` // the history that `fanout init` began, and from which the shard's descends
+	Stores []string `json:"stores"`      // those that answer now
 }
 
 func (s *server) beginBackup(c *call) error {
@@ -32,7 +33,7 @@ func (s *server) beginBackup(c *call) error {
 			return query.Stats{}, err
 		}
 		for shard := range s.Topology().Shards {
-			p := ShardPoint{Index: read.ReadIndexes[shard]}
+			p := ShardPoint{Index: read.ReadIndexes[shard], Root: read.View.Roots[shard]}
 			for _, holder := range read.View.Shards[shard] {
 				if holder.Fit {
 					p.Stores = append(p.Stores, holder.Store)

@@ -58,7 +58,7 @@ func (g *Group) work(job func() (then func())) {
 
 func (g *Group) feedMachine() {
 	g.steerCatchUp()
-	if g.working || g.core.ticks < g.retryAt {
+	if g.working || g.core.ticks < g.retryAt || g.log.damage != nil {
 		return
 	}
 	entries := g.fetched

@@ -50,6 +50,20 @@ func TestABriefFailureOfReadsErasesNoLog(t *testing.T) {
 	require.Zero(t, a.process.damages.Load())
 }
 
+// A read that fails may take seconds, and the loop that waits for it is the one that would find the log sound again.
+func TestAnUnreadableLogIsNotReadOnAndOn(t *testing.T) {
+	w, a, _, c := busyWorld(t, 1)
+	c.kill()
+	w.run(time.Second)
+	g := a.process.group(0)
+	g.applied, a.disk.log.FailRead = g.log.base.index+1, true // as after a snapshot
+	for range 10 {
+		a.process.flush()
+	}
+	require.Error(t, g.log.damage.err)
+	require.LessOrEqual(t, a.disk.log.Misreads, len(w.shards))
+}
+
 func TestAnUnreadableLogIsGivenUpOnlyWhenAllPeersHaveTheirs(t *testing.T) {
 	w, a, _, c := busyWorld(t, 1)
 	c.kill()

@@ -33,5 +33,5 @@ func (s *syncTimes) add(d time.Duration) {
 // hasSlowDisk reports whether this store's disk would stall writes, while a voter with a much quicker one could lead.
 func (g *Group) hasSlowDisk() bool {
 	own := g.core.syncs.median
-	return own >= SlowSync && g.couldLead(func(r *report) bool { return r.syncTime < own/slowFactor })
+	return own >= SlowSync && g.couldLead(func(_ string, r *report) bool { return r.syncTime < own/slowFactor })
 }

@@ -49,7 +49,12 @@ func (c *core) prompt() bool {
 // for no tick, and makes no handover, since each turn of the loop costs writes a second.
 func (g *Group) giveWayIfLimping() {
 	h := &g.core.holdUps
-	if h.longAt[1] == 0 || h.lookedAt-h.longAt[1] >= limpWindow || !g.couldLead(func(r *report) bool { return r.prompt }) {
+	// A voter that has not answered this leader may lack the end of its log. Then only this store can be
+	// elected, and it would step down each time before it had sent that.
+	takesOver := func(name string, r *report) bool {
+		return r.prompt && (!g.leads() || g.leadsThisTerm() && g.keepsUp(name))
+	}
+	if h.longAt[1] == 0 || h.lookedAt-h.longAt[1] >= limpWindow || !g.couldLead(takesOver) {
 		return
 	}
 	g.avoidLeadTill = g.core.ticks + avoidLeadTicks
@@ -61,10 +66,10 @@ func (g *Group) giveWayIfLimping() {
 }
 
 // couldLead reports whether some other voter is fit to lead, and better at it.
-func (g *Group) couldLead(better func(*report) bool) bool {
+func (g *Group) couldLead(better func(name string, r *report) bool) bool {
 	return slices.ContainsFunc(g.log.configuration().voters, func(name string) bool {
 		r := g.reportOf(name) // this store's own stalls would make a recent one come and go
-		return r != nil && g.core.unheardFor(name) < steadyFor && r.fitToLead && r.caughtUp && better(r)
+		return r != nil && g.core.unheardFor(name) < steadyFor && r.fitToLead && r.caughtUp && better(name, r)
 	})
 }
 

@@ -77,6 +77,20 @@ func TestALeaderThatLimpsGivesWayForGood(t *testing.T) {
 	}
 }
 
+// Only the store that limps can be elected, since the other lacks the end of its log.
+func TestALeaderThatLimpsFirstHandsOnItsLog(t *testing.T) {
+	for seed := range uint64(4) {
+		w, a, b, c := busyWorld(t, seed)
+		c.kill()
+		w.cut[[2]string{a.name, b.name}] = true
+		w.run(3 * tick)
+		a.syncsIn(900 * time.Millisecond)
+		w.run(3 * time.Second)
+		clear(w.cut)
+		w.until("the other leads", 30*time.Second, func() bool { return b.status(0).Leader })
+	}
+}
+
 func TestAStoreRestartsCleanlyBesideADeadOne(t *testing.T) {
 	for seed := range uint64(10) {
 		stopping := seed % 2 // the leader, or a follower

@@ -205,8 +205,9 @@ func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 			break
 		}
 		e, err := l.read(s.at)
-		if err != nil {
-			l.damage, e = cmp.Or(l.damage, &misread{err: err, at: s.at}), &raftpb.Entry{Term: new(s.term), Index: new(lo + uint64(i))}
+		if err != nil { // Each further read could take a failing disk seconds.
+			l.damage = cmp.Or(l.damage, &misread{err: err, at: s.at})
+			return append(entries, &raftpb.Entry{Term: new(s.term), Index: new(lo + uint64(i))}), nil
 		}
 		entries = append(entries, e)
 	}

@@ -171,6 +171,11 @@ func TestStoresAreRestoredInPlace(t *testing.T) {
 	settle(t, a.Client)
 	require.Equal(t, backedUp, a.history(a.Client))
 
+	// The shards still have their roots, so the place takes their backups.
+	catalogue, err := os.ReadFile(filepath.Join(to, "backups", a.backUp(to)+".json"))
+	require.NoError(t, err)
+	require.Regexp(t, `"Root":"[1-9]`, string(catalogue))
+
 	// A backup of the abandoned history has the later term and the longer log, and erases nothing.
 	a.add("since", 10)
 	since := a.history(a.Client)

@@ -81,7 +81,7 @@ func (j *Job) Run(ctx context.Context) (o Outcome, err error) {
 func (j *Job) copyCluster(ctx context.Context, point api.BackupPoint) (*Catalogue, error) {
 	names, err := List(ctx, j.To)
 	if err == nil {
-		err = j.survey(ctx, point.Cluster, names)
+		err = j.survey(ctx, point, names)
 	}
 	if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (j *Job) copyCluster(ctx context.Context, point api.BackupPoint) (*Catalogu
 }
 
 // survey finds what earlier backups have left.
-func (j *Job) survey(ctx context.Context, cluster string, names []string) (err error) {
+func (j *Job) survey(ctx context.Context, point api.BackupPoint, names []string) (err error) {
 	for i := len(names) - 1; i >= 0 && j.last == nil; i-- {
 		if j.last, err = Load(ctx, j.To, names[i]); errors.Is(err, errDamaged) {
 			j.Logger.Warn("passing over an earlier backup", "err", err)
@@ -120,8 +120,10 @@ func (j *Job) survey(ctx context.Context, cluster string, names []string) (err e
 			return err
 		}
 	}
-	if j.last != nil && j.last.Cluster != cluster {
-		return fmt.Errorf("%s has the backups of another cluster (%s, not %s): choose another place", j.To, j.last.Cluster, cluster)
+	if j.last != nil {
+		if err := j.last.checkContinuedBy(point); err != nil {
+			return fmt.Errorf("%s has the backups of %w: choose another place", j.To, err)
+		}
 	}
 	j.present, err = j.To.list(ctx, shardsPrefix)
 	return err
@@ -143,6 +145,7 @@ func (j *Job) copyShard(ctx context.Context, id int, p api.ShardPoint) (Shard, e
 		from := source{j.Client, p.Stores[(first+i)%len(p.Stores)]}
 		s, err := j.copyReplica(ctx, from, snapshot.Open{Shard: id, Index: p.Index}, last)
 		if err == nil || ctx.Err() != nil {
+			s.Root = p.Root
 			return s, err
 		}
 		j.Logger.Warn("cannot copy a replica", "shard", id, "store", from.store, "err", err)

@@ -28,11 +28,15 @@ var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 
 // job backs up a cluster of one shard, whose clock shows now, and whose files each hold one byte. It keeps one backup.
 func job(t *testing.T, to Place, now time.Time, files ...string) *Job {
+	return jobOf(t, 1, to, now, files...)
+}
+
+func jobOf(t *testing.T, root uint64, to Place, now time.Time, files ...string) *Job {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		switch path.Base(r.URL.Path) {
 		case "backup":
-			json.NewEncoder(w).Encode(map[string]any{"status": "success", "data": api.BackupPoint{Time: now, Shards: []api.ShardPoint{{Stores: []string{"store-0"}}}}})
+			json.NewEncoder(w).Encode(map[string]any{"status": "success", "data": api.BackupPoint{Time: now, Shards: []api.ShardPoint{{Root: root, Stores: []string{"store-0"}}}}})
 		case path.Base(snapshot.MethodOpen):
 			var offered []map[string]any
 			for _, name := range append(files, snapshot.ManifestFile) {
@@ -71,6 +75,34 @@ func TestABackupComesAfterTheLastWhateverTheClockSays(t *testing.T) {
 		newest, err := Load(t.Context(), to, "")
 		require.NoError(t, err)
 		require.Equal(t, now, newest.Complete)
+	}
+}
+
+func TestASecondInitDoesNotRollAwayTheBackupsOfTheFirst(t *testing.T) {
+	to := folder(t.TempDir())
+	first, err := jobOf(t, 1, to, noon, "a").Run(t.Context())
+	require.NoError(t, err)
+	_, err = jobOf(t, 2, to, noon.Add(time.Hour)).Run(t.Context())
+	require.ErrorContains(t, err, "a second `fanout init`")
+	require.Equal(t, []string{first.Made.Name()}, requireRestorable(t, to))
+}
+
+func TestKeepDeletesOnlyWhatABackupHasStored(t *testing.T) {
+	to := folder(t.TempDir())
+	first, err := job(t, to, noon, "a").Run(t.Context())
+	require.NoError(t, err)
+	old := first.Made.Shards[0].Files[0].Key
+	unfinished := path.Dir(old) + "/." + path.Base(old) + "12345"
+	others := []string{"shards/notes", "shards/0/data", "shards/other/" + old}
+	for _, key := range append(others, unfinished) {
+		require.NoError(t, to.put(t.Context(), key, strings.NewReader("x"), 1))
+	}
+	_, err = job(t, to, noon, "b").Run(t.Context())
+	require.NoError(t, err)
+	require.NoFileExists(t, to.path(old))
+	require.NoFileExists(t, to.path(unfinished))
+	for _, key := range others {
+		require.FileExists(t, to.path(key))
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/api"
 )
 
 const (
@@ -47,6 +49,7 @@ type Catalogue struct {
 // A Shard is a snapshot of one replica.
 type Shard struct {
 	Store string
+	Root  uint64 `json:",string"` // see api.ShardPoint
 	Base  []byte
 	Files []File
 }
@@ -77,6 +80,18 @@ func nameAfter(earlier []string, t time.Time) string {
 		}
 	}
 	return t.UTC().Format(timeLayout)
+}
+
+// checkContinuedBy fails unless a point is of the same cluster. A cluster's name outlasts a second `fanout init`, after
+// which the earlier backups may be all that is left of its samples.
+func (c *Catalogue) checkContinuedBy(p api.BackupPoint) error {
+	switch {
+	case c.Cluster != p.Cluster:
+		return fmt.Errorf("another cluster (%s, not %s)", c.Cluster, p.Cluster)
+	case !slices.EqualFunc(c.Shards, p.Shards, func(s Shard, p api.ShardPoint) bool { return s.Root == p.Root }):
+		return errors.New("another cluster of the same name, as from before a second `fanout init`")
+	}
+	return nil
 }
 
 // Size is the bytes of all its files.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,9 @@ const (
 	// markerLife is how long the marker of a run that was killed holds up the deleting.
 	markerLife = 24 * time.Hour
 )
+
+// ownKey matches what a run stores, and what it leaves if it is killed meanwhile. A place may have other files.
+var ownKey = regexp.MustCompile(`^` + shardsPrefix + `\d+/\.?[A-Z2-7]{26,}-[^/]+$`)
 
 var errOtherRun = errors.New("another backup is running, or was killed less than a day ago")
 
@@ -90,6 +94,7 @@ func (j *Job) prune(ctx context.Context) (int, error) {
 	for _, name := range names[:old] {
 		doomed = append(doomed, cataloguesPrefix+name+catalogueSuffix)
 	}
+	maps.DeleteFunc(unused, func(key string, _ int64) bool { return !ownKey.MatchString(key) })
 	for _, key := range slices.AppendSeq(doomed, maps.Keys(unused)) {
 		if err := j.To.remove(ctx, key); err != nil {
 			return 0, err

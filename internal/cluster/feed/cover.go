@@ -30,19 +30,19 @@ const (
 // for a query ending at end and reading [mint, maxt], and the demand that
 // those replicas meet. Otherwise it names the shards that have none.
 func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Demand, error) {
-	for began := monotonic.Now(); ; {
-		v, now := w.View(), monotonic.Now()
+	began, v := monotonic.Now(), w.View()
+	for sealDue := v.sealDue; ; v = w.View() { // It waits for no later leap, nor for one that the node has forgotten.
+		now := monotonic.Now()
 		if v.ClockIsOff() {
 			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
 		}
 		plain := v.Demand(mint, maxt, end)
 		demand := v.raise(plain, mint)
 		started := v.Seal > math.MinInt64 // otherwise it has no seal to report yet
-		missing := v.uncovered(demand, now)
-		if started && len(missing) == 0 {
+		missing, waited := v.uncovered(demand, now), now.Sub(began)
+		if started && len(missing) == 0 && v.Seal >= min(sealDue, v.sealDue) {
 			return v, demand, nil
 		}
-		waited := now.Sub(began)
 		missing = slices.DeleteFunc(missing, func(shard int) bool {
 			holders := v.Shards[shard]
 			return waited < longestWait && w.awaited(holders, began, now) || waited < electionWait && electing(holders, plain, now)

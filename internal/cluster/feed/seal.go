@@ -42,6 +42,9 @@ const (
 	// reportDelay must outlast an idle leader's tick and two polls, or a leader's
 	// bound would expire before the next one came.
 	reportDelay = 2 * time.Second
+	// sealLeap is more than a seal moves at once, unless this node's knowledge was stale. After such a
+	// leap queries wait until the new seal may be reported, rather than be told one that is long past.
+	sealLeap = 5 * time.Second
 	// ceilingMargin allows for a replica's clocks to be behind its leader's.
 	ceilingMargin = 2 * maxSkew
 	// strangerStays is how long an unknown query node is reckoned with. If the store that told of it was
@@ -57,6 +60,7 @@ type timedSeal struct {
 // A sealLedger is what a query node may report, and what any may have reported.
 type sealLedger struct {
 	learned, reported int64
+	leaptTo           int64       // the last seal that was learned by a leap
 	waiting           []timedSeal // learned seals, each with the time from which it may be reported; both rise
 	bounds            []timedSeal // each with the time until which it holds; none is both higher and shorter-lived than another
 
@@ -67,12 +71,15 @@ type sealLedger struct {
 }
 
 func newSealLedger(now time.Time) sealLedger {
-	return sealLedger{learned: math.MinInt64, reported: math.MinInt64, started: now, inherited: math.MaxInt64}
+	return sealLedger{learned: math.MinInt64, reported: math.MinInt64, leaptTo: math.MinInt64, started: now, inherited: math.MaxInt64}
 }
 
 // learn takes note of a seal that every shard has reached, and of one that all other
 // query nodes have learned. It returns the seal to report now.
 func (l *sealLedger) learn(seal, byQueryPeers int64, now time.Time) int64 {
+	if seal > l.learned+sealLeap.Milliseconds() {
+		l.leaptTo = seal
+	}
 	if seal > l.learned {
 		l.learned, l.waiting = seal, append(l.waiting, timedSeal{seal, now.Add(reportDelay)})
 	}

@@ -236,6 +236,43 @@ func TestASealWaitsOnlyForQueryNodesThatHaveNotLearnedIt(t *testing.T) {
 	})
 }
 
+// The node has known only a stale replica, and now hears that its seal has leapt.
+func TestAQueryIsNotToldASealThatIsKnownToBeLongPast(t *testing.T) {
+	for name, peerRuns := range map[string]bool{"the other query node runs": true, "it is out of reach": false} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s := newSplit(t)
+				reaches := map[string]string{"store-0": "store-0", "query-0": "query-0", "query-1": "query-1"}
+				w := s.start("query-0", "query-0", reaches)
+				longest := reportDelay
+				if peerRuns {
+					longest = idleViewLife + queryPeerPollTime
+					s.start("query-1", "query-1", reaches)
+				}
+				time.Sleep(2 * reportDelay)
+				current := s.stores[1].progress
+				s.stores[0].change(func() { s.stores[0].progress = current })
+				for w.Stores()[0].Shards[0].Seal != current.Seal {
+					w.View()
+					time.Sleep(time.Millisecond)
+				}
+				began := time.Now()
+				v, _, err := w.Cover(t.Context(), 0, 0, 0)
+				require.NoError(t, err)
+				require.Equal(t, current.Seal, v.Seal)
+				require.LessOrEqual(t, time.Since(began), longest+3*viewLife)
+
+				s.stores[0].change(func() { s.stores[0].progress.Seal += 3000 })
+				for began = time.Now(); time.Since(began) < 2*reportDelay; time.Sleep(viewLife) {
+					asked := time.Now()
+					require.NoError(t, s.cover(w, 0, 0))
+					require.Zero(t, time.Since(asked), "no query waits for a seal that moves as usual")
+				}
+			})
+		})
+	}
+}
+
 func TestImpossibleBoundsAreRefused(t *testing.T) {
 	_, err := decodeReport(report{replicas: []Replica{{Progress: Progress{Lag: 1}}}}.encode())
 	require.NoError(t, err)

@@ -28,11 +28,14 @@ type View struct {
 	Frontier *Frontier
 	// Histories is the same on query nodes that go by the same history of every shard.
 	Histories uint64
+	// Roots has each shard's Replica.Root.
+	Roots []uint64
 	// Shards lists the holders of each shard, the best to ask first.
 	Shards [][]Holder
 
 	packedHistories string
 	sealHeard       int64 // Changes has every remote write at or before this sample time
+	sealDue         int64 // see sealLeap
 	built           time.Time
 	clock           time.Time     // the median of the shards' clocks when it was built, or zero if none is known
 	skew            time.Duration // how far this node's clock is ahead of the stores'

@@ -256,6 +256,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 				w.view = nil
 			}
 		}
+		if replica.Seal > w.seals[replica.Shard]+sealLeap.Milliseconds() {
+			w.view = nil
+		}
 		best := &w.shards[replica.Shard]
 		if replica.SafeTime >= best.SafeTime {
 			best.HiddenBefore = replica.HiddenBefore
@@ -352,7 +355,7 @@ func (w *Watcher) View() *View {
 func (w *Watcher) build(now time.Time) *View {
 	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now}
 	v.Timelines, v.Histories, v.Generation = slices.Clone(w.timelines), digestOf(w.histories), w.generation
-	v.packedHistories, v.Frontier = packHistories(w.histories), w.frontier
+	v.packedHistories, v.Frontier, v.Roots = packHistories(w.histories), w.frontier, slices.Clone(w.roots)
 	v.sealHeard, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MinInt64
 	room := make([]Holder, len(w.shards)*topology.Replicas)
 	for shard := range w.shards {
@@ -397,6 +400,7 @@ func (w *Watcher) build(now time.Time) *View {
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].HiddenBefore)
 	}
 	v.Seal, v.SealBound = w.seal(common, now)
+	v.sealDue = w.ledger.leaptTo
 	if slices.Sort(skews); len(skews) > 0 {
 		v.skew = skews[len(skews)/2]
 	}

@@ -18,6 +18,7 @@ type Disk struct {
 	Full     bool // writes stop half way, with ENOSPC
 	FailSync bool
 	FailRead bool
+	Misreads int    // how many reads have failed
 	OnSync   func() // called before each sync; it may panic, to crash the caller there
 
 	files, durable map[string]*file
@@ -87,6 +88,7 @@ func (d *Disk) PowerCut(r *rand.Rand) {
 
 func (f *file) ReadAt(b []byte, offset int64) (int, error) {
 	if f.disk.FailRead {
+		f.disk.Misreads++
 		return 0, syscall.EIO
 	}
 	n := copy(b, f.data[min(int(offset), len(f.data)):])
