@@ -49,12 +49,7 @@ func (c *core) prompt() bool {
 // for no tick, and makes no handover, since each turn of the loop costs writes a second.
 func (g *Group) giveWayIfLimping() {
 	h := &g.core.holdUps
-	// A voter that has not answered this leader may lack the end of its log. Then only this store can be
-	// elected, and it would step down each time before it had sent that.
-	takesOver := func(name string, r *report) bool {
-		return r.prompt && (!g.leads() || g.leadsThisTerm() && g.keepsUp(name))
-	}
-	if h.longAt[1] == 0 || h.lookedAt-h.longAt[1] >= limpWindow || !g.couldLead(takesOver) {
+	if h.longAt[1] == 0 || h.lookedAt-h.longAt[1] >= limpWindow || !g.couldLead(g.wouldNotLimp) {
 		return
 	}
 	g.avoidLeadTill = g.core.ticks + avoidLeadTicks
@@ -63,6 +58,16 @@ func (g *Group) giveWayIfLimping() {
 		g.restsTill = g.core.ticks + restTicks
 		g.stopRaft()
 	}
+}
+
+// wouldNotLimp reports whether a voter is prompt, and could be elected in this store's place.
+func (g *Group) wouldNotLimp(name string, r *report) bool {
+	if !r.prompt || g.core.unheardFor(name) >= longHoldUp { // What held this store up may since have reached that one too.
+		return false
+	}
+	// One that has not answered this leader may lack the end of its log. Then only this store can be
+	// elected, and it would step down each time before it had sent that.
+	return !g.leads() || g.leadsThisTerm() && g.keepsUp(name)
 }
 
 // couldLead reports whether some other voter is fit to lead, and better at it.

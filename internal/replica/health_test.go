@@ -77,6 +77,20 @@ func TestALeaderThatLimpsGivesWayForGood(t *testing.T) {
 	}
 }
 
+// With such disks an election can take a minute.
+func TestStoresWhoseDisksTurnSlowTogetherKeepTheirLeader(t *testing.T) {
+	for seed := range uint64(8) {
+		w, a, _, _ := busyWorld(t, seed)
+		term := a.process.group(0).log.term
+		for _, s := range w.stores {
+			s.syncsIn(900 * time.Millisecond)
+		}
+		w.run(15 * time.Second)
+		require.True(t, a.process.group(0).leads(), seed)
+		require.Equal(t, term, a.process.group(0).log.term, seed)
+	}
+}
+
 // Only the store that limps can be elected, since the other lacks the end of its log.
 func TestALeaderThatLimpsFirstHandsOnItsLog(t *testing.T) {
 	for seed := range uint64(4) {
