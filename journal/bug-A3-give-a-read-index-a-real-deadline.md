@@ -6,4 +6,4 @@
 
 **Fix.** It also ends after 3.5 s on the real clock, and the query goes to another replica.
 
-**Test.** `e2e.TestALeaderWhoseDiskHangsFailsNoRequest`.
+**Test.** `store.TestAStrongReadDoesNotWaitForALoopThatHangs`.

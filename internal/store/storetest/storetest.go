@@ -30,6 +30,7 @@ type Store struct {
 	*store.Node
 	Folder string
 	Deaf   atomic.Bool // it reads nothing from those who dial it, and closes nothing
+	Hung   atomic.Bool // whatever reads its wall clock waits, and so its event loop stands still
 	// Stop is called at the end of the test, if not before.
 	Stop func()
 }
@@ -69,11 +70,18 @@ func (c *Cluster) Restart(t *testing.T, i int, dir string) {
 
 func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *Store {
 	server, peers := transport.NewServer(c.Identity(name)), c.Peers(name)
+	s := &Store{Folder: dir}
+	now := func() time.Time {
+		for s.Hung.Load() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return time.Now()
+	}
 	node, err := store.Open(store.Config{
-		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Now: now, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	s := &Store{Node: node, Folder: dir}
+	s.Node = node
 	go func() { _ = server.Serve(deafListener{l, &s.Deaf}) }()
 	s.Stop = sync.OnceFunc(func() {
 		require.NoError(t, node.Close())
@@ -97,10 +105,11 @@ func (c *Cluster) Peers(name string) *transport.Peers {
 	return peers
 }
 
-// Heal has every store hear again.
+// Heal has every store hear and run again.
 func (c *Cluster) Heal() {
 	for _, s := range c.Stores {
 		s.Deaf.Store(false)
+		s.Hung.Store(false)
 	}
 }
 
