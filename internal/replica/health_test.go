@@ -167,3 +167,13 @@ func TestAStoreThatWakesAnswersOneHeartbeatOfMany(t *testing.T) {
 	require.Len(t, leader.outbox, 1)
 	w.untilWritesSucceed()
 }
+
+func TestKnownAVerySlowDiskBesideADeadStoreKeepsChangingTheLeader(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	c.kill()
+	w.run(30 * time.Second)
+	a.syncsIn(900 * time.Millisecond)
+	term := b.process.group(0).log.term
+	w.run(time.Minute)
+	known.Bug(t, "TX5", func(t known.T) { require.LessOrEqual(t, b.process.group(0).log.term, term+2) })
+}
