@@ -246,7 +246,7 @@ func TestAQueryIsNotToldASealThatIsKnownToBeLongPast(t *testing.T) {
 				w := s.start("query-0", "query-0", reaches)
 				longest := reportDelay
 				if peerRuns {
-					longest = idleViewLife + queryPeerPollTime
+					longest = pollTime + idleViewLife + queryPeerPollTime
 					s.start("query-1", "query-1", reaches)
 				}
 				time.Sleep(2 * reportDelay)
