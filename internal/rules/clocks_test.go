@@ -23,3 +23,16 @@ func TestAStateThatLiesAheadIsNotToldAgain(t *testing.T) {
 		w.set(func() { require.Equal(t, map[string]int{"Steady": 1, "Past": 1, "Later": 1}, w.fired) })
 	})
 }
+
+// RX8. No other node has the group.
+func TestAPauseLeavesNoHole(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, rules: [{record: x, expr: vector(1)}]}]`)
+		w.start("a")
+		time.Sleep(catchUpTime + time.Minute)
+		began := time.Now()
+		w.pause("a", 40*time.Second)
+		time.Sleep(2 * time.Minute)
+		w.requireWhole("x", began, 1)
+	})
+}

@@ -314,6 +314,9 @@ func (g *group) horizon(now time.Time) (time.Time, error) {
 // oldestUseful returns the time before which evaluations are left out.
 func (g *group) oldestUseful(now time.Time) time.Time {
 	oldest := now.Add(-max(slack, g.interval))
+	if !g.ruler.awake() || g.catchUpBy.Sub(*g.ruler.wokeAt.Load()) < catchUpTime { // It is late because its node has stood still.
+		g.allowCatchUp()
+	}
 	if time.Now().After(g.catchUpBy) {
 		// A group with alerts must gain a second each second, so that they are late for no longer than the outage lasted.
 		least := time.Since(g.catchUpBy) + catchUpTime
