@@ -78,6 +78,7 @@ func knownLabels(r rulefmt.Rule, own labels.Labels) labels.Labels {
 // files follows the rule files. Each is loaded by itself, so a bad one holds up no other.
 type files struct {
 	patterns []string
+	root     string // see Config
 	parser   parser.Parser
 	logger   *slog.Logger
 	byPath   map[string]file // nil before the first load
@@ -138,7 +139,7 @@ func (f *files) read(path string) file {
 	}
 	loaded := file{content: content}
 	for _, g := range parsed.Groups {
-		loaded.specs = append(loaded.specs, &spec{RuleGroup: g, file: path, id: xxhash.Sum64String(path + "\x00" + g.Name)})
+		loaded.specs = append(loaded.specs, &spec{RuleGroup: g, file: path, id: xxhash.Sum64String(strings.TrimPrefix(path, f.root) + "\x00" + g.Name)})
 	}
 	return loaded
 }

@@ -88,6 +88,8 @@ type Config struct {
 	Timeout    time.Duration // of one rule's query
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+
+	root string // is left out of groups' ids, so that a test's temporary folder does not decide their owners and times
 }
 
 const (
@@ -181,7 +183,7 @@ func start(config Config, c cluster) *Ruler {
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies: copies{account: config.Pool.Lasting().WithQuota(config.Pool.Size() / copyShare), byGroup: map[uint64]map[string]heldCopy{}},
-		files:  files{patterns: config.Files, parser: config.Parser, logger: config.Logger},
+		files:  files{patterns: config.Files, root: config.root, parser: config.Parser, logger: config.Logger},
 		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{},
 	}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure

@@ -289,8 +289,8 @@ func TestAGroupThatGainsGoesOnCatchingUp(t *testing.T) {
 		require.GreaterOrEqual(t, len(w.points(`ALERTS{alertname="Up"}`, began)), 56*6-2)
 		for _, p := range w.points("age", began) {
 			most := 10.0
-			if p.T > began.Add(34*time.Minute).UnixMilli() {
-				most += 3 // Once both are on time, the reader may run while its source writes.
+			if p.T > began.Add(48*time.Minute).UnixMilli() { // It has all but caught up.
+				most += deadAfter.Seconds() // A source that is no later than this counts as on time, and is not awaited.
 			}
 			require.LessOrEqual(t, p.F, most)
 		}

@@ -99,7 +99,8 @@ type sender struct {
 }
 
 func inWorld(t *testing.T, test func(w *world)) {
-	dir := t.TempDir()
+	dir := filepath.Join(t.TempDir(), fmt.Sprint(xxhash.Sum64String(t.Name()))) // Groups' ids depend on the last part.
+	require.NoError(t, os.Mkdir(dir, 0o700))
 	bubble.Test(t, func(t *testing.T) {
 		w := &world{
 			T: t, dir: dir, memory: 1 << 30, lateWindow: 2 * time.Hour,
@@ -262,6 +263,7 @@ func (w *world) start(names ...string) {
 		r := start(Config{
 			Options: Options{Files: []string{filepath.Join(w.dir, "*")}, Interval: time.Second, ExternalURL: new(url.URL)},
 			Name:    name, Parser: parser.NewParser(parser.Options{}), Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
+			root: filepath.Dir(w.dir),
 		}, fakeNode{w, name})
 		w.set(func() { w.rulers[name] = r })
 	}
