@@ -10,4 +10,4 @@
 
 **Cost.** 4 bytes for each shard in each request to a store.
 
-**What stays.** A new query node that reaches just one of the shard's own stores believes it, as P25 demands. That is wrong only if this store serves a fork, with a quorum of stores that the shard has left.
+**What stays.** A new query node that reaches just one of the shard's own stores believes it, as P25 demands. That is wrong only if this store serves a fork, with a quorum of stores that the shard has left. `feed.TestKnownANewNodeBelievesNoLoneStoreWithAFork` shows it.

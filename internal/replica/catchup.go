@@ -123,7 +123,7 @@ func (g *Group) fetchEntries(from string) {
 		term, _ = g.log.Term(after) // 0 if it has been cut
 	}
 	g.activity = fetching
-	g.core.host.fetchExcerpt(g.shard, from, after, func(b excerpt, err error) {
+	g.fetchExcerpt(from, after, func(b excerpt, err error) {
 		g.activity = idle
 		b.entries = slices.DeleteFunc(b.entries, func(e *raftpb.Entry) bool { return e.GetIndex() > b.tip.index }) // they may not be committed
 		reached := b.tip.index > 0 && after+uint64(len(b.entries)) >= b.tip.index && b.tip.index >= g.goal()
@@ -179,6 +179,9 @@ func (g *Group) fetchSnapshot(sources []string) {
 	g.core.host.fetchSnapshot(g.shard, sources, g.goal(), func(from, dir string, at base, err error) {
 		if g.yields() {
 			err = errors.New(g.whyYielding())
+		} else if err == nil && !g.mayStartFrom(from, at) { // a copy resumes when its source is back, on whatever folder
+			g.core.host.discard(g.shard)
+			err = errOtherHistory
 		}
 		if err != nil {
 			finish(from, err)

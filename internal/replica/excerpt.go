@@ -10,6 +10,7 @@ import (
 // which entries are copied outside Raft: a repair puts them into the log, and a catch-up applies
 // those up to tip. The zero excerpt is that of a peer with no log.
 type excerpt struct {
+	history  uint64          // the identity of the peer's, as in its reports
 	previous position        // of the entry before the run
 	entries  []*raftpb.Entry // from its archive or its log; none if it has none that follow
 	start    base            // of its log
@@ -24,6 +25,7 @@ func (x excerpt) encode() []byte {
 		size += 24 + len(entry.Data)
 	}
 	e := wire.Encoder{B: make([]byte, 0, size)}
+	e.Uint64(x.history)
 	x.previous.encode(&e)
 	x.start.encode(&e)
 	x.last.encode(&e)
@@ -39,7 +41,7 @@ func (x excerpt) encode() []byte {
 // decodeExcerpt reads the reply to a request for the entries that follow after.
 func decodeExcerpt(reply []byte, after uint64) (excerpt, error) {
 	d := wire.NewDecoder(reply)
-	x := excerpt{previous: decodePosition(d), start: decodeBase(d), last: decodePosition(d), commit: decodeNumber(d), tip: decodeBase(d)}
+	x := excerpt{history: d.Uint64(), previous: decodePosition(d), start: decodeBase(d), last: decodePosition(d), commit: decodeNumber(d), tip: decodeBase(d)}
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		x.entries = append(x.entries, decodeEntry(d))
 	}
@@ -51,6 +53,17 @@ func decodeExcerpt(reply []byte, after uint64) (excerpt, error) {
 	return x, d.Finish()
 }
 
+// fetchExcerpt asks a peer that has reported. It may have started on another folder since, so the answer must be of the reported history.
+func (g *Group) fetchExcerpt(from string, after uint64, done func(excerpt, error)) {
+	history := g.reportOf(from).configuration.identity
+	g.core.host.fetchExcerpt(g.shard, from, after, func(x excerpt, err error) {
+		if x.start.index > 0 && x.history != history {
+			x, err = excerpt{}, errOtherHistory
+		}
+		done(x, err)
+	})
+}
+
 // giveExcerpt answers a peer that has everything up to after.
 func (g *Group) giveExcerpt(after uint64, maxBytes int, done func(excerpt)) {
 	l := g.log
@@ -58,7 +71,7 @@ func (g *Group) giveExcerpt(after uint64, maxBytes int, done func(excerpt)) {
 		done(excerpt{})
 		return
 	}
-	x := excerpt{start: l.base, last: l.last(), commit: l.commit}
+	x := excerpt{history: l.knownConfiguration().identity, start: l.base, last: l.last(), commit: l.commit}
 	x.previous = l.baseAt(min(max(after, l.base.index), x.last.index)).position
 	// A peer's log will start again at the tip, so it must be an index that a machine can be saved at.
 	if index := max(g.machine.Durable(), g.stampedAt.index); g.sound() && index >= l.base.index && index <= g.appliedPrefix() {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -45,6 +46,15 @@ func (r configuration) sameHistory(s configuration) bool {
 		return r.fork == s.fork
 	}
 	return r.identity == s.identity
+}
+
+var errOtherHistory = errors.New("it has changed to another history of the shard")
+
+// mayStartFrom reports whether a peer's snapshot is of this replica's history. One from before the last fork
+// is, if the fork has kept it, and the peer is not apart.
+func (g *Group) mayStartFrom(peer string, b base) bool {
+	r := g.newestConfiguration()
+	return r.sameHistory(b.configuration) || !r.fork.drops(b.position) && g.reportOf(peer) != nil
 }
 
 // follows reports whether a replica belongs to the history of another that has forked, and has only to catch up with it.

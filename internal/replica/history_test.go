@@ -495,3 +495,45 @@ func (o *operator) requireNothingLost() {
 		}
 	}
 }
+
+// A copy of files resumes whenever its source is back, and that may be on another folder. So may the answer to a request for entries.
+func TestNothingIsCopiedFromAPeerThatHasChangedItsHistory(t *testing.T) {
+	for name, ask := range map[string]func(g *Group, asHeard *report){
+		"files": func(g *Group, _ *report) { g.fetchSnapshot([]string{"b"}) },
+		"entries": func(g *Group, asHeard *report) {
+			g.core.peer("b").reports[0] = asHeard
+			g.fetchEntries("b")
+			delete(g.core.peer("b").reports, 0)
+		},
+	} {
+		for _, restored := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", after a rollback: ", restored), func(t *testing.T) {
+				w, a, b, c := busyWorld(t, 1)
+				w.manyHistories = true
+				next := w.foundedDisk
+				if restored {
+					next = a.backUp()
+				}
+				c.kill() // so that b keeps its entries
+				w.run(20 * time.Second)
+				b.saveAll()
+				w.run(time.Second)
+				other := b.disk.clone()
+				w.rollBack(next)
+				g := c.process.group(0)
+				asHeard := g.reportOf("b")
+				w.cutBetween(a, b) // so that b does not give way
+				b.restartWith(other)
+				w.run(time.Second)
+				c.process.do(func() { ask(g, asHeard) })
+				w.run(5 * time.Second)
+				require.Empty(t, c.aside)
+				require.Equal(t, a.status(0).History, c.status(0).History)
+				w.untilBack(10*time.Second, a, c)
+				acknowledged := a.served(0)
+				w.run(time.Second)
+				require.Subset(t, slices.Collect(maps.Keys(c.served(0))), slices.Collect(maps.Keys(acknowledged)))
+			})
+		}
+	}
+}

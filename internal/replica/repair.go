@@ -41,7 +41,7 @@ func (g *Group) askForExcerpt() {
 	}
 	g.repair = repair{matched: max(g.matched, g.log.commit), asked: source}
 	request := g.repair
-	g.core.host.fetchExcerpt(g.shard, source, g.matched, func(x excerpt, err error) {
+	g.fetchExcerpt(source, g.matched, func(x excerpt, err error) {
 		if g.repair != request {
 			return // it has asked another since, or started over
 		}

@@ -165,10 +165,10 @@ func (g *Group) disputed() bool {
 }
 
 // isRevived reports whether the replica has gone on without the newest configuration: it has committed past that one's
-// index, or is in touch with a leader that it has dropped.
+// index, or is in touch with a leader that it has dropped. One whose own log has dropped it has handed on all that it had.
 func (g *Group) isRevived() bool {
 	own, newest := g.log.configuration(), g.newestConfiguration()
-	if !g.log.exists() || !own.before(newest) {
+	if !g.log.exists() || !own.before(newest) || !own.holds(g.core.name) {
 		return false
 	}
 	return g.log.commit >= newest.index || slices.ContainsFunc(own.voters, func(name string) bool {

@@ -113,3 +113,18 @@ func TestWhatARevivedGroupHasTakenIsSetAside(t *testing.T) {
 		}
 	}
 }
+
+// c hears from one store that the shard has since left its leader too, before it hears that from the leader.
+func TestTwoQuickMovesAreNoRevival(t *testing.T) {
+	w, a, _, c := busyWorld(t, 1, "d")
+	g := c.process.group(0)
+	w.moveShard0("a", "b", "d")
+	for g.log.configuration().holds("c") {
+		require.Less(t, w.time, time.Minute)
+		w.run(50 * time.Microsecond)
+	}
+	require.True(t, a.process.group(0).leads())
+	g.heardOf = g.log.configuration().withVoter("e").withoutHolder("a")
+	g.heardOf.index += 100
+	require.False(t, g.isRevived())
+}

@@ -172,7 +172,9 @@ func TestTheManualsWayBackToACopy(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startWatched(t)
 		restore := c.restorer(c.Stores[0].BackUp(t))
-		c.write(10, 30)
+		c.write(10, 20)
+		c.Stores[2].BackUp(t) // so that the copy has samples both in its files and in its log
+		c.write(20, 30)
 		c.settle()
 		dir := c.replaceAll(restore)[2]
 		c.Restart(t, 2, dir)
@@ -184,14 +186,14 @@ func TestTheManualsWayBackToACopy(t *testing.T) {
 		c.settle()
 		require.Len(t, c.feed.Stores()[2].SetAside, 2)
 
-		for _, s := range c.Stores {
-			s.Stop()
-		}
+		c.Stores[2].Stop()
+		time.Sleep(time.Minute) // The steps are taken by hand, so it loses its vote.
 		old := filepath.Join(t.TempDir(), "old")
 		require.NoError(t, os.Rename(dir, old))
 		require.NoError(t, os.Rename(filepath.Join(old, "set-aside", filepath.Base(copies[i])), dir))
-		for i, s := range c.Stores {
+		for i, s := range slices.Backward(c.Stores) {
 			c.Restart(t, i, s.Dir())
+			time.Sleep(10 * time.Second)
 		}
 		require.NoError(t, replica.Recover(t.Context(), store.RaftDir(dir), 0))
 		c.restartFeed()

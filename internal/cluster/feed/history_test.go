@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // watcherOfFour returns a node that polls nobody, the stores that should have its one shard, and one that the shard has left.
@@ -73,4 +74,18 @@ func TestANewNodeGoesByTheLogOfTheShardsOwnStores(t *testing.T) {
 		}
 		require.True(t, w.Doubts(0, "left"), "nor is it written to")
 	})
+}
+
+// One of the shard's own stores serves a fork, with a quorum of stores that the shard has left. The other two have the writes, and are out of reach.
+func TestKnownANewNodeBelievesNoLoneStoreWithAFork(t *testing.T) {
+	var read bool
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		for _, s := range own[1:] {
+			w.take(s, report{}, monotonic.Now(), io.EOF)
+		}
+		w.take(own[0], report{replicas: []Replica{{History: 2, Root: 1, Progress: Progress{Serving: true, SafeTime: 1000}}}}, monotonic.Now(), nil)
+		read = own[0].replicas[0].Serving
+	})
+	known.Bug(t, "HX3", func(t known.T) { require.False(t, read, "the fork is read") })
 }
