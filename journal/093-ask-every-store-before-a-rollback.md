@@ -95,3 +95,4 @@ Four tests had taken the absent store out of one topology alone, which is the fo
 The search takes no store out of the topology, so only the simulation and real processes check a recovery that does.
 
 [111](111-ask-every-store-and-name-the-founding.md) mends the two cases that were left, and replaces the rule on two voters. [112](112-keep-two-histories-apart.md) replaces the founders, and no longer lets the time alone decide.
+111's mend of a second founding has since been undone: see [H3](bug-H3-init-asks-every-store.md).

@@ -1,5 +1,8 @@
 # Recover only with every store, and let a cluster's name fix where it is founded
 
+**The second half is undone.** A cluster's name no longer has a digest, and `init` no longer refuses the second case below. A founded replica now waits for every store of its topology, so that loss can happen again if the edit
+drops the old stores, and no running query node remembers them: see [H3](bug-H3-init-asks-every-store.md). The rule for `recover` stands ([H18](bug-H18-recover-hears-every-store.md)).
+
 ## Problem, and how we knew
 
 Three attacks ([093](093-ask-every-store-before-a-rollback.md)) each found new losses, since each mend guessed from the disks in reach which absent store could matter. Two were left. On real processes, one run each:

@@ -1,5 +1,8 @@
 # Keep two histories apart, unless one has provably ended
 
+**This rule is replaced** by [H2](bug-H2-histories-have-no-rank.md): no term ranks two histories, and a replica that gives way keeps its files. And `init` no longer ties a cluster to its first stores
+([H3](bug-H3-init-asks-every-store.md)), and knows a second founding by a mark ([HX2](bug-HX2-mark-the-founders.md)). What follows says how things were.
+
 ## Problem, and how we knew
 
 A fork's term comes from the time, and the later term erased the earlier history ([093](093-ask-every-store-before-a-rollback.md)). On real processes, one run each, with one disk of the other history put back:
@@ -26,7 +29,7 @@ Only the chosen one was built.
 ## Choice
 
 The last. The digest of a history's founders is replaced by a random identity, which the first leader commits, also after a rollback. The digest was the same for a second founding on the same stores, and
-since [111](111-ask-every-store-and-name-the-founding.md) `init` allows no other.
+since [111](111-ask-every-store-and-name-the-founding.md) `init` then allowed no other.
 
 It costs one entry at a shard's first election. And a disk from before a rollback or a second fork is no longer refilled while the third store is down, since one store's word is not enough.
 

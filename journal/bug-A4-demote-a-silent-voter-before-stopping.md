@@ -8,4 +8,6 @@
 
 **Test.** `replica.TestAStoreRestartsCleanlyBesideADeadOne`; and for SIGKILL, `TestKnownTwoFaultsCloseTogetherStopWrites`, which is expected to fail.
 
-**Cost.** If the stopped store never returns, the shard needs `fanout recover` even once the silent one is back.
+**Cost.** The silent store may be only cut off or paused, for as little as 3 s. It cannot get its vote back from one voter of two ([A6](bug-A6-two-voters-need-both.md)), so writes then stop until the stopped store returns,
+although two stores run. Before, they went on once the cut had healed. If the stopped store never returns, the shard needs `fanout recover`.
+The fix stays, since a store that is restarted is back in seconds and a dead one may take days. `replica.TestKnownAShortCutDuringACleanStopStopsWrites` is expected to fail.

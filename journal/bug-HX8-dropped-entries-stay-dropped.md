@@ -8,4 +8,5 @@
 
 **Test.** `replica.TestEntriesThatACutHasDroppedAreNotReplayed`.
 
-**What stays.** Dropped entries whose term is no earlier than the base's still look like a log without its start, until the replica has written one more. It is then refilled from its peers.
+**What stays.** Dropped entries of a later term than the base's are still replayed, until the replica has written one more. After a gap they look like a log without its start, which is erased and refilled from its peers.
+With no gap they come back, uncommitted, until a leader overwrites them. A mend needs a record that says "drop all", which was not tried. `replica.TestKnownDroppedEntriesOfALaterTermAreNotReplayed` is expected to fail.

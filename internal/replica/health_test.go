@@ -122,6 +122,27 @@ func TestAStoreRestartsCleanlyBesideADeadOne(t *testing.T) {
 	}
 }
 
+// The price of the test above: a store that is only cut off loses its vote too, and cannot get it back from one voter of two.
+func TestKnownAShortCutDuringACleanStopStopsWrites(t *testing.T) {
+	w, a, _, _ := busyWorld(t, 1)
+	w.isolate("c", true, true)
+	w.run(parting + time.Second)
+	a.process.leave()
+	w.until("it may stop", 2*silence, func() bool {
+		held := a.process.held()
+		return !slices.ContainsFunc(held, (*Group).awaitsDemotion) && !slices.ContainsFunc(held, (*Group).handingOver)
+	})
+	a.kill()
+	w.isolate("c", false, false)
+	w.run(time.Second)
+	before := w.acked()
+	w.run(time.Minute)
+	after := w.acked()
+	a.start()
+	w.untilWritesSucceed()
+	known.Bug(t, "A4", func(t known.T) { require.NotEqual(t, before, after) })
+}
+
 // In each story the survivors cannot tell that no write was committed without them.
 func TestKnownTwoFaultsCloseTogetherStopWrites(t *testing.T) {
 	killedBesideADeadOne := func(w *world, a, _, c *store) {
