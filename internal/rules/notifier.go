@@ -26,6 +26,8 @@ const (
 	// postTime and alertsInAPost are Prometheus's.
 	postTime                    = 10 * time.Second
 	alertsInAPost, bytesInAPost = 256, 1 << 20
+	// flushTime ends before another node takes the groups over, so nothing older follows what that one tells.
+	flushTime = deadAfter / 2
 )
 
 func parseURLs(texts []string) (urls []*url.URL, err error) {
@@ -125,6 +127,19 @@ func (all notifier) send(alerts []*prom.Alert, link string, validity time.Durati
 	for _, o := range all {
 		o.add(notices)
 	}
+}
+
+// flush waits until the queues are empty and the last requests answered, but only for flushTime.
+func (all notifier) flush() {
+	for until := time.Now().Add(flushTime); slices.ContainsFunc(all, (*outbox).busy) && time.Now().Before(until); {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (o *outbox) busy() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.sending
 }
 
 func (o *outbox) add(notices []notice) {

@@ -22,6 +22,7 @@ import (
 // A slowManager is an Alertmanager that may hang.
 type slowManager struct {
 	hangs atomic.Bool
+	takes time.Duration
 	mu    sync.Mutex
 	heard []string // each alert's name and annotation
 }
@@ -31,6 +32,7 @@ func (m *slowManager) RoundTrip(r *http.Request) (*http.Response, error) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	}
+	time.Sleep(m.takes)
 	var alerts []struct{ Labels, Annotations map[string]string }
 	err := json.NewDecoder(r.Body).Decode(&alerts)
 	m.mu.Lock()
@@ -115,5 +117,22 @@ func TestAlertsThatNobodyRepeatsLeaveTheQueue(t *testing.T) {
 		waiting, bytes := n[0].waiting()
 		require.Zero(t, waiting)
 		require.Zero(t, bytes)
+	})
+}
+
+// VX1.
+func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
+	withManagers(t, 1<<30, func(t *testing.T, n notifier, _, sound *slowManager) {
+		sound.takes = 100 * time.Millisecond
+		for _, c := range []struct {
+			notifier
+			within time.Duration
+		}{{n[1:], time.Second}, {n, deadAfter}} {
+			heard, began := len(sound.all()), time.Now()
+			c.send(named(1000, "a", ""), "", time.Hour)
+			(&Ruler{notifier: c.notifier, stop: func() {}}).Close()
+			require.Equal(t, heard+1000, len(sound.all()))
+			require.Less(t, time.Since(began), c.within)
+		}
 	})
 }

@@ -197,10 +197,11 @@ func start(config Config, c cluster) *Ruler {
 	return r
 }
 
-// Close stops all groups. The other nodes take them over.
+// Close stops all groups, and sends what they have queued for Alertmanager. The other nodes take them over.
 func (r *Ruler) Close() {
 	r.stop()
 	r.running.Wait()
+	r.notifier.flush()
 }
 
 func (r *Ruler) run(ctx context.Context) {
