@@ -203,8 +203,9 @@ func (o *outbox) next() (batch []*sentAlert) {
 		})
 		o.noteDropped(before)
 	}
-	for before := o.bytes; len(o.queue) > 0 && len(batch) < alertsInAPost && before-o.bytes < bytesInAPost; {
-		batch = append(batch, o.pop().alert)
+	for size := int64(0); len(o.queue) > 0 && len(batch) < alertsInAPost && size < bytesInAPost; {
+		a := o.pop().alert
+		batch, size = append(batch, a), size+a.size()+int64(len(a.link)) // A rule's alerts share their link only in the queue.
 	}
 	if o.sending = len(batch) > 0; !o.sending {
 		o.queue, o.last = nil, map[uint64]*notice{} // They never shrink.

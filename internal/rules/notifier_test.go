@@ -136,3 +136,14 @@ func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
 		}
 	})
 }
+
+// VX2.
+func TestALongExpressionMakesNoLargeRequest(t *testing.T) {
+	withManagers(t, 1<<30, func(t *testing.T, n notifier, _, _ *slowManager) {
+		n[0].sending = true // so that the test takes the batch
+		n[:1].send(named(alertsInAPost, "a", ""), strings.Repeat("x", 50_000), time.Hour)
+		body, err := json.Marshal(n[0].next())
+		require.NoError(t, err)
+		require.Less(t, len(body), 2*bytesInAPost)
+	})
+}
