@@ -15,11 +15,9 @@ demo: build
 # Go's test cache cannot see that test/ depends on the programs that it builds.
 # Its packages run one at a time, since the fault checker holds clusters to deadlines.
 # On a small machine so do the faults, which in CI then take an hour.
-# The scripts of the open bugs come last, and alone.
 test:
 	go test -timeout 30m $(TESTFLAGS) ./cmd/... ./internal/...
 	go test -timeout 80m $(TESTFLAGS) -count=1 -p 1 ./test/...
-	go test -timeout 60m -count=1 ./test/known -scripts
 	@scripts/skipped.sh
 
 # Also builds, for the fault checker, bin/fanout-shifted, whose wall clock it can move, and

@@ -1,75 +1,51 @@
 package known
 
 import (
-	"context"
-	"flag"
+	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fanoutdb/fanout/test/harness"
 )
-
-var runScripts = flag.Bool("scripts", false, "run the scripts of the open bugs")
 
 const (
-	root        = "../.."
-	scriptLimit = 4 * time.Minute
+	root = "../.."
+	id   = `[A-Z]X?\d+`
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
-
-// scripts returns the paths of those that show a bug. The others are their libraries.
-func scripts(t *testing.T) []string {
-	dir, err := filepath.Abs("scripts")
-	require.NoError(t, err)
-	paths, err := filepath.Glob(filepath.Join(dir, "[A-Z]*.py"))
-	require.NoError(t, err)
-	return paths
-}
-
-func TestScriptsShowTheirBugs(t *testing.T) {
-	if !*runScripts {
-		t.Skip("they disturb other tests, so they run alone, with -scripts")
-	}
-	python := harness.Need(t, "python3")
-	if os.Geteuid() != 0 {
-		require.Empty(t, os.Getenv("CI"), "the scripts need root, and CI skips nothing")
-		t.Skip("the scripts need root")
-	}
-	harness.Program("fanout-shifted") // They look for these beside fanout.
-	harness.Program("fanout-lab")
-	for _, path := range scripts(t) {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
-			t.Parallel()
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			output := runScript(t, python, path)
-			if shown := regexp.MustCompile(`(?m)^REPRODUCED.*`).FindString(output); shown != "" {
-				t.Skip("known issue: ", shown)
+// idsInTests returns the ids that are quoted in tests which use this package.
+func idsInTests(t *testing.T) map[string]bool {
+	ids, quoted := map[string]bool{}, regexp.MustCompile(`"(`+id+`)"`)
+	for _, dir := range []string{"internal", "test"} {
+		require.NoError(t, filepath.WalkDir(filepath.Join(root, dir), func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, "_test.go") {
+				return err
 			}
-			require.True(t, strings.Contains(string(source), "Depends on timing."), "the script did not show its bug:\n%s", output)
-			t.Skip("known issue, which did not show this time:\n", output)
-		})
+			source, err := os.ReadFile(path)
+			if strings.Contains(string(source), `/test/known"`) {
+				for _, match := range quoted.FindAllStringSubmatch(string(source), -1) {
+					ids[match[1]] = true
+				}
+			}
+			return err
+		}))
 	}
+	return ids
 }
 
-// runScript returns all that a script printed, and leaves none of its processes.
-func runScript(t *testing.T, python, path string) string {
-	ctx, cancel := context.WithTimeout(t.Context(), scriptLimit)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, python, "-B", path)
-	cmd.Dir, cmd.Env = root, append(os.Environ(), "FANOUT="+harness.Program("fanout"), "TMPDIR="+t.TempDir())
-	cmd.SysProcAttr, cmd.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
-	output, err := cmd.CombinedOutput()
-	require.NotNil(t, cmd.Process, "%v", err)
-	_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // Usually none is left.
-	return string(output)
+func TestEachKnownIssueHasATestAndAJournalFile(t *testing.T) {
+	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+	require.NoError(t, err)
+	listed := map[string]bool{}
+	for _, cell := range regexp.MustCompile(`(?m)^\| (`+id+`(?:, `+id+`)*) \|`).FindAllStringSubmatch(string(readme), -1) {
+		for bug := range strings.SplitSeq(cell[1], ", ") {
+			listed[bug] = true
+			entries, _ := filepath.Glob(filepath.Join(root, "journal", "bug-"+bug+"-*.md"))
+			require.Len(t, entries, 1, "the journal's files for %s", bug)
+		}
+	}
+	require.Equal(t, idsInTests(t), listed)
 }
