@@ -91,6 +91,7 @@ func TestAStoreThatWasAwayFetchesOnlyEntries(t *testing.T) {
 }
 
 func TestAHealthyClusterArchivesNothing(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := busyWorld(t, 1)
 	for ; w.time < time.Minute; w.run(tick) {
 		for _, s := range w.stores {
@@ -100,6 +101,7 @@ func TestAHealthyClusterArchivesNothing(t *testing.T) {
 }
 
 func TestAnArchiveKeepsToItsShareOfTheDisk(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := busyWorld(t, 1)
 	w.diskBytes = 20 * simLogBytes
 	c.kill()

@@ -37,6 +37,7 @@ func (w *world) skewAll(by time.Duration) {
 }
 
 func TestAWrongClockCostsNoWrites(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{5 * time.Minute, -5 * time.Minute, time.Hour} {
 		for seed := range uint64(20) {
 			w, a, _, c := busyWorld(t, seed)
@@ -55,6 +56,7 @@ func TestAWrongClockCostsNoWrites(t *testing.T) {
 
 // Between jumps of any of the wall clocks, stores are paused, cut off and restarted, one or two at a time.
 func TestNoJumpMovesTheShardsClock(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		w, _, _, _ := busyWorld(t, seed)
 		for range 12 {
@@ -88,6 +90,7 @@ func TestNoJumpMovesTheShardsClock(t *testing.T) {
 }
 
 func TestAfterARestartOfAllTheTimeComesFromTwoClocksThatAgree(t *testing.T) {
+	t.Parallel()
 	for _, downtime := range []time.Duration{time.Hour, 7 * 24 * time.Hour} {
 		for _, wrong := range []time.Duration{year, -year} {
 			t.Run(fmt.Sprint(downtime, wrong), func(t *testing.T) {
@@ -113,6 +116,7 @@ func TestAfterARestartOfAllTheTimeComesFromTwoClocksThatAgree(t *testing.T) {
 }
 
 func TestAQueryNodeBearsWitnessAgainstWrongClocks(t *testing.T) {
+	t.Parallel()
 	const ahead = 10 * time.Minute
 	for name, c := range map[string]struct {
 		wrongStores     int
@@ -159,6 +163,7 @@ func TestAQueryNodeBearsWitnessAgainstWrongClocks(t *testing.T) {
 }
 
 func TestALeapOfOneMonotonicClockMovesNoShardsClock(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(9) {
 		w, _, _, _ := busyWorld(t, seed)
 		w.run(w.upTo(time.Second))
@@ -171,6 +176,7 @@ func TestALeapOfOneMonotonicClockMovesNoShardsClock(t *testing.T) {
 }
 
 func TestTheShardsClockFollowsDrift(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{5 * time.Millisecond, -5 * time.Millisecond} {
 		w := newWorld(t, 1)
 		w.requireHealthy(time.Second)
@@ -186,6 +192,7 @@ func TestTheShardsClockFollowsDrift(t *testing.T) {
 }
 
 func TestALastingCorrectionMovesTheClockOnlyAtAnOperatorsWord(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	w.skewAll(time.Hour)
 	w.run(time.Minute)
@@ -204,6 +211,7 @@ func TestALastingCorrectionMovesTheClockOnlyAtAnOperatorsWord(t *testing.T) {
 }
 
 func TestAppliedByAllWaitsForAReplicaThatIsCutOff(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := busyWorld(t, 1)
 	c.isolate(c.name, true, true)
 	w.run(3 * time.Second)
@@ -216,6 +224,7 @@ func TestAppliedByAllWaitsForAReplicaThatIsCutOff(t *testing.T) {
 }
 
 func TestARecoveryBelievesNoSingleWallClock(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	w.run(10 * time.Second)
 	a.restartWith(emptyDisk())
@@ -255,6 +264,7 @@ func TestAStoresUptimeRunsThroughASuspend(t *testing.T) {
 
 // It looks the same as an outage of that length.
 func TestKnownEveryNodeRestartsWithTheSameWrongClock(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	for _, s := range w.stores {
 		s.kill()
@@ -272,6 +282,7 @@ func TestKnownEveryNodeRestartsWithTheSameWrongClock(t *testing.T) {
 }
 
 func TestALeapJustAfterTheLookIsNotStamped(t *testing.T) {
+	t.Parallel()
 	_, a, _, _ := busyWorld(t, 1)
 	g := a.process.group(0)
 	before := g.Now()

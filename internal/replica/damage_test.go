@@ -26,6 +26,7 @@ func (w *world) requireEveryLogKept() {
 }
 
 func TestReadsThatFailEverywhereEraseNoLog(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		w, _, _, _ := busyWorld(t, seed)
 		for _, s := range w.stores {
@@ -41,6 +42,7 @@ func TestReadsThatFailEverywhereEraseNoLog(t *testing.T) {
 }
 
 func TestABriefFailureOfReadsErasesNoLog(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	a.disk.log.FailRead = true
 	w.run(time.Second)
@@ -52,6 +54,7 @@ func TestABriefFailureOfReadsErasesNoLog(t *testing.T) {
 
 // A read that fails may take seconds, and the loop that waits for it is the one that would find the log sound again.
 func TestAnUnreadableLogIsNotReadOnAndOn(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := busyWorld(t, 1)
 	c.kill()
 	w.run(time.Second)
@@ -65,6 +68,7 @@ func TestAnUnreadableLogIsNotReadOnAndOn(t *testing.T) {
 }
 
 func TestAnUnreadableLogIsGivenUpOnlyWhenAllPeersHaveTheirs(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := busyWorld(t, 1)
 	c.kill()
 	a.disk.log.FailRead = true
@@ -77,6 +81,7 @@ func TestAnUnreadableLogIsGivenUpOnlyWhenAllPeersHaveTheirs(t *testing.T) {
 }
 
 func TestReplicasThatAreAllDamagedGoOnOnceTheirFilesAreSound(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			w, a, _, _ := busyWorld(t, 1)
@@ -100,6 +105,7 @@ func TestReplicasThatAreAllDamagedGoOnOnceTheirFilesAreSound(t *testing.T) {
 }
 
 func TestAMachineOfAnotherHistoryIsNotReloaded(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := busyWorld(t, 1)
 	for _, s := range w.stores {
 		g := s.process.group(0)

@@ -40,6 +40,7 @@ func (w *world) listAllBut(names ...string) {
 }
 
 func TestRecoverOnAStoreThatIsOnlyCutOffLosesNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w, _, _, c := busyWorld(t, seed)
 		w.isolate("c", true, true)
@@ -54,6 +55,7 @@ func TestRecoverOnAStoreThatIsOnlyCutOffLosesNothing(t *testing.T) {
 }
 
 func TestARecoveryLapsesWithoutAPartner(t *testing.T) {
+	t.Parallel()
 	w, _, _, c := busyWorld(t, 1)
 	w.isolate("c", true, true)
 	w.run(3 * time.Second)
@@ -62,6 +64,7 @@ func TestARecoveryLapsesWithoutAPartner(t *testing.T) {
 }
 
 func TestRecoverIsRefusedByAFollowerOfALeaderOutOfReach(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	b.process.reachedAt = 1 // No query node reaches b, or else the lead would pass to it.
 	w.cutBetween(a, c)
@@ -93,6 +96,7 @@ func (w *world) cutOffWithC(spare string, to ...string) {
 }
 
 func TestRecoverIsRefusedIfTheStoresOutOfReachAreAQuorum(t *testing.T) {
+	t.Parallel()
 	w, _, _, c := busyWorld(t, 1, "d", "e", "f")
 	w.cutOffWithC("f", "a", "b", "f")
 	w.run(3 * time.Second)
@@ -141,6 +145,7 @@ func TestAPledgeOutlastsARestart(t *testing.T) {
 
 // The shard goes on without c, and moves away from b, before c hears how b's attempt has ended.
 func TestAPledgeEndsAfterItsStoreHasLeftTheShard(t *testing.T) {
+	t.Parallel()
 	for _, emptied := range []bool{false, true} {
 		w, _, b, c := busyWorld(t, 1, "d", "e")
 		link := func(s, peer string, cut bool) { w.cut[[2]string{s, peer}], w.cut[[2]string{peer, s}] = cut, cut }
@@ -177,6 +182,7 @@ func TestAPledgeEndsAfterItsStoreHasLeftTheShard(t *testing.T) {
 
 // With good disks, a recovery loses nothing, whenever and wherever it is run.
 func TestRecoverAtAnyMomentLosesNothing(t *testing.T) {
+	t.Parallel()
 	forks := 0
 	for seed := range uint64(24) {
 		w, _, _, _ := busyWorld(t, seed)
@@ -233,6 +239,7 @@ func (w *world) rollBack(restore func(name string) disk) {
 }
 
 func TestADiskOfAnAbandonedHistoryErasesNothing(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"restored", "put back by hand"} {
 		for seed := range uint64(2) {
 			w, a, b, _ := busyWorld(t, seed)
@@ -256,6 +263,7 @@ func TestADiskOfAnAbandonedHistoryErasesNothing(t *testing.T) {
 }
 
 func TestOneFastClockDoesNotRankARollbackAboveTheNext(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := busyWorld(t, 1)
 	restore := a.backUp()
 	a.skew = 24 * time.Hour
@@ -308,6 +316,7 @@ func (w *world) requireSetAside(abandoned disk) {
 
 // The clocks are wrong only while `fanout restore` runs.
 func TestWrongClocksAtARollbackEraseNothing(t *testing.T) {
+	t.Parallel()
 	for name, second := range map[string]time.Duration{"the second is ranked first": time.Hour, "both have one term": 2 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			w, a, b, _ := busyWorld(t, 1)
@@ -331,6 +340,7 @@ func TestWrongClocksAtARollbackEraseNothing(t *testing.T) {
 
 // b and c know nothing of the first recovery, whose term is far later than theirs.
 func TestWrongClocksAtARecoveryEraseNothing(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
 	w.listAllBut("a")
@@ -362,6 +372,7 @@ func TestWrongClocksAtARecoveryEraseNothing(t *testing.T) {
 
 // All three stores are founded again, and then one of the first disks turns up.
 func TestADiskFromBeforeASecondFoundingIsKept(t *testing.T) {
+	t.Parallel()
 	w, _, b, _ := busyWorld(t, 1)
 	w.run(3 * time.Second)
 	b.saveAll()
@@ -373,6 +384,7 @@ func TestADiskFromBeforeASecondFoundingIsKept(t *testing.T) {
 // Stores that a shard has left can fork it, if their topology is too old to list its new stores. Here the fork is
 // made in a twin of the world, and one of its disks then meets a quorum that has gone on.
 func TestOneDiskWithAForkErasesNoQuorum(t *testing.T) {
+	t.Parallel()
 	recovered := func(w *world, b *store) {
 		w.store("a").kill()
 		w.listAllBut("a")
@@ -436,6 +448,7 @@ func TestOneDiskWithAForkErasesNoQuorum(t *testing.T) {
 
 // a and c have backed a recovery that was refused, and have had no leader since. Then a disk of an earlier fork is put back.
 func TestAPledgeToOneRecoveryIsNoConsentToAnother(t *testing.T) {
+	t.Parallel()
 	twin, dead, forked, _ := busyWorld(t, 1)
 	dead.kill()
 	twin.listAllBut("a")
@@ -461,6 +474,7 @@ func TestAPledgeToOneRecoveryIsNoConsentToAnother(t *testing.T) {
 
 // No clock has a part in a fork. The shard's own clock still needs two that agree.
 func TestARecoveryTakesNoTimeFromOneClock(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
 	w.listAllBut("a")
@@ -476,6 +490,7 @@ func TestARecoveryTakesNoTimeFromOneClock(t *testing.T) {
 }
 
 func TestRestoringStoresInTurnRollsNothingBack(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	restore := a.backUp()
 	for _, s := range w.stores {
@@ -486,6 +501,7 @@ func TestRestoringStoresInTurnRollsNothingBack(t *testing.T) {
 }
 
 func TestTwoRestoredStoresDoNotOverruleTheThird(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	restore := a.backUp()
 	w.rollBack(restore) // so that the third's history even began with that backup
@@ -502,6 +518,7 @@ func TestTwoRestoredStoresDoNotOverruleTheThird(t *testing.T) {
 }
 
 func TestStoresWithDifferentBackupsWait(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	older := a.backUp()
 	w.run(time.Second)
@@ -514,6 +531,7 @@ func TestStoresWithDifferentBackupsWait(t *testing.T) {
 }
 
 func TestABackupFromTheMiddleOfAMoveIsRestored(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
 	w.moveShard0("a", "b", "f")
 	w.until("the move has begun", 5*time.Second, func() bool {
@@ -523,6 +541,7 @@ func TestABackupFromTheMiddleOfAMoveIsRestored(t *testing.T) {
 }
 
 func TestRestoringTheStoresThatAShardMovesToRollsNothingBack(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
 	restore := a.backUp()
 	w.run(time.Second)
@@ -544,6 +563,7 @@ func TestRestoringTheStoresThatAShardMovesToRollsNothingBack(t *testing.T) {
 }
 
 func TestRestoringAStoreAgainDoesNotEndItsPeersRollback(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	restore := a.backUp()
 	for _, s := range w.stores {
@@ -597,6 +617,7 @@ func (s *store) saveAll() {
 }
 
 func TestARecoveryPrevailsOverAnEarlierOneThatItDoesNotKnowOf(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, a, b, c := busyWorld(t, seed)
 		c.kill()
@@ -616,6 +637,7 @@ func TestARecoveryPrevailsOverAnEarlierOneThatItDoesNotKnowOf(t *testing.T) {
 }
 
 func TestAStoreThatMissesTwoForksDropsWhatTheFirstWroteOff(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(time.Second)
@@ -635,6 +657,7 @@ func TestAStoreThatMissesTwoForksDropsWhatTheFirstWroteOff(t *testing.T) {
 
 // The shard is idle, so its snapshot is from before both forks.
 func TestAnEmptyDiskCopiesAShardThatForkedTwiceOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1)
 	w.requireHealthy(time.Second)
 	a, b, c := w.store("a"), w.store("b"), w.store("c")
@@ -658,6 +681,7 @@ func TestAnEmptyDiskCopiesAShardThatForkedTwiceOnce(t *testing.T) {
 // b has a log without the samples before it, and c's samples end earlier. A fork would have nothing
 // to serve, and could make a discard the one good copy.
 func TestRecoverIsRefusedIfNoSamplesReachTheBestLog(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(2 * time.Minute)
@@ -681,6 +705,7 @@ func TestRecoverIsRefusedIfNoSamplesReachTheBestLog(t *testing.T) {
 }
 
 func TestRecoverOnAnOldDiskCountsAStoreThatThenHadNoVote(t *testing.T) {
+	t.Parallel()
 	w, _, b, c := busyWorld(t, 1, "d", "e")
 	b.kill()
 	w.run(demoteAfter + 2*time.Second)
@@ -719,6 +744,7 @@ func (s *store) recoverUnheard() {
 
 // c's empty disk ends b's pledge, and the old history goes on. Then c's own disk is put back.
 func TestAForkThatNobodyHeardOfErasesNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, a, b, c := busyWorld(t, seed)
 		a.kill()
@@ -737,6 +763,7 @@ func TestAForkThatNobodyHeardOfErasesNothing(t *testing.T) {
 
 // c hears of each peer's seed, and not that the peer has been filled since.
 func TestSeedsThatAreGoneRollNothingBack(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	restore := a.backUp()
 	c.kill()
@@ -761,6 +788,7 @@ func TestSeedsThatAreGoneRollNothingBack(t *testing.T) {
 
 // b's disk would be all that tells a of the fork, and b is about to lose it.
 func TestOneOfTwoVotersThatIsLeftOutRevivesNothing(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"known to be one", "forgotten by an empty disk", "hidden by an old disk", "out of the topology"} {
 		t.Run(how, func(t *testing.T) {
 			w, a, b, c := busyWorld(t, 1)
@@ -804,6 +832,7 @@ func TestOneOfTwoVotersThatIsLeftOutRevivesNothing(t *testing.T) {
 // The two voters are b and c. b backs c's recovery, and is cut off before it hears the outcome. The fork goes
 // on with a. Then c loses its disk, and meets b, while a is out of reach.
 func TestABackerThatMissedTheForkRevivesNothing(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
 	w.run(demoteAfter + 2*time.Second)
@@ -831,6 +860,7 @@ func TestABackerThatMissedTheForkRevivesNothing(t *testing.T) {
 
 // The old history goes on without b, so only a can tell that the fork is void.
 func TestAForkThatNobodyHeardOfWaitsForEveryHolder(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
 	b.restartWith(b.disk)
@@ -879,6 +909,7 @@ func (w *world) foundAgain(shard0 ...string) {
 
 // c lags. a and b come up without their volumes, and one or both get `fanout init`.
 func TestAStoreThatIsFoundedAgainCountsAsALostDisk(t *testing.T) {
+	t.Parallel()
 	for name, how := range map[string]struct{ both, recovers bool }{
 		"beside an empty one": {}, "two": {both: true}, "two, and the volumes are gone": {both: true, recovers: true},
 	} {
@@ -912,6 +943,7 @@ func TestAStoreThatIsFoundedAgainCountsAsALostDisk(t *testing.T) {
 }
 
 func TestAShardThatIsFoundedTwiceStopsAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
 	w.run(5 * time.Second)
 	w.foundAgain("d", "e", "f")
@@ -937,6 +969,7 @@ func TestAShardThatIsFoundedTwiceStopsAndLosesNothing(t *testing.T) {
 
 // Once emptied, the stores with the second history have no part in the shard, and so nothing to report.
 func TestAShardGoesOnOnceItsRivalsAreEmptied(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
 	w.foundAgain("d", "e", "f")
 	rivals := w.shards[0]
@@ -958,6 +991,7 @@ func TestAShardGoesOnOnceItsRivalsAreEmptied(t *testing.T) {
 }
 
 func TestOneStoreThatIsFoundedAgainDoesNotStopItsShard(t *testing.T) {
+	t.Parallel()
 	w, _, b, _ := busyWorld(t, 1, "d")
 	w.foundAgain("d", "b", "c")
 	w.moveShard0("d", "b", "c")
@@ -969,6 +1003,7 @@ func TestOneStoreThatIsFoundedAgainDoesNotStopItsShard(t *testing.T) {
 
 // c restarts with a log that ends at its fork, and so waits for a, which is dead. b has copied that log.
 func TestASecondRecoveryEndsTheWaitAfterAnUnheardFork(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
 	b.restartWith(b.disk)
@@ -987,6 +1022,7 @@ func TestASecondRecoveryEndsTheWaitAfterAnUnheardFork(t *testing.T) {
 
 // The second fork hides that the first is void. There is no load, so that the peers' logs still reach back to it.
 func TestAnUnheardForkIsDroppedAfterALaterOne(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1)
 	a, b, c := w.store("a"), w.store("b"), w.store("c")
 	serving := func(s *store) func() bool { return func() bool { return s.status(0).Serving } }
@@ -1026,6 +1062,7 @@ func TestRecoverIsRefusedUntilThePartnerHasTheSameTopology(t *testing.T) {
 
 // The disks in reach could be from before the shard moved to d.
 func TestRecoverWaitsForAStoreThatSeemsToHaveNoPart(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1, "d")
 	d := w.store("d")
 	a.kill()

@@ -16,6 +16,7 @@ func (w *world) cutBetween(a, b *store) {
 }
 
 func TestALeaderThatLosesOneLinkDoesNotTakeItsShardAlong(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, a, b, c := busyWorld(t, seed)
 		w.cutBetween(a, c)
@@ -31,6 +32,7 @@ func TestALeaderThatLosesOneLinkDoesNotTakeItsShardAlong(t *testing.T) {
 }
 
 func TestACutBetweenFollowersIsARisk(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	w.cutBetween(b, c)
 	w.run(2 * time.Second)
@@ -43,6 +45,7 @@ func TestACutBetweenFollowersIsARisk(t *testing.T) {
 }
 
 func TestAStoreWhoseLoopHangsDoesNotSayThatItLeads(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	a.process.busyUntil = w.time + time.Minute
 	w.run(stuckAfter + tick)
@@ -53,6 +56,7 @@ func TestAStoreWhoseLoopHangsDoesNotSayThatItLeads(t *testing.T) {
 }
 
 func TestALeaderThatLimpsGivesWayForGood(t *testing.T) {
+	t.Parallel()
 	for name, limp := range map[string]func(*world, *store){
 		"it stutters": func(w *world, s *store) {
 			var pause func()
@@ -79,6 +83,7 @@ func TestALeaderThatLimpsGivesWayForGood(t *testing.T) {
 
 // With such disks an election can take a minute.
 func TestStoresWhoseDisksTurnSlowTogetherKeepTheirLeader(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		w, a, _, _ := busyWorld(t, seed)
 		term := a.process.group(0).log.term
@@ -93,6 +98,7 @@ func TestStoresWhoseDisksTurnSlowTogetherKeepTheirLeader(t *testing.T) {
 
 // Only the store that limps can be elected, since the other lacks the end of its log.
 func TestALeaderThatLimpsFirstHandsOnItsLog(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, a, b, c := busyWorld(t, seed)
 		c.kill()
@@ -106,6 +112,7 @@ func TestALeaderThatLimpsFirstHandsOnItsLog(t *testing.T) {
 }
 
 func TestAStoreRestartsCleanlyBesideADeadOne(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		stopping := seed % 2 // the leader, or a follower
 		w, _, _, c := busyWorld(t, seed)
@@ -124,6 +131,7 @@ func TestAStoreRestartsCleanlyBesideADeadOne(t *testing.T) {
 
 // The price of the test above: a store that is only cut off loses its vote too, and cannot get it back from one voter of two.
 func TestKnownAShortCutDuringACleanStopStopsWrites(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	w.isolate("c", true, true)
 	w.run(parting + time.Second)
@@ -145,6 +153,7 @@ func TestKnownAShortCutDuringACleanStopStopsWrites(t *testing.T) {
 
 // In each story the survivors cannot tell that no write was committed without them.
 func TestKnownTwoFaultsCloseTogetherStopWrites(t *testing.T) {
+	t.Parallel()
 	killedBesideADeadOne := func(w *world, a, _, c *store) {
 		c.kill()
 		w.run(5 * time.Second)
@@ -178,6 +187,7 @@ func TestKnownTwoFaultsCloseTogetherStopWrites(t *testing.T) {
 
 // Each answer lets the leader send a probe, of up to 256 KiB.
 func TestAStoreThatWakesAnswersOneHeartbeatOfMany(t *testing.T) {
+	t.Parallel()
 	w, _, _, c := busyWorld(t, 1)
 	g, leader := c.process.group(0), c.process.peer("a")
 	for range 100 {
@@ -190,6 +200,7 @@ func TestAStoreThatWakesAnswersOneHeartbeatOfMany(t *testing.T) {
 }
 
 func TestKnownAVerySlowDiskBesideADeadStoreKeepsChangingTheLeader(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(30 * time.Second)

@@ -13,6 +13,7 @@ import (
 
 // The folders of both rollbacks are written first, and the later ones are used first.
 func TestRollbacksAreNotRankedByTheirRestores(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := busyWorld(t, 1)
 	var prepared []func(string) disk
 	for range 2 {
@@ -31,6 +32,7 @@ func TestRollbacksAreNotRankedByTheirRestores(t *testing.T) {
 }
 
 func TestADiskFromBeforeARollbackIsSetAside(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := busyWorld(t, 1)
 	restore := a.backUp()
 	w.run(time.Second)
@@ -41,6 +43,7 @@ func TestADiskFromBeforeARollbackIsSetAside(t *testing.T) {
 }
 
 func TestAReplicaThatCannotSetItsDataAsideKeepsIt(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := busyWorld(t, 1)
 	restore := a.backUp()
 	w.run(time.Second)
@@ -80,6 +83,7 @@ func (w *world) untilWhole() {
 
 // The steps are those of the manual.
 func TestACopyThatWasSetAsideCanBeChosen(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := busyWorld(t, 1)
 	restore := a.backUp()
 	w.run(time.Second)
@@ -104,6 +108,7 @@ func TestACopyThatWasSetAsideCanBeChosen(t *testing.T) {
 }
 
 func TestTwoAbandonedDisksDoNotOutvoteTheThird(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		w, a, b, c := busyWorld(t, 1)
 		restore := a.backUp()
@@ -131,6 +136,7 @@ func TestTwoAbandonedDisksDoNotOutvoteTheThird(t *testing.T) {
 }
 
 func TestRecoverChoosesNoHistoryAgainstOneThatHasALeader(t *testing.T) {
+	t.Parallel()
 	w, _, b, _ := busyWorld(t, 1)
 	first := b.disk.clone()
 	w.rollBack(w.foundedDisk)
@@ -143,6 +149,7 @@ func TestRecoverChoosesNoHistoryAgainstOneThatHasALeader(t *testing.T) {
 }
 
 func TestARivalThatLeavesTheTopologyIsForgotten(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
 	w.manyHistories = true
 	w.foundAgain("d", "e", "f")
@@ -159,6 +166,7 @@ func TestARivalThatLeavesTheTopologyIsForgotten(t *testing.T) {
 
 // Were a write acknowledged without one, two histories that both had writes could pass for the same.
 func TestNoReplicaServesBeforeItsHistoryHasAnIdentity(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1)
 	for ; !w.healthy(); w.run(50 * time.Microsecond) {
 		for _, s := range w.stores {
@@ -169,6 +177,7 @@ func TestNoReplicaServesBeforeItsHistoryHasAnIdentity(t *testing.T) {
 }
 
 func TestInitOnOtherStoresFoundsNothing(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []bool{false, true} {
 		w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
 		if restored {
@@ -194,6 +203,7 @@ func TestInitOnOtherStoresFoundsNothing(t *testing.T) {
 
 // b's folder is as `fanout init` left it, but it is the one on which the shard began.
 func TestAFounderThatMissedTheFirstElectionIsNoLostDisk(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1)
 	b, c := w.store("b"), w.store("c")
 	b.disk.log.Full = true
@@ -208,6 +218,7 @@ func TestAFounderThatMissedTheFirstElectionIsNoLostDisk(t *testing.T) {
 
 // The logs of two foundings have the same terms, and both go on from what `fanout init` leaves.
 func TestAFolderFromInitCopiesFromOneHistory(t *testing.T) {
+	t.Parallel()
 	w, _, b, c := busyWorld(t, 1)
 	w.run(time.Second)
 	first := c.disk
@@ -221,6 +232,7 @@ func TestAFolderFromInitCopiesFromOneHistory(t *testing.T) {
 
 // c lags. a and b come up without their volumes and get `fanout init`, and their terms then rise.
 func TestAFolderFromInitIsALostDiskWhateverItsTerm(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(5 * time.Second)
@@ -237,6 +249,7 @@ func TestAFolderFromInitIsALostDiskWhateverItsTerm(t *testing.T) {
 
 // a and b go on from old copies, beside c, which had missed the last writes. Then a's latest disk is found.
 func TestTheLatestDiskIsSetAsideIfTheShardWentOnWithoutIt(t *testing.T) {
+	t.Parallel()
 	for _, how := range []struct {
 		elections int // after one, the old copies could go on in the very same term
 		found     time.Duration
@@ -267,6 +280,7 @@ func TestTheLatestDiskIsSetAsideIfTheShardWentOnWithoutIt(t *testing.T) {
 
 // a has just stepped down, with a write that no peer has, when `fanout recover` reaches it.
 func TestAForkAcknowledgesNothingAlone(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		w, a, b, c := busyWorld(t, seed)
 		c.kill()
@@ -286,6 +300,7 @@ func TestAForkAcknowledgesNothingAlone(t *testing.T) {
 }
 
 func TestRecoverIsRefusedOnAStoreThatTheShardHasYetToReach(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := busyWorld(t, 1, "d")
 	a.kill()
 	b.restartWith(b.disk)
@@ -300,6 +315,7 @@ func TestRecoverIsRefusedOnAStoreThatTheShardHasYetToReach(t *testing.T) {
 
 // c has no data, and the snapshot that it needs never comes.
 func TestARecoveryThatGetsNowhereReleasesItsPeers(t *testing.T) {
+	t.Parallel()
 	for reason, interrupted := range map[string]bool{"cannot copy the best log": false, "interrupted": true} {
 		w, a, b, c := busyWorld(t, 1)
 		a.kill()
@@ -498,6 +514,7 @@ func (o *operator) requireNothingLost() {
 
 // A copy of files resumes whenever its source is back, and that may be on another folder. So may the answer to a request for entries.
 func TestNothingIsCopiedFromAPeerThatHasChangedItsHistory(t *testing.T) {
+	t.Parallel()
 	for name, ask := range map[string]func(g *Group, asHeard *report){
 		"files": func(g *Group, _ *report) { g.fetchSnapshot([]string{"b"}) },
 		"entries": func(g *Group, asHeard *report) {

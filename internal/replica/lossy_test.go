@@ -12,6 +12,7 @@ import (
 // TCP turns a high loss of packets into spells of silence, each about twice the last. This has
 // only the stores' side of A11, and not the query node's search for the leader.
 func TestKnownALossyStoreHoldsNoWriteForLong(t *testing.T) {
+	t.Parallel()
 	var longest time.Duration
 	for seed := range uint64(2) {
 		w, a, b, c := busyWorld(t, seed)

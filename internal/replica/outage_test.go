@@ -82,6 +82,7 @@ func TestARestartBesideASilentStore(t *testing.T) {
 
 // The shard cannot commit without the emptied store, so that store's log joins before its samples are there.
 func TestTwoVotersDoNotWaitForACopy(t *testing.T) {
+	t.Parallel()
 	for _, third := range []string{"stays away", "returns"} {
 		w, a, b, c := busyWorld(t, 1)
 		c.kill()
@@ -102,6 +103,7 @@ func TestTwoVotersDoNotWaitForACopy(t *testing.T) {
 
 // A store that has only just started has not been waiting long for anyone, and may already lead.
 func TestADeadStoreDoesNotGetItsVoteBackFromARestart(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(30 * time.Second)
@@ -114,6 +116,7 @@ func TestADeadStoreDoesNotGetItsVoteBackFromARestart(t *testing.T) {
 }
 
 func TestTwoRestartsBesideADeadStore(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	old := b.disk.clone()
 	c.kill()
@@ -126,6 +129,7 @@ func TestTwoRestartsBesideADeadStore(t *testing.T) {
 }
 
 func TestTwoRestartsBesideADeadStoreWithOneDiskEmpty(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(30 * time.Second)
@@ -137,6 +141,7 @@ func TestTwoRestartsBesideADeadStoreWithOneDiskEmpty(t *testing.T) {
 }
 
 func TestADemotedStoreVouchesForThePastAndVotesOnceItIsHeard(t *testing.T) {
+	t.Parallel()
 	var worst time.Duration
 	for seed := range uint64(10) {
 		w, a, b, c := busyWorld(t, seed)
@@ -153,6 +158,7 @@ func TestADemotedStoreVouchesForThePastAndVotesOnceItIsHeard(t *testing.T) {
 }
 
 func TestAVoterIsNotDemotedWhileTheThirdCannotCommit(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(demoteAfter - time.Second)
@@ -165,6 +171,7 @@ func TestAVoterIsNotDemotedWhileTheThirdCannotCommit(t *testing.T) {
 
 // No protocol can go on by itself here. To a and b it would look as if b had restarted with an old disk.
 func TestAnOperatorGoesOnWithoutOneOfTwoVoters(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(30 * time.Second)
@@ -184,6 +191,7 @@ func TestAnOperatorGoesOnWithoutOneOfTwoVoters(t *testing.T) {
 }
 
 func TestAnOperatorGoesOnWithoutAVoterThatDiedTooLately(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(5 * time.Second)
@@ -200,6 +208,7 @@ func TestAnOperatorGoesOnWithoutAVoterThatDiedTooLately(t *testing.T) {
 }
 
 func TestAStoreGivesUpWhatARecoveryWroteOff(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	old := b.disk.clone()
 	w.isolate("c", true, true)
@@ -227,6 +236,7 @@ func TestAStoreGivesUpWhatARecoveryWroteOff(t *testing.T) {
 
 // The tick comes in the same batch of events as the vote that wins the election.
 func TestANewLeaderDoesNotJudgeItsQuorumByAnEarlierTerm(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	g := a.process.group(0)
 	w.isolate("a", true, true)
@@ -251,6 +261,7 @@ func TestANewLeaderDoesNotJudgeItsQuorumByAnEarlierTerm(t *testing.T) {
 var falseCommit = position{1 << 40, 1}
 
 func TestALeaderOverrulesAFalseReportOfACommit(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := busyWorld(t, 1)
 	for _, s := range w.stores {
 		s.process.group(0).knownCommit = falseCommit
@@ -263,6 +274,7 @@ func TestALeaderOverrulesAFalseReportOfACommit(t *testing.T) {
 }
 
 func TestARecoveryOverrulesAFalseReportOfACommit(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	for _, s := range w.stores {
 		s.restartWith(s.disk)
@@ -275,6 +287,7 @@ func TestARecoveryOverrulesAFalseReportOfACommit(t *testing.T) {
 }
 
 func TestAFalseReportOfARecoveryErasesNothing(t *testing.T) {
+	t.Parallel()
 	for _, f := range []fork{{term: 1}, {term: 1 << 40}, {term: 1 << 40, kept: position{1, FoundingIndex}}} {
 		_, a, b, _ := busyWorld(t, 1)
 		r := b.process.group(0).report()

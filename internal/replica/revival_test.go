@@ -24,6 +24,7 @@ func (s *store) expectServed(bug string, writes []string) {
 }
 
 func TestKnownTwoOldDisksLoseNothing(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	w.manyHistories = true
 	oldA, oldB := a.disk.clone(), b.disk.clone()
@@ -36,6 +37,7 @@ func TestKnownTwoOldDisksLoseNothing(t *testing.T) {
 }
 
 func TestKnownASecondInitLosesNothing(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	w.manyHistories = true
 	for _, s := range w.stores {
@@ -83,11 +85,13 @@ func revivedWorld(t *testing.T, seed uint64) (w *world, a *store) {
 }
 
 func TestKnownRetiredStoresReviveNothing(t *testing.T) {
+	t.Parallel()
 	w, a := revivedWorld(t, 1)
 	a.expectServed("H21", w.books[0].writes)
 }
 
 func TestWhatARevivedGroupHasTakenIsSetAside(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, a := revivedWorld(t, seed)
 		w.run(time.Duration(1+10*seed) * time.Second)
@@ -116,6 +120,7 @@ func TestWhatARevivedGroupHasTakenIsSetAside(t *testing.T) {
 
 // c hears from one store that the shard has since left its leader too, before it hears that from the leader.
 func TestTwoQuickMovesAreNoRevival(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := busyWorld(t, 1, "d")
 	g := c.process.group(0)
 	w.moveShard0("a", "b", "d")

@@ -53,6 +53,7 @@ func (w *world) requireNoWritesFor(d time.Duration) {
 }
 
 func TestShardsOnTheSameStoresShareALeader(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	for shard := range w.shards {
 		require.True(t, a.status(shard).Leader)
@@ -60,6 +61,7 @@ func TestShardsOnTheSameStoresShareALeader(t *testing.T) {
 }
 
 func TestAnIdleShardKeepsItsSafeTimeAndItsLeader(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1)
 	w.requireHealthy(time.Second)
 	g := w.store("b").process.group(0)
@@ -73,6 +75,7 @@ func TestAnIdleShardKeepsItsSafeTimeAndItsLeader(t *testing.T) {
 }
 
 func TestWritesResumeWithoutTheLeader(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []struct {
 		name   string
 		limit  time.Duration
@@ -103,6 +106,7 @@ func TestWritesResumeWithoutTheLeader(t *testing.T) {
 }
 
 func TestAPauseIsNotTakenForOverload(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	for _, follower := range []*store{b, c} {
 		follower.process.busyUntil = w.time + 2*time.Second
@@ -115,6 +119,7 @@ func TestAPauseIsNotTakenForOverload(t *testing.T) {
 // Every store stalls again and again, for up to 2 s, as on a machine with far
 // more work than cores.
 func TestStarvedStoresKeepTheirLeader(t *testing.T) {
+	t.Parallel()
 	var elections uint64
 	for seed := range uint64(5) {
 		w, a, _, _ := busyWorld(t, seed)
@@ -137,6 +142,7 @@ func TestStarvedStoresKeepTheirLeader(t *testing.T) {
 
 // On one busy CPU a store's ticks can be on time while its messages queue behind scans.
 func TestBusyStoresKeepTheirLeader(t *testing.T) {
+	t.Parallel()
 	for _, paused := range []bool{false, true} {
 		w, a, _, c := busyWorld(t, 1)
 		if paused {
@@ -157,6 +163,7 @@ func TestBusyStoresKeepTheirLeader(t *testing.T) {
 }
 
 func TestAnOldDiskAndALaggingReplicaWait(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	old := b.disk.clone()
 	w.isolate("c", true, true)
@@ -173,6 +180,7 @@ func TestAnOldDiskAndALaggingReplicaWait(t *testing.T) {
 }
 
 func TestADeposedLeaderCannotUseAnOldDisk(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	old := b.disk.clone()
 	a.process.busyUntil = w.time + 5*time.Second
@@ -188,6 +196,7 @@ func TestADeposedLeaderCannotUseAnOldDisk(t *testing.T) {
 }
 
 func TestAMoveLeavesNoOldGroupToRevive(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1, "d")
 	old := b.disk.clone()
 	c.kill()
@@ -276,6 +285,7 @@ func TestADroppedVoterThatIsDeadIsForgottenOnceItIsRemoved(t *testing.T) {
 }
 
 func TestATopologyFromBeforeAStoreWasAddedDoesNotRemoveIt(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := busyWorld(t, 1, "d", "e", "f")
 	old := &topology.Topology{Shards: w.shards, Nodes: w.latest().Nodes[:3]}
 	w.moveShard0("a", "b", "f")
@@ -289,6 +299,7 @@ func TestATopologyFromBeforeAStoreWasAddedDoesNotRemoveIt(t *testing.T) {
 }
 
 func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, "d", "e", "f") // idle, so that snapshots are old
 	w.requireHealthy(time.Second)
 	a, f := w.store("a"), w.store("f")
@@ -306,6 +317,7 @@ func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
 }
 
 func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
 	w.moveShard0("a", "b", "f")
 	leader := a.process.group(0).log
@@ -331,6 +343,7 @@ func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
 }
 
 func TestALearnerWithTheBestLogDoesNotHoldUpAnElection(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
 	w.moveShard0("a", "b", "f")
 	w.untilProposed(a, func(r configuration) bool { return r.votes("f") })
@@ -356,6 +369,7 @@ func TestALearnerWithTheBestLogDoesNotHoldUpAnElection(t *testing.T) {
 }
 
 func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w, a, b, c := busyWorld(t, seed+1, "d")
 		w.moveShard0("a", "b", "d")
@@ -367,6 +381,7 @@ func TestARetiredStoreMayStopAsSoonAsItHoldsNothing(t *testing.T) {
 
 // The topology has moved the shard away from c, but the group has not, so c's erased log is no tombstone.
 func TestAStoreThatLosesItsLogBeforeAMoveStaysInTheGroup(t *testing.T) {
+	t.Parallel()
 	w, _, b, c := busyWorld(t, 1, "d", "e", "f")
 	b.kill()
 	w.run(30 * time.Second) // so that the shard cannot do without c
@@ -384,6 +399,7 @@ func TestAStoreThatLosesItsLogBeforeAMoveStaysInTheGroup(t *testing.T) {
 
 // An empty disk knows only where the topology wants the shard, and not who has been voting.
 func TestAnEmptyDiskDoesNotTakeTheWordOfNewStores(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1, "d", "e")
 	w.moveShard0("d", "e", "c")
 	waiting := func(name string) bool {
@@ -404,6 +420,7 @@ func TestAnEmptyDiskDoesNotTakeTheWordOfNewStores(t *testing.T) {
 
 // The commit index is saved lazily, so a restarted machine can be ahead of it.
 func TestTheOnlyCurrentReplicaGivesSnapshotsBeforeItCanCommit(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	g := a.process.group(0)
@@ -421,6 +438,7 @@ func TestTheOnlyCurrentReplicaGivesSnapshotsBeforeItCanCommit(t *testing.T) {
 }
 
 func TestTheLogIsKeptOnlyForThoseWhoNeedIt(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := busyWorld(t, 1)
 	checkpoint := func() {
 		for _, g := range a.process.held() {
@@ -443,6 +461,7 @@ func TestTheLogIsKeptOnlyForThoseWhoNeedIt(t *testing.T) {
 }
 
 func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := busyWorld(t, 1)
 	for _, s := range w.stores {
 		s.disk.log.Full = true
@@ -459,6 +478,7 @@ func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
 }
 
 func TestRecoveryFromOneDisk(t *testing.T) {
+	t.Parallel()
 	for name, keepsLog := range map[string]bool{"with its log": true, "with only its samples": false} {
 		t.Run(name, func(t *testing.T) {
 			w, a, b, c := busyWorld(t, 1)
@@ -491,6 +511,7 @@ func TestRecoveryFromOneDisk(t *testing.T) {
 }
 
 func TestOneDamagedLogIsNotTakenForTwo(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	b.disk.log.Full, c.disk.log.Full = true, true
 	w.run(5 * time.Second) // a's log gets an end that no other has
@@ -513,6 +534,7 @@ func TestOneDamagedLogIsNotTakenForTwo(t *testing.T) {
 
 // The first disk to go back is told what was committed, and remembers it when the second does.
 func TestTwoDisksThatGoBackInTurnAreNoticed(t *testing.T) {
+	t.Parallel()
 	for name, keepsSamples := range map[string]bool{"whole": false, "one of them only its log": true} {
 		t.Run(name, func(t *testing.T) {
 			w, a, b, c := busyWorld(t, 1)
