@@ -209,3 +209,16 @@ func TestKnownAVerySlowDiskBesideADeadStoreKeepsChangingTheLeader(t *testing.T) 
 	w.run(time.Minute)
 	known.Bug(t, "TX5", func(t known.T) { require.LessOrEqual(t, b.process.group(0).log.term, term+2) })
 }
+
+// Each pause is a little too short to count as a long one, and a write needs several turns of the loop.
+func TestKnownALeaderThatStuttersInShortPausesGivesWay(t *testing.T) {
+	w, a, b, c := busyWorld(t, 1)
+	var pause func()
+	pause = func() {
+		a.process.busyUntil = w.time + 500*time.Millisecond
+		w.after(505*time.Millisecond, pause)
+	}
+	pause()
+	w.run(30 * time.Second)
+	known.Bug(t, "CX7", func(t known.T) { require.True(t, b.status(0).Leader || c.status(0).Leader) })
+}

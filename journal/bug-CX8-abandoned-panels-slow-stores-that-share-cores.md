@@ -1,0 +1,9 @@
+# CX8: abandoned panels slow stores that share cores (open)
+
+**Showed.** With three stores on two cores, 10 s after two dashboards had closed, a panel of 1.4 s took 2.9 s. The stores were busy for 44 s.
+
+**Cause.** Since [B15](bug-B15-work-that-nobody-waits-for-goes-last.md) such work goes last, and one group at a time. But it still runs, for the cache, and the kernel shares the cores evenly between the stores.
+
+**Fix.** None was tried.
+
+**Test.** None. Two were written for `test/overload`, and showed nothing: its stores share no cores.
