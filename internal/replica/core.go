@@ -30,6 +30,7 @@ const (
 	starvedTicks   = 150 // for which it counts as starved after a second stall in that time
 	lossyTicks     = 100 // for which a lost packet is remembered
 	unreachedTicks = 25  // without a call from a query node, after which other stores make better leaders
+	strangerTicks  = 50  // without a word, after which a store that has no part in any shard here is forgotten
 
 	beat    = heartbeatTicks * tick
 	silence = silenceTicks * tick
@@ -47,6 +48,8 @@ type host interface {
 	send(to string, envelope []byte)
 	// lossy reports whether the network has lost or held up packets to a peer since the last call.
 	lossy(to string) bool
+	// hangUp frees the link to a store until it is next used.
+	hangUp(to string)
 	open(shard int) (Machine, error)
 	// post is the way in from other goroutines. It returns what f passes to done.
 	post(ctx context.Context, f func(done func(error))) error
@@ -219,8 +222,8 @@ func (c *core) missed(shard int) bool {
 
 func (c *core) missesAny() bool {
 	for _, p := range c.peers {
-		for shard := range p.reports {
-			if c.missed(shard) {
+		for shard, r := range p.reports {
+			if (r.configuration.has(c.name) || r.configuration.isRemoving(c.name)) && c.missed(shard) {
 				return true
 			}
 		}
@@ -289,6 +292,9 @@ func (c *core) tick() {
 	}
 	if c.ticks%heartbeatTicks == 0 && c.missesAny() {
 		c.replace(c.topology)
+	}
+	if c.ticks%heartbeatTicks == 0 {
+		c.forgetStrangers()
 	}
 	c.compact()
 }

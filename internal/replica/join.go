@@ -96,10 +96,11 @@ func (g *Group) poll() poll {
 		}
 	}
 	if g.founds() {
+		voters := p.silent
 		for _, name := range g.witnesses() {
 			r := g.reportOf(name)
-			if r == nil || r.configuration.isFounding() && !slices.Equal(r.configuration.holders, newest.holders) {
-				p.silent = with(p.silent, name)
+			if (r == nil || r.configuration.isFounding() && !slices.Equal(r.configuration.holders, newest.holders)) && !slices.Contains(voters, name) {
+				p.silent = append(p.silent, name)
 			}
 		}
 	}

@@ -243,6 +243,7 @@ func (n *Node) now() int64                      { return n.cfg.Now().UnixMilli()
 func (n *Node) uptime() time.Duration           { return monotonic.Since(n.started) }
 func (n *Node) send(to string, b []byte)        { n.cfg.Peers.Get(to).Send(methodRaft, b) }
 func (n *Node) lossy(to string) bool            { return n.cfg.Peers.Get(to).Lossy() }
+func (n *Node) hangUp(to string)                { n.cfg.Peers.Get(to).HangUp() }
 func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }
 func (n *Node) run(job func() func())           { n.running.Go(func() { n.enqueue(job()) }) }
 

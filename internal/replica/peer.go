@@ -166,6 +166,7 @@ type peer struct {
 	reports     map[int]*report // by shard, all written during this core's incarnation
 	foreign     map[int]*report // those that are kept out of reports; see sortReport
 	heardAt     time.Duration
+	spokeAt     int           // the tick at which it was met, or last sent an envelope that was not empty
 	hearsUs     bool          // according to its last envelope
 	inTouchAt   time.Duration // when it last said so
 	steadySince time.Duration // it has not been silent or slow since
@@ -185,9 +186,42 @@ func (c *core) findPeer(name string) (int, bool) {
 func (c *core) peer(name string) *peer {
 	i, ok := c.findPeer(name)
 	if !ok {
-		c.peers = slices.Insert(c.peers, i, &peer{name: name, id: idOf(name), owed: true})
+		c.peers = slices.Insert(c.peers, i, &peer{name: name, id: idOf(name), spokeAt: c.ticks, owed: true})
 	}
 	return c.peers[i]
+}
+
+// fewPeers cost too little to be worth meeting again.
+const fewPeers = 6
+
+// forgetStrangers drops the stores that were met only as witnesses of a founding or a fork. Those are all of the
+// cluster's, and every round goes through every peer.
+func (c *core) forgetStrangers() {
+	if len(c.peers) <= fewPeers {
+		return
+	}
+	var kept []*peer
+	for _, p := range c.peers {
+		if c.ticks-p.spokeAt > strangerTicks && c.isStranger(p) {
+			c.host.hangUp(p.name)
+		} else {
+			kept = append(kept, p)
+		}
+	}
+	c.peers = kept
+}
+
+// isStranger reports whether there is nothing to tell a peer, and it has told nothing of a shard that is or was here.
+func (c *core) isStranger(p *peer) bool {
+	for shard, r := range p.reports {
+		if (c.group(shard) != nil || c.tombstones[shard] != nil) && (!r.gone || r.configuration.index > 0 || r.term > 0) {
+			return false
+		}
+	}
+	needs := func(g *Group) bool {
+		return g.awaitsWordOf(p) || g.newestConfiguration().needs(p.name) || g.log.configuration().needs(p.name) || g.log.proposedConfiguration().needs(p.name)
+	}
+	return len(p.foreign)+len(p.outbox) == 0 && !slices.ContainsFunc(c.held(), needs) && len(c.reportsFor(p)) == 0
 }
 
 func (c *core) peerByID(id uint64) *peer {
@@ -244,7 +278,14 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	if from == c.name {
 		return errors.New("it has this store's name")
 	}
+	empty := len(v.reports)+len(v.messages) == 0
+	if _, met := c.findPeer(from); empty && !met {
+		return nil // or two strangers could keep reminding each other
+	}
 	p := c.peer(from)
+	if !empty {
+		p.spokeAt = c.ticks
+	}
 	if p.incarnation != v.incarnation {
 		c.flush() // what was meant for the old incarnation must not reach the new
 		p.incarnation, p.clock, p.reports, p.foreign, p.outbox, p.owed = v.incarnation, peerClock{}, nil, nil, nil, true

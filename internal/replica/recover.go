@@ -226,8 +226,8 @@ func (g *Group) steerPledge() {
 		}
 	}
 	for _, p := range g.core.peers {
-		r, akin := g.recentWord(p.name), g.reportOf(p.name) != nil
-		if r == nil || r.recovers <= max(l.backs.term, g.recovery.term, onlyAsking) || akin && r.recovers < l.term ||
+		r, akin := p.anyReport(g.shard), p.reports[g.shard] != nil
+		if r == nil || r.recovers <= max(l.backs.term, g.recovery.term, onlyAsking) || !g.core.hears(p) || akin && r.recovers < l.term ||
 			l.backs.term != 0 && g.recentWord(l.backs.store) != nil || !g.leaderless() {
 			continue
 		}

@@ -458,3 +458,5 @@ func (p *process) fetchSnapshot(shard int, sources []string, atLeast uint64, don
 		})
 	}, func() { done(from, "", base{}, context.DeadlineExceeded) })
 }
+
+func (p *process) hangUp(string) {}

@@ -44,6 +44,14 @@ func (n *Node) BackUp(t *testing.T) (bases [][]byte, fill func(shard int, dir st
 // HearOfSettings is a poll that has them.
 func (n *Node) HearOfSettings(s settings.Settings) { feedSource{n}.LearnSettings(s) }
 
+func (n *Node) AskDecided(ctx context.Context) (settings.Settings, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	return n.askDecided(ctx, settings.Defaults())
+}
+
+func (n *Node) LinkedTo(store string) bool { return n.config.Peers.Get(store).Linked() }
+
 // AfterNextStatus calls f once, just after a scan or a report has next taken a replica's status.
 func (n *Node) AfterNextStatus(f func()) {
 	now := n.config.Now

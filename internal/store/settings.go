@@ -10,7 +10,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
-	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
@@ -87,7 +86,14 @@ func (n *Node) checkSettings(ctx context.Context) {
 	all.Wait()
 }
 
-// askDecided returns the cluster's settings, for a shard that goes by own.
+// A decision answers methodDecided: with the settings, or from a store that does not lead, with its guess of who does.
+type decision struct {
+	settings settings.Settings
+	leader   string
+}
+
+// askDecided returns the cluster's settings, for a shard that goes by own. It asks the deciding shard's holders, and
+// whoever they say leads it, which is another store while the shard moves. To ask all would link each store to each.
 func (n *Node) askDecided(ctx context.Context, own settings.Settings) (settings.Settings, error) {
 	if r := n.Shard(settings.DecidingShard); r != nil && r.Status().Leader {
 		return n.decidedFor(ctx, own)
@@ -96,33 +102,61 @@ func (n *Node) askDecided(ctx context.Context, own settings.Settings) (settings.
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	t := n.topology.Load()
-	stores := t.WithRole(topology.Store)
-	answers := make(chan settings.Settings, len(stores))
-	for _, store := range stores {
+	answers := make(chan decision)
+	asked := map[string]bool{}
+	ask := func(store string) {
+		if store == "" || store == n.config.Name || asked[store] {
+			return
+		}
+		asked[store] = true
 		calls.Go(func() {
-			var decided settings.Settings
-			defer func() { answers <- decided }()
-			if !slices.Contains(t.Shards[settings.DecidingShard], store.Name) {
-				select { // It can lead only while the shard is moving away from it.
-				case <-time.After(checkTimeout / 4):
-				case <-ctx.Done():
-					return
-				}
-			}
-			if store.Name != n.config.Name {
-				if reply, err := n.config.Peers.Get(store.Name).Call(ctx, methodDecided, encodeSettings(own)); err == nil {
-					decided, _ = decodeSettings(reply)
-				}
+			select {
+			case answers <- n.callDecided(ctx, store, own):
+			case <-ctx.Done():
 			}
 		})
 	}
-	for range stores {
-		if decided := <-answers; decided.Version > 0 {
-			return decided, nil
+	ask(n.decidingLeader())
+	for _, store := range n.topology.Load().Shards[settings.DecidingShard] {
+		ask(store)
+	}
+	for answered := 0; answered < len(asked); answered++ {
+		select {
+		case answer := <-answers:
+			if answer.settings.Version > 0 {
+				return answer.settings, nil
+			}
+			ask(answer.leader)
+		case <-ctx.Done():
+			return settings.Settings{}, ctx.Err()
 		}
 	}
 	return settings.Settings{}, errors.New("the deciding shard has no leader in reach")
+}
+
+// decidingLeader returns this store's guess, or "".
+func (n *Node) decidingLeader() string {
+	if group := n.raft.Group(settings.DecidingShard); group != nil {
+		return group.Status().LeaderName
+	}
+	return ""
+}
+
+// callDecided returns the zero decision if the call fails.
+func (n *Node) callDecided(ctx context.Context, store string, own settings.Settings) decision {
+	reply, err := n.config.Peers.Get(store).Call(ctx, methodDecided, encodeSettings(own))
+	if err != nil {
+		return decision{}
+	}
+	d := wire.NewDecoder(reply)
+	var answer decision
+	if answer.leader = d.String(); answer.leader == "" {
+		answer.settings = settings.Decode(d)
+	}
+	if d.Finish() != nil {
+		return decision{}
+	}
+	return answer
 }
 
 func (n *Node) handleDecided(ctx context.Context, request []byte) ([]byte, error) {
@@ -130,8 +164,15 @@ func (n *Node) handleDecided(ctx context.Context, request []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
+	var e wire.Encoder
+	if leader := n.decidingLeader(); leader != "" && leader != n.config.Name {
+		e.String(leader)
+		return e.B, nil
+	}
 	decided, err := n.decidedFor(ctx, own)
-	return encodeSettings(decided), err
+	e.String("")
+	decided.Encode(&e)
+	return e.B, err
 }
 
 // decidedFor returns the cluster's settings, in a version that a shard which goes by own will adopt. If own is from

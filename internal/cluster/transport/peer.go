@@ -112,6 +112,21 @@ func (p *Peer) Linked() bool {
 	return p.link != nil && p.link.ctx.Err() == nil && p.heardAt.Load() >= p.link.dialledAt
 }
 
+// HangUp closes the link, unless a call waits on it. The next use dials again.
+func (p *Peer) HangUp() {
+	p.mu.Lock()
+	l := p.link
+	p.mu.Unlock()
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) == 0 {
+		l.fail(errors.New("the link was idle"))
+	}
+}
+
 // connect returns the current link, which may have failed a moment ago.
 func (p *Peer) connect() *link {
 	p.mu.Lock()

@@ -1,4 +1,4 @@
-// Package storetest runs three real stores on a network in memory, for tests
+// Package storetest runs real stores on a network in memory, for tests
 // inside a bubble.
 package storetest
 
@@ -18,7 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
-// A Cluster has three shards, each on all three stores.
+// A Cluster has as many shards as stores.
 type Cluster struct {
 	Network transporttest.Network
 	Layout  *topology.Topology
@@ -35,13 +35,16 @@ type Store struct {
 	Stop func()
 }
 
-// Start returns once every store is ready. They stop with the test.
-func Start(t *testing.T) *Cluster {
-	layout, err := topology.New(3, 1)
+// Start starts three stores, each of which holds all three shards.
+func Start(t *testing.T) *Cluster { return StartStores(t, 3) }
+
+// StartStores returns once every store is ready. They stop with the test.
+func StartStores(t *testing.T, stores int) *Cluster {
+	layout, err := topology.New(stores, 1)
 	require.NoError(t, err)
 	c := &Cluster{Layout: layout}
 	var listeners []net.Listener
-	for i := range 3 {
+	for i := range stores {
 		layout.Nodes[i].RPC = layout.Nodes[i].Name
 		listeners = append(listeners, c.Network.Listen(layout.Nodes[i].RPC))
 	}
