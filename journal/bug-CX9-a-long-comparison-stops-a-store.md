@@ -4,6 +4,7 @@
 
 **Cause.** Since `e79c929` a merge of the index compares its new file with a second merge. One `bytes.Equal` took a mapped section of some 38 MB. That cannot be preempted, and the garbage collector, having stopped everything else, waited for it.
 
-**Fix.** To compare 64 KiB at a time. With that, the first seed passed.
+**Fix.** The second merge is compared with the checksums of the first, and the inputs are read ahead again, so it needs no more memory than the first. The slowest write is 0.5 s again.
+Comparing in small pieces was tried first, and failed two runs of two: both copies did not fit the page cache that the store's cgroup allows.
 
-**Test.** The fault `huge-samples`.
+**Test.** The fault `huge-samples`, without the race detector, under which it sets no cgroup. `TestAMisreadOfAWorkingFileGetsIntoNoSegment` still holds.

@@ -38,33 +38,26 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 		if written = t != nil; !written {
 			return err
 		}
-		if err := mapped.Write(path, SegmentFormat, t.sections()...); err != nil || !scratch.OnDisk() {
+		sums, err := mapped.WriteSums(path, SegmentFormat, t.sections()...)
+		if err != nil || !scratch.OnDisk() {
 			return err
 		}
-		scratch.Free() // A second merge, in other files, would not be misread in the same way.
+		// A second merge, in other files, would not be misread in the same way. It needs no more memory than the first.
+		scratch.Free()
+		for _, f := range files {
+			if err := f.Verify(); err != nil { // which reads it ahead again
+				return err
+			}
+		}
 		if t, err = merge(inputs, keep, scratch); t == nil {
 			return cmp.Or(err, mapped.ErrMisread)
 		}
-		return t.compareTo(path)
-	})
-	return written, err
-}
-
-func (t *tables) compareTo(path string) error {
-	f, err := mapped.Open(path, SegmentFormat, SegmentSections)
-	if err != nil {
-		return err
-	}
-	defer f.Release()
-	if err := f.Verify(); err != nil { // which also reads it ahead
-		return err
-	}
-	for i, section := range t.sections() {
-		if !bytes.Equal(section, f.Section(i)) {
+		if !bytes.Equal(sums, mapped.Sums(t.sections()...)) {
 			return mapped.ErrMisread
 		}
-	}
-	return nil
+		return nil
+	})
+	return written, err
 }
 
 // A source is an input of a merge. Only its ids, pairs, rows and digests are read.

@@ -65,6 +65,9 @@ func (w *Writer) flush() {
 }
 
 func (w *Writer) write(b []byte) {
+	if w.path == "" { // see Sums
+		return
+	}
 	if w.fd == nil && w.err == nil {
 		w.fd, w.err = os.Create(w.path)
 	}
@@ -73,10 +76,14 @@ func (w *Writer) write(b []byte) {
 	}
 }
 
-// Finish syncs the file, but not its folder. On an error it removes the file.
-func (w *Writer) Finish() error {
+func (w *Writer) endBody() {
 	w.Append(make([]byte, slack))
 	w.flush()
+}
+
+// Finish syncs the file, but not its folder. On an error it removes the file.
+func (w *Writer) Finish() error {
+	w.endBody()
 	var e wire.Encoder
 	e.String(w.format)
 	e.Count(len(w.sections))
@@ -104,11 +111,28 @@ func (w *Writer) Abort() {
 
 // Write makes a whole file from its sections.
 func Write(path, format string, sections ...[]byte) error {
+	_, err := WriteSums(path, format, sections...)
+	return err
+}
+
+// WriteSums is Write, and returns the checksums of the bytes that it wrote.
+func WriteSums(path, format string, sections ...[]byte) ([]byte, error) {
 	w := Create(path, format)
 	for _, s := range sections {
 		w.EndSection(s)
 	}
-	return w.Finish()
+	err := w.Finish()
+	return w.sums, err
+}
+
+// Sums returns what WriteSums would, and writes nothing.
+func Sums(sections ...[]byte) []byte {
+	var w Writer
+	for _, s := range sections {
+		w.EndSection(s)
+	}
+	w.endBody()
+	return w.sums
 }
 
 // Read returns a verified copy of a small file that has one section.
