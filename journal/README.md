@@ -151,7 +151,7 @@ those were mended. The open ones are the README's [known issues](../README.md#kn
 | PromQL | [E1](bug-E1-refuse-a-zero-threshold-of-nan.md) [E2](bug-E2-no-trim-between-scalars.md) [E3](bug-E3-a-nan-is-never-absent.md) [E4](bug-E4-ties-follow-the-querys-order.md) [E5](bug-E5-replay-a-mean-of-a-few-values.md) [E6](bug-E6-key-a-joins-evidence-by-hashed-labels.md) [E7](bug-E7-operators-stop-with-their-context.md) [E8](bug-E8-the-engine-stops-between-windows.md) [E9](bug-E9-label-replace-can-be-stopped.md) [E10](bug-E10-merge-sorted-label-names.md) [E11](bug-E11-bound-what-planning-prints.md) [E12](bug-E12-step-and-range-see-nanoseconds.md) [E13](bug-E13-fills-travel-as-bits.md) [E14](bug-E14-no-matchers-select-nothing.md) [E15](bug-E15-absent-over-time-of-restored-names.md) [E16](bug-E16-report-the-innermost-error.md) [E17](bug-E17-label-lists-travel-apart.md) [E18](bug-E18-any-limit-fits-a-lookup.md) [E19](bug-E19-refuse-a-negative-zero-threshold.md) [E20](bug-E20-refuse-buckets-beyond-any-float.md) [E21](bug-E21-a-panic-is-no-lost-shard.md) [EX1](bug-EX1-keep-what-a-sender-says-of-resets.md) [EX2](bug-EX2-bound-the-making-of-a-matcher.md) [EX3](bug-EX3-sort-a-window-that-has-moved-far.md) [EX4](bug-EX4-every-kernel-can-be-stopped.md) [EX5](bug-EX5-groups-keep-their-order-in-the-engine.md) [EX6](bug-EX6-ties-over-limit-ratio.md) [EX7](bug-EX7-a-subquery-of-one-step-in-the-engine.md) |
 | Rules | [R1](bug-R1-bound-a-templates-text.md) [R2](bug-R2-release-a-templates-queries.md) [R3](bug-R3-store-a-groups-state.md) [R4](bug-R4-go-on-once-a-sender-is-current.md) [R5](bug-R5-store-an-alerts-labels.md) [R6](bug-R6-a-namesake-silences-nobody.md) [R7](bug-R7-a-slow-group-is-no-takeover.md) [R8](bug-R8-a-node-that-wakes-is-silent.md) [R9](bug-R9-templates-do-not-linger.md) [R10](bug-R10-no-replay-of-keep-firing.md) [R11](bug-R11-compare-sample-times.md) [R12](bug-R12-state-has-no-offset.md) [R13](bug-R13-over-the-limit-changes-nothing.md) [R14](bug-R14-adopt-no-namesakes-alert.md) [R15](bug-R15-size-the-queue-by-memory.md) [R16](bug-R16-compare-a-sender-with-itself.md) [R17](bug-R17-the-heir-holds-a-copy.md) [R18](bug-R18-take-back-what-was-repeated.md) [R19](bug-R19-catch-up-while-gaining.md) [R20](bug-R20-templates-wait-for-earlier-rules.md) [R21](bug-R21-compare-contents.md) [RX1](bug-RX1-the-heir-hears-first.md) [RX2](bug-RX2-a-state-that-lies-ahead.md) [RX3](bug-RX3-room-for-the-state-of-rules.md) [RX4](bug-RX4-repeats-do-not-pile-up.md) [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) [RX6](bug-RX6-bubbles-take-turns.md) [RX7](bug-RX7-a-rule-learns-of-a-conflict.md) [RX8](bug-RX8-a-pause-leaves-no-hole.md) |
 | Bounds | [B1](bug-B1-join-takes-an-account.md) [B2](bug-B2-bound-groups-times-instructions.md) [B3](bug-B3-stores-reserve-before-they-copy.md) [B4](bug-B4-a-read-gives-way-to-writes.md) [B5](bug-B5-selections-stop-with-their-context.md) [B6](bug-B6-target-info-is-reserved.md) [B7](bug-B7-slow-bodies-give-way.md) [B8](bug-B8-replies-share-a-sixteenth.md) [B9](bug-B9-range-queries-leave-room.md) [B10](bug-B10-repeat-takes-an-account.md) [B11](bug-B11-count-the-engines-series.md) [B12](bug-B12-flush-inside-a-label.md) [B13](bug-B13-bound-parsing-and-planning.md) [B14](bug-B14-one-match-can-be-stopped.md) [B15](bug-B15-work-that-nobody-waits-for-goes-last.md) [B16](bug-B16-a-cold-cache-waits-no-longer.md) [B17](bug-B17-wait-for-the-stores-memory.md) [B18](bug-B18-an-incident-costs-other-users-panels.md) [B19](bug-B19-a-cold-cache-fails-requests.md) [B20](bug-B20-a-mild-surge-is-answered-late.md) [B21](bug-B21-a-slice-ends-with-its-query.md) [B22](bug-B22-count-the-translators-garbage.md) [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) [BX2](bug-BX2-a-waiting-write-takes-no-reused-arrays.md) [BX3](bug-BX3-certificates-must-be-in-the-topology.md) [BX4](bug-BX4-a-short-match-can-be-slow.md) [BX5](bug-BX5-what-compiling-keeps.md) [BX6](bug-BX6-json-that-the-library-misreads.md) [BX7](bug-BX7-reads-give-way-to-a-large-write.md) [BX8](bug-BX8-a-rule-is-printed-a-few-times.md) |
-| Availability and admission | [A1](bug-A1-never-demote-a-voter-that-a-peer-hears.md) [A2](bug-A2-a-stuck-loop-does-not-lead.md) [A3](bug-A3-give-a-read-index-a-real-deadline.md) [A4](bug-A4-demote-a-silent-voter-before-stopping.md) [A5](bug-A5-a-power-cut-and-a-store-that-stays-away.md) [A6](bug-A6-two-voters-need-both.md) [A7](bug-A7-a-lone-replica-answers-for-30-s.md) [A8](bug-A8-a-429-waits-for-the-next-reports.md) [A9](bug-A9-depose-a-leader-that-is-held-up.md) [A10](bug-A10-two-slow-turns-suffice.md) [A11](bug-A11-a-lossy-zone-once-held-a-write.md) [A12](bug-A12-already-mended.md) [AX1](bug-AX1-a-short-timeout-in-an-overload-is-a-429.md) [AX2](bug-AX2-timeouts-near-the-top-rate.md) [AX3](bug-AX3-memory-is-no-sign-of-busy-stores.md) [AX4](bug-AX4-charge-overdue-hedges-for-what-they-waste.md) |
+| Availability and admission | [A1](bug-A1-never-demote-a-voter-that-a-peer-hears.md) [A2](bug-A2-a-stuck-loop-does-not-lead.md) [A3](bug-A3-give-a-read-index-a-real-deadline.md) [A4](bug-A4-demote-a-silent-voter-before-stopping.md) [A5](bug-A5-a-power-cut-and-a-store-that-stays-away.md) [A6](bug-A6-two-voters-need-both.md) [A7](bug-A7-a-lone-replica-answers-for-30-s.md) [A8](bug-A8-a-429-waits-for-the-next-reports.md) [A9](bug-A9-depose-a-leader-that-is-held-up.md) [A10](bug-A10-two-slow-turns-suffice.md) [A11](bug-A11-a-lossy-zone-once-held-a-write.md) [A12](bug-A12-already-mended.md) [AX1](bug-AX1-a-short-timeout-in-an-overload-is-a-429.md) [AX2](bug-AX2-timeouts-near-the-top-rate.md) [AX3](bug-AX3-memory-is-no-sign-of-busy-stores.md) [AX4](bug-AX4-charge-overdue-hedges-for-what-they-waste.md) [AX5](bug-AX5-dropped-work-refuses-nobody.md) |
 | Found by the check of the promises | [CX1](bug-CX1-answer-one-heartbeat-of-many.md) [CX2](bug-CX2-recover-outlasts-the-leases.md) [CX3](bug-CX3-drop-a-segment-that-is-gone.md) [CX4](bug-CX4-stamp-by-the-checked-reading.md) [CX5](bug-CX5-one-failed-read-is-enough.md) [CX6](bug-CX6-a-query-waits-for-a-seal-that-has-leapt.md) [CX7](bug-CX7-a-leader-that-stutters-in-short-pauses.md) [CX8](bug-CX8-abandoned-panels-slow-stores-that-share-cores.md) [CX9](bug-CX9-a-long-comparison-stops-a-store.md) [CX10](bug-CX10-the-rules-fault-looks-too-soon.md) |
 | Found in the fixes to clocks, backups and leaders | [TX1](bug-TX1-a-leader-that-limps-first-hands-on-its-log.md) [TX2](bug-TX2-a-catalogue-names-its-roots.md) [TX3](bug-TX3-keep-deletes-only-its-own.md) [TX4](bug-TX4-limping-is-judged-by-fresh-reports.md) [TX5](bug-TX5-a-very-slow-disk-beside-a-dead-store.md) |
 | Found in a last review | [VX1](bug-VX1-a-node-that-stops-sends-its-queue.md) [VX2](bug-VX2-links-count-toward-a-request.md) |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
@@ -54,7 +55,11 @@ func TestUnwantedReadsGoLastUntilSomebodyFollowsThem(t *testing.T) {
 			r.Gone.Store(true)
 		}
 		time.Sleep(2 * reviewEvery)
-		require.Len(t, n.refused(gone[mostUnwanted:]...), 3)
+		for _, r := range gone[mostUnwanted:] {
+			<-r.done
+			require.ErrorIs(t, r.err, errDropped)
+			require.Equal(t, failure.Internal, failure.KindOf(r.err), "or else a reader that has just followed it gets 429")
+		}
 
 		wanted := n.send(from("wanted", ms))
 		time.Sleep(GiveUpAfter + 5*time.Second)

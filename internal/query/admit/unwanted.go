@@ -1,10 +1,9 @@
 package admit
 
 import (
+	"errors"
 	"slices"
 	"time"
-
-	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 // Work that nobody waits for must cost no client its time. So it waits apart, and counts in no estimate. It leaves one
@@ -14,6 +13,9 @@ const (
 	mostUnwanted  = 64 // in a lane; the newest are dropped
 	unwantedDelay = 18 * time.Second
 )
+
+// errDropped has no kind, since it is no refusal: a reader that follows the work just then begins it again.
+var errDropped = errors.New("nobody waited for the query, so it was dropped")
 
 func (g *group) isUnwanted() bool {
 	return !slices.ContainsFunc(g.members, func(r *Request) bool { return !r.Unwanted() })
@@ -34,7 +36,7 @@ func (l *lane) sortOut(now time.Time) {
 		case len(unwanted) < mostUnwanted:
 			unwanted = append(unwanted, g)
 		default:
-			g.decide(failure.New(failure.Shed, "the cluster is too busy for more queries that nobody waits for: try again"))
+			g.decide(errDropped)
 		}
 	}
 	l.waiting = slices.DeleteFunc(slices.Concat(l.waiting, l.unwanted), func(g *group) bool { return g.err != nil || slices.Contains(unwanted, g) })
