@@ -21,6 +21,7 @@ type syncTimes struct {
 	// A store judges its own disk by the median, and a peer's by the second slowest, so that neither
 	// chance nor load that reaches one store first makes a difference between them.
 	median, slow time.Duration
+	slowest      time.Duration // peers wait by this, so that they are patient from the first slow sync on
 }
 
 func (s *syncTimes) add(d time.Duration) {
@@ -28,6 +29,7 @@ func (s *syncTimes) add(d time.Duration) {
 	sorted := s.last
 	slices.Sort(sorted[:])
 	s.median, s.slow = sorted[len(sorted)/2].Round(time.Millisecond), sorted[len(sorted)-2]
+	s.slowest = sorted[len(sorted)-1]
 }
 
 // hasSlowDisk reports whether this store's disk would stall writes, while a voter with a much quicker one could lead.

@@ -32,6 +32,7 @@ type election struct {
 	led               int // ticks as leader in this term
 	handOverAt        int // the value of led from which to try a handover
 	avoidLeadTill     int // the core's tick until which others make better leaders
+	limpedTill        int // the same, unless they crawl
 	restsTill         int // the core's tick until which it does not campaign
 	commitAtHeartbeat uint64
 	answeredAt        map[uint64]int // by follower: the value of led at its last answer
@@ -43,7 +44,10 @@ func (g *Group) leads() bool {
 
 // fitToLead reports whether this replica should lead. One that is not may still win
 // an election, since its log may be the only complete one; it then hands over.
-func (g *Group) fitToLead() bool {
+func (g *Group) fitToLead() bool { return g.ableToLead() && g.core.ticks >= g.limpedTill }
+
+// ableToLead is fitToLead for a store that may have limped lately.
+func (g *Group) ableToLead() bool {
 	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.unreached() &&
 		g.core.ticks >= g.avoidLeadTill && g.clock.set() && g.cutFrom(steadyFor) == ""
 }
@@ -173,7 +177,33 @@ func (c *core) patienceWith(name string) int {
 	if !c.lossy(c.peer(name)) {
 		ticks += silenceTicks
 	}
-	return ticks
+	return ticks + c.syncTicks(name)
+}
+
+// syncTicks returns how much later a peer's answers may come for its slow disk. It
+// reads no message for up to three syncs, and then needs another to answer.
+func (c *core) syncTicks(name string) int {
+	if took := c.peer(name).slowestSync; took >= SlowSync {
+		return int(4 * min(took, steadyFor) / tick)
+	}
+	return 0
+}
+
+// electionTicks returns how long an election may take: longer if it needs the vote of a store with a slow disk.
+func (g *Group) electionTicks() int {
+	var waits []int
+	for _, name := range g.log.configuration().voters {
+		if name == g.core.name {
+			continue
+		}
+		if wait := g.core.syncTicks(name); g.core.unheardFor(name) < silence+time.Duration(wait)*tick {
+			waits = append(waits, wait)
+		}
+	}
+	if len(waits) == 0 {
+		return silenceTicks
+	}
+	return silenceTicks + slices.Min(waits)
 }
 
 // handOver passes the lead to a better store, if there is one.

@@ -282,7 +282,7 @@ func (g *Group) advance(rd raft.Ready) {
 			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 		case raftpb.MsgVote, raftpb.MsgVoteResp:
 			if !m.GetReject() {
-				g.campaignIn(silenceTicks) // let this election run its course
+				g.campaignIn(g.electionTicks()) // let this election run its course
 			}
 		}
 	}

@@ -16,6 +16,9 @@ const (
 	// A store limps if, within limpWindow, its loop is held up twice for longHoldUp. A write needs
 	// several turns of the loop, and so takes seconds.
 	longHoldUp, limpWindow = 600 * time.Millisecond, 3 * time.Second
+	// A store crawls if its loop has lost this much time in hold-ups of any length, without once running
+	// freely for breath, which is enough for a write. Chance does not do that, so a peer need only have been calm for steadyFor.
+	crawling, breath = 1500 * time.Millisecond, tick / 2
 	// A store is prompt if it has not been held up at all for promptFor. Load holds up all stores, each now and then.
 	promptFor = 20 * time.Second
 	// parting is how long a voter may be silent beside a store that is about to stop.
@@ -25,15 +28,22 @@ const (
 // holdUps notes when the event loop was held up. Times are core.uptime's, and 0 for never.
 type holdUps struct {
 	lookedAt time.Duration
-	lastAt   time.Duration    // the end of the last
+	lastAt   time.Duration    // the end of the last that a peer should know of
 	longAt   [2]time.Duration // the ends of the last two long ones, the later first
+	// lost is the time beyond a tick, summed over the run of hold-ups that has gone on until lostAt.
+	lost, lostAt time.Duration
 }
 
 // look is called in each round, of which there is one for each sync, and at least one for each tick.
 func (h *holdUps) look(now time.Duration) {
 	gap := now - cmp.Or(h.lookedAt, now)
 	h.lookedAt = now
-	if gap > SlowSync {
+	if gap > tick+tick/4 { // no timer is exact
+		h.lost, h.lostAt = h.lost+min(gap, longHoldUp)-tick, now // one pause is no run, however long
+	} else if now-h.lostAt >= breath {
+		h.lost = 0
+	}
+	if gap > SlowSync || h.lost > crawling/slowFactor {
 		h.lastAt = now
 	}
 	if gap >= longHoldUp {
@@ -41,18 +51,17 @@ func (h *holdUps) look(now time.Duration) {
 	}
 }
 
-func (c *core) prompt() bool {
-	return c.holdUps.lastAt == 0 || c.holdUps.lookedAt-c.holdUps.lastAt >= promptFor
-}
+func (h *holdUps) limps() bool                  { return h.longAt[1] != 0 && h.lookedAt-h.longAt[1] < limpWindow }
+func (h *holdUps) crawls() bool                 { return h.lost >= crawling }
+func (h *holdUps) calmFor(d time.Duration) bool { return h.lastAt == 0 || h.lookedAt-h.lastAt >= d }
 
-// giveWayIfLimping acts if this store keeps being held up, while a voter that never is could lead. It waits
+// giveWayIfLimping acts if this store keeps being held up, while a voter that is not could lead. It waits
 // for no tick, and makes no handover, since each turn of the loop costs writes a second.
 func (g *Group) giveWayIfLimping() {
-	h := &g.core.holdUps
-	if h.longAt[1] == 0 || h.lookedAt-h.longAt[1] >= limpWindow || !g.couldLead(g.wouldNotLimp) {
+	if h := &g.core.holdUps; !h.limps() && !h.crawls() || !slices.ContainsFunc(g.log.configuration().voters, g.wouldNotLimp) {
 		return
 	}
-	g.avoidLeadTill = g.core.ticks + avoidLeadTicks
+	g.limpedTill = g.core.ticks + avoidLeadTicks
 	if g.leads() {
 		g.logger.Info("stepping down, since this store keeps being held up")
 		g.restsTill = g.core.ticks + restTicks
@@ -60,9 +69,13 @@ func (g *Group) giveWayIfLimping() {
 	}
 }
 
-// wouldNotLimp reports whether a voter is prompt, and could be elected in this store's place.
-func (g *Group) wouldNotLimp(name string, r *report) bool {
-	if !r.prompt || g.core.unheardFor(name) >= longHoldUp { // What held this store up may since have reached that one too.
+// wouldNotLimp reports whether a voter would do better, and could be elected in this store's place.
+func (g *Group) wouldNotLimp(name string) bool {
+	r := g.reportOf(name)
+	if r == nil || !r.caughtUp || g.core.unheardFor(name) >= longHoldUp { // What held this store up may since have reached that one too.
+		return false
+	}
+	if better := r.prompt && r.fitToLead || r.standsIn && g.core.holdUps.crawls(); !better {
 		return false
 	}
 	// One that has not answered this leader may lack the end of its log. Then only this store can be

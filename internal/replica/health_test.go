@@ -185,6 +185,20 @@ func TestKnownTwoFaultsCloseTogetherStopWrites(t *testing.T) {
 	}
 }
 
+// Sealed history could be read from a replica that serves. These cannot tell that the third has no later retention.
+func TestKnownSealedReadsOutliveAPowerCut(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1)
+	w.run(5 * time.Second)
+	for _, s := range []*store{a, b, c} {
+		s.powerCut()
+	}
+	a.start()
+	b.start()
+	w.run(time.Minute)
+	known.Bug(t, "A5", func(t known.T) { require.True(t, a.status(0).Serving || b.status(0).Serving) })
+}
+
 // Each answer lets the leader send a probe, of up to 256 KiB.
 func TestAStoreThatWakesAnswersOneHeartbeatOfMany(t *testing.T) {
 	t.Parallel()
@@ -199,26 +213,105 @@ func TestAStoreThatWakesAnswersOneHeartbeatOfMany(t *testing.T) {
 	w.untilWritesSucceed()
 }
 
-func TestKnownAVerySlowDiskBesideADeadStoreKeepsChangingTheLeader(t *testing.T) {
-	t.Parallel()
-	w, a, b, c := busyWorld(t, 1)
-	c.kill()
-	w.run(30 * time.Second)
-	a.syncsIn(900 * time.Millisecond)
-	term := b.process.group(0).log.term
-	w.run(time.Minute)
-	known.Bug(t, "TX5", func(t known.T) { require.LessOrEqual(t, b.process.group(0).log.term, term+2) })
+// longestStall runs the world, and returns the longest time in which a shard acknowledged no write.
+func (w *world) longestStall(d time.Duration) (longest time.Duration) {
+	acked, at := w.acked(), slices.Repeat([]time.Duration{w.time}, len(w.books))
+	for range d / tick {
+		w.run(tick)
+		for shard, n := range w.acked() {
+			if longest = max(longest, w.time-at[shard]); n > acked[shard] {
+				acked[shard], at[shard] = n, w.time
+			}
+		}
+	}
+	return longest
 }
 
-// Each pause is a little too short to count as a long one, and a write needs several turns of the loop.
-func TestKnownALeaderThatStuttersInShortPausesGivesWay(t *testing.T) {
-	w, a, b, c := busyWorld(t, 1)
+// worldWithLongLogs is a busyWorld whose stores do not spend most of their syncs on beginning and dropping segments.
+func worldWithLongLogs(t *testing.T, seed uint64) *world {
+	w := newWorld(t, seed)
+	w.logBytes = defaultLogBytes
+	for _, s := range w.stores {
+		s.restartWith(s.disk)
+	}
+	w.load()
+	w.requireHealthy(2 * time.Second)
+	return w
+}
+
+func TestAVerySlowDiskBesideADeadStoreKeepsItsLeader(t *testing.T) {
+	t.Parallel()
+	for _, syncTime := range []time.Duration{900 * time.Millisecond, 3 * time.Second} {
+		for seed := range uint64(4) {
+			w := worldWithLongLogs(t, seed)
+			slow, dead, sound := w.stores[seed%3], w.stores[(seed+1)%3], w.stores[(seed+2)%3]
+			if seed%2 == 0 {
+				dead.kill()
+				w.run(time.Duration(seed) * 5 * time.Second)
+			}
+			slow.syncsIn(syncTime)
+			if seed%2 == 1 {
+				w.run(10 * time.Second)
+				dead.kill()
+			}
+			term := sound.process.group(0).log.term
+			require.Less(t, w.longestStall(30*time.Second), 5*time.Second+12*syncTime, "until there is a leader, seed %d", seed)
+			require.Less(t, w.longestStall(20*time.Second), 3*syncTime, "seed %d", seed)
+			require.LessOrEqual(t, sound.process.group(0).log.term, term+1, "seed %d", seed)
+		}
+	}
+}
+
+// The slow store's ticks, by which it gives up on the leader, stand still in each sync. Then its vote and the first entry take several more.
+func TestKnownAnElectionThatNeedsAVerySlowDiskTakesLong(t *testing.T) {
+	t.Parallel()
+	w := worldWithLongLogs(t, 1)
+	w.store("c").syncsIn(1500 * time.Millisecond)
+	w.run(10 * time.Second)
+	w.store("a").kill()
+	stall := w.longestStall(30 * time.Second)
+	known.Bug(t, "TX5", func(t known.T) { require.Less(t, stall, 5*time.Second) })
+}
+
+// stutter lets a store run for a moment between pauses, until stop is called.
+func (s *store) stutter(paused time.Duration) (stop func()) {
 	var pause func()
 	pause = func() {
-		a.process.busyUntil = w.time + 500*time.Millisecond
-		w.after(505*time.Millisecond, pause)
+		if paused > 0 {
+			s.process.busyUntil = s.time + paused
+			s.after(paused+5*time.Millisecond, pause)
+		}
 	}
 	pause()
-	w.run(30 * time.Second)
-	known.Bug(t, "CX7", func(t known.T) { require.True(t, b.status(0).Leader || c.status(0).Leader) })
+	return func() { paused = 0 }
+}
+
+// A write needs several turns of the loop, so short pauses add up.
+func TestALeaderThatStuttersInShortPausesGivesWay(t *testing.T) {
+	t.Parallel()
+	for _, ms := range []time.Duration{180, 240, 350, 500, 590} {
+		w, a, b, c := busyWorld(t, uint64(ms))
+		a.stutter(ms * time.Millisecond)
+		w.until("another leads", 4*time.Second, func() bool { return b.status(0).Leader || c.status(0).Leader })
+		term := b.process.group(0).log.term
+		w.run(30 * time.Second)
+		require.Equal(t, term, b.process.group(0).log.term)
+	}
+}
+
+// By the third, no store has been calm for long.
+func TestLeadersThatStutterInTurnEachGiveWay(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, _, _, _ := busyWorld(t, seed)
+		leader := func() int { return slices.IndexFunc(w.stores, func(s *store) bool { return s.status(0).Leader }) }
+		for range 5 {
+			old := leader()
+			stop := w.stores[old].stutter([]time.Duration{500, 1050}[seed%2] * time.Millisecond)
+			took := w.until("another leads", 4500*time.Millisecond, func() bool { return leader() >= 0 && leader() != old })
+			w.run(6*time.Second - took)
+			stop()
+			w.run(time.Second)
+		}
+	}
 }

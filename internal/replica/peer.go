@@ -31,6 +31,7 @@ type report struct {
 	writeRate     uint64        // bytes of entries a second, lately
 	clock         time.Duration // the origin of its shardClock
 	syncTime      time.Duration // its store's syncTimes.slow
+	slowestSync   time.Duration // and syncTimes.slowest
 }
 
 type summary struct {
@@ -46,12 +47,13 @@ type summary struct {
 	fitToLead bool // it would make a good leader
 	caughtUp  bool
 	hearsAll  bool // its links to and from every other holder work
-	prompt    bool // its event loop has not been held up for a long while
+	prompt    bool // its event loop has been calm for a long while
+	standsIn  bool // it is calm now, and fit to lead but for having limped
 	leaving   bool // its store is about to stop
 }
 
 func (r *report) flags() []*bool {
-	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp, &r.hearsAll, &r.prompt, &r.leaving}
+	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp, &r.hearsAll, &r.prompt, &r.standsIn, &r.leaving}
 }
 
 func (r *report) encode(e *wire.Encoder) {
@@ -76,6 +78,7 @@ func (r *report) encode(e *wire.Encoder) {
 	e.Uvarint(r.writeRate)
 	e.Varint(int64(r.clock))
 	e.Varint(int64(r.syncTime))
+	e.Varint(int64(r.slowestSync))
 }
 
 func decodeReport(d *wire.Decoder) *report {
@@ -86,7 +89,7 @@ func decodeReport(d *wire.Decoder) *report {
 	r.last, r.knownCommit, r.commit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint(), d.Uvarint()
 	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
 	r.listing, r.need, r.writeRate, r.clock = d.Varint(), d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
-	r.syncTime = time.Duration(d.Varint())
+	r.syncTime, r.slowestSync = time.Duration(d.Varint()), time.Duration(d.Varint())
 	if r.clock < 0 {
 		d.Fail(fmt.Errorf("%w: a shard's clock is before 1970", wire.ErrMalformed))
 	}
@@ -172,6 +175,7 @@ type peer struct {
 	steadySince time.Duration // it has not been silent or slow since
 	slowTill    int           // the tick until which a slow round trip is remembered
 	lossyTill   int           // the same, for a lost packet
+	slowestSync time.Duration // as its reports last said
 
 	outbox     []message
 	pressing   bool // the outbox should not wait for the next report
@@ -333,6 +337,7 @@ func (g *Group) receive(p *peer, v *envelope, age int) (err error) {
 		return nil // it has not said what history it is of, or is of another
 	}
 	if r := v.reports[g.shard]; r != nil {
+		p.slowestSync = r.slowestSync
 		g.noteCommit(p, r)
 		g.noteLeaderGone(p, r)
 		g.noteRemovalAck(p, r)
@@ -406,7 +411,7 @@ func (g *Group) report() *report {
 		applied: g.applied, configuration: l.knownConfiguration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
 		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork, founder: l.founder,
 	}
-	r.syncTime, r.listing = g.core.syncs.slow, g.core.listing
+	r.syncTime, r.slowestSync, r.listing = g.core.syncs.slow, g.core.syncs.slowest, g.core.listing
 	if l.machineUnfit() {
 		r.applied = 0
 	}
@@ -417,7 +422,8 @@ func (g *Group) summary() summary {
 	h := summary{
 		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost || g.log.damage != nil, phase: g.phase,
 		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
-		hearsAll: g.hearsAll(), prompt: g.core.prompt(), leaving: g.core.leaving,
+		hearsAll: g.hearsAll(), leaving: g.core.leaving,
+		prompt: g.core.holdUps.calmFor(promptFor), standsIn: g.core.holdUps.calmFor(steadyFor) && g.ableToLead(),
 	}
 	if !g.log.dirty { // a pledge counts once it is saved
 		h.backs = g.log.backs.term

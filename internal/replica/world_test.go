@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"errors"
@@ -47,6 +48,7 @@ type world struct {
 	sent    int
 	// diskBytes is the size of each store's disk. An archive takes up to a tenth of it.
 	diskBytes int64
+	logBytes  int // if set, in place of simLogBytes
 	snapshots int // that stores have asked for
 	// slowCopy is, by shard, how much longer a snapshot takes to arrive. slowCopies counts those.
 	slowCopy   map[int]time.Duration
@@ -243,7 +245,7 @@ func (s *store) start() {
 			panic(errPowerCut)
 		}
 	}
-	if err := p.core.start(s.disk.log, simLogBytes, s.layout); err != nil {
+	if err := p.core.start(s.disk.log, cmp.Or(s.logBytes, simLogBytes), s.layout); err != nil {
 		s.check(s.disk.log.FailSync, "%s cannot start: %v", s.name, err)
 		return
 	}

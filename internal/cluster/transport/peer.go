@@ -115,15 +115,19 @@ func (p *Peer) Linked() bool {
 // HangUp closes the link, unless a call waits on it. The next use dials again.
 func (p *Peer) HangUp() {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	l := p.link
-	p.mu.Unlock()
-	if l == nil {
+	if l == nil || l.ctx.Err() != nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) == 0 {
 		l.fail(errors.New("the link was idle"))
+		// The peer can no longer answer a ping that is on its way, so it owes none.
+		p.askedAt.Store(0)
+		p.health.Store(int32(Prompt))
+		p.checks = 0
 	}
 }
 

@@ -90,6 +90,22 @@ func TestACallCancelledBehindAFullOutboxIsNeverSent(t *testing.T) {
 	})
 }
 
+func TestAPeerIsNotBlamedForAPingThatAHangUpCutOff(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := new(transporttest.Network)
+		l := n.Listen("callee") // no ping is answered until it is served
+		peer := peerAt(t, "c", n)
+		peer.Probe()
+		peer.HangUp()
+		serveOn(t, l, echo)
+		time.Sleep(time.Minute)
+		require.Equal(t, Prompt, peer.Health())
+		require.Zero(t, peer.Overdue())
+		_, err := peer.Call(t.Context(), "m", nil)
+		require.NoError(t, err)
+	})
+}
+
 func TestErrorsKeepTheirKind(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n := new(transporttest.Network)
