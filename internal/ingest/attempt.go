@@ -25,8 +25,20 @@ const (
 )
 
 // send makes one attempt to commit parts, which takes a second call if some series are new.
-// It gives up on a leader as soon as there is another.
+// It gives up on a leader as soon as there is another, and leaves that one for the next attempt:
+// the old one may still say that it leads, and would win a new search if it is nearer.
 func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err error) {
+	successor := make(chan string, 1)
+	defer func() {
+		if err == nil {
+			return
+		}
+		select {
+		case l.leader = <-successor:
+		default:
+			l.leader = ""
+		}
+	}()
 	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(parts[0].request.deadline), shortestAttempt))
 	defer cancel()
 	if l.leader == "" || l.router.histories.Doubts(l.shard, l.leader) {
@@ -43,7 +55,8 @@ func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err e
 	}
 	leader := l.leader
 	doubt := time.AfterFunc(patience, func() {
-		_, _ = l.seekLeader(ctx, leader) // an error means that the attempt is over
+		name, _ := l.seekLeader(ctx, leader) // an error means that the attempt is over
+		successor <- name
 		cancel()
 	})
 	defer doubt.Stop()

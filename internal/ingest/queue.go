@@ -55,7 +55,6 @@ func (l *shardQueue) run() {
 		}
 		receipt, err := l.send(parts, size)
 		if l.problem = err; err != nil {
-			l.leader = ""
 			l.router.metrics.retries.Inc()
 			sleep(l.router.ctx, retryPause)
 			continue

@@ -175,9 +175,9 @@ func (c *core) patienceWith(name string) int {
 		ticks *= 2
 	}
 	if !c.lossy(c.peer(name)) {
-		ticks += silenceTicks
+		ticks += silenceTicks + c.syncTicks(name)
 	}
-	return ticks + c.syncTicks(name)
+	return ticks
 }
 
 // syncTicks returns how much later a peer's answers may come for its slow disk. It

@@ -262,6 +262,17 @@ func TestAVerySlowDiskBesideADeadStoreKeepsItsLeader(t *testing.T) {
 	}
 }
 
+// Query nodes may go on sending to it for as long as it says that it leads.
+func TestALeaderThatIsCutOffDoesNotWaitForSlowDisks(t *testing.T) {
+	t.Parallel()
+	w := worldWithLongLogs(t, 1)
+	a := w.store("a")
+	w.store("b").syncsIn(2 * time.Second)
+	w.run(10 * time.Second)
+	w.isolate("a", true, true)
+	w.until("it steps down", 2*silence, func() bool { return !a.status(0).Leader })
+}
+
 // The slow store's ticks, by which it gives up on the leader, stand still in each sync. Then its vote and the first entry take several more.
 func TestKnownAnElectionThatNeedsAVerySlowDiskTakesLong(t *testing.T) {
 	t.Parallel()

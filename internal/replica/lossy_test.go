@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // TCP turns a high loss of packets into spells of silence, each about twice the last. This has
-// only the stores' side of A11, and not the query node's search for the leader.
-func TestKnownALossyStoreHoldsNoWriteForLong(t *testing.T) {
+// only the stores' side, and not the query node's search for the leader.
+func TestALossyStoreHoldsNoWriteForLong(t *testing.T) {
 	t.Parallel()
 	var longest time.Duration
 	for seed := range uint64(2) {
@@ -40,6 +38,5 @@ func TestKnownALossyStoreHoldsNoWriteForLong(t *testing.T) {
 			longest = max(longest, w.time-at)
 		}
 	}
-	t.Logf("the longest time without an acknowledged write was %s", longest)
-	known.Race(t, "A11", func(t known.T) { require.Less(t, longest, 5*time.Second) })
+	require.Less(t, longest, 5*time.Second)
 }

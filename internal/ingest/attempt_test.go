@@ -1,0 +1,54 @@
+package ingest
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
+
+// A leader that has lost its followers says for seconds that it leads, and answers sooner than one in another zone.
+func TestAWriteDoesNotReturnToADeposedLeader(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		network, layout := new(transporttest.Network), &topology.Topology{}
+		serve := func(name string, distance time.Duration, commit transport.Handler) {
+			layout.Nodes = append(layout.Nodes, topology.Node{Name: name, RPC: name})
+			s := transport.NewServer(transport.Identity{Cluster: "c", Node: name})
+			s.Handle(write.MethodCommit, commit)
+			s.Handle(write.MethodLeader, func(context.Context, []byte) ([]byte, error) {
+				time.Sleep(distance)
+				return []byte(name), nil
+			})
+			go s.Serve(network.Listen(name))
+			t.Cleanup(s.Close)
+		}
+		serve("deposed", 0, func(ctx context.Context, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() })
+		serve("elected", 2*time.Millisecond, func(context.Context, []byte) ([]byte, error) {
+			var e wire.Encoder
+			new(write.Receipt).Encode(&e)
+			return e.B, nil
+		})
+		peers := transport.NewPeers(transport.Identity{Cluster: "c", Node: "query-0"}, layout)
+		peers.Dial = network.Dial
+		defer peers.Close()
+		c := &cluster{t: t, router: New(Config{
+			Shards: 1, Holders: func(int) []string { return []string{"deposed", "elected"} }, Peers: peers,
+			Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler),
+		})}
+		defer c.router.Close()
+		began := time.Now()
+		requireStatus(t, http.StatusNoContent, c.write(point("a", began.UnixMilli(), 1)))
+		require.Less(t, time.Since(began), 2*patience)
+	})
+}
