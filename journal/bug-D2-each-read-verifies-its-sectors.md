@@ -4,15 +4,14 @@
 
 **Cause.** A page was verified once for as long as its file was mapped.
 
-**Fix.** A view has a `mapped.Audit`. The tables of blocks and segments can be reached only through it. It verifies a sector before its first use, so that no decoder meets garbage,
-and again before the answer leaves or a selection is kept. Compactions do the same every 64 series. Once any read has met damage, no other read of those contents is believed, and no checkpoint is written.
-To escape, a sector must go wrong after the first check and be right again by the second, within one read. That stays open, as [DX3](bug-DX3-two-changes-within-one-read.md).
+**Fix.** At first each read verified its sectors in place, before and after their use. That left [DX3](bug-DX3-two-changes-within-one-read.md), whose fix replaced it: reads use only verified copies.
+Once any read has met damage, no other read of those contents is believed, and no checkpoint is written.
 
-**Test.** `TestNoReadBelievesABitThatFlippedAfterAnEarlierRead` (nine ways to read, every section of every file), `TestABitThatFlipsDuringAReadVoidsIt`, `TestDamageGetsNoFreshChecksum`.
+**Test.** `TestNoReadBelievesABitThatFlippedAfterAnEarlierRead` (nine ways to read, every section of every file), `TestAReadThatMeetsDamageVoidsAllOthers`, `TestDamageGetsNoFreshChecksum`.
 
-**Cost.** Checksums are now of 4 KiB, not 16: 0.1% of a file. All four formats of a shard's files have new versions. A scan that is larger than the page cache reads its pages twice.
+**Cost.** Checksums are now of 4 KiB, not 16: 0.1% of a file. All four formats of a shard's files have new versions.
 
-Processor time on one core of a busy machine, at best of two runs (one for some), before and after:
+Processor time on one core of a busy machine, at best of two runs (one for some), before and after the first fix:
 
 | Benchmark | Before | After |
 | --- | --- | --- |

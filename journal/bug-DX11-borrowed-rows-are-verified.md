@@ -4,8 +4,6 @@
 
 **Cause.** Each view verified only the sectors that it had read itself. If the borrower ended first, one misread could give a wrong 200.
 
-**Fix.** `View.Borrow` is the only way to take another view's rows, and has `Verify` check the lender's sectors too.
+**Fix.** At first the borrower verified the lender's sectors too. Since [DX3](bug-DX3-two-changes-within-one-read.md), rows are made only from verified copies, and need no later check.
 
-**Test.** `TestAScanVerifiesWhatAnotherHasReadForIt`.
-
-**Cost.** A pass whose borrower ends first verifies its sectors once more.
+**Test.** `TestAScanTakesNoRowsThatAnotherHasMisread`.

@@ -1,16 +1,17 @@
-# DX3: two changes of a sector within one read (open)
+# DX3: reads use only verified copies
 
-**Showed.** In a test: a bit that flips after a read's first check of its sector, is used, and is right again by the second check, gives a wrong answer.
-A real disk would have to lose a page from the page cache, misread it, lose it again and read it well, all within one read, while no other read meets it.
+**Showed.** In a test: a bit that flipped after a read's first check of its sector, was used, and was right again by the second check, gave a wrong answer.
 
-**Cause.** Labels, postings, a block's tables and chunks are used in place, in the kernel's pages. Lookups, spans and merges of the index are not affected, since they check the values that they have loaded.
-The working files of a flush or a merge were open to a single misread: that is mended, as [DX9](bug-DX9-working-files-are-checked.md).
+**Cause.** Labels, postings, a block's tables and chunks were used in place, in the kernel's pages. No number of checks before and after can see such a change.
 
-**Fix.** None. Checks before and after cannot see such a change, however many there are: only bytes that the kernel cannot fetch again close the window.
+**Fix.** A sector is copied, the copy is verified once, and only the copy is used. The second check, and the record of what each view had read, are gone.
 
-**Tried.** Files were mapped privately, and each sector was written to before its check, so that the kernel made the process a copy, until the read ended. The test passed.
-But a scan of 104 MiB of blocks then held 104 MiB that the kernel could not take back, so a long query would kill a store. `Fragment/wide_1` took 1.5 times as long, and `narrow_1` 3.4 times.
-A budget for the copies would leave out the scans that are larger than memory, which are the ones whose pages are evicted twice.
-What is left is a cache of verified sectors in place of the mappings, with each use of a table or a label holding its sector only briefly. That is a rewrite of every reader, and was not tried.
+- Labels, postings and tables (`mapped.Array`) share a fixed number of copies in the process. A copy never changes, and an evicted one is left to the collector, so no pointer can go stale.
+- Chunks and cells (`mapped.Window`) go through a buffer that a `Reader` has for each block. They are valid until its next `Read`, and are reserved with the series' samples.
 
-**Test.** `TestKnownABitThatFlipsTwiceWithinOneReadIsNotBelieved`, which is expected to fail.
+**What failed before.** Private mappings, written to so that the kernel made a copy, held as much memory as a scan read, and took 1.5 to 3.4 times as long.
+
+**Test.** `TestABitThatFlipsTwiceWithinOneReadIsNotBelieved` (nine ways to read, every section of every file), `TestCopiesAgreeWithTheFile`.
+
+**Cost.** A store gives 1/32 of its memory limit to the copies. A query holds the encoded window of the series that it is reading, and about 16 KiB for each block in its range.
+Damage to a sector that has a copy is found only once that is evicted, or by the patrol or the scrub; answers are right meanwhile.

@@ -202,7 +202,7 @@ func (n *node) limitResources(role topology.Role) error {
 		return fmt.Errorf("a node cannot stay within %s of memory: give --memory-limit 64MiB or more", &n.memory)
 	}
 	// On a query node, requests may hold half of the memory limit, the cache a quarter and connections
-	// a sixteenth. A store needs a quarter for the newest samples and about 3/16 for its caches. The
+	// a sixteenth. A store needs a quarter for the newest samples and about 7/32 for its caches. The
 	// rest is left for garbage. The collector's limit is soft, so it is set below the node's.
 	requests, connections := int64(n.memory)/2, int64(n.memory)/16
 	if role == topology.Store {

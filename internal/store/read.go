@@ -25,6 +25,7 @@ func (n *Node) serveReads() {
 	quarter := int64(math.MaxInt64)
 	if pool := n.config.Pool; pool != nil {
 		quarter = pool.Size() / 4
+		mapped.LimitCopies(pool.Size() / 12)
 	}
 	n.selections = scan.NewSelections(quarter)
 	n.queue = sched.New(sched.Config[*scan.Scan]{

@@ -51,25 +51,26 @@ type block struct {
 	stretches sync.Map // what stretchesFrom has returned
 }
 
-// An auditedBlock is a block as one read sees it. Its tables panic on damage: see mapped.Catch.
-type auditedBlock struct {
+// A leasedBlock is a block as one read sees it. Its tables panic on damage: see mapped.Catch.
+// Its entries and ids are for one goroutine, so whoever reads those of a View first copies the struct.
+type leasedBlock struct {
 	*block
 	use   *mapped.Use
 	data  []byte // unverified
 	cells []byte // likewise: the tables of cells of each entry, end to end
 	directory
-	entries     mapped.Array[entry]     // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
-	ids         mapped.Array[ID]        // beside entries
+	entries     mapped.Cursor[entry]    // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
+	ids         mapped.Cursor[ID]       // beside entries
 	cellEntries mapped.Array[cellEntry] // beside entries; empty if no entry has tables
 }
 
-func (b *block) read(audit *mapped.Audit) *auditedBlock {
-	u := audit.Use(b.File)
-	return &auditedBlock{
+func (b *block) read(lease *mapped.Lease) *leasedBlock {
+	u := lease.Use(b.File)
+	return &leasedBlock{
 		block: b, use: u, data: b.Section(0), cells: b.Section(8),
-		entries:     mapped.ArrayOf[entry](u, 1),
+		entries:     mapped.Cursor[entry]{Array: mapped.ArrayOf[entry](u, 1)},
 		directory:   directory{mapped.ArrayOf[ID](u, 2), mapped.ArrayOf[directoryPage](u, 3), mapped.ArrayOf[uint32](u, 4)},
-		ids:         mapped.ArrayOf[ID](u, 6),
+		ids:         mapped.Cursor[ID]{Array: mapped.ArrayOf[ID](u, 6)},
 		cellEntries: mapped.ArrayOf[cellEntry](u, 7),
 	}
 }
@@ -121,11 +122,8 @@ func (e entry) times(day int64) (mint, maxt int64) {
 }
 
 // nextEntry returns the next entry of the same series as number at, or -1.
-func (b *auditedBlock) nextEntry(at int) int {
-	if at+1 == b.ids.Len() {
-		return -1
-	}
-	if ids := b.ids.Slice(at, at+2); ids[0] != ids[1] {
+func (b *leasedBlock) nextEntry(at int) int {
+	if at+1 == b.ids.Len() || b.ids.At(at) != b.ids.At(at+1) {
 		return -1
 	}
 	return at + 1
@@ -133,7 +131,7 @@ func (b *auditedBlock) nextEntry(at int) int {
 
 // stretchesFrom cuts a series' entries, from number at on, into stretches of one kind, which therefore
 // ascend in time. It returns where each ends. They are few, since kinds change only every few MiB.
-func (b *auditedBlock) stretchesFrom(at int) (ends []int) {
+func (b *leasedBlock) stretchesFrom(at int) (ends []int) {
 	if known, ok := b.stretches.Load(at); ok {
 		return known.([]int)
 	}
@@ -174,19 +172,13 @@ func openBlock(path string) (_ *block, err error) {
 	}, nil
 }
 
-// unchecked returns the data of the entries from first to last, which must not be believed yet.
-func (b *auditedBlock) unchecked(first, last int) []byte {
+// unchecked returns the data of the entries from first to last, which only a mapped.Window may read.
+func (b *leasedBlock) unchecked(first, last int) []byte {
 	var start uint64
 	if first > 0 {
 		start = b.entries.At(first - 1).end
 	}
 	return b.data[start:b.entries.At(last).end]
-}
-
-// bytes returns the data of an entry, verified.
-func (b *auditedBlock) bytes(i int) ([]byte, error) {
-	data := b.unchecked(i, i)
-	return data, b.use.Check(data)
 }
 
 // A blockWriter takes one series after another and writes their samples
@@ -227,25 +219,15 @@ func newBlockWriter(dir string, tables *mapped.Scratch) *blockWriter {
 	return &blockWriter{dir: dir, days: map[int64]*dayWriter{}, tables: tables}
 }
 
-// writeBlocks copies to new blocks what r holds of some series, in their order. r reads under audit.
-func writeBlocks(ctx context.Context, dir string, r *Reader, audit *mapped.Audit, ids iter.Seq[ID], files *draft) (blocks []*block, err error) {
+// writeBlocks copies to new blocks what r holds of some series, in their order.
+func writeBlocks(ctx context.Context, dir string, r *Reader, ids iter.Seq[ID], files *draft) (blocks []*block, err error) {
 	err = mapped.WithScratch(dir, func(scratch *mapped.Scratch) error {
 		w := newBlockWriter(dir, scratch)
 		defer w.abort()
-		// A misread would get a fresh checksum. The audit is settled often, so that a page has no time to come and go.
-		const seriesToSettle = 64
-		n := 0
 		for id := range ids {
-			err := cmp.Or(ctx.Err(), r.copyTo(w, id))
-			if n++; err == nil && n%seriesToSettle == 0 {
-				err = audit.Settle()
-			}
-			if err != nil {
+			if err := cmp.Or(ctx.Err(), r.copyTo(w, id)); err != nil {
 				return err
 			}
-		}
-		if err := audit.Settle(); err != nil {
-			return err
 		}
 		blocks, err = w.finish(files)
 		return err
@@ -309,16 +291,18 @@ func (d *dayWriter) add(tables *mapped.Scratch, id ID, e entry, data []byte, cel
 
 // check reports whether the finished block's tables have come through scratch unchanged. The
 // directory is made again from the others, which would not be misread in the same way.
-func (d *dayWriter) check(finished *block, scratch *mapped.Scratch) (err error) {
-	var audit mapped.Audit
-	defer func() { err = cmp.Or(audit.Close(), err) }()
-	b := finished.read(&audit)
-	ids, entries := b.ids.Slice(0, b.ids.Len()), b.entries.Slice(0, b.entries.Len())
+// It reads the file in place, since a misread can only make it fail.
+func (d *dayWriter) check(finished *block, scratch *mapped.Scratch) error {
+	if err := finished.Keep(); err != nil {
+		return err
+	}
+	defer finished.Idle()
+	ids, entries, cellEntries := mapped.Cast[ID](finished.Section(6)), mapped.Cast[entry](finished.Section(1)), mapped.Cast[cellEntry](finished.Section(7))
 	var sum tableSum
 	for i := range ids {
 		var c cellEntry
-		if b.cellEntries.Len() > 0 {
-			c = b.cellEntries.At(i)
+		if len(cellEntries) > 0 {
+			c = cellEntries[i]
 		}
 		sum.add(ids[i], entries[i], c)
 	}
@@ -326,14 +310,14 @@ func (d *dayWriter) check(finished *block, scratch *mapped.Scratch) (err error) 
 		return mapped.ErrMisread
 	}
 	bases, pages, firsts := newDirectory(scratch, ids, entries)
-	if !holds(&b.bases, bases) || !holds(&b.pages, pages) || !holds(&b.firsts, firsts) {
+	if !holds(finished.Section(2), bases) || !holds(finished.Section(3), pages) || !holds(finished.Section(4), firsts) {
 		return mapped.ErrMisread
 	}
 	return nil
 }
 
-func holds[T comparable](a *mapped.Array[T], items []T) bool {
-	return slices.Equal(a.Slice(0, a.Len()), items)
+func holds[T comparable](section []byte, items []T) bool {
+	return slices.Equal(mapped.Cast[T](section), items)
 }
 
 // finish completes the blocks and hands them to files, which on an error must be discarded.

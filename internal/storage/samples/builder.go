@@ -1,7 +1,6 @@
 package samples
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"os"
@@ -161,17 +160,17 @@ func (b *Builder) finishByMetric(w *blockWriter, segments []*index.SegmentFile, 
 		return nil, err
 	}
 	for _, from := range byID {
-		var audit mapped.Audit
-		c, to := cursor{auditedBlock: from.read(&audit)}, w.day(from.blockHeader)
-		if err := cmp.Or(c.use.Check(c.data), c.use.Check(c.cells)); err != nil {
-			return nil, err
-		}
-		for id := range index.ByMetric(readSegments(segments, &audit), seriesIn([]*auditedBlock{c.auditedBlock}, nil, math.MinInt64, math.MaxInt64, b.next)) {
+		var lease mapped.Lease
+		c, to := cursor{leasedBlock: *from.read(&lease)}, w.day(from.blockHeader)
+		var data, cells mapped.Window
+		for id := range index.ByMetric(readSegments(segments, &lease), seriesIn([]*leasedBlock{&c.leasedBlock}, nil, math.MinInt64, math.MaxInt64, b.next)) {
 			for at := c.first(id); at >= 0; at = c.nextEntry(at) {
-				to.add(nil, id, c.entries.At(at), c.unchecked(at, at), c.uncheckedCells(at))
+				tables := c.uncheckedCells(at)
+				tables.Data = cells.Copy(c.use, tables.Data, uint64(at))
+				to.add(nil, id, c.entries.At(at), data.Copy(c.use, c.unchecked(at, at), uint64(at)), tables)
 			}
 		}
-		if err := audit.Close(); err != nil {
+		if err := lease.Close(); err != nil {
 			return nil, err
 		}
 	}

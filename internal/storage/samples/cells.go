@@ -26,8 +26,8 @@ type cellEntry uint64
 
 func newCellEntry(end int, reach uint16) cellEntry { return cellEntry(end)<<16 | cellEntry(reach) }
 
-// uncheckedCells returns the tables of an entry, which must not be believed yet.
-func (b *auditedBlock) uncheckedCells(at int) (t chunk.Tables) {
+// uncheckedCells returns the tables of an entry, whose data only a mapped.Window may read.
+func (b *leasedBlock) uncheckedCells(at int) (t chunk.Tables) {
 	if b.cellEntries.Len() == 0 {
 		return t
 	}
@@ -74,14 +74,16 @@ func (r *Reader) ReadThrough(id ID, maxt int64) error {
 }
 
 // readTables takes an entry's tables in place of its data, or else closes the tabling.
-func (r *Reader) readTables(b *auditedBlock, at int, mint, maxt int64) (taken bool, err error) {
+func (r *Reader) readTables(b *cursor, at int, mint, maxt int64) (taken bool, err error) {
 	t, tables := &r.tabling, b.uncheckedCells(at)
 	if t.open = tables.Suit(t.lead) && t.after < mint && maxt < t.until; !t.open {
 		return false, nil
 	}
-	if err := b.use.Check(tables.Data); err != nil {
+	r.copiedBytes += int64(len(tables.Data))
+	if err := r.reserve(); err != nil {
 		return false, err
 	}
+	tables.Data = r.verified(b, &b.tables, tables.Data)
 	t.after, r.Tables = maxt, tables.Open(r.Tables, mint)
 	return true, nil
 }
@@ -90,7 +92,7 @@ func (r *Reader) readTables(b *auditedBlock, at int, mint, maxt int64) (taken bo
 func (r *Reader) PrefetchCells(ids []ID, lead int64) {
 	r.untabled = slices.Grow(r.untabled[:0], len(ids))[:len(ids)]
 	clear(r.untabled)
-	r.prefetch(ids, func(b *auditedBlock, places []place) {
+	r.prefetch(ids, func(b *leasedBlock, places []place) {
 		hides := r.MinT == r.Floor && b.minT < r.Floor // and so the first windows are read from the chunks
 		var row []byte                                 // tables that lie end to end, as a metric's do
 		for i, p := range places {
@@ -112,7 +114,7 @@ func (r *Reader) PrefetchCells(ids []ID, lead int64) {
 	})
 }
 
-func (r *Reader) wantTables(b *auditedBlock, data []byte) {
+func (r *Reader) wantTables(b *leasedBlock, data []byte) {
 	if len(data) > 0 {
 		r.ahead.Want(b.File, data)
 		chunk.Prefetch(data)

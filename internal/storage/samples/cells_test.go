@@ -62,7 +62,7 @@ func TestTablesAndChunksAreCheckedApart(t *testing.T) {
 	for _, inTables := range []bool{true, false} {
 		dir, _, gauge := buildCounters(t)
 		db := openTest(t, dir, Options{})
-		b := db.layout.Load().blocks[0].read(new(mapped.Audit))
+		b := db.layout.Load().blocks[0].read(new(mapped.Lease))
 		at := int64(len(b.data) / 2)
 		if inTables {
 			at = b.Size() - int64(len(b.cells)/2)

@@ -72,7 +72,7 @@ func (db *DB) compact(ctx context.Context) error {
 func pickSegments(v *View, live *spans) (_ []*index.SegmentFile, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
 	from, to, after, bytes := len(v.segments), len(v.segments), 0, int64(0)
-	for i, s := range slices.Backward(readSegments(v.segments, &v.audit)) {
+	for i, s := range slices.Backward(readSegments(v.segments, &v.lease)) {
 		if bytes += s.Size(); bytes > v.db.mergeBytes {
 			if from < to {
 				break
@@ -80,7 +80,7 @@ func pickSegments(v *View, live *spans) (_ []*index.SegmentFile, err error) {
 			from, to, after, bytes = i+1, i+1, 0, s.Size()
 		}
 		alive := 0
-		for _, id := range s.IDs() {
+		for id := range s.IDs() {
 			if live.alive(id) {
 				alive++
 			}
@@ -190,7 +190,7 @@ func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*inde
 	})
 }
 
-// catchAnyPanic is deferred by what changes nothing but new files. A byte that changes after its check may lead to any panic.
+// catchAnyPanic is deferred by what changes nothing but new files. A misread of a working file may lead to any panic.
 func catchAnyPanic(err *error) {
 	if cause := recover(); cause != nil {
 		*err = fmt.Errorf("the writing of blocks panicked: %v\n%s", cause, debug.Stack())
@@ -200,22 +200,19 @@ func catchAnyPanic(err *error) {
 func writeMerged(ctx context.Context, dir string, inputs []*block, segments []*index.SegmentFile, next ID, mint int64, files *draft) (_ *block, err error) {
 	defer catchAnyPanic(&err)
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
-	var audit mapped.Audit
-	defer audit.Close() // writeBlocks has settled it
-	var audited []*auditedBlock
+	var lease mapped.Lease
+	defer lease.Close()
+	var leased []*leasedBlock
 	for _, b := range inputs {
 		if err := b.Verify(); err != nil { // which also reads it ahead
 			return nil, err
 		}
-		audited = append(audited, b.read(&audit))
+		leased = append(leased, b.read(&lease))
 	}
-	present := seriesIn(audited, nil, math.MinInt64, math.MaxInt64, next)
-	if err := audit.Settle(); err != nil {
-		return nil, err
-	}
+	present := seriesIn(leased, nil, math.MinInt64, math.MaxInt64, next)
 	var r Reader
-	r.reset(audited, nil, mint, math.MaxInt64)
-	blocks, err := writeBlocks(ctx, dir, &r, &audit, index.ByMetric(readSegments(segments, &audit), present), files)
+	r.reset(leased, nil, mint, math.MaxInt64)
+	blocks, err := writeBlocks(ctx, dir, &r, index.ByMetric(readSegments(segments, &lease), present), files)
 	if err != nil {
 		return nil, err
 	}

@@ -53,10 +53,9 @@ func (v *View) Report(err error) {
 	}
 }
 
-// Verify returns nil if all that the view has given so far is what was written. Nothing may be
-// reading it meanwhile, and what it gave in place must be asked for again afterwards.
+// Verify returns nil unless one of the view's reads has failed, or any read of the same contents has met damage.
 func (v *View) Verify() error {
-	err := v.audit.Settle()
+	err := v.lease.Err()
 	v.Report(err)
 	return cmp.Or(v.contents.Err(), err)
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 const manySeries = 1100 // so that each table is a sector or more
@@ -75,6 +74,9 @@ func bitIn(f *mapped.File, section int, rng *rand.Rand) int64 {
 	}
 	return int64(8*at + rng.IntN(8*len(f.Section(section))))
 }
+
+// evict drops the verified copies that reads share.
+func evict() { mapped.LimitCopies(mapped.LimitCopies(0)) }
 
 // forgive has an open DB forget that it has met damage, and nothing else.
 func forgive(db *DB) { db.Contents().damage.Store(nil) }
@@ -188,6 +190,7 @@ func TestNoReadBelievesABitThatFlippedAfterAnEarlierRead(t *testing.T) {
 		refused := 0
 		for _, suffix := range slices.Sorted(maps.Keys(sectionsOf)) {
 			for section := range 3 * sectionsOf[suffix] {
+				evict()
 				f, v := fileOf(db, suffix), db.View()
 				undo := flip(t, f.Path(), bitIn(f, section/3, rng))
 				got, err := readBy(v, way)
@@ -206,13 +209,16 @@ func TestNoReadBelievesABitThatFlippedAfterAnEarlierRead(t *testing.T) {
 	}
 }
 
-func TestABitThatFlipsDuringAReadVoidsIt(t *testing.T) {
+func TestAReadThatMeetsDamageVoidsAllOthers(t *testing.T) {
 	db, rng := openTest(t, buildMany(t), Options{}), rand.New(rand.NewPCG(1, 1))
 	for way, suffix := range map[string]string{"labels": indexSuffix, "chunks": blockSuffix} {
 		f, v := fileOf(db, suffix), db.View()
 		_, err := readBy(v, way)
 		require.NoError(t, err)
-		undo := flip(t, f.Path(), bitIn(f, 0, rng))
+		undo := flip(t, f.Path(), bitIn(f, map[string]int{"labels": 2}[way], rng)) // the pairs, or the chunks
+		evict()
+		_, err = readBy(v, way)
+		require.ErrorAs(t, err, new(*CorruptError), way)
 		require.ErrorAs(t, v.Verify(), new(*CorruptError), way)
 		undo()
 		v.Close()
@@ -231,6 +237,7 @@ func TestAnUnreadablePageIsAnErrorOfTheRead(t *testing.T) {
 		v := db.View()
 		_, err := readBy(v, way)
 		require.NoError(t, err)
+		evict()
 		require.NoError(t, os.Truncate(fileOf(db, suffix).Path(), 0))
 		_, err = readBy(v, way)
 		require.ErrorContains(t, err, "the disk cannot read it", way)
@@ -367,16 +374,27 @@ func TestAReloadThatFailsDeletesNothing(t *testing.T) {
 	requireCount(t, db, 4*manySeries)
 }
 
-func TestKnownABitThatFlipsTwiceWithinOneReadIsNotBelieved(t *testing.T) {
-	db := openTest(t, buildMany(t), Options{})
-	v := db.View()
-	defer v.Close()
-	want, err := readBy(v, "chunks")
-	require.NoError(t, err)
-	undo := flip(t, fileOf(db, blockSuffix).Path(), 0)
-	got, err := readBy(v, "chunks")
-	undo()
-	known.Bug(t, "DX3", func(t known.T) {
-		require.True(t, err != nil || v.Verify() != nil || reflect.DeepEqual(want, got), "the read has a wrong chunk, and passes")
-	})
+// The bit flips after the view has read it, and is right again before the view is verified. With
+// little room for copies, the view has to fetch it again.
+func TestABitThatFlipsTwiceWithinOneReadIsNotBelieved(t *testing.T) {
+	db, rng := openTest(t, buildMany(t), Options{}), rand.New(rand.NewPCG(1, 1))
+	defer mapped.LimitCopies(mapped.LimitCopies(0))
+	for _, room := range []int64{64 << 10, 1 << 20} {
+		mapped.LimitCopies(room)
+		for _, way := range slices.Sorted(maps.Keys(waysToRead)) {
+			for _, suffix := range slices.Sorted(maps.Keys(sectionsOf)) {
+				for section := range sectionsOf[suffix] {
+					f, v := fileOf(db, suffix), db.View()
+					want, err := readBy(v, way)
+					require.NoError(t, err)
+					undo := flip(t, f.Path(), bitIn(f, section, rng))
+					got, err := readBy(v, way)
+					undo()
+					require.True(t, err != nil || reflect.DeepEqual(want, got), "%s are wrong after a flip in section %d of %s", way, section, suffix)
+					v.Close()
+					forgive(db)
+				}
+			}
+		}
+	}
 }

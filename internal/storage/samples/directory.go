@@ -75,11 +75,10 @@ func (d *directory) search(base ID, page *int) int {
 }
 
 // words yields the pages that may have a sample in [mint, maxt], which must overlap the block.
-func (b *auditedBlock) words(mint, maxt int64, yield func(ID, uint64) bool) bool {
+func (b *leasedBlock) words(mint, maxt int64, yield func(ID, uint64) bool) bool {
 	from, to := uint16((max(mint, b.minT)-b.day)>>tickShift), uint16((min(maxt, b.maxT)-b.day)>>tickShift)
-	bases := b.bases.Slice(0, b.bases.Len())
-	for i, p := range b.pages.Slice(0, len(bases)) {
-		if p.minT <= to && from <= p.maxT && !yield(bases[i], p.word) {
+	for i := range b.pages.Len() {
+		if p := b.pages.At(i); p.minT <= to && from <= p.maxT && !yield(b.bases.At(i), p.word) {
 			return false
 		}
 	}
@@ -88,7 +87,7 @@ func (b *auditedBlock) words(mint, maxt int64, yield func(ID, uint64) bool) bool
 
 // seriesIn returns the series that may have a sample in [mint, maxt] in any of
 // some blocks and heads. It leaves out those from end on.
-func seriesIn(blocks []*auditedBlock, heads []*head, mint, maxt int64, end ID) *index.Set {
+func seriesIn(blocks []*leasedBlock, heads []*head, mint, maxt int64, end ID) *index.Set {
 	return index.NewSet(end, func(yield func(ID, uint64) bool) {
 		for _, b := range blocks {
 			if b.overlaps(mint, maxt) && !b.words(mint, maxt, yield) {

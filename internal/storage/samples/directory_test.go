@@ -70,7 +70,7 @@ func TestAMetricsSeriesLieSideBySide(t *testing.T) {
 		}))
 	}
 	for _, b := range l.blocks {
-		requireByMetric(func(id ID) int { return b.read(new(mapped.Audit)).find(id, new(int)) })
+		requireByMetric(func(id ID) int { return b.read(new(mapped.Lease)).find(id, new(int)) })
 	}
 	requireByMetric(func(id ID) int {
 		if p := c.writer.head.table.page(id); p != nil {

@@ -11,14 +11,14 @@ import (
 // Prefetch changes nothing, but makes the coming Reads of a batch of series cheaper. It has
 // the disk fetch their chunks all at once, and overlaps their misses in the processor's cache.
 func (r *Reader) Prefetch(ids []ID) {
-	r.prefetch(ids, func(b *auditedBlock, places []place) {
+	r.prefetch(ids, func(b *leasedBlock, places []place) {
 		r.want(b, places)
 		b.prefetch(places, r.MinT, r.MaxT)
 	})
 }
 
 // prefetch does the heads, calls fetch with the entries that each block has in the window, and waits for the disk.
-func (r *Reader) prefetch(ids []ID, fetch func(*auditedBlock, []place)) {
+func (r *Reader) prefetch(ids []ID, fetch func(*leasedBlock, []place)) {
 	defer r.view.Catch(debug.SetPanicOnFault(true), new(error)) // the view remembers it
 	r.locate(ids, func(mint, maxt int64) bool { return mint <= r.MaxT && r.MinT <= maxt })
 	if len(r.blocks) == len(r.cursors) {
@@ -28,7 +28,7 @@ func (r *Reader) prefetch(ids []ID, fetch func(*auditedBlock, []place)) {
 		s.prefetch()
 	}
 	for i, b := range r.blocks {
-		fetch(b, r.placesIn(b, r.firsts[i*len(ids):][:len(ids)], r.MinT, r.MaxT))
+		fetch(&b.leasedBlock, r.placesIn(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], r.MinT, r.MaxT))
 	}
 	r.ahead.Wait()
 }
@@ -44,9 +44,9 @@ func (r *Reader) locate(ids []ID, wanted func(mint, maxt int64) bool) {
 	for i := range r.cursors {
 		if c := &r.cursors[i]; wanted(c.minT, c.maxT) {
 			c.Doubt(evictions)
-			r.blocks, r.firsts = append(r.blocks, c.auditedBlock), slices.Grow(r.firsts, len(ids))[:len(r.firsts)+len(ids)]
+			r.blocks, r.firsts = append(r.blocks, c), slices.Grow(r.firsts, len(ids))[:len(r.firsts)+len(ids)]
 			firsts := r.firsts[len(r.firsts)-len(ids):]
-			followed := r.follow(c.ids.Len(), c.ids.Slice, ids, firsts, func(id ID) int { return c.find(id, &c.page) })
+			followed := r.follow(c.ids.Len(), c.ids.Run, ids, firsts, func(id ID) int { return c.find(id, &c.page) })
 			c.findAll(ids[followed:], firsts[followed:], &c.page)
 		}
 	}
@@ -97,11 +97,11 @@ func (r *Reader) follow(size int, order func(from, to int) []ID, ids []ID, place
 // A place is an entry of a block that one series of a batch has.
 type place struct{ series, entry int32 }
 
-// at returns the data at a place, which must not be believed yet.
-func (b *auditedBlock) at(p place) []byte { return b.unchecked(int(p.entry), int(p.entry)) }
+// at returns the data at a place, which only a mapped.Window may read.
+func (b *leasedBlock) at(p place) []byte { return b.unchecked(int(p.entry), int(p.entry)) }
 
 // prefetch asks for what reading [mint, maxt] needs of a few places.
-func (b *auditedBlock) prefetch(places []place, mint, maxt int64) {
+func (b *leasedBlock) prefetch(places []place, mint, maxt int64) {
 	if len(places) == 0 {
 		return
 	}
@@ -121,7 +121,7 @@ func (b *auditedBlock) prefetch(places []place, mint, maxt int64) {
 
 // placesIn takes the first entry of each series, and returns the entries that overlap [mint, maxt].
 // The list is valid until the next call.
-func (r *Reader) placesIn(b *auditedBlock, firsts []int32, mint, maxt int64) []place {
+func (r *Reader) placesIn(b *leasedBlock, firsts []int32, mint, maxt int64) []place {
 	places := r.places[:0]
 	for i, first := range firsts {
 		for at := int(first); at >= 0; at = b.nextEntry(at) {
@@ -135,7 +135,7 @@ func (r *Reader) placesIn(b *auditedBlock, firsts []int32, mint, maxt int64) []p
 }
 
 // want has the pages of some places read ahead.
-func (r *Reader) want(b *auditedBlock, places []place) {
+func (r *Reader) want(b *leasedBlock, places []place) {
 	for rest := places; len(rest) > 0; {
 		n := 1 // entries in a row; a metric's are all one row
 		for n < len(rest) && rest[n].entry == rest[n-1].entry+1 {
@@ -159,12 +159,10 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 		s.prefetch()
 	}
 	for i, b := range r.blocks {
-		places := r.placesIn(b, r.firsts[i*len(ids):][:len(ids)], mint, maxt)
-		r.want(b, places)
+		places := r.placesIn(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], mint, maxt)
+		r.want(&b.leasedBlock, places)
 		r.ahead.Wait()
-		if err := b.addEnds(places, e); err != nil {
-			return err
-		}
+		r.addEnds(b, places, e)
 	}
 	for i, h := range r.slotHeads {
 		if err := r.addHeadEnds(h, ids, r.slots[i*len(ids):], e); err != nil {
@@ -177,7 +175,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 // lookAhead is how many series are on their way into the processor's cache while one is read.
 const lookAhead = 16
 
-func (b *auditedBlock) addEnds(places []place, e *chunk.Ends) error {
+func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) {
 	mint, maxt := e.Bounds()
 	const atOnce = lookAhead / 4
 	b.prefetch(places[:min(len(places), lookAhead)], mint, maxt)
@@ -189,13 +187,9 @@ func (b *auditedBlock) addEnds(places []place, e *chunk.Ends) error {
 			e.Skip(int(p.series))
 			continue
 		}
-		data, err := b.bytes(int(p.entry))
-		if err != nil {
-			return err
-		}
-		e.AddChunk(int(p.series), data)
+		r.turn++
+		e.AddChunk(int(p.series), r.verified(b, &b.chunks, b.at(p)))
 	}
-	return nil
 }
 
 // addHeadEnds takes a slot for each series, and then those of later heads. The first few are on their way.

@@ -56,7 +56,7 @@ func (db *DB) Cut(c Checkpoint) {
 	pending := &cut{c, w.deleted, w.spans.freeze(), w.head}
 	v := db.View()
 	defer v.Close()
-	db.startHead(w.head.successor(v.next, readSegments(v.segments, &v.audit)))
+	db.startHead(w.head.successor(v.next, readSegments(v.segments, &v.lease)))
 	w.expired = false
 	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })
 	db.pending.Store(pending)
@@ -142,11 +142,11 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 func writeHead(dir string, h *head, floor int64, segments []*index.SegmentFile, files *draft) (_ []*block, err error) {
 	defer catchAnyPanic(&err)
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
-	var audit mapped.Audit
-	defer audit.Close() // writeBlocks has settled it
+	var lease mapped.Lease
+	defer lease.Close()
 	var r Reader
 	r.reset(nil, []*head{h}, floor, math.MaxInt64)
-	return writeBlocks(context.Background(), dir, &r, &audit, h.byMetric(readSegments(segments, &audit)), files)
+	return writeBlocks(context.Background(), dir, &r, h.byMetric(readSegments(segments, &lease)), files)
 }
 
 // writeSegment returns one segment of the series of some parts that are alive, or none if none is.

@@ -14,11 +14,11 @@ import (
 )
 
 // A Reader finds one series after another in a window of a View, without
-// decoding chunks or allocating. The zero value is ready for Reset. Its fields
+// decoding chunks, and in memory that it reuses. The zero value is ready for Reset. Its fields
 // are valid until the next Read, and no longer than the View.
 type Reader struct {
 	// Series has the floats. Each of its Chunks overlaps the window, may reach outside it, and
-	// lies verified in a block's file. Its T and V are all inside the window.
+	// is a verified copy that the next Read overwrites. Its T and V are all inside the window.
 	chunk.Series
 	// Histograms reports that the window also holds native histograms, which ReadHistograms returns.
 	Histograms bool
@@ -29,6 +29,8 @@ type Reader struct {
 
 	view     *View // nil in a flush or a compaction, which read only some sources
 	cursors  []cursor
+	windows  []*windows // beside cursors, and perhaps more
+	turn     uint64     // see mapped.Window
 	heads    []*head
 	runs     []native.Run  // of histograms: inside the window, and in order
 	series   native.Series // of runs, where it is needed
@@ -40,7 +42,7 @@ type Reader struct {
 
 	// These are scratch space for a batch of series.
 	ahead     mapped.ReadAhead
-	blocks    []*auditedBlock
+	blocks    []*cursor
 	firsts    []int32 // each series' first entry in one of blocks, then in the next
 	places    []place
 	slotHeads []*head
@@ -55,6 +57,7 @@ type Reader struct {
 
 	account                    *budget.Account
 	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked
+	copiedBytes, windowBytes   int64 // of the series' entries, and what all cursors keep
 	reserved                   int64 // the most that any series has needed
 }
 
@@ -70,11 +73,12 @@ func (r *Reader) ReserveFrom(account *budget.Account) {
 	}
 }
 
-// reserve comes before the series' samples are unpacked.
+// reserve comes before the series' samples are copied or unpacked.
 func (r *Reader) reserve() error {
 	const floatCopies = 3 // in a list that grows, or in a kernel's columns
-	need := floatCopies*r.floatBytes + r.histogramBytes
-	if r.floatBytes+r.histogramBytes <= ordinaryBytes || need <= r.reserved {
+	others := r.histogramBytes + r.copiedBytes + r.windowBytes
+	need := floatCopies*r.floatBytes + others
+	if r.floatBytes+others <= ordinaryBytes || need <= r.reserved {
 		return nil
 	}
 	err := r.account.Reserve(need - r.reserved)
@@ -86,8 +90,27 @@ func (r *Reader) reserve() error {
 
 // A cursor remembers where in a block the last series was.
 type cursor struct {
-	*auditedBlock
+	leasedBlock
 	page, entry int
+	*windows
+}
+
+// windows hold what a Reader has copied from one block.
+type windows struct{ chunks, tables mapped.Window }
+
+func (r *Reader) addCursor(b *leasedBlock) {
+	if len(r.windows) == len(r.cursors) {
+		r.windows, r.windowBytes = append(r.windows, new(windows)), r.windowBytes+2*mapped.CursorBytes
+	}
+	r.cursors = append(r.cursors, cursor{leasedBlock: *b, windows: r.windows[len(r.cursors)]})
+}
+
+// verified returns a copy of some of a block's data, which is valid for this turn.
+func (r *Reader) verified(b *cursor, w *mapped.Window, data []byte) []byte {
+	before := w.Size()
+	data = w.Copy(b.use, data, r.turn)
+	r.windowBytes += int64(w.Size() - before)
+	return data
 }
 
 // first returns a series' first entry, or -1. In the scan of a metric that is just
@@ -112,17 +135,17 @@ func (r *Reader) Reset(v *View, mint, maxt int64) {
 	mint = max(mint, v.floor)
 	r.reset(nil, v.heads, mint, maxt)
 	for b := range v.blocksIn(mint, maxt) {
-		r.cursors = append(r.cursors, cursor{auditedBlock: b})
+		r.addCursor(b)
 	}
 	r.view, r.Floor, r.located, r.scattered = v, v.floor, 0, false
 }
 
-func (r *Reader) reset(blocks []*auditedBlock, heads []*head, mint, maxt int64) {
+func (r *Reader) reset(blocks []*leasedBlock, heads []*head, mint, maxt int64) {
 	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
 	r.prefetched = r.prefetched[:0]
 	for _, b := range blocks {
 		if b.overlaps(mint, maxt) {
-			r.cursors = append(r.cursors, cursor{auditedBlock: b})
+			r.addCursor(b)
 		}
 	}
 }
@@ -149,12 +172,9 @@ func (r *Reader) read(id ID) (err error) {
 		} else {
 			first = r.cursors[i].first(id)
 		}
-		if err := r.readBlock(r.cursors[i].auditedBlock, first); err != nil {
+		if err := r.readBlock(&r.cursors[i], first); err != nil {
 			return err
 		}
-	}
-	if err := r.reserve(); err != nil {
-		return err
 	}
 	for _, h := range r.heads {
 		if !h.overlaps(r.MinT, r.MaxT) {
@@ -176,11 +196,12 @@ func (r *Reader) read(id ID) (err error) {
 // clear forgets the last series.
 func (r *Reader) clear() {
 	r.Tables, r.Chunks, r.T, r.V, r.runs = r.Tables[:0], r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0]
-	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes = false, false, 0, 0
+	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes, r.copiedBytes = false, false, 0, 0, 0
+	r.turn++
 }
 
 // readBlock takes a series' first entry, or -1.
-func (r *Reader) readBlock(b *auditedBlock, first int) error {
+func (r *Reader) readBlock(b *cursor, first int) error {
 	for at := first; at >= 0; at = b.nextEntry(at) {
 		if at == first+manyEntries {
 			return r.searchBlock(b, at)
@@ -196,7 +217,7 @@ func (r *Reader) readBlock(b *auditedBlock, first int) error {
 
 // searchBlock is readBlock for the rest of a series' entries, if it has many. Each sample that is
 // written into a gap is looked for, and to walk through them all each time would take quadratic time.
-func (r *Reader) searchBlock(b *auditedBlock, from int) error {
+func (r *Reader) searchBlock(b *cursor, from int) error {
 	for _, end := range b.stretchesFrom(from) {
 		at := from + sort.Search(end-from, func(i int) bool { _, maxt := b.entries.At(from + i).times(b.day); return maxt >= r.MinT })
 		for ; at < end; at++ {
@@ -213,20 +234,22 @@ func (r *Reader) searchBlock(b *auditedBlock, from int) error {
 	return nil
 }
 
-func (r *Reader) readEntry(b *auditedBlock, at int, mint, maxt int64) error {
+func (r *Reader) readEntry(b *cursor, at int, mint, maxt int64) error {
 	if r.tabling.open {
 		if taken, err := r.readTables(b, at, mint, maxt); taken || err != nil {
 			return err
 		}
 	}
-	data, err := b.bytes(at)
-	if err != nil {
+	e, data := b.entries.At(at), b.unchecked(at, at)
+	if r.copiedBytes += int64(len(data)); e.maxT&histogramRun == 0 {
+		r.floatBytes += e.decodedBytes()
+	}
+	if err := r.reserve(); err != nil {
 		return err
 	}
-	if e := b.entries.At(at); e.maxT&histogramRun != 0 {
+	if data = r.verified(b, &b.chunks, data); e.maxT&histogramRun != 0 {
 		r.addRun(native.NewRun(data, mint, maxt))
 	} else {
-		r.floatBytes += e.decodedBytes()
 		r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
 	}
 	return nil
@@ -329,7 +352,7 @@ func (r *Reader) sliceEnd(id ID) int64 {
 			e := c.entries.At(at)
 			if _, maxt := e.times(c.day); maxt >= r.MinT {
 				kind := e.maxT / histogramRun
-				if bytes[kind] += e.decodedBytes(); bytes[kind] > ordinaryBytes/int64(len(r.cursors)) {
+				if bytes[kind] += max(e.decodedBytes(), int64(len(c.unchecked(at, at)))); bytes[kind] > ordinaryBytes/int64(len(r.cursors)) {
 					end = min(end, maxt)
 				}
 			}

@@ -139,7 +139,7 @@ func (s *Search) present() *index.Set {
 	return s.inWindow
 }
 
-// LabelNames visits each name at least once, in no order. Names are valid while the view is.
+// LabelNames visits each name at least once, in no order. Whoever keeps a name should clone it.
 func (s *Search) LabelNames(ctx context.Context, visit func(string) error) (err error) {
 	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
 	c := s.collector(ctx, visit)
@@ -165,16 +165,16 @@ func (s *Search) LabelValues(ctx context.Context, name string, visit func(string
 
 // collector visits a string once a series that has it turns out to have a sample in the window.
 func (s *Search) collector(ctx context.Context, visit func(string) error) *index.Collector {
-	const entryBytes, entriesAtOnce = 48, 64 // in a map that has just grown; the string itself stays in the index
-	entries := 0
+	const entryBytes, bytesAtOnce = 48, 64 * 48 // in a map that has just grown, beside its string
+	spare := 0
 	return &index.Collector{Accept: func(text string, id ID) bool {
 		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && s.view.Value(id, nameLabel) == RuleState {
 			return false
 		}
-		if s.err = visit(text); s.err == nil && entries%entriesAtOnce == 0 {
-			s.err = s.account.Reserve(entryBytes * entriesAtOnce)
+		spare -= entryBytes + len(text)
+		if s.err = visit(text); s.err == nil && spare < 0 {
+			s.err, spare = s.account.Reserve(int64(bytesAtOnce-spare)), bytesAtOnce
 		}
-		entries++
 		return s.err == nil
 	}}
 }

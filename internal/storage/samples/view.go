@@ -83,7 +83,7 @@ func (db *DB) publish(change func(*layout)) {
 // perhaps some of what is appended later. It is safe for concurrent use, and
 // pins memory and files until it is closed.
 //
-// What it gives may be believed once Verify has passed. Those of its methods that return no error
+// It gives only verified bytes, but see Verify. Those of its methods that return no error
 // panic on damage, so they must be called under Catch.
 type View struct {
 	*sharedLayout
@@ -92,11 +92,11 @@ type View struct {
 	floor int64  // earlier samples are hidden; it stands in for the layout's
 	yield func() // see YieldingView
 
-	audit        mapped.Audit
-	indexOnce    sync.Once
-	auditedIndex index.Index // see index
-	blocksOnce   sync.Once
-	audited      []atomic.Pointer[auditedBlock] // beside blocks; made on demand
+	lease       mapped.Lease
+	indexOnce   sync.Once
+	leasedIndex index.Index // see index
+	blocksOnce  sync.Once
+	leased      []atomic.Pointer[leasedBlock] // beside blocks; made on demand
 }
 
 // View returns a view, which the caller closes.
@@ -127,27 +127,27 @@ func (db *DB) YieldingView(yield func()) *View {
 // index returns the segments, and then each head's new series.
 func (v *View) index() index.Index {
 	v.indexOnce.Do(func() {
-		v.auditedIndex = make(index.Index, 0, len(v.segments)+len(v.recent))
+		v.leasedIndex = make(index.Index, 0, len(v.segments)+len(v.recent))
 		for _, f := range v.segments {
-			v.auditedIndex = append(v.auditedIndex, f.Read(&v.audit))
+			v.leasedIndex = append(v.leasedIndex, f.Read(&v.lease))
 		}
 		for _, r := range v.recent {
-			v.auditedIndex = append(v.auditedIndex, r)
+			v.leasedIndex = append(v.leasedIndex, r)
 		}
 	})
-	return v.auditedIndex
+	return v.leasedIndex
 }
 
-func readSegments(files []*index.SegmentFile, audit *mapped.Audit) (segments []*index.Segment) {
+func readSegments(files []*index.SegmentFile, lease *mapped.Lease) (segments []*index.Segment) {
 	for _, f := range files {
-		segments = append(segments, f.Read(audit))
+		segments = append(segments, f.Read(lease))
 	}
 	return segments
 }
 
 // blocksIn yields the blocks that overlap [mint, maxt].
-func (v *View) blocksIn(mint, maxt int64) iter.Seq[*auditedBlock] {
-	return func(yield func(*auditedBlock) bool) {
+func (v *View) blocksIn(mint, maxt int64) iter.Seq[*leasedBlock] {
+	return func(yield func(*leasedBlock) bool) {
 		for i, b := range v.blocks {
 			if b.overlaps(mint, maxt) && !yield(v.block(i)) {
 				return
@@ -156,18 +156,18 @@ func (v *View) blocksIn(mint, maxt int64) iter.Seq[*auditedBlock] {
 	}
 }
 
-func (v *View) block(i int) *auditedBlock {
-	v.blocksOnce.Do(func() { v.audited = make([]atomic.Pointer[auditedBlock], len(v.blocks)) })
-	if v.audited[i].Load() == nil {
-		v.audited[i].CompareAndSwap(nil, v.blocks[i].read(&v.audit))
+func (v *View) block(i int) *leasedBlock {
+	v.blocksOnce.Do(func() { v.leased = make([]atomic.Pointer[leasedBlock], len(v.blocks)) })
+	if v.leased[i].Load() == nil {
+		v.leased[i].CompareAndSwap(nil, v.blocks[i].read(&v.lease))
 	}
-	return v.audited[i].Load()
+	return v.leased[i].Load()
 }
 
-// Close verifies what has been read since Verify, so that damage is reported in any case. It may be called more than once.
+// Close reports any damage that the view has met. It may be called more than once.
 func (v *View) Close() {
 	if v.sharedLayout != nil {
-		v.Report(v.audit.Close())
+		v.Report(v.lease.Close())
 		if v.yield != nil {
 			v.db.yielding.remove(v)
 		}
@@ -177,13 +177,9 @@ func (v *View) Close() {
 }
 
 // Borrow reports whether reading a series now gives the same samples through both views. If so, the caller
-// may use what has been read through the other so far, and Verify vouches for that too.
+// may use what has been read through the other.
 func (v *View) Borrow(other *View) bool {
-	same := v.sharedLayout == other.sharedLayout && v.floor == other.floor
-	if same {
-		v.audit.Borrow(&other.audit)
-	}
-	return same
+	return v.sharedLayout == other.sharedLayout && v.floor == other.floor
 }
 
 // A Generation tells whether a selection that was made in another view is still valid. It is while
@@ -272,7 +268,7 @@ func (v *View) Labels(id ID) labels.Labels { return v.index().Labels(id) }
 // AppendKey appends a series' key.
 func (v *View) AppendKey(dst []byte, id ID) []byte { return v.index().AppendKey(dst, id) }
 
-// Value returns one label of a series, or "". It is valid until Close.
+// Value returns one label of a series, or "". Whoever keeps it should clone it.
 func (v *View) Value(id ID, name string) string { return v.index().Value(id, name) }
 
 // Tabulate appends f of each id, for an f that depends only on the labels with
@@ -304,7 +300,8 @@ func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
 		id := ids[(2*i+1)*len(ids)/(2*looked)]
 		var one Volume
 		for b := range v.blocksIn(mint, maxt) {
-			b.estimate(&one, id, mint, maxt)
+			own := *b
+			own.estimate(&one, id, mint, maxt)
 		}
 		for _, h := range v.heads {
 			h.estimate(&one, id, mint, maxt)
@@ -319,7 +316,7 @@ func (v *Volume) Add(other Volume, times float64) {
 	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled}
 }
 
-func (b *auditedBlock) estimate(v *Volume, id ID, mint, maxt int64) {
+func (b *leasedBlock) estimate(v *Volume, id ID, mint, maxt int64) {
 	for at := b.find(id, new(int)); at >= 0; at = b.nextEntry(at) {
 		entry, each := b.entries.At(at), floatBytes
 		if entry.maxT&histogramRun != 0 {

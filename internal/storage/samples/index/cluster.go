@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/common/model"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // ByMetric yields the members of a set in the order of their metric names, and
@@ -15,7 +17,7 @@ func ByMetric(segments []*Segment, set *Set) iter.Seq[ID] {
 		rest := Set{set.groups, slices.Clone(set.words), set.before}
 		for s, rows := range metrics(segments) {
 			for _, row := range rows {
-				if id := s.ids.At(int(row)); rest.Has(id) {
+				if id := s.id(row); rest.Has(id) {
 					if *rest.word(id) &^= 1 << (id % WordIDs); !yield(id) {
 						return
 					}
@@ -26,10 +28,10 @@ func ByMetric(segments []*Segment, set *Set) iter.Seq[ID] {
 	}
 }
 
-// metrics yields the rows of each metric in each segment, by the metric's name and then by segment.
+// metrics yields the rows of each metric in each segment, some at a time, by the metric's name and then by segment.
 func metrics(segments []*Segment) iter.Seq2[*Segment, []uint32] {
 	return func(yield func(*Segment, []uint32) bool) {
-		rest := make([]column, len(segments))
+		rest, windows := make([]column, len(segments)), make([]mapped.Window, len(segments))
 		for i, s := range segments {
 			rest[i] = s.column(model.MetricNameLabel)
 		}
@@ -40,8 +42,14 @@ func metrics(segments []*Segment) iter.Seq2[*Segment, []uint32] {
 					least, name = i, segments[i].pairValue(c.lo)
 				}
 			}
-			if least < 0 || !yield(segments[least], segments[least].postings.at(rest[least].lo)) {
+			if least < 0 {
 				return
+			}
+			p := segments[least].postingsOf(rest[least].lo)
+			for rows := range p.items.Stream(&windows[least], p.at, p.end) {
+				if !yield(segments[least], rows) {
+					return
+				}
 			}
 			rest[least].lo++
 		}

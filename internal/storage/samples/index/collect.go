@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 )
 
 // A Collector gathers the label names, or values, of some series. A string belongs in the result as
@@ -28,7 +29,7 @@ func (c *Collector) remember(text string) {
 	if c.taken == nil {
 		c.taken = map[string]struct{}{}
 	}
-	c.taken[text] = struct{}{}
+	c.taken[strings.Clone(text)] = struct{}{}
 }
 
 // offer reports whether a string has been taken, now or before.
@@ -66,9 +67,9 @@ func (x Index) Names(among *Set, c *Collector) {
 			p.namesOf(among.between(p.first(), x.last(i)), c)
 			continue
 		}
-		for n, e := range s.nameRanges.Slice(0, s.nameRanges.Len()) {
+		for n := range s.nameRanges.Len() {
 			if name := s.pairName(s.byName.At(n)); !c.has(name) {
-				s.proveName(name, s.nthColumn(n), e, among, c)
+				s.proveName(name, s.nthColumn(n), s.nameRanges.At(n), among, c)
 			}
 		}
 	}
@@ -93,7 +94,7 @@ func (x Index) Values(name string, among *Set, c *Collector) {
 		}
 		comesAgain := slices.ContainsFunc(x[i+1:], func(p Part) bool { _, ok := p.(*Segment); return ok })
 		for pair := lo; pair < hi; pair++ {
-			if value := s.pairValue(pair); !c.has(value) && s.prove(value, s.postings.at(pair), among, c) && comesAgain && hi-lo <= worthRemembering {
+			if value := s.pairValue(pair); !c.has(value) && s.prove(value, s.postingsOf(pair), among, c) && comesAgain && hi-lo <= worthRemembering {
 				c.remember(value)
 			}
 		}
@@ -128,7 +129,7 @@ func (s *Segment) proveName(name string, col column, e idRange, among *Set, c *C
 	const postingsPerRow = 4 // that take as long to test
 	if s.postings.size(col.lo, col.hi) <= postingsPerRow*among.atMost(e.first, e.last) {
 		for pair := col.lo; pair < col.hi; pair++ {
-			if s.prove(name, s.postings.at(pair), among, c) {
+			if s.prove(name, s.postingsOf(pair), among, c) {
 				c.remember(name)
 				return
 			}
@@ -144,19 +145,21 @@ func (s *Segment) proveName(name string, col column, e idRange, among *Set, c *C
 
 // prove offers text for each of some ascending rows that is in a set, until it is taken.
 // Where the set has a gap, it skips ahead.
-func (s *Segment) prove(text string, rows []uint32, among *Set, c *Collector) bool {
-	for len(rows) > 0 {
-		id := s.ids.At(int(rows[0]))
+func (s *Segment) prove(text string, p postings, among *Set, c *Collector) bool {
+	for rows := p.next(0); len(rows) > 0; {
+		id := s.id(rows[0])
 		if among.Has(id) && c.Accept(text, id) {
 			return true
 		}
-		if rows = rows[1:]; len(rows) > 0 {
+		if rows = rows[1:]; len(rows) > 0 || p.at < p.end {
 			next, ok := among.Next(id + 1)
 			if !ok {
 				break
 			}
 			row, _ := s.row(next)
-			rows = rows[Gallop(rows, row):]
+			if rows = rows[Gallop(rows, row):]; len(rows) == 0 {
+				rows = p.next(row)
+			}
 		}
 	}
 	return false

@@ -6,8 +6,8 @@
 // It knows nothing of time, nor of which series have been forgotten; callers
 // pass that in.
 //
-// Strings that this package returns alias its files, and are valid only while
-// the caller holds those.
+// A string that this package returns shares a whole sector's memory, so whoever keeps
+// it should clone it.
 package index
 
 import (
@@ -39,7 +39,7 @@ type Index []Part
 // new id, so a digest may occur in several parts, and alive tells which one counts.
 //
 // A wrong id, or a wrong miss, would spread to other replicas. So it believes no byte that could change after
-// its check, and needs no audit. It panics on damage: see mapped.Catch.
+// its check. It panics on damage: see mapped.Catch.
 func Lookup(files []*SegmentFile, recent []*Recent, d *Digest, alive func(ID) bool) (ID, bool) {
 	for _, f := range files {
 		if id, ok := f.hit(d); ok && alive(id) {
@@ -90,7 +90,7 @@ func (x Index) SortByLabels(ids []ID) {
 			}
 			slices.SortFunc(ids, func(a, b ID) int { return slices.Compare(s.rows.at(uint32(a)), s.rows.at(uint32(b))) })
 			for i, row := range ids {
-				ids[i] = s.ids.At(int(row))
+				ids[i] = s.id(uint32(row))
 			}
 		}
 	}

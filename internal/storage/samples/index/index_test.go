@@ -38,7 +38,7 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 	f, err := OpenSegment(path)
 	require.NoError(t, err)
 	defer f.Release()
-	s := f.Read(new(mapped.Audit))
+	s := f.Read(new(mapped.Lease))
 
 	for id := ID(first); id < first+n; id++ {
 		key := recent.appendKey(nil, id)
@@ -61,7 +61,7 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 		require.True(t, slices.Equal(slices.DeleteFunc(want, func(id ID) bool { return dropped[id] }), got), "%v in [%d, %d)", ms, from, to)
 	}
 
-	ids, x := s.IDs(), Index{s}
+	ids, x := slices.Collect(s.IDs()), Index{s}
 	for _, names := range [][]string{nil, {"few0", "none"}, {"few1", "few0", "run"}, {"unique", "few0"}} {
 		calls := 0
 		values := func(id ID) string {

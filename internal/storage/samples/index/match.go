@@ -88,7 +88,7 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 	rows := mapped.Cast[uint32](dst[start:])
 	for _, t := range terms { // first, since an intersection can skip rows
 		if len(t.pairs) == 1 {
-			rows = intersect(rows, s.postings.at(t.pairs[0]))
+			rows = intersect(rows, s.postingsOf(t.pairs[0]))
 		}
 	}
 	for i := range terms {
@@ -100,7 +100,7 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 		}
 	}
 	for i, row := range rows {
-		dst[start+i] = s.ids.At(int(row))
+		dst[start+i] = s.id(row)
 	}
 	return dst[:start+len(rows)], nil
 }
@@ -123,11 +123,11 @@ func (s *Segment) rangeOf(terms []term) idRange {
 	first, last := uint32(0), uint32(s.ids.Len()-1)
 	for _, t := range terms {
 		if len(t.pairs) == 1 {
-			rows := s.postings.at(t.pairs[0])
-			first, last = max(first, rows[0]), min(last, rows[len(rows)-1])
+			p := s.postingsOf(t.pairs[0])
+			first, last = max(first, p.items.At(p.at)), min(last, p.items.At(p.end-1))
 		}
 	}
-	return idRange{s.ids.At(int(first)), s.ids.At(int(last))}
+	return idRange{s.id(first), s.id(last)}
 }
 
 // literals appends the pairs of a matcher that spells out its values, none of them empty.
@@ -185,11 +185,10 @@ func (s *Segment) listed(t term, pairs []uint32) term {
 func (s *Segment) appendPostings(dst []ID, pairs []uint32, lo, hi uint32) []ID {
 	start := len(dst)
 	for _, pair := range pairs {
-		rows := s.postings.at(pair)
-		if int(hi) < s.ids.Len() {
-			rows = rows[:Gallop(rows, hi)]
+		p := s.postingsOf(pair)
+		for rows := p.next(lo); len(rows) > 0 && rows[0] < hi; rows = p.next(lo) {
+			dst = append(dst, mapped.Cast[ID](rows[:Gallop(rows, hi)])...)
 		}
-		dst = append(dst, mapped.Cast[ID](rows[Gallop(rows, lo):])...)
 	}
 	if len(pairs) > 1 {
 		slices.Sort(dst[start:])
@@ -216,12 +215,16 @@ func (s *Segment) filter(rows []uint32, t *term, account *budget.Account) (_ []u
 	return kept, account.Err()
 }
 
-// intersect keeps, in place, the rows that are also in others. Each list skips
+// intersect keeps, in place, the rows that are also in p. Each list skips
 // ahead to the other, so long runs that only one of them has cost little.
-func intersect(rows, others []uint32) []uint32 {
+func intersect(rows []uint32, p postings) []uint32 {
 	kept := rows[:0]
-	for len(rows) > 0 && len(others) > 0 {
+	for others := []uint32(nil); len(rows) > 0; {
 		switch {
+		case len(others) == 0:
+			if others = p.next(rows[0]); len(others) == 0 {
+				return kept
+			}
 		case rows[0] < others[0]:
 			rows = rows[Gallop(rows, others[0]):]
 		case rows[0] > others[0]:

@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"runtime"
 	"runtime/debug"
 	"sort"
@@ -27,7 +28,7 @@ type SegmentFile struct {
 	span       idRange
 }
 
-// A Segment is a SegmentFile as one read sees it, in place. Its methods panic on damage: see mapped.Catch.
+// A Segment is a SegmentFile as one read sees it. Its methods panic on damage: see mapped.Catch.
 type Segment struct {
 	*SegmentFile
 	ids            mapped.Array[ID]
@@ -75,9 +76,34 @@ type storedLists[T any] struct {
 	items  mapped.Array[T]
 }
 
+// at returns a short list.
 func (l *storedLists[T]) at(i uint32) []T {
 	bounds := l.starts.Slice(int(i), int(i)+2)
 	return l.items.Slice(int(bounds[0]), int(bounds[1]))
+}
+
+// postings are what is left of some ascending rows.
+type postings struct {
+	items   *mapped.Array[uint32]
+	at, end int
+}
+
+// next skips the rows below least, and takes some of the others, if there are any.
+func (p *postings) next(least uint32) []uint32 {
+	for p.at < p.end {
+		rows := p.items.Run(p.at, p.end)
+		if p.at += len(rows); rows[len(rows)-1] >= least {
+			return rows[Gallop(rows, least):]
+		}
+		p.at += sort.Search(p.end-p.at, func(i int) bool { return p.items.At(p.at+i) >= least })
+	}
+	return nil
+}
+
+// postingsOf returns the rows that have a pair.
+func (s *Segment) postingsOf(pair uint32) postings {
+	l := &s.postings
+	return postings{&l.items, int(l.starts.At(int(pair))), int(l.starts.At(int(pair) + 1))}
 }
 
 // size returns the items in lists lo to hi-1, and reads none of them.
@@ -111,9 +137,9 @@ func OpenSegment(path string) (_ *SegmentFile, err error) {
 	return &SegmentFile{f, t, idRange{mapped.Load(f, &t.ids[0]), mapped.Load(f, &t.ids[len(t.ids)-1])}}, nil
 }
 
-// Read returns the segment for a read that audit vouches for.
-func (f *SegmentFile) Read(audit *mapped.Audit) *Segment {
-	u := audit.Use(f.File)
+// Read returns the segment for one read.
+func (f *SegmentFile) Read(lease *mapped.Lease) *Segment {
+	u := lease.Use(f.File)
 	words := func(i int) mapped.Array[uint32] { return mapped.ArrayOf[uint32](u, i) }
 	return &Segment{
 		SegmentFile: f,
@@ -148,8 +174,26 @@ func (f *SegmentFile) Last() ID { return f.span.last }
 
 func (f *SegmentFile) first() ID { return f.span.first }
 
-// IDs returns the segment's series, in order.
-func (s *Segment) IDs() []ID { return s.ids.Slice(0, s.Len()) }
+// IDs yields the segment's series, in order.
+func (s *Segment) IDs() iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		for ids := range s.ids.Stream(new(mapped.Window), 0, s.Len()) {
+			for _, id := range ids {
+				if !yield(id) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// id is the inverse of row.
+func (s *Segment) id(row uint32) ID {
+	if n := s.Len(); int(s.span.last-s.span.first) == n-1 && int(row) < n { // none is missing
+		return s.span.first + ID(row)
+	}
+	return s.ids.At(int(row))
+}
 
 // row returns the row of id, or else of the next id after it.
 func (s *Segment) row(id ID) (uint32, bool) {
@@ -157,7 +201,7 @@ func (s *Segment) row(id ID) (uint32, bool) {
 	n := s.Len()
 	hi := min(max(int(id)-int(s.span.first)+1, 0), n)
 	lo := min(max(n-1-int(s.span.last)+int(id), 0), hi)
-	row, ok := sort.Find(hi-lo, func(i int) int { return cmp.Compare(id, s.ids.At(lo+i)) })
+	row, ok := sort.Find(hi-lo, func(i int) int { return cmp.Compare(id, s.id(uint32(lo+i))) })
 	return uint32(lo + row), ok
 }
 

@@ -1,6 +1,6 @@
 // Package mapped writes immutable files and reads them back through mmap.
 //
-// No byte is believed unless its checksum is verified by the read that uses it (audit.go). A file is a list
+// No mapped byte is believed: a read uses copies, which are verified after they are made (lease.go). A file is a list
 // of sections, checksummed sector by sector, so a reader verifies only what it touches.
 // docs/formats.md draws the bytes.
 package mapped
@@ -44,6 +44,7 @@ func (e *CorruptError) Error() string { return fmt.Sprintf("%s is corrupt: %s", 
 // until its last reference is released, unless it is made Idle.
 type File struct {
 	path, format string
+	serial       uint64 // unique in the process
 	size         int64
 	ready        pageBits     // believed to be in memory
 	evictions    atomic.Int64 // as of the last Doubt
@@ -58,10 +59,12 @@ type File struct {
 	sums     []byte // four bytes for each sector of the body
 }
 
+var serials atomic.Uint64
+
 // Open maps a file that was written with the given format and that many
 // sections. The caller holds the one reference.
 func Open(path, format string, sections int) (*File, error) {
-	f := &File{path: path, format: format, sections: make([][]byte, sections)}
+	f := &File{path: path, format: format, serial: serials.Add(1), sections: make([][]byte, sections)}
 	if err := f.Keep(); err != nil {
 		return nil, err
 	}
@@ -142,15 +145,18 @@ func padding(size int) int { return -size & 7 }
 func (f *File) Path() string { return f.path }
 func (f *File) Size() int64  { return f.size }
 
-// Section returns bytes that are not to be believed: see Audit and Copy.
+// Section returns bytes that are not to be believed: see Lease.
 func (f *File) Section(i int) []byte { return f.sections[i] }
+
+// offset returns where a part of a section begins in the body.
+func (f *File) offset(b []byte) uint { return uint(addressOf(b) - addressOf(f.body)) }
 
 // pagesOf returns the pages that a part of a section lies in, from one up to another.
 func (f *File) pagesOf(b []byte) (from, to uint) {
 	if len(b) == 0 {
 		return 0, 0
 	}
-	start := uint(addressOf(b) - addressOf(f.body))
+	start := f.offset(b)
 	return start / pageSize, (start+uint(len(b))-1)/pageSize + 1
 }
 
@@ -186,9 +192,7 @@ func (f *File) sector(i uint) []byte {
 	return f.body[i*sectorSize : min((i+1)*sectorSize, uint(len(f.body)))]
 }
 
-// verifySector panics on damage, for Catch.
-func (f *File) verifySector(i uint) { f.verifyAs(i, f.sector(i)) }
-
+// verifyAs panics on damage, for Catch.
 func (f *File) verifyAs(sector uint, b []byte) {
 	if sectorChecksum(b) != binary.LittleEndian.Uint32(f.sums[4*sector:]) {
 		panic(&CorruptError{f.path, fmt.Sprintf("the sector at byte %d fails its checksum", sector*sectorSize)})
@@ -212,14 +216,14 @@ func (f *File) VerifySection(i int) error {
 	if len(f.sections[i]) == 0 {
 		return nil
 	}
-	at := uint(addressOf(f.sections[i]) - addressOf(f.body))
+	at := f.offset(f.sections[i])
 	return f.verify(at/sectorSize, (at+uint(len(f.sections[i]))-1)/sectorSize+1)
 }
 
 func (f *File) verify(from, to uint) (err error) {
 	defer Catch(debug.SetPanicOnFault(true), &err)
 	for sector := range f.fetch(from, to, true) {
-		f.verifySector(sector)
+		f.verifyAs(sector, f.sector(sector))
 	}
 	return nil
 }

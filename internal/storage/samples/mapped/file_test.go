@@ -2,13 +2,62 @@ package mapped
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+// check reads a part of a section.
+func check(f *File, b []byte) (err error) {
+	defer Catch(debug.SetPanicOnFault(true), &err)
+	new(Window).Copy(new(Lease).Use(f), b, 0)
+	return nil
+}
+
+// With one set of copies, nearly every read evicts a sector that an earlier one has given out.
+func TestCopiesAgreeWithTheFile(t *testing.T) {
+	defer LimitCopies(LimitCopies(0))
+	rng, want := rand.New(rand.NewPCG(1, 2)), make([][3]uint32, 5000) // which straddle sectors
+	for i := range want {
+		want[i] = [3]uint32{rng.Uint32(), rng.Uint32(), rng.Uint32()}
+	}
+	path := filepath.Join(t.TempDir(), "f")
+	require.NoError(t, Write(path, "test 1", []byte("odd"), Cast[byte](want)))
+	f, err := Open(path, "test 1", 2)
+	require.NoError(t, err)
+	defer f.Release()
+	u := new(Lease).Use(f)
+	a := ArrayOf[[3]uint32](u, 1)
+	c := Cursor[[3]uint32]{Array: a}
+	var w Window
+	var from int
+	for turn := range uint64(3000) {
+		var checks []func()
+		for range 1 + rng.IntN(4) {
+			if from = (from + rng.IntN(20)) % len(want); rng.IntN(8) == 0 {
+				from = rng.IntN(len(want))
+			}
+			part := want[from:min(from+1+rng.IntN(1<<rng.IntN(11)), len(want))]
+			slice, run, copied := a.Slice(from, from+len(part)), a.Run(from, from+len(part)), w.Copy(u, f.Section(1)[12*from:][:12*len(part)], turn)
+			require.Equal(t, part[0], a.At(from))
+			require.Equal(t, part[0], c.At(from))
+			require.GreaterOrEqual(t, cap(copied)-len(copied), windowSlack)
+			checks = append(checks, func() {
+				require.True(t, slices.Equal(part, slice) && len(run) > 0 && slices.Equal(part[:len(run)], run) && bytes.Equal(Cast[byte](part), copied))
+			})
+			from = min(from+len(part), len(want)-1)
+		}
+		for _, check := range checks {
+			check()
+		}
+	}
+	require.Less(t, w.Size(), 128<<10, "it holds only what one turn needs")
+}
 
 func TestSectionsComeBack(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "f")
@@ -18,7 +67,7 @@ func TestSectionsComeBack(t *testing.T) {
 	require.NoError(t, err)
 	defer f.Release()
 	for i, want := range sections {
-		require.NoError(t, new(Audit).Use(f).Check(f.Section(i)))
+		require.NoError(t, check(f, f.Section(i)))
 		require.Equal(t, want, f.Section(i))
 	}
 }
@@ -47,7 +96,7 @@ func TestAnUnreadablePageIsCorruption(t *testing.T) {
 	require.NoError(t, err)
 	defer f.Release()
 	require.NoError(t, os.Truncate(path, 0))
-	require.ErrorAs(t, new(Audit).Use(f).Check(f.Section(0)), new(*CorruptError))
+	require.ErrorAs(t, check(f, f.Section(0)), new(*CorruptError))
 	require.ErrorAs(t, f.readTrailer(), new(*CorruptError))
 }
 
@@ -58,7 +107,7 @@ func TestCheckIsLazyAndVerifyIsNot(t *testing.T) {
 	require.NoError(t, err)
 	defer f.Release()
 	data := f.Section(0)
-	require.NoError(t, new(Audit).Use(f).Check(data[:pageSize]))
+	require.NoError(t, check(f, data[:pageSize]))
 
 	fd, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(t, err)
@@ -67,10 +116,10 @@ func TestCheckIsLazyAndVerifyIsNot(t *testing.T) {
 		_, err = fd.WriteAt([]byte{1}, at)
 		require.NoError(t, err)
 	}
-	require.NoError(t, new(Audit).Use(f).Check(data[pageSize:2*pageSize]))
-	require.Error(t, new(Audit).Use(f).Check(data[2*pageSize-1:][:2]))
+	require.NoError(t, check(f, data[pageSize:2*pageSize]))
+	require.Error(t, check(f, data[2*pageSize-1:][:2]))
 	require.ErrorContains(t, f.Verify(), "byte 0")
-	require.Error(t, new(Audit).Use(f).Check(data[:1]), "no check outlasts its read")
+	require.Error(t, check(f, data[:1]), "no check outlasts its read")
 }
 
 func TestAnotherVersionIsNotCorruption(t *testing.T) {

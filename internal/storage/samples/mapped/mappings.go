@@ -32,9 +32,6 @@ func init() {
 	}
 }
 
-// A mapError is a failure to map a file again that says nothing about its bytes.
-type mapError struct{ error }
-
 // Idle ends a use of the file's bytes: the one that Open began, or a Keep. Whatever Section returned is then void.
 func (f *File) Idle() {
 	f.mu.Lock()

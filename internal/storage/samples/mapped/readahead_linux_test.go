@@ -50,7 +50,7 @@ func TestOnlyWhatIsWantedIsRead(t *testing.T) {
 
 	evict(t, f)
 	require.InDelta(t, wanted, readAhead(0), leeway)
-	require.NoError(t, new(Audit).Use(f).Check(f.Section(0)[12*wanted:][:wanted]))
+	require.NoError(t, check(f, f.Section(0)[12*wanted:][:wanted]))
 	require.InDelta(t, 2*wanted, inMemory(t, f), leeway)
 
 	evict(t, f)

@@ -1,0 +1,61 @@
+package mapped
+
+const (
+	lineSize = 64
+	// windowSlack is the capacity that a Window's copies have beyond their length, so that decoders may load past their data.
+	windowSlack = 128
+	// A Window's buffer grows up to this size. A turn that needs more gets several.
+	windowGrowth = 1 << 20
+)
+
+// A Window copies and verifies what is read once and mostly in order, such as chunks. It reuses
+// its memory, and keeps the last sector, so that neighbours share one check. The zero value is ready.
+type Window struct {
+	use     *Use
+	turn    uint64
+	buffer  []byte
+	at, end uint // the part of the body that buffer ends with
+}
+
+// Size returns the bytes that w keeps from one turn to the next.
+func (w *Window) Size() int { return cap(w.buffer) }
+
+// Copy returns a verified copy of b, which is a part of a section of u's file. It is valid until a
+// call with another turn. Copy panics on damage, so it must be called under Catch.
+func (w *Window) Copy(u *Use, b []byte, turn uint64) []byte {
+	if len(b) == 0 {
+		return nil
+	}
+	if u != w.use {
+		w.use, w.at, w.end = u, 0, 0
+	}
+	from := u.file.offset(b)
+	if to := from + uint(len(b)); from < w.at || to > w.end || turn != w.turn && uint(len(w.buffer)) > w.end-w.at {
+		w.move(from, to, turn == w.turn)
+	}
+	w.turn = turn
+	return w.buffer[uint(len(w.buffer))-(w.end-from):][:len(b)]
+}
+
+// move has the buffer end with a part of the body that includes the given one.
+func (w *Window) move(from, to uint, keepEarlier bool) {
+	at, end := from/sectorSize*sectorSize, min((to+sectorSize-1)/sectorSize*sectorSize, uint(len(w.use.file.body)))
+	var verified []byte
+	if w.at <= from && from < w.end {
+		at, end = from/lineSize*lineSize, max(end, w.end)
+		verified = w.buffer[uint(len(w.buffer))-(w.end-at):]
+	}
+	if !keepEarlier {
+		w.buffer = w.buffer[:0]
+	}
+	size := int(end - at)
+	if len(w.buffer)+size+windowSlack > cap(w.buffer) {
+		w.buffer = make([]byte, 0, max(size+8*windowSlack, min(cap(w.buffer)*3/2, windowGrowth)))
+	}
+	start := len(w.buffer)
+	w.buffer, w.at, w.end = w.buffer[:start+size], 0, 0 // in case the read fails
+	if n := copy(w.buffer[start:], verified); n < size {
+		w.use.read(w.buffer[start+n:], (at+uint(n))/sectorSize)
+	}
+	w.at, w.end = at, end
+}
