@@ -54,6 +54,15 @@ func (n *Node) setShardAside(id int, fill func(raftDir, samplesDir string) error
 	})
 }
 
+// moveAside is shard.Config.SetAside.
+func (n *Node) moveAside(folder string) (string, error) {
+	own, err := identify(n.config.Topology, n.config.Name)
+	if err != nil {
+		return "", err
+	}
+	return own.moveAside(n.config.Dir, filepath.Base(folder), n.config.Now(), folder)
+}
+
 // copiesSetAside returns their paths, oldest first.
 func copiesSetAside(dir string) (paths []string) {
 	files, _ := os.ReadDir(filepath.Join(dir, asideFolder)) // it is missing until the first

@@ -132,6 +132,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		Logger:    n.config.Logger.With("shard", id),
 		Metrics:   n.metrics,
 		OnCorrupt: func(err error) { n.reportCorrupt(id, err) },
+		SetAside:  n.moveAside,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", id, err)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -138,4 +139,66 @@ func TestALeaderThatHasMetDamageMakesNoEntry(t *testing.T) {
 	spoil(t, l.config.Dir, "*.index")
 	_, _, err = l.prepare(batch.B, write.Origin{After: l.now})
 	require.True(t, isCorrupt(err), "%v", err)
+}
+
+// damagedLeader returns a machine whose checkpoint, of one sample, has been moved to damagedDir and is sound again.
+func damagedLeader(t *testing.T) *leader {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.Close())
+	spoil(t, l.config.Dir, "*.index")
+	m, err := Open(l.config)
+	require.NoError(t, err)
+	spoil(t, damagedDir(l.config.Dir), "*.index")
+	l.Machine = m
+	return l
+}
+
+// The store is killed after a Reload has written its manifest, and before it has deleted the damaged folder.
+func TestAnOldDamagedFolderDisplacesNoNewerFile(t *testing.T) {
+	l := damagedLeader(t)
+	dir, kept := l.config.Dir, filepath.Join(t.TempDir(), "kept")
+	require.NoError(t, l.db.Reload(damagedDir(dir)))
+	require.NoError(t, l.Close())
+
+	config := l.config
+	config.SetAside = func(folder string) (string, error) { return kept, os.Rename(folder, kept) }
+	var err error
+	l.Machine, err = Open(config)
+	require.NoError(t, err)
+	l.write(float("b", epoch, 2))
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.Close())
+	manifest := filepath.Join(t.TempDir(), "manifest")
+	require.NoError(t, os.Rename(filepath.Join(dir, "manifest"), manifest))
+
+	m, err := Open(config)
+	require.NoError(t, err)
+	defer m.Close()
+	require.ErrorIs(t, m.Reload(), replica.ErrCorrupt, "the old checkpoint lacks what the log may have dropped")
+	require.NoError(t, os.Rename(manifest, filepath.Join(damagedDir(dir), "manifest")))
+	require.NoError(t, m.Reload())
+	require.Equal(t, []string{"a@0=1", "b@0=2"}, contents(t, m))
+	require.FileExists(t, filepath.Join(kept, "manifest"))
+}
+
+func TestNoDamagedFolderIsErasedForAnother(t *testing.T) {
+	for _, lacksManifest := range []bool{true, false} {
+		l, other := damagedLeader(t), newLeader(t, testLimits)
+		other.write(float("b", epoch, 2))
+		checkpoint(t, other.Machine)
+		require.NoError(t, errors.Join(l.Close(), other.Close(), os.RemoveAll(l.config.Dir), os.Rename(other.config.Dir, l.config.Dir)))
+		if spoil(t, l.config.Dir, "*.index"); lacksManifest {
+			require.NoError(t, os.Remove(filepath.Join(l.config.Dir, "manifest")))
+		}
+		config := l.config
+		config.SetAside = func(folder string) (string, error) { return "", os.Rename(folder, folder+".kept") }
+		m, err := Open(config)
+		require.NoError(t, err)
+		require.NoError(t, m.Close())
+		blocks, err := filepath.Glob(filepath.Join(config.Dir+"*", "*.block"))
+		require.NoError(t, err)
+		require.Len(t, blocks, 2)
+	}
 }

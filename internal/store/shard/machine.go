@@ -7,6 +7,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -76,6 +78,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Metrics    *Metrics
 	OnCorrupt  func(error) // a read met a bad checksum
+	// SetAside moves a folder to where it is kept until an operator deletes it, and returns that place.
+	SetAside func(folder string) (string, error)
 }
 
 // A Machine is one replica's copy of a shard. It implements replica.Machine.
@@ -121,6 +125,9 @@ type Machine struct {
 // leaves a machine that waits to be restored from a peer.
 func Open(config Config) (*Machine, error) {
 	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, Memory: config.Memory, OnCorrupt: config.OnCorrupt}
+	if err := setAsideOutlived(config); err != nil {
+		return nil, err
+	}
 	db, err := samples.Open(config.Dir, options)
 	if isCorrupt(err) {
 		config.Logger.Error("samples are damaged, and will be copied from another replica", "err", err, "keptIn", damagedDir(config.Dir))
@@ -142,13 +149,33 @@ func Open(config Config) (*Machine, error) {
 // damagedDir keeps damaged files until a peer has replaced them, since they may be the last copy.
 func damagedDir(dir string) string { return dir + ".damaged" }
 
-// moveDamaged empties a shard's folder. Files that were set aside before give way only to a checkpoint: a folder
-// without one has just the links that a Reload or a Restore had made when it was cut short.
-func moveDamaged(dir string) error {
-	if _, err := os.Stat(damagedDir(dir)); err == nil && samples.LacksCheckpoint(dir) {
-		return os.RemoveAll(dir)
+// setAsideOutlived makes sure that damagedDir holds the shard's latest checkpoint, if it is there at all. Beside a folder
+// that has a manifest, it is left from a replacement that was cut short, or an operator has put that folder there.
+func setAsideOutlived(config Config) error {
+	if _, err := os.Stat(damagedDir(config.Dir)); err != nil || samples.LacksCheckpoint(config.Dir) {
+		return nil
 	}
-	return errors.Join(os.RemoveAll(damagedDir(dir)), os.Rename(dir, damagedDir(dir)))
+	path, err := config.SetAside(damagedDir(config.Dir))
+	if err == nil {
+		config.Logger.Warn("samples that were damaged have been replaced, and are now set aside", "keptIn", path)
+	}
+	return err
+}
+
+// moveDamaged empties a shard's folder into damagedDir. If that is there already, the folder has no manifest, and as a rule
+// just the links that a Reload or a Restore had made when it was cut short. Files of one name have the same contents.
+func moveDamaged(dir string) error {
+	if _, err := os.Stat(damagedDir(dir)); err != nil {
+		return os.Rename(dir, damagedDir(dir))
+	}
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		err = cmp.Or(err, os.Rename(filepath.Join(dir, file.Name()), filepath.Join(damagedDir(dir), file.Name())))
+	}
+	if err = cmp.Or(err, fsync.Path(damagedDir(dir))); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir) // a rename between two names of one file leaves both
 }
 
 // LinkDamaged gives a copy of a shard's folder the files that Open found damaged there, if any.
@@ -448,7 +475,7 @@ func (m *Machine) replace(change func() error) error {
 	if err := m.load(); err != nil {
 		return err
 	}
-	return os.RemoveAll(damagedDir(m.config.Dir))
+	return errors.Join(os.RemoveAll(damagedDir(m.config.Dir)), fsync.Path(filepath.Dir(m.config.Dir)))
 }
 
 func (m *Machine) Wipe() error { return errors.Join(m.Close(), Delete(m.config.Dir)) }
