@@ -89,7 +89,10 @@ func newGroup(r *Ruler, s *spec, reached time.Time) *group {
 	// Until the group has been resumed, it is taken to be as far behind as it may be, since others wait for its results.
 	g.assignedAt, _ = r.cluster.Clocks()
 	v := r.cluster.View()
-	from := earliest(g.assignedAt, timeOf(v.Uptime.Through))
+	from := g.assignedAt
+	if v.Uptime.Through > 0 { // It is not known while some shard has yet to be heard.
+		from = earliest(from, timeOf(v.Uptime.Through))
+	}
 	if v.Uptime.Aftermath(v.Uptime.Through) {
 		from = earliest(from, timeOf(v.Uptime.Since))
 	}

@@ -3,7 +3,6 @@ package rules
 import (
 	"context"
 	"encoding/json"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,13 +10,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/rules"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 // A group's *heir* is the node that would take it over. It holds a copy of the firing alerts, which it gets before
 // Alertmanager hears of a change. So if the group moves while the stores cannot be read, or the only replica in
-// reach is behind, no alert ends and none that has ended fires again. Nothing is evaluated from a copy.
+// reach is behind, no alert ends and none that has ended fires again. The owner keeps one too, and both have theirs on
+// disk, in case both stop. Nothing is evaluated from a copy.
 const (
 	methodKeepCopy, methodCopies = "rules/keep-copy", "rules/copies"
 	// copyTime is how long notifications wait for an heir.
@@ -47,7 +46,7 @@ type bequest struct {
 	at     time.Time
 }
 
-// bequeath gives the heir a copy, if the alerts have changed or its last is getting old.
+// bequeath gives this node and the heir a copy, if the alerts have changed or its last is getting old.
 func (g *group) bequeath(ctx context.Context, r *rule) {
 	now := bequest{heir: *g.heir.Load(), at: time.Now()}
 	fires := func(a *alert) bool { return a.State == prom.StateFiring || r.untold(a) }
@@ -58,7 +57,7 @@ func (g *group) bequeath(ctx context.Context, r *rule) {
 		}
 	}
 	last := r.bequest
-	if now.heir == "" || len(r.alerts()) == 0 && last.firing == 0 || now.heir == last.heir && now.firing == last.firing && time.Since(last.at) < resendDelay {
+	if len(r.alerts()) == 0 && last.firing == 0 || now.heir == last.heir && now.firing == last.firing && time.Since(last.at) < resendDelay {
 		return
 	}
 	const copies = 6 // as a list, as JSON twice, and on the link
@@ -74,10 +73,18 @@ func (g *group) bequeath(ctx context.Context, r *rule) {
 		}
 	}
 	list, _ := json.Marshal(firing) // Strings and integers always marshal.
-	request, _ := json.Marshal(alertsCopy{g.spec.id, r.key, r.at, g.validity(), list})
-	ctx, cancel := context.WithTimeout(ctx, copyTime)
-	defer cancel()
-	if _, err := g.ruler.cluster.call(ctx, now.heir, methodKeepCopy, request); err == nil || failure.KindOf(err) == failure.Execution {
+	own := alertsCopy{g.spec.id, r.key, r.at, g.validity(), list}
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the heir or the stores.
+	var err error
+	if now.heir != "" {
+		ctx, cancel := context.WithTimeout(ctx, copyTime)
+		defer cancel()
+		request, _ := json.Marshal(own)
+		_, err = g.ruler.cluster.call(ctx, now.heir, methodKeepCopy, request)
+	}
+	if err == nil || failure.KindOf(err) == failure.Execution {
 		r.bequest = now
 	}
 }
@@ -112,81 +119,5 @@ func (g *group) inherit(ctx context.Context) {
 			}
 		}
 		return g.adopt(ctx, r, s, true)
-	})
-}
-
-// copies are those that this node holds as an heir.
-type copies struct {
-	account *budget.Account
-
-	mu      sync.Mutex
-	byGroup map[uint64]map[string]heldCopy
-}
-
-type heldCopy struct {
-	alertsCopy
-	since time.Time
-}
-
-func (c alertsCopy) size() int64 { return int64(256 + len(c.Rule) + len(c.Alerts)) }
-
-func (c *copies) serveKeep(_ context.Context, request []byte) ([]byte, error) {
-	if err := c.account.Reserve(int64(len(request))); err != nil {
-		return nil, err
-	}
-	var given alertsCopy
-	err := json.Unmarshal(request, &given)
-	c.account.Release(int64(len(request)))
-	if err != nil {
-		return nil, failure.New(failure.BadData, "a copy of alerts is malformed")
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if old, has := c.byGroup[given.Group][given.Rule]; has {
-		if old.At.After(given.At) {
-			return nil, nil
-		}
-		c.account.Release(old.size())
-		delete(c.byGroup[given.Group], given.Rule)
-	}
-	if err := c.account.Reserve(given.size()); err != nil {
-		return nil, err
-	}
-	if c.byGroup[given.Group] == nil {
-		c.byGroup[given.Group] = map[string]heldCopy{}
-	}
-	c.byGroup[given.Group][given.Rule] = heldCopy{given, time.Now()}
-	return nil, nil
-}
-
-func (c *copies) serve(_ context.Context, request []byte) ([]byte, error) {
-	var wanted alertsCopy
-	if err := decodeRequest(request, &wanted); err != nil {
-		return nil, err
-	}
-	return json.Marshal(c.of(wanted.Group))
-}
-
-func (c *copies) of(group uint64) (found []alertsCopy) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, held := range c.byGroup[group] {
-		found = append(found, held.alertsCopy)
-	}
-	return found
-}
-
-// expire drops the copies whose alerts Alertmanager has ended too.
-func (c *copies) expire() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	maps.DeleteFunc(c.byGroup, func(_ uint64, group map[string]heldCopy) bool {
-		for rule, held := range group {
-			if time.Since(held.since) > held.ValidFor {
-				c.account.Release(held.size())
-				delete(group, rule)
-			}
-		}
-		return len(group) == 0
 	})
 }

@@ -21,19 +21,6 @@ func TestKnownRulesWaitForASenderThatReturnsLate(t *testing.T) {
 	known.Bug(t, "R16", func(t known.T) { require.Zero(t, fired) })
 }
 
-// Nothing that runs has a record of the alert.
-func TestKnownAlertsOutlastAllQueryNodesAndAShard(t *testing.T) {
-	var fires bool
-	inWorld(t, func(w *world) {
-		w.watch(sender{}, "a", "b")
-		w.set(func() { w.noQuorum, w.sealedOnly = true, true })
-		w.loseQueryNodes(time.Second)
-		time.Sleep(5 * time.Minute)
-		fires = w.firing("Up")
-	})
-	known.Bug(t, "R17", func(t known.T) { require.True(t, fires) })
-}
-
 // The node cannot tell this from an outage of all others, in which it must keep its alerts firing.
 func TestKnownANodeThatIsCutOffRepeatsNoResolvedAlert(t *testing.T) {
 	var want, fired map[string]int

@@ -152,8 +152,22 @@ func (r *Ruler) assign(ctx context.Context) {
 			delete(r.groups, id)
 		}
 	}
+	if ready {
+		r.startedAt = time.Time{}
+	}
+	// A node that starts while a shard is lost does not get ready. If no other is, it must still keep the alerts firing that it knew of.
+	stranded := !r.startedAt.IsZero() && time.Since(r.startedAt) > deadAfter
 	for id, s := range r.loaded.specs {
-		if r.groups[id] == nil && r.owner(id, live, ready) == r.config.Name {
+		if r.groups[id] != nil {
+			continue
+		}
+		owner := r.owner(id, live, ready)
+		if owner == "" && stranded {
+			for _, c := range r.copies.of(id) {
+				owner, r.reached[id] = r.config.Name, latest(r.reached[id], c.At)
+			}
+		}
+		if owner == r.config.Name {
 			r.groups[id] = r.startGroup(ctx, s, live)
 		}
 	}

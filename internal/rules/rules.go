@@ -27,6 +27,7 @@
 //	state.go     how a group's state is stored
 //	resume.go    taking over from another node
 //	heir.go      the copy of firing alerts that the next owner holds
+//	copies.go    such copies, in memory and on disk
 //	retire.go    the end of series whose rule is gone
 //	cluster.go   all that leaves the node: reads, writes, alerts and calls
 //	memory.go    the budget for what groups keep between evaluations
@@ -78,6 +79,7 @@ func (o Options) Check() error {
 type Config struct {
 	Options
 	Name       string
+	Dir        string // for copies of the firing alerts
 	Topology   func() *topology.Topology
 	Peers      *transport.Peers
 	Server     *transport.Server
@@ -110,9 +112,10 @@ type Ruler struct {
 	queries, catchingUp semaphore
 	kept                *budget.Account // what all groups keep between evaluations
 	backlog             backlog
-	copies              copies
+	copies              *copies
 	seenAt, wokeAt      atomic.Pointer[time.Time] // see awake
 	files               files                     // only run uses it
+	startedAt           time.Time                 // likewise; zero once the node has been ready
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -182,7 +185,7 @@ func start(config Config, c cluster) *Ruler {
 		config: config, cluster: c, metrics: newMetrics(config.Registerer),
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
-		copies: copies{account: config.Pool.Lasting().WithQuota(config.Pool.Size() / copyShare), byGroup: map[uint64]map[string]heldCopy{}},
+		copies: openCopies(&config), startedAt: time.Now(),
 		files:  files{patterns: config.Files, root: config.root, parser: config.Parser, logger: config.Logger},
 		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{},
 	}
@@ -194,6 +197,7 @@ func start(config Config, c cluster) *Ruler {
 	r.wokeAt.Store(new(time.Time))
 	r.running.Go(func() { r.run(ctx) })
 	r.running.Go(func() { r.keepTime(ctx) })
+	r.running.Go(func() { r.copies.save(ctx) })
 	return r
 }
 

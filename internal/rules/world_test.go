@@ -54,7 +54,8 @@ type world struct {
 	lingers  time.Duration // 1 or 0
 	rowBytes int64
 
-	back atomic.Int64 // how far the wall clocks have been set back
+	back    atomic.Int64 // how far the wall clocks have been set back
+	unheard atomic.Bool  // the query nodes have yet to hear from some shard, and are not ready
 
 	linksMu    sync.Mutex
 	pausedTill map[string]time.Time  // by node
@@ -263,7 +264,7 @@ func (w *world) start(names ...string) {
 		r := start(Config{
 			Options: Options{Files: []string{filepath.Join(w.dir, "*")}, Interval: time.Second, ExternalURL: new(url.URL)},
 			Name:    name, Parser: parser.NewParser(parser.Options{}), Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
-			root: filepath.Dir(w.dir),
+			Dir: filepath.Join(filepath.Dir(w.dir), name), root: filepath.Dir(w.dir),
 		}, fakeNode{w, name})
 		w.set(func() { w.rulers[name] = r })
 	}
@@ -386,10 +387,19 @@ func (n fakeNode) Clocks() (earlier, later time.Time) {
 	return n.wall(), time.Now()
 }
 
-func (fakeNode) Readiness() error              { return nil }
+func (n fakeNode) Readiness() error {
+	if n.unheard.Load() {
+		return errNoQuorum
+	}
+	return nil
+}
+
 func (n fakeNode) Settings() settings.Settings { return settings.Settings{LateWindow: n.lateWindow} }
 
 func (n fakeNode) View() (v *feed.View) {
+	if n.unheard.Load() {
+		return &feed.View{Heard: math.MinInt64, Seal: math.MinInt64}
+	}
 	n.set(func() { v = new(n.view) })
 	n.linksMu.Lock()
 	defer n.linksMu.Unlock()
@@ -406,7 +416,7 @@ func (n fakeNode) vouch(end int64, strong bool) error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.noQuorum && (strong || end > n.view.Heard+24_000 || n.sealedOnly && end > n.view.Seal) {
+	if n.unheard.Load() || n.noQuorum && (strong || end > n.view.Heard+24_000 || n.sealedOnly && end > n.view.Seal) {
 		return errNoQuorum
 	}
 	return nil

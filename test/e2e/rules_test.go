@@ -456,6 +456,20 @@ func TestAlertsAreRecalledFromOneReplica(t *testing.T) {
 	require.Contains(t, c.Get("/api/v1/alerts").OK().Body, `"firing"`)
 }
 
+// R17. Having heard from no store, the node is not ready, and has only its own disk.
+func TestAlertsOutlastARestartWhileAllStoresAreDown(t *testing.T) {
+	t.Parallel()
+	manager := newReceiver(t)
+	c := harness.Up(t, "--stores", "3", "--queries", "1", "--alertmanager-url", manager.URL,
+		"--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: vector(1) unless nothing}]}]`))
+	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(ALERTS) > %d)", time.Now().Unix()+2), 1)
+	c.Signal(syscall.SIGKILL, "store-0", "store-1", "store-2", "query-0")
+	c.Start("query-0")
+	manager.awaitFiring(t, "Steady", time.Now())
+	c.Restart("store-0", "store-1", "store-2")
+	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(ALERTS) > %d)", time.Now().Unix()-2), 1)
+}
+
 func TestRulesOutlastARenamingARefusalAndARestart(t *testing.T) {
 	t.Parallel()
 	const text = `groups:

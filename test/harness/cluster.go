@@ -114,8 +114,8 @@ func (c *Cluster) ShiftClocks(by time.Duration, names ...string) {
 	}
 }
 
-// Restart runs the argv of nodes that have been killed, and waits until they are ready.
-func (c *Cluster) Restart(names ...string) {
+// Start runs the argv of nodes that have been killed.
+func (c *Cluster) Start(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
 		n := c.Node(name)
@@ -127,6 +127,12 @@ func (c *Cluster) Restart(names ...string) {
 		require.NoError(c.t, err)
 		c.t.Cleanup(func() { p.Stop(0) })
 	}
+}
+
+// Restart is Start, and waits until the nodes are ready.
+func (c *Cluster) Restart(names ...string) {
+	c.t.Helper()
+	c.Start(names...)
 	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
 	defer cancel()
 	for _, name := range names {

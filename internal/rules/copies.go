@@ -1,0 +1,240 @@
+package rules
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/fsync"
+)
+
+// copyFormat is the version of a copy's file.
+const copyFormat = 1
+
+// copies are those that this node holds, as an owner or as an heir. Each has a file, whose time says when it was last given.
+// They matter only while the stores cannot be read, so a disk that fails or hangs costs no more than the files.
+type copies struct {
+	account *budget.Account
+	dir     string
+	logger  *slog.Logger
+	wake    chan struct{} // tells save of unsaved
+
+	mu      sync.Mutex
+	byGroup map[uint64]map[string]heldCopy
+	unsaved map[copyKey]bool // true if the alerts have changed, and not only the time
+	saved   chan struct{}    // is closed once those have been written
+}
+
+type copyKey struct {
+	group uint64
+	rule  string
+}
+
+type heldCopy struct {
+	alertsCopy
+	since time.Time
+}
+
+func (c alertsCopy) size() int64 { return int64(256 + len(c.Rule) + len(c.Alerts)) }
+
+func (c heldCopy) expired() bool { return time.Since(c.since) > c.ValidFor }
+
+// openCopies reads the files that the node's last run left, and deletes those that are of no use.
+func openCopies(config *Config) *copies {
+	c := &copies{
+		account: config.Pool.Lasting().WithQuota(config.Pool.Size() / copyShare), dir: config.Dir, logger: config.Logger, wake: make(chan struct{}, 1),
+		byGroup: map[uint64]map[string]heldCopy{}, unsaved: map[copyKey]bool{}, saved: make(chan struct{}),
+	}
+	files, _ := os.ReadDir(c.dir) // The first copy makes the folder.
+	for _, file := range files {
+		path := filepath.Join(c.dir, file.Name())
+		if held, ok := readCopy(path, config.Pool.Size()/copyShare); !ok || held.expired() || path != c.path(copyKey{held.Group, held.Rule}) || c.put(held) != nil {
+			_ = os.Remove(path) // If it stays, it is passed over again.
+		}
+	}
+	return c
+}
+
+// path does not have the rule's name in it, since that comes from a peer.
+func (c *copies) path(key copyKey) string {
+	return filepath.Join(c.dir, fmt.Sprintf("%016x-%016x", key.group, xxhash.Sum64String(key.rule)))
+}
+
+// header returns the first line of a file, which the copy follows as JSON.
+func header(body []byte) []byte {
+	return fmt.Appendf(nil, "%d %016x", copyFormat, xxhash.Sum64(body))
+}
+
+func readCopy(path string, longest int64) (held heldCopy, ok bool) {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() > longest {
+		return held, false
+	}
+	text, err := os.ReadFile(path)
+	first, body, _ := bytes.Cut(text, []byte("\n"))
+	held.since = earliest(info.ModTime(), time.Now())
+	return held, err == nil && bytes.Equal(first, header(body)) && json.Unmarshal(body, &held.alertsCopy) == nil
+}
+
+// put holds a copy in place of any other of its rule. The caller holds mu.
+func (c *copies) put(held heldCopy) error {
+	if old, has := c.byGroup[held.Group][held.Rule]; has {
+		c.account.Release(old.size())
+		delete(c.byGroup[held.Group], held.Rule)
+	}
+	if err := c.account.Reserve(held.size()); err != nil {
+		return err
+	}
+	if c.byGroup[held.Group] == nil {
+		c.byGroup[held.Group] = map[string]heldCopy{}
+	}
+	c.byGroup[held.Group][held.Rule] = held
+	return nil
+}
+
+// keep holds a copy unless there is a later one. If it is news, keep waits a little for its file.
+func (c *copies) keep(given alertsCopy) error {
+	c.mu.Lock()
+	old := c.byGroup[given.Group][given.Rule]
+	if old.At.After(given.At) {
+		c.mu.Unlock()
+		return nil
+	}
+	err, saved := c.put(heldCopy{given, time.Now()}), c.saved
+	changed := !bytes.Equal(old.Alerts, given.Alerts) || old.ValidFor != given.ValidFor
+	c.saveSoon(copyKey{given.Group, given.Rule}, changed)
+	c.mu.Unlock()
+	if changed {
+		select {
+		case <-saved:
+		case <-time.After(copyTime / 2):
+		}
+	}
+	return err
+}
+
+// saveSoon has a file brought up to date. The caller holds mu.
+func (c *copies) saveSoon(key copyKey, changed bool) {
+	c.unsaved[key] = c.unsaved[key] || changed
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// save keeps the files up to date until ctx ends. Notifications wait for a file to be written, but not to be synced.
+func (c *copies) save(ctx context.Context) {
+	for failing := false; ; {
+		select {
+		case <-c.wake:
+		case <-ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		unsaved, saved := c.unsaved, c.saved
+		c.unsaved, c.saved = map[copyKey]bool{}, make(chan struct{})
+		c.mu.Unlock()
+		var written []string
+		var failed error
+		for key, changed := range unsaved {
+			if err := c.saveOne(key, changed); err != nil {
+				failed = err
+				_ = os.Remove(c.path(key)) // No copy is better than an outdated one, and the next that is given writes it anew.
+			} else if changed {
+				written = append(written, c.path(key))
+			}
+		}
+		close(saved)
+		if failed != nil && !failing {
+			c.logger.Warn("cannot keep a copy of the firing alerts on disk", "err", failed)
+		}
+		if failing = failed != nil; len(written) > 0 {
+			for _, path := range append(written, c.dir) {
+				_ = fsync.Path(path) // A torn file fails its checksum.
+			}
+		}
+	}
+}
+
+func (c *copies) saveOne(key copyKey, changed bool) error {
+	c.mu.Lock()
+	held, has := c.byGroup[key.group][key.rule]
+	c.mu.Unlock()
+	path := c.path(key)
+	if !has {
+		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	if !changed && os.Chtimes(path, held.since, held.since) == nil {
+		return nil
+	}
+	body, _ := json.Marshal(held.alertsCopy) // It was JSON before.
+	draft := filepath.Join(c.dir, "draft")
+	err := errors.Join(os.MkdirAll(c.dir, 0o755), os.WriteFile(draft, slices.Concat(header(body), []byte("\n"), body), 0o644), os.Chtimes(draft, held.since, held.since))
+	if err != nil {
+		return err
+	}
+	return os.Rename(draft, path)
+}
+
+func (c *copies) serveKeep(_ context.Context, request []byte) ([]byte, error) {
+	if err := c.account.Reserve(int64(len(request))); err != nil {
+		return nil, err
+	}
+	var given alertsCopy
+	err := json.Unmarshal(request, &given)
+	c.account.Release(int64(len(request)))
+	if err != nil {
+		return nil, failure.New(failure.BadData, "a copy of alerts is malformed")
+	}
+	return nil, c.keep(given)
+}
+
+func (c *copies) serve(_ context.Context, request []byte) ([]byte, error) {
+	var wanted alertsCopy
+	if err := decodeRequest(request, &wanted); err != nil {
+		return nil, err
+	}
+	return json.Marshal(c.of(wanted.Group))
+}
+
+func (c *copies) of(group uint64) (found []alertsCopy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, held := range c.byGroup[group] {
+		found = append(found, held.alertsCopy)
+	}
+	return found
+}
+
+// expire drops the copies whose alerts Alertmanager has ended too.
+func (c *copies) expire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.byGroup, func(id uint64, group map[string]heldCopy) bool {
+		for rule, held := range group {
+			if held.expired() {
+				c.account.Release(held.size())
+				delete(group, rule)
+				c.saveSoon(copyKey{id, rule}, false)
+			}
+		}
+		return len(group) == 0
+	})
+}
