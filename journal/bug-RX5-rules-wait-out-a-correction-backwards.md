@@ -1,10 +1,15 @@
-# RX5: rules wait out a correction of the clocks backwards (open)
+# RX5: alerts go on after a correction of the clocks backwards
 
-**Showed.** After all wall clocks were set back by 100 s, no rule ran for 100 s, though all stores were restarted as the warning advised.
+**Showed.** After all wall clocks were set back by 100 s, no rule ran for 100 s, and no new alert fired.
 
-**Cause.** A shard's clock never goes behind its log's last stamp, so a restart confirms nothing. The advice is corrected.
+**Cause.** A group waits for the clock to pass its last evaluation. The clocks alone cannot say whether the jump was a correction or a fault, and after a fault it would resolve true alerts by old samples.
 
-**Tried.** A new epoch of the stored state lets a group go on from the earlier time. But nothing says whether the jump was a correction or a fault, and after a fault
-it would resolve true alerts by old samples. It needs an operator's word, as `--confirm-gap` is for a jump forwards.
+**Fix.** The senders are the second witness: the present is where they write. Once one writes at the wall clock's time, and none ahead of it, alerting rules are evaluated at that time.
+They record no samples. Their state is stored in the milliseconds after the last evaluation, so a takeover works as ever, and no format changes.
 
-**Test.** `rules.TestKnownRulesGoOnAfterACorrectionBackwards`, expected to fail.
+**Test.** `rules.TestAlertsGoOnAfterACorrectionBackwards`, `TestAlertsDoNotGoByThePastWhileTheClocksAreWronglySetBack`, `TestAlertsWaitForTheSendersAfterACorrectionAndAnOutage`; `e2e.TestANewAlertFiresAfterACorrectionBackwards`.
+
+**Cost.** Alerts still pause for 15 s and an interval, for 30 s more if the senders were ahead too, and for as long as one of them stays ahead. A jump of under 30 s is waited out. Hellos have two more fields, which an older node ignores.
+
+**Open, and no fix is possible** for recording rules: their series have values for those times, and a series keeps its first. Prometheus refuses such results too. An alert that reads them would be told the past, so it waits:
+`TestKnownAlertsOnRecordedSeriesGoOnAfterACorrectionBackwards`.

@@ -115,6 +115,17 @@ func (set *ruleSet) readBy(id uint64) []uint64 {
 	return set.reads[id]
 }
 
+// readsResults reports whether the rule may read what any rule of a set writes.
+func (r *rule) readsResults(set *ruleSet) bool {
+	if set != r.derivedIn {
+		r.derived, r.derivedIn = false, set
+		for metric, writers := range set.writers {
+			r.derived = r.derived || slices.ContainsFunc(writers, func(w writer) bool { return r.selectors.mayRead(metric, w.labels) })
+		}
+	}
+	return r.derived
+}
+
 // namesakes returns the other rules that may write the same series as one of a group.
 func (set *ruleSet) namesakes(group uint64, r *rule) (others []writer) {
 	own, self := knownLabels(r.text, r.Labels()), true

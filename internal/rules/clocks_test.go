@@ -1,10 +1,14 @@
 package rules
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/ingest"
 )
 
 // RX2. The wall clock passes through times for which a state is stored already, in which Past fired and Steady did not yet.
@@ -21,6 +25,86 @@ func TestAStateThatLiesAheadIsNotToldAgain(t *testing.T) {
 		time.Sleep(15 * time.Minute)
 		require.True(t, w.firing("Steady") && w.firing("Later"))
 		w.set(func() { require.Equal(t, map[string]int{"Steady": 1, "Past": 1, "Later": 1}, w.fired) })
+	})
+}
+
+// scrape has a sender with some clock write a value each second, through the first node that runs.
+func (w *world) scrape(d time.Duration, clock func() time.Time, name string, v float64) {
+	for range d / time.Second {
+		at := clock()
+		w.put(at, v, name)
+		w.set(func() {
+			w.rulers[slices.Min(slices.Collect(maps.Keys(w.rulers)))].delivered(ingest.Delivery{Oldest: at.UnixMilli(), Newest: at.UnixMilli()})
+		})
+		time.Sleep(time.Second)
+	}
+}
+
+const levelRules = `groups: [{name: g, interval: 10s, rules: [
+	{alert: High, expr: level > 1, for: 1m}, {alert: Low, expr: level < 1}, {alert: Gone, expr: 'absent_over_time(level[30s])'},
+	{alert: Steady, expr: vector(1), for: 2m}, {record: beat, expr: vector(1)}]}]`
+
+// RX5. The sender's clock was right all along, so the rules took it for gone.
+func TestAlertsGoOnAfterACorrectionBackwards(t *testing.T) {
+	for _, takeover := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.save("rules", levelRules)
+			w.start("a", "b", "c")
+			time.Sleep(5 * time.Minute)
+			w.requireFiring("Gone", "Steady")
+			w.back.Store(int64(15 * time.Minute))
+			scrape := func(d time.Duration, v float64) { w.scrape(d, w.wall, "level", v) }
+			scrape(time.Minute, 0)
+			require.True(t, w.firing("Low") && !w.firing("Gone"))
+			scrape(45*time.Second, 2)
+			require.False(t, w.firing("Low") || w.firing("High"))
+			if takeover {
+				w.killOwner()
+			}
+			scrape(50*time.Second, 2)
+			require.True(t, w.firing("High"))
+			if takeover {
+				w.killOwner()
+			}
+			scrape(20*time.Minute, 2)
+			require.True(t, w.firing("High") && w.firing("Steady") && !w.firing("Low") && !w.firing("Gone"))
+			w.set(func() { require.Equal(t, map[string]int{"Gone": 1, "Steady": 1, "Low": 1, "High": 1}, w.fired) })
+			require.True(t, w.isStale(`ALERTS{alertname="Gone"}`))
+			require.Less(t, w.behind("beat"), 15*time.Minute+20*time.Second)
+		})
+	}
+}
+
+// The sender's clock stays right. Another is late by just as much as the jump.
+func TestAlertsDoNotGoByThePastWhileTheClocksAreWronglySetBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.send(sender{name: "late", lag: 8 * time.Minute})
+		w.save("rules", levelRules)
+		w.put(time.Now().Add(-25*time.Second), 1, "level")
+		w.put(time.Now().Add(-time.Second), 1, "level")
+		w.start("a", "b")
+		w.scrape(5*time.Minute, time.Now, "level", 0)
+		w.scrape(5*time.Minute, time.Now, "level", 2)
+		w.back.Store(int64(8 * time.Minute))
+		w.scrape(5*time.Minute, time.Now, "level", 2)
+		w.back.Store(0)
+		w.scrape(time.Minute, time.Now, "level", 2)
+		require.True(t, w.firing("High"))
+		w.set(func() { require.Equal(t, map[string]int{"Steady": 1, "Low": 1, "High": 1}, w.fired) })
+	})
+}
+
+func TestAlertsWaitForTheSendersAfterACorrectionAndAnOutage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", levelRules)
+		w.start("a")
+		time.Sleep(5 * time.Minute)
+		w.back.Store(int64(15 * time.Minute))
+		w.scrape(time.Minute, w.wall, "level", 1)
+		w.loseQuorum(time.Minute)
+		time.Sleep(40 * time.Second)
+		w.scrape(time.Minute, w.wall, "level", 0)
+		w.set(func() { require.Equal(t, map[string]int{"Gone": 1, "Steady": 1, "Low": 1}, w.fired) })
 	})
 }
 

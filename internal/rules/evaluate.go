@@ -38,6 +38,8 @@ type rule struct {
 	strong    bool     // it reads what its group writes
 	listing   bool     // its stored state has members
 	listingIn *ruleSet // by which that was decided
+	derived   bool     // see readsResults
+	derivedIn *ruleSet // likewise
 
 	labelTemplates, annotationTemplates []template
 
@@ -48,6 +50,8 @@ type rule struct {
 	series  seriesSet              // to be marked as stale if they vanish
 	marked  labels.Labels          // the series of its last mark
 	bequest bequest
+
+	meanwhileAt time.Time // its last evaluation while the group waited for the wall clock
 
 	footprint footprint
 	admitted  int64 // the estimate for its last result
@@ -194,13 +198,7 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 // evaluate runs one rule, stores the result and the rule's state, and then tells Alertmanager.
 func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	g, began, sampleTime := e.group, time.Now(), e.at.Add(-e.group.offset)
-	defer func() {
-		if ctx.Err() == nil {
-			g.judge(r, err)
-			r.SetEvaluationTimestamp(began)
-			r.SetEvaluationDuration(time.Since(began))
-		}
-	}()
+	defer func() { g.conclude(ctx, r, began, err) }()
 	result, next, failed := e.compute(ctx, r)
 	if failed != nil && (r.alerting == nil || e.insist && outOfReach(failed)) || ctx.Err() != nil {
 		return cmp.Or(failed, ctx.Err())
@@ -353,6 +351,15 @@ func (e *evaluation) release() (cpuSeconds float64) {
 	}
 	e.accounts = nil
 	return e.cpuSeconds
+}
+
+// conclude shows how an evaluation of a rule went, unless it was cut short.
+func (g *group) conclude(ctx context.Context, r *rule, began time.Time, err error) {
+	if ctx.Err() == nil {
+		g.judge(r, err)
+		r.SetEvaluationTimestamp(began)
+		r.SetEvaluationDuration(time.Since(began))
+	}
 }
 
 // judge counts an evaluation of a rule, and shows how it went. A rule that goes on failing is logged once.

@@ -68,6 +68,8 @@ type group struct {
 	placedAt  time.Time // when it was first resumed
 	workedAt  time.Time // when it was last resumed or evaluated
 	heldAt    time.Time // when hold last repeated its alerts
+	backSince time.Time // when it found the wall clock set far back, or zero
+	doubtedAt time.Time // when the senders were last not known to follow it there
 	last      cost      // of the last evaluation
 }
 
@@ -187,7 +189,7 @@ func (g *group) change(ctx context.Context, s *spec) {
 // longer than the group can make up for, since a clock may be corrected meanwhile.
 func (g *group) step(ctx context.Context) (wait time.Duration) {
 	if !g.ruler.awake() {
-		g.outdated = true
+		g.outdated, g.backSince = true, time.Time{}
 		return holdPeriod
 	}
 	now, later := g.ruler.cluster.Clocks()
@@ -197,9 +199,10 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	}
 	horizon, why := g.horizon(now)
 	if wentBack(now) {
-		g.hold(ctx, cmp.Or(g.ruler.clockProblem(), why))
+		g.waitForClock(ctx, now, cmp.Or(g.ruler.clockProblem(), why))
 		return holdPeriod
 	}
+	g.backSince = time.Time{}
 	// The earlier owner stops once it hears that this node has the state. If it does not, both go on, and marks say which counts.
 	standby := g.standby.Load()
 	g.outdated = g.outdated || standby
@@ -271,21 +274,11 @@ func (g *group) announce(ctx context.Context) {
 
 // setBack makes the group go on from an earlier time, with the alerts that it has.
 func (g *group) setBack(to time.Time) {
-	by := g.due.Sub(g.dueAfter(to))
 	g.due, g.assignedAt, g.oldestState = g.dueAfter(to), to, earliest(g.oldestState, to.Add(-outageTolerance))
 	g.stored = earliest(g.stored, to)
 	for _, r := range g.rules {
 		r.at, r.stored = earliest(r.at, to), earliest(r.stored, to)
-		moved := alerts{}
-		for hash, a := range r.alerts() {
-			moved[hash] = new(*a)
-			for _, t := range moved[hash].times() {
-				if t.After(to.Add(-r.alerting.HoldDuration())) {
-					*t = earliest(t.Add(-by), to)
-				}
-			}
-		}
-		r.shown.Store(&moved)
+		r.setAlertsBack(to)
 		for key, s := range r.series {
 			r.series[key] = series{s.labels, min(s.last, to.Add(-g.offset).UnixMilli())}
 		}
@@ -375,14 +368,17 @@ func (g *group) repeat(ctx context.Context, why error) (wait time.Duration) {
 
 // hold tells Alertmanager that the group's alerts still fire, since it resolves one that is not repeated.
 // why, if not nil, is shown as every rule's error.
-func (g *group) hold(ctx context.Context, why error) {
+func (g *group) hold(ctx context.Context, why error) { g.holdBut(ctx, why, nil) }
+
+// holdBut is hold, but shows no error for some rules.
+func (g *group) holdBut(ctx context.Context, why error, running []*rule) {
 	period := min(g.interval, resendDelay)
 	if ctx.Err() != nil || time.Since(g.heldAt) < period || !g.ruler.awake() {
 		return
 	}
 	g.heldAt = time.Now()
 	for _, r := range g.rules {
-		if why != nil {
+		if why != nil && !slices.Contains(running, r) {
 			g.judge(r, why)
 		}
 	}

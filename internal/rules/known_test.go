@@ -49,15 +49,15 @@ func TestKnownRulesMakeUpForAnOutageOfHours(t *testing.T) {
 	known.Bug(t, "R19", func(t known.T) { require.GreaterOrEqual(t, recorded, owed) })
 }
 
-func TestKnownRulesGoOnAfterACorrectionBackwards(t *testing.T) {
+// The recorded series has its values for these times already, and a series keeps its first.
+func TestKnownAlertsOnRecordedSeriesGoOnAfterACorrectionBackwards(t *testing.T) {
 	var fires bool
 	inWorld(t, func(w *world) {
-		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{alert: Down, expr: down}]}]`)
+		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{record: x, expr: down or vector(0)}, {alert: Down, expr: x > 0}]}]`)
 		w.start("a")
 		time.Sleep(10 * time.Minute)
 		w.back.Store(int64(8 * time.Minute))
-		w.put(w.wall(), 1, "down")
-		time.Sleep(2 * time.Minute)
+		w.scrape(2*time.Minute, w.wall, "down", 1)
 		fires = w.firing("Down")
 	})
 	known.Bug(t, "RX5", func(t known.T) { require.True(t, fires) })

@@ -30,6 +30,7 @@ type hello struct {
 	IDs      []uint64            `json:",omitempty"` // left out if the caller knows this version
 	Progress map[uint64]progress `json:",omitempty"`
 	backlogNews
+	sightingsNews
 }
 
 // progress is how far a node has got with a group.
@@ -59,7 +60,7 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 	if err := decodeRequest(request, &known); err != nil {
 		return nil, err
 	}
-	reply := hello{Ready: r.cluster.Readiness() == nil, Progress: map[uint64]progress{}, backlogNews: r.backlog.news()}
+	reply := hello{Ready: r.cluster.Readiness() == nil, Progress: map[uint64]progress{}, backlogNews: r.backlog.news(), sightingsNews: r.sightings.news()}
 	r.mu.Lock()
 	reply.Version = r.loaded.version
 	if known.Version != reply.Version {

@@ -20,6 +20,7 @@
 //	senders.go   which senders are catching up
 //	group.go     when a group is evaluated
 //	evaluate.go  one evaluation
+//	meanwhile.go alerts while the wall clock is behind the last evaluation
 //	alerts.go    when an alert fires, and what Alertmanager hears
 //	notifier.go  the queue for each Alertmanager
 //	templates.go labels and annotations, within bounds
@@ -112,6 +113,7 @@ type Ruler struct {
 	queries, catchingUp semaphore
 	kept                *budget.Account // what all groups keep between evaluations
 	backlog             backlog
+	sightings           sightings
 	copies              *copies
 	seenAt, wokeAt      atomic.Pointer[time.Time] // see awake
 	files               files                     // only run uses it
@@ -264,13 +266,14 @@ func (r *Ruler) horizon() (time.Time, error) {
 func (r *Ruler) delivered(d ingest.Delivery) {
 	now, _ := r.cluster.Clocks()
 	r.backlog.note(d, now.UnixMilli())
+	r.sightings.note(d, now)
 }
 
 // clockProblem returns an error while the wall clock and the shards' clock disagree.
 func (r *Ruler) clockProblem() error {
 	if earlier, later := r.cluster.Clocks(); later.Sub(earlier) > clockTolerance {
 		return fmt.Errorf("the wall clock of %s and the shards' clocks are %s apart, and rules go by the earlier: "+
-			"set the wall clock right or, if it is right and ahead, run `fanout settings --confirm-gap`; if it is right and behind, rules go on once it has passed their last evaluation", r.config.Name, later.Sub(earlier).Round(time.Second))
+			"set the wall clock right or, if it is right and ahead, run `fanout settings --confirm-gap`; if it is right and behind, rules go on once it has passed their last evaluation, and alerts on the senders' own series as soon as those follow it", r.config.Name, later.Sub(earlier).Round(time.Second))
 	}
 	return nil
 }

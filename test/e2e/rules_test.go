@@ -372,6 +372,25 @@ func TestRulesOutlastJumpsOfWallClocks(t *testing.T) {
 	}
 }
 
+// RX5. The sender writes at the time to which the clocks have been set back.
+func TestANewAlertFiresAfterACorrectionBackwards(t *testing.T) {
+	t.Parallel()
+	const back = 20 * time.Minute
+	manager := newReceiver(t)
+	c := harness.UpShifted(t, "--stores", "3", "--queries", "1", "--alertmanager-url", manager.URL,
+		"--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: vector(1)}, {alert: New, expr: x, for: 2s}]}]`))
+	manager.awaitFiring(t, "Steady", time.Now())
+	c.ShiftClocks(-back, "query-0", "store-0", "store-1", "store-2")
+	harness.Eventually(t, func() error {
+		_ = c.Write(harness.Sample(time.Now().Add(-back), 1, "x")).Err() // Another follows.
+		if body := c.Get("/api/v1/alerts").Body; strings.Count(body, `"firing"`) < 2 {
+			return fmt.Errorf("the alerts are %s", body)
+		}
+		return nil
+	})
+	manager.awaitFiring(t, "New", time.Now().Add(-time.Minute))
+}
+
 // Each flood fits in the node's memory, but all of them do not.
 func TestAlertsBeyondTheBudgetFailTheirRule(t *testing.T) {
 	t.Parallel()

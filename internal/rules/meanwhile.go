@@ -1,0 +1,169 @@
+package rules
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/fanoutdb/fanout/internal/ingest"
+)
+
+// After the wall clock has been set back, a group waits for it to pass the last evaluation, since results are stored for the times
+// until then. If the jump was a fault, those times are the past, and alerts must not go by them. If it was a correction, they are the
+// present, and alerts must not wait. The senders tell which: the present is where they write.
+//
+// So once they write at the wall clock's time, and none writes ahead of it, alerting rules are evaluated *meanwhile*. That records no
+// samples. The state is stored as ever, but in the milliseconds after the last evaluation, so that it is the latest.
+const (
+	// leastCorrection is the least jump that the senders' own lateness cannot hide. A shorter one is waited out.
+	leastCorrection = 2 * patience
+	// aheadCountsFor is how long a sender is taken to be ahead after it has been seen so.
+	aheadCountsFor = 30 * time.Second
+)
+
+// sightings are when senders were last seen to write at the time of some query node's wall clock, and ahead of it.
+type sightings struct {
+	mu             sync.Mutex
+	present, ahead time.Time
+}
+
+// sightingsNews has their ages. Zero is none.
+type sightingsNews struct {
+	PresentAge, AheadAge time.Duration `json:",omitempty"`
+}
+
+func (s *sightings) note(d ingest.Delivery, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if lead := timeOf(d.Newest).Sub(now); lead > patience {
+		s.ahead = time.Now()
+	} else if lead > -leastCorrection {
+		s.present = time.Now()
+	}
+}
+
+func (s *sightings) news() sightingsNews {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	age := func(t time.Time) time.Duration {
+		if t.IsZero() {
+			return 0
+		}
+		return max(time.Since(t), 1)
+	}
+	return sightingsNews{age(s.present), age(s.ahead)}
+}
+
+// sendersFollow reports whether some sender has written at the wall clock's time since a moment, through any node, and none is ahead.
+func (r *Ruler) sendersFollow(since time.Time) bool {
+	var present, ahead bool
+	consider := func(news sightingsNews, heard time.Time) {
+		present = present || news.PresentAge != 0 && heard.Add(-news.PresentAge).Sub(since) > helloPeriod
+		ahead = ahead || news.AheadAge != 0 && time.Since(heard)+news.AheadAge < aheadCountsFor
+	}
+	consider(r.sightings.news(), time.Now())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.members {
+		consider(m.sightingsNews, m.heard)
+	}
+	return present && !ahead
+}
+
+// waitForClock is the step of a group whose last evaluation lies ahead of the wall clock.
+func (g *group) waitForClock(ctx context.Context, now time.Time, why error) {
+	if g.backSince.IsZero() && g.due.Sub(now) > g.interval+leastCorrection {
+		g.backSince = time.Now()
+	}
+	g.outdated = g.outdated || g.standby.Load()
+	if g.backSince.IsZero() || !g.ruler.sendersFollow(g.backSince) {
+		g.doubtedAt = time.Now()
+	}
+	at := g.dueAfter(now.Add(-g.interval))
+	var rules []*rule
+	if !g.standby.Load() && time.Since(g.doubtedAt) > patience+now.Sub(at) { // Each sender has had time to be seen, and to deliver.
+		// What is recorded for these times is not what the rules would give now.
+		rules = slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting == nil || r.readsResults(g.ruler.ruleSet()) })
+	}
+	g.holdBut(ctx, why, rules)
+	rules = slices.DeleteFunc(rules, func(r *rule) bool {
+		// There is a millisecond for each evaluation, and those must last.
+		left := g.dueAfter(g.lastState(r)).Sub(g.lastState(r)).Milliseconds() - 1
+		since := at.Sub(r.meanwhileAt)
+		return left < 1 || since > -leastCorrection && since < max(g.due.Sub(now)/time.Duration(left), g.interval)
+	})
+	if len(rules) == 0 {
+		return
+	}
+	var err error
+	if g.outdated || !g.resumed() {
+		err = g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) })
+	}
+	if err == nil {
+		e := &evaluation{group: g, at: at}
+		errs := g.each(rules, func(r *rule) error { return e.meanwhile(ctx, r) })
+		g.ruler.metrics.cpu.Add(e.release())
+		if g.outdated = g.outdated || e.second.Load(); !slices.ContainsFunc(errs, outOfReach) {
+			return
+		}
+	}
+	g.backSince = time.Time{} // After an outage, the senders must reach the present again.
+}
+
+// lastState returns the time after which a rule's next state must be stored.
+func (g *group) lastState(r *rule) time.Time { return latest(r.at, g.stored) }
+
+// meanwhile is evaluate for an alerting rule whose state lies ahead of the evaluation.
+func (e *evaluation) meanwhile(ctx context.Context, r *rule) (err error) {
+	g, began := e.group, time.Now()
+	if r.meanwhileAt = e.at; !r.resumed {
+		return nil
+	}
+	defer func() { g.conclude(ctx, r, began, err) }()
+	r.setAlertsBack(e.at)
+	result, next, err := e.compute(ctx, r)
+	if err != nil {
+		return err
+	}
+	ended, stateAt := maps.Clone(r.series), g.lastState(r).Add(time.Millisecond)
+	for _, s := range result {
+		delete(ended, string(s.Metric.Bytes(nil)))
+	}
+	err = store(ctx, g.ruler, ended.staleMarkers(e.at), slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
+	if outOfReach(err) {
+		return err
+	}
+	r.series.remove(ended)
+	m := g.markOf(r, stateAt, len(next))
+	second, marking := g.ruler.record(ctx, promql.Vector{m})
+	if second || outOfReach(marking) {
+		e.second.Store(true)
+		return marking
+	}
+	r.at, r.stored, r.marked = stateAt, stateAt, m.Metric
+	r.shown.Store(&next)
+	g.tell(ctx, r, r.isDue)
+	return err
+}
+
+// setAlertsBack moves back those alerts that have a time later than to. Each keeps what it has served of its `for`.
+func (r *rule) setAlertsBack(to time.Time) {
+	moved := maps.Clone(r.alerts())
+	for hash, a := range moved {
+		last := *slices.MaxFunc(a.times(), func(x, y *time.Time) int { return x.Compare(*y) })
+		if !last.After(to) {
+			continue
+		}
+		moved[hash] = new(*a)
+		for _, t := range moved[hash].times() {
+			if t.After(to.Add(-r.alerting.HoldDuration())) {
+				*t = t.Add(to.Sub(last))
+			}
+		}
+	}
+	r.shown.Store(&moved)
+}
