@@ -119,7 +119,25 @@ func (t *trial) rules(hold time.Duration) error {
 			return nil
 		})
 	}
+	t.settlesAt = time.UnixMilli(sendersDue(wounds))
 	return nil
+}
+
+// sendersDue returns until when rules must wait for the senders after the last outage (P57): for as long as it lasted and 10 s,
+// at least 20 s and at most 70 s. One that begins within that wait is part of the outage before it. Rules then
+// have the calm before the audit to make all that they owe.
+func sendersDue(wounds []witness.Wound) (due int64) {
+	var began int64
+	for _, w := range wounds {
+		if !w.Stalls {
+			continue
+		}
+		if w.Began > due {
+			began = w.Began
+		}
+		due = w.Healed + min(max(w.Healed-began+10_000, 20_000), 70_000)
+	}
+	return due
 }
 
 // hurtRulers takes a query node away together with some stores. Only the last two wounds cost a shard its quorum.

@@ -57,12 +57,13 @@ func (f Fault) Unavailable(dir, program string) error {
 // A trial is one run of one fault.
 type trial struct {
 	*cluster
-	ctx     context.Context
-	random  *rand.Rand
-	witness *witness.Witness
-	wounds  []witness.Wound
-	audits  []func() error // a fault's own checks, which each zone must pass alone
-	latent  bool           // a store may have damage that it has not found yet
+	ctx       context.Context
+	random    *rand.Rand
+	witness   *witness.Witness
+	wounds    []witness.Wound
+	audits    []func() error // a fault's own checks, which each zone must pass alone
+	settlesAt time.Time      // the calm before the audit begins no sooner
+	latent    bool           // a store may have damage that it has not found yet
 }
 
 // Run starts a cluster, and injects the fault under load: once for long, and twice briefly. The record
@@ -133,7 +134,7 @@ func (t *trial) run(f Fault) error {
 		}
 		settled = time.Now()
 	}
-	t.sleep(time.Until(settled.Add(calm)))
+	t.sleep(max(time.Until(settled), time.Until(t.settlesAt)) + calm)
 	if err := t.witness.Finish(t.ctx); err != nil {
 		return err
 	}
