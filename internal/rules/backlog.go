@@ -58,8 +58,8 @@ func (b *backlog) setWatch(until int64) {
 }
 
 // horizon returns the latest time at which a rule may read, and why it may not read later. During an
-// outage that is the zero time, since no result could be stored.
-func (b *backlog) horizon(v *feed.View, now time.Time, lateWindow time.Duration) (time.Time, error) {
+// outage that is the zero time, since no result could be stored. Stamps are ahead of the times of samples by lead.
+func (b *backlog) horizon(v *feed.View, now time.Time, lead, lateWindow time.Duration) (time.Time, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	from := b.awaited(v)
@@ -70,12 +70,12 @@ func (b *backlog) horizon(v *feed.View, now time.Time, lateWindow time.Duration)
 	if !b.writable.IsZero() && !writable.Equal(b.writable) {
 		b.movedAt = time.Now()
 	}
-	b.writable = writable
+	b.writable, writable = writable, writable.Add(-lead)
 	switch {
 	case writable.Before(now) && time.Since(b.movedAt) > newsAge:
 		return time.Time{}, errStalled
 	case from != 0:
-		return earliest(writable, latest(timeOf(from), urgent(v, lateWindow))), errBacklog
+		return earliest(writable, latest(timeOf(from).Add(-lead), urgent(v, lateWindow))), errBacklog
 	}
 	return writable, errStalled
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/ingest"
@@ -106,6 +107,25 @@ func TestAlertsWaitForTheSendersAfterACorrectionAndAnOutage(t *testing.T) {
 		w.scrape(time.Minute, w.wall, "level", 0)
 		w.set(func() { require.Equal(t, map[string]int{"Gone": 1, "Steady": 1, "Low": 1}, w.fired) })
 	})
+}
+
+// RY1. The shards' clock stays ahead for good, and so do the times that they give for an outage.
+func TestRulesWaitForTheBacklogLongAfterACorrectionBackwards(t *testing.T) {
+	const back = 20 * time.Minute
+	for name, outage := range map[string]func(*world, time.Duration){"a shard": (*world).loseQuorum, "all query nodes": (*world).loseQueryNodes} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.back.Store(int64(back))
+				began := w.watch(sender{behind: back, backoff: 30 * time.Second, rate: 1}, "a", "b").Add(-back)
+				outage(w, 90*time.Second)
+				time.Sleep(4 * time.Minute)
+				w.requireFiring("Up")
+				points := w.points("seen", began)
+				require.InDelta(t, 330, len(points), 2)
+				require.False(t, slices.ContainsFunc(points, func(p promql.FPoint) bool { return p.F != 1 }))
+			})
+		})
+	}
 }
 
 // RX8. No other node has the group.

@@ -26,6 +26,7 @@ import (
 type cluster interface {
 	// These are the query node's.
 	Clocks() (earlier, later time.Time)
+	Wall() time.Time
 	Readiness() error
 	View() *feed.View
 	Settings() settings.Settings

@@ -89,14 +89,15 @@ func newGroup(r *Ruler, s *spec, reached time.Time) *group {
 	g.install(s)
 
 	// Until the group has been resumed, it is taken to be as far behind as it may be, since others wait for its results.
-	g.assignedAt, _ = r.cluster.Clocks()
+	var lead time.Duration
+	g.assignedAt, lead = r.present()
 	v := r.cluster.View()
 	from := g.assignedAt
 	if v.Uptime.Through > 0 { // It is not known while some shard has yet to be heard.
-		from = earliest(from, timeOf(v.Uptime.Through))
+		from = earliest(from, timeOf(v.Uptime.Through).Add(-lead))
 	}
 	if v.Uptime.Aftermath(v.Uptime.Through) {
-		from = earliest(from, timeOf(v.Uptime.Since))
+		from = earliest(from, timeOf(v.Uptime.Since).Add(-lead))
 	}
 	if !reached.IsZero() {
 		from = earliest(from, reached)
@@ -199,7 +200,7 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	}
 	horizon, why := g.horizon(now)
 	if wentBack(now) {
-		g.waitForClock(ctx, now, cmp.Or(g.ruler.clockProblem(), why))
+		g.waitForClock(ctx, now, horizon, cmp.Or(g.ruler.clockProblem(), why))
 		return holdPeriod
 	}
 	g.backSince = time.Time{}

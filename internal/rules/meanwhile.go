@@ -75,7 +75,7 @@ func (r *Ruler) sendersFollow(since time.Time) bool {
 }
 
 // waitForClock is the step of a group whose last evaluation lies ahead of the wall clock.
-func (g *group) waitForClock(ctx context.Context, now time.Time, why error) {
+func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why error) {
 	if g.backSince.IsZero() && g.due.Sub(now) > g.interval+leastCorrection {
 		g.backSince = time.Now()
 	}
@@ -85,7 +85,7 @@ func (g *group) waitForClock(ctx context.Context, now time.Time, why error) {
 	}
 	at := g.dueAfter(now.Add(-g.interval))
 	var rules []*rule
-	if !g.standby.Load() && time.Since(g.doubtedAt) > patience+now.Sub(at) { // Each sender has had time to be seen, and to deliver.
+	if !g.standby.Load() && !at.After(horizon) && time.Since(g.doubtedAt) > patience+now.Sub(at) { // Each sender has had time to be seen, and to deliver.
 		// What is recorded for these times is not what the rules would give now.
 		rules = slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting == nil || r.readsResults(g.ruler.ruleSet()) })
 	}
@@ -99,19 +99,13 @@ func (g *group) waitForClock(ctx context.Context, now time.Time, why error) {
 	if len(rules) == 0 {
 		return
 	}
-	var err error
-	if g.outdated || !g.resumed() {
-		err = g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) })
+	if (g.outdated || !g.resumed()) && g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) }) != nil {
+		return
 	}
-	if err == nil {
-		e := &evaluation{group: g, at: at}
-		errs := g.each(rules, func(r *rule) error { return e.meanwhile(ctx, r) })
-		g.ruler.metrics.cpu.Add(e.release())
-		if g.outdated = g.outdated || e.second.Load(); !slices.ContainsFunc(errs, outOfReach) {
-			return
-		}
-	}
-	g.backSince = time.Time{} // After an outage, the senders must reach the present again.
+	e := &evaluation{group: g, at: at}
+	g.each(rules, func(r *rule) error { return e.meanwhile(ctx, r) }) // Each shows its own error.
+	g.ruler.metrics.cpu.Add(e.release())
+	g.outdated = g.outdated || e.second.Load()
 }
 
 // lastState returns the time after which a rule's next state must be stored.

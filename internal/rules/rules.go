@@ -258,15 +258,26 @@ func (r *Ruler) ruleSet() *ruleSet {
 
 // horizon returns the latest time at which a rule may read, and why it may not read later.
 func (r *Ruler) horizon() (time.Time, error) {
-	now, _ := r.cluster.Clocks()
-	return r.backlog.horizon(r.cluster.View(), now, r.cluster.Settings().LateWindow)
+	now, lead := r.present()
+	return r.backlog.horizon(r.cluster.View(), now, lead, r.cluster.Settings().LateWindow)
+}
+
+// present returns the time that rules go by, and how far the shards' stamps are ahead of it. After
+// a correction of the wall clocks backwards, they stay so for good.
+func (r *Ruler) present() (now time.Time, lead time.Duration) {
+	now, later := r.cluster.Clocks()
+	if gap := later.Sub(now); gap > clockTolerance && r.cluster.Wall().Sub(now) < gap/2 {
+		return now, gap
+	}
+	return now, 0
 }
 
 // delivered takes note of a request that a sender has made to this node.
 func (r *Ruler) delivered(d ingest.Delivery) {
-	now, _ := r.cluster.Clocks()
-	r.backlog.note(d, now.UnixMilli())
+	now, lead := r.present()
 	r.sightings.note(d, now)
+	d.Oldest, d.Newest = d.Oldest+lead.Milliseconds(), d.Newest+lead.Milliseconds()
+	r.backlog.note(d, now.Add(lead).UnixMilli())
 }
 
 // clockProblem returns an error while the wall clock and the shards' clock disagree.

@@ -87,6 +87,7 @@ type world struct {
 type sender struct {
 	name    string
 	lag     time.Duration // it is always this late
+	behind  time.Duration // its clock has been set back so far
 	backoff time.Duration // it tries again only so long after an outage
 	doubles bool          // instead it pauses as vmagent does: for 2 s, and twice as long after each failure, up to a minute
 	putOff  bool          // its first request after an outage gets 503, as that of an HA standby which would take over
@@ -179,7 +180,7 @@ func (s *sender) backOff() {
 
 func (w *world) deliver(s *sender, most int) {
 	oldest := s.next
-	for ; most > 0 && time.Since(s.next) >= s.lag; most-- {
+	for ; most > 0 && time.Since(s.next) >= s.lag+s.behind; most-- {
 		_ = w.store(promql.Sample{Metric: labels.FromStrings("__name__", s.name), T: s.next.UnixMilli(), F: 1}) // A sender drops what is refused.
 		s.next = s.next.Add(time.Second)
 	}
@@ -198,7 +199,7 @@ func (w *world) report(s *sender, d ingest.Delivery) {
 }
 
 func (w *world) send(s sender) {
-	s.next = time.Now().Add(-s.lag - time.Minute).Truncate(time.Second)
+	s.next = time.Now().Add(-s.lag - s.behind - time.Minute).Truncate(time.Second)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.senders = append(w.senders, &s)
@@ -386,6 +387,8 @@ func (n fakeNode) Clocks() (earlier, later time.Time) {
 	n.run()
 	return n.wall(), time.Now()
 }
+
+func (n fakeNode) Wall() time.Time { return n.wall() }
 
 func (n fakeNode) Readiness() error {
 	if n.unheard.Load() {
