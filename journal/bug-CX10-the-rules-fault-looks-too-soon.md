@@ -1,7 +1,10 @@
-# CX10: the fault `rules` can look before rules have resumed
+# CX10: the fault `rules` looked before rules were to resume
 
 **Showed.** With seed 5063, no group had an evaluation from after the last outage, 31 s after it.
 
-**Cause.** The fault's last two outages are 1 s apart, and count as one of 22 s. Rules then wait that long and 10 s for senders, as they are meant to, and the checker waits 30 s whatever the outage. With the seed of CI the outage is 5 s shorter.
+**Cause.** The test was wrong. P57 demands that rules wait for the senders, and gives no time. The documents do: as long as the outage lasted and 10 s, from 20 s to 70 s. The fault's last two outages
+count as one of 22 s, and the audit came 30 s after it whatever its length: the least wait, and 10 s.
 
-**Fix.** None: the checker is unchanged. A copy that looked 20 s later, and demanded the same evaluations, passed with that seed. So they are late, and not missing.
+**Fix.** The audit comes after the documented wait for the outage that was injected, and the same 10 s. It demands the same evaluations as before, and the faults and their times are the same.
+
+**Test.** The fault, with that seed.

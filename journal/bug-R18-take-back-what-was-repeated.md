@@ -9,3 +9,5 @@
 **Test.** `rules.TestANodeThatWasCutOffTakesBackWhatItRepeated`, `TestTwoOwnersTellOneStory`.
 
 **Open, and no fix is possible.** A node that reaches only Alertmanager cannot tell whether the others are down, and then it must keep its alerts firing: `TestKnownANodeThatIsCutOffRepeatsNoResolvedAlert`.
+
+Asking Alertmanager first would not settle it. An alert that it lacks may have been resolved by another node, or lost with a request or a restart, and to keep silent then would end a true alert.

@@ -4,10 +4,11 @@
 
 **Cause.** It skipped to the present, however well it was doing.
 
-**Fix.** It goes on while it gains on the clock, or at twice the clock's pace if it has alerts. Groups that read it wait for as long. After a restart it goes on from its mark.
+**Fix.** It goes on while it gains on the clock, or at twice the clock's pace if it has alerts. Groups that read it wait for as long. After a restart it goes on from its mark. It goes back as far as the seal, but spends at most 5 minutes on what is over 2 hours old, and none after a stop of over a day.
 
-**Test.** `rules.TestAGroupThatGainsGoesOnCatchingUp`.
+**Test.** `rules.TestAGroupThatGainsGoesOnCatchingUp`, `TestRulesMakeUpForAnOutageOfHours`, `TestAlertsDoNotWaitLongForAnOutageOfHalfADay`.
 
-**Cost.** Its alerts are late for longer, though no longer than the outage lasted.
+**Cost.** Its alerts are late for longer, though no longer than the outage lasted. After an outage of over 2 hours they are up to 5 minutes later than before.
 
-**Open.** Catching up goes back 2 hours at most (`TestKnownRulesMakeUpForAnOutageOfHours`), since rules wait only 10 minutes for the senders, and alerts wait for the catching up. With a late window of minutes, a result must be written before a slow sender's backlog is in, or never.
+**Open.** A group that is too slow for those bounds leaves a hole (`TestKnownASlowGroupMakesUpForAnOutage`). Its evaluations must be made in order, since each goes on from the last, so the hole is the price of alerts
+that are current. Going back later for the recording rules alone was not tried. With a late window of minutes, a result must be written before a slow sender's backlog is in, or never.

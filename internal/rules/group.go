@@ -21,9 +21,11 @@ const (
 	handover = 3 * deadAfter
 	// slack is how late a group may be before it leaves evaluations out, unless it is catching up.
 	slack = 2 * handover
-	// A group that has waited, or has been taken over, makes up for the evaluations of the last
-	// longestCatchUp. Its alerts are late meanwhile, so every catchUpTime it must show that it is gaining.
-	longestCatchUp, catchUpTime = 2 * time.Hour, 5 * time.Minute
+	// A group that has waited, or has been taken over, makes up for the evaluations that it owes. Its alerts are late meanwhile, so
+	// every catchUpTime it must show that it is gaining, and those that are longAgo get no more than that in all.
+	longAgo, catchUpTime = 2 * time.Hour, 5 * time.Minute
+	// longestOutage is the longest that is made up for. After a longer one the cluster is taken to have been shut down.
+	longestOutage = 24 * time.Hour
 	// holdPeriod is how often a group that waits looks whether it may go on.
 	holdPeriod = 250 * time.Millisecond
 	// maxRepeats is how often in a row an evaluation is repeated because the cluster was out of reach. After
@@ -61,16 +63,17 @@ type group struct {
 	oldestState time.Time // what was stored before then does not count
 	paceFrom    time.Time // due, when catchUpBy was set
 
-	outdated  bool      // another node may have evaluated it since this one did, so it must be resumed
-	repeats   int       // of the evaluation at due
-	catchUpBy time.Time // until then it may be later than slack
-	resumeBy  time.Time // after that, a failure to resume is taken to be some rule's own; zero unless it fails
-	placedAt  time.Time // when it was first resumed
-	workedAt  time.Time // when it was last resumed or evaluated
-	heldAt    time.Time // when hold last repeated its alerts
-	backSince time.Time // when it found the wall clock set far back, or zero
-	doubtedAt time.Time // when the senders were last not known to follow it there
-	last      cost      // of the last evaluation
+	outdated  bool          // another node may have evaluated it since this one did, so it must be resumed
+	repeats   int           // of the evaluation at due
+	farWork   time.Duration // spent on evaluations that were due longAgo, since it was last on time
+	catchUpBy time.Time     // until then it may be later than slack
+	resumeBy  time.Time     // after that, a failure to resume is taken to be some rule's own; zero unless it fails
+	placedAt  time.Time     // when it was first resumed
+	workedAt  time.Time     // when it was last resumed or evaluated
+	heldAt    time.Time     // when hold last repeated its alerts
+	backSince time.Time     // when it found the wall clock set far back, or zero
+	doubtedAt time.Time     // when the senders were last not known to follow it there
+	last      cost          // of the last evaluation
 }
 
 // A cost is when an evaluation began, and what it took.
@@ -103,7 +106,7 @@ func newGroup(r *Ruler, s *spec, reached time.Time) *group {
 		from = earliest(from, reached)
 	}
 	g.oldestState = from.Add(-max(outageTolerance, 2*g.interval))
-	g.due = g.dueAfter(latest(from, g.assignedAt.Add(-longestCatchUp)).Add(-handover))
+	g.due = g.dueAfter(from.Add(-handover))
 	g.allowCatchUp()
 	g.show()
 	return g
@@ -330,7 +333,11 @@ func (g *group) oldestUseful(now time.Time) time.Time {
 	if g.due.Before(oldest) && g.ruler.backlog.recovering(v) {
 		g.ruler.backlog.prolong(v)
 	}
-	return earliest(oldest, latest(timeOf(v.Seal).Add(g.offset), now.Add(-longestCatchUp)))
+	useful := timeOf(v.Seal).Add(g.offset)
+	if g.farWork > catchUpTime || now.Sub(g.due) > longestOutage {
+		useful = latest(useful, now.Add(-longAgo))
+	}
+	return earliest(oldest, useful)
 }
 
 // attempt makes the evaluation that is due, and moves on unless that must be repeated.
@@ -345,6 +352,11 @@ func (g *group) attempt(ctx context.Context, now time.Time) (wait time.Duration)
 	}
 	g.last, g.workedAt = cost{now, time.Since(began), e.release()}, time.Now()
 	g.ruler.metrics.cpu.Add(g.last.cpuSeconds)
+	if now.Sub(g.due) > longAgo {
+		g.farWork += g.last.took
+	} else if !e.hurry {
+		g.farWork = 0
+	}
 	if err != nil && e.insist {
 		g.repeats++
 		return g.repeat(ctx, err)

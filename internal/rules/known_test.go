@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/known"
@@ -35,15 +36,17 @@ func TestKnownANodeThatIsCutOffRepeatsNoResolvedAlert(t *testing.T) {
 	known.Bug(t, "R18", func(t known.T) { require.Equal(t, want, fired) })
 }
 
-func TestKnownRulesMakeUpForAnOutageOfHours(t *testing.T) {
+// Each evaluation takes two thirds of the interval. To make them all would keep the alert hours behind.
+func TestKnownASlowGroupMakesUpForAnOutage(t *testing.T) {
 	var recorded, owed int
 	inWorld(t, func(w *world) {
-		w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: x, expr: vector(1)}]}]`)
+		w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: x, expr: vector(1)}, {alert: A, expr: x > 1}]}]`)
+		w.before = func(string, promql.Vector) error { time.Sleep(13 * time.Second); return nil }
 		w.start("a")
-		time.Sleep(time.Minute)
+		time.Sleep(2 * time.Minute)
 		began := time.Now()
-		w.loseQuorum(longestCatchUp + 5*time.Minute)
-		time.Sleep(5 * time.Minute)
+		w.loseQuorum(20 * time.Minute)
+		time.Sleep(time.Hour)
 		recorded, owed = len(w.points("x", began)), int(time.Since(began)/time.Minute)-1
 	})
 	known.Bug(t, "R19", func(t known.T) { require.GreaterOrEqual(t, recorded, owed) })

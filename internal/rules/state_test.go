@@ -348,3 +348,34 @@ func TestTwoOwnersTellOneStory(t *testing.T) {
 		})
 	})
 }
+
+// R19.
+func TestRulesMakeUpForAnOutageOfHours(t *testing.T) {
+	for name, outage := range map[string]func(*world, time.Duration){"a shard": (*world).loseQuorum, "all query nodes": (*world).loseQueryNodes} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inWorld(t, func(w *world) {
+				w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: x, expr: vector(1)}]}]`)
+				w.start("a", "b")
+				time.Sleep(time.Minute)
+				began := time.Now()
+				outage(w, longAgo+10*time.Minute)
+				time.Sleep(5 * time.Minute)
+				require.GreaterOrEqual(t, len(w.points("x", began)), int(time.Since(began)/time.Minute)-1)
+			})
+		})
+	}
+}
+
+// R19. To make all evaluations would take 24 minutes.
+func TestAlertsDoNotWaitLongForAnOutageOfHalfADay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 1m, rules: [{alert: New, expr: 'vector(time()) > %d'}]}]`, time.Now().Add(12*time.Hour).Unix())
+		w.before = func(string, promql.Vector) error { time.Sleep(time.Second); return nil }
+		w.start("a", "b")
+		time.Sleep(time.Minute)
+		w.loseQueryNodes(12 * time.Hour)
+		time.Sleep(12 * time.Minute)
+		require.True(t, w.firing("New"))
+	})
+}

@@ -11,11 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var stories = flag.Uint64("stories", 8, "how many random stories each test of them tells")
+var (
+	stories    = flag.Uint64("stories", 8, "how many random stories each test of them tells")
+	firstStory = flag.Uint64("stories.first", 0, "the seed of the first")
+)
 
 // tell runs a test in a world of its own for each seed, which is in the name of the subtest.
 func tell(t *testing.T, story func(w *world, random *rand.Rand)) {
-	for seed := range *stories {
+	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			inWorld(t, func(w *world) { story(w, rand.New(rand.NewPCG(seed, 0))) })
