@@ -101,3 +101,55 @@ func TestAlertmanagerHearsOfEachChangeOnce(t *testing.T) {
 		})
 	})
 }
+
+// As above, but all of it happens while the wall clock passes through times that have been evaluated already, or just after.
+func TestAlertmanagerHearsOfEachChangeOnceAfterACorrection(t *testing.T) {
+	tell(t, func(w *world, random *rand.Rand) {
+		const alerts = 8
+		w.save("rules", `groups: [{name: g, interval: %ds, query_offset: %ds, rules: [{record: beat, expr: vector(1)},
+			{alert: Steady, expr: vector(1), for: 20s}, {alert: Ends, expr: step < 1}, {alert: Begins, expr: step > 0, for: 30s}]}]`, oneOf(random, 2, 5, 15), oneOf(random, 0, 0, 20))
+		nodes, back := []string{"a", "b", "c"}, 3*time.Minute+upTo(random, 6*time.Minute)
+		w.start(nodes...)
+		time.Sleep(time.Minute)
+		w.back.Store(int64(back))
+		w.send(sender{name: "up", behind: back})
+		for n := range alerts {
+			for after := -time.Minute; after < 30*time.Minute; after += 10 * time.Second {
+				w.put(w.wall().Add(after), float64(min(max(after/time.Minute-time.Duration(n), 0), 1)), "step", "of", fmt.Sprint(n))
+			}
+		}
+		time.Sleep(50 * time.Second)
+		for range 8 {
+			switch node, event := oneOf(random, nodes...), random.IntN(7); {
+			case event == 0:
+				w.Log(w.wall().Unix(), "no quorum")
+				w.loseQuorum(upTo(random, time.Minute))
+			case event == 1:
+				w.Log(w.wall().Unix(), "kill all, and later start", node)
+				w.killAll()
+				time.Sleep(upTo(random, 30*time.Second))
+				w.start(node)
+			case w.ruler(node) == nil:
+				w.Log(w.wall().Unix(), "start", node)
+				w.start(node)
+			case event < 4:
+				d := upTo(random, 30*time.Second)
+				w.Log(w.wall().Unix(), "pause", node, d)
+				w.pause(node, d)
+				time.Sleep(d)
+			case len(w.rulers) > 1:
+				w.Log(w.wall().Unix(), "kill", node)
+				w.kill(node)
+			}
+			time.Sleep(upTo(random, 90*time.Second>>random.IntN(4)))
+		}
+		time.Sleep(10 * time.Minute)
+		w.set(func() {
+			require.Len(w, w.fired, 1+2*alerts)
+			for name, times := range w.fired {
+				require.Equal(w, 1, times, name)
+				require.Equal(w, !strings.HasPrefix(name, "Ends"), w.validUntil[name].After(time.Now()), name)
+			}
+		})
+	})
+}
