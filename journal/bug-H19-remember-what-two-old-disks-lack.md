@@ -4,11 +4,11 @@
 
 **Cause.** No store had a trace of the writes, and the query node's memory was not used.
 
-**Fix.** A query node refuses a shard whose log has gone back within one history, for reads and writes, until it is restarted. A replica whose committed entries a better log or a snapshot lacks sets its data aside.
+**Fix.** A query node refuses a shard whose log has gone back within one history, for reads and writes. It saves each shard's history and timeline every second, in the file `histories`, since the power cut that brings old disks restarts it too. A replica whose committed entries a better log or a snapshot lacks sets its data aside.
 A shard whose replicas have all stopped skips up to 255 terms at random, so that the two logs do not pass for one.
 
-**Test.** `store.TestAQueryNodeRefusesAShardThatHasLostWrites`, `replica.TestTheLatestDiskIsSetAsideIfTheShardWentOnWithoutIt`, `shard.TestASnapshotDoesNotReplaceEntriesThatItLacks`.
+**Test.** `store.TestAQueryNodeRefusesAShardThatHasLostWrites`, `TestAQueryNodeThatWasDownFollowsWhatAnOperatorHasDone`, `feed.TestARestartedNodeHoldsReplicasToWhatItHadHeard`, `replica.TestTheLatestDiskIsSetAsideIfTheShardWentOnWithoutIt`, `shard.TestASnapshotDoesNotReplaceEntriesThatItLacks`.
 
-**Cost.** After old copies of all stores' folders are put back on purpose, the query nodes must be restarted.
+**Cost.** After old copies of all stores' folders are put back on purpose, each query node must be started without that file; so must those of `fanout up`. One small `fsync` a second on a query node.
 
-**What stays.** With no running node that remembers, every disk and message is as in a healthy earlier run, so no fix is possible. `TestKnownTwoOldDisksLoseNothing` shows it.
+**What stays.** A query node that is new, has lost its folder, was killed before it had saved those writes, or was down for over 32 changes of leader, has nothing to compare. Every disk and message is then as in a healthy run, so no fix is possible. `TestKnownTwoOldDisksLoseNothing` shows it.

@@ -4,7 +4,7 @@
 
 **Cause.** `firstOrigin` believed the first two stores that agreed, even against the third and the query nodes.
 
-**Fix.** Polls carry the query node's wall clock and its running copy of the shards' clock. A cold start waits up to 2 s for every holder and query node, takes the earliest store's clock that a query node seconds, and never passes a running copy. If every node restarts with the same wrong time, that looks just like an outage, and no fix is possible.
+**Fix.** Polls carry the query node's wall clock and its running copy of the shards' clock. A cold start waits up to 2 s for every holder and query node, takes the earliest store's clock that a query node seconds, and never passes a running copy. If every node restarts with the same wrong time, that looks just like an outage, and no fix is possible: a time on disk is only a lower bound, and a reboot starts the monotonic clock afresh.
 
 **Test.** `replica.TestAQueryNodeBearsWitnessAgainstWrongClocks`, `feed.TestPollsCarryTheShardsTimeThroughAnOutage`. `TestStatusFailsWhileTheSealIsAheadOfTheClock` relied on this bug, and raced with the real clock. It now restarts all four nodes, and corrects the clocks only once the seal is five minutes ahead.
 

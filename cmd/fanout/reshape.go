@@ -93,7 +93,7 @@ const recoverRisk = "Acknowledged writes that none of the running stores has are
 	"Nothing is lost if two of the shard's stores have their own, latest disks. " + recoverAftercare
 
 const recoverAftercare = "If a store was taken out of the topology for this, empty its data folder before it returns there: " +
-	"should a peer lose its disk meanwhile, the two could revive the old history, and the shard would then have two."
+	"that folder knows nothing of the recovery."
 
 func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	data := cmd.Flag("data", "The data folder of the store that has the most of the shard. Every store of the topology must be running.").PlaceHolder("DIR").Required().String()

@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api/web"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -68,7 +69,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	n.pool.Limits, f.access.Users = f.limits, n.users
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
-		Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
+		MemoryPath: filepath.Join(n.data, feed.MemoryFile), Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
 	})
 	described := metadata.Open(metadata.Config{
 		Name: n.name, File: filepath.Join(n.data, "metadata.json"), Bytes: min(int64(n.memory)/128, 32<<20),

@@ -46,6 +46,7 @@ import (
 // Config is what New needs.
 type Config struct {
 	Name       string
+	MemoryPath string // see feed.Watch
 	Topology   *topology.Topology
 	Peers      *transport.Peers
 	Server     *transport.Server
@@ -80,7 +81,7 @@ func New(config Config) *Node {
 	}
 	n := &Node{
 		asks:    lru.New[question, *atomic.Int64](questionsKept),
-		Watcher: feed.Watch(config.Name, config.Topology, config.Peers, config.Now),
+		Watcher: feed.Watch(config.Name, config.MemoryPath, config.Topology, config.Peers, config.Now),
 		config:  config,
 		fuser:   root.NewFuser(config.Pool, config.Registerer),
 		cache:   cache.New(config.CacheBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),

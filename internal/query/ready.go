@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (n *Node) Close() {
 func (n *Node) watchReadiness(ctx context.Context) {
 	var previous error
 	for ctx.Err() == nil {
-		fault, pause := errNotHeard, checkPeriod/10
+		fault, pause := cmp.Or(n.Loss(), errNotHeard), checkPeriod/10
 		if n.Ready() {
 			fault, pause = n.ownFault(ctx), checkPeriod
 		}

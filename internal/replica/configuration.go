@@ -32,7 +32,7 @@ type configuration struct {
 	identity  uint64
 	ancestors []uint64 // the identities of the histories from which this one has forked, its parent last
 	founders  []uint64 // the marks (state.founder) of the folders on which the history began, if `fanout init` began it
-	// version is that of the newest topology under which the configuration has changed. If an older
+	// version is that of the newest topology under which the group has had a leader. If an older
 	// topology lacks a store, the store may have been added since, and was not necessarily removed.
 	version int
 	fork    fork

@@ -45,6 +45,12 @@ func (g *Group) mayLackFork() bool {
 	return l.exists() && eraOf(l.term) > eraOf(max(l.last().term, g.newestConfiguration().fork.term))
 }
 
+// mayHaveBeenLeftOut reports whether the topology has changed twice since a configuration. One change may have removed a voter for
+// a fork, and the next have listed it again. Neither it nor a peer whose disk has gone back would know, so they ask the other holders.
+func (g *Group) mayHaveBeenLeftOut(r configuration) bool {
+	return r.index > 0 && g.core.topology.Version >= r.version+2
+}
+
 // witnesses returns the stores that a replica asks if it is about to found or fork its shard: all of the cluster's. The topology
 // says only where the shard should be, and it may still be running on any of the rest.
 func (g *Group) witnesses() (names []string) {

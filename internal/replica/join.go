@@ -104,12 +104,19 @@ func (g *Group) poll() poll {
 			}
 		}
 	}
+	if g.mayHaveBeenLeftOut(newest) {
+		for _, name := range slices.Concat(newest.members(), g.wanted) {
+			if name != g.core.name && g.core.lists(name) && g.reportOf(name) == nil {
+				p.silent = with(p.silent, name)
+			}
+		}
+	}
 	if p.lost > 0 && !p.anyJoined {
 		// The configuration may come from an old disk, and the empty store may have left the group
 		// long ago. The topology then names its successor, which the configuration lacks.
 		for _, name := range g.wanted {
 			if name != g.core.name && !newest.holds(name) && !slices.Contains(asked, name) && g.reportOf(name) == nil {
-				p.silent = append(p.silent, name)
+				p.silent = with(p.silent, name)
 			}
 		}
 	}

@@ -29,10 +29,18 @@ func (g *Group) reshape() {
 	if !due {
 		return
 	}
-	next.version = max(next.version, g.core.topology.Version)
+	next.version = max(next.version, g.listedAt())
 	if g.raft.ProposeConfChange(next.proposal()) == nil { // Raft drops it during a handover
 		g.logger.Info("changing the configuration", "holders", next.holders, "voters", next.voters, "incoming", next.incoming, "removing", next.removals)
 	}
+}
+
+// listedAt returns the version of the topology, or 0 if that has removed this store.
+func (g *Group) listedAt() int {
+	if !g.core.lists(g.core.name) {
+		return 0
+	}
+	return g.core.topology.Version
 }
 
 func (g *Group) nextConfiguration(r configuration) (next configuration, due bool) {
@@ -60,8 +68,10 @@ func (g *Group) nextConfiguration(r configuration) (next configuration, due bool
 	if unsettled {
 		return r, true
 	}
-	next, due = g.nextMove(r)
-	return next, due && !g.disputed() && g.couldCommit(next)
+	if next, due = g.nextMove(r); due && !g.disputed() && g.couldCommit(next) {
+		return next, true
+	}
+	return r, r.version < g.listedAt() && g.couldCommit(r) // see mayHaveBeenLeftOut
 }
 
 // founders returns the marks that `fanout init` has left on the holders' folders. The leader has polled them all.

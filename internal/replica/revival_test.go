@@ -46,18 +46,44 @@ func TestKnownASecondInitLosesNothing(t *testing.T) {
 	a.expectServed("H3", w.books[0].writes)
 }
 
-func TestKnownAStoreThatIsListedAgainRevivesNothing(t *testing.T) {
-	w, a, b, c := withOneOfTwoVotersDead(t)
-	w.manyHistories = true
-	w.listAllBut("a")
-	w.run(3 * time.Second)
-	b.recoverAll()
-	b.requireRecovered()
+func TestAStoreThatIsListedAgainRevivesNothing(t *testing.T) {
+	t.Parallel()
+	for name, old := range map[string]bool{"its partner's disk is empty": false, "its partner's disk is old": true} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, c := withOneOfTwoVotersDead(t)
+			bad := emptyDisk()
+			if old {
+				bad = b.disk.clone()
+			}
+			w.listAllBut("a")
+			w.run(3 * time.Second)
+			b.recoverAll()
+			b.requireRecovered()
+			c.kill()
+			w.listAllBut()
+			b.restartWith(bad)
+			a.start()
+			w.run(time.Minute)
+			for _, s := range []*store{a, b} {
+				require.False(t, s.status(0).Serving)
+				require.Contains(t, s.status(0).Problem, "waiting to compare logs with c")
+			}
+		})
+	}
+}
+
+// The shard has a leader while the topology changes, so its two voters know that neither was removed.
+func TestEditsOfTheTopologyLeaveTwoVotersFreeToRestart(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1, "d")
 	c.kill()
+	w.run(demoteAfter + 2*time.Second)
+	w.listAllBut("d")
 	w.listAllBut()
+	w.run(time.Second)
+	a.restartWith(a.disk)
 	b.restartWith(emptyDisk())
-	a.start()
-	a.expectServed("H18", w.books[0].writes)
+	w.untilWritesSucceed()
 }
 
 // revivedWorld has moved shard 0 to d, e and f. Then a, b and c start with the first topology: a with an old disk, b

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store"
@@ -23,11 +24,13 @@ import (
 // A watched cluster has a query node's feed.
 type watched struct {
 	*loaded
-	feed *feed.Watcher
+	feed   *feed.Watcher
+	peers  *transport.Peers
+	memory string // the feed's file
 }
 
 func startWatched(t *testing.T) *watched {
-	c := &watched{loaded: &loaded{Cluster: storetest.Start(t), t: t}}
+	c := &watched{loaded: &loaded{Cluster: storetest.Start(t), t: t}, memory: filepath.Join(t.TempDir(), feed.MemoryFile)}
 	c.restartFeed()
 	c.write(0, 10)
 	c.settle()
@@ -39,9 +42,16 @@ func (c *watched) restartFeed() {
 		c.feed.Close()
 	}
 	peers := c.Peers("query-0")
-	w := feed.Watch("query-0", c.Layout, peers, time.Now)
+	w := feed.Watch("query-0", c.memory, c.Layout, peers, time.Now)
 	c.t.Cleanup(func() { w.Close(); peers.Close() })
-	c.feed = w
+	c.feed, c.peers = w, peers
+}
+
+// acceptTheLoss does to the query node what its refusal says.
+func (c *watched) acceptTheLoss() {
+	c.feed.Close()
+	require.NoError(c.t, os.Remove(c.memory))
+	c.restartFeed()
 }
 
 // settle waits until all stores are ready, and for a few polls.
@@ -225,12 +235,59 @@ func TestAQueryNodeRefusesAShardThatHasLostWrites(t *testing.T) {
 				lose(c)
 				require.ErrorContains(t, c.cover(), problem)
 				require.Empty(t, c.feed.Holders(0), "nor does it write")
-				c.restartFeed()
+				for range 2 {
+					c.restartFeed()
+					c.settle()
+					require.ErrorContains(t, c.cover(), problem, "a restart forgets nothing")
+					require.ErrorContains(t, c.feed.Loss(), "delete `histories`")
+					require.Empty(t, c.feed.Holders(0))
+				}
+				c.acceptTheLoss()
 				c.settle()
 				require.NoError(t, c.cover())
 			})
 		})
 	}
+}
+
+// The topology is written by hand, has the cluster's name and version 1, and lists none of the old stores.
+func TestInitOnStoresThatReplaceTheOldOnesIsRefused(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startWatched(t)
+		c.feed.Close()
+		other := *c.Layout
+		other.Nodes, other.Shards = slices.Clone(other.Nodes), slices.Repeat([][]string{{"x", "y", "z"}}, len(other.Shards))
+		for i, name := range other.Shards[0] {
+			other.Nodes[i].Name = name
+		}
+		c.Layout = &other
+		c.replaceAll(func(i int) string { return c.Found(t, i) })
+		c.restartFeed()
+		c.settle()
+		require.ErrorContains(t, c.cover(), "a second `fanout init`")
+		require.Empty(t, c.feed.Holders(0))
+	})
+}
+
+func TestAQueryNodeThatWasDownFollowsWhatAnOperatorHasDone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startWatched(t)
+		whileDown := func(do func()) {
+			c.feed.Close()
+			do()
+			c.restartFeed()
+			c.settle()
+			require.NoError(t, c.cover())
+		}
+		whileDown(func() { c.replaceAll(func(i int) string { return c.Stores[i].Dir() }) })
+		var kept []string
+		whileDown(func() { kept = c.replaceAll(c.restorer(c.Stores[0].BackUp(t))) })
+		whileDown(func() { c.replaceAll(func(i int) string { return kept[i] }) })
+		whileDown(func() { // a backup that has another root
+			c.replaceAll(func(i int) string { return c.Found(t, i) })
+			c.replaceAll(c.restorer(c.Stores[0].BackUp(t)))
+		})
+	})
 }
 
 func TestAReadIsRefusedByAnotherHistoryThanItWasMeantFor(t *testing.T) {

@@ -79,7 +79,7 @@ func watch(t *testing.T, now func() time.Time, progress ...Progress) (*Watcher, 
 	}
 	peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
 	peers.Dial = network.Dial
-	w := Watch("query-0", layout, peers, now)
+	w := Watch("query-0", "", layout, peers, now)
 	t.Cleanup(func() { w.Close(); peers.Close() })
 	require.Eventually(t, func() bool {
 		v := w.View()

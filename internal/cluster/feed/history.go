@@ -14,9 +14,9 @@ import (
 const (
 	otherHistory = "it has another history of the shard than the stores that this node's topology names: give every node the current topology"
 	otherRoot    = "it has a history that does not descend from the one that this query node has used, as after a second `fanout init`: " +
-		"put back the stores' own folders, or accept the loss and restart the query nodes"
+		"put back the stores' own folders, or " + acceptTheLoss
 	wentBack = "the shard has gone on without writes that this query node has heard of, as from old copies of two disks: " +
-		"put back a store's latest folder, or accept the loss and restart the query nodes"
+		"put back a store's latest folder, or " + acceptTheLoss
 )
 
 // vet returns a replica's report, or what is left of it if the replica must not be used.
@@ -29,6 +29,9 @@ func (w *Watcher) vet(s *store, r Replica) Replica {
 	case w.tooEarlyFor(r) || !slices.Contains(w.placed[r.Shard], s) && w.awaitsOwnStores(r.Shard):
 		return Replica{Shard: r.Shard, History: r.History, Problem: "this node has yet to hear the shard's other stores", unproven: true}
 	}
+	if why := w.objection(r); why != "" {
+		return r.refused(why)
+	}
 	return r
 }
 
@@ -39,9 +42,17 @@ func (r Replica) refused(why string) Replica {
 
 // unvouched reports whether a history is new to this node, and none of the stores that should have the shard has it.
 func (w *Watcher) unvouched(shard int, history uint64) bool {
-	return history != 0 && history != w.histories[shard] && !slices.ContainsFunc(w.placed[shard], func(s *store) bool {
-		return slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard && r.History == history })
-	})
+	return history != 0 && history != w.histories[shard] && w.ownStoresWith(shard, history) == 0
+}
+
+// ownStoresWith counts the stores that should have a shard, and were last heard to have that history of it.
+func (w *Watcher) ownStoresWith(shard int, history uint64) (n int) {
+	for _, s := range w.placed[shard] {
+		if slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard && r.History == history }) {
+			n++
+		}
+	}
+	return n
 }
 
 // outvoted reports whether two of the stores that should have a shard agree on another history than this. Stores
@@ -66,15 +77,7 @@ func (w *Watcher) tooEarlyFor(r Replica) bool {
 	if r.History == 0 || w.shards[r.Shard].SafeTime != math.MinInt64 {
 		return false
 	}
-	unheard, agreeing := 0, 0
-	for _, s := range w.placed[r.Shard] {
-		if w.awaits(s) {
-			unheard++
-		} else if slices.ContainsFunc(s.replicas, func(o Replica) bool { return o.Shard == r.Shard && o.History == r.History }) {
-			agreeing++
-		}
-	}
-	return unheard > 0 && agreeing < 2
+	return slices.ContainsFunc(w.placed[r.Shard], w.awaits) && w.ownStoresWith(r.Shard, r.History) < 2
 }
 
 // awaitsOwnStores reports whether this node has yet to learn a shard's log, and may soon from a store that should have it. Old

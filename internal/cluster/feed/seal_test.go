@@ -64,7 +64,7 @@ func (s *split) start(name, address string, reaches map[string]string) *Watcher 
 	}
 	peers := transport.NewPeers(transport.Identity{Node: name}, &layout)
 	peers.Dial = s.network.Dial
-	w, server := Watch(name, &layout, peers, time.Now), s.serve(name)
+	w, server := Watch(name, "", &layout, peers, time.Now), s.serve(name)
 	server.Handle(SealMethod, w.ServeSeal)
 	go server.Serve(s.network.Listen(address))
 	s.Cleanup(func() { w.Close(); peers.Close() })

@@ -87,6 +87,7 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 			changed = true
 		}
 		w.timelines[r.Shard], w.histories[r.Shard], w.roots[r.Shard] = r.Timeline, r.History, r.Root
+		w.supersede(r)
 		if w.frontier.hear(r.Shard, r.Timeline, sent.Add(-time.Duration(r.Lag)*time.Millisecond)) {
 			changed = true
 		}

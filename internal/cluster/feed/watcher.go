@@ -56,6 +56,7 @@ type Watcher struct {
 	timelines   []Timeline       // for each shard, of the log that all of this is about
 	histories   []uint64         // and its Replica.History
 	roots       []uint64         // and its Replica.Root
+	recalled    map[int]memory   // by shard, what it had heard before its start, until it hears as much again
 	generation  uint64           // how often it has had to forget all that
 	forgotAt    time.Time
 	frontier    *Frontier
@@ -92,14 +93,18 @@ type store struct {
 	ignoredFlags, setAside []string
 }
 
-// Watch starts to poll every store, as the query node of that name.
-func Watch(name string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
+// Watch starts to poll every store, as the query node of that name. memoryPath is its MemoryFile, or "" to keep none.
+func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
 	w := &Watcher{name: name, peers: peers, now: now, began: monotonic.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(monotonic.Now())}
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
 	w.timelines, w.histories = make([]Timeline, len(t.Shards)), make([]uint64, len(t.Shards))
 	w.roots, w.frontier = make([]uint64, len(t.Shards)), NewFrontier(w.timelines)
+	if memoryPath != "" {
+		w.recalled = recall(memoryPath, t)
+		w.polls.Go(func() { w.remember(memoryPath, t.Cluster) })
+	}
 	w.SetTopology(t)
 	w.polls.Go(func() {
 		for sleep(w.ctx, idleViewLife) {

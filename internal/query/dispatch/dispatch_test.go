@@ -28,7 +28,7 @@ func TestAJobGoesOutAgainIfEveryStoreLeftItInTurn(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			c := storetest.Start(t)
 			polled := c.Peers("query-0")
-			w := feed.Watch("query-0", c.Layout, polled, time.Now)
+			w := feed.Watch("query-0", "", c.Layout, polled, time.Now)
 			t.Cleanup(func() { w.Close(); polled.Close() })
 			require.Eventually(t, w.Ready, time.Minute, 10*time.Millisecond)
 

@@ -33,6 +33,8 @@ type Store struct {
 	Hung   atomic.Bool // whatever reads its wall clock waits, and so its event loop stands still
 	// Stop is called at the end of the test, if not before.
 	Stop func()
+
+	peers *transport.Peers // nil once it has stopped
 }
 
 // Start starts three stores, each of which holds all three shards.
@@ -71,9 +73,20 @@ func (c *Cluster) Restart(t *testing.T, i int, dir string) {
 	c.Stores[i] = c.start(t, c.Layout.Nodes[i].Name, c.Network.Listen(c.Layout.Nodes[i].RPC), dir)
 }
 
+// SetTopology copies a topology to every store. Restart goes by the order of its nodes.
+func (c *Cluster) SetTopology(t *testing.T, next *topology.Topology) {
+	c.Layout = next
+	for _, s := range c.Stores {
+		if s.peers != nil {
+			s.peers.SetTopology(next)
+			require.NoError(t, s.SetTopology(next))
+		}
+	}
+}
+
 func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *Store {
 	server, peers := transport.NewServer(c.Identity(name)), c.Peers(name)
-	s := &Store{Folder: dir}
+	s := &Store{Folder: dir, peers: peers}
 	now := func() time.Time {
 		for s.Hung.Load() {
 			time.Sleep(10 * time.Millisecond)
@@ -90,6 +103,7 @@ func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *
 		require.NoError(t, node.Close())
 		server.Close()
 		peers.Close()
+		s.peers = nil
 	})
 	t.Cleanup(s.Stop)
 	return s
