@@ -257,6 +257,9 @@ func (p scenario) search(t *testing.T, b bounds) *search {
 		{Version: 2, Nodes: first.Nodes, Shards: [][]string{strings.Split(p.movedTo, "")}},
 		{Version: 3, Nodes: first.Nodes, Shards: [][]string{s.wanted}},
 	}
+	if p.movedTo == "" {
+		layouts[1].Version = 2 // a leap of two would have every poll ask more stores, and so hide flaws
+	}
 	for range cap(s.idle) {
 		s.idle <- &explorer{s, newRunner(layouts)}
 	}
