@@ -12,5 +12,9 @@ A node that misses any store learns no seal past that of one that did not know i
 **Test.** `feed.TestANewNodeHoldsItsSealBackForOneThatHasNotHeardOfIt`, `TestANodeTellsTheStoresWhomItReckonsWith`.
 **Cost.** The poll and the report change. If a node is added within 35 s of losing a query node, and a store is down, its seal stands still for the rest of that time.
 
-**What stays** (`feed.TestKnownANewNodeCanBeContradictedAfterACutInTwoStages`). The stores must remember the old node for as long as its last replica answers. They do not if it lost them over 5 s before that
-replica did, or if they all restart. Remembering it for ever would stop the seal of every node that is added while a zone is down (P20).
+**A cut in two stages.** The old node lost two stores long before its own store did, so they had forgotten it. They now keep its last poll while they run. A node goes by an old one only in its first 35 s,
+if some store has never answered it, and its topology lists the sender. **Test.** `feed.TestANewNodeIsNotContradictedAfterACutInTwoStages`.
+**Cost.** A flag in the poll. A node that starts while a store is down, beside a listed query node that died before it was added, reports that one's last seal for 35 s.
+
+**What stays** (`feed.TestKnownANewNodeCanBeContradictedIfNoStoreRemembersTheOld`). The other stores have all restarted since they heard the old node, or the new node has been kept from the old one's store since before that store was cut off.
+The first looks like a restart beside a dead zone, where the seal must move (P20). Holding the seal for the second would stop it for as long as a zone is down.

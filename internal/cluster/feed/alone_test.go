@@ -55,16 +55,15 @@ func TestALoneReplicaReckonsWithAQueryNodeThatOnlyItsStoreKnows(t *testing.T) {
 	})
 }
 
-// besideSilentNode has the stores hear one last poll from another query node. So much later, some
+// besideSilentNode has the stores hear one last poll from another query node. Then some
 // are lost, and the others' seal moves on. It returns the seal of that poll.
-func besideSilentNode(t *testing.T, knows []string, later time.Duration, lost int) (w *Watcher, seal int64) {
+func besideSilentNode(t *testing.T, knows []string, lost int) (w *Watcher, seal int64) {
 	p := Progress{Serving: true, SafeTime: 9000, Seal: 5000}
 	w, stores := watch(t, time.Now, p, p, p)
 	for _, s := range stores {
 		_, err := s.Serve(t.Context(), "query-9", poll{knows: knows, learned: p.Seal}.encode())
 		require.NoError(t, err)
 	}
-	time.Sleep(later)
 	for _, s := range stores[:lost] {
 		s.server.Close()
 	}
@@ -88,7 +87,7 @@ func TestANewNodeHoldsItsSealBackForOneThatHasNotHeardOfIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				w, seal := besideSilentNode(t, c.knows, 0, c.lost)
+				w, seal := besideSilentNode(t, c.knows, c.lost)
 				time.Sleep(mostBehind)
 				require.Equal(t, c.holds, w.View().Seal == seal)
 				time.Sleep(10 * time.Second)
@@ -113,15 +112,57 @@ func TestANodeTellsTheStoresWhomItReckonsWith(t *testing.T) {
 	})
 }
 
-// The other node lost these stores long before its own store did, so they no longer remember it.
-func TestKnownANewNodeCanBeContradictedAfterACutInTwoStages(t *testing.T) {
-	var learned, reported int64
+// addedLate has the stores hear one last poll from another query node. A minute later the
+// first store is lost, and this node starts. It returns the seal of that poll, which the stores have passed.
+func addedLate(t *testing.T, other string, knows []string) (w *Watcher, seal int64) {
+	p := Progress{Serving: true, SafeTime: 9000, Seal: 5001}
+	stores, start := fakeStores(t, 2, p, p, p)
+	for _, s := range stores {
+		_, err := s.Serve(t.Context(), other, poll{knows: knows, learned: 5000}.encode())
+		require.NoError(t, err)
+	}
+	time.Sleep(time.Minute)
+	stores[0].server.Close()
+	return start(time.Now), 5000
+}
+
+// The other node may have kept the first store, and be cut off with it now.
+func TestANewNodeIsNotContradictedAfterACutInTwoStages(t *testing.T) {
+	for name, c := range map[string]struct {
+		other string
+		knows []string
+		holds bool
+	}{
+		"it is new":                   {other: "query-1", holds: true},
+		"it has only restarted":       {other: "query-1", knows: []string{"query-0"}},
+		"the other node was replaced": {other: "query-9"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w, seal := addedLate(t, c.other, c.knows)
+				time.Sleep(mostBehind)
+				require.Equal(t, c.holds, w.View().Seal == seal)
+				time.Sleep(10 * time.Second)
+				require.Greater(t, w.View().Seal, seal)
+			})
+		})
+	}
+}
+
+// The other node is cut off with the first store, and the rest have restarted since they last heard from it.
+func TestKnownANewNodeCanBeContradictedIfNoStoreRemembersTheOld(t *testing.T) {
+	var reported int64
+	p := Progress{Serving: true, SafeTime: 9000, Seal: 5001}
 	bubble.Test(t, func(t *testing.T) {
-		w, seal := besideSilentNode(t, nil, time.Minute, 1)
+		stores, start := fakeStores(t, 2, p, p, p)
+		_, err := stores[0].Serve(t.Context(), "query-1", poll{learned: p.Seal - 1}.encode())
+		require.NoError(t, err)
+		stores[0].server.Close()
+		w := start(time.Now)
 		time.Sleep(5 * time.Second)
-		learned, reported = seal, w.View().Seal
+		reported = w.View().Seal
 	})
-	known.Bug(t, "H14", func(t known.T) { require.Equal(t, learned, reported) })
+	known.Bug(t, "H14", func(t known.T) { require.Less(t, reported, p.Seal) })
 }
 
 // The others may be dead, or may have been cut off and have reported a later seal.

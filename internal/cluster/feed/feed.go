@@ -114,6 +114,7 @@ type poll struct {
 
 	knows   []string // the other query nodes that it reckons with
 	learned int64    // the seal that it has learned
+	unmet   bool     // see Watcher.unmet
 }
 
 func (p poll) encode() []byte {
@@ -133,6 +134,7 @@ func (p poll) encode() []byte {
 		e.String(name)
 	}
 	e.Varint(p.learned)
+	e.Bool(p.unmet)
 	return e.B
 }
 
@@ -146,7 +148,7 @@ func decodePoll(b []byte) (poll, error) {
 	for range d.Count() {
 		p.knows = append(p.knows, d.String())
 	}
-	p.learned = d.Varint()
+	p.learned, p.unmet = d.Varint(), d.Bool()
 	return p, d.Finish()
 }
 
@@ -155,7 +157,7 @@ type report struct {
 	clock    int64
 	replicas []Replica
 	pollers  []string // the query nodes that hold a lease
-	mostSeal int64    // the least seal that was learned by one of late that does not know the asker
+	mostSeal int64    // the least seal that was learned by one that does not know the asker; see Publisher.Serve
 
 	settings     settings.Settings // the newest that the store knows of
 	ignoredFlags []string

@@ -64,10 +64,20 @@ func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 
 // watch follows three stores that stand at the given progress, inside a bubble.
 func watch(t *testing.T, now func() time.Time, progress ...Progress) (*Watcher, []*fakeStore) {
-	layout, err := topology.New(3, 1)
+	stores, start := fakeStores(t, 1, progress...)
+	w := start(now)
+	require.Eventually(t, func() bool {
+		v := w.View()
+		return w.Ready() && v.Shards[0][0].Serving && v.Shards[0][len(progress)-1].Serving
+	}, 20*time.Second, time.Millisecond)
+	return w, stores
+}
+
+// fakeStores runs the stores of a topology with so many query nodes, of which start starts the first.
+func fakeStores(t *testing.T, queries int, progress ...Progress) (stores []*fakeStore, start func(now func() time.Time) *Watcher) {
+	layout, err := topology.New(3, queries)
 	require.NoError(t, err)
 	var network transporttest.Network
-	var stores []*fakeStore
 	for i, p := range progress {
 		layout.Nodes[i].RPC = layout.Nodes[i].Name
 		s := &fakeStore{progress: p, server: transport.NewServer(transport.Identity{Node: layout.Nodes[i].Name})}
@@ -77,15 +87,13 @@ func watch(t *testing.T, now func() time.Time, progress ...Progress) (*Watcher, 
 		t.Cleanup(s.server.Close)
 		stores = append(stores, s)
 	}
-	peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
-	peers.Dial = network.Dial
-	w := Watch("query-0", "", layout, peers, now)
-	t.Cleanup(func() { w.Close(); peers.Close() })
-	require.Eventually(t, func() bool {
-		v := w.View()
-		return w.Ready() && v.Shards[0][0].Serving && v.Shards[0][len(progress)-1].Serving
-	}, 20*time.Second, time.Millisecond)
-	return w, stores
+	return stores, func(now func() time.Time) *Watcher {
+		peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
+		peers.Dial = network.Dial
+		w := Watch("query-0", "", layout, peers, now)
+		t.Cleanup(func() { w.Close(); peers.Close() })
+		return w
+	}
 }
 
 func TestNoViewMissesAnAnnouncedBackfill(t *testing.T) {

@@ -43,7 +43,7 @@ type Publisher struct {
 	leaseholders map[string]leaseholder
 }
 
-// A leaseholder is a query node that may hold a lease, or lately did.
+// A leaseholder is a query node that may hold a lease, or once did.
 type leaseholder struct {
 	poll  // its last
 	until time.Time
@@ -75,12 +75,12 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	close(p.polled)
 	p.polled = make(chan struct{})
 	r := report{epoch: p.epoch, mostSeal: math.MaxInt64}
-	maps.DeleteFunc(p.leaseholders, func(_ string, l leaseholder) bool { return time.Since(l.until) > strangerStays })
 	for name, l := range p.leaseholders {
 		if name != "" && time.Now().Before(l.until) {
 			r.pollers = append(r.pollers, name)
 		}
-		if name != "" && name != from && !slices.Contains(l.knows, from) {
+		mayAnswer := time.Since(l.until) <= strangerStays || poll.unmet && slices.Contains(poll.knows, name)
+		if name != "" && name != from && mayAnswer && !slices.Contains(l.knows, from) {
 			r.mostSeal = min(r.mostSeal, l.learned)
 		}
 	}

@@ -227,6 +227,12 @@ func (w *Watcher) mostSeal(now time.Time) int64 {
 	return most
 }
 
+// unmet reports whether some store has never answered this node, and may still vouch for what it has not
+// sealed. It has then told no query node of this one, and may be with one that the other stores lost long before.
+func (w *Watcher) unmet() bool {
+	return monotonic.Since(w.began) < strangerStays && slices.ContainsFunc(w.stores, func(s *store) bool { return s.heardAt.IsZero() })
+}
+
 // seal takes in a seal that every shard has reached, and returns the Seal and the
 // SealBound of a view that is built now. The caller holds mu.
 func (w *Watcher) seal(common int64, now time.Time) (reported, bound int64) {

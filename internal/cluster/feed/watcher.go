@@ -200,7 +200,7 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	defer w.mu.Unlock()
 	p := poll{epoch: epoch, writable: w.writable, settings: w.settings.Settings, since: map[int]int64{}}
 	p.knows, p.learned = slices.AppendSeq(slices.Clone(s.strangers), maps.Keys(w.queryPeers)), w.ledger.learned
-	p.clocks.Wall = w.now().UnixMilli()
+	p.clocks.Wall, p.unmet = w.now().UnixMilli(), w.unmet()
 	if !w.clock.IsZero() {
 		p.clocks.Shards = w.clock.Add(monotonic.Since(w.clockAt)).UnixMilli()
 	}
