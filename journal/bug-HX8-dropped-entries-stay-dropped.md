@@ -4,9 +4,8 @@
 
 **Cause.** A catch-up had cut the log to a state that its uncommitted entries did not follow. The segment with the first of those was deleted, and replay took the rest for a log whose start is missing.
 
-**Fix.** Entries of an earlier term than the base's cannot follow it, so replay drops them too.
+**Fix.** Nothing in a base tells such entries from those that follow it: a first fix went by their terms, and missed those of a later one. So a log that has no entries writes a record that says so, before its state.
 
 **Test.** `replica.TestEntriesThatACutHasDroppedAreNotReplayed`.
 
-**What stays.** Dropped entries of a later term than the base's are still replayed, until the replica has written one more. After a gap they look like a log without its start, which is erased and refilled from its peers.
-With no gap they come back, uncommitted, until a leader overwrites them. A mend needs a record that says "drop all", which was not tried. `replica.TestKnownDroppedEntriesOfALaterTermAreNotReplayed` is expected to fail.
+**Cost.** The log's format is 4. Three bytes with each state of a log without entries.

@@ -366,7 +366,7 @@ func (c *core) save(readies []ready) bool {
 	var records [][]byte
 	for shard, l := range c.logs {
 		if l.dirty || c.writeErr != nil {
-			records = append(records, l.record(shard))
+			records = append(records, l.records(shard)...)
 		}
 	}
 	starts := make([]int, len(readies))

@@ -149,8 +149,8 @@ func (l *log) add(e *raftpb.Entry, at wal.Position) {
 func (l *log) cut(b base) {
 	l.base, l.dirty = b, true
 	l.commit = max(l.commit, b.index)
-	if b.index > 0 && b.index < l.first && len(l.slots) > 0 && l.slots[0].term >= b.term {
-		return // nothing to drop; in replay, a later base closes any gap, and entries of an earlier term are ones that b had dropped
+	if b.index > 0 && b.index < l.first && len(l.slots) > 0 {
+		return // nothing to drop; in replay, a later base closes any gap
 	}
 	if i := b.index - l.first; i < uint64(len(l.slots)) && l.slots[i].term == b.term {
 		l.slots = slices.Clone(l.slots[i+1:])

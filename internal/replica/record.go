@@ -15,6 +15,7 @@ import (
 const (
 	stateRecord = iota + 1
 	entryRecord
+	emptyRecord // the log has no entries
 )
 
 func (p position) encode(e *wire.Encoder) {
@@ -102,6 +103,18 @@ func (s state) record(shard int) []byte {
 	return e.B
 }
 
+// records returns what saves the log's state. A cut may have dropped entries that are still on disk. Nothing in
+// a base tells those from entries that follow it, so a log without entries says so.
+func (l *log) records(shard int) [][]byte {
+	if len(l.slots) > 0 {
+		return [][]byte{l.record(shard)}
+	}
+	var e wire.Encoder
+	e.Int(shard)
+	e.Byte(emptyRecord)
+	return [][]byte{e.B, l.record(shard)}
+}
+
 func decodeState(d *wire.Decoder) state {
 	s := state{term: d.Uvarint(), vote: d.Uvarint(), commit: d.Uvarint(), base: decodeBase(d), lost: d.Bool()}
 	unfit := d.Byte()
@@ -162,6 +175,8 @@ func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
 			l.state = s
 		case entryRecord:
 			l.add(decodeEntry(d), at)
+		case emptyRecord:
+			l.slots, l.configurations = nil, nil
 		default:
 			return fmt.Errorf("a record is of unknown kind %d: run the version of Fanout that wrote it", kind)
 		}

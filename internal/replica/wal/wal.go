@@ -17,7 +17,7 @@ import (
 
 const (
 	magic   = "fanout wal"
-	version = 3
+	version = 4
 	pattern = "%010d.wal"
 
 	// segmentRecords ends a segment of small records early, since the log's user
