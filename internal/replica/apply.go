@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -68,19 +70,27 @@ func (g *Group) feedMachine() {
 	if len(entries) == 0 || g.log.damage != nil {
 		return
 	}
+	loaded := g.stampedAt == position{}
 	g.work(func() func() {
-		results, err := applyAll(g.machine, entries)
+		results, err := applyAll(g.machine, entries, loaded)
 		return func() { g.noteApplied(entries, results, err) }
 	})
 }
 
 // applyAll returns a result for each entry before the first that fails.
-func applyAll(m Machine, entries []*raftpb.Entry) ([]any, error) {
+//
+// A machine that has just been loaded may be ahead of the saved commit index, and then no term says which entry
+// it ends at. So it is told the stamp that it must end at.
+func applyAll(m Machine, entries []*raftpb.Entry, loaded bool) ([]any, error) {
 	results := make([]any, len(entries))
 	for i, e := range entries {
 		if p, ok := proposalIn(e); ok {
+			entry := p.entry(e.GetIndex())
+			if loaded {
+				entry.Previous, loaded = p.previous, false
+			}
 			var err error
-			if results[i], err = m.Apply(p.entry(e.GetIndex())); err != nil {
+			if results[i], err = m.Apply(entry); err != nil {
 				return results[:i], err
 			}
 		}
@@ -96,7 +106,12 @@ func (g *Group) noteApplied(entries []*raftpb.Entry, results []any, err error) {
 			g.stampedAt, g.safeTime = position{e.GetTerm(), e.GetIndex()}, p.stamp
 		}
 	}
-	if g.machineErr = nil; err != nil && !g.noteCorruption(err) {
+	if g.machineErr = nil; errors.Is(err, ErrDiverged) {
+		if !g.yields() {
+			g.giveWay(err.Error(), configuration{})
+		}
+		g.yielding.apart = g.applied < g.log.commit
+	} else if err != nil && !g.noteCorruption(err) {
 		g.machineErr, g.retryAt = err, g.core.ticks+retryTicks
 		g.avoidLeading()
 	}

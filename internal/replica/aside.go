@@ -14,6 +14,7 @@ import (
 type yielding struct {
 	reason  string        // empty if there is none
 	next    configuration // of the history to join, if that is known
+	apart   bool          // the machine has refused an entry of the log, which is a copy of a peer's
 	copied  bool
 	copyErr error
 	copyAt  int // the tick from which to try again
@@ -126,15 +127,13 @@ func (g *Group) copyLog(disk wal.Disk, saved uint64) (err error) {
 	}
 	r = configuration{holders: r.holders, voters: r.holders, version: r.version, identity: g.core.rand.Uint64() | 1, fork: r.fork}
 	s := state{term: max(l.term, last.term, foundingTerm) + 1, base: start}
-	var records [][]byte
-	if saved > last.index {
+	if saved > last.index || saved > 0 && (saved < start.index || g.yielding.apart) { // the log does not go on from the machine
 		r.index = saved
-		s.base = base{position{s.term, saved}, 0, r}
-	} else {
-		r.index = last.index + 1
-		records = append(records, recordOf(g.shard, r.entry(s.term, r.index)))
+		s.base, s.commit = base{position{s.term, saved}, 0, r}, saved
+		_, err = file.Append((&log{state: s}).records(g.shard))
+		return err
 	}
-	s.commit = r.index
-	_, err = file.Append(append(records, s.record(g.shard)))
+	r.index, s.commit = last.index+1, last.index+1
+	_, err = file.Append([][]byte{recordOf(g.shard, r.entry(s.term, r.index)), s.record(g.shard)})
 	return err
 }

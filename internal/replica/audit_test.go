@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -58,11 +59,28 @@ type step struct {
 
 // writesOn returns the data of every write that a disk has of a shard, in its machine or in its log.
 func (w *world) writesOn(d disk, shard int) map[string]bool {
-	writes := w.writesIn(d.machines[shard])
+	return w.writesUpTo(w.logOn(d, shard), math.MaxUint64-1, d.machines[shard])
+}
+
+// committedOn is writesOn without those that the disk does not know to be committed, and without a backup's.
+func (w *world) committedOn(d disk, shard int) map[string]bool {
+	l := w.logOn(d, shard)
+	if l.machineCorrupt {
+		return w.writesUpTo(l, l.commit, simState{})
+	}
+	return w.writesUpTo(l, l.commit, d.machines[shard])
+}
+
+func (w *world) logOn(d disk, shard int) *log {
 	_, logs, err := openLogs(d.log.Clone(), simLogBytes)
 	require.NoError(w, err)
-	if l := logs[shard]; l != nil && len(l.slots) > 0 {
-		entries, _ := l.Entries(l.first, l.last().index+1, math.MaxUint64)
+	return cmp.Or(logs[shard], &log{})
+}
+
+func (w *world) writesUpTo(l *log, index uint64, machine simState) map[string]bool {
+	writes := w.writesIn(machine)
+	if len(l.slots) > 0 {
+		entries, _ := l.Entries(l.first, min(index, l.last().index)+1, math.MaxUint64)
 		for _, e := range entries {
 			if p, ok := proposalIn(e); ok && len(p.data) > 0 {
 				writes[string(p.data)] = true
@@ -95,6 +113,10 @@ func (m *simMachine) Apply(e Entry) (any, error) {
 		return nil, syscall.ENOSPC
 	}
 	s.check(m.index > 0 && e.Index > m.index, "%s/%d applies %d after %d", s.name, m.shard, e.Index, m.index)
+	if e.Previous != 0 && e.Previous != m.stamp {
+		s.check(s.manyHistories, "%s/%d: entry %d does not follow its state", s.name, m.shard, e.Index)
+		return nil, ErrDiverged
+	}
 	s.check(e.Stamp >= m.stamp, "%s/%d: stamps go back at %d", s.name, m.shard, e.Index)
 	next := simState{e.Index, xxhash.Sum64(fmt.Append(nil, m.hash, e.Stamp, string(e.Data))), e.Stamp}
 	s.steps[next.hash] = step{m.hash, string(e.Data)}

@@ -296,8 +296,8 @@ func (g *Group) wallOffset() time.Duration {
 // applied. The replica must lead, and its clock must be set.
 func (g *Group) stamp() proposal {
 	g.passTime(g.lastStamp)
-	g.lastStamp = max(g.lastStamp, (g.clock.get() + g.core.looked.uptime).Milliseconds()) // the reading that noticeLeap has checked
-	return proposal{stamp: g.lastStamp, wallOffset: g.wallOffset().Milliseconds(), appliedByAll: g.appliedByAll()}
+	stamp := max(g.lastStamp, (g.clock.get() + g.core.looked.uptime).Milliseconds()) // the reading that noticeLeap has checked
+	return proposal{stamp: stamp, previous: g.lastStamp, wallOffset: g.wallOffset().Milliseconds(), appliedByAll: g.appliedByAll()}
 }
 
 // appliedByAll returns an index that every replica which may serve has applied.

@@ -278,6 +278,66 @@ func TestTheLatestDiskIsSetAsideIfTheShardWentOnWithoutIt(t *testing.T) {
 	}
 }
 
+// The old copies lack a's last writes. Its samples may end with one that its log does not know to be committed.
+func TestTheLatestDiskIsSetAsideHoweverItCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, how := range map[string]struct {
+		lacked    int
+		saved     bool
+		meanwhile func(w *world, a, c *store)
+	}{
+		"by the log": {1, true, func(*world, *store, *store) {}},
+		"by a snapshot": {3, true, func(w *world, a, _ *store) {
+			a.kill()
+			w.load()
+			w.run(20 * time.Second)
+		}},
+		"as one of two voters": {3, false, func(w *world, _, c *store) {
+			w.load()
+			w.run(10 * time.Second)
+			c.kill()
+			w.run(time.Minute)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			a, b, c := w.store("a"), w.store("b"), w.store("c")
+			w.manyHistories = true
+			w.untilWhole()
+			w.run(tick)
+			oldA, oldB := a.disk.clone(), b.disk.clone()
+			c.kill()
+			for range how.lacked {
+				w.write(0)
+				w.run(20 * time.Millisecond)
+			}
+			if how.saved {
+				a.saveAll()
+			}
+			latest, committed := a.disk, w.committedOn(a.disk, 0)
+			a.restartWith(oldA)
+			b.restartWith(oldB)
+			c.start()
+			w.untilWhole()
+			how.meanwhile(w, a, c)
+			a.restartWith(latest)
+			w.run(5 * time.Second)
+			c.start()
+			w.untilWhole()
+			require.Len(t, a.aside[0], 1)
+
+			a.restartWith(a.aside[0][0]) // the manual's way back to it
+			w.run(5 * time.Second)
+			b.restartWith(b.disk)
+			c.restartWith(c.disk)
+			w.run(5 * time.Second)
+			a.excuses = []int{0}
+			w.untilWhole()
+			w.requireServed(0, committed)
+		})
+	}
+}
+
 // a has just stepped down, with a write that no peer has, when `fanout recover` reaches it.
 func TestAForkAcknowledgesNothingAlone(t *testing.T) {
 	t.Parallel()
@@ -354,6 +414,7 @@ func TestOperatorsLoseNothing(t *testing.T) {
 				w.run(w.upTo(4 * time.Second))
 			}
 			o.mend()
+			o.requireNothingErased()
 			o.requireNothingLost()
 		})
 	}
@@ -364,6 +425,9 @@ type operator struct {
 	backups []func(name string) disk
 	shelf   map[*store][]disk    // folders that were moved away
 	states  map[[2]uint64]uint64 // hashes, by history and index
+	// anyFolder lets it put back old copies of a history that has gone on.
+	anyFolder bool
+	takenAway map[string]bool // the writes that no folder in use knew to be committed, when the last was moved away
 }
 
 // watch checks that the replicas that serve one history are equal.
@@ -393,8 +457,7 @@ func (o *operator) swap(what string, other func(*store) disk) {
 	for _, s := range stores {
 		o.say("%s on %s", what, s.name)
 		s.kill()
-		next := other(s)
-		o.shelf[s], s.disk = append(o.shelf[s], s.disk), next
+		o.replaceFolder(s, other(s))
 	}
 	for _, s := range stores {
 		s.start()
@@ -416,7 +479,7 @@ func (o *operator) act() {
 		o.say("recover without %s", s.name)
 		s.kill()
 		o.listAllBut(s.name)
-		other := o.stores[(slices.Index(o.stores, s)+1+o.rand.IntN(2))%3]
+		other := o.stores[(slices.Index(o.stores, s)+1+o.rand.IntN(len(o.stores)-1))%len(o.stores)]
 		other.restartWith(other.disk)
 		o.run(3 * time.Second)
 		other.recoverAll()
@@ -428,7 +491,7 @@ func (o *operator) act() {
 		s.restartWith(s.disk)
 		s.recoverAll()
 	case 7:
-		if o.healthy() {
+		if o.healthy() && len(s.process.held()) == len(o.shards) {
 			o.backups = append(o.backups, s.backUp())
 		}
 	case 8:
@@ -445,7 +508,7 @@ func (o *operator) act() {
 // unnoticed (docs/replication.md), so it takes none whose history has had writes since.
 func (o *operator) takeFromShelf(s *store) disk {
 	for _, i := range o.rand.Perm(len(o.shelf[s])) {
-		if d := o.shelf[s][i]; !o.isOutdated(d) {
+		if d := o.shelf[s][i]; o.anyFolder || !o.isOutdated(d) {
 			o.shelf[s] = slices.Delete(o.shelf[s], i, i+1)
 			return d
 		}
@@ -486,8 +549,8 @@ func (o *operator) mend() {
 		o.check(round < 6, "no command mends the cluster: %v", refusals)
 		if round == 3 { // no store has a replica
 			for _, s := range o.stores {
-				o.shelf[s] = append(o.shelf[s], s.disk)
-				s.restartWith(o.backups[0](s.name))
+				o.replaceFolder(s, o.backups[0](s.name))
+				s.start()
 			}
 			continue
 		}
@@ -500,7 +563,7 @@ func (o *operator) requireNothingLost() {
 	for shard, b := range o.books {
 		acknowledged := b.writes
 		o.run(time.Second)
-		kept := o.stores[0].served(shard)
+		kept := o.store(o.shards[shard][0]).served(shard)
 		for _, s := range o.stores {
 			for _, d := range slices.Concat(s.aside[shard], o.shelf[s]) {
 				maps.Copy(kept, o.writesOn(d, shard))

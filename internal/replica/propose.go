@@ -102,7 +102,11 @@ func (g *Group) append(data []byte) bool {
 	g.nextID++
 	p := g.stamp()
 	p.id, p.recovery, p.data, g.proposedAt = g.nextID, g.log.configuration().fork.term, data, g.core.ticks
-	return g.raft.Propose(p.encode()) == nil
+	if g.raft.Propose(p.encode()) != nil {
+		return false
+	}
+	g.lastStamp = p.stamp
+	return true
 }
 
 func (g *Group) settle(id, index uint64, result any, err error) {

@@ -239,6 +239,7 @@ func writeFirstLog(disk wal.Disk, name string, shards [][]string, stateOf func(s
 // A proposal is the data of a normal entry. Raft's own entries have none.
 type proposal struct {
 	stamp        int64
+	previous     int64  // the stamp of the proposal before it in the log, or 0 if that is not known
 	id           uint64 // finds the caller, on the leader that made it
 	recovery     uint64 // as in Entry
 	wallOffset   int64  // Entry.Wall less the stamp
@@ -250,6 +251,7 @@ func (p proposal) encode() []byte {
 	e := wire.Encoder{B: make([]byte, 0, 48+len(p.data))}
 	e.Uint64(uint64(p.stamp))
 	e.Uint64(p.id)
+	e.Varint(p.stamp - p.previous)
 	e.Uvarint(p.recovery)
 	e.Varint(p.wallOffset)
 	e.Uvarint(p.appliedByAll)
@@ -265,7 +267,8 @@ func proposalIn(e *raftpb.Entry) (proposal, bool) {
 		return proposal{}, false
 	}
 	d := wire.NewDecoder(e.Data)
-	p := proposal{stamp: int64(d.Uint64()), id: d.Uint64(), recovery: d.Uvarint(), wallOffset: d.Varint(), appliedByAll: d.Uvarint()}
+	p := proposal{stamp: int64(d.Uint64()), id: d.Uint64()}
+	p.previous, p.recovery, p.wallOffset, p.appliedByAll = p.stamp-d.Varint(), d.Uvarint(), d.Varint(), d.Uvarint()
 	p.data = d.B
 	return p, d.Err() == nil
 }

@@ -69,6 +69,11 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 		return nil
 	case x.start.index > after && g.isAwaited() && x.tip.index == 0:
 		return errors.New("it has no sound copy of what came before")
+	case x.start.index > after && g.isAwaited() && g.sound() && (g.applied < l.commit || g.machine.Durable() < min(g.stampedAt.index, l.commit)):
+		// The log is about to go, and nothing has shown yet that the peer has all that it committed.
+		g.checkpoint()
+		g.askAt = g.core.ticks + 1
+		return nil
 	case x.start.index > after && g.isAwaited():
 		// It goes on as one whose machine is damaged: the log votes and acknowledges while the machine is fetched.
 		l.machineCorrupt, l.seed = l.machineCorrupt || !l.exists(), seed{}

@@ -60,7 +60,7 @@ const (
 // ErrCorrupt, wrapped in an error of a Machine, has it replaced from a peer.
 var ErrCorrupt = errors.New("corrupt data")
 
-// ErrDiverged is how Machine.Restore refuses a snapshot whose log has parted from the machine's. The replica then gives way.
+// ErrDiverged is how a Machine refuses a snapshot or an entry of a log that has parted from its own. The replica then gives way.
 var ErrDiverged = errors.New("the shard has gone on without entries that this replica has applied")
 
 // An Entry is a committed proposal or tick.
@@ -69,6 +69,9 @@ type Entry struct {
 	// Stamp is the shard's clock in Unix ms (clock.go). It never goes back along the
 	// log, and no wall clock makes it jump while any replica keeps running.
 	Stamp int64
+	// Previous is the Stamp of the entry before. It is given only if this is the first entry since the machine's state was
+	// loaded, and is 0 otherwise. Apply must fail with ErrDiverged if that state ends at another stamp.
+	Previous int64
 	// Wall is the median of the voters' wall clocks at that moment. It may jump either way.
 	Wall int64
 	// AppliedByAll is an index that every replica which may serve had applied by then.

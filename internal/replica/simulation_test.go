@@ -336,6 +336,9 @@ func (s *store) readTopology() {
 // else, and is led by its preferred leader.
 func (w *world) healthy() bool {
 	for _, s := range w.stores {
+		if s.process == nil {
+			return false
+		}
 		for shard, stores := range w.shards {
 			g := s.process.group(shard)
 			if (g != nil) != slices.Contains(stores, s.name) {

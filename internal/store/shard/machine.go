@@ -89,6 +89,7 @@ type Machine struct {
 
 	// Changed only by the goroutine that applies entries.
 	applied   uint64
+	stamp     int64 // of that entry
 	settings  settings.Settings // zero before the first entry
 	expiry    expiry
 	seal      seal
@@ -234,6 +235,9 @@ func (m *Machine) guard(work func() error) (err error) {
 }
 
 func (m *Machine) apply(e replica.Entry) (any, error) {
+	if e.Previous != 0 && e.Previous != m.stamp {
+		return nil, replica.ErrDiverged
+	}
 	d := wire.NewDecoder(e.Data)
 	a := entryWriter{Machine: m, header: decodeHeader(d), index: e.Index, stamp: e.Stamp}
 	if err := d.Err(); err != nil {
@@ -281,7 +285,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.reserveElections()
 	// A query node may have read what a recovery has lost, without having heard of it yet.
 	m.timeline.advance(a.header.proposer, e.Recovery != m.recovery)
-	m.applied, m.recovery = e.Index, e.Recovery
+	m.applied, m.stamp, m.recovery = e.Index, e.Stamp, e.Recovery
 	m.wallOffset.Store(e.Wall - e.Stamp)
 	m.shownSeal.Store(m.seal.through)
 	m.showPolicy()
@@ -496,6 +500,7 @@ func (m *Machine) encodeState() []byte {
 	e.Byte(formatVersion)
 	e.Uvarint(m.recovery)
 	m.timeline.encode(&e)
+	e.Varint(m.stamp)
 	m.seal.encode(&e)
 	e.Varint(m.limitedAt)
 	e.Varint(m.lapsed)
@@ -516,7 +521,7 @@ func (m *Machine) load() (err error) {
 	m.proposer.Store(rand.Uint64())
 	checkpoint := m.db.Checkpoint()
 	m.applied, m.seal, m.limitedAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
-	m.settings, m.expiry, m.period, m.recovery = settings.Settings{}, newExpiry(), period{}, 0
+	m.settings, m.expiry, m.period, m.recovery, m.stamp = settings.Settings{}, newExpiry(), period{}, 0, 0
 	if len(checkpoint.Meta) == 0 {
 		m.timeline.reset(0, nil)
 		m.changes.reset(nil, 0)
@@ -529,6 +534,7 @@ func (m *Machine) load() (err error) {
 		checkVersion(d)
 		m.recovery = d.Uvarint()
 		m.timeline.decode(d)
+		m.stamp = d.Varint()
 		m.seal = decodeSeal(d)
 		m.limitedAt, m.lapsed = d.Varint(), d.Varint()
 		m.period = period{began: d.Varint(), last: d.Varint(), elapsed: d.Varint()}

@@ -89,3 +89,16 @@ func TestASnapshotDoesNotReplaceEntriesThatItLacks(t *testing.T) {
 	l.wait(second)
 	require.ErrorIs(t, l.Restore(latest), replica.ErrDiverged)
 }
+
+func TestAnEntryThatFollowsAnotherStateIsRefused(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.wait(second)
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.Reload())
+	next := replica.Entry{Index: l.applied + 1, Stamp: l.now + 2, Wall: l.now + 2, Previous: l.now + 1, Data: l.Tick()}
+	_, err := l.Apply(next)
+	require.ErrorIs(t, err, replica.ErrDiverged)
+	next.Previous = l.now
+	_, err = l.Apply(next)
+	require.NoError(t, err)
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// This is TestOperatorsLoseNothing on six stores, among moves and power cuts, and with any folder put back, however old.
+// The operator then does what the manual says.
+func TestOperatorsLoseNothingAmongMovesAndPowerCuts(t *testing.T) {
+	for seed := uint64(1); seed <= max(*seeds/10, *replay); seed++ {
+		if *replay != 0 && seed != *replay {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed, "d", "e", "f")
+			w.manyHistories = true
+			o := &operator{world: w, shelf: map[*store][]disk{}, states: map[[2]uint64]uint64{}, anyFolder: seed%2 == 0}
+			c := &chaos{world: w}
+			w.load()
+			w.untilWhole()
+			o.backups = append(o.backups, w.stores[0].backUp())
+			if !o.anyFolder {
+				o.watch()
+			}
+			faults := []func(*store){c.move, c.move, c.crash, c.crashAll, c.crashInSync}
+			for range 8 {
+				if w.chance(0.6) {
+					faults[w.rand.IntN(len(faults))](c.victim())
+					w.run(w.upTo(4 * time.Second))
+				}
+				o.act()
+				w.run(w.upTo(4 * time.Second))
+			}
+			w.run(longestFault)
+			o.followManual()
+			o.requireNothingErased()
+			o.requireNothingLost()
+			o.requireReplicasAgree()
+		})
+	}
+}
+
+// requireNothingErased holds in any state, healthy or not. The folders that were moved away do not count.
+func (o *operator) requireNothingErased() {
+	for shard, b := range o.books {
+		kept := map[string]bool{}
+		for _, s := range o.stores {
+			for _, d := range append([]disk{s.disk}, s.aside[shard]...) {
+				maps.Copy(kept, o.writesOn(d, shard))
+			}
+		}
+		for _, data := range b.writes {
+			o.check(kept[data] || o.takenAway[data], "shard %d has erased the write %.8q", shard, data)
+		}
+	}
+}
+
+// replaceFolder moves away the folder of a store, which it stops. The stores still answer for each write that any knows to be committed.
+func (o *operator) replaceFolder(s *store, next disk) {
+	o.requireNothingErased()
+	s.kill()
+	o.shelf[s], s.disk = append(o.shelf[s], s.disk), next
+	o.takenAway = map[string]bool{}
+	for shard, b := range o.books {
+		left := map[string]bool{}
+		for _, s := range o.stores {
+			maps.Copy(left, o.committedOn(s.disk, shard))
+		}
+		for _, data := range b.writes {
+			o.takenAway[data] = !left[data]
+		}
+	}
+}
+
+func (o *operator) requireReplicasAgree() {
+	for shard, stores := range o.shards {
+		first := o.store(stores[0]).process.group(shard).machine.(*simMachine).simState
+		for _, name := range stores[1:] {
+			other := o.store(name).process.group(shard).machine.(*simMachine).simState
+			o.check(o.leadsTo(first, other) || o.leadsTo(other, first), "%s/%d differs from %s", name, shard, stores[0])
+		}
+	}
+}
+
+// followManual mends the cluster by the tables of docs/operating.md, with the mildest steps first.
+func (o *operator) followManual() {
+	clear(o.cut)
+	o.skewClocks(0)
+	o.listAllBut()
+	for _, s := range o.stores {
+		s.start()
+	}
+	settles := func(d time.Duration) bool {
+		for end := o.time + d; o.time < end && !o.healthy(); {
+			o.run(tick)
+		}
+		return o.healthy()
+	}
+	for round := 0; !settles(10 * time.Second); round++ {
+		o.check(round < 20, "the manual does not mend the cluster")
+		if odd := o.oddStore(); odd != nil {
+			o.say("an empty folder on %s", odd.name)
+			o.replaceFolder(odd, emptyDisk())
+			odd.start()
+		} else if o.lacksAShard() {
+			for _, s := range o.stores {
+				o.replaceFolder(s, o.backups[0](s.name))
+			}
+			for _, s := range o.stores {
+				s.start()
+			}
+		} else {
+			o.stores[round%len(o.stores)].recoverAll()
+		}
+	}
+	o.untilWritesSucceed()
+}
+
+// oddStore returns one that has a second history of a shard which runs.
+func (o *operator) oddStore() *store {
+	for _, s := range o.stores {
+		for _, g := range s.process.held() {
+			if g.log.exists() && strings.Contains(g.Status().Problem, "has a second history") && o.anyReplica(g.shard, func(g *Group) bool { return g.Status().Leader }) {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+// lacksAShard reports whether the operator has moved away every folder with some shard's samples.
+func (o *operator) lacksAShard() bool {
+	return slices.ContainsFunc(allShards, func(shard int) bool { return !o.anyReplica(shard, (*Group).sound) })
+}
+
+func (w *world) anyReplica(shard int, is func(*Group) bool) bool {
+	return slices.ContainsFunc(w.stores, func(s *store) bool {
+		g := s.process.group(shard)
+		return g != nil && is(g)
+	})
+}
