@@ -208,6 +208,12 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 		g.heardLeader(age)
 	}
 	switch kind {
+	case raftpb.MsgApp:
+		// Raft would acknowledge up to its commit index without a look. One message ends no history, so a repair decides.
+		if m.GetTerm() >= g.log.term && g.log.contradicts(m) {
+			g.pollAgain()
+			return nil
+		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if g.leader == m.GetTo() {
 			g.answeredAt[m.GetFrom()] = max(g.answeredAt[m.GetFrom()], g.led-age)

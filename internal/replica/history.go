@@ -153,7 +153,7 @@ func (g *Group) whyGiveWay() (reason string, next configuration) {
 			return "the shard had begun before this store's `fanout init`", other
 		case descends(r) && g.foreignHolders(own, descends) >= 2:
 			return "`fanout recover` or `fanout restore` has ended its history", other
-		case akin && other.identity != 0 && g.phase != joined && g.foreignHolders(own, runs) >= 2:
+		case akin && other.identity != 0 && g.phase != joined && (g.foreignHolders(own, runs) >= 2 || !l.exists() && g.foreignHolders(other, runs) >= 2):
 			return "two of the shard's stores run another history", other
 		}
 	}

@@ -124,6 +124,18 @@ func (l *log) has(p position) bool {
 	return err == nil && term == p.term
 }
 
+// contradicts reports whether a leader's entries take the place of any that are committed here.
+func (l *log) contradicts(m *raftpb.Message) bool {
+	differs := func(p position) bool {
+		if p.index < l.base.index {
+			return p.term > l.base.term
+		}
+		return p.index <= l.commit && !l.has(p)
+	}
+	return differs(position{m.GetLogTerm(), m.GetIndex()}) ||
+		slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return differs(position{e.GetTerm(), e.GetIndex()}) })
+}
+
 // add takes in a synced entry, in place of any from its index on.
 func (l *log) add(e *raftpb.Entry, at wal.Position) {
 	index := e.GetIndex()

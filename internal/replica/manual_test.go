@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // This is TestOperatorsLoseNothing on six stores, among moves and power cuts, and with any folder put back, however old.
@@ -144,4 +146,69 @@ func (w *world) anyReplica(shard int, is func(*Group) bool) bool {
 		g := s.process.group(shard)
 		return g != nil && is(g)
 	})
+}
+
+// a and b go back to copies in which they are the only voters, so they go on without asking c, which keeps running.
+func TestARunningReplicaIsSetAsideIfTheShardWentOnWithoutIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	a, b, c := w.store("a"), w.store("b"), w.store("c")
+	w.manyHistories = true
+	w.untilWhole()
+	c.kill()
+	w.run(demoteAfter + 2*time.Second)
+	oldA, oldB := a.disk.clone(), b.disk.clone()
+	w.run(20 * time.Second)
+	c.start()
+	w.untilWhole()
+	w.run(time.Second)
+	acknowledged := c.served(0)
+	w.isolate("c", true, true)
+	a.restartWith(oldA)
+	b.restartWith(oldB)
+	w.run(time.Second)
+	clear(w.cut)
+	w.run(3 * time.Second)
+	require.Len(t, c.aside[0], 1)
+	require.Equal(t, acknowledged, w.writesOn(c.aside[0][0], 0))
+	w.untilWhole()
+}
+
+// c is empty, and first hears of a history from before a move. Then that folder is taken away.
+func TestAnEmptyDiskDoesNotWaitForAHistoryThatIsGone(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1, "d", "e")
+	w.manyHistories = true
+	first := a.disk.clone()
+	w.moveShard0("d", "e", "c")
+	w.rollBack(w.foundedDisk)
+	for _, name := range []string{"b", "d", "e"} {
+		w.isolate(name, true, true)
+	}
+	current := a.disk
+	a.restartWith(first)
+	c.restartWith(emptyDisk())
+	w.run(3 * time.Second)
+	a.restartWith(current)
+	clear(w.cut)
+	w.untilWhole()
+	require.Empty(t, b.aside)
+}
+
+// c was down while the shard moved, and all of the new stores then lost their disks. a and b say only where it went.
+func TestTheLastCopyOfAShardThatHasMovedIsKept(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+	w.manyHistories = true
+	c.kill()
+	w.moveShard0("d", "e", "f")
+	w.until("the shard has left", 2*time.Minute, func() bool { return a.process.group(0) == nil && b.process.group(0) == nil })
+	written := w.writesOn(c.disk, 0)
+	for _, s := range w.stores[3:] {
+		s.restartWith(emptyDisk())
+	}
+	c.start()
+	w.run(10 * time.Second)
+	require.NotEmpty(t, written)
+	require.Equal(t, written, w.writesOn(c.disk, 0))
 }

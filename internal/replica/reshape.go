@@ -187,6 +187,16 @@ func (g *Group) isRevived() bool {
 	})
 }
 
+// hasSuccessor reports whether a store in reach has the shard as of the newest configuration. Word of that configuration
+// is not enough, since a tombstone gives it even if all the stores that it names have lost their disks.
+func (g *Group) hasSuccessor() bool {
+	newest := g.newestConfiguration()
+	return slices.ContainsFunc(newest.holders, func(name string) bool {
+		r := g.recentReport(name)
+		return r != nil && r.sound && !r.configuration.before(newest)
+	})
+}
+
 // retire deletes a replica that neither the topology nor the group wants, and whose vote no longer counts.
 func (g *Group) retire() {
 	name := g.core.name
@@ -198,6 +208,9 @@ func (g *Group) retire() {
 	}
 	if g.isRevived() {
 		g.giveWay("the shard had moved away, and has gone on here too, from old disks", g.newestConfiguration())
+		return
+	}
+	if g.log.exists() && !g.hasSuccessor() {
 		return
 	}
 	g.logger.Info("the shard has moved away; deleting its replica")

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,7 @@ type packet struct {
 	call     // zero if the packet is an envelope
 	isReply  bool
 	body     []byte
+	start    base // of its sender's log
 }
 
 // A call asks for an excerpt. Only the process that made it takes the reply.
@@ -88,6 +90,7 @@ type diskImage struct {
 	machine bool     // it has the shard's first state. No later one is ever saved
 	entries []uint64 // a digest of each, from the one after FoundingIndex
 	terms   []uint64 // of the same
+	commit  int      // the number of those that it has saved as committed, if its history has an identity
 }
 
 // A processState is one state of one process, with what the invariants need to know of it. It never changes.
@@ -100,9 +103,11 @@ type processState struct {
 	store       int
 	incarnation int
 	layout      *topology.Topology
+	skew        time.Duration // of its wall clock
 
 	disk          *diskImage
 	held          bool // it has a replica
+	dropped       bool // which it knows to have been replaced
 	repairing     bool
 	rejoinAt      position
 	joined        bool
@@ -111,8 +116,9 @@ type processState struct {
 	commit        int // the number of disk.entries that are committed
 	status        Status
 	configuration configuration
-	leader        string // as far as Raft knows
-	err           error  // from the stimulus
+	leader        string     // as far as Raft knows
+	err           error      // from the stimulus
+	aside         *diskImage // likewise
 }
 
 // started returns the first state of a process. Each incarnation of a store must have its own number.
@@ -154,10 +160,13 @@ func (r *runner) after(from *processState, s stimulus) transition {
 	if h.written.Load() != written || h.hasMachine != from.disk.machine {
 		to.disk = r.imageOf(h.disk, h.hasMachine)
 	}
-	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.topology.Version, to.disk.key), h.topology
+	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.snapshots, h.skew, h.topology.Version, to.disk.key), h.topology
 	to.observe(h.group(0))
+	if h.aside != nil {
+		to.aside = r.imageOf(h.aside, true)
+	}
 	if to.err == nil && to.held {
-		to.err = r.checkKept(from, to, h.aside)
+		to.err = checkKept(from, to)
 	}
 	if len(r.running) >= 200 {
 		clear(r.running)
@@ -171,14 +180,11 @@ func (r *runner) after(from *processState, s stimulus) transition {
 
 // checkKept fails if a replica has dropped an entry that it knew to be committed, and has not set it aside.
 // Until a history has an identity, it has no client's entry.
-func (r *runner) checkKept(from, to *processState, aside *waltest.Disk) error {
+func checkKept(from, to *processState) error {
 	if from.configuration.identity == 0 || !to.configuration.needs(storeName(from.store)) && to.configuration.index > 0 { // or it has moved away
 		return nil
 	}
-	kept := to.disk
-	if aside != nil {
-		kept = r.imageOf(aside, false)
-	}
+	kept := cmp.Or(to.aside, to.disk)
 	if committed := from.disk.entries[:from.commit]; len(kept.entries) < len(committed) || !slices.Equal(committed, kept.entries[:len(committed)]) {
 		return errors.New("it erases committed entries")
 	}
@@ -189,6 +195,7 @@ func (m *processState) observe(g *Group) {
 	if g == nil {
 		return
 	}
+	m.dropped = g.heardOf.index > 0 && !g.heardOf.needs(g.core.name) && !slices.Contains(g.wanted, g.core.name)
 	m.repairing, m.rejoinAt = g.phase == repairing, g.rejoinAt
 	m.held, m.joined, m.leads, m.term, m.vote = true, g.phase == joined, g.leads(), g.log.term, g.log.vote
 	m.commit, m.status, m.configuration = max(0, int(g.log.commit)-FoundingIndex), g.Status(), g.log.configuration()
@@ -203,7 +210,7 @@ func (r *runner) replay(m *processState) *searchHost {
 		_ = h.take(m.cause, r.layouts) // it did not fail the first time
 		return h
 	}
-	h := &searchHost{store: m.store, starts: m.incarnation, disk: m.disk.log.Clone(), hasMachine: m.disk.machine}
+	h := &searchHost{store: m.store, starts: m.incarnation, skew: m.skew, disk: m.disk.log.Clone(), hasMachine: m.disk.machine}
 	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), logger: slog.New(slog.DiscardHandler)}
 	h.archive.disk = &waltest.Disk{}
 	if err := h.core.start(h.disk, defaultLogBytes, m.layout); err != nil {
@@ -220,7 +227,9 @@ func (r *runner) imageOf(disk *waltest.Disk, machine bool) *diskImage {
 	}
 	var saved state
 	if l := logs[0]; l != nil {
-		saved = l.state
+		if saved = l.state; l.exists() && l.configuration().identity != 0 {
+			img.commit = int(l.commit) - FoundingIndex
+		}
 		for _, s := range l.slots {
 			record, _ := l.file.Read(s.at)
 			img.entries, img.terms = append(img.entries, xxhash.Sum64(record)), append(img.terms, s.term)
@@ -237,6 +246,8 @@ type searchHost struct {
 	disk          *waltest.Disk
 	aside         *waltest.Disk // the copy that the last stimulus has set aside, if any
 	hasMachine    bool
+	skew          time.Duration
+	snapshots     [mostStores]base // what each peer would give, if that is not firstBase
 	jobs          []func()
 	sent          []*packet
 	asking        call // the latest, until it is answered
@@ -245,6 +256,11 @@ type searchHost struct {
 
 func (h *searchHost) take(s stimulus, layouts []*topology.Topology) (err error) {
 	h.sent, h.aside = nil, nil
+	if p := s.packet; p != nil && p.start.index > 0 {
+		if h.snapshots[p.from] = (base{}); p.start.term != foundingTerm {
+			h.snapshots[p.from] = p.start
+		}
+	}
 	switch g := h.group(0); {
 	case s.kind == arrive && s.packet.isReply:
 		if s.packet.call == h.asking {
@@ -334,18 +350,21 @@ func (h *searchHost) send(to string, envelope []byte) {
 }
 
 func (h *searchHost) emit(to int, c call, isReply bool, body []byte) {
-	key := digest(uint64(h.store), uint64(to), c.caller, c.after, uint64(oneIf(isReply)), xxhash.Sum64(body))
-	h.sent = append(h.sent, &packet{key, h.store, to, c, isReply, body})
+	var start base
+	if g := h.group(0); g != nil {
+		start = g.log.base
+	}
+	key := digest(uint64(h.store), uint64(to), c.caller, c.after, uint64(oneIf(isReply)), xxhash.Sum64(body), start.term)
+	h.sent = append(h.sent, &packet{key, h.store, to, c, isReply, body, start})
 }
 
 func (h *searchHost) run(job func() func()) { h.jobs = append(h.jobs, func() { job()() }) }
 
-// fetchSnapshot succeeds at once, since every peer's snapshot is the shard's first state.
+// fetchSnapshot succeeds at once, since every peer's snapshot is the shard's first state, as it was founded or restored.
 func (h *searchHost) fetchSnapshot(_ int, sources []string, _ uint64, done func(string, string, base, error)) {
-	at := firstBase
-	if r := h.group(0).reportOf(sources[0]).configuration; r.fork.kept == (position{index: FoundingIndex}) { // a rollback
-		stores := h.topology.Shards[0]
-		at.term, at.configuration = r.fork.term, configuration{index: FoundingIndex, holders: stores, voters: stores, ancestors: r.ancestors, fork: r.fork}
+	at := h.snapshots[storeNamed(sources[0])]
+	if at.index == 0 {
+		at = firstBase
 	}
 	h.jobs = append(h.jobs, func() { done(sources[0], "", at, nil) })
 }
@@ -357,7 +376,7 @@ func (h *searchHost) fetchExcerpt(_ int, from string, after uint64, done func(ex
 
 func (h *searchHost) post(context.Context, func(func(error))) error { panic("it has one goroutine") }
 
-func (h *searchHost) now() int64                       { return epoch }
+func (h *searchHost) now() int64                       { return epoch + h.skew.Milliseconds() }
 func (h *searchHost) uptime() time.Duration            { return 0 }
 func (h *searchHost) hangUp(string)                    {}
 func (h *searchHost) lossy(string) bool                { return false }

@@ -25,7 +25,7 @@ import (
 // a store may restart, with its own disk, an old one or none, or the network may
 // split in two in any way. What was on a link when it was cut arrives once it is mended,
 // and what is sent meanwhile is lost. A restarted store's last messages arrive, or do not.
-// An operator may also run `fanout recover` on any store, or roll the shard back.
+// An operator may also run `fanout recover` on any store, or roll the shard back. search_commands_test.go has one who does anything.
 // So the search is exhaustive over faults and their timing, but not over the order of
 // messages within a round.
 
@@ -72,20 +72,20 @@ func TestSearch(t *testing.T) {
 	for _, p := range searchScenarios {
 		for _, text := range strings.Fields(cmp.Or(*searchBounds, p.brief)) {
 			t.Run(p.name+"/"+text, func(t *testing.T) {
-				var b bounds
-				_, err := fmt.Sscanf(text, "%d,%d,%d,%s", &b.restarts, &b.splits, &b.midway, &b.until)
-				require.NoError(t, err)
-				b.until, b.command, _ = strings.Cut(b.until, "+")
+				b := parseBounds(t, text)
 				require.Contains(t, []string{"", "recover", "rollback"}, b.command)
 				require.Contains(t, []string{"join", "heal"}, b.until)
-				s := p.search(t, b)
-				if failure := s.failure.Load(); failure != nil {
-					t.Fatalf("after %d states: %s", s.states.Load(), *failure)
-				}
-				t.Logf("%d states, and %d ends of runs", s.states.Load(), s.ends.Load())
+				p.search(t, b, (*explorer).explore)
 			})
 		}
 	}
+}
+
+func parseBounds(t *testing.T, text string) (b bounds) {
+	_, err := fmt.Sscanf(text, "%d,%d,%d,%s", &b.restarts, &b.splits, &b.midway, &b.until)
+	require.NoError(t, err)
+	b.until, b.command, _ = strings.Cut(b.until, "+")
+	return b
 }
 
 const mostStores = 5
@@ -112,6 +112,8 @@ type clusterState struct {
 	writtenOff uint64 // the term of the latest fork that was allowed to lose entries
 	abandoned  set    // the stores that have not restarted since
 
+	ledger *ledger // in place of that past, where a shard may have many histories
+
 	path *link // how it was reached
 }
 
@@ -135,6 +137,9 @@ func (at *clusterState) key() uint64 {
 	sum := digest(uint64(at.side), uint64(at.timer), uint64(at.laps), uint64(at.left.restarts), uint64(at.left.splits), uint64(at.left.midway),
 		digest(at.committed...), at.lastLeader.term, at.lastLeader.candidate,
 		uint64(len(at.left.command)), at.fork, uint64(at.writtenOff), uint64(at.abandoned), uint64(at.badDisk))
+	if at.ledger != nil {
+		sum = mix(sum, at.ledger.key())
+	}
 	for _, p := range at.inFlight {
 		sum = mix(sum, p.key)
 	}
@@ -241,7 +246,8 @@ type explorer struct {
 	*runner
 }
 
-func (p scenario) search(t *testing.T, b bounds) *search {
+// search sets the scene, and explores from there.
+func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, clusterState)) {
 	first := &topology.Topology{Version: 1, Shards: [][]string{{"a", "b", "c"}}}
 	for i := range p.stores {
 		first.Nodes = append(first.Nodes, topology.Node{Name: storeName(i), Role: topology.Store})
@@ -302,17 +308,20 @@ func (p scenario) search(t *testing.T, b bounds) *search {
 		e.fireAll(&at, stimulus{kind: newTopology, layout: 1})
 	}
 	at.left = b
-	e.explore(at)
+	explore(e, at)
 	s.idle <- e
 	s.busy.Wait()
-	return s
+	if failure := s.failure.Load(); failure != nil {
+		t.Fatalf("after %d states: %s", s.states.Load(), *failure)
+	}
+	t.Logf("%d states, and %d ends of runs", s.states.Load(), s.ends.Load())
 }
 
 func (s *search) fail(at *clusterState, what string) {
 	text := fmt.Sprintf("%s\n%s", what, at.path)
 	for i, m := range at.stores[:s.stores] {
-		text += fmt.Sprintf("\n%s: term %d, %d entries, %d committed, joined %t, leader %q, %q, %v",
-			storeName(i), m.term, len(m.disk.entries), m.commit, m.joined, m.leader, m.status.Problem, m.configuration)
+		text += fmt.Sprintf("\n%s: term %d, entries of %v, %d committed, joined %t, leader %q, %q, %v",
+			storeName(i), m.term, m.disk.terms, m.commit, m.joined, m.leader, m.status.Problem, m.configuration)
 	}
 	s.failure.CompareAndSwap(nil, &text)
 }
@@ -333,14 +342,21 @@ func (s *search) isNew(at *clusterState) bool {
 
 // fire gives one store a stimulus, and checks the invariants.
 func (e *explorer) fire(at *clusterState, store int, cause stimulus) {
-	t := e.after(at.stores[store], cause)
+	from := at.stores[store]
+	t := e.after(from, cause)
 	at.stores[store] = t.to
 	for _, p := range t.sent {
 		if at.links(p.from, p.to) {
 			at.inFlight = append(slices.Clip(at.inFlight), p)
 		}
 	}
-	if err := at.record(t.to); err != nil {
+	var err error
+	if at.ledger != nil {
+		err = at.recordInLedger(from, t.to)
+	} else {
+		err = at.record(t.to)
+	}
+	if err != nil {
 		e.fail(at, fmt.Sprint(storeName(store), " ", err))
 	}
 }
@@ -466,14 +482,18 @@ func (e *explorer) explore(at clusterState) {
 // branch explores on another goroutine, if one is idle.
 func (e *explorer) branch(at clusterState, fault string) {
 	at.note(fault)
+	explore := (*explorer).explore
+	if at.ledger != nil {
+		explore = (*explorer).exploreCommands
+	}
 	select {
 	case other := <-e.idle:
 		e.busy.Go(func() {
-			other.explore(at)
+			explore(other, at)
 			e.idle <- other
 		})
 	default:
-		e.explore(at)
+		explore(e, at)
 	}
 }
 

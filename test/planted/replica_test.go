@@ -3,6 +3,7 @@ package planted
 import (
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,6 +70,17 @@ var flaws = map[string]flaw{
 		{"replica/restore.go", "	l.seed, l.lost,", "	l.base.configuration.fork = fork{}\n	l.seed, l.lost,"},
 	}},
 
+	"a replica that gives way keeps no copy": {"steady", "2,0,0,rest", "erases", []edit{
+		{"replica/aside.go", "if g.yielding.copied || ", "if true || "},
+	}},
+	"a folder from before a second init is overwritten": {"steady", "2,0,0,rest", "neither served nor reported", []edit{
+		{"replica/history.go", "	case own.sameHistory(other):", "	case own.fork == other.fork:"},
+		{"replica/repair.go", "	if g.phase != recovering {\n		g.giveWay(", "	if false {\n		g.giveWay("},
+	}},
+	"a follower trusts its commit index": {"two-voters", "1,0,0,timers", "serve different writes", []edit{
+		{"replica/group.go", " && g.log.contradicts(m)", " && false"},
+	}},
+
 	// These are the two ways to give each disk a member id of its own; see journal 038.
 	"a disk that has a member id is trusted": {"steady", "1,0,0,heal", lostEntry, append([]edit{
 		{"replica/join.go", "	if p.lost > 0 && !p.anyJoined {", "	if !g.log.lost { return poll{term: g.log.term, best: g.log.last()} }\n	if p.lost > 0 && !p.anyJoined {"},
@@ -95,8 +107,12 @@ func TestTheSearchRefutesFlawedProtocols(t *testing.T) {
 			if !*plant {
 				return
 			}
+			test, flag := "TestSearch", "-search"
+			if strings.Contains(f.bounds, "rest") || strings.Contains(f.bounds, "timers") {
+				test, flag = "TestSearchOfCommands", "-commands"
+			}
 			output, _ := exec.Command("go", "test", "-vet=off", "-timeout=0", "-overlay", planted, "../../internal/replica",
-				"-run", "^TestSearch$/^"+f.scenario+"$", "-search", f.bounds).CombinedOutput()
+				"-run", "^"+test+"$/^"+f.scenario+"$", flag, f.bounds).CombinedOutput()
 			found := string(refutation.Find(output))
 			require.NotEmpty(t, found, "%s", output)
 			require.Contains(t, found, f.symptom)
