@@ -129,7 +129,8 @@ func (at *clusterState) checkSettled() error {
 		}
 	}
 	reports := func(m *processState) bool {
-		return m.held && !m.status.Serving && (!serving || strings.Contains(m.status.Problem, "has a second history"))
+		stopped := strings.Contains(m.status.Problem, "has a second history") || strings.Contains(m.status.Problem, "two disks of shard")
+		return m.held && !m.status.Serving && (stopped || !serving)
 	}
 	for _, entry := range at.ledger.owed {
 		if !slices.Contains(served, entry) && !at.keeps(entry, reports) {

@@ -89,7 +89,7 @@ type Machine struct {
 
 	// Changed only by the goroutine that applies entries.
 	applied   uint64
-	stamp     int64 // of that entry
+	stamp     int64             // of that entry
 	settings  settings.Settings // zero before the first entry
 	expiry    expiry
 	seal      seal
