@@ -6,4 +6,6 @@
 
 **Tried.** A fragment that followed a group took its request's other fragments past the queue. That is mended (`admit.TestAReadThatFollowsAGroupBringsNoOthersPastTheQueue`), but cannot explain the cached panels. The run was not repeated.
 
+A timeout is now a 429 if many goroutines were waiting for a core (`query.TestATimeoutOnANodeThatIsShortOfCoresIsAnOverload`). To refuse at once by that sign was weighed and not tried: a node that wakes from a pause shows it too.
+
 **Test.** `query.TestKnownAQueryNodeThatIsShortOfCoresRefusesInTime` shows one way to the same symptom: work on a query node's own cores waits in no queue.

@@ -4,6 +4,6 @@
 
 **Cause.** Since [B15](bug-B15-work-that-nobody-waits-for-goes-last.md) such work goes last, and one group at a time. But it still runs, for the cache, and the kernel shares the cores evenly between the stores.
 
-**Fix.** None was tried.
+**Fix.** None was tried. A new panel goes to another zone, which is right wherever zones have their own cores. To stop the other computation for it would throw away its work there too, and break P36.
 
-**Test.** None. Two were written for `test/overload`, and showed nothing: its stores share no cores.
+**Test.** `overload.TestKnownAbandonedPanelsSlowNobodyOnStoresThatShareCores`.

@@ -70,6 +70,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		MemoryPath: filepath.Join(n.data, feed.MemoryFile), Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
+		ShortOfCores: query.ShortOfCores,
 	})
 	described := metadata.Open(metadata.Config{
 		Name: n.name, File: filepath.Join(n.data, "metadata.json"), Bytes: min(int64(n.memory)/128, 32<<20),

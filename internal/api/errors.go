@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 
@@ -35,7 +36,7 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, query string, err 
 	// A message may quote a whole parameter, and is held until the client has read it.
 	const copies = 8 // in the error, and escaped for JSON
 	message := err.Error()
-	reply := s.spooler.open(budget.Bulk)
+	reply := s.spooler.open(context.Background(), budget.Bulk)
 	defer reply.close()
 	if len(message) > shortText && !reply.hold(copies*len(message)) {
 		message = abridge(message)

@@ -49,7 +49,7 @@ func (s *server) serve(e endpoint) http.HandlerFunc { return s.serveAs(budget.Bu
 
 func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{Request: r, header: http.Header{}, client: s.clientOf(r), account: s.Pool.OpenAs(class), body: s.spooler.open(class)}
+		c := &call{Request: r, header: http.Header{}, client: s.clientOf(r), account: s.Pool.OpenAs(class), body: s.spooler.open(r.Context(), class)}
 		defer c.body.close()
 		r.Body = http.MaxBytesReader(w, s.forms.Body(w, r, c.account), maxForm)
 		arrived := monotonic.Now()

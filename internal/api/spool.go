@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -44,14 +45,15 @@ type spooler struct {
 // never holds what queries need.
 type spool struct {
 	node    *spooler
+	ctx     context.Context // the request's
 	account *budget.Account
 	memory  *bytes.Buffer // nil once there is a file
 	file    *os.File      // already unlinked
 	onDisk  int64         // counted in node.diskUsed
 }
 
-func (s *spooler) open(class budget.Class) *spool {
-	return &spool{node: s, account: s.pool.OpenAs(class), memory: new(bytes.Buffer)}
+func (s *spooler) open(ctx context.Context, class budget.Class) *spool {
+	return &spool{node: s, ctx: ctx, account: s.pool.OpenAs(class), memory: new(bytes.Buffer)}
 }
 
 // hold makes sure that the spool has n bytes of memory, if it may. Responses together get a sixteenth
@@ -74,7 +76,11 @@ func (s *spool) hold(n int) bool {
 	return true
 }
 
+// Write fails once the client has left, which stops the encoding of a large response.
 func (s *spool) Write(b []byte) (int, error) {
+	if err := s.ctx.Err(); err != nil && (s.file != nil || s.memory.Len() > smallResponse) {
+		return 0, err
+	}
 	if s.file == nil {
 		if s.fits(len(b)) {
 			s.reuseMemory()

@@ -27,7 +27,7 @@ func TestSpoolSendsWhatWasWritten(t *testing.T) {
 		node := &spooler{pool: budget.NewPool("test", c.pool), dir: t.TempDir(), diskLimit: 1 << 30}
 		body := make([]byte, c.size)
 		rand.Read(body)
-		s := node.open(budget.Bulk)
+		s := node.open(t.Context(), budget.Bulk)
 		for part := range slices.Chunk(body, 100_000) {
 			_, err := s.Write(part)
 			require.NoError(t, err)
@@ -50,7 +50,7 @@ func TestSpoolSendsWhatWasWritten(t *testing.T) {
 
 func TestSpoolsShareTheDisk(t *testing.T) {
 	node := &spooler{pool: budget.NewPool("test", 1), dir: t.TempDir(), diskLimit: 1000}
-	first, second := node.open(budget.Bulk), node.open(budget.Bulk)
+	first, second := node.open(t.Context(), budget.Bulk), node.open(t.Context(), budget.Bulk)
 	_, err := first.Write(make([]byte, 600))
 	require.NoError(t, err)
 	_, err = second.Write(make([]byte, 600))
@@ -66,7 +66,7 @@ func TestSpoolsShareTheDisk(t *testing.T) {
 func TestUnreadRepliesLeaveThePoolToQueries(t *testing.T) {
 	node := &spooler{pool: budget.NewPool("test", 16<<20), dir: t.TempDir(), diskLimit: 1 << 30}
 	for range 100 {
-		s := node.open(budget.Bulk)
+		s := node.open(t.Context(), budget.Bulk)
 		defer s.close()
 		_, err := s.Write(make([]byte, 128<<10))
 		require.NoError(t, err)
@@ -74,7 +74,7 @@ func TestUnreadRepliesLeaveThePoolToQueries(t *testing.T) {
 	require.LessOrEqual(t, node.pool.Used(), node.pool.Size()/16)
 
 	node.diskLimit = 0
-	small := node.open(budget.Instant)
+	small := node.open(t.Context(), budget.Instant)
 	defer small.close()
 	_, err := small.Write(make([]byte, smallResponse))
 	require.NoError(t, err, "a small reply needs no disk")

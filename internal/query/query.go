@@ -56,6 +56,8 @@ type Config struct {
 	Timeout    time.Duration // the longest that a computation may run; 0 for no limit
 	Now        func() time.Time
 	Registerer prometheus.Registerer
+	// ShortOfCores, unless it is nil, reports whether this node's work is waiting for cores just now.
+	ShortOfCores func() bool
 }
 
 // A Node answers queries.
@@ -68,6 +70,8 @@ type Node struct {
 	cache      *cache.Cache
 	fuser      *root.Fuser
 	topology   atomic.Pointer[topology.Topology]
+
+	shortOfCoresAt atomic.Pointer[time.Time] // when that was last found
 
 	readiness  atomic.Pointer[error]
 	stopChecks context.CancelFunc
@@ -150,9 +154,6 @@ func (n *Node) countAsk(r Request) *atomic.Int64 {
 func (n *Node) AwaitCore(ctx context.Context, client string) (done func(), _ error) {
 	return n.queue.AwaitCore(ctx, client)
 }
-
-// Overloaded reports whether other work explains the timeout of a request that arrived at some time.
-func (n *Node) Overloaded(arrived time.Time) bool { return n.queue.Overloaded(arrived) }
 
 // MaxSteps is the most steps that a range query may have after its first, as in Prometheus.
 const MaxSteps = 11000

@@ -74,7 +74,7 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 		return result, err
 	}
 	result.Answer, err = scan.Answer(ctx, fragment, shards, account, func(prepare func() (scan.Work, error)) error {
-		ran, err := n.queue.Do(ctx, job.Ticket, prepare)
+		ran, err := n.queue.DoOrStop(ctx, stop, job.Ticket, prepare)
 		result.Size, result.Worked = max(result.Size, ran.Size), result.Worked+ran.Worked
 		return err
 	})

@@ -94,6 +94,8 @@ type faults struct {
 	// mostScans is how many scans a store has memory for, unless it is 0.
 	mostScans atomic.Int64
 	noMemory  atomic.Bool // for any heavy scan
+	// machine, unless it is nil, has a token for each of the cores that all stores share.
+	machine atomic.Pointer[chan struct{}]
 }
 
 type store struct {
@@ -138,6 +140,10 @@ func (*scan) Workers() int   { return cores }
 
 func (s *store) compute(d time.Duration) {
 	s.busy <- struct{}{}
+	if machine := s.machine.Load(); machine != nil {
+		*machine <- struct{}{}
+		defer func() { <-*machine }()
+	}
 	time.Sleep(d)
 	<-s.busy
 }

@@ -54,6 +54,9 @@ func (p *Pool) Size() int64 { return p.size }
 func (p *Pool) Used() int64 { return p.used.Load() }
 func (p *Pool) Peak() int64 { return p.peak.Load() }
 
+// ResetPeak starts the peak afresh. Nothing may reserve meanwhile, or the peak can miss it.
+func (p *Pool) ResetPeak() { p.peak.Store(p.Used()) }
+
 // A Class is how much of the pool's last eighth an account must leave free however little it holds, in eighths of that.
 type Class int64
 
@@ -164,6 +167,14 @@ func (p *Pool) Hold(ctx context.Context, n int64) error {
 	err := account.Reserve(n)
 	context.AfterFunc(ctx, account.Close)
 	return err
+}
+
+// FitsBeside refuses n bytes that Hold could not reserve even if the pool had nothing else but this account.
+func (a *Account) FitsBeside(n int64) error {
+	if a == nil || a.Held()+n <= a.pool.room(Vital, n) {
+		return nil
+	}
+	return a.tooLarge(a.Held() + n)
 }
 
 // ErrOverQuota is for whoever set the quota, and never reaches a client.

@@ -54,7 +54,7 @@ func (a *Account) Limits() Limits {
 	}
 	l.Thresholds = Thresholds{
 		BatchPoints:   cmp.Or(l.BatchPoints, 1<<10),
-		KernelSamples: cmp.Or(l.KernelSamples, 1<<23), // about a second of the slowest function
+		KernelSamples: cmp.Or(l.KernelSamples, 1<<22), // under half a second of the slowest function
 		NarrowBytes:   cmp.Or(l.NarrowBytes, 8<<10),
 		BracketWidth:  cmp.Or(l.BracketWidth, 5), // about one quantile in a million lies outside
 	}

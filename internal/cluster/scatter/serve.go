@@ -63,6 +63,9 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			shards[i] = r.shard
 		}
 		result, err := scan(ctx, job, shards, account)
+		if err == nil && result.Partial != nil && result.Partial.Size() > smallMessage {
+			err = account.FitsBeside(result.Partial.Size()) // or else its reply would find the pool busy each time
+		}
 		return result, Cost{}, err
 	})
 	serve(methodMerge, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {

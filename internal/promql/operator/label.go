@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/fanoutdb/fanout/internal/base/pattern"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
@@ -95,7 +96,7 @@ func (s *base) setLabel(e *parser.Call, name string, valueOf func(labels.Labels)
 			return series, err
 		}
 		b.Reset(series)
-		return b.Set(name, value).Labels(), nil
+		return steps.Built(b.Set(name, value), series), nil
 	}}
 	in, err := s.vectorOf(e.Args[0])
 	return batchwise{s, in, func(rows []row) ([]row, error) { return s.rename(rows, names) }}, err

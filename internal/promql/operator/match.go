@@ -159,9 +159,10 @@ func (m *matcher) partnerOf(series labels.Labels, match broadcast.Row) (*partner
 }
 
 func (m *matcher) newPartner(series labels.Labels, match broadcast.Row) *partner {
-	m.builder.Reset(m.resultOf(series))
+	base := m.resultOf(series)
+	m.builder.Reset(base)
 	match.Include(m.VectorMatching, m.builder)
-	p, runs := &partner{Row: match, result: m.builder.Labels(), class: m.classes}, 0
+	p, runs := &partner{Row: match, result: steps.Built(m.builder, base), class: m.classes}, 0
 	m.classes++
 	for run := range match.Runs(m.grid.Len) {
 		if runs++; runs > 1 || run.Float != 1 {
@@ -185,7 +186,7 @@ func (m *matcher) resultOf(many labels.Labels) labels.Labels {
 	default:
 		m.builder.Del(m.MatchingLabels...)
 	}
-	return m.builder.Labels()
+	return steps.Built(m.builder, many)
 }
 
 // matchedLabels returns the labels that make a series' signature.
@@ -431,7 +432,7 @@ func (m *matcher) resultRow(r *row, one labels.Labels) (row, error) {
 	for _, name := range m.Include {
 		m.builder.Set(name, one.Get(name))
 	}
-	out.Labels, out.class = m.builder.Labels(), noClass
+	out.Labels, out.class = steps.Built(m.builder, r.Labels), noClass
 	return out, nil
 }
 

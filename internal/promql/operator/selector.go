@@ -233,13 +233,14 @@ func (s *selector) readFloats(id samples.ID, r *row) (err error) {
 // share their work between windows, and would be slower if they were given a few at a time. But they fall back
 // on reading each one, or each of its resets, at a few nanoseconds a sample.
 func (s *selector) samplesPerWindow(floats *chunk.Series) int {
-	const quicker = 64
+	const quicker = 8
+	overlap := min(int64(s.at.Len), s.at.Width/max(s.at.Step, 1)+1) // the windows that one sample is in
 	switch {
 	case s.call == nil || s.timestamps():
 		return 0
 	case !s.at.Approximate && kernel.ReadsEachWindow(s.function()):
 		return floats.MostWithin(s.at.Width)
-	case s.at.Width/quicker <= int64(s.thresholds.KernelSamples/max(s.at.Len, 1)): // even with a sample each millisecond
+	case int64(s.reader.MostFloats())*overlap/quicker <= int64(s.thresholds.KernelSamples):
 		return 0
 	}
 	return floats.MostWithin(s.at.Width) / quicker

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -184,6 +183,10 @@ func (w *window) reserveScratch(size int) error {
 // runKernel sets r's span and floats, from floats of which no window has more than so many.
 func (w *window) runKernel(r *row, floats *chunk.Series, windowSamples int) error {
 	r.from, r.to = w.at.Span(floats)
+	const bytesPerSample = 48 // decoded, and as keys to sort
+	if err := w.reserveScratch(bytesPerSample * windowSamples); err != nil {
+		return err
+	}
 	// A kernel cannot be stopped, and a subquery with small steps could keep one busy for hours.
 	atOnce := max(w.thresholds.KernelSamples/max(windowSamples, 1), 1)
 	if w.pinned {
@@ -263,7 +266,7 @@ func (q *subquery) eval(b *Batch) ([]row, error) {
 		out, err := q.derive(in)
 		if out.from, out.to = 0, 0; err == nil && q.kernel != nil {
 			q.floats.T, q.floats.V = q.times[in.from:in.to], in.span() // to a kernel, an absent step is a stale marker
-			err = q.runKernel(&out, &q.floats, int(min(q.at.Width/max(q.inner.Step, 1), math.MaxInt32)))
+			err = q.runKernel(&out, &q.floats, int(min(q.at.Width/max(q.inner.Step, 1), int64(len(q.floats.T)))))
 		}
 		if err == nil && (q.kernel == nil || in.Histograms != nil) {
 			err = q.slide(in.Labels, upstream.Iterator(in.whole(), q.inner), &out, 0, q.grid.Len)

@@ -342,7 +342,7 @@ func (n *Node) Group(series labels.Labels, b *labels.Builder) labels.Labels {
 	if e.Op == parser.COUNT_VALUES {
 		b.Del(stringOf(e.Param))
 	}
-	return b.Labels()
+	return steps.Built(b, series)
 }
 
 // Presence returns an aggregation that has a sample wherever n has any.

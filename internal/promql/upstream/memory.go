@@ -85,6 +85,62 @@ func (t tally) values(e *parser.AggregateExpr) func(int64, promql.Vector) promql
 	}
 }
 
+// A side is what one step of a join's operand says of the size of its result.
+type side struct{ series, largestHistogram float64 }
+
+func sideOf(v promql.Vector) side {
+	largest := 0
+	for _, sample := range v {
+		if sample.H != nil {
+			largest = max(largest, sample.H.Size())
+		}
+	}
+	return side{float64(len(v)), float64(largest)}
+}
+
+// broadcasts reports whether e may combine one series with many.
+func broadcasts(e *parser.BinaryExpr) bool {
+	m := e.VectorMatching
+	return m != nil && (m.Card == parser.CardManyToOne || m.Card == parser.CardOneToMany)
+}
+
+// holdCopies reserves for one step of a join that broadcasts: each of the many series can get a copy of a histogram.
+func (s *rewriter) holdCopies(e *parser.BinaryExpr, many, one side) {
+	if e.VectorMatching.Card == parser.CardOneToMany {
+		many, one = one, many
+	}
+	size := budget.Bound(2 * many.series * one.largestHistogram) // The next operator may copy them again.
+	check(s.account.Reserve(size))
+	s.held += size
+}
+
+// reserveCopies returns a hook that calls holdCopies before body, which is e's.
+func (s *rewriter) reserveCopies(e *parser.BinaryExpr, body hook) hook {
+	if !broadcasts(e) {
+		return body
+	}
+	return func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		s.holdCopies(e, sideOf(in[0]), sideOf(in[1]))
+		return body(in, args, h)
+	}
+}
+
+// reserveCopiesAtOnce is reserveCopies at an instant, where the engine evaluates the left operand, the right one, and then e.
+func (s *rewriter) reserveCopiesAtOnce(e *parser.BinaryExpr) {
+	if !broadcasts(e) {
+		return
+	}
+	var left side
+	e.LHS = s.filter(e.LHS, func(_ int64, v promql.Vector) promql.Vector {
+		left = sideOf(v)
+		return v
+	})
+	e.RHS = s.filter(e.RHS, func(_ int64, v promql.Vector) promql.Vector {
+		s.holdCopies(e, left, sideOf(v))
+		return v
+	})
+}
+
 // LabelBytes bounds the labels that the engine makes when it evaluates expr over so
 // many series, whose own labels have so many bytes.
 func LabelBytes(expr parser.Expr, series, labelBytes float64) float64 {

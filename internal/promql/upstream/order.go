@@ -126,12 +126,14 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 		e.Expr = s.rewrite(e.Expr, instant)
 	case *parser.BinaryExpr:
 		e.LHS, e.RHS = s.rewrite(e.LHS, instant), s.rewrite(e.RHS, instant)
-		if !instant && e.Type() == parser.ValueTypeVector && !e.Op.IsSetOperator() { // it raises only its last annotation
+		if instant {
+			s.reserveCopiesAtOnce(e)
+		} else if e.Type() == parser.ValueTypeVector && !e.Op.IsSetOperator() { // it raises only its last annotation
 			args, body := s.stepwise(e, &e.LHS, &e.RHS)
 			if m := e.VectorMatching; m != nil && len(m.Include) > 0 { // whose values may change at every step
 				body = s.tally().results(body)
 			}
-			return s.call(e, args, body)
+			return s.call(e, args, s.reserveCopies(e, body))
 		}
 	case *parser.AggregateExpr:
 		ordered := instant && hasFixedOrder(e.Expr)

@@ -1,6 +1,8 @@
 package upstream
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -10,10 +12,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/pattern"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
 // The engine looks at its context once for each series or step. This file has the functions that can
@@ -41,6 +46,29 @@ func init() {
 		}
 	}
 }
+
+// A stoppableSeries stops a function over a range in the windows after its last sample. The engine calls no function
+// for those, but walks the samples of one step again for each, and asks the iterator for its error.
+type stoppableSeries struct {
+	storage.Series
+	ctx context.Context
+}
+
+func (s stoppableSeries) Iterator(old chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := old.(*stoppableIterator)
+	if !ok {
+		it = new(stoppableIterator)
+	}
+	it.Iterator, it.ctx = s.Series.Iterator(it.Iterator), s.ctx
+	return it
+}
+
+type stoppableIterator struct {
+	chunkenc.Iterator
+	ctx context.Context
+}
+
+func (it *stoppableIterator) Err() error { return cmp.Or(it.Iterator.Err(), it.ctx.Err()) }
 
 // check ends the engine's run with err, if that is not nil.
 func check(err error) {
@@ -91,7 +119,7 @@ func (s *rewriter) labelReplace(e *parser.Call, instant bool) parser.Expr {
 			match, err := replacer.Find(s.account, text)
 			if check(err); match != nil {
 				b.Reset(sample.Metric)
-				sample.Metric = b.Set(name, string(replacer.ExpandString(nil, replacement, text, match))).Labels()
+				sample.Metric = steps.Built(b.Set(name, string(replacer.ExpandString(nil, replacement, text, match))), sample.Metric)
 				sample.DropName = sample.DropName && name != model.MetricNameLabel
 			}
 			h.Out = append(h.Out, sample)

@@ -25,11 +25,12 @@ type fetchQuerier struct {
 // calls it for selectors that it never evaluates, such as the second argument of info.
 func (q fetchQuerier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	mint, maxt := hints.Start, hints.End
-	return &lazySet{SeriesSet: storage.EmptySeriesSet(), fetch: func() (promql.Matrix, error) { return q.fetch(ctx, matchers, mint, maxt) }}
+	return &lazySet{ctx: ctx, SeriesSet: storage.EmptySeriesSet(), fetch: func() (promql.Matrix, error) { return q.fetch(ctx, matchers, mint, maxt) }}
 }
 
 type lazySet struct {
 	storage.SeriesSet
+	ctx   context.Context
 	fetch func() (promql.Matrix, error)
 	rest  promql.Matrix // from the current series on
 	err   error
@@ -45,5 +46,7 @@ func (s *lazySet) Next() bool {
 	return len(s.rest) > 0
 }
 
-func (s *lazySet) At() storage.Series { return promql.NewStorageSeries(s.rest[0]) }
-func (s *lazySet) Err() error         { return s.err }
+func (s *lazySet) At() storage.Series {
+	return stoppableSeries{promql.NewStorageSeries(s.rest[0]), s.ctx}
+}
+func (s *lazySet) Err() error { return s.err }

@@ -44,6 +44,7 @@ type lane struct {
 	name     string
 	patience time.Duration // for what was asked only once
 	window
+	pace      pace
 	running   int64 // the weight of the groups that have left and not ended
 	rules     int   // those of them that left for a rule
 	waiting   []*group
@@ -270,6 +271,9 @@ func (l *lane) release() {
 		}
 		l.waiting[0], l.waiting = nil, l.waiting[1:]
 		l.tick(now, l.running > 0)
+		if l.running == 0 {
+			l.pace.resume(now)
+		}
 		l.running += g.weight
 		if g.forRule = g.hasRule(); g.forRule {
 			l.rules++
@@ -320,6 +324,9 @@ func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
 			l.rules--
 		}
 		l.ended(time.Now(), g.delay, len(l.waiting) > 0)
+		if l == &q.lanes[scatter.Heaviest] {
+			l.pace.ended(g, time.Now())
+		}
 	}
 	l.release()
 }

@@ -163,6 +163,13 @@ func (g *group) hasRule() bool {
 	return slices.ContainsFunc(g.members, func(r *Request) bool { return r.Rule })
 }
 
+// isGivenUpBy reports whether all who wait for g will have timed out by then. Nothing is known of a follower's deadline.
+func (g *group) isGivenUpBy(then time.Time) bool {
+	return !slices.ContainsFunc(g.members, func(r *Request) bool {
+		return r.Deadline.IsZero() || !then.After(r.Deadline) || r.followers.Load() > 0
+	})
+}
+
 // isUnderWay reports whether the stores have another fragment of one of g's requests, which would be wasted without g.
 func (g *group) isUnderWay() bool {
 	return slices.ContainsFunc(g.members, func(r *Request) bool { return r.onStores.Load() > 0 })
@@ -192,7 +199,7 @@ func (l *lane) refuse(now time.Time, crowd int) {
 		waited := now.Sub(r.wantedSince())
 		begun := slices.ContainsFunc(g.members, func(r *Request) bool { return r.Begun.Load() })
 		isNew := waited < decideWithin || now.Sub(g.entered) < decideWithin && !begun
-		wait := time.Duration(float64(len(kept)) / rate * float64(time.Second))
+		wait := l.wait(len(kept), rate)
 		own := min(burst[r.Client], dashboardPanels)
 		ahead := oneOffs - own - min(own, oneOffs-burst[r.Client]) // less its own panels, and one turn of another's for each
 		if !oneOff {
@@ -203,7 +210,7 @@ func (l *lane) refuse(now time.Time, crowd int) {
 			most = max(most, burstPlaces)
 		}
 		most += float64(crowdPlaces * max(crowd-1, 0))
-		tooLong := wait > longest || float64(ahead) > most || oneOff && !r.Deadline.IsZero() && now.Add(wait).After(r.Deadline)
+		tooLong := wait > longest || float64(ahead) > most || oneOff && g.isGivenUpBy(now.Add(wait))
 		if !g.hasRule() && !g.isUnderWay() && (isNew && tooLong || waited > GiveUpAfter && !begun) {
 			l.surging[r.Client], l.refusedAt = now, now
 			l.refused.Add(float64(len(g.members)))

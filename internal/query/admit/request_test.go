@@ -71,3 +71,27 @@ func TestUnwantedReadsGoLastUntilSomebodyFollowsThem(t *testing.T) {
 		require.Less(t, gone[9].ticket.Admitted, time.Now().UnixNano())
 	})
 }
+
+// BY2.
+func TestNobodyIsRefusedForAnothersDeadline(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.send(from("first", 5*time.Second))
+		waiting := n.send(from("waiting", ms))
+		left := from("left", ms)
+		left.Deadline = time.Now().Add(100 * ms)
+		n.send(left)
+		time.Sleep(100 * ms)
+		left.Gone.Store(true)
+		time.Sleep(2 * time.Second)
+
+		defer left.Follow()()
+		hasty, patient, alone := from("hasty", ms), from("patient", ms), from("alone", ms)
+		hasty.Deadline, alone.Deadline = time.Now().Add(100*ms), time.Now().Add(100*ms)
+		hasty.rows, patient.rows = "x", "x"
+		n.send(hasty)
+		n.send(patient)
+		n.send(alone)
+		require.Empty(t, n.refused(waiting, left, patient))
+		require.Len(t, n.refused(alone), 1)
+	})
+}

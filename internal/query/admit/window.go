@@ -72,3 +72,27 @@ func (l *lane) rate(now time.Time) float64 {
 	l.tick(now, l.running > 0 || len(l.waiting) > 0)
 	return (l.ends + guessedEnds) / (l.busySeconds + guessedSeconds)
 }
+
+// A pace is how long the last two of the heaviest groups were on the stores. A lane's rate is too hopeful where they
+// take longer than rateMemory, as they do behind those of other query nodes.
+type pace struct {
+	took    [2]time.Duration
+	endedAt time.Time
+}
+
+func (p *pace) ended(g *group, now time.Time) {
+	p.took, p.endedAt = [2]time.Duration{now.Sub(time.Unix(0, g.ticket)), p.took[0]}, now
+}
+
+// resume is called when an idle lane has work again. After a long rest, its pace says nothing.
+func (p *pace) resume(now time.Time) {
+	if now.Sub(p.endedAt) > surgeWait {
+		*p = pace{}
+	}
+}
+
+// wait returns how long a group waits behind so many others.
+func (l *lane) wait(ahead int, rate float64) time.Duration {
+	rounds := float64(ahead)/math.Floor(max(l.size, 1)) + 1 // one is running
+	return time.Duration(max(float64(ahead)/rate*float64(time.Second), rounds*float64(min(l.pace.took[0], l.pace.took[1]))))
+}

@@ -113,3 +113,18 @@ func TestAWindowThatIsNotUsedDoesNotOpen(t *testing.T) {
 		require.Positive(t, surge[2].waited)
 	})
 }
+
+// B20.
+func TestTheHeaviestAreRefusedInTimeByHowLongTheLastTook(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		slow := func(client string) *read { return n.send(from(client, 12*time.Second).in(scatter.Heaviest)) }
+		require.Empty(t, n.refused(slow("a"), slow("b")))
+		running, next, last := slow("c"), slow("d"), slow("e")
+		require.Equal(t, []*read{last}, n.refused(running, next, last))
+		require.Less(t, last.waited, 2*time.Second)
+
+		time.Sleep(time.Minute)
+		quick := n.sendMany(3, func(int) *read { return from("f", 2*time.Second).in(scatter.Heaviest) })
+		require.Empty(t, n.refused(quick...), "after a rest, the pace is forgotten")
+	})
+}

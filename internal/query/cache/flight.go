@@ -59,9 +59,13 @@ func (f *flight) serves(other *flight) bool {
 }
 
 // failsToo reports whether f has failed as n's own computation would. Unless the cluster was too busy,
-// the error may be due to other steps, or to the rest of another query.
+// the error may be due to other steps, or to the rest of another query. A timeout is not that of a reader
+// who came much later: f may have spent most of its time waiting, with nobody to wait for it.
 func (f *flight) failsToo(n need) bool {
 	kind := failure.KindOf(f.err)
+	if kind == failure.Timeout && n.reader.Arrived.Sub(f.began) > time.Second {
+		return false
+	}
 	return kind == failure.Shed || kind == failure.Busy || kind != failure.Internal && f.reader.Query == n.reader.Query && f.grid == n.grid
 }
 

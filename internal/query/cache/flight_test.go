@@ -227,3 +227,24 @@ func TestTheCrowdIsThoseWhoFollowAFirstComputationAndIsBounded(t *testing.T) {
 		}
 	})
 }
+
+// BY2.
+func TestAReaderThatRevivesAFlightHasItsOwnTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.Cache = New(1<<20, time.Minute, nil)
+		waitsInAQueue := func(ctx context.Context, _ steps.Grid) (Value, error) {
+			<-ctx.Done()
+			return Value{}, ctx.Err()
+		}
+		ctx, leave := context.WithTimeout(t.Context(), time.Second)
+		defer leave()
+		_, _, err := w.Reuse(ctx, w.reader(), count, week, waitsInAQueue)
+		require.Error(t, err)
+
+		time.Sleep(58 * time.Second)
+		value, _, err := w.Reuse(t.Context(), w.reader(), count, week, w.slowly(new(atomic.Int32)))
+		require.NoError(t, err)
+		require.Equal(t, w.truth(week), value.Table)
+	})
+}

@@ -73,6 +73,9 @@ func (r *Reader) ReserveFrom(account *budget.Account) {
 	}
 }
 
+// MostFloats bounds the floats of Series.
+func (r *Reader) MostFloats() int { return int(r.floatBytes/floatBytes) + len(r.T) }
+
 // reserve comes before the series' samples are copied or unpacked.
 func (r *Reader) reserve() error {
 	const floatCopies = 3 // in a list that grows, or in a kernel's columns

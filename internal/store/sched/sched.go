@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,9 +97,9 @@ type Queue[S Scan] struct {
 	virtualTime    float64              // of the class that ran last
 	open           map[passKey]*pass[S] // those that other reads may join
 	workers        []*worker[S]
-	idle, bulkBusy int  // of those workers
-	overruns       int  // workers that were replaced, and have not ended
-	watching       bool // replaceOverruns is due
+	idle, bulkBusy int          // of those workers
+	overruns       []*worker[S] // those that were replaced, in that order, and have not ended
+	watching       bool         // replaceOverruns is due
 }
 
 // A task is one call of Do. Its queue's mutex guards it.
@@ -106,6 +107,7 @@ type task[S Scan] struct {
 	Work[S]
 	Outcome
 	ticket scatter.Ticket
+	stop   context.CancelCauseFunc
 	// Until prepare has returned, the task has one unit, which is to call it.
 	prepare func() (Work[S], error)
 	pass    *pass[S] // nil once it has left the queue
@@ -161,7 +163,12 @@ func (q *Queue[S]) isClosed() bool {
 // Do calls prepare, and then runs each unit of that work once. It fails if prepare does, if ctx
 // ends, or with ErrTooHeavy. When it returns, no worker uses the scan any more.
 func (q *Queue[S]) Do(ctx context.Context, ticket scatter.Ticket, prepare func() (Work[S], error)) (Outcome, error) {
-	t := &task[S]{Work: Work[S]{Cost: tinyCost, Units: 1}, ticket: ticket, prepare: prepare}
+	return q.DoOrStop(ctx, func(error) {}, ticket, prepare)
+}
+
+// DoOrStop is Do for a read whose slices end early once stop is called. The queue calls it if it must have a worker back.
+func (q *Queue[S]) DoOrStop(ctx context.Context, stop context.CancelCauseFunc, ticket scatter.Ticket, prepare func() (Work[S], error)) (Outcome, error) {
+	t := &task[S]{Work: Work[S]{Cost: tinyCost, Units: 1}, ticket: ticket, stop: stop, prepare: prepare}
 	if ticket.Class <= scatter.Light {
 		q.lastUrgent.Store(time.Now().UnixNano())
 	}
@@ -270,7 +277,9 @@ type worker[S Scan] struct {
 	*Queue[S]
 	unyielded   time.Duration // since it last gave way to other goroutines
 	urgentSince time.Time     // when its slice began, unless that is bulk
+	tasks       []*task[S]    // of that slice
 	replaced    bool
+	evicted     bool
 }
 
 func (q *Queue[S]) startWorker() *worker[S] {
@@ -291,7 +300,7 @@ func (w *worker[S]) work() {
 			w.idle--
 		}
 		if w.replaced {
-			w.overruns--
+			w.overruns = slices.DeleteFunc(w.overruns, func(other *worker[S]) bool { return other == w })
 			w.findWorker() // for the pass's next slice
 			return
 		}
@@ -321,6 +330,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 		w.urgentSince = time.Now()
 	}
 	s := w.cut(p)
+	w.tasks = s.tasks
 	if w.next() != nil {
 		w.findWorker()
 	}
@@ -331,7 +341,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	} else {
 		took, err = w.scan(s)
 	}
-	w.urgentSince = time.Time{}
+	w.urgentSince, w.tasks = time.Time{}, nil
 	w.spent.Add(took.Seconds())
 	w.unyielded += took
 	w.charge(p.class, took)

@@ -28,6 +28,7 @@ type read struct {
 	setup  time.Duration
 	cost   time.Duration
 	really time.Duration // what it takes, if not its cost
+	stuck  bool          // its preparation ends only with its context
 	pass   any
 	serial bool
 	worth  int // the workers that it is worth, if not 0
@@ -86,12 +87,16 @@ func onStore(t *testing.T, expensiveWorkers int, test func(*testing.T, store)) {
 
 // send queues a read, and returns once it has a price or waits for one.
 func (s store) send(r *read) *read {
-	ctx, cancel := context.WithCancel(s.t.Context())
-	r.cancel, r.done = cancel, make(chan struct{})
+	ctx, stop := context.WithCancelCause(s.t.Context())
+	r.cancel, r.done = func() { stop(nil) }, make(chan struct{})
 	go func() {
 		defer close(r.done)
 		began := time.Now()
-		r.ran, r.err = s.Do(ctx, scatter.Ticket{Class: r.class, Admitted: cmp.Or(r.ticket, began.UnixNano())}, func() (Work[*read], error) {
+		r.ran, r.err = s.DoOrStop(ctx, stop, scatter.Ticket{Class: r.class, Admitted: cmp.Or(r.ticket, began.UnixNano())}, func() (Work[*read], error) {
+			if r.stuck {
+				<-ctx.Done()
+				return Work[*read]{}, ctx.Err()
+			}
 			time.Sleep(r.setup)
 			return Work[*read]{Scan: r, Cost: r.cost, Units: len(r.runs), Pass: r.pass}, nil
 		})
@@ -222,7 +227,7 @@ func TestSlicesThatOverrunDoNotHoldUpCheapReads(t *testing.T) {
 		require.Less(t, s.succeeded(s.send(costing(ms))), 10*overrunTime)
 		s.succeeded(hostile...)
 		synctest.Wait()
-		require.Zero(t, s.overruns)
+		require.Empty(t, s.overruns)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -22,21 +23,10 @@ func flipScratch(t *testing.T, dir string, nth int) bool {
 		if nth--; nth >= 0 {
 			continue
 		}
-		var address int64
+		var address uintptr
 		_, err := fmt.Sscanf(line, "%x-", &address)
 		require.NoError(t, err)
-		memory, err := os.OpenFile("/proc/self/mem", os.O_RDWR, 0)
-		if err != nil {
-			t.Skip(err)
-		}
-		defer memory.Close()
-		var b [1]byte
-		if _, err = memory.ReadAt(b[:], address); err == nil {
-			_, err = memory.WriteAt([]byte{b[0] ^ 1}, address)
-		}
-		if err != nil {
-			t.Skip(err)
-		}
+		*(*byte)(unsafe.Add(nil, address)) ^= 1
 		return true
 	}
 	return false

@@ -1,0 +1,26 @@
+package query
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"time"
+)
+
+// ShortOfCores is a Config.ShortOfCores for a node that has its process to itself. It reports whether far more
+// goroutines wait for a core than one request can have.
+func ShortOfCores() bool {
+	const each, spare = 8, 16
+	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(waiting)
+	return waiting[0].Value.Uint64() > uint64(each*runtime.GOMAXPROCS(0)+spare)
+}
+
+// Overloaded reports whether other work explains the timeout of a request that arrived at some time. Work on this
+// node's own cores waits in no queue but Go's. Of many that time out together, only the first find that long.
+func (n *Node) Overloaded(arrived time.Time) bool {
+	if n.config.ShortOfCores != nil && n.config.ShortOfCores() {
+		n.shortOfCoresAt.Store(new(time.Now()))
+	}
+	at := n.shortOfCoresAt.Load()
+	return at != nil && !at.Before(arrived) || n.queue.Overloaded(arrived)
+}

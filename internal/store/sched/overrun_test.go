@@ -1,0 +1,52 @@
+package sched
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+// B21.
+func TestARulePassesAnyNumberOfSlicesThatOverrun(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		hostile := s.sendMany(3*mostOverruns, func(int) *read { return &read{stuck: true} })
+		time.Sleep(5 * time.Second)
+		rule := s.send(&read{class: scatter.Rule, cost: ms})
+		time.AfterFunc(time.Minute, rule.cancel)
+		require.Less(t, s.succeeded(rule), 100*ms)
+
+		time.Sleep(time.Minute)
+		for _, r := range hostile {
+			r.cancel()
+		}
+		synctest.Wait()
+		kept := 0
+		for _, r := range hostile {
+			if failure.KindOf(r.err) == failure.Canceled {
+				kept++
+			} else {
+				require.Equal(t, failure.Busy, failure.KindOf(r.err))
+				require.GreaterOrEqual(t, r.took, evictAfter)
+			}
+		}
+		require.GreaterOrEqual(t, kept, mostOverruns, "none is stopped while nothing waits")
+	})
+}
+
+// A disk that hangs holds slices that cannot be stopped. Few of their reads fail for that.
+func TestSlicesThatCannotBeStoppedAreNotAllEvicted(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		failed := 0
+		for _, r := range s.sendMany(mostOverruns+10, func(int) *read { return &read{cost: ms / 2, really: time.Minute} }) {
+			if <-r.done; r.err != nil {
+				failed++
+			}
+		}
+		require.Less(t, failed, 10)
+	})
+}
