@@ -93,7 +93,7 @@ func (g generator) populate(c harness.Client) {
 	for _, s := range g.numbered(10, "wide") {
 		wide = append(wide, prompb.TimeSeries{Labels: s.Labels, Histograms: g.histograms(10, 2000)})
 	}
-	dense := harness.Series(g.now.Add(-100*time.Second), time.Millisecond, 100_000, func(i int) float64 { return []float64{1e200, 0.1}[i%2] }, "dense", "i", "0")
+	dense := harness.Series(g.now.Add(-200*time.Second), time.Millisecond, 200_000, func(i int) float64 { return []float64{1e200, 0.1}[i%2] }, "dense", "i", "0")
 	for _, series := range [][]prompb.TimeSeries{g.numbered(2000, "many"), g.numbered(100, "long", "a", repeat("z", 20_000)), wide, {dense}} {
 		harness.Eventually(g.t, func() error { return c.Write(series...).Err() })
 	}
@@ -170,7 +170,7 @@ func (g generator) reads() []shape {
 			return g.instant("max_over_time(rate(dense[%ds])[%dms:1ms] offset 20s)", 11*a, 12_000*b)
 		}},
 		{"windows to sort", func(a, b int) request {
-			return g.instant("max_over_time(mad_over_time(dense[%ds])[%dms:1ms])", 25*a, 12_000*b)
+			return g.instant("max_over_time(mad_over_time(dense[%ds])[%dms:1ms])", 50*a, 12_000*b)
 		}},
 		{"an expression and its text", func(a, b int) request {
 			return g.instant(`count(label_replace(%s, "b", "", "a", "%sb"))`, long(10_000*a), repeat("a*", 2000*b))
@@ -212,7 +212,7 @@ func (g generator) reads() []shape {
 			return g.instant("max_over_time(rate(dense[%ds])[%dd:%[1]ds] offset -%[2]dd) or many{i=\"0\"} @ 1e15", 25*a, 20*b)
 		}},
 		{"steps and buckets to encode", func(a, b int) request {
-			return g.over(75*b, time.Millisecond, fmt.Sprintf(`wide{i=~"[0-%d]"}`, 2*a+1))
+			return g.over(300*b, time.Millisecond, fmt.Sprintf(`wide{i=~"[0-%d]"} @ %d`, 2*a+1, g.now.Unix()))
 		}},
 		{"a scan and its reply", func(a, b int) request {
 			return g.over(200+25*b, 17*time.Second, fmt.Sprintf(`info(avg without (a) (last_over_time(wide[%dd])))`, a))

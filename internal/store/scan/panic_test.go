@@ -32,7 +32,7 @@ func (m *mine) Err() error {
 	return nil
 }
 
-// A scan looks at its context in each of its phases, and whenever it reserves. The panic is planted at each such place in turn.
+// A scan looks at its context as it selects and as it runs, and whenever it reserves. The panic is planted at each such place in turn.
 func TestAPanicCostsOneScan(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
