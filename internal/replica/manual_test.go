@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // This is TestOperatorsLoseNothing on six stores, among moves and power cuts, and with any folder put back, however old.
@@ -211,4 +213,41 @@ func TestTheLastCopyOfAShardThatHasMovedIsKept(t *testing.T) {
 	w.run(10 * time.Second)
 	require.NotEmpty(t, written)
 	require.Equal(t, written, w.writesOn(c.disk, 0))
+}
+
+// retiredAfterRevival has c take a few writes in a revived group, which then loses its other two disks. Only then does c
+// hear of the move. It returns the writes that are neither served nor on c.
+func retiredAfterRevival(t *testing.T, restarts int) (lost []string) {
+	w, a := revivedWorld(t, 1)
+	b, c := w.store("b"), w.store("c")
+	before := c.writesOn(c.disk, 0)
+	w.until("c takes writes", 10*time.Second, func() bool { return len(w.committedOn(c.disk, 0)) > len(before) })
+	a.kill()
+	b.kill()
+	for range restarts { // each takes the shard's own stores to a later term
+		for _, s := range w.stores[3:] {
+			s.restartWith(s.disk)
+		}
+		w.run(3 * time.Second)
+	}
+	w.run(3 * time.Second)
+	committed := w.committedOn(c.disk, 0)
+	w.listAllBut()
+	w.until("c lets go", 10*time.Second, func() bool { return c.process.group(0) == nil })
+	kept := w.store("d").served(0)
+	for _, d := range c.aside[0] {
+		maps.Copy(kept, w.writesOn(d, 0))
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Keys(committed)), func(data string) bool { return kept[data] })
+}
+
+func TestTheLastReplicaOfARevivedGroupIsSetAside(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, retiredAfterRevival(t, 0))
+}
+
+func TestKnownTheLastReplicaOfARevivedGroupIsSetAsideWhateverTheTerms(t *testing.T) {
+	t.Parallel()
+	lost := retiredAfterRevival(t, 8)
+	known.Bug(t, "GY6", func(t known.T) { require.Empty(t, lost) })
 }

@@ -175,13 +175,18 @@ func (g *Group) disputed() bool {
 }
 
 // isRevived reports whether the replica has gone on without the newest configuration: it has committed past that one's
-// index, or is in touch with a leader that it has dropped. One whose own log has dropped it has handed on all that it had.
+// index, or in a term that one of its holders has not reached, or is in touch with a leader that it has dropped. One whose own log has dropped it has handed on all that it had.
 func (g *Group) isRevived() bool {
 	own, newest := g.log.configuration(), g.newestConfiguration()
 	if !g.log.exists() || !own.before(newest) || !own.holds(g.core.name) {
 		return false
 	}
-	return g.log.commit >= newest.index || slices.ContainsFunc(own.voters, func(name string) bool {
+	committed := g.log.baseAt(g.log.commit).position
+	lacksIt := func(name string) bool {
+		r := g.reportOf(name)
+		return r != nil && r.commit >= committed.index && r.last.term < committed.term
+	}
+	return committed.index >= newest.index || slices.ContainsFunc(newest.holders, lacksIt) || slices.ContainsFunc(own.voters, func(name string) bool {
 		r := g.recentReport(name)
 		return r != nil && r.phase == joined && r.configuration.before(newest) && !newest.has(name) && (r.leading || g.leads())
 	})
