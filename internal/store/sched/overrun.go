@@ -5,42 +5,60 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
 // A price can be far too low, as for a histogram of 100,000 buckets, and a slice cannot be
 // interrupted. A few such slices would hold every worker. So a worker whose slice
-// overruns, unless that is bulk, is replaced, and ends with that slice; Go's scheduler shares the cores meanwhile.
+// overruns is replaced, and ends with that slice; Go's scheduler shares the cores meanwhile. One unit of
+// a bulk read may well be long, so its worker is replaced later, and only for a read that has none.
 //
 // More than mostOverruns of those would crowd out Raft's goroutines. So while others wait for a worker, the read whose
 // slice has run longest is stopped, once that is evictAfter. It fails as too busy, so it may be asked again.
 const (
-	overrunTime  = 20 * sliceTime
-	mostOverruns = 64
-	evictAfter   = time.Second
+	overrunTime     = 20 * sliceTime
+	bulkOverrunTime = time.Second
+	mostOverruns    = 64
+	evictAfter      = time.Second
 )
 
 // findWorker is called when a task is ready.
 func (q *Queue[S]) findWorker() {
 	if q.idle > 0 {
 		q.wake.Signal()
-	} else if !q.watching {
+	}
+	q.watch()
+}
+
+func (q *Queue[S]) watch() {
+	if !q.watching && (q.idle == 0 || q.bulkWaits()) {
 		q.watching = true
 		time.AfterFunc(overrunTime, q.replaceOverruns)
 	}
+}
+
+// bulkWaits reports whether a bulk read is next in its class, and has no worker because others have them all.
+func (q *Queue[S]) bulkWaits() bool {
+	return q.bulkBusy >= q.bulkWorkers && slices.ContainsFunc(q.classes[scatter.Heavy:], func(c class[S]) bool {
+		return c.Len() > 0 && c.ready[0].tasks[0].running == 0
+	})
 }
 
 func (q *Queue[S]) replaceOverruns() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.watching = false
-	if q.isClosed() || q.next() == nil {
+	waits, bulkWaits := q.next() != nil, q.bulkWaits()
+	if q.isClosed() || !waits && !bulkWaits {
 		return
 	}
 	for i, w := range q.workers {
-		switch {
-		case w.urgentSince.IsZero() || time.Since(w.urgentSince) < overrunTime:
+		switch took := time.Since(w.since); {
+		case w.tasks == nil:
+		case w.bulk && (!bulkWaits || took < bulkOverrunTime), !w.bulk && (!waits || took < overrunTime):
 		case len(q.overruns) < mostOverruns:
 			w.replaced = true
+			w.leaveBulk()
 			q.overruns = append(q.overruns, w)
 			q.workers[i] = q.startWorker()
 		default:
@@ -50,10 +68,17 @@ func (q *Queue[S]) replaceOverruns() {
 	q.findWorker()
 }
 
+func (w *worker[S]) leaveBulk() {
+	if w.bulk {
+		w.bulk = false
+		w.bulkBusy--
+	}
+}
+
 // evict stops the reads of the oldest slice that has overrun, unless each worker already has such a slice about to end.
 func (q *Queue[S]) evict() {
 	i := slices.IndexFunc(q.overruns, func(w *worker[S]) bool { return !w.evicted })
-	if i < 0 || i >= len(q.workers) || time.Since(q.overruns[i].urgentSince) < evictAfter {
+	if i < 0 || i >= len(q.workers) || time.Since(q.overruns[i].since) < evictAfter {
 		return
 	}
 	w := q.overruns[i]

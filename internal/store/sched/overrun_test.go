@@ -50,3 +50,19 @@ func TestSlicesThatCannotBeStoppedAreNotAllEvicted(t *testing.T) {
 		require.Less(t, failed, 10)
 	})
 }
+
+// B21.
+func TestAHeavyRulePassesHeavySlicesThatOverrun(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		hostile := s.sendMany(3, func(int) *read { return &read{class: scatter.Heavier, stuck: true} })
+		time.Sleep(5 * time.Second)
+		rule := s.send(costing(100 * ms))
+		time.AfterFunc(time.Minute, rule.cancel)
+		require.Less(t, s.succeeded(rule), 200*ms)
+
+		for _, r := range hostile {
+			r.cancel()
+		}
+		require.InEpsilon(t, time.Second, s.succeeded(s.sendMany(2, func(int) *read { return costing(500 * ms) })...), 0.02, "there is one bulk worker again")
+	})
+}

@@ -275,11 +275,12 @@ func (q *Queue[S]) release(t *task[S], err error) {
 // A worker is one goroutine of a queue. It holds the mutex unless it runs a slice.
 type worker[S Scan] struct {
 	*Queue[S]
-	unyielded   time.Duration // since it last gave way to other goroutines
-	urgentSince time.Time     // when its slice began, unless that is bulk
-	tasks       []*task[S]    // of that slice
-	replaced    bool
-	evicted     bool
+	unyielded time.Duration // since it last gave way to other goroutines
+	since     time.Time     // when its slice began
+	bulk      bool          // it counts in bulkBusy
+	tasks     []*task[S]    // of that slice, while it runs
+	replaced  bool
+	evicted   bool
 }
 
 func (q *Queue[S]) startWorker() *worker[S] {
@@ -323,16 +324,16 @@ func (w *worker[S]) unlocked(f func()) time.Duration {
 
 // runSlice runs the next units of a pass.
 func (w *worker[S]) runSlice(p *pass[S]) {
-	bulk := isBulk(p.class)
-	if bulk {
+	w.since, w.bulk = time.Now(), isBulk(p.class)
+	if w.bulk {
 		w.bulkBusy++
-	} else {
-		w.urgentSince = time.Now()
 	}
 	s := w.cut(p)
 	w.tasks = s.tasks
 	if w.next() != nil {
 		w.findWorker()
+	} else if w.bulkWaits() {
+		w.watch()
 	}
 	var took time.Duration
 	var err error
@@ -341,16 +342,14 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	} else {
 		took, err = w.scan(s)
 	}
-	w.urgentSince, w.tasks = time.Time{}, nil
+	w.tasks = nil
 	w.spent.Add(took.Seconds())
 	w.unyielded += took
 	w.charge(p.class, took)
 	for _, t := range s.tasks {
 		w.release(t, err)
 	}
-	if bulk {
-		w.bulkBusy--
-	}
+	w.leaveBulk()
 	w.pace(p.class, took)
 }
 
