@@ -5,10 +5,14 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 )
@@ -121,4 +125,29 @@ func TestTheWriterWaitsForMemory(t *testing.T) {
 	scrape(t, db, next, next+1, 1)
 	require.NoError(t, db.Close())
 	require.Zero(t, pool.Used())
+}
+
+// Each sector that has to be copied again is garbage.
+func TestAListOfSeriesCopiesFewSectorsTwice(t *testing.T) {
+	const series = 100_000
+	dir := t.TempDir()
+	b, err := NewBuilder(dir)
+	require.NoError(t, err)
+	for i := range series {
+		l := labels.FromStrings("__name__", "m", "a", strconv.Itoa(i%97), "b", strconv.Itoa(i/97), "c", "1", "d", "1", "e", "1", "f", "1", "g", "1")
+		require.NoError(t, b.Add(l, []int64{start}, []float64{1}))
+	}
+	require.NoError(t, b.Finish(Checkpoint{}))
+	v := openTest(t, dir, Options{}).View()
+	defer v.Close()
+	defer mapped.LimitCopies(mapped.LimitCopies(2 << 20)) // as in the smallest store
+
+	seen, key := make([]int, series), []byte(nil)
+	require.Less(t, allocatedBy(func() {
+		require.NoError(t, v.Search(nil, start, start, nil).Series(t.Context(), func(id ID) error {
+			seen[id], key = seen[id]+1, v.AppendKey(key[:0], id)
+			return nil
+		}))
+	}), 400*series)
+	require.Equal(t, []int{1}, slices.Compact(seen))
 }

@@ -119,8 +119,9 @@ func (s *Search) Series(ctx context.Context, visit func(ID) error) (err error) {
 	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
 	ids, err := s.Candidates(ctx)
 	ids = slices.DeleteFunc(ids, func(id ID) bool { return !s.hasSample(ctx, id) })
-	s.view.index().SortByLabels(ids)
-	err = cmp.Or(err, s.err)
+	if err = cmp.Or(err, s.err); err == nil {
+		err = s.view.index().SortByLabels(ids, s.account)
+	}
 	for i := 0; i < len(ids) && err == nil; i++ {
 		err = cmp.Or(visit(ids[i]), s.count(ctx, 1))
 	}

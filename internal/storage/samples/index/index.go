@@ -80,20 +80,39 @@ func (x Index) Select(ms []*labels.Matcher, in Bounds, account *budget.Account) 
 	return ids, nil
 }
 
-// SortByLabels takes ascending ids that the index has, and sorts those of each segment in the order of their labels.
-func (x Index) SortByLabels(ids []ID) {
+// SortByLabels takes ascending ids that the index has, and sorts long stretches of them in the order of their labels.
+// A stretch is short enough for its rows to be copied, and to stay among the verified sectors while its labels are read.
+func (x Index) SortByLabels(ids []ID, account *budget.Account) (err error) {
+	const stretchPairs = 1 << 17
+	type series struct {
+		id       ID
+		from, to uint32 // in pairs
+	}
+	scope := account.Scope()
+	defer scope.Close()
+	var stretch []series
+	var pairs []uint32
 	for p, ids := range x.split(ids) {
-		if s, ok := p.(*Segment); ok {
-			for i, id := range ids {
+		for s, ok := p.(*Segment); ok && len(ids) > 1; ids = ids[len(stretch):] {
+			for stretch, pairs = stretch[:0], pairs[:0]; len(stretch) < len(ids) && len(pairs) < stretchPairs; {
+				id := ids[len(stretch)]
 				row, _ := s.row(id)
-				ids[i] = ID(row)
+				own := s.rows.at(row)
+				if pairs, err = budget.Grow(scope, pairs, len(own)); err != nil {
+					return err
+				}
+				if stretch, err = budget.Grow(scope, stretch, 1); err != nil {
+					return err
+				}
+				stretch, pairs = append(stretch, series{id, uint32(len(pairs)), uint32(len(pairs) + len(own))}), append(pairs, own...)
 			}
-			slices.SortFunc(ids, func(a, b ID) int { return slices.Compare(s.rows.at(uint32(a)), s.rows.at(uint32(b))) })
-			for i, row := range ids {
-				ids[i] = s.id(uint32(row))
+			slices.SortFunc(stretch, func(a, b series) int { return slices.Compare(pairs[a.from:a.to], pairs[b.from:b.to]) })
+			for i, e := range stretch {
+				ids[i] = e.id
 			}
 		}
 	}
+	return nil
 }
 
 // Labels returns a copy of a series' labels, or none if the index lacks it.
