@@ -33,7 +33,7 @@ func (r *Reader) histograms() *native.Series {
 // their counter reset hints depend on. They are valid until it is next called, and no longer than the View.
 func (r *Reader) ReadHistograms(id ID) (*native.Series, error) {
 	if r.wider == nil {
-		r.wider = &Reader{account: r.account}
+		r.wider = &Reader{account: r.account, wantsRuns: true}
 	}
 	// The first hint depends on the sample before it in its period, which is nearly always recent.
 	const recent = 5 * 60_000

@@ -87,7 +87,10 @@ func TestADenseSeriesIsCompactedInSlices(t *testing.T) {
 	r.Reset(v, math.MinInt64, math.MaxInt64)
 	require.NoError(t, r.Read(id))
 	r.decodeFrom(0)
-	require.Len(t, r.histograms().T, histograms)
+	require.True(t, r.Histograms)
+	read, err := r.ReadHistograms(id)
+	require.NoError(t, err)
+	require.Len(t, read.T, histograms)
 	require.Equal(t, floats, len(r.T))
 	for i, at := range r.T {
 		if r.V[i] != float64(at-start) || i > 0 && at <= r.T[i-1] {

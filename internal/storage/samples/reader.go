@@ -27,18 +27,19 @@ type Reader struct {
 	// Tables are only set by ReadCells. They stand for the floats before those of Series.
 	Tables []chunk.Cells
 
-	view     *View // nil in a flush or a compaction, which read only some sources
-	cursors  []cursor
-	windows  []*windows // beside cursors, and perhaps more
-	turn     uint64     // see mapped.Window
-	heads    []*head
-	runs     []native.Run  // of histograms: inside the window, and in order
-	series   native.Series // of runs, where it is needed
-	wider    *Reader       // for ReadHistograms
-	decodedT []int64       // likewise
-	decodedV []float64
-	unsorted bool // T is several runs that interleave
-	tabling  tabling
+	view      *View // nil in a flush or a compaction, which read only some sources
+	cursors   []cursor
+	windows   []*windows // beside cursors, and perhaps more
+	turn      uint64     // see mapped.Window
+	heads     []*head
+	runs      []native.Run  // of histograms: inside the window, and in order
+	wantsRuns bool          // or runs may lack those of blocks, which ReadHistograms would copy a second time
+	series    native.Series // of runs, where it is needed
+	wider     *Reader       // for ReadHistograms
+	decodedT  []int64       // likewise
+	decodedV  []float64
+	unsorted  bool // T is several runs that interleave
+	tabling   tabling
 
 	// These are scratch space for a batch of series.
 	ahead     mapped.ReadAhead
@@ -244,6 +245,10 @@ func (r *Reader) readEntry(b *cursor, at int, mint, maxt int64) error {
 		}
 	}
 	e, data := b.entries.At(at), b.unchecked(at, at)
+	if e.maxT&histogramRun != 0 && !r.wantsRuns && (r.inside(mint) || r.inside(maxt)) {
+		r.Histograms = true
+		return nil
+	}
 	if r.copiedBytes += int64(len(data)); e.maxT&histogramRun == 0 {
 		r.floatBytes += e.decodedBytes()
 	}
@@ -328,6 +333,7 @@ func (r *byTime) Swap(i, j int) {
 
 // copyTo writes everything that r holds of a series to w, a few MiB at a time.
 func (r *Reader) copyTo(w *blockWriter, id ID) error {
+	r.wantsRuns = true
 	mint, maxt := r.MinT, r.MaxT
 	defer func() { r.MinT, r.MaxT = mint, maxt }()
 	for {

@@ -194,6 +194,7 @@ func (db *DB) compare(id ID, t int64, v value) (_ Outcome, err error) {
 	view, r := db.View(), &db.writer.reader
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
+	r.wantsRuns = true
 	r.Reset(view, t, t)
 	if err := r.Read(id); err != nil {
 		return Unknown, err
