@@ -130,7 +130,7 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 	e.hear(g, o)
 	if e.drops(g.target, o) || e.defers(g, o) {
 		if o.marker && !a.Backfill {
-			if err := a.hold(e, r.T); err != nil {
+			if err := a.hold(e, g.target, r.T); err != nil {
 				return write.Accepted, err
 			}
 		}

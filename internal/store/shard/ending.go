@@ -32,11 +32,15 @@ func (e *election) needs(t int64) bool {
 }
 
 // hold takes a marker that the rule has dropped. A series holds one, so of two with samples between them the earlier is settled now.
-func (a *entryWriter) hold(e *election, t int64) error {
+func (a *entryWriter) hold(e *election, tg *target, t int64) error {
 	if !e.needs(t) || e.ending != nil && e.ending.t == t {
 		return nil
 	}
-	earlier, later := e.ending, &ending{t, (a.stamp + 2*e.cadence.overdueAfter()) / 1000 * 1000}
+	reach := e.cadence.overdueAfter()
+	if e.cadence.interval == 0 { // It is too young to say when its next sample is due.
+		reach = max(reach, tg.reach())
+	}
+	earlier, later := e.ending, &ending{t, (a.stamp + 2*reach) / 1000 * 1000}
 	if earlier != nil && earlier.t > t {
 		earlier, later = later, earlier
 	}

@@ -226,3 +226,19 @@ func TestASenderThatWasForgottenTakesOverWithoutWaiting(t *testing.T) {
 		}
 	}
 }
+
+// RY3. The series has yet to show its interval as the marker comes, but its target has.
+func TestAStandbysFailedScrapeCutsNoHoleIntoANewSeries(t *testing.T) {
+	s := newScene(t)
+	for at := int64(60); at <= 600; at += 60 {
+		s.tell("a", "i", "up", at)
+		s.tell("b", "i", "up", at+3)
+	}
+	require.True(t, s.tell("a", "i", "new", 540))
+	require.False(t, s.tell("b", "i", "new", -603))
+	require.True(t, s.tell("a", "i", "new", 600))
+	s.wait(62 * second)
+	require.True(t, s.tell("a", "i", "new", 660))
+	s.wait(5 * minute)
+	require.Len(t, histories(t, []*leader{s.leader})["new@i"], 3)
+}
