@@ -125,8 +125,14 @@ func (r *rule) isDue(a *alert) bool { return time.Since(a.LastSentAt) >= resendD
 
 func (r *rule) isDueOrFiring(a *alert) bool { return r.isDue(a) || a.active() || r.untold(a) }
 
-func (r *rule) isNews(a *alert) bool {
-	return r.isDue(a) && (a.FiredAt.Equal(r.at) || a.ResolvedAt.Equal(r.at))
+// unheard returns the alerts that have fired for one evaluation only, which another node made and may not have told.
+func (r *rule) unheard(next alerts) (brief []*prom.Alert) {
+	for hash, a := range r.alerts() {
+		if now := next[hash]; a.State == prom.StateFiring && a.LastSentAt.IsZero() && a.FiredAt.Equal(r.at) && now != nil && !now.active() {
+			brief = append(brief, new(a.Alert))
+		}
+	}
+	return brief
 }
 
 // tell sends some of a rule's alerts, and leaves a copy with the node that would take the group over.

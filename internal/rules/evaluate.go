@@ -161,6 +161,7 @@ type evaluation struct {
 // run evaluates the rules. Each keeps its own error. The one returned says that the cluster was out of reach.
 func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	g := e.group
+	madeBefore := slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return !r.resumed || !r.at.Equal(e.at) })
 	for _, batch := range g.batches {
 		errs := g.each(batch, func(r *rule) error {
 			if !r.resumed || !r.at.Before(e.at) { // Resume has said why not, or the rule has made this evaluation.
@@ -189,6 +190,9 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	if whole && !outOfReach(err) {
 		if g.orphans = (seriesSet{}); !conflict && !e.second.Load() {
 			g.stored = e.at
+			for _, r := range madeBefore { // Whoever made them did not get this far, and may not have told.
+				g.tell(ctx, r, r.isDue)
+			}
 		}
 	}
 	g.outdated = g.outdated || conflict || e.second.Load()
@@ -259,6 +263,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	case e.insist:
 		return err
 	} // Otherwise a new alert cannot wait for the cluster.
+	g.notify(ctx, r, r.unheard(next))
 	r.at = e.at
 	r.shown.Store(&next)
 	if failed != nil || outOfReach(err) {

@@ -261,17 +261,13 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	return g.attempt(ctx, now)
 }
 
-// announce tells Alertmanager what the last owner may have stored and not told. It leaves out the
-// other alerts if an evaluation is due, since a second node may be making that, and ending them.
+// announce tells Alertmanager what the last owner may have stored and not told. If an evaluation
+// is due it leaves that to whichever node makes it, since another may already have, and ended the alerts.
 func (g *group) announce(ctx context.Context) {
 	now, _ := g.ruler.cluster.Clocks()
 	for _, r := range g.rules {
-		switch {
-		case g.standby.Load() || !r.resumed:
-		case now.Before(g.due):
+		if !g.standby.Load() && r.resumed && now.Before(g.due) {
 			g.tell(ctx, r, r.isDue)
-		default:
-			g.tell(ctx, r, r.isNews)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -377,5 +378,54 @@ func TestAlertsDoNotWaitLongForAnOutageOfHalfADay(t *testing.T) {
 		w.loseQueryNodes(12 * time.Hour)
 		time.Sleep(12 * time.Minute)
 		require.True(t, w.firing("New"))
+	})
+}
+
+// RY2. Each node is second in some evaluation, and then reads a state that another is already past.
+func TestNodesThatCatchUpApartTellOneStory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var text strings.Builder
+		for n, now := int64(0), time.Now().Unix(); n < 20; n++ {
+			fmt.Fprintf(&text, "{alert: A%d, expr: 'vector(time()) >= %d < %d'},", n, now+40+5*n, now+45+5*n)
+		}
+		w.save("rules", `groups: [{name: g, interval: 5s, rules: [%s]}]`, &text)
+		delays := map[string]time.Duration{"a": 7, "b": 23, "c": 41}
+		w.before = func(node string, _ promql.Vector) error { time.Sleep(delays[node] * time.Millisecond); return nil }
+		w.set(func() { w.split = true })
+		w.start("a", "b", "c")
+		time.Sleep(30 * time.Second)
+		w.loseQuorum(2 * time.Minute)
+		time.Sleep(2 * time.Minute)
+		w.set(func() {
+			require.Len(t, w.fired, 20)
+			for name, times := range w.fired {
+				require.Equal(t, 1, times, name)
+			}
+			require.Empty(t, w.validUntil)
+		})
+	})
+}
+
+// The first node stores the rule's evaluation and stops, before it has told Alertmanager or stored the group's.
+func TestANewOwnerTellsAtOnceWhatTheLastHadOnlyStored(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: x}]}]`)
+		stopped := make(chan struct{})
+		w.before = func(node string, samples promql.Vector) error {
+			if node == "a" && samples[0].Metric.Get(ruleLabel) == wholeGroup && w.firing("A") {
+				close(stopped)
+				return errors.New("it has stopped")
+			}
+			return nil
+		}
+		w.start("a")
+		time.Sleep(2 * time.Minute)
+		w.put(time.Now(), 1, "x")
+		<-stopped
+		w.kill("a")
+		w.set(func() { clear(w.validUntil) })
+		w.start("b")
+		time.Sleep(5 * time.Second)
+		require.True(t, w.firing("A"))
 	})
 }
