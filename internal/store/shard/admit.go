@@ -35,10 +35,6 @@ type entryWriter struct {
 	key []byte
 	id  samples.ID
 
-	// The last series that had a late sample. A sender that catches up has many in a row.
-	labelsOf samples.ID
-	labels   labels.Labels
-
 	// The last sender of an HA group that a record had, and whether its takeovers must wait.
 	sender write.Sender
 	waits  bool
@@ -226,7 +222,9 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	case samples.Stored:
 		a.stored++
 		if lateness := feed.LatenessOf(r.T, a.stamp); lateness > 0 && !a.Backfill {
-			a.changes.noteLate(r.T, lateness, a.seriesLabels())
+			if a.changes.late = append(a.changes.late, lateSample{r.T, a.id, lateness}); len(a.changes.late) >= mostLate {
+				a.noteLate()
+			}
 		} else {
 			a.changes.note(r.T, a.Backfill)
 		}
@@ -245,17 +243,34 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	return write.Accepted, nil
 }
 
-// seriesLabels returns those of the current record's series, which has an id.
-func (a *entryWriter) seriesLabels() labels.Labels {
-	if a.labels.IsEmpty() || a.labelsOf != a.id {
-		view := a.db.View()
-		defer view.Close()
-		a.labels, a.labelsOf = view.Labels(a.id), a.id
-	}
-	return a.labels
+// A lateSample has been stored, but is not among the changes yet.
+type lateSample struct {
+	t        int64
+	id       samples.ID
+	lateness uint8
 }
 
-// seriesKey is seriesLabels, as samples.AppendKey writes them.
+// mostLate is how many of those share one view. A view cannot stay open while samples are stored, since it pins their memory.
+const mostLate = 256
+
+// noteLate adds the late samples to the changes, with the labels of their series.
+func (m *Machine) noteLate() {
+	if len(m.changes.late) == 0 {
+		return
+	}
+	view := m.db.View()
+	defer view.Close()
+	var series labels.Labels
+	for i, s := range m.changes.late {
+		if i == 0 || s.id != m.changes.late[i-1].id { // A sender that catches up has many in a row.
+			series = view.Labels(s.id)
+		}
+		m.changes.noteLate(s.t, s.lateness, series)
+	}
+	m.changes.late = m.changes.late[:0]
+}
+
+// seriesKey returns the labels of the current record's series, which has an id, as samples.AppendKey writes them.
 func (a *entryWriter) seriesKey() []byte {
 	view := a.db.View()
 	defer view.Close()

@@ -41,6 +41,7 @@ func (c Change) cell() int64 {
 type changeLog struct {
 	// These are of the entry being applied, and the applying goroutine's own.
 	pending []Change
+	late    []lateSample  // see Machine.noteLate
 	places  map[int64]int // in pending, by cell
 	latest  int           // the place of the last sample's change, which is mostly the next one's too
 
@@ -129,7 +130,7 @@ func (l *changeLog) since(stamp int64) []Change {
 func (l *changeLog) reset(changes []Change, forgotten int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pending, l.places, l.kept, l.forgotten = nil, nil, changes, forgotten
+	l.pending, l.late, l.places, l.kept, l.forgotten = nil, nil, nil, changes, forgotten
 }
 
 // encode is for the applying goroutine, which needs no lock to read.

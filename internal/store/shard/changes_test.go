@@ -3,6 +3,7 @@ package shard
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -96,4 +97,31 @@ func TestWritesAfterAStepDoNotTouchIt(t *testing.T) {
 	log.note(step+1, false)
 	log.commit(step + 1)
 	require.Equal(t, []Change{{MinT: step + 1, MaxT: step + 1, Stamp: step + 1}}, log.since(step+1))
+}
+
+// A view costs many allocations, and each opens the index anew.
+func TestTheLateSamplesOfAnEntryShareAView(t *testing.T) {
+	const series = 2*mostLate + 10
+	limits := testLimits
+	limits.LateWindow = 2 * time.Hour
+	l := newLeader(t, limits)
+	records := make([]write.Record, series)
+	for i := range records {
+		region := map[bool]string{true: "other", false: "far"}[i == series-1]
+		records[i].Labels = samples.AppendKey(nil, labels.FromStrings("__name__", "up", "host", strconv.Itoa(i), "region", region))
+	}
+	allocations := func(age int64) float64 {
+		return testing.AllocsPerRun(3, func() {
+			l.now++
+			for i := range records {
+				records[i].T = l.now - age
+			}
+			require.Empty(t, l.write(records...))
+		})
+	}
+	late := allocations(20 * minute)
+	changes := slices.DeleteFunc(l.changes.since(l.now), func(c Change) bool { return c.Lateness == 0 })
+	require.Len(t, changes, 1)
+	require.Equal(t, `{__name__="up"}`, changes[0].Shared.String(), "the last sample counts too")
+	require.Less(t, (late-allocations(0))/series, 4.0, "for each late sample, of which its labels take 3")
 }

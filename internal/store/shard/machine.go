@@ -274,6 +274,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if err == nil {
 		err = a.run(d.B)
 	}
+	m.noteLate()
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
 		m.elections.rollBack()
