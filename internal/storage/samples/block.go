@@ -20,9 +20,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-var blockFormat = fmt.Sprintf("fanout block 7, chunk %d, histograms %d", chunk.Version, native.Version)
+var blockFormat = fmt.Sprintf("fanout block 8, chunk %d, histograms %d", chunk.Version, native.Version)
 
-const blockSections = 9
+const blockSections = 10
 
 const (
 	hourMillis = 60 * 60 * 1000
@@ -46,33 +46,36 @@ type block struct {
 	*mapped.File
 	blockHeader
 	series int // in the directory
+	base   ID  // the first in the directory
 	flush  int // the count of flushes since Open when its newest sample was written
 
 	stretches sync.Map // what stretchesFrom has returned
 }
 
 // A leasedBlock is a block as one read sees it. Its tables panic on damage: see mapped.Catch.
-// Its entries and ids are for one goroutine, so whoever reads those of a View first copies the struct.
+// They are for one goroutine, so whoever reads those of a View first copies the struct.
 type leasedBlock struct {
 	*block
 	use   *mapped.Use
 	data  []byte // unverified
 	cells []byte // likewise: the tables of cells of each entry, end to end
 	directory
-	entries     mapped.Cursor[entry]    // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
-	ids         mapped.Cursor[ID]       // beside entries
-	cellEntries mapped.Array[cellEntry] // beside entries; empty if no entry has tables
+	entries     mapped.Table[entry]     // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
+	ids         mapped.Table[ID]        // beside entries
+	cellEntries mapped.Table[cellEntry] // beside entries; empty if no entry has tables
 }
 
 func (b *block) read(lease *mapped.Lease) *leasedBlock {
-	u := lease.Use(b.File)
-	return &leasedBlock{
-		block: b, use: u, data: b.Section(0), cells: b.Section(8),
-		entries:     mapped.Cursor[entry]{Array: mapped.ArrayOf[entry](u, 1)},
-		directory:   directory{mapped.ArrayOf[ID](u, 2), mapped.ArrayOf[directoryPage](u, 3), mapped.ArrayOf[uint32](u, 4)},
-		ids:         mapped.Cursor[ID]{Array: mapped.ArrayOf[ID](u, 6)},
-		cellEntries: mapped.ArrayOf[cellEntry](u, 7),
-	}
+	u, sums := lease.Use(b.File), b.Section(9)
+	l := &leasedBlock{block: b, use: u, data: b.Section(0), cells: b.Section(8)}
+	l.entries = mapped.TableOf[entry](u, 1, &sums)
+	l.firstBase = b.base
+	l.bases = mapped.TableOf[ID](u, 2, &sums)
+	l.pages = mapped.TableOf[directoryPage](u, 3, &sums)
+	l.firsts = mapped.TableOf[uint32](u, 4, &sums)
+	l.ids = mapped.TableOf[ID](u, 6, &sums)
+	l.cellEntries = mapped.TableOf[cellEntry](u, 7, &sums)
+	return l
 }
 
 type blockHeader struct {
@@ -159,7 +162,7 @@ func openBlock(path string) (_ *block, err error) {
 			f.Idle()
 		}
 	}()
-	for i := 1; i < blockSections-1; i++ { // the first and the last are data
+	for _, i := range [...]int{1, 2, 3, 4, 5, 6, 7, 9} { // the others are data
 		if err := f.VerifySection(i); err != nil {
 			return nil, err
 		}
@@ -168,6 +171,7 @@ func openBlock(path string) (_ *block, err error) {
 	return &block{
 		File:        f,
 		series:      len(mapped.Cast[uint32](f.Section(4))),
+		base:        mapped.Load(f, &mapped.Cast[ID](f.Section(2))[0]),
 		blockHeader: mapped.Load(f, &mapped.Cast[blockHeader](f.Section(5))[0]),
 	}, nil
 }
@@ -313,6 +317,12 @@ func (d *dayWriter) check(finished *block, scratch *mapped.Scratch) error {
 	if !holds(finished.Section(2), bases) || !holds(finished.Section(3), pages) || !holds(finished.Section(4), firsts) {
 		return mapped.ErrMisread
 	}
+	sums := finished.Section(9)
+	for _, section := range [...]int{1, 2, 3, 4, 6, 7} {
+		if !mapped.HasLineSums(finished.Section(section), &sums) {
+			return mapped.ErrMisread
+		}
+	}
 	return nil
 }
 
@@ -337,6 +347,13 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 		d.EndSection(mapped.Cast[byte](d.cellEntries))
 		d.cells.MoveTo(d.Writer)
 		d.EndSection(make([]byte, chunk.Slack))
+		for _, table := range [...][]byte{
+			mapped.Cast[byte](d.entries), mapped.Cast[byte](bases), mapped.Cast[byte](pages),
+			mapped.Cast[byte](firsts), mapped.Cast[byte](d.ids), mapped.Cast[byte](d.cellEntries),
+		} {
+			d.AppendLineSums(table)
+		}
+		d.EndSection(nil)
 		if err := d.Finish(); err != nil {
 			return nil, err
 		}

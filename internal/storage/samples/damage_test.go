@@ -398,3 +398,29 @@ func TestABitThatFlipsTwiceWithinOneReadIsNotBelieved(t *testing.T) {
 		}
 	}
 }
+
+// What a read verifies, it must fetch from memory. A rule reads a few series of each shard, hundreds of times a second.
+func TestOneSeriesCostsAFewLinesOfABlocksTables(t *testing.T) {
+	const id, spared = manySeries / 2, 128 // bytes on each side of its entries
+	db := openTest(t, buildMany(t), Options{})
+	f, at := fileOf(db, blockSuffix), 0
+	for section := range blockSections {
+		size := len(f.Section(section))
+		if slices.Contains([]int{1, 4, 6, 7}, section) { // which have an item for each series
+			for _, away := range []int{-spared, spared} {
+				flip(t, f.Path(), int64(8*(at+size/manySeries*id+away)))
+			}
+		}
+		at += (size + 7) &^ 7
+	}
+	evict()
+	v := db.View()
+	defer v.Close()
+	var r Reader
+	r.Reset(v, math.MinInt64, math.MaxInt64)
+	r.Prefetch([]ID{id})
+	require.NoError(t, r.Read(id))
+	require.Len(t, r.Chunks, 1)
+	require.NoError(t, v.Verify())
+	require.ErrorAs(t, r.Read(id+spared/16), new(*CorruptError))
+}

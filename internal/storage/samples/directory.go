@@ -15,9 +15,10 @@ import (
 // takes no longer in a larger block. It also says which series the block has at
 // which times, and so the directories together are the shard's index of time.
 type directory struct {
-	bases  mapped.Array[ID]            // the first id of each page that has a series, ascending
-	pages  mapped.Array[directoryPage] // beside bases
-	firsts mapped.Array[uint32]        // each series' first entry, in the order of their ids
+	firstBase ID                          // of bases
+	bases     mapped.Table[ID]            // the first id of each page that has a series, ascending
+	pages     mapped.Table[directoryPage] // beside bases
+	firsts    mapped.Table[uint32]        // each series' first entry, in the order of their ids
 }
 
 type directoryPage struct {
@@ -50,7 +51,7 @@ func (d *directory) findAll(ids []ID, firsts []int32, page *int) {
 // rank counts the series before one, or returns -1 if the block lacks it.
 func (d *directory) rank(id ID, page *int) int32 {
 	base := id &^ (pageIDs - 1)
-	at := int((base - d.bases.At(0)) / pageIDs) // which is right unless pages are missing
+	at := int((base - d.firstBase) / pageIDs) // which is right unless pages are missing
 	if at >= d.bases.Len() || d.bases.At(at) != base {
 		if at = *page; d.bases.At(at) != base {
 			if at = d.search(base, page); at < 0 {
@@ -89,8 +90,8 @@ func (b *leasedBlock) words(mint, maxt int64, yield func(ID, uint64) bool) bool 
 // some blocks and heads. It leaves out those from end on.
 func seriesIn(blocks []*leasedBlock, heads []*head, mint, maxt int64, end ID) *index.Set {
 	return index.NewSet(end, func(yield func(ID, uint64) bool) {
-		for _, b := range blocks {
-			if b.overlaps(mint, maxt) && !b.words(mint, maxt, yield) {
+		for _, shared := range blocks {
+			if b := *shared; b.overlaps(mint, maxt) && !b.words(mint, maxt, yield) {
 				return
 			}
 		}

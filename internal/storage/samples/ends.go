@@ -46,14 +46,14 @@ func (r *Reader) locate(ids []ID, wanted func(mint, maxt int64) bool) {
 			c.Doubt(evictions)
 			r.blocks, r.firsts = append(r.blocks, c), slices.Grow(r.firsts, len(ids))[:len(r.firsts)+len(ids)]
 			firsts := r.firsts[len(r.firsts)-len(ids):]
-			followed := r.follow(c.ids.Len(), c.ids.Run, ids, firsts, func(id ID) int { return c.find(id, &c.page) })
+			followed := r.follow(c.ids.Len(), c.ids.At, ids, firsts, func(id ID) int { return c.find(id, &c.page) })
 			c.findAll(ids[followed:], firsts[followed:], &c.page)
 		}
 	}
 	for _, h := range r.heads {
 		if wanted(h.minT.Load(), h.maxT.Load()) {
 			r.numbers = slices.Grow(r.numbers[:0], len(ids))[:len(ids)]
-			followed := r.follow(len(h.order), func(from, to int) []ID { return h.order[from:to] }, ids, r.numbers, h.placeInOrder)
+			followed := r.follow(len(h.order), func(i int) ID { return h.order[i] }, ids, r.numbers, h.placeInOrder)
 			r.slotHeads, r.slots = append(r.slotHeads, h), h.appendSlots(r.slots, ids, r.numbers[:followed])
 		}
 	}
@@ -65,7 +65,7 @@ func (r *Reader) locate(ids []ID, wanted func(mint, maxt int64) bool) {
 // Where it does not meet a series it asks find, which returns its place or -1.
 //
 // So the scan of a whole metric reads one list from left to right, and no table by id.
-func (r *Reader) follow(size int, order func(from, to int) []ID, ids []ID, places []int32, find func(ID) int) int {
+func (r *Reader) follow(size int, order func(int) ID, ids []ID, places []int32, find func(ID) int) int {
 	const (
 		fewest = 128 // a smaller scan would lose more by trying than it could gain
 		nearby = 12
@@ -75,11 +75,11 @@ func (r *Reader) follow(size int, order func(from, to int) []ID, ids []ID, place
 	}
 	at, jumps, absent := size, 0, 0
 	for i, id := range ids {
-		next, near := at, order(at, min(at+nearby, size))
-		for len(near) > 0 && near[0] < id {
-			next, near = next+1, near[1:]
+		next, end := at, min(at+nearby, size)
+		for next < end && order(next) < id {
+			next++
 		}
-		if len(near) == 0 || near[0] != id {
+		if next == end || order(next) != id {
 			if r.scattered = jumps > 1+i/16; r.scattered || absent > 4+i/6 {
 				return i
 			}

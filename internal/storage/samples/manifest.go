@@ -18,7 +18,7 @@ import (
 
 const (
 	manifestName   = "manifest"
-	manifestFormat = "fanout manifest 2"
+	manifestFormat = "fanout manifest 3"
 
 	blockSuffix    = ".block"
 	indexSuffix    = ".index"

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -104,7 +105,7 @@ type windows struct{ chunks, tables mapped.Window }
 
 func (r *Reader) addCursor(b *leasedBlock) {
 	if len(r.windows) == len(r.cursors) {
-		r.windows, r.windowBytes = append(r.windows, new(windows)), r.windowBytes+2*mapped.CursorBytes
+		r.windows, r.windowBytes = append(r.windows, new(windows)), r.windowBytes+int64(unsafe.Sizeof(cursor{}))
 	}
 	r.cursors = append(r.cursors, cursor{leasedBlock: *b, windows: r.windows[len(r.cursors)]})
 }

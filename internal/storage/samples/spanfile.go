@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	spansFormat   = "fanout spans 4"
+	spansFormat   = "fanout spans 5"
 	spansSections = 3
 )
 

@@ -13,7 +13,7 @@ import (
 
 // These are what mapped.Open takes for a segment.
 const (
-	SegmentFormat   = "fanout index 4"
+	SegmentFormat   = "fanout index 5"
 	SegmentSections = 11
 )
 

@@ -19,14 +19,14 @@ type copySet [4]atomic.Pointer[sectorCopy]
 
 type sectorCopy struct {
 	key   uint64 // its file's serial above its number
-	bytes *[sectorSize]byte
+	bytes [sectorSize]byte
 }
 
 func init() { LimitCopies(32 << 20) }
 
 // LimitCopies sets the memory for the copies that Arrays share, and drops those that there are. It returns the limit before.
 func LimitCopies(bytes int64) int64 {
-	const setBytes = unsafe.Sizeof(copySet{}) + uintptr(len(copySet{}))*(unsafe.Sizeof(sectorCopy{})+sectorSize)
+	const setBytes = unsafe.Sizeof(copySet{}) + uintptr(len(copySet{}))*(sectorSize+sectorSize/8) // as the allocator rounds a copy
 	if old := copies.Swap(new(make([]copySet, max(bytes/int64(setBytes), 1)))); old != nil {
 		for i := range *old { // which running reads go on using
 			for way := range (*old)[i] {
@@ -101,40 +101,12 @@ func (a *Array[T]) Slice(from, to int) []T {
 func (a *Array[T]) Stream(w *Window, from, to int) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
 		items := Cast[T](a.use.file.body[a.start:])[:a.len:a.len]
-		for some := range slices.Chunk(items[from:to], sectorSize/int(unsafe.Sizeof(items[0]))) {
+		for some := range slices.Chunk(items[from:to], runSize/int(unsafe.Sizeof(items[0]))) {
 			if !yield(Cast[T](w.Copy(a.use, Cast[byte](some), w.turn+1))) {
 				return
 			}
 		}
 	}
-}
-
-// A Cursor is an Array for one goroutine. It holds on to the last sector that it has read, and so is quicker in a scan.
-type Cursor[T any] struct {
-	Array[T]
-	first int
-	near  []T
-}
-
-// CursorBytes is the memory that a Cursor may hold on to.
-const CursorBytes = sectorSize
-
-func (c *Cursor[T]) At(i int) T {
-	if n := uint(i - c.first); n < uint(len(c.near)) {
-		return c.near[n]
-	}
-	return c.move(i)
-}
-
-func (c *Cursor[T]) move(i int) T {
-	size := uint(unsafe.Sizeof(*new(T)))
-	at := (c.start + uint(i)*size) % sectorSize
-	if at+size > sectorSize {
-		return c.Array.At(i)
-	}
-	first := max(i-int(at/size), 0)
-	c.first, c.near = first, c.Run(first, c.len)
-	return c.near[i-first]
 }
 
 // gather fills dst from an offset in the body.
@@ -150,13 +122,13 @@ func (s *section) sector(i uint) *[sectorSize]byte {
 	set := &s.copies[key*0x9e3779b97f4a7c15>>32*uint64(len(s.copies))>>32]
 	for way := range set {
 		if c := set[way].Load(); c != nil && c.key == key {
-			return c.bytes
+			return &c.bytes
 		}
 	}
-	c := &sectorCopy{key, new([sectorSize]byte)}
+	c := &sectorCopy{key: key}
 	s.use.read(c.bytes[:], i)
 	for way, moved := 0, c; way < len(set); way++ {
 		moved = set[way].Swap(moved)
 	}
-	return c.bytes
+	return &c.bytes
 }

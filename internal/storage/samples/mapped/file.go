@@ -27,7 +27,8 @@ import (
 
 const (
 	pageSize   = 16 << 10 // is fetched from the disk as one
-	sectorSize = 4 << 10  // has one checksum
+	sectorSize = 1 << 10  // is the least that can be verified. A read of a few bytes pays for all of it
+	runSize    = 8 << 10  // is the most that is verified as one. Up to this size the checksum finds any three wrong bits
 	slack      = 64       // zero bytes after the last section, so that decoders may load past their data
 	footerSize = 12       // the body's length and the trailer's checksum
 )
@@ -56,7 +57,7 @@ type File struct {
 	all      []byte // nil while it is not mapped
 	body     []byte
 	sections [][]byte
-	sums     []byte // four bytes for each sector of the body
+	sums     []byte // for each sector, the checksum of the body through its end. So any run of sectors is verified at once
 }
 
 var serials atomic.Uint64
@@ -136,8 +137,8 @@ func (f *File) readTrailer() (err error) {
 
 func trailerChecksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
-// sectorChecksum is of the kind that Go computes with vector instructions.
-func sectorChecksum(b []byte) uint32 { return crc32.ChecksumIEEE(b) }
+// extendSum takes the checksum of the body up to b. It is of the kind that Go computes with vector instructions.
+func extendSum(sum uint32, b []byte) uint32 { return crc32.Update(sum, crc32.IEEETable, b) }
 
 // padding keeps every section aligned for Cast.
 func padding(size int) int { return -size & 7 }
@@ -163,13 +164,13 @@ func (f *File) pagesOf(b []byte) (from, to uint) {
 // aheadPages is how far fetch keeps the disk ahead, at least.
 const aheadPages = 64
 
-// fetch yields some sectors. It reads them ahead, from the first that is not believed to be in memory, or
-// from the very first if they are cold.
-func (f *File) fetch(from, to uint, cold bool) iter.Seq[uint] {
-	const sectors = pageSize / sectorSize
-	return func(yield func(uint) bool) {
+// fetch yields some sectors, in runs from one up to another. It reads them ahead, from the first that is
+// not believed to be in memory, or from the very first if they are cold.
+func (f *File) fetch(from, to uint, cold bool) iter.Seq2[uint, uint] {
+	const sectors, runSectors = pageSize / sectorSize, runSize / sectorSize
+	return func(yield func(uint, uint) bool) {
 		end, requested := (to+sectors-1)/sectors, uint(0)
-		for sector := from; sector < to; sector++ {
+		for sector := from; sector < to; {
 			page := sector / sectors
 			if !f.ready.has(page) {
 				cold = true
@@ -179,24 +180,42 @@ func (f *File) fetch(from, to uint, cold bool) iter.Seq[uint] {
 				f.request(max(requested, page), min(page+2*aheadPages, end))
 				requested = page + 2*aheadPages
 			}
-			if !yield(sector) {
+			next := min((sector/runSectors+1)*runSectors, to)
+			if !yield(sector, next) {
 				return
 			}
+			sector = next
 		}
 	}
 }
 
 func (f *File) sectors() uint { return uint(len(f.body)+sectorSize-1) / sectorSize }
 
-func (f *File) sector(i uint) []byte {
-	return f.body[i*sectorSize : min((i+1)*sectorSize, uint(len(f.body)))]
+// run returns the sectors from one up to another, in place.
+func (f *File) run(from, to uint) []byte {
+	return f.body[from*sectorSize : min(to*sectorSize, uint(len(f.body)))]
 }
 
-// verifyAs panics on damage, for Catch.
-func (f *File) verifyAs(sector uint, b []byte) {
-	if sectorChecksum(b) != binary.LittleEndian.Uint32(f.sums[4*sector:]) {
-		panic(&CorruptError{f.path, fmt.Sprintf("the sector at byte %d fails its checksum", sector*sectorSize)})
+// sumBefore returns the checksum of the body up to a sector.
+func (f *File) sumBefore(sector uint) uint32 {
+	if sector == 0 {
+		return 0
 	}
+	return binary.LittleEndian.Uint32(f.sums[4*(sector-1):])
+}
+
+// copyRun copies the sectors from one up to another, verifies the copy, and returns its size. It panics on damage, for Catch.
+func (f *File) copyRun(dst []byte, from, to uint) int {
+	before, after := f.sumBefore(from), f.sumBefore(to)
+	n := copy(dst, f.run(from, to))
+	if extendSum(before, dst[:n]) != after {
+		panic(f.damageIn(from, to))
+	}
+	return n
+}
+
+func (f *File) damageIn(from, to uint) *CorruptError {
+	return &CorruptError{f.path, fmt.Sprintf("the run of %d bytes at byte %d fails its checksum", len(f.run(from, to)), from*sectorSize)}
 }
 
 // Verify checks every sector.
@@ -222,8 +241,12 @@ func (f *File) VerifySection(i int) error {
 
 func (f *File) verify(from, to uint) (err error) {
 	defer Catch(debug.SetPanicOnFault(true), &err)
-	for sector := range f.fetch(from, to, true) {
-		f.verifyAs(sector, f.sector(sector))
+	for from, to := range f.fetch(from, to, true) {
+		for sector := from; sector < to; sector++ { // one by one, so that each checksum is verified too
+			if extendSum(f.sumBefore(sector), f.run(sector, sector+1)) != f.sumBefore(sector+1) {
+				return f.damageIn(sector, sector+1)
+			}
+		}
 	}
 	return nil
 }

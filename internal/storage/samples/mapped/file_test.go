@@ -33,7 +33,6 @@ func TestCopiesAgreeWithTheFile(t *testing.T) {
 	defer f.Release()
 	u := new(Lease).Use(f)
 	a := ArrayOf[[3]uint32](u, 1)
-	c := Cursor[[3]uint32]{Array: a}
 	var w Window
 	var from int
 	for turn := range uint64(3000) {
@@ -45,7 +44,6 @@ func TestCopiesAgreeWithTheFile(t *testing.T) {
 			part := want[from:min(from+1+rng.IntN(1<<rng.IntN(11)), len(want))]
 			slice, run, copied := a.Slice(from, from+len(part)), a.Run(from, from+len(part)), w.Copy(u, f.Section(1)[12*from:][:12*len(part)], turn)
 			require.Equal(t, part[0], a.At(from))
-			require.Equal(t, part[0], c.At(from))
 			require.GreaterOrEqual(t, cap(copied)-len(copied), windowSlack)
 			checks = append(checks, func() {
 				require.True(t, slices.Equal(part, slice) && len(run) > 0 && slices.Equal(part[:len(run)], run) && bytes.Equal(Cast[byte](part), copied))

@@ -10,7 +10,7 @@ import (
 // A Lease keeps the files of one read mapped, and remembers its first failure.
 //
 // The kernel may drop a page at any time and fetch it again, so no check of a mapping lasts. A read
-// therefore uses only copies, which are verified after they are made: see Array, Window and Copy.
+// therefore uses only copies, which are verified after they are made: see Array, Table, Window and Copy.
 //
 // The zero value is ready. It is safe for concurrent use.
 type Lease struct {
@@ -70,15 +70,13 @@ func (u *Use) read(dst []byte, sector uint) {
 
 func (f *File) read(dst []byte, first uint) (err error) {
 	defer Catch(debug.SetPanicOnFault(true), &err)
-	for sector := range f.fetch(first, first+uint(len(dst)+sectorSize-1)/sectorSize, false) {
-		n := copy(dst, f.sector(sector))
-		f.verifyAs(sector, dst[:n])
-		dst = dst[n:]
+	for from, to := range f.fetch(first, first+uint(len(dst)+sectorSize-1)/sectorSize, false) {
+		dst = dst[f.copyRun(dst, from, to):]
 	}
 	return nil
 }
 
-var sectorBuffers = sync.Pool{New: func() any { return new([sectorSize]byte) }}
+var runBuffers = sync.Pool{New: func() any { return new([runSize]byte) }}
 
 // Copy is copy from a part of a section of f. It verifies the very bytes that it hands over, and keeps no sector.
 // It panics on damage, so it must be called under Catch.
@@ -87,12 +85,11 @@ func Copy[T any](dst []T, f *File, src []T) int {
 	if n == 0 {
 		return 0
 	}
-	buffer := sectorBuffers.Get().(*[sectorSize]byte)
-	defer sectorBuffers.Put(buffer)
+	buffer := runBuffers.Get().(*[runSize]byte)
+	defer runBuffers.Put(buffer)
 	rest, at := Cast[byte](dst[:n]), uint(addressOf(src)-addressOf(f.body))
-	for sector := range f.fetch(at/sectorSize, (at+uint(len(rest))-1)/sectorSize+1, false) {
-		copied := buffer[:copy(buffer[:], f.sector(sector))]
-		f.verifyAs(sector, copied)
+	for from, to := range f.fetch(at/sectorSize, (at+uint(len(rest))-1)/sectorSize+1, false) {
+		copied := buffer[:f.copyRun(buffer[:], from, to)]
 		rest, at = rest[copy(rest, copied[at%sectorSize:]):], 0
 	}
 	return n

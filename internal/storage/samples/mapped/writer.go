@@ -3,6 +3,7 @@ package mapped
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"os"
 	"runtime/debug"
 
@@ -17,9 +18,10 @@ type Writer struct {
 	path, format string
 	fd           *os.File
 	buffer       []byte
-	flushed      int   // bytes of the body that have left the buffer
-	section      int   // bytes in the open section
-	sections     []int // sizes of the closed ones
+	flushed      int    // bytes of the body that have left the buffer
+	section      int    // bytes in the open section
+	sections     []int  // sizes of the closed ones
+	sum          uint32 // of the flushed bytes
 	sums         []byte
 	err          error
 }
@@ -57,7 +59,8 @@ func (w *Writer) EndSection(b []byte) {
 
 func (w *Writer) flush() {
 	for b := w.buffer; len(b) > 0; b = b[min(len(b), sectorSize):] {
-		w.sums = binary.LittleEndian.AppendUint32(w.sums, sectorChecksum(b[:min(len(b), sectorSize)]))
+		w.sum = extendSum(w.sum, b[:min(len(b), sectorSize)])
+		w.sums = binary.LittleEndian.AppendUint32(w.sums, w.sum)
 	}
 	w.write(w.buffer)
 	w.flushed += len(w.buffer)
@@ -90,9 +93,12 @@ func (w *Writer) Finish() error {
 	for _, size := range w.sections {
 		e.Int(size)
 	}
-	e.B = append(e.B, w.sums...)
-	e.Uint64(uint64(w.flushed))
-	w.write(binary.LittleEndian.AppendUint32(e.B, trailerChecksum(e.B)))
+	var sum uint32
+	for _, part := range [...][]byte{e.B, w.sums, binary.LittleEndian.AppendUint64(nil, uint64(w.flushed))} {
+		sum = crc32.Update(sum, castagnoli, part)
+		w.write(part)
+	}
+	w.write(binary.LittleEndian.AppendUint32(nil, sum))
 	if w.err == nil {
 		w.err = errors.Join(w.fd.Sync(), w.fd.Close())
 	}
