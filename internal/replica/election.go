@@ -32,7 +32,6 @@ type election struct {
 	led               int // ticks as leader in this term
 	handOverAt        int // the value of led from which to try a handover
 	avoidLeadTill     int // the core's tick until which others make better leaders
-	limpedTill        int // the same, unless they crawl
 	restsTill         int // the core's tick until which it does not campaign
 	commitAtHeartbeat uint64
 	answeredAt        map[uint64]int // by follower: the value of led at its last answer
@@ -44,12 +43,15 @@ func (g *Group) leads() bool {
 
 // fitToLead reports whether this replica should lead. One that is not may still win
 // an election, since its log may be the only complete one; it then hands over.
-func (g *Group) fitToLead() bool { return g.ableToLead() && g.core.ticks >= g.limpedTill }
+func (g *Group) fitToLead() bool { return g.ableToLead() && g.core.ticks >= g.avoidLeadTill }
 
-// ableToLead is fitToLead for a store that may have limped lately.
 func (g *Group) ableToLead() bool {
-	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.unreached() &&
-		g.core.ticks >= g.avoidLeadTill && g.clock.set() && g.cutFrom(steadyFor) == ""
+	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.unreached() && g.clock.set() && g.cutFrom(steadyFor) == ""
+}
+
+// standsIn reports whether this replica is well now, and so would lead better than one that crawls, whatever was wrong with it before.
+func (g *Group) standsIn() bool {
+	return g.ableToLead() && g.core.holdUps.calmFor(steadyFor) && g.machineErr == nil && !g.hasGrayFailure()
 }
 
 func (g *Group) avoidLeading() { g.avoidLeadTill = max(g.avoidLeadTill, g.core.ticks+steadyTicks) }

@@ -61,7 +61,7 @@ func (g *Group) giveWayIfLimping() {
 	if h := &g.core.holdUps; !h.limps() && !h.crawls() || !slices.ContainsFunc(g.log.configuration().voters, g.wouldNotLimp) {
 		return
 	}
-	g.limpedTill = g.core.ticks + avoidLeadTicks
+	g.avoidLeadTill = g.core.ticks + avoidLeadTicks
 	if g.leads() {
 		g.logger.Info("stepping down, since this store keeps being held up")
 		g.restsTill = g.core.ticks + restTicks

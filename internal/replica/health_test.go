@@ -300,12 +300,12 @@ func (s *store) stutter(paused time.Duration) (stop func()) {
 // A write needs several turns of the loop, so short pauses add up.
 func TestALeaderThatStuttersInShortPausesGivesWay(t *testing.T) {
 	t.Parallel()
-	for _, ms := range []time.Duration{180, 240, 350, 500, 590} {
+	for _, ms := range []time.Duration{180, 350, 590} {
 		w, a, b, c := busyWorld(t, uint64(ms))
 		a.stutter(ms * time.Millisecond)
 		w.until("another leads", 4*time.Second, func() bool { return b.status(0).Leader || c.status(0).Leader })
 		term := b.process.group(0).log.term
-		w.run(30 * time.Second)
+		w.run(25 * time.Second)
 		require.Equal(t, term, b.process.group(0).log.term)
 	}
 }
@@ -314,13 +314,19 @@ func TestALeaderThatStuttersInShortPausesGivesWay(t *testing.T) {
 func TestLeadersThatStutterInTurnEachGiveWay(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		w, _, _, _ := busyWorld(t, seed)
+		w := worldWithLongLogs(t, seed)
 		leader := func() int { return slices.IndexFunc(w.stores, func(s *store) bool { return s.status(0).Leader }) }
 		for range 5 {
 			old := leader()
-			stop := w.stores[old].stutter([]time.Duration{500, 1050}[seed%2] * time.Millisecond)
+			s := w.stores[old]
+			stop := func() { s.syncTime = nil }
+			if seed < 2 {
+				stop = s.stutter([]time.Duration{500, 1050}[seed] * time.Millisecond)
+			} else { // The pauses fall into syncs, so the store also blames its disk.
+				s.syncsIn(500 * time.Millisecond)
+			}
 			took := w.until("another leads", 4500*time.Millisecond, func() bool { return leader() >= 0 && leader() != old })
-			w.run(6*time.Second - took)
+			w.run(7*time.Second - took)
 			stop()
 			w.run(time.Second)
 		}

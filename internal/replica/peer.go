@@ -48,7 +48,7 @@ type summary struct {
 	caughtUp  bool
 	hearsAll  bool // its links to and from every other holder work
 	prompt    bool // its event loop has been calm for a long while
-	standsIn  bool // it is calm now, and fit to lead but for having limped
+	standsIn  bool // see Group.standsIn
 	leaving   bool // its store is about to stop
 }
 
@@ -423,7 +423,7 @@ func (g *Group) summary() summary {
 		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost || g.log.damage != nil, phase: g.phase,
 		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
 		hearsAll: g.hearsAll(), leaving: g.core.leaving,
-		prompt: g.core.holdUps.calmFor(promptFor), standsIn: g.core.holdUps.calmFor(steadyFor) && g.ableToLead(),
+		prompt: g.core.holdUps.calmFor(promptFor), standsIn: g.standsIn(),
 	}
 	if !g.log.dirty { // a pledge counts once it is saved
 		h.backs = g.log.backs.term
