@@ -2,6 +2,7 @@
 package faults
 
 import (
+	"cmp"
 	"flag"
 	"os"
 	"slices"
@@ -13,17 +14,28 @@ import (
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
-var all = flag.Bool("all", os.Getenv("CI") != "", "deal every plain fault, and hold each for its full time")
+var all = flag.Bool("all", os.Getenv("CI") != "", "deal every plain fault and those of a sick store, and hold each for its full time")
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
+// sickStore has the subtle faults that run here, and the program for each. None has the race detector: with it,
+// the tiny build needs most of its cores.
+var sickStore = map[string]string{
+	"hung-syncs": "fanout-quick",
+	"cut-peer":   "fanout-quick",
+	"rot":        "fanout-tiny", // only it has blocks on disk so soon
+	"hung-reads": "fanout-tiny",
+}
+
 func TestPromisesHold(t *testing.T) {
-	for i, f := range faults.Plain {
+	sick := slices.DeleteFunc(slices.Clone(faults.Subtle), func(f faults.Fault) bool { return sickStore[f.Name] == "" })
+	require.Len(t, sick, len(sickStore))
+	for i, f := range slices.Concat(faults.Plain, sick) {
 		if !*all && !slices.Contains([]string{"kill-all", "pause-zone"}, f.Name) {
 			continue
 		}
 		t.Run(f.Name, func(t *testing.T) {
-			program := harness.Program("fanout")
+			program := harness.Program(cmp.Or(sickStore[f.Name], "fanout"))
 			if f.ShiftsClocks {
 				program = harness.Program("fanout-shifted")
 			}
@@ -32,8 +44,8 @@ func TestPromisesHold(t *testing.T) {
 				t.Skip(err)
 			}
 			lateWindow := []string{"30s", "2h"}[i%2]
-			if f.Name == "long-calm" {
-				lateWindow = "2h" // so that samples can be minutes late
+			if f.Name == "long-calm" || sickStore[f.Name] != "" {
+				lateWindow = "2h" // so that samples can be minutes late, and whatever the number of plain faults
 			}
 			argv := []string{
 				harness.Program("fanout-lab"), "faults", "--program", program, "--fault", f.Name,

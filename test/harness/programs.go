@@ -54,21 +54,17 @@ var programs = map[string]func() string{
 	"fanout": sync.OnceValue(func() string {
 		return build("fanout", Race())
 	}),
-	"fanout-shifted": sync.OnceValue(func() string {
-		root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
-		path := filepath.Join(binDir, "fanout-shifted")
-		if err == nil {
-			err = overlay.Build(path, strings.TrimSpace(string(root)), overlay.ShiftedClock, fmt.Sprint("-race=", Race()))
-		}
-		if err != nil {
-			panic(err)
-		}
-		return path
+	"fanout-quick":   sync.OnceValue(func() string { return buildEdited("fanout-quick", nil, false) }),
+	"fanout-shifted": sync.OnceValue(func() string { return buildEdited("fanout-shifted", overlay.ShiftedClock, Race()) }),
+	"fanout-tiny": sync.OnceValue(func() string {
+		thresholds := must(os.ReadFile(filepath.Join(moduleRoot(), "test/tiny/thresholds.txt")))
+		return buildEdited("fanout-tiny", must(overlay.Tiny(string(thresholds))), false)
 	}),
 	"fanout-lab": sync.OnceValue(func() string { return build("fanout-lab", false) }),
 }
 
-// Program returns the path of fanout, fanout-lab or fanout-shifted (see overlay.ShiftedClock), which it builds on first use.
+// Program returns the path of one that it builds on first use: fanout, fanout-lab, fanout-shifted (see
+// overlay.ShiftedClock), or one of two that never have the race detector: fanout-quick, and fanout-tiny (see overlay.Tiny).
 func Program(name string) string { return programs[name]() }
 
 func build(name string, race bool) string {
@@ -81,6 +77,25 @@ func build(name string, race bool) string {
 		panic(fmt.Sprintf("build %s: %v\n%s", name, err, out))
 	}
 	return path
+}
+
+func buildEdited(name string, edits []overlay.Edit, race bool) string {
+	path := filepath.Join(binDir, name)
+	if err := overlay.Build(path, moduleRoot(), edits, fmt.Sprint("-race=", race)); err != nil {
+		panic(err)
+	}
+	return path
+}
+
+func moduleRoot() string {
+	return strings.TrimSpace(string(must(exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output())))
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }
 
 // Need returns the path of a program that is not ours, or skips the test. In CI it fails the test instead.

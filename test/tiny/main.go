@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"strings"
 
 	"github.com/fanoutdb/fanout/test/overlay"
 )
@@ -18,7 +16,7 @@ import (
 var thresholds string
 
 func main() {
-	edits, err := tinyEdits()
+	edits, err := overlay.Tiny(thresholds)
 	if err == nil {
 		err = errors.Join(overlay.Build("bin/fanout-shifted", ".", overlay.ShiftedClock), overlay.Build("bin/fanout-tiny", ".", edits))
 	}
@@ -26,19 +24,4 @@ func main() {
 		fmt.Fprintln(os.Stderr, "test/tiny:", err)
 		os.Exit(1)
 	}
-}
-
-func tinyEdits() ([]overlay.Edit, error) {
-	edits := slices.Clone(overlay.ShiftedClock)
-	for line := range strings.Lines(thresholds) {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
-			continue
-		}
-		f := strings.Split(line, " | ")
-		if len(f) != 3 {
-			return nil, fmt.Errorf("%q in thresholds.txt is not FILE | OLD | NEW", line)
-		}
-		edits = append(edits, overlay.Edit{File: "internal/" + strings.TrimSpace(f[0]), Old: strings.TrimSpace(f[1]), New: strings.TrimSpace(f[2])})
-	}
-	return edits, nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func writeOverlay(t *testing.T) error {
-	edits, err := tinyEdits()
+	edits, err := overlay.Tiny(thresholds)
 	require.NoError(t, err)
 	_, err = overlay.Write(t.TempDir(), "../..", edits)
 	return err
