@@ -54,6 +54,10 @@ type scenario struct {
 	movedTo string // where the shard has moved before the search begins
 	moveTo  string // the topology that all stores read as the search begins
 	brief   string // the bounds that apply without -search
+
+	// unversioned topologies differ from the first, but are no newer. A newer one has the leader
+	// commit at once, and a leap of two has polls ask more stores. Either can hide a flaw of a move.
+	unversioned bool
 }
 
 var searchScenarios = []scenario{
@@ -65,7 +69,7 @@ var searchScenarios = []scenario{
 	{name: "move-the-leader", stores: 4, moveTo: "dbc", brief: "1,0,0,heal"},
 	{name: "replace-a-silent-store", stores: 4, cutOff: 0b100, moveTo: "abd", brief: "1,0,0,heal"},
 	{name: "move-back", stores: 4, cutOff: 0b100, movedTo: "dbc", moveTo: "abc", brief: "1,0,1,join"},
-	{name: "move-two", stores: 5, moveTo: "dec", brief: "1,0,0,heal"},
+	{name: "move-two", stores: 5, moveTo: "dec", brief: "1,0,0,heal", unversioned: true},
 }
 
 func TestSearch(t *testing.T) {
@@ -263,8 +267,11 @@ func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, cluster
 		{Version: 2, Nodes: first.Nodes, Shards: [][]string{strings.Split(p.movedTo, "")}},
 		{Version: 3, Nodes: first.Nodes, Shards: [][]string{s.wanted}},
 	}
-	if p.movedTo == "" {
-		layouts[1].Version = 2 // a leap of two would have every poll ask more stores, and so hide flaws
+	switch {
+	case p.unversioned:
+		layouts[0].Version, layouts[1].Version = -1, 0
+	case p.movedTo == "":
+		layouts[1].Version = 2
 	}
 	for range cap(s.idle) {
 		s.idle <- &explorer{s, newRunner(layouts)}
