@@ -107,6 +107,11 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	if err := d.Finish(); err != nil {
 		return root.Part{}, err
 	}
+	if theirs.CaughtUp { // later than this node did
+		value.Version = value.Version.With(q.read.Mark)
+	} else {
+		q.read.FellBehind()
+	}
 	q.read.RecordFrom(owner.Name(), theirs)
 	q.read.Record(dispatch.Stage{
 		Fragment: "the result, from " + owner.Name(), Steps: g.Len, Seconds: monotonic.Since(asked).Seconds(),
@@ -146,6 +151,7 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	from.Reader.Refreshing = true
 	part, err := root.QueryPart(ctx, p, g, from, account)
 	q.read.Request.Gone.Store(err != nil)
+	q.countComputed()
 	if err != nil || part.Table == nil {
 		return nil, err
 	}

@@ -69,6 +69,7 @@ type Node struct {
 	asks       *lru.Cache[question, *atomic.Int64]
 	cache      *cache.Cache
 	fuser      *root.Fuser
+	spent      tally
 	topology   atomic.Pointer[topology.Topology]
 
 	shortOfCoresAt atomic.Pointer[time.Time] // when that was last found
@@ -225,6 +226,7 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 	}
 	result, err := root.Query(ctx, p, from, account)
 	q.read.Request.Gone.Store(err != nil)
+	q.countComputed()
 	if cause := context.Cause(ctx); err != nil && failure.KindOf(cause) == failure.Shed {
 		err = cause
 	}
@@ -327,7 +329,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	}
 	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{
 		Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
-		Follow: read.Request.Follow, Pressed: n.queue.PressedWithin(2 * time.Second),
+		Mark: read.Mark, Follow: read.Request.Follow, Pressed: n.pressed(),
 	}}
 }
 
@@ -344,11 +346,15 @@ func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *
 }
 
 func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, account *budget.Account) (*dispatch.Read, error) {
+	var mark feed.Mark
+	if !o.Strong && !o.Rule && n.affordsCatchUp() {
+		mark = n.CatchUp(ctx)
+	}
 	view, demand, err := n.Cover(ctx, mint, maxt, end)
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Mark: mark, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
 	if o.Strong {
 		if err := read.GetReadIndexes(ctx); err != nil {
 			return nil, err

@@ -76,7 +76,7 @@ func TestAllShardsOfAnAnswerGoByOneBoundOfRetention(t *testing.T) {
 	for name, o := range map[string]Options{"cached": {}, "uncached": {NoStore: true}} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				c, n := start(t)
+				c, n := startBusy(t)
 				at := time.Now().Add(-10*time.Hour - time.Minute)
 				for i := range series {
 					writeOne(t, c, i, at, write.Origin{Backfill: true})
@@ -105,7 +105,7 @@ func TestThePartsOfAnAnswerAreOfOneAge(t *testing.T) {
 	// The feed has yet to report the write; it has; the sender has gone quiet.
 	for _, after := range []time.Duration{10 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second} {
 		bubble.Test(t, func(t *testing.T) {
-			c, n := start(t)
+			c, n := startBusy(t)
 			at := time.Now().Add(-10 * time.Minute)
 			writeOne(t, c, 1, at, write.Origin{})
 			time.Sleep(5 * time.Second)
@@ -120,7 +120,7 @@ func TestThePartsOfAnAnswerAreOfOneAge(t *testing.T) {
 func TestSoAreThoseInAndBesideASubquery(t *testing.T) {
 	for _, text := range []string{"last_over_time((sum(m) / count(m))[2m:1m])", "sum(m) / last_over_time(count(m)[2m:1m])"} {
 		bubble.Test(t, func(t *testing.T) {
-			c, n := start(t)
+			c, n := startBusy(t)
 			at := time.Now().Add(-10 * time.Minute).Truncate(time.Minute)
 			writeOne(t, c, 1, at, write.Origin{})
 			time.Sleep(5 * time.Second)
@@ -165,7 +165,7 @@ func TestNoSealOfTheOldHistoryIsReportedOnceARecoveryHasReturned(t *testing.T) {
 // The copies have all that the node has heard of, so only its read can tell that they lack a write.
 func TestOldCopiesTakeAWriteThatWasReadOutOfTheCache(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, n := start(t)
+		c, n := startBusy(t)
 		at := time.Now().Add(-10 * time.Minute)
 		writeOne(t, c, 1, at, write.Origin{})
 		time.Sleep(time.Until(time.Now().Truncate(2 * time.Second).Add(6010 * time.Millisecond))) // just after a poll
@@ -192,7 +192,7 @@ func TestOldCopiesTakeAWriteThatWasReadOutOfTheCache(t *testing.T) {
 
 func TestALateSampleShowsOnceItsSenderIsQuiet(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, n := start(t)
+		c, n := startBusy(t)
 		at := time.Now().Add(-10 * time.Minute)
 		writeOne(t, c, 1, at, write.Origin{})
 		time.Sleep(5 * time.Second)
@@ -203,11 +203,11 @@ func TestALateSampleShowsOnceItsSenderIsQuiet(t *testing.T) {
 	})
 }
 
-// Only a wait in every write or in every read could prevent this.
-func TestKnownACachedAnswerLacksASampleThatAnotherHad(t *testing.T) {
+// A busy node cannot afford to catch up.
+func TestKnownABusyNodesAnswerLacksASampleThatAnotherHad(t *testing.T) {
 	var uncached, cached float64
 	bubble.Test(t, func(t *testing.T) {
-		c, n := start(t)
+		c, n := startBusy(t)
 		at := time.Now().Add(-10 * time.Minute)
 		writeOne(t, c, 1, at, write.Origin{})
 		time.Sleep(5 * time.Second)

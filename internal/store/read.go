@@ -181,6 +181,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		report.Uptime, report.Timeline, report.Risk = r.Uptime(), r.Timeline(), status.Risk
 		report.SyncTime, report.Stalls, report.Stuck = status.SyncTime, status.Leader && status.SlowDisk, stuck
+		report.Applied, report.Written = status.Applied, r.Written()
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {

@@ -8,6 +8,8 @@
 // store again. In return, the store acknowledges a backfill only once the query node has heard of it,
 // or the lease has run out.
 //
+// A read may have all stores polled at once, so as to miss no write (catchup.go).
+//
 // Query nodes also poll each other, so that none answers without the writes
 // behind a seal that another has reported (seal.go).
 package feed
@@ -44,6 +46,9 @@ type Progress struct {
 	Ahead    int64 // how far the shard's clock is past the store's wall clock, if at all
 
 	HiddenBefore int64 // earlier samples had expired by SafeTime
+
+	// Applied is the index of the last entry that it has applied. No entry after Written has added a sample that could be seen.
+	Applied, Written uint64
 }
 
 // A Change says that samples in [MinT, MaxT] were written, last by a log entry
@@ -196,6 +201,8 @@ func (r report) encode() []byte {
 		e.Uvarint(replica.History)
 		replica.Uptime.encode(&e)
 		replica.Timeline.Encode(&e)
+		e.Uvarint(replica.Applied)
+		e.Uvarint(replica.Written)
 		e.Count(len(replica.Changes))
 		for _, c := range replica.Changes {
 			e.Varint(c.MinT)
@@ -231,6 +238,7 @@ func decodeReport(b []byte) (report, error) {
 		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
 		replica.Root = d.Uvarint()
 		replica.History, replica.Uptime, replica.Timeline = d.Uvarint(), decodeUptime(d), DecodeTimeline(d)
+		replica.Applied, replica.Written = d.Uvarint(), d.Uvarint()
 		for range d.Count() {
 			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool(), Lateness: d.Byte(), Shared: d.Labels()})
 		}

@@ -46,6 +46,7 @@ type Watcher struct {
 	polls sync.WaitGroup
 
 	covering atomic.Int64 // calls of Cover that are waiting
+	rounds   chan *round  // has nextRound, until that begins
 
 	mu          sync.Mutex
 	zone        string
@@ -69,7 +70,8 @@ type Watcher struct {
 	clock       time.Time // View.clock, as of clockAt
 	clockAt     time.Time
 	changes     changeLog
-	view        *View // nil if a report has come that the next query must not miss
+	view        *View  // nil if a report has come that the next query must not miss
+	nextRound   *round // nil if nobody waits for one
 
 	settings heardSettings
 }
@@ -78,7 +80,8 @@ type Watcher struct {
 type store struct {
 	node     topology.Node
 	stop     context.CancelFunc
-	placed   []int // the shards that the topology gives it
+	hurry    chan chan<- struct{} // see pollNow
+	placed   []int                // the shards that the topology gives it
 	replicas []Replica
 	heardAt  time.Time // when replicas came
 	leased   time.Time
@@ -105,7 +108,9 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 		w.recalled = recall(memoryPath, t)
 		w.polls.Go(func() { w.remember(memoryPath, t.Cluster) })
 	}
+	w.rounds = make(chan *round, 1)
 	w.SetTopology(t)
+	w.polls.Go(w.runRounds)
 	w.polls.Go(func() {
 		for sleep(w.ctx, idleViewLife) {
 			w.View()
@@ -135,7 +140,7 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 		delete(gone, node.Name)
 		if s == nil {
 			ctx, stop := context.WithCancel(w.ctx)
-			s = &store{stop: stop}
+			s = &store{stop: stop, hurry: make(chan chan<- struct{}, 1)}
 			w.polls.Go(func() { w.follow(ctx, s, w.peers.Get(node.Name)) })
 		}
 		s.node, s.placed = node, t.ShardsOn(node.Name)
@@ -165,6 +170,7 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 
 func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 	var epoch uint64
+	var polled chan<- struct{}
 	for gap := pollTime; ctx.Err() == nil; {
 		sent := monotonic.Now()
 		r, err := w.poll(ctx, s, peer, epoch)
@@ -173,16 +179,20 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 			r, err = w.poll(ctx, s, peer, epoch)
 		}
 		peer.SetStuck(slices.ContainsFunc(r.replicas, func(r Replica) bool { return r.Stuck }))
-		switch w.take(s, r, sent, err); {
+		w.take(s, r, sent, err)
+		if polled != nil {
+			polled <- struct{}{}
+		}
+		switch polled = nil; {
 		case err != nil:
 			sleep(ctx, retryAfter)
 		case r.epoch != epoch: // the next poll acknowledges it
 			epoch, gap = r.epoch, leastGap
 		case gap < pollTime:
-			sleep(ctx, gap)
+			polled = s.rest(ctx, gap)
 			gap *= 2
 		default:
-			sleep(ctx, pollTime-time.Duration(sent.UnixNano())%pollTime-monotonic.Since(sent))
+			polled = s.rest(ctx, pollTime-time.Duration(sent.UnixNano())%pollTime-monotonic.Since(sent))
 		}
 	}
 }
@@ -269,6 +279,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 			best.HiddenBefore = replica.HiddenBefore
 		}
 		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
+		best.Written = max(best.Written, replica.Written)
 	}
 	w.changes.trim()
 	w.heard = math.MaxInt64

@@ -137,6 +137,7 @@ func (p *point) UnmarshalJSON(text []byte) error {
 type Stats struct {
 	Fragments, Hedges, CachedSteps int64
 	CPUSeconds                     float64 // the price of its work on the stores
+	CaughtUp                       bool    // it lacks no sample that was acknowledged, or in a reply, before it was asked
 
 	Stages []Stage
 }

@@ -32,6 +32,8 @@ func (j *judge) dueBy(r *Read, seal int64, healthy bool, f *fact) Rule {
 		return Repeatable
 	case r.Strong && f.acked < r.Sent:
 		return Strong
+	case j.caughtUp[r] && f.acked < r.Sent:
+		return CaughtUp
 	case f.acked < min(r.End, r.Sent)-freshAlways, healthy && f.acked < r.Sent-showsWithin(f.T, f.acked):
 		return Fresh
 	}
@@ -74,6 +76,10 @@ func (j *judge) checkAnswer(r *Read) {
 		if j.Seen[seenCached]++; r.NoStore {
 			j.Violate(Repeatable, "a cache answered %s", r)
 		}
+	}
+	if stats != nil && stats.CaughtUp {
+		j.caughtUp[r] = true
+		j.Seen[seenCaughtUp]++
 	}
 	var marks map[Cell]uint8
 	if r.Form != computed {

@@ -13,7 +13,7 @@ func (f *fact) noteShown(r *Read) {
 }
 
 // checkUnseen holds answers about the past to this: what one reply had, each later reply has.
-// Unless the record is strict, it only counts those that do not.
+// Unless the record is strict, it only counts those that do not and that had not caught up.
 func (j *judge) checkUnseen() {
 	asked := map[twinKey][]*Read{}
 	for _, r := range j.Reads {
@@ -29,7 +29,7 @@ func (j *judge) checkUnseen() {
 		if rule == "" {
 			continue
 		}
-		if j.Seen["answers that break the rule "+string(rule)]++; j.Strict {
+		if j.Seen["answers that break the rule "+string(rule)]++; j.Strict || j.caughtUp[r] {
 			j.Violate(rule, "%s, acknowledged at %s, was in %s, and is missing from %s", sample.Cell, clock(sample.acked), earlier, r)
 		}
 	}

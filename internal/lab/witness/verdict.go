@@ -26,6 +26,7 @@ const (
 	Exercised  Rule = "exercised too little" // the run proves nothing
 
 	Restorable      Rule = "restorable"       // a backup has every write that was acknowledged before it began
+	CaughtUp        Rule = "caught up"        // a read that says it has caught up sees every acknowledged write
 	Unseen          Rule = "unseen"           // what one reply had, each later reply to that question has
 	UnseenElsewhere Rule = "unseen elsewhere" // and each later reply to any other question that selects it
 )
@@ -38,6 +39,7 @@ const (
 	seenConflict   = "samples refused as conflicts"
 	seenResend     = "resends acknowledged"
 	seenAnswers    = "answers"
+	seenCaughtUp   = "answers that had caught up"
 	seenCached     = "answers from a cache"
 	seenWounded    = "replies under a fault"
 	seenSteps      = "points compared with Prometheus"
@@ -114,11 +116,12 @@ func (v *Verdict) String() string {
 type judge struct {
 	*Record
 	Verdict
-	facts  map[Cell]*fact
-	byTime [kinds][]*fact // those that were stored
-	twins  map[twinKey]twin
-	gaps   map[*Read]gap // of every answer that can be decoded
-	told   sealHistory   // by all nodes
+	facts    map[Cell]*fact
+	byTime   [kinds][]*fact // those that were stored
+	twins    map[twinKey]twin
+	gaps     map[*Read]gap // of every answer that can be decoded
+	caughtUp map[*Read]bool
+	told     sealHistory // by all nodes
 }
 
 // Judge checks a record against every promise.
@@ -126,7 +129,7 @@ func Judge(r *Record) *Verdict {
 	r = r.lessRollbacks()
 	j := &judge{
 		Record: r, Verdict: Verdict{Violations: map[Rule]int{}, Seen: map[string]int{}, shown: map[topic]bool{}},
-		facts: map[Cell]*fact{}, twins: map[twinKey]twin{}, gaps: map[*Read]gap{}, told: sealsOf(r.Reads, func(*Read) bool { return true }),
+		facts: map[Cell]*fact{}, twins: map[twinKey]twin{}, gaps: map[*Read]gap{}, caughtUp: map[*Read]bool{}, told: sealsOf(r.Reads, func(*Read) bool { return true }),
 	}
 	if j.learnFacts() {
 		j.checkWrites()

@@ -128,6 +128,10 @@ func (r *Read) sealed(through int64) *Read {
 	return r
 }
 
+func (r *Read) caughtUp() {
+	r.Raw = fmt.Appendf(nil, `%s,"stats":{"fanout":{"caughtUp":true}}}}`, r.Raw[:len(r.Raw)-2])
+}
+
 func (r *Read) failed(text string) *Read {
 	r.Status, r.Raw = http.StatusServiceUnavailable, fmt.Appendf(nil, `{"errorType":"unavailable","error":%q}`, text)
 	return r
@@ -358,6 +362,11 @@ func TestTheJudgeCatches(t *testing.T) {
 			s.Strict = true
 			s.sum(end+second, end, s.stored)
 			s.sum(end+2*second, end, s.without(at(end)))
+		}},
+		{"that, when the read had caught up", CaughtUp, func(s *story) { s.sum(end+2*second, end, s.without(at(end))).caughtUp() }},
+		{"that, even before the acknowledgement", Unseen, func(s *story) {
+			s.sum(end+1, end, s.stored)
+			s.sum(end+8, end, s.without(at(end))).caughtUp()
 		}},
 		{"that from one question to another", UnseenElsewhere, func(s *story) {
 			s.Strict = true

@@ -41,6 +41,7 @@ type Reader struct {
 	Arrived time.Time
 	View    *feed.View // in which every shard meets Demand
 	Demand  feed.Demand
+	Mark    feed.Mark // of writes that View has the changes of, and that no step may lack
 	// Account is what its computations draw on. Each keeps it open until it ends.
 	Account *budget.Account
 	// Follow, unless it is nil, is told of each other reader that waits for one of those, until that calls leave.

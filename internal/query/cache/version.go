@@ -38,6 +38,8 @@ const (
 type Version struct {
 	// asOf is a commit timestamp. Every write with an earlier one went into the value.
 	asOf int64
+	// mark names more writes that went into it, since asOf waits for the slowest shard. It means something only on this node.
+	mark feed.Mark
 	// since is when the value was last known to be right, by this node's clock.
 	since time.Time
 	// began is when its first read did, or zero if that was not on this node.
@@ -56,6 +58,12 @@ func VersionOfRead(safeTime int64, started time.Time, price time.Duration, serie
 	return Version{asOf: safeTime, since: started, began: started, staleness: min(stalenessFactor*monotonic.Since(started), maxStaleness), cost: price, series: series}
 }
 
+// With returns the version of a value that is known to have the writes of a mark.
+func (v Version) With(mark feed.Mark) Version {
+	v.mark = max(v.mark, mark)
+	return v
+}
+
 // without returns how fresh a value is that may lack the writes of a change.
 func (v Version) without(c feed.Change, r Reader) freshness {
 	age, timely, allowed := r.Arrived.Sub(v.since), v.staleness, lateStaleness
@@ -67,7 +75,7 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 	switch {
 	case c.Backfill || c.MinT <= r.View.SealBound: // these show at once
 		return expired
-	case r.Role != plan.Alone:
+	case r.Role != plan.Alone || v.mark < r.Mark:
 		return expired
 	case age < timely && v.asOf >= r.Demand.SafeTime:
 		return stale
@@ -100,7 +108,9 @@ func DecodeVersion(d *wire.Decoder, asked time.Time) Version {
 }
 
 // constant returns the version of a value that has read nothing.
-func constant(now time.Time) Version { return Version{asOf: math.MaxInt64, since: now, began: now} }
+func constant(now time.Time) Version {
+	return Version{asOf: math.MaxInt64, mark: math.MaxUint64, since: now, began: now}
+}
 
 func (v Version) and(other Version) Version {
 	if other.since.Before(v.since) {
@@ -110,6 +120,7 @@ func (v Version) and(other Version) Version {
 		v.began = other.began
 	}
 	v.asOf, v.staleness = min(v.asOf, other.asOf), max(v.staleness, other.staleness)
+	v.mark = min(v.mark, other.mark)
 	v.cost, v.series = max(v.cost, other.cost), max(v.series, other.series)
 	return v
 }

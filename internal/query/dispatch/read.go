@@ -26,14 +26,16 @@ type Read struct {
 	View        *feed.View // when the request began
 	Demand      feed.Demand
 	ReadIndexes scatter.ReadIndexes // of a strong read
+	Mark        feed.Mark           // of the writes that it has caught up with, if any
 	Cached      bool                // whether it may use and fill caches
 	Request     *admit.Request
 	Steps       int           // of the whole query
 	Linger      time.Duration // see scatter.Job
 	Account     *budget.Account
 
-	mu    sync.Mutex
-	stats Stats
+	mu     sync.Mutex
+	stats  Stats
+	behind bool // see FellBehind
 }
 
 // A Result is the merged partial of all shards, and the version of the data that they read.
@@ -103,5 +105,5 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU
 	}
 	r.Record(stage)
-	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series)}, nil
+	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series).With(r.Mark)}, nil
 }

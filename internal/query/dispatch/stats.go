@@ -13,6 +13,8 @@ const maxStages = 64
 type Stats struct {
 	Shards      int   `json:"shards"`
 	CachedSteps int64 `json:"cachedSteps"`
+	// CaughtUp says that the answer has every sample that was acknowledged, or that any reply had, before the read came.
+	CaughtUp bool `json:"caughtUp"`
 	Work
 	Stages []Stage `json:"stages"`
 	// Engine has the subexpressions that were left to Prometheus's engine, which is slow.
@@ -44,8 +46,15 @@ func (r *Read) Stats() Stats {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	stats := r.stats
-	stats.Shards = r.Shards()
+	stats.Shards, stats.CaughtUp = r.Shards(), r.Mark != 0 && !r.behind || r.ReadIndexes != nil
 	return stats
+}
+
+// FellBehind notes that the read has taken steps from a node which had not caught up.
+func (r *Read) FellBehind() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.behind = true
 }
 
 // Record adds a stage to the read's statistics.
@@ -70,6 +79,7 @@ func (r *Read) RecordFrom(node string, theirs Stats) {
 
 func (s Stats) Encode(e *wire.Encoder) {
 	e.Varint(s.CachedSteps)
+	e.Bool(s.CaughtUp)
 	s.Work.encode(e)
 	e.Count(len(s.Stages))
 	for _, stage := range s.Stages {
@@ -83,7 +93,7 @@ func (s Stats) Encode(e *wire.Encoder) {
 
 // DecodeStats reads what Encode wrote.
 func DecodeStats(d *wire.Decoder) Stats {
-	s := Stats{CachedSteps: d.Varint(), Work: decodeWork(d)}
+	s := Stats{CachedSteps: d.Varint(), CaughtUp: d.Bool(), Work: decodeWork(d)}
 	n := d.Count()
 	if n > maxStages {
 		d.Fail(wire.ErrMalformed)

@@ -100,6 +100,7 @@ type Machine struct {
 	recovery  uint64 // that of the last replica.Entry
 	timeline  timeline
 	changes   changeLog
+	written   atomic.Uint64 // see Replica.Written
 	elections elections
 	lineage   lineage
 
@@ -270,11 +271,15 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if m.elections.resize(a.header.room.bytes) {
 		m.lapsed = m.limitedAt
 	}
+	written := m.written.Swap(e.Index) // before any of its samples can be seen
 	err := m.settleEndings(e.Stamp)
 	if err == nil {
 		err = a.run(d.B)
 	}
 	m.noteLate()
+	if len(m.changes.pending) == 0 {
+		m.written.Store(written)
+	}
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
 		m.elections.rollBack()
@@ -549,6 +554,7 @@ func (m *Machine) load() (err error) {
 	}
 	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
 	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
+	m.written.Store(m.applied)
 	m.shownSeal.Store(m.seal.through)
 	m.showPolicy()
 	m.showIDs()

@@ -90,6 +90,9 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 // remembers that far back, one change covers all of time.
 func (r *Replica) ChangesSince(stamp int64) []Change { return r.machine.changes.since(stamp) }
 
+// Written returns the index of an entry after which none has added a sample that was visible before the call.
+func (r *Replica) Written() uint64 { return r.machine.written.Load() }
+
 // Timeline covers the entries up to the safe time of any Status taken before the call.
 func (r *Replica) Timeline() feed.Timeline { return r.machine.timeline.get() }
 

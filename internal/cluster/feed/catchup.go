@@ -1,0 +1,146 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
+)
+
+// Between two polls a store can apply a write, and show it in another query's reply. So can one replica before
+// its peers. A read that must lack nothing which any reply has had first catches up: it polls every store at
+// once, and again until all replicas have the last write that any of them had begun to apply.
+//
+// No read fails for that. If a replica is away or slow, reads go by the last reports.
+const (
+	// catchUpWithin bounds one round of catching up. After one has failed, none is tried for catchUpRest.
+	catchUpWithin, catchUpRest = 200 * time.Millisecond, 2 * time.Second
+)
+
+// A Mark names all writes up to some moment. Of two from one generation of one Watcher, the greater has all
+// of the other's. 0 is none.
+type Mark uint64
+
+// A round catches up for all who came before it began.
+type round struct {
+	done chan struct{} // closed once mark is set
+	mark Mark
+}
+
+// CatchUp returns the mark of all writes that were acknowledged, or could be seen on any store, before the call.
+// Every replica then has those, and every later View has their changes. It returns 0 if that cannot be had soon.
+func (w *Watcher) CatchUp(ctx context.Context) Mark {
+	w.mu.Lock()
+	r := w.nextRound
+	if r == nil {
+		r = &round{done: make(chan struct{})}
+		w.nextRound = r
+		w.rounds <- r // It has room, since the last one has been taken.
+	}
+	w.mu.Unlock()
+	select {
+	case <-r.done:
+		return r.mark
+	case <-ctx.Done():
+	case <-w.ctx.Done():
+	}
+	return 0
+}
+
+func (w *Watcher) runRounds() {
+	for restUntil := monotonic.Now(); ; {
+		select {
+		case r := <-w.rounds:
+			w.mu.Lock()
+			w.nextRound = nil
+			w.mu.Unlock()
+			if !monotonic.Now().Before(restUntil) && w.View().whole() {
+				if r.mark = w.catchUp(); r.mark == 0 {
+					restUntil = monotonic.Now().Add(catchUpRest)
+				}
+			}
+			close(r.done)
+		case <-w.ctx.Done():
+			return
+		}
+	}
+}
+
+// whole reports whether all replicas are fit, and each shard has a leader. That has applied all that was committed before its term.
+func (v *View) whole() bool {
+	return !slices.ContainsFunc(v.Shards, func(holders []Holder) bool {
+		return slices.ContainsFunc(holders, func(h Holder) bool { return !h.Fit }) || !slices.ContainsFunc(holders, func(h Holder) bool { return h.leads })
+	})
+}
+
+func (w *Watcher) catchUp() Mark {
+	ctx, cancel := context.WithTimeout(w.ctx, catchUpWithin)
+	defer cancel()
+	generation := w.View().Generation
+	if !pollNow(ctx, w.storesWhere(func(s *store) bool { return len(s.replicas) > 0 })) {
+		return 0
+	}
+	w.mu.Lock()
+	furthest := slices.Clone(w.shards)
+	w.mu.Unlock()
+	lacks := func(r Replica) bool { return r.Applied < furthest[r.Shard].Written }
+	for pause := time.Millisecond; ; pause += pause / 2 {
+		behind := w.storesWhere(func(s *store) bool { return slices.ContainsFunc(s.replicas, lacks) })
+		if len(behind) == 0 {
+			break
+		}
+		if !sleep(ctx, pause) || !pollNow(ctx, behind) {
+			return 0
+		}
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.view = w.build(monotonic.Now()); w.generation != generation || !w.view.whole() { // as after a poll that failed
+		return 0
+	}
+	mark := Mark(1)
+	for _, shard := range furthest {
+		mark += Mark(shard.Written) // which only rises
+	}
+	return mark
+}
+
+func (w *Watcher) storesWhere(holds func(*store) bool) []*store {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(w.stores), func(s *store) bool { return !holds(s) })
+}
+
+// pollNow reports whether each of the stores has had a poll, from start to end, before ctx has ended.
+func pollNow(ctx context.Context, stores []*store) bool {
+	polled := make(chan struct{}, len(stores))
+	for _, s := range stores {
+		select {
+		case s.hurry <- polled:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	for range stores {
+		select {
+		case <-polled:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// rest waits for the time of a store's next poll. If pollNow cuts that short, it returns whom to tell of the poll's end.
+func (s *store) rest(ctx context.Context, d time.Duration) (polled chan<- struct{}) {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case polled = <-s.hurry:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return polled
+}

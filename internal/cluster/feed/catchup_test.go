@@ -1,0 +1,45 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+)
+
+func TestCatchingUpWaitsUntilAllReplicasHaveWhatOneCouldShow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := Progress{Serving: true, SafeTime: 1000, Applied: 5, Written: 4}
+		w, stores := watch(t, time.Now, p, p, p)
+		require.Zero(t, w.CatchUp(t.Context()), "without a leader, all three may lack what was committed")
+		stores[0].change(func() { stores[0].leader = true })
+		time.Sleep(time.Second)
+		before := w.CatchUp(t.Context())
+		require.NotZero(t, before)
+
+		stores[0].change(func() { stores[0].progress.Applied++ })
+		require.Equal(t, before, w.CatchUp(t.Context()), "an entry without samples")
+
+		// A follower is in the middle of an entry, and the replicas finish it 30 ms apart.
+		stores[1].change(func() { stores[1].progress.Written = 7 })
+		began := time.Now()
+		for i, s := range stores {
+			time.AfterFunc(time.Duration(i+1)*30*time.Millisecond, func() {
+				s.change(func() {
+					s.progress.Applied, s.progress.Written, s.changes = 7, 7, Changes{{MinT: 1, MaxT: 1, Stamp: 1000}}
+				})
+			})
+		}
+		require.Greater(t, w.CatchUp(t.Context()), before)
+		require.GreaterOrEqual(t, time.Since(began), 90*time.Millisecond)
+		require.Len(t, w.View().Changes, 1)
+
+		stores[0].change(func() { stores[0].progress.Applied, stores[0].progress.Written = 8, 8 })
+		began = time.Now()
+		require.Zero(t, w.CatchUp(t.Context()), "the followers stay behind")
+		require.Zero(t, w.CatchUp(t.Context()))
+		require.Equal(t, catchUpWithin, time.Since(began))
+	})
+}

@@ -1,0 +1,53 @@
+package query
+
+import (
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
+)
+
+// A client's read first catches up with the stores (feed.Watcher.CatchUp), and takes no cached step that lacks
+// one of the writes so far. It then has every sample that was acknowledged, or that any reply had, before it came.
+//
+// That costs a poll of every store, and new reads of the steps that senders are writing into. A busy node cannot
+// afford either. So reads catch up only while all of them together cost less than a share of one core.
+const (
+	catchUpShare = 8 // an eighth
+	// catchUpBurst is how far their cost may run ahead of that share.
+	catchUpBurst = time.Second
+	// A read is taken to cost pollPrice for each shard, and at least leastPrice, beside what it computes for the cache.
+	pollPrice, leastPrice = 50 * time.Microsecond, 500 * time.Microsecond
+)
+
+// A tally is a leaky bucket of what reads have cost. Those that did not catch up count too, so
+// it stays full under a steady load, and then none does.
+type tally struct {
+	mu      sync.Mutex
+	emptyAt time.Time
+}
+
+// add counts a cost, and reports whether there is room for more.
+func (t *tally) add(cost time.Duration) bool {
+	const full = catchUpBurst * catchUpShare
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := monotonic.Now()
+	level := min(max(t.emptyAt.Sub(now), 0)+min(cost, 2*catchUpBurst)*catchUpShare, 2*full)
+	t.emptyAt = now.Add(level)
+	return level < full
+}
+
+// affordsCatchUp counts one more read.
+func (n *Node) affordsCatchUp() bool {
+	return n.spent.add(max(pollPrice*time.Duration(len(n.topology.Load().Shards)), leastPrice)) && !n.pressed()
+}
+
+func (n *Node) pressed() bool { return n.queue.PressedWithin(2 * time.Second) }
+
+// countComputed counts what q has had the stores compute for the cache.
+func (q *prepared) countComputed() {
+	if q.read.Cached && !q.request.Rule {
+		q.node.spent.add(time.Duration(q.read.Stats().CPUSeconds * float64(time.Second)))
+	}
+}

@@ -1,0 +1,127 @@
+package query
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/root"
+	"github.com/fanoutdb/fanout/internal/store/storetest"
+)
+
+// startBusy is start for a node that is too busy to catch up.
+func startBusy(t *testing.T) (*storetest.Cluster, *Node) {
+	c, n := start(t)
+	var busy sync.WaitGroup
+	t.Cleanup(busy.Wait)
+	n.spent.add(time.Hour)
+	busy.Go(func() {
+		for t.Context().Err() == nil {
+			time.Sleep(time.Second)
+			n.spent.add(time.Hour)
+		}
+	})
+	return c, n
+}
+
+func statsAt(t *testing.T, n *Node, at time.Time, o Options) Stats {
+	result, err := n.Query(t.Context(), Request{Text: "count(m)", Start: at.UnixMilli(), End: at.UnixMilli(), Options: o}, nil)
+	require.NoError(t, err)
+	return result.Stats
+}
+
+func TestEveryReadHasEachWriteSoFarWhileItsSenderGoesOn(t *testing.T) {
+	for name, age := range map[string]time.Duration{"timely": time.Second, "late": 10 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, n := start(t)
+				time.Sleep(5 * time.Second)
+				at := time.Now().Add(-age)
+				for i := 1; i <= 40; i++ {
+					writeOne(t, c, i, at, write.Origin{})
+					time.Sleep(time.Duration(i%4) * 170 * time.Millisecond) // The feed may have reported it, or not.
+					for _, o := range []Options{{NoStore: true}, {}} {
+						require.Equal(t, float64(i), valueAt(t, n, "count(m)", at, o))
+					}
+					read, err := n.Begin(t.Context(), at.UnixMilli(), at.UnixMilli(), Options{}, nil)
+					require.NoError(t, err)
+					found, err := root.LookUp(t.Context(), plan.SendSeries, plan.Lookup{MinT: at.UnixMilli(), MaxT: at.UnixMilli()}, n.Sources(read), nil)
+					require.NoError(t, err)
+					require.Len(t, found.Rows, i)
+				}
+			})
+		})
+	}
+}
+
+// The idle shards' safe times do not show that yet.
+func TestStepsThatHaveTheLastWriteAreReusedAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		time.Sleep(5 * time.Second)
+		at := time.Now().Add(-10 * time.Minute)
+		writeOne(t, c, 1, at, write.Origin{})
+		require.Zero(t, statsAt(t, n, at, Options{}).CachedSteps)
+		for range 50 {
+			stats := statsAt(t, n, at, Options{})
+			require.True(t, stats.CaughtUp)
+			require.Zero(t, stats.Fragments)
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+}
+
+func TestASilentStoreHoldsReadsUpOnlyOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		time.Sleep(5 * time.Second)
+		at := time.Now().Add(-10 * time.Minute)
+		require.True(t, statsAt(t, n, at, Options{}).CaughtUp)
+
+		c.Stores[1].Deaf.Store(true)
+		var waited time.Duration
+		for range 50 {
+			began := time.Now()
+			require.False(t, statsAt(t, n, at, Options{}).CaughtUp)
+			waited += time.Since(began)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.LessOrEqual(t, waited, 200*time.Millisecond)
+
+		c.Heal()
+		time.Sleep(10 * time.Second)
+		require.True(t, statsAt(t, n, at, Options{}).CaughtUp)
+	})
+}
+
+func TestOnlyClientsOfANodeWithRoomToSpareCatchUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		_, n := start(t)
+		time.Sleep(5 * time.Second)
+		at := time.Now().Add(-10 * time.Minute)
+		require.False(t, statsAt(t, n, at, Options{Rule: true}).CaughtUp)
+		require.True(t, statsAt(t, n, at, Options{}).CaughtUp)
+
+		// afforded returns the share of reads that may catch up, after a minute at some rate.
+		afforded := func(rate int) float64 {
+			count := 0
+			for i := range 70 * rate {
+				if n.affordsCatchUp() && i >= 60*rate {
+					count++
+				}
+				time.Sleep(time.Second / time.Duration(rate))
+			}
+			return float64(count) / float64(10*rate)
+		}
+		require.Equal(t, 1.0, afforded(200))
+		require.Zero(t, afforded(300))
+		require.False(t, statsAt(t, n, at, Options{}).CaughtUp)
+		time.Sleep(10 * time.Second)
+		require.True(t, statsAt(t, n, at, Options{}).CaughtUp)
+	})
+}
