@@ -32,10 +32,10 @@ func (j *judge) dueBy(r *Read, seal int64, healthy bool, f *fact) Rule {
 		return Repeatable
 	case r.Strong && f.acked < r.Sent:
 		return Strong
-	case j.caughtUp[r] && f.acked < r.Sent:
-		return CaughtUp
 	case f.acked < min(r.End, r.Sent)-freshAlways, healthy && f.acked < r.Sent-showsWithin(f.T, f.acked):
 		return Fresh
+	case j.caughtUp[r] && f.acked < r.Sent:
+		return CaughtUp
 	}
 	return ""
 }

@@ -3,6 +3,7 @@ package partial
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/util/kahansum"
@@ -18,22 +19,24 @@ import (
 
 const (
 	fewDistinct = 6
-	fewInAll    = 1024 // The root goes through them one by one.
+	fewInAll    = math.MaxUint32
+	// fewForVariance is the most values whose variance is replayed. The root goes through them one by one.
+	fewForVariance = 1024
 	// fewBytes is the memory of a cell.
-	fewBytes = 10*fewDistinct + 4
+	fewBytes = 12*fewDistinct + 8
 )
 
 // A few is the values of a cell. Whether they are too many does not depend on their order.
 type few struct {
 	values   [fewDistinct]float64
-	counts   [fewDistinct]uint16
-	inAll    uint16
+	counts   [fewDistinct]uint32
+	inAll    uint32
 	distinct uint8
 	tooMany  bool // or one is not finite
 }
 
 func (f *few) add(v float64, count int) {
-	if f.tooMany = f.tooMany || !finite(v) || int(f.inAll)+count > fewInAll; f.tooMany {
+	if f.tooMany = f.tooMany || !finite(v) || uint64(f.inAll)+uint64(count) > fewInAll; f.tooMany {
 		return
 	}
 	i := slices.Index(f.values[:f.distinct], v)
@@ -46,13 +49,13 @@ func (f *few) add(v float64, count int) {
 		i, f.values[f.distinct] = int(f.distinct), v+0 // -0 is 0
 		f.distinct++
 	}
-	f.counts[i] += uint16(count)
-	f.inAll += uint16(count)
+	f.counts[i] += uint32(count)
+	f.inAll += uint32(count)
 }
 
-// ascending yields each value as often as it was added.
-func (f *few) ascending() iter.Seq[float64] {
-	return func(yield func(float64) bool) {
+// ascending yields each value, and how often it was added.
+func (f *few) ascending() iter.Seq2[float64, int64] {
+	return func(yield func(float64, int64) bool) {
 		var places [fewDistinct]int
 		order := places[:f.distinct]
 		for i := range order {
@@ -60,10 +63,8 @@ func (f *few) ascending() iter.Seq[float64] {
 		}
 		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(f.values[a], f.values[b]) })
 		for _, i := range order {
-			for range f.counts[i] {
-				if !yield(f.values[i]) {
-					return
-				}
+			if !yield(f.values[i], int64(f.counts[i])) {
+				return
 			}
 		}
 	}
@@ -71,19 +72,55 @@ func (f *few) ascending() iter.Seq[float64] {
 
 func (f *few) mean() float64 {
 	var sum, lost float64
-	for v := range f.ascending() {
-		sum, lost = kahansum.Inc(v, sum, lost)
+	for v, count := range f.ascending() {
+		sum = addOften(sum, v, count, func(each float64, times int64) {
+			lost = addOften(lost, each, times, func(float64, int64) {})
+		})
 	}
 	return sum/float64(f.inAll) + lost/float64(f.inAll)
 }
 
+// addOften returns sum after so many rounded additions of v, and tells lose what they have rounded off, in order.
+// Between two powers of 2, all additions but the first round alike, so it takes those in one stride.
+func addOften(sum, v float64, count int64, lose func(each float64, times int64)) float64 {
+	const fraction = 1<<52 - 1
+	for alike := 0; count > 0 && finite(sum); {
+		next, lost := kahansum.Inc(v, sum, 0)
+		from, to := int64(math.Float64bits(sum)), int64(math.Float64bits(next))
+		if alike++; from>>52 != to>>52 {
+			alike = 0
+		}
+		times := int64(1)
+		switch stride := to - from; {
+		case stride == 0:
+			times = count
+		case alike > 1 && stride > 0:
+			times = min(count, (fraction-from&fraction)/stride)
+		case alike > 1: // It stops short of the power of 2, just below which numbers are closer.
+			times = min(count, max((from&fraction-1)/-stride, 1))
+		}
+		lose(lost, times)
+		sum, count = math.Float64frombits(uint64(from+times*(to-from))), count-times
+		if to&fraction == 0 {
+			alike = 0
+		}
+	}
+	return sum
+}
+
+// variance is NaN if the values are too many.
 func (f *few) variance() float64 {
+	if f.inAll > fewForVariance {
+		return math.NaN()
+	}
 	var n, mean, squares float64
-	for v := range f.ascending() {
-		n++
-		delta := v - mean
-		mean += delta / n
-		squares += delta * (v - mean)
+	for v, count := range f.ascending() {
+		for range count {
+			n++
+			delta := v - mean
+			mean += delta / n
+			squares += delta * (v - mean)
+		}
 	}
 	return squares / n
 }

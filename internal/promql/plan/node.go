@@ -353,6 +353,9 @@ func (n *Node) Presence() *Node {
 	}
 }
 
+// IsPresence reports whether n comes from Presence.
+func (n *Node) IsPresence() bool { return n.Kind == Aggregate && n.ID == n.Operand().ID }
+
 // InputOf returns which input a selector in n's Expr stands for, if it stands for one.
 func (n *Node) InputOf(selector *parser.VectorSelector) (int, bool) {
 	i, ok := inputOf(selector)

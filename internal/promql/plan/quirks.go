@@ -25,6 +25,10 @@ func quirky(expr parser.Expr, s Span) bool {
 	if s.Start == s.End && breaksTies(expr) && contains(expr, heapsAnOrder) {
 		return true
 	}
+	// Tiers pass only through operators that are evaluated at one time.
+	if breaksTies(expr) && (upstream.Query{Expr: expr, Start: s.Start, End: s.End, Step: s.Step}).HasOrderInARange() {
+		return true
+	}
 	switch e := expr.(type) {
 	case *parser.AggregateExpr:
 		return e.Op == parser.COUNT_VALUES && !model.UTF8Validation.IsValidLabelName(stringOf(e.Param))

@@ -30,7 +30,7 @@ type Aggregator func(e *parser.AggregateExpr, g steps.Grid, param []float64, row
 // A call changes no time and adds no selector, so the engine's quirks are kept.
 // points is the most steps at which any part of the expression is evaluated.
 func (q Query) RunRepeatably(ctx context.Context, aggregate Aggregator, account *budget.Account, points float64) (parser.Value, annotations.Annotations, error) {
-	s := rewriter{ctx: ctx, lookback: q.Lookback, aggregate: aggregate, account: account.Until(ctx), points: points}
+	s := rewriter{ctx: ctx, lookback: q.Lookback, aggregate: aggregate, account: account.Until(ctx), points: points, atOneTime: q.atOneTime()}
 	defer s.close()
 	q.Expr = s.rewrite(q.Expr, q.Start == q.End)
 	return q.Run(ctx)
@@ -59,6 +59,7 @@ type rewriter struct {
 	account   *budget.Account
 	ctx       context.Context // of the run, as the engine gives a hook none
 	points    float64
+	atOneTime map[*parser.SubqueryExpr]bool
 	keys      []parser.Expr
 	calls     []*parser.Expr // the keys of watched
 	held      int64          // reserved by tallies, and for results that no hook has taken yet
@@ -121,7 +122,7 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 	case *parser.StepInvariantExpr:
 		e.Expr = s.rewrite(e.Expr, true)
 	case *parser.SubqueryExpr:
-		e.Expr = s.rewrite(e.Expr, false)
+		e.Expr = s.rewrite(e.Expr, s.atOneTime[e] && hasFixedOrder(e))
 	case *parser.UnaryExpr:
 		e.Expr = s.rewrite(e.Expr, instant)
 	case *parser.BinaryExpr:
@@ -136,11 +137,11 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 			return s.call(e, args, s.reserveCopies(e, body))
 		}
 	case *parser.AggregateExpr:
-		ordered := instant && hasFixedOrder(e.Expr)
+		ordered := hasFixedOrder(e.Expr) && (instant || keepsOrder(e.Expr, s.atOneTime))
 		e.Param, e.Expr = s.rewrite(e.Param, instant), s.rewrite(e.Expr, instant)
 		switch {
 		case e.Op == parser.COUNT, e.Op == parser.GROUP, e.Op == parser.LIMIT_RATIO:
-		case e.Op == parser.LIMITK && instant: // the first k, as there is a first
+		case e.Op == parser.LIMITK && (instant || ordered): // the first k, as there is a first
 		case ordered && FixesOrder(e): // That order decides its ties.
 		case e.Op == parser.COUNT_VALUES:
 			e.Expr = s.filter(e.Expr, s.tally().values(e))
@@ -149,6 +150,7 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 			return s.aggregation(e, ordered)
 		}
 	case *parser.Call:
+		ordered := keepsOrder(e, s.atOneTime) && hasFixedOrder(e)
 		for i, arg := range e.Args {
 			e.Args[i] = s.rewrite(arg, instant)
 		}
@@ -169,6 +171,8 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 		case !instant && (name == "label_replace" || name == "label_join"):
 			args, body := s.stepwise(e, &e.Args[0])
 			return s.call(e, args, body)
+		case ordered:
+			s.watch(e)
 		case name == "first_over_time" || name == "last_over_time":
 			s.sortSubquery(e)
 			fallthrough

@@ -9,6 +9,7 @@
 //     one of them is counted wrongly in a known way (annotations.go);
 //   - functions are found by name in a global table (order.go, stop.go);
 //   - an iterator is asked for its error in each window after its last sample (stop.go);
+//   - where a subquery starts and ends (subquery.go);
 //   - how much the engine allocates for a series and a point (memory.go).
 //
 // Other packages use only Prometheus's parser and its types for values. The

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -132,7 +133,7 @@ func (n need) refresh(ctx context.Context, account *budget.Account, gaps []steps
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return refreshed{}, err
+		return refreshed{}, firstError(ctx, gaps, compute, err)
 	}
 	fresh := refreshed{Version: constant(monotonic.Now())}
 	add := func(s extent, table *steps.Table) {
@@ -152,6 +153,18 @@ func (n need) refresh(ctx context.Context, account *budget.Account, gaps []steps
 	}
 	keep(next, n.grid.Len)
 	return fresh, nil
+}
+
+// firstError returns the error of all gaps as one range, given that of the first to fail. Another gap may fail in an
+// operand, whose error comes first.
+func firstError(ctx context.Context, gaps []steps.Grid, compute Compute, err error) error {
+	if len(gaps) > 1 && failure.KindOf(err) == failure.Execution {
+		all := steps.Range(gaps[0].Start, gaps[len(gaps)-1].End(), gaps[0].Step)
+		if _, first := compute(ctx, all); upstream.IsPromQLError(first) {
+			return first
+		}
+	}
+	return err
 }
 
 // with returns an entry that has the refreshed steps, and what t, which may be nil, has on either side of them.

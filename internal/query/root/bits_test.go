@@ -55,14 +55,24 @@ func TestAMeanOfAFewValuesHasPrometheussLastBit(t *testing.T) {
 	}
 }
 
+// means returns Prometheus's mean of some values, and Fanout's.
+func means(t *testing.T, values []float64) (want, got string) {
+	samples, q := groupsOf(values), suite.Query{Text: "avg(x) - 0"}
+	theirs, err := suite.Ask(newJudge(t, samples).ordered(nil), q, 0)
+	require.NoError(t, err)
+	ours, err := loaded(t, 2, samples).Ask(q)
+	require.NoError(t, err)
+	return theirs.Value.String(), ours.Value.String()
+}
+
 // Prometheus has this mean wherever the odd value comes, and the exact one is a last bit less.
-func TestKnownAMeanOfManyValuesHasPrometheussLastBit(t *testing.T) {
-	samples := groupsOf(append(slices.Repeat([]float64{0.05}, 1024), 0.04))
-	q := suite.Query{Text: "avg(x) >= 0.04999024390243903"}
-	want, err := suite.Ask(newJudge(t, samples).ordered(nil), q, 0)
-	require.NoError(t, err)
-	require.Len(t, want.Value, 1)
-	answer, err := loaded(t, 2, samples).Ask(q)
-	require.NoError(t, err)
-	known.Bug(t, "E5", func(t known.T) { require.Len(t, answer.Value, 1) })
+func TestAMeanOfManyEqualValuesHasPrometheussLastBit(t *testing.T) {
+	want, got := means(t, append(slices.Repeat([]float64{0.05}, 1024), 0.04))
+	require.Equal(t, want, got)
+}
+
+// The tiny values are lost in any order.
+func TestKnownAMeanOfManyDistinctValuesHasPrometheussLastBit(t *testing.T) {
+	want, got := means(t, append(slices.Repeat([]float64{0.05}, 9), 1e-50, 2e-50, 3e-50, 4e-50, 5e-50, 6e-50))
+	known.Bug(t, "E5", func(t known.T) { require.Equal(t, want, got) })
 }

@@ -3,6 +3,7 @@ package root_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,9 +66,54 @@ func TestTiesFollowTheQuerysOrder(t *testing.T) {
 	}
 }
 
-func TestKnownASubqueryOfOneStepKeepsItsOrderInTheEngine(t *testing.T) {
+// A subquery keeps an order if it starts and ends at one time, or is the same at every step. The odd offset
+// leaves a query to Prometheus's engine.
+func TestASubqueryAtOneTimeKeepsItsOrder(t *testing.T) {
+	g := generator{Rand: rand.New(rand.NewPCG(7, 7))}
+	var text string
+	var operands []string
+	for i := range 12 {
+		text += fmt.Sprintf("x{i=\"%02d\"} 1x20\n", i)
+		operands = append(operands, fmt.Sprintf(`x{i="%02d"}`, 11-i))
+	}
+	samples := parseSamples(t, text, minute)
+	c, j := loaded(t, 2, samples), newJudge(t, samples)
+	c.Uncached = true
+	fixed := 0
+	for range 300 {
+		expr := strings.Join(operands, " or ") + pick(g, " offset -0.0005", "")
+		for range 1 + g.IntN(3) {
+			expr = fmt.Sprintf("%s((%s)[%s] %s %s)", pick(g, "last_over_time", "max_over_time", "-sum_over_time"), expr, pick(g, "1m:1m", "1m:1m", "1m:1m", "1m:1m", "30s:1m", "2m:1m", "1m:2m"),
+				pick(g, "", "", "", "@ 600", "@ 540", "@ 610"), pick(g, "", "", "", "offset 1m", "offset -1m", "offset 10s", "offset 0.0005"))
+		}
+		at := pick[int64](g, 10*minute, 10*minute, 10*minute+10_000)
+		q := suite.Query{Text: pick(g, "topk", "limitk") + "(1, " + expr + ")", Start: at, End: at}
+		if g.oneIn(3) {
+			q.End, q.Step = at+pick[int64](g, 1000, minute), minute
+		}
+		answers := func(ask func() (suite.Answer, error)) (all []string) {
+			for range 8 {
+				answer, err := ask()
+				require.NoError(t, err, q.Text)
+				all = append(all, answer.Value.String())
+			}
+			return slices.Compact(all)
+		}
+		ours := answers(func() (suite.Answer, error) { return c.Ask(q) })
+		require.Len(t, ours, 1, q.Text)
+		// Through a map, the first series would not come first each time.
+		if theirs := answers(func() (suite.Answer, error) { return suite.Ask(j.samples, q, 0) }); len(theirs) == 1 && strings.Contains(theirs[0], `"11"`) {
+			require.Equal(t, theirs, ours, q.Text)
+			fixed++
+		}
+	}
+	require.Greater(t, fixed, 30)
+}
+
+// label_replace keeps the order of a range, but the hook that stands for it does not.
+func TestKnownAnOrderOutlastsLabelReplaceInARange(t *testing.T) {
 	samples := parseSamples(t, "primary{i=\"2\"} _ 1\nfallback{i=\"1\"} _ 1", minute)
-	q := suite.Query{Text: "topk(1, last_over_time((primary or fallback offset -0.0005)[1m:1m]))", Start: minute, End: minute}
+	q := suite.Query{Text: `topk(1, label_replace(last_over_time((primary @ 60 or fallback @ 60)[2m:1m]), "a", "b", "", ""))`, Start: minute, End: 2 * minute, Step: minute}
 	want, err := suite.Ask(newJudge(t, samples).samples, q, 0)
 	require.NoError(t, err)
 	answer, err := loaded(t, 2, samples).Ask(q)
@@ -75,15 +121,34 @@ func TestKnownASubqueryOfOneStepKeepsItsOrderInTheEngine(t *testing.T) {
 	known.Bug(t, "EX7", func(t known.T) { require.Equal(t, want.Value.String(), answer.Value.String()) })
 }
 
-// The outer operator fails at the first step, and its operand at the last.
-func TestKnownTheErrorOfAnOperandComesFirstOverALongRange(t *testing.T) {
+// The outer operator fails in most pieces, and its operand in one.
+func TestTheErrorOfAnOperandComesFirstInAQueryThatIsCut(t *testing.T) {
 	later := strings.Repeat("_ ", 50)
-	samples := parseSamples(t, fmt.Sprintf("p{i=\"2\",le=\"1\"} 1\np{i=\"2\",le=\"2\"} 1\nr{i=\"2\"} 1\np{i=\"1\"} %s1\nq{i=\"1\"} %[1]s1", later), minute)
-	q := suite.Query{Text: `abs({__name__=~"p|q"}) + ignoring (le) r`, End: 50 * minute, Step: 1000}
-	_, want := suite.Ask(newJudge(t, samples).samples, q, 0)
-	require.Error(t, want)
-	c := loaded(t, 2, samples)
-	c.Uncached = true
-	_, err := c.Ask(q)
-	known.Bug(t, "E16", func(t known.T) { require.EqualError(t, err, want.Error()) })
+	text := fmt.Sprintf("p{i=\"last\"} %s1\nq{i=\"last\"} %[1]s1\n", later)
+	for i := range 40 {
+		text += fmt.Sprintf("p{i=\"%d\",le=\"1\"} 1\np{i=\"%[1]d\",le=\"2\"} 1\nr{i=\"%[1]d\"} 1\n", i)
+	}
+	samples := parseSamples(t, text, minute)
+	j := newJudge(t, samples)
+	for _, form := range []string{"%s", "sum(%s)", "quantile(0.5, %s)", "-(%s) * 2", "sum(sum by (i) (%s))", "sort(%s)", "r * scalar(%s)"} {
+		q := suite.Query{Text: fmt.Sprintf(form, `abs({__name__=~"p|q"}) + ignoring (le) r`), End: 50 * minute}
+		for _, cut := range []string{"by time", "into tasks", "by the cache"} {
+			c := loaded(t, 2, samples)
+			c.Uncached, q.Step = true, minute
+			switch cut {
+			case "by time":
+				q.Step = 1000
+			case "into tasks":
+				c.Limits.TaskBytes = 512
+			default:
+				c.Uncached = false
+				_, err := c.Ask(suite.Query{Text: q.Text, Start: 10 * minute, End: 40 * minute, Step: minute})
+				require.NoError(t, err)
+			}
+			_, want := suite.Ask(j.samples, q, 0)
+			require.Error(t, want)
+			_, err := c.Ask(q)
+			require.EqualError(t, err, want.Error(), "%s, cut %s", q.Text, cut)
+		}
+	}
 }

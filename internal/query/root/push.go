@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
@@ -30,13 +28,19 @@ func (r *root) pushes(n *plan.Node) bool {
 
 // push has the shards evaluate n, and finishes what they send.
 func (r *root) push(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
-	return r.joinSteps(g, n.TimeRanges(g), func(g steps.Grid) (*steps.Table, error) {
-		t, err := r.pushSteps(ctx, n, g)
+	ranges, piece := n.TimeRanges(g), *r
+	piece.isPiece = r.isPiece || len(ranges) > 1
+	t, err := r.joinSteps(g, ranges, func(g steps.Grid) (*steps.Table, error) {
+		t, err := piece.pushSteps(ctx, n, g)
 		if large, ok := errors.AsType[tooLarge](err); ok && large.node == n && n.Merges() {
-			return r.splitState(ctx, n, g, large)
+			return piece.splitState(ctx, n, g, large)
 		}
 		return t, err
 	})
+	if len(ranges) > 1 {
+		err = r.firstErrorOfPieces(ctx, n, g, err)
+	}
+	return t, err
 }
 
 func (r *root) pushSteps(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
@@ -100,29 +104,6 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 		return nil, nil, r.firstError(ctx, source, len(source.Inputs), g, upstream.Errorf("%s", text))
 	}
 	return merged, annos, nil
-}
-
-// firstError returns the error that Prometheus would meet before err, in n's first few inputs, or else err.
-// A shard stops at the first error that it meets, in any operator, and other shards may not have that one.
-// So each input is run again by itself, and only whether it has samples is sent.
-func (r *root) firstError(ctx context.Context, n *plan.Node, inputs int, g steps.Grid, err error) error {
-	if !upstream.IsPromQLError(err) || r.whole != nil || r.only != nil {
-		return err
-	}
-	for i, in := range n.Inputs[:inputs] {
-		if _, bare := in.Expr.(*parser.VectorSelector); bare || n.Receives(i) { // which cannot fail, or has not
-			continue
-		}
-		present, earlier := r.eval(ctx, in.Presence(), n.InputGrid(i, g))
-		if upstream.IsPromQLError(earlier) {
-			return earlier
-		}
-		if earlier != nil {
-			break
-		}
-		r.releaseTables(present)
-	}
-	return err
 }
 
 // send runs a fragment of this root. A task's was charged with its whole stage.

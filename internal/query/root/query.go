@@ -12,6 +12,7 @@
 //	push.go     sends a subtree to the shards, and finishes what comes back
 //	stages.go   holds each such stage to the query's budgets
 //	join.go     gathers the build side of a join, to broadcast it
+//	errors.go   finds the error that Prometheus would meet first
 //	late.go     reads only the series of a late sender again
 //	fuse.go     computes the aggregations of many rules as one
 //	lookup.go   series, label names, label values and raw samples

@@ -41,6 +41,9 @@ type root struct {
 	// only, if not nil, narrows its selectors: see computeApart.
 	only *labels.Matcher
 
+	// isPiece says that it evaluates one of several ranges of time, and leaves it to its caller which error comes first.
+	isPiece bool
+
 	// A root that runs a task evaluates only what has been estimated for it, on
 	// the task's partition. It leaves all else to the root whose stage it is.
 	whole     *root
@@ -122,7 +125,8 @@ func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *step
 	}
 	t, err := r.computeAtOnce(ctx, n, g)
 	if large, ok := errors.AsType[tooLarge](err); ok && r.whole == nil && n.Kind == plan.Aggregate && large.node != n {
-		return r.aggregateByPartition(ctx, n, g, large)
+		t, err := r.aggregateByPartition(ctx, n, g, large)
+		return t, r.firstErrorOfPieces(ctx, n, g, err)
 	}
 	return t, err
 }

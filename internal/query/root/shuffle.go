@@ -150,7 +150,7 @@ func (r *root) splitState(ctx context.Context, n *plan.Node, g steps.Grid, large
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, r.firstErrorOfPieces(ctx, n, g, err)
 	}
 	return r.join(g, parts)
 }
@@ -190,7 +190,7 @@ func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large tooLa
 	})
 	if err != nil {
 		runs.Release()
-		return nil, err
+		return nil, r.firstErrorOfPieces(ctx, n, g, err)
 	}
 	return runs, nil
 }
