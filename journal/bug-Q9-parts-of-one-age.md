@@ -1,4 +1,4 @@
-# Q9: the parts of an answer are of one age, and a step is stale only while it is written into
+# Q9: a read catches up with the stores, and a step is stale only on a busy node
 
 **Showed.** A late sample that one node had shown was missing on the other for 16 s, and `sum(m) / count(m)` was 2, though all values were 1.
 **Cause.** Any cached subexpression was served stale for 3.5 or 20 s, beside others that were read afresh, and long after its sender had stopped.
@@ -14,6 +14,28 @@
 One pair of runs side by side on a busy machine (`scripts/measure.sh two-cores --rate=150 --rule-rate=20 --writes=long`, `week` on `medium` with the late region, 2 minutes, different seeds): the stores took 0.68 cores before
 and 0.72 after, 21.0% and 22.6% of the panels reached them, and p99 was 215 and 447 ms. None failed while measured; one got 429 in the second run's warm-up.
 
-**What stays** (`query.TestKnownACachedAnswerLacksASampleThatAnotherHad`). A sample can come and go until 2 s after the last write into its step, and so for up to 3.5 or 20 s while a sender goes on.
-Serving no stale step was tried, and broke promise 5 (8.6 s, and 1.4% failed). Even that would leave the feed's 400 ms, which only a wait in every write or every read could close.
-For as long, a sample can be in some steps of an answer or of a subquery and not in others. And stores keep no versions, so a write that lands during a query can be in only one of its reads.
+## Catching up
+
+**Showed.** After that, 311 of 7,700 answers in `long-calm` (seed 7101, `--series 300 --rate 40`) still lacked a sample that an earlier reply had. All 311 had used the cache. 224 were asked within 450 ms of the acknowledgement, before the feed
+reported the write; the other 87 had a stale step of a late sender. The earlier reply was a strong read in 279, uncached in 5, and an ordinary one in 27, 13 of those on the other node. None came from a lagging replica alone, though one could.
+
+| Option | Why not |
+| --- | --- |
+| A node serves no stale step once it has read the sample itself | It leaves the feed's delay, which is most cases, and the other node. Under `week` some panel has always just read it, so nothing would be stale |
+| A fresh read tells the other nodes before it replies | The same under `week`, and each reply waits for a paused node |
+| Samples become visible at fixed times | Stores keep no versions. A strong read would have to wait for that time, up to 20 s. And P16 forbids two answers to differ after the acknowledgement |
+| Every write waits for all query nodes | A sample can be seen before it is acknowledged, and stale steps remain |
+
+These were argued, not built.
+
+**Fix.** A client's read has all stores polled, until every replica has applied the last write that any had begun (`feed/catchup.go`), and takes no step that lacks such a write. That is more than P16 asks: the read has every acknowledged sample.
+It only ever refuses a cached step, so it can make no answer staler. It is skipped while a replica is unfit or slow, and while the node's reads cost over an eighth of a core (`query/catchup.go`).
+
+**Test.** `query.TestEveryReadHasEachWriteSoFarWhileItsSenderGoesOn` and the others in its file; `feed.TestCatchingUpWaitsUntilAllReplicasHaveWhatOneCouldShow`. The fault checker holds each answer that says `caughtUp` to P16, under every fault.
+
+**Cost.** A round trip to every store before each read, and a few more while a write is being applied. When a store falls silent, the reads of the next 200 ms wait until those are over. Reports have two more numbers, so the protocol's version rose.
+COST
+
+**What stays** (`query.TestKnownABusyNodesAnswerLacksASampleThatAnotherHad`). In a read that has not caught up, a sample can come and go until 2 s after the last write into its step, and so for up to 3.5 or 20 s while a sender goes on.
+For as long, it can be in some steps of an answer and not in others. On a busy node, serving no stale step was tried, and broke promise 5 (8.6 s, and 1.4% failed). While a replica is away, only a quorum could tell what it has shown, and reads must go on without one (A7).
+And stores keep no versions, so a write that lands during a query can be in only one of its reads.

@@ -329,7 +329,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	}
 	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{
 		Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
-		Mark: read.Mark, Follow: read.Request.Follow, Pressed: n.pressed(),
+		Watermark: read.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
 	}}
 }
 
@@ -346,15 +346,15 @@ func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *
 }
 
 func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, account *budget.Account) (*dispatch.Read, error) {
-	var mark feed.Mark
+	var watermark feed.Watermark
 	if !o.Strong && !o.Rule && n.affordsCatchUp() {
-		mark = n.CatchUp(ctx)
+		watermark = n.CatchUp(ctx)
 	}
 	view, demand, err := n.Cover(ctx, mint, maxt, end)
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Mark: mark, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Watermark: watermark, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
 	if o.Strong {
 		if err := read.GetReadIndexes(ctx); err != nil {
 			return nil, err

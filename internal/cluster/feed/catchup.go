@@ -18,19 +18,19 @@ const (
 	catchUpWithin, catchUpRest = 200 * time.Millisecond, 2 * time.Second
 )
 
-// A Mark names all writes up to some moment. Of two from one generation of one Watcher, the greater has all
+// A Watermark names all writes up to some moment. Of two from one generation of one Watcher, the greater has all
 // of the other's. 0 is none.
-type Mark uint64
+type Watermark uint64
 
 // A round catches up for all who came before it began.
 type round struct {
-	done chan struct{} // closed once mark is set
-	mark Mark
+	done      chan struct{} // closed once watermark is set
+	watermark Watermark
 }
 
-// CatchUp returns the mark of all writes that were acknowledged, or could be seen on any store, before the call.
+// CatchUp returns the watermark of all writes that were acknowledged, or could be seen on any store, before the call.
 // Every replica then has those, and every later View has their changes. It returns 0 if that cannot be had soon.
-func (w *Watcher) CatchUp(ctx context.Context) Mark {
+func (w *Watcher) CatchUp(ctx context.Context) Watermark {
 	w.mu.Lock()
 	r := w.nextRound
 	if r == nil {
@@ -41,7 +41,7 @@ func (w *Watcher) CatchUp(ctx context.Context) Mark {
 	w.mu.Unlock()
 	select {
 	case <-r.done:
-		return r.mark
+		return r.watermark
 	case <-ctx.Done():
 	case <-w.ctx.Done():
 	}
@@ -56,7 +56,7 @@ func (w *Watcher) runRounds() {
 			w.nextRound = nil
 			w.mu.Unlock()
 			if !monotonic.Now().Before(restUntil) && w.View().whole() {
-				if r.mark = w.catchUp(); r.mark == 0 {
+				if r.watermark = w.catchUp(); r.watermark == 0 {
 					restUntil = monotonic.Now().Add(catchUpRest)
 				}
 			}
@@ -74,7 +74,7 @@ func (v *View) whole() bool {
 	})
 }
 
-func (w *Watcher) catchUp() Mark {
+func (w *Watcher) catchUp() Watermark {
 	ctx, cancel := context.WithTimeout(w.ctx, catchUpWithin)
 	defer cancel()
 	generation := w.View().Generation
@@ -100,11 +100,11 @@ func (w *Watcher) catchUp() Mark {
 	if w.view = w.build(monotonic.Now()); w.generation != generation || !w.view.whole() { // as after a poll that failed
 		return 0
 	}
-	mark := Mark(1)
+	watermark := Watermark(1)
 	for _, shard := range furthest {
-		mark += Mark(shard.Written) // which only rises
+		watermark += Watermark(shard.Written) // which only rises
 	}
-	return mark
+	return watermark
 }
 
 func (w *Watcher) storesWhere(holds func(*store) bool) []*store {

@@ -35,13 +35,13 @@ const mostFailures = 2
 
 // A Reader is a query, as far as the cache must know it.
 type Reader struct {
-	Query   string // its text
-	Range   int64  // from its start to its end. It may ask an entry for only some of those steps
-	Rule    bool   // it may not be refused, so it waits for no flight that may
-	Arrived time.Time
-	View    *feed.View // in which every shard meets Demand
-	Demand  feed.Demand
-	Mark    feed.Mark // of writes that View has the changes of, and that no step may lack
+	Query     string // its text
+	Range     int64  // from its start to its end. It may ask an entry for only some of those steps
+	Rule      bool   // it may not be refused, so it waits for no flight that may
+	Arrived   time.Time
+	View      *feed.View // in which every shard meets Demand
+	Demand    feed.Demand
+	Watermark feed.Watermark // of writes that View has the changes of, and that no step may lack
 	// Account is what its computations draw on. Each keeps it open until it ends.
 	Account *budget.Account
 	// Follow, unless it is nil, is told of each other reader that waits for one of those, until that calls leave.

@@ -178,7 +178,7 @@ func (t *entry) with(n need, account *budget.Account, fresh refreshed) (_ *entry
 		ahead := min(max(g.Index(have.End())+1-g.Len, 0), margin)
 		behind := min(max(-g.Index(have.Start), 0), margin-ahead)
 		next := n.reader
-		next.Role, next.Mark = plan.Alone, 0 // whoever comes next may have more use for them
+		next.Role, next.Watermark = plan.Alone, 0 // whoever comes next may have more use for them
 		before, after = t.servable(next, n.key, g.Slice(-behind, 0)), t.servable(next, n.key, g.Slice(g.Len, g.Len+ahead))
 	}
 	next := &entry{extents: slices.Concat(before, fresh.extents, after), cost: fresh.cost, basis: n.reader.basis(), inSurge: n.reader.Pressed, unsaved: fresh.computed}

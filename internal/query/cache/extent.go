@@ -55,7 +55,7 @@ func (s extent) serves(r Reader, key plan.Key) (Version, bool) {
 // confirmed is the version of steps that no change in the reader's view touches.
 func (v Version) confirmed(r Reader) Version {
 	v.asOf, v.since = max(v.asOf, r.View.Heard), r.Arrived
-	return v.With(r.Mark)
+	return v.With(r.Watermark)
 }
 
 // split yields all of the extent in order, in parts of one freshness.

@@ -38,8 +38,8 @@ const (
 type Version struct {
 	// asOf is a commit timestamp. Every write with an earlier one went into the value.
 	asOf int64
-	// mark names more writes that went into it, since asOf waits for the slowest shard. It means something only on this node.
-	mark feed.Mark
+	// watermark names more writes that went into it, since asOf waits for the slowest shard. It means something only on this node.
+	watermark feed.Watermark
 	// since is when the value was last known to be right, by this node's clock.
 	since time.Time
 	// began is when its first read did, or zero if that was not on this node.
@@ -58,9 +58,9 @@ func VersionOfRead(safeTime int64, started time.Time, price time.Duration, serie
 	return Version{asOf: safeTime, since: started, began: started, staleness: min(stalenessFactor*monotonic.Since(started), maxStaleness), cost: price, series: series}
 }
 
-// With returns the version of a value that is known to have the writes of a mark.
-func (v Version) With(mark feed.Mark) Version {
-	v.mark = max(v.mark, mark)
+// With returns the version of a value that is known to have the writes of a watermark.
+func (v Version) With(watermark feed.Watermark) Version {
+	v.watermark = max(v.watermark, watermark)
 	return v
 }
 
@@ -75,7 +75,7 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 	switch {
 	case c.Backfill || c.MinT <= r.View.SealBound: // these show at once
 		return expired
-	case r.Role != plan.Alone || v.mark < r.Mark:
+	case r.Role != plan.Alone || v.watermark < r.Watermark:
 		return expired
 	case age < timely && v.asOf >= r.Demand.SafeTime:
 		return stale
@@ -109,7 +109,7 @@ func DecodeVersion(d *wire.Decoder, asked time.Time) Version {
 
 // constant returns the version of a value that has read nothing.
 func constant(now time.Time) Version {
-	return Version{asOf: math.MaxInt64, mark: math.MaxUint64, since: now, began: now}
+	return Version{asOf: math.MaxInt64, watermark: math.MaxUint64, since: now, began: now}
 }
 
 func (v Version) and(other Version) Version {
@@ -120,7 +120,7 @@ func (v Version) and(other Version) Version {
 		v.began = other.began
 	}
 	v.asOf, v.staleness = min(v.asOf, other.asOf), max(v.staleness, other.staleness)
-	v.mark = min(v.mark, other.mark)
+	v.watermark = min(v.watermark, other.watermark)
 	v.cost, v.series = max(v.cost, other.cost), max(v.series, other.series)
 	return v
 }

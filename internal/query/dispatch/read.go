@@ -26,7 +26,7 @@ type Read struct {
 	View        *feed.View // when the request began
 	Demand      feed.Demand
 	ReadIndexes scatter.ReadIndexes // of a strong read
-	Mark        feed.Mark           // of the writes that it has caught up with, if any
+	Watermark   feed.Watermark      // of the writes that it has caught up with, if any
 	Cached      bool                // whether it may use and fill caches
 	Request     *admit.Request
 	Steps       int           // of the whole query
@@ -105,5 +105,5 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU
 	}
 	r.Record(stage)
-	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series).With(r.Mark)}, nil
+	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series).With(r.Watermark)}, nil
 }

@@ -46,7 +46,7 @@ func (r *Read) Stats() Stats {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	stats := r.stats
-	stats.Shards, stats.CaughtUp = r.Shards(), r.Mark != 0 && !r.behind || r.ReadIndexes != nil
+	stats.Shards, stats.CaughtUp = r.Shards(), r.Watermark != 0 && !r.behind || r.ReadIndexes != nil
 	return stats
 }
 
