@@ -24,6 +24,9 @@ var apart = edit{"query/cache/ontime.go", "leastSeries = 250", "leastSeries = 0"
 // ahead, likewise, has the next step of any popular panel computed early.
 var ahead = edit{"query/cache/version.go", "stepAhead = 5 * time.Minute", "stepAhead = time.Second"}
 
+// busy has no read catch up, as under a heavy load. Only then are steps served stale.
+var busy = edit{"query/catchup.go", "500 * time.Microsecond", "time.Second"}
+
 // Each has a line that the fault checker must print about it.
 var staleCaches = map[string]struct {
 	verdict string
@@ -51,7 +54,7 @@ var staleCaches = map[string]struct {
 func TestTheFaultCheckerCatchesStaleCaches(t *testing.T) {
 	for name, c := range staleCaches {
 		t.Run(name, func(t *testing.T) {
-			planted := overlayOf(t, c.edits)
+			planted := overlayOf(t, append(c.edits, busy))
 			if !*plant {
 				return
 			}
