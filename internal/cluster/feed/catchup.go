@@ -18,7 +18,7 @@ const (
 	catchUpWithin, catchUpRest = 200 * time.Millisecond, 2 * time.Second
 )
 
-// A Watermark names all writes up to some moment. Of two from one generation of one Watcher, the greater has all
+// A Watermark names all writes up to some moment. Of two from one Watcher, the greater has all
 // of the other's. 0 is none.
 type Watermark uint64
 
@@ -100,7 +100,7 @@ func (w *Watcher) catchUp() Watermark {
 	if w.view = w.build(monotonic.Now()); w.generation != generation || !w.view.whole() { // as after a poll that failed
 		return 0
 	}
-	watermark := Watermark(1)
+	watermark := Watermark(generation<<48 + 1) // since indexes go back with a new generation
 	for _, shard := range furthest {
 		watermark += Watermark(shard.Written) // which only rises
 	}
