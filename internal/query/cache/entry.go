@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -121,18 +122,22 @@ type refreshed struct {
 // refresh computes the gaps, and takes the other steps from the old entry. Each gap is an extent
 // of its own, so new steps are not as stale as those beside them.
 func (n need) refresh(ctx context.Context, account *budget.Account, gaps []steps.Grid, compute Compute) (refreshed, error) {
-	values := make([]Value, len(gaps))
+	values, wrong := make([]Value, len(gaps)), make([]error, len(gaps))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, gap := range gaps {
 		group.Go(func() (err error) {
 			defer upstream.Recover(&err)
-			if values[i], err = compute(groupCtx, gap); err != nil {
+			if values[i], err = compute(groupCtx, gap); upstream.IsPromQLError(err) {
+				wrong[i] = err // The others go on: what they have begun would be needed to tell which error comes first.
+				return nil
+			} else if err != nil {
 				return err
 			}
 			return account.Reserve(values[i].Size())
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err = cmp.Or(cmp.Or(wrong...), err); err != nil {
 		return refreshed{}, firstError(ctx, gaps, compute, err)
 	}
 	fresh := refreshed{Version: constant(monotonic.Now())}
@@ -155,7 +160,7 @@ func (n need) refresh(ctx context.Context, account *budget.Account, gaps []steps
 	return fresh, nil
 }
 
-// firstError returns the error of all gaps as one range, given that of the first to fail. Another gap may fail in an
+// firstError returns the error of all gaps as one range, given that of one. Another gap may fail in an
 // operand, whose error comes first.
 func firstError(ctx context.Context, gaps []steps.Grid, compute Compute, err error) error {
 	if len(gaps) > 1 && failure.KindOf(err) == failure.Execution {
