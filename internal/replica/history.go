@@ -153,6 +153,8 @@ func (g *Group) whyGiveWay() (reason string, next configuration) {
 			return "the shard had begun before this store's `fanout init`", other
 		case descends(r) && g.foreignHolders(own, descends) >= 2:
 			return "`fanout recover` or `fanout restore` has ended its history", other
+		case !l.exists() && own.identity == other.identity:
+			// Two logs of one history have parted. It would hear of this one again at once, and so give way for ever.
 		case akin && other.identity != 0 && g.phase != joined && (g.foreignHolders(own, runs) >= 2 || !l.exists() && g.foreignHolders(other, runs) >= 2):
 			return "two of the shard's stores run another history", other
 		}

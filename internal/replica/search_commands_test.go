@@ -140,6 +140,14 @@ func (at *clusterState) checkSettled() error {
 	return nil
 }
 
+// rounds returns how many have passed since the last timer or act.
+func (l *link) rounds() (n int) {
+	for ; l.step == "round"; l = l.previous {
+		n++
+	}
+	return n
+}
+
 func (e *explorer) exploreCommands(at clusterState) {
 	if e.failure.Load() != nil || !e.isNew(&at) {
 		return
@@ -147,6 +155,8 @@ func (e *explorer) exploreCommands(at clusterState) {
 	next, busy := e.deliver(at)
 	over := at.timer == len(routine)
 	switch {
+	case busy && at.path.rounds() > 200:
+		e.fail(&at, "messages never cease")
 	case busy:
 		next.note("round")
 		e.exploreCommands(next)
