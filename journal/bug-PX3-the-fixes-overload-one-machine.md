@@ -1,9 +1,37 @@
-# PX3: the fixes overload the one-machine set-up
+# PX3: the fixes overload the one-machine set-up (mended in part)
 
-**Showed.** `scripts/measure.sh one-machine --late-region` at `5f37f83` refused 3.5% of dashboards and 9.6% of rules, against 0.4% and none at `b2dd656`. The stores took 27.1 cores, not 23.5. That is one run of each.
+**Showed.** `scripts/measure.sh one-machine --late-region` at `5f37f83` refused 3.5% of dashboards and 9.6% of rules, against 0.4% and none at `b2dd656`. The stores took 27.1 cores, not 23.5.
 
-**Cause.** Not known: the queries were not profiled. Likely parts are the verifying of every read (D2), which admission does not price, steps that are computed again (Q9), and the labels that each late sample reads.
+**Cause.** Verifying every read (D2, DX3). A rule reads a few bytes of several tables for each of a few series, and paid for fetching 4 KiB from memory for each. The checksum itself is cheap.
+These are the stores' CPU seconds in 35 s of `week` on `medium`, with the late region, 150 panels and 104 rules a second, and `--memory-limit 144MiB`. Each row is one pair of runs, side by side on a busy machine,
+where the same build differed by up to 15% from one pair to another:
 
-**Open.** Nothing was tried, for want of time. The fixes stay, since a wrong answer is worse than a refusal.
+| | | |
+| --- | --- | --- |
+| `f716936`, before D2, and `6a3ff02` | 30 | 48, of which checksums 12 |
+| `f716936`, and DX3's copies of 4 KiB sectors | 34 | 61 |
+| `6a3ff02`, and `97f792b` with the fix below | 51 | 45 |
 
-**Test.** None but that command, which needs 32 cores and 125 GiB.
+The other suspects were not guilty there. Between `f716936` and `6a3ff02` the steps computed, the fragments sent and their price differed by under 2%, so Q9 and its ratios added no work. Query nodes took no more CPU.
+
+**Fix.** No check is weaker.
+
+- A block's tables have a checksum for each 64 bytes (`mapped.Table`), which is computed as the line is copied. They no longer go through the shared copies, which they had thrashed.
+- Sectors are 1 KiB. Each checksum is of the body up to there, so a run of up to 8 KiB is still verified by one call.
+- The late samples of an entry read their labels through one view.
+
+**Test.** `TestOneSeriesCostsAFewLinesOfABlocksTables`, `TestATableVerifiesTheLinesThatItReadsAndNoOthers`, `TestAReadVerifiesAllOfItsBytesAndFewOthers`, `TestTheLateSamplesOfAnEntryShareAView`.
+
+**Cost.** All four formats of a shard's files have new versions. Checksums are 0.4% of a file, not 0.1%, and are in the heap while it is written. A block's tables grow by 1/16.
+
+**What stays** (`TestKnownTheWeekMixHoldsOnOneMachine`, which runs only with `-one-machine`). See [the runs](../docs/benchmarks.md#what-the-correctness-fixes-cost).
+One was profiled, on a machine without AVX-512, with the tables' lines but still with sectors of 4 KiB. Of the stores' CPU, 10% went to those lines, 10% to copying and verifying chunks and cells, and 6% to copies of the index.
+The first two include misses of the processor's cache that any read would have. All refusals came from the query nodes' queues for the stores: 30,586 reads in that of instant queries, 13,525 light ones, and 5,662 heavier ones.
+
+**Tried.** Sectors of 512 and 256 bytes alone gained nothing: looking up the shared copies then cost what copying had. Half as much room for those copies saved no memory that could be measured.
+
+**Not tried.**
+
+- A chunk is copied whole, even for its last five minutes. To verify only what a decoder touches would change every decoder.
+- The load's rules are instant queries over HTTP, which can be refused as those of the built-in ruler cannot. Making all other work wait for them would let any client starve the dashboards.
+- Prices do not include verifying. Higher ones would move long rules to a slower queue, and add no capacity: windows follow the stores' delay, and not the price.
