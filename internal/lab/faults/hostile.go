@@ -26,30 +26,33 @@ const (
 
 // A hostile is one request that is made to do harm.
 type hostile struct {
-	name string
-	send func(ctx context.Context, c *client.Client) (*client.Reply, error)
+	name  string
+	send  func(ctx context.Context, c *client.Client) (*client.Reply, error)
+	query string // if it is one
 }
 
 func hostileForm(name, path string, form url.Values) hostile {
 	form.Set("timeout", hostileTimeout.String())
-	return hostile{name, func(ctx context.Context, c *client.Client) (*client.Reply, error) {
+	return hostile{name: name, send: func(ctx context.Context, c *client.Client) (*client.Reply, error) {
 		return c.Post(ctx, "/api/v1/"+path, form)
 	}}
 }
 
 func hostileQuery(name, text string) hostile {
-	return hostileForm(name, "query", url.Values{"query": {text}})
+	h := hostileForm(name, "query", url.Values{"query": {text}})
+	h.query = text
+	return h
 }
 
 func hostileOTLP(name, format string, body []byte) hostile {
-	return hostile{name, func(ctx context.Context, c *client.Client) (*client.Reply, error) {
+	return hostile{name: name, send: func(ctx context.Context, c *client.Client) (*client.Reply, error) {
 		return c.Send(ctx, "/api/v1/otlp/v1/metrics", http.Header{"Content-Type": {"application/" + format}}, body)
 	}}
 }
 
 // oddHistograms writes two histograms of one bucket each, ten seconds apart.
 func oddHistograms(metric string, zeroThreshold float64, buckets ...int32) hostile {
-	return hostile{"the histograms " + metric, func(ctx context.Context, c *client.Client) (*client.Reply, error) {
+	return hostile{name: "the histograms " + metric, send: func(ctx context.Context, c *client.Client) (*client.Reply, error) {
 		var b client.Batch
 		for i, bucket := range buckets {
 			h := &histogram.Histogram{ZeroThreshold: zeroThreshold, Count: uint64(i + 1), PositiveSpans: []histogram.Span{{Offset: bucket, Length: 1}}, PositiveBuckets: []int64{int64(i + 1)}}

@@ -234,6 +234,54 @@ func (t *trial) revive(holders []string) error {
 	return nil
 }
 
+// initAgain acts as a script for a machine's first start does, which cannot tell that from a lost or unmounted disk.
+func (t *trial) initAgain(hold time.Duration) error {
+	initialise := func(dir string) error {
+		return t.command(healing, "init", "--name", filepath.Base(dir), "--topology", t.topologyPath(), "--data", dir)
+	}
+	refused := func(dir string) error {
+		if err := initialise(dir); err == nil || errors.Is(err, errHung) {
+			return errors.Join(err, fmt.Errorf("fanout init was not refused on %s, which has data", dir))
+		}
+		return nil
+	}
+	tried := func(dir string) error {
+		t.say("init on an empty %s: %v", filepath.Base(dir), initialise(dir)) // It may be refused.
+		return nil
+	}
+	running, stopped, zone := t.any(topology.Store), t.any(topology.Store), t.anyZone()
+	err := t.during(named("init on %v, which runs", running), func() error { return refused(t.data(running[0])) })
+	if err == nil {
+		err = t.wound(named("kill %v, and init", stopped), 0, t.kill(stopped, refused))
+	}
+	if err == nil {
+		err = t.wound(named("empty the disks of %v, and init", zone), 0, t.kill(zone, os.RemoveAll, tried))
+	}
+
+	// No write may be taken on the wrong folders, and no answer come from them, also once the query nodes have restarted.
+	unmount := func(dir string) error { return os.Rename(dir, dir+".kept") }
+	mount := func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".kept", dir)) }
+	queries := t.names(topology.Query)
+	for _, names := range [][]string{t.holders()[:2], t.holders(), t.names(topology.Store)} {
+		if err != nil {
+			return err
+		}
+		t.sleep(5 * time.Second)
+		w := witness.Wound{Name: fmt.Sprintf("start %v without their disks, after init", names), Out: queries, Restarts: true, Stalls: true, Dark: true}
+		err = t.wound(w, hold/briefly, func() (func() error, error) {
+			start, err := t.kill(names, unmount, tried)()
+			err = errors.Join(err, start())
+			t.sleep(hold / briefly)
+			err = errors.Join(err, t.stop(queries, 0), t.start(queries))
+			return func() error {
+				start, err := t.kill(names, mount)()
+				return errors.Join(err, start())
+			}, err
+		})
+	}
+	return err
+}
+
 // undoing takes a step that gives up the writes since a time. The seal may move back with them.
 func (t *trial) undoing(name string, from int64, step func() error) error {
 	t.say("%s", name)

@@ -85,6 +85,11 @@ func together(first, second injection) injection {
 
 // rules has the query nodes record from the witness's series, and alert, while they and the stores fail.
 func (t *trial) rules(hold time.Duration) error {
+	return t.rulesBeside(func() error { return t.hurtRulers(hold) })
+}
+
+// rulesBeside runs the groups of ruleFile while harm is done, and has them audited.
+func (t *trial) rulesBeside(harm func() error) error {
 	told := &alertmanager{blinks: map[string][]int64{}, resolved: map[string]error{}}
 	server := httptest.NewServer(told)
 	t.undo = append(t.undo, func() error { server.Close(); return nil })
@@ -92,7 +97,7 @@ func (t *trial) rules(hold time.Duration) error {
 	if err := os.WriteFile(path, ruleFile(), 0o644); err != nil {
 		return err
 	}
-	t.queryFlags = []string{"--rule-files", path, "--alertmanager-url", server.URL}
+	t.queryFlags = append(t.queryFlags, "--rule-files", path, "--alertmanager-url", server.URL)
 	nodes := t.names(topology.Query)
 	for _, name := range nodes {
 		w := witness.Wound{Name: fmt.Sprintf("restart %s with rules", name), Out: []string{name}, Restarts: true}
@@ -101,7 +106,7 @@ func (t *trial) rules(hold time.Duration) error {
 		}
 	}
 	began := witness.Now()
-	if err := t.hurtRulers(hold); err != nil {
+	if err := harm(); err != nil {
 		return err
 	}
 	t.sleep(blinkCycle * time.Millisecond)
