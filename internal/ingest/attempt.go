@@ -68,6 +68,9 @@ func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err e
 		case l.router.histories.Contradicted(l.shard, receipt.History): // a fork takes writes before the feed reports it
 			return receipt, fmt.Errorf("%s leads another history of shard %d: see `fanout status`", leader, l.shard)
 		case len(receipt.Unknown) == 0:
+			if !l.router.histories.Follows(ctx, l.shard, receipt.Era) {
+				return receipt, fmt.Errorf("%s leads a log of shard %d that is not known to continue what this node has heard: see `fanout status`", leader, l.shard)
+			}
 			return receipt, nil
 		case !markUnknown(parts, receipt.Unknown):
 			return receipt, fmt.Errorf("%s, the leader of shard %d, sent a receipt that does not fit the batch", leader, l.shard)
@@ -137,8 +140,7 @@ func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, er
 func (l *shardQueue) seekLeader(ctx context.Context, except string) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers, holders := l.router.peers, l.router.holders(l.shard)
-	found := make(chan string, len(holders))
+	peers, found := l.router.peers, make(chan string)
 	var problem atomic.Value
 	problem.Store("no answer")
 	if name := l.router.histories.Outvoted(l.shard); name != "" {
@@ -152,22 +154,30 @@ func (l *shardQueue) seekLeader(ctx context.Context, except string) (string, err
 			case err != nil && ctx.Err() == nil:
 				problem.Store(err.Error())
 			case name == "" || name == except || l.router.histories.Doubts(l.shard, holder):
-			case name == holder || !slices.Contains(holders, name) || peers.Get(name).Silence() >= trustFollowersAfter:
-				found <- name
+			case name == holder || !slices.Contains(l.router.holders(l.shard), name) || peers.Get(name).Silence() >= trustFollowersAfter:
+				select {
+				case found <- name:
+				case <-ctx.Done():
+				}
 				return
 			}
 			sleep(ctx, probeInterval)
 		}
 	}
-	for _, holder := range holders {
-		if holder != except {
-			go ask(holder)
+	for asked := map[string]bool{except: true}; ; { // The holders may change meanwhile.
+		holders := l.router.holders(l.shard)
+		for _, holder := range holders {
+			if !asked[holder] {
+				asked[holder] = true
+				go ask(holder)
+			}
 		}
-	}
-	select {
-	case name := <-found:
-		return name, nil
-	case <-ctx.Done():
-		return "", fmt.Errorf("shard %d needs two of %v, and has no leader in reach (%s)", l.shard, holders, problem.Load())
+		select {
+		case name := <-found:
+			return name, nil
+		case <-time.After(probeInterval):
+		case <-ctx.Done():
+			return "", fmt.Errorf("shard %d needs two of %v, and has no leader in reach (%s)", l.shard, holders, problem.Load())
+		}
 	}
 }

@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -19,6 +21,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -265,9 +268,10 @@ func TestBackfillNeedsEveryReplica(t *testing.T) {
 
 type forkedOn []string
 
-func (f forkedOn) Outvoted(int) string             { return f[0] }
-func (f forkedOn) Doubts(_ int, store string) bool { return slices.Contains(f, store) }
-func (forkedOn) Contradicted(int, uint64) bool     { return false }
+func (f forkedOn) Outvoted(int) string                     { return f[0] }
+func (f forkedOn) Doubts(_ int, store string) bool         { return slices.Contains(f, store) }
+func (forkedOn) Contradicted(int, uint64) bool             { return false }
+func (forkedOn) Follows(context.Context, int, uint64) bool { return true }
 
 // unreportedFork stands for a feed that has yet to bring the history that a store has just begun.
 type unreportedFork struct {
@@ -332,5 +336,66 @@ func TestStuckWritesLeaveMemoryForQueries(t *testing.T) {
 		}
 		senders.Wait()
 		requireStatus(t, http.StatusNoContent, c.write(wide...))
+	})
+}
+
+// slowToDoubt stands for a search that finds the leader just before the feed's next report.
+type slowToDoubt struct{ *feed.Watcher }
+
+func (slowToDoubt) Doubts(int, string) bool { return false }
+
+// CY1.
+func TestAShardThatHasLostWritesAcknowledgesNoMore(t *testing.T) {
+	for _, loss := range []string{"a second init", "old disks"} {
+		t.Run(loss, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startCluster(t)
+				peers := c.Peers("query-0")
+				w := feed.Watch("query-0", "", c.Layout, peers, time.Now)
+				t.Cleanup(func() { w.Close(); peers.Close() })
+				c.router.histories = slowToDoubt{w}
+				restart := func(dir func(i int) string) int {
+					for _, s := range c.Stores {
+						s.Stop()
+					}
+					for i := range c.Stores {
+						c.Restart(t, i, dir(i))
+					}
+					time.Sleep(5 * time.Second)
+					defer time.Sleep(time.Second)
+					return c.write(point("a", time.Now().UnixMilli(), 1)).Code
+				}
+				requireStatus(t, http.StatusNoContent, c.write(point("a", time.Now().UnixMilli(), 1)))
+				var own, others []string
+				require.Equal(t, http.StatusNoContent, restart(func(i int) string {
+					own = append(own, c.Stores[i].Folder)
+					if loss == "old disks" {
+						others = append(others, t.TempDir())
+						require.NoError(t, os.CopyFS(others[i], os.DirFS(own[i])))
+					} else {
+						others = append(others, c.Found(t, i))
+					}
+					return own[i]
+				}))
+				require.Equal(t, http.StatusServiceUnavailable, restart(func(i int) string { return others[i] }))
+				require.Equal(t, http.StatusNoContent, restart(func(i int) string { return own[i] }))
+			})
+		})
+	}
+}
+
+// CY2.
+func TestAWriteFindsHoldersThatReturnWhileItWaits(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, back := startCluster(t), time.Now().Add(4*time.Second)
+		all := c.router.holders
+		c.router.holders = func(shard int) []string {
+			if time.Now().Before(back) {
+				return nil
+			}
+			return all(shard)
+		}
+		requireStatus(t, http.StatusNoContent, c.write(point("a", time.Now().UnixMilli(), 1)))
+		require.Less(t, time.Since(back), time.Second)
 	})
 }

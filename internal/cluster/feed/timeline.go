@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -95,6 +96,29 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 	if changed {
 		w.forget(now)
 	}
+}
+
+// Follows reports whether an era is of the log that this node goes by. A shard that has lost writes takes new ones before
+// the feed tells of that, but always in a new era. So it waits, for at most a Lease, until trace has judged one that it does not know.
+func (w *Watcher) Follows(ctx context.Context, shard int, era uint64) bool {
+	heard := func() bool {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return slices.ContainsFunc(w.timelines[shard], func(e Era) bool { return e.ID == era })
+	}
+	if heard() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, Lease)
+	defer cancel()
+	w.mu.Lock()
+	for _, s := range w.placed[shard] {
+		go pollNow(ctx, []*store{s})
+	}
+	w.mu.Unlock()
+	for sleep(ctx, leastGap) && !heard() {
+	}
+	return heard()
 }
 
 // commits reports whether some replica has lately had a new entry of the log that this node goes by.

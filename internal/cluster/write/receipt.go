@@ -74,6 +74,7 @@ type Receipt struct {
 	Unknown []int
 
 	History  uint64 // of the shard, as the feed names it
+	Era      uint64 // the ID of the log entry's feed.Era
 	Index    uint64 // of the log entry
 	Stamp    int64  // the same
 	Seal     int64
@@ -87,6 +88,7 @@ type Receipt struct {
 
 func (r *Receipt) Encode(e *wire.Encoder) {
 	e.Uvarint(r.History)
+	e.Uint64(r.Era)
 	e.Uvarint(r.Index)
 	e.Varint(r.Stamp)
 	e.Varint(r.Seal)
@@ -107,7 +109,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 
 // decodeReceipt reads what Encode wrote.
 func decodeReceipt(d *wire.Decoder) Receipt {
-	r := Receipt{History: d.Uvarint(), Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
+	r := Receipt{History: d.Uvarint(), Era: d.Uint64(), Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
 	r.Limits = SeriesLimits{d.Varint(), d.Varint(), d.Varint()}
 	for range d.Count() {
 		refusal := Refusal{Record: d.Int(), Reason: Reason(d.Byte())}
