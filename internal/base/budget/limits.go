@@ -18,7 +18,7 @@ const unlimited = math.MaxInt64 / 16
 type Limits struct {
 	Series   int64         // that one stage selects
 	CPU      time.Duration // the price of all stages on all stores
-	Transfer int64         // bytes of large partials between nodes
+	Transfer int64         // bytes between nodes
 	Result   int64         // bytes of JSON
 
 	// TaskBytes is the bytes of state that one task of a large stage should have.

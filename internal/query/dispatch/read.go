@@ -46,6 +46,7 @@ type Result struct {
 	Count   *cardinality.Count
 	Price   cardinality.Price
 	Version cache.Version
+	Moved   int64 // bytes, to and from the stores
 }
 
 // SealedThrough is the time at and before which this read missed no remote
@@ -105,5 +106,5 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU
 	}
 	r.Record(stage)
-	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series).With(r.Watermark)}, nil
+	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series).With(r.Watermark), result.NetworkBytes}, nil
 }

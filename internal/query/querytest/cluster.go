@@ -324,6 +324,7 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 		if err != nil {
 			return dispatch.Result{}, err
 		}
+		result.Moved += int64(len(e.B) + len(reply))
 		s.mu.Lock()
 		s.Bytes += len(e.B) + len(reply)
 		s.mu.Unlock()

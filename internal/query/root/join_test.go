@@ -94,7 +94,7 @@ func TestASizeCoversTheShardsThatAnswered(t *testing.T) {
 		}
 	}
 	c := loaded(t, 4, parseSamples(t, text.String()+"one 1x30", 60_000))
-	c.Uncached, c.Limits.TaskBytes, c.Limits.Transfer = true, 64<<10, 1
+	c.Uncached, c.Limits.TaskBytes, c.Limits.Transfer = true, 64<<10, 16<<10 // room for the small side of the join
 	for _, text := range []string{"sum by (i) (x)", "sum by (i) (x * on () group_left one)"} {
 		estimate, err := root.EstimatePlan(t.Context(), planOf(t, halfHour(text)), c.Stores(), c.Pool().Open())
 		require.NoError(t, err)

@@ -127,6 +127,14 @@ func TestBudgetsRefuseBeforeTheWorkIsDone(t *testing.T) {
 	}
 }
 
+// CY3.
+func TestSmallStagesCountAgainstTheTransferBudget(t *testing.T) {
+	c := loaded(t, 6, fleet(t, 100, 10))
+	c.Uncached, c.Limits = true, budget.Limits{Transfer: 1 << 10}
+	_, err := c.Query(halfHour("sum by (instance) (rate(http_requests_total[5m]))"))
+	require.ErrorContains(t, err, "--max-query-transfer")
+}
+
 func TestTheSeriesBudgetIsExact(t *testing.T) {
 	// Each shard has too many series to look at each one's times, and only one has over its share of the budget.
 	const live, ended = 4000, 100

@@ -70,7 +70,9 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 		return result, err
 	}
 	if result.Count == nil {
-		if err = s.account.Spend(result.Price.Work()); err != nil {
+		work := result.Price.Work()
+		work.Transfer = result.Moved // a small stage has no estimate
+		if err = s.account.Spend(work); err != nil {
 			result.Release()
 			return dispatch.Result{}, err
 		}
