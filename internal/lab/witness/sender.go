@@ -31,9 +31,13 @@ func (w *Witness) write(node string, samples []Sample, backfill bool, patience t
 			batch.Add(s.pairs(), []int64{s.T}, []float64{s.value()})
 		}
 	}
-	body, send := batch.Take(), w.clients[node].Write
+	c := w.clients[node]
+	if patience < timeout {
+		c = w.hasty[node]
+	}
+	body, send := batch.Take(), c.Write
 	if backfill {
-		send = w.clients[node].Backfill
+		send = c.Backfill
 	}
 	attempt := &Write{Samples: samples, Backfill: backfill}
 	attempt.Exchange = exchange(node, patience, func(ctx context.Context) (*client.Reply, error) { return send(ctx, body) })

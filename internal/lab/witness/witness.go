@@ -36,8 +36,11 @@ type Witness struct {
 	config  Config
 	nodes   []string
 	clients map[string]*client.Client
-	seal    atomic.Int64 // about the newest that a reply has told of
-	calm    atomic.Bool  // nobody may backfill
+	// hasty has the clients for writes that are given up within moments. If that happens just as the reply
+	// arrives, net/http closes a connection that it has already lent to the next request, and fails that one.
+	hasty map[string]*client.Client
+	seal  atomic.Int64 // about the newest that a reply has told of
+	calm  atomic.Bool  // nobody may backfill
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -48,9 +51,9 @@ type Witness struct {
 
 // Start backfills some days of history, and then writes and reads until Finish or Close.
 func Start(ctx context.Context, config Config) (*Witness, error) {
-	w := &Witness{config: config, nodes: slices.Sorted(maps.Keys(config.URLs)), clients: map[string]*client.Client{}}
+	w := &Witness{config: config, nodes: slices.Sorted(maps.Keys(config.URLs)), clients: map[string]*client.Client{}, hasty: map[string]*client.Client{}}
 	for name, url := range config.URLs {
-		w.clients[name] = client.New(url)
+		w.clients[name], w.hasty[name] = client.New(url), client.New(url)
 	}
 	w.record = Record{Began: Now(), LateWindow: config.LateWindow.Milliseconds(), Strict: config.Strict}
 	w.seal.Store(w.record.Began - w.record.LateWindow)
@@ -176,7 +179,8 @@ func (w *Witness) Close() {
 	if w.record.Ended == 0 {
 		w.record.Ended = Now()
 	}
-	for _, c := range w.clients {
+	for name, c := range w.clients {
+		w.hasty[name].Close()
 		c.Close()
 	}
 }
