@@ -19,10 +19,11 @@ var all = flag.Bool("all", os.Getenv("CI") != "", "deal every plain fault and th
 func TestMain(m *testing.M) { harness.Main(m) }
 
 // sickStore has the subtle faults that run here, and the program for each. None has the race detector: with it,
-// the tiny build needs most of its cores.
+// the slow query of stutter takes over a minute beside no fault, and the tiny build needs most of its cores.
 var sickStore = map[string]string{
 	"hung-syncs": "fanout-quick",
 	"cut-peer":   "fanout-quick",
+	"stutter":    "fanout-quick",
 	"rot":        "fanout-tiny", // only it has blocks on disk so soon
 	"hung-reads": "fanout-tiny",
 }
