@@ -8,7 +8,7 @@
 
 - Labels and postings (`mapped.Array`) share a fixed number of copies in the process. A copy never changes, and an evicted one is left to the collector, so no pointer can go stale.
 - A block's tables (`mapped.Table`) are copied 64 bytes at a time: see [PX3](bug-PX3-the-fixes-overload-one-machine.md).
-- Chunks and cells (`mapped.Window`) go through a buffer that a `Reader` has for each block. They are valid until its next `Read`, and are reserved with the series' samples.
+- Chunks and cells (`mapped.Window`) go through a buffer that a `Reader` has for each block. They are valid until its next `Read`, and are [reserved](bug-DZ1-a-readers-copies-are-reserved.md).
 
 A first version sorted a list of series through the shared copies, which took 11 times as long when the rows did not fit. It now sorts stretches of copied rows.
 

@@ -191,7 +191,7 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 		r.trim()
 	}
 	s.reusable = byKernels
-	return nil
+	return s.reserveScratch(s.size())
 }
 
 // readFloats sets a row's span and floats, and leaves the series in the reader.

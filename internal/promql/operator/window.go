@@ -63,7 +63,7 @@ func (w *window) recycle() {
 	if 8*cap(w.floats) > largestPooled/2 {
 		w.floats = nil
 	}
-	if w.size() <= largestPooled {
+	if w.size()+w.reader.CopyBytes() <= largestPooled {
 		scratches.Put(w.scratch)
 	}
 	w.scratch = nil

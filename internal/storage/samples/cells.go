@@ -79,11 +79,9 @@ func (r *Reader) readTables(b *cursor, at int, mint, maxt int64) (taken bool, er
 	if t.open = tables.Suit(t.lead) && t.after < mint && maxt < t.until; !t.open {
 		return false, nil
 	}
-	r.copiedBytes += int64(len(tables.Data))
-	if err := r.reserve(); err != nil {
+	if tables.Data, err = r.verified(b, &b.tables, tables.Data); err != nil {
 		return false, err
 	}
-	tables.Data = r.verified(b, &b.tables, tables.Data)
 	t.after, r.Tables = maxt, tables.Open(r.Tables, mint)
 	return true, nil
 }

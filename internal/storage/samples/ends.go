@@ -153,6 +153,9 @@ func (r *Reader) want(b *leasedBlock, places []place) {
 // series. So it reads memory in order, and no series waits for the one before it.
 func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 	defer r.view.Catch(debug.SetPanicOnFault(true), &err)
+	if r.refusal != nil {
+		return r.refusal
+	}
 	mint, maxt := e.Bounds()
 	r.locate(ids, e.Overlaps)
 	for _, s := range r.slots[:min(len(r.slots), lookAhead)] {
@@ -162,7 +165,9 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 		places := r.placesIn(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], mint, maxt)
 		r.want(&b.leasedBlock, places)
 		r.ahead.Wait()
-		r.addEnds(b, places, e)
+		if err := r.addEnds(b, places, e); err != nil {
+			return err
+		}
 	}
 	for i, h := range r.slotHeads {
 		if err := r.addHeadEnds(h, ids, r.slots[i*len(ids):], e); err != nil {
@@ -175,7 +180,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 // lookAhead is how many series are on their way into the processor's cache while one is read.
 const lookAhead = 16
 
-func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) {
+func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) error {
 	mint, maxt := e.Bounds()
 	const atOnce = lookAhead / 4
 	b.prefetch(places[:min(len(places), lookAhead)], mint, maxt)
@@ -188,8 +193,13 @@ func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) {
 			continue
 		}
 		r.turn++
-		e.AddChunk(int(p.series), r.verified(b, &b.chunks, b.at(p)))
+		data, err := r.verified(b, &b.chunks, b.at(p))
+		if err != nil {
+			return err
+		}
+		e.AddChunk(int(p.series), data)
 	}
+	return nil
 }
 
 // addHeadEnds takes a slot for each series, and then those of later heads. The first few are on their way.

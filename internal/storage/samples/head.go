@@ -356,7 +356,7 @@ func (sp *spill) read(r *Reader) error {
 	floats, histograms := sp.floats.count(r.MinT, r.MaxT), sp.histograms.count(r.MinT, r.MaxT)
 	r.floatBytes += int64(floatBytes * floats)
 	r.histogramBytes += int64(native.RunBytes * histograms) // their data stays where it is
-	if err := r.reserve(); err != nil {
+	if err := r.reserve(0); err != nil {
 		return err
 	}
 	start := len(r.T)

@@ -16,7 +16,7 @@ func (r *Reader) addRun(run native.Run) {
 
 func (r *Reader) sortRuns() error {
 	r.histogramBytes = native.ReadBytes(r.runs)
-	if err := r.reserve(); err != nil {
+	if err := r.reserve(0); err != nil {
 		return err
 	}
 	r.runs, r.Histograms = native.Sort(r.runs), true
@@ -59,12 +59,12 @@ func (r *Reader) ReadHistograms(id ID) (*native.Series, error) {
 	return series, nil
 }
 
-// Size returns roughly the bytes that r keeps from one series to the next.
+// Size returns roughly the bytes that r keeps from one series to the next, besides its CopyBytes.
 func (r *Reader) Size() int {
 	if r == nil {
 		return 0
 	}
-	return floatBytes*(cap(r.T)+cap(r.decodedT)) + tableBytes*cap(r.Tables) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()+r.windowBytes) + r.wider.Size()
+	return floatBytes*(cap(r.T)+cap(r.decodedT)) + tableBytes*cap(r.Tables) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
 }
 
 // encode returns the run in which a head keeps a series' histogram. Only the writer calls it.

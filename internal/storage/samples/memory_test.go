@@ -15,6 +15,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
 // allocatedBy returns the bytes of heap that work takes, garbage included.
@@ -153,4 +155,23 @@ func TestAListOfSeriesCopiesFewSectorsTwice(t *testing.T) {
 		}))
 	}), 400*series)
 	require.Equal(t, []int{1}, slices.Compact(seen))
+}
+
+// A reader that lacks a cursor would miss that block's samples.
+func TestAReaderThatWasRefusedItsCursorsReadsNothing(t *testing.T) {
+	v := openTest(t, buildMany(t), Options{}).View()
+	defer v.Close()
+	const room = 1 << 20
+	account := budget.NewPool("the store", 8*room).Open().WithQuota(room)
+	require.NoError(t, account.Reserve(room))
+	var r Reader
+	r.ReserveFrom(account)
+	r.Reset(v, start, start+dayMillis)
+	account.Release(room)
+	var e chunk.Ends
+	e.Reset(1, steps.Grid{Start: start + dayMillis, Len: 1}, dayMillis, start, chunk.NeedLatest)
+	require.ErrorIs(t, r.Read(0), budget.ErrOverQuota)
+	require.ErrorIs(t, r.Ends([]ID{0}, &e), budget.ErrOverQuota)
+	r.Reset(v, start, start+dayMillis)
+	require.NoError(t, r.Read(0))
 }

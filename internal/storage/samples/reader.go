@@ -59,16 +59,17 @@ type Reader struct {
 
 	account                    *budget.Account
 	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked
-	copiedBytes, windowBytes   int64 // of the series' entries, and what all cursors keep
+	copyBytes                  int64 // see CopyBytes
 	reserved                   int64 // the most that any series has needed
+	refusal                    error // of the last Reset, which has then left out some blocks
 }
 
 // ordinaryBytes is more than a series has that is scraped every 15 s for a month.
 // Kernels decode little of such a series, so it is not reserved for.
 const ordinaryBytes = 4 << 20
 
-// ReserveFrom makes Read reserve the memory for decoding any series that is larger
-// than ordinary: one with dense samples or wide histograms. The caller gives it back.
+// ReserveFrom comes before Reset. It makes r reserve its CopyBytes, and the memory for decoding any series
+// that is larger than ordinary: one with dense samples or wide histograms. The caller gives it back.
 func (r *Reader) ReserveFrom(account *budget.Account) {
 	if r.account, r.reserved = account, 0; r.wider != nil {
 		r.wider.ReserveFrom(account)
@@ -78,12 +79,22 @@ func (r *Reader) ReserveFrom(account *budget.Account) {
 // MostFloats bounds the floats of Series.
 func (r *Reader) MostFloats() int { return int(r.floatBytes/floatBytes) + len(r.T) }
 
-// reserve comes before the series' samples are copied or unpacked.
-func (r *Reader) reserve() error {
+// CopyBytes returns the memory of r's cursors, and of what those have copied from their blocks.
+func (r *Reader) CopyBytes() int {
+	if r == nil {
+		return 0
+	}
+	return int(r.copyBytes) + r.wider.CopyBytes()
+}
+
+// reserve comes before the series' samples are unpacked, or so many more bytes are copied.
+func (r *Reader) reserve(more int) error {
 	const floatCopies = 3 // in a list that grows, or in a kernel's columns
-	others := r.histogramBytes + r.copiedBytes + r.windowBytes
-	need := floatCopies*r.floatBytes + others
-	if r.floatBytes+others <= ordinaryBytes || need <= r.reserved {
+	need := r.copyBytes + int64(more)
+	if r.floatBytes+r.histogramBytes > ordinaryBytes {
+		need += floatCopies*r.floatBytes + r.histogramBytes
+	}
+	if need <= r.reserved {
 		return nil
 	}
 	err := r.account.Reserve(need - r.reserved)
@@ -104,18 +115,22 @@ type cursor struct {
 type windows struct{ chunks, tables mapped.Window }
 
 func (r *Reader) addCursor(b *leasedBlock) {
+	const cursorBytes = 2 * int64(unsafe.Sizeof(cursor{})) // in a list that grows, and with its windows
 	if len(r.windows) == len(r.cursors) {
-		r.windows, r.windowBytes = append(r.windows, new(windows)), r.windowBytes+int64(unsafe.Sizeof(cursor{}))
+		r.windows, r.copyBytes = append(r.windows, new(windows)), r.copyBytes+cursorBytes
 	}
 	r.cursors = append(r.cursors, cursor{leasedBlock: *b, windows: r.windows[len(r.cursors)]})
 }
 
 // verified returns a copy of some of a block's data, which is valid for this turn.
-func (r *Reader) verified(b *cursor, w *mapped.Window, data []byte) []byte {
+func (r *Reader) verified(b *cursor, w *mapped.Window, data []byte) ([]byte, error) {
+	if err := r.reserve(len(data)); err != nil {
+		return nil, err
+	}
 	before := w.Size()
 	data = w.Copy(b.use, data, r.turn)
-	r.windowBytes += int64(w.Size() - before)
-	return data
+	r.copyBytes += int64(w.Size() - before)
+	return data, nil
 }
 
 // first returns a series' first entry, or -1. In the scan of a metric that is just
@@ -135,19 +150,23 @@ func (c *cursor) first(id ID) int {
 	return at
 }
 
-// Reset aims the reader at [mint, maxt] of a view.
+// Reset aims the reader at [mint, maxt] of a view. If its account refuses that, every read fails.
 func (r *Reader) Reset(v *View, mint, maxt int64) {
 	mint = max(mint, v.floor)
 	r.reset(nil, v.heads, mint, maxt)
 	for b := range v.blocksIn(mint, maxt) {
 		r.addCursor(b)
+		if r.refusal = r.reserve(0); r.refusal != nil {
+			break
+		}
 	}
 	r.view, r.Floor, r.located, r.scattered = v, v.floor, 0, false
 }
 
 func (r *Reader) reset(blocks []*leasedBlock, heads []*head, mint, maxt int64) {
 	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
-	r.prefetched = r.prefetched[:0]
+	r.prefetched, r.refusal = r.prefetched[:0], nil
+	r.clear()
 	for _, b := range blocks {
 		if b.overlaps(mint, maxt) {
 			r.addCursor(b)
@@ -164,6 +183,9 @@ func (r *Reader) Read(id ID) error {
 
 func (r *Reader) read(id ID) (err error) {
 	defer r.view.Catch(debug.SetPanicOnFault(true), &err)
+	if r.refusal != nil {
+		return r.refusal
+	}
 	r.clear()
 	nth := r.prefetchedRead
 	prefetched := nth < len(r.prefetched) && r.prefetched[nth] == id
@@ -201,7 +223,7 @@ func (r *Reader) read(id ID) (err error) {
 // clear forgets the last series.
 func (r *Reader) clear() {
 	r.Tables, r.Chunks, r.T, r.V, r.runs = r.Tables[:0], r.Chunks[:0], r.T[:0], r.V[:0], r.runs[:0]
-	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes, r.copiedBytes = false, false, 0, 0, 0
+	r.Histograms, r.unsorted, r.floatBytes, r.histogramBytes = false, false, 0, 0
 	r.turn++
 }
 
@@ -245,18 +267,19 @@ func (r *Reader) readEntry(b *cursor, at int, mint, maxt int64) error {
 			return err
 		}
 	}
-	e, data := b.entries.At(at), b.unchecked(at, at)
+	e := b.entries.At(at)
 	if e.maxT&histogramRun != 0 && !r.wantsRuns && (r.inside(mint) || r.inside(maxt)) {
 		r.Histograms = true
 		return nil
 	}
-	if r.copiedBytes += int64(len(data)); e.maxT&histogramRun == 0 {
+	if e.maxT&histogramRun == 0 {
 		r.floatBytes += e.decodedBytes()
 	}
-	if err := r.reserve(); err != nil {
+	data, err := r.verified(b, &b.chunks, b.unchecked(at, at))
+	if err != nil {
 		return err
 	}
-	if data = r.verified(b, &b.chunks, data); e.maxT&histogramRun != 0 {
+	if e.maxT&histogramRun != 0 {
 		r.addRun(native.NewRun(data, mint, maxt))
 	} else {
 		r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})

@@ -53,8 +53,8 @@ type Search struct {
 // the search reserves from account, the caller gives back.
 func (v *View) Search(selectors [][]*labels.Matcher, mint, maxt int64, account *budget.Account) *Search {
 	s := &Search{view: v, selectors: selectors, account: account}
-	s.reader.Reset(v, mint, maxt)
 	s.reader.ReserveFrom(account)
+	s.reader.Reset(v, mint, maxt)
 	return s
 }
 

@@ -129,8 +129,8 @@ func addSamples(ctx context.Context, f *plan.Fragment, view *samples.View, ids [
 	var reader samples.Reader
 	var scratch kernel.Scratch
 	it, thins := samples.NewIterator(account), f.Grid.Len > 1
-	reader.Reset(view, f.Lookup.MinT, f.Lookup.MaxT)
 	reader.ReserveFrom(account)
+	reader.Reset(view, f.Lookup.MinT, f.Lookup.MaxT)
 	if err := account.Reserve(128 * int64(f.Grid.Len)); err != nil {
 		return err
 	}

@@ -15,10 +15,11 @@ type Window struct {
 	turn    uint64
 	buffer  []byte
 	at, end uint // the part of the body that buffer ends with
+	earlier int  // bytes of the buffers that the turn has filled before this one
 }
 
-// Size returns the bytes that w keeps from one turn to the next.
-func (w *Window) Size() int { return cap(w.buffer) }
+// Size returns the bytes that w and the copies of its last turn take.
+func (w *Window) Size() int { return cap(w.buffer) + w.earlier }
 
 // Copy returns a verified copy of b, which is a part of a section of u's file. It is valid until a
 // call with another turn. Copy panics on damage, so it must be called under Catch.
@@ -46,10 +47,13 @@ func (w *Window) move(from, to uint, keepEarlier bool) {
 		verified = w.buffer[uint(len(w.buffer))-(w.end-at):]
 	}
 	if !keepEarlier {
-		w.buffer = w.buffer[:0]
+		w.buffer, w.earlier = w.buffer[:0], 0
 	}
 	size := int(end - at)
 	if len(w.buffer)+size+windowSlack > cap(w.buffer) {
+		if len(w.buffer) > 0 {
+			w.earlier += cap(w.buffer)
+		}
 		w.buffer = make([]byte, 0, max(size+8*windowSlack, min(cap(w.buffer)*3/2, windowGrowth)))
 	}
 	start := len(w.buffer)
