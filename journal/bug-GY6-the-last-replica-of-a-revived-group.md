@@ -2,12 +2,12 @@
 
 **Showed.** The search of commands, at `2,1,0,rest+skew` of a move. Stores that a shard had left went on from old disks (H21), took a few writes, and then lost all but one replica. That one heard of the move, and deleted itself with those writes.
 
-**Cause.** A group was known for a revived one only if it had committed past the move's index, or still had a leader.
+**Cause.** A replica that had moved away was deleted unless something showed that its group had been revived: an index past the move's, a leader, or a term that the shard's own stores had not reached.
+Once those had restarted, it looked like one that was only down during the move, since the entries that would tell had been cut from every log.
 
-**Fix.** It also is if it has committed in a term that one of the shard's own stores has not reached. A revived group skips up to 255 terms at its start, so that is the usual case.
+**Fix.** The burden of proof is turned round. A machine's timeline outlasts the log's cuts, and no two logs that have parted share an era. Holders send theirs to a store that the shard has left.
+That one deletes its replica only if the timeline reaches its own, and otherwise sets it aside. The older signs remain for a replica whose samples are damaged.
 
-**Test.** `replica.TestTheLastReplicaOfARevivedGroupIsSetAside`.
+**Test.** `replica.TestTheLastReplicaOfARevivedGroupIsSetAsideWhateverTheTerms`, `TestAReplicaThatWasOnlyDownDuringAMoveIsDeleted`, `shard.TestAMachineLeadsOnlyToOneThatHasAllItsEntries`.
 
-**What stays.** If the shard's own stores have reached a later term too, the replica looks like one that was only down during the move. The entries that would tell have been cut from every log. Comparing stamps fails in the same way, once the shard's
-configuration has changed again. What is left is to set aside every replica that did not see its own removal, which most moves would then leave behind for an operator to delete.
-`replica.TestKnownTheLastReplicaOfARevivedGroupIsSetAsideWhateverTheTerms` is expected to fail.
+**Cost.** A field in the reports between stores. A store that was down over a move, and over a recovery or 32 changes of leader as well, leaves a copy for an operator to delete.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -174,6 +175,12 @@ func (w *world) leadsTo(from, to simState) bool {
 	for ; hash != from.hash && hash != 0; hash = w.steps[hash].after {
 	}
 	return hash == from.hash || from.index <= FoundingIndex
+}
+
+func (m *simMachine) Trace() []byte { return binary.LittleEndian.AppendUint64(nil, m.hash) }
+
+func (m *simMachine) LeadsTo(trace []byte) bool {
+	return m.process.store.leadsTo(m.simState, simState{hash: binary.LittleEndian.Uint64(trace)})
 }
 
 func (m *simMachine) Wipe() error {

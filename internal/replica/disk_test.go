@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -34,15 +33,11 @@ func TestALeaderWithASlowDiskGivesWayUntilItIsMended(t *testing.T) {
 
 func TestStoresWithBusyDisksKeepTheirLeader(t *testing.T) {
 	t.Parallel()
-	stalls := map[*store][]time.Duration{}
-	for name, syncTime := range map[string]func(*store) time.Duration{
-		"all slow":   func(s *store) time.Duration { return 300*time.Millisecond + s.upTo(150*time.Millisecond) },
-		"all uneven": func(s *store) time.Duration { return s.upTo(500 * time.Millisecond) },
-		"quick, with stalls": func(s *store) time.Duration {
-			// A fourth in so short a time would be a stutter, and TestALeaderThatStuttersInShortPausesGivesWay demands the opposite.
-			stalls[s] = slices.DeleteFunc(stalls[s], func(at time.Duration) bool { return s.time-at > 2*time.Second })
-			if s.chance(0.02) && len(stalls[s]) < 3 {
-				stalls[s] = append(stalls[s], s.time)
+	for name, syncTime := range map[string]func(*world) time.Duration{
+		"all slow":   func(w *world) time.Duration { return 300*time.Millisecond + w.upTo(150*time.Millisecond) },
+		"all uneven": func(w *world) time.Duration { return w.upTo(500 * time.Millisecond) },
+		"quick, with stalls": func(w *world) time.Duration {
+			if w.chance(0.02) {
 				return 500 * time.Millisecond
 			}
 			return time.Millisecond
@@ -53,7 +48,7 @@ func TestStoresWithBusyDisksKeepTheirLeader(t *testing.T) {
 				w, a, _, _ := busyWorld(t, seed)
 				term := a.process.group(0).log.term
 				for _, s := range w.stores {
-					s.syncTime = func() time.Duration { return syncTime(s) }
+					s.syncTime = func() time.Duration { return syncTime(w) }
 				}
 				w.run(3 * time.Minute)
 				require.Equal(t, term, a.process.group(0).log.term, "seed %d", seed)

@@ -36,6 +36,8 @@ type Group struct {
 	yielding yielding
 	// askedAgain says that rollBack has asked for new reports, after all had offered its seed.
 	askedAgain bool
+	// awaitsSuccessor says that retire lacked only a successor's report.
+	awaitsSuccessor bool
 
 	rejoin
 	election
@@ -92,7 +94,7 @@ func (g *Group) tick() {
 		} else if g.recovery.term != 0 && !g.core.host.recoveryAwaited(g.shard) {
 			g.endRecovery(errors.New("the command was interrupted"))
 		}
-		g.retire()
+		g.retire("")
 	}
 }
 

@@ -17,8 +17,10 @@ const (
 	// several turns of the loop, and so takes seconds.
 	longHoldUp, limpWindow = 600 * time.Millisecond, 3 * time.Second
 	// A store crawls if its loop has lost this much time in hold-ups of any length, without once running
-	// freely for breath, which is enough for a write. Chance does not do that, so a peer need only have been calm for steadyFor.
+	// freely for breath, which is enough for a write. A few chance stalls in a row do that too. Only
+	// a run that has lasted for stuttering is no chance, and then a peer need only have been calm for steadyFor.
 	crawling, breath = 1500 * time.Millisecond, tick / 2
+	stuttering       = 2400 * time.Millisecond
 	// A store is prompt if it has not been held up at all for promptFor. Load holds up all stores, each now and then.
 	promptFor = 20 * time.Second
 	// parting is how long a voter may be silent beside a store that is about to stop.
@@ -30,8 +32,8 @@ type holdUps struct {
 	lookedAt time.Duration
 	lastAt   time.Duration    // the end of the last that a peer should know of
 	longAt   [2]time.Duration // the ends of the last two long ones, the later first
-	// lost is the time beyond a tick, summed over the run of hold-ups that has gone on until lostAt.
-	lost, lostAt time.Duration
+	// lost is the time beyond a tick, summed over the run of hold-ups that has gone on from lostFrom until lostAt.
+	lost, lostFrom, lostAt time.Duration
 }
 
 // look is called in each round, of which there is one for each sync, and at least one for each tick.
@@ -39,6 +41,9 @@ func (h *holdUps) look(now time.Duration) {
 	gap := now - cmp.Or(h.lookedAt, now)
 	h.lookedAt = now
 	if gap > tick+tick/4 { // no timer is exact
+		if h.lost == 0 {
+			h.lostFrom = now - gap
+		}
 		h.lost, h.lostAt = h.lost+min(gap, longHoldUp)-tick, now // one pause is no run, however long
 	} else if now-h.lostAt >= breath {
 		h.lost = 0
@@ -53,6 +58,7 @@ func (h *holdUps) look(now time.Duration) {
 
 func (h *holdUps) limps() bool                  { return h.longAt[1] != 0 && h.lookedAt-h.longAt[1] < limpWindow }
 func (h *holdUps) crawls() bool                 { return h.lost >= crawling }
+func (h *holdUps) stutters() bool               { return h.crawls() && h.lostAt-h.lostFrom >= stuttering }
 func (h *holdUps) calmFor(d time.Duration) bool { return h.lastAt == 0 || h.lookedAt-h.lastAt >= d }
 
 // giveWayIfLimping acts if this store keeps being held up, while a voter that is not could lead. It waits
@@ -75,7 +81,7 @@ func (g *Group) wouldNotLimp(name string) bool {
 	if r == nil || !r.caughtUp || g.core.unheardFor(name) >= longHoldUp { // What held this store up may since have reached that one too.
 		return false
 	}
-	if better := r.prompt && r.fitToLead || r.standsIn && g.core.holdUps.crawls(); !better {
+	if better := r.prompt && r.fitToLead || r.standsIn && g.core.holdUps.stutters(); !better {
 		return false
 	}
 	// One that has not answered this leader may lack the end of its log. Then only this store can be

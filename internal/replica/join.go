@@ -140,11 +140,19 @@ func (g *Group) noteCommit(from *peer, r *report) {
 	case r.configuration.fork.term < g.knownFork:
 	case g.leads():
 		g.knownCommit = position{}
-	case g.leader == from.id:
+	case g.leader == from.id, g.leader == raft.None && r.leading:
 		g.knownCommit = r.knownCommit
-	case g.leader == raft.None:
+	case g.leader == raft.None && !g.hearsLeader():
 		g.knownCommit = later(g.knownCommit, r.knownCommit)
 	}
+}
+
+// hearsLeader reports whether a store of this history says that it leads. Raft would not tell a replica that has yet to join.
+func (g *Group) hearsLeader() bool {
+	return slices.ContainsFunc(g.core.peers, func(p *peer) bool {
+		r := p.reports[g.shard]
+		return r != nil && r.leading && g.core.hears(p)
+	})
 }
 
 // termSpread is how many terms a shard may skip when none of its replicas runs.

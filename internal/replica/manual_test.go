@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/test/known"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // This is TestOperatorsLoseNothing on six stores, among moves and power cuts, and with any folder put back, however old.
@@ -120,6 +120,7 @@ func (o *operator) followManual() {
 				s.start()
 			}
 		} else {
+			o.moveBackToLastCopies()
 			o.stores[round%len(o.stores)].recoverAll()
 		}
 	}
@@ -141,6 +142,23 @@ func (o *operator) oddStore() *store {
 // lacksAShard reports whether the operator has moved away every folder with some shard's samples.
 func (o *operator) lacksAShard() bool {
 	return slices.ContainsFunc(allShards, func(shard int) bool { return !o.anyReplica(shard, (*Group).sound) })
+}
+
+// moveBackToLastCopies gives a shard whose own stores have no samples to a store that has kept some.
+func (w *world) moveBackToLastCopies() {
+	for shard, wanted := range w.shards {
+		if w.anyReplica(shard, func(g *Group) bool { return g.sound() && slices.Contains(wanted, g.core.name) }) {
+			continue
+		}
+		for i, s := range w.stores {
+			if g := s.process.group(shard); g != nil && g.sound() {
+				w.shards = slices.Clone(w.shards)
+				w.shards[shard] = slices.Clone(wanted)
+				w.shards[shard][i%3] = s.name
+				w.listAllBut()
+			}
+		}
+	}
 }
 
 func (w *world) anyReplica(shard int, is func(*Group) bool) bool {
@@ -213,6 +231,12 @@ func TestTheLastCopyOfAShardThatHasMovedIsKept(t *testing.T) {
 	w.run(10 * time.Second)
 	require.NotEmpty(t, written)
 	require.Equal(t, written, w.writesOn(c.disk, 0))
+
+	committed := w.committedOn(c.disk, 0)
+	w.moveBackToLastCopies()
+	w.store("d").excuses = []int{0}
+	w.untilWhole()
+	w.requireServed(0, committed)
 }
 
 // retiredAfterRevival has c take a few writes in a revived group, which then loses its other two disks. Only then does c
@@ -246,8 +270,80 @@ func TestTheLastReplicaOfARevivedGroupIsSetAside(t *testing.T) {
 	require.Empty(t, retiredAfterRevival(t, 0))
 }
 
-func TestKnownTheLastReplicaOfARevivedGroupIsSetAsideWhateverTheTerms(t *testing.T) {
+func TestTheLastReplicaOfARevivedGroupIsSetAsideWhateverTheTerms(t *testing.T) {
 	t.Parallel()
-	lost := retiredAfterRevival(t, 8)
-	known.Bug(t, "GY6", func(t known.T) { require.Empty(t, lost) })
+	require.Empty(t, retiredAfterRevival(t, 8))
+}
+
+// The logs no longer reach back to c's, and the shard's stores are in a much later term.
+func TestAReplicaThatWasOnlyDownDuringAMoveIsDeleted(t *testing.T) {
+	t.Parallel()
+	w, _, _, c := busyWorld(t, 1, "d", "e", "f")
+	c.kill()
+	w.moveShard0("d", "e", "f")
+	w.run(time.Minute)
+	for _, s := range w.stores[3:] {
+		s.restartWith(s.disk)
+	}
+	w.run(3 * time.Second)
+	c.start()
+	w.until("c lets go", 2*time.Second, func() bool { return c.process.group(0) == nil })
+	require.Empty(t, c.aside)
+}
+
+// The new stores lose their disks while c still has their reports.
+func TestAReplicaIsNotDeletedOnAnOldReport(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+	w.manyHistories = true
+	c.kill()
+	w.moveShard0("d", "e", "f")
+	w.until("the shard has left", 2*time.Minute, func() bool { return a.process.group(0) == nil && b.process.group(0) == nil })
+	written := w.writesOn(c.disk, 0)
+	c.start()
+	w.until("c hears from d", tick, func() bool { return c.process.group(0).reportOf("d") != nil })
+	for _, s := range w.stores[3:] {
+		s.kill()
+	}
+	w.run(10 * time.Second)
+	require.NotEmpty(t, written)
+	require.Subset(t, w.writesOn(c.disk, 0), written)
+}
+
+// c has lost its log, and learns of the move only from a and b. `fanout recover` could go on from its samples.
+func TestTheLastSamplesOfAShardThatHasMovedAreKeptWithoutALog(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+	w.manyHistories = true
+	w.run(time.Second)
+	c.saveAll()
+	c.kill()
+	w.moveShard0("d", "e", "f")
+	w.until("the shard has left", 2*time.Minute, func() bool { return a.process.group(0) == nil && b.process.group(0) == nil })
+	for _, s := range w.stores[3:] {
+		s.restartWith(emptyDisk())
+	}
+	saved, latest := c.disk.machines[0], c.layout
+	c.disk.log, c.layout = emptyDisk().log, &topology.Topology{Version: 1, Nodes: latest.Nodes, Shards: slices.Repeat(w.shards[1:2], 3)}
+	c.start()
+	w.run(time.Second)
+	c.readTopology()
+	w.run(10 * time.Second)
+	require.Equal(t, saved, c.disk.machines[0])
+}
+
+// d and e once heard of a later commit, in a history that is gone, and tell each other.
+func TestEmptyReplicasTakeTheLeadersWordForWhatIsCommitted(t *testing.T) {
+	t.Parallel()
+	w, _, _, _ := busyWorld(t, 1, "d", "e")
+	for _, name := range []string{"d", "e"} {
+		w.cutBetween(w.store(name), w.store("c")) // so that they keep polling
+	}
+	w.moveShard0("d", "e", "c")
+	w.run(time.Second)
+	for _, s := range w.stores[3:] {
+		s.process.group(0).knownCommit = position{1000, 1}
+	}
+	clear(w.cut)
+	w.requireHealthy(time.Minute)
 }

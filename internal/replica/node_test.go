@@ -85,6 +85,8 @@ func (m *fileMachine) Reload() error             { return ErrCorrupt }
 func (m *fileMachine) Reuse(string, string) bool { return false }
 func (m *fileMachine) Clear() error              { return m.Wipe() }
 func (m *fileMachine) Tick() []byte              { return nil }
+func (m *fileMachine) Trace() []byte             { return nil }
+func (m *fileMachine) LeadsTo([]byte) bool       { return true }
 func (m *fileMachine) Wipe() error               { return os.Remove(m.path) }
 func (m *fileMachine) Close() error              { return nil }
 

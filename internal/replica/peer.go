@@ -32,6 +32,7 @@ type report struct {
 	clock         time.Duration // the origin of its shardClock
 	syncTime      time.Duration // its store's syncTimes.slow
 	slowestSync   time.Duration // and syncTimes.slowest
+	trace         []byte        // its machine's, for a store that the configuration lacks; see retire
 }
 
 type summary struct {
@@ -79,6 +80,7 @@ func (r *report) encode(e *wire.Encoder) {
 	e.Varint(int64(r.clock))
 	e.Varint(int64(r.syncTime))
 	e.Varint(int64(r.slowestSync))
+	e.Bytes(r.trace)
 }
 
 func decodeReport(d *wire.Decoder) *report {
@@ -90,6 +92,7 @@ func decodeReport(d *wire.Decoder) *report {
 	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
 	r.listing, r.need, r.writeRate, r.clock = d.Varint(), d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
 	r.syncTime, r.slowestSync = time.Duration(d.Varint()), time.Duration(d.Varint())
+	r.trace = slices.Clone(d.Bytes())
 	if r.clock < 0 {
 		d.Fail(fmt.Errorf("%w: a shard's clock is before 1970", wire.ErrMalformed))
 	}
@@ -328,6 +331,12 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	for _, g := range c.held() {
 		err = errors.Join(err, g.receive(p, v, age))
 	}
+	for _, g := range c.held() {
+		if g.awaitsSuccessor && v.reports[g.shard] != nil {
+			g.steer() // the report may tell of a fork
+			g.retire(from)
+		}
+	}
 	return err
 }
 
@@ -378,6 +387,9 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 	for _, g := range c.held() {
 		if r := g.newestConfiguration(); r.has(p.name) || r.isRemoving(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.awaitsWordOf(p) {
 			reports[g.shard] = g.report()
+			if !g.log.knownConfiguration().has(p.name) {
+				reports[g.shard].trace = g.machine.Trace()
+			}
 		}
 	}
 	for shard, l := range c.tombstones {

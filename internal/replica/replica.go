@@ -82,7 +82,7 @@ type Entry struct {
 	Data     []byte // read only
 }
 
-// A Machine is one shard's state. Durable, Reuse and Tick may be called at any time;
+// A Machine is one shard's state. Durable, Reuse, Tick and Trace may be called at any time;
 // the other methods are called one at a time.
 type Machine interface {
 	// Apply must be deterministic. After a start or a Restore, entries begin just
@@ -112,6 +112,10 @@ type Machine interface {
 	Reload() error
 	// Tick returns the data of the entry that an idle leader proposes.
 	Tick() []byte
+	// Trace names the entries that have been applied, for another replica's LeadsTo.
+	Trace() []byte
+	// LeadsTo reports whether a trace shows that its machine has applied every entry that this one has.
+	LeadsTo(trace []byte) bool
 	// Wipe closes the machine and deletes its files: the shard has moved away.
 	Wipe() error
 	Close() error

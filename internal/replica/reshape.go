@@ -192,30 +192,35 @@ func (g *Group) isRevived() bool {
 	})
 }
 
-// hasSuccessor reports whether a store in reach has the shard as of the newest configuration. Word of that configuration
-// is not enough, since a tombstone gives it even if all the stores that it names have lost their disks.
-func (g *Group) hasSuccessor() bool {
-	newest := g.newestConfiguration()
-	return slices.ContainsFunc(newest.holders, func(name string) bool {
-		r := g.recentReport(name)
-		return r != nil && r.sound && !r.configuration.before(newest)
-	})
+// isSuccessor reports whether a store has the shard as of the newest configuration, and has applied as much as this replica's
+// log has committed. Word of that configuration is not enough, since a tombstone gives it even if all the stores that it names have lost their disks.
+func (g *Group) isSuccessor(name string) bool {
+	newest, r := g.newestConfiguration(), g.reportOf(name)
+	return r != nil && newest.holds(name) && r.sound && !r.configuration.before(newest) && (!g.log.exists() || r.applied >= g.ownCommit().index)
 }
 
 // retire deletes a replica that neither the topology nor the group wants, and whose vote no longer counts.
-func (g *Group) retire() {
+//
+// One that has any data goes only at the moment when a successor says that it has all of that, and is set aside if the
+// successor's trace does not show it. reporter is the store whose report has just come, if any.
+func (g *Group) retire(reporter string) {
 	name := g.core.name
+	g.awaitsSuccessor = false
 	if slices.Contains(g.wanted, name) || g.working || g.activity != idle || g.yields() {
 		return
 	}
 	if r := g.newestConfiguration(); r.index == 0 || r.needs(name) {
 		return
 	}
-	if g.isRevived() {
+	switch hasState := g.applied > 0 && !g.log.machineUnfit(); {
+	case g.isRevived():
 		g.giveWay("the shard had moved away, and has gone on here too, from old disks", g.newestConfiguration())
 		return
-	}
-	if g.log.exists() && !g.hasSuccessor() {
+	case (g.log.exists() || hasState) && !g.isSuccessor(reporter):
+		g.awaitsSuccessor = true
+		return
+	case hasState && !g.machine.LeadsTo(g.reportOf(reporter).trace):
+		g.giveWay("the shard has moved away, and its new stores cannot show that they have all that this one has", g.newestConfiguration())
 		return
 	}
 	g.logger.Info("the shard has moved away; deleting its replica")

@@ -322,7 +322,7 @@ func (h *searchHost) beat() {
 			g.commitAtHeartbeat, g.handOverAt = g.log.commit, 0
 			g.handOver()
 		}
-		g.retire()
+		g.retire("")
 	}
 	for _, p := range h.peers {
 		p.owed = true
@@ -400,6 +400,8 @@ type searchMachine struct {
 }
 
 func (searchMachine) Apply(Entry) (any, error)          { return nil, nil }
+func (searchMachine) Trace() []byte                     { return nil }
+func (searchMachine) LeadsTo([]byte) bool               { return true }
 func (searchMachine) Tick() []byte                      { return nil }
 func (m searchMachine) Restore(string) error            { *m.present = true; return nil }
 func (m searchMachine) Snapshot(string) (uint64, error) { return m.Durable(), nil }

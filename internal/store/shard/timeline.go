@@ -89,6 +89,20 @@ func (m *Machine) partsFrom(snapshot string) bool {
 	return d.Err() == nil && recovery == m.recovery && own.Lacks(theirs) && theirs.Lacks(own)
 }
 
+// Trace returns the timeline.
+func (m *Machine) Trace() []byte {
+	var e wire.Encoder
+	m.timeline.get().Encode(&e)
+	return e.B
+}
+
+// LeadsTo is also false if the other timeline has dropped the era in which this one ends.
+func (m *Machine) LeadsTo(trace []byte) bool {
+	d := wire.NewDecoder(trace)
+	other := feed.DecodeTimeline(d)
+	return d.Finish() == nil && other.Reaches(m.timeline.get().End())
+}
+
 func (l *timeline) encode(e *wire.Encoder) {
 	e.Uint64(l.proposer)
 	l.get().Encode(e)

@@ -102,3 +102,22 @@ func TestAnEntryThatFollowsAnotherStateIsRefused(t *testing.T) {
 	_, err = l.Apply(next)
 	require.NoError(t, err)
 }
+
+func TestAMachineLeadsOnlyToOneThatHasAllItsEntries(t *testing.T) {
+	l, follower := newLeader(t, testLimits), found(t, testLimits)
+	require.True(t, follower.LeadsTo(l.Trace()))
+	checkpoint(t, l.Machine)
+	early := l.Trace()
+	l.write(float("lost", epoch, 1))
+	for _, e := range l.log {
+		_, err := follower.Apply(e)
+		require.NoError(t, err)
+	}
+	l.wait(second)
+	require.True(t, follower.LeadsTo(l.Trace()))
+	require.False(t, follower.LeadsTo(early))
+	require.False(t, follower.LeadsTo(nil))
+	require.NoError(t, l.Reload()) // as an old disk would
+	l.wait(minute)
+	require.False(t, follower.LeadsTo(l.Trace()))
+}
