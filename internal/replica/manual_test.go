@@ -336,14 +336,10 @@ func TestTheLastSamplesOfAShardThatHasMovedAreKeptWithoutALog(t *testing.T) {
 func TestEmptyReplicasTakeTheLeadersWordForWhatIsCommitted(t *testing.T) {
 	t.Parallel()
 	w, _, _, _ := busyWorld(t, 1, "d", "e")
-	for _, name := range []string{"d", "e"} {
-		w.cutBetween(w.store(name), w.store("c")) // so that they keep polling
-	}
-	w.moveShard0("d", "e", "c")
 	w.run(time.Second)
+	w.moveShard0("d", "e", "c")
 	for _, s := range w.stores[3:] {
 		s.process.group(0).knownCommit = position{1000, 1}
 	}
-	clear(w.cut)
 	w.requireHealthy(time.Minute)
 }
