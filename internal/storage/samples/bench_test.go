@@ -154,10 +154,10 @@ func BenchmarkRead(b *testing.B) {
 	all := selected(v, 0, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"))
 	b.Run("value", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
-			v.Value(all[i%len(all)], "region")
+			v.Label("region")(all[i%len(all)])
 		}
 	})
-	job := v.Value(all[len(all)/2], "job")
+	job := v.Label("job")(all[len(all)/2])
 	for _, c := range [][2]string{
 		{"job", `http_requests_total{job="` + job + `"}`},
 		{"job+regexp", `http_requests_total{job="` + job + `",status=~"5.."}`},

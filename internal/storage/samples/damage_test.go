@@ -86,7 +86,7 @@ var waysToRead = map[string]func(v *View, all []ID) (any, error){
 	"labels": func(v *View, all []ID) (seen any, _ error) {
 		var keys []byte
 		for _, id := range all {
-			keys = append(v.AppendKey(keys, id), v.Value(id, "i")...)
+			keys = append(v.AppendKey(keys, id), v.Label("i")(id)...)
 		}
 		return keys, nil
 	},

@@ -263,7 +263,7 @@ func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 		found, ok := v.Lookup(&digest)
 		require.True(m, ok)
 		require.Equal(m, id, found)
-		require.Equal(m, s.labels.Get("job"), v.Value(id, "job"))
+		require.Equal(m, s.labels.Get("job"), v.Label("job")(id))
 
 		all := s.between(max(mint, m.twin.hidden), maxt)
 		floats := slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return s.Text[0] == 'h' })

@@ -167,9 +167,9 @@ func (s *Search) LabelValues(ctx context.Context, name string, visit func(string
 // collector visits a string once a series that has it turns out to have a sample in the window.
 func (s *Search) collector(ctx context.Context, visit func(string) error) *index.Collector {
 	const entryBytes, bytesAtOnce = 48, 64 * 48 // in a map that has just grown, beside its string
-	spare := 0
+	spare, metricOf := 0, s.view.Label(nameLabel)
 	return &index.Collector{Accept: func(text string, id ID) bool {
-		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && s.view.Value(id, nameLabel) == RuleState {
+		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && metricOf(id) == RuleState {
 			return false
 		}
 		spare -= entryBytes + len(text)

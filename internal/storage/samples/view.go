@@ -268,8 +268,8 @@ func (v *View) Labels(id ID) labels.Labels { return v.index().Labels(id) }
 // AppendKey appends a series' key.
 func (v *View) AppendKey(dst []byte, id ID) []byte { return v.index().AppendKey(dst, id) }
 
-// Value returns one label of a series, or "". Whoever keeps it should clone it.
-func (v *View) Value(id ID, name string) string { return v.index().Value(id, name) }
+// Label returns a function, for one goroutine, that gives a series' value of one label, or "". Whoever keeps a value should clone it.
+func (v *View) Label(name string) func(ID) string { return v.index().Label(name) }
 
 // Tabulate appends f of each id, for an f that depends only on the labels with
 // these names. It calls f about once for each combination of their values.

@@ -201,13 +201,14 @@ func (s *selection) with(v *samples.View, sel *selector, added []samples.ID, acc
 	}
 	var classes []labels.Labels
 	var b labels.ScratchBuilder
+	project := projection(&b, v, sel.needed)
 	var projected labels.Labels
 	var err error
 	classOf := tabulate(make([]int32, 0, len(added)), v, added, sel.needed, func(id samples.ID) int32 {
 		if err = cmp.Or(err, account.Err()); err != nil {
 			return 0
 		}
-		project(&b, v, id, sel.needed)
+		project(id)
 		b.Overwrite(&projected)
 		class, ok := known[projected]
 		if ok {
@@ -264,19 +265,28 @@ func tabulate[T any](dst []T, v *samples.View, ids []samples.ID, on plan.Groupin
 	return dst
 }
 
-// project leaves b with some of a series' labels.
-func project(b *labels.ScratchBuilder, v *samples.View, id samples.ID, onto plan.Grouping) {
-	if b.Reset(); onto.Without {
-		v.Labels(id).Range(func(l labels.Label) {
-			if onto.Has(l.Name) {
-				b.Add(l.Name, l.Value)
-			}
-		})
-		return
+// projection returns a function that leaves b with some of a series' labels.
+func projection(b *labels.ScratchBuilder, v *samples.View, onto plan.Grouping) func(samples.ID) {
+	if onto.Without {
+		return func(id samples.ID) {
+			b.Reset()
+			v.Labels(id).Range(func(l labels.Label) {
+				if onto.Has(l.Name) {
+					b.Add(l.Name, l.Value)
+				}
+			})
+		}
 	}
-	for _, name := range onto.Names {
-		if value := v.Value(id, name); value != "" {
-			b.Add(name, value)
+	values := make([]func(samples.ID) string, len(onto.Names))
+	for i, name := range onto.Names {
+		values[i] = v.Label(name)
+	}
+	return func(id samples.ID) {
+		b.Reset()
+		for i, name := range onto.Names {
+			if value := values[i](id); value != "" {
+				b.Add(name, value)
+			}
 		}
 	}
 }

@@ -300,7 +300,7 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 	} else {
 		view := a.db.View()
 		defer view.Close()
-		o = jobMetricOfID(view, a.id)
+		o = jobMetricsIn(view)(a.id)
 	}
 	reason := write.Accepted
 	if activate {

@@ -99,8 +99,9 @@ func (l *limiter) tally(p samples.Population) *tally {
 		view := l.db.View()
 		defer view.Close()
 		l.tallies[p] = new(tally)
+		jobMetricOf := jobMetricsIn(view)
 		for id := range l.db.Members(p) {
-			l.tallies[p].add(jobMetricOfID(view, id))
+			l.tallies[p].add(jobMetricOf(id))
 		}
 	}
 	return l.tallies[p]

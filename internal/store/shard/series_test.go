@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 var shardIsFull = write.LimitReason(samples.ActiveSeries, write.ShardScope)
@@ -297,4 +298,30 @@ func TestReplicasAgreeOnLimits(t *testing.T) {
 		require.Equal(t, slices.Collect(l.db.Members(samples.ActiveSeries)), slices.Collect(follower.db.Members(samples.ActiveSeries)))
 	}
 	require.GreaterOrEqual(t, len(seen), 5, "too few of the limits were met")
+}
+
+// Writes wait for the count, in every period. Each sector that has to be copied again is garbage.
+func TestCountingSeriesReadsNoOtherLabels(t *testing.T) {
+	const series = 20_000
+	dir, rng := t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	b, err := samples.NewBuilder(dir)
+	require.NoError(t, err)
+	for i := range series {
+		l := labels.FromStrings("__name__", "m", "container", fmt.Sprint(rng.Uint64()), "id", fmt.Sprint(rng.Uint64()), "job", fmt.Sprint(i%2))
+		require.NoError(t, b.Add(l, []int64{0}, []float64{1}))
+	}
+	require.NoError(t, b.Finish(samples.Checkpoint{}))
+	db, err := samples.Open(dir, samples.Options{})
+	require.NoError(t, err)
+	defer db.Close()
+	defer mapped.LimitCopies(mapped.LimitCopies(128 << 10))
+
+	l := limiter{db: db}
+	l.limits[samples.StoredSeries].Shard = series
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	counts := l.tally(samples.StoredSeries)
+	runtime.ReadMemStats(&after)
+	require.EqualValues(t, series/2, counts.count(write.JobMetricScope, newOwner("1", "m")))
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), 400*series)
 }

@@ -29,8 +29,9 @@ func jobMetricOfKey(key []byte) jobMetric {
 	return newOwner(samples.KeyValue(key, model.JobLabel), samples.KeyValue(key, model.MetricNameLabel))
 }
 
-func jobMetricOfID(view *samples.View, id samples.ID) jobMetric {
-	return newOwner(view.Value(id, model.JobLabel), view.Value(id, model.MetricNameLabel))
+func jobMetricsIn(view *samples.View) func(samples.ID) jobMetric {
+	job, metric := view.Label(model.JobLabel), view.Label(model.MetricNameLabel)
+	return func(id samples.ID) jobMetric { return newOwner(job(id), metric(id)) }
 }
 
 // A tally counts series by job, by metric and by both, in 960 KiB however many

@@ -210,7 +210,7 @@ func (r *Recent) namesOf(ids iter.Seq[ID], c *Collector) {
 
 func (r *Recent) valuesOf(name string, ids iter.Seq[ID], c *Collector) {
 	for id := range ids {
-		if value := r.value(id, name); value != "" {
+		if value := keyValue(r.key(id), name); value != "" {
 			c.offer(value, id)
 		}
 	}

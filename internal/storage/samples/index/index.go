@@ -27,7 +27,7 @@ type Part interface {
 	first() ID
 	match(dst []ID, ms []*labels.Matcher, in Bounds, account *budget.Account) ([]ID, error)
 	appendKey(dst []byte, id ID) []byte
-	value(id ID, name string) string
+	label(name string) func(ID) string
 	namesOf(ids iter.Seq[ID], c *Collector)
 	valuesOf(name string, ids iter.Seq[ID], c *Collector)
 }
@@ -126,12 +126,21 @@ func (x Index) AppendKey(dst []byte, id ID) []byte {
 	return dst
 }
 
-// Value returns one label of a series, or "".
-func (x Index) Value(id ID, name string) string {
-	if p := x.part(id); p != nil {
-		return p.value(id, name)
+// Label returns a function, for one goroutine, that gives a series' value of one label, or "". It reads no
+// other label: the values of those may lie all over a segment, and each would cost the copy of a sector.
+func (x Index) Label(name string) func(ID) string {
+	var last Part
+	var value func(ID) string
+	return func(id ID) string {
+		p := x.part(id)
+		if p == nil {
+			return ""
+		}
+		if p != last {
+			last, value = p, p.label(name)
+		}
+		return value(id)
 	}
-	return ""
 }
 
 func (x Index) part(id ID) Part {

@@ -62,6 +62,12 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 	}
 
 	ids, x := slices.Collect(s.IDs()), Index{s}
+	for _, name := range names {
+		value := x.Label(name)
+		for id := range ID(n + 2*first) {
+			require.Equal(t, x.Labels(id).Get(name), value(id))
+		}
+	}
 	for _, names := range [][]string{nil, {"few0", "none"}, {"few1", "few0", "run"}, {"unique", "few0"}} {
 		calls := 0
 		values := func(id ID) string {

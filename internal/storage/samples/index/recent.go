@@ -100,4 +100,7 @@ func (r *Recent) key(id ID) string {
 }
 
 func (r *Recent) appendKey(dst []byte, id ID) []byte { return append(dst, r.key(id)...) }
-func (r *Recent) value(id ID, name string) string    { return keyValue(r.key(id), name) }
+
+func (r *Recent) label(name string) func(ID) string {
+	return func(id ID) string { return keyValue(r.key(id), name) }
+}

@@ -336,14 +336,14 @@ func (s *Segment) pairIn(c column, row uint32) uint32 {
 	return c.hi
 }
 
-func (s *Segment) value(id ID, name string) string {
-	if row, ok := s.row(id); ok {
-		for _, pair := range s.rows.at(row) {
-			if n, rest := cutString(alias(s.pairs.at(pair))); n == name {
-				value, _ := cutString(rest)
-				return value
+func (s *Segment) label(name string) func(ID) string {
+	c := s.column(name)
+	return func(id ID) string {
+		if row, ok := s.row(id); ok {
+			if pair := s.pairIn(c, row); pair < c.hi {
+				return s.pairValue(pair)
 			}
 		}
+		return ""
 	}
-	return ""
 }
