@@ -30,6 +30,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A Job is one run of `fanout backup`.
@@ -162,7 +163,7 @@ func (j *Job) copyReplica(ctx context.Context, from source, open snapshot.Open, 
 	}
 	s := Shard{Store: from.store, Base: snap.Base}
 	for _, f := range snap.Files {
-		if !plainName.MatchString(f.Name) || f.Size < 0 {
+		if !plainName.MatchString(f.Name) || f.Size <= 0 {
 			return Shard{}, fmt.Errorf("it offers a file that no store has: %q, of %d bytes", f.Name, f.Size)
 		}
 		// No key is used twice, so nothing that another run has set out to delete can become part of this backup.
@@ -178,7 +179,9 @@ func (j *Job) copyReplica(ctx context.Context, from source, open snapshot.Open, 
 		} else {
 			hash := sha256.New()
 			pieces := &remoteFile{ctx: ctx, from: from, read: snapshot.Read{Shard: open.Shard, ID: snap.ID, Name: f.Name}, size: f.Size}
-			if err := j.To.put(ctx, file.Key, io.TeeReader(pieces, hash), f.Size); err != nil {
+			// The store's own checks are of other reads of its disk. A bad copy would be shared by all later backups.
+			checked := io.TeeReader(pieces, io.MultiWriter(mapped.NewChecker(f.Name, f.Size), hash))
+			if err := j.To.put(ctx, file.Key, checked, f.Size); err != nil {
 				return Shard{}, err
 			}
 			file.SHA256 = hex.EncodeToString(hash.Sum(nil))

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -22,29 +23,49 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 
-// job backs up a cluster of one shard, whose clock shows now, and whose files each hold one byte. It keeps one backup.
+// job backs up a cluster of one shard, whose clock shows now, and whose files are all alike. It keeps one backup.
 func job(t *testing.T, to Place, now time.Time, files ...string) *Job {
 	return jobOf(t, 1, to, now, files...)
 }
 
 func jobOf(t *testing.T, root uint64, to Place, now time.Time, files ...string) *Job {
+	return jobOn(t, root, to, now, [][]byte{soundFile()}, files...)
+}
+
+// soundFile is written once, since that takes a sync.
+var soundFile = sync.OnceValue(func() []byte {
+	dir, _ := os.MkdirTemp("", "backup")
+	defer os.RemoveAll(dir)
+	_ = mapped.Write(filepath.Join(dir, "f"), "test 1", []byte("x")) // or else every backup fails
+	b, _ := os.ReadFile(filepath.Join(dir, "f"))
+	return b
+})
+
+// jobOn takes the bytes that each store has in every file.
+func jobOn(t *testing.T, root uint64, to Place, now time.Time, contents [][]byte, files ...string) *Job {
+	var stores []string
+	for i := range contents {
+		stores = append(stores, fmt.Sprint("store-", i))
+	}
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/octet-stream")
+		content := contents[max(slices.Index(stores, r.FormValue("store")), 0)]
 		switch path.Base(r.URL.Path) {
 		case "backup":
-			json.NewEncoder(w).Encode(map[string]any{"status": "success", "data": api.BackupPoint{Time: now, Shards: []api.ShardPoint{{Root: root, Stores: []string{"store-0"}}}}})
+			json.NewEncoder(w).Encode(map[string]any{"status": "success", "data": api.BackupPoint{Time: now, Shards: []api.ShardPoint{{Root: root, Stores: stores}}}})
 		case path.Base(snapshot.MethodOpen):
 			var offered []map[string]any
 			for _, name := range append(files, snapshot.ManifestFile) {
-				offered = append(offered, map[string]any{"Name": name, "Size": 1})
+				offered = append(offered, map[string]any{"Name": name, "Size": len(content)})
 			}
 			json.NewEncoder(w).Encode(map[string]any{"Files": offered})
 		default:
-			io.WriteString(w, "x")
+			w.Write(content)
 		}
 	}))
 	t.Cleanup(node.Close)
@@ -207,5 +228,23 @@ func TestANodeCannotNameAFileOutsideTheBackup(t *testing.T) {
 		_, err := job(t, folder(filepath.Join(home, "backups")), noon, name).Run(t.Context())
 		require.ErrorContains(t, err, "a file that no store has")
 		require.NoFileExists(t, filepath.Join(home, "authorized_keys"))
+	}
+}
+
+// A store verifies a file before and after, so it cannot tell that one piece was misread. Nor is it asked for a file that is empty.
+func TestABackupKeepsNoBytesThatFailTheirFilesChecksum(t *testing.T) {
+	flipped := slices.Clone(soundFile())
+	flipped[0] ^= 1
+	for name, bad := range map[string][]byte{"flipped": flipped, "emptied": nil} {
+		to := folder(t.TempDir())
+		first, err := job(t, to, noon, "a").Run(t.Context())
+		require.NoError(t, err)
+		_, err = jobOn(t, 1, to, noon, [][]byte{bad}, "b").Run(t.Context())
+		require.ErrorContains(t, err, "no backup was made", name)
+		require.Equal(t, []string{first.Made.Name()}, requireRestorable(t, to), name)
+
+		done, err := jobOn(t, 1, to, noon, [][]byte{bad, soundFile()}, "b").Run(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "store-1", done.Made.Shards[0].Store, name)
 	}
 }

@@ -31,6 +31,8 @@ const (
 	runSize    = 8 << 10  // is the most that is verified as one. Up to this size the checksum finds any three wrong bits
 	slack      = 64       // zero bytes after the last section, so that decoders may load past their data
 	footerSize = 12       // the body's length and the trailer's checksum
+
+	mostListBytes = 512 // of the format and the list of sections
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -108,7 +110,6 @@ func (f *File) readTrailer() (err error) {
 		f.request(uint(size/pageSize), uint(footer/pageSize)+1)
 	}
 	// The list of sections is parsed from a copy, which cannot change after its check.
-	const mostListBytes = 512
 	var list []byte
 	if size <= uint64(footer) {
 		list = slices.Clone(f.all[size:min(int(size)+mostListBytes, footer)])

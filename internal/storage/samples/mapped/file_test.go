@@ -127,3 +127,29 @@ func TestAnotherVersionIsNotCorruption(t *testing.T) {
 	require.ErrorContains(t, err, `has format "test 2"`)
 	require.NotErrorAs(t, err, new(*CorruptError))
 }
+
+func TestACheckerPassesOnlyWhatWasWritten(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for _, size := range []int{0, 1, sectorSize - slack, 3000, 300_000} {
+		path := filepath.Join(t.TempDir(), "f")
+		require.NoError(t, Write(path, "test 1", bytes.Repeat([]byte{7}, size)))
+		whole, err := os.ReadFile(path)
+		require.NoError(t, err)
+		pass := func(b []byte) (err error) {
+			c := NewChecker("f", int64(len(b)))
+			for piece := range slices.Chunk(b, 1+rng.IntN(len(b))) {
+				require.NoError(t, err, "only the last piece tells")
+				_, err = c.Write(piece)
+			}
+			return err
+		}
+		for back := 1; back <= len(whole); back += 1 + back/100 {
+			require.NoError(t, pass(whole))
+			at, bit := len(whole)-back, byte(1)<<rng.IntN(8)
+			whole[at] ^= bit
+			require.ErrorAs(t, pass(whole), new(*CorruptError), "a flip in byte %d of %d", at, len(whole))
+			whole[at] ^= bit
+			require.Error(t, pass(whole[:max(at, 1)]), "cut short")
+		}
+	}
+}
