@@ -95,6 +95,56 @@ func TestAlertsDoNotGoByThePastWhileTheClocksAreWronglySetBack(t *testing.T) {
 	})
 }
 
+// RZ1. The sender was ahead too, so its new samples lie among those of the time before the alert.
+func TestAlertsDoNotGoByOldSamplesAfterACorrectionOfTheSendersToo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{alert: High, expr: level > 1}, {alert: Low, expr: level < 1}, {alert: New, expr: other}]}]`)
+		w.start("a")
+		w.scrape(5*time.Minute, w.wall, "level", 0)
+		w.scrape(2*time.Minute, w.wall, "level", 2)
+		w.back.Store(int64(6*time.Minute + tick))
+		w.put(w.wall(), 1, "other")
+		w.scrape(2*time.Minute, w.wall, "level", 2)
+		require.True(t, w.firing("New"))
+		w.scrape(6*time.Minute, w.wall, "level", 2)
+		w.set(func() { require.Equal(t, map[string]int{"Low": 1, "High": 1, "New": 1}, w.fired) })
+	})
+}
+
+// RZ1. The sender whose clock is right writes once a minute, so most of the time only the other is seen.
+func TestAlertsDoNotGoByThePastBetweenTwoRequestsOfASender(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.send(sender{name: "late", lag: 8 * time.Minute})
+		w.save("rules", `groups: [{name: g, interval: 5s, rules: [{alert: High, expr: level > 1}]}]`)
+		w.start("a")
+		for minute := range 15 {
+			w.scrape(time.Second, time.Now, "level", float64(minute/5*2))
+			if minute == 10 {
+				w.back.Store(int64(8 * time.Minute))
+			}
+			time.Sleep(59 * time.Second)
+		}
+		w.requireFiring("High")
+	})
+}
+
+// RZ2. The first jump is a correction, and the second a fault.
+func TestASecondJumpMustBeBorneOutToo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const back = 15 * time.Minute
+		right := func() time.Time { return time.Now().Add(-back) }
+		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{alert: High, expr: level > 1}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.back.Store(int64(back))
+		w.scrape(2*time.Minute, right, "level", 2)
+		w.back.Store(int64(back + 5*time.Minute))
+		time.Sleep(3 * time.Second)
+		w.scrape(time.Minute, right, "level", 2)
+		w.requireFiring("High")
+	})
+}
+
 func TestAlertsWaitForTheSendersAfterACorrectionAndAnOutage(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", levelRules)

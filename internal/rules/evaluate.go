@@ -51,7 +51,9 @@ type rule struct {
 	marked  labels.Labels          // the series of its last mark
 	bequest bequest
 
-	meanwhileAt time.Time // its last evaluation while the group waited for the wall clock
+	meanwhileAt  time.Time // its last evaluation while the group waited for the wall clock
+	lookedAt     time.Time // when it last found out samplesAhead
+	samplesAhead bool      // see withNothingAhead
 
 	footprint footprint
 	admitted  int64 // the estimate for its last result

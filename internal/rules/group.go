@@ -72,6 +72,7 @@ type group struct {
 	workedAt  time.Time     // when it was last resumed or evaluated
 	heldAt    time.Time     // when hold last repeated its alerts
 	backSince time.Time     // when it found the wall clock set far back, or zero
+	backTo    time.Time     // the wall clock, as it last found it set back
 	doubtedAt time.Time     // when the senders were last not known to follow it there
 	last      cost          // of the last evaluation
 }

@@ -2,12 +2,16 @@ package rules
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/ingest"
 )
@@ -18,6 +22,9 @@ import (
 //
 // So once they write at the wall clock's time, and none writes ahead of it, alerting rules are evaluated *meanwhile*. That records no
 // samples. The state is stored as ever, but in the milliseconds after the last evaluation, so that it is the latest.
+//
+// A rule whose own series have samples ahead of the wall clock waits in any case. Either those are the present, or their sender was ahead
+// too, and then its new samples lie among old ones.
 const (
 	// leastCorrection is the least jump that the senders' own lateness cannot hide. A shorter one is waited out.
 	leastCorrection = 2 * patience
@@ -76,6 +83,10 @@ func (r *Ruler) sendersFollow(since time.Time) bool {
 
 // waitForClock is the step of a group whose last evaluation lies ahead of the wall clock.
 func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why error) {
+	if g.backTo.Sub(now) > clockTolerance { // What the senders have shown of one jump says nothing of the next.
+		g.backSince = time.Time{}
+	}
+	g.backTo = now
 	if g.backSince.IsZero() && g.due.Sub(now) > g.interval+leastCorrection {
 		g.backSince = time.Now()
 	}
@@ -88,6 +99,7 @@ func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why er
 	if !g.standby.Load() && !at.After(horizon) && time.Since(g.doubtedAt) > patience+now.Sub(at) { // Each sender has had time to be seen, and to deliver.
 		// What is recorded for these times is not what the rules would give now.
 		rules = slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting == nil || r.readsResults(g.ruler.ruleSet()) })
+		rules = g.withNothingAhead(ctx, rules, now)
 	}
 	g.holdBut(ctx, why, rules)
 	rules = slices.DeleteFunc(rules, func(r *rule) bool {
@@ -106,6 +118,31 @@ func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why er
 	g.each(rules, func(r *rule) error { return e.meanwhile(ctx, r) }) // Each shows its own error.
 	g.ruler.metrics.cpu.Add(e.release())
 	g.outdated = g.outdated || e.second.Load()
+}
+
+// withNothingAhead returns those of some rules whose series have no samples between now and the group's next evaluation. Each looks once after a jump.
+func (g *group) withNothingAhead(ctx context.Context, rules []*rule, now time.Time) []*rule {
+	ahead := model.Duration((g.due.Sub(now) - clockTolerance).Truncate(time.Millisecond))
+	look := func(r *rule) error {
+		e := &evaluation{group: g}
+		var found bool
+		for _, selector := range r.selectors {
+			vector, account, err := e.query(ctx, fmt.Sprintf("count(last_over_time(%s[%s]))", &parser.VectorSelector{LabelMatchers: selector}, ahead), g.due, false, 0)
+			if outOfReach(err) {
+				return err
+			}
+			if found = found || err != nil || len(vector) > 0; err == nil {
+				account.Close()
+			}
+		}
+		r.lookedAt, r.samplesAhead = time.Now(), found
+		return nil
+	}
+	looked := func(r *rule) bool { return r.lookedAt.After(g.backSince) }
+	if others := slices.DeleteFunc(slices.Clone(rules), looked); len(others) > 0 {
+		_ = g.ruler.catchingUp.do(ctx, func() error { return errors.Join(g.each(others, look)...) }) // They look again at the next step.
+	}
+	return slices.DeleteFunc(rules, func(r *rule) bool { return !looked(r) || r.samplesAhead })
 }
 
 // lastState returns the time after which a rule's next state must be stored.

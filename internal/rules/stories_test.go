@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -113,11 +114,15 @@ func TestAlertmanagerHearsOfEachChangeOnceAfterACorrection(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.back.Store(int64(back))
 		w.send(sender{name: "up", behind: back})
-		for n := range alerts {
-			for after := -time.Minute; after < 30*time.Minute; after += 10 * time.Second {
-				w.put(w.wall().Add(after), float64(min(max(after/time.Minute-time.Duration(n), 0), 1)), "step", "of", fmt.Sprint(n))
+		ctx, stop := context.WithCancel(w.Context())
+		defer stop()
+		go func(began time.Time) {
+			for after := -time.Minute; sleep(ctx, began.Add(after-time.Second).Sub(w.wall())); after += 10 * time.Second {
+				for n := range alerts {
+					w.put(began.Add(after), float64(min(max(after/time.Minute-time.Duration(n), 0), 1)), "step", "of", fmt.Sprint(n))
+				}
 			}
-		}
+		}(w.wall())
 		time.Sleep(50 * time.Second)
 		for range 8 {
 			switch node, event := oneOf(random, nodes...), random.IntN(7); {
