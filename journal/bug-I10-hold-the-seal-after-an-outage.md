@@ -6,6 +6,10 @@
 
 **Fix.** It gains nothing for 75 s, or 5/8 of the window if that is less, and then goes faster. It is back in step as soon as before. IX9 shortens the hold after a short stall, and IX12 in a short window.
 
-**Test.** `shard.TestSealWaitsForASendersNextTry`.
+In a window of 70 s or more, the hold is at least 66 s, or all but 6 s of the window.
 
-**Open** for a window under about 100 s. Beyond the window no fix is possible: the seal cannot both be back in step within one window, and wait for a sender that pauses for longer. `TestKnownSealWaitsForAPauseLongerThanItsWindow`.
+**Test.** `shard.TestSealWaitsForASendersNextTry`, `TestSealWaitsForASendersNextTryInAShortWindow`.
+
+**Cost.** In a window under 90 s the seal is back in step later than before, though still within the window. It then makes up its lag in seconds, so a sender that returns last has little time for its backlog.
+
+**Open** for a window under 70 s. No fix is possible: the seal cannot both be back in step within one window, and wait for a sender that pauses for longer. `TestKnownSealWaitsForAPauseLongerThanItsWindow`.

@@ -19,6 +19,10 @@ const (
 	longestHoldMillis = 75_000
 	// unheldMillis is the part of a late window that no hold may take. With less, a second stall finds nothing of the first made up.
 	unheldMillis = 30_000
+	// But in a window of roomyMillis or more a hold can outlast that minute, so it takes leastHoldMillis, which covers the jitter.
+	roomyMillis, leastHoldMillis = 70_000, 66_000
+	// It leaves tailMillis of the window in any case, of which the seal catches up in the first half.
+	tailMillis = 6000
 )
 
 // seal is the time at or before which remote write changes nothing.
@@ -55,7 +59,7 @@ func (s *seal) advance(e replica.Entry, earliest, writable, lateWindow int64) {
 	}
 	if s.setting > s.window || s.setting < s.window && e.AppliedByAll >= s.settingAt {
 		s.window = s.setting
-		s.inStepBy = min(s.inStepBy, s.clock+s.window*3/4)
+		s.inStepBy = min(s.inStepBy, s.clock+s.span())
 	}
 	s.pace(e.Stamp, writable)
 	s.through = max(s.through, s.paced-(e.Stamp-earliest))
@@ -80,20 +84,31 @@ func (s *seal) pace(stamp, writable int64) {
 		return // the late window has been widened
 	}
 	if stride > stallMillis {
-		// The stall ended a little before this entry was made. So aim for three quarters of a late
-		// window, to be sure of catching up within a whole one.
-		s.inStepBy = clock + s.window*3/4
+		s.inStepBy = clock + s.span()
 		s.paced += min(lag, stallMillis)
 		return
 	}
 	// A sender's pause grows with the outage, so a short stall gets a short hold. Otherwise frequent ones would leave no time to catch up.
 	remaining := s.inStepBy - clock
-	if sinceStall := s.window*3/4 - remaining; sinceStall < min(s.window*5/8, s.window-unheldMillis, longestHoldMillis, 2*lag) {
+	if sinceStall := s.span() - remaining; sinceStall < min(s.hold(), 2*lag) {
 		s.paced += min(lag, stride)
 		return
 	}
 	s.paced += catchUp(lag, stride, remaining)
 }
+
+// hold returns for how long after a stall the seal gains nothing.
+func (s *seal) hold() int64 {
+	hold := min(s.window*5/8, s.window-unheldMillis, longestHoldMillis)
+	if s.window >= roomyMillis {
+		return max(hold, min(leastHoldMillis, s.window-tailMillis))
+	}
+	return hold
+}
+
+// span returns how soon after a stall the seal is back in step. It is less than a late window, since the
+// stall has ended a little before the entry that shows it.
+func (s *seal) span() int64 { return max(s.window*3/4, s.hold()+tailMillis/2) }
 
 // catchUp returns how much of lag to make up during one stride: twice the
 // stride, or what it takes to have no lag after the remaining time.

@@ -118,6 +118,22 @@ func TestSealWaitsForASendersNextTry(t *testing.T) {
 	}
 }
 
+// I10. The window is only a little longer than the pause.
+func TestSealWaitsForASendersNextTryInAShortWindow(t *testing.T) {
+	for late := 70 * time.Second; late < 2*time.Minute; late += 5 * time.Second {
+		for _, stall := range []int64{minute, 3 * minute, hour} {
+			s := newTicking(t, late)
+			s.run(minute, true)
+			firstRefused := s.now
+			s.run(stall, false)
+			s.run(64*second, true)
+			require.Less(t, s.through, firstRefused, "late %s, stall %d ms", late, stall)
+			s.run(s.late-66*second, true)
+			require.Zero(t, s.lag(), "late %s, stall %d ms", late, stall)
+		}
+	}
+}
+
 func TestSealCatchesUpBetweenShortStalls(t *testing.T) {
 	s := newTicking(t, settings.Defaults().LateWindow)
 	s.run(minute, true)
