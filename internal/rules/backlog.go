@@ -81,7 +81,11 @@ func (b *backlog) horizon(v *feed.View, now time.Time, lead, lateWindow time.Dur
 }
 
 // urgent returns the time until which no evaluation may wait any longer: its result must be written before the seal passes it.
+// After an outage of hours the seal is faster than senders and groups may be, and a result for longAgo is better left out than wrong.
 func urgent(v *feed.View, lateWindow time.Duration) time.Time {
+	if timeOf(v.Heard).Sub(timeOf(v.Seal)) > lateWindow+longAgo {
+		return timeOf(0)
+	}
 	return timeOf(v.Seal).Add(lateWindow / 2)
 }
 
@@ -89,7 +93,7 @@ func urgent(v *feed.View, lateWindow time.Duration) time.Time {
 func (b *backlog) recovering(v *feed.View) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.ended != 0 && v.Uptime.Through < max(b.deadline+catchUpTime.Milliseconds(), b.catchingUp+slack.Milliseconds())
+	return b.ended != 0 && v.Uptime.Through < max(b.deadline, b.catchingUp)+catchUpTime.Milliseconds()
 }
 
 // prolong notes that a group is still catching up, so that those which read it go on waiting for it.

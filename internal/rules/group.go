@@ -241,6 +241,8 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	case now.Before(g.due):
 		if !g.placed() {
 			g.hold(ctx, nil)
+		} else if !now.After(horizon) && g.fill(ctx, now) {
+			return 0
 		}
 		return min(g.due.Sub(now), g.interval, handover)
 	case g.due.After(horizon):
@@ -254,9 +256,12 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 		return 0
 	}
 	if oldest := g.oldestUseful(now); g.due.Before(oldest) {
-		next := g.dueAfter(oldest)
-		g.ruler.metrics.missed.Add(float64(next.Sub(g.due)/g.interval) * float64(len(g.rules)))
-		g.due = next
+		g.skipTo(g.dueAfter(oldest))
+		return 0
+	}
+	if past := g.pastSourcesHoles(g.due, now); g.due.Before(past) {
+		g.skipTo(g.dueAfter(earliest(past.Add(-time.Millisecond), now)))
+		g.hold(ctx, nil)
 		return 0
 	}
 	return g.attempt(ctx, now)
@@ -331,7 +336,7 @@ func (g *group) oldestUseful(now time.Time) time.Time {
 		g.ruler.backlog.prolong(v)
 	}
 	useful := timeOf(v.Seal).Add(g.offset)
-	if g.farWork > catchUpTime || now.Sub(g.due) > longestOutage {
+	if g.farWork > catchUpTime || now.Sub(g.due) > longestOutage || g.due.Before(useful) { // It would only trail the seal.
 		useful = latest(useful, now.Add(-longAgo))
 	}
 	return earliest(oldest, useful)

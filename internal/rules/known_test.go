@@ -36,12 +36,13 @@ func TestKnownANodeThatIsCutOffRepeatsNoResolvedAlert(t *testing.T) {
 	known.Bug(t, "R18", func(t known.T) { require.Equal(t, want, fired) })
 }
 
-// Each evaluation takes two thirds of the interval. To make them all would keep the alert hours behind.
-func TestKnownASlowGroupMakesUpForAnOutage(t *testing.T) {
+// Each evaluation takes over nine tenths of the interval, so the seal passes the hole before it has been filled.
+func TestKnownAGroupWithNoTimeToSpareMakesUpForAnOutage(t *testing.T) {
 	var recorded, owed int
 	inWorld(t, func(w *world) {
+		w.lateWindow = 10 * time.Minute
 		w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: x, expr: vector(1)}, {alert: A, expr: x > 1}]}]`)
-		w.before = func(string, promql.Vector) error { time.Sleep(13 * time.Second); return nil }
+		w.before = func(string, promql.Vector) error { time.Sleep(19 * time.Second); return nil }
 		w.start("a")
 		time.Sleep(2 * time.Minute)
 		began := time.Now()

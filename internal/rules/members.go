@@ -29,6 +29,7 @@ type hello struct {
 	Ready    bool                `json:",omitempty"`
 	IDs      []uint64            `json:",omitempty"` // left out if the caller knows this version
 	Progress map[uint64]progress `json:",omitempty"`
+	Holes    map[uint64]hole     `json:",omitempty"`
 	backlogNews
 	sightingsNews
 }
@@ -62,7 +63,7 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 	}
 	reply := hello{Ready: r.cluster.Readiness() == nil, Progress: map[uint64]progress{}, backlogNews: r.backlog.news(), sightingsNews: r.sightings.news()}
 	r.mu.Lock()
-	reply.Version = r.loaded.version
+	reply.Version, reply.Holes = r.loaded.version, maps.Clone(r.holes)
 	if known.Version != reply.Version {
 		reply.IDs = r.loaded.ids
 	}
@@ -196,7 +197,7 @@ func rank(id uint64, name string) uint64 {
 	return d.Sum64()
 }
 
-// noteProgress brings reached up to date. What a node said outlasts it, for whoever takes its place.
+// noteProgress brings reached and holes up to date. What a node said outlasts it, for whoever takes its place.
 func (r *Ruler) noteProgress(live map[string]member) {
 	heard := map[uint64]time.Time{}
 	for id, a := range r.groups {
@@ -206,7 +207,12 @@ func (r *Ruler) noteProgress(live map[string]member) {
 		for id, p := range m.Progress {
 			heard[id] = latest(heard[id], timeOf(p.Due))
 		}
+		for id, h := range m.Holes {
+			r.noteHole(id, h)
+		}
 	}
+	seal := r.cluster.View().Seal
+	maps.DeleteFunc(r.holes, func(_ uint64, h hole) bool { return h.To <= seal })
 	maps.Copy(r.reached, heard)
 	maps.DeleteFunc(r.reached, func(id uint64, _ time.Time) bool { return r.loaded.specs[id] == nil })
 }

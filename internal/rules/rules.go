@@ -20,6 +20,7 @@
 //	senders.go   which senders are catching up
 //	group.go     when a group is evaluated
 //	evaluate.go  one evaluation
+//	holes.go     evaluations that a group has left out
 //	meanwhile.go alerts while the wall clock is behind the last evaluation
 //	alerts.go    when an alert fires, and what Alertmanager hears
 //	notifier.go  the queue for each Alertmanager
@@ -111,6 +112,7 @@ type Ruler struct {
 	notifier            notifier
 	metrics             metrics
 	queries, catchingUp semaphore
+	filling             semaphore
 	kept                *budget.Account // what all groups keep between evaluations
 	backlog             backlog
 	sightings           sightings
@@ -127,6 +129,7 @@ type Ruler struct {
 	members map[string]member // the other query nodes
 	groups  map[uint64]*assignment
 	reached map[uint64]time.Time // by group, its next evaluation as last heard from any node that had it
+	holes   map[uint64]hole      // by group, until the seal has passed them
 }
 
 type metrics struct {
@@ -185,11 +188,11 @@ func (r *Ruler) handlers() map[string]func(context.Context, []byte) ([]byte, err
 func start(config Config, c cluster) *Ruler {
 	r := &Ruler{
 		config: config, cluster: c, metrics: newMetrics(config.Registerer),
-		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp),
+		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies: openCopies(&config), startedAt: time.Now(),
 		files:  files{patterns: config.Files, root: config.root, parser: config.Parser, logger: config.Logger},
-		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{},
+		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{}, holes: map[uint64]hole{},
 	}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure
 	r.reload()
