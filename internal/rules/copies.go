@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,7 +47,8 @@ type copyKey struct {
 
 type heldCopy struct {
 	alertsCopy
-	since time.Time
+	since     time.Time
+	ownersDue int64 // see outdate
 }
 
 func (c alertsCopy) size() int64 { return int64(256 + len(c.Rule) + len(c.Alerts)) }
@@ -114,7 +116,7 @@ func (c *copies) keep(given alertsCopy) error {
 		c.mu.Unlock()
 		return nil
 	}
-	err, saved := c.put(heldCopy{given, time.Now()}), c.saved
+	err, saved := c.put(heldCopy{alertsCopy: given, since: time.Now()}), c.saved
 	changed := !bytes.Equal(old.Alerts, given.Alerts) || old.ValidFor != given.ValidFor
 	c.saveSoon(copyKey{given.Group, given.Rule}, changed)
 	c.mu.Unlock()
@@ -221,6 +223,19 @@ func (c *copies) of(group uint64) (found []alertsCopy) {
 		found = append(found, held.alertsCopy)
 	}
 	return found
+}
+
+// outdate is for a group of which this node gets no more copies. Those that it has expire once the owner, whose
+// next evaluation is given, has made one and so has left a copy with its new heir. They would miss the end of an alert.
+func (c *copies) outdate(group uint64, due int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for rule, held := range c.byGroup[group] {
+		if held.ownersDue = cmp.Or(held.ownersDue, due); due > held.ownersDue {
+			held.since = time.Time{}
+		}
+		c.byGroup[group][rule] = held
+	}
 }
 
 // expire drops the copies whose alerts Alertmanager has ended too.

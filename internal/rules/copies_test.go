@@ -68,6 +68,28 @@ func TestAResolveStandsThoughAllQueryNodesDieWithTheQuorum(t *testing.T) {
 	})
 }
 
+// RZ4. In a rolling restart each node is the heir for a while. The alerts end afterwards, which the third does not hear.
+func TestAFormerHeirRepeatsNoResolvedAlert(t *testing.T) {
+	nodes := []string{"a", "b", "c"}
+	for _, first := range nodes {
+		inWorld(t, func(w *world) {
+			want := w.ending(4, "15s", 200, 0)
+			w.start(nodes...)
+			time.Sleep(time.Minute)
+			for _, node := range nodes {
+				w.kill(node)
+				time.Sleep(25 * time.Second)
+				w.start(node)
+				time.Sleep(15 * time.Second)
+			}
+			time.Sleep(time.Minute)
+			w.loseAll(time.Second, first)
+			time.Sleep(time.Minute)
+			w.set(func() { require.Equal(t, want, w.fired) })
+		})
+	}
+}
+
 func TestACopyThatIsOldOrDamagedIsNotBelieved(t *testing.T) {
 	for name, spoil := range map[string]func(w *world, path string){
 		"old": func(*world, string) { time.Sleep(5 * time.Minute) },

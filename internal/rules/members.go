@@ -48,6 +48,12 @@ type member struct {
 
 func (m member) alive() bool { return time.Since(m.heard) < deadAfter }
 
+// takes reports whether it could evaluate a group.
+func (m member) takes(id uint64) bool {
+	_, has := slices.BinarySearch(m.IDs, id)
+	return has && m.Ready
+}
+
 // An assignment is the ruler's hold on a group that runs on this node.
 type assignment struct {
 	group   *group
@@ -171,6 +177,8 @@ func (r *Ruler) assign(ctx context.Context) {
 		}
 		if owner == r.config.Name {
 			r.groups[id] = r.startGroup(ctx, s, live)
+		} else if p := live[owner].Progress[id]; p.Resumed && r.isThird(id, live) {
+			r.copies.outdate(id, p.Due)
 		}
 	}
 	r.metrics.groups.Set(float64(len(r.groups)))
@@ -235,11 +243,22 @@ func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner strin
 		consider(r.config.Name)
 	}
 	for name, m := range live {
-		if _, has := slices.BinarySearch(m.IDs, id); has && m.Ready {
+		if m.takes(id) {
 			consider(name)
 		}
 	}
 	return owner
+}
+
+// isThird reports whether this node is neither a group's owner nor its heir.
+func (r *Ruler) isThird(id uint64, live map[string]member) bool {
+	var above int
+	for name, m := range live {
+		if m.takes(id) && rank(id, name) > rank(id, r.config.Name) {
+			above++
+		}
+	}
+	return above >= 2
 }
 
 // startGroup begins to evaluate a group. The caller holds mu.
