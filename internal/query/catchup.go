@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // A client's read first catches up with the stores (feed.Watcher.CatchUp), and takes no cached step that lacks
@@ -14,6 +15,8 @@ import (
 // afford either. So reads catch up only while all of them together cost less than a share of one core.
 const (
 	catchUpShare = 8 // an eighth
+	// Nor may all query nodes together take more than a twelfth of a core for each store.
+	storeShare = 12
 	// catchUpBurst is how far their cost may run ahead of that share.
 	catchUpBurst = time.Second
 	// A read is taken to cost pollPrice for each shard, and at least leastPrice, beside what it computes for the cache.
@@ -25,6 +28,14 @@ const (
 type tally struct {
 	mu      sync.Mutex
 	emptyAt time.Time
+	share   time.Duration // of a core, as catchUpShare
+}
+
+func (t *tally) fit(layout *topology.Topology) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	queries, stores := len(layout.WithRole(topology.Query)), len(layout.WithRole(topology.Store))
+	t.share = time.Duration(max(catchUpShare, storeShare*queries/max(stores, 1)))
 }
 
 // add counts a cost, and reports whether there is room for more.
@@ -33,7 +44,7 @@ func (t *tally) add(cost time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := monotonic.Now()
-	level := min(max(t.emptyAt.Sub(now), 0)+min(cost, 2*catchUpBurst)*catchUpShare, 2*full)
+	level := min(max(t.emptyAt.Sub(now), 0)+min(cost, 2*catchUpBurst)*t.share, 2*full)
 	t.emptyAt = now.Add(level)
 	return level < full
 }
@@ -44,10 +55,3 @@ func (n *Node) affordsCatchUp() bool {
 }
 
 func (n *Node) pressed() bool { return n.queue.PressedWithin(2 * time.Second) }
-
-// countComputed counts what q has had the stores compute for the cache.
-func (q *prepared) countComputed() {
-	if q.read.Cached && !q.request.Rule {
-		q.node.spent.add(time.Duration(q.read.Stats().CPUSeconds * float64(time.Second)))
-	}
-}

@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
@@ -91,12 +93,47 @@ func TestASilentStoreHoldsReadsUpOnlyOnce(t *testing.T) {
 			waited += time.Since(began)
 			time.Sleep(100 * time.Millisecond)
 		}
-		require.LessOrEqual(t, waited, 200*time.Millisecond)
+		require.LessOrEqual(t, waited, 40*time.Millisecond, "as long as a hedge waits")
 
 		c.Heal()
 		time.Sleep(10 * time.Second)
 		require.True(t, statsAt(t, n, at, Options{}).CaughtUp)
 	})
+}
+
+func TestLookUpsMakeANodeBusyToo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		_, n := start(t)
+		time.Sleep(5 * time.Second)
+		read, err := n.Begin(t.Context(), 0, time.Now().UnixMilli(), Options{}, nil)
+		require.NoError(t, err)
+		require.True(t, n.affordsCatchUp())
+		read.Record(dispatch.Stage{Work: dispatch.Work{CPUSeconds: 2}})
+		require.False(t, n.affordsCatchUp())
+	})
+}
+
+func TestMoreQueryNodesDoNotTakeMoreOfTheStores(t *testing.T) {
+	// taken returns the cores that all nodes together may keep busy.
+	taken := func(stores, queries int) (cores float64) {
+		bubble.Test(t, func(t *testing.T) {
+			layout, err := topology.New(stores, queries)
+			require.NoError(t, err)
+			var spent tally
+			spent.fit(layout)
+			for range 10_000 {
+				if time.Sleep(100 * time.Millisecond); spent.add(0) {
+					spent.add(20 * time.Millisecond)
+					cores += float64(queries) * 0.02 / 1000
+				}
+			}
+		})
+		return cores
+	}
+	require.InDelta(t, 0.125, taken(3, 1), 0.01)
+	require.InDelta(t, 0.25, taken(3, 2), 0.01)
+	require.InDelta(t, 0.25, taken(3, 16), 0.01)
+	require.InDelta(t, 2, taken(30, 16), 0.1)
 }
 
 func TestOnlyClientsOfANodeWithRoomToSpareCatchUp(t *testing.T) {

@@ -69,7 +69,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 		Fragment: "a task, on another query node", Steps: task.Grid.Len, Seconds: time.Since(started).Seconds(),
 		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
 	})
-	return dispatch.Result{Partial: out, Version: version}, nil
+	return dispatch.Result{Partial: out, Version: version.With(q.read.Watermark)}, nil
 }
 
 // serveTask is the other end of askHelp.

@@ -151,7 +151,6 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	from.Reader.Refreshing = true
 	part, err := root.QueryPart(ctx, p, g, from, account)
 	q.read.Request.Gone.Store(err != nil)
-	q.countComputed()
 	if err != nil || part.Table == nil {
 		return nil, err
 	}

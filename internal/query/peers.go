@@ -14,6 +14,7 @@ const probeEvery = 100 * time.Millisecond
 // SetTopology follows a new topology.
 func (n *Node) SetTopology(t *topology.Topology) {
 	n.topology.Store(t)
+	n.spent.fit(t)
 	n.Watcher.SetTopology(t)
 }
 

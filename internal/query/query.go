@@ -96,6 +96,7 @@ func New(config Config) *Node {
 		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View,
 	})
 	n.topology.Store(config.Topology)
+	n.spent.fit(config.Topology)
 	config.Server.Handle(feed.SealMethod, n.ServeSeal)
 	config.Server.Handle(methodTask, n.serveTask)
 	config.Server.Handle(methodFill, n.serveFill)
@@ -226,7 +227,6 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 	}
 	result, err := root.Query(ctx, p, from, account)
 	q.read.Request.Gone.Store(err != nil)
-	q.countComputed()
 	if cause := context.Cause(ctx); err != nil && failure.KindOf(cause) == failure.Shed {
 		err = cause
 	}
@@ -355,6 +355,9 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, acco
 		return nil, err
 	}
 	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Watermark: watermark, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
+	if read.Cached && !o.Rule {
+		read.Spend = func(price time.Duration) { n.spent.add(price) }
+	}
 	if o.Strong {
 		if err := read.GetReadIndexes(ctx); err != nil {
 			return nil, err

@@ -14,8 +14,10 @@ import (
 //
 // No read fails for that. If a replica is away or slow, reads go by the last reports.
 const (
-	// catchUpWithin bounds one round of catching up. After one has failed, none is tried for catchUpRest.
-	catchUpWithin, catchUpRest = 200 * time.Millisecond, 2 * time.Second
+	// catchUpWithin bounds one round of catching up. After one has failed, none is tried for restFactor times as long as it took.
+	catchUpWithin, restFactor = 200 * time.Millisecond, 10
+	// stragglerWait is how long it waits for a store once half of them have answered. A fragment is hedged as soon.
+	stragglerWait = 40 * time.Millisecond
 )
 
 // A Watermark names all writes up to some moment. Of two from one Watcher, the greater has all
@@ -55,9 +57,9 @@ func (w *Watcher) runRounds() {
 			w.mu.Lock()
 			w.nextRound = nil
 			w.mu.Unlock()
-			if !monotonic.Now().Before(restUntil) && w.View().whole() {
+			if began := monotonic.Now(); !began.Before(restUntil) && w.View().whole() {
 				if r.watermark = w.catchUp(); r.watermark == 0 {
-					restUntil = monotonic.Now().Add(catchUpRest)
+					restUntil = monotonic.Now().Add(restFactor * monotonic.Since(began))
 				}
 			}
 			close(r.done)
@@ -77,28 +79,24 @@ func (v *View) whole() bool {
 func (w *Watcher) catchUp() Watermark {
 	ctx, cancel := context.WithTimeout(w.ctx, catchUpWithin)
 	defer cancel()
-	generation := w.View().Generation
-	if !pollNow(ctx, w.storesWhere(func(s *store) bool { return len(s.replicas) > 0 })) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	generation := w.generation
+	if !w.pollNow(ctx, 0, w.storesWhere(func(Replica) bool { return true })) {
 		return 0
 	}
-	w.mu.Lock()
 	furthest := slices.Clone(w.shards)
-	w.mu.Unlock()
-	lacks := func(r Replica) bool { return r.Applied < furthest[r.Shard].Written }
 	for pause := time.Millisecond; ; pause += pause / 2 {
-		behind := w.storesWhere(func(s *store) bool { return slices.ContainsFunc(s.replicas, lacks) })
+		if w.view = w.build(monotonic.Now()); w.generation != generation || !w.view.whole() { // as after a poll that failed
+			return 0
+		}
+		behind := w.storesWhere(func(r Replica) bool { return r.Applied < furthest[r.Shard].Written })
 		if len(behind) == 0 {
 			break
 		}
-		if !sleep(ctx, pause) || !pollNow(ctx, behind) {
+		if !w.pollNow(ctx, pause, behind) {
 			return 0
 		}
-	}
-
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.view = w.build(monotonic.Now()); w.generation != generation || !w.view.whole() { // as after a poll that failed
-		return 0
 	}
 	watermark := Watermark(generation<<48 + 1) // since indexes go back with a new generation
 	for _, shard := range furthest {
@@ -107,25 +105,38 @@ func (w *Watcher) catchUp() Watermark {
 	return watermark
 }
 
-func (w *Watcher) storesWhere(holds func(*store) bool) []*store {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(w.stores), func(s *store) bool { return !holds(s) })
+func (w *Watcher) storesWhere(some func(Replica) bool) []*store {
+	return slices.DeleteFunc(slices.Clone(w.stores), func(s *store) bool { return !slices.ContainsFunc(s.replicas, some) })
 }
 
-// pollNow reports whether each of the stores has had a poll, from start to end, before ctx has ended.
-func pollNow(ctx context.Context, stores []*store) bool {
+// pollNow pauses, and reports whether each of the stores has then had a poll, from start to end, in time.
+// It lets go of w.mu meanwhile.
+func (w *Watcher) pollNow(ctx context.Context, pause time.Duration, stores []*store) bool {
+	if slices.ContainsFunc(stores, func(s *store) bool { return !s.askedAt.IsZero() && monotonic.Since(s.askedAt) >= stragglerWait }) {
+		return false
+	}
+	w.mu.Unlock()
+	defer w.mu.Lock()
+	if pause > 0 && !sleep(ctx, pause) {
+		return false
+	}
 	polled := make(chan struct{}, len(stores))
 	for _, s := range stores {
 		select {
 		case s.hurry <- polled:
-		case <-ctx.Done():
+		default: // It has yet to begin the poll of a round that gave up on it.
 			return false
 		}
 	}
-	for range stores {
+	var late <-chan time.Time
+	for i := range stores {
+		if i == len(stores)/2 {
+			late = time.After(stragglerWait)
+		}
 		select {
 		case <-polled:
+		case <-late:
+			return false
 		case <-ctx.Done():
 			return false
 		}

@@ -43,3 +43,22 @@ func TestCatchingUpWaitsUntilAllReplicasHaveWhatOneCouldShow(t *testing.T) {
 		require.Equal(t, catchUpWithin, time.Since(began))
 	})
 }
+
+// The round cannot know what that store has shown, even if it answers the next poll.
+func TestNoRoundCatchesUpWithoutHearingEveryReplica(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := Progress{Serving: true, SafeTime: 1000, Applied: 5, Written: 4}
+		w, stores := watch(t, time.Now, p, p, p)
+		stores[0].change(func() { stores[0].leader = true })
+		time.Sleep(time.Until(time.Now().Truncate(pollTime).Add(2*pollTime - 20*time.Millisecond)))
+
+		stores[0].change(func() { stores[0].progress = Progress{} })
+		stores[1].change(func() { stores[1].progress.Written = 6 })
+		time.AfterFunc(10*time.Millisecond, func() {
+			for i, last := range []uint64{7, 6, 6} {
+				stores[i].change(func() { stores[i].progress = Progress{Serving: true, SafeTime: 1000, Applied: last, Written: last} })
+			}
+		})
+		require.Zero(t, w.CatchUp(t.Context()))
+	})
+}

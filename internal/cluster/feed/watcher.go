@@ -83,6 +83,7 @@ type store struct {
 	hurry    chan chan<- struct{} // see pollNow
 	placed   []int                // the shards that the topology gives it
 	replicas []Replica
+	askedAt  time.Time // when the poll began that it has yet to answer, if any
 	heardAt  time.Time // when replicas came
 	leased   time.Time
 	skew     time.Duration
@@ -208,6 +209,7 @@ func (w *Watcher) poll(ctx context.Context, s *store, peer *transport.Peer, epoc
 func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	s.askedAt = monotonic.Now()
 	p := poll{epoch: epoch, writable: w.writable, settings: w.settings.Settings, since: map[int]int64{}}
 	p.knows, p.learned = slices.AppendSeq(slices.Clone(s.strangers), maps.Keys(w.queryPeers)), w.ledger.learned
 	p.clocks.Wall, p.unmet = w.now().UnixMilli(), w.unmet()
@@ -226,6 +228,7 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	s.askedAt = time.Time{}
 	if s.problem = err; err != nil {
 		s.leased = time.Time{}
 		return

@@ -158,7 +158,7 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		}
 		// The flight began before this reader came, so it may lack a write that this one must see.
 		handed = f.entry
-		if handed == nil {
+		if handed == nil || f.value.Version.watermark < f.reader.Watermark { // as from a busy owner, and so may the next be
 			failures++
 		}
 	}

@@ -248,3 +248,25 @@ func TestAReaderThatRevivesAFlightHasItsOwnTime(t *testing.T) {
 		require.Equal(t, w.truth(week), value.Table)
 	})
 }
+
+// As when a busy owner sends stale steps to a node whose reads have caught up.
+func TestReadersDoNotTakeTurnsAtAComputationThatCannotCatchUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, began := newWorld(), time.Now()
+		w.write(500, false)
+		r := w.reader()
+		r.Watermark = 1
+		var readers sync.WaitGroup
+		for range 20 {
+			readers.Go(func() {
+				_, _, err := w.Reuse(t.Context(), r, count, week, func(_ context.Context, g steps.Grid) (Value, error) {
+					time.Sleep(time.Second)
+					return Value{Table: w.truth(g)}, nil
+				})
+				require.NoError(t, err)
+			})
+		}
+		readers.Wait()
+		require.LessOrEqual(t, time.Since(began), (mostFailures+1)*time.Second)
+	})
+}

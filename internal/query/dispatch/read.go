@@ -32,6 +32,7 @@ type Read struct {
 	Steps       int           // of the whole query
 	Linger      time.Duration // see scatter.Job
 	Account     *budget.Account
+	Spend       func(time.Duration) // unless it is nil, is told the stores' price of each stage
 
 	mu     sync.Mutex
 	stats  Stats

@@ -62,6 +62,9 @@ func (r *Read) Record(s Stage) { r.RecordFrom("", Stats{Work: s.Work, Stages: []
 
 // RecordFrom adds the work that another query node did for this read.
 func (r *Read) RecordFrom(node string, theirs Stats) {
+	if r.Spend != nil {
+		r.Spend(time.Duration(theirs.CPUSeconds * float64(time.Second)))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.stats.Fragments += theirs.Fragments
