@@ -73,10 +73,14 @@ func TestAllShardsOfAnAnswerGoByOneBoundOfRetention(t *testing.T) {
 		}
 		return seen
 	}
-	for name, o := range map[string]Options{"cached": {}, "uncached": {NoStore: true}} {
+	for name, o := range map[string]Options{"cached": {}, "uncached": {NoStore: true}, "caught up": {}} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				c, n := startBusy(t)
+				begin := startBusy
+				if name == "caught up" {
+					begin = start
+				}
+				c, n := begin(t)
 				at := time.Now().Add(-10*time.Hour - time.Minute)
 				for i := range series {
 					writeOne(t, c, i, at, write.Origin{Backfill: true})

@@ -48,6 +48,10 @@ var staleCaches = map[string]struct {
 	"a late change names the labels of its first series": {`VIOLATION fresh: .*kind="(overdue|straggler|edge)"`, []edit{
 		apart, {"cluster/feed/changes.go", "if differ == nil {", "if differ == nil || !b.IsEmpty() {"},
 	}},
+	"a read that has caught up takes stale steps": {`VIOLATION caught up: `, []edit{
+		{"query/cache/version.go", "v.watermark < r.Watermark", "false"},
+		{"query/catchup.go", "level < full", "true"}, // however busy
+	}},
 	"slow computations, late series read apart and early steps break no promise": {` *\d+ answers that read the straggling series apart(?s:.*)^ok: long-calm`, append([]edit{apart, ahead}, slowly...)},
 }
 

@@ -15,7 +15,7 @@ import (
 // No read fails for that. If a replica is away or slow, reads go by the last reports.
 const (
 	// catchUpWithin bounds one round of catching up. After one has failed, none is tried for restFactor times as long as it took.
-	catchUpWithin, restFactor = 200 * time.Millisecond, 10
+	catchUpWithin, restFactor = 200 * time.Millisecond, 3
 	// stragglerWait is how long it waits for a store once half of them have answered. A fragment is hedged as soon.
 	stragglerWait = 40 * time.Millisecond
 )
@@ -120,11 +120,11 @@ func (w *Watcher) pollNow(ctx context.Context, pause time.Duration, stores []*st
 	if pause > 0 && !sleep(ctx, pause) {
 		return false
 	}
-	polled := make(chan struct{}, len(stores))
+	polled, unasked := make(chan struct{}, len(stores)), time.After(stragglerWait)
 	for _, s := range stores {
 		select {
 		case s.hurry <- polled:
-		default: // It has yet to begin the poll of a round that gave up on it.
+		case <-unasked: // It has yet to begin a poll that another has asked for.
 			return false
 		}
 	}

@@ -113,7 +113,10 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era uint64) bool {
 	defer cancel()
 	w.mu.Lock()
 	for _, s := range w.placed[shard] {
-		go pollNow(ctx, []*store{s})
+		select {
+		case s.hurry <- make(chan struct{}, 1):
+		default: // a poll is about to begin anyway
+		}
 	}
 	w.mu.Unlock()
 	for sleep(ctx, leastGap) && !heard() {
