@@ -18,7 +18,7 @@ A first version sorted a list of series through the shared copies, which took 11
 
 **Cost.** A store gives 1/32 of its memory limit to the copies. A query holds the encoded window of the series that it is reading, and about 16 KiB for each block in its range.
 Damage to a sector that has a copy is found only once that is evicted, or by the patrol or the scrub; answers are right meanwhile.
-So a long range of wide native histograms needs memory that it did not, and may be refused on a small store. A label whose sector has no copy costs about 2 µs and 4 KiB of garbage.
+So a long range of wide native histograms needs memory that it did not, and may be refused on a small store: 21 MiB for a month of 100 busy buckets, against 2 to 3. A label whose sector has no copy costs about 2 µs and 4 KiB of garbage.
 
 Processor time on one core of a busy machine, the best of two to four runs. Runs differed by 15% or more. The last three rows are from a throwaway benchmark of 400,000 series:
 

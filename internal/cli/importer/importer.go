@@ -109,7 +109,7 @@ const senders = 8
 func (r *run) copyBlock(ctx context.Context, b *tsdb.Block) error {
 	// An import with other options sends other samples, so it has its own progress.
 	key := fmt.Sprintf("%s to %s since %d with %s", b.Meta().ULID, r.Target, max(r.Since, b.MinTime()), labels.FromMap(r.Labels))
-	if r.state.series[key] >= b.Meta().Stats.NumSeries {
+	if r.state.series[key] == allSeries {
 		return nil
 	}
 	q, err := tsdb.NewBlockQuerier(b, r.Since, math.MaxInt64)
@@ -150,7 +150,7 @@ func (r *run) copyBlock(ctx context.Context, b *tsdb.Block) error {
 		}
 		r.Progress(r.done+batches.whole, r.total)
 	}
-	return record(b.Meta().Stats.NumSeries)
+	return record(allSeries)
 }
 
 // patience is how long one request is tried again while the cluster cannot take it.

@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -148,4 +150,23 @@ func TestAnotherHistoryIsAnotherTarget(t *testing.T) {
 	require.NotEqual(t, before, after)
 	_, err = target(`{"shard": 1}`)
 	require.ErrorContains(t, err, "shard 1")
+}
+
+// Prometheus serves a block whatever its statistics say, and they may be left out.
+func TestABlockWithoutStatisticsIsImported(t *testing.T) {
+	series := storage.NewListSeries(labels.FromStrings("__name__", "x"), chunks.GenerateSamples(0, 10))
+	block, err := tsdb.CreateBlock([]storage.Series{series}, t.TempDir(), 0, quiet)
+	require.NoError(t, err)
+	path := filepath.Join(block, "meta.json")
+	meta, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, regexp.MustCompile(`"stats": \{[^}]*\},`).ReplaceAll(meta, nil), 0o600))
+
+	c := &cluster{has: map[string][]bool{}, refuse: func(int) int { return 0 }}
+	cfg := Config{Send: c.send, State: filepath.Join(t.TempDir(), "state"), Since: math.MinInt64, Progress: func(_, _ uint64) {}, Logger: quiet}
+	for _, want := range []int64{10, 0} {
+		done, err := Run(t.Context(), cfg, []string{block})
+		require.NoError(t, err)
+		require.Equal(t, want, done.Sent)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -43,6 +44,9 @@ type state struct {
 	path   string
 	series map[string]uint64
 }
+
+// allSeries is the count of a block that is finished. Its own statistics may be wrong, or missing.
+const allSeries = math.MaxUint64
 
 func loadState(path string) (*state, error) {
 	s := &state{path: path, series: map[string]uint64{}}
