@@ -11,4 +11,4 @@ A shard whose replicas have all stopped skips up to 255 terms at random, so that
 
 **Cost.** After old copies of all stores' folders are put back on purpose, each query node must be started without that file; so must those of `fanout up`. One small `fsync` a second on a query node.
 
-**What stays.** A query node that is new, has lost its folder, was killed before it had saved those writes, or was down for over 32 changes of leader, has nothing to compare. Every disk and message is then as in a healthy run, so no fix is possible. `TestKnownTwoOldDisksLoseNothing` shows it.
+**What stays.** A query node that is new, has lost its folder, was killed before it had saved those writes, or starts after over 32 more changes of leader ([HZ2](bug-HZ2-eras-have-an-order.md)), has nothing to compare. Every disk and message is then as in a healthy run, so no fix is possible. `TestKnownTwoOldDisksLoseNothing` shows it.

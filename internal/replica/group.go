@@ -303,7 +303,7 @@ func (g *Group) advance(rd raft.Ready) {
 func (g *Group) publish() {
 	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Removing: g.removing(), Voters: len(g.log.configuration().voters), CatchUp: g.progress}
 	history := g.log.history(g.heardOf)
-	s.Serving, s.History, s.Root = s.Problem == "", history.identity, history.root()
+	s.Serving, s.History, s.Root, s.Ancestors = s.Problem == "", history.identity, history.root(), history.packedAncestors()
 	s.Risk = g.whyAtRisk()
 	s.SyncTime, s.SlowDisk = g.core.syncs.median, g.hasSlowDisk()
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,6 +27,15 @@ func (r configuration) root() uint64 {
 		return r.ancestors[0]
 	}
 	return r.identity
+}
+
+// packedAncestors returns Status.Ancestors.
+func (r configuration) packedAncestors() string {
+	var packed []byte
+	for _, identity := range r.ancestors {
+		packed = binary.LittleEndian.AppendUint64(packed, identity)
+	}
+	return string(packed)
 }
 
 // isFounding reports whether r is as `fanout init` wrote it.

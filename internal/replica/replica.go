@@ -137,6 +137,8 @@ type Status struct {
 	// History is the same on replicas that have the same history of the shard (history.go), or 0 if it has none yet.
 	History uint64
 	Root    uint64 // the History that `fanout init` began, and from which this one descends
+	// Ancestors has each History from which this one descends, in 8 bytes, little-endian.
+	Ancestors string
 	// Removing names a store that the shard is leaving, or has left without its
 	// knowing. While there is none, only the three holders can answer for the shard.
 	Removing string

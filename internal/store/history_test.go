@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A watched cluster has a query node's feed.
@@ -288,6 +289,96 @@ func TestAQueryNodeThatWasDownFollowsWhatAnOperatorHasDone(t *testing.T) {
 			c.replaceAll(c.restorer(c.Stores[0].BackUp(t)))
 		})
 	})
+}
+
+// Two stores return with folders in which they were the only voters, and so they wait for nobody.
+func TestTwoFoldersFromBeforeARecoveryDoNotUndoIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startWatched(t)
+		old := c.copiesOfTwoVoters()
+		c.Stores[0].Stop()
+		c.Stores[1].Stop()
+		c.Restart(t, 0, t.TempDir())
+		c.Restart(t, 1, t.TempDir())
+		c.awaitProblem("fanout recover")
+		c.recoverAll(2)
+		c.settle()
+		c.write(10, 20)
+
+		c.returnWith(old)
+		for range 2 {
+			require.ErrorContains(t, c.cover(), "is from before a `fanout recover`")
+			require.Error(t, c.feed.Loss())
+			require.NotContains(t, c.feed.Holders(0), "store-0", "nor does it write")
+			c.restartFeed()
+			time.Sleep(10 * time.Second)
+		}
+
+		for i, s := range slices.Backward(c.Stores) { // as the manual says
+			c.Restart(t, i, s.Dir())
+			time.Sleep(10 * time.Second)
+			require.Error(t, c.cover())
+		}
+		c.recoverAll(2)
+		c.requireWhole()
+	})
+}
+
+// copiesOfTwoVoters returns copies of the first two stores' folders, from a time when the third had lost its vote.
+func (c *watched) copiesOfTwoVoters() (dirs [2]string) {
+	c.Stores[2].Stop()
+	time.Sleep(40 * time.Second)
+	for i := range dirs {
+		c.Stores[i].Stop()
+		dirs[i] = c.t.TempDir()
+		require.NoError(c.t, os.CopyFS(dirs[i], os.DirFS(c.Stores[i].Dir())))
+	}
+	c.replaceAll(func(i int) string { return c.Stores[i].Dir() })
+	return dirs
+}
+
+// returnWith stops all stores, and starts the first two on other folders.
+func (c *watched) returnWith(dirs [2]string) {
+	for _, s := range c.Stores {
+		s.Stop()
+	}
+	for i, dir := range dirs {
+		c.Restart(c.t, i, dir)
+	}
+	time.Sleep(10 * time.Second)
+}
+
+func TestAQueryNodeThatWasDownFollowsRecoveriesBesideADeadStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startWatched(t)
+		c.feed.Close()
+		for range 2 {
+			c.returnWith([2]string{t.TempDir(), t.TempDir()})
+			c.Restart(t, 2, c.Stores[2].Dir())
+			time.Sleep(10 * time.Second)
+			c.recoverAll(2)
+			c.settle()
+		}
+		c.Stores[0].Stop()
+		c.restartFeed()
+		time.Sleep(10 * time.Second)
+		require.NoError(t, c.cover())
+	})
+}
+
+// A rollback is undone, and later two stores return with folders of the history that it had begun.
+func TestKnownTwoFoldersOfAnUndoneRollbackAreRefused(t *testing.T) {
+	var refusal error
+	bubble.Test(t, func(t *testing.T) {
+		c := startWatched(t)
+		kept := c.replaceAll(c.restorer(c.Stores[0].BackUp(t)))
+		abandoned := c.replaceAll(func(i int) string { return kept[i] })
+		c.write(10, 20)
+		c.replaceAll(func(i int) string { return []string{abandoned[0], abandoned[1], kept[2]}[i] })
+		require.NotEmpty(t, c.feed.Stores()[2].SetAside)
+		refusal = c.cover()
+	})
+	known.Bug(t, "HZ4", func(t known.T) { require.Error(t, refusal, "answers lack the writes since") })
 }
 
 func TestAReadIsRefusedByAnotherHistoryThanItWasMeantFor(t *testing.T) {

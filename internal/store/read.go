@@ -179,7 +179,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report := feed.Replica{Shard: r.ID, History: status.History, Root: status.Root, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
 		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
-		report.Uptime, report.Timeline, report.Risk = r.Uptime(), r.Timeline(), status.Risk
+		report.Uptime, report.Timeline, report.Ancestors, report.Risk = r.Uptime(), r.Timeline(), status.Ancestors, status.Risk
 		report.SyncTime, report.Stalls, report.Stuck = status.SyncTime, status.Leader && status.SlowDisk, stuck
 		report.Applied, report.Written = status.Applied, r.Written()
 		stamp, asked := since[r.ID]

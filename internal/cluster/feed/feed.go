@@ -77,6 +77,8 @@ type Replica struct {
 	History uint64
 	// Root is the History that `fanout init` began, and from which this one descends.
 	Root uint64
+	// Ancestors has each History from which this one descends, in 8 bytes, little-endian.
+	Ancestors string
 	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
 	Problem string
 	// Risk says why the shard could not spare a store, although this replica is well.
@@ -198,6 +200,7 @@ func (r report) encode() []byte {
 		e.Varint(replica.Gap)
 		e.Varint(replica.GapEnd)
 		e.Uvarint(replica.Root)
+		e.String(replica.Ancestors)
 		e.Uvarint(replica.History)
 		replica.Uptime.encode(&e)
 		replica.Timeline.Encode(&e)
@@ -236,7 +239,7 @@ func decodeReport(b []byte) (report, error) {
 			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound
 		}
 		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
-		replica.Root = d.Uvarint()
+		replica.Root, replica.Ancestors = d.Uvarint(), d.String()
 		replica.History, replica.Uptime, replica.Timeline = d.Uvarint(), decodeUptime(d), DecodeTimeline(d)
 		replica.Applied, replica.Written = d.Uvarint(), d.Uvarint()
 		for range d.Count() {

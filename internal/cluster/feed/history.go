@@ -17,6 +17,8 @@ const (
 		"put back the stores' own folders, or " + acceptTheLoss
 	wentBack = "the shard has gone on without writes that this query node has heard of, as from old copies of two disks: " +
 		"put back a store's latest folder, or " + acceptTheLoss
+	notUndone = "its folder is from before a `fanout recover` or `restore` that this query node has heard of, and not all of the shard's stores have gone back: " +
+		"start them all, and do as they say of their second history; or " + acceptTheLoss
 )
 
 // vet returns a replica's report, or what is left of it if the replica must not be used.

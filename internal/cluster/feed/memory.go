@@ -24,7 +24,7 @@ const (
 	// MemoryFile is that file's name in a query node's data folder.
 	MemoryFile = "histories"
 
-	memoryFormat  = 1
+	memoryFormat  = 2
 	rememberEvery = time.Second
 
 	acceptTheLoss = "accept the loss: stop each query node, delete `" + MemoryFile + "` from its data folder, and start it"
@@ -36,29 +36,57 @@ const (
 type memory struct {
 	history, root uint64
 	timeline      Timeline
+	ancestors     string // as in a Replica, once two of the shard's own stores have had the history
 }
 
-// objection says why a replica must not be used, by what the node had heard before its start. It is empty if there is no reason.
-// Only an operator's command begins a history that is not a root, so the word of two stores is enough for that.
+func (m memory) descendsFrom(history uint64) bool {
+	for rest := m.ancestors; len(rest) >= 8; rest = rest[8:] {
+		if binary.LittleEndian.Uint64([]byte(rest[:8])) == history {
+			return true
+		}
+	}
+	return false
+}
+
+// memoryOf returns what the node has heard of a shard, before its start or since.
+func (w *Watcher) memoryOf(shard int) memory {
+	if m := w.recalled[shard]; m.history != 0 {
+		return m
+	}
+	return memory{w.histories[shard], w.roots[shard], w.timelines[shard], w.ancestors[shard]}
+}
+
+// objection says why a replica must not be used, by what the node has heard. It is empty if there is no reason. Only an operator's command
+// begins a history that is not a root, so the word of two stores is enough for that. But two old disks can go back to an ancestor, so that takes all three.
 func (w *Watcher) objection(r Replica) string {
-	switch m := w.recalled[r.Shard]; {
+	restarted := w.recalled[r.Shard].history != 0 // otherwise trace compares the logs, and unvouched has found a witness
+	switch m := w.memoryOf(r.Shard); {
 	case m.history == 0 || r.History == 0:
 	case r.History == m.history:
-		if r.Serving && r.Timeline.Lacks(m.timeline) && !m.timeline.Reaches(r.Timeline.End()) {
+		if restarted && r.Serving && !m.timeline.Reaches(r.Timeline.End()) && w.wentBack(r, m.timeline) {
 			return wentBack
 		}
 	case r.History == r.Root && r.Root != m.root:
 		return otherRoot
-	case w.ownStoresWith(r.Shard, r.History) < 2:
+	case m.descendsFrom(r.History) && w.ownStoresWith(r.Shard, r.History) < len(w.placed[r.Shard]):
+		return notUndone
+	case restarted && w.ownStoresWith(r.Shard, r.History) < 2:
 		return loneHistory
 	}
 	return ""
 }
 
-// supersede drops what was recalled of a shard, once the node goes by a replica that does not merely lag behind that.
-func (w *Watcher) supersede(r Replica) {
+// goBy takes a replica's log for the shard's. It drops what was recalled, unless the replica merely lags behind that.
+func (w *Watcher) goBy(r Replica) {
+	if m := w.memoryOf(r.Shard); r.Ancestors != "" && (w.ownStoresWith(r.Shard, r.History) >= 2 || r.History == m.history && m.ancestors != "") {
+		w.ancestors[r.Shard] = r.Ancestors
+	} else {
+		delete(w.ancestors, r.Shard)
+	}
+	w.timelines[r.Shard], w.histories[r.Shard], w.roots[r.Shard] = r.Timeline, r.History, r.Root
 	if m := w.recalled[r.Shard]; r.History != m.history || r.Timeline.Reaches(m.timeline.End()) || !m.timeline.Reaches(r.Timeline.End()) {
 		delete(w.recalled, r.Shard)
+		delete(w.parted, r.Shard)
 	}
 }
 
@@ -68,12 +96,29 @@ func (w *Watcher) Loss() error {
 	defer w.mu.Unlock()
 	for _, s := range w.stores {
 		for _, r := range s.replicas {
-			if r.Problem == wentBack || r.Problem == otherRoot {
+			if r.Problem == wentBack || r.Problem == otherRoot || r.Problem == notUndone {
 				return fmt.Errorf("shard %d on %s: %s", r.Shard, s.node.Name, r.Problem)
 			}
 		}
 	}
 	return nil
+}
+
+// logLosses logs each Loss that lasts. One may pass while the stores of a rollback are heard in turn.
+func (w *Watcher) logLosses() {
+	var seen, logged string
+	for sleep(w.ctx, Lease) {
+		var now string
+		if err := w.Loss(); err != nil {
+			now = err.Error()
+		}
+		if now == seen && now != logged {
+			if logged = now; now != "" {
+				slog.Error("refusing a replica", "reason", now)
+			}
+		}
+		seen = now
+	}
 }
 
 // recall reads the file. One that is missing, damaged or of another cluster leaves the node as new.
@@ -90,8 +135,8 @@ func recall(path string, t *topology.Topology) map[int]memory {
 }
 
 // remember keeps the file up to date until the watcher is closed. A new history is saved at once.
-func (w *Watcher) remember(path, cluster string) {
-	var saved []byte
+// It writes nothing until the node has heard more than what it began with.
+func (w *Watcher) remember(path, cluster string, saved []byte) {
 	var savedAt time.Time
 	histories, failing := digestOf(nil), false
 	for running := true; running; {
@@ -118,9 +163,7 @@ func (w *Watcher) memories() []memory {
 	defer w.mu.Unlock()
 	all := make([]memory, len(w.shards))
 	for shard := range all {
-		if all[shard] = w.recalled[shard]; all[shard].history == 0 {
-			all[shard] = memory{w.histories[shard], w.roots[shard], w.timelines[shard]}
-		}
+		all[shard] = w.memoryOf(shard)
 	}
 	return all
 }
@@ -146,6 +189,7 @@ func encodeMemories(all []memory, cluster string) []byte {
 		e.Uvarint(m.history)
 		e.Uvarint(m.root)
 		m.timeline.Encode(&e)
+		e.String(m.ancestors)
 	}
 	return binary.LittleEndian.AppendUint64(e.B, xxhash.Sum64(e.B))
 }
@@ -161,7 +205,7 @@ func decodeMemories(b []byte, cluster string) (map[int]memory, error) {
 	}
 	all := map[int]memory{}
 	for shard := range d.CountUpTo(topology.MaxShards) {
-		all[shard] = memory{d.Uvarint(), d.Uvarint(), DecodeTimeline(d)}
+		all[shard] = memory{d.Uvarint(), d.Uvarint(), DecodeTimeline(d), d.String()}
 	}
 	if err := d.Finish(); err != nil {
 		return nil, err

@@ -2,9 +2,11 @@ package feed
 
 import (
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,27 +17,29 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
+// These are the Ancestors of a history that descends from 1, or from 2.
+const ofFirst, ofSecond = "\x01\x00\x00\x00\x00\x00\x00\x00", "\x02\x00\x00\x00\x00\x00\x00\x00"
+
 func TestARestartedNodeHoldsReplicasToWhatItHadHeard(t *testing.T) {
-	heard := memory{history: 2, root: 1, timeline: Timeline{{1, 5}, {2, 5}}}
-	var muchLater Timeline
-	for id := range uint64(MostEras) {
-		muchLater = append(muchLater, Era{100 + id, 1})
-	}
-	lagging, parted, fork := memory{2, 1, Timeline{{1, 3}}}, memory{2, 1, Timeline{{1, 5}, {2, 4}, {3, 1}}}, memory{3, 1, Timeline{{9, 1}}}
+	heard := memory{history: 2, root: 1, timeline: Timeline{{1, 5}, {2, 5}}, ancestors: ofFirst}
+	muchLater := erasFrom(100)
+	lagging, parted, fork := memory{2, 1, Timeline{{1, 3}}, ofFirst}, memory{2, 1, Timeline{{1, 5}, {2, 4}, {3, 1}}, ofFirst}, memory{3, 1, Timeline{{9, 1}}, ofFirst + ofSecond}
 	for name, c := range map[string]struct {
 		reports []memory // by the shard's own stores in turn; the rest are out of reach
 		problem string   // with the last
 		keeps   bool     // the file still says what it did
 	}{
-		"the log has gone on":                    {reports: []memory{{2, 1, Timeline{{1, 5}, {2, 6}, {3, 1}}}}},
-		"it has gone on for long":                {reports: []memory{{2, 1, muchLater}}},
+		"the log has gone on":                    {reports: []memory{{2, 1, Timeline{{1, 5}, {2, 6}, {3, 1}}, ofFirst}}},
+		"it has gone on for long":                {reports: []memory{{2, 1, muchLater, ofFirst}}},
 		"the replica lags":                       {reports: []memory{lagging}, keeps: true},
 		"old disks have gone on":                 {reports: []memory{parted}, problem: wentBack, keeps: true},
 		"they are heard after one that lags":     {reports: []memory{lagging, parted}, problem: wentBack, keeps: true},
-		"the shard has been founded again":       {reports: slices.Repeat([]memory{{7, 7, Timeline{{9, 1}}}}, 3), problem: otherRoot, keeps: true},
+		"the shard has been founded again":       {reports: slices.Repeat([]memory{{7, 7, Timeline{{9, 1}}, ""}}, 3), problem: otherRoot, keeps: true},
 		"one store has a fork":                   {reports: []memory{fork}, problem: loneHistory, keeps: true},
 		"two stores have a fork":                 {reports: []memory{fork, fork}},
-		"two have been put back from before one": {reports: slices.Repeat([]memory{{1, 1, Timeline{{8, 1}}}}, 2)},
+		"two have been put back from before one": {reports: slices.Repeat([]memory{{1, 1, Timeline{{8, 1}}, ""}}, 2), problem: notUndone, keeps: true},
+		"all three have":                         {reports: slices.Repeat([]memory{{1, 1, Timeline{{8, 1}}, ""}}, 3)},
+		"old disks have gone on for long":        {reports: []memory{parted, {2, 1, muchLater, ofFirst}}, problem: wentBack, keeps: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -45,7 +49,7 @@ func TestARestartedNodeHoldsReplicasToWhatItHadHeard(t *testing.T) {
 					w.take(s, report{}, monotonic.Now(), io.EOF)
 				}
 				for i, m := range c.reports {
-					r := Replica{History: m.history, Root: m.root, Timeline: m.timeline, Progress: Progress{Serving: true, SafeTime: 1000}}
+					r := Replica{History: m.history, Root: m.root, Ancestors: m.ancestors, Timeline: m.timeline, Progress: Progress{Serving: true, SafeTime: 1000}}
 					w.take(own[i], report{replicas: []Replica{r}}, monotonic.Now(), nil)
 				}
 				last, want := own[len(c.reports)-1].replicas[0], c.reports[len(c.reports)-1]
@@ -60,8 +64,94 @@ func TestARestartedNodeHoldsReplicasToWhatItHadHeard(t *testing.T) {
 	}
 }
 
+// That store may have forked the shard with stores that it has left.
+func TestANodeIsNotHeldToAForkThatOnlyOneStoreHasHad(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		hear := func(s *store, history uint64, ancestors string) bool {
+			r := Replica{History: history, Root: 1, Ancestors: ancestors, Timeline: Timeline{{history, 1}}, Progress: Progress{Serving: true, SafeTime: 1000}}
+			w.take(s, report{replicas: []Replica{r}}, monotonic.Now(), nil)
+			return !s.replicas[0].outvoted && w.histories[0] == history
+		}
+		time.Sleep(Lease)
+		require.True(t, hear(own[0], 2, ofFirst))
+		time.Sleep(2 * Lease)
+		hear(own[1], 1, "")
+		require.True(t, hear(own[2], 1, ""))
+	})
+}
+
+// erasFrom returns a full timeline.
+func erasFrom(first uint64) (l Timeline) {
+	for id := range uint64(MostEras) {
+		l = append(l, Era{first + id, 1})
+	}
+	return l
+}
+
+func TestARunningNodeRefusesOldDisksHoweverManyErasLieBetween(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		problem := func(l Timeline) string {
+			for range 2 {
+				time.Sleep(2 * Lease)
+				for _, s := range own {
+					w.take(s, report{replicas: []Replica{{History: 1, Timeline: l, Progress: Progress{Serving: true, SafeTime: 1000}}}}, monotonic.Now(), nil)
+				}
+			}
+			return own[0].replicas[0].Problem
+		}
+		require.Empty(t, problem(erasFrom(200)))
+		require.Equal(t, wentBack, problem(erasFrom(100)), "they are older than all that it has heard")
+		require.Equal(t, wentBack, problem(erasFrom(300)), "they have gone on for long")
+		require.Empty(t, problem(erasFrom(201)), "the latest disks are back")
+		require.Empty(t, problem(erasFrom(400)), "it has been cut off for long")
+	})
+}
+
+func TestALossIsLoggedOnceIfItLasts(t *testing.T) {
+	var log strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	bubble.Test(t, func(t *testing.T) {
+		layout, err := topology.New(3, 1)
+		require.NoError(t, err)
+		layout.Nodes = nil
+		w := Watch("query-0", "", layout, nil, time.Now)
+		defer w.Close()
+		refuse := func(why string, d time.Duration) {
+			w.mu.Lock()
+			w.stores = []*store{{replicas: []Replica{{Problem: why}}}}
+			w.mu.Unlock()
+			time.Sleep(d)
+		}
+		time.Sleep(Lease / 2)
+		refuse(notUndone, Lease)
+		refuse(wentBack, 10*Lease)
+	})
+	require.Equal(t, 1, strings.Count(log.String(), "refusing a replica"))
+	require.Contains(t, log.String(), "has gone on without writes")
+}
+
+// Such a file may be one that could not be read just then, or the node may be about to refuse its flags.
+func TestANodeThatHasHeardNothingLeavesTheFileAlone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		layout, err := topology.New(3, 1)
+		require.NoError(t, err)
+		layout.Nodes = nil
+		path, theirs := filepath.Join(t.TempDir(), MemoryFile), encodeMemories([]memory{{1, 1, nil, ""}}, "theirs")
+		require.NoError(t, os.WriteFile(path, theirs, 0o600))
+		w := Watch("query-0", path, layout, nil, time.Now)
+		time.Sleep(2 * rememberEvery)
+		w.Close()
+		b, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, theirs, b)
+	})
+}
+
 func TestOnlyASoundFileOfTheClusterIsRecalled(t *testing.T) {
-	path, m := filepath.Join(t.TempDir(), MemoryFile), memory{2, 1, Timeline{{1, 5}}}
+	path, m := filepath.Join(t.TempDir(), MemoryFile), memory{2, 1, Timeline{{1, 5}}, ofFirst}
 	sound := encodeMemories([]memory{m}, "ours")
 	recalled := func(b []byte, cluster string) map[int]memory {
 		require.NoError(t, os.WriteFile(path, b, 0o600))
@@ -88,7 +178,7 @@ func TestTheFileFollowsWhileTheNodeRuns(t *testing.T) {
 		defer w.Close()
 		time.Sleep(idleViewLife * 3 / 2)
 		for entries, wait := range []time.Duration{2 * idleViewLife, rememberEvery + idleViewLife} {
-			m := memory{1, 1, Timeline{{1, uint64(entries + 1)}}}
+			m := memory{1, 1, Timeline{{1, uint64(entries + 1)}}, ""}
 			w.mu.Lock()
 			w.histories[0], w.roots[0], w.timelines[0] = m.history, m.root, m.timeline
 			w.mu.Unlock()

@@ -20,8 +20,12 @@ const (
 	otherTimeline = "its log does not continue what this node has heard of the shard"
 )
 
-// An Era is a run of a shard's entries that one process has proposed, or the first so many of them. Its ID is random.
+// An Era is a run of a shard's entries that one process has proposed, or the first so many of them. Its ID
+// exceeds that of the era before by a random step. So logs that have parted share no later ID, and one that is far behind has lower ones.
 type Era struct{ ID, Entries uint64 }
+
+// Next begins the era after this one. The steps leave room for 30 million.
+func (era Era) Next(random uint64) Era { return Era{ID: era.ID + 1 + random>>24, Entries: 1} }
 
 func (era Era) Encode(e *wire.Encoder) {
 	e.Uint64(era.ID)
@@ -49,8 +53,7 @@ func (l Timeline) Reaches(end Era) bool {
 
 // Lacks reports whether a log certainly does not reach another's end, and has not only forgotten that era.
 func (l Timeline) Lacks(other Timeline) bool {
-	overlaps := slices.ContainsFunc(other, func(e Era) bool { return slices.Contains(l, e) })
-	return !l.Reaches(other.End()) && (len(l) < MostEras || overlaps)
+	return !l.Reaches(other.End()) && (len(l) < MostEras || l[0].ID <= other.End().ID)
 }
 
 func (l Timeline) Encode(e *wire.Encoder) {
@@ -81,14 +84,13 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 		case r.Lag > liveLag.Milliseconds() || w.commits(r.Shard, now):
 			s.replicas[i] = Replica{Shard: r.Shard, History: r.History, Problem: otherTimeline, strays: true}
 			continue
-		case r.History != 0 && r.History == w.histories[r.Shard] && r.Timeline.Lacks(known):
+		case r.History != 0 && r.History == w.histories[r.Shard] && w.wentBack(r, known):
 			s.replicas[i] = r.refused(wentBack)
 			continue
 		default:
 			changed = true
 		}
-		w.timelines[r.Shard], w.histories[r.Shard], w.roots[r.Shard] = r.Timeline, r.History, r.Root
-		w.supersede(r)
+		w.goBy(r)
 		if w.frontier.hear(r.Shard, r.Timeline, sent.Add(-time.Duration(r.Lag)*time.Millisecond)) {
 			changed = true
 		}
@@ -122,6 +124,16 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era uint64) bool {
 	for sleep(ctx, leastGap) && !heard() {
 	}
 	return heard()
+}
+
+// wentBack reports whether a replica lacks what was heard of its history. Once a shard has
+// committed without that, it is not enough that its log has gone on for too long to tell.
+func (w *Watcher) wentBack(r Replica, heard Timeline) bool {
+	lacks := r.Timeline.Lacks(heard)
+	if lacks && r.Lag <= liveLag.Milliseconds() {
+		w.parted[r.Shard] = true
+	}
+	return lacks || w.parted[r.Shard] && !r.Timeline.Reaches(heard.End())
 }
 
 // commits reports whether some replica has lately had a new entry of the log that this node goes by.

@@ -57,7 +57,9 @@ type Watcher struct {
 	timelines   []Timeline       // for each shard, of the log that all of this is about
 	histories   []uint64         // and its Replica.History
 	roots       []uint64         // and its Replica.Root
+	ancestors   map[int]string   // and see memory.ancestors
 	recalled    map[int]memory   // by shard, what it had heard before its start, until it hears as much again
+	parted      map[int]bool     // the shards that it has seen commit without that; see wentBack
 	generation  uint64           // how often it has had to forget all that
 	forgotAt    time.Time
 	frontier    *Frontier
@@ -105,10 +107,13 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
 	w.timelines, w.histories = make([]Timeline, len(t.Shards)), make([]uint64, len(t.Shards))
 	w.roots, w.frontier = make([]uint64, len(t.Shards)), NewFrontier(w.timelines)
+	w.ancestors, w.parted = map[int]string{}, map[int]bool{}
 	if memoryPath != "" {
 		w.recalled = recall(memoryPath, t)
-		w.polls.Go(func() { w.remember(memoryPath, t.Cluster) })
+		known := encodeMemories(w.memories(), t.Cluster)
+		w.polls.Go(func() { w.remember(memoryPath, t.Cluster, known) })
 	}
+	w.polls.Go(w.logLosses)
 	w.rounds = make(chan *round, 1)
 	w.SetTopology(t)
 	w.polls.Go(w.runRounds)

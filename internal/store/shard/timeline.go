@@ -38,7 +38,7 @@ func (l *timeline) next(proposer uint64, breaks bool) feed.Era {
 	var e wire.Encoder
 	e.Uint64(proposer)
 	l.eras.Encode(&e) // since one process may have several eras
-	return feed.Era{ID: xxhash.Sum64(e.B), Entries: 1}
+	return l.eras.End().Next(xxhash.Sum64(e.B))
 }
 
 // advance counts an entry. One that breaks with the past also drops the earlier eras.

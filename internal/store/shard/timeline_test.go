@@ -39,6 +39,19 @@ func TestAnOldCopyNeverReachesWhatItHasLost(t *testing.T) {
 	require.False(t, l.timeline.get().Reaches(heard.End()))
 }
 
+func TestACopyLacksWhatIsAnyNumberOfErasLater(t *testing.T) {
+	var l timeline
+	var copies []feed.Timeline
+	for proposer := range uint64(4 * feed.MostEras) {
+		l.advance(proposer, false)
+		for _, old := range copies {
+			require.True(t, old.Lacks(l.get()))
+			require.False(t, l.get().Lacks(old))
+		}
+		copies = append(copies, l.get())
+	}
+}
+
 // A query node may have read more than it has heard of.
 func TestARecoveryBreaksWithAllThatWasHeard(t *testing.T) {
 	l := newLeader(t, testLimits)
