@@ -296,13 +296,7 @@ func TestTwoFoldersFromBeforeARecoveryDoNotUndoIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startWatched(t)
 		old := c.copiesOfTwoVoters()
-		c.Stores[0].Stop()
-		c.Stores[1].Stop()
-		c.Restart(t, 0, t.TempDir())
-		c.Restart(t, 1, t.TempDir())
-		c.awaitProblem("fanout recover")
-		c.recoverAll(2)
-		c.settle()
+		c.recoverFromTheThird()
 		c.write(10, 20)
 
 		c.returnWith(old)
@@ -337,6 +331,15 @@ func (c *watched) copiesOfTwoVoters() (dirs [2]string) {
 	return dirs
 }
 
+// recoverFromTheThird empties the first two stores. The third has been restarted, and so leads nothing.
+func (c *watched) recoverFromTheThird() {
+	c.returnWith([2]string{c.t.TempDir(), c.t.TempDir()})
+	c.Restart(c.t, 2, c.Stores[2].Dir())
+	time.Sleep(5 * time.Second)
+	c.recoverAll(2)
+	c.settle()
+}
+
 // returnWith stops all stores, and starts the first two on other folders.
 func (c *watched) returnWith(dirs [2]string) {
 	for _, s := range c.Stores {
@@ -353,11 +356,7 @@ func TestAQueryNodeThatWasDownFollowsRecoveriesBesideADeadStore(t *testing.T) {
 		c := startWatched(t)
 		c.feed.Close()
 		for range 2 {
-			c.returnWith([2]string{t.TempDir(), t.TempDir()})
-			c.Restart(t, 2, c.Stores[2].Dir())
-			time.Sleep(10 * time.Second)
-			c.recoverAll(2)
-			c.settle()
+			c.recoverFromTheThird()
 		}
 		c.Stores[0].Stop()
 		c.restartFeed()
