@@ -40,6 +40,9 @@ func TestPromisesHold(t *testing.T) {
 			if f.ShiftsClocks {
 				program = harness.Program("fanout-shifted")
 			}
+			if f.Name == "long-calm" { // which is about how stale a step may be
+				program = harness.Program("fanout-busy")
+			}
 			if err := f.Unavailable(t.TempDir(), program); err != nil {
 				require.Empty(t, os.Getenv("CI"), "CI skips nothing, but %v", err)
 				t.Skip(err)

@@ -56,6 +56,7 @@ var programs = map[string]func() string{
 	}),
 	"fanout-quick":   sync.OnceValue(func() string { return buildEdited("fanout-quick", nil, false) }),
 	"fanout-shifted": sync.OnceValue(func() string { return buildEdited("fanout-shifted", overlay.ShiftedClock, Race()) }),
+	"fanout-busy":    sync.OnceValue(func() string { return buildEdited("fanout-busy", overlay.Busy, Race()) }),
 	"fanout-tiny": sync.OnceValue(func() string {
 		thresholds := must(os.ReadFile(filepath.Join(moduleRoot(), "test/tiny/thresholds.txt")))
 		return buildEdited("fanout-tiny", must(overlay.Tiny(string(thresholds))), false)
@@ -63,7 +64,7 @@ var programs = map[string]func() string{
 	"fanout-lab": sync.OnceValue(func() string { return build("fanout-lab", false) }),
 }
 
-// Program returns the path of one that it builds on first use: fanout, fanout-lab, fanout-shifted (see
+// Program returns the path of one that it builds on first use: fanout, fanout-lab, fanout-busy (see overlay.Busy), fanout-shifted (see
 // overlay.ShiftedClock), or one of two that never have the race detector: fanout-quick, and fanout-tiny (see overlay.Tiny).
 func Program(name string) string { return programs[name]() }
 
