@@ -309,7 +309,10 @@ func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, cluster
 	}
 	if p.suspect != 0 {
 		require.True(t, at.stores[0].leads)
+		e.fire(&at, 1, stimulus{kind: longTimer, stores: p.suspect}) // or else the leader would blame its own link
+		at, _ = e.deliver(at)
 		e.fire(&at, 0, stimulus{kind: longTimer, stores: p.suspect})
+		require.Greater(t, len(at.stores[0].disk.entries), at.stores[0].commit, "the demotion is proposed")
 	}
 	if p.moveTo != "" {
 		e.fireAll(&at, stimulus{kind: newTopology, layout: 1})
