@@ -146,7 +146,10 @@ func (tg *target) standsBy(o offer) bool {
 		return false
 	}
 	for i := range tg.members {
-		if m := &tg.members[i]; own.twins&(1<<i) != 0 && tg.holds(m, o.t) && (m.sender.Outranks(o.sender) || !tg.holds(own, o.t)) {
+		m := &tg.members[i]
+		better := m.sender.Outranks(o.sender)
+		// A better sender's scrape may arrive first though it was made just after this one, and have begun its run.
+		if own.twins&(1<<i) != 0 && (tg.holds(m, o.t) && (better || !tg.holds(own, o.t)) || better && tg.holds(m, o.t+tenureGap)) {
 			return true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A scene is one shard, and samples of one job that are given in seconds after an hour ago.
@@ -67,6 +68,20 @@ func TestAStandbyStartsNoSeriesForOneReach(t *testing.T) {
 	foreign.Group++
 	require.Empty(t, s.write(foreign), "another group has a target of that name")
 	require.Empty(t, s.backfill(reading{series: "imported", instance: "i", sender: "b", t: 112*second - hour}.record()))
+}
+
+// CY6.
+func TestAStandbyWaitsForABetterSenderThatHasJustResumed(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("old", 0, 90)
+	require.True(t, s.tell("a", "i", "new", 113))
+	require.False(t, s.tell("b", "i", "newer", 112))
+}
+
+// The pod that this one replaces is on another shard, where the better sender still has it.
+func TestKnownAStandbyWaitsWhereAShardHasNothingOfTheJob(t *testing.T) {
+	s := newScene(t)
+	known.Bug(t, "CY6", func(t known.T) { require.False(t, s.tell("b", "i", "new", 112)) })
 }
 
 func TestASenderThatCannotReachItsTargetHoldsNobodyUp(t *testing.T) {
