@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -158,14 +159,32 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 	}
 }
 
+// memories returns what the file should say. Only an operator can take that back, so it needs the word of two stores.
 func (w *Watcher) memories() []memory {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	all := make([]memory, len(w.shards))
-	for shard := range all {
-		all[shard] = w.memoryOf(shard)
+	logs := make([][]Timeline, len(w.shards))
+	for _, s := range w.stores {
+		for _, r := range s.replicas {
+			if r.Serving && !r.strays && r.History == w.histories[r.Shard] && r.Root == w.roots[r.Shard] {
+				logs[r.Shard] = append(logs[r.Shard], r.Timeline)
+			}
+		}
 	}
-	return all
+	for shard, heard := range logs {
+		if m := w.recalled[shard]; m.history != 0 {
+			w.witnessed[shard] = m
+			continue
+		}
+		for i, l := range heard {
+			reaches := func(other Timeline) bool { return other.Reaches(l.End()) }
+			seconded := slices.ContainsFunc(heard[:i], reaches) || slices.ContainsFunc(heard[i+1:], reaches)
+			if m := &w.witnessed[shard]; seconded && (m.history != w.histories[shard] || !m.timeline.Reaches(l.End())) {
+				*m = memory{w.histories[shard], w.roots[shard], l, w.ancestors[shard]}
+			}
+		}
+	}
+	return slices.Clone(w.witnessed)
 }
 
 // replaceFile leaves the old contents or the new, whenever the power fails.

@@ -29,8 +29,9 @@ func TestARestartedNodeHoldsReplicasToWhatItHadHeard(t *testing.T) {
 		problem string   // with the last
 		keeps   bool     // the file still says what it did
 	}{
-		"the log has gone on":                    {reports: []memory{{2, 1, Timeline{{1, 5}, {2, 6}, {3, 1}}, ofFirst}}},
-		"it has gone on for long":                {reports: []memory{{2, 1, muchLater, ofFirst}}},
+		"the log has gone on":                    {reports: slices.Repeat([]memory{{2, 1, Timeline{{1, 5}, {2, 6}, {3, 1}}, ofFirst}}, 2)},
+		"only one store says so":                 {reports: []memory{{2, 1, Timeline{{1, 5}, {2, 6}, {3, 1}}, ofFirst}}, keeps: true},
+		"it has gone on for long":                {reports: slices.Repeat([]memory{{2, 1, muchLater, ofFirst}}, 2)},
 		"the replica lags":                       {reports: []memory{lagging}, keeps: true},
 		"old disks have gone on":                 {reports: []memory{parted}, problem: wentBack, keeps: true},
 		"they are heard after one that lags":     {reports: []memory{lagging, parted}, problem: wentBack, keeps: true},
@@ -44,24 +45,50 @@ func TestARestartedNodeHoldsReplicasToWhatItHadHeard(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				w, own, _ := watcherOfFour()
-				w.recalled = map[int]memory{0: heard}
+				w.recalled, w.witnessed = map[int]memory{0: heard}, []memory{heard}
 				for _, s := range own {
 					w.take(s, report{}, monotonic.Now(), io.EOF)
 				}
-				for i, m := range c.reports {
-					r := Replica{History: m.history, Root: m.root, Ancestors: m.ancestors, Timeline: m.timeline, Progress: Progress{Serving: true, SafeTime: 1000}}
-					w.take(own[i], report{replicas: []Replica{r}}, monotonic.Now(), nil)
+				poll := func() {
+					for i, m := range c.reports {
+						r := Replica{History: m.history, Root: m.root, Ancestors: m.ancestors, Timeline: m.timeline, Progress: Progress{Serving: true, SafeTime: 1000}}
+						w.take(own[i], report{replicas: []Replica{r}}, monotonic.Now(), nil)
+					}
 				}
+				poll()
 				last, want := own[len(c.reports)-1].replicas[0], c.reports[len(c.reports)-1]
 				require.Equal(t, c.problem, last.Problem)
 				require.Equal(t, c.problem == "", last.Serving)
 				if c.keeps {
 					want = heard
 				}
+				poll() // for the stores that were refused until the last was heard
 				require.Equal(t, []memory{want}, w.memories())
 			})
 		})
 	}
+}
+
+// LY1.
+func TestOneFalseReportDoesNotOutliveARestart(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		hear := func(w *Watcher, s *store, l Timeline) {
+			w.take(s, report{replicas: []Replica{{History: 1, Root: 1, Timeline: l, Progress: Progress{Serving: true, SafeTime: 1000}}}}, monotonic.Now(), nil)
+		}
+		w, own, _ := watcherOfFour()
+		hear(w, own[0], Timeline{{1, 4}})
+		hear(w, own[1], Timeline{{1, 5}})
+		hear(w, own[2], Timeline{{1, 500}})
+		saved := w.memories()[0]
+		require.Equal(t, Timeline{{1, 5}}, saved.timeline)
+
+		w, own, _ = watcherOfFour()
+		w.recalled = map[int]memory{0: saved}
+		for _, s := range own {
+			hear(w, s, Timeline{{1, 6}, {2, 1}})
+		}
+		require.NoError(t, w.Loss())
+	})
 }
 
 // That store may have forked the shard with stores that it has left.
@@ -181,6 +208,7 @@ func TestTheFileFollowsWhileTheNodeRuns(t *testing.T) {
 			m := memory{1, 1, Timeline{{1, uint64(entries + 1)}}, ""}
 			w.mu.Lock()
 			w.histories[0], w.roots[0], w.timelines[0] = m.history, m.root, m.timeline
+			w.stores = slices.Repeat([]*store{{replicas: []Replica{{History: 1, Root: 1, Timeline: m.timeline, Progress: Progress{Serving: true}}}}}, 2)
 			w.mu.Unlock()
 			time.Sleep(wait)
 			require.Equal(t, m, recall(path, layout)[0])

@@ -59,6 +59,7 @@ type Watcher struct {
 	roots       []uint64         // and its Replica.Root
 	ancestors   map[int]string   // and see memory.ancestors
 	recalled    map[int]memory   // by shard, what it had heard before its start, until it hears as much again
+	witnessed   []memory         // by shard, as much of all that as two stores have told it
 	parted      map[int]bool     // the shards that it has seen commit without that; see wentBack
 	generation  uint64           // how often it has had to forget all that
 	forgotAt    time.Time
@@ -108,6 +109,7 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	w.timelines, w.histories = make([]Timeline, len(t.Shards)), make([]uint64, len(t.Shards))
 	w.roots, w.frontier = make([]uint64, len(t.Shards)), NewFrontier(w.timelines)
 	w.ancestors, w.parted = map[int]string{}, map[int]bool{}
+	w.witnessed = make([]memory, len(t.Shards))
 	if memoryPath != "" {
 		w.recalled = recall(memoryPath, t)
 		known := encodeMemories(w.memories(), t.Cluster)
