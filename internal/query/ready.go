@@ -16,7 +16,7 @@ import (
 // A load balancer should drop a query node that fails reads through a fault of
 // its own, but not all query nodes when a shard is lost for everybody. Alone, a
 // node cannot tell the two apart. So one that fails reads asks the others how
-// they are doing.
+// they are doing. Of those that it cannot reach, it learns from the stores.
 const (
 	// methodHorizon asks a query node for its horizon: the time until which it can
 	// read all writes of all shards, or noHorizon if it can answer no read at all.
@@ -82,6 +82,7 @@ func (n *Node) ownFault(ctx context.Context) error {
 			s.storesReached++
 		}
 	}
+	s.heard, s.heardByOthers = n.View().Heard, n.HeardByOthers()
 	n.askOthers(ctx, &s)
 	return s.blame()
 }
@@ -115,6 +116,9 @@ type survey struct {
 	stores, storesReached int
 	horizons              map[string]int64 // of the other query nodes that replied
 	silent                int              // query nodes that may be running beyond its reach
+
+	heard         int64            // how far it has heard of all shards
+	heardByOthers map[string]int64 // the same of other query nodes, as the stores tell
 }
 
 func (n *Node) askOthers(ctx context.Context, s *survey) {
@@ -150,6 +154,11 @@ func (s survey) blame() error {
 	for other, horizon := range s.horizons {
 		if horizon > s.horizon+behindAfter {
 			return fmt.Errorf("%w, while %s has no such trouble", s.trouble, other)
+		}
+	}
+	for other, heard := range s.heardByOthers {
+		if _, replied := s.horizons[other]; !replied && heard > s.heard+behindAfter {
+			return fmt.Errorf("%w; this node seems cut off, since %s, which it cannot reach, still hears from every shard", s.trouble, other)
 		}
 	}
 	switch failing := 1 + len(s.horizons); {

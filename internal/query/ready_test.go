@@ -1,10 +1,20 @@
 package query
 
 import (
+	"context"
 	"errors"
+	"net"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
 func TestWhoIsToBlameForFailedReads(t *testing.T) {
@@ -35,4 +45,69 @@ func TestWhoIsToBlameForFailedReads(t *testing.T) {
 		c.stores, c.trouble = 6, errors.New("reads fail")
 		require.Equal(t, c.ready, c.blame() == nil, name)
 	}
+}
+
+// startApart starts a query node that no other can reach. cut takes some stores out of its reach.
+func startApart(t *testing.T, c *storetest.Cluster, name string) (n *Node, cut func(stores []string)) {
+	var mu sync.Mutex
+	var barred []string
+	conns := map[net.Conn]string{}
+	peers := c.Peers(name)
+	peers.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := c.Network.Dial(ctx, address)
+		mu.Lock()
+		defer mu.Unlock()
+		if conns[conn] = address; err == nil && slices.Contains(barred, address) {
+			_ = conn.Close()
+		}
+		return conn, err
+	}
+	n = New(Config{Name: name, Topology: c.Layout, Peers: peers, Server: transport.NewServer(c.Identity(name)), CacheBytes: 1 << 24, Now: time.Now})
+	t.Cleanup(func() { n.Close(); peers.Close() })
+	require.Eventually(t, func() bool { return n.Readiness() == nil }, time.Minute, 10*time.Millisecond)
+	return n, func(stores []string) {
+		mu.Lock()
+		defer mu.Unlock()
+		barred = stores
+		for conn, address := range conns {
+			if slices.Contains(barred, address) {
+				_ = conn.Close()
+			}
+		}
+	}
+}
+
+// CY4.
+func TestQueryNodesThatAreApartLearnFromTheStoresWhoIsCutOff(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := storetest.StartStores(t, 6)
+		layout := *c.Layout
+		layout.Version++
+		layout.Nodes = append(slices.Clone(layout.Nodes), topology.Node{Name: "query-1", Role: topology.Query})
+		c.SetTopology(t, &layout)
+		a, cutA := startApart(t, c, "query-0")
+		b, _ := startApart(t, c, "query-1")
+		half := c.Layout.Shards[5]
+		stayReady := func(nodes ...*Node) {
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				for _, n := range nodes {
+					require.NoError(t, n.Readiness())
+				}
+			}
+		}
+
+		cutA(half)
+		stayReady(b)
+		require.ErrorContains(t, a.Readiness(), "query-1")
+
+		cutA(nil)
+		time.Sleep(3 * time.Second)
+		for i, s := range c.Stores {
+			if slices.Contains(half, c.Layout.Nodes[i].Name) {
+				s.Stop()
+			}
+		}
+		stayReady(a, b)
+	})
 }

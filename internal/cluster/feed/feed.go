@@ -163,8 +163,8 @@ type report struct {
 	epoch    uint64
 	clock    int64
 	replicas []Replica
-	pollers  []string // the query nodes that hold a lease
-	mostSeal int64    // the least seal that was learned by one that does not know the asker; see Publisher.Serve
+	pollers  map[string]int64 // the query nodes that hold a lease, each with its poll's writable
+	mostSeal int64            // the least seal that was learned by one that does not know the asker; see Publisher.Serve
 
 	settings     settings.Settings // the newest that the store knows of
 	ignoredFlags []string
@@ -177,8 +177,9 @@ func (r report) encode() []byte {
 	e.Varint(r.clock)
 	e.Varint(r.mostSeal)
 	e.Count(len(r.pollers))
-	for _, name := range r.pollers {
+	for name, writable := range r.pollers {
 		e.String(name)
+		e.Varint(writable)
 	}
 	e.Count(len(r.replicas))
 	for _, replica := range r.replicas {
@@ -228,9 +229,10 @@ func (r report) encode() []byte {
 
 func decodeReport(b []byte) (report, error) {
 	d := wire.NewDecoder(b)
-	r := report{epoch: d.Uint64(), clock: d.Varint(), mostSeal: d.Varint()}
+	r := report{epoch: d.Uint64(), clock: d.Varint(), mostSeal: d.Varint(), pollers: map[string]int64{}}
 	for range d.Count() {
-		r.pollers = append(r.pollers, d.String())
+		name := d.String()
+		r.pollers[name] = d.Varint()
 	}
 	for range d.Count() {
 		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String(), Risk: d.String(), SyncTime: time.Duration(d.Varint()) * time.Millisecond, Stalls: d.Bool(), Stuck: d.Bool()}

@@ -74,10 +74,10 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	p.leaseholders[from] = leaseholder{poll, time.Now().Add(Lease)}
 	close(p.polled)
 	p.polled = make(chan struct{})
-	r := report{epoch: p.epoch, mostSeal: math.MaxInt64}
+	r := report{epoch: p.epoch, mostSeal: math.MaxInt64, pollers: map[string]int64{}}
 	for name, l := range p.leaseholders {
 		if name != "" && time.Now().Before(l.until) {
-			r.pollers = append(r.pollers, name)
+			r.pollers[name] = l.writable
 		}
 		mayAnswer := time.Since(l.until) <= strangerStays || poll.unmet && slices.Contains(poll.knows, name)
 		if name != "" && name != from && mayAnswer && !slices.Contains(l.knows, from) {

@@ -92,8 +92,9 @@ type store struct {
 	skew     time.Duration
 	problem  error
 
-	strangers []string // the query nodes that poll it, and that the topology lacks
-	mostSeal  int64    // as in its report
+	pollers   map[string]int64 // as in its report
+	strangers []string         // those of them that the topology lacks
+	mostSeal  int64            // as in its report
 
 	clock, clockAt time.Time // the last reading of a shard's clock that it gave, and when that came
 
@@ -243,8 +244,8 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	wall := w.now()
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
-	s.mostSeal = r.mostSeal
-	s.strangers = slices.DeleteFunc(r.pollers, func(name string) bool { return name == w.name || w.queryPeers[name] != nil })
+	s.pollers, s.mostSeal = r.pollers, r.mostSeal
+	s.strangers = slices.DeleteFunc(slices.Collect(maps.Keys(r.pollers)), func(name string) bool { return name == w.name || w.queryPeers[name] != nil })
 	if len(s.strangers) > 0 {
 		w.strangerAt = s.heardAt
 	}
@@ -308,6 +309,21 @@ func (w *Watcher) awaits(s *store) bool {
 
 // Ready reports whether every shard has been heard from, and there is a seal to report.
 func (w *Watcher) Ready() bool { return w.View().Seal > math.MinInt64 }
+
+// HeardByOthers returns, for each other query node that polls a store in reach, a time that its View.Heard has passed.
+func (w *Watcher) HeardByOthers() map[string]int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	heard := map[string]int64{}
+	for _, s := range w.stores {
+		for name, through := range s.pollers {
+			if name != w.name && monotonic.Now().Before(s.leased) && through > heard[name] {
+				heard[name] = through
+			}
+		}
+	}
+	return heard
+}
 
 // Settings returns the newest settings that this node has heard of. Their version is 0 if there are none.
 func (w *Watcher) Settings() settings.Settings {
