@@ -30,6 +30,7 @@ type election struct {
 	quiet             int // ticks since a leader was heard
 	campaignAt        int // the value of quiet at which to campaign
 	led               int // ticks as leader in this term
+	heavyLeads        int // how often it has taken the lead since it last led without being held up
 	handOverAt        int // the value of led from which to try a handover
 	avoidLeadTill     int // the core's tick until which others make better leaders
 	restsTill         int // the core's tick until which it does not campaign
@@ -124,6 +125,7 @@ func (g *Group) noteLeader() {
 		g.logger.Info("leading", "term", s.GetTerm())
 		g.quiet, g.led, g.handOverAt, g.commitAtHeartbeat = 0, 0, 0, g.log.commit
 		g.answeredAt = map[uint64]int{}
+		g.heavyLeads++
 		g.lastStamp = g.log.baseAt(g.log.last().index).stamp
 		g.proposeTick()
 		for range g.core.ticks % heartbeatTicks {
@@ -177,15 +179,15 @@ func (c *core) patienceWith(name string) int {
 		ticks *= 2
 	}
 	if !c.lossy(c.peer(name)) {
-		ticks += silenceTicks + c.syncTicks(name)
+		ticks += silenceTicks
 	}
-	return ticks
+	return ticks + c.syncTicks(name)
 }
 
 // syncTicks returns how much later a peer's answers may come for its slow disk. It
-// reads no message for up to three syncs, and then needs another to answer.
+// reads no message for up to three syncs, and then needs another to answer. Where packets are lost, no answer may come at all.
 func (c *core) syncTicks(name string) int {
-	if took := c.peer(name).slowestSync; took >= SlowSync {
+	if took := c.peer(name).slowestSync; took >= SlowSync && !c.lossy(c.peer(name)) {
 		return int(4 * min(took, steadyFor) / tick)
 	}
 	return 0

@@ -209,6 +209,9 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 	if age < silenceTicks && fromLeader && m.GetTerm() >= g.log.term {
 		g.heardLeader(age)
 	}
+	if kind == raftpb.MsgVoteResp && m.GetReject() && g.electionTicks() > silenceTicks {
+		g.campaignIn(silenceTicks) // the slow disk that it waited for has answered
+	}
 	switch kind {
 	case raftpb.MsgApp:
 		// Raft would acknowledge up to its commit index without a look. One message ends no history, so a repair decides.

@@ -21,6 +21,8 @@ const (
 	// a run that has lasted for stuttering is no chance, and then a peer need only have been calm for steadyFor.
 	crawling, breath = 1500 * time.Millisecond, tick / 2
 	stuttering       = 2400 * time.Millisecond
+	// A leader that has run freely for so long is not slowed by leading.
+	freeFor = time.Second
 	// A store is prompt if it has not been held up at all for promptFor. Load holds up all stores, each now and then.
 	promptFor = 20 * time.Second
 	// parting is how long a voter may be silent beside a store that is about to stop.
@@ -61,10 +63,18 @@ func (h *holdUps) crawls() bool                 { return h.lost >= crawling }
 func (h *holdUps) stutters() bool               { return h.crawls() && h.lostAt-h.lostFrom >= stuttering }
 func (h *holdUps) calmFor(d time.Duration) bool { return h.lastAt == 0 || h.lookedAt-h.lastAt >= d }
 
+// crawls reports whether this store crawls, unless it has each time done so from the moment that it took the lead.
+// Then the lead is the cause, and would slow the next store too.
+func (g *Group) crawls() bool { return g.core.holdUps.crawls() && (g.heavyLeads < 2 || !g.leads()) }
+
 // giveWayIfLimping acts if this store keeps being held up, while a voter that is not could lead. It waits
 // for no tick, and makes no handover, since each turn of the loop costs writes a second.
 func (g *Group) giveWayIfLimping() {
-	if h := &g.core.holdUps; !h.limps() && !h.crawls() || !slices.ContainsFunc(g.log.configuration().voters, g.wouldNotLimp) {
+	h := &g.core.holdUps
+	if g.leadsThisTerm() && g.led >= int(freeFor/tick) && h.lookedAt-h.lostAt >= freeFor {
+		g.heavyLeads = 0
+	}
+	if !h.limps() && !g.crawls() || !slices.ContainsFunc(g.log.configuration().voters, g.wouldNotLimp) {
 		return
 	}
 	g.avoidLeadTill = g.core.ticks + avoidLeadTicks
@@ -81,7 +91,7 @@ func (g *Group) wouldNotLimp(name string) bool {
 	if r == nil || !r.caughtUp || g.core.unheardFor(name) >= longHoldUp { // What held this store up may since have reached that one too.
 		return false
 	}
-	if better := r.prompt && r.fitToLead || r.standsIn && g.core.holdUps.stutters(); !better {
+	if better := r.prompt && r.fitToLead || r.standsIn && g.crawls() && g.core.holdUps.stutters(); !better {
 		return false
 	}
 	// One that has not answered this leader may lack the end of its log. Then only this store can be

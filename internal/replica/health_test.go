@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fanoutdb/fanout/test/known"
@@ -330,5 +332,65 @@ func TestLeadersThatStutterInTurnEachGiveWay(t *testing.T) {
 			stop()
 			w.run(time.Second)
 		}
+	}
+}
+
+// AZ1. Each change of leader stops writes, and the next leader is no better.
+func TestStoresThatAreSlowOnlyWhileTheyLeadStopGivingWay(t *testing.T) {
+	t.Parallel()
+	w := worldWithLongLogs(t, 1)
+	for _, s := range w.stores {
+		s.syncTime = func() time.Duration {
+			if s.process.group(0).leads() {
+				return 200 * time.Millisecond
+			}
+			return time.Millisecond
+		}
+	}
+	require.Less(t, w.longestStall(45*time.Second), 5*time.Second)
+	g := w.store("a").process.group(0)
+	term := g.log.term
+	w.run(45 * time.Second)
+	require.Equal(t, term, g.log.term)
+}
+
+// AZ2. As when a disk array that all stores share stalls, and the leader does not survive that.
+func TestAFailedElectionAfterOneSlowSyncIsSoonRepeated(t *testing.T) {
+	t.Parallel()
+	for _, votes := range []string{"split", "lost"} {
+		t.Run(votes, func(t *testing.T) {
+			w, a, b, c := busyWorld(t, 1)
+			a.kill()
+			for _, p := range []*process{b.process, c.process} {
+				p.syncs.add(5 * time.Second)
+				for _, g := range p.held() {
+					g.restsTill = p.ticks + 2*silenceTicks // so that both can campaign at the same moment
+				}
+			}
+			w.run(silence + tick)
+			loseSome := func() {
+				if votes == "lost" {
+					w.cutBetween(b, c)
+					w.after(tick+tick/2, func() { clear(w.cut) })
+				}
+			}
+			loseSome()
+			w.run(2 * tick)
+			term := b.process.group(0).log.term
+			for _, s := range []*store{b, c} {
+				g := s.process.group(0)
+				s.syncTime = func() time.Duration {
+					if g.raft.BasicStatus().RaftState == raft.StateCandidate {
+						s.syncTime = nil
+						loseSome()
+					}
+					return 10 * time.Millisecond
+				}
+				s.process.busyUntil = w.time + tick
+				s.process.do(func() { require.NoError(t, errors.Join(g.raft.ForgetLeader(), g.raft.Campaign())) })
+			}
+			require.Less(t, w.untilWritesSucceed(), 5*time.Second)
+			require.Greater(t, b.process.group(0).log.term, term+1, "the first election must fail")
+		})
 	}
 }
