@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
@@ -101,6 +102,9 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 		if health >= transport.Silent {
 			again = checkEvery
 		}
+		if a.store.Stuck() {
+			g.forgetRefusals(a, now)
+		}
 		switch {
 		case a.hedged == silent && health == transport.Prompt && !a.recalled:
 			g.recall(a)
@@ -119,6 +123,18 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 		g.ask(a.shards, a.hedged)
 	}
 	return again
+}
+
+// forgetRefusals lets the stores that have refused a stuck attempt's shards be asked again, each time that the job's age has
+// doubled. They may only have been a moment behind, and while the attempt lasts the job does not fail, so nobody else tries again.
+func (g *gather) forgetRefusals(a *attempt, now time.Time) {
+	for _, t := range a.shards {
+		t.attempts = slices.DeleteFunc(t.attempts, func(b *attempt) bool {
+			due := now.Sub(b.started) > b.started.Sub(g.started)+slowSlack
+			return b.over && due && !b.merge && !b.store.Stuck() && failure.KindOf(b.err) != failure.Panicked
+		})
+	}
+	g.ask(a.shards, refused)
 }
 
 // hasSoundRival reports whether the next store to ask for any of an attempt's shards is not stuck.

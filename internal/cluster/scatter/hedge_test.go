@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -68,6 +69,34 @@ func TestStoresThatAreAllStuckAreNotHedgedForThat(t *testing.T) {
 		c.timeOf(t, Heaviest)
 		require.EqualValues(t, 1, calls.Load())
 	})
+}
+
+// AZ3. Followers refuse a strong read for as long as they lack the leader's last entry.
+func TestStoresThatHaveRefusedAreAskedAgainBesideOneThatIsStuck(t *testing.T) {
+	for _, stuckAfter := range []time.Duration{0, time.Second} { // so that it is asked last, or first
+		for _, behindFor := range []time.Duration{time.Millisecond, 1500 * time.Millisecond} {
+			bubble.Test(t, func(t *testing.T) {
+				var calls, refusals atomic.Int32
+				began := time.Now()
+				c := start(t, 3, func(store int) Scanner {
+					if store == 0 {
+						return taking(time.Minute, &calls)
+					}
+					return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+						if time.Since(began) < behindFor {
+							refusals.Add(1)
+							return Scan{Problem: "behind"}, nil
+						}
+						return working(ctx, job, shards, a)
+					}
+				})
+				time.AfterFunc(stuckAfter, func() { c.root.peers.Get("store-0").SetStuck(true) })
+				synctest.Wait()
+				require.Less(t, c.timeOf(t, Light), 4*time.Second)
+				require.LessOrEqual(t, refusals.Load(), int32(10))
+			})
+		}
+	}
 }
 
 // A flickering connection lets a store answer only twice a second.
