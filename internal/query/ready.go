@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 )
 
 // A load balancer should drop a query node that fails reads through a fault of
@@ -27,6 +28,8 @@ const (
 	// fail, and reads of the present soon will.
 	behindAfter = 5000
 	checkPeriod = 500 * time.Millisecond
+	// heardApart is well over how far, in ms, two nodes can differ in their last report of a shard that is lost for both.
+	heardApart = int64(2 * feed.Lease / time.Millisecond)
 )
 
 var errNotHeard = errors.New("some shards have not been heard from yet; `fanout status` shows which")
@@ -157,7 +160,7 @@ func (s survey) blame() error {
 		}
 	}
 	for other, heard := range s.heardByOthers {
-		if _, replied := s.horizons[other]; !replied && heard > s.heard+behindAfter {
+		if _, replied := s.horizons[other]; !replied && heard > s.heard+heardApart {
 			return fmt.Errorf("%w; this node seems cut off, since %s, which it cannot reach, still hears from every shard", s.trouble, other)
 		}
 	}
