@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// outageAfter is how long, in milliseconds, writes must have stopped for that to count as an outage.
+	// outageAfter is how long, in milliseconds, writes must have stopped for that to count as an outage. After one of 8 s, Prometheus's
+	// pauses and batches can already make the elected sender overdue. absentAfter is the same for one sender's writes.
+	outageAfter, absentAfter = 7000, 10_000
 	// comebackWait is twice Prometheus's longest pause between two tries.
-	outageAfter, comebackWait = 10_000, 10_000
+	comebackWait = 10_000
 	// comebackEvery keeps a sender whose tries are far apart from having to wait anew at each.
 	comebackEvery = 5 * 60_000
 	// maxSenders is how many senders a shard follows. Others do not wait after an outage of their own.
@@ -39,7 +41,7 @@ func (c *comeback) advance(last, stamp, writable int64) {
 // hear notes that an entry has samples of a sender, starting at t. It reports whether that sender's takeovers must wait.
 func (c *comeback) hear(sender write.Sender, t, stamp int64) (waits bool) {
 	p, known := c.senders[sender]
-	if known && max(p.heard, t) < stamp-outageAfter && p.back < stamp-comebackEvery {
+	if known && max(p.heard, t) < stamp-absentAfter && p.back < stamp-comebackEvery {
 		p.back = stamp
 	}
 	if known || len(c.senders) < maxSenders {

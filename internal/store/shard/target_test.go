@@ -257,3 +257,21 @@ func TestAStandbysFailedScrapeCutsNoHoleIntoANewSeries(t *testing.T) {
 	s.wait(5 * minute)
 	require.Len(t, histories(t, []*leader{s.leader})["new@i"], 3)
 }
+
+// RZ5. The first sender's last batch was lost with the outage, and it tries again later than the standby.
+func TestAHealthyPairKeepsItsSenderThroughAShortOutage(t *testing.T) {
+	l := newLeader(t, testLimits)
+	var last int64
+	for range 6 {
+		l.wait(5 * second)
+		last = l.now - 4*second
+		l.send("a", "x", last)
+		l.send("b", "x", last+2*second)
+	}
+	l.wait(4 * second)
+	l.now += 8 * second
+	l.wait(2 * second)
+	require.Equal(t, []write.Reason{write.Standby}, l.send("b", "x", last+12*second))
+	require.Equal(t, []write.Reason{write.TakeoverWaits}, l.send("b", "x", last+17*second))
+	require.Equal(t, []write.Reason{write.Accepted, write.Accepted}, l.send("a", "x", last+5*second, last+10*second))
+}
