@@ -8,4 +8,4 @@
 
 **Test.** `feed.TestOneFalseReportDoesNotOutliveARestart`.
 
-**Cost.** While a query node hears only one store of a shard, its file does not advance.
+**Cost.** While only one store in reach has a write, the file may lack it ([VY1](bug-VY1-remember-the-only-store-in-reach.md)).

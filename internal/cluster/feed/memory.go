@@ -27,6 +27,7 @@ const (
 
 	memoryFormat  = 2
 	rememberEvery = time.Second
+	aloneAfter    = 5 * time.Second // see isAlone
 
 	acceptTheLoss = "accept the loss: stop each query node, delete `" + MemoryFile + "` from its data folder, and start it"
 	loneHistory   = "it has another history than this node went by before it was restarted, and no second store of the shard has confirmed that: " +
@@ -142,12 +143,17 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 	histories, failing := digestOf(nil), false
 	for running := true; running; {
 		running = sleep(w.ctx, idleViewLife)
-		now := w.View().Histories
+		all := w.memories()
+		var ids []uint64
+		for _, m := range all {
+			ids = append(ids, m.history)
+		}
+		now := digestOf(ids)
 		if running && now == histories && monotonic.Since(savedAt) < rememberEvery {
 			continue
 		}
 		histories, savedAt = now, monotonic.Now()
-		if b := encodeMemories(w.memories(), cluster); !bytes.Equal(b, saved) {
+		if b := encodeMemories(all, cluster); !bytes.Equal(b, saved) {
 			err := replaceFile(path, b)
 			if err == nil {
 				saved = b
@@ -159,15 +165,19 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 	}
 }
 
-// memories returns what the file should say. Only an operator can take that back, so it needs the word of two stores.
+// memories returns what the file should say. Only an operator can take that back, so it needs the word of two stores,
+// or of the only one in reach, whose log has since gone on from there.
 func (w *Watcher) memories() []memory {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	logs := make([][]Timeline, len(w.shards))
 	for _, s := range w.stores {
 		for _, r := range s.replicas {
-			if r.Serving && !r.strays && r.History == w.histories[r.Shard] && r.Root == w.roots[r.Shard] {
+			if r.Serving && !r.strays && r.History == w.histories[r.Shard] && r.Root == w.roots[r.Shard] && w.timelines[r.Shard].Reaches(r.Timeline.End()) {
 				logs[r.Shard] = append(logs[r.Shard], r.Timeline)
+				if w.isAlone(s, r.Shard) {
+					logs[r.Shard] = append(logs[r.Shard], s.goneOnFrom(r)...)
+				}
 			}
 		}
 	}
@@ -185,6 +195,25 @@ func (w *Watcher) memories() []memory {
 		}
 	}
 	return slices.Clone(w.witnessed)
+}
+
+// isAlone reports whether no other store that should have a shard has been heard for a while.
+func (w *Watcher) isAlone(s *store, shard int) bool {
+	return monotonic.Since(w.began) >= aloneAfter && !slices.ContainsFunc(w.placed[shard], func(other *store) bool {
+		return other != s && !other.heardAt.IsZero() && monotonic.Since(other.heardAt) < aloneAfter
+	})
+}
+
+// goneOnFrom returns the log that a replica had at the last call, if it has that and more now.
+func (s *store) goneOnFrom(r Replica) []Timeline {
+	if s.earlier == nil {
+		s.earlier = map[int]Timeline{}
+	}
+	l := s.earlier[r.Shard]
+	if s.earlier[r.Shard] = r.Timeline; len(l) == 0 || l.End() == r.Timeline.End() || !r.Timeline.Reaches(l.End()) {
+		return nil
+	}
+	return []Timeline{l}
 }
 
 // replaceFile leaves the old contents or the new, whenever the power fails.

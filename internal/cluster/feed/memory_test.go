@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -72,22 +73,81 @@ func TestARestartedNodeHoldsReplicasToWhatItHadHeard(t *testing.T) {
 // LY1.
 func TestOneFalseReportDoesNotOutliveARestart(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		hear := func(w *Watcher, s *store, l Timeline) {
-			w.take(s, report{replicas: []Replica{{History: 1, Root: 1, Timeline: l, Progress: Progress{Serving: true, SafeTime: 1000}}}}, monotonic.Now(), nil)
-		}
 		w, own, _ := watcherOfFour()
-		hear(w, own[0], Timeline{{1, 4}})
-		hear(w, own[1], Timeline{{1, 5}})
-		hear(w, own[2], Timeline{{1, 500}})
+		hearLog(w, own[0], Timeline{{1, 4}})
+		hearLog(w, own[1], Timeline{{1, 5}})
+		hearLog(w, own[2], Timeline{{1, 500}})
 		saved := w.memories()[0]
 		require.Equal(t, Timeline{{1, 5}}, saved.timeline)
 
 		w, own, _ = watcherOfFour()
 		w.recalled = map[int]memory{0: saved}
 		for _, s := range own {
-			hear(w, s, Timeline{{1, 6}, {2, 1}})
+			hearLog(w, s, Timeline{{1, 6}, {2, 1}})
 		}
 		require.NoError(t, w.Loss())
+	})
+}
+
+func hearLog(w *Watcher, s *store, l Timeline) {
+	w.take(s, report{replicas: []Replica{{History: 1, Root: 1, Timeline: l, Progress: Progress{Serving: true, SafeTime: 1000}}}}, monotonic.Now(), nil)
+}
+
+// VY1. One store is down, and the node is cut off from another.
+func TestTheFileFollowsTheOnlyStoreInReach(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		for _, s := range slices.Concat(own, own) {
+			hearLog(w, s, Timeline{{1, 5}})
+		}
+		savedAfter := func(entries uint64) uint64 {
+			hearLog(w, own[0], Timeline{{1, entries}})
+			w.memories()
+			return w.memories()[0].timeline.End().Entries
+		}
+		require.EqualValues(t, 5, savedAfter(6))
+		require.EqualValues(t, 5, savedAfter(7), "the others may yet gainsay it")
+		time.Sleep(aloneAfter)
+		savedAfter(8)
+		require.EqualValues(t, 8, savedAfter(9))
+		require.EqualValues(t, 9, savedAfter(500), "that report may be false")
+		require.EqualValues(t, 9, savedAfter(10))
+		require.EqualValues(t, 10, savedAfter(11))
+	})
+}
+
+// VY2.
+func TestOldReportsDoNotTakeTheFileBack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, left := watcherOfFour()
+		for _, s := range slices.Concat(own, w.stores) {
+			hearLog(w, s, erasFrom(1))
+		}
+		require.True(t, left.replicas[0].Serving)
+		for first := range uint64(2 * MostEras) {
+			hearLog(w, own[0], erasFrom(first+2))
+			hearLog(w, own[1], erasFrom(first+2))
+			require.Equal(t, erasFrom(first+2), w.memories()[0].timeline)
+		}
+	})
+}
+
+// VY2. The first store that is heard decides the history that the node goes by, but the file waits for the second.
+func TestAHistoryIsSavedAsSoonAsItIsSeconded(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		ctx, stop := context.WithCancel(t.Context())
+		w.ctx = ctx
+		path := filepath.Join(t.TempDir(), MemoryFile)
+		w.polls.Go(func() { w.remember(path, "ours", nil) })
+		defer w.polls.Wait()
+		defer stop()
+		time.Sleep(Lease + idleViewLife/2)
+		for _, s := range own[:2] {
+			hearLog(w, s, Timeline{{1, 5}})
+			time.Sleep(2 * idleViewLife)
+		}
+		require.EqualValues(t, 1, recall(path, &topology.Topology{Cluster: "ours"})[0].history)
 	})
 }
 

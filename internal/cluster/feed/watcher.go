@@ -96,6 +96,8 @@ type store struct {
 	strangers []string         // those of them that the topology lacks
 	mostSeal  int64            // as in its report
 
+	earlier map[int]Timeline // by shard; see goneOnFrom
+
 	clock, clockAt time.Time // the last reading of a shard's clock that it gave, and when that came
 
 	ignoredFlags, setAside []string
