@@ -35,7 +35,7 @@ It only ever refuses a cached step, so it can make no answer staler. It is skipp
 
 **Cost.** A round trip to every store before each read, and a few more while a write is being applied. When a store falls silent, the reads of the next 40 ms wait until those are over. Reports have two more numbers, so the protocol's version rose.
 One run each of `scripts/measure.sh two-cores --rate=150 --rule-rate=20 --writes=long` (90 s after 90 s, four shared cores, different seeds), with and without catching up: the stores took 1.28 and 1.32 cores, the query nodes 0.42 and 0.49,
-and p99 was 615 and 791 ms, which is noise. At that load the nodes count as busy. None failed while measured. The run with it came first, and 380 got 429 in its warm-up. `week` on one machine was not run again.
+and p99 was 615 and 791 ms, which is noise. At that load the nodes count as busy. None failed while measured. The run with it came first, and 380 got 429 in its warm-up. Two more pairs with one seed, after QZ1 to QZ4, had 5 and 1 with it, and 0 and 4 without: a cold cache brings some either way. `week` on one machine was not run again.
 In `long-calm` (seed 7301), 93% of 7,893 answers had caught up, and 8 of the others lacked a sample that an earlier reply had.
 
 **What stays** (`query.TestKnownABusyNodesAnswerLacksASampleThatAnotherHad`). In a read that has not caught up, a sample can come and go until 2 s after the last write into its step, and so for up to 3.5 or 20 s while a sender goes on.
