@@ -4,8 +4,9 @@
 
 **Cause.** [CX7](bug-CX7-a-leader-that-stutters-in-short-pauses.md) took 1.5 s of lost time for more than chance, and then a peer that had been calm for only 5 s would do.
 
-**Fix.** Such a peer does only once the run has lasted 2.4 s. No leader gave way in the same thirty runs. A longer run of stalls cannot be told from a stutter. With 3 s, a stutter held up writes for 4.7 s.
+**Fix.** Such a peer does only if the leader had itself been calm for 5 s before the run, or once the run has lasted 2.4 s. Those cannot be told from a stutter.
+Always waiting for 2.4 s was tried: a write then took 4.7 s in the fault `stutter`, of the 5 s that are allowed.
 
 **Test.** `replica.TestStoresWithBusyDisksKeepTheirLeader`, whose stalls are again without a limit.
 
-**Cost.** When stores stutter in turn, the third gives way 0.5 s later.
+**Cost.** A leader that had just been held up before it began to stutter may give way 0.5 s later.

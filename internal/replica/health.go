@@ -17,8 +17,8 @@ const (
 	// several turns of the loop, and so takes seconds.
 	longHoldUp, limpWindow = 600 * time.Millisecond, 3 * time.Second
 	// A store crawls if its loop has lost this much time in hold-ups of any length, without once running
-	// freely for breath, which is enough for a write. A few chance stalls in a row do that too. Only
-	// a run that has lasted for stuttering is no chance, and then a peer need only have been calm for steadyFor.
+	// freely for breath, which is enough for a write. A few chance stalls in a row do that too, on a disk that often stalls.
+	// A run that began after a calm, or has lasted for stuttering, is no chance. Then a peer need only have been calm for steadyFor.
 	crawling, breath = 1500 * time.Millisecond, tick / 2
 	stuttering       = 2400 * time.Millisecond
 	// A leader that has run freely for so long is not slowed by leading.
@@ -36,6 +36,7 @@ type holdUps struct {
 	longAt   [2]time.Duration // the ends of the last two long ones, the later first
 	// lost is the time beyond a tick, summed over the run of hold-ups that has gone on from lostFrom until lostAt.
 	lost, lostFrom, lostAt time.Duration
+	sudden                 bool // the loop had been calm for steadyFor when that run began
 }
 
 // look is called in each round, of which there is one for each sync, and at least one for each tick.
@@ -44,7 +45,7 @@ func (h *holdUps) look(now time.Duration) {
 	h.lookedAt = now
 	if gap > tick+tick/4 { // no timer is exact
 		if h.lost == 0 {
-			h.lostFrom = now - gap
+			h.lostFrom, h.sudden = now-gap, h.calmFor(steadyFor+gap)
 		}
 		h.lost, h.lostAt = h.lost+min(gap, longHoldUp)-tick, now // one pause is no run, however long
 	} else if now-h.lostAt >= breath {
@@ -58,9 +59,11 @@ func (h *holdUps) look(now time.Duration) {
 	}
 }
 
-func (h *holdUps) limps() bool                  { return h.longAt[1] != 0 && h.lookedAt-h.longAt[1] < limpWindow }
-func (h *holdUps) crawls() bool                 { return h.lost >= crawling }
-func (h *holdUps) stutters() bool               { return h.crawls() && h.lostAt-h.lostFrom >= stuttering }
+func (h *holdUps) limps() bool  { return h.longAt[1] != 0 && h.lookedAt-h.longAt[1] < limpWindow }
+func (h *holdUps) crawls() bool { return h.lost >= crawling }
+func (h *holdUps) stutters() bool {
+	return h.crawls() && (h.sudden || h.lostAt-h.lostFrom >= stuttering)
+}
 func (h *holdUps) calmFor(d time.Duration) bool { return h.lastAt == 0 || h.lookedAt-h.lastAt >= d }
 
 // crawls reports whether this store crawls, unless it has each time done so from the moment that it took the lead.
