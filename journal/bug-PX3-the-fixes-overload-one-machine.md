@@ -2,7 +2,7 @@
 
 **Showed.** `scripts/measure.sh one-machine --late-region` at `5f37f83` refused 3.5% of dashboards and 9.6% of rules, against 0.4% and none at `b2dd656`. The stores took 27.1 cores, not 23.5.
 
-**Cause.** Verifying every read (D2, DX3). A rule reads a few bytes of several tables for each of a few series, and paid for fetching 4 KiB from memory for each. The checksum itself is cheap.
+**Cause.** Verifying every read (D2, DX3). A rule reads a few bytes of several tables for each of a few series, and paid for fetching 4 KiB from memory for each.
 These are the stores' CPU seconds in 35 s of `week` on `medium`, with the late region, 150 panels and 104 rules a second, and `--memory-limit 144MiB`. Each row is one pair of runs, side by side on a busy machine,
 where the same build differed by up to 15% from one pair to another:
 
@@ -24,8 +24,9 @@ The other suspects were not guilty there. Between `f716936` and `6a3ff02` the st
 
 **Cost.** All four formats of a shard's files have new versions. Checksums are 0.4% of a file, not 0.1%, and are in the heap while it is written. A block's tables grow by 1/16.
 
-**What stays** (`TestKnownTheWeekMixHoldsOnOneMachine`, which runs only with `-one-machine`). See [the runs](../docs/benchmarks.md#what-the-correctness-fixes-cost).
-One was profiled, on a machine without AVX-512, with the tables' lines but still with sectors of 4 KiB. Of the stores' CPU, 10% went to those lines, 10% to copying and verifying chunks and cells, and 6% to copies of the index.
+**What stays** (`TestKnownTheWeekMixHoldsOnOneMachine`, which runs only with `-one-machine`). In [one run of each](../docs/benchmarks.md#what-the-correctness-fixes-cost) on the same machine, `358a0eb` refused 0.86% of dashboards
+and no rule, with 25.5 cores of stores; `b2dd656` refused 0.17%, with 21.1. With a zone paused, p99 was 1.12 s and 698 ms for dashboards, and 1.62 s and 529 ms for rules. Stores also take 7 GiB more in all.
+An earlier, shorter run was profiled, on a machine without AVX-512, with the tables' lines but still with sectors of 4 KiB. Of the stores' CPU, 10% went to those lines, 10% to copying and verifying chunks and cells, and 6% to copies of the index.
 The first two include misses of the processor's cache that any read would have. All refusals came from the query nodes' queues for the stores: 30,586 reads in that of instant queries, 13,525 light ones, and 5,662 heavier ones.
 
 **Tried.** Sectors of 512 and 256 bytes alone gained nothing: looking up the shared copies then cost what copying had. Half as much room for those copies saved no memory that could be measured.
