@@ -267,6 +267,9 @@ func (t *trial) initAgain(hold time.Duration) error {
 			return err
 		}
 		t.sleep(5 * time.Second)
+		if t.LateWindow <= t.Hold {
+			t.sleep(t.LateWindow) // The seal has that long to be back in step, and cannot gain during the next stall.
+		}
 		w := witness.Wound{Name: fmt.Sprintf("start %v without their disks, after init", names), Out: queries, Restarts: true, Stalls: true, Dark: true}
 		err = t.wound(w, hold/briefly, func() (func() error, error) {
 			start, err := t.kill(names, unmount, tried)()
