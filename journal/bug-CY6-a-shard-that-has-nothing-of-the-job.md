@@ -11,4 +11,4 @@ it would drop the short series of a job that only the standby scrapes, and a lik
 
 **Test.** `shard.TestAStandbyWaitsForABetterSenderThatHasJustResumed`; `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheJob` is expected to fail.
 
-**Cost.** A series that only the standby has can lose its first reach in those 5 s too.
+**Cost.** A series that only the standby has can lose its first reach in those 5 s too. It also spends the standby's one wait sooner, so IX11 shows in 4 of 1,600 stories, not 3.

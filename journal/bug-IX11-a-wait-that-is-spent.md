@@ -1,6 +1,6 @@
 # IX11: a series that the standby once saw alone can count twice
 
-**Showed.** In 1 of 640 stories of `TestAGroupReadsAsItsBestSender` (`-ha.pairs 16`), a pod counted twice for 13 s with no fault. With `-ha.pairs 40` it is 3 of 1,600.
+**Showed.** In 1 of 640 stories of `TestAGroupReadsAsItsBestSender` (`-ha.pairs 16`), a pod counted twice for 13 s with no fault. With `-ha.pairs 40` it is 4 of 1,600.
 
 **Cause.** Only the standby had seen that version before, for one scrape, which spent its wait. When the version came back, the standby started it at once.
 
