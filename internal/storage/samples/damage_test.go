@@ -424,3 +424,24 @@ func TestOneSeriesCostsAFewLinesOfABlocksTables(t *testing.T) {
 	require.NoError(t, v.Verify())
 	require.ErrorAs(t, r.Read(id+spared/16), new(*CorruptError))
 }
+
+// A block's tables keep the last line that they have read, so each reader needs its own.
+func TestGoroutinesMayShareAView(t *testing.T) {
+	v := openTest(t, buildMany(t), Options{}).View()
+	defer v.Close()
+	var readers sync.WaitGroup
+	for way := range waysToRead {
+		want, err := readBy(v, way)
+		require.NoError(t, err)
+		for range 2 {
+			readers.Go(func() {
+				v.Volume([]ID{0, manySeries - 1}, math.MinInt64, math.MaxInt64)
+				v.present(math.MinInt64, math.MaxInt64)
+				if got, err := readBy(v, way); err != nil || !reflect.DeepEqual(want, got) {
+					t.Errorf("%s differ: %v", way, err)
+				}
+			})
+		}
+	}
+	readers.Wait()
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -124,4 +125,25 @@ func TestTheLateSamplesOfAnEntryShareAView(t *testing.T) {
 	require.Len(t, changes, 1)
 	require.Equal(t, `{__name__="up"}`, changes[0].Shared.String(), "the last sample counts too")
 	require.Less(t, (late-allocations(0))/series, 4.0, "for each late sample, of which its labels take 3")
+}
+
+// The second try finds the late samples stored. Some have shared a view by then, and some have not.
+func TestCachesHearOfTheLateSamplesOfAnEntryThatFailedHalfway(t *testing.T) {
+	limits := testLimits
+	limits.LateWindow = 2 * time.Hour
+	l := newLeader(t, limits)
+	l.wait(second)
+	var records []write.Record
+	for i := range int64(mostLate + 10) {
+		records = append(records, float("late"+strconv.FormatInt(i, 10), epoch-20*minute-i*writeCellMillis, 1))
+	}
+	whole := l.entry(false, append(records, float("last", epoch, 0.5))...)
+	_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Data: whole[:len(whole)-1]})
+	require.Error(t, err)
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.load()) // as after a restart
+	require.Equal(t, len(records), l.commit(whole).duplicates)
+	for _, r := range records {
+		requireWritten(t, l.Machine, l.now, r.T)
+	}
 }
