@@ -38,7 +38,7 @@ const (
 type memory struct {
 	history, root uint64
 	timeline      Timeline
-	ancestors     string // as in a Replica, once two of the shard's own stores have had the history
+	ancestors     string // as in a Replica, of the last history in its line that two of the shard's own stores have had
 }
 
 func (m memory) descendsFrom(history uint64) bool {
@@ -70,7 +70,7 @@ func (w *Watcher) objection(r Replica) string {
 		}
 	case r.History == r.Root && r.Root != m.root:
 		return otherRoot
-	case m.descendsFrom(r.History) && w.ownStoresWith(r.Shard, r.History) < len(w.placed[r.Shard]):
+	case m.descendsFrom(r.History) && !w.allHave(r.Shard, r.History):
 		return notUndone
 	case restarted && w.ownStoresWith(r.Shard, r.History) < 2:
 		return loneHistory
@@ -78,11 +78,20 @@ func (w *Watcher) objection(r Replica) string {
 	return ""
 }
 
+// allHave reports whether each store that should have a shard has that history of it now. An old report may be from before a fork.
+func (w *Watcher) allHave(shard int, history uint64) bool {
+	silent := func(s *store) bool { return !monotonic.Now().Before(s.leased) }
+	return w.ownStoresWith(shard, history) == len(w.placed[shard]) && !slices.ContainsFunc(w.placed[shard], silent)
+}
+
 // goBy takes a replica's log for the shard's. It drops what was recalled, unless the replica merely lags behind that.
 func (w *Watcher) goBy(r Replica) {
-	if m := w.memoryOf(r.Shard); r.Ancestors != "" && (w.ownStoresWith(r.Shard, r.History) >= 2 || r.History == m.history && m.ancestors != "") {
+	switch m := w.memoryOf(r.Shard); {
+	case r.Ancestors != "" && w.ownStoresWith(r.Shard, r.History) >= 2:
 		w.ancestors[r.Shard] = r.Ancestors
-	} else {
+	case m.ancestors != "" && (r.History == m.history || memory{ancestors: r.Ancestors}.descendsFrom(m.history)):
+		w.ancestors[r.Shard] = m.ancestors
+	default:
 		delete(w.ancestors, r.Shard)
 	}
 	w.timelines[r.Shard], w.histories[r.Shard], w.roots[r.Shard] = r.Timeline, r.History, r.Root

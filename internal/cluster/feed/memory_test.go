@@ -275,3 +275,43 @@ func TestTheFileFollowsWhileTheNodeRuns(t *testing.T) {
 		}
 	})
 }
+
+// hearHistory reports whether the node goes by a history once some stores have told it of that, for a while.
+func hearHistory(w *Watcher, history uint64, ancestors string, stores ...*store) bool {
+	for range 2 {
+		time.Sleep(2 * Lease)
+		for _, s := range stores {
+			r := Replica{History: history, Root: 1, Ancestors: ancestors, Timeline: Timeline{{history, 1}}, Progress: Progress{Serving: true, SafeTime: 1000}}
+			w.take(s, report{replicas: []Replica{r}}, monotonic.Now(), nil)
+		}
+	}
+	return w.histories[0] == history
+}
+
+// PW1. Its last report is from before the fork, and says nothing of what it has now.
+func TestAStoreThatIsOutOfReachHasNotGoneBack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		require.True(t, hearHistory(w, 1, "", own...))
+		w.take(own[2], report{}, monotonic.Now(), io.EOF)
+		require.True(t, hearHistory(w, 2, ofFirst, own[:2]...))
+		require.False(t, hearHistory(w, 1, "", own[:2]...))
+		require.Equal(t, notUndone, own[0].replicas[0].Problem)
+		require.True(t, hearHistory(w, 1, "", own...))
+	})
+}
+
+// PW2. The second fork binds the node to nothing yet, but the first still does.
+func TestALoneForkDoesNotFreeANodeFromAnEarlierOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for _, back := range []memory{{history: 1}, {history: 2, ancestors: ofFirst}} {
+			w, own, _ := watcherOfFour()
+			require.True(t, hearHistory(w, 2, ofFirst, own...))
+			for _, s := range own[:2] { // whose disks are lost
+				w.take(s, report{}, monotonic.Now(), nil)
+			}
+			require.True(t, hearHistory(w, 3, ofFirst+ofSecond, own[2]))
+			require.Equal(t, back.history == 2, hearHistory(w, back.history, back.ancestors, own[:2]...), "history %d", back.history)
+		}
+	})
+}
