@@ -8,4 +8,4 @@
 
 **Test.** `feed.TestTheFileFollowsTheOnlyStoreInReach`.
 
-**What stays** is part of H19: the file stands still for those 5 s, and while the only other store in reach is one that lacks the writes.
+**What stays** is part of H19: the file stands still for those 5 s, and while the only other store in reach is one that lacks the writes. `TestKnownTheFileHasWritesThatOnlyOneStoreInReachHas` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"sync"
 	"time"
@@ -86,6 +87,10 @@ func (n *Node) ownFault(ctx context.Context) error {
 		}
 	}
 	s.heard, s.heardByOthers = n.View().Heard, n.HeardByOthers()
+	maps.DeleteFunc(s.heardByOthers, func(name string, _ int64) bool {
+		_, listed := n.topology.Load().Node(name) // or else it may have been removed, and be sent no requests
+		return !listed
+	})
 	n.askOthers(ctx, &s)
 	return s.blame()
 }

@@ -111,3 +111,21 @@ func TestQueryNodesThatAreApartLearnFromTheStoresWhoIsCutOff(t *testing.T) {
 		stayReady(a, b)
 	})
 }
+
+// AW3. No load balancer sends to a node that has been removed, so it is no reason to drop those that are left.
+func TestAQueryNodeDoesNotDeferToOneThatHasBeenRemoved(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := storetest.StartStores(t, 6)
+		without, with := *c.Layout, *c.Layout
+		with.Version, without.Version = with.Version+1, without.Version+2
+		with.Nodes = append(slices.Clone(with.Nodes), topology.Node{Name: "query-1", Role: topology.Query})
+		c.SetTopology(t, &with)
+		startApart(t, c, "query-1")
+		c.SetTopology(t, &without)
+		last, cut := startApart(t, c, "query-0")
+		cut(c.Layout.Shards[5])
+		time.Sleep(10 * time.Second)
+		require.Contains(t, last.HeardByOthers(), "query-1")
+		require.NoError(t, last.Readiness())
+	})
+}

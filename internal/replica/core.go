@@ -48,6 +48,8 @@ type host interface {
 	send(to string, envelope []byte)
 	// lossy reports whether the network has lost or held up packets to a peer since the last call.
 	lossy(to string) bool
+	// broke reports whether the link to a peer has been down since the last call.
+	broke(to string) bool
 	// hangUp frees the link to a store until it is next used.
 	hangUp(to string)
 	open(shard int) (Machine, error)
@@ -285,6 +287,9 @@ func (c *core) tick() {
 	for _, p := range c.peers {
 		if c.host.lossy(p.name) {
 			p.lossyTill = c.ticks + lossyTicks
+		}
+		if c.host.broke(p.name) {
+			p.brokenTill = c.ticks + silenceTicks
 		}
 	}
 	for _, g := range c.held() {

@@ -87,10 +87,18 @@ func (g *Group) tickFollower() {
 	if g.quiet++; g.quiet >= silenceTicks {
 		_ = g.raft.ForgetLeader() // fails only in a mode that we do not use
 	}
+	if g.campaignAt > g.quiet+2*silenceTicks && slices.ContainsFunc(g.log.configuration().voters, g.core.mayHaveLostAVote) {
+		g.campaignIn(silenceTicks)
+	}
 	if g.quiet >= g.campaignAt && g.core.ticks >= g.restsTill && !g.awaitsWitnesses() {
 		_ = g.raft.Campaign() // a round of pre-votes, which disturbs no live leader
 		g.campaignIn(2)
 	}
+}
+
+// mayHaveLostAVote reports whether the link to a store that is running has just broken.
+func (c *core) mayHaveLostAVote(name string) bool {
+	return name != c.name && c.ticks < c.peer(name).brokenTill && c.inTouch(name)
 }
 
 // noteLeaderGone brings the campaign forward when the leader itself reports that it no longer leads.
@@ -125,7 +133,9 @@ func (g *Group) noteLeader() {
 		g.logger.Info("leading", "term", s.GetTerm())
 		g.quiet, g.led, g.handOverAt, g.commitAtHeartbeat = 0, 0, 0, g.log.commit
 		g.answeredAt = map[uint64]int{}
-		g.heavyLeads++
+		if !g.core.holdUps.crawls() { // or else this lead is not the cause
+			g.heavyLeads++
+		}
 		g.lastStamp = g.log.baseAt(g.log.last().index).stamp
 		g.proposeTick()
 		for range g.core.ticks % heartbeatTicks {
@@ -185,10 +195,10 @@ func (c *core) patienceWith(name string) int {
 }
 
 // syncTicks returns how much later a peer's answers may come for its slow disk. It
-// reads no message for up to three syncs, and then needs another to answer. Where packets are lost, no answer may come at all.
+// reads no message for up to three syncs, and then needs another to answer. Where packets are lost or the link breaks, no answer may come at all.
 func (c *core) syncTicks(name string) int {
-	if took := c.peer(name).slowestSync; took >= SlowSync && !c.lossy(c.peer(name)) {
-		return int(4 * min(took, steadyFor) / tick)
+	if p := c.peer(name); p.slowestSync >= SlowSync && !c.lossy(p) && c.ticks >= p.brokenTill {
+		return int(4 * min(p.slowestSync, steadyFor) / tick)
 	}
 	return 0
 }

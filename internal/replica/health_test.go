@@ -275,6 +275,40 @@ func TestALeaderThatIsCutOffDoesNotWaitForSlowDisks(t *testing.T) {
 	w.until("it steps down", 2*silence, func() bool { return !a.status(0).Leader })
 }
 
+// AW2.
+func TestALeaderWhoseLinksAreRejectedDoesNotWaitForSlowDisks(t *testing.T) {
+	t.Parallel()
+	w := worldWithLongLogs(t, 1)
+	a := w.store("a")
+	w.store("b").syncsIn(2 * time.Second)
+	w.run(10 * time.Second)
+	require.True(t, a.status(0).Leader)
+	for _, other := range []string{"b", "c"} {
+		w.broken[[2]string{"a", other}], w.broken[[2]string{other, "a"}] = true, true
+	}
+	w.until("it steps down", 3*silence, func() bool { return !a.status(0).Leader })
+}
+
+// AW2. The link is reset with the vote on it, so the wait has begun by the time that anybody knows.
+func TestAVoteThatIsLostInAResetAfterOneSlowSyncIsSoonAskedForAgain(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1)
+	a.kill()
+	for _, s := range []*store{b, c} {
+		s.process.syncs.add(5 * time.Second)
+	}
+	term := b.process.group(0).log.term
+	for start := w.time; min(b.process.group(0).log.term, c.process.group(0).log.term) == term; w.run(10 * time.Microsecond) {
+		require.Less(t, w.time-start, 5*time.Second)
+		if b.process.group(0).log.term > term {
+			w.broken[[2]string{"c", "b"}] = true
+		}
+	}
+	w.after(2*tick, func() { clear(w.broken) })
+	require.Less(t, w.untilWritesSucceed(), 5*time.Second)
+	require.Greater(t, b.process.group(0).log.term, term+1, "the first election must fail")
+}
+
 // The slow store's ticks, by which it gives up on the leader, stand still in each sync. Then its vote and the first entry take several more.
 func TestKnownAnElectionThatNeedsAVerySlowDiskTakesLong(t *testing.T) {
 	t.Parallel()
@@ -352,6 +386,24 @@ func TestStoresThatAreSlowOnlyWhileTheyLeadStopGivingWay(t *testing.T) {
 	term := g.log.term
 	w.run(45 * time.Second)
 	require.Equal(t, term, g.log.term)
+}
+
+// AW4. It stutters whether it leads or not, and in some of these runs it is elected twice.
+func TestAStoreThatStutteredBeforeItLedStillGivesWay(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := worldWithLongLogs(t, seed)
+		a, b, c := w.stores[0], w.stores[1], w.stores[2]
+		b.kill()
+		a.stutter(350 * time.Millisecond)
+		c.kill()
+		w.run(8 * time.Second)
+		c.start()
+		w.run(4 * time.Second)
+		b.start()
+		w.run(15 * time.Second)
+		require.True(t, b.status(0).Leader || c.status(0).Leader, "seed %d", seed)
+	}
 }
 
 // AZ2. As when a disk array that all stores share stalls, and the leader does not survive that.

@@ -275,6 +275,76 @@ func TestTheLastReplicaOfARevivedGroupIsSetAsideWhateverTheTerms(t *testing.T) {
 	require.Empty(t, retiredAfterRevival(t, 8))
 }
 
+// AW1. c is cut off over the move, and then leads two old disks. Having run all along, it takes a write as soon as its empty entry is committed.
+func TestTheLastReplicaOfARevivedGroupIsSetAsideBeforeItHasAppliedAnything(t *testing.T) {
+	t.Parallel()
+	for name, knows := range map[string]bool{"it does not know of the commit": false, "it has yet to replay its log": true} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+			w.manyHistories = true
+			w.listAllBut("d", "e", "f")
+			first, oldA, oldB := c.layout, a.disk.clone(), b.disk.clone()
+			w.run(time.Second)
+			w.isolate("c", true, true)
+			w.removed, w.shards = nil, [][]string{{"d", "e", "f"}, w.shards[1], w.shards[2]}
+			for _, s := range w.stores {
+				if s != c {
+					s.readTopology()
+				}
+			}
+			w.until("the shard has left", 3*time.Minute, func() bool { return a.process.group(0) == nil && b.process.group(0) == nil })
+			a.layout, b.layout = first, first
+			a.restartWith(oldA)
+			b.restartWith(oldB)
+			for _, s := range []*store{a, b} {
+				delete(w.cut, [2]string{"c", s.name})
+				delete(w.cut, [2]string{s.name, "c"})
+				s.syncsIn(20 * time.Millisecond)
+			}
+			closelyUntil := func(done func() bool) {
+				for start := w.time; !done(); w.run(10 * time.Microsecond) {
+					require.Less(t, w.time-start, 30*time.Second)
+					for _, s := range []*store{a, b} {
+						s.process.group(0).restsTill = s.process.ticks + restTicks
+					}
+				}
+			}
+			closelyUntil(func() bool { return c.status(0).Leader })
+			leader, saved, acknowledged := c.process.group(0), c.disk.machines[0], false
+			c.process.do(func() {
+				leader.propose([]byte("first"), func(_ uint64, _ any, err error) { acknowledged = err == nil })
+			})
+			closelyUntil(func() bool { return len(leader.proposals) > 0 })
+			closelyUntil(func() bool { return acknowledged })
+			if knows {
+				w.run(beat)
+			}
+			for _, s := range []*store{a, b, c} {
+				s.kill()
+			}
+			c.disk.machines[0] = saved
+			require.True(t, w.writesOn(c.disk, 0)["first"])
+			require.Equal(t, knows, w.committedOn(c.disk, 0)["first"])
+			for range 8 { // each takes the shard's own stores to a later term
+				for _, s := range w.stores[3:] {
+					s.restartWith(s.disk)
+				}
+				w.run(3 * time.Second)
+			}
+			c.start()
+			if g := c.process.group(0); knows { // as between two turns of a long replay
+				w.until("it has replayed its log", time.Second, func() bool { return g.applied == g.log.commit })
+				g.machine.(*simMachine).simState, g.applied, g.retryAt = saved, saved.index, 2*silenceTicks
+			}
+			clear(w.cut)
+			w.listAllBut()
+			w.until("c lets go", 10*time.Second, func() bool { return c.process.group(0) == nil })
+			require.Len(t, c.aside[0], 1)
+			require.True(t, w.writesOn(c.aside[0][0], 0)["first"])
+		})
+	}
+}
+
 // The logs no longer reach back to c's, and the shard's stores are in a much later term.
 func TestAReplicaThatWasOnlyDownDuringAMoveIsDeleted(t *testing.T) {
 	t.Parallel()

@@ -242,6 +242,7 @@ func (n *Node) enqueue(f func()) {
 func (n *Node) now() int64                      { return n.cfg.Now().UnixMilli() }
 func (n *Node) uptime() time.Duration           { return monotonic.Since(n.started) }
 func (n *Node) send(to string, b []byte)        { n.cfg.Peers.Get(to).Send(methodRaft, b) }
+func (n *Node) broke(to string) bool            { return n.cfg.Peers.Get(to).Broke() }
 func (n *Node) lossy(to string) bool            { return n.cfg.Peers.Get(to).Lossy() }
 func (n *Node) hangUp(to string)                { n.cfg.Peers.Get(to).HangUp() }
 func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }

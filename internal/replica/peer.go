@@ -178,6 +178,7 @@ type peer struct {
 	steadySince time.Duration // it has not been silent or slow since
 	slowTill    int           // the tick until which a slow round trip is remembered
 	lossyTill   int           // the same, for a lost packet
+	brokenTill  int           // the same, for a link that has failed
 	slowestSync time.Duration // as its reports last said
 
 	outbox     []message

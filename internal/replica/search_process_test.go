@@ -379,6 +379,7 @@ func (h *searchHost) post(context.Context, func(func(error))) error { panic("it 
 func (h *searchHost) now() int64                       { return epoch + h.skew.Milliseconds() }
 func (h *searchHost) uptime() time.Duration            { return 0 }
 func (h *searchHost) hangUp(string)                    {}
+func (h *searchHost) broke(string) bool                { return false }
 func (h *searchHost) lossy(string) bool                { return false }
 func (h *searchHost) recoveryAsked(int) bool           { return false }
 func (h *searchHost) recoveryAwaited(int) bool         { return true }

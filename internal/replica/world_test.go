@@ -43,6 +43,7 @@ type world struct {
 	removed []string // stores that the topology does not list
 	issued  *topology.Topology
 	cut     map[[2]string]bool // from, to
+	broken  map[[2]string]bool // the same, for links that are reset or rejected, and so lose no packets
 	noise   float64            // the share of messages lost, and of those long delayed
 	books   []*book            // by shard
 	sent    int
@@ -86,7 +87,7 @@ func (h *events) Pop() any {
 
 // newWorld founds three shards on a, b and c. The spare stores start empty.
 func newWorld(t *testing.T, seed uint64, spares ...string) *world {
-	w := &world{T: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}, steps: map[uint64]step{}, diskBytes: 1 << 30}
+	w := &world{T: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}, broken: map[[2]string]bool{}, steps: map[uint64]step{}, diskBytes: 1 << 30}
 	w.trace.SetSeed(traceSeed)
 	for range 3 {
 		w.shards = append(w.shards, []string{"a", "b", "c"})
@@ -331,7 +332,7 @@ func (p *process) post(context.Context, func(func(error))) error {
 func (p *process) send(to string, b []byte) {
 	w := p.store.world
 	_, listed := p.topology.Node(to) // or else it has no address
-	if w.sent++; !listed || w.isCut(p.name, to) || w.chance(w.noise) {
+	if w.sent++; !listed || w.isCut(p.name, to) || p.broke(to) || w.chance(w.noise) {
 		return
 	}
 	delay := w.upTo(time.Millisecond)
@@ -360,6 +361,8 @@ func (p *process) lossy(to string) bool {
 	w := p.store.world
 	return w.noise > 0 || w.isCut(p.name, to) || w.isCut(to, p.name) || max(p.store.tricklesFrom, w.store(to).tricklesFrom) > 0
 }
+
+func (p *process) broke(to string) bool { return p.store.broken[[2]string{p.name, to}] }
 
 func (p *process) open(shard int) (Machine, error) {
 	return &simMachine{process: p, shard: shard, simState: p.store.disk.machines[shard]}, nil

@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // These are the Ancestors of a history that descends from 1, or from 2.
@@ -113,6 +114,42 @@ func TestTheFileFollowsTheOnlyStoreInReach(t *testing.T) {
 		require.EqualValues(t, 9, savedAfter(500), "that report may be false")
 		require.EqualValues(t, 9, savedAfter(10))
 		require.EqualValues(t, 10, savedAfter(11))
+	})
+}
+
+// What stays of VY1.
+func TestKnownTheFileHasWritesThatOnlyOneStoreInReachHas(t *testing.T) {
+	var saved uint64
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		for entries := range uint64(20) {
+			hearLog(w, own[1], Timeline{{1, 5}}) // it is cut off from the other two, and this node from the third
+			hearLog(w, own[0], Timeline{{1, 5 + entries}})
+			saved = w.memories()[0].timeline.End().Entries
+			time.Sleep(rememberEvery)
+		}
+		require.GreaterOrEqual(t, saved, uint64(5))
+	})
+	known.Bug(t, "H19", func(t known.T) { require.Greater(t, saved, uint64(20)) })
+}
+
+// The store has forked the shard with stores that it has left, so its log goes on.
+func TestANodeIsNotHeldToAForkOfTheOnlyStoreInReach(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		for entries := range uint64(10) {
+			time.Sleep(rememberEvery)
+			r := Replica{History: 2, Root: 1, Ancestors: ofFirst, Timeline: Timeline{{2, 1 + entries}}, Progress: Progress{Serving: true, SafeTime: 1000}}
+			w.take(own[0], report{replicas: []Replica{r}}, monotonic.Now(), nil)
+			w.memories()
+		}
+		time.Sleep(2 * Lease)
+		for _, s := range slices.Concat(own[1:], own[1:]) {
+			time.Sleep(time.Millisecond)
+			hearLog(w, s, Timeline{{1, 5}})
+		}
+		require.NoError(t, w.Loss())
+		require.EqualValues(t, 1, w.memories()[0].history)
 	})
 }
 

@@ -31,6 +31,16 @@ func (p *Peer) Lossy() bool {
 	return h.bad || h.lost > before
 }
 
+// Broke reports whether a link to the peer is down, or has failed since the last call. What
+// was sent on it may be lost, though no packet was: it has been reset, or a firewall rejects it.
+func (p *Peer) Broke() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	broke := p.redialled || p.link != nil && p.link.ctx.Err() != nil
+	p.redialled = false
+	return broke
+}
+
 func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := l.peer.peers.Dial(ctx, address)
 	l.peer.refused.Store(errors.Is(err, syscall.ECONNREFUSED))

@@ -11,6 +11,25 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
+func TestABrokenLinkIsNoticedEvenIfItHasBeenReplaced(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	serveOn(t, l, echo)
+	peers := NewPeers(Identity{Cluster: "c", Node: "caller"}, &topology.Topology{Nodes: []topology.Node{{Name: "callee", RPC: l.Addr().String()}}})
+	defer peers.Close()
+	peer := peers.Get("callee")
+	_, err = peer.Call(t.Context(), "m", nil)
+	require.NoError(t, err)
+	require.False(t, peer.Broke())
+
+	old := peer.connect()
+	old.fail(net.ErrClosed)
+	require.True(t, peer.Broke())
+	require.Eventually(t, func() bool { return peer.connect() != old }, patience, 10*time.Millisecond)
+	require.True(t, peer.Broke())
+	require.False(t, peer.Broke())
+}
+
 func TestLostPacketsAreNoticed(t *testing.T) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -85,6 +85,8 @@ type Peer struct {
 	link   *link
 	timer  *time.Timer // of the next check
 	checks int         // that count towards Lost
+
+	redialled bool // since the last Broke; mu guards it
 }
 
 // uptime starts at an hour, so that a reading of 0 is long ago and means never.
@@ -136,6 +138,7 @@ func (p *Peer) connect() *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.link == nil || p.link.ctx.Err() != nil && p.link.age() > redialAfter {
+		p.redialled = p.link != nil
 		p.link = dial(p)
 	}
 	return p.link
