@@ -10,7 +10,7 @@ A group that must skip all the same fills the hole later, with the results of it
 **Test.** `rules.TestAGroupThatGainsGoesOnCatchingUp`, `TestRulesMakeUpForAnOutageOfHours`, `TestAlertsDoNotWaitLongForAnOutageOfHalfADay`, `TestASlowGroupMakesUpForAnOutage`.
 
 **Cost.** Its alerts are late for longer, though no longer than the outage lasted. After an outage of over 2 hours they are up to 5 minutes later than before.
-A result that fills a hole costs two queries, and may delay the group's next evaluation by as long as that takes. Hellos have one more field.
+A result that fills a hole costs two queries (three near its end), and may delay the group's next evaluation by as long as that takes. Hellos have one more field.
 
 **Open.** The hole stays if the seal gets into it first (`TestKnownAGroupWithNoTimeToSpareMakesUpForAnOutage`): evaluations must be made in order, so it is the price of alerts that are current.
-It also stays in `ALERTS` and what is recorded of those, and if all query nodes restart, since only they know of it. With a late window of minutes, a result must be written before a slow sender's backlog is in, or never.
+It also stays in `ALERTS` and what is recorded of those, and if all query nodes restart, since only they know of it. It stays where filling it would give wrong values: see [RW1](bug-RW1-fill-only-what-is-repeatable.md) and [RW2](bug-RW2-fill-with-the-same-rules.md). With a late window of minutes, a result must be written before a slow sender's backlog is in, or never.

@@ -3,9 +3,11 @@ package rules
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 )
@@ -24,7 +26,10 @@ const (
 
 // A hole has the first evaluation that is still left out, and the one that the group went on with, in Unix milliseconds.
 // Filling it ends with stale markers for the latter, and then From is past To.
-type hole struct{ From, To int64 }
+type hole struct {
+	From, To int64
+	Recipe   uint64 // the group's, when it left the hole. The results of other rules would not join up with those on either side.
+}
 
 func (h hole) open() bool { return h.To != 0 && h.From <= h.To }
 
@@ -51,14 +56,40 @@ func (g *group) setHole(h hole) {
 func (g *group) skipTo(next time.Time) {
 	gap := next.Sub(g.due)
 	g.ruler.metrics.missed.Add(float64(gap/g.interval) * float64(len(g.rules)))
-	h, old := hole{g.due.UnixMilli(), next.UnixMilli()}, g.ruler.holeOf(g.spec.id)
+	h, old := hole{g.due.UnixMilli(), next.UnixMilli(), g.recipe()}, g.ruler.holeOf(g.spec.id)
 	if gap > max(leastHole, g.interval) || old.To == h.From {
 		if old.open() {
-			h.From = min(h.From, old.From)
+			h.From, h.Recipe = min(h.From, old.From), old.Recipe
 		}
 		g.setHole(h)
 	}
 	g.due = next
+}
+
+// recipe is a hash of what decides the samples that the group records.
+func (g *group) recipe() uint64 {
+	text := fmt.Append(nil, g.interval, g.offset)
+	for _, r := range g.rules {
+		if r.alerting == nil {
+			text = fmt.Appendf(text, "%q%q", r.identity, r.text.Expr)
+		}
+	}
+	return xxhash.Sum64(text)
+}
+
+// repeatable reports whether the group records, and its results for a time are the same whenever they are computed. They are not if a rule
+// reads ALERTS, which are not made up for, or what it or a later rule records, maybe through another group: each result then builds on the one before.
+func (g *group) repeatable() (records bool) {
+	if slices.ContainsFunc(g.ruler.ruleSet().sourcesOf(g.spec.id), func(s source) bool { return s.mutual }) {
+		return false
+	}
+	for i, r := range g.rules {
+		if r.alerting == nil && (r.readsAlerts() || slices.ContainsFunc(g.rules[i:], r.selectors.mayReadFrom)) {
+			return false
+		}
+		records = records || r.alerting == nil
+	}
+	return records
 }
 
 // pastSourcesHoles returns at, unless an evaluation then would read a hole of another group. Then it returns when that ends.
@@ -83,13 +114,12 @@ func (g *group) fill(ctx context.Context, now time.Time) bool {
 	if !h.open() || g.outdated {
 		return false
 	}
-	// Once the seal has got into a hole, it stays. So it does if it is of ALERTS, which are not made up for.
+	// Once the seal has got into a hole, it stays.
 	at := g.dueAfter(timeOf(h.From - 1))
-	if at.Add(-g.offset-handover).UnixMilli() <= g.ruler.cluster.View().Seal || !at.Before(g.due) || g.due.Sub(at) > longestOutage || g.pastSourcesHoles(at, now).After(at) {
+	if at.Add(-g.offset-handover).UnixMilli() <= g.ruler.cluster.View().Seal || !latest(at, timeOf(h.To)).Before(g.due) || g.due.Sub(at) > longestOutage || g.pastSourcesHoles(at, now).After(at) {
 		return false
 	}
-	rules := slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting != nil })
-	if len(rules) == 0 || slices.ContainsFunc(rules, (*rule).readsAlerts) {
+	if h.Recipe != g.recipe() || !g.repeatable() {
 		return false
 	}
 	select {
@@ -98,37 +128,65 @@ func (g *group) fill(ctx context.Context, now time.Time) bool {
 	default:
 		return false
 	}
-	for _, r := range rules {
-		if err := g.fillFor(ctx, r, at, at.UnixMilli() >= h.To); outOfReach(err) || ctx.Err() != nil {
+	for _, batch := range g.batches { // The next evaluation waits meanwhile.
+		errs := g.each(batch, func(r *rule) error {
+			if r.alerting != nil {
+				return nil
+			}
+			return g.fillFor(ctx, r, at, timeOf(h.To))
+		})
+		if slices.ContainsFunc(errs, outOfReach) || ctx.Err() != nil {
 			return false
 		} // Any other error is the rule's own, and costs only this result.
 	}
-	g.setHole(hole{at.Add(g.interval).UnixMilli(), h.To})
+	g.setHole(hole{at.Add(g.interval).UnixMilli(), h.To, h.Recipe})
 	return true
 }
 
-// fillFor records a rule's result for a time, unless it has been. The result before it is computed again, to see which series have ended.
-func (g *group) fillFor(ctx context.Context, r *rule, at time.Time, recorded bool) error {
-	before, e := &evaluation{group: g, at: at.Add(-g.interval), hurry: true}, &evaluation{group: g, at: at, hurry: true}
-	defer func() { g.ruler.metrics.cpu.Add(before.release() + e.release()) }()
-	previous, _, err := before.compute(ctx, r)
+// fillFor records a rule's result for a time in a hole, or only its stale markers for the time that the group went on with.
+// The result before it is computed again, to see which series have ended.
+func (g *group) fillFor(ctx context.Context, r *rule, at, wentOn time.Time) error {
+	e := &evaluation{group: g, hurry: true}
+	defer func() { g.ruler.metrics.cpu.Add(e.release()) }()
+	resultAt := func(t time.Time) (result promql.Vector, err error) {
+		e.at = t
+		result, _, err = e.compute(ctx, r)
+		return result, err
+	}
+	previous, err := resultAt(at.Add(-g.interval))
 	if outOfReach(err) {
 		return err
 	}
-	result, _, err := e.compute(ctx, r)
+	result, err := resultAt(at)
 	if err != nil {
 		return err
 	}
+	samples := endings(previous, result, at.Add(-g.offset))
+	if at.Before(wentOn) {
+		samples = append(samples, result...)
+	}
+	// What reads the times after the hole looks back into it. So a series must end there before it begins.
+	if at.Before(wentOn) && wentOn.Sub(at) <= leastHole {
+		after, err := resultAt(wentOn)
+		if err == nil {
+			_, err = g.ruler.record(ctx, endings(result, after, wentOn.Add(-g.offset)))
+		}
+		if outOfReach(err) {
+			return err
+		}
+	}
+	_, err = g.ruler.record(ctx, samples)
+	return err
+}
+
+// endings returns stale markers for the series of a result that a later one lacks.
+func endings(result, later promql.Vector, at time.Time) promql.Vector {
 	ended := seriesSet{}
-	ended.noteAll(previous)
-	for _, s := range result {
+	ended.noteAll(result)
+	for _, s := range later {
 		delete(ended, string(s.Metric.Bytes(nil)))
 	}
-	if recorded {
-		result = promql.Vector{}
-	}
-	_, err = g.ruler.record(ctx, append(result, ended.staleMarkers(at.Add(-g.offset))...))
-	return err
+	return ended.staleMarkers(at)
 }
 
 func (r *rule) readsAlerts() bool {

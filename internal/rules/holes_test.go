@@ -1,6 +1,9 @@
 package rules
 
 import (
+	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,5 +95,142 @@ func TestAGroupDoesNotOvertakeAnotherAfterAnOutageOfHours(t *testing.T) {
 		for _, p := range w.points("z", began) {
 			require.Equal(t, 1.0, p.F)
 		}
+	})
+}
+
+// leaveHole runs a group that has an alert and more rules, and makes it leave a hole of about a quarter of an hour. It returns once that is
+// there. Until the test sets slow to false, the group has little time to fill it.
+func (w *world) leaveHole(rules string) (slow *atomic.Bool) {
+	w.saveSlow(rules)
+	slow = new(atomic.Bool)
+	w.before = func(_ string, samples promql.Vector) error {
+		if slow.Load() && samples[0].Metric.Get("__name__") == "slow" {
+			time.Sleep(50 * time.Second)
+		}
+		return nil
+	}
+	w.start("a")
+	time.Sleep(3 * time.Minute)
+	slow.Store(true)
+	w.loseQuorum(15 * time.Minute)
+	time.Sleep(9 * time.Minute)
+	require.Less(w, w.behind("slow"), 3*time.Minute)
+	return slow
+}
+
+func (w *world) saveSlow(rules string) {
+	w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: slow, expr: vector(1)}, {alert: A, expr: vector(1)}, %s]}]`, rules)
+}
+
+// RW1. The group went on counting from nothing, so the hole cannot hold what comes before that.
+func TestAHoleIsNotFilledByARuleThatReadsItself(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.leaveHole(`{record: n, expr: (n or on() vector(0)) + 1}`).Store(false)
+		time.Sleep(5 * time.Minute)
+		points := w.points("n", time.Time{})
+		for i, p := range points[1:] {
+			if p.T-points[i].T == 60_000 {
+				require.Equal(w, points[i].F+1, p.F)
+			}
+		}
+	})
+}
+
+// RW1. A rule that reads a later one is an evaluation behind it, but not when its last result is computed again.
+func TestAHoleIsNotFilledWithoutItsStaleMarkers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.leaveHole(`{record: copy, expr: third}, {record: third, expr: "floor(vector(time() / 60)) % 3 == 0"}`).Store(false)
+		time.Sleep(5 * time.Minute)
+		points := w.points("copy", time.Time{})
+		for i, p := range points[1:] {
+			if p.T-points[i].T <= 3*60_000 {
+				require.NotEqual(w, value.IsStaleNaN(points[i].F), value.IsStaleNaN(p.F), i)
+			}
+		}
+	})
+}
+
+// RW2. Nothing would end the new series where the hole ends and the old one goes on.
+func TestAHoleIsNotFilledByChangedRules(t *testing.T) {
+	inWorld(t, func(w *world) {
+		slow := w.leaveHole(`{record: x, expr: vector(1), labels: {v: old}}`)
+		w.saveSlow(`{record: x, expr: vector(1), labels: {v: new}}`)
+		time.Sleep(3 * time.Minute)
+		slow.Store(false)
+		time.Sleep(5 * time.Minute)
+		old := w.points(`x{v="old"}`, time.Time{})
+		require.GreaterOrEqual(t, w.points(`x{v="new"}`, time.Time{})[0].T, old[len(old)-1].T)
+	})
+}
+
+// RW3. The rules take 10 s side by side, and over 6 minutes one after another.
+func TestFillingAHoleDoesNotHoldAlertsUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var rules []string
+		for i := range 40 {
+			rules = append(rules, fmt.Sprintf("{record: x%d, expr: vector(1)}", i))
+		}
+		w.save("rules", `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: vector(1)}, %s]}]`, strings.Join(rules, ","))
+		var took atomic.Int64
+		w.before = func(_ string, samples promql.Vector) error {
+			if strings.HasPrefix(samples[0].Metric.Get("__name__"), "x") {
+				time.Sleep(time.Duration(took.Load()))
+			}
+			return nil
+		}
+		w.start("a")
+		time.Sleep(2 * time.Minute)
+		began := time.Now()
+		took.Store(int64(50 * time.Second))
+		w.loseQuorum(15 * time.Minute)
+		time.Sleep(6 * time.Minute)
+		took.Store(int64(10 * time.Second))
+		time.Sleep(12 * time.Minute)
+		w.requireFiring("A")
+		require.GreaterOrEqual(t, len(w.points("x0", began)), int(time.Since(began)/time.Minute)-1)
+	})
+}
+
+// RW1. Two groups count together.
+func TestAHoleIsNotFilledByGroupsThatReadEachOther(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("more", `groups: [{name: one, interval: 1m, rules: [{record: m, expr: n * x}]},
+			{name: two, interval: 1m, rules: [{record: n, expr: (m or on() vector(0)) + x}]}]`)
+		w.leaveHole(`{record: x, expr: vector(1)}`).Store(false)
+		time.Sleep(10 * time.Minute)
+		points := w.points("n", time.Time{})
+		for i, p := range points[1:] {
+			if p.T-points[i].T == 60_000 {
+				require.GreaterOrEqual(w, p.F, points[i].F)
+			}
+		}
+	})
+}
+
+// RW4. A series comes and goes within the hole, which is filled soon after it was left.
+func TestFillingAHoleRaisesNoAlertForWhatIsOver(t *testing.T) {
+	inWorld(t, func(w *world) {
+		began := time.Now().Unix()
+		w.save("rules", `groups: [
+			{name: g, interval: 1m, rules: [{record: slow, expr: vector(1)}, {record: x, expr: "vector(time()) > %d < %d"}, {alert: A, expr: vector(0) > 1}]},
+			{name: reader, interval: 1s, rules: [{alert: Outdated, expr: time() - x > 90}]}]`, began+15*60, began+23*60)
+		var took atomic.Int64
+		w.before = func(_ string, samples promql.Vector) error {
+			if samples[0].Metric.Get("__name__") == "slow" {
+				time.Sleep(time.Duration(took.Load()))
+			}
+			return nil
+		}
+		w.start("a")
+		time.Sleep(3 * time.Minute)
+		took.Store(int64(50 * time.Second))
+		w.loseQuorum(15 * time.Minute)
+		for w.behind("slow") > 3*time.Minute {
+			time.Sleep(time.Second)
+		}
+		took.Store(int64(3 * time.Second))
+		time.Sleep(5 * time.Minute)
+		require.GreaterOrEqual(t, len(w.points("x", time.Time{})), 7)
+		w.requireFiring()
 	})
 }

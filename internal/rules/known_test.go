@@ -66,3 +66,24 @@ func TestKnownAlertsOnRecordedSeriesGoOnAfterACorrectionBackwards(t *testing.T) 
 	})
 	known.Bug(t, "RX5", func(t known.T) { require.True(t, fires) })
 }
+
+// It needs each to wait for the other. That depends on when in the minute they are due, and so on the name of the test.
+func TestKnownSlowGroupsThatReadEachOtherCatchUp(t *testing.T) {
+	var behind time.Duration
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: x, expr: vector(1)}, {alert: A, expr: y > 1}]},
+			{name: other, interval: 1m, rules: [{record: y, expr: x}]}]`)
+		w.before = func(_ string, samples promql.Vector) error {
+			if samples[0].Metric.Get("__name__") == "x" {
+				time.Sleep(50 * time.Second)
+			}
+			return nil
+		}
+		w.start("a")
+		time.Sleep(3 * time.Minute)
+		w.loseQuorum(15 * time.Minute)
+		time.Sleep(25 * time.Minute)
+		behind = w.behind("x")
+	})
+	known.Bug(t, "RW5", func(t known.T) { require.Less(t, behind, 3*time.Minute) })
+}
