@@ -66,9 +66,13 @@ func (g *group) skipTo(next time.Time) {
 	g.due = next
 }
 
-// recipe is a hash of what decides the samples that the group records.
+// recipe is a hash of what decides the samples that the group records. That includes which groups it reads, since only their holes hold it back.
 func (g *group) recipe() uint64 {
-	text := fmt.Append(nil, g.interval, g.offset)
+	var sources uint64 // in any order
+	for _, s := range g.ruler.ruleSet().sourcesOf(g.spec.id) {
+		sources ^= s.id
+	}
+	text := fmt.Append(nil, g.interval, g.offset, sources)
 	for _, r := range g.rules {
 		if r.alerting == nil {
 			text = fmt.Appendf(text, "%q%q", r.identity, r.text.Expr)

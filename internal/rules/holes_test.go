@@ -234,3 +234,19 @@ func TestFillingAHoleRaisesNoAlertForWhatIsOver(t *testing.T) {
 		w.requireFiring()
 	})
 }
+
+// VW2. Under its new name the group that is read has no hole to fill, but its results are missing all the same.
+func TestAHoleIsNotFilledFromThatOfARenamedGroup(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("more", `groups: [{name: reader, interval: 1m, rules: [{record: z, expr: x or vector(0)}]}]`)
+		began := time.Now()
+		slow := w.leaveHole(`{record: x, expr: vector(1)}`)
+		w.save("rules", `groups: [{name: renamed, interval: 1m, rules: [{record: x, expr: vector(1)}]}]`)
+		slow.Store(false)
+		time.Sleep(10 * time.Minute)
+		require.Less(w, w.behind("z"), 2*time.Minute)
+		for _, p := range w.points("z", began.Add(2*time.Minute)) {
+			require.Equal(w, 1.0, p.F, p)
+		}
+	})
+}

@@ -38,7 +38,7 @@ const (
 type memory struct {
 	history, root uint64
 	timeline      Timeline
-	ancestors     string // as in a Replica, of the last history in its line that two of the shard's own stores have had
+	ancestors     string // as in a Replica, but only those that two of the shard's own stores have told of
 }
 
 func (m memory) descendsFrom(history uint64) bool {
@@ -48,6 +48,15 @@ func (m memory) descendsFrom(history uint64) bool {
 		}
 	}
 	return false
+}
+
+func (m memory) ancestorsSharedWith(r Replica) (shared string) {
+	for rest := r.Ancestors; len(rest) >= 8; rest = rest[8:] {
+		if m.descendsFrom(binary.LittleEndian.Uint64([]byte(rest[:8]))) {
+			shared += rest[:8]
+		}
+	}
+	return shared
 }
 
 // memoryOf returns what the node has heard of a shard, before its start or since.
@@ -91,6 +100,8 @@ func (w *Watcher) goBy(r Replica) {
 		w.ancestors[r.Shard] = r.Ancestors
 	case m.ancestors != "" && (r.History == m.history || memory{ancestors: r.Ancestors}.descendsFrom(m.history)):
 		w.ancestors[r.Shard] = m.ancestors
+	case m.ancestorsSharedWith(r) != "":
+		w.ancestors[r.Shard] = m.ancestorsSharedWith(r)
 	default:
 		delete(w.ancestors, r.Shard)
 	}

@@ -352,3 +352,20 @@ func TestALoneForkDoesNotFreeANodeFromAnEarlierOne(t *testing.T) {
 		}
 	})
 }
+
+// VW1. The second recovery is repeated on another store, so the last fork does not descend from the one that the node goes by.
+func TestTwoLoneForksDoNotFreeANodeFromAnEarlierOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		require.True(t, hearHistory(w, 2, ofFirst, own...))
+		for i, history := range []uint64{3, 4} {
+			for _, s := range own {
+				w.take(s, report{}, monotonic.Now(), nil)
+			}
+			require.True(t, hearHistory(w, history, ofFirst+ofSecond, own[1+i]))
+		}
+		require.False(t, hearHistory(w, 1, "", own[:2]...))
+		require.Equal(t, notUndone, own[0].replicas[0].Problem)
+		require.True(t, hearHistory(w, 1, "", own...))
+	})
+}
