@@ -87,3 +87,27 @@ func TestKnownSlowGroupsThatReadEachOtherCatchUp(t *testing.T) {
 	})
 	known.Bug(t, "RW5", func(t known.T) { require.Less(t, behind, 3*time.Minute) })
 }
+
+func TestKnownAReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor(t *testing.T) {
+	var points []promql.FPoint
+	inWorld(t, func(w *world) {
+		const rules = `groups: [{name: %s, interval: 1m, rules: [{record: x, expr: vector(1)}]},
+			{name: reader, interval: 1m, rules: [{record: z, expr: x or vector(0)}]}]`
+		w.save("rules", rules, "g")
+		w.start("a")
+		time.Sleep(4 * time.Minute)
+		stopped := time.Now()
+		w.kill("a")
+		time.Sleep(15 * time.Minute)
+		w.save("rules", rules, "renamed")
+		w.start("a")
+		time.Sleep(5 * time.Minute)
+		points = w.points("z", stopped)
+		require.NotEmpty(w, points)
+	})
+	known.Bug(t, "VW3", func(t known.T) {
+		for _, p := range points {
+			require.Equal(t, 1.0, p.F)
+		}
+	})
+}
