@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // This is TestOperatorsLoseNothing on six stores, among moves and power cuts, and with any folder put back, however old.
@@ -241,7 +243,7 @@ func TestTheLastCopyOfAShardThatHasMovedIsKept(t *testing.T) {
 
 // retiredAfterRevival has c take a few writes in a revived group, which then loses its other two disks. Only then does c
 // hear of the move. It returns the writes that are neither served nor on c.
-func retiredAfterRevival(t *testing.T, restarts int) (lost []string) {
+func retiredAfterRevival(t *testing.T, restarts int, last ...func(c *store)) (lost []string) {
 	w, a := revivedWorld(t, 1)
 	b, c := w.store("b"), w.store("c")
 	before := c.writesOn(c.disk, 0)
@@ -256,6 +258,10 @@ func retiredAfterRevival(t *testing.T, restarts int) (lost []string) {
 	}
 	w.run(3 * time.Second)
 	committed := w.committedOn(c.disk, 0)
+	for _, harm := range last {
+		harm(c)
+		w.run(time.Second)
+	}
 	w.listAllBut()
 	w.until("c lets go", 10*time.Second, func() bool { return c.process.group(0) == nil })
 	kept := w.store("d").served(0)
@@ -273,6 +279,22 @@ func TestTheLastReplicaOfARevivedGroupIsSetAside(t *testing.T) {
 func TestTheLastReplicaOfARevivedGroupIsSetAsideWhateverTheTerms(t *testing.T) {
 	t.Parallel()
 	require.Empty(t, retiredAfterRevival(t, 8))
+}
+
+func damageSamples(c *store) {
+	c.spoilt = true
+	c.process.group(0).ReportCorrupt(os.ErrInvalid)
+}
+
+func TestTheLastReplicaOfARevivedGroupIsSetAsideThoughItIsDamaged(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, retiredAfterRevival(t, 8, damageSamples))
+}
+
+func TestKnownTheLastReplicaOfARevivedGroupIsSetAsideThoughItCannotLoad(t *testing.T) {
+	t.Parallel()
+	lost := retiredAfterRevival(t, 8, damageSamples, func(c *store) { c.restartWith(c.disk) })
+	known.Bug(t, "AW5", func(t known.T) { require.Empty(t, lost) })
 }
 
 // AW1. c is cut off over the move, and then leads two old disks. Having run all along, it takes a write as soon as its empty entry is committed.

@@ -218,16 +218,17 @@ func (g *Group) retire(reporter string) {
 	if r := g.newestConfiguration(); r.index == 0 || r.needs(name) {
 		return
 	}
-	switch hasState := g.applied > 0 && !g.log.machineUnfit(); {
+	traced := g.applied > 0 && !g.log.machineCorrupt // damaged files do not spoil the trace of a machine that has loaded
+	switch {
 	case g.isRevived():
 		g.giveWay("the shard had moved away, and has gone on here too, from old disks", g.newestConfiguration())
 		return
 	case g.sound() && g.applied < g.log.commit && g.machineErr == nil && g.log.damage == nil:
 		return // the machine's trace does not show all of the log yet
-	case (g.log.exists() || hasState) && !g.isSuccessor(reporter):
+	case (g.log.exists() || traced) && !g.isSuccessor(reporter):
 		g.awaitsSuccessor = true
 		return
-	case hasState && !g.machine.LeadsTo(g.reportOf(reporter).trace), g.log.endsInUntracedTerm():
+	case traced && !g.machine.LeadsTo(g.reportOf(reporter).trace), g.log.endsInUntracedTerm():
 		g.giveWay("the shard has moved away, and its new stores cannot show that they have all that this one has", g.newestConfiguration())
 		return
 	}
