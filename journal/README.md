@@ -155,6 +155,6 @@ those were mended. The open ones are the README's [known issues](../README.md#kn
 | Found by the check of the promises | [CX1](bug-CX1-answer-one-heartbeat-of-many.md) [CX2](bug-CX2-recover-outlasts-the-leases.md) [CX3](bug-CX3-drop-a-segment-that-is-gone.md) [CX4](bug-CX4-stamp-by-the-checked-reading.md) [CX5](bug-CX5-one-failed-read-is-enough.md) [CX6](bug-CX6-a-query-waits-for-a-seal-that-has-leapt.md) [CX7](bug-CX7-a-leader-that-stutters-in-short-pauses.md) [CX8](bug-CX8-abandoned-panels-slow-stores-that-share-cores.md) [CX9](bug-CX9-a-long-comparison-stops-a-store.md) [CX10](bug-CX10-the-rules-fault-looks-too-soon.md) [CY1](bug-CY1-a-receipt-names-its-era.md) [CY2](bug-CY2-holders-are-read-again.md) [CY3](bug-CY3-small-stages-count-as-transfer.md) [CY4](bug-CY4-stores-tell-who-is-cut-off.md) [CY6](bug-CY6-a-shard-that-has-nothing-of-the-job.md) |
 | Found in the fixes to clocks, backups and leaders | [TX1](bug-TX1-a-leader-that-limps-first-hands-on-its-log.md) [TX2](bug-TX2-a-catalogue-names-its-roots.md) [TX3](bug-TX3-keep-deletes-only-its-own.md) [TX4](bug-TX4-limping-is-judged-by-fresh-reports.md) [TX5](bug-TX5-a-very-slow-disk-beside-a-dead-store.md) |
 | Replication | [GY1](bug-GY1-samples-ahead-of-the-log.md) [GY2](bug-GY2-save-before-the-log-is-dropped.md) [GY3](bug-GY3-a-follower-checks-what-it-has-committed.md) [GY4](bug-GY4-an-empty-disk-waits-for-no-lost-history.md) [GY5](bug-GY5-retire-only-beside-a-successor.md) [GY6](bug-GY6-the-last-replica-of-a-revived-group.md) [GY7](bug-GY7-an-empty-disk-gives-way-once.md) [GZ1](bug-GZ1-delete-on-a-fresh-report.md) [GZ2](bug-GZ2-samples-without-a-log-wait-for-a-successor.md) [GZ3](bug-GZ3-empty-replicas-take-the-leaders-word.md) [GZ4](bug-GZ4-chance-stalls-depose-no-leader.md) [GZ5](bug-GZ5-the-search-of-a-demotion-begins-with-one.md) |
-| The memory of query nodes | [LY1](bug-LY1-remember-only-what-two-stores-say.md) [LY2](bug-LY2-a-query-node-keeps-state.md) |
+| The memory of query nodes | [LY1](bug-LY1-remember-only-what-two-stores-say.md) [LY2](bug-LY2-a-query-node-keeps-state.md) [LY3](bug-LY3-replies-that-pile-up-in-a-pause.md) |
 | Found in a last review | [VW1](bug-VW1-a-lone-fork-keeps-shared-ancestors.md) [VW2](bug-VW2-fill-from-the-same-groups.md) [VW3](bug-VW3-a-group-that-is-renamed-during-a-stop.md) [VX1](bug-VX1-a-node-that-stops-sends-its-queue.md) [VX2](bug-VX2-links-count-toward-a-request.md) [VY1](bug-VY1-remember-the-only-store-in-reach.md) [VY2](bug-VY2-the-file-of-histories-keeps-up.md) |
 | Found at full size | [PW1](bug-PW1-a-silent-store-has-not-gone-back.md) [PW2](bug-PW2-a-lone-fork-keeps-earlier-ancestors.md) [PX1](bug-PX1-a-founding-left-every-store-linked-to-every-other.md) [PX2](bug-PX2-settings-were-asked-of-every-store.md) [PX3](bug-PX3-the-fixes-overload-one-machine.md) |

@@ -51,6 +51,7 @@ type lane struct {
 	joinable  map[any]*group       // the groups that have not ended, by their rows and by their requests
 	served    map[string]time.Time // when each client that waits last had a group leave
 	since     time.Time            // some group has been waiting
+	pile      int                  // the most that waited within pileWithin of that
 	ticket    int64                // of the last group that left
 	yielding  bool                 // to the refreshes of cached panels
 	surging   map[string]time.Time // when each client was last refused, within surgeMemory
@@ -256,7 +257,7 @@ func (l *lane) enter(g *group, unwanted bool) {
 		return
 	}
 	if len(l.waiting) == 0 {
-		l.since = g.entered
+		l.since, l.pile = g.entered, 0
 	}
 	l.waiting = append(l.waiting, g)
 }

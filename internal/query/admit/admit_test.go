@@ -465,6 +465,13 @@ func TestABurstThatEndsByItselfIsNotRefused(t *testing.T) {
 	})
 }
 
+// LY3.
+func TestRepliesThatPiledUpInAPauseAreNotRefusedForTheirPace(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		require.Empty(t, n.refused(n.sendMany(700, func(int) *read { return reply("a", 25*ms) })...))
+	})
+}
+
 func TestWhileTheCacheIsColdMoreMayWaitButNoLonger(t *testing.T) {
 	for crowd, cold := range map[int64]bool{0: false, 12: true} {
 		onNode(t, func(t *testing.T, n *node) {

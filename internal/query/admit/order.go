@@ -32,6 +32,8 @@ const (
 	// Until a queue has had to refuse, what fills it may be a burst that ends by itself, such as the requests
 	// that have piled up during a pause of this node. It may then be burstWait long, up to largestBurst.
 	burstWait, largestBurst = 8 * time.Second, 1000
+	// The replies that come within pileWithin are a burst whatever their pace: until all have been evaluated, they share the cores with that.
+	pileWithin = 4 * time.Second
 	// unpricedWait takes the place of oneOffWait in the light queue: see lightPatience.
 	unpricedWait = 750 * time.Millisecond
 	// replyWait takes the place of oneOffWait for replies, each of which holds its result meanwhile.
@@ -186,6 +188,12 @@ func (l *lane) refuse(now time.Time, crowd int) {
 	burstPlaces := float64(fewOneOffs)
 	if l.patience != unpricedWait {
 		burstPlaces = max(burstPlaces, min(rate*burstWait.Seconds(), largestBurst))
+	}
+	if l.patience == replyWait {
+		if now.Sub(l.since) < pileWithin {
+			l.pile = max(l.pile, len(l.waiting))
+		}
+		burstPlaces = max(burstPlaces, float64(min(l.pile, largestBurst)))
 	}
 	longest := longestWait
 	switch {
