@@ -46,6 +46,9 @@ func (s *server) remoteRead(c *call) error {
 			if err != nil {
 				return stats, err
 			}
+			if i == 0 { // The seal does not move back, so this one holds for all.
+				c.setSealed(read.SealedThrough())
+			}
 			results[i], err = root.Samples(ctx, l, read, c.account)
 			if stats = read.Stats(); err != nil {
 				return stats, err

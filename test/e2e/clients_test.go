@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	promapi "github.com/prometheus/client_golang/api"
 	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/common/config"
@@ -226,6 +227,12 @@ func TestRemoteReadReturnsRawSamples(t *testing.T) {
 		}
 		require.Equal(t, 1, histograms, kind)
 		require.False(t, set.Next(), kind)
+
+		request, err := (&prompb.ReadRequest{Queries: []*prompb.Query{q, q}, AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind}}).Marshal()
+		require.NoError(t, err)
+		before := sealOf(t, c.Query("1", start))
+		sealed := sealOf(t, c.Do(http.MethodPost, "/api/v1/read", snappy.Encode(nil, request)))
+		require.WithinRange(t, sealed, before, sealOf(t, c.Query("1", start)), kind)
 	}
 }
 
