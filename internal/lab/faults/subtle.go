@@ -26,6 +26,7 @@ var Subtle = []Fault{
 	{Name: "lost-files", Help: "files of a zone's running stores are cut short or deleted", once: true, run: (*trial).lostFiles},
 	{Name: "failed-reads", Help: "reads of files fail in a zone, and then on all stores, which later restart", needs: traces, once: true, run: (*trial).failedReads},
 	{Name: "hung-syncs", Help: "the leaders' syncs hang, while they still answer calls", needs: traces, run: (*trial).hungSyncs},
+	{Name: "sick-neighbours", Help: "other zones are 5 ms away, and the syncs of a query node's own zone hang; then the leaders limp", needs: traces, once: true, run: (*trial).sickNeighbours},
 	{Name: "hung-reads", Help: "reads of files hang, in each zone in turn", needs: traces, once: true, run: (*trial).hungReads},
 	{Name: "cut-peer", Help: "a leader loses one follower, and dies later", needs: filters, once: true, run: (*trial).cutPeer},
 	{Name: "stutter", Help: "the leaders, and then each zone, run only for moments between short pauses", once: true, run: (*trial).stutter},
