@@ -12,5 +12,5 @@ An earlier mend ([111](111-ask-every-store-and-name-the-founding.md)) tied the c
 
 **Cost.** A new cluster takes no writes until all of its stores have run.
 
-**What stays.** A query node that is new, or has lost its folder, remembers nothing. With three stores that got `init` again, or new ones in a topology that drops the old, that is a cluster's first day, byte for byte.
+**What stays.** A query node that is new, or has lost its folder, remembers nothing unless another in reach does. With three stores that got `init` again, or new ones in a topology that drops the old, that is a cluster's first day, byte for byte.
 Both histories are kept when they meet. `replica.TestKnownASecondInitLosesNothing` shows it.

@@ -4,6 +4,8 @@
 
 **Cause.** The fixes for H3, H19 and R17 added them. They matter just when the stores have lost that knowledge, or are out of reach.
 
-**Open.** No fix is possible that keeps those three. They stay, since the old bugs were worse: a node without the files behaves as every node did before.
+**Mended in part.** A node that starts takes over what the others remember of the shards ([H19](bug-H19-remember-what-two-old-disks-lack.md)), and the Kubernetes manifest gives it a lasting volume in place of an `emptyDir`.
 
-**Test.** `feed.TestKnownANodeLosesNothingWithItsFolder`, expected to fail.
+**Open** for `alerts`, and for `histories` when no other query node is in reach. No fix is possible that keeps those three. They stay, since the old bugs were worse: a node without the files behaves as every node did before.
+
+**Test.** `feed.TestKnownANodeLosesNothingWithItsFolder`, expected to fail; `e2e.TestKubernetesKeepsEveryNodesFolder`.

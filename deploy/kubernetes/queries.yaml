@@ -1,4 +1,4 @@
-# Query nodes keep nothing, but the topology needs their names to be stable.
+# Query nodes keep no samples. By their folders they notice stores that have gone back, and repeat alerts through an outage.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: query}
@@ -36,7 +36,7 @@ spec:
             requests: {cpu: "2", memory: 4Gi}
             limits: {memory: 4Gi}
           volumeMounts:
-            - {name: spool, mountPath: /data}
+            - {name: data, mountPath: /data}
             - {name: topology, mountPath: /etc/fanout}
             - {name: rules, mountPath: /rules}
             # Only its own file, so that it cannot pass for another node.
@@ -45,5 +45,10 @@ spec:
         - {name: credentials, secret: {secretName: fanout-credentials, defaultMode: 0440}}
         # kubectl create configmap fanout-rules --from-file=DIR; and add --alertmanager-url to the args.
         - {name: rules, configMap: {name: fanout-rules, optional: true}}
-        - {name: spool, emptyDir: {}}
         - {name: topology, configMap: {name: fanout-topology}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 20Gi}

@@ -98,6 +98,7 @@ func New(config Config) *Node {
 	n.topology.Store(config.Topology)
 	n.spent.fit(config.Topology)
 	config.Server.Handle(feed.SealMethod, n.ServeSeal)
+	config.Server.Handle(feed.MemoryMethod, n.ServeMemory)
 	config.Server.Handle(methodTask, n.serveTask)
 	config.Server.Handle(methodFill, n.serveFill)
 	n.startChecks()

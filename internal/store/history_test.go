@@ -19,7 +19,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A watched cluster has a query node's feed.
@@ -366,8 +365,7 @@ func TestAQueryNodeThatWasDownFollowsRecoveriesBesideADeadStore(t *testing.T) {
 }
 
 // A rollback is undone, and later two stores return with folders of the history that it had begun.
-func TestKnownTwoFoldersOfAnUndoneRollbackAreRefused(t *testing.T) {
-	var refusal error
+func TestTwoFoldersOfAnUndoneRollbackAreRefused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startWatched(t)
 		kept := c.replaceAll(c.restorer(c.Stores[0].BackUp(t)))
@@ -375,9 +373,17 @@ func TestKnownTwoFoldersOfAnUndoneRollbackAreRefused(t *testing.T) {
 		c.write(10, 20)
 		c.replaceAll(func(i int) string { return []string{abandoned[0], abandoned[1], kept[2]}[i] })
 		require.NotEmpty(t, c.feed.Stores()[2].SetAside)
-		refusal = c.cover()
+		for range 2 {
+			require.ErrorContains(t, c.cover(), "has seen the shard leave")
+			require.Error(t, c.feed.Loss())
+			require.Empty(t, c.feed.Holders(0), "nor does it write")
+			c.restartFeed()
+			c.settle()
+		}
+		c.acceptTheLoss()
+		c.settle()
+		require.NoError(t, c.cover())
 	})
-	known.Bug(t, "HZ4", func(t known.T) { require.Error(t, refusal, "answers lack the writes since") })
 }
 
 func TestAReadIsRefusedByAnotherHistoryThanItWasMeantFor(t *testing.T) {

@@ -111,3 +111,21 @@ func TestEveryCommandAndFlagIsDocumented(t *testing.T) {
 	_, err := topology.Load(filepath.Join(root, "deploy/kubernetes/topology.yaml"))
 	require.NoError(t, err)
 }
+
+// LY2.
+func TestKubernetesKeepsEveryNodesFolder(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{"stores.yaml", "queries.yaml"} {
+		manifest := string(source(t, "deploy/kubernetes/"+file))
+		require.Contains(t, manifest, "--data=/data")
+		require.Contains(t, manifest, "{name: data, mountPath: /data}")
+		var set struct {
+			Spec struct {
+				Claims []struct{ Metadata struct{ Name string } } `yaml:"volumeClaimTemplates"`
+			}
+		}
+		require.NoError(t, yaml.Unmarshal([]byte(manifest), &set))
+		require.Len(t, set.Spec.Claims, 1, file)
+		require.Equal(t, "data", set.Spec.Claims[0].Metadata.Name)
+	}
+}

@@ -19,6 +19,8 @@ const (
 		"put back a store's latest folder, or " + acceptTheLoss
 	notUndone = "its folder is from before a `fanout recover` or `restore` that this query node has heard of, and not all of the shard's stores have gone back: " +
 		"start them all, and do as they say of their second history; or " + acceptTheLoss
+	abandoned = "its folder is of a history that this query node has seen the shard leave, and lacks the writes since: " +
+		"put back the stores' latest folders, or go back to the copy that one has set aside; or " + acceptTheLoss
 )
 
 // vet returns a replica's report, or what is left of it if the replica must not be used.

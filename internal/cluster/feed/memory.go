@@ -25,11 +25,11 @@ const (
 	// MemoryFile is that file's name in a query node's data folder.
 	MemoryFile = "histories"
 
-	memoryFormat  = 2
+	memoryFormat  = 3
 	rememberEvery = time.Second
 	aloneAfter    = 5 * time.Second // see isAlone
 
-	acceptTheLoss = "accept the loss: stop each query node, delete `" + MemoryFile + "` from its data folder, and start it"
+	acceptTheLoss = "accept the loss: stop all query nodes, delete `" + MemoryFile + "` from each one's data folder, and only then start them"
 	loneHistory   = "it has another history than this node went by before it was restarted, and no second store of the shard has confirmed that: " +
 		"bring one into reach, or " + acceptTheLoss
 )
@@ -38,7 +38,8 @@ const (
 type memory struct {
 	history, root uint64
 	timeline      Timeline
-	ancestors     string // as in a Replica, but only those that two of the shard's own stores have told of
+	ancestors     string   // as in a Replica, but only those that two of the shard's own stores have told of
+	left          []uint64 // the other histories that the file has had
 }
 
 func (m memory) descendsFrom(history uint64) bool {
@@ -48,6 +49,17 @@ func (m memory) descendsFrom(history uint64) bool {
 		}
 	}
 	return false
+}
+
+// after returns m as the successor of an earlier memory. It has left whatever other history that one knew.
+func (m memory) after(earlier memory) memory {
+	m.left = slices.Clip(m.left)
+	for _, history := range append(slices.Clip(earlier.left), earlier.history) {
+		if history != 0 && history != m.history && !slices.Contains(m.left, history) {
+			m.left = append(m.left, history)
+		}
+	}
+	return m
 }
 
 func (m memory) ancestorsSharedWith(r Replica) (shared string) {
@@ -64,11 +76,12 @@ func (w *Watcher) memoryOf(shard int) memory {
 	if m := w.recalled[shard]; m.history != 0 {
 		return m
 	}
-	return memory{w.histories[shard], w.roots[shard], w.timelines[shard], w.ancestors[shard]}
+	return memory{w.histories[shard], w.roots[shard], w.timelines[shard], w.ancestors[shard], w.witnessed[shard].left}
 }
 
 // objection says why a replica must not be used, by what the node has heard. It is empty if there is no reason. Only an operator's command
 // begins a history that is not a root, so the word of two stores is enough for that. But two old disks can go back to an ancestor, so that takes all three.
+// To any other history that the shard has left they take the third store with them, so then no number is enough.
 func (w *Watcher) objection(r Replica) string {
 	restarted := w.recalled[r.Shard].history != 0 // otherwise trace compares the logs, and unvouched has found a witness
 	switch m := w.memoryOf(r.Shard); {
@@ -81,6 +94,8 @@ func (w *Watcher) objection(r Replica) string {
 		return otherRoot
 	case m.descendsFrom(r.History) && !w.allHave(r.Shard, r.History):
 		return notUndone
+	case !m.descendsFrom(r.History) && slices.Contains(m.left, r.History):
+		return abandoned
 	case restarted && w.ownStoresWith(r.Shard, r.History) < 2:
 		return loneHistory
 	}
@@ -118,7 +133,7 @@ func (w *Watcher) Loss() error {
 	defer w.mu.Unlock()
 	for _, s := range w.stores {
 		for _, r := range s.replicas {
-			if r.Problem == wentBack || r.Problem == otherRoot || r.Problem == notUndone {
+			if r.Problem == wentBack || r.Problem == otherRoot || r.Problem == notUndone || r.Problem == abandoned {
 				return fmt.Errorf("shard %d on %s: %s", r.Shard, s.node.Name, r.Problem)
 			}
 		}
@@ -210,7 +225,7 @@ func (w *Watcher) memories() []memory {
 			reaches := func(other Timeline) bool { return other.Reaches(l.End()) }
 			seconded := slices.ContainsFunc(heard[:i], reaches) || slices.ContainsFunc(heard[i+1:], reaches)
 			if m := &w.witnessed[shard]; seconded && (m.history != w.histories[shard] || !m.timeline.Reaches(l.End())) {
-				*m = memory{w.histories[shard], w.roots[shard], l, w.ancestors[shard]}
+				*m = memory{w.histories[shard], w.roots[shard], l, w.ancestors[shard], nil}.after(*m)
 			}
 		}
 	}
@@ -258,6 +273,10 @@ func encodeMemories(all []memory, cluster string) []byte {
 		e.Uvarint(m.root)
 		m.timeline.Encode(&e)
 		e.String(m.ancestors)
+		e.Count(len(m.left))
+		for _, history := range m.left {
+			e.Uvarint(history)
+		}
 	}
 	return binary.LittleEndian.AppendUint64(e.B, xxhash.Sum64(e.B))
 }
@@ -273,7 +292,11 @@ func decodeMemories(b []byte, cluster string) (map[int]memory, error) {
 	}
 	all := map[int]memory{}
 	for shard := range d.CountUpTo(topology.MaxShards) {
-		all[shard] = memory{d.Uvarint(), d.Uvarint(), DecodeTimeline(d), d.String()}
+		m := memory{d.Uvarint(), d.Uvarint(), DecodeTimeline(d), d.String(), nil}
+		for range d.Count() {
+			m.left = append(m.left, d.Uvarint())
+		}
+		all[shard] = m
 	}
 	if err := d.Finish(); err != nil {
 		return nil, err

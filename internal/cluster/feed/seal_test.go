@@ -66,6 +66,7 @@ func (s *split) start(name, address string, reaches map[string]string) *Watcher 
 	peers.Dial = s.network.Dial
 	w, server := Watch(name, "", &layout, peers, time.Now), s.serve(name)
 	server.Handle(SealMethod, w.ServeSeal)
+	server.Handle(MemoryMethod, w.ServeMemory)
 	go server.Serve(s.network.Listen(address))
 	s.Cleanup(func() { w.Close(); peers.Close() })
 	return w

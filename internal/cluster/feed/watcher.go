@@ -36,17 +36,19 @@ const (
 
 // A Watcher is a query node's end of the feed.
 type Watcher struct {
-	name  string
-	peers *transport.Peers
-	now   func() time.Time
-	began time.Time
+	name    string
+	cluster string
+	peers   *transport.Peers
+	now     func() time.Time
+	began   time.Time
 
 	ctx   context.Context
 	close context.CancelFunc
 	polls sync.WaitGroup
 
-	covering atomic.Int64 // calls of Cover that are waiting
-	rounds   chan *round  // has nextRound, until that begins
+	covering  atomic.Int64   // calls of Cover that are waiting
+	rounds    chan *round    // has nextRound, until that begins
+	consulted chan time.Time // has the time at which consult last asked, unless it is asking
 
 	mu          sync.Mutex
 	zone        string
@@ -58,7 +60,7 @@ type Watcher struct {
 	histories   []uint64         // and its Replica.History
 	roots       []uint64         // and its Replica.Root
 	ancestors   map[int]string   // and see memory.ancestors
-	recalled    map[int]memory   // by shard, what it had heard before its start, until it hears as much again
+	recalled    map[int]memory   // by shard, what it had heard before its start, or another query node has, until it hears as much
 	witnessed   []memory         // by shard, as much of all that as two stores have told it
 	parted      map[int]bool     // the shards that it has seen commit without that; see wentBack
 	generation  uint64           // how often it has had to forget all that
@@ -105,21 +107,22 @@ type store struct {
 
 // Watch starts to poll every store, as the query node of that name. memoryPath is its MemoryFile, or "" to keep none.
 func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
-	w := &Watcher{name: name, peers: peers, now: now, began: monotonic.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(monotonic.Now())}
+	w := &Watcher{name: name, cluster: t.Cluster, peers: peers, now: now, began: monotonic.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(monotonic.Now())}
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
 	w.timelines, w.histories = make([]Timeline, len(t.Shards)), make([]uint64, len(t.Shards))
 	w.roots, w.frontier = make([]uint64, len(t.Shards)), NewFrontier(w.timelines)
 	w.ancestors, w.parted = map[int]string{}, map[int]bool{}
-	w.witnessed = make([]memory, len(t.Shards))
+	w.recalled, w.witnessed = map[int]memory{}, make([]memory, len(t.Shards))
 	if memoryPath != "" {
-		w.recalled = recall(memoryPath, t)
+		maps.Copy(w.recalled, recall(memoryPath, t))
 		known := encodeMemories(w.memories(), t.Cluster)
 		w.polls.Go(func() { w.remember(memoryPath, t.Cluster, known) })
 	}
 	w.polls.Go(w.logLosses)
-	w.rounds = make(chan *round, 1)
+	w.rounds, w.consulted = make(chan *round, 1), make(chan time.Time, 1)
+	w.consulted <- time.Time{}
 	w.SetTopology(t)
 	w.polls.Go(w.runRounds)
 	w.polls.Go(func() {
@@ -190,6 +193,9 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 			r, err = w.poll(ctx, s, peer, epoch)
 		}
 		peer.SetStuck(slices.ContainsFunc(r.replicas, func(r Replica) bool { return r.Stuck }))
+		if slices.ContainsFunc(r.replicas, w.lostSightOf) {
+			w.consult(ctx)
+		}
 		w.take(s, r, sent, err)
 		if polled != nil {
 			polled <- struct{}{}

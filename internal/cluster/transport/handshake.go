@@ -24,7 +24,7 @@ import (
 const (
 	// A version covers the frames and every body that they carry.
 	// Its thousands are the evaluator's version, so releases that give different answers never work together.
-	oldestVersion, newestVersion = evaluator + 16, evaluator + 16
+	oldestVersion, newestVersion = evaluator + 17, evaluator + 17
 	evaluator                    = 1000 * plan.EvaluatorVersion
 
 	// greeting opens both messages, so that another protocol is told apart at once.
