@@ -2,13 +2,17 @@
 
 **Showed.** In the fault `ha-churn`, seed 6302, a healthy pair twice counted a replaced pod twice, and mixed its buckets. Twelve pods on six shards leave some shard without any.
 
-**Cause.** A standby waits only while the shard is storing a better sender's samples of the target or the job ([I1](bug-I1-a-standby-starts-no-series.md)). Once, that sender's run had begun a second after the standby's sample. Once, the shard had never had the job.
+**Cause.** A standby waited only while the shard was storing a better sender's samples of the target or the job ([I1](bug-I1-a-standby-starts-no-series.md)). Once, that sender's run had begun a second after the standby's sample. Once, the shard had never had the job.
 
-**Fix.** The first: a better sender's run counts from 5 s before its start.
+**Fix.** A better sender's run counts from 5 s before its start. And the group's other jobs speak for a job, or for a rule's series, as a job does for a target: unless the standby has it to itself there.
 
-**Open.** The second. To that shard the standby is a lone sender, whose first samples must be kept. The group's other jobs could speak for it, which was not tried:
-it would drop the short series of a job that only the standby scrapes, and a like rule for series without an `instance` lost samples in 12 of 200 stories.
+**Test.** `shard.TestAStandbyWaitsForABetterSenderThatHasJustResumed`, `TestAStandbyWaitsWhereAShardHasOnlyOtherJobs`, and `TestSmallJobsCountOnceAndLoseNothing`.
+With `-ha.pairs 60`, none of its 240 healthy stories counts a pod twice, and none of 480 loses what P42 keeps. Without the fix, all four of its healthy stories fail.
 
-**Test.** `shard.TestAStandbyWaitsForABetterSenderThatHasJustResumed`; `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheJob` is expected to fail.
+**Open** in two cases. `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup` is expected to fail.
 
-**Cost.** A series that only the standby has can lose its first reach in those 5 s too. It also spends the standby's one wait sooner, so IX11 shows in 4 of 1,600 stories, not 3.
+- The shard has no scraped series of the group, so the standby is a lone sender to it. A query node knows no better, since each sender may have its own.
+  Series without an `instance` do not count: that was tried, and lost lone samples in 9 of the 200 stories of `TestEverySeriesEnds`. `ha-churn` has only such series, so it can still fail.
+- The standby had the job last on that shard, as when a pod ended while the better sender was away. The job then looks like its own, until the better sender's next sample of it there.
+
+**Cost.** A series that only the standby has can lose its first reach in those 5 s, and also in a job of its own that is new to a shard. IX11 shows in 4 of 1,600 stories, not 3. The format of checkpoints changes.

@@ -271,6 +271,7 @@ func (e *election) encode(out *wire.Encoder, hash func(uint64)) {
 	out.Varint(e.written)
 	hash(e.home.target)
 	hash(e.home.pool)
+	hash(e.home.group)
 	hash(e.home.job)
 	hash(e.home.metric)
 	out.Byte(byte(e.home.kind))
@@ -307,7 +308,7 @@ func (e *election) encode(out *wire.Encoder, hash func(uint64)) {
 }
 
 func decodeElection(d *wire.Decoder, hash func() uint64) *election {
-	e := &election{written: d.Varint(), home: home{hash(), hash(), hash(), hash(), kind(d.Byte())}}
+	e := &election{written: d.Varint(), home: home{hash(), hash(), hash(), hash(), hash(), kind(d.Byte())}}
 	e.tenures = make([]tenure, d.CountUpTo(mostTenures))
 	for i := range e.tenures {
 		t := &e.tenures[i]

@@ -151,11 +151,13 @@ func (es *elections) open(id samples.ID, index uint64, stamp int64) *election {
 	return e
 }
 
-// openGround is open for a series' target and pool, which need not exist.
+// openGround is open for a series' target, pool and group, which need not exist. One that is unscraped only reads its group.
 func (es *elections) openGround(h home, index uint64, stamp int64) ground {
 	g := ground{target: es.openTarget(h.target, index, stamp)}
-	if h.pool != 0 {
-		g.pool = es.openTarget(h.pool, index, stamp)
+	if h.pool == 0 {
+		g.group = es.targets[h.group]
+	} else {
+		g.pool, g.group = es.openTarget(h.pool, index, stamp), es.openTarget(h.group, index, stamp)
 	}
 	return g
 }
@@ -175,7 +177,7 @@ func (es *elections) openTarget(key, index uint64, stamp int64) *target {
 
 // defers is election.defers for a series that has no election, and whose labels have that hash.
 func (es *elections) defers(h home, hash uint64, o offer, stamp int64) bool {
-	patience := ground{es.targets[h.target], es.targets[h.pool]}.patience(o)
+	patience := ground{es.targets[h.target], es.targets[h.pool], es.targets[h.group]}.patience(o)
 	if patience == 0 {
 		return false
 	}

@@ -101,6 +101,24 @@ func drawFleet(random *rand.Rand, interval int64, senders int, fault string) *fl
 	return f
 }
 
+// addSmallJobs adds jobs of one pod, which is replaced, and of which a rule records a series. Each is new to a shard at some time.
+func (f *fleet) addSmallJobs(random *rand.Rand) {
+	unit := max(f.interval, 15*second)
+	for job := range 3 {
+		for from := 8*unit + random.Int64N(13*unit); from < f.length; from += 13 * unit {
+			for _, sender := range f.senders {
+				f.scrape(random, sender, fmt.Sprint(job, "/pod", from), random.Perm(5000)[:4], func(t int64) []string {
+					if t < from || t >= from+13*unit {
+						return nil
+					}
+					return []string{"info", fmt.Sprint("pod:info:v", min((t-from)/(6*unit), 1))}
+				})
+			}
+		}
+	}
+	slices.SortStableFunc(f.readings, func(a, b reading) int { return cmp.Compare(a.sentAt, b.sentAt) })
+}
+
 func (f *fleet) lasts() bool { return strings.HasSuffix(f.fault, "dies") || f.fault == "lags for good" }
 
 func (f *fleet) scrape(random *rand.Rand, sender, instance string, flushes []int, exposed func(int64) []string) {
@@ -161,9 +179,17 @@ func (r reading) hash(salt string) int {
 	return int(h.Sum32() >> 8)
 }
 
+// job is what the instance has before a slash, if it has one.
+func (r reading) job() string {
+	if job, _, found := strings.Cut(r.instance, "/"); found {
+		return job
+	}
+	return "j"
+}
+
 func (r reading) record() write.Record {
 	record := write.Record{
-		Labels: samples.AppendKey(nil, labels.FromStrings("__name__", r.series, "instance", r.instance, "job", "j")),
+		Labels: samples.AppendKey(nil, labels.FromStrings("__name__", r.series, "instance", r.instance, "job", r.job())),
 		Sender: write.SenderOf("pair", r.sender), T: epoch + r.t, F: float64(r.readAt) + float64(r.sender[0]-'a')/4,
 	}
 	if r.series == "up" {
@@ -242,7 +268,7 @@ func histories(t *testing.T, shards []*leader) map[string]history {
 	for _, l := range shards {
 		querier, err := l.db.Querier(math.MinInt64, math.MaxInt64)
 		require.NoError(t, err)
-		for set := querier.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchEqual, "job", "j")); set.Next(); {
+		for set := querier.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchNotEqual, "job", "")); set.Next(); {
 			name := set.At().Labels().Get("__name__") + "@" + set.At().Labels().Get("instance")
 			for it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone; {
 				at, f := it.At()
@@ -277,7 +303,9 @@ func (f *fleet) requireOneSendersView(t *testing.T, stored map[string]history) {
 			// and so would all that ended meanwhile, if the others did not say so.
 			lingers := f.fault == "restart" && want != point{} && want.t < f.from ||
 				(lost || f.fault == "restart") && strings.HasPrefix(name, "brief") && got != point{} && got.t < f.to
-			if got != want && !lingers {
+			// A shard that is new to a job has yet to learn its interval, and may store a sample of each sender. Counts are still right.
+			learning := strings.Contains(name, "/") && overdueAfter(f.interval) > safeReach && got != point{} && want != point{}
+			if got != want && !lingers && !learning {
 				t.Fatalf("%s reads %v at %d, and in %s alone %v; %s failed from %d to %d\n%v", name, got, at, best, want, f.victim, f.from, f.to, h)
 			}
 		}
@@ -321,6 +349,33 @@ func TestAGroupReadsAsItsBestSender(t *testing.T) {
 					f.requireNoLossOrReset(t, stored, acknowledged)
 					f.requireOneSendersView(t, stored)
 					if (int(seed)+i)%2 == 1 {
+						shards[0].requireFollowerAgrees(random)
+					}
+				})
+			}
+		}
+	}
+}
+
+// CY6.
+func TestSmallJobsCountOnceAndLoseNothing(t *testing.T) {
+	patient := testLimits
+	patient.LateWindow, patient.SeriesIdleAfter = 2*time.Hour, 5*time.Minute
+	for i, interval := range []int64{5 * second, 15 * second, 30 * second, minute} {
+		for seed := range *pairStories {
+			for n, fault := range []string{"none", pairFaults[1+(int(seed)+2*i)%(len(pairFaults)-1)]} {
+				t.Run(fmt.Sprintf("%d s, %s, seed=%d", interval/second, fault, seed), func(t *testing.T) {
+					t.Parallel()
+					random := rand.New(rand.NewPCG(seed, uint64(interval)+uint64(n)))
+					f := drawFleet(random, interval, 2, fault)
+					f.addSmallJobs(random)
+					shards := []*leader{newLeader(t, patient), newLeader(t, patient), newLeader(t, patient)}
+					acknowledged := f.deliver(t, shards)
+					stored := histories(t, shards)
+					f.requireNoLossOrReset(t, stored, acknowledged)
+					if fault == "none" {
+						f.requireOneSendersView(t, stored)
+					} else {
 						shards[0].requireFollowerAgrees(random)
 					}
 				})

@@ -12,9 +12,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// A home is what an election knows of its series' labels: four hashes, and its kind.
+// A home is what an election knows of its series' labels: five hashes, and its kind.
 type home struct {
 	target, pool uint64 // the pool is all targets of its group and job; it is 0 for a series that is unscraped
+	group        uint64
 	job, metric  uint64
 	kind         kind
 }
@@ -30,7 +31,7 @@ const (
 
 func homeOf(group uint64, key []byte) home {
 	o, instance := jobMetricOfKey(key), samples.KeyValue(key, model.InstanceLabel)
-	h := home{job: o.hashes[write.JobScope], metric: o.hashes[write.MetricScope]}
+	h := home{group: combine(group, 1), job: o.hashes[write.JobScope], metric: o.hashes[write.MetricScope]}
 	h.pool = combine(group, h.job)
 	h.target = combine(h.pool, xxhash.Sum64String(instance))
 	switch {
@@ -163,17 +164,20 @@ func (tg *target) leads(sender write.Sender, t int64) bool {
 	return own.sender == sender && own.through != 0 && (tg.holds(own, t) || !slices.ContainsFunc(tg.members[:], later))
 }
 
-// A ground is a series' target and its pool, which is a target that stands for all of one job. Either may be nil.
-// The pool speaks for a target that is new, or too small to have a series on every shard.
-type ground struct{ target, pool *target }
+// A ground is a series' target, its pool, which is a target that stands for all of one job, and its group, which stands for all pools.
+// Any may be nil. Each speaks for a smaller one that is new, or too small to have a series on every shard.
+type ground struct{ target, pool, group *target }
 
 // patience returns how long the sender of an offer must wait to start a series, or 0.
 func (g ground) patience(o offer) int64 {
-	switch {
-	case g.target != nil && g.target.standsBy(o):
-		return g.target.reach()
-	case g.pool != nil && g.pool.standsBy(o) && (g.target == nil || !g.target.leads(o.sender, o.t)):
-		return g.pool.reach()
+	for _, tg := range [...]*target{g.target, g.pool, g.group} {
+		switch {
+		case tg == nil:
+		case tg.standsBy(o):
+			return tg.reach()
+		case tg.leads(o.sender, o.t):
+			return 0
+		}
 	}
 	return 0
 }
@@ -184,6 +188,7 @@ func (g ground) hear(c *cadence, o offer) {
 			tg.interval, tg.proven = g.pool.interval, true
 		}
 		g.pool.hear(c, o)
+		g.group.hear(c, o)
 	}
 	g.target.hear(c, o)
 }
@@ -192,6 +197,7 @@ func (g ground) keep(o offer) {
 	g.target.keep(o)
 	if g.pool != nil {
 		g.pool.keep(o)
+		g.group.keep(o)
 	}
 }
 

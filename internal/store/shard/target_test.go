@@ -78,8 +78,27 @@ func TestAStandbyWaitsForABetterSenderThatHasJustResumed(t *testing.T) {
 	require.False(t, s.tell("b", "i", "newer", 112))
 }
 
-// The pod that this one replaces is on another shard, where the better sender still has it.
-func TestKnownAStandbyWaitsWhereAShardHasNothingOfTheJob(t *testing.T) {
+// CY6. The pod that this one replaces is on another shard, where the better sender still has it.
+func TestAStandbyWaitsWhereAShardHasOnlyOtherJobs(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 900)
+	require.False(t, s.tell("b", "small/new", "x", 112))
+	require.False(t, s.tell("b", "small/new", "x", 127))
+	require.True(t, s.tell("b", "small/new", "x", 142), "the better sender does not have it")
+	require.True(t, s.tell("b", "small/newer", "x", 600), "the job is the standby's own")
+
+	require.True(t, s.tell("a", "shared/old", "x", 100))
+	require.False(t, s.tell("b", "shared/new", "x", 600), "the job's pods have been on other shards since")
+	require.False(t, s.tell("b", "i", "job:x:sum", 600), "a rule's series waits too")
+
+	require.False(t, s.tell("b", "slow/i", "x", 100))
+	require.True(t, s.tell("b", "slow/i", "x", 160), "a job that is scraped less often loses one sample")
+	require.True(t, s.tell("c", "unrelated/i", "x", 112))
+	require.True(t, s.tell("b", "later/i", "x", 922), "the better sender is overdue")
+}
+
+// To this shard the standby is a lone sender, whose first samples must be kept.
+func TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup(t *testing.T) {
 	s := newScene(t)
 	known.Bug(t, "CY6", func(t known.T) { require.False(t, s.tell("b", "i", "new", 112)) })
 }
