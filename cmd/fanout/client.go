@@ -170,7 +170,7 @@ func importCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	paths := cmd.Arg("dir", "A TSDB block, or a folder of them, such as a snapshot.").Required().Strings()
 	cmd.Flag("since", "Leave out samples before this time, in RFC 3339.").PlaceHolder("TIME").SetValue(instant{&since})
 	cmd.Flag("label", "A label for series that lack it. Repeat the server's external labels here: blocks do not have them.").PlaceHolder("NAME=VALUE").StringMapVar(&cfg.Labels)
-	cmd.Flag("skip-refused", "Go on when samples are refused, for being outside retention, in conflict or invalid.").BoolVar(&cfg.SkipRefused)
+	cmd.Flag("skip-refused", "Go on when samples are refused, for being outside retention, in conflict, duplicates of another HA sender's, or invalid.").BoolVar(&cfg.SkipRefused)
 	cmd.Flag("state", "Where progress is recorded, so that the same command can go on after an interruption.").Default("fanout-import.json").StringVar(&cfg.State)
 
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {

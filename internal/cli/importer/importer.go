@@ -35,7 +35,7 @@ type Config struct {
 	State  string                                       // the file that records progress
 	Since  int64                                        // older samples are left out
 	Labels map[string]string                            // added to series that lack them, as external labels are
-	// SkipRefused goes on when samples are refused for being too old, in conflict or invalid.
+	// SkipRefused goes on when samples are refused for being too old, in conflict, duplicates of another HA sender's, or invalid.
 	SkipRefused bool
 	// Progress is told how many of all the blocks' series are done.
 	Progress func(done, total uint64)
@@ -190,7 +190,7 @@ func countSkippable(h http.Header) (total int64) {
 	for item := range strings.SplitSeq(strings.Join(h.Values(ingest.RefusedHeader), ","), ",") {
 		reason, count, _ := strings.Cut(strings.TrimSpace(item), "=")
 		n, err := strconv.ParseInt(count, 10, 64)
-		if err != nil || !slices.Contains([]string{"expired", "conflict", "invalid"}, reason) {
+		if err != nil || !slices.Contains([]string{"expired", "conflict", "other_sender", "invalid"}, reason) {
 			return 0
 		}
 		total += n

@@ -134,6 +134,18 @@ func TestWhatWasRefusedIsNoProgress(t *testing.T) {
 	require.Equal(t, Tally{Sent: 10}, tally)
 }
 
+// IV1.
+func TestWhatAnotherHASenderHasIsSkipped(t *testing.T) {
+	dir := t.TempDir()
+	_, err := tsdb.CreateBlock([]storage.Series{storage.NewListSeries(labels.FromStrings("__name__", "x"), chunks.GenerateSamples(0, 10))}, dir, 0, quiet)
+	require.NoError(t, err)
+	c := &cluster{has: map[string][]bool{}, refuse: func(int) int { return http.StatusBadRequest }, reasons: []string{"other_sender=4"}}
+	cfg := Config{Send: c.send, State: filepath.Join(t.TempDir(), "state"), SkipRefused: true, Progress: func(_, _ uint64) {}, Logger: quiet}
+	tally, err := Run(t.Context(), cfg, []string{dir})
+	require.NoError(t, err)
+	require.Equal(t, Tally{Sent: 10, Skipped: 4}, tally)
+}
+
 func TestAnotherHistoryIsAnotherTarget(t *testing.T) {
 	target := func(second string) (string, error) {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
