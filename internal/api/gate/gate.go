@@ -77,6 +77,7 @@ func (g *Gate) Listen(l net.Listener) net.Listener {
 		config, err := toolkit.ConfigToTLSConfig(&g.file.current().TLSConfig)
 		if err == nil {
 			config.NextProtos = []string{"http/1.1"}
+			config.SessionTicketsDisabled = true // A resumed session would not be held to client_allowed_sans as they are now.
 		}
 		return config, err
 	}})

@@ -3,7 +3,13 @@ package gate
 import (
 	"bufio"
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"log/slog"
@@ -199,4 +205,38 @@ func TestGuessesLockNobodyOut(t *testing.T) {
 		guesses.Wait()
 		require.Equal(t, http.StatusServiceUnavailable, s.ask("a", "old", "secret").Code, "over the rate_limit")
 	})
+}
+
+// BV3. The check of a client's name is not repeated in a session that is resumed.
+func TestAClientThatIsNoLongerAllowedCannotResumeItsSession(t *testing.T) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	template := &x509.Certificate{DNSNames: []string{"leaver"}, NotAfter: time.Now().Add(time.Hour)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	require.NoError(t, err)
+	secret, err := x509.MarshalPKCS8PrivateKey(key)
+	require.NoError(t, err)
+	allowing := func(name string) string {
+		return fmt.Sprintf("tls_server_config: {cert: %q, client_ca: %[1]q, key: %q, client_auth_type: RequireAndVerifyClientCert, client_allowed_sans: [%s]}",
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}), name)
+	}
+	s := mustOpen(t, allowing("leaver"))
+	server := httptest.NewUnstartedServer(nil)
+	server.Config, server.Listener = s.server, s.Listen(server.Listener)
+	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelWarn)
+	server.Start()
+	defer server.Close()
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{
+		InsecureSkipVerify: true, ClientSessionCache: tls.NewLRUClientSessionCache(1), Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+	}}}
+	get := func() error {
+		response, err := client.Get("https://" + server.Listener.Addr().String())
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	require.NoError(t, get())
+	s.rewrite(t, allowing("another"))
+	require.Error(t, get())
 }
