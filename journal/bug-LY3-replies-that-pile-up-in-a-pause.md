@@ -4,8 +4,6 @@
 
 **Cause.** A burst may be 8 s long at the queue's present pace. Just after a pause, replies share the cores with the whole pile's evaluation, and went at 43 a second. The first refusal then ended the allowance for the rest.
 
-**Fix.** The replies that pile up in a queue's first 4 s count as a burst whatever their pace, up to 1,000 of them and a wait of 20 s.
+**Fix.** That of [BV4](bug-BV4-a-pause-is-no-overload.md). The first mend took the replies of any queue's first 4 s for a burst, and was not enough.
 
 **Test.** `admit.TestRepliesThatPiledUpInAPauseAreNotRefusedForTheirPace`.
-
-**Cost.** In a sudden, real overload, the first replies can wait 20 s and not 8.

@@ -44,9 +44,10 @@ func (n *Node) startChecks() {
 	var ctx context.Context
 	ctx, n.stopChecks = context.WithCancel(context.Background())
 	go n.watchReadiness(ctx)
+	go n.queue.WatchForPauses(ctx)
 }
 
-// Close stops the checks of readiness, and the polls of the stores.
+// Close stops the checks of readiness and for pauses, and the polls of the stores.
 func (n *Node) Close() {
 	n.stopChecks()
 	n.Watcher.Close()

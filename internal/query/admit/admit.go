@@ -9,6 +9,7 @@
 //	window.go    how much of a class may be on the stores at once, by their delay
 //	order.go     who goes next, and who is refused
 //	unwanted.go  work whose clients have gone
+//	pause.go     a pause of this node is no overload
 package admit
 
 import (
@@ -36,6 +37,7 @@ type Queue struct {
 	// In the latest spell between these, some request was always being held up by others.
 	fullFrom, fullTill time.Time
 	peerRefusedAt      time.Time
+	awakeAt, wokeAt    time.Time // when WatchForPauses last ran, and last found that it had not
 }
 
 const memoryLane, replyLane = scatter.Classes, scatter.Classes + 1
@@ -51,7 +53,6 @@ type lane struct {
 	joinable  map[any]*group       // the groups that have not ended, by their rows and by their requests
 	served    map[string]time.Time // when each client that waits last had a group leave
 	since     time.Time            // some group has been waiting
-	pile      int                  // the most that waited within pileWithin of that
 	ticket    int64                // of the last group that left
 	yielding  bool                 // to the refreshes of cached panels
 	surging   map[string]time.Time // when each client was last refused, within surgeMemory
@@ -257,7 +258,7 @@ func (l *lane) enter(g *group, unwanted bool) {
 		return
 	}
 	if len(l.waiting) == 0 {
-		l.since, l.pile = g.entered, 0
+		l.since = g.entered
 	}
 	l.waiting = append(l.waiting, g)
 }

@@ -468,7 +468,56 @@ func TestABurstThatEndsByItselfIsNotRefused(t *testing.T) {
 // LY3.
 func TestRepliesThatPiledUpInAPauseAreNotRefusedForTheirPace(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
+		n.wakeAfter(40 * time.Second)
 		require.Empty(t, n.refused(n.sendMany(700, func(int) *read { return reply("a", 25*ms) })...))
+	})
+}
+
+// wakeAfter is a pause of a node that has no work, or else no more than its start.
+func (n *node) wakeAfter(pause time.Duration) {
+	n.noteAwake()
+	time.Sleep(pause)
+	go n.WatchForPauses(n.t.Context())
+}
+
+// BV4.
+func TestAPauseIsNoOverloadInAnyQueue(t *testing.T) {
+	const pause = 40 * time.Second
+	for name, each := range map[string]func(i int) *read{
+		"replies that are slow at first": func(i int) *read { return reply("a", map[bool]time.Duration{true: 45 * ms, false: 10 * ms}[i < 100]) },
+		"reads that are slow at first":   func(i int) *read { return from("a", map[bool]time.Duration{true: 100 * ms, false: 10 * ms}[i < 30]) },
+		"reads that had been waiting": func(i int) *read {
+			r := from("a", 10*ms)
+			if i < 200 {
+				r.Arrived = time.Now().Add(-pause)
+			}
+			return r
+		},
+	} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.wakeAfter(pause)
+			require.Zero(t, len(n.refused(n.sendMany(600, each)...)), name)
+		})
+	}
+}
+
+// BV4. With no pause, or long after one, the node is itself again 10 s after an excess has ended.
+func TestASuddenExcessOfRepliesIsSoonOver(t *testing.T) {
+	for pause, since := range map[time.Duration]time.Duration{0: 0, time.Minute: wakingTime} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.wakeAfter(pause)
+			time.Sleep(since)
+			began := time.Now()
+			require.NotEmpty(t, n.refused(n.sendMany(700, func(int) *read { return reply("a", 25*ms) })...))
+			require.Less(t, time.Since(began), 10*time.Second)
+		})
+	}
+}
+
+func TestEvenAfterAPauseAQueueIsBounded(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.wakeAfter(time.Minute)
+		require.NotEmpty(t, n.refused(n.sendMany(2*largestBurst, func(int) *read { return reply("a", 10*ms) })...))
 	})
 }
 

@@ -29,11 +29,9 @@ const (
 	// A query that was asked only once may wait behind only oneOffWait of others like it, or behind fewOneOffs, and crowdPlaces more for
 	// each panel of the crowd but the first. One with four times the askers may wait twice as long, behind any others.
 	oneOffWait, fewOneOffs, crowdPlaces = 3 * time.Second, 4, 6
-	// Until a queue has had to refuse, what fills it may be a burst that ends by itself, such as the requests
-	// that have piled up during a pause of this node. It may then be burstWait long, up to largestBurst.
+	// Until a queue has had to refuse, what fills it may be a burst that ends by itself.
+	// It may then be burstWait long, up to largestBurst.
 	burstWait, largestBurst = 8 * time.Second, 1000
-	// The replies that come within pileWithin are a burst whatever their pace: until all have been evaluated, they share the cores with that.
-	pileWithin = 4 * time.Second
 	// unpricedWait takes the place of oneOffWait in the light queue: see lightPatience.
 	unpricedWait = 750 * time.Millisecond
 	// replyWait takes the place of oneOffWait for replies, each of which holds its result meanwhile.
@@ -73,7 +71,9 @@ func (q *Queue) review() {
 		q.noteFull(since, now)
 		if l.stands(now) {
 			long := float64(heldUp) >= max(l.rate(now)*oneOffWait.Seconds(), fewOneOffs) // so freshness gives way first
-			l.refuse(now, crowd)
+			if len(l.waiting) > largestBurst || !q.isWaking(now) {
+				l.refuse(now, crowd)
+			}
 			if l != &q.lanes[memoryLane] && (long || l.refusedAt.Equal(now)) {
 				q.pressed.Store(now.UnixNano())
 			}
@@ -188,12 +188,6 @@ func (l *lane) refuse(now time.Time, crowd int) {
 	burstPlaces := float64(fewOneOffs)
 	if l.patience != unpricedWait {
 		burstPlaces = max(burstPlaces, min(rate*burstWait.Seconds(), largestBurst))
-	}
-	if l.patience == replyWait {
-		if now.Sub(l.since) < pileWithin {
-			l.pile = max(l.pile, len(l.waiting))
-		}
-		burstPlaces = max(burstPlaces, float64(min(l.pile, largestBurst)))
 	}
 	longest := longestWait
 	switch {
