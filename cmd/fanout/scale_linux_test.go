@@ -39,6 +39,7 @@ type scale struct {
 	pools      []*budget.Pool // the stores', and then the query node's
 	heldBefore int64          // by those, when the last request was sent
 	serving    atomic.Int32
+	onRead     atomic.Pointer[func(n int)] // is told of each piece of a body that the query node reads
 }
 
 const (
@@ -132,6 +133,10 @@ func (s *scale) watch(node http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s.serving.Add(1)
 		defer s.serving.Add(-1)
+		r = r.WithContext(r.Context()) // a copy, since the server looks at its own request's body
+		if onRead := s.onRead.Load(); onRead != nil && r.Body != http.NoBody {
+			r.Body = watchedBody{r.Body, *onRead}
+		}
 		switch r.URL.Path {
 		case "/unreserved":
 			planted := make([]byte, 2*heapSlack)
@@ -139,6 +144,7 @@ func (s *scale) watch(node http.Handler) http.Handler {
 				runtime.KeepAlive(planted)
 			}
 		case "/deaf":
+			_, _ = io.Copy(io.Discard, r.Body) // Only then does the server watch the client.
 			<-r.Context().Done()
 			for left := processorTime(); processorTime()-left < stopsIn*5/4; {
 				runtime.Gosched()
@@ -149,12 +155,24 @@ func (s *scale) watch(node http.Handler) http.Handler {
 	})
 }
 
+type watchedBody struct {
+	io.ReadCloser
+	onRead func(n int)
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.onRead(n)
+	return n, err
+}
+
 // A request is made before it is weighed, and can be sent again.
 type request struct {
 	name, path string
 	header     http.Header
 	body       []byte
 	patience   time.Duration // the processor time after which its client leaves; 0 if it stays
+	leavesAt   int           // likewise, the bytes of its body that the node has read
 	write      bool
 	// kept says that each store gets a copy of the write, for its log and its newest samples. Those have
 	// limits of their own beside the pool, so a store is allowed as much as the query node has reserved.
@@ -193,6 +211,12 @@ func (s *scale) weighOnce(r request) (status int, flaw error) {
 	}
 	ctx, leave := context.WithCancel(s.t.Context())
 	defer leave()
+	read := 0
+	s.onRead.Store(new(func(n int) {
+		if read += n; r.leavesAt > 0 && read >= r.leavesAt {
+			leave()
+		}
+	}))
 	var said []byte
 	replied := make(chan struct{})
 	go func() {
@@ -300,5 +324,6 @@ func TestTheScaleFindsPlantedFlaws(t *testing.T) {
 	onScale(t, func(s *scale) {
 		require.ErrorIs(t, s.weigh(request{name: "unreserved", path: "/unreserved", patience: stopsIn}), errUnreserved)
 		require.ErrorIs(t, s.weigh(request{name: "deaf", path: "/deaf", patience: stopsIn / 10}), errRunsOn)
+		require.ErrorIs(t, s.weigh(request{name: "deaf to a sender", path: "/deaf", body: []byte("x"), leavesAt: 1, write: true}), errRunsOn)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fanoutdb/fanout/test/harness"
 )
@@ -45,10 +46,26 @@ func TestRequestsHoldWhatTheyReserveAndStopWithTheirClients(t *testing.T) {
 		for range *scaledQueries {
 			weigh(g.drawQuery(random))
 		}
-		for _, shape := range slices.Concat(g.reads(), g.writes()) {
+		// What falls on multiples of its step is computed for the cache even if its client leaves: see panels. Nothing else is.
+		unaligned := generator{t, g.now.Add(time.Millisecond)}
+		for range *scaledQueries / 5 {
+			weigh(cached(unaligned.drawQuery(random)))
+		}
+		for _, r := range g.panels() {
+			weigh(r)
+		}
+		for _, shape := range slices.Concat(g.reads(), g.exports(), g.writes(), g.abandonedWrites()) {
 			for _, by := range [][2]int{{1, 1}, {1, 4}, {4, 1}} {
 				r := shape.request(by[0], by[1])
 				r.name = fmt.Sprint(shape.name, " ", by)
+				weigh(r)
+			}
+		}
+		// Once decoded, a write is stored whoever waits. So only the least of each shape is held to the time.
+		for _, shape := range (generator{t, g.now.Add(time.Minute)}).writes() {
+			for _, halves := range []int{1, 2} {
+				r := shape.request(1, 1)
+				r.name, r.leavesAt = fmt.Sprintf("%s, left after %d halves", shape.name, halves), len(r.body)*halves/2
 				weigh(r)
 			}
 		}
@@ -94,7 +111,11 @@ func (g generator) populate(c harness.Client) {
 		wide = append(wide, prompb.TimeSeries{Labels: s.Labels, Histograms: g.histograms(10, 2000)})
 	}
 	dense := harness.Series(g.now.Add(-200*time.Second), time.Millisecond, 200_000, func(i int) float64 { return []float64{1e200, 0.1}[i%2] }, "dense", "i", "0")
-	for _, series := range [][]prompb.TimeSeries{g.numbered(2000, "many"), g.numbered(100, "long", "a", repeat("z", 20_000)), wide, {dense}} {
+	var pairs []string
+	for i := range 250 {
+		pairs = append(pairs, fmt.Sprintf("%02x", i), "v")
+	}
+	for _, series := range [][]prompb.TimeSeries{g.numbered(2000, "many"), g.numbered(100, "labelled", pairs...), g.numbered(100, "long", "a", repeat("z", 20_000)), wide, {dense}} {
 		harness.Eventually(g.t, func() error { return c.Write(series...).Err() })
 	}
 	harness.Eventually(g.t, func() error { return c.Backfill(churned...).Err() })
@@ -108,8 +129,38 @@ func form(path string, pairs ...string) request {
 	}
 	return request{path: "/api/v1/" + path, body: []byte(values.Encode()), patience: 300 * time.Millisecond, header: http.Header{
 		"Content-Type":  {"application/x-www-form-urlencoded"},
-		"Cache-Control": {"no-store"}, // The cache has memory beside the pool, and its computations go on by design.
+		"Cache-Control": {"no-store"},
 	}}
+}
+
+// cached lets a request use the caches. They have memory beside the pools, but what they keep was first made in those.
+func cached(r request) request {
+	r.header.Del("Cache-Control")
+	r.name = "cached: " + r.name
+	return r
+}
+
+// panels asks for each when the cache lacks it, when it has all of it, and when it has a half. Their clients stay.
+func (g generator) panels() (all []request) {
+	for _, p := range []struct {
+		text  string
+		steps int
+		step  time.Duration
+	}{
+		{`sum by (i) (churned{i=~".*0"})`, 1000, 3 * time.Minute}, // which the cache keeps
+		{"sum by (i) (churned)", 2000, 2 * time.Minute},
+		{"sum by (i) (many) / on (i) max by (i) (many)", 200, time.Second},
+		{"max by (i, a) (long)", 200, time.Second},
+		{"sum by (i) (wide)", 10, time.Second},
+	} {
+		for ask, halves := range []int{0, 0, 1} {
+			g := generator{g.t, time.UnixMilli(g.now.UnixMilli() / p.step.Milliseconds() * p.step.Milliseconds()).Add(-time.Duration(halves*p.steps/2) * p.step)}
+			r := g.over(p.steps, p.step, p.text)
+			r.name, r.patience = fmt.Sprint(p.text, ", ask ", ask), 0
+			all = append(all, cached(r))
+		}
+	}
+	return all
 }
 
 func (g generator) instant(format string, args ...any) request {
@@ -232,6 +283,61 @@ func (g generator) reads() []shape {
 		}},
 	}
 }
+
+// exports are the reads that send samples as they are.
+func (g generator) exports() (all []shape) {
+	for _, metric := range []string{"labelled", "long", "wide"} {
+		for _, kind := range []prompb.ReadRequest_ResponseType{prompb.ReadRequest_SAMPLES, prompb.ReadRequest_STREAMED_XOR_CHUNKS} {
+			all = append(all, shape{fmt.Sprint("remote reads of ", metric, " as ", kind), func(a, b int) request {
+				query := &prompb.Query{EndTimestampMs: g.now.UnixMilli(), Matchers: []*prompb.LabelMatcher{
+					{Name: "__name__", Value: metric}, {Type: prompb.LabelMatcher_RE, Name: "i", Value: fmt.Sprintf(".?[0-%d]", 2*a+1)},
+				}}
+				times := map[string]int{"labelled": 12, "long": 5, "wide": 1}[metric] * b
+				body, err := (&prompb.ReadRequest{Queries: slices.Repeat([]*prompb.Query{query}, times), AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind}}).Marshal()
+				require.NoError(g.t, err)
+				return request{path: "/api/v1/read", body: snappy.Encode(nil, body), header: http.Header{"Cache-Control": {"no-store"}}}
+			}})
+		}
+	}
+	return all
+}
+
+// abandonedWrites keep next to nothing, and take long to decode. Their senders leave once the body has been read.
+func (g generator) abandonedWrites() []shape {
+	field := func(number protowire.Number, value string) string {
+		return string(protowire.AppendString(protowire.AppendTag(nil, number, protowire.BytesType), value))
+	}
+	abandoned := func(proto, message string) request {
+		r := g.remoteWrite(proto, encoded(message))
+		r.leavesAt = len(r.body)
+		return r
+	}
+	// The symbols of a message are numbered from 5.
+	v2 := func(series string, symbols ...string) request {
+		for _, symbol := range slices.Backward(append([]string{"", "__name__", "m", "__replica__", "cluster"}, symbols...)) {
+			series = field(4, symbol) + series
+		}
+		return abandoned("io.prometheus.write.v2.Request", series)
+	}
+	return []shape{
+		{"series and a label that is dropped", func(a, b int) request {
+			series := func(replica string) string { return field(5, field(1, "\x01\x02\x03"+replica+"\x04\x02")) }
+			return v2(repeat(series("\x05")+series("\x06"), 50_000*a), repeat("é", 7000*b), repeat("è", 7000*b))
+		}},
+		{"descriptions and their text", func(a, b int) request {
+			helps := repeat(field(5, "\x18\x05")+field(5, "\x18\x06"), 100_000*a)
+			return v2(field(5, field(1, "\x01\x02")+helps), repeat("a\xff", 500*b), repeat("b\xff", 500*b))
+		}},
+		{"series and their bad histograms", func(a, b int) request {
+			series := field(1, field(1, field(1, "__name__")+field(2, "m"))+repeat(field(4, "\x20\x63"), 1000*a))
+			return abandoned("prometheus.WriteRequest", repeat(series, 1500*b))
+		}},
+	}
+}
+
+type encoded string
+
+func (e encoded) Marshal() ([]byte, error) { return []byte(e), nil }
 
 func (g generator) remoteWrite(proto string, message interface{ Marshal() ([]byte, error) }) request {
 	b, err := message.Marshal()

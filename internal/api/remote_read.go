@@ -118,7 +118,8 @@ func readLookup(q *prompb.Query) (plan.Lookup, error) {
 // replySamples makes one message of everything.
 func (c *call) replySamples(results []promql.Matrix) error {
 	// A point is held three more times: as a struct, encoded, and compressed.
-	const bytesPerPoint = 3 * 40
+	// So is a label, however short, and its struct may stand in a list that has doubled. Its text was reserved with the samples.
+	const bytesPerPoint, bytesPerLabel, bytesPerSeries = 3 * 40, 2*64 + 2*8, 160
 	var response prompb.ReadResponse
 	for _, matrix := range results {
 		if err := c.account.Reserve(bytesPerPoint * int64(matrix.TotalSamples())); err != nil {
@@ -126,6 +127,9 @@ func (c *call) replySamples(results []promql.Matrix) error {
 		}
 		result := new(prompb.QueryResult)
 		for _, s := range matrix {
+			if err := c.account.Reserve(bytesPerSeries + bytesPerLabel*int64(s.Metric.Len())); err != nil {
+				return err
+			}
 			series := &prompb.TimeSeries{Labels: prompb.FromLabels(s.Metric, nil), Samples: make([]prompb.Sample, len(s.Floats))}
 			for i, p := range s.Floats {
 				series.Samples[i] = prompb.Sample{Timestamp: p.T, Value: p.F}

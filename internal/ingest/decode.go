@@ -220,6 +220,9 @@ func (d *decoder) samples(series []byte, histogramTag uint64) error {
 				return err
 			}
 		default:
+			if err := d.out.spell(len(f.bytes())); err != nil {
+				return err
+			}
 			if record.T, err = checkHistogram(f.bytes()); err != nil {
 				d.out.refuse(invalid, func() string { return fmt.Sprintf("histogram %s at %d: %v", d.series.String(), record.T, err) })
 				continue

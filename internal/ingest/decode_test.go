@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -204,6 +205,36 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 
 	takeAll(t, pool)
 	requireStatus(t, http.StatusServiceUnavailable, post(router.ServeWrite, mediaType, snappy.Encode(nil, good)))
+}
+
+// BV1. Nothing of these messages is kept, but a client that stays could have them read for hours.
+func TestTextsCountAsOftenAsTheyAreReferredTo(t *testing.T) {
+	router := New(Config{Shards: 3, Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler)})
+	for name, series := range map[string]writev2.TimeSeries{
+		"a name with no value": {LabelsRefs: []uint32{1, 2, 3, 0}},
+		"a help text":          {LabelsRefs: []uint32{1, 2}, Metadata: writev2.Metadata{HelpRef: 3}},
+	} {
+		for times, status := range map[int]int{60_000: 204, 70_000: 413} {
+			message := &writev2.Request{Symbols: []string{"", "__name__", "m", strings.Repeat("z", 4000)}, Timeseries: slices.Repeat([]writev2.TimeSeries{series}, times)}
+			require.Equal(t, status, post(router.ServeWrite, mediaType+";proto="+message2, compress(message)).Code, name)
+		}
+	}
+}
+
+// BV1.
+func TestOnlyALongRequestIsGivenUpWithItsSender(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		pool := budget.NewPool("query-0", 64<<20)
+		router := New(Config{Shards: 3, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
+		left, leave := context.WithCancel(t.Context())
+		leave()
+		for takes, status := range map[time.Duration]int{lastChance / 2: 204, 2 * lastChance: 503} {
+			time.AfterFunc(takes, takeAll(t, pool))
+			requireStatus(t, status, post(func(w http.ResponseWriter, r *http.Request) { router.ServeWrite(w, r.WithContext(left)) }, mediaType, emptySeries(1)))
+			time.Sleep(takes)
+		}
+		require.Zero(t, pool.Used())
+	})
 }
 
 // emptySeries is a small body that stands for n series.

@@ -49,7 +49,7 @@ func (d *decoder) metadata1(message []byte) error {
 		}
 	}
 	if !f.broken {
-		d.describe(e)
+		return d.describe(e)
 	}
 	return f.err()
 }
@@ -69,7 +69,7 @@ func (d *decoder) metadata2(message []byte) error {
 	}
 	if !f.broken && d.series.flaw == "" && e != (metadata.Entry{Type: typeNumbered(0)}) {
 		e.Name = familyOf(d.series.metric, model.MetricType(e.Type))
-		d.describe(e)
+		return d.describe(e)
 	}
 	return f.err()
 }
@@ -87,9 +87,11 @@ func familyOf(metric string, kind model.MetricType) string {
 }
 
 // describe reports an entry. Neighbouring series mostly have the same.
-func (d *decoder) describe(e metadata.Entry) {
-	if e != d.described {
+func (d *decoder) describe(e metadata.Entry) error {
+	size := len(e.Name) + len(e.Help) + len(e.Unit)
+	if size <= metadata.Longest && e != d.described {
 		d.described = e
 		d.metadata.Report(e)
 	}
+	return d.out.spell(min(size, metadata.Longest))
 }

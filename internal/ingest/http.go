@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,10 @@ const (
 	maxMessageBytes = 64 << 20  // before or after decompression
 	maxRecordBytes  = 256 << 20 // with every series' labels spelled out
 	maxPooledBytes  = 4 << 20
+
+	// lastChance is how long a request is still decoded once its sender has left. So an ordinary one
+	// is stored all the same, as it is in Prometheus, and a sender may shut its half of the connection.
+	lastChance = 250 * time.Millisecond
 )
 
 // RefusedHeader lists why samples were refused, and how many, as in "conflict=3". The reasons are the metric's.
@@ -82,7 +87,10 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 }
 
 func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, deliver func(*request) error) (status int, err error) {
-	account := r.pool.OpenBesideLasting()
+	ctx, giveUp := context.WithCancel(context.Background())
+	defer giveUp()
+	defer context.AfterFunc(req.Context(), func() { time.AfterFunc(lastChance, giveUp) })()
+	account := r.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
 	if req.ContentLength > min(maxMessageBytes, account.Spare()) {
 		return refuseBody(errTooLarge)
@@ -139,7 +147,7 @@ func refuseBody(err error) (int, error) {
 	switch failure.KindOf(err) {
 	case failure.Execution:
 		return http.StatusRequestEntityTooLarge, errTooLarge
-	case failure.Busy, failure.Unavailable:
+	case failure.Busy, failure.Unavailable, failure.Canceled:
 		return http.StatusServiceUnavailable, err
 	default:
 		return http.StatusBadRequest, err

@@ -275,9 +275,11 @@ func (t *translated) Append(_ storage.SeriesRef, ls labels.Labels, _, at int64, 
 	if err == nil {
 		err = t.samples(message, v1Histogram)
 	}
+	if err == nil {
+		err = t.describe(metadata.Entry{Name: o.MetricFamilyName, Type: string(o.Metadata.Type), Help: o.Metadata.Help, Unit: o.Metadata.Unit})
+	}
 	if err != nil {
 		t.stop(err)
 	}
-	t.describe(metadata.Entry{Name: o.MetricFamilyName, Type: string(o.Metadata.Type), Help: o.Metadata.Help, Unit: o.Metadata.Unit})
 	return 0, err
 }

@@ -64,6 +64,7 @@ type request struct {
 // so the charge is the same in every phase.
 type count struct {
 	series, samples, bytes int         // the lengths that the request's lists need
+	spelled                int         // see spell
 	senders                [256]uint64 // see chargeSender
 }
 
@@ -128,8 +129,20 @@ func (r *request) fill(decode func() error) error {
 	return decode()
 }
 
-// startSeries charges for the labels even if no sample follows, which bounds the work of reading them.
+// spell counts n bytes that have been read, whether or not they are kept. A short message can refer to a long
+// text many times, so this bounds the work of decoding it. That work also ends here once the sender has left.
+func (r *request) spell(n int) error {
+	if r.counted.spelled += n; r.counted.spelled > maxRecordBytes {
+		return errTooLarge
+	}
+	return r.account.Err()
+}
+
+// startSeries charges for the labels even if no sample follows.
 func (r *request) startSeries(s *series) error {
+	if err := r.spell(s.taken); err != nil {
+		return err
+	}
 	r.counted.series++
 	r.counted.bytes += len(s.key)
 	size := seriesBytes + int64(len(s.key)) + r.counted.chargeSender(s)

@@ -33,6 +33,7 @@ type series struct {
 	count  int
 	sorted int // so many labels are known to have ascending names
 	size   int
+	taken  int    // of size, by the first count labels
 	flaw   string // why the series is refused, if it is
 
 	// Set by finish.
@@ -62,7 +63,7 @@ const (
 	roles
 )
 
-func (s *series) reset() { s.count, s.size, s.flaw = 0, 0, "" }
+func (s *series) reset() { s.count, s.size, s.taken, s.flaw = 0, 0, 0, "" }
 
 func (s *series) add(name, value string) {
 	s.size += len(name) + len(value)
@@ -79,7 +80,7 @@ func (s *series) add(name, value string) {
 	} else if l.value != value {
 		l.set(name, value, &s.ha)
 	}
-	s.count++
+	s.count, s.taken = s.count+1, s.size
 }
 
 // addField is add for a label that came in a protobuf field of its own.
@@ -99,7 +100,7 @@ func (s *series) repeatFields(encoded string) (n int) {
 		if l.field == "" || size > maxLabelBytes || !strings.HasPrefix(encoded[n:], l.field) {
 			break
 		}
-		n, s.size = n+len(l.field), size
+		n, s.size, s.taken = n+len(l.field), size, size
 	}
 	return n
 }

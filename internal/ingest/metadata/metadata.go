@@ -36,8 +36,9 @@ const (
 	// keptDays is how long an entry outlasts its last report.
 	keptDays = 30
 
-	entryBytes = 160  // beside its strings
-	longest    = 4096 // bytes of one entry's strings
+	entryBytes = 160 // beside its strings
+	// Longest is the most bytes that the strings of one entry may have.
+	Longest = 4096
 	// copies is what a table takes while it is encoded or decoded, as a multiple of its size. JSON escapes a byte with up to six.
 	copies = 12
 )
@@ -116,7 +117,7 @@ func (t *Table) today() int64 { return t.config.Now().Unix() / day }
 
 // Report notes that a sender has given an entry. It keeps no reference to the entry's strings.
 func (t *Table) Report(e Entry) {
-	if t != nil && e.Name != "" && e.size() <= entryBytes+longest {
+	if t != nil && e.Name != "" && e.size() <= entryBytes+Longest {
 		t.add(e, t.today())
 	}
 }
