@@ -1,6 +1,6 @@
 # BV2: a remote read of series with many short labels took four times what it reserved
 
-**Showed.** 120 reads in one request, of 40 series with 250 labels each: the heap grew by 111 MiB, and the pools by 27.
+**Showed.** One request of 30 reads, each of 300 series with 250 labels, took a query node of 128 MiB to 191 MiB.
 
 **Cause.** The reply of the kind `SAMPLES` has a struct of 64 bytes for each label. Only points were reserved.
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	texttemplate "text/template"
 	"text/template/parse"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	longestText = 1 << 20
 	// deepestTemplate bounds how often templates call each other in turn.
 	deepestTemplate = 200
+	// fewCommands is how many a template may have and not be metered. Each may make longestText.
+	fewCommands = 12
 	// textShare is the part of a node's pool, one in so many, that the templates of one rule may make in an evaluation.
 	textShare = 16
 	// A rule's annotations may take one interval, within these bounds, since its alerts wait for them.
@@ -58,8 +61,8 @@ func templatesOf(texts labels.Labels) (all []template) {
 	return all
 }
 
-// compile finds out whether a template queries. The library cannot stop one that loops, or builds up a variable. So such
-// a one is rewritten to pass each text and value through meter, which can. Any other keeps the positions in its errors.
+// compile finds out whether a template queries. The library cannot stop one that loops, builds up a variable, or has many commands.
+// So such a one is rewritten to pass each text and value through meter, which can. Any other keeps the positions in its errors.
 func (t *template) compile() {
 	t.text = prelude + t.text
 	main, trees := &parse.Tree{Mode: parse.SkipFuncCheck}, map[string]*parse.Tree{}
@@ -67,6 +70,7 @@ func (t *template) compile() {
 		return // The library will say so.
 	}
 	loops, variables := len(trees) > 1, -strings.Count(prelude, ":=")
+	commands := variables
 	var rewrite func(parse.Node)
 	rewrite = func(node parse.Node) {
 		switch n := node.(type) {
@@ -86,6 +90,7 @@ func (t *template) compile() {
 		case *parse.PipeNode:
 			if n != nil {
 				variables += len(n.Decl)
+				commands += len(n.Cmds)
 				for _, command := range n.Cmds {
 					for _, argument := range command.Args {
 						rewrite(argument)
@@ -122,7 +127,7 @@ func (t *template) compile() {
 			fmt.Fprintf(&text, "{{define %q}}%s{{end}}", name, body)
 		}
 	}
-	if loops || variables > 0 {
+	if loops || variables > 0 || commands > fewCommands {
 		t.text = text.String()
 	}
 }
@@ -225,6 +230,7 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 				return re.ReplaceAllString(text, replacement), nil
 			},
 		})
+		library.Funcs(printers(check))
 		if text, err = library.Expand(); err == nil {
 			err = check(len(text))
 		}
@@ -243,6 +249,69 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 	}
 	x.room -= int64(len(text))
 	return text, cut
+}
+
+// printers replaces the functions that take any number of values, by ones that first check how long those are in print.
+func printers(check func(size int) error) map[string]any {
+	guard := func(format string, values []any, print func(...any) string) (string, error) {
+		if err := check(mostPrinted(format, values) / 8); err != nil { // Few come near the most.
+			return "", err
+		}
+		text := print(values...)
+		return text, check(len(text))
+	}
+	all := map[string]any{"printf": func(format string, values ...any) (string, error) {
+		return guard(format, values, func(values ...any) string { return fmt.Sprintf(format, values...) })
+	}}
+	for name, print := range map[string]func(...any) string{
+		"print": fmt.Sprint, "println": fmt.Sprintln, "html": texttemplate.HTMLEscaper, "js": texttemplate.JSEscaper, "urlquery": texttemplate.URLQueryEscaper,
+	} {
+		all[name] = func(values ...any) (string, error) { return guard("", values, print) }
+	}
+	all["args"] = func(values ...any) (map[string]any, error) { // A map of maps can double in print without growing.
+		named := map[string]any{}
+		for i, value := range values {
+			named[fmt.Sprint("arg", i)] = value
+		}
+		return named, check(mostPrinted("", values) / 8)
+	}
+	return all
+}
+
+var verbPattern, widthPattern = regexp.MustCompile(`%[^a-zA-Z%]*`), regexp.MustCompile(`\d+|\*`)
+
+// mostPrinted bounds the length of some values in a format, but for escapes. It stops counting far beyond longestText.
+func mostPrinted(format string, values []any) int {
+	const widest, enough = 10_000_000, 16 * longestText // Package fmt takes no greater width.
+	most, longest, elements, star := len(format), 0, 1, 0
+	for _, value := range values {
+		text, plain := value.(string)
+		if !plain {
+			text = fmt.Sprint(value)
+			elements = max(elements, 1+strings.Count(text, " ")+strings.Count(text, ":")) // A width applies to each of a list or a map.
+			if n, err := strconv.Atoi(strings.TrimPrefix(text, "-")); err == nil {
+				star = max(star, min(n, widest))
+			}
+		}
+		if most, longest = most+len(text), max(longest, len(text)); most > enough {
+			return most
+		}
+	}
+	for _, verb := range verbPattern.FindAllString(format, -1) {
+		if strings.Contains(verb, "[") { // It may repeat a value.
+			most += longest
+		}
+		for _, width := range widthPattern.FindAllString(verb, -1) {
+			n, err := strconv.Atoi(width)
+			if err != nil {
+				n = star
+			}
+			if most += min(n, widest) * elements; most > enough {
+				return most
+			}
+		}
+	}
+	return most
 }
 
 // readsItsGroup reports whether a template's query could match what the rule's group writes.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // annotated runs one alerting rule with an annotation over some targets that are down, and returns how many alerts have fired.
@@ -52,6 +55,46 @@ func TestATemplateThatRunsAwayCostsOnlyItsText(t *testing.T) {
 			})
 		})
 	}
+}
+
+// BV5. None has a loop or a variable, and each would make some hundred megabytes.
+func TestATemplateIsStoppedBeforeItHasMadeItsText(t *testing.T) {
+	const wide = `printf "%999999d" 1`
+	for name, text := range map[string]string{
+		"escapes of escapes":  `{{ "\\"` + strings.Repeat(" | js", 27) + ` | len }}`,
+		"doublings":           strings.Repeat(`{{ with print . . }}`, 21) + `{{ len . }}` + strings.Repeat(`{{ end }}`, 21),
+		"maps of maps":        `{{ with ` + wide + ` }}` + strings.Repeat(`{{ with args . . }}`, 8) + `{{ . }}` + strings.Repeat(`{{ end }}`, 9),
+		"many uses":           `{{ with ` + wide + ` }}` + strings.Repeat(`{{ . }}`, 200) + `{{ end }}`,
+		"many arguments":      `{{ with ` + wide + ` }}{{ println` + strings.Repeat(" .", 200) + ` | len }}{{ end }}`,
+		"many verbs":          `{{ ` + wide + ` | printf "` + strings.Repeat("%[1]s", 200) + `" | len }}`,
+		"many widths":         `{{ printf "` + strings.Repeat("%999999[1]d", 200) + `" 1 | len }}`,
+		"widths as arguments": `{{ printf "` + strings.Repeat("%[1]*[1]d", 200) + `" 999999 | len }}`,
+		"a width for each":    `{{ args` + strings.Repeat(" 1", 100) + ` | printf "%999999v" | len }}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				var before, after runtime.MemStats
+				runtime.ReadMemStats(&before)
+				require.Equal(t, 1, w.annotated(1, text, 2*time.Second))
+				runtime.ReadMemStats(&after)
+				require.Contains(t, w.lastHeard("Down").Annotations.Get("a"), "makes over 1.0 MiB of text")
+				require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(200<<20))
+			})
+		})
+	}
+}
+
+func TestKnownATemplatesExpressionEndsWithItsTime(t *testing.T) {
+	const allowed = 5 * time.Millisecond
+	config := Config{Options: Options{ExternalURL: new(url.URL)}, Pool: budget.NewPool("a", 1<<28)}
+	e := &evaluation{group: &group{ruler: &Ruler{config: config}, logger: slog.New(slog.DiscardHandler)}}
+	slow := templatesOf(labels.FromStrings("a", `{{ printf "%5000d" 1 | reReplaceAll " *x| " "" }}`))[0]
+	ctx, stop := context.WithTimeout(t.Context(), allowed)
+	defer stop()
+	began := time.Now()
+	_, _ = e.expander(&rule{Rule: prom.NewRecordingRule("r", nil, labels.EmptyLabels())}).expand(ctx, slow, promql.Sample{}, began)
+	// On a busy machine the time can end before the expression has begun.
+	known.Race(t, "BV6", func(t known.T) { require.Less(t, time.Since(began), 10*allowed) })
 }
 
 func TestTheTextOfAllAlertsIsBounded(t *testing.T) {
@@ -121,12 +164,13 @@ func TestATemplateSeesTheRulesBeforeIt(t *testing.T) {
 
 func TestATemplateWithALoopGivesWhatPrometheusGives(t *testing.T) {
 	for text, want := range map[string]string{
-		`{ {{- range $k, $v := $labels }}"{{ $k }}": {{ $v | printf "%q" }}, {{ else }}none{{ end -}} }`:                                       `{"__name__": "up", "of": "0", }`,
-		`{{ range $i := 5 }}{{ if eq $i 1 }}{{ continue }}{{ else if eq $i 3 }}{{ break }}{{ end }}{{ $i }}{{/* c */}}{{ end }}`:               "02",
-		`{{ define "t" }}<{{ .arg0 }} {{ .none }}>{{ end }}{{ template "t" (args $value) }}{{ $labels.none }}`:                                 "<0 <no value>>",
-		`{{ range query "up" | sortByLabel "of" }}{{ (.).Labels.of }}={{ .Value | humanize }}{{ end }}{{ with $x := 0 }}a{{ else }}b{{ end }}`: "0=0b",
-		`{{ define "t" }}{{ template "t" }}{{ end }}{{ template "t" }}`:                                                                        `<error expanding template: error executing template __alert_Down: template: __alert_Down:1:N: executing "t" at <__meterDepth 1>: error calling __meterDepth: templates call each other over 200 deep>`,
-		`{{ range 1 }}{{ and 0 (first (query "none")) }} {{ (toTime 0).Year }} {{ toDuration 1 }}{{ end }}`:                                    "0 1970 1s",
+		`{ {{- range $k, $v := $labels }}"{{ $k }}": {{ $v | printf "%q" }}, {{ else }}none{{ end -}} }`:                                                        `{"__name__": "up", "of": "0", }`,
+		`{{ range $i := 5 }}{{ if eq $i 1 }}{{ continue }}{{ else if eq $i 3 }}{{ break }}{{ end }}{{ $i }}{{/* c */}}{{ end }}`:                                "02",
+		`{{ define "t" }}<{{ .arg0 }} {{ .none }}>{{ end }}{{ template "t" (args $value) }}{{ $labels.none }}`:                                                  "<0 <no value>>",
+		`{{ range query "up" | sortByLabel "of" }}{{ (.).Labels.of }}={{ .Value | humanize }}{{ end }}{{ with $x := 0 }}a{{ else }}b{{ end }}`:                  "0=0b",
+		`{{ define "t" }}{{ template "t" }}{{ end }}{{ template "t" }}`:                                                                                         `<error expanding template: error executing template __alert_Down: template: __alert_Down:1:N: executing "t" at <__meterDepth 1>: error calling __meterDepth: templates call each other over 200 deep>`,
+		`{{ range 1 }}{{ and 0 (first (query "none")) }} {{ (toTime 0).Year }} {{ toDuration 1 }}{{ end }}`:                                                     "0 1970 1s",
+		`{{ range 1 }}{{ print 1 2 "a" nil }}{{ println $value }}{{ printf "9999999 %5.1f %d" $value }}{{ html "<" 1 }}{{ js "'" }}{{ urlquery " " }}{{ end }}`: "1 2a<nil>0\n9999999   0.0 %!d(MISSING)&lt;1\\'+",
 	} {
 		inWorld(t, func(w *world) {
 			w.annotated(1, text, 2*time.Second)

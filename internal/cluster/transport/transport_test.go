@@ -20,6 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 const patience = 20 * time.Second
@@ -320,6 +321,29 @@ func TestALargeBodyIsReservedBeforeItIsRead(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Zero(t, s.Memory.Used()+peer.peers.Memory.Used())
 	})
+}
+
+func TestKnownAPeersSmallerCallsAreBoundedTogether(t *testing.T) {
+	const pool = 4 * largeBody
+	var held atomic.Int64
+	bubble.Test(t, func(t *testing.T) {
+		n := new(transporttest.Network)
+		s := NewServer(Identity{Cluster: "c", Node: "callee"})
+		s.Memory = budget.NewPool("callee", pool)
+		s.Handle("m", func(ctx context.Context, request []byte) ([]byte, error) {
+			held.Add(int64(len(request)))
+			<-ctx.Done()
+			return nil, nil
+		})
+		go s.Serve(n.Listen("callee"))
+		defer s.Close()
+		peer, request := peerAt(t, "c", n), make([]byte, largeBody)
+		for range 16 {
+			go peer.Call(t.Context(), "m", request)
+		}
+		time.Sleep(time.Second)
+	})
+	known.Bug(t, "BV7", func(t known.T) { require.LessOrEqual(t, held.Load(), int64(2*pool)) })
 }
 
 // Otherwise one question could get two answers, or one that is half of each.
