@@ -6,7 +6,7 @@
 Once those had restarted, it looked like one that was only down during the move, since the entries that would tell had been cut from every log.
 
 **Fix.** The burden of proof is turned round. A machine's timeline outlasts the log's cuts, and no two logs that have parted share an era. Holders send theirs to a store that the shard has left.
-That one deletes its replica only if the timeline reaches its own, and otherwise sets it aside. The older signs remain for a replica whose machine cannot load (AW5).
+That one deletes its replica only if the timeline reaches its own, and otherwise sets it aside. A replica whose machine cannot load is judged by its log (AW5).
 
 **Test.** `replica.TestTheLastReplicaOfARevivedGroupIsSetAsideWhateverTheTerms`, `TestAReplicaThatWasOnlyDownDuringAMoveIsDeleted`, `shard.TestAMachineLeadsOnlyToOneThatHasAllItsEntries`.
 

@@ -85,7 +85,7 @@ func applyAll(m Machine, entries []*raftpb.Entry, loaded bool) ([]any, error) {
 	results := make([]any, len(entries))
 	for i, e := range entries {
 		if p, ok := proposalIn(e); ok {
-			entry := p.entry(e.GetIndex())
+			entry := p.entry(e)
 			if loaded {
 				entry.Previous, loaded = p.previous, false
 			}

@@ -241,6 +241,8 @@ func (g *Group) release(index uint64, segments int) bool {
 		return false
 	case segments <= keptSegments:
 		return g.leastNeed() >= index
+	case !g.peersShowLog(index):
+		return false // its machine lacks the entries
 	}
 	// A peer that Raft is still feeding would otherwise have to stop, and start again from the archive.
 	return segments >= mostSegments || !slices.ContainsFunc(l.configuration().members(), func(name string) bool {

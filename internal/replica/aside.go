@@ -73,7 +73,7 @@ func (g *Group) steerYielding() {
 func (g *Group) setAside() error {
 	own := g.log.configurationAt(g.log.last().index)
 	unused := g.log.exists() && own.isFounding() && g.machine.Durable() <= FoundingIndex
-	if g.yielding.copied || unused || !g.log.exists() && g.machine.Durable() == 0 {
+	if g.yielding.copied || (unused || !g.log.exists() && g.machine.Durable() == 0) && !g.machine.Unloaded() {
 		return nil
 	}
 	path, err := g.core.host.setAside(g.shard, func(disk wal.Disk, machineDir string) (err error) {

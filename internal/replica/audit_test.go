@@ -54,8 +54,9 @@ type simState struct {
 
 // A step is the entry that led to a simState.
 type step struct {
-	after uint64 // the hash of the state before
-	data  string
+	after       uint64 // the hash of the state before
+	data        string
+	lead, index uint64
 }
 
 // writesOn returns the data of every write that a disk has of a shard, in its machine or in its log.
@@ -119,8 +120,8 @@ func (m *simMachine) Apply(e Entry) (any, error) {
 		return nil, ErrDiverged
 	}
 	s.check(e.Stamp >= m.stamp, "%s/%d: stamps go back at %d", s.name, m.shard, e.Index)
-	next := simState{e.Index, xxhash.Sum64(fmt.Append(nil, m.hash, e.Stamp, string(e.Data))), e.Stamp}
-	s.steps[next.hash] = step{m.hash, string(e.Data)}
+	next := simState{e.Index, xxhash.Sum64(fmt.Append(nil, m.hash, e.Stamp, e.Lead, string(e.Data))), e.Stamp}
+	s.steps[next.hash] = step{m.hash, string(e.Data), e.Lead, e.Index}
 	if s.manyHistories {
 		m.simState = next
 		return string(e.Data), nil
@@ -145,6 +146,7 @@ func (m *simMachine) save(state simState) error {
 		return syscall.ENOSPC
 	}
 	m.simState, d.machines[m.shard] = state, state
+	delete(m.process.store.unloaded, m.shard)
 	return nil
 }
 
@@ -180,10 +182,30 @@ func (w *world) leadsTo(from, to simState) bool {
 func (m *simMachine) Trace() []byte { return binary.LittleEndian.AppendUint64(nil, m.hash) }
 
 func (m *simMachine) LeadsTo(trace []byte) bool {
-	return m.process.store.leadsTo(m.simState, simState{hash: binary.LittleEndian.Uint64(trace)})
+	return len(trace) > 0 && m.process.store.leadsTo(m.simState, simState{hash: binary.LittleEndian.Uint64(trace)})
 }
 
+func (m *simMachine) TraceOf(dir string) []byte {
+	return binary.LittleEndian.AppendUint64(nil, m.process.transit[dir].hash)
+}
+
+func (m *simMachine) Shows(trace []byte, lead, index uint64) bool {
+	if len(trace) == 0 {
+		return false
+	}
+	steps := m.process.store.steps
+	for s, ok := steps[binary.LittleEndian.Uint64(trace)]; ok; s, ok = steps[s.after] {
+		if s.lead == lead {
+			return s.index >= index
+		}
+	}
+	return false
+}
+
+func (m *simMachine) Unloaded() bool { return m.Durable() == 0 && m.process.store.unloaded[m.shard] }
+
 func (m *simMachine) Wipe() error {
+	delete(m.process.store.unloaded, m.shard)
 	delete(m.process.store.disk.machines, m.shard)
 	return nil
 }

@@ -182,6 +182,9 @@ func (g *Group) fetchSnapshot(sources []string) {
 		} else if err == nil && !g.mayStartFrom(from, at) { // a copy resumes when its source is back, on whatever folder
 			g.core.host.discard(g.shard)
 			err = errOtherHistory
+		} else if err == nil && g.wouldDropWrites(dir, at) {
+			err = errors.New(notShown)
+			g.giveWay(notShown, configuration{})
 		}
 		if err != nil {
 			finish(from, err)

@@ -86,14 +86,7 @@ type target struct {
 
 func (t target) Reuse(name, dir string) bool { return t.machine.Reuse(name, dir) }
 
-func (t target) Clear() error {
-	return t.node.post(t.node.ctx, func(done func(error)) {
-		if t.applied > 0 {
-			t.logger.Warn("the disk is too full for two copies of the shard; deleting the outdated one first")
-		}
-		t.replaceMachine(t.machine.Clear, func(err error) { t.applied = 0; done(err) })
-	})
-}
+func (t target) Clear() error { return t.node.post(t.node.ctx, t.makeRoom) }
 
 // Offers returns the snapshots that Offer has made.
 func (n *Node) Offers() *transfer.Offers { return n.offers }

@@ -37,7 +37,7 @@ func (g *Group) retryRead() {
 	}
 	if slices.ContainsFunc(l.slots, func(s slot) bool { return s.at == l.damage.at }) {
 		if _, err := l.read(l.damage.at); err != nil {
-			if l.damage.ticks++; l.damage.ticks >= giveUpTicks && g.peersHaveLog() {
+			if l.damage.ticks++; l.damage.ticks >= giveUpTicks && g.mayGiveUpLog() {
 				g.logger.Error("the log is damaged; the replica will be fetched from a peer", "err", err)
 				g.core.damages.Add(1)
 				g.forget()
@@ -49,10 +49,12 @@ func (g *Group) retryRead() {
 	l.damage = nil
 }
 
-// peersHaveLog reports whether every other voter has a whole log that it can read. Each committed entry is in one of those.
-func (g *Group) peersHaveLog() bool {
-	others := without(g.newestConfiguration().electorate(), g.core.name)
-	return len(others) > 0 && !slices.ContainsFunc(others, func(name string) bool {
+// mayGiveUpLog reports whether every other voter has a whole log that it can read. Each committed entry is in one of those,
+// unless the replica has been found to have others. One that the shard has left is for retire to judge.
+func (g *Group) mayGiveUpLog() bool {
+	newest := g.newestConfiguration()
+	others := without(newest.electorate(), g.core.name)
+	return len(others) > 0 && !g.yields() && (newest.needs(g.core.name) || slices.Contains(g.wanted, g.core.name)) && !slices.ContainsFunc(others, func(name string) bool {
 		r := g.recentReport(name)
 		return r == nil || r.lost
 	})

@@ -140,7 +140,7 @@ func (g *Group) noteCommit(from *peer, r *report) {
 	case r.configuration.fork.term < g.knownFork:
 	case g.leads():
 		g.knownCommit = position{}
-	case g.leader == from.id, g.leader == raft.None && r.leading:
+	case g.leader == from.id, g.leader == raft.None && g.isFollowed(r):
 		g.knownCommit = r.knownCommit
 	case g.leader == raft.None && !g.hearsLeader():
 		g.knownCommit = later(g.knownCommit, r.knownCommit)
@@ -151,8 +151,23 @@ func (g *Group) noteCommit(from *peer, r *report) {
 func (g *Group) hearsLeader() bool {
 	return slices.ContainsFunc(g.core.peers, func(p *peer) bool {
 		r := p.reports[g.shard]
-		return r != nil && r.leading && g.core.hears(p)
+		return r != nil && g.isFollowed(r) && g.core.hears(p)
 	})
+}
+
+// isFollowed reports whether a report is a leader's, and a quorum says that it runs Raft in that term. A
+// leader that has been deposed may not know it yet, and lacks what has been committed since.
+func (g *Group) isFollowed(leader *report) bool {
+	if !leader.leading {
+		return false
+	}
+	voters, with := leader.configuration.voters, 0
+	for _, name := range voters {
+		if r := g.recentReport(name); r != nil && r.phase == joined && r.term == leader.term {
+			with++
+		}
+	}
+	return with >= quorumOf(len(voters))
 }
 
 // termSpread is how many terms a shard may skip when none of its replicas runs.

@@ -54,7 +54,8 @@ type state struct {
 // A slot stands for an entry, whose bytes stay on disk.
 type slot struct {
 	term  uint64
-	stamp int64 // the greatest so far
+	stamp int64  // the greatest so far
+	lead  uint64 // as in Entry, if it is a proposal
 	at    wal.Position
 }
 
@@ -124,6 +125,16 @@ func (l *log) has(p position) bool {
 	return err == nil && term == p.term
 }
 
+// firstProposal returns the lead and index of the first, going from an index by steps of 1 or -1. They are 0 if there is none.
+func (l *log) firstProposal(from uint64, step int) (lead, index uint64) {
+	for i := int(from - l.first); i >= 0 && i < len(l.slots); i += step {
+		if l.slots[i].lead != 0 {
+			return l.slots[i].lead, l.first + uint64(i)
+		}
+	}
+	return 0, 0
+}
+
 // contradicts reports whether a leader's entries take the place of any that are committed here.
 func (l *log) contradicts(m *raftpb.Message) bool {
 	differs := func(p position) bool {
@@ -149,7 +160,7 @@ func (l *log) add(e *raftpb.Entry, at wal.Position) {
 		s.stamp = l.slots[len(l.slots)-1].stamp
 	}
 	if p, ok := proposalIn(e); ok {
-		s.stamp = max(s.stamp, p.stamp)
+		s.stamp, s.lead = max(s.stamp, p.stamp), p.entry(e).Lead
 	} else if r, ok := configurationIn(e); ok {
 		l.configurations = append(l.configurations, r)
 	}

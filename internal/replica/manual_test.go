@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // This is TestOperatorsLoseNothing on six stores, among moves and power cuts, and with any folder put back, however old.
@@ -291,10 +290,62 @@ func TestTheLastReplicaOfARevivedGroupIsSetAsideThoughItIsDamaged(t *testing.T) 
 	require.Empty(t, retiredAfterRevival(t, 8, damageSamples))
 }
 
-func TestKnownTheLastReplicaOfARevivedGroupIsSetAsideThoughItCannotLoad(t *testing.T) {
+// failToLoad restarts a store whose machine of shard 0 is damaged.
+func failToLoad(s *store) {
+	s.kill()
+	delete(s.disk.machines, 0)
+	s.unloaded = map[int]bool{0: true}
+	s.start()
+}
+
+// failToReplay restarts a store whose machines find no room for the entries after their checkpoints.
+func failToReplay(s *store) {
+	s.restartWith(s.disk)
+	s.process.stuckAt = 1
+}
+
+// AW5.
+func TestTheLastReplicaOfARevivedGroupIsJudgedByItsLog(t *testing.T) {
 	t.Parallel()
-	lost := retiredAfterRevival(t, 8, damageSamples, func(c *store) { c.restartWith(c.disk) })
-	known.Bug(t, "AW5", func(t known.T) { require.Empty(t, lost) })
+	for name, harms := range map[string][]func(*store){
+		"it cannot load":                        {failToLoad},
+		"it cannot apply":                       {failToReplay},
+		"it has loaded an earlier, damaged one": {damageSamples, func(c *store) { c.restartWith(c.disk) }},
+	} {
+		t.Run(name, func(t *testing.T) { require.Empty(t, retiredAfterRevival(t, 8, harms...)) })
+	}
+}
+
+// AW5. A move is the remedy for such a store, so it must need no room for a copy.
+func TestAFailingReplicaThatWasOnlyDownDuringAMoveIsDeleted(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(*store){"it cannot load": failToLoad, "it cannot apply": failToReplay} {
+		t.Run(name, func(t *testing.T) {
+			w, _, _, c := busyWorld(t, 1, "d", "e", "f")
+			c.kill()
+			w.moveShard0("d", "e", "f")
+			w.run(time.Minute)
+			harm(c)
+			w.until("c lets go", 2*time.Second, func() bool { return c.process.group(0) == nil })
+			require.Empty(t, c.aside)
+		})
+	}
+}
+
+// GV2. Nothing says what is in those files.
+func TestDamagedSamplesWithoutALogAreSetAside(t *testing.T) {
+	t.Parallel()
+	w, _, _, c := busyWorld(t, 1, "d")
+	c.kill()
+	first := c.layout
+	w.moveShard0("a", "b", "d")
+	w.run(time.Minute)
+	c.disk.log, c.layout = emptyDisk().log, first
+	failToLoad(c)
+	w.run(time.Second)
+	c.readTopology()
+	w.until("c lets go", 10*time.Second, func() bool { return c.process.group(0) == nil })
+	require.Len(t, c.aside[0], 1)
 }
 
 // AW1. c is cut off over the move, and then leads two old disks. Having run all along, it takes a write as soon as its empty entry is committed.
@@ -434,4 +485,24 @@ func TestEmptyReplicasTakeTheLeadersWordForWhatIsCommitted(t *testing.T) {
 		s.process.group(0).knownCommit = position{1000, 1}
 	}
 	w.requireHealthy(time.Minute)
+}
+
+// GV3. a is paused as leader, and b and c go on. Then both lose those writes, but only after b has heard of them from c.
+func TestADeposedLeaderDoesNotHideALoss(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1)
+	w.manyHistories = true
+	require.True(t, a.status(0).Leader)
+	w.isolate("a", true, true)
+	a.process.busyUntil = w.time + 10*time.Second
+	oldB := b.disk.clone()
+	w.run(8 * time.Second)
+	b.restartWith(oldB)
+	w.run(time.Second)
+	c.restartWith(emptyDisk())
+	w.run(time.Second / 2)
+	clear(w.cut)
+	w.run(20 * time.Second)
+	require.False(t, b.status(0).Serving)
+	require.Contains(t, b.status(0).Problem, "two disks of shard 0 are gone")
 }

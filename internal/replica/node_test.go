@@ -81,14 +81,17 @@ func (m *fileMachine) Restore(dir string) error {
 	return os.Rename(filepath.Join(dir, snapshot.ManifestFile), m.path)
 }
 
-func (m *fileMachine) Reload() error             { return ErrCorrupt }
-func (m *fileMachine) Reuse(string, string) bool { return false }
-func (m *fileMachine) Clear() error              { return m.Wipe() }
-func (m *fileMachine) Tick() []byte              { return nil }
-func (m *fileMachine) Trace() []byte             { return nil }
-func (m *fileMachine) LeadsTo([]byte) bool       { return true }
-func (m *fileMachine) Wipe() error               { return os.Remove(m.path) }
-func (m *fileMachine) Close() error              { return nil }
+func (m *fileMachine) Reload() error                     { return ErrCorrupt }
+func (m *fileMachine) Reuse(string, string) bool         { return false }
+func (m *fileMachine) Clear() error                      { return m.Wipe() }
+func (m *fileMachine) Tick() []byte                      { return nil }
+func (m *fileMachine) Trace() []byte                     { return nil }
+func (m *fileMachine) LeadsTo([]byte) bool               { return true }
+func (m *fileMachine) TraceOf(string) []byte             { return nil }
+func (m *fileMachine) Shows([]byte, uint64, uint64) bool { return true }
+func (m *fileMachine) Unloaded() bool                    { return false }
+func (m *fileMachine) Wipe() error                       { return os.Remove(m.path) }
+func (m *fileMachine) Close() error                      { return nil }
 
 // A cluster is one shard on real files.
 type cluster struct {

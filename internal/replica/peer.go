@@ -32,7 +32,7 @@ type report struct {
 	clock         time.Duration // the origin of its shardClock
 	syncTime      time.Duration // its store's syncTimes.slow
 	slowestSync   time.Duration // and syncTimes.slowest
-	trace         []byte        // its machine's, for a store that the configuration lacks; see retire
+	trace         []byte        // its machine's, for a store that may give up its own; see trace.go
 }
 
 type summary struct {
@@ -388,7 +388,7 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 	for _, g := range c.held() {
 		if r := g.newestConfiguration(); r.has(p.name) || r.isRemoving(p.name) || c.asked(p, g.shard) || slices.Contains(g.wanted, p.name) || g.awaitsWordOf(p) {
 			reports[g.shard] = g.report()
-			if !g.log.knownConfiguration().has(p.name) {
+			if !g.log.knownConfiguration().has(p.name) || g.mayLackEntries(p) {
 				reports[g.shard].trace = g.machine.Trace()
 			}
 		}

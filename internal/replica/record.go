@@ -258,8 +258,9 @@ func (p proposal) encode() []byte {
 	return append(e.B, p.data...)
 }
 
-func (p proposal) entry(index uint64) Entry {
-	return Entry{Index: index, Stamp: p.stamp, Wall: p.stamp + p.wallOffset, AppliedByAll: p.appliedByAll, Recovery: p.recovery, Data: p.data}
+// entry goes by the upper half of the id, which a replica draws when it starts. It counts in the lower half.
+func (p proposal) entry(e *raftpb.Entry) Entry {
+	return Entry{Index: e.GetIndex(), Lead: p.id>>32<<32 + e.GetTerm(), Stamp: p.stamp, Wall: p.stamp + p.wallOffset, AppliedByAll: p.appliedByAll, Recovery: p.recovery, Data: p.data}
 }
 
 func proposalIn(e *raftpb.Entry) (proposal, bool) {

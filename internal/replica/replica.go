@@ -21,6 +21,7 @@
 //	fork.go               a new history, which only an operator begins
 //	history.go            which of two histories gives way, if either does
 //	aside.go              the copy that it then keeps
+//	trace.go              what a peer must show before anything is deleted without a copy
 //	recover.go            `fanout recover`; request.go carries the command to the store
 //	restore.go            `fanout restore`
 //	check.go              what it refuses from a peer
@@ -66,6 +67,9 @@ var ErrDiverged = errors.New("the shard has gone on without entries that this re
 // An Entry is a committed proposal or tick.
 type Entry struct {
 	Index uint64 // rises, with gaps where Raft has entries of its own
+	// Lead is the same in the entries that one replica has proposed in one term, and differs in any others, even where two
+	// histories share a term. So a log that has an entry of a Lead has all that came before that entry in its leader's log.
+	Lead uint64
 	// Stamp is the shard's clock in Unix ms (clock.go). It never goes back along the
 	// log, and no wall clock makes it jump while any replica keeps running.
 	Stamp int64
@@ -82,7 +86,7 @@ type Entry struct {
 	Data     []byte // read only
 }
 
-// A Machine is one shard's state. Durable, Reuse, Tick and Trace may be called at any time;
+// A Machine is one shard's state. Durable, Reuse, Tick, Trace, TraceOf and Shows may be called at any time;
 // the other methods are called one at a time.
 type Machine interface {
 	// Apply must be deterministic. After a start or a Restore, entries begin just
@@ -116,6 +120,12 @@ type Machine interface {
 	Trace() []byte
 	// LeadsTo reports whether a trace shows that its machine has applied every entry that this one has.
 	LeadsTo(trace []byte) bool
+	// TraceOf returns the Trace of the state in a snapshot, or nil if that is damaged.
+	TraceOf(dir string) []byte
+	// Shows reports whether a trace shows an entry of a Lead, at an index or beyond.
+	Shows(trace []byte, lead, index uint64) bool
+	// Unloaded reports whether it has no state, but keeps the files of one that Open found damaged.
+	Unloaded() bool
 	// Wipe closes the machine and deletes its files: the shard has moved away.
 	Wipe() error
 	Close() error

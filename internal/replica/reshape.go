@@ -199,12 +199,6 @@ func (g *Group) isSuccessor(name string) bool {
 	return r != nil && newest.holds(name) && r.sound && !r.configuration.before(newest) && (!g.log.exists() || r.applied >= g.ownCommit().index)
 }
 
-// endsInUntracedTerm reports whether the log goes on in a term of which only the first, empty entry is known to be committed. That leaves no
-// trace in a machine, but lets the leader take writes. In any other log, the machine's trace tells whether the leader of those writes was revived.
-func (l *log) endsInUntracedTerm() bool {
-	return l.base.index < l.commit && l.commit < l.last().index && l.baseAt(l.commit-1).term < l.baseAt(l.commit).term
-}
-
 // retire deletes a replica that neither the topology nor the group wants, and whose vote no longer counts.
 //
 // One that has any data goes only at the moment when a successor says that it has all of that, and is set aside if the
@@ -218,17 +212,17 @@ func (g *Group) retire(reporter string) {
 	if r := g.newestConfiguration(); r.index == 0 || r.needs(name) {
 		return
 	}
-	traced := g.applied > 0 && !g.log.machineCorrupt // damaged files do not spoil the trace of a machine that has loaded
+	hasData := g.log.exists() || g.isTraced() || g.machine.Unloaded()
 	switch {
 	case g.isRevived():
 		g.giveWay("the shard had moved away, and has gone on here too, from old disks", g.newestConfiguration())
 		return
 	case g.sound() && g.applied < g.log.commit && g.machineErr == nil && g.log.damage == nil:
 		return // the machine's trace does not show all of the log yet
-	case (g.log.exists() || traced) && !g.isSuccessor(reporter):
+	case hasData && !g.isSuccessor(reporter):
 		g.awaitsSuccessor = true
 		return
-	case traced && !g.machine.LeadsTo(g.reportOf(reporter).trace), g.log.endsInUntracedTerm():
+	case hasData && !g.showsAll(g.reportOf(reporter).trace):
 		g.giveWay("the shard has moved away, and its new stores cannot show that they have all that this one has", g.newestConfiguration())
 		return
 	}

@@ -403,6 +403,9 @@ type searchMachine struct {
 func (searchMachine) Apply(Entry) (any, error)          { return nil, nil }
 func (searchMachine) Trace() []byte                     { return nil }
 func (searchMachine) LeadsTo([]byte) bool               { return true }
+func (searchMachine) TraceOf(string) []byte             { return nil }
+func (searchMachine) Shows([]byte, uint64, uint64) bool { return true }
+func (searchMachine) Unloaded() bool                    { return false }
 func (searchMachine) Tick() []byte                      { return nil }
 func (m searchMachine) Restore(string) error            { *m.present = true; return nil }
 func (m searchMachine) Snapshot(string) (uint64, error) { return m.Durable(), nil }

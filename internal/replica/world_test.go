@@ -195,6 +195,7 @@ type store struct {
 	layout       *topology.Topology // its copy
 	skew         time.Duration
 	spoilt       bool                 // its machines' files fail their checksums when they are reloaded
+	unloaded     map[int]bool         // by shard: it keeps the files of a machine that cannot load
 	aside        map[int][]disk       // by shard, the copies that it has set aside on any of its disks
 	excuses      []int                // the shards for which an operator has run `fanout recover`
 	interrupted  bool                 // and has not waited for it

@@ -99,6 +99,7 @@ type Machine struct {
 	lapsed    int64  // the value of limitedAt when room was last made; a batch that is no newer may have been refused
 	recovery  uint64 // that of the last replica.Entry
 	timeline  timeline
+	leads     leads
 	changes   changeLog
 	written   atomic.Uint64 // see Replica.Written
 	elections elections
@@ -291,6 +292,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.reserveElections()
 	// A query node may have read what a recovery has lost, without having heard of it yet.
 	m.timeline.advance(a.header.proposer, e.Recovery != m.recovery)
+	m.leads.advance(e.Lead, e.Index)
 	m.applied, m.stamp, m.recovery = e.Index, e.Stamp, e.Recovery
 	m.wallOffset.Store(e.Wall - e.Stamp)
 	m.shownSeal.Store(m.seal.through)
@@ -464,6 +466,11 @@ func (m *Machine) Restore(dir string) error {
 	return markCorrupt(m.replace(func() error { return m.db.Restore(dir) }))
 }
 
+func (m *Machine) Unloaded() bool {
+	_, err := os.Stat(damagedDir(m.config.Dir))
+	return !errors.Is(err, os.ErrNotExist) && m.Durable() == 0
+}
+
 // Reload takes the files that Open set aside, if the machine has had no others since.
 func (m *Machine) Reload() error {
 	dir := m.config.Dir
@@ -506,6 +513,7 @@ func (m *Machine) encodeState() []byte {
 	e.Byte(formatVersion)
 	e.Uvarint(m.recovery)
 	m.timeline.encode(&e)
+	m.leads.encode(&e)
 	e.Varint(m.stamp)
 	m.seal.encode(&e)
 	e.Varint(m.limitedAt)
@@ -530,6 +538,7 @@ func (m *Machine) load() (err error) {
 	m.settings, m.expiry, m.period, m.recovery, m.stamp = settings.Settings{}, newExpiry(), period{}, 0, 0
 	if len(checkpoint.Meta) == 0 {
 		m.timeline.reset(0, nil)
+		m.leads.reset(nil)
 		m.changes.reset(nil, 0)
 		m.elections = newElections()
 		view := m.db.View()
@@ -537,9 +546,7 @@ func (m *Machine) load() (err error) {
 		view.Close()
 	} else {
 		d := wire.NewDecoder(checkpoint.Meta)
-		checkVersion(d)
-		m.recovery = d.Uvarint()
-		m.timeline.decode(d)
+		m.decodePast(d)
 		m.stamp = d.Varint()
 		m.seal = decodeSeal(d)
 		m.limitedAt, m.lapsed = d.Varint(), d.Varint()

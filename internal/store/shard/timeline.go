@@ -76,31 +76,59 @@ func (l *timeline) reset(proposer uint64, eras feed.Timeline) {
 
 // partsFrom reports whether the machine and a snapshot of the same history each have entries that the other lacks.
 func (m *Machine) partsFrom(snapshot string) bool {
-	checkpoint, err := samples.CheckpointIn(snapshot)
-	if err != nil || len(checkpoint.Meta) == 0 {
+	other := pastOf(snapshot)
+	if other == nil {
 		return false // Restore reports the damage
 	}
-	d := wire.NewDecoder(checkpoint.Meta)
-	checkVersion(d)
-	recovery := d.Uvarint()
-	var other timeline
-	other.decode(d)
-	own, theirs := m.timeline.get(), other.get()
-	return d.Err() == nil && recovery == m.recovery && own.Lacks(theirs) && theirs.Lacks(own)
+	own, theirs := m.timeline.get(), other.timeline.get()
+	return other.recovery == m.recovery && own.Lacks(theirs) && theirs.Lacks(own)
 }
 
-// Trace returns the timeline.
+// pastOf returns a machine that has only what decodePast reads of a snapshot, or nil if that is damaged.
+func pastOf(snapshot string) *Machine {
+	checkpoint, err := samples.CheckpointIn(snapshot)
+	m, d := &Machine{}, wire.NewDecoder(checkpoint.Meta)
+	if len(checkpoint.Meta) > 0 {
+		m.decodePast(d)
+	}
+	if err != nil || d.Err() != nil {
+		return nil
+	}
+	return m
+}
+
+// decodePast reads the start of a checkpoint's state, which says what entries led to it.
+func (m *Machine) decodePast(d *wire.Decoder) {
+	checkVersion(d)
+	m.recovery = d.Uvarint()
+	m.timeline.decode(d)
+	m.leads.reset(decodeLeads(d))
+}
+
+// Trace returns the timeline and the leads.
 func (m *Machine) Trace() []byte {
 	var e wire.Encoder
 	m.timeline.get().Encode(&e)
+	m.leads.encode(&e)
 	return e.B
+}
+
+func (*Machine) TraceOf(snapshot string) []byte {
+	if m := pastOf(snapshot); m != nil {
+		return m.Trace()
+	}
+	return nil
+}
+
+func decodeTrace(trace []byte) (feed.Timeline, []lead, error) {
+	d := wire.NewDecoder(trace)
+	return feed.DecodeTimeline(d), decodeLeads(d), d.Finish()
 }
 
 // LeadsTo is also false if the other timeline has dropped the era in which this one ends.
 func (m *Machine) LeadsTo(trace []byte) bool {
-	d := wire.NewDecoder(trace)
-	other := feed.DecodeTimeline(d)
-	return d.Finish() == nil && other.Reaches(m.timeline.get().End())
+	other, _, err := decodeTrace(trace)
+	return err == nil && other.Reaches(m.timeline.get().End())
 }
 
 func (l *timeline) encode(e *wire.Encoder) {

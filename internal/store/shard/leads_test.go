@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/replica"
+)
+
+func TestATraceShowsHowFarEachLeaderWasApplied(t *testing.T) {
+	m := found(t, testLimits)
+	apply := func(lead uint64) uint64 {
+		_, err := m.Apply(replica.Entry{Index: m.applied + 1, Lead: lead, Stamp: epoch, Wall: epoch, Data: m.Tick()})
+		require.NoError(t, err)
+		return m.applied
+	}
+	apply(7)
+	last := apply(7)
+	apply(8)
+	checkpoint(t, m)
+	snapshot := t.TempDir()
+	_, err := m.Snapshot(snapshot)
+	require.NoError(t, err)
+	apply(9)
+	require.NoError(t, m.Reload())
+	for _, trace := range [][]byte{m.Trace(), m.TraceOf(snapshot)} {
+		require.True(t, m.Shows(trace, 7, 0))
+		require.True(t, m.Shows(trace, 7, last))
+		require.False(t, m.Shows(trace, 7, last+1))
+		require.False(t, m.Shows(trace, 9, 0))
+	}
+	require.False(t, m.Shows(nil, 7, 0))
+
+	for lead := range uint64(mostLeads - 1) {
+		apply(100 + lead)
+	}
+	require.True(t, m.Shows(m.Trace(), 8, 0))
+	require.False(t, m.Shows(m.Trace(), 7, 0))
+
+	spoil(t, snapshot, "manifest*")
+	require.Nil(t, m.TraceOf(snapshot))
+}
+
+func TestAMachineSaysThatItKeepsFilesWhichItCouldNotLoad(t *testing.T) {
+	l := newLeader(t, testLimits)
+	checkpoint(t, l.Machine)
+	require.False(t, l.Unloaded())
+	require.NoError(t, l.Close())
+	spoil(t, l.config.Dir, "manifest*")
+	m := open(t, l.config.Dir, testLimits)
+	defer m.Close()
+	require.True(t, m.Unloaded())
+	require.NoError(t, m.Clear())
+	require.False(t, m.Unloaded())
+}
