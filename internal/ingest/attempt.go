@@ -68,7 +68,7 @@ func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err e
 		case l.router.histories.Contradicted(l.shard, receipt.History): // a fork takes writes before the feed reports it
 			return receipt, fmt.Errorf("%s leads another history of shard %d: see `fanout status`", leader, l.shard)
 		case len(receipt.Unknown) == 0:
-			if !l.router.histories.Follows(ctx, l.shard, receipt.Era) {
+			if !l.router.histories.Follows(ctx, l.shard, receipt.Era, receipt.InEra) {
 				return receipt, fmt.Errorf("%s leads a log of shard %d that is not known to continue what this node has heard: see `fanout status`", leader, l.shard)
 			}
 			return receipt, nil

@@ -61,16 +61,16 @@ type Histories interface {
 	Doubts(shard int, store string) bool
 	// Contradicted reports whether a history is such another one.
 	Contradicted(shard int, history uint64) bool
-	// Follows reports whether an era is of the log that this node goes by. It may wait to hear of a new one.
-	Follows(ctx context.Context, shard int, era uint64) bool
+	// Follows reports whether so many entries of an era are of the log that this node goes by. It may wait to hear of a new one.
+	Follows(ctx context.Context, shard int, era, entries uint64) bool
 }
 
 type oneHistory struct{}
 
-func (oneHistory) Outvoted(int) string                       { return "" }
-func (oneHistory) Doubts(int, string) bool                   { return false }
-func (oneHistory) Contradicted(int, uint64) bool             { return false }
-func (oneHistory) Follows(context.Context, int, uint64) bool { return true }
+func (oneHistory) Outvoted(int) string                               { return "" }
+func (oneHistory) Doubts(int, string) bool                           { return false }
+func (oneHistory) Contradicted(int, uint64) bool                     { return false }
+func (oneHistory) Follows(context.Context, int, uint64, uint64) bool { return true }
 
 // A Router serves remote write and backfill.
 type Router struct {

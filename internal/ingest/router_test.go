@@ -268,10 +268,10 @@ func TestBackfillNeedsEveryReplica(t *testing.T) {
 
 type forkedOn []string
 
-func (f forkedOn) Outvoted(int) string                     { return f[0] }
-func (f forkedOn) Doubts(_ int, store string) bool         { return slices.Contains(f, store) }
-func (forkedOn) Contradicted(int, uint64) bool             { return false }
-func (forkedOn) Follows(context.Context, int, uint64) bool { return true }
+func (f forkedOn) Outvoted(int) string                             { return f[0] }
+func (f forkedOn) Doubts(_ int, store string) bool                 { return slices.Contains(f, store) }
+func (forkedOn) Contradicted(int, uint64) bool                     { return false }
+func (forkedOn) Follows(context.Context, int, uint64, uint64) bool { return true }
 
 // unreportedFork stands for a feed that has yet to bring the history that a store has just begun.
 type unreportedFork struct {

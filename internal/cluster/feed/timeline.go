@@ -100,13 +100,13 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 	}
 }
 
-// Follows reports whether an era is of the log that this node goes by. A shard that has lost writes takes new ones before
-// the feed tells of that, but always in a new era. So it waits, for at most a Lease, until trace has judged one that it does not know.
-func (w *Watcher) Follows(ctx context.Context, shard int, era uint64) bool {
+// Follows reports whether so many entries of an era are of the log that this node goes by. A shard that has lost writes takes new
+// ones before the feed tells of that, but in a new era, or beyond the end of an old one. So it waits, for at most a Lease, until trace has judged one that it does not know.
+func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) bool {
 	heard := func() bool {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		return slices.ContainsFunc(w.timelines[shard], func(e Era) bool { return e.ID == era })
+		return w.timelines[shard].End().ID == era || w.timelines[shard].Reaches(Era{era, entries})
 	}
 	if heard() {
 		return true

@@ -111,3 +111,16 @@ func TestANodeForgetsWhatItHasReadIfTheLogGoesOnWithoutIt(t *testing.T) {
 		})
 	}
 }
+
+// GV6. The leader of era 1 was cut off, and has run all along. With two old disks it is elected again, and goes on in that era.
+func TestAnEraThatHasEndedTakesNoMoreWrites(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		for _, s := range append(own, own...) {
+			hearLog(w, s, Timeline{{1, 9}, {2, 5}})
+		}
+		require.True(t, w.Follows(t.Context(), 0, 2, 6))
+		require.True(t, w.Follows(t.Context(), 0, 1, 9), "its receipt was slow")
+		require.False(t, w.Follows(t.Context(), 0, 1, 10))
+	})
+}

@@ -75,6 +75,7 @@ type Receipt struct {
 
 	History  uint64 // of the shard, as the feed names it
 	Era      uint64 // the ID of the log entry's feed.Era
+	InEra    uint64 // and its Entries
 	Index    uint64 // of the log entry
 	Stamp    int64  // the same
 	Seal     int64
@@ -89,6 +90,7 @@ type Receipt struct {
 func (r *Receipt) Encode(e *wire.Encoder) {
 	e.Uvarint(r.History)
 	e.Uint64(r.Era)
+	e.Uvarint(r.InEra)
 	e.Uvarint(r.Index)
 	e.Varint(r.Stamp)
 	e.Varint(r.Seal)
@@ -109,7 +111,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 
 // decodeReceipt reads what Encode wrote.
 func decodeReceipt(d *wire.Decoder) Receipt {
-	r := Receipt{History: d.Uvarint(), Era: d.Uint64(), Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
+	r := Receipt{History: d.Uvarint(), Era: d.Uint64(), InEra: d.Uvarint(), Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
 	r.Limits = SeriesLimits{d.Varint(), d.Varint(), d.Varint()}
 	for range d.Count() {
 		refusal := Refusal{Record: d.Int(), Reason: Reason(d.Byte())}

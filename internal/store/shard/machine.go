@@ -302,7 +302,8 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if m.db.Due() || m.unflushed.Load() {
 		m.startCheckpoint()
 	}
-	a.receipt.Era, a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = m.timeline.reached().ID, e.Index, e.Stamp, m.seal.through
+	era := m.timeline.reached()
+	a.receipt.Era, a.receipt.InEra, a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = era.ID, era.Entries, e.Index, e.Stamp, m.seal.through
 	a.receipt.Limits, a.inForce = write.SeriesLimits(limitsOn(samples.ActiveSeries, m.settings)), m.settings
 	return a.outcome, nil
 }
