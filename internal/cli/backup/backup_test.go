@@ -34,20 +34,28 @@ func job(t *testing.T, to Place, now time.Time, files ...string) *Job {
 }
 
 func jobOf(t *testing.T, root uint64, to Place, now time.Time, files ...string) *Job {
-	return jobOn(t, root, to, now, [][]byte{soundFile()}, files...)
+	return jobOn(t, root, to, now, []disk{soundFile}, files...)
 }
 
-// soundFile is written once, since that takes a sync.
-var soundFile = sync.OnceValue(func() []byte {
+var soundFiles sync.Map // each is written once, since that takes a sync
+
+func soundFile(name string) []byte {
+	if b, ok := soundFiles.Load(name); ok {
+		return b.([]byte)
+	}
 	dir, _ := os.MkdirTemp("", "backup")
 	defer os.RemoveAll(dir)
-	_ = mapped.Write(filepath.Join(dir, "f"), "test 1", []byte("x")) // or else every backup fails
-	b, _ := os.ReadFile(filepath.Join(dir, "f"))
+	path := filepath.Join(dir, filepath.Base(name))
+	_ = mapped.Write(path, "test 1", []byte("x")) // or else every backup fails
+	b, _ := os.ReadFile(path)
+	soundFiles.Store(name, b)
 	return b
-})
+}
 
-// jobOn takes the bytes that each store has in every file.
-func jobOn(t *testing.T, root uint64, to Place, now time.Time, contents [][]byte, files ...string) *Job {
+// A disk returns the bytes that a store has in a file.
+type disk func(name string) []byte
+
+func jobOn(t *testing.T, root uint64, to Place, now time.Time, contents []disk, files ...string) *Job {
 	var stores []string
 	for i := range contents {
 		stores = append(stores, fmt.Sprint("store-", i))
@@ -61,11 +69,12 @@ func jobOn(t *testing.T, root uint64, to Place, now time.Time, contents [][]byte
 		case path.Base(snapshot.MethodOpen):
 			var offered []map[string]any
 			for _, name := range append(files, snapshot.ManifestFile) {
-				offered = append(offered, map[string]any{"Name": name, "Size": len(content)})
+				offered = append(offered, map[string]any{"Name": name, "Size": len(content(name))})
 			}
 			json.NewEncoder(w).Encode(map[string]any{"Files": offered})
 		default:
-			w.Write(content)
+			read, _ := snapshot.Decode[snapshot.Read]([]byte(r.FormValue("request")))
+			w.Write(content(read.Name))
 		}
 	}))
 	t.Cleanup(node.Close)
@@ -233,17 +242,23 @@ func TestANodeCannotNameAFileOutsideTheBackup(t *testing.T) {
 
 // A store verifies a file before and after, so it cannot tell that one piece was misread. Nor is it asked for a file that is empty.
 func TestABackupKeepsNoBytesThatFailTheirFilesChecksum(t *testing.T) {
-	flipped := slices.Clone(soundFile())
+	flipped := slices.Clone(soundFile("b"))
 	flipped[0] ^= 1
-	for name, bad := range map[string][]byte{"flipped": flipped, "emptied": nil} {
+	for name, b := range map[string][]byte{"flipped": flipped, "emptied": nil, "another file's": soundFile("a")} {
+		bad := func(name string) []byte {
+			if name == "b" {
+				return b
+			}
+			return soundFile(name)
+		}
 		to := folder(t.TempDir())
 		first, err := job(t, to, noon, "a").Run(t.Context())
 		require.NoError(t, err)
-		_, err = jobOn(t, 1, to, noon, [][]byte{bad}, "b").Run(t.Context())
+		_, err = jobOn(t, 1, to, noon, []disk{bad}, "b").Run(t.Context())
 		require.ErrorContains(t, err, "no backup was made", name)
 		require.Equal(t, []string{first.Made.Name()}, requireRestorable(t, to), name)
 
-		done, err := jobOn(t, 1, to, noon, [][]byte{bad, soundFile()}, "b").Run(t.Context())
+		done, err := jobOn(t, 1, to, noon, []disk{bad, soundFile}, "b").Run(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, "store-1", done.Made.Shards[0].Store, name)
 	}

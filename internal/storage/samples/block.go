@@ -20,7 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-var blockFormat = fmt.Sprintf("fanout block 8, chunk %d, histograms %d", chunk.Version, native.Version)
+var blockFormat = fmt.Sprintf("fanout block 9, chunk %d, histograms %d", chunk.Version, native.Version)
 
 const blockSections = 10
 
@@ -319,7 +319,7 @@ func (d *dayWriter) check(finished *block, scratch *mapped.Scratch) error {
 	}
 	sums := finished.Section(9)
 	for _, section := range [...]int{1, 2, 3, 4, 6, 7} {
-		if !mapped.HasLineSums(finished.Section(section), &sums) {
+		if !finished.HasLineSums(finished.Section(section), &sums) {
 			return mapped.ErrMisread
 		}
 	}

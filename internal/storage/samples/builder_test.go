@@ -2,7 +2,6 @@ package samples
 
 import (
 	"math"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -84,10 +83,14 @@ func TestBuilderLeavesTheFilesThatTheWritePathWould(t *testing.T) {
 	require.Len(t, got.blocks, len(want.blocks))
 	require.Len(t, got.segments, len(want.segments))
 	for i, f := range want.files() {
-		wantBytes, err := os.ReadFile(f.Path())
-		require.NoError(t, err)
-		gotBytes, err := os.ReadFile(got.files()[i].Path())
-		require.NoError(t, err)
-		require.True(t, string(wantBytes) == string(gotBytes), "file %d, %s, differs", i, filepath.Ext(f.Path()))
+		built, kind := got.files()[i], filepath.Ext(f.Path())
+		require.Equal(t, f.Size(), built.Size())
+		require.NoError(t, built.Verify())
+		for section := range sectionsOf[kind] {
+			if kind == blockSuffix && section == 9 { // checksums, which depend on the file's name
+				continue
+			}
+			require.True(t, string(f.Section(section)) == string(built.Section(section)), "section %d of file %d, %s, differs", section, i, kind)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
@@ -28,7 +29,10 @@ import (
 const manySeries = 1100 // so that each table is a sector or more
 
 // buildMany makes a folder with one file of each kind. Its series are counters, and have tables of cells.
-func buildMany(t *testing.T) (dir string) {
+func buildMany(t *testing.T) (dir string) { return buildShifted(t, 0) }
+
+// buildShifted is buildMany with other labels and times, in files of the same sizes.
+func buildShifted(t *testing.T, by int) (dir string) {
 	dir = filepath.Join(t.TempDir(), "built")
 	b, err := NewBuilder(dir)
 	require.NoError(t, err)
@@ -36,9 +40,9 @@ func buildMany(t *testing.T) (dir string) {
 		var ts []int64
 		var vs []float64
 		for n := range 4 {
-			ts, vs = append(ts, start+dayMillis-4*60_000+int64(n*60_000+i)), append(vs, float64(i*n))
+			ts, vs = append(ts, start+dayMillis-4*60_000+int64(n*60_000+i+by)), append(vs, float64(i*n))
 		}
-		require.NoError(t, b.Add(numbered(i), ts, vs))
+		require.NoError(t, b.Add(numbered(i^by), ts, vs))
 	}
 	require.NoError(t, b.Finish(Checkpoint{Applied: 1}))
 	return dir
@@ -206,6 +210,25 @@ func TestNoReadBelievesABitThatFlippedAfterAnEarlierRead(t *testing.T) {
 			}
 		}
 		require.NotZero(t, refused, way)
+	}
+}
+
+// The bytes are sound, and have all their checksums: a file system has crossed two files, or somebody has copied a peer's.
+func TestNoFilePassesForAnother(t *testing.T) {
+	other := openTest(t, buildShifted(t, 1), Options{})
+	for way, suffix := range map[string]string{"labels": indexSuffix, "spans": spansSuffix, "chunks": blockSuffix, "ends": blockSuffix} {
+		db := openTest(t, buildMany(t), Options{})
+		own, v := fileOf(db, suffix), db.View()
+		foreign, err := os.ReadFile(fileOf(other, suffix).Path())
+		require.NoError(t, err)
+		require.Len(t, foreign, int(own.Size()), way)
+		require.NoError(t, os.WriteFile(own.Path(), foreign, 0o644))
+
+		_, err = readBy(v, way)
+		v.Close()
+		assert.ErrorAs(t, err, new(*CorruptError), "%s, of an open DB", way)
+		assert.ErrorAs(t, db.Reload(db.dir), new(*CorruptError), way)
+		assert.False(t, LinkIfSound(own.Path(), t.TempDir()), way)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 
 const (
 	manifestName   = "manifest"
-	manifestFormat = "fanout manifest 3"
+	manifestFormat = "fanout manifest 4"
 
 	blockSuffix    = ".block"
 	indexSuffix    = ".index"
@@ -73,7 +73,7 @@ func (m *manifest) write(dir string) (placed bool, err error) {
 	for _, name := range m.files {
 		e.String(name)
 	}
-	temporary := newPath(dir, manifestSuffix)
+	temporary := filepath.Join(dir, manifestName+"."+newPath("", manifestSuffix)) // for the same mapped.Salt
 	if err := mapped.Write(temporary, manifestFormat, e.B); err != nil {
 		return false, err
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	spansFormat   = "fanout spans 5"
+	spansFormat   = "fanout spans 6"
 	spansSections = 3
 )
 
@@ -24,6 +24,7 @@ type spanFile struct {
 	*mapped.File
 	pages  []savedPage
 	nextID uint32
+	salt   uint32
 }
 
 type savedPage struct {
@@ -51,7 +52,7 @@ func spanCheck(id ID, first, last int64) uint32 {
 
 func (p *savedPage) span(id ID) (first, last int64) {
 	s := p.times[id%pageIDs]
-	if p.checks[id%pageIDs] != spanCheck(id, s.first, s.last) {
+	if p.checks[id%pageIDs] != spanCheck(id, s.first, s.last)^p.file.salt {
 		panic(&CorruptError{Path: p.file.Path(), Reason: fmt.Sprintf("the span of series %d fails its check", id)})
 	}
 	runtime.KeepAlive(p.file)
@@ -66,11 +67,11 @@ func (s *spans) write(path string) (err error) {
 		}
 	}()
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
-	saved := make([]savedSpans, 1)
+	saved, salt := make([]savedSpans, 1), mapped.Salt(path)
 	for base, p := range s.table.pages() {
 		p.copyTo((*pageTimes)(unsafe.Pointer(&saved[0].times)), base)
 		for i, times := range &saved[0].times {
-			saved[0].checks[i] = spanCheck(base+ID(i), times.first, times.last)
+			saved[0].checks[i] = spanCheck(base+ID(i), times.first, times.last) ^ salt
 		}
 		w.Append(mapped.Cast[byte](saved))
 	}
@@ -100,7 +101,7 @@ func openSpanFile(path string) (_ *spanFile, err error) {
 	saved := mapped.Cast[savedSpans](file.Section(0))
 	headers := make([]pageHeader, len(saved))
 	mapped.Copy(headers, file, mapped.Cast[pageHeader](file.Section(1)))
-	f := &spanFile{File: file, pages: make([]savedPage, len(saved)), nextID: mapped.Load(file, &mapped.Cast[uint32](file.Section(2))[0])}
+	f := &spanFile{File: file, salt: mapped.Salt(path), pages: make([]savedPage, len(saved)), nextID: mapped.Load(file, &mapped.Cast[uint32](file.Section(2))[0])}
 	for i, h := range headers {
 		f.pages[i] = savedPage{f, &saved[i], h}
 	}

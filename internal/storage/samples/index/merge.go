@@ -52,7 +52,7 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 		if t, err = merge(inputs, keep, scratch); t == nil {
 			return cmp.Or(err, mapped.ErrMisread)
 		}
-		if !bytes.Equal(sums, mapped.Sums(t.sections()...)) {
+		if !bytes.Equal(sums, mapped.Sums(path, t.sections()...)) {
 			return mapped.ErrMisread
 		}
 		return nil

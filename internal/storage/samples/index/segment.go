@@ -13,7 +13,7 @@ import (
 
 // These are what mapped.Open takes for a segment.
 const (
-	SegmentFormat   = "fanout index 5"
+	SegmentFormat   = "fanout index 6"
 	SegmentSections = 11
 )
 

@@ -11,7 +11,7 @@ type Checker struct {
 	end     []byte // the last of the file, which have all of its trailer
 }
 
-// NewChecker takes the size of a file, which must not be 0.
+// NewChecker takes the name and the size of a file, which must not be 0.
 func NewChecker(name string, size int64) *Checker { return &Checker{name: name, size: size} }
 
 // Write refuses the last bytes of a file that is damaged.
@@ -34,5 +34,5 @@ func (c *Checker) sound() bool {
 	body := binary.LittleEndian.Uint64(footer) - uint64(c.size-int64(len(c.end))) // the part of it that is in end
 	return body <= uint64(lastSum) &&
 		trailerChecksum(c.end[body:len(c.end)-4]) == binary.LittleEndian.Uint32(footer[8:]) &&
-		extendSum(c.sum, c.end[:body]) == binary.LittleEndian.Uint32(c.end[lastSum:])
+		extendSum(c.sum, c.end[:body])^Salt(c.name) == binary.LittleEndian.Uint32(c.end[lastSum:])
 }

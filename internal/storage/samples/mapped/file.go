@@ -14,8 +14,10 @@ import (
 	"iter"
 	"math"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -48,6 +50,7 @@ func (e *CorruptError) Error() string { return fmt.Sprintf("%s is corrupt: %s", 
 type File struct {
 	path, format string
 	serial       uint64 // unique in the process
+	salt         uint32
 	size         int64
 	ready        pageBits     // believed to be in memory
 	evictions    atomic.Int64 // as of the last Doubt
@@ -67,7 +70,7 @@ var serials atomic.Uint64
 // Open maps a file that was written with the given format and that many
 // sections. The caller holds the one reference.
 func Open(path, format string, sections int) (*File, error) {
-	f := &File{path: path, format: format, serial: serials.Add(1), sections: make([][]byte, sections)}
+	f := &File{path: path, format: format, serial: serials.Add(1), salt: Salt(path), sections: make([][]byte, sections)}
 	if err := f.Keep(); err != nil {
 		return nil, err
 	}
@@ -141,6 +144,13 @@ func trailerChecksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 // extendSum takes the checksum of the body up to b. It is of the kind that Go computes with vector instructions.
 func extendSum(sum uint32, b []byte) uint32 { return crc32.Update(sum, crc32.IEEETable, b) }
 
+// Salt stands for a file's name, up to its first dot. It is XORed into every checksum of the body, so
+// the bytes of one file, however sound, never pass for another's.
+func Salt(path string) uint32 {
+	name, _, _ := strings.Cut(filepath.Base(path), ".")
+	return crc32.ChecksumIEEE([]byte(name))
+}
+
 // padding keeps every section aligned for Cast.
 func padding(size int) int { return -size & 7 }
 
@@ -202,7 +212,7 @@ func (f *File) sumBefore(sector uint) uint32 {
 	if sector == 0 {
 		return 0
 	}
-	return binary.LittleEndian.Uint32(f.sums[4*(sector-1):])
+	return binary.LittleEndian.Uint32(f.sums[4*(sector-1):]) ^ f.salt
 }
 
 // copyRun copies the sectors from one up to another, verifies the copy, and returns its size. It panics on damage, for Catch.

@@ -50,7 +50,7 @@ func (t *Table[T]) At(i int) T {
 
 func (t *Table[T]) load(n uint) {
 	t.held = 0
-	if readLine(&t.copy, Cast[byte](t.items), n) != binary.LittleEndian.Uint32(t.sums[4*n:]) {
+	if readLine(&t.copy, Cast[byte](t.items), n, t.use.file.salt) != binary.LittleEndian.Uint32(t.sums[4*n:]) {
 		f := t.use.file
 		t.use.lease.fail(&CorruptError{f.path, fmt.Sprintf("the line at byte %d fails its checksum", f.offset(Cast[byte](t.items))+n*lineSize)})
 	}
@@ -60,29 +60,29 @@ func (t *Table[T]) load(n uint) {
 // AppendLineSums adds to the open section the checksums that a Table needs of b.
 func (w *Writer) AppendLineSums(b []byte) {
 	for n := range lines(b) {
-		w.Append(binary.LittleEndian.AppendUint32(make([]byte, 0, 4), readLine(new(line), b, n)))
+		w.Append(binary.LittleEndian.AppendUint32(make([]byte, 0, 4), readLine(new(line), b, n, w.salt)))
 	}
 }
 
 // HasLineSums takes the checksums of b off the front of sums, and reports whether they are right.
-func HasLineSums(b []byte, sums *[]byte) bool {
+func (f *File) HasLineSums(b []byte, sums *[]byte) bool {
 	own := cutLineSums(b, sums)
 	for n := range lines(b) {
-		if readLine(new(line), b, n) != binary.LittleEndian.Uint32(own[4*n:]) {
+		if readLine(new(line), b, n, f.salt) != binary.LittleEndian.Uint32(own[4*n:]) {
 			return false
 		}
 	}
 	return true
 }
 
-// readLine copies line n of b, filled up with zeros, and returns the CRC-32C of the copy, begun from n.
-func readLine(dst *line, b []byte, n uint) uint32 {
+// readLine copies line n of b, filled up with zeros, and returns the CRC-32C of the copy, begun from n and the salt.
+func readLine(dst *line, b []byte, n uint, salt uint32) uint32 {
 	if rest := b[n*lineSize:]; len(rest) >= lineSize {
-		return copyLine(dst, (*[lineSize]byte)(rest), uint32(n))
+		return copyLine(dst, (*[lineSize]byte)(rest), uint32(n)^salt)
 	}
 	var last [lineSize]byte
 	copy(last[:], b[n*lineSize:])
-	return copyLine(dst, &last, uint32(n))
+	return copyLine(dst, &last, uint32(n)^salt)
 }
 
 // lineBuffers are needed since package crc32 would move its argument to the heap.

@@ -46,7 +46,7 @@ func TestATableVerifiesTheLinesThatItReadsAndNoOthers(t *testing.T) {
 			damaged = (at - size) / 4
 		}
 		flipByte(t, f, at)
-		require.False(t, HasLineSums(f.Section(0), new(f.Section(1))))
+		require.False(t, f.HasLineSums(f.Section(0), new(f.Section(1))))
 		table := TableOf[uint64](new(Lease).Use(f), 0, new(f.Section(1)))
 		for _, i := range append(rng.Perm(len(want)), rng.Perm(len(want))...) {
 			if got, err := itemAt(&table, i); i/perLine == damaged {
@@ -59,7 +59,7 @@ func TestATableVerifiesTheLinesThatItReadsAndNoOthers(t *testing.T) {
 		require.Error(t, table.use.lease.Err())
 		flipByte(t, f, at)
 	}
-	require.True(t, HasLineSums(f.Section(0), new(f.Section(1))))
+	require.True(t, f.HasLineSums(f.Section(0), new(f.Section(1))))
 }
 
 func TestCopyLineAgreesWithItsPlainTwin(t *testing.T) {
@@ -98,4 +98,21 @@ func TestAReadVerifiesAllOfItsBytesAndFewOthers(t *testing.T) {
 		require.ErrorAs(t, f.Verify(), new(*CorruptError), "byte %d of the checksums", i)
 		flipByte(t, f, at)
 	}
+}
+
+func TestATableBelievesNoLineOfAnotherFile(t *testing.T) {
+	dir := t.TempDir()
+	for i, name := range []string{"a", "b"} {
+		w, table := Create(filepath.Join(dir, name), "test 1"), []byte{byte(i)}
+		w.EndSection(table)
+		w.AppendLineSums(table)
+		w.EndSection(nil)
+		require.NoError(t, w.Finish())
+	}
+	require.NoError(t, os.Rename(filepath.Join(dir, "a"), filepath.Join(dir, "b")))
+	f, err := Open(filepath.Join(dir, "b"), "test 1", 2)
+	require.NoError(t, err)
+	defer f.Release()
+	table := TableOf[byte](new(Lease).Use(f), 0, new(f.Section(1)))
+	require.Panics(t, func() { table.At(0) })
 }

@@ -16,6 +16,7 @@ const bufferSize = 8 * pageSize
 // A Writer streams one file. Its first error sticks, and Finish returns it.
 type Writer struct {
 	path, format string
+	salt         uint32
 	fd           *os.File
 	buffer       []byte
 	flushed      int    // bytes of the body that have left the buffer
@@ -30,7 +31,7 @@ type Writer struct {
 // with Finish or Abort.
 func Create(path, format string) *Writer {
 	// A flush may write a small file for each of many days. So the buffer grows, and the file is opened only once that is full.
-	return &Writer{path: path, format: format}
+	return &Writer{path: path, format: format, salt: Salt(path)}
 }
 
 func (w *Writer) Path() string { return w.path }
@@ -60,7 +61,7 @@ func (w *Writer) EndSection(b []byte) {
 func (w *Writer) flush() {
 	for b := w.buffer; len(b) > 0; b = b[min(len(b), sectorSize):] {
 		w.sum = extendSum(w.sum, b[:min(len(b), sectorSize)])
-		w.sums = binary.LittleEndian.AppendUint32(w.sums, w.sum)
+		w.sums = binary.LittleEndian.AppendUint32(w.sums, w.sum^w.salt)
 	}
 	w.write(w.buffer)
 	w.flushed += len(w.buffer)
@@ -132,8 +133,8 @@ func WriteSums(path, format string, sections ...[]byte) ([]byte, error) {
 }
 
 // Sums returns what WriteSums would, and writes nothing.
-func Sums(sections ...[]byte) []byte {
-	var w Writer
+func Sums(path string, sections ...[]byte) []byte {
+	w := Writer{salt: Salt(path)}
 	for _, s := range sections {
 		w.EndSection(s)
 	}
