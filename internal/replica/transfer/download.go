@@ -268,7 +268,13 @@ func (x *Downloads) downloadFile(ctx context.Context, from string, read snapshot
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, f.Sync(), f.Close(), disk.Sync()) }()
+	save := func() error {
+		if err := f.Sync(); err != nil { // the bytes could still be read and verified, but no later sync would write them
+			return errors.Join(err, disk.Remove(read.Name))
+		}
+		return nil
+	}
+	defer func() { err = errors.Join(err, save(), f.Close(), disk.Sync()) }()
 	for synced := offset; offset < length; {
 		piece, err := x.pacer.Fetch(ctx, from, methodRead, func(maxBytes int) []byte {
 			read.Offset, read.MaxBytes = offset, uint(maxBytes)
@@ -288,7 +294,7 @@ func (x *Downloads) downloadFile(ctx context.Context, from string, read snapshot
 			d.Copied, d.Fetched, d.failingSince = d.Copied+size, d.Fetched+size, time.Time{}
 		})
 		if offset += size; offset-synced >= syncBytes {
-			if err := f.Sync(); err != nil {
+			if err := save(); err != nil {
 				return err
 			}
 			synced = offset

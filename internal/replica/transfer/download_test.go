@@ -3,10 +3,13 @@ package transfer
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 )
 
 func TestADownloadWaitsOnlyForASourceThatItCanName(t *testing.T) {
@@ -25,4 +28,17 @@ func TestADownloadWaitsOnlyForASourceThatItCanName(t *testing.T) {
 	source, err := choose("") // as a damaged disk may leave it
 	require.NoError(t, err)
 	require.Equal(t, "b", source)
+}
+
+func TestADownloadResumesNoFileWhoseSyncFailed(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs a file that cannot be synced")
+	}
+	x := NewDownloads(t.TempDir(), nil)
+	require.NoError(t, os.MkdirAll(x.folder(0), 0o777))
+	require.NoError(t, os.Symlink(os.DevNull, filepath.Join(x.folder(0), "a.block")))
+	require.ErrorContains(t, x.downloadFile(t.Context(), "a", snapshot.Read{Name: "a.block"}, 0), "sync")
+	left, err := filesIn(x.folder(0))
+	require.NoError(t, err)
+	require.Empty(t, left)
 }

@@ -64,14 +64,20 @@ func (d KeptDir) Keep(changing string) error {
 	return cmp.Or(os.Rename(spare, path), d.Sync())
 }
 
-// A File is the part of *os.File that a log needs.
+// A File is what a log needs of one.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
 	Truncate(size int64) error
 	Sync() error
+	// Uncache drops what a failed sync has left readable: see fsync.Uncache.
+	Uncache()
 }
+
+type osFile struct{ *os.File }
+
+func (f osFile) Uncache() { fsync.Uncache(f.File) }
 
 // A Dir is a Disk at a path. The folder is made when it is first written to,
 // so a node can start on a full disk.
@@ -101,7 +107,7 @@ func (d Dir) Open(name string) (File, int64, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, f.Close())
 	}
-	return f, size, nil
+	return osFile{f}, size, nil
 }
 
 // create is os.MkdirAll, made to survive a power cut.

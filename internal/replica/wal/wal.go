@@ -129,6 +129,9 @@ func (l *Log) loadSegment(id uint32, last bool, replay func(Position, []byte) er
 	} else if err != nil {
 		return err
 	}
+	if last { // its last batch may be one whose sync failed, and nothing must be built on that
+		file.Uncache()
+	}
 	s, data := &segment{id: id, file: file}, make([]byte, size)
 	if n, err := file.ReadAt(data, 0); n < len(data) {
 		return errors.Join(fmt.Errorf("%w: %w", ErrUnreadable, err), file.Close())
@@ -222,6 +225,7 @@ func (s *segment) write(records [][]byte) ([]Position, error) {
 		return nil, err
 	}
 	if err := s.file.Sync(); err != nil {
+		_ = s.file.Truncate(int64(s.size)) // at once, since a restart might be unable to read what is left
 		return nil, err
 	}
 	s.size += len(frame)

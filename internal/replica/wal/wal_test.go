@@ -139,3 +139,78 @@ func TestASegmentThatHasGoneMissingCanBeDropped(t *testing.T) {
 	require.NoError(t, dir.Remove(slices.Min(names)))
 	require.NoError(t, l.DropOldest())
 }
+
+// A forgetfulDisk is as Linux is: the bytes of a failed sync can be read for as long as they
+// are cached, but no later sync writes them.
+type forgetfulDisk struct {
+	*waltest.Disk
+	lost map[string][2]int // by file: from one byte up to another
+}
+
+type forgetfulFile struct {
+	wal.File
+	disk   forgetfulDisk
+	name   string
+	synced int
+}
+
+func (d forgetfulDisk) Open(name string) (wal.File, int64, error) {
+	f, size, err := d.Disk.Open(name)
+	return &forgetfulFile{f, d, name, int(size)}, size, err
+}
+
+func (d forgetfulDisk) evict(name string) {
+	clear(d.Bytes(name)[d.lost[name][0]:d.lost[name][1]])
+	delete(d.lost, name)
+}
+
+func (f *forgetfulFile) Uncache() { f.disk.evict(f.name) }
+
+func (f *forgetfulFile) Sync() error {
+	size, err := len(f.disk.Bytes(f.name)), f.File.Sync()
+	if err != nil {
+		f.disk.lost[f.name] = [2]int{f.synced, size}
+		panic("killed")
+	}
+	f.synced = size
+	return nil
+}
+
+// The process is killed in the sync, as it may be because that hangs.
+func TestARestartBuildsOnNoBatchWhoseSyncFailed(t *testing.T) {
+	for batches := range 12 { // so that it is also the sync of a new segment
+		disk := forgetfulDisk{&waltest.Disk{}, map[string][2]int{}}
+		l, want := open(t, disk)
+		for range batches {
+			_, err := l.Append([][]byte{[]byte("before")})
+			require.NoError(t, err)
+			want = append(want, "before")
+		}
+		disk.FailSync = true
+		require.Panics(t, func() { _, _ = l.Append([][]byte{[]byte("failed")}) })
+		disk.FailSync = false
+
+		l, _ = open(t, disk)
+		_, err := l.Append([][]byte{[]byte("after")})
+		require.NoError(t, err)
+		for name := range disk.lost {
+			disk.evict(name)
+		}
+		l, got := open(t, disk)
+		require.NoError(t, l.Damage())
+		require.Equal(t, append(want, "after"), got)
+	}
+}
+
+func TestAFailedSyncLeavesNothingToRead(t *testing.T) {
+	disk := &waltest.Disk{}
+	l, want, _ := fill(t, disk)
+	for _, fail := range []bool{false, true} { // the first may begin a segment
+		disk.FailSync = fail
+		_, err := l.Append([][]byte{[]byte(fmt.Sprint(fail))})
+		require.Equal(t, fail, err != nil)
+	}
+	disk.FailSync = false
+	_, got := open(t, disk)
+	require.Equal(t, append(want, "false"), got)
+}

@@ -122,4 +122,5 @@ func (f *file) Sync() error {
 	return nil
 }
 
+func (f *file) Uncache()     {}
 func (f *file) Close() error { return nil }
