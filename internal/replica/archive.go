@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/replica/wal"
 )
 
@@ -169,8 +170,9 @@ func (f archiveFile) read(disk wal.Disk, index uint64, maxBytes int) (b excerpt,
 		if binary.LittleEndian.Uint32(entry) != crc32.ChecksumIEEE(entry[4:]) {
 			return excerpt{}, errDamaged
 		}
-		e, err := entryIn(entry[archiveEntryHeader:])
-		if err != nil || e.GetIndex() != index+uint64(i) {
+		record := entry[archiveEntryHeader:]
+		e, err := entryIn(record)
+		if err != nil || wire.NewDecoder(record).Int() != f.shard || e.GetIndex() != index+uint64(i) {
 			return excerpt{}, errDamaged
 		}
 		b.entries = append(b.entries, e)

@@ -11,12 +11,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 )
 
 // Replicas is the number of copies of each shard, and the number of zones.
@@ -115,7 +118,10 @@ func (t *Topology) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o644)
+	if err := renameio.WriteFile(path, text, 0o644); err != nil {
+		return err
+	}
+	return fsync.Path(filepath.Dir(path))
 }
 
 // Validate checks that every shard has one store in each of three zones.

@@ -232,6 +232,14 @@ func TestNoFilePassesForAnother(t *testing.T) {
 	}
 }
 
+// A backup would keep it, and could not be restored.
+func TestNoManifestPassesInAnotherSnapshot(t *testing.T) {
+	own := filepath.Join(buildMany(t), manifestName)
+	require.NoError(t, VerifyFile(own))
+	require.NoError(t, os.Rename(filepath.Join(buildMany(t), manifestName), own))
+	require.ErrorAs(t, VerifyFile(own), new(*CorruptError))
+}
+
 func TestAReadThatMeetsDamageVoidsAllOthers(t *testing.T) {
 	db, rng := openTest(t, buildMany(t), Options{}), rand.New(rand.NewPCG(1, 1))
 	for way, suffix := range map[string]string{"labels": indexSuffix, "chunks": blockSuffix} {

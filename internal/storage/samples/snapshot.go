@@ -137,11 +137,19 @@ func LinkIfSound(path, dir string) bool {
 	return VerifyFile(path) == nil && linkOver(path, filepath.Join(dir, filepath.Base(path))) == nil
 }
 
-// VerifyFile checks every byte of one file of a DB's folder or of a snapshot.
+// VerifyFile checks every byte of one file of a DB's folder or of a snapshot. For a manifest the folder must be at rest.
 func VerifyFile(path string) error {
 	if filepath.Base(path) == manifestName {
-		_, err := readManifest(filepath.Dir(path))
-		return err
+		m, err := readManifest(filepath.Dir(path))
+		if err != nil {
+			return err
+		}
+		for _, name := range m.files { // all manifests have one name, so only this tells it from another folder's
+			if _, err := os.Stat(filepath.Join(filepath.Dir(path), name)); errors.Is(err, fs.ErrNotExist) {
+				return &CorruptError{Path: path, Reason: "it names " + name + ", which is missing"}
+			}
+		}
+		return nil
 	}
 	l, err := (&manifest{files: []string{filepath.Base(path)}}).load(filepath.Dir(path))
 	if err != nil {
