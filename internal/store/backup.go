@@ -107,7 +107,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		if err := fill(held, target); err != nil {
 			return err
 		}
-		if err := shard.NoteRestored(target); err != nil {
+		if err := shard.NoteRestored(target, held); err != nil {
 			return err
 		}
 	}

@@ -126,6 +126,24 @@ func TestAReloadThatIsCutShortLosesNoFileThatWasSetAside(t *testing.T) {
 	require.Equal(t, []string{"a@0=1"}, contents(t, m))
 }
 
+// Its index may be far beyond this shard's log, so no entry would show the mistake.
+func TestAnotherShardsFolderIsSetAside(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.Close())
+	config, aside := l.config, filepath.Join(t.TempDir(), "aside")
+	config.Shard, config.SetAside = 1, func(folder string) (string, error) { return aside, os.Rename(folder, aside) }
+	m, err := Open(config)
+	require.NoError(t, err)
+	defer m.Close()
+	require.Zero(t, m.Durable())
+
+	kept := open(t, aside, testLimits)
+	defer kept.Close()
+	require.Equal(t, []string{"a@0=1"}, contents(t, kept))
+}
+
 // Whoever met the damage may have been an Apply, which has then numbered series as no other replica does.
 func TestALeaderThatHasMetDamageMakesNoEntry(t *testing.T) {
 	l := newLeader(t, testLimits)

@@ -51,12 +51,12 @@ func Found(dir string) error {
 
 // NoteRestored checks the files that a backup has put in dir. It drops the shard's
 // timeline, since caches may hold what came after the backup.
-func NoteRestored(dir string) error {
+func NoteRestored(dir string, shard int) error {
 	db, err := samples.Open(dir, samples.Options{})
 	if err != nil {
 		return err
 	}
-	m := &Machine{config: Config{OnSettings: func(settings.Settings) {}, Logger: slog.New(slog.DiscardHandler)}, db: db, limiter: limiter{db: db}}
+	m := &Machine{config: Config{Shard: shard, Dir: dir, OnSettings: func(settings.Settings) {}, Logger: slog.New(slog.DiscardHandler)}, db: db, limiter: limiter{db: db}}
 	if err = m.load(); err == nil {
 		m.timeline.reset(0, nil)
 		db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
@@ -67,7 +67,8 @@ func NoteRestored(dir string) error {
 
 // Config is what Open needs.
 type Config struct {
-	Dir string
+	Shard int
+	Dir   string
 	// Settings returns those to offer in a new entry. A shard adopts the settings in
 	// its first entry, and afterwards only those with a higher version than its own.
 	Settings   func() settings.Settings
@@ -124,7 +125,9 @@ type Machine struct {
 	flusher   sync.WaitGroup
 }
 
-// Open loads a shard's last checkpoint. A damaged one is set aside, which
+var errOtherShard = errors.New("it is of another shard")
+
+// Open loads a shard's last checkpoint. A damaged one, or another shard's, is set aside, which
 // leaves a machine that waits to be restored from a peer.
 func Open(config Config) (*Machine, error) {
 	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, Memory: config.Memory, OnCorrupt: config.OnCorrupt}
@@ -143,10 +146,18 @@ func Open(config Config) (*Machine, error) {
 		return nil, err
 	}
 	m := &Machine{config: config, db: db, limiter: limiter{db: db}}
-	if err := m.load(); err != nil {
-		return nil, errors.Join(err, db.Close())
+	if err = m.load(); err == nil {
+		return m, nil
 	}
-	return m, nil
+	if closeErr := db.Close(); closeErr != nil || !errors.Is(err, errOtherShard) {
+		return nil, errors.Join(err, closeErr)
+	}
+	path, asideErr := config.SetAside(config.Dir)
+	if asideErr != nil {
+		return nil, errors.Join(err, asideErr)
+	}
+	config.Logger.Error("samples were in the wrong folder, so they have been set aside; the shard will be copied from another replica", "err", err, "keptIn", path)
+	return Open(config)
 }
 
 // damagedDir keeps damaged files until a peer has replaced them, since they may be the last copy.
@@ -527,6 +538,7 @@ func (m *Machine) encodeState() []byte {
 	m.changes.encode(&e)
 	m.elections.encode(&e)
 	m.lineage.encode(&e)
+	e.Int(m.config.Shard)
 	return e.B
 }
 
@@ -556,6 +568,9 @@ func (m *Machine) load() (err error) {
 		m.changes.decode(d)
 		m.elections = decodeElections(d)
 		m.lineage = decodeLineage(d)
+		if shard := d.Int(); d.Err() == nil && shard != m.config.Shard {
+			d.Fail(fmt.Errorf("%w (%d)", errOtherShard, shard))
+		}
 		if err := d.Finish(); err != nil {
 			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
 		}
