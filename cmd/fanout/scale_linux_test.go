@@ -46,6 +46,8 @@ const (
 	stores    = 3
 	heapSlack = 8 << 20 // for the buffers of links, and the like
 	stopsIn   = time.Second
+	// largestEntry is what the cache keeps of one expression, at the nodes' memory limit.
+	largestEntry = 4 << 20
 )
 
 var (
@@ -177,12 +179,17 @@ type request struct {
 	// kept says that each store gets a copy of the write, for its log and its newest samples. Those have
 	// limits of their own beside the pool, so a store is allowed as much as the query node has reserved.
 	kept bool
+	// cached says that an entry of the cache, of this request or an earlier one, may be on its way to disk.
+	cached bool
 }
 
 // allowance is by how much the heap may grow.
 func (r request) allowance(reserved int64) int64 {
 	if r.kept {
 		reserved *= 1 + stores
+	}
+	if r.cached {
+		reserved += largestEntry * 3 / 2 // for a buffer that grows
 	}
 	return 2*reserved + heapSlack
 }

@@ -30,29 +30,9 @@ var (
 
 // Each request is the product of two sizes, of which neither is large alone.
 func TestRequestsHoldWhatTheyReserveAndStopWithTheirClients(t *testing.T) {
-	onScale(t, func(s *scale) {
-		g := generator{t, time.Now().Truncate(time.Second)}
-		g.populate(s.Client)
-		wanted := regexp.MustCompile(*scaledOnly)
-		weigh := func(r request) {
-			if !wanted.MatchString(r.name) {
-				return
-			}
-			if err := s.weigh(r); err != nil {
-				t.Error(err)
-			}
-		}
-		random := rand.New(rand.NewPCG(*scaledSeed, 0))
+	onPopulatedScale(t, func(g generator, random *rand.Rand, weigh func(request)) {
 		for range *scaledQueries {
 			weigh(g.drawQuery(random))
-		}
-		// What falls on multiples of its step is computed for the cache even if its client leaves: see panels. Nothing else is.
-		unaligned := generator{t, g.now.Add(time.Millisecond)}
-		for range *scaledQueries / 5 {
-			weigh(cached(unaligned.drawQuery(random)))
-		}
-		for _, r := range g.panels() {
-			weigh(r)
 		}
 		for _, shape := range slices.Concat(g.reads(), g.exports(), g.writes(), g.abandonedWrites()) {
 			for _, by := range [][2]int{{1, 1}, {1, 4}, {4, 1}} {
@@ -69,6 +49,41 @@ func TestRequestsHoldWhatTheyReserveAndStopWithTheirClients(t *testing.T) {
 				weigh(r)
 			}
 		}
+	})
+}
+
+// This has a cluster of its own, whose cache is written to disk at any moment.
+func TestRequestsHoldWhatTheyReserveInTheCacheToo(t *testing.T) {
+	onPopulatedScale(t, func(g generator, random *rand.Rand, weigh func(request)) {
+		// What falls on multiples of its step, as a panel or a subquery does, is computed even if its client leaves.
+		unaligned := generator{t, g.now.Add(time.Millisecond)}
+		for range *scaledQueries / 5 {
+			if r := unaligned.drawQuery(random); !strings.Contains(r.name, ":") {
+				weigh(cached(r))
+			}
+		}
+		slow := unaligned.over(10_000, 10*time.Millisecond, "sum(mad_over_time(dense[2m]))")
+		slow.name = "windows to sort"
+		weigh(cached(slow))
+		for _, r := range g.panels() {
+			weigh(r)
+		}
+	})
+}
+
+func onPopulatedScale(t *testing.T, test func(_ generator, _ *rand.Rand, weigh func(request))) {
+	onScale(t, func(s *scale) {
+		g := generator{t, time.Now().Truncate(time.Second)}
+		g.populate(s.Client)
+		wanted := regexp.MustCompile(*scaledOnly)
+		test(g, rand.New(rand.NewPCG(*scaledSeed, 0)), func(r request) {
+			if !wanted.MatchString(r.name) {
+				return
+			}
+			if err := s.weigh(r); err != nil {
+				t.Error(err)
+			}
+		})
 	})
 }
 
@@ -136,11 +151,11 @@ func form(path string, pairs ...string) request {
 // cached lets a request use the caches. They have memory beside the pools, but what they keep was first made in those.
 func cached(r request) request {
 	r.header.Del("Cache-Control")
-	r.name = "cached: " + r.name
+	r.name, r.cached = "cached: "+r.name, true
 	return r
 }
 
-// panels asks for each when the cache lacks it, when it has all of it, and when it has a half. Their clients stay.
+// panels asks for each when the cache lacks it, when it has all of it, and when it has all but the newest steps. Their clients stay.
 func (g generator) panels() (all []request) {
 	for _, p := range []struct {
 		text  string
@@ -148,13 +163,14 @@ func (g generator) panels() (all []request) {
 		step  time.Duration
 	}{
 		{`sum by (i) (churned{i=~".*0"})`, 1000, 3 * time.Minute}, // which the cache keeps
+		{"max by (i) (many)", 2000, time.Minute},                  // whose rows all appear in a refresh
 		{"sum by (i) (churned)", 2000, 2 * time.Minute},
 		{"sum by (i) (many) / on (i) max by (i) (many)", 200, time.Second},
 		{"max by (i, a) (long)", 200, time.Second},
-		{"sum by (i) (wide)", 10, time.Second},
+		{"sum by (i) (wide)", 20, time.Second},
 	} {
-		for ask, halves := range []int{0, 0, 1} {
-			g := generator{g.t, time.UnixMilli(g.now.UnixMilli() / p.step.Milliseconds() * p.step.Milliseconds()).Add(-time.Duration(halves*p.steps/2) * p.step)}
+		for ask, ago := range []int{10, 10, -2} { // steps, of its end
+			g := generator{g.t, time.UnixMilli(g.now.UnixMilli() / p.step.Milliseconds() * p.step.Milliseconds()).Add(-time.Duration(p.steps/2+ago) * p.step)}
 			r := g.over(p.steps, p.step, p.text)
 			r.name, r.patience = fmt.Sprint(p.text, ", ask ", ask), 0
 			all = append(all, cached(r))
