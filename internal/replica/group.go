@@ -165,6 +165,9 @@ func (g *Group) steerHistory() {
 	} else if g.dropVoidFork(); !g.yields() {
 		g.obeyFork()
 	}
+	if !g.yields() {
+		g.keepUnjudgedFiles()
+	}
 }
 
 func (g *Group) startRaft() {

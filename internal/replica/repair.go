@@ -77,7 +77,7 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 	case x.start.index > after && g.isAwaited() && !g.peersShowLog(l.commit):
 		g.askAt = g.core.ticks + 1
 		return nil
-	case x.start.index > after && g.isAwaited():
+	case x.start.index > after && g.isAwaited() && !g.hasUnjudgedFiles():
 		// It goes on as one whose machine is damaged: the log votes and acknowledges while the machine is fetched.
 		l.machineCorrupt, l.seed = l.machineCorrupt || !l.exists(), seed{}
 		g.restartLogAt(x.start)

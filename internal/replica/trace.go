@@ -1,6 +1,9 @@
 package replica
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // A replica gives up its machine or its log only for a peer's trace that shows what is in them (Machine.Trace). Terms and
 // indexes are no proof, since a shard that has gone on from old disks uses them again.
@@ -19,18 +22,21 @@ func (g *Group) showsLog(trace []byte, through uint64) bool {
 	return index == 0 || g.isTraced() && g.applied >= index || g.machine.Shows(trace, lead, index)
 }
 
+// hasUnjudgedFiles reports whether the machine could not load, and no entry of the log says what is in its files.
+func (g *Group) hasUnjudgedFiles() bool {
+	_, index := g.log.firstProposal(g.log.commit, -1)
+	return g.applied == 0 && (index == 0 || g.log.lost) && g.machine.Unloaded()
+}
+
 // showsAll reports whether a successor's trace shows every write that this replica may have helped to acknowledge.
 func (g *Group) showsAll(trace []byte) bool {
 	l := g.log
-	if _, index := l.firstProposal(l.commit, -1); g.machine.Unloaded() && (index == 0 || l.lost) {
-		return false // nothing says what is in its files
-	}
 	// A leader takes writes once its term's first entry is committed, and this log may not know that they were committed too.
 	// Those of a leader that the successor has followed were handed on, or never acknowledged.
 	if lead, index := l.firstProposal(l.commit+1, 1); index > 0 && l.baseAt(index).term == l.baseAt(l.commit).term && !g.machine.Shows(trace, lead, 0) {
 		return false
 	}
-	return g.showsMachine(trace) && g.showsLog(trace, l.commit)
+	return g.showsMachine(trace) && g.showsLog(trace, l.commit) && !g.hasUnjudgedFiles()
 }
 
 // peersShow reports whether the report of some peer that has applied an index shows something. If there are such peers and
@@ -73,7 +79,16 @@ func (g *Group) wouldDropWrites(dir string, at base) bool {
 		return false
 	}
 	trace := g.machine.TraceOf(dir)
-	return trace != nil && !g.showsLog(trace, g.log.commit)
+	return trace != nil && (!g.showsLog(trace, g.log.commit) || g.hasUnjudgedFiles())
+}
+
+// keepUnjudgedFiles sets them aside once a peer could replace them, unless the log goes on, and so can come to vouch for them.
+func (g *Group) keepUnjudgedFiles() {
+	isSound := func(p *peer) bool { r := g.recentReport(p.name); return r != nil && r.sound }
+	goesOn := g.log.exists() && g.outrunAt <= g.log.commit
+	if !goesOn && g.activity != installing && slices.ContainsFunc(g.core.peers, isSound) && g.hasUnjudgedFiles() {
+		g.giveWay("its samples are damaged, and it has no log to say what is in them", configuration{})
+	}
 }
 
 // makeRoom deletes the machine's state before the snapshot that is to replace it has come.

@@ -117,3 +117,28 @@ func TestTheLastReplicaOfARevivedGroupKeepsALogThatItCannotRead(t *testing.T) {
 		c.run(3 * time.Second)
 	}))
 }
+
+// GV2.
+func TestDamagedSamplesWithoutALogAreSetAsideBeforeARefill(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(c *store){
+		"the log is gone": func(c *store) { c.disk.log = emptyDisk().log },
+		"the log is cut": func(c *store) {
+			g := c.process.group(0)
+			g.log.cut(g.log.baseAt(g.log.commit))
+			require.True(t, c.process.save(nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, _, c := busyWorld(t, 1)
+			w.diskBytes = 0
+			harm(c)
+			c.kill()
+			w.run(20 * time.Second)
+			failToLoad(c)
+			w.untilWhole()
+			require.Len(t, c.aside[0], 1)
+			require.Len(t, c.aside, 1)
+		})
+	}
+}
