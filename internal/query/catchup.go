@@ -1,11 +1,15 @@
 package query
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
 // A client's read first catches up with the stores (feed.Watcher.CatchUp), and takes no cached step that lacks
@@ -19,7 +23,7 @@ const (
 	storeShare = 12
 	// catchUpBurst is how far their cost may run ahead of that share.
 	catchUpBurst = time.Second
-	// A read is taken to cost pollPrice for each shard, and at least leastPrice, beside what it computes for the cache.
+	// A round is taken to cost pollPrice for each shard, and at least leastPrice. Reads add what they compute for the cache.
 	pollPrice, leastPrice = 50 * time.Microsecond, 500 * time.Microsecond
 )
 
@@ -28,6 +32,7 @@ const (
 type tally struct {
 	mu      sync.Mutex
 	emptyAt time.Time
+	roundAt time.Time     // when the last round was counted
 	share   time.Duration // of a core, as catchUpShare
 }
 
@@ -49,9 +54,34 @@ func (t *tally) add(cost time.Duration) bool {
 	return level < full
 }
 
+// addRound is add for the round of one more read. That is free if reads come so fast that they share their rounds.
+func (t *tally) addRound(price time.Duration) bool {
+	t.mu.Lock()
+	if now := monotonic.Now(); now.Sub(t.roundAt) >= feed.RoundGap {
+		t.roundAt = now
+	} else {
+		price = 0
+	}
+	t.mu.Unlock()
+	return t.add(price)
+}
+
 // affordsCatchUp counts one more read.
 func (n *Node) affordsCatchUp() bool {
-	return n.spent.add(max(pollPrice*time.Duration(len(n.topology.Load().Shards)), leastPrice)) && !n.pressed()
+	return n.spent.addRound(max(pollPrice*time.Duration(len(n.topology.Load().Shards)), leastPrice)) && !n.pressed()
+}
+
+// Stores keep no versions, so a write that lands during a query can be in one side of a ratio and not in the other.
+// A query for which that may be so is evaluated again, up to mostTries times in all, if it has taken less than retryWithin.
+const mostTries, retryWithin = 4, 250 * time.Millisecond
+
+// overtaken reports whether a write into its window may have come between two reads of a query that has just ended.
+func (n *Node) overtaken(ctx context.Context, p *plan.Plan, read *dispatch.Read) bool {
+	mint, maxt := p.Window()
+	if read.Mark.Watermark == 0 || maxt <= read.View.Seal || !p.ReadsTwice() || !n.affordsCatchUp() {
+		return false
+	}
+	return n.CatchUp(ctx).Watermark > read.Mark.Watermark && n.View().WrittenSince(read.View, mint, maxt)
 }
 
 func (n *Node) pressed() bool { return n.queue.PressedWithin(2 * time.Second) }

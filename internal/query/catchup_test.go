@@ -101,6 +101,67 @@ func TestASilentStoreHoldsReadsUpOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestReadsHaveEachWriteWhileAnyOneStoreIsAway(t *testing.T) {
+	for name, fault := range map[string]func(*storetest.Store){
+		"stopped": func(s *storetest.Store) { s.Stop() },
+		"paused":  func(s *storetest.Store) { s.Deaf.Store(true); s.Hung.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, n := start(t)
+				time.Sleep(5 * time.Second)
+				fault(c.Stores[0])
+				time.Sleep(10 * time.Second)
+				at, others := time.Now().Add(-10*time.Minute), &storetest.Cluster{Layout: c.Layout, Stores: c.Stores[1:]}
+				for i := 1; i <= 20; i++ {
+					writeOne(t, others, i, at, write.Origin{})
+					time.Sleep(time.Duration(i%4) * 170 * time.Millisecond)
+					require.Equal(t, float64(i), valueAt(t, n, "count(m)", at, Options{}))
+				}
+			})
+		})
+	}
+}
+
+func TestAReadThatHasCaughtUpGoesToAReplicaThatHasToo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		_, n := start(t)
+		time.Sleep(5 * time.Second)
+		read, err := n.Begin(t.Context(), 0, time.Now().UnixMilli(), Options{}, nil)
+		require.NoError(t, err)
+		require.NoError(t, lookUp(t, read))
+		require.True(t, read.Stats().CaughtUp)
+
+		read.Mark.Indexes = map[int]uint64{1: 1 << 40}
+		began := time.Now()
+		require.NoError(t, lookUp(t, read), "if none has, any will do")
+		require.False(t, read.Stats().CaughtUp)
+		require.Less(t, time.Since(began), 100*time.Millisecond)
+	})
+}
+
+// The count is a build side, so it is read first.
+func TestARatioThatAWriteOvertakesIsEvaluatedAgain(t *testing.T) {
+	for name, o := range map[string]Options{"cached": {}, "uncached": {NoStore: true}, "strong": {Strong: true}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, n := start(t)
+				time.Sleep(5 * time.Second)
+				at := time.Now().Add(-10 * time.Minute)
+				writeOne(t, c, 0, at, write.Origin{})
+				o.Linger = 10 * time.Millisecond // before each of the two reads
+				var writer sync.WaitGroup
+				defer writer.Wait()
+				writer.Go(func() {
+					time.Sleep(15 * time.Millisecond)
+					writeOne(t, c, 1, at, write.Origin{})
+				})
+				require.Equal(t, 1.0, valueAt(t, n, "sum(m / on() group_left count(m))", at, o))
+			})
+		})
+	}
+}
+
 func TestLookUpsMakeANodeBusyToo(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		_, n := start(t)
@@ -145,18 +206,20 @@ func TestOnlyClientsOfANodeWithRoomToSpareCatchUp(t *testing.T) {
 		require.True(t, statsAt(t, n, at, Options{}).CaughtUp)
 
 		// afforded returns the share of reads that may catch up, after a minute at some rate.
-		afforded := func(rate int) float64 {
+		afforded := func(rate int, price time.Duration) float64 {
 			count := 0
 			for i := range 70 * rate {
 				if n.affordsCatchUp() && i >= 60*rate {
 					count++
 				}
+				n.spent.add(price)
 				time.Sleep(time.Second / time.Duration(rate))
 			}
 			return float64(count) / float64(10*rate)
 		}
-		require.Equal(t, 1.0, afforded(200))
-		require.Zero(t, afforded(300))
+		require.Equal(t, 1.0, afforded(200, 0))
+		require.Equal(t, 1.0, afforded(2000, 0), "they share their rounds")
+		require.Zero(t, afforded(300, 500*time.Microsecond))
 		require.False(t, statsAt(t, n, at, Options{}).CaughtUp)
 		time.Sleep(10 * time.Second)
 		require.True(t, statsAt(t, n, at, Options{}).CaughtUp)

@@ -36,7 +36,8 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 	var e wire.Encoder
 	q.request.encode(&e)
 	q.read.Demand.Encode(&e)
-	q.read.ReadIndexes.Encode(&e)
+	indexes, watermark := q.read.Indexes()
+	indexes.Encode(&e)
 	task.Encode(&e)
 	e.Uint64(q.read.View.Histories)
 
@@ -69,7 +70,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 		Fragment: "a task, on another query node", Steps: task.Grid.Len, Seconds: time.Since(started).Seconds(),
 		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
 	})
-	return dispatch.Result{Partial: out, Version: version.With(q.read.Watermark)}, nil
+	return dispatch.Result{Partial: out, Version: version.With(watermark)}, nil
 }
 
 // serveTask is the other end of askHelp.

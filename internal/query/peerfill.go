@@ -108,7 +108,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 		return root.Part{}, err
 	}
 	if theirs.CaughtUp { // later than this node did
-		value.Version = value.Version.With(q.read.Watermark)
+		value.Version = value.Version.With(q.read.Mark.Watermark)
 	} else {
 		q.read.FellBehind()
 	}

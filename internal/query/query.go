@@ -212,9 +212,22 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 	if err != nil {
 		return nil, err
 	}
+	began := monotonic.Now()
+	result, read, err := n.evaluate(ctx, r, p, account)
+	for tries := 1; err == nil && tries < mostTries && monotonic.Since(began) < retryWithin && n.overtaken(ctx, p, read); tries++ {
+		again, nextRead, err := n.evaluate(ctx, r, p, account)
+		if err != nil {
+			break
+		}
+		result, read = again, nextRead
+	}
+	return result, err
+}
+
+func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*Result, *dispatch.Read, error) {
 	q, err := n.prepare(ctx, r, p, account)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if q.read.Request.Asks != nil && !r.Rule {
 		var stop func()
@@ -235,11 +248,11 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 		err = cmp.Or(q.lostShards(), err)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	stats := q.read.Stats()
 	stats.CachedSteps, stats.Engine = result.CachedSteps, p.LeftToEngine()
-	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
+	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, q.read, nil
 }
 
 // withPatience ends a request that has waited too long in an overload, however many computations on however many
@@ -330,7 +343,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	}
 	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{
 		Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
-		Watermark: read.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
+		Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
 	}}
 }
 
@@ -347,15 +360,15 @@ func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *
 }
 
 func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, account *budget.Account) (*dispatch.Read, error) {
-	var watermark feed.Watermark
-	if !o.Strong && !o.Rule && n.affordsCatchUp() {
-		watermark = n.CatchUp(ctx)
+	var mark feed.Mark
+	if !o.Rule && n.affordsCatchUp() {
+		mark = n.CatchUp(ctx)
 	}
 	view, demand, err := n.Cover(ctx, mint, maxt, end)
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Watermark: watermark, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Mark: mark, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
 	if read.Cached && !o.Rule {
 		read.Spend = func(price time.Duration) { n.spent.add(price) }
 	}

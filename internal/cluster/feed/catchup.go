@@ -6,33 +6,49 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // Between two polls a store can apply a write, and show it in another query's reply. So can one replica before
 // its peers. A read that must lack nothing which any reply has had first catches up: it polls every store at
-// once, and again until all replicas have the last write that any of them had begun to apply.
+// once, and again until a quorum of each shard has the last write that any of them had begun to apply.
+// It then reads only replicas that have that write, and can spare any one store.
 //
-// No read fails for that. If a replica is away or slow, reads go by the last reports.
+// No read fails for that. A replica that is away or slow is left out. Without a quorum, reads go by the last reports.
 const (
+	quorum = topology.Replicas/2 + 1
 	// catchUpWithin bounds one round of catching up. After one has failed, none is tried for restFactor times as long as it took.
 	catchUpWithin, restFactor = 200 * time.Millisecond, 3
-	// stragglerWait is how long it waits for a store once half of them have answered. A fragment is hedged as soon.
+	// stragglerWait is how long it waits for a store once two thirds of them have answered. A fragment is hedged as soon.
 	stragglerWait = 40 * time.Millisecond
+	// RoundGap spaces the rounds, once they have come faster than that for roundBurst rounds. More reads then share each.
+	RoundGap, roundBurst = 8 * time.Millisecond, 2000
 )
 
 // A Watermark names all writes up to some moment. Of two from one Watcher, the greater has all
 // of the other's. 0 is none.
 type Watermark uint64
 
-// A round catches up for all who came before it began.
-type round struct {
-	done      chan struct{} // closed once watermark is set
-	watermark Watermark
+// A Mark is how far a round has caught up. The zero Mark is that of none. Every later View has the changes of its writes.
+type Mark struct {
+	Watermark Watermark
+	// Indexes has, by shard, what a replica must have applied to have the watermark's writes. Read only.
+	Indexes map[int]uint64
+	// Whole says that those are all that were acknowledged, or could be seen on any store, before the round. If not, they lack
+	// only what no store in reach had begun to apply, or what a leader that is away has not yet told a quorum of.
+	Whole bool
+
+	generation uint64
 }
 
-// CatchUp returns the watermark of all writes that were acknowledged, or could be seen on any store, before the call.
-// Every replica then has those, and every later View has their changes. It returns 0 if that cannot be had soon.
-func (w *Watcher) CatchUp(ctx context.Context) Watermark {
+// A round catches up for all who came before it began.
+type round struct {
+	done chan struct{} // closed once mark is set
+	mark Mark
+}
+
+// CatchUp returns the mark of a round that began after the call.
+func (w *Watcher) CatchUp(ctx context.Context) Mark {
 	w.mu.Lock()
 	r := w.nextRound
 	if r == nil {
@@ -43,23 +59,38 @@ func (w *Watcher) CatchUp(ctx context.Context) Watermark {
 	w.mu.Unlock()
 	select {
 	case <-r.done:
-		return r.watermark
+		return r.mark
 	case <-ctx.Done():
 	case <-w.ctx.Done():
 	}
-	return 0
+	return Mark{}
+}
+
+// WrittenSince reports whether the view may have heard of a write into [mint, maxt] that an earlier one had not.
+func (v *View) WrittenSince(earlier *View, mint, maxt int64) bool {
+	return v.Changes.newest(mint, maxt) >= earlier.Heard
 }
 
 func (w *Watcher) runRounds() {
-	for restUntil := monotonic.Now(); ; {
+	var last Mark
+	var due, restUntil time.Time
+	for {
 		select {
 		case r := <-w.rounds:
+			if earliest := monotonic.Now().Add(-roundBurst * RoundGap); due.Before(earliest) {
+				due = earliest
+			}
+			if due = due.Add(RoundGap); monotonic.Since(due) < 0 {
+				sleep(w.ctx, -monotonic.Since(due))
+			}
 			w.mu.Lock()
 			w.nextRound = nil
 			w.mu.Unlock()
-			if began := monotonic.Now(); !began.Before(restUntil) && w.View().whole() {
-				if r.watermark = w.catchUp(); r.watermark == 0 {
+			if began := monotonic.Now(); !began.Before(restUntil) && w.View().quorate() {
+				if r.mark = w.catchUp(last); r.mark.Watermark == 0 {
 					restUntil = monotonic.Now().Add(restFactor * monotonic.Since(began))
+				} else {
+					last = r.mark
 				}
 			}
 			close(r.done)
@@ -69,6 +100,10 @@ func (w *Watcher) runRounds() {
 	}
 }
 
+func (v *View) quorate() bool {
+	return !slices.ContainsFunc(v.Shards, func(holders []Holder) bool { return len(holders) < quorum || !holders[quorum-1].Fit })
+}
+
 // whole reports whether all replicas are fit, and each shard has a leader. That has applied all that was committed before its term.
 func (v *View) whole() bool {
 	return !slices.ContainsFunc(v.Shards, func(holders []Holder) bool {
@@ -76,76 +111,126 @@ func (v *View) whole() bool {
 	})
 }
 
-func (w *Watcher) catchUp() Watermark {
+// catchUp is one round. No index of its mark is below that of the last.
+func (w *Watcher) catchUp(last Mark) Mark {
 	ctx, cancel := context.WithTimeout(w.ctx, catchUpWithin)
 	defer cancel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	generation := w.generation
-	if !w.pollNow(ctx, 0, w.storesWhere(func(Replica) bool { return true })) {
-		return 0
-	}
+	mark := Mark{Indexes: map[int]uint64{}, generation: w.generation}
+	heard := w.pollAll(ctx)
+	w.view = w.build(monotonic.Now())
+	mark.Whole = w.view.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
 	furthest := slices.Clone(w.shards)
+	applied, led := w.appliedBy(heard)
+	// Without a leader, followers would not soon hear of the commit.
+	awaited := func(r Replica) bool {
+		return led[r.Shard] && max(r.Applied, applied[r.Shard]) < furthest[r.Shard].Written
+	}
 	for pause := time.Millisecond; ; pause += pause / 2 {
-		if w.view = w.build(monotonic.Now()); w.generation != generation || !w.view.whole() { // as after a poll that failed
-			return 0
-		}
-		behind := w.storesWhere(func(r Replica) bool { return r.Applied < furthest[r.Shard].Written })
+		behind := slices.DeleteFunc(slices.Clone(heard), func(s *store) bool { return !slices.ContainsFunc(s.replicas, awaited) })
 		if len(behind) == 0 {
 			break
 		}
-		if !w.pollNow(ctx, pause, behind) {
-			return 0
+		for _, s := range behind {
+			s.pollNow(nil)
 		}
+		w.mu.Unlock()
+		inTime := sleep(ctx, pause)
+		w.mu.Lock()
+		if !inTime {
+			return Mark{}
+		}
+		applied, led = w.appliedBy(heard)
+		w.view = nil
 	}
-	watermark := Watermark(generation<<48 + 1) // since indexes go back with a new generation
-	for _, shard := range furthest {
-		watermark += Watermark(shard.Written) // which only rises
+	if w.generation != mark.generation {
+		return Mark{}
 	}
-	return watermark
+	mark.Watermark = Watermark(mark.generation<<48 + 1) // since indexes go back with a new generation
+	for shard, best := range furthest {
+		index := min(best.Written, applied[shard])
+		if applied[shard] == 0 || last.generation == mark.generation && index < last.Indexes[shard] {
+			return Mark{}
+		}
+		mark.Indexes[shard], mark.Whole = index, mark.Whole && index == best.Written
+		mark.Watermark += Watermark(index)
+	}
+	return mark
 }
 
-func (w *Watcher) storesWhere(some func(Replica) bool) []*store {
-	return slices.DeleteFunc(slices.Clone(w.stores), func(s *store) bool { return !slices.ContainsFunc(s.replicas, some) })
-}
-
-// pollNow pauses, and reports whether each of the stores has then had a poll, from start to end, in time.
-// It lets go of w.mu meanwhile.
-func (w *Watcher) pollNow(ctx context.Context, pause time.Duration, stores []*store) bool {
-	if slices.ContainsFunc(stores, func(s *store) bool { return !s.askedAt.IsZero() && monotonic.Since(s.askedAt) >= stragglerWait }) {
-		return false
-	}
-	w.mu.Unlock()
-	defer w.mu.Lock()
-	if pause > 0 && !sleep(ctx, pause) {
-		return false
-	}
-	polled, unasked := make(chan struct{}, len(stores)), time.After(stragglerWait)
+// appliedBy returns, for each shard, the index that a quorum on these stores has applied, or 0, and whether its leader is among them.
+func (w *Watcher) appliedBy(stores []*store) (applied []uint64, led []bool) {
+	each := make([][]uint64, len(w.shards))
+	applied, led = make([]uint64, len(w.shards)), make([]bool, len(w.shards))
 	for _, s := range stores {
-		select {
-		case s.hurry <- polled:
-		case <-unasked: // It has yet to begin a poll that another has asked for.
-			return false
+		for _, r := range s.replicas {
+			if s.problem == nil && r.Serving {
+				each[r.Shard], led[r.Shard] = append(each[r.Shard], r.Applied), led[r.Shard] || r.Leader
+			}
 		}
 	}
+	for shard, indexes := range each {
+		if slices.Sort(indexes); len(indexes) >= quorum {
+			applied[shard] = indexes[len(indexes)-quorum]
+		}
+	}
+	return applied, led
+}
+
+// pollAll returns the stores that have had a poll, from start to end, in time. It lets go of w.mu meanwhile.
+// A store that was late for one round, or still owes a report, holds up no more than it must.
+func (w *Watcher) pollAll(ctx context.Context) (heard []*store) {
+	polled, prompt := make(chan *store, len(w.stores)), map[*store]bool{}
+	asked, now := 0, monotonic.Now()
+	for _, s := range w.stores {
+		if s.problem == nil {
+			s.pollNow(polled)
+			if asked++; !now.Before(s.tardyUntil) && (s.askedAt.IsZero() || now.Sub(s.askedAt) < stragglerWait) {
+				prompt[s] = true
+			}
+		}
+	}
+	enough := min(len(w.stores)-len(w.stores)/topology.Replicas, asked)
+	w.mu.Unlock()
 	var late <-chan time.Time
-	for i := range stores {
-		if i == len(stores)/2 {
+	for waiting := true; waiting && (len(heard) < enough || len(prompt) > 0); {
+		if late == nil && len(heard) >= enough {
 			late = time.After(stragglerWait)
 		}
 		select {
-		case <-polled:
+		case s := <-polled:
+			heard = append(heard, s)
+			delete(prompt, s)
 		case <-late:
-			return false
+			waiting = false
 		case <-ctx.Done():
-			return false
+			waiting = false
 		}
 	}
-	return true
+	w.mu.Lock()
+	for len(polled) > 0 {
+		heard = append(heard, <-polled)
+		delete(prompt, heard[len(heard)-1])
+	}
+	for s := range prompt {
+		s.tardyUntil = monotonic.Now().Add(restFactor * stragglerWait)
+	}
+	return heard
+}
+
+// pollNow has the store polled as soon as its poll in flight, if any, has ended. Unless polled is nil, it is then sent there.
+// The caller holds Watcher.mu.
+func (s *store) pollNow(polled chan<- *store) {
+	select {
+	case <-s.hurry: // which nobody waits for any more
+	default:
+	}
+	s.hurry <- polled
 }
 
 // rest waits for the time of a store's next poll. If pollNow cuts that short, it returns whom to tell of the poll's end.
-func (s *store) rest(ctx context.Context, d time.Duration) (polled chan<- struct{}) {
+func (s *store) rest(ctx context.Context, d time.Duration) (polled chan<- *store) {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {

@@ -9,15 +9,15 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 )
 
-func TestCatchingUpWaitsUntilAllReplicasHaveWhatOneCouldShow(t *testing.T) {
+func TestCatchingUpWaitsUntilAQuorumHasWhatOneCouldShow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p := Progress{Serving: true, SafeTime: 1000, Applied: 5, Written: 4}
 		w, stores := watch(t, time.Now, p, p, p)
-		require.Zero(t, w.CatchUp(t.Context()), "without a leader, all three may lack what was committed")
+		require.False(t, w.CatchUp(t.Context()).Whole, "without a leader, all three may lack what was committed")
 		stores[0].change(func() { stores[0].leader = true })
 		time.Sleep(time.Second)
 		before := w.CatchUp(t.Context())
-		require.NotZero(t, before)
+		require.True(t, before.Whole)
 
 		stores[0].change(func() { stores[0].progress.Applied++ })
 		require.Equal(t, before, w.CatchUp(t.Context()), "an entry without samples")
@@ -32,9 +32,13 @@ func TestCatchingUpWaitsUntilAllReplicasHaveWhatOneCouldShow(t *testing.T) {
 				})
 			})
 		}
-		require.Greater(t, w.CatchUp(t.Context()), before)
-		require.GreaterOrEqual(t, time.Since(began), 90*time.Millisecond)
+		after := w.CatchUp(t.Context())
+		require.Greater(t, after.Watermark, before.Watermark)
+		require.True(t, after.Whole)
+		require.EqualValues(t, 7, after.Indexes[0], "which keeps reads from the third")
+		require.GreaterOrEqual(t, time.Since(began), 60*time.Millisecond)
 		require.Len(t, w.View().Changes, 1)
+		time.Sleep(30 * time.Millisecond)
 
 		stores[0].change(func() { stores[0].progress.Applied, stores[0].progress.Written = 8, 8 })
 		began = time.Now()
@@ -59,6 +63,38 @@ func TestNoRoundCatchesUpWithoutHearingEveryReplica(t *testing.T) {
 				stores[i].change(func() { stores[i].progress = Progress{Serving: true, SafeTime: 1000, Applied: last, Written: last} })
 			}
 		})
-		require.Zero(t, w.CatchUp(t.Context()))
+		require.False(t, w.CatchUp(t.Context()).Whole)
+	})
+}
+
+func TestWithoutALeaderARoundTakesWhatAQuorumHas(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		at := func(index uint64) Progress {
+			return Progress{Serving: true, SafeTime: 1000, Applied: index, Written: index}
+		}
+		w, stores := watch(t, time.Now, at(7), at(6), at(5))
+		began := time.Now()
+		mark := w.CatchUp(t.Context())
+		require.Equal(t, uint64(6), mark.Indexes[0])
+		require.False(t, mark.Whole)
+		require.Zero(t, time.Since(began))
+
+		stores[1].server.Close()
+		require.Zero(t, w.CatchUp(t.Context()), "a lesser mark would not have all of the last")
+		stores[2].change(func() { stores[2].progress = at(7) })
+		time.Sleep(time.Second)
+		require.EqualValues(t, 7, w.CatchUp(t.Context()).Indexes[0])
+	})
+}
+
+func TestRoundsAreSpacedAfterABurst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := Progress{Serving: true, SafeTime: 1000, Applied: 5, Written: 4}
+		w, _ := watch(t, time.Now, p, p, p)
+		began := time.Now()
+		for range roundBurst + 100 {
+			require.NotZero(t, w.CatchUp(t.Context()))
+		}
+		require.Equal(t, 100*RoundGap, time.Since(began))
 	})
 }

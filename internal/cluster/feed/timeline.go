@@ -116,7 +116,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 	w.mu.Lock()
 	for _, s := range w.placed[shard] {
 		select {
-		case s.hurry <- make(chan struct{}, 1):
+		case s.hurry <- nil:
 		default: // a poll is about to begin anyway
 		}
 	}

@@ -85,14 +85,16 @@ type Watcher struct {
 type store struct {
 	node     topology.Node
 	stop     context.CancelFunc
-	hurry    chan chan<- struct{} // see pollNow
-	placed   []int                // the shards that the topology gives it
+	hurry    chan chan<- *store // see pollNow
+	placed   []int              // the shards that the topology gives it
 	replicas []Replica
 	askedAt  time.Time // when the poll began that it has yet to answer, if any
 	heardAt  time.Time // when replicas came
 	leased   time.Time
 	skew     time.Duration
 	problem  error
+
+	tardyUntil time.Time // see pollAll
 
 	pollers   map[string]int64 // as in its report
 	strangers []string         // those of them that the topology lacks
@@ -154,7 +156,7 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 		delete(gone, node.Name)
 		if s == nil {
 			ctx, stop := context.WithCancel(w.ctx)
-			s = &store{stop: stop, hurry: make(chan chan<- struct{}, 1)}
+			s = &store{stop: stop, hurry: make(chan chan<- *store, 1)}
 			w.polls.Go(func() { w.follow(ctx, s, w.peers.Get(node.Name)) })
 		}
 		s.node, s.placed = node, t.ShardsOn(node.Name)
@@ -184,7 +186,7 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 
 func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 	var epoch uint64
-	var polled chan<- struct{}
+	var polled chan<- *store
 	for gap := pollTime; ctx.Err() == nil; {
 		sent := monotonic.Now()
 		r, err := w.poll(ctx, s, peer, epoch)
@@ -198,7 +200,7 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 		}
 		w.take(s, r, sent, err)
 		if polled != nil {
-			polled <- struct{}{}
+			polled <- s
 		}
 		switch polled = nil; {
 		case err != nil:

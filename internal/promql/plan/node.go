@@ -126,6 +126,19 @@ func (p *Plan) RoleOf(n *Node) (role Role) {
 	return role
 }
 
+// ReadsTwice reports whether some of p's nodes stand Beside another.
+func (p *Plan) ReadsTwice() bool { return p.Root.readsTwice() }
+
+func (n *Node) readsTwice() bool {
+	reading := 0
+	for _, in := range n.Inputs {
+		if in.reads {
+			reading++
+		}
+	}
+	return reading > 1 || n.Calls("info") || slices.ContainsFunc(n.Inputs, (*Node).readsTwice)
+}
+
 // Ignores reports whether the subexpression surely reads no series that has all of these labels.
 func (k Key) Ignores(shared labels.Labels) bool {
 	rejects := func(m *labels.Matcher) bool {

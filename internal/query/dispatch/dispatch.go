@@ -160,7 +160,7 @@ func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, er
 		switch {
 		case time.Since(began) >= longRound && rounds < mostRounds:
 			rounds++
-		case job.ReadIndexes != nil && time.Since(failedAt) < electionTime:
+		case r.ReadIndexes != nil && time.Since(failedAt) < electionTime:
 			if !pause(ctx, longRound/2) {
 				return result, err
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -26,7 +27,7 @@ type Read struct {
 	View        *feed.View // when the request began
 	Demand      feed.Demand
 	ReadIndexes scatter.ReadIndexes // of a strong read
-	Watermark   feed.Watermark      // of the writes that it has caught up with, if any
+	Mark        feed.Mark           // of the writes that it has caught up with, if any
 	Cached      bool                // whether it may use and fill caches
 	Request     *admit.Request
 	Steps       int           // of the whole query
@@ -73,6 +74,14 @@ func (r *Read) GetReadIndexes(ctx context.Context) error {
 // No series has a label without a name.
 var nothing = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "", "any")}}
 
+// Indexes returns what a replica must have applied, and the watermark of what is then read from it.
+func (r *Read) Indexes() (scatter.ReadIndexes, feed.Watermark) {
+	if r.ReadIndexes != nil {
+		return r.ReadIndexes, 0
+	}
+	return r.Mark.Indexes, r.Mark.Watermark
+}
+
 // Scatter runs f once on every shard.
 func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	scope := r.Account.Scope()
@@ -87,7 +96,15 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	result, sent, err := r.run(ctx, f, scatter.Job{Fragment: e.B, Demand: r.Demand, ReadIndexes: r.ReadIndexes, Linger: r.Linger, SizeOnly: f.SizeOnly})
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Linger: r.Linger, SizeOnly: f.SizeOnly}
+	var watermark feed.Watermark
+	job.ReadIndexes, watermark = r.Indexes()
+	result, sent, err := r.run(ctx, f, job)
+	if watermark != 0 && failure.KindOf(err) == failure.Unavailable && r.config.View().Covers(r.Demand) {
+		r.FellBehind() // No read fails for having caught up.
+		job.ReadIndexes, watermark = nil, 0
+		result, sent, err = r.run(ctx, f, job)
+	}
 	switch {
 	case err != nil, result.Count != nil:
 	case f.SizeOnly:
@@ -107,5 +124,5 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU
 	}
 	r.Record(stage)
-	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series).With(r.Watermark), result.NetworkBytes}, nil
+	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series).With(watermark), result.NetworkBytes}, nil
 }

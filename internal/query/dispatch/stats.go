@@ -46,11 +46,11 @@ func (r *Read) Stats() Stats {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	stats := r.stats
-	stats.Shards, stats.CaughtUp = r.Shards(), r.Watermark != 0 && !r.behind || r.ReadIndexes != nil
+	stats.Shards, stats.CaughtUp = r.Shards(), r.Mark.Whole && !r.behind || r.ReadIndexes != nil
 	return stats
 }
 
-// FellBehind notes that the read has taken steps from a node which had not caught up.
+// FellBehind notes that the read has taken steps from a node or a replica which had not caught up.
 func (r *Read) FellBehind() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
