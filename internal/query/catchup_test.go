@@ -101,6 +101,24 @@ func TestASilentStoreHoldsReadsUpOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestReadsCatchUpAsSoonAsAllStoresAreBackFromAPause(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		time.Sleep(5 * time.Second)
+		for _, s := range c.Stores {
+			s.Deaf.Store(true)
+		}
+		began := time.Now()
+		for range 3 {
+			require.Zero(t, n.CatchUp(t.Context()))
+		}
+		require.Equal(t, 200*time.Millisecond, time.Since(began))
+		c.Heal()
+		time.Sleep(20 * time.Millisecond)
+		require.NotZero(t, n.CatchUp(t.Context()))
+	})
+}
+
 func TestReadsHaveEachWriteWhileAnyOneStoreIsAway(t *testing.T) {
 	for name, fault := range map[string]func(*storetest.Store){
 		"stopped": func(s *storetest.Store) { s.Stop() },

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ import (
 // No read fails for that. A replica that is away or slow is left out. Without a quorum, reads go by the last reports.
 const (
 	quorum = topology.Replicas/2 + 1
-	// catchUpWithin bounds one round of catching up. After one has failed, none is tried for restFactor times as long as it took.
+	// catchUpWithin bounds one round of catching up. What a round has waited for in vain, none waits for during restFactor times as long.
 	catchUpWithin, restFactor = 200 * time.Millisecond, 3
 	// stragglerWait is how long it waits for a store once two thirds of them have answered. A fragment is hedged as soon.
 	stragglerWait = 40 * time.Millisecond
@@ -73,7 +74,7 @@ func (v *View) WrittenSince(earlier *View, mint, maxt int64) bool {
 
 func (w *Watcher) runRounds() {
 	var last Mark
-	var due, restUntil time.Time
+	var due time.Time
 	for {
 		select {
 		case r := <-w.rounds:
@@ -86,10 +87,8 @@ func (w *Watcher) runRounds() {
 			w.mu.Lock()
 			w.nextRound = nil
 			w.mu.Unlock()
-			if began := monotonic.Now(); !began.Before(restUntil) && w.View().quorate() {
-				if r.mark = w.catchUp(last); r.mark.Watermark == 0 {
-					restUntil = monotonic.Now().Add(restFactor * monotonic.Since(began))
-				} else {
+			if w.View().quorate() {
+				if r.mark = w.catchUp(last); r.mark.Watermark != 0 {
 					last = r.mark
 				}
 			}
@@ -127,7 +126,7 @@ func (w *Watcher) catchUp(last Mark) Mark {
 	awaited := func(r Replica) bool {
 		return led[r.Shard] && max(r.Applied, applied[r.Shard]) < furthest[r.Shard].Written
 	}
-	for pause := time.Millisecond; ; pause += pause / 2 {
+	for pause := time.Millisecond; !monotonic.Now().Before(w.impatientUntil); pause += pause / 2 {
 		behind := slices.DeleteFunc(slices.Clone(heard), func(s *store) bool { return !slices.ContainsFunc(s.replicas, awaited) })
 		if len(behind) == 0 {
 			break
@@ -139,7 +138,7 @@ func (w *Watcher) catchUp(last Mark) Mark {
 		inTime := sleep(ctx, pause)
 		w.mu.Lock()
 		if !inTime {
-			return Mark{}
+			w.impatientUntil = monotonic.Now().Add(restFactor * catchUpWithin)
 		}
 		applied, led = w.appliedBy(heard)
 		w.view = nil
@@ -179,16 +178,19 @@ func (w *Watcher) appliedBy(stores []*store) (applied []uint64, led []bool) {
 }
 
 // pollAll returns the stores that have had a poll, from start to end, in time. It lets go of w.mu meanwhile.
-// A store that was late for one round, or still owes a report, holds up no more than it must.
+// A store that was late for one round, or still owes a report, is waited for only if the others are too few.
 func (w *Watcher) pollAll(ctx context.Context) (heard []*store) {
 	polled, prompt := make(chan *store, len(w.stores)), map[*store]bool{}
 	asked, now := 0, monotonic.Now()
 	for _, s := range w.stores {
-		if s.problem == nil {
-			s.pollNow(polled)
-			if asked++; !now.Before(s.tardyUntil) && (s.askedAt.IsZero() || now.Sub(s.askedAt) < stragglerWait) {
-				prompt[s] = true
-			}
+		owed := now.Sub(cmp.Or(s.askedAt, now))
+		if s.problem != nil || owed >= catchUpWithin {
+			continue
+		}
+		s.pollNow(polled)
+		asked++
+		if owed < stragglerWait && !now.Before(s.tardyUntil) {
+			prompt[s] = true
 		}
 	}
 	enough := min(len(w.stores)-len(w.stores)/topology.Replicas, asked)

@@ -42,8 +42,9 @@ func TestCatchingUpWaitsUntilAQuorumHasWhatOneCouldShow(t *testing.T) {
 
 		stores[0].change(func() { stores[0].progress.Applied, stores[0].progress.Written = 8, 8 })
 		began = time.Now()
-		require.Zero(t, w.CatchUp(t.Context()), "the followers stay behind")
-		require.Zero(t, w.CatchUp(t.Context()))
+		after.Whole = false
+		require.Equal(t, after, w.CatchUp(t.Context()), "the followers stay behind")
+		require.Equal(t, after, w.CatchUp(t.Context()))
 		require.Equal(t, catchUpWithin, time.Since(began))
 	})
 }

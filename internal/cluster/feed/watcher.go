@@ -78,6 +78,8 @@ type Watcher struct {
 	view        *View  // nil if a report has come that the next query must not miss
 	nextRound   *round // nil if nobody waits for one
 
+	impatientUntil time.Time // no round waits for replicas to apply a write before then
+
 	settings heardSettings
 }
 
