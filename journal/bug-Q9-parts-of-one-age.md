@@ -31,13 +31,33 @@ These were argued, not built.
 **Fix.** A client's read has all stores polled, until every replica has applied the last write that any had begun (`feed/catchup.go`), and takes no step that lacks such a write. That is more than P16 asks: the read has every acknowledged sample.
 It only ever refuses a cached step, so it can make no answer staler. It is skipped while a replica is unfit or slow, and while the node's reads cost over an eighth of a core (`query/catchup.go`).
 
-**Test.** `query.TestEveryReadHasEachWriteSoFarWhileItsSenderGoesOn` and the others in its file; `feed.TestCatchingUpWaitsUntilAllReplicasHaveWhatOneCouldShow`. The fault checker holds each answer that says `caughtUp` to P16, under every fault.
+**Test.** `query.TestEveryReadHasEachWriteSoFarWhileItsSenderGoesOn` and the others in its file; `feed.TestCatchingUpWaitsUntilAQuorumHasWhatOneCouldShow`. The fault checker holds each answer that says `caughtUp` to P16, under every fault.
 
 **Cost.** A round trip to every store before each read, and a few more while a write is being applied. When a store falls silent, the reads of the next 40 ms wait until those are over. Reports have two more numbers, so the protocol's version rose.
 One run each of `scripts/measure.sh two-cores --rate=150 --rule-rate=20 --writes=long` (90 s after 90 s, four shared cores, different seeds), with and without catching up: the stores took 1.28 and 1.32 cores, the query nodes 0.42 and 0.49,
 and p99 was 615 and 791 ms, which is noise. At that load the nodes count as busy. None failed while measured. The run with it came first, and 380 got 429 in its warm-up. Two more pairs with one seed, after QZ1 to QZ4, had 5 and 1 with it, and 0 and 4 without: a cold cache brings some either way. `week` on one machine was not run again.
 In `long-calm` (seed 7301), 93% of 7,893 answers had caught up, and 8 of the others lacked a sample that an earlier reply had.
 
-**What stays** (`query.TestKnownABusyNodesAnswerLacksASampleThatAnotherHad`). In a read that has not caught up, a sample can come and go until 2 s after the last write into its step, and so for up to 3.5 or 20 s while a sender goes on.
-For as long, it can be in some steps of an answer and not in others. On a busy node, serving no stale step was tried, and broke promise 5 (8.6 s, and 1.4% failed). While a replica is away, only a quorum could tell what it has shown, and reads must go on without one (A7).
-And stores keep no versions, so a write that lands during a query can be in only one of its reads.
+## With a replica away, at a high rate, and in a ratio
+
+**Showed.** In `pause-zone`, `kill-store`, `stragglers`, `lossy-zone` and `cut-zone` (seeds 7100 to 7104, `--strict`), 1,067 of 43,066 answers lacked a sample that an earlier reply had. In `long-calm` it was 4 of 7,679.
+So the door was a store that is away, which stopped all catching up. The tiny build, which always counts as busy, gave the rest.
+
+**Fix.**
+
+- A round needs two replicas of each shard, and no longer all stores. Its fragments name the log indexes that it found, so a third that lags refuses them. If no replica in reach has them, the read goes on without.
+  `caughtUp` still says that every replica was heard.
+- Rounds no longer rest after a failure, nor wait for a fresh view. Those two were most of the 45 answers that the first step left in the same five runs.
+- Rounds are 8 ms apart after a burst, and are counted once however many reads share them. So the number of reads alone makes no node of a small cluster busy.
+- A query that reads twice catches up again when it ends. If its window was written into, it is evaluated again: four times at most, and only within 250 ms.
+
+Eight other faults (seeds 7130 to 7137, `--strict`) then had none in 63,922 answers.
+
+**Test.** `query.TestReadsHaveEachWriteWhileAnyOneStoreIsAway`, `TestAReadThatHasCaughtUpGoesToAReplicaThatHasToo`, `TestReadsCatchUpAsSoonAsAllStoresAreBackFromAPause` and `TestARatioThatAWriteOvertakesIsEvaluatedAgain`; `feed.TestRoundsAreSpacedAfterABurst`. `test/faults` bounds such answers.
+
+**Cost.** A node that is not busy, but gets over 125 reads a second for long, adds up to 8 ms to each. A strong read has one more round trip, and so has a ratio. A ratio over the present, beside senders that never pause, is evaluated four times to no avail.
+A busy node does none of this.
+
+**What stays** (`query.TestKnownABusyNodesAnswerLacksASampleThatAnotherHad`). On a busy node, or without two replicas, a sample can come and go until 2 s after the last write into its step, and so for up to 3.5 or 20 s while a sender goes on.
+For as long, it can be in some steps of an answer and not in others. Serving no stale step under load was tried, and broke promise 5 (8.6 s, and 1.4% failed). A leader that is lost may have shown a write whose commit its followers
+learn of only after the election, and P27 forbids waiting for that. A slow ratio, a rule, or one that a write overtakes in every try can have that write on one side only: stores keep no versions.

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"flag"
 	"os"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,7 +61,30 @@ func TestPromisesHold(t *testing.T) {
 				argv = append(argv, "--hold=3s")
 			}
 			t.Parallel()
-			t.Log(harness.MustRun(t, argv...))
+			report := harness.MustRun(t, argv...)
+			t.Log(report)
+			requireCatchingUp(t, f.Name, report)
 		})
+	}
+}
+
+// requireCatchingUp fails if reads have ceased to catch up. They may where stores are slow, so it judges only a run in which none was.
+func requireCatchingUp(t *testing.T, fault, report string) {
+	count := func(what string) (n int) {
+		for _, found := range regexp.MustCompile(`(?m)^ *(\d+) `+what+`$`).FindAllStringSubmatch(report, -1) {
+			each, _ := strconv.Atoi(found[1])
+			n += each
+		}
+		return n
+	}
+	answers := count("answers")
+	if answers == 0 || count("ms for the slowest answer") >= 500 {
+		return
+	}
+	switch fault {
+	case "pause-query":
+		require.Greater(t, count("answers that had caught up"), answers/2)
+	case "kill-store", "pause-zone", "cut-zone":
+		require.Less(t, count("answers that break the rule unseen.*"), answers/100)
 	}
 }

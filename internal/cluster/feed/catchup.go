@@ -87,20 +87,14 @@ func (w *Watcher) runRounds() {
 			w.mu.Lock()
 			w.nextRound = nil
 			w.mu.Unlock()
-			if w.View().quorate() {
-				if r.mark = w.catchUp(last); r.mark.Watermark != 0 {
-					last = r.mark
-				}
+			if r.mark = w.catchUp(last); r.mark.Watermark != 0 {
+				last = r.mark
 			}
 			close(r.done)
 		case <-w.ctx.Done():
 			return
 		}
 	}
-}
-
-func (v *View) quorate() bool {
-	return !slices.ContainsFunc(v.Shards, func(holders []Holder) bool { return len(holders) < quorum || !holders[quorum-1].Fit })
 }
 
 // whole reports whether all replicas are fit, and each shard has a leader. That has applied all that was committed before its term.
@@ -122,9 +116,11 @@ func (w *Watcher) catchUp(last Mark) Mark {
 	mark.Whole = w.view.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
 	furthest := slices.Clone(w.shards)
 	applied, led := w.appliedBy(heard)
-	// Without a leader, followers would not soon hear of the commit.
+	holders := w.view.Shards
+	// Without a leader, followers would not soon hear of the commit. Nor would one that is not fit soon get there.
 	awaited := func(r Replica) bool {
-		return led[r.Shard] && max(r.Applied, applied[r.Shard]) < furthest[r.Shard].Written
+		fit := len(holders[r.Shard]) >= quorum && holders[r.Shard][quorum-1].Fit
+		return fit && led[r.Shard] && max(r.Applied, applied[r.Shard]) < furthest[r.Shard].Written
 	}
 	for pause := time.Millisecond; !monotonic.Now().Before(w.impatientUntil); pause += pause / 2 {
 		behind := slices.DeleteFunc(slices.Clone(heard), func(s *store) bool { return !slices.ContainsFunc(s.replicas, awaited) })
