@@ -101,6 +101,19 @@ func TestASilentStoreHoldsReadsUpOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestAStoreThatPausesAsAnotherIsAboutToReturnStallsNoRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		for _, s := range c.Stores[:2] {
+			time.Sleep(2 * time.Second)
+			s.Deaf.Store(true)
+			began := time.Now()
+			n.CatchUp(t.Context())
+			require.LessOrEqual(t, time.Since(began), 40*time.Millisecond)
+		}
+	})
+}
+
 func TestReadsCatchUpAsSoonAsAllStoresAreBackFromAPause(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, n := start(t)

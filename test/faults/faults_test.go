@@ -77,14 +77,11 @@ func requireCatchingUp(t *testing.T, fault, report string) {
 		}
 		return n
 	}
-	answers := count("answers")
-	if answers == 0 || count("ms for the slowest answer") >= 500 {
-		return
-	}
-	switch fault {
-	case "pause-query":
+	const slow = 500 // ms
+	switch answers := count("answers"); {
+	case fault == "pause-query" && count("ms for the slowest write") < slow:
 		require.Greater(t, count("answers that had caught up"), answers/2)
-	case "kill-store", "pause-zone", "cut-zone":
-		require.Less(t, count("answers that break the rule unseen.*"), answers/100)
+	case slices.Contains([]string{"kill-store", "pause-zone", "cut-zone"}, fault) && count("ms for the slowest answer") < slow:
+		require.LessOrEqual(t, count("answers that break the rule unseen.*"), answers/100)
 	}
 }

@@ -20,7 +20,7 @@ const (
 	quorum = topology.Replicas/2 + 1
 	// catchUpWithin bounds one round of catching up. What a round has waited for in vain, none waits for during restFactor times as long.
 	catchUpWithin, restFactor = 200 * time.Millisecond, 3
-	// stragglerWait is how long it waits for a store once two thirds of them have answered. A fragment is hedged as soon.
+	// stragglerWait is how long it waits once no more than a third of the stores have yet to answer. A fragment is hedged as soon.
 	stragglerWait = 40 * time.Millisecond
 	// RoundGap spaces the rounds, once they have come faster than that for roundBurst rounds. More reads then share each.
 	RoundGap, roundBurst = 8 * time.Millisecond, 2000
@@ -189,11 +189,12 @@ func (w *Watcher) pollAll(ctx context.Context) (heard []*store) {
 			prompt[s] = true
 		}
 	}
-	enough := min(len(w.stores)-len(w.stores)/topology.Replicas, asked)
+	zone := len(w.stores) / topology.Replicas
+	enough := min(len(w.stores)-zone, asked)
 	w.mu.Unlock()
 	var late <-chan time.Time
 	for waiting := true; waiting && (len(heard) < enough || len(prompt) > 0); {
-		if late == nil && len(heard) >= enough {
+		if late == nil && len(heard) >= asked-zone {
 			late = time.After(stragglerWait)
 		}
 		select {
