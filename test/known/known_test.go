@@ -13,7 +13,7 @@ import (
 
 const (
 	root = "../.."
-	id   = `[A-Z]X?\d+`
+	id   = `[A-Z]{1,2}\d+`
 )
 
 // idsInTests returns the ids that are quoted in tests which use this package.
