@@ -8,6 +8,7 @@
 
 **Test.** `shard.TestAStandbyWaitsForABetterSenderThatHasJustResumed`, `TestAStandbyWaitsWhereAShardHasOnlyOtherJobs`, and `TestSmallJobsCountOnceAndLoseNothing`.
 With `-ha.pairs 60`, none of its 240 healthy stories counts a pod twice, and none of 480 loses what P42 keeps. Without the fix, all four of its healthy stories fail.
+On eight shards, with eight jobs of one pod that is replaced every 70 s, `count(up)` differed from the best sender's at 53 of 209 steps for two Prometheus servers, and at 19 for two vmagents. Now it does at none.
 
 **Open** in two cases. `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup` is expected to fail.
 
@@ -15,4 +16,4 @@ With `-ha.pairs 60`, none of its 240 healthy stories counts a pod twice, and non
   Series without an `instance` do not count: that was tried, and lost lone samples in 9 of the 200 stories of `TestEverySeriesEnds`. `ha-churn` has only such series, so it can still fail.
 - The standby had the job last on that shard, as when a pod ended while the better sender was away. The job then looks like its own, until the better sender's next sample of it there.
 
-**Cost.** A series that only the standby has can lose its first reach in those 5 s, and also in a job of its own that is new to a shard. IX11 shows in 4 of 1,600 stories, not 3. The format of checkpoints changes.
+**Cost.** A series that only the standby has can lose its first reach in those 5 s, and also in a job of its own that is new to a shard. IX11 shows in 4 of 1,600 stories, not 3. Applying a pair's sample takes 10 to 25% longer (`BenchmarkApply`, three runs on a busy machine). The format of checkpoints changes.

@@ -7,6 +7,7 @@
 **Open.** It is mended where the target has a steady series in the shard (I13), or else its job has (`TestStepsAreOutagesIfTheJobIsScrapedMoreOften`). Without one no fix is possible: samples of A at 0 and 600 s and of B at 300 and 900 s are
 also a healthy pair at ten minutes, of which only one sender may be kept. Waiting for more steps moves the case, and doubles the start of every healthy series:
 [113](113-trust-an-interval-only-between-senders-that-keep-to-it.md) measured that. Prometheus and vmagent send markers, which show the true interval.
+The group's other jobs could lend their interval too. That was not tried: jobs often differ in it, and each slow one would then show both senders for three scrapes.
 
 **Tried,** with `TestTheRuleDropsOnlyDuplicates` and `TestEverySeriesKeepsThePromise`. Each takes samples from one promise to break the other half of it, that a series has one sender at a time:
 
