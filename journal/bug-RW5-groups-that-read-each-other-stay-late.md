@@ -4,6 +4,7 @@
 
 **Cause.** A group that waits for one that it reads gets another 5 minutes to catch up. These wait for each other at every evaluation, so neither ever skips to the present. It showed for 7 of 8 choices of when in the minute they are due.
 
-**Open.** There was no time. A wait for a group that waits in turn should not count, but both must then leave out the same times.
+**Open: tried, and undone.** With such waits not counted, both groups skipped to the present within 5 minutes, and left the same times out. But they cannot fill that hole ([RW1](bug-RW1-fill-only-what-is-repeatable.md)), and whichever goes on first
+finds no result of the other ([RV7](bug-RV7-one-of-two-groups-goes-first.md)): in 3 of 3 runs one recorded a wrong value. As it is, they gain what the slow one has to spare, and all that they record is right.
 
 **Test.** `rules.TestKnownSlowGroupsThatReadEachOtherCatchUp`.

@@ -1,9 +1,11 @@
-# VW3: the reader of a group that was renamed during a stop takes its missing results for a fact
+# VW3: the reader of a group that was renamed during a stop took its missing results for a fact
 
 **Showed.** The only query node was stopped for 15 minutes, and a group was renamed meanwhile. Its reader made up for the stop, and recorded 0 for `x or vector(0)` for 12 minutes.
 
-**Cause.** Under its new name the group has no marks, so it starts at the present like a new one, and tells of no hole.
+**Cause.** Under its new name the group has no marks, so it starts at the present like a new one, and told of no hole.
 
-**Open.** There was no time. A group without marks could tell of a hole that ends where it starts, but then adding a group during a stop would leave a hole in all its readers.
+**Fix.** A new group says when it began. A reader that is late, and further from that time than its lookback bridges, takes all before it for a hole. The reader decides, since it alone knows how far the old name had got: it never overtook that.
 
-**Test.** `rules.TestKnownAReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor`.
+**Test.** `rules.TestAReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor`, `TestAReaderDoesNotOvertakeAfterARestartOfAllNodes`, `TestANewGroupCostsItsReaderNothing`.
+
+**Cost.** A group that is added during such a stop cannot be told from one that was renamed, so its readers get that hole too. It is never filled. Hellos have one more field.

@@ -148,11 +148,12 @@ func (set seriesSet) staleMarkers(at time.Time) (markers promql.Vector) {
 
 // An evaluation is one run of a group's rules. It holds their results' memory until release.
 type evaluation struct {
-	group  *group
-	at     time.Time
-	insist bool        // if the cluster is out of reach it stops, to be repeated, so that no rule reads a result that is missing
-	hurry  bool        // it is late, so its queries do not linger
-	second atomic.Bool // another node has made it first, so that one tells Alertmanager and its state counts
+	group   *group
+	at      time.Time
+	follows bool        // it has waited for the groups that it reads, so it must see what they have only just recorded
+	insist  bool        // if the cluster is out of reach it stops, to be repeated, so that no rule reads a result that is missing
+	hurry   bool        // it is late, so its queries do not linger
+	second  atomic.Bool // another node has made it first, so that one tells Alertmanager and its state counts
 
 	mu         sync.Mutex
 	accounts   []*budget.Account
@@ -284,7 +285,7 @@ func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector
 		if e.hurry {
 			wait = 0
 		}
-		vector, account, err := e.query(ctx, text, at, r.strong, wait)
+		vector, account, err := e.query(ctx, text, at, r.strong || e.follows && r.readsResults(g.ruler.ruleSet()), wait)
 		if err != nil {
 			return nil, err
 		}
@@ -376,7 +377,9 @@ func (g *group) judge(r *rule, err error) {
 	if err != nil {
 		health = prom.HealthBad
 		g.ruler.metrics.failures.WithLabelValues(g.spec.file, g.spec.Name).Inc()
-		waits := func(err error) bool { return slices.Contains([]error{errStalled, errBacklog, errSources}, err) }
+		waits := func(err error) bool {
+			return slices.Contains([]error{errStalled, errBacklog, errSources}, err)
+		}
 		if !waits(err) && (r.LastError() == nil || waits(r.LastError())) {
 			g.logger.Warn("a rule fails", "rule", r.Name(), "err", err)
 		}

@@ -34,6 +34,10 @@ func (s *spec) offset(config *Config) time.Duration {
 	return *cmp.Or((*time.Duration)(s.QueryOffset), &config.QueryOffset)
 }
 
+func (s *spec) interval(config *Config) time.Duration {
+	return cmp.Or(time.Duration(s.Interval), config.Interval)
+}
+
 // A ruleSet is the groups of all files.
 type ruleSet struct {
 	specs   map[uint64]*spec

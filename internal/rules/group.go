@@ -61,20 +61,22 @@ type group struct {
 	stored      time.Time // the group's last mark that is known
 	assignedAt  time.Time // when this node was given the group
 	oldestState time.Time // what was stored before then does not count
+	first       time.Time // if it is new, or was lately
 	paceFrom    time.Time // due, when catchUpBy was set
 
-	outdated  bool          // another node may have evaluated it since this one did, so it must be resumed
-	repeats   int           // of the evaluation at due
-	farWork   time.Duration // spent on evaluations that were due longAgo, since it was last on time
-	catchUpBy time.Time     // until then it may be later than slack
-	resumeBy  time.Time     // after that, a failure to resume is taken to be some rule's own; zero unless it fails
-	placedAt  time.Time     // when it was first resumed
-	workedAt  time.Time     // when it was last resumed or evaluated
-	heldAt    time.Time     // when hold last repeated its alerts
-	backSince time.Time     // when it found the wall clock set far back, or zero
-	backTo    time.Time     // the wall clock, as it last found it set back
-	doubtedAt time.Time     // when the senders were last not known to follow it there
-	last      cost          // of the last evaluation
+	outdated    bool          // another node may have evaluated it since this one did, so it must be resumed
+	repeats     int           // of the evaluation at due
+	failedFills int           // in a row, though the cluster was in reach
+	farWork     time.Duration // spent on evaluations that were due longAgo, since it was last on time
+	catchUpBy   time.Time     // until then it may be later than slack
+	resumeBy    time.Time     // after that, a failure to resume is taken to be some rule's own; zero unless it fails
+	placedAt    time.Time     // when it was first resumed
+	workedAt    time.Time     // when it was last resumed or evaluated
+	heldAt      time.Time     // when hold last repeated its alerts
+	backSince   time.Time     // when it found the wall clock set far back, or zero
+	backTo      time.Time     // the wall clock, as it last found it set back
+	doubtedAt   time.Time     // when the senders were last not known to follow it there
+	last        cost          // of the last evaluation
 }
 
 // A cost is when an evaluation began, and what it took.
@@ -92,7 +94,7 @@ func newGroup(r *Ruler, s *spec, reached time.Time) *group {
 	g.memory.ruler, g.memory.account = r, r.kept.Scope()
 	g.install(s)
 
-	// Until the group has been resumed, it is taken to be as far behind as it may be, since others wait for its results.
+	// Until the group has been resumed, it is taken to be as far behind as the last outages would have left it.
 	var lead time.Duration
 	g.assignedAt, lead = r.present()
 	v := r.cluster.View()
@@ -113,13 +115,16 @@ func newGroup(r *Ruler, s *spec, reached time.Time) *group {
 	return g
 }
 
+// firstDue returns the first evaluation of a group that is new.
+func (g *group) firstDue() time.Time { return g.dueAfter(g.assignedAt.Add(-handover)) }
+
 func (g *group) allowCatchUp() { g.catchUpBy, g.paceFrom = time.Now().Add(catchUpTime), g.due }
 
 // install gives the group the rules of a spec. A rule inherits the state of the one that had its identity,
 // and rules that share one are matched in order, as in Prometheus. It returns those that nothing inherits from.
 func (g *group) install(s *spec) (gone []*rule) {
 	config := &g.ruler.config
-	g.spec, g.interval = s, cmp.Or(time.Duration(s.Interval), config.Interval)
+	g.spec, g.interval = s, s.interval(config)
 	g.offset = s.offset(config)
 	gone, g.rules = slices.Clone(g.rules), nil
 	earlier := map[string]int{}
@@ -256,11 +261,15 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 		return 0
 	}
 	if oldest := g.oldestUseful(now); g.due.Before(oldest) {
-		g.skipTo(g.dueAfter(oldest))
+		next := g.dueAfter(oldest)
+		g.skipTo(next, g.bridges(next.Sub(g.due)))
 		return 0
 	}
+	if now.Sub(g.due) > handover {
+		g.noteNewSources()
+	}
 	if past := g.pastSourcesHoles(g.due, now); g.due.Before(past) {
-		g.skipTo(g.dueAfter(earliest(past.Add(-time.Millisecond), now)))
+		g.skipTo(g.dueAfter(earliest(past.Add(-time.Millisecond), now)), false)
 		g.hold(ctx, nil)
 		return 0
 	}
@@ -297,20 +306,33 @@ func (g *group) setBack(to time.Time) {
 // one that reads it in turn, or else the two would make one evaluation for each hello.
 func (g *group) horizon(now time.Time) (time.Time, error) {
 	horizon, why := g.ruler.horizon()
-	if v := g.ruler.cluster.View(); g.ruler.backlog.recovering(v) {
-		floor := urgent(v, g.ruler.cluster.Settings().LateWindow)
-		for _, s := range g.ruler.ruleSet().sourcesOf(g.spec.id) {
-			reached := g.ruler.reachedBy(s.id) // Zero, for one that has only just started, is behind.
-			limit := reached.Add(-s.offset(&g.ruler.config) - time.Millisecond)
-			if s.mutual {
-				limit = limit.Add(deadAfter)
-			}
-			if limit = latest(limit, floor); now.Sub(reached) > deadAfter && limit.Before(horizon) {
-				horizon, why = limit, errSources
-			}
+	recovering, floor := g.recovering(now), urgent(g.ruler.cluster.View(), g.ruler.cluster.Settings().LateWindow)
+	for _, s := range g.ruler.ruleSet().sourcesOf(g.spec.id) {
+		reached := g.ruler.reachedBy(s.id) // Zero, for one that has only just started, is behind.
+		limit := reached.Add(-s.offset(&g.ruler.config) - time.Millisecond)
+		if s.mutual {
+			limit = limit.Add(deadAfter)
+		}
+		h, awaited := g.ruler.awaitedHole(s, now)
+		awaited = awaited && !reached.After(timeOf(h.To)) || recovering && now.Sub(reached) > deadAfter
+		if limit = latest(limit, floor); awaited && limit.Before(horizon) {
+			horizon, why = limit, errSources
 		}
 	}
 	return horizon.Add(g.offset), why
+}
+
+// recovering reports whether groups may still be catching up after an outage. If all nodes have restarted since, only its own lateness shows that.
+func (g *group) recovering(now time.Time) bool {
+	return g.ruler.backlog.recovering(g.ruler.cluster.View()) || now.Sub(g.due) > leastHole
+}
+
+// follows reports whether the evaluation that is due may have waited for other groups.
+func (g *group) follows(now time.Time) bool {
+	return g.recovering(now) || slices.ContainsFunc(g.ruler.ruleSet().sourcesOf(g.spec.id), func(s source) bool {
+		_, awaited := g.ruler.awaitedHole(s, now)
+		return awaited
+	})
 }
 
 // oldestUseful returns the time before which evaluations are left out.
@@ -332,7 +354,7 @@ func (g *group) oldestUseful(now time.Time) time.Time {
 		g.allowCatchUp()
 	}
 	v := g.ruler.cluster.View()
-	if g.due.Before(oldest) && g.ruler.backlog.recovering(v) {
+	if g.due.Before(oldest) && g.recovering(now) {
 		g.ruler.backlog.prolong(v)
 	}
 	useful := timeOf(v.Seal).Add(g.offset)
@@ -346,6 +368,7 @@ func (g *group) oldestUseful(now time.Time) time.Time {
 func (g *group) attempt(ctx context.Context, now time.Time) (wait time.Duration) {
 	began := time.Now()
 	e := &evaluation{group: g, at: g.due, insist: g.repeats < maxRepeats, hurry: now.Sub(g.due) > max(g.interval, deadAfter)}
+	e.follows = g.follows(now)
 	var err error
 	if e.hurry {
 		err = g.ruler.catchingUp.do(ctx, func() error { return e.run(ctx) })

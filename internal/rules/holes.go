@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -29,6 +30,7 @@ const (
 type hole struct {
 	From, To int64
 	Recipe   uint64 // the group's, when it left the hole. The results of other rules would not join up with those on either side.
+	Bridged  bool   `json:",omitempty"` // it is short, so readers do not leave it out
 }
 
 func (h hole) open() bool { return h.To != 0 && h.From <= h.To }
@@ -52,18 +54,61 @@ func (g *group) setHole(h hole) {
 	g.ruler.noteHole(g.spec.id, h)
 }
 
-// skipTo leaves out the evaluations before next. A group has one hole, so that may span evaluations which it has made.
-func (g *group) skipTo(next time.Time) {
-	gap := next.Sub(g.due)
-	g.ruler.metrics.missed.Add(float64(gap/g.interval) * float64(len(g.rules)))
-	h, old := hole{g.due.UnixMilli(), next.UnixMilli(), g.recipe()}, g.ruler.holeOf(g.spec.id)
-	if gap > max(leastHole, g.interval) || old.To == h.From {
+// skipTo leaves out the evaluations before next, and tells of the hole. A group has one, so that may span evaluations which it has made.
+func (g *group) skipTo(next time.Time, bridged bool) {
+	h, old := hole{g.due.UnixMilli(), next.UnixMilli(), g.recipe(), bridged}, g.ruler.holeOf(g.spec.id)
+	// A group that is merely slow misses some evaluations for good, as in Prometheus.
+	if !bridged || old.To == h.From || g.ruler.backlog.recovering(g.ruler.cluster.View()) {
 		if old.open() {
 			h.From, h.Recipe = min(h.From, old.From), old.Recipe
+			h.Bridged = bridged && old.Bridged && (old.To != g.due.UnixMilli() || g.bridges(next.Sub(timeOf(h.From))))
 		}
 		g.setHole(h)
 	}
-	g.due = next
+	g.ruler.metrics.missed.Add(float64(next.Sub(g.due)/g.interval) * float64(len(g.rules)))
+	g.due, g.failedFills = next, 0
+}
+
+// bridges reports whether readers can do without the evaluations of so long a time: the result before those is within their lookback.
+func (g *group) bridges(gap time.Duration) bool {
+	return gap <= max(leastHole-g.interval-g.offset, g.interval)
+}
+
+// findHole is for a group that is about to be placed, and has its marks since oldestState. If no node knows of a hole, as after
+// a restart of them all, their gaps are one. Which rules left that is not known, so it is never filled.
+func (g *group) findHole(marks []promql.FPoint) {
+	if g.first = (time.Time{}); len(marks) == 0 {
+		g.first = g.firstDue()
+		return
+	}
+	if at := timeOf(marks[0].T); at.Sub(g.oldestState) > g.interval {
+		g.first = at
+	}
+	var h hole
+	for i, m := range marks[1:] {
+		if owed := timeOf(marks[i].T).Add(g.interval); !g.bridges(timeOf(m.T).Sub(owed)) {
+			h = hole{From: cmp.Or(h.From, owed.UnixMilli()), To: m.T}
+		}
+	}
+	if h.open() && g.ruler.holeOf(g.spec.id).To == 0 {
+		g.setHole(h)
+	}
+}
+
+// noteNewSources is for a group that is late. One that it reads may have had another name, and makes up for nothing under its new
+// one. The results under the old name end about where this group has got to. If it cannot bridge the rest, that is a hole for good.
+func (g *group) noteNewSources() {
+	r := g.ruler
+	sources := r.ruleSet().sourcesOf(g.spec.id)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range sources {
+		first, last := r.began[s.id], g.due.Add(-g.interval-g.offset-s.interval(&r.config)-s.offset(&r.config))
+		// If the hole is known, the source may have moved before its first evaluation, and begin later now.
+		if g.due.Before(first) && (first.Sub(last) > leastHole || r.holes[s.id].open()) {
+			r.noteHole(s.id, hole{To: first.UnixMilli()})
+		}
+	}
 }
 
 // recipe is a hash of what decides the samples that the group records. That includes which groups it reads, since only their holes hold it back.
@@ -96,14 +141,22 @@ func (g *group) repeatable() (records bool) {
 	return records
 }
 
+// awaitedHole returns a source's hole, and whether readers wait for the result that ends it. Their alerts must not wait for
+// one that may be an hour off, and of groups that read each other one must go first.
+func (r *Ruler) awaitedHole(s source, now time.Time) (h hole, awaited bool) {
+	h = r.holeOf(s.id)
+	return h, !h.Bridged && !s.mutual && s.interval(&r.config) < leastHole && now.Sub(timeOf(h.To)).Abs() < leastHole
+}
+
 // pastSourcesHoles returns at, unless an evaluation then would read a hole of another group. Then it returns when that ends.
 func (g *group) pastSourcesHoles(at, now time.Time) time.Time {
 	past := at
 	for _, s := range g.ruler.ruleSet().sourcesOf(g.spec.id) {
-		h, shift := g.ruler.holeOf(s.id), g.offset-s.offset(&g.ruler.config)
+		h, awaited := g.ruler.awaitedHole(s, now)
+		shift := g.offset - s.offset(&g.ruler.config)
 		switch {
-		case !h.open() || at.Before(timeOf(h.From).Add(shift)):
-		case timeOf(h.To).After(now): // That may be an hour off, and alerts must not wait for it.
+		case !h.open() || h.Bridged || at.Before(timeOf(h.From).Add(shift)):
+		case timeOf(h.To).After(now) && !awaited:
 			past = latest(past, now.Add(-deadAfter))
 		default:
 			past = latest(past, timeOf(h.To).Add(shift))
@@ -115,7 +168,7 @@ func (g *group) pastSourcesHoles(at, now time.Time) time.Time {
 // fill records the results of the first evaluation in the group's hole, and reports whether it has.
 func (g *group) fill(ctx context.Context, now time.Time) bool {
 	h := g.ruler.holeOf(g.spec.id)
-	if !h.open() || g.outdated {
+	if !h.open() || g.outdated || g.failedFills > maxRepeats {
 		return false
 	}
 	// Once the seal has got into a hole, it stays.
@@ -132,25 +185,31 @@ func (g *group) fill(ctx context.Context, now time.Time) bool {
 	default:
 		return false
 	}
-	for _, batch := range g.batches { // The next evaluation waits meanwhile.
+	defer g.allowCatchUp() // The next evaluation waits meanwhile, and must not be left out for that.
+	for _, batch := range g.batches {
 		errs := g.each(batch, func(r *rule) error {
 			if r.alerting != nil {
 				return nil
 			}
 			return g.fillFor(ctx, r, at, timeOf(h.To))
 		})
-		if slices.ContainsFunc(errs, outOfReach) || ctx.Err() != nil {
+		// After any error a result or a stale marker would be missing, and readers would not know.
+		if errors.Join(errs...) != nil || ctx.Err() != nil {
+			if !slices.ContainsFunc(errs, outOfReach) {
+				g.failedFills++
+			}
 			return false
-		} // Any other error is the rule's own, and costs only this result.
+		}
 	}
-	g.setHole(hole{at.Add(g.interval).UnixMilli(), h.To, h.Recipe})
+	h.From, g.failedFills = at.Add(g.interval).UnixMilli(), 0
+	g.setHole(h)
 	return true
 }
 
 // fillFor records a rule's result for a time in a hole, or only its stale markers for the time that the group went on with.
 // The result before it is computed again, to see which series have ended.
 func (g *group) fillFor(ctx context.Context, r *rule, at, wentOn time.Time) error {
-	e := &evaluation{group: g, hurry: true}
+	e := &evaluation{group: g, hurry: true, follows: true}
 	defer func() { g.ruler.metrics.cpu.Add(e.release()) }()
 	resultAt := func(t time.Time) (result promql.Vector, err error) {
 		e.at = t
@@ -158,7 +217,7 @@ func (g *group) fillFor(ctx context.Context, r *rule, at, wentOn time.Time) erro
 		return result, err
 	}
 	previous, err := resultAt(at.Add(-g.interval))
-	if outOfReach(err) {
+	if err != nil {
 		return err
 	}
 	result, err := resultAt(at)
@@ -175,7 +234,7 @@ func (g *group) fillFor(ctx context.Context, r *rule, at, wentOn time.Time) erro
 		if err == nil {
 			_, err = g.ruler.record(ctx, endings(result, after, wentOn.Add(-g.offset)))
 		}
-		if outOfReach(err) {
+		if err != nil {
 			return err
 		}
 	}

@@ -2,14 +2,20 @@ package rules
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/query"
 )
 
 // R19. Each evaluation takes two thirds of the interval. To make them all in turn would keep the alert hours behind.
@@ -247,6 +253,314 @@ func TestAHoleIsNotFilledFromThatOfARenamedGroup(t *testing.T) {
 		require.Less(w, w.behind("z"), 2*time.Minute)
 		for _, p := range w.points("z", began.Add(2*time.Minute)) {
 			require.Equal(w, 1.0, p.F, p)
+		}
+	})
+}
+
+// requireOnly demands that a series is current, and has had one value since a time.
+func (w *world) requireOnly(name string, since time.Time, want float64) {
+	w.Helper()
+	require.Less(w, w.behind(name), 3*time.Minute)
+	for _, p := range w.points(name, since) {
+		require.Equal(w, want, p.F, "%s, %v after the start", name, timeOf(p.T).Sub(since))
+	}
+}
+
+// VW3. After the shorter stops, the lookback just fails to bridge the gap, or just does.
+func TestAReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor(t *testing.T) {
+	for _, stop := range []time.Duration{time.Minute, 4 * time.Minute, 270 * time.Second, 5 * time.Minute, 15 * time.Minute} {
+		t.Run(stop.String(), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				const rules = `groups: [{name: %s, interval: 1m, rules: [{record: x, expr: vector(1)}]},
+					{name: reader, interval: 10s, rules: [{record: z, expr: x or vector(0)}]}]`
+				w.save("rules", rules, "g")
+				w.start("a", "b")
+				time.Sleep(4 * time.Minute)
+				stopped := time.Now()
+				w.killAll()
+				time.Sleep(stop)
+				w.save("rules", rules, "renamed")
+				w.start("a", "b")
+				time.Sleep(4 * time.Minute)
+				if stop == time.Minute {
+					require.GreaterOrEqual(w, len(w.points("z", stopped)), 29)
+				}
+				w.requireOnly("z", stopped, 1)
+			})
+		})
+	}
+}
+
+// VW3. Nothing is left out for a group that is added while its reader is on time.
+func TestANewGroupCostsItsReaderNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: reader, rules: [{record: z, expr: vector(1) or x}]}]`)
+		w.start("a", "b")
+		time.Sleep(time.Minute)
+		began := time.Now()
+		w.loseQuorum(6 * time.Minute)
+		time.Sleep(2 * time.Minute)
+		w.save("more", `groups: [{name: g, interval: 4m, rules: [{record: x, expr: vector(1)}]}]`)
+		time.Sleep(2 * time.Minute)
+		w.requireWhole("z", began, 1)
+	})
+}
+
+// RV1. A replica has yet to hear of what the other group has just made up for, in turn or in its hole.
+func TestAReaderSeesWhatItHasWaitedFor(t *testing.T) {
+	for _, took := range []time.Duration{0, 50 * time.Second} {
+		t.Run(took.String(), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.readLag = 1500 * time.Millisecond
+				w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: x, expr: vector(time())}, {alert: A, expr: vector(0) > 1}]},
+					{name: reader, interval: 1s, rules: [{record: z, expr: (time() - x < bool 60) or vector(0)}]}]`)
+				var takes atomic.Int64
+				w.before = func(_ string, samples promql.Vector) error {
+					if samples[0].Metric.Get("__name__") == "x" {
+						time.Sleep(time.Duration(takes.Load()))
+					}
+					return nil
+				}
+				w.start("a")
+				time.Sleep(2 * time.Minute)
+				began := time.Now()
+				takes.Store(int64(took))
+				w.loseQuorum(15 * time.Minute)
+				time.Sleep(8 * time.Minute)
+				takes.Store(int64(took / 10))
+				time.Sleep(4 * time.Minute)
+				for i, p := range w.points("z", began.Add(10*time.Second))[:12*60] {
+					require.Equal(w, promql.FPoint{T: began.Add(time.Duration(10+i) * time.Second).UnixMilli(), F: 1}, p)
+				}
+			})
+		})
+	}
+}
+
+// RV2. Every seventh query times out while the hole is filled.
+func TestAnErrorLeavesNothingOutOfAHole(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var queries atomic.Int64
+		w.fails = func(r query.Request) error {
+			if strings.Contains(r.Text, "floor") && time.Since(timeOf(r.End)) > 3*time.Minute && w.ruler("a").holeOf(w.ruler("a").ruleSet().ids[0]).open() && queries.Add(1)%7 == 0 {
+				return failure.New(failure.Timeout, "planted")
+			}
+			return nil
+		}
+		w.leaveHole(`{record: odd, expr: "floor(vector(time() / 60)) % 2 > 0"}`).Store(false)
+		time.Sleep(8 * time.Minute)
+		require.Greater(w, queries.Load(), int64(14))
+		points := w.points("odd", time.Time{})
+		for i, p := range points[1:] {
+			require.EqualValues(w, 60_000, p.T-points[i].T)
+		}
+	})
+}
+
+// RV3. The reader is slower still, so it has yet to get to the hole when all who know of that stop.
+func TestAHoleOutlastsARestartOfAllNodes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("more", `groups: [{name: reader, interval: 1m, rules: [{record: z, expr: slow or vector(0)}]}]`)
+		var stuck atomic.Bool
+		w.saveSlow(`{record: x, expr: vector(1)}`)
+		w.before = func(_ string, samples promql.Vector) error {
+			if name := samples[0].Metric.Get("__name__"); stuck.Load() && (name == "slow" || name == "z") {
+				time.Sleep(map[string]time.Duration{"slow": 40 * time.Second, "z": 55 * time.Second}[name])
+			}
+			return nil
+		}
+		w.start("a")
+		time.Sleep(3 * time.Minute)
+		began := time.Now()
+		stuck.Store(true)
+		w.loseQuorum(15 * time.Minute)
+		for w.behind("slow") > 3*time.Minute {
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Second)
+		require.Greater(w, w.behind("z"), 10*time.Minute)
+		stuck.Store(false)
+		w.kill("a")
+		w.start("a")
+		time.Sleep(5 * time.Minute)
+		w.requireOnly("z", began, 1)
+	})
+}
+
+// RV6, VW3. The slow group is still catching up when the outage has been forgotten.
+func TestAReaderDoesNotOvertakeAfterARestartOfAllNodes(t *testing.T) {
+	for name, c := range map[string]struct {
+		stop time.Duration
+		name string
+	}{"at once": {0, "g"}, "after a minute": {time.Minute, "g"}, "renamed": {0, "renamed"}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				const rules = `groups: [{name: %s, interval: 1m, rules: [{record: x, expr: vector(1)}]},
+					{name: reader, interval: 1m, rules: [{record: z, expr: x or vector(0)}]}]`
+				w.save("rules", rules, "g")
+				var took atomic.Int64
+				w.before = func(_ string, samples promql.Vector) error {
+					if samples[0].Metric.Get("__name__") == "x" {
+						time.Sleep(time.Duration(took.Load()))
+					}
+					return nil
+				}
+				w.start("a")
+				time.Sleep(3 * time.Minute)
+				began := time.Now()
+				took.Store(int64(50 * time.Second))
+				w.loseQuorum(15 * time.Minute)
+				time.Sleep(17 * time.Minute)
+				require.Greater(w, w.behind("x"), 10*time.Minute)
+				took.Store(int64(3 * time.Second))
+				for last := w.behind("x"); w.behind("x") >= last; {
+					time.Sleep(time.Second)
+				}
+				w.kill("a")
+				time.Sleep(c.stop)
+				w.save("rules", rules, c.name)
+				w.beforeState = func(group string) { // It takes a while to find out how far it had got.
+					if group == fmt.Sprintf("%x", xxhash.Sum64String(strings.TrimPrefix(w.dir, filepath.Dir(w.dir))+"/rules\x00"+c.name)) {
+						time.Sleep(3 * time.Second)
+					}
+				}
+				w.start("a")
+				time.Sleep(4 * time.Minute)
+				w.requireOnly("z", began, 1)
+			})
+		})
+	}
+}
+
+// RV4. The first reader's hole ends when it is next due, which may be minutes off. Its own reader must wait for that result.
+func TestAReaderWaitsForTheResultThatEndsAHole(t *testing.T) {
+	for _, name := range []string{"one", "two", "three"} { // The name decides when they are due.
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.save("more", `groups: [{name: reader, interval: 2m, rules: [{record: y, expr: slow or vector(1)}]},
+					{name: last, interval: 5s, rules: [{record: z, expr: y or vector(0)}]}]`)
+				began := time.Now()
+				w.leaveHole(`{record: x, expr: vector(1)}`)
+				w.requireOnly("z", began.Add(150*time.Second), 1)
+			})
+		})
+	}
+}
+
+// RV4. Its results are 2 minutes apart, so 4 more are too many.
+func TestALookbackBridgesAnIntervalLessThanItsLength(t *testing.T) {
+	require.True(t, (&group{interval: time.Minute}).bridges(4*time.Minute))
+	require.False(t, (&group{interval: 2 * time.Minute}).bridges(4*time.Minute))
+	require.False(t, (&group{interval: time.Minute, offset: time.Minute}).bridges(4*time.Minute))
+}
+
+// RV5. The group skips less than the lookback.
+func TestASlowGroupMakesUpForAShortOutage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.readsSlow(48*time.Second, "0s")
+		w.start("a")
+		time.Sleep(3 * time.Minute)
+		w.loseQuorum(3 * time.Minute)
+		time.Sleep(30 * time.Minute)
+		points := w.points("x", time.Time{})
+		for i, p := range points[1:] {
+			require.EqualValues(w, 60_000, p.T-points[i].T)
+		}
+	})
+}
+
+// RV5, RV2. The queries for the hole are slow. If they fail in the end, the group gives up, so that its alerts are current.
+func TestFillingAHoleCostsNoEvaluation(t *testing.T) {
+	for name, result := range map[string]error{"slow": nil, "failing": failure.New(failure.Timeout, "planted")} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				var filling atomic.Bool
+				w.fails = func(r query.Request) error {
+					if !filling.Load() || !r.Strong || r.Text != "slow" || time.Since(timeOf(r.End)) < 9*time.Minute {
+						return nil
+					}
+					time.Sleep(55 * time.Second)
+					return result
+				}
+				w.leaveHole(`{record: x, expr: slow}`).Store(false)
+				filling.Store(true)
+				began := time.Now()
+				time.Sleep(15 * time.Minute)
+				points := w.points("x", began)
+				for i, p := range points[1:] {
+					require.EqualValues(w, 60_000, p.T-points[i].T)
+				}
+				for i := 0; i < 120 && result != nil; i++ {
+					time.Sleep(time.Second)
+					require.Less(w, w.behind("x"), 62*time.Second)
+				}
+				w.requireFiring("A")
+			})
+		})
+	}
+}
+
+// A chain of groups, of which the first is slow for a while, goes through an outage. Nodes come and go while the holes are filled.
+func TestHolesAreFilledWithWhatWasLeftOut(t *testing.T) {
+	tell(t, func(w *world, random *rand.Rand) {
+		interval := oneOf(random, 30*time.Second, time.Minute, 2*time.Minute)
+		w.readLag = time.Second
+		w.save("rules", `groups: [
+			{name: g, interval: %s, rules: [{record: x, expr: vector(1)}, {record: odd, expr: "floor(vector(time() / %d)) %% 2 > 0"}, {alert: A, expr: vector(0) > 1}]},
+			{name: reader, interval: %s, query_offset: %s, rules: [{record: y, expr: x or vector(0)}]},
+			{name: last, interval: 1m, rules: [{record: z, expr: y or vector(0)}, {alert: Gone, expr: absent(y)}]}]`,
+			interval, interval/time.Second, oneOf(random, "20s", "1m"), oneOf(random, "0s", "0s", "90s"))
+		w.put(time.Now().Add(-2*time.Minute), 1, "x")
+		w.put(time.Now().Add(-2*time.Minute), 1, "y")
+		var took atomic.Int64
+		w.before = func(_ string, samples promql.Vector) error {
+			if samples[0].Metric.Get("__name__") == "x" {
+				time.Sleep(time.Duration(took.Load()))
+			}
+			return nil
+		}
+		nodes := []string{"a", "b"}
+		w.start(nodes...)
+		time.Sleep(4 * time.Minute)
+		began, outage := time.Now(), 3*time.Minute+upTo(random, 15*time.Minute)
+		took.Store(int64(interval/2 + upTo(random, interval*2/5)))
+		w.Log("interval", interval, "took", time.Duration(took.Load()), "outage", outage)
+		w.loseQuorum(outage)
+		time.Sleep(7 * time.Minute)
+		took.Store(int64(interval / 6))
+		for range 4 {
+			time.Sleep(upTo(random, time.Minute))
+			if node := oneOf(random, nodes...); random.IntN(3) == 0 {
+				w.Log(time.Since(began), "pause", node)
+				w.pause(node, 20*time.Second)
+				time.Sleep(30 * time.Second)
+			} else {
+				w.Log(time.Since(began), "restart", node)
+				w.kill(node)
+				time.Sleep(upTo(random, 20*time.Second))
+				w.start(node)
+				time.Sleep(2 * time.Second)
+			}
+		}
+		took.Store(0)
+		time.Sleep(5 * time.Minute)
+		for _, name := range []string{"x", "odd", "y", "z"} {
+			points := w.points(name, began.Add(-3*time.Minute))
+			require.Less(w, w.behind(name), 3*time.Minute)
+			for i, p := range points[1:] {
+				require.Equal(w, points[1].T-points[0].T, p.T-points[i].T, "%s has a hole %v after the start", name, timeOf(points[i].T).Sub(began))
+				if name == "odd" && p.T/interval.Milliseconds()%2 == 0 {
+					require.True(w, value.IsStaleNaN(p.F), p)
+				} else {
+					require.Equal(w, 1.0, p.F, "%s, %v after the start", name, timeOf(p.T).Sub(began))
+				}
+			}
+		}
+		w.requireFiring()
+		for _, name := range nodes {
+			r := w.ruler(name)
+			w.kill(name)
+			require.Zero(w, r.config.Pool.Used())
 		}
 	})
 }

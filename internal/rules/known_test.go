@@ -88,24 +88,17 @@ func TestKnownSlowGroupsThatReadEachOtherCatchUp(t *testing.T) {
 	known.Bug(t, "RW5", func(t known.T) { require.Less(t, behind, 3*time.Minute) })
 }
 
-func TestKnownAReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor(t *testing.T) {
+// Both leave out the hole of a third group. Whichever goes on first finds no result of the other.
+func TestKnownGroupsThatReadEachOtherGoOnAfterAHole(t *testing.T) {
 	var points []promql.FPoint
 	inWorld(t, func(w *world) {
-		const rules = `groups: [{name: %s, interval: 1m, rules: [{record: x, expr: vector(1)}]},
-			{name: reader, interval: 1m, rules: [{record: z, expr: x or vector(0)}]}]`
-		w.save("rules", rules, "g")
-		w.start("a")
-		time.Sleep(4 * time.Minute)
-		stopped := time.Now()
-		w.kill("a")
-		time.Sleep(15 * time.Minute)
-		w.save("rules", rules, "renamed")
-		w.start("a")
-		time.Sleep(5 * time.Minute)
-		points = w.points("z", stopped)
-		require.NotEmpty(w, points)
+		w.save("more", `groups: [{name: one, interval: 1m, rules: [{record: m, expr: slow}, {record: saw_n, expr: count(n) or vector(0)}]},
+			{name: two, interval: 1m, rules: [{record: n, expr: slow}, {record: saw_m, expr: count(m) or vector(0)}]}]`)
+		since := time.Now().Add(4 * time.Minute)
+		w.leaveHole(`{record: x, expr: vector(1)}`)
+		points = append(w.points("saw_m", since), w.points("saw_n", since)...)
 	})
-	known.Bug(t, "VW3", func(t known.T) {
+	known.Bug(t, "RV7", func(t known.T) {
 		for _, p := range points {
 			require.Equal(t, 1.0, p.F)
 		}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -38,6 +39,8 @@ type hello struct {
 type progress struct {
 	Due     int64 // its next evaluation, in Unix milliseconds
 	Resumed bool  // it has the group's state
+	Guess   bool  `json:",omitempty"` // it has yet to read how far the group had got
+	First   int64 `json:",omitempty"` // its first evaluation, if that was lately
 }
 
 // A member is another query node, as it was last heard.
@@ -205,15 +208,23 @@ func rank(id uint64, name string) uint64 {
 	return d.Sum64()
 }
 
-// noteProgress brings reached and holes up to date. What a node said outlasts it, for whoever takes its place.
+// noteProgress brings reached, began and holes up to date. What a node said outlasts it, for whoever takes its place.
 func (r *Ruler) noteProgress(live map[string]member) {
-	heard := map[uint64]time.Time{}
+	heard, began := map[uint64]time.Time{}, map[uint64]time.Time{}
+	note := func(id uint64, p progress) {
+		if !p.Guess {
+			heard[id] = latest(heard[id], timeOf(p.Due))
+		}
+		if !p.Guess && p.First > 0 {
+			began[id] = earliest(cmp.Or(began[id], timeOf(p.First)), timeOf(p.First))
+		}
+	}
 	for id, a := range r.groups {
-		heard[id] = timeOf(a.group.shown.Load().progress.Due)
+		note(id, a.group.shown.Load().progress)
 	}
 	for _, m := range live {
 		for id, p := range m.Progress {
-			heard[id] = latest(heard[id], timeOf(p.Due))
+			note(id, p)
 		}
 		for id, h := range m.Holes {
 			r.noteHole(id, h)
@@ -222,7 +233,10 @@ func (r *Ruler) noteProgress(live map[string]member) {
 	seal := r.cluster.View().Seal
 	maps.DeleteFunc(r.holes, func(_ uint64, h hole) bool { return h.To <= seal })
 	maps.Copy(r.reached, heard)
-	maps.DeleteFunc(r.reached, func(id uint64, _ time.Time) bool { return r.loaded.specs[id] == nil })
+	maps.Copy(r.began, began)
+	gone := func(id uint64, _ time.Time) bool { return r.loaded.specs[id] == nil }
+	maps.DeleteFunc(r.reached, gone)
+	maps.DeleteFunc(r.began, gone)
 }
 
 // reachedBy returns a group's next evaluation on the node that has got furthest with it, or zero if that is not known.

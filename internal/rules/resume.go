@@ -39,7 +39,7 @@ func (g *group) resume(ctx context.Context) error {
 		}
 		g.stored = whole.at
 	} else if !g.placed() { // It is new, and owes nothing for an outage that came before it.
-		g.due = g.dueAfter(g.assignedAt.Add(-handover))
+		g.due = g.firstDue()
 	}
 	if !g.placed() {
 		g.placedAt = time.Now()
@@ -85,6 +85,9 @@ func (g *group) lastMarks(ctx context.Context, until time.Time, strong bool) (ma
 		marks, err := g.readMarks(ctx, g.oldestState, until, strong, wholeGroup)
 		if err != nil {
 			return nil, err
+		}
+		if strong && !g.placed() {
+			g.findHole(marks[wholeGroup].all)
 		}
 		from = cmp.Or(marks[wholeGroup].at, earliest(until, g.assignedAt).Add(-g.interval-slack))
 	}

@@ -52,6 +52,7 @@ type mark struct {
 	listing bool
 	count   int
 	writer  uint32
+	all     []promql.FPoint // of the group's own, those that were read with it
 }
 
 func (m mark) alerting() bool { return !m.common.Has(model.MetricNameLabel) }
@@ -110,10 +111,14 @@ func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, 
 		last := s.Floats[len(s.Floats)-1]
 		if newest[rule], marks[rule] = last.T, (mark{}); !value.IsStaleNaN(last.F) {
 			offset, _ := strconv.ParseInt(s.Metric.Get(offsetLabel), 10, 64) // The group's own has none.
-			marks[rule] = mark{
+			m := mark{
 				at: timeOf(last.T), offset: time.Duration(offset) * time.Millisecond, common: labels.FromMap(decodeLabels(s.Metric.Get(seriesLabel))),
 				listing: s.Metric.Get(partLabel) == listingPart, count: int(uint64(last.F) >> writerBits), writer: uint32(uint64(last.F) % (1 << writerBits)),
 			}
+			if rule == wholeGroup {
+				m.all = slices.Clone(s.Floats)
+			}
+			marks[rule] = m
 		}
 	})
 	return marks, err

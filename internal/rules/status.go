@@ -85,7 +85,7 @@ type snapshot struct {
 }
 
 func (g *group) show() {
-	g.shown.Store(&snapshot{spec: g.spec, interval: g.interval, rules: g.rules, progress: progress{g.due.UnixMilli(), g.resumed()}, cost: g.last})
+	g.shown.Store(&snapshot{spec: g.spec, interval: g.interval, rules: g.rules, progress: progress{g.due.UnixMilli(), g.resumed(), !g.placed(), max(g.first.UnixMilli(), 0)}, cost: g.last})
 }
 
 // A report is one node's groups.

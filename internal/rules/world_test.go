@@ -61,26 +61,30 @@ type world struct {
 	pausedTill map[string]time.Time  // by node
 	cut        map[string]*feed.View // nodes that reach only Alertmanager, with their last news
 
-	mu         sync.Mutex
-	rulers     map[string]*Ruler // those that run
-	newsLag    time.Duration     // how far the shards' safe time trails the clock
-	noQuorum   bool              // writes and strong reads fail
-	sealedOnly bool              // and so do reads past the seal
-	busy       bool              // the results of rules are not taken, though all else is well
-	refuses    func(labels.Labels) bool
-	before     func(node string, samples promql.Vector) error // is called before each write, and may fail it
-	panics     func(query string) bool
-	split      bool         // query nodes cannot reach each other
-	lagsAt     int64        // if set, a read without a quorum sees nothing later
-	heard      []prom.Alert // by Alertmanager
-	lateWindow time.Duration
-	view       feed.View
-	writable   int64 // as the shards last heard it from a query node
-	series     map[string]*promql.Series
-	conflicts  int // samples that met another value
-	senders    []*sender
-	validUntil map[string]time.Time // of the alerts that fire, by name
-	fired      map[string]int       // how often each began to fire
+	mu          sync.Mutex
+	rulers      map[string]*Ruler // those that run
+	newsLag     time.Duration     // how far the shards' safe time trails the clock
+	noQuorum    bool              // writes and strong reads fail
+	sealedOnly  bool              // and so do reads past the seal
+	busy        bool              // the results of rules are not taken, though all else is well
+	refuses     func(labels.Labels) bool
+	before      func(node string, samples promql.Vector) error // is called before each write, and may fail it
+	panics      func(query string) bool
+	split       bool                 // query nodes cannot reach each other
+	lagsAt      int64                // if set, a read without a quorum sees nothing later
+	readLag     time.Duration        // a query that is not strong misses what rules have recorded within so long
+	recordedAt  map[string]time.Time // by series and time, while readLag is set
+	beforeState func(group string)   // is called before each read of a group's state, with its id
+	fails       func(query.Request) error
+	heard       []prom.Alert // by Alertmanager
+	lateWindow  time.Duration
+	view        feed.View
+	writable    int64 // as the shards last heard it from a query node
+	series      map[string]*promql.Series
+	conflicts   int // samples that met another value
+	senders     []*sender
+	validUntil  map[string]time.Time // of the alerts that fire, by name
+	fired       map[string]int       // how often each began to fire
 }
 
 // A sender scrapes each second, and delivers the samples in order, through any query node.
@@ -109,7 +113,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 			engine: promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute}),
 			rulers: map[string]*Ruler{}, series: map[string]*promql.Series{}, validUntil: map[string]time.Time{}, fired: map[string]int{},
 			pausedTill: map[string]time.Time{}, cut: map[string]*feed.View{},
-			writable: time.Now().UnixMilli(),
+			recordedAt: map[string]time.Time{}, writable: time.Now().UnixMilli(),
 		}
 		w.tick()
 		ctx, stop := context.WithCancel(t.Context())
@@ -433,14 +437,30 @@ func (n fakeNode) query(ctx context.Context, r query.Request, account *budget.Ac
 	if n.panics != nil && n.panics(r.Text) {
 		panic("planted")
 	}
+	if n.fails != nil {
+		if err := n.fails(r); err != nil {
+			return nil, 0, err
+		}
+	}
 	querier := &storage.MockQuerier{SelectMockFunction: func(_ bool, hints *storage.SelectHints, selector ...*labels.Matcher) storage.SeriesSet {
-		return &matrixSet{rest: n.selected(hints.Start, hints.End, selector)}
+		matrix := n.selected(hints.Start, hints.End, selector)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for i := 0; i < len(matrix) && n.readLag > 0 && !r.Strong; i++ {
+			matrix[i].Floats = slices.DeleteFunc(matrix[i].Floats, func(p promql.FPoint) bool {
+				return time.Since(n.recordedAt[fmt.Sprint(matrix[i].Metric, p.T)]) < n.readLag
+			})
+		}
+		return &matrixSet{rest: matrix}
 	}}
 	vector, err := prom.EngineQueryFunc(n.engine, &storage.MockQueryable{MockQuerier: querier})(ctx, r.Text, timeOf(r.Start))
 	return vector, 0, cmp.Or(err, account.Reserve(n.rowBytes*int64(len(vector))))
 }
 
 func (n fakeNode) samples(_ context.Context, from, to time.Time, strong bool, _ *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error) {
+	if n.beforeState != nil && len(selector) > 1 {
+		n.beforeState(selector[1].Value)
+	}
 	if err := n.vouch(to.UnixMilli(), strong); err != nil {
 		return nil, err
 	}
@@ -469,7 +489,9 @@ func (n fakeNode) record(samples promql.Vector) (conflict bool, err error) {
 	}
 	before := n.conflicts
 	for _, s := range samples {
-		err = cmp.Or(err, n.store(s))
+		if err = cmp.Or(err, n.store(s)); n.readLag > 0 {
+			n.recordedAt[fmt.Sprint(s.Metric, s.T)] = time.Now()
+		}
 	}
 	return n.conflicts > before, err
 }
