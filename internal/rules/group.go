@@ -72,6 +72,7 @@ type group struct {
 	resumeBy    time.Time     // after that, a failure to resume is taken to be some rule's own; zero unless it fails
 	placedAt    time.Time     // when it was first resumed
 	workedAt    time.Time     // when it was last resumed or evaluated
+	waitedAt    time.Time     // when it last waited for a group that it reads
 	heldAt      time.Time     // when hold last repeated its alerts
 	backSince   time.Time     // when it found the wall clock set far back, or zero
 	backTo      time.Time     // the wall clock, as it last found it set back
@@ -252,6 +253,9 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 		return min(g.due.Sub(now), g.interval, handover)
 	case g.due.After(horizon):
 		g.allowCatchUp()
+		if errors.Is(why, errSources) {
+			g.waitedAt = time.Now()
+		}
 		g.repeats, g.resumeBy = 0, time.Time{}
 		if now.Sub(g.due) > deadAfter { // An election is over sooner.
 			g.hold(ctx, why)
@@ -354,7 +358,8 @@ func (g *group) oldestUseful(now time.Time) time.Time {
 		g.allowCatchUp()
 	}
 	v := g.ruler.cluster.View()
-	if g.due.Before(oldest) && g.recovering(now) {
+	// If it is late because of another group, that one says so, or is merely slow. Then the wait for it must end.
+	if g.due.Before(oldest) && g.recovering(now) && (time.Since(g.waitedAt) > time.Minute || g.mutual()) {
 		g.ruler.backlog.prolong(v)
 	}
 	useful := timeOf(v.Seal).Add(g.offset)

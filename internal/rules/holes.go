@@ -57,11 +57,11 @@ func (g *group) setHole(h hole) {
 // skipTo leaves out the evaluations before next, and tells of the hole. A group has one, so that may span evaluations which it has made.
 func (g *group) skipTo(next time.Time, bridged bool) {
 	h, old := hole{g.due.UnixMilli(), next.UnixMilli(), g.recipe(), bridged}, g.ruler.holeOf(g.spec.id)
-	// A group that is merely slow misses some evaluations for good, as in Prometheus.
-	if !bridged || old.To == h.From || g.ruler.backlog.recovering(g.ruler.cluster.View()) {
+	// A group that is merely slow misses some evaluations for good, as in Prometheus. It is taken to be so if it misses more after a hole.
+	if !bridged || old.To == h.From || !old.open() && g.ruler.backlog.recovering(g.ruler.cluster.View()) {
 		if old.open() {
 			h.From, h.Recipe = min(h.From, old.From), old.Recipe
-			h.Bridged = bridged && old.Bridged && (old.To != g.due.UnixMilli() || g.bridges(next.Sub(timeOf(h.From))))
+			h.Bridged = bridged && old.Bridged && g.bridges(next.Sub(timeOf(h.From)))
 		}
 		g.setHole(h)
 	}
@@ -126,10 +126,15 @@ func (g *group) recipe() uint64 {
 	return xxhash.Sum64(text)
 }
 
+// mutual reports whether some group that it reads also reads it.
+func (g *group) mutual() bool {
+	return slices.ContainsFunc(g.ruler.ruleSet().sourcesOf(g.spec.id), func(s source) bool { return s.mutual })
+}
+
 // repeatable reports whether the group records, and its results for a time are the same whenever they are computed. They are not if a rule
 // reads ALERTS, which are not made up for, or what it or a later rule records, maybe through another group: each result then builds on the one before.
 func (g *group) repeatable() (records bool) {
-	if slices.ContainsFunc(g.ruler.ruleSet().sourcesOf(g.spec.id), func(s source) bool { return s.mutual }) {
+	if g.mutual() {
 		return false
 	}
 	for i, r := range g.rules {

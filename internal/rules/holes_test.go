@@ -469,6 +469,30 @@ func TestASlowGroupMakesUpForAShortOutage(t *testing.T) {
 	})
 }
 
+// RV8. Each evaluation of the source takes longer than its interval, so it misses some for ever, as in Prometheus.
+func TestAReaderStopsWaitingForAGroupThatIsAlwaysSlow(t *testing.T) {
+	for _, outage := range []time.Duration{time.Minute, 15 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.readsSlow(90*time.Second, "0s")
+				w.save("more", `groups: [{name: quick, interval: 10s, rules: [{record: q, expr: x or vector(0)}]}]`)
+				w.start("a")
+				time.Sleep(5 * time.Minute)
+				began := time.Now()
+				w.loseQuorum(outage)
+				time.Sleep(20 * time.Minute)
+				settled := time.Now()
+				for range 30 {
+					time.Sleep(10 * time.Second)
+					require.Less(w, w.behind("q"), 15*time.Second)
+				}
+				require.GreaterOrEqual(w, len(w.points("q", settled)), 29)
+				w.requireOnly("q", began, 1)
+			})
+		})
+	}
+}
+
 // RV5, RV2. The queries for the hole are slow. If they fail in the end, the group gives up, so that its alerts are current.
 func TestFillingAHoleCostsNoEvaluation(t *testing.T) {
 	for name, result := range map[string]error{"slow": nil, "failing": failure.New(failure.Timeout, "planted")} {
