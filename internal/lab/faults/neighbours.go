@@ -11,17 +11,19 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
-// sickNeighbours harms the zone that a query node prefers. On loopback a sick store that still answers calls
+// sickNeighbours harms the zone that each query node prefers. On loopback a sick store that still answers calls
 // is first only by chance, and a hedge beats it unless it has all shards. Between machines it is first every time.
 func (t *trial) sickNeighbours(hold time.Duration) error {
 	if err := t.spaceZones(); err != nil {
 		return err
 	}
-	near := t.zone(t.random.IntN(queries))
-	if err := t.wound(named("syncs hang on %v", near), max(hold/2, 15*time.Second), t.tamper(near, "fsync,fdatasync", forEver)); err != nil {
-		return err
+	for zone := range queries {
+		near := t.zone(zone)
+		if err := t.wound(named("syncs hang on %v", near), max(hold/2, 15*time.Second), t.tamper(near, "fsync,fdatasync", forEver)); err != nil {
+			return err
+		}
+		t.sleep(calm) // for the lead to return
 	}
-	t.sleep(calm) // for the lead to return
 	names, err := t.leaders()
 	if err != nil {
 		return err
