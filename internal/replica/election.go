@@ -235,7 +235,11 @@ func (g *Group) handOver() {
 			return
 		}
 		rep := g.recentReport(name)
-		if rep == nil || !rep.fitToLead || !r.votes(name) || !g.keepsUp(name) {
+		if rep == nil || !r.votes(name) || !g.keepsUp(name) {
+			continue
+		}
+		// The seal stands still under a leader that no query node reaches, so any store that is well now is better.
+		if !rep.fitToLead && !(rep.standsIn && g.core.unreached()) {
 			continue
 		}
 		if urgent || rep.caughtUp && !g.disputed() && g.core.host.uptime()-g.core.peer(name).steadySince >= steadyFor {
