@@ -40,7 +40,7 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 		demand := v.raise(plain, mint)
 		started := v.Seal > math.MinInt64 // otherwise it has no seal to report yet
 		missing, waited := v.uncovered(demand, now), now.Sub(began)
-		if started && len(missing) == 0 && v.Seal >= min(sealDue, v.sealDue) {
+		if started && !v.skewUnknown && len(missing) == 0 && v.Seal >= min(sealDue, v.sealDue) {
 			return v, demand, nil
 		}
 		missing = slices.DeleteFunc(missing, func(shard int) bool {

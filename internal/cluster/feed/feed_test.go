@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,6 +111,27 @@ func TestNoViewMissesAnAnnouncedBackfill(t *testing.T) {
 				require.Equal(t, backfill.Stamp, v.Changes.newest(-i, -i))
 			}
 		}
+	})
+}
+
+// A request without a time is for the present by that clock.
+func TestNoReadFollowsAJumpOfTheClockUnchecked(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var shift atomic.Int64
+		now := func() time.Time { return time.Now().Add(time.Duration(shift.Load())) }
+		w, _ := watch(t, now, Progress{Serving: true, SafeTime: time.Now().UnixMilli()})
+		coverAfter := func(jump time.Duration) error {
+			time.Sleep(time.Second)
+			w.View()
+			shift.Store(int64(jump))
+			sent := time.Now()
+			defer func() { require.Less(t, time.Since(sent), time.Second/2) }()
+			_, _, err := w.Cover(t.Context(), 0, 0, 0)
+			return err
+		}
+		require.NoError(t, coverAfter(0))
+		require.ErrorContains(t, coverAfter(-3*time.Minute), "off the stores'")
+		require.NoError(t, coverAfter(0))
 	})
 }
 

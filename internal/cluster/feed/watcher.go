@@ -94,6 +94,7 @@ type store struct {
 	heardAt  time.Time // when replicas came
 	leased   time.Time
 	skew     time.Duration
+	wall     time.Time // this node's, at heardAt
 	problem  error
 
 	tardyUntil time.Time // see pollAll
@@ -255,6 +256,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	}
 	wall := w.now()
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
+	s.wall = wall.Round(0)
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
 	s.pollers, s.mostSeal = r.pollers, r.mostSeal
 	s.strangers = slices.DeleteFunc(slices.Collect(maps.Keys(r.pollers)), func(name string) bool { return name == w.name || w.queryPeers[name] != nil })
@@ -400,14 +402,19 @@ func (w *Watcher) Clocks() (earlier, later time.Time) {
 func (w *Watcher) View() *View {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.view == nil || monotonic.Since(w.view.built) > viewLife {
-		w.view = w.build(monotonic.Now())
+	if now := monotonic.Now(); w.view == nil || now.Sub(w.view.built) > viewLife || jumped(w.view.wall, w.Wall(), now.Sub(w.view.built)) {
+		w.view = w.build(now)
 	}
 	return w.view
 }
 
+// jumped reports whether the wall clock was set between two readings that were so far apart.
+func jumped(from, to time.Time, apart time.Duration) bool {
+	return to.Sub(from.Add(apart)).Abs() > maxSkew
+}
+
 func (w *Watcher) build(now time.Time) *View {
-	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now}
+	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now, wall: w.Wall()}
 	v.Timelines, v.Histories, v.Generation = slices.Clone(w.timelines), digestOf(w.histories), w.generation
 	v.packedHistories, v.Frontier, v.Roots = packHistories(w.histories), w.frontier, slices.Clone(w.roots)
 	v.sealHeard, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MinInt64
@@ -423,7 +430,11 @@ func (w *Watcher) build(now time.Time) *View {
 		}
 		alive := now.Before(s.leased)
 		if alive && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Serving }) {
-			skews = append(skews, s.skew)
+			if jumped(s.wall, v.wall, now.Sub(s.heardAt)) {
+				v.skewUnknown = true
+			} else {
+				skews = append(skews, s.skew)
+			}
 		}
 		rank := w.rank(s.node)
 		add := func(r *Replica) {
@@ -456,7 +467,7 @@ func (w *Watcher) build(now time.Time) *View {
 	v.Seal, v.SealBound = w.seal(common, now)
 	v.sealDue = w.ledger.leaptTo
 	if slices.Sort(skews); len(skews) > 0 {
-		v.skew = skews[len(skews)/2]
+		v.skew, v.skewUnknown = skews[len(skews)/2], false
 	}
 	if slices.Sort(clocks); len(clocks) > 0 {
 		v.clock = time.UnixMilli(clocks[len(clocks)/2])
