@@ -75,13 +75,18 @@ func (n *Node) affordsCatchUp() bool {
 // A query for which that may be so is evaluated again, up to mostTries times in all, if it has taken less than retryWithin.
 const mostTries, retryWithin = 4, 250 * time.Millisecond
 
-// overtaken reports whether a write into its window may have come between two reads of a query that has just ended.
+// overtaken reports whether a write into its window may have come between two reads of a query that has just ended,
+// and the node can afford to evaluate it again.
 func (n *Node) overtaken(ctx context.Context, p *plan.Plan, read *dispatch.Read) bool {
 	mint, maxt := p.Window()
 	if read.Mark.Watermark == 0 || maxt <= read.View.Seal || !p.ReadsTwice() || !n.affordsCatchUp() {
 		return false
 	}
-	return n.CatchUp(ctx).Watermark > read.Mark.Watermark && n.View().WrittenSince(read.View, mint, maxt)
+	if n.CatchUp(ctx).Watermark <= read.Mark.Watermark || !n.View().WrittenSince(read.View, mint, maxt) {
+		return false
+	}
+	// A read that is cached has been counted. For another, the work that is thrown away counts now.
+	return read.Cached || n.spent.add(time.Duration(read.Stats().CPUSeconds*float64(time.Second)))
 }
 
 func (n *Node) pressed() bool { return n.queue.PressedWithin(2 * time.Second) }

@@ -193,6 +193,23 @@ func TestARatioThatAWriteOvertakesIsEvaluatedAgain(t *testing.T) {
 	}
 }
 
+func TestEvaluatingAgainMakesANodeBusyEvenWithoutTheCache(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		time.Sleep(5 * time.Second)
+		at := time.Now()
+		p, err := n.Plan(Request{Text: "sum(m) / count(m)", Start: at.UnixMilli(), End: at.UnixMilli()})
+		require.NoError(t, err)
+		read, err := n.Begin(t.Context(), 0, at.UnixMilli(), Options{NoStore: true}, nil)
+		require.NoError(t, err)
+		require.False(t, n.overtaken(t.Context(), p, read))
+		writeOne(t, c, 1, at, write.Origin{})
+		require.True(t, n.overtaken(t.Context(), p, read))
+		read.Record(dispatch.Stage{Work: dispatch.Work{CPUSeconds: 2}})
+		require.False(t, n.overtaken(t.Context(), p, read))
+	})
+}
+
 func TestLookUpsMakeANodeBusyToo(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		_, n := start(t)
