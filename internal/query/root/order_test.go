@@ -152,3 +152,17 @@ func TestTheErrorOfAnOperandComesFirstInAQueryThatIsCut(t *testing.T) {
 		}
 	}
 }
+
+func TestTheErrorOfAnOperandComesBeforeThatOfABadK(t *testing.T) {
+	samples := parseSamples(t, "p{i=\"1\"} 1\nq{i=\"1\"} 1\nr{i=\"1\"} 1\nr{i=\"2\"} 1\n", minute)
+	j, c := newJudge(t, samples), loaded(t, 2, samples)
+	for _, form := range []string{"topk(NaN, %s)", "sum(bottomk by (i) (1e30, %s))", "limitk(scalar(r), %s)"} {
+		for _, operand := range []string{`abs({__name__=~"p|q"})`, "p * on () r", "r"} {
+			q := suite.Query{Text: fmt.Sprintf(form, operand)}
+			_, want := suite.Ask(j.samples, q, 0)
+			require.Error(t, want)
+			_, err := c.Ask(q)
+			require.EqualError(t, err, want.Error(), q.Text)
+		}
+	}
+}

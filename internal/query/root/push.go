@@ -78,6 +78,15 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 			sent[i].Scalar = in.Rows[0].Floats
 		}
 	}
+	if n := program.Root; program.Output == plan.SendState { // Stores would refuse a bad parameter before they read the operand.
+		var param []float64
+		if len(n.Inputs) > 1 {
+			param = sent[0].Scalar
+		}
+		if _, _, err := operator.SpecOf(n, g, param); err != nil {
+			return nil, nil, r.firstError(ctx, n, len(n.Inputs), g, err)
+		}
+	}
 	f := plan.NewFragment(program, g, sent)
 	f.Partition, f.Only = r.partition, r.only
 	if r.sample > 0 {
