@@ -228,8 +228,8 @@ func decodeTarget(d *wire.Decoder, hash func() uint64) *target {
 // sight of the series, so one that only a standby has loses its first reach and no more.
 type wait struct {
 	from, through int64
-	sender        write.Sender // that began it
-	step          int64        // that sender's first, or 0. The series may be scraped more often than its target or its job.
+	first, last   write.Sender // of those two samples
+	step          int64        // the first that either has made, or 0. The series may be scraped more often than its target or its job.
 }
 
 // extend takes in an offer, and reports whether the wait lasts. A stale marker begins none, and ends none.
@@ -237,12 +237,13 @@ func (w *wait) extend(o offer, reach int64) bool {
 	switch {
 	case o.marker:
 	case *w == wait{}:
-		*w = wait{from: o.t, through: o.t, sender: o.sender}
-	case o.t < w.from || o.t > w.through:
-		w.from, w.through = min(w.from, o.t), max(w.through, o.t)
-		if w.step == 0 && w.sender == o.sender {
-			w.step = w.through - w.from
-		}
+		*w = wait{from: o.t, through: o.t, first: o.sender, last: o.sender}
+	case o.t < w.from:
+		w.learn(o)
+		w.from, w.first = o.t, o.sender
+	case o.t > w.through:
+		w.learn(o)
+		w.through, w.last = o.t, o.sender
 	}
 	if w.step > 0 {
 		reach = min(reach, overdueAfter(w.step))
@@ -250,14 +251,25 @@ func (w *wait) extend(o offer, reach int64) bool {
 	return *w != wait{} && w.through-w.from <= reach
 }
 
+func (w *wait) learn(o offer) {
+	switch {
+	case w.step > 0:
+	case o.sender == w.first:
+		w.step = max(o.t-w.from, w.from-o.t)
+	case o.sender == w.last:
+		w.step = max(o.t-w.through, w.through-o.t)
+	}
+}
+
 func (w wait) encode(out *wire.Encoder) {
 	out.Varint(w.from)
 	out.Varint(w.through - w.from)
-	out.Uvarint(uint64(w.sender))
+	out.Uvarint(uint64(w.first))
+	out.Uvarint(uint64(w.last))
 	out.Varint(w.step)
 }
 
 func decodeWait(d *wire.Decoder) wait {
 	from := d.Varint()
-	return wait{from, from + d.Varint(), write.Sender(d.Uvarint()), d.Varint()}
+	return wait{from, from + d.Varint(), write.Sender(d.Uvarint()), write.Sender(d.Uvarint()), d.Varint()}
 }

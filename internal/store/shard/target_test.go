@@ -97,6 +97,20 @@ func TestAStandbyWaitsWhereAShardHasOnlyOtherJobs(t *testing.T) {
 	require.True(t, s.tell("b", "later/i", "x", 922), "the better sender is overdue")
 }
 
+// IU1. The shard's other job is scraped every five minutes, and this one every 10 s.
+func TestAWaitEndsInTimeThoughItsFirstSenderHasGone(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at < 2400; at += 300 {
+		for i, sender := range []string{"a", "b", "c"} {
+			s.tell(sender, "i", "up", at+int64(i))
+		}
+	}
+	require.False(t, s.tell("b", "quick/i", "x", 2110))
+	require.False(t, s.tell("c", "quick/i", "x", 2113))
+	require.False(t, s.tell("c", "quick/i", "x", 2123))
+	require.True(t, s.tell("c", "quick/i", "x", 2133))
+}
+
 // To this shard the standby is a lone sender, whose first samples must be kept.
 func TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup(t *testing.T) {
 	s := newScene(t)
