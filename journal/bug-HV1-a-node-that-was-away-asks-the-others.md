@@ -10,5 +10,5 @@
 
 **Cost.** Beside a silent query node, a shard that has stood still for over 2 s is heard of 0.4 s later.
 
-**What stays** is part of H19: the others are out of reach just then, or the whole loss takes under 2 s. A memory that has parted from the node's own is never taken later,
+**What stays** is part of H19: the others are out of reach for the next 5 s ([HU2](bug-HU2-a-node-goes-on-asking.md)), or the whole loss takes under 2 s. A memory that has parted from the node's own is never taken later,
 since one node with a stale file, or one that uses a revived group (H21), would then stop all the others.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -18,6 +19,8 @@ const (
 
 	// outOfSight is how much of a shard's time, in ms, a node may miss without asking. Most elections take less.
 	outOfSight = 2000
+	// askFor is how long a node goes on asking one that does not answer. After a cut, links open up to 2 s apart.
+	askFor = 5 * time.Second
 )
 
 // ServeMemory answers another query node. The caller registers it under MemoryMethod.
@@ -28,11 +31,15 @@ func (w *Watcher) ServeMemory(_ context.Context, request []byte) ([]byte, error)
 	return encodeMemories(w.memories(), w.cluster), nil
 }
 
-// lostSightOf reports whether a replica is far ahead of what this node has heard, and in another era, as a log that has gone back always is.
-func (w *Watcher) lostSightOf(r Replica) bool {
+// holdsBack reports whether a store's report must wait for consult. It must if a replica is far ahead
+// of what this node has heard, and in another era, as a log that has gone back always is.
+func (w *Watcher) holdsBack(s *store, r report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return r.Serving && r.Shard < len(w.shards) && r.SafeTime > w.shards[r.Shard].SafeTime+outOfSight && r.Timeline.End().ID != w.timelines[r.Shard].End().ID
+	s.heldBack = slices.ContainsFunc(r.replicas, func(r Replica) bool {
+		return r.Serving && r.Shard < len(w.shards) && r.SafeTime > w.shards[r.Shard].SafeTime+outOfSight && r.Timeline.End().ID != w.timelines[r.Shard].End().ID
+	})
+	return s.heldBack
 }
 
 // consult asks the other query nodes, unless that has just been done. It waits for a silent one until the node
@@ -46,31 +53,52 @@ func (w *Watcher) consult(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, max(pollTime, Lease-monotonic.Since(w.began)))
 	defer cancel()
 	w.mu.Lock()
-	names := slices.Collect(maps.Keys(w.queryPeers))
-	w.mu.Unlock()
-	var calls sync.WaitGroup
-	for _, name := range names {
-		calls.Go(func() {
-			peer := w.peers.Get(name)
-			reply, err := peer.Call(ctx, MemoryMethod, nil)
-			if err != nil { // see follow
-				reply, _ = peer.Call(ctx, MemoryMethod, nil)
-			}
-			if theirs, err := decodeMemories(reply, w.cluster); err == nil {
-				w.takeOver(theirs)
-			}
-		})
+	names, own := slices.Collect(maps.Keys(w.queryPeers)), make([]memory, len(w.shards))
+	for shard := range own {
+		own[shard] = w.memoryOf(shard)
 	}
-	calls.Wait()
+	w.mu.Unlock()
+	settled := make(chan struct{}, len(names))
+	for _, name := range names {
+		w.polls.Go(func() { w.ask(name, own, sync.OnceFunc(func() { settled <- struct{}{} })) })
+	}
+	for range names {
+		select {
+		case <-settled:
+		case <-ctx.Done():
+		}
+	}
 	last = monotonic.Now()
 }
 
-// takeOver holds replicas to those of another node's memories that are later than this one's.
-func (w *Watcher) takeOver(theirs map[int]memory) {
+// ask calls a query node until it answers. It calls settle once that is done or not worth waiting for.
+// The first failure may be that of a link from before this node was back.
+func (w *Watcher) ask(name string, own []memory, settle func()) {
+	defer settle()
+	ctx, cancel := context.WithTimeout(w.ctx, askFor)
+	defer cancel()
+	for first, ok := true, true; ok; first, ok = false, sleep(ctx, retryAfter) {
+		if reply, err := w.peers.Get(name).Call(ctx, MemoryMethod, nil); err == nil {
+			if theirs, err := decodeMemories(reply, w.cluster); err == nil {
+				w.takeOver(theirs, own)
+			}
+			return
+		}
+		if !first {
+			settle()
+		}
+	}
+}
+
+// takeOver holds replicas to those of another node's memories that are later than this one's,
+// or that were so when it asked, and show that the log which it has gone by since lacks writes.
+func (w *Watcher) takeOver(theirs map[int]memory, asked []memory) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for shard := range w.shards {
-		if m := theirs[shard]; m.laterThan(w.memoryOf(shard)) {
+		m, own := theirs[shard], w.memoryOf(shard)
+		misled := w.recalled[shard].history == 0 && m.history == own.history && own.timeline.Lacks(m.timeline)
+		if m.laterThan(own) || misled && m.laterThan(asked[shard]) {
 			w.recalled[shard] = m.after(w.witnessed[shard])
 			w.witnessed[shard] = w.recalled[shard]
 		}

@@ -2,12 +2,15 @@ package feed
 
 import (
 	"context"
+	"io"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 )
 
 var everyNode = map[string]string{"store-0": "store-0", "store-1": "store-1", "store-2": "store-2", "query-0": "query-0", "query-1": "query-1"}
@@ -101,8 +104,85 @@ func TestANodeTakesOverOnlyALaterMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, _, _ := watcherOfFour()
 			w.recalled, w.witnessed[0] = map[int]memory{0: c.own}, c.own
-			w.takeOver(map[int]memory{0: c.theirs})
+			w.takeOver(map[int]memory{0: c.theirs}, []memory{c.own})
 			require.Equal(t, []memory{c.want}, w.memories())
+		})
+	}
+}
+
+// HU1. store-0 serves a fork, with stores that the shard has left, and answers first.
+func TestANewNodeThatWaitsForAnotherStillHearsTwoStoresFirst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		own := Replica{History: 1, Root: 1, Timeline: Timeline{{1, 5}}, Progress: Progress{Serving: true, SafeTime: 1000}}
+		fork := Replica{History: 2, Root: 2, Timeline: Timeline{{2, 5}}, Progress: own.Progress}
+		w, stores, _ := watcherOfFour()
+		for _, s := range stores {
+			require.True(t, w.holdsBack(s, report{replicas: []Replica{own}}))
+		}
+		time.Sleep(Lease)
+		for i, r := range []Replica{fork, own, own} {
+			w.take(stores[i], report{replicas: []Replica{r}}, monotonic.Now(), nil)
+		}
+		require.False(t, stores[0].replicas[0].Serving)
+		require.True(t, stores[2].replicas[0].Serving)
+	})
+}
+
+// HU2. query-0 was cut off over the lost writes, and its links to the stores open before that to the other query node.
+func TestANodeRefusesALossThatAnotherTellsOfLate(t *testing.T) {
+	for name, c := range map[string]struct {
+		fails, silent time.Duration
+		usedMeanwhile bool
+	}{
+		"the first call fails": {fails: retryAfter / 2},
+		"calls fail":           {fails: 2 * time.Second, usedMeanwhile: true},
+		"the link is silent":   {silent: 2 * time.Second, usedMeanwhile: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s := newSplit(t)
+				s.stores[0].change(func() { s.stores[0].progress.Lag = 0 })
+				s.setLog(Timeline{{1, 3}})
+				w := s.start("query-0", "query-0", everyNode)
+				s.setLog(Timeline{{1, 3}})
+				time.Sleep(askFor)
+
+				first, server := sync.OnceValue(time.Now), s.serve("query-1")
+				server.Handle(MemoryMethod, func(context.Context, []byte) ([]byte, error) {
+					if time.Since(first()) < c.fails {
+						return nil, io.EOF
+					}
+					time.Sleep(c.silent)
+					return encodeMemories([]memory{{history: 1, timeline: Timeline{{1, 5}}}}, s.layout.Cluster), nil
+				})
+				go server.Serve(s.network.Listen("query-1"))
+				s.setLog(Timeline{{1, 3}, {2, 1}})
+				require.ErrorContains(t, s.cover(w, 0, 0), "has gone on without writes")
+				require.Equal(t, c.usedMeanwhile, w.View().Timelines[0].End().ID == 2)
+				require.Equal(t, Timeline{{1, 5}}, w.memories()[0].timeline, "a restart would forget it")
+			})
+		})
+	}
+}
+
+// HU2. The node has gone on since it asked.
+func TestALateMemoryIsTakenOnlyIfItShowsALoss(t *testing.T) {
+	of := func(history uint64, l Timeline) memory { return memory{history: history, timeline: l} }
+	now := of(2, Timeline{{1, 5}, {3, 1}})
+	for name, c := range map[string]struct {
+		asked, theirs memory
+		taken         bool
+	}{
+		"it has lost writes":              {asked: of(2, Timeline{{1, 4}}), theirs: of(2, Timeline{{1, 6}}), taken: true},
+		"it has lost none":                {asked: of(2, Timeline{{1, 4}}), theirs: of(2, Timeline{{1, 5}})},
+		"the other has a stale file":      {asked: now, theirs: of(2, Timeline{{1, 6}})},
+		"the other has missed a recovery": {theirs: of(1, Timeline{{1, 6}})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, _ := watcherOfFour()
+			w.recalled, w.histories[0], w.timelines[0], w.witnessed[0] = map[int]memory{}, now.history, now.timeline, now
+			w.takeOver(map[int]memory{0: c.theirs}, []memory{c.asked})
+			require.Equal(t, c.taken, len(w.recalled) > 0)
 		})
 	}
 }

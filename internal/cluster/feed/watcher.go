@@ -92,6 +92,7 @@ type store struct {
 	replicas []Replica
 	askedAt  time.Time // when the poll began that it has yet to answer, if any
 	heardAt  time.Time // when replicas came
+	heldBack bool      // its latest report has had to wait for consult
 	leased   time.Time
 	skew     time.Duration
 	wall     time.Time // this node's, at heardAt
@@ -198,7 +199,7 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 			r, err = w.poll(ctx, s, peer, epoch)
 		}
 		peer.SetStuck(slices.ContainsFunc(r.replicas, func(r Replica) bool { return r.Stuck }))
-		if slices.ContainsFunc(r.replicas, w.lostSightOf) {
+		if w.holdsBack(s, r) {
 			w.consult(ctx)
 		}
 		w.take(s, r, sent, err)
@@ -316,9 +317,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	}
 }
 
-// awaits reports whether a store's first report may be on its way. That lasts only as long as it takes to notice a loss.
+// awaits reports whether a store's first report may be on its way. Unless it has come, that lasts only as long as it takes to notice a loss.
 func (w *Watcher) awaits(s *store) bool {
-	return s.heardAt.IsZero() && s.problem == nil && monotonic.Since(w.began) < Lease
+	return s.heardAt.IsZero() && s.problem == nil && (s.heldBack || monotonic.Since(w.began) < Lease)
 }
 
 // Ready reports whether every shard has been heard from, and there is a seal to report.
