@@ -16,4 +16,6 @@ On eight shards, with eight jobs of one pod that is replaced every 70 s, `count(
   Series without an `instance` do not count: that was tried, and lost lone samples in 9 of the 200 stories of `TestEverySeriesEnds`. `ha-churn` has only such series, so it can still fail.
 - The standby had the job last on that shard, as when a pod ended while the better sender was away. The job then looks like its own, until the better sender's next sample of it there.
 
-**Cost.** A series that only the standby has can lose its first reach in those 5 s, and also in a job of its own that is new to a shard. IX11 shows in 4 of 1,600 stories, not 3. Applying a pair's sample takes 10 to 25% longer (`BenchmarkApply`, three runs on a busy machine). The format of checkpoints changes.
+With jobs of 10 s and 30 s, a rule's count still exceeds the best sender's for one evaluation at a time. That is a takeover: the standby scrapes the input 20 s later, so its rule has the series for that much longer.
+
+**Cost.** A series that only the standby has can lose its first reach in those 5 s, and also in a job of its own that is new to a shard. Such a job stays new until one of its series outlasts the wait, so IX4 now reaches it too. IX11 shows in 4 of 1,600 stories, not 3. Applying a pair's sample takes 10 to 25% longer (`BenchmarkApply`, three runs on a busy machine). The format of checkpoints changes.
