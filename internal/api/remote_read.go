@@ -56,7 +56,7 @@ func (s *server) remoteRead(c *call) error {
 		}
 		// The client lists what it accepts in the order that it prefers.
 		if slices.Index(request.AcceptedResponseTypes, prompb.ReadRequest_STREAMED_XOR_CHUNKS) == 0 {
-			return stats, c.replyChunks(results)
+			return stats, c.replyChunks(results, maxFrame)
 		}
 		return stats, c.replySamples(results)
 	})
@@ -151,27 +151,53 @@ func (c *call) replySamples(results []promql.Matrix) error {
 	return err
 }
 
-// replyChunks makes a frame of each series.
-func (c *call) replyChunks(results []promql.Matrix) error {
+// maxFrame is the largest frame that Prometheus's client takes by default. Smaller ones would not do better: it does not join the
+// frames of a series again.
+const maxFrame = 50_000_000
+
+// replyChunks makes a frame of each series, or several if that would have over limit bytes.
+func (c *call) replyChunks(results []promql.Matrix, limit int) error {
+	const framing = 32 // at most, around a chunk or a series
 	c.header.Set("Content-Type", "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse")
 	for i, matrix := range results {
 		for _, s := range matrix {
-			series, err := chunked(s)
+			series, err := chunked(s) // which takes the room that was reserved for an engine's copy
 			if err != nil {
 				return err
 			}
-			message, err := (&prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: int64(i)}).Marshal()
-			if err != nil {
-				return err
-			}
-			frame := binary.AppendUvarint(nil, uint64(len(message)))
-			frame = binary.BigEndian.AppendUint32(frame, crc32.Checksum(message, crc32.MakeTable(crc32.Castagnoli)))
-			if _, err := c.body.Write(append(frame, message...)); err != nil {
-				return err
+			for rest := series.Chunks; len(rest) > 0; rest = rest[len(series.Chunks):] {
+				series.Chunks = rest[:1]
+				for size := series.Size() + framing; len(series.Chunks) < len(rest); {
+					if size += rest[len(series.Chunks)].Size() + framing; size > limit {
+						break
+					}
+					series.Chunks = rest[:len(series.Chunks)+1]
+				}
+				if err := c.writeFrame(&prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: int64(i)}); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return nil
+}
+
+func (c *call) writeFrame(response *prompb.ChunkedReadResponse) error {
+	size := int64(response.Size())
+	if err := c.account.Reserve(size); err != nil {
+		return err
+	}
+	defer c.account.Release(size)
+	message, err := response.Marshal()
+	if err != nil {
+		return err
+	}
+	head := binary.AppendUvarint(nil, uint64(len(message)))
+	if _, err := c.body.Write(binary.BigEndian.AppendUint32(head, crc32.Checksum(message, crc32.MakeTable(crc32.Castagnoli)))); err != nil {
+		return err
+	}
+	_, err = c.body.Write(message)
+	return err
 }
 
 func chunked(s promql.Series) (*prompb.ChunkedSeries, error) {
