@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -180,4 +181,22 @@ func TestPrometheusHasTwoAnswersBeforeAndAfterItWritesABlock(t *testing.T) {
 	require.NoError(t, db.Compact(context.Background()))
 	require.Len(t, db.Blocks(), 1)
 	requireOneOf(t, samples, q, before, said(t, askerOf(db), q))
+}
+
+// QU2: Prometheus rounds towards 0, so a chunk that begins before 1970 goes on for a block more.
+func TestResetHintsAroundTheEpoch(t *testing.T) {
+	warned := map[bool]int{}
+	times := []int64{-6 * hour, -4*hour - 1, -4 * hour, -2 * hour, -2*hour + 1, -minute, 0, hour, 2*hour - 1, 2 * hour}
+	for i, before := range times {
+		for _, at := range times[i+1:] {
+			samples := append(resetsAt(at), observed("x", before, 1, 2), observed("x", at, 2, 2))
+			ours := querytest.New(t, 1, uint64(i))
+			ours.LoadInBlocks(samples)
+			want := said(t, askerOf(serverStorage(t, samples, true)), collision(at))
+			require.Equal(t, want, said(t, ours.Query, collision(at)), "at %d, after %d", at, before)
+			warned[strings.Contains(want, "conflicting")]++
+			ours.Close()
+		}
+	}
+	require.Len(t, warned, 2)
 }

@@ -110,13 +110,13 @@ func (c *Cursor) Gauge() bool { return c.flags&gauge != 0 }
 
 // Hint returns the histogram's counter reset hint. As in Prometheus's storage, a reset is never
 // marked, and the absence of one is marked where it is known: not after a break, a float or a stale
-// marker, nor where the sender has declared a reset or changed its kind of counts, nor at the start of a HintPeriod. There Prometheus always begins a chunk.
+// marker, nor where the sender has declared a reset or changed its kind of counts, nor at the start of a block (HintsFrom). There Prometheus always begins a chunk.
 func (c *Cursor) Hint() histogram.CounterResetHint {
 	s, i := c.series, c.index
 	switch {
 	case c.Gauge():
 		return histogram.GaugeType
-	case i == 0 || HintPeriod(s.T[i]) != HintPeriod(s.T[i-1]) || i == c.first && len(s.BreaksIn(i-1, i)) > 0 || s.followsFloat(i):
+	case i == 0 || s.T[i-1] < HintsFrom(s.T[i]) || i == c.first && len(s.BreaksIn(i-1, i)) > 0 || s.followsFloat(i):
 		return histogram.UnknownCounterReset
 	case i == c.first && (c.isDeclared() || (c.flags^s.runs[c.run-1].Data[1])&floatKind != 0):
 		return histogram.UnknownCounterReset

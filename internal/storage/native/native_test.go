@@ -83,12 +83,13 @@ func FuzzRuns(f *testing.F) {
 		s.Reset(Sort(clipped))
 		require.Equal(t, ts, s.T)
 
+		const block = int64(2 * time.Hour / time.Millisecond) // whose end is rounded as in Prometheus's tsdb.rangeForTimestamp
 		var c Cursor
 		var got histogram.FloatHistogram
 		c.Reset(&s)
 		for _, i := range slices.Concat(r.Perm(len(ts)), slices.Sorted(slices.Values(r.Perm(len(ts))))) {
 			want := *hs[i]
-			if i > 0 && !isGauge(&want) && sameShape(&want, hs[i-1]) && !want.DetectReset(hs[i-1]) && time.UnixMilli(ts[i]).Truncate(2*time.Hour).Equal(time.UnixMilli(ts[i-1]).Truncate(2*time.Hour)) {
+			if i > 0 && !isGauge(&want) && sameShape(&want, hs[i-1]) && !want.DetectReset(hs[i-1]) && ts[i] < ts[i-1]/block*block+block {
 				want.CounterResetHint = histogram.NotCounterReset
 			}
 			c.Seek(i)

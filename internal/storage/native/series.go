@@ -1,21 +1,23 @@
 package native
 
 import (
+	"math"
 	"slices"
 	"sort"
 )
 
-// HintPeriod numbers the periods of two hours in which Prometheus cuts its blocks. It begins a chunk in each,
-// so a histogram's counter reset hint depends on no sample of an earlier one.
-func HintPeriod(t int64) int64 {
-	if t < 0 {
-		return (t+1)/HintPeriodMillis - 1
+// HintsFrom returns the earliest time that can share a chunk with t in Prometheus, which begins one in each block of
+// two hours. The counter reset hint of a histogram at t depends on no earlier sample.
+func HintsFrom(t int64) int64 {
+	const block = 2 * 60 * 60_000
+	switch {
+	case t >= block:
+		return t / block * block
+	case t < math.MinInt64+2*block:
+		return math.MinInt64
 	}
-	return t / HintPeriodMillis
+	return (t-block+1)/block*block - block + 1 // Prometheus rounds towards 0, so a chunk from before 1970 may go on for a block more.
 }
-
-// HintPeriodMillis is the length of such a period.
-const HintPeriodMillis = 2 * 60 * 60_000
 
 // A Series is histograms in time order, numbered from 0. The zero value is ready for Reset.
 type Series struct {

@@ -37,14 +37,14 @@ func (r *Reader) ReadHistograms(id ID) (*native.Series, error) {
 	}
 	// The first hint depends on the sample before it in its period, which is nearly always recent.
 	const recent = 5 * 60_000
-	period := floorTo(r.MinT, native.HintPeriodMillis)
+	period := native.HintsFrom(r.MinT)
 	from := max(r.MinT, period+recent) - recent
 	read := func(mint int64) error {
 		r.wider.Reset(r.view, mint, r.MaxT)
 		return r.wider.Read(id)
 	}
 	err := read(from)
-	if runs := r.wider.runs; err == nil && from > period && len(runs) > 0 && runs[0].MinT >= r.MinT && native.HintPeriod(runs[0].MinT) == native.HintPeriod(r.MinT) {
+	if runs := r.wider.runs; err == nil && from > period && len(runs) > 0 && runs[0].MinT >= r.MinT && native.HintsFrom(runs[0].MinT) < from {
 		err = read(period)
 	}
 	if err != nil {
