@@ -76,10 +76,10 @@ func (n *Node) affordsCatchUp() bool {
 const mostTries, retryWithin = 4, 250 * time.Millisecond
 
 // overtaken reports whether a write into its window may have come between two reads of a query that has just ended,
-// and the node can afford to evaluate it again.
+// and the node can afford to evaluate it again. So must its account, on which all tries draw: others who wait for a try get its error too.
 func (n *Node) overtaken(ctx context.Context, p *plan.Plan, read *dispatch.Read) bool {
 	mint, maxt := p.Window()
-	if read.Mark.Watermark == 0 || maxt <= read.View.Seal || !p.ReadsTwice() || !n.affordsCatchUp() {
+	if read.Mark.Watermark == 0 || maxt <= read.View.Seal || !p.ReadsTwice() || !read.Account.HasUsedLittle() || !n.affordsCatchUp() {
 		return false
 	}
 	if n.CatchUp(ctx).Watermark <= read.Mark.Watermark || !n.View().WrittenSince(read.View, mint, maxt) {

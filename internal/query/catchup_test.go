@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -267,9 +269,39 @@ func TestOnlyClientsOfANodeWithRoomToSpareCatchUp(t *testing.T) {
 		}
 		require.Equal(t, 1.0, afforded(200, 0))
 		require.Equal(t, 1.0, afforded(2000, 0), "they share their rounds")
-		require.Zero(t, afforded(300, 500*time.Microsecond))
+		require.Zero(t, afforded(200, 500*time.Microsecond), "neither that price nor the rounds would be too much alone")
 		require.False(t, statsAt(t, n, at, Options{}).CaughtUp)
 		time.Sleep(10 * time.Second)
 		require.True(t, statsAt(t, n, at, Options{}).CaughtUp)
+	})
+}
+
+// QU1: those who wait for another's computation get its error too.
+func TestNoClientFailsOfWhatAnotherHasSpentOnEarlierTries(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		time.Sleep(5 * time.Second)
+		at, pool := time.Now().Add(-10*time.Minute), budget.NewPool("query-0", 1<<30)
+		ask := func(at time.Time) (*Result, error) {
+			account := pool.Open()
+			defer account.Close()
+			return n.Query(t.Context(), Request{Text: "sum(m / on() group_left count(m))", Start: at.UnixMilli(), End: at.UnixMilli(), Options: Options{Linger: 10 * time.Millisecond}}, account)
+		}
+		writeOne(t, c, 0, at, write.Origin{})
+		once, err := ask(at.Add(time.Second))
+		require.NoError(t, err)
+		pool.Limits.Transfer = once.Stats.NetworkBytes * 7 / 4
+
+		var first sync.WaitGroup
+		defer first.Wait()
+		first.Go(func() {
+			_, err := ask(at)
+			assert.NoError(t, err)
+		})
+		time.Sleep(15 * time.Millisecond) // between its two reads
+		writeOne(t, c, 1, at, write.Origin{})
+		time.Sleep(10 * time.Millisecond) // It has ended once.
+		_, err = ask(at)
+		require.NoError(t, err)
 	})
 }

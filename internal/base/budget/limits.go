@@ -94,6 +94,15 @@ func (a *Account) Spend(w Work) error {
 	return nil
 }
 
+// HasUsedLittle reports whether the account has used at most an eighth of each limit that adds up: memory, CPU and transfer.
+func (a *Account) HasUsedLittle() bool {
+	if a == nil {
+		return true
+	}
+	l := a.Limits()
+	return a.Held() <= a.limit/8 && a.spent.cpuMicros.Load() <= l.CPU.Microseconds()/8 && a.spent.transfer.Load() <= l.Transfer/8
+}
+
 // CheckResult refuses a result of so many bytes or more, if that is over the limit.
 func (a *Account) CheckResult(size int64) error {
 	if limit := a.Limits().Result; size > limit {
