@@ -23,6 +23,8 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/pattern"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 const (
@@ -61,7 +63,7 @@ func templatesOf(texts labels.Labels) (all []template) {
 	return all
 }
 
-// compile finds out whether a template queries. The library cannot stop one that loops, builds up a variable, or has many commands.
+// compile finds out whether a template queries. The library cannot stop one that loops, builds up a variable, passes values to a method, or has many commands.
 // So such a one is rewritten to pass each text and value through meter, which can. Any other keeps the positions in its errors.
 func (t *template) compile() {
 	t.text = prelude + t.text
@@ -69,8 +71,11 @@ func (t *template) compile() {
 	if _, err := main.Parse(t.text, "", "", trees); err != nil {
 		return // The library will say so.
 	}
-	loops, variables := len(trees) > 1, -strings.Count(prelude, ":=")
-	commands := variables
+	loops, variables := len(trees) > 1, 0
+	commands, methods := 0, false
+	call := func(text string) *parse.CommandNode { // It is only printed.
+		return &parse.CommandNode{Args: []parse.Node{parse.NewIdentifier(text)}}
+	}
 	var rewrite func(parse.Node)
 	rewrite = func(node parse.Node) {
 		switch n := node.(type) {
@@ -85,18 +90,21 @@ func (t *template) compile() {
 			n.Text = fmt.Appendf(nil, "{{%sPrinted %s}}", meter, strconv.Quote(string(n.Text)))
 		case *parse.ActionNode:
 			if rewrite(n.Pipe); len(n.Pipe.Decl) == 0 {
-				n.Pipe.Cmds[len(n.Pipe.Cmds)-1].Args[0] = parse.NewIdentifier(meter + "Printed")
+				n.Pipe.Cmds = append(n.Pipe.Cmds, call(meter+"Printed"))
 			}
 		case *parse.PipeNode:
 			if n != nil {
 				variables += len(n.Decl)
-				commands += len(n.Cmds)
-				for _, command := range n.Cmds {
+				var metered []*parse.CommandNode
+				for i, command := range n.Cmds {
 					for _, argument := range command.Args {
 						rewrite(argument)
 					}
+					methods = methods || command.Args[0].Type() != parse.NodeIdentifier && (i > 0 || len(command.Args) > 1)
+					commands++
+					metered = append(metered, command, call(fmt.Sprint(meter, " ", commands)))
 				}
-				n.Cmds = append(n.Cmds, &parse.CommandNode{Args: []parse.Node{parse.NewIdentifier(meter)}})
+				n.Cmds = metered
 			}
 		case *parse.ChainNode:
 			rewrite(n.Node)
@@ -127,7 +135,7 @@ func (t *template) compile() {
 			fmt.Fprintf(&text, "{{define %q}}%s{{end}}", name, body)
 		}
 	}
-	if loops || variables > 0 || commands > fewCommands {
+	if given := strings.Count(prelude, ":="); loops || methods || variables > given || commands > given+fewCommands {
 		t.text = text.String()
 	}
 }
@@ -177,6 +185,14 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 		}
 		return cut
 	}
+	held := holdings{account: config.Pool.Open().Until(ctx)}
+	defer held.account.Close()
+	hold := func(site, size int) error {
+		if err := held.note(site, size); check(0) == nil && err != nil {
+			cut = fmt.Errorf("the template holds too many values at once: %w", err)
+		}
+		return cut
+	}
 	// What the library makes of a query's result is garbage once the template has ended. Its memory is held until then.
 	var earlier []*budget.Account
 	defer func() {
@@ -205,11 +221,9 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 		data := promtemplate.AlertTemplateData(sample.Metric.Map(), map[string]string{}, config.ExternalURL.String(), sample)
 		library := promtemplate.NewTemplateExpander(ctx, t.text, "__alert_"+x.rule.Name(), data, model.Time(at.UnixMilli()), query, config.ExternalURL, nil)
 		library.Funcs(map[string]any{
-			meter: func(v reflect.Value) (reflect.Value, error) {
-				if v.Kind() == reflect.String {
-					return v, check(v.Len())
-				}
-				return v, check(0)
+			meter: func(site int, v reflect.Value) (reflect.Value, error) {
+				text, size := sizeOf(v)
+				return v, cmp.Or(check(text), hold(site, size*depth)) // Each template that has been called has its own values.
 			},
 			meter + "Printed": func(v reflect.Value) (reflect.Value, error) {
 				printed += len(fmt.Sprint(v))
@@ -221,16 +235,14 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 				}
 				return "", nil
 			},
-			"reReplaceAll": func(pattern, replacement, text string) (string, error) { // The library's may square its input.
-				re := regexp.MustCompile(pattern)
-				most := len(re.FindAllStringIndex(text, -1))*len(replacement) + strings.Count(replacement, "$")*len(text)
-				if err := check(most / 8); err != nil { // Few come near the most.
-					return "", err
-				}
-				return re.ReplaceAllString(text, replacement), nil
-			},
 		})
 		library.Funcs(printers(check))
+		library.Funcs(searchers(held.account, check, func(expr string) error {
+			if cut = cmp.Or(cut, plan.CheckPatterns([]string{expr})); cut != nil {
+				return cut
+			}
+			return hold(patternSite, pattern.SearchBytes(expr))
+		}))
 		if text, err = library.Expand(); err == nil {
 			err = check(len(text))
 		}
@@ -249,6 +261,75 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 	}
 	x.room -= int64(len(text))
 	return text, cut
+}
+
+// holdings reserves what a template may hold at once: the largest value of each of its commands.
+type holdings struct {
+	account *budget.Account
+	largest map[int]int // by the command's number, or patternSite
+	sum     int
+}
+
+const patternSite = -1
+
+func (h *holdings) note(site, size int) error {
+	const small = 256 // beside the command itself
+	if size <= max(h.largest[site], small) {
+		return nil
+	}
+	if h.largest == nil {
+		h.largest = map[int]int{}
+	}
+	more := size - h.largest[site]
+	h.largest[site] = size
+	if h.sum += more; h.sum <= longestText { // An ordinary template does not depend on the pool.
+		return nil
+	}
+	return h.account.Reserve(int64(h.sum) - h.account.Held())
+}
+
+// sizeOf returns the length of a value if it is a text, and its memory.
+func sizeOf(v reflect.Value) (text, size int) {
+	const sampleBytes = 384 // with the map of its labels
+	switch {
+	case v.Kind() == reflect.String, v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
+		return v.Len(), v.Len()
+	case v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Pointer:
+		return 0, v.Len() * sampleBytes
+	}
+	return 0, 0
+}
+
+// searchers replaces the functions that take a regular expression, by ones that have it admitted, and end with the account's context.
+func searchers(account *budget.Account, check func(size int) error, admit func(expr string) error) map[string]any {
+	return map[string]any{
+		"match": func(expr, text string) (bool, error) {
+			if err := admit(expr); err != nil {
+				return false, err
+			}
+			re, err := regexp.Compile(expr)
+			if err != nil {
+				return false, err
+			}
+			matches, err := (&pattern.Searcher{Regexp: re}).Match(account, text)
+			return matches, cmp.Or(check(0), err)
+		},
+		"reReplaceAll": func(expr, replacement, text string) (string, error) {
+			if err := admit(expr); err != nil {
+				return "", err
+			}
+			s, copied, references := pattern.Searcher{Regexp: regexp.MustCompile(expr)}, 0, strings.Count(replacement, "$")
+			var made []byte
+			err := s.Each(account, text, func(match []int) error {
+				if err := check(references * (match[1] - match[0]) / 8); err != nil { // Few come near the most.
+					return err
+				}
+				made, copied = s.ExpandString(append(made, text[copied:match[0]]...), replacement, text, match), match[1]
+				return check(len(made))
+			})
+			return string(made) + text[copied:], cmp.Or(check(0), err)
+		},
+	}
 }
 
 // printers replaces the functions that take any number of values, by ones that first check how long those are in print.

@@ -21,7 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // annotated runs one alerting rule with an annotation over some targets that are down, and returns how many alerts have fired.
@@ -84,17 +83,47 @@ func TestATemplateIsStoppedBeforeItHasMadeItsText(t *testing.T) {
 	}
 }
 
-func TestKnownATemplatesExpressionEndsWithItsTime(t *testing.T) {
-	const allowed = 5 * time.Millisecond
-	config := Config{Options: Options{ExternalURL: new(url.URL)}, Pool: budget.NewPool("a", 1<<28)}
-	e := &evaluation{group: &group{ruler: &Ruler{config: config}, logger: slog.New(slog.DiscardHandler)}}
-	slow := templatesOf(labels.FromStrings("a", `{{ printf "%5000d" 1 | reReplaceAll " *x| " "" }}`))[0]
-	ctx, stop := context.WithTimeout(t.Context(), allowed)
-	defer stop()
-	began := time.Now()
-	_, _ = e.expander(&rule{Rule: prom.NewRecordingRule("r", nil, labels.EmptyLabels())}).expand(ctx, slow, promql.Sample{}, began)
-	// On a busy machine the time can end before the expression has begun.
-	known.Race(t, "BV6", func(t known.T) { require.Less(t, time.Since(began), 10*allowed) })
+// expanded returns a template's text on a node with a pool of 32 MiB.
+func expanded(ctx context.Context, t *testing.T, text string) (string, error) {
+	config := Config{Options: Options{ExternalURL: new(url.URL)}, Pool: budget.NewPool("a", 32<<20)}
+	g := &group{ruler: &Ruler{config: config}, logger: slog.New(slog.DiscardHandler)}
+	defer func() { require.Zero(t, config.Pool.Used()) }()
+	x := (&evaluation{group: g}).expander(&rule{Rule: prom.NewRecordingRule("r", nil, labels.EmptyLabels())})
+	return x.expand(ctx, templatesOf(labels.FromStrings("a", text))[0], promql.Sample{}, time.Now())
+}
+
+// BV6. Each would take minutes.
+func TestATemplatesExpressionEndsWithItsTime(t *testing.T) {
+	for _, text := range []string{
+		`{{ printf "%200000d" 1 | reReplaceAll " *x| " "" }}`,
+		`{{ printf "%999999d" 1 | match "` + strings.Repeat(" ?", 10_000) + `x" }}`,
+	} {
+		ctx, stop := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		began := time.Now()
+		_, cut := expanded(ctx, t, text)
+		stop()
+		require.ErrorContains(t, cut, "take too long")
+		require.Less(t, time.Since(began), 30*time.Second)
+	}
+}
+
+// BU1. No single value of most of these is too long.
+func TestWhatATemplateHoldsAtOnceIsBounded(t *testing.T) {
+	const wide, held = `(printf "%999999d" 1)`, "too many values at once"
+	for name, c := range map[string]struct{ text, want string }{
+		"a method that doubles": {`{{ with toTime 1900000 }}{{ printf "%0200000d" 2 | reReplaceAll "0{100}" "` + strings.Repeat("2 ", 50) + `"` + strings.Repeat(" | .Format", 5) + ` | len }}{{ end }}`, "makes over"},
+		"bytes that grow":       {`{{ $t := toTime 0 }}{{ $b := $t.MarshalText }}{{ range 9 }}{{ $b = $t.AppendFormat $b ` + wide + ` }}{{ end }}`, "makes over"},
+		"variables":             {strings.Repeat(`{{ $x := `+wide+` }}`, 50), held},
+		"arguments":             {`{{ eq "" ` + strings.Repeat(wide+" ", 50) + `}}`, held},
+		"a recursion":           {`{{ define "t" }}{{ $x := ` + wide + ` }}{{ template "t" }}{{ end }}{{ template "t" }}`, held},
+		"repeats":               {`{{ match "` + strings.Repeat("a{1000}", 500) + `" "" }}`, "is too large"},
+		"groups":                {`{{ reReplaceAll "` + strings.Repeat("(a?)", 1000) + `\\Q" "" "a" }}`, held},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, cut := expanded(t.Context(), t, c.text)
+			require.ErrorContains(t, cut, c.want)
+		})
+	}
 }
 
 func TestTheTextOfAllAlertsIsBounded(t *testing.T) {
@@ -169,6 +198,7 @@ func TestATemplateWithALoopGivesWhatPrometheusGives(t *testing.T) {
 		`{{ define "t" }}<{{ .arg0 }} {{ .none }}>{{ end }}{{ template "t" (args $value) }}{{ $labels.none }}`:                                                  "<0 <no value>>",
 		`{{ range query "up" | sortByLabel "of" }}{{ (.).Labels.of }}={{ .Value | humanize }}{{ end }}{{ with $x := 0 }}a{{ else }}b{{ end }}`:                  "0=0b",
 		`{{ define "t" }}{{ template "t" }}{{ end }}{{ template "t" }}`:                                                                                         `<error expanding template: error executing template __alert_Down: template: __alert_Down:1:N: executing "t" at <__meterDepth 1>: error calling __meterDepth: templates call each other over 200 deep>`,
+		`{{ "a:1 b:2" | reReplaceAll "\\b(\\w):|$" "<$1>" }} {{ match "^a" "ba" }} {{ "2006" | (toTime 0).Format }} {{ (args).none | print }}`:                  "<a>1 <b>2<> false 1970 <nil>",
 		`{{ range 1 }}{{ and 0 (first (query "none")) }} {{ (toTime 0).Year }} {{ toDuration 1 }}{{ end }}`:                                                     "0 1970 1s",
 		`{{ range 1 }}{{ print 1 2 "a" nil }}{{ println $value }}{{ printf "9999999 %5.1f %d" $value }}{{ html "<" 1 }}{{ js "'" }}{{ urlquery " " }}{{ end }}`: "1 2a<nil>0\n9999999   0.0 %!d(MISSING)&lt;1\\'+",
 	} {

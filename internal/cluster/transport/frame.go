@@ -29,6 +29,8 @@ const (
 	// largeBody is the size from which a body is reserved. It is above that of any batch of writes, so
 	// writes never wait for memory that queries hold.
 	largeBody = 2 << 20
+	// A call's body over smallBody that is not large counts towards its method's share: see Server.shareOf.
+	smallBody = 4 << 10
 	// readBytes has room for a batch of a hundred small calls.
 	readBytes = 32 << 10
 )
@@ -57,9 +59,15 @@ type frame struct {
 	// sent is the sender's own. If it is not nil, it is closed when the frame has left.
 	sent chan struct{}
 
-	// These are the receiver's, for a large body.
-	account *budget.Account // holds it, until whoever handles the frame closes this
+	// These are the receiver's, for a body that is not small.
+	account *budget.Account // holds it, or else
+	share   *budget.Share   // this does, until whoever handles the frame calls release
 	refused error           // why it was dropped
+}
+
+func (f frame) release() {
+	f.account.Close()
+	f.share.Release(int64(len(f.body)))
 }
 
 // encodeHead writes all but the bytes of the body, which follow it.
@@ -102,9 +110,11 @@ type frameReader struct {
 	// one-way messages: they are Raft's, which has a window of its own.
 	pool    *budget.Pool
 	trusted bool
+	// shareOf returns what holds the smaller bodies of a method's calls. It may be nil.
+	shareOf func(method string) *budget.Share
 	// heard is called whenever bytes arrive.
 	heard func()
-	// handle takes the frames that arrived together. It may keep their bodies, and closes their accounts.
+	// handle takes the frames that arrived together. It may keep their bodies, and releases them.
 	handle func([]frame)
 
 	frames []frame
@@ -120,7 +130,7 @@ func (r *frameReader) run() error {
 			err = r.readBody(in, &f, size)
 		}
 		if err != nil {
-			f.account.Close()
+			f.release()
 			return err
 		}
 		r.frames = append(r.frames, f)
@@ -178,10 +188,15 @@ func (r *frameReader) readHead(in *bufio.Reader) (f frame, size uint64, err erro
 func (r *frameReader) readBody(in *bufio.Reader, f *frame, size uint64) (err error) {
 	if size > largeBody && (!r.trusted || f.kind != kindMessage) {
 		f.account = r.pool.Open()
-		if f.refused = f.account.Reserve(int64(size)); f.refused != nil {
-			_, err = in.Discard(int(size))
-			return err
+		f.refused = f.account.Reserve(int64(size))
+	} else if size > smallBody && f.kind == kindCall && r.shareOf != nil {
+		if f.share = r.shareOf(f.method); !f.share.Reserve(int64(size)) {
+			f.refused = failure.New(failure.Busy, "the node has no memory for more calls of %q: try again, or raise --memory-limit", f.method)
 		}
+	}
+	if f.refused != nil {
+		_, err = in.Discard(int(size))
+		return err
 	}
 	f.body = make([]byte, size)
 	_, err = io.ReadFull(in, f.body)

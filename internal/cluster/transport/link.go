@@ -60,7 +60,7 @@ func (l *link) run() error {
 
 func (l *link) handle(frames []frame) {
 	for _, f := range frames {
-		if f.account.Close(); f.kind != kindReply && f.kind != kindError { // the caller reserves what it keeps
+		if f.release(); f.kind != kindReply && f.kind != kindError { // the caller reserves what it keeps
 			continue
 		}
 		if done := l.claim(f.id); done != nil {

@@ -46,6 +46,8 @@ type Server struct {
 
 	mu    sync.Mutex // keeps a link from being added once Close waits
 	links sync.WaitGroup
+
+	shares sync.Map // by method
 }
 
 // NewServer admits only peers of id's cluster that mean to reach id's node.
@@ -67,6 +69,22 @@ func (s *Server) Share(methods ...string) {
 	for _, method := range methods {
 		s.shared[method] = true
 	}
+}
+
+// shareOf returns the memory for the bodies of a method's calls. An ordinary number of them fit beside the pool,
+// whatever queries or other methods hold. A flood borrows from the pool, and is refused when that has no more.
+func (s *Server) shareOf(method string) *budget.Share {
+	if s.Memory == nil {
+		return nil
+	}
+	if s.handlers[method] == nil {
+		method = ""
+	}
+	share, ok := s.shares.Load(method)
+	if !ok {
+		share, _ = s.shares.LoadOrStore(method, s.Memory.Share(max(s.Memory.Size()/8, 2*largeBody)))
+	}
+	return share.(*budget.Share)
 }
 
 func (s *Server) methods() []string {

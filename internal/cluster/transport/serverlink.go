@@ -67,7 +67,7 @@ func (sl *serverLink) serve(conn net.Conn, abort func()) {
 		}
 	}
 	heard()
-	reader := frameReader{conn: conn, pool: sl.server.Memory, trusted: sl.role == sl.server.id.Role, heard: heard, handle: sl.handle}
+	reader := frameReader{conn: conn, pool: sl.server.Memory, trusted: sl.role == sl.server.id.Role, shareOf: sl.server.shareOf, heard: heard, handle: sl.handle}
 	_ = reader.run()
 	close(sl.resident)
 	cancel()
@@ -113,7 +113,7 @@ func (sl *serverLink) handle(frames []frame) {
 			}
 			continue // the call holds its body until it ends
 		}
-		f.account.Close()
+		f.release()
 	}
 	if a != nil {
 		if sl.answered(a, false); len(a.calls) > 0 {
@@ -198,7 +198,7 @@ func (sl *serverLink) register(f frame) (_ call, crowded bool) {
 
 func (sl *serverLink) answer(c call, a *arrival) {
 	defer sl.end(c.id)
-	defer c.account.Close()
+	defer c.release()
 	reply := frame{kind: kindReply, id: c.id}
 	var err error
 	if reply.body, err = sl.run(c); err != nil {

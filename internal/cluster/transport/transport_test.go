@@ -323,27 +323,65 @@ func TestALargeBodyIsReservedBeforeItIsRead(t *testing.T) {
 	})
 }
 
-func TestKnownAPeersSmallerCallsAreBoundedTogether(t *testing.T) {
-	const pool = 4 * largeBody
-	var held atomic.Int64
+// flooded has a server whose method "m" answers no call, and returns a count of the calls that it runs.
+func flooded(t *testing.T, pool *budget.Pool) (*transporttest.Network, *atomic.Int64) {
+	n, running := new(transporttest.Network), new(atomic.Int64)
+	s := NewServer(Identity{Cluster: "c", Node: "callee"})
+	s.Memory = pool
+	s.Handle("m", func(ctx context.Context, _ []byte) ([]byte, error) {
+		running.Add(1)
+		defer running.Add(-1)
+		<-ctx.Done()
+		return nil, nil
+	})
+	s.Handle("write", func(context.Context, []byte) ([]byte, error) { return nil, nil })
+	go s.Serve(n.Listen("callee"))
+	t.Cleanup(s.Close)
+	return n, running
+}
+
+// BV7.
+func TestAPeersSmallerCallsAreBoundedTogether(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		n := new(transporttest.Network)
-		s := NewServer(Identity{Cluster: "c", Node: "callee"})
-		s.Memory = budget.NewPool("callee", pool)
-		s.Handle("m", func(ctx context.Context, request []byte) ([]byte, error) {
-			held.Add(int64(len(request)))
-			<-ctx.Done()
-			return nil, nil
-		})
-		go s.Serve(n.Listen("callee"))
-		defer s.Close()
+		pool := budget.NewPool("callee", 4*largeBody)
+		n, running := flooded(t, pool)
 		peer, request := peerAt(t, "c", n), make([]byte, largeBody)
-		for range 16 {
+		for range 2 {
+			ctx, leave := context.WithCancel(t.Context())
+			for range 16 {
+				go peer.Call(ctx, "m", request)
+			}
+			time.Sleep(time.Second)
+			require.EqualValues(t, 4, running.Load())
+			_, err := peer.Call(ctx, "m", request)
+			require.Equal(t, failure.Busy, failure.KindOf(err))
+
+			rest := pool.Open()
+			for rest.Reserve(1<<10) == nil {
+			}
+			_, err = peer.Call(ctx, "write", request)
+			require.NoError(t, err, "neither a flood nor a full pool keeps out another method")
+			rest.Close()
+			leave()
+			time.Sleep(time.Second)
+			require.Zero(t, pool.Used())
+		}
+	})
+}
+
+func TestKnownAPeersSmallestCallsAreBoundedTogether(t *testing.T) {
+	const pool = 1 << 20
+	var held int64
+	bubble.Test(t, func(t *testing.T) {
+		n, running := flooded(t, budget.NewPool("callee", pool))
+		peer, request := peerAt(t, "c", n), make([]byte, smallBody)
+		for range 2000 {
 			go peer.Call(t.Context(), "m", request)
 		}
 		time.Sleep(time.Second)
+		held = running.Load() * smallBody
 	})
-	known.Bug(t, "BV7", func(t known.T) { require.LessOrEqual(t, held.Load(), int64(2*pool)) })
+	known.Bug(t, "BV7", func(t known.T) { require.LessOrEqual(t, held, int64(pool+2*largeBody)) })
 }
 
 // Otherwise one question could get two answers, or one that is half of each.

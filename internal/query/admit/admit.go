@@ -28,8 +28,9 @@ import (
 
 // A Queue has a lane for each class of read, one for this node's memory, and one for its cores. It is safe for concurrent use.
 type Queue struct {
-	crowd   func() int
-	pressed atomic.Int64 // when a standing queue was last found long, in Unix nanoseconds
+	crowd         func() int
+	processorTime func() time.Duration // of this process
+	pressed       atomic.Int64         // when a standing queue was last found long, in Unix nanoseconds
 
 	mu        sync.Mutex
 	lanes     [replyLane + 1]lane
@@ -37,7 +38,8 @@ type Queue struct {
 	// In the latest spell between these, some request was always being held up by others.
 	fullFrom, fullTill time.Time
 	peerRefusedAt      time.Time
-	awakeAt, wokeAt    time.Time // when WatchForPauses last ran, and last found that it had not
+	awakeAt, wokeAt    time.Time     // when WatchForPauses last ran, and last found that it had not
+	usedWhenAwake      time.Duration // processorTime at awakeAt
 }
 
 const memoryLane, replyLane = scatter.Classes, scatter.Classes + 1
@@ -92,7 +94,7 @@ func (g *group) takesMore() bool {
 // New returns a queue that lets large stages have so many bytes of memory at once. crowd says
 // for how many missing panels several requests are waiting, which tells a cold cache from a surge.
 func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queue {
-	q := &Queue{crowd: crowd}
+	q := &Queue{crowd: crowd, processorTime: processorTime}
 	for i := range q.lanes {
 		l := &q.lanes[i]
 		switch c := scatter.Class(i); c {

@@ -514,6 +514,16 @@ func TestASuddenExcessOfRepliesIsSoonOver(t *testing.T) {
 	}
 }
 
+// BU3.
+func TestANodeThatWasTooBusyToLookHasNotBeenPaused(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		began := time.Now()
+		n.processorTime = func() time.Duration { return time.Since(began) }
+		n.wakeAfter(2 * shortestPause)
+		require.NotEmpty(t, n.refused(n.sendMany(700, func(int) *read { return reply("a", 25*ms) })...))
+	})
+}
+
 func TestEvenAfterAPauseAQueueIsBounded(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		n.wakeAfter(time.Minute)

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"context"
+	"syscall"
 	"time"
 )
 
@@ -31,12 +32,20 @@ func (q *Queue) noteAwake() {
 	if q.wasPaused(now) {
 		q.wokeAt = now
 	}
-	q.awakeAt = now
+	q.awakeAt, q.usedWhenAwake = now, q.processorTime()
 }
 
-// wasPaused reports a pause that noteAwake has yet to find.
+// wasPaused reports a pause that noteAwake has yet to find. That is also late when thousands
+// of requests compete with it for the cores, so the time for which the process has run does not count.
 func (q *Queue) wasPaused(now time.Time) bool {
-	return !q.awakeAt.IsZero() && now.Sub(q.awakeAt) >= shortestPause
+	gap := now.Sub(q.awakeAt)
+	return !q.awakeAt.IsZero() && gap >= shortestPause && gap-(q.processorTime()-q.usedWhenAwake) >= shortestPause
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Only bad arguments fail.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (q *Queue) isWaking(now time.Time) bool {

@@ -163,6 +163,9 @@ func (x *Offers) Read(reader string, r snapshot.Read, admit func(path string) er
 	if !slices.ContainsFunc(o.Files, func(f snapshot.File) bool { return f.Name == r.Name }) {
 		return nil, failure.New(failure.BadData, "the snapshot of shard %d has no file %q", r.Shard, r.Name)
 	}
+	if r.Offset < 0 {
+		return nil, failure.New(failure.BadData, "a file has no byte at %d", r.Offset)
+	}
 	f, err := os.OpenInRoot(filepath.Join(transitIn(x.dir), r.ID), r.Name)
 	if err != nil {
 		return nil, err

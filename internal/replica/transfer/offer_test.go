@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 )
 
@@ -28,6 +29,8 @@ func TestAnOfferKeepsItsFilesUntilItsLastReadHasEnded(t *testing.T) {
 			read := offer()
 			_, err = offers.Read("reader", snapshot.Read{ID: read.ID, Name: "./file"}, nil)
 			require.ErrorContains(t, err, "has no file")
+			_, err = offers.Read("reader", snapshot.Read{ID: read.ID, Name: "file", Offset: -1}, nil)
+			require.Equal(t, failure.BadData, failure.KindOf(err)) // BU2
 
 			var file string
 			piece, err := offers.Read("reader", read, func(path string) error {

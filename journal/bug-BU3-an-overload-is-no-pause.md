@@ -1,0 +1,9 @@
+# BU3: an overload could pass for a pause, after which nothing was refused for 15 s
+
+**Showed.** 2,000 clients sent queries that are costly to parse to a query node with two cores. The watcher of [BV4](bug-BV4-a-pause-is-no-overload.md) did not get to run for 2.3 s, twice in 35 s.
+
+**Cause.** It took any gap of 2 s between its own runs for a pause, though it waits for a core like any other goroutine.
+
+**Fix.** The processor time that the process has used in the gap is taken off it.
+
+**Test.** `admit.TestANodeThatWasTooBusyToLookHasNotBeenPaused`.
