@@ -32,6 +32,8 @@ const (
 	longestText = 1 << 20
 	// deepestTemplate bounds how often templates call each other in turn.
 	deepestTemplate = 200
+	// stackPerLevel is for a level of a template's syntax, with the smaller stacks that have been outgrown.
+	stackPerLevel = 1 << 10
 	// fewCommands is how many a template may have and not be metered. Each may make longestText.
 	fewCommands = 12
 	// textShare is the part of a node's pool, one in so many, that the templates of one rule may make in an evaluation.
@@ -50,6 +52,7 @@ type template struct {
 	name, text string
 	plain      bool // it has no action, and so is its own result
 	queries    bool
+	nesting    int // of its syntax
 }
 
 func templatesOf(texts labels.Labels) (all []template) {
@@ -72,12 +75,14 @@ func (t *template) compile() {
 		return // The library will say so.
 	}
 	loops, variables := len(trees) > 1, 0
-	commands, methods := 0, false
+	commands, level, methods := 0, 0, false
 	call := func(text string) *parse.CommandNode { // It is only printed.
 		return &parse.CommandNode{Args: []parse.Node{parse.NewIdentifier(text)}}
 	}
 	var rewrite func(parse.Node)
 	rewrite = func(node parse.Node) {
+		level++
+		defer func() { t.nesting, level = max(t.nesting, level), level-1 }()
 		switch n := node.(type) {
 		case *parse.ListNode:
 			if n != nil {
@@ -233,7 +238,7 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 				if depth += change; depth > deepestTemplate {
 					return "", fmt.Errorf("templates call each other over %d deep", deepestTemplate)
 				}
-				return "", nil
+				return "", hold(stackSite, depth*t.nesting*stackPerLevel)
 			},
 		})
 		library.Funcs(printers(check))
@@ -266,11 +271,11 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 // holdings reserves what a template may hold at once: the largest value of each of its commands.
 type holdings struct {
 	account *budget.Account
-	largest map[int]int // by the command's number, or patternSite
+	largest map[int]int // by the command's number, or one of those below
 	sum     int
 }
 
-const patternSite = -1
+const patternSite, stackSite = -1, -2
 
 func (h *holdings) note(site, size int) error {
 	const small = 256 // beside the command itself

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // annotated runs one alerting rule with an annotation over some targets that are down, and returns how many alerts have fired.
@@ -116,6 +117,7 @@ func TestWhatATemplateHoldsAtOnceIsBounded(t *testing.T) {
 		"variables":             {strings.Repeat(`{{ $x := `+wide+` }}`, 50), held},
 		"arguments":             {`{{ eq "" ` + strings.Repeat(wide+" ", 50) + `}}`, held},
 		"a recursion":           {`{{ define "t" }}{{ $x := ` + wide + ` }}{{ template "t" }}{{ end }}{{ template "t" }}`, held},
+		"nested recursion":      {`{{ define "t" }}` + strings.Repeat("{{ if 1 }}", 200) + `{{ template "t" }}` + strings.Repeat("{{ end }}", 201) + `{{ template "t" }}`, held},
 		"repeats":               {`{{ match "` + strings.Repeat("a{1000}", 500) + `" "" }}`, "is too large"},
 		"groups":                {`{{ reReplaceAll "` + strings.Repeat("(a?)", 1000) + `\\Q" "" "a" }}`, held},
 	} {
@@ -156,6 +158,21 @@ func TestTheTextOfAllRulesIsBounded(t *testing.T) {
 }
 
 // R2.
+func TestKnownARuleFileThatCannotFitIsRefused(t *testing.T) {
+	const memory, length = 16 << 20, 100_000
+	var loaded int
+	inWorld(t, func(w *world) {
+		w.memory = memory
+		w.save("rules", `groups: [{name: g, rules: [&r {alert: Long, expr: absent(vector(1)), annotations: {a: %s}}%s]}]`, strings.Repeat("x", length), strings.Repeat(", *r", 200))
+		w.start("a")
+		time.Sleep(time.Second)
+		for _, s := range w.ruler("a").ruleSet().specs {
+			loaded += len(s.Rules) * length
+		}
+	})
+	known.Bug(t, "BU4", func(t known.T) { require.Less(t, loaded, memory) })
+}
+
 func TestTheQueriesOfTemplatesHoldNoMemory(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.memory, w.rowBytes = 16<<20, 10_000
