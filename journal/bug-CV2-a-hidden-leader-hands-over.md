@@ -8,4 +8,4 @@
 
 **Test.** `replica.TestAHiddenLeaderHandsOverToAStoreThatHasRecovered`.
 
-**Cost.** That peer may pass the lead on, so there can be a handover or two more.
+**Cost.** That peer may pass the lead on, so there can be a handover or two more. If the leader is hidden again and again while both peers' disks stall every 10 s, the lead changes about every 7 s, and a simulated shard takes 15% fewer writes.

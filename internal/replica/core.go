@@ -336,6 +336,7 @@ func (c *core) round() bool {
 	var readies []ready
 	for _, g := range c.held() {
 		g.giveWayIfLimping()
+		g.endTermIfAlone()
 		if g.steer(); g.leadsThisTerm() {
 			g.reshape()
 		}

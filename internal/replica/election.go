@@ -170,6 +170,20 @@ func (g *Group) isRejoining(name string) bool {
 	return r != nil && r.phase != joined
 }
 
+// endTermIfAlone keeps a leader from going on in its term with none but restarted followers. It may have been paused while the
+// shard moved away, and they may have old disks. Only a new term then tells its next writes from those that it left unfinished (showsAll).
+func (g *Group) endTermIfAlone() {
+	voters := g.log.configuration().voters
+	follows := func(name string) bool {
+		return name != g.core.name && !g.isRejoining(name) && g.core.unheardFor(name) < steadyFor
+	}
+	// Of two voters, one can move nothing.
+	if len(voters) > 2 && slices.ContainsFunc(voters, g.isRejoining) && !slices.ContainsFunc(voters, follows) && g.leads() {
+		g.logger.Info("stepping down, since its followers have restarted")
+		g.stopRaft()
+	}
+}
+
 // lostQuorum reports whether a leader has waited long enough for a quorum.
 func (g *Group) lostQuorum() bool {
 	voters, with := g.log.configuration().voters, 0

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // partedWorld has gone on from two old disks, and has cut its logs. It returns c's latest folder, and the writes in its log that the shard lacks.
@@ -141,4 +143,89 @@ func TestDamagedSamplesWithoutALogAreSetAsideBeforeARefill(t *testing.T) {
 			require.Len(t, c.aside, 1)
 		})
 	}
+}
+
+// sleepThroughAMove wakes a leader beside two old disks, and kills all three before it has saved that its first write
+// was committed. It reports whether the write is kept when the store then hears of the move.
+func sleepThroughAMove(t *testing.T, clockStops bool) (kept bool) {
+	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+	w.manyHistories = true
+	w.listAllBut("d", "e", "f")
+	first, oldB, oldC := a.layout, b.disk.clone(), c.disk.clone()
+	w.run(time.Second)
+	leader := a.process.group(0)
+	a.process.busyUntil = w.time + 10*time.Second
+	w.isolate("a", true, true)
+	w.removed, w.shards = nil, [][]string{{"d", "e", "f"}, w.shards[1], w.shards[2]}
+	for _, s := range w.stores[1:] {
+		s.readTopology()
+	}
+	w.until("the shard has left", 9*time.Second, func() bool { return b.process.group(0) == nil && c.process.group(0) == nil })
+	w.run(a.process.busyUntil - w.time - 2*tick)
+	b.layout, c.layout = first, first
+	b.restartWith(oldB)
+	c.restartWith(oldC)
+	delete(w.cut, [2]string{"a", "b"})
+	delete(w.cut, [2]string{"b", "a"})
+	require.True(t, leader.leads())
+	if clockStops {
+		a.process.started += 10 * time.Second
+	} else {
+		delete(w.cut, [2]string{"a", "c"})
+		delete(w.cut, [2]string{"c", "a"})
+	}
+	w.run(2 * tick)
+	acknowledged, sent := false, false
+	for start := w.time; !acknowledged; w.run(20 * time.Microsecond) {
+		require.Less(t, w.time-start, 10*time.Second)
+		if !sent && a.status(0).Leader {
+			sent = true
+			a.process.do(func() {
+				leader.propose([]byte("first"), func(_ uint64, _ any, err error) { acknowledged, sent = err == nil, false })
+			})
+		}
+	}
+	for _, s := range w.stores[:3] {
+		s.kill()
+	}
+	for range 8 { // each takes the shard's own stores to a later term
+		for _, s := range w.stores[3:] {
+			s.restartWith(s.disk)
+		}
+		w.run(2 * time.Second)
+	}
+	a.start()
+	clear(w.cut)
+	w.listAllBut()
+	w.until("a lets go", 10*time.Second, func() bool { return a.process.group(0) == nil })
+	return len(a.aside[0]) == 1 && w.writesOn(a.aside[0][0], 0)["first"]
+}
+
+// GU1.
+func TestALeaderThatSleptThroughAMoveLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	require.True(t, sleepThroughAMove(t, false))
+}
+
+func TestKnownALeaderWhoseClockStoodStillLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	kept := sleepThroughAMove(t, true)
+	known.Bug(t, "GU1", func(t known.T) { require.True(t, kept) })
+}
+
+func TestKnownACopyLoadsALogThatBeginsBeyondItsSamples(t *testing.T) {
+	t.Parallel()
+	w, _, _, c := busyWorld(t, 1)
+	w.diskBytes = 0
+	w.until("c has saved its samples", time.Minute, func() bool { return c.disk.machines[0].index > FoundingIndex })
+	old := c.disk.machines[0]
+	w.until("c has cut its log", time.Minute, func() bool { return c.process.group(0).log.base.index > old.index })
+	c.kill()
+	c.disk.machines[0] = old
+	writes := w.committedOn(c.disk, 0)
+	w.isolate("c", true, true)
+	c.start()
+	c.process.do(func() { c.process.group(0).giveWay(notShown, configuration{}) })
+	w.until("c has made a copy", time.Second, func() bool { return len(c.aside[0]) == 1 })
+	known.Bug(t, "GU5", func(t known.T) { require.Len(t, w.writesOn(c.aside[0][0], 0), len(writes)) })
 }

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -76,6 +79,23 @@ func (n *Node) closeSnapshot(_ context.Context, request []byte) ([]byte, error) 
 	return nil, err
 }
 
+// restoringFile marks a folder whose samples are those of a restore that has not finished.
+const restoringFile = "restore.unfinished"
+
+// beginRestore refuses a folder that has any other samples. They may be all that is left of a store.
+func beginRestore(dir string) error {
+	mark := filepath.Join(dir, restoringFile)
+	if _, err := os.Stat(mark); err == nil {
+		return nil
+	}
+	if paths, err := samplesDirs(dir); err != nil {
+		return err
+	} else if len(paths) > 0 {
+		return fmt.Errorf("%s holds %s, which may have samples that the backup lacks: move it away, or choose an empty folder", dir, filepath.Base(paths[0]))
+	}
+	return cmp.Or(os.MkdirAll(dir, 0o755), os.WriteFile(mark, nil, 0o644), fsync.Path(dir))
+}
+
 // Restore makes the data folder of one store from snapshots. fill puts the files of a shard's
 // snapshot into a new folder. bases are those of all shards.
 // If it fails, the folder is as it was.
@@ -90,6 +110,9 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 	if err := checkNotFounded(dir); err != nil {
 		return err
 	}
+	if err := beginRestore(dir); err != nil {
+		return err
+	}
 	made := []string{RaftDir(dir)}
 	defer func() {
 		if err != nil {
@@ -97,6 +120,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 				err = errors.Join(err, os.RemoveAll(path))
 			}
 		}
+		err = errors.Join(err, os.Remove(filepath.Join(dir, restoringFile)))
 	}()
 	for _, held := range t.ShardsOn(name) {
 		target := SamplesDir(dir, held)

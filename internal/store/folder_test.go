@@ -58,6 +58,24 @@ func TestInitRefusesWhatARestoreHasLeft(t *testing.T) {
 	require.ErrorContains(t, shard.Found(SamplesDir(dir, 1)), "already holds a shard")
 }
 
+// GU2.
+func TestRestoreReplacesOnlyWhatARestoreHasLeft(t *testing.T) {
+	dir, killed, layout := t.TempDir(), t.TempDir(), layOut(t, 3)
+	restore := func(dir string) error {
+		return Restore(dir, layout, "store-0", make([][]byte, 3), func(int, string) error {
+			_ = os.CopyFS(killed, os.DirFS(dir))
+			return os.ErrDeadlineExceeded
+		})
+	}
+	require.ErrorIs(t, restore(dir), os.ErrDeadlineExceeded)
+	require.DirExists(t, SamplesDir(killed, 0))
+	require.ErrorIs(t, restore(killed), os.ErrDeadlineExceeded, "it may be run again")
+
+	require.NoError(t, shard.Found(SamplesDir(dir, 0)))
+	require.ErrorContains(t, restore(dir), "holds shard-0")
+	require.False(t, samples.LacksCheckpoint(SamplesDir(dir, 0)))
+}
+
 func TestFolderOfAnotherStoreIsRefused(t *testing.T) {
 	dir, layout := t.TempDir(), layOut(t, 3)
 	require.NoError(t, Init(dir, layout, "store-0"))

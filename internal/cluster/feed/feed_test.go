@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -132,6 +133,24 @@ func TestNoReadFollowsAJumpOfTheClockUnchecked(t *testing.T) {
 		require.NoError(t, coverAfter(0))
 		require.ErrorContains(t, coverAfter(-3*time.Minute), "off the stores'")
 		require.NoError(t, coverAfter(0))
+	})
+}
+
+// GU4. The store on the node's own machine has jumped with it, and is the first to answer.
+func TestOneStoreDoesNotVouchForAClockThatHasJumped(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var shift atomic.Int64
+		now := func() time.Time { return time.Now().Add(time.Duration(shift.Load())) }
+		p := Progress{Serving: true, SafeTime: time.Now().UnixMilli()}
+		w, _ := watch(t, now, p, p, p)
+		time.Sleep(time.Second + pollTime/4)
+		shift.Store(int64(-3 * time.Minute))
+		w.mu.Lock()
+		near := w.stores[0]
+		near.wall, near.heardAt, near.skew = w.Wall(), monotonic.Now(), 0
+		w.mu.Unlock()
+		_, _, err := w.Cover(t.Context(), 0, 0, 0)
+		require.ErrorContains(t, err, "off the stores'")
 	})
 }
 

@@ -468,7 +468,7 @@ func (w *Watcher) build(now time.Time) *View {
 	v.Seal, v.SealBound = w.seal(common, now)
 	v.sealDue = w.ledger.leaptTo
 	if slices.Sort(skews); len(skews) > 0 {
-		v.skew, v.skewUnknown = skews[len(skews)/2], false
+		v.skew = skews[len(skews)/2]
 	}
 	if slices.Sort(clocks); len(clocks) > 0 {
 		v.clock = time.UnixMilli(clocks[len(clocks)/2])

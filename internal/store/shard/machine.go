@@ -475,6 +475,12 @@ func (m *Machine) Restore(dir string) error {
 	if m.partsFrom(dir) {
 		return replica.ErrDiverged
 	}
+	// Without a manifest, what a crash leaves of the new files would pass for damaged samples, and be set aside.
+	if samples.LacksCheckpoint(m.config.Dir) && m.Durable() == 0 && !m.Unloaded() {
+		if err := m.Clear(); err != nil {
+			return err
+		}
+	}
 	return markCorrupt(m.replace(func() error { return m.db.Restore(dir) }))
 }
 
