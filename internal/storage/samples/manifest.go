@@ -108,7 +108,10 @@ func readManifestOrNone(dir string) (*manifest, error) {
 // files would otherwise be deleted as leftovers. They may be the last copy.
 func checkUnused(dir string) error {
 	entries, err := os.ReadDir(dir)
-	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return slices.Contains(suffixes, filepath.Ext(e.Name())) }) {
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
+		ext := filepath.Ext(e.Name())
+		return ext != manifestSuffix && slices.Contains(suffixes, ext)
+	}) {
 		return &CorruptError{Path: filepath.Join(dir, manifestName), Reason: "it is missing, though the folder has files of samples"}
 	}
 	return err

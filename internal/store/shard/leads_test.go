@@ -66,6 +66,8 @@ func TestARefillThatIsCutShortLeavesNoDamagedSamples(t *testing.T) {
 	require.NoError(t, err)
 	spans, err := filepath.Glob(filepath.Join(snapshot, "*.spans"))
 	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(dir, 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "manifest.0.manifest"), nil, 0o644)) // from an earlier crash
 	m := open(t, dir, testLimits)
 	obstacle := filepath.Join(dir, filepath.Base(spans[0]))
 	require.NoError(t, os.MkdirAll(filepath.Join(obstacle, "full"), 0o755))
