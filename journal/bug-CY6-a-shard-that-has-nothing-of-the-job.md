@@ -10,7 +10,7 @@
 With `-ha.pairs 60`, none of its 240 healthy stories counts a pod twice, and none of 480 loses what P42 keeps. Without the fix, all four of its healthy stories fail.
 On eight shards, with eight jobs of one pod that is replaced every 70 s, `count(up)` differed from the best sender's at 53 of 209 steps for two Prometheus servers, and at 19 for two vmagents. Now it does at none.
 
-**Open** in two cases. `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup` is expected to fail.
+**Open** in two cases. `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup` and `TestKnownAStandbyWaitsWhereItHadTheJobLast` are expected to fail.
 
 - The shard has no scraped series of the group, so the standby is a lone sender to it. A query node knows no better, since each sender may have its own.
   Series without an `instance` do not count: that was tried, and lost lone samples in 9 of the 200 stories of `TestEverySeriesEnds`. `ha-churn` has only such series, so it can still fail.

@@ -228,22 +228,23 @@ func decodeTarget(d *wire.Decoder, hash func() uint64) *target {
 // sight of the series, so one that only a standby has loses its first reach and no more.
 type wait struct {
 	from, through int64
-	first, last   write.Sender // of those two samples
-	step          int64        // the first that either has made, or 0. The series may be scraped more often than its target or its job.
+	step          int64 // the shortest from a sender's first sample to another of its own, or 0. The series may be scraped more often than its target or its job.
+	firsts        [3]first
 }
+
+// A first is the low bits of a sender, which are never 0, and of the time of its first sample in a wait.
+type first struct{ sender, t uint32 }
 
 // extend takes in an offer, and reports whether the wait lasts. A stale marker begins none, and ends none.
 func (w *wait) extend(o offer, reach int64) bool {
-	switch {
-	case o.marker:
-	case *w == wait{}:
-		*w = wait{from: o.t, through: o.t, first: o.sender, last: o.sender}
-	case o.t < w.from:
-		w.learn(o)
-		w.from, w.first = o.t, o.sender
-	case o.t > w.through:
-		w.learn(o)
-		w.through, w.last = o.t, o.sender
+	if !o.marker {
+		if *w == (wait{}) {
+			w.from, w.through = o.t, o.t
+		}
+		w.from, w.through = min(w.from, o.t), max(w.through, o.t)
+		if step := w.stepTo(o); step > 0 && (w.step == 0 || step < w.step) {
+			w.step = step
+		}
 	}
 	if w.step > 0 {
 		reach = min(reach, overdueAfter(w.step))
@@ -251,25 +252,36 @@ func (w *wait) extend(o offer, reach int64) bool {
 	return *w != wait{} && w.through-w.from <= reach
 }
 
-func (w *wait) learn(o offer) {
-	switch {
-	case w.step > 0:
-	case o.sender == w.first:
-		w.step = max(o.t-w.from, w.from-o.t)
-	case o.sender == w.last:
-		w.step = max(o.t-w.through, w.through-o.t)
+// stepTo returns how far an offer is from its sender's first. With a sender that it has no room for, a wait lasts only safeReach.
+func (w *wait) stepTo(o offer) int64 {
+	for i := range w.firsts {
+		f := &w.firsts[i]
+		if f.sender == 0 {
+			*f = first{uint32(o.sender), uint32(o.t)}
+		}
+		if f.sender == uint32(o.sender) {
+			step := int64(int32(uint32(o.t) - f.t))
+			return max(step, -step)
+		}
 	}
+	return safeReach - scrapeSlack
 }
 
 func (w wait) encode(out *wire.Encoder) {
 	out.Varint(w.from)
 	out.Varint(w.through - w.from)
-	out.Uvarint(uint64(w.first))
-	out.Uvarint(uint64(w.last))
 	out.Varint(w.step)
+	for _, f := range w.firsts {
+		out.Uvarint(uint64(f.sender)<<32 | uint64(f.t))
+	}
 }
 
 func decodeWait(d *wire.Decoder) wait {
 	from := d.Varint()
-	return wait{from, from + d.Varint(), write.Sender(d.Uvarint()), write.Sender(d.Uvarint()), d.Varint()}
+	w := wait{from: from, through: from + d.Varint(), step: d.Varint()}
+	for i := range w.firsts {
+		both := d.Uvarint()
+		w.firsts[i] = first{uint32(both >> 32), uint32(both)}
+	}
+	return w
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -307,4 +309,67 @@ func TestAHealthyPairKeepsItsSenderThroughAShortOutage(t *testing.T) {
 	require.Equal(t, []write.Reason{write.Standby}, l.send("b", "x", last+12*second))
 	require.Equal(t, []write.Reason{write.TakeoverWaits}, l.send("b", "x", last+17*second))
 	require.Equal(t, []write.Reason{write.Accepted, write.Accepted}, l.send("a", "x", last+5*second, last+10*second))
+}
+
+// IU1. The shard's other job is scraped every five minutes, and this one every 10 s. Each story ends with the second sample of some sender.
+func TestAWaitEndsInTimeWhicheverSendersFeedIt(t *testing.T) {
+	type sample struct {
+		sender string
+		at     int64
+	}
+	for name, story := range map[string][]sample{
+		"two take turns after a third":  {{"b", 0}, {"c", 13}, {"d", 16}, {"c", 23}},
+		"a backlog within the wait":     {{"b", 0}, {"c", 250}, {"b", 10}},
+		"another's backlog":             {{"b", 0}, {"c", 250}, {"d", 10}, {"d", 20}},
+		"the first step is a long hole": {{"b", 0}, {"b", 250}, {"b", 240}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			for at := int64(0); at < 2400; at += 300 {
+				for i, sender := range []string{"a", "b", "c", "d"} {
+					s.tell(sender, "i", "up", at+int64(i))
+				}
+			}
+			for i, o := range story {
+				require.Equal(t, i == len(story)-1, s.tell(o.sender, "quick/i", "x", 2110+o.at), o)
+			}
+		})
+	}
+}
+
+// IU1. What is dropped of one sender, but for its first sample, spans at most safeReach.
+func TestAWaitIsBoundedForAnySendersInAnyOrder(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var w wait
+		dropped := map[write.Sender][]int64{}
+		senders := 1 + random.IntN(8)
+		for _, n := range random.Perm(senders * 30) {
+			o := offer{sender: write.SenderOf("g", string(rune('a'+n%senders))), t: hour + int64(n/senders)*10*second + int64(n%senders)*second}
+			if w.extend(o, hour) {
+				dropped[o.sender] = append(dropped[o.sender], o.t)
+			}
+		}
+		for _, times := range dropped {
+			if rest := times[1:]; len(rest) > 0 {
+				require.LessOrEqual(t, slices.Max(rest)-slices.Min(rest), int64(safeReach), seed)
+			}
+		}
+	}
+}
+
+// The job's last pod on this shard ended while the better sender was away. A job that only the standby has looks the same.
+func TestKnownAStandbyWaitsWhereItHadTheJobLast(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 90)
+	for at := int64(0); at < 150; at += 15 {
+		if at < 90 {
+			s.tell("a", "shared/old", "x", at)
+		}
+		require.Equal(t, at >= 90, s.tell("b", "shared/old", "x", at+7), at)
+	}
+	require.True(t, s.tell("b", "shared/old", "x", -157))
+	s.scrapes("up", 300, 900)
+	require.False(t, s.tell("b", "other/new", "x", 607))
+	known.Bug(t, "CY6", func(t known.T) { require.False(t, s.tell("b", "shared/new", "x", 607)) })
 }
