@@ -10,5 +10,4 @@
 
 **Cost.** Beside a query node that is down, a start takes 0.1 s longer, and a shard that has stood still for over 2 s is heard of 0.1 s later.
 
-**What stays** is part of H19: the node serves until a late memory comes, and for good if none does in 5 s. Of two memories that have parted it takes the first,
-so a new node may follow one that has missed a loss, or refuse a sound shard with one that has kept its file after a loss was accepted.
+**What stays** is part of H19: the node serves until a late memory comes, and for good if none does in 5 s. For two memories that have parted, see [HT1](bug-HT1-two-memories-that-have-parted.md) and [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md).

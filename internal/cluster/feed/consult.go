@@ -101,7 +101,20 @@ func (w *Watcher) takeOver(theirs map[int]memory, asked []memory) {
 		if m.laterThan(own) || misled && m.laterThan(asked[shard]) {
 			w.recalled[shard] = m.after(w.witnessed[shard])
 			w.witnessed[shard] = w.recalled[shard]
+		} else if w.recalled[shard].history != 0 && m.laterThan(asked[shard]) && !own.timeline.Reaches(m.timeline.End()) {
+			w.rivals[shard] = append(w.rivals[shard], m)
 		}
+	}
+}
+
+// weighRivals recalls a memory that has parted from the recalled one, if only that shows a replica to lack writes. So it does not matter which came first.
+func (w *Watcher) weighRivals(r Replica) {
+	lacks := func(m memory) bool {
+		return r.History == m.history && r.Timeline.Lacks(m.timeline) && !m.timeline.Reaches(r.Timeline.End())
+	}
+	rivals, own := w.rivals[r.Shard], w.recalled[r.Shard]
+	if i := slices.IndexFunc(rivals, lacks); i >= 0 && r.Serving && r.History == own.history && !lacks(own) {
+		w.recalled[r.Shard], rivals[i] = rivals[i].after(own), own
 	}
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 var everyNode = map[string]string{"store-0": "store-0", "store-1": "store-1", "store-2": "store-2", "query-0": "query-0", "query-1": "query-1"}
@@ -185,4 +187,52 @@ func TestALateMemoryIsTakenOnlyIfItShowsALoss(t *testing.T) {
 			require.Equal(t, c.taken, len(w.recalled) > 0)
 		})
 	}
+}
+
+// HT1. One of the others has missed the loss, and goes by the stores' log.
+func TestANewNodeRefusesALossWhicheverMemoryComesFirst(t *testing.T) {
+	lost, since := Timeline{{1, 5}}, Timeline{{1, 4}, {2, 1}}
+	for name, c := range map[string]struct {
+		told    []Timeline
+		refused bool
+	}{
+		"the loss comes first": {[]Timeline{lost, since}, true},
+		"the loss comes last":  {[]Timeline{since, lost}, true},
+		"nothing is lost":      {[]Timeline{since, {{1, 3}}, since}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w, own := newNodeThatIsTold(c.told...)
+				for _, s := range slices.Concat(own, own) {
+					hearLog(w, s, since)
+					require.False(t, c.refused && s.replicas[0].Serving)
+				}
+				require.Equal(t, c.refused, w.Loss() != nil)
+				require.Equal(t, c.refused, w.memories()[0].timeline.End() == lost.End(), "a restart must not forget it")
+			})
+		})
+	}
+}
+
+// One of the others has kept its file after a loss was accepted, or uses stores that the shard has left. It tells the same as one that has seen a loss.
+func TestKnownANewNodeServesBesideOneWithAStaleMemory(t *testing.T) {
+	var loss error
+	bubble.Test(t, func(t *testing.T) {
+		sound := Timeline{{1, 4}, {2, 1}}
+		w, own := newNodeThatIsTold(sound, Timeline{{1, 5}})
+		for _, s := range own {
+			hearLog(w, s, sound)
+		}
+		loss = w.Loss()
+	})
+	known.Bug(t, "HT2", func(t known.T) { require.NoError(t, loss) })
+}
+
+func newNodeThatIsTold(logs ...Timeline) (*Watcher, []*store) {
+	w, own, _ := watcherOfFour()
+	w.recalled = map[int]memory{}
+	for _, l := range logs {
+		w.takeOver(map[int]memory{0: {history: 1, root: 1, timeline: l}}, []memory{{}})
+	}
+	return w, own
 }

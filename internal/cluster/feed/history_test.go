@@ -21,7 +21,7 @@ func watcherOfFour() (w *Watcher, own []*store, left *store) {
 		now: time.Now, began: now, stores: append(own, left), placed: map[int][]*store{0: own}, shards: []Progress{{SafeTime: math.MinInt64}},
 		seals: []int64{math.MinInt64}, timelines: []Timeline{nil}, frontier: NewFrontier([]Timeline{nil}), histories: []uint64{0}, roots: []uint64{0}, ledger: newSealLedger(now),
 		witnessed: []memory{{}},
-		ancestors: map[int]string{}, parted: map[int]bool{},
+		ancestors: map[int]string{}, parted: map[int]bool{}, rivals: map[int][]memory{},
 	}, own, left
 }
 

@@ -123,6 +123,7 @@ func (w *Watcher) goBy(r Replica) {
 	w.timelines[r.Shard], w.histories[r.Shard], w.roots[r.Shard] = r.Timeline, r.History, r.Root
 	if m := w.recalled[r.Shard]; r.History != m.history || r.Timeline.Reaches(m.timeline.End()) || !m.timeline.Reaches(r.Timeline.End()) {
 		delete(w.recalled, r.Shard)
+		delete(w.rivals, r.Shard)
 		delete(w.parted, r.Shard)
 	}
 }

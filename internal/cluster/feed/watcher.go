@@ -61,6 +61,7 @@ type Watcher struct {
 	roots       []uint64         // and its Replica.Root
 	ancestors   map[int]string   // and see memory.ancestors
 	recalled    map[int]memory   // by shard, what it had heard before its start, or another query node has, until it hears as much
+	rivals      map[int][]memory // what other query nodes have heard instead of that
 	witnessed   []memory         // by shard, as much of all that as two stores have told it
 	parted      map[int]bool     // the shards that it has seen commit without that; see wentBack
 	generation  uint64           // how often it has had to forget all that
@@ -119,7 +120,7 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
 	w.timelines, w.histories = make([]Timeline, len(t.Shards)), make([]uint64, len(t.Shards))
 	w.roots, w.frontier = make([]uint64, len(t.Shards)), NewFrontier(w.timelines)
-	w.ancestors, w.parted = map[int]string{}, map[int]bool{}
+	w.ancestors, w.parted, w.rivals = map[int]string{}, map[int]bool{}, map[int][]memory{}
 	w.recalled, w.witnessed = map[int]memory{}, make([]memory, len(t.Shards))
 	if memoryPath != "" {
 		maps.Copy(w.recalled, recall(memoryPath, t))
