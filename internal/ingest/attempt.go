@@ -92,7 +92,7 @@ func (l *shardQueue) encode(parts []*part) []byte {
 	return batch.B
 }
 
-// hedge sends a batch to the leader and, once that link is stuck, by way of each
+// hedge sends a batch to the leader and, once that link is stuck or clogged, by way of each
 // follower too: after a few lost packets TCP waits for seconds. A leader that is
 // only busy still answers pings, and so gets no copies to add to its work.
 func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, error) {
@@ -117,7 +117,7 @@ func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, er
 	probe := time.NewTicker(probeInterval)
 	defer probe.Stop()
 	for silence, relayed := leader.Overdue(), false; ; {
-		if !relayed && silence >= patience+4*peers.Delay() {
+		if !relayed && (silence >= patience+4*peers.Delay() || leader.Clogged()) {
 			relayed = true
 			for _, name := range l.router.holders(l.shard) {
 				if name != leader.Name() {
@@ -132,6 +132,7 @@ func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, er
 			}
 		case <-probe.C:
 			silence = leader.Silence()
+			leader.Echo()
 		}
 	}
 }

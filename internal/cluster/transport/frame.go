@@ -8,6 +8,7 @@
 //
 //	call.go       calls, alone or in a [Batch]
 //	health.go     the one place that judges whether a peer answers
+//	clog.go       whether the link to a peer that does is too slow to use
 //	handshake.go  who may open a link, and which version of the protocol it speaks
 //	link.go       the dialling end of a link; serverlink.go is the other end
 //	outbox.go     writes frames; frame.go reads them
@@ -113,7 +114,7 @@ type frameReader struct {
 	// shareOf returns what holds the smaller bodies of a method's calls. It may be nil.
 	shareOf func(method string) *budget.Share
 	// heard is called whenever bytes arrive.
-	heard func()
+	heard func(bytes int)
 	// handle takes the frames that arrived together. It may keep their bodies, and releases them.
 	handle func([]frame)
 
@@ -142,7 +143,7 @@ func (r *frameReader) Read(b []byte) (int, error) {
 	r.deliver()
 	n, err := r.conn.Read(b)
 	if n > 0 {
-		r.heard()
+		r.heard(n)
 	}
 	return n, err
 }

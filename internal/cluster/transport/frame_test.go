@@ -36,7 +36,7 @@ func FuzzFrames(f *testing.F) {
 				between = nil
 			}
 			conn := io.MultiReader(bytes.NewReader(first), bytes.NewReader(between), bytes.NewReader(second))
-			reader := frameReader{conn: conn, pool: pool, heard: func() {}, handle: handle}
+			reader := frameReader{conn: conn, pool: pool, heard: func(int) {}, handle: handle}
 			require.Error(t, reader.run())
 		}
 		g := newServerLink(server, certs.Subject{})

@@ -116,7 +116,8 @@ func (p *Peer) expectSign() {
 	}
 }
 
-func (p *Peer) heard(l *link) {
+func (p *Peer) heard(l *link, bytes int) {
+	p.received.Add(int64(bytes))
 	now := p.uptime()
 	if p.heardAt.Store(now); p.askedAt.Load() == 0 {
 		return

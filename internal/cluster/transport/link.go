@@ -54,7 +54,7 @@ func (l *link) run() error {
 		return err
 	}
 	go func() { l.fail(l.outbox.drain(l.ctx, conn)) }()
-	reader := frameReader{conn: conn, pool: peers.Memory, heard: func() { l.peer.heard(l) }, handle: l.handle}
+	reader := frameReader{conn: conn, pool: peers.Memory, heard: func(bytes int) { l.peer.heard(l, bytes) }, handle: l.handle}
 	return reader.run()
 }
 

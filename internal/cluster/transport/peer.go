@@ -71,7 +71,9 @@ type Peer struct {
 	peers *Peers
 	name  string
 
-	stuck atomic.Bool
+	stuck    atomic.Bool
+	received atomic.Int64 // bytes, on all its links
+	echo     echoState
 
 	// Readings of uptime, in nanoseconds.
 	heardAt     atomic.Int64 // the last bytes

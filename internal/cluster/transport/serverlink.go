@@ -60,13 +60,13 @@ func (sl *serverLink) serve(conn net.Conn, abort func()) {
 		}
 	})
 	var extended time.Time
-	heard := func() {
+	heard := func(int) {
 		if time.Since(extended) > time.Second {
 			extended = time.Now()
 			_ = conn.SetDeadline(extended.Add(deafAfter)) // if that fails, so does the next read
 		}
 	}
-	heard()
+	heard(0)
 	reader := frameReader{conn: conn, pool: sl.server.Memory, trusted: sl.role == sl.server.id.Role, shareOf: sl.server.shareOf, heard: heard, handle: sl.handle}
 	_ = reader.run()
 	close(sl.resident)
@@ -231,6 +231,8 @@ func (sl *serverLink) run(c call) (reply []byte, err error) {
 	switch {
 	case c.refused != nil:
 		return nil, c.refused
+	case c.method == "": // an echo
+		return nil, nil
 	case h == nil:
 		return nil, failure.New(failure.Unavailable, "%s has no method %q; it has %s", sl.server.id.Node, c.method, strings.Join(sl.server.methods(), ", "))
 	case !sl.mayUse(c.method):

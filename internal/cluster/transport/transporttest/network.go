@@ -9,7 +9,10 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/test/bufconn"
 )
@@ -44,4 +47,34 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, errors.New("connection refused")
 	}
 	return l.DialContext(ctx)
+}
+
+// A Throttle slows down what connections bring, once it is set. It is ready as its zero value.
+type Throttle struct{ on atomic.Bool }
+
+// Set has them bring one byte every 30 ms, which is too short to count as silence.
+func (t *Throttle) Set(on bool) { t.on.Store(on) }
+
+// Dial is n.Dial, and throttles the connections to some addresses.
+func (t *Throttle) Dial(n *Network, addresses ...string) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := n.Dial(ctx, address)
+		if err == nil && slices.Contains(addresses, address) {
+			conn = throttledConn{conn, t}
+		}
+		return conn, err
+	}
+}
+
+type throttledConn struct {
+	net.Conn
+	throttle *Throttle
+}
+
+func (c throttledConn) Read(b []byte) (int, error) {
+	if c.throttle.on.Load() {
+		time.Sleep(30 * time.Millisecond)
+		b = b[:min(len(b), 1)]
+	}
+	return c.Conn.Read(b)
 }
