@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,11 +11,51 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
+	"github.com/fanoutdb/fanout/test/known"
 )
+
+// startPair starts stores with some series, and two query nodes. slow has the nodes whose links to each of those are throttled.
+func startPair(t *testing.T, throttle *transporttest.Throttle, slow map[string][]string) (nodes []*Node) {
+	c := storetest.Start(t)
+	layout := *c.Layout
+	layout.Nodes = slices.Clone(layout.Nodes[:len(c.Stores)])
+	for _, name := range []string{"query-0", "query-1"} {
+		layout.Nodes = append(layout.Nodes, topology.Node{Name: name, Role: topology.Query, Zone: "a", RPC: name})
+	}
+	for _, node := range layout.WithRole(topology.Query) {
+		id := transport.Identity{Cluster: layout.Cluster, Role: topology.Query, Node: node.Name}
+		peers, server := transport.NewPeers(id, &layout), transport.NewServer(id)
+		peers.Dial = throttle.Dial(&c.Network, slow[node.Name]...)
+		n := New(Config{Name: node.Name, Topology: &layout, Peers: peers, Server: server, CacheBytes: 1 << 24, Now: time.Now})
+		go server.Serve(c.Network.Listen(node.RPC))
+		t.Cleanup(func() { server.Close(); n.Close(); peers.Close(); time.Sleep(time.Second) })
+		nodes = append(nodes, n)
+	}
+	require.Eventually(t, func() bool { return nodes[0].Ready() && nodes[1].Ready() }, time.Minute, 10*time.Millisecond)
+	for n := range 50 {
+		writeOne(t, c, n, time.Now().Add(-time.Minute), write.Origin{})
+	}
+	return nodes
+}
+
+// askPanels asks for so many subjects that either node owns some, and returns the longest wait.
+func askPanels(ctx context.Context, n *Node) (longest time.Duration, _ error) {
+	end := time.Now().Truncate(time.Second).UnixMilli()
+	for i := range 16 {
+		began := time.Now()
+		if _, err := n.Query(ctx, Request{Text: fmt.Sprintf(`m{n!="x%d"}`, i), Start: end - 100_000, End: end, Step: 1000}, nil); err != nil {
+			return 0, err
+		}
+		longest = max(longest, time.Since(began))
+	}
+	return longest, nil
+}
 
 // AV2 and AV3.
 func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
@@ -24,39 +65,31 @@ func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				c := storetest.Start(t)
-				layout := *c.Layout
-				layout.Nodes = slices.Clone(layout.Nodes[:len(c.Stores)])
-				for _, name := range []string{"query-0", "query-1"} {
-					layout.Nodes = append(layout.Nodes, topology.Node{Name: name, Role: topology.Query, Zone: "a", RPC: name})
-				}
 				var throttle transporttest.Throttle
-				var nodes []*Node
-				for _, node := range layout.WithRole(topology.Query) {
-					id := transport.Identity{Cluster: layout.Cluster, Role: topology.Query, Node: node.Name}
-					peers, server := transport.NewPeers(id, &layout), transport.NewServer(id)
-					peers.Dial = throttle.Dial(&c.Network, slow[node.Name]...)
-					n := New(Config{Name: node.Name, Topology: &layout, Peers: peers, Server: server, CacheBytes: 1 << 24, Now: time.Now})
-					go server.Serve(c.Network.Listen(node.RPC))
-					t.Cleanup(func() { server.Close(); n.Close(); peers.Close(); time.Sleep(time.Minute) })
-					nodes = append(nodes, n)
-				}
-				require.Eventually(t, func() bool { return nodes[0].Ready() && nodes[1].Ready() }, time.Minute, 10*time.Millisecond)
-				for n := range 50 {
-					writeOne(t, c, n, time.Now(), write.Origin{})
-				}
-				time.Sleep(2 * time.Minute)
-				end := time.Now().Truncate(time.Second).UnixMilli()
-
+				nodes := startPair(t, &throttle, slow)
 				throttle.Set(true)
 				defer throttle.Set(false)
-				for i := range 16 { // each is a subject of its own, and so either node owns some
-					began := time.Now()
-					_, err := nodes[0].Query(t.Context(), Request{Text: fmt.Sprintf(`m{n!="x%d"}`, i), Start: end - 100_000, End: end, Step: 1000}, nil)
-					require.NoError(t, err)
-					require.Less(t, time.Since(began), 2*time.Second)
-				}
+				longest, err := askPanels(t.Context(), nodes[0])
+				require.NoError(t, err)
+				require.Less(t, longest, 2*time.Second)
+				require.Greater(t, longest, time.Second, "the other node owns none")
 			})
 		})
 	}
+}
+
+func TestKnownAnOwnersFullQueueRefusesNobodyElseBesideIdleStores(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes := startPair(t, new(transporttest.Throttle), nil)
+		for class := range scatter.Classes {
+			for range 200 { // as reads that wait on slow links do
+				go nodes[1].queue.Admit(t.Context(), &admit.Request{Arrived: time.Now()}, class, nil)
+			}
+		}
+		time.Sleep(time.Second)
+		known.Bug(t, "AV4", func(k known.T) {
+			_, err := askPanels(t.Context(), nodes[0])
+			require.NoError(k, err)
+		})
+	})
 }
