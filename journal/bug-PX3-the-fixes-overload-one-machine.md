@@ -31,6 +31,19 @@ The first two include misses of the processor's cache that any read would have. 
 
 **Tried.** Sectors of 512 and 256 bytes alone gained nothing: looking up the shared copies then cost what copying had. Half as much room for those copies saved no memory that could be measured.
 
+Three smaller changes were then measured at `fd3a46f`, and none was kept. These are the stores' CPU seconds in 20 s of `week` on `small`, with the late region, 100 panels and 150 rules a second,
+and `--memory-limit 144MiB`. Each column is three clusters side by side on four cores:
+
+| | | | | |
+| --- | --- | --- | --- | --- |
+| unchanged | 12.5 | 12.5 | 12.1 | 12.9 |
+| a table keeps two lines, since an item is often read with its neighbour | 12.0 | 12.2 | | |
+| that, and prefetching whole sectors and their checksums, not the parts of a chunk that a decoder wants | 12.2 | 12.0 | 12.8 | 13.1 |
+| both, and prefetching a batch's lines of tables | | | 12.2 | 12.9 |
+
+Unchanged, 8% went to lines and 8 to 11% to copies of chunks and cells, of which their checksums were under 3%. The rest is mostly waiting for memory, and much of what the changes saved there went to the prefetches instead.
+About half of those copies were of cells, which are read whole, so verifying less of a chunk could save at most about 4% here. `medium` was not tried again.
+
 **Not tried.**
 
 - A chunk is copied whole, even for its last five minutes. To verify only what a decoder touches would change every decoder.
