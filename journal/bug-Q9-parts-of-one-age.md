@@ -54,6 +54,8 @@ So the door was a store that is away, which stopped all catching up. The tiny bu
 Eight other faults (seeds 7130 to 7137, `--strict`) then had none in 63,922 answers.
 
 **Test.** `query.TestReadsHaveEachWriteWhileAnyOneStoreIsAway`, `TestAReadThatHasCaughtUpGoesToAReplicaThatHasToo`, `TestReadsCatchUpAsSoonAsAllStoresAreBackFromAPause` and `TestARatioThatAWriteOvertakesIsEvaluatedAgain`; `feed.TestRoundsAreSpacedAfterABurst`. `test/faults` bounds such answers.
+Those bounds are far from both sides. In eight runs on shared cores, five with the race detector, at most 5 of 9,000 answers lacked a sample with a store away (90 may), and 78 to 95% had caught up in `pause-query` (half must).
+With catching up taken out it was 245 of 8,595, and 11%.
 
 **Cost.** A node that is not busy, but gets over 125 reads a second for long, adds up to 8 ms to each. A strong read has one more round trip, and so has a ratio. A ratio over the present, beside senders that never pause, is evaluated four times to no avail.
 A busy node does none of this.
