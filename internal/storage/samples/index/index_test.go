@@ -3,6 +3,7 @@ package index
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -112,4 +113,24 @@ func TestSetAgreesWithAList(t *testing.T) {
 		require.True(t, slices.Equal(want, slices.Collect(set.between(first, last))))
 		require.True(t, len(want) == 0 || set.atMost(first, last) >= len(want))
 	}
+}
+
+// Each of the other file's series is proven by its digest, and the new segment would give them sound checksums.
+func TestAMergeTakesNoSeriesOfAFileThatOverwritesItsInput(t *testing.T) {
+	dir := t.TempDir()
+	for _, name := range []string{"a", "b"} {
+		var b Builder
+		b.Add(0, AppendKey(nil, labels.FromStrings("i", name)))
+		require.NoError(t, b.Write(filepath.Join(dir, name)))
+	}
+	own, err := OpenSegment(filepath.Join(dir, "a"))
+	require.NoError(t, err)
+	defer own.Release()
+	foreign, err := os.ReadFile(filepath.Join(dir, "b"))
+	require.NoError(t, err)
+	_, err = Merge(filepath.Join(dir, "merged"), []*SegmentFile{own}, nil, func(ID) bool {
+		require.NoError(t, os.WriteFile(own.Path(), foreign, 0o644))
+		return true
+	})
+	require.ErrorAs(t, err, new(*mapped.CorruptError))
 }

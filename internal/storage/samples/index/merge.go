@@ -23,11 +23,11 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 			written, err = false, fmt.Errorf("a merge of the index panicked: %v\n%s", cause, debug.Stack())
 		}
 	}()
+	if err := verify(files); err != nil {
+		return false, err
+	}
 	var inputs []*tables
 	for _, f := range files {
-		if err := f.Verify(); err != nil {
-			return false, err
-		}
 		inputs = append(inputs, &f.unverified)
 	}
 	for _, r := range recent {
@@ -44,10 +44,8 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 		}
 		// A second merge, in other files, would not be misread in the same way. It needs no more memory than the first.
 		scratch.Free()
-		for _, f := range files {
-			if err := f.Verify(); err != nil { // which reads it ahead again
-				return err
-			}
+		if err := verify(files); err != nil { // which reads them ahead again
+			return err
 		}
 		if t, err = merge(inputs, keep, scratch); t == nil {
 			return cmp.Or(err, mapped.ErrMisread)
@@ -57,7 +55,19 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 		}
 		return nil
 	})
-	return written, err
+	if err != nil {
+		return false, err
+	}
+	return written, verify(files) // a digest proves a series, but not that it is this file's
+}
+
+func verify(files []*SegmentFile) error {
+	for _, f := range files {
+		if err := f.Verify(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A source is an input of a merge. Only its ids, pairs, rows and digests are read.
