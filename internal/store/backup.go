@@ -131,7 +131,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		if err := fill(held, target); err != nil {
 			return err
 		}
-		if err := shard.NoteRestored(target, held); err != nil {
+		if err := shard.NoteRestored(target, shard.Owner{Cluster: t.Cluster, Shard: held}); err != nil {
 			return err
 		}
 	}

@@ -119,7 +119,7 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) openMachine(id int) (replica.Machine, error) {
 	machine, err := shard.Open(shard.Config{
-		Shard:    id,
+		Owner:    shard.Owner{Cluster: n.config.Topology.Cluster, Shard: id},
 		Dir:      SamplesDir(n.config.Dir, id),
 		Settings: func() settings.Settings { return n.firstSettings(id) },
 		OnSettings: func(settings.Settings) {

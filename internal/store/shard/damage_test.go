@@ -144,6 +144,52 @@ func TestAnotherShardsFolderIsSetAside(t *testing.T) {
 	require.Equal(t, []string{"a@0=1"}, contents(t, kept))
 }
 
+func TestAnotherClustersFolderIsSetAsideUnlessItWasRestored(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.write(float("a", epoch, 1))
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.Close())
+	config, aside := l.config, filepath.Join(t.TempDir(), "aside")
+	config.Cluster, config.SetAside = "other", func(folder string) (string, error) { return aside, os.Rename(folder, aside) }
+	m, err := Open(config)
+	require.NoError(t, err)
+	defer m.Close()
+	require.Zero(t, m.Durable())
+
+	require.ErrorContains(t, NoteRestored(aside, Owner{"other", 1}), "another shard")
+	require.NoError(t, NoteRestored(aside, config.Owner))
+	config.Dir, config.SetAside = aside, nil
+	restored, err := Open(config)
+	require.NoError(t, err)
+	defer restored.Close()
+	require.Equal(t, []string{"a@0=1"}, contents(t, restored))
+}
+
+// The replica would otherwise judge its peers by the other shard's past, and give way to them.
+func TestAReloadTakesNothingOfAnotherShardsFolder(t *testing.T) {
+	l, other := newLeader(t, testLimits), newLeader(t, testLimits)
+	other.config.Shard = 1
+	l.write(float("a", epoch, 1))
+	other.write(float("b", epoch, 2))
+	other.write(float("b", epoch+1, 2))
+	checkpoint(t, l.Machine)
+	checkpoint(t, other.Machine)
+	require.NoError(t, other.Close())
+	exchange := func() {
+		a, b, between := l.config.Dir, other.config.Dir, filepath.Join(t.TempDir(), "between")
+		require.NoError(t, errors.Join(os.Rename(a, between), os.Rename(b, a), os.Rename(between, b)))
+	}
+	durable, trace := l.Durable(), l.Trace()
+	exchange()
+	require.ErrorContains(t, l.Reload(), "another shard")
+	require.Equal(t, durable, l.Durable())
+	require.Equal(t, trace, l.Trace())
+
+	exchange()
+	require.NoError(t, l.Reload())
+	require.Equal(t, []string{"a@0=1"}, contents(t, l.Machine))
+}
+
 // Whoever met the damage may have been an Apply, which has then numbered series as no other replica does.
 func TestALeaderThatHasMetDamageMakesNoEntry(t *testing.T) {
 	l := newLeader(t, testLimits)

@@ -50,14 +50,16 @@ func Found(dir string) error {
 }
 
 // NoteRestored checks the files that a backup has put in dir. It drops the shard's
-// timeline, since caches may hold what came after the backup.
-func NoteRestored(dir string, shard int) error {
+// timeline, since caches may hold what came after the backup. The backup may be another cluster's.
+func NoteRestored(dir string, owner Owner) error {
 	db, err := samples.Open(dir, samples.Options{})
 	if err != nil {
 		return err
 	}
-	m := &Machine{config: Config{Shard: shard, Dir: dir, OnSettings: func(settings.Settings) {}, Logger: slog.New(slog.DiscardHandler)}, db: db, limiter: limiter{db: db}}
-	if err = m.load(); err == nil {
+	m := &Machine{config: Config{Owner: owner, Dir: dir, OnSettings: func(settings.Settings) {}, Logger: slog.New(slog.DiscardHandler)}, db: db, limiter: limiter{db: db}}
+	meta := db.Checkpoint().Meta
+	owner.Cluster = decodeOwner(wire.NewDecoder(meta)).Cluster
+	if err = cmp.Or(owner.check(dir, meta), m.load()); err == nil {
 		m.timeline.reset(0, nil)
 		db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
 		err = db.Flush()
@@ -65,10 +67,32 @@ func NoteRestored(dir string, shard int) error {
 	return errors.Join(err, db.Close())
 }
 
+// An Owner says whose a checkpoint is.
+type Owner struct {
+	Cluster string
+	Shard   int
+}
+
+// decodeOwner reads the very start of a checkpoint's state.
+func decodeOwner(d *wire.Decoder) Owner {
+	checkVersion(d)
+	return Owner{d.String(), d.Int()}
+}
+
+// check refuses the state of another's checkpoint. It must come before any of that is loaded. A state
+// that is empty is anybody's, and one that cannot be decoded is left for load to report.
+func (o Owner) check(dir string, meta []byte) error {
+	d := wire.NewDecoder(meta)
+	if found := decodeOwner(d); d.Err() == nil && found != o {
+		return fmt.Errorf("%s is of another shard: %d of cluster %s", dir, found.Shard, found.Cluster)
+	}
+	return nil
+}
+
 // Config is what Open needs.
 type Config struct {
-	Shard int
-	Dir   string
+	Owner
+	Dir string
 	// Settings returns those to offer in a new entry. A shard adopts the settings in
 	// its first entry, and afterwards only those with a higher version than its own.
 	Settings   func() settings.Settings
@@ -125,8 +149,6 @@ type Machine struct {
 	flusher   sync.WaitGroup
 }
 
-var errOtherShard = errors.New("it is of another shard")
-
 // Open loads a shard's last checkpoint. A damaged one, or another shard's, is set aside, which
 // leaves a machine that waits to be restored from a peer.
 func Open(config Config) (*Machine, error) {
@@ -145,11 +167,14 @@ func Open(config Config) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{config: config, db: db, limiter: limiter{db: db}}
-	if err = m.load(); err == nil {
+	if err = config.check(config.Dir, db.Checkpoint().Meta); err == nil {
+		m := &Machine{config: config, db: db, limiter: limiter{db: db}}
+		if err := m.load(); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
 		return m, nil
 	}
-	if closeErr := db.Close(); closeErr != nil || !errors.Is(err, errOtherShard) {
+	if closeErr := db.Close(); closeErr != nil {
 		return nil, errors.Join(err, closeErr)
 	}
 	path, asideErr := config.SetAside(config.Dir)
@@ -495,7 +520,13 @@ func (m *Machine) Reload() error {
 	if _, err := os.Stat(damagedDir(dir)); err == nil && m.Durable() == 0 {
 		dir = damagedDir(dir)
 	}
-	return markCorrupt(m.replace(func() error { return m.db.Reload(dir) }))
+	return markCorrupt(m.replace(func() error {
+		found, err := samples.CheckpointIn(dir)
+		if err = cmp.Or(err, m.config.check(dir, found.Meta)); err != nil {
+			return err
+		}
+		return m.db.Reload(dir)
+	}))
 }
 
 // replace calls change, which puts other contents in the DB, and then loads the machine's state from
@@ -529,6 +560,8 @@ func (m *Machine) Close() error {
 func (m *Machine) encodeState() []byte {
 	var e wire.Encoder
 	e.Byte(formatVersion)
+	e.String(m.config.Cluster)
+	e.Int(m.config.Shard)
 	e.Uvarint(m.recovery)
 	m.timeline.encode(&e)
 	m.leads.encode(&e)
@@ -544,7 +577,6 @@ func (m *Machine) encodeState() []byte {
 	m.changes.encode(&e)
 	m.elections.encode(&e)
 	m.lineage.encode(&e)
-	e.Int(m.config.Shard)
 	return e.B
 }
 
@@ -574,9 +606,6 @@ func (m *Machine) load() (err error) {
 		m.changes.decode(d)
 		m.elections = decodeElections(d)
 		m.lineage = decodeLineage(d)
-		if shard := d.Int(); d.Err() == nil && shard != m.config.Shard {
-			d.Fail(fmt.Errorf("%w (%d)", errOtherShard, shard))
-		}
 		if err := d.Finish(); err != nil {
 			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
 		}

@@ -99,7 +99,7 @@ func pastOf(snapshot string) *Machine {
 
 // decodePast reads the start of a checkpoint's state, which says what entries led to it.
 func (m *Machine) decodePast(d *wire.Decoder) {
-	checkVersion(d)
+	decodeOwner(d)
 	m.recovery = d.Uvarint()
 	m.timeline.decode(d)
 	m.leads.reset(decodeLeads(d))

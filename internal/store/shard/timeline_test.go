@@ -76,7 +76,7 @@ func TestSoDoesARestoreAndItReadsNoClock(t *testing.T) {
 	require.NoError(t, os.Mkdir(dir, 0o755))
 	_, err := l.Snapshot(dir)
 	require.NoError(t, err)
-	require.NoError(t, NoteRestored(dir, 0))
+	require.NoError(t, NoteRestored(dir, Owner{}))
 
 	restored := &leader{Machine: open(t, dir, testLimits), t: t, now: l.now}
 	defer restored.Close()
