@@ -8,4 +8,4 @@
 
 **Test.** `rules.TestAReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor`, `TestAReaderDoesNotOvertakeAfterARestartOfAllNodes`, `TestANewGroupCostsItsReaderNothing`.
 
-**Cost.** A group that is added during such a stop cannot be told from one that was renamed, so its readers get that hole too. It is never filled. Hellos have one more field.
+**Cost.** The hole is never filled. A group that is merely added leaves none ([RU1](bug-RU1-an-added-group-leaves-no-hole.md)). Hellos have one more field.

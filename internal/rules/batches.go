@@ -118,12 +118,18 @@ func (set *ruleSet) readBy(id uint64) []uint64 {
 // readsResults reports whether the rule may read what any rule of a set writes.
 func (r *rule) readsResults(set *ruleSet) bool {
 	if set != r.derivedIn {
-		r.derived, r.derivedIn = false, set
-		for metric, writers := range set.writers {
-			r.derived = r.derived || slices.ContainsFunc(writers, func(w writer) bool { return r.selectors.mayRead(metric, w.labels) })
-		}
+		r.derived, r.derivedIn = r.selectors.mayReadResults(set), set
 	}
 	return r.derived
+}
+
+func (all selectors) mayReadResults(set *ruleSet) bool {
+	for metric, writers := range set.writers {
+		if slices.ContainsFunc(writers, func(w writer) bool { return all.mayRead(metric, w.labels) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // namesakes returns the other rules that may write the same series as one of a group.

@@ -61,7 +61,7 @@ type group struct {
 	stored      time.Time // the group's last mark that is known
 	assignedAt  time.Time // when this node was given the group
 	oldestState time.Time // what was stored before then does not count
-	first       time.Time // if it is new, or was lately
+	first       time.Time // see findFirst
 	paceFrom    time.Time // due, when catchUpBy was set
 
 	outdated    bool          // another node may have evaluated it since this one did, so it must be resumed

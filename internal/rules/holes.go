@@ -77,22 +77,28 @@ func (g *group) bridges(gap time.Duration) bool {
 // findHole is for a group that is about to be placed, and has its marks since oldestState. If no node knows of a hole, as after
 // a restart of them all, their gaps are one. Which rules left that is not known, so it is never filled.
 func (g *group) findHole(marks []promql.FPoint) {
-	if g.first = (time.Time{}); len(marks) == 0 {
-		g.first = g.firstDue()
-		return
-	}
-	if at := timeOf(marks[0].T); at.Sub(g.oldestState) > g.interval {
-		g.first = at
-	}
 	var h hole
-	for i, m := range marks[1:] {
-		if owed := timeOf(marks[i].T).Add(g.interval); !g.bridges(timeOf(m.T).Sub(owed)) {
-			h = hole{From: cmp.Or(h.From, owed.UnixMilli()), To: m.T}
+	for i := 1; i < len(marks); i++ {
+		if owed := timeOf(marks[i-1].T).Add(g.interval); !g.bridges(timeOf(marks[i].T).Sub(owed)) {
+			h = hole{From: cmp.Or(h.From, owed.UnixMilli()), To: marks[i].T}
 		}
 	}
 	if h.open() && g.ruler.holeOf(g.spec.id).To == 0 {
 		g.setHole(h)
 	}
+}
+
+// findFirst is for the same moment. It returns the group's first evaluation if that was lately, and it took over from another group.
+// The readers of one that is merely added miss nothing: before it there were no results to make up for.
+func (g *group) findFirst(ctx context.Context, marks []promql.FPoint, until time.Time) time.Time {
+	first := g.firstDue()
+	if len(marks) > 0 {
+		first = timeOf(marks[0].T)
+	}
+	if first.Sub(g.oldestState) <= g.interval || !g.ranBefore(ctx, earliest(first.Add(-time.Millisecond), until)) {
+		return time.Time{}
+	}
+	return first
 }
 
 // noteNewSources is for a group that is late. One that it reads may have had another name, and makes up for nothing under its new

@@ -306,6 +306,66 @@ func TestANewGroupCostsItsReaderNothing(t *testing.T) {
 	})
 }
 
+// RU1. The group that is read has yet to make its first evaluation. It had no other name, so no result of it is missing.
+func TestAnAddedGroupCostsItsLateReaderNothing(t *testing.T) {
+	for _, timing := range []string{"interval: 1h", "interval: 4m"} {
+		for name, stop := range map[string]func(*world, time.Duration){"stores": (*world).loseQuorum, "query nodes": (*world).loseQueryNodes} {
+			t.Run(timing+", "+name, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					w.save("rules", `groups: [{name: reader, interval: 5s, rules: [{record: z, expr: vector(1) or x or ALERTS}, {record: xx, expr: vector(1)}]}]`)
+					w.start("a", "b")
+					time.Sleep(time.Minute)
+					w.save("more", `groups: [{name: g, %s, rules: [{record: x, expr: vector(1) > 1}, {alert: A, expr: vector(1) > 1}]}]`, timing)
+					stop(w, 2*time.Minute)
+					time.Sleep(9 * time.Minute)
+					points := w.points("z", time.Time{})
+					for i, p := range points[1:] {
+						require.EqualValues(w, 5000, p.T-points[i].T)
+					}
+				})
+			})
+		}
+	}
+}
+
+// RU1, VW3. The rule that is read has other labels in its new group, or is an alert.
+func TestAReaderLeavesOutWhatAMovedRuleDoesNotMakeUpFor(t *testing.T) {
+	for name, c := range map[string]struct{ before, after, read string }{
+		"labels": {"{record: x, expr: vector(1)}", "{record: x, expr: vector(1), labels: {A: b}}", "x"},
+		"alert":  {"{alert: A, expr: vector(1)}", "{alert: A, expr: vector(1)}", "ALERTS"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				const rules = `groups: [{name: %s, interval: 1m, rules: [%s]}, {name: reader, interval: 10s, rules: [{record: z, expr: max(%s) or vector(0)}]}]`
+				w.save("rules", rules, "g", c.before, c.read)
+				w.start("a")
+				time.Sleep(4 * time.Minute)
+				stopped := time.Now()
+				w.killAll()
+				time.Sleep(8 * time.Minute)
+				w.save("rules", rules, "other", c.after, c.read)
+				w.start("a")
+				time.Sleep(4 * time.Minute)
+				w.requireOnly("z", stopped, 1)
+			})
+		})
+	}
+}
+
+// RU2. As RV1, but it is a label that reads. With another value it would name another alert.
+func TestATemplateSeesWhatItsGroupHasWaitedFor(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.readLag = 1500 * time.Millisecond
+		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{record: x, expr: vector(time())}]},
+			{name: reader, interval: 10s, rules: [{alert: A, expr: x, labels: {of: '{{ query "time() - x < bool 30" | first | value }}'}}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.loseQuorum(3 * time.Minute)
+		time.Sleep(3 * time.Minute)
+		w.requireFiring("A1")
+	})
+}
+
 // RV1. A replica has yet to hear of what the other group has just made up for, in turn or in its hole.
 func TestAReaderSeesWhatItHasWaitedFor(t *testing.T) {
 	for _, took := range []time.Duration{0, 50 * time.Second} {

@@ -40,7 +40,7 @@ type progress struct {
 	Due     int64 // its next evaluation, in Unix milliseconds
 	Resumed bool  // it has the group's state
 	Guess   bool  `json:",omitempty"` // it has yet to read how far the group had got
-	First   int64 `json:",omitempty"` // its first evaluation, if that was lately
+	First   int64 `json:",omitempty"` // its first evaluation, if it has lately taken over from another group
 }
 
 // A member is another query node, as it was last heard.

@@ -88,6 +88,7 @@ func (g *group) lastMarks(ctx context.Context, until time.Time, strong bool) (ma
 		}
 		if strong && !g.placed() {
 			g.findHole(marks[wholeGroup].all)
+			g.first = g.findFirst(ctx, marks[wholeGroup].all, until)
 		}
 		from = cmp.Or(marks[wholeGroup].at, earliest(until, g.assignedAt).Add(-g.interval-slack))
 	}

@@ -129,7 +129,7 @@ type Ruler struct {
 	members map[string]member // the other query nodes
 	groups  map[uint64]*assignment
 	reached map[uint64]time.Time // by group, its next evaluation as last heard from any node that had it
-	began   map[uint64]time.Time // likewise, its first, if it is new
+	began   map[uint64]time.Time // likewise, its first, if it has taken over from another
 	holes   map[uint64]hole      // by group, until the seal has passed them
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -122,6 +123,30 @@ func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, 
 		}
 	})
 	return marks, err
+}
+
+// ranBefore reports whether any group has recorded one of this group's metrics, or had one of its alerting rules, from oldestState
+// until a time. If that cannot be found out soon, it may have.
+func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	defer cancel()
+	var keys, metrics []string
+	for _, r := range g.rules {
+		if r.alerting != nil {
+			keys = append(keys, r.key)
+		} else {
+			metrics = append(metrics, regexp.QuoteMeta(strings.Trim(encodeLabels(map[string]string{model.MetricNameLabel: r.text.Record}), "{}")))
+		}
+	}
+	marked := func(label, pattern string) (found bool) {
+		err := g.ruler.read(ctx, g.oldestState, until, true, []*labels.Matcher{
+			labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, samples.RuleState),
+			labels.MustNewMatcher(labels.MatchRegexp, partLabel, markPart+"|"+listingPart),
+			labels.MustNewMatcher(labels.MatchRegexp, label, pattern),
+		}, func(s promql.Series) { found = found || len(s.Floats) > 0 })
+		return found || err != nil
+	}
+	return len(metrics) > 0 && marked(seriesLabel, ".*(?:"+strings.Join(metrics, "|")+").*") || len(keys) > 0 && marked(ruleLabel, strings.Join(keys, "|"))
 }
 
 // times returns those of an alert's times that are stored.
