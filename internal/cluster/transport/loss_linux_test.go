@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -46,8 +47,12 @@ func TestLostPacketsAreNoticed(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, raw.Control(func(fd uintptr) {
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
-		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 	}))
+	if err == unix.EPERM && os.Getenv("CI") == "" {
+		t.Skip("this kernel lets only root filter a TCP socket")
+	}
+	require.NoError(t, err)
 	peer.Send("m", nil)
 	require.Eventually(t, peer.Lossy, patience, 10*time.Millisecond)
 }
